@@ -37,6 +37,8 @@ type found struct {
 	// Rank is in the latest ranking. Live is false for an event that has left the catalog.
 	Rank int  `json:"rank,omitempty"`
 	Live bool `json:"live"`
+	// Closed is the action of the ruling that keeps it out of the ranking, if any.
+	Closed rules.Action `json:"closed,omitempty"`
 	// By is "name" or "place".
 	By string `json:"by"`
 
@@ -72,11 +74,22 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		}
 		if latest != nil {
 			f.Rank = slices.IndexFunc(latest.Events, func(e ranking.Event) bool { return e.ID == f.ID }) + 1
+			f.Closed = s.closedBy(known, e.ID, latest)
 		}
 		events = append(events, f)
 	}
 	slices.SortStableFunc(events, func(a, b found) int { return slices.Compare(a.order(), b.order()) })
 	return map[string]any{"events": events[:min(len(events), maxFound)], "total": len(events)}, nil
+}
+
+func (s *server) closedBy(known *catalog.Catalog, id catalog.ID, latest *ranking.Ranking) rules.Action {
+	if _, ruled := known.Closing(id); !ruled {
+		return ""
+	}
+	if why := s.absenceOf(id, latest); why.Reason == closedByRuling {
+		return why.Action
+	}
+	return ""
 }
 
 // order puts names before places, then ranked events, then live ones by weight.

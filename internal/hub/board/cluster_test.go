@@ -75,6 +75,8 @@ func twoCommanders(r *rig) {
 	cy.sees("#view", "Why it is not ranked", "Resolved by ana (ruling 1)")
 	cy.click(".heading button", "Merge")
 	cy.sees("#question", "Merged with a live one, it is live again")
+	ben.visit("#/find/q=heron")
+	ben.sees("#view .facts", "· resolved")
 	ben.click("nav a", "Briefing")
 	ben.sees(".briefing", "No longer ranked (1)", "Resolved by ana")
 

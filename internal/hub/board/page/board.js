@@ -282,6 +282,9 @@ export class Board {
     if (ahead < 0 && !this.status?.fresh) return;
     if (ranking.epoch !== before?.epoch) this.previous = before?.epoch === ranking.epoch - 1 ? before : undefined;
     this.latest = ranking;
+    // The view may have to wait for its data. What the header says and who is missing change together, and at once.
+    this.#steadiness.through(() => showHeader(this, this.#shown.ranking));
+    showPanels(this, this.#shown);
     this.#renew();
     if (ahead !== 0) this.#fetchContext();
   }

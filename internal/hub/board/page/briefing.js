@@ -1,7 +1,7 @@
 // A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
-import { byUrgency, changeLines, groupName, silence, totalsByWeight } from "./panels.js";
+import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
 import { arrears, clock, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
@@ -88,8 +88,8 @@ function late(board) {
 
 /** @param {Ranking} ranking */
 function totals(ranking) {
-  const kinds = totalsByWeight(ranking).map(([kind, t]) => make("span", "", isolated(kind), ` ${t.reports.toLocaleString()} (${(t.reports - t.ranked).toLocaleString()})`));
-  return kinds.length === 0 ? [] : [make("h3", "", "Reports by kind (and those in no ranked event)"), make("p", "", ...joined(kinds, "; "), ".")];
+  const kinds = totalsByWeight(ranking).map(([kind, t]) => make("span", "", isolated(kind), ` ${t.reports.toLocaleString()} (${unplaced(t).toLocaleString()})`, !!t.closed && `, ${t.closed.toLocaleString()} closed`));
+  return kinds.length === 0 ? [] : [make("h3", "", "Reports by kind (and those in no ranked or closed event)"), make("p", "", ...joined(kinds, "; "), ".")];
 }
 
 /**

@@ -72,11 +72,12 @@ async function oneCall(board, argument) {
   /** @type {Call} */
   const c = await board.hub.get(`/v1/calls/${encodeURIComponent(id)}?through=${Number(through)}`);
   const older = Math.min(Number(through) || c.version, c.version) - c.history.length;
+  const hasOlder = older > (c.moved ?? 0);
   return {
     calls: [c],
     nodes: [
       make("ol", "calls", row(board, { ...c, history: [] }, 0)),
-      card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), older > 0 && make("p", "", link(`#/calls/${id}=${older}`, "Older ›"))),
+      card("Messages and decisions", list(c.history.map((p) => past(board, p)), ""), hasOlder && make("p", "", link(`#/calls/${id}=${older}`, "Older ›"))),
     ],
   };
 }
@@ -103,7 +104,7 @@ function unheard(board, waiting) {
  * Counts the messages and decisions that a list leaves out. The oldest is the call itself, which heads the row.
  * @param {Call} c
  */
-const leftOut = (c) => Math.max(c.version - c.history.length - 1, 0);
+const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - 1, 0);
 
 /**
  * @param {Board} board
@@ -205,7 +206,7 @@ function actions(board, c, earlier) {
   const askToCloseOne = async () => {
     if (earlier === 0) return askToClose("Close", { title: c.id, warning });
     /** @type {Call} */
-    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${earlier + 1}`);
+    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${earlier + 1 + (c.moved ?? 0)}`);
     const older = earlier + 1 - history.length;
     const details = make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.map((p) => past(board, p)), ""),
       older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`));

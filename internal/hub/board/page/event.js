@@ -44,6 +44,7 @@ export async function eventView(board, id) {
       board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
       card(event.ranked ? `Why it is number ${event.rank}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
+      moves(board, id),
       card("Lineage", list(changeLines(board, event.lineage), "It has never been merged, split or ruled on.")),
     ]),
   };
@@ -81,6 +82,16 @@ function photos(board, e) {
   const tiles = [...e.photos.map((p) => board.photos.tile(e, p.url)), ...hidden];
   const advice = board.mayRule && make("p", "hint", "Open a photo to request it in full size, or to hide it.");
   return tiles.length > 0 && card("Photos", make("div", "gallery", ...tiles), advice);
+}
+
+/**
+ * @param {Board} board
+ * @param {string} id
+ */
+function moves({ latest }, id) {
+  const lines = (latest?.moved ?? []).filter((m) => m.from === id || m.to === id).map(({ from, to, reports }) =>
+    make("li", "", make("span", "", count(reports, "report"), ` ${to === id ? "came from" : "went to"} `, eventLink(to === id ? from : to))));
+  return lines.length > 0 && card("Moved in the latest ranking", list(lines, ""));
 }
 
 /**

@@ -4,7 +4,7 @@ import { AreaTool } from "./area.js";
 import { button, byId, card, eventLink, inputById, isolated, joined, list, make, present } from "./dom.js";
 import { Refusal, longDeadlineMs } from "./hub.js";
 import { events } from "./ranking.js";
-import { clock, count, coverage, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
+import { clock, count, coverage, deed, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -92,7 +92,8 @@ function answer(board, ranking) {
  */
 function found(board, { events: some, total }) {
   const lines = some.map((e) => {
-    const standing = e.rank ? `number ${e.rank}` : e.live ? "not ranked" : "faded";
+    const unranked = deed(e.closed) || (e.live ? "not ranked" : "faded");
+    const standing = e.rank ? `number ${e.rank}` : unranked;
     const details = present([e.id, standing, !namesItsPlace(e) && whereabouts(e), e.by === "place" && "nearby"]);
     return make("li", "", make("div", "grow", make("h3", "", eventLink(e.id, isolated(e.title))), make("p", "facts", ...kindsOf(e), " ", ...joined(details, " · "))));
   });

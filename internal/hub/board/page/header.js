@@ -10,6 +10,7 @@ const quietMs = 2500;
 const slowMs = 4000;
 // A ranking is overdue this long after the end of its epoch.
 const graceMs = 10_000;
+const shownTroubles = 3;
 
 /**
  * @param {import("./board.js").Board} board
@@ -27,29 +28,47 @@ export function showHeader(board, past) {
   setText("coverage", r ? coverage(past?.complete === false && r.complete ? past : r) : "");
   const as = tokenIsShared(board) && author(board) ? `, as ${author(board)}` : "";
   setText("holder", status ? `${status.holder.name} (${status.holder.role})${as}` : "");
-  showCalls(status?.calls);
+  const grave = status?.troubles.filter((t) => t.grave) ?? [];
+  showTroubles(grave);
+  showCalls(status?.calls, grave.length > 0);
   setText("alarm", alarm);
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
   byId("past").hidden = !past || !!past.query;
   document.body.classList.toggle("stale", !!alarm);
   document.body.classList.toggle("partial", r?.complete === false || past?.complete === false);
-  document.title = [alarm && "STALE", status?.calls.open && count(status.calls.open, "open call"), r && coverage(r), "crest"].filter(Boolean).join(" · ");
+  document.title = [alarm && "STALE", grave.length > 0 && "FAULT", status?.calls.open && count(status.calls.open, "open call"), r && coverage(r), "crest"].filter(Boolean).join(" · ");
 }
 
-/** @param {CallCounts} [calls] */
-function showCalls(calls) {
+/** @param {Trouble[]} grave */
+function showTroubles(grave) {
+  const lines = grave.slice(0, shownTroubles).map((t) => `${t.node}: ${t.text}`);
+  if (grave.length > shownTroubles) lines.push(`Status lists ${grave.length - shownTroubles} more.`);
+  setText("troubles", grave.length > 0 ? "CALLS MAY BE MISSING. " + lines.join("\n") : "");
+  byId("troubles").hidden = grave.length === 0;
+  document.body.classList.toggle("troubled", grave.length > 0);
+}
+
+/**
+ * @param {CallCounts | undefined} calls
+ * @param {boolean} doubtful whether a fault may keep calls from the board
+ */
+function showCalls(calls, doubtful) {
   byId("calls-count").hidden = !calls;
   if (!calls) return;
-  setText("calls-count", callsInWords(calls));
-  if (document.getElementById("briefing-calls")) setText("briefing-calls", callsInWords(calls));
+  setText("calls-count", callsInWords(calls, doubtful));
+  if (document.getElementById("briefing-calls")) setText("briefing-calls", callsInWords(calls, doubtful));
   byId("calls-count").classList.toggle("urgent", calls.open + calls.waiting > 0);
 }
 
-/** @param {CallCounts} calls */
-function callsInWords({ open, acknowledged, waiting, partial }) {
+/**
+ * @param {CallCounts} calls
+ * @param {boolean} doubtful
+ */
+function callsInWords({ open, acknowledged, waiting, partial }, doubtful) {
+  const none = doubtful ? "Open calls unknown" : "No open calls";
   const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "earlier ones not yet shown"];
-  return [open ? count(open, "open call") : "No open calls", ...rest].filter(Boolean).join(" · ");
+  return [open ? count(open, "open call") : none, ...rest].filter(Boolean).join(" · ");
 }
 
 /**

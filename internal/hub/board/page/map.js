@@ -2,15 +2,21 @@
 
 import { boundsOf } from "./area.js";
 import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
-import { byId, eventLink, isolated, link, make } from "./dom.js";
+import { byId, eventLink, isolated, link, make, setText } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
 import { spread } from "./spread.js";
+import { count } from "./words.js";
 
 const closest = 15;
 const eventColor = "#0f766e";
 const lateColor = "#7c3aed";
 const circleCorners = 32;
+const callColor = "#c01f14";
 const tooltipLetters = 80;
+// A call that is known less exactly than this has a circle.
+const exactM = 100;
+// For this long after somebody has used the map, it stays where they put it, whatever comes.
+const inUseMs = 60_000;
 
 export class EventMap {
   #hub;
@@ -29,9 +35,13 @@ export class EventMap {
   #frame;
   /** @type {L.LatLngBounds | undefined} */
   #everything;
-  #moved = false;
+  /** @type {Set<string> | undefined} if somebody has moved the map, the events that it had then */
+  #moved;
+  #usedAt = -Infinity;
+  /** Whether the map is moving by itself. */
+  #framing = false;
   #focus = "";
-  /** @type {[L.LatLng, number] | undefined} where somebody had moved the map before opening an event */
+  /** @type {{at: L.LatLng, zoom: number, events: Set<string>} | undefined} where somebody had moved the map before opening an event */
   #left;
   #basemapAsked = false;
   #hasBasemap = false;
@@ -43,10 +53,13 @@ export class EventMap {
     L.control.zoom({ zoomInText: "+", zoomOutText: "−" }).addTo(map);
     L.control.scale({ position: "bottomright" }).addTo(map);
     map.on("moveend", () => this.drawBackdrop());
-    for (const type of ["pointerdown", "wheel", "keydown"]) byId("map").addEventListener(type, () => (this.#moved = true), { capture: true, passive: true });
+    map.on("movestart", () => {
+      if (!this.#framing) [this.#moved, this.#usedAt] = [new Set(this.#pins.keys()), performance.now()];
+    });
+    byId("map").addEventListener("pointermove", () => (this.#usedAt = performance.now()));
     new ResizeObserver(() => this.#fit()).observe(byId("map"));
     byId("fit").onclick = () => {
-      [this.#moved, this.#frame] = [false, this.#everything];
+      [this.#moved, this.#frame] = [undefined, this.#everything];
       this.#fit();
     };
   }
@@ -78,7 +91,7 @@ export class EventMap {
     const points = [...cloudlets, ...called, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
-    if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(4000);
+    if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(Math.max(2 * (calls[0]?.precision_m ?? 0), 4000));
     this.#setFocus(focus?.id ?? "");
     this.highlight("");
     this.#fit();
@@ -87,9 +100,10 @@ export class EventMap {
   /** @param {string} id an event, or "" for none */
   #setFocus(id) {
     if (id === this.#focus) return;
-    if (!this.#focus) this.#left = this.#moved ? [this.#map.getCenter(), this.#map.getZoom()] : undefined;
-    [this.#focus, this.#moved] = [id, !id && !!this.#left];
-    if (!id && this.#left) this.#map.setView(...this.#left, { animate: false });
+    if (!this.#focus) this.#left = this.#moved && { at: this.#map.getCenter(), zoom: this.#map.getZoom(), events: this.#moved };
+    const back = id ? undefined : this.#left;
+    [this.#focus, this.#moved] = [id, back?.events];
+    if (back) this.#byItself(() => this.#map.setView(back.at, back.zoom, { animate: false }));
   }
 
   /** @param {string} id an event, or "" for the one in focus */
@@ -102,7 +116,6 @@ export class EventMap {
   goToCloudlet(id) {
     const site = this.#geography?.cloudlets.find((c) => c.name === id);
     if (!site) return;
-    this.#moved = true;
     this.#map.setView(latLng(site), closest - 2);
     byId("map").scrollIntoView({ block: "nearest" });
   }
@@ -152,9 +165,10 @@ export class EventMap {
    * @param {Call} call
    * @param {Site[]} cloudlets
    */
-  #showCall({ id, state, flood, text, location, at_cloudlet: vague, producer }, cloudlets) {
+  #showCall({ id, state, flood, text, location, at_cloudlet: vague, precision_m: radius = 0, producer }, cloudlets) {
     const at = location ?? cloudlets.find((c) => c.name === producer);
     if (!at) return [];
+    if (!vague && radius > exactM) L.circle(latLng(at), { radius, color: callColor, weight: 1, fill: false, interactive: false }).addTo(this.#marks);
     const pin = marker(latLng(at), `pin help ${state}${flood ? " repeated" : ""}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: flood ? 1000 : state === "open" ? 9000 : 5000, keyboard: false });
     pin.bindTooltip(isolated(text.slice(0, tooltipLetters) || id), { direction: "top", offset: [0, -12] }).on("click", () => link("#/calls/" + id).click());
     this.#callPins.set(id, pin.addTo(this.#marks));
@@ -164,12 +178,29 @@ export class EventMap {
   #fit() {
     if (byId("map").clientWidth === 0) return;
     this.#map.invalidateSize({ animate: false });
-    if (this.#frame && !this.#moved) this.#map.fitBounds(this.#frame, { padding: [24, 24], maxZoom: closest, animate: false });
+    const missesNews = this.#outOfView().some((id) => !this.#moved?.has(id));
+    if (missesNews && !this.#focus && performance.now() - this.#usedAt > inUseMs) this.#moved = undefined;
+    const frame = this.#frame;
+    if (frame && !this.#moved) this.#byItself(() => this.#map.fitBounds(frame, { padding: [24, 24], maxZoom: closest, animate: false }));
     this.drawBackdrop();
+  }
+
+  /** @param {() => void} move */
+  #byItself(move) {
+    this.#framing = true;
+    move();
+    this.#framing = false;
+  }
+
+  #outOfView() {
+    const view = this.#map.getBounds();
+    return [...this.#pins].flatMap(([id, { at }]) => (view.contains(at) ? [] : [id]));
   }
 
   /** Draws what depends on the view and on the time. */
   drawBackdrop() {
+    const unseen = this.#focus ? 0 : this.#outOfView().length;
+    setText("fit", unseen > 0 ? `Show all: ${count(unseen, "event")} out of view` : "Show all");
     this.#backdrop.clearLayers();
     if (!this.#hasBasemap) drawGraticule(this.#map, this.#backdrop);
     this.#spreadPins();

@@ -17,7 +17,7 @@ const restoreMs = 12 * 3600_000;
 export function showPanels(board, { ranking = board.latest, changes: known = board.changes }) {
   const missing = ranking ? byUrgency(ranking.missing) : [];
   byId("missing-panel").hidden = missing.length === 0;
-  setText("missing-title", `${count(missing.length, "cloudlet")} missing`);
+  setText("missing-title", `${count(missing.length, "cloudlet")} missing${ranking?.query ? " from this list" : ""}`);
   /**
    * @param {Silence} cloudlet
    * @param {string} why
@@ -72,14 +72,23 @@ export function totalsByWeight(ranking) {
   return Object.entries(ranking?.totals ?? {}).sort(([, a], [, b]) => b.reports - a.reports);
 }
 
+/**
+ * Counts the reports that neither a ranked event nor a commander's closing accounts for.
+ * @param {Total} total
+ */
+export function unplaced({ reports, ranked, closed = 0 }) {
+  return reports - ranked - closed;
+}
+
 /** @param {Ranking} [ranking] */
 function showTotals(ranking) {
   const totals = totalsByWeight(ranking);
   byId("totals-panel").hidden = totals.length === 0;
-  refill(byId("totals"), totals.map(([kind, { reports, ranked }]) => {
-    const item = make("li", "", isolated(kind), make("strong", "", reports.toLocaleString()), make("span", "when", `(${(reports - ranked).toLocaleString()})`));
-    item.style.setProperty("--share", String(ranked / Math.max(reports, 1)));
-    return Object.assign(item, { title: `${ranked.toLocaleString()} of ${count(reports, "report")} are in ranked events` });
+  refill(byId("totals"), totals.map(([kind, total]) => {
+    const { reports, ranked, closed = 0 } = total;
+    const item = make("li", "", isolated(kind), make("strong", "", reports.toLocaleString()), make("span", "when", `(${unplaced(total).toLocaleString()})`));
+    item.style.setProperty("--share", String((ranked + closed) / Math.max(reports, 1)));
+    return Object.assign(item, { title: `Of ${count(reports, "report")}, ${ranked.toLocaleString()} are in ranked events, and ${closed.toLocaleString()} in closed ones` });
   }));
 }
 

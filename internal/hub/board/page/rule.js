@@ -1,7 +1,8 @@
 // A commander's decisions: the question that each asks, and its undo.
 
 import { author, sendRuling, setAuthor, tokenIsShared } from "./decisions.js";
-import { button, isolated, make, openDialog, toast } from "./dom.js";
+import { button, byId, isolated, make, openDialog, toast } from "./dom.js";
+import { pickPosition } from "./pick.js";
 import { clock, deed, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -29,6 +30,7 @@ const labels = { other: "The other event", name: "Name", alias: "Other name", la
 // An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
 const secondClickMs = 1000;
 let undoingUntil = 0;
+const stepsAside = "for the map";
 
 /**
  * Returns a button that asks for the rest of a ruling, and then makes it.
@@ -138,7 +140,10 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
   );
   const dialog = openDialog("question", form);
   const closed = new AbortController();
+  const hasMap = byId("map").clientWidth > 0;
+  if (hasMap) form.querySelector("[name=lon]")?.parentElement?.after(button("Pick on the map", () => confirm.disabled || fillFromMap(board, dialog, form)));
   dialog.onclose = () => {
+    if (dialog.open || dialog.returnValue === stepsAside) return;
     closed.abort();
     if (confirm.disabled) toast("It had been sent already. Asking the hubs whether it was recorded…");
   };
@@ -157,6 +162,22 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     if (error) toast(messageOf(error));
     dialog.close();
   };
+}
+
+/**
+ * Puts a question aside until its position has been picked.
+ * @param {Board} board
+ * @param {HTMLDialogElement} dialog
+ * @param {HTMLFormElement} form
+ */
+async function fillFromMap(board, dialog, form) {
+  const page = location.hash;
+  dialog.close(stepsAside);
+  const at = await pickPosition(board.map.leaflet);
+  if (page !== location.hash || !dialog.isConnected) return;
+  if (at) [form.lat.value, form.lon.value] = [at.lat.toFixed(5), at.lng.toFixed(5)];
+  dialog.returnValue = "";
+  dialog.showModal();
 }
 
 /**

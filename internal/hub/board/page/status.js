@@ -1,6 +1,6 @@
 // The technicians' page: the hub's disk and clock, and each cloudlet's link.
 
-import { card, joined, link, make, present, table } from "./dom.js";
+import { card, joined, link, list, make, present, table } from "./dom.js";
 import { arrears, bytes, clock, count, duration, reason } from "./words.js";
 
 // The same limits as in the example alerts.
@@ -17,15 +17,16 @@ export async function statusView(board) {
   const { leader } = board;
   /** @type {HubStatus} */
   const { cloudlets } = leader ? await board.hub.get("/v1/status", { hub: leader }).catch(() => here) : here;
-  const troubled = cloudlets.filter(inTrouble);
-  const rows = [...troubled, ...cloudlets.filter((c) => !inTrouble(c))].map((c) => row(c, here.backlog));
+  const troubled = cloudlets.filter((c) => inTrouble(c) || here.troubles.some((t) => t.node === c.id));
+  const rows = [...new Set([...troubled, ...cloudlets])].map((c) => row(c, here.backlog));
   return {
-    nodes: [
+    nodes: present([
+      here.troubles.length > 0 && card("Faults and warnings", list(here.troubles.map((t) => make("li", "", make("strong", "when", t.node), judged(t.text, t.grave))), "")),
       card(`Hub ${here.hub}`, make("dl", "figures", ...figures(here).map(([name, value]) => make("div", "", make("dt", "", name), make("dd", "", value))))),
       card(`${count(cloudlets.length, "cloudlet")}, ${troubled.length} needing attention`,
         make("p", "hint", "Bytes are this epoch's, and the budget holds each way. The backlog is the epochs since the cloudlet last counted, and its reports that are known to be in no ranking; queued bytes wait to reach it."),
         table(["Cloudlet", "Latest ranking", "Link", "#Backlog", "#Queued", "#Received", "#Sent", "#Budget", "Used", "#Received in 24 h"], rows)),
-    ],
+    ]),
   };
 }
 
