@@ -18,14 +18,17 @@ type Remembered struct {
 	LastLost int64 `json:"last_lost,omitempty"`
 }
 
+// mostRetired is how many of the register's events a witness keeps, beside the catalog's own.
+const mostRetired = 1536
+
 // Ranked returns the events of a state that have been ranked. The state may be nil.
 func Ranked(s *State) (r Remembered) {
 	if s == nil {
 		return r
 	}
-	for _, e := range slices.Concat(s.Catalog.Events, s.Catalog.Faded) {
+	for _, e := range s.Catalog.Known(mostRetired) {
 		if e.Published {
-			e.FadedAt, e.Witnesses = cmp.Or(e.FadedAt, s.Epoch), nil
+			e.FadedAt, e.Witnesses, e.Anchors = cmp.Or(e.FadedAt, s.Epoch), nil, nil
 			r.Events = append(r.Events, e)
 		}
 	}
@@ -34,7 +37,7 @@ func Ranked(s *State) (r Remembered) {
 
 // Beyond returns r without the events that a catalog knows.
 func (r Remembered) Beyond(kept *catalog.Catalog) Remembered {
-	r.Events = slices.DeleteFunc(slices.Clone(r.Events), func(e catalog.Event) bool { return kept.Find(e.ID) != nil || kept.Heir(e.ID) != e.ID })
+	r.Events = slices.DeleteFunc(slices.Clone(r.Events), func(e catalog.Event) bool { return kept.Lookup(e.ID) != nil || kept.Heir(e.ID) != e.ID })
 	return r
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -107,7 +106,9 @@ func TestAliasesThatComeAndGoInAnyOrderLeaveEachFireItsID(t *testing.T) {
 }
 
 func TestNorDoesOneAliasThatReplacesAnotherAfterALull(t *testing.T) {
-	knownbug.Always(t, "alias-replaced-after-a-lull", shuffleAliases(t, 630))
+	if err := shuffleAliases(t, 630); err != nil {
+		t.Error(err)
+	}
 }
 
 // shuffleAliases changes a place's aliases three times, among three fires that each have lulls, and then drops them.

@@ -27,11 +27,11 @@ func ParseID(s string) (ID, error) {
 }
 
 // Catalog is the state that one step hands to the next. Its zero value is the
-// empty catalog, and it survives a round trip through JSON unchanged.
+// empty catalog, and all but its Register survives a round trip through JSON.
 type Catalog struct {
 	// Events are the live events, by rising ID.
 	Events []Event `json:"events,omitempty"`
-	// Faded are events that get their ID back if they return, by rising ID.
+	// Faded are the latest events to have left those, by rising ID. Each gets its ID back if it returns.
 	Faded []Event `json:"faded,omitempty"`
 	// Placeholders are exact points that many unrelated reports give, such as a
 	// form's default. A pin on one says nothing.
@@ -81,12 +81,15 @@ type Event struct {
 	// that use one are read as using the name, until the gazetteer drops it.
 	Aliases []string `json:"aliases,omitempty"`
 	// Stale is true if the rules' words have changed since its reports were last seen.
-	// Dropped then holds how its aliases are read that no longer mean its names.
-	Stale   bool   `json:"stale,omitempty"`
-	Dropped []Name `json:"dropped,omitempty"`
+	Stale bool `json:"stale,omitempty"`
+	// Anchors identify a few of its reports, so that it can be found again however those are read.
+	Anchors []byte `json:"anchors,omitempty"`
+	// Borrowed are the names that the gazetteer has made one with its title since it got that.
+	Borrowed []string `json:"borrowed,omitempty"`
 	// Took holds the latest ranked events that new words merged into it. Each gets its ID back if it parts again.
 	Took []Former `json:"took,omitempty"`
 	// Joined holds, as they were before, itself and then the events that an alias makes one with it.
+	// An event that an alias has only renamed holds itself alone.
 	Joined []Event `json:"joined,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
@@ -97,7 +100,8 @@ type Event struct {
 
 	// Called is the name that the title uses, as people write it.
 	Called string `json:"called,omitempty"`
-	// Topic is the word that people use for an event of no known kind.
+	// Topic is a word for its trouble: one of its kind's, or what people call an event of no known kind.
+	// It tells the event's kind in a lexicon that lacks the old one.
 	Topic string `json:"topic,omitempty"`
 	// Founded is the epoch that gave the ID.
 	Founded int64 `json:"founded"`

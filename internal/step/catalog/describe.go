@@ -47,7 +47,7 @@ func (c *Catalog) Describer(r *rules.Rules) Describer {
 
 // Describe is Catalog.Describe.
 func (by Describer) Describe(id ID) (ranking.Description, bool) {
-	own, kinds := by.overlay.catalog.Find(id), by.kinds
+	own, kinds := by.overlay.catalog.Lookup(id), by.kinds
 	if own == nil {
 		return ranking.Description{}, false
 	}

@@ -11,14 +11,19 @@ import (
 // A past epoch is ranked under the catalog that it had, but its IDs come from the
 // one counter, and an event that later epochs know keeps its ID there.
 
-// Shown returns c without what no count needs: the undone orders, and the faded events that
-// no order binds. Those that still have reports stay, since a ranking on demand may show them.
+// Shown returns c without what no count needs: the register, the anchors, the undone orders, and the faded events
+// that no order binds. Those that still have reports stay, since a ranking on demand may show them.
 func (c *Catalog) Shown() *Catalog {
 	shown := *c
-	shown.Faded, shown.Undone = nil, nil
+	shown.Events, shown.Faded, shown.Undone, shown.Retired, shown.Register = slices.Clone(c.Events), nil, nil, nil, nil
 	for _, e := range c.Faded {
 		if e.LingersUntil != 0 || slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
 			shown.Faded = append(shown.Faded, e)
+		}
+	}
+	for _, events := range [][]Event{shown.Events, shown.Faded} {
+		for i := range events {
+			events[i].Anchors = nil
 		}
 	}
 	return &shown
@@ -27,7 +32,7 @@ func (c *Catalog) Shown() *Catalog {
 // Rewind returns an earlier catalog of c's. The events that c has and it lacks are among its faded ones.
 func (c *Catalog) Rewind(then *Catalog) *Catalog {
 	past := *then
-	past.LastID, past.Faded = c.LastID, slices.Clone(then.Faded)
+	past.LastID, past.Register, past.Faded = c.LastID, c.Register, slices.Clone(then.Faded)
 	for _, e := range slices.Concat(c.Events, c.Faded) {
 		if then.Find(e.ID) == nil {
 			past.Faded = append(past.Faded, e)

@@ -15,7 +15,7 @@ import (
 // to a register, which only grows. A step hands on just the records that it has added, in
 // Catalog.Retired, and whoever stores the steps puts the register together again from those.
 
-// Record is what became of an ID. It has either Into or Event.
+// Record is what became of an ID. One with neither Into nor Event cancels the earlier ones.
 type Record struct {
 	ID ID `json:"id"`
 	// Into is the event that took it in.
@@ -50,6 +50,7 @@ func (r *Register) With(records []Record) *Register {
 		return r
 	}
 	next := &Register{earlier: r, records: slices.Clone(records), unsealed: len(records)}
+	slices.Reverse(next.records) // of those with one ID, the first is kept
 	if r != nil {
 		next.unsealed += r.unsealed
 	}
@@ -150,10 +151,12 @@ func (c *Catalog) Lookup(id ID) *Event {
 
 // Heir is like Resolve, but leaves out merges that a ruling in force holds together.
 func (c *Catalog) Heir(id ID) ID {
+	// A rewound catalog has a later register, in which two events may have merged the other way.
+	var followed []ID
 	for {
 		into := c.Merged[id]
-		if into == 0 && c.Register != nil && c.Find(id) == nil {
-			into = c.Register.Find(id).Into
+		if retired := into == 0 && c.Register != nil && c.Find(id) == nil; retired && !slices.Contains(followed, id) {
+			into, followed = c.Register.Find(id).Into, append(followed, id)
 		}
 		if into == 0 {
 			return id

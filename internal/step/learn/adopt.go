@@ -182,6 +182,9 @@ func (s *adoption) belonging(home, w *wording) odds {
 	if otherTrouble && (placing == wrongPlace || s.isNeed(home.kind) && !s.isNeed(w.kind) || s.isLoneLack(home, w)) {
 		return never
 	}
+	if otherBuilding := naming == 0 && w.gives == aBuilding && home.gives == aBuilding; otherTrouble && otherBuilding && !s.isNeed(w.kind) {
+		return never
+	}
 	members, minor := thin(w.members()), 3*w.mass <= 2*home.mass || w.reports < solidPins && naming == sameName
 	switch {
 	case home.top != nil && !s.kinds.Of(home.kind).Spreads() && 2*count(members, func(it *item) bool { return it.otherHouse(home.top) }) > len(members):

@@ -11,9 +11,6 @@ import (
 	"crest/internal/step/trail"
 )
 
-// Events are remembered in case they return: maxFaded in full, and ranked ones in outline up to maxRemembered.
-const maxFaded, maxRemembered = 512, 2048
-
 // draft is a catalog being made from the one before.
 type draft struct {
 	catalog.Catalog
@@ -35,12 +32,16 @@ type draft struct {
 	onBoard map[*item]bool
 	// recalled stand for the reports of the trail that the sample lacks. They are in no group.
 	recalled []*item
+	// fromRegister is true of the faded events that have come from the register, and are as they were there.
+	fromRegister map[catalog.ID]bool
+	// lifted gives the names that each event has just lost with an alias.
+	lifted map[catalog.ID][]string
 	// words is the vocabulary of in.Rules.
 	words *rules.Vocabulary
 }
 
 func newDraft(prev *catalog.Catalog, in Input) *draft {
-	d := &draft{in: in, absent: map[string]bool{}, words: in.Rules.Vocabulary()}
+	d := &draft{in: in, absent: map[string]bool{}, fromRegister: map[catalog.ID]bool{}, lifted: map[catalog.ID][]string{}, words: in.Rules.Vocabulary()}
 	for _, id := range in.Absent {
 		d.absent[id] = true
 	}
@@ -49,7 +50,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
 			Undone: slices.Clone(prev.Undone), Returned: prev.Returned,
-			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince,
+			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince, Register: prev.Register,
 		}
 	}
 	d.wasAbsent = d.AbsentSince
@@ -84,8 +85,8 @@ func (d *draft) foundAgain(e catalog.Event, transfers []transfer) catalog.Event 
 			continue
 		}
 		for _, former := range whole.Took {
-			if d.Merged[former.ID] == whole.ID && hasKey(e.Names, former.Name) {
-				delete(d.Merged, former.ID)
+			if former.ID != whole.ID && d.Heir(former.ID) == whole.ID && hasKey(e.Names, former.Name) {
+				d.undirect(former.ID)
 				e.ID, e.Founded, e.FadedAt, e.Published = former.ID, whole.Founded, 0, true
 				return e
 			}
@@ -111,6 +112,13 @@ func (d *draft) redirect(from, to catalog.ID) {
 		d.Merged = map[catalog.ID]catalog.ID{}
 	}
 	d.Merged[from] = to
+}
+
+// undirect ends the redirect of an event that gets its entry back.
+func (d *draft) undirect(id catalog.ID) {
+	if delete(d.Merged, id); d.Register.Find(id).Into != 0 {
+		d.file(catalog.Record{ID: id})
+	}
 }
 
 // announce records a change under the IDs that commanders know.
@@ -165,37 +173,8 @@ func (d *draft) known(e *catalog.Event) bool { return e.Published || len(d.order
 
 func byID(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) }
 
-// inOutline returns a faded event with only enough to know it by. Every step carries it to every hub.
-func inOutline(e catalog.Event) catalog.Event {
-	const fewNames = 3
-	if len(e.Shape) > 1 {
-		e.Shape = []catalog.Disc{catalog.Outline(e.Shape)}
-		e.Shape[0].RadiusM = min(e.Shape[0].RadiusM, catalog.MaxRadiusM)
-	}
-	e.Names, e.Aliases, e.Dropped, e.LingersUntil = e.Names[:min(len(e.Names), fewNames)], nil, nil, 0
-	return e
-}
-
-// finish forgets the faded events that matter least, and returns the catalog.
+// finish returns the catalog.
 func (d *draft) finish() *catalog.Catalog {
-	if len(d.Faded) > maxFaded {
-		const publishedEpochs = 1 << 32
-		sortDown(d.Faded, func(e catalog.Event) int64 {
-			if e.Published {
-				return e.FadedAt + publishedEpochs
-			}
-			return e.FadedAt
-		})
-		kept := slices.Clone(d.Faded[:maxFaded])
-		for _, e := range d.Faded[maxFaded:] {
-			if len(d.ordersOn(e.ID)) > 0 {
-				kept = append(kept, e)
-			} else if e.Published && len(kept) < maxRemembered {
-				kept = append(kept, inOutline(e))
-			}
-		}
-		d.Faded = kept
-	}
 	slices.SortFunc(d.Events, byID)
 	slices.SortFunc(d.Faded, byID)
 	// JSON reads an empty list back as nil.

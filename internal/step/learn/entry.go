@@ -31,7 +31,10 @@ const (
 // part that still serves is kept as it is.
 func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 	fresh := s.outline(g)
-	s.updateKinds(&e, &fresh, g, may)
+	was := e.Kind
+	if s.updateKinds(&e, &fresh, g, may); e.Kind != was {
+		e.Topic = ""
+	}
 	if may > extend && s.misplaces(&e, &fresh, g) {
 		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
 	}

@@ -59,7 +59,7 @@ func (d *draft) partHazards(s *sample, priors []*prior) {
 		}
 		g := p.heir
 		hazards := filter(g.members(), func(it *item) bool {
-			readOtherwise := p.Stale && d.mayHaveHad(p, it)
+			readOtherwise := p.Stale && d.mayBeCounted(it)
 			return it.was != p && !readOtherwise && s.hazardBeside(need, it) && !it.Kinds.Has(need)
 		})
 		if len(hazards) == 0 || len(hazards) < fewestSampled && !hazards[0].certain() {

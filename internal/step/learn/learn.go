@@ -108,6 +108,7 @@ func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change
 	d.noteAbsent()
 	d.hearRulings()
 	d.reconcile(findGroups(in, fitMixture))
+	d.retire()
 	return d.finish(), d.changes
 }
 

@@ -13,6 +13,8 @@ type prior struct {
 	// live is true if it was, and returns if it had faded and shares a group with another event.
 	live, returns bool
 	items         []*item
+	// foreign are the names that it had only by an alias that is gone. Their reports do not carry its ID away.
+	foreign []catalog.Name
 	// counted are the items that rankings have counted for it, wherever they are now.
 	counted []*item
 	// heir is the group that holds most of items, and share is those items.
@@ -46,21 +48,30 @@ func (d *draft) findPriors(s *sample) []*prior {
 			// The last review's ranking came after its catalog was made.
 			_, ranked := d.in.Ranked[overlay.Shown(e.ID)]
 			e.Published = e.Published || ranked
-			if e = s.readings.inEveryReading(e); d.in.Reread {
-				d.reread(&e)
+			if d.in.Reread || d.fromRegister[e.ID] {
+				d.reread(s, &e)
 			}
-			priors = append(priors, &prior{Event: e, live: round == 0, unheard: round == 0 && (d.unheard(&e) || d.waitsToPart(&e))})
+			e = s.readings.inEveryReading(e)
+			priors = append(priors, &prior{Event: e, foreign: d.foreignNames(s, &e), live: round == 0, unheard: round == 0 && (d.unheard(&e) || d.waitsToPart(&e))})
 			entries[i] = d.Aliased(e)
 		}
 		for i, items := range s.match(entries, filter(s.items, func(it *item) bool { return it.was == nil })) {
 			priors[first+i].adopt(items)
 		}
-		d.followStale(s, priors[first:])
+		d.refuseStrangers(s, priors[first:])
+	}
+	if slices.ContainsFunc(priors, func(p *prior) bool { return p.Stale && len(p.Anchors) > 0 }) {
+		d.followAnchors(s, priors)
 	}
 	d.regroup(s, priors)
 	d.followCorrections(s, priors)
+	matched := map[*prior]int{}
+	for _, p := range priors {
+		matched[p] = len(p.items)
+	}
 	d.findCounted(s, priors)
 	for _, p := range priors {
+		p.release(filter(p.items[matched[p]:], func(it *item) bool { return s.calls(it, p.foreign) }))
 		p.findHeir(s)
 	}
 	return priors
@@ -73,11 +84,21 @@ func (p *prior) adopt(items []*item) {
 	p.items = append(p.items, items...)
 }
 
+// release takes some of its items from p, which may be nil.
+func (p *prior) release(items []*item) {
+	for _, it := range items {
+		it.was = nil
+	}
+	if p != nil {
+		p.items = filter(p.items, func(it *item) bool { return it.was == p })
+	}
+}
+
 func (p *prior) findHeir(s *sample) {
 	class := filter(p.items, func(it *item) bool { return !it.loose() })
 	var most int64
 	stays := false
-	for _, share := range s.ownShares(p, partition(class, groupOf)) {
+	for _, share := range partition(class, groupOf) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
@@ -88,27 +109,6 @@ func (p *prior) findHeir(s *sample) {
 			p.heir, p.share, most, stays = g, share, mass, keeps
 		}
 	}
-}
-
-// ownShares returns the shares of p's items that may keep its ID. When a dropped alias parts it from an event that
-// the alias merged into it, the share that goes by that event's name is not p's own, however large.
-func (s *sample) ownShares(p *prior, shares [][]*item) [][]*item {
-	isOwnName := func(alias string) bool { return s.readings.byKey[alias] != nil }
-	if !p.Stale || len(p.Took) == 0 || !slices.ContainsFunc(s.readings.asWritten(p.Aliases), isOwnName) {
-		return shares
-	}
-	var taken []catalog.Name
-	for _, former := range p.Took {
-		taken = append(taken, catalog.Name{Key: former.Name})
-	}
-	own := filter(shares, func(share []*item) bool {
-		return 2*count(share, func(it *item) bool { return s.calls(it, taken) }) <= len(share)
-	})
-	// A few strays in a neighbour's group are no part of the event.
-	if !slices.ContainsFunc(own, func(share []*item) bool { return 2*massOf(share) > share[0].group.mass }) {
-		return shares
-	}
-	return own
 }
 
 func massOf(items []*item) (mass int64) {

@@ -15,11 +15,10 @@ const fewestSampled = 4
 func (d *draft) reconcile(s *sample) {
 	d.notePlaceholders(s.placeholders)
 	d.keepRuled()
-	d.partJoined(s)
-	if d.in.Reread && !d.growOnly {
-		d.noteAliased()
-	}
+	d.recall(s)
+	d.liftAliases(s)
 	priors := d.findPriors(s)
+	d.layAliases(s, priors)
 	d.partHazards(s, priors)
 	bar := d.newBar(s, priors)
 	rivalsFor := map[*group][]*prior{}
@@ -44,6 +43,7 @@ func (d *draft) reconcile(s *sample) {
 			newcomers = append(newcomers, rivals[0])
 		}
 	}
+	d.knowAgain(s, priors, newcomers)
 	for _, p := range priors {
 		if (p.live || p.returns) && !p.merged && d.stays(s, p, bar) {
 			p.next = new(d.revised(s, p, bar))
@@ -97,13 +97,17 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 		part := p.part(s.kinds)
 		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
+		two := s.areTwo(winner, p)
 		// An old closing takes nothing from an open event that has spread over its ground.
-		p.returns = !p.live && (clear || len(p.share) >= solidPins) && !s.ruled.Closed(p.ID)
+		// Nor does an event that has its reports only by an alias.
+		if !p.live && (two || clear || len(p.share) >= solidPins) {
+			p.returns = !s.ruled.Closed(p.ID) && !d.onlyNamesDiffer(s, &winner.Event, &p.Event)
+		}
 		switch {
 		case !p.live && !p.returns:
 		case d.ruledApart(winner.ID, p.ID):
 			apart = append(apart, p)
-		case s.apart(main, part, slight) && len(p.share) >= solidPins:
+		case s.apart(main, part, slight) && len(p.share) >= solidPins, two:
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
@@ -163,7 +167,7 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		return heavy
 	case holder.heir == nil || holder.fixed || 2*held(d.in.Lent, g.pins) > massOf(g.pins):
 		return false
-	case s.readOtherwise(holder.heir, g), s.ruled.Closed(holder.ID) && 2*held(holder.Shape, g.pins) >= massOf(g.pins):
+	case d.in.Mixed && s.readOtherwise(holder.heir, g), s.ruled.Closed(holder.ID) && 2*held(holder.Shape, g.pins) >= massOf(g.pins):
 		holder.heir.take(g)
 		return false
 	case !s.apart(holder.heir, g, grave):

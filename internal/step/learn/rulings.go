@@ -185,7 +185,7 @@ func (d *draft) mergeNamesakes(alias catalog.Order, cause ranking.Change) {
 	for _, e := range d.Events {
 		kind, own := kinds.Number(e.Kind), kinds.Number(named.Kind)
 		akin := kind == 0 || kind == own || (kinds.Set(named) | kinds.Related(own)).Has(kind)
-		near := e.Home() == nil || named.Home() == nil || named.Home().Distance(*e.Home()) <= max(2*townM, 1000*named.Reach.Km)
+		near := withinReach(named, &e)
 		called := slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return hasKey(alias.Names, n.Key) })
 		if len(e.Shape) == 0 && called && akin && near && e.ID != named.ID && d.shown(e.ID) == e.ID && !d.ruledApart(named.ID, e.ID) {
 			ids = append(ids, e.ID)
@@ -210,8 +210,10 @@ func (d *draft) eventsOf(r rules.Ruling) ([]catalog.ID, error) {
 		if err != nil {
 			return nil, err
 		}
-		if id = d.Heir(id); d.Find(id) == nil {
-			return nil, fmt.Errorf("there is no event %s, or it faded too long ago", text)
+		id = d.Heir(id)
+		d.fetch(id)
+		if delete(d.fromRegister, id); d.Find(id) == nil {
+			return nil, fmt.Errorf("there is no event %s, or it was never ranked and faded too long ago", text)
 		}
 		ids = append(ids, id)
 	}

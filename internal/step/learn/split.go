@@ -159,7 +159,7 @@ func (d *draft) partAgain(split catalog.Order) {
 	if whole.Called == part.Called {
 		whole.Called = split.Parts[0].Called
 	}
-	delete(d.Merged, part.ID)
+	d.undirect(part.ID)
 	d.remove(part.ID)
 	d.Events = append(d.Events, part)
 	slices.SortFunc(d.Events, byID)

@@ -33,7 +33,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
 	d.announceShifts(priors, taken, transfers, bar)
-	d.Events, d.Faded = nil, nil
+	var live, faded []catalog.Event
 	for _, p := range priors {
 		switch e := p.Event; {
 		case p.merged || p.ID == 0:
@@ -44,25 +44,33 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
 			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p, taken[p])
+			e.Anchors = d.anchorsOf(p, taken[p])
+			if words := s.kinds.Of(s.kinds.Number(e.Kind)).Words; len(words) > 0 {
+				e.Topic = words[0]
+			}
 			notePlacers(&e, taken[p])
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}
 			if d.mayLose(p) && !d.in.Reread {
-				e.Stale, e.Dropped = false, nil
+				e.Stale = false
 			}
 			if !d.growOnly || !p.live {
 				e.Aliases = s.readings.aliasesOf(&e)
 			}
-			d.Events = append(d.Events, e)
+			live = append(live, e)
+		case d.fromRegister[p.ID] && (d.growOnly || len(p.items) == 0):
 		case p.live:
 			e.FadedAt, e.Witnesses = d.in.Epoch, nil
 			fallthrough
 		default:
-			e.LingersUntil = d.lingersUntil(p)
-			d.Faded = append(d.Faded, e)
+			if e.LingersUntil = d.lingersUntil(p); e.LingersUntil == 0 {
+				e.Anchors = nil
+			}
+			faded = append(faded, e)
 		}
 	}
+	d.Events, d.Faded = live, faded
 }
 
 // lingersUntil returns the LingersUntil of an event that is not to be live. Only ranked ones linger. A
@@ -222,9 +230,12 @@ func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transf
 // an event that was there already takes nearly all, and otherwise as a split.
 func (d *draft) announceTransfer(t transfer, kept int) {
 	from, to := d.shown(t.from.ID), d.shown(t.to.ID)
+	// Reports that an event had only by an alias were never all there is to it.
+	own := count(t.items, func(it *item) bool { return !it.goesBy(t.from.foreign) })
+	takesAll := 3*kept < own && 3*own >= 2*len(t.from.counted)
 	switch {
 	case from == to, d.ruledApart(from, to) && d.isTold(t):
-	case t.to.live && !t.to.merged && !t.from.merged && 3*kept < len(t.items) && 3*len(t.items) >= 2*len(t.from.counted) && !d.ruledApart(from, to):
+	case t.to.live && !t.to.merged && !t.from.merged && takesAll && !d.ruledApart(from, to):
 		d.redirect(t.from.ID, t.to.ID)
 		d.noteTaken(t.to.next, &t.from.Event)
 		t.from.merged, t.to.Published = true, true
