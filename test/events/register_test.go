@@ -26,7 +26,7 @@ type trueEvent struct {
 // story is some troubles, and the aliases that make several of them one row.
 type story struct {
 	*scene
-	log func(string, ...any)
+	log      func(string, ...any)
 	troubles []*trueEvent
 	aliasOf  map[*trueEvent]*trueEvent
 	// mergedInto is what a reader of the announcements believes.

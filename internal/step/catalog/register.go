@@ -113,7 +113,7 @@ func (r *Register) Find(id ID) Record {
 	return Record{}
 }
 
-// Named yields the entries that have a name, as a key or as written. Later records may have replaced some.
+// Named yields the entries that have a name, as a key or as written. Their order is not defined.
 func (r *Register) Named(name string) iter.Seq[*Event] {
 	return r.under(nameKey(name), func(*Event) bool { return true })
 }
@@ -133,7 +133,8 @@ func (r *Register) under(key uint64, wanted func(*Event) bool) iter.Seq[*Event] 
 		for block := r; block != nil; block = block.earlier {
 			i, _ := slices.BinarySearchFunc(block.index, key, func(p posting, key uint64) int { return cmp.Compare(p.key, key) })
 			for ; i < len(block.index) && block.index[i].key == key; i++ {
-				if e := block.records[block.index[i].record].Event; wanted(e) && !yield(e) {
+				e := block.records[block.index[i].record].Event
+				if wanted(e) && r.Find(e.ID).Event == e && !yield(e) {
 					return
 				}
 			}

@@ -38,7 +38,9 @@ func (d *draft) knowAgain(s *sample, priors, newcomers []*prior) {
 	if len(hidden) == 0 {
 		return
 	}
-	faded := filter(priors, func(p *prior) bool { return !p.live && !p.merged && !p.returns && p.heir == nil && !s.ruled.Closed(p.ID) })
+	faded := filter(priors, func(p *prior) bool {
+		return !p.live && !p.merged && !p.returns && p.heir == nil && !s.ruled.Closed(p.ID)
+	})
 	entries := make([]catalog.Event, len(faded))
 	for i, p := range faded {
 		entries[i] = d.Aliased(p.Event)
