@@ -1,0 +1,178 @@
+package district
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/gosimple/unidecode"
+	"github.com/peterstace/simplefeatures/geom"
+
+	"crest/internal/base/jsonfile"
+	"crest/internal/model/geo"
+)
+
+// MaxFileBytes is the largest GeoJSON file that is read.
+const MaxFileBytes = 256 << 20
+
+var notInID = regexp.MustCompile(`[^a-z0-9]+`)
+
+type feature struct {
+	ID         any             `json:"id"`
+	Properties map[string]any  `json:"properties"`
+	Geometry   json.RawMessage `json:"geometry"`
+}
+
+// Read reads the GeoJSON file at path.
+func Read(path string) (*Map, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data, err := io.ReadAll(io.LimitReader(f, MaxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return Parse(path, data)
+}
+
+// Parse reads a FeatureCollection of polygons with the properties id and name. Features with the
+// same id and name are parts of one district. An error starts with path.
+func Parse(path string, data []byte) (*Map, error) {
+	if len(data) > MaxFileBytes {
+		return nil, fmt.Errorf("%s: it is over %d MB; simplify the borders", path, MaxFileBytes>>20)
+	}
+	if !utf8.Valid(data) {
+		return nil, fmt.Errorf("%s: it is not UTF-8 text; export the layer as GeoJSON in UTF-8", path)
+	}
+	var file struct {
+		Type     string    `json:"type"`
+		Features []feature `json:"features"`
+		feature
+	}
+	if err := jsonfile.Decode(path, data, &file); err != nil {
+		return nil, err
+	}
+	if file.Type == "Feature" {
+		file.Features = []feature{file.feature}
+	} else if file.Type != "FeatureCollection" {
+		return nil, fmt.Errorf("%s: its type is %.40q, not FeatureCollection; export the layer as GeoJSON", path, file.Type)
+	}
+	var districts []District
+	seen := map[[2]string]int{}
+	for i, f := range file.Features {
+		d, err := f.district()
+		if err != nil {
+			return nil, fmt.Errorf("%s: feature %d: %w", path, i+1, err)
+		}
+		if at, ok := seen[[2]string{d.ID, d.Name}]; ok {
+			districts[at].Polygons = append(districts[at].Polygons, d.Polygons...)
+		} else {
+			seen[[2]string{d.ID, d.Name}] = len(districts)
+			districts = append(districts, d)
+		}
+	}
+	m, err := New(districts)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func (f feature) district() (District, error) {
+	// A feature's own id that is a number counts rows, and changes when the layer is saved again.
+	ownID, _ := f.ID.(string)
+	id, name := cmp.Or(f.property("id"), ownID), f.property("name")
+	d := District{ID: cmp.Or(id, name), Name: cmp.Or(name, id)}
+	if d.ID == "" {
+		return d, fmt.Errorf("it has no property \"name\" or \"id\"; rename one of %.40q", slices.Sorted(maps.Keys(f.Properties)))
+	}
+	if !validID.MatchString(d.ID) {
+		d.ID = strings.Trim(notInID.ReplaceAllString(strings.ToLower(unidecode.Unidecode(d.ID)), "-"), "-")
+	}
+	if len(f.Geometry) == 0 || string(f.Geometry) == "null" {
+		return d, fmt.Errorf("%.80q has no geometry", d.Name)
+	}
+	// Real borders often touch or cross themselves, which does a count of crossings no harm.
+	shape, err := geom.UnmarshalGeoJSON(f.Geometry, geom.NoValidate{})
+	if err == nil {
+		d.Polygons, err = polygonsOf(shape)
+	}
+	if err != nil {
+		return d, fmt.Errorf("%.80q: %w", d.Name, err)
+	}
+	return d, nil
+}
+
+// property returns the first property with a value that is called key, in lower case or else in any.
+func (f feature) property(key string) string {
+	for _, k := range slices.Insert(slices.Sorted(maps.Keys(f.Properties)), 0, key) {
+		if !strings.EqualFold(k, key) {
+			continue
+		}
+		switch value := f.Properties[k].(type) {
+		case float64:
+			return strconv.FormatFloat(value, 'f', -1, 64)
+		case string:
+			if words := strings.Fields(value); len(words) > 0 {
+				return strings.Join(words, " ")
+			}
+		}
+	}
+	return ""
+}
+
+// polygonsOf ignores the points and lines that clipping leaves beside polygons.
+func polygonsOf(shape geom.Geometry) (polygons []Polygon, err error) {
+	for _, piece := range shape.Dump() {
+		if !piece.IsPolygon() || piece.IsEmpty() {
+			continue
+		}
+		var polygon Polygon
+		for _, points := range piece.MustAsPolygon().Coordinates() {
+			ring, err := ringOf(points)
+			if err != nil {
+				return nil, err
+			}
+			polygon = append(polygon, ring)
+		}
+		polygons = append(polygons, polygon)
+	}
+	if len(polygons) == 0 {
+		return nil, fmt.Errorf("its %s encloses no ground; give a Polygon or MultiPolygon", shape.Type())
+	}
+	return polygons, nil
+}
+
+func ringOf(points geom.Sequence) (ring Ring, err error) {
+	for i := range points.Length() {
+		p, next := points.GetXY(i), points.GetXY((i+1)%points.Length())
+		switch {
+		case geo.OnEarth(p.Y, p.X):
+		case geo.OnEarth(p.X, p.Y):
+			return nil, fmt.Errorf("[%g, %g] seems to have its latitude first; GeoJSON puts the longitude first", p.X, p.Y)
+		default:
+			return nil, fmt.Errorf("[%.10g, %.10g] is not in degrees; export the layer in WGS 84 (EPSG:4326)", p.X, p.Y)
+		}
+		if geo.OnEarth(next.Y, next.X) && math.Abs(p.X-next.X) > 180 {
+			return nil, errors.New("its border crosses the 180th meridian; cut it there into two polygons")
+		}
+		ring = append(ring, geo.FromDegrees(p.Y, p.X))
+	}
+	ring = slices.Compact(ring)
+	if last := len(ring) - 1; last > 0 && ring[last] == ring[0] {
+		ring = ring[:last]
+	}
+	return ring, nil
+}
