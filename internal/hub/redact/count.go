@@ -17,6 +17,8 @@ var (
 	plightAhead = regexp.MustCompile(`^ (?:` + strings.Join(countedPeople, "|") + `)(?: (?:are|were|still|están))* (\pL+)`)
 	// houseBehind matches a text that ends with a street that has had its number: "at 12 Elm Street,".
 	houseBehind = regexp.MustCompile(`\d+[a-z]? \p{Lu}\pL* (?:\p{Lu}\pL* )?(?i:` + strings.Join(ways, "|") + `)\.?[,:;] $`)
+	// remarkBehind matches a last clause that names nothing, by a writer who gives names capitals: "Sunrise Care Home: water inside,".
+	remarkBehind = regexp.MustCompile(`\pL \p{Lu}\p{Ll}+[,:;.](?: \p{Ll}+){2,}[,;] $`)
 )
 
 // sceneWords are the built-in words for a trouble, and for a sort of building.
@@ -54,6 +56,8 @@ func isHeadCount(before, after string) bool {
 		return pauses || gap == " "
 	case slices.Contains(buildings, last):
 		return pauses
+	case remarkBehind.MatchString(before):
+		return !slices.Contains(slices.Concat(ways, labels, numbered), last)
 	}
 	return houseBehind.MatchString(before)
 }
