@@ -50,7 +50,7 @@ func TestALinkToSendAnotherReportEndsWithItsSendersTurn(t *testing.T) {
 		if !cookies {
 			p.cookies = nil
 		}
-		another := p.send(p.open("/"), "other", "on", "text", "We are trapped on the roof").link("Send another report")
+		another := p.send(p.open("/?as=new"), "text", "We are trapped on the roof").link("Send another report")
 		receipt := p.send(p.open(another), "text", "Tree down")
 		p.holds(t, 2, 1)
 		p.open(receipt.link("Finish, and hide"))
@@ -71,5 +71,17 @@ func TestWithoutCookiesFinishClosesEachOfTheSendersReports(t *testing.T) {
 		p.open(last.link(leave))
 		expectPage(t, p.press(sendPath+"?do=withdraw", first), 410)
 		expectPage(t, p.press(sendPath+"?do=withdraw", p.send(p.open("/"), "text", "Tree down")), 201, "Taken back")
+	}
+}
+
+func TestAVolunteersOwnReportIsNotTheLastFamilys(t *testing.T) {
+	for _, browser := range browsers[:2] {
+		p := browser(start(t), 1)
+		own := p.send(p.open("/"), "text", "Tree down")
+		family := p.send(p.open(own.link("Send another")), "other", "on", "text", "They are trapped on the roof")
+		again := p.send(p.open(family.link("Send another")), "text", "We are all safe now")
+		if got := again.fields["reporter"]; got != own.fields["reporter"] || got == family.fields["reporter"] {
+			t.Errorf("it is saved as %s; the volunteer is %s, and the family %s", got, own.fields["reporter"], family.fields["reporter"])
+		}
 	}
 }

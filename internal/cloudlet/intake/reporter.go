@@ -73,10 +73,10 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
 	if query.Has("done") {
 		h.handOn(r)
 	}
-	f := page.Fields{ID: newName(), Reporter: h.renewCookie(w, r), Tag: h.tagFor(w, r), Turn: nextTurn(w, r)}
+	f := page.Fields{ID: newName(), Reporter: h.renewCookie(w, r), Tag: h.tagFor(w, r), Turn: nextTurn(w, r), Other: query.Has("other")}
 	switch as := query.Get("as"); {
 	case madeUp(as) != "" && !h.isClosed(as):
-		f.Reporter, f.Other = as, query.Has("other")
+		f.Reporter = as
 	case as != "":
 		f.Reporter, f.Other = newName(), true
 	case !h.Limiter.Sender(r).Exempt:

@@ -111,8 +111,8 @@ func (r Receipt) Finish(l Language) string { return r.named().Finish(l) }
 
 // Another is the address of a blank form for whoever sent this one.
 func (r Receipt) Another(l Language) string {
-	if r.ForOther {
-		return addressWith("/", "lang", string(l), "as", cmp.Or(r.As, "new"), "other", "on", "tag", r.Tag)
+	if r.ForOther { // It leaves out that person's name, since whoever takes the tick off speaks for themselves.
+		return addressWith("/", "lang", string(l), "other", "on", "tag", r.Tag)
 	}
 	return addressWith("/", "lang", string(l), "as", r.As, "tag", r.Tag)
 }
