@@ -20,8 +20,20 @@ func buttonOf(rows, says string) string {
 	return fmt.Sprintf("[...document.querySelectorAll(%q)].find((n) => n.innerText.includes(%q))?.querySelector('button')", rows, says)
 }
 
-// pointAt moves the real pointer onto an element, and returns where it is. Like a hand, it follows an element that moves meanwhile.
+// pointAt is restOn for a hand that stays on the mouse, however long a loaded machine takes over the next step.
 func (b *tab) pointAt(element string) (x, y float64) {
+	b.t.Helper()
+	b.keepUsing()
+	return b.restOn(element)
+}
+
+func (b *tab) keepUsing() {
+	b.t.Helper()
+	b.until("((stir) => (stir(), window.hand ??= setInterval(stir, 200)))(() => dispatchEvent(new Event('pointermove')))")
+}
+
+// restOn moves the real pointer onto an element, and returns where it is. Like a hand, it follows an element that moves meanwhile.
+func (b *tab) restOn(element string) (x, y float64) {
 	b.t.Helper()
 	b.until("%s", element)
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
@@ -136,7 +148,7 @@ func hanging(next http.Handler, hangs func(*http.Request) bool) http.Handler {
 
 func TestAPointerThatRestsDoesNotStopTheList(t *testing.T) {
 	h, b := openCalls(t, 2)
-	b.pointAt(buttonOf(".call", "C-p0-1"))
+	b.restOn(buttonOf(".call", "C-p0-1"))
 	h.Call("p0", apitest.Attic(3))
 	b.sees(".call", "C-p0-3")
 }
@@ -202,4 +214,16 @@ func TestADoubleClickIsOneClick(t *testing.T) {
 	b.do(chromedp.MouseClickXY(x, y, chromedp.ClickCount(2)))
 	b.until("/is acknowledged/.test($('#toast').innerText) && !/Nothing/.test($('#toast').innerText) && !$('#question').open")
 	wantStates(t, h, call.Open, call.Acknowledged)
+}
+
+func TestTheSecondOfADoubleClickNeitherConfirmsNorUndoes(t *testing.T) {
+	h, b := openCalls(t, 1)
+	const secondClickOn = "((n) => (n?.dispatchEvent(new MouseEvent('click', {detail: 2, bubbles: true, cancelable: true})), n))($(%q)) && (window.after = $(%q).innerText)"
+	b.click(".call button", "Acknowledge")
+	b.until(secondClickOn, "#toast p button", "#toast")
+	b.until("after.includes('is acknowledged')")
+	b.click(".call.acknowledged button", "Close")
+	b.until(secondClickOn, "#question .primary", "#question")
+	b.until("!after.includes('Waiting')")
+	wantStates(t, h, call.Acknowledged)
 }

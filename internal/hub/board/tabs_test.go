@@ -70,3 +70,20 @@ func TestABrowserWithoutSharedWorkersReadsItsOwnStream(t *testing.T) {
 	h.Publish(h.Next(1, 0))
 	b.sees("header", "Complete")
 }
+
+// Blocked cookies also block a page's storage and its shared workers.
+func TestABrowserThatBlocksCookiesShowsTheBoard(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 1)
+	b := open(t, h, "wrong")
+	b.sees("#refused", "refused")
+	must(chromedp.Call(b.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{
+		Source: "for (const name of ['sessionStorage', 'SharedWorker']) Object.defineProperty(window, name, {get() { throw new DOMException('denied', 'SecurityError') }})",
+	}))
+	b.do(chromedp.Reload())
+	b.until("$('#refused').hidden && $('#token').checkVisibility()")
+	b.visit("#token=wrong")
+	b.sees("#refused", "refused")
+	b.visit("#token=" + apitest.CommanderToken)
+	b.sees("header", "Partial")
+}

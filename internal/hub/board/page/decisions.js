@@ -1,6 +1,7 @@
 // Sending a commander's decisions, so that each is recorded once or not at all, and the commander learns which.
 
 import { isFinal } from "./hub.js";
+import { session } from "./session.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -19,12 +20,12 @@ export function tokenIsShared(board) {
 
 /** @param {Board} board */
 export function author(board) {
-  return (tokenIsShared(board) ? sessionStorage.getItem(authorKey) : board.status?.holder.name) ?? "";
+  return (tokenIsShared(board) ? session[authorKey] : board.status?.holder.name) ?? "";
 }
 
 /** @param {string} name who uses the shared token, or "" for nobody */
 export function setAuthor(name) {
-  sessionStorage.setItem(authorKey, name);
+  session[authorKey] = name;
 }
 
 /**

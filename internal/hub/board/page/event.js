@@ -126,7 +126,7 @@ function explanation(board, e) {
   const average = (score / weight / Math.max(reporters, 1)).toLocaleString([], { maximumFractionDigits: 1 });
   const gaps = [latest?.events[rank - 2], latest?.events[rank]].flatMap((other) => (other ? [gap(score, rank, other)] : []));
   return [
-    [`${count(reporters, "sender")} reported it through ${count(cloudlets, "cloudlet")}${span}. Each counts once, however often they write: ${worth}.`],
+    [`${count(reporters, "reporter")} told of it through ${count(cloudlets, "cloudlet")}${span}. A reporter is one device at one cloudlet, and counts once however often it writes: ${worth}.`],
     [make("strong", "", `Score ${score.toLocaleString()}`), ` = ${reporters.toLocaleString()} × ${average} on average${weight === 1 ? "" : ` × ${weight} for its kind`}.`],
     ...(e.disputed ? [[`The newest report of ${count(e.disputed, "other sender")} denies it, or says that it is over.`]] : []),
     ...gaps, ...missing,

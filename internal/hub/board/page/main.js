@@ -3,9 +3,11 @@
 import { Board } from "./board.js";
 import { setAuthor } from "./decisions.js";
 import { byId, inputById } from "./dom.js";
+import { session } from "./session.js";
 
 const tokenKey = "crest-token";
-const refusedKey = "crest-refused";
+// The window's name outlasts a reload in any browser.
+const refusedName = "crest-refused";
 /** @type {Board | undefined} */
 let board;
 
@@ -13,23 +15,23 @@ let board;
 /** @param {string | null} token */
 function useToken(token) {
   setAuthor("");
-  if (token) sessionStorage.setItem(tokenKey, token);
-  else sessionStorage.removeItem(tokenKey);
+  if (token) session[tokenKey] = token;
+  else delete session[tokenKey];
   if (board) location.reload();
   else begin();
 }
 
 function refused() {
-  sessionStorage.setItem(refusedKey, "yes");
+  window.name = refusedName;
   useToken(null);
 }
 
 function begin() {
-  const token = sessionStorage.getItem(tokenKey);
+  const token = session[tokenKey];
   byId("sign-in").hidden = !!token;
   byId("board").hidden = !token;
-  byId("refused").hidden = !sessionStorage.getItem(refusedKey);
-  sessionStorage.removeItem(refusedKey);
+  byId("refused").hidden = window.name !== refusedName;
+  window.name = "";
   if (token) board = new Board(token, refused);
   else byId("token").focus();
 }

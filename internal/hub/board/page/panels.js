@@ -1,6 +1,7 @@
 // The panels beside the ranking: who is missing, what is unresolved, and what changed.
 
 import { button, byId, isolated, make, refill, setText } from "./dom.js";
+import { session } from "./session.js";
 import { announcement, arrears, clock, count, duration, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -96,14 +97,14 @@ function showTotals(ranking) {
 function showRestore(board) {
   const restore = board.changes.findLast((c) => c.type === "restore");
   const band = byId("restore");
-  band.hidden = !restore || board.now - board.endOf(restore.epoch) > restoreMs || sessionStorage.getItem(restoreKey) === String(restore.seq);
+  band.hidden = !restore || board.now - board.endOf(restore.epoch) > restoreMs || session[restoreKey] === String(restore.seq);
   if (!restore || band.hidden || band.dataset.seq === String(restore.seq)) return;
   band.dataset.seq = String(restore.seq);
   band.replaceChildren(
     make("p", "grow", make("strong", "", `At ${clock(board.endOf(restore.epoch), board.now)} the hubs went back to an older record. `),
       "Recent merges and rulings may be gone; check them. ", isolated(restore.note ?? "")),
     button("I have read this", () => {
-      sessionStorage.setItem(restoreKey, String(restore.seq));
+      session[restoreKey] = String(restore.seq);
       band.hidden = true;
     }),
   );

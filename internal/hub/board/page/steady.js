@@ -95,9 +95,14 @@ export class Steadiness {
    */
   #check(event) {
     const { target, pageX: x, pageY: y, detail: clicks, timeStamp } = event;
-    const key = target instanceof Element && target.closest("button")?.closest("[data-key]")?.getAttribute("data-key");
+    const control = target instanceof Element ? target.closest("button") : null;
+    // The first click may have put another row, a question or an "Undo" under the pointer.
+    if (clicks > 1 && control?.closest("[data-key], dialog, #toast")) {
+      event.preventDefault();
+      return event.stopPropagation();
+    }
+    const key = control?.closest("[data-key]")?.getAttribute("data-key");
     if (!key || clicks === 0) return;
-    if (clicks > 1) return event.stopPropagation();
     const lately = this.#layouts.filter((l) => timeStamp - l.at < reactionMs).flatMap((l) => l.rows);
     if (!lately.some(({ key: other, box }) => other !== key && box.left <= x && x <= box.right && box.top <= y && y <= box.bottom)) return;
     event.stopPropagation();

@@ -2,6 +2,8 @@
 // connections to a hub, and a stream for each tab would leave none for requests.
 // This file is also the worker that the tabs share.
 
+import { blocksCookies } from "./session.js";
+
 /** @typedef {{url: string, token: string}} Source */
 /**
  * @typedef {{name: "status" | "ranking", data: string} | {name: "bytes"} | {name: "end", status?: number}} News
@@ -18,7 +20,7 @@ const goneMs = 30_000;
  * @param {Source} source
  */
 export function openStream(source) {
-  const port = "SharedWorker" in globalThis ? new SharedWorker("stream.js", { type: "module" }).port : servedHere();
+  const port = "SharedWorker" in globalThis && !blocksCookies ? new SharedWorker("stream.js", { type: "module" }).port : servedHere();
   port.postMessage(source);
   return port;
 }
