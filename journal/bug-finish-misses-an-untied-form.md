@@ -15,3 +15,5 @@ It stays open for a browser that caches nothing, or that opens the form at anoth
 
 **No fix for the rest.** Those requests are the same, byte for byte, as those of two phones of one make behind the gateway.
 Closing the first report would then keep a stranger from correcting a call, or from adding its address.
+
+**Outcome.** Fixed, by paying that price: in doubt, Finish closes the look-alike's report too. See [finish.md](finish.md). The test is no longer marked.
