@@ -91,6 +91,7 @@ type Alarm struct {
 	// scanning is held by the one session that reads the log, and guards the rest.
 	scanning sync.Mutex
 	callers  callers
+	unsent   unsent
 	// recallErr is why the callers could not be recalled at recallFailed.
 	recallErr    error
 	recallFailed time.Time
@@ -128,6 +129,7 @@ func New(o Options) *Alarm {
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]caller{}, map[uint64]span{}, map[uint64]time.Time{}
+	a.unsent.bySender = map[uint64][]written{}
 	a.complaints.Interval = time.Minute
 	return a
 }
@@ -254,13 +256,6 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
 		cost := c.Bytes() + min(c.More, maxDone)
-		if it.overtaker != 0 {
-			correction, err := a.lateCorrection(r, it, &c)
-			if err != nil {
-				return nil, err
-			}
-			b.Calls, cost = append(b.Calls, correction), cost+correction.Bytes()
-		}
 		if size += cost; longRun {
 			a.longRuns.ReserveN(now, min(cost+overhead, a.longRuns.Burst()))
 			overhead = 0

@@ -30,8 +30,10 @@ type bench struct {
 	link   context.Context
 }
 
-func newBench(t *testing.T, events ...catalog.Event) *bench {
-	log, err := store.Open(t.TempDir())
+func newBench(t *testing.T, events ...catalog.Event) *bench { return newBenchAt(t, "p1", events...) }
+
+func newBenchAt(t *testing.T, producer string, events ...catalog.Event) *bench {
+	log, err := store.Open(t.TempDir(), store.WithProducer(producer))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -41,7 +43,7 @@ func newBench(t *testing.T, events ...catalog.Event) *bench {
 	if err != nil {
 		t.Fatal(err)
 	}
-	b := &bench{T: t, Options: Options{"p1", log, config.Uplink{Kbps: 64, BudgetBytes: 240_000}, func() *rules.Rules { return r }, func() *tally.Scheme { return scheme }}}
+	b := &bench{T: t, Options: Options{producer, log, config.Uplink{Kbps: 64, BudgetBytes: 240_000}, func() *rules.Rules { return r }, func() *tally.Scheme { return scheme }}}
 	t.Cleanup(func() { b.alarm.scanning.Lock(); log.Close() })
 	b.restart()
 	return b

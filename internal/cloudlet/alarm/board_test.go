@@ -67,7 +67,26 @@ func newBoard(b *bench) *board {
 
 func (d *board) commit(batch *call.Batch) {
 	d.cursor.Advance(batch)
+	batch.Stamp(time.Now())
 	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: d.Producer, Batch: *batch}}}))
+}
+
+// neighbour returns another cloudlet of the same hub.
+func (d *board) neighbour() *board {
+	return &board{bench: newBenchAt(d.T, "p2"), journal: d.journal, hub: d.hub}
+}
+
+// export returns the first reports of the log, as they are carried to another cloudlet.
+func (b *bench) export(through uint64) (reports []report.Report) {
+	for seq := range through {
+		reports = append(reports, must(b.Log.Get(seq+1)).Report)
+	}
+	return reports
+}
+
+// setClock has the cloudlet hear that the hubs' time is so far from now.
+func (b *bench) setClock(ahead time.Duration) {
+	must(0, b.Log.SetClock(time.Now().Add(ahead), time.Now(), time.Millisecond))
 }
 
 // relink ends the link, and keeps the process.

@@ -82,7 +82,10 @@ func (c *callers) note(got *reading) {
 	}
 	known := c.byKey[sender]
 	if known.first == 0 || got.Seq < known.first {
-		known.first, known.firstAt = got.Seq, got.Received
+		known.first = got.Seq
+	}
+	if known.firstAt.IsZero() || got.Received.Before(known.firstAt) {
+		known.firstAt = got.Received
 	}
 	if got.Received.After(known.last) {
 		known.last = got.Received
@@ -130,24 +133,26 @@ func (c *callers) prune(now time.Time) {
 // callerOf reports whether a report's sender has called within FollowFor before it, here or elsewhere.
 func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ error) {
 	sender := call.SenderKey(got.Report.Reporter)
-	if sender == 0 {
+	if got.Report.Reporter == "" && got.Report.Contact == "" {
 		return caller{}, false, nil
 	}
-	from := got.Received.Add(-call.FollowFor)
-	if a.callers.since.IsZero() || from.Before(a.callers.since) {
-		if err := a.recall(r, from.Add(-time.Minute), got.Seq); err != nil {
-			return caller{}, false, err
-		}
+	if err := a.recall(r, got); err != nil {
+		return caller{}, false, err
 	}
+	from := got.Received.Add(-call.FollowFor)
 	known, called = a.callers.byKey[sender]
-	if called && known.first < got.Seq && known.last.After(from) {
+	isLater := known.first < got.Seq
+	if got.Report.CarriedTo(a.Producer) { // its seq says only when it was imported
+		isLater = isLater && !got.Received.Before(known.firstAt)
+	}
+	if called && isLater && known.last.After(from) {
 		var err error
 		if got.Over.Retracts() {
 			known.wroteSince, err = a.wroteSinceCalling(r, got, known.first)
 		}
 		return known, true, err
 	}
-	return caller{}, a.visitors.wrote(sender, got.Received), nil
+	return caller{}, a.visitors.wrote(sender, leadTime(&got.Saved)), nil
 }
 
 // wroteSinceCalling reports whether a sender's last message before got, but for other all-clears of a call, is no call. first is the seq of a call of theirs.
@@ -155,7 +160,7 @@ func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote b
 	const chunk = 200
 	for through, found := got.Seq-1, false; through >= first && !found; through -= min(through, chunk) {
 		err := a.reports.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
-			if saved.Report.Reporter != got.Report.Reporter {
+			if saved.Report.Reporter != got.Report.Reporter || !isMessage(&saved) {
 				return nil
 			}
 			earlier := r.read(a.stamped(saved))
@@ -172,22 +177,39 @@ func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote b
 	return wrote, nil
 }
 
-// recall notes the calls from a time on that come before a seq. After a failure it tries again only once in a retryPause.
-func (a *Alarm) recall(r reader, from time.Time, before uint64) error {
+// recall notes the calls that a report may follow, unless it has. After a failure it tries again only once in a retryPause.
+func (a *Alarm) recall(r reader, next *reading) error {
+	from := next.Received.Add(-call.FollowFor)
+	if !a.callers.since.IsZero() && !from.Before(a.callers.since) {
+		return nil
+	}
 	if a.recallErr != nil && time.Since(a.recallFailed) < retryPause {
 		return a.recallErr
 	}
-	a.recallErr = a.scanSince(from, before-1, func(saved store.Saved) {
-		if saved.Report.Reporter == "" {
+	var others []*reading
+	from = from.Add(-time.Minute)
+	a.recallErr = a.scanSince(from, next.Seq-1, func(saved store.Saved) {
+		if saved.Report.Reporter+saved.Report.Contact == "" || !isMessage(&saved) {
 			return
 		}
-		if got := r.read(a.stamped(saved)); got.Danger {
-			a.callers.note(got)
+		got := r.read(a.stamped(saved))
+		if got.Danger {
+			a.noteCall(r, got)
+			return
+		}
+		if next.Received.Sub(got.Received) <= call.LeadIn {
+			a.unsent.note(&got.Saved)
+		}
+		if fromForm(got) {
+			others = append(others, got)
 		}
 	})
 	if a.recallErr != nil {
 		a.recallFailed = time.Now()
 		return a.recallErr
+	}
+	for _, got := range others {
+		a.returnsUnderNewName(r, got)
 	}
 	a.callers.since = from
 	return nil
@@ -223,11 +245,11 @@ type visitors struct {
 	pruned time.Time
 }
 
-// span is when a device's reports follow its calls.
+// span is when a device's reports go with its calls.
 type span struct{ from, until time.Time }
 
 func spanOf(called time.Time) span {
-	return span{called.Add(-stampSlack), called.Add(call.FollowFor + call.RetellAfter)}
+	return span{called.Add(-call.LeadIn - stampSlack), called.Add(call.FollowFor + call.RetellAfter)}
 }
 
 // with returns the span that has both. s may be zero.
@@ -243,13 +265,6 @@ func (v *visitors) wrote(sender uint64, at time.Time) bool {
 	defer v.mu.Unlock()
 	s, known := v.byKey[sender]
 	return known && !at.Before(s.from) && at.Before(s.until)
-}
-
-// calledBefore reports whether a hub has told of a sender's call in an earlier second than that of a time.
-func (v *visitors) calledBefore(sender uint64, at time.Time) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.byKey[sender].from.Before(spanOf(at.Truncate(time.Second)).from)
 }
 
 // add returns the earliest time from which the callers' reports follow their calls.
@@ -312,37 +327,33 @@ func (a *Alarm) Hear(question []byte) ([]byte, error) {
 	return answer.Encode(), err
 }
 
-// wordsOfVisitors notes some callers, and returns the time of each report that they have written here since, by seq.
-// It leaves out those that follow a call in this log, which are sent in any case.
+// wordsOfVisitors notes some callers, and returns the time of each report here that goes with their calls, by seq.
+// It leaves out calls, and the words that follow a call in this log, which are sent in any case.
 func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error) {
+	named, early, r := map[uint64]bool{}, map[uint64]time.Time{}, a.reader()
+	for _, c := range list {
+		named[c.Sender] = true
+	}
 	type message struct {
-		seq    uint64
-		at     time.Time
+		written
+		sender uint64
 		isCall bool
 	}
-	written, early, r := map[uint64][]message{}, map[uint64]time.Time{}, a.reader()
-	for _, c := range list {
-		written[c.Sender] = nil
-	}
+	var theirs []message
 	err := a.scanSince(a.visitors.add(list, a.now()), a.reports.Head(), func(saved store.Saved) {
-		sender := call.SenderKey(saved.Report.Reporter)
-		if _, named := written[sender]; named {
-			written[sender] = append(written[sender], message{saved.Seq, a.stamped(saved).Received, r.read(saved).Danger})
+		saved = a.stamped(saved)
+		isTheirs := func(name uint64) bool { return named[name] && a.visitors.wrote(name, leadTime(&saved)) }
+		if slices.ContainsFunc(namesOf(&saved.Report), isTheirs) {
+			theirs = append(theirs, message{written{saved.Seq, saved.Received}, call.SenderKey(saved.Report.Reporter), r.read(saved).Danger})
 		}
 	})
-	for sender, reports := range written {
-		slices.SortFunc(reports, func(a, b message) int { return cmp.Compare(a.seq, b.seq) })
-		// What comes before their first call of all follows none, however close their stamps are.
-		if i := slices.IndexFunc(reports, func(m message) bool { return m.isCall }); i > 0 && !a.visitors.calledBefore(sender, reports[i].at) {
-			reports = reports[i:]
-		}
-		var called time.Time
-		for _, m := range reports {
-			if m.isCall {
-				called = m.at
-			} else if m.at.Sub(called) >= call.FollowFor && a.visitors.wrote(sender, m.at) {
-				early[m.seq] = m.at
-			}
+	slices.SortFunc(theirs, func(a, b message) int { return cmp.Compare(a.seq, b.seq) })
+	called := map[uint64]time.Time{}
+	for _, m := range theirs {
+		if m.isCall {
+			called[m.sender] = m.at
+		} else if m.sender == 0 || m.at.Sub(called[m.sender]) >= call.FollowFor {
+			early[m.seq] = m.at
 		}
 	}
 	return early, err
@@ -365,8 +376,11 @@ func (a *Alarm) now() time.Time {
 	return time.Now()
 }
 
-// stamped takes a report that has no time yet to be new.
+// stamped takes a report that has no time yet to be new, and gives one that was carried here the time at which it was written.
 func (a *Alarm) stamped(saved store.Saved) store.Saved {
+	if saved.Report.CarriedTo(a.Producer) {
+		saved.Received = saved.Report.Origin.Latest
+	}
 	if saved.Received.IsZero() {
 		saved.Received = a.now()
 	}

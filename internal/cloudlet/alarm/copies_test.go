@@ -7,34 +7,29 @@ import (
 	"crest/internal/model/report"
 )
 
-func TestOnlyWhatTellsOneReportFromAnotherMakesACallACopy(t *testing.T) {
+func TestOnlyItsOriginMakesACallACopy(t *testing.T) {
 	const morning, noon, day = "2027-01-06T09:10:00Z", "2027-01-07T11:45:00Z", "2027-01-06T00:00:00Z"
 	row := func(id, reporter, at string) report.Report {
 		return report.Report{ID: id, Reporter: reporter, Time: at, Text: "Chest pain, needs ambulance", Danger: true, Relayed: true}
 	}
 	at := func(place string) report.Report { r := row("1", "", ""); r.Place = place; return r }
 	derived, random := report.RowPrefix+"a1e1e82d3f7df36e07511026", "5f0c2a9e-77b1-4c0e"
-	for name, c := range map[string]struct {
-		first, second report.Report
-		rows          int
-	}{
-		"two times":       {row("1", "desk", morning), row("1", "desk", noon), 2},
-		"no time":         {row("1", "", ""), row("1", "", ""), 2},
-		"only a day":      {row("1", "", day), row("1", "", day), 2},
-		"no id":           {row(derived, "", ""), row(derived, "", ""), 2},
-		"a room":          {at("Gym 2"), at("Gym 2"), 2},
-		"an address":      {at("14 Elm St"), at("14 Elm St"), 1},
-		"the same minute": {row("1", "", morning), row("1", "", morning), 1},
-		"the same sender": {row("1", "ana", ""), row("1", "ana", ""), 1},
-		"a long id":       {row(random, "", ""), row(random, "", ""), 1},
+	for name, alike := range map[string][2]report.Report{
+		"two times":       {row("1", "desk", morning), row("1", "desk", noon)},
+		"no time":         {row("1", "", ""), row("1", "", "")},
+		"only a day":      {row("1", "", day), row("1", "", day)},
+		"no id":           {row(derived, "", ""), row(derived, "", "")},
+		"a room":          {at("Gym 2"), at("Gym 2")},
+		"an address":      {at("14 Elm St"), at("14 Elm St")},
+		"the same minute": {row("1", "", morning), row("1", "", morning)},
+		"the same sender": {row("1", "ana", ""), row("1", "ana", "")},
+		"a long id":       {row(random, "", ""), row(random, "", "")},
 	} {
-		d, other := newBoard(newBench(t)), newBench(t)
-		other.Producer = "p2"
-		other.restart()
-		other.save(c.first)
-		d.deliver(other.Producer, other.drain()...)
-		if rows := d.saveEach(c.second); len(rows) != c.rows {
-			t.Errorf("%s: the rows are %s", name, summary(rows))
+		d := newBoard(newBench(t))
+		other := d.neighbour()
+		d.saveEach(alike[0])
+		if rows := other.saveEach(alike[1]); len(rows) != 2 || summary(other.saveEach(d.export(1)...)) != summary(rows) {
+			t.Errorf("%s: the rows were %s, and with a carried copy are %s", name, summary(rows), summary(d.rows()))
 		}
 	}
 }
@@ -48,11 +43,11 @@ func TestAPleaThatOvertookWhatItCorrectsEndsNothing(t *testing.T) {
 		d.saveEach(correction)
 		rows, found := d.saveEach(withID("m0", "", ticks("a", atElm, "555 0101"))), false
 		for _, row := range rows {
-			if found = found || row.Name == place && row.Contact == "555 0101" && strings.HasPrefix(row.LatestText, onTheRoof); row.AllClear {
+			if found = found || row.Name == place && row.Contact == "555 0101" && strings.HasPrefix(row.Text, onTheRoof); row.AllClear {
 				t.Error("the rows are", summary(rows))
 			}
 		}
-		if !found || len(rows) > 2 {
+		if !found || len(rows) > 1 {
 			t.Errorf("no row has %s, the contact and the plea: %s", place, summary(rows))
 		}
 	}

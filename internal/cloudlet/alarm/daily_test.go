@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,14 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+// inMemory is the reports of a whole fleet, as one log.
+type inMemory struct {
+	*store.Store
+	saved []store.Saved
+}
+
+func (m *inMemory) Get(seq uint64) (store.Saved, error) { return m.saved[seq-1], nil }
 
 // BenchmarkDaily puts half an hour of the daily case through the cloudlets' queues and the hub's register,
 // in virtual time, and says for each epoch how many calls travel and how many rows they make.
@@ -51,6 +60,9 @@ func BenchmarkDaily(b *testing.B) {
 
 	queues, waiting, words := map[string]*queue{}, map[uint64]call.Call{}, tally.NewReader(r)
 	alarms, said := map[string]*Alarm{}, map[call.Word]int{}
+	empty := must(store.Open(b.TempDir()))
+	defer empty.Close()
+	log := &inMemory{Store: empty}
 	var entry call.Entry
 	var seq uint64
 	var epoch int64
@@ -93,12 +105,15 @@ func BenchmarkDaily(b *testing.B) {
 			queues[report.Producer] = newQueue(options.Epoch)
 		}
 		if alarms[report.Producer] == nil {
-			alarms[report.Producer] = New(Options{Rules: func() *rules.Rules { return r }})
+			alarms[report.Producer] = New(Options{Producer: report.Producer, Log: empty, Rules: func() *rules.Rules { return r }})
+			alarms[report.Producer].reports = log
 		}
 		a, got := alarms[report.Producer], reader.read(store.Saved{Seq: seq, Report: report.Report, Received: report.Received})
-		got.Report.Corrects, a.callers.since = 0, time.Unix(1, 0) // there is no log to look back in
-		if got.Danger {
-			a.callers.note(got)
+		got.Report.Corrects, got.Report.CorrectsID, a.callers.since = 0, "", time.Unix(1, 0) // there is no log to look back in
+		origin := &got.Report.Origin
+		origin.ID.Producer, origin.ID.Counter, origin.Earliest, origin.Latest = report.Producer, seq, report.Received, report.Received
+		if log.saved = append(log.saved, got.Saved); got.Danger {
+			a.noteCall(reader, got)
 		}
 		if w := must(a.wordOf(reader, got)); w != nil {
 			c := reader.callWith(got, w)
@@ -106,7 +121,15 @@ func BenchmarkDaily(b *testing.B) {
 				crowd++
 			}
 			said[w.says]++
-			queues[report.Producer].add(&c, false, 0, report.Received)
+			earlier := slices.DeleteFunc(a.wordsBefore(reader, got, w), func(it *item) bool { return waiting[it.seq].Seq != 0 })
+			for _, it := range earlier {
+				waiting[it.seq] = reader.callWith(reader.read(log.saved[it.seq-1]), &it.word)
+				said[it.says]++
+			}
+			q := queues[report.Producer]
+			q.precede(q.add(&c, false, 0, report.Received), earlier)
+		} else {
+			a.unsent.note(&got.Saved)
 		}
 		send(report.Producer, report.Received)
 	}

@@ -1,12 +1,13 @@
 package alarm
 
 import (
-	"errors"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
+	"crest/internal/cloudlet/store"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -46,9 +47,9 @@ func TestGoodNewsWithoutASureTimeGivesWayToAnotherCloudlet(t *testing.T) {
 
 func TestACarriedWithdrawalMarksACallWhoseLastWordWasHeld(t *testing.T) {
 	d, plea, word, takenBack := newBoard(newBench(t)), from(1, call.Danger, trapped), from(2, call.FollowUp, "hurry"), from(9, call.TakenBack, "")
-	plea.Origin, word.Origin, plea.Seq, word.Seq = 7, 8, 0, 0
+	plea.Seq, word.Seq = 0, 0
 	d.deliver("retired", plea, word)
-	plea.Key, plea.Seq, plea.Relayed, word.Key, word.Seq, word.Relayed, takenBack.Corrects = 11, 1, true, 12, 2, true, 11
+	plea.Seq, word.Seq, takenBack.Corrects = 1, 2, plea.Key
 	if d.deliver("other", plea, word, takenBack); summary(d.rows()) != "ope|||3 clear" {
 		t.Error("the rows are", summary(d.rows()))
 	}
@@ -58,50 +59,133 @@ func (d *board) hearOf(reporter string, called time.Time) {
 	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey(reporter), At: called}}}).Encode()))
 }
 
-func TestAWordJustBeforeACloudletsOwnCallDoesNotFollowIt(t *testing.T) {
-	for earlier, want := range map[time.Duration]int{0: 1, time.Minute: 2} { // the second has called elsewhere before
+func TestAWordJustBeforeACallIsShownAndFillsNothing(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
 		d := newBoard(newBench(t))
-		must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
-		d.save(says("a", "We are at 12 Oak Street", ""), ticks("a", "We left home and are trapped in our car", ""))
-		d.hearOf("a", d.settle()[0].Received.Add(-earlier))
-		if row := d.settle()[0]; len(row.History) != want {
-			t.Errorf("after a call %v earlier the row is %s", earlier, summary(d.rows()))
+		d.setClock(0)
+		d.saveEach(says("a", "We are at 12 Oak Street", ""), says("b", "We are at 14 Oak Street", ""))
+		if restarts {
+			d.restart()
+		}
+		d.save(ticks("a", "We left home and are trapped in our car", ""))
+		d.next() // this batch is lost
+		d.relink()
+		d.hearOf("a", d.settle()[0].Received)
+		if got := summary(byID(d.settle())); got != "ope|12 Oak Street||1, ope|||2" {
+			t.Errorf("with a restart %v, the rows are %s", restarts, got)
 		}
 	}
 }
 
-// A phone writes, and then calls. That is closed, and its cloudlet's export is imported at another.
-func TestCarriedWordsFromBeforeACallChangeNothing(t *testing.T) {
-	carry := func(text string, callComesLate bool) error {
-		retired, d := newBoard(newBench(t)), newBoard(newBench(t))
-		sent := []report.Report{withID("1", "", says("a", text, "555 0101")), withID("2", "", ticks("a", trapped, "555 0101"))}
-		retired.save(sent...)
-		original := retired.drain()[0]
-		original.Key, original.Received = 1, time.Now().Add(-time.Minute)
-		d.deliver("retired", original)
-		must(0, d.decide(d.settle()[0], call.Closed))
-		d.hearOf("a", original.Received)
-		sent[0].Relayed, sent[1].Relayed = true, true
-		if callComesLate {
-			d.saveEach(sent[0])
-		} else {
-			d.relink() // so that both are read before either goes
+func byID(rows []calls.Row) []calls.Row {
+	slices.SortFunc(rows, func(a, b calls.Row) int { return strings.Compare(a.ID, b.ID) })
+	return rows
+}
+
+func TestThePartsOfATextReachARowInEitherOrder(t *testing.T) {
+	plea, address := says("a", "(1/2) We are trapped in the attic, three of us with a baby, the address is", ""), says("a", "(2/2) 40 Tern Road, the yellow house behind the bakery", "")
+	for name, play := range map[string]func(d, other *board) []calls.Row{
+		"in order":      func(d, _ *board) []calls.Row { return d.saveEach(plea, address) },
+		"the other way": func(d, _ *board) []calls.Row { return d.saveEach(address, plea) },
+		"at two cloudlets": func(d, other *board) []calls.Row {
+			other.saveEach(address)
+			d.setClock(time.Minute)
+			other.hearOf("a", d.saveEach(plea)[0].Received)
+			return other.settle()
+		},
+	} {
+		d := newBoard(newBench(t))
+		other := d.neighbour()
+		other.setClock(0)
+		rows := play(d, other)
+		called := rows[slices.IndexFunc(rows, func(row calls.Row) bool { return row.Calls == 1 })]
+		if len(called.History) != 2 || !slices.ContainsFunc(rows, func(row calls.Row) bool { return row.Name == "40 Tern Road" && row.Follows == called.ID }) {
+			t.Errorf("%s: the rows are %s", name, summary(rows))
 		}
-		rows := d.saveEach(sent...)
-		row := rows[slices.IndexFunc(rows, func(row calls.Row) bool { return row.Calls > 0 })]
-		if row.Name != "" || row.LatestText != "" || row.AllClear {
-			t.Errorf("after %q the call's row is %+v", text, row)
-		}
-		if len(rows) != 1 || row.State != call.Closed {
-			return errors.New(summary(rows))
-		}
-		return nil
 	}
-	for _, text := range []string{"We are safe, everyone is fine", "The power is out", "We are at 12 Oak Street"} {
-		if err := carry(text, false); err != nil {
-			t.Errorf("after %q the rows are %v", text, err)
+}
+
+func TestAHouseholdThatWritesUnderANewNameReachesARow(t *testing.T) {
+	const phone, waiting = "504 555 0101", "Nobody has come yet"
+	form := func(session, text, place, contact string) report.Report {
+		return report.Report{Reporter: report.FormPrefix + session, Text: text, Place: place, Contact: contact}
+	}
+	const first = "ack|12 Elm Street|" + phone + "|1"
+	type reports = []report.Report
+	for name, c := range map[string]struct {
+		later reports
+		want  string
+	}{
+		"the address and the phone": {reports{form("b", waiting, "12 Elm Street", "+1 (504) 555-0101")}, "ope|12 Elm Street|" + phone + "|2"},
+		"and then neither":          {reports{form("b", waiting, "12 Elm Street", phone), form("b", "hello?", "", "")}, "ope|12 Elm Street|" + phone + "|3"},
+		"the phone":                 {reports{says("borrowed", waiting, phone)}, first + ", ope||" + phone + "|1"},
+		"the phone, and no name":    {reports{says("", waiting, phone)}, first + ", ope||" + phone + "|1"},
+		"the address":               {reports{form("b", waiting, "12 Elm St", "")}, first + ", ope|12 Elm St||1"},
+		"a witness of a hazard":     {reports{form("b", "A tree is down across the road", "12 Elm Street", "")}, first},
+		"a stranger":                {reports{form("b", waiting, "14 Elm Street", "504 555 0199")}, first},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			d := newBoard(newBench(t))
+			must(0, d.decide(d.saveEach(form("a", trapped, "12 Elm Street", phone))[0], call.Acknowledged))
+			for _, r := range c.later {
+				d.restart()
+				d.saveEach(r)
+			}
+			if got := summary(d.rows()); got != c.want {
+				t.Errorf("got %s, want %s", got, c.want)
+			}
+		})
+	}
+	d := newBoard(newBench(t))
+	other := d.neighbour()
+	d.saveEach(form("a", trapped, "12 Elm Street", phone))
+	other.saveEach(form("b", waiting, "12 Elm Street", phone))
+	must(other.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.ContactKey(phone), At: time.Now()}}}).Encode()))
+	if got := summary(other.settle()); got != "ope|12 Elm Street|"+phone+"|2" {
+		t.Error("from another cloudlet the rows are", got)
+	}
+}
+
+// A phone writes, and calls at once or an hour later. That is closed, and its cloudlet's export is imported at another.
+func TestCarriedWordsFromBeforeACallChangeNothing(t *testing.T) {
+	for way := range 12 {
+		text, callComesLate, gap := []string{"We are safe, everyone is fine", "The power is out", "We are at 12 Oak Street"}[way/4], way%2 == 0, time.Duration(way/2%2)*time.Hour
+		d := newBoard(newBench(t))
+		other, word := d.neighbour(), says("a", text, "555 0101")
+		d.setClock(0)
+		other.setClock(0)
+		word.Origin = report.Origin{ID: report.OriginID{Producer: "p0", Boot: 1, Counter: 1}, Earliest: time.Now().Add(-gap), Latest: time.Now().Add(-gap)}
+		for _, row := range d.saveEach(word, ticks("a", trapped, "555 0101")) {
+			must(0, d.decide(row, call.Closed))
 		}
-		knownbug.Always(t, "carried-words-reopen", carry(text, true))
+		was, sent := other.settle(), d.export(2)
+		other.hearOf("a", time.Now())
+		if callComesLate {
+			other.saveEach(sent[0])
+		}
+		if rows := other.saveEach(sent...); !reflect.DeepEqual(rows, was) {
+			t.Errorf("after %q the rows are %s, and were %s", text, summary(rows), summary(was))
+		}
+	}
+}
+
+func TestACorrectionReachesItsRowFromAnotherCloudletAtAnyAge(t *testing.T) {
+	for want, later := range map[string][]report.Report{
+		"ope|21 Elm Street||2":       {withID("2", "1", says("a", "Sorry, it is 21 Elm Street", ""))},
+		"ope|23 Elm Street||3":       {withID("2", "1", says("a", "Sorry, it is 21 Elm Street", "")), withID("3", "2", says("a", "No, 23 Elm Street", ""))},
+		"ope|40 Oak Avenue||2":       {withID("2", "1", ticks("a", "We are trapped at 40 Oak Avenue", ""))},
+		"ope|12 Elm Street||2 clear": {withID("2", "1", report.Report{Reporter: "a", Withdraws: true})},
+		"clo|12 Elm Street||1":       {withID("2", "1", says("b", "The tree is at 5 Oak Street", ""))},
+	} {
+		d := newBoard(newBench(t))
+		other := d.neighbour() // no hub tells it of so old a call
+		d.setClock(-48 * time.Hour)
+		other.setClock(0)
+		must(0, d.decide(d.saveEach(withID("1", "", ticks("a", atElm, "")))[0], call.Closed))
+		if got := summary(other.saveEach(later...)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }
 
@@ -137,7 +221,7 @@ func TestAnOlderFileThatIsImportedLaterFillsNoRow(t *testing.T) {
 
 func TestAnOldAllClearThatBroughtAContactMarksNothing(t *testing.T) {
 	d := newBoard(newBench(t))
-	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", "555 0102"))
+	d.saveOld(ticks("a", trapped, ""), says("a", "We have been rescued", "555 0102"))
 	d.readByFormat4(call.Danger, call.AllClear)
 	if rows := d.settle(); slices.ContainsFunc(rows, isMarked) {
 		t.Error("the rows are", summary(rows))
@@ -146,16 +230,16 @@ func TestAnOldAllClearThatBroughtAContactMarksNothing(t *testing.T) {
 
 // The remark was written before the plea, in a boot that heard no hub, and so is stamped after it.
 func TestARemarkOfAnUnheardBootIsNotTheNewestWord(t *testing.T) {
-	d, first, plea := newBoard(newBench(t)), from(1, call.Danger, trapped), from(5, call.Danger, onTheRoof)
-	first.Contact, plea.Contact = "555 0101", "555 0101"
-	d.deliver("p0", first)
-	d.deliver("p1", plea)
-	d.deliver("p0", from(9, call.FollowUp, "there are four of us"))
-	var wrong error
-	if rows := d.rows(); len(rows) != 1 || rows[0].State != call.Open || rows[0].AllClear {
-		t.Error("the rows are", summary(rows))
-	} else if rows[0].LatestText != onTheRoof {
-		wrong = errors.New(words(rows))
+	const remark = "there are four of us"
+	for earliest, want := range map[int]string{2: onTheRoof, 6: remark} {
+		d, first, plea := newBoard(newBench(t)), from(1, call.Danger, trapped), from(5, call.Danger, onTheRoof)
+		first.Contact, plea.Contact = "555 0101", "555 0101"
+		r, saved := d.alarm.reader(), store.Saved{Seq: 9, Report: says("a", remark, "")}
+		saved.Report.Origin = report.Origin{ID: report.OriginID{Producer: "p0", Counter: 9}, Earliest: from(earliest, 0, "").Received, Latest: from(20, 0, "").Received}
+		d.deliver("p0", first, r.call(r.read(saved), call.FollowUp))
+		alone := words(d.rows())
+		if d.deliver("p1", plea); alone != trapped+"|"+remark || words(d.rows()) != trapped+"|"+want || d.rows()[0].State != call.Open {
+			t.Errorf("the rows were %s, and are %s", alone, words(d.rows()))
+		}
 	}
-	knownbug.Always(t, "rebooted-word-passes-for-newest", wrong)
 }

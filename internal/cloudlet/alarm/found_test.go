@@ -57,7 +57,7 @@ func TestWhatFindsACallerIsOnARow(t *testing.T) {
 
 		"a withdrawal comes first": {reports{withID("2", "1", report.Report{Reporter: "a", Withdraws: true}), withID("1", "", ticks("a", elm, ""))}, "12 Elm Street|0| clear"},
 		"a correction comes first": {
-			reports{withID("2", "1", ticks("a", "We are trapped at 21 Elm Street", "")), withID("1", "", ticks("a", elm, ""))}, "21 Elm Street|0|, 21 Elm Street|0|"},
+			reports{withID("2", "1", ticks("a", "We are trapped at 21 Elm Street", "")), withID("1", "", ticks("a", elm, ""))}, "21 Elm Street|0|"},
 		"an addition comes first": {reports{withID("2", "1", says("a", "18 Cypress Lane", "1")), withID("1", "", ticks("a", trapped, ""))}, "18 Cypress Lane|0|1"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -90,30 +90,21 @@ func (d *board) byFormat4(e *call.Entry) {
 	d.journal.entries, d.journal.changed = append(d.journal.entries, e), make(chan struct{})
 }
 
-// sentByFormat4 delivers a whole log, which must hold only calls, under the keys of that format.
+// sentByFormat4 delivers a whole log, which must hold only calls, as that format did.
 func (d *board) sentByFormat4() {
-	batch, r := call.Batch{Through: d.alarm.mark(d.Log.Head())}, d.alarm.reader()
-	for seq := range d.Log.Head() {
-		saved := must(d.Log.Get(seq + 1))
-		c := r.call(r.read(saved), call.Danger)
-		if c.Key = format4KeyOf(d.Producer, saved); saved.Report.Corrects != 0 {
-			c.Corrects = batch.Calls[saved.Report.Corrects-1].Key
-		}
-		batch.Calls = append(batch.Calls, c)
-	}
-	d.cursor.Advance(&batch)
-	d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: d.Producer, Batch: batch}}})
+	d.readByFormat4(make([]call.Word, d.Log.Head())...)
+	d.cursor.Reread = call.Mark{}
 }
 
 func TestAnUpgradeOpensARowOnlyForWhatFindsItsCaller(t *testing.T) {
 	d := newBoard(newBench(t))
-	d.save(ticks("a", trapped, ""), ticks("b", trapped, ""), ticks("c", trapped, ""), ticks("d", trapped, ""))
+	d.saveOld(ticks("a", trapped, ""), ticks("b", trapped, ""), ticks("c", trapped, ""), ticks("d", trapped, ""))
 	d.sentByFormat4()
 	closedAt := time.Now()
 	for _, row := range d.rows() {
 		d.byFormat4(&call.Entry{At: closedAt, Decision: &call.Decision{ID: row.ID, State: call.Closed}})
 	}
-	d.save(says("a", "Thank you so much", ""), says("b", "A tree is down across the road at 14 Elm Street", ""), says("c", "18 Cypress Lane", ""), says("d", "nobody came", ""))
+	d.saveOld(says("a", "Thank you so much", ""), says("b", "A tree is down across the road at 14 Elm Street", ""), says("c", "18 Cypress Lane", ""), says("d", "nobody came", ""))
 	for d.cursor.Marks[0].Seq < d.Log.Head() {
 		batch := d.next()
 		for i, c := range batch.Calls {
@@ -131,8 +122,8 @@ func TestAnUpgradeOpensARowOnlyForWhatFindsItsCaller(t *testing.T) {
 func TestCorrectionsReachTheCallsOfFormat4(t *testing.T) {
 	const elm, fir = "We are trapped at 12 Elm Street", "We are trapped at 99 Fir Street"
 	d := newBoard(newBench(t))
-	d.save(withID("1", "", ticks("a", elm, "")))
-	d.save(withID("2", "", correcting(1, ticks("a", elm+", 3 kids", ""))), ticks("b", trapped, ""), ticks("c", "We are trapped at 5 Oak Street", ""))
+	d.saveOld(withID("1", "", ticks("a", elm, "")))
+	d.saveOld(withID("2", "", correcting(1, ticks("a", elm+", 3 kids", ""))), ticks("b", trapped, ""), ticks("c", "We are trapped at 5 Oak Street", ""))
 	d.sentByFormat4()
 	d.save(correcting(2, report.Report{Reporter: "a", Withdraws: true}), correcting(3, report.Report{Reporter: "b", Withdraws: true}), correcting(4, ticks("c", fir, "")))
 	if got := whereabouts(d.settle()); got != "12 Elm Street|0| clear, |0| clear, 99 Fir Street|0|" {
@@ -146,7 +137,8 @@ func TestOneNameAtTwoCloudletsJoinsNoTwoTowns(t *testing.T) {
 	d.settle()
 	r := d.alarm.reader()
 	far := r.call(r.read(must(d.Log.Get(1))), call.Danger)
-	far.Seq, far.Key, far.Text = 8, 8, "Elderly man stuck in bed, 12 Main Street"
+	far.Received = time.Now()
+	far.Origin.Producer, far.Seq, far.Key, far.Text = "far", 8, 8, "Elderly man stuck in bed, 12 Main Street"
 	asks := call.Call{Seq: 9, Key: 9, Received: far.Received, Says: call.FollowUp, Reporter: "tablet", Text: "Where can I charge my phone?", Where: call.Where{PrecisionM: 500, AtSite: true}}
 	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "far", Batch: call.Batch{Calls: []call.Call{far, asks}}}}}))
 	if got := whereabouts(d.rows()); got != "12 Main Street|0|, |0|, 12 Main Street|0|" {

@@ -104,3 +104,15 @@ func TestAHeldCallSaysHowLongItHasWaited(t *testing.T) {
 		t.Error("it has waited for", sent.Waited)
 	}
 }
+
+// A cloudlet with a new disk lacks the call while its mirror is down, so it cannot tell that the danger is over.
+func TestAHeldAllClearMarksItsRowOnceTheLogIsBack(t *testing.T) {
+	d, logged := newBoard(newBench(t)), from(2, call.AllClear, rescued)
+	held := logged
+	held.Seq, held.Says = 0, call.FollowUp
+	d.deliver("p1", from(1, call.Danger, trapped), held)
+	must(0, d.decide(d.rows()[0], call.Acknowledged))
+	if d.deliver("p1", logged, held); summary(d.rows()) != "ack|||2 clear" {
+		t.Error("the rows are", summary(d.rows()))
+	}
+}

@@ -167,6 +167,7 @@ func TestOnlyGoodNewsOfAnUnheardBootMayBeStale(t *testing.T) {
 		saved := store.Saved{Seq: 1, Report: says("a", text, ""), Received: booted}
 		heard := r.call(r.read(saved), call.FollowUp)
 		saved.SavedBy = booted.Add(-time.Hour)
+		saved.Report.Origin.Latest = saved.SavedBy
 		if c := r.call(r.read(saved), call.FollowUp); heard.MayBeStale || c.MayBeStale != stale || !c.Received.Equal(saved.SavedBy) {
 			t.Errorf("%q travels as %+v", text, c)
 		}

@@ -176,6 +176,20 @@ func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *ite
 	return it
 }
 
+// precede puts some words in line just ahead of an item that has been added last. No cursor
+// covers them, so the hubs must have them by the time that they have the item.
+func (q *queue) precede(it *item, words []*item) {
+	for _, word := range words {
+		word.flood, word.turn = it.flood, it.turn
+	}
+	line := q.turns[it.turn]
+	at := len(line)
+	if at > 0 && line[at-1] == it {
+		at--
+	}
+	q.turns[it.turn] = slices.Insert(line, at, words...)
+}
+
 // turnOf returns the line for a message that has so many before it in its sender's run.
 func (q *queue) turnOf(c *call.Call, before int) int {
 	turn := before

@@ -2,8 +2,6 @@ package alarm
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"log/slog"
 	"regexp"
 	"slices"
@@ -11,7 +9,6 @@ import (
 	"time"
 
 	"crest/internal/base/contain"
-	"crest/internal/base/wire"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
@@ -61,6 +58,9 @@ func (r reader) read(saved store.Saved) *reading {
 		vote.Features = r.Read(site, &saved.Report)
 	}
 	vote.Features = vote.ForPresentSite()
+	if r.scheme != nil {
+		vote.Features = *r.scheme.InRegion(&vote.Features)
+	}
 	if r.scheme != nil && r.scheme.OnPlaceholder(&vote.Features) {
 		vote.Features = vote.Unpinned()
 	}
@@ -72,7 +72,10 @@ func (r reader) read(saved store.Saved) *reading {
 // callWith is call, with all of a word.
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
-	c.Corrects, c.Formerly, c.Aside, c.Bare, c.Reports = w.corrects, w.formerly, w.aside, w.bare, w.reports
+	c.Corrects, c.Aside, c.Bare, c.Reports = w.corrects, w.aside, w.bare, w.reports
+	if c.Stray = w.stray; w.corrects == 0 {
+		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)
+	}
 	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
 		c.AtSite = true
 	}
@@ -84,22 +87,40 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
+		c.Key = keyOf(&c)
 	}
 	return c
 }
 
+// unread returns what travels of a report whatever the rules make of it.
+func unread(saved *store.Saved) call.Call {
+	content := &saved.Report
+	c := call.Call{
+		Seq: saved.Seq, Origin: content.Origin.ID, Received: content.Origin.Latest, Reporter: content.Reporter, Ticked: content.Danger, Relayed: content.Relayed,
+		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
+	}
+	if slack := content.Origin.Latest.Sub(content.Origin.Earliest); slack > stampSlack {
+		c.Slack = slack
+	}
+	if c.Key = keyOf(&c); c.Sender() != "" {
+		c.ID = call.ShortIDOf(content.ID)
+	}
+	return c
+}
+
+func keyOf(c *call.Call) uint64 {
+	if c.Origin.Upgraded() {
+		return c.OldKey(c.Origin.Producer, c.Origin.Counter)
+	}
+	return call.KeyOf(c.Origin)
+}
+
 // call returns a report as it travels.
 func (r reader) call(got *reading, says call.Word) call.Call {
-	content := &got.Report
-	c := call.Call{
-		Seq: got.Seq, Key: keyOf(r.producer, got.Saved), Received: cmp.Or(got.SavedBy, got.Received), Says: says, Reporter: content.Reporter, Ticked: content.Danger,
-		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
-		Where: r.whereOf(&got.Features), Indirect: got.Source == feature.Gazetteer || got.Meant,
-	}
-	if c.Relayed = content.Relayed; c.House != "" || isDistinct(got.Saved) {
-		c.Origin = originOf(got.Saved)
-	}
-	c.MayBeStale = !got.SavedBy.IsZero() && (says != call.FollowUp || got.Stance == feature.Disputing)
+	content, c := &got.Report, unread(&got.Saved)
+	c.Says, c.Where, c.Indirect = says, r.whereOf(&got.Features), got.Source == feature.Gazetteer || got.Meant
+	unsureTime := c.Slack > 0 || !got.SavedBy.IsZero()
+	c.MayBeStale = unsureTime && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)
 	if c.House != "" {
 		c.Detail = detailOf(got, c.House)
@@ -207,60 +228,6 @@ func (r reader) partOf(kind feature.Kind) feature.KindSet {
 		}
 	}
 	return parts
-}
-
-// keyOf leaves out the seq, since a merge with the mirror may give a report another, and a new disk its seq to another report.
-func keyOf(producer string, saved store.Saved) uint64 {
-	return digest(keyFields(producer, saved.Identity(), &saved.Report))
-}
-
-// addedSite ends the place of a report whose "here" an export has spelt out.
-var addedSite = regexp.MustCompile(`(^|, )-?\d+\.\d{5}, -?\d+\.\d{5}$`)
-
-// originOf is keyOf without what an export and an import at another cloudlet change, in 49 bits.
-func originOf(saved store.Saved) uint64 {
-	content := saved.Report
-	content.Place = addedSite.ReplaceAllString(content.Place, "")
-	w := keyFields("", saved.Identity(), &content)
-	w.Text(content.Contact)
-	w.Bool(content.Danger)
-	w.Text(content.Time)
-	return max(digest(w)>>15, 1)
-}
-
-// isDistinct reports whether a report without an address has more than its words and a line's number, which two shelters' logs may share.
-func isDistinct(saved store.Saved) bool {
-	const longestNumber = 11
-	r := &saved.Report
-	ownID := r.ID == "" || len(r.ID) > longestNumber && !strings.HasPrefix(r.ID, report.RowPrefix)
-	hasClock := strings.Contains(r.Time, ":") && !strings.Contains(r.Time, "T00:00:00")
-	return ownID || hasClock || call.SenderKey(r.Reporter) != 0 || r.Contact != "" || r.Location != nil
-}
-
-// format4KeyOf is the key by which the hubs know a call that was sent in that format. It differs only for a report without an ID.
-func format4KeyOf(producer string, saved store.Saved) uint64 {
-	w := keyFields(producer, saved.Report.ID, &saved.Report)
-	if saved.Report.ID == "" {
-		w.Uint(saved.Seq)
-	}
-	return digest(w)
-}
-
-func keyFields(producer, id string, r *report.Report) (w wire.Writer) {
-	for _, text := range []string{producer, r.Reporter, id, r.Typed()} {
-		w.Text(text)
-	}
-	if pin := r.Location; pin != nil {
-		at := geo.FromDegrees(pin.Lat, pin.Lon)
-		w.Int(int64(at.Lat))
-		w.Int(int64(at.Lon))
-	}
-	return w
-}
-
-func digest(w wire.Writer) uint64 {
-	sum := sha256.Sum256(w)
-	return max(binary.BigEndian.Uint64(sum[:]), 1)
 }
 
 // clip keeps both ends of a long text, since people often end with where they are.

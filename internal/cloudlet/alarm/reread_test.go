@@ -1,12 +1,10 @@
 package alarm
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
@@ -17,15 +15,24 @@ const dropped = call.FollowUp + 1
 // folded stands for a call that it counted with the next.
 const folded = dropped + 1
 
+// saveOld saves reports with the origins that an upgrade gives those of an earlier release.
+func (b *bench) saveOld(reports ...report.Report) {
+	for _, r := range reports {
+		r.Origin.ID = report.OriginID{Producer: b.Producer, Boot: report.UpgradedBoot | 1, Counter: b.Log.Head() + 1}
+		if r.Corrects != 0 {
+			r.CorrectsOrigin = must(b.Log.Get(r.Corrects)).Report.Origin.ID
+		}
+		b.save(r)
+	}
+}
+
 // readByFormat4 delivers a whole log as that format read each report.
 func (d *board) readByFormat4(read ...call.Word) {
 	batch, r := call.Batch{Through: d.alarm.mark(d.Log.Head())}, d.alarm.reader()
 	for i, says := range read {
 		saved := must(d.Log.Get(uint64(i + 1)))
 		c := r.call(r.read(saved), says)
-		if c.Key = format4KeyOf(d.Producer, saved); saved.Report.Corrects != 0 {
-			c.Corrects = format4KeyOf(d.Producer, must(d.Log.Get(saved.Report.Corrects)))
-		}
+		c.Origin, c.ID, c.Key, c.Corrects = report.OriginID{}, 0, saved.Seq, saved.Report.Corrects
 		for j := i - 1; j >= 0 && read[j] == folded; j-- {
 			c.More++
 		}
@@ -64,8 +71,9 @@ func TestAnUpgradeReadsTheLastHoursWordsAgain(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			d := newBoard(newBench(t))
+			d.setClock(0)
 			for _, r := range c.sent {
-				d.save(r)
+				d.saveOld(r)
 			}
 			d.readByFormat4(c.read...)
 			if slices.ContainsFunc(d.rows(), isMarked) && c.read[1] != call.TakenBack {
@@ -80,8 +88,8 @@ func TestAnUpgradeReadsTheLastHoursWordsAgain(t *testing.T) {
 
 func TestACallOfFormat4IsCorrectedTwice(t *testing.T) {
 	d := newBoard(newBench(t))
-	d.save(ticks("a", atElm, ""))
-	d.save(correcting(1, ticks("a", "We are trapped at 14 Elm Street", "")))
+	d.saveOld(ticks("a", atElm, ""))
+	d.saveOld(correcting(1, ticks("a", "We are trapped at 14 Elm Street", "")))
 	d.readByFormat4(call.Danger, call.Danger)
 	if rows := d.saveEach(correcting(1, ticks("a", "We are trapped at 16 Elm Street", ""))); summary(rows) != "ope|16 Elm Street||3" {
 		t.Error("the rows are", summary(rows))
@@ -91,7 +99,7 @@ func TestACallOfFormat4IsCorrectedTwice(t *testing.T) {
 func TestWordsThatAreReadAgainLeaveAClosedRowClosed(t *testing.T) {
 	d := newBoard(newBench(t))
 	must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
-	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "Thank you so much", ""))
+	d.saveOld(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "Thank you so much", ""))
 	d.readByFormat4(call.Danger, call.AllClear, dropped)
 	d.byFormat4(&call.Entry{At: time.Now().Add(time.Hour), Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Closed}})
 	if rows := d.settle(); len(rows) != 1 || rows[0].State != call.Closed {
@@ -101,10 +109,10 @@ func TestWordsThatAreReadAgainLeaveAClosedRowClosed(t *testing.T) {
 
 func TestAWordAfterACloseThatIsNowReadAsAPleaOpensItsRowOnce(t *testing.T) {
 	d := newBoard(newBench(t))
-	d.save(ticks("a", trapped, ""))
+	d.saveOld(ticks("a", trapped, ""))
 	d.readByFormat4(call.Danger)
 	d.byFormat4(&call.Entry{Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Closed}})
-	d.save(says("a", onTheRoof, ""))
+	d.saveOld(says("a", onTheRoof, ""))
 	d.readByFormat4(dropped, call.FollowUp)
 	rows := d.settle()
 	must(0, d.decide(rows[0], call.Closed))
@@ -127,29 +135,26 @@ func TestAnOldAllClearMarksNothingIfItsSenderHasCalledSince(t *testing.T) {
 }
 
 func TestAClosedCallOfFormat4StaysClosedWhenItIsCarried(t *testing.T) {
-	carried := func(readAgain bool) (wrong error) {
-		d, old := newBoard(newBench(t)), from(1, call.Danger, trapped)
-		d.byFormat4(&call.Entry{Deliveries: []call.Delivery{{Producer: "retired", Batch: call.Batch{Calls: []call.Call{old}}}}})
+	for _, readAgain := range []bool{true, false} {
+		d := newBoard(newBench(t))
+		d.saveOld(ticks("a", trapped, ""))
+		d.sentByFormat4()
 		must(0, d.decide(d.rows()[0], call.Closed))
-		if old.Origin = 7; readAgain {
-			d.deliver("retired", old)
+		if readAgain {
+			d.cursor.Reread = d.cursor.Marks[0]
+			d.settle()
 		}
-		old.Key, old.Relayed = 2, true
-		if d.deliver("other", old); summary(d.rows()) != "clo|||1" {
-			return errors.New(summary(d.rows()))
+		other := d.neighbour()
+		if rows := other.saveEach(d.export(1)...); summary(rows) != "clo|||1" {
+			t.Errorf("read again %v: the rows are %s", readAgain, summary(rows))
 		}
-		return nil
 	}
-	if err := carried(true); err != nil {
-		t.Error(err)
-	}
-	knownbug.Always(t, "carried-old-call-reopens", carried(false))
 }
 
 func TestADroppedWordTakesAMarkOffUnderALaterDecision(t *testing.T) {
 	d := newBoard(newBench(t))
 	must(0, d.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
-	d.save(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "wait, come back", ""))
+	d.saveOld(ticks("a", trapped, ""), says("a", "We have been rescued", ""), says("a", "wait, come back", ""))
 	d.readByFormat4(call.Danger, call.AllClear, dropped)
 	d.byFormat4(&call.Entry{At: time.Now().Add(time.Hour), Decision: &call.Decision{ID: d.rows()[0].ID, State: call.Acknowledged}})
 	if got := summary(d.settle()); got != "ack|||3" {

@@ -103,10 +103,13 @@ func (a *Alarm) catchUp(s *session, scanned uint64) bool {
 
 // consider queues a report if it is a call, or a later word, that the hubs lack.
 func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
+	if !isMessage(&saved) {
+		return nil
+	}
 	got := r.read(a.stamped(saved))
 	if got.Danger {
 		a.callers.prune(got.Received)
-		a.callers.note(got)
+		a.noteCall(r, got)
 	}
 	_, done := slices.BinarySearch(s.cursor.Done, saved.Seq)
 	if done || saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
@@ -117,9 +120,10 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
 	if w == nil {
+		a.unsent.note(&got.Saved)
 		return err
 	}
-	c, notBefore := r.callWith(got, w), 0
+	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
 	if saved.Seq <= s.cursor.Reread.Seq { // the hubs have most of those
 		notBefore = chatTurn
 	}
@@ -128,14 +132,27 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	bit := uint64(1) << (c.Seq % 64)
-	if s.queued[c.Seq/64]&bit != 0 {
+	if !s.queueOnce(c.Seq) {
 		return nil
 	}
-	s.queued[c.Seq/64] |= bit
-	s.queue.add(&c, got.muted, notBefore, time.Now()).word = *w
+	it := s.queue.add(&c, got.muted, notBefore, time.Now())
+	it.word = *w
+	// A correction goes again, since it may have gone without what it corrects.
+	s.queue.precede(it, slices.DeleteFunc(earlier, func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }))
 	if c.Seq > s.told {
 		s.queue.await(c.Seq)
 	}
 	return nil
+}
+
+// isMessage is false for a record that the log has added by itself.
+func isMessage(saved *store.Saved) bool {
+	return !saved.Report.Again && saved.Report.ReplacedBy.IsZero()
+}
+
+// queueOnce notes that a report is being queued, and returns false if it has been before.
+func (s *session) queueOnce(seq uint64) bool {
+	was, bit := s.queued[seq/64], uint64(1)<<(seq%64)
+	s.queued[seq/64] = was | bit
+	return was&bit == 0
 }

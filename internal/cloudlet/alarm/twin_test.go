@@ -195,15 +195,15 @@ func TestOnlyASendersLastWordOnTheirCallMarksItsRow(t *testing.T) {
 
 func TestACarriedCallShowsOnceWhicheverComesFirst(t *testing.T) {
 	original := from(1, call.Danger, trapped)
-	original.Origin = 7
+	original.Origin = report.OriginID{Producer: "retired", Boot: 7, Counter: 1}
 	carried, held, takenBack := original, original, from(9, call.TakenBack, "")
-	carried.Key, carried.Relayed, held.Seq, takenBack.Corrects = 2, true, 0, 2
+	carried.Seq, held.Seq, takenBack.Corrects = 5, 0, original.Key
 	producers := map[bool]string{false: "retired", true: "other"}
 	for name, sent := range map[string][2]call.Call{"the original": {original, carried}, "the copy": {carried, original}, "a held original": {held, carried}} {
 		d := newBoard(newBench(t))
-		d.deliver(producers[sent[0].Relayed], sent[0])
+		d.deliver(producers[sent[0].Seq == 5], sent[0])
 		must(0, d.decide(d.rows()[0], call.Closed))
-		d.deliver(producers[sent[1].Relayed], sent[1])
+		d.deliver(producers[sent[1].Seq == 5], sent[1])
 		once := summary(d.rows())
 		if d.deliver("other", takenBack); once != "clo|||1" || summary(d.rows()) != "ope|||2 clear" {
 			t.Errorf("%s first: the rows are %s, and once it is taken back %s", name, once, summary(d.rows()))

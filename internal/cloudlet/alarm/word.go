@@ -15,12 +15,10 @@ import (
 // word is what a report says to the commanders.
 type word struct {
 	says call.Word
-	// corrects is the key of the message that it replaces, or 0, and formerly its key in format 4, if that is another.
-	corrects, formerly uint64
-	// overtaker is the seq of a correction of this call that came before it, or 0.
-	overtaker uint64
-	// aside, bare and reports are those of a call.Call.
-	aside, bare, reports bool
+	// corrects is the key of the message that it replaces, or 0.
+	corrects uint64
+	// These are those of a call.Call.
+	aside, bare, reports, stray bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
 	// predates means that it was imported, with an earlier time than its sender's calls.
@@ -35,15 +33,10 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &word{says: call.FollowUp}
-	if replaced.last != nil {
-		w.corrects = keyOf(a.Producer, replaced.last.Saved)
-		if replaced.last.Report.ID == "" {
-			w.formerly = format4KeyOf(a.Producer, replaced.last.Saved)
-		}
-	}
+	w := &word{says: call.FollowUp, corrects: replaced.key}
 	// "Please call us" adds to a call, if there is one. On a form, which tablets share, it may be the next household's.
-	if got.Danger && !got.Report.Danger && !got.Report.IsCorrection() && !strings.HasPrefix(got.Report.Reporter, report.FormPrefix) && isBare(got) {
+	readAsPlea := got.Danger && !got.Report.Danger && !got.Report.IsCorrection()
+	if readAsPlea && !fromForm(got) && isBare(got) {
 		if known, called, err := a.callerOf(r, got); err == nil && called {
 			w.visiting = known.first == 0
 			return r.wordOnCall(w, got, known, false), nil
@@ -58,21 +51,16 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return nil, nil
 	case got.Danger:
 		w.says, w.bare = call.Danger, got.People&^r.we() == 0
-		if got.Report.Replaced {
-			w.overtaker, err = a.overtakerOf(got)
-		}
-		return w, err
+		return w, nil
 	case replaced.call != nil:
 		return r.wordOnCorrected(w, got, replaced.call), nil
 	}
 	known, called, err := a.callerOf(r, got)
-	if err != nil || !called {
+	if err != nil {
 		return nil, err
 	}
-	if got.Report.Replaced { // by their first call, which it was written before
-		if overtaker, err := a.overtakerOf(got); err != nil || overtaker != 0 && overtaker == known.first {
-			return nil, err
-		}
+	if w.stray = !called && !a.returnsUnderNewName(r, got); w.stray && !replaced.elsewhere {
+		return nil, nil
 	}
 	takesBackOther := got.Report.Withdraws && replaced.last != nil && replaced.last.Seq < known.first
 	if takesBackOther {
@@ -168,6 +156,10 @@ type versions struct {
 	last, call *reading
 	// samePlea means that the correction only changes the photos of a version, and unplaced that this had no position of its own.
 	samePlea, unplaced bool
+	// key is that of last, or of a report that the log lacks and the correction names by its origin, or 0.
+	key uint64
+	// elsewhere means that the log lacks the first version, which may be a call at another cloudlet.
+	elsewhere bool
 }
 
 // replacedBy follows a report's corrections back to a call, or to its first version.
@@ -183,10 +175,11 @@ func (a *Alarm) replacedBy(r reader, got *reading) (v versions, _ error) {
 		if newer == got && photosOnly {
 			v.samePlea, v.unplaced = true, older.Source == feature.Nowhere || older.Source == feature.Site
 		}
-		if newer != got && !photosOnly && v.last == nil {
-			v.last = newer
+		if travelled := !photosOnly && isMessage(&newer.Saved); newer != got && travelled && v.last == nil {
+			v.last, v.key = newer, unread(&newer.Saved).Key
 		}
 		if older == nil {
+			v.elsewhere = newer.Report.IsCorrection()
 			break
 		}
 		if older.Danger && v.call == nil {
@@ -194,17 +187,27 @@ func (a *Alarm) replacedBy(r reader, got *reading) (v versions, _ error) {
 		}
 		newer = older
 	}
+	if target := got.Report.CorrectsOrigin; v.last == nil && !target.IsZero() && !target.Upgraded() {
+		v.key = call.KeyOf(target)
+	}
 	return v, nil
 }
 
-// correctedBy returns nil for a report that corrects none, or one that the log has lost.
+// correctedBy returns nil for a report that corrects none, or one that the log lacks. A correction may have overtaken its report.
 func (a *Alarm) correctedBy(r reader, got *reading) (*reading, error) {
-	if got.Report.Corrects == 0 {
-		return nil, nil
+	var saved store.Saved
+	var err error
+	switch content := &got.Report; {
+	case content.Corrects != 0:
+		saved, err = a.reports.Get(content.Corrects)
+	case a.held != nil: // it is read again once the log is back
+	case !content.CorrectsOrigin.IsZero():
+		saved, err = a.Log.FindOrigin(content.CorrectsOrigin)
+	case content.CorrectsID != "":
+		saved, err = a.Log.Find(content.Reporter, content.CorrectsID)
 	}
-	saved, err := a.reports.Get(got.Report.Corrects)
 	switch {
-	case errors.Is(err, store.ErrNotFound):
+	case errors.Is(err, store.ErrNotFound), err == nil && (saved.Seq == 0 || saved.Report.Reporter != got.Report.Reporter):
 		return nil, nil
 	case err != nil:
 		return nil, err

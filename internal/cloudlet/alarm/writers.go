@@ -48,7 +48,7 @@ func (a *Alarm) nameWriters(question, answer *call.Callers, scanned uint64) erro
 		if n.unsure == (span{}) {
 			n.named, n.done = call.Stretch{After: scanned, Through: scanned}, call.Stretch{After: scanned, Through: scanned}
 		}
-		n.unsure = n.unsure.with(span{question.LeftOut.Add(-stampSlack), spanOf(time.UnixMilli(int64(question.Through))).until})
+		n.unsure = n.unsure.with(span{spanOf(question.LeftOut).from, spanOf(time.UnixMilli(int64(question.Through))).until})
 	}
 	if n.unsure != (span{}) && question.Room > 0 {
 		wider, writers, err := a.widen(n.named, n.unsure, scanned, question.Room)
@@ -70,15 +70,15 @@ func (a *Alarm) widen(s call.Stretch, of span, scanned uint64, room int) (call.S
 	writers, read := map[call.Writer]bool{}, 0
 	var failed error
 	takes := func(seq uint64, beyond func(time.Time) bool) bool {
-		if read++; read > mostRead || len(writers) == room || failed != nil {
+		if read++; read > mostRead || len(writers) >= room || failed != nil {
 			return false
 		}
-		sender, at, err := a.writerAt(seq)
+		names, at, err := a.writerAt(seq)
 		if failed = err; err != nil || !at.IsZero() && beyond(at) {
 			return false
 		}
-		if sender != 0 {
-			writers[call.WriterOf(sender)] = true
+		for _, name := range names {
+			writers[call.WriterOf(name)] = true
 		}
 		return true
 	}
@@ -91,17 +91,17 @@ func (a *Alarm) widen(s call.Stretch, of span, scanned uint64, room int) (call.S
 	return s, slices.Sorted(maps.Keys(writers)), failed
 }
 
-// writerAt returns a report's time, and its sender unless that is known to have called. Both are zero if the log has lost it.
-func (a *Alarm) writerAt(seq uint64) (sender uint64, at time.Time, _ error) {
+// writerAt returns a report's time, and its sender's names unless that is known to have called. Both are zero if the log has lost it.
+func (a *Alarm) writerAt(seq uint64) (names []uint64, at time.Time, _ error) {
 	saved, err := a.reports.Get(seq)
 	if errors.Is(err, store.ErrNotFound) {
-		return 0, at, nil
+		return nil, at, nil
 	} else if err != nil {
-		return 0, at, fmt.Errorf("looking for writers: %w", err)
+		return nil, at, fmt.Errorf("looking for writers: %w", err)
 	}
-	sender, at = call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
+	sender, at := call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
 	if a.callers.cover(sender, seq, at) || a.visitors.wrote(sender, at) {
-		sender = 0
+		return nil, at, nil
 	}
-	return sender, at, nil
+	return namesOf(&saved.Report), at, nil
 }

@@ -3,131 +3,130 @@ package calls
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
 	_ "crest/internal/base/seeded"
 	"crest/internal/model/call"
-	"crest/internal/model/geo"
+	"crest/internal/model/scene"
+	"crest/internal/model/scene/scenetest"
 )
 
-// An entry that the sorter cannot take would stop the calls at every hub, whatever a cloudlet had meant by it.
-func TestAnyEntriesSortIntoRowsThatAddUp(t *testing.T) {
-	db := check(openStore(t.TempDir()))
-	defer db.Close()
-	rapid.Check(t, func(t *rapid.T) {
-		// Nothing is written, so each run begins with an empty index.
-		s := sorter{index{db, map[string][]byte{}}, &head{}}
-		old, news := rapid.IntRange(0, 20).Draw(t, "of format 4"), map[string]bool{}
-		for n := range rapid.IntRange(1, 60).Draw(t, "entries") {
-			e, c := &call.Entry{}, anyCall(t, uint64(n+1))
-			if n >= old {
-				e.Format = call.Format
-				news[fmt.Sprint(c.Key)] = c.Says == call.Danger || c.Says == call.FollowUp
-			}
-			e.Deliveries = []call.Delivery{{Producer: rapid.SampledFrom([]string{"p1", "p2"}).Draw(t, "producer"), Batch: call.Batch{Calls: []call.Call{c}}}}
-			if rapid.Bool().Draw(t, "decides") {
-				e.Decision = &call.Decision{ID: fmt.Sprint("C-p1-", rapid.IntRange(1, n+1).Draw(t, "row")), State: rapid.SampledFrom(lineStates).Draw(t, "state")}
-			}
-			s.take(e)
-			if f := s.find(c.Key); news[fmt.Sprint(c.Key)] && (f == nil || f.scene.State != call.Open && !c.Crowd) {
-				t.Fatalf("%+v is in no open row", c)
-			}
-		}
-		checkSums(t, s)
-	})
+// draftIndex is an index that is never written, so that each run of a test begins with an empty one.
+type draftIndex struct {
+	index
+	head head
 }
 
-// Some messages are held, and come again with what they correct. Others come before their calls, or twice.
-func TestMessagesThatAreSortedAgainAddUpToo(t *testing.T) {
+func newDraftIndex(db store) *draftIndex {
+	batch := db.NewIndexedBatch()
+	return &draftIndex{index: index{batch, batch}}
+}
+
+func (x *draftIndex) take(e *call.Entry) { newSorter(x.index, &x.head).take(e) }
+
+func (x *draftIndex) rows() (rows []*row) {
+	for stored := range x.scan(key(rowsTable), nil, false) {
+		rows = append(rows, x.row(lastNumber(stored.Key())))
+	}
+	return rows
+}
+
+func entryOf(readings ...scene.Message) *call.Entry {
+	e := &call.Entry{Format: call.Format}
+	for _, m := range readings {
+		e.Deliveries = append(e.Deliveries, call.Delivery{Producer: m.Producer, Batch: call.Batch{Calls: []call.Call{m.Call}}})
+	}
+	return e
+}
+
+// content leaves out what a hub hands out, and what its sums need not forget.
+func content(r scene.Row, history []scene.Item) string {
+	r.CrowdEvent, history = 0, slices.Clone(history)
+	for i := range history {
+		history[i].State = ""
+	}
+	return fmt.Sprintf("%s %+v %+v", r.State(), r, history)
+}
+
+// checkAgainst holds an index to the rows that package scene makes of the same sets, and its sums and lines to its rows.
+func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decisions []call.Effect) {
+	var got, want []string
+	counts, listed := Counts{Version: x.head.Counts.Version}, 0
+	for _, r := range x.rows() {
+		got = append(got, content(r.Row, slices.Collect(x.items(r.number(), false))))
+		counts.add(r, 1)
+		shown := x.present(r, math.MaxInt, math.MaxInt)
+		if x.get(r.lineKey()) == nil || x.rowByID(hashOf(r.ID)).number() != r.number() || shown.Moved < 0 || len(shown.History) != shown.Version-shown.Moved {
+			t.Fatalf("the row is %+v, and is shown as %+v", r, shown)
+		}
+	}
+	for range x.scan(key(linesTable), nil, false) {
+		listed++
+	}
+	for _, r := range scene.Rows(readings, decisions) {
+		want = append(want, content(r.Row, r.History))
+	}
+	slices.Sort(got)
+	if slices.Sort(want); !slices.Equal(got, want) {
+		only := func(a, b []string) []string {
+			return slices.DeleteFunc(slices.Clone(a), func(r string) bool { return slices.Contains(b, r) })
+		}
+		t.Fatalf("the index has\n%q\nand the sets make\n%q", only(got, want), only(want, got))
+	}
+	if counts != x.head.Counts || listed != len(got) {
+		t.Fatalf("%d rows add up to %+v; %d are listed, and the counts are %+v", len(got), counts, listed, x.head.Counts)
+	}
+}
+
+// Messages come in any order while commanders decide on what they last read. Another hub then gets the same messages and decisions in another order, some twice.
+func TestAnyOrderOfArrivalGivesTheSameRows(t *testing.T) {
 	db := check(openStore(t.TempDir()))
 	defer db.Close()
 	rapid.Check(t, func(t *rapid.T) {
-		s := sorter{index{db, map[string][]byte{}}, &head{}}
-		deliver := func(c call.Call) {
-			s.take(&call.Entry{Format: call.Format, Deliveries: []call.Delivery{{Producer: []string{"p1", "p2"}[c.Key%3/2], Batch: call.Batch{Calls: []call.Call{c}}}}})
-		}
-		var logged, again []call.Call
-		for n := range rapid.IntRange(1, 30).Draw(t, "messages") {
-			c := anyCall(t, uint64(n+1))
-			if n > 0 && rapid.Bool().Draw(t, "a correction") {
-				target := rapid.SampledFrom(logged).Draw(t, "target")
-				c.Corrects, c.Reporter = target.Key, target.Reporter
+		x, readings := newDraftIndex(db), rapid.Permutation(scenetest.Readings(t)).Draw(t, "order")
+		var entries []*call.Entry
+		var effects []call.Effect
+		var read []*row
+		had, versions, come := map[*row][]scene.Item{}, map[string]int{}, 0
+		for batch := range slices.Chunk(readings, rapid.IntRange(1, 3).Draw(t, "batch")) {
+			entries, come = append(entries, entryOf(batch...)), come+len(batch)
+			x.take(entryOf(batch...))
+			for _, r := range x.rows() {
+				if r.Version < versions[r.ID] {
+					t.Fatalf("the version of %s has fallen", r.ID)
+				}
+				read, had[r], versions[r.ID] = append(read, r), slices.Collect(x.items(r.number(), false)), r.Version
 			}
-			logged, again = append(logged, c), append(again, c)
-			switch rapid.IntRange(0, 4).Draw(t, "fate") {
-			case 0:
-				c.Seq, c.Corrects = 0, 0
-			case 1:
-				c.Seq = 0
-			case 2:
-				continue
-			}
-			if deliver(c); rapid.IntRange(0, 5).Draw(t, "the log is back") == 0 {
-				for ; len(again) > 0; again = again[1:] {
-					deliver(again[0])
+			if len(read) > 0 {
+				seen := read[len(read)-1-rapid.IntRange(0, len(read)-1).Draw(t, "view")]
+				d := &call.Decision{ID: seen.ID, State: rapid.SampledFrom(lineStates[1:]).Draw(t, "state"), Seen: seen.Version}
+				if x.check(d) == nil {
+					d.Effect, _ = x.effectOf(d, uint64(come), noon.Add(time.Duration(come)*time.Second))
+					checkSeen(t, x, d, had[seen])
+					x.take(&call.Entry{Format: call.Format, Decision: d})
+					entries, effects = append(entries, &call.Entry{Format: call.Format, Decision: d, Again: true}), append(effects, d.Effect)
 				}
 			}
+			x.checkAgainst(t, readings[:come], effects)
 		}
-		for _, c := range logged {
-			deliver(c)
-			if isNews := c.Says == call.Danger || c.Says == call.FollowUp; isNews && s.find(c.Key) == nil {
-				t.Fatalf("%+v is in no row", c)
-			}
+		other := newDraftIndex(db)
+		for _, e := range rapid.Permutation(slices.Concat(entries, entries[:len(entries)/2])).Draw(t, "other order") {
+			other.take(e)
 		}
-		checkSums(t, s)
+		other.checkAgainst(t, readings, effects)
 	})
 }
 
-func checkSums(t *rapid.T, s sorter) {
-	var counts Counts
-	for number := range s.head.Scenes {
-		sc := s.scene(number + 1)
-		row := s.rowOf(sc, math.MaxInt, math.MaxInt)
-		if s.get(sc.lineKey()) == nil || row.Cleared < 0 || sc.Standing < 0 || row.Reporters < 1 {
-			t.Fatalf("the scene is %+v", sc)
+// checkSeen fails if a decision that has passed its check settles a message that its maker did not see, other than a crowd's repeat.
+func checkSeen(t *rapid.T, x *draftIndex, d *call.Decision, seen []scene.Item) {
+	for it := range x.items(x.rowByID(hashOf(d.ID)).number(), false) {
+		known := func(other scene.Item) bool { return other.Ref == it.Ref || it.Words != 0 && other.Words == it.Words }
+		if d.State != call.Open && !slices.ContainsFunc(seen, known) {
+			t.Fatalf("%+v covers %+v, which its maker did not see", d, it)
 		}
-		*map[call.State]*int{call.Open: &counts.Open, call.Acknowledged: &counts.Acknowledged, call.Closed: &counts.Closed}[row.State]++
-		counts.Calls += row.Calls
-	}
-	counts.Flood, counts.Version = s.head.Counts.Flood, s.head.Counts.Version
-	if counts != s.head.Counts {
-		t.Fatalf("the rows add up to %+v, and the counts are %+v", counts, s.head.Counts)
-	}
-}
-
-func anyCall(t *rapid.T, seq uint64) call.Call {
-	text := func(name string, values ...string) string { return rapid.SampledFrom(append(values, "")).Draw(t, name) }
-	rarely := func(name string) bool { return rapid.IntRange(0, 4).Draw(t, name) == 4 }
-	c := call.Call{
-		Seq: seq, Key: seq, Received: noon, Says: call.Word(max(rapid.IntRange(-4, int(call.FollowUp)).Draw(t, "says"), 0)),
-		Reporter: text("reporter", "a", "b"), Text: text("text", "help", "hurry"), Contact: text("contact", "", "1", "2"),
-		Crowd: rarely("crowd"), Flood: rarely("flood"), Aside: rarely("aside"), Indirect: rarely("indirect"), Event: rapid.Uint64Range(0, 2).Draw(t, "event"),
-	}
-	c.House, c.Name = text("house", "", "#1 oak", "#2 oak"), text("name", "school")
-	c.At, c.PrecisionM = geo.FromDegrees(29, -90).Move(rapid.Int64Range(0, 100).Draw(t, "metres"), 0), rapid.SampledFrom([]int32{0, 10, 200}).Draw(t, "precision")
-	if rarely("corrects") {
-		c.Corrects = rapid.Uint64Range(1, seq).Draw(t, "corrected")
-	}
-	if rarely("folded") {
-		c.More, c.Others, c.Senders = 3, 2, []uint64{call.SenderKey("b")}
-	}
-	return c
-}
-
-func TestAStrangerEchoesARowWhoseOnlyWordsWereTakenBack(t *testing.T) {
-	s := sorter{index{check(openStore(t.TempDir())), map[string][]byte{}}, &head{}}
-	defer s.stored.Close()
-	d, school := &desk{}, func(c *call.Call) { c.Name = "lincoln school" }
-	first := d.from("a", 0, school)
-	for _, c := range []call.Call{
-		first, d.from("a", 0, func(c *call.Call) { c.Text, c.Bare = "", true }),
-		d.from("a", 0, func(c *call.Call) { c.Says, c.Text, c.Corrects = call.TakenBack, "", first.Key }), d.from("b", 0, school),
-	} {
-		s.takeCall("p1", &c)
-	}
-	if s.head.Scenes != 2 {
-		t.Errorf("there are %d rows", s.head.Scenes)
 	}
 }

@@ -260,14 +260,7 @@ func (t *taker) take(ctx context.Context, answer []byte) error {
 	if err != nil {
 		return err
 	}
-	now := t.now().UTC()
-	for i := range batch.Calls {
-		arrived := &batch.Calls[i]
-		if arrived.Received.IsZero() { // it was saved before the cloudlet knew the time
-			arrived.Received = now.Add(-arrived.Waited)
-		}
-		arrived.Waited = 0
-	}
+	batch.Stamp(t.now())
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *batch}, make(chan struct{})}
 	t.note(func() { t.batches = append(t.batches, o) })
 	await(ctx, o.committed)

@@ -3,10 +3,13 @@ package calls
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
+	"crest/internal/model/scene"
 )
 
 // Why a decision changed nothing.
@@ -15,29 +18,35 @@ var (
 	ErrNoUndo = errors.New(`"undo" must be that of an earlier decision on this call`)
 )
 
+// errAhead means that a decision's maker has seen more than this hub has.
+var errAhead = errors.New("the decision is ahead of the index")
+
+// applyPatience is how long a decision that is committed may take to reach its rows, of which a flood's has many.
+const applyPatience = 10 * Patience
+
 // Outcome is what a decision did.
 type Outcome struct {
-	// Changed counts the scenes that got another state, and Left those that kept theirs because they had news.
+	// Changed counts the rows that got another state, and Left those that kept theirs because they had news.
 	Changed int `json:"changed"`
 	Left    int `json:"left"`
 	// Undo names the decision, for one that takes it back.
 	Undo uint64 `json:"undo"`
 }
 
-// verdict is an Outcome as the index keeps it.
+// verdict is what the index keeps of an entry's decision.
 type verdict struct {
-	Outcome
-	ID     string
-	Missed bool
+	ID      string
+	Changed int
+	Missed  bool
 }
 
-// change is what a decision replaced at one scene, whose history was then so long.
+// change is the state that a decision replaced in one row, which then had that version.
 type change struct {
 	Was     call.State
-	History int
+	Version int
 }
 
-// Decide sets a scene's state at every hub. The error may be ErrMissed or ErrNoUndo.
+// Decide sets a row's state at every hub. The error may be ErrMissed or ErrNoUndo.
 func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) error {
 	_, err := r.Rule(ctx, d, at)
 	return err
@@ -45,25 +54,19 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 
 // Rule is Decide, and says what the decision did.
 func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
-	err := r.viewWhole(ctx, func(x index) error {
-		// Its author may have read another hub that is ahead of this one. The journal's order then decides.
-		sc := x.named(idName(d.ID))
-		if sc != nil && r.mayBeOfLostHistory(sc, &d) {
-			return ErrMissed
+	left, err := r.prepare(ctx, &d, at)
+	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
+		if _, err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
+			left, err = r.prepare(ctx, &d, at)
 		}
-		if sc != nil && (d.Seen > sc.History || d.Undo > r.journal.CallEntries()) {
-			return nil
-		}
-		return x.check(&d)
-	})
-	if err != nil {
+	}
+	if errors.Is(err, errAhead) {
+		return Outcome{}, ErrMissed
+	} else if err != nil {
 		return Outcome{}, err
 	}
-	n, err := r.journal.AddCalls(&call.Entry{At: at.UTC(), Decision: &d})
+	n, err := r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
 	if err != nil {
-		return Outcome{}, err
-	}
-	if err := r.catchUpTo(ctx, n, Patience); err != nil {
 		return Outcome{}, err
 	}
 	var v verdict
@@ -76,24 +79,56 @@ func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Out
 	if err == nil && v.Missed {
 		err = ErrMissed
 	}
-	return v.Outcome, err
+	return Outcome{v.Changed, left, n}, err
 }
 
-// mayBeOfLostHistory is true of each author's first decision on a scene that has had news since a restore. The version that they
+// commit returns an entry's number, once the index has it.
+func (r *Register) commit(ctx context.Context, e *call.Entry) (uint64, error) {
+	n, err := r.journal.AddCalls(e)
+	if err != nil {
+		return 0, err
+	}
+	return n, r.catchUpTo(ctx, n, applyPatience)
+}
+
+// prepare gives a decision its Effect, and counts the rows that it leaves because they have news.
+func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) (left int, _ error) {
+	err := r.viewWhole(ctx, func(x index) error {
+		named := x.rowByID(hashOf(d.ID))
+		switch {
+		case named == nil:
+			return ErrNotFound
+		case r.mayBeOfLostHistory(named, d):
+			return ErrMissed
+		case d.Seen > named.Version || d.Undo > r.journal.CallEntries():
+			return errAhead
+		}
+		if err := x.check(d); err != nil {
+			return err
+		}
+		if d.Effect, left = x.effectOf(d, max(rand.Uint64(), 1), at); len(d.Covers) == 0 && left > 0 {
+			return ErrMissed
+		}
+		return nil
+	})
+	return left, err
+}
+
+// mayBeOfLostHistory is true of each author's first decision on a row that has had news since a restore. The version that they
 // saw may be of the history that was lost, with other words in it. No number can tell, so they are asked once to read it again.
-func (r *Register) mayBeOfLostHistory(sc *scene, d *call.Decision) bool {
-	if sc.Retold == 0 || d.Seen == 0 || d.Undo != 0 || d.State == call.Open {
+func (r *Register) mayBeOfLostHistory(named *row, d *call.Decision) bool {
+	if settles := d.Seen != 0 && d.Undo == 0 && d.State != call.Open; !settles || named.Retold == 0 {
 		return false
 	}
 	type view struct {
-		scene, by string
-		restore   uint64
+		row, by string
+		restore uint64
 	}
-	_, cautioned := r.cautioned.LoadOrStore(view{sc.ID, d.By, sc.Retold}, true)
+	_, cautioned := r.cautioned.LoadOrStore(view{named.ID, d.By, named.Retold}, true)
 	return !cautioned
 }
 
-// viewWhole reads an index that has the whole journal. A partial one may put the same calls in other scenes.
+// viewWhole reads an index that has the whole journal. A partial one may put the same calls in other rows.
 func (r *Register) viewWhole(ctx context.Context, read func(index) error) error {
 	if err := r.CatchUp(ctx, Patience); err != nil {
 		return err
@@ -106,96 +141,124 @@ func (r *Register) viewWhole(ctx context.Context, read func(index) error) error 
 	})
 }
 
-// check says why a decision would do nothing.
+// check says why a decision must be refused.
 func (x index) check(d *call.Decision) error {
-	sc := x.named(idName(d.ID))
+	named := x.rowByID(hashOf(d.ID))
 	var undone verdict
 	switch {
-	case sc == nil:
+	case named == nil:
 		return ErrNotFound
 	case d.Undo != 0 && (!x.getJSON(key(outcomesTable, d.Undo), &undone) || undone.ID != d.ID):
 		return ErrNoUndo
+	case named.ID != d.ID: // the row that its maker saw has become part of another
+		return ErrMissed
 	case d.Undo != 0 || d.Seen == 0:
 		return nil
 	}
-	missesNews := d.State != call.Open && d.Seen < sc.Alarmed
-	missesClose := d.State != call.Closed && sc.State == call.Closed && d.Seen < sc.Ended
-	if missesNews || missesClose || d.Seen > sc.History {
+	missesNews := d.State != call.Open && d.Seen < named.Alarmed
+	missesClose := d.State != call.Closed && named.State() == call.Closed && d.Seen < named.Ended
+	if missesNews || missesClose || d.Seen > named.Version {
 		return ErrMissed
 	}
 	return nil
 }
 
-func (s sorter) decide(d *call.Decision, act access.Act) {
-	v := verdict{Outcome{Undo: s.head.Entries}, d.ID, s.check(d) != nil}
-	switch {
-	case v.Missed:
+// effectOf returns what a decision that has passed its check does to the messages that the index has, and counts the rows that it leaves.
+func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e call.Effect, left int) {
+	e = call.Effect{Key: decisionKey, At: at.UTC()}
+	switch named := x.rowByID(hashOf(d.ID)); {
 	case d.Undo != 0:
-		s.undo(d.Undo, act, &v.Outcome)
-		v.Missed = v.Changed == 0 && v.Left > 0
+		left = x.coverUndone(&e, d.Undo)
+	case d.Sender && !named.Shared():
+		left = x.coverSender(&e, d, named)
 	default:
-		s.decideAll(d, act, &v.Outcome)
+		x.cover(&e, named, d.State)
+	}
+	if e.Order = max(milliOf(at), e.After+1); d.Seen == 0 && d.Undo == 0 {
+		e.After = e.Order // its maker means it, whatever was decided before
+	}
+	return e, left
+}
+
+// cover adds all of a row's messages to an effect.
+func (x index) cover(e *call.Effect, r *row, state call.State) {
+	i := slices.IndexFunc(e.Covers, func(c call.Cover) bool { return c.State == state })
+	if i < 0 {
+		i, e.Covers = len(e.Covers), append(e.Covers, call.Cover{State: state})
+	}
+	for it := range x.items(r.number(), false) {
+		e.Covers[i].Seen = append(e.Covers[i].Seen, it.Ref)
+	}
+	for _, earlier := range r.Decisions {
+		e.After = max(e.After, earlier.Order)
+	}
+}
+
+func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left int) {
+	hasNews := func(other *row) bool {
+		if d.SeenAll != 0 {
+			return other.Raised > d.SeenAll
+		}
+		// One who saw this row saw the others as they stood at its last news, or later.
+		// After a restore it may have come again behind others, which then have the later times.
+		return d.Seen != 0 && (other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
+	}
+	for r := range x.ownRows(named) {
+		switch state := r.State(); {
+		case r == named:
+			x.cover(e, r, d.State)
+		case state == d.State, state == call.Closed && d.State == call.Acknowledged:
+		case d.State != call.Open && hasNews(r):
+			left++
+		default:
+			x.cover(e, r, d.State)
+		}
+	}
+	return left
+}
+
+// coverUndone gives each row that an entry changed its state back, unless something has happened there since.
+func (x index) coverUndone(e *call.Effect, entry uint64) (left int) {
+	for changes := range x.scan(key(changesTable, entry), nil, false) {
+		var c change
+		x.getJSON(changes.Key(), &c)
+		if r := x.row(lastNumber(changes.Key())); r != nil && r.Version == c.Version {
+			x.cover(e, r, c.Was)
+		} else {
+			left++
+		}
+	}
+	return left
+}
+
+// decide takes an entry's decision, once. One that a message or another decision has overtaken on its way to the journal is refused whole.
+func (s *sorter) decide(e *call.Entry) {
+	d := e.Decision
+	s.apply(d, !e.Again && s.check(d) != nil)
+}
+
+func (s *sorter) apply(d *call.Decision, refused bool) {
+	v := verdict{ID: d.ID}
+	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
+		s.putJSON(key(decisionsTable, d.Key), access.Act{By: d.By, Note: d.Note, At: d.At})
+		if v.Missed = refused; !refused {
+			v.Changed = s.mark(&d.Effect)
+		}
 	}
 	s.putJSON(key(outcomesTable, s.head.Entries), v)
 }
 
-func (s sorter) decideAll(d *call.Decision, act access.Act, o *Outcome) {
-	sc, made := s.named(idName(d.ID)), &Decision{d.State, act}
-	// One who saw this scene saw the others as they stood at its last news, or later.
-	seenAll := d.SeenAll
-	if seenAll == 0 && d.Seen != 0 {
-		seenAll = sc.Raised
+// mark notes an effect on the messages that it names, whether or not they have come, and counts the rows that get another state.
+func (s *sorter) mark(e *call.Effect) (changed int) {
+	for messageKey, mark := range scene.Marks(e) {
+		s.message(messageKey).Note(mark)
+		s.changed(messageKey)
 	}
-	// After a restore this scene may have come again behind others, which then have the later times.
-	isNewer := func(other *scene) bool { return other.Raised > seenAll || d.SeenAll == 0 && other.Last > sc.Last }
-	s.apply(sc, made, o)
-	if !d.Sender || sc.shared() {
-		return
-	}
-	for other := range s.scenesOf(sc.Sender) {
-		switch {
-		case other.shared() || other.State == d.State || other.State == call.Closed && d.State == call.Acknowledged:
-		case d.State != call.Open && seenAll != 0 && isNewer(other):
-			o.Left++
-		default:
-			s.apply(other, made, o)
+	for _, r := range s.settle() {
+		if r.was != nil && r.was.State() != r.State() {
+			changed++
+			s.putJSON(key(changesTable, s.head.Entries, r.number()), change{r.was.State(), r.Version})
 		}
 	}
-}
-
-// undo gives each scene that an entry changed its state back, unless something has happened there since.
-func (s sorter) undo(entry uint64, act access.Act, o *Outcome) {
-	for changes := range s.scan(key(changesTable, entry), nil, false) {
-		var c change
-		s.getJSON(changes.Key(), &c)
-		if sc := s.scene(lastNumber(changes.Key())); sc.History == c.History {
-			s.apply(sc, &Decision{c.Was, act}, o)
-		} else {
-			o.Left++
-		}
-	}
-}
-
-// apply records a decision at a scene, even one that leaves its state as it is.
-func (s sorter) apply(sc *scene, d *Decision, o *Outcome) {
-	was := sc.State
-	s.change(sc, func() {
-		s.set(sc, d)
-		if d.State == call.Open && was != call.Open {
-			s.alarm(sc)
-		}
-	})
-	if was != d.State {
-		o.Changed++
-		s.putJSON(key(changesTable, s.head.Entries, sc.number), change{was, sc.History})
-	}
-}
-
-// set leaves a scene its turn, so that one which is opened again is back at its place in the wait.
-func (s sorter) set(sc *scene, d *Decision) {
-	s.noteDecision(sc, d)
-	if d.State == call.Closed && sc.State != call.Closed {
-		sc.Ended = sc.History
-	}
-	sc.State, sc.Decision = d.State, sc.History
+	return changed
 }

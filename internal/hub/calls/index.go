@@ -4,45 +4,50 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
+
+	"crest/internal/model/call"
 )
 
-// A key is its table's letter and then numbers, each 8 bytes, big-endian. A scene goes by its number.
+// A key is its table's letter and then numbers, each 8 bytes, big-endian.
 const (
-	headTable       = 'm' // the head
-	cursorsTable    = 'c' // a producer's ID: its call.Cursor
-	scenesTable     = 's' // scene: the scene
-	historyTable    = 'h' // scene, n: its nth message or decision
-	linesTable      = 'l' // line, turn: a scene and its position, in the order of the board
-	movesTable      = 'o' // n: the key that the nth scene to move had in its line, and the scene
-	namesTable      = 'n' // hash of a name: a scene, and how long its history was when it got that name
-	successorsTable = 'x' // a message's key: that of the one which replaced it
-	voicesTable     = 'v' // sender, scene: that sender's last word there
-	sendersTable    = 'd' // sender: their newest scenes
-	followersTable  = 'f' // scene: the newest scenes that follow it
-	parkedTable     = 'w' // sender, n: a later word that has come before any call; sender: how many
-	carriedTable    = 'i' // hash of producer and reporter: the seq there of the imported copy of their first call
-	callersTable    = 'r' // hash of list, mark: a sender who has called
-	outcomesTable   = 'e' // entry: what its decision did
-	changesTable    = 'u' // entry, scene: the state that its decision replaced
-	foldsTable      = 'k' // hash of producer, seq: a call of format 4 that stood for others
-	spotsTable      = 'p' // map cell: the spots of format 4's scenes that are not closed
+	headTable    = 'H' // the head
+	cursorsTable = 'c' // a producer's ID: its call.Cursor
+
+	messagesTable  = 'm' // a message's key: the message, and the decisions that name it
+	decisionsTable = 'D' // a decision's key: who made it
+	threadsTable   = 't' // thread: some messages of one sender's, and their parts
+	sendersTable   = 'd' // sender: their threads, and when they called
+	callersTable   = 'r' // hash of list, mark: a sender who has called
+
+	rowsTable    = 's' // row: the row
+	historyTable = 'h' // row, moment, role, key: an item
+	saidTable    = 'w' // row, words: how many of a crowd have said them
+	signsTable   = 'g' // sign, and a part's order as a lead: its thread, and what it would lead to
+	leadsTable   = 'G' // sign: the first of those
+	idsTable     = 'n' // hash of a row's ID: the item that bears it
+	linesTable   = 'l' // line, turn, hash of ID: a row and its position, in the order of the board
+	movesTable   = 'o' // n: the key that the nth row to move had in its line
+
+	outcomesTable = 'e' // entry: what its decision did
+	changesTable  = 'u' // entry, row: the state that its decision replaced
+	upgradeTable  = 'U' // see upgrade.go
 )
 
 // pastAnyKey sorts after whatever follows a prefix in a key.
 var pastAnyKey = bytes.Repeat([]byte{0xff}, 17)
 
-// index is the store at one moment, with the changes that are yet to be written. Its methods fail by must.
+// index is the store at one moment. Its methods fail by must.
 type index struct {
 	stored pebble.Reader
-	// changes holds nil for a key that is deleted.
-	changes map[string][]byte
+	// changes is nil for a reader. It is stored itself for the one writer, who so sees what is yet to be written.
+	changes *pebble.Batch
 }
 
 type failure struct{ error }
@@ -72,18 +77,10 @@ func update(db store, change func(index)) error {
 	if err := context.Cause(db.health); err != nil {
 		return err
 	}
-	x := index{db, map[string][]byte{}}
-	if err := guard(func() error { change(x); return nil }); err != nil {
-		return err
-	}
-	batch := db.NewBatch()
+	batch := db.NewIndexedBatch()
 	defer batch.Close()
-	for _, k := range slices.Sorted(maps.Keys(x.changes)) { // neighbours are quicker to insert
-		if value := x.changes[k]; value == nil {
-			_ = batch.Delete([]byte(k), nil) // only an indexed batch can fail
-		} else {
-			_ = batch.Set([]byte(k), value, nil)
-		}
+	if err := guard(func() error { change(index{batch, batch}); return nil }); err != nil {
+		return err
 	}
 	return batch.Commit(pebble.NoSync)
 }
@@ -110,11 +107,8 @@ func hashOf(parts ...string) uint64 {
 	return sum.Sum64()
 }
 
-// get returns nil for a key that is absent. The value must not be changed.
+// get returns nil for a key that is absent.
 func (x index) get(k []byte) []byte {
-	if value, changed := x.changes[string(k)]; changed {
-		return value
-	}
 	value, held, err := x.stored.Get(k)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -125,9 +119,30 @@ func (x index) get(k []byte) []byte {
 }
 
 // put deletes the key if the value is nil.
-func (x index) put(k, value []byte) { x.changes[string(k)] = value }
+func (x index) put(k, value []byte) {
+	if value == nil {
+		must(x.changes.Delete(k, nil))
+	} else {
+		must(x.changes.Set(k, value, nil))
+	}
+}
 
-// scan goes through the stored keys that have a prefix, rising or falling, from start on if that is set. It sees no changes.
+func (x index) putJSON(k []byte, value any) {
+	text, err := json.Marshal(value)
+	must(err)
+	x.put(k, text)
+}
+
+// getJSON reports whether the key is there.
+func (x index) getJSON(k []byte, value any) bool {
+	stored := x.get(k)
+	if stored != nil && json.Unmarshal(stored, value) != nil {
+		must(errDamaged)
+	}
+	return stored != nil
+}
+
+// scan goes through the stored keys that have a prefix, rising or falling, from start on if that is set.
 func (x index) scan(prefix, start []byte, falling bool) iter.Seq[*pebble.Iterator] {
 	return func(yield func(*pebble.Iterator) bool) {
 		span := pebble.IterOptions{LowerBound: prefix, UpperBound: slices.Concat(prefix, pastAnyKey)}
@@ -147,4 +162,14 @@ func (x index) scan(prefix, start []byte, falling bool) iter.Seq[*pebble.Iterato
 		}
 		must(keys.Error())
 	}
+}
+
+func (x index) cursor(producer string) *call.Cursor {
+	stored := x.get(cursorKey(producer))
+	if stored == nil {
+		return &call.Cursor{}
+	}
+	cursor, err := call.DecodeCursor(stored)
+	must(err)
+	return cursor
 }

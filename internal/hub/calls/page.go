@@ -17,15 +17,37 @@ import (
 // mostScanned ends a page early, so that an area with few calls costs the hub no more than a tenth of a second.
 const mostScanned = 300_000
 
-// lineStates gives the state of each line's scenes.
+// The lines of the board, in order. Each has its newest first.
+const (
+	openLine = iota
+	acknowledgedLine
+	floodLine
+	closedLine
+)
+
+// lineStates gives the state of each line's rows.
 var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Closed}
 
-var lineKeyBytes = len(key(linesTable, 0, 0))
+var lineKeyBytes = len(key(linesTable, 0, 0, 0))
+
+func (r *row) line() uint64 {
+	switch state := r.State(); {
+	case state == call.Closed:
+		return closedLine
+	case state == call.Acknowledged:
+		return acknowledgedLine
+	case r.Flood():
+		return floodLine
+	}
+	return openLine
+}
+
+func (r *row) lineKey() []byte { return key(linesTable, r.line(), ^r.Turn, hashOf(r.ID)) }
 
 // Query chooses a page of rows.
 type Query struct {
 	States []call.State
-	// Box, unless zero, keeps the scenes in an area. One without a position lies at its cloudlet's Site, or failing that everywhere.
+	// Box, unless zero, keeps the rows in an area. One without a position lies at its cloudlet's Site, or failing that everywhere.
 	Box  ranking.Box
 	Site func(producer string) *geo.Point
 	// Places, unless nil, says where listed places are now.
@@ -54,8 +76,8 @@ func (q *Query) compare(a, b []byte) int {
 	return bytes.Compare(a, b)
 }
 
-// bookmark is where a listing goes on. A scene that moves meanwhile is listed where it stood
-// when the listing began, so that the pages hold each scene once.
+// bookmark is where a listing goes on. A row that moves meanwhile is listed where it stood
+// when the listing began, so that the pages hold each row once.
 type bookmark struct {
 	// from is a key in a line, or nil for the first page.
 	from []byte
@@ -90,33 +112,29 @@ func (x index) bookmark(after string) (bookmark, error) {
 	return b, nil
 }
 
-func (s sorter) noteMove(was []byte, sc *scene) {
+func (s *sorter) noteMove(was []byte) {
 	s.head.Moves++
-	s.put(key(movesTable, s.head.Moves), binary.AppendUvarint(was, sc.number))
+	s.put(key(movesTable, s.head.Moves), was)
 }
 
-// slot is a scene's place in a listing. Its listing is nil if the scene has moved from there.
-type slot struct {
-	key, listing []byte
-	number       uint64
-}
+// slot is a row's place in a listing. Its listing is nil if the row has moved from there.
+type slot struct{ key, listing []byte }
 
-// moved returns the scenes that have left the query's lines, or moved in them, and the slots that are still to come for them.
-func (x index) moved(q *Query, b bookmark) (numbers map[uint64]bool, slots []slot) {
-	numbers = map[uint64]bool{}
+// moved returns the hashed IDs of the rows that have left the query's lines, or moved in them, and the slots that are still to come for them.
+func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
+	ids = map[uint64]bool{}
 	for moves := range x.scan(key(movesTable), key(movesTable, b.moves+1), false) {
-		was := slices.Clone(moves.Value()[:lineKeyBytes])
-		number, _ := binary.Uvarint(moves.Value()[lineKeyBytes:])
-		if numbers[number] || !q.lists(was) {
+		was := slices.Clone(moves.Value())
+		if ids[lastNumber(was)] || !q.lists(was) {
 			continue
 		}
-		numbers[number] = true
+		ids[lastNumber(was)] = true
 		if b.from == nil || q.compare(was, b.from) >= 0 {
-			slots = append(slots, slot{key: was, number: number})
+			slots = append(slots, slot{key: was})
 		}
 	}
 	slices.SortFunc(slots, func(a, b slot) int { return q.compare(a.key, b.key) })
-	return numbers, slots
+	return ids, slots
 }
 
 // slots goes through a listing from a bookmark on.
@@ -137,8 +155,7 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 						return
 					}
 				}
-				number, _ := binary.Uvarint(lines.Value())
-				if !moved[number] && !yield(slot{lines.Key(), lines.Value(), number}) {
+				if !moved[lastNumber(lines.Key())] && !yield(slot{lines.Key(), lines.Value()}) {
 					return
 				}
 			}
@@ -147,10 +164,11 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 	}
 }
 
-// Page returns some rows, and what to ask for next, or "". Open scenes come first, those of floods last, and by default the newest first within each.
+// Page returns some rows, and what to ask for next, or "". Open rows come first, those of floods last, and by default the newest first within each.
 func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
-	rows, seen := []Row{}, 0
 	err := r.view(func(x index) error {
+		rows, next = []Row{}, ""
+		seen := 0
 		b, err := x.bookmark(q.After)
 		if err != nil {
 			return err
@@ -161,20 +179,55 @@ func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 				next = b.String()
 				break
 			}
-			if at.listing == nil {
-				sc := x.scene(at.number)
-				if !slices.Contains(q.States, sc.State) {
-					continue
-				}
-				at.listing = sc.listing()
-			}
-			if q.Box == (ranking.Box{}) || inBox(q.Box, q.listedAt(at.listing)) {
-				rows = append(rows, x.rowOf(x.scene(at.number), math.MaxInt, q.History))
+			if listed, there := x.listingAt(at, &q); there && (q.Box == ranking.Box{} || inBox(q.Box, q.positionOf(&listed))) {
+				rows = append(rows, x.present(x.row(listed.Row), math.MaxInt, q.History))
 			}
 		}
 		return nil
 	})
 	return rows, next, err
+}
+
+// listingAt reports false for a row that has moved, and is now in none of the query's lines.
+func (x index) listingAt(at slot, q *Query) (listed listing, there bool) {
+	if at.listing != nil {
+		decode(at.listing, listed.code)
+		return listed, true
+	}
+	r := x.rowByID(lastNumber(at.key))
+	if r == nil || hashOf(r.ID) != lastNumber(at.key) {
+		return listed, false
+	}
+	return r.listing, slices.Contains(q.States, r.State())
+}
+
+// positionOf returns the position in a listing, or the cloudlet's site, or nil.
+func (q *Query) positionOf(listed *listing) (at *geo.Point) {
+	if listed.Placed {
+		at = relocate(q.Places, listed.Listed, listed.At)
+	}
+	if at == nil {
+		return q.Site(listed.Producer)
+	}
+	return at
+}
+
+// relocate returns where a listed place is now, which a call was put at. It is nil if the gazetteer has lost the place, or has several.
+func relocate(places *rules.Gazetteer, listed string, was geo.Point) *geo.Point {
+	if listed == "" || places == nil {
+		return &was
+	}
+	var found []geo.Point
+	for n := range places.Named(listed) {
+		found = append(found, places.At(n))
+	}
+	switch {
+	case slices.Contains(found, was):
+		return &was
+	case len(found) == 1:
+		return &found[0]
+	}
+	return nil
 }
 
 func inBox(box ranking.Box, at *geo.Point) bool {

@@ -10,6 +10,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/model/scene"
 	"crest/internal/step/catalog"
 )
 
@@ -23,7 +24,7 @@ var (
 // Patience is how long a request waits for the index to catch up with the ledger.
 const Patience = 3 * time.Second
 
-// Row is one scene. Its Message is the first call, or that call's correction, with the household's best place and its contact.
+// Row is one scene. Its Message is the first call, or that call's correction, with the time of the first, the household's best place and its contact.
 type Row struct {
 	ID    string     `json:"id"`
 	State call.State `json:"state"`
@@ -51,8 +52,10 @@ type Row struct {
 	Contacts []string `json:"-"`
 	// Decision is the last that a commander made. A new call may have opened the scene since.
 	Decision *Decision `json:"decision,omitempty"`
-	// Version is the length of the scene's history, and History holds a part of that, newest first.
-	Version int    `json:"version"`
+	// Version counts the messages and decisions that the row has had, and Moved those that a late message has since taken to another row.
+	Version int `json:"version"`
+	Moved   int `json:"moved,omitempty"`
+	// History holds some of the rest, newest first.
 	History []Past `json:"history"`
 
 	listed string
@@ -117,100 +120,137 @@ type Decision struct {
 	access.Act
 }
 
-// Row returns one scene, with up to limit items of its history, from the version `through` back.
+// Row returns one row, with up to limit items of its history, from the version `through` back.
+// The ID of a row that has become part of another leads to that one.
 func (r *Register) Row(id string, through, limit int) (row Row, err error) {
 	err = r.view(func(x index) error {
-		sc := x.named(idName(id))
-		if sc == nil {
+		found := x.rowByID(hashOf(id))
+		if found == nil {
 			return r.unknown()
 		}
-		row = x.rowOf(sc, through, limit)
-		if limit > 0 && !sc.shared() {
-			row.SenderCalls = x.senderCalls(sc.Sender)
+		row = x.present(found, through, limit)
+		if limit > 0 && !found.Shared() {
+			row.SenderCalls = x.senderCalls(found)
 		}
 		return nil
 	})
 	return row, err
 }
 
-func (x index) senderCalls(sender uint64) *SenderCalls {
+func (x index) senderCalls(r *row) *SenderCalls {
 	var at head
 	x.getJSON(key(headTable), &at)
 	all := &SenderCalls{SeenAll: at.Counts.Version}
-	for sc := range x.scenesOf(sender) {
-		if !sc.shared() && sc.State != call.Closed {
+	for own := range x.ownRows(r) {
+		if own.State() != call.Closed {
 			all.NotClosed++
 		}
 	}
 	return all
 }
 
-func (x index) rowOf(sc *scene, through, limit int) Row {
-	var contacts []string
-	read := map[int]Past{}
-	past := func(n int) Past {
-		p, known := read[n]
-		if !known {
-			p = x.past(sc, n)
-			read[n] = p
+// quoter reads the messages that one answer quotes, and notes their contacts.
+type quoter struct {
+	index
+	read     map[uint64]*message
+	contacts []string
+}
+
+func (q *quoter) quote(key uint64) *scene.Message {
+	if q.read[key] == nil {
+		q.read[key] = q.storedMessage(key)
+	}
+	m := &q.read[key].Message
+	if m.Contact != "" && !slices.Contains(q.contacts, m.Contact) {
+		q.contacts = append(q.contacts, m.Contact)
+	}
+	return m
+}
+
+// present returns a row as the API gives it.
+func (x index) present(r *row, through, limit int) Row {
+	q := &quoter{index: x, read: map[uint64]*message{}}
+	heading := r.Shown(q.quote)
+	shown := Row{
+		ID: r.ID, State: r.State(), Message: *messageOf(&heading), Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
+		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.Cleared >= r.Reporters, Flood: r.Flood(),
+		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
+	}
+	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
+		shown.LatestText = q.quote(r.Latest).Text
+	}
+	if !r.Shared() {
+		shown.SameSender = x.sameSender(r)
+	}
+	if last := r.Decision(); last.State != "" {
+		shown.Decision = x.decision(last)
+	}
+	if r.Event != 0 {
+		shown.Event = new(catalog.ID(r.Event).String())
+	}
+	if followed := x.row(r.Follows); followed != nil {
+		shown.Follows = followed.ID
+		followed.Shown(q.quote) // this row's words may repeat the contact of that one
+	}
+	shown.Contacts = q.contacts
+	return shown
+}
+
+// history returns up to limit of a row's messages and decisions, the newest first, after leaving out some. A decision follows the newest message that it names.
+func (q *quoter) history(r *row, skip, limit int) []Past {
+	history, decisions := []Past{}, slices.Clone(r.Decisions)
+	wanted := func() bool {
+		skip--
+		return skip < 0 && len(history) < limit
+	}
+	for it := range q.items(r.number(), true) {
+		if len(history) == limit {
+			break
 		}
-		if p.Message != nil && p.Contact != "" && !slices.Contains(contacts, p.Contact) {
-			contacts = append(contacts, p.Contact)
+		var marks []scene.Mark
+		if len(decisions) > 0 {
+			marks = q.storedMessage(it.Key).Marks
 		}
-		return p
+		for _, mark := range slices.Backward(marks) {
+			i := slices.IndexFunc(decisions, func(d scene.Decided) bool { return d.Stamp == mark.Stamp && d.State == mark.State })
+			if i < 0 || mark.As != it.As {
+				continue
+			}
+			if wanted() {
+				history = append(history, Past{Decision: q.decision(decisions[i])})
+			}
+			decisions = slices.Delete(decisions, i, i+1)
+		}
+		if wanted() {
+			m := q.quote(it.Key)
+			history = append(history, Past{Says: it.Says.String(), Message: messageOf(m), Corrects: it.Says == call.FollowUp && m.Corrects != 0, Replaced: it.Replaced, More: m.More})
+		}
 	}
-	first := past(sc.First)
-	row := Row{
-		ID: sc.ID, State: sc.State, Message: *first.Message, Crowd: sc.Crowd, Reporters: sc.Reporters, Calls: sc.Calls,
-		Updated: time.Unix(int64(sc.Last), 0).UTC(), Cleared: sc.Cleared, AllClear: sc.Cleared >= sc.Reporters, Flood: sc.Flood, Version: sc.History, History: []Past{},
-	}
-	row.Place, row.listed = past(sc.Placed).Place, sc.Listed
-	if row.Name = past(sc.Named).Name; sc.Contact != 0 {
-		row.Contact = past(sc.Contact).Contact
-	}
-	if sc.Latest != 0 && past(sc.Latest).Text != row.Text {
-		row.LatestText = past(sc.Latest).Text
-	}
-	if !sc.shared() {
-		row.SameSender = x.sameSender(sc, first.Reporter)
-	}
-	if sc.Decision != 0 {
-		row.Decision = past(sc.Decision).Decision
-	}
-	if sc.Event != 0 {
-		row.Event = new(catalog.ID(sc.Event).String())
-	}
-	for n := min(through, sc.History); n > 0 && len(row.History) < limit; n-- {
-		row.History = append(row.History, past(n))
-	}
-	if sc.Quotes != 0 { // its words may repeat the contact of that scene's call
-		followed := x.rowOf(x.scene(sc.Quotes), 0, 0)
-		row.Follows, contacts = followed.ID, append(contacts, followed.Contacts...)
-	}
-	row.Contacts = contacts
-	return row
+	return history
+}
+
+func (x index) decision(d scene.Decided) *Decision {
+	made := &Decision{State: d.State}
+	x.getJSON(key(decisionsTable, d.Key), &made.Act)
+	return made
 }
 
 // sameSender returns the IDs of a device's other newest rows, and of those that follow this one.
-func (x index) sameSender(sc *scene, reporter string) (ids []string) {
-	numbers := slices.Concat(x.sender(sc.Sender).scenes, x.followers(sc.number))
-	if doubt := x.named(doubtName(reporter)); doubt != nil {
-		numbers = append(numbers, doubt.number)
-	}
-	for i, number := range numbers {
-		if number != sc.number && !slices.Contains(numbers[:i], number) {
-			ids = append(ids, x.scene(number).ID)
+func (x index) sameSender(r *row) (ids []string) {
+	for _, number := range slices.Concat(x.sender(r.Sender).Recent, r.Followers) {
+		if other := x.row(number); other != nil && other.ID != r.ID && !slices.Contains(ids, other.ID) {
+			ids = append(ids, other.ID)
 		}
 	}
 	return ids
 }
 
-func pastOf(producer string, c *call.Call) Past {
-	m := &Message{Producer: producer, Seq: c.Seq, Received: c.Received, Text: c.Text, Kind: c.Kind, Reporter: c.Sender(), Contact: c.Contact}
-	if m.Name = c.Place; c.PrecisionM > 0 {
-		m.Location, m.PrecisionM, m.AtCloudlet = locationOf(c.At), int64(c.PrecisionM), c.AtSite
+func messageOf(m *scene.Message) *Message {
+	shown := &Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: m.Text, Kind: m.Kind, Reporter: m.Sender(), Contact: m.Contact}
+	if shown.Name = m.Place; m.PrecisionM > 0 {
+		shown.Location, shown.PrecisionM, shown.AtCloudlet = locationOf(m.At), int64(m.PrecisionM), m.AtSite
 	}
-	return Past{Says: c.Says.String(), Message: m, Corrects: c.Says == call.FollowUp && c.Corrects != 0, More: c.More}
+	return shown
 }
 
 func locationOf(p geo.Point) *ranking.Location {

@@ -1,9 +1,12 @@
 // Package calls keeps the life-safety calls at a hub.
 //
-// The ledger holds a journal of what cloudlets delivered and what commanders decided.
-// The Register follows it, and sorts the calls into scenes, a row of the board each. Its
-// store is only an index of the journal: every hub derives the same one, and derives it
-// again if it is lost. Nothing that grows with the calls is kept in memory.
+// The ledger holds a journal of what cloudlets delivered and what commanders decided. The Register
+// follows it, keeps both as sets, and keeps the rows that package scene makes of them. Its store is
+// only an index of the journal: every hub derives the same one, and derives it again if it is lost.
+// Nothing that grows with the calls is kept in memory.
+//
+// What a row holds and shows, and its state, do not depend on the order of the journal. What the hub
+// hands out does, so that it never changes under a commander: a row's ID, its version and its place in line.
 package calls
 
 import (
@@ -28,7 +31,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = call.Format
+	format = 6
 )
 
 // ErrBehind means that the index is still being derived.
@@ -44,14 +47,14 @@ type Journal interface {
 
 // Counts sums up the calls. It is never changed.
 type Counts struct {
-	// Open, Acknowledged and Closed count scenes. Flood counts those open ones that only a flooding or muted device has called about.
+	// Open, Acknowledged and Closed count rows. Flood counts those open ones that only a flooding or muted device has called about.
 	Open         int `json:"open"`
 	Flood        int `json:"flood"`
 	Acknowledged int `json:"acknowledged"`
 	Closed       int `json:"closed"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
-	// Version rises whenever any scene changes. After a restore it goes on from the microsecond of that, above any of the history that was lost.
+	// Version rises whenever any row changes. After a restore it goes on from the microsecond of that, above any of the history that was lost.
 	Version uint64 `json:"version"`
 	// Partial means that the hub shows only recent calls, while it sorts the earlier ones.
 	Partial bool `json:"partial,omitempty"`
@@ -61,12 +64,14 @@ type Counts struct {
 type head struct {
 	Format int
 	// Entries is how many it has taken in, and Digest sums up the last.
-	Entries, Digest      uint64
-	Scenes, Turns, Moves uint64
+	Entries, Digest        uint64
+	Arrivals, Turns, Moves uint64
 	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
 	Mark uint64
 	// Restored is that of the last entry.
 	Restored time.Time
+	// Upgraded means that the journal began in an earlier format.
+	Upgraded bool
 	Counts   Counts
 	Waiting  map[string]int
 }
@@ -144,7 +149,12 @@ func (r *Register) resume(x index) error {
 
 // digestOf tells an entry from the one that another journal has in its place.
 func digestOf(e *call.Entry) uint64 {
-	w := wire.Writer(fmt.Appendf(nil, "%d %v", e.At.UnixNano(), e.Decision))
+	var w wire.Writer
+	w.Int(e.At.UnixNano())
+	if d := e.Decision; d != nil {
+		w.Text(d.ID + string(d.State))
+		w.Uint(d.Key)
+	}
 	for _, d := range e.Deliveries {
 		for i := range d.Calls {
 			d.Calls[i].Write(&w)
@@ -237,7 +247,7 @@ func (r *Register) takeIn(at head) error {
 	waiting := map[string]int{}
 	maps.Copy(waiting, at.Waiting)
 	at.Waiting = waiting
-	if err := update(r.db, func(x index) { sorter{x, &at}.take(e) }); err != nil {
+	if err := update(r.db, func(x index) { newSorter(x, &at).take(e) }); err != nil {
 		return markDamage(err)
 	}
 	r.announce(at)
@@ -251,8 +261,23 @@ func (r *Register) announce(at head) {
 	r.head, r.changed = at, make(chan struct{})
 }
 
-// view reads the index that is shown, as it stands at one moment. Damage gives ErrBehind, and has Follow mend it.
+// view reads the index that is shown, as it stands at one moment. If it meets damage, it has Follow mend that,
+// and calls read again. It gives ErrBehind if mending takes longer than Patience.
 func (r *Register) view(read func(index) error) error {
+	err := r.viewOnce(read)
+	if !errors.Is(err, errDamaged) {
+		return err
+	}
+	for began := time.Now(); time.Since(began) < Patience; {
+		time.Sleep(retryPause)
+		if err = r.viewOnce(read); !errors.Is(err, errDamaged) && !errors.Is(err, ErrBehind) {
+			return err
+		}
+	}
+	return ErrBehind
+}
+
+func (r *Register) viewOnce(read func(index) error) error {
 	r.swapping.RLock()
 	defer r.swapping.RUnlock()
 	shown := r.shown()
@@ -269,7 +294,7 @@ func (r *Register) view(read func(index) error) error {
 	case r.damage <- err:
 	default:
 	}
-	return ErrBehind
+	return err
 }
 
 func (r *Register) position() (head, <-chan struct{}) {

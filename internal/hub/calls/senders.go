@@ -3,37 +3,74 @@ package calls
 import (
 	"iter"
 	"slices"
+	"strconv"
 	"time"
 
-	"crest/internal/base/wire"
 	"crest/internal/model/call"
+	"crest/internal/model/scene"
 )
 
-// recentScenes is how many of a sender's scenes a message is compared with, beside that of its address.
-const recentScenes = 8
-
-// sender is what the index keeps of a device that has called.
+// sender is what the index keeps of a device that has written.
 type sender struct {
-	// scenes are those that it has last called about, the newest first.
-	scenes []uint64
-	// told is the Unix time of its last call that other cloudlets hear of.
-	told int64
-	// first and last are the Unix times of its calls since it last made none for a call.LongestCut.
-	first, last int64
+	// Full counts its threads before the one that takes its new messages.
+	Full int
+	// Recent are the rows that it has last begun, the newest first.
+	Recent []uint64
+	// Told is the Unix time of its last call that other cloudlets hear of.
+	Told int64
+	// First and Last are the Unix times of its calls since it last made none for a call.LongestCut.
+	First, Last int64
 }
 
-func (x index) sender(id uint64) sender { return readSender(x.get(key(sendersTable, id))) }
+func (s *sender) code(c coder) {
+	numbers(c, &s.Full)
+	numbers(c, &s.Told, &s.First, &s.Last)
+	list(c, &s.Recent, codeNumber)
+}
 
-func readSender(stored []byte) (s sender) {
-	if stored == nil {
-		return s
-	}
-	r := wire.NewReader(stored)
-	for s.told, s.first, s.last = r.Int(), r.Int(), r.Int(); r.More(); {
-		s.scenes = append(s.scenes, r.Uint())
-	}
-	must(r.End())
+func (x index) sender(id uint64) (s sender) {
+	x.load(key(sendersTable, id), s.code)
 	return s
+}
+
+func (x index) changeSender(id uint64, change func(*sender)) {
+	known := x.sender(id)
+	change(&known)
+	x.put(key(sendersTable, id), encode(known.code))
+}
+
+// threadOf names a sender's nth thread.
+func threadOf(sender uint64, n int) uint64 {
+	return hashOf("sender", strconv.FormatUint(sender, 36), strconv.Itoa(n))
+}
+
+// noteRecent follows the sorting of one of a sender's threads.
+func (x index) noteRecent(id uint64, t *thread) {
+	x.changeSender(t.Sender, func(known *sender) {
+		if id != threadOf(t.Sender, known.Full) {
+			return
+		}
+		known.Recent = nil
+		for _, p := range slices.Backward(t.Parts[max(len(t.Parts)-scene.Recent, 0):]) {
+			known.Recent = append(known.Recent, p.Row)
+		}
+	})
+}
+
+// ownRows goes through a row that is not shared, and the others that only the same device has written to.
+func (x index) ownRows(r *row) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		if !yield(r) || r.Sender == 0 {
+			return
+		}
+		for n := range x.sender(r.Sender).Full + 1 {
+			for _, p := range x.storedThread(threadOf(r.Sender, n)).Parts {
+				if other := x.row(p.Row); p.Row != r.number() && !other.Shared() && !yield(other) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // callsOf gives the first and the last call since a time of each sender that a writer may be.
@@ -43,94 +80,36 @@ func (x index) callsOf(writer call.Writer, oldest time.Time) (found []call.Calle
 		if call.WriterOf(id) != writer {
 			break
 		}
-		if known := readSender(senders.Value()); known.last >= oldest.Unix() {
-			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.first, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.last, 0)})
+		var known sender
+		if decode(senders.Value(), known.code); known.Last >= oldest.Unix() {
+			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.First, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.Last, 0)})
 		}
 	}
 	return found
 }
 
-func addressName(c *call.Call) uint64 { return hashOf("address", c.Reporter, c.House) }
-
-// noteCaller makes a scene the newest of each device that a call stands for.
-func (s sorter) noteCaller(sc *scene, producer string, c *call.Call) {
-	if c.Sender() != "" && c.House != "" {
-		s.name(addressName(c), sc)
+// noteCall has other cloudlets hear of each device that a call stands for, and of its contact.
+func (s *sorter) noteCall(m *scene.Message) {
+	for _, id := range append(m.Callers(), call.ContactKey(m.Contact)) {
+		if id != 0 {
+			s.changeSender(id, func(known *sender) { s.noteCallTime(id, known, m) })
+		}
 	}
-	s.changeSenders(c, func(id uint64, known *sender) {
-		s.noteCallTime(id, known, producer, c)
-		others := slices.DeleteFunc(known.scenes, func(number uint64) bool { return number == sc.number })
-		known.scenes = append([]uint64{sc.number}, others[:min(len(others), recentScenes-1)]...)
-	})
 }
 
-// noteCallTimes takes the time that a call has turned out to have.
-func (s sorter) noteCallTimes(producer string, c *call.Call) {
-	s.changeSenders(c, func(id uint64, known *sender) { s.noteCallTime(id, known, producer, c) })
-}
-
-func (s sorter) noteCallTime(id uint64, known *sender, producer string, c *call.Call) {
-	at, earliest := c.Received.Unix(), c.Received
-	if c.MayBeStale { // what its sender wrote before its stamp may follow it too
+func (s *sorter) noteCallTime(id uint64, known *sender, m *scene.Message) {
+	at, earliest := m.Received.Unix(), m.Received
+	if m.MayBeStale { // what its sender wrote before its stamp may follow it too
 		earliest = earliest.Add(-call.FollowFor)
 	}
-	if since := c.Received.Sub(time.Unix(known.told, 0)); since < 0 || since >= call.RetellAfter {
-		known.told = at
-		if s.listCaller(producer, call.Caller{Sender: id, At: c.Received}); c.MayBeStale {
-			s.listCaller(producer, call.Caller{Sender: id, At: earliest})
+	if since := m.Received.Sub(time.Unix(known.Told, 0)); since < 0 || since >= call.RetellAfter {
+		known.Told = at
+		if s.listCaller(m.Producer, call.Caller{Sender: id, At: m.Received}); m.MayBeStale {
+			s.listCaller(m.Producer, call.Caller{Sender: id, At: earliest})
 		}
 	}
-	if len(known.scenes) == 0 || c.Received.Sub(time.Unix(known.last, 0)) > call.LongestCut {
-		known.first, known.last = at, at
+	if known.Last == 0 || m.Received.Sub(time.Unix(known.Last, 0)) > call.LongestCut {
+		known.First, known.Last = at, at
 	}
-	known.first, known.last = min(known.first, earliest.Unix()), max(known.last, at)
-}
-
-// changeSenders saves what do does to each device that a call stands for.
-func (s sorter) changeSenders(c *call.Call, do func(id uint64, known *sender)) {
-	for _, id := range append([]uint64{call.SenderKey(c.Reporter)}, c.Senders...) {
-		if id == 0 {
-			continue
-		}
-		known := s.sender(id)
-		do(id, &known)
-		var w wire.Writer
-		w.Int(known.told)
-		w.Int(known.first)
-		w.Int(known.last)
-		for _, number := range known.scenes {
-			w.Uint(number)
-		}
-		s.put(key(sendersTable, id), w)
-	}
-}
-
-// households returns those that a message's sender has called about, the newest first. Those that were closed long ago are left out.
-func (x index) households(c *call.Call) (found []*household) {
-	if c.Sender() == "" {
-		return nil
-	}
-	numbers := x.sender(senderOf(c)).scenes
-	if sc := x.named(addressName(c)); sc != nil && !slices.Contains(numbers, sc.number) {
-		numbers = append(numbers, sc.number)
-	}
-	for i, number := range numbers {
-		sc := x.scene(number)
-		longOver := sc.State == call.Closed && c.Received.Sub(time.Unix(int64(sc.Last), 0)) > call.FollowFor
-		if !longOver || i == 0 && c.Says != call.Danger {
-			found = append(found, x.household(sc))
-		}
-	}
-	return found
-}
-
-// scenesOf goes through every stored scene that a sender has been heard at.
-func (x index) scenesOf(sender uint64) iter.Seq[*scene] {
-	return func(yield func(*scene) bool) {
-		for voices := range x.scan(key(voicesTable, sender), nil, false) {
-			if !yield(x.scene(lastNumber(voices.Key()))) {
-				return
-			}
-		}
-	}
+	known.First, known.Last = min(known.First, earliest.Unix()), max(known.Last, at)
 }

@@ -2,32 +2,51 @@ package calls
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
+	"maps"
+	"slices"
+	"strconv"
 
-	"crest/internal/hub/access"
 	"crest/internal/model/call"
+	"crest/internal/model/scene"
+)
+
+// A thread is sorted anew whenever it changes, so it must not grow for ever. Once it has fullThread messages, as a
+// flood's or a call centre's may, its sender's next call begins another, and at longestThread any message does.
+// Messages of two threads never share a household's row, so this can only cost a row.
+const (
+	fullThread    = 500
+	longestThread = 2 * fullThread
 )
 
 // sorter takes an entry into the index. What it does depends on nothing but the journal.
 type sorter struct {
 	index
 	head *head
+	// messages and threads are those that it has read or changed. settle writes the unsaved messages, and sorts the unsorted threads.
+	messages          map[uint64]*message
+	threads           map[uint64]*thread
+	unsaved, unsorted map[uint64]bool
+	// reread has the messages that have got a better reading.
+	reread map[uint64]bool
+}
+
+func newSorter(x index, at *head) *sorter {
+	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}}
 }
 
 // take takes in the entry after the head's last.
-func (s sorter) take(e *call.Entry) {
-	s.head.Entries, s.head.Digest, s.head.Mark = s.head.Entries+1, digestOf(e), max(s.head.Mark, uint64(max(e.At.UnixMilli(), 0)))
+func (s *sorter) take(e *call.Entry) {
+	s.head.Entries, s.head.Digest, s.head.Mark = s.head.Entries+1, digestOf(e), max(s.head.Mark, milliOf(e.At))
 	if !e.Restored.Equal(s.head.Restored) {
 		s.head.Counts.Version = max(s.head.Counts.Version, uint64(max(e.Restored.UnixMicro(), 0)))
 	}
 	s.head.Restored = e.Restored
-	takeCall, decide := s.takeCall, s.decide
-	if e.Format == 0 {
-		takeCall, decide = format4{s}.takeCall, format4{s}.decide
+	add, decide := s.add, s.decide
+	if s.head.Upgraded = s.head.Upgraded || e.Format < call.Format; s.head.Upgraded {
+		add, decide = upgrade{s, e.Format}.add, upgrade{s, e.Format}.decide
 	}
-	if d := e.Decision; d != nil {
-		decide(d, access.Act{By: d.By, Note: d.Note, At: e.At})
+	if e.Decision != nil {
+		decide(e)
 	}
 	for producer, cut := range e.Old {
 		if s.head.Entries == 1 {
@@ -36,18 +55,14 @@ func (s sorter) take(e *call.Entry) {
 	}
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
-		for j := range d.Calls {
-			takeCall(d.Producer, &d.Calls[j])
-		}
-		for j := range d.Calls { // only now, since a word fills no row of a device that has several
-			if c := &d.Calls[j]; c.Says == call.Danger {
-				s.unpark(c)
-			}
+		for _, c := range d.Calls {
+			add(&scene.Message{Producer: d.Producer, Call: c})
 		}
 		cursor := s.cursor(d.Producer)
 		cursor.Advance(&d.Batch)
 		s.setCursor(d.Producer, cursor, e)
 	}
+	s.settle()
 	for producer, n := range e.Waiting {
 		if s.head.Waiting[producer] = n; n == 0 {
 			delete(s.head.Waiting, producer)
@@ -56,287 +71,155 @@ func (s sorter) take(e *call.Entry) {
 	s.putJSON(key(headTable), s.head)
 }
 
-func (x index) putJSON(k []byte, value any) {
-	text, err := json.Marshal(value)
-	must(err)
-	x.put(k, text)
-}
-
-// getJSON reports whether the key is there.
-func (x index) getJSON(k []byte, value any) bool {
-	stored := x.get(k)
-	if stored != nil && json.Unmarshal(stored, value) != nil {
-		must(errDamaged)
+func (s *sorter) message(messageKey uint64) *message {
+	if s.messages[messageKey] == nil {
+		s.messages[messageKey] = s.storedMessage(messageKey)
 	}
-	return stored != nil
+	return s.messages[messageKey]
 }
 
-// takeCall files a message in one scene, and opens that.
-func (s sorter) takeCall(producer string, c *call.Call) {
-	if old := s.find(receiptName(producer, c)); old != nil {
-		s.judgeAgain(old, producer, c)
+func (s *sorter) reading(messageKey uint64) *scene.Message { return &s.message(messageKey).Message }
+
+func (s *sorter) thread(id uint64) *thread {
+	if s.threads[id] == nil {
+		s.threads[id] = s.storedThread(id)
+	}
+	return s.threads[id]
+}
+
+// changed has a message saved, and its threads sorted.
+func (s *sorter) changed(messageKey uint64) {
+	s.unsaved[messageKey] = true
+	for _, id := range s.message(messageKey).Threads {
+		s.unsorted[id] = true
+	}
+}
+
+// add takes a reading of a message, unless the index has one as good.
+func (s *sorter) add(reading *scene.Message) {
+	if m := s.message(reading.Key); !m.hasCome() || reading.Beats(&m.Message) {
+		s.keep(reading)
+	}
+}
+
+// keep takes a reading in place of any other.
+func (s *sorter) keep(reading *scene.Message) {
+	m := s.message(reading.Key)
+	if m.hasCome() {
+		s.reread[reading.Key] = true
+	} else {
+		s.head.Arrivals++
+		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
+	}
+	m.Producer, m.Call = reading.Producer, reading.Call
+	for _, sender := range m.Callers() {
+		if s.threadOf(m, sender) == 0 {
+			s.join(s.threadFor(m, sender), sender, m)
+		}
+	}
+	if m.Sender() == "" {
+		s.joinFamily(m)
+	}
+	if m.Says == call.Danger {
+		s.noteCall(&m.Message)
+	}
+	s.changed(m.Key)
+}
+
+// threadOf returns the thread of a sender's that has a message, or 0.
+func (s *sorter) threadOf(m *message, sender uint64) uint64 {
+	for _, id := range m.Threads {
+		if s.thread(id).Sender == sender {
+			return id
+		}
+	}
+	return 0
+}
+
+// threadFor returns the thread of a sender's that a new message goes to.
+func (s *sorter) threadFor(m *message, id uint64) uint64 {
+	if m.Corrects != 0 {
+		if ofTarget := s.threadOf(s.message(m.Corrects), id); ofTarget != 0 && len(s.thread(ofTarget).Keys) < 2*longestThread {
+			return ofTarget
+		}
+	}
+	full, limit := s.sender(id).Full, longestThread
+	if m.Says == call.Danger {
+		limit = fullThread
+	}
+	if len(s.thread(threadOf(id, full)).Keys) >= limit {
+		full++
+		s.changeSender(id, func(known *sender) { known.Full = full })
+	}
+	return threadOf(id, full)
+}
+
+func (s *sorter) join(id, sender uint64, m *message) {
+	t := s.thread(id)
+	t.Sender, t.Keys, m.Threads = sender, append(t.Keys, m.Key), append(m.Threads, id)
+	s.changed(m.Key)
+}
+
+// joinFamily puts a message that names no device in the thread of the one that it corrects, with any of its own corrections that came first.
+func (s *sorter) joinFamily(m *message) {
+	familyOf := func(messageKey uint64) uint64 { return hashOf("family", strconv.FormatUint(messageKey, 36)) }
+	own := familyOf(m.Key)
+	if s.threadOf(m, 0) == 0 {
+		s.join(own, 0, m)
+	}
+	if m.Corrects == 0 {
 		return
 	}
-	same := s.find(c.Key)
-	// A key leaves out the contact: after a lost disk, another sender may use the same ID and words.
-	if same != nil && same.Contact == c.Contact {
-		s.takeLogged(same, producer, c)
+	ofTarget := cmp.Or(s.threadOf(s.message(m.Corrects), 0), familyOf(m.Corrects))
+	if ofTarget == own || len(s.thread(ofTarget).Keys)+len(s.thread(own).Keys) > longestThread {
 		return
 	}
-	if first := s.movedFrom(c); first != nil {
-		s.takeCopy(first, producer, c)
-		return
+	for _, messageKey := range s.thread(own).Keys {
+		member := s.message(messageKey)
+		member.Threads = slices.DeleteFunc(member.Threads, func(id uint64) bool { return id == own })
+		s.join(ofTarget, 0, member)
 	}
-	if !s.wasFolded(producer, c) {
-		s.sortMessage(producer, c, 0)
-		s.correctTwin(producer, c)
-	}
+	s.thread(own).Keys, s.unsorted[own] = nil, true
 }
 
-// sortMessage files a message that is new, or the twin of the one with the key original.
-func (s sorter) sortMessage(producer string, c *call.Call, original uint64) {
-	named := s.correctedBy(c)
-	corrected := s.newestVersion(named)
-	replacesCall := corrected != nil && s.replace(corrected)
-	if corrected != nil {
-		defer s.supersede(named, corrected, c.Key)
-	}
-	sc, plain := s.sceneOf(producer, c, corrected)
-	adds := c.Says == call.FollowUp
-	if hasNoCall := sc == nil || sc.Calls == 0 && sc.Quotes == 0; hasNoCall && c.Says != call.Danger && original == 0 {
-		s.park(producer, c)
-	}
-	if adds && !plain && sc != nil && c.Text != "" {
-		s.unmark(c, sc.number)
-	}
-	switch {
-	case sc == nil && (c.Says == call.AllClear || c.Says == call.TakenBack):
-		return // its sender has no call to mark
-	case sc == nil:
-		s.unmark(c, 0)
-		sc, plain = s.found(producer, c), true
-	case s.carriedFromBefore(producer, c):
-		s.change(sc, func() { s.noteCall(sc, producer, c); s.name(c.Key, sc) })
-		return
-	case s.decidedSince(sc, c):
-		s.change(sc, func() {
-			if s.file(sc, producer, c); adds { // the decision stands, but no earlier all-clear does
-				s.hearSenders(sc, c, false)
-			}
-		})
-		return
-	case c.Says == call.AllClear && (!plain || judgedInPart(sc, producer, c)):
-		c, plain = new(*c), false
-		c.Says = call.FollowUp
-	}
-	if corrected != nil && corrected.Says != call.Danger && original == 0 {
-		s.showReplacement(corrected, sc, producer, c)
-	}
-	if corrected != nil && corrected.scene.number != sc.number {
-		corrected = nil
-	}
-	s.change(sc, func() {
-		n, fresh := s.fileTwin(sc, producer, c, original)
-		sc.Roamed = sc.Roamed || producer != sc.Producer && !sc.shared() && !c.Crowd && senderOf(c) == sc.Sender
-		surelyItsOwn := c.Says == call.Danger || plain && c.Says != call.TakenBack
-		sc.Passed = !surelyItsOwn && (sc.Passed || !plain && s.household(sc).mayBeginAnother(c))
-		if plain && !sc.shared() && !c.Crowd && n > 1 {
-			s.amend(sc, n, producer, c, corrected)
-		}
-		over := plain && s.saysOver(sc, c, corrected)
-		if over && c.Seq == 0 {
-			s.name(overName(sc, c), sc)
-		}
-		s.hearSenders(sc, c, over)
-		if c.Says == call.Danger {
-			s.addCall(sc, n, producer, c, corrected)
-		}
-		if carries := replacesCall && corrected != nil && adds && !over; carries {
-			s.carry(sc, c)
-		}
-		if fresh && s.isNews(sc, c) {
-			s.alarm(sc)
-		}
-	})
-	if !adds || original != 0 {
-		return
-	}
-	s.showInDoubt(sc, producer, c)
-	if plain && !sc.shared() {
-		s.name(c.Key, sc) // its correction belongs with the call, and not with a row that quotes it
-	}
-}
-
-// judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said at a scene.
-func judgedInPart(sc *scene, producer string, c *call.Call) bool {
-	return c.Corrects == 0 && !sc.shared() && (sc.Roamed || producer != sc.Producer)
-}
-
-// saysOver reports whether a message that is plainly about a scene says that its sender's danger there is over.
-func (x index) saysOver(sc *scene, c *call.Call, corrected *filed) bool {
-	ofACall := corrected != nil && (x.isVersionOfCall(corrected) || sc.Calls == 0)
-	if !ofACall {
-		return c.Says == call.AllClear
-	}
-	if sc.Calls == 0 && sc.Restated {
-		return false
-	}
-	return c.Says != call.Danger && c.Says != call.FollowUp && (sc.shared() || sc.Standing == 0)
-}
-
-// isNews is false only for one more of a crowd who says what another has said, at a scene that is not closed.
-func (s sorter) isNews(sc *scene, c *call.Call) bool {
-	if !c.Crowd {
-		return true
-	}
-	words := hashOf("said", fmt.Sprint(sc.number), c.Text)
-	said := s.named(words) != nil
-	s.name(words, sc)
-	return !said || sc.State == call.Closed || c.Corrects != 0
-}
-
-// found makes a scene. Its ID is its first call's receipt, so it comes back the same after a restore.
-func (s sorter) found(producer string, c *call.Call) *scene {
-	s.head.Scenes++
-	sc := &scene{
-		ID: fmt.Sprintf("C-%s-%d", producer, c.Seq), First: 1, Placed: 1, Named: 1, Shown: c.At, Unplaced: c.PrecisionM == 0, Listed: c.Listed,
-		Sender: senderOf(c), Producer: producer, Flood: c.Flood, number: s.head.Scenes,
-	}
-	if c.Contact != "" {
-		sc.Contact = 1
-	}
-	if c.Seq == 0 || s.named(idName(sc.ID)) != nil { // it is held for a mirror, or another log had this seq
-		sc.ID += fmt.Sprintf("x%04x", uint16(c.Key))
-	}
-	for s.named(idName(sc.ID)) != nil {
-		sc.ID += "x"
-	}
-	s.name(idName(sc.ID), sc)
-	return sc
-}
-
-// file adds a message to a scene's history.
-func (s sorter) file(sc *scene, producer string, c *call.Call) {
-	s.noteCall(sc, producer, c)
-	s.name(c.Key, sc)
-	if c.Origin != 0 {
-		s.name(originName(c), sc)
-	}
-	sc.Last = max(sc.Last, uint64(max(c.Received.Unix(), 0)))
-	s.noteNewest(sc, sc.History, c)
-}
-
-func (s sorter) countCall(sc *scene, c *call.Call) {
-	sc.Calls += 1 + c.More
-	s.head.Counts.Calls += 1 + c.More
-	sc.Standing++
-}
-
-func (s sorter) addCall(sc *scene, n int, producer string, c *call.Call, corrected *filed) {
-	s.countCall(sc, c)
-	if corrected != nil && corrected.n == sc.First || sc.Standing == 1 && !sc.shared() {
-		sc.First = n
-	}
-	if c.Crowd {
-		sc.Crowd, sc.Event = true, c.Event
-		s.name(eventName(c.Event), sc)
-	} else if !sc.Crowd {
-		sc.Event = cmp.Or(c.Event, sc.Event)
-	}
-	if echo := echoName(c); echo != 0 {
-		s.name(echo, sc)
-	}
-	sc.Flood = sc.Flood && c.Flood
-	s.noteCaller(sc, producer, c)
-}
-
-// hearSenders notes the last word of a message's sender, and of those whose repeats it stands for.
-func (s sorter) hearSenders(sc *scene, c *call.Call, over bool) {
-	senders := append([]uint64{senderOf(c)}, c.Senders...)
-	mayBeStranger := c.Says == call.Danger && (c.Corrects == 0 || c.Sender() != "")
-	if !mayBeStranger {
-		senders[0] = sc.voiceOf(c)
-	}
-	if c.Says == call.FollowUp && c.Text == "" && sc.Reporters > 0 {
-		return // a position alone takes no all-clear back
-	}
-	for _, sender := range senders {
-		if s.hear(sc, sender, c, over) {
-			sc.Reporters++
+// messagesOf returns those that a thread sorts. A new reading may no longer stand for its sender.
+func (s *sorter) messagesOf(t *thread) (messages []*scene.Message) {
+	for _, messageKey := range t.Keys {
+		if m := s.message(messageKey); len(m.Threads) == 1 || m.IsOf(t.Sender) {
+			messages = append(messages, &m.Message)
 		}
 	}
-	sc.Reporters += max(c.Others-len(c.Senders), 0)
+	return messages
 }
 
-// hear notes a sender's word at a scene, unless they have said a later one, and reports whether it is their first.
-func (s sorter) hear(sc *scene, sender uint64, c *call.Call, over bool) (first bool) {
-	k, now := key(voicesTable, sender, sc.number), voice{moment: momentOf(c), clear: over}
-	if c.Seq == 0 {
-		now.held = c.Key
+// settle sorts the threads that have changed, brings their rows up to date, and returns what became of each.
+func (s *sorter) settle() []*edit {
+	sorted, signs := map[uint64][]scene.Part{}, newSigns(s.index)
+	sort := func(id uint64) { sorted[id] = scene.Sort(s.thread(id).Sender, s.messagesOf(s.thread(id))) }
+	for id := range s.unsorted {
+		sort(id)
+		signs.replace(id, s.thread(id).Parts, sorted[id])
 	}
-	last, heard := s.voice(k)
-	// Two cloudlets' times may not tell which of two words is the later, nor does a held word's arrival. Then the danger stands.
-	switch older := heard && now.before(last.moment); {
-	case last.held != 0 && last.held == c.Key: // it has got its own time
-	case last.held != 0 && s.namesHeld(c, last.held): // so it is the later
-	case last.held != 0 && c.Seq != 0:
-		if over || older && !last.clear {
-			return false
+	for id := range signs.threadsWithNewLead() {
+		if sorted[id] == nil {
+			sort(id)
 		}
-	case older && (over || !sc.Roamed || sc.Standing == 0), over && c.MayBeStale && sc.Roamed:
-		return false
-	case older, heard && over && c.MayBeStale: // their last word is no older than it was, and not surely any newer
-		now.moment = last.moment
 	}
-	if last.clear {
-		sc.Cleared--
+	rows := &editor{s, map[uint64]*edit{}}
+	for _, id := range slices.Sorted(maps.Keys(sorted)) {
+		t := s.thread(id)
+		signs.follow(sorted[id])
+		rows.replace(t.Parts, sorted[id])
+		t.Parts = sorted[id]
+		s.put(key(threadsTable, id), encode(t.code))
+		if t.Sender != 0 {
+			s.noteRecent(id, t)
+		}
 	}
-	if now.clear {
-		sc.Cleared++
+	edits := rows.finish()
+	for messageKey := range s.unsaved {
+		s.put(key(messagesTable, messageKey), encode(s.message(messageKey).code))
 	}
-	s.setVoice(k, now)
-	return !heard
-}
-
-func (x index) namesHeld(c *call.Call, held uint64) bool {
-	corrected := x.correctedBy(c)
-	return corrected != nil && corrected.Key == held
-}
-
-// alarm opens a scene for its newest message. One that was not closed keeps its place in the wait.
-func (s sorter) alarm(sc *scene) {
-	if sc.State == "" || sc.State == call.Closed {
-		s.head.Turns++
-		sc.Turn = s.head.Turns
-	}
-	sc.State, sc.Alarmed, sc.Raised = call.Open, sc.History, s.head.Counts.Version
-	if sc.History > 1 && !s.head.Restored.IsZero() && s.message(sc, 1).Received.Before(s.head.Restored) {
-		sc.Retold = uint64(s.head.Restored.UnixMilli())
-	}
-}
-
-// change saves what do does to a scene, and keeps its line and the counts right.
-func (s sorter) change(sc *scene, do func()) {
-	var was []byte
-	if sc.State != "" {
-		was = sc.lineKey()
-		s.put(was, nil)
-		s.count(sc, -1)
-	}
-	s.head.Counts.Version++
-	do()
-	s.save(sc)
-	s.put(sc.lineKey(), sc.listing())
-	s.count(sc, 1)
-	if was != nil && string(was) != string(sc.lineKey()) {
-		s.noteMove(was, sc)
-	}
-}
-
-func (s sorter) count(sc *scene, by int) {
-	counts := &s.head.Counts
-	*[]*int{&counts.Open, &counts.Acknowledged, &counts.Open, &counts.Closed}[sc.line()] += by
-	if sc.line() == floodLine {
-		counts.Flood += by
-	}
+	*s = *newSorter(s.index, s.head)
+	return edits
 }

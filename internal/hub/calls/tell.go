@@ -52,7 +52,9 @@ func (f *Fleet) pace(cloudlet string) (gap time.Duration, callers, writers int) 
 
 func timeOfMark(mark uint64) time.Time { return time.UnixMilli(int64(mark)) }
 
-func (s sorter) listCaller(producer string, c call.Caller) {
+func milliOf(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
+
+func (s *sorter) listCaller(producer string, c call.Caller) {
 	s.head.Mark++
 	lists := []string{producer, anywhere}
 	if timeOfMark(s.head.Mark).Sub(c.At) > lateAfter {

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
+	"crest/internal/base/wire"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 )
@@ -32,18 +34,28 @@ func (w Word) String() string {
 // Call is one report, as its cloudlet read it.
 type Call struct {
 	Seq uint64 `json:"seq"`
-	// Key stays the same if the report gets another seq, or is sent again.
-	Key      uint64    `json:"key"`
-	Received time.Time `json:"received"`
+	// Origin names the report for ever. The entries of formats 4 and 5 have none.
+	Origin report.OriginID `json:"from,omitzero"`
+	// Key stands for the Origin, as KeyOf or OldKey gives it.
+	Key uint64 `json:"key"`
+	// Received is the latest time at which the report can have come to its first cloudlet. It may have come up to Slack earlier.
+	Received time.Time     `json:"received"`
+	Slack    time.Duration `json:"slack,omitempty"`
 	// Waited is how long a report without a time has been held. The hub turns it into one.
 	Waited time.Duration `json:"-"`
 	Says   Word          `json:"says,omitempty"`
-	// Corrects is the Key of the call that this replaces, or 0.
+	// Corrects is the Key of the message that this replaces, or 0.
 	Corrects uint64 `json:"corrects,omitempty"`
-	// Formerly is the key that the corrected call has if it was sent in format 4, where that is another.
+	// ID stands for its sender's name for it, and CorrectsID for that of a report which it corrects and its cloudlet lacks. Either may be 0.
+	ID         ShortID `json:"id,omitempty"`
+	CorrectsID ShortID `json:"corrects_id,omitempty"`
+	// Stray means that it travels only because the report that it corrects may be a call at another cloudlet.
+	Stray bool `json:"stray,omitempty"`
+	// Only the entries of format 5 have these. Formerly is the key that the corrected call had in format 4, and
+	// Likeness is a hash of the report's content, by which an imported copy was known.
 	Formerly uint64 `json:"formerly,omitempty"`
-	// Origin stays the same if the report is imported at another cloudlet, where it is Relayed.
-	Origin   uint64 `json:"origin,omitempty"`
+	Likeness uint64 `json:"origin,omitempty"`
+	// Relayed means that the report was imported, and its sender was not at the cloudlet.
 	Relayed  bool   `json:"relayed,omitempty"`
 	Reporter string `json:"reporter,omitempty"`
 	Text     string `json:"text,omitempty"`
@@ -80,8 +92,45 @@ type Call struct {
 	Senders []uint64 `json:"senders,omitempty"`
 }
 
-// FollowFor is how long after a call all that its sender writes follows it.
-const FollowFor = 3 * time.Hour
+// All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it.
+// The parts of one text, and a phone's queued messages, can come in any order.
+const (
+	LeadIn    = 5 * time.Minute
+	FollowFor = 3 * time.Hour
+)
+
+// ShortID tells a report from the others of its sender.
+type ShortID uint32
+
+// ShortIDOf is 0 for a report without an ID.
+func ShortIDOf(id string) ShortID {
+	if id == "" {
+		return 0
+	}
+	return max(ShortID(digest([]byte(id))), 1)
+}
+
+// KeyOf returns the Key of the message with an origin.
+func KeyOf(origin report.OriginID) uint64 {
+	var w wire.Writer
+	origin.Write(&w)
+	return digest(w)
+}
+
+// OldKey returns the Key of a message that was saved before reports had origins. The hubs know it by its first receipt and its words.
+func (c *Call) OldKey(producer string, seq uint64) uint64 {
+	var w wire.Writer
+	w.Uint(seq)
+	for _, text := range []string{producer, c.Reporter, c.Text, c.Contact} {
+		w.Text(text)
+	}
+	return digest(w)
+}
+
+func digest(w wire.Writer) uint64 {
+	sum := sha256.Sum256(w)
+	return max(binary.BigEndian.Uint64(sum[:]), 1)
+}
 
 // SenderKey stands for a reporter in 48 bits, at every cloudlet. It is 0 unless the reporter names one device.
 func SenderKey(reporter string) uint64 {
@@ -90,6 +139,25 @@ func SenderKey(reporter string) uint64 {
 	}
 	sum := sha256.Sum256([]byte(reporter))
 	return max(binary.BigEndian.Uint64(sum[:])>>16, 1)
+}
+
+// ContactKey stands for a phone number or a handle as a SenderKey does for a device, however the number is punctuated,
+// and with or without its country's code. It is 0 for words alone, such as "no phone", which can be any household's.
+func ContactKey(contact string) uint64 {
+	const localDigits, nationalDigits = 7, 9
+	digits := strings.Map(func(r rune) rune {
+		if r < '0' || r > '9' {
+			return -1
+		}
+		return r
+	}, contact)
+	switch {
+	case strings.Contains(contact, "@"):
+		return SenderKey("contact " + strings.ToLower(strings.TrimSpace(contact)))
+	case len(digits) >= localDigits:
+		return SenderKey("contact " + digits[max(len(digits)-nationalDigits, 0):])
+	}
+	return 0
 }
 
 // Sender returns the reporter, or "" unless that names one device.
@@ -137,8 +205,11 @@ func (w *Where) Sharp() bool { return w.Within(SceneM) }
 
 // OnSpot reports whether w is a good pin that may be on the building at p.
 func (w *Where) OnSpot(p geo.Point) bool {
-	return w.Sharp() && w.At.Distance(p) <= min(SpotM+int64(w.PrecisionM), SceneM)
+	return w.Sharp() && w.At.Distance(p) <= w.SpotReachM()
 }
+
+// SpotReachM is how far a good pin may be from the building that it is on.
+func (w *Where) SpotReachM() int64 { return min(SpotM+int64(w.PrecisionM), SceneM) }
 
 // Mark is a position in a log, with the log's hash there.
 type Mark struct {
@@ -156,6 +227,17 @@ type Batch struct {
 	Top  Mark     `json:"top,omitzero"`
 	// Parted means that the Cursor's Done were of another log.
 	Parted bool `json:"parted,omitempty"`
+}
+
+// Stamp gives a time to each call that was saved before its cloudlet knew the time. The batch has arrived now.
+func (b *Batch) Stamp(now time.Time) {
+	for i := range b.Calls {
+		c := &b.Calls[i]
+		if c.Received.IsZero() {
+			c.Received = now.Add(-c.Waited).UTC()
+		}
+		c.Waited = 0
+	}
 }
 
 // Cursor tells a cloudlet which of its calls the hubs have, so it need remember none.

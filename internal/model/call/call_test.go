@@ -9,10 +9,31 @@ import (
 	"time"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/report"
 )
 
+func ofBoot(counter uint64) Call {
+	origin := report.OriginID{Producer: "p1", Boot: 5, Counter: counter}
+	return Call{Origin: origin, Key: KeyOf(origin), Slack: time.Hour, ID: 3, CorrectsID: 4, Stray: true}
+}
+
+func FuzzRefs(f *testing.F) {
+	text, _ := Refs{{1, Filed}, {1 << 63, Mentioned}}.MarshalText()
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var refs, again Refs
+		if refs.UnmarshalText(text) != nil {
+			return
+		}
+		text, _ = refs.MarshalText()
+		if err := again.UnmarshalText(text); err != nil || !reflect.DeepEqual(again, refs) {
+			t.Errorf("%v came back as %v (%v)", refs, again, err)
+		}
+	})
+}
+
 func FuzzMessages(f *testing.F) {
-	batch := &Batch{Through: Mark{4, 99}, Done: []uint64{6, 900}, Top: Mark{900, 7}, Parted: true, Calls: []Call{{Seq: 1, Key: 1, Waited: time.Second, MayBeStale: true}, {
+	batch := &Batch{Through: Mark{4, 99}, Done: []uint64{6, 900}, Top: Mark{900, 7}, Parted: true, Calls: []Call{{Seq: 1, Key: 1, Waited: time.Second, MayBeStale: true}, ofBoot(7), ofBoot(9), {
 		Seq: 6, Key: 5, Received: time.UnixMilli(1e12).UTC(), Says: Corrected, Corrects: 3, Reporter: "r", Text: "t", Contact: "c", Kind: "k",
 		Where: Where{geo.Point{Lat: -1, Lon: 2}, 20, true, "p", "h", "n", "3b", "2nd"}, Event: 8, Crowd: true, Ticked: true, Flood: true, More: 2, Others: 1,
 	}}}
@@ -31,8 +52,8 @@ func FuzzMessages(f *testing.F) {
 			return
 		}
 		// A batch that the ledger could not store would hold up every cloudlet's calls.
-		if _, err := json.Marshal(b); err != nil {
-			t.Error(err)
+		if text, err := json.Marshal(b); err != nil || json.Unmarshal(text, new(Batch)) != nil {
+			t.Errorf("%s: %v", text, err)
 		}
 		if again, err := new(Codec).Decode(new(Codec).Encode(b)); err != nil || !reflect.DeepEqual(again, b) {
 			t.Errorf("%+v came back as %+v (%v)", b, again, err)

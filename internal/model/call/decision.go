@@ -32,7 +32,7 @@ type Effect struct {
 	// Key is the decision's own ID, drawn at random. It is 0 in the entries of formats 4 and 5, which have no Effect.
 	Key uint64    `json:"key,omitempty"`
 	At  time.Time `json:"at,omitzero"`
-	// Order is the Unix millisecond of At, raised past every message and decision that its maker saw.
+	// Order is the Unix millisecond of At, raised past every decision that its maker saw.
 	Order uint64 `json:"order,omitempty"`
 	// After is the Order up to which its maker saw the decisions on those messages.
 	After  uint64  `json:"after,omitempty"`
@@ -53,7 +53,7 @@ const (
 	Filed Role = iota
 	// Apart is a row without a call, which shows a word that no call's row can take.
 	Apart
-	// Mentioned, and each higher Role, is a row that shows a correction because it has the word that was corrected.
+	// Mentioned is a row that shows a correction because it has the word that was corrected. So is each higher Role.
 	Mentioned
 )
 

@@ -24,13 +24,13 @@ func (s *State) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Format is that of the hubs' index, and of the rules by which they sort new calls into rows.
-const Format = 5
+// Format is that of new entries.
+const Format = 6
 
 // Entry is one addition to the ledger's journal of calls.
 type Entry struct {
 	At time.Time `json:"at"`
-	// Format names the rules that it was first sorted by, which commanders' decisions rest on. It is 0 for format 4.
+	// Format is 0 for format 4.
 	Format int `json:"format,omitempty"`
 	// Restored is when the ledger last went on from an earlier state, or zero.
 	Restored time.Time `json:"restored,omitzero"`

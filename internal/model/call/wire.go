@@ -3,9 +3,11 @@ package call
 import (
 	"math"
 	"time"
+	"unicode/utf8"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
+	"crest/internal/model/report"
 )
 
 // Messages hold their fields in the order of the code below. An empty question
@@ -22,12 +24,17 @@ const (
 	foldedBit
 	indirectBit
 	asideBit
-	formerlyBit
+	newBootBit
 	bareBit
 	reportsBit
 	relayedBit
 	waitedBit
 	staleBit
+	slackBit
+	oldKeyBit
+	strayBit
+	noIDBit
+	correctsIDBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -78,27 +85,42 @@ func (c *Call) texts() []*string {
 	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area, &c.Unit, &c.Detail}
 }
 
-// write puts the texts apart, and gives the seq, the time and the place as steps from those in last, which it moves on.
+// write puts the texts apart, and gives the seq, the origin, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	flags := uint64(c.Says)
-	for i, set := range [...]bool{c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside, c.Formerly != 0, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale} {
+	newBoot := c.Origin.Producer != last.Origin.Producer || c.Origin.Boot != last.Origin.Boot
+	for i, set := range [...]bool{
+		c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside,
+		newBoot, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin),
+		c.Stray, c.ID == 0, c.CorrectsID != 0,
+	} {
 		if set {
 			flags |= crowdBit << i
 		}
 	}
 	w.Uint(flags)
 	w.Int(int64(c.Seq - last.Seq))
-	w.Fixed64(c.Key)
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
-	w.Uint(c.Origin)
-	if c.Waited > 0 {
-		w.Uint(uint64(min(c.Waited, longestWait) / time.Millisecond))
+	if newBoot {
+		c.Origin.Write(w)
+	} else if !c.Origin.IsZero() {
+		w.Int(int64(c.Origin.Counter - last.Origin.Counter))
+	}
+	if flags&oldKeyBit != 0 {
+		w.Fixed64(c.Key)
+	}
+	for _, span := range []time.Duration{c.Waited, c.Slack} {
+		if span > 0 {
+			w.Uint(uint64(min(span, longestWait) / time.Millisecond))
+		}
 	}
 	if c.Corrects != 0 {
 		w.Fixed64(c.Corrects)
 	}
-	if c.Formerly != 0 {
-		w.Fixed64(c.Formerly)
+	for _, id := range []ShortID{c.ID, c.CorrectsID} {
+		if id != 0 {
+			w.Fixed32(uint32(id))
+		}
 	}
 	for _, text := range c.texts() {
 		texts.Text(*text)
@@ -116,26 +138,43 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 			w.Uint(sender)
 		}
 	}
-	last.Seq, last.Received = c.Seq, c.Received
+	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*staleBit - 1)
+	flags := r.UintUpTo(2*correctsIDBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
-	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Key: r.Fixed64(), Received: timeAt(r, milliOf(last.Received)+r.Int())}
+	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Received: timeAt(r, milliOf(last.Received)+r.Int())}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
-	c.Origin, c.Relayed, c.MayBeStale = r.Uint(), flags&relayedBit != 0, flags&staleBit != 0
+	c.Origin, c.Relayed, c.MayBeStale = last.Origin, flags&relayedBit != 0, flags&staleBit != 0
+	if flags&newBootBit != 0 {
+		c.Origin = report.ReadOriginID(r)
+	} else if !c.Origin.IsZero() {
+		c.Origin.Counter += uint64(r.Int())
+	}
+	if !fitsJSON(c.Origin) {
+		r.Fail()
+	}
+	if c.Key = KeyOf(c.Origin); flags&oldKeyBit != 0 {
+		c.Key = r.Fixed64()
+	}
 	if flags&waitedBit != 0 {
-		c.Waited = time.Duration(r.UintUpTo(uint64(longestWait/time.Millisecond))) * time.Millisecond
+		c.Waited = readSpan(r)
+	}
+	if flags&slackBit != 0 {
+		c.Slack = readSpan(r)
 	}
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
-	if flags&formerlyBit != 0 {
-		c.Formerly = r.Fixed64()
+	if c.Stray = flags&strayBit != 0; flags&noIDBit == 0 {
+		c.ID = ShortID(r.Fixed32())
+	}
+	if flags&correctsIDBit != 0 {
+		c.CorrectsID = ShortID(r.Fixed32())
 	}
 	for _, text := range c.texts() {
 		*text = texts.Text()
@@ -152,8 +191,20 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 			c.Senders = append(c.Senders, r.Uint())
 		}
 	}
-	last.Seq, last.Received = c.Seq, c.Received
+	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 	return c
+}
+
+// fitsJSON reports whether the ledger could read an origin back.
+func fitsJSON(origin report.OriginID) bool {
+	if origin.IsZero() {
+		return origin == report.OriginID{}
+	}
+	return origin.Counter <= math.MaxInt64 && utf8.ValidString(origin.Producer)
+}
+
+func readSpan(r *wire.Reader) time.Duration {
+	return time.Duration(r.UintUpTo(uint64(longestWait/time.Millisecond))) * time.Millisecond
 }
 
 func writeMark(w *wire.Writer, m Mark) {

@@ -1,0 +1,308 @@
+package calls
+
+import (
+	"iter"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/scene"
+)
+
+// message is what the index keeps under a message's key. Its Producer is empty while only decisions have named it.
+type message struct {
+	scene.Message
+	// Arrival counts the messages up to it.
+	Arrival uint64
+	Threads []uint64
+	// Bears has the IDs that were given to rows for it.
+	Bears []borneID
+}
+
+type borneID struct {
+	As call.Role
+	ID string
+}
+
+func (m *message) hasCome() bool { return m.Producer != "" }
+
+// thread is the messages that are sorted together: one sender's, or one family's that names no device.
+type thread struct {
+	Sender uint64
+	Keys   []uint64
+	Parts  []scene.Part
+}
+
+// row is a scene.Row with what the hub has handed out for it.
+type row struct {
+	scene.Row
+	// ID stays with the item that is its Bearer.
+	ID     string
+	Bearer call.Ref
+	// Sender is that of its first message.
+	Sender uint64
+	// Turn is when it last came to need attention. Raised is the Counts.Version of its last news.
+	Turn, Raised uint64
+	// Version rises with each message and decision. Alarmed is that of the last news, which a decision
+	// must have seen: a message or a reopening. Ended is that of the last close.
+	Version, Alarmed, Ended int
+	// Retold, unless 0, is the Unix millisecond of a restore that it began before, and has had news since.
+	Retold  uint64
+	listing listing
+}
+
+func (r *row) number() uint64 { return r.listing.Row }
+
+// length is that of its history.
+func (r *row) length() int { return r.Items + len(r.Decisions) }
+
+// listing is a row's value in its line.
+type listing struct {
+	Row      uint64
+	Producer string
+	// At means nothing unless it is Placed. Listed names the place of the gazetteer that it was taken from, if any.
+	Placed bool
+	At     geo.Point
+	Listed string
+}
+
+// label is where an ID leads.
+type label struct {
+	Bearer call.Ref
+	// Row is 0 while no row has the ID. Version and Turn are then those of the last that had it, for the next.
+	Row     uint64
+	Version int
+	Turn    uint64
+}
+
+// claim is a part's claim to lead its sign.
+type claim struct {
+	scene.Lead
+	Thread uint64
+	// Key is its own in the signsTable.
+	Key string
+}
+
+// load reports whether a key is there, and reads its value if so.
+func (x index) load(k []byte, code func(coder)) bool {
+	stored := x.get(k)
+	if stored != nil {
+		decode(stored, code)
+	}
+	return stored != nil
+}
+
+func (x index) storedMessage(messageKey uint64) *message {
+	m := &message{}
+	x.load(key(messagesTable, messageKey), m.code)
+	return m
+}
+
+func (x index) storedThread(id uint64) *thread {
+	t := &thread{}
+	x.load(key(threadsTable, id), t.code)
+	return t
+}
+
+// row returns nil if there is none of that number.
+func (x index) row(number uint64) *row {
+	if r := (&row{}); number != 0 && x.load(key(rowsTable, number), r.code) {
+		return r
+	}
+	return nil
+}
+
+// rowByID returns the row that has an ID, or that has taken in the one which had it, or nil.
+func (x index) rowByID(hash uint64) *row {
+	var l label
+	if !x.load(key(idsTable, hash), l.code) || l.Row != 0 {
+		return x.row(l.Row)
+	}
+	return x.rowWith(l.Bearer)
+}
+
+// rowWith returns the row that has an item, or else one that has its message, or nil.
+func (x index) rowWith(item call.Ref) *row {
+	var number uint64
+	for _, id := range x.storedMessage(item.Key).Threads {
+		for _, p := range x.storedThread(id).Parts {
+			for _, it := range p.Items {
+				if it.Ref == item || it.Key == item.Key && number == 0 {
+					number = p.Row
+				}
+			}
+		}
+	}
+	return x.row(number)
+}
+
+// historyKey sorts as Item.Compare does.
+func historyKey(row uint64, it scene.Item) []byte {
+	return key(historyTable, row, it.Milli, it.N<<8|uint64(it.As), it.Key)
+}
+
+// items goes through a row's history. They have no State.
+func (x index) items(row uint64, newestFirst bool) iter.Seq[scene.Item] {
+	return func(yield func(scene.Item) bool) {
+		for stored := range x.scan(key(historyTable, row), nil, newestFirst) {
+			var it scene.Item
+			if decode(stored.Value(), func(c coder) { codeItem(c, &it) }); !yield(it) {
+				return
+			}
+		}
+	}
+}
+
+// coder writes a record's fields or reads them, so that one function gives its layout for both.
+type coder struct {
+	w *wire.Writer
+	r *wire.Reader
+}
+
+func encode(code func(coder)) []byte {
+	w := make(wire.Writer, 0, 128)
+	code(coder{w: &w})
+	return w
+}
+
+func decode(stored []byte, code func(coder)) {
+	r := wire.NewReader(stored)
+	code(coder{r: r})
+	must(r.End())
+}
+
+func numbers[N ~uint8 | int | int32 | int64 | uint64](c coder, fields ...*N) {
+	for _, f := range fields {
+		if c.r != nil {
+			*f = N(c.r.Int())
+		} else {
+			c.w.Int(int64(*f))
+		}
+	}
+}
+
+func texts[T ~string](c coder, fields ...*T) {
+	for _, f := range fields {
+		if c.r != nil {
+			*f = T(c.r.Text())
+		} else {
+			c.w.Text(string(*f))
+		}
+	}
+}
+
+func flags(c coder, fields ...*bool) {
+	for _, f := range fields {
+		if c.r != nil {
+			*f = c.r.Bool()
+		} else {
+			c.w.Bool(*f)
+		}
+	}
+}
+
+func list[T any](c coder, field *[]T, code func(coder, *T)) {
+	if c.r == nil {
+		c.w.Len(len(*field))
+	} else if n := c.r.Len(); n > 0 {
+		*field = make([]T, n)
+	}
+	for i := range *field {
+		code(c, &(*field)[i])
+	}
+}
+
+func codeNumber(c coder, n *uint64) { numbers(c, n) }
+
+func codeRef(c coder, ref *call.Ref) {
+	numbers(c, &ref.Key)
+	numbers(c, &ref.As)
+}
+
+func codeItem(c coder, it *scene.Item) {
+	codeRef(c, &it.Ref)
+	numbers(c, &it.Milli, &it.N, &it.Words)
+	numbers(c, &it.Says)
+	texts(c, &it.State)
+	flags(c, &it.Replaced, &it.Speaks)
+}
+
+func codeDecided(c coder, d *scene.Decided) {
+	numbers(c, &d.Order, &d.Key)
+	numbers(c, &d.Names, &d.Holds)
+	texts(c, &d.State)
+}
+
+func codeFace(c coder, f *scene.Face) {
+	numbers(c, &f.First, &f.Head, &f.Placed, &f.Named, &f.Contact, &f.Latest, &f.Event, &f.Follows)
+	flags(c, &f.Near)
+	list(c, &f.Followers, codeNumber)
+}
+
+func codePart(c coder, p *scene.Part) {
+	codeFace(c, &p.Face)
+	numbers(c, &p.Row, &p.Sign, &p.Since.Milli, &p.Since.N)
+	numbers(c, &p.Calls, &p.Others)
+	numbers(c, &p.At.Lat, &p.At.Lon)
+	numbers(c, &p.ReachM)
+	flags(c, &p.Cleared, &p.Crowd, &p.Flood, &p.Joins)
+	list(c, &p.Items, codeItem)
+	list(c, &p.Decisions, codeDecided)
+}
+
+func (m *message) code(c coder) {
+	if c.r != nil {
+		m.Call = call.Read(c.r)
+	} else {
+		m.Write(c.w)
+	}
+	texts(c, &m.Producer)
+	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
+	flags(c, &m.Fixed, &m.Shared)
+	list(c, &m.Threads, codeNumber)
+	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
+		numbers(c, &mark.Order, &mark.Key, &mark.After)
+		numbers(c, &mark.As)
+		texts(c, &mark.State)
+	})
+	list(c, &m.Bears, func(c coder, b *borneID) {
+		numbers(c, &b.As)
+		texts(c, &b.ID)
+	})
+}
+
+func (t *thread) code(c coder) {
+	numbers(c, &t.Sender)
+	list(c, &t.Keys, codeNumber)
+	list(c, &t.Parts, codePart)
+}
+
+func (r *row) code(c coder) {
+	codeFace(c, &r.Face)
+	codeRef(c, &r.Bearer)
+	texts(c, &r.ID)
+	numbers(c, &r.Updated, &r.CrowdEvent, &r.Sender, &r.Turn, &r.Raised, &r.Retold)
+	numbers(c, &r.Parts, &r.Items, &r.Calls, &r.Reporters, &r.Cleared, &r.Crowds, &r.Floods)
+	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended)
+	list(c, &r.Decisions, codeDecided)
+	r.listing.code(c)
+}
+
+func (l *listing) code(c coder) {
+	numbers(c, &l.Row)
+	texts(c, &l.Producer, &l.Listed)
+	flags(c, &l.Placed)
+	numbers(c, &l.At.Lat, &l.At.Lon)
+}
+
+func (l *label) code(c coder) {
+	codeRef(c, &l.Bearer)
+	numbers(c, &l.Row, &l.Turn)
+	numbers(c, &l.Version)
+}
+
+func (l *claim) code(c coder) {
+	numbers(c, &l.Row, &l.Thread)
+	numbers(c, &l.At.Lat, &l.At.Lon)
+	texts(c, &l.Key)
+}

@@ -1,0 +1,105 @@
+package scene
+
+import (
+	"slices"
+
+	"crest/internal/model/call"
+)
+
+// A word may give a place or a contact that no row can take, since it may be another household's. It stays
+// in the history of its sender's row, and also heads a row without a call, so that lists, maps and feeds show it.
+
+const (
+	// A flood may have thousands of rows that follow one, and a decision closes them all.
+	mostFollowers = 100
+	mostMentions  = 8
+)
+
+// lacks reports whether a message has an address, a position or a contact that the household does not show.
+func (h *household) lacks(v *version) bool {
+	contact := v.Contact != "" && !sameContact(h.Contact, v.Contact)
+	address := v.House != "" && v.House != h.House
+	unplaced := h.House == "" && !positioned(&h.Call)
+	building := v.Name != "" && v.Name != h.Name && unplaced
+	return contact || address || building || h.lacksPosition(v)
+}
+
+func (h *household) lacksPosition(v *version) bool {
+	if !positioned(&v.Call) {
+		return false
+	}
+	sharper := v.Exact() && !h.Exact()
+	return !positioned(&h.Call) || sharper || h.At.Distance(v.At) > call.SpotM+int64(h.PrecisionM)+int64(v.PrecisionM)
+}
+
+// showInDoubt gives a word that has just been filed a row of its own, if its row does not show all that it gives.
+func (s *sorter) showInDoubt(v *version, plain bool) {
+	filedIn := v.home
+	if v.Fixed || v.replaced || !filedIn.household().lacks(v) {
+		return
+	}
+	d := s.doubt
+	switch {
+	case !s.restates(v):
+		d = s.begin(v, call.Apart)
+		if known := s.households(v); !positioned(&v.Call) && !v.Aside && onOneSpot(known, v) {
+			d.placed, d.Near = known[0].draft.placed, true
+		}
+		d.Follows, s.doubt = filedIn.Row, d
+	case d == filedIn:
+		return
+	case !d.Cleared:
+		d.restated = true
+		filedIn.noteFollower(d)
+		return
+	}
+	filedIn.noteFollower(d)
+	d.file(v, call.Apart, v.Says)
+	d.Cleared = false
+	if correctsCall := plain && !filedIn.shared(); !correctsCall {
+		v.home = d
+	}
+}
+
+// restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
+func (s *sorter) restates(v *version) bool {
+	return s.sender != 0 && s.doubt != nil && !s.doubt.household().lacks(v) && !s.doubt.closedBefore(v)
+}
+
+// rowWithoutCall returns the row for a word whose sender has made no call.
+func (s *sorter) rowWithoutCall(v *version) *draft {
+	if s.sender == 0 || s.doubt == nil || s.doubt.household().lacks(v) || s.doubt.household().differs(v) {
+		s.doubt = s.begin(v, call.Apart)
+	}
+	return s.doubt
+}
+
+func (d *draft) noteFollower(follower *draft) {
+	if !slices.Contains(d.Followers, follower.Row) {
+		d.Followers = append(d.Followers[max(len(d.Followers)+1-mostFollowers, 0):], follower.Row)
+	}
+}
+
+// onOneSpot reports whether a message has the same position whichever of its sender's households it is about.
+func onOneSpot(known []*household, v *version) bool {
+	return len(known) > 0 && !slices.ContainsFunc(known, func(h *household) bool {
+		ownGoodPin := h.Sharp() && !h.Indirect && !h.draft.shared()
+		return !ownGoodPin || h.elsewhere(v) || h.At.Distance(known[0].At) > call.SpotM
+	})
+}
+
+// showReplacement adds a message to each row that has the word which it replaces, but for the one that it is to be filed in.
+// It fills none of them, and leaves none marked.
+func showReplacement(word, v *version, filedIn *draft) {
+	as, says := call.Mentioned, call.FollowUp
+	if v.Says == call.TakenBack {
+		says = v.Says
+	}
+	for _, d := range word.shownIn[:min(len(word.shownIn), mostMentions)] {
+		if d != filedIn {
+			d.file(v, as, says)
+			d.Cleared = false
+			as++
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package scene
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+)
+
+// Message is one reading of a report, with the decisions on it.
+type Message struct {
+	// Producer is the cloudlet that read it, and that its Seq is of.
+	Producer string
+	call.Call
+	// Marks are sorted by their Stamp.
+	Marks []Mark
+	Pin
+}
+
+// Pin keeps a message in the row that an earlier release gave it. It is zero for any other message.
+type Pin struct {
+	// Row is that of a part which the message begins.
+	Row uint64
+	// Fixed means that the message goes to no other row, and heads none beside it.
+	Fixed bool
+	// Shared means that strangers are in that row too.
+	Shared bool
+	// NotBefore is the earliest Unix millisecond at which it is sorted.
+	NotBefore uint64
+}
+
+// Home returns the cloudlet at which the message was written.
+func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
+
+// Beats reports whether m is the better of two readings of one report. A report is read again when a hold ends, when it is
+// carried to another cloudlet, and after a lost answer. A plea beats any other word, and then the reader that knew more wins.
+func (m *Message) Beats(other *Message) bool {
+	merits := func(m *Message) []bool {
+		return []bool{m.Says == call.Danger, m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
+	}
+	encoded := func(m *Message) (w wire.Writer) {
+		w.Text(m.Producer)
+		m.Write(&w)
+		return w
+	}
+	return cmp.Or(
+		slices.CompareFunc(merits(m), merits(other), compareBools), cmp.Compare(m.More, other.More), compareBools(other.Crowd, m.Crowd),
+		cmp.Compare(other.Seq, m.Seq), cmp.Compare(milliOf(other.Received), milliOf(m.Received)), bytes.Compare(encoded(m), encoded(other)),
+	) > 0
+}
+
+// Callers returns the SenderKey of each device whose part of a row the message is in: its own
+// sender, if it names one, and those of a crowd whose repeats it stands for.
+func (m *Message) Callers() (senders []uint64) {
+	if m.standsForCrowd() {
+		senders = slices.Clone(m.Senders)
+	}
+	senders = append(senders, call.SenderKey(m.Reporter))
+	slices.Sort(senders)
+	return slices.DeleteFunc(slices.Compact(senders), func(sender uint64) bool { return sender == 0 })
+}
+
+// IsOf reports whether Sort takes the message for a sender, which is 0 for those who name no device.
+func (m *Message) IsOf(sender uint64) bool {
+	return call.SenderKey(m.Reporter) == sender || slices.Contains(m.Callers(), sender)
+}
+
+func (m *Message) standsForCrowd() bool {
+	corrects := m.Corrects != 0 || m.CorrectsID != 0
+	return m.Crowd && m.Says == call.Danger && !corrects
+}
+
+// Stamp names a decision, and orders it among others.
+type Stamp struct{ Order, Key uint64 }
+
+// Compare puts the earlier decision first.
+func (s Stamp) Compare(other Stamp) int {
+	return cmp.Or(cmp.Compare(s.Order, other.Order), cmp.Compare(s.Key, other.Key))
+}
+
+// Mark is a decision, as it bears on one message in one row.
+type Mark struct {
+	Stamp
+	After uint64
+	As    call.Role
+	State call.State
+}
+
+// Marks goes through the keys of the messages that a decision names, with its mark on each.
+func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
+	return func(yield func(uint64, Mark) bool) {
+		for _, cover := range e.Covers {
+			for _, ref := range cover.Seen {
+				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Note adds a mark, unless the message has it.
+func (m *Message) Note(mark Mark) {
+	i, there := slices.BinarySearchFunc(m.Marks, mark, func(a, b Mark) int { return cmp.Or(a.Compare(b.Stamp), cmp.Compare(a.As, b.As)) })
+	if !there {
+		m.Marks = slices.Insert(slices.Clone(m.Marks), i, mark)
+	}
+}
+
+// firmness says which of two decisions stands if the later one's maker did not see the earlier. A call that
+// someone has reopened is not closed behind their back, and one that is closed is not undone by an acknowledgement.
+var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Open: 3}
+
+// standingMark returns the decision that stands on a message, of those made before a Unix millisecond. It is zero if there is none.
+func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
+	for _, mark := range m.Marks {
+		overruled := standing.Order > mark.After && firmness[standing.State] > firmness[mark.State]
+		if mark.As == as && mark.Order < before && !overruled {
+			standing = mark
+		}
+	}
+	return standing
+}
+
+func milliOf(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
+
+func compareBools(a, b bool) int { return oneIf(a) - oneIf(b) }
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+// nameOf stands for a number and some texts. It is never 0.
+func nameOf(number uint64, texts ...string) uint64 {
+	w := wire.Writer(binary.BigEndian.AppendUint64(make([]byte, 0, 64), number))
+	for _, text := range texts {
+		w.Text(text)
+	}
+	return max(xxhash.Sum64(w), 1)
+}

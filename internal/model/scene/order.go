@@ -1,0 +1,162 @@
+package scene
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"crest/internal/model/call"
+	"crest/internal/model/family"
+	"crest/internal/model/report"
+)
+
+// Moment is a message's place in time. N orders a sender's messages of one Unix millisecond.
+type Moment struct{ Milli, N uint64 }
+
+// Compare puts the earlier moment first.
+func (m Moment) Compare(other Moment) int {
+	return cmp.Or(cmp.Compare(m.Milli, other.Milli), cmp.Compare(m.N, other.N))
+}
+
+// version is a message while its sender's are being sorted.
+type version struct {
+	Message
+	moment Moment
+	// final is the version that stands for its family in the end, and previous the one that it replaces, or nil.
+	final, previous *version
+	// replaced is set once the sorting has passed a later version.
+	replaced bool
+	// ofCall means that it is a call, or has replaced one in any number of steps.
+	ofCall bool
+	// upholds means that it is a call, or has replaced one without ending it.
+	upholds bool
+	// early means that it was written before its sender's call.
+	early bool
+	// home is where its correction belongs, and shownIn every row that has it.
+	home    *draft
+	shownIn []*draft
+}
+
+func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
+
+// inOrder returns one sender's messages in the order in which they were written, as far as that can be told.
+func inOrder(messages []*Message) []*version {
+	versions := make([]*version, len(messages))
+	for i, m := range messages {
+		versions[i] = &version{Message: *m, moment: Moment{Milli: max(milliOf(m.Received), m.NotBefore)}}
+	}
+	findTargets(versions)
+	byTime(versions)
+	ordered := targetsFirst(versions)
+	newest := map[*version]*version{}
+	for i, v := range ordered {
+		if i > 0 && ordered[i-1].moment.Milli == v.moment.Milli {
+			v.moment.N = ordered[i-1].moment.N + 1
+		}
+		v.previous, newest[v.final] = newest[v.final], v
+	}
+	return ordered
+}
+
+// findTargets completes each correction whose cloudlet lacked the report that it names. Two desks
+// may use one reporter and count from 1, so an ID that several messages bear names none of them.
+func findTargets(versions []*version) {
+	var bearers map[call.ShortID][]uint64
+	for _, v := range versions {
+		if v.Corrects != 0 || v.CorrectsID == 0 || v.Sender() == "" {
+			continue
+		}
+		if bearers == nil {
+			bearers = bearersOf(v.Reporter, versions)
+		}
+		if keys := bearers[v.CorrectsID]; len(keys) == 1 {
+			v.Corrects = keys[0]
+		}
+	}
+}
+
+func bearersOf(reporter string, versions []*version) map[call.ShortID][]uint64 {
+	bearers := map[call.ShortID][]uint64{}
+	for _, v := range versions {
+		if v.Reporter == reporter {
+			bearers[v.ID] = append(bearers[v.ID], v.Key)
+		}
+	}
+	return bearers
+}
+
+// byTime sorts messages by when they came. A time is only an upper bound, so it also bounds those that one boot saved before.
+func byTime(versions []*version) {
+	slices.SortFunc(versions, func(a, b *version) int {
+		return cmp.Or(a.Origin.Compare(b.Origin), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Key, b.Key))
+	})
+	bounds := map[report.OriginID]uint64{}
+	for _, v := range slices.Backward(versions) {
+		boot := report.OriginID{Producer: v.Origin.Producer, Boot: v.Origin.Boot}
+		if bound, known := bounds[boot]; known && !v.Origin.IsZero() {
+			v.moment.Milli = min(v.moment.Milli, bound)
+		}
+		bounds[boot] = v.moment.Milli
+	}
+	slices.SortStableFunc(versions, func(a, b *version) int { return a.moment.Compare(b.moment) })
+}
+
+// targetsFirst moves a message that its correction overtook to just before that, and finds the version that stands for each family.
+func targetsFirst(versions []*version) (ordered []*version) {
+	if !slices.ContainsFunc(versions, func(v *version) bool { return v.Corrects != 0 }) {
+		for _, v := range versions {
+			v.final = v
+		}
+		return versions
+	}
+	byKey, members := map[uint64]*version{}, map[*version][]*version{}
+	for i, standing := range standingOf(len(versions), func(i int) *Message { return &versions[i].Message }) {
+		v := versions[i]
+		v.final = versions[standing]
+		byKey[v.Key], members[v.final] = v, append(members[v.final], v)
+	}
+	placed := map[*version]bool{}
+	var place func(v *version, at Moment)
+	place = func(v *version, at Moment) {
+		if v == nil || placed[v] {
+			return
+		}
+		placed[v] = true
+		if v.Corrects != 0 {
+			place(byKey[v.Corrects], at)
+		}
+		for _, member := range members[v] {
+			place(member, at)
+		}
+		v.moment, ordered = at, append(ordered, v)
+	}
+	for _, v := range versions {
+		place(v, v.moment)
+	}
+	return ordered
+}
+
+// families parts some messages into those that are versions of one report.
+func families(messages []*Message) [][]*Message {
+	members := make([][]*Message, len(messages))
+	for i, standing := range standingOf(len(messages), func(i int) *Message { return messages[i] }) {
+		members[standing] = append(members[standing], messages[i])
+	}
+	return slices.DeleteFunc(members, func(family []*Message) bool { return family == nil })
+}
+
+// standingOf is family.Standing for messages that are sorted by time. Their places give the order, and their keys serve as IDs.
+func standingOf(count int, message func(int) *Message) []int {
+	idOf := func(key uint64) string {
+		if key == 0 {
+			return ""
+		}
+		return strconv.FormatUint(key, 36)
+	}
+	all := make([]family.Version, count)
+	for i := range all {
+		v := message(i)
+		all[i] = family.Version{Origin: report.Origin{ID: report.OriginID{Counter: uint64(i + 1)}}, ID: idOf(v.Key), CorrectsID: idOf(v.Corrects)}
+	}
+	return family.Standing(all)
+}

@@ -1,0 +1,236 @@
+package scene
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+)
+
+// Part is what one sender gives a row. A household's row has one part, and a crowd's has one for each caller.
+type Part struct {
+	// Row names the row that it is in.
+	Row uint64
+	Face
+	// Items are its messages, the oldest first. It has none if its sender's call travelled only as a count.
+	Items []Item
+	// Decisions are those that name any of its items, sorted.
+	Decisions []Decided
+	// Calls counts its calls, and Others the callers without a device whose repeats they stand for.
+	Calls, Others int
+	// Cleared means that its sender's last word is that the danger is over.
+	Cleared, Crowd, Flood bool
+	Likeness
+}
+
+// Face says which messages a row shows, by their keys. Contact and Latest may be 0.
+type Face struct {
+	// First began it, and Head gives its text.
+	First, Head uint64
+	// It takes its position from Placed, its address or name from Named, and its contact from Contact.
+	Placed, Named, Contact uint64
+	// Near means that Placed is of another row of its sender's, and so is good only to a building.
+	Near bool
+	// Latest has its newest words.
+	Latest uint64
+	Event  uint64
+	// Follows, in a row that began without a call, is the row of its sender's call. Followers leads back.
+	Follows   uint64
+	Followers []uint64
+}
+
+// Item is a message as one row has it.
+type Item struct {
+	call.Ref
+	Moment
+	// Says is what the message says of this row, which may be less than it says.
+	Says call.Word
+	// State is that of the decision which stands on it. It is empty if nobody has decided on it.
+	State    call.State
+	Replaced bool
+	// Speaks means that it has words, and stands.
+	Speaks bool
+	// Words, unless 0, stands for the text of a call that is one of a crowd's.
+	Words uint64
+}
+
+// Compare is the order of a row's history.
+func (it Item) Compare(other Item) int {
+	return cmp.Or(it.Moment.Compare(other.Moment), cmp.Compare(it.As, other.As), cmp.Compare(it.Key, other.Key))
+}
+
+// Decided is a decision as a row has it.
+type Decided struct {
+	Stamp
+	State call.State
+	// Names counts the items that it names, and Holds those on which it stands.
+	Names, Holds int
+}
+
+// addDecided adds to the counts of a decision in a sorted list, which has those that name any item.
+func addDecided(list []Decided, d Decided) []Decided {
+	i, there := slices.BinarySearchFunc(list, d, func(a, b Decided) int { return cmp.Or(a.Compare(b.Stamp), cmp.Compare(a.State, b.State)) })
+	if !there {
+		return slices.Insert(list, i, d)
+	}
+	list[i].Holds += d.Holds
+	if list[i].Names += d.Names; list[i].Names == 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
+
+// Likeness is what may put the parts of two senders in one row, other than an event. It is zero for most parts.
+// Strangers may repeat one call word for word on one spot, and a household may write again under a new name.
+type Likeness struct {
+	// Sign stands for those words, or for the household's address and contact.
+	Sign uint64
+	// Joins means that the part goes to the row of the one that leads its Sign.
+	Joins bool
+	Since Moment
+	// ReachM, unless 0, is how far from At the leading part may be.
+	At     geo.Point
+	ReachM int64
+}
+
+// CompareAsLead orders the parts that have one Sign. The first of them leads.
+func (p *Part) CompareAsLead(other *Part) int {
+	return cmp.Or(compareBools(p.Joins, other.Joins), p.Since.Compare(other.Since), cmp.Compare(p.First, other.First))
+}
+
+// Lead is the Row and the position that Sort gave the leading part of a Sign.
+type Lead struct {
+	Row uint64
+	At  geo.Point
+}
+
+// AsLead must be called before Follow.
+func (p *Part) AsLead() Lead { return Lead{p.Row, p.At} }
+
+// Follow moves a part to the row of the one that leads its Sign, if it belongs there.
+func (p *Part) Follow(lead Lead) {
+	if near := p.ReachM == 0 || p.At.Distance(lead.At) <= p.ReachM; p.Joins && near {
+		p.Row = lead.Row
+	}
+}
+
+// EchoOf is 0 unless a call may be one of a crowd that has no event yet: it names a site, has its own good pin, and has nothing of a household's.
+func EchoOf(c *call.Call) uint64 {
+	onSite := c.Name != "" && c.Sharp() && !c.Indirect
+	ofHousehold := c.Ticked || cmp.Or(c.Contact, c.House, c.Unit) != ""
+	if c.Text == "" || !onSite || ofHousehold || c.Flood {
+		return 0
+	}
+	return nameOf(0, "echo", c.Text)
+}
+
+// RowOfEvent names the row of the crowd that calls about an event's own scene.
+func RowOfEvent(event uint64) uint64 { return nameOf(event, "event") }
+
+// RowOf names the row that a message begins.
+func RowOf(first call.Ref) uint64 { return nameOf(first.Key, "row", string(rune(first.As))) }
+
+// finish returns a draft as a Part, once all its sender's messages are sorted.
+func (d *draft) finish() Part {
+	p := d.Part
+	p.First, p.Head, p.Placed, p.Named = d.first.Key, d.head.Key, d.placed.Key, d.named.Key
+	p.Contact, p.Latest, p.Likeness = keyOf(d.contact), keyOf(d.latest()), d.likeness()
+	for i := range p.Items {
+		it, v := &p.Items[i], d.messages[i]
+		standing := v.standingMark(it.As, math.MaxUint64)
+		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
+		for _, mark := range v.Marks {
+			if mark.As == it.As {
+				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark == standing)})
+			}
+		}
+	}
+	slices.SortFunc(p.Items, Item.Compare)
+	return p
+}
+
+func keyOf(v *version) uint64 {
+	if v == nil {
+		return 0
+	}
+	return v.Key
+}
+
+func (d *draft) likeness() Likeness {
+	if counted := d.first.home != d; counted || d.Follows != 0 {
+		return Likeness{}
+	}
+	first, free := d.first, d.first.Pin == Pin{} && len(d.Followers) == 0
+	saysMore := func(v *version) bool {
+		return v.Says != call.Danger || EchoOf(&v.Call) != EchoOf(&first.Call) || v.Corrects != 0
+	}
+	if echo := EchoOf(&first.Call); echo != 0 && (d.Crowd || !slices.ContainsFunc(d.messages, saysMore)) {
+		return Likeness{Sign: echo, Joins: free && !d.Crowd, Since: first.moment, At: first.At, ReachM: first.SpotReachM()}
+	}
+	if h := d.household(); h.House != "" && call.ContactKey(h.Contact) != 0 {
+		return Likeness{Sign: nameOf(call.ContactKey(h.Contact), "household", h.House, h.Unit), Joins: free && d.Calls == 0, Since: first.moment}
+	}
+	return Likeness{}
+}
+
+// latest returns a row's newest words that stand, or nil.
+func (d *draft) latest() *version {
+	for _, v := range slices.Backward(d.messages) {
+		if endsAll := v.Says == call.TakenBack && v.Corrects != 0 && d.standing == 0; endsAll {
+			return nil
+		}
+		if v.Text != "" && v.stands() && !v.early && !d.givesWay(v) {
+			return v
+		}
+	}
+	return nil
+}
+
+// givesWay reports whether a later word may well be older than other words of its row, which then count as the newest.
+func (d *draft) givesWay(v *version) bool {
+	if v.Says == call.Danger || !v.MayBeStale && v.Slack == 0 {
+		return false
+	}
+	return slices.ContainsFunc(d.messages, func(other *version) bool {
+		switch {
+		case other == v || other.Text == "" || !other.stands():
+			return false
+		case v.MayBeStale && v.Relayed && v.Aside: // it has only the time of its import
+			return true
+		case other.Home() == v.Home():
+			return false
+		case v.MayBeStale: // good news
+			return true
+		}
+		// The head is shown in any case.
+		return other != d.head && other.Received.After(v.Received.Add(-v.Slack))
+	})
+}
+
+// Shown returns a row's heading: the Head, with the row's place and contact, and the time since which it has waited.
+func (f *Face) Shown(message func(key uint64) *Message) Message {
+	var contact *Message
+	if f.Contact != 0 {
+		contact = message(f.Contact)
+	}
+	shown := compose(message(f.Head), message(f.Placed), message(f.Named), contact, f.Near)
+	shown.Received = slices.MinFunc([]time.Time{shown.Received, message(f.First).Received}, time.Time.Compare)
+	return shown
+}
+
+func compose(head, placed, named, contact *Message, near bool) Message {
+	m := *head
+	m.Where, m.Indirect, m.Listed = placed.Where, placed.Indirect, placed.Listed
+	m.Place, m.House, m.Name, m.Area, m.Detail = named.Place, named.House, named.Name, named.Area, named.Detail
+	m.Unit, m.Contact = cmp.Or(named.Unit, head.Unit), ""
+	if contact != nil {
+		m.Contact = contact.Contact
+	}
+	if near {
+		m.PrecisionM += call.SpotM
+	}
+	return m
+}

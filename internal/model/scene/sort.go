@@ -1,0 +1,313 @@
+package scene
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"crest/internal/model/call"
+)
+
+const (
+	// Recent is how many of a sender's rows a message is compared with, beside that of its address.
+	Recent = 8
+	// clockSlack is how far the clocks of two cloudlets may differ.
+	clockSlack = 5 * time.Second
+)
+
+// draft is a Part while its sender's messages are being sorted.
+type draft struct {
+	Part
+	// messages has one for each of its Items.
+	messages []*version
+	// These become its Face. Only contact may be nil.
+	first, head, placed, named, contact *version
+	// standing counts its calls that have not been ended by a correction.
+	standing int
+	// passed means that its device may have passed to someone else since the last message that was surely this household's.
+	passed bool
+	// roamed means that its device has written at several cloudlets.
+	roamed bool
+	// restated means that a row without a call also stands for a word that it does not have, so it outlasts the withdrawal of its own.
+	restated bool
+}
+
+// shared reports whether a row is more than one device's, and so has no one household's place and contact.
+func (d *draft) shared() bool { return d.Crowd || d.first.Shared }
+
+// sorter goes through one sender's messages in the order in which they were written.
+type sorter struct {
+	sender uint64
+	drafts []*draft
+	// called has the rows that the sender has last called about, the newest first.
+	called  []*draft
+	byHouse map[string]*draft
+	byRow   map[uint64]*draft
+	// doubt is the newest row without a call, or nil.
+	doubt *draft
+	// uncalled are the words so far, while the sender has made no call.
+	uncalled []*version
+}
+
+// Sort returns the parts that one sender's messages make, in the order in which they began. The messages may be in any order,
+// and have different keys. sender is one of each message's Callers, or 0 for messages that name no device.
+func Sort(sender uint64, messages []*Message) (parts []Part) {
+	if sender != 0 {
+		return partsOf(sender, messages)
+	}
+	for _, versions := range families(messages) { // each is its own sender
+		parts = append(parts, partsOf(0, versions)...)
+	}
+	return parts
+}
+
+func partsOf(sender uint64, messages []*Message) []Part {
+	s := &sorter{sender: sender, byHouse: map[string]*draft{}, byRow: map[uint64]*draft{}}
+	for _, v := range inOrder(messages) {
+		v.Crowd = v.Crowd && v.Says == call.Danger
+		switch {
+		case v.Says == call.Danger:
+			s.takeCall(v)
+		case len(s.called) == 0 && sender != 0 && !v.Fixed:
+			s.uncalled = append(s.uncalled, v)
+		default:
+			s.take(v)
+		}
+	}
+	for _, v := range s.uncalled {
+		s.take(v)
+	}
+	parts := make([]Part, len(s.drafts))
+	for i, d := range s.drafts {
+		parts[i] = d.finish()
+	}
+	return parts
+}
+
+// takeCall takes a call, and with a sender's first, the words before it. Those of long before are no part of it.
+func (s *sorter) takeCall(v *version) {
+	for ; len(s.uncalled) > 0 && v.Received.Sub(s.uncalled[0].Received) > call.FollowFor+call.RetellAfter; s.uncalled = s.uncalled[1:] {
+		s.take(s.uncalled[0])
+	}
+	if counted := len(v.Senders) > 0 && call.SenderKey(v.Reporter) != s.sender; counted {
+		d := s.crowdOf(v)
+		d.Cleared = false
+		s.noteCalled(d, v)
+	} else {
+		s.take(v)
+	}
+	for _, word := range s.uncalled {
+		mayBeLater := word.Home() != v.Home() && (v.MayBeStale || v.Received.Sub(word.Received) < clockSlack)
+		word.early = !mayBeLater
+		s.take(word)
+	}
+	s.uncalled = nil
+}
+
+// take files a message in one row, and shows it in any others that need it.
+func (s *sorter) take(v *version) {
+	corrected, replacesCall := v.replace()
+	d, plain := s.rowOf(v, corrected)
+	as, says := call.Filed, v.Says
+	if says == call.FollowUp && !plain && v.Text != "" {
+		s.unmark(v, d)
+	}
+	switch {
+	case d == nil && says == call.Danger:
+		s.unmark(v, nil)
+		d, plain = s.begin(v, as), true
+	case d == nil && (says == call.AllClear || says == call.TakenBack || v.Stray):
+		return // its sender has no call to mark or correct
+	case d == nil:
+		as = call.Apart
+		d, plain = s.rowWithoutCall(v), true
+	case says == call.AllClear && (!plain || d.judgedInPart(v)):
+		v.Says, plain = call.FollowUp, false
+	}
+	if corrected != nil && corrected.Says != call.Danger && !v.Fixed {
+		showReplacement(corrected, v, d)
+	}
+	if corrected != nil {
+		defer corrected.home.showStanding()
+		if corrected.home != d {
+			corrected, replacesCall = nil, false
+		}
+	}
+	d.file(v, as, v.Says)
+	v.home = d
+	d.hear(v, corrected, plain)
+	if v.upholds = says == call.Danger || replacesCall && says == call.FollowUp; v.upholds {
+		d.standing++
+	}
+	if says == call.Danger {
+		d.addCall(v, corrected)
+		s.noteCalled(d, v)
+	} else if says == call.FollowUp && as == call.Filed {
+		s.showInDoubt(v, plain)
+	}
+}
+
+// replace ends the version before v. It returns that if any row has it, and reports whether it stood for a call.
+func (v *version) replace() (corrected *version, wasCall bool) {
+	old := v.previous
+	if v.ofCall = v.Says == call.Danger; old == nil {
+		return nil, false
+	}
+	if old.replaced, v.ofCall = true, v.ofCall || old.ofCall; old.home == nil {
+		return nil, false
+	}
+	old.home.standing -= oneIf(old.upholds)
+	return old, old.upholds
+}
+
+// begin makes the part that a message heads.
+func (s *sorter) begin(v *version, as call.Role) *draft {
+	d := &draft{first: v, head: v, placed: v, named: v}
+	d.Row, d.Flood = cmp.Or(v.Row, RowOf(call.Ref{Key: v.Key, As: as})), v.Flood
+	if v.Crowd {
+		d.Row, d.Crowd, d.Event = v.crowdRow(), true, v.Event
+	}
+	if v.Contact != "" {
+		d.contact = v
+	}
+	s.drafts, s.byRow[d.Row] = append(s.drafts, d), d
+	return d
+}
+
+func (v *version) crowdRow() uint64 { return cmp.Or(v.Row, RowOfEvent(v.Event)) }
+
+// crowdOf returns the sender's part of the crowd that a call is one of.
+func (s *sorter) crowdOf(v *version) *draft {
+	d := s.byRow[v.crowdRow()]
+	if d == nil {
+		return s.begin(v, call.Filed)
+	}
+	d.Crowd, d.Event = true, v.Event
+	return d
+}
+
+// file adds a message to a row's history.
+func (d *draft) file(v *version, as call.Role, says call.Word) {
+	it := Item{Ref: call.Ref{Key: v.Key, As: as}, Moment: v.moment, Says: says}
+	if v.standsForCrowd() {
+		it.Words = nameOf(0, "said", v.Text)
+	}
+	d.Items, d.messages, v.shownIn = append(d.Items, it), append(d.messages, v), append(v.shownIn, d)
+}
+
+// hear takes in what a message says of the row that it is filed in. corrected is nil unless that is its row too.
+func (d *draft) hear(v, corrected *version, plain bool) {
+	if v.early && !plain {
+		return
+	}
+	d.roamed = d.roamed || v.Home() != d.first.Home() && !d.shared()
+	if surelyItsOwn := v.Says == call.Danger || plain && v.Says != call.TakenBack; surelyItsOwn {
+		d.passed = false
+	} else if !plain && d.household().mayBeginAnother(v) {
+		d.passed = true
+	}
+	if plain && !d.shared() && v != d.first {
+		d.amend(v, corrected)
+	}
+	over := plain && d.saysOver(v, corrected)
+	positionAlone := v.Says == call.FollowUp && v.Text == ""
+	// No time tells whether such good news came before or after the words at another cloudlet. Then the danger stands.
+	unordered := over && v.MayBeStale && d.roamed
+	if !positionAlone && !unordered {
+		d.Cleared = over
+	}
+}
+
+// judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said in a row.
+func (d *draft) judgedInPart(v *version) bool {
+	return v.Corrects == 0 && !d.shared() && (d.roamed || v.Home() != d.first.Home())
+}
+
+// saysOver reports whether a message that is plainly about a row says that its sender's danger there is over.
+func (d *draft) saysOver(v, corrected *version) bool {
+	if ofACall := corrected != nil && (corrected.ofCall || d.Calls == 0); !ofACall {
+		return v.Says == call.AllClear
+	}
+	if v.Says == call.Danger || v.Says == call.FollowUp || d.Calls == 0 && d.restated {
+		return false
+	}
+	return d.shared() || d.standing == 0
+}
+
+func (d *draft) addCall(v, corrected *version) {
+	d.Calls += 1 + v.More
+	d.Others += v.Others
+	if v.standsForCrowd() {
+		d.Others -= min(len(v.Senders), v.Others) // each of those has a part of their own
+	}
+	if corrected == d.head || d.standing == 1 && !d.shared() {
+		d.head = v
+	}
+	if !d.Crowd {
+		d.Event = cmp.Or(v.Event, d.Event)
+	}
+	d.Flood = d.Flood && v.Flood
+}
+
+// noteCalled makes a row the newest that its sender has called about.
+func (s *sorter) noteCalled(d *draft, v *version) {
+	if v.House != "" {
+		s.byHouse[v.House] = d
+	}
+	others := slices.DeleteFunc(s.called, func(other *draft) bool { return other == d })
+	s.called = slices.Insert(others[:min(len(others), Recent-1)], 0, d)
+}
+
+// households returns those that a message's sender has called about, the newest first. Those that were closed long before are left out.
+func (s *sorter) households(v *version) (found []*household) {
+	if s.sender == 0 {
+		return nil
+	}
+	drafts := s.called
+	if d := s.byHouse[v.House]; d != nil && !slices.Contains(drafts, d) {
+		drafts = append(slices.Clip(drafts), d)
+	}
+	for i, d := range drafts {
+		if lastResort := i == 0 && v.Says != call.Danger; lastResort || !d.longOver(v) {
+			found = append(found, d.household())
+		}
+	}
+	return found
+}
+
+func (d *draft) longOver(v *version) bool {
+	last := d.first
+	if len(d.messages) > 0 {
+		last = d.messages[len(d.messages)-1]
+	}
+	return v.Received.Sub(last.Received) > call.FollowFor && d.closedBefore(v)
+}
+
+// closedBefore reports whether a row was closed when a message was written. A decision that is made later moves no message.
+func (d *draft) closedBefore(v *version) bool {
+	for i, it := range slices.Backward(d.Items) {
+		if d.messages[i].standingMark(it.As, v.moment.Milli).State != call.Closed {
+			return false
+		}
+	}
+	return true
+}
+
+// unmark takes the all-clear off each row that a message may be about, beside the one that it is filed in.
+func (s *sorter) unmark(v *version, filedIn *draft) {
+	for _, h := range s.households(v) {
+		if d := h.draft; d.Cleared && d != filedIn && !d.shared() {
+			d.Cleared = d.standing == 0 || h.differs(v)
+		}
+	}
+}
+
+// showStanding heads a row with its oldest call that still stands, if its head no longer does.
+func (d *draft) showStanding() {
+	if d.standing == 0 || d.head.stands() {
+		return
+	}
+	if i := slices.IndexFunc(d.messages, func(v *version) bool { return v.Says == call.Danger && v.home == d && v.stands() }); i >= 0 {
+		d.head = d.messages[i]
+	}
+}
