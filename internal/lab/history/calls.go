@@ -10,6 +10,15 @@ type CallList struct {
 	Notes []string
 	// States gives each scene's state, by its ID.
 	States map[string]string
+	// Histories gives each scene's messages and decisions, the newest first.
+	Histories map[string][]CallPast
+}
+
+// CallPast is a message's receipt, or else the state that a decision set.
+type CallPast struct {
+	Producer string
+	Seq      uint64
+	State    string
 }
 
 // checkCalls holds each hub to the calls in the logs that still exist. The rest may have arrived before their log was lost.
@@ -49,10 +58,24 @@ func (j *judge) checkCalls() {
 			}
 		}
 		first := j.whole.CallLists[0]
+		j.checkHistories(r, first)
 		for id, state := range r.Value.States {
 			if other, both := first.Value.States[id]; both && other != state {
 				j.fail(Called, "%s is %s at %s, and %s at %s", id, state, r.Hub, other, first.Hub)
 			}
+		}
+	}
+}
+
+// checkHistories wants a scene closed only if no message has come since a closing, and with the same history at each hub.
+func (j *judge) checkHistories(r, first Reading[CallList]) {
+	for id, history := range r.Value.Histories {
+		newestMessage := slices.IndexFunc(history, func(p CallPast) bool { return p.State == "" })
+		if r.Value.States[id] == "closed" && !slices.Contains(history[:max(newestMessage, 0)], CallPast{State: "closed"}) {
+			j.fail(Called, "%s is closed at %s, though no closing covers its newest message", id, r.Hub)
+		}
+		if other := first.Value.Histories[id]; len(other) == len(history) && !slices.Equal(other, history) {
+			j.fail(Called, "%s has one history at %s, and another at %s", id, r.Hub, first.Hub)
 		}
 	}
 }

@@ -26,9 +26,12 @@ type callRow struct {
 		Note string `json:"note"`
 	} `json:"decision"`
 	History []struct {
+		Producer string `json:"producer"`
+		Seq      uint64 `json:"seq"`
 		Contact  string `json:"contact"`
 		Decision struct {
-			Note string `json:"note"`
+			State string `json:"state"`
+			Note  string `json:"note"`
 		} `json:"decision"`
 	} `json:"history"`
 }
@@ -162,7 +165,7 @@ func (r *run) readCalls(ctx context.Context) {
 }
 
 func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
-	list := history.CallList{States: map[string]string{}}
+	list := history.CallList{States: map[string]string{}, Histories: map[string][]history.CallPast{}}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page callsPage
 		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
@@ -178,6 +181,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 					}
 				}
 				for _, past := range row.History {
+					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State})
 					if past.Contact != "" {
 						list.Contacts = append(list.Contacts, past.Contact)
 					} else if past.Decision.Note != "" {

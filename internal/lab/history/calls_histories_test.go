@@ -1,0 +1,27 @@
+package history
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestACallThatIsClosedUnseenOrDiffersBetweenHubsIsCaught(t *testing.T) {
+	plea, word, closing := CallPast{Producer: "p1", Seq: 1}, CallPast{Producer: "p1", Seq: 2}, CallPast{State: "closed"}
+	right := []CallPast{closing, word, plea}
+	for name, c := range map[string]struct {
+		first, second []CallPast
+		broken        bool
+	}{
+		"sound":         {right, right, false},
+		"closed unseen": {[]CallPast{word, closing, plea}, []CallPast{word, closing, plea}, true},
+		"another order": {right, []CallPast{closing, plea, word}, true},
+	} {
+		r := sound()
+		for _, history := range [][]CallPast{c.first, c.second} {
+			r.CallLists = append(r.CallLists, Reading[CallList]{"h0", at(90), CallList{States: map[string]string{"C-p1-1": "closed"}, Histories: map[string][]CallPast{"C-p1-1": history}}})
+		}
+		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Called }) != c.broken {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
