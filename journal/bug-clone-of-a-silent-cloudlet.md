@@ -13,3 +13,7 @@
 **Cost.** A cloudlet that is moved to another disk along with its witness needs `crest accept-loss`, although nothing is lost. Leaving the witness behind avoids that.
 
 **What no fix can remove** (`rounds.TestACloneOfASilentCloudletIsNotCounted`). Take a cloudlet that is switched off, and later on. Take another that goes on out of reach, while an image of its blocks from the same moment is started. The started process reads the same bytes in both, and the hub gets the same messages. The first must count again, or no cloudlet would outlast a power cut. So does the second. The same holds for a copy without its witness and a move to a new machine. Only the original can tell, and the hub lists the cloudlet as `data-lost` once it has heard both.
+
+**Later.** With [a chain of starts](forks-of-a-history.md), the hub notices a clone from before any start that it has heard (`rounds.TestALogFromBeforeAStartThatAHubHeardIsLost`).
+What is left needs all of these: an image of the blocks or a deleted witness, no mirror, and no start or counted report of the original's heard since the copy.
+One sign goes unused there: the hub may have had a call from the original in the epoch after the copy. That call stays on the board, but the ranking does not take it for proof of a loss.

@@ -7,3 +7,7 @@
 - **Tests:** `consensus.TestAHubFromAnImageElectsNobodyWhoIsBehindAHubThatItHears`, `TestAHubThatTheOthersWentOnWithoutHandsOverItsReachAndGivesWay`; `hubs.TestWhatAHubFromAnImageForgotIsAnnouncedWhenItsLeaderReturns`.
 - **Cost:** A hub that has just started supports nobody for up to 3 s if another's packets vanish, and for up to 20 s if the hub with the longest log cannot get elected. About 30 bytes a fact on disk, and 8 in memory.
 - **What no fix can remove** (`consensus.TestAHubPutBackFromAnImageOfItsBlocksGivesNoVote`): Let A and B confirm a decision while C is off. Then A dies, and B is put back. B and C are now bit for bit what they would be had all three lost power at the time of the image, and A not come back. There they must elect a leader, so they do here. Only waiting for every hub after each boot would be safe, and three hubs would then not outlast the loss of one in a power cut. The two histories can give one revision's number twice. Lost rulings stay in the folder that is set aside, and must be made again.
+
+**Later.** [Lost decisions now come back](forks-of-a-history.md#decisions-come-back) when A returns, and the cloudlets' memo has the loss announced before that (`hubs.TestDecisionsThatOnlyOneHubStillHasComeBack`).
+Files that are copied back in place are told by the odometer, and that hub gives no vote (`consensus.TestAHubWhoseFilesAreCopiedBackInPlaceWaitsForTheHubThatKnowsMore`).
+The marked test differs from that one only in that it renames the odometer back too. So what is left is the time while A is down, in which no hub's file differs from a power cut's.

@@ -13,3 +13,6 @@
 **Cost.** If a clone was counted, and the original is then moved without its witness before the loss is accepted, what it saved in those epochs gets no revision.
 
 **Tried and failed.** No fix is possible after an image of the disk's blocks (`rounds.TestARolledBackLogBringsNoRevision`). The hub knows hashes only at cuts. An image from within an epoch shows a lower cut there and an unknown hash, and so does an original that a clone stood in for. Neither cloudlet knows of anything amiss. The second has confirmed reports that no ranking has counted, so the epoch is revised in both cases.
+
+**Later.** "No fix is possible" held only for hashes at cuts. [A chain of starts](forks-of-a-history.md) gives the last seq that the two logs share, and no epoch is revised for reports up to there.
+`rounds.TestARolledBackLogBringsNoRevision` now passes, and checks that a clone which saved a report in that epoch still gets its revision.

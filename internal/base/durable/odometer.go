@@ -29,6 +29,8 @@ type Seal struct {
 	File     uint64 `json:"file"`
 	Odometer uint64 `json:"odometer"`
 	Count    uint64 `json:"count"`
+	// Path is a hash of where the file lay.
+	Path uint64 `json:"path"`
 }
 
 // SealOfBirth returns the Seal of a file that holds only its own Birth.
@@ -41,6 +43,8 @@ func OdometerDir(file string) string { return file + ".odometer" }
 // Along with an error, it returns one that knows only the file's birth.
 func OpenOdometer(file string) (*Odometer, error) {
 	o := &Odometer{dir: OdometerDir(file), now: SealOfBirth(Birth(file))}
+	whole, _ := filepath.Abs(file) // It fails only without a working folder.
+	o.now.Path = xxhash.Sum64String(whole)
 	count, err := o.keepHighest()
 	if err == nil {
 		path := o.path(count)
@@ -74,10 +78,15 @@ func (o *Odometer) keepHighest() (highest uint64, _ error) {
 }
 
 // Behind returns how far the count has moved since a Seal was shown. sameFiles is false
-// if the file or the Odometer is itself a copy, and then nothing tells how far.
+// if the Odometer is itself a copy, or was deleted, and then nothing tells how far.
 func (o *Odometer) Behind(s Seal) (steps uint64, sameFiles bool) {
-	unused := o.now.Count == 0
-	return o.now.Count - min(s.Count, o.now.Count), s.File == o.now.File && (unused || s.Odometer == o.now.Odometer)
+	steps = o.now.Count - min(s.Count, o.now.Count)
+	if s.Odometer != 0 && s.Odometer == o.now.Odometer {
+		return steps, true
+	}
+	hasNone, leftItBehind := s.Odometer == 0 || o.now.Odometer == 0, s.Path != o.now.Path
+	onlyTheBirthTells := o.now.Count == 0 && (hasNone || leftItBehind)
+	return steps, onlyTheBirthTells && s.File == o.now.File
 }
 
 // Vouches reports whether a file with this Seal is the original, as it was last written.

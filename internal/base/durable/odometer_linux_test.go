@@ -88,3 +88,31 @@ func TestACountThatIsMadeAgainVouchesForNothing(t *testing.T) {
 		t.Errorf("it vouches, or fails: %v, %v", err, failure)
 	}
 }
+
+// A backup without empty files, put back with rsync --inplace --delete, does this.
+func TestAnOdometerThatIsGoneVouchesForNothing(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "witness")
+	err := os.WriteFile(file, nil, 0o600)
+	o, failure := durable.OpenOdometer(file)
+	old := o.Next(durable.Seal{}, 1)
+	time.Sleep(20 * time.Millisecond)
+	err = errors.Join(err, failure, os.RemoveAll(durable.OdometerDir(file)))
+	if o, failure = durable.OpenOdometer(file); errors.Join(err, failure) != nil || o.Vouches(old) {
+		t.Errorf("it vouches, or fails: %v, %v", err, failure)
+	}
+}
+
+// Plain rsync writes a new file, and leaves the count beside it.
+func TestAnOdometerMeasuresAFileThatWasReplaced(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "witness")
+	err := os.WriteFile(file, nil, 0o600)
+	o, failure := durable.OpenOdometer(file)
+	old := o.Next(durable.Seal{}, 1)
+	o.Show(o.Next(old, 3))
+	time.Sleep(20 * time.Millisecond)
+	err = errors.Join(err, failure, durable.WriteFile(file, nil))
+	o, failure = durable.OpenOdometer(file)
+	if steps, same := o.Behind(old); errors.Join(err, failure) != nil || steps != 3 || !same {
+		t.Errorf("it is %d behind, %t: %v, %v", steps, same, err, failure)
+	}
+}

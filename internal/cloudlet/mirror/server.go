@@ -44,7 +44,7 @@ type Server struct {
 // NewServer serves log, which was opened as a copy, to the holder of cloudletKey.
 func NewServer(log *store.Store, keyFile, cloudletKey string) (*Server, error) {
 	config, err := link.PairTLS(keyFile, cloudletKey, protocol)
-	return &Server{log: log, tls: config, watch: newWatch(log.Dir(), clock.Local())}, err
+	return &Server{log: log, tls: config, watch: newWatch(log.Dir(), clock.Local(), log.Head)}, err
 }
 
 // Serve answers the cloudlet until ctx ends, and closes the listener.

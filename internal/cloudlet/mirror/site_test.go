@@ -38,6 +38,7 @@ type node struct {
 	*store.Store
 	t                  testing.TB
 	dir, key, identity string
+	options            []store.Option
 	keeper             *Keeper
 	stop               func()
 }
@@ -196,7 +197,7 @@ func (s *site) startAlone() {
 func (s *site) start(c *node, patience time.Duration) {
 	c.stop()
 	var err error
-	c.Store, err = store.OpenMirrored(c.dir)
+	c.Store, err = store.OpenMirrored(c.dir, c.options...)
 	must(s.t, err)
 	c.keeper, err = NewKeeper(c.Store, c.key, s.port.Addr().String(), s.mirror.identity)
 	must(s.t, err)

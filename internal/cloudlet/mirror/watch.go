@@ -26,10 +26,13 @@ const (
 // back: it saw the cloudlet's process end in step, and has listened for the next
 // one since. Silence proves nothing, as a cloudlet carries on past a cut cable.
 //
-// Its file is not synced. It holds good for one boot only, and an older one proves less.
+// Its file is not synced. It holds good for one boot only, an older one proves less,
+// and it proves nothing of an older log that is copied in beside it.
 type watch struct {
 	path    string
 	machine clock.Machine
+	// head gives the last seq of the mirror's log.
+	head func() uint64
 
 	mu sync.Mutex
 	// claimed is when the linked cloudlet was last known to be in step, or 0.
@@ -43,13 +46,14 @@ type watch struct {
 type savedWatch struct {
 	Boot  string        `json:"boot"`
 	Quiet time.Duration `json:"quiet_ns"`
+	Head  uint64        `json:"head"`
 }
 
-func newWatch(dir string, machine clock.Machine) *watch {
-	w := &watch{path: filepath.Join(dir, watchFile), machine: machine}
+func newWatch(dir string, machine clock.Machine, head func() uint64) *watch {
+	w := &watch{path: filepath.Join(dir, watchFile), machine: machine, head: head}
 	var saved savedWatch
 	data, _ := os.ReadFile(w.path) // Without it nothing is proved.
-	if json.Unmarshal(data, &saved) == nil && saved.Boot == machine.Boot && saved.Quiet <= machine.Uptime() {
+	if json.Unmarshal(data, &saved) == nil && saved.Boot == machine.Boot && saved.Quiet <= machine.Uptime() && saved.Head <= head() {
 		w.quiet = saved.Quiet
 	}
 	return w
@@ -105,7 +109,7 @@ func (w *watch) extend(from, life time.Duration) {
 		return
 	}
 	w.quiet = now
-	data, _ := json.Marshal(savedWatch{w.machine.Boot, now}) // Integers and strings always encode.
+	data, _ := json.Marshal(savedWatch{w.machine.Boot, now, w.head()}) // Integers and strings always encode.
 	if fresh := w.path + ".new"; os.WriteFile(fresh, data, 0o600) == nil {
 		_ = os.Rename(fresh, w.path) // Failing that, a restart proves less.
 	}

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -11,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"crest/internal/base/durable/durabletest"
 	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 )
@@ -109,9 +109,10 @@ func TestTheWitnessAccountsForAReportThatWasOnItsWayToTheMirror(t *testing.T) {
 		go func() { receipt <- s.SaveAll(t.Context(), []Submission{{Report: typical()}}) }()
 		synctest.Wait()
 		path, emptied := filepath.Join(dir, "witness"), t.TempDir()
-		atTheCrash, err := os.ReadFile(path)
+		backToTheCrash := durabletest.Image(t, path)
 		<-receipt
-		must(t, errors.Join(err, s.Close(), os.WriteFile(path, atTheCrash, 0o600)))
+		must(t, s.Close())
+		backToTheCrash()
 		witness := WithWitness(path, "p0")
 		for range 2 {
 			after, err := OpenMirrored(emptied, witness)

@@ -46,7 +46,7 @@ type outerWitness struct {
 	roll  roll
 	// seal stays as the file held it, for as long as the odometer does not vouch for it.
 	seal durable.Seal
-	// odometer counts the reports that were taken.
+	// odometer counts the reports that may have had a receipt.
 	odometer *durable.Odometer
 	// mirrored means that receipts come only after a wait for the twin. A report that is lost
 	// in that wait was promised to nobody, so the witness goes no further than acknowledged.
@@ -57,6 +57,8 @@ type outerWitness struct {
 	// durable is how far the log has come.
 	durable      progress
 	acknowledged uint64
+	// counted is the log's reach at its last start. The odometer has been moved for any receipt up to there.
+	counted uint64
 	// offered is that of the log as the witness knew it at the start.
 	offered uint64
 	// taken is the roll's last place, and arriving counts the reports of the commit in progress.
@@ -101,7 +103,7 @@ func decodeOuterWitness(content []byte) (*outerWitness, bool) {
 		w.logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
 	}
 	if in.More() { // Up to format 4 of the store, it ended here.
-		w.seal.Odometer, w.seal.Count, w.started = in.Fixed64(), in.Fixed64(), in.Fixed64()
+		w.seal.Odometer, w.seal.Count, w.seal.Path, w.started = in.Fixed64(), in.Fixed64(), in.Fixed64(), in.Fixed64()
 	}
 	return w, in.End() == nil
 }
@@ -158,6 +160,7 @@ func (w *outerWitness) save() error {
 	}
 	out.Fixed64(w.seal.Odometer)
 	out.Fixed64(w.seal.Count)
+	out.Fixed64(w.seal.Path)
 	out.Fixed64(w.started)
 	err := w.write(newEntry("", nil, out).value)
 	if err == nil && w.vouched() {
@@ -186,15 +189,6 @@ func (w *outerWitness) catchUpWith(saved *state) {
 	}
 }
 
-func (w *outerWitness) lastStart() uint64 {
-	if w == nil {
-		return 0
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.started
-}
-
 // nextStart returns the number for a start that follows the log's last one.
 func (w *outerWitness) nextStart(last uint64) uint64 {
 	if w == nil {
@@ -202,7 +196,7 @@ func (w *outerWitness) nextStart(last uint64) uint64 {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.started = max(w.started, last) + 1
+	w.started, w.counted = max(w.started, last)+1, w.durable.reach
 	_ = w.save() // One that cannot be written only falls behind.
 	return w.started
 }
@@ -289,6 +283,10 @@ func (w *outerWitness) compare(saved *state) (missing bool) {
 	w.taken, w.arriving = max(w.taken, saved.Astray.Owed.Through), 0 // A new witness must not fill places that are owed.
 	if w.mirrored {
 		saved.Reach = max(saved.Reach, known.reach)
+		if missed, sameFiles := w.odometer.Behind(w.seal); sameFiles && missed > 0 && known == w.logs[keptLogs-1] {
+			confirmed := known.reach + known.held.count() + missed
+			saved.Reach = max(saved.Reach, confirmed-min(saved.Held.count()+gone, confirmed))
+		}
 	} else {
 		gone += known.reach - min(saved.Reach, known.reach)
 	}
@@ -348,7 +346,9 @@ func (w *outerWitness) record(now state) {
 	if i := w.find(now.LogID); i >= 0 && w.logs[i].held.count() > 0 {
 		w.durable.unheld = w.logs[i].unheld
 	}
-	w.count(w.arriving)
+	if awaitTheTwin := w.mirrored && now.Held.count() == 0; !awaitTheTwin {
+		w.count(w.arriving)
+	}
 	w.taken, w.arriving = w.taken+w.arriving, 0
 	w.durable.taken = w.taken
 	if !w.mirrored || admittedHeld {
@@ -364,7 +364,10 @@ func (w *outerWitness) acknowledge(seq uint64) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.acknowledged = max(w.acknowledged, min(seq, w.durable.reach))
+	if through := min(seq, w.durable.reach); through > w.acknowledged {
+		w.count(through - max(w.acknowledged, min(w.counted, through)))
+		w.acknowledged = through
+	}
 	w.advance()
 }
 

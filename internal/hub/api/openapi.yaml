@@ -889,7 +889,7 @@ components:
         next: {type: string, description: There if more follow. It keeps to the same ranking.}
     Summary:
       type: object
-      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, calls, cluster, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
+      required: &summarized [now, epoch_ms, window, latest, changes, rulings, hidings, waiting, calls, troubles, cluster, drill, hub, role, leader, fresh, behind_ms, hubs, holder]
       properties: &summary
         now: {<<: *time, description: By the fleet's clock.}
         epoch_ms: *integer
