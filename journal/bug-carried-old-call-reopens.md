@@ -10,3 +10,4 @@
 - **Not tried:** Saving an export's producer, seq and time with each imported report, from which its cloudlet could work out the old key. That changes the log's format and the API. It would also end [the reopening by earlier words](bug-carried-words-reopen.md).
 - **Tests:** `alarm.TestAClosedCallOfFormat4StaysClosedWhenItIsCarried`, whose second case is marked as expected to fail.
 - **Cost:** One entry in the index for each such message.
+- **Outcome:** Fixed by what was not tried. A report [keeps its origin](calls-as-sets.md) when it is carried, and an old one's origin gives its first receipt, by which the hub knows it at any age. The test is no longer marked.

@@ -9,3 +9,4 @@
 - **Rejected:** Leaving a word out by its `time`, which is a phone's claim: a wrong clock would lose a caller's address.
 - **Tests:** `alarm.TestAWordJustBeforeACloudletsOwnCallDoesNotFollowIt`, `TestAnOlderFileThatIsImportedLaterFillsNoRow`, and `TestCarriedWordsFromBeforeACallChangeNothing`, whose late case is marked as expected to fail.
 - **Cost:** A true later address that is carried from another cloudlet than its call's heads its own row.
+- **Outcome:** Fixed. A carried word keeps its origin and its time, and [rows no longer depend on the order of arrival](calls-as-sets.md). The test is no longer marked, and wants the rows unchanged.

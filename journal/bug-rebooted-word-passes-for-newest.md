@@ -9,3 +9,4 @@
   `alarm.TestARemarkOfAnUnheardBootIsNotTheNewestWord` is marked as expected to fail.
 - **Tests:** `calls.TestAWordReachesACallWhoseTimeIsOnlyABound`; `alarm.TestAnOlderAllClearNeverOutlastsAPlea`, `TestOnlyGoodNewsOfAnUnheardBootMayBeStale`; `store.TestOnlyAReportOfAnUnheardBootHasABoundForItsTime`.
 - **Cost:** A true rescue of such a boot may show only in the history, and a call's row may have words from before it.
+- **Outcome:** "No fix is possible" was wrong. The true order stays unknown, but an origin has the earliest time at which its report can have come. A remark now gives way to any word from another cloudlet that may be later. The test is no longer marked.
