@@ -189,7 +189,11 @@ func (r *recentCounts) find(q photo.Question) *count {
 	if ofEpoch == nil || ofScheme == nil {
 		return nil
 	}
-	return r.keep(q.Epoch, q.Scheme, ofScheme.scheme, ofEpoch.window)
+	window, known := censusFiles{r.log}.closed(ofEpoch.window, ofScheme.scheme)
+	if !known {
+		return nil
+	}
+	return r.keep(q.Epoch, q.Scheme, ofScheme.scheme, window)
 }
 
 // awaits reports whether a count for the question may be on its way. All
@@ -227,6 +231,10 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 	window, err := votes.New(r.log, r.producer, r.onLoss).Window(reader, q.Basis.Cuts, tally.Final)
 	if err != nil {
 		return nil, err
+	}
+	window, known := censusFiles{r.log}.closed(window, scheme)
+	if !known {
+		return nil, errors.New("it no longer knows which reports a ruling closed")
 	}
 	return r.keep(q.Epoch, q.Scheme, scheme, window), nil
 }

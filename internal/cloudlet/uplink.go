@@ -288,6 +288,9 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	defer cancel()
 	preparing.Go(func() { u.keepUp(ctx, task) })
 	cuts, err := u.earlierCuts(ctx, task)
+	if err == nil {
+		err = u.takeCensuses(ctx, conn, task, cuts)
+	}
 	if err == nil && task.At() == tally.Final {
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
@@ -312,16 +315,25 @@ func (u *uplink) earlierCuts(ctx context.Context, task *rounds.Task) (cuts ranki
 
 // window returns a task's votes. The caller holds u.mu.
 func (u *uplink) window(task *rounds.Task, cuts ranking.Cuts) (*tally.Window, error) {
+	window, err := u.cacheFor(task).Window(task.Reader, cuts, task.At())
+	if err != nil {
+		return nil, err
+	}
+	return task.Closed(window), nil
+}
+
+// cacheFor returns the votes that serve a task's epoch. The caller holds u.mu.
+func (u *uplink) cacheFor(task *rounds.Task) *votes.Cache {
 	if u.answered = max(u.answered, task.Epoch); task.Epoch >= u.answered-1 || task.Rules.Settings.Window == rules.WindowAll {
 		if u.answered > u.pastUsedIn+1 {
 			u.pastVotes = nil
 		}
-		return u.votes.Window(task.Reader, cuts, task.At())
+		return u.votes
 	}
 	if u.pastUsedIn = u.answered; u.pastVotes == nil {
 		u.pastVotes = votes.New(u.log, u.health.id, u.abandon)
 	}
-	return u.pastVotes.Window(task.Reader, cuts, task.At())
+	return u.pastVotes
 }
 
 // prepare counts ahead while a push waits for the cut: at once, which also lets

@@ -33,6 +33,8 @@ type attempt struct {
 	stride   uint64
 	scheme   *tally.Scheme
 	expected step.Forecast
+	// counted are all the schemes whose top events it has asked for.
+	counted []*tally.Scheme
 	// sharedIn holds the answers under shared, the last scheme whose shares were wanted.
 	shared   *tally.Scheme
 	sharedIn []*bounds.Partial
@@ -132,7 +134,7 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 	}
 	answered := func(i int) bool {
 		if k := a.known[i]; k.whole != nil && !has(i) {
-			k.answer(ask(i))
+			k.answer(a.peers[i], ask(i))
 		}
 		return has(i)
 	}

@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 // Ledger is what a Coordinator reads of the steps so far.
@@ -73,6 +74,7 @@ type Coordinator struct {
 	byID         map[string]*peer
 	outbox       *outbox
 	vocabularies *vocabularies
+	archive      *step.Archive
 
 	steps uint64
 	state *step.State
@@ -104,6 +106,8 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Settings
 	c.dense = c.state.Stride == 1
 	c.outbox, c.vocabularies = newOutbox(config.Ledger.RulesVersions()), newVocabularies(config.Ledger.RulesVersions, config.Background)
+	c.archive = step.ArchiveOf(config.Ledger.Around)
+	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {

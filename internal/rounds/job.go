@@ -82,7 +82,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 }
 
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
-	in := step.Input{Rules: r, State: c.state, Epoch: j.epoch, Prepares: j.prepares}
+	in := step.Input{Rules: r, State: c.state, Archive: c.archive, Epoch: j.epoch, Prepares: j.prepares}
 	// Where unmatched reports have no guards, a ranking is sure to need the samples.
 	if plan := c.state.Plan; j == c.regular && !j.learns && !j.countsOnly && !plan.Guards && plan.Unmatched.Reports > 0 {
 		in.Prepares = true

@@ -77,7 +77,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 			continue
 		}
 		k.reader = tally.ReaderBy(r, k.vocabulary.indexed.Load())
-		if k.recall(was, answer) {
+		if k.recall(p, was, answer) {
 			p.epochs[j.epoch] = k
 		}
 	}
@@ -92,7 +92,7 @@ func (p *peer) stillHas(log uint64, counted ranking.Cuts) bool {
 
 // recall takes in a producer as a step had it, with its storedVotes' answer, or nil if its window was empty.
 // It reports whether that answer is of the same log and cut.
-func (k *knowledge) recall(was ranking.StepProducer, answer []byte) bool {
+func (k *knowledge) recall(p *peer, was ranking.StepProducer, answer []byte) bool {
 	window := &tally.Window{Site: k.reader.Rules.Site(was.ID), Cuts: was.Cuts}
 	if answer != nil {
 		a, err := codec(k.reader, was.ID, nil, nil).Decode(allVotes, answer)
@@ -100,6 +100,7 @@ func (k *knowledge) recall(was ranking.StepProducer, answer []byte) bool {
 			return false
 		}
 		window.Votes = a.Sample.New
+		p.takeCensuses(a.Censuses)
 	}
 	k.cuts, k.hash, k.doubts, k.hasEarlier, k.hasCut = was.Cuts, was.Hash, was.Doubts, true, true
 	k.whole = &whole{window, map[entries.Digest]*tally.Sums{}}

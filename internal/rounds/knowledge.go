@@ -53,7 +53,7 @@ type sampleKey struct {
 
 func keyOf(sample *message.Sample, under *tally.Scheme) sampleKey {
 	key := sampleKey{sample: sample.Key()}
-	if under != nil {
+	if sample.Unmatched {
 		key.under = under.Digest
 	}
 	return key

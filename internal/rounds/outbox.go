@@ -9,6 +9,8 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 const (
@@ -30,7 +32,8 @@ type Message struct {
 // outbox turns questions into messages, bringing each cloudlet's frame and
 // scheme up to date on the way.
 type outbox struct {
-	queue []posted
+	queue     []posted
+	findScope func(catalog.ScopeID) (*step.Scope, error)
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -137,6 +140,9 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		}
 		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, usedFor)
 	}
+	if q.Counts() {
+		o.withScopes(p, q)
+	}
 	if q.Sample != nil {
 		q.Pool = link.poolFor(reading{into.vocabulary.version, into.frame.senders})
 	} else if q.Sums.Push != nil && link.summary != nil && !q.under.Filtered() {
@@ -151,7 +157,8 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}
 	link.asked = append(link.asked, q)
-	o.queue = append(o.queue, posted{p, link, q, (rich || q.Scheme.Update == nil && q.Frame.Update == nil) && end.Sub(now) < urgentWithin})
+	short := q.Scheme.Update == nil && q.Frame.Update == nil && len(q.Scopes.Scopes) == 0
+	o.queue = append(o.queue, posted{p, link, q, (rich || short) && end.Sub(now) < urgentWithin})
 }
 
 // flush encodes the queued questions, and starts their deadlines.

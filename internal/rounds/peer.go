@@ -23,6 +23,9 @@ type peer struct {
 	link *session
 	// epochs holds its answers about the epochs that may still need them.
 	epochs map[int64]*knowledge
+	// censuses holds those that it has told of, and recorded those that this hub has put in the ledger, by ruling.
+	censuses tally.Censuses
+	recorded map[uint64]ranking.Census
 
 	// mark is the furthest that its log is known to reach, and markSaved says
 	// whether the ledger holds a mark of it that is as forfeit as this one.
@@ -64,6 +67,8 @@ type session struct {
 	delivery delivery
 	// partial is how much of a vocabulary came over an earlier link.
 	partial message.Parcel
+	// lacks is true of each scope that it has asked for, and false of each that has been sent.
+	lacks map[entries.Digest]bool
 
 	received pool
 	// reading is that of the last sample that was asked for, and readings counts its changes.
@@ -143,6 +148,7 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	}
 	known.choose(p.link)
 	clear(p.epochs)
+	clear(p.censuses)
 }
 
 // receive takes in a receipt or an answer.
@@ -170,7 +176,7 @@ func (p *peer) receive(data []byte, now time.Time) error {
 	if q.lags(now) && !q.overdue(now) {
 		p.lateAt = now
 	}
-	if !q.replaced && id > 0 {
+	if !q.replaced && id > 0 && !now.Before(q.due) {
 		p.timeAnswer(q, len(data), now)
 	}
 	return p.absorb(q, data)
@@ -190,6 +196,10 @@ func (p *peer) absorb(q *question, data []byte) error {
 		k.refusal, p.lost = answer.Refusal, p.lost || answer.Refusal == ranking.DataLost && !p.link.answered
 		return nil
 	}
+	if answer.Lacks != nil {
+		return p.link.takeLacks(q, answer.Lacks)
+	}
+	p.takeCensuses(answer.Censuses)
 	p.link.answered = true
 	p.mark.Taught = p.mark.Taught || p.link.vocabularies[1] != nil
 	if err := k.absorbCuts(q, answer, codec.Window); err != nil {

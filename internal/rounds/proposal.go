@@ -68,6 +68,7 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		if j.learns {
 			producer.Cut, producer.Hash, producer.Doubts = producer.LearnCut, 0, ranking.Doubts{}
 		}
+		producer.Censuses = peer.unrecorded(a.counted, producer.Cuts)
 		if a.in.Producers[i].Vocabulary != "" {
 			producer.Vocabulary = c.config.Ledger.Version(a.known[i].vocabulary.rules)
 		}
@@ -122,6 +123,9 @@ func (c *Coordinator) Committed(p *Proposal) {
 		j.abandon()
 		c.rules, c.regular = p.Rules, &job{epoch: j.epoch, prepares: true, effort: j.effort}
 		return
+	}
+	for _, producer := range p.Step.Producers {
+		c.byID[producer.ID].noteRecorded(producer.Censuses)
 	}
 	for id, mark := range p.Marks {
 		*c.byID[id].mark, c.byID[id].markSaved = mark, true

@@ -1,6 +1,8 @@
 package rounds
 
 import (
+	"math"
+
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -36,6 +38,7 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]t
 // Top implements step.Source.
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	push := a.firstPush(s, f)
+	a.counted = append(a.counted, s)
 	err := a.gather(forPush,
 		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
 		func(i int) *question { return a.pushQuestion(i, s, push()) })
@@ -92,10 +95,17 @@ const (
 )
 
 func (a *attempt) pushQuestion(i int, s *tally.Scheme, push *bounds.Request) *question {
+	censusBytes := int(min(a.peers[i].Budget/censusShare, math.MaxInt32))
 	if q := a.c.wholeQuestion(a.peers[i], a.known[i]); q != nil {
+		if !a.peers[i].canCount(s, a.known[i].cuts) {
+			q.under, q.Sample.ToCount, q.CensusBytes = s, true, censusBytes
+		}
 		return q
 	}
 	q := sumsQuestion(s, push)
+	if a.known[i].whole != nil {
+		q.CensusBytes = censusBytes
+	}
 	if link := a.peers[i].link; link != nil && link.summary != nil {
 		q.replyBytes += ceilingBytes * len(link.summary.Buckets)
 	}

@@ -36,6 +36,7 @@ type Responder struct {
 	// pushed holds the latest summaries, by the ID of their question.
 	pushed map[uint64]*bounds.Summary
 	last   lastPush
+	closed closed
 }
 
 type keptReader struct {
@@ -67,7 +68,10 @@ type Task struct {
 	Reader *tally.Reader
 	// Under is nil if the question does not depend on a scheme.
 	Under *tally.Scheme
+	// Censuses are set by TakeCensuses.
+	Censuses tally.Censuses
 
+	frame  entries.Digest
 	drafts drafts
 }
 
@@ -116,6 +120,7 @@ func (r *Responder) Sets() (sets Sets) {
 // Hello starts a new link. It adds what the cloudlet holds to its first message.
 func (r *Responder) Hello(hello message.Hello) []byte {
 	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
+	r.closed.told, r.closed.scopes = map[entries.Digest]toldCensus{}, nil
 	if hello.Resumed == nil {
 		r.counted = nil
 	}
@@ -164,13 +169,16 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	if task.Words = r.vocabularies[q.Vocabulary]; task.Words == nil {
 		return nil, wire.ErrMalformed
 	}
-	task.Reader = r.reader(task.Rules, task.Words)
+	task.Reader, task.frame = r.reader(task.Rules, task.Words), frame.digest
 	r.restOther(q.Vocabulary, q.Epoch)
 
 	if q.HasScheme() {
 		scheme, err := r.schemes.place(q.Scheme)
 		if err == nil {
 			task.Under, err = r.library.scheme(task.Rules, scheme)
+		}
+		if err == nil && q.Counts() {
+			err = r.closed.receive(task)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("new catalog: %w", err)
@@ -195,13 +203,20 @@ func (r *Responder) reader(frame *rules.Rules, v *Vocabulary) *tally.Reader {
 
 func (t *Task) key() taskKey { return taskKey{t.Epoch, t.At()} }
 
+// Closed returns a window with the task's censuses.
+func (t *Task) Closed(window *tally.Window) *tally.Window {
+	closed := *window
+	closed.Censuses = t.Censuses
+	return &closed
+}
+
 // Current reports whether a task still wants an answer.
 func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 
 // Answer returns the message that answers a current task, given the window at
 // the task's cut and the log's hash there.
 func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
-	answer := &message.Answer{Cuts: window.Cuts, Hash: hash}
+	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t)}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
 		answer.Doubts = window.Doubts()
@@ -256,6 +271,7 @@ func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
 }
 
 func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
+	window = t.Closed(window)
 	for _, c := range slices.Backward(r.counted) {
 		if !c.leadsTo(t, window.Cuts) {
 			continue

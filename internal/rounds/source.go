@@ -74,7 +74,7 @@ func (c *Coordinator) expectNew(link *session) (likely, most int) {
 
 func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 	return &message.Sample{
-		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Naming: q.Naming, Closed: q.Closed, Guards: q.Guards,
+		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Naming: q.Naming, Guards: q.Guards,
 		Limit: step.Producer{Budget: p.Budget}.LimitFor(q, r.Settings),
 	}
 }

@@ -87,7 +87,12 @@ func (c *Coordinator) storeVotes(j *job, partial bool) {
 		}
 		votes := tally.After(k.whole.window.Votes, tally.Start(k.cuts))
 		votes = votes[:len(votes)-len(tally.After(votes, k.cuts.Cut))]
-		answer := &message.Answer{Cuts: k.cuts, Hash: k.hash, Sample: &message.Evidence{Size: len(votes), New: votes}}
+		answer := &message.Answer{Cuts: k.cuts, Hash: k.hash, Sample: &message.Evidence{Size: len(votes), New: votes}, Censuses: tally.Censuses{}}
+		for _, closing := range j.attempt.result.Scheme.Needs(k.cuts) {
+			if census := p.censuses[closing.Scope.Digest]; census.Whole() {
+				answer.Censuses[closing.Scope.Digest] = census
+			}
+		}
 		stored[p.ID] = storedVotes{p.mark.Log, k.frame.digest, k.vocabulary.version, codec(k.reader, p.ID, nil, nil).Encode(allVotes, answer)}
 		added = true
 	}

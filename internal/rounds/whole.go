@@ -40,8 +40,8 @@ func distinctDevices(drawn []tally.Drawn) bool {
 }
 
 // answer takes in the answer that the cloudlet would give. If that contradicts
-// one that it has given, it is left out of the epoch.
-func (k *knowledge) answer(q *question) {
+// one that it has given, it is left out of the epoch. Sums go unanswered for want of a census.
+func (k *knowledge) answer(p *peer, q *question) {
 	window := k.whole.window
 	if q.Sample != nil {
 		k.loads[q.Sample.At] = window.Load(q.Sample.At)
@@ -50,6 +50,9 @@ func (k *knowledge) answer(q *question) {
 	}
 	sums := k.whole.sums[q.under.Digest]
 	if sums == nil {
+		if window.Censuses = p.censuses; k.hasVotes() && !p.canCount(q.under, k.cuts) {
+			return
+		}
 		sums = window.Count(q.under)
 		k.whole.sums[q.under.Digest] = sums
 	}

@@ -46,7 +46,7 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	in.Absent = nil
 	r := newRun(in, source)
 	r.k, r.filter = q.K, filterOf(q, in.Rules)
-	if err := r.keepDivided(from.Divided, 0); err != nil {
+	if err := cmp.Or(r.loadScopes(), r.keepDivided(from.Divided, 0)); err != nil {
 		return nil, err
 	}
 	if err := r.learnAsked(); err != nil {

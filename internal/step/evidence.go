@@ -123,6 +123,7 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
 		e.items = r.appendItems(e.items, i, e.drawn[i])
 	}
+	r.noteHeld(e.items)
 }
 
 // appendItems appends a producer's reports of trouble, as learning takes them.
@@ -131,7 +132,7 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 	for _, d := range drawn {
 		if d.Stance == feature.Happening && d.Weight > 0 && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
-				Features: d.Features, Site: d.SentFrom(site), Producer: producer, Seq: d.Seq, Device: d.Device(),
+				Features: d.Features, Site: d.SentFrom(site), Producer: producer, Seq: d.Seq,
 				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrects: d.Corrects, Corrected: corrected[d.Seq], Before: d.Before,
 			})
 		}
@@ -177,7 +178,7 @@ func (e *evidence) match(c *catalog.Catalog, s *tally.Scheme) {
 		if at < len(e.matched) && e.matched[at].Producer == item.Producer && e.matched[at].Seq == item.Seq {
 			return e.events[at]
 		}
-		return s.Place(&item.Features, item.Site, item.Before).Event
+		return s.Place(&item.Features, item.Site, item.Held).Event
 	})
 	e.matchedTo, e.matched, e.added = c, e.items, false
 	e.scores, e.unmatched = make([]uint64, len(s.Events)), nil

@@ -251,7 +251,6 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 			r.unresolved = append(r.unresolved, g.unresolved())
 		}
 	}
-	r.unresolved = append(r.unresolved, r.closedInDoubt()...)
 	slices.SortStableFunc(r.unresolved, func(a, b ranking.Unresolved) int { return cmp.Compare(b.Score, a.Score) })
 	r.unresolved = shortened(r.unresolved, r.least())
 	if r.unseen() || r.putOff && r.seenAll() {

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -21,8 +22,6 @@ import (
 // Counted is what rankings have counted.
 type Counted struct {
 	Trail trail.Packed `json:"trail,omitempty"`
-	// Senders are those of the trail's reports, where the sample held every one.
-	Senders []byte `json:"senders,omitempty"`
 	// Cuts says how far into each producer's log they have.
 	Cuts map[string]uint64 `json:"cuts,omitempty"`
 	// Unnoted are the events that were ranked after the last sample was taken.
@@ -43,8 +42,8 @@ func (r *run) loadTrail() (err error) {
 		span = trailEpochs
 	}
 	r.unnoted = r.State.Counted.Unnoted
-	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1, r.State.Counted.Senders)
-	return err
+	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1)
+	return cmp.Or(err, r.loadScopes())
 }
 
 // live reports whether a live board shows the step's ranking.
@@ -98,7 +97,7 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 	}
 	events := r.evidence.events
 	if s != r.scheme || r.evidence.added {
-		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Before).Event })
+		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Held).Event })
 	}
 	for i, event := range events {
 		item := &items[i]
@@ -111,9 +110,6 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 		} else if event >= 0 && counts(item, s.Events[event].ID) {
 			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
 			report := trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by}
-			if item.Weight <= item.Value {
-				report.Sender = item.Device
-			}
 			r.trail = append(r.trail, report)
 		}
 	}
@@ -172,8 +168,11 @@ func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
 			savedSince = settings.End(report.From - 1)
 		}
 		surely, maybe := learn.FirstSince(closings, settings.End(report.From)), learn.FirstSince(closings, savedSince)
-		if event := r.scheme.Place(report.Features, report.Site, surely).Event; event >= 0 {
-			now[i], doubted[i] = r.scheme.Events[event].ID, maybe != surely && r.scheme.Place(report.Features, report.Site, maybe).Event != event
+		place := func(before uint64) int {
+			return r.scheme.Place(report.Features, report.Site, r.held(&learn.Evidence{Features: *report.Features, Site: report.Site, Before: before})).Event
+		}
+		if event := place(surely); event >= 0 {
+			now[i], doubted[i] = r.scheme.Events[event].ID, maybe != surely && place(maybe) != event
 		}
 	})
 	return now, doubted
@@ -199,7 +198,7 @@ func (r *run) thinTrail() { r.trail = r.trail.Thinned(max(trailReports, trailPer
 // packCounted returns the next State.Counted after a Learn.
 func (r *run) packCounted() Counted {
 	r.thinTrail()
-	return Counted{Trail: r.trail.Pack(r.words), Senders: r.trail.Senders(), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
+	return Counted{Trail: r.trail.Pack(r.words), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
 }
 
 // nextCounted returns it after a Rank.

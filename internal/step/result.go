@@ -61,10 +61,10 @@ func (r *run) result(began *catalog.Catalog) *Result {
 		next.Catalog = next.Catalog.Adopt(r.catalog, result.Snapshot.ranks, next.Epoch)
 	}
 	if r.Regular() {
-		next.Pending = nil
+		next.Pending, next.Scopes = nil, nil
 	}
-	next.Counted = r.nextCounted()
-	result.Changes = slices.Concat(changes, r.announceReturns(&next), r.announceLate(ranked))
+	next.Counted, next.Closings = r.nextCounted(), r.countedClosings()
+	result.Changes = slices.Concat(changes, r.announceReturns(next.Closings), r.announceLate(ranked))
 	for i := range result.Changes {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch

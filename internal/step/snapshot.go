@@ -19,6 +19,8 @@ type Snapshot struct {
 	Divided map[guard.Key]int64 `json:"divided,omitempty"`
 	// Closings are those of the state that it left.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
+	// Scopes are those of the closings that were carried out since the ranking before.
+	Scopes []Scopes `json:"scopes,omitempty"`
 	// Rulings counts those of its rules.
 	Rulings int `json:"rulings,omitempty"`
 	// Plan has the exact scores.
@@ -87,7 +89,7 @@ func schemeOf(r *rules.Rules, c *catalog.Catalog, crowdedIn map[guard.Key]int64)
 }
 
 func (r *run) snapshot(changes []ranking.Change) *Snapshot {
-	s := &Snapshot{Epoch: r.Epoch, Divided: r.crowdedIn, Rulings: len(r.Rules.Rulings), Plan: r.planned}
+	s := &Snapshot{Epoch: r.Epoch, Divided: r.crowdedIn, Rulings: len(r.Rules.Rulings), Plan: r.planned, Scopes: r.scopesToKeep()}
 	if !r.evidence.taken {
 		var own bool
 		if s.Plan, own = r.plan(); !own {

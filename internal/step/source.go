@@ -24,6 +24,9 @@ type Source interface {
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
 	// Shares returns each producer's part of the score of an event that Top has returned.
 	Shares(s *tally.Scheme, event int) []uint64
+	// Earlier returns, by ruling, how many people's reports each closing that was made
+	// within the window closed. It follows a Top of the same scheme.
+	Earlier(s *tally.Scheme) map[uint64]uint64
 	// Cuts returns each producer's cut. It follows a Top.
 	Cuts() []uint64
 	// Guards returns the guards that weigh at least least, heaviest first and
@@ -37,8 +40,8 @@ type Top struct {
 	Events []Scored
 	// All is every vote, and Unmatched those that count under guards.
 	All, Unmatched tally.Load
-	// Totals counts every report of trouble.
-	Totals tally.ByKind
+	// Totals counts every report of trouble, and Closed those that closings keep from counting.
+	Totals, Closed tally.ByKind
 }
 
 // Published returns the totals as a ranking gives them, by the names of their kinds.
@@ -49,7 +52,7 @@ func (t Top) Published(r *rules.Rules) map[string]ranking.Total {
 	}
 	kinds, totals := catalog.NewKinds(r), map[string]ranking.Total{}
 	for _, count := range t.Totals {
-		totals[kinds.Of(count.Kind).Name] = ranking.Total{Reports: count.Reports, Ranked: ranked.Of(count.Kind)}
+		totals[kinds.Of(count.Kind).Name] = ranking.Total{Reports: count.Reports, Ranked: ranked.Of(count.Kind), Closed: t.Closed.Of(count.Kind)}
 	}
 	return totals
 }
@@ -114,9 +117,6 @@ type Producer struct {
 func (p Producer) LimitFor(q tally.Query, s rules.Settings) int {
 	if q.Unmatched.Filtered() {
 		return min(p.Limit(s)/2, p.LatestLimit(s))
-	}
-	if q.Closed {
-		return p.LatestLimit(s)
 	}
 	return p.Limit(s)
 }

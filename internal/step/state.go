@@ -47,6 +47,8 @@ type State struct {
 	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`
 	// Closings is by the Seq of each resolve and mark-false that was carried out.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
+	// Scopes are those that no ranking's snapshot holds yet.
+	Scopes []Scopes `json:"scopes,omitempty"`
 
 	// LastChange is the Seq of the last announcement. Pending have none yet: they
 	// wait for the first ranking that they are true of.
@@ -85,14 +87,14 @@ func Reincarnate(left *State, past ranking.Incarnation) *State {
 }
 
 // learned returns the state after a Learn.
-func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing) *State {
+func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, scopes []Scopes) *State {
 	next := *r.State
 	next.Learned, next.Catalog, next.Divided = r.Epoch, r.catalog, r.crowdedIn
 	next.Mass, next.Stride, next.Plan = r.evidence.mass, r.evidence.stride, r.planned
 	if next.Version != Version {
 		next.Version, next.VersionFrom = Version, r.Epoch
 	}
-	next.Closings, next.Counted = closings, r.packCounted()
+	next.Closings, next.Scopes, next.Counted = closings, scopes, r.packCounted()
 
 	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)
 	if r.State.Rules != "" && r.State.Rules != next.Rules {
@@ -142,6 +144,6 @@ func (r *run) readsMixed() bool {
 // versionWithoutRulings leaves the rulings out, since they are announced one by one.
 func versionWithoutRulings(r *rules.Rules) string {
 	base := *r
-	base.Rulings = nil
+	base.Rulings, base.Carried = nil, nil
 	return base.Version()
 }

@@ -26,7 +26,9 @@ import (
 type Input struct {
 	Rules *rules.Rules
 	State *State
-	Epoch int64
+	// Archive may be nil unless the rules close an event.
+	Archive *Archive
+	Epoch   int64
 	// Producers are by rising ID. Absent is the rest of the fleet.
 	Producers []Producer
 	Absent    []string
@@ -60,6 +62,7 @@ func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
 	past := in.State.Catalog.Rewind(from.Catalog)
 	if from.Rulings != rulings {
 		past = learn.Obey(past, from.Rulings, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
+		past = withReturns(past, in.State.Closings, in.Epoch-1)
 	}
 	return past, from.Divided
 }
@@ -109,10 +112,11 @@ type run struct {
 	// learnt is true once learning has seen the evidence.
 	learnt bool
 	ahead
+	scoping
 
 	top Top
-	// mayBeBack holds the closed events that the last count left out in doubt, with what new people may give each.
-	mayBeBack  []Scored
+	// earlier is Source.Earlier of the last count.
+	earlier    map[uint64]uint64
 	unresolved []ranking.Unresolved
 }
 
@@ -120,7 +124,7 @@ func newRun(in Input, source Source) *run {
 	words := in.Rules.Vocabulary()
 	return &run{
 		Input: in, source: source, k: in.Rules.Settings.K, catalog: in.State.Catalog, words: words, vocabulary: words.Version,
-		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, untold: in.State.Pending,
+		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, untold: in.State.Pending, scoping: scoping{schemes: tally.NewSchemes(in.Rules)},
 	}
 }
 
@@ -148,9 +152,17 @@ func Learn(in Input, source Source) (*State, error) {
 		return nil, err
 	}
 	lesson := r.learnInput()
-	lesson.Naming, lesson.Returned = naming, r.returned()
+	lesson.Naming = naming
+	lesson.Seal = func(o catalog.Order, found *catalog.Catalog) { r.openScope(o, found, lesson.Evidence, naming) }
+	r.noteHeld(naming)
 	var changes []ranking.Change
-	r.catalog, changes = learn.Review(r.catalog, lesson)
+	r.catalog, changes = learn.Review(withReturns(r.catalog, r.State.Closings, r.Epoch), lesson)
+	closings := r.closings()
+	r.catalog = withReturns(r.catalog, closings, r.Epoch)
+	scopes, err := r.fixScopes()
+	if err != nil {
+		return nil, err
+	}
 	r.untold = slices.Concat(r.untold, changes)
 	if err := r.keepDivided(r.State.Divided, r.Epoch-dividedFor); err != nil {
 		return nil, err
@@ -158,11 +170,7 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := r.lookAhead(); err != nil {
 		return nil, err
 	}
-	closings, err := r.closings()
-	if err != nil {
-		return nil, err
-	}
-	return r.learned(changes, closings), nil
+	return r.learned(changes, closings, scopes), nil
 }
 
 // Rank counts an epoch's reports under that epoch's catalog. It may found, revive
@@ -175,9 +183,6 @@ func Rank(in Input, source Source) (*Result, error) {
 	}
 	began := r.catalog
 	if err := cmp.Or(r.loadTrail(), r.keepDivided(divided, 0)); err != nil {
-		return nil, err
-	}
-	if err := r.recallPeople(); err != nil {
 		return nil, err
 	}
 	if in.Prepares {
@@ -249,7 +254,7 @@ func (r *run) learnInput() learn.Input {
 	in := learn.Input{
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
 		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(), Lent: r.lent,
-		Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
+		Held: r.held, Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
 	for _, p := range r.Producers {
 		in.Producers, in.ReadBy = append(in.Producers, p.ID), append(in.ReadBy, p.Vocabulary)

@@ -1,13 +1,12 @@
 package rulings
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -42,15 +41,24 @@ func TestAClosingHidesNoOtherTrouble(t *testing.T) {
 func TestClosedReportsCountUnderNoOtherID(t *testing.T) {
 	eachClosing(t, func(t *testing.T, action rules.Action) {
 		s, road := newStory(t, 12), crowd{name: "road", people: 30, text: "Road is blocked", eastM: 150, spreadM: 60}
-		s.tell(crowd{name: "bridge", people: 100, text: "Pelican Bridge has collapsed", spreadM: 60}, road).next().id("Bridge")
+		first := s.tell(crowd{name: "bridge", people: 100, text: "Pelican Bridge has collapsed", spreadM: 60}, road).next()
+		closed := first.labels()
+		if len(closed) <= 100 || first.id("Bridge") != "E-1" {
+			t.Fatalf("the bridge has none of the road's reports: %v", first)
+		}
 		s.rule(action, "E-1")
 		if b := s.next(); len(b.rows()) > 0 {
 			t.Fatalf("after the ruling: %v", b)
 		}
 		s.tell(crowd{name: "later", people: 8, text: road.text, eastM: 190, spreadM: 30})
 		for range 4 {
-			var counted uint64
 			b := s.next()
+			for report, id := range b.labels() {
+				if closed[report] != "" {
+					t.Fatalf("the closed report %v counts for %s: %v", report, id, b)
+				}
+			}
+			var counted uint64
 			for _, reporters := range b.rows() {
 				counted += reporters
 			}
@@ -203,33 +211,19 @@ func TestTheSamePeopleLiftNoClosingWhenSamplesAreThinned(t *testing.T) {
 	})
 }
 
-// newcomersMissed has a crowd repeat a resolved event for a window, and then three new people report it.
-func newcomersMissed(t *testing.T, budget int64) (missed error) {
-	for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
-		s, earlier := newStory(t, 2), school.named("earlier", 2000)
-		s.budget = budget
-		s.tell(earlier).next()
-		s.rule(rules.Resolve, "E-1")
-		for range 2 {
-			if b := s.tell(earlier).next(); len(b.rows()) > 0 || budget == 0 && len(b.Ranking.Unresolved) > 0 {
-				t.Fatalf("nobody is new: %v", b)
+func TestOneNewPersonInACrowdThatRepeatsItselfBringsItsEventBack(t *testing.T) {
+	for _, budget := range []int64{0, 12_000} {
+		for _, name := range []string{"a", "b", "c", "d", "e", "f"} {
+			s, earlier := newStory(t, 2), school.named("earlier", 2000)
+			s.budget = budget
+			s.tell(earlier).next()
+			s.rule(rules.Resolve, "E-1")
+			for range 2 {
+				s.tell(earlier).next().want(rows{})
 			}
-		}
-		if b := s.tell(earlier, school.named(name, 3)).next(); len(b.rows()) == 0 {
-			if doubts := b.Ranking.Unresolved; len(doubts) != 1 || doubts[0].Guard != "closed" || doubts[0].Name != school.text {
-				t.Errorf("three new people from %s are missed in silence: %v", name, b)
-			}
-			missed = errors.Join(missed, fmt.Errorf("three new people from %s have no row", name))
+			s.tell(earlier, school.named(name, 1)).next().want(rows{"E-1": 2001})
 		}
 	}
-	return missed
-}
-
-func TestAFewNewPeopleInACrowdThatRepeatsItselfBringItsEventBack(t *testing.T) {
-	if err := newcomersMissed(t, 0); err != nil {
-		t.Error(err)
-	}
-	knownbug.Always(t, "newcomers-unseen-in-crowd", newcomersMissed(t, 12_000))
 }
 
 func TestACrowdThatRepeatsItselfIsInDoubtOnlyWhereUnseenPeopleCouldRank(t *testing.T) {
@@ -261,11 +255,8 @@ func TestTheStateLevelsOffHoweverManyEventsAreClosed(t *testing.T) {
 		}
 	}
 	s.tell(hoax).next().want(rows{})
-	size := 0
-	for _, closing := range s.fold.State().Closings {
-		size += len(closing.People.Hashes)
-	}
-	if size > 32<<10 {
-		t.Errorf("the state has %d bytes of people", size)
+	state := s.fold.State()
+	if kept, _ := json.Marshal([]any{state.Closings, state.Scopes}); len(kept) > 4<<10 {
+		t.Errorf("the state has %d bytes of closings", len(kept))
 	}
 }

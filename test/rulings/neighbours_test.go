@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -153,9 +152,51 @@ func TestClosedReportsCountForNoEventBeyondTheNearest(t *testing.T) {
 	s.rule(rules.Resolve, "E-1")
 	s.next()
 	s.tell(other.named("more", 100)).next()
-	var wrong error
 	if b := s.next(); b.rows()["E-2"] != 103 {
-		wrong = fmt.Errorf("103 reports of E-2 are open: %v", b)
+		t.Errorf("103 reports of E-2 are open: %v", b)
 	}
-	knownbug.Always(t, "closed-reports-drift", wrong)
+}
+
+func TestClosedReportsStayClosedUnderNewWords(t *testing.T) {
+	for wait := range 3 {
+		s, other := withNeighbour(t, gasLeak, 400, "Strong smell of gas here")
+		s.rule(rules.Resolve, "E-1")
+		for range wait {
+			s.next()
+		}
+		lat, lon := origin.Move(other.eastM, 0).Degrees()
+		s.make(rules.Ruling{Action: rules.AddPlace, Name: "Port Depot", Lat: &lat, Lon: &lon, Aliases: []string{"Solmamer Warehouse"}})
+		for range 3 {
+			s.next().want(rows{"E-2": 3})
+		}
+	}
+}
+
+func TestAClosedEventThatGrowsClosesNoneOfItsNeighboursReports(t *testing.T) {
+	s, other := withNeighbour(t, gasLeak, 400, "Strong smell of gas here")
+	s.rule(rules.Resolve, "E-2")
+	s.next().want(rows{"E-1": 45})
+	s.tell(other.named("more", 400)).next()
+	s.next().want(rows{"E-1": 45, "E-2": 400})
+	s.rule(rules.Resolve, "E-2")
+	s.next().want(rows{"E-1": 45})
+}
+
+func TestEachPartOfAFalseEventReturnsByItself(t *testing.T) {
+	s := newStory(t, 12)
+	s.tell(school, market).next()
+	merge := s.rule(rules.Merge, "E-1", "E-2")
+	s.next()
+	s.rule(rules.MarkFalse, "E-1")
+	s.next()
+	s.undo(merge)
+	s.tell(market.named("one more", 1)).next().want(rows{})
+	s.tell(school.named("new", 41))
+	for range 3 {
+		s.next().want(rows{"E-1": 41})
+	}
+	b := s.tell(market.named("new", 40)).next().want(rows{"E-1": 41, "E-2": 41})
+	if changes := b.Ranking.Changes; len(changes) != 1 || !slices.Equal(changes[0].From, []string{"E-2"}) {
+		t.Errorf("the second return announces %+v", changes)
+	}
 }

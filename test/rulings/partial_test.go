@@ -7,7 +7,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
@@ -167,11 +166,9 @@ func TestNorAreTheyNewInACrowdThatIsLargerThanTheTrail(t *testing.T) {
 	s.next()
 	s.cut["p0"] = false
 	s.next().want(rows{})
-	var wrong error
 	if b := s.tell(many).next(); len(b.rows()) > 0 {
-		wrong = fmt.Errorf("nobody is new: %v", b)
+		t.Errorf("nobody is new: %v", b)
 	}
-	knownbug.Always(t, "earlier-reporters-forgotten", wrong)
 }
 
 func TestARevisionThatLacksTheNewPeopleEndsNoTrial(t *testing.T) {

@@ -169,10 +169,12 @@ func (s *story) rank(epoch int64) board {
 			continue
 		}
 		log := s.logs[id]
-		cuts := tally.CutsOf(&then, epoch, func(t time.Time) uint64 {
+		cutAt := func(t time.Time) uint64 {
 			return uint64(sort.Search(len(log), func(i int) bool { return !log[i].at.Before(t) }))
+		}
+		record.Producers = append(record.Producers, ranking.StepProducer{
+			ID: id, BudgetBytes: s.budget, Cuts: tally.CutsOf(&then, epoch, cutAt), Censuses: tally.SpansOf(&then, cutAt),
 		})
-		record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: s.budget, Cuts: cuts})
 	}
 	outcome, err := s.fold.Next(record)
 	if err != nil {
@@ -197,6 +199,25 @@ func (b board) rows() rows {
 		got[e.ID] = e.Reporters
 	}
 	return got
+}
+
+// position is a report's place in its cloudlet's log.
+type position struct {
+	cloudlet string
+	seq      uint64
+}
+
+// labels gives the ranked event of each report that one counts.
+func (b board) labels() map[position]string {
+	labels, ranked := map[position]string{}, b.rows()
+	for i, w := range b.Windows {
+		for member := range w.EachMember(b.Scheme) {
+			if id := b.Scheme.Events[member.Event].ID.String(); ranked[id] > 0 {
+				labels[position{b.Ranking.Producers[i].ID, member.Seq}] = id
+			}
+		}
+	}
+	return labels
 }
 
 func (b board) String() string {

@@ -21,12 +21,13 @@ const cachedMembers = 16
 type Membership struct {
 	ledger  *Ledger
 	members *lru.Cache[uint64, *Members]
+	archive *step.Archive
 }
 
 // Membership returns a Membership with an empty cache.
 func (l *Ledger) Membership() *Membership {
 	members, _ := lru.New[uint64, *Members](cachedMembers) // fails only for a size below 1
-	return &Membership{l, members}
+	return &Membership{l, members, step.ArchiveOf(l.Around)}
 }
 
 // Members sorts items under the events of one ranking, by the code that scored
@@ -39,8 +40,9 @@ type Members struct {
 	producers map[string]int
 	// catalogEpoch is what pins go by.
 	catalogEpoch int64
-	// basis is worked out only once an item lies within the cuts.
-	basis func() (*step.Basis, error)
+	// basis and closings are worked out only once an item lies within the cuts.
+	basis    func() (*step.Basis, error)
+	closings func() ([]scoped, error)
 
 	mu            sync.Mutex
 	photos, texts sorted
@@ -81,6 +83,13 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 			slog.Warn("a ranking goes without photos and texts", "epoch", record.Epoch, "revision", record.Revision, "error", err)
 		}
 		return b, err
+	})
+	m.closings = sync.OnceValues(func() ([]scoped, error) {
+		b, err := m.basis()
+		if err != nil {
+			return nil, err
+		}
+		return s.closingsOf(b)
 	})
 	if first, ok, _ := s.members.PeekOrAdd(index, m); ok {
 		return first, nil
@@ -158,14 +167,19 @@ func (m *Members) inWindow(item *Item, now *memory) bool {
 	return tally.Start(cuts) < cmp.Or(item.Content.PhotosOf(), item.Seq) && item.Seq <= cuts.Cut && item.Losses == now.lossesBefore(item.Cloudlet, m.step.Index)
 }
 
-// voteOf reads an item's report. A version that only changes photos has the words of its vote, and takes that one's seq.
+// voteOf reads an item's report as the ranking did.
 func (m *Members) voteOf(b *step.Basis, item *Item) (tally.Vote, bool) {
+	return voteBy(b.Readers[m.producers[item.Cloudlet]], item)
+}
+
+// voteBy reads an item's report. A version that only changes photos has the words of its vote, and takes that one's seq.
+func voteBy(reader *tally.Reader, item *Item) (tally.Vote, bool) {
 	seq, content := item.Seq, item.Content
 	content.FormerSite = cmp.Or(content.FormerSite, item.Site)
 	if of := content.PhotosOf(); of != 0 {
 		seq, content.Corrects, content.PhotosOnly = of, 0, false
 	}
-	return b.Readers[m.producers[item.Cloudlet]].Vote(item.Cloudlet, b.Rules.Site(item.Cloudlet), seq, &content)
+	return reader.Vote(item.Cloudlet, reader.Rules.Site(item.Cloudlet), seq, &content)
 }
 
 // eventOf returns the event that the ranking counts an item's report for.
@@ -186,6 +200,9 @@ func (m *Members) eventOf(item *Item, now *memory) (event uint64, counted bool) 
 		return 0, false
 	}
 	window := tally.Window{Site: site, Cuts: m.Cuts(item.Cloudlet), Votes: []tally.Vote{vote}}
+	if window.Censuses, err = m.censusesOf(item, vote.Seq); err != nil {
+		return 0, false
+	}
 	members := window.Members(b.Scheme)
 	if len(members) == 0 {
 		return 0, false

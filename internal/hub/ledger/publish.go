@@ -205,7 +205,11 @@ func (m *memory) absorbPublished(f *publishedFact) {
 	}
 	m.published, f.Retired = append(m.published, f), nil
 	index := uint64(len(m.published))
-	if m.headEdition = max(m.headEdition, f.Edition); f.Revision == 0 {
+	// A revision may follow an edition that was made later, and that no Learn has followed.
+	if f.Edition <= m.editionFor(f.Epoch) {
+		m.headEdition = max(m.headEdition, f.Edition)
+	}
+	if f.Revision == 0 {
 		return
 	}
 	if at, found := slices.BinarySearch(m.epochs, f.Epoch); !found && at == len(m.epochs) {

@@ -141,7 +141,7 @@ func (m *memory) checkEvents(action rules.Action, ids []catalog.ID) error {
 			if !m.announcedLate(current, 0) {
 				return refuse("%s was never announced as late; to take it out of the ranking, resolve it", id)
 			}
-		} else if known.Find(current) == nil {
+		} else if known.Lookup(current) == nil {
 			return refuse("%s faded too long ago to be ruled on; use an ID from a recent ranking", id)
 		}
 		distinct[current] = true
@@ -182,7 +182,7 @@ func (l *Ledger) Lapsed() map[uint64]bool {
 	known, _ := l.Catalog()
 	noted := m.noted()
 	for _, r := range m.headRules().InForce() {
-		if r.Action.Closes() && noted[r.Seq] || known.Fruitless(r) {
+		if returned := r.Action.Closes() && noted[r.Seq] && !m.state.Closings[r.Seq].HoldsInPart(); returned || known.Fruitless(r) {
 			lapsed[r.Seq] = true
 		}
 	}

@@ -113,11 +113,12 @@ func (m *Members) Setting(producer string, event uint64) (s Setting) {
 	for _, part := range e.Parts {
 		facts = binary.AppendUvarint(facts, uint64(part.ID))
 	}
-	for ruling, closedThrough := range cuts.Closed {
-		s.Closed = s.Closed || ruling <= e.ClosedBy && closedThrough > tally.Start(cuts)
-	}
-	if s.Closed {
-		facts = binary.AppendUvarint(binary.AppendUvarint(append(facts, 0), e.ClosedBy), tally.Start(cuts))
+	// A merged event is open although a part of it is closed.
+	for _, ruling := range b.Scheme.ClosingsOf(i) {
+		if cuts.Closed[ruling] > tally.Start(cuts) {
+			s.Closed = true
+			facts = binary.AppendUvarint(binary.AppendUvarint(append(facts, 0), ruling), tally.Start(cuts))
+		}
 	}
 	if len(facts) > 0 {
 		s.Rulings = max(xxhash.Sum64(facts), 1)

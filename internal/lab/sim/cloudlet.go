@@ -86,7 +86,7 @@ func (c *cloudlet) ownRoundTrip() time.Duration {
 func (c *cloudlet) crash(reboot bool) {
 	c.link.close()
 	if c.disk.restart(reboot); reboot {
-		c.kept = rounds.Sets{}
+		c.kept, c.disk.censuses = rounds.Sets{}, nil
 	} else if c.responder != nil {
 		c.kept = c.responder.Sets()
 	}
@@ -132,7 +132,7 @@ func (c *cloudlet) receive(l *link, data []byte) {
 		return
 	}
 	bare := *task.Question
-	bare.Frame.Update, bare.Scheme.Update = nil, nil
+	bare.Frame.Update, bare.Scheme.Update, bare.Scopes = nil, nil, message.Scopes{}
 	request := len(bare.Encode())
 	w.traffic(task.Epoch).Requests += request
 	w.traffic(task.Epoch).Catalog += len(data) - request
@@ -148,9 +148,17 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	}
 	w := c.world
 	due := task.Due(w.settings)
+	learnt := c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0
+	if learnt && task.Counts() {
+		c.disk.seal(w.settings.LearnAt(task.Epoch))
+		lacks, err := c.responder.TakeCensuses(task, tally.EarlyCuts(task.Rules, task.Epoch, c.disk.cutAt), c.disk)
+		if w.fail(err); lacks != nil {
+			c.send(l, task, lacks, task.Urgent)
+			return
+		}
+	}
 	if wait := c.disk.until(due); wait > 0 {
-		if task.Sums != nil && c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0 {
-			c.disk.seal(w.settings.LearnAt(task.Epoch))
+		if task.Sums != nil && learnt {
 			window := c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt))
 			if draft, urgent := c.responder.Prepare(task, window, rounds.Member{Kbps: c.Kbps, Budget: c.Budget(w.settings.Epoch())}, wait); draft != nil {
 				c.send(l, task, draft, urgent)

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"crest/internal/base/entries"
+	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
 	"crest/internal/model/ranking"
 	"crest/internal/step/tally"
@@ -46,6 +48,9 @@ type disk struct {
 	// readings has one for each report that has arrived.
 	readings        []clock.Reading
 	timeline, saved clock.Timeline
+
+	// censuses are lost at a reboot, as if with the disk of a cloudlet that has a mirror.
+	censuses map[entries.Digest]wire.Writer
 
 	boots    int
 	bootedAt time.Time

@@ -27,6 +27,8 @@ type Ranking struct {
 type Total struct {
 	Reports uint64 `json:"reports"`
 	Ranked  uint64 `json:"ranked"`
+	// Closed counts those that a resolve or mark-false closed, or that add nothing because their senders' own are closed.
+	Closed uint64 `json:"closed,omitempty"`
 }
 
 // Producer is a cloudlet whose reports up to Cut the ranking counts.
@@ -155,7 +157,7 @@ const HoldsAgain = "holds again: only partial rankings had brought the event bac
 
 // Unresolved is a guard that was not proved lighter than the last ranked event.
 type Unresolved struct {
-	// Guard is the guard's key, "more" when there are too many to list, "closed" for a closed event that new people may have reported, or
+	// Guard is the guard's key, "more" when there are too many to list, or
 	// "unexamined" for all the unmatched reports that the links could not carry.
 	Guard    string    `json:"guard"`
 	Score    uint64    `json:"score"`

@@ -76,7 +76,29 @@ type StepProducer struct {
 	Hash uint64 `json:"hash,omitempty,string"`
 	// Doubts are those at the cut, in a Rank step.
 	Doubts Doubts `json:"doubts,omitzero"`
+	// Censuses are those that it counted by, unless an earlier step has named them.
+	Censuses []Census `json:"censuses,omitempty"`
 	Cuts
+}
+
+// Census says which of its reports a cloudlet judged under the scope of a resolve or
+// mark-false, and how it read them. That is all that it takes to judge them again.
+type Census struct {
+	Ruling uint64 `json:"ruling"`
+	// The reports are those after After, through Through.
+	After   uint64 `json:"after,omitempty"`
+	Through uint64 `json:"through,omitempty"`
+	// Frame is the digest of the frame that it read them by, and Vocabulary the version of the vocabulary.
+	// If they are unset, it read as in the first step that needs the census.
+	Frame      uint64 `json:"frame,omitempty,string"`
+	Vocabulary string `json:"vocabulary,omitempty"`
+	// SeenBy, if set, is the vocabulary by which it found where rankings had counted them.
+	SeenBy string `json:"seen_by,omitempty"`
+}
+
+// Cuts returns those of a window that holds just the census's reports.
+func (c Census) Cuts() Cuts {
+	return Cuts{Cut: c.Through, LearnCut: c.Through, Earlier: []uint64{c.After}}
 }
 
 // Cuts are the positions in one cloudlet's log that give its reports their ages.

@@ -5,28 +5,32 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/step"
+	"crest/internal/step/tally"
 )
 
 // Ask returns the ranking on demand that a cluster gives while the outcome's ranking is its
 // latest, if the producers named in without cannot answer.
 func (o *Outcome) Ask(q ranking.Query, without []string) (*Outcome, error) {
-	q, err := step.CheckQuery(q, o.in.Rules)
+	of := o.source.in
+	q, err := step.CheckQuery(q, of.Rules)
 	if err != nil {
 		return nil, err
 	}
-	if answer := o.Ranking.Answer(q, o.in.Rules.Settings.K); answer != nil {
+	if answer := o.Ranking.Answer(q, of.Rules.Settings.K); answer != nil {
 		return &Outcome{Ranking: *answer, Scheme: o.Scheme, Windows: o.Windows, top: o.top[:len(answer.Events)]}, nil
 	}
-	in, asked := step.Input{Rules: o.in.Rules, Epoch: o.in.Epoch, Around: step.Around{From: o.snapshot}}, &Outcome{}
+	in, asked := step.Input{Rules: of.Rules, Archive: of.Archive, Epoch: of.Epoch, Around: step.Around{From: o.snapshot}}, &Outcome{}
 	var leftOut []ranking.Missing
-	for i, p := range o.in.Producers {
+	var readers []*tally.Reader
+	for i, p := range of.Producers {
 		if slices.Contains(without, p.ID) {
 			leftOut = append(leftOut, ranking.Missing{ID: p.ID, Reason: ranking.Unreachable, Since: o.Ranking.EndsAt})
 		} else {
 			in.Producers, asked.Windows = append(in.Producers, p), append(asked.Windows, o.Windows[i])
+			readers = append(readers, o.source.readers[i])
 		}
 	}
-	result, err := step.Ask(in, q, newSource(in, asked.Windows))
+	result, err := step.Ask(in, q, &source{fold: o.source.fold, in: in, windows: asked.Windows, readers: readers})
 	if err != nil {
 		return nil, err
 	}

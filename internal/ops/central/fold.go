@@ -25,7 +25,9 @@ type Fold struct {
 	rules   map[string]*rules.Rules
 	state   *step.State
 	// readers are those of the last step, by the versions of its rules and of their vocabulary.
-	readers map[[2]string]*tally.Reader
+	readers  map[[2]string]*tally.Reader
+	names    map[*rules.Rules]rulesNames
+	closings *closings
 
 	// ranked holds the epochs that have a ranking, rising, and snapshots those of
 	// them that a later step may need. No later step revises a settled one.
@@ -38,7 +40,10 @@ type Fold struct {
 
 // NewFold starts a fold over the reports, given each version of the rules that its steps name.
 func NewFold(reports Reports, versions map[string]*rules.Rules) *Fold {
-	return &Fold{reports: reports, rules: versions, state: step.Start(), settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{}}
+	return &Fold{
+		reports: reports, rules: versions, state: step.Start(), names: map[*rules.Rules]rulesNames{}, closings: newClosings(),
+		settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{},
+	}
 }
 
 // NewFoldOf starts a fold that will be given a cluster's own steps. They may revise even
@@ -61,6 +66,11 @@ func (f *Fold) State() *step.State { return f.state }
 // Pass notes a Rank step, whether or not the fold has run it. Its snapshot may be nil.
 func (f *Fold) Pass(record *ranking.Step, snapshot *step.Snapshot) {
 	epoch := record.Epoch
+	if f.closings.note(record); snapshot != nil {
+		for _, scopes := range snapshot.Scopes {
+			f.closings.scopes[scopes.Epoch] = scopes
+		}
+	}
 	if at, found := slices.BinarySearch(f.ranked, epoch); !found {
 		f.ranked = slices.Insert(f.ranked, at, epoch)
 	}
@@ -82,7 +92,7 @@ type Outcome struct {
 
 	// top places the ranking's events in the scheme. The rest is for Ask.
 	top      []step.Scored
-	in       step.Input
+	source   *source
 	snapshot *step.Snapshot
 }
 
@@ -98,12 +108,14 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 		}
 		f.state = step.Remember(f.state, events)
 	}
-	in, windows, err := f.input(record)
+	source, err := f.sourceFor(record)
 	if err != nil {
 		return nil, fmt.Errorf("step %d: %w", record.Index, err)
 	}
+	in := &source.in
+	f.closings.note(record)
 	if record.Type == ranking.Learn || record.Type == "" && in.Regular() {
-		if f.state, err = step.Learn(in, newSource(in, windows)); err != nil || record.Type == ranking.Learn {
+		if f.state, err = step.Learn(*in, source); err != nil || record.Type == ranking.Learn {
 			return nil, err
 		}
 		in.State, in.Prepares = f.state, true
@@ -113,21 +125,21 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if record.CountsOnly {
 		rank = step.Count
 	}
-	result, err := rank(in, newSource(in, windows))
+	result, err := rank(*in, source)
 	if err != nil {
 		return nil, err
 	}
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
-	outcome := &Outcome{Ranking: result.Publish(record, in), Scheme: result.Scheme, Windows: windows, top: result.Top, in: in, snapshot: result.Snapshot}
+	outcome := &Outcome{Ranking: result.Publish(record, *in), Scheme: result.Scheme, Windows: source.windows, top: result.Top, source: source, snapshot: result.Snapshot}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
 }
 
-func (f *Fold) input(record *ranking.Step) (in step.Input, windows []*tally.Window, err error) {
-	in = step.Input{State: f.state, Epoch: record.Epoch, Prepares: record.Prepares}
+func (f *Fold) sourceFor(record *ranking.Step) (_ *source, err error) {
+	in := step.Input{State: f.state, Archive: f.closings.archive, Epoch: record.Epoch, Prepares: record.Prepares}
 	if in.Rules, err = f.version(record.Rules); err != nil {
-		return in, nil, err
+		return nil, err
 	}
 	for _, missing := range record.Missing {
 		in.Absent = append(in.Absent, missing.ID)
@@ -136,17 +148,18 @@ func (f *Fold) input(record *ranking.Step) (in step.Input, windows []*tally.Wind
 	alike := map[string][]int{}
 	for i, p := range record.Producers {
 		if err := tally.CheckCuts(p.Cuts, in.Rules.Settings.Window); err != nil {
-			return in, nil, fmt.Errorf("producer %s: %w", p.ID, err)
+			return nil, fmt.Errorf("producer %s: %w", p.ID, err)
 		}
 		in.Producers = append(in.Producers, step.Producer{ID: p.ID, Budget: p.BudgetBytes})
 		alike[p.Vocabulary] = append(alike[p.Vocabulary], i)
 	}
 
-	windows, readers := make([]*tally.Window, len(record.Producers)), map[[2]string]*tally.Reader{}
+	s := &source{fold: f, in: in, windows: make([]*tally.Window, len(in.Producers)), readers: make([]*tally.Reader, len(in.Producers))}
+	readers := map[[2]string]*tally.Reader{}
 	for _, version := range slices.Sorted(maps.Keys(alike)) {
 		readBy, err := f.version(cmp.Or(version, record.Rules))
 		if err != nil {
-			return in, nil, err
+			return nil, err
 		}
 		key, vocabulary := [2]string{record.Rules, version}, readBy.Vocabulary()
 		if readers[key] = f.readers[key]; readers[key] == nil {
@@ -160,14 +173,14 @@ func (f *Fold) input(record *ranking.Step) (in step.Input, windows []*tally.Wind
 		}
 		some, err := f.reports.Windows(readers[key], producers)
 		if err != nil {
-			return in, nil, err
+			return nil, err
 		}
 		for n, i := range alike[version] {
-			windows[i] = some[n]
+			s.windows[i], s.readers[i] = some[n], readers[key]
 		}
 	}
 	f.readers = readers
-	return in, windows, nil
+	return s, nil
 }
 
 func (f *Fold) version(name string) (*rules.Rules, error) {

@@ -27,7 +27,8 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	if err := file.load(); err != nil {
 		return err
 	}
-	file.onward = true
+	// A census reaches back before the window.
+	file.onward = !slices.ContainsFunc(r.Rulings, func(ruling rules.Ruling) bool { return ruling.Action.Closes() })
 	first, last, err := file.epochs(r.Settings)
 	if err != nil {
 		return err
@@ -47,8 +48,10 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	for epoch := first; epoch <= last; epoch++ {
 		record := &ranking.Step{Index: uint64(epoch - first + 1), Epoch: epoch, Revision: 1}
 		for _, id := range ids {
-			cuts := tally.CutsOf(r, epoch, cmp.Or(file.logs[id], noLog).cutAt)
-			record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: budgets[id], Cuts: cuts})
+			cutAt := cmp.Or(file.logs[id], noLog).cutAt
+			record.Producers = append(record.Producers, ranking.StepProducer{
+				ID: id, BudgetBytes: budgets[id], Cuts: tally.CutsOf(r, epoch, cutAt), Censuses: tally.SpansOf(r, cutAt),
+			})
 		}
 		outcome, err := fold.Next(record)
 		if err != nil {

@@ -16,15 +16,13 @@ import (
 
 // source answers a step by counting everything.
 type source struct {
-	in      step.Input
+	fold *Fold
+	in   step.Input
+	// windows and readers follow the input's producers.
 	windows []*tally.Window
+	readers []*tally.Reader
 	// sums are each producer's, under the scheme of the last Top.
 	sums []*tally.Sums
-}
-
-// newSource takes one window for each of the input's producers.
-func newSource(in step.Input, windows []*tally.Window) *source {
-	return &source{in: in, windows: windows}
 }
 
 // Load implements step.Source.
@@ -62,12 +60,16 @@ func (s *source) Latest(scheme *tally.Scheme, stride uint64, _ step.Forecast) ([
 
 // Top implements step.Source.
 func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top, err error) {
+	if err := s.fold.giveCensuses(s, scheme); err != nil {
+		return top, err
+	}
 	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) { return s.windows[i].Count(scheme), nil })
 	events := make([]step.Scored, len(scheme.Events))
 	for _, sums := range s.sums {
 		top.All.Add(sums.All)
 		top.Unmatched.Add(sums.Unmatched)
 		top.Totals.Add(sums.Totals)
+		top.Closed.Add(sums.Closed)
 		for i, sum := range sums.Events {
 			events[i].Index = i
 			events[i].AddShare(sum, sums.Members[i])
@@ -77,6 +79,15 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 	slices.SortStableFunc(events, func(a, b step.Scored) int { return cmp.Compare(b.Score, a.Score) })
 	top.Events = events[:min(k, len(events))]
 	return top, err
+}
+
+// Earlier implements step.Source.
+func (s *source) Earlier(scheme *tally.Scheme) map[uint64]uint64 {
+	counts := map[uint64]uint64{}
+	for _, w := range s.windows {
+		w.Censuses.AddEarlier(counts, scheme, w.Cuts)
+	}
+	return counts
 }
 
 // Shares implements step.Source.

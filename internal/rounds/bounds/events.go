@@ -46,6 +46,7 @@ func ProveTop(partials []*Partial, k int, f step.Forecast) (top step.Top, pulls 
 		top.All.Add(p.summary.All)
 		top.Unmatched.Add(p.summary.Unmatched)
 		top.Totals.Add(p.summary.Totals)
+		top.Closed.Add(p.summary.Closed)
 	}
 	totals, threshold := contenders(partials, len(f.Scores), k)
 

@@ -121,7 +121,7 @@ func (p *Partial) absorbSummary(push *Push, s *Summary) bool {
 	if p.Replies > 0 && (s.All != p.summary.All || s.Unmatched != p.summary.Unmatched) {
 		return false
 	}
-	if s.Totals.Total() > s.All.Reports {
+	if s.Totals.Total() > s.All.Reports || s.Closed.Total() > s.Totals.Total() {
 		return false
 	}
 	if s.GuardFloor > min(push.Names, push.Windows).floor(s.All.Mass) || push.Local == 0 && push.Names == push.Windows && len(s.Districts) > 0 {

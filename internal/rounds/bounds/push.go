@@ -97,7 +97,7 @@ func (s Share) floor(mass uint64) uint64 {
 // Summary bounds everything that a push leaves out.
 type Summary struct {
 	All, Unmatched tally.Load
-	Totals         tally.ByKind
+	Totals, Closed tally.ByKind
 	// EventFloor is the highest score of an event that the reply leaves out.
 	EventFloor uint64
 	// A guard weighs at most its bucket's ceiling, or failing that its district's,
@@ -139,7 +139,7 @@ func (p *Push) summarize(sums *tally.Sums) *Summary {
 	}
 	floors[guard.Names] = p.Names.floor(sums.All.Mass)
 
-	summary := &Summary{All: sums.All, Unmatched: sums.Unmatched, Totals: slices.Clone(sums.Totals)}
+	summary := &Summary{All: sums.All, Unmatched: sums.Unmatched, Totals: slices.Clone(sums.Totals), Closed: slices.Clone(sums.Closed)}
 	buckets, districts := map[guard.Bucket]uint64{}, map[guard.District]uint64{}
 	for key, score := range sums.Guards {
 		switch b := key.Bucket(); {

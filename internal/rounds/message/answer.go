@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
@@ -17,11 +18,11 @@ import (
 // answer repeats nothing that its question says:
 //
 //	twice the ID, plus one for a draft, which has only the reply about sums; then packed:
-//	outcome: 0, a refusal's position in refusals, or withDoubts
+//	a byte with a flag for each of parts; a refusal's position in refusals, or the scopes that it lacks, end the answer
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
 //	    back to the older epoch if there is one, and each closing ruling with its cut
 //	if about the epoch's own cut: that cut, and the log's hash
-//	if withDoubts: the doubts, each seq as its distance back from the cut
+//	if flagged: the doubts, each seq as its distance back from the cut; and the censuses
 //	the evidence, or the reply about sums
 //	after the packed part, the votes' devices, which are random and would spoil its compression
 type Codec struct {
@@ -39,14 +40,11 @@ type Codec struct {
 
 var refusals = []ranking.Reason{"", ranking.Clock, ranking.DataLost}
 
-// withDoubts is the outcome of an answer that has some. Most have none, and spend no byte on them.
-var withDoubts = len(refusals)
+// parts says what an answer holds beside its evidence or sums. Most hold nothing, and spend one byte on that.
+type parts struct{ refusal, lacks, doubts, censuses bool }
 
-func outcomeOf(a *Answer) int {
-	if a.Doubts.Through > 0 || len(a.Doubts.Seqs) > 0 {
-		return withDoubts
-	}
-	return slices.Index(refusals, a.Refusal)
+func partsOf(a *Answer) parts {
+	return parts{a.Refusal != "", len(a.Lacks) > 0, a.Doubts.Through > 0 || len(a.Doubts.Seqs) > 0, len(a.Censuses) > 0}
 }
 
 // AnswerID returns the ID of the question that an encoded answer is for.
@@ -61,16 +59,8 @@ func (c Codec) Encode(q *Question, a *Answer) []byte {
 	c.devicesOut = &devices
 	if a.Draft {
 		c.encodeReply(&w, q.Sums, a.Sums)
-	} else if w.Len(outcomeOf(a)); a.Refusal == "" {
-		encodeCuts(&w, q, a)
-		if outcomeOf(a) == withDoubts {
-			encodeDoubts(&w, a.Doubts, a.Cuts.Cut)
-		}
-		if q.Sample != nil {
-			c.encodeEvidence(&w, a.Sample)
-		} else {
-			c.encodeReply(&w, q.Sums, a.Sums)
-		}
+	} else {
+		c.encodeBody(&w, q, a)
 	}
 	var out wire.Writer
 	out.Uint(2*q.ID + uint64(flags(a.Draft)))
@@ -89,20 +79,63 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 	r, c.devicesIn = wire.NewReader(body), r
 	if a.Draft {
 		a.Sums = c.decodeReply(r, q.Sums)
-	} else if outcome := int(r.UintUpTo(uint64(withDoubts))); outcome != 0 && outcome != withDoubts {
-		a.Refusal = refusals[outcome]
 	} else {
-		c.decodeCuts(r, q, a)
-		if outcome == withDoubts {
-			a.Doubts = decodeDoubts(r, a.Cuts.Cut)
-		}
-		if q.Sample != nil {
-			a.Sample = c.decodeEvidence(r, q.Sample)
-		} else {
-			a.Sums = c.decodeReply(r, q.Sums)
-		}
+		c.decodeBody(r, q, a)
 	}
 	return a, cmp.Or(r.End(), c.devicesIn.End())
+}
+
+func (c Codec) encodeBody(w *wire.Writer, q *Question, a *Answer) {
+	has := partsOf(a)
+	switch w.Byte(flags(has.refusal, has.lacks, has.doubts, has.censuses)); {
+	case has.refusal:
+		w.Len(slices.Index(refusals, a.Refusal))
+		return
+	case has.lacks:
+		w.Len(len(a.Lacks))
+		for _, digest := range a.Lacks {
+			w.Fixed64(uint64(digest))
+		}
+		return
+	}
+	if encodeCuts(w, q, a); has.doubts {
+		encodeDoubts(w, a.Doubts, a.Cuts.Cut)
+	}
+	if has.censuses {
+		a.Censuses.Write(w)
+	}
+	if q.Sample != nil {
+		c.encodeEvidence(w, a.Sample)
+	} else {
+		c.encodeReply(w, q.Sums, a.Sums)
+	}
+}
+
+func (c Codec) decodeBody(r *wire.Reader, q *Question, a *Answer) {
+	var has parts
+	switch readFlags(r, &has.refusal, &has.lacks, &has.doubts, &has.censuses); {
+	case has.refusal:
+		if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
+			r.Fail()
+		}
+		return
+	case has.lacks:
+		for range max(r.Len(), 1) {
+			a.Lacks = append(a.Lacks, entries.Digest(r.Fixed64()))
+		}
+		return
+	}
+	if c.decodeCuts(r, q, a); has.doubts {
+		a.Doubts = decodeDoubts(r, a.Cuts.Cut)
+	}
+	if has.censuses {
+		a.Censuses = tally.ReadCensuses(r)
+	}
+	if q.Sample != nil {
+		a.Sample = c.decodeEvidence(r, q.Sample)
+	} else {
+		a.Sums = c.decodeReply(r, q.Sums)
+	}
 }
 
 func encodeCuts(w *wire.Writer, q *Question, a *Answer) {

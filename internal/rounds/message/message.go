@@ -79,10 +79,17 @@ type Question struct {
 	// Since, unless zero, says how many questions ago the hub asked for the summary
 	// that it has kept. A push may be written against that one.
 	Since uint64
+
+	// These go with a question that Counts. CensusBytes is the room for whole censuses in the answer.
+	Scopes      Scopes
+	CensusBytes int
 }
 
+// Counts reports whether the cloudlet or the hub will count votes under the question's scheme.
+func (q *Question) Counts() bool { return q.Sample == nil || q.Sample.ToCount }
+
 // HasScheme reports whether the answer depends on a scheme.
-func (q *Question) HasScheme() bool { return q.Sample == nil || q.Sample.Unmatched }
+func (q *Question) HasScheme() bool { return q.Counts() || q.Sample.Unmatched }
 
 // At returns the cut that the question has to wait for.
 func (q *Question) At() tally.Moment {
@@ -110,8 +117,10 @@ type Sample struct {
 	At        tally.Moment
 	Stride    uint64
 	Unmatched bool
-	// Naming and Closed are set only with Unmatched.
-	Naming, Closed bool
+	// Naming is set only with Unmatched.
+	Naming bool
+	// ToCount asks for the censuses that the hub needs to count the votes under the question's scheme.
+	ToCount bool
 	// Guards gives a stride for each guard.
 	Guards map[guard.Key]uint64
 	// Limit is the producer's limit for any sample.
@@ -123,7 +132,7 @@ type Sample struct {
 
 // Query returns the query that s stands for.
 func (s *Sample) Query(current *tally.Scheme) tally.Query {
-	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Closed: s.Closed, Guards: s.Guards}
+	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Guards: s.Guards}
 	if s.Unmatched {
 		q.Unmatched = current
 	}
@@ -135,6 +144,8 @@ type Answer struct {
 	ID uint64
 	// Refusal, if set, is why the cloudlet cannot answer. Nothing else is set.
 	Refusal ranking.Reason
+	// Lacks, if set, are the scopes that it needs first. Nothing else is set.
+	Lacks []entries.Digest
 	// Draft means that the cut is still ahead, and that the answer will follow. Only Sums is set.
 	Draft bool
 
@@ -143,6 +154,8 @@ type Answer struct {
 	Cuts   ranking.Cuts
 	Hash   uint64
 	Doubts ranking.Doubts
+	// Censuses are those that a count needs, unless the hub has had them on this link.
+	Censuses tally.Censuses
 
 	Sample *Evidence
 	Sums   *bounds.Reply

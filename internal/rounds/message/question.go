@@ -111,8 +111,7 @@ func (q *Question) Encode() []byte {
 	}
 	for _, update := range []*Update{q.Frame.Update, q.Scheme.Update} {
 		if update != nil {
-			w.Bool(update.Whole)
-			w.Bytes(update.packed)
+			update.encode(&w)
 		}
 	}
 	if q.Sample != nil {
@@ -123,6 +122,10 @@ func (q *Question) Encode() []byte {
 		bits.Number(q.Since)
 		encodeRequest(&bits, q.Sums)
 		w.Bytes(bits.Data)
+	}
+	if q.Counts() {
+		q.Scopes.encode(&w)
+		w.Len(q.CensusBytes)
 	}
 	return w
 }
@@ -140,10 +143,10 @@ func DecodeQuestion(data []byte) (*Question, error) {
 		q.Check = &Check{Cut: r.Uint(), Hash: r.Fixed64()}
 	}
 	if frame {
-		q.Frame.Update = &Update{Whole: r.Bool(), packed: r.Bytes()}
+		q.Frame.Update = decodeUpdate(r)
 	}
 	if scheme {
-		q.Scheme.Update = &Update{Whole: r.Bool(), packed: r.Bytes()}
+		q.Scheme.Update = decodeUpdate(r)
 	}
 	if sample {
 		q.Sample, q.Pool = decodeSample(r), r.Uint()
@@ -153,6 +156,9 @@ func DecodeQuestion(data []byte) (*Question, error) {
 			r.Fail()
 		}
 	}
+	if q.Counts() {
+		q.Scopes, q.CensusBytes = decodeScopes(r), readInt(r)
+	}
 	return q, r.End()
 }
 
@@ -160,13 +166,13 @@ func DecodeQuestion(data []byte) (*Question, error) {
 // the same scheme.
 func (s Sample) Key() string {
 	var w wire.Writer
-	s.MostNew = 0
+	s.MostNew, s.ToCount = 0, false
 	s.encode(&w)
 	return string(w)
 }
 
 func (s *Sample) encode(w *wire.Writer) {
-	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.Closed))
+	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.ToCount))
 	w.Uint(s.Stride)
 	w.Len(s.Limit)
 	w.Len(s.MostNew)
@@ -180,10 +186,10 @@ func (s *Sample) encode(w *wire.Writer) {
 func decodeSample(r *wire.Reader) *Sample {
 	s := &Sample{}
 	var final bool
-	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.Closed); final {
+	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.ToCount); final {
 		s.At = tally.Final
 	}
-	if (s.Naming || s.Closed) && !s.Unmatched {
+	if s.Naming && !s.Unmatched {
 		r.Fail()
 	}
 	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)

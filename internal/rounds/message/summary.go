@@ -31,6 +31,7 @@ func encodeSummary(w *wire.BitWriter, s, before *bounds.Summary) {
 		w.Number(n)
 	}
 	encodeTotals(w, s.Totals)
+	encodeTotals(w, s.Closed)
 	w.Rising(column(s.Districts, func(c bounds.Ceiling[guard.District]) guard.District { return c.Of }), 1)
 	w.Column(column(s.Districts, func(c bounds.Ceiling[guard.District]) bounds.Level { return c.Level - bounds.LevelOf(s.GuardFloor) }))
 
@@ -64,7 +65,7 @@ func decodeSummary(r *wire.BitReader, before *bounds.Summary) *bounds.Summary {
 	s := &bounds.Summary{
 		All: tally.Load{Reports: value(), Mass: value()}, Unmatched: tally.Load{Reports: value(), Mass: value()}, EventFloor: value(), GuardFloor: value(),
 	}
-	s.Totals = decodeTotals(r)
+	s.Totals, s.Closed = decodeTotals(r), decodeTotals(r)
 	districts := r.Rising(1, guard.Districts, guard.Districts)
 	for i, above := range r.Column(len(districts), highestLevel) {
 		s.Districts = append(s.Districts, bounds.Ceiling[guard.District]{Of: guard.District(districts[i]), Level: level(uint64(bounds.LevelOf(s.GuardFloor)) + above)})

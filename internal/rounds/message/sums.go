@@ -169,7 +169,7 @@ const perReporter = 8
 
 // encodeEvents gives the events that were not asked for, the reporters of all, the
 // few that are disputed or closed, and for each with reporters how far its score is from what
-// they would make on average, and its reports by kind.
+// they would make on average, its reports by kind, and the part of its repeaters.
 func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	var unasked []uint64
 	var total tally.Sum
@@ -195,6 +195,9 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	w.Number(mean)
 	w.Column(column(scoring, func(e bounds.EventSum) uint64 { return zigzag(e.Score, expected(e.Reporters, mean)) }))
 	encodeMembers(w, scoring)
+	encodeSparse(w, slices.Concat(
+		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
+	))
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -221,6 +224,10 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 		scoring[i].Score = r.UpTo(unzigzag(difference, expected(scoring[i].Reporters, mean)), bounds.MaxValue)
 	}
 	decodeMembers(r, scoring)
+	repeats := decodeSparse(r, 2*len(scoring))
+	for i, e := range scoring {
+		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
+	}
 	return events
 }
 

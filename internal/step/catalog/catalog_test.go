@@ -150,15 +150,15 @@ func TestViewSurvivesItsEntries(t *testing.T) {
 func closedAmongOthers() *Catalog {
 	c := example()
 	c.Faded = []Event{{ID: 9, Kind: "fire", Shape: disc(2600)}}
-	c.Orders = []Order{{Seq: 3, Action: rules.Resolve, Events: []ID{4}, LastID: 9, Around: c.SurroundingsOf([]ID{4}, NewKinds(rules.Default()))}}
+	c.Orders = []Order{{Seq: 3, Action: rules.Resolve, Events: []ID{4}, LastID: 9, Scope: ScopeID{Epoch: 7, Digest: 11}}}
 	c.Events[4].LogScore, c.Events[4].Shape = 9, disc(2100)
 	c.Events, c.Faded = append(c.Events[1:], c.Faded...), nil
 	return c
 }
 
-func TestAClosingsSurroundingsSurviveTheirEntries(t *testing.T) {
+func TestAClosingSurvivesItsEntries(t *testing.T) {
 	view := closedAmongOthers().View(rules.Default())
-	if parsed, err := ParseView(view.Entries()); err != nil || len(view.Thens) != 1 || !reflect.DeepEqual(parsed, view) {
+	if parsed, err := ParseView(view.Entries()); err != nil || len(view.Closings) != 1 || !reflect.DeepEqual(parsed, view) {
 		t.Fatalf("got %+v, %v\nwant %+v", parsed, err, view)
 	}
 }
@@ -180,7 +180,7 @@ func FuzzParseView(f *testing.F) {
 		if i := NewMatcher(view, r).Match(&features, &origin); i >= len(view.Events) {
 			t.Fatalf("matched event %d of %d", i, len(view.Events))
 		}
-		if i := NewMatcher(view, r).Place(&features, &origin, 1).Event; i >= len(view.Events) {
+		if i := NewMatcher(view, r).Place(&features, &origin, 0, Held{Ruling: 3, Entry: 5}).Event; i >= len(view.Events) {
 			t.Fatalf("placed at event %d of %d", i, len(view.Events))
 		}
 	})

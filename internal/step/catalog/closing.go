@@ -2,9 +2,9 @@ package catalog
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"crest/internal/base/entries"
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
@@ -13,15 +13,22 @@ import (
 type Closing struct {
 	Event  ID
 	Ruling uint64
-	// Among is the highest ID that there was at the ruling. A report is closed if it matches
-	// Event among those, so an event that is founded later cannot take it.
-	Among ID
+	Scope  ScopeID
+	// LastID is the highest ID that there was at the ruling.
+	LastID ID
+	// Stands is true while the ruling keeps the event out of the ranking.
+	Stands bool
 	// Only, unless it is zero, holds the kinds that the event still takes new reports of.
 	// Another trouble at its place is then another event. It is zero once the event is back.
 	Only feature.KindSet
 }
 
-const everyID = ID(math.MaxUint64)
+// ScopeID names the scope of a closing, which says what reports it closed: the epoch
+// of the Learn that fixed it, and a digest. A closing of an earlier release has none until the next Learn.
+type ScopeID struct {
+	Epoch  int64          `json:"epoch"`
+	Digest entries.Digest `json:"digest,string"`
+}
 
 func compareClosings(a, b Closing) int {
 	return cmp.Or(cmp.Compare(a.Event, b.Event), cmp.Compare(a.Ruling, b.Ruling))
@@ -38,13 +45,13 @@ func (v Overlay) Closings(id ID) (orders []Order) {
 
 // Standing returns the newest closing of each part of the event that id goes by. It returns
 // nil if the event is open: if a part has none, or has returned from it.
-func (v Overlay) Standing(id ID, returned func(seq uint64) bool) (orders []Order) {
+func (v Overlay) Standing(id ID, returned func(o Order, part ID) bool) (orders []Order) {
 	if len(v.closings) == 0 {
 		return nil
 	}
 	for _, part := range v.Parts(id) {
 		own := v.closings[part]
-		if len(own) == 0 || returned(own[len(own)-1].Seq) {
+		if len(own) == 0 || returned(own[len(own)-1], part) {
 			return nil
 		}
 		orders = append(orders, own[len(own)-1])
@@ -54,7 +61,7 @@ func (v Overlay) Standing(id ID, returned func(seq uint64) bool) (orders []Order
 
 // Closing returns the newest closing of the event that id goes by, unless a part of it has none.
 func (v Overlay) Closing(id ID) (Order, bool) {
-	orders := v.Standing(id, func(uint64) bool { return false })
+	orders := v.Standing(id, func(Order, ID) bool { return false })
 	if orders == nil {
 		return Order{}, false
 	}
@@ -63,7 +70,40 @@ func (v Overlay) Closing(id ID) (Order, bool) {
 
 // Closed reports whether the event that id goes by was closed, and had not returned by the last review.
 func (v Overlay) Closed(id ID) bool {
-	return v.Standing(id, func(seq uint64) bool { return slices.Contains(v.catalog.Returned, seq) }) != nil
+	return v.Standing(id, Order.lapsedFor) != nil
+}
+
+// lapsedFor reports whether a part of a closed event had returned by the last review.
+func (o Order) lapsedFor(part ID) bool { return o.Lapsed || slices.Contains(o.Returned, part) }
+
+// ClosedBy returns the entries that a closing bears on.
+func (v Overlay) ClosedBy(o Order) []ID { return v.withLaterParts(o, o.Events...) }
+
+// WithClosings returns c with a change made to each resolve and mark-false, in force or undone.
+func (c *Catalog) WithClosings(change func(*Order)) *Catalog {
+	next := *c
+	next.Orders, next.Undone = slices.Clone(c.Orders), slices.Clone(c.Undone)
+	for _, orders := range [][]Order{next.Orders, next.Undone} {
+		for i := range orders {
+			if orders[i].Closes() {
+				change(&orders[i])
+			}
+		}
+	}
+	return &next
+}
+
+// WithLive returns a catalog whose view has some events even if they have faded.
+func (c *Catalog) WithLive(ids []ID) *Catalog {
+	next := *c
+	next.Events = slices.Clone(c.Events)
+	for _, e := range c.Faded {
+		if slices.Contains(ids, e.ID) {
+			next.Events = append(next.Events, e)
+		}
+	}
+	slices.SortFunc(next.Events, compareIDs)
+	return &next
 }
 
 // Only is the Closing.Only of an entry.
@@ -89,9 +129,9 @@ func (v Overlay) viewClosings(kinds *Kinds, has func(ID) bool) (closings []Closi
 		if !has(id) {
 			continue
 		}
-		only := v.Only(id, kinds)
+		only, closed := v.Only(id, kinds), v.Closed(id)
 		for _, o := range orders {
-			closings = append(closings, Closing{Event: id, Ruling: o.Seq, Among: max(cmp.Or(o.LastID, v.catalog.LastID), id), Only: only})
+			closings = append(closings, Closing{Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id), Stands: closed && !o.lapsedFor(id), Only: only})
 		}
 	}
 	slices.SortFunc(closings, compareClosings)
@@ -103,32 +143,54 @@ func OfOtherTrouble(f *feature.Features, only feature.KindSet) bool {
 	return only != 0 && f.Kind != 0 && (f.Kinds|1<<f.Kind)&only == 0
 }
 
-// indexClosings prepares the matchers that go by the events of each closing's time.
-func (m *Matcher) indexClosings(closings []Closing, index map[ID]int32) {
-	m.among = everyID
+func (m *Matcher) indexClosings(closings []Closing) {
 	if len(closings) == 0 {
 		return
 	}
-	m.closings, m.asOf = map[int32][]Closing{}, map[ID]*Matcher{}
-	only := make([]feature.KindSet, len(m.events))
+	m.closings, m.keptOut, m.only = map[int32][]Closing{}, map[uint64][]int{}, make([]feature.KindSet, len(m.events))
+	m.lastIDs = map[uint64]ID{}
 	for _, c := range closings {
-		if event, known := index[c.Event]; known {
-			m.closings[event], only[event], m.newestFirst = append(m.closings[event], c), c.Only, append(m.newestFirst, c)
+		entry, known := m.entries[c.Event]
+		if !known {
+			continue
+		}
+		m.closings[entry], m.only[entry] = append(m.closings[entry], c), c.Only
+		m.lastIDs[c.Ruling] = max(m.lastIDs[c.Ruling], c.LastID)
+		if c.Stands {
+			m.keptOut[c.Ruling] = append(m.keptOut[c.Ruling], m.shown[entry])
 		}
 	}
-	slices.SortStableFunc(m.newestFirst, func(a, b Closing) int { return cmp.Compare(b.Among, a.Among) })
-	for _, c := range append(slices.Clip(m.newestFirst), Closing{Among: everyID}) {
-		if m.asOf[c.Among] == nil {
-			then := *m
-			then.among, m.asOf[c.Among] = c.Among, &then
+}
+
+// KeptOutBy returns the events of the view that a ruling keeps out of the ranking.
+func (m *Matcher) KeptOutBy(ruling uint64) []int { return m.keptOut[ruling] }
+
+// Rulings returns the closings of an event of the view and of its parts, rising.
+func (m *Matcher) Rulings(event int) (rulings []uint64) {
+	for entry, closings := range m.closings {
+		for _, c := range closings {
+			if m.shown[entry] == event {
+				rulings = append(rulings, c.Ruling)
+			}
 		}
 	}
-	m.only = only
+	slices.Sort(rulings)
+	return slices.Compact(rulings)
 }
 
 // passesOver reports whether rulings keep a report from an entry, whatever else it says.
-func (m *Matcher) passesOver(event int32, f *feature.Features) bool {
-	return m.events[event].ID > m.among || m.only != nil && OfOtherTrouble(f, m.only[event])
+func (m *Matcher) passesOver(entry int32, f *feature.Features) bool {
+	if m.lastID != 0 {
+		return m.events[entry].ID > m.lastID
+	}
+	return m.only != nil && (OfOtherTrouble(f, m.only[entry]) || m.closedBy(int(entry), m.spared))
+}
+
+// closedBy reports whether one of some rulings closed an entry.
+func (m *Matcher) closedBy(entry int, rulings []Held) bool {
+	return slices.ContainsFunc(rulings, func(h Held) bool {
+		return slices.ContainsFunc(m.closings[int32(entry)], func(c Closing) bool { return c.Ruling == h.Ruling })
+	})
 }
 
 // Placing is where a report belongs, and what closings make of it.
@@ -144,58 +206,89 @@ type Placing struct {
 // Held says which entry had a report when a resolve or mark-false was carried out.
 type Held struct {
 	Ruling uint64
-	Entry  ID
+	// Entry is zero if none had it.
+	Entry ID
 	// Closed is true if the ruling closed that entry.
 	Closed bool
 }
 
-// Place is Match for a saved report. before is the Seq of the first resolve or mark-false that was
-// made after it was saved, or zero.
-func (m *Matcher) Place(f *feature.Features, site *geo.Point, before uint64, _ ...Held) Placing {
-	if before == 0 || m.closings == nil {
-		return m.placing(m.entry(f, site), 0, everyID)
+// Entry returns the ID of the event, or of the part of a merged one, that a report matches. It is zero if there is none.
+func (m *Matcher) Entry(f *feature.Features, site *geo.Point) ID {
+	if entry := m.entry(f, site); entry >= 0 {
+		return m.events[entry].ID
 	}
-	if entry := m.closedEntry(f, site, before); entry >= 0 {
-		if then := m.neighbourThen(entry, f, site, before); then >= 0 {
-			entry = then
-		}
-		return m.placing(entry, before, everyID)
-	}
-	entry := m.entry(f, site)
-	if entry >= 0 {
-		if then := m.closedThen(entry, f, site, before); then >= 0 {
-			entry = then
-		}
-	}
-	return m.placing(entry, before, everyID)
+	return 0
 }
 
-// closedEntry returns the closed entry that a report matches among the events of its closing's time, or -1.
-func (m *Matcher) closedEntry(f *feature.Features, site *geo.Point, before uint64) int {
-	for among := everyID; ; {
-		entry := m.asOf[among].entry(f, site)
-		if m.placing(entry, before, among).Closed {
+// Place is Match for a saved report. held has each closing in force that was made since it was saved, oldest first.
+//
+// A report that a closed entry had stays closed, whatever it matches now. One that another entry had is spared:
+// it never goes to an entry of those closings. One that no entry had is closed while it matches one of them.
+func (m *Matcher) Place(f *feature.Features, site *geo.Point, _ uint64, held ...Held) Placing {
+	holder, sparedFrom := -1, len(held)
+	for i, h := range held {
+		entry := m.entryOf(h.Entry)
+		switch {
+		case h.Entry == 0, m.closedBy(entry, held[min(sparedFrom, i):i]):
+		case h.Closed:
+			return m.placing(m.closedEntry(f, site, held[i:i+1]), true)
+		default:
+			holder, sparedFrom = entry, min(sparedFrom, i)
+		}
+	}
+	if entry := m.closedSince(f, site, held[:sparedFrom]); entry >= 0 {
+		return m.placing(entry, true)
+	}
+	entry, spared := m.entry(f, site), held[sparedFrom:]
+	switch {
+	case !m.closedBy(entry, spared):
+	case holder >= 0 && !m.closedBy(holder, spared):
+		entry = holder
+	default:
+		others := *m
+		others.spared = slices.Clone(spared)
+		entry = others.entry(f, site)
+	}
+	return m.placing(entry, false)
+}
+
+// closedSince returns the closed entry that a report matches among the events of its closing's time, or -1. It is
+// for closings at which no entry had the report, as when the event has learnt its name since, or it came by hand.
+func (m *Matcher) closedSince(f *feature.Features, site *geo.Point, undecided []Held) int {
+	entry, among := -1, ID(0)
+	for i, h := range undecided {
+		if lastID := m.lastIDs[h.Ruling]; lastID != among && lastID != 0 {
+			then := *m
+			then.lastID, among = lastID, lastID
+			entry = then.entry(f, site)
+		}
+		if m.closedBy(entry, undecided[i:i+1]) {
 			return entry
 		}
-		// Only a closing from before this entry's founding can have seen another match.
-		earlier := slices.IndexFunc(m.newestFirst, func(c Closing) bool {
-			return entry >= 0 && c.Ruling >= before && c.Among < m.events[entry].ID
-		})
-		if earlier < 0 {
-			return -1
-		}
-		among = m.newestFirst[earlier].Among
 	}
+	return -1
 }
 
-// placing describes a match that was made among the events up to an ID.
-func (m *Matcher) placing(entry int, before uint64, among ID) Placing {
-	p := Placing{Event: m.index(entry)}
-	for _, c := range m.closings[int32(entry)] {
-		p.Closing, p.Closed = c.Ruling, p.Closed || before != 0 && before <= c.Ruling && c.Among <= among
+// entryOf returns the index of an entry, or -1 if the view lacks it.
+func (m *Matcher) entryOf(id ID) int {
+	if entry, live := m.entries[id]; live {
+		return int(entry)
+	}
+	return -1
+}
+
+// closedEntry returns the entry of a closed report. A split since the ruling, or the undoing of one, may have given it to another part.
+func (m *Matcher) closedEntry(f *feature.Features, site *geo.Point, by []Held) int {
+	if entry := m.entry(f, site); m.closedBy(entry, by) {
+		return entry
+	}
+	return m.entryOf(by[0].Entry)
+}
+
+func (m *Matcher) placing(entry int, closed bool) Placing {
+	p := Placing{Event: m.index(entry), Closed: closed}
+	if closings := m.closings[int32(entry)]; len(closings) > 0 {
+		p.Closing = closings[len(closings)-1].Ruling
 	}
 	return p
 }
-
-// Closed reports whether an event of the view is closed, and has not returned.
-func (m *Matcher) Closed(event int) bool { return event >= 0 && m.only != nil && m.only[event] != 0 }

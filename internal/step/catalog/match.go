@@ -37,17 +37,17 @@ type Matcher struct {
 	centres, placeholders map[geo.Point]bool
 
 	borders []border
-	// closings lists them by entry, and newestFirst by falling Among. only holds each entry's Only.
-	closings    map[int32][]Closing
-	newestFirst []Closing
-	only        []feature.KindSet
-	// thens holds the matcher of each ruling's Then, and around the rulings in whose Then an ID is. entries finds one by its ID.
-	thens   map[uint64]func() *Matcher
-	around  map[ID][]uint64
+	// entries finds an entry by its ID, if the view has a closing or a border.
 	entries map[ID]int32
-	// asOf holds, for each Among, a matcher without only that passes over the entries after among.
-	asOf  map[ID]*Matcher
-	among ID
+	// closings lists them by entry, and only holds each entry's Only. keptOut is as in KeptOutBy.
+	closings map[int32][]Closing
+	only     []feature.KindSet
+	keptOut  map[uint64][]int
+	// lastIDs holds each ruling's LastID.
+	lastIDs map[uint64]ID
+	// These are set only in a copy that matches one report. It passes over the entries of the closings in spared, or those after lastID.
+	spared []Held
+	lastID ID
 }
 
 // bearer is an event that goes by a name.
@@ -112,13 +112,12 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 		}
 	}
 	m.indexWords()
-	index := map[ID]int32{}
+	m.entries = map[ID]int32{}
 	for i := 0; i < len(m.events) && len(v.Borders)+len(v.Closings) > 0; i++ {
-		index[m.events[i].ID] = int32(i)
+		m.entries[m.events[i].ID] = int32(i)
 	}
-	m.indexBorders(v.Borders, index)
-	m.indexThens(v, r, index)
-	m.indexClosings(v.Closings, index)
+	m.indexBorders(v.Borders, m.entries)
+	m.indexClosings(v.Closings)
 	return m
 }
 
@@ -200,7 +199,7 @@ func (m *Matcher) index(event int) int {
 
 // choose picks between the events that f names and those at its place.
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {
-	site = f.SentFrom(site)
+	site, f = f.SentFrom(site), m.InRegion(f)
 	switch {
 	case f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]:
 		f = new(f.Unpinned())

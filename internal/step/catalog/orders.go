@@ -24,8 +24,11 @@ type Order struct {
 
 	// Kinds are the main kinds of a closed event.
 	Kinds []string `json:"kinds,omitempty"`
-	// Around is what surrounded a closed event. It is dropped once no window has its reports.
-	Around *Surroundings `json:"around,omitempty"`
+	// Scope is that of a closing.
+	Scope ScopeID `json:"scope,omitzero"`
+	// Returned holds the parts of a closed event that have been ranked again. Lapsed is true once all have.
+	Returned []ID `json:"returned,omitempty"`
+	Lapsed   bool `json:"lapsed,omitempty"`
 	// Border is that of a split or a keep-apart, and Parts are a split's entries as it made them.
 	Border *Border `json:"border,omitempty"`
 	Parts  []Event `json:"parts,omitempty"`

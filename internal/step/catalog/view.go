@@ -21,8 +21,6 @@ type View struct {
 	// Closings are by rising Event, then Ruling. Borders are in the order of their rulings.
 	Closings []Closing
 	Borders  []Border
-	// Thens are by rising Ruling.
-	Thens []Then
 }
 
 // ViewEvent is a live event in a View.
@@ -126,7 +124,7 @@ const (
 // Entries returns v as a sorted set of small byte strings, so that a change
 // travels as the difference of two sets.
 func (v *View) Entries() []string {
-	entries := v.appendThens(v.appendRulings(nil))
+	entries := v.appendRulings(nil)
 	for _, p := range v.Placeholders {
 		entries = append(entries, string(startEntry(placeholderEntry, &p)))
 	}
@@ -181,7 +179,6 @@ func mainBit(k feature.Kind) feature.KindSet { return 1 << k &^ 1 }
 func ParseView(entries []string) (*View, error) {
 	v, events := &View{}, map[ID]*parsedEvent{}
 	var rulings parsedRulings
-	var thens parsedThens
 	for i, entry := range entries {
 		r := wire.NewReader([]byte(entry))
 		start := r.Uint()
@@ -191,10 +188,6 @@ func ParseView(entries []string) (*View, error) {
 		}
 		if start == closingEntry || start == borderEntry {
 			rulings.read(r, start)
-			continue
-		}
-		if start == thenEntry {
-			thens.read(r)
 			continue
 		}
 		id := ID(start >> 2)
@@ -220,7 +213,7 @@ func ParseView(entries []string) (*View, error) {
 			v.Events = append(v.Events, events[id].ViewEvent)
 		}
 	}
-	if thens.into(v) != nil || !slices.Equal(v.Entries(), entries) {
+	if !slices.Equal(v.Entries(), entries) {
 		return nil, fmt.Errorf("catalog entries are out of order, repeated or without a header: %w", wire.ErrMalformed)
 	}
 	return v, nil

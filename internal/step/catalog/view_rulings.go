@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/step/feature"
 )
@@ -12,7 +13,6 @@ import (
 const (
 	closingEntry = 1 // the fields of a Closing
 	borderEntry  = 2 // its position among the borders, its cause, and each side's event, place and names
-	thenEntry    = 3 // a Then's ruling, and either its IDs or one of its changes
 )
 
 // Lay gives a view the closings and borders of its entries.
@@ -28,16 +28,19 @@ func (v Overlay) Lay(view *View, kinds *Kinds) {
 		}
 	}
 	view.Closings = v.viewClosings(kinds, func(id ID) bool { return has[id] })
-	view.Thens = v.viewThens(view, kinds)
 	view.Borders = slices.DeleteFunc(v.Borders(), func(b Border) bool { return !has[b.Sides[0].Event] || !has[b.Sides[1].Event] })
 }
 
 func (v *View) appendRulings(entries []string) []string {
 	for _, c := range v.Closings {
 		w := startEntry(closingEntry, nil)
-		for _, n := range []uint64{uint64(c.Event), c.Ruling, uint64(c.Among), uint64(c.Only)} {
+		for _, n := range []uint64{uint64(c.Event), c.Ruling, uint64(c.Scope.Epoch)} {
 			w.Uint(n)
 		}
+		w.Fixed64(uint64(c.Scope.Digest))
+		w.Uint(uint64(c.LastID))
+		w.Bool(c.Stands)
+		w.Uint(uint64(c.Only))
 		entries = append(entries, string(w))
 	}
 	for i, b := range v.Borders {
@@ -85,7 +88,7 @@ type parsedRulings struct {
 // read adds an entry. r stands after its start.
 func (p *parsedRulings) read(r *wire.Reader, start uint64) {
 	if start == closingEntry {
-		p.closings = append(p.closings, Closing{ID(r.Uint()), r.Uint(), ID(r.Uint()), feature.KindSet(r.Uint())})
+		p.closings = append(p.closings, Closing{ID(r.Uint()), r.Uint(), ScopeID{int64(r.Uint()), entries.Digest(r.Fixed64())}, ID(r.Uint()), r.Bool(), feature.KindSet(r.Uint())})
 		return
 	}
 	if p.borders == nil {

@@ -18,6 +18,7 @@ import (
 // fleet is a world in which each crowd has a cloudlet, which may be cut off or
 // still read by earlier words. Every event that has a report is ranked.
 type fleet struct {
+	censuses
 	*world
 	crowds []crowd
 	// homes gives the cloudlet of each crowd, which is otherwise its position.
@@ -64,6 +65,7 @@ func (f *fleet) hear() Input {
 		in.Producers, truth = append(in.Producers, id), append(truth, f.truth...)
 	}
 	f.evidence, f.truth = in.Evidence, truth
+	f.closeAsAStepDoes(&in)
 	return in
 }
 

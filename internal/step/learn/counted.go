@@ -63,6 +63,9 @@ func (d *draft) findCounted(s *sample, priors []*prior) {
 		r := &reports[i]
 		if _, unsampled := index[r.Key]; unsampled && r.Features != nil && r.From <= d.in.Epoch {
 			recalled := &Evidence{Features: *r.Features, Site: r.Site, Before: FirstSince(closings, d.in.Rules.Settings.End(r.From))}
+			if d.in.Held != nil {
+				recalled.Held = d.in.Held(recalled)
+			}
 			d.recalled, of = append(d.recalled, &item{Evidence: recalled}), append(of, r)
 		}
 	}

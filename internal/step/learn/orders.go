@@ -27,7 +27,6 @@ func (d *draft) completed(o catalog.Order, r rules.Ruling) catalog.Order {
 		for _, e := range entries {
 			o.Kinds = append(append(o.Kinds, e.Kind), e.Main...)
 		}
-		o.Around = d.SurroundingsOf(o.Events, catalog.NewKinds(d.in.Rules))
 		o.Kinds = slices.Compact(slices.Sorted(slices.Values(o.Kinds)))
 	case (o.Action == rules.Split || o.Action == rules.KeepApart) && len(entries) == 2:
 		if o.Border = d.borderOf(r, &entries[0], &entries[1]); o.Action == rules.Split {
@@ -52,18 +51,25 @@ func (d *draft) withRejoinedParts(ids []catalog.ID) (all []catalog.ID) {
 
 // completeOrders brings the orders of an earlier release up to date.
 func (d *draft) completeOrders() {
-	d.Returned = d.in.Returned
-	d.forgetSurroundings()
 	slices.SortStableFunc(d.Orders, catalog.BySeq)
 	for i, o := range d.Orders {
 		if at := slices.IndexFunc(d.in.Rules.Rulings, func(r rules.Ruling) bool { return r.Seq == o.Seq }); o.LastID == 0 && at >= 0 {
 			d.Orders[i] = d.completed(o, d.in.Rules.Rulings[at])
 		}
+		d.seal(d.Orders[i])
+	}
+}
+
+// seal has the step fix the scope of a closing that has none.
+func (d *draft) seal(o catalog.Order) {
+	if o.Closes() && d.in.Seal != nil {
+		d.in.Seal(o, &d.Catalog)
 	}
 }
 
 // enact puts an order in force. Orders apply in the order of their rulings, whenever each was carried out.
 func (d *draft) enact(o catalog.Order) {
+	d.seal(o)
 	d.Orders = append(d.Orders, o)
 	slices.SortStableFunc(d.Orders, catalog.BySeq)
 }
@@ -145,24 +151,6 @@ func (d *draft) holdsClosed(id catalog.ID) bool {
 	return slices.ContainsFunc(slices.Concat(overlay.Closings(id), undone), func(o catalog.Order) bool {
 		return window == rules.WindowAll || d.in.Epoch < o.Epoch+window
 	})
-}
-
-// forgetSurroundings drops those of the closings whose reports have left the window, and of all but the newest: every step carries them.
-// New words drop them all, since their names are as the old words read them.
-func (d *draft) forgetSurroundings() {
-	const mostSurrounded = 64
-	window := int64(d.in.Rules.Settings.Window)
-	for _, orders := range [][]catalog.Order{d.Orders, d.Undone} {
-		kept := 0
-		for i, o := range slices.Backward(orders) {
-			if o.Around == nil {
-				continue
-			}
-			if kept++; d.in.Reread || kept > mostSurrounded || window != rules.WindowAll && d.in.Epoch >= o.Epoch+window {
-				orders[i].Around = nil
-			}
-		}
-	}
 }
 
 // pinned reports whether a ruling needs id to stay live. Once it faded, another

@@ -159,7 +159,7 @@ func (w *world) labels() []catalog.ID {
 	view := w.catalog.View(w.rules)
 	matcher, labels := catalog.NewMatcher(view, w.rules), make([]catalog.ID, len(w.evidence))
 	for i, e := range w.evidence {
-		if event := matcher.Place(&e.Features, e.Site, e.Before).Event; event >= 0 {
+		if event := matcher.Place(&e.Features, e.Site, e.Before, e.Held...).Event; event >= 0 {
 			labels[i] = view.Events[event].ID
 		}
 	}

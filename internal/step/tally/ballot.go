@@ -39,7 +39,12 @@ type ballot struct {
 	// closed and closing are as in catalog.Placing.
 	closed  bool
 	closing uint64
-	role    role
+	// earlier is true if its sender had reported its event before that was closed. spent is true of
+	// a report that adds nothing because the window still has its sender's closed one.
+	earlier, spent bool
+	// tellsOfClosed is true of one ballot for each person whom Sum.Closed counts.
+	tellsOfClosed bool
+	role          role
 }
 
 // counts reports whether b is a report of trouble that belongs in the totals.
@@ -57,8 +62,6 @@ const (
 	backing
 	// disputing is the newest statement that denies the event or ends it, of a reporter who has no vote there.
 	disputing
-	// closed is a reporter's newest statement before a ruling closed the event, if it is of trouble.
-	closed
 )
 
 // judge gives ballots their roles, one reporter after another.
@@ -77,7 +80,7 @@ type judge struct {
 // verdict holds the last turn in which each thing was true of an event.
 type verdict struct {
 	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
-	// ruled: they have a closed ballot. disputed: they have a disputing one.
+	// ruled: they count in Sum.Closed. disputed: they have a disputing one.
 	scored, stands, ruled, disputed int
 }
 
@@ -98,14 +101,19 @@ func (j *judge) decide(ballots []ballot) {
 			continue
 		}
 		v := &j.verdicts[b.event]
+		if repeats := b.earlier && !b.closed && b.stance == feature.Happening; repeats && v.ruled != j.turn {
+			b.tellsOfClosed, v.ruled = true, j.turn
+		}
 		switch {
 		case b.stance == feature.Disputing:
 			j.disputes = append(j.disputes, dispute{b, j.deniesEvent(b)})
 		case b.closed:
 			if v.ruled != j.turn && !b.repeated && !j.ended(b) {
-				b.role, v.ruled = closed, j.turn
+				b.tellsOfClosed, v.ruled = true, j.turn
 			}
-		case slices.Contains(j.spent, b.closing), j.ended(b):
+		case slices.Contains(j.spent, b.closing):
+			b.spent = true
+		case j.ended(b):
 		case b.outside || b.repeated:
 			v.stands = j.turn
 		case v.scored == j.turn:
@@ -168,7 +176,7 @@ func (j *judge) follow(ballots []ballot) {
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
-		if b.closed && b.stance == feature.Happening && !slices.Contains(j.spent, b.closing) {
+		if spends := b.closed && b.closing != 0 && b.stance == feature.Happening; spends && !slices.Contains(j.spent, b.closing) {
 			j.spent = append(j.spent, b.closing)
 		}
 		switch {

@@ -9,15 +9,24 @@ import (
 	"crest/internal/step/guard"
 )
 
-// Sum is an event's score, the number of reporters behind it, the number whose newest
-// word denies it or says that it is over, and the number whose vote a ruling has closed.
+// Sum is what some reports add up to for one event.
 type Sum struct {
-	Score, Reporters, Disputed, Closed uint64
+	// Disputed counts the people whose newest word denies the event or says that it is over.
+	Score, Reporters, Disputed uint64
+	// Closed counts the people whose report a ruling closed, and of whom the window has that or a later one.
+	Closed uint64
+	// Repeaters are those of Reporters who had reported it before a closing that still stands. RepeatScore is their part of Score.
+	Repeaters, RepeatScore uint64
 }
 
 // Add adds another sum to s.
 func (s *Sum) Add(other Sum) {
-	*s = Sum{s.Score + other.Score, s.Reporters + other.Reporters, s.Disputed + other.Disputed, s.Closed + other.Closed}
+	s.Score += other.Score
+	s.Reporters += other.Reporters
+	s.Disputed += other.Disputed
+	s.Closed += other.Closed
+	s.Repeaters += other.Repeaters
+	s.RepeatScore += other.RepeatScore
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.
@@ -71,8 +80,8 @@ type Sums struct {
 	Events  []Sum
 	Members []ByKind
 	Guards  map[guard.Key]uint64
-	// Totals counts every report of trouble that nothing has replaced.
-	Totals ByKind
+	// Totals counts every report of trouble that nothing has replaced, and Closed those of them that closings keep from counting.
+	Totals, Closed ByKind
 	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
 	// Latest is Window.Latest, of the window and the scheme that were counted.
@@ -83,6 +92,7 @@ type Sums struct {
 func (s *Sums) Clone() *Sums {
 	c := *s
 	c.Events, c.Members, c.Guards, c.Totals = slices.Clone(s.Events), slices.Clone(s.Members), maps.Clone(s.Guards), slices.Clone(s.Totals)
+	c.Closed = slices.Clone(s.Closed)
 	for i := range c.Members {
 		c.Members[i] = slices.Clone(c.Members[i])
 	}
@@ -129,7 +139,7 @@ var mostUnpacked = 1 << 12
 // of returns a short window with the votes of some reporters. They count there as
 // they do in w, if they include either all who have forwarded something or none.
 func (w *Window) of(reporters map[uint64]bool) *Window {
-	some := &Window{Site: w.Site, Cuts: w.Cuts}
+	some := &Window{Site: w.Site, Cuts: w.Cuts, Censuses: w.Censuses}
 	var votes []Vote
 	// Those that were packed stay so, since one reporter may have very many.
 	file := func() {
@@ -167,17 +177,25 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 			worth := times * uint64(b.worth)
 			if b.counts() {
 				sums.Totals.add(b.trouble.Kind, times)
+				if b.closed || b.spent {
+					sums.Closed.add(b.trouble.Kind, times)
+				}
+			}
+			if b.tellsOfClosed {
+				sums.Events[b.event].Closed += times
 			}
 			switch {
 			case b.role == scoring:
-				sums.Events[b.event].Add(Sum{Score: worth * s.Events[b.event].Weight, Reporters: times})
+				vote := Sum{Score: worth * s.Events[b.event].Weight, Reporters: times}
+				if b.earlier {
+					vote.Repeaters, vote.RepeatScore = vote.Reporters, vote.Score
+				}
+				sums.Events[b.event].Add(vote)
 				fallthrough
 			case b.role == backing:
 				sums.Members[b.event].add(b.trouble.Kind, times)
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
-			case b.role == closed:
-				sums.Events[b.event].Closed += times
 			case b.unmatched:
 				sums.Unmatched.Add(load)
 				guards.Add(b.keys, b.reporter, worth*s.guardWeight)

@@ -114,7 +114,7 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 			if rapid.Bool().Draw(t, "rescue") {
 				w.Votes[i].Kinds |= rescue
 				others.Votes[i].Kinds |= rescue
-			} else if v.Stance == feature.Happening && !whole.Place(&v.Features, nil, w.Before(v.Seq)).Closed {
+			} else if v.Stance == feature.Happening && !whole.Place(&v.Features, nil, w.closedUnder(whole).appendHeld(nil, &v)).Closed {
 				others.Votes[i].Stance = feature.Aside
 			}
 		}
@@ -122,7 +122,7 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 		for i := range want.Events {
 			want.Events[i].Disputed = all.Events[i].Disputed
 		}
-		if diff := cmp.Diff(want, got, butLatest, cmpopts.IgnoreFields(Sums{}, "Totals")); diff != "" {
+		if diff := cmp.Diff(want, got, butLatest, cmpopts.IgnoreFields(Sums{}, "Totals", "Closed")); diff != "" {
 			t.Fatal(diff)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/parallel"
@@ -22,7 +23,8 @@ type poll struct {
 	only map[uint64]bool
 	// keyed asks for the guards of each unmatched ballot.
 	keyed bool
-	// corrected and copies are filled in by byReporter.
+	// closed is filled in by judged, and corrected and copies by byReporter.
+	closed    closedIn
 	corrected map[uint64]bool
 	copies    map[uint64]uint32
 }
@@ -46,6 +48,7 @@ func (p poll) byReporter() iter.Seq[[]ballot] {
 
 // judged is byReporter, once it is known which votes others replace.
 func (p poll) judged() iter.Seq[[]ballot] {
+	p.closed = p.window.closedUnder(p.scheme)
 	return func(yield func([]ballot) bool) {
 		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events))}
 		parts := 1 + uint64(len(p.window.Older)/blocksAtOnce)
@@ -99,17 +102,20 @@ func (w *Window) runs(blocks int) (runs []Window) {
 func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	warm(run.Votes)
 	ballots, keys := into.ballots[:0], into.keys[:0]
+	var held []catalog.Held
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
 			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, trouble: vote.Trouble(), over: vote.Over, value: uint32(value), worth: uint32(value),
 			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq],
 		}
 		if b.stance != feature.Aside {
-			placed := p.scheme.Place(&vote.Features, run.Site, run.Before(vote.Seq))
+			held = p.closed.appendHeld(held[:0], vote)
+			placed := p.scheme.Place(&vote.Features, run.Site, held)
 			b.event, b.closing, b.closed = int32(placed.Event), placed.Closing, placed.Closed
+			b.earlier = p.closed.reportedBefore(b.event, vote)
 		}
 		b.outside = b.stance == feature.Happening && !p.scheme.admits(&vote.Features, run.Site, int(b.event))
-		b.unmatched = b.event < 0 && !b.outside && guard.Guarded(&vote.Features)
+		b.unmatched = b.event < 0 && !b.outside && !b.closed && guard.Guarded(&vote.Features)
 		if vote.Forward != 0 && b.stance == feature.Happening {
 			b.forward = forwardOf(vote, b.event)
 			if p.copies != nil {

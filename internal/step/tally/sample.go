@@ -31,9 +31,6 @@ type Query struct {
 	// Naming, with Unmatched, covers instead the votes with a phrase that their
 	// event there, if they have one, does not go by.
 	Naming bool
-	// Closed, with Unmatched, covers instead the votes for the events that are closed there. It draws people
-	// and not votes: those whose Device is at most LastDevice of the stride, which is also each one's Weight.
-	Closed bool
 
 	// after leaves out the votes up to it.
 	after uint64
@@ -99,9 +96,6 @@ func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
 
 // draw yields a sample, newest first.
 func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
-	if q.Closed {
-		return w.drawPeople(q, max(q.Stride, floor))
-	}
 	return func(yield func(Drawn) bool) {
 		var keys []guard.Key
 		repeats := map[uint32]int{}
@@ -144,7 +138,7 @@ func wins(lot uint32, value, stride uint64) bool {
 }
 
 // Guarded reports whether the query covers only votes that count under guards.
-func (q Query) Guarded() bool { return q.Unmatched != nil && !q.Naming && !q.Closed }
+func (q Query) Guarded() bool { return q.Unmatched != nil && !q.Naming }
 
 func (q Query) covers(v *Vote, w *Window) bool {
 	switch s := q.Unmatched; {

@@ -25,8 +25,9 @@ type Scheme struct {
 	// Events are the catalog's live events. Sums name them by index here.
 	Events []catalog.ViewEvent
 
-	matcher *catalog.Matcher
-	divided guard.Table
+	matcher  *catalog.Matcher
+	closings []Closing
+	divided  guard.Table
 	// guardWeight is the most that a vote's value is multiplied by in an event.
 	guardWeight uint64
 	// filter is nil but in a ranking on demand. centres then follows Events.
@@ -49,10 +50,7 @@ func NewScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided) (*Sche
 
 // NewFilteredScheme is NewScheme with a filter, unless that is nil.
 func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided, filter *Filter) (*Scheme, error) {
-	var set entries.Set
-	for _, entry := range c.View(r).Entries() {
-		set = append(set, catalogEntry+entry)
-	}
+	set := EntriesOf(r, c)
 	for _, key := range slices.Sorted(maps.Keys(divided)) {
 		set = append(set, string(binary.BigEndian.AppendUint32([]byte(dividedEntry), uint32(key))))
 	}
@@ -60,6 +58,14 @@ func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided
 		set = append(set, filterEntry+filter.encode())
 	}
 	return ParseScheme(r, set)
+}
+
+// EntriesOf returns the entries of a catalog's scheme, without divided guards.
+func EntriesOf(r *rules.Rules, c *catalog.Catalog) (set entries.Set) {
+	for _, entry := range c.View(r).Entries() {
+		set = append(set, catalogEntry+entry)
+	}
+	return set
 }
 
 // ParseScheme builds a scheme from its entries.
@@ -85,6 +91,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 		return nil, err
 	}
 	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
+	s.closings = closingsOf(view, r)
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
 		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}
@@ -96,9 +103,9 @@ func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 	return s.matcher.Match(f, site)
 }
 
-// Place is Match for a saved report, given Window.Before of it.
-func (s *Scheme) Place(f *feature.Features, site *geo.Point, before uint64) catalog.Placing {
-	return s.matcher.Place(f, site, before)
+// Place is Match for a saved report, given where the closings since found it.
+func (s *Scheme) Place(f *feature.Features, site *geo.Point, held []catalog.Held) catalog.Placing {
+	return s.matcher.Place(f, site, 0, held...)
 }
 
 // Guards reports whether a report counts under guards.

@@ -184,6 +184,11 @@ func TestCountFollowsTheContract(t *testing.T) {
 			earlier := slices.ContainsFunc(After(w.Votes, Start(w.Cuts)), func(v Vote) bool {
 				return v.Reporter == p.reporter && v.Stance == feature.Happening && v.Seq <= w.Cuts.Cut && scheme.Match(&v.Features, nil) == 1 && closed(v)
 			})
+			for _, v := range votes {
+				if p.event == 1 && earlier && counts(v) {
+					want.Closed.Add(ByKind{{v.Kind, 1}})
+				}
+			}
 			switch {
 			case p.event < 0:
 				want.Guards[p.key] += worth[newest.Seq]

@@ -29,6 +29,8 @@ type Window struct {
 	Older []*Block
 	// PhotoVersions are by rising Seq, and bear on no count.
 	PhotoVersions []PhotoVersion
+	// Censuses must hold those that a scheme Needs, for a count under it.
+	Censuses Censuses
 }
 
 // Start returns the last position in the log that has faded out of the window.

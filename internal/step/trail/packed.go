@@ -2,7 +2,6 @@ package trail
 
 import (
 	"fmt"
-	"slices"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
@@ -66,28 +65,13 @@ func (t Trail) Pack(v *rules.Vocabulary) Packed {
 	return Packed(w)
 }
 
-// Senders returns each report's Sender in four bytes, or nil if none has one. Packed leaves them out.
-func (t Trail) Senders() []byte {
-	if !slices.ContainsFunc(t, func(r Report) bool { return r.Sender != 0 }) {
-		return nil
-	}
-	var w wire.Writer
-	for _, r := range t {
-		w.Fixed32(r.Sender)
-	}
-	return w
-}
-
-// Unpack returns the reports whose first epoch is since or later, given their Senders. Only those that were read by v have features.
-func (p Packed) Unpack(v *rules.Vocabulary, since int64, senders []byte) (t Trail, _ error) {
+// Unpack returns the reports whose first epoch is since or later. Only those that were read by v have features.
+func (p Packed) Unpack(v *rules.Vocabulary, since int64) (t Trail, _ error) {
 	var readings []Reading
 	var epoch int64
-	in, sent, version := wire.NewReader(p), wire.NewReader(senders), VersionOf(v.Version)
+	in, version := wire.NewReader(p), VersionOf(v.Version)
 	for in.More() && in.Err() == nil {
 		r := Report{Key: Key(in.Fixed32()), Event: catalog.ID(in.Uint()), Shown: in.Bool()}
-		if sent.More() {
-			r.Sender = sent.Fixed32()
-		}
 		for range in.Len() {
 			r.Led = append(r.Led, catalog.ID(in.Uint()))
 		}

@@ -20,8 +20,6 @@ import (
 // Report is one that a ranking has counted.
 type Report struct {
 	Key Key
-	// Sender is its device, or zero if that is not kept.
-	Sender uint32
 	// Event is the one that it was last ranked for, and Led those that announcements since then lead to.
 	Event catalog.ID
 	Led   []catalog.ID

@@ -72,7 +72,7 @@ func someReports(v *rules.Vocabulary) (trail Trail) {
 	for i, text := range []string{"Pelican Bridge is down", "fire at 12 Cypress Street", "help"} {
 		by := Reading{Site: []*geo.Point{&site, nil}[i%2], Vocabulary: VersionOf(v.Version)}
 		f := feature.ExtractorOf(v).Extract(&report.Report{Text: text, Location: &report.Location{Lat: 29.31, Lon: -89.95}}, by.Site)
-		trail = append(trail, Report{Key: KeyOf("p", uint64(i), 7), Sender: uint32(i), Event: 3, Led: []catalog.ID{5}, Shown: i > 0, From: 100 - int64(i), Features: &f, Reading: by})
+		trail = append(trail, Report{Key: KeyOf("p", uint64(i), 7), Event: 3, Led: []catalog.ID{5}, Shown: i > 0, From: 100 - int64(i), Features: &f, Reading: by})
 	}
 	return trail
 }
@@ -82,11 +82,11 @@ func TestPackedReportsKeepTheirEventsUnderOtherWords(t *testing.T) {
 	other.Places = []rules.Place{{Name: "Finch Wharf", At: geo.FromDegrees(29, -90)}}
 	want := someReports(r.Vocabulary())
 
-	unread, err := want.Pack(r.Vocabulary()).Unpack(other.Vocabulary(), 99, want.Senders())
+	unread, err := want.Pack(r.Vocabulary()).Unpack(other.Vocabulary(), 99)
 	if err != nil || len(unread) != 2 || unread[0].Features != nil || unread[0].Event != 3 {
 		t.Fatalf("under other words: %+v, %v", unread, err)
 	}
-	got, err := unread.Pack(other.Vocabulary()).Unpack(r.Vocabulary(), 0, unread.Senders())
+	got, err := unread.Pack(other.Vocabulary()).Unpack(r.Vocabulary(), 0)
 	for i := range got {
 		got[i].code = nil
 	}
@@ -99,8 +99,8 @@ func FuzzUnpack(f *testing.F) {
 	v := rules.Default().Vocabulary()
 	f.Add([]byte(someReports(v).Pack(v)))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if trail, err := Packed(data).Unpack(v, 0, nil); err == nil {
-			if again, err := trail.Pack(v).Unpack(v, 0, nil); err != nil || len(again) != len(trail) {
+		if trail, err := Packed(data).Unpack(v, 0); err == nil {
+			if again, err := trail.Pack(v).Unpack(v, 0); err != nil || len(again) != len(trail) {
 				t.Errorf("%d reports came back as %d: %v", len(trail), len(again), err)
 			}
 		}

@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/tally"
+)
+
+// scoped is a closing of a ranking's window, with all that it takes to judge one report as its cloudlet did.
+type scoped struct {
+	ruling    uint64
+	digest    entries.Digest
+	scope     *step.Scope
+	judgement tally.Judgement
+	// asSeen reads as the ranking before the closing did, and then as the closing's own epoch did.
+	asSeen, then *tally.Reader
+}
+
+// closingsOf returns the closings that were made within a ranking's window.
+func (s *Membership) closingsOf(b *step.Basis) (all []scoped, _ error) {
+	recent, schemes := b.Rules.ClosedAt(b.Step.Epoch), tally.NewSchemes(b.Rules)
+	readers := map[int64]*tally.Reader{}
+	readerIn := func(epoch int64) *tally.Reader {
+		if readers[epoch] == nil {
+			readers[epoch] = tally.ReaderBy(b.Rules, s.ledger.RulesFor(epoch).Vocabulary())
+		}
+		return readers[epoch]
+	}
+	for _, closing := range b.Scheme.Closings() {
+		id := closing.Scope
+		if _, inWindow := recent[closing.Ruling]; !inWindow || id.Digest == 0 {
+			continue
+		}
+		scope, err := s.archive.Find(id, nil)
+		if err != nil {
+			return nil, err
+		}
+		judgement, err := schemes.Judgement(closing.Ruling, scope.For(""))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, scoped{closing.Ruling, id.Digest, scope, judgement, readerIn(id.Epoch - 1), readerIn(id.Epoch)})
+	}
+	return all, nil
+}
+
+// censusesOf returns the part of its cloudlet's censuses that covers an item's report, which has a seq.
+func (m *Members) censusesOf(item *Item, seq uint64) (tally.Censuses, error) {
+	cuts, censuses := m.Cuts(item.Cloudlet), tally.Censuses{}
+	if len(cuts.Closed) == 0 {
+		return censuses, nil
+	}
+	closings, err := m.closings()
+	for _, c := range closings {
+		if seq > cuts.Closed[c.ruling] {
+			continue
+		}
+		span := ranking.Census{Ruling: c.ruling, After: seq - 1, Through: seq}
+		censuses[c.digest] = tally.TakeCensus(span, c.judgement, c.scope.For(item.Cloudlet).Seen,
+			windowOf(item, c.asSeen, span.Cuts()), windowOf(item, c.then, span.Cuts()))
+	}
+	return censuses, err
+}
+
+// windowOf returns a window that holds at most an item's report.
+func windowOf(item *Item, reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
+	window := &tally.Window{Site: reader.Rules.Site(item.Cloudlet), Cuts: cuts}
+	if vote, heard := voteBy(reader, item); heard {
+		window.Votes = []tally.Vote{vote}
+	}
+	return window
+}

@@ -1,0 +1,142 @@
+package rounds
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// Log is what a Responder needs of a cloudlet's disk, beyond the window that a question is about.
+type Log interface {
+	// CutAt returns the last report that was saved before a time that has passed.
+	CutAt(t time.Time) (uint64, error)
+	// Window returns the votes within some cuts.
+	Window(reader *tally.Reader, cuts ranking.Cuts) (*tally.Window, error)
+	// Census returns the one that was kept for a scope, or nil if it is lost or was taken of other reports.
+	Census(scope entries.Digest) *tally.Census
+	KeepCensus(scope entries.Digest, census *tally.Census)
+}
+
+// closed is a Responder's part in closings.
+type closed struct {
+	// scopes have come for censuses that are yet to be taken.
+	scopes map[entries.Digest]tally.Scope
+	// censuses holds those that were needed during the newest epoch, and during the one before.
+	censuses [2]tally.Censuses
+	epoch    int64
+	// told holds each as the hub has had it on this link.
+	told map[entries.Digest]toldCensus
+}
+
+type toldCensus struct {
+	ranking.Census
+	whole bool
+}
+
+func (c *closed) receive(t *Task) error {
+	if t.Epoch > c.epoch || c.censuses[0] == nil {
+		c.epoch, c.censuses = max(c.epoch, t.Epoch), [2]tally.Censuses{{}, c.censuses[0]}
+	}
+	scopes, err := t.Scopes.Open(t.Under.Entries)
+	if err == nil {
+		maps.Copy(scopes, c.scopes)
+		c.scopes = scopes
+	}
+	return err
+}
+
+// TakeCensuses gives a current task the censuses that it is counted by, and must come before Prepare and Answer.
+// It needs the cuts before the epoch's own. If it returns a message, that is the answer: it asks the hub for scopes.
+func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, error) {
+	if !t.Counts() {
+		return nil, nil
+	}
+	var lacks []entries.Digest
+	censuses, schemes := tally.Censuses{}, tally.NewSchemes(t.Rules)
+	for _, closing := range t.Under.Needs(cuts) {
+		digest := closing.Scope.Digest
+		census, err := r.census(t, closing, schemes, log)
+		if err != nil {
+			return nil, err
+		}
+		if census == nil {
+			lacks = append(lacks, digest)
+			continue
+		}
+		censuses[digest], r.closed.censuses[0][digest] = census, census
+		delete(r.closed.scopes, digest)
+	}
+	if t.Censuses = censuses; lacks != nil {
+		return r.finish(t, &message.Answer{Lacks: lacks}), nil
+	}
+	return nil, nil
+}
+
+// census returns nil if it has yet to be taken, and the scope has not come.
+func (r *Responder) census(t *Task, closing tally.Closing, schemes tally.Schemes, log Log) (_ *tally.Census, err error) {
+	digest := closing.Scope.Digest
+	if census := cmp.Or(r.closed.censuses[0][digest], r.closed.censuses[1][digest]); census != nil {
+		return census, nil
+	}
+	if census := log.Census(digest); census != nil {
+		return census, nil
+	}
+	span := tally.SpanOf(t.Rules.Settings, closing.Ruling, closing.At, func(at time.Time) (cut uint64) {
+		if err == nil {
+			cut, err = log.CutAt(at)
+		}
+		return cut
+	})
+	scope, known := r.closed.scopes[digest]
+	switch {
+	case err != nil:
+		return nil, err
+	case span.Through == span.After:
+		return &tally.Census{Census: ranking.Census{Ruling: closing.Ruling}}, nil
+	case !known:
+		return nil, nil
+	}
+	judgement, err := schemes.Judgement(closing.Ruling, scope)
+	if err != nil {
+		return nil, err
+	}
+	span.Frame, span.Vocabulary = uint64(t.frame), t.Words.Version
+	now, err := log.Window(t.Reader, span.Cuts())
+	asSeen := now
+	if former := r.vocabularies[1-t.Vocabulary]; err == nil && former != nil && former.Version == scope.SeenBy {
+		span.SeenBy = former.Version
+		asSeen, err = log.Window(tally.ReaderBy(t.Rules, former.shared), span.Cuts())
+	}
+	if err != nil {
+		return nil, err
+	}
+	census := tally.TakeCensus(span, judgement, scope.Seen, asSeen, now)
+	log.KeepCensus(digest, census)
+	return census, nil
+}
+
+// untold returns those of a task's censuses that the hub has yet to hear of. They are whole as far as the task has room for that.
+func (c *closed) untold(t *Task) (news tally.Censuses) {
+	room := t.CensusBytes
+	for _, digest := range slices.Sorted(maps.Keys(t.Censuses)) {
+		census := t.Censuses[digest]
+		told, known := c.told[digest]
+		if census.Size() > room {
+			census = census.Outline()
+		}
+		if known && told.Census == census.Census && (told.whole || !census.Whole()) {
+			continue
+		}
+		if news == nil {
+			news = tally.Censuses{}
+		}
+		news[digest], c.told[digest], room = census, toldCensus{census.Census, census.Whole()}, room-census.Size()
+	}
+	return news
+}

@@ -1,0 +1,137 @@
+package step
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/base/entries"
+	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
+	"crest/internal/step/tally"
+)
+
+// Learn fixes the scope of each closing that it carries out, and cloudlets count by their censuses under that.
+// A step applies the scopes to its evidence too, so that closed reports shape no other event.
+
+// scoping is the part of a run that deals with scopes.
+type scoping struct {
+	schemes tally.Schemes
+	// judged are the closings of the window, by rising Ruling.
+	judged []judgedClosing
+	// fresh are the closings that this Learn carries out, and failure is the first error in that.
+	fresh   []freshClosing
+	failure error
+}
+
+type judgedClosing struct {
+	ruling uint64
+	// judgement is nil for one that is too old to be worth its time.
+	judgement *tally.Judgement
+	seen      map[string]uint64
+}
+
+type freshClosing struct {
+	order  catalog.Order
+	before entries.Set
+}
+
+// mostJudged bounds how often a step matches each sampled report. It bears on what is learnt, and on no count.
+const mostJudged = 64
+
+// loadScopes finds those of the closings in the window. One that is undone may be restored by this very step.
+func (r *run) loadScopes() error {
+	recent := r.Rules.ClosedAt(r.Epoch)
+	orders := slices.DeleteFunc(slices.Concat(r.catalog.Orders, r.catalog.Undone), func(o catalog.Order) bool {
+		_, inWindow := recent[o.Seq]
+		return !inWindow
+	})
+	slices.SortFunc(orders, catalog.BySeq)
+	for i, o := range orders {
+		closing := judgedClosing{ruling: o.Seq}
+		if o.Scope.Digest != 0 && len(orders)-i <= mostJudged {
+			scope, err := r.Archive.Find(o.Scope, r.State.Scopes)
+			if err != nil {
+				return err
+			}
+			judgement, err := r.schemes.Judgement(o.Seq, scope.common)
+			if err != nil {
+				return err
+			}
+			closing.judgement, closing.seen = &judgement, scope.of.Seen
+		}
+		r.judged = append(r.judged, closing)
+	}
+	return nil
+}
+
+// held returns where the closings since a report was saved found it. One without a Seq is of the trail, so a ranking has seen it.
+func (r *run) held(item *learn.Evidence) (held []catalog.Held) {
+	for _, c := range r.judged {
+		if item.Before == 0 || item.Before > c.ruling {
+			continue
+		}
+		at := slices.IndexFunc(item.Held, func(h catalog.Held) bool { return h.Ruling == c.ruling && h.Entry != 0 })
+		switch {
+		case at >= 0:
+			held = append(held, item.Held[at])
+		case c.judgement == nil:
+			held = append(held, catalog.Held{Ruling: c.ruling})
+		default:
+			seen := item.Seq == 0 || item.Seq <= c.seen[r.Producers[item.Producer].ID]
+			held = append(held, c.judgement.Held(&item.Features, item.Site, seen))
+		}
+	}
+	return held
+}
+
+func (r *run) noteHeld(items []learn.Evidence) {
+	if len(r.judged) > 0 {
+		parallel.Each(len(items), func(i int) { items[i].Held = r.held(&items[i]) })
+	}
+}
+
+// openScope notes the catalog that a closing finds, unless it has had its scope since an earlier Learn.
+func (r *run) openScope(o catalog.Order, found *catalog.Catalog, samples ...[]learn.Evidence) {
+	if o.Scope.Digest != 0 || slices.ContainsFunc(r.fresh, func(c freshClosing) bool { return c.order.Seq == o.Seq }) {
+		return
+	}
+	before := tally.EntriesOf(r.Rules, found)
+	judgement, err := r.schemes.Judgement(o.Seq, tally.Scope{Closes: found.Overlay().ClosedBy(o), Before: before})
+	if err != nil {
+		r.failure = cmp.Or(r.failure, err)
+		return
+	}
+	r.fresh = append(r.fresh, freshClosing{o, before})
+	r.judged = slices.DeleteFunc(r.judged, func(c judgedClosing) bool { return c.ruling == o.Seq })
+	r.judged = append(r.judged, judgedClosing{o.Seq, &judgement, r.State.Counted.Cuts})
+	slices.SortFunc(r.judged, func(a, b judgedClosing) int { return cmp.Compare(a.ruling, b.ruling) })
+	for _, items := range samples {
+		r.noteHeld(items)
+	}
+}
+
+// fixScopes follows the review. It gives each new closing its scope, and returns the next State.Scopes.
+func (r *run) fixScopes() ([]Scopes, error) {
+	if len(r.fresh) == 0 || r.failure != nil {
+		return r.State.Scopes, r.failure
+	}
+	scopes := Scopes{Epoch: r.Epoch, Seen: r.State.Counted.Cuts, SeenBy: cmp.Or(r.State.ReadBy, r.vocabulary), Behind: r.State.Behind}
+	var closed []catalog.ID
+	for _, c := range r.fresh {
+		record := ScopeRecord{Ruling: c.order.Seq, MadeMs: r.ruling(c.order.Seq).At.UnixMilli(), Closes: r.catalog.Overlay().ClosedBy(c.order)}
+		scopes.Closings, closed = append(scopes.Closings, record), append(closed, record.Closes...)
+	}
+	last := tally.EntriesOf(r.Rules, r.catalog.WithLive(closed))
+	scopes.After = entries.Diff(nil, last)
+	for i, c := range r.fresh {
+		scopes.Closings[i].Before, last = entries.Diff(last, c.before), c.before
+	}
+	scopes.name()
+	r.catalog = r.catalog.WithClosings(func(o *catalog.Order) {
+		if i := slices.IndexFunc(scopes.Closings, func(c ScopeRecord) bool { return c.Ruling == o.Seq }); i >= 0 {
+			o.Scope = catalog.ScopeID{Epoch: r.Epoch, Digest: scopes.Closings[i].Digest}
+		}
+	})
+	return append(slices.Clip(r.State.Scopes), scopes), nil
+}

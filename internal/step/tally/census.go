@@ -1,0 +1,234 @@
+package tally
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/base/wire"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// Census is what a resolve or mark-false did at one cloudlet: which entry had each
+// report, and who sent those that it closed. It is taken once, and never changed.
+type Census struct {
+	ranking.Census
+	// Reporters is how many people sent a closed report.
+	Reporters uint64
+
+	// labels gives each report of the span its index in holders, plus one, or zero if no entry had it.
+	labels  []uint16
+	holders []catalog.Held
+	// devices are those of the Reporters, rising.
+	devices []uint32
+}
+
+// Censuses are one cloudlet's, by the digests of their scopes.
+type Censuses map[entries.Digest]*Census
+
+// SpanOf returns the stretch of a log that a closing's census covers: the window
+// of the last epoch that had ended when it was made, and all that was saved since.
+func SpanOf(s rules.Settings, ruling uint64, made time.Time, cutAt func(time.Time) uint64) ranking.Census {
+	span := ranking.Census{Ruling: ruling}
+	if s.Window != rules.WindowAll {
+		span.After = cutAt(s.End(s.EpochOf(made) - 1 - int64(s.Window)))
+	}
+	span.Through = max(cutAt(made), span.After)
+	return span
+}
+
+// SpansOf returns the span of each closing in force.
+func SpansOf(r *rules.Rules, cutAt func(time.Time) uint64) (spans []ranking.Census) {
+	for _, ruling := range r.InForce() {
+		if ruling.Action.Closes() {
+			spans = append(spans, SpanOf(r.Settings, ruling.Seq, time.UnixMilli(ruling.At.UnixMilli()), cutAt))
+		}
+	}
+	return spans
+}
+
+// TakeCensus judges the reports of a span, of which rankings had counted those through seen. It is
+// given their votes as those rankings read them, and as they are read now. Those may be one window.
+func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Window) *Census {
+	c := &Census{Census: span, labels: make([]uint16, span.Through-span.After)}
+	labelOf, devices := map[catalog.Held]uint16{{Ruling: span.Ruling}: 0}, map[uint32]bool{}
+	each := func(w *Window, judge func(*Vote) catalog.Held) {
+		for vote := range w.newest(Final, 0, func(head, uint64) bool { return true }) {
+			if vote.Stance == feature.Aside {
+				continue
+			}
+			held := judge(vote)
+			if _, known := labelOf[held]; !known && len(c.holders) < math.MaxUint16 {
+				c.holders = append(c.holders, held)
+				labelOf[held] = uint16(len(c.holders))
+			}
+			c.labels[vote.Seq-span.After-1] = labelOf[held]
+			if held.Closed && vote.Stance == feature.Happening {
+				devices[vote.Device()] = true
+			}
+		}
+	}
+	each(asSeen, func(v *Vote) catalog.Held { return j.under(j.before, &v.Features, asSeen.Site) })
+	each(now, func(v *Vote) catalog.Held {
+		return j.settle(c.held(span.Ruling, v.Seq), &v.Features, now.Site, v.Seq <= seen)
+	})
+	c.devices, c.Reporters = slices.Sorted(maps.Keys(devices)), uint64(len(devices))
+	return c
+}
+
+// held names no entry for a report that the census lacks. The census may be nil.
+func (c *Census) held(ruling, seq uint64) catalog.Held {
+	if c != nil && seq > c.After && seq-c.After <= uint64(len(c.labels)) {
+		if label := c.labels[seq-c.After-1]; label > 0 {
+			return c.holders[label-1]
+		}
+	}
+	return catalog.Held{Ruling: ruling}
+}
+
+// has reports whether a device sent a closed report.
+func (c *Census) has(device uint32) bool {
+	_, found := slices.BinarySearch(c.devices, device)
+	return found
+}
+
+// Outline returns the census without its reports and reporters, which is all that a hub usually needs.
+func (c *Census) Outline() *Census { return &Census{Census: c.Census, Reporters: c.Reporters} }
+
+// Whole reports whether votes can be counted by the census. An outline will do only for an empty span.
+func (c *Census) Whole() bool { return c != nil && uint64(len(c.labels)) == c.Through-c.After }
+
+// Size is at least about the length of what Write appends.
+func (c *Census) Size() int { return len(c.labels) + 3*len(c.holders) + 4*len(c.devices) }
+
+// Write appends the outline's fields and whether the census is whole. If it is, the holders, labels and devices follow.
+func (c *Census) Write(w *wire.Writer) {
+	for _, n := range []uint64{c.Ruling, c.After, c.Through - c.After} {
+		w.Uint(n)
+	}
+	if c.Through == c.After {
+		return
+	}
+	w.Fixed64(c.Frame)
+	w.Text(c.Vocabulary)
+	w.Text(c.SeenBy)
+	w.Uint(c.Reporters)
+	if w.Bool(c.Whole()); !c.Whole() {
+		return
+	}
+	w.Len(len(c.holders))
+	for _, h := range c.holders {
+		w.Uint(uint64(h.Entry))
+		w.Bool(h.Closed)
+	}
+	for _, label := range c.labels {
+		w.Uint(uint64(label))
+	}
+	for _, device := range c.devices {
+		w.Fixed32(device)
+	}
+}
+
+// ReadCensus reads what Write wrote.
+func ReadCensus(r *wire.Reader) *Census {
+	const longestLog = 1 << 40
+	c := &Census{Census: ranking.Census{Ruling: r.Uint(), After: r.UintUpTo(longestLog)}}
+	reports := r.UintUpTo(longestLog)
+	if c.Through = c.After + reports; reports == 0 {
+		return c
+	}
+	c.Frame, c.Vocabulary, c.SeenBy, c.Reporters = r.Fixed64(), r.Text(), r.Text(), r.UintUpTo(reports)
+	if !r.Bool() {
+		return c
+	}
+	for range min(r.Len(), math.MaxUint16) {
+		c.holders = append(c.holders, catalog.Held{Ruling: c.Ruling, Entry: catalog.ID(r.Uint()), Closed: r.Bool()})
+	}
+	for n := reports; n > 0 && r.Err() == nil; n-- {
+		c.labels = append(c.labels, uint16(r.UintUpTo(uint64(len(c.holders)))))
+	}
+	for n := c.Reporters; n > 0 && r.Err() == nil; n-- {
+		c.devices = append(c.devices, r.Fixed32())
+	}
+	return c
+}
+
+// closedIn holds what the closings of a scheme mean for the votes of one window.
+type closedIn struct {
+	// recent are those whose cuts lie in the window, oldest first.
+	recent []recentClosing
+	// earlier gives, by the index of a closed event, the censuses of the closings that keep it out.
+	earlier map[int32][]*Census
+}
+
+type recentClosing struct {
+	ruling, cut uint64
+	census      *Census
+}
+
+func (w *Window) closedUnder(s *Scheme) (c closedIn) {
+	for _, closing := range s.closings {
+		census := w.Censuses[closing.Scope.Digest]
+		if cut, inWindow := w.Cuts.Closed[closing.Ruling]; inWindow {
+			c.recent = append(c.recent, recentClosing{closing.Ruling, cut, census})
+		}
+		if census == nil || closing.At.IsZero() {
+			continue
+		}
+		for _, event := range s.matcher.KeptOutBy(closing.Ruling) {
+			if c.earlier == nil {
+				c.earlier = map[int32][]*Census{}
+			}
+			c.earlier[int32(event)] = append(c.earlier[int32(event)], census)
+		}
+	}
+	return c
+}
+
+// appendHeld appends where each closing since a vote was saved found it.
+func (c closedIn) appendHeld(held []catalog.Held, vote *Vote) []catalog.Held {
+	for _, closing := range c.recent {
+		if vote.Seq <= closing.cut {
+			held = append(held, closing.census.held(closing.ruling, vote.Seq))
+		}
+	}
+	return held
+}
+
+// reportedBefore reports whether a vote's sender had reported an event before it was closed.
+func (c closedIn) reportedBefore(event int32, vote *Vote) bool {
+	return slices.ContainsFunc(c.earlier[event], func(census *Census) bool { return census.has(vote.Device()) })
+}
+
+// AddEarlier adds to counts, by ruling, the Reporters of the censuses of the closings whose cuts lie in a window.
+func (all Censuses) AddEarlier(counts map[uint64]uint64, s *Scheme, cuts ranking.Cuts) {
+	for _, closing := range s.Needs(cuts) {
+		if census := all[closing.Scope.Digest]; census != nil && cuts.Closed[closing.Ruling] > 0 {
+			counts[closing.Ruling] += census.Reporters
+		}
+	}
+}
+
+// Write appends their number, and then each digest and its census.
+func (all Censuses) Write(w *wire.Writer) {
+	w.Len(len(all))
+	for _, digest := range slices.Sorted(maps.Keys(all)) {
+		w.Fixed64(uint64(digest))
+		all[digest].Write(w)
+	}
+}
+
+// ReadCensuses reads what Censuses.Write wrote.
+func ReadCensuses(r *wire.Reader) Censuses {
+	all := Censuses{}
+	for range r.Len() {
+		digest := entries.Digest(r.Fixed64())
+		all[digest] = ReadCensus(r)
+	}
+	return all
+}
