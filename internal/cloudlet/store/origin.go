@@ -101,13 +101,15 @@ func unnumbered(r report.Report) *report.Report {
 	return &r
 }
 
-// unnumber returns a record that must give up its seq, since its log parted from another at the seq parting. It will
-// stay behind the reports that both have. If no clock tells, it will come before the other log's own if first, and else after them.
+// unnumber returns a record that must give up its seq, since its log parted from another at the seq parting. It keeps
+// its place among the reports that both have. If no clock tells, it will come before the other log's own if first, and else after them.
 func (v view) unnumber(seq uint64, r record, parting uint64, first bool) arrival {
 	v.producer = v.Producer
 	saved, _ := v.saved(seq, r) // It has passed its checksum.
 	moving := unnumbered(saved.Report)
-	if first || !moving.Origin.Latest.IsZero() {
+	if cameLate := saved.Report.Precedes != 0; cameLate {
+		moving.Precedes = min(saved.Report.Precedes, parting)
+	} else if first || !moving.Origin.Latest.IsZero() {
 		moving.Precedes = parting
 	}
 	return arrival{content: encodeContent(moving, r.photos())}
@@ -126,15 +128,12 @@ func (s *Store) FindOrigin(id report.OriginID) (Saved, error) {
 	return saved, err
 }
 
-// placeOf returns the seq before which a report belongs, by its Latest. The times of the log's reports may
-// be only upper bounds, so it stays behind what is known to be older: its Precedes, and its boot's last report.
-func (n *numbering) placeOf(r *report.Report) (uint64, error) {
-	last, err := n.position(&n.current.Load().Timeline, clock.StampOf(r.Origin.Latest)+1, (*clock.Timeline).SavedBy)
-	if err != nil && !errors.Is(err, ErrNoClock) {
-		return 0, err
+// placeOf returns the seq before which a report belongs, by its Latest. The times of the log's reports
+// may be only upper bounds, so it stays behind those that its Precedes knows to be older.
+func (s *Store) placeOf(r *report.Report) (uint64, error) {
+	last, err := s.position(&s.current.Load().Timeline, clock.StampOf(r.Origin.Latest)+1, (*clock.Timeline).SavedBy)
+	if errors.Is(err, ErrNoClock) {
+		err = nil
 	}
-	id := r.Origin.ID
-	id.Counter--
-	before, err := n.byOrigin(id)
-	return max(last+1, r.Precedes, cmp.Or(before.Report.Precedes, before.Seq+1)), err
+	return max(last+1, r.Precedes), err
 }

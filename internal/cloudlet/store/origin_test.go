@@ -232,3 +232,21 @@ func TestTheReportsThatFormat4HeldKeepTheOriginsOfTheirExport(t *testing.T) {
 		t.Errorf("%+v were held, and the log is %+v, %v", held, all, err)
 	}
 }
+
+// Two corrections of one report are carried in, the newer first, and a merge then moves the older.
+func TestAMergeLeavesACarriedReportInItsPlaceInTheOrder(t *testing.T) {
+	s, err := Open(t.TempDir(), WithProducer("carrier"))
+	must(t, err)
+	defer s.Close()
+	var origins []report.OriginID
+	for _, counter := range []uint64{3, 2} {
+		at := time.Unix(int64(counter), 0).UTC()
+		origin := report.Origin{ID: report.OriginID{Producer: "home", Counter: counter}, Earliest: at, Latest: at}
+		must(t, s.SaveAll(t.Context(), []Submission{{Report: &report.Report{Reporter: "ana", Text: "fire", CorrectsID: "a", Origin: origin}}})[0].Err)
+		origins = append(origins, origin.ID)
+	}
+	must(t, errors.Join(s.Suspend(t.Context(), Holding), s.Rewind(t.Context(), 1, 1), s.Resume(t.Context())))
+	if got := counting(t, s); !slices.Equal(got, origins[:1]) {
+		t.Errorf("%v count, want the newer", got)
+	}
+}
