@@ -64,11 +64,12 @@ func (t *traces) add(to int, found []report.Trace, end *report.SearchEnd) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.ends[to] = end
-	troubled := map[report.Key]bool{}
+	troubled, shown := map[report.Key]bool{}, map[uint64]bool{}
 	for _, f := range found {
 		if f.Report == nil {
 			t.addHome(f.Key, to)
-		} else {
+		} else if !shown[f.Seq] { // Each part of a long search may show it.
+			shown[f.Seq] = true
 			t.copies.add(trace{to, f}, t.source.derivedIDs[report.SenderKey("", f.Report.ID)])
 		}
 		if f.Trouble {
