@@ -1,7 +1,6 @@
 package intake
 
 import (
-	"encoding/json"
 	"errors"
 	"net/http"
 
@@ -34,10 +33,6 @@ func (h *handler) find(line []byte) report.Outcome {
 	if mode, _ := h.Store.Mode(); mode != store.Numbering {
 		return report.Outcome{Status: http.StatusServiceUnavailable, Error: waitsForMirror}
 	}
-	var source report.Source
-	if json.Unmarshal(line, &source) == nil && asked.ID == "" && source.Producer == h.Producer {
-		return h.findExported(&asked, source)
-	}
 	// A report that would be refused as another's correction is compared as it is.
 	var seq uint64
 	if err = h.checkCorrection(&asked); err == nil || statusOf(err) == http.StatusForbidden {
@@ -57,20 +52,10 @@ func (h *handler) find(line []byte) report.Outcome {
 	return answer
 }
 
-// findExported looks at the seq that an export gives for a report without an id.
-func (h *handler) findExported(asked *report.Report, source report.Source) report.Outcome {
-	saved, err := h.Store.Get(source.Seq)
-	sameRecord := source.RecordHash == "" || saved.Identity() == "~"+source.RecordHash
-	if err == nil && (saved.Report.ID != "" || !sameRecord || !asked.IsCopyOf(&saved.Report)) {
-		err = store.ErrNotFound
-	}
-	return h.finding(saved.Seq, err)
-}
-
 func (h *handler) finding(seq uint64, err error) report.Outcome {
 	switch {
 	case errors.Is(err, store.ErrNotFound):
-		return report.Outcome{Status: http.StatusNotFound, Producer: h.Producer, Site: h.Store.Site()}
+		return report.Outcome{Status: http.StatusNotFound, Producer: h.Producer}
 	case err != nil:
 		return report.Outcome{Status: statusOf(err), Error: err.Error()}
 	}

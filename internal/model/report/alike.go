@@ -10,20 +10,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-// Question is a line of POST /v1/reports/saved.
-type Question struct {
-	Report
-	Source
-}
-
-// Source says where an export found a report that has no id.
-type Source struct {
-	Producer string `json:"producer,omitempty"`
-	Seq      uint64 `json:"seq,omitempty"`
-	// RecordHash tells it from an equal report that a copy of the log gave the same seq. It may be empty.
-	RecordHash string `json:"record_hash,omitempty"`
-}
-
 // IsCopyOf reports whether r differs from a saved report only as a spreadsheet's copy of a row
 // does, or in what depends on the cloudlet. A relayed report is no original of one that is not.
 func (r *Report) IsCopyOf(saved *Report) bool {

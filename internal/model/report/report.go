@@ -162,6 +162,4 @@ type Outcome struct {
 	Error    string   `json:"error,omitempty"`
 	// Copy is set beside a 409 from /v1/reports/saved if the report is a copy of the saved one. See IsCopyOf.
 	Copy bool `json:"copy,omitempty"`
-	// Site is where the cloudlet stands, beside a 404 from /v1/reports/saved.
-	Site *Site `json:"site,omitempty"`
 }
