@@ -150,7 +150,8 @@ func (s *Store) Versions(of Saved) ([]Saved, error) {
 }
 
 // Supersede withdraws a report, if it still stands in this log, because a version at another cloudlet stands instead.
-// It returns the version that stands here afterwards, which is that withdrawal if it saved one, or ErrNotFound.
+// It returns the version that stands here afterwards, or ErrNotFound. That may be one which had lost to the
+// report: only the hubs can tell whether it loses to the other too.
 func (s *Store) Supersede(ctx context.Context, target, by report.OriginID) (stands report.OriginID, err error) {
 	err = s.amend(ctx, func(n *numbering) error {
 		lost, err := s.FindOrigin(target)

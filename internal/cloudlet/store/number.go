@@ -146,7 +146,8 @@ func (n *numbering) add(p pending, r *report.Report, photos []Digest) (_ Result,
 	if log != nil {
 		link, repeats = log.Add(family.VersionOf(r), family.Place{Seq: n.nextSeq(), Precedes: r.Precedes}, func(seq uint64) bool {
 			target, err := n.get(seq)
-			return err == nil && r.Restates(&target.Report)
+			countedTogether := target.Report.Origin.ID.Producer == r.Origin.ID.Producer
+			return err == nil && countedTogether && r.Restates(&target.Report)
 		})
 	}
 	link.Set(r)

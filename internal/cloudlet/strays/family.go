@@ -12,6 +12,9 @@ import (
 
 // localFamily is what this log has of a report and its corrections.
 type localFamily struct {
+	cloudlet string
+	// mixed means that more than one cloudlet saved its versions, so that none of those need know them all.
+	mixed    bool
 	versions []*report.Report
 	standing *report.Report
 	names    map[roaming.Name]*report.Report
@@ -26,11 +29,12 @@ func (d *Desk) familyOf(id report.OriginID) (f localFamily, _ error) {
 	if err != nil {
 		return f, err
 	}
-	f.names = map[roaming.Name]*report.Report{}
+	f.cloudlet, f.names = d.log.Producer(), map[roaming.Name]*report.Report{}
 	var versions []family.Version
 	for i := range all {
 		r := &all[i].Report
 		f.versions, versions = append(f.versions, r), append(versions, family.VersionOf(r))
+		f.mixed = f.mixed || r.Origin.ID.Producer != id.Producer
 		for _, name := range refOf(r).Names() {
 			f.names[name] = r
 		}
@@ -52,9 +56,14 @@ func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
 	return target
 }
 
-// leadsAway reports whether a version names one that may be at another cloudlet.
+// displaces reports whether a version is a copy that has lost here, and whose original may still stand.
+func (f localFamily) displaces(id report.OriginID) bool {
+	return f.mixed && id.Producer != f.cloudlet && id != f.standing.Origin.ID
+}
+
+// leadsAway reports whether a version is, or names, one that may stand at another cloudlet.
 func (f localFamily) leadsAway(v *report.Report) bool {
-	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero()
+	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero() || f.displaces(v.Origin.ID)
 }
 
 func (f localFamily) claim(v *report.Report) roaming.Claim {
@@ -62,6 +71,6 @@ func (f localFamily) claim(v *report.Report) roaming.Claim {
 	return roaming.Claim{
 		Sender: binary.BigEndian.Uint64(sender[:]), Version: refOf(v), Corrects: f.missingTarget(v), ReplacedBy: v.ReplacedBy,
 		Standing:    report.Origin{ID: f.standing.Origin.ID, Latest: f.standing.Origin.Latest},
-		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(),
+		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(), Displaced: f.displaces(v.Origin.ID),
 	}
 }

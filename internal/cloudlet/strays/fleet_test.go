@@ -130,19 +130,28 @@ func (f *fleet) send(s *site, r report.Report) report.OriginID {
 	return result.Origin
 }
 
-// counted lists the IDs that a ranking would count, by the links between seqs alone.
+// carry takes a whole log to another cloudlet by hand.
+func (f *fleet) carry(from, to *site) {
+	f.must(from.desk.log.Scan(0, from.desk.log.Head(), func(saved store.Saved) error {
+		return to.desk.log.SaveAll(context.Background(), []store.Submission{{Report: &saved.Report}})[0].Err
+	}))
+}
+
+// counted lists the IDs that a complete ranking would count, by the links between seqs alone. It counts no copy.
 func (f *fleet) counted() (ids []string) {
 	for _, s := range f.sites {
-		chain, last := map[uint64]uint64{}, map[uint64]report.Report{}
+		chain, last, votesByCopy := map[uint64]uint64{}, map[uint64]report.Report{}, map[uint64]bool{}
 		f.must(s.desk.log.Scan(0, s.desk.log.Head(), func(saved store.Saved) error {
 			if chain[saved.Seq] = saved.Seq; saved.Report.Corrects != 0 {
 				chain[saved.Seq] = chain[saved.Report.Corrects]
 			}
-			last[chain[saved.Seq]] = saved.Report
+			if last[chain[saved.Seq]] = saved.Report; !saved.Report.PhotosOnly {
+				votesByCopy[chain[saved.Seq]] = saved.Report.CarriedTo(s.id)
+			}
 			return nil
 		}))
-		for _, r := range last {
-			if !r.Withdraws && !r.Replaced {
+		for first, r := range last {
+			if !r.Withdraws && !r.Replaced && !votesByCopy[first] {
 				ids = append(ids, r.ID)
 			}
 		}
@@ -186,9 +195,12 @@ func (f *fleet) churn(t *rapid.T) {
 	}
 }
 
+func TestOneVersionOfEachFamilyCountsInTheWholeFleet(t *testing.T) { checkFamilies(t, false) }
+func TestOneVersionCountsAlthoughLogsAreCarriedAbout(t *testing.T) { checkFamilies(t, true) }
+
 // Each version corrects an earlier one, or begins a family. Sent in that order, the last of each
 // family must count, and in any other order just one of each.
-func TestOneVersionOfEachFamilyCountsInTheWholeFleet(t *testing.T) {
+func checkFamilies(t *testing.T, carried bool) {
 	dir := t.TempDir()
 	rapid.Check(t, func(t *rapid.T) {
 		f := newFleet(t, dir, t.Cleanup, 3)
@@ -211,8 +223,16 @@ func TestOneVersionOfEachFamilyCountsInTheWholeFleet(t *testing.T) {
 			} else if target[i] != i {
 				r.CorrectsID = fmt.Sprint(target[i])
 			}
+			if carried && rapid.Bool().Draw(t, "restates") {
+				r.Text = "fire"
+			}
 			origins[i] = f.send(f.sites[rapid.IntRange(0, 2).Draw(t, "site")], r)
 			f.churn(t)
+			if carried && rapid.Bool().Draw(t, "carry") {
+				way := rapid.Permutation([]int{0, 1, 2}).Draw(t, "way")
+				f.carry(f.sites[way[0]], f.sites[way[1]])
+				f.churn(t)
+			}
 		}
 		f.settle()
 		counted := f.counted()
@@ -227,6 +247,29 @@ func TestOneVersionOfEachFamilyCountsInTheWholeFleet(t *testing.T) {
 			t.Fatalf("%v count and %d claims are open, of versions that correct %v and came as %v", counted, f.openClaims(), target, order)
 		}
 	})
+}
+
+func TestAWithdrawalOfACopyReachesTheOriginal(t *testing.T) {
+	for _, at := range []int{1, 2} {
+		f := newFleet(t, t.TempDir(), t.Cleanup, 3)
+		all := f.sites
+		f.send(all[0], report.Report{ID: "1", Reporter: "ann", Text: "fire"})
+		f.carry(all[0], all[1])
+		f.send(all[at], report.Report{ID: "2", Reporter: "ann", CorrectsID: "1", Withdraws: true})
+		f.sites = all[1:]
+		f.settle()
+		f.sites = all
+		f.want(0)
+	}
+}
+
+func TestACarriedNoteLeavesItsWinnerStanding(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	f.send(f.sites[0], report.Report{ID: "1", Reporter: "ann", Text: "fire"})
+	f.send(f.sites[1], report.Report{ID: "2", Reporter: "ann", CorrectsID: "1", Text: "flood"})
+	f.want(0, "2")
+	f.carry(f.sites[0], f.sites[1])
+	f.want(0, "2")
 }
 
 func TestNobodyWithdrawsAnothersReport(t *testing.T) {

@@ -192,8 +192,14 @@ func (d *Desk) seek(name roaming.Name) error {
 		d.awaited.Add(name, struct{}{})
 		return nil
 	}
-	if err == nil {
-		d.claim(saved.Report.Origin.ID)
+	if err != nil {
+		return err
+	}
+	// A displaced copy is claimed already, or its original leads on. A late claim would only start the search anew.
+	id := saved.Report.Origin.ID
+	f, err := d.familyOf(id)
+	if err == nil && !f.displaces(id) {
+		d.claim(id)
 	}
 	return err
 }

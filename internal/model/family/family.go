@@ -3,6 +3,7 @@
 // A report, its corrections and the corrections of those are a family. Two corrections of
 // one report are of one family even while that report is missing. One version of each
 // family stands: the newest, by origin, that no other version corrects. It may be a withdrawal.
+// A cloudlet's own note ends only the version that it names, and stands only if nothing else does.
 //
 // The answer depends only on the set of versions, so any order of arrival gives the same one.
 package family
@@ -22,11 +23,13 @@ type Version struct {
 	// A correction names its target by origin, by ID or by both.
 	CorrectsOrigin report.OriginID
 	CorrectsID     string
+	// Note means that a cloudlet wrote it, because the target lost to a version at another cloudlet.
+	Note bool
 }
 
 // VersionOf returns the version that a saved report is.
 func VersionOf(r *report.Report) Version {
-	return Version{Origin: r.Origin, ID: r.ID, CorrectsOrigin: r.CorrectsOrigin, CorrectsID: r.CorrectsID}
+	return Version{Origin: r.Origin, ID: r.ID, CorrectsOrigin: r.CorrectsOrigin, CorrectsID: r.CorrectsID, Note: !r.ReplacedBy.IsZero()}
 }
 
 // Standing returns, for each version, the index of the one that stands for its family.
@@ -85,7 +88,10 @@ func (m *member) corrected() bool {
 func (m *member) family() *group { return m.group.root() }
 
 func (s set) add(v Version, place uint64) *member {
-	m := &member{origin: v.Origin, place: place}
+	m := &member{origin: v.Origin, place: place + 1}
+	if v.Note {
+		m.place = 0 // It is newer than the winner, and may be carried to that.
+	}
 	m.group = &group{members: []*member{m}, candidates: []*member{m}, newest: m}
 	join := func(n name) *node {
 		if s[n] == nil {

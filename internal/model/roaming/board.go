@@ -36,6 +36,7 @@ type sender struct {
 }
 
 type cloudlet struct {
+	id string
 	// claims are the oldest first.
 	claims   []*posted
 	verdicts []Verdict
@@ -83,7 +84,7 @@ func (b *Board) Reconnect(id string) {
 
 // Post takes a cloudlet's claims. Each replaces any earlier one for its version.
 func (b *Board) Post(from string, claims []Claim, now time.Time) {
-	at, touched := cmp.Or(b.cloudlets[from], new(cloudlet)), map[uint64]bool{}
+	at, touched := cmp.Or(b.cloudlets[from], &cloudlet{id: from}), map[uint64]bool{}
 	b.cloudlets[from] = at
 	claims = append(at.partial, claims...)
 	whole := len(claims)

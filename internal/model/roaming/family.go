@@ -47,6 +47,14 @@ func (c *Claim) bears() []Name { return append(c.Version.Names(), c.standing().N
 // needs returns the reports at other cloudlets that the claim names.
 func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}} }
 
+// beaten returns the names of the versions that the claim shows to have lost.
+func (c *Claim) beaten() []Name {
+	if c.Version.Origin == c.Standing.ID {
+		return c.Corrects.Names()
+	}
+	return append(c.Corrects.Names(), Name{Origin: c.Version.Origin})
+}
+
 func (c *Claim) mentions() []Name {
 	names := c.bears()
 	for _, ref := range c.needs() {
@@ -95,10 +103,18 @@ func (f fleetFamily) collect(names func(*Claim) []Name) nameSet {
 
 func (s nameSet) has(r Ref) bool { return s[Name{Origin: r.Origin}] || s[Name{Key: r.Key}] }
 
-// lacking returns the names of the reports that a claim needs and none bears.
+// lacking returns the names of the reports that a claim needs and none bears, and of the originals of displaced copies.
 func (f fleetFamily) lacking() (names []Name) {
-	borne := f.collect((*Claim).bears)
+	borne, originals := f.collect((*Claim).bears), map[report.OriginID]bool{}
 	for _, p := range f {
+		if p.Version.Origin.Producer == p.at.id {
+			originals[p.Version.Origin] = true
+		}
+	}
+	for _, p := range f {
+		if id := p.Version.Origin; p.Displaced && !originals[id] {
+			names = append(names, Name{Origin: id})
+		}
 		for _, ref := range p.needs() {
 			if !borne.has(ref) {
 				names = append(names, ref.Names()...)
@@ -108,12 +124,12 @@ func (f fleetFamily) lacking() (names []Name) {
 	return names
 }
 
-// winner returns the newest standing version that no other corrects, or else the newest, among those that
+// winner returns the newest standing version that has lost nowhere, or else the newest, among those that
 // have not yielded. It is zero if all have.
 func (f fleetFamily) winner(lost losers) report.OriginID {
-	corrected := f.collect(func(c *Claim) []Name { return c.Corrects.Names() })
+	beaten := f.collect((*Claim).beaten)
 	prevails := func(a, b *posted) bool {
-		if aIs, bIs := corrected.has(a.standing()), corrected.has(b.standing()); aIs != bIs {
+		if aIs, bIs := beaten.has(a.standing()), beaten.has(b.standing()); aIs != bIs {
 			return bIs
 		}
 		return a.Standing.Compare(b.Standing) > 0

@@ -9,7 +9,10 @@
 //     family. A Verdict has each other cloudlet withdraw its own, and note the winner.
 //  5. Once their claims show that, the family is settled.
 //
-// Those notes lead from any version to the one that stands, so a later correction finds it.
+// A copy that was carried by hand yields like any version, but does not stand in for its original: a family
+// in which a copy has lost is settled only once the first cloudlet has answered too.
+//
+// The notes lead from any version to the one that stands, so a later correction finds it.
 // The Board stores nothing: a cloudlet posts its claims on each link until they are settled.
 package roaming
 
@@ -56,6 +59,8 @@ type Claim struct {
 	StandingKey Key
 	// Yielded means that Standing is itself such a note, so that it cannot win.
 	Yielded bool
+	// Displaced means that Version is a carried copy which has lost here, and that its first cloudlet may not know.
+	Displaced bool
 	// More means that more claims of this family follow. A part of them could pass for settled.
 	More bool
 }

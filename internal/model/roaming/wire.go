@@ -22,6 +22,7 @@ func EncodeClaims(claims []Claim) []byte {
 		c.Standing.Write(&w)
 		c.StandingKey.write(&w)
 		w.Bool(c.Yielded)
+		w.Bool(c.Displaced)
 		w.Bool(c.More)
 	}
 	return w
@@ -31,7 +32,7 @@ func EncodeClaims(claims []Claim) []byte {
 func DecodeClaims(data []byte) (claims []Claim, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool()})
+		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool()})
 	}
 	return claims, r.End()
 }

@@ -14,6 +14,7 @@ func FuzzClaims(f *testing.F) {
 	f.Add(EncodeClaims([]Claim{
 		{Sender: 3, Version: Ref{second, Key{2}}, Corrects: Ref{Key: Key{1}}, Standing: report.Origin{ID: second, Latest: time.Unix(9, 0)}, More: true},
 		{Sender: 3, Version: Ref{first, Key{1}}, ReplacedBy: second, Standing: report.Origin{ID: first}, StandingKey: Key{1}, Yielded: true},
+		{Sender: 3, Version: Ref{Origin: first}, Standing: report.Origin{ID: second}, Displaced: true},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		claims, err := DecodeClaims(data)
