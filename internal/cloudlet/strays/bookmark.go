@@ -35,6 +35,7 @@ func (d *Desk) resume() {
 	d.scanned = b.Scanned
 	for _, id := range b.Open {
 		d.claim(id)
+		d.grown[id] = true
 	}
 }
 

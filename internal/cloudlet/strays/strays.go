@@ -42,6 +42,8 @@ type Desk struct {
 	// changed has versions whose families may need claims, and queue the claims that wait for the link.
 	changed map[report.OriginID]bool
 	queue   []roaming.Claim
+	// grown has the versions whose families have gained one since they were last settled.
+	grown   map[report.OriginID]bool
 	told    roaming.Cursor
 	awaited *simplelru.LRU[roaming.Name, struct{}]
 	keptAt  time.Time
@@ -50,6 +52,7 @@ type Desk struct {
 // New returns a Desk that goes on from the last one's bookmark.
 func New(log *store.Store) *Desk {
 	d := &Desk{log: log, due: make(chan struct{}, 1), open: map[report.OriginID]roaming.Claim{}, changed: map[report.OriginID]bool{}, keptAt: time.Now()}
+	d.grown = map[report.OriginID]bool{}
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
 	d.resume()
 	return d
@@ -111,15 +114,17 @@ func (d *Desk) enqueue(changed report.OriginID) error {
 	if errors.Is(err, store.ErrNotFound) { // It was in a log that has been rewritten.
 		delete(d.open, changed)
 		delete(d.changed, changed)
+		delete(d.grown, changed)
 		return nil
 	}
 	var claims []roaming.Claim
-	isNews := false
+	isNews, grown := false, slices.ContainsFunc(f.versions, func(v *report.Report) bool { return d.grown[v.Origin.ID] })
 	for _, v := range f.versions {
 		id := v.Origin.ID
 		delete(d.changed, id)
+		delete(d.grown, id)
 		if last, open := d.open[id]; open || f.leadsAway(v) {
-			d.open[id] = f.claim(v)
+			d.open[id], d.grown[id] = f.claim(v, grown), grown
 			claims, isNews = append(claims, d.open[id]), isNews || d.open[id] != last
 		}
 	}
@@ -143,6 +148,9 @@ func (d *Desk) scan() (more bool, err error) {
 			d.claim(r.Origin.ID)
 		} else if r.IsCorrection() {
 			d.changed[r.Origin.ID] = true
+		}
+		if d.changed[r.Origin.ID] {
+			d.grown[r.Origin.ID] = true
 		}
 		return nil
 	})
@@ -192,14 +200,8 @@ func (d *Desk) seek(name roaming.Name) error {
 		d.awaited.Add(name, struct{}{})
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	// A displaced copy is claimed already, or its original leads on. A late claim would only start the search anew.
-	id := saved.Report.Origin.ID
-	f, err := d.familyOf(id)
-	if err == nil && !f.displaces(id) {
-		d.claim(id)
+	if err == nil {
+		d.claim(saved.Report.Origin.ID)
 	}
 	return err
 }
@@ -217,6 +219,7 @@ func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
 		err := d.enqueue(v.Version)
 		if err == nil && d.open[v.Version].Standing.ID == v.Standing {
 			delete(d.open, v.Version)
+			delete(d.grown, v.Version)
 		}
 		return err
 	}

@@ -1,6 +1,10 @@
 package roaming
 
-import "crest/internal/model/report"
+import (
+	"slices"
+
+	"crest/internal/model/report"
+)
 
 // fleetFamily is the claims that names join.
 type fleetFamily []*posted
@@ -25,7 +29,7 @@ func (f fleetFamily) judge(lost losers) (sought []Name) {
 			p.tell(lost[p.Standing.ID])
 		}
 	}
-	if !winner.IsZero() {
+	if !winner.IsZero() && slices.ContainsFunc(f, func(p *posted) bool { return p.Seeks }) {
 		sought = f.lacking()
 	}
 	if allYielded && len(sought) == 0 {

@@ -61,6 +61,9 @@ type Claim struct {
 	Yielded bool
 	// Displaced means that Version is a carried copy which has lost here, and that its first cloudlet may not know.
 	Displaced bool
+	// Seeks means that the family has a new version here. A claim that only answers a search starts
+	// no other, or the late answers of copies could keep each other going for ever.
+	Seeks bool
 	// More means that more claims of this family follow. A part of them could pass for settled.
 	More bool
 }

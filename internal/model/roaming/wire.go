@@ -23,6 +23,7 @@ func EncodeClaims(claims []Claim) []byte {
 		c.StandingKey.write(&w)
 		w.Bool(c.Yielded)
 		w.Bool(c.Displaced)
+		w.Bool(c.Seeks)
 		w.Bool(c.More)
 	}
 	return w
@@ -32,7 +33,7 @@ func EncodeClaims(claims []Claim) []byte {
 func DecodeClaims(data []byte) (claims []Claim, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool()})
+		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool()})
 	}
 	return claims, r.End()
 }

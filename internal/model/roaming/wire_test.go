@@ -15,6 +15,7 @@ func FuzzClaims(f *testing.F) {
 		{Sender: 3, Version: Ref{second, Key{2}}, Corrects: Ref{Key: Key{1}}, Standing: report.Origin{ID: second, Latest: time.Unix(9, 0)}, More: true},
 		{Sender: 3, Version: Ref{first, Key{1}}, ReplacedBy: second, Standing: report.Origin{ID: first}, StandingKey: Key{1}, Yielded: true},
 		{Sender: 3, Version: Ref{Origin: first}, Standing: report.Origin{ID: second}, Displaced: true},
+		{Sender: 3, Version: Ref{Origin: second}, Standing: report.Origin{ID: second}, Seeks: true},
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		claims, err := DecodeClaims(data)
