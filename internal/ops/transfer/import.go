@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"slices"
 
 	"crest/internal/cloudlet/carrier"
@@ -22,6 +23,9 @@ const (
 	namedFaults = 20
 )
 
+// originMember cannot match within a JSON string, where quotes are escaped.
+var originMember = regexp.MustCompile(`[{,]\s*"crest_origin"\s*:`)
+
 func linesOf(file io.ReaderAt) *bufio.Scanner {
 	lines := bufio.NewScanner(io.NewSectionReader(file, 0, math.MaxInt64))
 	lines.Buffer(nil, maxLineBytes)
@@ -30,16 +34,15 @@ func linesOf(file io.ReaderAt) *bufio.Scanner {
 
 func trimmed(line []byte) []byte { return bytes.Trim(line, "\uFEFF \t\r") }
 
-// IsExport reports whether crest export wrote a file, by its first line.
+// IsExport reports whether crest export wrote a file, by its start. That holds of an export which a tool has laid out
+// otherwise, or whose first line is broken: as any other JSON, it would lose its origins and count twice.
 func IsExport(file io.ReaderAt) bool {
-	var text []byte
-	for lines := linesOf(file); len(text) == 0 && lines.Scan(); {
-		text = trimmed(lines.Bytes())
+	start, _ := io.ReadAll(io.NewSectionReader(file, 0, maxLineBytes)) // The import meets any error again.
+	start = bytes.TrimLeft(start, "\uFEFF \t\r\n")
+	if bytes.IndexAny(start, "{[") == 0 && originMember.Match(start) {
+		return true
 	}
-	var members map[string]json.RawMessage
-	if json.Unmarshal(text, &members) != nil || members["crest_origin"] != nil {
-		return members["crest_origin"] != nil
-	}
+	text, _, _ := bytes.Cut(start, []byte("\n"))
 	// An earlier release wrote no origins, and no field that this one lacks.
 	var first carrier.Line
 	strict := json.NewDecoder(bytes.NewReader(text))

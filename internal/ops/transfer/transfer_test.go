@@ -269,6 +269,21 @@ func TestAnEarlierReleasesExportIsTakenOnce(t *testing.T) {
 	}
 }
 
+func TestAReworkedExportIsNeverTakenForOtherJSON(t *testing.T) {
+	from := newStation(t, "p0")
+	from.save(t, nil, report.Report{Text: "Fire"})
+	line := from.export(t, "")
+	var indented bytes.Buffer
+	must(t, json.Indent(&indented, []byte(line), "", " "))
+	quoted, err := json.Marshal(report.Report{Text: line})
+	must(t, err)
+	for file, want := range map[string]bool{indented.String(): true, "[" + line + "]": true, line[:9] + "\n" + line: true, string(quoted): false, "text\n" + line: false} {
+		if IsExport(strings.NewReader(file)) != want {
+			t.Errorf("%s is an export: %t", file, !want)
+		}
+	}
+}
+
 func TestWhatIsLeftBehindIsAnError(t *testing.T) {
 	from, folder := newStation(t, "p0"), t.TempDir()
 	from.save(t, [][]byte{[]byte("roof")}, report.Report{Text: "Fire"})
