@@ -59,20 +59,24 @@ func guessMark(cell string) (mark, is string) {
 
 // dittos takes a file's rows in turn, and writes out their ditto marks.
 type dittos struct {
-	marks []Verdict
+	marks, rows []Verdict
 	above map[string]table.Cell
 }
 
 // newDittos returns nil if the mapping has none.
 func newDittos(m *Mapping) *dittos {
-	if !slices.ContainsFunc(m.Marks, func(v Verdict) bool { return v.Is == Ditto }) {
+	if !slices.ContainsFunc(slices.Concat(m.Marks, m.Rows), func(v Verdict) bool { return v.Is == Ditto }) {
 		return nil
 	}
-	return &dittos{marks: m.Marks, above: map[string]table.Cell{}}
+	return &dittos{marks: m.Marks, rows: m.Rows, above: map[string]table.Cell{}}
 }
 
 func (d *dittos) writeOut(row table.Row) {
+	runsOn := len(d.rows) > 0 && verdictOn(d.rows, nameOfRow(labelsOf(row.All))) == Ditto
 	for i, cell := range row.All {
+		if above := d.above[cell.Column]; runsOn && !cell.Filled() && above.Filled() {
+			row.All[i] = above
+		}
 		number, mark, remark := splitMark(cell.Text)
 		if cell.Text == "" || verdictOn(d.marks, mark) != Ditto {
 			continue

@@ -14,7 +14,8 @@ type Mapping struct {
 	Columns []Column
 	// Marks says of some cells whether they are a Ditto, or Words like any other.
 	Marks []Verdict
-	// Rows says of some rows, named by their cells that are no numbers, whether to Skip each or take it for a Report.
+	// Rows says of some rows, named by their cells that are no numbers, whether to Skip each, take it for a Report,
+	// or take each of its empty cells for a Ditto.
 	Rows []Verdict
 }
 

@@ -100,7 +100,7 @@ type verdictList struct {
 }
 
 func (m *Mapping) verdicts() []verdictList {
-	return []verdictList{{"marks", &m.Marks, []string{Ditto, Words}}, {"rows", &m.Rows, []string{Skip, Report}}}
+	return []verdictList{{"marks", &m.Marks, []string{Ditto, Words}}, {"rows", &m.Rows, []string{Skip, Report, Ditto}}}
 }
 
 // ParseMapping reads a mapping's file. It refuses whatever it does not know, and names the line.

@@ -110,17 +110,34 @@ func (t *tally) lacksUsual(cells []table.Cell) bool {
 	})
 }
 
+// mayRunOn reports whether a row has one cell of words, and lacks two that every row above it has. Its writer may have run out of room.
+func (t *tally) mayRunOn(cells []table.Cell, labels []string) bool {
+	filled, lacking := 0, 0
+	for _, cell := range cells {
+		if c := t.columns[cell.Column]; cell.Filled() || cell.Err != nil {
+			filled++
+		} else if c != nil && c.filled == t.rows {
+			lacking++
+		}
+	}
+	return filled == 1 && len(labels) == 1 && lacking >= 2
+}
+
 func (t *totals) see(row table.Row, labels []string) {
 	if row.At.Unit != t.sheet {
 		t.end()
 		t.sheet = row.At.Unit
 	}
 	is, ifLast := t.judge(row.All, labels)
+	doubt := mayBeTotal
+	if is == "" && t.whole.mayRunOn(row.All, labels) {
+		is, doubt = Undecided, mayContinue
+	}
 	if t.ifLast = nil; is != "" {
 		name := nameOfRow(labels)
 		t.ifLast = &Verdict{name, is, row.At.String()}
 		if is == Undecided {
-			t.ifLast.Note = mayBeTotal(row.At.String(), name)
+			t.ifLast.Note = doubt(row.At.String(), name)
 		}
 	}
 	if is != "" && !ifLast {
@@ -133,6 +150,10 @@ func (t *totals) see(row table.Row, labels []string) {
 
 func mayBeTotal(at, name string) string {
 	return fmt.Sprintf("%s, %.80q, may be a total of the rows above it: write %s or %s for it in the mapping, or delete it", at, name, Skip, Report)
+}
+
+func mayContinue(at, name string) string {
+	return fmt.Sprintf("%s has only %.80q, which may belong to the row above: if so, write %s for it in the mapping, and otherwise %s or %s", at, name, Ditto, Report, Skip)
 }
 
 // end closes a run of rows.

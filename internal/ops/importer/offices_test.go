@@ -137,6 +137,14 @@ func TestARefusalShowsTheMappingAndAnEditSettlesIt(t *testing.T) {
 	}
 }
 
+func TestARowThatRunsOnGetsTheSenderAndPlaceAbove(t *testing.T) {
+	file := offices(t)["a message that runs on"].File
+	got, _, err := preview(t, file, printedMapping(t, file, `upstairs: "?"`, "upstairs: ditto"))
+	if want := "5045550101 | two children trapped upstairs | | 3 Fir St |"; err != nil || len(got) != 3 || inBrief(got)[1] != want {
+		t.Errorf("the edited mapping gives %q, %v", inBrief(got), err)
+	}
+}
+
 func TestASavedMappingRefusesWhatItDoesNotCover(t *testing.T) {
 	const monday = "Address,Message,Injured\n12 Oak Street,Roof gone,1\n"
 	o := printedMapping(t, monday)
