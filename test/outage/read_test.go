@@ -134,7 +134,8 @@ func (r *rig) unchangedAmong(before published, unranked uint64) {
 	for _, p := range r.history(before.Epoch) {
 		stranger := slices.ContainsFunc(p.Events, func(e ranking.Event) bool {
 			most, ranked := want[e.ID]
-			return e.Reporters > most && (ranked || e.Reporters > unranked)
+			renamed := slices.ContainsFunc(before.Events, func(was ranking.Event) bool { return was.Title == e.Title })
+			return e.Reporters > most && (ranked || renamed || e.Reporters > unranked)
 		})
 		if stranger || p.Complete && !maps.Equal(p.reporters(), want) {
 			r.Fatalf("with no new report, %v became %v", before, p)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/status"
@@ -267,6 +268,17 @@ func TestAnEarlierReleasesExportIsTakenOnce(t *testing.T) {
 			t.Errorf("%q is taken for an export", other)
 		}
 	}
+}
+
+// The hubs know a copy only by its origin. An upgrade makes that of the log's identity, which such an export lacks.
+func TestAnEarlierReleasesExportHasTheOriginsOfItsUpgradedLog(t *testing.T) {
+	to := newStation(t, "p1")
+	expect(t, `{"id":"a","text":"Tree","producer":"p0","received":"2027-01-05T10:03:00Z","seq":1}`, plain, 1, 0, to)
+	var wrong error
+	if line := (carrier.Line{Line: workload.Line{Report: to.reports(t)[0]}}); line.NamesNoLog() {
+		wrong = fmt.Errorf("no log has the origin %v, so the copy counts beside its original", line.Origin.ID)
+	}
+	knownbug.Always(t, "old-export-counts-twice", wrong)
 }
 
 func TestAReworkedExportIsNeverTakenForOtherJSON(t *testing.T) {
