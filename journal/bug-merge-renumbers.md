@@ -19,3 +19,5 @@ The order is kept if no hub has counted the newer reports. Once one has, a publi
 But the published rankings then count other reports than the log has under their cuts: `crest verify` could not check 6 of 25, where it checks all now. It was dropped, since a ranking's exactness is the stronger promise.
 Three more ways were rejected on paper. Saving a sender's newer reports again after the older would add reports that nobody sent.
 Marking an older all-clear as replaced would make `crest rank`, which works that out from the export, disagree with the hubs. Giving it a reporter of its own, as an import does, would change a confirmed report, so that its retry is saved again as the newest word.
+
+**Outcome.** A report now has an [origin](origins.md), which a merge keeps, and its place in the order goes by that. Only the `seq` still changes, for the reason above. The test is now `mirror.TestAMergeKeepsTheOrderAndTheOriginsOfReceipts`.

@@ -13,3 +13,4 @@
 - **Still open:** The search stops after those reads, so it misses a family whose sender had another version out of turn over 8,000 reports later. It knows nothing of versions that an earlier release saved.
   Reading more is what held the cloudlet. `store.TestACorrectionReachesAFamilyFromLongAgo` is marked.
 - **Not chosen:** Saving the late version as a correction of its family's first report would need no search, but its true target's call would not be marked as corrected.
+- **Outcome:** Fixed with [origins](origins.md). The log lists each reporter's corrections, so the search and its limit are gone. `store.TestACorrectionReachesAFamilyFromLongAgoInFewReads` has 12,000 reports between.

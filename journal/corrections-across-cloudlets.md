@@ -44,8 +44,29 @@ after 1, 90 and 335 cases:
 
 A hundred cases were too few for a protocol with this many crossings.
 
+## Together with carried copies
+
+Corrections and [carried reports](custody.md) were built side by side, and no test had both. On four real cloudlets, 30 reports were carried from a cut-off one to its neighbour, and eight were
+corrected or withdrawn at three cloudlets. When the link returned, the complete ranking had 28 reporters, where 22 is right. There were three faults:
+
+| Fault | Effect | Fix |
+|---|---|---|
+| A copy answered a search, or was the local target, so the original never heard | Withdrawn reports returned with their cloudlet | A copy that has lost is `Displaced`, and its family stays open until the first cloudlet answers |
+| A cloudlet's note is newer than the winner that it names. Carried to the winner's log, it stood | No version counted | A note ranks below every other version |
+| A correction that only changed a copy's photos left the vote with the copy | No version counted | Only a version from the same cloudlet can keep its target's vote |
+
+The property test now also carries whole logs about at random. It refuted four guesses, each of which had passed the scripted cases:
+
+| Guess | Failed after | Why |
+|---|---|---|
+| A copy that loses to a version from its own cloudlet needs no claim | 53 cases | The two may be joined only through a third cloudlet's version. |
+| A version is beaten only if a claim names it as a missing target | 133 | Once the target's copy has come, no claim names it. The target then won by its time. |
+| A note can end all of a family's versions in one commit | 736 | A copy can join two families between a verdict and its arrival. The winner was ended too. Each version now waits for its own verdict, and may count for a round trip. |
+| A displaced copy need only keep silent, to end all searches | 1,164 | The late answer of a copy that had not lost started the next search. Now only a new version starts one (`Seeks`), so there are finitely many. |
+
 ## Limits
 
+- A copy hears only of searches that are still open. If its original is withdrawn later and that cloudlet is then cut off, the copy counts in the partial rankings.
 - For a few seconds, or for as long as the first cloudlet is cut off, both versions count.
 - `reporter` must name one device in the whole fleet. If two use one name and one `id`, a correction that overtakes its own report withdraws the other's.
 - Names are told in order, within a sixteenth of each budget. On 12 KB that is about 30 an epoch, so a flood of strays delays true ones there.
