@@ -246,6 +246,11 @@ func (g *guesser) list() {
 	}
 	m.Marks, m.Rows = nil, nil
 	g.addVerdicts(false)
+	for _, v := range g.profile.totals.runOns {
+		if verdictOn(m.Rows, v.Text) == "" {
+			m.Rows = append(m.Rows, v)
+		}
+	}
 }
 
 func (c *candidate) listed() Column {

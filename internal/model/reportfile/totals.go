@@ -51,6 +51,8 @@ type totals struct {
 	whole, part tally
 	sheet       string
 	verdicts    []Verdict
+	// runOns are the rows that may belong to the one above. A mapping that lacks one takes it for a report.
+	runOns []Verdict
 	// ifLast is the verdict on the latest row if no other follows it.
 	ifLast *Verdict
 }
@@ -129,15 +131,15 @@ func (t *totals) see(row table.Row, labels []string) {
 		t.sheet = row.At.Unit
 	}
 	is, ifLast := t.judge(row.All, labels)
-	doubt := mayBeTotal
-	if is == "" && t.whole.mayRunOn(row.All, labels) {
-		is, doubt = Undecided, mayContinue
+	if is == "" && len(t.runOns) < maxValues && t.whole.mayRunOn(row.All, labels) {
+		t.ifLast, t.runOns = nil, append(t.runOns, Verdict{labels[0], Undecided, mayContinue(row.At.String(), labels[0])})
+		return
 	}
 	if t.ifLast = nil; is != "" {
 		name := nameOfRow(labels)
 		t.ifLast = &Verdict{name, is, row.At.String()}
 		if is == Undecided {
-			t.ifLast.Note = doubt(row.At.String(), name)
+			t.ifLast.Note = mayBeTotal(row.At.String(), name)
 		}
 	}
 	if is != "" && !ifLast {
