@@ -32,7 +32,8 @@ A model that had not seen the rules then wrote 28 small files as offices keep th
 | Exit 0, with a column that mattered named as ignored | 3 |
 | Exit 0, and misread | 1 |
 
-The misread one had a message that ran on into the next row, so "two children trapped upstairs" had no address or phone. A row with one cell, under rows that all have two more, is now a doubt, and `ditto` in the mapping settles it.
+The misread one had a message that ran on into the next row, so "two children trapped upstairs" had no address or phone. A plea alone in its row, under rows that all have two more cells, is now a doubt, and `ditto` in the mapping settles it.
+The first try doubted any such row, and two property tests showed that it refused ordinary files with an anonymous message.
 
 The three ignored columns were a clock under a name that was split over two rows, bare digits under "callbacknum", and coordinates with one decimal under unknown names. They were left so: by their cells they could be tickets or amounts,
 and a word for each would fit only these samples.

@@ -60,7 +60,7 @@ func guessMark(cell string) (mark, is string) {
 // dittos takes a file's rows in turn, and writes out their ditto marks.
 type dittos struct {
 	marks, rows []Verdict
-	above map[string]table.Cell
+	above       map[string]table.Cell
 }
 
 // newDittos returns nil if the mapping has none.

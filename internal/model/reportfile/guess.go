@@ -247,7 +247,7 @@ func (g *guesser) list() {
 	m.Marks, m.Rows = nil, nil
 	g.addVerdicts(false)
 	for _, v := range g.profile.totals.runOns {
-		if verdictOn(m.Rows, v.Text) == "" {
+		if unplacedPlea := g.isCall(v.Text) && !ofCell().Address.in(v.Text); unplacedPlea && verdictOn(m.Rows, v.Text) == "" {
 			m.Rows = append(m.Rows, v)
 		}
 	}
