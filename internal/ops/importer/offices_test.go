@@ -138,7 +138,10 @@ func TestARefusalShowsTheMappingAndAnEditSettlesIt(t *testing.T) {
 }
 
 func TestARowThatRunsOnGetsTheSenderAndPlaceAbove(t *testing.T) {
-	file := offices(t)["a message that runs on"].File
+	const file = "Phone,Address,Message\n504-555-0101,3 Fir St,Water rising fast and\n,,two children trapped upstairs\n504-555-0103,5 Fir St,Flood"
+	if _, _, err := preview(t, file, Options{}); !says(err, "may belong to the row above") {
+		t.Errorf("the refusal is %v", err)
+	}
 	got, _, err := preview(t, file, printedMapping(t, file, `upstairs: "?"`, "upstairs: ditto"))
 	if want := "5045550101 | two children trapped upstairs | | 3 Fir St |"; err != nil || len(got) != 3 || inBrief(got)[1] != want {
 		t.Errorf("the edited mapping gives %q, %v", inBrief(got), err)

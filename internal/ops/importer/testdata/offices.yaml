@@ -319,10 +319,3 @@ a grade of danger:
     text,Priority,Phone
     Flooded house,Life threatening,5045550101
   refused: --column danger=
-a message that runs on:
-  file: |
-    Phone,Address,Message
-    504-555-0101,3 Fir St,Water rising fast and
-    ,,two children trapped upstairs
-    504-555-0103,5 Fir St,Flood
-  refused: may belong to the row above
