@@ -20,8 +20,8 @@ const (
 	// Callers are listed under their cloudlet, under anywhere, and under late if their call took over lateAfter to be committed.
 	anywhere, late = "", " late"
 	lateAfter      = 10 * time.Minute
-	// A writer is looked up at once, at the next question, and after lastLookAfter, when any earlier call has come or is late.
-	lastLookAfter = lateAfter + time.Minute
+	// A writer is looked up at once, at the next question, and after lastLookAfter, when any call that the report may go with has come or is late.
+	lastLookAfter = call.LeadIn + lateAfter + time.Minute
 	// One question covers at most mostLate late callers.
 	mostLate = 20_000
 	// stampSlack allows for the clocks of two cloudlets, and for a Caller's rounding.
@@ -127,7 +127,7 @@ func (t *teller) news(x index, most int) *call.Callers {
 func (t *teller) lateNews(x index, first uint64, most int) *call.Callers {
 	news, n := &call.Callers{Through: x.lastMark(), LeftOut: timeOfMark(first).Add(-lateAfter)}, 0
 	for mark, c := range x.callersAfter(late, first-1) {
-		if c.At.Before(t.heard.DoneUntil.Add(stampSlack)) && !t.heard.DoneUntil.IsZero() {
+		if c.At.Before(t.heard.DoneUntil.Add(call.LeadIn+stampSlack)) && !t.heard.DoneUntil.IsZero() {
 			news.List = append(news.List, c)
 		} else if c.At.Before(news.LeftOut) {
 			news.LeftOut = c.At

@@ -262,3 +262,28 @@ func TestAWordReachesACallWhoseTimeIsOnlyABound(t *testing.T) {
 		t.Errorf("the cloudlet has sent %v", e.sent)
 	}
 }
+
+// The call is made four minutes after the word, and is nine minutes on its way, in a busy fleet.
+func TestAWordReachesALaterCallThatIsHeldUp(t *testing.T) {
+	e := newExchange(t)
+	busyTurn := func(after time.Duration, calls ...call.Call) {
+		e.now = e.now.Add(after)
+		for range fewCallers + 1 {
+			calls = append(calls, e.callOf(fmt.Sprint("house-", e.seq), e.now))
+		}
+		e.commit("far", call.Batch{Calls: calls})
+		e.turn(0)
+		e.drain()
+	}
+	e.write("ana", "40 Tern Road", false)
+	e.drain()
+	called := e.callOf("ana", e.now.Add(4*time.Minute))
+	busyTurn(0)
+	busyTurn(time.Minute)
+	busyTurn(11 * time.Minute)
+	busyTurn(time.Minute, called)
+	busyTurn(lastLookAfter)
+	if e.drain(); e.sent["40 Tern Road"] != 1 {
+		t.Errorf("the cloudlet has sent %v", e.sent)
+	}
+}
