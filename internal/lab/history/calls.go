@@ -12,6 +12,8 @@ type CallList struct {
 	States map[string]string
 	// Histories gives each scene's messages and decisions, the newest first.
 	Histories map[string][]CallPast
+	// Version is that of the list, or 0 if it changed while it was read.
+	Version int
 }
 
 // CallPast is a message's receipt, or else the state that a decision set.
@@ -69,12 +71,16 @@ func (j *judge) checkCalls() {
 
 // checkHistories wants a scene closed only if no message has come since a closing, and with the same history at each hub.
 func (j *judge) checkHistories(r, first Reading[CallList]) {
+	sameMoment := r.Value.Version != 0 && r.Value.Version == first.Value.Version
+	if sameMoment && len(r.Value.Histories) != len(first.Value.Histories) {
+		j.fail(Called, "%s has %d rows of calls, and %s has %d", r.Hub, len(r.Value.Histories), first.Hub, len(first.Value.Histories))
+	}
 	for id, history := range r.Value.Histories {
 		newestMessage := slices.IndexFunc(history, func(p CallPast) bool { return p.State == "" })
 		if r.Value.States[id] == "closed" && !slices.Contains(history[:max(newestMessage, 0)], CallPast{State: "closed"}) {
 			j.fail(Called, "%s is closed at %s, though no closing covers its newest message", id, r.Hub)
 		}
-		if other := first.Value.Histories[id]; len(other) == len(history) && !slices.Equal(other, history) {
+		if other := first.Value.Histories[id]; (sameMoment || len(other) == len(history)) && !slices.Equal(other, history) {
 			j.fail(Called, "%s has one history at %s, and another at %s", id, r.Hub, first.Hub)
 		}
 	}

@@ -12,13 +12,14 @@ func TestACallThatIsClosedUnseenOrDiffersBetweenHubsIsCaught(t *testing.T) {
 		first, second []CallPast
 		broken        bool
 	}{
-		"sound":         {right, right, false},
-		"closed unseen": {[]CallPast{word, closing, plea}, []CallPast{word, closing, plea}, true},
-		"another order": {right, []CallPast{closing, plea, word}, true},
+		"sound":          {right, right, false},
+		"closed unseen":  {[]CallPast{word, closing, plea}, []CallPast{word, closing, plea}, true},
+		"a word lacking": {right, []CallPast{closing, plea}, true},
+		"another order":  {right, []CallPast{closing, plea, word}, true},
 	} {
 		r := sound()
 		for _, history := range [][]CallPast{c.first, c.second} {
-			r.CallLists = append(r.CallLists, Reading[CallList]{"h0", at(90), CallList{States: map[string]string{"C-p1-1": "closed"}, Histories: map[string][]CallPast{"C-p1-1": history}}})
+			r.CallLists = append(r.CallLists, Reading[CallList]{"h0", at(90), CallList{Version: 3, States: map[string]string{"C-p1-1": "closed"}, Histories: map[string][]CallPast{"C-p1-1": history}}})
 		}
 		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Called }) != c.broken {
 			t.Errorf("%s: %v", name, found)

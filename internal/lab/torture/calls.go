@@ -171,6 +171,11 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
 			return list, err
 		}
+		if first {
+			list.Version = page.Counts.Version
+		} else if list.Version != page.Counts.Version {
+			list.Version = 0
+		}
 		for _, row := range page.Calls {
 			list.States[row.ID] = row.State
 			for through := row.Version; through > 0; through -= max(len(row.History), 1) {
