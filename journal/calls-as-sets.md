@@ -36,6 +36,11 @@ The other options were reasoned about, and not built.
 - `TestAnyOrderOfArrivalGivesTheSameRows` holds the index to `scene.Rows` after each entry, for messages that need not make sense.
 - The torture's judge wants a closing behind each closed row's newest message, and one history at every hub.
 
+## A wrong guess
+
+*A decision belongs to the role that it names.* A word came before its call, headed a row, and was acknowledged. Then the call came, the word moved to its row, and the decision was in no history, note and all.
+Both property tests passed, since neither asked where decisions went. The torture reported a lost decision, and a check for this case then failed after 11 cases. Such a decision is now shown in the message's new row, where it sets no state.
+
 ## What is left
 
 - **A thread is cut at 500 to 1,000 messages, by arrival,** or each message of a flood would cost a sort of all before it. So a flood's rows can depend on the order. That can only add a row.

@@ -52,12 +52,10 @@ func content(r scene.Row, history []scene.Item) string {
 	return fmt.Sprintf("%s %+v %+v", r.State(), r, history)
 }
 
-// checkAgainst holds an index to the rows that package scene makes of the same sets, and its sums and lines to its rows.
-func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decisions []call.Effect) {
-	var got, want []string
-	counts, listed := Counts{Version: x.head.Counts.Version}, 0
-	for _, r := range x.rows() {
-		got = append(got, content(r.Row, slices.Collect(x.items(r.number(), false))))
+// checkSums holds an index's sums and lines to its rows.
+func (x *draftIndex) checkSums(t *rapid.T) {
+	rows, counts, listed := x.rows(), Counts{Version: x.head.Counts.Version}, 0
+	for _, r := range rows {
 		counts.add(r, 1)
 		shown := x.present(r, math.MaxInt, math.MaxInt)
 		if x.get(r.lineKey()) == nil || x.rowByID(hashOf(r.ID)).number() != r.number() || shown.Moved < 0 || len(shown.History) != shown.Version-shown.Moved {
@@ -66,6 +64,18 @@ func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decision
 	}
 	for range x.scan(key(linesTable), nil, false) {
 		listed++
+	}
+	if counts != x.head.Counts || listed != len(rows) {
+		t.Fatalf("%d rows add up to %+v; %d are listed, and the counts are %+v", len(rows), counts, listed, x.head.Counts)
+	}
+}
+
+// checkAgainst holds an index to the rows that package scene makes of the same sets.
+func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decisions []call.Effect) {
+	x.checkSums(t)
+	var got, want []string
+	for _, r := range x.rows() {
+		got = append(got, content(r.Row, slices.Collect(x.items(r.number(), false))))
 	}
 	for _, r := range scene.Rows(readings, decisions) {
 		want = append(want, content(r.Row, r.History))
@@ -76,9 +86,6 @@ func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decision
 			return slices.DeleteFunc(slices.Clone(a), func(r string) bool { return slices.Contains(b, r) })
 		}
 		t.Fatalf("the index has\n%q\nand the sets make\n%q", only(got, want), only(want, got))
-	}
-	if counts != x.head.Counts || listed != len(got) {
-		t.Fatalf("%d rows add up to %+v; %d are listed, and the counts are %+v", len(got), counts, listed, x.head.Counts)
 	}
 }
 
@@ -118,6 +125,42 @@ func TestAnyOrderOfArrivalGivesTheSameRows(t *testing.T) {
 			other.take(e)
 		}
 		other.checkAgainst(t, readings, effects)
+		checkShown(t, other, effects)
+	})
+}
+
+// checkShown fails unless each decision is in some row's history, wherever its messages have gone since.
+func checkShown(t *rapid.T, x *draftIndex, decisions []call.Effect) {
+	var history []Past
+	for _, r := range x.rows() {
+		history = append(history, x.present(r, math.MaxInt, math.MaxInt).History...)
+	}
+	for _, d := range decisions {
+		if !slices.ContainsFunc(history, func(p Past) bool { return p.Decision != nil && p.Decision.At.Equal(d.At) }) {
+			t.Fatalf("no row shows %+v", d)
+		}
+	}
+}
+
+// A journal begins in format 4, and goes on in each later one.
+func TestEntriesOfAnyFormatSortIntoRowsThatAddUp(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		x, formats := newDraftIndex(db), []int{format4, format5, call.Format}
+		for n, m := range rapid.Permutation(scenetest.Readings(t)).Draw(t, "order") {
+			if len(formats) > 1 && rapid.IntRange(0, 7).Draw(t, "upgrades") == 7 {
+				formats = formats[1:]
+			}
+			e := entryOf(m)
+			e.Format, e.At = formats[0], noon.Add(time.Duration(n)*time.Minute)
+			x.take(e)
+			if rows := x.rows(); len(rows) > 0 && e.Format != call.Format && rapid.Bool().Draw(t, "decides") {
+				d := &call.Decision{ID: rapid.SampledFrom(rows).Draw(t, "row").ID, State: rapid.SampledFrom(lineStates).Draw(t, "state"), Sender: rapid.Bool().Draw(t, "all")}
+				x.take(&call.Entry{Format: e.Format, At: e.At, Decision: d})
+			}
+			x.checkSums(t)
+		}
 	})
 }
 

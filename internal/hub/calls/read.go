@@ -213,7 +213,7 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 		}
 		for _, mark := range slices.Backward(marks) {
 			i := slices.IndexFunc(decisions, func(d scene.Decided) bool { return d.Stamp == mark.Stamp && d.State == mark.State })
-			if i < 0 || mark.As != it.As {
+			if i < 0 {
 				continue
 			}
 			if wanted() {

@@ -32,9 +32,10 @@ type version struct {
 	upholds bool
 	// early means that it was written before its sender's call.
 	early bool
-	// home is where its correction belongs, and shownIn every row that has it.
+	// home is where its correction belongs. shownIn has every row that has it, and roles its role in each.
 	home    *draft
 	shownIn []*draft
+	roles   []call.Role
 }
 
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }

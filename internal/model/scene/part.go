@@ -143,7 +143,8 @@ func (d *draft) finish() Part {
 		standing := v.standingMark(it.As, math.MaxUint64)
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
 		for _, mark := range v.Marks {
-			if mark.As == it.As {
+			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
+			if mark.As == it.As || !slices.Contains(v.roles, mark.As) {
 				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark == standing)})
 			}
 		}

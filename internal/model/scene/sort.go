@@ -112,12 +112,13 @@ func (s *sorter) take(v *version) {
 	if says == call.FollowUp && !plain && v.Text != "" {
 		s.unmark(v, d)
 	}
+	needsCall := says == call.AllClear || says == call.TakenBack || v.Stray
 	switch {
 	case d == nil && says == call.Danger:
 		s.unmark(v, nil)
 		d, plain = s.begin(v, as), true
-	case d == nil && (says == call.AllClear || says == call.TakenBack || v.Stray):
-		return // its sender has no call to mark or correct
+	case d == nil && needsCall && len(v.Marks) == 0: // one that a commander has seen stays, with the decision
+		return
 	case d == nil:
 		as = call.Apart
 		d, plain = s.rowWithoutCall(v), true
@@ -192,7 +193,8 @@ func (d *draft) file(v *version, as call.Role, says call.Word) {
 	if v.standsForCrowd() {
 		it.Words = nameOf(0, "said", v.Text)
 	}
-	d.Items, d.messages, v.shownIn = append(d.Items, it), append(d.messages, v), append(v.shownIn, d)
+	d.Items, d.messages = append(d.Items, it), append(d.messages, v)
+	v.shownIn, v.roles = append(v.shownIn, d), append(v.roles, as)
 }
 
 // hear takes in what a message says of the row that it is filed in. corrected is nil unless that is its row too.
