@@ -17,6 +17,7 @@ interface Description {
 
 interface Placement { rank: number; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
+interface LastKnown extends RankedEvent { epoch: number; ends_at: string; missing: string[] }
 interface Silence { id: string; since: string }
 interface Missing extends Silence { reason: string }
 interface Unresolved { guard: string; score: number; name?: string; location?: Position }
@@ -30,6 +31,7 @@ interface Ranking {
   producers: { id: string }[];
   missing: Missing[];
   events: RankedEvent[];
+  last_known?: LastKnown[];
   unresolved?: Unresolved[];
   totals?: Record<string, Total>;
   moved?: { from: string; to: string; reports: number }[] | null;

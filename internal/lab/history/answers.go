@@ -41,6 +41,7 @@ type Ranking struct {
 	Producers   []Producer       `json:"producers"`
 	Missing     []Missing        `json:"missing"`
 	Events      []Event          `json:"events"`
+	LastKnown   []LastKnown      `json:"last_known,omitempty"`
 	Changes     []Change         `json:"changes"`
 	Totals      map[string]Total `json:"totals,omitempty"`
 	Unresolved  []struct {

@@ -100,6 +100,7 @@ func Judge(r *Record) Verdict {
 	j.checkScores()
 	j.checkReportsCount()
 	j.checkBelated()
+	j.checkLastKnown()
 	j.checkVerification()
 	j.checkClones()
 	j.checkBans()

@@ -1,0 +1,22 @@
+package history
+
+import "testing"
+
+func TestAWrongLastKnownEventIsCaught(t *testing.T) {
+	was := Event{Rank: 1, ID: "E-1", Score: 9, Reporters: 3}
+	for name, plant := range map[string]func(*Ranking){
+		"sound":          nil,
+		"another score":  func(r *Ranking) { r.LastKnown[0].Score++ },
+		"ranked as well": func(r *Ranking) { r.Events = []Event{was} },
+		"none missing":   func(r *Ranking) { r.Missing = nil },
+	} {
+		now := &Ranking{Edition: Edition{2, 1}, Missing: []Missing{{ID: "p0", Reason: "late"}}, LastKnown: []LastKnown{{was, 1, []string{"p0"}}}}
+		if plant != nil {
+			plant(now)
+		}
+		j := &judge{ledger: []entry{{Ranking: &Ranking{Edition: Edition{1, 1}, Events: []Event{was}}}, {Ranking: now}}}
+		if j.checkLastKnown(); (len(j.verdict.Violations) > 0) != (plant != nil) {
+			t.Errorf("%s: %v", name, j.verdict.Violations)
+		}
+	}
+}
