@@ -41,15 +41,23 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	for flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil, !r.CorrectsOrigin.IsZero()}; slices.Contains(flags, true); flags = flags[1:] {
-		w.Bool(flags[0])
+	hasAmounts := r.People != 0 || r.WaterCm != 0
+	flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil, !r.CorrectsOrigin.IsZero(), hasAmounts}
+	writeFlags := func(n int) {
+		for ; n > 0 && slices.Contains(flags, true); n, flags = n-1, flags[1:] {
+			w.Bool(flags[0])
+		}
 	}
-	if site := r.FormerSite; site != nil {
-		w.Int(int64(site.Lat))
-		w.Int(int64(site.Lon))
+	if writeFlags(4); r.FormerSite != nil {
+		w.Int(int64(r.FormerSite.Lat))
+		w.Int(int64(r.FormerSite.Lon))
 	}
-	if !r.CorrectsOrigin.IsZero() {
+	if writeFlags(1); !r.CorrectsOrigin.IsZero() {
 		r.CorrectsOrigin.Write(&w)
+	}
+	if writeFlags(1); hasAmounts {
+		w.Int(int64(r.People))
+		w.Int(int64(r.WaterCm))
 	}
 	for _, b := range w[first:] {
 		if b != 0 {
@@ -112,6 +120,9 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		}
 		if in.More() && in.Bool() {
 			r.CorrectsOrigin = ReadOriginID(in)
+		}
+		if in.More() && in.Bool() {
+			r.People, r.WaterCm = int32(in.Int()), int32(in.Int())
 		}
 	}
 	return r, photos, in.End()

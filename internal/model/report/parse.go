@@ -5,6 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"crest/internal/model/plight"
 )
 
 // Parse reads and normalizes one report in JSON, as phones send it: any field
@@ -48,6 +53,8 @@ func decode(data []byte) (Report, error) {
 		CorrectsID     json.RawMessage `json:"corrects_id"`
 		CorrectsOrigin json.RawMessage `json:"corrects_origin"`
 		Row            json.RawMessage `json:"import_row"`
+		People         json.RawMessage
+		WaterCm        json.RawMessage `json:"water_cm"`
 	}
 	if err := json.Unmarshal(data, &in); err != nil {
 		cause := "it is not an object"
@@ -75,10 +82,20 @@ func decode(data []byte) (Report, error) {
 	f.read(in.CorrectsOrigin, &r.CorrectsOrigin, "corrects_origin", "the origin of a receipt")
 	f.read(bytes.Trim(in.Row, `"`), &r.Row, "import_row", "a number in a string")
 	f.read(in.Withdraws, &r.Withdraws, "withdraws", "true")
+	r.People, r.WaterCm = Amount(string(in.People), plight.MostPeople), Amount(string(in.WaterCm), plight.MostWaterCm)
 	if !empty(in.Time) && json.Unmarshal(in.Time, &r.Time) != nil {
 		r.Time = string(bytes.ToValidUTF8(in.Time, nil))
 	}
 	return r, f.err
+}
+
+// Amount reads a count or a depth, up to most. Anything but a number is 0, since a bad answer must not lose a plea.
+func Amount(text string, most int32) int32 {
+	n, err := strconv.ParseFloat(strings.Trim(text, `" `), 64)
+	if err != nil || !finite(n) {
+		return 0
+	}
+	return int32(min(max(math.Round(n), 0), float64(most)))
 }
 
 // fields decodes JSON members, and keeps the first error.

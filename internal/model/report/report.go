@@ -40,6 +40,9 @@ type Report struct {
 	Danger bool `json:"danger,omitempty"`
 	// Contact is how responders can reach the sender. It must never reach a viewer.
 	Contact string `json:"contact,omitempty"`
+	// People is how many need help, and WaterCm how deep the water is there, as the sender answered. 0 is no answer.
+	People  int32 `json:"people,omitempty"`
+	WaterCm int32 `json:"water_cm,omitempty"`
 
 	// Row sums up the cells of the file's row that an import made this report of, however they were read.
 	Row Key `json:"import_row,omitempty,string"`
@@ -98,6 +101,7 @@ func (r *Report) Words() Report {
 	return Report{
 		Reporter: r.Reporter, Time: r.Time, Text: r.Text, Tags: r.Tags, Danger: r.Danger, Contact: r.Contact, Withdraws: r.Withdraws,
 		Location: r.Location, Place: r.Place, Landmark: r.Landmark, Here: r.Here, Relayed: r.Relayed, PhotoLocation: r.PhotoLocation,
+		People: r.People, WaterCm: r.WaterCm,
 	}
 }
 
