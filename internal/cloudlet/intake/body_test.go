@@ -106,7 +106,7 @@ func TestShortTextGetsInWhileLargeRequestsUseAllMemory(t *testing.T) {
 		t.Errorf("long text, a photo and short text got %v", got)
 	}
 	p := c.phone("192.0.2.1")
-	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", long), 201, "Roof gone", page.PhotoInterrupted.EN)
+	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", long), 201, "Roof gone", string(page.PhotoInterrupted))
 	expectPage(t, p.send(p.open("/"), "text", "Roof gone", "photo@", ""), 201)
 }
 

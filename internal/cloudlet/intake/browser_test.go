@@ -86,7 +86,7 @@ const faults = `[
 	document.documentElement.scrollWidth > 320 && 'the page is too wide',
 	!(document.title && document.documentElement.lang && document.querySelector('main h1')) && 'no title, language or heading',
 	...[...document.querySelectorAll('textarea, select, input:not([type=hidden])')].map(e => !e.labels.length && e.name + ' has no label'),
-	...[...document.querySelectorAll('textarea, select, input:not([type=hidden]), button, .button, header a')].map(
+	...[...document.querySelectorAll('textarea, select, input:not([type=hidden]), button, .button, nav a')].map(
 		e => (e.closest('.box') || e).offsetHeight < 44 && e.outerHTML + ' is too small'),
 ].filter(Boolean).join('; ')`
 
@@ -172,14 +172,14 @@ func TestInABrowserNothingTypedIsLost(t *testing.T) {
 		act(ctx, t, enter("text", "two people on roof"), click("danger"), enter("where", "45 Oak Street"), enter("contact", "Ana 555"),
 			chromedp.Focus(css("#landmark")), chromedp.KeyEvent(kb.End))
 		attach(ctx, t, picture(), 0)
-		act(ctx, t, click("language"))
+		act(ctx, t, click("in-en"))
 		see(ctx, t, "form-en", "html[lang=en] form", "Where is the event?", "choose your photos again")
 		settle(ctx, t, typed, "two people on roof,45 Oak Street,Ana 555,true,3")
 		c.holds(t, 0, 0)
 
 		attach(ctx, t, picture(), 230<<20)
 		act(ctx, t, enter("where", kb.End+", Marisol"+kb.Enter))
-		see(ctx, t, "receipt-no-photo", ".doubtful", "Saved here", page.PhotoTooLarge.EN, "Pelican Bridge")
+		see(ctx, t, "receipt-no-photo", ".doubtful", "Saved here", string(page.PhotoTooLarge), "Pelican Bridge")
 		if got := c.newest(t).Report; got.Landmark == nil || got.Landmark.Lat != 29.3141 || got.Location != nil || !got.Danger || got.Contact != "Ana 555" {
 			t.Errorf("saved %+v", got)
 		}
@@ -210,7 +210,7 @@ func TestInABrowserAReportIsPlacedCorrectedAndTakenBack(t *testing.T) {
 		see(ctx, t, "withdrawn", ".saved", "Taken back")
 
 		act(ctx, t, chromedp.Navigate("http://"+address))
-		see(ctx, t, "too-late", ".warn", page.PhotoTooLate.EN)
+		see(ctx, t, "too-late", ".warn", string(page.PhotoTooLate))
 		c.holds(t, 4, 1)
 	})
 }
@@ -250,5 +250,22 @@ func TestInABrowserAVolunteerGoesBackForEachPerson(t *testing.T) {
 		c.holds(t, 3, 3)
 		leave(ctx, t, `document.querySelector('a.button').click()`)
 		settle(ctx, t, `location.search.includes('as=new') && text.value + contact.value === ''`, true)
+	})
+}
+
+func TestInABrowserThePeopleAndTheWaterOutlastEachLanguageAndAnAnswer(t *testing.T) {
+	inBothBrowsers(t, "vi", func(ctx context.Context, t *testing.T, c cloudlet) {
+		see(ctx, t, "form-vi", "form", "Chuyện gì đã xảy ra?")
+		act(ctx, t, enter("text", "the street is flooded"), enter("people", "6"), chromedp.Focus(css("#water")), chromedp.KeyEvent(kb.End), click("in-fr"))
+		see(ctx, t, "form-fr", "html[lang=fr] form", "Combien de personnes")
+		act(ctx, t, click("in-ht"))
+		see(ctx, t, "form-ht", "html[lang=ht] form", "Kisa ki pase?")
+		act(ctx, t, click("send"))
+		see(ctx, t, "ask-ht", ".doubtful", "ki kote li ye?")
+		act(ctx, t, click("here"), click("send"))
+		see(ctx, t, "receipt-ht", ".saved", "Moun: 6", "Dlo: Pi wo pase tèt")
+		if got := c.newest(t).Report; got.People != 6 || got.WaterCm != 200 {
+			t.Errorf("saved %+v", got)
+		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"mime/multipart"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/photo"
 )
@@ -149,6 +151,10 @@ func (f *filled) set(name, value string) {
 		f.Landmark = value
 	case "kind":
 		f.Kind = value
+	case "people":
+		f.People = report.Amount(value, plight.MostPeople)
+	case "water":
+		f.Water = report.Amount(value, plight.MostWaterCm)
 	case "here":
 		f.Here = value != ""
 	case "danger":
@@ -164,7 +170,7 @@ func (f *filled) set(name, value string) {
 
 // words returns what the sender says, without who says it.
 func (f *filled) words() report.Report {
-	r := report.Report{Text: f.Text, Tags: []string{f.Kind}, Place: f.Where, Here: f.Here, Danger: f.Danger, Contact: f.Contact}
+	r := report.Report{Text: f.Text, Tags: []string{f.Kind}, Place: f.Where, Here: f.Here, Danger: f.Danger, Contact: f.Contact, People: f.People, WaterCm: f.Water}
 	if place, ok := page.ParseLandmark(f.Landmark); ok {
 		lat, lon := place.At.Degrees()
 		r.Landmark = &report.Landmark{Name: place.Name, Lat: lat, Lon: lon}
@@ -176,7 +182,7 @@ func (f *filled) words() report.Report {
 // branch makes the form a report of its own, apart from any that it has saved. Its
 // id comes from what it says, so a resend is still a retry.
 func (f *filled) branch() {
-	says := []any{[]string{f.ID, f.Text, f.Where, f.Landmark, f.Contact, f.Kind}, f.Here, f.Danger}
+	says := []any{[]string{f.ID, f.Text, f.Where, f.Landmark, f.Contact, f.Kind, fmt.Sprint(f.People, f.Water)}, f.Here, f.Danger}
 	if f.Text == "" && len(f.photos) > 0 {
 		says = append(says, f.photos[0].Digest())
 	}

@@ -204,7 +204,7 @@ func TestInABrowserAnUnsentReportOutlastsAReloadAndASlip(t *testing.T) {
 			see(ctx, t, "blank-asks", "details .warn", "will not be sent")
 			reload()
 			settle(ctx, t, typed, "on the roof,,true")
-			act(ctx, t, click("language"), chromedp.WaitVisible(css("html[lang=es] form")), enter("where", "45 Oak Street"))
+			act(ctx, t, click("in-es"), chromedp.WaitVisible(css("html[lang=es] form")), enter("where", "45 Oak Street"))
 			reload()
 			settle(ctx, t, typed, "on the roof,45 Oak Street,true")
 

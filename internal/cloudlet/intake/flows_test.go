@@ -49,8 +49,8 @@ func TestOnlyAReportThatCanBeSeenGetsAGreenReceipt(t *testing.T) {
 		{[]string{"text", "my house is on fire"}, where},
 		{[]string{"text", "my house is on fire", "where", "my place"}, where},
 		{[]string{"text", "xqzt vbnm", "landmark", near}, kind},
-		{[]string{"text", "thank you all, good morning", "landmark", near}, page.ReadAsAside.EN},
-		{[]string{"text", "my house is on fire", "where", "-89.9265, 29.3141"}, page.DoubtfulPosition.EN},
+		{[]string{"text", "thank you all, good morning", "landmark", near}, string(page.ReadAsAside)},
+		{[]string{"text", "my house is on fire", "where", "-89.9265, 29.3141"}, string(page.DoubtfulPosition)},
 		{[]string{"text", "my house is on fire", "landmark", near}, green},
 		{[]string{"text", "my house is on fire", "here", "on"}, green},
 		{[]string{"text", "Pelican Bridge is down"}, green},
@@ -112,7 +112,7 @@ func TestEachVersionReplacesTheOneBefore(t *testing.T) {
 	last := p.send(asked, "text", "gas leak at Peñón", "drop", "on")
 	expectPage(t, p.press(sendPath+"?do=withdraw", last), 201, "Taken back")
 	expectPage(t, p.press(sendPath+"?do=withdraw", last), 200, "Taken back")
-	expectPage(t, p.do("POST", address, formType, parts("photo@", picture())), 410, page.PhotoTooLate.EN)
+	expectPage(t, p.do("POST", address, formType, parts("photo@", picture())), 410, string(page.PhotoTooLate))
 
 	p.holds(t, 5, 1)
 	for i, saved := range p.saved(t) {
@@ -225,7 +225,7 @@ func TestTextSurvivesAnAttachmentOf230MB(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reply.Body.Close()
-	if body, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusCreated || !strings.Contains(string(body), page.PhotoTooLarge.EN) || p.newest(t).Report.Text != "Roof gone" {
+	if body, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusCreated || !strings.Contains(string(body), string(page.PhotoTooLarge)) || p.newest(t).Report.Text != "Roof gone" {
 		t.Errorf("got %d: %s", reply.StatusCode, body)
 	}
 }

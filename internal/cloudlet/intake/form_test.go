@@ -204,16 +204,16 @@ func TestABadPhotoIsSaidPlainlyAndCostsNoText(t *testing.T) {
 		photos []string
 		says   []string
 	}{
-		{[]string{"photo@", "%PDF-1.7", "photo@", picture()}, []string{page.PhotoUnreadable.EN, "Photos saved: 1"}},
-		{[]string{"photo@", strings.Repeat("x", report.MaxPhotoBytes+9)}, []string{page.PhotoTooLarge.EN}},
-		{dozen, []string{page.PhotoTooLarge.EN, "Photos saved: 10"}},
-		{[]string{"photo@", dozen[1][:len(dozen[1])-50]}, []string{page.PhotoCutShort.EN, `class="doubtful"`}},
-		{[]string{"photo@", sixtyFourMegapixels()}, []string{page.PhotoTooManyPixels.EN}},
+		{[]string{"photo@", "%PDF-1.7", "photo@", picture()}, []string{string(page.PhotoUnreadable), "Photos saved: 1"}},
+		{[]string{"photo@", strings.Repeat("x", report.MaxPhotoBytes+9)}, []string{string(page.PhotoTooLarge)}},
+		{dozen, []string{string(page.PhotoTooLarge), "Photos saved: 10"}},
+		{[]string{"photo@", dozen[1][:len(dozen[1])-50]}, []string{string(page.PhotoCutShort), `class="doubtful"`}},
+		{[]string{"photo@", sixtyFourMegapixels()}, []string{string(page.PhotoTooManyPixels)}},
 	} {
 		expectPage(t, p.send(p.open("/"), append(c.photos, "text", "Roof gone")...), 201, append(c.says, "Roof gone")...)
 	}
-	expectPage(t, p.send(p.open("/"), "photo@", "%PDF-1.7"), 400, page.PhotoUnreadable.EN)
-	expectPage(t, p.send(p.open("/"), "where", "Oak St"), 400, page.Empty.EN, `value="Oak St"`)
+	expectPage(t, p.send(p.open("/"), "photo@", "%PDF-1.7"), 400, string(page.PhotoUnreadable))
+	expectPage(t, p.send(p.open("/"), "where", "Oak St"), 400, string(page.Empty), `value="Oak St"`)
 	expectPage(t, p.send(p.open("/"), "photo@", picture()), 201, "Photos saved: 1", "where is it?")
 	p.holds(t, 6, 1)
 }
@@ -233,8 +233,8 @@ func TestPhotosAddedLaterAreTheSameVote(t *testing.T) {
 		t.Fatalf("%s gives %d: %s", typed, asked.Code, asked.Body)
 	}
 	expectPage(t, browser.open("/1-aaaaaa"), 404, "Nothing at this address")
-	expectPage(t, browser.do("POST", address, formType, parts("photo@", "")), 400, page.NoPhoto.EN)
-	expectPage(t, browser.do("POST", address, formType, parts("photo@", "%PDF-1.7")), 400, page.PhotoUnreadable.EN)
+	expectPage(t, browser.do("POST", address, formType, parts("photo@", "")), 400, string(page.NoPhoto))
+	expectPage(t, browser.do("POST", address, formType, parts("photo@", "%PDF-1.7")), 400, string(page.PhotoUnreadable))
 	expectPage(t, browser.do("POST", address, formType, parts("photo@", picture())), 201, "Photos saved: 1")
 	if again := browser.do("POST", address, formType, parts("photo@", picture())); again.Code != 200 || again.says("Example Lane") || again.says(formPrefix) {
 		t.Errorf("a resend gives %d: %s", again.Code, again.Body)
@@ -250,11 +250,11 @@ func TestAFormThatIsNotSavedComesBackWithItsText(t *testing.T) {
 	c := start(t)
 	p, hostile := c.phone("192.0.2.1"), `</textarea><script>alert("الجسر")</script>`
 	form := p.open("/")
-	expectPage(t, p.send(form, "text", strings.Repeat("x", report.MaxTextBytes)+"!"), 413, page.TooLong.EN, "x!</textarea>")
+	expectPage(t, p.send(form, "text", strings.Repeat("x", report.MaxTextBytes)+"!"), 413, string(page.TooLong), "x!</textarea>")
 	_ = c.store.Close()
 	failed := p.do("POST", sendPath+"?lang=es", "application/x-www-form-urlencoded",
 		url.Values{"id": {form.fields["id"]}, "text": {hostile}, "landmark": {"100,200 Gone & Forgotten"}}.Encode())
-	expectPage(t, failed, 503, page.TryAgain.ES, hostile, "selected>Gone & Forgotten")
+	expectPage(t, failed, 503, page.Language("es").T(page.TryAgain), hostile, "selected>Gone & Forgotten")
 	if strings.Contains(failed.Body.String(), "<script") || failed.fields["id"] != form.fields["id"] {
 		t.Errorf("the text is not escaped, or the id has changed: %s", failed.Body)
 	}

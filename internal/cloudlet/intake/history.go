@@ -65,6 +65,7 @@ func (p *history) says(words report.Report) bool {
 func isPartOf(part, whole report.Report) bool {
 	part.Place, part.Contact = cmp.Or(part.Place, whole.Place), cmp.Or(part.Contact, whole.Contact)
 	part.Landmark, part.Here, part.Danger = cmp.Or(part.Landmark, whole.Landmark), part.Here || whole.Here, part.Danger || whole.Danger
+	part.People, part.WaterCm = cmp.Or(part.People, whole.People), cmp.Or(part.WaterCm, whole.WaterCm)
 	return part.Text != "" && reflect.DeepEqual(part, whole)
 }
 

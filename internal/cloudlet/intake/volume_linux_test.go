@@ -30,10 +30,10 @@ func TestTheFormOnAFillingDisk(t *testing.T) {
 	roof, flood := p.open("/"), p.open("/")
 
 	leave(1<<20, "text-only")
-	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 201, "Saved here", page.PhotoNoRoom.EN)
+	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 201, "Saved here", string(page.PhotoNoRoom))
 	leave(100<<10, "full")
-	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 200, "receipt 1", page.PhotoNoRoom.EN)
-	expectPage(t, p.send(flood, "text", "Flood", "photo@", picture()), 507, page.DiskFull.EN, "Flood</textarea>")
+	expectPage(t, p.send(roof, "text", "Roof gone", "photo@", picture()), 200, "receipt 1", string(page.PhotoNoRoom))
+	expectPage(t, p.send(flood, "text", "Flood", "photo@", picture()), 507, string(page.DiskFull), "Flood</textarea>")
 	p.holds(t, 1, 1)
 
 	leave(1<<30, "ok")

@@ -49,6 +49,8 @@ type Fields struct {
 	// Landmark is the Value of a Landmark, and Kind the name of a kind.
 	Landmark, Kind string
 	Here, Danger   bool
+	// People counts those who need help, and Water is its depth in centimetres.
+	People, Water int32
 }
 
 // Choices is what a form can offer at this cloudlet.
@@ -201,7 +203,7 @@ func WriteCover(w http.ResponseWriter, finished bool) {
 	w.Header().Set("Content-Type", "text/css")
 	w.Header().Set("Cache-Control", "no-store")
 	if finished {
-		_, _ = io.WriteString(w, "main{display:none}#cover{display:block}") // A browser that has gone needs none.
+		_, _ = io.WriteString(w, "nav,main{display:none}#cover{display:block}") // A browser that has gone needs none.
 	}
 }
 
@@ -217,8 +219,8 @@ type view struct {
 	Language
 	Page Page
 	Host string
-	// Switch means that a link can lead to this page in the other language. A form
-	// has a button instead, which takes its text along.
+	// Switch means that a link can lead to this page in another language. A form
+	// has buttons instead, which take its text along.
 	Switch bool
 }
 

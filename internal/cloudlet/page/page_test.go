@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,10 +34,12 @@ func TestTheFormStaysUnder30KBWithTheNearestPlacesFirst(t *testing.T) {
 				t.Fatalf("landmark %d is %+v", i, m)
 			}
 		}
-		w := httptest.NewRecorder()
-		Write(w, httptest.NewRequest(http.MethodGet, "/?lang=es", nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{list, rules.Default().Lexicon.Kinds, true}})
-		if t.Logf("%d places in %d bytes", len(list), w.Body.Len()); w.Body.Len() > 29_000 || len(list) < 5 || len(name) < 20 && len(list) != maxLandmarks {
-			t.Errorf("that is wrong for names like %.20q", name)
+		for _, l := range languages() {
+			w := httptest.NewRecorder()
+			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+string(l), nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{list, rules.Default().Lexicon.Kinds, true}})
+			if t.Logf("%d places in %d bytes", len(list), w.Body.Len()); w.Body.Len() > 29_000 || len(list) < 5 || len(name) < 20 && len(list) != maxLandmarks {
+				t.Errorf("that is wrong for names like %.20q", name)
+			}
 		}
 	}
 }
@@ -48,8 +52,9 @@ func TestWithoutASitePlacesGoByName(t *testing.T) {
 
 func TestLanguage(t *testing.T) {
 	for _, c := range []struct{ target, accept, want string }{
-		{"/", "", "en"}, {"/", "es-419,es;q=0.9", "es"}, {"/", "fr,es;q=0.5,en;q=0.4", "es"}, {"/", "ar", "en"},
+		{"/", "", "en"}, {"/", "es-419,es;q=0.9", "es"}, {"/", "de,es;q=0.5,en;q=0.4", "es"}, {"/", "ar", "en"},
 		{"/?lang=en", "es", "en"}, {"/?lang=es", "en", "es"}, {"/?lang=%3Cb", "es", "es"},
+		{"/", "fr-CA,en;q=0.5", "fr"}, {"/", "ht,fr;q=0.9", "ht"}, {"/", "vi-VN", "vi"}, {"/?lang=ht", "fr", "ht"},
 	} {
 		r := httptest.NewRequest(http.MethodGet, c.target, nil)
 		r.Header.Set("Accept-Language", c.accept)
@@ -59,12 +64,13 @@ func TestLanguage(t *testing.T) {
 	}
 }
 
-func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
+func TestEveryPageStandsAloneInEachLanguage(t *testing.T) {
 	for _, p := range []Page{
 		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
 		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{}, Closed{},
 	} {
-		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`} {
+		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`,
+			"fr": `\b(the|Report|Send)\b`, "ht": `\b(the|Report|Send|photos?)\b`, "vi": `\b(the|Report|Send|photos?)\b`} {
 			w := httptest.NewRecorder()
 			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+lang, nil), 200, p)
 			_, body, _ := strings.Cut(w.Body.String(), "</head>")
@@ -77,10 +83,32 @@ func TestEveryPageStandsAloneInEitherLanguage(t *testing.T) {
 	}
 }
 
-func TestEveryBuiltInKindHasASpanishLabel(t *testing.T) {
-	for _, kind := range rules.Default().Lexicon.Kinds {
-		if spanishKinds[kind.Name] == "" {
-			t.Errorf("%s has none", kind.Name)
+func TestEachLanguageHasJustThePhrasesAndKindsOfThePages(t *testing.T) {
+	messages, err := os.ReadFile("words.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	used := map[Message]bool{}
+	for _, found := range slices.Concat(
+		regexp.MustCompile(`\.T "([^"]+)"`).FindAllStringSubmatch(source, -1), regexp.MustCompile(`"([^"]+)"`).FindAllStringSubmatch(string(messages), -1)) {
+		used[Message(found[1])] = true
+	}
+	for _, l := range english.Others() {
+		book := phrasebooks()[l]
+		for phrase := range used {
+			if l.T(phrase) == string(phrase) {
+				t.Errorf("%s lacks %q", l, phrase)
+			}
+		}
+		for phrase := range book.Phrases {
+			if !used[phrase] {
+				t.Errorf("%s has %q, which no page says", l, phrase)
+			}
+		}
+		for _, kind := range rules.Default().Lexicon.Kinds {
+			if book.Kinds[kind.Name] == "" || book.Name == "" {
+				t.Errorf("%s lacks its name, or the kind %s", l, kind.Name)
+			}
 		}
 	}
 }
