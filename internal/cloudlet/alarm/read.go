@@ -12,6 +12,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -98,6 +99,7 @@ func unread(saved *store.Saved) call.Call {
 	c := call.Call{
 		Seq: saved.Seq, Origin: content.Origin.ID, Received: content.Origin.Latest, Reporter: content.Reporter, Ticked: content.Danger, Relayed: content.Relayed,
 		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
+		Plight: plight.Plight{People: content.People, WaterCm: content.WaterCm}, HasPhotos: saved.Photos > 0,
 	}
 	if slack := content.Origin.Latest.Sub(content.Origin.Earliest); slack > stampSlack {
 		c.Slack = slack

@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 )
 
@@ -61,6 +62,10 @@ type Call struct {
 	Text     string `json:"text,omitempty"`
 	Contact  string `json:"contact,omitempty"`
 	Kind     string `json:"kind,omitempty"`
+	// Plight is how grave its words and its answers on the form are.
+	Plight plight.Plight `json:"plight,omitzero"`
+	// HasPhotos means that it came with some. They stay at its cloudlet until a commander asks.
+	HasPhotos bool `json:"has_photos,omitempty"`
 	Where
 	// Indirect means that the position is that of a place which was named or chosen, and no device's own pin.
 	Indirect bool `json:"indirect,omitempty"`

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 )
 
@@ -35,6 +36,8 @@ const (
 	strayBit
 	noIDBit
 	correctsIDBit
+	plightBit
+	photosBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -92,7 +95,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	for i, set := range [...]bool{
 		c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside,
 		newBoot, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin),
-		c.Stray, c.ID == 0, c.CorrectsID != 0,
+		c.Stray, c.ID == 0, c.CorrectsID != 0, c.Plight != plight.Plight{}, c.HasPhotos,
 	} {
 		if set {
 			flags |= crowdBit << i
@@ -122,6 +125,11 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 			w.Fixed32(uint32(id))
 		}
 	}
+	if flags&plightBit != 0 {
+		w.Uint(uint64(c.Plight.Signs))
+		w.Uint(uint64(c.Plight.People))
+		w.Uint(uint64(c.Plight.WaterCm))
+	}
 	for _, text := range c.texts() {
 		texts.Text(*text)
 	}
@@ -142,7 +150,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*correctsIDBit - 1)
+	flags := r.UintUpTo(2*photosBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
@@ -175,6 +183,10 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	}
 	if flags&correctsIDBit != 0 {
 		c.CorrectsID = ShortID(r.Fixed32())
+	}
+	if c.HasPhotos = flags&photosBit != 0; flags&plightBit != 0 {
+		c.Plight.Signs = plight.Signs(r.UintUpTo(uint64(plight.AllSigns)))
+		c.Plight.People, c.Plight.WaterCm = int32(min(r.Uint(), plight.MostPeople)), int32(min(r.Uint(), plight.MostWaterCm))
 	}
 	for _, text := range c.texts() {
 		*text = texts.Text()
