@@ -67,9 +67,12 @@ func (w *writer) place(text string) string {
 		"en ~|en mi barrio|aquí|en esta zona|en el parque ~|en la plaza ~|en la calle ~|cerca del Mercado ~|en la Escuela ~|en la colonia ~|frente a la iglesia ~|por el Puente ~|en el barrio ~|en calle ~ 1515|en avenida ~ 208|en ~ esquina ~")
 }
 
-// vary returns m with names filled in, and perhaps a place, a tag, a typo or other capitals.
+// vary returns m with names filled in, and perhaps a time, a place, a tag, a typo or other capitals.
 func (w *writer) vary(m Message) Message {
 	text := m.Text
+	if m.Stance != Warning && !strings.HasSuffix(text, "?") && w.chance(0.07) {
+		text += " " + w.expand(Message{Text: w.inLanguageOf(text, "$since", "$desde")}).Text
+	}
 	if body, asks := strings.CutSuffix(text, "?"); w.chance(0.3) && (m.Stance != Chatter || w.chance(0.4)) {
 		if place := w.place(text); w.chance(0.7) {
 			text = body + " " + place

@@ -14,6 +14,9 @@ import (
 //go:embed corpus/*.txt
 var corpusFiles embed.FS
 
+//go:embed tags.txt
+var tagsFile string
+
 // Stance is a message's label. Question, Offer, Chatter and Warning are all asides to the reader.
 type Stance string
 

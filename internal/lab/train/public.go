@@ -72,7 +72,7 @@ var looseLabels = []string{"transport", "floods", "fire", "search_and_rescue"}
 
 // munroMessage trusts the set's labels only where they fit the texts.
 func munroMessage(row map[string]string) Message {
-	m := Message{Text: row["message"], Maybe: anyKind, MaybeDanger: row["search_and_rescue"] == "1" || row["medical_help"] == "1"}
+	m := Message{Text: row["message"], Maybe: anyKind, MaybeDanger: row["search_and_rescue"] == "1" || row["medical_help"] == "1" || row["missing_people"] == "1"}
 	for label, kinds := range munroKinds {
 		switch set := sense.SetOf(kinds...); {
 		case row[label] != "1":

@@ -21,6 +21,8 @@ const (
 	variants, expansions = 12, 100
 	// entryRepeats is how many times each entry of the lexicon is.
 	entryRepeats = 4
+	// tagRepeats is how many times each line of tags.txt is.
+	tagRepeats = 30
 	// publicRepeats keeps the real messages from being outweighed by those.
 	publicRepeats = 3
 	// strangers is the number of troubles in made-up words.
@@ -142,6 +144,9 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 	for _, m := range made {
 		t.add(w.vary(m), true)
 	}
+	if err := t.addTags(); err != nil {
+		return nil, err
+	}
 	for _, m := range public {
 		if m.Stance != Chatter { // which is in any language
 			t.noteWords(m.Text, 1)
@@ -158,6 +163,15 @@ func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, er
 		t.examples = append(t.examples, t.examples[len(t.examples)-len(public):]...)
 	}
 	return t.weights(t.fit(seed)), nil
+}
+
+// addTags teaches which tags say by themselves that a life is in danger.
+func (t *trainer) addTags() error {
+	tags, err := Parse(tagsFile)
+	for _, m := range slices.Repeat(tags, tagRepeats) {
+		t.add(Message{Tags: []string{m.Text}, Maybe: anyKind, Danger: m.Danger}, true)
+	}
+	return err
 }
 
 // familiarUses is how often the public messages, which have stray words of other

@@ -79,7 +79,7 @@ func (e *Extractor) ExtractAt(rep *report.Report, where Where) (f Features) {
 
 func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	where := Where{site, r.fleet}
-	r.tokens, r.doubt, r.unit = r.tokens[:0], position.None, ""
+	r.tokens, r.tags, r.doubt, r.unit = r.tokens[:0], r.tags[:0], position.None, ""
 	if rep.Withdraws {
 		return Features{Stance: Aside}
 	}
@@ -115,6 +115,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
 	r.hearNamedPatient(&f, text, inText)
+	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)
 	}

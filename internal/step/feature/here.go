@@ -3,6 +3,8 @@ package feature
 import (
 	"slices"
 	"strings"
+
+	trained "crest/internal/step/sense"
 )
 
 // The words for "here", and the neighbours that change their sense, folded.
@@ -53,7 +55,7 @@ var (
 func (r *reading) tellsOfRelative() bool {
 	for i := range r.tokens[:r.inBox] {
 		mine := slices.Contains(myWords, r.before(i).own.text) || r.before(i) != nobody && slices.Contains(myWords, r.before(i-1).own.text)
-		if mine && slices.Contains(relatives, r.tokens[i].own.text) {
+		if mine && slices.Contains(relatives, trained.Respell(r.tokens[i].own.text)) {
 			return true
 		}
 	}

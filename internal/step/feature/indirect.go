@@ -43,7 +43,7 @@ func (r *reading) hearPlea(f *Features, v *trained.Verdict, inText int) {
 // afterGoodNews returns the first token that no later clause of a dispute can have ended.
 func (r *reading) afterGoodNews(dispute bool, inText int) int {
 	for i := inText - 1; dispute && i >= 0; i-- {
-		if cueOf(r.tokens[i].own.text)&(goodNews&^cueHave|cuePast) != 0 {
+		if cueOf(r.tokens[i].own.text)&(goodNews&^cueHave|cuePast) != 0 && !r.anyCue(r.clauseStart(i), i, cueCannot) {
 			return r.clauseEnd(i, inText)
 		}
 	}
@@ -211,14 +211,19 @@ func (r *reading) isOwn(from, to int) bool {
 
 // readPart returns what the model makes of the tokens from..to alone.
 func (r *reading) readPart(from, to int) trained.Verdict {
-	part := &r.part
+	return r.model.Read(r.alone(from, r.text.Tokens[from:to]))
+}
+
+// alone returns some tokens, of which the first is token from, as a text of their own. That holds until the next call.
+func (r *reading) alone(from int, tokens []trained.Token) *trained.Text {
+	part, to := &r.part, from+len(tokens)
 	part.Reset()
-	part.Tokens = append(part.Tokens, r.text.Tokens[from:to]...)
+	part.Tokens = append(part.Tokens, tokens...)
 	for _, clue := range r.text.Clues {
 		if from <= clue.Token && clue.Token < to {
 			clue.Token -= from
 			part.Clues = append(part.Clues, clue)
 		}
 	}
-	return r.model.Read(part)
+	return part
 }

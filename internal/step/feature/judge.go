@@ -229,14 +229,18 @@ func (r *reading) addClues(found *tally) {
 	}
 }
 
-// Example returns a report as the model gets it, for training.
+// Example returns a report as the model gets it, for training. Of one that has only a tag, it returns that tag.
 func (e *Extractor) Example(rep *report.Report) *trained.Text {
 	r := e.newReading()
 	defer e.readings.Put(r)
 	r.read(rep, nil)
+	read := &r.text
+	if rep.Text == "" && len(r.tags) == 1 {
+		read = r.tagText(r.tags[0])
+	}
 	t := &trained.Text{
-		Tokens: slices.Clone(r.text.Tokens), Clues: slices.Clone(r.text.Clues),
-		Tags: slices.Clone(r.text.Tags), Emoji: slices.Clone(r.text.Emoji),
+		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues),
+		Tags: slices.Clone(read.Tags), Emoji: slices.Clone(read.Emoji), IsTag: read.IsTag,
 	}
 	t.Analyse()
 	return t

@@ -51,7 +51,7 @@ var (
 	// sameNoun gives the nouns that one sender uses for one person.
 	sameNoun = byWord(map[string]string{
 		"dad": "father daddy papa padre", "mom": "mother mama momma madre", "kid": "child children nino", "baby": "babies infant newborn bebe",
-		"grandma": "grandmother granny abuela abuelita", "grandpa": "grandfather abuelo abuelito", "neighbor": "neighbour vecino", "woman": "women lady", "man": "men guy",
+		"grandma": "grandmother granny abuela abuelita", "grandpa": "grandfather abuelo abuelito", "neighbor": "vecino", "woman": "women lady", "man": "men guy",
 	})
 )
 
@@ -97,6 +97,7 @@ func personOf(text string) (who People) {
 	if symbol, topic := trained.Group(text); (symbol != "person" || topic == "responder") && text != "tia" {
 		return 0
 	}
+	text = trained.Respell(text)
 	noun := strings.TrimSuffix(text, "s")
 	if noun != text || slices.Contains(groupNouns, text) {
 		who = several

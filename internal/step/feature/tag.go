@@ -1,19 +1,82 @@
 package feature
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
+
+	trained "crest/internal/step/sense"
 )
 
 // addTag reads a tag without spaces as a hashtag.
 func (r *reading) addTag(tag string) {
 	tag = strings.TrimSpace(tag)
 	tag = r.withoutKey(r.asCode(tag))
-	compact := !strings.Contains(tag, " ")
+	compact, from := !strings.Contains(tag, " "), len(r.tokens)
 	for p := range pieces(tag) {
 		p.hashtag = p.hashtag || compact
 		r.addPiece(p, true)
 	}
+	if len(r.tokens) > from {
+		r.tags = append(r.tags, tagSpan{from, len(r.tokens), strings.HasPrefix(tag, "#")})
+	}
+}
+
+// tagSpan is one of a report's tags.
+type tagSpan struct {
+	from, to int // tokens
+	hashtag  bool
+}
+
+// tagText returns a tag as the model reads it by itself.
+func (r *reading) tagText(tag tagSpan) *trained.Text {
+	inText := len(r.text.Tokens)
+	text := r.alone(tag.from, r.text.Tags[tag.from-inText:tag.to-inText])
+	text.IsTag = true
+	return text
+}
+
+// tagBar is even odds. It is higher than a message's bar, since a tag that is misread is so on every report that has it.
+const tagBar = 0
+
+// hearTags makes a call of a report with a tag that says by itself that a life is in danger, such as the type
+// TRAPPED. The text then gives only details, so no calm word in it outweighs the tag. Only an all-clear does.
+func (r *reading) hearTags(f *Features, inText int) {
+	if f.Danger || r.model == nil {
+		return
+	}
+	for _, tag := range r.tags {
+		text := r.tagText(tag)
+		if v := r.model.Read(text); v.Scores[trained.Danger] <= tagBar {
+			continue
+		}
+		kinds := r.bridge.fromModel(text.Clued()) & r.sorts.lives
+		slogan := tag.hashtag && kinds == 0 // "#SOS" is on posts of every sort
+		if slogan || f.Stance != Happening && r.isTopic(tag) || r.endsPlea(f, kinds, inText) {
+			continue
+		}
+		if f.Stance != Happening {
+			f.Kinds, f.Kind, f.Guessed = 0, 0, false
+		}
+		if f.Kinds |= kinds; f.Kind == 0 && kinds != 0 {
+			f.Kind = kinds.lowest()
+		}
+		f.Stance, f.Danger, f.Over = Happening, true, nil
+		return
+	}
+}
+
+// isTopic reports whether a tag may only say what a message is about, as "rescue" does on an offer of a boat.
+func (r *reading) isTopic(tag tagSpan) bool {
+	first := &r.tokens[tag.from].as.sense
+	return tag.hashtag || tag.to-tag.from == 1 && first.named|first.supplies != 0
+}
+
+// endsPlea reports whether f's text would end a plea of some kinds that its sender had made before.
+func (r *reading) endsPlea(f *Features, kinds KindSet, inText int) bool {
+	plea := Features{Kinds: cmp.Or(kinds, r.sorts.rescue), Danger: true}
+	plea.Kind, plea.People = plea.Kinds.lowest(), r.peopleAtStake(&plea, inText)
+	return f.Ends(plea.Trouble())
 }
 
 // withoutKey returns what a tag such as "loc:pelican-bridge" says. An unknown key

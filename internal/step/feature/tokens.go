@@ -79,6 +79,7 @@ type reading struct {
 	// reworded is true while a text is read with a relative in place of a name.
 	reworded bool
 
+	tags       []tagSpan
 	hits       []hit
 	addresses  []address
 	mentions   []mention

@@ -24,7 +24,7 @@ var fields = sync.OnceValue(func() map[string][]Feature {
 
 // Evokes reports whether fields.txt has a spelling in one of some fields, or with none given, in any.
 func Evokes(text string, heads ...string) bool {
-	own := fields()[stem(text)]
+	own := fields()[stem(Respell(text))]
 	if len(heads) == 0 {
 		return len(own) > 0
 	}

@@ -65,7 +65,7 @@ func (t *Text) Clued() (kinds Set) {
 	return kinds
 }
 
-// Text is a report as the model takes it. Reset it, fill in the first four
+// Text is a report as the model takes it. Reset it, fill in the first five
 // fields, and give it to Read.
 type Text struct {
 	Tokens []Token
@@ -74,6 +74,8 @@ type Text struct {
 	Tags []Token
 	// Emoji holds the report's pictures.
 	Emoji []rune
+	// IsTag is true if Tokens are one tag. The tag "urgent" says less than that word does as a message.
+	IsTag bool
 
 	// Analyse fills in the rest. There is at least one clause.
 	Clauses []Clause
@@ -97,6 +99,7 @@ type Clause struct {
 // Reset empties t, and keeps its memory.
 func (t *Text) Reset() {
 	t.Tokens, t.Clues, t.Tags, t.Emoji = t.Tokens[:0], t.Clues[:0], t.Tags[:0], t.Emoji[:0]
+	t.IsTag = false
 }
 
 // Bias is a feature of every text.
@@ -128,7 +131,7 @@ var turns = func() (symbols []Feature) {
 // These keep the sorts of feature apart.
 var (
 	letters, edge, question, negated = named("letters:"), named("edge:"), named("question:"), named("negated:")
-	long                             = named("long:")
+	long, alone                      = named("long:"), named("alone:")
 	plainly, foretold, opening       = named("plainly:"), named("foretold:"), named("opening:")
 	near, together, clue, tag, emoji = named("near:"), named("together:"), named("clue:"), named("tag:"), named("emoji:")
 )
@@ -187,9 +190,24 @@ func (t *Text) Analyse() {
 	for _, token := range t.Tags {
 		t.Whole = append(t.Whole, tag.with(token.symbol()).in(Shape))
 	}
+	if t.IsTag {
+		t.addAsTag()
+	}
 	for _, r := range t.Emoji {
 		t.Whole = append(t.Whole, emoji.with(Feature(r)).in(Spelling))
 	}
+}
+
+// addAsTag gives a tag's words weights of their own, beside those that they have in a message.
+func (t *Text) addAsTag() {
+	all := alone
+	t.Whole = append(t.Whole, alone.in(Shape))
+	for i := range t.Tokens {
+		w := t.Tokens[i].Word
+		all = all.with(w.id)
+		t.Whole = append(t.Whole, alone.with(w.id).in(Spelling), alone.with(w.topic).in(Topic), alone.with(t.Tokens[i].symbol()).in(Shape))
+	}
+	t.Whole = append(t.Whole, all.with(edge).in(Spelling))
 }
 
 // addOpening adds how the text begins, which tells "did a tornado hit" and "can tow cars" from reports.

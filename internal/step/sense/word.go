@@ -1,6 +1,7 @@
 package sense
 
 import (
+	"cmp"
 	_ "embed" // for the word groups
 	"strings"
 	"sync"
@@ -85,8 +86,28 @@ var groups = sync.OnceValue(func() map[string]group {
 			all[word] = g
 		}
 	}
+	for taught, other := range listed(spellingsFile) {
+		if g, grouped := all[taught]; grouped {
+			all[other] = g
+		}
+	}
 	return all
 })
+
+//go:embed spellings.txt
+var spellingsFile string
+
+// spellings holds spellings.txt by the other spelling, and by its plural.
+var spellings = sync.OnceValue(func() map[string]string {
+	all := map[string]string{}
+	for taught, other := range listed(spellingsFile) {
+		all[other], all[other+"s"] = taught, taught+"s"
+	}
+	return all
+})
+
+// Respell returns the form of a word that the model was taught: "neighbor" for the British spelling, and "mom" for "mum".
+func Respell(text string) string { return cmp.Or(spellings()[text], text) }
 
 // groupOf also finds a plural, and a Spanish feminine.
 func groupOf(text string) group {
@@ -110,6 +131,7 @@ func (m *Model) Word(text string) *Word {
 	if text == "" {
 		return Unspelt
 	}
+	text = Respell(text)
 	g := groupOf(text)
 	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic, fields: fields()[stem(text)]}
 	if '0' <= text[0] && text[0] <= '9' {
