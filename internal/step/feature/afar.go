@@ -38,6 +38,8 @@ func (r *reading) writesFromAfar(f *Features, rep *report.Report, pin spot, wher
 	case local:
 		// One who tells of a relative's symptoms mostly stands beside them.
 		return givesTown && !r.pleadsForSelf(f) || forRelative && !r.sorts.medical.Has(f.Kind)
+	case site == nil && !f.Danger && pin.at.Distance(r.gazetteer.At(scene.place)) > position.ReachM:
+		return false // With no fleet, nothing shows which part of a wide gazetteer is the disaster's.
 	case forRelative, givesTown:
 		return true
 	}
@@ -50,12 +52,17 @@ func (r *reading) writesFromAfar(f *Features, rep *report.Report, pin spot, wher
 	return insists && !r.isLong(scene) && pin.at.Distance(at) > townM
 }
 
-// mayWriteFromAfar reports whether a sender tells of a relative in what may be a town, which the gazetteer lacks.
-func (r *reading) mayWriteFromAfar(f *Features) bool {
+// mayWriteFromAfar reports whether a pin that stands is in doubt. The report tells of a relative in what
+// may be an unlisted town, or pleads for others with what may be a far town in its place box.
+func (r *reading) mayWriteFromAfar(f *Features, pin spot) bool {
+	if len(r.hits) > 0 {
+		boxedTown := r.hits[0].from >= r.inBox && r.mayBeTown(r.hits[0])
+		return f.Danger && boxedTown && !r.pleadsForSelf(f) && !r.namesPlaceAt(pin, false)
+	}
 	likeTown := func(c candidate) bool {
 		return c.place && !r.hasFacility(c.from, c.to) && (c.from >= r.inBox || r.followsIn(c.from))
 	}
-	return len(r.hits) == 0 && slices.ContainsFunc(r.candidates, likeTown) && r.writesForRelative(f)
+	return slices.ContainsFunc(r.candidates, likeTown) && r.writesForRelative(f)
 }
 
 func (r *reading) writesForRelative(f *Features) bool {
@@ -68,13 +75,16 @@ func (r *reading) pleadsForSelf(f *Features) bool {
 }
 
 // listedScene returns the listed place that would place the report if it had no pin,
-// unless the text only tells the way by it: "we came from Garza", "north of Garza".
+// unless that is in doubt, or the text only tells the way by it: "we came from Garza", "north of Garza".
 func (r *reading) listedScene(where Where) (hit, bool) {
 	i := slices.IndexFunc(r.hits, func(h hit) bool { return r.isInReach(h, where) })
 	if i < 0 {
 		return hit{}, false
 	}
 	h := r.hits[i]
+	if !r.isSureHit(h) {
+		return h, false
+	}
 	clause := r.clauseStart(h.from)
 	lead := r.leadOf(h, clause)
 	if lead < clause {
@@ -88,13 +98,25 @@ func (r *reading) listedScene(where Where) (hit, bool) {
 	return h, !isOrigin && r.bearingOf(h, clause) <= whereabouts
 }
 
+// isSureHit reports whether a hit is good enough to outweigh a pin. One without a sort of place must be
+// spelt as it is listed, and be no part of a longer name: "Portail Leogane" is far from Leogane.
+func (r *reading) isSureHit(h hit) bool {
+	const stateLetters = 2 // "Garza LA"
+	extends := func(t *token) bool {
+		isWord := t.class == unknown || t.class == plain || t.class == modifier
+		return isWord && t.shape != lower && t.shape == r.tokens[h.from].shape && len(t.raw) > stateLetters
+	}
+	return r.hasFacility(h.from, h.to) || !h.respelt && !r.inAddress(h) && !extends(r.before(h.from)) && !extends(r.after(h.to-1))
+}
+
 // namesPlaceAt reports whether a pin may be at a listed place that the report names. Where its sender says
 // that they are does not count, beside a better place: "I am in Belmar. Garza is flooded".
 func (r *reading) namesPlaceAt(pin spot, forRelative bool) bool {
+	hasHouse := len(r.addresses) > 0 || slices.ContainsFunc(r.tokens[r.inBox:], func(t token) bool { return isDigit(t.raw[0]) })
 	for i, h := range r.hits {
 		reachM := int64(typoReachM)
 		switch wide := r.gazetteer.extent(h.place) >= unknownExtentM || r.isLong(h); {
-		case wide && len(r.addresses) > 0 && !forRelative:
+		case wide && hasHouse && !forRelative:
 			reachM = postalM
 		case wide && (i == 0 || !forRelative):
 			reachM = townM

@@ -38,6 +38,8 @@ type hit struct {
 	words    int
 	// ambiguous is true if nothing tells which of several places is meant.
 	ambiguous bool
+	// respelt is true if the report has the name only by translation, or in another form.
+	respelt bool
 }
 
 var fileIndexOf = rules.Derive(func(r *rules.Rules) *placeIndex {
@@ -173,6 +175,8 @@ func (r *reading) findPlaces(pin spot, site *geo.Point) {
 		if misspelt && pinned && pin.at.Distance(r.gazetteer.At(h.place)) > reach {
 			continue
 		}
+		spelling := spellingOf(r.tokens[h.from:h.to])
+		h.respelt = !slices.ContainsFunc(names, func(n listedName) bool { return n.spelling == spelling })
 		found, i = append(found, listing{h, names}), h.to-1
 	}
 	for _, h := range r.keepToTown(found, Where{site, r.fleet}) {

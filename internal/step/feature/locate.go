@@ -120,12 +120,12 @@ func (r *reading) locate(f *Features, rep *report.Report, where Where, written p
 	if good && r.writesFromAfar(f, rep, pin, where) {
 		good, pin, r.doubt = false, spot{}, position.Far
 	}
-	if good && r.mayWriteFromAfar(f) {
-		pin.precisionM = max(pin.precisionM, townM)
-	}
 	if good {
 		// A coarse pin still rules out a place of that name that is far from it.
 		named = r.namedSpot(&pin, where)
+		if r.mayWriteFromAfar(f, pin) {
+			pin.precisionM = max(pin.precisionM, townM)
+		}
 	}
 	weak := photo
 	if !weak.usable() && pin.doubt == position.Swapped {
