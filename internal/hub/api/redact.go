@@ -19,13 +19,14 @@ func redactRanking(r ranking.Ranking) *ranking.Ranking {
 		if group.Guard != "more" && group.Guard != "unexamined" {
 			group.Guard = "withheld"
 		}
-		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Text(group.Name), Location: coarse(group.Location)}
+		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Name(group.Name), Location: coarse(group.Location)}
 	}
 	return &r
 }
 
 // redactDescription names each field that a viewer gets, so that a new one is withheld until it is added here.
 func redactDescription(d ranking.Description) ranking.Description {
+	d = redact.People(d)
 	shown := ranking.Description{
 		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen,
 		Title: redact.Text(d.Title), Place: redact.Text(d.Place), Names: redact.All(d.Names), Location: coarse(d.Location),

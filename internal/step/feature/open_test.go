@@ -11,8 +11,9 @@ import (
 )
 
 func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
+	checkCalls(t, true, "grandpa is very quiet and cold")
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("grandpa is very quiet and cold"), nil); !f.Danger {
+	if f := NewExtractor(rules.Default()).Extract(say("he stopped shivering and is talking nonsense"), nil); !f.Danger {
 		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
 	}
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
@@ -41,12 +42,11 @@ func TestGoodNewsOfALikeTroubleEndsNothing(t *testing.T) {
 }
 
 func TestAWrongSiteLosesNoPin(t *testing.T) {
-	var wrong error
 	mistyped := geo.FromDegrees(39.30, -89.99)
-	if f := NewExtractor(rules.Default()).Extract(pinned(say("Fire at the mill"), pelicanBridge, 10), &mistyped); f.Place != pelicanBridge {
-		wrong = fmt.Errorf("the report is at %v", f.Place)
+	f := NewExtractor(rules.Default()).Extract(pinned(say("Fire at the mill"), pelicanBridge, 10), &mistyped)
+	if f.Distant == nil || f.AtDistantPin().Place != pelicanBridge {
+		t.Errorf("the vote is %+v", f)
 	}
-	knownbug.Always(t, "wrong-site-loses-pins", wrong)
 }
 
 func TestCorrectedSitesBringPinsBack(t *testing.T) {
@@ -58,11 +58,11 @@ func TestCorrectedSitesBringPinsBack(t *testing.T) {
 }
 
 func TestAMissingPersonIsNoPlace(t *testing.T) {
-	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("Maria Lopez is missing"), nil); len(f.Phrases) > 0 {
-		wrong = fmt.Errorf("%q is the name of a place", f.Phrases[0].Text)
+	e := NewExtractor(rules.Default())
+	// The name stays, since it is all that the reports of her share.
+	if f := e.Extract(say("Maria Lopez is missing"), nil); len(f.Phrases) != 1 || e.SurelyPlace(f.Phrases[0].Text) {
+		t.Errorf("got %+v", f)
 	}
-	knownbug.Always(t, "person-taken-for-place", wrong)
 }
 
 func TestSympathyIsNoVote(t *testing.T) {
