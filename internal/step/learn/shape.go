@@ -55,10 +55,20 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 		return []catalog.Disc{{Centre: it.Place, RadiusM: s.sceneM}}
 	}
 	if rough := filter(g.others, func(it *item) bool { return it.Source == feature.Pin }); 2*len(rough) > g.size() && !catalog.Precise(&rough[0].Features, s.sceneM) {
-		at := measure(rough)
-		return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM))}}
+		return s.roughShape(rough)
 	}
 	return nil
+}
+
+// roughShape returns a disc as wide as the error of some coarse fixes, or nothing if that is too wide to say
+// where. Phones that share one mast's fix do not make it any better.
+func (s *sample) roughShape(rough []*item) []catalog.Disc {
+	errorM := quantile(rough, 50, func(it *item) int64 { return int64(it.PrecisionM) }) / geo.Sqrt(int64(len(piles(rough))))
+	if errorM > catalog.MaxCoarseScenes*s.sceneM {
+		return nil
+	}
+	at := measure(rough)
+	return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(max(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM), errorM))}}
 }
 
 // long reports whether g lies along a line that one disc would fit badly.

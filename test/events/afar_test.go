@@ -1,0 +1,99 @@
+package events
+
+import (
+	"fmt"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+func misplaceFleet(s *scene, east, north int64) {
+	s.load(func(r *rules.Rules) {
+		for id, site := range r.Sites {
+			r.Sites[id] = site.Move(east, north)
+		}
+	})
+}
+
+func TestWrongSitesLoseNoPins(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newScene(t, rapid.IntRange(1, 4).Draw(t, "cloudlets"))
+		misplaceFleet(s, rapid.Int64Range(-2e6, 2e6).Draw(t, "east"), rapid.Int64Range(400_000, 2e6).Draw(t, "north"))
+		witnesses := rapid.IntRange(3, 12).Draw(t, "witnesses")
+		s.say(witnesses, "Fire at the mill|big fire", within(20, at(0, 0)))
+		s.say(2, "gas leak", within(20, at(9000, 0)))
+		r := s.rank()
+		s.wantAt(s.want(r, "fire", uint64(witnesses))[0], 50, at(0, 0))
+		s.wantAt(s.want(r, "gas", 2)[0], 50, at(9000, 0))
+	})
+}
+
+func TestCorrectingWrongSitesKeepsTheEvents(t *testing.T) {
+	s := newScene(t, 2)
+	right := s.rules().Sites
+	misplaceFleet(s, 0, 1_100_000)
+	s.say(8, "Fire at the mill", within(20, at(0, 0)))
+	before := s.want(s.rank(), "fire", 8)[0]
+	s.load(func(r *rules.Rules) { r.Sites = right })
+	if after := s.want(s.rank(), "fire", 8)[0]; after.ID != before.ID {
+		t.Errorf("%s has become %s", before.ID, after.ID)
+	}
+}
+
+func TestSendersAbroadPutNoEventThere(t *testing.T) {
+	abroad := at(0, 1_500_000)
+	for name, send := range map[string]func(*scene){
+		"scattered over a city":  func(s *scene) { s.say(12, "Fire at Tarpon Market", within(30_000, abroad)) },
+		"one family":             func(s *scene) { s.say(5, "My parents are trapped at Tarpon Market", within(10, abroad)) },
+		"a hotline among locals": func(s *scene) { s.say(5, "Fire at Tarpon Market", within(10, abroad)); s.others(2, 4) },
+	} {
+		s := newScene(t, 2)
+		send(s)
+		r := s.rank()
+		if len(r.Events) == 0 {
+			t.Errorf("%s: nothing is ranked", name)
+		}
+		for _, e := range r.Events {
+			if e.Location != nil {
+				s.wantAt(e, 50_000, origin)
+			}
+		}
+	}
+}
+
+func TestFarRelativesLeaveAnEventInItsTown(t *testing.T) {
+	garza, city := at(0, 0), at(0, 70_000)
+	for _, relatives := range []int{1, 4, 20} {
+		t.Run(fmt.Sprint(relatives), func(t *testing.T) {
+			s := newScene(t, 2, listed("Garza", garza))
+			s.load(func(r *rules.Rules) { r.Sites["p1"] = city })
+			s.say(8, "We are trapped upstairs in Garza|Family stuck on the roof in Garza", unpinned)
+			s.say(relatives, "Three people trapped in Garza|My parents are trapped in Garza", within(5000, city))
+			s.wantAt(s.want(s.rank(), "rescue", uint64(8+relatives))[0], 1000, garza)
+		})
+	}
+}
+
+func TestACoarseFixIsNeverDrawnFinerThanItIs(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s, accuracyM := newScene(t, 1), rapid.Int64Range(500, 200_000).Draw(t, "accuracy")
+		lat, lon := at(30_123, 4567).Degrees()
+		villages := []string{"Garza", "Belmar", "Tamarack", "Ostrica", "Solana"}[:rapid.IntRange(1, 5).Draw(t, "villages")]
+		for _, village := range villages {
+			fix := &report.Location{Lat: lat, Lon: lon, AccuracyM: float64(accuracyM)}
+			s.save("p0", report.Report{Reporter: village, Text: "Family stuck on the roof", Place: village, Location: fix})
+		}
+		r := s.rank()
+		if len(r.Events) == 0 || accuracyM > 10_000 && len(r.Events) != len(villages) {
+			t.Errorf("%d villages give %s", len(villages), brief(r))
+		}
+		for _, e := range r.Events {
+			if e.Location != nil && e.ExtentM < accuracyM {
+				t.Errorf("%q is drawn to within %d m", e.Title, e.ExtentM)
+			}
+		}
+	})
+}
