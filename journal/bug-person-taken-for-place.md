@@ -11,3 +11,6 @@
   "Maria Lopez needs water" has the grammar of "Cedar Heights needs water", and only a list of the world's names could tell them apart.
 - **Tried and failed:** Taking the subject of "is missing" for a person, as that of "is trapped" is. The marked test then passes, but twelve people who each write
   "Maria Lopez is missing" without a pin are in no row, where they were one of twelve. A missed event is worse than a title that says "at Maria Lopez".
+- **Outcome:** The harm was that a viewer read the name, so the rule was turned round where it is shown. A viewer gets a name only if it is listed, is an address, or has a sort of
+  place that is no last name. Otherwise the title says where by the gazetteer. Commanders still read "at Maria Lopez". `api.TestAViewerReadsNoPersonsNameInAnEvent` replaces the marked test.
+  The cost is that viewers also lose the names of unlisted towns.

@@ -9,3 +9,5 @@
 - **Test:** `feature.TestAWrongSiteLosesNoPin`, marked as a known bug.
 - **Tried and failed:** Using a far pin when nothing else places the report and it speaks of no relative. That passes the marked test, but puts "fire",
   sent from abroad, abroad, which the tests of far pins forbid. It would trade a rare mistake of the operator's for a common one of senders.
+- **Outcome:** Fixed at the hub. A pin that is out of reach now travels with its vote. The step uses such pins if most of all placed reports lie in one distant region, and several senders
+  witness one scene there. Senders abroad are few or scattered, so they still place nothing. `events.TestWrongSitesLoseNoPins` and `TestSendersAbroadPutNoEventThere` replace the marked test.
