@@ -99,6 +99,9 @@ func everyGuard(Key) (counts, finer bool) { return true, true }
 type route func(Key) (counts, finer bool)
 
 func walk(keys []Key, f *feature.Features, r route) []Key {
+	if f.Distant != nil {
+		f = new(f.AtDistantPin())
+	}
 	if f.Source == feature.Pin || f.Source == feature.Gazetteer {
 		keys = r.windows(keys, f.Place, 0)
 		if f.Kind != 0 {
@@ -116,7 +119,7 @@ func walk(keys []Key, f *feature.Features, r route) []Key {
 // Guarded reports whether a report is of trouble, and has a place or a name. No
 // other can found an event, or counts under a guard.
 func Guarded(f *feature.Features) bool {
-	return f.Stance == feature.Happening && (f.Source == feature.Pin || f.Source == feature.Gazetteer || len(f.Phrases) > 0)
+	return f.Stance == feature.Happening && (f.Source == feature.Pin || f.Source == feature.Gazetteer || f.Distant != nil || len(f.Phrases) > 0)
 }
 
 // take appends a key if the report counts under it.

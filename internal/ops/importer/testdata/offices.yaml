@@ -318,4 +318,9 @@ a grade of danger:
   file: |
     text,Priority,Phone
     Flooded house,Life threatening,5045550101
+  refused: --column tags="Priority"
+a grade of danger that is no call by itself:
+  file: |
+    text,Priority,Phone
+    Flooded house,Low danger,5045550101
   refused: --column danger=
