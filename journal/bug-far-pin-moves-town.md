@@ -6,9 +6,10 @@
 - **Cause:** A pin was taken for the scene. It yielded to a name only if no cloudlet stood near it, which in a whole state is never, and not at all in an import.
   A group of coarse fixes was drawn by how far apart they lay, and shared fixes do not lie apart.
 - **Fix:** A pin says where its sender stood, and the words say where the trouble is. `feature/afar.go` decides between "writes from afar" and "stands at a
-  namesake that the gazetteer lacks". A town in the report also picks among listed namesakes. Coarse fixes are drawn as wide as their error, and not at all past 2.4 km.
+  namesake that the gazetteer lacks". A town in the report also picks among listed namesakes. Coarse fixes are drawn as wide as their error, and not at all past 8 km.
 - **Outcome:** The nine pleas are one row at Garza. The villages are five rows, each with its name and no position.
 - **Tests:** `feature.TestTheWordsOrAFarPin`, `events.TestFarRelativesLeaveAnEventInItsTown` and `TestACoarseFixIsNeverDrawnFinerThanItIs`.
 - **Wrong guesses:** The first version let any listed name outweigh a pin. "Portail Leogane" is a quarter of Port-au-Prince, far from Leogane, so a name must now
   be whole, and spelt as it is listed. Lifting the cap of 100 km on a fix's error parted the villages, and we took that for the whole fix. All five were still drawn at the mast.
+  Widening the disc that reports are matched by kept an event from following a corrected pin, which then lay inside it. So the error is kept beside the shape, and only widens what is drawn.
 - **Not checked:** The two exports in which it was found were not at hand.

@@ -73,6 +73,8 @@ type Event struct {
 	Shape []Disc `json:"shape,omitempty"`
 	Names []Name `json:"names,omitempty"`
 	Reach Reach  `json:"reach,omitzero"`
+	// ErrorM is how far off its shape may be, if that was drawn from coarse fixes.
+	ErrorM int64 `json:"error_m,omitempty"`
 	// LogScore is roughly the logarithm to base 2 of its score, from 0 to MaxLogScore. Of
 	// two events that fit a report, the heavier is the likelier.
 	LogScore int64 `json:"heft,omitempty"`

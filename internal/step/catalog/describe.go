@@ -60,7 +60,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		// Between events that a ruling merged there may be nothing, so the place is the survivor's.
 		whole := around(Outline(e.Shape[:max(len(own.Shape), 1)]).Centre, e.Shape)
 		lat, lon := whole.Centre.Degrees()
-		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
+		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, max(whole.RadiusM, own.ErrorM)
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
 		if CoversGround(e.Shape, by.settings.SceneM) {
 			d.Area = circles(e.Shape)

@@ -39,6 +39,9 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
 	}
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
+	if _, errorM := s.coarseFixes(g); len(fresh.Shape) > 0 && (e.ErrorM > 0 || slices.Equal(e.Shape, fresh.Shape)) {
+		e.ErrorM = errorM
+	}
 	e.Reach = updateReach(&e, g, may)
 	e.LogScore = updateLogScore(e.LogScore, g, may)
 	own := s.ownNames(g)

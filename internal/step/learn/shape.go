@@ -54,21 +54,24 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 	if it := listedPlace(g); it != nil {
 		return []catalog.Disc{{Centre: it.Place, RadiusM: s.sceneM}}
 	}
-	if rough := filter(g.others, func(it *item) bool { return it.Source == feature.Pin }); 2*len(rough) > g.size() && !catalog.Precise(&rough[0].Features, s.sceneM) {
-		return s.roughShape(rough)
+	if rough, errorM := s.coarseFixes(g); rough != nil && errorM <= townM {
+		at := measure(rough)
+		return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM))}}
 	}
 	return nil
 }
 
-// roughShape returns a disc as wide as the error of some coarse fixes, or nothing if that is too wide to say
-// where. Phones that share one mast's fix do not make it any better.
-func (s *sample) roughShape(rough []*item) []catalog.Disc {
-	errorM := quantile(rough, 50, func(it *item) int64 { return int64(it.PrecisionM) }) / geo.Sqrt(int64(len(piles(rough))))
-	if errorM > catalog.MaxCoarseScenes*s.sceneM {
-		return nil
+// coarseFixes returns g's coarse fixes if only they place it, and the error of their middle.
+// Phones that share one mast's fix do not make it any better.
+func (s *sample) coarseFixes(g *group) (rough []*item, errorM int64) {
+	if len(g.pins) > 0 || listedPlace(g) != nil {
+		return nil, 0
 	}
-	at := measure(rough)
-	return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(max(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM), errorM))}}
+	rough = filter(g.others, func(it *item) bool { return it.Source == feature.Pin })
+	if 2*len(rough) <= g.size() || catalog.Precise(&rough[0].Features, s.sceneM) {
+		return nil, 0
+	}
+	return rough, quantile(rough, 50, func(it *item) int64 { return int64(it.PrecisionM) }) / geo.Sqrt(int64(len(piles(rough))))
 }
 
 // long reports whether g lies along a line that one disc would fit badly.
