@@ -114,6 +114,11 @@ type reading struct {
 	Forward bool       `json:"forward,omitempty"`
 	Place   *readPlace `json:"place"`
 	Names   []string   `json:"names"`
+	// Urgency is in the points that order calls, and Why gives what it counts.
+	Urgency int      `json:"urgency,omitempty"`
+	Why     []string `json:"why,omitempty"`
+	People  int32    `json:"people,omitempty"`
+	Unread  bool     `json:"unread,omitempty"`
 }
 
 type readPlace struct {
@@ -128,6 +133,7 @@ func readingOf(s sentReport, f feature.Features, r *rules.Rules) reading {
 	out := reading{
 		ID: s.ID, Producer: s.Producer, Text: s.Text, Tags: s.Tags,
 		Kinds: f.KindNames(&r.Lexicon), Stance: f.Stance.String(), Danger: f.Danger, Names: []string{},
+		Urgency: f.Plight.Urgency(), Why: f.Plight.Reasons(), People: f.Plight.People, Unread: f.Unread,
 	}
 	if len(out.Kinds) > 0 {
 		out.Kind = out.Kinds[0]

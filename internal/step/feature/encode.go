@@ -16,12 +16,12 @@ import (
 //	a byte: Source in bits 0-1, Tagged in bit 2, whether Kinds holds more than
 //	    Kind in bit 3, the number of phrases in bits 4-6, and in bit 7 Guessed if
 //	    there is a Kind, or else PhotoOnly
-//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3, InTown in bit 4, and in bits 5 and 6 whether there is a FormerSite and a Distant
+//	if that number is 7, a byte: the true one in bits 0-2, Relayed in bit 3, InTown in bit 4, in bits 5 and 6 whether there is a FormerSite and a Distant, and Unread in bit 7
 //	for a Distant, the index of its precision and two zigzag varints
 //	for a FormerSite, two zigzag varints: it less the site, whose place it takes below
 //	a byte: Kind in bits 0-5, and in bits 6-7 Stance, or 3 for Danger
 //	if there are more kinds, their number and a byte for each
-//	if lives are at stake, a varint: People
+//	if lives are at stake, a varint for People, and the Plight
 //	a varint: Terms
 //	for Disputing, Over: a varint each for Kinds, Perils and People, a byte for Escaped, and varints for the rest
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
@@ -39,6 +39,7 @@ const (
 	inTownBit     = 1 << 4
 	movedBit      = 1 << 5
 	distantBit    = 1 << 6
+	unreadBit     = 1 << 7
 	photoOnlyBit  = 1 << 7
 	meantBit      = 1 << 7
 	kindMask      = 1<<stanceShift - 1
@@ -85,6 +86,7 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	}
 	if e.LivesAtStake(f) {
 		w.Uint(uint64(f.People))
+		encodePlight(w, f.Plight)
 	}
 	w.Uint(uint64(f.Terms))
 	if f.Stance == Disputing {
@@ -131,13 +133,16 @@ func (f *Features) rareBits() (rare byte) {
 	if f.Distant != nil {
 		rare |= distantBit
 	}
+	if f.Unread {
+		rare |= unreadBit
+	}
 	return rare
 }
 
 // decodeRareBits returns the number of phrases that comes with them.
 func decodeRareBits(r *wire.Reader, f *Features, site *geo.Point) byte {
 	rare := r.Byte()
-	f.Relayed, f.InTown = rare&relayedBit != 0, rare&inTownBit != 0
+	f.Relayed, f.InTown, f.Unread = rare&relayedBit != 0, rare&inTownBit != 0, rare&unreadBit != 0
 	if rare&distantBit != 0 && f.Source == Nowhere {
 		f.Distant = decodeDistantPin(r)
 	}
@@ -210,7 +215,7 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	}
 	e.decodeKinds(r, &f, head&moreKindsBit != 0)
 	if e.LivesAtStake(&f) {
-		f.People = People(r.UintUpTo(uint64(everyone)))
+		f.People, f.Plight = People(r.UintUpTo(uint64(everyone))), decodePlight(r)
 	}
 	f.Terms = Terms(r.Uint())
 	if f.Stance == Disputing {

@@ -118,6 +118,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)
+		f.Plight = r.readPlight(&f, inText)
 	}
 	if f.Stance == Happening {
 		f.Terms = r.termsOfReport(f.Kinds)

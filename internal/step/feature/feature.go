@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/rules"
 )
 
@@ -60,6 +61,11 @@ type Features struct {
 	Danger bool
 	// People says who is in danger, trapped, hurt or missing. It is zero in any other report.
 	People People
+	// Plight says how grave that is. It too is zero in any other report.
+	Plight plight.Plight
+	// Unread is true for a text that is mostly in words of no language that the reader knows. It
+	// votes, and may be a plea that only a person can hear.
+	Unread bool
 	// Terms are what a report of trouble speaks of. They are zero in any other.
 	Terms Terms
 	// Over is what a Disputing report says is over or untrue, and nil in any other.

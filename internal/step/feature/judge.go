@@ -73,6 +73,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !f.Danger {
 		r.hearPlea(f, &v, inText)
 	}
+	f.Unread = v.Unread && f.Stance == Happening
 	return told
 }
 

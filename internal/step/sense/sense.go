@@ -98,7 +98,9 @@ type Verdict struct {
 	// Foreign is true for a text that is mostly in words the model was not taught,
 	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
-	Kinds   Set
+	// Unread is true for the first of those.
+	Unread bool
+	Kinds  Set
 	// Foretold holds the kinds that a trouble only warns of, beside those that it reports.
 	Foretold Set
 	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
@@ -143,8 +145,8 @@ func (m *Model) Read(t *Text) Verdict {
 		}
 		m.add(s, c.Features)
 	}
-	foreign, strange := t.strangeness()
-	v := Verdict{Foreign: foreign}
+	unread, bare, strange := t.strangeness()
+	v := Verdict{Foreign: unread || bare, Unread: unread}
 	// A word that the model was not taught may name a trouble that it has never heard of.
 	whole[Chatter] -= Unit * min(strange, 2)
 	v.Scores[Trouble], v.Scores[Dispute] = stance(&whole, t.sums)
@@ -264,9 +266,9 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32)
 	}
 }
 
-// strangeness counts the unfamiliar words of t. The text is foreign if they have
-// most of its letters, names aside, or if the rest only says where.
-func (t *Text) strangeness() (foreign bool, words int32) {
+// strangeness counts the unfamiliar words of t. The text is unread if they have
+// most of its letters, names aside, and bare if the rest only says where.
+func (t *Text) strangeness() (unread, bare bool, words int32) {
 	balance, named, says := 0, false, len(t.Emoji) > 0
 	for _, token := range t.Tokens {
 		says = says || token.Asks
@@ -282,5 +284,5 @@ func (t *Text) strangeness() (foreign bool, words int32) {
 			words++
 		}
 	}
-	return balance < 0 || !says && (named || words > 0), words
+	return balance < 0, !says && (named || words > 0), words
 }

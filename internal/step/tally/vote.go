@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -78,7 +79,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		vote.Kind, vote.Kinds = 0, 0
 	}
 	if !r.Extractor.LivesAtStake(&vote.Features) {
-		vote.People = 0
+		vote.People, vote.Plight = 0, plight.Plight{}
 	}
 	if text, ok := feature.Forward(rep.Text); ok && vote.Stance == feature.Happening {
 		vote.Forward = max(text, 1)

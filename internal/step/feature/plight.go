@@ -1,0 +1,180 @@
+package feature
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"crest/internal/base/wire"
+	"crest/internal/model/plight"
+	trained "crest/internal/step/sense"
+)
+
+// signsByTopic gives the signs that the words of a topic of the model's are.
+var signsByTopic = map[string]plight.Signs{
+	"vital": plight.Dying, "dying": plight.Dying, "drown": plight.Water | plight.Dying, "breath": plight.Dying,
+	"smoke": plight.Fire, "trapped": plight.Trapped, "hurt": plight.Hurt, "sick": plight.Hurt, "life": plight.Hurt,
+	"child": plight.Frail, "frail": plight.Frail,
+}
+
+// readPlight returns how grave a report is in which lives are at stake.
+func (r *reading) readPlight(f *Features, inText int) plight.Plight {
+	p := plight.Plight{People: int32(min(r.headCount(f, inText), plight.MostPeople))}
+	k, wet := &r.sorts, false
+	for sign, kinds := range map[plight.Signs]KindSet{plight.Fire: k.fire | k.leaks, plight.Water: k.flood, plight.Trapped: k.rescue, plight.Hurt: k.medical} {
+		if f.Kinds&kinds != 0 {
+			p.Signs |= sign
+		}
+	}
+	for i := range inText {
+		_, topic := trained.Group(r.tokens[i].own.text)
+		denied := topic != "breath" && r.anyCue(max(i-2, r.clauseStart(i)), i, cueNot|cueNone)
+		if !r.isName(i) && !denied {
+			p.Signs, wet = p.Signs|signsByTopic[topic], wet || topic == "water" || topic == "flood"
+		}
+	}
+	if wet {
+		p.WaterCm = int32(min(r.waterCm(inText), plight.MostWaterCm))
+	}
+	return p
+}
+
+// waterCm returns the greatest depth that is given in a clause about water.
+func (r *reading) waterCm(inText int) (deepest int) {
+	for from, to := 0, 0; from < inText; from = to {
+		to = r.clauseEnd(from, inText)
+		depth, wet := 0, false
+		for i := from; i < to; i++ {
+			text := r.tokens[i].own.text
+			_, topic := trained.Group(text)
+			wet = wet || topic == "water" || topic == "flood" || text == "deep"
+			unit := strings.TrimLeft(text, digits) // "4ft"
+			times, _ := strconv.Atoi(strings.TrimSuffix(text, unit))
+			if unit == text && i > from {
+				times = r.countAt(i - 1)
+			}
+			depth = max(depth, min(times, plight.MostWaterCm)*trained.Length.Of(unit))
+			if reached := wet && r.anyWord(max(i-2, from), i, reaching); reached || r.after(i).own.text == "deep" {
+				depth = max(depth, trained.Depth.Of(text))
+			}
+		}
+		if wet {
+			deepest = max(deepest, depth)
+		}
+	}
+	return deepest
+}
+
+// countAt returns the number that ends at token i, unless that is a house's or a flat's.
+func (r *reading) countAt(i int) int {
+	t, before := &r.tokens[i], r.before(i)
+	if r.inHouse(i) || t.numbered || t.listed || slices.Contains(unitWords, before.own.text) {
+		return 0
+	}
+	if n, err := strconv.Atoi(t.own.text); err == nil && len(t.own.text) <= maxLooseDigits {
+		return n
+	}
+	const tens = 20
+	switch n, lead := trained.Count.Of(t.own.text), trained.Count.Of(before.own.text); {
+	case n == 0 || lead == 0:
+		return n
+	case lead >= tens:
+		return lead + n // "twenty five"
+	default:
+		return lead * n // "two hundred"
+	}
+}
+
+// headCount returns the fewest people that a report's trouble is of, or zero if it tells of nobody.
+// Those who have a noun of their own add up, and may be among a total: "five people, two of them children".
+func (r *reading) headCount(f *Features, inText int) int {
+	total, parts := 0, map[string]int{}
+	number, since := 0, 0
+	for i := range inText {
+		const reach = 3
+		t, who := &r.tokens[i], r.person(i)
+		symbol, topic := trained.Group(t.own.text)
+		if since++; since > reach || t.gap >= comma {
+			number = 0
+		}
+		switch n := r.countAt(i); {
+		case t.listed, symbol == "of":
+		case n > 0 && r.countsAll(i):
+			total = max(total, n)
+		case n > 0:
+			number, since = n, 0
+		case who != 0 && (r.after(i) != nobody && r.person(i+1) != 0 || r.onlyTells(i)):
+		case who != 0 && trained.Anyone.Of(t.own.text) > 0:
+			total, number = max(total, cmp.Or(number, fewest(who))), 0
+		case who != 0 && (number > 0 || who&somebody == 0 || len(parts) == 0): // not "my mom is disabled"
+			parts[t.own.text], number = max(parts[t.own.text], cmp.Or(number, fewest(who))), 0
+		case t.pronoun()&(party|several) != 0, topic == "trapped", topic == "hurt", topic == "missing":
+			total, number = max(total, number), 0 // "four of us", "3 trapped"
+		case t.as.sense.roles&(counted|near) != 0 || t.as.sense.kinds() != 0 || topic != "" || cueOf(t.own.text) == cueAnd:
+			number = 0 // "two days", "80 year old"
+		}
+	}
+	sum := 0
+	for _, n := range parts {
+		sum += n
+	}
+	if f.People.surelySender() && slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return t.pronoun().HasSender() }) {
+		sum = max(sum+1, fewest(f.People))
+	}
+	return max(total, sum)
+}
+
+func fewest(who People) int {
+	if who&(several|party) != 0 {
+		return 2
+	}
+	return 1
+}
+
+// countsAll reports whether the number at token i is that of a whole party: "a family of five", "we are 5".
+func (r *reading) countsAll(i int) bool {
+	before, after := r.before(i), r.after(i)
+	if before == nobody || after.as.sense.roles&counted != 0 {
+		return false
+	}
+	symbol, _ := trained.Group(before.own.text)
+	subject := r.before(i - 1)
+	return before.pronoun()&party != 0 && symbol == "we" || symbol == "is" && subject.pronoun()&party != 0 || symbol == "of" && personOf(subject.own.text)&several != 0
+}
+
+// onlyTells reports whether the person at token i is only the source of the news: "my sister says".
+func (r *reading) onlyTells(i int) bool {
+	symbol, _ := trained.Group(r.after(i).own.text)
+	return symbol == "heard"
+}
+
+// A plight travels as a byte of its signs, with a bit for each number that follows.
+const (
+	peopleBit = byte(plight.AllSigns+1) << iota
+	waterBit
+)
+
+func encodePlight(w *wire.Writer, p plight.Plight) {
+	at := len(*w)
+	if w.Byte(byte(p.Signs)); p.People > 0 {
+		(*w)[at] |= peopleBit
+		w.Uint(uint64(p.People))
+	}
+	if p.WaterCm > 0 {
+		(*w)[at] |= waterBit
+		w.Uint(uint64(p.WaterCm))
+	}
+}
+
+func decodePlight(r *wire.Reader) plight.Plight {
+	head := r.Byte()
+	p := plight.Plight{Signs: plight.Signs(head) & plight.AllSigns}
+	if head&peopleBit != 0 {
+		p.People = int32(r.UintUpTo(plight.MostPeople))
+	}
+	if head&waterBit != 0 {
+		p.WaterCm = int32(r.UintUpTo(plight.MostWaterCm))
+	}
+	return p
+}
