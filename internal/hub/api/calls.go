@@ -8,14 +8,12 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
-	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/redact"
-	"crest/internal/model/call"
-	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
@@ -46,7 +44,9 @@ type waitingCalls struct {
 
 type callsPage struct {
 	Calls   []calls.Row    `json:"calls"`
+	Gone    []string       `json:"gone,omitzero"`
 	Next    string         `json:"next,omitempty"`
+	Version uint64         `json:"version"`
 	Counts  callCounts     `json:"counts"`
 	Waiting []waitingCalls `json:"waiting"`
 }
@@ -71,7 +71,7 @@ func (s *server) callCounts(ctx context.Context) (counts callCounts, waiting []w
 func callsFailure(err error) error {
 	for cause, status := range map[error]int{
 		calls.ErrNotFound: http.StatusNotFound, calls.ErrBadPage: http.StatusBadRequest, calls.ErrMissed: http.StatusConflict, calls.ErrBehind: http.StatusServiceUnavailable,
-		calls.ErrStalePage: http.StatusBadRequest, calls.ErrNoUndo: http.StatusBadRequest,
+		calls.ErrStalePage: http.StatusBadRequest, calls.ErrNoUndo: http.StatusBadRequest, calls.ErrLostVersion: http.StatusGone,
 	} {
 		if errors.Is(err, cause) {
 			return fail(status, "%v", err)
@@ -99,34 +99,6 @@ func (s *server) withCalls(next handler) handler {
 	}
 }
 
-// callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
-func (s *server) callsQuery(r *http.Request) (q calls.Query, _ error) {
-	area, err := ranking.ParseQuery("", r.URL.Query().Get("bbox"), "")
-	switch order := r.URL.Query().Get("order"); {
-	case err != nil:
-		return q, fail(http.StatusBadRequest, "%v", err)
-	case area.Narrows() && redacted(r): // ever smaller boxes would reveal the positions that redaction blurs
-		return q, fail(http.StatusForbidden, "the calls of an area need the role %s; ask an admin for another token", access.Commander)
-	case !slices.Contains([]string{"", "newest", "oldest"}, order):
-		return q, fail(http.StatusBadRequest, "there is no order %q; use newest or oldest", order)
-	default:
-		rules, _ := s.Ledger.NewestRules()
-		q = calls.Query{Box: area.Box, Site: s.Ledger.FixedSites(), Places: rules.Gazetteer(), Oldest: order == "oldest"}
-	}
-	asked := cmp.Or(r.URL.Query().Get("state"), "open,acknowledged")
-	if asked == "all" {
-		asked = "open,acknowledged,closed"
-	}
-	for name := range strings.SplitSeq(asked, ",") {
-		var state call.State
-		if err := state.UnmarshalText([]byte(name)); err != nil {
-			return q, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
-		}
-		q.States = append(q.States, state)
-	}
-	return q, nil
-}
-
 func (s *server) getCalls(r *http.Request) (any, error) {
 	q, err := s.callsQuery(r)
 	if err != nil {
@@ -135,12 +107,10 @@ func (s *server) getCalls(r *http.Request) (any, error) {
 	if q.Limit, err = queryLimit(r, usualCalls, mostCalls); err != nil {
 		return nil, err
 	}
-	q.After, q.History = r.URL.Query().Get("after"), shortHistory
-	var page callsPage
-	page.Counts, page.Waiting = s.callCounts(r.Context())
-	page.Calls, page.Next, err = s.Calls.Page(q)
-	s.presentCalls(r, page.Calls)
-	return page, err
+	q.After = r.URL.Query().Get("after")
+	counts, waiting := s.callCounts(r.Context())
+	found, err := s.findCalls(r, q)
+	return callsPage{found.Rows, found.Gone, found.Next, versionOf(counts.Counts), counts, waiting}, err
 }
 
 func (s *server) getCall(r *http.Request) (any, error) { return s.oneCall(r) }
@@ -159,57 +129,32 @@ func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 	return &rows[0], nil
 }
 
-func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
-	var asked struct {
-		State   call.State `json:"state"`
-		By      string     `json:"by"`
-		Note    string     `json:"note"`
-		Seen    int        `json:"seen"`
-		Sender  bool       `json:"sender"`
-		SeenAll uint64     `json:"seen_all"`
-		Undo    uint64     `json:"undo"`
-	}
-	if err := readJSON(w, r, &asked); err != nil {
-		return err
-	}
-	if (asked.State == "") == (asked.Undo == 0) || len(asked.Note) > maxNoteBytes {
-		return fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, or else an "undo", and a "note" of at most %d bytes`, maxNoteBytes)
-	}
-	act := s.act(r, asked.By, asked.Note)
-	decision := call.Decision{ID: r.PathValue("id"), State: asked.State, By: act.By, Note: act.Note, Seen: asked.Seen, Sender: asked.Sender, SeenAll: asked.SeenAll, Undo: asked.Undo}
-	outcome, err := s.Calls.Rule(r.Context(), decision, act.At)
-	if err != nil {
-		return err
-	}
-	row, err := s.oneCall(r)
-	if err != nil {
-		return err
-	}
-	return writeJSON(w, http.StatusOK, struct {
-		*calls.Row
-		Outcome calls.Outcome `json:"outcome"`
-	}{row, outcome})
-}
-
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
-	known, _ := s.Ledger.Catalog()
 	rules, _ := s.Ledger.NewestRules()
-	places := rules.Gazetteer()
+	places, now := rules.Gazetteer(), s.Now()
 	for i := range rows {
 		row := &rows[i]
 		row.Relocate(places)
-		if row.Event == nil {
-			row.Event = s.eventOfCall(row)
-		} else if id, err := catalog.ParseID(*row.Event); err == nil {
-			if id, ok := known.Resolve(id); ok {
-				row.Event = new(id.String())
-			}
-		}
-		if redacted(r) {
+		if row.Event = s.presentEvent(row); redacted(r) {
 			redactCall(row)
 		}
+		row.Weigh(now)
 	}
+}
+
+// presentEvent returns the ID that a row's event has now, or nil.
+func (s *server) presentEvent(row *calls.Row) *string {
+	if row.Event == nil {
+		return s.eventOfCall(row)
+	}
+	known, _ := s.Ledger.Catalog()
+	if id, err := catalog.ParseID(*row.Event); err == nil {
+		if id, ok := known.Resolve(id); ok {
+			return new(id.String())
+		}
+	}
+	return row.Event
 }
 
 // eventOfCall matches a scene of the last hour whose calls came before its event was known.
@@ -234,6 +179,10 @@ func (s *server) eventOfCall(row *calls.Row) *string {
 }
 
 func redactCall(row *calls.Row) {
+	if mayBeHouseNumber(row) {
+		row.People = 0
+	}
+	row.Owner = redact.Text(row.Owner)
 	row.Message, row.Decision = redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
 	row.LatestText, row.SameSender, row.SenderCalls = redact.Message(row.LatestText, row.Contacts...), nil, nil
 	for i, past := range row.History {
@@ -241,6 +190,15 @@ func redactCall(row *calls.Row) {
 			row.History[i].Message = new(redactMessage(*past.Message, row.Contacts))
 		}
 	}
+}
+
+// mayBeHouseNumber reports whether a row's count of people is a number that redaction hides.
+func mayBeHouseNumber(row *calls.Row) bool {
+	people := strconv.Itoa(int(row.People))
+	hides := func(text string) bool {
+		return strings.Contains(text, people) && !strings.Contains(redact.Text(text), people)
+	}
+	return row.People > 0 && (hides(row.Text) || slices.ContainsFunc(row.History, func(p calls.Past) bool { return p.Message != nil && hides(p.Text) }))
 }
 
 // redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
@@ -259,6 +217,8 @@ func redactDecision(d *calls.Decision) *calls.Decision {
 		return nil
 	}
 	shown := &calls.Decision{State: d.State}
-	shown.By, shown.At = redact.Text(d.By), d.At
+	if shown.By, shown.At = redact.Text(d.By), d.At; d.Owner != nil {
+		shown.Owner = new(redact.Text(*d.Owner))
+	}
 	return shown
 }

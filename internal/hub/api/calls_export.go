@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"crest/internal/hub/calls"
@@ -20,7 +21,7 @@ type callsFormat struct {
 var (
 	callsCSV = callsFormat{
 		ending: "csv", contentType: csvType, row: callLine,
-		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows\n",
+		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner\n",
 	}
 	callsGeoJSON = callsFormat{
 		ending: "geojson", contentType: "application/geo+json", row: callFeature,
@@ -34,7 +35,9 @@ func (s *server) exportCalls(f callsFormat) handler {
 		if err != nil {
 			return err
 		}
-		q.Limit, q.History = mostCalls, shortHistory
+		q.Limit = mostCalls
+		counts, _ := s.Calls.Counts()
+		w.Header().Set("Crest-Calls-Version", strconv.FormatUint(versionOf(counts), 10))
 		var out bytes.Buffer
 		if r.URL.Query().Has("download") {
 			w.Header().Set("Content-Disposition", `attachment; filename="crest-calls.`+f.ending+`"`)
@@ -48,8 +51,11 @@ func (s *server) exportCalls(f callsFormat) handler {
 				if counts, _ := s.Calls.Counts(); counts.Partial { // a file has no way to say so
 					return nil, calls.ErrBehind
 				}
-				rows, next, err := s.Calls.Page(q)
-				s.presentCalls(r, rows)
+				found, err := s.findCalls(r, q)
+				rows := found.Rows
+				for _, id := range found.Gone {
+					rows = append(rows, calls.Row{ID: id, State: "gone"})
+				}
 				for i := 0; i < len(rows) && err == nil; i++ {
 					var row []byte
 					row, err = f.row(&rows[i])
@@ -57,7 +63,7 @@ func (s *server) exportCalls(f callsFormat) handler {
 					out.Write(row)
 					between = f.between
 				}
-				q.After = next
+				q.After = found.Next
 				return newBody(nil), err
 			})
 			if err != nil && first {
@@ -90,7 +96,15 @@ func callLine(row *calls.Row) ([]byte, error) {
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
+		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner),
 	}})
+}
+
+func unlessZero(n int32) string {
+	if n == 0 {
+		return ""
+	}
+	return strconv.Itoa(int(n))
 }
 
 // callFeature has a null geometry for a call without a place.

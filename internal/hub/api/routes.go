@@ -47,6 +47,7 @@ func (s *server) routes() []route {
 		{get, "/v1/openapi.yaml", access.Viewer, getOpenAPI},
 		{get, "/metrics", access.Viewer, s.getMetrics},
 
+		{post, "/v1/calls", access.Commander, s.withCalls(s.postCalls)},
 		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
 		{get, "/v1/events/{id}/reports", access.Commander, s.getEventReports},
 		{get, "/v1/steps", access.Commander, s.getSteps},
@@ -81,9 +82,9 @@ func (s *server) routes() []route {
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
 	"GET /v1/search":              {"q"},
-	"GET /v1/calls":               {"state", "bbox", "order", "after", "limit"},
-	"GET /v1/calls.csv":           {"state", "bbox", "order", "download"},
-	"GET /v1/calls.geojson":       {"state", "bbox", "order", "download"},
+	"GET /v1/calls":               append([]string{"after", "limit"}, callFilters...),
+	"GET /v1/calls.csv":           append([]string{"download"}, callFilters...),
+	"GET /v1/calls.geojson":       append([]string{"download"}, callFilters...),
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},
 	"GET /v1/events":              {"since"},

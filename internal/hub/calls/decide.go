@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -106,6 +107,9 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 		if err := x.check(d); err != nil {
 			return err
 		}
+		if onlyOwner := d.State == "" && d.Undo == 0; onlyOwner { // it must not undo what overtakes it
+			d.Seen = named.Version
+		}
 		if d.Effect, left = x.effectOf(d, max(rand.Uint64(), 1), at); len(d.Covers) == 0 && left > 0 {
 			return ErrMissed
 		}
@@ -173,6 +177,7 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 		left = x.coverSender(&e, d, named)
 	default:
 		x.cover(&e, named, d.State)
+		left = x.coverAlso(&e, d)
 	}
 	if e.Order = max(milliOf(at), e.After+1); d.Seen == 0 && d.Undo == 0 {
 		e.After = e.Order // its maker means it, whatever was decided before
@@ -180,8 +185,9 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 	return e, left
 }
 
-// cover adds all of a row's messages to an effect.
+// cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, r *row, state call.State) {
+	state = cmp.Or(state, r.State())
 	i := slices.IndexFunc(e.Covers, func(c call.Cover) bool { return c.State == state })
 	if i < 0 {
 		i, e.Covers = len(e.Covers), append(e.Covers, call.Cover{State: state})
@@ -240,7 +246,7 @@ func (s *sorter) decide(e *call.Entry) {
 func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		s.putJSON(key(decisionsTable, d.Key), access.Act{By: d.By, Note: d.Note, At: d.At})
+		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner})
 		if v.Missed = refused; !refused {
 			v.Changed = s.mark(&d.Effect)
 		}

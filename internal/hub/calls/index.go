@@ -33,7 +33,10 @@ const (
 	leadsTable   = 'G' // sign: the first of those
 	idsTable     = 'n' // hash of a row's ID: the item that bears it
 	linesTable   = 'l' // line, turn, hash of ID: a row and its position, in the order of the board
-	movesTable   = 'o' // n: the key that the nth row to move had in its line
+	movesTable   = 'o' // n: the standing that the nth row to move had
+	urgentTable  = 'p' // line, points and time, hash of ID: the turn of a row that is not closed
+	changedTable = 'v' // Counts.Version: the ID of the row whose last change that was, or whose end
+	sievesTable  = 'x' // some turns: a filter of their rows' words
 
 	outcomesTable = 'e' // entry: what its decision did
 	changesTable  = 'u' // entry, row: the state that its decision replaced

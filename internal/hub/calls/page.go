@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"time"
 
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
@@ -16,6 +17,9 @@ import (
 
 // mostScanned ends a page early, so that an area with few calls costs the hub no more than a tenth of a second.
 const mostScanned = 300_000
+
+// scansPerRow is what it costs to read a whole row in vain.
+const scansPerRow = 300
 
 // The lines of the board, in order. Each has its newest first.
 const (
@@ -28,7 +32,7 @@ const (
 // lineStates gives the state of each line's rows.
 var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Closed}
 
-var lineKeyBytes = len(key(linesTable, 0, 0, 0))
+var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
 func (r *row) line() uint64 {
 	switch state := r.State(); {
@@ -42,7 +46,19 @@ func (r *row) line() uint64 {
 	return openLine
 }
 
-func (r *row) lineKey() []byte { return key(linesTable, r.line(), ^r.Turn, hashOf(r.ID)) }
+func (r *row) lineKey() []byte { return r.standing().lineKey() }
+
+func (s standing) lineKey() []byte { return key(linesTable, s.Line, ^s.Turn, s.ID) }
+
+// Order is that of the rows within a line.
+type Order int
+
+// Oldest puts those first that have waited longest. Urgent lists closed rows as Newest does.
+const (
+	Newest Order = iota
+	Oldest
+	Urgent
+)
 
 // Query chooses a page of rows.
 type Query struct {
@@ -52,8 +68,15 @@ type Query struct {
 	Site func(producer string) *geo.Point
 	// Places, unless nil, says where listed places are now.
 	Places *rules.Gazetteer
-	// Oldest puts those first that have waited longest.
-	Oldest bool
+	Search Search
+	Kind   string
+	// InEvent, unless nil, keeps the rows that may be of an event, by the one that their cloudlet gave, or 0, and their position, or nil.
+	InEvent func(event uint64, at *geo.Point) bool
+	// Also, unless nil, has the last word on each row that is left.
+	Also  func(*Row) bool
+	Order Order
+	// Now is when the waits of a first page end.
+	Now time.Time
 	// After is the last page's next.
 	After string
 	Limit int
@@ -67,10 +90,29 @@ func (q *Query) lists(lineKey []byte) bool {
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])
 }
 
+func (q *Query) narrows() bool {
+	return q.Box != ranking.Box{} || len(q.Search) > 0 || q.Kind != "" || q.InEvent != nil
+}
+
+func (q *Query) keeps(l *listing) bool {
+	switch {
+	case q.Kind != "" && l.Kind != q.Kind, !q.Search.finds(l.Words):
+		return false
+	case q.Box != ranking.Box{} && !inBox(q.Box, q.positionOf(l)):
+		return false
+	case q.InEvent == nil:
+		return true
+	case l.Placed:
+		return q.InEvent(l.Event, relocate(q.Places, l.Listed, l.At))
+	}
+	return q.InEvent(l.Event, nil)
+}
+
+func (q *Query) goesByUrgency(line uint64) bool { return q.Order == Urgent && line != closedLine }
+
 // compare orders two keys as the query lists them.
 func (q *Query) compare(a, b []byte) int {
-	const linePart = 9
-	if q.Oldest && bytes.Equal(a[:linePart], b[:linePart]) {
+	if q.Order == Oldest && bytes.Equal(a[:linePart], b[:linePart]) {
 		return bytes.Compare(b, a)
 	}
 	return bytes.Compare(a, b)
@@ -81,50 +123,55 @@ func (q *Query) compare(a, b []byte) int {
 type bookmark struct {
 	// from is a key in a line, or nil for the first page.
 	from []byte
-	// moves is how many there had been when the listing began.
-	moves uint64
+	// moves is how many there had been when the listing began, at the Unix millisecond began.
+	moves, began uint64
 	// partial is 1 if the index was, since that one has other turns.
 	partial byte
 }
 
 func (b bookmark) String() string {
-	return hex.EncodeToString(append(binary.BigEndian.AppendUint64(slices.Clone(b.from), b.moves), b.partial))
+	return hex.EncodeToString(slices.Concat(b.from, key(b.partial, b.moves, b.began)))
 }
 
-func (x index) bookmark(after string) (bookmark, error) {
+func (x index) bookmark(q *Query) (bookmark, error) {
 	var at head
 	x.getJSON(key(headTable), &at)
-	now := bookmark{moves: at.Moves}
+	now := bookmark{moves: at.Moves, began: milliOf(q.Now)}
 	if at.Counts.Partial {
 		now.partial = 1
 	}
-	if after == "" {
+	if q.After == "" {
 		return now, nil
 	}
-	data, err := hex.DecodeString(after)
-	if err != nil || len(data) != lineKeyBytes+9 || data[0] != linesTable {
+	data, err := hex.DecodeString(q.After)
+	if err != nil || len(data) != lineKeyBytes+len(key(0, 0, 0)) || data[0] != linesTable {
 		return now, ErrBadPage
 	}
-	b := bookmark{data[:lineKeyBytes], binary.BigEndian.Uint64(data[lineKeyBytes:]), data[len(data)-1]}
+	b := bookmark{data[:lineKeyBytes], binary.BigEndian.Uint64(data[lineKeyBytes+1:]), lastNumber(data), data[lineKeyBytes]}
 	if b.partial != now.partial || now.moves > b.moves && now.moves-b.moves > mostScanned {
 		return now, ErrStalePage
 	}
 	return b, nil
 }
 
-func (s *sorter) noteMove(was []byte) {
+func (s *sorter) noteMove(was standing) {
 	s.head.Moves++
-	s.put(key(movesTable, s.head.Moves), was)
+	s.put(key(movesTable, s.head.Moves), encode(was.code))
 }
 
-// slot is a row's place in a listing. Its listing is nil if the row has moved from there.
+// slot is a row's place in a listing. If its listing is nil, the row must be looked up by its ID.
 type slot struct{ key, listing []byte }
 
 // moved returns the hashed IDs of the rows that have left the query's lines, or moved in them, and the slots that are still to come for them.
 func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
 	ids = map[uint64]bool{}
 	for moves := range x.scan(key(movesTable), key(movesTable, b.moves+1), false) {
-		was := slices.Clone(moves.Value())
+		var s standing
+		decode(moves.Value(), s.code)
+		was := s.lineKey()
+		if q.goesByUrgency(s.Line) {
+			was = s.keyAt(b.began)
+		}
 		if ids[lastNumber(was)] || !q.lists(was) {
 			continue
 		}
@@ -149,13 +196,17 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 			if !bytes.HasPrefix(start, prefix) {
 				start = nil
 			}
-			for lines := range x.scan(prefix, start, q.Oldest) {
-				for ; len(former) > 0 && q.compare(former[0].key, lines.Key()) <= 0; former = former[1:] {
+			inLine := x.byTurn(q, uint64(line), start)
+			if q.goesByUrgency(uint64(line)) {
+				inLine = x.byUrgency(q, uint64(line), b.began, start)
+			}
+			for at := range inLine {
+				for ; len(former) > 0 && q.compare(former[0].key, at.key) <= 0; former = former[1:] {
 					if !yield(former[0]) {
 						return
 					}
 				}
-				if !moved[lastNumber(lines.Key())] && !yield(slot{lines.Key(), lines.Value()}) {
+				if !moved[lastNumber(at.key)] && !yield(at) {
 					return
 				}
 			}
@@ -166,26 +217,33 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 
 // Page returns some rows, and what to ask for next, or "". Open rows come first, those of floods last, and by default the newest first within each.
 func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
-	err := r.view(func(x index) error {
-		rows, next = []Row{}, ""
-		seen := 0
-		b, err := x.bookmark(q.After)
-		if err != nil {
-			return err
-		}
-		for at := range x.slots(&q, b) {
-			if seen++; len(rows) == q.Limit || seen > mostScanned {
-				b.from = at.key
-				next = b.String()
-				break
-			}
-			if listed, there := x.listingAt(at, &q); there && (q.Box == ranking.Box{} || inBox(q.Box, q.positionOf(&listed))) {
-				rows = append(rows, x.present(x.row(listed.Row), math.MaxInt, q.History))
-			}
-		}
-		return nil
+	err := r.view(func(x index) (err error) {
+		rows, next, err = x.page(&q)
+		return err
 	})
 	return rows, next, err
+}
+
+func (x index) page(q *Query) (rows []Row, next string, _ error) {
+	b, err := x.bookmark(q)
+	if err != nil {
+		return nil, "", err
+	}
+	rows, work := []Row{}, 0
+	for at := range x.slots(q, b) {
+		if work++; len(rows) == q.Limit || work > mostScanned {
+			b.from = at.key
+			return rows, b.String(), nil
+		}
+		if listed, there := x.listingAt(at, q); !there || !q.keeps(&listed) {
+			continue
+		} else if shown := x.present(x.row(listed.Row), math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
+			rows = append(rows, shown)
+		} else {
+			work += scansPerRow
+		}
+	}
+	return rows, "", nil
 }
 
 // listingAt reports false for a row that has moved, and is now in none of the query's lines.

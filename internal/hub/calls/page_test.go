@@ -27,8 +27,8 @@ func TestPagesHoldEachRowOnceWhileRowsMove(t *testing.T) {
 	for n := range households {
 		d.deliver(d.from(fmt.Sprint(n), 0, func(c *call.Call) { c.Flood = n%3 == 0 }))
 	}
-	for round := range 8 {
-		q := Query{States: []call.State{call.Open, call.Acknowledged, call.Closed}[:2+round/2%2], Oldest: round%2 == 1, Limit: 1 + dice.IntN(5)}
+	for round := range 12 {
+		q := Query{States: []call.State{call.Open, call.Acknowledged, call.Closed}[:2+round/2%2], Order: max(Order(round%2), Order(round/8)*Urgent), Limit: 1 + dice.IntN(5)}
 		owed, listed := map[string]bool{}, map[string]int{}
 		for _, row := range d.rows() {
 			owed[row.ID] = slices.Contains(q.States, row.State)
@@ -42,7 +42,7 @@ func TestPagesHoldEachRowOnceWhileRowsMove(t *testing.T) {
 			for range 3 {
 				n, state := dice.IntN(households), []call.State{call.Open, call.Acknowledged, call.Closed, "", ""}[dice.IntN(5)]
 				if state == "" {
-					d.deliver(d.from(fmt.Sprint(n), 0))
+					d.deliver(d.from(fmt.Sprint(n), 0, func(c *call.Call) { c.Plight.People = int32(c.Seq / 4) }))
 					continue
 				}
 				check(d.rule(n+1, call.Decision{State: state}))

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/hub/access"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/model/scene"
@@ -40,6 +40,16 @@ type Row struct {
 	Cleared  int  `json:"cleared"`
 	AllClear bool `json:"all_clear"`
 	Flood    bool `json:"flood"`
+	// Urgency orders the rows for triage, and Reasons say what makes it so high. Weigh sets them.
+	Urgency int      `json:"urgency"`
+	Reasons []string `json:"reasons"`
+	// People and WaterCm are the most that any of its messages gives.
+	People  int32 `json:"people,omitempty"`
+	WaterCm int32 `json:"water_cm,omitempty"`
+	// HasPhotos means that a message came with some. Others may have been added since.
+	HasPhotos bool `json:"has_photos,omitempty"`
+	// Owner has the call, or is "".
+	Owner string `json:"owner"`
 	// LatestText is the newest that anyone has said, unless that is Text.
 	LatestText string `json:"latest_text"`
 	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
@@ -59,6 +69,9 @@ type Row struct {
 	History []Past `json:"history"`
 
 	listed string
+	points int
+	signs  plight.Signs
+	ticked bool
 }
 
 // Relocate moves a row whose position was looked up in an earlier gazetteer.
@@ -117,7 +130,7 @@ type Past struct {
 // Decision says who set a state.
 type Decision struct {
 	State call.State `json:"state"`
-	access.Act
+	authored
 }
 
 // Row returns one row, with up to limit items of its history, from the version `through` back.
@@ -173,8 +186,9 @@ func (x index) present(r *row, through, limit int) Row {
 	heading := r.Shown(q.quote)
 	shown := Row{
 		ID: r.ID, State: r.State(), Message: *messageOf(&heading), Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
-		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.Cleared >= r.Reporters, Flood: r.Flood(),
+		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
+		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, Owner: r.Owner, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked,
 	}
 	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
 		shown.LatestText = q.quote(r.Latest).Text
@@ -231,7 +245,7 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 
 func (x index) decision(d scene.Decided) *Decision {
 	made := &Decision{State: d.State}
-	x.getJSON(key(decisionsTable, d.Key), &made.Act)
+	x.getJSON(key(decisionsTable, d.Key), &made.authored)
 	return made
 }
 

@@ -6,6 +6,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/scene"
 )
 
@@ -47,8 +48,14 @@ type row struct {
 	// must have seen: a message or a reopening. Ended is that of the last close.
 	Version, Alarmed, Ended int
 	// Retold, unless 0, is the Unix millisecond of a restore that it began before, and has had news since.
-	Retold  uint64
-	listing listing
+	Retold uint64
+	// Changed is the Counts.Version of its last change.
+	Changed uint64
+	// These sum up the messages that stand.
+	Plight            plight.Plight
+	Ticked, HasPhotos bool
+	Owner             string
+	listing           listing
 }
 
 func (r *row) number() uint64 { return r.listing.Row }
@@ -64,6 +71,11 @@ type listing struct {
 	Placed bool
 	At     geo.Point
 	Listed string
+	Kind   string
+	Words  wordSet
+	// Since is the Unix millisecond of its first call.
+	Event, Since uint64
+	Points       int
 }
 
 // label is where an ID leads.
@@ -285,12 +297,19 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Parts, &r.Items, &r.Calls, &r.Reporters, &r.Cleared, &r.Crowds, &r.Floods)
 	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended)
 	list(c, &r.Decisions, codeDecided)
+	numbers(c, &r.Changed)
+	numbers(c, &r.Plight.Signs)
+	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
+	flags(c, &r.Ticked, &r.HasPhotos)
+	texts(c, &r.Owner)
 	r.listing.code(c)
 }
 
 func (l *listing) code(c coder) {
-	numbers(c, &l.Row)
-	texts(c, &l.Producer, &l.Listed)
+	numbers(c, &l.Row, &l.Event, &l.Since)
+	numbers(c, &l.Points)
+	texts(c, &l.Words)
+	texts(c, &l.Producer, &l.Listed, &l.Kind)
 	flags(c, &l.Placed)
 	numbers(c, &l.At.Lat, &l.At.Lon)
 }

@@ -1,7 +1,6 @@
 package calls
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -85,13 +84,15 @@ func (ed *editor) finish() []*edit {
 		ed.head.Counts.Version += uint64(max(len(e.fresh), 1))
 		if e.Parts == 0 {
 			ed.put(key(rowsTable, e.number()), nil)
+			ed.noteChange(e)
 		} else {
 			ed.save(e)
 		}
-		if e.was != nil && (e.Parts == 0 || !bytes.Equal(e.was.lineKey(), e.lineKey())) {
-			ed.noteMove(e.was.lineKey())
+		if e.was != nil && (e.Parts == 0 || e.was.standing() != e.standing()) {
+			ed.noteMove(e.was.standing())
 		}
 	}
+	ed.addToSieves(edits)
 	return edits
 }
 
@@ -121,7 +122,7 @@ func (ed *editor) addUp(e *edit) {
 	ed.writeHistory(e)
 	e.news = slices.ContainsFunc(e.fresh, func(it scene.Item) bool { return !wasSaid[it.Words] })
 	if e.was != nil {
-		ed.put(e.was.lineKey(), nil)
+		ed.unlist(e.was)
 		ed.head.Counts.add(e.was, -1)
 	}
 }
@@ -177,7 +178,7 @@ func (ed *editor) save(e *edit) {
 	e.Show(history, ed.partOf)
 	first, heading := ed.message(e.First), e.Shown(ed.reading)
 	e.Sender = call.SenderKey(first.Reporter)
-	e.listing = listing{e.number(), first.Home(), heading.PrecisionM > 0, heading.At, heading.Listed}
+	e.listing = listing{Row: e.number(), Producer: first.Home(), Placed: heading.PrecisionM > 0, At: heading.At, Listed: heading.Listed}
 	e.Version += len(e.fresh) + e.freshDecisions()
 	renamed := e.ID == ""
 	if renamed {
@@ -187,8 +188,10 @@ func (ed *editor) save(e *edit) {
 	if restored := ed.head.Restored; e.Raised == ed.head.Counts.Version && e.Version > 1 && first.Received.Before(restored) {
 		e.Retold = uint64(restored.UnixMilli())
 	}
+	ed.triage(e, &heading, history(false))
+	ed.noteChange(e)
 	ed.put(key(rowsTable, e.number()), encode(e.code))
-	ed.put(e.lineKey(), encode(e.listing.code))
+	ed.list(e.row)
 	ed.head.Counts.add(e.row, 1)
 }
 

@@ -22,8 +22,24 @@ type Decision struct {
 	SeenAll uint64 `json:"seen_all,omitempty"`
 	// Undo, in place of a State, names the entry of an earlier decision on ID. Each row that it changed gets its state back.
 	Undo uint64 `json:"undo,omitempty"`
+	// Owner, unless nil, gets the rows, or nobody does if it is "". It needs no State.
+	Owner *string `json:"owner,omitempty"`
+	// Also extends it to other rows, each unless it has news.
+	Also []Sight `json:"-"`
 
 	Effect
+}
+
+// Sight is a row, and the version of it that a commander saw.
+type Sight struct {
+	ID   string `json:"id"`
+	Seen int    `json:"seen"`
+}
+
+// On returns the same decision on another row.
+func (d Decision) On(row Sight) *Decision {
+	d.ID, d.Seen = row.ID, row.Seen
+	return &d
 }
 
 // Effect is what a decision does. The node that takes the decision works it out. It names no row, version or entry,

@@ -1,0 +1,95 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+)
+
+const maxOwnerBytes = 100
+
+// callVerdict is what any decision on calls says.
+type callVerdict struct {
+	State call.State `json:"state"`
+	Owner *string    `json:"owner"`
+	By    string     `json:"by"`
+	Note  string     `json:"note"`
+}
+
+func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.Decision, time.Time, error) {
+	if v.Owner != nil {
+		v.Owner = new(strings.TrimSpace(*v.Owner))
+	}
+	act := s.act(r, v.By, v.Note)
+	d := call.Decision{State: v.State, Owner: v.Owner, By: act.By, Note: act.Note, Undo: undo}
+	switch decides := v.State != "" || v.Owner != nil; {
+	case decides == (undo != 0):
+		return d, act.At, fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", or both; or else an "undo"`)
+	case len(v.Note) > maxNoteBytes, v.Owner != nil && len(*v.Owner) > maxOwnerBytes:
+		return d, act.At, fail(http.StatusBadRequest, `give a "note" of at most %d bytes, and an "owner" of at most %d`, maxNoteBytes, maxOwnerBytes)
+	}
+	return d, act.At, nil
+}
+
+func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		callVerdict
+		Seen    int    `json:"seen"`
+		Sender  bool   `json:"sender"`
+		SeenAll uint64 `json:"seen_all"`
+		Undo    uint64 `json:"undo"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	d, at, err := s.decisionOf(r, asked.callVerdict, asked.Undo)
+	if err != nil {
+		return err
+	}
+	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, asked.SeenAll
+	outcome, err := s.Calls.Rule(r.Context(), d, at)
+	if err != nil {
+		return err
+	}
+	row, err := s.oneCall(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, struct {
+		*calls.Row
+		Outcome calls.Outcome `json:"outcome"`
+	}{row, outcome})
+}
+
+// postCalls takes no filter in place of its list, so that it can close no household that its maker has not seen.
+func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		callVerdict
+		Calls []call.Sight `json:"calls"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	named := map[string]bool{}
+	isFaulty := func(row call.Sight) bool {
+		twice := named[row.ID]
+		named[row.ID] = true
+		return twice || row.Seen < 1
+	}
+	if len(asked.Calls) == 0 || len(asked.Calls) > mostCalls || slices.ContainsFunc(asked.Calls, isFaulty) {
+		return fail(http.StatusBadRequest, `give 1 to %d different "calls", each with its "id", and the version that you have "seen"`, mostCalls)
+	}
+	d, at, err := s.decisionOf(r, asked.callVerdict, 0)
+	if err != nil {
+		return err
+	}
+	coverage, err := s.Calls.RuleOnAll(r.Context(), d, asked.Calls, at)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, coverage)
+}

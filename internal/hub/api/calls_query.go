@@ -1,0 +1,139 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+
+	"crest/internal/hub/access"
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// callFilters are the parameters that choose calls, in any format.
+var callFilters = []string{"state", "q", "kind", "event", "bbox", "since", "order"}
+
+var callOrders = map[string]calls.Order{"": calls.Newest, "newest": calls.Newest, "oldest": calls.Oldest, "urgent": calls.Urgent}
+
+type callsQuery struct {
+	calls.Query
+	// since, unless nil, asks only for what has changed after that version.
+	since *uint64
+}
+
+// callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
+func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
+	asked := r.URL.Query()
+	area, err := ranking.ParseQuery("", asked.Get("bbox"), "")
+	text := strings.TrimSpace(asked.Get("q"))
+	order, isOrder := callOrders[asked.Get("order")]
+	newest, _ := s.Ledger.NewestRules()
+	q.Query = calls.Query{
+		Box: area.Box, Site: s.Ledger.FixedSites(), Places: newest.Gazetteer(), Kind: asked.Get("kind"), Order: order, Now: s.Now(), History: shortHistory,
+	}
+	if len(text) <= maxSearchBytes {
+		q.Search = calls.NewSearch(text)
+	}
+	switch {
+	case err != nil:
+		return q, fail(http.StatusBadRequest, "%v", err)
+	case (area.Narrows() || text != "") && redacted(r): // ever smaller boxes, or guessed words, would reveal what redaction hides
+		return q, fail(http.StatusForbidden, "the calls of an area or a search need the role %s; ask an admin for another token", access.Commander)
+	case !isOrder:
+		return q, fail(http.StatusBadRequest, "there is no order %q; use urgent, newest or oldest", asked.Get("order"))
+	case text != "" && len(q.Search) == 0:
+		return q, fail(http.StatusBadRequest, "give a word or a number to search for, in at most %d bytes", maxSearchBytes)
+	case q.Kind != "" && !slices.Contains(kindNames(newest), q.Kind):
+		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
+	}
+	states := "open,acknowledged"
+	if asked.Get("since") != "" { // a closing is a change too
+		states, q.since = "all", new(uint64)
+		if *q.since, err = queryNumber(r, "since"); err != nil {
+			return q, err
+		}
+	}
+	if q.States, err = statesOf(cmp.Or(asked.Get("state"), states)); err == nil && asked.Get("event") != "" {
+		err = s.keepEvent(&q.Query, asked.Get("event"))
+	}
+	return q, err
+}
+
+func kindNames(r *rules.Rules) (names []string) {
+	for _, kind := range r.Lexicon.Kinds {
+		names = append(names, kind.Name)
+	}
+	return names
+}
+
+func statesOf(names string) (states []call.State, _ error) {
+	if names == "all" {
+		names = "open,acknowledged,closed"
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		var state call.State
+		if err := state.UnmarshalText([]byte(name)); err != nil {
+			return nil, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+// keepEvent narrows a query to the rows that are shown with an event. A call that came before its event
+// was known must be matched now, which is slow, so that is done only within beyondEdgeM of the event.
+func (s *server) keepEvent(q *calls.Query, name string) error {
+	const beyondEdgeM = 20_000
+	known, rules := s.Ledger.Catalog()
+	id, err := catalog.ParseID(strings.ToUpper(strings.TrimSpace(name)))
+	if err != nil {
+		return fail(http.StatusBadRequest, "%q is no ID of an event; give one such as E-142", name)
+	}
+	present := func(id catalog.ID) catalog.ID {
+		if now, ok := known.Resolve(id); ok {
+			return now
+		}
+		return id
+	}
+	id = present(id)
+	event, isKnown := known.Describer(rules).Describe(id)
+	q.InEvent = func(given uint64, at *geo.Point) bool {
+		switch {
+		case given != 0:
+			return present(catalog.ID(given)) == id
+		case at == nil || event.Location == nil:
+			return isKnown
+		}
+		return at.Distance(geo.FromDegrees(event.Location.Lat, event.Location.Lon)) <= event.ExtentM+beyondEdgeM
+	}
+	q.Also = func(row *calls.Row) bool {
+		row.Relocate(q.Places)
+		row.Event = s.presentEvent(row)
+		return row.Event != nil && *row.Event == id.String()
+	}
+	return nil
+}
+
+// findCalls returns a page of rows as a request's holder may see them.
+func (s *server) findCalls(r *http.Request, q callsQuery) (found calls.Changes, err error) {
+	if q.since != nil {
+		found, err = s.Calls.Since(*q.since, q.Query)
+	} else {
+		found.Rows, found.Next, err = s.Calls.Page(q.Query)
+	}
+	s.presentCalls(r, found.Rows)
+	return found, err
+}
+
+// versionOf returns the "since" that gives all that a list lacks. The counts must be read before the list.
+func versionOf(counts calls.Counts) uint64 {
+	if counts.Partial {
+		return 0
+	}
+	return counts.Version
+}

@@ -1,0 +1,82 @@
+package calls
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"crest/internal/model/call"
+	"crest/internal/model/scene"
+)
+
+// Coverage is what a decision on several rows did.
+type Coverage struct {
+	Outcome
+	// Covered has the IDs of the rows that now stand as decided. The first is the one to undo it on.
+	Covered []string `json:"covered"`
+	// Spared has those that had a message or a decision which its maker did not see.
+	Spared []string `json:"spared"`
+}
+
+// RuleOnAll makes one decision on each of some rows that is still as its maker saw it. The error is ErrMissed if none is.
+func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.Sight, at time.Time) (c Coverage, err error) {
+	// Its maker may have read another hub, and this one has all of that once it has an entry of its own.
+	if _, err := r.commit(ctx, &call.Entry{At: at.UTC()}); err != nil {
+		return c, err
+	}
+	var unchanged []call.Sight
+	err = r.viewWhole(ctx, func(x index) error {
+		unchanged = slices.DeleteFunc(slices.Clone(rows), func(seen call.Sight) bool {
+			one := d.On(seen)
+			return x.check(one) != nil || r.mayBeOfLostHistory(x.rowByID(hashOf(seen.ID)), one)
+		})
+		return nil
+	})
+	if err != nil {
+		return c, err
+	} else if len(unchanged) == 0 {
+		return c, ErrMissed
+	}
+	d = *d.On(unchanged[0])
+	d.Also = unchanged[1:]
+	if c.Outcome, err = r.Rule(ctx, d, at); err != nil {
+		return c, err
+	}
+	err = r.viewWhole(ctx, func(x index) error {
+		e, err := r.journal.CallEntry(c.Undo)
+		if err == nil {
+			c.Covered, c.Spared = x.coverage(e.Decision, rows)
+		}
+		return err
+	})
+	c.Left = len(c.Spared)
+	return c, err
+}
+
+func (x index) coverage(d *call.Decision, rows []call.Sight) (covered, spared []string) {
+	covered, spared = []string{d.ID}, []string{}
+	for _, seen := range rows {
+		r := x.rowByID(hashOf(seen.ID))
+		named := r != nil && r.ID == seen.ID && slices.ContainsFunc(r.Decisions, func(on scene.Decided) bool { return on.Key == d.Key })
+		switch {
+		case seen.ID == d.ID:
+		case named && (d.State == "" || r.State() == d.State):
+			covered = append(covered, seen.ID)
+		default:
+			spared = append(spared, seen.ID)
+		}
+	}
+	return covered, spared
+}
+
+// coverAlso adds a decision's further rows to its effect, and counts those that it leaves.
+func (x index) coverAlso(e *call.Effect, d *call.Decision) (left int) {
+	for _, seen := range d.Also {
+		if x.check(d.On(seen)) != nil {
+			left++
+		} else {
+			x.cover(e, x.rowByID(hashOf(seen.ID)), d.State)
+		}
+	}
+	return left
+}

@@ -1,0 +1,99 @@
+package calls
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+const (
+	// A sought word of stemLetters or more also finds the words that begin with it.
+	stemLetters = 4
+	// A phone is known by its last phoneDigits, however it is written.
+	phoneDigits = 7
+	// mostWordBytes is about 1,200 different words, which only a crowd or a flood has.
+	mostWordBytes = 8 << 10
+)
+
+// wordsOf returns a text's words and numbers, without capitals or accents. Each Chinese character is a word.
+func wordsOf(text string) []string {
+	var plain strings.Builder
+	plain.Grow(len(text))
+	for _, r := range norm.NFKD.String(text) {
+		switch r = unicode.ToLower(r); {
+		case r == 'đ':
+			plain.WriteByte('d')
+		case r >= utf8.RuneSelf && unicode.Is(unicode.Han, r):
+			plain.WriteString(" " + string(r) + " ")
+		case unicode.IsLetter(r) || unicode.IsDigit(r):
+			plain.WriteRune(r)
+		case !unicode.IsMark(r):
+			plain.WriteByte(' ')
+		}
+	}
+	return strings.Fields(plain.String())
+}
+
+func isNumber(word string) bool { return strings.Trim(word, "0123456789") == "" }
+
+// wordSet has each word once, with a space on either side.
+type wordSet string
+
+func (s wordSet) with(texts ...string) wordSet {
+	var all strings.Builder
+	all.WriteString(max(string(s), " "))
+	add := func(word string) {
+		if all.Len()+len(word) < mostWordBytes && !strings.Contains(all.String(), " "+word+" ") {
+			all.WriteString(word + " ")
+		}
+	}
+	for _, text := range texts {
+		digits := ""
+		for _, word := range wordsOf(text) {
+			if add(word); !isNumber(word) {
+				digits = ""
+			} else if digits += word; len(digits) >= phoneDigits {
+				digits = digits[len(digits)-phoneDigits:]
+				add(digits)
+			}
+		}
+	}
+	return wordSet(all.String())
+}
+
+// Search holds what a row's words must all have.
+type Search []string
+
+// NewSearch returns an empty Search for a text without a word or a number.
+func NewSearch(text string) (s Search) {
+	for words := wordsOf(text); len(words) > 0; {
+		numbers := slices.IndexFunc(append(words, "end"), func(word string) bool { return !isNumber(word) })
+		switch digits := strings.Join(words[:numbers], ""); {
+		case len(digits) >= phoneDigits:
+			s, words = append(s, " "+digits[len(digits)-phoneDigits:]+" "), words[numbers:]
+		case numbers > 0 || utf8.RuneCountInString(words[0]) < stemLetters:
+			s, words = append(s, " "+words[0]+" "), words[1:]
+		default:
+			s, words = append(s, " "+words[0]), words[1:]
+		}
+	}
+	return s
+}
+
+func (s Search) finds(words wordSet) bool {
+	return !slices.ContainsFunc(s, func(sought string) bool { return !strings.Contains(string(words), sought) })
+}
+
+// stemOf is the same for a sought word and for each that it finds.
+func stemOf(word string) string {
+	letters := 0
+	for i := range word {
+		if letters++; letters > stemLetters && !isNumber(word) {
+			return word[:i]
+		}
+	}
+	return word
+}
