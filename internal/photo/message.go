@@ -25,6 +25,7 @@ const (
 	kindAsk
 	kindFetch
 	kindSlice
+	kindAlbum
 )
 
 // ErrVersion refuses a request of another version.
@@ -47,7 +48,7 @@ const (
 	Present byte = 1
 )
 
-// Request is a Watch, an Ask, a Fetch or a Slice.
+// Request is a Watch, an Ask, a Fetch, a Slice or an Album.
 type Request interface {
 	encode(w *wire.Writer)
 }
@@ -202,6 +203,8 @@ func ReadRequest(from *bufio.Reader) (Request, error) {
 		request = Fetch{readID(r), readSource(r), upTo(r, MaxBytes)}
 	case kindSlice:
 		request = Slice{readShot(r), readSource(r), upTo(r, MaxFullBytes), upTo(r, MaxFullBytes), upTo(r, MaxFullBytes)}
+	case kindAlbum:
+		request = Album{readSource(r), report.ReadOriginID(r), r.Text()}
 	default:
 		if kind>>4 != version {
 			return nil, ErrVersion

@@ -152,7 +152,7 @@ func TestAnAcknowledgedRowThatPleadsAgainKeepsItsPlaceInTheWait(t *testing.T) {
 	must(0, d.decide(d.settle()[0], call.Acknowledged))
 	d.save(says("a", "nobody has come", ""))
 	d.settle()
-	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Limit: 9, Oldest: true})
+	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Limit: 9, Order: calls.Oldest})
 	if slices.IndexFunc(rows, func(row calls.Row) bool { return row.Reporter == "a" }) != 0 || err != nil {
 		t.Errorf("the rows are %+v (%v)", rows, err)
 	}

@@ -84,7 +84,7 @@ func (h *handler) photoPage(ctx context.Context, w http.ResponseWriter, r *http.
 	if result.Err != nil {
 		return refuse(statusOf(result.Err), problemOf(result.Err))
 	}
-	if h.judge(&past.newest, nil).Doubtful() {
+	if h.judge(&past.newest, nil).Doubtful() && !h.isCall(&past.newest) {
 		f.note(page.MayGoUnseen)
 	}
 	return savedStatus(result), page.Receipt{

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 	"reflect"
 	"slices"
@@ -30,17 +29,9 @@ type history struct {
 	photos []store.Digest
 }
 
-// versionID is the id of a form's nth version, counting from 1.
-func versionID(form string, n int) string {
-	if n == 1 {
-		return form
-	}
-	return fmt.Sprintf("%s.%d", form, n)
-}
-
 func (h *handler) historyOf(reporter, form string) (past history, err error) {
 	for {
-		next, photos, err := h.Store.FindWithPhotos(reporter, versionID(form, past.versions+1))
+		next, photos, err := h.Store.FindWithPhotos(reporter, report.VersionID(form, past.versions+1))
 		if errors.Is(err, store.ErrNotFound) {
 			return past, nil
 		} else if err != nil {
@@ -76,7 +67,7 @@ func (p *history) repeated() store.Result {
 
 // knownTo reports whether the sender of a form has seen the newest words, and so means to replace them.
 func (h *handler) knownTo(f *page.Fields, past *history) (bool, error) {
-	seen, err := h.Store.Find(past.newest.Report.Reporter, versionID(f.ID, f.Version))
+	seen, err := h.Store.Find(past.newest.Report.Reporter, report.VersionID(f.ID, f.Version))
 	if errors.Is(err, store.ErrNotFound) {
 		return false, nil
 	}
@@ -171,8 +162,8 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	} else if before > past.versions && f.Photos > 0 && !f.Drop && !words.Withdraws {
 		f.note(page.PhotosStayBehind)
 	}
-	if next.Report.ID, next.Report.Reporter = versionID(f.ID, before+1), reporter; before > 0 {
-		next.Report.CorrectsID = versionID(f.ID, before)
+	if next.Report.ID, next.Report.Reporter = report.VersionID(f.ID, before+1), reporter; before > 0 {
+		next.Report.CorrectsID = report.VersionID(f.ID, before)
 	}
 	result := h.save(ctx, next)
 	if errors.Is(result.Err, store.ErrNoRoomForPhotos) && len(f.photos) > 0 && (past.versions > 0 || !words.Empty()) {

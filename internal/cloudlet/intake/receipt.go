@@ -104,3 +104,9 @@ func (h *handler) judge(saved *store.Saved, notes []page.Message) page.Receipt {
 	receipt.AskWhere, receipt.AskKind = !h.isPlaced(r), read.Kind == 0
 	return receipt
 }
+
+// isCall reports whether commanders can fetch a report's photos although it is in no event.
+func (h *handler) isCall(saved *store.Saved) bool {
+	reader := h.currentReader()
+	return saved.Seq != 0 && reader.Extract(&saved.Report, reader.where.Site).Danger
+}

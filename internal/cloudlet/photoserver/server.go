@@ -23,6 +23,7 @@ import (
 type reports interface {
 	Head() uint64
 	Scan(after, through uint64, fn func(store.Saved) error) error
+	Find(reporter, id string) (store.Saved, error)
 	Photo(seq uint64, n int) ([]byte, error)
 	Digests(seq uint64) ([]store.Digest, error)
 }
@@ -105,6 +106,8 @@ func (a *Server) reply(ctx context.Context, s io.ReadWriter) error {
 		return a.send(ctx, s, r)
 	case photo.Slice:
 		return a.sendSlice(ctx, s, r)
+	case photo.Album:
+		return a.sendLeaf(ctx, s, r)
 	case photo.Watch:
 		return a.watch(ctx, s, r.Most)
 	}

@@ -64,6 +64,8 @@ func (m *memory) Photo(seq uint64, n int) ([]byte, error) {
 	return m.photos[seq-1][n], nil
 }
 
+func (*memory) Find(string, string) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }
+
 func (m *memory) Digests(seq uint64) (digests []store.Digest, _ error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()

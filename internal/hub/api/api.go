@@ -18,6 +18,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/health"
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 )
 
 // Gallery holds the photos and sample texts of events. PhotosIn is called for
@@ -71,6 +72,8 @@ type Options struct {
 	Calls   *calls.Register
 	// Inquire fetches a page of an event's reports. Its errors are for the reader.
 	Inquire func(context.Context, inquiry.Query) (*inquiry.Page, error)
+	// Album fetches one photo of a call from its cloudlet.
+	Album func(ctx context.Context, cloudlet string, asked photo.Album) (photo.Leaf, error)
 	// Ask gives the ranking on demand for a checked query. Its errors are for the reader.
 	Ask func(context.Context, ranking.Query) (*ranking.Ranking, error)
 	// TellRetired, if set, returns once a cloudlet knows of its retirement, or cannot be reached.

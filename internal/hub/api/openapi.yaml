@@ -435,19 +435,55 @@ paths:
       x-role: viewer
       parameters:
         - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
+        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones.", schema: *string}
+        - &callKind {name: kind, in: query, schema: *string}
+        - &callEvent {name: event, in: query, description: "An event's ID. A page may then be short, and still have a `next`.", schema: *string}
         - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
-        - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest], default: newest}}
+        - &callsSince {name: since, in: query, description: "A list's `version`. It gives the rows that have changed since, by default in any state, in the order of their last change. After a restore it is a 410.", schema: *integer}
+        - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest, urgent], default: newest}}
         - &after {name: after, in: query, description: The last page's `next`., schema: *string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Calls"}}}}
         "304": *unchanged
         default: *error
+    post:
+      summary: One decision on several rows, each unless it has news
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}}}}
+                state: &callState {type: string, enum: [open, acknowledged, closed]}
+                owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
+                by: *by
+                note: *string
+      responses:
+        "200":
+          description: The IDs of the rows that it `covered`, and of those that it `spared`. Send its `undo` to the first that it covered.
+          content: {application/json: {schema: {type: object, required: [covered, spared, changed, left, undo], properties: {covered: {type: array, items: *string}, spared: {type: array, items: *string}, changed: *integer, left: *integer, undo: *integer}}}}
+        default: *error
+  /v1/calls/{id}/photos:
+    parameters: *id
+    get:
+      summary: The next photo of a call, fetched from its cloudlet
+      x-role: commander
+      parameters: [*after]
+      responses:
+        "200":
+          description: At most one photo, or one cloudlet that is `missing`.
+          content: {application/json: {schema: {type: object, required: [photos, missing], properties: {photos: {type: array, items: {type: object, properties: {producer: *string, seq: *integer, jpeg: {type: string, format: byte}}}}, missing: {type: array, items: *string}, next: *string}}}}
+        default: *error
   /v1/calls.csv:
     get:
       summary: All of those calls as CSV
       x-role: feed
-      parameters: &exported [*states, *area, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callEvent, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each scene., content: {text/csv: {}}}
         default: *error
@@ -478,9 +514,10 @@ paths:
           application/json:
             schema:
               type: object
-              description: It needs a `state`, or else an `undo`.
+              description: It needs a `state`, an `owner` or both, or else an `undo`.
               properties:
-                state: &callState {type: string, enum: [open, acknowledged, closed]}
+                state: *callState
+                owner: *callOwner
                 by: *by
                 note: *string
                 seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
@@ -798,8 +835,10 @@ components:
       properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, cluster: *string, rules: {type: object}}
     Calls:
       type: object
-      required: [calls, counts, waiting]
+      required: [calls, version, counts, waiting]
       properties:
+        version: {type: integer, description: The `since` that gives all later changes. An export has it in the header `Crest-Calls-Version`.}
+        gone: {type: array, items: *string, description: "With `since`, the rows that have become part of another, or that have changed and do not fit the filters."}
         calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
         next: {type: string, description: There if more follow.}
         counts: &callCounts
@@ -843,6 +882,12 @@ components:
         cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
         all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
         flood: *boolean
+        urgency: {type: integer, description: The points for its plight and its wait.}
+        reasons: {type: array, items: *string, description: What those points are for.}
+        people: *integer
+        water_cm: *integer
+        has_photos: {type: boolean, description: A message came with photos. The form can also add some later.}
+        owner: *callOwner
         latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
         same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
         follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
@@ -857,7 +902,7 @@ components:
           description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
           required: [changed, left, undo]
           properties: {changed: *integer, left: *integer, undo: *integer}
-        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState}}
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner}}
         version: {type: integer, description: The length of its history.}
         history:
           type: array

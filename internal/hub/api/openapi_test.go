@@ -140,6 +140,8 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
 		{200, "GET /v1/backup", ""}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
+		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},
+		{200, "GET /v1/calls?order=urgent&q=attic", ""}, {200, "GET /v1/calls/C-p0-1/photos", ""},
 		{200, "GET /v1/calls.csv?state=all", ""}, {200, "GET /v1/calls.geojson", ""}, {200, "GET /v1/events/E-1/reports", ""}, {200, "GET /v1/alerts.atom", ""},
 		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
 	} {

@@ -49,6 +49,7 @@ func (s *server) routes() []route {
 
 		{post, "/v1/calls", access.Commander, s.withCalls(s.postCalls)},
 		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
+		{get, "/v1/calls/{id}/photos", access.Commander, s.withCalls(s.getCallPhotos)},
 		{get, "/v1/events/{id}/reports", access.Commander, s.getEventReports},
 		{get, "/v1/steps", access.Commander, s.getSteps},
 		{get, "/v1/rulings", access.Commander, s.getRulings},
@@ -82,9 +83,10 @@ func (s *server) routes() []route {
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
 	"GET /v1/search":              {"q"},
-	"GET /v1/calls":               append([]string{"after", "limit"}, callFilters...),
-	"GET /v1/calls.csv":           append([]string{"download"}, callFilters...),
-	"GET /v1/calls.geojson":       append([]string{"download"}, callFilters...),
+	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit"}),
+	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls/{id}/photos":   {"after"},
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},
 	"GET /v1/events":              {"since"},

@@ -29,6 +29,8 @@ func TestALongListOfCallsHoldsStillAndCanBeNarrowed(t *testing.T) {
 	h.Call("p0", many...)
 	b := open(t, h, apitest.CommanderToken)
 	b.click("a", "300 open calls")
+	b.click("#view a", "Newest first")
+	b.sees("#view [aria-current]", "Newest first")
 	b.sees(".call", "C-p0-300")
 	for seq := uint64(301); seq <= 306; seq++ {
 		b.until("dispatchEvent(new Event('pointermove'))")

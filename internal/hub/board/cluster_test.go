@@ -29,6 +29,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a frozen hub", func(t *testing.T) { frozenHub(startRig(t, program, "--window", "all")) })
 	t.Run("a failover on a phone", func(t *testing.T) { failover(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("a call that goes on", func(t *testing.T) { callGoesOn(startRig(t, program)) })
+	t.Run("triage at a follower", func(t *testing.T) { triage(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("the longest wait", func(t *testing.T) { longestWait(startRig(t, program)) })
 	t.Run("calls at a hub that hangs", func(t *testing.T) { callsAtAHungHub(startRig(t, program, "--hubs", "3")) })
 	t.Run("a closing during a cut", func(t *testing.T) { closingDuringACut(startRig(t, program, "--window", "all")) })

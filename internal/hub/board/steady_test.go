@@ -65,7 +65,8 @@ func openCalls(t *testing.T, calls uint64) (*apitest.Hub, *tab) {
 	}
 	b := open(t, h, apitest.CommanderToken)
 	b.do(chromedp.EmulateViewport(1366, 1200))
-	b.click("nav a", "Calls")
+	b.sees("#calls-count", "open call")
+	b.visit("#/calls/order=newest") // so that a new call moves every row
 	b.sees("#view", fmt.Sprint(calls, " open"))
 	return h, b
 }

@@ -66,7 +66,8 @@ interface EventDetails extends Partial<Description>, Partial<Placement> {
 }
 
 interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; partial?: boolean }
-interface CallDecision { state: Call["state"]; by: string; note?: string; at: string }
+interface CallDecision { state: Call["state"]; by: string; note?: string; at: string; owner?: string }
+interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
 interface CallMessage extends Told { kind?: string; place?: string; contact?: string }
 interface CallPast extends CallMessage { says?: "danger" | "all-clear" | "taken-back" | "corrected" | "follow-up"; corrects?: boolean; replaced?: boolean; more?: number; decision?: CallDecision }
@@ -82,6 +83,10 @@ interface Call extends CallMessage {
   cleared: number;
   all_clear: boolean;
   flood: boolean;
+  urgency: number;
+  reasons: string[];
+  owner: string;
+  has_photos?: boolean;
   decision?: CallDecision;
   version: number;
   moved?: number;

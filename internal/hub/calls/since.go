@@ -32,23 +32,31 @@ func (ed *editor) noteChange(e *edit) {
 
 // Since returns the rows that have changed after a Counts.Version, in the order of their last change. One that changes again while the pages are read comes again.
 func (r *Register) Since(version uint64, q Query) (page Changes, err error) {
+	asked := version
 	if q.After != "" {
 		if version, err = strconv.ParseUint(q.After, 10, 63); err != nil {
 			return page, ErrBadPage
 		}
 	}
 	err = r.view(func(x index) error {
-		var at head
-		switch x.getJSON(key(headTable), &at); {
-		case at.Counts.Partial:
-			return ErrBehind
-		case q.After == "" && version != 0 && version < uint64(max(at.Restored.UnixMicro(), 0)):
-			return ErrLostVersion
+		if err := x.knowsChangesSince(asked); err != nil {
+			return err
 		}
 		page = x.since(version, &q)
 		return nil
 	})
 	return page, err
+}
+
+func (x index) knowsChangesSince(version uint64) error {
+	var at head
+	switch x.getJSON(key(headTable), &at); {
+	case at.Counts.Partial:
+		return ErrBehind
+	case version != 0 && version < uint64(max(at.Restored.UnixMicro(), 0)):
+		return ErrLostVersion
+	}
+	return nil
 }
 
 func (x index) since(version uint64, q *Query) Changes {

@@ -64,10 +64,10 @@ func TestAnyQueryGivesWhatFilteringAndSortingAllRowsWould(t *testing.T) {
 		sought := rapid.SliceOfN(rapid.SampledFrom(append(words, "nurs", "roo", "absent")), 0, 2).Draw(t, "words")
 		event := rapid.Uint64Max(4).Draw(t, "event")
 		q := Query{
-			States: anyState[:rapid.IntRange(1, 3).Draw(t, "states")], Search: NewSearch(strings.Join(sought, ", or ")), Kind: rapid.SampledFrom(kinds).Draw(t, "kind"),
+			States: anyState[:rapid.IntRange(1, 3).Draw(t, "states")], Search: NewSearch(strings.Join(sought, " ")), Kind: rapid.SampledFrom(kinds).Draw(t, "kind"),
 			Order: Order(rapid.IntRange(0, 2).Draw(t, "order")), Limit: rapid.IntRange(3, 90).Draw(t, "limit"), Now: noon.Add(time.Duration(rapid.IntRange(0, 900).Draw(t, "now")) * time.Minute),
 		}
-		if q.Search = slices.DeleteFunc(q.Search, func(word string) bool { return word == " or " }); event != 0 {
+		if event != 0 {
 			q.InEvent = func(given uint64, _ *geo.Point) bool { return given == event }
 		}
 		want := slices.DeleteFunc(slices.Clone(all), func(row Row) bool {
@@ -202,5 +202,15 @@ func TestADecisionOnSeveralRowsSparesThoseWithNews(t *testing.T) {
 	}
 	if undone := check(d.rule(2, call.Decision{Undo: got.Undo})); undone.Changed != 2 {
 		t.Errorf("got %+v", undone)
+	}
+}
+
+func TestAVersionFromBeforeARestoreIsRefused(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	x := newDraftIndex(db)
+	x.take(&call.Entry{Format: call.Format, Restored: noon})
+	if lost, since := x.knowsChangesSince(7), x.knowsChangesSince(x.head.Counts.Version); !errors.Is(lost, ErrLostVersion) || since != nil {
+		t.Errorf("got %v and %v", lost, since)
 	}
 }

@@ -69,7 +69,7 @@ func New(t testing.TB, cloudlets int) *Hub {
 		Ledger: l, Gallery: h.Shelf, Tokens: access.NewKeyring(AdminToken, l), Hub: "h0", Dir: t.TempDir(), Links: h.links,
 		Now: func() time.Time { return lt.During(h.epoch.Load() + 1) },
 	}
-	h.Calls, h.Inquire = newRegister(t, l), inquire
+	h.Calls, h.Inquire, h.Album = newRegister(t, l), inquire, album
 	return h
 }
 

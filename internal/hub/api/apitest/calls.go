@@ -12,6 +12,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 )
 
 func newRegister(t testing.TB, l *ledger.Ledger) *calls.Register {
@@ -37,6 +38,14 @@ func (h *Hub) Call(producer string, batch ...call.Call) {
 	h.t.Helper()
 	_, err := h.Ledger.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: producer, Batch: call.Batch{Calls: batch}}}})
 	must(h.t, err)
+}
+
+// album gives each of p0's calls two photos. No other cloudlet answers.
+func album(_ context.Context, cloudlet string, asked photo.Album) (photo.Leaf, error) {
+	if cloudlet != "p0" {
+		return photo.Leaf{}, context.DeadlineExceeded
+	}
+	return photo.Leaf{Known: true, Photos: 2, Preview: Picture(fmt.Sprint(asked.Source), photo.Side)}, nil
 }
 
 // inquire gives every event one report, and a cloudlet that did not answer.

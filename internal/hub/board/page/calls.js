@@ -1,29 +1,34 @@
 // The life-safety calls: a row for each scene.
 
+import { showAlbum } from "./album.js";
 import { AreaTool } from "./area.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
 import { ask, decide, ruleButton } from "./rule.js";
+import { decideOnAll, sparedWords, undoOfCalls } from "./several.js";
+import { showFilters } from "./sift.js";
 import { clock, count, duration, messageOf, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 const pageSize = 200;
 const mostNamed = 12;
+const filterNames = ["q", "kind", "event", "bbox"];
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
 const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected", "follow-up": "Added" };
 
 /**
  * @param {Board} board
- * @param {string} argument a call's ID, or a list's states, area, order and page as a query
+ * @param {string} argument a call's ID, or a list's states, filters, order and page as a query
  * @returns {Promise<Shown>}
  */
 export async function callsView(board, argument) {
   if (argument.startsWith("C-")) return oneCall(board, argument);
   const asked = new URLSearchParams(argument);
-  const [bbox, oldest] = [asked.get("bbox") ?? "", asked.get("order") === "oldest"];
-  const query = { state: asked.get("state") || "open,acknowledged", bbox, order: oldest ? "oldest" : "newest" };
+  const filters = Object.fromEntries([...asked].filter(([name]) => filterNames.includes(name)));
+  const [{ bbox }, isNarrowed] = [filters, Object.keys(filters).length > 0];
+  const query = { state: asked.get("state") || "open,acknowledged", ...filters, order: asked.get("order") || "urgent" };
   /** @param {Record<string, string>} change */
   const address = (change) => `#/calls/${new URLSearchParams(Object.entries({ ...Object.fromEntries(asked), after: "", ...change }).filter(([, value]) => value))}`;
   /**
@@ -35,17 +40,21 @@ export async function callsView(board, argument) {
   /** @type {CallsPage} */
   const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ ...query, after: asked.get("after") ?? "", limit: String(pageSize) })}`).catch((error) => {
     if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
+    showFilters(board, asked, [], address);
     throw error;
   });
+  showFilters(board, asked, page.calls, address);
   const { open, flood, acknowledged, closed } = page.counts;
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card("Life-safety calls",
     make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to)),
       make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" })))),
-    make("p", "tabs", tab("Newest first", "order", ""), tab("Longest waiting first", "order", "oldest"),
+    make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
+    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
+    isNarrowed && board.mayRule && decideOnAll(board, page.calls.map((call) => ({ call, unseen: leftOut(call) }))),
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
@@ -57,7 +66,7 @@ export async function callsView(board, argument) {
     nodes: present([
       heading,
       page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c, leftOut(c)))) : make("p", "notice", page.next ? "There are none among these. Look further on." : "There are no such calls."),
-      !!page.next && make("p", "", link(address({ after: page.next }), oldest ? "Newer calls ›" : "Older calls ›")),
+      !!page.next && make("p", "", link(address({ after: page.next }), "More calls ›")),
     ]),
   };
 }
@@ -118,11 +127,13 @@ function row(board, c, earlier) {
     link("#/calls/" + c.id, c.id), whereOf(c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
     !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
-    c.decision?.state === c.state && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by)),
+    c.decision?.state === c.state && c.decision.owner === undefined && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by)),
   ]);
   const node = make("li", `card call ${c.state}`,
     make("h3", "", make("span", "state", labels[c.state]), isolated(c.text || "No text: the sender ticked that a life is in danger.")),
+    c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
+      !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
       c.flood && make("span", "mark", "Repeated caller"),
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
@@ -158,8 +169,9 @@ function whereOf(m) {
  */
 function past(board, p) {
   if (p.decision) {
-    const { state, by, note, at } = p.decision;
-    return make("li", "", make("span", "grow", `${labels[state]} by `, isolated(by), !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
+    const { state, by, note, at, owner } = p.decision;
+    const deed = owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
+    return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
   }
   const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
   return make("li", "",
@@ -179,20 +191,13 @@ function actions(board, c, earlier) {
    * @returns {Promise<Call>}
    */
   const post = (decision) => board.hub.post("/v1/calls/" + c.id, { by: author(board), ...decision }).finally(() => board.show());
-  /** @param {number} left */
-  const spared = (left) => (left > 0 ? `${count(left, "call")} had news, and stayed as before. ` : "");
-  /** @param {number} undo */
-  const takeBack = async (undo) => {
-    const { changed = 0, left = 0 } = (await post({ undo })).outcome ?? {};
-    toast(`Undone for ${count(changed, "call")}. ${spared(left)}`);
-  };
   /**
    * @param {Call["state"]} state
    * @param {{note?: string, sender?: boolean, seen_all?: number}} [more]
    */
   const set = async (state, more) => {
     const { changed = 0, left = 0, undo = 0 } = (await post({ state, seen: c.version, ...more })).outcome ?? {};
-    toast(more?.sender ? `${count(changed, "call")} ${state}. ${spared(left)}` : `${c.id} is ${state}. `, changed > 0 && button("Undo", () => decide(board, "Undo", () => takeBack(undo))));
+    toast(more?.sender ? `${count(changed, "call")} ${state}. ${sparedWords(left)}` : `${c.id} is ${state}. `, changed > 0 && undoOfCalls(board, c.id, undo));
   };
   /**
    * @param {string} label
@@ -218,10 +223,19 @@ function actions(board, c, earlier) {
     const covered = `This closes ${count(all?.not_closed ?? 1, "call")}. Each may be another household, for whom one person has called.`;
     askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
   };
+  const assign = () =>
+    ask(board, { label: "Assign", effect: "The owner stays with the call, even if the caller writes again. Leave it empty for nobody.", fields: ["owner?"] }, { title: c.id }, async ({ owner = "" }) => {
+      await post({ owner, seen: c.version, ...(owner && c.state === "open" && { state: "acknowledged" }) });
+      toast(`${c.id} is given to `, isolated(owner || "nobody"), ".");
+    });
+  // The form adds photos to a call without a word to the hub.
+  const mayHavePhotos = c.has_photos || !!c.reporter?.startsWith("form-");
   return [
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
     c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
+    c.state !== "closed" && button("Assign", assign),
+    mayHavePhotos && button(c.has_photos ? "Photos" : "Look for photos", () => showAlbum(board, c.id)),
     c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
     c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
   ];

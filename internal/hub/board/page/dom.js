@@ -119,6 +119,20 @@ export function setText(id, text) {
 }
 
 /**
+ * Fills a list of choices, after "any". It leaves an unchanged list alone, since it may be open.
+ * @param {string} id
+ * @param {Map<string, string>} labels by their values
+ */
+export function offer(id, labels) {
+  const picker = inputById(id);
+  const [chosen, choices] = [picker.value, String([...labels])];
+  if (picker.dataset.choices === choices) return;
+  picker.dataset.choices = choices;
+  picker.replaceChildren(new Option("any", ""), ...[...labels].map(([value, label]) => new Option(label, value)));
+  picker.value = chosen;
+}
+
+/**
  * Names what a row's buttons act on, so that neither the keyboard nor a click slips to another row.
  * @template {HTMLElement} Row
  * @param {string} key

@@ -57,7 +57,7 @@ export async function eventView(board, id) {
 function heading(board, e) {
   const facts = present([
     e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
-    !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`,
+    !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`, link("#/calls/event=" + e.id, "its calls"),
   ]);
   const closed = e.why_not?.reason === "closed" && `This event is ${deed(e.why_not.action)}. Merged with a live one, it is live again.`;
   const { late } = e;

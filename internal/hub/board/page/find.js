@@ -1,7 +1,7 @@
 // Beyond the live ranking: a search of the known events, and a ranking on demand for a kind, an area or more events.
 
 import { AreaTool } from "./area.js";
-import { button, byId, card, eventLink, inputById, isolated, joined, list, make, present } from "./dom.js";
+import { button, byId, card, eventLink, inputById, isolated, joined, list, make, offer, present } from "./dom.js";
 import { Refusal, longDeadlineMs } from "./hub.js";
 import { events } from "./ranking.js";
 import { clock, count, coverage, deed, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
@@ -22,7 +22,7 @@ export async function findView(board, asked) {
   const parameters = new URLSearchParams(asked);
   area ??= setUp(board);
   byId("find-ranking").hidden = !board.mayRule;
-  offerKinds(board, parameters.get("kind") ?? "");
+  offer("find-kind", reportedKinds(board, parameters.get("kind") ?? "", inputById("find-kind").value));
   if (last?.asked !== asked || document.body.dataset.view !== "find") {
     for (const name of ["q", "kind", "bbox"]) inputById("find-" + name).value = parameters.get(name) ?? "";
     inputById("find-k").value = parameters.get("k") ?? inputById("find-k").value;
@@ -103,18 +103,13 @@ function found(board, { events: some, total }) {
 }
 
 /**
- * Lists the kinds that people have reported. It leaves an unchanged list alone, since it may be open.
+ * Gives the kinds that people have reported, as the choices of a list.
  * @param {Board} board
- * @param {string} asked
+ * @param {...string} more
  */
-function offerKinds({ latest }, asked) {
-  const picker = inputById("find-kind");
-  const chosen = picker.value;
-  const kinds = [...new Set(present([asked, chosen, ...Object.keys(latest?.totals ?? {}), ...(latest?.events ?? []).flatMap((e) => e.kinds ?? [])]))].sort();
-  if (picker.dataset.kinds === String(kinds)) return;
-  picker.dataset.kinds = String(kinds);
-  picker.replaceChildren(new Option("any", ""), ...kinds.map((kind) => new Option(kind)));
-  picker.value = chosen;
+export function reportedKinds({ latest }, ...more) {
+  const kinds = present([...more, ...Object.keys(latest?.totals ?? {}), ...(latest?.events ?? []).flatMap((e) => e.kinds ?? [])]);
+  return new Map(kinds.sort().map((kind) => [kind, kind]));
 }
 
 /** @param {Board} board */

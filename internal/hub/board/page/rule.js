@@ -25,7 +25,7 @@ export const forms = {
 };
 
 /** @type {Record<string, string>} */
-const labels = { other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", by: "Your name" };
+const labels = { other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", owner: "Owner, such as a team or a boat", by: "Your name" };
 
 // An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
 const secondClickMs = 1000;

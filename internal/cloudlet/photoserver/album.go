@@ -1,0 +1,44 @@
+package photoserver
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/photo"
+)
+
+func (a *Server) sendLeaf(ctx context.Context, to io.Writer, asked photo.Album) error {
+	saved, err := a.saved(asked.Seq)
+	if err != nil {
+		return err
+	} else if !asked.Names(&saved.Report) {
+		return photo.WriteLeaf(to, photo.Leaf{})
+	}
+	if saved, err = a.withPresentPhotos(saved); err != nil {
+		return err
+	}
+	leaf := photo.Leaf{Known: true, Photos: saved.Photos}
+	preview, err := a.previews.get(ctx, photo.Source{Seq: saved.Seq, Index: asked.Index, Target: asked.Target})
+	if err != nil {
+		return err
+	} else if preview != nil {
+		leaf.Preview = preview.Data
+	}
+	return photo.WriteLeaf(to, leaf)
+}
+
+// withPresentPhotos returns the last version of a report that only added or removed photos, or else the report.
+func (a *Server) withPresentPhotos(saved store.Saved) (store.Saved, error) {
+	for {
+		next, err := a.reports.Find(saved.Report.Reporter, report.NextVersionID(saved.Report.ID))
+		if errors.Is(err, store.ErrNotFound) || err == nil && (!next.Report.PhotosOnly || next.Seq <= saved.Seq) {
+			return saved, nil
+		} else if err != nil {
+			return saved, err
+		}
+		saved = next
+	}
+}

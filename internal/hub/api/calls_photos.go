@@ -1,0 +1,67 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/report"
+	"crest/internal/photo"
+)
+
+type callPhoto struct {
+	Producer string `json:"producer"`
+	Seq      uint64 `json:"seq"`
+	JPEG     []byte `json:"jpeg"`
+}
+
+// callPhotos is a page, which ends at its first photo or failure, since each may take a slow link many seconds.
+type callPhotos struct {
+	Photos []callPhoto `json:"photos"`
+	// Missing names the cloudlet that could not give the next photo.
+	Missing []string `json:"missing"`
+	Next    string   `json:"next,omitempty"`
+}
+
+func (s *server) getCallPhotos(w http.ResponseWriter, r *http.Request) error {
+	at, err := queryNumber(r, "after") // Each message has room for report.MaxPhotos.
+	if err != nil {
+		return err
+	}
+	messages, err := s.Calls.MayHavePhotos(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	page, end := callPhotos{Photos: []callPhoto{}, Missing: []string{}}, uint64(len(messages))*report.MaxPhotos
+	for at < end && len(page.Photos)+len(page.Missing) == 0 {
+		m, index := &messages[at/report.MaxPhotos], int(at%report.MaxPhotos)
+		member, _ := s.Ledger.Member(m.Producer)
+		source := photo.Source{Seq: m.Seq, Index: index, Target: photo.TargetBytes(member.BudgetBytes)}
+		leaf, err := s.Album(r.Context(), m.Producer, photo.Album{Source: source, Origin: m.Origin, Reporter: m.Reporter})
+		if err != nil || !leaf.Known {
+			page.Missing = append(page.Missing, m.Producer)
+		} else if preview, err := photo.Parse(leaf.Preview); err == nil && !s.looksHidden(preview.Shot) {
+			page.Photos = append(page.Photos, callPhoto{m.Producer, m.Seq, preview.Data})
+		}
+		if at++; index+1 >= leaf.Photos {
+			at += uint64(report.MaxPhotos - index - 1)
+		}
+	}
+	if at < end {
+		page.Next = strconv.FormatUint(at, 10)
+	}
+	return writeJSON(w, http.StatusOK, page)
+}
+
+// looksHidden reports whether a commander has hidden a photo, at any size.
+func (s *server) looksHidden(shot photo.Shot) bool {
+	return slices.ContainsFunc(s.Ledger.Hidings(), func(h ledger.Hiding) bool {
+		var id photo.ID
+		if id.UnmarshalText([]byte(h.Photo)) != nil || !s.Ledger.Hidden(h.Photo) {
+			return false
+		}
+		hidden, known := s.Ledger.HiddenShot(id)
+		return id == shot.ID || known && shot.Among([]photo.Shot{hidden}) != photo.Different
+	})
+}

@@ -1,0 +1,73 @@
+// One decision on the listed calls. Its question shows each household that it covers.
+
+import { author } from "./decisions.js";
+import { button, isolated, make, toast } from "./dom.js";
+import { ask, decide } from "./rule.js";
+import { count } from "./words.js";
+
+/** @typedef {import("./board.js").Board} Board */
+/** @typedef {{call: Call, unseen: number}} Listed unseen counts the messages and decisions that the list leaves out */
+
+/**
+ * @param {Board} board
+ * @param {Listed[]} listed
+ */
+export function decideOnAll(board, listed) {
+  const waiting = listed.filter(({ call }) => call.state !== "closed");
+  return waiting.length > 1 && make("div", "actions",
+    button(`Acknowledge these ${waiting.length}`, () => askAbout(board, waiting, "acknowledged")), button(`Close these ${waiting.length}`, () => askAbout(board, waiting, "closed")));
+}
+
+/**
+ * @param {Board} board
+ * @param {Listed[]} listed
+ * @param {"acknowledged" | "closed"} state
+ */
+function askAbout(board, listed, state) {
+  const choices = listed.map(({ call, unseen }) => {
+    const isRead = unseen === 0 || state !== "closed";
+    return { call, box: Object.assign(make("input", ""), { type: "checkbox", checked: isRead, disabled: !isRead }) };
+  });
+  const chosen = () => choices.filter(({ box }) => box.checked).map(({ call }) => call);
+  const covers = Object.assign(make("p", "warning"), { role: "status" });
+  const details = make("div", "", covers, make("ul", "lines covered", ...choices.map(({ call, box }) => household(call, box))));
+  const recount = () => (covers.textContent = `This covers ${count(chosen().length, "call")}, from ${count(chosen().reduce((sum, c) => sum + c.reporters, 0), "sender")}.`);
+  details.onchange = recount;
+  recount();
+  const effect = "It covers only the ticked calls, and leaves any that has news before you confirm.";
+  const form = state === "closed" ? { label: "Close", effect, fields: ["note?"] } : { label: "Acknowledge", effect, fields: ["owner?", "note?"] };
+  ask(board, form, { details }, async ({ owner, note }) => {
+    if (chosen().length === 0) throw new Error("Tick at least one call.");
+    /** @type {{covered: string[], spared: string[], undo: number}} */
+    const { covered, spared, undo } = await board.hub
+      .post("/v1/calls", { by: author(board), state, owner, note, calls: chosen().map((c) => ({ id: c.id, seen: c.version })) }).finally(() => board.show());
+    toast(`${count(covered.length, "call")} ${state}. `, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `, undoOfCalls(board, covered[0] ?? "", undo));
+  });
+}
+
+/**
+ * @param {Call} c
+ * @param {HTMLInputElement} box
+ */
+function household(c, box) {
+  const later = c.history.filter((p) => p.text && p.text !== c.text).toReversed();
+  return make("li", "", make("label", "", box, make("span", "",
+    make("strong", "", c.id), c.reporters > 1 && ` (${count(c.reporters, "sender")})`, " ", isolated(c.text), ...later.flatMap((p) => [" ", make("q", "", isolated(p.text))]),
+    " ", make("span", "hint", isolated([c.place, c.contact, ...c.reasons].filter(Boolean).join(" · "))),
+    box.disabled && make("span", "mark", "It has more than is shown here. Close it by itself."))));
+}
+
+/**
+ * @param {Board} board
+ * @param {string} id of the call that the decision was made on
+ * @param {number} undo
+ */
+export function undoOfCalls(board, id, undo) {
+  return button("Undo", () => decide(board, "Undo", async () => {
+    /** @type {Call} */
+    const { outcome } = await board.hub.post("/v1/calls/" + id, { by: author(board), undo }).finally(() => board.show());
+    toast(`Undone for ${count(outcome?.changed ?? 0, "call")}. ${sparedWords(outcome?.left)}`);
+  }));
+}
+
+export const sparedWords = (left = 0) => (left > 0 ? `${count(left, "call")} had news, and stayed as before. ` : "");

@@ -1,0 +1,33 @@
+package calls
+
+import (
+	"slices"
+	"strings"
+
+	"crest/internal/model/report"
+	"crest/internal/model/scene"
+)
+
+// MayHavePhotos returns a row's first messages that stand, and whose cloudlets may have photos of them.
+func (r *Register) MayHavePhotos(id string) (messages []scene.Message, err error) {
+	const most, mostRead = 20, 2000
+	err = r.view(func(x index) error {
+		found, read := x.rowByID(hashOf(id)), 0
+		if messages = nil; found == nil {
+			return r.unknown()
+		}
+		for it := range x.items(found.number(), false) {
+			if read++; read > mostRead || len(messages) == most {
+				break
+			}
+			m := x.storedMessage(it.Key).Message
+			// The form adds photos without a new message, and earlier releases did not say.
+			unknown := strings.HasPrefix(m.Reporter, report.FormPrefix) || m.Origin.IsZero()
+			if (m.HasPhotos || unknown) && !it.Replaced && !slices.ContainsFunc(messages, func(other scene.Message) bool { return other.Key == m.Key }) {
+				messages = append(messages, m)
+			}
+		}
+		return nil
+	})
+	return messages, err
+}
