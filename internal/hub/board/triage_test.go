@@ -19,14 +19,16 @@ import (
 
 // fillIn sends the form at the southern cloudlet, and adds a photo by the receipt's address.
 func (r *rig) fillIn(fields url.Values, photo []byte) {
-	reply := must(http.PostForm(r.Cloudlets[south].URL+"/send", fields))
+	reply, err := http.PostForm(r.Cloudlets[south].URL+"/send", fields)
+	r.check(err)
 	defer reply.Body.Close()
 	address := regexp.MustCompile(`/\d+-\w{6}`).Find(must(io.ReadAll(reply.Body)))
 	var body bytes.Buffer
 	form := multipart.NewWriter(&body)
 	must(must(form.CreateFormFile("photo", "photo.jpg")).Write(photo))
 	r.check(form.Close())
-	added := must(http.Post(r.Cloudlets[south].URL+string(address), form.FormDataContentType(), &body))
+	added, err := http.Post(r.Cloudlets[south].URL+string(address), form.FormDataContentType(), &body)
+	r.check(err)
 	if added.Body.Close(); added.StatusCode != http.StatusCreated {
 		r.Fatal(added.Status)
 	}

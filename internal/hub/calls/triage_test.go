@@ -57,7 +57,7 @@ func TestAnyQueryGivesWhatFilteringAndSortingAllRowsWould(t *testing.T) {
 	}
 	d.deliver(many...)
 	for i, row := range d.rows()[:30] {
-		must(d.Decide(t.Context(), call.Decision{ID: row.ID, State: anyState[i%3]}, noon))
+		must(d.Decide(t.Context(), call.Decision{ID: row.ID, State: anyState[i%3], By: "ops"}, noon))
 	}
 	all := d.rows()
 	rapid.Check(t, func(t *rapid.T) {
@@ -190,14 +190,14 @@ func TestADecisionOnSeveralRowsSparesThoseWithNews(t *testing.T) {
 	d.deliver(d.from("a", 0), d.from("b", 0), d.from("c", 0))
 	seen := []call.Sight{{ID: "C-p1-1", Seen: 1}, {ID: "C-p1-2", Seen: 1}, {ID: "C-p1-3", Seen: 1}, {ID: "C-p1-9", Seen: 1}}
 	d.deliver(d.from("a", 0, func(c *call.Call) { c.Says, c.Text = call.FollowUp, "you missed us" }), d.from("newcomer", 0))
-	got := check(d.RuleOnAll(t.Context(), call.Decision{State: call.Closed}, seen, noon))
+	got := check(d.RuleOnAll(t.Context(), call.Decision{State: call.Closed, By: "ops"}, seen, noon))
 	if want := (Coverage{Outcome{2, 2, got.Undo}, []string{"C-p1-2", "C-p1-3"}, []string{"C-p1-1", "C-p1-9"}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 	if board := d.board(); board != "5 ope 1/1, 1 ope 1/1, 3 clo 1/1, 2 clo 1/1" {
 		t.Error(board)
 	}
-	if _, err := d.RuleOnAll(t.Context(), call.Decision{State: call.Closed}, seen[:1], noon); !errors.Is(err, ErrMissed) {
+	if _, err := d.RuleOnAll(t.Context(), call.Decision{State: call.Closed, By: "ops"}, seen[:1], noon); !errors.Is(err, ErrMissed) {
 		t.Errorf("got %v", err)
 	}
 	if undone := check(d.rule(2, call.Decision{Undo: got.Undo})); undone.Changed != 2 {

@@ -69,9 +69,7 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func readable(stored string) bool {
-	return slices.Contains([]string{"1", "2", "3", "4", format}, stored)
-}
+func readable(stored string) bool { return slices.Contains([]string{"1", "2", "3", "4", format}, stored) }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
 const trimEvery = 8 << 20

@@ -8,7 +8,7 @@ const reactionMs = 1000;
 const secondTryMs = 5000;
 // How long a press, a selection or a long list holds still after somebody has used the page.
 const readingMs = 30_000;
-// How long rows hold still under a pointer that has stopped on a button.
+// How long rows hold still under a pointer that has stopped on a button or a link.
 const pointingMs = 10_000;
 
 export class Steadiness {
@@ -74,7 +74,7 @@ export class Steadiness {
 
   get #pointing() {
     const under = this.#mouse && document.elementFromPoint(this.#mouse.x, this.#mouse.y);
-    return !!under?.closest("[data-key] button:not(.photo)") && this.#usedWithin(pointingMs);
+    return !!under?.closest("[data-key] :is(a, button:not(.photo))") && this.#usedWithin(pointingMs);
   }
 
   /** @param {PointerEvent} event */
