@@ -121,6 +121,7 @@ func keyOf(c *call.Call) uint64 {
 func (r reader) call(got *reading, says call.Word) call.Call {
 	content, c := &got.Report, unread(&got.Saved)
 	c.Says, c.Where, c.Indirect = says, r.whereOf(&got.Features), got.Source == feature.Gazetteer || got.Meant
+	c.Plight = c.Plight.With(got.Plight)
 	unsureTime := c.Slack > 0 || !got.SavedBy.IsZero()
 	c.MayBeStale = unsureTime && (says != call.FollowUp || got.Stance == feature.Disputing)
 	c.Unit = clip(r.Extractor.UnitOf(content), maxContactBytes)

@@ -46,7 +46,7 @@ func triage(r *rig) {
 	}
 	b.click("nav a", "Calls")
 	b.sees("#view", "5 open")
-	b.sees(".call:first-child", "Magnolia", "64 people", "water about 100 cm deep")
+	b.sees(".call:first-child", "Magnolia", "trapped ·", "64 people", "water about 100 cm deep")
 	b.screenshot("triage.png")
 
 	b.do(chromedp.SendKeys(chromedp.CSS("#sift-q"), "5045550156\r"))
