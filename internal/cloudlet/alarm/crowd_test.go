@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/step/catalog"
@@ -42,5 +44,53 @@ func TestACrowdDoesNotSwallowTheHouseNextDoor(t *testing.T) {
 		if len(own) != 1 || own[0] != household.Text {
 			t.Errorf("the calls apart from the crowd's are %q, want %q", own, household.Text)
 		}
+	}
+}
+
+var namedSchool = catalog.Event{
+	ID: 7, Kind: "rescue", LogScore: 12, Names: []catalog.Name{{Key: "pelican school"}}, Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.30007, -89.90003), RadiusM: 300}},
+}
+
+func TestOnlyAWitnessWhoNamesTheSceneJoinsItsCrowdFromAfar(t *testing.T) {
+	r := newBench(t, namedSchool).alarm.reader()
+	for text, joins := range map[string]bool{
+		"People are trapped at Pelican School":                       true,
+		"Urgent: Pelican School, people trapped inside":              true,
+		"Children trapped in the Pelican School":                     true,
+		"People are trapped behind Pelican School":                   false,
+		"People are trapped west of Pelican School":                  false,
+		"Pelican School: people trapped in the house next door":      false,
+		"My children are trapped at Pelican School":                  false,
+		"A woman is trapped at Pelican School":                       false,
+		"Trapped at Pelican School":                                  false,
+		"We are trapped at Pelican School":                           false,
+		"People are trapped at Pelican School, room 12":              false,
+		"People are trapped at Pelican School, call 504 555 0101":    false,
+		"People are trapped at Pelican School and at 12 Pine Street": false,
+	} {
+		if c := r.call(r.read(store.Saved{Report: at("a", text, 130)}), call.Danger); c.Crowd != joins {
+			t.Errorf("%q travels as %+v", text, c)
+		}
+	}
+}
+
+func TestACallersUnrelatedReportIsNoNewCall(t *testing.T) {
+	const tree = "A tree is down across the road"
+	for name, c := range map[string]struct {
+		plea, word report.Report
+		rows       int
+	}{
+		"another hazard":          {at("a", trapped, 0), at("a", tree, 900), 1},
+		"the call has no place":   {says("a", trapped, ""), at("a", tree, 900), 2},
+		"it has an address":       {at("a", trapped, 0), at("a", tree+" at 14 Elm Street", 900), 2},
+		"it speaks of its sender": {at("a", trapped, 0), at("a", tree+" in front of us", 900), 2},
+		"the call's own trouble":  {at("a", trapped, 0), at("a", "The street is flooded", 900), 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if rows := newBoard(newBench(t)).saveEach(c.plea, c.word); len(rows) != c.rows || rows[0].LatestText != c.word.Text {
+				t.Error("the rows are", summary(rows))
+			}
+		})
 	}
 }

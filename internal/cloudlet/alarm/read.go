@@ -73,7 +73,7 @@ func (r reader) read(saved store.Saved) *reading {
 // callWith is call, with all of a word.
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
-	c.Corrects, c.Aside, c.Bare, c.Reports = w.corrects, w.aside, w.bare, w.reports
+	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
 	if c.Stray = w.stray; w.corrects == 0 {
 		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)
 	}
@@ -148,7 +148,8 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
 		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
-		onTheSpot := len(event.Shape) > 0 && !c.Indirect && c.OnSpot(centre)
+		pinnedThere, namedThere := !c.Indirect && c.OnSpot(centre), tellsOfStrangers(got) && namesTheScene(event, got, &c)
+		onTheSpot := len(event.Shape) > 0 && (pinnedThere || namedThere)
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
 	return c
@@ -214,7 +215,10 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
 	otherHazards := got.Kinds &^ (r.partOf(e.Kind) | r.kindsOfSafety())
-	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !c.Ticked && c.Contact == "" && !ownAddress && c.Unit == "" && !got.People.HasSender() && !phoneNumber.MatchString(got.Report.Text)
+	answersForm := c.Ticked || got.Report.People > 0 || got.Report.WaterCm > 0
+	reachable := c.Contact != "" || phoneNumber.MatchString(got.Report.Text)
+	ofHousehold := answersForm || reachable || ownAddress || c.Unit != ""
+	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !ofHousehold && !got.People.HasSender()
 }
 
 var phoneNumber = regexp.MustCompile(`(\d[ ().-]{0,2}){7}`)

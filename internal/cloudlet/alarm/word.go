@@ -18,7 +18,7 @@ type word struct {
 	// corrects is the key of the message that it replaces, or 0.
 	corrects uint64
 	// These are those of a call.Call.
-	aside, bare, reports, stray bool
+	aside, unrelated, bare, reports, stray bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
 	// predates means that it was imported, with an earlier time than its sender's calls.
@@ -126,6 +126,8 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
+		otherTrouble := trouble != 0 && known.kinds != 0 && trouble&known.kinds == 0
+		w.unrelated = otherTrouble && !got.Danger && !mayBeOfSender(got) && r.addressKey(got) == 0
 		w.bare = isBare(got)
 		w.reports = trouble != 0 || !w.bare && r.changesSubject(got)
 	}

@@ -74,6 +74,8 @@ type Call struct {
 	Area   string `json:"area,omitempty"`
 	// Aside means that a later word names a place of other trouble than its sender's calls, so its place and contact may be someone else's.
 	Aside bool `json:"aside,omitempty"`
+	// Unrelated means that a later word tells of other trouble than its sender's calls, and has no address, no contact and no word of its sender.
+	Unrelated bool `json:"unrelated,omitempty"`
 	// Bare means that a later word gives nothing but a place or a contact, or that a call speaks of no third person.
 	// Reports means that a later word tells of a hazard, or changes the subject.
 	Bare    bool `json:"bare,omitempty"`

@@ -34,6 +34,7 @@ const (
 	slackBit
 	oldKeyBit
 	strayBit
+	unrelatedBit
 	noIDBit
 	correctsIDBit
 	plightBit
@@ -95,7 +96,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	for i, set := range [...]bool{
 		c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside,
 		newBoot, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin),
-		c.Stray, c.ID == 0, c.CorrectsID != 0, c.Plight != plight.Plight{}, c.HasPhotos,
+		c.Stray, c.Unrelated, c.ID == 0, c.CorrectsID != 0, c.Plight != plight.Plight{}, c.HasPhotos,
 	} {
 		if set {
 			flags |= crowdBit << i
@@ -178,7 +179,7 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
-	if c.Stray = flags&strayBit != 0; flags&noIDBit == 0 {
+	if c.Stray, c.Unrelated = flags&strayBit != 0, flags&unrelatedBit != 0; flags&noIDBit == 0 {
 		c.ID = ShortID(r.Fixed32())
 	}
 	if flags&correctsIDBit != 0 {

@@ -24,6 +24,9 @@ func (h *household) lacks(v *version) bool {
 	return contact || address || building || h.lacksPosition(v)
 }
 
+// canBeFound reports whether a crew could go to a household by what its row shows.
+func (h *household) canBeFound() bool { return h.House != "" || h.Exact() }
+
 func (h *household) lacksPosition(v *version) bool {
 	if !positioned(&v.Call) {
 		return false
@@ -35,7 +38,7 @@ func (h *household) lacksPosition(v *version) bool {
 // showInDoubt gives a word that has just been filed a row of its own, if its row does not show all that it gives.
 func (s *sorter) showInDoubt(v *version, plain bool) {
 	filedIn := v.home
-	if v.Fixed || v.replaced || !filedIn.household().lacks(v) {
+	if h := filedIn.household(); v.Fixed || v.replaced || !h.lacks(v) || v.Unrelated && h.canBeFound() {
 		return
 	}
 	d := s.doubt
