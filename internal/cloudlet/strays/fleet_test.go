@@ -124,9 +124,15 @@ func (f *fleet) settle() {
 }
 
 func (f *fleet) send(s *site, r report.Report) report.OriginID {
-	time.Sleep(2 * time.Millisecond) // so that no two reports have one time
 	result := s.desk.log.SaveAll(context.Background(), []store.Submission{{Report: &r}})[0]
 	f.must(result.Err)
+	// The next report must be newer by every log's clock. On a busy machine those are set some milliseconds apart.
+	sent, _ := s.desk.log.Now()
+	for _, other := range f.sites {
+		for now, _ := other.desk.log.Now(); now.Sub(sent) < 2*time.Millisecond; now, _ = other.desk.log.Now() {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	return result.Origin
 }
 
