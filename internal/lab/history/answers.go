@@ -149,8 +149,9 @@ type Step struct {
 	Edition
 	Rules     string     `json:"rules"`
 	Producers []Producer `json:"producers"`
-	// Rulings are those of its version of the rules.
-	Rulings []Ruling `json:"rulings,omitempty"`
+	// Rulings and Carried are those of its version of the rules.
+	Rulings []Ruling  `json:"rulings,omitempty"`
+	Carried []Carried `json:"carried,omitempty"`
 }
 
 // Ranks reports whether the step gives a ranking.

@@ -11,6 +11,7 @@ type Promise string
 // The promises about answers, which no fault excuses.
 const (
 	Saved    Promise = "saved"    // an acknowledged report survives, and counts once
+	Replaced Promise = "replaced" // a correction reaches its report at another cloudlet
 	Exact    Promise = "exact"    // a ranking is the top k for its producers and cuts
 	Moment   Promise = "moment"   // a cut lies at its epoch's end, and never moves
 	Partial  Promise = "partial"  // a ranking that lacks a cloudlet says so, in every format
@@ -62,6 +63,8 @@ type Verdict struct {
 	Splits int
 	// Streamed counts the rankings that came by stream, and Originals the full-size photos that were served.
 	Streamed, Originals int
+	// Corrections counts those that were sent to another cloudlet, and Carried the rankings that took copies from a carrier.
+	Corrections, Carried int
 	// Calls counts the life-safety calls that every hub had to show.
 	Calls int
 	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
@@ -99,6 +102,7 @@ func Judge(r *Record) Verdict {
 	j.checkIDs()
 	j.checkScores()
 	j.checkReportsCount()
+	j.checkTravels()
 	j.checkBelated()
 	j.checkLastKnown()
 	j.checkVerification()

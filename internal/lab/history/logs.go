@@ -25,6 +25,9 @@ type saved struct {
 	sent, confirmed time.Time
 	// replacedBy is the seq of the whole report, if this is only its first version.
 	replacedBy uint64
+	// origin is known from a Line, and endedBy is then the seq of what corrects it or saves it again, if anything does.
+	origin  string
+	endedBy uint64
 }
 
 func (j *judge) rebuildLogs() {
@@ -55,6 +58,7 @@ func (j *judge) addLog(l *log) {
 			j.enter(l, r)
 		}
 	}
+	j.enterLines(l)
 	firsts := l.firstVersions()
 	strangers := l.head - uint64(len(l.saved)+len(firsts))
 	if l.doubtful == 0 {

@@ -20,6 +20,7 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "photos: %d showings traced to their reports; bans: %d, tried %d times\n", v.Photos, len(r.Bans), v.Probes)
 	fmt.Fprintf(out, "texts: %d traced; events: %d announced as late, %d back after being closed, %d split; restores: %d\n", v.Texts, v.Belated, v.Returns, v.Splits, len(r.Restores))
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
+	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions\n", v.Calls, len(r.CallDecisions))
 	fmt.Fprintf(out, "on demand: %d recomputed of %d answers to %d queries; %d lacked more cloudlets than their ranking\n", v.Answers, len(r.Answers), r.Queries, v.Narrower)
 	if r.Verification != nil {

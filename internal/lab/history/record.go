@@ -34,6 +34,8 @@ type Record struct {
 	Halves map[int]int `json:",omitempty"`
 
 	Reports []*Report
+	// Lines are what the logs held, at the end, of the reporters whose reports were carried or corrected.
+	Lines   []Line `json:",omitempty"`
 	Rulings []Ruling
 	// Accepts are the moments at which `accept-loss` was first sent.
 	Accepts []Accept
@@ -108,6 +110,9 @@ type Report struct {
 	Denies bool `json:",omitempty"`
 	// Call means that it ticks that a life is in danger.
 	Call bool `json:",omitempty"`
+	// Corrects is the ID of a report at another cloudlet. Withdraws means that nothing takes that one's place.
+	Corrects  string `json:",omitempty"`
+	Withdraws bool   `json:",omitempty"`
 	// Form means that it is sent through the citizens' form, and Photo that it has one.
 	Form, Photo bool `json:",omitempty"`
 	Attempts    []Attempt

@@ -61,7 +61,8 @@ type effects struct {
 	// halved gives each scene that is split its eastern half.
 	halved map[int]int
 	// closed is by the first scene of the event.
-	closed map[int]closing
+	closed  map[int]closing
+	carried []Carried
 }
 
 type closing struct {
@@ -80,7 +81,7 @@ func (f effects) group(scene int) []int {
 
 // rulesOf applies the rulings that hold in a ranking's epoch, whichever its step lists.
 func (j *judge) rulesOf(e entry) effects {
-	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]int{}, map[int]closing{}}, map[uint64]bool{}
+	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]int{}, map[int]closing{}, e.step.Carried}, map[uint64]bool{}
 	for _, r := range slices.SortedFunc(slices.Values(e.step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
 		if undone[r.Seq] || r.FromEpoch > e.Epoch {
 			continue

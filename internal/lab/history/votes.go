@@ -40,7 +40,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		if s.Reporter == "" {
 			v.report = s.ID
 		}
-		if f.muted[s.Reporter] {
+		if f.muted[s.Reporter] || !s.standsAt(p, f.carried) {
 			continue
 		}
 		stands, own := seq, denial{v, s.Scene}

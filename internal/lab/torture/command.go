@@ -59,7 +59,7 @@ func (r *run) pick(n int, suits func(scene int) bool) (ids []string, scenes []in
 	defer r.mu.Unlock()
 	for i := 0; latest != nil && i < len(latest.Events) && len(ids) < n; i++ {
 		event := latest.Events[i]
-		if scene := r.record.SceneOf(event); scene >= 0 && scene != wideScene && !r.ruled[event.ID] && suits(scene) {
+		if scene := r.record.SceneOf(event); scene >= 0 && scene != wideScene && (scene != travelScene || !r.travels) && !r.ruled[event.ID] && suits(scene) {
 			ids, scenes, r.ruled[event.ID] = append(ids, event.ID), append(scenes, scene), true
 		}
 	}

@@ -32,6 +32,8 @@ var kinds = []kind{
 	{name: "long-cut", part: uplink, epochs: 14, inflict: (*rig).cutLong},
 	{name: "cut-and-load", part: uplink, epochs: 5, inflict: (*rig).cutAndLoad},
 	{name: "close-and-cut", part: uplink, epochs: 4, inflict: (*rig).closeAndCut},
+	{name: "carry", part: uplink, aim: mirrored, travels: true, epochs: 8, inflict: (*rig).carry},
+	{name: "roam", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: (*rig).roam},
 	{name: "deaf", part: uplink, epochs: 3, inflict: (*rig).deafen},
 	{name: "flap", part: uplink, epochs: 4, inflict: repeated(shaped(cut))},
 	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},

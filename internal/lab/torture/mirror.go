@@ -8,18 +8,22 @@ import (
 	"crest/internal/base/sleep"
 )
 
+// token returns the cloudlet's, which each enrolment changes.
+func (s *station) token() string {
+	settings, _ := readSettings(s.process.Config) // the caller tries again
+	token, _ := settings["token"].(string)
+	return token
+}
+
 // awaitMirror returns once a cloudlet says that its mirror holds all that it does.
 func (g *rig) awaitMirror(ctx context.Context, s *station) {
 	for sleep.For(ctx, poll) {
-		// Each enrolment gives the cloudlet a new token.
-		settings, _ := readSettings(s.process.Config) // it is read again
-		token, _ := settings["token"].(string)
 		var status struct {
 			Mirror struct {
 				State string `json:"state"`
 			} `json:"mirror"`
 		}
-		_, body, _ := g.exchange(ctx, http.MethodGet, s.process.URL+"/v1/status", bearer(token), nil)
+		_, body, _ := g.exchange(ctx, http.MethodGet, s.process.URL+"/v1/status", bearer(s.token()), nil)
 		if json.Unmarshal(body, &status) == nil && status.Mirror.State == "in-step" {
 			return
 		}

@@ -49,10 +49,23 @@ type kind struct {
 	replicated, clock bool
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
+	// travels means that it needs two cloudlets with mirrors.
+	travels bool
 	// epochs is the longest that it is planned to last.
 	epochs float64
 	// inflict returns once the fault is over.
 	inflict func(*rig, context.Context, blow) error
+}
+
+// mirrors returns how many the fault needs.
+func (k kind) mirrors() int {
+	switch {
+	case k.travels:
+		return 2
+	case k.aim == mirrored:
+		return 1
+	}
+	return 0
 }
 
 // blow is one fault at one node.
@@ -76,7 +89,7 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultKinds(), ","))
 		}
-		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && (k.aim != mirrored || c.Mirrors > 0) && (!k.clock || wallclock.Settable(c.Crest)) {
+		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && c.Mirrors >= k.mirrors() && (!k.clock || wallclock.Settable(c.Crest)) {
 			chosen = append(chosen, k)
 		}
 	}

@@ -21,6 +21,7 @@ type plant struct {
 	name, file string
 	edits      [][2]string
 	faults     []string
+	mirrors    int
 	breaks     history.Promise
 }
 
@@ -50,6 +51,16 @@ var plants = []plant{
 		name: "a false complete", file: "rounds/proposal.go",
 		edits:  [][2]string{{"range a.in.Absent {", "range a.in.Absent {\nif c.byID[id].link != nil { continue }"}},
 		faults: []string{"cut"}, breaks: history.Partial,
+	},
+	{
+		name: "a copy counts beside its original", file: "model/rules/carried.go",
+		edits:  [][2]string{{"return !saved.CarriedTo(producer)", "return true"}},
+		faults: []string{"carry"}, mirrors: 2, breaks: history.Exact,
+	},
+	{
+		name: "a copy answers for its original", file: "model/roaming/family.go",
+		edits:  [][2]string{{"p.Displaced &&", "false &&"}},
+		faults: []string{"carry"}, mirrors: 2, breaks: history.Replaced,
 	},
 	{
 		name: "a reused ID", file: "step/result.go",
@@ -144,7 +155,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("build: %v\n%s", err, out)
 			}
-			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Window: "4", K: 15, Faults: p.faults,
+			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults,
 				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
 			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Progress: t.Output()})
 			if err != nil {

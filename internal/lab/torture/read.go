@@ -37,8 +37,9 @@ type reader struct {
 
 type stepList struct {
 	Rules map[string]struct {
-		Settings history.Settings `json:"settings"`
-		Rulings  []history.Ruling `json:"rulings"`
+		Settings history.Settings  `json:"settings"`
+		Rulings  []history.Ruling  `json:"rulings"`
+		Carried  []history.Carried `json:"carried"`
 	} `json:"rules"`
 	Steps []history.Step `json:"steps"`
 }
@@ -143,7 +144,7 @@ func (r *reader) sweep(ctx context.Context, again bool) (held history.Holding, e
 				return held, err
 			}
 		}
-		step.Rulings = steps.Rules[step.Rules].Rulings
+		step.Rulings, step.Carried = steps.Rules[step.Rules].Rulings, steps.Rules[step.Rules].Carried
 		hear(r, &r.record.Steps, step)
 	}
 	var announced struct {

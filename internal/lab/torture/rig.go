@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -98,11 +99,13 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	for i, s := range g.stations {
 		s.desk = g.desks[i]
 	}
+	g.travels = slices.ContainsFunc(kinds, func(k kind) bool { return k.travels })
 	deal := g.dealRounds
 	if spec.Once {
 		deal = g.dealOnce
 	}
 	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, deal) })
+	g.readTravels(ctx)
 	g.stop()
 	record.Crashes = g.crashes
 	for _, s := range stations {

@@ -88,11 +88,12 @@ func (r *run) load(ctx, finish context.Context) {
 // home returns the cloudlet that hears a local scene. It is never the newcomer.
 func (r *run) home(scene int) int { return scene / 3 % len(r.cluster.Cloudlets) }
 
-// The manners of sending. All the others are plain.
+// The manners of sending. Those from plainly on are alike.
 const (
 	twiceAtOnce = iota
 	impatiently
 	thenAltered
+	plainly
 	manners = 20
 )
 

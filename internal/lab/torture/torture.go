@@ -55,6 +55,8 @@ type run struct {
 	client  *http.Client
 	say     *log.Logger
 	readers []*reader
+	// travels means that some fault has travellers.
+	travels bool
 
 	// decisions is held for reading by whatever changes the ledger, and for
 	// writing from a backup until its restore.

@@ -123,10 +123,16 @@ type content struct {
 	Location *history.Location `json:"location"`
 	Danger   bool              `json:"danger,omitempty"`
 	Contact  string            `json:"contact,omitempty"`
+
+	Corrects  string `json:"corrects_id,omitempty"`
+	Withdraws bool   `json:"withdraws,omitempty"`
 }
 
 // contentOf makes a report's body, the same each time. Altered, it tells of another scene.
 func contentOf(r *history.Report, all []history.Scene, altered bool) (c content, photo []byte) {
+	if r.Withdraws {
+		return content{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, Withdraws: true}, nil
+	}
 	index := r.Scene
 	if altered {
 		index = (index + 1) % len(all)
@@ -138,7 +144,7 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	if r.Denies {
 		wordings = denials
 	}
-	c = content{ID: r.ID, Reporter: r.Reporter, Text: fmt.Sprintf(wordings[index%len(wordings)], all[index].Name)}
+	c = content{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, Text: fmt.Sprintf(wordings[index%len(wordings)], all[index].Name)}
 	if at := all[index].Location; isPinned(r.Scene) {
 		c.Location = &history.Location{Lat: at.Lat + (dice.Float64()-0.5)*pinDegrees, Lon: at.Lon + (dice.Float64()-0.5)*pinDegrees}
 	}
@@ -148,7 +154,7 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	if r.Call {
 		c.Danger, c.Contact = true, r.ID
 	}
-	if dice.IntN(50) == 0 {
+	if dice.IntN(50) == 0 && !strings.HasPrefix(r.ID, traveller) {
 		var number int
 		_, _ = fmt.Sscanf(r.ID, reportID, &number) // load made the id
 		photo = picture.Draw(dice, number)

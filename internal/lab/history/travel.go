@@ -1,0 +1,129 @@
+package history
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Line is from a cloudlet's export at the end. It explains a seq that no receipt names: that of a
+// copy which was carried by hand, or of the cloudlet's note that a report was corrected elsewhere.
+type Line struct {
+	Cloudlet string `json:"producer"`
+	Seq      uint64 `json:"seq"`
+	ID       string `json:"id"`
+	Reporter string `json:"reporter"`
+	Origin   struct {
+		ID string `json:"id"`
+	} `json:"crest_origin"`
+	Corrects   string `json:"corrects_id,omitempty"`
+	ReplacedBy string `json:"replaced_by,omitempty"`
+	// Again means that the log saved it once more, to have it in the window.
+	Again bool `json:"again,omitempty"`
+}
+
+func (l Line) isNote() bool { return l.ReplacedBy != "" }
+
+// Carried is the rule that has a cloudlet count its copies of a run of reports, in place of their first cloudlet.
+type Carried struct {
+	First     string `json:"first"`
+	Count     uint64 `json:"count"`
+	CountedBy string `json:"counted_by"`
+}
+
+func (c Carried) has(origin string) bool {
+	split := func(origin string) (boot string, counter uint64) {
+		at := strings.LastIndexByte(origin, ':') + 1
+		counter, _ = strconv.ParseUint(origin[at:], 10, 64) // A malformed one is in no run.
+		return origin[:at], counter
+	}
+	boot, first := split(c.First)
+	ownBoot, own := split(origin)
+	return boot == ownBoot && first <= own && own-first < c.Count
+}
+
+// Unreplaced returns the acknowledged corrections whose reports' own cloudlets have noted nothing.
+func (r *Record) Unreplaced() (corrections []*Report) {
+	homes := map[string]string{}
+	for _, report := range r.Reports {
+		if report.seq() != 0 {
+			homes[report.ID] = report.Cloudlet
+		}
+	}
+	for _, c := range r.Reports {
+		notes := func(l Line) bool { return l.isNote() && l.Corrects == c.Corrects && l.Cloudlet == homes[c.Corrects] }
+		if home := homes[c.Corrects]; home != "" && c.seq() != 0 && !slices.ContainsFunc(r.Lines, notes) &&
+			!slices.Contains(r.ShutOut, home) && !slices.Contains(r.ShutOut, c.Cloudlet) {
+			corrections = append(corrections, c)
+		}
+	}
+	return corrections
+}
+
+// enterLines adds a log's copies and notes. Each must follow from what the clients did.
+func (j *judge) enterLines(l *log) {
+	if len(j.Lines) == 0 {
+		return
+	}
+	reports, seqs, ended := j.reportsByID(), map[string][]uint64{}, map[string]uint64{}
+	for _, line := range j.Lines {
+		if line.Cloudlet != l.Cloudlet {
+			continue
+		}
+		s, known := l.saved[line.Seq]
+		if !known {
+			// Nobody saw when it was saved.
+			s = saved{Report: reports[line.ID], confirmed: j.Watched.Add(time.Hour)}
+		}
+		corrects := func(r *Report) bool { return r.Corrects == line.Corrects && r.Reporter == line.Reporter }
+		if !known && line.isNote() && slices.ContainsFunc(j.Reports, corrects) {
+			s.Report = &Report{Cloudlet: l.Cloudlet, Corrects: line.Corrects, Withdraws: true}
+		}
+		if s.Report == nil || s.ID != line.ID || !line.isNote() && !line.Again && len(seqs[s.ID]) > 0 {
+			j.fail(Saved, "%s holds %+v, which nobody sent, or which it had before", l.Cloudlet, line)
+			continue
+		}
+		if s.Corrects != "" && ended[s.Corrects] == 0 {
+			ended[s.Corrects] = line.Seq
+		}
+		s.origin, seqs[s.ID] = line.Origin.ID, append(seqs[s.ID], line.Seq)
+		l.saved[line.Seq], l.head = s, max(l.head, line.Seq)
+	}
+	for id, all := range seqs {
+		for i, seq := range all {
+			s := l.saved[seq]
+			if s.endedBy = ended[id]; i+1 < len(all) && (s.endedBy == 0 || all[i+1] < s.endedBy) {
+				s.endedBy = all[i+1]
+			}
+			l.saved[seq] = s
+		}
+	}
+}
+
+// standsAt reports whether a report is left for a producer to count, by its log up to the cut and the rules on carried reports.
+func (s saved) standsAt(p Producer, carried []Carried) bool {
+	counter := s.Cloudlet
+	for _, c := range carried {
+		if c.has(s.origin) {
+			counter = c.CountedBy
+		}
+	}
+	return counter == p.ID && !s.Withdraws && (s.endedBy == 0 || s.endedBy > p.Cut)
+}
+
+func (j *judge) checkTravels() {
+	for _, c := range j.Unreplaced() {
+		j.fail(Replaced, "%s acknowledged %s, and the cloudlet that has %s never withdrew that", c.Cloudlet, c.ID, c.Corrects)
+	}
+	for _, r := range j.Reports {
+		if r.Corrects != "" && r.seq() != 0 {
+			j.verdict.Corrections++
+		}
+	}
+	for _, e := range j.ledger {
+		if slices.ContainsFunc(e.step.Carried, func(c Carried) bool { return e.Counts(c.CountedBy) }) {
+			j.verdict.Carried++
+		}
+	}
+}
