@@ -33,7 +33,7 @@ var plants = []plant{
 			{`"log/slog"`, `"log/slog"; "sync"`},
 			{"var reports []pending\n", "var reports []pending; var early []func()\n"},
 			{"defer close(req.done)", "done := req.done; reply := sync.OnceFunc(func() { close(done) }); defer reply(); early = append(early, reply)"},
-			{"err = s.append(", "for _, reply := range early { reply() }; time.Sleep(30 * time.Millisecond)\nerr = s.append("},
+			{"err = n.commit(", "for _, reply := range early { reply() }; time.Sleep(30 * time.Millisecond)\nerr = n.commit("},
 		},
 		faults: []string{"kill", "crash-loop", "fleet-restart"}, breaks: history.Saved,
 	},
