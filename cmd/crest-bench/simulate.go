@@ -80,6 +80,7 @@ is shown beside each ranking.`,
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	f.StringVar((*string)(&scenario.Handover), "handover", string(sim.Resume), "how a new leader gets the pushes: resume, or the rival designs ask and standby")
+	f.BoolVar(&scenario.Undeclared, "undeclared", false, "do not tell the nodes of the shared lines")
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)
 }

@@ -43,6 +43,7 @@ hubs know keeps its site and link, unless they are given.`,
 	flags.Float64Var(&f.Lon, "lon", 0, "the longitude of its site")
 	flags.Int64Var(&f.BudgetBytes, "budget-bytes", 0, "the bytes that the uplink may carry in an epoch, each way (default 80% of its rate)")
 	flags.Int64Var(&f.DailyBytes, "daily-bytes", 0, "the bytes that it may carry in any 24 hours, each way (default no limit)")
+	flags.StringVar(&f.UplinkID, "uplink", "", "the terminal that it shares with other cloudlets, by its ID in the fleet file")
 	flags.BoolVar(&f.Replace, "replace", false, "replace the key of a cloudlet in service, which shuts the old key out")
 	flags.StringVar(&f.Form, "form", "", "the address at which it takes reports (default: as given to crest init, or a free port for a cluster on this machine)")
 	flags.StringSliceVar(&f.Dial, "dial", nil, "the hubs' UDP addresses as the cloudlet reaches them (default: as given to crest init)")
@@ -107,6 +108,9 @@ func keepUnchanged(p *fleet.Producer, was client.Member, epoch time.Duration, gi
 	}
 	if !given("kbps") {
 		p.Kbps = was.Kbps
+	}
+	if !given("uplink") {
+		p.UplinkID = was.Terminal.ID
 	}
 	if !given("daily-bytes") {
 		p.DailyBytes = was.DailyBytes

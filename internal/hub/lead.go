@@ -89,7 +89,7 @@ func (h *hub) linkOptions() link.HubOptions {
 	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
 	options := link.HubOptions{
 		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, CopyDir: h.cfg.Dir, Epoch: h.ledger.FirstRules().Settings.Epoch(),
-		Now: h.clock.now, SharedTCP: h.sharedTCP,
+		Now: h.clock.now, SharedTCP: h.sharedTCP, OutKbps: h.cfg.OutKbps,
 	}
 	if h.node != nil {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port

@@ -25,6 +25,8 @@ const (
 	// cloudlet searches for another way to a leader. slowTrip serves until one is measured.
 	doubtAfter = 400 * time.Millisecond
 	slowTrip   = 1800 * time.Millisecond
+	// On a crowded line, where hellos would lengthen the queue, it also allows for that up to mostExcused.
+	mostExcused = 8 * time.Second
 )
 
 type clockSample struct {
@@ -98,7 +100,11 @@ func (e *cloudletEnd) consider(s clockSample) {
 	}
 	e.askAt = s.at.Add(sampleGap)
 	if e.taken >= firstSamples {
-		e.askAt = s.at.Add(min(max(2*e.dialer.epoch, 10*time.Second), 5*time.Minute))
+		gap := min(max(2*e.dialer.epoch, 10*time.Second), 5*time.Minute)
+		if e.taken == firstSamples { // a fleet that has connected at once should not go on asking at once
+			gap -= rand.N(gap / 2)
+		}
+		e.askAt = s.at.Add(gap)
 	}
 	select {
 	case e.samples <- s:
@@ -176,6 +182,19 @@ func (e *cloudletEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte
 	return datagram{kindBrief, c.id, sealed}
 }
 
+// photosFrom leaves a line that others use to the ranking, around each epoch's end. The clock tells
+// all behind a terminal when that is, while a queue would tell them only once it held up the pushes.
+func (e *cloudletEnd) photosFrom(c *Conn, now time.Time) time.Time {
+	const sharedFrom = 600 * time.Millisecond
+	seemsShared := c.flow.Crowd(now).Queue >= sharedFrom || now.Sub(c.pacer.lossyAt) < c.epoch
+	if e.taken == 0 || c.uplink.Terminal.Cloudlets < 2 && !seemsShared {
+		return time.Time{}
+	}
+	before, after := min(12*time.Second, c.epoch*2/5), min(4*time.Second, c.epoch/8)
+	begun := time.Duration(e.best.hubTime.Add(now.Sub(e.best.at)+before).UnixNano()) % c.epoch
+	return now.Add(before + after - begun)
+}
+
 func (e *cloudletEnd) extra(*Conn) int { return 0 }
 
 func (e *cloudletEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
@@ -214,7 +233,7 @@ func unanswered(c *Conn) (since time.Time) {
 func (e *cloudletEnd) watch(c *Conn, now time.Time) (overdueAt time.Time) {
 	doubted := e.unknown
 	if since := unanswered(c); !since.IsZero() {
-		if overdueAt = since.Add(cmp.Or(e.best.roundTrip, slowTrip) + doubtAfter); !now.Before(overdueAt) {
+		if overdueAt = since.Add(cmp.Or(e.best.roundTrip, slowTrip) + doubtAfter + min(c.flow.Crowd(now).Queue, mostExcused)); !now.Before(overdueAt) {
 			doubted, overdueAt = true, time.Time{}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
+	"crest/internal/link/share"
 )
 
 // laneID names a lane of a Conn. One with a lower ID sends first.
@@ -30,6 +31,8 @@ const (
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}
+
+var rankOf = [laneCount]share.Rank{share.Ranking, share.Ranking, share.Dispatch, share.Photo}
 
 // The acknowledgement of a plain dispatch waits so long for a reply to ride on. A hub
 // replies to a batch of calls once it is committed, and a cloudlet with its next batch.
@@ -84,6 +87,8 @@ type end interface {
 	// frame returns the datagram for a sealed packet, which is at most extra bytes longer than one of kindSealed.
 	frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram
 	extra(c *Conn) int
+	// photosFrom returns the end of a pause in photos, or else a time that has passed.
+	photosFrom(c *Conn, now time.Time) time.Time
 	// tick does timed work. It returns when to call it next, and when to give up on the peer, if ever.
 	tick(c *Conn, now time.Time) (next, giveUp time.Time)
 }
@@ -94,7 +99,7 @@ func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, round
 	now := time.Now()
 	c := &Conn{
 		line: l, id: id, peer: peer, end: e, route: to, keys: keyring{current: k, madeAt: now},
-		pacer: newPacer(l.bytesPerSecond(), roundTrip), lastHeard: now, lastSent: now,
+		pacer: newPacer(l.bytesPerSecond(), l.uplink.Terminal.Cloudlets, roundTrip), lastHeard: now, lastSent: now,
 	}
 	_, c.streams.atHub = e.(*hubEnd)
 	c.changed.L = &c.mu
@@ -107,7 +112,7 @@ func (c *Conn) lane(id laneID) *lane.Lane {
 	if c.lanes[id] == nil {
 		o := lane.Options{
 			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(),
-			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)),
+			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)) / max(c.uplink.Terminal.Cloudlets, 1), Line: c.flow,
 		}
 		if id == dispatchLane {
 			if o.Hold, o.PeerHold = min(cloudletHold, c.epoch/10), min(hubHold, c.epoch/10); c.streams.atHub {

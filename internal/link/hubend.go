@@ -109,6 +109,8 @@ func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) dat
 	return datagram{kindBrief, c.id, sealed}
 }
 
+func (e *hubEnd) photosFrom(*Conn, time.Time) time.Time { return time.Time{} }
+
 func (e *hubEnd) extra(*Conn) int { return len(e.welcome) }
 
 func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {

@@ -4,7 +4,8 @@
 // The Conn then carries three kinds of traffic, each on a lane of its own (package
 // lane): the ranking's messages, then dispatches, then streams of photos. The last
 // two are paced to leave the link's queue empty. Every datagram passes through
-// line.send, which charges it to a budget (package budget).
+// line.send, which charges it to a budget (package budget) and to the lines that the
+// link shares with others (package share).
 package link
 
 import (
@@ -14,6 +15,7 @@ import (
 
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
+	"crest/internal/link/share"
 	"crest/internal/model/config"
 )
 
@@ -28,6 +30,8 @@ const (
 	budgetFile   = "link-budget"
 	budgetSuffix = ".budget"
 )
+
+const bytesPerKbit = 1000 / 8
 
 // complaintGap spaces the log's lines about one trouble.
 const complaintGap = time.Minute
@@ -44,6 +48,7 @@ var (
 // line is the sending side of one cloudlet's link, at either end. It outlives connections.
 type line struct {
 	account *budget.Account
+	flow    *share.Flow
 	uplink  config.Uplink
 	epoch   time.Duration
 	// leadership, if set, mutes a hub that may have been replaced. Its successor
@@ -70,6 +75,7 @@ func (l *line) send(class budget.Class, d datagram, to route) error {
 	if !l.account.Spend(class, size) || l.leadership != nil && !l.leadership.Leads() {
 		return nil
 	}
+	l.flow.Sent(start, size)
 	err := to.socket.write(data, to)
 	// If the process was paused in between, the packet left after its charge began to age.
 	if time.Since(start) > 100*time.Millisecond {
@@ -87,7 +93,7 @@ func (l *line) usage(conn *Conn) Usage {
 	return u
 }
 
-func (l *line) bytesPerSecond() float64 { return l.uplink.Kbps * 1000 / 8 }
+func (l *line) bytesPerSecond() float64 { return l.uplink.Kbps * bytesPerKbit }
 
 // keepAlive is the longest that a cloudlet stays silent. NATs commonly forget a
 // mapping after 30 s.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/link/budget"
+	"crest/internal/link/share"
 	"crest/internal/model/config"
 )
 
@@ -35,6 +36,8 @@ type HubOptions struct {
 	KeyFile, Dir, CopyDir string
 	Epoch                 time.Duration
 	Cloudlets             []config.Enrolled
+	// OutKbps is the declared rate of the hub's own line, or zero.
+	OutKbps float64
 	// Now is the clock that cloudlets follow. It must not block.
 	Now func() time.Time
 	// OnClock, if set, is told of each packet's reading of that clock, which is zero in most. Cloudlets
@@ -59,6 +62,7 @@ type Listener struct {
 	port       *Port
 	owned      []io.Closer // what ends with the Listener
 	book       *budget.Book
+	exit       *share.Exit
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
 	background sync.WaitGroup
@@ -76,7 +80,7 @@ func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
 		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
-		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1),
+		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), exit: newExit(o.OutKbps),
 	}
 	for _, e := range o.Cloudlets {
 		if l.fleet.byID[e.ID] != nil {
@@ -104,6 +108,19 @@ func Listen(o HubOptions) (*Listener, error) {
 	}
 	l.start(filepath.Join(o.Dir, sessionsFile), o.SharedTCP)
 	return l, nil
+}
+
+// newExit returns a hub's queue, with the timer that serves it.
+func newExit(kbps float64) (exit *share.Exit) {
+	var serving sync.Mutex
+	timer := time.AfterFunc(time.Hour, func() {
+		serving.Lock()
+		defer serving.Unlock()
+		exit.Serve(time.Now)
+	})
+	timer.Stop()
+	exit = share.NewExit(kbps*bytesPerKbit, func(at time.Time) { timer.Reset(time.Until(at)) })
+	return exit
 }
 
 func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
@@ -170,6 +187,7 @@ func (l *Listener) Enrol(e config.Enrolled) error {
 	if old != nil {
 		m.revoked.Store(old.revoked.Load() && old.key.Equal(m.key))
 		old.shutOut(errReplaced)
+		old.flow.Leave()
 		l.fleet.remove(old)
 	}
 	l.fleet.add(m)

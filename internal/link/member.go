@@ -39,6 +39,13 @@ type member struct {
 // conn returns the open Conn, or nil.
 func (m *member) conn() *Conn { return m.current.Load().ifOpen() }
 
+// takeTurn is called when the lines that the link shares have room for it.
+func (m *member) takeTurn() {
+	if conn := m.conn(); conn != nil {
+		conn.locked(conn.pump)
+	}
+}
+
 // shutOut closes the link for good.
 func (m *member) shutOut(cause error) {
 	m.mu.Lock()
@@ -86,7 +93,7 @@ func (m *member) receive(d datagram, from route) {
 
 func (m *member) greet(d datagram, from route) {
 	// With the day spent, a link would only waste the cloudlet's bytes as well.
-	if m.account.DaySpent() || !m.mayReply(from, m.copyOf(d.session)) {
+	if m.account.DaySpent() || m.flow.Jammed(time.Now()) || !m.mayReply(from, m.copyOf(d.session)) {
 		return
 	}
 	if h := m.handshakes.answer(m.hub.port.self, m.key, d, from); h != nil {

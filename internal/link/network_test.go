@@ -119,7 +119,27 @@ func (d *direction) busiest(span time.Duration) (most int) {
 }
 
 // path is a cloudlet's link.
-type path struct{ up, down direction }
+type path struct {
+	up, down direction
+	// beyond is the next line toward the hubs, which other links may share, or nil.
+	beyond *path
+}
+
+func (p *path) carryUp(size int, deliver func()) {
+	if p == nil {
+		deliver()
+		return
+	}
+	p.up.carry(size, func() { p.beyond.carryUp(size, deliver) })
+}
+
+func (p *path) carryDown(size int, deliver func()) {
+	if p == nil {
+		deliver()
+		return
+	}
+	p.beyond.carryDown(size, func() { p.down.carry(size, deliver) })
+}
 
 func newPath(seed uint64, s shape) *path {
 	p := &path{}
@@ -197,14 +217,14 @@ func (s *simSocket) WriteTo(data []byte, to net.Addr) (int, error) {
 	n.mu.Lock()
 	p := parcel{bytes.Clone(data), loopback(s.port)}
 	dead := n.dead[s.port] || n.dead[port] || to.(*net.UDPAddr).IP.Equal(nowhere)
-	var way *direction
+	var carry func(int, func())
 	if own := n.paths[s.port]; own != nil {
-		way, s.sentTo[port] = &own.up, time.Now()
+		carry, s.sentTo[port] = own.carryUp, time.Now()
 	} else {
-		way = &n.paths[port].down
+		carry = n.paths[port].carryDown
 	}
 	n.mu.Unlock()
-	way.carry(len(data), func() {
+	carry(len(data), func() {
 		if !dead {
 			n.deliver(port, p)
 		}

@@ -32,6 +32,8 @@ type rig struct {
 	hub       *Listener
 	hubSocket *simSocket
 	sites     []*site
+	// hubKbps is the rate that startHub declares.
+	hubKbps float64
 	// clockStep is added to the clock of startHub.
 	clockStep atomic.Int64
 }
@@ -101,7 +103,7 @@ func (r *rig) add(kbps float64, budget int64, real shape) *site {
 func (r *rig) startHub() {
 	r.hubSocket = r.network.open(hubPort, nil)
 	r.hub = must(Listen(HubOptions{
-		Socket: r.hubSocket, KeyFile: r.hubKeyFile(0), Dir: filepath.Join(r.dir, "hub"),
+		Socket: r.hubSocket, KeyFile: r.hubKeyFile(0), Dir: filepath.Join(r.dir, "hub"), OutKbps: r.hubKbps,
 		Epoch: r.epoch, Cloudlets: r.fleet(), Now: func() time.Time { return time.Now().Add(hubSkew + time.Duration(r.clockStep.Load())) },
 	}))
 }

@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/link/budget"
 	"crest/internal/link/lane"
+	"crest/internal/link/share"
 )
 
 // overhead bounds what a lane's packet gains on its way to the link.
@@ -40,10 +41,23 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 			}
 			return now.Add(wait)
 		}
+		if !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
+			return next
+		}
 		if retry, sent := c.sendOne(now); !sent {
 			return lane.Earlier(next, retry)
 		}
 	}
+}
+
+// greetingRank is for a Conn that has yet to hear its peer. A new leader greets the whole fleet
+// at once, so even packets without data wait their turn, and repeats go last.
+func (c *Conn) greetingRank(now time.Time) share.Rank {
+	l := c.lanes[rankingLane]
+	if l.Due(now).Piece || l.Unanswered().IsZero() {
+		return share.Ranking
+	}
+	return share.Spare
 }
 
 // tick ends a Conn that has run out of time, and else returns when to look again.
@@ -66,14 +80,17 @@ func (c *Conn) tick(now time.Time) time.Time {
 func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 	behind := false // a lane before has a packet that waits for the link
 	for id := range laneCount {
-		paced := id >= dispatchLane
-		mayGo := !paced || c.proven && !behind && !now.Before(c.pacer.idleAt)
+		paced, from := id >= dispatchLane, c.pacer.dispatchAt
+		if id == photoLane && (c.lanes[id] != nil || len(c.streams.sending) > 0) {
+			from = later(c.pacer.idleAt, c.end.photosFrom(c, now))
+		}
+		mayGo := !paced || c.proven && !behind && !now.Before(from)
 		if id == photoLane && mayGo {
 			c.feedPhotos()
 		}
 		l := c.lanes[id]
-		if paced && now.Before(c.pacer.idleAt) && (len(c.streams.sending) > 0 || l != nil && l.Pending() > 0) {
-			retry = lane.Earlier(retry, c.pacer.idleAt)
+		if paced && now.Before(from) && (len(c.streams.sending) > 0 || l != nil && l.Pending() > 0) {
+			retry = lane.Earlier(retry, from)
 		}
 		if l == nil {
 			continue
@@ -131,7 +148,7 @@ func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	if withData && l.Pending() > 0 {
 		room = max(min(min(c.account.Room(classOf[id]), c.route.room())-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
 	}
-	p, answers := l.Emit(now, room)
+	p, answers := c.flow.Emit(now, l, rankOf[id], room)
 	if p == nil {
 		return false
 	}

@@ -132,6 +132,9 @@ func (r *Reader) Bytes() []byte { return r.fixed(r.Len()) }
 // Text reads a length and that many bytes.
 func (r *Reader) Text() string { return string(r.Bytes()) }
 
+// Rest reads all that is left. The result aliases the input.
+func (r *Reader) Rest() []byte { return r.fixed(len(r.rest)) }
+
 func (r *Reader) fixed(n int) []byte {
 	if n > len(r.rest) {
 		r.Fail()

@@ -47,14 +47,15 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	// The leading hub is sure to know the last step's rules, so it need only send changes to them.
 	_, _, current := s.Ledger.Head()
 	epoch := current.Settings.Epoch()
-	if err := cmp.Or(asked.Validate(), asked.CheckBudget(asked.Budget(epoch), epoch), config.CheckPublicKey(asked.PublicKey)); err != nil {
+	uplink, unfit := asked.UplinkAmong(s.spenders(), epoch)
+	if err := cmp.Or(asked.Validate(), unfit, config.CheckPublicKey(asked.PublicKey)); err != nil {
 		return fail(http.StatusBadRequest, "%v", err)
 	}
 	if len(s.Ledger.Fleet()) == 0 {
 		return fail(http.StatusServiceUnavailable, "the hubs have not yet chosen a leader for the first time; try again")
 	}
 	e := ledger.Enrolment{Act: s.act(r, asked.By, asked.Note), Replace: asked.Replace}
-	e.Enrolled = config.Enrolled{ID: asked.ID, PublicKey: asked.PublicKey, Uplink: asked.Uplink(epoch)}
+	e.Enrolled = config.Enrolled{ID: asked.ID, PublicKey: asked.PublicKey, Uplink: uplink}
 	if asked.Lat != 0 {
 		e.Site = new(geo.FromDegrees(asked.Lat, asked.Lon))
 	}
@@ -66,6 +67,17 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "cluster": s.identity().ID, "rules": current})
+}
+
+// spenders returns the fleet with the budgets that may still be spent. A revoked cloudlet has none.
+func (s *server) spenders() (all []config.Enrolled) {
+	for _, m := range s.Ledger.Fleet() {
+		if m.Revoked {
+			m.BudgetBytes = 0
+		}
+		all = append(all, m.Enrolled)
+	}
+	return all
 }
 
 // memberID returns the ID in a request's path, if the fleet has that cloudlet.

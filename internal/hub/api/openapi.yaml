@@ -815,6 +815,7 @@ components:
         <<: &enrolled {id: *string, public_key: *string, kbps: *number, budget_bytes: *integer, daily_bytes: *integer}
         lat: *number
         lon: *number
+        uplink: {type: string, description: The ID of the terminal that it shares with other cloudlets.}
         replace: {type: boolean, description: Give a cloudlet that is enrolled a new key or link.}
         by: *by
         note: *string
@@ -823,6 +824,10 @@ components:
       required: [id, public_key, kbps, budget_bytes, terms, revoked, location]
       properties:
         <<: *enrolled
+        uplink:
+          type: object
+          description: The terminal that it shares. Its own budget is a part of the terminal's.
+          properties: {id: *string, kbps: *number, cloudlets: *integer, budget_bytes: *integer}
         location: *location
         terms: {type: array, items: {type: object, required: [from_epoch], properties: {from_epoch: *integer, until_epoch: *integer}}}
         enrolled: *anAct

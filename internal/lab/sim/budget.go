@@ -33,7 +33,7 @@ func (m *meter) used(now time.Time) int64 {
 // room returns the size of the largest packet that the budget allows now.
 func (e *end) room() int {
 	c := e.link.cloudlet
-	return int(max(c.Budget(c.world.settings.Epoch())-e.meter.used(c.world.now)-packetOverhead, 0))
+	return int(max(c.uplink().BudgetBytes-e.meter.used(c.world.now)-packetOverhead, 0))
 }
 
 // held reports whether the budget is holding back a message.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/link/share"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
@@ -17,6 +18,7 @@ type hub struct {
 	// coordinator is nil while the hub is down.
 	coordinator *rounds.Coordinator
 	links       map[string]*link
+	flows       map[string]*share.Flow
 	nextTurn    alarm
 	leadsFrom   time.Time
 	computing   Computing
@@ -33,7 +35,7 @@ func newHub(w *world) *hub {
 	h := &hub{world: w, ledger: memledger.New(w.Rules)}
 	h.judge = newJudge(w, h.ledger.Rules)
 	for _, p := range w.Fleet.Producers {
-		h.fleet = append(h.fleet, rounds.Member{ID: p.ID, Kbps: p.Kbps, Budget: p.Budget(w.settings.Epoch())})
+		h.fleet = append(h.fleet, w.cloudlets[p.ID].member())
 	}
 	for _, ruling := range w.Rulings {
 		h.amend(ruling.At, func(r *rules.Rules, from int64) {
@@ -68,6 +70,7 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
 	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed}, h.world.now), map[string]*link{}
+	h.openExit()
 	h.turnBy(h.world.now)
 }
 

@@ -1,6 +1,14 @@
 package sim
 
-import "crest/internal/ops/netem"
+import (
+	"time"
+
+	"crest/internal/link/share"
+	"crest/internal/model/config"
+	"crest/internal/model/fleet"
+	"crest/internal/ops/netem"
+	"crest/internal/rounds"
+)
 
 // sharedLine is the two directions of a terminal, or of the leading hub's line.
 type sharedLine [2]*netem.Wire
@@ -12,8 +20,24 @@ func (w *world) newSharedLine(up, down netem.Shape) sharedLine {
 	return line
 }
 
+// uplink is a cloudlet's link as it is declared, and what the cloudlet has learnt of it.
+type uplink struct {
+	config.Uplink
+	flow *share.Flow
+}
+
+func (c *cloudlet) uplink() *uplink { return c.world.uplinks[c.ID] }
+
+func (c *cloudlet) member() rounds.Member {
+	return rounds.Member{ID: c.ID, Kbps: c.uplink().Kbps, Budget: c.uplink().BudgetBytes}
+}
+
 // addSharedLines gives each cloudlet the wires that lie beyond its own link.
 func (w *world) addSharedLines() {
+	w.uplinks = map[string]*uplink{}
+	for _, p := range w.Fleet.Producers {
+		w.uplinks[p.ID] = &uplink{w.declared().Uplink(p, w.settings.Epoch()), share.Alone()}
+	}
 	for _, t := range w.Fleet.Uplinks {
 		shape := netem.TerminalShape(t)
 		shape.Burst = w.Burst
@@ -52,4 +76,29 @@ func (w *world) overflowed() (bytes int64) {
 		bytes += line[netem.Up].Overflowed() + line[netem.Down].Overflowed()
 	}
 	return bytes
+}
+
+// openExit gives a hub that starts its queue, which knows only what has been declared.
+func (h *hub) openExit() {
+	w := h.world
+	var exit *share.Exit
+	var timer alarm
+	exit = share.NewExit(w.declared().HubKbps()*1000/8, func(at time.Time) { timer.setBy(w, at, func() { exit.Serve(func() time.Time { return w.now }) }) })
+	h.flows = map[string]*share.Flow{}
+	for _, p := range w.Fleet.Producers {
+		t := w.uplinks[p.ID].Terminal
+		h.flows[p.ID] = exit.Join(t.ID, t.Kbps*1000/8, func() {
+			if l := h.links[p.ID]; l != nil {
+				l.atHub.pump()
+			}
+		})
+	}
+}
+
+// declared returns the fleet as its nodes know it.
+func (s *Scenario) declared() *fleet.Fleet {
+	if s.Undeclared {
+		return &fleet.Fleet{Producers: s.Fleet.Producers}
+	}
+	return s.Fleet
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"crest/internal/link/lane"
+	"crest/internal/link/share"
 	"crest/internal/ops/netem"
 )
 
@@ -31,6 +32,7 @@ type end struct {
 	deliver func(message []byte)
 	timer   alarm
 	meter   *meter
+	flow    *share.Flow
 	// heard is when a packet last came.
 	heard time.Time
 	// busyUntil is when its last packet has left.
@@ -41,14 +43,14 @@ type end struct {
 
 func newLink(c *cloudlet) *link {
 	l := &link{cloudlet: c}
-	newEnd := func(deliver func(*link, []byte)) *end {
+	newEnd := func(flow *share.Flow, deliver func(*link, []byte)) *end {
 		options := lane.Options{
 			BytesPerSecond: c.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: longestFault / 4,
-			RoundTrip: c.roundTrip(), RetryBytes: int(min(c.Budget(c.world.settings.Epoch())/8, 9000)),
+			RoundTrip: c.roundTrip(), RetryBytes: int(min(c.uplink().BudgetBytes/8, 9000)) / max(c.uplink().Terminal.Cloudlets, 1), Line: flow,
 		}
-		return &end{link: l, lane: lane.New(options), deliver: func(message []byte) { deliver(l, message) }}
+		return &end{link: l, flow: flow, lane: lane.New(options), deliver: func(message []byte) { deliver(l, message) }}
 	}
-	l.atHub, l.atCloudlet = newEnd(c.world.hub.receive), newEnd(c.receive)
+	l.atHub, l.atCloudlet = newEnd(c.world.hub.flows[c.ID], c.world.hub.receive), newEnd(c.uplink().flow, c.receive)
 	l.atHub.peer, l.atCloudlet.peer = l.atCloudlet, l.atHub
 	l.atHub.meter, l.atCloudlet.meter = &c.down, &c.up
 	if w := c.world; w.Burst > 1 {
@@ -82,7 +84,7 @@ func (e *end) send(message []byte, urgent bool) {
 func (e *end) pump() {
 	w := e.link.cloudlet.world
 	for !e.link.closed {
-		packet, _ := e.lane.Emit(w.now, min(e.room(), lane.MaxPacket))
+		packet, _ := e.flow.Emit(w.now, e.lane, share.Ranking, min(e.room(), lane.MaxPacket))
 		if packet == nil {
 			if e.held() {
 				e.timer.setBy(w, e.meter.charges[0].expires, e.pump)
@@ -97,6 +99,7 @@ func (e *end) pump() {
 func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
 	e.meter.spend(w, len(data)+packetOverhead)
+	e.flow.Sent(w.now, len(data)+packetOverhead)
 	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead
 	size, arrive := len(data)+packetOverhead, func() { e.peer.absorb(number, data) }
 	if e == e.link.atHub {

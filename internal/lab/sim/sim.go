@@ -23,6 +23,8 @@ type Scenario struct {
 	Seed  uint64
 	Rules *rules.Rules
 	Fleet *fleet.Fleet
+	// Undeclared keeps the fleet's shared lines from the nodes, which must find them out.
+	Undeclared bool
 	// Reports are in order of arrival. The run covers their epochs.
 	Reports []workload.Line
 	// Rulings are made at their At, and given their Seq and FromEpoch then.
@@ -135,6 +137,7 @@ type world struct {
 	hub       *hub
 	cloudlets map[string]*cloudlet
 	lines     []sharedLine
+	uplinks   map[string]*uplink
 }
 
 // Run plays a scenario. It fails if a ranking is wrong, if an epoch is never

@@ -25,6 +25,10 @@ const (
 // Solomon's code. Any need of them all restore it.
 type code struct{ need, spare int }
 
+// wholeFirst is for a segment that others wait behind. It needs the fewest bytes to arrive, and its
+// spare pieces wait behind those of the others, by when most have been acknowledged and need not go.
+var wholeFirst = code{1, 2}
+
 // fit returns the cheapest code that meets failureAim, or else the safest.
 func fit(size int, loss float64) code {
 	best := code{1, maxSpare}

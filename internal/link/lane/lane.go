@@ -55,10 +55,15 @@ type Options struct {
 	// Hold, if set, is how long the acknowledgement of a message that is not urgent may
 	// wait to ride on a reply. PeerHold is the peer's, which timeouts allow for.
 	Hold, PeerHold time.Duration
+	// Line may be nil.
+	Line Line
 }
 
 // New returns a lane that has sent and received nothing.
 func New(o Options) *Lane {
+	if o.Line == nil {
+		o.Line = alone{}
+	}
 	l := &Lane{
 		out: sender{Options: o, path: path{window: o.quickBytes()}},
 		in:  receiver{hold: o.Hold, early: map[uint64][]byte{}, parts: map[uint64][]*Piece{}},
@@ -107,6 +112,23 @@ func (l *Lane) Unanswered() time.Time {
 // Backlog returns the size of the smallest packet that would carry more of the
 // waiting messages, or zero if there are none or they wait for acknowledgements.
 func (l *Lane) Backlog() int { return l.out.backlog() }
+
+// Due is what Emit would send, given room.
+type Due struct {
+	// Piece is one that the peer needs. Reply is an acknowledgement, or the packet of a Poke.
+	Piece, Spare, Probe, Reply bool
+}
+
+// Due lets an owner that shares its line decide whether to call Emit.
+func (l *Lane) Due(now time.Time) Due {
+	l.out.runTimers(now)
+	d := Due{Probe: l.out.ask, Reply: l.poked || due(l.in.ackAt, now)}
+	if d.Piece, d.Spare = l.out.ready(now); d.Spare && l.out.Line.Crowd(now).Swamped {
+		l.out.dropSpares()
+		d.Spare = false
+	}
+	return d
+}
 
 // Emit returns the next packet to send, or nil. room is the most that a packet
 // with a piece may take; one without takes at most MaxBare. Spare pieces that do
@@ -174,8 +196,11 @@ func (l *Lane) Absorb(now time.Time, p *Packet) (Arrival, error) {
 }
 
 // Wake returns when Emit next has work, or zero for never. It does not cover a
-// backlog that waits for more room.
+// backlog that waits for more room, nor what is Due.
 func (l *Lane) Wake(now time.Time) time.Time {
+	if due(l.in.ackAt, now) {
+		return l.out.wake(now)
+	}
 	return Earlier(l.in.ackAt, l.out.wake(now))
 }
 

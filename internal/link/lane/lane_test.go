@@ -257,7 +257,7 @@ func TestAReplayedPacketDrawsNoAnswer(t *testing.T) {
 
 func FuzzPacket(f *testing.F) {
 	f.Add(uint64(1), (&Packet{Ask: true, Held: true, Clock: start}).Encode())
-	f.Add(uint64(2), (&Packet{Ack: &Ack{1, time.Second, 1, 5}, Piece: &Piece{Data: []byte{1, 7}}}).Encode())
+	f.Add(uint64(2), (&Packet{Ack: &Ack{1, time.Second, 65535, 1, 5}, Piece: &Piece{Data: []byte{1, 7}}}).Encode())
 	f.Add(uint64(3), (&Packet{Piece: &Piece{Need: 1, Index: 2, Data: []byte{1, 7}}}).Encode())
 	f.Fuzz(func(t *testing.T, number uint64, data []byte) {
 		p, err := Decode(number, data)

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"encoding/binary"
 	"time"
 
 	"crest/internal/base/wire"
@@ -9,11 +10,11 @@ import (
 // Packet is what one datagram of the lane says:
 //
 //	flags
-//	if flagAck:   echo, hold in ms, next, later
+//	if flagAck:   echo, its arrival in two bytes, hold in ms, twice next plus one if later follows, later
 //	if flagClock: Unix time in ns, 8 bytes
 //	if flagData:  segment's number
 //	if flagCoded: need and index in one byte, pad
-//	if flagData:  length, bytes
+//	if flagData:  bytes, to the end
 type Packet struct {
 	// Number counts a sender's packets from 1. It travels outside the encoding,
 	// as the cipher's nonce.
@@ -36,6 +37,8 @@ type Ack struct {
 	// the time since it arrived. They give a round trip that no resend confuses.
 	Echo uint64
 	Hold time.Duration
+	// At is when that packet arrived, which tells a queue on the way there from one on the way back.
+	At Tick
 	// Next is the first segment missing. Bit i of Later stands for segment Next+1+i.
 	Next, Later uint64
 }
@@ -88,9 +91,11 @@ func (p *Packet) Encode() []byte {
 	flag(flagClose, p.Close)
 	if flag(flagAck, p.Ack != nil) {
 		w.Uint(p.Ack.Echo)
+		w = binary.BigEndian.AppendUint16(w, uint16(p.Ack.At))
 		w.Uint(uint64(min(p.Ack.Hold, maxHold).Milliseconds()))
-		w.Uint(p.Ack.Next)
-		w.Uint(p.Ack.Later)
+		if w.Uint(2*p.Ack.Next + min(p.Ack.Later, 1)); p.Ack.Later != 0 {
+			w.Uint(p.Ack.Later)
+		}
 	}
 	if flag(flagClock, !p.Clock.IsZero()) {
 		w.Fixed64(uint64(p.Clock.UnixNano()))
@@ -101,7 +106,7 @@ func (p *Packet) Encode() []byte {
 			w.Byte(byte(piece.Need<<4 | piece.Index))
 			w.Len(piece.Pad)
 		}
-		w.Bytes(piece.Data)
+		w = append(w, piece.Data...)
 	}
 	return w
 }
@@ -112,12 +117,7 @@ func Decode(number uint64, data []byte) (*Packet, error) {
 	flags := r.UintUpTo(flagLimit - 1)
 	p := &Packet{Number: number, Ask: flags&flagAsk != 0, Held: flags&flagHeld != 0, Close: flags&flagClose != 0}
 	if flags&flagAck != 0 {
-		p.Ack = &Ack{
-			Echo:  r.Uint(),
-			Hold:  time.Duration(r.UintUpTo(uint64(maxHold.Milliseconds()))) * time.Millisecond,
-			Next:  r.Uint(),
-			Later: r.Uint(),
-		}
+		p.Ack = decodeAck(r)
 	}
 	if flags&flagClock != 0 {
 		p.Clock = time.Unix(0, int64(r.Fixed64()))
@@ -126,6 +126,16 @@ func Decode(number uint64, data []byte) (*Packet, error) {
 		p.Piece = decodePiece(r, flags&flagCoded != 0)
 	}
 	return p, r.End()
+}
+
+func decodeAck(r *wire.Reader) *Ack {
+	a := &Ack{Echo: r.Uint(), At: Tick(r.Byte())<<8 | Tick(r.Byte())}
+	a.Hold = time.Duration(r.UintUpTo(uint64(maxHold.Milliseconds()))) * time.Millisecond
+	next := r.Uint()
+	if a.Next = next / 2; next%2 == 1 {
+		a.Later = r.Uint()
+	}
+	return a
 }
 
 func decodePiece(r *wire.Reader, coded bool) *Piece {
@@ -137,6 +147,6 @@ func decodePiece(r *wire.Reader, coded bool) *Piece {
 			r.Fail()
 		}
 	}
-	p.Data = r.Bytes()
+	p.Data = r.Rest()
 	return p
 }

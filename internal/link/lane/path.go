@@ -50,9 +50,10 @@ func (p *path) shrink() {
 }
 
 // missed notes that a segment has been lost so many times while later packets
-// arrived. A path's MTU seldom falls, so a size that has crossed gets more tries.
-func (p *path) missed(size, times int) {
-	if size > narrowSegment && (times >= 6 || times >= 2 && size > p.widest) {
+// arrived. A path's MTU seldom falls, so a size that has crossed gets more tries. So does
+// any on a crowded line, whose full queue drops large packets and has room for small ones.
+func (p *path) missed(size, times int, crowded bool) {
+	if size > narrowSegment && (times >= 6 || times >= 2 && size > p.widest && !crowded) {
 		p.narrow = true
 	}
 }

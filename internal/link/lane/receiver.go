@@ -121,7 +121,7 @@ func (r *receiver) ack(now time.Time) *Ack {
 		return nil
 	}
 	r.ackAt, r.asked = time.Time{}, false
-	a := &Ack{Echo: r.echo, Hold: now.Sub(r.echoAt), Next: r.next}
+	a := &Ack{Echo: r.echo, Hold: now.Sub(r.echoAt), At: tickOf(r.echoAt), Next: r.next}
 	for number := range r.early {
 		a.Later |= 1 << (number - r.next - 1)
 	}

@@ -24,12 +24,23 @@ const (
 	pingGap    = 100 * time.Millisecond
 	// minCut is the smallest piece worth cutting from a longer backlog.
 	minCut = 200
+	// On a crowded line a timeout allows for the queue up to usualSlack, or mostSlack if that queue has lasted,
+	// since a probe costs little. It backs off after crowdedProbes. Only probeBytes are resent before their loss is sure.
+	usualSlack, mostSlack = time.Second, 3 * time.Second
+	crowdedProbes         = 2
+	probeBytes            = 100
+	// A silence of more than longestLoss is an outage.
+	longestLoss = 10 * time.Second
 )
 
 // stamp says when a packet was sent, and when the link will have carried it.
 type stamp struct {
 	packet   uint64
 	at, left time.Time
+	mark     Mark
+	size     int
+	// retry says that it followed a timeout.
+	retry bool
 }
 
 // sender cuts the queued messages into segments, and sends each until it is acknowledged.
@@ -111,6 +122,27 @@ func (s *sender) backlog() int {
 	return 0
 }
 
+func (s *sender) ready(now time.Time) (needed, spare bool) {
+	if now.Before(s.paceAt()) {
+		return false, false
+	}
+	needed = s.mayCut()
+	for _, f := range s.flights {
+		if due(f.dueAt, now) {
+			needed, spare = needed || f.needed > 0, spare || f.needed == 0
+		}
+	}
+	return needed, spare
+}
+
+func (s *sender) dropSpares() {
+	for _, f := range s.flights {
+		if f.needed == 0 {
+			f.pieces, f.dueAt = nil, time.Time{}
+		}
+	}
+}
+
 // fill returns the piece for a packet of at most room bytes, or nil: one that
 // the peer needs, or else one of a new segment, or else a spare.
 func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
@@ -146,15 +178,23 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 // cut starts a segment. An urgent message is delivered only after all that is
 // under way, so that gets copies too.
 func (s *sender) cut(now time.Time, size int) *flight {
-	f := &flight{urgent: s.urgentEnd > 0 && s.inFlight()+s.urgentEnd <= s.quickBytes()}
-	if f.urgent && size == MaxSegment {
+	crowd, most := s.Line.Crowd(now), s.quickBytes()
+	if crowd.Queue > 0 {
+		most = maxCoded // spare pieces lengthen the queue for all
+	}
+	f := &flight{urgent: s.urgentEnd > 0 && s.inFlight()+s.urgentEnd <= most}
+	if f.urgent && size == MaxSegment && !crowd.Waited {
 		size = min(len(s.unsent), maxCoded)
 	}
 	if f.whole = (Piece{Segment: s.next, Data: s.unsent[:size:size]}); f.urgent {
 		for _, earlier := range s.flights {
 			earlier.back(now)
 		}
-		f.encode(now, s.choose(size))
+		if crowd.Waited {
+			f.encode(now, wholeFirst)
+		} else {
+			f.encode(now, s.choose(size))
+		}
 	} else {
 		f.send(now, 1, size)
 	}
@@ -187,21 +227,23 @@ func (s *sender) sent(now time.Time, p *Packet) {
 	if p.Ask {
 		s.ask, s.asked = false, p.Number
 	}
-	s.stamps = append(s.stamps[max(len(s.stamps)-2*span, 0):], stamp{p.Number, now, s.idleAt})
+	s.stamps = append(s.stamps[max(len(s.stamps)-2*span, 0):], stamp{p.Number, now, s.idleAt, s.Line.Mark(), size + s.Overhead, s.timeouts > 0})
 	s.owedSince = Earlier(s.owedSince, now)
 	s.armProbe(s.idleAt)
 }
 
 // retries returns how many times to send a segment that seems lost.
-func (s *sender) retries(f *flight) int {
+func (s *sender) retries(now time.Time, f *flight) int {
 	switch {
-	case s.timeouts > 1 || !f.urgent && s.limit == 0:
+	case s.timeouts > 1 || s.crowded(now) || !f.urgent && s.limit == 0:
 		return 1
 	case !f.urgent:
 		return 2 // a second loss would hold up a whole photo again
 	}
 	return min(max(max(s.RetryBytes, retryBytes)/(s.inFlight()+pieceCost), 2), maxRetries)
 }
+
+func (s *sender) crowded(now time.Time) bool { return s.Line.Crowd(now).Queue > 0 }
 
 // hurried reports whether an urgent message waits for what is under way.
 func (s *sender) hurried() bool { return len(s.flights) > 0 && s.flights[0].urgent }
@@ -218,8 +260,11 @@ func (s *sender) armProbe(from time.Time) {
 	if s.timeouts == 0 {
 		from = from.Add(s.peerHold())
 	}
-	timeout := s.path.timeout(s.RoundTrip)
-	backedOff := timeout << min(max(s.timeouts-steadyProbes, 0), 10)
+	timeout, steady := s.path.timeout(s.RoundTrip), steadyProbes
+	if queue := s.Line.Crowd(from).Queue; queue > 0 {
+		timeout, steady = min(max(timeout, s.path.least+min(queue, usualSlack)+ackDelay), s.path.least+mostSlack), crowdedProbes
+	}
+	backedOff := timeout << min(max(s.timeouts-steady, 0), 10)
 	s.probeAt = from.Add(max(timeout, min(backedOff, s.MaxProbeGap)))
 }
 
@@ -237,18 +282,22 @@ func (s *sender) runTimers(now time.Time) {
 		s.probeAt, s.owedSince = time.Time{}, time.Time{} // the peer owes nothing for what waits to be sent
 		return
 	}
-	s.timeouts++
+	if s.timeouts++; s.timeouts == 1 && len(s.stamps) > 0 {
+		s.Line.TimedOut(now, s.stamps[0].mark)
+	}
 	s.armProbe(now)
-	if s.stalled() || len(s.flights) == 0 {
+	// Behind a queue, what seems lost is mostly still on its way. A probe follows it, so the answer to that tells.
+	mayBeQueued := s.crowded(now) && s.inFlight() > probeBytes
+	if s.stalled() || len(s.flights) == 0 || mayBeQueued {
 		s.ask = true
-		if s.timeouts == dataProbes+1 && s.hurried() {
+		if s.timeouts == dataProbes+1 && s.hurried() && !s.crowded(now) {
 			s.pings, s.pingAt = probePings, now
 		}
 		return
 	}
 	for i, f := range s.flights {
 		if i == 0 || f.urgent {
-			f.send(now, s.retries(f), s.path.segmentSize())
+			f.send(now, s.retries(now, f), s.path.segmentSize())
 		}
 	}
 }
@@ -272,9 +321,14 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 		roundTrip := max(now.Sub(s.stamps[i].at)-a.Hold, time.Microsecond)
 		// Timers run from when a packet has left, so its own time on the wire does not count.
 		afterLeaving := max(now.Sub(s.stamps[i].left)-a.Hold, roundTrip/2)
+		echoed := s.stamps[i]
 		s.stamps = s.stamps[i+1:]
 		s.path.measure(afterLeaving, min(shown.Acked, len(s.unsent)))
-		shown.RoundTrip, shown.Lost = roundTrip, s.markOvertaken(a.Echo, roundTrip)
+		shown.RoundTrip, shown.Lost = roundTrip, s.markOvertaken(now, a.Echo, roundTrip)
+		s.Line.Arrived(now, Sample{
+			Mark: echoed.mark, SentAt: echoed.at, Size: echoed.size, RoundTrip: roundTrip, Airtime: echoed.left.Sub(echoed.at), OneWay: a.At - tickOf(echoed.at),
+			AfterLoss: (echoed.retry || shown.Lost > 0) && now.Sub(s.owedSince) < longestLoss,
+		})
 	}
 	if a.Echo >= s.asked {
 		s.asked = 0
@@ -294,14 +348,14 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 
 // markOvertaken takes segments for lost when a later packet has arrived, and
 // resends them after a little more time in case they were only reordered. It returns their bytes.
-func (s *sender) markOvertaken(echo uint64, roundTrip time.Duration) (lost int) {
+func (s *sender) markOvertaken(now time.Time, echo uint64, roundTrip time.Duration) (lost int) {
 	for _, f := range s.flights {
 		if f.packet < echo && len(f.pieces) == 0 {
 			f.missed++
 			lost += len(f.whole.Data)
-			s.path.missed(len(f.whole.Data), f.missed)
+			s.path.missed(len(f.whole.Data), f.missed, s.crowded(now))
 			s.path.shrink()
-			f.send(f.sentAt.Add(roundTrip*9/8), s.retries(f), s.path.segmentSize())
+			f.send(f.sentAt.Add(roundTrip*9/8), s.retries(now, f), s.path.segmentSize())
 		}
 	}
 	return lost

@@ -18,6 +18,8 @@ type Hub struct {
 	// that cloudlets dial.
 	HTTP string `json:"http"`
 	Link string `json:"link"`
+	// OutKbps is the rate at which the hub's line carries packets to the cloudlets. Without it the hub finds that out.
+	OutKbps float64 `json:"out_kbps,omitempty"`
 	// TLS is the certificate to serve with. Beyond loopback a hub needs one,
 	// unless PlainHTTP says that a proxy in front of it adds TLS.
 	TLS       *TLS `json:"tls,omitempty"`
@@ -91,6 +93,17 @@ type Uplink struct {
 	BudgetBytes int64 `json:"budget_bytes"`
 	// DailyBytes limits those of any 24 hours, each way. Zero means no limit.
 	DailyBytes int64 `json:"daily_bytes,omitempty"`
+	// Terminal is set if the link goes through one that others share. BudgetBytes is then this link's part of its budget.
+	Terminal Terminal `json:"uplink,omitzero"`
+}
+
+// Terminal is an uplink that so many cloudlets share.
+type Terminal struct {
+	ID        string  `json:"id"`
+	Kbps      float64 `json:"kbps"`
+	Cloudlets int     `json:"cloudlets"`
+	// BudgetBytes limits what all of them together use in one epoch, each way.
+	BudgetBytes int64 `json:"budget_bytes"`
 }
 
 // LoadHub reads a hub's settings file.
@@ -120,6 +133,9 @@ func (f *File) Hub() (*Hub, error) {
 func (c *Hub) check(f *File) error {
 	if within(c.Dir, c.Witness) {
 		return f.Problem("witness", `"witness" lies inside "dir", so it would be lost with it; name a folder elsewhere`)
+	}
+	if c.OutKbps < 0 {
+		return f.Problem("out_kbps", `"out_kbps" cannot be negative; leave it out to have the hub find its line's rate`)
 	}
 	ids, keys := map[string]bool{}, map[string]bool{}
 	for _, hub := range c.Hubs {

@@ -18,9 +18,8 @@ import (
 // Fleet is the content of fleet.json.
 type Fleet struct {
 	Producers []Producer `json:"producers"`
-	// Only the link emulator reads Uplinks and HubLine.
-	Uplinks []Terminal `json:"uplinks,omitempty"`
-	HubLine *HubLine   `json:"hub_line,omitempty"`
+	Uplinks   []Terminal `json:"uplinks,omitempty"`
+	HubLine   *HubLine   `json:"hub_line,omitempty"`
 	// Ignored names the producers' fields that mean nothing to crest, and may be mistyped.
 	Ignored []string `json:"-"`
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"crest/internal/model/config"
 )
 
 // Terminal is an uplink that several cloudlets share. Each field means what it does in a Producer.
@@ -42,6 +44,87 @@ func (f *Fleet) TerminalOf(p Producer) (Terminal, bool) {
 		return Terminal{}, false
 	}
 	return f.Uplinks[i], true
+}
+
+// HubKbps returns the rate out of each hub, or zero if it is not declared.
+func (f *Fleet) HubKbps() float64 {
+	if f.HubLine == nil {
+		return 0
+	}
+	return f.HubLine.OutKbps
+}
+
+// One part in keptShare of a terminal's budget is kept for cloudlets that are enrolled later, as far as that leaves the others amplePart each.
+const keptShare, amplePart = 5, 64_000
+
+// Uplink returns p's link as the nodes' settings declare it. Behind a terminal it has a part of that one's
+// budget. The parts add up to no more than the whole, so the budget holds although the cloudlets never confer.
+func (f *Fleet) Uplink(p Producer, epoch time.Duration) config.Uplink {
+	u := p.Uplink(epoch)
+	t, shared := f.TerminalOf(p)
+	if !shared {
+		return u
+	}
+	var wanted []int64
+	for _, other := range f.Producers {
+		if other.UplinkID == t.ID {
+			wanted = append(wanted, other.Budget(epoch))
+		}
+	}
+	kept := min(t.Budget(epoch)/keptShare, max(t.Budget(epoch)-int64(len(wanted))*amplePart, 0))
+	u.Terminal = config.Terminal{ID: t.ID, Kbps: t.Kbps, Cloudlets: len(wanted), BudgetBytes: t.Budget(epoch)}
+	u.Kbps, u.BudgetBytes = min(u.Kbps, t.Kbps), min(u.BudgetBytes, fairPart(t.Budget(epoch)-kept, wanted))
+	return u
+}
+
+// fairPart returns the most that any may have of total, if those that want less leave the rest to the others.
+func fairPart(total int64, wanted []int64) int64 {
+	slices.Sort(wanted)
+	for ; len(wanted) > 1 && wanted[0] < total/int64(len(wanted)); wanted = wanted[1:] {
+		total -= wanted[0]
+	}
+	return total / int64(max(len(wanted), 1))
+}
+
+// CheckUplink refuses a link whose budget could never carry a ranking.
+func (p Producer) CheckUplink(u config.Uplink, epoch time.Duration) error {
+	switch t := u.Terminal; {
+	case t == config.Terminal{}:
+		return p.CheckBudget(u.BudgetBytes, epoch)
+	case t.ID == "" || t.Kbps <= 0 || t.Cloudlets < 1:
+		return fmt.Errorf(`the "uplink" of %s needs an "id", and "kbps" and "cloudlets" above 0`, p.ID)
+	case u.BudgetBytes < config.MinBytes:
+		return fmt.Errorf(`the uplink %s has %d bytes an epoch for %d cloudlets, which leaves %s %d of the %d that a handshake needs; `+
+			`give the uplink a larger "budget_bytes", or its other cloudlets a smaller one`, t.ID, t.BudgetBytes, t.Cloudlets, p.ID, u.BudgetBytes, config.MinBytes)
+	}
+	return nil
+}
+
+// UplinkAmong returns the link of a cloudlet that joins a running fleet. Behind a terminal it gets only
+// what the others' budgets leave, since they may be out of reach and cannot be told to spend less.
+func (p Producer) UplinkAmong(fleet []config.Enrolled, epoch time.Duration) (config.Uplink, error) {
+	u := p.Uplink(epoch)
+	if p.UplinkID == "" {
+		return u, p.CheckUplink(u, epoch)
+	}
+	sharers, taken := 1, int64(0)
+	for _, e := range fleet {
+		if e.Terminal.ID != p.UplinkID {
+			continue
+		}
+		if u.Terminal = e.Terminal; e.ID != p.ID {
+			sharers, taken = sharers+1, taken+e.BudgetBytes
+		}
+	}
+	t := &u.Terminal
+	if t.ID == "" {
+		return u, fmt.Errorf(`no cloudlet has the uplink %q; uplinks are declared in the fleet file of "crest init"`, p.UplinkID)
+	}
+	if p.BudgetBytes == 0 {
+		u.BudgetBytes = min(u.BudgetBytes, t.BudgetBytes/int64(sharers))
+	}
+	t.Cloudlets, u.Kbps, u.BudgetBytes = sharers, min(u.Kbps, t.Kbps), min(u.BudgetBytes, max(t.BudgetBytes-taken, 0))
+	return u, p.CheckUplink(u, epoch)
 }
 
 func (f *Fleet) validateLines() error {

@@ -32,8 +32,10 @@ type Producer struct {
 	// DailyBytes limits those of any 24 hours, each way. Zero means no limit.
 	DailyBytes int64 `json:"daily_bytes,omitempty"`
 
-	// Only the link emulator reads these. UplinkID names a Terminal, to whose round trip and loss these are added.
-	UplinkID   string  `json:"uplink,omitempty"`
+	// UplinkID names the Terminal that it shares, if any.
+	UplinkID string `json:"uplink,omitempty"`
+
+	// Only the link emulator reads these. The round trip and loss are added to the terminal's.
 	QueueBytes int     `json:"queue_bytes,omitempty"`
 	RTTMs      float64 `json:"rtt_ms,omitempty"`
 	Loss       float64 `json:"loss,omitempty"`

@@ -40,7 +40,7 @@ func Rank(file *File, r *rules.Rules, f *fleet.Fleet, each func(*Outcome) error)
 	}
 	if f != nil {
 		for _, p := range f.Producers {
-			budgets[p.ID] = p.Budget(r.Settings.Epoch())
+			budgets[p.ID] = f.Uplink(p, r.Settings.Epoch()).BudgetBytes
 		}
 	}
 	ids := slices.Sorted(maps.Keys(budgets))

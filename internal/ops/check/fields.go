@@ -61,6 +61,6 @@ func (c *checker) uplink(prefix string, e config.Enrolled, epoch time.Duration) 
 	}
 	declared.DailyBytes = e.DailyBytes
 	if c.faultIf(prefix+"daily_bytes", declared.Validate()); epoch > 0 {
-		c.faultIf(prefix+"budget_bytes", declared.CheckBudget(e.BudgetBytes, epoch))
+		c.faultIf(prefix+"budget_bytes", declared.CheckUplink(e.Uplink, epoch))
 	}
 }

@@ -56,7 +56,7 @@ func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster,
 	for _, hub := range hubs {
 		s := hub.settings
 		s.ID, s.Dir, s.Key, s.Rules, s.Token = hub.ID, hub.state, hub.key, hub.rules, c.Token
-		s.Cluster, s.Drill, s.Form = c.ID, w.Drill, w.Form
+		s.Cluster, s.Drill, s.Form, s.OutKbps = c.ID, w.Drill, w.Form, w.Sources.Fleet.HubKbps()
 		if s.Cloudlets, s.Hubs, s.Addresses = shared.Cloudlets, shared.Hubs, shared.Addresses; len(hubs) == 1 {
 			s.Peer = ""
 		}
@@ -177,14 +177,15 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		}
 	}
 	for i, p := range producers {
-		if err := p.CheckBudget(p.Budget(epoch), epoch); err != nil {
+		uplink := w.Sources.Fleet.Uplink(p, epoch)
+		if err := p.CheckUplink(uplink, epoch); err != nil {
 			return nil, err
 		}
 		d, err := c.newDraft(config.CloudletKind, p.ID, rules)
 		if err != nil {
 			return nil, err
 		}
-		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: p.Uplink(epoch)}
+		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: uplink}
 		if !c.Remote {
 			s.HTTP = free[i]
 		}

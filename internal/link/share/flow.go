@@ -1,0 +1,139 @@
+package share
+
+import (
+	"time"
+
+	"crest/internal/link/lane"
+)
+
+const (
+	// crowdedFrom is more delay than a link's own photos cause.
+	crowdedFrom = 300 * time.Millisecond
+	// crowdMemory reaches from one cut to the next, when the same crowd forms again.
+	crowdMemory = 6 * time.Minute
+	// pathMemory is how long the shortest round trip counts, since a path may grow longer.
+	pathMemory = time.Hour
+)
+
+// Flow is one link's part of an Exit. It is the lane.Line of all that link's lanes, and outlasts its connections.
+type Flow struct {
+	exit  *Exit
+	queue *queue
+	lines []*line
+	send  func()
+
+	// ticket is zero unless the flow waits. setAside is the one that it gave up for an earlier, and gets back afterwards.
+	ticket, setAside ticket
+
+	// quickest holds round trips, negated, and queued what they have lately exceeded the shortest by.
+	quickest, queued peak[time.Duration]
+	// emptyWay is the OneWay of a packet that meets no queue.
+	emptyWay lane.Tick
+}
+
+// Alone returns the flow of a node that has one link. It never waits, but knows a crowd when it meets one.
+func Alone() *Flow { return NewExit(0, nil).Join("", 0, nil) }
+
+func newFlow(x *Exit, q *queue, send func()) *Flow {
+	f := &Flow{exit: x, queue: q, lines: []*line{x.own}, send: send}
+	f.quickest.memory, f.queued.memory = pathMemory, crowdMemory
+	if q.line != nil {
+		f.lines = append(f.lines, q.line)
+	}
+	return f
+}
+
+// Leave ends the flow.
+func (f *Flow) Leave() {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	f.stopWaiting()
+	f.enter(-1)
+}
+
+// enter adds the flow to its lines, or takes it off them.
+func (f *Flow) enter(change int) {
+	for _, l := range f.lines {
+		u := f.userOf(l)
+		if l.links, l.users[u] = l.links+change, l.users[u]+change; l.users[u] == 0 {
+			delete(l.users, u)
+		}
+	}
+}
+
+// user is a flow, or all those behind a terminal. Their troubles may have one cause, so they count once against the line beyond.
+type user struct {
+	flow     *Flow
+	terminal *line
+}
+
+func (f *Flow) userOf(l *line) user {
+	if t := f.queue.line; t != nil && t != l {
+		return user{terminal: t}
+	}
+	return user{flow: f}
+}
+
+// Sent counts a packet, whether or not it waited for MaySend.
+func (f *Flow) Sent(now time.Time, ipBytes int) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	if t := &f.exit.turn; t.flow == f {
+		t.bytes -= ipBytes
+	}
+	for _, l := range f.lines {
+		l.count(now, ipBytes)
+	}
+}
+
+// Mark is how many bytes each of the flow's lines has been given.
+func (f *Flow) Mark() (m lane.Mark) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	for i, l := range f.lines {
+		m[i] = l.sent
+	}
+	return m
+}
+
+// Arrived tells the flow's lines how long a packet waited on its way there.
+func (f *Flow) Arrived(now time.Time, s lane.Sample) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	f.quickest.add(now, -s.RoundTrip)
+	shortest := -f.quickest.get(now)
+	bothWays := s.RoundTrip - shortest
+	f.queued.add(now, bothWays-s.Airtime)
+	// No more can have been spent on one way than on both. That bound follows a clock that drifts or is set.
+	there := min(max(s.OneWay.Sub(f.emptyWay), 0), bothWays)
+	f.emptyWay = s.OneWay - lane.Tick(there/lane.TickLength)
+	for i, l := range f.lines {
+		l.countLoss(now, f.userOf(l), s.Mark[i], s.AfterLoss)
+		l.arrived(now, f.userOf(l), passage{s.Mark[i], int64(s.Size), s.SentAt, max(there-s.Airtime, 0)}, shortest)
+	}
+}
+
+// TimedOut tells the flow's lines of a silence.
+func (f *Flow) TimedOut(now time.Time, m lane.Mark) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	for i, l := range f.lines {
+		l.timedOut(now, f.userOf(l), m[i])
+	}
+}
+
+// Crowd goes by the flow's own packets, and by those of the others on its lines.
+func (f *Flow) Crowd(now time.Time) lane.Crowd {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	c := lane.Crowd{Waited: f.exit.turn.flow == f}
+	if queued := f.queued.get(now); queued >= crowdedFrom {
+		c.Queue = queued
+	}
+	for _, l := range f.lines {
+		if l.congested() {
+			c.Queue, c.Swamped = max(c.Queue, crowdedFrom), true
+		}
+	}
+	return c
+}
