@@ -2,6 +2,7 @@ package share
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -147,19 +148,42 @@ func (l *line) timedOut(now time.Time, u user, mark int64) {
 	}
 }
 
-// rise adds a tenth of the last reduced rate for each second's worth of bytes that crosses promptly.
-func (l *line) rise(_ time.Time, p passage) {
+// rise tries a rate above what a prompt packet proves: a little above, near the rate that last met a queue.
+func (l *line) rise(now time.Time, p passage) {
 	clear(l.troubled)
-	if len(l.prompt) > 0 && l.fellTo > 0 {
-		l.rate = min(l.rate+l.fellTo/10*l.airtime(p.mark-l.prompt[0].mark).Seconds()*min(p.rateSince(l.prompt[0], time.Millisecond)/l.rate, 1), l.most)
+	l.shortest, l.shown, l.heeded = nil, nil, false
+	l.prompt = slices.DeleteFunc(l.prompt, func(old passage) bool { return p.sentAt.Sub(old.sentAt) > rateMemory+l.airtime(2*turnBytes) })
+	var proven float64
+	for _, old := range l.prompt {
+		proven = max(proven, p.rateSince(old, prompt))
 	}
-	l.prompt = []passage{p}
+	if n := len(l.prompt); p.mark >= l.fellAt && (n == 0 || p.sentAt.Sub(l.prompt[n-1].sentAt) > prompt/2) {
+		l.prompt = append(l.prompt, p)
+	}
+	l.proven.add(now, proven)
+	gain := 1.25
+	if proven > gain*l.fellTo {
+		gain = 1.5
+	}
+	if len(l.losers) < fewLinks { // else what seems to have crossed may have been dropped
+		l.rate = min(max(l.rate, gain*proven), l.most)
+	}
 }
 
-// judge halves the rate when most links are in trouble, once for all that was sent at that rate.
+// judge lowers the rate to what the line has shown. A few links can only show that it is somewhat
+// too high, unless the line has been kept full for seconds in which nothing has crossed promptly.
 func (l *line) judge(now time.Time) {
-	if l.congested() && l.passed >= l.fellAt {
-		l.fall(min(l.rate, float64(l.offered.get(now))) / 2)
+	if len(l.troubled) < fewLinks {
+		return
+	}
+	if l.prompt = nil; len(l.shown) < 2 { // some of what followed the prompt ones may have been dropped
+		return
+	}
+	slices.Sort(l.shown)
+	carries := max(l.shown[(len(l.shown)-1)/2], l.proven.get(now))
+	choked := l.idleAt.After(now) && now.Sub(l.shortest.sentAt) > 2*rateMemory
+	if carries < l.rate && (l.congested() || choked || carries > l.rate/2) {
+		l.fall(carries * usable)
 	}
 }
 
