@@ -2,9 +2,11 @@ package alarm
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
@@ -92,5 +94,21 @@ func TestACallersUnrelatedReportIsNoNewCall(t *testing.T) {
 				t.Error("the rows are", summary(rows))
 			}
 		})
+	}
+}
+
+func TestATextThatCannotBeReadIsListedApart(t *testing.T) {
+	const plea = "utknęliśmy na strychu a woda bardzo szybko się podnosi"
+	d := newBoard(newBench(t))
+	if rows := d.saveEach(says("a", plea, ""), says("b", plea, "555 0101"), says("c", "The power is out", "")); len(rows) != 1 || rows[0].Reporter != "b" {
+		t.Error("the calls are", summary(rows))
+	}
+	unread, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Kind: call.UnreadKind, Limit: 9})
+	if counts, _ := d.hub.Counts(); err != nil || len(unread) != 1 || unread[0].Text != plea || counts.Unread != 1 {
+		t.Fatalf("%+v count %+v (%v)", counts, unread, err)
+	}
+	hasBoth := func(row calls.Row) bool { return row.Calls == 1 && len(row.History) == 2 }
+	if rows := d.saveEach(ticks("a", "", "")); !slices.ContainsFunc(rows, hasBoth) {
+		t.Error("once its sender has called, the rows are", summary(rows))
 	}
 }

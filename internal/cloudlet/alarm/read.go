@@ -86,6 +86,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if w.corrects != 0 && w.says == call.Danger && c.Place == "" && !got.Meant { // "the blue house" replaces a wrong address too
 		c.Place = clip(got.Report.Place, maxContactBytes)
 	}
+	if w.unread {
+		c.Kind = call.UnreadKind
+	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
 		c.Key = keyOf(&c)

@@ -124,10 +124,10 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		return err
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
-	if saved.Seq <= s.cursor.Reread.Seq { // the hubs have most of those
+	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.unread {
 		notBefore = chatTurn
 	}
-	if a.dayIsLow() && c.Bytes() > shortCallBytes {
+	if a.dayIsLow() && (c.Bytes() > shortCallBytes || w.unread) {
 		notBefore = longRunTurn
 	}
 	s.mu.Lock()

@@ -21,6 +21,8 @@ type word struct {
 	aside, unrelated, bare, reports, stray bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
+	// unread means that it travels only because the reader does not know its language.
+	unread bool
 	// predates means that it was imported, with an earlier time than its sender's calls.
 	predates bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
@@ -59,7 +61,11 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.stray = !called && !a.returnsUnderNewName(r, got); w.stray && !replaced.elsewhere {
+	w.stray = !called && !a.returnsUnderNewName(r, got)
+	if w.stray && mayHideAPlea(got) {
+		return &word{says: call.FollowUp, corrects: w.corrects, unread: got.Report.Contact == ""}, nil // with a contact it is listed among the calls
+	}
+	if w.stray && !replaced.elsewhere {
 		return nil, nil
 	}
 	takesBackOther := got.Report.Withdraws && replaced.last != nil && replaced.last.Seq < known.first
@@ -68,6 +74,11 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	}
 	w.visiting = known.first == 0
 	return r.wordOnCall(w, got, known, false), nil
+}
+
+// mayHideAPlea reports whether the reader has made nothing of a text, for want of its language.
+func mayHideAPlea(got *reading) bool {
+	return got.Unread && (got.Kinds == 0 || got.Guessed || got.Tagged) && !got.muted
 }
 
 // wordOnCorrected completes the word of a report that is no call itself, and corrects one.

@@ -48,7 +48,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		return q, fail(http.StatusBadRequest, "there is no order %q; use urgent, newest or oldest", asked.Get("order"))
 	case text != "" && len(q.Search) == 0:
 		return q, fail(http.StatusBadRequest, "give a word or a number to search for, in at most %d bytes", maxSearchBytes)
-	case q.Kind != "" && !slices.Contains(kindNames(newest), q.Kind):
+	case q.Kind != "" && q.Kind != call.UnreadKind && !slices.Contains(kindNames(newest), q.Kind):
 		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
 	}
 	states := "open,acknowledged"

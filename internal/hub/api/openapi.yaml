@@ -852,6 +852,7 @@ components:
           properties:
             open: *integer
             flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
+            unread: {type: integer, description: "Further open rows, of texts in a language that crest cannot read. Only `kind=unread` lists them."}
             acknowledged: *integer
             closed: *integer
             calls: {type: integer, description: The reports behind all scenes.}

@@ -26,11 +26,13 @@ const (
 	openLine = iota
 	acknowledgedLine
 	floodLine
+	// unreadLine has the open rows that are no calls as far as any cloudlet could read. Only a query for their kind lists them.
+	unreadLine
 	closedLine
 )
 
 // lineStates gives the state of each line's rows.
-var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Closed}
+var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Open, call.Closed}
 
 var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
@@ -40,6 +42,8 @@ func (r *row) line() uint64 {
 		return closedLine
 	case state == call.Acknowledged:
 		return acknowledgedLine
+	case r.listing.Kind == call.UnreadKind && r.Calls == 0 && r.Follows == 0:
+		return unreadLine
 	case r.Flood():
 		return floodLine
 	}
@@ -87,6 +91,9 @@ type Query struct {
 // lists reports whether a key is in one of the query's lines.
 func (q *Query) lists(lineKey []byte) bool {
 	line := binary.BigEndian.Uint64(lineKey[1:])
+	if line == unreadLine && q.Kind != call.UnreadKind {
+		return false
+	}
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])
 }
 
@@ -256,7 +263,7 @@ func (x index) listingAt(at slot, q *Query) (listed listing, there bool) {
 	if r == nil || hashOf(r.ID) != lastNumber(at.key) {
 		return listed, false
 	}
-	return r.listing, slices.Contains(q.States, r.State())
+	return r.listing, q.lists(r.lineKey())
 }
 
 // positionOf returns the position in a listing, or the cloudlet's site, or nil.

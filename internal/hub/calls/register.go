@@ -52,6 +52,8 @@ type Counts struct {
 	Flood        int `json:"flood"`
 	Acknowledged int `json:"acknowledged"`
 	Closed       int `json:"closed"`
+	// Unread counts the other open rows, which are only texts in a language that crest cannot read.
+	Unread int `json:"unread,omitempty"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
 	// Version rises whenever any row changes. After a restore it goes on from the microsecond of that, above any of the history that was lost.

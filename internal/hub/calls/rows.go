@@ -284,6 +284,8 @@ func (c *Counts) add(r *row, by int) {
 		c.Closed += by
 	case acknowledgedLine:
 		c.Acknowledged += by
+	case unreadLine:
+		c.Unread += by
 	case floodLine:
 		c.Open, c.Flood = c.Open+by, c.Flood+by
 	default:

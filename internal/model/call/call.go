@@ -106,6 +106,9 @@ const (
 	FollowFor = 3 * time.Hour
 )
 
+// UnreadKind is the Kind of a FollowUp that travels only because its cloudlet cannot read its language. It may be a plea.
+const UnreadKind = "unread"
+
 // ShortID tells a report from the others of its sender.
 type ShortID uint32
 

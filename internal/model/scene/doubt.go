@@ -66,12 +66,18 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 
 // restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
 func (s *sorter) restates(v *version) bool {
-	return s.sender != 0 && s.doubt != nil && !s.doubt.household().lacks(v) && !s.doubt.closedBefore(v)
+	if s.sender == 0 || s.doubt == nil || s.doubt.head.Kind == call.UnreadKind {
+		return false
+	}
+	return !s.doubt.household().lacks(v) && !s.doubt.closedBefore(v)
 }
 
 // rowWithoutCall returns the row for a word whose sender has made no call.
 func (s *sorter) rowWithoutCall(v *version) *draft {
-	if s.sender == 0 || s.doubt == nil || s.doubt.household().lacks(v) || s.doubt.household().differs(v) {
+	fits := func(h *household) bool {
+		return !h.lacks(v) && !h.differs(v) && (h.Kind != call.UnreadKind || v.Kind == h.Kind)
+	}
+	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
 		s.doubt = s.begin(v, call.Apart)
 	}
 	return s.doubt
