@@ -28,7 +28,7 @@ export async function briefingView(board, wanted) {
   // A late announcement names a past epoch, so it is placed by its number.
   const first = all.findIndex((c) => c.epoch > epoch);
   const changes = first < 0 ? [] : all.slice(first);
-  const listed = [...latest.events, ...board.late.filter((e) => !e.shown_live)];
+  const listed = [...latest.events, ...(latest.last_known ?? []), ...board.late.filter((e) => !e.shown_live)];
   const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
@@ -43,6 +43,7 @@ export async function briefingView(board, wanted) {
     board.late.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
     latest.events.length === 0 ? make("p", "", "No events are ranked.")
       : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
+    ...lastKnown(board, latest),
     ...totals(latest),
     make("h3", "", `No longer ranked (${gone.length})`),
     gone.length === 0 ? make("p", "", "None.") : table(["#Best", "Ranked", "Event", "Why not now", "#Most reporters"], gone.map((e) => goneRow(board, e))),
@@ -84,6 +85,18 @@ function late(board) {
     e.location ? position(e.location) : "unknown", e.score.toLocaleString(), e.reporters.toLocaleString(),
   ]);
   return [make("h3", "", `Reported late, and not dismissed (${rows.length})`), table(["As of", "Event", "Position", "#Score", "#Reporters"], rows)];
+}
+
+/**
+ * @param {Board} board
+ * @param {Ranking} ranking
+ */
+function lastKnown(board, { last_known: events = [] }) {
+  const rows = events.map((e) => [
+    clock(Date.parse(e.ends_at), board.now), String(e.rank), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(), e.missing.join(", "),
+  ]);
+  if (rows.length === 0) return [];
+  return [make("h3", "", `Last known at missing cloudlets (${rows.length})`), table(["As of", "#Rank then", "Event", "Position", "#Reporters", "Missing"], rows)];
 }
 
 /** @param {Ranking} ranking */

@@ -8,8 +8,7 @@ import { spread } from "./spread.js";
 import { count } from "./words.js";
 
 const closest = 15;
-const eventColor = "#0f766e";
-const lateColor = "#7c3aed";
+const eventColors = { ranked: "#0f766e", late: "#7c3aed", "last-known": "#64748b" };
 const circleCorners = 32;
 const callColor = "#c01f14";
 const tooltipLetters = 80;
@@ -84,11 +83,13 @@ export class EventMap {
     const events = calls ? [] : (ranking?.events ?? []);
     for (const event of events) this.#showEvent(event, String(event.rank), events.length - event.rank);
     const late = ranking === board.latest && !calls ? board.late.filter((e) => !e.shown_live && !this.#pins.has(e.id)) : [];
-    for (const event of late) this.#showEvent(event, "L", 0, lateColor);
+    for (const event of late) this.#showEvent(event, "L", 0, "late");
+    const lastKnown = calls ? [] : (ranking?.last_known ?? []).filter((e) => !this.#pins.has(e.id));
+    for (const event of lastKnown) this.#showEvent(event, "?", 0, "last-known");
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
     const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
 
-    const points = [...cloudlets, ...called, ...[...events, ...late].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
+    const points = [...cloudlets, ...called, ...[...events, ...late, ...lastKnown].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
     if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(Math.max(2 * (calls[0]?.precision_m ?? 0), 4000));
@@ -147,15 +148,16 @@ export class EventMap {
    * @param {Description & {id: string}} event
    * @param {string} label
    * @param {number} layer a higher one lies on top
-   * @param {string} [color]
+   * @param {keyof typeof eventColors} [sort]
    */
-  #showEvent({ id, title, location: at, extent_m: radius, area }, label, layer, color = eventColor) {
+  #showEvent({ id, title, location: at, extent_m: radius, area }, label, layer, sort = "ranked") {
     if (!at) return;
+    const color = eventColors[sort];
     // One path, so that overlapping circles fill evenly.
     const ground = area ? L.polygon(area.map(ring), { color, stroke: false, fillOpacity: 0.28, fillRule: "nonzero", interactive: false })
       : L.circle(latLng(at), { radius, color, weight: 1, fillOpacity: 0.12, interactive: false });
     ground.addTo(this.#marks);
-    const pin = marker(latLng(at), color === lateColor ? "pin late" : "pin", make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
+    const pin = marker(latLng(at), "pin " + sort, make("span", "", label), { zIndexOffset: 1000 + 100 * layer, keyboard: false });
     pin.bindTooltip(isolated(title), { direction: "top", offset: [0, -12] }).on("click", () => eventLink(id).click());
     this.#pins.set(id, { pin: pin.addTo(this.#marks), at: latLng(at) });
   }
@@ -222,7 +224,7 @@ export class EventMap {
     pins.forEach(({ pin, at }, i) => {
       const aside = points[i] && !origins[i]?.equals(points[i]) ? map.containerPointToLatLng(points[i]) : at;
       pin.setLatLng(aside);
-      if (!aside.equals(at, 1e-7)) L.polyline([at, aside], { color: eventColor, weight: 1.5, interactive: false }).addTo(this.#backdrop);
+      if (!aside.equals(at, 1e-7)) L.polyline([at, aside], { color: eventColors.ranked, weight: 1.5, interactive: false }).addTo(this.#backdrop);
     });
   }
 

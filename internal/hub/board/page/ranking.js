@@ -1,6 +1,7 @@
 // The ranked events, live or of a past epoch.
 
 import { eventLink, isolated, joined, make, present } from "./dom.js";
+import { lastKnownSection } from "./lastknown.js";
 import { lateSection } from "./late.js";
 import { publishedEpochs, nearest } from "./timeline.js";
 import { clock, count, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
@@ -15,7 +16,7 @@ const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady",
  * @returns {Shown}
  */
 export function liveView(board) {
-  return { lead: lateSection(board), nodes: [events(board, board.latest, board.previous)] };
+  return { lead: lateSection(board), nodes: present([lastKnownSection(board, board.latest), events(board, board.latest, board.previous)]) };
 }
 
 /**
@@ -28,7 +29,7 @@ export async function pastView(board, wanted) {
   const epoch = nearest(epochs, wanted ? Number(wanted) : (epochs.at(-1) ?? 0) - 1);
   if (epoch === undefined) return liveView(board);
   const [ranking, previous, changes] = await Promise.all([board.rankingOf(epoch), board.rankingOf(epoch - 1), board.changesAfter(0)]);
-  return { nodes: [events(board, ranking, previous)], hash: `#/epoch/${epoch}`, ranking, changes, timeline: { label: "Ranking as of", epochs, epoch } };
+  return { nodes: present([lastKnownSection(board, ranking), events(board, ranking, previous)]), hash: `#/epoch/${epoch}`, ranking, changes, timeline: { label: "Ranking as of", epochs, epoch } };
 }
 
 /**
