@@ -20,12 +20,16 @@ const (
 	wholePercent = 50
 )
 
+// fewestPhones is how many senders make an event one that even a quiet night must show.
+const fewestPhones = 5
+
 // maxSamples is how many reports an explanation quotes from each group.
 const maxSamples = 4
 
 // share is a group of reports: how many, what they score, and the newest few.
 type share struct {
 	reports int
+	phones  int
 	votes   int64
 	samples [maxSamples]int32
 }
@@ -34,6 +38,9 @@ func (s *share) add(report int32, vote int64) {
 	s.samples[s.reports%maxSamples] = report
 	s.reports++
 	s.votes += vote
+	if vote > 0 { // only a sender's newest report votes
+		s.phones++
+	}
 }
 
 func (s *share) atLeast(percent int64, whole *share) bool { return 100*s.votes >= percent*whole.votes }
@@ -208,6 +215,11 @@ func (r *Result) add(c *comparison) {
 		if v == once {
 			shownOnce++
 		}
+		if e.phones >= fewestPhones {
+			if r.Witnessed++; v == once {
+				r.WitnessedOnce++
+			}
+		}
 		if len(e.fragments) > 0 {
 			r.Found++
 			r.Fragments += len(e.fragments)
@@ -231,7 +243,11 @@ func (r *Result) add(c *comparison) {
 }
 
 func (r *Result) addRanked(c *comparison, ranked *rankedEvent) {
+	r.Rows++
 	r.Labelled += ranked.reports
+	if chatter := ranked.parts[noEvent]; chatter != nil && chatter.atLeast(purePercent, &ranked.share) {
+		r.ChatterRows++
+	}
 	switch e := ranked.shows; {
 	case e == nil:
 		r.Phantoms++

@@ -59,6 +59,10 @@ type Result struct {
 	// Fragments counts the ranked events that show the Found true top events.
 	Fragments, Found int
 	Fused, Phantoms  int
+	// Witnessed counts the wanted events of five phones or more, and WitnessedOnce those shown once.
+	Witnessed, WitnessedOnce int
+	// ChatterRows counts the Rows that are nearly all chatter.
+	Rows, ChatterRows int
 	// Of the Labelled reports, Right are in the ranked event that best shows their
 	// true event. Relevant are the reports that should have been.
 	Labelled, Relevant, Right int
@@ -126,6 +130,8 @@ func (r *Result) String() string {
 	line("fragments_per_event", 3, ratio(r.Fragments, r.Found))
 	line("fused_mean", 2, ratio(r.Fused, r.Epochs))
 	line("phantoms_mean", 2, ratio(r.Phantoms, r.Epochs))
+	line("five_phones_shown_once", 3, ratio(r.WitnessedOnce, r.Witnessed))
+	line("chatter_rows", 3, ratio(r.ChatterRows, r.Rows))
 	line("precision", 4, r.Precision())
 	line("recall", 4, r.Recall())
 	line("f1", 4, r.F1())

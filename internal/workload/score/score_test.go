@@ -102,7 +102,7 @@ func TestOneEpoch(t *testing.T) {
 	}{
 		"perfect": {
 			[]shown{whole("1", "a"), whole("2", "b"), whole("3", "c")},
-			"shown_once_mean=3.00 shown_once_worst=3 top3_absent=0 fragments_per_event=1.000 fused_mean=0.00 phantoms_mean=0.00 f1=1.0000", "",
+			"shown_once_mean=3.00 shown_once_worst=3 top3_absent=0 fragments_per_event=1.000 fused_mean=0.00 phantoms_mean=0.00 f1=1.0000 five_phones_shown_once=1.000 chatter_rows=0.000", "",
 		},
 		"split": { // 60 + 60 right, of 160 labelled and 200 relevant
 			[]shown{{"1", takes{"a": 60}}, whole("2", "b"), whole("3", "a")},
@@ -126,11 +126,11 @@ func TestOneEpoch(t *testing.T) {
 		},
 		"phantom of chatter": {
 			[]shown{whole("1", "a"), {"2", takes{"": all, "d": 5}}, whole("3", "b")},
-			"shown_once_mean=2.00 phantoms_mean=1.00 fused_mean=0.00", "phantom: 2",
+			"shown_once_mean=2.00 phantoms_mean=1.00 fused_mean=0.00 five_phones_shown_once=0.667 chatter_rows=0.333", "phantom: 2",
 		},
 		"phantom of households": {
 			[]shown{whole("1", "a"), whole("2", "b"), {"3", takes{"h0": 1, "h1": 1, "h2": 1, "h3": 1, "h4": 1, "h5": 1}}},
-			"shown_once_mean=2.00 phantoms_mean=1.00", "3 lesser parts",
+			"shown_once_mean=2.00 phantoms_mean=1.00 chatter_rows=0.000", "3 lesser parts",
 		},
 		"too light": {
 			[]shown{whole("1", "a"), whole("2", "b"), whole("3", "d")},
