@@ -71,10 +71,10 @@ type Event struct {
 	// Shape is where the event's pins fall. It is empty for an event that is
 	// known only by name.
 	Shape []Disc `json:"shape,omitempty"`
-	Names []Name `json:"names,omitempty"`
-	Reach Reach  `json:"reach,omitzero"`
-	// ErrorM is how far off its shape may be, if that was drawn from coarse fixes.
-	ErrorM int64 `json:"error_m,omitempty"`
+	// ErrorM is how far from the middle of its shape the event may be, if precise pins have not placed it.
+	ErrorM int64  `json:"error_m,omitempty"`
+	Names  []Name `json:"names,omitempty"`
+	Reach  Reach  `json:"reach,omitzero"`
 	// LogScore is roughly the logarithm to base 2 of its score, from 0 to MaxLogScore. Of
 	// two events that fit a report, the heavier is the likelier.
 	LogScore int64 `json:"heft,omitempty"`
@@ -145,6 +145,9 @@ type Name struct {
 	// Recurs is true if other places go by the name too, so that a precise pin
 	// elsewhere is likelier to be one of those than to be wrong.
 	Recurs bool `json:"recurs,omitempty"`
+	// Around is true if it names only the town or district that the event is in. It then
+	// brings just those reports of the event's own trouble that give no other place.
+	Around bool `json:"around,omitempty"`
 	// Rarity is roughly the logarithm to base 2 of the event's reports for each that uses
 	// the name, from 0 to MaxRarity. It tells the event that has a name from one that mentions it.
 	Rarity int64 `json:"rarity,omitempty"`

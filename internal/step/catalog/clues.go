@@ -90,7 +90,7 @@ func nameClue(b bearer, how clue, phrase int, mention bool) clue {
 	if how.odds -= bit * b.rarity; b.recurs {
 		how.grounds = min(how.grounds, recurring)
 	}
-	if mention {
+	if mention || b.around {
 		how.odds = 0
 	} else if phrase > 0 {
 		how.odds = how.odds * 3 / 4

@@ -60,7 +60,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		// Between events that a ruling merged there may be nothing, so the place is the survivor's.
 		whole := around(Outline(e.Shape[:max(len(own.Shape), 1)]).Centre, e.Shape)
 		lat, lon := whole.Centre.Degrees()
-		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, max(whole.RadiusM, own.ErrorM)
+		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
 		if CoversGround(e.Shape, by.settings.SceneM) {
 			d.Area = circles(e.Shape)
@@ -74,7 +74,11 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= acrossM {
 		label += fmt.Sprintf(", %d km across,", (Outline(own.Shape).RadiusM+250)/500)
 	}
-	d.Title = cmp.Or(ruledTitle, title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d))
+	d.Title = title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d)
+	if d.Location != nil {
+		d.ExtentM = max(d.ExtentM, own.ErrorM)
+	}
+	d.Title = cmp.Or(ruledTitle, d.Title)
 	return d, true
 }
 

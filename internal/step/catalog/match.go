@@ -54,6 +54,7 @@ type Matcher struct {
 type bearer struct {
 	event  int32
 	recurs bool
+	around bool
 	rarity int64
 }
 
@@ -108,7 +109,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 			if m.named[n.Key] == nil {
 				m.spellings.Add(n.Key)
 			}
-			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Rarity})
+			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Around, n.Rarity})
 		}
 	}
 	m.indexWords()
@@ -138,7 +139,7 @@ func (m *Matcher) indexWords() {
 	shared := map[string]bool{}
 	for _, name := range slices.Sorted(maps.Keys(m.named)) {
 		// A longer name may have picked up a word of the sentence.
-		if strings.Count(name, " ") != 1 || !m.facilities.In(name) || slices.ContainsFunc(m.named[name], func(b bearer) bool { return b.recurs }) {
+		if strings.Count(name, " ") != 1 || !m.facilities.In(name) || slices.ContainsFunc(m.named[name], func(b bearer) bool { return b.recurs || b.around }) {
 			continue
 		}
 		for word := range strings.SplitSeq(name, " ") {
@@ -238,7 +239,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	}
 	e := &m.events[h.event]
 	place, there := m.placeClue(h.event, f, h.grounds > 0)
-	if place == pinElsewhere && AtShelter(f, site, m.sceneM) {
+	if place == pinElsewhere && (AtShelter(f, site, m.sceneM) || writesHome(e, f, site)) {
 		place = roughlyElsewhere
 	}
 	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)

@@ -95,7 +95,7 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 	subject := len(f.Phrases) // the first phrase that is all of an event's name
 	add := func(bearers []bearer, phrase int, how clue) (found bool) {
 		for _, b := range bearers {
-			if m.kindClue(b.event, f) == against {
+			if m.kindClue(b.event, f) == against || b.around && !m.givesOnlyTown(b.event, f, phrase) {
 				continue
 			}
 			found = true
@@ -134,4 +134,12 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 		}
 	}
 	return hits
+}
+
+// givesOnlyTown reports whether f tells of an event's trouble, and names no house or building beside one of its phrases.
+func (m *Matcher) givesOnlyTown(event int32, f *feature.Features, phrase int) bool {
+	ownPlace := func(p *feature.Phrase) bool {
+		return p != f.Phrases[phrase] && (p.Address || m.facilities.IsLandmark(p))
+	}
+	return f.Kind != 0 && m.admits[event].Has(f.Kind) && (m.spreading.Has(f.Kind) || !slices.ContainsFunc(f.Phrases, ownPlace))
 }

@@ -187,3 +187,11 @@ func AtShelter(f *feature.Features, site *geo.Point, sceneM int64) bool {
 	site = f.Shelter(site)
 	return site != nil && site.Distance(f.Place) <= sceneM+3*int64(f.PrecisionM)
 }
+
+// AfarM is how far apart two places are surely in different towns.
+const AfarM = 12_000
+
+// writesHome reports whether f was sent to a cloudlet in e's town, from a pin in another.
+func writesHome(e *ViewEvent, f *feature.Features, site *geo.Point) bool {
+	return site != nil && !f.Meant && distanceTo(e, *site) <= AfarM && site.Distance(f.Place) > AfarM && distanceTo(e, f.Place) > AfarM
+}

@@ -103,7 +103,7 @@ const placeholderEntry = 0
 const (
 	headerEntry = iota // logScore*kindCodes + kind, weight, both reaches in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
-	nameEntry          // rarity*2 + 1 if it recurs, then the key to the end of the entry
+	nameEntry          // rarity*4 + 2 if it is of the town around + 1 if it recurs, then the key to the end of the entry
 	fromEntry          // latitude, longitude
 )
 
@@ -157,9 +157,12 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 		entries = append(entries, string(w))
 	}
 	for _, n := range e.Names {
-		w, flags := start(nameEntry, nil), uint64(n.Rarity)<<1
+		w, flags := start(nameEntry, nil), uint64(n.Rarity)<<2
 		if n.Recurs {
 			flags++
+		}
+		if n.Around {
+			flags += 2
 		}
 		w.Uint(flags)
 		entries = append(entries, string(w)+n.Key)
@@ -239,13 +242,13 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.Reach.From = new(readPoint(r))
 	case nameEntry:
 		var prefix wire.Writer
-		flags := r.UintUpTo(2*MaxRarity + 1)
+		flags := r.UintUpTo(4*MaxRarity + 3)
 		if r.Err() != nil {
 			return r.Err()
 		}
 		prefix.Uint(start)
 		prefix.Uint(flags)
-		e.Names = append(e.Names, Name{Key: entry[len(prefix):], Recurs: flags&1 == 1, Rarity: int64(flags >> 1)})
+		e.Names = append(e.Names, Name{Key: entry[len(prefix):], Recurs: flags&1 == 1, Around: flags&2 == 2, Rarity: int64(flags >> 2)})
 		return nil
 	}
 	return r.End()

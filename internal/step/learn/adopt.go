@@ -195,7 +195,7 @@ func (s *adoption) belonging(home, w *wording) odds {
 		return never // much else happens on the ground of a wide event, or near a landmark
 	case s.small() && placing == samePlace && len(w.pins)+len(home.pins) > 0 && w.few(home) && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (home.gives == aBuilding || w.gives == aBuilding):
 		return total + otherKind
-	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home):
+	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home) && !otherTrouble:
 		return total + otherKind
 	}
 	return never

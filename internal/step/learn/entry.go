@@ -39,15 +39,18 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
 	}
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
-	if _, errorM := s.coarseFixes(g); len(fresh.Shape) > 0 && (e.ErrorM > 0 || slices.Equal(e.Shape, fresh.Shape)) {
-		e.ErrorM = errorM
-	}
+	e.ErrorM = s.errorOf(&e, g)
 	e.Reach = updateReach(&e, g, may)
 	e.LogScore = updateLogScore(e.LogScore, g, may)
-	own := s.ownNames(g)
+	own, had := s.ownNames(g), e.Names
 	e.Names = s.updateNames(e.Names, g, own, may > extend)
 	if may > extend {
 		s.noteRecurring(&e)
+	}
+	for i, known := range e.Names {
+		if n := s.byText[known.Key]; n != nil && (may > extend || !hasKey(had, known.Key)) {
+			e.Names[i].Around = s.namesSurroundings(n, &e)
+		}
 	}
 	if may > extend || e.Called == "" {
 		e.Called = cmp.Or(s.areaName(g, own), s.chooseCalled(&e, own))

@@ -188,7 +188,7 @@ func (s *sample) admit(groups []*group) {
 		events[i] = s.outline(g)
 		for _, own := range s.ownNames(g) {
 			recurs := own.name == g.district || own.name.namesakes || s.holdsMore(own.name, &events[i])
-			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: recurs})
+			events[i].Names = append(events[i].Names, catalog.Name{Key: own.name.key, Recurs: recurs, Around: s.namesSurroundings(own.name, &events[i])})
 		}
 	}
 	for i, items := range s.match(events, filter(s.items, (*item).loose)) {

@@ -13,7 +13,6 @@ import (
 
 // unpinHearsay takes away the pins that only say where people heard of a trouble.
 func (s *sample) unpinHearsay() {
-	unpinned := false
 	for _, n := range s.names {
 		if len(n.pins) < solidPins {
 			continue
@@ -21,13 +20,21 @@ func (s *sample) unpinHearsay() {
 		about := filter(n.pins, func(it *item) bool { return it.pinned && !it.Meant && s.isSubject(it, n) })
 		for _, town := range areas(about, func(it *item) cell { return cellOf(it.Place, townM/2) }) {
 			for _, it := range s.hearsay(n, town) {
-				it.heardAt, unpinned = new(it.Place), true
-				it.unpin()
+				it.takeAsHearsay()
 			}
 		}
 	}
-	for i := 0; unpinned && i < len(s.names); i++ {
-		s.names[i].pins = filter(s.names[i].pins, isPinned)
+	s.forgetUnpinned()
+}
+
+func (it *item) takeAsHearsay() {
+	it.heardAt = new(it.Place)
+	it.unpin()
+}
+
+func (s *sample) forgetUnpinned() {
+	for _, n := range s.names {
+		n.pins = slices.DeleteFunc(n.pins, func(it *item) bool { return !it.pinned })
 	}
 }
 

@@ -231,8 +231,11 @@ func (s *sample) specific(g *group, t *tally) bool {
 }
 
 // restsOn reports whether g, in a small scene, has only the proper name n to hold its reports. A few others
-// that speak of the place must not take the name away, and with it the event.
+// that speak of the place must not take the name away, and with it the event. So it is for the group of an unlisted town.
 func (s *sample) restsOn(g *group, n *name) bool {
+	if n.agreed != nil && n == g.top && len(g.others) > len(g.pins) {
+		return true
+	}
 	return s.small() && len(g.pins) == 0 && g.kind != 0 && n == g.top && n.class > plain && (n.class == landmark || !s.kinds.Of(g.kind).Person())
 }
 

@@ -95,7 +95,8 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	merged, apart := []catalog.ID{d.shown(winner.ID)}, []*prior{winner}
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
-		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
+		onGround := s.takesIn(g, p.share)
+		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || onGround || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		two := s.areTwo(winner, p)
 		// An old closing takes nothing from an open event that has spread over its ground.
@@ -111,7 +112,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
-		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bar.contends(part) && 4*part.mass < main.mass:
+		case p.live && !onGround && d.in.Ranked[d.shown(p.ID)] == 0 && !bar.contends(part) && 4*part.mass < main.mass:
 			// A merge would change little on the board. The part may fade first.
 		default:
 			merged = append(merged, d.shown(p.ID))
@@ -121,6 +122,11 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 	if d.announceMerge(merged, winner.ID); len(apart) > 1 {
 		d.shareOut(s, apart)
 	}
+}
+
+// takesIn reports whether g has grown over some of its items, so that however few they are, they are no event of their own.
+func (s *sample) takesIn(g *group, items []*item) bool {
+	return items[0].certain() && s.wide(g) && s.akin(g.kind, mainKind(items))
 }
 
 func (d *draft) merge(winner, loser *prior) {

@@ -38,6 +38,8 @@ type sample struct {
 	pins                    []*item
 	pinsOfKind, itemsOfKind [rules.MaxKinds + 1]int
 	placeholders            []geo.Point
+	// relatives counts the pins that were far from the places that they name.
+	relatives census
 	// spots holds the pins in small heaps, for measuring density.
 	spots       []*spot
 	spotsOfKind [rules.MaxKinds + 1]*grid[*spot]
@@ -138,6 +140,8 @@ type name struct {
 	amongHouses bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
+	// agreed, unless nil, is where pins show the unlisted town of this name to be.
+	agreed *catalog.Disc
 	// misspells is the name that it was folded into, if any.
 	misspells *name
 }
@@ -154,6 +158,8 @@ func newSample(in Input) *sample {
 	s.readings = newReadings(in, s.items)
 	s.standIn = s.readings.standIns()
 	s.readNames()
+	s.findCommonTalk()
+	s.unpinAfar()
 	s.unpinHearsay()
 	s.findKindWords()
 	s.pins = filter(s.items, isPinned)
@@ -347,13 +353,15 @@ func (s *sample) small() bool { return len(s.items) < fewItems }
 const mostThinned = 256
 
 // thin returns enough of items, evenly spaced, to estimate a share.
-func thin(items []*item) []*item {
-	if len(items) <= mostThinned {
+func thin(items []*item) []*item { return evenly(items, mostThinned) }
+
+func evenly(items []*item, most int) []*item {
+	if len(items) <= most {
 		return items
 	}
-	few := make([]*item, mostThinned)
+	few := make([]*item, most)
 	for i := range few {
-		few[i] = items[i*len(items)/mostThinned]
+		few[i] = items[i*len(items)/most]
 	}
 	return few
 }

@@ -6,7 +6,6 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
-	"crest/internal/step/feature"
 )
 
 // cutPins is the fewest pins that show the form of a shape.
@@ -32,6 +31,10 @@ func (s *sample) otherKinds(g *group) (names []string) {
 	for _, items := range partition(told, kindOf) {
 		kind, n := items[0].Kind, len(items)
 		joined := !s.akin(kind, g.kind) && (8*n >= len(told) || items[0].certain() && !items[0].Kinds.Has(g.kind) && 25*n >= len(told))
+		// Wide ground has households of every kind.
+		if s.wide(g) && 6*n < len(told) {
+			continue
+		}
 		if kind != 0 && kind != g.kind && (n >= 2 && 25*n >= len(told) || joined) {
 			names = append(names, s.kinds.Of(kind).Name)
 		}
@@ -51,27 +54,15 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 	if len(g.pins) > 0 {
 		return []catalog.Disc{s.discOf(thin(g.pins), massOf(g.pins))}
 	}
-	if it := listedPlace(g); it != nil {
-		return []catalog.Disc{{Centre: it.Place, RadiusM: s.sceneM}}
+	rough := s.roughPlace(g)
+	if rough == nil {
+		return nil
 	}
-	if rough, errorM := s.coarseFixes(g); rough != nil && errorM <= townM {
-		at := measure(rough)
-		return []catalog.Disc{{Centre: at.centre, RadiusM: roundUp(min(max(at.spreadM, s.sceneM), areaScenes*s.sceneM))}}
+	disc := catalog.Disc{Centre: rough.Centre, RadiusM: s.sceneM}
+	if fixes := s.coarseFixes(g); len(fixes) > 0 && listedPlace(g) == nil {
+		disc.RadiusM = roundUp(min(max(measure(fixes).spreadM, s.sceneM), areaScenes*s.sceneM))
 	}
-	return nil
-}
-
-// coarseFixes returns g's coarse fixes if only they place it, and the error of their middle.
-// Phones that share one mast's fix do not make it any better.
-func (s *sample) coarseFixes(g *group) (rough []*item, errorM int64) {
-	if len(g.pins) > 0 || listedPlace(g) != nil {
-		return nil, 0
-	}
-	rough = filter(g.others, func(it *item) bool { return it.Source == feature.Pin })
-	if 2*len(rough) <= g.size() || catalog.Precise(&rough[0].Features, s.sceneM) {
-		return nil, 0
-	}
-	return rough, quantile(rough, 50, func(it *item) int64 { return int64(it.PrecisionM) }) / geo.Sqrt(int64(len(piles(rough))))
+	return []catalog.Disc{disc}
 }
 
 // long reports whether g lies along a line that one disc would fit badly.
@@ -202,7 +193,11 @@ func reachOf(members []*item, home *geo.Point) catalog.Reach {
 	case len(sited) == 0 && home == nil:
 		return reach
 	case len(sited) == 0:
-		return catalog.Reach{Km: blindReachKm}
+		reach.Km = blindReachKm
+		for _, it := range filter(members, wasHeard) {
+			reach.Km = max(reach.Km, roundUp(home.Distance(*it.heardAt)/1000+1))
+		}
+		return reach
 	case home == nil:
 		home = middleSite(sited)
 		reach.From = home

@@ -87,6 +87,9 @@ func (d *draft) chooser(s *sample, members []*item, r rules.Ruling) func(*item) 
 // that uses it at least half as often as the other.
 func (s *sample) divided(whole catalog.Event, g, other *group) catalog.Event {
 	e := s.outline(g)
+	if s.wide(g) { // A part of an area is no bell, so one disc would reach far over unreported ground.
+		e.Shape = s.pave(g.pins)
+	}
 	e.ID, e.Founded, e.Published, e.LogScore = whole.ID, whole.Founded, whole.Published, whole.LogScore
 	own := filter(tallyNames(g.members()), func(t *tally) bool {
 		theirs := count(t.name.items, func(it *item) bool { return it.group == other })

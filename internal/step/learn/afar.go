@@ -1,0 +1,121 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
+)
+
+// A relative in another town sends that town's pin. One report seldom shows it, but all
+// that give one name do: their cloudlets, or their other pins, agree on where the place is.
+
+// unpinAfar takes away the pins that lie far from where others agree that their name belongs.
+func (s *sample) unpinAfar() {
+	crowd := census{}
+	s.relatives = census{}
+	for _, it := range filter(s.items, showsTown) {
+		crowd[censusKey{quarterCell(it), anyKind}]++
+	}
+	for _, n := range s.names {
+		if n.class == plain {
+			continue
+		}
+		for _, it := range slices.Concat(s.farFromCloudlets(n), s.farFromTown(n, crowd)) {
+			if showsTown(it) && !it.Meant {
+				s.relatives[censusKey{quarterCell(it), anyKind}]++
+				it.takeAsHearsay()
+			}
+		}
+	}
+	s.forgetUnpinned()
+}
+
+func (it *item) sentNear(p geo.Point) bool {
+	return it.Site != nil && it.Site.Distance(p) <= catalog.AfarM
+}
+
+// farFromCloudlets returns those of n's pins that nothing bears out, if most of its reports come from another town.
+func (s *sample) farFromCloudlets(n *name) []*item {
+	remote := filter(n.pins, func(it *item) bool { return it.Site != nil && !it.sentNear(it.Place) })
+	if len(remote) == 0 || n.district {
+		return nil
+	}
+	users := thin(n.items)
+	home := *middleSite(append(remote[:1:1], users...))
+	fromHome := count(users, func(it *item) bool { return it.sentNear(home) || it.pinned && it.Place.Distance(home) <= catalog.AfarM })
+	if 2*fromHome <= len(users) {
+		return nil
+	}
+	return filter(remote, func(it *item) bool {
+		bearsOut := func(other *item) bool {
+			return other.Reporter != it.Reporter && other.pinned && other.Place.Distance(it.Place) <= areaScenes*s.sceneM
+		}
+		return home.Distance(it.Place) > catalog.AfarM && !slices.ContainsFunc(users, bearsOut)
+	})
+}
+
+func quarterCell(it *item) cell { return cellOf(it.Place, townM/4) }
+
+// farFromTown finds where an unlisted town is, from the households that give its name alone.
+// That is where the name is commonest among all pins: a city of relatives has pins for every town. It returns the pins
+// that lie elsewhere, which are all if no two agree and most reports have none.
+func (s *sample) farFromTown(n *name, crowd census) []*item {
+	users := filter(n.items, func(it *item) bool { return s.givesOnlyTown(it, n) })
+	pins := filter(users, showsTown)
+	if len(pins) == 0 {
+		return nil
+	}
+	own := census{}
+	for _, it := range pins {
+		own[censusKey{quarterCell(it), anyKind}]++
+	}
+	// share is in 1,024ths, and lower for few pins.
+	share := func(it *item) int {
+		return 1024 * (own.around(quarterCell(it)) - 1) / (crowd.around(quarterCell(it)) + solidPins)
+	}
+	best := slices.MaxFunc(pins, func(a, b *item) int { return share(a) - share(b) })
+	home := filter(pins, func(it *item) bool { return it.Place.Distance(best.Place) <= catalog.AfarM })
+	senders, _ := votes(home)
+	agreed := senders > 1 && 3*own.around(quarterCell(best)) >= crowd.around(quarterCell(best))
+	switch at := measure(home); {
+	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
+	case agreed:
+		n.agreed = &catalog.Disc{Centre: at.centre, RadiusM: quantile(home, 80, func(it *item) int64 { return at.centre.Distance(it.Place) })}
+		return filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
+	case len(users)-len(pins) >= solidPins && !slices.ContainsFunc(users, func(it *item) bool { return it.sentNear(best.Place) }):
+		return pins
+	case s.amongRelatives(best, crowd):
+		return pins
+	}
+	return nil
+}
+
+// around counts the pins in a cell and in those that touch it.
+func (c census) around(where cell) (n int) {
+	for i := range int32(9) {
+		n += c[censusKey{where.step(i/3-1, i%3-1), anyKind}]
+	}
+	return n
+}
+
+// givesOnlyTown reports whether it tells of a trouble that many homes may have, and begins with n, which may be an unlisted town.
+func (s *sample) givesOnlyTown(it *item, n *name) bool {
+	first := it.uses[0]
+	mayBeTown := first.name == n && !first.isHashtag() && !first.phrase.Listed && !first.phrase.Address && !s.namesOneScene(n.key) && !s.isRoad(n)
+	return mayBeTown && s.befallsMany(it.Kind)
+}
+
+func (s *sample) befallsMany(kind feature.Kind) bool {
+	return (s.isNeed(kind) || s.kinds.Of(kind).Spreads()) && !s.kinds.Of(kind).Person()
+}
+
+// amongRelatives reports whether many of the pins around an item's have been found to be far from their towns.
+func (s *sample) amongRelatives(it *item, crowd census) bool {
+	far := s.relatives.around(quarterCell(it))
+	return far >= solidPins && 4*far >= crowd.around(quarterCell(it))
+}
+
+// showsTown reports whether it has a pin that is good enough to tell towns apart.
+func showsTown(it *item) bool { return it.Source == feature.Pin && it.PrecisionM <= townM }

@@ -1,0 +1,134 @@
+package events
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+func pointOf(l ranking.Location) geo.Point { return geo.FromDegrees(l.Lat, l.Lon) }
+
+// request saves n rows of an imported file, which say nothing by their cloudlet.
+func (s *scene) request(n int, place string, where pins, accuracyM float64) {
+	for _, sent := range s.say(n, "We are trapped upstairs|Family stuck on the roof|Six people trapped", where) {
+		r := &s.logs[sent.cloudlet][sent.seq-1]
+		if r.Place, r.Relayed = place, true; r.Location != nil {
+			r.Location.AccuracyM = accuracyM
+		}
+	}
+}
+
+func TestAGrowingFloodTakesInItsEarlyLoneReports(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := newScene(t, 2)
+		s.random = rand.New(rand.NewPCG(seed, 3))
+		ground := within(800+s.random.Int64N(1500), origin)
+		for range 6 {
+			s.others(7, 10)
+			s.say(10, "Our street is flooded|Flooding here, water is rising", ground)
+			s.rank()
+		}
+		s.want(&s.last.Ranking, "flood", 60)
+	}
+}
+
+func TestAnEventIsDrawnAsRoughlyAsItIsKnown(t *testing.T) {
+	for _, c := range []struct {
+		place     string
+		where     pins
+		accuracyM float64
+		// extentM is zero for no position.
+		extentM int64
+	}{
+		{"Heron Market", within(10, origin), 10, 160},
+		{"Garza", unpinned, 0, 1000},
+		{"Belmar", within(0, origin), 3000, 3000},
+		{"Belmar", within(0, origin), 120_000, 0},
+	} {
+		s := newScene(t, 1, listed("Garza", at(0, 30_000)))
+		s.request(2, c.place, c.where, c.accuracyM)
+		if e := s.want(s.rank(), "rescue", 2)[0]; e.ExtentM != c.extentM || (e.Location == nil) != (c.extentM == 0) {
+			t.Errorf("%s, give or take %.0f m, is drawn at %v within %d m", c.place, c.accuracyM, e.Location, e.ExtentM)
+		}
+	}
+}
+
+func TestOnePinDoesNotPlaceAnUnlistedTownsRequests(t *testing.T) {
+	s := newScene(t, 1)
+	s.request(8, "Garza", unpinned, 0)
+	s.request(1, "Garza", within(0, at(0, 70_000)), 10)
+	if e := s.want(s.rank(), "rescue", 9)[0]; e.Location != nil {
+		t.Errorf("it is drawn at %v", e.Location)
+	}
+}
+
+func TestRelativesInTheCityDoNotTakeTheirTownsThere(t *testing.T) {
+	t.Parallel()
+	const towns = 8
+	townAt := func(i int) geo.Point { return at(int64(i%4)*25_000, int64(i/4)*25_000) }
+	for seed := range uint64(4) {
+		s := newScene(t, 1)
+		s.random = rand.New(rand.NewPCG(seed, 4))
+		for i := range towns {
+			s.request(6, landmark(i), unpinned, 0)
+			s.request(5, landmark(i), within(1500, townAt(i)), 10)
+			s.request(7, landmark(i), within(2000, at(0, 90_000)), 10)
+		}
+		r := s.rank()
+		for i := range towns {
+			rows := slices.DeleteFunc(slices.Clone(r.Events), func(e ranking.Event) bool { return !strings.Contains(e.Title, landmark(i)) })
+			if len(rows) == 0 {
+				t.Fatalf("%s has no row: %s", landmark(i), brief(r))
+			}
+			for _, e := range rows {
+				s.wantAt(e, 3000, townAt(i))
+			}
+		}
+	}
+}
+
+func TestARelativesPinCountsForTheEventInItsCloudletsTown(t *testing.T) {
+	s := newScene(t, 2)
+	s.say(2, "Fire at Heron Market", within(20, origin))
+	for i := range int64(3) {
+		s.say(1, "Fire at Heron Market", within(0, at(30_000*i, 60_000)))
+	}
+	s.wantAt(s.want(s.rank(), "fire", 5)[0], 100, origin)
+}
+
+func TestTheHalvesOfASplitFloodStayOnItsGround(t *testing.T) {
+	const radiusM = 1500
+	s := newScene(t, 2)
+	s.say(120, "Our street is flooded", func(r *rand.Rand) *geo.Point {
+		for {
+			if p := within(radiusM, origin)(r); p.Distance(origin) <= radiusM {
+				return p
+			}
+		}
+	})
+	whole := s.want(s.rank(), "flood", 120)[0]
+	lat, lon := at(900, 0).Degrees()
+	for rows, ruling := range []rules.Ruling{
+		{Seq: 1, Action: rules.Split, Events: []string{whole.ID}, Lat: &lat, Lon: &lon},
+		{Seq: 2, Action: rules.Undo, Undoes: 1},
+	} {
+		s.load(func(r *rules.Rules) { r.Rulings = append(slices.Clip(r.Rulings), ruling) })
+		r := s.rank()
+		if len(r.Events) != 2-rows {
+			t.Fatalf("after %s, %s", ruling.Action, brief(r))
+		}
+		for _, e := range r.Events {
+			for _, c := range e.Area {
+				if reach := pointOf(c.Location).Distance(origin) + c.RadiusM; reach > radiusM*3/2 {
+					t.Errorf("after %s, %s reaches %d m from the middle of a flood of %d m", ruling.Action, e.ID, reach, radiusM)
+				}
+			}
+		}
+	}
+}
