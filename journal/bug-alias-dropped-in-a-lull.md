@@ -11,3 +11,4 @@
 - **Tried and failed:** Waiting without holding the event. With one cloudlet on the old words, the evidence split it and merged it again under the wrong ID.
 - **Tests:** `events.TestAnAliasThatIsDroppedInALullLeavesEachFireItsID`, `TestAliasesThatComeAndGoInAnyOrderLeaveEachFireItsID`, `TestADroppedAliasPartsNoFireThatPinsShowToBeOne`. `TestNorDoesOneAliasThatReplacesAnotherAfterALull` is marked.
 - **Cost:** The state holds up to nine more entries for such an event. One that an earlier release joined has none, and parts by its reports as before.
+- **Outcome:** `alias-replaced-after-a-lull` is fixed, and its test is no longer marked. An alias now [lies over its events](register-of-ids.md), and merges and parts them by their titles.

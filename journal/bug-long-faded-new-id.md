@@ -7,3 +7,4 @@
 - **Test:** `events.TestARankedEventGetsItsIDBackAfterThousandsOfOthers`, marked.
 - **Tried:** Entries in outline raised the bound from 512 to 2,048. Lifting it passed the test, but each event that was ever ranked then added 260 bytes to every later state: 5.3 MB after 20,000,
   with no end, for each hub to store and receive twice an epoch. An archive beside the state, which steps could ask, was not built.
+- **Outcome:** Fixed by such an archive, the [register of IDs](register-of-ids.md). The test is no longer marked, and also checks that the state stops growing.
