@@ -185,6 +185,7 @@ func (s *adoption) belonging(home, w *wording) odds {
 	if otherBuilding := naming == 0 && w.gives == aBuilding && home.gives == aBuilding; otherTrouble && otherBuilding && !s.isNeed(w.kind) {
 		return never
 	}
+	mayBeMisread := !otherTrouble || sureItems*w.reports <= home.reports
 	members, minor := thin(w.members()), 3*w.mass <= 2*home.mass || w.reports < solidPins && naming == sameName
 	switch {
 	case home.top != nil && !s.kinds.Of(home.kind).Spreads() && 2*count(members, func(it *item) bool { return it.otherHouse(home.top) }) > len(members):
@@ -195,7 +196,7 @@ func (s *adoption) belonging(home, w *wording) odds {
 		return never // much else happens on the ground of a wide event, or near a landmark
 	case s.small() && placing == samePlace && len(w.pins)+len(home.pins) > 0 && w.few(home) && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (home.gives == aBuilding || w.gives == aBuilding):
 		return total + otherKind
-	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home) && !otherTrouble:
+	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home) && mayBeMisread:
 		return total + otherKind
 	}
 	return never
