@@ -40,6 +40,7 @@ type uplink struct {
 	link   rounds.Member
 	health *health
 	held   heldFiles
+	book   bookFile
 	saving sync.Mutex
 	recent recentCounts
 	photos *photoserver.Server
@@ -68,6 +69,8 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	log := health.log
 	responder.ForgetLog()
 	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
+	u.book.log = log
+	responder.SetBook(u.book.load())
 	u.votes = votes.New(log, cfg.ID, u.abandon)
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
@@ -136,7 +139,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		got, err := u.receive(conn, data)
-		if task := got.Task; task != nil && (task.Frame.Update != nil || task.Scheme.Update != nil) {
+		if task := got.Task; task != nil && task.BringsSets() {
 			tasks.Go(u.saveSets)
 		}
 		if got.Task != nil && u.log.Site() == nil {
@@ -286,6 +289,9 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	defer preparing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if err := u.withLog(ctx, task, u.responder.TakeNotes); err != nil {
+		return err
+	}
 	preparing.Go(func() { u.keepUp(ctx, task) })
 	cuts, err := u.earlierCuts(ctx, task)
 	if err == nil {

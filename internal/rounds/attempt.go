@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/base/contain"
 	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -35,6 +36,8 @@ type attempt struct {
 	expected step.Forecast
 	// counted are all the schemes whose top events it has asked for.
 	counted []*tally.Scheme
+	// moved holds what the last of them moves at each producer, or nil where that is unknown.
+	moved []*message.Moved
 	// sharedIn holds the answers under shared, the last scheme whose shares were wanted.
 	shared   *tally.Scheme
 	sharedIn []*bounds.Partial
@@ -122,6 +125,7 @@ const (
 	forEvidence = "evidence"
 	forPush     = "push"
 	forPull     = "pull"
+	forMoves    = "moves"
 )
 
 // gather pauses the step until has is true of every producer, asking those of
@@ -172,7 +176,9 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 		return nil
 	}
 	q := ask(i)
-	if pending := p.asking(k.epoch, q.At()); pending != nil && (pending.into == k && pending.serves(q) || !a.c.now.Before(pending.due)) {
+	// A push must hear of a revision that has counted the cloudlet since it was asked for.
+	outdated := q.Sums != nil && p.mark.LastStep > p.link.noted.Step
+	if pending := p.asking(k.epoch, q.At()); pending != nil && (pending.into == k && pending.serves(q) && !outdated || !a.c.now.Before(pending.due)) {
 		return pending
 	}
 	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {

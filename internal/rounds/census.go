@@ -16,11 +16,15 @@ import (
 type Log interface {
 	// CutAt returns the last report that was saved before a time that has passed.
 	CutAt(t time.Time) (uint64, error)
-	// Window returns the votes within some cuts.
-	Window(reader *tally.Reader, cuts ranking.Cuts) (*tally.Window, error)
+	// Holds reports whether the log passes through a check.
+	Holds(check message.Check) (bool, error)
+	// Window returns the votes within some cuts. near, unless it is nil, is a task whose own window they overlap.
+	Window(near *Task, reader *tally.Reader, cuts ranking.Cuts) (*tally.Window, error)
 	// Census returns the one that was kept for a scope, or nil if it is lost or was taken of other reports.
 	Census(scope entries.Digest) *tally.Census
 	KeepCensus(scope entries.Digest, census *tally.Census)
+	// KeepBook keeps the book, which has changed only after a seq.
+	KeepBook(book *tally.Book, changedAfter uint64)
 }
 
 // closed is a Responder's part in closings.
@@ -57,11 +61,19 @@ func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, e
 	if !t.Counts() {
 		return nil, nil
 	}
-	var lacks []entries.Digest
+	lacks, err := r.findCensuses(t, cuts, log)
+	if lacks == nil {
+		return nil, err
+	}
+	return r.finish(t, &message.Answer{Lacks: lacks}), nil
+}
+
+// findCensuses gives a task its censuses, but for those whose scopes it lacks.
+func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []entries.Digest, _ error) {
 	censuses, schemes := tally.Censuses{}, tally.NewSchemes(t.Rules)
 	for _, closing := range t.Under.Needs(cuts) {
 		digest := closing.Scope.Digest
-		census, err := r.census(t, closing, schemes, log)
+		census, err := r.census(t, closing, cuts, schemes, log)
 		if err != nil {
 			return nil, err
 		}
@@ -72,14 +84,12 @@ func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, e
 		censuses[digest], r.closed.censuses[0][digest] = census, census
 		delete(r.closed.scopes, digest)
 	}
-	if t.Censuses = censuses; lacks != nil {
-		return r.finish(t, &message.Answer{Lacks: lacks}), nil
-	}
-	return nil, nil
+	t.Censuses = censuses
+	return lacks, nil
 }
 
 // census returns nil if it has yet to be taken, and the scope has not come.
-func (r *Responder) census(t *Task, closing tally.Closing, schemes tally.Schemes, log Log) (_ *tally.Census, err error) {
+func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, log Log) (_ *tally.Census, err error) {
 	digest := closing.Scope.Digest
 	if census := cmp.Or(r.closed.censuses[0][digest], r.closed.censuses[1][digest]); census != nil {
 		return census, nil
@@ -107,11 +117,15 @@ func (r *Responder) census(t *Task, closing tally.Closing, schemes tally.Schemes
 		return nil, err
 	}
 	span.Frame, span.Vocabulary = uint64(t.frame), t.Words.Version
-	now, err := log.Window(t.Reader, span.Cuts())
+	near := t
+	if span.Through <= tally.Start(cuts) {
+		near = nil
+	}
+	now, err := log.Window(near, t.Reader, span.Cuts())
 	asSeen := now
 	if former := r.vocabularies[1-t.Vocabulary]; err == nil && former != nil && former.Version == scope.SeenBy {
 		span.SeenBy = former.Version
-		asSeen, err = log.Window(tally.ReaderBy(t.Rules, former.shared), span.Cuts())
+		asSeen, err = log.Window(nil, tally.ReaderBy(t.Rules, former.shared), span.Cuts())
 	}
 	if err != nil {
 		return nil, err

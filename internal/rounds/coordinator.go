@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"crest/internal/base/contain"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -32,6 +34,9 @@ type Ledger interface {
 	// LastStep returns the step of an epoch's newest revision, which must exist.
 	LastStep(epoch int64) (*ranking.Step, error)
 	Around(epoch int64) (step.Around, error)
+	// Step returns the one with an index, and Snapshot its snapshot, or nil.
+	Step(index uint64) (*ranking.Step, error)
+	Snapshot(index uint64) (*step.Snapshot, error)
 	// Missed lists the recent epochs that were passed over.
 	Missed() []int64
 	// LeastRevision is 1, but for an epoch whose rankings may have been lost.
@@ -75,6 +80,8 @@ type Coordinator struct {
 	outbox       *outbox
 	vocabularies *vocabularies
 	archive      *step.Archive
+	// countings holds recent rankings by their steps.
+	countings *simplelru.LRU[uint64, *counting]
 
 	steps uint64
 	state *step.State
@@ -108,6 +115,8 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.outbox, c.vocabularies = newOutbox(config.Ledger.RulesVersions()), newVocabularies(config.Ledger.RulesVersions, config.Background)
 	c.archive = step.ArchiveOf(config.Ledger.Around)
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
+	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.
+	c.outbox.withNotes = c.withNotes
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {
@@ -152,7 +161,8 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 		return err
 	}
 	c.calledAt[p] = now
-	if p.greet(hello, c.vocabularies); hello.Resumed != nil {
+	p.greet(hello, c.vocabularies)
+	if p.link.noted = c.knownStamp(hello.Book); hello.Resumed != nil {
 		c.resume(p, hello.Resumed, now)
 	}
 	return nil

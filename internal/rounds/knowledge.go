@@ -35,13 +35,14 @@ type knowledge struct {
 	loads    map[tally.Moment]tally.Load
 	samples  map[sampleKey][]tally.Drawn
 	partials map[entries.Digest]*bounds.Partial
+	moved    map[entries.Digest]*message.Moved
 	// whole is nil unless the hub holds all of the votes.
 	whole *whole
 }
 
 func newKnowledge(epoch int64, f *frame, v *vocabulary) *knowledge {
 	return &knowledge{
-		epoch: epoch, frame: f, vocabulary: v,
+		epoch: epoch, frame: f, vocabulary: v, moved: map[entries.Digest]*message.Moved{},
 		loads: map[tally.Moment]tally.Load{}, samples: map[sampleKey][]tally.Drawn{}, partials: map[entries.Digest]*bounds.Partial{},
 	}
 }

@@ -34,6 +34,7 @@ type Message struct {
 type outbox struct {
 	queue     []posted
 	findScope func(catalog.ScopeID) (*step.Scope, error)
+	withNotes func(*peer, *question)
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -57,7 +58,7 @@ type posted struct {
 // newOutbox is given the versions of the rules that cloudlets may hold.
 func newOutbox(known []*rules.Rules) *outbox {
 	const keptFrames = 16
-	o := &outbox{}
+	o := &outbox{withNotes: func(*peer, *question) {}}
 	// These fail only for a size below one.
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
@@ -122,6 +123,19 @@ func (o *outbox) difference(held entries.Digest, from entries.Set, wanted entrie
 	return update
 }
 
+// placeSets has a question name its vocabulary, frame and scheme, and bring the last two if the cloudlet lacks them.
+func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) {
+	q.Vocabulary = slices.Index(link.vocabularies[:], v)
+	q.Frame = o.place(&link.frames, f.digest, f.set, q.Epoch)
+	if q.under != nil {
+		usedFor := q.Epoch
+		if q.under.Filtered() {
+			usedFor = 0 // each takes the place of the one before
+		}
+		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, usedFor)
+	}
+}
+
 // post queues a question, whose answer the given knowledge will take. The link must
 // hold that knowledge's vocabulary.
 func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
@@ -131,15 +145,8 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
 	}
 	q.ID = link.lastID
-	q.Vocabulary = slices.Index(link.vocabularies[:], into.vocabulary)
-	q.Frame = o.place(&link.frames, into.frame.digest, into.frame.set, q.Epoch)
-	if q.under != nil {
-		usedFor := q.Epoch
-		if q.under.Filtered() {
-			usedFor = 0 // each takes the place of the one before
-		}
-		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, usedFor)
-	}
+	o.withNotes(p, q)
+	o.placeSets(link, q, into.frame, into.vocabulary)
 	if q.Counts() {
 		o.withScopes(p, q)
 	}

@@ -26,6 +26,8 @@ type peer struct {
 	// censuses holds those that it has told of, and recorded those that this hub has put in the ledger, by ruling.
 	censuses tally.Censuses
 	recorded map[uint64]ranking.Census
+	// book is a copy of the end of its own, or nil.
+	book *tally.Book
 
 	// mark is the furthest that its log is known to reach, and markSaved says
 	// whether the ledger holds a mark of it that is as forfeit as this one.
@@ -69,6 +71,9 @@ type session struct {
 	partial message.Parcel
 	// lacks is true of each scope that it has asked for, and false of each that has been sent.
 	lacks map[entries.Digest]bool
+	// noted is the last ranking that it has been told of. keepsNoBook means that its last answer had not taken that in.
+	noted       tally.Stamp
+	keepsNoBook bool
 
 	received pool
 	// reading is that of the last sample that was asked for, and readings counts its changes.
@@ -213,6 +218,9 @@ func (p *peer) absorb(q *question, data []byte) error {
 	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
 		reach(p.mark, q.Epoch, k.cuts, answer.Hash)
+	}
+	if err := p.takeMoves(q, answer); err != nil {
+		return err
 	}
 	if q.Sample != nil {
 		return p.link.absorbEvidence(q, answer.Sample, codec.Site)

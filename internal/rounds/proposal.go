@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,7 +27,8 @@ type Proposal struct {
 	Holders func() []Holders
 	Effort  Effort
 
-	job *job
+	job      *job
+	counting *counting
 }
 
 func (c *Coordinator) propose(j *job) *Proposal {
@@ -43,8 +45,12 @@ func (c *Coordinator) propose(j *job) *Proposal {
 			p.Marks[peer.ID] = *peer.mark
 		}
 	}
+	p.counting = newCounting(new(p.Step), p.Rules, a.result.Scheme, p.Snapshot)
 	for _, producer := range p.Step.Producers {
 		mark := p.Marks[producer.ID]
+		if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); c.labels(p.counting, producer) {
+			mark.LastStep = p.Step.Index
+		}
 		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
 		p.Marks[producer.ID] = mark
 	}
@@ -67,6 +73,8 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts, Hash: a.known[i].hash, Doubts: a.known[i].doubts}
 		if j.learns {
 			producer.Cut, producer.Hash, producer.Doubts = producer.LearnCut, 0, ranking.Doubts{}
+		} else {
+			a.recordMoves(i, record.Index, &producer)
 		}
 		producer.Censuses = peer.unrecorded(a.counted, producer.Cuts)
 		if a.in.Producers[i].Vocabulary != "" {
@@ -130,6 +138,8 @@ func (c *Coordinator) Committed(p *Proposal) {
 	for id, mark := range p.Marks {
 		*c.byID[id].mark, c.byID[id].markSaved = mark, true
 	}
+	c.countings.Add(p.Step.Index, p.counting)
+	j.attempt.noteLabels(p.counting)
 	if j.epoch == c.state.Epoch {
 		for _, peer := range j.attempt.peers {
 			peer.missingSince = time.Time{}

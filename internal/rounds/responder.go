@@ -37,6 +37,10 @@ type Responder struct {
 	pushed map[uint64]*bounds.Summary
 	last   lastPush
 	closed closed
+
+	book tally.Book
+	// notes are the rankings that the book has yet to take in.
+	notes []noted
 }
 
 type keptReader struct {
@@ -54,6 +58,7 @@ type counted struct {
 	// sums are of the votes within the cuts.
 	sums *tally.Sums
 	cuts ranking.Cuts
+	page tally.Page
 }
 
 // keptCounts allows for every job that a hub runs at once.
@@ -121,6 +126,7 @@ func (r *Responder) Sets() (sets Sets) {
 func (r *Responder) Hello(hello message.Hello) []byte {
 	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
 	r.closed.told, r.closed.scopes = map[entries.Digest]toldCensus{}, nil
+	r.notes, hello.Book = nil, r.book.Last
 	if hello.Resumed == nil {
 		r.counted = nil
 	}
@@ -158,6 +164,24 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, note := range q.Notes {
+		task, err := r.open(note.Under)
+		if err != nil {
+			return nil, err
+		}
+		r.notes = append(r.notes, noted{note, task})
+	}
+	task, err := r.open(q)
+	if err != nil {
+		return nil, err
+	}
+	r.tasks[task.key()] = task
+	r.last.asked(task, task.frame)
+	return task, nil
+}
+
+// open takes in the rules, the scheme and the scopes that a question brings or names.
+func (r *Responder) open(q *message.Question) (*Task, error) {
 	task := &Task{Question: q}
 	frame, err := r.frames.place(q.Frame)
 	if err == nil {
@@ -184,8 +208,6 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 			return nil, fmt.Errorf("new catalog: %w", err)
 		}
 	}
-	r.tasks[task.key()] = task
-	r.last.asked(task, frame.digest)
 	return task, nil
 }
 
@@ -210,13 +232,19 @@ func (t *Task) Closed(window *tally.Window) *tally.Window {
 	return &closed
 }
 
+// BringsSets reports whether the task has changed a frame or a scheme that the cloudlet holds.
+func (t *Task) BringsSets() bool {
+	brings := func(q *message.Question) bool { return q.Frame.Update != nil || q.Scheme.Update != nil }
+	return brings(t.Question) || slices.ContainsFunc(t.Notes, func(n message.Note) bool { return brings(n.Under) })
+}
+
 // Current reports whether a task still wants an answer.
 func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 
 // Answer returns the message that answers a current task, given the window at
 // the task's cut and the log's hash there.
 func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
-	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t)}
+	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t), Book: r.bookFor(t, tally.Start(window.Cuts))}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
 		answer.Doubts = window.Doubts()
@@ -224,7 +252,10 @@ func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
 	if t.Sample != nil {
 		answer.Sample = r.sample(t, window)
 	} else {
-		answer.Sums = bounds.Answer(r.count(t, window), t.Sums)
+		sums := r.count(t, window)
+		if answer.Sums = bounds.Answer(sums, t.Sums); t.WantsMoves() && !t.Under.Filtered() {
+			answer.Moved = &message.Moved{Page: r.book.Page, Moves: sums.Moves}
+		}
 	}
 	return r.finish(t, answer)
 }
@@ -272,6 +303,7 @@ func (r *Responder) sample(t *Task, window *tally.Window) *message.Evidence {
 
 func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 	window = t.Closed(window)
+	window.Book = &r.book
 	for _, c := range slices.Backward(r.counted) {
 		if !c.leadsTo(t, window.Cuts) {
 			continue
@@ -281,6 +313,9 @@ func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 		}
 		if c.task.Epoch != t.Epoch || c.cuts.Cut < window.Cuts.Cut {
 			window.CountOn(t.Under, sums, c.cuts.Cut)
+		}
+		if c.page != r.book.Page {
+			sums.Moves = window.Moves(t.Under)
 		}
 		break
 	}
@@ -292,7 +327,7 @@ func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 	if len(window.Older) > 0 {
 		kept = 2 // a long window's sums take megabytes
 	}
-	r.counted = append(slices.Delete(r.counted, 0, max(len(r.counted)-kept+1, 0)), counted{t, sums, window.Cuts})
+	r.counted = append(slices.Delete(r.counted, 0, max(len(r.counted)-kept+1, 0)), counted{t, sums, window.Cuts, r.book.Page})
 	return sums
 }
 

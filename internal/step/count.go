@@ -22,5 +22,5 @@ func Count(in Input, source Source) (*Result, error) {
 	if unmatched := r.top.Unmatched; unmatched.Reports > 0 {
 		r.unresolved = []ranking.Unresolved{{Guard: unexamined, Score: unmatched.Mass * r.Rules.MaxWeight()}}
 	}
-	return r.result(began), nil
+	return r.result(began)
 }

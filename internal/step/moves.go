@@ -4,187 +4,104 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"time"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
-	"crest/internal/step/learn"
-	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
-	"crest/internal/step/trail"
 )
 
-// Learning avoids moving reports between events, and announces the moves that it means. The promise
-// does not rest on that: each ranking that a live board can show compares where it counts the trail's
-// reports with where rankings last did, and announces every move that nothing has told of.
+// Cloudlets count exactly how many reports each ranking moves to another event, and the ranking gives them all.
+// It announces a move as a split as well if that changes what an ID means, and no announcement has led there.
 
-// Counted is what rankings have counted.
-type Counted struct {
-	Trail trail.Packed `json:"trail,omitempty"`
-	// Cuts says how far into each producer's log they have.
-	Cuts map[string]uint64 `json:"cuts,omitempty"`
-	// Unnoted are the events that were ranked after the last sample was taken.
-	Unnoted []catalog.ID `json:"unnoted,omitempty"`
+// Moved is the answer to Source.Moves.
+type Moved struct {
+	Moves tally.Moves
+	// Without are the producers that could not say.
+	Without []string
 }
 
-const (
-	// The trail holds trailReports, or trailPerRank for each rank if that is more.
-	trailReports, trailPerRank = 2400, 16
-	// trailEpochs is how long it keeps a report that is no longer ranked, if nothing fades.
-	trailEpochs = 64
-)
-
-// loadTrail unpacks the reports that are still in the window.
-func (r *run) loadTrail() (err error) {
-	span := int64(r.Rules.Settings.Window)
-	if span == rules.WindowAll {
-		span = trailEpochs
-	}
-	r.unnoted = r.State.Counted.Unnoted
-	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1)
-	return cmp.Or(err, r.loadScopes())
+// Lead is an announcement that the reports of one event may go to another.
+type Lead struct {
+	From  catalog.ID `json:"from"`
+	To    catalog.ID `json:"to"`
+	Epoch int64      `json:"epoch"`
 }
 
-// live reports whether a live board shows the step's ranking.
-func (r *run) live() bool { return r.Epoch >= r.State.Epoch }
+// mostLeads bounds the state where nothing fades.
+const mostLeads = 512
 
-// wasCounted reports whether a ranking before this step has had an item's report to count.
-// A state from an earlier release does not say, so it may have.
-func (r *run) wasCounted(item *learn.Evidence) bool {
-	return r.State.Counted.Cuts == nil && r.State.Epoch > 0 || item.Seq <= r.State.Counted.Cuts[r.Producers[item.Producer].ID]
+// countMoves follows the last count, and keeps the moves into its ranked events.
+func (r *run) countMoves() (err error) {
+	r.moved, err = r.source.Moves(r.scheme)
+	maps.DeleteFunc(r.moved.Moves, func(m tally.Move, _ uint64) bool { return r.reportsOf(m.To) == 0 })
+	return err
 }
 
-// noteLastRanking adds to the trail what the sample shows of the latest ranking, which was counted under a scheme.
-func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) error {
-	if len(r.unnoted) == 0 || !r.evidence.taken {
-		return nil
+// reportsOf returns how many reports the ranking counts for an event.
+func (r *run) reportsOf(id catalog.ID) uint64 {
+	if i := slices.IndexFunc(r.top.Events, func(e Scored) bool { return r.scheme.Events[e.Index].ID == id }); i >= 0 {
+		return r.top.Events[i].Members.Total()
 	}
-	s, err := scheme(r.Rules)
-	if err != nil {
-		return err
-	}
-	r.note(s, func(item *learn.Evidence, id catalog.ID) bool {
-		return r.wasCounted(item) && slices.Contains(r.unnoted, id)
-	})
-	r.unnoted = nil
-	r.thinTrail()
-	return nil
+	return 0
 }
 
-// sampleNewcomers makes sure of a sample in a revision that ranks another event after the next Learn.
-// That Learn may have given the event's reports away, since nobody had seen it.
-func (r *run) sampleNewcomers() error {
-	newcomer := func(e Scored) bool { return !r.From.ranks(r.scheme.Events[e.Index].ID) }
-	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.top.Events, newcomer) {
-		return nil
+// published returns the moves as a ranking gives them, the largest first.
+func (m Moved) published() []ranking.Move {
+	moves := []ranking.Move{}
+	for _, move := range m.Moves.Sorted() {
+		moves = append(moves, ranking.Move{From: move.From.String(), To: move.To.String(), Reports: m.Moves[move]})
 	}
-	if err := r.recall(); err != nil {
-		return err
-	}
-	return r.settle()
+	slices.SortStableFunc(moves, func(a, b ranking.Move) int { return cmp.Compare(b.Reports, a.Reports) })
+	return moves
 }
 
-// note adds to the trail the new reports of the evidence that count under a scheme, and
-// gives the others the features that they lack.
-func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) bool) {
-	index, items := r.trail.Index(), r.evidence.items
-	readings := make([]trail.Reading, len(r.Producers))
-	for i, p := range r.Producers {
-		if readings[i].Vocabulary = trail.VersionOf(r.vocabulary); p.Vocabulary != "" {
-			readings[i].Vocabulary = trail.VersionOf(p.Vocabulary)
-		}
-	}
-	events := r.evidence.events
-	if s != r.scheme || r.evidence.added {
-		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Held).Event })
-	}
-	for i, event := range events {
-		item := &items[i]
-		key, by := item.Key(r.Producers[item.Producer].ID), readings[item.Producer]
-		by.Site = item.Site
-		if at, known := index[key]; known {
-			if old := &r.trail[at]; old.Features == nil && r.current() {
-				old.Reread(&item.Features, by)
-			}
-		} else if event >= 0 && counts(item, s.Events[event].ID) {
-			age := max(int64(r.Rules.Settings.Window)-int64(item.Value), 0)
-			report := trail.Report{Key: key, Event: s.Events[event].ID, Shown: true, From: r.Epoch - age, Features: &item.Features, Reading: by}
-			r.trail = append(r.trail, report)
-		}
-	}
-}
-
-// announceMoves brings the trail up to date with the ranking, which has announced the
-// changes in told. It returns those that it owes besides.
-func (r *run) announceMoves(told []ranking.Change, began *catalog.Catalog) (owed []ranking.Change) {
-	ranked := map[catalog.ID]bool{}
-	for _, scored := range r.top.Events {
-		ranked[r.scheme.Events[scored.Index].ID] = true
-	}
+// announceMoves returns the announcements that a ranking owes beside those in told. What became of a past epoch's events has been told.
+func (r *run) announceMoves(told []ranking.Change) (owed []ranking.Change) {
 	if !r.live() {
-		// What became of a past epoch's events has been told, but for those that it has only now founded or revived.
-		r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool {
-			was := began.Find(id)
-			return ranked[id] && (was == nil || was.FadedAt != 0)
-		})
 		return nil
 	}
-	r.trail = r.trail.Told(told)
-	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return ranked[id] })
-	r.thinTrail()
-	now, doubted := r.trailNow()
-	for _, move := range r.trail.Moves(now, r.top.All.Reports <= smallLoad) {
-		if ranked[move.To] {
-			owed = append(owed, r.announceMove(move)...)
+	leads := r.leadsAfter(told)
+	for _, move := range r.moved.Moves.Sorted() {
+		reports, had := r.moved.Moves[move], r.had(move.From)
+		if !leadsTo(leads, move) && r.isNoticeable(move, reports, had) {
+			owed = append(owed, r.announceMove(move, 4*reports >= 3*had)...)
 		}
 	}
-	r.trail = r.trail.Told(owed)
-	for i, id := range now {
-		report := &r.trail[i]
-		// A doubted report keeps every event that it was announced for, or Learn might find it to have moved back.
-		if report.Shown = ranked[id] || report.Features == nil && report.Shown; ranked[id] && !doubted[i] {
-			if report.Event, report.Led = id, nil; r.Rules.Settings.Window == rules.WindowAll {
-				report.From = r.Epoch
-			}
-		}
-	}
-	r.unnoted = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(r.unnoted), maps.Keys(ranked)))))
 	return owed
 }
 
-// trailNow returns the event that each report of the trail belongs to, or zero. The trail knows only the epoch of each, so one is
-// taken to be later than a closing unless it is surely earlier. It is doubted if it may be earlier, and would then belong elsewhere.
-func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
-	closings, settings := r.Rules.ClosedAt(r.Epoch), r.Rules.Settings
-	now, doubted = make([]catalog.ID, len(r.trail)), make([]bool, len(r.trail))
-	parallel.Each(len(r.trail), func(i int) {
-		report := &r.trail[i]
-		if report.Features == nil {
-			return
+// had returns how many reports an event would have without its moves. Those that an unranked one keeps are not counted, so its last reporters stand in.
+func (r *run) had(id catalog.ID) uint64 {
+	had := r.reportsOf(id)
+	for move, reports := range r.moved.Moves {
+		if move.From == id {
+			had += reports
 		}
-		var savedSince time.Time
-		if settings.Window != rules.WindowAll {
-			savedSince = settings.End(report.From - 1)
-		}
-		surely, maybe := learn.FirstSince(closings, settings.End(report.From)), learn.FirstSince(closings, savedSince)
-		place := func(before uint64) int {
-			return r.scheme.Place(report.Features, report.Site, r.held(&learn.Evidence{Features: *report.Features, Site: report.Site, Before: before})).Event
-		}
-		if event := place(surely); event >= 0 {
-			now[i], doubted[i] = r.scheme.Events[event].ID, maybe != surely && place(maybe) != event
-		}
-	})
-	return now, doubted
+	}
+	if isLive := slices.ContainsFunc(r.scheme.Events, func(e catalog.ViewEvent) bool { return e.ID == id }); isLive && r.reportsOf(id) == 0 {
+		return max(had, min(r.State.Reporters[id], had+r.threshold()))
+	}
+	return had
 }
 
-// announceMove tells of a move as a split, or as a merge if it leaves nothing of a faded event.
-func (r *run) announceMove(m trail.Move) []ranking.Change {
+// isNoticeable reports whether a move takes a quarter of an event, or makes up most of another. At a small load, three reports on the board do.
+func (r *run) isNoticeable(move tally.Move, reports, had uint64) bool {
+	const fewest = 3
+	if reports >= fewest && 4*reports >= had {
+		return true
+	}
+	small := r.top.All.Reports <= smallLoad && reports >= fewest
+	return r.State.Ranked[move.From] > 0 && (small || reports == had || 2*reports > r.reportsOf(move.To))
+}
+
+// announceMove tells of a move as a split, or as a merge if it takes nearly all of a faded event.
+func (r *run) announceMove(m tally.Move, whole bool) []ranking.Change {
 	from, to := r.catalog.Overlay().Shown(m.From), m.To.String()
 	if from == m.To {
 		return nil
 	}
-	if m.Whole && from == m.From && r.Regular() {
+	if whole && from == m.From && r.Regular() {
 		if merged := r.catalog.MergeFaded(from, m.To); merged != nil {
 			r.catalog = merged
 			return []ranking.Change{{Type: ranking.Merge, From: []string{to, from.String()}, To: []string{to}}}
@@ -193,23 +110,32 @@ func (r *run) announceMove(m trail.Move) []ranking.Change {
 	return []ranking.Change{{Type: ranking.Split, From: []string{from.String()}, To: []string{from.String(), to}}}
 }
 
-func (r *run) thinTrail() { r.trail = r.trail.Thinned(max(trailReports, trailPerRank*r.k), r.Epoch) }
-
-// packCounted returns the next State.Counted after a Learn.
-func (r *run) packCounted() Counted {
-	r.thinTrail()
-	return Counted{Trail: r.trail.Pack(r.words), Cuts: r.State.Counted.Cuts, Unnoted: r.unnoted}
-}
-
-// nextCounted returns it after a Rank.
-func (r *run) nextCounted() Counted {
-	next := r.packCounted()
-	if r.live() && len(r.Producers) > 0 {
-		next.Cuts = make(map[string]uint64, len(r.Producers))
-		maps.Copy(next.Cuts, r.State.Counted.Cuts)
-		for i, cut := range r.source.Cuts() {
-			next.Cuts[r.Producers[i].ID] = cut
+// leadsAfter returns the state's leads whose reports may be in the window, and those of the step's announcements.
+func (r *run) leadsAfter(changes []ranking.Change) []Lead {
+	window := int64(r.Rules.Settings.Window)
+	leads := slices.DeleteFunc(slices.Clone(r.State.Leads), func(l Lead) bool { return window != rules.WindowAll && l.Epoch+window < r.Epoch })
+	for _, c := range changes {
+		if c.Type != ranking.Merge && c.Type != ranking.Split {
+			continue
+		}
+		for _, from := range c.From {
+			for _, to := range c.To {
+				lead := Lead{Epoch: r.Epoch}
+				lead.From, _ = catalog.ParseID(from) // A step wrote both.
+				if lead.To, _ = catalog.ParseID(to); from != to {
+					leads = append(leads, lead)
+				}
+			}
 		}
 	}
-	return next
+	return leads[max(len(leads)-mostLeads, 0):]
+}
+
+// leadsTo reports whether a reader who follows the announcements in order gets from a move's first event to its second.
+func leadsTo(leads []Lead, move tally.Move) bool {
+	reached := map[catalog.ID]bool{move.From: true}
+	for _, lead := range leads {
+		reached[lead.To] = reached[lead.To] || reached[lead.From]
+	}
+	return reached[move.To]
 }

@@ -16,6 +16,7 @@ type Result struct {
 
 	Events     []ranking.Event
 	Changes    []ranking.Change
+	Moved      Moved
 	Totals     map[string]ranking.Total
 	Unresolved []ranking.Unresolved
 	// Scheme is the one that Events were scored under, and Top places them in it.
@@ -42,15 +43,19 @@ func (r *run) counted(trends []ranking.Trend) *Result {
 }
 
 // result ends a Rank that began with a catalog.
-func (r *run) result(began *catalog.Catalog) *Result {
+func (r *run) result(began *catalog.Catalog) (*Result, error) {
+	if err := r.countMoves(); err != nil {
+		return nil, err
+	}
 	var changes []ranking.Change
 	if r.Regular() {
 		changes = r.State.Pending
 	}
-	changes = slices.Concat(changes, r.announceMoves(changes, began))
+	changes = slices.Concat(changes, r.announceMoves(changes))
+	r.followTrail(changes, began)
 	snapshot := r.snapshot(changes)
 	result := r.counted(r.trends(snapshot))
-	result.Snapshot = snapshot
+	result.Snapshot, result.Moved = snapshot, r.moved
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
@@ -63,14 +68,14 @@ func (r *run) result(began *catalog.Catalog) *Result {
 	if r.Regular() {
 		next.Pending, next.Scopes = nil, nil
 	}
-	next.Counted, next.Closings = r.nextCounted(), r.countedClosings()
+	next.Counted, next.Closings, next.Leads = r.nextCounted(), r.countedClosings(), r.leadsAfter(changes)
 	result.Changes = slices.Concat(changes, r.announceReturns(next.Closings), r.announceLate(ranked))
 	for i := range result.Changes {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch
 	}
 	result.State, snapshot.Closings = &next, next.Closings
-	return result
+	return result, nil
 }
 
 // announceLate names the events that the step brings into a past ranking. For an
@@ -108,6 +113,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
 		Events: r.Events, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
+		Moved: r.Moved.published(), MovedWithout: r.Moved.Without,
 	}
 	for _, p := range record.Producers {
 		published.Producers = append(published.Producers, ranking.Producer{ID: p.ID, Cut: p.Cut})

@@ -27,6 +27,9 @@ type Source interface {
 	// Earlier returns, by ruling, how many people's reports each closing that was made
 	// within the window closed. It follows a Top of the same scheme.
 	Earlier(s *tally.Scheme) map[uint64]uint64
+	// Moves returns how many reports each of the scheme's events has that the last ranking
+	// to count them had for another. It follows a Top of the same scheme.
+	Moves(s *tally.Scheme) (Moved, error)
 	// Cuts returns each producer's cut. It follows a Top.
 	Cuts() []uint64
 	// Guards returns the guards that weigh at least least, heaviest first and

@@ -42,6 +42,8 @@ type State struct {
 	LastLost    int64                `json:"last_lost,omitempty"`
 
 	Counted Counted `json:"counted,omitzero"`
+	// Leads are those of the announcements of the window, in order.
+	Leads []Lead `json:"leads,omitempty"`
 
 	// Reporters gives each live event's reporters when it was last ranked.
 	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`

@@ -114,7 +114,8 @@ type run struct {
 	ahead
 	scoping
 
-	top Top
+	top   Top
+	moved Moved
 	// earlier is Source.Earlier of the last count.
 	earlier    map[uint64]uint64
 	unresolved []ranking.Unresolved
@@ -196,7 +197,7 @@ func Rank(in Input, source Source) (*Result, error) {
 	if err := r.sampleNewcomers(); err != nil {
 		return nil, err
 	}
-	return r.result(began), nil
+	return r.result(began)
 }
 
 // recall takes the uniform sample, and learns from it unless Learn has. A step that

@@ -86,7 +86,8 @@ func (c *cloudlet) ownRoundTrip() time.Duration {
 func (c *cloudlet) crash(reboot bool) {
 	c.link.close()
 	if c.disk.restart(reboot); reboot {
-		c.kept, c.disk.censuses = rounds.Sets{}, nil
+		c.kept = rounds.Sets{}
+		c.disk.loseFiles()
 	} else if c.responder != nil {
 		c.kept = c.responder.Sets()
 	}
@@ -105,6 +106,7 @@ func (c *cloudlet) dial() {
 	if c.responder == nil {
 		c.starts++
 		c.responder = rounds.NewResponder(c.ID, w.library, w.Rules, c.kept, nil)
+		c.responder.SetBook(c.disk.book())
 	}
 	c.link = newLink(c)
 	c.disk.hearClock()
@@ -138,6 +140,7 @@ func (c *cloudlet) receive(l *link, data []byte) {
 	w.traffic(task.Epoch).Catalog += len(data) - request
 
 	c.disk.hearClock()
+	w.fail(c.responder.TakeNotes(c.disk))
 	c.answer(l, task)
 }
 

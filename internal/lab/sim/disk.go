@@ -49,7 +49,7 @@ type disk struct {
 	readings        []clock.Reading
 	timeline, saved clock.Timeline
 
-	// censuses are lost at a reboot, as if with the disk of a cloudlet that has a mirror.
+	pages    []wire.Writer
 	censuses map[entries.Digest]wire.Writer
 
 	boots    int

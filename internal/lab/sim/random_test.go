@@ -76,7 +76,8 @@ func countCases(seen map[string]int, result *Result) {
 			tied = tied || p.Events[i].Score == p.Events[i-1].Score
 		}
 		for name, happened := range map[string]bool{
-			"any": true, "tie": tied, "partial": !p.Complete, "revision": p.Revision > 1, "late": p.Revision == 1 && p.Epoch < highest,
+			"any": true, "move": len(p.Moved) > 0, "move in a revision": len(p.Moved) > 0 && p.Revision > 1, "unknown moves": len(p.MovedWithout) > 0,
+			"tie": tied, "partial": !p.Complete, "revision": p.Revision > 1, "late": p.Revision == 1 && p.Epoch < highest,
 			"pull": p.Effort.Pulled > 0, "many rounds": p.Effort.Rounds > 3, "restart": p.Effort.Restarts > 0, "change": len(p.Changes) > 0,
 			"clock": slices.ContainsFunc(p.Missing, func(m ranking.Missing) bool { return m.Reason == ranking.Clock }),
 		} {

@@ -75,7 +75,7 @@ func (r *Ranking) Answer(q Query, length int) *Ranking {
 		return nil
 	}
 	answer := *r
-	answer.Query, answer.Changes = &q, []Change{}
+	answer.Query, answer.Changes, answer.Moved, answer.MovedWithout = &q, []Change{}, nil, nil
 	if q.K < len(r.Events) {
 		answer.Events, answer.Totals = r.Events[:q.K], nil
 	}

@@ -14,6 +14,10 @@ type Ranking struct {
 	Missing     []Missing  `json:"missing"`
 	Events      []Event    `json:"events"`
 	Changes     []Change   `json:"changes"`
+	// Moved gives the reports that it counts for another event than the last ranking that counted them did, the largest move first.
+	Moved []Move `json:"moved,omitzero"`
+	// MovedWithout are producers whose moves it lacks: it is counted from what they said before they went away.
+	MovedWithout []string `json:"moved_without,omitempty"`
 	// Totals weighs every report of trouble in the window, by the name of its kind.
 	Totals map[string]Total `json:"totals,omitzero"`
 	// Unresolved lists groups of reports that are as heavy as a ranked event,
@@ -21,6 +25,13 @@ type Ranking struct {
 	Unresolved []Unresolved `json:"unresolved,omitempty"`
 	// Query is set in a ranking on demand, which is about this epoch and revision but is never committed.
 	Query *Query `json:"query,omitempty"`
+}
+
+// Move is a number of reports that have changed events.
+type Move struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Reports uint64 `json:"reports"`
 }
 
 // Total counts the reports of one kind, and those of them that ranked events count.

@@ -78,6 +78,12 @@ type StepProducer struct {
 	Doubts Doubts `json:"doubts,omitzero"`
 	// Censuses are those that it counted by, unless an earlier step has named them.
 	Censuses []Census `json:"censuses,omitempty"`
+	// LastStep, in a Rank step, is the index of the last ranking that the cloudlet has been told to label its reports by.
+	LastStep uint64 `json:"last_step,omitempty"`
+	// RemembersFrom, unless it is as before, is the index of the first step whose labels its moves are counted by.
+	RemembersFrom uint64 `json:"remembers_from,omitempty"`
+	// MovesUnknown is true if it could not say which of its reports the ranking moves.
+	MovesUnknown bool `json:"moves_unknown,omitempty"`
 	Cuts
 }
 
@@ -154,6 +160,9 @@ type Mark struct {
 	Mirrored bool `json:"mirrored,omitempty"`
 	// Taught means that it has held a vocabulary beside the one that it was set up with.
 	Taught bool `json:"taught,omitempty"`
+	// LastStep and RemembersFrom are as in a StepProducer, after the latest ranking that counted it.
+	LastStep      uint64 `json:"last_step,omitempty"`
+	RemembersFrom uint64 `json:"remembers_from,omitempty"`
 	// Gaps lie before the cut, in order. The list is replaced, never changed.
 	Gaps []Gap `json:"gaps,omitempty"`
 	// Former are the gaps of the marks whose loss was accepted. They are owed again if this log proves to be what is left of theirs.

@@ -28,6 +28,8 @@ type Fold struct {
 	readers  map[[2]string]*tally.Reader
 	names    map[*rules.Rules]rulesNames
 	closings *closings
+	// labels are by producer.
+	labels map[string]*labels
 
 	// ranked holds the epochs that have a ranking, rising, and snapshots those of
 	// them that a later step may need. No later step revises a settled one.
@@ -42,7 +44,7 @@ type Fold struct {
 func NewFold(reports Reports, versions map[string]*rules.Rules) *Fold {
 	return &Fold{
 		reports: reports, rules: versions, state: step.Start(), names: map[*rules.Rules]rulesNames{}, closings: newClosings(),
-		settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{},
+		labels: map[string]*labels{}, settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{},
 	}
 }
 
@@ -131,6 +133,9 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	}
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
+	for i, p := range record.Producers {
+		f.labelsOf(p).note(record.Index, result.Snapshot, result.Scheme, source.members[i])
+	}
 	outcome := &Outcome{Ranking: result.Publish(record, *in), Scheme: result.Scheme, Windows: source.windows, top: result.Top, source: source, snapshot: result.Snapshot}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
@@ -154,7 +159,7 @@ func (f *Fold) sourceFor(record *ranking.Step) (_ *source, err error) {
 		alike[p.Vocabulary] = append(alike[p.Vocabulary], i)
 	}
 
-	s := &source{fold: f, in: in, windows: make([]*tally.Window, len(in.Producers)), readers: make([]*tally.Reader, len(in.Producers))}
+	s := &source{fold: f, record: record, in: in, windows: make([]*tally.Window, len(in.Producers)), readers: make([]*tally.Reader, len(in.Producers))}
 	readers := map[[2]string]*tally.Reader{}
 	for _, version := range slices.Sorted(maps.Keys(alike)) {
 		readBy, err := f.version(cmp.Or(version, record.Rules))

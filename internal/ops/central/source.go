@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/guard"
 	"crest/internal/step/tally"
@@ -16,13 +17,16 @@ import (
 
 // source answers a step by counting everything.
 type source struct {
-	fold *Fold
-	in   step.Input
+	fold   *Fold
+	record *ranking.Step
+	in     step.Input
 	// windows and readers follow the input's producers.
 	windows []*tally.Window
 	readers []*tally.Reader
 	// sums are each producer's, under the scheme of the last Top.
 	sums []*tally.Sums
+	// members are likewise, once Moves has been asked.
+	members [][]tally.Member
 }
 
 // Load implements step.Source.

@@ -215,7 +215,7 @@ func (a *audit) skip(done, least int) (int, error) {
 			if err != nil {
 				return done, err
 			}
-			a.fold.Pass(record, snapshot)
+			a.fold.Skip(record, snapshot)
 		}
 		if state, err := a.book.Checkpoint(record.Index); err != nil || state != nil && done >= least {
 			a.fold.Resume(state)

@@ -3,6 +3,7 @@ package memledger
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -28,6 +29,13 @@ type Ledger struct {
 	snapshots map[int64]*step.Snapshot
 	records   map[int64]*ranking.Step
 	votes     map[int64][]byte
+	// ranked holds every Rank step by its index.
+	ranked map[uint64]ranked
+}
+
+type ranked struct {
+	record   *ranking.Step
+	snapshot *step.Snapshot
 }
 
 type edition struct {
@@ -41,7 +49,7 @@ func New(first *rules.Rules) *Ledger {
 	l := &Ledger{
 		Rules: map[string]*rules.Rules{}, learntBy: first, marks: map[string]ranking.Mark{},
 		rankings: map[int64]*ranking.Ranking{}, snapshots: map[int64]*step.Snapshot{}, records: map[int64]*ranking.Step{},
-		votes: map[int64][]byte{},
+		votes: map[int64][]byte{}, ranked: map[uint64]ranked{},
 	}
 	l.SetRules(first, 0)
 	return l
@@ -78,6 +86,7 @@ func (l *Ledger) Commit(record *ranking.Step, state *step.State, r *ranking.Rank
 		l.epochs = slices.Insert(l.epochs, at, r.Epoch)
 	}
 	l.rankings[r.Epoch], l.snapshots[r.Epoch], l.records[r.Epoch] = new(*r), snapshot, new(*record)
+	l.ranked[record.Index] = ranked{l.records[r.Epoch], snapshot}
 }
 
 // Reopen passes the state and the snapshots through JSON, as a restart does.
@@ -136,6 +145,17 @@ func (l *Ledger) Revisable(epoch int64) (*ranking.Ranking, error) { return l.ran
 
 // LastStep implements rounds.Ledger.
 func (l *Ledger) LastStep(epoch int64) (*ranking.Step, error) { return l.records[epoch], nil }
+
+// Step implements rounds.Ledger, for Rank steps.
+func (l *Ledger) Step(index uint64) (*ranking.Step, error) {
+	if l.ranked[index].record == nil {
+		return nil, fmt.Errorf("step %d gave no ranking", index)
+	}
+	return l.ranked[index].record, nil
+}
+
+// Snapshot implements rounds.Ledger.
+func (l *Ledger) Snapshot(index uint64) (*step.Snapshot, error) { return l.ranked[index].snapshot, nil }
 
 // Around implements rounds.Ledger.
 func (l *Ledger) Around(epoch int64) (step.Around, error) {

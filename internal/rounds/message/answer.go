@@ -22,7 +22,7 @@ import (
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
 //	    back to the older epoch if there is one, and each closing ruling with its cut
 //	if about the epoch's own cut: that cut, and the log's hash
-//	if flagged: the doubts, each seq as its distance back from the cut; and the censuses
+//	if flagged: the doubts, each seq as its distance back from the cut; the censuses; the moves; the book
 //	the evidence, or the reply about sums
 //	after the packed part, the votes' devices, which are random and would spoil its compression
 type Codec struct {
@@ -41,10 +41,10 @@ type Codec struct {
 var refusals = []ranking.Reason{"", ranking.Clock, ranking.DataLost}
 
 // parts says what an answer holds beside its evidence or sums. Most hold nothing, and spend one byte on that.
-type parts struct{ refusal, lacks, doubts, censuses bool }
+type parts struct{ refusal, lacks, doubts, censuses, moved, book bool }
 
 func partsOf(a *Answer) parts {
-	return parts{a.Refusal != "", len(a.Lacks) > 0, a.Doubts.Through > 0 || len(a.Doubts.Seqs) > 0, len(a.Censuses) > 0}
+	return parts{a.Refusal != "", len(a.Lacks) > 0, a.Doubts.Through > 0 || len(a.Doubts.Seqs) > 0, len(a.Censuses) > 0, a.Moved != nil, a.Book != nil}
 }
 
 // AnswerID returns the ID of the question that an encoded answer is for.
@@ -87,7 +87,7 @@ func (c Codec) Decode(q *Question, data []byte) (*Answer, error) {
 
 func (c Codec) encodeBody(w *wire.Writer, q *Question, a *Answer) {
 	has := partsOf(a)
-	switch w.Byte(flags(has.refusal, has.lacks, has.doubts, has.censuses)); {
+	switch w.Byte(flags(has.refusal, has.lacks, has.doubts, has.censuses, has.moved, has.book)); {
 	case has.refusal:
 		w.Len(slices.Index(refusals, a.Refusal))
 		return
@@ -104,6 +104,12 @@ func (c Codec) encodeBody(w *wire.Writer, q *Question, a *Answer) {
 	if has.censuses {
 		a.Censuses.Write(w)
 	}
+	if has.moved {
+		a.Moved.encode(w)
+	}
+	if has.book {
+		a.Book.Write(w)
+	}
 	if q.Sample != nil {
 		c.encodeEvidence(w, a.Sample)
 	} else {
@@ -113,7 +119,7 @@ func (c Codec) encodeBody(w *wire.Writer, q *Question, a *Answer) {
 
 func (c Codec) decodeBody(r *wire.Reader, q *Question, a *Answer) {
 	var has parts
-	switch readFlags(r, &has.refusal, &has.lacks, &has.doubts, &has.censuses); {
+	switch readFlags(r, &has.refusal, &has.lacks, &has.doubts, &has.censuses, &has.moved, &has.book); {
 	case has.refusal:
 		if a.Refusal = refusals[r.UintUpTo(uint64(len(refusals)-1))]; a.Refusal == "" {
 			r.Fail()
@@ -130,6 +136,12 @@ func (c Codec) decodeBody(r *wire.Reader, q *Question, a *Answer) {
 	}
 	if has.censuses {
 		a.Censuses = tally.ReadCensuses(r)
+	}
+	if has.moved {
+		a.Moved = decodeMoved(r)
+	}
+	if has.book {
+		a.Book = tally.ReadBook(r)
 	}
 	if q.Sample != nil {
 		a.Sample = c.decodeEvidence(r, q.Sample)
@@ -149,11 +161,7 @@ func encodeCuts(w *wire.Writer, q *Question, a *Answer) {
 		if a.Cuts.Weak() > 0 {
 			w.Uint(uint64(q.Epoch - 1 - a.Cuts.Older))
 		}
-		w.Len(len(a.Cuts.Closed))
-		for _, ruling := range slices.Sorted(maps.Keys(a.Cuts.Closed)) {
-			w.Uint(ruling)
-			w.Uint(a.Cuts.Closed[ruling])
-		}
+		encodeClosed(w, a.Cuts.Closed)
 	}
 	if q.At() == tally.Final {
 		w.Uint(a.Cuts.Cut)
@@ -172,17 +180,30 @@ func (c Codec) decodeCuts(r *wire.Reader, q *Question, a *Answer) {
 		if a.Cuts.Weak() > 0 {
 			a.Cuts.Older = q.Epoch - 1 - int64(r.UintUpTo(uint64(max(q.Epoch-1, 0))))
 		}
-		for range r.Len() {
-			if a.Cuts.Closed == nil {
-				a.Cuts.Closed = map[uint64]uint64{}
-			}
-			ruling := r.Uint()
-			a.Cuts.Closed[ruling] = readValue(r)
-		}
+		a.Cuts.Closed = decodeClosed(r)
 	}
 	if q.At() == tally.Final {
 		a.Cuts.Cut, a.Hash = readValue(r), r.Fixed64()
 	}
+}
+
+func encodeClosed(w *wire.Writer, cuts map[uint64]uint64) {
+	w.Len(len(cuts))
+	for _, ruling := range slices.Sorted(maps.Keys(cuts)) {
+		w.Uint(ruling)
+		w.Uint(cuts[ruling])
+	}
+}
+
+func decodeClosed(r *wire.Reader) (cuts map[uint64]uint64) {
+	for range r.Len() {
+		if cuts == nil {
+			cuts = map[uint64]uint64{}
+		}
+		ruling := r.Uint()
+		cuts[ruling] = readValue(r)
+	}
+	return cuts
 }
 
 func encodeDoubts(w *wire.Writer, d ranking.Doubts, cut uint64) {

@@ -43,6 +43,8 @@ type Hello struct {
 	Unruled [2]entries.Digest
 	// Partial is the parcel that it expects next, without data.
 	Partial Parcel
+	// Book names the last ranking that its book has taken in.
+	Book tally.Stamp
 	// Resumed, if set, was asked on an earlier link. The cloudlet answers it under the ID 0.
 	Resumed *Question
 }
@@ -83,6 +85,16 @@ type Question struct {
 	// These go with a question that Counts. CensusBytes is the room for whole censuses in the answer.
 	Scopes      Scopes
 	CensusBytes int
+
+	// Notes are the rankings that the cloudlet has yet to hear of, oldest first. They come before the rest of the question.
+	Notes []Note
+	// BookLabels, unless zero, asks for the end of the cloudlet's book, if that many labels cover the window.
+	BookLabels int
+}
+
+// WantsMoves reports whether the answer says what its count would move. That to a pull does not repeat it.
+func (q *Question) WantsMoves() bool {
+	return q.Sums != nil && (q.Sums.Push != nil || len(q.Sums.Events)+len(q.Sums.Buckets) == 0)
 }
 
 // Counts reports whether the cloudlet or the hub will count votes under the question's scheme.
@@ -156,6 +168,9 @@ type Answer struct {
 	Doubts ranking.Doubts
 	// Censuses are those that a count needs, unless the hub has had them on this link.
 	Censuses tally.Censuses
+	// Moved is set if the question WantsMoves, and Book if it has room for that.
+	Moved *Moved
+	Book  *tally.Book
 
 	Sample *Evidence
 	Sums   *bounds.Reply

@@ -35,6 +35,7 @@ func (h Hello) Encode() []byte {
 			w.Fixed64(uint64(h.Unruled[i]))
 		}
 	}
+	h.Book.Write(&w)
 	if h.Partial.encode(&w); h.Resumed == nil {
 		w.Bytes(nil)
 	} else {
@@ -66,7 +67,7 @@ func DecodeHello(data []byte) (h Hello, err error) {
 			h.Unruled[i] = entries.Digest(r.Fixed64())
 		}
 	}
-	h.Partial = decodeParcel(r)
+	h.Book, h.Partial = tally.ReadStamp(r), decodeParcel(r)
 	if resumed := r.Bytes(); len(resumed) > 0 {
 		h.Resumed, err = DecodeQuestion(resumed)
 	}
@@ -127,11 +128,15 @@ func (q *Question) Encode() []byte {
 		q.Scopes.encode(&w)
 		w.Len(q.CensusBytes)
 	}
+	encodeNotes(&w, q.Notes)
+	w.Len(q.BookLabels)
 	return w
 }
 
 // DecodeQuestion reads a Question.
-func DecodeQuestion(data []byte) (*Question, error) {
+func DecodeQuestion(data []byte) (*Question, error) { return decodeQuestion(data, MostNotes) }
+
+func decodeQuestion(data []byte, mostNotes uint64) (*Question, error) {
 	r, q := wire.NewReader(data), &Question{}
 	var check, secondVocabulary, frame, scheme, sample bool
 	readFlags(r, &q.Urgent, &q.WantEarlier, &check, &secondVocabulary, &frame, &scheme, &sample)
@@ -159,6 +164,7 @@ func DecodeQuestion(data []byte) (*Question, error) {
 	if q.Counts() {
 		q.Scopes, q.CensusBytes = decodeScopes(r), readInt(r)
 	}
+	q.Notes, q.BookLabels = decodeNotes(r, mostNotes), readInt(r)
 	return q, r.End()
 }
 

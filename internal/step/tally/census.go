@@ -134,9 +134,11 @@ func (c *Census) Write(w *wire.Writer) {
 	}
 }
 
+// longestLog keeps sums of seqs far from overflow.
+const longestLog = 1 << 40
+
 // ReadCensus reads what Write wrote.
 func ReadCensus(r *wire.Reader) *Census {
-	const longestLog = 1 << 40
 	c := &Census{Census: ranking.Census{Ruling: r.Uint(), After: r.UintUpTo(longestLog)}}
 	reports := r.UintUpTo(longestLog)
 	if c.Through = c.After + reports; reports == 0 {

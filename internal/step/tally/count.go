@@ -82,6 +82,8 @@ type Sums struct {
 	Guards  map[guard.Key]uint64
 	// Totals counts every report of trouble that nothing has replaced, and Closed those of them that closings keep from counting.
 	Totals, Closed ByKind
+	// Moves counts the members of each event that the window's Book has under another.
+	Moves Moves
 	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
 	// Latest is Window.Latest, of the window and the scheme that were counted.
@@ -92,7 +94,7 @@ type Sums struct {
 func (s *Sums) Clone() *Sums {
 	c := *s
 	c.Events, c.Members, c.Guards, c.Totals = slices.Clone(s.Events), slices.Clone(s.Members), maps.Clone(s.Guards), slices.Clone(s.Totals)
-	c.Closed = slices.Clone(s.Closed)
+	c.Closed, c.Moves = slices.Clone(s.Closed), maps.Clone(s.Moves)
 	for i := range c.Members {
 		c.Members[i] = slices.Clone(c.Members[i])
 	}
@@ -139,7 +141,7 @@ var mostUnpacked = 1 << 12
 // of returns a short window with the votes of some reporters. They count there as
 // they do in w, if they include either all who have forwarded something or none.
 func (w *Window) of(reporters map[uint64]bool) *Window {
-	some := &Window{Site: w.Site, Cuts: w.Cuts, Censuses: w.Censuses}
+	some := &Window{Site: w.Site, Cuts: w.Cuts, Censuses: w.Censuses, Book: w.Book}
 	var votes []Vote
 	// Those that were packed stay so, since one reporter may have very many.
 	file := func() {
@@ -194,6 +196,7 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 				fallthrough
 			case b.role == backing:
 				sums.Members[b.event].add(b.trouble.Kind, times)
+				w.Book.addMove(&sums.Moves, b.seq, s.Events[b.event].ID, times)
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
 			case b.unmatched:

@@ -31,6 +31,8 @@ type Window struct {
 	PhotoVersions []PhotoVersion
 	// Censuses must hold those that a scheme Needs, for a count under it.
 	Censuses Censuses
+	// Book, unless it is nil, has a count find the Moves.
+	Book *Book
 }
 
 // Start returns the last position in the log that has faded out of the window.

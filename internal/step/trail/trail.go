@@ -94,44 +94,6 @@ func parseIDs(texts []string) (ids []catalog.ID) {
 	return ids
 }
 
-// Move is a part of one event's reports that counts for another, with no announcement that leads there.
-type Move struct {
-	From, To catalog.ID
-	// Whole is true if nearly all have moved that count for any event.
-	Whole bool
-}
-
-// Moves returns the moves that readers could notice, given each report's event now: of much of the first
-// event, or that make up most of the second. Reports that count for no event do not dilute one. The
-// shares leave room for the error of a sample. If the trail is whole, a few shown reports are a move at any share.
-func (t Trail) Moves(now []catalog.ID, whole bool) (moves []Move) {
-	const fewest = 3
-	had, has := map[catalog.ID]int{}, map[catalog.ID]int{}
-	moved, shown := map[Move]int{}, map[Move]int{}
-	for i, id := range now {
-		r := &t[i]
-		if id == 0 {
-			continue
-		}
-		had[r.Event]++
-		has[id]++
-		if m := (Move{From: r.Event, To: id}); !r.Reaches(id) {
-			if moved[m]++; r.Shown {
-				shown[m]++
-			}
-		}
-	}
-	for m, n := range moved {
-		much := n >= fewest && 5*n >= 2*had[m.From] || shown[m] == had[m.From]
-		if much || 2*shown[m] > has[m.To] || whole && shown[m] >= fewest {
-			m.Whole = 4*n >= 3*had[m.From]
-			moves = append(moves, m)
-		}
-	}
-	slices.SortFunc(moves, func(a, b Move) int { return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To)) })
-	return moves
-}
-
 // Thinned returns at most most reports. Light events keep all theirs, and the heavy ones equally many,
 // drawn by hash. Newer ones are likelier to stay, since they will be the last in the window.
 func (t Trail) Thinned(most int, epoch int64) Trail {

@@ -7,48 +7,11 @@ import (
 	"testing"
 
 	"crest/internal/model/geo"
-	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
-
-// run is so many reports of one event that now count for another, or for none.
-type run struct {
-	n         int
-	event, to catalog.ID
-	shown     bool
-}
-
-func TestMoves(t *testing.T) {
-	split := func(from string, to ...string) ranking.Change {
-		return ranking.Change{Type: ranking.Split, From: []string{from}, To: to}
-	}
-	for name, c := range map[string]struct {
-		runs []run
-		told []ranking.Change
-		want []Move
-	}{
-		"a border shifts":            {runs: []run{{30, 1, 1, true}, {5, 1, 2, true}, {20, 2, 2, true}}},
-		"half move":                  {runs: []run{{10, 1, 1, true}, {10, 1, 2, true}, {90, 2, 2, true}}, want: []Move{{1, 2, false}}},
-		"what is left moves":         {runs: []run{{40, 1, 0, false}, {4, 1, 2, false}, {90, 2, 2, true}}, want: []Move{{1, 2, true}}},
-		"a row is made of another":   {runs: []run{{90, 1, 1, true}, {5, 1, 2, true}}, want: []Move{{1, 2, false}}},
-		"a lone report changes ID":   {runs: []run{{1, 1, 2, true}, {9, 2, 2, true}}, want: []Move{{1, 2, true}}},
-		"announced in two steps":     {runs: []run{{9, 1, 3, true}}, told: []ranking.Change{split("E-1", "E-1", "E-2"), split("E-2", "E-2", "E-3")}},
-		"announced in a wrong order": {runs: []run{{9, 1, 3, true}}, told: []ranking.Change{split("E-2", "E-2", "E-3"), split("E-1", "E-1", "E-2")}, want: []Move{{1, 3, true}}},
-	} {
-		var trail Trail
-		var now []catalog.ID
-		for _, r := range c.runs {
-			trail = append(trail, slices.Repeat(Trail{{Event: r.event, Shown: r.shown}}, r.n)...)
-			now = append(now, slices.Repeat([]catalog.ID{r.to}, r.n)...)
-		}
-		if got := trail.Told(c.told).Moves(now, false); !slices.Equal(got, c.want) {
-			t.Errorf("%s: got %v, want %v", name, got, c.want)
-		}
-	}
-}
 
 func TestThinningSparesLightEvents(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))

@@ -1,0 +1,64 @@
+package cloudlet
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"crest/internal/base/contain"
+	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/votes"
+	"crest/internal/link"
+	"crest/internal/model/ranking"
+	"crest/internal/rounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// taskLog is a rounds.Log. Its user holds u.mu.
+type taskLog struct {
+	censusFiles
+	*bookFile
+	u     *uplink
+	cutAt func(time.Time) (uint64, error)
+}
+
+func (l taskLog) CutAt(t time.Time) (uint64, error) { return l.cutAt(t) }
+
+func (l taskLog) Holds(check message.Check) (bool, error) {
+	hash, err := l.u.log.Hash(check.Cut)
+	if errors.Is(err, store.ErrNotFound) {
+		return false, nil
+	}
+	return err == nil && hash == check.Hash, err
+}
+
+// Window reads the reports again, unless they are near those that a task is about, and are read alike.
+func (l taskLog) Window(near *rounds.Task, reader *tally.Reader, cuts ranking.Cuts) (*tally.Window, error) {
+	if near != nil && reader == near.Reader {
+		return l.u.cacheFor(near).Window(reader, cuts, tally.Final)
+	}
+	return votes.New(l.u.log, l.u.health.id, l.u.abandon).Window(reader, cuts, tally.Final)
+}
+
+// withLog runs a part of the responder's work on a task that needs the disk.
+func (u *uplink) withLog(ctx context.Context, task *rounds.Task, work func(rounds.Log) error) error {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	cutAt := func(t time.Time) (uint64, error) { return u.log.AgeCutAt(ctx, t, task.Rules.Settings.Epoch()) }
+	return contain.Run(func() error { return work(taskLog{censusFiles{u.log}, &u.book, u, cutAt}) })
+}
+
+// takeCensuses readies a task for counting, or else asks the hub for the scopes that it lacks.
+func (u *uplink) takeCensuses(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {
+	return u.withLog(ctx, task, func(log rounds.Log) error {
+		if !u.responder.Current(task) {
+			return nil
+		}
+		lacks, err := u.responder.TakeCensuses(task, cuts, log)
+		if lacks != nil {
+			send(conn, lacks, task.Urgent)
+		}
+		return err
+	})
+}

@@ -1,0 +1,66 @@
+package rounds
+
+import (
+	"slices"
+
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// A cloudlet's side of moves. It labels its reports only by rankings that the hub says are committed.
+
+// noted is a message.Note, with the rules and the scheme that it names.
+type noted struct {
+	message.Note
+	task *Task
+}
+
+// SetBook gives the responder the book that its log has kept. It must come before Hello.
+func (r *Responder) SetBook(book *tally.Book) { r.book = *book }
+
+// TakeNotes labels the reports by the rankings that questions have told of. It must come before Prepare and Answer.
+func (r *Responder) TakeNotes(log Log) error {
+	for ; len(r.notes) > 0; r.notes = slices.Delete(r.notes, 0, 1) {
+		n := r.notes[0]
+		window, err := r.windowOf(n, log)
+		if err != nil {
+			return err
+		}
+		follows := n.Follows != 0 && n.Follows == r.book.Last.Step
+		if !follows || window == nil {
+			r.book = tally.Book{Page: tally.Page{Last: n.Ranking}}
+		}
+		var changedAfter uint64
+		if window != nil {
+			changedAfter = r.book.Note(n.Ranking, window, n.task.Under, n.task.Sums.Events)
+		}
+		log.KeepBook(&r.book, changedAfter)
+	}
+	return nil
+}
+
+// windowOf returns the window that a ranking counted, or nil if the cloudlet has lost its reports or a census.
+func (r *Responder) windowOf(n noted, log Log) (*tally.Window, error) {
+	if holds, err := log.Holds(*n.task.Check); !holds {
+		return nil, err
+	}
+	if lacks, err := r.findCensuses(n.task, n.Cuts, log); lacks != nil || err != nil {
+		return nil, err
+	}
+	window, err := log.Window(n.task, n.task.Reader, n.Cuts)
+	if err != nil {
+		return nil, err
+	}
+	return n.task.Closed(window), nil
+}
+
+// bookFor returns the part of the book that lets the hub count a window's moves by itself, or nil if the task has
+// no room for that. It reaches back before the window too, for the revisions of the last few epochs.
+func (r *Responder) bookFor(t *Task, start uint64) *tally.Book {
+	const before = 256
+	room := r.book.Through() - min(r.book.Through(), uint64(t.BookLabels))
+	if t.BookLabels == 0 || room > start {
+		return nil
+	}
+	return r.book.Since(max(room, start-min(start, before)))
+}

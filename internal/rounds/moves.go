@@ -1,0 +1,151 @@
+package rounds
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step"
+	"crest/internal/step/tally"
+)
+
+// The hub's side of moves. Each push says what its count would move, by the cloudlet's book. That holds only if the book
+// has taken in the last ranking that counted the cloudlet. After a revision in between, the hub asks again. Where the hub
+// counts a cloudlet's votes by itself, it keeps a copy of the book too.
+
+// The hub's copy of a book starts with at most one label for bookShare bytes of the budget, and is dropped at mostLabels.
+const bookShare, mostLabels = 6, 1 << 16
+
+// Moves implements step.Source. A producer that cannot be asked again is still counted, and its moves are unknown.
+func (a *attempt) Moves(s *tally.Scheme) (all step.Moved, _ error) {
+	a.moved = make([]*message.Moved, len(a.peers))
+	err := a.gather(forMoves,
+		func(i int) bool {
+			p, k := a.peers[i], a.known[i]
+			a.moved[i] = p.movesUnder(k, s)
+			reachable := p.available(k.epoch, a.c.now) && p.link.holds(k.vocabulary)
+			return a.moved[i] != nil || !reachable || p.link.keepsNoBook
+		},
+		func(int) *question { return sumsQuestion(s, &bounds.Request{}) })
+	for i, moved := range a.moved {
+		if moved == nil {
+			all.Without = append(all.Without, a.peers[i].ID)
+		} else {
+			all.Moves.Add(moved.Moves)
+		}
+	}
+	return all, err
+}
+
+// movesUnder returns nil unless the hub knows what a count under a scheme would move now.
+func (p *peer) movesUnder(k *knowledge, s *tally.Scheme) *message.Moved {
+	last, start := p.mark.LastStep, tally.Start(k.cuts)
+	switch told := k.moved[s.Digest]; {
+	case last == 0:
+		return &message.Moved{}
+	case k.cuts.Cut == start:
+		return &message.Moved{Page: tally.Page{From: p.mark.RemembersFrom}}
+	case told != nil && told.Last.Step == last:
+		return told
+	case p.hasBookFor(k, s):
+		window := *k.whole.window
+		window.Censuses, window.Book = p.censuses, p.book
+		k.moved[s.Digest] = &message.Moved{Page: p.book.Page, Moves: window.Moves(s)}
+		return k.moved[s.Digest]
+	}
+	return nil
+}
+
+// hasBookFor reports whether the hub can label an epoch's reports by itself.
+func (p *peer) hasBookFor(k *knowledge, s *tally.Scheme) bool {
+	current := p.book != nil && p.book.Last.Step == p.mark.LastStep
+	return current && k.whole != nil && p.book.After <= tally.Start(k.cuts) && p.canCount(s, k.cuts)
+}
+
+// takeMoves takes in what an answer says of the cloudlet's book.
+func (p *peer) takeMoves(q *question, answer *message.Answer) error {
+	if book := answer.Book; book != nil && book.Last == p.link.noted {
+		p.book = book
+	}
+	moved := answer.Moved
+	if moved == nil && q.WantsMoves() && !q.under.Filtered() {
+		return errContradiction
+	} else if moved == nil {
+		return nil
+	}
+	var reports uint64
+	for _, n := range moved.Moves {
+		reports += n
+	}
+	if cuts := q.into.cuts; !q.WantsMoves() || reports > cuts.Cut-tally.Start(cuts) {
+		return errContradiction
+	}
+	// A book that lacks a ranking which the question told of would never catch up.
+	p.link.keepsNoBook = moved.Last.Step < q.noted
+	if moved.Last == p.link.noted {
+		q.into.moved[q.under.Digest] = moved
+	}
+	return nil
+}
+
+// recordMoves adds to a producer of a finished Rank what it takes to count its moves again.
+func (a *attempt) recordMoves(i int, index uint64, producer *ranking.StepProducer) {
+	mark, moved := a.peers[i].mark, a.moved[i]
+	producer.LastStep, producer.MovesUnknown = mark.LastStep, moved == nil
+	if moved != nil && cmp.Or(moved.From, index) != mark.RemembersFrom && producer.Cut > tally.Start(producer.Cuts) {
+		producer.RemembersFrom = cmp.Or(moved.From, index)
+	}
+}
+
+// labels reports whether a ranking may change a producer's book, so that the cloudlet must be told of it.
+// A revision that counts the same reports for the same events does not.
+func (c *Coordinator) labels(now *counting, producer ranking.StepProducer) bool {
+	if producer.Cut == tally.Start(producer.Cuts) {
+		return false
+	}
+	last, known := c.countings.Peek(producer.LastStep)
+	if !known || producer.RemembersFrom != 0 || !last.covers(now) {
+		return true
+	}
+	was := last.producer(producer.ID)
+	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary
+}
+
+// noteLabels follows the commit of an attempt's ranking. It brings the hub's knowledge of the producers' books up to date.
+func (a *attempt) noteLabels(now *counting) {
+	s := now.scheme
+	isRanked := func(move tally.Move, _ uint64) bool {
+		return slices.ContainsFunc(now.ranked, func(index int) bool { return s.Events[index].ID == move.To })
+	}
+	for i, p := range a.peers {
+		k, before := a.known[i], now.record.Producers[i].LastStep
+		if p.mark.LastStep != now.stamp.Step {
+			continue
+		}
+		if moved := k.moved[s.Digest]; moved != nil && moved.Last.Step == before {
+			maps.DeleteFunc(moved.Moves, isRanked)
+			moved.Page = tally.Page{From: cmp.Or(moved.From, now.stamp.Step), Last: now.stamp}
+		}
+		if before == 0 {
+			p.book = &tally.Book{After: tally.Start(k.cuts)}
+		}
+		follows := p.book != nil && p.book.Last.Step == before && k.cuts.Cut < p.book.After+mostLabels
+		if !follows || k.whole == nil || !p.canCount(s, k.cuts) {
+			p.book = nil
+			continue
+		}
+		k.whole.window.Censuses = p.censuses
+		p.book.Note(now.stamp, k.whole.window, s, now.ranked)
+	}
+}
+
+// wantBook has a question ask for the cloudlet's book, if the hub is likely to count its votes and has no copy.
+func (c *Coordinator) wantBook(p *peer, q *question) {
+	asked := slices.ContainsFunc(p.link.asked, func(other *question) bool { return other.BookLabels > 0 && !other.replaced && other.Epoch <= q.Epoch })
+	if lacks := p.book == nil || p.book.Last.Step != p.mark.LastStep; c.dense && lacks && !asked && p.mark.LastStep != 0 {
+		q.BookLabels = int(min(p.Budget/bookShare, mostLabels/2))
+	}
+}

@@ -1,0 +1,169 @@
+package rounds
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/step"
+	"crest/internal/step/guard"
+	"crest/internal/step/tally"
+)
+
+// The next question after a ranking tells each counted cloudlet of it. Each step names the one that counted a producer before, so
+// any leader can tell a returning cloudlet what it missed. One that has lost its book is told of the last few rankings again.
+
+// keptCountings allows for all that one cloudlet may have missed.
+const keptCountings = message.MostNotes
+
+// counting is a committed ranking, as far as it labels reports.
+type counting struct {
+	stamp  tally.Stamp
+	record *ranking.Step
+	rules  *rules.Rules
+	scheme *tally.Scheme
+	// ranked holds the indexes of its events in the scheme, rising.
+	ranked []int
+}
+
+func newCounting(record *ranking.Step, r *rules.Rules, scheme *tally.Scheme, snapshot *step.Snapshot) *counting {
+	c := &counting{stamp: tally.Stamp{Step: record.Index}, record: record, rules: r, scheme: scheme}
+	c.stamp.Check = uint32(guard.Mix(record.Index, uint64(record.Epoch), uint64(record.Revision)))
+	for index, e := range scheme.Events {
+		if snapshot.Plan.Scores[e.ID] > 0 {
+			c.ranked = append(c.ranked, index)
+		}
+	}
+	return c
+}
+
+// producer returns an empty one if the ranking did not count it.
+func (c *counting) producer(id string) ranking.StepProducer {
+	producers := c.record.Producers
+	if at, found := slices.BinarySearchFunc(producers, id, func(p ranking.StepProducer, id string) int { return cmp.Compare(p.ID, id) }); found {
+		return producers[at]
+	}
+	return ranking.StepProducer{}
+}
+
+// covers reports whether a revision of c's epoch ranks only events that c did, under the same rules and scheme.
+func (c *counting) covers(revision *counting) bool {
+	alike := c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme.Digest == revision.scheme.Digest
+	return alike && !slices.ContainsFunc(revision.ranked, func(index int) bool { return !slices.Contains(c.ranked, index) })
+}
+
+// countingOf returns that of a step, or nil if the ledger cannot give it.
+func (c *Coordinator) countingOf(index uint64) *counting {
+	if known, found := c.countings.Get(index); found || index == 0 {
+		return known
+	}
+	record, err := c.config.Ledger.Step(index)
+	if err != nil {
+		return nil
+	}
+	r := c.rulesNamed(record.Rules)
+	snapshot, _ := c.config.Ledger.Snapshot(index)
+	if r == nil || snapshot == nil {
+		return nil
+	}
+	scheme, err := snapshot.Scheme(r)
+	if err != nil {
+		return nil
+	}
+	loaded := newCounting(record, r, scheme, snapshot)
+	c.countings.Add(index, loaded)
+	return loaded
+}
+
+func (c *Coordinator) rulesNamed(version string) *rules.Rules {
+	for _, r := range slices.Backward(c.config.Ledger.RulesVersions()) {
+		if c.config.Ledger.Version(r) == version {
+			return r
+		}
+	}
+	return nil
+}
+
+// vocabularyIn returns the one that a ranking read a peer's reports by, or nil.
+func (c *Coordinator) vocabularyIn(ranked *counting, p *peer) *vocabulary {
+	r := ranked.rules
+	if version := ranked.producer(p.ID).Vocabulary; version != "" {
+		r = c.rulesNamed(version)
+	}
+	if r == nil {
+		return nil
+	}
+	return c.vocabularies.of(r)
+}
+
+// knownStamp returns that of a cloudlet's book, or none if it names a ranking that the hubs have lost.
+func (c *Coordinator) knownStamp(stamp tally.Stamp) tally.Stamp {
+	if stamp.Step <= c.steps {
+		if ranked := c.countingOf(stamp.Step); ranked != nil && ranked.stamp == stamp {
+			return stamp
+		}
+	}
+	return tally.Stamp{}
+}
+
+// untold returns the rankings that a peer has yet to be told of, oldest first. If they do not
+// lead back to its book, they are as many as a window has and the budget allows, and the book starts anew.
+func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
+	index := p.mark.LastStep
+	for index > p.link.noted.Step && len(rankings) < message.MostNotes {
+		ranked := c.countingOf(index)
+		if ranked == nil || !slices.Contains(p.link.vocabularies[:], cmp.Or(c.vocabularyIn(ranked, p), new(vocabulary))) {
+			break
+		}
+		rankings, index = append(rankings, ranked), ranked.producer(p.ID).LastStep
+	}
+	if follow = index == p.link.noted.Step && index != 0; !follow {
+		const revisions = 2
+		rankings = rankings[:min(len(rankings), c.settings.Window+revisions, int(max(p.Budget/jobBytes, 1)))]
+	}
+	slices.Reverse(rankings)
+	return rankings, follow
+}
+
+// withNotes adds to a question the rankings that its cloudlet has yet to be told of.
+func (c *Coordinator) withNotes(p *peer, q *question) {
+	link := p.link
+	if p.mark.LastStep != 0 && p.mark.LastStep != link.noted.Step {
+		if link.noted.Step > p.mark.LastStep {
+			link.noted = tally.Stamp{}
+		}
+		rankings, follow := c.untold(p)
+		if len(rankings) == 0 { // Its book cannot be made again, so the next ranking starts one.
+			p.mark.LastStep = 0
+		}
+		for i, ranked := range rankings {
+			q.Notes = append(q.Notes, c.noteOf(p, ranked, !follow))
+			if follow || i > 0 {
+				q.Notes[i].Follows = link.noted.Step
+			}
+			link.noted = ranked.stamp
+		}
+	}
+	q.noted = link.noted.Step
+	c.wantBook(p, q)
+}
+
+// noteOf returns the note of a ranking. A cloudlet that has lost its book may have lost its censuses too.
+func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.Note {
+	producer := ranked.producer(p.ID)
+	under := sumsQuestion(ranked.scheme, &bounds.Request{Events: ranked.ranked})
+	under.Epoch, under.Check = ranked.record.Epoch, &message.Check{Cut: producer.Cut, Hash: producer.Hash}
+	c.outbox.placeSets(p.link, under, c.outbox.frameOf(ranked.rules), c.vocabularyIn(ranked, p))
+	if lostBook {
+		for _, closing := range ranked.scheme.Needs(producer.Cuts) {
+			if _, sent := p.link.lacks[closing.Scope.Digest]; !sent && p.censuses[closing.Scope.Digest] == nil {
+				p.link.noteLack(closing.Scope.Digest, true)
+			}
+		}
+		c.outbox.withScopes(p, under)
+	}
+	return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question}
+}

@@ -1,0 +1,51 @@
+package step
+
+import (
+	"testing"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
+)
+
+func TestWhichMovesAreAnnounced(t *testing.T) {
+	split := func(from string, to ...string) ranking.Change {
+		return ranking.Change{Type: ranking.Split, From: []string{from}, To: to}
+	}
+	for name, c := range map[string]struct {
+		// E-1 keeps some reports, and others move to E-3, which has its own too.
+		kept, moved, own uint64
+		faded            bool
+		told             []ranking.Change
+		want             ranking.ChangeType
+	}{
+		"a border shifts":            {kept: 30, moved: 5, own: 20},
+		"a quarter moves":            {kept: 30, moved: 10, own: 90, want: ranking.Split},
+		"what is left moves":         {moved: 4, own: 90, faded: true, want: ranking.Merge},
+		"a row is made of another":   {kept: 90, moved: 5, want: ranking.Split},
+		"a lone report changes ID":   {moved: 1, own: 9, want: ranking.Split},
+		"announced in two steps":     {moved: 9, told: []ranking.Change{split("E-1", "E-1", "E-2"), split("E-2", "E-2", "E-3")}},
+		"announced in a wrong order": {moved: 9, told: []ranking.Change{split("E-2", "E-2", "E-3"), split("E-1", "E-1", "E-2")}, want: ranking.Split},
+	} {
+		state := &State{Catalog: &catalog.Catalog{Events: []catalog.Event{{ID: 1}, {ID: 3}}, LastID: 3}, Ranked: map[catalog.ID]uint64{1: 1}}
+		if c.faded {
+			state.Catalog.Events, state.Catalog.Faded, state.Ranked = []catalog.Event{{ID: 2}, {ID: 3}}, []catalog.Event{{ID: 1, FadedAt: 1}}, nil
+		}
+		r := newRun(Input{Rules: rules.Default(), State: state, Epoch: 2}, nil)
+		if err := r.rebuildScheme(); err != nil {
+			t.Fatal(err)
+		}
+		r.top = Top{All: tally.Load{Reports: 2 * smallLoad}, Events: []Scored{
+			{Index: 0, Members: tally.ByKind{{Reports: c.kept}}}, {Index: 1, Members: tally.ByKind{{Reports: c.moved + c.own}}},
+		}}
+		r.moved.Moves = tally.Moves{{From: 1, To: 3}: c.moved}
+		var got ranking.ChangeType
+		for _, change := range r.announceMoves(c.told) {
+			got += change.Type
+		}
+		if got != c.want {
+			t.Errorf("%s: announced %q, want %q", name, got, c.want)
+		}
+	}
+}
