@@ -133,7 +133,7 @@ func (r *run) appendItems(items []learn.Evidence, producer int, drawn []tally.Dr
 		if d.Stance == feature.Happening && d.Weight > 0 && r.scheme.Admits(&d.Features, site) {
 			items = append(items, learn.Evidence{
 				Features: d.Features, Site: d.SentFrom(site), Producer: producer, Seq: d.Seq,
-				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrects: d.Corrects, Corrected: corrected[d.Seq], Before: d.Before,
+				Reporter: uint64(producer)<<32 | uint64(d.Voice()), Value: d.Value, Weight: d.Weight, Corrects: d.Corrects, Corrected: corrected[d.Seq], Before: r.firstClosingAfter(d),
 			})
 		}
 	}

@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/step/catalog"
@@ -26,6 +27,7 @@ type scoping struct {
 
 type judgedClosing struct {
 	ruling uint64
+	made   time.Time
 	// judgement is nil for one that is too old to be worth its time.
 	judgement *tally.Judgement
 	seen      map[string]uint64
@@ -41,15 +43,15 @@ const mostJudged = 64
 
 // loadScopes finds those of the closings in the window. One that is undone may be restored by this very step.
 func (r *run) loadScopes() error {
-	recent := r.Rules.ClosedAt(r.Epoch)
+	made, recent := r.Rules.ClosedAt(0), r.Rules.ClosedAt(r.Epoch)
 	orders := slices.DeleteFunc(slices.Concat(r.catalog.Orders, r.catalog.Undone), func(o catalog.Order) bool {
-		_, inWindow := recent[o.Seq]
-		return !inWindow
+		_, inForce := made[o.Seq]
+		return !inForce
 	})
 	slices.SortFunc(orders, catalog.BySeq)
 	for i, o := range orders {
-		closing := judgedClosing{ruling: o.Seq}
-		if o.Scope.Digest != 0 && len(orders)-i <= mostJudged {
+		closing := judgedClosing{ruling: o.Seq, made: made[o.Seq]}
+		if _, inWindow := recent[o.Seq]; inWindow && o.Scope.Digest != 0 && len(orders)-i <= mostJudged {
 			scope, err := r.Archive.Find(o.Scope, r.State.Scopes)
 			if err != nil {
 				return err
@@ -63,6 +65,17 @@ func (r *run) loadScopes() error {
 		r.judged = append(r.judged, closing)
 	}
 	return nil
+}
+
+// firstClosingAfter returns the Seq of the first closing that was made after a report was first saved, or zero.
+func (r *run) firstClosingAfter(d tally.Drawn) uint64 {
+	if d.CameMs == 0 {
+		return d.Before
+	}
+	if i := slices.IndexFunc(r.judged, func(c judgedClosing) bool { return c.ruling == d.Before || d.CameBefore(c.made) }); i >= 0 {
+		return r.judged[i].ruling
+	}
+	return d.Before
 }
 
 // held returns where the closings since a report was saved found it. One without a Seq is of the trail, so a ranking has seen it.
@@ -104,7 +117,7 @@ func (r *run) openScope(o catalog.Order, found *catalog.Catalog, samples ...[]le
 	}
 	r.fresh = append(r.fresh, freshClosing{o, before})
 	r.judged = slices.DeleteFunc(r.judged, func(c judgedClosing) bool { return c.ruling == o.Seq })
-	r.judged = append(r.judged, judgedClosing{o.Seq, &judgement, r.State.Counted.Cuts})
+	r.judged = append(r.judged, judgedClosing{o.Seq, r.ruling(o.Seq).At, &judgement, r.State.Counted.Cuts})
 	slices.SortFunc(r.judged, func(a, b judgedClosing) int { return cmp.Compare(a.ruling, b.ruling) })
 	for _, items := range samples {
 		r.noteHeld(items)

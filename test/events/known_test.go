@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -30,25 +29,35 @@ func TestEvenAFewReportsThatChangeIDAreAnnounced(t *testing.T) {
 	}
 }
 
-// shiftBorder has a blocked road spread toward a bridge, until it has some of the bridge's reports.
-func shiftBorder(s *scene, bridge, between int) (silent error) {
+// shiftBorder has a blocked road spread toward a bridge, until it has some of the bridge's reports. Rankings must give each as moved.
+func shiftBorder(s *scene, bridge, between int) *scene {
 	s.say(bridge, "Pelican Bridge has collapsed", within(60, origin))
 	s.say(between, "Road is blocked", within(20, at(130, 0)))
 	s.say(bridge/5, "Road is blocked", within(30, at(400, 0)))
 	s.want(s.rank(), "bridge", uint64(bridge+between))
 	s.say(2*bridge, "Road is blocked", within(60, at(290, 0)))
-	r := s.after(3)
-	if ofKind(r, "bridge")[0].Reporters == uint64(bridge+between) {
-		s.t.Fatalf("nothing moved: %s", brief(r))
+	var lost, moved uint64
+	for range 3 {
+		r := s.rank()
+		left := ofKind(r, "bridge")[0]
+		lost = uint64(bridge+between) - left.Reporters
+		for _, move := range r.Moved {
+			if move.From == left.ID {
+				moved += move.Reports
+			}
+		}
 	}
-	return wrongIf(len(s.reshaped()) == 0, r)
+	if lost == 0 || moved != lost {
+		s.t.Fatalf("the bridge has lost %d reports, and the rankings have moved %d", lost, moved)
+	}
+	return s
 }
 
 func TestAFewReportsThatANeighbourTakesAreAnnounced(t *testing.T) {
-	if err := shiftBorder(newScene(t, 3), 100, 6); err != nil {
-		t.Error(err)
+	if len(shiftBorder(newScene(t, 3), 100, 6).reshaped()) == 0 {
+		t.Error("no split is announced")
 	}
-	knownbug.Always(t, "small-moves-unannounced", shiftBorder(newScene(t, 3), 500, 12))
+	shiftBorder(newScene(t, 3), 500, 12)
 }
 
 func TestAnUndoneAliasGivesTheOldIDBack(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"os/exec"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 )
 
@@ -47,11 +46,9 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, retired).Output()
 	r.must(err)
 	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
-	var wrong error
 	for range 4 {
 		if event := r.settled().at(chapel); event.ID != "" {
-			wrong = fmt.Errorf("%s was resolved, and its own reports are ranked as %s", id, event.ID)
+			t.Errorf("%s was resolved, and its own reports are ranked as %s", id, event.ID)
 		}
 	}
-	knownbug.Always(t, "moved-reports-reopen", wrong)
 }

@@ -41,6 +41,8 @@ type story struct {
 	now    time.Time
 	// said holds every announcement so far.
 	said []ranking.Change
+	// counted holds the event that a ranking last counted each report for.
+	counted map[position]string
 }
 
 type saved struct {
@@ -56,7 +58,7 @@ var (
 
 func newStory(t tester, window int) *story {
 	s := &story{t: t, rules: *defaultRules(), versions: map[string]*rules.Rules{}, logs: map[string][]saved{}, cut: map[string]bool{}, epoch: 6_000_000}
-	s.rules.Settings.Window = window
+	s.rules.Settings.Window, s.counted = window, map[position]string{}
 	s.fold, s.now = central.NewFold(s, s.versions), s.rules.Settings.End(s.epoch-1)
 	return s
 }
@@ -181,7 +183,26 @@ func (s *story) rank(epoch int64) board {
 		s.t.Fatalf("epoch %d: %v", epoch, err)
 	}
 	s.said = append(s.said, outcome.Ranking.Changes...)
-	return board{s.t, outcome}
+	return s.checkMoves(board{s.t, outcome})
+}
+
+// checkMoves holds the moves of every ranking of every story to their definition.
+func (s *story) checkMoves(b board) board {
+	s.t.Helper()
+	got, want := map[[2]string]uint64{}, map[[2]string]uint64{}
+	for _, m := range b.Ranking.Moved {
+		got[[2]string{m.From, m.To}] = m.Reports
+	}
+	for report, event := range b.labels() {
+		if was := s.counted[report]; was != "" && was != event {
+			want[[2]string{was, event}]++
+		}
+		s.counted[report] = event
+	}
+	if !maps.Equal(got, want) {
+		s.t.Fatalf("the moves are %v, and the labels give %v: %v", got, want, b)
+	}
+	return b
 }
 
 // board is a ranking.

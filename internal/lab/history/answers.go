@@ -35,16 +35,19 @@ func (e Edition) compare(other Edition) int {
 // Ranking is an answer of /v1/rankings, without the photos, which may change.
 type Ranking struct {
 	Edition
-	EndsAt      time.Time        `json:"ends_at"`
-	PublishedAt time.Time        `json:"published_at"`
-	Complete    bool             `json:"complete"`
-	Producers   []Producer       `json:"producers"`
-	Missing     []Missing        `json:"missing"`
-	Events      []Event          `json:"events"`
-	LastKnown   []LastKnown      `json:"last_known,omitempty"`
-	Changes     []Change         `json:"changes"`
-	Totals      map[string]Total `json:"totals,omitempty"`
-	Unresolved  []struct {
+	EndsAt      time.Time   `json:"ends_at"`
+	PublishedAt time.Time   `json:"published_at"`
+	Complete    bool        `json:"complete"`
+	Producers   []Producer  `json:"producers"`
+	Missing     []Missing   `json:"missing"`
+	Events      []Event     `json:"events"`
+	LastKnown   []LastKnown `json:"last_known,omitempty"`
+	Changes     []Change    `json:"changes"`
+	// Moved is nil in a release that gave none.
+	Moved        []Move           `json:"moved,omitzero"`
+	MovedWithout []string         `json:"moved_without,omitempty"`
+	Totals       map[string]Total `json:"totals,omitempty"`
+	Unresolved   []struct {
 		Guard string `json:"guard"`
 		Score uint64 `json:"score"`
 	} `json:"unresolved,omitempty"`
@@ -77,6 +80,8 @@ type Producer struct {
 	Cut     uint64            `json:"cut"`
 	Earlier []uint64          `json:"earlier_cuts,omitempty"`
 	Closed  map[uint64]uint64 `json:"closed_cuts,omitempty"`
+	// RemembersFrom is the first step that its moves go by, unless that is as before.
+	RemembersFrom int `json:"remembers_from,omitempty"`
 }
 
 // Missing is a cloudlet that is not counted.

@@ -59,8 +59,8 @@ type Verdict struct {
 	// Texts counts the sample texts that were traced, Returns the closed events that
 	// came back, and Belated the events that were announced as late.
 	Texts, Returns, Belated int
-	// Splits counts the rulings that parted an event.
-	Splits int
+	// Splits counts the rulings that parted an event, and Moved the reports whose change of event was recomputed.
+	Splits, Moved int
 	// Streamed counts the rankings that came by stream, and Originals the full-size photos that were served.
 	Streamed, Originals int
 	// Corrections counts those that were sent to another cloudlet, and Carried the rankings that took copies from a carrier.

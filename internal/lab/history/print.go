@@ -18,7 +18,8 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "rankings: %d recomputed of %d; %d partial, %d revisions, %d late, %d tied at the edge, %d unresolved\n",
 		v.Recomputed, v.Rankings, v.Partial, v.Revisions, v.Late, v.Ties, v.Unresolved)
 	fmt.Fprintf(out, "photos: %d showings traced to their reports; bans: %d, tried %d times\n", v.Photos, len(r.Bans), v.Probes)
-	fmt.Fprintf(out, "texts: %d traced; events: %d announced as late, %d back after being closed, %d split; restores: %d\n", v.Texts, v.Belated, v.Returns, v.Splits, len(r.Restores))
+	fmt.Fprintf(out, "texts: %d traced; events: %d announced as late, %d back after being closed, %d split; moved reports: %d; restores: %d\n",
+		v.Texts, v.Belated, v.Returns, v.Splits, v.Moved, len(r.Restores))
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions\n", v.Calls, len(r.CallDecisions))

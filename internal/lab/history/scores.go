@@ -18,7 +18,7 @@ func (j *judge) checkScores() {
 		log   *log
 		epoch int64
 	}
-	cuts := map[moment]uint64{}
+	cuts, labels := map[moment]uint64{}, newLabels()
 	for _, e := range j.ledger {
 		choices := j.choices(e)
 		if len(choices) == 0 {
@@ -33,6 +33,7 @@ func (j *judge) checkScores() {
 			}
 		}
 		j.tally(e, best)
+		j.checkMoves(labels, e, best)
 		for i, p := range e.step.Producers {
 			if len(j.sources(e, p.ID)) > 1 {
 				continue
@@ -84,6 +85,8 @@ type comparison struct {
 	// misfits counts the violations that are about cuts, which show a log to be the wrong one.
 	misfits         int
 	recomputed, tie bool
+	// members holds the reports that each ranked event counts.
+	members map[string][]member
 }
 
 func (c *comparison) fitsBetter(other comparison) bool {
@@ -109,7 +112,7 @@ func (j *judge) tally(e entry, c comparison) {
 
 func (j *judge) compare(e entry, logs []*log) (c comparison) {
 	rules, totals := j.rulesOf(e), map[int]*total{}
-	c.recomputed = true
+	c.recomputed, c.members = true, map[string][]member{}
 	for i, p := range e.step.Producers {
 		j.compareCuts(&c, e, p, logs[i])
 		c.recomputed = j.count(rules, totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
@@ -158,6 +161,9 @@ func (j *judge) compareRanked(c *comparison, e entry, totals map[int]*total, rul
 		}
 		want, name := cmp.Or(totals[scenes[0]], &total{}), j.Scenes[scenes[0]].Name
 		delete(totals, scenes[0])
+		if c.members != nil {
+			c.members[event.ID] = want.members
+		}
 		got := sum{event.Score, event.Reporters, event.Cloudlets}
 		switch closing, closed := rules.closed[scenes[0]]; {
 		case closed && (want.open.score == 0 || closing.Action == MarkFalse && !j.returnedBy(closing.Ruling, e.step.Index-1) && want.open.reporters <= want.earlier):

@@ -13,6 +13,8 @@ type total struct {
 	earlier, disputed int
 	// fresh also leaves out those whose closed reports have since left the window.
 	fresh sum
+	// members are the reports behind open.
+	members []member
 }
 
 // count adds one cloudlet's votes to the totals, which are by each event's first
@@ -31,6 +33,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	}
 	// newest is each voter's newest report of trouble that stands, or zero if they have none.
 	newest, closed, denied := map[voter]uint64{}, map[voter]bool{}, map[denial]bool{}
+	members := map[voter][]member{}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
 		if !known {
@@ -47,6 +50,8 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		denied[own] = denied[own] || s.Denies
 		if denied[own] {
 			stands = 0
+		} else if replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut; !replaced {
+			members[v] = append(members[v], member{p.ID, seq, s.Report})
 		}
 		newest[v], closed[v] = max(newest[v], stands), closed[v] || seq <= closedAt[v.scene] && !s.Denies
 	}
@@ -71,6 +76,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		default:
 			t.open.score += p.value(seq)
 			t.open.reporters++
+			t.members = append(t.members, members[v]...)
 			if present[v.scene] = true; !earlier[v] {
 				t.fresh.score += p.value(seq)
 				t.fresh.reporters++

@@ -306,13 +306,11 @@ func (c Codec) encodeVotes(w *wire.Writer, votes []tally.Vote) {
 	var seq uint64
 	for i := range votes {
 		vote := &votes[i]
-		replaces := vote.Replaces()
-		w.Uint((vote.Seq-seq-1)<<1 | uint64(flags(replaces)))
+		w.Uint((vote.Seq-seq-1)<<1 | uint64(flags(vote.HasExtras())))
 		seq = vote.Seq
 		c.devicesOut.Fixed32(vote.Device())
-		if replaces {
-			w.Uint(vote.Corrects)
-			w.Fixed64(vote.Forward)
+		if vote.HasExtras() {
+			vote.WriteExtras(w)
 		}
 		c.Extractor.Encode(w, &vote.Features, c.Site)
 	}
@@ -325,7 +323,7 @@ func (c Codec) decodeVotes(r *wire.Reader, most uint64) (votes []tally.Vote) {
 		seq += gap>>1 + 1
 		vote := tally.Vote{Seq: seq, Reporter: uint64(c.devicesIn.Fixed32())}
 		if gap&1 == 1 {
-			vote.Corrects, vote.Forward = r.Uint(), r.Fixed64()
+			vote.ReadExtras(r)
 		}
 		vote.Features = c.Extractor.Decode(r, c.Site)
 		votes = append(votes, vote)

@@ -162,22 +162,25 @@ func ReadCensus(r *wire.Reader) *Census {
 
 // closedIn holds what the closings of a scheme mean for the votes of one window.
 type closedIn struct {
-	// recent are those whose cuts lie in the window, oldest first.
-	recent []recentClosing
+	// all are oldest first, and recent are those of them whose cuts lie in the window.
+	all, recent []closingCut
 	// earlier gives, by the index of a closed event, the censuses of the closings that keep it out.
 	earlier map[int32][]*Census
 }
 
-type recentClosing struct {
+// closingCut has no cut if that lies before the window.
+type closingCut struct {
 	ruling, cut uint64
+	made        time.Time
 	census      *Census
 }
 
 func (w *Window) closedUnder(s *Scheme) (c closedIn) {
 	for _, closing := range s.closings {
 		census := w.Censuses[closing.Scope.Digest]
-		if cut, inWindow := w.Cuts.Closed[closing.Ruling]; inWindow {
-			c.recent = append(c.recent, recentClosing{closing.Ruling, cut, census})
+		cut, inWindow := w.Cuts.Closed[closing.Ruling]
+		if c.all = append(c.all, closingCut{closing.Ruling, cut, closing.At, census}); inWindow {
+			c.recent = append(c.recent, c.all[len(c.all)-1])
 		}
 		if census == nil || closing.At.IsZero() {
 			continue
@@ -192,10 +195,14 @@ func (w *Window) closedUnder(s *Scheme) (c closedIn) {
 	return c
 }
 
-// appendHeld appends where each closing since a vote was saved found it.
+// appendHeld appends where each closing since a vote was first saved found it.
 func (c closedIn) appendHeld(held []catalog.Held, vote *Vote) []catalog.Held {
-	for _, closing := range c.recent {
-		if vote.Seq <= closing.cut {
+	closings := c.recent
+	if vote.CameMs != 0 {
+		closings = c.all
+	}
+	for _, closing := range closings {
+		if vote.Seq <= closing.cut || vote.CameBefore(closing.made) {
 			held = append(held, closing.census.held(closing.ruling, vote.Seq))
 		}
 	}

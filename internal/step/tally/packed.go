@@ -20,7 +20,7 @@ type Block struct {
 
 	extractor *feature.Extractor
 	// data has the newest vote first: its distance from the one before, doubled and
-	// plus one if Corrects and Forward follow the reporter and the lot, and then its features.
+	// plus one if its extras follow the reporter and the lot, and then its features.
 	data []byte
 	// fetch, unless it is nil, holds the data instead.
 	fetch func(room []byte) []byte
@@ -43,14 +43,13 @@ func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
 	seq := b.Last
 	for _, vote := range slices.Backward(votes) {
 		gap := (seq - vote.Seq) << 1
-		if vote.Replaces() {
+		if vote.HasExtras() {
 			gap++
 		}
 		w.Uint(gap)
 		w.Fixed64(vote.Reporter)
-		if w.Fixed32(vote.lot()); vote.Replaces() {
-			w.Uint(vote.Corrects)
-			w.Fixed64(vote.Forward)
+		if w.Fixed32(vote.lot()); vote.HasExtras() {
+			vote.WriteExtras(&w)
 		}
 		features = features[:0]
 		extractor.Encode(&features, &vote.Features, site)
@@ -98,9 +97,9 @@ func (b *Block) heads() iter.Seq[head] {
 		r, h := wire.NewReader(data), head{Vote: &Vote{Seq: b.Last}}
 		for range b.votes {
 			gap := r.Uint()
-			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0
+			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward, h.CameMs = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0, 0
 			if gap&1 == 1 {
-				h.Corrects, h.Forward = r.Uint(), r.Fixed64()
+				h.ReadExtras(r)
 			}
 			if h.features = r.Bytes(); !yield(h) {
 				return

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
@@ -26,11 +27,28 @@ type Vote struct {
 	// Forward, unless zero, is a hash of the text that a report of trouble passes on. The
 	// forwards of one text at a cloudlet count once for an event.
 	Forward uint64
+	// CameMs is set if the report entered this log late, as by hand. It was first saved by that Unix time.
+	CameMs int64
 	feature.Features
 }
 
-// Replaces reports whether the vote may take the place of another.
-func (v *Vote) Replaces() bool { return v.Corrects != 0 || v.Forward != 0 }
+// HasExtras reports whether the vote has any of the fields that most lack.
+func (v *Vote) HasExtras() bool { return v.Corrects != 0 || v.Forward != 0 || v.CameMs != 0 }
+
+// WriteExtras appends those fields.
+func (v *Vote) WriteExtras(w *wire.Writer) {
+	w.Uint(v.Corrects)
+	w.Fixed64(v.Forward)
+	w.Int(v.CameMs)
+}
+
+// ReadExtras reads what WriteExtras wrote.
+func (v *Vote) ReadExtras(r *wire.Reader) {
+	v.Corrects, v.Forward, v.CameMs = r.Uint(), r.Fixed64(), r.Int()
+}
+
+// CameBefore reports whether a report that entered the log late was surely first saved before a time.
+func (v *Vote) CameBefore(t time.Time) bool { return v.CameMs != 0 && v.CameMs < t.UnixMilli() }
 
 // Reader turns reports into votes under one version of the rules. It is safe
 // for concurrent use.
@@ -71,6 +89,9 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Read(site, rep)}
+	if enteredLate := rep.Precedes != 0; enteredLate && !rep.Origin.Latest.IsZero() {
+		vote.CameMs = rep.Origin.Latest.UnixMilli()
+	}
 	if rep.CorrectsID != "" && rep.Corrects == 0 && vote.Over.Sweeps() {
 		vote.Stance, vote.Over = feature.Aside, nil // It is of a report that has not come.
 	}

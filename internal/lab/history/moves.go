@@ -1,0 +1,96 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Move is how many reports a ranking counts for one event that the last ranking to count them had for another.
+type Move struct {
+	From    string `json:"from"`
+	To      string `json:"to"`
+	Reports int    `json:"reports"`
+}
+
+// member is a report that a ranked event counts.
+type member struct {
+	cloudlet string
+	seq      uint64
+	report   *Report
+}
+
+// label is the event that a step counted a report for.
+type label struct {
+	event string
+	step  int
+}
+
+// labels follows the ledger, a ranking at a time.
+type labels struct {
+	last map[member]label
+	// remembersFrom is by cloudlet, as its steps have said.
+	remembersFrom map[string]int
+	// unknownThrough is, by cloudlet, the highest cut of a ranking that could not be recomputed.
+	unknownThrough map[string]uint64
+}
+
+func newLabels() labels { return labels{map[member]label{}, map[string]int{}, map[string]uint64{}} }
+
+// checkMoves checks a ranking's moves, and then labels its reports.
+func (j *judge) checkMoves(l labels, e entry, c comparison) {
+	if e.Moved == nil {
+		if slices.ContainsFunc(j.ledger, func(other entry) bool { return other.Moved != nil && other.step.Index < e.step.Index }) {
+			j.fail(IDs, "%v does not say which reports it moves", e.Edition)
+		}
+		return
+	}
+	known := true
+	for _, p := range e.step.Producers {
+		j.checkMemory(l, e, p)
+		if !c.recomputed {
+			l.unknownThrough[p.ID] = max(l.unknownThrough[p.ID], p.Cut)
+		}
+		known = known && p.value(l.unknownThrough[p.ID]) == 0
+	}
+	got, want := map[Move]int{}, map[Move]int{}
+	for _, m := range e.Moved {
+		got[Move{From: m.From, To: m.To}] += m.Reports
+	}
+	for event, members := range c.members {
+		for _, m := range members {
+			was, counted := l.last[m]
+			if told := was.step >= l.remembersFrom[m.cloudlet] && !slices.Contains(e.MovedWithout, m.cloudlet); counted && told && was.event != event {
+				want[Move{From: was.event, To: event}]++
+			}
+			l.last[m] = label{event, e.step.Index}
+		}
+	}
+	if !known {
+		return
+	}
+	if !maps.Equal(got, want) {
+		j.fail(IDs, "%v gives the moves %v, and the receipts give %v", e.Edition, got, want)
+	}
+	for _, reports := range want {
+		j.verdict.Moved += reports
+	}
+}
+
+// checkMemory checks that only a fault keeps a cloudlet's moves out of a ranking.
+func (j *judge) checkMemory(l labels, e entry, p Producer) {
+	faulted := slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(e.seen) })
+	if slices.Contains(e.MovedWithout, p.ID) && !faulted {
+		j.fail(IDs, "%v lacks the moves of %s, and there had been no fault", e.Edition, p.ID)
+	}
+	if p.RemembersFrom == 0 {
+		return
+	}
+	forked := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == p.ID && f.At.Before(e.seen) })
+	_, retired := j.banned(Retired, p.ID, time.Time{}, e.seen)
+	mayForget := forked || retired || j.restoredBetween(time.Time{}, e.seen)
+	if before := l.remembersFrom[p.ID]; before != 0 && p.RemembersFrom > before && !mayForget {
+		j.fail(IDs, "%v says that %s has forgotten the rankings before step %d, and nobody had touched its folder", e.Edition, p.ID, p.RemembersFrom)
+	}
+	l.remembersFrom[p.ID] = p.RemembersFrom
+}

@@ -1,0 +1,41 @@
+package history
+
+import "testing"
+
+// mergeBeta has a commander merge Beta into Alpha in the last epoch, which moves the 12 reports of the epoch before.
+func mergeBeta(r *Record) *Ranking {
+	for epoch := range epochs {
+		ranked(r, epoch).Moved = []Move{}
+	}
+	r.Steps[0].Value.Producers[0].RemembersFrom = 1
+	r.Rulings = []Ruling{{Seq: 1, FromEpoch: firstEpoch + epochs - 1, Action: Merge, Events: []string{"E-1", "E-2"}}}
+	r.Steps[epochs-1].Value.Rulings, r.Lookups[1].Value.MergedInto = r.Rulings, "E-1"
+	announce(r, Change{Type: Merge, From: []string{"E-1", "E-2"}, To: []string{"E-1"}, Ruling: 1})
+	last := ranked(r, epochs-1)
+	last.Events[0].Score, last.Events[0].Reporters = 14*3*2, 14*2*2
+	last.Events[1].ID, last.Events[1].Location = "E-3", &r.Scenes[2].Location
+	last.Moved = []Move{{"E-2", "E-1", 12}}
+	return last
+}
+
+func TestMovesAreCountedFromTheReceipts(t *testing.T) {
+	for name, c := range map[string]struct {
+		words  string
+		doctor func(*Record, *Ranking)
+	}{
+		"as it is":       {"", func(*Record, *Ranking) {}},
+		"a report short": {"gives the moves", func(_ *Record, last *Ranking) { last.Moved[0].Reports-- }},
+		"none":           {"gives the moves", func(_ *Record, last *Ranking) { last.Moved = []Move{} }},
+		"no list":        {"does not say", func(_ *Record, last *Ranking) { last.Moved = nil }},
+		"one too many":   {"gives the moves", func(_ *Record, last *Ranking) { last.Moved = append(last.Moved, Move{"E-1", "E-3", 1}) }},
+		"a needless loss": {"has forgotten", func(r *Record, last *Ranking) {
+			r.Steps[epochs-1].Value.Producers[0].RemembersFrom, last.Moved[0].Reports = epochs, 6
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := sound()
+			c.doctor(r, mergeBeta(r))
+			wantViolation(t, r, IDs, c.words)
+		})
+	}
+}
