@@ -71,9 +71,8 @@ func (p *peer) takeMoves(q *question, answer *message.Answer) error {
 		p.book = book
 	}
 	moved := answer.Moved
-	if moved == nil && q.WantsMoves() && !q.under.Filtered() {
-		return errContradiction
-	} else if moved == nil {
+	if moved == nil {
+		p.link.keepsNoBook = p.link.keepsNoBook || q.WantsMoves() && !q.under.Filtered()
 		return nil
 	}
 	var reports uint64

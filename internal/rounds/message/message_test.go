@@ -26,7 +26,7 @@ var (
 		Extractor: feature.NewExtractor(rules.Default()), Site: &site, Window: 2,
 		Before: &bounds.Summary{Buckets: []bucketCeiling{{Of: 0, Level: 30}, {Of: 5, Level: 9}}},
 	}
-	alike = cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(Update{})}
+	alike = cmp.Options{cmpopts.EquateEmpty(), cmp.AllowUnexported(Update{}, tally.Book{})}
 )
 
 type exchange struct {
@@ -50,10 +50,11 @@ func exchanges() []exchange {
 		Push: &bounds.Push{Events: 1 << 20, Names: 1 << 17, Windows: 1 << 17, Local: 1 << 23}, Events: []int{2, 70}, Buckets: []guard.Bucket{0, 3, guard.Key(1 << 31).Bucket()},
 		Latest: &bounds.Draw{Stride: 1, Limit: 5},
 	}
+	page := tally.Page{From: 2, Last: tally.Stamp{Step: 8, Check: 77}}
 	return []exchange{
 		{
 			&Question{ID: 1, Epoch: 5997144, WantEarlier: true, Check: &Check{9, 99}, Vocabulary: 1, Frame: Placed{1, 3, NewUpdate(nil, entries.Set{"a"})}, Pool: 2, Sample: &Sample{Stride: 40, Limit: 9, MostNew: 3}},
-			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}, Older: 5997100, Closed: map[uint64]uint64{7: 25}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5, Corrects: 4, Forward: 12}}}},
+			&Answer{ID: 1, Cuts: ranking.Cuts{LearnCut: 30, Earlier: []uint64{20, 0}, Older: 5997100, Closed: map[uint64]uint64{7: 25}}, Sample: &Evidence{Floor: 1, Size: 2, New: []tally.Vote{{Seq: 4, Reporter: 77, Features: features}, {Seq: 5, Corrects: 4, Forward: 12, CameMs: 1_799_143_200_000}}}},
 		},
 		{
 			&Question{ID: 300, Urgent: true, Scheme: Placed{3, 2, NewUpdate(entries.Set{"a"}, entries.Set{"b"})}, Sums: request, Since: 2},
@@ -66,6 +67,13 @@ func exchanges() []exchange {
 		{
 			&Question{ID: 4, Sample: &Sample{At: tally.Final, Stride: 1, Limit: 9}},
 			&Answer{ID: 4, Cuts: ranking.Cuts{Cut: 31}, Hash: 7, Doubts: ranking.Doubts{Seqs: []uint64{4, 29}, Through: 12}, Sample: &Evidence{Floor: 1}},
+		},
+		{
+			&Question{ID: 5, Sums: &bounds.Request{}, BookLabels: 9, Notes: []Note{{
+				Ranking: page.Last, Follows: 6, Under: &Question{Epoch: 7, Check: &Check{30, 8}, Sums: &bounds.Request{Events: []int{0, 2}}},
+				Cuts: ranking.Cuts{Cut: 30, LearnCut: 30, Earlier: []uint64{12}, Closed: map[uint64]uint64{7: 25}},
+			}}},
+			&Answer{ID: 5, Cuts: ranking.Cuts{Cut: 31}, Sums: &bounds.Reply{}, Moved: &Moved{page, tally.Moves{{From: 2, To: 5}: 3}}, Book: &tally.Book{Page: page, After: 30}},
 		},
 	}
 }
