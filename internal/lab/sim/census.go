@@ -58,4 +58,5 @@ func (d *disk) loseFiles() {
 	if d.pages = d.pages[:max(len(d.pages)-2, 0)]; d.boots%2 == 0 {
 		d.censuses, d.pages = nil, nil
 	}
+	d.lostBook = d.lostBook || len(d.pages) == 0
 }

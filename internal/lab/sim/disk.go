@@ -19,6 +19,10 @@ const clockError = 30 * time.Millisecond
 
 // log is a cloudlet's reports, whose seqs count from 1.
 type log struct {
+	// labels and remembersFrom are the judge's.
+	labels        map[uint64]label
+	remembersFrom uint64
+
 	id      string
 	reports []*workload.Line
 	reader  *tally.Reader
@@ -50,6 +54,7 @@ type disk struct {
 	timeline, saved clock.Timeline
 
 	pages    []wire.Writer
+	lostBook bool
 	censuses map[entries.Digest]wire.Writer
 
 	boots    int

@@ -144,5 +144,5 @@ func (j *judge) checkRanking(p *rounds.Proposal) error {
 	if diff := gocmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
 		return fmt.Errorf("it differs from the centralized computation (-central +rounds):\n%s", diff)
 	}
-	return nil
+	return j.checkMoves(&p.Step, outcome)
 }
