@@ -141,10 +141,10 @@ func (a *attempt) noteLabels(now *counting) {
 	}
 }
 
-// wantBook has a question ask for the cloudlet's book, if the hub is likely to count its votes and has no copy.
-func (c *Coordinator) wantBook(p *peer, q *question) {
-	asked := slices.ContainsFunc(p.link.asked, func(other *question) bool { return other.BookLabels > 0 && !other.replaced && other.Epoch <= q.Epoch })
-	if lacks := p.book == nil || p.book.Last.Step != p.mark.LastStep; c.dense && lacks && !asked && p.mark.LastStep != 0 {
+// wantBook has a question for all of a cloudlet's votes ask for its book too, unless the hub has a copy.
+func (p *peer) wantBook(q *question) {
+	forAllVotes := q.Sample != nil && q.At() == tally.Final && q.Sample.Stride == 1 && !q.Sample.Unmatched
+	if lacks := p.book == nil || p.book.Last.Step != p.mark.LastStep; forAllVotes && lacks && p.mark.LastStep != 0 {
 		q.BookLabels = int(min(p.Budget/bookShare, mostLabels/2))
 	}
 }

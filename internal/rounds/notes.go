@@ -148,7 +148,7 @@ func (c *Coordinator) withNotes(p *peer, q *question) {
 		}
 	}
 	q.noted = link.noted.Step
-	c.wantBook(p, q)
+	p.wantBook(q)
 }
 
 // noteOf returns the note of a ranking. A cloudlet that has lost its book may have lost its censuses too.

@@ -244,13 +244,15 @@ func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 // Answer returns the message that answers a current task, given the window at
 // the task's cut and the log's hash there.
 func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
-	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t), Book: r.bookFor(t, tally.Start(window.Cuts))}
+	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t)}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
 		answer.Doubts = window.Doubts()
 	}
 	if t.Sample != nil {
-		answer.Sample = r.sample(t, window)
+		if answer.Sample = r.sample(t, window); answer.Sample.Whole {
+			answer.Book = r.bookFor(t, tally.Start(window.Cuts))
+		}
 	} else {
 		sums := r.count(t, window)
 		if answer.Sums = bounds.Answer(sums, t.Sums); t.WantsMoves() && !t.Under.Filtered() {
