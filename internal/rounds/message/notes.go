@@ -54,7 +54,7 @@ func decodeNotes(r *wire.Reader, most uint64) (notes []Note) {
 }
 
 func (m *Moved) encode(w *wire.Writer) {
-	m.Page.Write(w)
+	m.Write(w)
 	w.Len(len(m.Moves))
 	for _, move := range m.Moves.Sorted() {
 		w.Uint(uint64(move.From))

@@ -33,11 +33,11 @@ type Stamp struct {
 	Check uint32
 }
 
-// Move is a change of event, and Moves gives the number of reports that make each.
-type (
-	Move  struct{ From, To catalog.ID }
-	Moves map[Move]uint64
-)
+// Move is a change of event.
+type Move struct{ From, To catalog.ID }
+
+// Moves gives the number of reports that make each.
+type Moves map[Move]uint64
 
 // Sorted returns the moves by their IDs.
 func (m Moves) Sorted() []Move {
