@@ -116,7 +116,8 @@ func (c *Coordinator) members(j *job) []*peer {
 	a := j.attempt
 	behind := func(p *peer) bool { return !j.takes(p) || !p.available(j.epoch, c.now) || p.lags(c.now) }
 	if a == nil {
-		available := c.where(func(p *peer) bool { return j.takes(p) && p.available(j.epoch, c.now) })
+		stillLags := func(p *peer) bool { return j.prepares && slices.Contains(c.state.Absent, p.ID) && p.lags(c.now) }
+		available := c.where(func(p *peer) bool { return j.takes(p) && p.available(j.epoch, c.now) && !stillLags(p) })
 		prompt := slices.DeleteFunc(slices.Clone(available), behind)
 		if 2*len(prompt) < len(available) {
 			return available
@@ -242,7 +243,9 @@ func (c *Coordinator) askFirst(p *peer, k *knowledge) {
 			c.outbox.post(p, k, q, c.now)
 		}
 	}
-	if q := c.wholeQuestion(p, k); q != nil && c.settings.Lead() < 2*notice && p.asking(k.epoch, tally.Final) == nil {
+	// A hub that is a whole epoch behind can then run both steps without an exchange.
+	endsUnlearnt := k.epoch > c.regular.epoch && c.reached(c.settings.End(k.epoch).Add(-notice))
+	if q := c.wholeQuestion(p, k); q != nil && (c.settings.Lead() < 2*notice || endsUnlearnt) && p.asking(k.epoch, tally.Final) == nil {
 		c.outbox.post(p, k, q, c.now)
 	}
 }
