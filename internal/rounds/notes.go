@@ -120,8 +120,9 @@ func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 		}
 		rankings, index = append(rankings, ranked), ranked.producer(p.ID).LastStep
 	}
-	if follow = index == p.link.noted.Step && index != 0; !follow {
-		const revisions = 2
+	const revisions, fewNotes = 2, 8
+	hasFewInAll := index == 0 && len(rankings) <= fewNotes
+	if follow = index == p.link.noted.Step && index != 0; !follow && !hasFewInAll {
 		rankings = rankings[:min(len(rankings), c.settings.Window+revisions, int(max(p.Budget/jobBytes, 1)))]
 	}
 	slices.Reverse(rankings)

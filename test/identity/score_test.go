@@ -39,7 +39,7 @@ func TestEventsAreRight(t *testing.T) {
 		{"gulf", 21.5, 0.905, 8},
 		{"nicknames", 24, 0.95, 4},
 		{"namesakes", 21.5, 0.9, 7},
-		{"evacuated", 21.5, 0.885, 8},
+		{"evacuated", 21.5, 0.885, 9},
 		{"nameless", 23, 0.92, 5},
 	} {
 		t.Run(floor.world, func(t *testing.T) {

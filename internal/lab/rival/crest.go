@@ -132,6 +132,9 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	if task.Epoch != e.Ranking.Epoch {
 		return answer{}, fmt.Errorf("the hub asks about epoch %d during epoch %d, which a script cannot hold", task.Epoch, e.Ranking.Epoch)
 	}
+	if err := r.responders[i].TakeNotes(pastWindows{trial: r.trial, cloudlet: i}); err != nil {
+		return answer{}, err
+	}
 	window := *e.Windows[i]
 	if task.At() == tally.Early {
 		window.Cuts.Cut = 0 // it has not happened yet
@@ -157,4 +160,20 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 		a.learning += len(data)
 	}
 	return a, nil
+}
+
+// pastWindows is as much of a rounds.Log as a trial without rulings needs.
+type pastWindows struct {
+	rounds.Log
+	trial    *trial
+	cloudlet int
+}
+
+func (pastWindows) Holds(message.Check) (bool, error) { return true, nil }
+
+func (pastWindows) KeepBook(*tally.Book, uint64) {}
+
+func (w pastWindows) Window(near *rounds.Task, _ *tally.Reader, _ ranking.Cuts) (*tally.Window, error) {
+	epochs := w.trial.epochs
+	return epochs[near.Epoch-epochs[0].Ranking.Epoch].Windows[w.cloudlet], nil
 }
