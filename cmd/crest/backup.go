@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/durable"
+	"crest/internal/cloudlet/status"
+	"crest/internal/hub/backup"
 	"crest/internal/hub/ledger"
 	"crest/internal/ops/client"
 )
@@ -20,22 +22,28 @@ func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running hub's ledger to a file",
-		Long: `Write every step, ranking, announcement, ruling, token and enrolment to FILE, as they
-were at one moment. Photos, keys and settings are not in it. FILE is replaced only by
-a copy that can be restored. If it held more, as after the loss of a hub's disk, it is kept as FILE.before-TIME.`,
+		Long: `Write every step, ranking, call, ruling, token and enrolment to FILE, as they were at one
+moment. Photos, keys and settings are not in it. Only what FILE lacks is fetched from the hub.
+FILE is replaced only by a copy that can be restored. If it held more, as after the loss of
+a hub's disk, it is kept as FILE.before-TIME.`,
 		Example: "  crest backup marisol.backup --dir marisol",
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
 			path := args[0]
-			err := durable.Replace(path, func(w io.Writer) error {
-				copied, err := hub.Backup(cmd.Context(), w)
-				if err != nil {
+			var earlier *backup.Archive
+			if file, err := os.Open(path); err == nil {
+				defer file.Close()
+				earlier, _ = backup.Open(file) // If it is damaged, everything is fetched.
+			}
+			var copied client.Copied
+			err := durable.Replace(path, func(w io.Writer) (err error) {
+				if copied, err = hub.Backup(cmd.Context(), w, earlier); err != nil {
 					return err
 				}
 				if copied.Lost > 0 {
 					cmd.PrintErrf("note: the copy lacks %d values of past epochs, which were damaged on the hub's disk\n", copied.Lost)
 				}
-				return keepIfFuller(cmd, path, copied)
+				return keepIfFuller(cmd, path, earlier, copied)
 			})
 			if err != nil {
 				return err
@@ -43,7 +51,7 @@ a copy that can be restored. If it held more, as after the loss of a hub's disk,
 			if status, err := hub.Status(cmd.Context()); err == nil && !status.Fresh {
 				cmd.PrintErrf("note: hub %s is in touch with no leader, so one that was not asked or did not answer may hold more\n", status.Hub)
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. `crest restore` reads it.\n", path)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %s from the hub. `crest restore` reads it.\n", path, status.Bytes(copied.Fetched))
 			return err
 		}),
 	}
@@ -53,33 +61,19 @@ a copy that can be restored. If it held more, as after the loss of a hub's disk,
 
 // keepIfFuller moves an earlier backup out of the way of one that holds less. A ledger is
 // never pruned, so the earlier one may be the only copy of what the hubs have lost.
-func keepIfFuller(cmd *cobra.Command, path string, copied client.Copied) error {
-	earlier, err := os.Stat(path)
-	if err != nil || !earlier.Mode().IsRegular() {
+func keepIfFuller(cmd *cobra.Command, path string, earlier *backup.Archive, copied client.Copied) error {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return nil //nolint:nilerr // There is nothing to keep.
 	}
-	why := "was larger than the new copy"
-	if earlier.Size() <= copied.Size {
-		if copied.Lost == 0 || lostIn(path) >= copied.Lost {
+	if earlier != nil {
+		if was, err := ledger.Survey(earlier.Copy()); err == nil && was.Facts <= copied.Facts && was.Lost >= copied.Lost {
 			return nil
 		}
-		why = "may hold what the new copy lacks"
 	}
 	kept := path + ".before-" + time.Now().UTC().Format("20060102T150405.000")
 	if err := os.Rename(path, kept); err != nil {
 		return err
 	}
-	cmd.PrintErrf("note: %s %s, so it is kept as %s\n", path, why, kept)
+	cmd.PrintErrf("note: %s may hold what the new copy lacks, so it is kept as %s\n", path, kept)
 	return nil
-}
-
-// lostIn counts the values that a backup is known to lack.
-func lostIn(path string) int {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer file.Close()
-	lost, _ := ledger.CountLost(file)
-	return lost
 }

@@ -214,6 +214,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, h.spare.Close()) }()
 	h.shareTrace(network)
 	h.gallery.Share(network)
+	h.calls.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
 	})
@@ -252,6 +253,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
+	group.Go(func() error { h.ledger.KeepHistory(ctx); return nil })
 	group.Go(func() error { return h.regain(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })

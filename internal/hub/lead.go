@@ -11,10 +11,12 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/calls"
+	"crest/internal/hub/consensus"
 	"crest/internal/hub/custody"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
+	"crest/internal/model/ranking"
 )
 
 // lead takes the cloudlets' links and publishes, until ctx ends or the other
@@ -44,6 +46,9 @@ func (h *hub) lead(ctx context.Context) error {
 		} else if errors.Is(err, errClockStepped) {
 			err = nil
 		}
+	}
+	if errors.Is(err, ranking.ErrFetching) {
+		return &consensus.Handover{Why: "a ranking needs history that this hub is still fetching"}
 	}
 	// A step that was in doubt may have been committed since, which makes the next one stale.
 	if errors.Is(err, ledger.ErrUnavailable) || h.node != nil && errors.Is(err, ledger.ErrStale) {

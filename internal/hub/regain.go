@@ -12,6 +12,7 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/health"
+	"crest/internal/model/ranking"
 )
 
 const (
@@ -26,7 +27,7 @@ func giveWay(dir string, now time.Time) (aside string, _ error) {
 	if err := ledger.Move(dir, filepath.Join(dir, partedDir, asideName(now)+"-ledger")); err != nil {
 		return "", err
 	}
-	return replaceContents(dir, now, partedDir)
+	return replaceContents(dir, now, partedDir, ledger.SealedDir)
 }
 
 // regain brings back the decisions of each ledger in partedDir, and then sets that aside too.
@@ -36,7 +37,7 @@ func (h *hub) regain(ctx context.Context) error {
 	for _, entry := range entries {
 		dir := filepath.Join(waiting, entry.Name())
 		err := ledger.ErrUnavailable
-		for errors.Is(err, ledger.ErrUnavailable) {
+		for errors.Is(err, ledger.ErrUnavailable) || errors.Is(err, ranking.ErrFetching) {
 			if !sleep.For(ctx, 200*time.Millisecond) {
 				return nil
 			}

@@ -6,13 +6,14 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
 	"crest/internal/base/durable"
+	"crest/internal/hub/backup"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/witness"
@@ -81,13 +82,17 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 const stagingDir = "restoring"
 
 // stage gives each hub a copy of the backup in its stagingDir, and returns how far that reaches.
-func (h *hub) stage(hubs []*config.Hub, backup *os.File, first *rules.Rules) (ledger.Reach, error) {
-	reach, err := h.checkBackup(io.NewSectionReader(backup, 0, math.MaxInt64), first)
+func (h *hub) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reach ledger.Reach, _ error) {
+	archive, err := backup.Open(file)
+	if err == nil {
+		reach, err = h.checkBackup(archive.Copy(), first)
+	}
 	if err != nil {
-		return reach, fmt.Errorf("%s: %w", backup.Name(), err)
+		return reach, fmt.Errorf("%s: %w", file.Name(), err)
 	}
 	for _, cfg := range hubs {
-		if err := copyFile(backup, filepath.Join(cfg.Dir, stagingDir, consensus.BackupFile)); err != nil {
+		staged := func(name string) string { return filepath.Join(cfg.Dir, stagingDir, name) }
+		if err := archive.Unpack(staged(consensus.BackupFile), staged(ledger.SealedDir), staged(calls.GivenDir)); err != nil {
 			return reach, fmt.Errorf("nothing was restored, since hub %s cannot take the backup: %w", cfg.ID, err)
 		}
 	}
@@ -202,18 +207,12 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 			return aside, err
 		}
 	}
-	err = os.Rename(filepath.Join(dir, stagingDir, consensus.BackupFile), filepath.Join(dir, consensus.BackupFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return aside, err
+	for _, name := range []string{ledger.SealedDir, calls.GivenDir, consensus.BackupFile} {
+		if err := os.Rename(filepath.Join(dir, stagingDir, name), filepath.Join(dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return aside, err
+		}
 	}
 	return aside, durable.Sync(dir)
 }
 
 func asideName(now time.Time) string { return "replaced-" + now.UTC().Format("20060102T150405.000") }
-
-func copyFile(from *os.File, to string) error {
-	return durable.Replace(to, func(w io.Writer) error {
-		_, err := io.Copy(w, io.NewSectionReader(from, 0, math.MaxInt64))
-		return err
-	})
-}

@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/base/stopwatch"
+	"crest/internal/cloudlet/status"
 	"crest/internal/hub/peers"
 	"crest/internal/model/health"
 )
@@ -102,6 +103,11 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 	troubles := h.ownTroubles()
 	if h.lookout.unregained.Load() {
 		troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, "It cannot bring back the decisions that the other hubs went on without. Read its log."))
+	}
+	if past := h.ledger.History(); past.LackingFiles > 0 {
+		troubles = append(troubles, health.HistoryLacking.At(h.cfg.ID, fmt.Sprintf(
+			"It lacks %d of its %d files of history (%s), and fetches them from any other hub that has them. Empty no other hub meanwhile.",
+			past.LackingFiles, past.Files, status.Bytes(past.LackingBytes))))
 	}
 	if links := h.links.Load(); links != nil {
 		troubles = append(troubles, links.history.troubles()...)

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -112,7 +113,10 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 		if yields && j.revision > 0 {
 			continue
 		}
-		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
+		if proposal, err := c.advanceQueued(j); errors.Is(err, ranking.ErrUnreadable) { // The hub may yet get it from another.
+			j.notBefore = c.now.Add(retryAfter)
+			c.wakeAt(j.notBefore)
+		} else if proposal != nil || err != nil {
 			return proposal, err
 		}
 	}

@@ -52,16 +52,3 @@ func (s *server) getSteps(w http.ResponseWriter, r *http.Request) error {
 	})).ServeHTTP(w, r)
 	return nil
 }
-
-func (s *server) getBackup(w http.ResponseWriter, _ *http.Request) error {
-	backup, err := s.Ledger.Backup()
-	if err != nil {
-		return err
-	}
-	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := backup.Write(w); err != nil {
-		slog.Warn("a backup broke off", "error", err)
-		panic(http.ErrAbortHandler)
-	}
-	return nil
-}

@@ -367,7 +367,16 @@ paths:
       summary: A copy of the ledger, for `crest restore`
       x-role: admin
       responses:
-        "200": {description: The copy., content: {application/octet-stream: {}}}
+        "200": {description: A tar archive whose members are named by their SHA-256., content: {application/octet-stream: {}}}
+        default: *error
+    post:
+      summary: The same, with those members left empty that an earlier backup has
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {has: {type: array, items: {type: string}}}}}}
+      responses:
+        "200": {description: The archive. `crest backup` fills it in., content: {application/octet-stream: {}}}
         default: *error
 
   /v1/status:

@@ -138,7 +138,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "POST /v1/cloudlets/p0/accept-loss", `{"note": "flooded"}`},
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
-		{200, "GET /v1/backup", ""}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
+		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},
 		{200, "GET /v1/calls?order=urgent&q=attic", ""}, {200, "GET /v1/calls/C-p0-1/photos", ""},

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
 )
 
 const (
@@ -43,7 +44,7 @@ func statusOf(err error) int {
 		return http.StatusNotFound
 	case errors.Is(err, ledger.ErrKeyReused):
 		return http.StatusConflict
-	case errors.Is(err, ledger.ErrUnavailable):
+	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, ranking.ErrFetching):
 		return http.StatusServiceUnavailable
 	}
 	slog.Error("an API request failed", "error", err)

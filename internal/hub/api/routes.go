@@ -76,6 +76,7 @@ func (s *server) routes() []route {
 		{post, "/v1/tokens", access.Admin, s.createToken},
 		{http.MethodDelete, "/v1/tokens/{name}", access.Admin, s.revokeToken},
 		{get, "/v1/backup", access.Admin, s.getBackup},
+		{post, "/v1/backup", access.Admin, s.postBackup},
 	}
 }
 

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/base/sleep"
 	"crest/internal/model/call"
+	"crest/internal/model/ranking"
 )
 
 // Deriving a week's index takes minutes, and new calls cannot wait for that. So the journal
@@ -18,6 +21,8 @@ const (
 	recentSuffix = ".recent"
 	// cursorsEvery is how many calls and entries lie between two entries with the cursors.
 	cursorsEvery = 10_000
+	// leapEvery is how often a hub that is far behind asks for a checkpoint.
+	leapEvery = time.Minute
 )
 
 // shown returns the Register that readers get.
@@ -45,12 +50,16 @@ func (r *Register) unknown() error {
 	return ErrNotFound
 }
 
-// recentStart returns the last entry with the cursors if two come after the entry from, and else 0.
+// recentStart returns the last entry with the cursors if another one, or an entry that the hub lacks, lies between
+// the entry from and it. Otherwise it returns 0.
 func (r *Register) recentStart(from uint64) (newest uint64, _ error) {
 	const usualLag = 3
 	last := r.journal.CallEntries()
 	for n := last; n > from && last > from+usualLag; n-- {
 		switch e, err := r.journal.CallEntry(n); {
+		case errors.Is(err, ranking.ErrGivenUp):
+		case errors.Is(err, ranking.ErrUnreadable) && newest != 0:
+			return newest, nil
 		case err != nil:
 			return 0, err
 		case e.Cursors != nil && newest != 0:
@@ -94,7 +103,7 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var both errgroup.Group
-	both.Go(func() error { defer stop(); return r.derive(running) })
+	both.Go(func() error { defer stop(); return r.deriveHistory(running) })
 	both.Go(func() error {
 		defer stop()
 		for changed := r.journal.Changed(); ; changed = r.journal.Changed() {
@@ -104,6 +113,29 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 		}
 	})
 	return both.Wait()
+}
+
+// deriveHistory is derive, but it waits for the entries that the hub lacks, and takes a checkpoint while most are still to do.
+func (r *Register) deriveHistory(ctx context.Context) error {
+	var leapt time.Time
+	for ctx.Err() == nil {
+		var err error
+		switch at, _ := r.position(); {
+		case at.Entries >= r.journal.CallEntries():
+			return nil
+		case at.Entries < r.journal.CallEntries()/2 && time.Since(leapt) > leapEvery:
+			err = r.leap(ctx)
+			leapt = time.Now()
+		default:
+			err = r.takeIn(at)
+		}
+		if errors.Is(err, ranking.ErrUnreadable) {
+			sleep.For(ctx, retryPause)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // cursors returns them all as the journal has them now, or nil if the index is not there soon.

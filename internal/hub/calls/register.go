@@ -26,6 +26,7 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
+	"crest/internal/model/ranking"
 )
 
 const (
@@ -83,6 +84,7 @@ type Register struct {
 	journal Journal
 	path    string
 	db      store
+	checkpoints
 	// recent, if set, stands in for this one. A reader holds swapping, so that its store stays open.
 	recent   atomic.Pointer[Register]
 	swapping sync.RWMutex
@@ -107,7 +109,7 @@ type Register struct {
 // Open opens the index in dir. It starts afresh if that cannot be read, or is of another journal.
 func Open(dir string, journal Journal) (*Register, error) {
 	r := newRegister(filepath.Join(dir, indexName), journal)
-	_ = os.RemoveAll(r.path + recentSuffix) // only a crash leaves one
+	_ = errors.Join(os.RemoveAll(r.path+recentSuffix), os.RemoveAll(r.path+checkpointsSuffix)) // the last run may have left them
 	err := r.open()
 	if err != nil && !errors.Is(err, errStuck) {
 		slog.Info("deriving the index of calls from the ledger again", "cause", err)
@@ -142,7 +144,11 @@ func (r *Register) resume(x index) error {
 	if !x.getJSON(key(headTable), &at) {
 		return nil
 	}
-	if last, err := r.journal.CallEntry(at.Entries); err != nil || at.Format != format || digestOf(last) != at.Digest {
+	if at.Format != format || at.Entries > r.journal.CallEntries() {
+		return errDamaged
+	}
+	last, err := r.journal.CallEntry(at.Entries)
+	if cannotCompare := errors.Is(err, ranking.ErrUnreadable); !cannotCompare && (err != nil || digestOf(last) != at.Digest) {
 		return errDamaged
 	}
 	r.announce(at)
@@ -182,7 +188,11 @@ func (r *Register) Follow(ctx context.Context) error {
 		err := r.keepUp(ctx)
 		if errors.Is(err, errDamaged) {
 			slog.Warn("deriving the index of calls from the ledger again", "cause", err)
-			err = r.startAfresh()
+			err = r.replaceStore("")
+			sleep.For(ctx, retryPause)
+		} else if errors.Is(err, ranking.ErrFetching) {
+			err = nil
+			r.blank.Store(true)
 			sleep.For(ctx, retryPause)
 		}
 		if err != nil {
@@ -205,6 +215,9 @@ func (r *Register) keepUp(ctx context.Context) error {
 	if err != nil || ctx.Err() != nil {
 		return err
 	}
+	if now, _ := r.position(); first != 0 || at.Entries == 0 && now.Entries > 0 {
+		r.dropGiven()
+	}
 	r.blank.Store(false)
 	select {
 	case err = <-r.damage:
@@ -216,14 +229,17 @@ func (r *Register) keepUp(ctx context.Context) error {
 	return err
 }
 
-// startAfresh replaces the store with an empty one.
-func (r *Register) startAfresh() error {
+// replaceStore replaces the store with the one at a path, or with an empty one for "".
+func (r *Register) replaceStore(with string) error {
 	r.swapping.Lock()
 	defer r.swapping.Unlock()
 	r.blank.Store(true)
 	_ = r.db.Close()               // it is thrown away
 	r.damage = make(chan error, 1) // what readers have met was in that one
 	err := os.RemoveAll(r.path)
+	if err == nil && with != "" {
+		err = os.Rename(with, r.path)
+	}
 	if err == nil {
 		err = r.open()
 	}
@@ -243,7 +259,9 @@ func (r *Register) takeIn(at head) error {
 	r.takingSince.Store(new(time.Now()))
 	defer r.takingSince.Store(nil)
 	e, err := r.journal.CallEntry(at.Entries + 1)
-	if err != nil {
+	if errors.Is(err, ranking.ErrGivenUp) {
+		e, at.Counts.Partial = &call.Entry{Format: call.Format, Restored: at.Restored}, true
+	} else if err != nil {
 		return err
 	}
 	waiting := map[string]int{}

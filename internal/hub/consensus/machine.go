@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -52,6 +53,8 @@ type machine struct {
 	// copied is told the size of each snapshot that is taken.
 	copied   func(bytes int64) error
 	applying stopwatch.Watch
+	// keepsLogTo, if set, is when the next snapshot may be taken.
+	keepsLogTo atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	progress
@@ -149,6 +152,9 @@ func (m *machine) await(ctx context.Context, index uint64) error {
 }
 
 func (m *machine) Snapshot() (raft.FSMSnapshot, error) {
+	if until := m.keepsLogTo.Load(); until != nil && time.Now().Before(*until) {
+		return nil, errors.New("another hub is still catching up from the last one")
+	}
 	p, _ := m.now()
 	hubLedger, err := m.ledger.Copy()
 	return snapshot{p, hubLedger, m.copied}, errors.Join(err, context.Cause(m.broken))

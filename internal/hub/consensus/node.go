@@ -36,7 +36,7 @@ const (
 	commitNotice = 20 * time.Millisecond
 	// The log is compacted to keptEntries once it has snapshotEntries more.
 	snapshotEntries = 1024
-	// A snapshot copies the whole ledger, and calls make snapshotEntries within minutes.
+	// A snapshot copies the ledger's live file, and calls make snapshotEntries within minutes.
 	// So a large one is not taken again before there is an entry for every copiedPerEntry bytes of it.
 	copiedPerEntry = 64 << 10
 	keptEntries    = 256
@@ -104,6 +104,7 @@ func New(o Options) *Node {
 	proposal.Serve(o.Network, n.commitInTime)
 	o.Ledger.MendFrom(n.othersValue)
 	valueAt.Serve(o.Network, n.ownValue)
+	n.shareVolumes()
 	return n
 }
 
@@ -215,6 +216,6 @@ func (n *Node) spaceSnapshots(copied int64) error {
 		return nil
 	}
 	c := r.ReloadableConfig()
-	c.SnapshotThreshold = max(c.SnapshotThreshold, uint64(copied/copiedPerEntry))
+	c.SnapshotThreshold = max(snapshotEntries, uint64(copied/copiedPerEntry))
 	return r.ReloadConfig(c)
 }

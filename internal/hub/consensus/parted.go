@@ -68,7 +68,7 @@ func (n *Node) partedFrom() []string {
 	defer n.mu.Unlock()
 	sharing := map[ledger.Lineage][]string{}
 	for id, s := range n.answers {
-		if !n.contradicts(s.Lineage) {
+		if !n.Ledger.Contradicts(s.Lineage) {
 			continue
 		}
 		sharing[s.Lineage] = append(sharing[s.Lineage], id)
@@ -77,10 +77,6 @@ func (n *Node) partedFrom() []string {
 		}
 	}
 	return nil
-}
-
-func (n *Node) contradicts(theirs ledger.Lineage) bool {
-	return n.Ledger.Lineage(theirs.Facts) != theirs
 }
 
 // giveWay returns ErrParted once the hubs that went on without this one have taken its reach.

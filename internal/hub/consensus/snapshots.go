@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -74,12 +75,33 @@ func readProgress(snapshot io.Reader) (p progress, rest io.Reader, _ error) {
 
 // InstallSnapshot has a snapshot taken again if the follower finds it damaged.
 func (g *gate) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, request *raft.InstallSnapshotRequest, reply *raft.InstallSnapshotResponse, data io.Reader) error {
-	err := g.NetworkTransport.InstallSnapshot(id, to, request, reply, data)
+	err := g.NetworkTransport.InstallSnapshot(id, to, request, reply, &sending{data, time.Now(), g.node.machine})
+	if err != nil {
+		g.node.machine.keepsLogTo.Store(nil)
+	}
 	if err != nil && err.Error() == errDamagedSnapshot.Error() {
 		g.store.snapshots.askForAnother()
 	}
 	return err
 }
+
+// sending is a snapshot on its way. On a slow line it keeps the log from being compacted until the follower has had
+// as long again to take the entries after it. Without those it would need another snapshot, and so on for ever.
+type sending struct {
+	io.Reader
+	began   time.Time
+	machine *machine
+}
+
+func (s *sending) Read(p []byte) (int, error) {
+	if took := time.Since(s.began); took > snapshotCheck {
+		s.machine.keepsLogTo.Store(new(time.Now().Add(max(took, leastHold))))
+	}
+	return s.Reader.Read(p)
+}
+
+// leastHold outlasts what a socket's buffer may hold of a snapshot on the slowest line.
+const leastHold = time.Minute
 
 // snapshotFiles are Raft's. By itself Raft would try a damaged one until its next is due.
 type snapshotFiles struct {

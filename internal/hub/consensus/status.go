@@ -83,7 +83,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	n.mu.Lock()
 	n.heard[id] = s
 	n.mu.Unlock()
-	if s.Committed > 0 && !n.contradicts(s.Lineage) && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
+	if s.Committed > 0 && !n.Ledger.Contradicts(s.Lineage) && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
 		n.freshAt.Store(&asked)
 	}
 	return nil

@@ -18,6 +18,9 @@ func (l *Ledger) CallEntries() uint64 {
 	return l.mem.callEntries
 }
 
+// HasSealedCalls reports whether any of those entries are in volumes.
+func (l *Ledger) HasSealedCalls() bool { return endOf(l.disk.shelf.list()).Calls > 0 }
+
 // CallEntry returns its nth entry, from 1.
 func (l *Ledger) CallEntry(n uint64) (*call.Entry, error) {
 	return fetch[call.Entry](l.disk, callsBucket, number(n))
@@ -29,5 +32,6 @@ func (m *memory) decideCalls(entry *call.Entry) (effect, error) {
 			return effect{}, err
 		}
 	}
-	return effect{fact: fact{Calls: m.callEntries + 1}, calls: entry}, nil
+	const firstToSay = 6 // Another hub may have stored an earlier entry's fact before its upgrade.
+	return effect{fact: fact{Calls: m.callEntries + 1, Continues: entry.Cursors == nil && entry.Format >= firstToSay}, calls: entry}, nil
 }

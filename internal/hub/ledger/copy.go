@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
 	"errors"
@@ -11,12 +12,13 @@ import (
 	"slices"
 )
 
-// A copy of a ledger, which serves as snapshot and as backup, is a gob stream:
-// a copyHeader, the stored values as copyRecords, and a copyRecord without a
+// A copy of a ledger, which is the core of a snapshot and of a backup, is a gob stream:
+// a copyHeader, the live values as copyRecords, and a copyRecord without a
 // bucket. Its value is the copySum of the rest, or empty in an earlier release's copy.
 type copyHeader struct {
 	Format         string
 	Facts, Applied uint64
+	Volumes        []Volume
 }
 
 type copyRecord struct {
@@ -30,6 +32,9 @@ type copySum struct{ hash.Hash }
 func newCopySum(header copyHeader) copySum {
 	sum := copySum{sha256.New()}
 	fmt.Fprintf(sum, "%q %d %d", header.Format, header.Facts, header.Applied)
+	for _, v := range header.Volumes {
+		fmt.Fprintf(sum, "%v", v)
+	}
 	return sum
 }
 
@@ -37,9 +42,6 @@ func (s copySum) add(r copyRecord) {
 	fmt.Fprintf(s, "%q %q %d ", r.Bucket, r.Key, len(r.Value))
 	s.Write(r.Value)
 }
-
-// loadBatch is how many bytes of steps and rankings Load writes at a time.
-const loadBatch = 16 << 20
 
 // Copy is a ledger as it was at one moment. Making one holds nothing up, since
 // all but a few of its values never change.
@@ -57,8 +59,8 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
-	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket} {
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
+	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket, photosBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
 			return nil, err
@@ -70,48 +72,37 @@ func (l *Ledger) Copy() (*Copy, error) {
 	return c, l.Err()
 }
 
+// Volumes returns those that the copy lists, and does not hold.
+func (c *Copy) Volumes() []Volume { return c.header.Volumes }
+
 // Write writes the copy in the form that Load reads. It fails at a value that Load would refuse.
 func (c *Copy) Write(w io.Writer) error {
 	encoder, sum := gob.NewEncoder(w), newCopySum(c.header)
 	err := encoder.Encode(c.header)
-	whole := true
-	write := func(r copyRecord) {
-		var lost bool
+	write := func(bucket, key string, read func(bucket, key string) ([]byte, error)) {
+		r := copyRecord{Bucket: bucket, Key: key}
 		if err == nil {
-			r.Value, lost, err = c.soundOrLost(r)
+			r.Value, err = read(bucket, key)
 		}
-		whole = whole && !lost
-		if err == nil {
+		if err == nil && r.Value != nil {
 			sum.add(r)
 			err = encoder.Encode(r)
 		}
 	}
-	add := func(bucket, key string) {
-		var value []byte
-		if err == nil {
-			value, err = c.disk.get(bucket, key)
-		}
-		if optional := bucket == checkpointsBucket || bucket == snapshotsBucket; value != nil || !optional {
-			write(copyRecord{bucket, key, value})
-		}
+	write(metaBucket, rulesKey, c.disk.getSound)
+	for i := range c.header.Volumes {
+		write(keptBucket, number(uint64(i+1)), c.disk.getSound)
 	}
-	add(metaBucket, rulesKey)
-	for i, p := range c.steps {
-		index := number(uint64(i + 1))
-		if add(stepsBucket, index); p.Revision > 0 {
-			add(rankingsBucket, index)
-			add(snapshotsBucket, index)
-		}
-		add(checkpointsBucket, index)
-	}
-	for n := range c.calls {
-		add(callsBucket, number(n+1))
-	}
-	for n := range c.header.Facts {
-		add(factsBucket, number(n+1))
+	whole := true
+	for bucket, n := range places(c.steps, endOf(c.header.Volumes), Point{Facts: c.header.Facts, Steps: uint64(len(c.steps)), Calls: c.calls}) {
+		write(bucket, number(n), func(string, string) ([]byte, error) {
+			value, lost, err := c.soundOrLost(bucket, n)
+			whole = whole && !lost
+			return value, err
+		})
 	}
 	for _, r := range c.changing {
-		write(r)
+		write(r.Bucket, r.Key, func(bucket, key string) ([]byte, error) { return c.disk.sound(bucket, key, r.Value) })
 	}
 	if err != nil {
 		return err
@@ -124,24 +115,36 @@ func (c *Copy) Write(w io.Writer) error {
 
 // CheckCopy reads a copy to its end, and returns nil if it is whole and sound.
 func CheckCopy(r io.Reader) error {
-	_, err := CountLost(r)
+	_, err := Survey(r)
 	return err
 }
 
-// CountLost is CheckCopy, and counts the values that the copy lacks because they were damaged.
-func CountLost(r io.Reader) (lost int, _ error) {
+// Summary is what a copy holds.
+type Summary struct {
+	Facts   uint64
+	Volumes []Volume
+	// Lost counts the values that it and its volumes lack because they were damaged.
+	Lost int
+}
+
+// Survey is CheckCopy, and sums the copy up.
+func Survey(r io.Reader) (Summary, error) {
 	decoder := gob.NewDecoder(r)
 	header, err := readCopyHeader(decoder)
 	if err != nil {
-		return 0, err
+		return Summary{}, err
+	}
+	found := Summary{Facts: header.Facts, Volumes: header.Volumes}
+	for _, v := range header.Volumes {
+		found.Lost += v.Lost
 	}
 	err = readRecords(decoder, header, func(r copyRecord) error {
 		if isTombstone(r.Value) {
-			lost++
+			found.Lost++
 		}
 		return r.check()
 	})
-	return lost, err
+	return found, err
 }
 
 func (r copyRecord) check() error {
@@ -168,8 +171,10 @@ func readCopyHeader(decoder *gob.Decoder) (header copyHeader, _ error) {
 }
 
 // Load brings the ledger up to a later copy of itself, whole or not at all. A
-// copy that is no later is only checked.
+// copy that is no later is only checked. The volumes that it lists are fetched afterwards.
 func (l *Ledger) Load(r io.Reader) error {
+	l.sealing.Lock()
+	defer l.sealing.Unlock()
 	l.applying.Lock()
 	defer l.applying.Unlock()
 	decoder := gob.NewDecoder(r)
@@ -180,11 +185,15 @@ func (l *Ledger) Load(r io.Reader) error {
 	if header.Facts <= l.mem.facts {
 		return readRecords(decoder, header, func(copyRecord) error { return nil })
 	}
-	var next memory
-	if err := l.disk.load(decoder, header); err != nil {
-		return err
+	own := slices.Clone(l.disk.shelf.list())
+	// The copy's sender may lack what is about to be dropped here, so those files are written first.
+	for i := len(own); i < min(len(l.mem.ends), len(header.Volumes)) && l.mem.ends[i] == header.Volumes[i].End; i++ {
+		if v, _, err := l.buildVolume(&l.mem, i); err == nil {
+			own = append(own, v)
+		}
 	}
-	if err := l.disk.restore(&next); err != nil {
+	var next memory
+	if err := l.disk.load(decoder, header, preferring(own, header.Volumes), &next); err != nil {
 		return err
 	}
 	if err := l.witness(next.reach()); err != nil {
@@ -200,7 +209,7 @@ func (l *Ledger) Load(r io.Reader) error {
 
 // readRecords gives take each record of a copy, and checks their order and their sum.
 func readRecords(decoder *gob.Decoder, header copyHeader, take func(copyRecord) error) error {
-	order := layout{counts: map[string]uint64{}}
+	order := newLayout(header)
 	for sum := newCopySum(header); ; {
 		var r copyRecord
 		switch err := decoder.Decode(&r); {
@@ -230,28 +239,45 @@ func damagedCopy(cause error) error {
 	return fmt.Errorf("the copy of the ledger is damaged: %w; use another", cause)
 }
 
-// load stores steps and rankings as they come, since nothing finds them until
-// the rest is stored, in one transaction at the end.
-func (d *disk) load(decoder *gob.Decoder, header copyHeader) error {
-	var bulky, rest []record
-	size := 0
+// preferring returns a list of volumes, with this hub's own files where it has sealed the same stretch.
+func preferring(own, listed []Volume) []Volume {
+	byEnd := map[Point]Volume{}
+	for _, v := range own {
+		byEnd[v.End] = v
+	}
+	listed = slices.Clone(listed)
+	for i, v := range listed {
+		listed[i] = cmp.Or(byEnd[v.End], v)
+	}
+	return listed
+}
+
+// load replaces the live file with a copy, and fills memory from that.
+func (d *disk) load(decoder *gob.Decoder, header copyHeader, volumes []Volume, m *memory) error {
+	next := d.successor()
+	defer next.discard()
 	err := readRecords(decoder, header, func(r copyRecord) error {
 		if err := r.check(); err != nil {
 			return err
 		}
-		if !slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket}, r.Bucket) {
-			rest = append(rest, record{r.Bucket, r.Key, r.Value})
-			return nil
-		}
-		if bulky, size = append(bulky, record{r.Bucket, r.Key, r.Value}), size+len(r.Value); size < loadBatch {
-			return nil
-		}
-		batch := bulky
-		bulky, size = nil, 0
-		return d.store(batch)
+		return next.add(record{r.Bucket, r.Key, r.Value})
 	})
 	if err != nil {
 		return err
 	}
-	return d.store(append(bulky, rest...))
+	last := []record{{metaBucket, formatKey, []byte(format)}}
+	if len(volumes) > 0 {
+		list, err := pack(volumes)
+		if err != nil {
+			return err
+		}
+		last = append(last, record{volumesBucket, nowKey, list})
+	}
+	if err := next.finish(last...); err != nil {
+		return err
+	}
+	if err := next.restore(m); err != nil {
+		return err
+	}
+	return next.takeOver(volumes)
 }

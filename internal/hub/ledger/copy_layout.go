@@ -13,17 +13,22 @@ type layout struct {
 	applied uint64
 }
 
+func newLayout(header copyHeader) *layout {
+	end := endOf(header.Volumes)
+	return &layout{counts: map[string]uint64{stepsBucket: end.Steps, callsBucket: end.Calls, factsBucket: end.Facts}}
+}
+
 func (l *layout) add(r copyRecord) error {
 	l.counts[r.Bucket]++
 	var want string
 	switch r.Bucket {
 	case metaBucket:
 		want = rulesKey
-	case stepsBucket, callsBucket, factsBucket:
+	case stepsBucket, callsBucket, factsBucket, keptBucket:
 		want = number(l.counts[r.Bucket])
 	case rankingsBucket, snapshotsBucket, checkpointsBucket:
 		want = number(l.counts[stepsBucket])
-	case stateBucket, marksBucket, appliedBucket:
+	case stateBucket, marksBucket, appliedBucket, photosBucket:
 		want = nowKey
 	default:
 		return fmt.Errorf("it has a record of %q", r.Bucket)
@@ -41,7 +46,8 @@ func (l *layout) end(header copyHeader) error {
 	hasState := l.counts[stateBucket] == 1 && l.counts[marksBucket] == 1
 	// A lone hub that was restored from several keeps their last index on disk, and has none in its header.
 	sameIndex := header.Applied == l.applied || header.Applied == 0
-	if l.counts[metaBucket] != 1 || l.counts[factsBucket] != header.Facts || !sameIndex || l.counts[stepsBucket] > 0 && !hasState {
+	hasFacts := l.counts[factsBucket] == header.Facts && l.counts[keptBucket] == uint64(len(header.Volumes))
+	if l.counts[metaBucket] != 1 || !hasFacts || !sameIndex || l.counts[stepsBucket] > 0 && !hasState {
 		return errors.New("it lacks records")
 	}
 	return nil

@@ -32,10 +32,16 @@ func (l *Ledger) SoundValue(at Place) ([]byte, error) {
 	return value, checkValue(value)
 }
 
-// Damage returns damage that was found and not mended, or nil. It lasts until a whole copy has been made.
+// Damage returns damage that was found and not mended, or nil. It lasts until a whole copy has been made,
+// or until the file is back if it is that of a volume.
 func (l *Ledger) Damage() error {
 	if found := l.disk.damage.Load(); found != nil {
 		return *found
+	}
+	for _, i := range l.disk.shelf.lacks() {
+		if err := l.disk.shelf.lack(i); !errors.Is(err, ranking.ErrFetching) {
+			return err
+		}
 	}
 	return nil
 }
@@ -46,6 +52,15 @@ func checkValue(packed []byte) error {
 	}
 	_, err := decompressor.DecodeAll(packed, nil)
 	return err
+}
+
+// getSound is get and then sound. It returns nil for an optional value that is absent.
+func (d *disk) getSound(bucket, key string) ([]byte, error) {
+	value, err := d.get(bucket, key)
+	if err != nil || value == nil && isOptional(bucket) {
+		return nil, err
+	}
+	return d.sound(bucket, key, value)
 }
 
 // sound returns a value that has passed its checksum, or another hub's in its place.
@@ -67,7 +82,7 @@ func (d *disk) sound(bucket, key string, packed []byte) ([]byte, error) {
 }
 
 func (d *disk) damaged(bucket string, cause error) error {
-	err := fmt.Errorf("the ledger %s is damaged in its %s, so %w: %w; %s", d.db.Path(), bucket, ranking.ErrUnreadable, cause, remedy)
+	err := fmt.Errorf("the ledger %s is damaged in its %s, so %w: %w; %s", d.path, bucket, ranking.ErrUnreadable, cause, remedy)
 	d.damage.Store(&err)
 	return err
 }

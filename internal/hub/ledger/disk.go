@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/klauspost/compress/zstd"
@@ -19,10 +20,12 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/base/mapping"
+	"crest/internal/hub/sealed"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
-// The ledger is one bbolt file:
+// The ledger is one bbolt file, and the volumes that hold its earlier facts, steps and calls:
 //
 //	meta      "format"  the format's number, as text
 //	          "rules"   the first rules
@@ -32,12 +35,15 @@ import (
 //	snapshots index     what that ranking was counted under
 //	checkpoints  index  the state after that step, for a few
 //	calls     n         the nth entry of the journal of calls, from 1
+//	kept      n         the facts of the nth volume that memory needs
+//	volumes   "now"     the list of volumes
+//	photos    "now"     what stands for the sealed facts of photos and texts
 //	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
 //	marks     "now"     every cloudlet's mark
 //
 // Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON
-// in a zstd frame, whose checksum reveals damage. Only the last three are ever
+// in a zstd frame, whose checksum reveals damage. Only the last five are ever
 // overwritten; each has its own bucket because bbolt rewrites a value's
 // neighbours with it.
 const (
@@ -56,6 +62,9 @@ const (
 	checkpointsBucket = "checkpoints"
 	snapshotsBucket   = "snapshots"
 	callsBucket       = "calls"
+	keptBucket        = "kept"
+	volumesBucket     = "volumes"
+	photosBucket      = "photos"
 
 	formatKey = "format"
 	rulesKey  = "rules"
@@ -69,13 +78,19 @@ var (
 	decompressor, _ = zstd.NewReader(nil)
 )
 
-func readable(stored string) bool { return slices.Contains([]string{"1", "2", "3", "4", format}, stored) }
+func readable(stored string) bool {
+	return slices.Contains([]string{"1", "2", "3", "4", format}, stored)
+}
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
 const trimEvery = 8 << 20
 
 type disk struct {
-	db boltfile.DB
+	path  string
+	shelf *shelf
+	// swapping is held while db is in use, since a successor may take its place.
+	swapping sync.RWMutex
+	db       boltfile.DB
 	// read counts the bytes read since the mapping was last trimmed.
 	read atomic.Int64
 	// others, if set, gives a value from another hub's ledger.
@@ -94,7 +109,19 @@ func openDisk(dir string, open func(path string) (boltfile.DB, error)) (*disk, e
 	case err != nil:
 		return nil, fmt.Errorf("opening the ledger %s: %w", path, withRemedy(err))
 	}
-	return &disk{db: db}, nil
+	return &disk{path: path, shelf: newShelf(sealed.At(filepath.Join(dir, SealedDir))), db: db}, nil
+}
+
+func (d *disk) view(read func(*bolt.Tx) error) error {
+	d.swapping.RLock()
+	defer d.swapping.RUnlock()
+	return d.db.View(read)
+}
+
+func (d *disk) close() error {
+	d.swapping.RLock()
+	defer d.swapping.RUnlock()
+	return d.db.Close()
 }
 
 // createDisk opens the file for writing, and lays it out if it is new.
@@ -213,7 +240,13 @@ func (d *disk) write(n, applied uint64, e effect) error {
 }
 
 func (d *disk) store(records []record) error {
-	if err := d.db.Update(func(tx *bolt.Tx) error { return put(tx, records) }); err != nil {
+	return d.update(func(tx *bolt.Tx) error { return put(tx, records) })
+}
+
+func (d *disk) update(change func(*bolt.Tx) error) error {
+	d.swapping.RLock()
+	defer d.swapping.RUnlock()
+	if err := d.db.Update(change); err != nil {
 		return fmt.Errorf("writing the ledger: %w; check the hub's disk and its free space", err)
 	}
 	return nil
@@ -222,7 +255,7 @@ func (d *disk) store(records []record) error {
 // get returns a copy of a value, or nil. Transactions stay this short because
 // a writer that must grow the file waits for all readers.
 func (d *disk) get(bucket, key string) (value []byte, err error) {
-	err = d.db.View(func(tx *bolt.Tx) error {
+	err = d.view(func(tx *bolt.Tx) error {
 		if b := tx.Bucket([]byte(bucket)); b != nil {
 			value = bytes.Clone(b.Get([]byte(key)))
 		}
@@ -233,11 +266,14 @@ func (d *disk) get(bucket, key string) (value []byte, err error) {
 		return nil
 	})
 	if err != nil {
-		err = fmt.Errorf("reading the ledger %s: %w", d.db.Path(), withRemedy(err))
+		err = fmt.Errorf("reading the ledger %s: %w", d.path, withRemedy(err))
 		if errors.Is(err, boltfile.ErrDamaged) {
 			d.damage.Store(&err)
 		}
 		return nil, err
+	}
+	if value == nil {
+		return d.shelf.get(bucket, numberIn(key))
 	}
 	return value, nil
 }
@@ -252,7 +288,7 @@ func fetch[T any](d *disk, bucket, key string) (*T, error) {
 		return &v, nil
 	}
 	if isTombstone(packed) {
-		return nil, fmt.Errorf("a value of the ledger's %s: %w", bucket, errTombstone)
+		return nil, fmt.Errorf("a value of the ledger's %s: %w", bucket, ranking.ErrGivenUp)
 	}
 	if packed, err = d.sound(bucket, key, packed); err != nil {
 		return nil, err

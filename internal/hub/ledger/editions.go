@@ -27,10 +27,14 @@ func newEdition(r *rules.Rules, from int64, file []byte) *edition {
 	return &edition{rules: r, from: from, file: file, version: sync.OnceValue(r.Version)}
 }
 
-func (e *edition) withRuling(ruling rules.Ruling) *edition {
-	r := *e.rules
-	r.Rulings = append(slices.Clip(r.Rulings), ruling)
-	return newEdition(&r, ruling.FromEpoch, e.file)
+func (m *memory) absorbRuling(ruling rules.Ruling) {
+	r := *m.newest().rules
+	if m.rulings == nil {
+		m.rulings = slices.Clone(r.Rulings)
+	}
+	m.rulings = append(m.rulings, ruling)
+	r.Rulings = slices.Clip(m.rulings)
+	m.editions = append(m.editions, newEdition(&r, ruling.FromEpoch, m.newest().file))
 }
 
 func (e *edition) withChange(f *rulesFact) *edition {

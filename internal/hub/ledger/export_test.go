@@ -1,6 +1,10 @@
 package ledger
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"crest/internal/hub/sealed"
+)
 
 // ApplyJSON applies a command as a replicated log would deliver it.
 func (l *Ledger) ApplyJSON(data []byte) error {
@@ -11,3 +15,9 @@ func (l *Ledger) ApplyJSON(data []byte) error {
 	_, err := l.submit(c)
 	return err
 }
+
+// SealInto keeps the volumes in another folder.
+func (l *Ledger) SealInto(folder sealed.Folder) { l.disk.shelf.folder = folder }
+
+// PhotoMemory returns all that the facts of photos have left in memory.
+func (l *Ledger) PhotoMemory() any { return []any{l.mem.photos, l.mem.hiddenShots} }

@@ -14,6 +14,10 @@
 // facts again. With several hubs, a command goes through a replicated Log, and
 // each hub applies it from there.
 //
+// Each hub seals its past into volumes, which never change. Only the rest, and the
+// list of the volumes, is read at a start or sent to a hub that is catching up. A read of
+// a volume that the hub lacks gives ranking.ErrUnreadable, and has it fetched first.
+//
 // A Ledger is safe for concurrent use. It shares what it is given and what it
 // returns, so callers must modify neither.
 package ledger
@@ -61,6 +65,8 @@ type Ledger struct {
 
 	caches
 
+	// sealing is held, before applying, by whoever writes a volume or changes their list.
+	sealing sync.Mutex
 	// applying admits one command at a time. Its holder may read mem without
 	// mu, so readers do not wait for the disk.
 	applying sync.Mutex
@@ -110,7 +116,7 @@ func load(d *disk) (*Ledger, error) {
 }
 
 // Close closes the ledger.
-func (l *Ledger) Close() error { return l.disk.db.Close() }
+func (l *Ledger) Close() error { return l.disk.close() }
 
 // Changed returns a channel that is closed at the next change of any kind. To
 // miss none, take it before reading.

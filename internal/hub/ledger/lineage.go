@@ -12,18 +12,27 @@ type Lineage struct {
 	Digest uint64 `json:"digest"`
 }
 
-// Lineage returns that of the first facts, or of all if there are fewer.
+// Lineage returns that of the first facts, or of all if there are fewer. It is of fewer too
+// if the last of them lies in a volume that the hub lacks.
 func (l *Ledger) Lineage(facts uint64) Lineage {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.mem.lineage(facts)
+	if m := l.view(); facts >= m.sealed.Facts {
+		return m.lineage(facts)
+	}
+	return l.disk.shelf.lineage(facts)
 }
 
 func (m *memory) lineage(facts uint64) Lineage {
-	if facts = min(facts, uint64(len(m.digests))); facts == 0 {
-		return Lineage{}
+	live := min(facts-m.sealed.Facts, uint64(len(m.digests)))
+	if live == 0 {
+		return m.sealed
 	}
-	return Lineage{facts, m.digests[facts-1]}
+	return Lineage{m.sealed.Facts + live, m.digests[live-1]}
+}
+
+// Contradicts reports whether the ledger surely has other commands behind as many facts.
+func (l *Ledger) Contradicts(theirs Lineage) bool {
+	own := l.Lineage(theirs.Facts)
+	return own.Facts == theirs.Facts && own.Digest != theirs.Digest
 }
 
 // followedBy returns the digest after a fact with that nonce.

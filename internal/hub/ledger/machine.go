@@ -9,6 +9,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step"
 )
@@ -70,6 +71,8 @@ type fact struct {
 	Expired string `json:"expired,omitempty"`
 	// Calls is the number of an entry in the journal of calls.
 	Calls uint64 `json:"calls,omitempty"`
+	// Continues means that the entry lacks the cursors, so no index of calls can begin there.
+	Continues bool `json:"continues,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -91,8 +94,11 @@ type effect struct {
 // memory is all of the ledger but its steps and older rankings.
 type memory struct {
 	facts uint64
-	// digests has that of the Lineage after each fact.
+	// sealed is the Lineage of the facts in volumes, and digests has that after each later fact.
+	sealed  Lineage
 	digests []uint64
+	// ends has that of each volume, sealed or not.
+	ends []Point
 	// applied is the index in the replicated log of the last fact's command.
 	applied uint64
 
@@ -111,6 +117,7 @@ type memory struct {
 	state       *step.State
 
 	editions    []*edition
+	rulings     []rules.Ruling          // every edition has a start of these
 	keys        map[string]*ruleCommand // rulings by their idempotency keys
 	expired     map[string]bool         // the keys of those that came too late
 	marks       map[string]Mark
@@ -122,9 +129,10 @@ type memory struct {
 	hiddenShots []photo.Shot
 	photos      photoMemory
 	cluster     clusterMemory
-	callEntries uint64
-	custody     custodyMemory
-	decisions   decisionMemory
+	// callsStart is the last of the callEntries at which an index can begin.
+	callEntries, callsStart uint64
+	custody                 custodyMemory
+	decisions               decisionMemory
 
 	// fleet is the founders, with each of members in turn on top, worked out
 	// when it is first needed.
@@ -224,6 +232,12 @@ func (m *memory) decide(c command) (effect, error) {
 func (m *memory) absorb(e effect) {
 	m.digests = append(m.digests, m.lineage(m.facts).followedBy(e.fact.Nonce))
 	m.facts++
+	m.take(e)
+	m.noteEnd()
+}
+
+// take is the part of absorb that a sealed fact needs too.
+func (m *memory) take(e effect) {
 	m.decisions.absorb(e.fact)
 	switch f := e.fact; {
 	case f.Published != nil:
@@ -233,7 +247,7 @@ func (m *memory) absorb(e effect) {
 			m.latest = e.ranking
 		}
 	case f.Ruled != nil:
-		m.editions = append(m.editions, m.newest().withRuling(f.Ruled.Ruling))
+		m.absorbRuling(f.Ruled.Ruling)
 		if f.Ruled.Key != "" {
 			m.keys[f.Ruled.Key] = f.Ruled
 		}
@@ -262,7 +276,9 @@ func (m *memory) absorb(e effect) {
 	case f.Custody != nil:
 		m.absorbCustody(f.Custody)
 	case f.Calls != 0:
-		m.callEntries = f.Calls
+		if m.callEntries = f.Calls; !f.Continues {
+			m.callsStart = f.Calls
+		}
 	}
 	if f := e.fact; f.Adopted != nil || f.Member != nil || f.Revoked != nil || f.Reborn != nil {
 		m.fleet = sync.OnceValue((*m).listFleet)

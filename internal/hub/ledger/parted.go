@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"crest/internal/base/durable"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
@@ -15,14 +17,30 @@ import (
 )
 
 // Move takes a closed ledger out of its folder, durably. It does nothing if there is none.
+// Its volumes stay there too, since the next ledger will list most of them.
 func Move(from, to string) error {
 	if err := durable.MakeDir(to); err != nil {
+		return err
+	}
+	if err := linkAll(filepath.Join(from, SealedDir), filepath.Join(to, SealedDir)); err != nil {
 		return err
 	}
 	if err := os.Rename(filepath.Join(from, fileName), filepath.Join(to, fileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return errors.Join(durable.Sync(to), durable.Sync(from))
+}
+
+func linkAll(from, to string) error {
+	files, err := os.ReadDir(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err = errors.Join(err, durable.MakeDir(to))
+	for _, file := range files {
+		err = errors.Join(err, vfs.LinkOrCopy(vfs.Default, filepath.Join(from, file.Name()), filepath.Join(to, file.Name())))
+	}
+	return errors.Join(err, durable.Sync(to))
 }
 
 // Regain submits again each decision that a ledger recorded after it parted from this one, and returns how many there are.
@@ -33,7 +51,7 @@ func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	err = parted.eachFact(shared, parted.view().facts, func(_ uint64, f fact) error {
+	err = parted.disk.eachFact(shared, parted.view().facts, func(_ uint64, f fact) error {
 		d, err := p.decisionOf(f)
 		if err == nil && d != nil {
 			decisions++
@@ -63,11 +81,21 @@ type parting struct {
 
 // findFork returns how many facts the ledgers share.
 func (p *parting) findFork() (shared uint64, _ error) {
-	keptFacts := p.kept.view().facts
-	for most := min(p.lost.view().facts, keptFacts); shared < most && p.lost.Lineage(shared+1) == p.kept.Lineage(shared+1); {
-		shared++
+	lost, kept := p.lost.view(), p.kept.view()
+	for i := 0; i < min(len(lost.ends), len(kept.ends)) && lost.ends[i] == kept.ends[i]; i++ {
+		shared = kept.ends[i].Facts
 	}
-	return shared, p.kept.eachFact(0, keptFacts, func(n uint64, f fact) error {
+	for ; shared < min(lost.facts, kept.facts); shared++ {
+		theirs, err := fetch[fact](p.lost.disk, factsBucket, number(shared+1))
+		ours, failure := fetch[fact](p.kept.disk, factsBucket, number(shared+1))
+		if err := errors.Join(err, failure); err != nil {
+			return 0, err
+		}
+		if theirs.Nonce != ours.Nonce {
+			break
+		}
+	}
+	return shared, p.kept.disk.eachLastingFact(p.kept.disk.shelf.list(), kept.facts, func(n uint64, f fact) {
 		switch {
 		case f.Published == nil:
 		case n > shared:
@@ -75,7 +103,6 @@ func (p *parting) findFork() (shared uint64, _ error) {
 		default:
 			p.share(f.Published)
 		}
-		return nil
 	})
 }
 
@@ -90,9 +117,9 @@ func (p *parting) share(step *publishedFact) {
 }
 
 // eachFact reads from the disk, since memory drops a step's events and changes.
-func (l *Ledger) eachFact(after, through uint64, visit func(n uint64, f fact) error) error {
+func (d *disk) eachFact(after, through uint64, visit func(n uint64, f fact) error) error {
 	for n := after + 1; n <= through; n++ {
-		f, err := fetch[fact](l.disk, factsBucket, number(n))
+		f, err := fetch[fact](d, factsBucket, number(n))
 		if err == nil {
 			err = visit(n, *f)
 		}
@@ -101,6 +128,20 @@ func (l *Ledger) eachFact(after, through uint64, visit func(n uint64, f fact) er
 		}
 	}
 	return nil
+}
+
+// eachLastingFact visits the facts that outlast some volumes, and then all up to a number. It needs none of those volumes' files.
+func (d *disk) eachLastingFact(volumes []Volume, through uint64, visit func(n uint64, f fact)) error {
+	for i := range volumes {
+		kept, err := fetch[[]keptFact[fact]](d, keptBucket, number(uint64(i+1)))
+		if err != nil {
+			return err
+		}
+		for _, k := range *kept {
+			visit(k.N, k.Fact)
+		}
+	}
+	return d.eachFact(endOf(volumes).Facts, through, func(n uint64, f fact) error { visit(n, f); return nil })
 }
 
 func numberOf(event string) catalog.ID {

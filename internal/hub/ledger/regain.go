@@ -89,7 +89,10 @@ func (d *decisionMemory) absorb(f fact) {
 	if !f.Decided {
 		return
 	}
-	if d.count++; d.settled == nil {
+	if d.count++; !f.outlastsItsVolume() { // A decision on a call does no harm if it is taken again.
+		return
+	}
+	if d.settled == nil {
 		d.settled = map[uint64]uint64{}
 	}
 	if d.settled[f.decisionID()] = 0; f.Ruled != nil {

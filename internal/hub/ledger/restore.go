@@ -17,9 +17,9 @@ func (d *disk) restore(m *memory) error {
 		return err
 	}
 	if !readable(string(stored)) {
-		return fmt.Errorf("the ledger %s has format %q, and this crest reads %q; use the version that wrote it", d.db.Path(), stored, format)
+		return fmt.Errorf("the ledger %s has format %q, and this crest reads %q; use the version that wrote it", d.path, stored, format)
 	}
-	if err := d.db.View(checkNames); err != nil {
+	if err := d.view(checkNames); err != nil {
 		return d.damaged("names", err)
 	}
 	first, err := fetch[rules.Rules](d, metaBucket, rulesKey)
@@ -32,7 +32,11 @@ func (d *disk) restore(m *memory) error {
 		keys:     map[string]*ruleCommand{}, expired: map[string]bool{}, marks: map[string]Mark{},
 		hidden: map[string]bool{}, fleet: func() []Member { return nil },
 	}
-	if err := d.replay(m); err != nil {
+	photos, err := d.replaySealed(m)
+	if err != nil {
+		return err
+	}
+	if err := d.replay(m, photos); err != nil {
 		return d.damaged(factsBucket, err)
 	}
 	if packed, err := d.get(appliedBucket, nowKey); err != nil {
@@ -67,9 +71,9 @@ func (d *disk) restore(m *memory) error {
 func checkNames(tx *bolt.Tx) error {
 	return tx.ForEach(func(name []byte, b *bolt.Bucket) error {
 		switch string(name) {
-		case metaBucket, factsBucket, stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket:
+		case metaBucket, factsBucket, stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket, keptBucket:
 			return nil
-		case stateBucket, marksBucket, appliedBucket:
+		case stateBucket, marksBucket, appliedBucket, volumesBucket, photosBucket:
 			if b != nil && b.Get([]byte(nowKey)) != nil {
 				return nil
 			}
@@ -78,8 +82,35 @@ func checkNames(tx *bolt.Tx) error {
 	})
 }
 
-func (d *disk) replay(m *memory) error {
-	return d.db.View(func(tx *bolt.Tx) error {
+// replaySealed brings memory to the end of the volumes, but for the photos, which it returns.
+func (d *disk) replaySealed(m *memory) (*savedPhotos, error) {
+	if packed, err := d.get(volumesBucket, nowKey); packed == nil {
+		return &savedPhotos{}, err
+	}
+	volumes, err := fetch[[]Volume](d, volumesBucket, nowKey)
+	if err != nil {
+		return nil, err
+	}
+	d.shelf.set(*volumes)
+	err = d.eachLastingFact(*volumes, 0, func(n uint64, f fact) {
+		m.facts = n
+		m.take(effect{fact: f})
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, v := range *volumes {
+		m.ends = append(m.ends, v.End)
+	}
+	end := endOf(*volumes)
+	m.facts, m.sealed, m.decisions.count = end.Facts, Lineage{end.Facts, end.Digest}, end.Decisions
+	m.callEntries, m.callsStart = end.Entries, end.Calls+1
+	return fetch[savedPhotos](d, photosBucket, nowKey)
+}
+
+// replay absorbs the live facts.
+func (d *disk) replay(m *memory, photos *savedPhotos) error {
+	err := d.view(func(tx *bolt.Tx) error {
 		facts := tx.Bucket([]byte(factsBucket))
 		if facts == nil {
 			return nil
@@ -92,8 +123,17 @@ func (d *disk) replay(m *memory) error {
 			if err := unpack(packed, &e.fact); err != nil {
 				return err
 			}
-			m.absorb(e)
+			if m.facts < photos.After {
+				e.fact.Photos = nil
+			}
+			if m.absorb(e); m.facts == photos.After {
+				m.restorePhotos(photos)
+			}
 			return nil
 		})
 	})
+	if err == nil && m.facts < photos.After {
+		return fmt.Errorf("fact %d is gone", m.facts+1)
+	}
+	return err
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,32 +12,62 @@ import (
 // tombstone stands in a backup for a value that was damaged.
 const tombstone = `"lost"`
 
-var errTombstone = fmt.Errorf("it was damaged before the backup that this ledger is from, so %w", ranking.ErrUnreadable)
+var packedTombstone = compressor.EncodeAll([]byte(tombstone), nil)
 
 func isTombstone(packed []byte) bool {
 	const longest = 64
-	if len(packed) > longest {
+	if len(packed) == 0 || len(packed) > longest {
 		return false
 	}
 	data, err := decompressor.DecodeAll(packed, nil)
 	return err == nil && bytes.Equal(data, []byte(tombstone))
 }
 
-// Backup is Copy, but at a lone hub, which cannot mend them, it leaves out damaged parts of past steps.
+// Backup is Copy, but it leaves out what is damaged in volumes that no other hub has, and at a lone hub in past steps.
+// A hub gives none while it is fetching volumes.
 func (l *Ledger) Backup() (*Copy, error) {
+	l.sealing.Lock()
+	defer l.sealing.Unlock()
 	c, err := l.Copy()
-	if err == nil && l.disk.others == nil {
+	if err != nil {
+		return nil, err
+	}
+	if l.disk.others == nil {
 		c.salvageBefore = c.latestStep
 	}
-	return c, err
+	c.header.Volumes = slices.Clone(c.header.Volumes)
+	for _, i := range l.disk.shelf.lacks() {
+		if err := l.disk.shelf.lack(i); errors.Is(err, ranking.ErrFetching) {
+			return nil, err
+		}
+		if c.header.Volumes[i], err = l.salvage(i); err != nil {
+			return nil, fmt.Errorf("saving what is left of a damaged file: %w", err)
+		}
+	}
+	return c, nil
+}
+
+// salvage writes a volume again, with a tombstone for each value that cannot be read.
+func (l *Ledger) salvage(i int) (Volume, error) {
+	m, s := l.view(), l.disk.shelf
+	var digests []uint64
+	if listed, err := s.contentsOf(s.list()[i]); err == nil {
+		digests = listed.Digests
+	}
+	return writeVolume(s.folder, &m, i, digests, func(bucket string, n uint64) ([]byte, error) {
+		value, err := s.get(bucket, n)
+		if errors.Is(err, ranking.ErrUnreadable) {
+			return packedTombstone, nil
+		}
+		return value, err
+	})
 }
 
 // soundOrLost returns a value that a copy can hold, and whether it is a tombstone for new damage.
-func (c *Copy) soundOrLost(r copyRecord) (value []byte, lost bool, err error) {
-	value, err = c.disk.sound(r.Bucket, r.Key, r.Value)
-	ofAStep := slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}, r.Bucket)
-	if errors.Is(err, ranking.ErrUnreadable) && ofAStep && binary.BigEndian.Uint64([]byte(r.Key)) < c.salvageBefore {
-		return compressor.EncodeAll([]byte(tombstone), nil), true, nil
+func (c *Copy) soundOrLost(bucket string, n uint64) (value []byte, lost bool, err error) {
+	value, err = c.disk.getSound(bucket, number(n))
+	if errors.Is(err, ranking.ErrUnreadable) && isOfAStep(bucket) && n < c.salvageBefore {
+		return packedTombstone, true, nil
 	}
 	return value, false, err
 }

@@ -21,8 +21,8 @@ import (
 
 // The two protocols, as TLS negotiates them.
 const (
-	raftProtocol = "crest-raft/2"
-	callProtocol = "crest-calls/2"
+	raftProtocol = "crest-raft/3"
+	callProtocol = "crest-calls/3"
 )
 
 const (
@@ -149,6 +149,9 @@ func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byt
 // Method is a call between hubs, named by its path, with JSON both ways.
 type Method[Request, Reply any] string
 
+// Raw is a reply that travels as it is.
+type Raw []byte
+
 // Serve has this hub answer the method.
 func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, error)) {
 	n.mux.HandleFunc(string(m), func(w http.ResponseWriter, r *http.Request) {
@@ -162,7 +165,11 @@ func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, e
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		_ = json.NewEncoder(w).Encode(reply) // a peer that has gone cannot be told
+		if raw, ok := any(reply).(Raw); ok {
+			_, _ = w.Write(raw) // a peer that has gone cannot be told
+		} else {
+			_ = json.NewEncoder(w).Encode(reply)
+		}
 	})
 }
 
@@ -181,6 +188,9 @@ func (m Method[Request, Reply]) Await(ctx context.Context, n *Network, id string
 	}
 	if err != nil {
 		return reply, err
+	}
+	if raw, ok := any(Raw(body)).(Reply); ok {
+		return raw, nil
 	}
 	err = json.Unmarshal(body, &reply)
 	return reply, err

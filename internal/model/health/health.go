@@ -18,17 +18,18 @@ type Kind string
 
 // The kinds.
 const (
-	DiskHung      Kind = "disk-hung"
-	DiskFailing   Kind = "disk-failing"
-	DiskFull      Kind = "disk-full"
-	CallsStuck    Kind = "calls-stuck"
-	CallsWaiting  Kind = "calls-waiting"
-	PhotosRefused Kind = "photos-refused"
-	DiskLow       Kind = "disk-low"
-	ReportsHeld   Kind = "reports-held"
-	MirrorDown    Kind = "mirror-down"
-	Unwitnessed   Kind = "unwitnessed"
-	DecisionLost  Kind = "decision-lost"
+	DiskHung       Kind = "disk-hung"
+	DiskFailing    Kind = "disk-failing"
+	DiskFull       Kind = "disk-full"
+	CallsStuck     Kind = "calls-stuck"
+	CallsWaiting   Kind = "calls-waiting"
+	PhotosRefused  Kind = "photos-refused"
+	DiskLow        Kind = "disk-low"
+	ReportsHeld    Kind = "reports-held"
+	MirrorDown     Kind = "mirror-down"
+	Unwitnessed    Kind = "unwitnessed"
+	HistoryLacking Kind = "history-lacking"
+	DecisionLost   Kind = "decision-lost"
 )
 
 // Grave reports whether pleas for help may be refused, or calls may not reach a commander.

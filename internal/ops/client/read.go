@@ -5,13 +5,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"math"
 	"time"
 
-	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 )
 
@@ -56,36 +52,6 @@ type Status struct {
 // Status returns how the hub stands.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return call[Status](ctx, c, get("/v1/status"))
-}
-
-// Backup writes a copy of the hub's ledger, and returns its size. It fails unless the copy is whole and sound.
-func (c *Client) Backup(ctx context.Context, to io.Writer) (Copied, error) {
-	copied, err := c.copyLedger(ctx, to)
-	if err == nil {
-		return copied, nil
-	}
-	// A hub can only break off a reply that it has begun.
-	if status, _ := c.Status(ctx); status != nil && status.Damage != "" {
-		err = errors.New(status.Damage)
-	}
-	return Copied{}, fmt.Errorf("no backup was made from %s: %w", c.url, err)
-}
-
-// Copied is a backup's size, and how many values it lacks because they were damaged.
-type Copied struct {
-	Size int64
-	Lost int
-}
-
-func (c *Client) copyLedger(ctx context.Context, to io.Writer) (Copied, error) {
-	body, err := c.open(ctx, get("/v1/backup"))
-	if err != nil {
-		return Copied{}, err
-	}
-	defer body.Close()
-	unread := &io.LimitedReader{R: io.TeeReader(body, to), N: math.MaxInt64}
-	lost, err := ledger.CountLost(unread)
-	return Copied{math.MaxInt64 - unread.N, lost}, err
 }
 
 // Photo returns the preview at a ranking's photo URL.

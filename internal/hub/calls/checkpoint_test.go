@@ -1,0 +1,113 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/link"
+	"crest/internal/model/call"
+	"crest/internal/model/config"
+	"crest/internal/model/ranking"
+)
+
+// newcomer is the journal of a hub that lacks the first entries, for as long as lack is set.
+type newcomer struct {
+	*ledger.Ledger
+	lack atomic.Pointer[error]
+}
+
+const lackedEntries = 20
+
+func (j *newcomer) CallEntry(n uint64) (*call.Entry, error) {
+	if lack := j.lack.Load(); lack != nil && n <= lackedEntries {
+		return nil, *lack
+	}
+	return j.Ledger.CallEntry(n)
+}
+
+// withHistory returns a hub with 20 calls, and one more after the cursors, and another hub that has only the last.
+func withHistory(t *testing.T, lack error, prepare func(old, fresh *Register)) (old, fresh *desk, _ *newcomer) {
+	old = openDesk(t, t.TempDir(), t.TempDir())
+	t.Cleanup(old.stop)
+	for i := range int64(lackedEntries + 1) {
+		if i == lackedEntries {
+			check(old.book.AddCalls(&call.Entry{Cursors: map[string]call.Cursor{"p1": {}}}))
+		}
+		old.deliver(old.from(fmt.Sprint("house-", i), i*500))
+	}
+	old.rows()
+	journal := &newcomer{Ledger: old.book}
+	journal.lack.Store(&lack)
+	fresh = &desk{Register: check(Open(t.TempDir(), journal))}
+	prepare(old.Register, fresh.Register)
+	followed := make(chan error)
+	go func() { followed <- fresh.Follow(t.Context()) }()
+	t.Cleanup(func() { must(errors.Join(<-followed, fresh.Close())) })
+	return old, fresh, journal
+}
+
+func (d *desk) awaitHistory(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for must(d.CatchUp(ctx, time.Minute)); d.shown() != d.Register; time.Sleep(5 * time.Millisecond) {
+		must(ctx.Err())
+	}
+}
+
+func TestANewHubTakesTheRowsOfAnotherWithoutTheirEntries(t *testing.T) {
+	old, fresh, _ := withHistory(t, ranking.ErrFetching, func(old, fresh *Register) {
+		dir, subnet := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+		var hubs []config.Peer
+		for _, id := range []string{"1", "2"} {
+			hubs = append(hubs, config.Peer{ID: "h" + id, Address: subnet + id + ":9450", PublicKey: check(link.NewKey(dir + "/h" + id))})
+		}
+		for i, r := range []*Register{old, fresh} {
+			network := check(peers.Listen(&config.Hub{ID: hubs[i].ID, Peer: hubs[i].Address, Key: dir + "/" + hubs[i].ID, Hubs: hubs}))
+			t.Cleanup(func() { network.Close() })
+			r.Share(network)
+		}
+	})
+	fresh.awaitHistory(t)
+	old.deliver(old.from("house-0", 0))
+	if counts, _ := fresh.Counts(); counts.Partial || !reflect.DeepEqual(old.rows(), fresh.rows()) {
+		t.Errorf("it shows %s, with %+v", fresh.board(), counts)
+	}
+}
+
+func TestADamagedCheckpointIsPassedOver(t *testing.T) {
+	old, fresh, journal := withHistory(t, ranking.ErrFetching, func(old, fresh *Register) {
+		must(os.CopyFS(fresh.givenPath(), os.DirFS(check(old.Checkpoint()).Dir)))
+		table := check(filepath.Glob(fresh.givenPath() + "/*.sst"))[0]
+		data := check(os.ReadFile(table))
+		data[len(data)/2] ^= 1
+		must(os.WriteFile(table, data, 0o600))
+	})
+	if board := fresh.board(); board != "21 ope 1/1" {
+		t.Error("meanwhile it shows", board)
+	}
+	if _, err := fresh.Checkpoint(); !errors.Is(err, ErrBehind) {
+		t.Errorf("a checkpoint of part of the calls gives %v", err)
+	}
+	journal.lack.Store(nil)
+	if fresh.awaitHistory(t); !reflect.DeepEqual(old.rows(), fresh.rows()) {
+		t.Error("then it shows", fresh.board())
+	}
+}
+
+func TestAJournalWithEntriesThatAreLostForGoodStaysPartial(t *testing.T) {
+	_, fresh, _ := withHistory(t, ranking.ErrGivenUp, func(_, _ *Register) {})
+	fresh.awaitHistory(t)
+	if counts, _ := fresh.Counts(); !counts.Partial || fresh.board() != "21 ope 1/1" {
+		t.Errorf("it shows %s, with %+v", fresh.board(), counts)
+	}
+}

@@ -1,0 +1,72 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/sealed"
+)
+
+const (
+	// volumeEnding gives the zero Volume if the hub lacks it.
+	volumeEnding peers.Method[ledger.Point, ledger.Volume] = "/volume"
+	volumePart   peers.Method[sealed.Part, peers.Raw]      = "/volume-part"
+)
+
+// borrower fetches volumes from the other hubs, one at a time.
+type borrower struct {
+	network *peers.Network
+	// hubs has those that failed last at its end.
+	hubs    []string
+	sources map[string]*sealed.Source
+}
+
+func (n *Node) shareVolumes() {
+	folder := n.Ledger.Sealed()
+	volumeEnding.Serve(n.Network, func(end ledger.Point) (v ledger.Volume, _ error) {
+		if own, err := n.Ledger.Lend(end); err == nil {
+			v = own
+		}
+		return v, nil
+	})
+	volumePart.Serve(n.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(folder.FS, folder.Path(p.File)) })
+	b := &borrower{n.Network, slices.Clone(n.Network.Others), map[string]*sealed.Source{}}
+	n.Ledger.BorrowFrom(b.borrow)
+}
+
+func (b *borrower) borrow(ctx context.Context, wanted ledger.Volume, into sealed.Folder) (_ ledger.Volume, failures error) {
+	offered := false
+	for range len(b.hubs) {
+		got, err := b.borrowFrom(ctx, b.hubs[0], wanted, into)
+		if err == nil {
+			return got, nil
+		}
+		b.hubs, failures = append(b.hubs[1:], b.hubs[0]), errors.Join(failures, err)
+		offered = offered || got.Size > 0
+	}
+	if offered {
+		return wanted, errors.New("it did not arrive")
+	}
+	return wanted, failures
+}
+
+func (b *borrower) borrowFrom(ctx context.Context, hub string, wanted ledger.Volume, into sealed.Folder) (ledger.Volume, error) {
+	asking, cancel := context.WithTimeout(ctx, commitPatience)
+	defer cancel()
+	theirs, err := volumeEnding.Await(asking, b.network, hub, wanted.End)
+	if err != nil {
+		return theirs, err
+	}
+	if theirs.Size == 0 {
+		return theirs, ledger.ErrNobodyHasIt
+	}
+	if b.sources[hub] == nil {
+		b.sources[hub] = sealed.NewSource(func(ctx context.Context, p sealed.Part) ([]byte, error) {
+			return volumePart.Await(ctx, b.network, hub, p)
+		})
+	}
+	return theirs, into.Pull(ctx, theirs.File, b.sources[hub])
+}

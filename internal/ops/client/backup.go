@@ -1,0 +1,50 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+
+	"crest/internal/hub/backup"
+	"crest/internal/hub/ledger"
+)
+
+// Copied sums up a backup, and counts the bytes of it that came from the hub.
+type Copied struct {
+	ledger.Summary
+	Fetched int64
+}
+
+// Backup writes a backup of the hub's ledger, and fails unless that is whole and sound.
+// It fetches nothing that an earlier one has, which may be nil.
+func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archive) (Copied, error) {
+	copied, err := c.patient().copyLedger(ctx, to, earlier)
+	if err == nil {
+		return copied, nil
+	}
+	// A hub can only break off a reply that it has begun.
+	if status, _ := c.Status(ctx); status != nil && status.Damage != "" {
+		err = errors.New(status.Damage)
+	}
+	return Copied{}, fmt.Errorf("no backup was made from %s: %w", c.url, err)
+}
+
+func (c *Client) copyLedger(ctx context.Context, to io.Writer, earlier *backup.Archive) (Copied, error) {
+	ask := get("/v1/backup")
+	if earlier != nil {
+		ask.method = http.MethodPost
+		ask.body, _ = json.Marshal(map[string]any{"has": earlier.Sound()}) // hashes always encode
+	}
+	body, err := c.open(ctx, ask)
+	if err != nil {
+		return Copied{}, err
+	}
+	defer body.Close()
+	unread := &io.LimitedReader{R: body, N: math.MaxInt64}
+	found, err := backup.Complete(to, unread, earlier)
+	return Copied{found, math.MaxInt64 - unread.N}, err
+}
