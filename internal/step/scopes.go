@@ -83,7 +83,7 @@ func ArchiveOf(around func(epoch int64) (Around, error)) *Archive {
 		switch {
 		case near.From != nil:
 			return near.From.Scopes, nil
-		case errors.Is(err, ranking.ErrUnreadable):
+		case errors.Is(err, ranking.ErrUnreadable) && !errors.Is(err, ranking.ErrFetching):
 			return nil, nil
 		}
 		return nil, err

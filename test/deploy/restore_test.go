@@ -2,12 +2,15 @@ package deploy
 
 import (
 	"bytes"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
+
+	"crest/internal/hub/backup"
 )
 
 // replaceHubOutOfReach starts a hub from its file alone, after its first token was revoked.
@@ -57,7 +60,8 @@ func (r *rig) restoreInstalled() {
 		}
 		return err
 	}))
-	if waiting := must(filepath.Glob(filepath.Join(home, "*/restored-backup"))); len(waiting) != 1 || !bytes.Equal(must(os.ReadFile(waiting[0])), must(os.ReadFile(d.path("backup")))) {
+	archive := must(backup.Open(bytes.NewReader(must(os.ReadFile(d.path("backup"))))))
+	if waiting := must(filepath.Glob(filepath.Join(home, "*/restored-backup"))); len(waiting) != 1 || !bytes.Equal(must(os.ReadFile(waiting[0])), must(io.ReadAll(archive.Copy()))) {
 		d.Errorf("the hub is left with %q", waiting)
 	}
 }

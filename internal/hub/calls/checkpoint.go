@@ -16,7 +16,7 @@ import (
 // checkpoint of another hub's, or of the one in a backup, and derives only what came after that.
 
 const (
-	// GivenDir, in a hub's folder, is where a checkpoint waits to become its index.
+	// GivenDir is where in a hub's folder a checkpoint waits to become its index.
 	GivenDir = indexName + ".given"
 	// checkpointsSuffix names the folder of those that are being copied from this hub.
 	checkpointsSuffix = ".checkpoints"

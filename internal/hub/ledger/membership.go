@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -91,6 +92,11 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 		}
 		return s.closingsOf(b)
 	})
+	if len(s.ledger.disk.shelf.lacks()) > 0 { // Members would remember a failure that is about to pass.
+		if _, err := m.closings(); errors.Is(err, ranking.ErrFetching) {
+			return nil, err
+		}
+	}
 	if first, ok, _ := s.members.PeekOrAdd(index, m); ok {
 		return first, nil
 	}
