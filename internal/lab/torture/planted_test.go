@@ -78,7 +78,7 @@ var plants = []plant{
 		faults: []string{"rollback"}, breaks: history.Lost,
 	},
 	{
-		name: "a clone passes", file: "rounds/peer.go",
+		name: "a clone passes", file: "rounds/branch.go",
 		edits:  [][2]string{{"i < len(p.instances)-1", "i > len(p.instances)"}},
 		faults: []string{history.CloneFault}, breaks: history.Lost,
 	},
