@@ -141,9 +141,6 @@ func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case done && errors.Is(j.attempt.err, ranking.ErrFetching):
-		j.abandon()
-		return nil, ranking.ErrFetching
 	case done && j.attempt.err != nil:
 		c.fail(j, j.attempt.err)
 	case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for

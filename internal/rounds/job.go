@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -67,7 +68,11 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 			}
 		}
 		a := j.attempt
-		if a.advance(); len(a.dropped) == 0 {
+		if a.advance(); errors.Is(a.err, ranking.ErrFetching) { // That is no fault of the step.
+			j.abandon()
+			return false, a.err
+		}
+		if len(a.dropped) == 0 {
 			return a.done, nil
 		}
 		if a.pastEnd() {

@@ -2,11 +2,9 @@ package rounds
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
-	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/tally"
@@ -81,9 +79,6 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	done, err := c.drive(j, peers, func([]*peer) bool { return true })
 	if err != nil {
 		return nil, err
-	}
-	if done && errors.Is(j.attempt.err, ranking.ErrFetching) { // Another hub can make the step.
-		return nil, j.attempt.err
 	}
 	// An epoch is set aside only once it has ended, or the hub would run through those to come.
 	if done && j.attempt.err != nil && (!j.countsOnly || c.reached(c.cutOf(j))) {
