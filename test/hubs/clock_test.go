@@ -14,7 +14,7 @@ import (
 )
 
 // buildSettable builds a crest whose wall clock a test can set.
-func buildSettable(t *testing.T) string {
+func buildSettable(t testing.TB) string {
 	program := clustertest.Build(t)
 	if err := wallclock.Build(t.Context(), "crest/cmd/crest", program); err != nil {
 		t.Fatal(err)

@@ -15,7 +15,7 @@ func (r *rig) onTCP() (relays [2][3]*relay) {
 	for i, node := range r.nodes.Cloudlets {
 		var addresses []string
 		for hub, settings := range r.layout.Hubs {
-			relays[i][hub] = newRelay(r.T, settings.Link)
+			relays[i][hub] = newRelay(r.TB, settings.Link)
 			addresses = append(addresses, relays[i][hub].address)
 		}
 		node.Kill()

@@ -4,6 +4,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // relay carries one hub's connections to another. While it is cut it swallows
@@ -11,9 +14,13 @@ import (
 type relay struct {
 	address string
 	cut     atomic.Bool
+	// rates, if set, limit the way there and the way back.
+	rates atomic.Pointer[[2]*rate.Limiter]
 }
 
-func newRelay(t *testing.T, to string) *relay {
+const relayBytes = 32 << 10
+
+func newRelay(t testing.TB, to string) *relay {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -31,15 +38,15 @@ func newRelay(t *testing.T, to string) *relay {
 				near.Close()
 				continue
 			}
-			go r.pass(near, far)
-			go r.pass(far, near)
+			go r.pass(near, far, 0)
+			go r.pass(far, near, 1)
 		}
 	}()
 	return r
 }
 
 // pass ends a connection that has lost bytes once the cut has healed.
-func (r *relay) pass(from, to net.Conn) {
+func (r *relay) pass(from, to net.Conn, way int) {
 	defer from.Close()
 	defer to.Close()
 	buf, lost := make([]byte, 32<<10), false
@@ -51,6 +58,9 @@ func (r *relay) pass(from, to net.Conn) {
 		}
 		if err != nil || lost {
 			return
+		}
+		if rates := r.rates.Load(); rates != nil {
+			time.Sleep(rates[way].ReserveN(time.Now(), n).Delay())
 		}
 		if _, err := to.Write(buf[:n]); err != nil {
 			return

@@ -1,6 +1,7 @@
 package hubs
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"crest/internal/base/sleep"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
@@ -27,7 +30,7 @@ import (
 // rig is a running cluster of two cloudlets, with 1 s epochs. It reads every hub
 // all the time, and fails the test if one epoch and revision ever has two contents.
 type rig struct {
-	*testing.T
+	testing.TB
 	program string
 	layout  *cluster.Cluster
 	nodes   *cluster.Supervisor
@@ -39,8 +42,8 @@ type rig struct {
 	seen map[[2]int64]string // by epoch and revision
 }
 
-func start(t *testing.T, program string, hubs int, flags ...string) *rig {
-	r := &rig{T: t, program: program, relays: map[[2]int]*relay{}, seen: map[[2]int64]string{}}
+func start(t testing.TB, program string, hubs int, flags ...string) *rig {
+	r := &rig{TB: t, program: program, relays: map[[2]int]*relay{}, seen: map[[2]int64]string{}}
 	dir := t.TempDir()
 	fleet := filepath.Join(dir, "fleet.json")
 	r.must(os.WriteFile(fleet, []byte(`{"producers": [
@@ -84,7 +87,7 @@ func (r *rig) interpose(from int, path string) {
 	data, err := os.ReadFile(path)
 	r.must(errors.Join(err, json.Unmarshal(data, &settings)))
 	for to, hub := range settings.Hubs {
-		r.relays[[2]int{from, to}] = newRelay(r.T, hub.Address)
+		r.relays[[2]int{from, to}] = newRelay(r.TB, hub.Address)
 		settings.Hubs[to].Address = r.relays[[2]int{from, to}].address
 	}
 	data, err = json.Marshal(settings)
@@ -95,6 +98,19 @@ func (r *rig) isolate(hub int, cut bool) {
 	for ends, relay := range r.relays {
 		if ends[0] == hub || ends[1] == hub {
 			relay.cut.Store(cut)
+		}
+	}
+}
+
+// limitLine has all that a hub sends to the others share a rate, and all that it gets too. Zero lifts the limit.
+func (r *rig) limitLine(hub int, bytesASecond rate.Limit) {
+	bytesASecond = cmp.Or(bytesASecond, rate.Inf)
+	out, in := rate.NewLimiter(bytesASecond, relayBytes), rate.NewLimiter(bytesASecond, relayBytes)
+	for ends, relay := range r.relays {
+		if ends[0] == hub {
+			relay.rates.Store(&[2]*rate.Limiter{out, in})
+		} else if ends[1] == hub {
+			relay.rates.Store(&[2]*rate.Limiter{in, out})
 		}
 	}
 }
