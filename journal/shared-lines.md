@@ -16,7 +16,7 @@ A run fails if a connection is lost, or with over 3 times the time or 4.5 times 
 | Controller | Declared: time | Bytes | Failed | Undeclared: time | Bytes | Failed |
 |---|---|---|---|---|---|---|
 | None: the declared rate, and each link wary by itself | 1.51, 1.83 | 2.46, 3.38 | 3 | 2.04, 2.43 | 4.85, 11.8 | 6 |
-| Halve when most links are in trouble, and add slowly (AIMDHASH) | 2.27, 3.23 | 1.61, 1.73 | 3 | 2.06, 2.70 | 2.54, 3.71 | 0 |
+| Halve when most links are in trouble, and add slowly (4e6dd4a3) | 2.27, 3.23 | 1.61, 1.73 | 3 | 2.06, 2.70 | 2.54, 3.71 | 0 |
 | **Measure the rate while the queue grows** | 1.43, 1.62 | 1.54, 1.69 | 0 | 1.66, 2.42 | 2.26, 3.70 | 0 |
 
 A second set of 36 runs of the last gave 1.40, 1.54, 1.66 and 2.30. Halving suits a flow that lasts. Here a burst is over in a few round trips, so it has halved too little by then, and has no time to grow back.

@@ -26,9 +26,10 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 	return keyed, shutOut
 }
 
-func roundsFleet(members []ledger.Member) (fleet []rounds.Member) {
-	for _, m := range members {
-		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Serves: m.Serves, LastServed: m.LastServed})
+func (r *ranker) roundsFleet() (fleet []rounds.Member) {
+	for _, m := range r.fleet {
+		pace := func() rounds.Pace { return rounds.Pace(r.links.listener.Pace(m.ID)) }
+		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Serves: m.Serves, LastServed: m.LastServed, Pace: pace})
 	}
 	return fleet
 }
@@ -38,7 +39,7 @@ func roundsFleet(members []ledger.Member) (fleet []rounds.Member) {
 func (r *ranker) followFleet() (changed bool) {
 	fleet, latest := r.ledger.Fleet(), r.ledger.Latest()
 	if changed, r.fleet = !reflect.DeepEqual(fleet, r.fleet), fleet; changed {
-		r.coordinator.SetFleet(roundsFleet(fleet))
+		r.coordinator.SetFleet(r.roundsFleet())
 		for _, m := range fleet {
 			r.links.tellRetired(m)
 		}

@@ -110,7 +110,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
-		Fleet: roundsFleet(r.fleet), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed,
+		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed,
 	}, r.clock.now())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()

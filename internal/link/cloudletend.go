@@ -195,6 +195,15 @@ func (e *cloudletEnd) photosFrom(c *Conn, now time.Time) time.Time {
 	return now.Add(before + after - begun)
 }
 
+// probeGap finds a healed link within seconds, where that takes no more than a fiftieth of the budget and there is no daily cap.
+func (e *cloudletEnd) probeGap() time.Duration {
+	const quickest, probeCost = 4 * time.Second, 80
+	if e.dialer.uplink.DailyBytes > 0 {
+		return 0
+	}
+	return max(quickest, e.dialer.epoch*50*probeCost/time.Duration(e.dialer.uplink.BudgetBytes))
+}
+
 func (e *cloudletEnd) extra(*Conn) int { return 0 }
 
 func (e *cloudletEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {

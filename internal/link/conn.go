@@ -87,6 +87,8 @@ type end interface {
 	// frame returns the datagram for a sealed packet, which is at most extra bytes longer than one of kindSealed.
 	frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram
 	extra(c *Conn) int
+	// probeGap is the longest wait between probes of a silent peer over a line that is not crowded, or zero for a keep-alive's.
+	probeGap() time.Duration
 	// photosFrom returns the end of a pause in photos, or else a time that has passed.
 	photosFrom(c *Conn, now time.Time) time.Time
 	// tick does timed work. It returns when to call it next, and when to give up on the peer, if ever.
@@ -111,7 +113,7 @@ func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, round
 func (c *Conn) lane(id laneID) *lane.Lane {
 	if c.lanes[id] == nil {
 		o := lane.Options{
-			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(),
+			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(), QuietProbeGap: c.end.probeGap(),
 			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)) / max(c.uplink.Terminal.Cloudlets, 1), Line: c.flow,
 		}
 		if id == dispatchLane {

@@ -111,6 +111,8 @@ func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) dat
 
 func (e *hubEnd) photosFrom(*Conn, time.Time) time.Time { return time.Time{} }
 
+func (e *hubEnd) probeGap() time.Duration { return 0 }
+
 func (e *hubEnd) extra(*Conn) int { return len(e.welcome) }
 
 func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {

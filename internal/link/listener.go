@@ -202,6 +202,14 @@ func (l *Listener) Usage(id string) Usage {
 	return Usage{}
 }
 
+// Pace returns what a cloudlet's link has measured of its delays, or zero if it is not enrolled.
+func (l *Listener) Pace(id string) share.Pace {
+	if m := l.fleet.named(id); m != nil {
+		return m.flow.Pace(time.Now())
+	}
+	return share.Pace{}
+}
+
 func (l *Listener) receive(d datagram, from route) {
 	if l.ctx.Err() != nil {
 		return

@@ -181,3 +181,24 @@ func TestASwampedTerminalDelaysNoOtherCloudlet(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatIsSeldomUpIsFoundWithinSeconds(t *testing.T) {
+	for _, down := range []time.Duration{100 * time.Second, 570 * time.Second} {
+		simulateAs(t, down.String(), daily, func(t *testing.T, r *rig) {
+			s := r.add(64, 0, satellite(64, 0))
+			r.startHub()
+			up, atHub := s.connect(time.Minute)
+			for range 5 {
+				s.set(shape{cut: true})
+				_ = up.Send([]byte("waiting"))
+				time.Sleep(down)
+				if s.set(satellite(64, 0)); up.Err() != nil {
+					up, atHub = s.connect(6 * time.Second)
+				} else {
+					r.expect(atHub, []byte("waiting"), 6*time.Second)
+				}
+				time.Sleep(25 * time.Second)
+			}
+		})
+	}
+}

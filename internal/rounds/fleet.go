@@ -18,6 +18,8 @@ type Member struct {
 	Serves func(epoch int64) bool
 	// LastServed, if set, returns the highest such epoch up to the given one, or 0.
 	LastServed func(epoch int64) int64
+	// Pace, if set, returns what its link has measured.
+	Pace func() Pace
 }
 
 func (m Member) serves(epoch int64) bool { return m.Serves == nil || m.Serves(epoch) }

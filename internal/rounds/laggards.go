@@ -53,7 +53,11 @@ func (a *attempt) foresee(p *peer, q *question) {
 	if !q.lags(c.now) && early && a.job.prepares && c.reached(c.cutOf(a.job)) {
 		q.lagsAt = c.now
 	}
-	if !c.reached(q.lagsAt.Add(-p.crossing(q.replyBytes))) {
+	begun := func() bool { return c.reached(q.lagsAt.Add(-p.crossing(q.replyBytes))) }
+	if begun() && !q.lags(c.now) {
+		c.putOff(p, q)
+	}
+	if !begun() {
 		return
 	}
 	// A link acknowledges a question at once. Counting may take a while, but drawing a sample does not.
@@ -75,6 +79,9 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 	c, quiet := a.c, 250*time.Millisecond
 	if a.job != c.regular || 2*len(lagging) > len(a.peers) {
 		return false
+	}
+	if queuing(lagging) && !c.reached(a.queuesEnd()) {
+		quiet = queuePause
 	}
 	// Where laggards turn out to be alive, as when links fade, asking all again would only find others.
 	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
@@ -119,7 +126,21 @@ func (a *attempt) flowing(overdue []*peer) bool {
 	if len(overdue) == len(a.peers) { // none has answered yet
 		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
 	}
+	if queuing(overdue) && (2*len(overdue) > len(a.peers) || !a.c.reached(a.queuesEnd())) {
+		return !a.c.reached(a.heard.Add(max(queuePause, a.c.fleetTrip())))
+	}
 	return len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.heard.Add(pause))
+}
+
+// queuePause is the silence after which no more answers are expected from a shared line's queue.
+const queuePause = time.Second
+
+// queuesEnd is when a step stops waiting for the queues of a minority, as for a mesh in the rain.
+func (a *attempt) queuesEnd() time.Time {
+	if a.job.learns {
+		return a.c.cutOf(a.job).Add(a.c.settings.Lead() / 2)
+	}
+	return a.c.cutOf(a.job).Add(2 * publishBy)
 }
 
 // starving reports whether most of the producers are held back by their budgets,

@@ -25,6 +25,7 @@ const (
 // schedule runs the regular job: the Learn of the next epoch, and then its Rank.
 type schedule struct {
 	gathering
+	paces
 	regular *job
 	// askedAhead is the last epoch whose first questions have been sent out.
 	askedAhead int64
@@ -60,7 +61,7 @@ func (c *Coordinator) nextRegular() *job {
 }
 
 func (c *Coordinator) advanceRegular() (*Proposal, error) {
-	if c.regular == nil {
+	if c.followPaces(); c.regular == nil {
 		c.regular = c.nextRegular()
 	}
 	j := c.regular

@@ -29,7 +29,8 @@ type uplink struct {
 func (c *cloudlet) uplink() *uplink { return c.world.uplinks[c.ID] }
 
 func (c *cloudlet) member() rounds.Member {
-	return rounds.Member{ID: c.ID, Kbps: c.uplink().Kbps, Budget: c.uplink().BudgetBytes}
+	pace := func() rounds.Pace { return rounds.Pace(c.world.hub.flows[c.ID].Pace(c.world.now)) }
+	return rounds.Member{Pace: pace, ID: c.ID, Kbps: c.uplink().Kbps, Budget: c.uplink().BudgetBytes}
 }
 
 // addSharedLines gives each cloudlet the wires that lie beyond its own link.

@@ -46,8 +46,8 @@ type Options struct {
 	BytesPerSecond float64
 	// Overhead is what the layers below add to each packet.
 	Overhead int
-	// MaxProbeGap is the longest wait between probes of a silent peer.
-	MaxProbeGap time.Duration
+	// MaxProbeGap is the longest wait between probes of a silent peer. QuietProbeGap, if set and shorter, is that on a line that is not crowded.
+	MaxProbeGap, QuietProbeGap time.Duration
 	// RetryBytes, if set, raises what may go on repeating an urgent message that seems lost.
 	RetryBytes int
 	// RoundTrip, if set, serves until the lane has measured one.

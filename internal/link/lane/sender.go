@@ -260,12 +260,13 @@ func (s *sender) armProbe(from time.Time) {
 	if s.timeouts == 0 {
 		from = from.Add(s.peerHold())
 	}
-	timeout, steady := s.path.timeout(s.RoundTrip), steadyProbes
+	timeout, steady, longest := s.path.timeout(s.RoundTrip), steadyProbes, cmp.Or(s.QuietProbeGap, s.MaxProbeGap)
 	if queue := s.Line.Crowd(from).Queue; queue > 0 {
 		timeout, steady = min(max(timeout, s.path.least+min(queue, usualSlack)+ackDelay), s.path.least+mostSlack), crowdedProbes
+		longest += 2 * queue
 	}
 	backedOff := timeout << min(max(s.timeouts-steady, 0), 10)
-	s.probeAt = from.Add(max(timeout, min(backedOff, s.MaxProbeGap)))
+	s.probeAt = from.Add(max(timeout, min(backedOff, longest, s.MaxProbeGap)))
 }
 
 func (s *sender) runTimers(now time.Time) {

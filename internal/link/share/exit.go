@@ -132,8 +132,12 @@ func (f *Flow) Emit(now time.Time, l *lane.Lane, r Rank, room int) (p *lane.Pack
 	if !due.Piece {
 		r += Spare
 	}
+	goes := room > 0 && (due.Piece || due.Spare) && f.MaySend(now, r)
+	if r == Ranking && room > 0 && !l.Retrying() {
+		f.noteHeld(now, !goes)
+	}
 	switch {
-	case room > 0 && (due.Piece || due.Spare) && f.MaySend(now, r):
+	case goes:
 		return l.Emit(now, room)
 	case due.Reply && f.MaySend(now, reply), due.Probe && f.MaySend(now, Ranking):
 		return l.Emit(now, 0)

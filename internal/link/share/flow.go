@@ -1,6 +1,8 @@
 package share
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"crest/internal/link/lane"
@@ -27,6 +29,10 @@ type Flow struct {
 
 	// quickest holds round trips, negated, and queued what they have lately exceeded the shortest by.
 	quickest, queued peak[time.Duration]
+	// trips are the last few round trips, and heldAt is when a ranking message last waited for its first sending.
+	trips   [3]time.Duration
+	heldAt  time.Time
+	holding bool
 	// emptyWay is the OneWay of a packet that meets no queue.
 	emptyWay lane.Tick
 }
@@ -100,6 +106,7 @@ func (f *Flow) Mark() (m lane.Mark) {
 func (f *Flow) Arrived(now time.Time, s lane.Sample) {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
+	f.trips = [...]time.Duration{s.RoundTrip, cmp.Or(f.trips[0], s.RoundTrip), cmp.Or(f.trips[1], s.RoundTrip)}
 	f.quickest.add(now, -s.RoundTrip)
 	shortest := -f.quickest.get(now)
 	bothWays := s.RoundTrip - shortest
@@ -136,4 +143,32 @@ func (f *Flow) Crowd(now time.Time) lane.Crowd {
 		}
 	}
 	return c
+}
+
+// Pace is what a flow has measured of its delays. It converts to rounds.Pace, which describes it.
+type Pace struct {
+	RoundTrip time.Duration
+	Held      bool
+	HeldAgo   time.Duration
+	Shared    bool
+}
+
+// Pace takes the quickest of the last round trips, so that one stall counts for nothing.
+func (f *Flow) Pace(now time.Time) Pace {
+	p := Pace{Shared: f.queue.line != nil || f.Crowd(now).Queue > 0}
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	if p.RoundTrip, p.Held = slices.Min(f.trips[:]), !f.heldAt.IsZero(); p.Held && (!f.holding || !f.waits()) {
+		p.HeldAgo = now.Sub(f.heldAt)
+	}
+	return p
+}
+
+// noteHeld follows a ranking message's wait for its turn.
+func (f *Flow) noteHeld(now time.Time, holding bool) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	if holding || f.holding {
+		f.heldAt, f.holding = now, holding
+	}
 }
