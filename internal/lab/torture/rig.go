@@ -60,8 +60,6 @@ type station struct {
 	producer
 	shape netem.Shape
 	links rehearsal.Links
-	// terminal is empty unless it is in the mesh.
-	terminal string
 	// mirror is nil for a cloudlet that has none.
 	process, mirror *cluster.Process
 	desk            *desk
@@ -78,6 +76,8 @@ type producer struct {
 	Lon    float64 `json:"lon"`
 	Kbps   float64 `json:"kbps"`
 	Budget int64   `json:"budget_bytes"`
+	// Terminal is empty unless it is in the mesh.
+	Terminal string `json:"uplink,omitempty"`
 }
 
 // Run makes a cluster, and records it under load and faults.
@@ -111,6 +111,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	for _, s := range stations {
 		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-patience), spec.Epoch))
 	}
+	record.Traffic = append(record.Traffic, g.terminalTraffic(record.Traffic)...)
 	said, failure := exec.CommandContext(ctx, g.crest, "verify", "--dir", g.dir).CombinedOutput()
 	record.Verification = &history.Verification{Passed: failure == nil, Said: string(said)}
 	return record, err
@@ -130,7 +131,8 @@ func newStations(spec Cluster, seed uint64) (stations []*station) {
 }
 
 func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cluster, error) {
-	c, err := g.initialize(ctx, spec)
+	shared := g.shareLines(spec, seed)
+	c, err := g.initialize(ctx, spec, shared)
 	if err != nil {
 		return nil, err
 	}
@@ -140,10 +142,9 @@ func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cl
 	for i, hub := range c.Hubs {
 		c.Hubs[i].Command = g.clockOf(hub.ID).Wrap(hub.Command)
 	}
-	g.shareLines(spec, seed)
 	for i, s := range g.stations {
 		s.direct = g.clockOf(s.ID).Wrap(c.Cloudlets[i].Command)
-		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.terminal, s.shape, seed<<32+uint64(i)<<8); err != nil {
+		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.Terminal, s.shape, seed<<32+uint64(i)<<8); err != nil {
 			return nil, err
 		}
 	}
@@ -168,13 +169,13 @@ func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
 	}})
 }
 
-func (g *rig) initialize(ctx context.Context, spec Cluster) (*cluster.Cluster, error) {
+func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Terminal) (*cluster.Cluster, error) {
 	var producers []producer
 	for _, s := range g.stations {
 		producers = append(producers, s.producer)
 	}
 	fleetFile := filepath.Join(spec.Dir, "fleet.json")
-	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleetFile, map[string]any{"producers": producers})); err != nil {
+	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleetFile, map[string]any{"producers": producers, "uplinks": shared})); err != nil {
 		return nil, err
 	}
 	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleetFile, "--hubs", fmt.Sprint(spec.Hubs),
