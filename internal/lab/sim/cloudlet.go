@@ -163,7 +163,7 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	if wait := c.disk.until(due); wait > 0 {
 		if task.Sums != nil && learnt {
 			window := c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt))
-			if draft, urgent := c.responder.Prepare(task, window, rounds.Member{Kbps: c.Kbps, Budget: c.Budget(w.settings.Epoch())}, wait); draft != nil {
+			if draft, urgent := c.responder.Prepare(task, window, c.member(), wait); draft != nil {
 				c.send(l, task, draft, urgent)
 			}
 			if look, again := rounds.NextLook(wait); again {
