@@ -234,6 +234,7 @@ func (r *run) keepContenders(known catalog.ID) error {
 // It is given the ranking that was asked about, and those of its producers that were left out.
 func (r *Result) Answer(q ranking.Query, of *ranking.Ranking, leftOut []ranking.Missing) *ranking.Ranking {
 	answer := *of
+	answer.LastKnown = of.LastKnownFor(q)
 	answer.Moved, answer.MovedWithout = nil, nil
 	answer.Query, answer.Events, answer.Changes, answer.Totals, answer.Unresolved = &q, r.Events, r.Changes, r.Totals, withProofOf(of, r.Unresolved)
 	answer.Missing = append(append([]ranking.Missing{}, of.Missing...), leftOut...)

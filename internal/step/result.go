@@ -15,6 +15,7 @@ type Result struct {
 	Snapshot *Snapshot
 
 	Events     []ranking.Event
+	LastKnown  []ranking.LastKnown
 	Changes    []ranking.Change
 	Moved      Moved
 	Totals     map[string]ranking.Total
@@ -55,7 +56,8 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	r.followTrail(changes, began)
 	snapshot := r.snapshot(changes)
 	result := r.counted(r.trends(snapshot))
-	result.Snapshot, result.Moved = snapshot, r.moved
+	snapshot.Silenced = r.silenced(snapshot)
+	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced)
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
@@ -112,7 +114,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 	published := ranking.Ranking{
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
-		Events: r.Events, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
+		Events: r.Events, LastKnown: r.LastKnown, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
 		Moved: r.Moved.published(), MovedWithout: r.Moved.Without,
 	}
 	for _, p := range record.Producers {

@@ -31,12 +31,16 @@ type Snapshot struct {
 	Events    []Shares `json:"events,omitempty"`
 	// Reshaped are the events that were merged or split since the ranking before.
 	Reshaped []string `json:"reshaped,omitempty"`
+	// Silenced are the events that it lacks because cloudlets are missing.
+	Silenced []Silenced `json:"silenced,omitempty"`
 }
 
 // Shares is a ranked event's score, by producer.
 type Shares struct {
-	ID       catalog.ID `json:"id"`
-	ClosedBy uint64     `json:"closed_by,omitempty"`
+	ID        catalog.ID `json:"id"`
+	ClosedBy  uint64     `json:"closed_by,omitempty"`
+	Reporters uint64     `json:"reporters,omitempty"`
+	Disputed  uint64     `json:"disputed,omitempty"`
 	// Holders are positions in Snapshot.Producers, and Scores follows them.
 	Holders []int    `json:"holders"`
 	Scores  []uint64 `json:"scores"`
@@ -102,7 +106,7 @@ func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	}
 	for _, scored := range r.top.Events {
 		e := r.scheme.Events[scored.Index]
-		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy}
+		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy, Reporters: scored.Reporters, Disputed: scored.Disputed}
 		for i, score := range r.source.Shares(r.scheme, scored.Index) {
 			if score > 0 {
 				shares.Holders, shares.Scores = append(shares.Holders, i), append(shares.Scores, score)

@@ -57,6 +57,9 @@ func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
 		}
 		return byRuling(reopening, newest.Rulings[order.Seq-1])
 	}
+	if i := slices.IndexFunc(latest.LastKnown, func(e ranking.LastKnown) bool { return e.ID == id.String() }); i >= 0 {
+		return &absence{Reason: cloudletMissing, Cloudlets: latest.LastKnown[i].Missing}
+	}
 	if sudden := s.suddenLoss(id.String(), latest); sudden != nil {
 		return sudden
 	}
@@ -86,23 +89,13 @@ func (s *server) suddenLoss(id string, latest *ranking.Ranking) *absence {
 	if s.Ledger.FirstRules().Settings.Window > 0 {
 		left -= min(left, age*e.Reporters*s.weight(e.Kind, last.Epoch))
 	}
-	var gone, retired []string
+	var retired []string
 	for _, p := range last.Producers {
 		if s.leftAfter(p.ID, last) {
 			retired = append(retired, p.ID)
 		}
 	}
-	for _, m := range latest.Missing {
-		if slices.ContainsFunc(last.Producers, func(p ranking.Producer) bool { return p.ID == m.ID }) && !m.Since.After(s.Ledger.FirstRules().Settings.End(last.Epoch+1)) {
-			gone = append(gone, m.ID)
-		}
-	}
-	bar, _ := s.lastScore(latest)
-	// Nobody can tell that the reports at a missing cloudlet have aged out, so this outlasts the window.
-	if len(gone) > 0 && (left > bar || s.outlastsAnEpoch(e, last)) {
-		return &absence{Reason: cloudletMissing, Cloudlets: gone}
-	}
-	if left <= bar {
+	if bar, _ := s.lastScore(latest); left <= bar {
 		return nil
 	}
 	for _, r := range s.Ledger.RulesFor(latest.Epoch).InForce() {
@@ -123,14 +116,4 @@ func (s *server) leftAfter(id string, last *ranking.Ranking) bool {
 	}
 	next, err := s.rankingOf(last.Epoch + 1)
 	return err != nil || !slices.ContainsFunc(next.Producers, func(p ranking.Producer) bool { return p.ID == id })
-}
-
-// outlastsAnEpoch reports whether ageing alone would have kept e in the ranking after last.
-func (s *server) outlastsAnEpoch(e *ranking.Event, last *ranking.Ranking) bool {
-	next, err := s.rankingOf(last.Epoch + 1)
-	if err != nil {
-		return false
-	}
-	bar, _ := s.lastScore(next)
-	return e.Score > bar+e.Reporters*s.weight(e.Kind, last.Epoch)
 }

@@ -77,6 +77,9 @@ func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
 	if n := len(r.Unresolved); n > 0 {
 		alert.Note += fmt.Sprintf(", unresolved groups of reports: %d", n)
 	}
+	if n := len(r.LastKnown); n > 0 {
+		alert.Note += fmt.Sprintf(", events last known at missing cloudlets: %d", n)
+	}
 	references, late := s.capReferences(r, alert.Sender, life)
 	if late {
 		life = 0
@@ -137,6 +140,9 @@ func capInfos(r *ranking.Ranking, note string, expires time.Time) []capInfo {
 			{"complete", strconv.FormatBool(r.Complete)}, {"coverage", coverage(r)}, {"missing", missingIDs(r)},
 			{"unresolved", strconv.Itoa(len(r.Unresolved))}, {"unresolved_groups", unresolvedGroups(r)}, {"totals", totals(r)},
 		},
+	}
+	if len(r.LastKnown) > 0 {
+		status.Parameters = append(status.Parameters, capParameter{"last_known", lastKnown(r)})
 	}
 	if len(r.Events) == 0 {
 		return []capInfo{status}

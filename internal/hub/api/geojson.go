@@ -29,6 +29,7 @@ type geoCollection struct {
 	Missing    []ranking.Missing        `json:"missing"`
 	Unresolved []ranking.Unresolved     `json:"unresolved"`
 	Totals     map[string]ranking.Total `json:"totals,omitzero"`
+	LastKnown  []ranking.LastKnown      `json:"last_known,omitempty"`
 	Features   []geoFeature             `json:"features"`
 }
 
@@ -60,7 +61,7 @@ func encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
 			features[i].Geometry = new(geom.XY{X: e.Location.Lon, Y: e.Location.Lat}.AsPoint().AsGeometry())
 		}
 	}
-	return encodeJSON(geoCollection{"FeatureCollection", status, r.Missing, append([]ranking.Unresolved{}, r.Unresolved...), r.Totals, features})
+	return encodeJSON(geoCollection{"FeatureCollection", status, r.Missing, append([]ranking.Unresolved{}, r.Unresolved...), r.Totals, r.LastKnown, features})
 }
 
 const (

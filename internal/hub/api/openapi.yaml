@@ -577,6 +577,10 @@ components:
             By kind, the reports of trouble in the window, and how many of them ranked events count. Every ranking that this release
             publishes has it, but for one that `k` alone cuts short.
           additionalProperties: {type: object, required: [reports, ranked], properties: {reports: *integer, ranked: *integer, closed: {type: integer, description: "Those that a resolve or mark-false closed, or that add nothing because their senders' own are closed."}}}
+        last_known:
+          type: array
+          description: Up to 100 events that are out of the ranking because cloudlets are missing, each as it was last ranked. They are in no score, and have no trend or photos.
+          items: {$ref: "#/components/schemas/LastKnown"}
         moved:
           type: array
           description: How many reports this ranking counts for another event than the last ranking that counted them did.
@@ -625,6 +629,14 @@ components:
           first_seen: *time
           names: &strings {type: array, items: *string}
         photos: &photos {type: array, items: {type: object, required: [url], properties: {url: *string}}}
+    LastKnown:
+      type: object
+      required: [rank, id, score, reporters, kind, title, location, epoch, ends_at, missing]
+      properties:
+        <<: *event
+        epoch: {type: integer, description: The last that ranked it.}
+        ends_at: *time
+        missing: {type: array, description: The cloudlets that held its reports then and have been missing since., items: *string}
     EventDetails:
       type: object
       description: The numbers are from the last ranking that listed the event, and are left out if none did.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -182,6 +183,15 @@ func unresolvedGroups(r *ranking.Ranking) string {
 		}
 	}
 	return strings.Join(groups, "; ")
+}
+
+// lastKnown says in words which events a ranking lacks because cloudlets are missing.
+func lastKnown(r *ranking.Ranking) string {
+	events := make([]string, len(r.LastKnown))
+	for i, e := range r.LastKnown {
+		events[i] = fmt.Sprintf("%s %s (rank %d at %s)", e.ID, e.Title, e.Rank, e.EndsAt.UTC().Format(time.RFC3339))
+	}
+	return strings.Join(events, "; ")
 }
 
 // totals gives "kind=ranked/reports" for each kind.

@@ -14,6 +14,10 @@ func redactRanking(r ranking.Ranking) *ranking.Ranking {
 	for i := range r.Events {
 		r.Events[i].Description = redactDescription(r.Events[i].Description)
 	}
+	r.LastKnown = slices.Clone(r.LastKnown)
+	for i := range r.LastKnown {
+		r.LastKnown[i].Description = redactDescription(r.LastKnown[i].Description)
+	}
 	for i, group := range r.Unresolved {
 		// A guard's key is made from its name or its place.
 		if group.Guard != "more" && group.Guard != "unexamined" {

@@ -62,6 +62,7 @@ func TestWhyAnEventIsNotRanked(t *testing.T) {
 		`"no-reports"`:                                           {"", "", 6, nil},
 		`"missing","cloudlets":["p0"]`: {"", "", 1, func(e *ledger.Entry) {
 			e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p0", Reason: ranking.Unreachable, Since: e.Ranking.EndsAt}}
+			e.Ranking.LastKnown = []ranking.LastKnown{{Event: ranking.Event{ID: "E-1"}, Missing: []string{"p0"}}}
 		}},
 		`"outscored","last_score":7000`: {"", "", 1, func(e *ledger.Entry) {
 			e.Ranking.Events = slices.Repeat([]ranking.Event{{ID: "E-2", Score: 7000}}, 25)

@@ -76,6 +76,7 @@ func (r *record) checkEqual(published *ranking.Ranking) []string {
 func difference(got, want *ranking.Ranking) string {
 	for _, diff := range []string{
 		listDifference("events", withoutPhotos(got.Events), withoutPhotos(want.Events)),
+		listDifference("last_known", got.LastKnown, want.LastKnown),
 		listDifference("producers", got.Producers, want.Producers),
 		listDifference("missing", got.Missing, want.Missing),
 		listDifference("changes", got.Changes, want.Changes),

@@ -7,6 +7,7 @@ func TestAWrongLastKnownEventIsCaught(t *testing.T) {
 	for name, plant := range map[string]func(*Ranking){
 		"sound":          nil,
 		"another score":  func(r *Ranking) { r.LastKnown[0].Score++ },
+		"an older epoch": func(r *Ranking) { r.LastKnown[0].Epoch-- },
 		"ranked as well": func(r *Ranking) { r.Events = []Event{was} },
 		"none missing":   func(r *Ranking) { r.Missing = nil },
 	} {

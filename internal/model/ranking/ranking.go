@@ -18,6 +18,8 @@ type Ranking struct {
 	Moved []Move `json:"moved,omitzero"`
 	// MovedWithout are producers whose moves it lacks: it is counted from what they said before they went away.
 	MovedWithout []string `json:"moved_without,omitempty"`
+	// LastKnown lists the events that it lacks because cloudlets are missing, heaviest first.
+	LastKnown []LastKnown `json:"last_known,omitempty"`
 	// Totals weighs every report of trouble in the window, by the name of its kind.
 	Totals map[string]Total `json:"totals,omitzero"`
 	// Unresolved lists groups of reports that are as heavy as a ranked event,

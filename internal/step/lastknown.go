@@ -1,0 +1,95 @@
+package step
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+)
+
+// maxLastKnown is the most events that a ranking remembers of missing cloudlets. The lightest go first.
+const maxLastKnown = 100
+
+// Silenced is an event that left the ranking when cloudlets that held its reports went missing.
+type Silenced struct {
+	// Row is the event as the ranking of Epoch had it, and ClosedBy the closing that it had come back from.
+	ID       catalog.ID    `json:"id"`
+	Row      ranking.Event `json:"row"`
+	Epoch    int64         `json:"epoch"`
+	ClosedBy uint64        `json:"closed_by,omitempty"`
+	// Silent gives the shares of its score at the cloudlets that have been missing since.
+	Silent map[string]uint64 `json:"silent"`
+	// Bar is the lowest threshold of the rankings since.
+	Bar uint64 `json:"bar"`
+}
+
+// silenced returns the events that a ranking lacks because of its missing cloudlets, heaviest first.
+func (r *run) silenced(now *Snapshot) (kept []Silenced) {
+	if r.Before == nil || len(r.Absent) == 0 {
+		return nil
+	}
+	bar := r.threshold()
+	for _, e := range slices.Concat(r.Before.Silenced, r.justLeft(now, bar)) {
+		e.Bar, e.Silent = min(e.Bar, bar), maps.Clone(e.Silent)
+		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !slices.Contains(r.Absent, id) })
+		heir, _ := r.catalog.Resolve(e.ID)
+		if len(e.Silent) > 0 && !now.ranks(heir) && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
+			kept = append(kept, e)
+		}
+	}
+	slices.SortFunc(kept, func(a, b Silenced) int { return cmp.Or(cmp.Compare(b.Row.Score, a.Row.Score), cmp.Compare(a.ID, b.ID)) })
+	return kept[:min(len(kept), maxLastKnown)]
+}
+
+// justLeft returns the events that the ranking before had and this one has not, with the shares of all their holders.
+func (r *run) justLeft(now *Snapshot, bar uint64) (left []Silenced) {
+	gone := slices.DeleteFunc(slices.Clone(r.Before.Events), func(e Shares) bool { return now.ranks(e.ID) })
+	if len(gone) == 0 {
+		return nil
+	}
+	describer := r.Before.Catalog.Describer(r.Rules)
+	for _, e := range gone {
+		row := ranking.Event{
+			Rank: 1 + slices.IndexFunc(r.Before.Events, func(other Shares) bool { return other.ID == e.ID }),
+			ID:   e.ID.String(), Score: e.total(), Cloudlets: len(e.Holders), Trend: ranking.Unknown, Photos: []ranking.Photo{},
+			// The snapshots of earlier releases have no reporters.
+			Reporters: cmp.Or(e.Reporters, r.State.Reporters[e.ID]), Disputed: e.Disputed,
+		}
+		row.Description, _ = describer.Describe(e.ID)
+		shares := map[string]uint64{}
+		for i, holder := range e.Holders {
+			shares[r.Before.Producers[holder]] = e.Scores[i]
+		}
+		left = append(left, Silenced{ID: e.ID, Row: row, Epoch: r.Before.Epoch, ClosedBy: e.ClosedBy, Silent: shares, Bar: bar})
+	}
+	return left
+}
+
+// presumedScore is what e would score in an epoch if nothing had changed at its silent cloudlets. Their
+// shares never age, since silence is no news. The rest fades over the window, and has not passed the bar.
+func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) {
+	for _, share := range e.Silent {
+		score += share
+	}
+	heard := e.Row.Score - score
+	if window > 0 {
+		high, low := bits.Mul64(heard, uint64(max(window-(epoch-e.Epoch), 0)))
+		heard, _ = bits.Div64(high, low, uint64(window))
+	}
+	return score + min(heard, bar)
+}
+
+// lastKnown leaves out the events that have been closed since. The snapshot keeps those, for an undo.
+func (r *run) lastKnown(silenced []Silenced) (list []ranking.LastKnown) {
+	for _, e := range silenced {
+		if closing, closed := r.catalog.Closing(e.ID); !closed || closing.Seq <= e.ClosedBy {
+			list = append(list, ranking.LastKnown{
+				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),
+			})
+		}
+	}
+	return list
+}
