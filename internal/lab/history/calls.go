@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // CallList is what a hub held of the calls at the end, closed ones too.
 type CallList struct {
@@ -14,6 +17,17 @@ type CallList struct {
 	Histories map[string][]CallPast
 	// Version is that of the list, or 0 if it changed while it was read.
 	Version int
+	// Views has the rows of one moment by their IDs, as each way of asking gave them.
+	Views map[string]map[string]CallStanding
+}
+
+// WholeList names the view that the others must equal.
+const WholeList = "whole"
+
+// CallStanding is how a row stands.
+type CallStanding struct {
+	State, Owner string
+	Version      int
 }
 
 // CallPast is a message's receipt, or else the state that a decision set.
@@ -57,6 +71,11 @@ func (j *judge) checkCalls() {
 		for _, note := range j.CallDecisions {
 			if !slices.Contains(r.Value.Notes, note) {
 				j.fail(Called, "%s lacks the confirmed decision %q", r.Hub, note)
+			}
+		}
+		for way, rows := range r.Value.Views {
+			if whole := r.Value.Views[WholeList]; !maps.Equal(rows, whole) {
+				j.fail(Called, "%s gives %d rows of calls %s, which differ from the %d of its whole list", r.Hub, len(rows), way, len(whole))
 			}
 		}
 		first := j.whole.CallLists[0]

@@ -26,3 +26,14 @@ func TestACallThatIsClosedUnseenOrDiffersBetweenHubsIsCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeThatAFollowerMissedIsCaught(t *testing.T) {
+	for owner, broken := range map[string]bool{"team 1": false, "": true} {
+		r := sound()
+		views := map[string]map[string]CallStanding{WholeList: {"C-p1-1": {Owner: "team 1"}}, "by changes": {"C-p1-1": {Owner: owner}}}
+		r.CallLists = append(r.CallLists, Reading[CallList]{"h0", at(90), CallList{Views: views}})
+		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Called }) != broken {
+			t.Errorf("%q: %v", owner, found)
+		}
+	}
+}

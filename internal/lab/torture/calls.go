@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -53,6 +54,9 @@ type callsPage struct {
 
 // answerCalls acknowledges, closes and reopens scenes until ctx ends.
 func (r *run) answerCalls(ctx context.Context) {
+	var triage sync.WaitGroup
+	defer triage.Wait()
+	triage.Go(func() { r.triageCalls(ctx) })
 	dice := r.dice(forCalls)
 	for n := 0; sleep.For(ctx, sweepEvery/2); n++ {
 		r.decisions.RLock()
@@ -160,6 +164,7 @@ func (r *run) readCalls(ctx context.Context) {
 			r.say.Print("cannot list the calls: ", err)
 			continue
 		}
+		list.Views = reader.callViews(context.WithoutCancel(ctx))
 		note(r, &r.record.CallLists, history.Reading[history.CallList]{Hub: reader.hub.ID, At: time.Now(), Value: list})
 	}
 }

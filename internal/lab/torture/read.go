@@ -23,7 +23,8 @@ var errNotFound = errors.New("not found")
 // reader records what one hub says.
 type reader struct {
 	*run
-	hub cluster.Node
+	calls callCopy
+	hub   cluster.Node
 	// pictured holds the report of each photo that the hub has served, by URL.
 	pictured map[string]string
 	// asOf is the latest time at which it is known to have held everything committed.
