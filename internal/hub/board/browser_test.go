@@ -93,7 +93,7 @@ func storm(t *testing.T, epochs int64) *apitest.Hub {
 }
 
 type tab struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 }
 
@@ -102,7 +102,7 @@ func open(t *testing.T, h *apitest.Hub, token string) *tab {
 }
 
 // openAt fails the test on any exception, and on any breach of the page's security policy.
-func openAt(t *testing.T, url, token string) *tab {
+func openAt(t testing.TB, url, token string) *tab {
 	if browser == nil {
 		t.Skip("chromium is not installed")
 	}
@@ -117,7 +117,7 @@ func (b *tab) beside(url, token string) *tab {
 	return newTab(b.t, url, token, chromedp.WithExistingBrowserContext(chromedp.FromContext(b.ctx).BrowserContextID))
 }
 
-func newTab(t *testing.T, url, token string, profile chromedp.ContextOption) *tab {
+func newTab(t testing.TB, url, token string, profile chromedp.ContextOption) *tab {
 	ctx, closeTab := chromedp.NewContext(browser, profile)
 	b := &tab{t, ctx}
 	if err := chromedp.Do(ctx); err != nil {

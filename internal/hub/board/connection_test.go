@@ -66,13 +66,7 @@ func TestABoardFindsAnotherHubOverTLS(t *testing.T) {
 			return api.HubState{Leader: "h2", FreshAt: time.Now()}
 		}
 		server.Config.Handler = api.New(options)
-		chain, key, err := signer.Issue("127.0.0.1")
-		if err != nil {
-			t.Fatal(err)
-		}
-		server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(chain, key))}}, true
-		server.StartTLS()
-		t.Cleanup(func() { kill(server) })
+		startTLS(t, server)
 	}
 	b := openAt(t, servers["h0"].URL, apitest.CommanderToken)
 	b.sees("header", "hub h0")
@@ -104,4 +98,14 @@ func TestARevokedTokenClearsTheBoard(t *testing.T) {
 	b.until("!$('.event')")
 	b.do(chromedp.SendKeys(chromedp.CSS("#token"), apitest.CommanderToken+"\r"))
 	b.sees(".event", "Pelican Bridge")
+}
+
+func startTLS(t testing.TB, server *httptest.Server) {
+	chain, key, err := signer.Issue("127.0.0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server.TLS, server.EnableHTTP2 = &tls.Config{Certificates: []tls.Certificate{must(tls.X509KeyPair(chain, key))}}, true
+	server.StartTLS()
+	t.Cleanup(func() { kill(server) })
 }
