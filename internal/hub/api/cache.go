@@ -11,17 +11,19 @@ import (
 
 const (
 	// keptRankings covers the history on an event's page.
-	keptRankings = 64
-	keptPages    = 16
-	keptAnswers  = 64
+	keptRankings  = 64
+	keptPages     = 16
+	keptIncidents = 1 << 14
+	keptAnswers   = 64
 )
 
 // caches hold what many readers ask for. Each entry is checked against its
 // source at every use, so none is ever behind.
 type caches struct {
-	rankings *lru.Cache[int64, *ranking.Ranking]
-	placings *lru.Cache[revisionKey, []placing]
-	maps     *lru.Cache[mapKey, func() (*body, error)]
+	rankings     *lru.Cache[int64, *ranking.Ranking]
+	placings     *lru.Cache[revisionKey, []placing]
+	maps         *lru.Cache[mapKey, func() (*body, error)]
+	descriptions *lru.Cache[descriptionKey, ranking.Description]
 	// answers are rankings on demand, as they were given.
 	answers *lru.Cache[answerKey, *ranking.Ranking]
 	// paging lets only one of many readers make a page.
@@ -31,11 +33,12 @@ type caches struct {
 
 func newCaches() *caches {
 	return &caches{
-		rankings: newLRU[int64, *ranking.Ranking](keptRankings),
-		placings: newLRU[revisionKey, []placing](longestShift),
-		maps:     newLRU[mapKey, func() (*body, error)](2),
-		answers:  newLRU[answerKey, *ranking.Ranking](keptAnswers),
-		pages:    newLRU[pageKey, *page](keptPages),
+		rankings:     newLRU[int64, *ranking.Ranking](keptRankings),
+		placings:     newLRU[revisionKey, []placing](longestShift),
+		maps:         newLRU[mapKey, func() (*body, error)](2),
+		descriptions: newLRU[descriptionKey, ranking.Description](keptIncidents),
+		answers:      newLRU[answerKey, *ranking.Ranking](keptAnswers),
+		pages:        newLRU[pageKey, *page](keptPages),
 	}
 }
 

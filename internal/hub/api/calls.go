@@ -182,7 +182,7 @@ func redactCall(row *calls.Row) {
 	if mayBeHouseNumber(row) {
 		row.People = 0
 	}
-	row.Owner = redact.Text(row.Owner)
+	row.Owner, row.Ticket = redact.Text(row.Owner), ""
 	row.Message, row.Decision = redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
 	row.LatestText, row.SameSender, row.SenderCalls = redact.Message(row.LatestText, row.Contacts...), nil, nil
 	for i, past := range row.History {

@@ -12,27 +12,44 @@ import (
 
 const maxOwnerBytes = 100
 
+// charge is what a decision on a call or on an incident may say beside its state.
+type charge struct {
+	Owner  *string `json:"owner"`
+	Ticket *string `json:"ticket"`
+	By     string  `json:"by"`
+	Note   string  `json:"note"`
+}
+
+func (c *charge) isEmpty() bool { return c.Owner == nil && c.Ticket == nil && c.Note == "" }
+
+// check also trims the owner and the ticket.
+func (c *charge) check() error {
+	fits := len(c.Note) <= maxNoteBytes
+	for _, text := range []*string{c.Owner, c.Ticket} {
+		if text != nil {
+			*text = strings.TrimSpace(*text)
+			fits = fits && len(*text) <= maxOwnerBytes
+		}
+	}
+	if !fits {
+		return fail(http.StatusBadRequest, `give a "note" of at most %d bytes, and an "owner" and a "ticket" of at most %d`, maxNoteBytes, maxOwnerBytes)
+	}
+	return nil
+}
+
 // callVerdict is what any decision on calls says.
 type callVerdict struct {
+	charge
 	State call.State `json:"state"`
-	Owner *string    `json:"owner"`
-	By    string     `json:"by"`
-	Note  string     `json:"note"`
 }
 
 func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.Decision, time.Time, error) {
-	if v.Owner != nil {
-		v.Owner = new(strings.TrimSpace(*v.Owner))
+	act, err := s.act(r, v.By, v.Note), v.check()
+	decides := v.State != "" || v.Owner != nil || v.Ticket != nil
+	if decides && undo != 0 || !decides && undo == 0 && v.Note == "" {
+		err = fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", a "ticket" or a "note"; or else an "undo"`)
 	}
-	act := s.act(r, v.By, v.Note)
-	d := call.Decision{State: v.State, Owner: v.Owner, By: act.By, Note: act.Note, Undo: undo}
-	switch decides := v.State != "" || v.Owner != nil; {
-	case decides == (undo != 0):
-		return d, act.At, fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", or both; or else an "undo"`)
-	case len(v.Note) > maxNoteBytes, v.Owner != nil && len(*v.Owner) > maxOwnerBytes:
-		return d, act.At, fail(http.StatusBadRequest, `give a "note" of at most %d bytes, and an "owner" of at most %d`, maxNoteBytes, maxOwnerBytes)
-	}
-	return d, act.At, nil
+	return call.Decision{State: v.State, Owner: v.Owner, Ticket: v.Ticket, By: act.By, Note: act.Note, Undo: undo}, act.At, err
 }
 
 func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {

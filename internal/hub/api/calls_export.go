@@ -13,18 +13,18 @@ import (
 
 // callsFormat writes an export piece by piece, since it may hold a week's calls.
 type callsFormat struct {
-	ending, contentType string
+	name, contentType   string
 	head, between, tail string
 	row                 func(*calls.Row) ([]byte, error)
 }
 
 var (
 	callsCSV = callsFormat{
-		ending: "csv", contentType: csvType, row: callLine,
-		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner\n",
+		name: "crest-calls.csv", contentType: csvType, row: callLine,
+		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket\n",
 	}
 	callsGeoJSON = callsFormat{
-		ending: "geojson", contentType: "application/geo+json", row: callFeature,
+		name: "crest-calls.geojson", contentType: "application/geo+json", row: callFeature,
 		head: `{"type":"FeatureCollection","features":[`, between: ",\n", tail: "]}\n",
 	}
 )
@@ -40,8 +40,8 @@ func (s *server) exportCalls(f callsFormat) handler {
 		w.Header().Set("Crest-Calls-Version", strconv.FormatUint(versionOf(counts), 10))
 		var out bytes.Buffer
 		if r.URL.Query().Has("download") {
-			w.Header().Set("Content-Disposition", `attachment; filename="crest-calls.`+f.ending+`"`)
-			if f.ending == "csv" {
+			w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)
+			if f.contentType == csvType {
 				out.WriteString(byteOrderMark)
 			}
 		}
@@ -96,7 +96,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
-		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner),
+		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner), inert(row.Ticket),
 	}})
 }
 

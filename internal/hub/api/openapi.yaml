@@ -470,6 +470,7 @@ paths:
                 calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}}}}
                 state: &callState {type: string, enum: [open, acknowledged, closed]}
                 owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
+                ticket: &ticket {type: string, description: "Its number in another system, in at most 100 bytes. Never for a viewer."}
                 by: *by
                 note: *string
       responses:
@@ -523,10 +524,11 @@ paths:
           application/json:
             schema:
               type: object
-              description: It needs a `state`, an `owner` or both, or else an `undo`.
+              description: It needs a `state`, an `owner`, a `ticket` or a `note`, or else an `undo`.
               properties:
                 state: *callState
                 owner: *callOwner
+                ticket: *ticket
                 by: *by
                 note: *string
                 seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
@@ -535,6 +537,53 @@ paths:
                 undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
       responses:
         "200": *aCall
+        default: *error
+  /v1/incidents:
+    get:
+      summary: Each event that was ranked, until a person closes it, the last ranked first
+      x-role: viewer
+      parameters:
+        - {name: status, in: query, description: "Statuses with commas between, or `all`. By default all but `closed`.", schema: *string}
+        - {name: limit, in: query, schema: *integer}
+      responses:
+        "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/incidents/{id}:
+    parameters: *id
+    get:
+      summary: The incident that an event is a part of, with its history
+      x-role: viewer
+      responses:
+        "200": &anIncident {description: The incident., content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}}
+        "304": *unchanged
+        default: *error
+    post:
+      summary: Set an incident's status, owner or ticket, or add a note
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                status: &incidentStatus {type: string, enum: [open, assigned, on-scene, closed]}
+                owner: *string
+                ticket: *ticket
+                by: *by
+                note: *string
+                seen: {type: integer, description: The `version` that the commander saw. Any other is a 409.}
+      responses:
+        "200": *anIncident
+        default: *error
+  /v1/timeline.csv:
+    get:
+      summary: All that has happened to each incident and each call, with the minutes since it began
+      x-role: commander
+      parameters: [{name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      responses:
+        "200": {description: A row for each step., content: {text/csv: {}}}
         default: *error
   /v1/events/{id}/reports:
     parameters: *id
@@ -859,6 +908,25 @@ components:
       type: object
       required: [cloudlet, hub_keys, dial, rules]
       properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, cluster: *string, rules: {type: object}}
+    Incident:
+      type: object
+      required: [id, title, kind, location, status, owner, ticket, first_ranked, last_epoch, events, version]
+      properties:
+        id: {type: string, description: Its event's present ID.}
+        title: *string
+        kind: *string
+        location: {type: object, nullable: true, properties: {lat: *number, lon: *number}}
+        rank: {type: integer, description: In the latest ranking.}
+        status: *incidentStatus
+        owner: *string
+        ticket: *ticket
+        first_ranked: *time
+        last_epoch: *integer
+        events: {type: array, items: *string, description: The ranked events that have been merged into it.}
+        version: *integer
+        history:
+          type: array
+          items: {type: object, required: [what, events, at], properties: {what: {type: string, enum: [ranked, returned, handled, resolve, mark-false]}, events: {type: array, items: *string}, status: *incidentStatus, owner: *string, ticket: *ticket, note: *string, by: *string, at: *time}}
     Calls:
       type: object
       required: [calls, version, counts, waiting]
@@ -915,6 +983,7 @@ components:
         water_cm: *integer
         has_photos: {type: boolean, description: A message came with photos. The form can also add some later.}
         owner: *callOwner
+        ticket: *ticket
         latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
         same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
         follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
@@ -929,7 +998,7 @@ components:
           description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
           required: [changed, left, undo]
           properties: {changed: *integer, left: *integer, undo: *integer}
-        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner}}
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket}}
         version: {type: integer, description: The length of its history.}
         history:
           type: array
@@ -979,6 +1048,7 @@ components:
           description: The rulings on events that the latest ranking does not follow yet.
           items: {type: object, required: [seq, action, by, events, from_epoch], properties: {seq: *integer, action: *string, by: *string, events: *strings, undoes: *integer, from_epoch: *integer}}
         calls: *callCounts
+        handlings: {type: integer, description: How many decisions on incidents there are.}
         troubles:
           type: array
           description: What is wrong with any hub or cloudlet, as far as this hub hears of it. Grave ones come first. More kinds may be added.

@@ -34,6 +34,8 @@ func (s *server) routes() []route {
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
 		{get, "/v1/epochs", access.Viewer, s.limited(s.getEpochs)},
 		{get, "/v1/events", access.Viewer, s.limited(s.getEvents)},
+		{get, "/v1/incidents", access.Viewer, s.limited(s.getIncidents)},
+		{get, "/v1/incidents/{id}", access.Viewer, s.limited(s.getIncident)},
 		{get, "/v1/search", access.Viewer, s.limited(s.getSearch)},
 		{get, "/v1/late", access.Viewer, s.limited(s.getLate)},
 		{get, "/v1/events/{id}", access.Viewer, s.limited(s.getEvent)},
@@ -51,6 +53,8 @@ func (s *server) routes() []route {
 		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
 		{get, "/v1/calls/{id}/photos", access.Commander, s.withCalls(s.getCallPhotos)},
 		{get, "/v1/events/{id}/reports", access.Commander, s.getEventReports},
+		{post, "/v1/incidents/{id}", access.Commander, s.postIncident},
+		{get, "/v1/timeline.csv", access.Commander, s.withCalls(s.getTimeline)},
 		{get, "/v1/steps", access.Commander, s.getSteps},
 		{get, "/v1/rulings", access.Commander, s.getRulings},
 		{post, "/v1/rulings", access.Commander, s.postRuling},
@@ -83,6 +87,8 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
+	"GET /v1/incidents":           {"status", "limit"},
+	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/search":              {"q"},
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit"}),
 	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),

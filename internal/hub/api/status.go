@@ -23,12 +23,13 @@ type summary struct {
 	Latest *edition `json:"latest"`
 	// Changes is the seq of the newest announcement.
 	Changes uint64 `json:"changes"`
-	// Rulings and Hidings count those decisions, so that a board sees another's at once.
-	Rulings  int              `json:"rulings"`
-	Hidings  int              `json:"hidings"`
-	Waiting  []waitingRuling  `json:"waiting"`
-	Calls    callCounts       `json:"calls"`
-	Troubles []health.Trouble `json:"troubles"`
+	// Rulings, Hidings and Handlings count those decisions, so that a board sees another's at once.
+	Rulings   int              `json:"rulings"`
+	Hidings   int              `json:"hidings"`
+	Handlings int              `json:"handlings"`
+	Waiting   []waitingRuling  `json:"waiting"`
+	Calls     callCounts       `json:"calls"`
+	Troubles  []health.Trouble `json:"troubles"`
 	// Cluster is the cluster's ID, and Drill means that its events are an exercise.
 	Cluster string `json:"cluster"`
 	Drill   bool   `json:"drill"`
@@ -53,6 +54,7 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 	newest, _ := s.Ledger.NewestRules()
 	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
 	now.Calls, _ = s.callCounts(r.Context())
+	now.Handlings = s.Ledger.Handlings()
 	cluster := s.identity()
 	now.Cluster, now.Drill = cluster.ID, cluster.Drill
 	maps.Copy(now.Hubs, s.HubURLs)

@@ -3,7 +3,6 @@ package board_test
 import (
 	"net/http"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/ranking"
-	"crest/internal/ops/cluster"
 	"crest/internal/ops/cluster/clustertest"
 	"crest/internal/ops/netem"
 )
@@ -30,6 +28,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a failover on a phone", func(t *testing.T) { failover(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("a call that goes on", func(t *testing.T) { callGoesOn(startRig(t, program)) })
 	t.Run("triage at a follower", func(t *testing.T) { triage(startRig(t, program, "--window", "all", "--hubs", "3")) })
+	t.Run("an incident", func(t *testing.T) { anIncident(startRig(t, program, "--window", "5", "--hubs", "3")) })
 	t.Run("the longest wait", func(t *testing.T) { longestWait(startRig(t, program)) })
 	t.Run("calls at a hub that hangs", func(t *testing.T) { callsAtAHungHub(startRig(t, program, "--hubs", "3")) })
 	t.Run("a closing during a cut", func(t *testing.T) { closingDuringACut(startRig(t, program, "--window", "all")) })
@@ -121,9 +120,7 @@ func frozenHub(r *rig) {
 
 func failover(r *rig) {
 	r.twoEvents()
-	var status struct{ Leader string }
-	r.call(http.MethodGet, "/v1/status", "", &status)
-	leader := slices.IndexFunc(r.Hubs, func(p *cluster.Process) bool { return p.ID == status.Leader })
+	leader := r.leader()
 	b := r.open(leader, "ana", "commander")
 	b.do(chromedp.EmulateViewport(390, 844))
 	b.ask("Heron School", "Resolve")

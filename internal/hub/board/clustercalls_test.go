@@ -5,12 +5,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
-	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
 )
 
@@ -68,9 +66,7 @@ func longestWait(r *rig) {
 }
 
 func callsAtAHungHub(r *rig) {
-	var status struct{ Leader string }
-	r.call(http.MethodGet, "/v1/status", "", &status)
-	leader := slices.IndexFunc(r.Hubs, func(p *cluster.Process) bool { return p.ID == status.Leader })
+	leader := r.leader()
 	b := r.open(leader, "ana", "commander")
 	b.click("nav a", "Calls")
 	r.says("elm", "We are trapped at 12 Elm Street", true)

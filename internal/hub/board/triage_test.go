@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
-	"slices"
 
 	"github.com/chromedp/chromedp"
 
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/ranking"
-	"crest/internal/ops/cluster"
 )
 
 // fillIn sends the form at the southern cloudlet, and adds a photo by the receipt's address.
@@ -35,9 +33,7 @@ func (r *rig) fillIn(fields url.Values, photo []byte) {
 }
 
 func triage(r *rig) {
-	var status struct{ Leader string }
-	r.call(http.MethodGet, "/v1/status", "", &status)
-	leader := slices.IndexFunc(r.Hubs, func(p *cluster.Process) bool { return p.ID == status.Leader })
+	leader := r.leader()
 	b := r.open((leader+1)%len(r.Hubs), "ana", "commander")
 	r.says("first", "We are trapped at 12 Elm Street", true)
 	r.fillIn(url.Values{"text": {"We are trapped at Magnolia Care Home"}, "here": {"on"}, "danger": {"on"}, "people": {"64"}, "water": {"100"}, "contact": {"(504) 555-0156"}}, apitest.Picture("home", 640))

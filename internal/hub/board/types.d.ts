@@ -86,6 +86,7 @@ interface Call extends CallMessage {
   urgency: number;
   reasons: string[];
   owner: string;
+  ticket?: string;
   has_photos?: boolean;
   decision?: CallDecision;
   version: number;
@@ -96,6 +97,10 @@ interface Call extends CallMessage {
   sender_calls?: { not_closed: number; seen_all: number };
   outcome?: { changed: number; left: number; undo: number };
 }
+
+interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; note?: string; by?: string; at: string }
+interface Incident { id: string; title: string; status: string; owner: string; ticket: string; rank?: number; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
+interface Incidents { incidents: Incident[]; total: number }
 
 interface ReportsPage {
   epoch: number;
@@ -119,6 +124,7 @@ interface Pulse {
   changes: number;
   rulings: number;
   hidings: number;
+  handlings: number;
   waiting: { seq: number; action: string; by: string; events: string[]; undoes?: number; from_epoch: number }[];
   calls: CallCounts;
   troubles: Trouble[];

@@ -246,7 +246,7 @@ func (s *sorter) decide(e *call.Entry) {
 func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner})
+		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket})
 		if v.Missed = refused; !refused {
 			v.Changed = s.mark(&d.Effect)
 		}

@@ -1,7 +1,7 @@
 package calls
 
 import (
-	"slices"
+	"cmp"
 
 	"crest/internal/hub/access"
 )
@@ -10,15 +10,22 @@ import (
 type authored struct {
 	access.Act
 	// Owner, unless nil, is whom it gave the call to, or "" for nobody.
-	Owner *string `json:"owner,omitempty"`
+	Owner  *string `json:"owner,omitempty"`
+	Ticket *string `json:"ticket,omitempty"`
 }
 
-// ownerOf goes by the last decision that named one, whether or not its state still stands.
-func (x index) ownerOf(r *row) string {
-	for _, d := range slices.Backward(r.Decisions) {
-		if made := x.decision(d); made.Owner != nil {
-			return *made.Owner
-		}
+// decisionsOn returns all of a row's, the oldest first.
+func (x index) decisionsOn(r *row) (all []*Decision) {
+	for _, d := range r.Decisions {
+		all = append(all, x.decision(d))
 	}
-	return ""
+	return all
+}
+
+// chargeOf goes by the last decision that named each, whether or not its state still stands.
+func chargeOf(decisions []*Decision) (owner, ticket string) {
+	for _, d := range decisions {
+		owner, ticket = *cmp.Or(d.Owner, &owner), *cmp.Or(d.Ticket, &ticket)
+	}
+	return owner, ticket
 }

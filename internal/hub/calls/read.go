@@ -50,6 +50,10 @@ type Row struct {
 	HasPhotos bool `json:"has_photos,omitempty"`
 	// Owner has the call, or is "".
 	Owner string `json:"owner"`
+	// Ticket is its number in another system.
+	Ticket string `json:"ticket,omitempty"`
+	// Decisions has all that were made on it, the oldest first.
+	Decisions []*Decision `json:"-"`
 	// LatestText is the newest that anyone has said, unless that is Text.
 	LatestText string `json:"latest_text"`
 	// SameSender lists the other rows that the same device has last called about, which may be of the same household.
@@ -188,8 +192,10 @@ func (x index) present(r *row, through, limit int) Row {
 		ID: r.ID, State: r.State(), Message: *messageOf(&heading), Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
-		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, Owner: r.Owner, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked,
+		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked,
 	}
+	shown.Decisions = x.decisionsOn(r)
+	shown.Owner, shown.Ticket = chargeOf(shown.Decisions)
 	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
 		shown.LatestText = q.quote(r.Latest).Text
 	}

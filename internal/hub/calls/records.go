@@ -54,7 +54,6 @@ type row struct {
 	// These sum up the messages that stand.
 	Plight            plight.Plight
 	Ticked, HasPhotos bool
-	Owner             string
 	listing           listing
 }
 
@@ -301,7 +300,6 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Plight.Signs)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
 	flags(c, &r.Ticked, &r.HasPhotos)
-	texts(c, &r.Owner)
 	r.listing.code(c)
 }
 

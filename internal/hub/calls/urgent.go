@@ -31,8 +31,8 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	} else if e.was != nil {
 		l.Words = e.was.listing.Words
 	}
-	e.Owner = ed.ownerOf(e.row)
-	texts := []string{e.ID, e.Owner, heading.Text, heading.Place, heading.Contact}
+	owner, ticket := chargeOf(ed.decisionsOn(e.row))
+	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
 		if m := ed.reading(it.Key); !it.Replaced {
 			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(m.Plight), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos

@@ -8,6 +8,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/photo"
@@ -41,6 +42,7 @@ type command struct {
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
 	Custody *custodyFact       `json:"custody,omitempty"`
+	Handle  *handleCommand     `json:"handle,omitempty"`
 	Calls   *call.Entry        `json:"calls,omitempty"`
 }
 
@@ -67,6 +69,7 @@ type fact struct {
 	Photos  *photoCommand      `json:"photos,omitempty"`
 	Cluster *clusterCommand    `json:"cluster,omitempty"`
 	Custody *custodyFact       `json:"custody,omitempty"`
+	Handled *incident.Handling `json:"handled,omitempty"`
 	// Expired is the idempotency key of a ruling that came too late, and is refused for good.
 	Expired string `json:"expired,omitempty"`
 	// Calls is the number of an entry in the journal of calls.
@@ -133,6 +136,7 @@ type memory struct {
 	callEntries, callsStart uint64
 	custody                 custodyMemory
 	decisions               decisionMemory
+	incidents               incidentMemory
 
 	// fleet is the founders, with each of members in turn on top, worked out
 	// when it is first needed.
@@ -211,6 +215,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideToken(*c.Token)
 	case c.Hide != nil:
 		return m.decideHiding(*c.Hide)
+	case c.Handle != nil:
+		return m.decideHandling(*c.Handle)
 	case c.Adopt != nil:
 		return effect{fact: fact{Adopted: c.Adopt}}, nil
 	case c.Enrol != nil:
@@ -239,6 +245,7 @@ func (m *memory) absorb(e effect) {
 // take is the part of absorb that a sealed fact needs too.
 func (m *memory) take(e effect) {
 	m.decisions.absorb(e.fact)
+	m.absorbIncidents(e.fact)
 	switch f := e.fact; {
 	case f.Published != nil:
 		m.absorbPublished(f.Published)

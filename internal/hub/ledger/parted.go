@@ -158,6 +158,8 @@ func (p *parting) decisionOf(f fact) (*lostDecision, error) {
 		return nil, nil
 	case f.Ruled != nil:
 		return d, p.translate(*f.Ruled, d)
+	case f.Handled != nil:
+		return d, p.translateHandling(*f.Handled, d)
 	case f.RulesSet != nil:
 		d.SetRules = &f.RulesSet.RulesChange
 	case f.Loss != nil:

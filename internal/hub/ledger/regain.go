@@ -23,16 +23,17 @@ type lostDecision struct {
 	Unmatched bool `json:"unmatched,omitempty"`
 
 	// Exactly one of these is set.
-	Rule       *ruleCommand  `json:"rule,omitempty"`
-	SetRules   *RulesChange  `json:"set_rules,omitempty"`
-	AcceptLoss *Loss         `json:"accept_loss,omitempty"`
-	Token      *tokenCommand `json:"token,omitempty"`
-	Hide       *Hiding       `json:"hide,omitempty"`
-	Calls      *call.Entry   `json:"calls,omitempty"`
+	Rule       *ruleCommand   `json:"rule,omitempty"`
+	SetRules   *RulesChange   `json:"set_rules,omitempty"`
+	AcceptLoss *Loss          `json:"accept_loss,omitempty"`
+	Token      *tokenCommand  `json:"token,omitempty"`
+	Hide       *Hiding        `json:"hide,omitempty"`
+	Handle     *handleCommand `json:"handle,omitempty"`
+	Calls      *call.Entry    `json:"calls,omitempty"`
 }
 
 func (d lostDecision) command() command {
-	return command{Rule: d.Rule, SetRules: d.SetRules, AcceptLoss: d.AcceptLoss, Token: d.Token, Hide: d.Hide, Calls: d.Calls}
+	return command{Rule: d.Rule, SetRules: d.SetRules, AcceptLoss: d.AcceptLoss, Token: d.Token, Hide: d.Hide, Handle: d.Handle, Calls: d.Calls}
 }
 
 // Dropped is a parted ledger's decision that could not be brought back.
@@ -71,7 +72,7 @@ func (c command) isDecision() bool {
 	if c.Calls != nil {
 		return c.Calls.Decision != nil
 	}
-	return cmp.Or(c.Rule != nil, c.SetRules != nil, c.AcceptLoss != nil, c.Revoke != nil, c.Token != nil, c.Hide != nil, c.Enrol != nil, c.Retire != nil, c.Regain != nil)
+	return cmp.Or(c.Rule != nil, c.SetRules != nil, c.AcceptLoss != nil, c.Revoke != nil, c.Token != nil, c.Hide != nil, c.Handle != nil, c.Enrol != nil, c.Retire != nil, c.Regain != nil)
 }
 
 func (f fact) decisionID() uint64 { return cmp.Or(f.Regained, f.Nonce) }
@@ -132,6 +133,8 @@ func (m *memory) decideInItsTime(d lostDecision) (effect, error) {
 		c.SetRules, err = m.standingRules(*c.SetRules)
 	case c.Hide != nil:
 		needed = !m.hiddenOrShownAfter(*c.Hide)
+	case c.Handle != nil && d.Unmatched:
+		err = errUnmatched
 	case c.AcceptLoss != nil:
 		needed, err = m.awaitsAcceptance(*c.AcceptLoss)
 	case c.Token != nil && m.distrusts(c.Token.Token):
@@ -234,6 +237,8 @@ func (c command) describe() Dropped {
 		return Dropped{What: "accept-loss of " + c.AcceptLoss.Cloudlet, By: c.AcceptLoss.By, At: c.AcceptLoss.At}
 	case c.Hide != nil:
 		return Dropped{What: "decision on a photo", By: c.Hide.By, At: c.Hide.At}
+	case c.Handle != nil:
+		return Dropped{What: "decision on an incident", By: c.Handle.By, At: c.Handle.At}
 	case c.Token != nil:
 		return Dropped{What: "new token", By: c.Token.Created.By, At: c.Token.Created.At}
 	case c.Calls != nil:

@@ -24,6 +24,8 @@ type Decision struct {
 	Undo uint64 `json:"undo,omitempty"`
 	// Owner, unless nil, gets the rows, or nobody does if it is "". It needs no State.
 	Owner *string `json:"owner,omitempty"`
+	// Ticket, unless nil, is their number in another system.
+	Ticket *string `json:"ticket,omitempty"`
 	// Also extends it to other rows, each unless it has news.
 	Also []Sight `json:"-"`
 

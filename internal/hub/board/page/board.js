@@ -7,6 +7,7 @@ import { eventView } from "./event.js";
 import { findView } from "./find.js";
 import { showHeader } from "./header.js";
 import { Hub, Refusal, isFinal, longDeadlineMs } from "./hub.js";
+import { fetchNewest, incidentsView } from "./incidents.js";
 import { EventMap } from "./map.js";
 import { showPanels } from "./panels.js";
 import { Photos } from "./photos.js";
@@ -18,7 +19,7 @@ import { showTimeline } from "./timeline.js";
 import { messageOf } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, calls: callsView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, calls: callsView, incidents: incidentsView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
@@ -59,6 +60,8 @@ export class Board {
   backlog = { epochs: 0, cloudlets: [] };
   /** @type {LateEvent[]} */
   late = [];
+  /** @type {Incidents} the open ones that were last ranked */
+  incidents = { incidents: [], total: 0 };
   /** How many rulings this board has learnt of. */
   rulingsSeen = 0;
   lost = false;
@@ -262,7 +265,7 @@ export class Board {
     this.rulingsSeen = status.rulings;
     byId("rulings-link").hidden = !this.mayRule;
     if (!before) this.#fetchContext().then(() => this.#showSilences());
-    else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
+    else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes || status.handlings !== before.handlings) this.#fetchContext();
     if (JSON.stringify(status.calls) !== JSON.stringify(before?.calls)) this.#newCalls = true;
     this.#showNewCalls();
   }
@@ -295,18 +298,19 @@ export class Board {
     const bringsOwnRuling = this.#ownRuling > 0 && this.#ownRuling <= (this.status?.rulings ?? 0);
     const turn = ++this.#fetching;
     try {
-      /** @type {[Geography, Change[], {events: LateEvent[]}, Ranking | undefined]} */
-      const [geography, changes, { events: late }, previous] = await Promise.all([
+      /** @type {[Geography, Change[], {events: LateEvent[]}, Incidents, Ranking | undefined]} */
+      const [geography, changes, { events: late }, incidents, previous] = await Promise.all([
         this.hub.get("/v1/map"),
         this.changesAfter(known.at(-1)?.seq ?? 0),
         this.hub.get("/v1/late"),
+        fetchNewest(this),
         this.previous ?? (latest && this.rankingOf(latest.epoch - 1)),
       ]);
       // A restore may have taken back announcements that this board knows.
       const all = changes.some((c) => c.type === "restore") ? await this.changesAfter(0) : [...known, ...changes];
       if (turn < this.#fetched) return;
       this.#fetched = turn;
-      Object.assign(this, { geography, late, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
+      Object.assign(this, { geography, late, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;
     }

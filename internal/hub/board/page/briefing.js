@@ -1,6 +1,7 @@
 // A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
+import { incidentsBriefing } from "./incidents.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
@@ -30,6 +31,7 @@ export async function briefingView(board, wanted) {
   const changes = first < 0 ? [] : all.slice(first);
   const listed = [...latest.events, ...(latest.last_known ?? []), ...board.late.filter((e) => !e.shown_live)];
   const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
+  const incidents = await incidentsBriefing(board);
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
   const sheet = make("article", "card briefing",
@@ -47,6 +49,7 @@ export async function briefingView(board, wanted) {
     ...totals(latest),
     make("h3", "", `No longer ranked (${gone.length})`),
     gone.length === 0 ? make("p", "", "None.") : table(["#Best", "Ranked", "Event", "Why not now", "#Most reporters"], gone.map((e) => goneRow(board, e))),
+    ...incidents,
     make("h3", "", `Announcements (${changes.length})`),
     changes.length === 0 ? make("p", "", "None.") : make("ul", "lines", ...changeLines(board, changes, [...latest.events, ...events, ...board.late])),
   );

@@ -134,6 +134,7 @@ function row(board, c, earlier) {
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
+      !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
       c.flood && make("span", "mark", "Repeated caller"),
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
@@ -224,8 +225,9 @@ function actions(board, c, earlier) {
     askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
   };
   const assign = () =>
-    ask(board, { label: "Assign", effect: "The owner stays with the call, even if the caller writes again. Leave it empty for nobody.", fields: ["owner?"] }, { title: c.id }, async ({ owner = "" }) => {
-      await post({ owner, seen: c.version, ...(owner && c.state === "open" && { state: "acknowledged" }) });
+    ask(board, { label: "Assign", effect: "The owner stays with the call, even if the caller writes again. Leave it empty for nobody.", fields: ["owner?", "ticket?", "note?"] },
+      { title: c.id, values: { owner: c.owner, ticket: c.ticket ?? "" } }, async ({ owner = "", ticket = "", note }) => {
+      await post({ owner, ticket, note, seen: c.version, ...(owner && c.state === "open" && { state: "acknowledged" }) });
       toast(`${c.id} is given to `, isolated(owner || "nobody"), ".");
     });
   // The form adds photos to a call without a word to the hub.

@@ -1,6 +1,7 @@
 // One event's page.
 
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, table, toast } from "./dom.js";
+import { incidentCard } from "./incidents.js";
 import { changeLines } from "./panels.js";
 import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
@@ -24,9 +25,9 @@ const listedEpochs = 5;
  */
 export async function eventView(board, id) {
   const path = "/v1/events/" + encodeURIComponent(id);
-  /** @type {[EventDetails, {history: HistoryPoint[]}, Ruling[]]} */
-  const [event, { history: points }, rulings] = await Promise.all([
-    board.hub.get(path), board.hub.get(`${path}/history?epochs=${chartedEpochs}`), board.mayRule ? fetchRulings(board) : [],
+  /** @type {[EventDetails, {history: HistoryPoint[]}, Ruling[], HTMLElement | undefined]} */
+  const [event, { history: points }, rulings, incident] = await Promise.all([
+    board.hub.get(path), board.hub.get(`${path}/history?epochs=${chartedEpochs}`), board.mayRule ? fetchRulings(board) : [], incidentCard(board, id),
   ]);
   if (event.merged_into) {
     toast(`${id} was merged into ${event.merged_into}, which is shown here.`);
@@ -41,6 +42,7 @@ export async function eventView(board, id) {
       ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
+      incident,
       board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
       card(event.ranked ? `Why it is number ${event.rank}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),

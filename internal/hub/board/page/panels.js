@@ -1,6 +1,7 @@
 // The panels beside the ranking: who is missing, what is unresolved, and what changed.
 
 import { button, byId, isolated, make, refill, setText } from "./dom.js";
+import { showIncidents } from "./incidents.js";
 import { session } from "./session.js";
 import { announcement, arrears, clock, count, duration, position, reason } from "./words.js";
 
@@ -41,6 +42,7 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   byId("backlog-panel").hidden = !arrears(board.backlog);
   showTotals(ranking);
   showRestore(board);
+  showIncidents(board);
 
   const groups = ranking?.unresolved ?? [];
   byId("unresolved-panel").hidden = groups.length === 0;

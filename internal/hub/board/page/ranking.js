@@ -2,6 +2,7 @@
 
 import { eventLink, isolated, joined, make, present } from "./dom.js";
 import { lastKnownSection } from "./lastknown.js";
+import { chargeOf } from "./incidents.js";
 import { lateSection } from "./late.js";
 import { publishedEpochs, nearest } from "./timeline.js";
 import { clock, count, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
@@ -59,7 +60,7 @@ export function events(board, ranking, previous) {
  */
 function row(board, e, share, live, previous) {
   const details = present([e.id, !namesItsPlace(e) && whereabouts(e), `score ${e.score.toLocaleString()}`, count(e.cloudlets, "cloudlet")]);
-  const facts = make("p", "facts", ...(live ? waitingMarks(board, e.id) : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
+  const facts = make("p", "facts", ...(live ? [...waitingMarks(board, e.id), chargeOf(board.incidents.incidents.find((i) => i.id === e.id))] : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
   const lines = [make("h3", "", eventLink(e.id, isolated(e.title))), facts];
   if (e.names?.length) lines.push(make("p", "facts names", "Also: ", ...joined(e.names.map(isolated), ", ")));
   for (const line of lines) line.title = line.textContent ?? ""; // long lines are cut short

@@ -7,7 +7,7 @@ import { clock, deed, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{label: string, effect: string, fields?: string[]}} Form */
-/** @typedef {{title?: string, event?: string, warning?: string, details?: HTMLElement}} Subject */
+/** @typedef {{title?: string, event?: string, warning?: string, details?: HTMLElement, values?: Record<string, string>}} Subject values are those that fields begin with */
 /** @typedef {(answers: Record<string, string>, cancelled?: AbortSignal) => Promise<void>} Act */
 
 /** @satisfies {Record<string, Form>} */
@@ -25,7 +25,8 @@ export const forms = {
 };
 
 /** @type {Record<string, string>} */
-const labels = { other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", owner: "Owner, such as a team or a boat", by: "Your name" };
+const labels = { other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", status: "Status", ticket: "Ticket in another system", owner: "Owner, such as a team or a boat", by: "Your name" };
+const statuses = ["open", "assigned", "on-scene", "closed"];
 
 // An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
 const secondClickMs = 1000;
@@ -126,7 +127,7 @@ export function decide(board, label, act) {
  * @param {Subject} subject
  * @param {Act} act gets the fields that were filled in
  */
-export function ask(board, { label, effect, fields = [] }, { title, event, warning, details }, act) {
+export function ask(board, { label, effect, fields = [] }, { title, event, warning, details, values = {} }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
   const form = make("form", "",
@@ -134,7 +135,7 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     make("p", "hint", effect),
     !!warning && make("p", "warning", warning),
     !!details && details,
-    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event)),
+    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event, { by: author(board), ...values })),
     problem,
     make("div", "actions", confirm, button("Cancel", () => dialog.close())),
   );
@@ -183,14 +184,16 @@ async function fillFromMap(board, dialog, form) {
 /**
  * @param {Board} board
  * @param {string} spec
- * @param {string} [event]
+ * @param {string | undefined} event
+ * @param {Record<string, string>} values
  */
-function field(board, spec, event) {
+function field(board, spec, event, values) {
   const name = spec.replace("?", "");
-  const control = name === "other"
-    ? make("select", "", new Option("Choose…", ""), ...otherEvents(board, event))
-    : Object.assign(make("input", ""), name === "lat" || name === "lon" ? { type: "number", step: "any" } : { dir: "auto", value: name === "by" ? author(board) : "" });
-  Object.assign(control, { name, required: name === spec });
+  const choices = (name === "other" && [new Option("Choose…", ""), ...otherEvents(board, event)]) || (name === "status" && statuses.map((status) => new Option(status)));
+  const control = choices
+    ? make("select", "", ...choices)
+    : Object.assign(make("input", ""), name === "lat" || name === "lon" ? { type: "number", step: "any" } : { dir: "auto" });
+  Object.assign(control, { name, required: name === spec, value: values[name] ?? "" });
   return make("label", "", labels[name], name !== spec && " (optional)", control);
 }
 

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/redact"
+	"crest/internal/model/incident"
+	"crest/internal/model/ranking"
+)
+
+type shownIncident struct {
+	incident.Incident
+	Title    string            `json:"title"`
+	Kind     string            `json:"kind"`
+	Location *ranking.Location `json:"location"`
+	// Rank is in the latest ranking.
+	Rank int `json:"rank,omitempty"`
+}
+
+// descriptionKey names an event as one ranking described it.
+type descriptionKey struct {
+	revisionKey
+	event    string
+	redacted bool
+}
+
+func (s *server) showIncident(in incident.Incident, redacted bool) (shownIncident, error) {
+	key := descriptionKey{revisionKey{in.LastEpoch, slices.Max(append(s.Ledger.Revisions(in.LastEpoch), 0))}, in.Events[0], redacted}
+	d, kept := s.descriptions.Get(key)
+	if !kept {
+		last, err := s.Ledger.LastRanking(key.event)
+		if err != nil {
+			return shownIncident{}, err
+		}
+		if d = eventIn(last, key.event).Description; redacted {
+			d = redactDescription(d)
+		}
+		s.descriptions.Add(key, d)
+	}
+	if redacted {
+		redactIncident(&in)
+	}
+	rank := slices.IndexFunc(s.Ledger.Latest().Events, func(e ranking.Event) bool { return e.ID == in.ID }) + 1
+	return shownIncident{in, d.Title, d.Kind, d.Location, rank}, nil
+}
+
+// redactIncident drops the notes, which often repeat a name or an address, and the tickets, which lead to them.
+func redactIncident(in *incident.Incident) {
+	in.Owner, in.Ticket = redact.Text(in.Owner), ""
+	for i, step := range in.History {
+		in.History[i].Handling = incident.Handling{Events: step.Events, Status: step.Status, By: redact.Text(step.By), At: step.At}
+		if step.Owner != nil {
+			in.History[i].Owner = new(redact.Text(*step.Owner))
+		}
+	}
+}
+
+func (s *server) getIncidents(r *http.Request) (any, error) {
+	limit, err := queryLimit(r, math.MaxInt32, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	wanted := incident.Statuses
+	if names := cmp.Or(r.URL.Query().Get("status"), "open,assigned,on-scene"); names != "all" {
+		wanted = nil
+		for name := range strings.SplitSeq(names, ",") {
+			var status incident.Status
+			if err := status.UnmarshalText([]byte(name)); err != nil {
+				return nil, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
+			}
+			wanted = append(wanted, status)
+		}
+	}
+	all := slices.DeleteFunc(s.Ledger.Incidents().All(), func(in incident.Incident) bool { return !slices.Contains(wanted, in.Status) })
+	shown := make([]shownIncident, min(len(all), limit))
+	for i := range shown {
+		all[i].History = nil
+		if shown[i], err = s.showIncident(all[i], redacted(r)); err != nil {
+			return nil, err
+		}
+	}
+	return map[string]any{"incidents": shown, "total": len(all)}, nil
+}
+
+func findIncident(record *incident.Record, id string) (incident.Incident, error) {
+	for _, in := range record.All() {
+		if in.ID == id || slices.Contains(in.Events, id) {
+			return in, nil
+		}
+	}
+	return incident.Incident{}, fail(http.StatusNotFound, "%q was never ranked, so it is no incident; take an ID from /v1/incidents", id)
+}
+
+func (s *server) getIncident(r *http.Request) (any, error) {
+	in, err := findIncident(s.Ledger.Incidents(), r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	return s.showIncident(in, redacted(r))
+}
+
+func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		charge
+		Status incident.Status `json:"status"`
+		Seen   int             `json:"seen"`
+	}
+	if err := cmp.Or(readJSON(w, r, &asked), asked.check()); err != nil {
+		return err
+	} else if asked.Status == "" && asked.isEmpty() {
+		return fail(http.StatusBadRequest, `give a "status", an "owner", a "ticket" or a "note"`)
+	}
+	if err := s.awaitLeader(r.Context()); err != nil { // its author may have read another hub
+		return err
+	}
+	record := s.Ledger.Incidents()
+	in, err := findIncident(record, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	var known *int
+	if asked.Seen != 0 {
+		if known = new(len(record.Handlings)); asked.Seen != in.Version {
+			return ledger.ErrHandledSince
+		}
+	}
+	// It must follow all that its author saw, although the hubs' clocks differ a little.
+	act := s.act(r, asked.By, asked.Note)
+	at := slices.MaxFunc([]time.Time{act.At, in.History[in.Version-1].At.Add(time.Microsecond)}, time.Time.Compare)
+	if err := s.Ledger.Handle(incident.Handling{Events: in.Events, Status: asked.Status, Owner: asked.Owner, Ticket: asked.Ticket, Note: act.Note, By: act.By, At: at}, known); err != nil {
+		return err
+	}
+	shown, err := s.getIncident(r)
+	if err != nil {
+		return err
+	}
+	return writeJSON(w, http.StatusOK, shown)
+}

@@ -1,0 +1,229 @@
+// Package incident keeps each event that was ever ranked in sight until a person closes it.
+//
+// An incident is a function of the hubs' record, so it follows merges and splits, and their undoing. In doubt, it is open.
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// Status is how far the work on an incident has come.
+type Status string
+
+// The statuses, in the order of the work.
+const (
+	Open     Status = "open"
+	Assigned Status = "assigned"
+	OnScene  Status = "on-scene"
+	Closed   Status = "closed"
+)
+
+// Statuses lists them in that order.
+var Statuses = []Status{Open, Assigned, OnScene, Closed}
+
+// UnmarshalText refuses an unknown status.
+func (s *Status) UnmarshalText(text []byte) error {
+	if *s = Status(text); !slices.Contains(Statuses, *s) {
+		return fmt.Errorf("there is no status %q; use open, assigned, on-scene or closed", text)
+	}
+	return nil
+}
+
+// Handling is a commander's word on an incident. What it leaves empty or nil stays as it was.
+type Handling struct {
+	// Events are the parts that the incident had.
+	Events []string  `json:"events"`
+	Status Status    `json:"status,omitempty"`
+	Owner  *string   `json:"owner,omitempty"`
+	Ticket *string   `json:"ticket,omitempty"`
+	Note   string    `json:"note,omitempty"`
+	By     string    `json:"by,omitempty"`
+	At     time.Time `json:"at"`
+}
+
+// What a step of a history is, unless it is a closing ruling's action.
+const (
+	Ranked   = "ranked"
+	Returned = "returned"
+	Handled  = "handled"
+)
+
+// Step is a part of an incident's history.
+type Step struct {
+	What string `json:"what"`
+	Handling
+}
+
+// Sighting says when an event was in a ranking.
+type Sighting struct {
+	// Returned, unless zero, is when it last came back after a whole window, and so with only new reports.
+	First, Returned time.Time
+	LastEpoch       int64
+}
+
+// And returns the sighting after a ranking of an epoch has listed the event.
+func (s Sighting) And(epoch int64, published time.Time, window int) Sighting {
+	if s.First.IsZero() {
+		s.First = published
+	} else if window != rules.WindowAll && epoch-s.LastEpoch > int64(window) {
+		s.Returned = published
+	}
+	s.LastEpoch = max(s.LastEpoch, epoch)
+	return s
+}
+
+// Record is what incidents are made from.
+type Record struct {
+	Sightings map[string]Sighting
+	Handlings []Handling
+	// Closings are the rulings that resolve an event or mark it false, and still hold.
+	Closings []rules.Ruling
+	Changes  []ranking.Change
+	Settings rules.Settings
+	// PresentID follows an event's merges.
+	PresentID func(event string) string
+}
+
+// Incident is one event, with any that have been merged into it.
+type Incident struct {
+	ID          string    `json:"id"`
+	Status      Status    `json:"status"`
+	Owner       string    `json:"owner"`
+	Ticket      string    `json:"ticket"`
+	FirstRanked time.Time `json:"first_ranked"`
+	LastEpoch   int64     `json:"last_epoch"`
+	// Events are its parts, the last ranked first.
+	Events []string `json:"events"`
+	// Version is the length of its History, which has the oldest step first.
+	Version int    `json:"version"`
+	History []Step `json:"history,omitempty"`
+}
+
+// All returns the incidents, the last ranked first.
+func (r *Record) All() (all []Incident) {
+	parts, steps := map[string][]string{}, r.steps()
+	newestFirst := func(a, b string) int {
+		return cmp.Or(cmp.Compare(r.Sightings[b].LastEpoch, r.Sightings[a].LastEpoch), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+	}
+	for _, event := range slices.SortedFunc(maps.Keys(r.Sightings), newestFirst) {
+		id := r.PresentID(event)
+		if parts[id] = append(parts[id], event); len(parts[id]) == 1 {
+			all = append(all, Incident{ID: id, LastEpoch: r.Sightings[event].LastEpoch})
+		}
+	}
+	for i := range all {
+		all[i].sumUp(parts[all[i].ID], steps)
+	}
+	return all
+}
+
+// sumUp gives an incident the status of its least advanced part, and the last owner and ticket of any.
+func (in *Incident) sumUp(events []string, steps map[string][]*Step) {
+	var history []*Step
+	in.Events, in.Status = events, Closed
+	for _, event := range events {
+		status := Open
+		for _, step := range steps[event] {
+			if status = cmp.Or(step.Status, status); !slices.Contains(history, step) {
+				history = append(history, step)
+			}
+		}
+		in.Status = Statuses[min(slices.Index(Statuses, in.Status), slices.Index(Statuses, status))]
+	}
+	slices.SortStableFunc(history, byTime)
+	for _, step := range history {
+		in.Owner, in.Ticket, in.History = *cmp.Or(step.Owner, &in.Owner), *cmp.Or(step.Ticket, &in.Ticket), append(in.History, *step)
+		if step.What == Ranked && in.FirstRanked.IsZero() {
+			in.FirstRanked = step.At
+		}
+	}
+	in.Version = len(history)
+}
+
+func byTime(a, b *Step) int { return a.At.Compare(b.At) }
+
+// steps returns each event's history.
+func (r *Record) steps() map[string][]*Step {
+	steps := map[string][]*Step{}
+	add := func(what string, h Handling) {
+		step := &Step{what, h}
+		for _, event := range h.Events {
+			steps[event] = append(steps[event], step)
+		}
+	}
+	for event, seen := range r.Sightings {
+		if add(Ranked, Handling{Events: []string{event}, At: seen.First}); !seen.Returned.IsZero() {
+			add(Returned, Handling{Events: []string{event}, At: seen.Returned})
+		}
+	}
+	for _, h := range r.Handlings {
+		add(Handled, h)
+	}
+	for _, c := range r.Closings {
+		add(string(c.Action), Handling{Events: r.partsBefore(c.FromEpoch, c.Events), Status: Closed, Note: c.Note, By: c.By, At: c.At})
+	}
+	for _, change := range r.Changes {
+		if change.Type == ranking.Split {
+			r.handDown(change, steps)
+		}
+	}
+	for _, history := range steps {
+		slices.SortStableFunc(history, byTime)
+		reopenOnReturn(history)
+	}
+	return steps
+}
+
+func reopenOnReturn(history []*Step) {
+	status := Open
+	for _, step := range history {
+		if step.What == Returned && status == Closed {
+			step.Status = Open
+		}
+		status = cmp.Or(step.Status, status)
+	}
+}
+
+// partsBefore adds to some events those that were merged into them before an epoch, and not split off again by then.
+func (r *Record) partsBefore(epoch int64, events []string) []string {
+	parts, splitOff := slices.Clone(events), map[string]bool{}
+	isPart := func(event string) bool { return slices.Contains(parts, event) }
+	for _, change := range slices.Backward(r.Changes) {
+		switch {
+		case change.Epoch >= epoch:
+		case change.Type == ranking.Split && slices.ContainsFunc(change.From, isPart):
+			for _, event := range change.To {
+				splitOff[event] = true
+			}
+		case change.Type == ranking.Merge && slices.ContainsFunc(change.To, isPart):
+			parts = append(parts, slices.DeleteFunc(slices.Clone(change.From), func(event string) bool { return isPart(event) || splitOff[event] })...)
+		}
+	}
+	return parts
+}
+
+// handDown gives the new parts of a split what was said of the whole, but for its status. A part that an undo gives back has its own history.
+func (r *Record) handDown(split ranking.Change, steps map[string][]*Step) {
+	whole, handed := r.partsBefore(split.Epoch, split.From), map[*Step]bool{}
+	for _, event := range whole {
+		for _, step := range steps[event] {
+			if step.What != Handled || step.At.After(r.Settings.End(split.Epoch)) || handed[step] {
+				continue
+			}
+			inherited := *step
+			inherited.Status, handed[step] = "", true
+			for _, part := range split.To {
+				if !slices.Contains(whole, part) {
+					steps[part] = append(steps[part], &inherited)
+				}
+			}
+		}
+	}
+}
