@@ -129,7 +129,7 @@ func failover(r *rig) {
 	b.click("#question button", "Resolve")
 	b.sees("#toast", "Ruling 1 is recorded")
 	r.Logf("the ruling was recorded %v after the leader was killed", time.Since(killed))
-	b.until("$('#alarm').hidden && !$('#epoch').innerText.includes('hub %s')", status.Leader)
+	b.until("$('#alarm').hidden && !$('#epoch').innerText.includes('hub %s')", r.Hubs[leader].ID)
 	b.click("nav a", "Live")
 	b.until("document.querySelectorAll('.event').length === 1 && document.documentElement.scrollWidth <= innerWidth")
 	b.sees("header", "Complete")

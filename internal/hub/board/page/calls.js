@@ -58,6 +58,8 @@ export async function callsView(board, argument) {
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
+    !!page.counts.unread && filters.kind !== "unread" &&
+      make("p", "warning", link("#/calls/kind=unread", `${count(page.counts.unread, "text")} that crest cannot read`), ". Any may be a plea, so have someone read them."),
     ...unheard(board, page.waiting),
   );
   return {
