@@ -19,6 +19,7 @@ func init() { root.AddCommand(backupCommand()) }
 
 func backupCommand() *cobra.Command {
 	var hub hubFlags
+	var rows bool
 	cmd := &cobra.Command{
 		Use:   "backup FILE",
 		Short: "Copy a running hub's ledger to a file",
@@ -37,7 +38,7 @@ a hub's disk, it is kept as FILE.before-TIME.`,
 			}
 			var copied client.Copied
 			err := durable.Replace(path, func(w io.Writer) (err error) {
-				if copied, err = hub.Backup(cmd.Context(), w, earlier); err != nil {
+				if copied, err = hub.Backup(cmd.Context(), w, earlier, rows); err != nil {
 					return err
 				}
 				if copied.Lost > 0 {
@@ -55,6 +56,7 @@ a hub's disk, it is kept as FILE.before-TIME.`,
 			return err
 		}),
 	}
+	cmd.Flags().BoolVar(&rows, "rows", false, "add the sorted rows of calls: a much larger backup, from which earlier calls are back sooner")
 	hub.addTo(cmd)
 	return cmd
 }

@@ -7,29 +7,30 @@ import (
 
 	"crest/internal/hub/backup"
 	"crest/internal/hub/calls"
-	"crest/internal/hub/sealed"
 )
 
 // maxHasBytes is room for the names of a year's files.
 const maxHasBytes = 16 << 20
 
-func (s *server) getBackup(w http.ResponseWriter, _ *http.Request) error { return s.sendBackup(w, nil) }
+func (s *server) getBackup(w http.ResponseWriter, _ *http.Request) error {
+	return s.sendBackup(w, backup.Request{})
+}
 
 func (s *server) postBackup(w http.ResponseWriter, r *http.Request) error {
 	data, err := readBody(w, r, maxHasBytes)
 	if err != nil {
 		return err
 	}
-	var request struct{ Has []sealed.Hash }
+	var request backup.Request
 	if err := json.Unmarshal(data, &request); err != nil {
-		return fail(http.StatusBadRequest, `the body is not {"has": [HASH, ...]}: %v`, err)
+		return fail(http.StatusBadRequest, `the body is not {"has": [HASH, ...], "rows": false}: %v`, err)
 	}
-	return s.sendBackup(w, request.Has)
+	return s.sendBackup(w, request)
 }
 
-func (s *server) sendBackup(w http.ResponseWriter, has []sealed.Hash) error {
+func (s *server) sendBackup(w http.ResponseWriter, request backup.Request) error {
 	var rows calls.Checkpoint
-	if s.Calls != nil && s.Ledger.HasSealedCalls() {
+	if s.Calls != nil && request.Rows {
 		if made, err := s.Calls.Checkpoint(); err != nil {
 			slog.Warn("a backup goes without the rows of calls, so a restore from it sorts them again", "why", err)
 		} else {
@@ -42,7 +43,7 @@ func (s *server) sendBackup(w http.ResponseWriter, has []sealed.Hash) error {
 		return err
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := draft.Write(w, has); err != nil {
+	if err := draft.Write(w, request.Has); err != nil {
 		slog.Warn("a backup broke off", "error", err)
 		panic(http.ErrAbortHandler)
 	}

@@ -95,6 +95,15 @@ func readManifest(archive *tar.Reader) (m manifest, _ error) {
 	return m, m.Calls.Check()
 }
 
+// Request asks a hub for a backup.
+type Request struct {
+	// Has names the members to leave empty.
+	Has []sealed.Hash `json:"has,omitempty"`
+	// Rows adds a checkpoint of the calls, so that a restored hub need not sort them again. It is off because that is ten times
+	// the journal's size, and much of it changes each day. Turn it on over a fast line. See journal/sealed-history.md.
+	Rows bool `json:"rows,omitempty"`
+}
+
 // Draft is a backup that a hub is ready to send.
 type Draft struct {
 	manifest

@@ -8,18 +8,23 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/sealed"
 )
 
 // Deriving a month's index takes more than a day. So a hub that lacks most of it takes a
-// checkpoint of another hub's, or of the one in a backup, and derives only what came after that.
+// checkpoint of another hub's, or of the one in a backup, and derives only what came after that. A checkpoint
+// is ten times the journal's size, so on a thin line deriving is quicker. The hub does both until one is done.
 
 const (
 	// GivenDir is where in a hub's folder a checkpoint waits to become its index.
 	GivenDir = indexName + ".given"
 	// checkpointsSuffix names the folder of those that are being copied from this hub.
 	checkpointsSuffix = ".checkpoints"
+	// seekEvery is the longest pause between requests for one.
+	seekEvery = time.Minute
 )
 
 // Checkpoint is the index as it was at one moment. Its files share their blocks with the index.
@@ -85,43 +90,45 @@ func (r *Register) dropGiven() {
 	_ = errors.Join(os.RemoveAll(r.givenPath()), os.RemoveAll(r.givenPath()+partsSuffix)) // They only take room.
 }
 
-// leap replaces the index with a checkpoint, if a sound one that reaches further can be had.
-func (r *Register) leap(ctx context.Context) error {
+// seekCheckpoint returns how many entries the checkpoint in GivenDir has, once a sound one is there, or 0 if none will come.
+func (r *Register) seekCheckpoint(ctx context.Context) (entries uint64) {
 	given := r.givenPath()
-	_, err := os.Stat(given)
-	if errors.Is(err, fs.ErrNotExist) && r.fetch != nil {
-		err = r.fetch(ctx, given)
-	}
-	if err == nil {
-		err = r.checkGiven(ctx)
-	}
-	if err == nil {
-		return r.replaceStore(given)
-	}
-	if ctx.Err() == nil {
+	for pause := retryPause; ; pause = min(2*pause, seekEvery) {
+		_, err := os.Stat(given)
+		if errors.Is(err, fs.ErrNotExist) && r.fetch != nil {
+			err = r.fetch(ctx, given)
+		}
+		if err == nil {
+			entries, err = r.checkGiven(ctx)
+		}
+		if err == nil {
+			return entries
+		}
+		if ctx.Err() != nil {
+			return 0
+		}
 		slog.Info("no checkpoint of the calls can be had, so they are sorted from the ledger", "why", err)
 		_ = os.RemoveAll(given) // It is checked again if it stays.
+		if r.fetch == nil || !sleep.For(ctx, pause) {
+			return 0
+		}
 	}
-	return nil
 }
 
 // checkGiven reads all of the checkpoint, since its maker may not have met its damage.
-func (r *Register) checkGiven(ctx context.Context) (err error) {
+func (r *Register) checkGiven(ctx context.Context) (entries uint64, err error) {
 	given := newRegister(r.givenPath(), r.journal)
 	if err := given.open(); err != nil {
-		return err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, given.Close()) }()
-	own, _ := r.position()
-	if at, _ := given.position(); at.Entries <= own.Entries {
-		return errors.New("it is older than this hub's index")
-	}
+	at, _ := given.position()
 	keys, err := given.db.NewIter(nil)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for keys.First(); keys.Valid() && err == nil && ctx.Err() == nil; keys.Next() {
 		_, err = keys.ValueAndErr()
 	}
-	return errors.Join(err, ctx.Err(), keys.Close())
+	return at.Entries, errors.Join(err, ctx.Err(), keys.Close())
 }

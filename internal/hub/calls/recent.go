@@ -5,7 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"os"
-	"time"
+	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,8 +22,6 @@ const (
 	recentSuffix = ".recent"
 	// cursorsEvery is how many calls and entries lie between two entries with the cursors.
 	cursorsEvery = 10_000
-	// leapEvery is how often a hub that is far behind asks for a checkpoint.
-	leapEvery = time.Minute
 )
 
 // shown returns the Register that readers get.
@@ -115,17 +114,23 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 	return both.Wait()
 }
 
-// deriveHistory is derive, but it waits for the entries that the hub lacks, and takes a checkpoint while most are still to do.
+// deriveHistory is derive, but it waits for the entries that the hub lacks. If most are still to do, it takes any checkpoint that comes first.
 func (r *Register) deriveHistory(ctx context.Context) error {
-	var leapt time.Time
+	ctx, stop := context.WithCancel(ctx)
+	var seeking sync.WaitGroup
+	defer seeking.Wait()
+	defer stop()
+	var given atomic.Uint64
+	if at, _ := r.position(); at.Entries < r.journal.CallEntries()/2 {
+		seeking.Go(func() { given.Store(r.seekCheckpoint(ctx)) })
+	}
 	for ctx.Err() == nil {
 		var err error
 		switch at, _ := r.position(); {
 		case at.Entries >= r.journal.CallEntries():
 			return nil
-		case at.Entries < r.journal.CallEntries()/2 && time.Since(leapt) > leapEvery:
-			err = r.leap(ctx)
-			leapt = time.Now()
+		case given.Swap(0) > at.Entries:
+			err = r.replaceStore(r.givenPath())
 		default:
 			err = r.takeIn(at)
 		}

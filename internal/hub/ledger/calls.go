@@ -18,9 +18,6 @@ func (l *Ledger) CallEntries() uint64 {
 	return l.mem.callEntries
 }
 
-// HasSealedCalls reports whether any of those entries are in volumes.
-func (l *Ledger) HasSealedCalls() bool { return endOf(l.disk.shelf.list()).Calls > 0 }
-
 // CallEntry returns its nth entry, from 1.
 func (l *Ledger) CallEntry(n uint64) (*call.Entry, error) {
 	return fetch[call.Entry](l.disk, callsBucket, number(n))

@@ -118,7 +118,7 @@ func TestALedgerThatSealsHoldsWhatOneThatDoesNotHolds(t *testing.T) {
 				log.ledgers[i] = lt.Open(t, dirs[i])
 			}
 			often, once := must(log.ledgers[1].Copy()).Volumes(), must(log.ledgers[2].Copy()).Volumes()
-			if len(once) < 5 || !log.ledgers[1].HasSealedCalls() {
+			if len(once) < 5 || once[4].End.Calls == 0 {
 				t.Fatalf("%d volumes are too few to try every way of sealing", len(once))
 			}
 			if !cmp.Equal(often, once) {

@@ -21,8 +21,8 @@ type Copied struct {
 
 // Backup writes a backup of the hub's ledger, and fails unless that is whole and sound.
 // It fetches nothing that an earlier one has, which may be nil.
-func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archive) (Copied, error) {
-	copied, err := c.patient().copyLedger(ctx, to, earlier)
+func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archive, rows bool) (Copied, error) {
+	copied, err := c.patient().copyLedger(ctx, to, earlier, rows)
 	if err == nil {
 		return copied, nil
 	}
@@ -33,13 +33,13 @@ func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archi
 	return Copied{}, fmt.Errorf("no backup was made from %s: %w", c.url, err)
 }
 
-func (c *Client) copyLedger(ctx context.Context, to io.Writer, earlier *backup.Archive) (Copied, error) {
-	ask := get("/v1/backup")
+func (c *Client) copyLedger(ctx context.Context, to io.Writer, earlier *backup.Archive, rows bool) (Copied, error) {
+	wanted := backup.Request{Rows: rows}
 	if earlier != nil {
-		ask.method = http.MethodPost
-		ask.body, _ = json.Marshal(map[string]any{"has": earlier.Sound()}) // hashes always encode
+		wanted.Has = earlier.Sound()
 	}
-	body, err := c.open(ctx, ask)
+	text, _ := json.Marshal(wanted) // hashes always encode
+	body, err := c.open(ctx, request{method: http.MethodPost, path: "/v1/backup", body: text})
 	if err != nil {
 		return Copied{}, err
 	}
