@@ -97,6 +97,7 @@ func (r *Register) fetchFrom(ctx context.Context, network *peers.Network, hub, p
 	source := sealed.NewSource(func(ctx context.Context, p sealed.Part) ([]byte, error) {
 		return checkpointPart.Await(ctx, network, hub, partOfLoan{p, network.Self, name})
 	})
+	source.Turn = network.Spare.Turn
 	for name = range offered.Files {
 		file := offered.Files[name]
 		if !parts.Has(file) {

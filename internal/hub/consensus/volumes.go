@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
@@ -35,6 +36,10 @@ func (n *Node) shareVolumes() {
 	volumePart.Serve(n.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(folder.FS, folder.Path(p.File)) })
 	b := &borrower{n.Network, slices.Clone(n.Network.Others), map[string]*sealed.Source{}}
 	n.Ledger.BorrowFrom(b.borrow)
+	n.Network.Spare.YieldWhile(func() bool {
+		s := n.Status()
+		return s.Leader != "" && time.Since(s.FreshAt) > 2*leaderTimeout
+	})
 }
 
 func (b *borrower) borrow(ctx context.Context, wanted ledger.Volume, into sealed.Folder) (_ ledger.Volume, failures error) {
@@ -67,6 +72,7 @@ func (b *borrower) borrowFrom(ctx context.Context, hub string, wanted ledger.Vol
 		b.sources[hub] = sealed.NewSource(func(ctx context.Context, p sealed.Part) ([]byte, error) {
 			return volumePart.Await(ctx, b.network, hub, p)
 		})
+		b.sources[hub].Turn = b.network.Spare.Turn
 	}
 	return theirs, into.Pull(ctx, theirs.File, b.sources[hub])
 }

@@ -37,6 +37,7 @@ type Network struct {
 	// Self is this hub's ID, and Others are the rest.
 	Self   string
 	Others []string
+	Spare  Spare
 
 	mux         *http.ServeMux
 	listener    net.Listener

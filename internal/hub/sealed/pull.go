@@ -44,6 +44,9 @@ func (p Part) Read(disk vfs.FS, path string) ([]byte, error) {
 
 // Source is another hub, and what has been learned of the line to it.
 type Source struct {
+	// Turn, if set, waits until the line has room for a part.
+	Turn func(context.Context) (done func())
+
 	ask      func(context.Context, Part) ([]byte, error)
 	length   int64
 	quickest time.Duration
@@ -51,10 +54,13 @@ type Source struct {
 
 // NewSource returns one that starts with small parts.
 func NewSource(ask func(context.Context, Part) ([]byte, error)) *Source {
-	return &Source{ask, leastPart, math.MaxInt64}
+	return &Source{ask: ask, length: leastPart, quickest: math.MaxInt64}
 }
 
 func (s *Source) next(ctx context.Context, f File, offset int64) ([]byte, error) {
+	if s.Turn != nil {
+		defer s.Turn(ctx)()
+	}
 	ctx, cancel := context.WithTimeout(ctx, partPatience)
 	defer cancel()
 	part, began := Part{f, offset, min(s.length, f.Size-offset)}, time.Now()
