@@ -53,7 +53,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	token := status.Token(cfg.Token)
 	health := &health{id: cfg.ID, limiter: newcomer.New(cfg.Gateways, token.Opens)}
 	pleas := &pleaSorter{rules: health.rules.Load}
-	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea),
+	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea), store.WithSize(cfg.Disk.Bytes()),
 		store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
 	if err != nil {
 		return err

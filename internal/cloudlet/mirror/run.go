@@ -17,7 +17,7 @@ import (
 
 // Run runs a mirror until ctx ends.
 func Run(ctx context.Context, cfg *config.Mirror) (err error) {
-	log, err := store.OpenCopy(cfg.Dir)
+	log, err := store.OpenCopy(cfg.Dir, store.WithSize(cfg.Disk.Bytes()))
 	if err != nil {
 		return err
 	}

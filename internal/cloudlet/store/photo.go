@@ -118,6 +118,9 @@ func (w *spool) close() error {
 func (s *Store) keepPhotos(uploads []*Upload) error {
 	var group errgroup.Group // Syncs that overlap share one flush of the file system's journal.
 	for _, u := range uploads {
+		if u.Spooled() {
+			s.space.photos.add(u.size)
+		}
 		group.Go(func() error { return u.keep(s.photoPath(u.digest)) })
 	}
 	err := group.Wait()

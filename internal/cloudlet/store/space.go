@@ -53,6 +53,7 @@ type space struct {
 	isPlea func(*report.Report) bool
 	// unladen means that the ballast, or part of the reserve, is missing.
 	unladen atomic.Bool
+	photos  photoTally
 }
 
 func newSpace(dir string) *space {

@@ -141,7 +141,9 @@ func OpenMirrored(dir string, options ...Option) (*Store, error) {
 }
 
 // OpenCopy opens a mirror's copy of a log, which changes only by Adopt and Rewind.
-func OpenCopy(dir string) (*Store, error) { return open(dir, copied, clock.Local()) }
+func OpenCopy(dir string, options ...Option) (*Store, error) {
+	return open(dir, copied, clock.Local(), options...)
+}
 
 func open(dir string, role role, machine clock.Machine, options ...Option) (*Store, error) {
 	s := &Store{

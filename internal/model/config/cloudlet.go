@@ -32,6 +32,8 @@ type Cloudlet struct {
 	Gateways []netip.Prefix `json:"gateways,omitempty"`
 	// Dir holds the cloudlet's changing state.
 	Dir string `json:"dir"`
+	// Disk is the most that Dir may take.
+	Disk Gigabytes `json:"disk_gb,omitempty"`
 	// Witness is the file that remembers how far Dir has come. It must not be lost or
 	// put back along with Dir. By default it lies beside the settings.
 	Witness string `json:"witness,omitempty"`

@@ -14,6 +14,8 @@ type Mirror struct {
 	Token string `json:"token,omitempty"`
 	// Dir holds the copy.
 	Dir string `json:"dir"`
+	// Disk is the most that Dir may take.
+	Disk Gigabytes `json:"disk_gb,omitempty"`
 	// Key is the file with the mirror's private key.
 	Key string `json:"key"`
 	// CloudletKey is the public key of the only peer that the mirror serves.
