@@ -66,6 +66,7 @@ func newReach(l *ledger.Ledger, port *link.Port, network *peers.Network, node *c
 		}
 		return r.earshot(q), nil
 	})
+	forwardLinks(port, network, func() string { return node.Status().Leader })
 	return r
 }
 

@@ -28,6 +28,8 @@ const (
 	kindWelcome
 	// kindUnknown says that the hub has no such session. Its body is the hub's version.
 	kindUnknown
+	// kindInvite is kindSealed, from a leader that has heard by a direct way a cloudlet whose link a follower forwards.
+	kindInvite
 	// kindBrief is kindSealed with a header of two bytes: the start of the session
 	// ID, with this bit set. A hub tries the keys of each session that begins so.
 	kindBrief kind = 0x80

@@ -160,10 +160,23 @@ func (d *Dialer) receive(g datagram, from route) {
 	switch ours := conn != nil && (g.session == conn.id || g.kind == kindBrief); {
 	case g.kind == kindUnknown && ours:
 		conn.locked(func() { conn.end.(*cloudletEnd).lost(conn) })
+	case g.kind == kindInvite && ours:
+		d.takeInvitation(conn, g, from)
 	case ours:
 		conn.receive(g, from)
 	case g.kind == kindWelcome || g.kind == kindUnknown:
 		d.takeReply(g, from)
+	}
+}
+
+// takeInvitation moves the link to the address that an invitation came from, if that is new and a hub's.
+func (d *Dialer) takeInvitation(conn *Conn, g datagram, from route) {
+	if heard := conn.LastHeard(); conn.receive(g, from) && conn.LastHeard().After(heard) && d.isHub(from) {
+		conn.locked(func() {
+			conn.route = from
+			conn.lanes[rankingLane].Ask()
+			conn.pump()
+		})
 	}
 }
 
@@ -208,6 +221,9 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 		if v := viewOf(old); !v.hubKey.Equal(hubKey) && time.Since(old.LastHeard()) < d.patience() {
 			known = v.clock
 		}
+	}
+	if old := d.current.Load(); old != nil && old.currentRoute().remote != to.remote {
+		d.flow.Detoured()
 	}
 	e := newCloudletEnd(d, hubKey, known)
 	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)

@@ -44,6 +44,9 @@ func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, fr
 }
 
 func (e *hubEnd) takeRoute(c *Conn, to route) {
+	if last := e.member.lastRoute.Load(); last != nil && last.socket != to.socket && !to.direct() {
+		c.flow.Detoured()
+	}
 	c.route = to
 	e.member.lastRoute.Store(&to)
 	signal(e.member.hub.moved)
@@ -61,6 +64,14 @@ func (e *hubEnd) welcomeAgain(c *Conn, from route) {
 			c.route = from
 		}
 		_ = c.send(budget.Control, datagram{kindWelcome, c.id, e.welcome}, from) // the cloudlet asks again
+	}
+}
+
+// invite shows a cloudlet whose link a follower forwards that the direct way works.
+func (e *hubEnd) invite(c *Conn, to route) {
+	if c.Err() == nil && c.route.forwarded() && to.direct() && e.member.mayReply(to, repeated) {
+		sealed := c.keys.current.seal(rankingLane, c.lanes[rankingLane].Aside())
+		_ = c.send(budget.Control, datagram{kindInvite, c.id, sealed}, to) // the next visit draws another
 	}
 }
 

@@ -82,6 +82,8 @@ func (m *member) receive(d datagram, from route) {
 			conn.locked(func() { conn.end.(*hubEnd).welcomeAgain(conn, from) })
 		case d.kind == kindHello || conn == nil || !conn.Proven(): // else it visits its own hub, by another address
 			m.greet(hello, from)
+		default:
+			conn.locked(func() { conn.end.(*hubEnd).invite(conn, from) })
 		}
 	case kindSealed, kindAlive:
 		if ours && (conn.receive(d, from) || conn.Proven()) || !ours && m.finishHandshake(d, from) {

@@ -18,7 +18,7 @@ import (
 )
 
 // Port is a hub's port for links. At one of several hubs it stays open while the hub does
-// not lead. It then sends nothing, but does its half of each cloudlet's handshake and
+// not lead. It then sends nothing of its own, but does its half of each cloudlet's handshake and
 // keeps the welcome, so that the hub can speak to the whole fleet as soon as it is elected.
 type Port struct {
 	self    *identity
@@ -30,6 +30,7 @@ type Port struct {
 	stop    context.CancelFunc
 
 	listener  atomic.Pointer[Listener]
+	toLeader  atomic.Pointer[tunnel]
 	strangers atomic.Int32 // TCP connections that have proved nothing
 
 	mu       sync.Mutex
@@ -97,36 +98,40 @@ func (p *Port) Close() (err error) {
 }
 
 func (p *Port) receive(d datagram, from route) {
-	l := p.listener.Load()
+	l, stranded := p.listener.Load(), false
 	if d.kind == kindSpent || (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
-		p.hear(d, from, l != nil)
+		stranded = p.hear(d, from, l != nil)
 	}
 	if l != nil {
 		l.receive(d, from)
+	} else {
+		p.forward(d, from, stranded)
 	}
 }
 
 // hear notes a notice, a hello or a visit, and does the hub's half of the handshake unless it leads.
-func (p *Port) hear(d datagram, from route, leads bool) {
+// It reports whether the cloudlet has searched for so long that it seems unable to reach the leader.
+func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 	v := p.visitor(d.session.hint())
 	if v == nil {
-		return
+		return false
 	}
 	d, ok := d.signedBy(v.key)
 	if !ok {
-		return
+		return false
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if d.kind == kindSpent {
 		v.noticeAt = new(time.Now())
-		return
+		return false
 	}
 	v.noticeAt = nil
 	v.heard.note(d.kind, time.Now())
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
 	}
+	return len(v.heard.hellos) >= forwardFrom
 }
 
 // visitor returns nil for a key that is not enrolled.

@@ -88,6 +88,12 @@ func (d *Dialer) targetOf(id sessionID) *target {
 	return nil
 }
 
+func (d *Dialer) isHub(r route) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return r.socket == d.ports && slices.ContainsFunc(d.targets, func(t *target) bool { return t.addr == r.remote })
+}
+
 func (d *Dialer) helloFor(t *target, k kind) datagram {
 	if t.hello == nil || time.Since(t.madeAt) > renewAfter {
 		t.hello, t.madeAt = newHello(d.self, newSessionID(d.self.public())), time.Now()
@@ -134,7 +140,7 @@ func (d *Dialer) step(now time.Time) time.Time {
 		return time.Time{}
 	}
 	if !now.Before(d.search.visitAt) {
-		d.visit(conn.peer, v.route.remote)
+		d.visit(v.route.remote)
 		from := now.Add(visitGap)
 		d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)), d.epoch))
 	}
@@ -142,8 +148,11 @@ func (d *Dialer) step(now time.Time) time.Time {
 }
 
 // visit goes to one address of each other hub, of the family that works if it has one.
-func (d *Dialer) visit(own string, working netip.AddrPort) {
-	visited := map[string]bool{own: true}
+func (d *Dialer) visit(working netip.AddrPort) {
+	visited := map[string]bool{}
+	for _, t := range d.targets {
+		visited[t.name] = visited[t.name] || t.addr == working
+	}
 	for _, sameFamily := range []bool{true, false} {
 		for _, t := range d.targets {
 			if !visited[t.name] && (t.addr.Addr().Is4() == working.Addr().Is4()) == sameFamily {

@@ -33,6 +33,9 @@ func (r route) overTCP() bool {
 	return is
 }
 
+// direct reports whether the route is by UDP, with no other node in between.
+func (r route) direct() bool { return !r.overTCP() && !r.forwarded() }
+
 // overhead is what a datagram gains below this package.
 func (r route) overhead() int {
 	if r.overTCP() {

@@ -31,6 +31,7 @@ type gate struct {
 	admitted chan raft.RPC
 	done     <-chan struct{}
 	lease    lease
+	bid      atomic.Pointer[bid]
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
@@ -89,7 +90,7 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 	case *raft.RequestVoteRequest:
 		return !g.mayVote() || request.Term <= g.owed.Term || time.Now().Before(g.mutedTo)
 	case *raft.RequestPreVoteRequest:
-		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request))
+		return !g.mayVote() || time.Now().Before(g.mutedTo) || g.node.defers(endOfLog(request)) || g.outbids(request)
 	case *raft.TimeoutNowRequest: // it makes a candidate without a pre-vote
 		return !g.mayVote() || g.stalled() || !g.node.invited()
 	}
@@ -169,6 +170,7 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 	if g.abstains() {
 		return errResigned
 	}
+	g.noteBid(request)
 	return g.NetworkTransport.RequestPreVote(id, to, request, reply)
 }
 
@@ -193,17 +195,22 @@ func (g *gate) insist(state raft.RaftState, term uint64, call func() error) erro
 // grows to ten seconds, for which a hub that has returned would be left out.
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	return g.insist(raft.Leader, request.Term, func() error {
-		if g.stalled() {
-			return errStalled
-		}
-		if request.Term == g.resignedIn.Load() {
-			return errResigned
-		}
-		sent := time.Now()
-		err := g.NetworkTransport.AppendEntries(id, to, request, reply)
-		if err == nil && reply.Success {
-			g.lease.followed(id, request.Term, sent)
-		}
-		return err
+		defer g.beatMeanwhile(id, to, *request)()
+		return g.appendOnce(id, to, request, reply)
 	})
+}
+
+func (g *gate) appendOnce(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	if g.stalled() {
+		return errStalled
+	}
+	if request.Term == g.resignedIn.Load() {
+		return errResigned
+	}
+	sent := time.Now()
+	err := g.NetworkTransport.AppendEntries(id, to, request, reply)
+	if err == nil && reply.Success {
+		g.lease.followed(id, request.Term, sent)
+	}
+	return err
 }

@@ -139,7 +139,10 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	var confirming sync.WaitGroup
 	defer confirming.Wait()
 	defer end()
-	if !n.confirm(r, term) {
+	// The no-op has shown that a majority follows. To ask again would take another round trip.
+	if at := n.followedAt(term); time.Since(at) < leaderTimeout && r.CurrentTerm() == term {
+		n.freshAt.Store(&at)
+	} else if !n.confirm(r, term) {
 		return nil
 	}
 	recalls := n.recalls.Load()

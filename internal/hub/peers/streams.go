@@ -58,10 +58,32 @@ type streams struct {
 	*queue
 	network *Network
 	ctx     context.Context
+	warm    map[string]chan warmConn
 }
 
 // Streams returns the connections that Raft runs over. Those that it dials end with ctx.
-func (n *Network) Streams(ctx context.Context) raft.StreamLayer { return streams{n.raft, n, ctx} }
+func (n *Network) Streams(ctx context.Context) raft.StreamLayer {
+	s := streams{n.raft, n, ctx, map[string]chan warmConn{}}
+	for _, id := range n.Others {
+		s.warm[id] = make(chan warmConn)
+		for range warmConns {
+			go n.keepWarm(ctx, id, s.warm[id])
+		}
+	}
+	return s
+}
+
+// open takes a connection that is ready, or else makes one.
+func (s streams) open(ctx context.Context, id string) (net.Conn, error) {
+	select {
+	case c := <-s.warm[id]:
+		if c.claim() {
+			return c.Conn, nil
+		}
+	default:
+	}
+	return s.network.dial(ctx, id, raftProtocol)
+}
 
 func (s streams) Accept() (net.Conn, error) {
 	conn, err := s.queue.Accept()
@@ -74,7 +96,7 @@ func (s streams) Accept() (net.Conn, error) {
 func (s streams) Dial(id raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	conn, err := s.network.dial(ctx, string(id), raftProtocol)
+	conn, err := s.open(ctx, string(id))
 	if err != nil {
 		return nil, err
 	}

@@ -153,10 +153,17 @@ func (l *Lane) Emit(now time.Time, room int) (p *Packet, answers bool) {
 	return p, answers
 }
 
+// Aside returns an empty packet, which calls for no acknowledgement.
+func (l *Lane) Aside() *Packet {
+	l.number++
+	return &Packet{Number: l.number}
+}
+
 // Farewell returns the packet that closes the connection.
 func (l *Lane) Farewell() *Packet {
-	l.number++
-	return &Packet{Number: l.number, Close: true}
+	p := l.Aside()
+	p.Close = true
+	return p
 }
 
 // Feedback is what an acknowledgement shows of the link.

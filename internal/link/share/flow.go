@@ -80,6 +80,13 @@ func (f *Flow) userOf(l *line) user {
 	return user{flow: f}
 }
 
+// Detoured forgets the shortest round trip, since the link has taken a longer way.
+func (f *Flow) Detoured() {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	f.quickest.kept = nil
+}
+
 // Sent counts a packet, whether or not it waited for MaySend.
 func (f *Flow) Sent(now time.Time, ipBytes int) {
 	f.exit.mu.Lock()

@@ -1,0 +1,54 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"crest/internal/hub/witness"
+)
+
+// extraBeats are when a heartbeat that is still unanswered is sent again. Raft has one under way at a time,
+// and a lease runs from the sending. So with a round trip over half of leaderTimeout it would lapse between two answers.
+var extraBeats = []time.Duration{leaderTimeout / 4, leaderTimeout / 2}
+
+// beatMeanwhile repeats a request that is a heartbeat, until answered is called.
+func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest) (answered func()) {
+	var timers []*time.Timer
+	if isHeartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0; isHeartbeat {
+		for _, after := range extraBeats {
+			timers = append(timers, time.AfterFunc(after, func() {
+				if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
+					_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
+				}
+			}))
+		}
+	}
+	return func() {
+		for _, t := range timers {
+			t.Stop()
+		}
+	}
+}
+
+// firstBid is how long a hub that stands turns down those whose turn comes after its own. It covers a pre-vote and a vote.
+const firstBid = 2 * leaderTimeout
+
+// bid is a hub's first request for a pre-vote since it last heard a leader.
+type bid struct {
+	at, lastContact time.Time
+	log             witness.Position
+}
+
+func (g *gate) noteBid(request *raft.RequestPreVoteRequest) {
+	if r, last := g.node.raft.Load(), g.bid.Load(); r != nil && (last == nil || !last.lastContact.Equal(r.LastContact())) {
+		g.bid.Store(&bid{time.Now(), r.LastContact(), endOfLog(request)})
+	}
+}
+
+// outbids settles a tie between hubs that are further apart than standGap. Each stands before it hears of the
+// other, so both would win their pre-votes, and then split the vote. If this hub cannot win, the next try is left to the other.
+func (g *gate) outbids(request *raft.RequestPreVoteRequest) bool {
+	own := g.bid.Load()
+	return own != nil && time.Since(own.at) < firstBid && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
+}

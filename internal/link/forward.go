@@ -1,0 +1,163 @@
+package link
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"crest/internal/base/wire"
+)
+
+// A hub that does not lead passes on the datagrams of cloudlets that cannot reach the leader, and
+// the replies, as a NAT does. It holds none of their keys. The two hubs exchange frames on a stream:
+//
+//	length
+//	ms since the sender opened the stream
+//	the cloudlet's address, and the one that it dialled, each after its length
+//	the datagram, which is empty in a frame that only shows life
+
+const (
+	// forwardFrom is how many hellos of one search a follower hears before it passes them on. The leader would have answered one by then.
+	forwardFrom = 3
+	// forwardFor is how long a follower passes on a session's datagrams after the leader last spoke in it. It outlasts a connection's patience.
+	forwardFor = 10 * time.Minute
+	// A stream carries a frame every tunnelBeat, and ends after tunnelPatience without one.
+	tunnelBeat, tunnelPatience = time.Second, 10 * time.Second
+	// A frame that comes staleAfter late is dropped. Its bytes would else count against a later epoch's budget than they were charged to.
+	staleAfter = time.Second
+	// tunnelQueue holds the pushes of a thousand cloudlets.
+	tunnelQueue  = 8192
+	maxFrameSize = 2 * maxDatagram
+)
+
+// tunnel is one end of that stream. At the leader it is the socket of the cloudlets behind it.
+type tunnel struct {
+	began  time.Time
+	frames chan []byte
+	// spoken holds, by briefID, when the leader last sent a datagram through a follower.
+	spoken sync.Map
+}
+
+func newTunnel() *tunnel { return &tunnel{began: time.Now(), frames: make(chan []byte, tunnelQueue)} }
+
+func (r route) forwarded() bool {
+	_, is := r.socket.(*tunnel)
+	return is
+}
+
+// write loses the datagram if too many wait.
+func (t *tunnel) write(data []byte, to route) error {
+	var w wire.Writer
+	remote, _ := to.remote.MarshalBinary() // never fails
+	w.Uint(uint64(time.Since(t.began).Milliseconds()))
+	w.Bytes(remote)
+	w.Bytes(to.local.AsSlice())
+	var frame wire.Writer
+	frame.Bytes(append(w, data...))
+	select {
+	case t.frames <- frame:
+	default:
+	}
+	return nil
+}
+
+func parseFrame(frame []byte) (sent time.Duration, r route, data []byte, err error) {
+	in := wire.NewReader(frame)
+	sent = time.Duration(in.Uint()) * time.Millisecond
+	if r.remote.UnmarshalBinary(in.Bytes()) != nil || r.local.UnmarshalBinary(in.Bytes()) != nil {
+		in.Fail()
+	}
+	data = in.Rest()
+	return sent, r, data, in.End()
+}
+
+// run serves the stream until it or ctx ends, and closes it.
+func (t *tunnel) run(ctx context.Context, stream net.Conn, take func(data []byte, r route)) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { stream.Close() })
+	go t.send(ctx, stream)
+	// quickest is the shortest delay of a frame, plus the difference between the two ends' beginnings. It rises slowly, since clocks drift.
+	quickest, lastAt := time.Duration(1<<62), time.Now()
+	for in, buf := bufio.NewReader(stream), make([]byte, maxFrameSize); stream.SetReadDeadline(time.Now().Add(tunnelPatience)) == nil; {
+		size, err := binary.ReadUvarint(in)
+		if err != nil || size > uint64(len(buf)) {
+			return
+		}
+		if _, err := io.ReadFull(in, buf[:size]); err != nil {
+			return
+		}
+		sent, r, data, err := parseFrame(buf[:size])
+		if err != nil {
+			return
+		}
+		delay := time.Since(t.began) - sent
+		quickest, lastAt = min(quickest+time.Since(lastAt)/driftDivisor, delay), time.Now()
+		if len(data) > 0 && delay < quickest+staleAfter {
+			take(data, r)
+		}
+	}
+}
+
+func (t *tunnel) send(ctx context.Context, stream net.Conn) {
+	defer stream.Close()
+	out, beat := bufio.NewWriter(stream), time.NewTicker(tunnelBeat)
+	defer beat.Stop()
+	for _ = t.write(nil, route{}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-beat.C:
+			_ = t.write(nil, route{}) // never fails
+		case frame := <-t.frames:
+			if _, err := out.Write(frame); err != nil || len(t.frames) == 0 && out.Flush() != nil {
+				return
+			}
+		}
+	}
+}
+
+// ForwardTo has a hub that does not lead forward over a stream to the leader, until that or ctx ends.
+// The leader gives its end to TakeForwarded. Both must know that the other is a hub.
+func (p *Port) ForwardTo(ctx context.Context, leader net.Conn) {
+	t := newTunnel()
+	p.toLeader.Store(t)
+	defer p.toLeader.CompareAndSwap(t, nil)
+	t.run(ctx, leader, func(data []byte, to route) {
+		if d, ok := parseDatagram(data); ok {
+			t.spoken.Store(d.session.brief(), time.Now())
+			_ = p.replyBy.write(data, to) // a lost packet like any other
+		}
+	})
+}
+
+// TakeForwarded is the leader's side of ForwardTo. It returns when the stream or the Port has closed.
+func (p *Port) TakeForwarded(follower net.Conn) {
+	t := newTunnel()
+	t.run(p.ctx, follower, func(data []byte, from route) {
+		if l := p.listener.Load(); l != nil {
+			from.socket = t
+			handler(l.receive).take(data, from)
+		}
+	})
+}
+
+// Context ends when the Port is closed.
+func (p *Port) Context() context.Context { return p.ctx }
+
+// forward passes a datagram on if its cloudlet is stranded, or has a link through this hub.
+func (p *Port) forward(d datagram, from route, stranded bool) {
+	t := p.toLeader.Load()
+	if t == nil || from.overTCP() {
+		return
+	}
+	at, spoken := t.spoken.Load(d.session.brief())
+	linked := spoken && time.Since(at.(time.Time)) < forwardFor && d.kind != kindHello && d.kind != kindVisit
+	if stranded || linked {
+		_ = t.write(d.bytes(), from) // never fails
+	}
+}
