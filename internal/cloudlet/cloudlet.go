@@ -78,8 +78,8 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 	}
 	dialer, err := link.NewDialer(link.CloudletOptions{
 		Hubs: hubs, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: first.Settings.Epoch(), Uplink: cfg.Uplink,
-		MemoFile: filepath.Join(cfg.Dir, "cluster-history"),
-		Now:      log.Now,
+		MemoFile: filepath.Join(cfg.Dir, "cluster-history"), Neighbours: cfg.Neighbours,
+		Now: log.Now,
 		OnClock: func(hubTime, at time.Time, roundTrip time.Duration) {
 			if err := log.SetClock(hubTime, at, roundTrip); err != nil {
 				slog.Error("cannot save the hub's time", "error", err)

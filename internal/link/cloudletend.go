@@ -176,7 +176,7 @@ func (e *cloudletEnd) clock(p *lane.Packet, _ bool) time.Time {
 
 // frame names the whole session whenever the hub may not have it, so that the hub can say so.
 func (e *cloudletEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
-	if !c.proven || p.Ask || p.Piece == nil && p.Ack == nil || l.Retrying() {
+	if !c.proven || p.Ask || p.Piece == nil && p.Ack == nil && p.Relayed == nil || l.Retrying() {
 		return datagram{kindSealed, c.id, sealed}
 	}
 	return datagram{kindBrief, c.id, sealed}
@@ -282,6 +282,20 @@ type connView struct {
 	clock                    clockSample
 	hubKey                   ed25519.PublicKey
 	unanswered               time.Time
+}
+
+// overdue reports whether the hub has owed an answer for so long that the link no longer counts as working.
+func (v connView) overdue() bool {
+	return !v.unanswered.IsZero() && time.Since(v.unanswered) > overdueAfter
+}
+
+// moveTo has a cloudlet's Conn take another way to its hub, which follows.
+func (c *Conn) moveTo(r route) {
+	c.locked(func() {
+		c.route = r
+		c.lanes[rankingLane].Ask()
+		c.pump()
+	})
 }
 
 func viewOf(c *Conn) (s connView) {

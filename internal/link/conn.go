@@ -63,6 +63,7 @@ type Conn struct {
 	lanes   [laneCount]*lane.Lane // nil until used
 	pacer   pacer
 	streams streams
+	guests  [laneCount][][]byte // what waits to be carried for neighbours
 	inboxes [laneCount]inbox
 	unread  int // the weight of all that waits to be read
 
@@ -80,6 +81,8 @@ type end interface {
 	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from route, ipSize int)
 	// alive takes a datagram of kindAlive.
 	alive(c *Conn, from route)
+	// relayed takes a datagram that the link has carried for a guest.
+	relayed(guest byte, data []byte, from route)
 	// control takes a message of the control lane.
 	control(c *Conn, msg []byte) error
 	// clock returns the time for a packet of the ranking lane, which may answer an Ask, or zero.
@@ -220,6 +223,9 @@ func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route, ipSi
 				other.Resume()
 			}
 		}
+	}
+	if len(a.Relayed) > 0 {
+		c.end.relayed(a.Relayed[0], a.Relayed[1:], from)
 	}
 	for _, msg := range a.Messages {
 		if err := c.deliver(id, msg); err != nil {

@@ -22,7 +22,7 @@ const (
 	_
 	// kindVisit is a hello from a cloudlet whose link works, for a hub that may lead later.
 	kindVisit
-	// kindAlive has no body. With it a cloudlet on TCP asks whether UDP works, and the hub says that it does.
+	// kindAlive has no body. With it a cloudlet on TCP, or a guest, asks whether the direct way works, and the hub says that it does.
 	kindAlive
 	// kindWelcome is the handshake's second message. A body as of kindSealed may follow.
 	kindWelcome
@@ -72,7 +72,7 @@ type datagram struct {
 
 func parseDatagram(data []byte) (datagram, bool) {
 	switch {
-	case len(data) < headerSize || len(data) > maxDatagram:
+	case len(data) < headerSize || len(data) > maxRelayed:
 		return datagram{}, false
 	case kind(data[0]) >= kindBrief:
 		return datagram{kindBrief, sessionID{data[0], data[1]}, data[briefSize:]}, true

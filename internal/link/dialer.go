@@ -27,8 +27,11 @@ const redialPause = 200 * time.Millisecond
 
 // CloudletOptions configure a Dialer.
 type CloudletOptions struct {
-	// Hubs are the only addresses that the cloudlet sends to, as host:port.
-	Hubs []string
+	// Hubs are the only addresses that the cloudlet sends to, as host:port, unless it has Neighbours.
+	Hubs       []string
+	Neighbours *config.Neighbours
+	// NeighbourSocket, if set, takes the place of their Listen, as on a simulated network.
+	NeighbourSocket net.PacketConn
 	// OpenSocket, if set, opens each UDP socket, as on a simulated network. TCP is then not tried.
 	OpenSocket func() (net.PacketConn, error)
 	// Lookup, if set, takes the place of DNS.
@@ -51,19 +54,22 @@ type CloudletOptions struct {
 // Dialer is a cloudlet's end of its link. It has one Conn at a time.
 type Dialer struct {
 	line
-	self     *identity
-	hubKeys  []ed25519.PublicKey
-	ports    *ports
-	names    *names
-	tryTCP   bool
-	book     *budget.Book
-	memo     string
-	troubles troubles
-	wake     chan struct{} // for the search
-	linked   chan struct{} // for Dial
-	ctx      context.Context
-	stop     context.CancelCauseFunc
-	close    func() error
+	self    *identity
+	hubKeys []ed25519.PublicKey
+	ports   *ports
+	names   *names
+	// neighbours is nil for a cloudlet that has none. hosts has a target for each.
+	neighbours *neighbours
+	hosts      []*target
+	tryTCP     bool
+	book       *budget.Book
+	memo       string
+	troubles   troubles
+	wake       chan struct{} // for the search
+	linked     chan struct{} // for Dial
+	ctx        context.Context
+	stop       context.CancelCauseFunc
+	close      func() error
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -81,6 +87,7 @@ type Dialer struct {
 	dialing bool
 	targets []*target
 	search  search
+	home    wayHome
 	// wasOverTCP says how the last link began.
 	wasOverTCP bool
 }
@@ -107,7 +114,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	d.ports = &ports{open: o.OpenSocket, handle: d.receive}
-	if err := d.ports.change(); err != nil {
+	if err := errors.Join(d.ports.change(), d.openNeighbours(o)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.setTargets()
@@ -162,6 +169,8 @@ func (d *Dialer) receive(g datagram, from route) {
 		conn.locked(func() { conn.end.(*cloudletEnd).lost(conn) })
 	case g.kind == kindInvite && ours:
 		d.takeInvitation(conn, g, from)
+	case g.kind == kindAlive && ours && conn.currentRoute().relayed() && d.isHub(from):
+		d.heardAtHome(conn, from)
 	case ours:
 		conn.receive(g, from)
 	case g.kind == kindWelcome || g.kind == kindUnknown:
@@ -172,11 +181,7 @@ func (d *Dialer) receive(g datagram, from route) {
 // takeInvitation moves the link to the address that an invitation came from, if that is new and a hub's.
 func (d *Dialer) takeInvitation(conn *Conn, g datagram, from route) {
 	if heard := conn.LastHeard(); conn.receive(g, from) && conn.LastHeard().After(heard) && d.isHub(from) {
-		conn.locked(func() {
-			conn.route = from
-			conn.lanes[rankingLane].Ask()
-			conn.pump()
-		})
+		conn.moveTo(from)
 	}
 }
 
@@ -186,7 +191,7 @@ func (d *Dialer) takeReply(g datagram, from route) {
 	defer d.mu.Unlock()
 	t := d.targetOf(g.session)
 	switch {
-	case t == nil || d.ctx.Err() != nil:
+	case t == nil || t.route().relayed() != from.relayed() || d.ctx.Err() != nil:
 	case g.kind == kindUnknown:
 		if theirs := versionIn(g.body); theirs != version {
 			d.troubles.report(otherVersion, "hub", t.name, "its_version", theirs, "our_version", version)
@@ -237,7 +242,9 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	}
 	go e.reportClock(conn)
 	d.search, d.wasOverTCP = search{}, to.overTCP()
-	d.names.linked(t.name, t.addr)
+	if d.home = (wayHome{nextAt: time.Now().Add(visitGap)}); !to.relayed() {
+		d.names.linked(t.name, t.addr)
+	}
 	signal(d.linked)
 	signal(d.wake)
 }
@@ -316,5 +323,5 @@ func (d *Dialer) shutDown() error {
 	d.mu.Unlock()
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first
 	defer d.clockMu.Unlock()
-	return errors.Join(d.book.Close(), d.ports.close())
+	return errors.Join(d.book.Close(), d.ports.close(), d.neighbours.close())
 }

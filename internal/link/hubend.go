@@ -76,7 +76,7 @@ func (e *hubEnd) invite(c *Conn, to route) {
 }
 
 func (e *hubEnd) alive(c *Conn, from route) {
-	if c.route.overTCP() && e.member.mayReply(from, unproven) {
+	if (c.route.overTCP() || c.route.relayed()) && e.member.mayReply(from, unproven) {
 		_ = c.send(budget.Control, datagram{kind: kindAlive, session: c.id}, from) // the next keep-alive draws another
 	}
 }

@@ -65,6 +65,7 @@ type Listener struct {
 	exit       *share.Exit
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
+	errands    chan func()
 	background sync.WaitGroup
 	ctx        context.Context
 	stop       context.CancelCauseFunc
@@ -80,7 +81,7 @@ func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
 		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
-		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), exit: newExit(o.OutKbps),
+		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}
 	for _, e := range o.Cloudlets {
 		if l.fleet.byID[e.ID] != nil {
@@ -128,6 +129,7 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	l.close = sync.OnceValue(l.shutDown)
 	l.port.listener.Store(l)
 	l.port.ListenTCP(shared)
+	l.background.Go(l.runErrands)
 	l.background.Go(func() {
 		for _, m := range l.fleet.all() {
 			m.speakFirst()

@@ -57,7 +57,7 @@ func (l *Listener) recordSessions(path string) {
 
 func (l *Listener) liveSessions() (sessions []savedSession) {
 	for _, m := range l.fleet.all() {
-		if conn, r := m.conn(), m.lastRoute.Load(); conn != nil && r != nil && !r.overTCP() {
+		if conn, r := m.conn(), m.lastRoute.Load(); conn != nil && r != nil && r.direct() {
 			sessions = append(sessions, savedSession{conn.id, r.remote, r.local})
 		}
 	}

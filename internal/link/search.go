@@ -36,14 +36,17 @@ const (
 // that do not lead. That also opens its NAT to them, until well after the end.
 var visits = []time.Duration{-15 * time.Second, -time.Second}
 
-// target is one address of a hub.
+// target is one address of a hub, or a neighbour.
 type target struct {
 	name string // as in --hubs
 	addr netip.AddrPort
+	via  socket
 	// hello is the same until it is used or old, so that any copy's welcome will do.
 	hello  *hello
 	madeAt time.Time
 }
+
+func (t *target) route() route { return route{socket: t.via, remote: t.addr} }
 
 // search is the state of the hunt for a leader, under the Dialer's lock. It is
 // zero but for visitAt while the link works.
@@ -59,6 +62,9 @@ type search struct {
 	// sparingAt is when a search that is short of budget may send its next hello, of which it has sent so many.
 	sparingAt     time.Time
 	sparingHellos int
+	// hostsAt and hostsAsked are the same for neighbours.
+	hostsAt    time.Time
+	hostsAsked int
 }
 
 func (d *Dialer) setTargets() {
@@ -69,7 +75,7 @@ func (d *Dialer) setTargets() {
 	for name, addr := range d.names.addresses() {
 		same := func(t *target) bool { return t.addr == addr }
 		if i := slices.IndexFunc(old, same); i < 0 {
-			old = append(old, &target{name: name, addr: addr})
+			old = append(old, &target{name: name, addr: addr, via: d.ports})
 			d.search.helloAt = time.Time{}
 		}
 		if !slices.ContainsFunc(d.targets, same) {
@@ -80,7 +86,7 @@ func (d *Dialer) setTargets() {
 }
 
 func (d *Dialer) targetOf(id sessionID) *target {
-	for _, t := range d.targets {
+	for _, t := range slices.Concat(d.targets, d.hosts) {
 		if t.hello != nil && t.hello.id == id {
 			return t
 		}
@@ -91,7 +97,7 @@ func (d *Dialer) targetOf(id sessionID) *target {
 func (d *Dialer) isHub(r route) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return r.socket == d.ports && slices.ContainsFunc(d.targets, func(t *target) bool { return t.addr == r.remote })
+	return slices.ContainsFunc(d.targets, func(t *target) bool { return t.route() == r })
 }
 
 func (d *Dialer) helloFor(t *target, k kind) datagram {
@@ -102,7 +108,7 @@ func (d *Dialer) helloFor(t *target, k kind) datagram {
 }
 
 func (d *Dialer) sendTo(class budget.Class, g datagram, t *target) {
-	if err := d.send(class, g, route{socket: d.ports, remote: t.addr}); err != nil && !errors.Is(err, net.ErrClosed) {
+	if err := d.send(class, g, t.route()); err != nil && !errors.Is(err, net.ErrClosed) {
 		d.troubles.report("cannot send to an address of a hub", "hub", t.name, "error", err)
 	}
 }
@@ -138,6 +144,9 @@ func (d *Dialer) step(now time.Time) time.Time {
 	}
 	if d.search = (search{visitAt: d.search.visitAt}); v.clock.roundTrip == 0 {
 		return time.Time{}
+	}
+	if v.route.relayed() {
+		return d.tryHome(now, conn)
 	}
 	if !now.Before(d.search.visitAt) {
 		d.visit(v.route.remote)
@@ -192,7 +201,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		return s.helloAt
 	}
 	d.widen(now)
-	for _, t := range d.targetsOfRound(now) {
+	for _, t := range slices.Concat(d.targetsOfRound(now), d.hostsOfRound(now)) {
 		switch {
 		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):

@@ -2,6 +2,7 @@ package link
 
 import (
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"crest/internal/link/budget"
@@ -85,11 +86,11 @@ func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 			from = later(c.pacer.idleAt, c.end.photosFrom(c, now))
 		}
 		mayGo := !paced || c.proven && !behind && !now.Before(from)
-		if id == photoLane && mayGo {
+		if id == photoLane && mayGo && (len(c.guests[id]) == 0 || rand.IntN(2) == 0) { // a host's photos share the lane with its guests'
 			c.feedPhotos()
 		}
 		l := c.lanes[id]
-		if paced && now.Before(from) && (len(c.streams.sending) > 0 || l != nil && l.Pending() > 0) {
+		if paced && now.Before(from) && (len(c.streams.sending)+len(c.guests[id]) > 0 || l != nil && l.Pending() > 0) {
 			retry = lane.Earlier(retry, from)
 		}
 		if l == nil {
@@ -99,7 +100,7 @@ func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 			l.Limit(c.pacer.window())
 		}
 		wait := c.budgetWait(now, id)
-		if c.emit(now, id, mayGo) {
+		if c.emit(now, id, mayGo) || mayGo && c.emitGuest(now, id) {
 			return time.Time{}, true
 		}
 		if retry = lane.Earlier(retry, l.Wake(now)); wait > 0 {

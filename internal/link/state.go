@@ -14,6 +14,8 @@ type State struct {
 	// Up means that a connection is open, and Overdue that the hub has stopped answering on it.
 	Up, Overdue bool
 	OverTCP     bool
+	// Via is the address of the neighbour that the link goes through, if any.
+	Via string
 	// LastHeard is zero until a hub has been reached.
 	LastHeard time.Time
 	// Trouble is the latest failure, if there was one in the last few minutes.
@@ -26,8 +28,11 @@ func (d *Dialer) State() State {
 	if conn := d.current.Load(); conn != nil {
 		v := viewOf(conn)
 		s.Up, s.LastHeard = conn.Err() == nil, conn.LastHeard()
-		s.Overdue = s.Up && (v.unknown || !v.unanswered.IsZero() && time.Since(v.unanswered) > overdueAfter)
+		s.Overdue = s.Up && (v.unknown || v.overdue())
 		s.OverTCP = s.Up && v.route.overTCP()
+		if s.Up && v.route.relayed() {
+			s.Via = v.route.remote.String()
+		}
 	}
 	return s
 }

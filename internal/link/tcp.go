@@ -86,7 +86,7 @@ func newTCPSocket(ctx context.Context, conn net.Conn, handle handler) *tcpSocket
 
 func (s *tcpSocket) read(handle handler) {
 	defer s.end()
-	for from, buf := bufio.NewReader(s.conn), make([]byte, maxDatagram); ; {
+	for from, buf := bufio.NewReader(s.conn), make([]byte, maxRelayed); ; {
 		var size uint16
 		if binary.Read(from, binary.BigEndian, &size) != nil || int(size) > len(buf) {
 			return

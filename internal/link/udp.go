@@ -34,7 +34,7 @@ func (r route) overTCP() bool {
 }
 
 // direct reports whether the route is by UDP, with no other node in between.
-func (r route) direct() bool { return !r.overTCP() && !r.forwarded() }
+func (r route) direct() bool { return !r.overTCP() && !r.forwarded() && !r.relayed() }
 
 // overhead is what a datagram gains below this package.
 func (r route) overhead() int {
@@ -78,7 +78,7 @@ func (s packetSocket) write(data []byte, to route) error {
 
 // read runs until the socket is closed. Replies go by via.
 func (s packetSocket) read(via socket, handle handler) {
-	for buf := make([]byte, maxDatagram+1); ; {
+	for buf := make([]byte, maxRelayed+1); ; {
 		n, from, err := s.ReadFrom(buf)
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -148,7 +148,7 @@ func (s hubSocket) prepare() (granted int) {
 func (s hubSocket) read(handle handler) {
 	batch, reader := make([]ipv4.Message, batchSize), ipv4.NewPacketConn(s.UDPConn)
 	for i := range batch {
-		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagram+1)}, OOB: make([]byte, 128)}
+		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, maxRelayed+1)}, OOB: make([]byte, 128)}
 	}
 	for {
 		n, err := reader.ReadBatch(batch, 0)

@@ -101,6 +101,8 @@ func (l Link) line() Line {
 		return NewLine("link", Fault, "no hub has been reached since the start; %s", remedy)
 	case l.Overdue:
 		return NewLine("link", Warning, "the hub has stopped answering, and was last heard %s ago; %s", Span(*l.SilentS), remedy)
+	case l.Via != "":
+		return NewLine("link", Warning, "up through the neighbour at %s; the hub was heard %s ago; check this cloudlet's own uplink", l.Via, Span(*l.SilentS))
 	case l.OverTCP:
 		return NewLine("link", Warning, "up by TCP, which is slower; the hub was heard %s ago; let UDP through to the hubs", Span(*l.SilentS))
 	case !l.Up:

@@ -89,13 +89,15 @@ type Link struct {
 	// Overdue means that the link is open, but not up, since the hub has stopped answering.
 	Overdue bool `json:"overdue,omitempty"`
 	OverTCP bool `json:"over_tcp,omitempty"`
+	// Via is the address of the neighbour that the link goes through, if any.
+	Via string `json:"via,omitempty"`
 	// Trouble is the latest failure of a link that is not up.
 	Trouble string `json:"trouble,omitempty"`
 }
 
 // LinkOf describes a link as it is now.
 func LinkOf(s link.State) Link {
-	l := Link{Up: s.Up && !s.Overdue, Overdue: s.Overdue, OverTCP: s.OverTCP}
+	l := Link{Up: s.Up && !s.Overdue, Overdue: s.Overdue, OverTCP: s.OverTCP, Via: s.Via}
 	if !s.LastHeard.IsZero() {
 		l.SilentS = Seconds(time.Since(s.LastHeard))
 	}

@@ -182,11 +182,12 @@ type Arrival struct {
 	// Healed says that the packet ends a silence of several probes.
 	Healed   bool
 	Messages [][]byte
+	Relayed  []byte
 }
 
 // Absorb takes a packet from the peer. After an error the lane is unusable.
 func (l *Lane) Absorb(now time.Time, p *Packet) (Arrival, error) {
-	a := Arrival{Newest: p.Number > l.in.newest}
+	a := Arrival{Newest: p.Number > l.in.newest, Relayed: p.Relayed}
 	if !l.in.firstSight(p.Number) {
 		return Arrival{}, nil
 	}

@@ -15,6 +15,7 @@ import (
 //	if flagData:  segment's number
 //	if flagCoded: need and index in one byte, pad
 //	if flagData:  bytes, to the end
+//	else if flagRelayed: bytes, to the end
 type Packet struct {
 	// Number counts a sender's packets from 1. It travels outside the encoding,
 	// as the cipher's nonce.
@@ -29,6 +30,8 @@ type Packet struct {
 	// Clock is the sender's time as the packet left, or zero.
 	Clock time.Time
 	Piece *Piece
+	// Relayed is what the lane carries for another link, without making sure that it arrives.
+	Relayed []byte
 }
 
 // Ack tells the peer what has arrived.
@@ -60,7 +63,7 @@ const (
 	flagClock
 	flagData
 	flagCoded
-	flagLimit
+	flagRelayed
 )
 
 const (
@@ -107,6 +110,8 @@ func (p *Packet) Encode() []byte {
 			w.Len(piece.Pad)
 		}
 		w = append(w, piece.Data...)
+	} else if flag(flagRelayed, p.Relayed != nil) {
+		w = append(w, p.Relayed...)
 	}
 	return w
 }
@@ -114,7 +119,7 @@ func (p *Packet) Encode() []byte {
 // Decode reads the packet with the given number. Its piece aliases data.
 func Decode(number uint64, data []byte) (*Packet, error) {
 	r := wire.NewReader(data)
-	flags := r.UintUpTo(flagLimit - 1)
+	flags := r.Byte()
 	p := &Packet{Number: number, Ask: flags&flagAsk != 0, Held: flags&flagHeld != 0, Close: flags&flagClose != 0}
 	if flags&flagAck != 0 {
 		p.Ack = decodeAck(r)
@@ -124,6 +129,8 @@ func Decode(number uint64, data []byte) (*Packet, error) {
 	}
 	if flags&flagData != 0 {
 		p.Piece = decodePiece(r, flags&flagCoded != 0)
+	} else if flags&flagRelayed != 0 {
+		p.Relayed = r.Rest()
 	}
 	return p, r.End()
 }

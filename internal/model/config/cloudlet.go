@@ -46,6 +46,8 @@ type Cloudlet struct {
 	Rules string `json:"rules"`
 	// Mirror is nil for a cloudlet that has none.
 	Mirror *MirrorPeer `json:"mirror,omitempty"`
+	// Neighbours is nil for a cloudlet that has none.
+	Neighbours *Neighbours `json:"neighbours,omitempty"`
 	Uplink
 }
 
@@ -63,6 +65,9 @@ func LoadCloudlet(path string) (*Cloudlet, error) {
 	c.Witness = file.Resolve(cmp.Or(c.Witness, strings.TrimSuffix(filepath.Base(path), ".json")+".witness"))
 	if err == nil && within(c.Dir, c.Witness) {
 		err = file.Problem("witness", `"witness" lies inside "dir", so it would be lost with it; name a file elsewhere`)
+	}
+	if problem := c.Neighbours.Check(); err == nil && problem != nil {
+		err = file.Problem("neighbours", `"neighbours": %v`, problem)
 	}
 	if c.HTTPS != nil {
 		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)

@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,9 +18,10 @@ import (
 
 // Fleet is the content of fleet.json.
 type Fleet struct {
-	Producers []Producer `json:"producers"`
-	Uplinks   []Terminal `json:"uplinks,omitempty"`
-	HubLine   *HubLine   `json:"hub_line,omitempty"`
+	Producers  []Producer      `json:"producers"`
+	Uplinks    []Terminal      `json:"uplinks,omitempty"`
+	HubLine    *HubLine        `json:"hub_line,omitempty"`
+	Neighbours []Neighbourhood `json:"neighbours,omitempty"`
 	// Ignored names the producers' fields that mean nothing to crest, and may be mistyped.
 	Ignored []string `json:"-"`
 }
@@ -45,12 +47,13 @@ func parse(path string, data []byte) (*Fleet, error) {
 			Terminal
 			BudgetBytes float64 `json:"budget_bytes"`
 		} `json:"uplinks"`
-		HubLine *HubLine `json:"hub_line"`
+		HubLine    *HubLine        `json:"hub_line"`
+		Neighbours []Neighbourhood `json:"neighbours"`
 	}
 	if err := jsonfile.Decode(path, data, &written); err != nil {
 		return nil, fmt.Errorf(`%w; a fleet looks like {"producers": [{"id": "p1", "lat": 29.3, "lon": -89.9, "kbps": 128}]}`, err)
 	}
-	f := &Fleet{HubLine: written.HubLine, Ignored: ignoredFields(data)}
+	f := &Fleet{HubLine: written.HubLine, Neighbours: written.Neighbours, Ignored: ignoredFields(data)}
 	for _, w := range written.Uplinks {
 		w.Terminal.BudgetBytes = wholeBytes(w.BudgetBytes)
 		f.Uplinks = append(f.Uplinks, w.Terminal)
@@ -104,5 +107,5 @@ func (f *Fleet) validate() error {
 		}
 		first[id] = i
 	}
-	return f.validateLines()
+	return cmp.Or(f.validateLines(), f.validateNeighbours())
 }

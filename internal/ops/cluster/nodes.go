@@ -185,7 +185,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		if err != nil {
 			return nil, err
 		}
-		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: uplink}
+		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: uplink, Neighbours: w.Sources.Fleet.NeighboursOf(p.ID)}
 		if !c.Remote {
 			s.HTTP = free[i]
 		}
