@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/api"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 )
@@ -39,4 +41,15 @@ func forwardLinks(port *link.Port, network *peers.Network, leader func() string)
 			end()
 		}
 	}()
+}
+
+// directStates is states as if no follower forwarded any link.
+func (l *links) directStates(fleet []ledger.Member) map[string]api.LinkState {
+	states := l.states(fleet)
+	for id := range states {
+		if conn, ok := l.newest.Load(id); ok && conn.(*link.Conn).Forwarded() {
+			states[id] = api.LinkState{SilentFor: time.Since(l.began)}
+		}
+	}
+	return states
 }

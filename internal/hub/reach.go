@@ -99,7 +99,7 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 	linkedAt, visits := time.Now(), rate.Sometimes{Interval: visitsGap}
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
-		heard, linked := r.heardHere(callers, links.states(callers))
+		heard, linked := r.heardHere(callers, links.directStates(callers))
 		if linked || len(callers) == 0 || silenced() {
 			linkedAt, r.turn = time.Now(), shortestTurn
 		}

@@ -145,6 +145,9 @@ func (e *cloudletEnd) control(c *Conn, msg []byte) error {
 	case len(msg) == 0:
 	case msg[0] == controlRenewal:
 		return e.renew(c, msg[1:])
+	case msg[0] == controlForwarded:
+		go e.dialer.tryDirect()
+		return nil
 	case msg[0] == controlVisit:
 		go e.dialer.visitByTCP(c.peer)
 		return nil

@@ -28,6 +28,7 @@ const (
 	controlRenewal = iota
 	controlTally
 	controlVisit
+	controlForwarded
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

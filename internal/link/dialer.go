@@ -87,7 +87,9 @@ type Dialer struct {
 	dialing bool
 	targets []*target
 	search  search
-	home    wayHome
+	// Until directTo the cloudlet visits as often as it may.
+	directTo time.Time
+	home     wayHome
 	// wasOverTCP says how the last link began.
 	wasOverTCP bool
 }

@@ -23,6 +23,8 @@ import (
 const (
 	// forwardFrom is how many hellos of one search a follower hears before it passes them on. The leader would have answered one by then.
 	forwardFrom = 3
+	// For directTrial, a cloudlet whose link is forwarded goes on trying the leader.
+	directTrial = 12 * time.Second
 	// forwardFor is how long a follower passes on a session's datagrams after the leader last spoke in it. It outlasts a connection's patience.
 	forwardFor = 10 * time.Minute
 	// A stream carries a frame every tunnelBeat, and ends after tunnelPatience without one.
@@ -38,8 +40,8 @@ const (
 type tunnel struct {
 	began  time.Time
 	frames chan []byte
-	// spoken holds, by briefID, when the leader last sent a datagram through a follower.
-	spoken sync.Map
+	// spoken holds, by briefID, when the leader last sent a datagram through a follower, and heard when its cloudlet did.
+	spoken, heard sync.Map
 }
 
 func newTunnel() *tunnel { return &tunnel{began: time.Now(), frames: make(chan []byte, tunnelQueue)} }
@@ -157,7 +159,23 @@ func (p *Port) forward(d datagram, from route, stranded bool) {
 	}
 	at, spoken := t.spoken.Load(d.session.brief())
 	linked := spoken && time.Since(at.(time.Time)) < forwardFor && d.kind != kindHello && d.kind != kindVisit
+	if linked {
+		t.heard.Store(d.session.brief(), time.Now())
+	}
 	if stranded || linked {
 		_ = t.write(d.bytes(), from) // never fails
 	}
 }
+
+// forwardsFor reports whether this hub has lately forwarded a datagram of the cloudlet's link.
+func (p *Port) forwardsFor(v *visitor) bool {
+	t := p.toLeader.Load()
+	if t == nil {
+		return false
+	}
+	at, heard := t.heard.Load(sessionID(v.key).brief())
+	return heard && time.Since(at.(time.Time)) < SearchGap
+}
+
+// Forwarded reports whether the link passes through a hub that does not lead.
+func (c *Conn) Forwarded() bool { return c.currentRoute().forwarded() }

@@ -14,6 +14,7 @@ type Hearing struct {
 	// Ago is the time since the last one.
 	Ago time.Duration
 	// Searching is the time in which its last SearchHellos came. It is zero if fewer have since its last visit.
+	// A cloudlet whose link this hub forwards counts as searching.
 	Searching time.Duration
 }
 
@@ -44,6 +45,8 @@ func (p *Port) Hearings() map[string]Hearing {
 		heard := v.heard
 		v.mu.Unlock()
 		switch {
+		case len(heard.hellos) >= forwardFrom && time.Since(heard.last) > directTrial && p.forwardsFor(v):
+			all[v.keyText] = Hearing{Searching: directTrial}
 		case len(heard.hellos) == SearchHellos:
 			all[v.keyText] = Hearing{time.Since(heard.last), time.Since(heard.hellos[0])}
 		case !heard.last.IsZero():

@@ -149,7 +149,11 @@ func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 	if old := m.current.Swap(conn); old != nil {
 		old.drop(errReplaced)
 	}
-	conn.locked(func() { e.takeRoute(conn, to) })
+	conn.locked(func() {
+		if e.takeRoute(conn, to); to.forwarded() {
+			_ = conn.lane(controlLane).Queue([]byte{controlForwarded}, false) // the lane is empty
+		}
+	})
 	return conn
 }
 

@@ -151,9 +151,19 @@ func (d *Dialer) step(now time.Time) time.Time {
 	if !now.Before(d.search.visitAt) {
 		d.visit(v.route.remote)
 		from := now.Add(visitGap)
-		d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)), d.epoch))
+		if d.search.visitAt = from; !now.Before(d.directTo) {
+			d.search.visitAt = from.Add(untilVisit(v.clock.hubTime.Add(from.Sub(v.clock.at)), d.epoch))
+		}
 	}
 	return d.search.visitAt
+}
+
+// tryDirect follows the word that a follower forwards the link. Mere loss may have hidden the leader, which invites a cloudlet that it hears.
+func (d *Dialer) tryDirect() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.directTo, d.search.visitAt = time.Now().Add(directTrial-2*visitGap), time.Time{}
+	signal(d.wake)
 }
 
 // visit goes to one address of each other hub, of the family that works if it has one.
@@ -167,7 +177,7 @@ func (d *Dialer) visit(working netip.AddrPort) {
 			if !visited[t.name] && (t.addr.Addr().Is4() == working.Addr().Is4()) == sameFamily {
 				visited[t.name] = true
 				g := d.helloFor(t, kindVisit)
-				if d.sendTo(budget.Ranking, g, t); time.Since(t.madeAt) < d.epoch {
+				if d.sendTo(budget.Ranking, g, t); time.Since(t.madeAt) < d.epoch && time.Now().After(d.directTo) {
 					d.sendTo(budget.Ranking, g, t) // the hub has no copy from an earlier epoch to fall back on
 				}
 			}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -15,7 +16,7 @@ var extraBeats = []time.Duration{leaderTimeout / 4, leaderTimeout / 2}
 // beatMeanwhile repeats a request that is a heartbeat, until answered is called.
 func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest) (answered func()) {
 	var timers []*time.Timer
-	if isHeartbeat := request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0; isHeartbeat {
+	if isHeartbeat(&request) {
 		for _, after := range extraBeats {
 			timers = append(timers, time.AfterFunc(after, func() {
 				if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
@@ -51,4 +52,23 @@ func (g *gate) noteBid(request *raft.RequestPreVoteRequest) {
 func (g *gate) outbids(request *raft.RequestPreVoteRequest) bool {
 	own := g.bid.Load()
 	return own != nil && time.Since(own.at) < firstBid && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
+}
+
+var errTooEarly = errors.New("waiting for the entry that begins the term")
+
+// tooEarly is true of a term's first request to a hub, but for heartbeats, and waits a moment for the no-op with which
+// the leader takes over. Raft sends that request before there is one, which would then wait a round trip behind it.
+func (g *gate) tooEarly(id raft.ServerID, request *raft.AppendEntriesRequest) bool {
+	if isHeartbeat(request) {
+		return false
+	}
+	if term, _ := g.begun.Swap(id, request.Term); term == request.Term {
+		return false
+	}
+	time.Sleep(commitNotice)
+	return true
+}
+
+func isHeartbeat(request *raft.AppendEntriesRequest) bool {
+	return request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0
 }

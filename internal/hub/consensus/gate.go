@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,9 @@ type gate struct {
 	admitted chan raft.RPC
 	done     <-chan struct{}
 	lease    lease
-	bid      atomic.Pointer[bid]
+	// begun holds, by hub, the last term in which it was offered entries.
+	begun sync.Map
+	bid   atomic.Pointer[bid]
 	// resignedIn is the last term whose lead the hub gave up. It does not stand again until abstainsTo.
 	resignedIn atomic.Uint64
 	abstainsTo atomic.Pointer[time.Time]
@@ -194,6 +197,9 @@ func (g *gate) insist(state raft.RaftState, term uint64, call func() error) erro
 // AppendEntries tries again for as long as the hub leads. Raft's own back-off
 // grows to ten seconds, for which a hub that has returned would be left out.
 func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
+	if g.tooEarly(id, request) {
+		return errTooEarly
+	}
 	return g.insist(raft.Leader, request.Term, func() error {
 		defer g.beatMeanwhile(id, to, *request)()
 		return g.appendOnce(id, to, request, reply)

@@ -1,0 +1,23 @@
+# Hubs that are far apart
+
+## The problem
+
+With 600 ms between three hubs, a ranking came 8 to 12 s after the leader's death. The floor is about 5 s: a timeout of 1 s, a round trip each for the pre-vote, the vote and the first entry, 1.2 s to ask
+the cloudlets at a small load, and one and a half round trips for the commit.
+
+## What each change gained
+
+Real processes with eight cloudlets, epochs of 10 s, and the leader killed 0.3 s before the cut, four times. The machine was loaded.
+
+| Change, each added to the last | Seconds to a ranking | What the logs showed before it |
+|---|---|---|
+| Connections kept ready, no second confirmation of the lead, and extra heartbeats | 7.9, 11.4, 7.9, 7.8 | Nothing: these came from reading the code, and were not measured apart. |
+| Of two hubs that stand at once, the later in turn gives way | 6.1, 6.3, 6.0, 6.2 | Every failover took two terms or more. Followers stand 150 ms apart, so both had won their pre-votes before either heard of the other. |
+| The first request of a term waits for its first entry | FARRESULT | Raft's first request was empty, and the entry waited a round trip behind it. |
+
+The extra heartbeats are for the lease. It runs for 1 s from the sending of a request, and Raft has one heartbeat under way at a time. At 600 ms it could lapse between two answers, and a leader without a lease sends nothing to its cloudlets.
+
+## What is left
+
+An entry waits for the idle request ahead of it, half a round trip on average. Raft's pipeline would end that, but it bypasses the checks for a hung disk and a resigned leader.
+Hubs take each other's clocks as they arrive, so the fleet's clock runs behind by about one way. Beyond a round trip of about 700 ms the lease lapses again, and at 1 s no leader lasts: the timeout would have to follow the distance at all hubs at once.
