@@ -13,7 +13,7 @@ Real processes with eight cloudlets, epochs of 10 s, and the leader killed 0.3 s
 |---|---|---|
 | Connections kept ready, no second confirmation of the lead, and extra heartbeats | 7.9, 11.4, 7.9, 7.8 | Nothing: these came from reading the code, and were not measured apart. |
 | Of two hubs that stand at once, the later in turn gives way | 6.1, 6.3, 6.0, 6.2 | Every failover took two terms or more. Followers stand 150 ms apart, so both had won their pre-votes before either heard of the other. |
-| The first request of a term waits for its first entry | FARRESULT | Raft's first request was empty, and the entry waited a round trip behind it. |
+| The first request of a term waits for its first entry | 5.8, 5.6, 5.5, 5.7 | Raft's first request was empty, and the entry waited a round trip behind it. |
 
 The extra heartbeats are for the lease. It runs for 1 s from the sending of a request, and Raft has one heartbeat under way at a time. At 600 ms it could lapse between two answers, and a leader without a lease sends nothing to its cloudlets.
 

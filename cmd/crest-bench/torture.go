@@ -51,6 +51,7 @@ Whoever injects its faults must stop within --for.`,
 	f.Float64Var(&t.load.Rate, "rate", 200, "reports a second")
 	f.BoolVar(&t.load.Splits, "splits", true, "add an event that a commander splits and joins by turns")
 	f.BoolVar(&t.cluster.Once, "once", false, "inflict each kind of fault once, however long that takes")
+	f.BoolVar(&t.cluster.Detours, "detours", false, "give each cloudlet a neighbour, and at times leave it only that or only one hub")
 	f.BoolVar(&t.cluster.Shared, "shared", false, "put half the cloudlets behind one terminal and the hubs behind thin lines, with stalls and rain")
 	f.Float64Var(&t.load.Denials, "denials", 0.04, "the share of reports that deny their event")
 	f.DurationVar(&t.load.Slack, "slack", 0, "added to every deadline, for an overloaded machine or very short epochs")

@@ -68,6 +68,8 @@ type plan struct {
 	slowKbps, slowBudget int
 	// hubProgram, if set, runs the first hub.
 	hubProgram string
+	// neighbours is a group of those, as JSON.
+	neighbours string
 }
 
 // The cloudlets. Faults strike far, unless a test says otherwise.
@@ -111,7 +113,7 @@ func start(t *testing.T, p plan) *rig {
 	fleet := r.write("fleet.json", fmt.Sprintf(`{"producers": [
 		{"id": "p1", "lat": 29.35, "lon": -89.80, "kbps": 2000},
 		{"id": "p2", "lat": 29.32, "lon": -89.90, "kbps": %d, "budget_bytes": %d},
-		{"id": "p3", "lat": 29.385, "lon": -89.85, "kbps": 2000}]}`, cmp.Or(p.slowKbps, 2000), cmp.Or(p.slowBudget, 200_000)))
+		{"id": "p3", "lat": 29.385, "lon": -89.85, "kbps": 2000}], "neighbours": [%s]}`, cmp.Or(p.slowKbps, 2000), cmp.Or(p.slowBudget, 200_000), p.neighbours))
 	args := []string{"init", "--fleet", fleet, "--hubs", fmt.Sprint(max(p.hubs, 1)), "--epoch", cmp.Or(p.epoch, "1s"), "--window", cmp.Or(p.window, "300"), "--k", cmp.Or(p.k, "25")}
 	if p.places != "" {
 		args = append(args, "--places", p.places)

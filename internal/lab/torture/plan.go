@@ -93,6 +93,9 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 			chosen = append(chosen, k)
 		}
 	}
+	if c.Detours {
+		chosen = append(chosen, detourKinds...)
+	}
 	if c.Shared {
 		chosen = append(chosen, sharedKinds...)
 	}

@@ -38,6 +38,8 @@ type Cluster struct {
 	Once bool
 	// Shared puts half the cloudlets behind one terminal and the hubs behind thin lines, and adds the faults of those.
 	Shared bool
+	// Detours gives each cloudlet a neighbour, and adds faults that leave it only that, or only one hub.
+	Detours bool
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
@@ -174,8 +176,9 @@ func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Termi
 	for _, s := range g.stations {
 		producers = append(producers, s.producer)
 	}
+	neighbours, err := g.neighbours(spec)
 	fleetFile := filepath.Join(spec.Dir, "fleet.json")
-	if err := errors.Join(os.MkdirAll(spec.Dir, 0o700), writeJSON(fleetFile, map[string]any{"producers": producers, "uplinks": shared})); err != nil {
+	if err := errors.Join(err, os.MkdirAll(spec.Dir, 0o700), writeJSON(fleetFile, map[string]any{"producers": producers, "uplinks": shared, "neighbours": neighbours})); err != nil {
 		return nil, err
 	}
 	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleetFile, "--hubs", fmt.Sprint(spec.Hubs),

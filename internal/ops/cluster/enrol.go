@@ -123,7 +123,7 @@ func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) 
 		e.Dial = c.hubLinks()
 	}
 	if s.HTTP == "" && !c.Remote {
-		free, err := freeAddresses(1)
+		free, err := FreeAddresses(1)
 		if err != nil {
 			return nil, s, err
 		}

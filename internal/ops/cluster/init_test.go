@@ -124,7 +124,7 @@ func TestPortsAreFreeAndNotSharedBetweenInits(t *testing.T) {
 	var batches [inits][]string
 	var calls sync.WaitGroup
 	for i := range batches {
-		calls.Go(func() { batches[i] = must(freeAddresses(each)) })
+		calls.Go(func() { batches[i] = must(FreeAddresses(each)) })
 	}
 	calls.Wait()
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(batches[:]...))))
@@ -146,7 +146,7 @@ func TestPortsAreFreeAndNotSharedBetweenInits(t *testing.T) {
 
 func TestPortsAreFoundWithoutTheCursorFile(t *testing.T) {
 	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
-	if addresses, err := freeAddresses(3); err != nil || len(addresses) != 3 {
+	if addresses, err := FreeAddresses(3); err != nil || len(addresses) != 3 {
 		t.Errorf("got %q, %v", addresses, err)
 	}
 }

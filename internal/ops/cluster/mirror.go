@@ -111,7 +111,7 @@ func placeMirror(d *draft, s *config.Mirror, host string) error {
 }
 
 func houseMirror(d *draft, s *config.Mirror, cloudletDir string) error {
-	free, err := freeAddresses(2)
+	free, err := FreeAddresses(2)
 	if err != nil {
 		return err
 	}

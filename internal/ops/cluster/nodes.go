@@ -78,7 +78,7 @@ func (w *writer) draftHubs(c *Cluster, rules config.Packed) (hubs []*hubDraft, _
 	if c.Remote {
 		return hubs, w.placeOnHosts(c, hubs)
 	}
-	free, err := freeAddresses(3 * len(hubs))
+	free, err := FreeAddresses(3 * len(hubs))
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +172,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 	producers := w.Sources.Fleet.Producers
 	var free []string
 	if !c.Remote {
-		if free, err = freeAddresses(len(producers)); err != nil {
+		if free, err = FreeAddresses(len(producers)); err != nil {
 			return nil, err
 		}
 	}

@@ -17,12 +17,12 @@ const (
 	highestPort = 65535
 )
 
-// freeAddresses returns n loopback addresses that are free for TCP and UDP.
+// FreeAddresses returns n loopback addresses that are free for TCP and UDP.
 //
 // They must still be free when the cluster starts, which may be much later. So
 // they lie outside the range from which the kernel gives ports to outgoing
 // connections, and each call starts where the user's last one stopped.
-func freeAddresses(n int) ([]string, error) {
+func FreeAddresses(n int) ([]string, error) {
 	ports := candidatePorts(n)
 	cursor := lockCursor()
 	defer cursor.unlock()

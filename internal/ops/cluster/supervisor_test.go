@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 func standIns(t *testing.T) *Cluster {
 	t.Helper()
 	var nodes []Node
-	for i, address := range must(freeAddresses(2)) {
+	for i, address := range must(FreeAddresses(2)) {
 		nodes = append(nodes, Node{ID: fmt.Sprint("n", i), URL: "http://" + address, Command: []string{os.Args[0], "node", address}})
 	}
 	c := &Cluster{Token: "secret", Hubs: nodes[:1], Cloudlets: nodes[1:], Dir: t.TempDir()}
