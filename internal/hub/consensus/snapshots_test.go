@@ -115,6 +115,8 @@ func TestADamagedValueIsMendedFromAnotherHub(t *testing.T) {
 	publish(t, nodes, 11)
 	for _, n := range nodes {
 		awaitEpoch(t, n, 11)
+	}
+	for _, n := range nodes { // only now, since the last could not learn of a commit alone
 		n.stop()
 	}
 	lt.FlipBit(t, hubs[0].Dir, "rankings")

@@ -34,19 +34,20 @@ func (n *Network) keepWarm(ctx context.Context, id string, ready chan<- warmConn
 // warmConn is a connection that is being read from, only to see it end.
 type warmConn struct {
 	net.Conn
-	read chan error
+	// timedOut says how that read ended.
+	timedOut chan bool
 }
 
 func offer(ctx context.Context, conn net.Conn, ready chan<- warmConn) (taken bool) {
-	c := warmConn{conn, make(chan error, 1)}
+	c := warmConn{conn, make(chan bool, 1)}
 	go func() {
 		_, err := conn.Read(make([]byte, 1))
-		c.read <- err
+		c.timedOut <- errors.Is(err, os.ErrDeadlineExceeded)
 	}()
 	select {
 	case ready <- c:
 		return true
-	case <-c.read:
+	case <-c.timedOut:
 	case <-ctx.Done():
 	case <-time.After(warmFor - rand.N(warmFor/2)):
 	}
@@ -56,7 +57,7 @@ func offer(ctx context.Context, conn net.Conn, ready chan<- warmConn) (taken boo
 
 // claim ends that read, and reports whether the connection is still open. It closes one that is not.
 func (c warmConn) claim() bool {
-	open := c.SetReadDeadline(time.Now()) == nil && errors.Is(<-c.read, os.ErrDeadlineExceeded) && c.SetReadDeadline(time.Time{}) == nil
+	open := c.SetReadDeadline(time.Now()) == nil && <-c.timedOut && c.SetReadDeadline(time.Time{}) == nil
 	if !open {
 		c.Close()
 	}
