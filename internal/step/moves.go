@@ -28,6 +28,9 @@ type Lead struct {
 	Epoch int64      `json:"epoch"`
 }
 
+// MovedNote is the note of a split that only tells of a move.
+const MovedNote = "some of its reports now count for the other event"
+
 // mostLeads bounds the state where nothing fades.
 const mostLeads = 512
 
@@ -107,7 +110,7 @@ func (r *run) announceMove(m tally.Move, whole bool) []ranking.Change {
 			return []ranking.Change{{Type: ranking.Merge, From: []string{to, from.String()}, To: []string{to}}}
 		}
 	}
-	return []ranking.Change{{Type: ranking.Split, From: []string{from.String()}, To: []string{from.String(), to}}}
+	return []ranking.Change{{Type: ranking.Split, From: []string{from.String()}, To: []string{from.String(), to}, Note: MovedNote}}
 }
 
 // leadsAfter returns the state's leads whose reports may be in the window, and those of the step's announcements.

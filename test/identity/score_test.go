@@ -5,27 +5,33 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"slices"
 	"testing"
 
+	"crest/internal/model/ranking"
 	"crest/internal/ops/central"
+	"crest/internal/step"
 	"crest/internal/workload/score"
 )
 
-func (s storm) score(t *testing.T) *score.Result {
+func (s storm) score(t *testing.T) (result *score.Result, moves int) {
 	t.Helper()
 	var rankings, labels bytes.Buffer
 	file, rows := s.file(), csv.NewWriter(&labels)
 	must(t, rows.Write(central.LabelHeader))
 	must(t, central.Rank(file, s.rules, s.fleet, func(o *central.Outcome) error {
+		told := len(o.Ranking.Changes)
+		o.Ranking.Changes = slices.DeleteFunc(o.Ranking.Changes, func(c ranking.Change) bool { return c.Note == step.MovedNote })
+		moves += told - len(o.Ranking.Changes)
 		return errors.Join(file.WriteLabels(rows, o), json.NewEncoder(&rankings).Encode(o.Ranking))
 	}))
 	rows.Flush()
 	reports, err := s.open()
 	must(t, err)
 	defer reports.Close()
-	result, err := score.Score(reports, &rankings, &labels, score.Options{Epoch: epoch, Window: window, K: k})
+	result, err = score.Score(reports, &rankings, &labels, score.Options{Epoch: epoch, Window: window, K: k})
 	must(t, err)
-	return result
+	return result, moves
 }
 
 // TestEventsAreRight holds each world to floors a little under its scores, to catch what equality
@@ -34,20 +40,21 @@ func TestEventsAreRight(t *testing.T) {
 	for _, floor := range []struct {
 		world         string
 		shownOnce, f1 float64
-		changes       int
+		// changes are those that learning makes, and moves the splits that only tell of a move.
+		changes, moves int
 	}{
-		{"gulf", 21.5, 0.905, 8},
-		{"nicknames", 24, 0.95, 4},
-		{"namesakes", 21.5, 0.9, 7},
-		{"evacuated", 21.5, 0.885, 9},
-		{"nameless", 23, 0.92, 5},
+		{"gulf", 21.5, 0.905, 8, 0},
+		{"nicknames", 24, 0.95, 4, 0},
+		{"namesakes", 21.5, 0.9, 7, 0},
+		{"evacuated", 21.5, 0.885, 8, 1},
+		{"nameless", 23, 0.92, 5, 0},
 	} {
 		t.Run(floor.world, func(t *testing.T) {
 			t.Parallel()
-			r := newStorm(t, floor.world, 7, 60, 60_000).score(t)
+			r, moves := newStorm(t, floor.world, 7, 60, 60_000).score(t)
 			shownOnce, changes := float64(r.ShownOnce)/float64(r.Epochs), r.IDChanges+r.Merges+r.Splits
-			t.Logf("%.2f shown once, F1 %.3f, %d needless changes", shownOnce, r.F1(), changes)
-			if shownOnce < floor.shownOnce || r.F1() < floor.f1 || changes > floor.changes || r.Top3Absent > 0 {
+			t.Logf("%.2f shown once, F1 %.3f, %d needless changes, %d announced moves", shownOnce, r.F1(), changes, moves)
+			if shownOnce < floor.shownOnce || r.F1() < floor.f1 || changes > floor.changes || moves > floor.moves || r.Top3Absent > 0 {
 				t.Errorf("want %+v and every top-3 event, got\n%v", floor, r)
 			}
 		})

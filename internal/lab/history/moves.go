@@ -79,9 +79,8 @@ func (j *judge) checkMoves(l labels, e entry, c comparison) {
 
 // checkMemory checks that only a fault keeps a cloudlet's moves out of a ranking.
 func (j *judge) checkMemory(l labels, e entry, p Producer) {
-	faulted := slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.From.Before(e.seen) })
-	if slices.Contains(e.MovedWithout, p.ID) && !faulted {
-		j.fail(IDs, "%v lacks the moves of %s, and there had been no fault", e.Edition, p.ID)
+	if slices.Contains(e.MovedWithout, p.ID) && !j.mayBeUnreachable(p.ID, e) {
+		j.fail(IDs, "%v lacks the moves of %s, which no fault kept away", e.Edition, p.ID)
 	}
 	if p.RemembersFrom == 0 {
 		return
@@ -93,4 +92,15 @@ func (j *judge) checkMemory(l labels, e entry, p Producer) {
 		j.fail(IDs, "%v says that %s has forgotten the rankings before step %d, and nobody had touched its folder", e.Edition, p.ID, p.RemembersFrom)
 	}
 	l.remembersFrom[p.ID] = p.RemembersFrom
+}
+
+// mayBeUnreachable reports whether anything kept a cloudlet from the hubs when a ranking was published, or shortly before.
+func (j *judge) mayBeUnreachable(id string, e entry) bool {
+	since := e.PublishedAt.Add(-j.Rejoin())
+	touches := func(node string) bool { return node == id || slices.Contains(j.Hubs, node) }
+	faulted := slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return f.From.Before(e.seen) && f.To.After(since) && slices.ContainsFunc(f.Nodes, touches)
+	})
+	_, retired := j.banned(Retired, id, since, e.seen)
+	return faulted || retired
 }

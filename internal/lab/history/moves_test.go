@@ -28,6 +28,7 @@ func TestMovesAreCountedFromTheReceipts(t *testing.T) {
 		"none":           {"gives the moves", func(_ *Record, last *Ranking) { last.Moved = []Move{} }},
 		"no list":        {"does not say", func(_ *Record, last *Ranking) { last.Moved = nil }},
 		"one too many":   {"gives the moves", func(_ *Record, last *Ranking) { last.Moved = append(last.Moved, Move{"E-1", "E-3", 1}) }},
+		"left out":       {"lacks the moves of a", func(_ *Record, last *Ranking) { last.MovedWithout, last.Moved[0].Reports = []string{"a"}, 6 }},
 		"a needless loss": {"has forgotten", func(r *Record, last *Ranking) {
 			r.Steps[epochs-1].Value.Producers[0].RemembersFrom, last.Moved[0].Reports = epochs, 6
 		}},

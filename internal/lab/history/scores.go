@@ -118,7 +118,7 @@ func (j *judge) compare(e entry, logs []*log) (c comparison) {
 		c.recomputed = j.count(rules, totals, p, logs[i], j.closingCuts(&c, e, p, logs[i], rules)) && c.recomputed
 	}
 	if c.misfits = len(c.violations); c.recomputed {
-		j.compareTotals(&c, e, logs, rules)
+		j.compareTotals(&c, e, logs, rules, totals)
 		j.compareRanked(&c, e, totals, rules)
 		j.compareUnranked(&c, e, totals, rules)
 	}

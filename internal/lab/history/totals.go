@@ -4,6 +4,7 @@ package history
 type Total struct {
 	Reports int `json:"reports"`
 	Ranked  int `json:"ranked"`
+	Closed  int `json:"closed,omitempty"`
 }
 
 // kinds are those of the scenes, in turn.
@@ -11,7 +12,7 @@ var kinds = []string{"fire", "gas", "rescue", "medical"}
 
 // compareTotals counts each kind's reports. Those in ranked events must be at least
 // one for each reporter there, and at most all that tell of those events.
-func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects) {
+func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects, totals map[int]*total) {
 	if e.Totals == nil && !j.hasTotals() {
 		return
 	}
@@ -37,9 +38,17 @@ func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects
 			}
 		}
 	}
+	for _, t := range totals {
+		for _, m := range t.closed {
+			kind := kinds[m.report.Scene%len(kinds)]
+			want[kind] = Total{want[kind].Reports, want[kind].Ranked, want[kind].Closed + 1}
+		}
+	}
 	right := len(e.Totals) == len(want)
 	for kind, got := range e.Totals {
 		right = right && got.Reports == want[kind].Reports && got.Ranked <= want[kind].Ranked
+		ofEarlierRelease := e.Moved == nil && got.Closed == 0
+		right = right && (got.Closed == want[kind].Closed || ofEarlierRelease)
 		reporters -= got.Ranked
 	}
 	if !right || reporters > 0 {

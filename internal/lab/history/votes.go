@@ -13,8 +13,8 @@ type total struct {
 	earlier, disputed int
 	// fresh also leaves out those whose closed reports have since left the window.
 	fresh sum
-	// members are the reports behind open.
-	members []member
+	// members are the reports behind open, and closed those of the earlier reporters.
+	members, closed []member
 }
 
 // count adds one cloudlet's votes to the totals, which are by each event's first
@@ -33,7 +33,8 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	}
 	// newest is each voter's newest report of trouble that stands, or zero if they have none.
 	newest, closed, denied := map[voter]uint64{}, map[voter]bool{}, map[denial]bool{}
-	members := map[voter][]member{}
+	// told holds each voter's reports of trouble, and members those that they have not denied.
+	told, members := map[voter][]member{}, map[voter][]member{}
 	for seq := p.Cut; p.value(seq) > 0; seq-- {
 		s, known := l.saved[seq]
 		if !known {
@@ -50,8 +51,12 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		denied[own] = denied[own] || s.Denies
 		if denied[own] {
 			stands = 0
-		} else if replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut; !replaced {
-			members[v] = append(members[v], member{p.ID, seq, s.Report})
+		}
+		if replaced := 0 < s.replacedBy && s.replacedBy <= p.Cut; !replaced && !s.Denies {
+			m := member{p.ID, seq, s.Report}
+			if told[v] = append(told[v], m); stands != 0 {
+				members[v] = append(members[v], m)
+			}
 		}
 		newest[v], closed[v] = max(newest[v], stands), closed[v] || seq <= closedAt[v.scene] && !s.Denies
 	}
@@ -67,6 +72,9 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 	for v, seq := range newest {
 		if totals[v.scene] == nil {
 			totals[v.scene] = &total{}
+		}
+		if closed[v] {
+			totals[v.scene].closed = append(totals[v.scene].closed, told[v]...)
 		}
 		switch t := totals[v.scene]; {
 		case seq == 0:

@@ -51,8 +51,8 @@ func TestEveryKindOfFault(t *testing.T) {
 			t.Errorf("the fault %s did not come up", kind)
 		}
 	}
-	if verdict.Recomputed < 30 || verdict.Revisions == 0 || verdict.Splits == 0 || verdict.Answers == 0 || verdict.Corrections == 0 || len(record.Restores) == 0 {
-		t.Error("want a run with revisions, splits, corrections, rankings on demand and a restore")
+	if verdict.Recomputed < 30 || verdict.Revisions == 0 || verdict.Splits == 0 || verdict.Moved == 0 || verdict.Answers == 0 || verdict.Corrections == 0 || len(record.Restores) == 0 {
+		t.Error("want a run with revisions, splits, moves, corrections, rankings on demand and a restore")
 	}
 }
 
