@@ -12,3 +12,5 @@
 - **Cost:** In those runs the state grew by about 40 KB, and the catalog's new entries by 1.2 KB an epoch, before compression. Without a closing in the window there is none.
 - **Still open:** A farther event can still take closed reports, or lose its own, as can any under a closing of an earlier release, or one that new words or 64 newer ones follow. `TestClosedReportsCountForNoEventBeyondTheNearest` is marked as a known bug.
 - **Tried and failed:** Keeping every entry. With the first fix it left 11 and 44, since later rulings and reports that match nothing shift some too, and took up to 8 KB more in each epoch, on links whose budget may be 12,000 bytes.
+
+**Outcome.** Fixed. [Closings are counted at the cloudlets](closings-at-the-cloudlets.md), so no later catalog or words can open a report that the event had. The marked test passes, as does `TestClosedReportsStayClosedUnderNewWords`.

@@ -18,3 +18,5 @@ that lacks a cloudlet takes its people from there. In a window of over 2,400 ran
 
 **Tried and failed.** Keeping a return on trial until the revision. It passed the test, but a complete ranking then no longer made a true return final,
 which is promised. Keeping the event out until then would hide new people.
+
+**Outcome.** Fixed. [Closings are counted at the cloudlets](closings-at-the-cloudlets.md), and one that was away takes its census from its log when it returns. The marked test passes.

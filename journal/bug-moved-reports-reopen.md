@@ -11,3 +11,5 @@
 - **Tried and failed:** Knowing a closing's people by `reporter` alone, at any cloudlet. It passed the marked test. But 30 other people at a second cloudlet, whose devices had the same names, then could not bring the event back,
   and nothing listed it. That hides a new need to spare a second `resolve`. It also changes every stored hash, so an upgrade would make all earlier people new.
 - **Tests:** `outage.TestMovingARetiredCloudletsReportsReopensNoCall`; `TestMovingARetiredCloudletsReportsReopensNoEvent`, marked.
+
+**Outcome.** Fixed for events too, much as traced above. A report keeps the time of its first save, and [a closing goes by that](closings-at-the-cloudlets.md). The marked test passes, as does `rulings.TestCarriedReportsAreClosedByWhenTheyWereFirstSaved`.

@@ -18,3 +18,5 @@ cannot carry beside the ranking. Showing the event whenever a sample leaves doub
 bug. Only a cloudlet that kept each closing's people beyond the window could be exact; that was not built.
 It needs each closing's cuts after its window, in the protocol and in the steps that `crest verify` reads. Drawing first the people with no earlier vote in the
 window does not fit the links either: the hub checks a sample by drawing it again from the votes that it holds, and lacks those earlier ones.
+
+**Outcome.** Fixed. [Closings are counted at the cloudlets](closings-at-the-cloudlets.md), and their sums tell repeaters from new people exactly. `rulings.TestOneNewPersonInACrowdThatRepeatsItselfBringsItsEventBack` replaces the marked test.

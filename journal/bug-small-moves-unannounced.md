@@ -10,3 +10,5 @@
   No event is founded or ended by that. To see every such move, the state would have to hold every counted report, which is what the links cannot carry.
 - **Tried and failed:** Announcing each move that the trail shows gave 4 to 30 splits an hour in 13 storms, against 0 to 4, nearly all of one or two sampled reports at a border.
   Announcing three at any load gave up to 11. Either buries the true splits, and still misses the moves that the trail lacks.
+
+**Outcome.** Fixed. [Cloudlets count the moves](moves-at-the-cloudlets.md), so the links need not carry the reports. Each ranking gives all of them as `moved`, and the test now checks their number.
