@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -87,7 +88,11 @@ func (j *judge) checkMemory(l labels, e entry, p Producer) {
 	}
 	forked := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == p.ID && f.At.Before(e.seen) })
 	_, retired := j.banned(Retired, p.ID, time.Time{}, e.seen)
-	mayForget := forked || retired || j.restoredBetween(time.Time{}, e.seen)
+	// A mirror brings back the log, and nothing beside it.
+	restored := slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return strings.HasPrefix(f.Kind, "mirrored-") && slices.Contains(f.Nodes, p.ID) && f.From.Before(e.seen)
+	})
+	mayForget := forked || restored || retired || j.restoredBetween(time.Time{}, e.seen)
 	if before := l.remembersFrom[p.ID]; before != 0 && p.RemembersFrom > before && !mayForget {
 		j.fail(IDs, "%v says that %s has forgotten the rankings before step %d, and nobody had touched its folder", e.Edition, p.ID, p.RemembersFrom)
 	}
