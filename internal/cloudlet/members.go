@@ -210,7 +210,7 @@ func (r *recentCounts) awaits(q photo.Question) bool {
 	return time.Now().Before(r.awaitedUntil)
 }
 
-// recount reads the epoch's window from the log, by today's rules. Where those
+// recount reads the epoch's window from the log, by today's words. Where those
 // differ from the epoch's own, the hub turns down what does not belong.
 func (r *recentCounts) recount(q photo.Question) (*count, error) {
 	if q.Basis.LogCut > 0 {
@@ -219,7 +219,7 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 			return nil, cmp.Or(err, errors.New("the ranking counted another log"))
 		}
 	}
-	reader := tally.NewReader(r.rules())
+	reader := tally.NewReader(withSenders(r.rules(), q.Basis.Senders))
 	set, err := entries.Patch(nil, q.Basis.Scheme)
 	if err != nil {
 		return nil, err
@@ -237,4 +237,15 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 		return nil, errors.New("it no longer knows which reports a ruling closed")
 	}
 	return r.keep(q.Epoch, q.Scheme, scheme, window), nil
+}
+
+// withSenders returns today's rules with an earlier epoch's mutes and carriers.
+func withSenders(today *rules.Rules, s photo.Senders) *rules.Rules {
+	then := *today
+	then.Carried = s.Carried
+	then.Rulings = slices.DeleteFunc(slices.Clone(today.InForce()), func(r rules.Ruling) bool { return r.Action == rules.Mute })
+	for _, reporter := range s.Muted {
+		then.Rulings = append(then.Rulings, rules.Ruling{Action: rules.Mute, Reporter: reporter})
+	}
+	return &then
 }

@@ -73,3 +73,17 @@ func TestAPastEpochIsCountedAgainFromItsBasis(t *testing.T) {
 		}
 	}
 }
+
+func TestAPastEpochIsListedWithTheMutesThatItHad(t *testing.T) {
+	log := logOfFires(t, 29.3, 2)
+	fire := catalog.Event{ID: 7, Kind: "fire", Shape: []catalog.Disc{{Centre: geo.FromDegrees(29.3, -90), RadiusM: 160}}}
+	scheme, err := tally.NewScheme(rules.Default(), &catalog.Catalog{Events: []catalog.Event{fire}, LastID: 7}, nil)
+	must(t, err)
+	today := *rules.Default()
+	today.Rulings = []rules.Ruling{{Seq: 1, Action: rules.Mute, Reporter: "0"}}
+	recent := recentCounts{log: log, producer: "p0", rules: func() *rules.Rules { return &today }}
+	basis := &photo.Basis{Cuts: ranking.Cuts{Cut: 2}, Scheme: entries.Diff(nil, scheme.Entries), Senders: photo.Senders{Muted: []string{"1"}}}
+	if seqs, _ := recent.Members(t.Context(), photo.Question{Epoch: 10, Scheme: scheme.Digest, Event: 7, Basis: basis}); !slices.Equal(seqs, []uint64{1}) {
+		t.Errorf("the event has reports %v", seqs)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 // The hub opens a bulk stream for each request. A request is one frame: a
@@ -19,7 +20,7 @@ import (
 // low half, and the fields in the order of its type. The cloudlet sends the
 // reply that the type describes, and ends the stream.
 const (
-	version = 3
+	version = 4
 
 	kindWatch = version<<4 + iota
 	kindAsk
@@ -93,6 +94,13 @@ type Basis struct {
 	Scheme []byte
 	// Report LogCut has the hash LogHash in the log that the cuts are of. Another log must not be counted. Zero means unknown.
 	LogCut, LogHash uint64
+	Senders         Senders
+}
+
+// Senders says whose reports an epoch counted at each cloudlet. Today's rules may differ.
+type Senders struct {
+	Muted   []string        `json:"muted,omitempty"`
+	Carried []rules.Carried `json:"carried,omitempty"`
 }
 
 // Answer is the reply to a Question.
@@ -292,6 +300,7 @@ func writeQuestion(w *wire.Writer, q Question) {
 		w.Bytes(q.Basis.Scheme)
 		w.Uint(q.Basis.LogCut)
 		w.Fixed64(q.Basis.LogHash)
+		writeJSON(w, q.Basis.Senders)
 	}
 	w.Bool(q.Photos)
 	w.Len(q.Texts)
@@ -303,7 +312,7 @@ func readQuestion(r *wire.Reader) Question {
 	q := Question{Epoch: r.Int(), Scheme: entries.Digest(r.Fixed64()), Event: r.Uint(), Through: r.Uint()}
 	q.Shown = readList(r, MaxShown, (*wire.Reader).Uint)
 	if r.Bool() {
-		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes(), r.Uint(), r.Fixed64()}
+		q.Basis = &Basis{readJSON[ranking.Cuts](r), r.Bytes(), r.Uint(), r.Fixed64(), readJSON[Senders](r)}
 	}
 	q.Photos = r.Bool()
 	q.Texts, q.TextsAfter, q.HaveTexts = upTo(r, PerEvent), readTime(r), readList(r, PerEvent, (*wire.Reader).Uint)

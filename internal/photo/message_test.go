@@ -31,7 +31,7 @@ func samples() ([]Request, Answer) {
 	source := Source{math.MaxUint64, maxIndex, MaxBytes}
 	at := time.UnixMilli(1_800_000_000_123).UTC()
 	question := Question{Epoch: math.MinInt64, Scheme: 7, Event: math.MaxUint64, Through: 90, Shown: []uint64{3, 4},
-		Basis:  &Basis{ranking.Cuts{Cut: 90, Earlier: []uint64{80, 2}}, []byte("scheme"), 95, 1 << 60},
+		Basis:  &Basis{ranking.Cuts{Cut: 90, Earlier: []uint64{80, 2}}, []byte("scheme"), 95, 1 << 60, Senders{Muted: []string{"phone"}}},
 		Photos: true, Texts: 1, TextsAfter: at, HaveTexts: []uint64{4}}
 	requests := []Request{Watch{MaxStock}, Ask{slices.Repeat([]Question{question}, MaxQuestions)}, Fetch{shot.ID, source, 77},
 		Slice{shot, source, MaxFullBytes, 77, 4000}}

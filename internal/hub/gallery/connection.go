@@ -104,7 +104,9 @@ func (g *Gallery) ask(c *connection, a *ask) {
 	for i, counted := range a.bases {
 		if scheme, err := counted.members.Scheme(); err == nil {
 			mark := g.ledger.Marks()[a.holder.id]
-			a.request.Questions[i].Basis = &photo.Basis{Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme), LogCut: mark.Cut, LogHash: mark.Hash}
+			a.request.Questions[i].Basis = &photo.Basis{
+				Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme), LogCut: mark.Cut, LogHash: mark.Hash, Senders: counted.members.Senders(),
+			}
 		}
 	}
 	err := c.exchange(ctx, a.request, func(reply *bufio.Reader) error {

@@ -42,6 +42,7 @@ type members interface {
 	Doubts(producer string) ranking.Doubts
 	Setting(producer string, event uint64) ledger.Setting
 	Scheme() (entries.Set, error)
+	Senders() photo.Senders
 	Photos(event uint64) []*ledger.Item
 	Texts(event uint64) []*ledger.Item
 }

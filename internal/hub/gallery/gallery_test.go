@@ -97,7 +97,9 @@ type byTag struct {
 
 func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
 func (byTag) Scheme() (entries.Set, error) { return nil, nil }
-func (byTag) Texts(uint64) []*ledger.Item  { return nil }
+
+func (byTag) Senders() photo.Senders      { return photo.Senders{} }
+func (byTag) Texts(uint64) []*ledger.Item { return nil }
 
 func (byTag) Setting(string, uint64) ledger.Setting { return ledger.Setting{} }
 

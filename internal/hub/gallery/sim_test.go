@@ -147,6 +147,8 @@ type simRanking struct {
 func (r simRanking) Cuts(string) ranking.Cuts   { return r.cuts }
 func (simRanking) Scheme() (entries.Set, error) { return nil, nil }
 
+func (simRanking) Senders() photo.Senders { return photo.Senders{} }
+
 func (simRanking) Setting(string, uint64) ledger.Setting { return ledger.Setting{} }
 
 func (r simRanking) Doubts(string) ranking.Doubts { return ranking.Doubts{Through: r.cuts.Cut} }

@@ -246,7 +246,9 @@ func (r worldRanking) Doubts(id string) ranking.Doubts {
 }
 
 func (worldRanking) Scheme() (entries.Set, error) { return nil, nil }
-func (worldRanking) Texts(uint64) []*ledger.Item  { return nil }
+
+func (worldRanking) Senders() photo.Senders      { return photo.Senders{} }
+func (worldRanking) Texts(uint64) []*ledger.Item { return nil }
 
 func (r worldRanking) Photos(event uint64) (items []*ledger.Item) {
 	all, tag := r.hub.ledger.Photos(), fmt.Sprint(event)

@@ -124,7 +124,7 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 				return listed, len(listed.Stamps) > 0, err
 			}
 			mark := in.ledger.Marks()[cloudlet]
-			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis(), LogCut: mark.Cut, LogHash: mark.Hash}
+			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis(), LogCut: mark.Cut, LogHash: mark.Hash, Senders: in.members.Senders()}
 		}
 		return listed, false, dispatch.Refusal("it cannot count the epoch again")
 	})

@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -126,6 +127,12 @@ func (m *Members) Scheme() (entries.Set, error) {
 		return nil, err
 	}
 	return b.Scheme.Entries, nil
+}
+
+// Senders returns those of the ranking's rules. It follows a Scheme that did not fail.
+func (m *Members) Senders() photo.Senders {
+	b, _ := m.basis()
+	return photo.Senders{Muted: b.Rules.Muted(), Carried: b.Rules.Carried}
 }
 
 // Photos returns an event's photos, in the order that they were recorded.
