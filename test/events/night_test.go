@@ -1,6 +1,8 @@
 package events
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -10,4 +12,26 @@ func TestATownsNameBringsNoChatterAndNoOtherTrouble(t *testing.T) {
 	s.say(4, "Garza", unpinned)
 	s.say(1, "Road closed at Heron Market in Garza", unpinned)
 	s.want(s.rank(), "bridge", 3)
+}
+
+// Each event has few reports, and each report gives only some of its names, or a pin that may be its sender's home.
+func TestAFewReportsAreOneEventByAllThatTheySay(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newScene(t, 2)
+		s.random = rand.New(rand.NewPCG(seed, 5))
+		for i, trouble := range []string{"Fire", "Gas leak", "Looting", "Sinkhole"} {
+			scene, home := within(30, at(int64(i)*1500, 0)), within(1500, at(2000, -4000))
+			name, nickname := landmark(2*i)+" Market", landmark(2*i+1)
+			s.say(2, trouble+" here", scene)
+			s.say(1, fmt.Sprintf("%s at %s", trouble, name), scene)
+			s.say(1, fmt.Sprintf("%s at %s #%s", trouble, name, nickname), home)
+			s.say(1, fmt.Sprintf("%s at %s", trouble, nickname), home)
+			s.say(1, fmt.Sprintf("%s at %s", trouble, nickname), unpinned)
+		}
+		r := s.rank()
+		for _, kind := range []string{"fire", "gas", "security", "sinkhole"} {
+			s.want(r, kind, 6)
+		}
+	}
 }

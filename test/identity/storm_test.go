@@ -41,6 +41,12 @@ func newStorm(t *testing.T, world string, seed uint64, cloudlets, reports int) s
 	} else {
 		must(t, generate.Write(s.dir, o))
 	}
+	return s.withRules(t)
+}
+
+// withRules reads the fleet and the gazetteer in s's folder.
+func (s storm) withRules(t *testing.T) storm {
+	t.Helper()
 	var err error
 	s.fleet, err = fleet.Read(filepath.Join(s.dir, workload.FleetFile))
 	must(t, err)

@@ -73,12 +73,12 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 	}
 	// share is in 1,024ths, and lower for few pins.
 	share := func(it *item) int {
-		return 1024 * (own.around(quarterCell(it)) - 1) / (crowd.around(quarterCell(it)) + solidPins)
+		return 1024 * (own.around(quarterCell(it), anyKind) - 1) / (crowd.around(quarterCell(it), anyKind) + solidPins)
 	}
 	best := slices.MaxFunc(pins, func(a, b *item) int { return share(a) - share(b) })
 	home := filter(pins, func(it *item) bool { return it.Place.Distance(best.Place) <= catalog.AfarM })
 	senders, _ := votes(home)
-	agreed := senders > 1 && 3*own.around(quarterCell(best)) >= crowd.around(quarterCell(best))
+	agreed := senders > 1 && 3*own.around(quarterCell(best), anyKind) >= crowd.around(quarterCell(best), anyKind)
 	switch at := measure(home); {
 	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
 	case agreed:
@@ -93,9 +93,12 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 }
 
 // around counts the pins in a cell and in those that touch it.
-func (c census) around(where cell) (n int) {
+func (c census) around(where cell, kind feature.Kind) (n int) {
+	if where == (cell{}) {
+		return c[censusKey{where, kind}]
+	}
 	for i := range int32(9) {
-		n += c[censusKey{where.step(i/3-1, i%3-1), anyKind}]
+		n += c[censusKey{where.step(i/3-1, i%3-1), kind}]
 	}
 	return n
 }
@@ -113,8 +116,8 @@ func (s *sample) befallsMany(kind feature.Kind) bool {
 
 // amongRelatives reports whether many of the pins around an item's have been found to be far from their towns.
 func (s *sample) amongRelatives(it *item, crowd census) bool {
-	far := s.relatives.around(quarterCell(it))
-	return far >= solidPins && 4*far >= crowd.around(quarterCell(it))
+	far := s.relatives.around(quarterCell(it), anyKind)
+	return far >= solidPins && 4*far >= crowd.around(quarterCell(it), anyKind)
 }
 
 // showsTown reports whether it has a pin that is good enough to tell towns apart.

@@ -25,6 +25,7 @@ func findGroups(in Input, cluster method) *sample {
 	}))
 	s.admit(s.groupByName())
 	s.admit(s.roughGroups())
+	s.pieceTogether()
 	s.adoptStrays()
 	s.groups = remaining(s.groups)
 	s.sendHome()

@@ -126,7 +126,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 
 // takesIn reports whether g has grown over some of its items, so that however few they are, they are no event of their own.
 func (s *sample) takesIn(g *group, items []*item) bool {
-	return items[0].certain() && s.wide(g) && s.akin(g.kind, mainKind(items))
+	return items[0].certain() && (g.pieced || s.wide(g) && s.akin(g.kind, mainKind(items)))
 }
 
 func (d *draft) merge(winner, loser *prior) {

@@ -29,6 +29,8 @@ type sample struct {
 	sceneM, noiseM int64
 	// precisionM is the error that the usual pin states.
 	precisionM int64
+	// wrongPins is the odds that a pin is not at its scene.
+	wrongPins  odds
 	facilities catalog.Facilities
 
 	items []*item
@@ -140,6 +142,8 @@ type name struct {
 	amongHouses bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
+	// pieces counts the groups and loose reports that use it, before they are pieced together.
+	pieces int
 	// agreed, unless nil, is where pins show the unlisted town of this name to be.
 	agreed *catalog.Disc
 	// misspells is the name that it was folded into, if any.
