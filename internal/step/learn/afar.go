@@ -24,7 +24,6 @@ func (s *sample) unpinAfar() {
 		}
 		for _, it := range slices.Concat(s.farFromCloudlets(n), s.farFromTown(n, crowd)) {
 			if showsTown(it) && !it.Meant {
-				s.relatives[censusKey{quarterCell(it), anyKind}]++
 				it.takeAsHearsay()
 			}
 		}
@@ -83,7 +82,11 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
 	case agreed:
 		n.agreed = &catalog.Disc{Centre: at.centre, RadiusM: quantile(home, 80, func(it *item) int64 { return at.centre.Distance(it.Place) })}
-		return filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
+		far := filter(pins, func(it *item) bool { return it.Place.Distance(at.centre) > catalog.AfarM && 2*share(it) <= share(best) })
+		for _, it := range far {
+			s.relatives[censusKey{quarterCell(it), anyKind}]++
+		}
+		return far
 	case len(users)-len(pins) >= solidPins && !slices.ContainsFunc(users, func(it *item) bool { return it.sentNear(best.Place) }):
 		return pins
 	case s.amongRelatives(best, crowd):

@@ -16,7 +16,7 @@ type piece struct {
 	// items stand for so many reports.
 	items   []*item
 	reports int
-	// rivals is the logarithm of how many troubles of its kind its town has.
+	// rivals is the logarithm of how many troubles of its kind its town has: about one for three pieces.
 	rivals odds
 	// groups are those that it is made of, and halves the two pieces, if it is joined.
 	groups []*group
@@ -116,7 +116,7 @@ func (s *sample) findPieces() (pieces []*piece) {
 			}
 			continue
 		}
-		p := &piece{kind: g.kind, items: evenly(g.members(), mostJudged), reports: g.size(), groups: []*group{g}, rivals: lnRatio(rivals+1, 2) - knob("riv", 5)*nat/10}
+		p := &piece{kind: g.kind, items: evenly(g.members(), mostJudged), reports: g.size(), groups: []*group{g}, rivals: lnRatio(3*(rivals+1), 10)}
 		p.account = s.accountOf(p)
 		link := func(other *piece) {
 			if len(p.links) < 2*mostLinks && !slices.Contains(p.links, other) && s.mayShareKind(p, other) {

@@ -38,11 +38,11 @@ func (s *sample) isPlace(t *tally) bool {
 // areaName returns the name of the area that g fills, if g has no common name of
 // its own. It cannot tell g's reports from others, but it serves in a title.
 func (s *sample) areaName(g *group, own []*tally) string {
-	if len(own) > 0 && 5*own[0].count >= g.size() {
+	if slices.ContainsFunc(own, func(t *tally) bool { return t.name.class > plain && 5*t.count >= g.size() }) {
 		return ""
 	}
 	for _, t := range tallyNames(g.members()) {
-		if t.name.class > plain && 3*t.whole >= g.size() && 5*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
+		if (t.name.class > plain || t.name.district) && 3*t.whole >= g.size() && 10*t.count >= len(t.name.items) && readability(t.text()) > 1 && s.isPlace(t) {
 			return t.text()
 		}
 	}
