@@ -132,3 +132,15 @@ func TestTheHalvesOfASplitFloodStayOnItsGround(t *testing.T) {
 		}
 	}
 }
+
+func TestAPinFarFromItsCloudletStandsUnlessOthersContradictIt(t *testing.T) {
+	scene := at(0, 25_000)
+	for _, text := range []string{"We are trapped in the attic at 12 Oak Street", "Fire at Heron Market", "Fire at Zorkdome"} {
+		for _, withoutPins := range []int{0, 1, 5} {
+			s := newScene(t, 2)
+			s.say(1, text, within(10, scene))
+			s.say(withoutPins, text, unpinned)
+			s.wantAt(s.rank().Events[0], 100, scene)
+		}
+	}
+}

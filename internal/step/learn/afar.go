@@ -35,7 +35,8 @@ func (it *item) sentNear(p geo.Point) bool {
 	return it.Site != nil && it.Site.Distance(p) <= catalog.AfarM
 }
 
-// farFromCloudlets returns those of n's pins that nothing bears out, if most of its reports come from another town.
+// farFromCloudlets returns those of n's pins that nothing bears out, if most of its reports come from another town. People
+// also walk far to a cloudlet. So a report must place the name in that town, or several such pins contradict each other.
 func (s *sample) farFromCloudlets(n *name) []*item {
 	remote := filter(n.pins, func(it *item) bool { return it.Site != nil && !it.sentNear(it.Place) })
 	if len(remote) == 0 || n.district {
@@ -43,15 +44,25 @@ func (s *sample) farFromCloudlets(n *name) []*item {
 	}
 	users := thin(n.items)
 	home := *middleSite(append(remote[:1:1], users...))
-	fromHome := count(users, func(it *item) bool { return it.sentNear(home) || it.pinned && it.Place.Distance(home) <= catalog.AfarM })
-	if 2*fromHome <= len(users) {
+	atHome := func(it *item) bool {
+		return (showsTown(it) || it.Source == feature.Gazetteer) && it.Place.Distance(home) <= catalog.AfarM
+	}
+	if 2*count(users, func(it *item) bool { return it.sentNear(home) || atHome(it) }) <= len(users) {
 		return nil
 	}
-	return filter(remote, func(it *item) bool {
+	lone := filter(remote, func(it *item) bool {
 		bearsOut := func(other *item) bool {
 			return other.Reporter != it.Reporter && other.pinned && other.Place.Distance(it.Place) <= areaScenes*s.sceneM
 		}
-		return home.Distance(it.Place) > catalog.AfarM && !slices.ContainsFunc(users, bearsOut)
+		return !atHome(it) && !slices.ContainsFunc(users, bearsOut)
+	})
+	return filter(lone, func(it *item) bool {
+		contradicts := func(other *item) bool { return other.Reporter != it.Reporter && s.akin(it.Kind, other.Kind) }
+		// Many towns have one address, and who is in danger pins their own scene.
+		if it.SenderAtStake() || it.addressFor(n) != nil && len(users) < fewestSampled {
+			return false
+		}
+		return slices.ContainsFunc(users, func(other *item) bool { return atHome(other) && contradicts(other) }) || count(lone, contradicts) >= solidPins
 	})
 }
 
