@@ -52,7 +52,7 @@ func TestFreelyWordedScenesShowEachEventOnce(t *testing.T) {
 	must(t, err)
 	shown, wanted := 0, 0
 	for _, file := range files {
-		r := newScene(t, file).score(t)
+		r, _ := newScene(t, file).score(t)
 		t.Logf("%s: %d of %d", file, r.ShownOnce, r.Wanted)
 		shown, wanted = shown+r.ShownOnce, wanted+r.Wanted
 	}

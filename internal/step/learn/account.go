@@ -93,7 +93,7 @@ func (s *sample) straying(it *item) odds {
 		return 0
 	case it.Source == feature.Gazetteer:
 		return listedElsewhere
-	case it.SenderAtStake() && it.pinned && !it.drawn: // Who is in danger pins their own scene.
+	case it.pinned && !it.drawn && (it.SenderAtStake() || it.lead != nil && it.lead.namesakes): // Who is in danger pins their own scene.
 		return unheardOf
 	case it.Site != nil && !it.sentNear(it.Place):
 		return s.wrongPins - 2*nat
@@ -195,7 +195,7 @@ func (s *sample) placeNames(it *item, kind feature.Kind) (names []*name) {
 func (s *sample) measureWrongPins() {
 	wrong, all, events := 0, 0, 0
 	for _, g := range s.groups {
-		if len(g.pins) > 1 && g.top != nil {
+		if len(g.pins) > 1 && g.top != nil && !g.top.namesakes {
 			stray := func(it *item) bool {
 				return s.akin(g.kind, it.Kind) && (it.drawn || it.loose() || it.group != g && (len(it.group.pins) == 1 || s.wide(it.group)))
 			}

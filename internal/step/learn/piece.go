@@ -200,13 +200,14 @@ func (s *sample) wouldMatch(p, half, other *piece) bool {
 	names := s.namesOf(other)
 	there := func(it *item) bool {
 		onlyTown := it.Source == feature.Gazetteer && int64(it.PrecisionM) > max(2*p.spreadM, 2*s.sceneM)
-		return showsPlace(it) && !onlyTown && s.witnesses(p.account, it)
+		suits := it.Kind == p.kind || s.akin(p.kind, it.Kind) && it.pinned && p.spreadM < s.sceneM
+		return showsPlace(it) && suits && !onlyTown && s.witnesses(p.account, it)
 	}
 	shares := func(it *item) bool {
 		return slices.ContainsFunc(s.placeNames(it, p.kind), func(n *name) bool { return slices.Contains(names, n) })
 	}
 	lost := func(it *item) bool {
-		return it.pinned && s.witnesses(half.account, it) && !there(it) && len(s.placeNames(it, p.kind)) == 0
+		return it.pinned && it.Kind != 0 && s.witnesses(half.account, it) && !there(it) && len(s.placeNames(it, p.kind)) == 0
 	}
 	return !slices.ContainsFunc(half.items, lost) && (slices.ContainsFunc(half.items, there) || slices.ContainsFunc(half.items, shares))
 }
@@ -233,7 +234,7 @@ func (s *sample) settlePiece(p *piece) (made []*group) {
 			p.groups[0].dissolve()
 		}
 		return nil
-	case p.gain < 0:
+	case p.gain < 0, s.isTooSlight(p):
 		return append(s.settlePiece(p.halves[0]), s.settlePiece(p.halves[1])...)
 	}
 	whole := &group{kind: p.kind, pieced: true}
@@ -252,6 +253,12 @@ func (s *sample) settlePiece(p *piece) (made []*group) {
 	}
 	whole.top = cmp.Or(whole.top, top)
 	return []*group{whole}
+}
+
+// isTooSlight reports whether p is only two reports that lie apart, or too thin a sample to found an event.
+func (s *sample) isTooSlight(p *piece) bool {
+	sampled := slices.ContainsFunc(p.items, func(it *item) bool { return !it.certain() })
+	return sampled && p.reports < fewestSampled || p.reports < solidPins && p.spreadM > 2*s.sceneM
 }
 
 // piecedTogether reports whether two groups are parts of one that was pieced together.

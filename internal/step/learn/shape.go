@@ -52,7 +52,11 @@ func (s *sample) shapeOf(g *group) []catalog.Disc {
 		return s.pave(g.pins)
 	}
 	if len(g.pins) > 0 {
-		return []catalog.Disc{s.discOf(thin(g.pins), massOf(g.pins))}
+		disc := s.discOf(thin(g.pins), massOf(g.pins))
+		if g.pieced && len(g.pins) <= mostJudged { // Each of its pins has been judged to be at its scene.
+			disc.RadiusM = max(disc.RadiusM, roundUp(quantile(g.pins, 100, func(it *item) int64 { return disc.Centre.Distance(it.Place) })))
+		}
+		return []catalog.Disc{disc}
 	}
 	rough := s.roughPlace(g)
 	if rough == nil {
