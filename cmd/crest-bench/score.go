@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"crest/internal/model/district"
 	"crest/internal/workload"
 	"crest/internal/workload/score"
 )
@@ -43,6 +44,7 @@ func init() {
 	flags.DurationVar(&f.Epoch, "epoch", 5*time.Minute, "length of an epoch")
 	flags.StringVar(&f.window, "window", "6", "epochs that a report counts for, or all")
 	flags.IntVar(&f.K, "k", 25, "events in a ranking")
+	flags.IntVar(&f.DistrictK, "district-k", 10, "events in the ranking of each district of the workload, or 0 to leave those out")
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "first explain each miss, with sample reports")
 	cmd.MarkFlagsOneRequired("crest", "rankings")
 	cmd.MarkFlagsMutuallyExclusive("crest", "rankings")
@@ -55,6 +57,11 @@ func (f scoreFlags) run(cmd *cobra.Command, dir string) (err error) {
 	if f.window != "all" {
 		if f.Window, err = strconv.Atoi(f.window); err != nil || f.Window < 1 {
 			return fmt.Errorf("--window %q: give a number of epochs, or all", f.window)
+		}
+	}
+	if _, err := os.Stat(filepath.Join(dir, workload.DistrictsFile)); err == nil && f.DistrictK != 0 {
+		if f.Districts, err = district.Read(filepath.Join(dir, workload.DistrictsFile)); err != nil {
+			return err
 		}
 	}
 	if f.crest != "" {
@@ -81,6 +88,9 @@ func (f scoreFlags) rank(cmd *cobra.Command, dir string) error {
 		if _, err := os.Stat(filepath.Join(dir, name)); !errors.Is(err, os.ErrNotExist) {
 			args = append(args, flag, filepath.Join(dir, name))
 		}
+	}
+	if f.Districts != nil {
+		args = append(args, "--districts", filepath.Join(dir, workload.DistrictsFile), "--district-k", strconv.Itoa(f.DistrictK))
 	}
 	if f.rules != "" {
 		args = append(args, "--rules", f.rules)

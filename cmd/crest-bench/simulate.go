@@ -71,6 +71,7 @@ is shown beside each ranking.`,
 	f.DurationVar(&sources.Epoch, "epoch", 5*time.Minute, "length of an epoch")
 	f.StringVar(&sources.Window, "window", "6", `epochs that a report counts for, or "all"`)
 	f.IntVar(&sources.K, "k", 25, "length of a ranking")
+	f.IntVar(&sources.DistrictK, "district-k", 0, "length of a ranking for each district of the workload")
 	f.StringVar(&sources.RulesFile, "rules", "", "a rules file, in place of the built-in one")
 	f.Uint64Var(&scenario.Seed, "seed", 1, "the seed of losses and faults")
 	f.Float64Var(&scenario.Mishap, "mishap", 0, "the chance that a message meets with a broken or stalled link, or a crash")
@@ -92,6 +93,9 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 	sources.Fleet, sources.PlacesFile = s.Fleet, filepath.Join(dir, workload.PlacesFile)
 	if _, err := os.Stat(sources.PlacesFile); errors.Is(err, fs.ErrNotExist) {
 		sources.PlacesFile = ""
+	}
+	if sources.DistrictK != 0 {
+		sources.DistrictsFile = filepath.Join(dir, workload.DistrictsFile)
 	}
 	if s.Rules, err = sources.Assemble(); err != nil {
 		return err

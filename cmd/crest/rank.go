@@ -58,6 +58,8 @@ all its reports count in one epoch, as they would if it were imported.`,
 	f.DurationVar(&flags.Epoch, "epoch", 5*time.Minute, "length of an epoch")
 	f.StringVar(&flags.Window, "window", "6", `epochs that a report counts for, or "all"`)
 	f.IntVar(&flags.K, "k", 25, "length of a ranking")
+	f.StringVar(&flags.DistrictsFile, "districts", "", "districts, as GeoJSON: print each one's ranking after the epoch's")
+	f.IntVar(&flags.DistrictK, "district-k", 10, "length of a district's ranking")
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
 	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
@@ -73,7 +75,7 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	heap.UseHugePages(768 << 20)
 	heap.CollectAt(200)
 	heap.Within(860<<20, 80) // keeps 2 million reports within 1 GB
-	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile}
+	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile, f.DistrictsFile}
 	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
 		return err
 	}
@@ -84,6 +86,9 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	asks := query != ranking.Query{}
 	if len(f.without) > 0 && !asks {
 		return errors.New("--without goes with --kind, --bbox or --top")
+	}
+	if f.DistrictsFile == "" && cmd.Flags().Changed("district-k") {
+		return errors.New("--district-k goes with --districts")
 	}
 	if f.fleet != "" && f.steps == "" {
 		if f.Fleet, err = fleet.Read(f.fleet); err != nil {
@@ -127,7 +132,11 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 				return err
 			}
 		}
-		return cmp.Or(rankings.Encode(o.Ranking), cmd.Context().Err())
+		err = rankings.Encode(o.Ranking)
+		for _, d := range o.Districts {
+			err = cmp.Or(err, rankings.Encode(o.Ranking.Of(d)))
+		}
+		return cmp.Or(err, cmd.Context().Err())
 	})
 	for _, producer := range slices.Sorted(maps.Keys(file.Lacking)) {
 		cmd.PrintErrf("crest: the file lacks %d of the reports that the steps count at %s, so rankings may differ from the cluster's\n", file.Lacking[producer], producer)

@@ -18,9 +18,10 @@ type Proposal struct {
 	Rules *rules.Rules
 
 	// The rest is for a Rank step.
-	Ranking  ranking.Ranking
-	Snapshot *step.Snapshot
-	Marks    map[string]ranking.Mark
+	Ranking   ranking.Ranking
+	Districts []ranking.District
+	Snapshot  *step.Snapshot
+	Marks     map[string]ranking.Mark
 	// Scheme is the one that the events were counted under. Holders follows Ranking.Events,
 	// and is worked out only when called, so that the commit need not wait for it.
 	Scheme  entries.Digest
@@ -54,7 +55,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
 		p.Marks[producer.ID] = mark
 	}
-	p.Ranking = a.result.Publish(&p.Step, a.in)
+	p.Ranking, p.Districts = a.result.Publish(&p.Step, a.in), a.result.Districts
 	p.Ranking.PublishedAt = c.now.UTC()
 	return p
 }

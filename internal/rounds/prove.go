@@ -11,10 +11,10 @@ import (
 )
 
 // Latest implements step.Source. The sample rides with the push.
-func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]tally.Drawn, error) {
+func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides, f step.Forecast) ([][]tally.Drawn, error) {
 	push := a.firstPush(s, f)
 	draw := func(i int) bounds.Draw {
-		return bounds.Draw{Stride: stride, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
+		return bounds.Draw{Stride: stride, Districts: districts, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
 	}
 	err := a.gather(forPush,
 		func(i int) bool { p := a.known[i].partials[s.Digest]; return p != nil && p.Latest(draw(i)) != nil },
@@ -26,11 +26,15 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, f step.Forecast) ([][]t
 	if err != nil {
 		return nil, err
 	}
+	query := tally.Query{At: tally.Final, Stride: stride}
+	if districts != "" {
+		query.Unmatched, query.Districts = s, districts
+	}
 	samples := make([][]tally.Drawn, len(a.known))
 	for i, k := range a.known {
 		sample := k.partials[s.Digest].Latest(draw(i))
-		window := tally.Window{Cuts: k.cuts, Votes: tally.After(sample.Votes, k.cuts.LearnCut)}
-		samples[i] = window.SampleFrom(tally.Query{At: tally.Final, Stride: stride}, sample.Floor)
+		window := tally.Window{Site: a.in.Rules.Site(a.peers[i].ID), Cuts: k.cuts, Votes: tally.After(sample.Votes, k.cuts.LearnCut)}
+		samples[i] = window.SampleFrom(query, sample.Floor)
 	}
 	return samples, nil
 }
@@ -46,6 +50,13 @@ func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error)
 		return step.Top{}, err
 	}
 	return prove(a, s, func(partials []*bounds.Partial) (step.Top, []*bounds.Request) { return bounds.ProveTop(partials, k, f) })
+}
+
+// Districts implements step.Source.
+func (a *attempt) Districts(s *tally.Scheme, q step.Quota) ([][]step.Scored, error) {
+	return prove(a, s, func(partials []*bounds.Partial) ([][]step.Scored, []*bounds.Request) {
+		return bounds.ProveDistricts(partials, q)
+	})
 }
 
 // Guards implements step.Source.

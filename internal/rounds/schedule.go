@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/rounds/bounds"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -180,7 +179,8 @@ func (c *Coordinator) askLeftOut(j *job) {
 		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
 			request := *j.push.Sums
 			if request.Latest != nil {
-				request.Latest = &bounds.Draw{Stride: request.Latest.Stride, Limit: step.Producer{Budget: p.Budget}.LatestLimit(c.settings)}
+				request.Latest = new(*request.Latest)
+				request.Latest.Limit = step.Producer{Budget: p.Budget}.LatestLimit(c.settings)
 			}
 			q = sumsQuestion(j.push.under, &request)
 		}

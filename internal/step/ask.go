@@ -45,6 +45,7 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	in.State = &State{Version: Version, Epoch: in.Epoch, Catalog: from.Catalog, Closings: from.Closings, Ranked: from.Plan.Scores}
 	in.Absent = nil
 	r := newRun(in, source)
+	r.districts = nil
 	r.k, r.filter = q.K, filterOf(q, in.Rules)
 	if err := cmp.Or(r.loadScopes(), r.keepDivided(from.Divided, 0)); err != nil {
 		return nil, err

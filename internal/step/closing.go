@@ -66,17 +66,21 @@ func (r *run) count(f Forecast) (err error) {
 		}
 	}
 	// A resolved event that is reported again seldom stays out, so it gets a spare place only once one has.
+	var highest []Scored
 	for _, spare := range []int{falseOnes, len(closed)} {
 		if r.top, err = r.source.Top(r.scheme, r.k+spare, f); err != nil {
 			return err
 		}
 		all := len(r.top.Events) < r.k+spare
-		r.earlier = r.source.Earlier(r.scheme)
-		if r.top.Events = r.withoutClosed(r.top.Events, all, closed); all || len(r.top.Events) >= r.k {
+		highest, r.earlier = r.top.Events, r.source.Earlier(r.scheme)
+		if r.top.Events = r.withoutClosed(highest, r.k, all, closed); all || len(r.top.Events) >= r.k {
 			break
 		}
 	}
 	r.top.Events = r.top.Events[:min(r.k, len(r.top.Events))]
+	if r.shown = r.top.Events; r.districts != nil {
+		return r.countDistricts(highest, closed)
+	}
 	return nil
 }
 
@@ -85,7 +89,7 @@ func markedFalse(standing []catalog.Order) bool {
 }
 
 // withoutClosed drops the closed events that new reporters do not bring back. all says that no other event has a score.
-func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Order) (kept []Scored) {
+func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]catalog.Order) (kept []Scored) {
 	for i, e := range top {
 		standing := closed[e.Index]
 		if standing == nil {
@@ -103,7 +107,7 @@ func (r *run) withoutClosed(top []Scored, all bool, closed map[int][]catalog.Ord
 			}
 		}
 		unseenMayLead := !all && score < top[len(top)-1].Score
-		if newcomers > outnumber && ahead < r.k && !unseenMayLead {
+		if newcomers > outnumber && ahead < k && !unseenMayLead {
 			kept = append(kept, e)
 		}
 	}
@@ -128,7 +132,7 @@ func (r *run) reporters() map[catalog.ID]uint64 {
 			reporters[e.ID] = before
 		}
 	}
-	for _, scored := range r.top.Events {
+	for _, scored := range r.shown {
 		if id := r.scheme.Events[scored.Index].ID; len(r.Absent) == 0 || scored.Reporters > reporters[id] {
 			reporters[id] = scored.Reporters
 		}

@@ -75,7 +75,7 @@ func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) 
 // That Learn may have given the event's reports away, since nobody had seen it.
 func (r *run) sampleNewcomers() error {
 	newcomer := func(e Scored) bool { return !r.From.ranks(r.scheme.Events[e.Index].ID) }
-	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.top.Events, newcomer) {
+	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.shown, newcomer) {
 		return nil
 	}
 	if err := r.recall(); err != nil {
@@ -117,7 +117,7 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 // followTrail brings the trail up to date with the ranking, which has made the announcements in told.
 func (r *run) followTrail(told []ranking.Change, began *catalog.Catalog) {
 	ranked := map[catalog.ID]bool{}
-	for _, scored := range r.top.Events {
+	for _, scored := range r.shown {
 		ranked[r.scheme.Events[scored.Index].ID] = true
 	}
 	if !r.live() {
@@ -169,7 +169,10 @@ func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
 	return now, doubted
 }
 
-func (r *run) thinTrail() { r.trail = r.trail.Thinned(max(trailReports, trailPerRank*r.k), r.Epoch) }
+func (r *run) thinTrail() {
+	const perDistrictRank = 4
+	r.trail = r.trail.Thinned(max(trailReports, trailPerRank*r.k)+perDistrictRank*r.Rules.DistrictK*len(r.districts.All()), r.Epoch)
+}
 
 // packCounted returns the next State.Counted after a Learn.
 func (r *run) packCounted() Counted {

@@ -100,6 +100,7 @@ func (r *run) take(q tally.Query) error {
 	if err != nil {
 		return err
 	}
+	r.evidence.districts = cmp.Or(q.Districts, r.evidence.districts)
 	r.addEvidence(samples)
 	return nil
 }
@@ -145,6 +146,8 @@ type evidence struct {
 	taken bool
 	// mass is the value of all the votes that the uniform sample was drawn from, at stride.
 	mass, stride uint64
+	// districts are those of the latest sample that had any.
+	districts tally.Strides
 	// drawn and sites are by producer.
 	drawn [][]tally.Drawn
 	sites []*geo.Point

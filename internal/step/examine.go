@@ -32,7 +32,7 @@ func (r *run) settle() error {
 		return err
 	}
 	heavy, err := r.weigh()
-	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen()) {
+	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen() || r.districts != nil && !r.seenAll()) {
 		// The step needs a sample after all.
 		if err := r.recall(); err != nil {
 			return err
@@ -110,7 +110,7 @@ func (r *run) countedScores() map[catalog.ID]uint64 {
 		return nil
 	}
 	scores := map[catalog.ID]uint64{}
-	for _, e := range r.top.Events {
+	for _, e := range r.shown {
 		scores[r.scheme.Events[e.Index].ID] = e.Score
 	}
 	return scores

@@ -26,12 +26,23 @@ type Plan struct {
 	Stride          uint64 `json:"stride"`
 	UnmatchedStride uint64 `json:"unmatched_stride"`
 	Denser          bool   `json:"denser,omitempty"`
+	// Districts shortens the stride of the unmatched votes on both sides of the learning cut.
+	Districts tally.Strides `json:"districts,omitempty"`
 
 	// The rest is as in Forecast.
 	Scores    map[catalog.ID]uint64 `json:"scores,omitempty"`
 	Mass      uint64                `json:"mass"`
 	Unmatched tally.Load            `json:"unmatched"`
 	Guards    bool                  `json:"guards,omitempty"`
+}
+
+// early returns the plan's query for the unmatched votes up to the learning cut.
+func (p Plan) early(s *tally.Scheme) tally.Query {
+	q := tally.Query{At: tally.Early, Stride: p.Stride, Unmatched: s, Districts: p.Districts}
+	if p.Denser {
+		q.Stride = p.UnmatchedStride
+	}
+	return q
 }
 
 // ahead is what a step knows of the guards before it counts.
@@ -46,6 +57,7 @@ type ahead struct {
 	// latest is that of the votes since then that were unmatched under latestUnder, by producer.
 	latest      [][]tally.Drawn
 	latestUnder *tally.Scheme
+	latestAdded bool
 	gained      gained
 	// putOff is true if learning has found events that might rank, and left them to the next epoch.
 	putOff bool
@@ -66,8 +78,9 @@ const (
 // likely threshold needs, and divides the crowded guards.
 func (r *run) lookAhead() error {
 	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(r.mostUnmatched()), Scores: map[catalog.ID]uint64{}}
-	if p.Denser = r.sparserThan(p.UnmatchedStride); p.Denser {
-		if err := cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.grow()); err != nil {
+	p.Denser, p.Districts = r.sparserThan(p.UnmatchedStride), r.districtStrides(r.evidence.scores)
+	if p.Denser || r.tooSparseFor(p.Districts) {
+		if err := cmp.Or(r.take(p.early(r.scheme)), r.grow()); err != nil {
 			return err
 		}
 	}
@@ -90,10 +103,16 @@ func (r *run) follow() error {
 	if !own || p.UnmatchedStride == 0 {
 		return r.lookAhead()
 	}
-	if r.planned = p; !p.Denser {
+	if r.planned = p; !p.Denser && p.Districts == "" {
 		return nil
 	}
-	return cmp.Or(r.take(tally.Query{At: tally.Early, Stride: p.UnmatchedStride, Unmatched: r.scheme}), r.rebuildScheme())
+	if err := r.take(p.early(r.scheme)); err != nil {
+		return err
+	}
+	if r.teaches && p.Districts != "" {
+		return r.grow()
+	}
+	return r.rebuildScheme()
 }
 
 // prepare learns from any surge since the learning cut, and reports whether that changed the scheme.
@@ -111,7 +130,7 @@ func (r *run) prepare() (surged bool, err error) {
 		r.earlyGuards() // while the cut is still ahead
 	}
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
-	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, f); err != nil {
+	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f); err != nil {
 		return false, err
 	}
 	r.latestUnder, r.gained = r.scheme, gained{}
@@ -135,6 +154,7 @@ func (r *run) prepare() (surged bool, err error) {
 }
 
 func (r *run) addLatest() error {
+	r.latestAdded = true
 	r.addEvidence(r.latest)
 	return r.rebuildScheme()
 }
@@ -169,9 +189,9 @@ func (r *run) evidenceIsWhole() bool {
 	return !slices.ContainsFunc(r.evidence.unmatched, func(item *learn.Evidence) bool { return item.Weight > item.Value })
 }
 
-// unmatchedLoad estimates the load of the votes that count under guards.
-func (r *run) unmatchedLoad() (load tally.Load) {
-	for _, item := range r.evidence.unmatched {
+// loadOf estimates the load that some evidence stands for.
+func loadOf(items []*learn.Evidence) (load tally.Load) {
+	for _, item := range items {
 		load.Add(tally.Load{Reports: (item.Weight + item.Value/2) / item.Value, Mass: item.Weight})
 	}
 	return load
@@ -179,10 +199,10 @@ func (r *run) unmatchedLoad() (load tally.Load) {
 
 // forecast estimates the scores from the evidence, or repeats the plan's if there is none.
 func (r *run) forecast() Forecast {
-	f := Forecast{weight: r.Rules.MaxWeight(), light: 2 * r.Rules.Settings.EvidencePerEvent * r.Rules.MaxWeight()}
+	f := Forecast{Districts: r.districts != nil, weight: r.Rules.MaxWeight(), light: 2 * r.Rules.Settings.EvidencePerEvent * r.Rules.MaxWeight()}
 	p, _ := r.plan()
 	if r.evidence.taken {
-		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, r.unmatchedLoad()
+		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, loadOf(r.evidence.unmatched)
 	} else {
 		f.Mass, f.Unmatched = p.Mass, p.Unmatched
 		for _, event := range r.scheme.Events {

@@ -22,18 +22,28 @@ type Silenced struct {
 	ClosedBy uint64        `json:"closed_by,omitempty"`
 	// Silent gives the shares of its score at the cloudlets that have been missing since.
 	Silent map[string]uint64 `json:"silent"`
+	// District is set if it has left a district's ranking.
+	District string `json:"district,omitempty"`
 	// Bar is the lowest threshold of the rankings since.
 	Bar uint64 `json:"bar"`
 }
 
-// silenced returns the events that a ranking lacks because of its missing cloudlets, heaviest first.
-func (r *run) silenced(now *Snapshot) (kept []Silenced) {
+// silenced returns the events that each of a step's rankings lacks because of its missing cloudlets, heaviest first.
+func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
 	}
-	bar := r.threshold()
-	for _, e := range slices.Concat(r.Before.Silenced, r.justLeft(now, bar)) {
-		e.Bar, e.Silent = min(e.Bar, bar), maps.Clone(e.Silent)
+	all := r.silencedIn("", r.Before.of("", r.k), now.of("", r.k), r.threshold())
+	for _, d := range r.districts.All() {
+		k := r.Rules.DistrictK
+		all = append(all, r.silencedIn(d.ID, r.Before.of(d.ID, k), now, now.of(d.ID, k).threshold(k))...)
+	}
+	return all
+}
+
+func (r *run) silencedIn(district string, before, now *Snapshot, bar uint64) (kept []Silenced) {
+	for _, e := range slices.Concat(before.Silenced, r.justLeft(before, now, bar)) {
+		e.District, e.Bar, e.Silent = district, min(e.Bar, bar), maps.Clone(e.Silent)
 		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !slices.Contains(r.Absent, id) })
 		heir, _ := r.catalog.Resolve(e.ID)
 		if len(e.Silent) > 0 && !now.ranks(heir) && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
@@ -45,15 +55,15 @@ func (r *run) silenced(now *Snapshot) (kept []Silenced) {
 }
 
 // justLeft returns the events that the ranking before had and this one has not, with the shares of all their holders.
-func (r *run) justLeft(now *Snapshot, bar uint64) (left []Silenced) {
-	gone := slices.DeleteFunc(slices.Clone(r.Before.Events), func(e Shares) bool { return now.ranks(e.ID) })
+func (r *run) justLeft(before, now *Snapshot, bar uint64) (left []Silenced) {
+	gone := slices.DeleteFunc(slices.Clone(before.Events), func(e Shares) bool { return now.ranks(e.ID) })
 	if len(gone) == 0 {
 		return nil
 	}
-	describer := r.Before.Catalog.Describer(r.Rules)
+	describer := before.Catalog.Describer(r.Rules)
 	for _, e := range gone {
 		row := ranking.Event{
-			Rank: 1 + slices.IndexFunc(r.Before.Events, func(other Shares) bool { return other.ID == e.ID }),
+			Rank: 1 + slices.IndexFunc(before.Events, func(other Shares) bool { return other.ID == e.ID }),
 			ID:   e.ID.String(), Score: e.total(), Cloudlets: len(e.Holders), Trend: ranking.Unknown, Photos: []ranking.Photo{},
 			// The snapshots of earlier releases have no reporters.
 			Reporters: cmp.Or(e.Reporters, r.State.Reporters[e.ID]), Disputed: e.Disputed,
@@ -61,9 +71,9 @@ func (r *run) justLeft(now *Snapshot, bar uint64) (left []Silenced) {
 		row.Description, _ = describer.Describe(e.ID)
 		shares := map[string]uint64{}
 		for i, holder := range e.Holders {
-			shares[r.Before.Producers[holder]] = e.Scores[i]
+			shares[before.Producers[holder]] = e.Scores[i]
 		}
-		left = append(left, Silenced{ID: e.ID, Row: row, Epoch: r.Before.Epoch, ClosedBy: e.ClosedBy, Silent: shares, Bar: bar})
+		left = append(left, Silenced{ID: e.ID, Row: row, Epoch: before.Epoch, ClosedBy: e.ClosedBy, Silent: shares, Bar: bar})
 	}
 	return left
 }
@@ -83,9 +93,9 @@ func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) 
 }
 
 // lastKnown leaves out the events that have been closed since. The snapshot keeps those, for an undo.
-func (r *run) lastKnown(silenced []Silenced) (list []ranking.LastKnown) {
+func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.LastKnown) {
 	for _, e := range silenced {
-		if closing, closed := r.catalog.Closing(e.ID); !closed || closing.Seq <= e.ClosedBy {
+		if closing, closed := r.catalog.Closing(e.ID); e.District == district && (!closed || closing.Seq <= e.ClosedBy) {
 			list = append(list, ranking.LastKnown{
 				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),
 			})

@@ -43,7 +43,7 @@ func (r *run) withPatches() []*learn.Evidence {
 			standing[event] = append(standing[event], item)
 		}
 	}
-	for _, ranked := range r.top.Events {
+	for _, ranked := range r.shown {
 		standing[ranked.Index] = nil
 	}
 	facilities, overlay := catalog.NewFacilities(r.Rules), r.catalog.Overlay()
@@ -231,7 +231,7 @@ func (r *run) gatherLeftovers(strays []*learn.Evidence, w unmatchedWeights) (gro
 	index := map[leftoverKey]*leftover{}
 	r.eachLeftover(strays, func(item *learn.Evidence, g leftover) {
 		// A guard that is not divided has been weighed exactly.
-		weighed, chatter := !r.seenAll() && !r.divided[g.guard], g.around != 0 && g.kind == 0
+		weighed, chatter := !r.seenAll() && !r.unguarded && !r.divided[g.guard], g.around != 0 && g.kind == 0
 		if weighed || chatter || w.under[g.leftoverKey] <= r.threshold() {
 			return
 		}

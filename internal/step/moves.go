@@ -43,17 +43,19 @@ func (r *run) countMoves() (err error) {
 
 // reportsOf returns how many reports the ranking counts for an event.
 func (r *run) reportsOf(id catalog.ID) uint64 {
-	if i := slices.IndexFunc(r.top.Events, func(e Scored) bool { return r.scheme.Events[e.Index].ID == id }); i >= 0 {
-		return r.top.Events[i].Members.Total()
+	if i := slices.IndexFunc(r.shown, func(e Scored) bool { return r.scheme.Events[e.Index].ID == id }); i >= 0 {
+		return r.shown[i].Members.Total()
 	}
 	return 0
 }
 
-// published returns the moves as a ranking gives them, the largest first.
-func (m Moved) published() []ranking.Move {
+// into returns the moves into a ranking's events, the largest first.
+func (m Moved) into(events []ranking.Event) []ranking.Move {
 	moves := []ranking.Move{}
 	for _, move := range m.Moves.Sorted() {
-		moves = append(moves, ranking.Move{From: move.From.String(), To: move.To.String(), Reports: m.Moves[move]})
+		if to := move.To.String(); slices.ContainsFunc(events, func(e ranking.Event) bool { return e.ID == to }) {
+			moves = append(moves, ranking.Move{From: move.From.String(), To: to, Reports: m.Moves[move]})
+		}
 	}
 	slices.SortStableFunc(moves, func(a, b ranking.Move) int { return cmp.Compare(b.Reports, a.Reports) })
 	return moves

@@ -39,7 +39,7 @@ func TestWhichMovesAreAnnounced(t *testing.T) {
 		r.top = Top{All: tally.Load{Reports: 2 * smallLoad}, Events: []Scored{
 			{Index: 0, Members: tally.ByKind{{Reports: c.kept}}}, {Index: 1, Members: tally.ByKind{{Reports: c.moved + c.own}}},
 		}}
-		r.moved.Moves = tally.Moves{{From: 1, To: 3}: c.moved}
+		r.shown, r.moved.Moves = r.top.Events, tally.Moves{{From: 1, To: 3}: c.moved}
 		var got ranking.ChangeType
 		for _, change := range r.announceMoves(c.told) {
 			got += change.Type

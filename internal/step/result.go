@@ -23,16 +23,19 @@ type Result struct {
 	// Scheme is the one that Events were scored under, and Top places them in it.
 	Scheme *tally.Scheme
 	Top    []Scored
+	// Districts follow those of the rules. Shown is Top, and then the events that only districts rank.
+	Districts []ranking.District
+	Shown     []Scored
 }
 
-// counted returns the part of the result that the count gives.
+// counted returns the part of the result that the count gives. Its Events are as yet all that are shown.
 func (r *run) counted(trends []ranking.Trend) *Result {
 	result := &Result{
 		Events: []ranking.Event{}, Changes: []ranking.Change{},
-		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events,
+		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events, Shown: r.shown,
 	}
 	describer := r.catalog.Describer(r.Rules)
-	for i, scored := range r.top.Events {
+	for i, scored := range r.shown {
 		id := r.scheme.Events[scored.Index].ID
 		description, _ := describer.Describe(id)
 		result.Events = append(result.Events, ranking.Event{
@@ -57,7 +60,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	snapshot := r.snapshot(changes)
 	result := r.counted(r.trends(snapshot))
 	snapshot.Silenced = r.silenced(snapshot)
-	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced)
+	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
@@ -76,6 +79,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch
 	}
+	result.Districts, result.Events = r.publishDistricts(result.Events, result.Changes, snapshot), slices.Clip(result.Events[:len(r.top.Events)])
 	result.State, snapshot.Closings = &next, next.Closings
 	return result, nil
 }
@@ -115,7 +119,7 @@ func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
 		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
 		Events: r.Events, LastKnown: r.LastKnown, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
-		Moved: r.Moved.published(), MovedWithout: r.Moved.Without,
+		Moved: r.Moved.into(r.Events), MovedWithout: r.Moved.Without,
 	}
 	for _, p := range record.Producers {
 		published.Producers = append(published.Producers, ranking.Producer{ID: p.ID, Cut: p.Cut})

@@ -95,7 +95,7 @@ type returning struct {
 // not back for good and that it lacks. It notes them in closings.
 func (r *run) announceReturns(closings map[uint64]Closing) []ranking.Change {
 	j, ranked := &returning{run: r, overlay: r.catalog.Overlay(), closings: closings}, map[catalog.ID]bool{}
-	for _, scored := range r.top.Events {
+	for _, scored := range r.shown {
 		id := r.scheme.Events[scored.Index].ID
 		if ranked[id] = true; j.overlay.Standing(id, r.lapsed) != nil {
 			for _, o := range j.overlay.Closings(id) {

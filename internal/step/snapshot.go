@@ -26,7 +26,7 @@ type Snapshot struct {
 	// Plan has the exact scores.
 	Plan Plan `json:"plan"`
 
-	// Producers are by rising ID, and Events by rank.
+	// Producers are by rising ID, and Events by rank. Those that only their districts rank come last.
 	Producers []string `json:"producers,omitempty"`
 	Events    []Shares `json:"events,omitempty"`
 	// Reshaped are the events that were merged or split since the ranking before.
@@ -41,6 +41,7 @@ type Shares struct {
 	ClosedBy  uint64     `json:"closed_by,omitempty"`
 	Reporters uint64     `json:"reporters,omitempty"`
 	Disputed  uint64     `json:"disputed,omitempty"`
+	District  string     `json:"district,omitempty"`
 	// Holders are positions in Snapshot.Producers, and Scores follows them.
 	Holders []int    `json:"holders"`
 	Scores  []uint64 `json:"scores"`
@@ -104,9 +105,9 @@ func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	for _, p := range r.Producers {
 		s.Producers = append(s.Producers, p.ID)
 	}
-	for _, scored := range r.top.Events {
+	for _, scored := range r.shown {
 		e := r.scheme.Events[scored.Index]
-		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy, Reporters: scored.Reporters, Disputed: scored.Disputed}
+		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy, Reporters: scored.Reporters, Disputed: scored.Disputed, District: r.homeID(scored.Index)}
 		for i, score := range r.source.Shares(r.scheme, scored.Index) {
 			if score > 0 {
 				shares.Holders, shares.Scores = append(shares.Holders, i), append(shares.Scores, score)

@@ -19,10 +19,12 @@ type Source interface {
 	Evidence(q tally.Query) ([][]tally.Drawn, error)
 	// Latest is Evidence of the votes that came after the learning cut and count under
 	// the scheme's guards, within each producer's LatestLimit. Top is likely to follow.
-	Latest(s *tally.Scheme, stride uint64, f Forecast) ([][]tally.Drawn, error)
+	Latest(s *tally.Scheme, stride uint64, districts tally.Strides, f Forecast) ([][]tally.Drawn, error)
 	// Top returns the k events with the highest scores above zero.
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
-	// Shares returns each producer's part of the score of an event that Top has returned.
+	// Districts returns the highest of each district's events, as Top does. It follows a Top of the same scheme.
+	Districts(s *tally.Scheme, q Quota) ([][]Scored, error)
+	// Shares returns each producer's part of the score of an event that Top or Districts has returned.
 	Shares(s *tally.Scheme, event int) []uint64
 	// Earlier returns, by ruling, how many people's reports each closing that was made
 	// within the window closed. It follows a Top of the same scheme.
@@ -89,7 +91,9 @@ type Forecast struct {
 	Scores []uint64
 	// Guards says whether the step is likely to ask about guards.
 	Guards bool
-	// Unmatched is the load of the votes that count under them.
+	// Districts says that it will ask for districts, in the smallest of which any event may rank.
+	Districts bool
+	// Unmatched is the load of the votes that count under guards.
 	Unmatched tally.Load
 
 	// weight and light are the highest weight of a kind, and the lowest threshold

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/district"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -90,9 +91,15 @@ type run struct {
 	// k is the length of the ranking. filter is nil unless that is on demand.
 	k      int
 	filter *tally.Filter
+	// districts is nil on demand. homes follows the events of the catalog homesIn.
+	districts *district.Map
+	homes     []int
+	homesIn   *catalog.Catalog
 
 	catalog *catalog.Catalog
 	divided guard.Divided
+	// unguarded is true if every guard is to be taken as divided.
+	unguarded bool
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
@@ -109,13 +116,16 @@ type run struct {
 	// lent is as in learn.Input.
 	lent     []catalog.Disc
 	evidence evidence
-	// learnt is true once learning has seen the evidence.
-	learnt bool
+	// learnt is true once learning has seen the evidence. teaches is true of a Rank that stands in for Learn.
+	learnt, teaches bool
 	ahead
 	scoping
 
-	top   Top
-	moved Moved
+	top Top
+	// leaders are each district's events. shown are those and top's, by rank.
+	leaders [][]Scored
+	shown   []Scored
+	moved   Moved
 	// earlier is Source.Earlier of the last count.
 	earlier    map[uint64]uint64
 	unresolved []ranking.Unresolved
@@ -124,7 +134,7 @@ type run struct {
 func newRun(in Input, source Source) *run {
 	words := in.Rules.Vocabulary()
 	return &run{
-		Input: in, source: source, k: in.Rules.Settings.K, catalog: in.State.Catalog, words: words, vocabulary: words.Version,
+		Input: in, source: source, k: in.Rules.Settings.K, districts: in.Rules.Districts, catalog: in.State.Catalog, words: words, vocabulary: words.Version,
 		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, untold: in.State.Pending, scoping: scoping{schemes: tally.NewSchemes(in.Rules)},
 	}
 }
@@ -138,12 +148,6 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := cmp.Or(r.loadTrail(), r.takeUniformSample()); err != nil {
 		return nil, err
 	}
-	// After another Learn, the state's catalog is no longer the latest ranking's.
-	if r.State.Learned <= r.State.Epoch {
-		if err := r.noteLastRanking(r.State.Scheme); err != nil {
-			return nil, err
-		}
-	}
 	naming, err := r.takeNamingSample()
 	if err != nil {
 		return nil, err
@@ -151,6 +155,15 @@ func Learn(in Input, source Source) (*State, error) {
 	// Matching shows which votes have ended.
 	if err := r.rebuildScheme(); err != nil {
 		return nil, err
+	}
+	if err := r.takeDistrictSample(); err != nil {
+		return nil, err
+	}
+	// After another Learn, the state's catalog is no longer the latest ranking's.
+	if r.State.Learned <= r.State.Epoch {
+		if err := r.noteLastRanking(r.State.Scheme); err != nil {
+			return nil, err
+		}
 	}
 	lesson := r.learnInput()
 	lesson.Naming = naming
@@ -217,6 +230,7 @@ func (r *run) recall() error {
 	if r.learnt = r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() && !r.rereads(); r.learnt || r.Prepares {
 		return r.rebuildScheme()
 	}
+	r.teaches = true
 	return r.grow()
 }
 
@@ -256,6 +270,10 @@ func (r *run) learnInput() learn.Input {
 		Rules: r.Rules, K: r.k, OneKind: r.filter != nil && r.filter.Kinds != 0, Epoch: r.Epoch, Evidence: r.evidence.items, Absent: r.Absent,
 		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(), Lent: r.lent,
 		Held: r.held, Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
+	}
+	if r.districts != r.Rules.Districts {
+		whole := *r.Rules
+		in.Rules, whole.Districts = &whole, nil
 	}
 	for _, p := range r.Producers {
 		in.Producers, in.ReadBy = append(in.Producers, p.ID), append(in.ReadBy, p.Vocabulary)

@@ -22,17 +22,13 @@ func (r *run) trends(now *Snapshot) []ranking.Trend {
 	for _, e := range before.Events {
 		earlier[e.ID] = e
 	}
-	// An event that is lighter than this may have been there, unranked.
-	var threshold uint64
-	if k := r.Rules.Settings.K; len(before.Events) == k && !slices.Equal(before.Producers, now.Producers) {
-		threshold = before.Events[k-1].total()
-	}
+	sameProducers := slices.Equal(before.Producers, now.Producers)
 	for i, e := range now.Events {
 		was, ranked := earlier[e.ID]
 		score, old := now.sharedWith(before, e), before.sharedWith(now, was)
 		switch {
 		case slices.Contains(now.Reshaped, e.ID.String()), 2*score < e.total(), 2*old < was.total():
-		case !ranked && score < threshold:
+		case !ranked && !sameProducers && score < r.lightestShown(before, e.District): // It may have been there, unranked.
 		case !ranked, e.ClosedBy != was.ClosedBy:
 			trends[i] = ranking.New
 		case 10*score >= 11*old:
@@ -44,6 +40,14 @@ func (r *run) trends(now *Snapshot) []ranking.Trend {
 		}
 	}
 	return trends
+}
+
+// lightestShown returns the score that an event of a district needed to be in any of a snapshot's rankings.
+func (r *run) lightestShown(s *Snapshot, district string) uint64 {
+	if k := r.Rules.DistrictK; district != "" {
+		return min(s.threshold(r.Rules.Settings.K), s.of(district, k).threshold(k))
+	}
+	return s.threshold(r.Rules.Settings.K)
 }
 
 // sharedWith returns the part of an event's score that is from producers which other has too.

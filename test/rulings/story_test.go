@@ -190,7 +190,11 @@ func (s *story) rank(epoch int64) board {
 func (s *story) checkMoves(b board) board {
 	s.t.Helper()
 	got, want := map[[2]string]uint64{}, map[[2]string]uint64{}
-	for _, m := range b.Ranking.Moved {
+	moved := b.Ranking.Moved
+	for _, d := range b.Districts {
+		moved = slices.Concat(moved, d.Moved)
+	}
+	for _, m := range moved {
 		got[[2]string{m.From, m.To}] = m.Reports
 	}
 	for report, event := range b.labels() {
@@ -231,6 +235,11 @@ type position struct {
 // labels gives the ranked event of each report that one counts.
 func (b board) labels() map[position]string {
 	labels, ranked := map[position]string{}, b.rows()
+	for _, d := range b.Districts {
+		for _, e := range d.Events {
+			ranked[e.ID] = e.Reporters
+		}
+	}
 	for i, w := range b.Windows {
 		for member := range w.EachMember(b.Scheme) {
 			if id := b.Scheme.Events[member.Event].ID.String(); ranked[id] > 0 {

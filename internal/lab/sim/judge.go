@@ -141,7 +141,7 @@ func (j *judge) checkRanking(p *rounds.Proposal) error {
 		j.outcomes[revisionOf{p.Step.Epoch, p.Step.Revision}] = outcome
 	}
 	outcome.Ranking.PublishedAt = p.Ranking.PublishedAt
-	if diff := gocmp.Diff(outcome.Ranking, p.Ranking); diff != "" {
+	if diff := gocmp.Diff(outcome.Ranking, p.Ranking) + gocmp.Diff(outcome.Districts, p.Districts); diff != "" {
 		return fmt.Errorf("it differs from the centralized computation (-central +rounds):\n%s", diff)
 	}
 	return j.checkMoves(&p.Step, outcome)

@@ -18,12 +18,16 @@ type label struct {
 // checkMoves holds a ranking's moves to their definition. Only a cloudlet that has lost its book may have forgotten a ranking.
 func (j *judge) checkMoves(record *ranking.Step, outcome *central.Outcome) error {
 	got, want := map[[2]string]uint64{}, map[[2]string]uint64{}
-	for _, move := range outcome.Ranking.Moved {
+	moved, events := outcome.Ranking.Moved, outcome.Ranking.Events
+	for _, d := range outcome.Districts {
+		moved, events = slices.Concat(moved, d.Moved), slices.Concat(events, d.Events)
+	}
+	for _, move := range moved {
 		got[[2]string{move.From, move.To}] = move.Reports
 	}
 	ranked := map[int]string{}
 	for index, e := range outcome.Scheme.Events {
-		if id := e.ID.String(); slices.ContainsFunc(outcome.Ranking.Events, func(e ranking.Event) bool { return e.ID == id }) {
+		if id := e.ID.String(); slices.ContainsFunc(events, func(e ranking.Event) bool { return e.ID == id }) {
 			ranked[index] = id
 		}
 	}

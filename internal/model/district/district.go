@@ -9,6 +9,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/peterstace/simplefeatures/rtree"
 
@@ -47,6 +48,7 @@ type Map struct {
 	areas     []int64
 	edges     []edge
 	index     *rtree.RTree
+	grid      func() *Grid
 }
 
 // New checks the districts and indexes them.
@@ -70,7 +72,7 @@ func New(districts []District) (*Map, error) {
 			polygons++
 		}
 	}
-	m.index = rtree.BulkLoad(items)
+	m.index, m.grid = rtree.BulkLoad(items), sync.OnceValue(m.drawGrid)
 	return m, nil
 }
 

@@ -25,6 +25,9 @@ type Ranking struct {
 	// Unresolved lists groups of reports that are as heavy as a ranked event,
 	// but that the step could neither make an event of nor tell apart.
 	Unresolved []Unresolved `json:"unresolved,omitempty"`
+	// District is set in a district's own ranking, which has Reaching and no Totals.
+	District string     `json:"district,omitempty"`
+	Reaching []Reaching `json:"reaching,omitempty"`
 	// Query is set in a ranking on demand, which is about this epoch and revision but is never committed.
 	Query *Query `json:"query,omitempty"`
 }
@@ -104,6 +107,8 @@ type Description struct {
 	Kinds    []string  `json:"kinds,omitempty"`
 	Title    string    `json:"title"`
 	Location *Location `json:"location"`
+	// District is the ID of its home, if it has one.
+	District string `json:"district,omitempty"`
 	// Place is the nearest place in the gazetteer, if one is near.
 	Place string `json:"place,omitempty"`
 	// ExtentM is the radius around Location that holds the event.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 
+	"crest/internal/model/district"
 	"crest/internal/model/geo"
 )
 
@@ -25,6 +26,9 @@ type Rules struct {
 	Rulings []Ruling `json:"rulings,omitempty"`
 	// Carried is in the order of report.CompareByBoot. Any other report counts at the cloudlet that saved it first.
 	Carried []Carried `json:"carried,omitempty"`
+	// Districts, unless nil, each have a ranking of DistrictK events.
+	Districts *district.Map `json:"districts,omitempty"`
+	DistrictK int           `json:"district_k,omitempty"`
 }
 
 // Load reads rules in their JSON form. It refuses a key that it does not know,
@@ -49,7 +53,10 @@ func Load(path string) (*Rules, error) {
 func decode(from io.Reader) (*Rules, error) {
 	r, in := new(Rules), json.NewDecoder(from)
 	in.DisallowUnknownFields()
-	fields := map[json.Token]any{"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings, "carried": &r.Carried}
+	fields := map[json.Token]any{
+		"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings, "carried": &r.Carried,
+		"districts": &r.Districts, "district_k": &r.DistrictK,
+	}
 	err := within(in, '{', func() error {
 		key, err := in.Token()
 		switch {
@@ -108,6 +115,9 @@ func (r *Rules) Validate() error {
 		if err := ruling.Validate(); err != nil {
 			return fmt.Errorf("ruling %d: %w", ruling.Seq, err)
 		}
+	}
+	if n := len(r.Districts.All()); n > 0 && (r.DistrictK < 1 || r.DistrictK > MaxK/n) {
+		return fmt.Errorf("district-k is %d: with %d districts, use 1 to %d", r.DistrictK, n, MaxK/n)
 	}
 	return validateCarried(r.Carried)
 }

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"crest/internal/model/district"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
 )
@@ -20,6 +21,9 @@ type Sources struct {
 	// Window is a number of epochs, or "all".
 	Window string
 	K      int
+	// DistrictsFile is GeoJSON, and may be empty.
+	DistrictsFile string
+	DistrictK     int
 }
 
 // Assemble reads the sources and returns valid rules.
@@ -43,6 +47,12 @@ func (s Sources) Assemble() (*Rules, error) {
 	}
 	if err := CheckReach(r.Places, r.Sites); err != nil {
 		return nil, fmt.Errorf("%s: %w", s.PlacesFile, err)
+	}
+	if s.DistrictsFile != "" {
+		if r.Districts, err = district.Read(s.DistrictsFile); err != nil {
+			return nil, err
+		}
+		r.DistrictK = s.DistrictK
 	}
 	if err := r.Validate(); err != nil {
 		return nil, err

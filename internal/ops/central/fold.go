@@ -87,12 +87,13 @@ func (f *Fold) Pass(record *ranking.Step, snapshot *step.Snapshot) {
 // Outcome is a recomputed ranking.
 type Outcome struct {
 	// Ranking has the epoch's end as its time of publication.
-	Ranking ranking.Ranking
+	Ranking   ranking.Ranking
+	Districts []ranking.District
 	// Scheme and Windows, one for each producer, tell which reports it counts.
 	Scheme  *tally.Scheme
 	Windows []*tally.Window
 
-	// top places the ranking's events in the scheme. The rest is for Ask.
+	// top places the ranking's events in the scheme, and then the districts'. The rest is for Ask.
 	top      []step.Scored
 	source   *source
 	snapshot *step.Snapshot
@@ -136,7 +137,7 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	for i, p := range record.Producers {
 		f.labelsOf(p).note(record.Index, result.Snapshot, result.Scheme, source.members[i])
 	}
-	outcome := &Outcome{Ranking: result.Publish(record, *in), Scheme: result.Scheme, Windows: source.windows, top: result.Top, source: source, snapshot: result.Snapshot}
+	outcome := &Outcome{Ranking: result.Publish(record, *in), Districts: result.Districts, Scheme: result.Scheme, Windows: source.windows, top: result.Shown, source: source, snapshot: result.Snapshot}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
 }

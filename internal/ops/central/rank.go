@@ -93,7 +93,9 @@ var LabelHeader = []string{"epoch", "producer", "id", "event"}
 func (f *File) WriteLabels(w *csv.Writer, o *Outcome) error {
 	labels := make([]string, len(o.Scheme.Events))
 	for i, scored := range o.top {
-		labels[scored.Index] = o.Ranking.Events[i].ID
+		if labels[scored.Index] = o.Scheme.Events[scored.Index].ID.String(); i < len(o.Ranking.Events) {
+			labels[scored.Index] = o.Ranking.Events[i].ID // One that is found on demand has an ID of its own.
+		}
 	}
 	epoch := strconv.FormatInt(o.Ranking.Epoch, 10)
 	byProducer, _ := each(len(o.Windows), func(i int) (rows [][4]string, _ error) {

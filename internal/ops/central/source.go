@@ -3,7 +3,6 @@
 package central
 
 import (
-	"cmp"
 	"runtime"
 	"slices"
 
@@ -25,7 +24,9 @@ type source struct {
 	readers []*tally.Reader
 	// sums are each producer's, under the scheme of the last Top.
 	sums []*tally.Sums
-	// members are likewise, once Moves has been asked.
+	// scored are its events that have a score, by rank.
+	scored []step.Scored
+	// members are each producer's, once Moves has been asked.
 	members [][]tally.Member
 }
 
@@ -55,9 +56,9 @@ func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 }
 
 // Latest implements step.Source.
-func (s *source) Latest(scheme *tally.Scheme, stride uint64, _ step.Forecast) ([][]tally.Drawn, error) {
+func (s *source) Latest(scheme *tally.Scheme, stride uint64, districts tally.Strides, _ step.Forecast) ([][]tally.Drawn, error) {
 	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
-		drawn, _ := s.windows[i].Latest(scheme)(stride, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
+		drawn, _ := s.windows[i].Latest(scheme)(stride, districts, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
 		return drawn, nil
 	})
 }
@@ -80,9 +81,14 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 		}
 	}
 	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })
-	slices.SortStableFunc(events, func(a, b step.Scored) int { return cmp.Compare(b.Score, a.Score) })
-	top.Events = events[:min(k, len(events))]
+	slices.SortFunc(events, step.ByRank)
+	s.scored, top.Events = events, slices.Clone(events[:min(k, len(events))])
 	return top, err
+}
+
+// Districts implements step.Source.
+func (s *source) Districts(_ *tally.Scheme, q step.Quota) ([][]step.Scored, error) {
+	return q.Fill(s.scored), nil
 }
 
 // Earlier implements step.Source.

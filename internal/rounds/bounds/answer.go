@@ -30,8 +30,9 @@ type Request struct {
 
 // Draw is the stride of a sample, and the most votes that it may hold.
 type Draw struct {
-	Stride uint64
-	Limit  int
+	Stride    uint64
+	Districts tally.Strides
+	Limit     int
 }
 
 // MaxValue is the most that one cloudlet may claim for any sum. It keeps totals
@@ -96,7 +97,7 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 	}
 	if d := request.Latest; d != nil && sums.Unmatched.Reports > 0 {
 		var drawn []tally.Drawn
-		drawn, reply.Latest.Floor = sums.Latest(d.Stride, d.Limit)
+		drawn, reply.Latest.Floor = sums.Latest(d.Stride, d.Districts, d.Limit)
 		for _, vote := range drawn {
 			reply.Latest.Votes = append(reply.Latest.Votes, *vote.Vote)
 		}

@@ -13,10 +13,10 @@ type interval struct {
 	lower, upper uint64
 }
 
-// contenders finds the events that could be among the k highest, by rising index.
-// The threshold is the k-th highest lower bound: k events score that much, so one whose
-// upper bound is lower cannot be one of them. Events that could tie are kept.
-func contenders(partials []*Partial, events, k int) (_ []interval, threshold uint64) {
+func (t interval) isOpen() bool { return t.lower < t.upper }
+
+// intervals returns that of each event, and their lower ends.
+func intervals(partials []*Partial, events int) ([]interval, []uint64) {
 	totals, lowers := make([]interval, events), make([]uint64, events)
 	for _, p := range partials {
 		for _, e := range p.events {
@@ -31,6 +31,14 @@ func contenders(partials []*Partial, events, k int) (_ []interval, threshold uin
 	for i, lower := range lowers {
 		totals[i] = interval{i, lower, lower + totals[i].upper}
 	}
+	return totals, lowers
+}
+
+// contenders finds the events that could be among the k highest, by rising index.
+// The threshold is the k-th highest lower bound: k events score that much, so one whose
+// upper bound is lower cannot be one of them. Events that could tie are kept.
+func contenders(partials []*Partial, events, k int) (_ []interval, threshold uint64) {
+	totals, lowers := intervals(partials, events)
 	if slices.Sort(lowers); events >= k {
 		threshold = lowers[events-k]
 	}
@@ -50,36 +58,47 @@ func ProveTop(partials []*Partial, k int, f step.Forecast) (top step.Top, pulls 
 	}
 	totals, threshold := contenders(partials, len(f.Scores), k)
 
-	if slices.ContainsFunc(totals, func(t interval) bool { return t.lower < t.upper }) {
+	if slices.ContainsFunc(totals, interval.isOpen) {
 		pullGuards := func(*Partial) Request { return Request{} }
 		if f.Guards {
 			pullGuards = boundGuards(partials).pull(f.Least(threshold, top.Unmatched))
 		}
 		return step.Top{}, pullEach(partials, func(p *Partial) Request {
 			pull := pullGuards(p)
-			for _, total := range totals {
-				if lower, upper := p.Event(total.index); lower < upper {
-					pull.Events = append(pull.Events, total.index)
-				}
-			}
+			pull.Events = p.unknownOf(totals)
 			return pull
 		})
 	}
+	top.Events = scored(partials, totals, k, len(f.Scores))
+	return top, nil
+}
 
+// unknownOf returns those of some events whose share the cloudlet has not given.
+func (p *Partial) unknownOf(totals []interval) (events []int) {
+	for _, total := range totals {
+		if lower, upper := p.Event(total.index); lower < upper {
+			events = append(events, total.index)
+		}
+	}
+	return events
+}
+
+// scored returns the k highest of some exact totals, among so many events.
+func scored(partials []*Partial, totals []interval, k, events int) (top []step.Scored) {
 	slices.SortStableFunc(totals, func(a, b interval) int { return cmp.Compare(b.lower, a.lower) })
-	places := make([]int, len(f.Scores))
+	places := make([]int, events)
 	for _, total := range totals[:min(k, len(totals))] {
-		top.Events = append(top.Events, step.Scored{Index: total.index})
-		places[total.index] = len(top.Events)
+		top = append(top, step.Scored{Index: total.index})
+		places[total.index] = len(top)
 	}
 	for _, p := range partials {
 		for _, e := range p.events {
 			if place := places[e.Index]; place > 0 {
-				top.Events[place-1].AddShare(e.Sum, e.Members)
+				top[place-1].AddShare(e.Sum, e.Members)
 			}
 		}
 	}
-	return top, nil
+	return top
 }
 
 // pullEach returns the request that pull makes for each cloudlet, or nil where

@@ -53,7 +53,7 @@ func (o Outlook) Likely() uint64 { return o.Threshold * 100 / (100 + o.Excess) }
 // both the top events and the guards without a pull.
 func FirstPush(o Outlook) *Request {
 	request := &Request{Push: &Push{Events: ShareOf(o.Likely()*eventSlack/100, o.Mass), Names: Silent, Windows: Silent}}
-	if o.Recount {
+	if o.Recount || o.Districts {
 		request.Push.Events = 0
 	}
 	if o.Guards {

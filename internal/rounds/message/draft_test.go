@@ -17,7 +17,7 @@ func drifting(random *rand.Rand, request *bounds.Request, changes int) func() *b
 	sums := &tally.Sums{Events: make([]tally.Sum, 80), Members: make([]tally.ByKind, 80), Guards: map[guard.Key]uint64{}}
 	sums.All, sums.Unmatched = tally.Load{Reports: 300, Mass: 1000}, tally.Load{Reports: 1, Mass: 2}
 	drawn := map[uint64]bool{}
-	sums.Latest = func(uint64, int) (sample []tally.Drawn, floor uint64) {
+	sums.Latest = func(uint64, tally.Strides, int) (sample []tally.Drawn, floor uint64) {
 		for seq := range uint64(request.Latest.Limit + 1) {
 			if drawn[seq] {
 				sample = append(sample, tally.Drawn{Vote: &tally.Vote{Seq: seq, Reporter: seq}})

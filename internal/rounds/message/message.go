@@ -129,8 +129,10 @@ type Sample struct {
 	At        tally.Moment
 	Stride    uint64
 	Unmatched bool
-	// Naming is set only with Unmatched.
-	Naming bool
+	// Naming and Districts are set only with Unmatched, and PerEvent only with Districts.
+	Naming    bool
+	Districts tally.Strides
+	PerEvent  uint64
 	// ToCount asks for the censuses that the hub needs to count the votes under the question's scheme.
 	ToCount bool
 	// Guards gives a stride for each guard.
@@ -144,7 +146,7 @@ type Sample struct {
 
 // Query returns the query that s stands for.
 func (s *Sample) Query(current *tally.Scheme) tally.Query {
-	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Guards: s.Guards}
+	q := tally.Query{At: s.At, Stride: s.Stride, Naming: s.Naming, Guards: s.Guards, Districts: s.Districts, PerEvent: s.PerEvent}
 	if s.Unmatched {
 		q.Unmatched = current
 	}

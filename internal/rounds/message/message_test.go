@@ -43,12 +43,12 @@ func exchanges() []exchange {
 		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 20: 30, 1 << 31: 17, 1<<31 + 1<<14: 90, 3 << 30: 18},
 	}
 	sums.Unmatched = tally.Load{Reports: 1, Mass: 2}
-	sums.Latest = func(uint64, int) ([]tally.Drawn, uint64) {
+	sums.Latest = func(uint64, tally.Strides, int) ([]tally.Drawn, uint64) {
 		return []tally.Drawn{{Vote: &tally.Vote{Seq: 31, Reporter: 8, Features: features}}}, 1
 	}
 	request := &bounds.Request{
 		Push: &bounds.Push{Events: 1 << 20, Names: 1 << 17, Windows: 1 << 17, Local: 1 << 23}, Events: []int{2, 70}, Buckets: []guard.Bucket{0, 3, guard.Key(1 << 31).Bucket()},
-		Latest: &bounds.Draw{Stride: 1, Limit: 5},
+		Latest: &bounds.Draw{Stride: 1, Districts: "\x00\x07", Limit: 5},
 	}
 	page := tally.Page{From: 2, Last: tally.Stamp{Step: 8, Check: 77}}
 	return []exchange{
@@ -61,7 +61,7 @@ func exchanges() []exchange {
 			&Answer{ID: 300, Cuts: ranking.Cuts{Cut: 31}, Hash: 1 << 60, Sums: bounds.Answer(sums, request)},
 		},
 		{
-			&Question{ID: 3, Sample: &Sample{At: tally.Final, Unmatched: true, Guards: map[guard.Key]uint64{5: 2}}},
+			&Question{ID: 3, Sample: &Sample{At: tally.Final, Unmatched: true, Districts: "\x03\x00", PerEvent: 24, Guards: map[guard.Key]uint64{5: 2}}},
 			&Answer{ID: 3, Refusal: ranking.DataLost},
 		},
 		{

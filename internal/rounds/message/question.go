@@ -178,7 +178,11 @@ func (s Sample) Key() string {
 }
 
 func (s *Sample) encode(w *wire.Writer) {
-	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.ToCount))
+	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.ToCount, s.Districts != ""))
+	if s.Districts != "" {
+		w.Text(string(s.Districts))
+		w.Uint(s.PerEvent)
+	}
 	w.Uint(s.Stride)
 	w.Len(s.Limit)
 	w.Len(s.MostNew)
@@ -191,11 +195,14 @@ func (s *Sample) encode(w *wire.Writer) {
 
 func decodeSample(r *wire.Reader) *Sample {
 	s := &Sample{}
-	var final bool
-	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.ToCount); final {
+	var final, districts bool
+	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.ToCount, &districts); final {
 		s.At = tally.Final
 	}
-	if s.Naming && !s.Unmatched {
+	if districts {
+		s.Districts, s.PerEvent = tally.Strides(r.Text()), r.Uint()
+	}
+	if (s.Naming || districts) && !s.Unmatched {
 		r.Fail()
 	}
 	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/district"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
 	"crest/internal/step/feature"
@@ -40,6 +41,10 @@ func encodeRequest(w *wire.BitWriter, request *bounds.Request) {
 	if d := request.Latest; w.Bool(d != nil) {
 		w.Number(d.Stride)
 		w.Number(uint64(d.Limit))
+		w.Number(uint64(len(d.Districts)))
+		for _, level := range []byte(d.Districts) {
+			w.Number(uint64(level))
+		}
 	}
 }
 
@@ -58,6 +63,11 @@ func decodeRequest(r *wire.BitReader) *bounds.Request {
 	}
 	if r.Bool() {
 		request.Latest = &bounds.Draw{Stride: r.Number(1 << 60), Limit: int(r.Number(math.MaxInt32))}
+		levels := make([]byte, r.Number(district.MaxDistricts))
+		for i := range levels {
+			levels[i] = byte(r.Number(math.MaxUint8))
+		}
+		request.Latest.Districts = tally.Strides(levels)
 	}
 	return request
 }

@@ -35,14 +35,14 @@ func (c *Catalog) Describe(id ID, r *rules.Rules) (ranking.Description, bool) {
 // Describer describes many events of one catalog at little cost for each.
 type Describer struct {
 	overlay   Overlay
-	settings  rules.Settings
+	rules     *rules.Rules
 	kinds     *Kinds
 	gazetteer *Gazetteer
 }
 
 // Describer returns one for c under r.
 func (c *Catalog) Describer(r *rules.Rules) Describer {
-	return Describer{c.Overlay(), r.Settings, NewKinds(r), GazetteerOf(r.Vocabulary())}
+	return Describer{c.Overlay(), r, NewKinds(r), GazetteerOf(r.Vocabulary())}
 }
 
 // Describe is Catalog.Describe.
@@ -53,8 +53,11 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	}
 	e, ruledTitle := by.overlay.ruled(id)
 	kind := kinds.Of(kinds.Number(e.Kind))
-	d := ranking.Description{Kind: kind.Name, FirstSeen: by.settings.End(e.Founded), Names: e.otherNames()}
+	d := ranking.Description{Kind: kind.Name, FirstSeen: by.rules.Settings.End(e.Founded), Names: e.otherNames()}
 	d.Kinds = union([]string{kind.Name}, slices.DeleteFunc(slices.Clone(e.Main), func(name string) bool { return kinds.Number(name) == 0 }))
+	if home := by.Home(id); home != NoHome {
+		d.District = by.rules.Districts.All()[home].ID
+	}
 	var bearing string
 	if len(e.Shape) > 0 {
 		// Between events that a ruling merged there may be nothing, so the place is the survivor's.
@@ -62,7 +65,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
 		d.Place, bearing = nearestPlace(whole, by.gazetteer)
-		if CoversGround(e.Shape, by.settings.SceneM) {
+		if CoversGround(e.Shape, by.rules.Settings.SceneM) {
 			d.Area = circles(e.Shape)
 		}
 	}

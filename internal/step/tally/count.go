@@ -87,7 +87,7 @@ type Sums struct {
 	// All is every vote, and Unmatched those that a sample of the guards draws from.
 	All, Unmatched Load
 	// Latest is Window.Latest, of the window and the scheme that were counted.
-	Latest func(stride uint64, limit int) (drawn []Drawn, floor uint64)
+	Latest func(stride uint64, districts Strides, limit int) (drawn []Drawn, floor uint64)
 }
 
 // Clone returns sums that CountOn can change while s stays as it is.
@@ -163,9 +163,9 @@ func (w *Window) of(reporters map[uint64]bool) *Window {
 
 // Latest returns a function that samples the votes that came after the learning cut and
 // count under the scheme's guards.
-func (w *Window) Latest(s *Scheme) func(stride uint64, limit int) (drawn []Drawn, floor uint64) {
-	return func(stride uint64, limit int) ([]Drawn, uint64) {
-		return w.Sample(Query{At: Final, Stride: stride, Unmatched: s, after: w.Cuts.LearnCut, alone: true}, limit)
+func (w *Window) Latest(s *Scheme) func(stride uint64, districts Strides, limit int) (drawn []Drawn, floor uint64) {
+	return func(stride uint64, districts Strides, limit int) ([]Drawn, uint64) {
+		return w.Sample(Query{At: Final, Stride: stride, Unmatched: s, Districts: districts, after: w.Cuts.LearnCut, alone: true}, limit)
 	}
 }
 

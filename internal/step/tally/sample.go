@@ -31,6 +31,10 @@ type Query struct {
 	// Naming, with Unmatched, covers instead the votes with a phrase that their
 	// event there, if they have one, does not go by.
 	Naming bool
+	// Districts, with Unmatched, shortens the stride in each district.
+	Districts Strides
+	// PerEvent, with Districts, covers the votes of events too, and draws at least about so many of each.
+	PerEvent uint64
 
 	// after leaves out the votes up to it.
 	after uint64
@@ -103,8 +107,12 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 		if len(q.Guards) > 0 {
 			densest = slices.Min(slices.Collect(maps.Values(q.Guards)))
 		}
+		strideOf := func(*Vote) uint64 { return q.Stride }
+		if q.Districts != "" {
+			densest, strideOf = 1, q.strideByDistrict(w.Site)
+		}
 		for vote, value := range w.narrowed(q).newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, max(densest, floor)) }) {
-			stride := q.Stride
+			stride := strideOf(vote)
 			if q.Guards != nil {
 				keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
 				if stride = shortest(q.Guards, keys); stride == 0 {
@@ -138,10 +146,12 @@ func wins(lot uint32, value, stride uint64) bool {
 }
 
 // Guarded reports whether the query covers only votes that count under guards.
-func (q Query) Guarded() bool { return q.Unmatched != nil && !q.Naming }
+func (q Query) Guarded() bool { return q.Unmatched != nil && !q.Naming && q.PerEvent == 0 }
 
 func (q Query) covers(v *Vote, w *Window) bool {
 	switch s := q.Unmatched; {
+	case q.PerEvent > 0:
+		return v.Stance == feature.Happening
 	case q.Naming:
 		return v.Stance == feature.Happening && s.Unexplained(&v.Features, w.Site)
 	}

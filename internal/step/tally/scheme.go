@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
+	"crest/internal/model/district"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -33,6 +34,8 @@ type Scheme struct {
 	// filter is nil but in a ranking on demand. centres then follows Events.
 	filter  *Filter
 	centres []*geo.Point
+	// grid is nil unless there are districts.
+	grid *district.Grid
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -40,6 +43,7 @@ const (
 	catalogEntry = "c"
 	dividedEntry = "d"
 	filterEntry  = "f"
+	gridEntry    = "g"
 )
 
 // NewScheme returns the scheme of a catalog and its divided guards. It goes by
@@ -56,6 +60,9 @@ func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided
 	}
 	if filter != nil {
 		set = append(set, filterEntry+filter.encode())
+	}
+	if r.Districts != nil {
+		set = append(set, gridEntry+string(r.Districts.Grid().Encode()))
 	}
 	return ParseScheme(r, set)
 }
@@ -80,6 +87,10 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 			divided[guard.Key(binary.BigEndian.Uint32([]byte(rest)))] = true
 		} else if rest, ok := strings.CutPrefix(entry, filterEntry); ok {
 			if s.filter, err = parseFilter(rest); err != nil {
+				return nil, err
+			}
+		} else if rest, ok := strings.CutPrefix(entry, gridEntry); ok {
+			if s.grid, err = district.ParseGrid([]byte(rest)); err != nil {
 				return nil, err
 			}
 		} else {

@@ -216,7 +216,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			}
 		}
 		sums := w.Count(scheme)
-		drawn, _ := sums.Latest(1, len(w.Votes))
+		drawn, _ := sums.Latest(1, "", len(w.Votes))
 		if diff := cmp.Diff(want, sums, butLatest) + cmp.Diff(latest, drawn); diff != "" {
 			t.Fatal(diff)
 		}

@@ -70,8 +70,9 @@ type rankedEvent struct {
 type comparison struct {
 	*truth
 	output *output
-	ranked []*rankedEvent
-	events []*trueEvent // by index; nil for those not in the window
+	// shown follows the output's, and ranked its Events.
+	shown, ranked []*rankedEvent
+	events        []*trueEvent // by index; nil for those not in the window
 	// top holds the true top k in order, and any events tied with the last. The
 	// ranking must show the first sure of them, and fill places from the others.
 	top          []*trueEvent
@@ -80,13 +81,14 @@ type comparison struct {
 
 func compare(t *truth, out *output) (*comparison, error) {
 	c := &comparison{truth: t, output: out, events: make([]*trueEvent, len(t.names))}
-	for i := range out.Events {
-		c.ranked = append(c.ranked, &rankedEvent{Event: &out.Events[i], parts: map[int32]*share{}})
+	for i := range out.shown {
+		c.ranked = append(c.ranked, &rankedEvent{Event: &out.shown[i], parts: map[int32]*share{}})
 	}
 	if err := c.divideReports(); err != nil {
 		return nil, err
 	}
-	c.rankTruth()
+	c.shown, c.ranked = c.ranked, c.ranked[:len(out.Events)]
+	c.rankTruth(slices.DeleteFunc(slices.Clone(c.events[noEvent+1:]), func(e *trueEvent) bool { return e == nil }), c.K)
 	for _, r := range c.ranked {
 		c.identify(r)
 	}
@@ -122,10 +124,9 @@ func (c *comparison) divideReports() error {
 	return nil
 }
 
-func (c *comparison) rankTruth() {
-	order := slices.DeleteFunc(slices.Clone(c.events[noEvent+1:]), func(e *trueEvent) bool { return e == nil })
+func (c *comparison) rankTruth(order []*trueEvent, k int) {
 	slices.SortFunc(order, func(a, b *trueEvent) int { return cmp.Or(cmp.Compare(b.votes, a.votes), cmp.Compare(a.index, b.index)) })
-	c.places = min(c.K, len(order))
+	c.places = min(k, len(order))
 	for i, e := range order {
 		e.rank = i + 1
 		last := order[c.places-1].votes

@@ -16,11 +16,15 @@ import (
 type output struct {
 	ranking.Ranking
 	// epoch counts from 0 in Unix time. The ranking may count from 1 instead.
-	epoch  int64
-	labels []label
+	epoch     int64
+	labels    []label
+	districts map[string]*ranking.Ranking
+	// shown holds the ranking's events, and then those that only districts rank. places finds them by ID.
+	shown  []ranking.Event
+	places map[string]int
 }
 
-// label puts a report in the ranked event at an index of the ranking.
+// label puts a report in the ranked event at an index of shown.
 type label struct{ report, ranked int32 }
 
 // readRankings returns the outputs by the epoch numbers that they bear.
@@ -28,7 +32,7 @@ func readRankings(r io.Reader, o Options) (map[int64]*output, error) {
 	outputs := map[int64]*output{}
 	decoder := json.NewDecoder(r)
 	for n := 1; ; n++ {
-		out := new(output)
+		out := &output{districts: map[string]*ranking.Ranking{}, places: map[string]int{}}
 		err := decoder.Decode(&out.Ranking)
 		out.epoch = o.epochOf(out.EndsAt) - 1
 		switch {
@@ -38,12 +42,20 @@ func readRankings(r io.Reader, o Options) (map[int64]*output, error) {
 			return nil, fmt.Errorf("ranking %d: %w: give the standard output of crest rank", n, err)
 		case out.Epoch != out.epoch && out.Epoch != out.epoch+1:
 			return nil, fmt.Errorf("ranking %d does not have epochs of %v: give the --epoch that it was ranked with", n, o.Epoch)
+		case out.District != "" && (o.Districts == nil || outputs[out.Epoch] == nil || len(out.Events) > o.DistrictK):
+			return nil, fmt.Errorf("ranking %d is a district's: give the districts and the --district-k that it was ranked with, and its epoch's ranking before it", n)
+		case out.District != "":
+			outputs[out.Epoch].addDistrict(&out.Ranking)
+			continue
 		case len(out.Events) > o.K:
 			return nil, fmt.Errorf("ranking %d has %d events: give the --k that it was ranked with", n, len(out.Events))
 		case outputs[out.Epoch] != nil:
 			return nil, fmt.Errorf("ranking %d repeats epoch %d: give one ranking for each epoch", n, out.Epoch)
 		}
 		outputs[out.Epoch] = out
+		for _, e := range out.Events {
+			out.show(e)
+		}
 	}
 }
 
@@ -76,12 +88,9 @@ func addLabel(row []string, t *truth, outputs map[int64]*output) error {
 	if err != nil || out == nil {
 		return fmt.Errorf("epoch %q has no ranking: %s", row[0], sameRun)
 	}
-	ranked := 0
-	for ranked < len(out.Events) && out.Events[ranked].ID != event {
-		ranked++
-	}
+	ranked, isRanked := out.places[event]
 	switch report, found := t.byID[t.hash(producer, id)]; {
-	case ranked == len(out.Events):
+	case !isRanked:
 		return fmt.Errorf("event %q is not ranked in epoch %d: %s", event, epoch, sameRun)
 	case !found:
 		return fmt.Errorf("producer %q has no report %q: %s", producer, id, sameRun)

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/model/district"
 	"crest/internal/model/ranking"
 )
 
@@ -20,6 +21,9 @@ type Options struct {
 	// Window is a number of epochs, or 0 for every report, unfaded.
 	Window int
 	K      int
+	// Districts may be nil.
+	Districts *district.Map
+	DistrictK int
 }
 
 func (o Options) check() error {
@@ -28,6 +32,8 @@ func (o Options) check() error {
 		return fmt.Errorf("an epoch of %v: give the length that the reports were ranked with, such as 5m", o.Epoch)
 	case o.Window < 0:
 		return fmt.Errorf("a window of %d: give a number of epochs, or all", o.Window)
+	case o.Districts != nil && o.DistrictK < 1:
+		return fmt.Errorf("district-k is %d: give 1 or more", o.DistrictK)
 	case o.K < 1:
 		return fmt.Errorf("k is %d: give 1 or more", o.K)
 	}
@@ -68,7 +74,12 @@ type Result struct {
 	Labelled, Relevant, Right int
 	IDChanges, Merges, Splits int
 
+	// Districts, unless nil, holds the same measures summed over the districts too.
+	Districts *Result
+
 	notes []note
+	// byDistrict holds each one's ShownOnce and Wanted.
+	byDistrict map[string][2]int
 }
 
 // Score reads a workload's reports, and the rankings and labels that `crest rank` made of them.
@@ -94,14 +105,22 @@ func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
 	for _, number := range slices.Sorted(maps.Keys(outputs)) {
 		byEpoch[outputs[number].epoch] = outputs[number]
 	}
-	r, ids := new(Result), newHistory()
+	r, ids, districts := new(Result), newHistory(), map[string]*history{}
+	for _, d := range o.Districts.All() {
+		r.Districts, districts[d.ID] = &Result{byDistrict: map[string][2]int{}}, newHistory()
+	}
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
 		c, err := compare(t, byEpoch[epoch])
 		if err != nil {
 			return nil, fmt.Errorf("labels: %w", err)
 		}
 		r.add(c)
-		ids.follow(c, r)
+		if ids.follow(c, r); r.Districts != nil {
+			r.Districts.addDistricts(c, districts)
+		}
+	}
+	if r.Districts != nil {
+		r.notes = append(r.notes, r.Districts.notes...)
 	}
 	r.Hours = float64(r.Epochs) * o.Epoch.Hours()
 	return r, nil
@@ -139,5 +158,16 @@ func (r *Result) String() string {
 	line("merges_per_hour", 2, float64(r.Merges)/r.Hours)
 	line("splits_per_hour", 2, float64(r.Splits)/r.Hours)
 	line("needless_changes_per_hour", 2, float64(r.IDChanges+r.Merges+r.Splits)/r.Hours)
+	if d := r.Districts; d != nil && d.Wanted > 0 {
+		const goal = 0.9
+		shares := d.Shares()
+		below, _ := slices.BinarySearch(shares, goal)
+		line("district_leaders", 0, float64(d.Wanted))
+		line("district_shown_once", 4, ratio(d.ShownOnce, d.Wanted))
+		line("district_shown_once_worst", 4, shares[0])
+		line("districts_under_90_percent", 0, float64(below))
+		line("district_f1", 4, d.F1())
+		line("district_needless_changes_per_hour", 2, float64(d.IDChanges+d.Merges+d.Splits)/r.Hours/float64(len(d.byDistrict)))
+	}
 	return b.String()
 }

@@ -29,6 +29,8 @@ type truth struct {
 	// keys share a 64-bit hash in about one run of 100,000.
 	byID map[uint64]int32
 	seed maphash.Seed
+	// pins holds the districts of each true event's pins.
+	pins map[int32][]int16
 }
 
 type trueReport struct {
@@ -54,6 +56,7 @@ func (t *truth) vote(report int32, epoch int64) int64 {
 
 func readTruth(reports io.Reader, o Options) (*truth, error) {
 	t := &truth{Options: o, names: []string{noEvent: "no event"}, byEpoch: map[int64][]int32{}, byID: map[uint64]int32{}, seed: maphash.MakeSeed()}
+	t.pins = map[int32][]int16{}
 	events := map[string]int32{"": noEvent}
 	err := workload.ReadTruth(reports, func(l workload.Line, name string) error {
 		event, known := events[name]
@@ -62,6 +65,7 @@ func readTruth(reports io.Reader, o Options) (*truth, error) {
 			events[name], t.names = event, append(t.names, name)
 		}
 		t.add(&l, event)
+		t.notePin(event, l.Location)
 		return nil
 	})
 	if err != nil {

@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+)
+
+// NoHome stands for the district of an event that has none.
+const NoHome = -1
+
+// offshoreM is how far outside every district a point may lie and still belong to the nearest, as a pier or a boat does.
+const offshoreM = 10_000
+
+// HomeAt returns the index of the district that a point belongs to, or NoHome.
+func HomeAt(r *rules.Rules, p geo.Point) int {
+	if home, found := r.Districts.Nearest(p, offshoreM); found {
+		return home
+	}
+	return NoHome
+}
+
+// HomeOf returns the district of an event: that of its centre. If it has no
+// position, or lies outside them all, it is the one whose cloudlets hear most of it.
+func HomeOf(r *rules.Rules, shape []Disc, witnesses map[string]int64) int {
+	if r.Districts == nil {
+		return NoHome
+	}
+	if len(shape) > 0 {
+		if home := HomeAt(r, Outline(shape).Centre); home != NoHome {
+			return home
+		}
+	}
+	heard := make([]int64, len(r.Districts.All()))
+	for cloudlet, score := range witnesses {
+		if site := r.Site(cloudlet); site != nil {
+			if home := HomeAt(r, *site); home != NoHome {
+				heard[home] += score
+			}
+		}
+	}
+	if most := slices.Max(heard); most > 0 {
+		return slices.Index(heard, most)
+	}
+	return NoHome
+}
+
+// Home returns the district that an event's description gives.
+func (by Describer) Home(id ID) int {
+	own := by.overlay.catalog.Lookup(id)
+	if own == nil || by.rules.Districts == nil {
+		return NoHome
+	}
+	e, _ := by.overlay.ruled(id)
+	return HomeOf(by.rules, e.Shape[:min(max(len(own.Shape), 1), len(e.Shape))], own.Witnesses)
+}

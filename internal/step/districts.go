@@ -1,0 +1,194 @@
+package step
+
+import (
+	"cmp"
+	"slices"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/step/catalog"
+	"crest/internal/step/parallel"
+)
+
+// Districts share one catalog and one count. Each event has one home, and a
+// district's ranking holds the highest of its own events, wherever their reports were saved.
+
+// Quota is the question of Source.Districts.
+type Quota struct {
+	// Homes gives the district of each of a scheme's events, or catalog.NoHome.
+	Homes []int
+	// Each of so many Districts has K places.
+	Districts, K int
+}
+
+// Thresholds returns the K-th highest of each district's scores, or zero if it has fewer.
+func (q Quota) Thresholds(scores []uint64) []uint64 {
+	own, thresholds := make([][]uint64, q.Districts), make([]uint64, q.Districts)
+	for event, home := range q.Homes {
+		if home != catalog.NoHome {
+			own[home] = append(own[home], scores[event])
+		}
+	}
+	for d, scores := range own {
+		if slices.Sort(scores); len(scores) >= q.K {
+			thresholds[d] = scores[len(scores)-q.K]
+		}
+	}
+	return thresholds
+}
+
+// Fill gives each district the first of some events that are its own.
+func (q Quota) Fill(events []Scored) [][]Scored {
+	lists := make([][]Scored, q.Districts)
+	for _, e := range events {
+		if home := q.Homes[e.Index]; home != catalog.NoHome && len(lists[home]) < q.K {
+			lists[home] = append(lists[home], e)
+		}
+	}
+	return lists
+}
+
+// ByRank orders events by falling score, and then by age.
+func ByRank(a, b Scored) int {
+	return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.Index, b.Index))
+}
+
+// quota returns that of the current scheme.
+func (r *run) quota() Quota {
+	if r.homesIn != r.catalog {
+		describer := r.catalog.Describer(r.Rules)
+		r.homesIn, r.homes = r.catalog, parallel.Map(r.scheme.Events, func(e catalog.ViewEvent) int { return describer.Home(e.ID) })
+	}
+	return Quota{r.homes, len(r.districts.All()), r.Rules.DistrictK}
+}
+
+// countDistricts follows the count of the whole region, and is given its highest events, closed ones included.
+// A closed event that comes back in one ranking is back in all.
+func (r *run) countDistricts(highest []Scored, closed map[int][]catalog.Order) error {
+	q := r.quota()
+	k := q.K
+	q.K += len(closed)
+	lists, err := r.source.Districts(r.scheme, q)
+	if err != nil {
+		return err
+	}
+	back := slices.Clone(r.top.Events)
+	for _, list := range lists {
+		back = append(back, r.withoutClosed(list, k, len(list) < q.K, closed)...)
+	}
+	firstOpen := func(list []Scored, k int) []Scored {
+		list = slices.DeleteFunc(list, func(e Scored) bool {
+			return closed[e.Index] != nil && !slices.ContainsFunc(back, func(other Scored) bool { return other.Index == e.Index })
+		})
+		return list[:min(k, len(list))]
+	}
+	for d := range lists {
+		lists[d] = firstOpen(lists[d], k)
+	}
+	r.top.Events, r.leaders = firstOpen(highest, r.k), lists
+	r.shown = append(slices.Concat(lists...), r.top.Events...)
+	slices.SortFunc(r.shown, ByRank)
+	r.shown = slices.CompactFunc(r.shown, func(a, b Scored) bool { return a.Index == b.Index })
+	return nil
+}
+
+// publishDistricts returns each district's part of a result, given a row for each shown event.
+func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, snapshot *Snapshot) (all []ranking.District) {
+	if r.districts == nil {
+		return nil
+	}
+	rowOf := map[int]ranking.Event{}
+	for i, e := range r.shown {
+		rowOf[e.Index] = rows[i]
+	}
+	for d, unresolved := range r.unresolvedByDistrict() {
+		own := ranking.District{ID: r.districts.All()[d].ID, Events: []ranking.Event{}, Changes: []ranking.Change{}, Unresolved: unresolved}
+		for i, e := range r.leaders[d] {
+			own.Events = append(own.Events, rowOf[e.Index])
+			own.Events[i].Rank = i + 1
+		}
+		own.Moved, own.LastKnown = r.moved.into(own.Events), r.lastKnown(snapshot.Silenced, own.ID)
+		all = append(all, own)
+	}
+	for _, e := range rows {
+		for _, d := range r.touchedBy(e.Description) {
+			if all[d].ID != e.District {
+				all[d].Reaching = append(all[d].Reaching, ranking.Reaching{ID: e.ID, Title: e.Title, Score: e.Score, District: e.District})
+			}
+		}
+	}
+	describer := r.catalog.Describer(r.Rules)
+	for _, change := range changes {
+		concerned := r.concernedBy(change, describer)
+		for d := range all {
+			if len(change.From)+len(change.To) == 0 || concerned[all[d].ID] {
+				all[d].Changes = append(all[d].Changes, change)
+			}
+		}
+	}
+	return all
+}
+
+// touchedBy returns the districts in which an event has ground.
+func (r *run) touchedBy(e ranking.Description) (districts []int) {
+	if e.Location != nil && e.Area == nil {
+		return r.districts.Touching(geo.FromDegrees(e.Location.Lat, e.Location.Lon), e.ExtentM)
+	}
+	for _, circle := range e.Area {
+		districts = append(districts, r.districts.Touching(geo.FromDegrees(circle.Lat, circle.Lon), circle.RadiusM)...)
+	}
+	slices.Sort(districts)
+	return slices.Compact(districts)
+}
+
+// concernedBy returns the IDs of the districts that are home to an event which an announcement names, or that showed one last.
+func (r *run) concernedBy(change ranking.Change, describer catalog.Describer) map[string]bool {
+	concerned := map[string]bool{}
+	for _, name := range slices.Concat(change.From, change.To) {
+		id, _ := catalog.ParseID(name) // One that is no event's has no home.
+		if home := describer.Home(id); home != catalog.NoHome {
+			concerned[r.districts.All()[home].ID] = true
+		}
+		concerned[r.Before.homeOf(id)], concerned[r.From.homeOf(id)] = true, true
+	}
+	return concerned
+}
+
+// of returns the part of a snapshot that belongs to one ranking of k places: a district's, or else the whole region's.
+func (s *Snapshot) of(district string, k int) *Snapshot {
+	part := *s
+	part.Events, part.Plan.Scores = nil, map[catalog.ID]uint64{}
+	for _, e := range s.Events {
+		if len(part.Events) < k && (district == "" || e.District == district) {
+			part.Events, part.Plan.Scores[e.ID] = append(part.Events, e), s.Plan.Scores[e.ID]
+		}
+	}
+	part.Silenced = slices.DeleteFunc(slices.Clone(s.Silenced), func(e Silenced) bool { return e.District != district })
+	return &part
+}
+
+// threshold returns the score in place k, or zero if that is empty.
+func (s *Snapshot) threshold(k int) uint64 {
+	if len(s.Events) < k {
+		return 0
+	}
+	return s.Events[k-1].total()
+}
+
+// homeOf returns the ID of a shown event's district, or nothing. The snapshot may be nil.
+func (s *Snapshot) homeOf(id catalog.ID) string {
+	if s != nil {
+		if i := slices.IndexFunc(s.Events, func(e Shares) bool { return e.ID == id }); i >= 0 {
+			return s.Events[i].District
+		}
+	}
+	return ""
+}
+
+// homeID returns the ID of the district of one of the scheme's events, or nothing.
+func (r *run) homeID(event int) string {
+	if r.districts == nil || r.quota().Homes[event] == catalog.NoHome {
+		return ""
+	}
+	return r.districts.All()[r.homes[event]].ID
+}
