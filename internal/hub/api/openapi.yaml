@@ -635,6 +635,11 @@ components:
           description: How many reports this ranking counts for another event than the last ranking that counted them did.
           items: {type: object, required: [from, to, reports], properties: {from: *string, to: *string, reports: *integer}}
         moved_without: {type: array, description: "Counted cloudlets that were away, and could not say which of their reports moved.", items: *string}
+        district: {type: string, description: "In a district's ranking, its ID."}
+        reaching:
+          type: array
+          description: In a district's ranking, the ranked events of other districts that have ground in it.
+          items: {type: object, required: [id, title, score], properties: {id: *string, title: *string, score: {type: integer}, district: *string}}
         unresolved:
           type: array
           description: Groups of reports as heavy as a ranked event that could not be told apart.
@@ -671,6 +676,7 @@ components:
           location: *location
           place: {type: string, description: The nearest place in the gazetteer.}
           extent_m: {type: integer, description: The radius that holds the event.}
+          district: {type: string, description: The ID of its home district.}
           area:
             type: array
             description: Circles that cover a wide event. A compact one has none.
