@@ -17,6 +17,7 @@ var everything = report.Report{
 
 // withOrigins returns a report with the fields of format 5 too.
 func withOrigins(r report.Report) report.Report {
+	r.People, r.WaterCm = 4, 50
 	id := func(counter uint64) report.OriginID { return report.OriginID{Producer: "p", Boot: 9, Counter: counter} }
 	r.Origin = report.Origin{ID: id(2), Site: &report.Site{Lat: 1, Lon: 2}, Earliest: time.Unix(0, 3).UTC(), Latest: time.Unix(0, 4).UTC()}
 	r.CorrectsOrigin, r.ReplacedBy, r.Precedes, r.CountedElsewhere, r.Again, r.Row = id(1), id(3), 1, true, true, 6
@@ -51,8 +52,8 @@ func TestContentKeepsItsBytes(t *testing.T) {
 		firstPart + secondPart:                  standing,
 		firstPart + secondPart + "\x01":         replaced,
 		firstPart + secondPart + "\x00\x01":     relayed,
-		originPart + firstPart + secondPart + "\x01\x01\x00\x00\x01\x01" + boot: withOrigins(e),
-		firstPart + secondPart + "\x01\x01":                                     e,
+		originPart + firstPart + secondPart + "\x01\x01\x00\x00\x01\x01" + boot + "\x01\x08\x64": withOrigins(e),
+		firstPart + secondPart + "\x01\x01": e,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
