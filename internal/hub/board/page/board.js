@@ -102,7 +102,7 @@ export class Board {
     this.map = new EventMap(this.hub);
     setInterval(() => this.#tick(), tickMs);
     byId("renew").onclick = () => this.show();
-    leadApart.onchange = () => this.show();
+    leadApart.onchange = () => this.#renew();
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
     this.hub.follow({ status: (s) => this.#heard(s), ranking: (r) => this.#ranked(r), lost: () => (this.lost = true), refused });
@@ -214,8 +214,9 @@ export class Board {
     this.#held = inUse;
     byId("held").hidden = !inUse || wordsOf(shown) === wordsOf(this.#shown);
     if (inUse) return this.#showBeside();
-    if (turn >= this.#askedFrom) this.#askedFrom = Infinity;
     const isNewPage = !isOnShow();
+    // A turn that began before the address's event may be the one that brings the page. The event's own must not then draw over its reader.
+    if (turn >= this.#askedFrom || isNewPage) this.#askedFrom = Infinity;
     this.#steadiness.through(() => this.#draw(name, wanted, shown));
     if (isNewPage) this.#steadiness.forget();
   }
