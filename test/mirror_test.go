@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/durable/durabletest"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
@@ -354,17 +355,16 @@ func TestLogsThatWereMergedStillVerify(t *testing.T) {
 	m.awaitCaughtUp()
 	settings, err := config.LoadCloudlet(m.cloudlet.Config)
 	m.must(err)
-	witnessed, err := os.ReadFile(settings.Witness)
-	m.must(err)
-	older := m.image(m.cloudlet)
 	m.await("that is complete", complete)
 	hub := m.Supervisor.Hubs[0]
-	hub.Kill() // No hub counts b, so the rollback passes until the mirror is back.
+	hub.Kill() // No hub counts b or hears the start before it, so the rollback passes until the mirror is back.
+	putWitnessBack := durabletest.Image(t, settings.Witness)
+	older := m.image(m.cloudlet)
 	m.post("b")
 	m.awaitCaughtUp()
 	m.halt(m.mirror)
 	m.swapDisk(m.cloudlet, older)
-	m.must(os.WriteFile(settings.Witness, witnessed, 0o600)) // as an image of the disk's blocks does
+	putWitnessBack()
 	m.cloudlet.Revive()
 	hub.Revive()
 	m.post("c")

@@ -3,6 +3,8 @@ package test
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -29,17 +31,18 @@ func TestAnEarlierVersionsFolderOpensWhole(t *testing.T) {
 	photos := filepath.Join(t.TempDir(), "photos")
 	exported, err := r.crest("export", "--dir", r.Dir, "p0", "--photos", photos)
 	r.must(err)
-	// Each report gains its origin, and the one without an id another field.
+	// Each report gains its origin, a photo its digest, and the report without an id another field.
 	origin := regexp.MustCompile(`,"crest_origin":\{"id":"p0:[^}]*\}`)
 	if got := len(origin.FindAllString(exported, -1)); got != strings.Count(exported, "\n") {
 		t.Errorf("only %d lines have an origin", got)
 	}
 	exported = origin.ReplaceAllString(exported, "")
 	exported = strings.Replace(exported, `,"record_hash":"e85718c4e853e38f"`, "", 1)
+	original, _ := fs.ReadFile(archive, "roof.jpg")
+	exported = strings.Replace(exported, fmt.Sprintf(`,"photo_sha256":["%x"]`, sha256.Sum256(original)), "", 1)
 	if want, _ := fs.ReadFile(archive, "export.jsonl"); exported != string(want) {
 		t.Errorf("the export has changed:\n%s", exported)
 	}
-	original, _ := fs.ReadFile(archive, "roof.jpg")
 	if got, err := os.ReadFile(filepath.Join(photos, "p0-301-1.jpeg")); err != nil || !bytes.Equal(got, original) {
 		t.Errorf("the photo has changed: %v", err)
 	}

@@ -53,10 +53,11 @@ func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
 	}
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	photosLeft, err := export.Write(cmd.Context(), out)
+	err = cmp.Or(err, out.Flush()) // before the note, which could else land within a line
 	if photosLeft > 0 {
 		cmd.PrintErrf("note: %d photos are left out; --photos DIR copies them\n", photosLeft)
 	}
-	if err = cmp.Or(err, out.Flush()); err != nil {
+	if err != nil {
 		return fmt.Errorf("cloudlet %s: %w", settings.ID, err)
 	}
 	return nil
