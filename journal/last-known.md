@@ -24,6 +24,9 @@ Each snapshot already had the ranked events' shares by cloudlet, for trends, so 
 - The threshold is the lowest since the event left. With the present one, a surge elsewhere would wipe out the memory of a silent parish for good.
 - A closed event stays in the snapshot and is only left out of the list, so that an undo shows it again.
 
+- The first version remembered an event only as it left the ranking. A tester gave one 30 reporters at the cloudlet that was then cut, and one elsewhere. It stayed ranked at scores 4, 3, 2 and 1,
+  and then went for good, since its last ranking had no missing holder. The shares are now kept from the epoch in which a holder goes silent. The property test had passed: its model shared the mistake.
+
 ## Limits
 
 It starts from the ranking before. An event that only a revision of an older epoch ever had is announced as late instead.

@@ -13,7 +13,8 @@ import (
 // maxLastKnown is the most events that a ranking remembers of missing cloudlets. The lightest go first.
 const maxLastKnown = 100
 
-// Silenced is an event that left the ranking when cloudlets that held its reports went missing.
+// Silenced is a ranked event as it stood just before cloudlets that held its reports went missing.
+// An event has one for each such epoch.
 type Silenced struct {
 	// Row is the event as the ranking of Epoch had it, and ClosedBy the closing that it had come back from.
 	ID       catalog.ID    `json:"id"`
@@ -26,9 +27,11 @@ type Silenced struct {
 	District string `json:"district,omitempty"`
 	// Bar is the lowest threshold of the rankings since.
 	Bar uint64 `json:"bar"`
+	// Ranked is true while the other cloudlets' reports keep the event in the ranking.
+	Ranked bool `json:"ranked,omitempty"`
 }
 
-// silenced returns the events that each of a step's rankings lacks because of its missing cloudlets, heaviest first.
+// silenced returns the events that each of a step's rankings lacks, or may come to lack, because of its missing cloudlets, heaviest first.
 func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
@@ -42,21 +45,22 @@ func (r *run) silenced(now *Snapshot) []Silenced {
 }
 
 func (r *run) silencedIn(district string, before, now *Snapshot, bar uint64) (kept []Silenced) {
-	for _, e := range slices.Concat(before.Silenced, r.justLeft(before, now, bar)) {
+	for _, e := range slices.Concat(before.Silenced, r.justSilenced(before, bar)) {
 		e.District, e.Bar, e.Silent = district, min(e.Bar, bar), maps.Clone(e.Silent)
 		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !slices.Contains(r.Absent, id) })
 		heir, _ := r.catalog.Resolve(e.ID)
-		if len(e.Silent) > 0 && !now.ranks(heir) && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
+		if e.Ranked = now.ranks(heir); len(e.Silent) > 0 && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
 			kept = append(kept, e)
 		}
 	}
-	slices.SortFunc(kept, func(a, b Silenced) int { return cmp.Or(cmp.Compare(b.Row.Score, a.Row.Score), cmp.Compare(a.ID, b.ID)) })
+	slices.SortStableFunc(kept, func(a, b Silenced) int { return cmp.Or(cmp.Compare(b.Row.Score, a.Row.Score), cmp.Compare(a.ID, b.ID)) })
 	return kept[:min(len(kept), maxLastKnown)]
 }
 
-// justLeft returns the events that the ranking before had and this one has not, with the shares of all their holders.
-func (r *run) justLeft(before, now *Snapshot, bar uint64) (left []Silenced) {
-	gone := slices.DeleteFunc(slices.Clone(before.Events), func(e Shares) bool { return now.ranks(e.ID) })
+// justSilenced returns the events of the ranking before that have lost a holder, with the shares of all their holders.
+func (r *run) justSilenced(before *Snapshot, bar uint64) (left []Silenced) {
+	absent := func(holder int) bool { return slices.Contains(r.Absent, before.Producers[holder]) }
+	gone := slices.DeleteFunc(slices.Clone(before.Events), func(e Shares) bool { return !slices.ContainsFunc(e.Holders, absent) })
 	if len(gone) == 0 {
 		return nil
 	}
@@ -92,10 +96,17 @@ func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) 
 	return score + min(heard, bar)
 }
 
-// lastKnown leaves out the events that have been closed since. The snapshot keeps those, for an undo.
+// lastKnown gives each unranked event once, at its heaviest, and leaves out those that have been closed since.
+// The snapshot keeps those, for an undo.
 func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.LastKnown) {
+	listed := map[catalog.ID]bool{}
 	for _, e := range silenced {
-		if closing, closed := r.catalog.Closing(e.ID); e.District == district && (!closed || closing.Seq <= e.ClosedBy) {
+		if e.District != district || e.Ranked {
+			continue
+		}
+		heir, _ := r.catalog.Resolve(e.ID)
+		if closing, closed := r.catalog.Closing(e.ID); !listed[heir] && (!closed || closing.Seq <= e.ClosedBy) {
+			listed[heir] = true
 			list = append(list, ranking.LastKnown{
 				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),
 			})

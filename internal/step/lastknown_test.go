@@ -15,7 +15,7 @@ import (
 	"crest/internal/step/tally"
 )
 
-// The model keeps every ranking, and looks back from each event to the last that had it.
+// The model keeps every ranking, and looks back from each event to each that had it.
 func TestSilencedEventsAreThoseThatALookBackFinds(t *testing.T) {
 	const events, k = 6, 3
 	rapid.Check(t, func(t *rapid.T) {
@@ -53,25 +53,33 @@ func TestSilencedEventsAreThoseThatALookBackFinds(t *testing.T) {
 			now.Silenced = r.silenced(now)
 			past, bars, in.Before = append(past, now), append(bars, r.threshold()), now
 
+			listed := map[string]int{}
 			for id := catalog.ID(1); id <= events; id++ {
-				var got map[string]uint64
-				if i := slices.IndexFunc(now.Silenced, func(e Silenced) bool { return e.ID == id }); i >= 0 {
-					got = now.Silenced[i].Silent
+				for since := range past {
+					var got map[string]uint64
+					if i := slices.IndexFunc(now.Silenced, func(e Silenced) bool { return e.ID == id && e.Epoch == int64(since) }); i >= 0 {
+						got = now.Silenced[i].Silent
+					}
+					if want := silentShares(id, since, past, bars, window); !maps.Equal(got, want) {
+						t.Fatalf("in epoch %d, %v has the silent shares %v of epoch %d, want %v", in.Epoch, id, got, since, want)
+					}
+					if got != nil && !now.ranks(id) {
+						listed[id.String()] = 1
+					}
 				}
-				if want := silentShares(id, past, bars, window); !maps.Equal(got, want) {
-					t.Fatalf("in epoch %d, %v has the silent shares %v, want %v", in.Epoch, id, got, want)
-				}
+			}
+			for _, e := range r.lastKnown(now.Silenced, "") {
+				listed[e.ID]--
+			}
+			if maps.DeleteFunc(listed, func(_ string, n int) bool { return n == 0 }); len(listed) > 0 {
+				t.Fatalf("in epoch %d, these are listed too seldom or too often: %v", in.Epoch, listed)
 			}
 		}
 	})
 }
 
-func silentShares(id catalog.ID, past []*Snapshot, bars []uint64, window int) (silent map[string]uint64) {
-	last := len(past) - 1
-	for last >= 0 && !past[last].ranks(id) {
-		last--
-	}
-	for epoch := last + 1; last >= 0 && epoch < len(past); epoch++ {
+func silentShares(id catalog.ID, last int, past []*Snapshot, bars []uint64, window int) (silent map[string]uint64) {
+	for epoch := last + 1; past[last].ranks(id) && epoch < len(past); epoch++ {
 		e := past[last].Events[slices.IndexFunc(past[last].Events, func(e Shares) bool { return e.ID == id })]
 		var frozen, heard uint64
 		silent = map[string]uint64{}

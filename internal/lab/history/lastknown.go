@@ -20,8 +20,8 @@ func (j *judge) checkLastKnown() {
 			same := func(was Event) bool {
 				return was.ID == known.ID && was.Rank == known.Rank && was.Score == known.Score && was.Reporters == known.Reporters
 			}
-			if before := newest[e.Epoch-1]; known.Epoch >= e.Epoch || before != nil && before.lists(known.ID) && known.Epoch != before.Epoch {
-				j.fail(Partial, "%v has %s as of epoch %d, which is not the last before it that ranked it", e.Edition, known.ID, known.Epoch)
+			if before := newest[e.Epoch-1]; known.Epoch >= e.Epoch || before != nil && before.lists(known.ID) && slices.ContainsFunc(known.Missing, before.Counts) && known.Epoch != before.Epoch {
+				j.fail(Partial, "%v has %s as of epoch %d, which is not the last that ranked it with them", e.Edition, known.ID, known.Epoch)
 			}
 			if then, read := ranked[known.Epoch]; read && !slices.ContainsFunc(then, same) {
 				j.fail(Partial, "%v has %s as last known in epoch %d, which never ranked it so", e.Edition, known.ID, known.Epoch)

@@ -15,7 +15,7 @@ func TestAWrongLastKnownEventIsCaught(t *testing.T) {
 		if plant != nil {
 			plant(now)
 		}
-		j := &judge{ledger: []entry{{Ranking: &Ranking{Edition: Edition{1, 1}, Events: []Event{was}}}, {Ranking: now}}}
+		j := &judge{ledger: []entry{{Ranking: &Ranking{Edition: Edition{1, 1}, Producers: []Producer{{ID: "p0"}}, Events: []Event{was}}}, {Ranking: now}}}
 		if j.checkLastKnown(); (len(j.verdict.Violations) > 0) != (plant != nil) {
 			t.Errorf("%s: %v", name, j.verdict.Violations)
 		}
