@@ -40,7 +40,7 @@ func (r *recorder) connect() (err error) {
 	config := rounds.Config{Ledger: r.ledger}
 	for i, l := range r.logs {
 		r.index[l.ID] = i
-		config.Fleet = append(config.Fleet, rounds.Member{ID: l.ID, Kbps: l.Kbps, Budget: l.Budget(r.settings.Epoch())})
+		config.Fleet = append(config.Fleet, rounds.Member{ID: l.ID, Kbps: l.Kbps, Budget: l.uplink.BudgetBytes})
 	}
 	r.hub = rounds.NewCoordinator(config, r.now)
 
@@ -143,7 +143,7 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	for left := due.Sub(r.now); task.Sums != nil && left > 0; {
 		soFar := window
 		soFar.Cuts.Cut = l.cutAt(due.Add(-left))
-		if draft, urgent := r.responders[i].Prepare(task, &soFar, rounds.Member{Kbps: l.Kbps, Budget: l.Budget(r.settings.Epoch())}, left); draft != nil {
+		if draft, urgent := r.responders[i].Prepare(task, &soFar, rounds.Member{Kbps: l.Kbps, Budget: l.uplink.BudgetBytes}, left); draft != nil {
 			a.replies = append(a.replies, reply{draft, due.Add(-left), urgent})
 		}
 		wait, again := rounds.NextLook(left)

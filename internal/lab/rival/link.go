@@ -1,13 +1,12 @@
 package rival
 
 import (
-	"cmp"
 	"encoding/binary"
-	"fmt"
 	"time"
 
 	reallink "crest/internal/link"
 	"crest/internal/link/lane"
+	"crest/internal/link/share"
 	"crest/internal/ops/netem"
 )
 
@@ -18,90 +17,85 @@ const (
 	fullHeader      = 7
 	aliveBytes      = 9
 	quietKeepAlives = reallink.QuietKeepAlives
-	// hopeless is how long an exchange may take before the replay gives up.
-	hopeless = 24 * time.Hour
 )
 
 // link is an open connection: the real ranking lane at each end of two paths.
-// Links affect each other only through the start of a round, so each has a clock
-// of its own.
 type link struct {
-	id            string
-	now           time.Time
+	*network
 	hub, cloudlet *end
 	keepAlive     time.Duration
 	redundant     bool
-	err           error
+	// due is when something next happens on it, and place its index in the network's heap.
+	due   time.Time
+	place int
+	// replies are those of its exchange that have yet to be sent, in the epoch that ends at epochEnd.
+	replies  []parcel
+	epochEnd time.Time
+	busy     bool
 }
 
 type end struct {
 	lane *lane.Lane
-	out  *netem.Wire
+	// flow is nil unless the fleet shares lines.
+	flow *share.Flow
+	// A packet crosses shared and then out, whichever way it goes. That keeps each line's packets in order of time.
+	shared []*netem.Wire
+	out    *netem.Wire
 	// bytes counts all that it has sent, at IP level.
 	bytes int
-	// received counts the messages delivered to it.
-	received            int
+	// awaited counts the messages that have yet to be delivered to it.
+	awaited             int
 	lastSent, lastHeard time.Time
 }
 
 // newLink gives cloudlet i's link the same seed of losses under every method.
-func (t *trial) newLink(i int, now time.Time, c Condition, redundant bool) *link {
-	l := &link{id: t.logs[i].ID, now: now, redundant: redundant, keepAlive: min(max(t.settings.Epoch()/3, time.Second), 25*time.Second)}
-	shape := t.logs[i].shape()
-	if shape.Fade = c.Burst; c.Loss != nil {
-		shape.Loss = *c.Loss
+func (t *trial) newLink(n *network, i int, c Condition, redundant bool) *link {
+	l := &link{network: n, due: n.now, place: i, redundant: redundant, keepAlive: min(max(t.settings.Epoch()/3, time.Second), 25*time.Second)}
+	shape, terminal := t.logs[i].shape(), t.logs[i].uplink.Terminal
+	if terminal.ID == "" {
+		shape = c.apply(shape)
 	}
-	newEnd := func(direction netem.Direction) *end {
-		return &end{
-			lane:     lane.New(lane.Options{BytesPerSecond: shape.Kbps * 1000 / 8, Overhead: netem.HeaderBytes + sealBytes, MaxProbeGap: l.keepAlive}),
-			out:      netem.NewWire(shape, t.Seed<<32+uint64(i), direction),
-			lastSent: now, lastHeard: now,
+	newEnd := func(direction netem.Direction, flow func() *share.Flow) *end {
+		e := &end{out: netem.NewWire(shape, t.Seed<<32+uint64(i), direction), lastSent: n.now, lastHeard: n.now}
+		o := lane.Options{BytesPerSecond: shape.Kbps * 1000 / 8, Overhead: netem.HeaderBytes + sealBytes, MaxProbeGap: l.keepAlive}
+		if n.exit != nil {
+			e.flow = flow()
+			o.Line = e.flow
 		}
+		e.lane = lane.New(o)
+		return e
 	}
-	l.hub, l.cloudlet = newEnd(netem.Down), newEnd(netem.Up)
+	l.hub = newEnd(netem.Down, func() *share.Flow { return n.exit.Join(terminal.ID, terminal.Kbps*1000/8, l.step) })
+	l.cloudlet = newEnd(netem.Up, share.Alone)
 	return l
 }
 
-// exchange plays its part of a round that starts at start, and returns when the
-// hub has the last reply.
-func (l *link) exchange(x exchange, start, epochEnd time.Time) time.Time {
-	l.runUntil(start)
-	if x.request.bytes > 0 {
+// begin starts the link's part of a round.
+func (l *link) begin(x exchange, epochEnd time.Time) {
+	l.replies, l.epochEnd, l.hub.awaited, l.busy = x.replies, epochEnd, len(x.replies), true
+	if l.unfinished++; x.request.bytes > 0 {
+		l.cloudlet.awaited = 1
 		l.send(l.hub, x.request)
-		l.await(l.cloudlet, l.cloudlet.received+1)
 	}
-	all := l.hub.received + len(x.replies)
-	for _, m := range x.replies {
-		l.runUntil(epochEnd.Add(-m.ahead))
-		l.send(l.cloudlet, m)
-	}
-	l.await(l.hub, all)
-	return l.now
+	l.step()
 }
 
 func (l *link) send(from *end, m parcel) {
-	l.err = cmp.Or(l.err, from.lane.Queue(make([]byte, m.bytes), m.urgent && l.redundant))
+	l.fail(from.lane.Queue(make([]byte, m.bytes), m.urgent && l.redundant))
 	l.emit(from)
 }
 
-func (l *link) runUntil(t time.Time) {
-	for next := l.next(); !next.After(t) && l.err == nil; next = l.next() {
-		l.step(next)
+// replyAt returns when the next reply can be sent, or zero if there is none or the request has yet to come.
+func (l *link) replyAt() time.Time {
+	if len(l.replies) == 0 || l.cloudlet.awaited > 0 {
+		return time.Time{}
 	}
-	l.now = later(l.now, t)
-}
-
-func (l *link) await(at *end, received int) {
-	for giveUp := l.now.Add(hopeless); at.received < received && l.err == nil; {
-		if l.step(l.next()); l.now.After(giveUp) {
-			l.err = fmt.Errorf("a message did not cross the link of %s in %v: lower its loss", l.id, hopeless)
-		}
-	}
+	return later(l.epochEnd.Add(-l.replies[0].ahead), l.now)
 }
 
 // next returns when something next happens.
 func (l *link) next() time.Time {
-	next := l.cloudlet.lastSent.Add(l.keepAlive)
+	next := lane.Earlier(l.cloudlet.lastSent.Add(l.keepAlive), l.replyAt())
 	for _, e := range [...]*end{l.hub, l.cloudlet} {
 		arrival, _ := e.out.Next()
 		next = lane.Earlier(next, lane.Earlier(arrival, e.lane.Wake(l.now)))
@@ -109,49 +103,80 @@ func (l *link) next() time.Time {
 	return later(next, l.now)
 }
 
-func (l *link) step(now time.Time) {
-	l.now = now
+func (l *link) step() {
 	l.deliver(l.hub.out, l.cloudlet)
 	l.deliver(l.cloudlet.out, l.hub)
-	if c := l.cloudlet; now.Sub(c.lastSent) >= l.keepAlive {
-		if now.Sub(c.lastHeard) > quietKeepAlives*l.keepAlive {
+	if c := l.cloudlet; l.now.Sub(c.lastSent) >= l.keepAlive {
+		if l.now.Sub(c.lastHeard) > quietKeepAlives*l.keepAlive {
 			c.lane.Poke()
 			c.lane.Ask()
+			c.lastSent = l.now
 		} else {
-			c.bytes, c.lastSent = c.bytes+netem.HeaderBytes+aliveBytes, now
+			c.bytes, c.lastSent = c.bytes+netem.HeaderBytes+aliveBytes, l.now
 		}
 	}
 	l.emit(l.hub)
 	l.emit(l.cloudlet)
+	for ; l.replyAt().Equal(l.now); l.replies = l.replies[1:] {
+		l.send(l.cloudlet, l.replies[0])
+	}
+	if l.busy && l.hub.awaited+l.cloudlet.awaited == 0 {
+		l.busy = false
+		l.unfinished--
+	}
+	l.reschedule(l, l.next())
 }
 
 func (l *link) deliver(w *netem.Wire, to *end) {
 	w.Drain(l.now, func(data []byte) {
 		packet, err := lane.Decode(binary.BigEndian.Uint64(data), data[sealBytes:])
 		if err != nil {
-			l.err = err
+			l.fail(err)
 			return
 		}
 		arrival, err := to.lane.Absorb(l.now, packet)
-		to.received, to.lastHeard, l.err = to.received+len(arrival.Messages), l.now, cmp.Or(l.err, err)
+		to.awaited, to.lastHeard = to.awaited-len(arrival.Messages), l.now
+		l.fail(err)
 	})
 }
 
 // emit puts a packet's number where a real link has its header and seal.
 func (l *link) emit(from *end) {
 	for {
-		packet, _ := from.lane.Emit(l.now, lane.MaxPacket)
+		packet := from.next(l.now)
 		if packet == nil {
 			return
 		}
 		data := append(make([]byte, sealBytes), packet.Encode()...)
 		binary.BigEndian.PutUint64(data, packet.Number)
-		from.out.Offer(data, l.now)
+		from.offer(data, l.now)
 		from.bytes, from.lastSent = from.bytes+netem.HeaderBytes+len(data), l.now
 		if from == l.cloudlet && (packet.Ask || from.lane.Retrying()) {
 			from.bytes += fullHeader
 		}
 	}
+}
+
+func (e *end) next(now time.Time) (p *lane.Packet) {
+	if e.flow == nil {
+		p, _ = e.lane.Emit(now, lane.MaxPacket)
+	} else {
+		p, _ = e.flow.Emit(now, e.lane, share.Ranking, lane.MaxPacket)
+	}
+	return p
+}
+
+func (e *end) offer(data []byte, at time.Time) {
+	if e.flow != nil {
+		e.flow.Sent(at, netem.HeaderBytes+len(data))
+	}
+	for _, line := range e.shared {
+		var arrives bool
+		if at, arrives = line.Carry(netem.HeaderBytes+len(data), at); !arrives {
+			return
+		}
+	}
+	e.out.Offer(data, at)
 }
 
 // shape returns each direction of the cloudlet's link.

@@ -42,30 +42,23 @@ func (t *trial) measure(name string, scripts []script, c Condition, redundant bo
 // replay goes round the scripts, one an epoch, on links that stay open. It
 // returns each timed epoch's delay, and each link's IP bytes over all of them.
 func (t *trial) replay(scripts []script, c Condition, redundant bool) (delays []time.Duration, ipBytes []int, _ error) {
-	now := t.settings.End(0)
-	links := make([]*link, len(t.logs))
-	for i := range links {
-		links[i] = t.newLink(i, now, c, redundant)
-	}
+	network := t.newNetwork(c, redundant)
 	for n := range settling + t.Replays {
 		end := t.settings.End(int64(n + 1))
 		if n == settling {
-			for _, l := range links {
+			for _, l := range network.links {
 				l.hub.bytes, l.cloudlet.bytes = 0, 0
 			}
 		}
 		for _, r := range scripts[n%len(scripts)].rounds {
-			start := now
-			for i, l := range links {
-				if now = later(now, l.exchange(r[i], start, end)); l.err != nil {
-					return nil, nil, l.err
-				}
+			if err := network.play(r, end); err != nil {
+				return nil, nil, err
 			}
 		}
-		now = later(now, end)
-		delays = append(delays, now.Sub(end))
+		network.runUntil(end)
+		delays = append(delays, network.now.Sub(end))
 	}
-	for _, l := range links {
+	for _, l := range network.links {
 		ipBytes = append(ipBytes, l.hub.bytes+l.cloudlet.bytes)
 	}
 	return delays[settling:], ipBytes, nil

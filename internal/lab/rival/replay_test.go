@@ -11,7 +11,7 @@ import (
 
 // onLinks returns a trial of 64 kbps links with a round trip of 600 ms.
 func onLinks(links int, loss float64) *trial {
-	t := &trial{Options: Options{Replays: 100, Seed: 1}, settings: rules.Settings{EpochMs: 60_000}}
+	t := &trial{Options: Options{Replays: 100, Seed: 1, Fleet: &fleet.Fleet{}}, settings: rules.Settings{EpochMs: 60_000}}
 	for range links {
 		t.logs = append(t.logs, &log{Producer: fleet.Producer{Kbps: 64, RTTMs: 600, Loss: loss}})
 	}
@@ -87,5 +87,16 @@ func TestAConditionReplacesTheFleetsLoss(t *testing.T) {
 	table := Percentiles([]Comparison{{Condition: Condition{Loss: new(0.0)}, Rows: []Row{row}}})
 	if len(table) != 102 || table[0][1] != "Delay at 0% loss (s): test_once" || !slices.Equal(table[51], []string{"50", "0.38"}) {
 		t.Errorf("got %v", table)
+	}
+}
+
+func TestASharedLineTakesTheTimeOfAllItsLinksBytes(t *testing.T) {
+	for name, x := range map[string]exchange{"in": {replies: []parcel{{bytes: 800}}}, "out": {parcel{bytes: 800}, []parcel{{bytes: 1}}}} {
+		on := onLinks(20, 0)
+		on.Fleet.HubLine = &fleet.HubLine{InKbps: 64, OutKbps: 64}
+		atCut := exchange{replies: []parcel{{bytes: 1}}}
+		if took := mustMeasure(t, on, false, atCut, x).Delay[median]; took < 2600*time.Millisecond || took > 4*time.Second {
+			t.Errorf("%s: 2 s of bytes took %v", name, took)
+		}
 	}
 }

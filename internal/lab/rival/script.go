@@ -53,14 +53,14 @@ func (r round) afterCut() bool {
 }
 
 // leastDelay returns the delay that no transport could beat: no loss, no
-// headers and no window, only the links' rates and round trips.
+// headers, no window and no sharing, only the links' rates and round trips.
 func (s script) leastDelay(logs []*log, epoch time.Duration) time.Duration {
 	now := -epoch
 	for _, r := range s.rounds {
 		start := now
 		for i, x := range r {
 			shape, at := logs[i].shape(), start
-			if x.request.bytes > 0 {
+			if shape.Delay += logs[i].beyond; x.request.bytes > 0 {
 				at += airtime(shape, x.request.bytes) + shape.Delay
 			}
 			for _, m := range x.replies {

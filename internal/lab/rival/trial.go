@@ -10,12 +10,14 @@ import (
 
 	gocmp "github.com/google/go-cmp/cmp"
 
+	"crest/internal/model/config"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
+	"crest/internal/ops/netem"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
@@ -33,8 +35,11 @@ type trial struct {
 // log is one cloudlet's reports, whose seqs count from 1.
 type log struct {
 	fleet.Producer
-	site  *geo.Point
-	lines []*workload.Line
+	uplink config.Uplink
+	// beyond is the delay of its terminal, if it has one.
+	beyond time.Duration
+	site   *geo.Point
+	lines  []*workload.Line
 }
 
 // cutAt returns the last seq received before t.
@@ -59,12 +64,16 @@ func newTrial(o Options) (*trial, error) {
 	if err := cmp.Or(t.checkOptions(), t.fileReports()); err != nil {
 		return nil, err
 	}
+	for _, l := range t.logs {
+		terminal, _ := o.Fleet.TerminalOf(l.Producer)
+		l.uplink, l.beyond = o.Fleet.Uplink(l.Producer, t.settings.Epoch()), netem.TerminalShape(terminal).Delay
+	}
 	first, last := t.span()
 	for number := first; number <= last; number++ {
 		step := &ranking.Step{Index: uint64(number - first + 1), Epoch: number, Revision: 1}
 		for _, l := range t.logs {
 			step.Producers = append(step.Producers, ranking.StepProducer{
-				ID: l.ID, BudgetBytes: l.Budget(t.settings.Epoch()), Cuts: tally.CutsOf(o.Rules, number, l.cutAt),
+				ID: l.ID, BudgetBytes: l.uplink.BudgetBytes, Cuts: tally.CutsOf(o.Rules, number, l.cutAt),
 			})
 		}
 		t.epochs = append(t.epochs, &epoch{rules: o.Rules, step: step, guardWeight: o.Rules.MaxWeight()})
@@ -102,8 +111,6 @@ func (t *trial) checkOptions() error {
 		return errors.New("the workload has no reports")
 	case !slices.IsSortedFunc(t.Reports, func(a, b workload.Line) int { return a.Received.Compare(b.Received) }):
 		return errors.New("the reports are not in order of arrival: sort them by `received`")
-	case t.Fleet.SharesLines():
-		return errors.New("the rivals are replayed on a link for each cloudlet: give a fleet without uplinks and a hub_line")
 	case t.settings.Window == rules.WindowAll:
 		return errors.New("the rivals need votes that fade: give --window a number of epochs")
 	case slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Loss != nil && !(*c.Loss >= 0 && *c.Loss < 1) }):
