@@ -13,7 +13,7 @@ Three first rankings of four then had no cloudlet and no event. Once the hub kep
 | An answer is overdue no sooner than two of its link's round trips. | The round trip is the quickest of the last three. The highest recent one was considered, but a hub that pauses for 14 s gives every link one such sample. |
 | It *lags* later only if its link is at most twice as slow as the fleet's median. | A ranking goes on without a lagging minority, and waits for a majority until that is overdue. So a slow fleet is waited for, and a slow few are not. |
 | A link that cannot answer within 2.5 s lags at once, if the fleet is quicker. | With 4 links of 12 at a round trip of 12 s, the first ranking came after 0.8 s, not 2.5. |
-| While more than three late cloudlets share lines, and answers still come less than 1 s apart, the step waits: for a minority, until 8 s after the cut. | Answers cross a terminal one after another. |
+| While more than three late cloudlets share lines, and their packets still come less than 1 s apart, the step waits: for a minority, until 4 s after the cut. | Answers cross a terminal one after another. The first version waited 8 s, and for as long as a question stood in a terminal's queue. Both broke the promise of a ranking in 5 s. |
 
 ## What they gained
 

@@ -80,8 +80,8 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 	if a.job != c.regular || 2*len(lagging) > len(a.peers) {
 		return false
 	}
-	if queuing(lagging) && !c.reached(a.queuesEnd()) {
-		quiet = queuePause
+	if a.awaitsQueues(lagging) {
+		return false
 	}
 	// Where laggards turn out to be alive, as when links fade, asking all again would only find others.
 	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
@@ -126,10 +126,24 @@ func (a *attempt) flowing(overdue []*peer) bool {
 	if len(overdue) == len(a.peers) { // none has answered yet
 		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
 	}
-	if queuing(overdue) && (2*len(overdue) > len(a.peers) || !a.c.reached(a.queuesEnd())) {
-		return !a.c.reached(a.heard.Add(max(queuePause, a.c.fleetTrip())))
+	return a.awaitsQueues(overdue) || len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.heard.Add(pause))
+}
+
+// awaitsQueues reports whether the late cloudlets seem only to be waiting for their shared lines, which still carry their packets.
+func (a *attempt) awaitsQueues(late []*peer) bool {
+	if !queuing(late) {
+		return false
 	}
-	return len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.heard.Add(pause))
+	pause, heard := max(queuePause, a.c.fleetTrip()), a.heard
+	switch {
+	case !a.c.reached(a.queuesEnd()):
+		heard = later(heard, a.c.lastHeard(late))
+	case 2*len(late) < len(a.peers):
+		return false
+	case !a.c.reached(heard.Add(publishBy)): // packets alone do not show for ever that answers will come
+		heard = later(heard, a.c.lastHeard(late))
+	}
+	return !a.c.reached(heard.Add(pause))
 }
 
 // queuePause is the silence after which no more answers are expected from a shared line's queue.
@@ -140,7 +154,7 @@ func (a *attempt) queuesEnd() time.Time {
 	if a.job.learns {
 		return a.c.cutOf(a.job).Add(a.c.settings.Lead() / 2)
 	}
-	return a.c.cutOf(a.job).Add(2 * publishBy)
+	return a.c.cutOf(a.job).Add(publishBy)
 }
 
 // starving reports whether most of the producers are held back by their budgets,

@@ -18,6 +18,8 @@ type Pace struct {
 	HeldAgo time.Duration
 	// Shared says that the link has a terminal in common with others, or meets queues as if it had.
 	Shared bool
+	// BehindTerminal says that a terminal holds it back more than the hub's own line does.
+	BehindTerminal bool
 }
 
 // longestTrip bounds how far a deadline is put off.
@@ -64,7 +66,11 @@ func (c *Coordinator) putOff(p *peer, q *question) {
 	pace, start := p.pace(), later(q.due, q.sent)
 	// Time in the hub's own queue is no fault of the cloudlet.
 	if left := c.now.Add(-pace.HeldAgo); pace.Held && left.After(start) {
+		lagsAt := q.lagsAt
 		q.sent, q.lagsAt, q.deadline, start = left, q.lagsAt.Add(left.Sub(start)), q.deadline.Add(left.Sub(start)), left
+		if pace.BehindTerminal { // one terminal must not hold up the fleet
+			q.lagsAt = later(lagsAt, earlier(q.lagsAt, q.due.Add(publishBy)))
+		}
 	}
 	// A slow link is not overdue. But it lags unless most are as slow, so a few hold up nobody.
 	trip, crossing := min(pace.RoundTrip, longestTrip), p.crossing(q.replyBytes)
@@ -106,6 +112,23 @@ func queuing(late []*peer) bool {
 		}
 	}
 	return false
+}
+
+// lastHeard returns when the latest of some cloudlets was, of those that no budget holds back.
+func (c *Coordinator) lastHeard(peers []*peer) (at time.Time) {
+	for _, p := range peers {
+		if link := c.config.Link(p.ID); !link.OverBudget {
+			at = later(at, c.now.Add(-link.SilentFor))
+		}
+	}
+	return at
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }
 
 func later(a, b time.Time) time.Time {

@@ -92,3 +92,18 @@ func TestALinkThatIsUpForHalfAMinuteBringsTheLatestRankingUpToDate(t *testing.T)
 		t.Errorf("the link came up 100 s after the epoch's end, and the last revision lacks %d after %v", len(last.Missing), delay(last))
 	}
 }
+
+func TestAMeshBehindAThinTerminalStallsNobody(t *testing.T) {
+	t.Parallel()
+	s := small(t, 3)
+	s.Fleet.Uplinks = []fleet.Terminal{{ID: "t", Kbps: 4, RTTMs: 600}}
+	for i := range 5 {
+		s.Fleet.Producers[i].UplinkID, s.Fleet.Producers[i].RTTMs = "t", 0
+	}
+	result := mustRun(t, s)
+	for n := range int64(3) {
+		if first := inEpoch(s, result, n)[0]; len(first.Missing) > 5 || delay(first) > 5*time.Second {
+			t.Errorf("a ranking lacks %d after %v: %s", len(first.Missing), delay(first), first.Effort.Timeline())
+		}
+	}
+}

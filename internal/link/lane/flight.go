@@ -9,6 +9,8 @@ const (
 	// spareSpan is the time over which a coded segment's spare pieces are spread.
 	// Among hundreds of links some piece is always lost, so it adds to every ranking's delay.
 	spareSpan = 60 * time.Millisecond
+	// On a crowded line they wait up to sparePause, so that the others' needed pieces get ahead of them.
+	sparePause = 400 * time.Millisecond
 	// What defeats a code is most likely a fade, which may not be over. So an urgent
 	// segment's first retry is repeated retryGap apart, for about retryBytes.
 	retryGap   = 250 * time.Millisecond
@@ -30,6 +32,8 @@ type flight struct {
 	needed int
 	dueAt  time.Time
 	gap    time.Duration
+	// pause is added before the first spare piece.
+	pause time.Duration
 }
 
 // encode has the segment sent under a code.
@@ -63,7 +67,7 @@ func (f *flight) next(now time.Time, packet uint64) *Piece {
 	case len(f.pieces) == 0:
 		f.dueAt = time.Time{}
 	case f.needed == 0:
-		f.dueAt = now.Add(f.gap)
+		f.dueAt, f.pause = now.Add(f.gap+f.pause), 0
 	}
 	return piece
 }

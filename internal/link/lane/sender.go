@@ -194,6 +194,7 @@ func (s *sender) cut(now time.Time, size int) *flight {
 			f.encode(now, wholeFirst)
 		} else {
 			f.encode(now, s.choose(size))
+			f.pause = min(crowd.Queue, sparePause)
 		}
 	} else {
 		f.send(now, 1, size)

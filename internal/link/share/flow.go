@@ -154,10 +154,11 @@ func (f *Flow) Crowd(now time.Time) lane.Crowd {
 
 // Pace is what a flow has measured of its delays. It converts to rounds.Pace, which describes it.
 type Pace struct {
-	RoundTrip time.Duration
-	Held      bool
-	HeldAgo   time.Duration
-	Shared    bool
+	RoundTrip      time.Duration
+	Held           bool
+	HeldAgo        time.Duration
+	Shared         bool
+	BehindTerminal bool
 }
 
 // Pace takes the quickest of the last round trips, so that one stall counts for nothing.
@@ -165,6 +166,7 @@ func (f *Flow) Pace(now time.Time) Pace {
 	p := Pace{Shared: f.queue.line != nil || f.Crowd(now).Queue > 0}
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
+	p.BehindTerminal = f.queue.line != nil && f.queue.line.share() < f.exit.own.share()
 	if p.RoundTrip, p.Held = slices.Min(f.trips[:]), !f.heldAt.IsZero(); p.Held && (!f.holding || !f.waits()) {
 		p.HeldAgo = now.Sub(f.heldAt)
 	}

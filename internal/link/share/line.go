@@ -85,6 +85,9 @@ func (l *line) airtime(bytes int64) time.Duration {
 	return time.Duration(float64(bytes) / l.rate * float64(time.Second))
 }
 
+// share is the rate that each link gets when all send.
+func (l *line) share() float64 { return l.rate / float64(max(l.links, 1)) }
+
 func (l *line) freeAt() time.Time {
 	if math.IsInf(l.rate, 1) {
 		return time.Time{}
