@@ -38,6 +38,18 @@ Cloudlets behind a terminal cannot confer, least of all while they call a hub th
 Lending through the hub would let a busy cloudlet use a quiet one's part, but every loan would have to outlast the lender's crash and the leader's. It was not built: at the default budget and true epochs,
 a twentieth of 128 kbps is over ten times what a cloudlet needs. With short epochs or tight budgets it would matter.
 
+## Handing the catalog round
+
+A change to the catalog is the same for all, and is most of what a mesh receives. Twenty cloudlets behind 128 kbps, in virtual time (`TestWhatIsCommonCrossesATerminalOnlyTwice`):
+
+| Change | To each: the last has it after; bytes across the terminal | Handed round |
+|---|---|---|
+| 2,000 bytes | 3.2 s; 54 KB | 0.8 s; 17 KB |
+| 8,000 bytes | 11.7 s; 183 KB | 1.7 to 2.1 s; 30 KB |
+
+The sketch had a gateway and a signature. A gateway must be chosen, and replaced when it dies. Here the first two cloudlets that are sent a change get it whole, and the others ask neighbours at random, so the hub knows no topology.
+The hash comes in each cloudlet's own sealed message, so nothing needs signing. It also serves as the key, so the mesh cannot read the catalog. The simulator and the generated workloads have no neighbours, so their figures leave this out.
+
 ## What went wrong
 
 - **Acknowledgements bypassed the queue.** They are small, but 40 links that probe can draw more answers than 6 kbps carries, and connections were lost. They now wait too, ahead of all else. Ten seconds ahead was not enough.
@@ -48,5 +60,9 @@ a twentieth of 128 kbps is over ten times what a cloudlet needs. With short epoc
 - A fleet that connects together went on reading the clock together, every five minutes.
 
 ## What is left
+
+A second count is bound by its bytes. With 20 of 40 cloudlets behind 128 kbps and a third of the events new in each epoch, it adds 170 to 340 entries, or 1.5 to 2.3 KB for each cloudlet. In virtual time (three seeds of seven epochs) most rankings
+took under 1.4 s, and the worst 4.9 to 8.9 s. Undeclared, the worst took 4.4 to 18 s: the terminal's queue overflows, and going on without one straggler changes the catalog for all again. Waiting 2.5 s longer in silence changed nothing.
+Compressing a change against the entries that it removes saved only 11%, and was left out.
 
 The very first burst into an undeclared line is still sent at once. With a short queue up to 14 times its bytes were offered before the rate was known, and it took about twice its time. After rain, the first exchange takes two to four times as long as it need.

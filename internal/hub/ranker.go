@@ -243,11 +243,7 @@ func (r *ranker) send() {
 		if conn == nil {
 			continue
 		}
-		transmit := conn.Send
-		if m.Urgent {
-			transmit = conn.SendUrgent
-		}
-		if transmit(m.Data) != nil {
+		if conn.SendCommon(m.Data, m.Common, m.Urgent) != nil {
 			go conn.Close() // its end arrives as an event
 		}
 	}

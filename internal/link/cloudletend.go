@@ -148,6 +148,9 @@ func (e *cloudletEnd) control(c *Conn, msg []byte) error {
 	case msg[0] == controlForwarded:
 		go e.dialer.tryDirect()
 		return nil
+	case msg[0] == controlCommon && c.handRound != nil:
+		c.handRound.keep(msg[1:])
+		return nil
 	case msg[0] == controlVisit:
 		go e.dialer.visitByTCP(c.peer)
 		return nil

@@ -29,6 +29,8 @@ const (
 	controlTally
 	controlVisit
 	controlForwarded
+	controlNeighbours
+	controlCommon
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}
@@ -54,6 +56,8 @@ type Conn struct {
 
 	// divert, if set, takes some messages in place of Receive's caller.
 	divert func(msg []byte) bool
+	// handRound is set at a cloudlet that shares the common parts of messages with its neighbours.
+	handRound *handRound
 
 	mu sync.Mutex
 	// changed is broadcast when something has arrived or left, or the Conn has ended.

@@ -60,16 +60,18 @@ type Dialer struct {
 	names   *names
 	// neighbours is nil for a cloudlet that has none. hosts has a target for each.
 	neighbours *neighbours
-	hosts      []*target
-	tryTCP     bool
-	book       *budget.Book
-	memo       string
-	troubles   troubles
-	wake       chan struct{} // for the search
-	linked     chan struct{} // for Dial
-	ctx        context.Context
-	stop       context.CancelCauseFunc
-	close      func() error
+	// handRound is nil unless it also shares a terminal.
+	handRound *handRound
+	hosts     []*target
+	tryTCP    bool
+	book      *budget.Book
+	memo      string
+	troubles  troubles
+	wake      chan struct{} // for the search
+	linked    chan struct{} // for Dial
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	close     func() error
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -236,6 +238,9 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
 	t.hello = nil
 	d.tellReceived(conn)
+	if conn.handRound = d.handRound; d.handRound != nil {
+		_ = conn.lane(controlLane).Queue([]byte{controlNeighbours}, false) // the lane has room
+	}
 	if old := d.current.Swap(conn); old != nil {
 		old.drop(errMoved)
 	}

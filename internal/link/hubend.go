@@ -26,6 +26,7 @@ type hubEnd struct {
 	copies  int
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
+	withheld    withheld
 }
 
 func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
@@ -86,6 +87,11 @@ func (e *hubEnd) control(c *Conn, msg []byte) error {
 	case len(msg) == 0:
 	case msg[0] == controlRenewal:
 		return e.renew(c, msg[1:])
+	case msg[0] == controlNeighbours:
+		e.withheld.from = time.Now()
+		return nil
+	case msg[0] == controlCommon:
+		return e.withheld.supply(c, msg[1:])
 	case msg[0] == controlTally:
 		return c.account.Heed(msg[1:], e.spentBefore)
 	}

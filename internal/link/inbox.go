@@ -17,7 +17,11 @@ type inbox struct {
 // before the Conn ended are still returned, and then the cause.
 func (c *Conn) Receive(ctx context.Context) ([]byte, error) {
 	for {
-		if msg, err := c.take(ctx, rankingLane); err != nil || c.divert == nil || !c.divert(msg) {
+		msg, err := c.take(ctx, rankingLane)
+		if err == nil {
+			msg, err = c.handRound.restore(ctx, c, msg)
+		}
+		if err != nil || c.divert == nil || !c.divert(msg) {
 			return msg, err
 		}
 	}

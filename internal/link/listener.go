@@ -65,6 +65,7 @@ type Listener struct {
 	exit       *share.Exit
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
+	copies     copies
 	errands    chan func()
 	background sync.WaitGroup
 	ctx        context.Context

@@ -15,6 +15,8 @@ import (
 const (
 	toHub = iota
 	toGuest
+	wantPart
+	havePart
 )
 
 const (
@@ -44,6 +46,9 @@ func (d *Dialer) openNeighbours(o CloudletOptions) (err error) {
 	for _, addr := range d.neighbours.addresses {
 		d.hosts = append(d.hosts, &target{name: addr.String(), addr: addr, via: d.neighbours})
 	}
+	if o.Uplink.Terminal.Kbps > 0 && len(d.hosts) > 0 {
+		d.handRound = &handRound{neighbours: d.neighbours, changed: make(chan struct{}, 1)}
+	}
 	go d.readNeighbours()
 	return nil
 }
@@ -70,6 +75,8 @@ func (d *Dialer) readNeighbours() {
 		case err != nil || guest < 0 || size <= headerSize:
 		case buf[0] == toGuest:
 			handler(d.receive).take(buf[1:size], from)
+		case buf[0] == wantPart || buf[0] == havePart:
+			d.handRound.take(buf[:size], from)
 		case buf[0] == toHub:
 			if conn := d.conn(); conn != nil && viewOf(conn).mayHost(from) {
 				conn.carry(byte(guest), buf[1:size])

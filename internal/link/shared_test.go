@@ -24,6 +24,8 @@ type sharing struct {
 	kbps, upKbps float64
 	queue        time.Duration
 	declared     bool
+	// options, if set, may change those of a cloudlet behind a declared terminal.
+	options func(i int, o *CloudletOptions)
 }
 
 func (s sharing) String() string {
@@ -52,6 +54,9 @@ func (s sharing) gather(r *rig) *crowd {
 		}
 		if meshed && s.declared {
 			site.Terminal = config.Terminal{ID: "t", Kbps: s.kbps, Cloudlets: s.behind}
+			if s.options != nil {
+				site.options = func(o *CloudletOptions) { s.options(i, o) }
+			}
 			site.restart(hubPort)
 		}
 	}

@@ -27,6 +27,8 @@ type Message struct {
 	To     string
 	Data   []byte
 	Urgent bool
+	// Common is the part of Data, if any, that other cloudlets are likely to be sent too.
+	Common []byte
 }
 
 // outbox turns questions into messages, bringing each cloudlet's frame and
@@ -178,7 +180,7 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 		if !m.question.replaced {
 			m.peer.setDeadline(m.question, len(data), now)
 		}
-		messages = append(messages, Message{To: m.peer.ID, Data: data, Urgent: m.urgent})
+		messages = append(messages, Message{To: m.peer.ID, Data: data, Urgent: m.urgent, Common: m.question.Common()})
 	}
 	o.queue = nil
 	return messages

@@ -27,6 +27,16 @@ func NewUpdate(from, to entries.Set) *Update {
 // Size returns the bytes that it takes on a link.
 func (u *Update) Size() int { return len(u.packed) }
 
+// Common returns the longer of a question's updates, as its encoding holds it, or nil.
+func (q *Question) Common() (packed []byte) {
+	for _, u := range []*Update{q.Frame.Update, q.Scheme.Update} {
+		if u != nil && u.Size() > len(packed) {
+			packed = u.packed
+		}
+	}
+	return packed
+}
+
 // Apply returns the updated set.
 func (u *Update) Apply(held entries.Set) (entries.Set, error) {
 	diff, err := unpack(u.packed)
