@@ -32,10 +32,10 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
 				return err
 			}
 			if ignored := plan.Sources.Fleet.Ignored; len(ignored) > 0 {
-				cmd.PrintErrf("note: the fields %q of %s are ignored; crest reads id, lat, lon, kbps, budget_bytes and daily_bytes\n", ignored, fleetFile)
+				cmd.PrintErrf("note: the fields %q of %s are ignored; crest reads id, lat, lon, kbps, budget_bytes, daily_bytes and uplink\n", ignored, fleetFile)
 			}
-			if f := plan.Sources.Fleet; f.SharesLines() {
-				cmd.PrintErrf("note: only the link emulator reads the uplinks and hub_line of %s; each cloudlet keeps to its own kbps and budget_bytes\n", fleetFile)
+			for _, id := range plan.Sources.Fleet.TightTerminals() {
+				cmd.PrintErrf("note: the budget of the uplink %s leaves its cloudlets under %d bytes each, so they will often be missing for \"budget\"\n", id, fleet.MinBudgetBytes)
 			}
 			if plan.Program, err = os.Executable(); err != nil {
 				return err

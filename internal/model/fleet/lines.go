@@ -86,6 +86,20 @@ func fairPart(total int64, wanted []int64) int64 {
 	return total / int64(max(len(wanted), 1))
 }
 
+// TightTerminals returns those whose declared budgets are under MinBudgetBytes for each cloudlet.
+func (f *Fleet) TightTerminals() (ids []string) {
+	sharers := map[string]int64{}
+	for _, p := range f.Producers {
+		sharers[p.UplinkID]++
+	}
+	for _, t := range f.Uplinks {
+		if t.BudgetBytes > 0 && t.BudgetBytes < sharers[t.ID]*MinBudgetBytes {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
 // CheckUplink refuses a link whose budget could never carry a ranking.
 func (p Producer) CheckUplink(u config.Uplink, epoch time.Duration) error {
 	switch t := u.Terminal; {
