@@ -91,9 +91,9 @@ func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
 
 func (r *run) unresolvedIn(d int, strays []*learn.Evidence) (list []ranking.Unresolved) {
 	alone := &run{
-Input: r.Input, k: r.Rules.DistrictK, evidence: evidence{unmatched: strays}, unguarded: true,
-top: Top{Events: r.leaders[d], All: r.top.All, Unmatched: loadOf(strays)}, scheme: &tally.Scheme{},
-}
+		Input: r.Input, k: r.Rules.DistrictK, evidence: evidence{unmatched: strays}, unguarded: true,
+		top: Top{Events: r.leaders[d], All: r.top.All, Unmatched: loadOf(strays)}, scheme: &tally.Scheme{},
+	}
 	leftovers, doubted := alone.leftovers(strays)
 	for _, g := range leftovers {
 		list = append(list, g.unresolved())
