@@ -22,27 +22,30 @@ func (r *Responder) SetBook(book *tally.Book) { r.book = *book }
 func (r *Responder) TakeNotes(log Log) error {
 	for ; len(r.notes) > 0; r.notes = slices.Delete(r.notes, 0, 1) {
 		n := r.notes[0]
-		window, err := r.windowOf(n, log)
+		labels, err := r.labelsOf(n, log)
 		if err != nil {
 			return err
 		}
 		follows := n.Follows != 0 && n.Follows == r.book.Last.Step
-		if !follows || window == nil {
+		if !follows || labels == nil {
 			r.book = tally.Book{Page: tally.Page{Last: n.Ranking}}
 		}
 		var changedAfter uint64
-		if window != nil {
-			changedAfter = r.book.Note(n.Ranking, window, n.task.Under, n.task.Sums.Events)
+		if labels != nil {
+			changedAfter = r.book.Note(labels)
 		}
 		log.KeepBook(&r.book, changedAfter)
 	}
 	return nil
 }
 
-// windowOf returns the window that a ranking counted, or nil if the cloudlet has lost its reports or a census.
-func (r *Responder) windowOf(n noted, log Log) (*tally.Window, error) {
+// labelsOf returns those of a ranking, or nil if the cloudlet has lost its reports or a census.
+func (r *Responder) labelsOf(n noted, log Log) (*tally.Book, error) {
 	if holds, err := log.Holds(*n.task.Check); !holds {
 		return nil, err
+	}
+	if n.Labels != nil {
+		return n.Labels, nil
 	}
 	if lacks, err := r.findCensuses(n.task, n.Cuts, log); lacks != nil || err != nil {
 		return nil, err
@@ -51,7 +54,7 @@ func (r *Responder) windowOf(n noted, log Log) (*tally.Window, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.task.Closed(window), nil
+	return n.task.Closed(window).Labels(n.Ranking, n.task.Under, n.task.Sums.Events), nil
 }
 
 // bookFor returns the part of the book that lets the hub count a window's moves by itself, or nil if the task has

@@ -131,13 +131,20 @@ func (a *attempt) noteLabels(now *counting) {
 		if before == 0 {
 			p.book = &tally.Book{After: tally.Start(k.cuts)}
 		}
-		follows := p.book != nil && p.book.Last.Step == before && k.cuts.Cut < p.book.After+mostLabels
-		if !follows || k.whole == nil || !p.canCount(s, k.cuts) {
+		if k.whole == nil || !p.canCount(s, k.cuts) {
 			p.book = nil
 			continue
 		}
 		k.whole.window.Censuses = p.censuses
-		p.book.Note(now.stamp, k.whole.window, s, now.ranked)
+		labels := k.whole.window.Labels(now.stamp, s, now.ranked)
+		if k.vocabulary != a.c.vocabularies.target {
+			now.labels[p.ID] = labels
+		}
+		if follows := p.book != nil && p.book.Last.Step == before && k.cuts.Cut < p.book.After+mostLabels; follows {
+			p.book.Note(labels)
+		} else {
+			p.book = nil
+		}
 	}
 }
 

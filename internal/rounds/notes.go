@@ -27,10 +27,12 @@ type counting struct {
 	scheme *tally.Scheme
 	// ranked holds the indexes of its events in the scheme, rising.
 	ranked []int
+	// labels holds, by cloudlet, those that the hub has made of votes which an outdated vocabulary read.
+	labels map[string]*tally.Book
 }
 
 func newCounting(record *ranking.Step, r *rules.Rules, scheme *tally.Scheme, snapshot *step.Snapshot) *counting {
-	c := &counting{stamp: tally.Stamp{Step: record.Index}, record: record, rules: r, scheme: scheme}
+	c := &counting{stamp: tally.Stamp{Step: record.Index}, record: record, rules: r, scheme: scheme, labels: map[string]*tally.Book{}}
 	c.stamp.Check = uint32(guard.Mix(record.Index, uint64(record.Epoch), uint64(record.Revision)))
 	for index, e := range scheme.Events {
 		if snapshot.Plan.Scores[e.ID] > 0 {
@@ -99,6 +101,12 @@ func (c *Coordinator) vocabularyIn(ranked *counting, p *peer) *vocabulary {
 	return c.vocabularies.of(r)
 }
 
+// canRepeat reports whether a cloudlet still holds the vocabulary that a ranking read its reports by.
+func (c *Coordinator) canRepeat(p *peer, ranked *counting) bool {
+	v := c.vocabularyIn(ranked, p)
+	return v != nil && slices.Contains(p.link.vocabularies[:], v)
+}
+
 // knownStamp returns that of a cloudlet's book, or none if it names a ranking that the hubs have lost.
 func (c *Coordinator) knownStamp(stamp tally.Stamp) tally.Stamp {
 	if stamp.Step <= c.steps {
@@ -115,7 +123,7 @@ func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 	index := p.mark.LastStep
 	for index > p.link.noted.Step && len(rankings) < message.MostNotes {
 		ranked := c.countingOf(index)
-		if ranked == nil || !slices.Contains(p.link.vocabularies[:], cmp.Or(c.vocabularyIn(ranked, p), new(vocabulary))) {
+		if ranked == nil || !c.canRepeat(p, ranked) && ranked.labels[p.ID] == nil {
 			break
 		}
 		rankings, index = append(rankings, ranked), ranked.producer(p.ID).LastStep
@@ -157,6 +165,9 @@ func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.N
 	producer := ranked.producer(p.ID)
 	under := sumsQuestion(ranked.scheme, &bounds.Request{Events: ranked.ranked})
 	under.Epoch, under.Check = ranked.record.Epoch, &message.Check{Cut: producer.Cut, Hash: producer.Hash}
+	if !c.canRepeat(p, ranked) {
+		return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question, Labels: ranked.labels[p.ID]}
+	}
 	c.outbox.placeSets(p.link, under, c.outbox.frameOf(ranked.rules), c.vocabularyIn(ranked, p))
 	if lostBook {
 		for _, closing := range ranked.scheme.Needs(producer.Cuts) {

@@ -165,9 +165,11 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 		return nil, err
 	}
 	for _, note := range q.Notes {
-		task, err := r.open(note.Under)
-		if err != nil {
-			return nil, err
+		task := &Task{Question: note.Under}
+		if note.Labels == nil {
+			if task, err = r.open(note.Under); err != nil {
+				return nil, err
+			}
 		}
 		r.notes = append(r.notes, noted{note, task})
 	}

@@ -70,7 +70,7 @@ func exchanges() []exchange {
 		},
 		{
 			&Question{ID: 5, Sums: &bounds.Request{}, BookLabels: 9, Notes: []Note{{
-				Ranking: page.Last, Follows: 6, Under: &Question{Epoch: 7, Check: &Check{30, 8}, Sums: &bounds.Request{Events: []int{0, 2}}},
+				Ranking: page.Last, Follows: 6, Labels: &tally.Book{Page: page, After: 12}, Under: &Question{Epoch: 7, Check: &Check{30, 8}, Sums: &bounds.Request{Events: []int{0, 2}}},
 				Cuts: ranking.Cuts{Cut: 30, LearnCut: 30, Earlier: []uint64{12}, Closed: map[uint64]uint64{7: 25}},
 			}}},
 			&Answer{ID: 5, Cuts: ranking.Cuts{Cut: 31}, Sums: &bounds.Reply{}, Moved: &Moved{page, tally.Moves{{From: 2, To: 5}: 3}}, Book: &tally.Book{Page: page, After: 30}},

@@ -16,6 +16,8 @@ type Note struct {
 	Cuts ranking.Cuts
 	// Under is a question about the sums of the ranked events, under the ranking's rules and scheme. Its Check is of the cut.
 	Under *Question
+	// Labels, unless nil, gives the outcome, since the cloudlet can no longer read as it did. Only the Check of Under then counts.
+	Labels *tally.Book
 }
 
 // MostNotes is how many one question may bring.
@@ -35,6 +37,9 @@ func encodeNotes(w *wire.Writer, notes []Note) {
 		w.Bytes(n.Under.Encode())
 		w.Uint(n.Cuts.Cut - tally.Start(n.Cuts))
 		encodeClosed(w, n.Cuts.Closed)
+		if w.Bool(n.Labels != nil); n.Labels != nil {
+			n.Labels.Write(w)
+		}
 	}
 }
 
@@ -48,6 +53,11 @@ func decodeNotes(r *wire.Reader, most uint64) (notes []Note) {
 		}
 		cut := under.Check.Cut
 		n.Under, n.Cuts = under, ranking.Cuts{Cut: cut, LearnCut: cut, Earlier: []uint64{cut - r.UintUpTo(cut)}, Closed: decodeClosed(r)}
+		if r.Bool() {
+			if n.Labels = tally.ReadBook(r); n.Labels.Through() > cut {
+				r.Fail()
+			}
+		}
 		notes = append(notes, n)
 	}
 	return notes

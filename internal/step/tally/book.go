@@ -92,15 +92,25 @@ func (b *Book) extendTo(seq uint64) {
 	}
 }
 
-// Note takes in a ranking that has counted a window under a scheme, given the rising indexes of its
-// events. It returns the seq after which the book has changed.
-func (b *Book) Note(ranking Stamp, w *Window, s *Scheme, ranked []int) (changedAfter uint64) {
-	changedAfter, b.Page = b.Through(), Page{cmp.Or(b.From, ranking.Step), ranking}
+// Labels returns the book of one ranking that has counted the window under a scheme, given the rising indexes of its events.
+func (w *Window) Labels(ranking Stamp, s *Scheme, ranked []int) *Book {
+	b := &Book{Page: Page{ranking.Step, ranking}, After: Start(w.Cuts)}
 	b.extendTo(w.Cuts.Cut)
 	for member := range w.EachMember(s) {
-		id := s.Events[member.Event].ID
-		if _, counted := slices.BinarySearch(ranked, member.Event); counted && member.Seq > b.After && b.label(member.Seq) != id {
-			b.labels[member.Seq-b.After-1], changedAfter = uint32(id), min(changedAfter, member.Seq-1)
+		if _, counted := slices.BinarySearch(ranked, member.Event); counted {
+			b.labels[member.Seq-b.After-1] = uint32(s.Events[member.Event].ID)
+		}
+	}
+	return b
+}
+
+// Note takes in the Labels of the next ranking. It returns the seq after which the book has changed.
+func (b *Book) Note(next *Book) (changedAfter uint64) {
+	changedAfter, b.Page = b.Through(), Page{cmp.Or(b.From, next.From), next.Last}
+	b.extendTo(next.Through())
+	for seq := max(next.After, b.After) + 1; seq <= next.Through(); seq++ {
+		if id := next.label(seq); id != 0 && id != b.label(seq) {
+			b.labels[seq-b.After-1], changedAfter = uint32(id), min(changedAfter, seq-1)
 		}
 	}
 	return changedAfter

@@ -1,0 +1,30 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+	"crest/internal/workload"
+)
+
+// The revisions count the others from votes that the hub has kept, which were read by words that they no longer hold.
+func TestNoBookIsLostWhenAnOutageIsRevisedAfterSeveralNewGazetteers(t *testing.T) {
+	t.Parallel()
+	s, err := storm(3, 5*time.Second, 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Failovers, s.Faults = nil, []workload.Fault{{AtS: 7, ForS: 35, Producer: s.Fleet.Producers[1].ID, Fault: workload.Cut}}
+	first, _ := s.span()
+	for n := range int64(3) {
+		place := rules.Place{Name: fmt.Sprint("Finch Wharf ", n), At: geo.FromDegrees(29, -90)}
+		s.Gazetteers = append(s.Gazetteers, Gazetteer{At: s.Rules.Settings.End(first + 2 + 2*n), Places: []rules.Place{place}})
+	}
+	result := mustRun(t, s)
+	if len(inEpoch(s, result, 2))+len(inEpoch(s, result, 3)) < 3 {
+		t.Error("the outage was not revised")
+	}
+}
