@@ -122,7 +122,7 @@ func (c *Conn) lane(id laneID) *lane.Lane {
 	if c.lanes[id] == nil {
 		o := lane.Options{
 			BytesPerSecond: c.bytesPerSecond(), Overhead: PacketOverhead + c.route.overhead(), MaxProbeGap: c.keepAlive(), QuietProbeGap: c.end.probeGap(),
-			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)) / max(c.uplink.Terminal.Cloudlets, 1), Line: c.flow,
+			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)), Line: c.flow,
 		}
 		if id == dispatchLane {
 			if o.Hold, o.PeerHold = min(cloudletHold, c.epoch/10), min(hubHold, c.epoch/10); c.streams.atHub {

@@ -99,7 +99,7 @@ type Dialer struct {
 // NewDialer prepares a link, and sends nothing to a hub yet.
 func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d := &Dialer{
-		line: line{flow: share.Alone(), uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, now: o.Now,
+		line: line{flow: share.AtCloudlet(o.Uplink.Terminal.Cloudlets), uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, now: o.Now,
 		tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
 		wake:   make(chan struct{}, 1), linked: make(chan struct{}, 1),
 	}

@@ -177,5 +177,11 @@ func (p *Port) forwardsFor(v *visitor) bool {
 	return heard && time.Since(at.(time.Time)) < SearchGap
 }
 
+// heardDirectly reports whether the cloudlet reaches the leader itself. If it searches even so, its link is only slow, and a new connection would add to that.
+func (c *Conn) heardDirectly() (heard bool) {
+	c.locked(func() { heard = c.proven && c.route.direct() && time.Since(c.lastHeard) < newPortAfter })
+	return heard
+}
+
 // Forwarded reports whether the link passes through a hub that does not lead.
 func (c *Conn) Forwarded() bool { return c.currentRoute().forwarded() }

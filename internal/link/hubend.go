@@ -14,7 +14,7 @@ const (
 	// A hub that speaks first puts its welcome in front of so many packets, at most welcomeGap apart.
 	welcomeCopies = 3
 	welcomeGap    = 20 * time.Millisecond
-	// provePatience is how long it then waits for the cloudlet.
+	// provePatience is how long it then waits for the cloudlet, unless that may stand in a queue.
 	provePatience = 12 * time.Second
 )
 
@@ -141,6 +141,9 @@ func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 			c.lanes[rankingLane].Poke()
 			next = now.Add(welcomeGap)
 		}
+	}
+	if c.flow.Pace(now).Shared {
+		return next, c.lastHeard.Add(c.patience())
 	}
 	return next, c.lastHeard.Add(provePatience)
 }

@@ -317,14 +317,17 @@ func (d *Dialer) nextGap(gap time.Duration) time.Duration {
 	return min(gap*3/2, d.slowestGap())
 }
 
-// slowestGap spaces hellos so that they take a quarter of either budget, but come as often as keep-alives.
+// slowestGap spaces hellos so that they take a quarter of either budget and a 32nd of a terminal, but come as often as keep-alives.
 func (d *Dialer) slowestGap() time.Duration {
 	spend := float64(4 * helloCost * max(len(d.targets), 1))
 	gap := time.Duration(float64(d.epoch) * spend / float64(d.uplink.BudgetBytes))
 	if d.uplink.DailyBytes > 0 {
 		gap = max(gap, time.Duration(float64(budget.Day)*spend/float64(d.uplink.DailyBytes)))
 	}
-	return min(max(gap, 2*time.Second), d.keepAlive())
+	if t := d.uplink.Terminal; t.Kbps > 0 { // a whole mesh searches at once, perhaps in the rain
+		gap = max(gap, airtime(8*t.Cloudlets*int(spend), t.Kbps*bytesPerKbit))
+	}
+	return min(max(gap, 2*time.Second, min(d.flow.Crowd(time.Now()).Queue, mostExcused)), d.keepAlive())
 }
 
 func (d *Dialer) searching() bool {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/model/config"
 )
 
@@ -206,4 +208,55 @@ func TestALinkThatIsSeldomUpIsFoundWithinSeconds(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Each cloudlet has a sample to send on every new connection, as to a real hub.
+func TestAMeshInTheRainFollowsANewLeaderOnce(t *testing.T) {
+	const cloudlets, sample, kbps = 10, 4000, 24
+	simulate(t, 10*time.Second, func(t *testing.T, r *rig) {
+		c, terminal := &council{}, newPath(0, shape{kbps: 128, queue: 64_000})
+		var connections atomic.Int32
+		for range cloudlets {
+			s := r.add(128, 0, satellite(20_000, 0.02))
+			s.beyond, s.Terminal = terminal, config.Terminal{ID: "t", Kbps: 128, Cloudlets: cloudlets}
+			s.restart(hubPort, hubPort+1, hubPort+2)
+			go func() {
+				for conn, err := s.dialer.Dial(t.Context()); err == nil; conn, err = s.dialer.Dial(t.Context()) {
+					connections.Add(1)
+					for _ = conn.SendUrgent(make([]byte, sample)); sleep.For(conn.Context(), time.Until(time.Now().Truncate(r.epoch).Add(r.epoch))); {
+						_ = conn.SendUrgent(make([]byte, 300))
+					}
+				}
+			}()
+		}
+		r.elect(c, 0)
+		time.Sleep(time.Minute)
+		terminal.set(shape{kbps: kbps, queue: 64_000})
+		c.seat(-1)
+		time.Sleep(electionTakes)
+		connections.Store(0)
+		start := time.Now()
+		r.elect(c, 1)
+		time.AfterFunc(2*time.Second, func() { c.forward(t, 2, 1) })
+		var sampled sync.Map
+		go func() {
+			for conn, err := r.hub.Accept(t.Context()); err == nil; conn, err = r.hub.Accept(t.Context()) {
+				conn.Handle(func(msg []byte, _ error) {
+					if len(msg) == sample {
+						sampled.Store(conn.Peer(), time.Since(start))
+					}
+				})
+			}
+		}()
+		time.Sleep(2 * time.Minute)
+		var took []time.Duration
+		for _, after := range sampled.Range {
+			took = append(took, after.(time.Duration))
+		}
+		least := airtime(cloudlets*sample, kbps*bytesPerKbit)
+		t.Logf("%d samples on %d connections, the last after %v; their bytes take %v; %d went up", len(took), connections.Load(), slices.Max(append(took, 0)), least, terminal.up.since(start))
+		if len(took) < cloudlets || connections.Load() > cloudlets+2 || slices.Max(took) > 3*least {
+			t.Error("the mesh has not settled")
+		}
+	})
 }

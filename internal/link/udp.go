@@ -188,13 +188,16 @@ func (s hubSocket) write(data []byte, to route) error {
 	return err
 }
 
-// ports is a cloudlet's UDP socket. It sends from the newest port, and still reads the one before.
+// keptPorts are those of a search's first minute. A hub replies to the port of a packet that may have been queued for that long.
+const keptPorts = 8
+
+// ports is a cloudlet's UDP socket. It sends from the newest port, and still reads those before.
 type ports struct {
 	open   func() (net.PacketConn, error)
 	handle handler
 
-	mu             sync.Mutex
-	newest, before net.PacketConn
+	mu      sync.Mutex
+	sockets []net.PacketConn // oldest first
 }
 
 func (p *ports) change() (err error) {
@@ -209,10 +212,10 @@ func (p *ports) change() (err error) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.before != nil {
-		p.before.Close()
+	if len(p.sockets) == keptPorts {
+		p.sockets[0].Close()
 	}
-	p.newest, p.before = conn, p.newest
+	p.sockets = append(last(p.sockets, keptPorts-1), conn)
 	go packetSocket{conn}.read(p, p.handle)
 	return nil
 }
@@ -220,16 +223,14 @@ func (p *ports) change() (err error) {
 func (p *ports) write(data []byte, to route) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return packetSocket{p.newest}.write(data, to)
+	return packetSocket{p.sockets[len(p.sockets)-1]}.write(data, to)
 }
 
 func (p *ports) close() (err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, conn := range []net.PacketConn{p.newest, p.before} {
-		if conn != nil {
-			err = errors.Join(err, conn.Close())
-		}
+	for _, conn := range p.sockets {
+		err = errors.Join(err, conn.Close())
 	}
 	return err
 }

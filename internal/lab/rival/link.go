@@ -66,7 +66,7 @@ func (t *trial) newLink(n *network, i int, c Condition, redundant bool) *link {
 		return e
 	}
 	l.hub = newEnd(netem.Down, func() *share.Flow { return n.exit.Join(terminal.ID, terminal.Kbps*1000/8, l.step) })
-	l.cloudlet = newEnd(netem.Up, share.Alone)
+	l.cloudlet = newEnd(netem.Up, func() *share.Flow { return share.AtCloudlet(terminal.Cloudlets) })
 	return l
 }
 

@@ -37,7 +37,8 @@ func (c *cloudlet) member() rounds.Member {
 func (w *world) addSharedLines() {
 	w.uplinks = map[string]*uplink{}
 	for _, p := range w.Fleet.Producers {
-		w.uplinks[p.ID] = &uplink{w.declared().Uplink(p, w.settings.Epoch()), share.Alone()}
+		u := w.declared().Uplink(p, w.settings.Epoch())
+		w.uplinks[p.ID] = &uplink{u, share.AtCloudlet(u.Terminal.Cloudlets)}
 	}
 	for _, t := range w.Fleet.Uplinks {
 		shape := netem.TerminalShape(t)

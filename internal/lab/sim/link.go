@@ -46,7 +46,7 @@ func newLink(c *cloudlet) *link {
 	newEnd := func(flow *share.Flow, deliver func(*link, []byte)) *end {
 		options := lane.Options{
 			BytesPerSecond: c.Kbps * 1000 / 8, Overhead: packetOverhead, MaxProbeGap: longestFault / 4,
-			RoundTrip: c.roundTrip(), RetryBytes: int(min(c.uplink().BudgetBytes/8, 9000)) / max(c.uplink().Terminal.Cloudlets, 1), Line: flow,
+			RoundTrip: c.roundTrip(), RetryBytes: int(min(c.uplink().BudgetBytes/8, 9000)), Line: flow,
 		}
 		return &end{link: l, flow: flow, lane: lane.New(options), deliver: func(message []byte) { deliver(l, message) }}
 	}

@@ -29,6 +29,7 @@ type Flow struct {
 
 	// quickest holds round trips, negated, and queued what they have lately exceeded the shortest by.
 	quickest, queued peak[time.Duration]
+	leastQueue       time.Duration
 	// trips are the last few round trips, and heldAt is when a ranking message last waited for its first sending.
 	trips   [3]time.Duration
 	heldAt  time.Time
@@ -37,8 +38,15 @@ type Flow struct {
 	emptyWay lane.Tick
 }
 
-// Alone returns the flow of a node that has one link. It never waits, but knows a crowd when it meets one.
-func Alone() *Flow { return NewExit(0, nil).Join("", 0, nil) }
+// AtCloudlet returns a flow that never waits, but knows a crowd when it meets one. If it is
+// one of several sharers of a terminal, it takes silence for a queue even before that.
+func AtCloudlet(sharers int) *Flow {
+	f := NewExit(0, nil).Join("", 0, nil)
+	if sharers >= fewLinks {
+		f.leastQueue = crowdedFrom
+	}
+	return f
+}
 
 func newFlow(x *Exit, q *queue, send func()) *Flow {
 	f := &Flow{exit: x, queue: q, lines: []*line{x.own}, send: send}
@@ -141,7 +149,7 @@ func (f *Flow) Crowd(now time.Time) lane.Crowd {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
 	c := lane.Crowd{Waited: f.exit.turn.flow == f}
-	if queued := f.queued.get(now); queued >= crowdedFrom {
+	if queued := max(f.queued.get(now), f.leastQueue); queued >= crowdedFrom {
 		c.Queue = queued
 	}
 	for _, l := range f.lines {
