@@ -14,3 +14,6 @@
 
 **Tried and failed.** Going by the ID after merges hid the late reports of a live event that was merged in later, as a model tester found
 (`TestAClosingClearsNoLateReportsOfAnEventMergedInLater`).
+
+**Later.** The browser test failed once at a load average of 400. A closing that comes after its epoch's `Learn` takes effect in the next, so its own epoch was still announced as late.
+It now clears every epoch before the first that follows it: `TestAClosingJustBeforeACutClearsTheLateReportsOfItsOwnEpoch`.

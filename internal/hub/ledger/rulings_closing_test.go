@@ -43,6 +43,21 @@ func TestLateReportsThatARulingClosedAreNoOpenLateEvent(t *testing.T) {
 	}
 }
 
+func TestAClosingJustBeforeACutClearsTheLateReportsOfItsOwnEpoch(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	lt.Commit(t, l, lt.Next(l, 20, "a"))
+	lt.Commit(t, l, lt.Next(l, 21))
+	rule(t, l, resolve, "", lt.During(21))
+	lt.Commit(t, l, lt.Next(l, 24))
+	for open, epoch := range []int64{21, 22} {
+		e := lt.Next(l, epoch, "a")
+		e.Ranking.Changes = []ranking.Change{{Seq: uint64(open + 1), Epoch: epoch, Type: ranking.Belated, To: []string{"E-1"}}}
+		if lt.Commit(t, l, e); len(l.OpenLate()) != open {
+			t.Errorf("late in epoch %d, and closed from 22: %+v", epoch, l.OpenLate())
+		}
+	}
+}
+
 func TestASplitThatWaitsIsNotLapsed(t *testing.T) {
 	l := lt.Open(t, t.TempDir())
 	lt.Commit(t, l, lt.Next(l, 10, "a", "b"))

@@ -57,7 +57,8 @@ func (l *Ledger) OpenLate() []Late {
 
 // closedAllOf reports whether a closing came after an epoch, and was of the event or of one that it was a part of.
 func (m *memory) closedAllOf(closing rules.Ruling, event string, epoch int64) bool {
-	if epoch >= m.newest().rules.Settings.EpochOf(closing.At) {
+	// The ranking of an epoch that had been learnt by then still counts all that was closed. The next one shows any new reporters.
+	if epoch >= max(m.newest().rules.Settings.EpochOf(closing.At), closing.FromEpoch) {
 		return false
 	}
 	known := m.catalog()
