@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -113,14 +114,30 @@ func (s situation) carrierOf(c ledger.Custody, holders []string) string {
 	switch now := s.fleet[c.Carrier]; {
 	case c.Home == ledger.HomeHasThem || c.Counted && faded:
 		return ""
-	case s.holds(c.Carrier, c.Run), now.listed && !now.present:
-		return c.Carrier
+	case s.holds(c.Carrier, c.Run) && s.open > c.Until, now.listed && !now.present:
+		return c.Carrier // Another's newer copies would bring faded reports back.
+	case s.holds(c.Carrier, c.Run):
+		return s.fullest(c.First.Producer, append([]string{c.Carrier}, holders...))
 	case len(holders) > 0:
-		return holders[0]
+		return s.fullest(c.First.Producer, holders)
 	case now.present:
 		return "" // It has lost them.
 	}
 	return c.Carrier // If it comes back, the epochs that it has missed are revised with them.
+}
+
+// fullest returns the first of the holders with the most of a producer's reports. They should
+// all have one carrier, since a device whose reports count at two cloudlets is two reporters.
+func (s situation) fullest(producer string, holders []string) string {
+	copies := func(id string) (n uint64) {
+		for _, run := range s.fleet[id].held {
+			if run.First.Producer == producer {
+				n += run.Count
+			}
+		}
+		return n
+	}
+	return slices.MaxFunc(holders, func(a, b string) int { return cmp.Compare(copies(a), copies(b)) })
 }
 
 // joined returns the same with the fewest runs.

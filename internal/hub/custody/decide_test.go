@@ -146,3 +146,17 @@ func TestCopiesThatHaveCountedAreNoNewsWhenTheirCloudletIsCutOffAgain(t *testing
 		t.Errorf("it last counted in epoch %d, and is settled as %+v", last, w.settled)
 	}
 }
+
+func TestALaterExportToAnotherNeighbourLeavesOneCarrier(t *testing.T) {
+	w := &world{
+		window: 6, epoch: 100, up: map[string]bool{"p1": true, "p2": true}, counted: map[report.OriginID][]int64{},
+		logs: map[string]map[report.OriginID]int64{"p1": {nth(1): 100}, "p2": {}},
+	}
+	w.decide()
+	w.rank()
+	w.logs["p2"] = map[report.OriginID]int64{nth(1): w.epoch, nth(2): w.epoch}
+	w.decide()
+	if counts := runsBy(w.settled, func(c ledger.Custody) string { return c.Carrier })["p2"]; !counts.Has(nth(1)) || !counts.Has(nth(2)) {
+		t.Errorf("a device that sent both reports is two reporters: %+v", w.settled)
+	}
+}
