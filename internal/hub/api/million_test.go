@@ -181,7 +181,7 @@ func (s *screen) get(ctx context.Context) {
 func (s *screen) watch(ctx context.Context) {
 	if stream := s.open(ctx, "/v1/rankings/stream"); stream != nil {
 		defer stream.Body.Close()
-		go func() { _, _ = io.Copy(io.Discard, stream.Body) }()
+		go func(events io.Reader) { _, _ = io.Copy(io.Discard, events) }(stream.Body)
 	}
 	for next := time.Now().Add(rand.N(time.Second)); sleep.For(ctx, time.Until(next)); next = time.Now().Add(time.Second - s.waits[len(s.waits)-1]) {
 		s.get(ctx)
