@@ -207,9 +207,17 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 		lesson.Heavy = r.focus(heavy)
 	}
 	r.catalog, r.learnt = learn.Grow(r.catalog, lesson), true
-	if founded := int(r.catalog.LastID - known.LastID); founded > most {
-		some, first := *known, len(r.catalog.Events)-founded
-		some.Events, some.LastID = slices.Concat(known.Events, r.catalog.Events[first:first+most]), known.LastID+catalog.ID(most)
+	limit := r.paceLimit()
+	if len(heavy) > 0 {
+		limit = 0 // The fleet is waiting to count again.
+	}
+	if err := r.pace(nil, 0, limit); err != nil {
+		return err
+	}
+	isOld := func(e catalog.Event) bool { return e.ID <= known.LastID }
+	if founded := slices.DeleteFunc(slices.Clone(r.catalog.Events), isOld); len(founded) > most {
+		some := *known
+		some.Events, some.LastID = slices.Concat(known.Events, founded[:most]), founded[most-1].ID
 		r.catalog, r.putOff = &some, most < r.k
 	}
 	if err := r.rebuildScheme(); err != nil || len(heavy) == 0 || before >= r.weightUnder(heavy)+r.least()/worthCounting {

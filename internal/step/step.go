@@ -95,6 +95,8 @@ type run struct {
 	districts *district.Map
 	homes     []int
 	homesIn   *catalog.Catalog
+	// paced is about how many bytes the step has added to the catalog for districts alone.
+	paced int64
 
 	catalog *catalog.Catalog
 	divided guard.Divided
@@ -171,6 +173,9 @@ func Learn(in Input, source Source) (*State, error) {
 	r.noteHeld(naming)
 	var changes []ranking.Change
 	r.catalog, changes = learn.Review(withReturns(r.catalog, r.State.Closings, r.Epoch), lesson)
+	if err := r.pace(changes, spareBytes, r.paceLimit()); err != nil {
+		return nil, err
+	}
 	closings := r.closings()
 	r.catalog = withReturns(r.catalog, closings, r.Epoch)
 	scopes, err := r.fixScopes()
