@@ -110,7 +110,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c := &Coordinator{config: config, byID: map[string]*peer{}, now: now, hints: hints{excess: usualExcess}}
 	c.computation = computation{step.Learn, step.Rank, step.Count}
 	c.steps, c.state, c.rules = config.Ledger.Head()
-	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Settings
+	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Timing()
 	c.dense = c.state.Stride == 1
 	c.outbox, c.vocabularies = newOutbox(config.Ledger.RulesVersions()), newVocabularies(config.Ledger.RulesVersions, config.Background)
 	c.archive = step.ArchiveOf(config.Ledger.Around)

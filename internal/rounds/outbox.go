@@ -142,7 +142,7 @@ func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) 
 // hold that knowledge's vocabulary.
 func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	q.Epoch, q.into, q.WantEarlier = into.epoch, into, !into.hasEarlier
-	link, settings := p.link, into.reader.Rules.Settings
+	link, settings := p.link, into.reader.Rules.Timing()
 	if link.lastID++; link.lastID == 1 && p.mark.Cut > 0 {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
 	}

@@ -69,6 +69,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 		j.abandon()
 		j.learns, j.countsOnly = true, false
 	}
+	c.settings = c.config.Ledger.RulesFor(j.epoch).Timing()
 	c.vocabularies.aimAt(c.config.Ledger.RulesFor(c.nextToLearn()), c.peers)
 	if a := j.attempt; a != nil && j.learns && a.outdated() {
 		j.abandon()

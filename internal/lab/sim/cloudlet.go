@@ -150,10 +150,10 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 	w := c.world
-	due := task.Due(w.settings)
-	learnt := c.disk.until(w.settings.LearnAt(task.Epoch)) <= 0
+	due := task.Due(task.Rules.Settings)
+	learnt := c.disk.until(task.Rules.Settings.LearnAt(task.Epoch)) <= 0
 	if learnt && task.Counts() {
-		c.disk.seal(w.settings.LearnAt(task.Epoch))
+		c.disk.seal(task.Rules.Settings.LearnAt(task.Epoch))
 		lacks, err := c.responder.TakeCensuses(task, tally.EarlyCuts(task.Rules, task.Epoch, c.disk.cutAt), c.disk)
 		if w.fail(err); lacks != nil {
 			c.send(l, task, lacks, task.Urgent)

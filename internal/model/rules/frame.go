@@ -10,7 +10,7 @@ import (
 // kinds and facilities without their words, the sites, the carried runs, and the rulings that mute a
 // reporter or close reports. It is small, so it travels with a question.
 func (r *Rules) Frame() entries.Set {
-	frame := Rules{Settings: r.Settings, Sites: r.Sites, Carried: r.Carried}
+	frame := Rules{Settings: r.Timing(), Sites: r.Sites, Carried: r.Carried}
 	for _, k := range r.Lexicon.Kinds {
 		frame.Lexicon.Kinds = append(frame.Lexicon.Kinds, Kind{Name: k.Name, Label: k.Label, Weight: k.Weight, Related: k.Related})
 	}

@@ -38,6 +38,9 @@ type Settings struct {
 	// SiteM is how near its cloudlet a pin must be to count as the sender's
 	// position at the shelter, and not the event's.
 	SiteM int64 `json:"site_m" yaml:"site_m"`
+
+	// DistrictLead is set only by Rules.Timing.
+	DistrictLead time.Duration `json:"-" yaml:"-"`
 }
 
 // The lead leaves time for evidence to go up and a catalog to come down a slow, lossy link
@@ -70,7 +73,7 @@ func (s Settings) OldestOwed(epoch int64) int64 {
 
 // Lead returns how long before each epoch's end its learning cut comes.
 func (s Settings) Lead() time.Duration {
-	lead := usualLead + time.Duration(s.K/100)*leadPerHundred
+	lead := usualLead + s.DistrictLead + time.Duration(s.K/100)*leadPerHundred
 	if s.Window == WindowAll || int64(s.Window)*s.EpochMs > longWindow.Milliseconds() {
 		lead += leadToCount
 	}

@@ -20,7 +20,7 @@ func CutsOf(r *rules.Rules, epoch int64, cutAt func(time.Time) uint64) ranking.C
 // EarlyCuts is CutsOf without the epoch's own cut. It asks about no time after the
 // learning cut, but for those of rulings.
 func EarlyCuts(r *rules.Rules, epoch int64, cutAt func(time.Time) uint64) (cuts ranking.Cuts) {
-	s := r.Settings
+	s := r.Timing()
 	if s.Window != rules.WindowAll {
 		cuts.Earlier = make([]uint64, s.Window)
 	}
