@@ -2,12 +2,17 @@ package sim
 
 import (
 	"math/rand/v2"
+	"path/filepath"
 	"runtime"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/district/districttest"
+	"crest/internal/model/rules"
+	"crest/internal/workload"
+	"crest/internal/workload/generate"
 )
 
 func TestRoundsEqualStepInEveryDistrict(t *testing.T) {
@@ -31,5 +36,41 @@ func TestRoundsEqualStepInEveryDistrict(t *testing.T) {
 	}
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
+	t.Parallel()
+	const epochs = 8
+	w, err := generate.New(generate.Options{
+		Seed: 5, Shape: generate.Ordinary, Cloudlets: 64, Districts: 16, ReportsPerHour: 30_000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
+	})
+	dir := t.TempDir()
+	if err == nil {
+		err = w.WriteSetting(dir)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Scenario{Fleet: w.Fleet}
+	sources := rules.Sources{Fleet: w.Fleet, Epoch: epoch, Window: "6", K: 25, DistrictsFile: filepath.Join(dir, workload.DistrictsFile), DistrictK: 10}
+	if s.Rules, err = sources.Assemble(); err != nil {
+		t.Fatal(err)
+	}
+	for r := range w.Reports() {
+		s.Reports = append(s.Reports, r.Line)
+	}
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].BudgetBytes = 12_000
+	}
+	away := s.Fleet.Producers[1].ID
+	s.Faults = []workload.Fault{{AtS: 2*epoch.Seconds() + 10, ForS: 3 * epoch.Seconds(), Producer: away, Fault: workload.Kill}}
+	result := mustRun(t, s)
+	for n := range int64(epochs) {
+		for _, m := range inEpoch(s, result, n)[0].Missing {
+			if m.ID != away || n == epochs-1 {
+				t.Errorf("epoch %d lacks %v", n, m)
+			}
+		}
 	}
 }
