@@ -42,9 +42,11 @@ func TestRoundsEqualStepInEveryDistrict(t *testing.T) {
 func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
 	t.Parallel()
 	const epochs = 8
-	w, err := generate.New(generate.Options{
-		Seed: 5, Shape: generate.Ordinary, Cloudlets: 64, Districts: 16, ReportsPerHour: 30_000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
-	})
+	o := generate.Options{
+		Seed: 5, Shape: generate.Ordinary, Cloudlets: 64, ReportsPerHour: 30_000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
+	}
+	o.Districts = 16
+	w, err := generate.New(o)
 	dir := t.TempDir()
 	if err == nil {
 		err = w.WriteSetting(dir)

@@ -15,7 +15,7 @@ import (
 // An entry is one of these bytes and then its fields. They rise in the order
 // in which FromEntries needs them. A point is two zigzag varints.
 const (
-	entrySettings   = iota // epoch, window, k, evidence per event, scene, site, and any lead for districts
+	entrySettings   = iota // epoch, window, k, evidence per event, scene, site, and any lead for the fleet
 	entryKind              // position, name, weight, label
 	entryKindWord          // the list's number, the kind's name, word
 	entrySynonym           // the list's number, name, extent, word (empty for the name itself)
@@ -86,8 +86,8 @@ func settingsEntry(s Settings) wire.Writer {
 	for _, n := range []int64{s.EpochMs, int64(s.Window), int64(s.K), int64(s.EvidencePerEvent), s.SceneM, s.SiteM} {
 		w.Int(n)
 	}
-	if s.DistrictLead != 0 {
-		w.Uint(uint64(s.DistrictLead.Milliseconds()))
+	if s.FleetLead != 0 {
+		w.Uint(uint64(s.FleetLead.Milliseconds()))
 	}
 	return w
 }
@@ -143,7 +143,7 @@ func (r *Rules) addEntry(in *wire.Reader) {
 		}
 		r.Settings = Settings{in.Int(), int(in.Int()), int(in.Int()), uint64(in.Int()), in.Int(), in.Int(), 0}
 		if in.More() {
-			r.Settings.DistrictLead = time.Duration(in.UintUpTo(uint64(MaxEpoch.Milliseconds()))) * time.Millisecond
+			r.Settings.FleetLead = time.Duration(in.UintUpTo(uint64(MaxEpoch.Milliseconds()))) * time.Millisecond
 		}
 	case entryKind:
 		if int(in.Byte()) != len(l.Kinds) {

@@ -39,8 +39,8 @@ type Settings struct {
 	// position at the shelter, and not the event's.
 	SiteM int64 `json:"site_m" yaml:"site_m"`
 
-	// DistrictLead is set only by Rules.Timing.
-	DistrictLead time.Duration `json:"-" yaml:"-"`
+	// FleetLead is set only by Rules.Timing.
+	FleetLead time.Duration `json:"-" yaml:"-"`
 }
 
 // The lead leaves time for evidence to go up and a catalog to come down a slow, lossy link
@@ -73,7 +73,7 @@ func (s Settings) OldestOwed(epoch int64) int64 {
 
 // Lead returns how long before each epoch's end its learning cut comes.
 func (s Settings) Lead() time.Duration {
-	lead := usualLead + s.DistrictLead + time.Duration(s.K/100)*leadPerHundred
+	lead := usualLead + s.FleetLead + time.Duration(s.K/100)*leadPerHundred
 	if s.Window == WindowAll || int64(s.Window)*s.EpochMs > longWindow.Milliseconds() {
 		lead += leadToCount
 	}

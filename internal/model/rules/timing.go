@@ -2,14 +2,21 @@ package rules
 
 import "time"
 
-// leadPerCloudlet is what a hub's line of 2 Mbit/s takes to send one cloudlet the districts' part of a new catalog, twice over.
-const leadPerCloudlet = 40 * time.Millisecond
+// Each change of the catalog leaves the hub once for every cloudlet. The usual lead allows for usualFleet of them.
+// In leadPerCloudlet a line of 2 Mbit/s sends 5 KB, which is a large change, or the districts' part of a usual one.
+const (
+	usualFleet      = 400
+	leadPerCloudlet = 20 * time.Millisecond
+	mostFleetLead   = 40 * time.Second
+)
 
-// Timing returns the settings with the lead that r needs. Only these give its learning cut.
+// Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.
 func (r *Rules) Timing() Settings {
-	s := r.Settings
+	s, shares := r.Settings, max(len(r.Sites)-usualFleet, 0)
 	if r.Districts != nil {
-		s.DistrictLead = leadPerCloudlet * time.Duration(len(r.Sites))
+		shares += len(r.Sites)
 	}
+	// A frame has it already, and has no districts.
+	s.FleetLead = max(s.FleetLead, min(leadPerCloudlet*time.Duration(shares), mostFleetLead))
 	return s
 }
