@@ -166,7 +166,7 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}
 	link.asked = append(link.asked, q)
-	short := q.Scheme.Update == nil && q.Frame.Update == nil && len(q.Scopes.Scopes) == 0
+	short := !q.BringsSets() && len(q.Scopes.Scopes) == 0
 	o.queue = append(o.queue, posted{p, link, q, (rich || short) && end.Sub(now) < urgentWithin})
 }
 

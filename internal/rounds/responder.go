@@ -234,12 +234,6 @@ func (t *Task) Closed(window *tally.Window) *tally.Window {
 	return &closed
 }
 
-// BringsSets reports whether the task has changed a frame or a scheme that the cloudlet holds.
-func (t *Task) BringsSets() bool {
-	brings := func(q *message.Question) bool { return q.Frame.Update != nil || q.Scheme.Update != nil }
-	return brings(t.Question) || slices.ContainsFunc(t.Notes, func(n message.Note) bool { return brings(n.Under) })
-}
-
 // Current reports whether a task still wants an answer.
 func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 

@@ -154,8 +154,7 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 	data := r.responders[i].Answer(task, &window, window.Cuts.Cut)
 	a.replies = append(a.replies, reply{data, due, task.Urgent})
 
-	bare := *task.Question
-	bare.Frame.Update, bare.Scheme.Update = nil, nil
+	bare := task.Bare()
 	if a.learning = len(q.Data) - len(bare.Encode()); task.Sample != nil {
 		a.learning += len(data)
 	}

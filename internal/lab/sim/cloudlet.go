@@ -133,9 +133,7 @@ func (c *cloudlet) receive(l *link, data []byte) {
 		l.atCloudlet.send(got.Receipt, false)
 		return
 	}
-	bare := *task.Question
-	bare.Frame.Update, bare.Scheme.Update, bare.Scopes = nil, nil, message.Scopes{}
-	request := len(bare.Encode())
+	request := len(task.Bare().Encode())
 	w.traffic(task.Epoch).Requests += request
 	w.traffic(task.Epoch).Catalog += len(data) - request
 

@@ -1,6 +1,8 @@
 package message
 
 import (
+	"slices"
+
 	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -80,4 +82,19 @@ func decodeMoved(r *wire.Reader) *Moved {
 		m.Moves.Add(tally.Moves{move: readValue(r)})
 	}
 	return m
+}
+
+// BringsSets reports whether the question or a note of it changes a frame or a scheme that the cloudlet holds.
+func (q *Question) BringsSets() bool {
+	return q.Frame.Update != nil || q.Scheme.Update != nil || slices.ContainsFunc(q.Notes, func(n Note) bool { return n.Under.BringsSets() })
+}
+
+// Bare returns the question without the frames, schemes and scopes that it brings.
+func (q *Question) Bare() *Question {
+	bare := *q
+	bare.Frame.Update, bare.Scheme.Update, bare.Scopes, bare.Notes = nil, nil, Scopes{}, slices.Clone(q.Notes)
+	for i, n := range q.Notes {
+		bare.Notes[i].Under = n.Under.Bare()
+	}
+	return &bare
 }
