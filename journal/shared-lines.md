@@ -59,6 +59,59 @@ The hash comes in each cloudlet's own sealed message, so nothing needs signing. 
 - **Waiting for most links to be in trouble took 30 s behind a deep queue,** since only those that have had their turn can be. Slowing down while nothing is heard made it worse at first: only acknowledgements went, and those draw none.
 - A fleet that connects together went on reading the clock together, every five minutes.
 
+## A rate that never came back
+
+The first version could stop all rankings for good. With 400 real cloudlets on an overloaded machine, a stall at the cut looked like a congested line, and the rate fell to its floor of 4 KB a second. The acknowledgements of calls
+then filled that, since they went before all else. The hub sent nothing that is acknowledged, so no sample could raise the rate, and there was no ranking for 15 minutes. No test had had steady traffic beside the exchanges.
+
+Acknowledgements now take at most half of a busy line. A line that stays busy at one rate is given twice that. A first spell of falls goes no lower than a sixteenth of what the line has proved, and is forgotten 30 s after it ends.
+In `TestAHubRegainsItsRateAfterAStall`, nine tenths of an exchange take:
+
+| After the stall | Before | With the half, the doubling and the forgetting | And the sixteenth |
+|---|---|---|---|
+| 10 s, with calls; without | never; 21 s | 11 to 15 s | 4.5 to 9 s |
+| 70 s, with calls; without | never; 57 s | 1.1 to 1.5 s | 1.4 to 1.6 s |
+
+## A failover in the rain
+
+Ten cloudlets behind a terminal that had slowed to 24 kbps each sent a new leader 4 KB, which takes 13 s (`TestAMeshInTheRainFollowsANewLeaderOnce`, four runs each). The changes add up.
+
+| Change | The last sample came after |
+|---|---|
+| None | 69 to 89 s |
+| A searching cloudlet still reads its last eight ports, since replies go to the port of a long-queued packet | 63 s, or not within 120 |
+| One behind a declared terminal never resends blindly | 48 to 57 s |
+| A mesh's hellos take a 32nd of its terminal | 44 to 56 s |
+| The leader ignores a forwarded hello from a cloudlet that it hears | 44 to 52 s |
+| No spare pieces behind a queue of over 3 s | 40 s, in one run |
+| A new leader waits for a mesh's first word longer than 12 s | 18 to 32 s, in 60 runs |
+| Tried and dropped: a first window of two packets | Up to 41 s, in 30 runs |
+
+## The state case and the rivals
+
+In virtual time, with 1,000 cloudlets, seed 101, no districts ranked, and every ranking checked. These are too few epochs for a p99.
+
+| | Before | After |
+|---|---|---|
+| Peak, five epochs from a cold start, without the slow links | Median 7.3 s, worst 48; 55 MB dropped | 46, 15, 5.0, 1.4 and 4.9 s; 25 KB dropped |
+| Night, twelve epochs | Median 0.97 s, worst 3.0; 89 MB dropped | 0.97 s, 3.2; none dropped |
+
+The goals of 1.5 and 4 s are missed at the peak, and the hub's line is the limit. The first catalog is 8.8 KB for each cloudlet, or 35 s of that line. Each later change takes 5 to 7 s, and `Learn` ends under 7 s before the cut.
+
+`crest-bench compare` on a fifth of the state case (200 cloudlets, a hub's line of 400 kbit/s out, 300,000 reports an hour; two measured epochs, replayed 60 times). The rivals get their catalog for free, and crest's queue.
+
+| | Median, s | Worst | IP bytes of a cloudlet and epoch |
+|---|---|---|---|
+| crest | 1.25 | 5.1 | 4,301 |
+| Textbook TPUT | 7.4 | 11.8 | 3,751 |
+| All counts at the cut | 1.8 | 8.5 | 1,948 |
+| All counts, mostly ahead | 0.98 | 1.3 | 1,712 |
+| The text | 0.99 | 1.4 | 5,637 |
+
+Two rivals beat crest here, since they send nothing down the thin line.
+
+On private links nothing changed: 100 cloudlets and twelve epochs had a median of 0.36 s and a worst of 0.38, before and after, on 3,037 and 3,058 bytes.
+
 ## What is left
 
 A second count is bound by its bytes. With 20 of 40 cloudlets behind 128 kbps and a third of the events new in each epoch, it adds 170 to 340 entries, or 1.5 to 2.3 KB for each cloudlet. In virtual time (three seeds of seven epochs) most rankings

@@ -260,3 +260,39 @@ func TestAMeshInTheRainFollowsANewLeaderOnce(t *testing.T) {
 		}
 	})
 }
+
+// A stall of the hub's machine looks like a line that has all but stopped. The cloudlets' calls go on, and their acknowledgements alone exceed the least rate.
+func TestAHubRegainsItsRateAfterAStall(t *testing.T) {
+	for _, pause := range []time.Duration{0, time.Minute} {
+		for _, calling := range []bool{true, false} {
+			simulateAs(t, fmt.Sprint("pause ", pause, ", calls ", calling), daily, func(t *testing.T, r *rig) {
+				s := sharing{fleet: 50, behind: 50, kbps: 100_000, upKbps: 100_000, queue: time.Second}
+				c := s.gather(r)
+				c.exchange(1200)
+				for i, up := range c.ups {
+					c.downs[i].HandleDispatches(func([]byte, error) {})
+					go func() {
+						for calling && sleep.For(up.Context(), time.Second) {
+							_ = up.SendDispatch(make([]byte, 100), false)
+						}
+					}()
+				}
+				time.Sleep(10 * time.Second)
+				c.line.down.set(shape{kbps: 4, queue: 5000})
+				for _, down := range c.downs {
+					_ = down.SendDispatch(make([]byte, 60), false)
+				}
+				time.Sleep(10 * time.Second)
+				s.shapeAt(c.line, 1)
+				time.Sleep(10*time.Second + pause)
+				took, limit := quantile(c.exchange(1200), 0.9), 15*time.Second
+				if pause > 0 {
+					limit = 3 * time.Second
+				}
+				if t.Log(took); took > limit {
+					t.Errorf("wanted at most %v", limit)
+				}
+			})
+		}
+	}
+}

@@ -10,6 +10,7 @@ package share
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -19,7 +20,8 @@ import (
 // Rank is how long a packet lets later ones of the ranking go ahead. Since that is bounded, nothing starves.
 type Rank time.Duration
 
-// The ranks. Acknowledgements go before all else, since their absence draws probes. Spare is added for a spare piece.
+// The ranks. Acknowledgements go before all else, since their absence draws probes,
+// but take at most half of a line for which anything else waits. Spare is added for a spare piece.
 const (
 	reply         = Rank(-time.Hour)
 	Ranking  Rank = 0
@@ -99,9 +101,9 @@ func (x *Exit) next(now time.Time) *Flow {
 		if len(q.waiting) == 0 {
 			continue
 		}
-		switch f := q.waiting[0]; {
+		switch f := q.head(); {
 		case !f.freeAt().After(now):
-			if first == nil || f.ticket.at.Before(first.ticket.at) {
+			if first == nil || f.goesBefore(first) {
 				first = f
 			}
 		case soonest == nil || f.freeAt().Before(soonest.freeAt()):
@@ -117,6 +119,28 @@ func (x *Exit) next(now time.Time) *Flow {
 	x.turn = turn{first, first.ticket.rank, turnBytes}
 	first.stopWaiting()
 	return first
+}
+
+// yields reports whether the flow waits to acknowledge, on a line of which acknowledgements have had their half.
+func (f *Flow) yields() bool {
+	return f.ticket.rank == reply && slices.ContainsFunc(f.lines, func(l *line) bool { return l.replied >= turnBytes })
+}
+
+func (f *Flow) goesBefore(other *Flow) bool {
+	if f.yields() != other.yields() && f.exit.own.replied >= turnBytes {
+		return other.yields()
+	}
+	return f.ticket.at.Before(other.ticket.at)
+}
+
+// head returns the flow that is next. Those with acknowledgements stand before all others.
+func (q *queue) head() *Flow {
+	if q.waiting[0].yields() {
+		if i := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].ticket.rank != reply }); i < len(q.waiting) {
+			return q.waiting[i]
+		}
+	}
+	return q.waiting[0]
 }
 
 func (x *Exit) wakeBy(at time.Time) {

@@ -120,3 +120,16 @@ func TestAPeakIsTheHighestRecentValue(t *testing.T) {
 		}
 	})
 }
+
+func TestAcknowledgementsLeaveHalfOfALineToTheRest(t *testing.T) {
+	for _, terminals := range [][]string{{"", "", ""}, {"a", "a", "a"}, {"a", "b", ""}} {
+		var packets []packet
+		for flow, rank := range []Rank{reply, reply, Ranking} {
+			packets = append(packets, slices.Repeat([]packet{{flow: flow, size: 100, rank: rank, queuedAt: start}}, 1000)...)
+		}
+		early := play(5000, 5000, terminals, packets)[:1000]
+		if ranking := len(slices.DeleteFunc(early, func(p packet) bool { return p.rank == reply })); ranking < 450 || ranking > 550 {
+			t.Errorf("behind %q, %d packets of 1000 were the ranking's", terminals, ranking)
+		}
+	}
+}

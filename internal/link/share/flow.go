@@ -101,6 +101,13 @@ func (f *Flow) Sent(now time.Time, ipBytes int) {
 	defer f.exit.mu.Unlock()
 	if t := &f.exit.turn; t.flow == f {
 		t.bytes -= ipBytes
+		for _, l := range f.lines {
+			if t.rank == reply {
+				l.replied = min(l.replied+ipBytes, turnBytes)
+			} else {
+				l.replied = max(l.replied-ipBytes, 0)
+			}
+		}
 	}
 	for _, l := range f.lines {
 		l.count(now, ipBytes)

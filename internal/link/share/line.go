@@ -52,6 +52,10 @@ type line struct {
 	fellTo float64
 	fellAt int64
 
+	recovery
+	// replied is by how many bytes acknowledgements have lately outweighed all else, up to turnBytes.
+	replied int
+
 	// offered is the most that was sent in a second, of which the latest began with second.
 	offered peak[int64]
 	second  passage
@@ -78,6 +82,7 @@ func newLine(declared float64) *line {
 		l.most = math.Inf(1)
 	}
 	l.rate, l.proven.memory, l.offered.memory = l.most, rateMemory, 5*rateMemory
+	l.best.memory = pathMemory
 	return l
 }
 
@@ -99,6 +104,7 @@ func (l *line) count(now time.Time, bytes int) {
 	if now.Sub(l.second.sentAt) >= time.Second {
 		l.second = passage{mark: l.sent, sentAt: now}
 	}
+	l.regain(now)
 	l.sent += int64(bytes)
 	l.offered.add(now, l.sent-l.second.mark)
 	l.idleAt = later(l.idleAt, now).Add(l.airtime(int64(bytes) * l.caution()))
@@ -127,11 +133,14 @@ func (l *line) arrived(now time.Time, u user, p passage, roundTrip time.Duration
 	if p.mark <= l.passed {
 		return // it has been overtaken, so it waited elsewhere
 	}
+	if p.mark < l.fellAt {
+		l.steadySince = now // what was sent too fast is still draining
+	}
 	if l.passed = p.mark; p.waited <= prompt+l.airtime(p.size) {
 		l.rise(now, p)
 		return
 	}
-	switch l.troubled[u] = true; {
+	switch l.troubled[u], l.troubledAt = true, now; {
 	case p.mark < l.fellAt:
 	case l.shortest == nil || p.waited < l.shortest.waited:
 		l.shortest = &p
@@ -146,15 +155,19 @@ func (l *line) arrived(now time.Time, u user, p passage, roundTrip time.Duration
 
 func (l *line) timedOut(now time.Time, u user, mark int64) {
 	if mark > l.passed {
-		l.troubled[u] = true
+		l.troubled[u], l.troubledAt = true, now
 		l.judge(now)
 	}
 }
 
-// rise tries a rate above what a prompt packet proves: a little above, near the rate that last met a queue.
-func (l *line) rise(now time.Time, p passage) {
+func (l *line) calm() {
 	clear(l.troubled)
 	l.shortest, l.shown, l.heeded = nil, nil, false
+}
+
+// rise tries a rate above what a prompt packet proves: a little above, near the rate that last met a queue.
+func (l *line) rise(now time.Time, p passage) {
+	l.calm()
 	l.prompt = slices.DeleteFunc(l.prompt, func(old passage) bool { return p.sentAt.Sub(old.sentAt) > rateMemory+l.airtime(2*turnBytes) })
 	var proven float64
 	for _, old := range l.prompt {
@@ -163,12 +176,17 @@ func (l *line) rise(now time.Time, p passage) {
 	if n := len(l.prompt); p.mark >= l.fellAt && (n == 0 || p.sentAt.Sub(l.prompt[n-1].sentAt) > prompt/2) {
 		l.prompt = append(l.prompt, p)
 	}
-	l.proven.add(now, proven)
+	if l.proven.add(now, proven); l.believedTo.IsZero() {
+		l.best.add(now, proven)
+	}
 	gain := 1.25
 	if proven > gain*l.fellTo {
 		gain = 1.5
 	}
 	if len(l.losers) < fewLinks { // else what seems to have crossed may have been dropped
+		if gain*proven > l.rate/usable {
+			l.steadySince = now
+		}
 		l.rate = min(max(l.rate, gain*proven), l.most)
 	}
 }
@@ -186,7 +204,7 @@ func (l *line) judge(now time.Time) {
 	carries := max(l.shown[(len(l.shown)-1)/2], l.proven.get(now))
 	choked := l.idleAt.After(now) && now.Sub(l.shortest.sentAt) > 2*rateMemory
 	if carries < l.rate && (l.congested() || choked || carries > l.rate/2) {
-		l.fall(carries * usable)
+		l.fall(now, carries*usable)
 	}
 }
 
@@ -196,7 +214,8 @@ func (l *line) countLoss(now time.Time, u user, mark int64, lost bool) {
 	case mark < l.fellAt:
 	case lost:
 		if l.losses, l.losers[u] = l.losses+1, true; l.isMost(l.losers) {
-			l.fall(min(l.rate, float64(l.offered.get(now))) / 2)
+			l.best.kept = nil // it has counted what was dropped
+			l.fall(now, min(l.rate, float64(l.offered.get(now)))/2)
 		}
 	case l.losses > 1:
 		l.losses = min(l.losses-1, manyLinks)
@@ -206,8 +225,9 @@ func (l *line) countLoss(now time.Time, u user, mark int64, lost bool) {
 	}
 }
 
-func (l *line) fall(rate float64) {
-	l.rate = min(max(rate, leastRate, float64(l.links*leastShare)), l.most)
+func (l *line) fall(now time.Time, rate float64) {
+	l.noteFall(now)
+	l.rate = min(max(rate, leastRate, float64(l.links*leastShare), l.leastBelieved(now)), l.most)
 	l.fellTo, l.fellAt, l.heeded = l.rate, l.sent, true
 	l.prompt, l.shortest, l.shown, l.losses = nil, nil, nil, 0
 	clear(l.losers)
