@@ -3,7 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,7 +45,22 @@ score the built-in model.`,
 	f.Uint64Var(&flags.models, "models", 16, "how many models to train and average; each takes about 90 s of one core")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
+	cmd.AddCommand(&cobra.Command{
+		Use:     "pairs DIR",
+		Short:   "Count the pairs of words by which accents are restored; do this before training",
+		Example: "  crest-bench train pairs internal/step/gloss/languages",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(_ *cobra.Command, args []string) error { return writePairs(args[0]) },
+	})
 	root.AddCommand(cmd)
+}
+
+func writePairs(dir string) error {
+	files, err := train.Pairs()
+	for name, text := range files {
+		err = errors.Join(err, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644))
+	}
+	return err
 }
 
 func (f *trainFlags) run(cmd *cobra.Command) error {
@@ -63,14 +81,28 @@ func (f *trainFlags) run(cmd *cobra.Command) error {
 			fmt.Fprintln(out, scores)
 		}
 		if f.data != "" {
-			precision, recall, err := judge.ScoreMunro(f.data, f.split)
-			if err != nil {
+			if err := f.scorePublic(out, judge); err != nil {
 				return err
 			}
-			fmt.Fprintf(out, "public messages: precision %v, recall %v, F1 %.3f\n", precision, recall, train.F1(precision, recall))
 		}
 	}
 	return nil
+}
+
+func (f *trainFlags) scorePublic(out io.Writer, judge *train.Judge) error {
+	for _, column := range []string{"message", "original"} {
+		precision, recall, err := judge.ScoreMunro(f.data, f.split, column)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "public set, by its %s: precision %v, recall %v, F1 %.3f\n", column, precision, recall, train.F1(precision, recall))
+	}
+	tweets, err := train.Tweets(f.data)
+	for _, label := range slices.Sorted(maps.Keys(tweets)) {
+		scores := judge.Score(tweets[label])
+		fmt.Fprintf(out, "tweets, %q: counted %v, with a kind %.3f, calls %d\n", label, scores.FalseCounts, scores.FalseEvents.Value(), scores.DangerPrecision.Of)
+	}
+	return err
 }
 
 // prepare returns the model to score, and the messages to score it on.

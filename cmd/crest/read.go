@@ -62,7 +62,11 @@ func (f *readFlags) run(cmd *cobra.Command, words []string) error {
 	out := bufio.NewWriter(cmd.OutOrStdout())
 	lines, reader := json.NewEncoder(out), feature.NewExtractor(r)
 	lines.SetEscapeHTML(false)
-	show := func(s sentReport) error { return lines.Encode(readingOf(s, reader.Extract(&s.Report, nil), r)) }
+	show := func(s sentReport) error {
+		line := readingOf(s, reader.Extract(&s.Report, nil), r)
+		line.Language, line.ReadAs = reader.Gloss(s.Text)
+		return lines.Encode(line)
+	}
 	if f.file == "" {
 		err = show(sentReport{Report: report.Report{Text: strings.Join(words, " "), Tags: f.tags}})
 	} else {
@@ -106,6 +110,9 @@ type reading struct {
 	Producer string   `json:"producer,omitempty"`
 	Text     string   `json:"text"`
 	Tags     []string `json:"tags,omitempty"`
+	// Language and ReadAs are empty for English and Spanish, which are read as written.
+	Language string `json:"language,omitempty"`
+	ReadAs   string `json:"read_as,omitempty"`
 	// Kinds starts with the main kind, which is also Kind.
 	Kind    string     `json:"kind"`
 	Kinds   []string   `json:"kinds"`

@@ -1,10 +1,15 @@
 package train
 
 import (
+	"cmp"
+	"maps"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"unicode"
+
+	"github.com/gosimple/unidecode"
 
 	"crest/internal/model/rules"
 	"crest/internal/step/sense"
@@ -13,17 +18,52 @@ import (
 // writer varies messages as senders do, and joins them into longer ones.
 type writer struct {
 	*rand.Rand
-	grammar
+	grammars grammars
 	lexicon  *rules.Lexicon
-	byStance map[Stance][]Message
+	bySort   map[sort][]Message
 }
 
-func newWriter(seed uint64, g grammar, l *rules.Lexicon, corpus []Message) *writer {
-	w := &writer{Rand: rand.New(rand.NewPCG(seed, 1)), grammar: g, lexicon: l, byStance: map[Stance][]Message{}}
+// sort is what messages must share to stand in for one another.
+type sort struct {
+	stance   Stance
+	language string
+}
+
+func newWriter(seed uint64, g grammars, corpus []Message) *writer {
+	w := &writer{Rand: rand.New(rand.NewPCG(seed, 1)), grammars: g, lexicon: &rules.Default().Lexicon, bySort: map[sort][]Message{}}
 	for _, m := range corpus {
-		w.byStance[m.Stance] = append(w.byStance[m.Stance], m)
+		s := sort{m.Stance, m.language()}
+		w.bySort[s] = append(w.bySort[s], m)
 	}
 	return w
+}
+
+// drafts returns the corpus, the patterns and the lexicon's entries, each several times, and some joined or doubted.
+func (w *writer) drafts(corpus []Message) (drafts []Message) {
+	for _, m := range slices.Repeat(corpus, variants) {
+		switch draw := w.Float64(); {
+		case draw < 0.4:
+			m = w.join(m)
+		case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && w.rumourLike(m):
+			m = w.doubt(m)
+		}
+		drafts = append(drafts, m)
+	}
+	for _, language := range slices.Sorted(maps.Keys(w.grammars)) {
+		for _, pattern := range slices.Repeat(w.grammars[language].patterns, expansions) {
+			pattern.Language = language
+			m := w.expand(pattern)
+			if w.chance(0.15) {
+				m = w.join(m)
+			}
+			drafts = append(drafts, m)
+		}
+	}
+	drafts = append(drafts, w.fromAnyWords()...)
+	for range entryRepeats {
+		drafts = append(drafts, w.fromLexicon()...)
+	}
+	return drafts
 }
 
 func pick[T any](w *writer, list []T) T { return list[w.IntN(len(list))] }
@@ -38,12 +78,17 @@ func spanish(text string) bool {
 	})
 }
 
-// inLanguageOf picks from the English or the Spanish choices.
-func (w *writer) inLanguageOf(text, english, castilian string) string {
-	if spanish(text) {
-		return w.oneOf(castilian)
+// language tells English from Spanish, which share the corpus's files.
+func (m *Message) language() string {
+	if m.Language == "" && spanish(m.Text) {
+		return "es"
 	}
-	return w.oneOf(english)
+	return cmp.Or(m.Language, "en")
+}
+
+// frame returns a choice from a list of the frames of m's language.
+func (w *writer) frame(m Message, list string) string {
+	return w.expand(Message{Text: list, Language: m.language()}).Text
 }
 
 // name returns a name that says nothing.
@@ -58,23 +103,14 @@ func (w *writer) name() string {
 	return name
 }
 
-func (w *writer) place(text string) string {
-	if w.chance(0.35) {
-		return w.expand(Message{Text: w.inLanguageOf(text, "{at/near/by} $named", "{en/por} $llamado")}).Text
-	}
-	return w.inLanguageOf(text,
-		"at ~|at ~ Market|at the old ~|at ~ Church|around ~ Plaza|near ~ Clinic|at ~ Mall|by ~ Warehouse|on my street|in this area|on our block|here|on ~ St|near ~ Market|at ~ School|in ~|by the ~ church|at 41 ~ Ave|at ~ Apartments|in ~ Heights|near ~ Bridge|at ~ and ~|at ~ Park|on ~ Road|at ~ Hospital|at 1270 ~ Drive|at 86 ~ Street",
-		"en ~|en mi barrio|aquí|en esta zona|en el parque ~|en la plaza ~|en la calle ~|cerca del Mercado ~|en la Escuela ~|en la colonia ~|frente a la iglesia ~|por el Puente ~|en el barrio ~|en calle ~ 1515|en avenida ~ 208|en ~ esquina ~")
-}
-
 // vary returns m with names filled in, and perhaps a time, a place, a tag, a typo or other capitals.
 func (w *writer) vary(m Message) Message {
 	text := m.Text
-	if m.Stance != Warning && !strings.HasSuffix(text, "?") && w.chance(0.07) {
-		text += " " + w.expand(Message{Text: w.inLanguageOf(text, "$since", "$desde")}).Text
+	if m.Language = m.language(); m.Stance != Warning && !strings.HasSuffix(text, "?") && w.chance(0.07) {
+		text += " " + w.frame(m, "$since")
 	}
 	if body, asks := strings.CutSuffix(text, "?"); w.chance(0.3) && (m.Stance != Chatter || w.chance(0.4)) {
-		if place := w.place(text); w.chance(0.7) {
+		if place := w.frame(m, "$place"); w.chance(0.7) {
 			text = body + " " + place
 		} else {
 			_, place, _ = strings.Cut(place, " ")
@@ -87,7 +123,7 @@ func (w *writer) vary(m Message) Message {
 	if m.Stance == Question && w.chance(0.4) {
 		text = strings.TrimRight(text, "?") + "?"
 	}
-	text = w.pad(text, m.Stance)
+	text = w.pad(text, m)
 	for strings.Contains(text, "~") {
 		name := w.name()
 		text = strings.Replace(text, "~", strings.ToUpper(name[:1])+name[1:], 1)
@@ -106,21 +142,19 @@ func (w *writer) vary(m Message) Message {
 		text += " #" + w.oneOf(topic+"PH|"+topic+"MX|"+w.name()+topic+"|PrayFor"+w.name())
 		m.Maybe = anyKind
 	}
-	m.Text = w.mistype(text)
+	if m.Text = w.mistype(text); w.chance(0.4) {
+		m.Text = WithoutAccents(m.Text)
+	}
 	return m
 }
 
 // pad adds words that change no label, so that the model learns to pass over them.
-func (w *writer) pad(text string, stance Stance) string {
-	lists := [...]string{"$opener", "$tail", "$alarm", "$plea"}
-	if spanish(text) {
-		lists = [...]string{"$entrada", "$cola", "$alarma", "$ruego"}
-	}
-	for i, list := range lists {
-		if !w.chance(0.22) || i >= 2 && stance != Trouble {
+func (w *writer) pad(text string, m Message) string {
+	for i, list := range [...]string{"$opener", "$tail", "$alarm", "$plea"} {
+		if !w.chance(0.22) || i >= 2 && m.Stance != Trouble {
 			continue
 		}
-		switch words := w.expand(Message{Text: list}).Text; {
+		switch words := w.frame(m, list); {
 		case i%2 == 0:
 			text = words + w.oneOf(" |, |: | ") + text
 		case !strings.HasSuffix(text, "?"):
@@ -154,40 +188,54 @@ func (w *writer) mistype(text string) string {
 	return text
 }
 
-// like returns a message of the given stance, in the language of text.
-func (w *writer) like(text string, stance Stance) Message {
-	m := pick(w, w.byStance[stance])
-	for tries := 0; tries < 20 && spanish(m.Text) != spanish(text); tries++ {
-		m = pick(w, w.byStance[stance])
+// WithoutAccents returns a text as it is typed on a keyboard that has none.
+func WithoutAccents(text string) string {
+	var plain strings.Builder
+	for _, r := range text {
+		if unicode.Is(unicode.Latin, r) && r > unicode.MaxASCII {
+			plain.WriteString(unidecode.Unidecode(string(r)))
+		} else {
+			plain.WriteRune(r)
+		}
 	}
-	return m
+	return plain.String()
+}
+
+// like returns a message of the given stance in m's language, or else an empty one.
+func (w *writer) like(m Message, stance Stance) Message {
+	if some := w.bySort[sort{stance, m.language()}]; len(some) > 0 {
+		return pick(w, some)
+	}
+	return Message{}
 }
 
 // join returns m with another message before or after it, if the two have a certain label together.
 func (w *writer) join(m Message) Message {
-	other, glue := w.like(m.Text, Chatter), w.oneOf(". |, |. |! ")
+	m.Language = m.language()
+	other, glue := w.like(m, Chatter), w.oneOf(". |, |. |! ")
 	switch draw := w.Float64(); {
 	case m.Stance == Trouble && draw < 0.25:
-		other = w.like(m.Text, Trouble)
+		other = w.like(m, Trouble)
 		m.Kinds, m.Maybe, m.Not = m.Kinds|other.Kinds, m.Maybe|other.Maybe, 0
 		m.Danger, m.MaybeDanger = m.Danger || other.Danger, m.MaybeDanger || other.MaybeDanger
+		m.Dying, m.Steady = m.Dying || other.Dying, m.Steady && (other.Steady || !other.Danger)
 	case m.Stance == Trouble && draw < 0.55 && m.Kinds != 0:
-		if other = w.like(m.Text, Dispute); other.Kinds == 0 || other.Kinds&(m.Kinds|m.Maybe) != 0 {
+		if other = w.like(m, Dispute); other.Kinds == 0 || other.Kinds&(m.Kinds|m.Maybe) != 0 {
 			return m
 		}
 		m.Maybe |= other.Kinds
 		if w.chance(0.6) {
-			m.Text = other.Text + w.inLanguageOf(m.Text, " but |, but |. however ", " pero |, pero ") + m.Text
+			m.Text = other.Text + w.oneOf(" |, ") + w.frame(m, "$but") + " " + m.Text
 			return m
 		}
 	case m.Stance == Trouble && draw < 0.7:
-		other = w.like(m.Text, Question)
+		other = w.like(m, Question)
 	case m.Stance == Trouble && draw < 0.8 && m.Kinds != 0:
-		other = w.like(m.Text, Warning)
+		other = w.like(m, Warning)
 	case m.Stance == Trouble && m.Kinds == 0:
 		return m
 	case m.Stance != Trouble && draw < 0.3:
-		other = w.like(m.Text, m.Stance)
+		other = w.like(m, m.Stance)
 		m.Kinds |= other.Kinds
 	}
 	if m.Maybe |= other.Maybe | other.Kinds; w.chance(0.5) {
@@ -202,24 +250,14 @@ func (w *writer) join(m Message) Message {
 
 // doubt turns a short trouble into hearsay that is passed on, asked about or denied.
 func (w *writer) doubt(m Message) Message {
-	if w.chance(0.4) {
-		m.Text = w.inLanguageOf(m.Text,
-			"heard |they say |they saying |heard on the radio |scanner says |my cousin says |someone said |people are saying |news says |word is |apparently ",
-			"dicen que |me dijeron que |oí en el radio que |dice mi vecina que |andan diciendo que |al parecer ") + m.Text
-		return m
+	list := "$passedOn"
+	if m.Language = m.language(); w.chance(0.6) {
+		m.Danger, m.MaybeDanger, m.Dying, m.Steady = false, false, false, false
+		if m.Stance, list = Dispute, "$denied"; w.chance(0.5) {
+			m.Stance, list = Question, "$askedAbout"
+		}
 	}
-	m.Danger, m.MaybeDanger = false, false
-	if w.chance(0.5) {
-		m.Stance = Question
-		m.Text = strings.Replace(w.inLanguageOf(m.Text,
-			"is it true that *?|is it true *|can anyone confirm *?|heard *, is that true?|someone said *. anyone know if thats real?|does anyone know if *|what if *|people are saying *, true or false?",
-			"es cierto que *?|es verdad que *|alguien sabe si *?|dicen que *, será verdad?|me dijeron que *, alguien confirma?|qué pasa si *"), "*", m.Text, 1)
-		return m
-	}
-	m.Stance = Dispute
-	m.Text = strings.Replace(w.inLanguageOf(m.Text,
-		"it is not true that *|they say *. thats false|the post saying * is fake|rumor that * is a lie|heard *, not true, i am here|stop saying *|i said * but i was wrong|false report: *",
-		"no es cierto que *|dicen que *, es mentira|es falso que *|andan diciendo que * pero no es verdad|el audio de que * es falso"), "*", m.Text, 1)
+	m.Text = strings.Replace(w.frame(m, list), "*", m.Text, 1)
 	return m
 }
 
@@ -245,11 +283,11 @@ func (w *writer) fromLexicon() (messages []Message) {
 
 var mayEndanger = sense.SetOf("rescue", "medical", "security", "boat", "missing", "gas")
 
-// rumourLike reports whether text is one short clause that would still read well after "is it true that".
-func rumourLike(text string) bool {
-	words := strings.Fields(text)
-	return len(words) <= 9 && !strings.ContainsAny(text, ",.?") && !slices.ContainsFunc(words, func(word string) bool {
-		return slices.Contains(strings.Fields("i im we we're us my our me need please no not dont still mi nos estamos necesitamos tenemos"), word)
+// rumourLike reports whether m is one short clause that would still read well after "is it true that".
+func (w *writer) rumourLike(m Message) bool {
+	words := strings.Fields(strings.ToLower(m.Text))
+	return len(words) <= 9 && !strings.ContainsAny(m.Text, ",.?") && !slices.ContainsFunc(w.grammars[m.language()].lists["$personal"], func(word string) bool {
+		return slices.Contains(words, strings.TrimSpace(word))
 	})
 }
 
@@ -257,7 +295,9 @@ func rumourLike(text string) bool {
 func (w *writer) blend() string {
 	const letters = 4
 	for {
-		word := func() []rune { return []rune(pick(w, strings.Fields(pick(w, w.byStance[Trouble]).Text))) }
+		word := func() []rune {
+			return []rune(pick(w, strings.Fields(w.like(Message{Language: w.oneOf("en|en|es")}, Trouble).Text)))
+		}
 		if a, b := word(), word(); len(a) > letters+1 && len(b) > letters+1 {
 			return strings.ToLower(string(a[:letters]) + string(b[len(b)-letters:]))
 		}
@@ -275,7 +315,7 @@ func (w *writer) fromAnyWords() (messages []Message) {
 		if w.chance(0.5) {
 			text = w.blend()
 		}
-		messages = append(messages, Message{Text: text + " " + w.place(w.oneOf("the|el")), Stance: Trouble})
+		messages = append(messages, Message{Text: text + " " + w.frame(Message{Language: w.oneOf("en|es")}, "$place"), Stance: Trouble})
 	}
 	return messages
 }

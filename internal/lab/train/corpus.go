@@ -6,12 +6,13 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"path"
 	"strings"
 
 	"crest/internal/step/sense"
 )
 
-//go:embed corpus/*.txt
+//go:embed corpus/*.txt corpus/*/*.txt
 var corpusFiles embed.FS
 
 //go:embed tags.txt
@@ -47,6 +48,10 @@ type Message struct {
 	IfStated sense.Set
 	// MaybeDanger leaves Danger unlabelled.
 	Danger, MaybeDanger bool
+	// Dying is a danger that is a matter of minutes, and Steady one that can wait. Most are labelled as neither.
+	Dying, Steady bool
+	// Language is empty for English and Spanish.
+	Language string
 	// Edited is true for a public text whose names have their capitals.
 	Edited bool
 }
@@ -55,12 +60,10 @@ const anyKind = sense.Set(1)<<len(sense.Kinds) - 1
 
 // Corpus returns the model-written messages in corpus/.
 func Corpus() ([]Message, error) {
-	names, err := fs.Glob(corpusFiles, "corpus/*.txt")
-	if err != nil {
-		return nil, err
-	}
+	native, _ := fs.Glob(corpusFiles, "corpus/*.txt") // The patterns are valid.
+	others, _ := fs.Glob(corpusFiles, "corpus/*/*.txt")
 	var all []Message
-	for _, name := range names {
+	for _, name := range append(native, others...) {
 		data, err := corpusFiles.ReadFile(name)
 		if err != nil {
 			return nil, err
@@ -69,7 +72,10 @@ func Corpus() ([]Message, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		all = append(all, messages...)
+		for _, m := range messages {
+			m.Language = strings.TrimPrefix(strings.TrimPrefix(path.Dir(name), "corpus"), "/")
+			all = append(all, m)
+		}
 	}
 	return all, nil
 }
@@ -106,6 +112,10 @@ func parseLabel(words []string) (m Message, err error) {
 		switch kind := sense.SetOf(strings.TrimLeft(word, "?-")); {
 		case word == "danger":
 			m.Danger = true
+		case word == "dying":
+			m.Dying = true
+		case word == "steady":
+			m.Steady = true
 		case word == "?danger":
 			m.MaybeDanger = true
 		case word == "?":

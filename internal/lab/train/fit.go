@@ -150,7 +150,7 @@ func isStance(output int) bool { return sense.Trouble <= output && output <= sen
 // pooling returns the output whose best clause is added to the clauses' sum of
 // output o, and the share of each that counts.
 func (e *example) pooling(o int) (top int, share float32) {
-	if o < len(sense.Kinds) {
+	if o < len(sense.Kinds) || o == sense.Dying {
 		return o, e.emphasis / 2
 	}
 	return o + 1, 1

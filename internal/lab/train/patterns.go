@@ -1,8 +1,9 @@
 package train
 
 import (
-	_ "embed" // for the patterns
+	"embed"
 	"fmt"
+	"maps"
 	"regexp"
 	"strings"
 
@@ -12,7 +13,29 @@ import (
 //go:embed patterns.txt
 var patternsFile string
 
-// grammar holds patterns.txt, which teaches how one small word turns a sentence
+//go:embed frames/*.txt
+var frameFiles embed.FS
+
+// grammars holds those of frames/ by language, and that of patterns.txt under none.
+type grammars map[string]grammar
+
+func parseGrammars() (grammars, error) {
+	base, err := parseGrammar(patternsFile, nil)
+	if err != nil {
+		return nil, fmt.Errorf("patterns.txt: %w", err)
+	}
+	all := grammars{"": base}
+	files, _ := frameFiles.ReadDir("frames") // They are embedded.
+	for _, file := range files {
+		text, _ := frameFiles.ReadFile("frames/" + file.Name())
+		if all[strings.TrimSuffix(file.Name(), ".txt")], err = parseGrammar(string(text), base.lists); err != nil {
+			return nil, fmt.Errorf("frames/%s: %w", file.Name(), err)
+		}
+	}
+	return all, nil
+}
+
+// grammar holds lists and patterns, which teach how one small word turns a sentence
 // around. The corpus alone has too few such pairs.
 type grammar struct {
 	lists    map[string][]string
@@ -25,14 +48,16 @@ var (
 	kindMark = regexp.MustCompile(`@(\w+)`)
 )
 
-func parseGrammar(text string) (g grammar, err error) {
+// parseGrammar reads a file that may use the lists of another, and replace them.
+func parseGrammar(text string, inherited map[string][]string) (g grammar, err error) {
 	g.lists = map[string][]string{}
+	maps.Copy(g.lists, inherited)
 	for _, list := range listLine.FindAllStringSubmatch(text, -1) {
 		g.lists["$"+list[1]] = strings.Split(list[2], ";")
 	}
 	for _, name := range slot.FindAllString(strings.NewReplacer("{", "", "}", "").Replace(text), -1) {
 		if g.lists[name] == nil {
-			return g, fmt.Errorf("patterns.txt has no list %s", name)
+			return g, fmt.Errorf("there is no list %s", name)
 		}
 	}
 	g.patterns, err = Parse(listLine.ReplaceAllString(text, ""))
@@ -44,7 +69,7 @@ func (w *writer) expand(m Message) Message {
 	for slot.MatchString(m.Text) {
 		m.Text = slot.ReplaceAllStringFunc(m.Text, func(s string) string {
 			if s[0] == '$' {
-				return strings.TrimSpace(pick(w, w.lists[s]))
+				return strings.TrimSpace(pick(w, w.grammars[m.Language].lists[s]))
 			}
 			return pick(w, strings.Split(s[1:len(s)-1], "/"))
 		})

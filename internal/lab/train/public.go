@@ -28,7 +28,11 @@ func Public(dir string) (messages []Message, err error) {
 		return nil, err
 	}
 	for _, row := range rows {
-		messages = append(messages, munroMessage(row))
+		m := munroMessage(row)
+		if messages = append(messages, m); isTranslated(row) {
+			m.Text, m.Language = row["original"], unknownLanguage
+			messages = append(messages, m)
+		}
 	}
 	if rows, err = readTable(filepath.Join(dir, "incidents/sandiego_get_it_done_2021.csv")); err != nil {
 		return nil, err
@@ -44,18 +48,53 @@ func Public(dir string) (messages []Message, err error) {
 			return nil, err
 		}
 		for _, row := range rows {
-			stance := tweetStances[row["Information Type"]]
-			switch text := row["Tweet Text"]; {
-			case row["Informativeness"] == "Not related":
-				stance = Chatter
-			case row["Information Type"] == "Donations and volunteering" && !needs.MatchString(text):
-				stance = Offer
-			}
-			messages = append(messages, Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance == Trouble || stance == Unlabelled})
+			messages = append(messages, tweetMessage(row))
+		}
+	}
+	if rows, err = readTable(filepath.Join(dir, "messages/crisislex_more_events.csv")); err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if m := tweetMessage(row); slices.Contains(moreDisasters, row["event"]) && m.Stance != Unlabelled {
+			messages = append(messages, m)
+		}
+	}
+	if rows, err = readTable(filepath.Join(dir, "messages/crisislex_on_topic.csv")); err != nil {
+		return nil, err
+	}
+	for i, row := range rows {
+		if row["label"] == "off-topic" && row["event"] != untaughtChatter && i%4 == 0 {
+			messages = append(messages, Message{Text: row["tweet"], Stance: Chatter, Maybe: anyKind})
 		}
 	}
 	return messages, nil
 }
+
+// unknownLanguage is that of a public message's original. Most are in Haitian Creole or French.
+const unknownLanguage = "?"
+
+// isTranslated is false where the translator wrote a note in place of the message.
+func isTranslated(row map[string]string) bool {
+	english := strings.ToLower(row["message"])
+	return row["original"] != "" && row["original"] != row["message"] && !strings.Contains(english, "note") && !strings.Contains(english, "translat")
+}
+
+func tweetMessage(row map[string]string) Message {
+	stance := tweetStances[row["Information Type"]]
+	switch text := row["Tweet Text"]; {
+	case row["Informativeness"] == "Not related":
+		stance = Chatter
+	case row["Information Type"] == "Donations and volunteering" && !needs.MatchString(text):
+		stance = Offer
+	}
+	return Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance == Trouble || stance == Unlabelled}
+}
+
+// moreDisasters are those of the further file whose tweets are in English.
+var moreDisasters = []string{"2013_Glasgow_helicopter_crash", "2013_LA_airport_shootings", "2013_Boston_bombings", "2013_NY_train_crash", "2013_Singapore_haze"}
+
+// untaughtChatter is held out, as are that disaster's other tweets.
+const untaughtChatter = "2013_Alberta_Floods"
 
 // taughtDisasters are half of those in CrisisLex. Their tweets teach no kinds.
 var taughtDisasters = []string{
@@ -102,12 +141,12 @@ func asksForNews(text string) bool {
 	return strings.Contains(text, "?") || strings.Contains(text, "inform") || strings.Contains(text, "to know")
 }
 
-// Munro returns the messages and news lines in one split of the held-out file,
-// with the ten labels that stand for kinds.
-func Munro(dir, split string) (texts []string, labels [][]sense.Set, err error) {
+// Munro returns the messages and news lines in one split of the held-out file, with the ten
+// labels that stand for kinds. The column is "message" for their English, or "original".
+func Munro(dir, split, column string) (texts []string, labels [][]sense.Set, err error) {
 	rows, err := readTable(filepath.Join(dir, "messages/disaster_response_messages.csv"))
 	for _, row := range rows {
-		if row["split"] != split {
+		if row["split"] != split || column == "original" && !isTranslated(row) {
 			continue
 		}
 		var has []sense.Set
@@ -116,9 +155,30 @@ func Munro(dir, split string) (texts []string, labels [][]sense.Set, err error) 
 				has = append(has, sense.SetOf(kinds...))
 			}
 		}
-		texts, labels = append(texts, row["message"]), append(labels, has)
+		texts, labels = append(texts, row[column]), append(labels, has)
 	}
 	return texts, labels, err
+}
+
+// Tweets returns the held-out tweets of one flood that report nothing, by their label.
+func Tweets(dir string) (map[string][]Message, error) {
+	labelled, err := readTable(filepath.Join(dir, "messages/crisislex/2013_Alberta_floods-tweets_labeled.csv"))
+	if err != nil {
+		return nil, err
+	}
+	sets := map[string][]Message{}
+	for _, row := range labelled {
+		if sort := row["Information Type"]; sort == "Sympathy and support" || sort == "Donations and volunteering" {
+			sets[sort] = append(sets[sort], Message{Text: row["Tweet Text"], Stance: Chatter})
+		}
+	}
+	all, err := readTable(filepath.Join(dir, "messages/crisislex_on_topic.csv"))
+	for _, row := range all {
+		if row["event"] == untaughtChatter && row["label"] == "off-topic" {
+			sets["Off the topic"] = append(sets["Off the topic"], Message{Text: row["tweet"], Stance: Chatter})
+		}
+	}
+	return sets, err
 }
 
 func readTable(path string) (table []map[string]string, err error) {

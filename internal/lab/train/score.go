@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -36,14 +37,18 @@ type Scores struct {
 	// Disputes is of the denials and all-clears. FalseDisputes is of the rest.
 	Disputes, FalseDisputes       Share
 	DangerRecall, DangerPrecision Share
+	// Dying is of the dangers that are labelled as a matter of minutes, and FalseDying of those that can wait.
+	Dying, FalseDying Share
+	// Unread is of all messages.
+	Unread Share
 	// Misses describes each message that was misread.
 	Misses []string
 }
 
 func (s *Scores) String() string {
 	return fmt.Sprintf("troubles: counted %v, a right kind %v, as the main kind %v\nothers: counted %v, with a kind %v\n"+
-		"disputes: found %v, wrongly %v\ndanger: recall %v, precision %v",
-		s.Counted, s.RightKind, s.RightMain, s.FalseCounts, s.FalseEvents, s.Disputes, s.FalseDisputes, s.DangerRecall, s.DangerPrecision)
+		"disputes: found %v, wrongly %v\ndanger: recall %v, precision %v\ndying: found %v, wrongly %v\nunread: %v",
+		s.Counted, s.RightKind, s.RightMain, s.FalseCounts, s.FalseEvents, s.Disputes, s.FalseDisputes, s.DangerRecall, s.DangerPrecision, s.Dying, s.FalseDying, s.Unread)
 }
 
 // Judge reads with a model under the built-in rules. With no model the lexicon reads alone.
@@ -93,7 +98,15 @@ func (j *Judge) Score(messages []Message) *Scores {
 		if f.Danger && (m.Danger || !m.MaybeDanger) {
 			s.DangerPrecision.add(m.Danger)
 		}
-		if !right || f.Danger != m.Danger && !m.MaybeDanger {
+		if dying := f.Plight.Signs&plight.Dying != 0; m.Dying {
+			s.Dying.add(dying)
+		} else if m.Steady {
+			s.FalseDying.add(dying)
+		}
+		if s.Unread.add(f.Unread); !right || f.Danger != m.Danger && !m.MaybeDanger {
+			if language, english := j.reader.Gloss(m.Text); language != "" {
+				m.Text += fmt.Sprintf(" [%s: %s]", language, english)
+			}
 			s.Misses = append(s.Misses, fmt.Sprintf("%s, danger %t, read as %v %v, danger %t: %s", m.Stance, m.Danger, f.Stance, kinds, f.Danger, m.Text))
 		}
 	}
@@ -102,8 +115,8 @@ func (j *Judge) Score(messages []Message) *Scores {
 
 // ScoreMunro returns the precision and recall of kinds on one split of the
 // disaster response messages in dir, over ten labels.
-func (j *Judge) ScoreMunro(dir, split string) (precision, recall Share, err error) {
-	texts, labels, err := Munro(dir, split)
+func (j *Judge) ScoreMunro(dir, split, column string) (precision, recall Share, err error) {
+	texts, labels, err := Munro(dir, split, column)
 	for i, text := range texts {
 		_, names := j.read(text, nil)
 		for _, kinds := range munroKinds {

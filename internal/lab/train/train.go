@@ -5,13 +5,13 @@ import (
 	"math"
 	"runtime"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 	"crest/internal/step/sense"
 )
 
@@ -53,7 +53,7 @@ const minFeature = 3
 // judgements. A family with little is leaned on only where the others fall short.
 var trust = [sense.Families][2]float32{
 	sense.Spelling: {1, 1.5}, sense.Letters: {0.5, 0.5}, sense.Topic: {3, 1.5}, sense.Field: {3, 1.5}, sense.WordPair: {0.3, 1},
-	sense.Shape: {0, 1.2}, sense.Lexicon: {2, 1}, sense.TopicPair: {0.6, 1},
+	sense.Shape: {0, 1.2}, sense.Lexicon: {2, 1}, sense.TopicPair: {0.6, 1}, sense.Source: {0.7, 0.7},
 }
 
 // example is a message as features, with its targets.
@@ -73,154 +73,132 @@ type trainer struct {
 	features []sense.Feature
 	// wordRows spares listing a word's features at each use.
 	wordRows map[*sense.Word][]int32
-	// familiar counts the uses of each word, and everyday those in lower case by careful writers.
-	familiar, everyday map[sense.Feature]int
-	examples           []example
+	examples []example
 }
 
 // Train returns a model's weights in their file form. They are the mean of a model
 // for each seed, since one alone reads a doubtful text by the luck of its draws.
 // The same messages and seeds give the same file on the same sort of processor.
 func Train(corpus, public []Message, seeds []uint64) ([]byte, error) {
+	shared, err := newCourse(corpus, public)
+	if err != nil {
+		return nil, err
+	}
 	members := make([]map[sense.Feature]*row, len(seeds))
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, seed := range seeds {
 		workers.Go(func() (err error) {
-			members[i], err = trainOne(corpus, public, seed)
+			members[i], err = shared.trainOne(seed)
 			return err
 		})
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, err
 	}
-	return sense.Encode(quantisedMean(members)), nil
+	weights := quantisedMean(members)
+	for feature, mark := range shared.words {
+		weights[feature] = append(weights[feature], mark...)
+	}
+	return sense.Encode(weights), nil
 }
 
-func trainOne(corpus, public []Message, seed uint64) (map[sense.Feature]*row, error) {
-	blank, err := sense.Decode(sense.Encode(nil))
-	if err != nil {
+// course is what all members are taught from.
+type course struct {
+	corpus, public []Message
+	// publicTexts holds the public messages as the model gets them.
+	publicTexts []*sense.Text
+	grammars    grammars
+	// words marks the familiar ones. reader knows only those, which is enough to tell languages apart.
+	words  map[sense.Feature][]sense.Weight
+	reader *feature.Extractor
+}
+
+func newCourse(corpus, public []Message) (_ *course, err error) {
+	c := &course{corpus: corpus, public: public}
+	if c.grammars, err = parseGrammars(); err != nil {
 		return nil, err
 	}
-	r := rules.Default()
-	t := &trainer{
-		reader: feature.NewExtractorWith(r, blank),
-		rows:   map[sense.Feature]int32{}, wordRows: map[*sense.Word][]int32{},
-		familiar: map[sense.Feature]int{}, everyday: map[sense.Feature]int{},
-	}
-	g, err := parseGrammar(patternsFile)
-	if err != nil {
+	if c.words, err = c.familiarWords(); err != nil {
 		return nil, err
 	}
-	w := newWriter(seed, g, &r.Lexicon, corpus)
-	for _, m := range corpus {
-		t.noteWords(m.Text, familiarUses)
-		t.noteEveryday(m.Text)
-		for range variants {
-			switch draw := w.Float64(); {
-			case draw < 0.4:
-				t.add(w.vary(w.join(m)), true)
-			case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && rumourLike(m.Text):
-				t.add(w.vary(w.doubt(m)), true)
-			default:
-				t.add(w.vary(m), true)
-			}
-		}
+	if c.reader, err = readerWith(c.words); err != nil {
+		return nil, err
 	}
-	for _, pattern := range g.patterns {
-		for range expansions {
-			m := w.expand(pattern)
-			if w.chance(0.15) {
-				m = w.join(m)
-			}
-			t.noteWords(m.Text, 1)
-			t.add(w.vary(m), true)
-		}
-	}
-	made := w.fromAnyWords()
-	for range entryRepeats {
-		made = append(made, w.fromLexicon()...)
-	}
-	for _, m := range made {
-		t.add(w.vary(m), true)
+	c.publicTexts = parallel.Map(public, func(m Message) *sense.Text {
+		return withoutNames(c.reader.Example(&report.Report{Text: m.Text}, false))
+	})
+	return c, nil
+}
+
+func readerWith(weights map[sense.Feature][]sense.Weight) (*feature.Extractor, error) {
+	model, err := sense.Decode(sense.Encode(weights))
+	return feature.NewExtractorWith(rules.Default(), model), err
+}
+
+func (c *course) trainOne(seed uint64) (map[sense.Feature]*row, error) {
+	t := &trainer{reader: c.reader, rows: map[sense.Feature]int32{}, wordRows: map[*sense.Word][]int32{}}
+	w := newWriter(seed, c.grammars, c.corpus)
+	for _, m := range w.drafts(c.corpus) {
+		t.add(w.vary(m))
 	}
 	if err := t.addTags(); err != nil {
 		return nil, err
 	}
-	for _, m := range public {
-		if m.Stance != Chatter { // which is in any language
-			t.noteWords(m.Text, 1)
+	var repeated []int
+	for i, m := range c.public {
+		if m.Language == unknownLanguage && c.publicTexts[i].Language == "" {
+			continue
 		}
-		if m.Edited {
-			t.noteEveryday(m.Text)
+		if t.addText(m, c.publicTexts[i], false); m.Stance != Chatter { // of which there is plenty
+			repeated = append(repeated, len(t.examples)-1)
 		}
-	}
-	for _, m := range public {
-		t.add(m, false)
 	}
 	t.dropRare()
-	for range publicRepeats - 1 {
-		t.examples = append(t.examples, t.examples[len(t.examples)-len(public):]...)
+	for _, i := range slices.Repeat(repeated, publicRepeats-1) {
+		t.examples = append(t.examples, t.examples[i])
 	}
-	return t.weights(t.fit(seed)), nil
+	fitted, weights := t.fit(seed), map[sense.Feature]*row{}
+	for n, feature := range t.features {
+		weights[feature] = fitted.effective(n)
+	}
+	return weights, nil
 }
 
 // addTags teaches which tags say by themselves that a life is in danger.
 func (t *trainer) addTags() error {
 	tags, err := Parse(tagsFile)
 	for _, m := range slices.Repeat(tags, tagRepeats) {
-		t.add(Message{Tags: []string{m.Text}, Maybe: anyKind, Danger: m.Danger}, true)
+		t.add(Message{Tags: []string{m.Text}, Maybe: anyKind, Danger: m.Danger})
 	}
 	return err
 }
 
-// familiarUses is how often the public messages, which have stray words of other
-// languages, must use a word for it to be familiar.
-const familiarUses = 3
-
-func (t *trainer) noteWords(text string, uses int) {
-	for _, token := range t.reader.Example(&report.Report{Text: text}).Tokens {
-		if features := token.Word.Features(); len(features) > 0 {
-			t.familiar[features[0]] += uses
-		}
-	}
-}
-
-// everydayUses is how often a word must be written in lower case to be no name.
-const everydayUses = 2
-
-func (t *trainer) noteEveryday(text string) {
-	words := slices.DeleteFunc(strings.Fields(text), func(word string) bool { return word != strings.ToLower(word) || strings.ContainsAny(word, "#~") })
-	for _, token := range t.reader.Example(&report.Report{Text: strings.Join(words, " ")}).Tokens {
-		if features := token.Word.Features(); len(features) > 0 {
-			t.everyday[features[0]]++
-		}
-	}
-}
-
-// hideNames hides the words that are not everyday ones. In real texts they are mostly the
+// withoutNames hides the words that are not everyday ones. In real texts they are mostly the
 // places of one disaster, and would come to mean whatever was needed there.
-func (t *trainer) hideNames(text *sense.Text) {
+func withoutNames(text *sense.Text) *sense.Text {
 	for i := range text.Tokens {
-		token := &text.Tokens[i]
-		if features := token.Word.Features(); token.Class == sense.Other && len(features) > 0 && !token.Word.Everyday && t.everyday[features[0]] < everydayUses {
+		if token := &text.Tokens[i]; token.Class == sense.Other && !token.Word.Everyday {
 			token.Word = sense.Unspelt
 		}
 	}
 	text.Analyse()
+	return text
 }
 
-// add makes an example of m. If lenient, a kind that the lexicon finds stated in
+func (t *trainer) add(m Message) {
+	text := t.reader.Example(&report.Report{Text: m.Text, Tags: m.Tags}, false)
+	text.Analyse()
+	t.addText(m, text, true)
+}
+
+// addText makes an example of m. If lenient, a kind that the lexicon finds stated in
 // a trouble is not held against the model, since the label may just have left it out.
 // Otherwise, of a text with some kinds labelled, any other is held against it unless the lexicon has some clue to that.
-func (t *trainer) add(m Message, lenient bool) {
-	text := t.reader.Example(&report.Report{Text: m.Text, Tags: m.Tags})
+func (t *trainer) addText(m Message, text *sense.Text, lenient bool) {
 	m.Kinds |= m.IfStated & text.Stated()
 	if m.Kinds&sense.SetOf("building") != 0 {
 		m.Kinds |= text.Clued() & sense.SetOf("collapse") // which most labels leave out
-	}
-	if !lenient {
-		t.hideNames(text)
 	}
 	if !lenient && m.Maybe != anyKind {
 		m.Maybe &= text.Clued()
@@ -241,6 +219,7 @@ func (t *trainer) add(m Message, lenient bool) {
 		teach(output, m.Stance != Unlabelled, m.Stance == stance)
 	}
 	teach(sense.Danger, m.Stance != Dispute && (m.Danger || !m.MaybeDanger), m.Danger)
+	teach(sense.Dying, m.Dying || m.Steady, m.Dying)
 	e.parts = [][]int32{t.rowsOf(nil, text.Whole)}
 	for _, c := range text.Clauses {
 		p := t.rowsOf(nil, c.Features)
@@ -300,24 +279,6 @@ func (t *trainer) dropRare() {
 	t.features, t.rows, t.wordRows = kept, nil, nil
 }
 
-// weights returns the fitted weights by feature, and marks the familiar words.
-func (t *trainer) weights(f *fit) map[sense.Feature]*row {
-	all := map[sense.Feature]*row{}
-	for n, feature := range t.features {
-		all[feature] = f.effective(n)
-	}
-	for feature, uses := range t.familiar {
-		if uses >= familiarUses {
-			all[feature] = cmp.Or(all[feature], new(row))
-			all[feature][sense.Familiar] = 2.0 / sense.Unit // kept only if nearly all members agree
-			if t.everyday[feature] >= everydayUses {
-				all[feature][sense.Familiar] = float32(sense.Everyday) / sense.Unit
-			}
-		}
-	}
-	return all
-}
-
 // quantisedMean rounds the members' mean weights, and drops the small ones.
 func quantisedMean(members []map[sense.Feature]*row) map[sense.Feature][]sense.Weight {
 	sums := map[sense.Feature]*row{}
@@ -332,7 +293,7 @@ func quantisedMean(members []map[sense.Feature]*row) map[sense.Feature][]sense.W
 	}
 	all, least := map[sense.Feature][]sense.Weight{}, minFeature*float32(len(members))/sense.Unit
 	for feature, sum := range sums {
-		if slices.Max(sum[:]) < least && slices.Min(sum[:]) > -least && sum[sense.Familiar] == 0 {
+		if slices.Max(sum[:]) < least && slices.Min(sum[:]) > -least {
 			continue
 		}
 		for o, w := range sum {

@@ -2,6 +2,8 @@ package train
 
 import (
 	"bytes"
+	"cmp"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/rules"
+	"crest/internal/step/gloss"
 	"crest/internal/step/sense"
 )
 
@@ -93,4 +96,42 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("%q gives a message without a stance", text)
 		}
 	})
+}
+
+func TestEachLanguageIsToldFromTheOthers(t *testing.T) {
+	reader, told := NewJudge(sense.Builtin()).reader, map[string]*Share{}
+	for _, m := range mustCorpus(t) {
+		language, _ := reader.Gloss(WithoutAccents(m.Text))
+		told[m.Language] = cmp.Or(told[m.Language], new(Share))
+		if told[m.Language].add(language == m.Language); language != m.Language {
+			t.Logf("%q is taken for %q", m.Text, language)
+		}
+	}
+	for language, share := range told {
+		if share.Value() < 0.97 || language == "" && share.Value() < 0.999 {
+			t.Errorf("of those in %q, %v are known for it", language, share)
+		}
+	}
+}
+
+func TestHeldOutMessagesOfEachLanguage(t *testing.T) {
+	judge := NewJudge(sense.Builtin())
+	for _, l := range gloss.All() {
+		text, err := os.ReadFile("testdata/" + l.Code + ".txt")
+		for _, typed := range []string{string(text), WithoutAccents(string(text))} {
+			messages, parseErr := Parse(typed)
+			if s := judge.Score(messages); s.DangerRecall.Value() < 0.9 || s.DangerPrecision.Value() < 0.75 || s.RightKind.Value() < 0.85 {
+				t.Errorf("%s: %v\n%v", l.Code, cmp.Or(err, parseErr), s)
+			}
+		}
+	}
+}
+
+func TestThePairsAreThoseOfTheCorpus(t *testing.T) {
+	files, err := Pairs()
+	for _, l := range gloss.All() {
+		if err != nil || !strings.HasSuffix(l.Source, files[l.Code+".pairs"]) {
+			t.Errorf("count the pairs of %s again, as docs/reading.md says: %v", l.Code, err)
+		}
+	}
 }

@@ -77,16 +77,16 @@ func (e *Extractor) ExtractAt(rep *report.Report, where Where) (f Features) {
 	return f
 }
 
-func (r *reading) read(rep *report.Report, site *geo.Point) Features {
-	where := Where{site, r.fleet}
-	r.tokens, r.tags, r.doubt, r.unit = r.tokens[:0], r.tags[:0], position.None, ""
-	if rep.Withdraws {
-		return Features{Stance: Aside}
-	}
+// take fills r with a report's tokens, places and addresses. It returns its text in English,
+// the number of tokens in that, and the position that it writes, if that has a precision.
+func (r *reading) take(rep *report.Report, where Where) (text string, inText int, written position.Fix) {
+	site := where.Site
+	r.tokens, r.tags = r.tokens[:0], r.tags[:0]
 	box, inBox := cutPosition(rep.Place, maxTagBytes, coarsestM, site, position.Parse)
-	text, written := cutPosition(rep.Text, maxTextBytes, coarsestM, site, position.Find)
+	text, written = cutPosition(rep.Text, maxTextBytes, coarsestM, site, position.Find)
 	r.addText(text)
-	inText := len(r.tokens)
+	r.glossed = r.putInEnglish(0, text, r.addText)
+	inText = len(r.tokens)
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {
 		// A coarse position is the code of a grid's cell.
 		tag, inTag := cutPosition(tag, maxTagBytes, compactM, site, position.Find)
@@ -94,17 +94,27 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		r.addTag(tag)
 	}
 	written = cmp.Or(inBox, written)
-	f := Features{Tagged: len(r.tokens) > inText, PhotoOnly: len(r.tokens) == 0 && strings.TrimSpace(rep.Text) == "" && !rep.Danger}
 	r.addBox(box)
 
 	r.readContext()
 	if written.PrecisionM > 0 && !written.Short() && !written.View {
-		r.findPlaces(spot{at: written.At, precisionM: written.PrecisionM}, where.Site)
+		r.findPlaces(spot{at: written.At, precisionM: written.PrecisionM}, site)
 	} else {
-		r.findPlaces(where.spotOf(rep.Location, nil), where.Site)
+		r.findPlaces(where.spotOf(rep.Location, nil), site)
 	}
 	r.markNames()
 	r.findAddresses()
+	return r.glossed.english, inText, written
+}
+
+func (r *reading) read(rep *report.Report, site *geo.Point) Features {
+	where := Where{site, r.fleet}
+	r.tokens, r.doubt, r.unit = r.tokens[:0], position.None, ""
+	if rep.Withdraws {
+		return Features{Stance: Aside}
+	}
+	text, inText, written := r.take(rep, where)
+	f := Features{Tagged: r.inBox > inText, PhotoOnly: r.inBox == 0 && strings.TrimSpace(rep.Text) == "" && !rep.Danger}
 
 	// The place box never says what happened.
 	all := r.tokens

@@ -28,7 +28,7 @@ const maxEmoji = 4
 // model has the last word, except on tags and the operator's own words.
 func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	found := r.readBoth(text, inText)
-	r.explained = found.atLeast(hinted)|found.by[backdrop] != 0
+	r.dying, r.explained = false, found.atLeast(hinted)|found.by[backdrop] != 0
 	if f.Kinds, f.Kind = found.result(); f.Kind != 0 && found.first[f.Kind] < inText {
 		told = found.first[f.Kind]
 	}
@@ -55,7 +55,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	}
 	switch {
 	case v.Trouble:
-		f.Danger = v.Danger || r.lacksLifeline(inText)
+		f.Danger = v.Danger
 	case v.Dispute:
 		f.Stance, own = Disputing, own|denied
 	default:
@@ -73,6 +73,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !f.Danger {
 		r.hearPlea(f, &v, inText)
 	}
+	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
 	return told
 }
@@ -142,14 +143,18 @@ func (r *reading) readBoth(text string, inText int) tally {
 }
 
 func (r *reading) addTokens(inText int) {
-	r.text.Reset()
+	if r.text.Reset(); r.glossed.language != nil {
+		r.text.Language, r.text.Source = r.glossed.language.Code, r.glossed.source.Words()
+	}
 	for i := range r.tokens {
 		t := &r.tokens[i]
 		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
 		if slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= i && i < a.to && t.class == facility }) {
 			token.Class = trained.Name // The avenue in an address says nothing of roads.
 		}
-		if token.Class != trained.Name {
+		if t.own.class == number && r.inHouse(i) {
+			token.Word = r.word("1").learnt(r.model) // which is no year
+		} else if token.Class != trained.Name {
 			token.Word = t.spelling().learnt(r.model)
 		}
 		if i < inText {
@@ -231,18 +236,20 @@ func (r *reading) addClues(found *tally) {
 }
 
 // Example returns a report as the model gets it, for training. Of one that has only a tag, it returns that tag.
-func (e *Extractor) Example(rep *report.Report) *trained.Text {
+// If verbatim, it is not glossed.
+func (e *Extractor) Example(rep *report.Report, verbatim bool) *trained.Text {
 	r := e.newReading()
 	defer e.readings.Put(r)
-	r.read(rep, nil)
+	r.verbatim = verbatim
+	text, inText, _ := r.take(rep, Where{})
+	r.tokens, r.verbatim = r.tokens[:r.inBox], false
+	r.readBoth(text, inText)
 	read := &r.text
 	if rep.Text == "" && len(r.tags) == 1 {
 		read = r.tagText(r.tags[0])
 	}
-	t := &trained.Text{
-		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues),
-		Tags: slices.Clone(read.Tags), Emoji: slices.Clone(read.Emoji), IsTag: read.IsTag,
+	return &trained.Text{
+		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues), Tags: slices.Clone(read.Tags), Emoji: slices.Clone(read.Emoji),
+		IsTag: read.IsTag, Language: read.Language, Source: read.Source,
 	}
-	t.Analyse()
-	return t
 }

@@ -11,9 +11,9 @@ import (
 )
 
 func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
-	checkCalls(t, true, "grandpa is very quiet and cold")
+	checkCalls(t, true, "grandpa is very quiet and cold", "he stopped shivering and is talking nonsense")
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("he stopped shivering and is talking nonsense"), nil); !f.Danger {
+	if f := NewExtractor(rules.Default()).Extract(say("the baby has not had a wet diaper in two days"), nil); !f.Danger {
 		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
 	}
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)

@@ -124,27 +124,33 @@ func (b *bridge) fromModel(set trained.Set) (kinds KindSet) {
 // changed, since what it learnt of those no longer holds. It returns the kinds
 // that the added ones stand for, and whether it hid any word.
 func (r *reading) hideChanged(inText int) (own KindSet, hid bool) {
-	if len(r.bridge.changes) == 0 {
-		return 0, false
-	}
 	for i := range r.tokens {
-		for _, first := range r.tokens[i].forms() {
-			for _, c := range r.bridge.changes[first] {
-				end := r.changeEnd(i, c.rest)
-				if end > 0 {
-					own |= c.kinds
-				}
-				for j := i; j < min(end, inText); j++ {
-					r.text.Tokens[j].Word, hid = trained.Unspelt, true
-					r.text.Tokens[j].Class = trained.Other
-					if c.kinds != 0 {
-						r.text.Tokens[j].Class = max(r.tokens[j].as.part(), trained.Thing)
-					}
+		for _, c := range r.changesAt(i) {
+			end := r.changeEnd(i, c.rest)
+			if end > 0 {
+				own |= c.kinds
+			}
+			for j := i; j < min(end, inText); j++ {
+				r.text.Tokens[j].Word, hid = trained.Unspelt, true
+				r.text.Tokens[j].Class = trained.Other
+				if c.kinds != 0 {
+					r.text.Tokens[j].Class = max(r.tokens[j].as.part(), trained.Thing)
 				}
 			}
 		}
 	}
 	return own, hid
+}
+
+// changesAt returns the changed entries whose first word token i may be.
+func (r *reading) changesAt(i int) (changes []change) {
+	if len(r.bridge.changes) == 0 {
+		return nil
+	}
+	for _, first := range r.tokens[i].forms() {
+		changes = append(changes, r.bridge.changes[first]...)
+	}
+	return changes
 }
 
 // part returns the class of w in an entry that the operator added.

@@ -37,29 +37,6 @@ func (r *reading) direWithoutPlaces(inText int) bool {
 	return len(bare.Tokens) > 0 && r.model.Read(&bare).Danger
 }
 
-// lacksLifeline reports whether a clause of a report of trouble tells of the lack of what keeps somebody alive: insulin, oxygen or dialysis.
-func (r *reading) lacksLifeline(inText int) bool {
-	for i := range inText {
-		text := r.tokens[i].own.text
-		if _, topic := trained.Group(text); topic != "life" || text == "vent" || r.isName(i) || r.after(i).class == facility {
-			continue
-		}
-		const reach = 3
-		from, to := i, r.clauseEnd(i, min(i+1+reach, inText))
-		for i-from < reach && r.before(from) != nobody {
-			from--
-		}
-		lacks := r.anyCue(from, to, cueNone|cueNot|cueWorse) || r.anyWord(from, to, []string{"out"})
-		if r.anyCue(from, i, cueNeed) && !r.anyCue(max(from-1, 0), to, cueNone|cueNot|cuePast|cueHedge) {
-			return true
-		}
-		if lacks && !r.anyCue(from, to, cueNeed) && (!r.anyCue(from, i, cueNot) || !r.anyWord(from, to, []string{"out"})) {
-			return true
-		}
-	}
-	return false
-}
-
 // vehicleSinks reports whether a clause tells of a car or a boat that is going under or adrift now. Somebody may be in it.
 func (r *reading) vehicleSinks(inText int) bool {
 	const reach = 3

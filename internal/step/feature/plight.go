@@ -13,8 +13,7 @@ import (
 
 // signsByTopic gives the signs that the words of a topic of the model's are.
 var signsByTopic = map[string]plight.Signs{
-	"vital": plight.Dying, "dying": plight.Dying, "drown": plight.Water | plight.Dying, "breath": plight.Dying,
-	"smoke": plight.Fire, "trapped": plight.Trapped, "hurt": plight.Hurt, "sick": plight.Hurt, "life": plight.Hurt,
+	"drown": plight.Water, "smoke": plight.Fire, "trapped": plight.Trapped, "hurt": plight.Hurt, "sick": plight.Hurt, "life": plight.Hurt,
 	"child": plight.Frail, "frail": plight.Frail,
 }
 
@@ -23,21 +22,38 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 	p := plight.Plight{People: int32(min(r.headCount(f, inText), plight.MostPeople))}
 	k, wet := &r.sorts, false
 	for sign, kinds := range map[plight.Signs]KindSet{plight.Fire: k.fire | k.leaks, plight.Water: k.flood, plight.Trapped: k.rescue, plight.Hurt: k.medical} {
-		if f.Kinds&kinds != 0 {
+		if f.Kinds&kinds&^r.denied() != 0 {
 			p.Signs |= sign
 		}
 	}
 	for i := range inText {
 		_, topic := trained.Group(r.tokens[i].own.text)
-		denied := topic != "breath" && r.anyCue(max(i-2, r.clauseStart(i)), i, cueNot|cueNone)
+		if r.isFrailAge(i) {
+			p.Signs |= plight.Frail
+		}
+		denied := r.anyCue(max(i-2, r.clauseStart(i)), i, cueNot|cueNone)
 		if !r.isName(i) && !denied {
 			p.Signs, wet = p.Signs|signsByTopic[topic], wet || topic == "water" || topic == "flood"
 		}
+	}
+	if f.Danger && r.dying {
+		p.Signs |= plight.Dying
 	}
 	if wet {
 		p.WaterCm = int32(min(r.waterCm(inText), plight.MostWaterCm))
 	}
 	return p
+}
+
+// isFrailAge reports whether token i is the age of a child or of somebody old: "85 year old", "de 5 años".
+func (r *reading) isFrailAge(i int) bool {
+	const child, old = 12, 70
+	unit, _ := trained.Group(r.after(i).own.text)
+	if unit != "years" {
+		return false
+	}
+	age, of := r.countAt(i), r.before(i).own.text == "de" && personOf(r.before(i-1).own.text) != 0
+	return (of || r.after(i+1).own.text == "old") && age > 0 && (age <= child || age >= old)
 }
 
 // waterCm returns the greatest depth that is given in a clause about water.

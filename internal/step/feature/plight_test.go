@@ -51,6 +51,10 @@ func TestSignsAndDepth(t *testing.T) {
 		waterCm    int32
 	}{
 		"my dad is not breathing":                     {plight.Dying, plight.Fire | plight.Water, 0},
+		"we are trapped, my phone is dying":           {plight.Trapped, plight.Dying, 0},
+		"trapped, nobody is hurt, no fire":            {plight.Trapped, plight.Fire | plight.Hurt, 0},
+		"my 85 year old mother is trapped":            {plight.Frail, 0, 0},
+		"my 40 year old brother is trapped":           {plight.Trapped, plight.Frail, 0},
 		"grandma is out of insulin":                   {plight.Hurt | plight.Frail, plight.Dying, 0},
 		"we are trapped upstairs, nobody is hurt":     {plight.Trapped, plight.Dying | plight.Hurt, 0},
 		"house on fire with two children inside":      {plight.Fire | plight.Frail, plight.Water, 0},
@@ -76,4 +80,8 @@ func TestATextInAnUnknownLanguageIsUnreadAndVotes(t *testing.T) {
 			t.Errorf("%q gives %+v", text, f)
 		}
 	}
+}
+
+func TestWhoIsTrappedWithAnimalsCalls(t *testing.T) {
+	checkCalls(t, true, "Trapped with 12 dogs at 10 Fig St", "Atrapada con mi perro en el techo", "stuck on the roof with my cat")
 }

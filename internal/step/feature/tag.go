@@ -12,10 +12,16 @@ import (
 func (r *reading) addTag(tag string) {
 	tag = strings.TrimSpace(tag)
 	tag = r.withoutKey(r.asCode(tag))
-	compact, from := !strings.Contains(tag, " "), len(r.tokens)
-	for p := range pieces(tag) {
-		p.hashtag = p.hashtag || compact
-		r.addPiece(p, true)
+	from := len(r.tokens)
+	add := func(tag string) {
+		compact := !strings.Contains(tag, " ")
+		for p := range pieces(tag) {
+			p.hashtag = p.hashtag || compact
+			r.addPiece(p, true)
+		}
+	}
+	if add(tag); !strings.ContainsAny(tag, ":="+digits) { // which is a code, in no language
+		r.putInEnglish(from, tag, add)
 	}
 	if len(r.tokens) > from {
 		r.tags = append(r.tags, tagSpan{from, len(r.tokens), strings.HasPrefix(tag, "#")})

@@ -76,8 +76,13 @@ type reading struct {
 	foreign bool
 	// explained is true if the lexicon knows what happened.
 	explained bool
+	// dying is true if the model takes a danger in the text to be a matter of minutes.
+	dying bool
 	// reworded is true while a text is read with a relative in place of a name.
 	reworded bool
+	// glossed is the report's text. verbatim keeps any text from being glossed.
+	glossed  glossed
+	verbatim bool
 
 	tags       []tagSpan
 	hits       []hit

@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"crest/internal/base/wire"
+	"crest/internal/step/gloss"
 )
 
 //go:embed weights.bin
@@ -28,12 +29,15 @@ var Builtin = sync.OnceValue(func() *Model {
 	return m
 })
 
-// Version names the built-in model's weights, groups and fields. Programs with
+// Version names the built-in model's weights and lists of words. Programs with
 // different versions may read a report differently.
 var Version = sync.OnceValue(func() string {
 	hash := sha256.New()
 	hash.Write(builtinWeights)
-	hash.Write([]byte(groupsFile + fieldsFile))
+	hash.Write([]byte(groupsFile + fieldsFile + spellingsFile + amountsFile))
+	for _, l := range gloss.All() {
+		hash.Write([]byte(l.Source))
+	}
 	return hex.EncodeToString(hash.Sum(nil)[:6])
 })
 

@@ -57,10 +57,12 @@ const (
 	Chatter
 	Warning
 	Danger
+	// Dying tells a danger that is a matter of minutes from one that can wait. It has one output, which is pooled as a kind's is.
+	Dying
 	// Familiar is set for the words of the languages that the model was taught, and is
 	// Everyday for those that were written as no name.
-	Familiar
-	Outputs = Familiar + 1
+	Familiar = Dying + 1
+	Outputs  = Familiar + 1
 )
 
 // Everyday is the Familiar weight of a common word.
@@ -98,7 +100,7 @@ type Verdict struct {
 	// Foreign is true for a text that is mostly in words the model was not taught,
 	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
-	// Unread is true for the first of those.
+	// Unread is true for one that is nearly all in such words, and for a gloss that lacks many words.
 	Unread bool
 	Kinds  Set
 	// Foretold holds the kinds that a trouble only warns of, beside those that it reports.
@@ -127,6 +129,9 @@ func (v *Verdict) Main(among Set) (best Set) {
 	return best
 }
 
+// glossGaps is the share, as one in so many, of untranslated words that make a gloss unsafe to go by.
+const glossGaps = 4
+
 type sums [Outputs]int32
 
 // Read judges t, and uses it as working memory.
@@ -145,12 +150,13 @@ func (m *Model) Read(t *Text) Verdict {
 		}
 		m.add(s, c.Features)
 	}
-	unread, bare, strange := t.strangeness()
-	v := Verdict{Foreign: unread || bare, Unread: unread}
+	foreign, unread, strange := t.strangeness()
+	v := Verdict{Foreign: foreign, Unread: unread || t.Language != "" && glossGaps*int(strange) >= len(t.Tokens)}
 	// A word that the model was not taught may name a trouble that it has never heard of.
 	whole[Chatter] -= Unit * min(strange, 2)
 	v.Scores[Trouble], v.Scores[Dispute] = stance(&whole, t.sums)
 	v.Scores[Danger] = judge(Danger, &whole, t.sums)
+	v.Scores[Dying] = pooled(Dying, &whole, t.sums, t.Emphasis())
 	// A likely danger settles a doubt about the stance, but does not outweigh a plain denial.
 	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]+Unit, 0), 2*Unit)
 	if t.plain {
@@ -228,15 +234,19 @@ func (m *Model) live(t *Text, trouble bool) []sums {
 // guessTokens is the longest text that gets a guess against the odds. A longer one has had room to say.
 const guessTokens = 18
 
-// readKinds scores each kind by its best clause, with the others counting half. For
-// a text with a strange word, it guesses only what the lexicon has a clue to.
+// pooled scores an output by its best clause, with the others counting half.
+func pooled(output int, whole *sums, clauses []sums, emphasis int32) int32 {
+	sum, best := int32(0), int32(math.MinInt32)
+	for i := range clauses {
+		sum, best = sum+clauses[i][output], max(best, clauses[i][output])
+	}
+	return whole[output] + (sum+best)*emphasis/(2*FullEmphasis)
+}
+
+// readKinds scores each kind. For a text with a strange word, it guesses only what the lexicon has a clue to.
 func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32) {
 	top, stated, clued, emphasis := 0, t.Stated(), t.Clued(), t.Emphasis()
 	for k := range Kinds {
-		sum, best := int32(0), int32(math.MinInt32)
-		for i := range clauses {
-			sum, best = sum+clauses[i][k], max(best, clauses[i][k])
-		}
 		bar := int32(kindBar)
 		if k == rescue && v.Danger {
 			bar -= min(max(v.Scores[Danger], 0), rescueCredit)
@@ -247,7 +257,7 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32)
 		if stated.has(k) {
 			bar = min(bar, statedBar)
 		}
-		if v.Scores[k] = whole[k] + (sum+best)*emphasis/(2*FullEmphasis); v.Scores[k] > bar {
+		if v.Scores[k] = pooled(k, whole, clauses, emphasis); v.Scores[k] > bar {
 			v.Kinds |= 1 << k
 		}
 		if v.Scores[k] > v.Scores[top] {
@@ -266,23 +276,25 @@ func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32)
 	}
 }
 
-// strangeness counts the unfamiliar words of t. The text is unread if they have
-// most of its letters, names aside, and bare if the rest only says where.
-func (t *Text) strangeness() (unread, bare bool, words int32) {
-	balance, named, says := 0, false, len(t.Emoji) > 0
+// strangeness counts the unfamiliar words of t. The text is foreign if they have most of its letters, names
+// aside, or if the rest only says where. It is unread if they are more than typos and unlisted places would explain.
+func (t *Text) strangeness() (foreign, unread bool, words int32) {
+	const manyWords, nearlyAll = 3, 4
+	var knownWords int32
+	known, strange, named, says := 0, 0, false, len(t.Emoji) > 0
 	for _, token := range t.Tokens {
 		says = says || token.Asks
 		switch w := token.Word; {
 		case token.Class == Name:
 			named = true
-		case w.symbol == number:
+		case w.id == number || w.symbol == number:
 		case w.familiar:
-			balance += len(w.Text)
+			known, knownWords = known+len(w.Text), knownWords+1
 			says = says || token.Class != Thing && w.symbol != at && w.symbol != skipped
 		default:
-			balance -= len(w.Text)
-			words++
+			strange, words = strange+len(w.Text), words+1
 		}
 	}
-	return balance < 0, !says && (named || words > 0), words
+	unread = strange > nearlyAll*known || strange > known && words >= max(manyWords, knownWords)
+	return strange > known || !says && (named || words > 0), unread, words
 }

@@ -65,8 +65,8 @@ func (t *Text) Clued() (kinds Set) {
 	return kinds
 }
 
-// Text is a report as the model takes it. Reset it, fill in the first five
-// fields, and give it to Read.
+// Text is a report as the model takes it. Reset it, fill in the fields
+// above Clauses, and give it to Read.
 type Text struct {
 	Tokens []Token
 	Clues  []Clue
@@ -76,6 +76,9 @@ type Text struct {
 	Emoji []rune
 	// IsTag is true if Tokens are one tag. The tag "urgent" says less than that word does as a message.
 	IsTag bool
+	// Language is that of a text whose Tokens are a gloss, and Source holds its own words.
+	Language string
+	Source   []string
 
 	// Analyse fills in the rest. There is at least one clause.
 	Clauses []Clause
@@ -99,7 +102,7 @@ type Clause struct {
 // Reset empties t, and keeps its memory.
 func (t *Text) Reset() {
 	t.Tokens, t.Clues, t.Tags, t.Emoji = t.Tokens[:0], t.Clues[:0], t.Tags[:0], t.Emoji[:0]
-	t.IsTag = false
+	t.IsTag, t.Language, t.Source = false, "", nil
 }
 
 // Bias is a feature of every text.
@@ -111,6 +114,7 @@ var (
 	at       = named("=at")
 	but      = named("=but")
 	number   = named("=number")
+	year     = named("=year")
 	not      = named("=not")
 	none     = named("=no")
 	warning  = named("=warning")
@@ -183,6 +187,7 @@ func (t *Text) Analyse() {
 			t.Whole = append(t.Whole, together.with(min(a, b)).with(max(a, b)).in(TopicPair))
 		}
 	}
+	t.addMoods()
 	t.addOpening()
 	if len(t.Tokens) > shortTokens {
 		t.addLength()
@@ -193,8 +198,40 @@ func (t *Text) Analyse() {
 	if t.IsTag {
 		t.addAsTag()
 	}
+	t.addSource()
 	for _, r := range t.Emoji {
 		t.Whole = append(t.Whole, emoji.with(Feature(r)).in(Spelling))
+	}
+}
+
+// moods are the topics that can turn a whole text: into a memory, a joke, sympathy or an appeal.
+var moods = [...]Feature{named("~past"), named("~laugh"), named("~pity"), named("~money")}
+
+// addMoods gives each part that a text's words play a weight of its own in each mood that the text has.
+// So "was" and "now" can tell a memory of a flood from a flood that brings one back.
+func (t *Text) addMoods() {
+	for _, mood := range moods {
+		if !slices.ContainsFunc(t.Tokens, func(token Token) bool { return token.Word.topic == mood }) {
+			continue
+		}
+		from := len(t.Whole)
+		for i := range t.Tokens {
+			t.Whole = append(t.Whole, mood.with(t.Tokens[i].symbol()).in(Shape))
+		}
+		for _, c := range t.Clues {
+			t.Whole = append(t.Whole, mood.with(clue).with(Feature(c.Sort)).in(Shape))
+		}
+		slices.Sort(t.Whole[from:])
+		t.Whole, t.plain = t.Whole[:from+len(slices.Compact(t.Whole[from:]))], false
+	}
+}
+
+// addSource adds the words of another language and their pairs, which may say what the gloss has lost.
+func (t *Text) addSource() {
+	last := edge
+	for _, text := range t.Source {
+		word := named(t.Language).with(named(text))
+		t.Whole, last = append(t.Whole, word.in(Source), last.with(word).in(Source)), word
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/step/gloss"
 )
 
 // Feature is the hash of something that a text has.
@@ -25,6 +27,7 @@ const (
 	Lexicon
 	TopicPair
 	Field
+	Source
 	Families
 )
 
@@ -59,6 +62,8 @@ type Word struct {
 	familiar bool
 	// Everyday is true for a common word, as opposed to a name.
 	Everyday bool
+	// Glossed is true for one that is not, and that another language has.
+	Glossed bool
 }
 
 // Unspelt stands for a word whose spelling must not count.
@@ -137,6 +142,9 @@ func (m *Model) Word(text string) *Word {
 	if '0' <= text[0] && text[0] <= '9' {
 		w.id = number
 	}
+	if len(text) == len(firstYear) && firstYear <= text && text <= lastYear && strings.Trim(text, "0123456789") == "" {
+		w.symbol, w.topic = year, named("~past")
+	}
 	if w.topic == 0 && w.symbol == 0 && len(w.fields) > 0 {
 		w.topic = w.fields[0]
 	}
@@ -144,17 +152,24 @@ func (m *Model) Word(text string) *Word {
 	m.add(&s, w.Features())
 	w.familiar = s[Familiar] > 0 || w.symbol != 0 || len(w.fields) > 0
 	w.Everyday = s[Familiar] >= Everyday || w.symbol != 0
+	w.Glossed = !w.Everyday && gloss.Lists(text)
 	for o := range w.weights {
 		w.weights[o] = int16(s[o])
 	}
 	return w
 }
 
+// A number between these may be a year that somebody remembers.
+const firstYear, lastYear = "1901", "2099"
+
 const (
 	gramLetters  = 4
 	stemLetters  = 5
 	maxWordBytes = 24
 )
+
+// ID is the feature of w itself.
+func (w *Word) ID() Feature { return w.id }
 
 // Features returns those that w has wherever it stands: itself first, then its
 // topic, its fields, its stem and its runs of letters.

@@ -1,0 +1,195 @@
+package gloss
+
+import (
+	"embed"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+)
+
+//go:embed languages/*.txt languages/*.pairs
+var files embed.FS
+
+// All returns the languages that have a file.
+var All = sync.OnceValue(func() (all []*Language) {
+	names, _ := fs.Glob(files, "languages/*.txt") // The pattern is valid, and the files are embedded.
+	for _, file := range names {
+		text, _ := files.ReadFile(file)
+		pairs, _ := files.ReadFile(strings.TrimSuffix(file, ".txt") + ".pairs") // A language need have none.
+		l, err := Parse(strings.TrimSuffix(path.Base(file), ".txt"), string(text), string(pairs))
+		if err != nil {
+			panic(file + ": " + err.Error())
+		}
+		all = append(all, l)
+	}
+	return all
+})
+
+// Lists reports whether some language has a spelling in lower case, without accents.
+func Lists(folded string) bool {
+	return slices.ContainsFunc(All(), func(l *Language) bool { return l.knows(&word{folded: folded}) })
+}
+
+// Language is a glossary. It never changes, and is safe for concurrent use.
+type Language struct {
+	// Code is its file's name, such as "fr", and Source the text of its files.
+	Code, Source string
+
+	// tones is true if an accent makes another word.
+	tones                                bool
+	plurals, endings, prefixes, suffixes []string
+	respell                              *strings.Replacer
+	// entries holds them by the stem of their first word, and spellings has all their words. It is false for one that is only clipped.
+	entries   map[string][]*entry
+	spellings map[string]bool
+	// usage is nil without a file of pairs.
+	usage *usage
+}
+
+// entry is a phrase with its English.
+type entry struct {
+	words   []word
+	english string
+	// class is that of its section. context, unless empty, is the class that it must follow, or start or end.
+	class, context string
+	move           byte
+	// clipped is true if its words have lost their accented letters.
+	clipped bool
+}
+
+// An English word may go back before the last phrase, or ahead of the next.
+const back, ahead = '<', '>'
+
+// Parse reads a language's file, and its file of pairs, which may be empty.
+func Parse(code, source, pairs string) (*Language, error) {
+	l := &Language{Code: code, Source: source + pairs, respell: strings.NewReplacer(), entries: map[string][]*entry{}, spellings: map[string]bool{}}
+	var section *entry
+	var listed, clipped []*entry
+	for n, line := range strings.Split(source, "\n") {
+		var err error
+		switch line = strings.TrimSpace(line); {
+		case line == "" || line[0] == '#':
+		case line[0] == '[':
+			class, context, _ := strings.Cut(strings.Trim(line, "[]"), "@")
+			section = &entry{class: strings.TrimSpace(class), context: strings.TrimSpace(context)}
+		case section == nil:
+			err = l.set(line)
+		default:
+			err = eachPhrase(line, *section, func(e entry, phrase string) {
+				whole := l.withWords(e, phrase)
+				listed, e.clipped = append(listed, whole), true
+				if short := l.withWords(e, clip(phrase)); !l.tones && clip(phrase) != phrase && len(short.words) == len(whole.words) {
+					clipped = append(clipped, short)
+				}
+			})
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", n+1, err)
+		}
+	}
+	for _, e := range slices.Concat(listed, clipped) { // which yield to real words
+		l.add(e)
+	}
+	if pairs != "" {
+		l.usage = newUsage(pairs, listed)
+	}
+	return l, nil
+}
+
+// clip leaves out the letters with accents, as some gateways for text messages do.
+func clip(phrase string) string {
+	return strings.Map(func(r rune) rune {
+		if r >= utf8.RuneSelf {
+			return -1
+		}
+		return r
+	}, phrase)
+}
+
+func (l *Language) set(line string) error {
+	key, value, _ := strings.Cut(line, ":")
+	switch values := strings.Fields(value); {
+	case key == "tones":
+		l.tones = true
+	case key == "endings":
+		l.endings = values
+		slices.SortStableFunc(l.endings, func(a, b string) int { return len(b) - len(a) })
+	case key == "plurals":
+		l.plurals = values
+	case key == "prefixes":
+		l.prefixes = values
+	case key == "suffixes":
+		l.suffixes = values
+	case key == "respell" && len(values)%2 == 0:
+		l.respell = strings.NewReplacer(values...)
+	default:
+		return fmt.Errorf("%q is no setting: see languages/README.md", line)
+	}
+	return nil
+}
+
+// eachPhrase reads a line such as "english: phrase, phrase; english: phrase".
+func eachPhrase(line string, e entry, use func(entry, string)) error {
+	for part := range strings.SplitSeq(strings.TrimSuffix(line, ";"), ";") {
+		english, phrases, found := strings.Cut(part, ":")
+		if e.english, e.move = strings.TrimSpace(english), 0; strings.IndexAny(e.english, "<>") == 0 {
+			e.english, e.move = e.english[1:], e.english[0]
+		}
+		if !found || e.english == "" || strings.Contains(phrases, ":") || e.english == "-" && e.class == places {
+			return fmt.Errorf(`%q is not of the form "english: phrase, phrase"`, part)
+		}
+		e.english = strings.TrimPrefix(e.english, "-")
+		for phrase := range strings.SplitSeq(phrases, ",") {
+			use(e, strings.TrimSpace(phrase))
+		}
+	}
+	return nil
+}
+
+func (l *Language) withWords(e entry, phrase string) *entry {
+	for _, w := range Split(phrase).words {
+		e.words = append(e.words, l.wordOf(w.raw))
+	}
+	return &e
+}
+
+func (l *Language) add(e *entry) {
+	for i, w := range e.words {
+		if l.spellings[w.folded] = l.spellings[w.folded] || !e.clipped; i == 0 {
+			l.entries[w.stem] = append(l.entries[w.stem], e)
+		}
+	}
+}
+
+func (l *Language) wordOf(raw string) word {
+	w := newWord(raw)
+	w.stem = l.stem(w.folded)
+	return w
+}
+
+func (l *Language) knows(w *word) bool {
+	whole, listed := l.spellings[w.folded]
+	if w.native || listed {
+		return whole
+	}
+	_, _, glued := l.parts(w.folded)
+	return glued
+}
+
+// stem returns what the forms and the loose spellings of a word have in common.
+func (l *Language) stem(folded string) string {
+	const shortest = 4
+	for _, endings := range [...][]string{l.plurals, l.endings} {
+		if i := slices.IndexFunc(endings, func(e string) bool { return len(folded)-len(e) >= shortest && strings.HasSuffix(folded, e) }); i >= 0 {
+			folded = strings.TrimSuffix(folded, endings[i])
+		}
+	}
+	if loose := l.respell.Replace(folded); len(loose) >= shortest {
+		return loose
+	}
+	return folded
+}
