@@ -14,8 +14,6 @@ type row [sense.Outputs]float32
 type fit struct {
 	features         []sense.Feature
 	weights, squares []row
-	network          *network
-	linear           bool
 }
 
 // sample is a part after dropout.
@@ -24,15 +22,10 @@ type sample struct {
 	sums row
 }
 
-func (t *trainer) fit(seed uint64) *fit { return t.fitAs(seed, "linear") }
-
-func (t *trainer) fitAs(seed uint64, design string) *fit {
-	f := &fit{features: t.features, linear: design != "network"}
+func (t *trainer) fit(seed uint64) *fit {
+	f := &fit{features: t.features}
 	f.weights, f.squares = make([]row, len(t.features)), make([]row, len(t.features))
 	dice := rand.New(rand.NewPCG(seed, 2))
-	if design != "linear" {
-		f.network = newNetwork(len(t.features), dice)
-	}
 	var samples []sample
 	mean, rounds := make([]row, len(f.weights)), 0
 	for pass := range passes {
@@ -118,10 +111,6 @@ func (f *fit) effective(n int) *row {
 func (f *fit) learn(e *example, parts []sample) {
 	var odds [sense.Outputs]float64
 	var best [sense.Outputs]int
-	if f.network != nil {
-		f.network.forward(parts)
-		defer f.network.backward(parts)
-	}
 	stances := 0.0
 	for rest := e.known; rest != 0; rest &= rest - 1 {
 		o := bits.TrailingZeros64(rest)
@@ -145,12 +134,6 @@ func (f *fit) learn(e *example, parts []sample) {
 		}
 		miss := float64(e.want>>o&1) - chance
 		if math.Abs(miss) < minError {
-			continue
-		}
-		if f.network != nil {
-			f.network.missed(o, float32(miss))
-		}
-		if !f.linear {
 			continue
 		}
 		top, share := e.pooling(o)

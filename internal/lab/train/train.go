@@ -136,12 +136,8 @@ func readerWith(weights map[sense.Feature][]sense.Weight) (*feature.Extractor, e
 	return feature.NewExtractorWith(rules.Default(), model), err
 }
 
-// gather returns the examples of one member, after those of some messages as they are.
-func (c *course) gather(seed uint64, first []Message) (*trainer, error) {
+func (c *course) trainOne(seed uint64) (map[sense.Feature]*row, error) {
 	t := &trainer{reader: c.reader, rows: map[sense.Feature]int32{}, wordRows: map[*sense.Word][]int32{}}
-	for _, m := range first {
-		t.add(m)
-	}
 	w := newWriter(seed, c.grammars, c.corpus)
 	for _, m := range w.drafts(c.corpus) {
 		t.add(w.vary(m))
@@ -161,14 +157,6 @@ func (c *course) gather(seed uint64, first []Message) (*trainer, error) {
 	t.dropRare()
 	for _, i := range slices.Repeat(repeated, publicRepeats-1) {
 		t.examples = append(t.examples, t.examples[i])
-	}
-	return t, nil
-}
-
-func (c *course) trainOne(seed uint64) (map[sense.Feature]*row, error) {
-	t, err := c.gather(seed, nil)
-	if err != nil {
-		return nil, err
 	}
 	fitted, weights := t.fit(seed), map[sense.Feature]*row{}
 	for n, feature := range t.features {
