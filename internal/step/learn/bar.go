@@ -1,7 +1,6 @@
 package learn
 
 import (
-	"maps"
 	"slices"
 	"sort"
 
@@ -17,6 +16,10 @@ type bar struct {
 	scores []int64
 	// last is the estimate for rank k, or zero if there are fewer.
 	last int64
+	// ranked is the k-th score of the latest ranking, or zero if that had fewer.
+	ranked int64
+	// tied counts the groups of each score that have been given a place.
+	tied map[int64]int
 	// fresh is the value of a vote of this epoch, or zero if too little of the epoch
 	// follows the learning cut to matter. freshShare is their part of the sample, in 1,024ths.
 	fresh      uint64
@@ -37,69 +40,17 @@ const (
 	leaveRanks = 4
 )
 
-func (d *draft) newBar(s *sample, priors []*prior) *bar {
-	b := &bar{kinds: s.kinds, k: s.rules.Settings.K, scores: d.likelyScores(s, priors)}
-	if len(b.scores) >= b.k {
-		b.last = b.scores[b.k-1]
-	}
-	if set := s.rules.Settings; set.Lead() >= set.Epoch()/10 {
-		b.fresh = uint64(set.Window)
-		b.freshShare = b.shareOfFresh(s.items)
-	}
-	return b
-}
-
-// likelyScores returns the scores that the groups would be ranked with, highest first. Ended votes and closed
-// events add nothing, and groups that are shown as one event have one score.
-func (d *draft) likelyScores(s *sample, priors []*prior) (scores []int64) {
-	shownAs, closed, overlay := map[*group]catalog.ID{}, map[*group]bool{}, d.Overlay()
-	for _, p := range priors {
-		id := overlay.Shown(p.ID)
-		_, ranked := d.in.Ranked[id]
-		if _, ruled := overlay.Closing(p.ID); ruled && !ranked {
-			closed[p.heir] = true
-		}
-		if p.live && shownAs[p.heir] == 0 {
-			shownAs[p.heir] = id
-		}
-	}
-	threshold, ofEvent := d.countedThreshold(s.rules.Settings.K), map[catalog.ID]int64{}
-	for _, g := range s.groups {
-		_, mass := votes(filter(g.members(), stands))
-		score := mass * int64(s.kinds.Of(g.kind).Weight)
-		switch id := shownAs[g]; {
-		case closed[g]:
-		case id != 0:
-			ofEvent[id] += score
-		default:
-			scores = append(scores, score)
-		}
-	}
-	for id, score := range ofEvent {
-		if exact, ranked := d.in.Counted[id]; ranked {
-			score = int64(exact)
-		} else if d.in.Counted != nil {
-			score = min(score, threshold)
-		}
-		scores = append(scores, score)
-	}
-	sortDown(scores, func(score int64) int64 { return score })
-	return scores
-}
-
-// countedThreshold returns the last of k counted scores, or zero if there are fewer.
-func (d *draft) countedThreshold(k int) int64 {
-	if len(d.in.Counted) < k {
-		return 0
-	}
-	return int64(slices.Min(slices.Collect(maps.Values(d.in.Counted))))
-}
-
 func stands(it *item) bool { return !it.Ended && !it.Corrected }
 
 // place returns how many groups are heavier than score.
 func (b *bar) place(score int64) int {
 	return sort.Search(len(b.scores), func(i int) bool { return b.scores[i] <= score })
+}
+
+// nextPlace is place, but puts each group after the earlier ones that it ties with.
+func (b *bar) nextPlace(g *group) int {
+	b.tied[g.score]++
+	return b.place(g.score) + b.tied[g.score] - 1
 }
 
 // admits reports whether g, with place groups before it, is heavy enough to enter.

@@ -8,10 +8,16 @@ import (
 	"crest/internal/step/parallel"
 )
 
-// maxLive bounds the catalog, unless the ranking itself is longer.
+// maxLive bounds the catalog, unless the rankings need more.
 const maxLive = 2048
 
-func (s *sample) mostEvents() int { return max(maxLive, 2*s.rules.Settings.K) }
+func (s *sample) mostEvents() int {
+	rows := s.rules.Settings.K
+	if s.rules.Districts != nil {
+		rows += enterRanks * s.rules.DistrictK * len(s.rules.Districts.All())
+	}
+	return max(maxLive, 2*rows)
+}
 
 // findGroups divides the evidence into would-be events.
 func findGroups(in Input, cluster method) *sample {

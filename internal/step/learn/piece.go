@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 	"crest/internal/step/parallel"
 )
@@ -140,12 +139,10 @@ func (s *sample) findPieces() (pieces []*piece) {
 	return pieces
 }
 
-// town returns the cell of g's pins, or else of its cloudlets.
+// town returns the cell of g's whereabouts.
 func (g *group) town() cell {
-	var at *geo.Point
-	if len(g.pins) > 0 {
-		at = new(g.extent().centre)
-	} else if at = middleSite(g.others); at == nil {
+	at := g.whereabouts()
+	if at == nil {
 		return cell{}
 	}
 	return cellOf(*at, townRadiusM*2/3)

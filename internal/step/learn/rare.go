@@ -15,7 +15,7 @@ const (
 // addRareNames gives the next entries the names that the uniform sample s is too thin to show.
 // A report that an event takes by its pin or by a known name vouches for its other phrases.
 // That does not hold for a wide event, which has other people's troubles on its ground.
-func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
+func (d *draft) addRareNames(s *sample, next []*prior, bars *bars) {
 	dense, all := s, massOf(s.items)
 	if len(d.in.Naming) > 0 {
 		dense = newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming, ReadBy: d.in.ReadBy})
@@ -25,7 +25,7 @@ func (d *draft) addRareNames(s *sample, next []*prior, bar *bar) {
 	eventOf := owners(taken, next)
 	for i, p := range next {
 		e := *p.next
-		if p.heir == nil || p.fixed || bar.light(p.heir) || s.wideShape(e.Shape) {
+		if p.heir == nil || p.fixed || bars.of(p.heir).light(p.heir) || s.wideShape(e.Shape) {
 			continue
 		}
 		vouchers := filter(taken[i], func(it *item) bool { return it.pinned || dense.calls(it, entries[i].Names) })

@@ -1,7 +1,6 @@
 package learn
 
 import (
-	"maps"
 	"slices"
 
 	"crest/internal/step/catalog"
@@ -20,42 +19,40 @@ func (d *draft) reconcile(s *sample) {
 	priors := d.findPriors(s)
 	d.layAliases(s, priors)
 	d.partHazards(s, priors)
-	bar := d.newBar(s, priors)
+	bars := d.newBars(s, priors)
 	rivalsFor := map[*group][]*prior{}
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {
 		sortDown(rivals, (*prior).claim)
 		if rivalsFor[rivals[0].heir] = rivals; rivals[0].live {
-			d.settle(s, rivals, bar)
+			d.settle(s, rivals, bars)
 		}
 	}
 	var newcomers []*prior
 	room := max(s.mostEvents()-len(d.Events), s.rules.Settings.K)
-	tied := map[int64]int{}
 	for _, g := range s.groups {
-		place := bar.place(g.score) + tied[g.score]
-		tied[g.score]++
+		place := bars.of(g).nextPlace(g)
 		switch rivals := rivalsFor[g]; {
-		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bar, place):
+		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bars, place):
 		case rivals == nil:
 			newcomers = append(newcomers, &prior{heir: g})
 		default:
-			d.settle(s, rivals, bar)
+			d.settle(s, rivals, bars)
 			newcomers = append(newcomers, rivals[0])
 		}
 	}
 	d.knowAgain(s, priors, newcomers)
 	for _, p := range priors {
-		if (p.live || p.returns) && !p.merged && d.stays(s, p, bar) {
-			p.next = new(d.revised(s, p, bar))
+		if (p.live || p.returns) && !p.merged && d.stays(s, p, bars) {
+			p.next = new(d.revised(s, p, bars))
 		}
 	}
 	for _, p := range newcomers {
-		if p.next = new(d.revised(s, p, bar)); p.ID == 0 {
+		if p.next = new(d.revised(s, p, bars)); p.ID == 0 {
 			priors = append(priors, p)
 		}
 	}
 	if next := filter(priors, func(p *prior) bool { return p.next != nil }); !d.growOnly {
-		d.addRareNames(s, next, bar)
+		d.addRareNames(s, next, bars)
 		d.addNearby(s, next)
 	}
 	for _, p := range priors {
@@ -63,7 +60,7 @@ func (d *draft) reconcile(s *sample) {
 			p.next = new(d.readyForAnyReader(s, s.readings.inEveryReading(*p.next)))
 		}
 	}
-	d.commit(s, priors, bar)
+	d.commit(s, priors, bars)
 }
 
 // claim ranks the events that one group inherits: a live one first, then the heaviest,
@@ -86,7 +83,7 @@ func (p *prior) claim() int64 {
 
 // settle decides between the events that one group inherits: the first keeps the
 // group, and each other merges into it or keeps its own part.
-func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
+func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	if len(rivals) == 1 {
 		return
 	}
@@ -112,7 +109,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bar *bar) {
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
-		case p.live && !onGround && d.in.Ranked[d.shown(p.ID)] == 0 && !bar.contends(part) && 4*part.mass < main.mass:
+		case p.live && !onGround && d.in.Ranked[d.shown(p.ID)] == 0 && !bars.of(part).contends(part) && 4*part.mass < main.mass:
 			// A merge would change little on the board. The part may fade first.
 		default:
 			merged = append(merged, d.shown(p.ID))
@@ -160,8 +157,8 @@ func (g *group) giveUp(part *group) {
 // isNew reports whether a group that inherits no live event is to enter the catalog.
 // If an event holds most of it already, that takes clear evidence; without it the
 // group stays with that event.
-func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
-	heavy := bar.admits(g, place)
+func (d *draft) isNew(s *sample, g *group, bars *bars, place int) bool {
+	heavy := bars.of(g).admits(g, place)
 	var holder *prior
 	for _, same := range partition(g.members(), func(it *item) *prior { return it.was }) {
 		if p := same[0].was; p != nil && p.live && 2*massOf(same) >= g.mass {
@@ -182,20 +179,17 @@ func (d *draft) isNew(s *sample, g *group, bar *bar, place int) bool {
 		}
 		return false
 	}
-	parts := heavy && d.maySplit(s, holder, g, bar) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
+	parts := heavy && d.maySplit(s, holder, g, bars) || (heavy || bars.of(g).shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
 	holder.splits = holder.splits || parts
 	return parts
 }
 
 // maySplit reports whether parting g from p matters enough to the ranking to be announced. Most parts that
 // one sample shows are gone from the next, so it takes two reviews running, unless g would be among the leaders.
-func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
+func (d *draft) maySplit(s *sample, p *prior, g *group, bars *bars) bool {
 	const leaders = 5
-	last, fewest := bar.last, fewestSampled
-	if len(d.in.Ranked) >= d.in.Rules.Settings.K {
-		// Events count more reports than their groups hold.
-		last = max(last, int64(slices.Min(slices.Collect(maps.Values(d.in.Ranked)))))
-	}
+	bar := bars.of(g)
+	last, fewest := max(bar.last, bar.ranked), fewestSampled // Events count more reports than their groups hold.
 	if bar.last > 0 && !s.small() {
 		fewest *= 2
 	}
@@ -212,20 +206,20 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bar *bar) bool {
 }
 
 // stays reports whether p is to be live. Only a full catalog lets an unheard event fade.
-func (d *draft) stays(s *sample, p *prior, bar *bar) bool {
+func (d *draft) stays(s *sample, p *prior, bars *bars) bool {
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
 	waits := p.unheard && (len(d.Events) < s.mostEvents() || d.known(&p.Event))
-	return d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bar.keeps(p)
+	return d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bars.ofEvent(p).keeps(p)
 }
 
 // revised returns p's entry as its heir shows it.
-func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
+func (d *draft) revised(s *sample, p *prior, bars *bars) catalog.Event {
 	e := p.Event
 	switch {
 	case p.fixed:
 		return e
 	case p.ID == 0:
-		if e = s.update(e, p.heir, refit); bar.light(p.heir) {
+		if e = s.update(e, p.heir, refit); bars.of(p.heir).light(p.heir) {
 			e.Names = e.Names[:min(len(e.Names), 1)]
 		}
 		return e
@@ -249,7 +243,7 @@ func (d *draft) revised(s *sample, p *prior, bar *bar) catalog.Event {
 		fresh := s.outline(p.heir)
 		e.Shape, e.Reach = fresh.Shape, fresh.Reach
 	}
-	if may == refit || p.Stale || d.missed(p) || !p.live || !bar.light(p.heir) {
+	if may == refit || p.Stale || d.missed(p) || !p.live || !bars.of(p.heir).light(p.heir) {
 		return s.update(e, p.heir, may)
 	}
 	e.LogScore = updateLogScore(e.LogScore, p.heir, may)

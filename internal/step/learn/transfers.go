@@ -20,8 +20,8 @@ type transfer struct {
 // commit makes the priors' next entries the live events, and the rest the faded ones.
 // Whatever led to those entries, the reports that they would move between events are
 // found by matching, and each such move is announced or else prevented.
-func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
-	taken, transfers := d.audit(s, priors, bar)
+func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
+	taken, transfers := d.audit(s, priors, bars)
 	for _, p := range priors {
 		if p.next != nil && p.ID == 0 {
 			p.Event = d.foundAgain(*p.next, filter(transfers, func(t transfer) bool { return t.to == p }))
@@ -32,7 +32,7 @@ func (d *draft) commit(s *sample, priors []*prior, bar *bar) {
 	for _, t := range filter(transfers, func(t transfer) bool { return d.mayLose(t.from) }) {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
-	d.announceShifts(priors, taken, transfers, bar)
+	d.announceShifts(priors, taken, transfers, bars)
 	var live, faded []catalog.Event
 	for _, p := range priors {
 		switch e := p.Event; {
@@ -92,7 +92,7 @@ func (d *draft) lingersUntil(p *prior) int64 {
 
 // audit takes back changes until every transfer that is left may be announced. It
 // returns those, and the items that each next entry takes.
-func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item, []transfer) {
+func (d *draft) audit(s *sample, priors []*prior, bars *bars) (map[*prior][]*item, []transfer) {
 	all := slices.Concat(s.items, d.recalled)
 	for {
 		next := filter(priors, func(p *prior) bool { return p.next != nil })
@@ -108,7 +108,7 @@ func (d *draft) audit(s *sample, priors []*prior, bar *bar) (map[*prior][]*item,
 				continue
 			}
 			for _, t := range d.transfersTo(p, items, taken) {
-				if d.prevent(s, t, count(items, sampled), bar) {
+				if d.prevent(s, t, count(items, sampled), bars) {
 					settled = false
 					break
 				}
@@ -154,7 +154,7 @@ func (d *draft) transfersTo(p *prior, items []*item, taken map[*prior][]*item) (
 
 // prevent takes back one change that leads to t, unless t is to be announced. It reports
 // whether it did. The event that gains would have so many items.
-func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
+func (d *draft) prevent(s *sample, t transfer, items int, bars *bars) bool {
 	from, to := t.from, t.to
 	if from.next == nil && !from.merged && from.live {
 		from.next, from.fixed = &from.Event, true // it stays for as long as another would take its reports
@@ -170,7 +170,7 @@ func (d *draft) prevent(s *sample, t transfer, items int, bar *bar) bool {
 	}
 	// A change of a live event is worth an announcement if it brings a tenth more than the reports that move.
 	matters := to.live && (to.fixed || to.grown || 10*(items-count(t.items, sampled)) > 11*len(to.items))
-	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(s, from, to.heir, bar))
+	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(s, from, to.heir, bars))
 	switch {
 	case d.mayLose(from) && matters && (to.ID == 0 || !d.ruledApart(from.ID, to.ID)):
 		return false
@@ -207,10 +207,10 @@ func returnNames(s *sample, t transfer) bool {
 // announceShifts announces the moves that are too small to be transfers, but that readers could notice:
 // an event that enters the catalog, and may be ranked, takes reports that the board shows for another.
 // In a sample, they must be a tenth of those.
-func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transfers []transfer, bar *bar) {
+func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transfers []transfer, bars *bars) {
 	const noticeablePart = 10
 	for _, to := range priors {
-		if to.live || to.heir == nil || !bar.contends(to.heir) {
+		if to.live || to.heir == nil || !bars.of(to.heir).contends(to.heir) {
 			continue
 		}
 		shown := filter(taken[to], func(it *item) bool { return d.onBoard[it] && d.counted[it] != to })
