@@ -102,6 +102,23 @@ func TestARelativesPinCountsForTheEventInItsCloudletsTown(t *testing.T) {
 	s.wantAt(s.want(s.rank(), "fire", 5)[0], 100, origin)
 }
 
+func TestAVeryWideEventShowsWhereItsReportsAreDensest(t *testing.T) {
+	t.Parallel()
+	worst := at(4000, -3000)
+	s := newScene(t, 2, listed("Garza", worst))
+	s.say(700, "Our street is flooded", within(8000, origin))
+	s.say(250, "Our street is flooded", within(1200, worst))
+	e := s.rank().Events[0]
+	if len(e.Densest) == 0 || pointOf(e.Densest[0].Location).Distance(worst) > 1000 || !strings.HasSuffix(e.Title, "densest near Garza") {
+		t.Fatalf("%q is densest at %+v", e.Title, e.Densest)
+	}
+	for _, core := range e.Densest {
+		if pointOf(core.Location).Distance(worst) > 2500 {
+			t.Errorf("%+v is on even ground", core)
+		}
+	}
+}
+
 func TestTheHalvesOfASplitFloodStayOnItsGround(t *testing.T) {
 	const radiusM = 1500
 	s := newScene(t, 2)

@@ -111,10 +111,12 @@ type Description struct {
 	District string `json:"district,omitempty"`
 	// Place is the nearest place in the gazetteer, if one is near.
 	Place string `json:"place,omitempty"`
-	// ExtentM is the radius around Location that holds the event.
+	// ExtentM is the radius around Location that holds the event, allowing for the error of a rough position.
 	ExtentM int64 `json:"extent_m"`
 	// Area is the ground that a wide event covers. A compact one has none.
 	Area []Circle `json:"area,omitempty"`
+	// Densest are the parts of a very wide event that have the most reports, the heaviest first.
+	Densest []Core `json:"densest,omitempty"`
 	// FirstSeen is the end of the epoch in which the event was founded.
 	FirstSeen time.Time `json:"first_seen"`
 	// Names are the other names that the event goes by.
@@ -131,6 +133,15 @@ type Location struct {
 type Circle struct {
 	Location
 	RadiusM int64 `json:"radius_m"`
+}
+
+// Core is a part of an event's area where its reports are dense.
+type Core struct {
+	Circle
+	// Percent is its estimated share of the event's pinned reports.
+	Percent int `json:"percent"`
+	// Place is the nearest place in the gazetteer, if one is near.
+	Place string `json:"place,omitempty"`
 }
 
 // Photo is a preview that the hub holds.

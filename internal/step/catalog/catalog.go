@@ -72,9 +72,11 @@ type Event struct {
 	// known only by name.
 	Shape []Disc `json:"shape,omitempty"`
 	// ErrorM is how far from the middle of its shape the event may be, if precise pins have not placed it.
-	ErrorM int64  `json:"error_m,omitempty"`
-	Names  []Name `json:"names,omitempty"`
-	Reach  Reach  `json:"reach,omitzero"`
+	ErrorM int64 `json:"error_m,omitempty"`
+	// Densest are the parts of a very wide event that have the most reports, the heaviest first.
+	Densest []Core `json:"densest,omitempty"`
+	Names   []Name `json:"names,omitempty"`
+	Reach   Reach  `json:"reach,omitzero"`
 	// LogScore is roughly the logarithm to base 2 of its score, from 0 to MaxLogScore. Of
 	// two events that fit a report, the heavier is the likelier.
 	LogScore int64 `json:"heft,omitempty"`
@@ -134,6 +136,12 @@ type Disc struct {
 func (d Disc) Holds(p geo.Point, marginM int64) bool {
 	r := d.RadiusM + marginM
 	return d.Centre.DistanceSquared(p) <= r*r
+}
+
+// Core is a part of an event's ground, with its share of the event's pins.
+type Core struct {
+	Disc
+	Percent int `json:"percent"`
 }
 
 // Name is a name that an event goes by.

@@ -21,8 +21,8 @@ const (
 	farPlaceM = 50_000
 	// aroundM is the extent past which an event is not at any one place.
 	aroundM = 300
-	// acrossM is the extent from which a title gives the size.
-	acrossM       = 5000
+	// AcrossM is the extent from which a title gives the size, and where the reports are densest.
+	AcrossM       = 5000
 	maxOtherNames = 8
 )
 
@@ -74,15 +74,29 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		label = spoken(e.Topic) + " incident"
 	}
 	// One name cannot say where an event is that covers a city.
-	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= acrossM {
+	if len(own.Shape) > 0 && Outline(own.Shape).RadiusM >= AcrossM {
 		label += fmt.Sprintf(", %d km across,", (Outline(own.Shape).RadiusM+250)/500)
 	}
 	d.Title = title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d)
+	if d.Densest = by.densest(own); len(d.Densest) > 0 && e.Called == "" {
+		d.Title = title(label+" densest", "", "", false, ranking.Description{Place: d.Densest[0].Place, Location: &d.Densest[0].Location})
+	}
 	if d.Location != nil {
 		d.ExtentM = max(d.ExtentM, own.ErrorM)
 	}
 	d.Title = cmp.Or(ruledTitle, d.Title)
 	return d, true
+}
+
+func (by Describer) densest(e *Event) (cores []ranking.Core) {
+	if len(e.Shape) == 0 || Outline(e.Shape).RadiusM < AcrossM {
+		return nil
+	}
+	for _, core := range e.Densest {
+		place, _ := nearestPlace(core.Disc, by.gazetteer)
+		cores = append(cores, ranking.Core{Circle: circles([]Disc{core.Disc})[0], Percent: core.Percent, Place: place})
+	}
+	return cores
 }
 
 // Former describes each part of the event id as it would be without rulings. It returns nil if none is in force.
@@ -169,7 +183,7 @@ func nearestPlace(d Disc, g *Gazetteer) (near, bearing string) {
 func title(label, called, bearing string, spread bool, d ranking.Description) string {
 	subject, state, twoWords := strings.Cut(label, " ")
 	switch {
-	case twoWords && d.ExtentM < acrossM && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
+	case twoWords && d.ExtentM < AcrossM && strings.HasSuffix(strings.ToLower(called), " "+strings.ToLower(subject)):
 		return called + " " + state
 	case called != "" && spread:
 		return label + " around " + called

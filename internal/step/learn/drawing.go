@@ -70,3 +70,31 @@ func (s *sample) wholeTown(g *group) *catalog.Disc {
 	}
 	return nil
 }
+
+// densestOf returns the parts of a very wide event that hold far more than their share of its pins, the heaviest first.
+func (s *sample) densestOf(shape []catalog.Disc, pins []*item) (cores []catalog.Core) {
+	const most, across, denser = 5, 10, 3
+	if len(shape) == 0 || catalog.Outline(shape).RadiusM < catalog.AcrossM {
+		return nil
+	}
+	radiusM, total := roundUp(catalog.Outline(shape).RadiusM/across), massOf(pins)
+	// Each cell with a pin is about as much ground as a core.
+	ground := int64(len(partition(pins, func(it *item) cell { return cellOf(it.Place, radiusM*7/4) })))
+	for len(cores) < most && len(pins) > 0 {
+		var best catalog.Disc
+		var mass int64
+		for _, it := range thin(pins) {
+			disc := catalog.Disc{Centre: it.Place, RadiusM: radiusM}
+			if here := held([]catalog.Disc{disc}, pins); here > mass {
+				best, mass = disc, here
+			}
+		}
+		inside := filter(pins, func(it *item) bool { return best.Holds(it.Place, 0) })
+		if len(inside) < sureItems || mass*ground < denser*total {
+			break
+		}
+		cores = append(cores, catalog.Core{Disc: best, Percent: int(100 * mass / total)})
+		pins = filter(pins, func(it *item) bool { return !best.Holds(it.Place, 0) })
+	}
+	return cores
+}

@@ -39,7 +39,9 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
 	}
 	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
-	e.ErrorM = s.errorOf(&e, g)
+	if e.ErrorM = s.errorOf(&e, g); may > extend {
+		e.Densest = s.densestOf(e.Shape, g.pins)
+	}
 	e.Reach = updateReach(&e, g, may)
 	e.LogScore = updateLogScore(e.LogScore, g, may)
 	own, had := s.ownNames(g), e.Names
