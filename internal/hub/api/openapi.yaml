@@ -675,12 +675,16 @@ components:
           title: *string
           location: *location
           place: {type: string, description: The nearest place in the gazetteer.}
-          extent_m: {type: integer, description: The radius that holds the event.}
+          extent_m: {type: integer, description: "The radius that holds the event, allowing for the error of a rough position."}
           district: {type: string, description: The ID of its home district.}
           area:
             type: array
             description: Circles that cover a wide event. A compact one has none.
             items: {type: object, required: [lat, lon, radius_m], properties: {lat: *number, lon: *number, radius_m: *integer}}
+          densest:
+            type: array
+            description: Where the reports of an event over 10 km across are densest, the heaviest part first. percent is its estimated share of the pinned reports.
+            items: {type: object, required: [lat, lon, radius_m, percent], properties: {lat: *number, lon: *number, radius_m: *integer, percent: *integer, place: *string}}
           first_seen: *time
           names: &strings {type: array, items: *string}
         photos: &photos {type: array, items: {type: object, required: [url], properties: {url: *string}}}

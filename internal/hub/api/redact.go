@@ -38,6 +38,10 @@ func redactDescription(d ranking.Description) ranking.Description {
 	if d.Location != nil {
 		shown.ExtentM = redact.Radius(d.ExtentM)
 	}
+	for _, core := range d.Densest {
+		core.Location, core.RadiusM, core.Place = *coarse(&core.Location), redact.Radius(core.RadiusM), redact.Text(core.Place)
+		shown.Densest = append(shown.Densest, core)
+	}
 	for _, c := range d.Area {
 		if c = (ranking.Circle{Location: *coarse(&c.Location), RadiusM: redact.Radius(c.RadiusM)}); !slices.Contains(shown.Area, c) {
 			shown.Area = append(shown.Area, c)

@@ -40,7 +40,7 @@ func (w *rankedWorld) reviewInto(change func(catalog.Event) *catalog.Event) {
 	for _, p := range priors {
 		p.next = change(p.Event)
 	}
-	d.commit(s, priors, d.newBar(s, priors))
+	d.commit(s, priors, d.newBars(s, priors))
 	if w.catalog = d.finish(); len(d.changes) > 0 {
 		w.t.Fatalf("announced %v", d.changes)
 	}
@@ -76,7 +76,7 @@ func TestANeighbourTakesNoReportsOfAnEventThatHasJustFaded(t *testing.T) {
 	wider := priors[0].Event
 	wider.Shape, wider.Names = []catalog.Disc{{Centre: *at(450, 0), RadiusM: 900}}, append(priors[1].Names, wider.Names...)
 	priors[0].next = &wider
-	d.commit(s, priors, d.newBar(s, priors))
+	d.commit(s, priors, d.newBars(s, priors))
 	if w.catalog = d.finish(); len(d.changes) == 0 && w.labels()[40] == 1 {
 		t.Error("E-1 has the reports of E-2, unannounced")
 	}
@@ -93,7 +93,7 @@ func TestGrowLeavesMergedReportsWhereTheyWereAnnounced(t *testing.T) {
 			p.next = &p.Event
 		}
 		change(d, priors[0], priors[len(priors)-1], priors[1])
-		d.commit(s, priors, d.newBar(s, priors))
+		d.commit(s, priors, d.newBars(s, priors))
 		w.catalog = d.finish()
 	}
 	b := *w.catalog.Find(3)
