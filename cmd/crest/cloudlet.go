@@ -8,6 +8,7 @@ import (
 	"crest/internal/base/cli"
 	"crest/internal/base/heap"
 	"crest/internal/cloudlet"
+	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
 	"crest/internal/step/feature"
@@ -39,11 +40,11 @@ func init() {
 			}
 			heap.Within(96<<20, 20) // the program's own pages take some 35 MB more
 			feature.KeepFewWords()
-			return cloudlet.Run(cmd.Context(), cfg, hubs)
+			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")})
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the cloudlet's settings file")
-	cmd.Flags().StringSliceVar(&hubs, "hubs", nil, "the UDP addresses to dial; the cloudlet sends to no others (default: those in its file)")
+	cmd.Flags().StringSliceVar(&hubs, "hubs", nil, "the UDP addresses to dial; the cloudlet sends to no others (default: those in its file, and any that its hubs move to)")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }

@@ -35,7 +35,7 @@ import (
 
 // Run runs a cloudlet that dials the given hubs, until ctx ends. It takes
 // reports whether or not a hub is in reach.
-func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
+func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following link.Following) (err error) {
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
 		return err
@@ -76,10 +76,12 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string) (err error) {
 		}
 		maintain = health.keeper.Run
 	}
+	following.Files = []string{cfg.Witness + ".hubs", filepath.Join(cfg.Dir, "hubs")}
 	dialer, err := link.NewDialer(link.CloudletOptions{
 		Hubs: hubs, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: first.Settings.Epoch(), Uplink: cfg.Uplink,
 		MemoFile: filepath.Join(cfg.Dir, "cluster-history"), Neighbours: cfg.Neighbours,
-		Now: log.Now,
+		Now:       log.Now,
+		Following: following,
 		OnClock: func(hubTime, at time.Time, roundTrip time.Duration) {
 			if err := log.SetClock(hubTime, at, roundTrip); err != nil {
 				slog.Error("cannot save the hub's time", "error", err)

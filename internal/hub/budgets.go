@@ -32,9 +32,10 @@ func (h *hub) otherSpares(ctx context.Context) []budget.Saved {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	spares := make([]budget.Saved, len(h.network.Others))
+	others := h.network.Others()
+	spares := make([]budget.Saved, len(others))
 	var asking sync.WaitGroup
-	for i, other := range h.network.Others {
+	for i, other := range others {
 		asking.Go(func() { spares[i], _ = askSpare.Await(ctx, h.network, other, struct{}{}) }) // an empty one is the worst case
 	}
 	asking.Wait()

@@ -3,6 +3,7 @@ package hub
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -71,6 +72,14 @@ func newClock(hubs int, floor time.Time, uptime func() time.Duration) *clock {
 		hubs: hubs, wall: wall, uptime: uptime, floor: floor, current: reading{floor, uptime()}, walls: map[string]reading{},
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
+}
+
+// among has the clock go by the wall clocks of these hubs.
+func (c *clock) among(hubs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hubs = len(hubs)
+	maps.DeleteFunc(c.walls, func(hub string, _ reading) bool { return !slices.Contains(hubs, hub) })
 }
 
 func (c *clock) now() time.Time {

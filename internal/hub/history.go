@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -24,6 +25,8 @@ const (
 	progressKeepers = 6
 	// maxHeld is well above the one message that a cloudlet sends unasked.
 	maxHeld = 8
+	// directoryCheck is how soon the cloudlets are told of a change of the hubs.
+	directoryCheck = 200 * time.Millisecond
 )
 
 var errOutOfTurn = errors.New("the cloudlet spoke out of turn")
@@ -31,11 +34,12 @@ var errOutOfTurn = errors.New("the cloudlet spoke out of turn")
 // history has the cloudlets remember what must outlast the hubs' own disks, and
 // compares what each remembers with the ledger. journal/cluster-identity.md has the reasons.
 type history struct {
-	ledger  *ledger.Ledger
-	hubKeys []string
-	sign    func([]byte) []byte
-	now     func() time.Time
-	current atomic.Pointer[memo]
+	ledger    *ledger.Ledger
+	hubKeys   func() []string
+	directory func() link.Directory
+	sign      func([]byte) []byte
+	now       func() time.Time
+	current   atomic.Pointer[memo]
 	// recalled takes the first memo that goes beyond the ledger.
 	recalled chan ledger.Reach
 	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
@@ -57,8 +61,8 @@ type recall struct{ reach ledger.Reach }
 
 func (*recall) Error() string { return "a cloudlet remembers more than the ledger holds" }
 
-func newHistory(hubLedger *ledger.Ledger, hubKeys []string, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
-	h := &history{ledger: hubLedger, hubKeys: hubKeys, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
+func newHistory(hubLedger *ledger.Ledger, hubKeys func() []string, directory func() link.Directory, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
+	h := &history{ledger: hubLedger, hubKeys: hubKeys, directory: directory, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
 	h.current.Store(&memo{})
 	h.update()
 	return h
@@ -66,15 +70,22 @@ func newHistory(hubLedger *ledger.Ledger, hubKeys []string, sign func([]byte) []
 
 // run keeps the memo up with the ledger, until ctx ends or it returns a recall.
 func (h *history) run(ctx context.Context) error {
-	for {
+	for told := uint32(0); ; {
 		changed := h.ledger.Changed()
 		h.update()
+		if hubs := h.directory(); hubs.Digest() != told {
+			for _, e := range h.heard.Range {
+				e.(*exchange).direct(hubs)
+			}
+			told = hubs.Digest()
+		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case reach := <-h.recalled:
 			return &recall{reach}
 		case <-changed:
+		case <-time.After(directoryCheck):
 		}
 	}
 }
@@ -144,6 +155,8 @@ type exchange struct {
 	kept    head
 	unsent  []byte
 	resting bool
+	// knows is the digest of the cloudlet's link.Directory, or 0 if it keeps none.
+	knows uint32
 }
 
 func (h *history) meet(conn *link.Conn, pass func([]byte, error)) *exchange {
@@ -184,7 +197,9 @@ func (e *exchange) sort(msg []byte) error {
 	case kind == 0 || kind != e.expected:
 		return errors.Join(errOutOfTurn, e.conn.Close())
 	case kind == link.MemoHead:
-		e.takeHead(headOf(content))
+		r := wire.NewReader(content)
+		e.knows = r.Fixed32()
+		e.takeHead(readHead(r))
 	default:
 		e.takeMemo(content)
 	}
@@ -204,7 +219,7 @@ func (e *exchange) takeHead(theirs head) {
 
 // takeMemo passes over a memo that no hub signed, so that no cloudlet can stop the hubs or revoke anybody.
 func (e *exchange) takeMemo(signed []byte) {
-	text, genuine := link.OpenMemo(signed, e.hubKeys)
+	text, genuine := link.OpenMemo(signed, e.hubKeys())
 	reach, err := decodeMemo(text, e.now().UTC())
 	if !genuine || err != nil || !e.lacks(reach, headOf(text)) {
 		e.agree(head{})
@@ -233,7 +248,18 @@ func (e *exchange) agree(kept head) {
 	for old, loaded := e.heard.LoadOrStore(e.conn.Peer(), e); loaded && e.conn.Err() == nil && !e.heard.CompareAndSwap(e.conn.Peer(), old, e); {
 		old, _ = e.heard.Load(e.conn.Peer())
 	}
+	e.direct(e.directory())
 	e.supply()
+}
+
+// direct tells the cloudlet of the hubs, unless it knows them.
+func (e *exchange) direct(hubs link.Directory) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.knows != 0 && e.knows != hubs.Digest() {
+		e.knows = hubs.Digest()
+		_ = e.conn.SendMemo(link.MemoHubs, hubs.Encode()) // Its next link asks again.
+	}
 }
 
 // supply sends the next piece of the edition that is under way, or else of the current one if the cloudlet is due it.

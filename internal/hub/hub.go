@@ -34,7 +34,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-var errResized = errors.New("this hub has run with another number of hubs; put its settings back, since no command changes that number")
+var errResized = errors.New("this hub has run with another number of hubs; put its settings back, and use `crest hubs` to change that number")
 
 // hub is what lasts as long as the process.
 type hub struct {
@@ -49,9 +49,9 @@ type hub struct {
 	votes    *voteStore
 	failures failures
 	lookout  lookout
-	// cluster is the cluster's ID, and hubKeys are every hub's public key.
+	// cluster is the cluster's ID.
 	cluster string
-	hubKeys []string
+	hubs    rosterKeeper
 	// firstStart means that the state folder came straight from `crest init`.
 	firstStart bool
 	// owed is how many facts the witness knew of at the start, until the ledger has as many.
@@ -89,6 +89,8 @@ func restarting(dir string, run func() error) error {
 			slog.Error("this hub's folder is set aside; it catches up, and then brings back the decisions that the others lack", "why", err, "to", aside)
 		case errors.Is(err, consensus.ErrContradicted):
 			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
+		case errors.Is(err, errNoLongerAlone):
+			slog.Info(errNoLongerAlone.Error())
 		default:
 			return err
 		}
@@ -145,12 +147,12 @@ func run(ctx context.Context, cfg *config.Hub) (err error) {
 
 	h.asker = newAsker(h.ledger)
 	machine := machineclock.Local()
-	h.clock = newClock(len(cfg.Hubs), h.passed(), machine.Uptime)
+	h.clock = newClock(len(h.roster().In(config.Voting)), h.passed(), machine.Uptime)
 	// One of several hubs may lack a history that the others have, so it leaves the question to the leader.
-	h.clock.doubts = h.hasHistory() || len(cfg.Hubs) > 0
+	h.clock.doubts = h.hasHistory() || !h.isLone()
 	h.watch = newClockWatch(h.clock, h.ledger, cfg.Witness, machine.Boot)
 	slog.Info("hub started", "id", cfg.ID, "cluster", h.cluster, "http", cfg.HTTP, "link", cfg.Link, "tls", cfg.TLS != nil)
-	if len(cfg.Hubs) == 0 {
+	if h.isLone() {
 		return h.runAlone(ctx)
 	}
 	return h.runWithOthers(ctx)
@@ -158,8 +160,13 @@ func run(ctx context.Context, cfg *config.Hub) (err error) {
 
 func newHub(cfg *config.Hub) (*hub, error) {
 	own, err := link.PublicKey(cfg.Key)
-	keys := cfg.Keys(own)
-	return &hub{cfg: cfg, hubKeys: keys, cluster: config.ClusterID(cfg.Cluster, keys)}, err
+	if err != nil {
+		return nil, err
+	}
+	h := &hub{cfg: cfg, cluster: config.ClusterID(cfg.Cluster, cfg.Keys(own)), hubs: rosterKeeper{joined: make(chan struct{})}}
+	roster, err := loadRoster(cfg, own)
+	h.hubs.current.Store(&roster)
+	return h, err
 }
 
 func (h *hub) runAlone(ctx context.Context) error {
@@ -191,10 +198,11 @@ func (h *hub) doubtIfCopied() error {
 }
 
 func (h *hub) runWithOthers(ctx context.Context) (err error) {
-	if h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Seeded {
+	ranAlone := h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Seeded
+	if ranAlone && h.roster().Number == 0 {
 		return errResized
 	}
-	network, err := peers.Listen(h.cfg)
+	network, err := h.listenToPeers()
 	if err != nil {
 		return err
 	}
@@ -217,6 +225,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.calls.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
+		SaveRoster: h.takeRoster, Whole: h.hasAllHistory,
 	})
 	h.reach = newReach(h.ledger, h.port, network, h.node)
 	h.asker.share(network, func() string { return h.node.Status().Leader })
@@ -227,14 +236,11 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 // serve serves the API while work runs.
 func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
 	options := api.Options{
-		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Admin: h.admin(),
+		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Hubs: api.Hubs{Roster: h.roster, Change: h.changeHubs},
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
-		Hub: h.cfg.ID, HubURLs: map[string]string{}, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
+		Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 		Calls: h.calls, Inquire: newInquirer(h).page, Album: h.albums(), Failure: h.failures.shown, Troubles: h.troubles, TellRetired: h.retirementTeller(),
-	}
-	for _, a := range h.cfg.Addresses {
-		options.HubURLs[a.ID] = a.URL
 	}
 	listener, err := serve.Listen(ctx, h.cfg.HTTP)
 	if err != nil {
@@ -254,21 +260,20 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return work(ctx) })
 	group.Go(func() error { return h.watch.run(ctx) })
 	group.Go(func() error { h.ledger.KeepHistory(ctx); return nil })
+	group.Go(func() error { return h.stopOnceJoined(ctx) })
 	group.Go(func() error { return h.regain(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
-	group.Go(func() error { return serve.On(ctx, listener, h.certificate, api.New(options)) })
+	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.handler(options)) })
 	return group.Wait()
 }
 
 func (h *hub) admin() api.Admin {
-	a := api.Admin{HubKeys: h.hubKeys, Dial: []string{}, Form: h.cfg.Form}
+	hubs := h.directory()
+	a := api.Admin{HubKeys: hubs.Keys, Dial: hubs.Links, Form: h.cfg.Form}
 	if h.certificate != nil {
 		a.Pin = authority.PinOfChain(*h.certificate)
-	}
-	for _, address := range h.cfg.Addresses {
-		a.Dial = append(a.Dial, address.Link)
 	}
 	return a
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -115,7 +114,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	collector.Fleet = h.fleetForCalls
 	corrections := h.newMatchmaker()
-	remembered := newHistory(h.ledger, slices.Concat(h.hubKeys, h.cfg.FormerKeys), listener.SignMemo, h.clock.now, collector.Waiting)
+	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)
 	h.links.Store(links)

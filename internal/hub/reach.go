@@ -200,7 +200,7 @@ type answer struct {
 
 // askOthers returns the answers of the hubs that could lead, in the order of their turns after this one.
 func (r *reach) askOthers(ctx context.Context, q earshotQuery) []answer {
-	hubs := slices.Sorted(slices.Values(r.network.Others))
+	hubs := slices.Sorted(slices.Values(r.network.Others()))
 	next, _ := slices.BinarySearch(hubs, r.network.Self)
 	answers := make([]answer, len(hubs))
 	var asking sync.WaitGroup

@@ -66,7 +66,7 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		reached = reached.Join(h.reachIn(cfg.Dir))
 		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
 		reached.Facts = max(reached.Facts, kept.Facts) + 1
-		if err := witnesses[i].Restore(reached, leastTerm); err != nil {
+		if err := errors.Join(refound(cfg), witnesses[i].Restore(reached, leastTerm)); err != nil {
 			return setAside, err
 		}
 		aside, err := replaceContents(cfg.Dir, now)
@@ -115,7 +115,7 @@ func (h *hub) reachIn(dir string) ledger.Reach {
 
 // setAsideIfReplaced empties a folder that was put back from before a restore, so that the hub catches up.
 func (h *hub) setAsideIfReplaced() error {
-	if len(h.cfg.Hubs) == 0 {
+	if h.isLone() {
 		return nil
 	}
 	replaced, err := consensus.PredatesRestore(h.cfg.Dir, h.witness)

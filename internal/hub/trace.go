@@ -81,7 +81,7 @@ func (h *hub) newestTrace(ctx context.Context) *ledger.Trace {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tracePatience)
 	defer cancel()
-	for _, other := range h.network.Others {
+	for _, other := range h.network.Others() {
 		if newest != nil {
 			facts = newest.Facts
 		}

@@ -51,14 +51,13 @@ func (h *hub) lookOut(ctx context.Context) {
 		return
 	}
 	troublesOf.Serve(h.network, func(struct{}) ([]health.Trouble, error) { return h.firstHandTroubles(), nil })
-	for _, other := range h.network.Others {
-		go func() {
-			for sleep.For(ctx, troublesGap) {
-				theirs, _ := troublesOf.Call(ctx, h.network, other, struct{}{}) // A silent leader is a fault by itself.
-				h.lookout.heard.Store(other, theirs)
-			}
-		}()
-	}
+	go h.network.ForEach(ctx, func(ctx context.Context, other string) {
+		defer h.lookout.heard.Delete(other)
+		for sleep.For(ctx, troublesGap) {
+			theirs, _ := troublesOf.Call(ctx, h.network, other, struct{}{}) // A silent leader is a fault by itself.
+			h.lookout.heard.Store(other, theirs)
+		}
+	})
 }
 
 // probe keeps timing a small write, so that a hung disk shows before a call has had to wait for it.

@@ -44,7 +44,7 @@ type voteStore struct {
 	dir string
 	// unsaved and unsent, by hub, hold whole records.
 	unsaved chan votesPiece
-	unsent  map[string]chan votesPiece
+	unsent  sync.Map
 	network *peers.Network
 
 	mu       sync.Mutex
@@ -53,10 +53,10 @@ type voteStore struct {
 
 // newVoteStore takes a nil network at a lone hub.
 func newVoteStore(hubDir string, network *peers.Network) *voteStore {
-	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: make(chan votesPiece, queuedVotes), unsent: map[string]chan votesPiece{}, network: network}
+	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: make(chan votesPiece, queuedVotes), network: network}
 	if network != nil {
-		for _, other := range network.Others {
-			s.unsent[other] = make(chan votesPiece, queuedVotes)
+		for _, other := range network.Others() {
+			s.queueFor(other)
 		}
 		sendVotes.Serve(network, s.receive)
 	}
@@ -76,8 +76,8 @@ func (s *voteStore) KeptVotes(epoch int64) []byte {
 // KeepVotes implements rounds.VoteStore.
 func (s *voteStore) KeepVotes(epoch int64, record []byte) {
 	offer(s.unsaved, votesPiece{Epoch: epoch, Data: record})
-	for _, queue := range s.unsent {
-		offer(queue, votesPiece{Epoch: epoch, Data: record})
+	for _, queue := range s.unsent.Range {
+		offer(queue.(chan votesPiece), votesPiece{Epoch: epoch, Data: record})
 	}
 }
 
@@ -109,8 +109,8 @@ func (s *voteStore) receive(piece votesPiece) (struct{}, error) {
 func (s *voteStore) run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	for hub, queue := range s.unsent {
-		sending.Go(func() { each(ctx, queue, func(record votesPiece) { s.send(ctx, hub, record) }) })
+	if s.network != nil {
+		sending.Go(func() { s.network.ForEach(ctx, s.keepSending) })
 	}
 	sizes, failing := s.sizes(), false
 	each(ctx, s.unsaved, func(record votesPiece) {
@@ -121,6 +121,17 @@ func (s *voteStore) run(ctx context.Context) error {
 		failing = err != nil
 	})
 	return nil
+}
+
+func (s *voteStore) keepSending(ctx context.Context, hub string) {
+	queue := s.queueFor(hub)
+	defer s.unsent.Delete(hub)
+	each(ctx, queue, func(record votesPiece) { s.send(ctx, hub, record) })
+}
+
+func (s *voteStore) queueFor(hub string) chan votesPiece {
+	queue, _ := s.unsent.LoadOrStore(hub, make(chan votesPiece, queuedVotes))
+	return queue.(chan votesPiece)
 }
 
 func each(ctx context.Context, queue <-chan votesPiece, take func(votesPiece)) {
@@ -143,7 +154,7 @@ func (s *voteStore) send(ctx context.Context, hub string, record votesPiece) {
 		pause := votesPieceGap * time.Duration(len(piece.Data)) / votesPieceSize
 		offset, done = end, piece.Last
 		if err != nil {
-			offset, done, pause = 0, len(s.unsent[hub]) > queuedVotes/2, votesPieceGap
+			offset, done, pause = 0, len(s.queueFor(hub)) > queuedVotes/2, votesPieceGap
 		}
 		sleep.For(ctx, pause)
 	}

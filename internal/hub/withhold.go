@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
+	"crest/internal/model/config"
 )
 
 // RankingPatience is how long after an epoch's end its ranking is overdue.
@@ -24,6 +25,9 @@ var (
 
 // withheld returns why the hub must serve nothing, or nil.
 func (h *hub) withheld() error {
+	if state := h.roster().Find(h.cfg.ID).State; state == config.Leaving || state == "" {
+		return errRemoved
+	}
 	// Several hubs hold a restored backup for a moment before their leader can add what it lacks.
 	if owed := h.owed.Load(); owed > 0 && h.ledger.Facts() < owed {
 		return errBehind

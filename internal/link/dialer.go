@@ -43,7 +43,8 @@ type CloudletOptions struct {
 	Epoch        time.Duration
 	Uplink       config.Uplink
 	// MemoFile, if set, keeps the hubs' memo.
-	MemoFile string
+	MemoFile  string
+	Following Following
 	// OnClock is told that the hub's clock read hubTime at the local instant at,
 	// give or take half of roundTrip. Calls never overlap.
 	OnClock func(hubTime, at time.Time, roundTrip time.Duration)
@@ -72,6 +73,8 @@ type Dialer struct {
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	close     func() error
+
+	follower *follower
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -103,6 +106,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 		tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
 		wake:   make(chan struct{}, 1), linked: make(chan struct{}, 1),
 	}
+	d.follower = newFollower(&o)
 	if err := d.check(o); err != nil {
 		return nil, err
 	}
@@ -148,16 +152,12 @@ func (d *Dialer) openBook(o CloudletOptions) (err error) {
 	return err
 }
 
-func (d *Dialer) check(o CloudletOptions) error {
+func (d *Dialer) check(o CloudletOptions) (err error) {
 	if len(o.Hubs) == 0 || len(o.HubKeys) == 0 {
 		return errors.New("a cloudlet needs at least one hub address and one hub key; see --hubs and hub_keys")
 	}
-	for _, text := range o.HubKeys {
-		key, err := config.ParsePublicKey(text)
-		if err != nil {
-			return fmt.Errorf("hub_keys: %w", err)
-		}
-		d.hubKeys = append(d.hubKeys, key)
+	if d.hubKeys, err = parseKeys(o.HubKeys); err != nil {
+		return fmt.Errorf("hub_keys: %w", err)
 	}
 	return checkLink("this cloudlet", o.Uplink, o.Epoch)
 }
@@ -290,7 +290,7 @@ func (d *Dialer) Dial(ctx context.Context) (*Conn, error) {
 		select {
 		case <-ready:
 			if d.given = conn; d.memo != "" {
-				conn.keepMemo(d.memo)
+				d.keepMemo(conn)
 			}
 			return conn, nil
 		case <-ended:

@@ -8,17 +8,19 @@ import (
 	"slices"
 
 	"crest/internal/base/durable"
+	"crest/internal/base/wire"
 	"crest/internal/model/config"
 )
 
 // A cloudlet keeps a memo for its hubs, which it cannot forge and need not
 // understand. The exchange shares the ranking lane, behind memoPrefix:
 //
-//	cloudlet: MemoHead  the first MemoHeadSize bytes of its memo, first thing on a link
+//	cloudlet: MemoHead  the digest of its Directory and the first MemoHeadSize bytes of its memo, first thing on a link
 //	hub:      MemoAsk   if it wants to see that memo
 //	cloudlet: MemoBody  the memo
 //	hub:      MemoBody  a new memo to keep, at any time, or the end of one
 //	hub:      MemoPiece the start of a new memo, or its next part
+//	hub:      MemoHubs  a Directory, whenever the cloudlet has another
 //
 // MemoHealth shares the prefix. A cloudlet sends it at any time, with a health.Report.
 const (
@@ -27,6 +29,7 @@ const (
 	MemoBody = 'b'
 	// MemoPiece lets a long memo cross a small budget over several epochs.
 	MemoPiece = 'p'
+	MemoHubs  = 'd'
 
 	MemoHealth = 'l'
 
@@ -67,20 +70,24 @@ func OpenMemo(memo []byte, hubKeys []string) (text []byte, ok bool) {
 }
 
 // keepMemo opens the cloudlet's side of the exchange, which Receive then carries on.
-func (c *Conn) keepMemo(path string) {
-	memo, _ := os.ReadFile(path) // the hub replaces one that is lost
+func (d *Dialer) keepMemo(c *Conn) {
+	var known wire.Writer
+	known.Fixed32(d.follower.digest())
+	memo, _ := os.ReadFile(d.memo) // the hub replaces one that is lost
 	// A send fails only if the Conn has ended, which Receive reports.
-	_ = c.SendMemo(MemoHead, memo[:min(len(memo), MemoHeadSize)])
+	_ = c.SendMemo(MemoHead, append(known, memo[:min(len(memo), MemoHeadSize)]...))
 	var pieces []byte
 	c.divert = func(msg []byte) bool {
 		kind, content := ParseMemo(msg)
 		switch kind {
 		case MemoAsk:
 			_ = c.SendMemo(MemoBody, memo)
+		case MemoHubs:
+			d.takeDirectory(content)
 		case MemoPiece:
 			pieces = append(pieces, content...)
 		case MemoBody:
-			if err := durable.WriteFile(path, append(pieces, content...)); err != nil {
+			if err := durable.WriteFile(d.memo, append(pieces, content...)); err != nil {
 				slog.Warn("cannot keep the cluster's history for the hubs", "error", err)
 			}
 			pieces = nil

@@ -47,7 +47,6 @@ type knownHost struct {
 
 // names turns the hubs' names into addresses, in the background.
 type names struct {
-	hubs     []hubName
 	lookup   func(ctx context.Context, host string) ([]netip.Addr, error)
 	path     string
 	troubles *troubles
@@ -55,6 +54,7 @@ type names struct {
 	stale, unsaved chan struct{}
 
 	mu    sync.Mutex
+	hubs  []hubName
 	hosts map[string]knownHost // those that are not addresses themselves
 }
 
@@ -72,21 +72,33 @@ func newNames(o CloudletOptions, t *troubles) (*names, error) {
 	if data, err := os.ReadFile(n.path); err == nil {
 		_ = json.Unmarshal(data, &saved) // DNS replaces a damaged file
 	}
-	for _, text := range o.Hubs {
+	return n, n.set(o.Hubs, saved)
+}
+
+// set replaces the hubs. A name that is new has the addresses in saved, until it is looked up.
+func (n *names) set(texts []string, saved map[string]knownHost) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	before := n.hosts
+	n.hubs, n.hosts = nil, map[string]knownHost{}
+	for _, text := range texts {
 		host, service, errSplit := net.SplitHostPort(text)
 		port, errPort := net.LookupPort("udp", service)
 		if err := errors.Join(errSplit, errPort); err != nil {
-			return nil, fmt.Errorf("%w; give each hub as host:port", err)
+			return fmt.Errorf("%w; give each hub as host:port", err)
 		}
 		if host == "" {
 			host = "127.0.0.1"
 		}
 		n.hubs = append(n.hubs, hubName{text, host, uint16(port)})
 		if _, err := netip.ParseAddr(host); err != nil {
-			n.hosts[host] = saved[host]
+			known, found := before[host]
+			if n.hosts[host] = known; !found {
+				n.hosts[host] = saved[host]
+			}
 		}
 	}
-	return n, nil
+	return nil
 }
 
 // addresses yields each hub's entry with each of its addresses.
@@ -107,7 +119,7 @@ func (n *names) addresses() iter.Seq2[string, netip.AddrPort] {
 }
 
 func (n *names) linked(text string, at netip.AddrPort) {
-	host := n.hubs[slices.IndexFunc(n.hubs, func(h hubName) bool { return h.text == text })].host
+	host, _, _ := net.SplitHostPort(text) // set has checked it
 	n.update(host, func(k *knownHost) { k.Linked = at.Addr() })
 }
 
@@ -127,11 +139,7 @@ func (n *names) refresh() { signal(n.stale) }
 
 // run calls changed after each change of the addresses, until ctx ends.
 func (n *names) run(ctx context.Context, changed func()) {
-	n.mu.Lock()
-	if len(n.hosts) > 0 {
-		go n.follow(ctx, slices.Collect(maps.Keys(n.hosts)))
-	}
-	n.mu.Unlock()
+	go n.follow(ctx)
 	for {
 		select {
 		case <-ctx.Done():
@@ -153,8 +161,11 @@ func (n *names) save() {
 }
 
 // follow keeps the names' addresses current.
-func (n *names) follow(ctx context.Context, hosts []string) {
+func (n *names) follow(ctx context.Context) {
 	for pause := retryGap; ; pause = min(2*pause, slowestRetry) {
+		n.mu.Lock()
+		hosts := slices.Collect(maps.Keys(n.hosts))
+		n.mu.Unlock()
 		var lookups sync.WaitGroup
 		for _, host := range hosts {
 			lookups.Go(func() { n.lookUp(ctx, host) })

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,10 @@ type rig struct {
 	clients []*client.Client
 	relays  map[[2]int]*relay // by the hubs that they lead from and to
 	sent    int
+	// others run the nodes that were started later.
+	others []*cluster.Supervisor
+	// parted means that hubs which were shut out run beside the cluster, so no hub is read unasked.
+	parted atomic.Bool
 
 	mu   sync.Mutex
 	seen map[[2]int64]string // by epoch and revision
@@ -73,7 +78,7 @@ func start(t testing.TB, program string, hubs int, flags ...string) *rig {
 	})
 	for _, c := range r.clients {
 		watching.Go(func() {
-			for sleep.For(t.Context(), 50*time.Millisecond) {
+			for sleep.For(t.Context(), 50*time.Millisecond) && !r.parted.Load() {
 				_ = c.Watch(t.Context(), r.note)
 			}
 		})
@@ -283,7 +288,9 @@ func (r *rig) finish() {
 
 func (r *rig) verify() {
 	r.Helper()
-	r.nodes.Stop()
+	for _, nodes := range append(r.others, r.nodes) {
+		nodes.Stop()
+	}
 	r.mustCrest("verify")
 }
 

@@ -99,7 +99,8 @@ type Options struct {
 	Clock       func() ClockState
 	AcceptClock func(access.Act) (time.Duration, error)
 	// Hub is the hub's ID.
-	Hub string
+	Hub  string
+	Hubs Hubs
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
 	HubURLs map[string]string
 	// Dir is the folder of the hub's state, whose disk the status describes.

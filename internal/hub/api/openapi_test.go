@@ -23,6 +23,7 @@ import (
 	"crest/internal/hub/api/apitest"
 	"crest/internal/hub/gallery"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -103,6 +104,11 @@ func busyHub(t *testing.T) *hub {
 	made.Publish(e)
 	made.PublishLate(-3, 26, "School collapsed")
 	made.Call("p0", apitest.Attic(1), apitest.Attic(2))
+	roster := (&config.Hub{Hubs: []config.Peer{{ID: "h0"}, {ID: "h1"}}}).FirstRoster("")
+	made.Hubs.Roster = func() config.Roster { return roster }
+	made.Hubs.Change = func(_ context.Context, c api.HubChange) (config.Roster, error) {
+		return roster.With(c.Remove, "", time.Now()), nil
+	}
 	made.Shelf.Add(1, "abc")
 	made.Shelf.Add(1, "ready")
 	made.Shelf.SetFull("ready", gallery.Ready)
@@ -138,6 +144,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "POST /v1/cloudlets/p0/accept-loss", `{"note": "flooded"}`},
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
+		{200, "GET /v1/hubs", ""}, {200, "POST /v1/hubs", `{"remove": "h1"}`}, {400, "POST /v1/hubs", `{}`},
 		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},

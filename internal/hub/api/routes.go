@@ -79,6 +79,8 @@ func (s *server) routes() []route {
 		{get, "/v1/tokens", access.Admin, s.getTokens},
 		{post, "/v1/tokens", access.Admin, s.createToken},
 		{http.MethodDelete, "/v1/tokens/{name}", access.Admin, s.revokeToken},
+		{get, "/v1/hubs", access.Admin, s.getHubs},
+		{post, "/v1/hubs", access.Admin, s.changeHubs},
 		{get, "/v1/backup", access.Admin, s.getBackup},
 		{post, "/v1/backup", access.Admin, s.postBackup},
 	}

@@ -69,7 +69,7 @@ func (r *Register) Share(network *peers.Network) {
 		return p.Read(vfs.Default, filepath.Join(lent.Dir, p.Name))
 	})
 	r.fetch = func(ctx context.Context, path string) (failures error) {
-		for _, hub := range network.Others {
+		for _, hub := range network.Others() {
 			err := r.fetchFrom(ctx, network, hub, path)
 			if err == nil {
 				return nil

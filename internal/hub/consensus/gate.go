@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
+	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
 )
 
@@ -44,7 +46,7 @@ type gate struct {
 // leader that it has once turned down, and the witness up to the disk.
 func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s *store) (*gate, error) {
 	term, err := s.GetUint64([]byte(termKey))
-	if err != nil {
+	if err != nil && !errors.Is(err, raftboltdb.ErrKeyNotFound) {
 		return nil, err
 	}
 	last, err := s.last()
@@ -66,6 +68,7 @@ func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s 
 	}
 	n.intact.Store(g.mayVote() && n.Ledger.Reach().Covers(owed.Reach))
 	n.gate.Store(g)
+	s.mayVote = g.mayVote
 	go g.filter()
 	return g, nil
 }
@@ -187,6 +190,9 @@ func (g *gate) RequestVote(id raft.ServerID, to raft.ServerAddress, request *raf
 func (g *gate) insist(state raft.RaftState, term uint64, call func() error) error {
 	for {
 		err := call()
+		if errors.Is(err, peers.ErrNoMember) {
+			return err
+		}
 		if r := g.node.raft.Load(); err == nil || r == nil || r.State() != state || r.CurrentTerm() != term {
 			return err
 		}
@@ -215,7 +221,7 @@ func (g *gate) appendOnce(id raft.ServerID, to raft.ServerAddress, request *raft
 	}
 	sent := time.Now()
 	err := g.NetworkTransport.AppendEntries(id, to, request, reply)
-	if err == nil && reply.Success {
+	if err == nil && reply.Success && g.node.votes(string(id)) {
 		g.lease.followed(id, request.Term, sent)
 	}
 	return err

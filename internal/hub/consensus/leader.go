@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/peers"
+	"crest/internal/model/config"
 )
 
 var (
@@ -131,6 +133,9 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 		sleep.For(ctx, leaderTimeout/10)
 		return nil
 	}
+	if !n.votes(n.Network.Self) && !n.confirmOwnVote(r) {
+		return n.farewell()
+	}
 	if err := n.loadBackup(r); err != nil {
 		return &Handover{To: n.backupHolder(), Why: err.Error()}
 	}
@@ -150,12 +155,13 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
-		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls {
+		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
 		}
 		n.leading.Store(false)
 		end()
 		slog.Info("this hub no longer leads", "term", term)
 	})
+	confirming.Go(func() { n.keepSettling(ctx, r) })
 	return lead(ctx)
 }
 
@@ -170,7 +176,14 @@ func (n *Node) confirm(r *raft.Raft, term uint64) bool {
 
 // followedAt returns the last moment at which a majority followed this hub in the term, or zero.
 func (n *Node) followedAt(term uint64) time.Time {
-	return n.gate.Load().lease.since(term, (len(n.Network.Others)+1)/2)
+	switch voters := n.Network.Roster().In(config.Voting); {
+	case !slices.Contains(voters, n.Network.Self):
+		return time.Time{}
+	case len(voters) == 1:
+		return time.Now()
+	default:
+		return n.gate.Load().lease.since(term, len(voters)/2)
+	}
 }
 
 // Leads reports whether a majority followed this hub so recently that no other

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 
 	"crest/internal/base/stopwatch"
 	"crest/internal/hub/ledger"
+	"crest/internal/model/config"
 )
 
 // An entry of the log is one of these bytes, and then a body.
@@ -29,6 +31,8 @@ const (
 	budgetChangeEntry
 	// pieceEntry holds a part of a large command of the ledger.
 	pieceEntry
+	// rosterEntry holds a config.Roster, as JSON.
+	rosterEntry
 )
 
 // progress is the state beside the ledger. A snapshot is a progress, as a gob,
@@ -40,6 +44,8 @@ type progress struct {
 	Budget        []byte
 	BudgetChanges [][]byte
 	Uploads       []upload
+	// Roster is that of the last rosterEntry, or zero.
+	Roster config.Roster
 }
 
 // machine is what Raft applies the log to.
@@ -50,6 +56,8 @@ type machine struct {
 	halt   context.CancelCauseFunc
 	// restored is called once a snapshot has been loaded.
 	restored func() error
+	// roster is told of each one that is committed.
+	roster func(config.Roster) error
 	// copied is told the size of each snapshot that is taken.
 	copied   func(bytes int64) error
 	applying stopwatch.Watch
@@ -65,6 +73,7 @@ type machine struct {
 
 func newMachine(hubLedger *ledger.Ledger) *machine {
 	m := &machine{ledger: hubLedger, budgetsAt: []time.Time{time.Now()}, moved: make(chan struct{})}
+	m.restored, m.copied, m.roster = func() error { return nil }, func(int64) error { return nil }, func(config.Roster) error { return nil }
 	m.broken, m.halt = context.WithCancelCause(context.Background())
 	return m
 }
@@ -97,7 +106,7 @@ func (m *machine) Apply(entry *raft.Log) any {
 	known := 1 + len(next.BudgetChanges)
 	var err error
 	switch data := entry.Data; {
-	case len(data) == 0 || data[0] < ledgerEntry || data[0] > pieceEntry:
+	case len(data) == 0 || data[0] < ledgerEntry || data[0] > rosterEntry:
 		err = fmt.Errorf("entry %d of the hubs' log is of a kind that this crest does not know; run the same version at every hub", entry.Index)
 	case data[0] == ledgerEntry:
 		err = m.ledger.Apply(entry.Index, data[1:])
@@ -108,6 +117,11 @@ func (m *machine) Apply(entry *raft.Log) any {
 		}
 	case data[0] == noopEntry: // The change of leader has made every upload fail.
 		next.BudgetChanges, next.Uploads = append(next.BudgetChanges, data[1:]), nil
+	case data[0] == rosterEntry:
+		next.Roster = config.Roster{}
+		if err = json.Unmarshal(data[1:], &next.Roster); err == nil {
+			err = m.roster(next.Roster)
+		}
 	case data[0] == budgetEntry:
 		next.Budget, next.BudgetChanges, known = data[1:], nil, 0
 	default:
@@ -165,7 +179,7 @@ func (m *machine) Restore(file io.ReadCloser) error {
 	if err != nil {
 		return m.fail(err)
 	}
-	if err := m.ledger.Load(r); err != nil {
+	if err := errors.Join(m.ledger.Load(r), m.roster(p.Roster)); err != nil {
 		return m.fail(err)
 	}
 	m.advance(p, 0)

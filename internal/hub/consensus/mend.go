@@ -32,14 +32,15 @@ func (n *Node) othersValue(at ledger.Place) []byte {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commitPatience)
 	defer cancel()
-	values := make(chan []byte, len(n.Network.Others))
-	for _, id := range n.Network.Others {
+	others := n.Network.Others()
+	values := make(chan []byte, len(others))
+	for _, id := range others {
 		go func() {
 			value, _ := valueAt.Await(ctx, n.Network, id, at) // the others may have it
 			values <- value
 		}()
 	}
-	for range n.Network.Others {
+	for range others {
 		if value := <-values; value != nil {
 			return value
 		}

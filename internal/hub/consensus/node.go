@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +25,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
+	"crest/internal/model/config"
 )
 
 const (
@@ -58,6 +58,10 @@ type Options struct {
 	// Clocks gives this hub's own.
 	OnClocks func(hub string, c Clocks)
 	Clocks   func() Clocks
+	// SaveRoster, if set, keeps each new roster for the next start.
+	SaveRoster func(config.Roster) error
+	// Whole, if set, reports whether the hub has fetched all of the history.
+	Whole func() bool
 }
 
 // Node is one hub's part in the consensus. It is safe for concurrent use.
@@ -82,6 +86,9 @@ type Node struct {
 	// wasCopied means that the hub started with a copy of its witness.
 	wasCopied bool
 
+	// changing admits one change of the roster at a time.
+	changing sync.Mutex
+
 	// recalls counts the times that the witness was raised by a ledger that had parted.
 	recalls atomic.Uint64
 
@@ -95,6 +102,11 @@ type Node struct {
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
 	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}}
+	if n.machine.roster = n.adopt; o.SaveRoster == nil {
+		n.SaveRoster = func(config.Roster) error { return nil }
+	}
+	rosterOf.Serve(o.Network, func(struct{}) (config.Roster, error) { return o.Network.Roster(), nil })
+	changeRoster.Serve(o.Network, n.change)
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
 	invitation.Serve(o.Network, n.takeInvitation)
@@ -113,9 +125,7 @@ func New(o Options) *Node {
 // longer is. If lead returns before that, with nil, it is called again. With a *Handover, another hub leads.
 func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	for _, id := range n.Network.Others {
-		group.Go(func() error { return n.follow(ctx, id) })
-	}
+	group.Go(func() error { n.Network.ForEach(ctx, n.follow); return nil })
 	group.Go(func() error { return n.machine.watch(ctx) })
 	group.Go(func() error { return n.giveWay(ctx) })
 	group.Go(func() error {
@@ -168,8 +178,7 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 	defer transport.Close()
 	var r *raft.Raft
 	err = boltfile.Guard(func() error {
-		// Every hub writes the same first entry, so an empty one may do so at any time.
-		if err := raft.BootstrapCluster(config, disk, disk.BoltStore, disk.snapshots, transport, n.members()); err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+		if err := n.begin(config, disk, transport); err != nil {
 			return err
 		}
 		g, err := n.newGate(ctx, transport, disk)
@@ -203,12 +212,7 @@ func raftConfig(self string) *raft.Config {
 	return c
 }
 
-func (n *Node) members() (c raft.Configuration) {
-	for _, id := range slices.Sorted(slices.Values(append([]string{n.Network.Self}, n.Network.Others...))) {
-		c.Servers = append(c.Servers, raft.Server{ID: raft.ServerID(id), Address: raft.ServerAddress(id)})
-	}
-	return c
-}
+func (n *Node) members() raft.Configuration { return votersOf(n.Network.Roster().In(config.Voting)) }
 
 func (n *Node) spaceSnapshots(copied int64) error {
 	r := n.raft.Load()

@@ -55,7 +55,7 @@ func (n *Node) defers(last witness.Position) bool {
 	if outranked && n.deferredAt.IsZero() {
 		n.deferredAt = time.Now()
 	}
-	return len(n.answers) < len(n.Network.Others) || outranked && time.Since(n.deferredAt) < deferFor
+	return len(n.answers) < len(n.Network.Others()) || outranked && time.Since(n.deferredAt) < deferFor
 }
 
 func endOfLog(request *raft.RequestPreVoteRequest) witness.Position {
@@ -72,7 +72,7 @@ func (n *Node) partedFrom() []string {
 			continue
 		}
 		sharing[s.Lineage] = append(sharing[s.Lineage], id)
-		if majority := len(sharing[s.Lineage]) > (len(n.Network.Others)+1)/2; majority || s.Committed > 0 {
+		if majority := len(sharing[s.Lineage]) > (len(n.Network.Others())+1)/2; majority || s.Committed > 0 {
 			return sharing[s.Lineage]
 		}
 	}

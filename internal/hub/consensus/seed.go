@@ -55,7 +55,7 @@ func (n *Node) seedWitness(ctx context.Context) error {
 func (n *Node) allAreCopies() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.wasCopied && !slices.ContainsFunc(n.Network.Others, func(id string) bool { return !n.heard[id].Copied })
+	return n.wasCopied && !slices.ContainsFunc(n.Network.Others(), func(id string) bool { return !n.heard[id].Copied })
 }
 
 // withLists adds the lists of every other hub's reach, but for those that do not answer.
@@ -63,7 +63,7 @@ func (n *Node) withLists(ctx context.Context, all witness.Record) (_ witness.Rec
 	if all.Reach.Facts == 0 {
 		return all, nil
 	}
-	for _, id := range n.Network.Others {
+	for _, id := range n.Network.Others() {
 		asking, cancel := context.WithTimeout(ctx, commitPatience)
 		theirs, err := wholeWitness.Await(asking, n.Network, id, struct{}{})
 		cancel()
@@ -82,7 +82,7 @@ func (n *Node) othersRecords() (all witness.Record, silent, unseeded []string) {
 	for _, s := range n.heard {
 		all = all.Join(s.Witness)
 	}
-	silent = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { _, ok := n.heard[id]; return ok })
-	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others), func(id string) bool { return n.heard[id].Witness.Seeded })
+	silent = slices.DeleteFunc(slices.Clone(n.Network.Others()), func(id string) bool { _, ok := n.heard[id]; return ok })
+	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others()), func(id string) bool { return n.heard[id].Witness.Seeded })
 	return all, silent, unseeded
 }

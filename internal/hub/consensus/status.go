@@ -38,12 +38,17 @@ type peerState struct {
 	Offer witness.Position `json:"offer"`
 	// Lineage is that of as many facts as the asker has, or of all its own if those are fewer.
 	Lineage ledger.Lineage `json:"lineage"`
+	// Roster is the number of its roster. Level means that it has lately held every committed entry, and Whole that it has all of the history.
+	Roster int64 `json:"roster,omitempty"`
+	Level  bool  `json:"level,omitempty"`
+	Whole  bool  `json:"whole,omitempty"`
 }
 
 const peerStateOf peers.Method[uint64, peerState] = "/standing"
 
 func (n *Node) peerState(facts uint64) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
+	s.Roster, s.Level, s.Whole = n.Network.Roster().Number, n.isLevel(), n.Whole == nil || n.Whole()
 	s.Copied = n.wasCopied && n.freshAt.Load() == nil
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
@@ -53,7 +58,12 @@ func (n *Node) peerState(facts uint64) (peerState, error) {
 }
 
 // follow keeps asking another hub how it stands, until ctx ends.
-func (n *Node) follow(ctx context.Context, id string) error {
+func (n *Node) follow(ctx context.Context, id string) {
+	defer func() {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		delete(n.answers, id)
+	}()
 	for reached := true; ; {
 		err := n.poll(ctx, id)
 		switch {
@@ -63,7 +73,7 @@ func (n *Node) follow(ctx context.Context, id string) error {
 			slog.Info("reached another hub", "hub", id)
 		}
 		if reached = err == nil; !sleep.For(ctx, pollGap) {
-			return nil
+			return
 		}
 	}
 }
@@ -79,7 +89,19 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	if err != nil {
 		return err
 	}
-	n.OnClocks(id, s.Clocks)
+	// A hub that was away may not know the leader's key, and so cannot wait for the log to tell it.
+	if s.Roster > n.Network.Roster().Number {
+		newer, err := rosterOf.Call(ctx, n.Network, id, struct{}{})
+		if err != nil {
+			return err
+		}
+		if err := n.machine.fail(n.adopt(newer)); err != nil {
+			return err
+		}
+	}
+	if n.votes(id) {
+		n.OnClocks(id, s.Clocks)
+	}
 	n.mu.Lock()
 	n.heard[id] = s
 	n.mu.Unlock()
@@ -87,6 +109,12 @@ func (n *Node) poll(ctx context.Context, id string) error {
 		n.freshAt.Store(&asked)
 	}
 	return nil
+}
+
+// isLevel reports whether the hub has just held every committed entry, and may vote.
+func (n *Node) isLevel() bool {
+	at, g := n.freshAt.Load(), n.gate.Load()
+	return at != nil && time.Since(*at) < 2*leaderTimeout && g != nil && g.mayVote()
 }
 
 // Status is how a hub stands.
@@ -107,5 +135,6 @@ func (n *Node) Status() Status {
 	}
 	g := n.gate.Load()
 	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()
+	s.CatchingUp = s.CatchingUp || !n.votes(n.Network.Self)
 	return s
 }

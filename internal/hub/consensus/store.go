@@ -30,8 +30,9 @@ const (
 	// copy. Format 1, which may go unnamed, is read as it is.
 	format    = "2"
 	formatKey = "CrestFormat"
-	// termKey is where Raft keeps its current term.
+	// termKey is where Raft keeps its current term, and voteKey that of its last vote.
 	termKey = "CurrentTerm"
+	voteKey = "LastVoteTerm"
 )
 
 // ErrContradicted ends the Run of a hub whose Raft remembers a log that is gone. A new Node goes on.
@@ -46,6 +47,8 @@ type store struct {
 	witness   *witness.Witness
 	fail      func(error) error
 	writing   stopwatch.Watch
+	// mayVote, if set, is the gate's. A hub whose old log names no other voter would elect itself without passing that.
+	mayVote func() bool
 	// base is the end of the last snapshot that was loaded, which the log may lack.
 	base atomic.Pointer[witness.Position]
 }
@@ -136,6 +139,9 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 }
 
 func (s *store) SetUint64(key []byte, value uint64) error {
+	if string(key) == voteKey && s.mayVote != nil && !s.mayVote() {
+		return errCatchingUp
+	}
 	if err := s.BoltStore.SetUint64(key, value); err != nil || string(key) != termKey {
 		return s.fail(err)
 	}

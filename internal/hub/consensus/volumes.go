@@ -3,8 +3,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"slices"
-	"time"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
@@ -20,8 +18,8 @@ const (
 // borrower fetches volumes from the other hubs, one at a time.
 type borrower struct {
 	network *peers.Network
-	// hubs has those that failed last at its end.
-	hubs    []string
+	// turn moves on to another hub with each failure.
+	turn    int
 	sources map[string]*sealed.Source
 }
 
@@ -34,22 +32,22 @@ func (n *Node) shareVolumes() {
 		return v, nil
 	})
 	volumePart.Serve(n.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(folder.FS, folder.Path(p.File)) })
-	b := &borrower{n.Network, slices.Clone(n.Network.Others), map[string]*sealed.Source{}}
+	b := &borrower{n.Network, 0, map[string]*sealed.Source{}}
 	n.Ledger.BorrowFrom(b.borrow)
-	n.Network.Spare.YieldWhile(func() bool {
-		s := n.Status()
-		return s.Leader != "" && time.Since(s.FreshAt) > 2*leaderTimeout
-	})
+	n.Network.Spare.YieldWhile(func() bool { return n.leader() != "" && !n.isLevel() })
 }
 
 func (b *borrower) borrow(ctx context.Context, wanted ledger.Volume, into sealed.Folder) (_ ledger.Volume, failures error) {
-	offered := false
-	for range len(b.hubs) {
-		got, err := b.borrowFrom(ctx, b.hubs[0], wanted, into)
+	offered, hubs := false, b.network.Others()
+	if len(hubs) == 0 {
+		return wanted, ledger.ErrNobodyHasIt
+	}
+	for range hubs {
+		got, err := b.borrowFrom(ctx, hubs[b.turn%len(hubs)], wanted, into)
 		if err == nil {
 			return got, nil
 		}
-		b.hubs, failures = append(b.hubs[1:], b.hubs[0]), errors.Join(failures, err)
+		b.turn, failures = b.turn+1, errors.Join(failures, err)
 		offered = offered || got.Size > 0
 	}
 	if offered {

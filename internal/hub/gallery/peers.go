@@ -1,6 +1,7 @@
 package gallery
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 
@@ -31,15 +32,15 @@ type part struct {
 func (g *Gallery) Share(network *peers.Network) {
 	g.shared = true
 	getParts.Serve(network, func(parts []part) ([][]byte, error) { return g.tails(parts), nil })
-	for _, hub := range network.Others {
-		g.workers.Go(func() {
-			for changed := g.ledger.Changed(); wait(g.ctx, tick, changed, nil); {
+	g.workers.Go(func() {
+		network.ForEach(g.ctx, func(ctx context.Context, hub string) {
+			for changed := g.ledger.Changed(); wait(ctx, tick, changed, nil); {
 				changed = g.ledger.Changed()
 				for g.copyFrom(network, hub) {
 				}
 			}
 		})
-	}
+	})
 }
 
 // tails returns what the hub has of the first parts, as far as one reply holds it.

@@ -73,3 +73,6 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	}
 	return l.Err()
 }
+
+// Applied returns the index up to which Apply skips entries.
+func (l *Ledger) Applied() uint64 { return l.view().applied }

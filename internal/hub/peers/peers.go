@@ -12,10 +12,11 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/dial"
-	"crest/internal/link"
 	"crest/internal/model/config"
 )
 
@@ -34,43 +35,29 @@ const (
 
 // Network is one hub's end of the connections between hubs.
 type Network struct {
-	// Self is this hub's ID, and Others are the rest.
-	Self   string
-	Others []string
-	Spare  Spare
+	// Self is this hub's ID.
+	Self  string
+	Spare Spare
+
+	settings *config.Hub
+	members  atomic.Pointer[members]
+	adopting sync.Mutex
 
 	mux         *http.ServeMux
 	listener    net.Listener
-	accept      *tls.Config
-	routes      map[string]route
 	raft, calls *queue
 	server      *http.Server
 	client      *http.Client
 }
 
-type route struct {
-	address string
-	tls     *tls.Config
-}
-
 // Listen opens the hub's port for its peers.
 func Listen(cfg *config.Hub) (_ *Network, err error) {
-	n := &Network{Self: cfg.ID, mux: http.NewServeMux(), routes: map[string]route{}, raft: newQueue(cfg.ID), calls: newQueue(cfg.ID)}
-	var keys []string
-	for _, hub := range cfg.Hubs {
-		if hub.ID == cfg.ID {
-			continue
-		}
-		pinned, err := link.PinnedTLS(cfg.Key, hub.PublicKey)
-		if err != nil {
-			return nil, fmt.Errorf("hub %s: %w", hub.ID, err)
-		}
-		n.Others, n.routes[hub.ID], keys = append(n.Others, hub.ID), route{hub.Address, pinned}, append(keys, hub.PublicKey)
-	}
-	if n.accept, err = link.PinnedTLS(cfg.Key, keys...); err != nil {
+	n := &Network{Self: cfg.ID, mux: http.NewServeMux(), settings: cfg, raft: newQueue(cfg.ID), calls: newQueue(cfg.ID)}
+	first, err := membersOf(cfg, cfg.FirstRoster(""))
+	if err != nil {
 		return nil, err
 	}
-	n.accept.NextProtos = []string{raftProtocol, callProtocol}
+	n.members.Store(first)
 	if n.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", cfg.Peer); err != nil {
 		return nil, fmt.Errorf("opening the port for other hubs: %w", err)
 	}
@@ -102,7 +89,7 @@ func (n *Network) serve() {
 		case err != nil:
 			time.Sleep(100 * time.Millisecond) // out of file descriptors, most likely
 		default:
-			go n.admit(tls.Server(conn, n.accept))
+			go n.admit(tls.Server(conn, n.members.Load().accept))
 		}
 	}
 }
@@ -121,9 +108,9 @@ func (n *Network) admit(conn *tls.Conn) {
 }
 
 func (n *Network) dial(ctx context.Context, id, protocol string) (net.Conn, error) {
-	to, ok := n.routes[id]
+	to, ok := n.members.Load().routes[id]
 	if !ok {
-		return nil, fmt.Errorf(`hub %q is not in this hub's "hubs"; every hub must list the same IDs`, id)
+		return nil, fmt.Errorf("hub %s: %w", id, ErrNoMember)
 	}
 	speaking := to.tls.Clone()
 	speaking.NextProtos = []string{protocol}

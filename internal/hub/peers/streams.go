@@ -58,25 +58,27 @@ type streams struct {
 	*queue
 	network *Network
 	ctx     context.Context
-	warm    map[string]chan warmConn
+	warm    *sync.Map // a channel of warmConn for each hub
 }
 
 // Streams returns the connections that Raft runs over. Those that it dials end with ctx.
 func (n *Network) Streams(ctx context.Context) raft.StreamLayer {
-	s := streams{n.raft, n, ctx, map[string]chan warmConn{}}
-	for _, id := range n.Others {
-		s.warm[id] = make(chan warmConn)
-		for range warmConns {
-			go n.keepWarm(ctx, id, s.warm[id])
-		}
+	s := streams{n.raft, n, ctx, new(sync.Map)}
+	for range warmConns {
+		go n.ForEach(ctx, func(ctx context.Context, id string) { n.keepWarm(ctx, id, s.warmTo(id)) })
 	}
 	return s
+}
+
+func (s streams) warmTo(id string) chan warmConn {
+	ready, _ := s.warm.LoadOrStore(id, make(chan warmConn))
+	return ready.(chan warmConn)
 }
 
 // open takes a connection that is ready, or else makes one.
 func (s streams) open(ctx context.Context, id string) (net.Conn, error) {
 	select {
-	case c := <-s.warm[id]:
+	case c := <-s.warmTo(id):
 		if c.claim() {
 			return c.Conn, nil
 		}

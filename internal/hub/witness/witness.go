@@ -193,3 +193,11 @@ func (w *Witness) change(to func(Record) Record) error {
 	}
 	return nil
 }
+
+// GoOnAlone gives up what the hub has acknowledged to hubs that are gone, and makes the witness cover more than any ledger does.
+func (w *Witness) GoOnAlone(reach ledger.Reach) error {
+	return w.change(func(was Record) Record {
+		w.seal = w.odometer.Next(w.seal, 0)
+		return Record{Seeded: true, Term: was.Term, RestoredIn: was.RestoredIn, Reach: was.Reach.Join(reach)}
+	})
+}

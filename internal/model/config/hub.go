@@ -42,6 +42,8 @@ type Hub struct {
 	// every hub, this one included. A lone hub has neither.
 	Peer string `json:"peer,omitempty"`
 	Hubs []Peer `json:"hubs,omitempty"`
+	// Roster is set once hubs have been added or removed. A hub goes by the newest that it has heard of.
+	Roster *Roster `json:"roster,omitempty"`
 	// FormerKeys are hubs' public keys that were replaced. They vouch only for what cloudlets remember.
 	FormerKeys []string `json:"former_keys,omitempty"`
 	// Addresses says how browsers and new cloudlets reach each hub.
@@ -144,7 +146,8 @@ func (c *Hub) check(f *File) error {
 		}
 		ids[hub.ID], keys[hub.PublicKey] = true, true
 	}
-	if (len(c.Hubs) > 0 || c.Peer != "") && (len(c.Hubs) < 3 || !ids[c.ID] || c.Peer == "") {
+	tooFew := len(c.Hubs) < 3 && c.Roster == nil
+	if (len(c.Hubs) > 0 || c.Peer != "") && (tooFew || !ids[c.ID] || c.Peer == "") {
 		return f.Problem("hubs", `"hubs" must list three or more, this one among them, and "peer" must be set; a lone hub has neither`)
 	}
 	return nil

@@ -3,9 +3,7 @@ package check
 import (
 	"crypto/tls"
 	"fmt"
-	"net/url"
 	"os"
-	"slices"
 
 	"crest/internal/model/config"
 )
@@ -67,8 +65,8 @@ func (c *checker) peers(h *config.Hub, ownKey string) {
 	for i, a := range h.Addresses {
 		field := fmt.Sprintf("addresses.%d.", i)
 		c.dialAddress(field+"link", a.Link)
-		if u, err := url.Parse(a.URL); err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme) {
-			c.fault(field+"url", "%q is not a hub's address; it looks like https://hub0.example.org:8443", a.URL)
+		if err := config.CheckHubURL(a.URL); err != nil {
+			c.fault(field+"url", "%w", err)
 		}
 	}
 }

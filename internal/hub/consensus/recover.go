@@ -1,0 +1,81 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/raft"
+
+	"crest/internal/base/boltfile"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+)
+
+// Answering returns those of the other hubs that answer now.
+func Answering(ctx context.Context, network *peers.Network) []string {
+	hubs := slices.Clone(network.Others())
+	var asking sync.WaitGroup
+	for i, id := range hubs {
+		asking.Go(func() {
+			if _, err := rosterOf.Call(ctx, network, id, struct{}{}); err != nil {
+				hubs[i] = ""
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(hubs, func(id string) bool { return id == "" })
+}
+
+// Recover makes a stopped hub the only one that votes. All of its log then counts as committed.
+func Recover(dir, self string, hubLedger *ledger.Ledger, w *witness.Witness) (err error) {
+	if !HasRun(dir) {
+		return nil
+	}
+	config, m := raftConfig(self), newMachine(hubLedger)
+	disk := &store{dir: dir, witness: w, fail: m.fail}
+	if err := disk.open(config.Logger); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close(), context.Cause(m.broken)) }()
+	_, transport := raft.NewInmemTransport(raft.ServerAddress(self))
+	return boltfile.Guard(func() error {
+		return raft.RecoverCluster(config, m, disk, disk, disk.snapshots, transport, votersOf([]string{self}))
+	})
+}
+
+// pastTheFirst is the least term and index of a lone hub's first snapshot.
+const pastTheFirst = 2
+
+// Found readies the witness of a lone hub, which has promised no other hub anything, for a log that it begins alone.
+func Found(w *witness.Witness) error {
+	return w.Seed(witness.Record{Term: pastTheFirst, Last: witness.Position{Term: pastTheFirst, Index: pastTheFirst}})
+}
+
+// begin starts the log of a hub that has none, if the cluster is new or restored. Every such hub writes the same first entry.
+// A lone hub begins with a snapshot instead, since no entries lead up to its ledger. Any other hub gets its log from the leader.
+func (n *Node) begin(config *raft.Config, disk *store, transport raft.Transport) error {
+	founders := n.Network.Roster().Founders
+	if begun, err := raft.HasExistingState(disk, disk.BoltStore, disk.snapshots); begun || err != nil {
+		return err
+	}
+	owed := n.Witness.Record().Last
+	switch wasLone := slices.Equal(founders, []string{n.Network.Self}) && n.Ledger.Facts() > 0 && owed.Term <= pastTheFirst; {
+	case wasLone:
+	case owed.Index > 1:
+		return nil
+	default:
+		return raft.BootstrapCluster(config, disk, disk.BoltStore, disk.snapshots, transport, votersOf(founders))
+	}
+	whole, err := n.machine.Snapshot()
+	if err != nil {
+		return err
+	}
+	sink, err := disk.snapshots.Create(raft.SnapshotVersionMax, n.Ledger.Applied()+pastTheFirst, pastTheFirst, votersOf(founders), 1, transport)
+	if err != nil {
+		return err
+	}
+	return whole.Persist(sink)
+}

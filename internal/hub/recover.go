@@ -1,0 +1,101 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/consensus"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/witness"
+	"crest/internal/model/config"
+	"crest/internal/model/rules"
+)
+
+// Recovery says what a hub goes on with.
+type Recovery struct {
+	Roster  config.Roster
+	ShutOut []string
+	// LastRanking is when its last ranking was published, or zero.
+	LastRanking time.Time
+	History     ledger.History
+}
+
+// Recover makes a stopped hub go on without the others, after the loss of their majority. If it is cut short, run it again.
+func Recover(ctx context.Context, cfg *config.Hub, now time.Time) (_ *Recovery, err error) {
+	first, err := rules.Load(cfg.Rules)
+	if err != nil {
+		return nil, err
+	}
+	h, err := newHub(cfg)
+	switch {
+	case err != nil:
+		return nil, err
+	case h.isLone():
+		return nil, errors.New("this is a lone hub, which needs no others; start it")
+	case h.roster().Find(cfg.ID).ID == "":
+		return nil, errRemoved
+	case now.Before(firstPlausible):
+		return nil, fmt.Errorf("the wall clock reads %v, and new IDs must follow from the time; set it first", now.UTC())
+	}
+	if h.witness, err = witness.Open(cfg.Witness); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, h.witness.Close()) }()
+	if err := h.requireOthersSilent(ctx); err != nil {
+		return nil, err
+	}
+	if h.ledger, err = ledger.Open(cfg.Dir, first); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, h.ledger.Close()) }()
+	if _, absent := os.Stat(filepath.Join(cfg.Dir, consensus.BackupFile)); h.ledger.Facts() == 0 && absent != nil {
+		return nil, fmt.Errorf("%s holds no ledger; recover another hub, or run `crest restore` here first", cfg.Dir)
+	}
+	return h.goOnAlone(now)
+}
+
+func (h *hub) requireOthersSilent(ctx context.Context) error {
+	network, err := h.listenToPeers()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	if running := consensus.Answering(ctx, network); len(running) > 0 {
+		return fmt.Errorf("these hubs still answer: %s. If they are a majority with this one, start it, and use `crest hubs remove` for the rest. "+
+			"Otherwise stop them all, and recover the one with the latest ranking", strings.Join(running, ", "))
+	}
+	return nil
+}
+
+func (h *hub) listenToPeers() (*peers.Network, error) {
+	settings := *h.cfg
+	settings.Enter(h.roster())
+	return peers.Listen(&settings)
+}
+
+// goOnAlone changes Raft's configuration last. Before that the hub can win no election, and by then it knows that it has lost something.
+func (h *hub) goOnAlone(now time.Time) (*Recovery, error) {
+	all := h.roster().In(config.Joining, config.Voting, config.Leaving)
+	done := &Recovery{Roster: h.roster().Only(h.cfg.ID, now), ShutOut: slices.DeleteFunc(all, func(id string) bool { return id == h.cfg.ID })}
+	// The others may have given out any ID that they could have by now.
+	reached := h.witness.Record().Reach.Join(reachBy(now, h.ledger.FirstRules().Settings))
+	err := h.saveRoster(done.Roster)
+	if err == nil {
+		err = h.witness.GoOnAlone(reached)
+	}
+	if err == nil {
+		err = consensus.Recover(h.cfg.Dir, h.cfg.ID, h.ledger, h.witness)
+	}
+	if latest := h.ledger.Latest(); latest != nil {
+		done.LastRanking = latest.PublishedAt
+	}
+	done.History = h.ledger.History()
+	return done, err
+}
