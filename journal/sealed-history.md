@@ -1,0 +1,53 @@
+# Sealed history
+
+## The problem
+
+The ledger was one bbolt file. A start checked all of its pages and replayed all of its facts, and each snapshot and backup copied it whole.
+At 3.4 MB an epoch in the daily case, a new hub would need over two days at 1 Mbit/s after a month.
+
+## The design
+
+Each hub moves old steps, rankings, calls and facts into *volumes*, named by their SHA-256. The live file keeps the rest and the list.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who decides to seal? | Each hub, at points that follow from the facts: every 24 steps or 2,048 facts | A replicated command: if the leader dies with the only file of that hash, nobody can supply it |
+| What if two releases pack a value differently? | A hub asks for a volume by its end and lineage, and lists the hash that it gets | By hash alone: it could wait for ever |
+| How is memory rebuilt? | Facts are replayed as before, less those of calls and photos | A dump of memory: every new field would need a second encoding, and a forgotten one would lose a ruling. Now a new kind of fact is kept by default |
+| What stays live? | The newest whole volume, and all calls since the last entry with the cursors | Only what follows the last volume: a new leader could then take no call before it had fetched history, and a volume might never be on a majority |
+
+Photos and texts are the one part of memory that is dumped. Dropping their older facts would not give the same memory, and hubs that differ there would decide differently.
+
+## A day, a week and a month
+
+`BenchmarkHistory` in `test/hubs` invents the epochs, restores three real hubs from them, and times those. Each epoch has one step of 400 producers, 40 texts and 120 calls.
+The last seven have the daily case's 23,400 calls, so that the live part has its true size. A month then has 1.2 million calls, not the daily case's 200 million.
+One run each, with the disks in memory, on a machine whose load average was over 100, so the times are upper bounds.
+
+| Epochs | Volumes | Rows of calls | Snapshot | Ready after a kill | Resident then | New hub ready at 1 Mbit/s | Failover |
+|---|---|---|---|---|---|---|---|
+| 288 | 10 MB | 120 MB | 5.8 MB | 0.30 s | 96 MB | 54 s | 1.12 s |
+| 2,016 | 52 MB | 249 MB | 8.0 MB | 0.85 s | 224 MB | 74 s | 1.10 s |
+| 8,640 | 212 MB | 734 MB | 8.2 MB | 0.66 s | 244 MB | 76 s | 1.11 s |
+
+The rise in the first week is the texts, which reach their cap of 24 MB then. What still grows is a small fact for each step, the announcements and the register of IDs; the invented epochs have neither of the last two.
+Before, the month's snapshot would have held the 212 MB too, which take 28 minutes at that rate.
+
+## Wrong guesses
+
+- **Short parts would keep the fetch out of Raft's way.** Each took at most a quarter of a second, and heartbeats were fine. But at 1 Mbit/s the new hub took no entry for over four minutes.
+  Raft gives a batch the time that it needs on a whole line. Sharing that with two fetches, the first batch always timed out, and was sent again. Fetches now take turns, and only while the hub is level.
+- **A checkpoint of the rows would always beat deriving them.** A row takes about 600 bytes, and its journal entry about 50. On a fast line the month's checkpoint and volumes came in 11 s; at 1 Mbit/s the checkpoint alone would take 98 minutes. A hub now does both, and keeps what is done first.
+- **The checkpoint belonged in every backup** (a9ce5455). Compaction rewrites much of it each day:
+
+  | Fetched from the hub | Without the rows | With them |
+  |---|---|---|
+  | A first backup on day 29 | 203 MB | 815 MB |
+  | The next, a day later | 11.6 MB | 204 and 248 MB, in two runs |
+
+  So the rows are left out unless `--rows` asks for them. A restore then sorts all calls again, while new ones show.
+
+## Not built
+
+- A backup stays one file, because a file and a folder would silently break whoever copies only the file off site. So it is written anew each time, from the old one and what is new.
+- Hubs delete no volume once it is backed up. The rows are three quarters of a hub's disk, and cannot go while a call may be open or reopened.
