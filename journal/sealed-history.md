@@ -46,6 +46,9 @@ Before, the month's snapshot would have held the 212 MB too, which take 28 minut
   | The next, a day later | 11.6 MB | 204 and 248 MB, in two runs |
 
   So the rows are left out unless `--rows` asks for them. A restore then sorts all calls again, while new ones show.
+- **A damaged volume would cost only old rankings.** The model tester put four bad bytes into a lone hub's volume, in an entry with 253 open calls. The backup left the entry out, and the restore lost those calls with no trouble listed.
+  The rows still had them, so a backup of damaged history now always holds the rows. If they are gone too, the hub sorts the rest, lists a grave trouble, and sorts again once the file is back.
+  Asking the cloudlets again was not built: the lost entry no longer says whose calls it held, so all would have to resend everything since.
 
 ## Not built
 

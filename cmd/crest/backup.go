@@ -42,7 +42,7 @@ a hub's disk, it is kept as FILE.before-TIME.`,
 					return err
 				}
 				if copied.Lost > 0 {
-					cmd.PrintErrf("note: the copy lacks %d values of past epochs, which were damaged on the hub's disk\n", copied.Lost)
+					cmd.PrintErrf("note: the copy lacks %d values that were damaged on the hub's disk; it has every call that the hub shows\n", copied.Lost)
 				}
 				return keepIfFuller(cmd, path, earlier, copied)
 			})

@@ -115,7 +115,13 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 	if h.lookout.filling.Load() {
 		troubles = append(troubles, health.DiskLow.At(h.cfg.ID, "Its disk is filling up. Free space there before it cannot save calls and rankings."))
 	}
-	if past := h.ledger.History(); past.LackingFiles > 0 {
+	if h.calls != nil && h.calls.Lost() > 0 {
+		troubles = append(troubles, health.CallsLost.At(h.cfg.ID,
+			"Some earlier calls are missing, since the part of the ledger that held them is damaged. Put that file back from a backup that has it. The cloudlets still have the reports."))
+	}
+	if past := h.ledger.History(); past.LackingFiles > 0 && h.ledger.Damage() != nil {
+		troubles = append(troubles, health.HistoryLacking.At(h.cfg.ID, "A file of its history is damaged or gone, and no hub has it. `crest status` says how to put it back from a backup."))
+	} else if past.LackingFiles > 0 {
 		troubles = append(troubles, health.HistoryLacking.At(h.cfg.ID, fmt.Sprintf(
 			"It lacks %d of its %d files of history (%s), and fetches them from any other hub that has them. Empty no other hub meanwhile.",
 			past.LackingFiles, past.Files, status.Bytes(past.LackingBytes))))

@@ -30,13 +30,14 @@ func (s *server) postBackup(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) sendBackup(w http.ResponseWriter, request backup.Request) error {
 	var rows calls.Checkpoint
-	if s.Calls != nil && request.Rows {
-		if made, err := s.Calls.Checkpoint(); err != nil {
-			slog.Warn("a backup goes without the rows of calls, so a restore from it sorts them again", "why", err)
-		} else {
-			defer made.Remove()
-			rows = *made
+	past := s.Ledger.History()
+	if rowsMayHoldMore := past.LackingFiles+past.Lost > 0; s.Calls != nil && s.Ledger.CallEntries() > 0 && (request.Rows || rowsMayHoldMore) {
+		made, err := s.Calls.Checkpoint()
+		if err != nil {
+			return fail(http.StatusServiceUnavailable, "the backup needs the rows of calls: %v", err)
 		}
+		defer made.Remove()
+		rows = *made
 	}
 	draft, err := backup.New(s.Ledger, rows.Dir, rows.Files)
 	if err != nil {

@@ -90,29 +90,33 @@ func (r *Register) dropGiven() {
 	_ = errors.Join(os.RemoveAll(r.givenPath()), os.RemoveAll(r.givenPath()+partsSuffix)) // They only take room.
 }
 
-// seekCheckpoint returns how many entries the checkpoint in GivenDir has, once a sound one is there, or 0 if none will come.
+// seekCheckpoint is tryCheckpoint, for as long as another hub may yet give one.
 func (r *Register) seekCheckpoint(ctx context.Context) (entries uint64) {
-	given := r.givenPath()
 	for pause := retryPause; ; pause = min(2*pause, seekEvery) {
-		_, err := os.Stat(given)
-		if errors.Is(err, fs.ErrNotExist) && r.fetch != nil {
-			err = r.fetch(ctx, given)
-		}
-		if err == nil {
-			entries, err = r.checkGiven(ctx)
-		}
-		if err == nil {
+		if entries = r.tryCheckpoint(ctx); entries > 0 || r.fetch == nil || !sleep.For(ctx, pause) {
 			return entries
 		}
-		if ctx.Err() != nil {
-			return 0
-		}
+	}
+}
+
+// tryCheckpoint returns how many entries the checkpoint in GivenDir has, or 0 if no sound one is there or can be fetched.
+func (r *Register) tryCheckpoint(ctx context.Context) (entries uint64) {
+	given := r.givenPath()
+	_, err := os.Stat(given)
+	if errors.Is(err, fs.ErrNotExist) && r.fetch != nil {
+		err = r.fetch(ctx, given)
+	}
+	if err == nil {
+		entries, err = r.checkGiven(ctx)
+	}
+	if err == nil {
+		return entries
+	}
+	if ctx.Err() == nil {
 		slog.Info("no checkpoint of the calls can be had, so they are sorted from the ledger", "why", err)
 		_ = os.RemoveAll(given) // It is checked again if it stays.
-		if r.fetch == nil || !sleep.For(ctx, pause) {
-			return 0
-		}
 	}
+	return 0
 }
 
 // checkGiven reads all of the checkpoint, since its maker may not have met its damage.

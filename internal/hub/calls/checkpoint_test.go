@@ -59,7 +59,7 @@ func withHistory(t *testing.T, lack error, prepare func(old, fresh *Register)) (
 func (d *desk) awaitHistory(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	for must(d.CatchUp(ctx, time.Minute)); d.shown() != d.Register; time.Sleep(5 * time.Millisecond) {
+	for must(d.CatchUp(ctx, time.Minute)); d.shown() != d.Register || d.blank.Load(); time.Sleep(5 * time.Millisecond) {
 		must(ctx.Err())
 	}
 }
@@ -104,10 +104,26 @@ func TestADamagedCheckpointIsPassedOver(t *testing.T) {
 	}
 }
 
-func TestAJournalWithEntriesThatAreLostForGoodStaysPartial(t *testing.T) {
-	_, fresh, _ := withHistory(t, ranking.ErrGivenUp, func(_, _ *Register) {})
+func TestLostEntriesAreCountedAndStopNothingUntilTheyAreBack(t *testing.T) {
+	old, fresh, journal := withHistory(t, ranking.ErrUnreadable, func(_, _ *Register) {})
 	fresh.awaitHistory(t)
-	if counts, _ := fresh.Counts(); !counts.Partial || fresh.board() != "21 ope 1/1" {
-		t.Errorf("it shows %s, with %+v", fresh.board(), counts)
+	must(fresh.Decide(t.Context(), call.Decision{ID: "C-p1-21", State: call.Closed, By: "ops"}, noon))
+	if fresh.board() != "21 clo 1/1" || fresh.Lost() != lackedEntries {
+		t.Errorf("it shows %s, and lacks %d entries", fresh.board(), fresh.Lost())
+	}
+	for journal.lack.Store(nil); fresh.Lost() > 0 || fresh.blank.Load(); time.Sleep(100 * time.Millisecond) {
+		old.deliver()
+	}
+	if !reflect.DeepEqual(old.rows(), fresh.rows()) {
+		t.Error("then it shows", fresh.board())
+	}
+}
+
+func TestABackupsRowsBringBackTheCallsOfLostEntries(t *testing.T) {
+	old, fresh, _ := withHistory(t, ranking.ErrGivenUp, func(old, fresh *Register) {
+		must(os.CopyFS(fresh.givenPath(), os.DirFS(check(old.Checkpoint()).Dir)))
+	})
+	if fresh.awaitHistory(t); !reflect.DeepEqual(old.rows(), fresh.rows()) || fresh.Lost() > 0 {
+		t.Error("it shows", fresh.board())
 	}
 }

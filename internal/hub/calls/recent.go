@@ -56,8 +56,8 @@ func (r *Register) recentStart(from uint64) (newest uint64, _ error) {
 	last := r.journal.CallEntries()
 	for n := last; n > from && last > from+usualLag; n-- {
 		switch e, err := r.journal.CallEntry(n); {
-		case errors.Is(err, ranking.ErrGivenUp):
-		case errors.Is(err, ranking.ErrUnreadable) && newest != 0:
+		case isLost(err):
+		case errors.Is(err, ranking.ErrFetching) && newest != 0:
 			return newest, nil
 		case err != nil:
 			return 0, err
@@ -116,13 +116,13 @@ func (r *Register) deriveBehind(ctx context.Context, first uint64) (err error) {
 
 // deriveHistory is derive, but it waits for the entries that the hub lacks. If most are still to do, it takes any checkpoint that comes first.
 func (r *Register) deriveHistory(ctx context.Context) error {
-	ctx, stop := context.WithCancel(ctx)
+	search, stop := context.WithCancel(ctx)
 	var seeking sync.WaitGroup
 	defer seeking.Wait()
 	defer stop()
 	var given atomic.Uint64
 	if at, _ := r.position(); at.Entries < r.journal.CallEntries()/2 {
-		seeking.Go(func() { given.Store(r.seekCheckpoint(ctx)) })
+		seeking.Go(func() { given.Store(r.seekCheckpoint(search)) })
 	}
 	for ctx.Err() == nil {
 		var err error
@@ -132,9 +132,14 @@ func (r *Register) deriveHistory(ctx context.Context) error {
 		case given.Swap(0) > at.Entries:
 			err = r.replaceStore(r.givenPath())
 		default:
-			err = r.takeIn(at)
+			if err = r.takeIn(at); isLost(err) {
+				stop()
+				seeking.Wait()
+				given.Store(0)
+				err = r.passLost(ctx, at)
+			}
 		}
-		if errors.Is(err, ranking.ErrUnreadable) {
+		if errors.Is(err, ranking.ErrFetching) {
 			sleep.For(ctx, retryPause)
 		} else if err != nil {
 			return err

@@ -71,6 +71,8 @@ type head struct {
 	Arrivals, Turns, Moves uint64
 	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
 	Mark uint64
+	// Lost counts the entries that could not be read, from FirstLost on.
+	Lost, FirstLost uint64
 	// Restored is that of the last entry.
 	Restored time.Time
 	// Upgraded means that the journal began in an earlier format.
@@ -85,6 +87,8 @@ type Register struct {
 	path    string
 	db      store
 	checkpoints
+	// rechecked is when Follow last looked for a lost entry.
+	rechecked time.Time
 	// recent, if set, stands in for this one. A reader holds swapping, so that its store stays open.
 	recent   atomic.Pointer[Register]
 	swapping sync.RWMutex
@@ -206,6 +210,9 @@ func (r *Register) Follow(ctx context.Context) error {
 func (r *Register) keepUp(ctx context.Context) error {
 	changed := r.journal.Changed()
 	at, _ := r.position()
+	if err := r.recheckLost(at); err != nil {
+		return err
+	}
 	first, err := r.recentStart(at.Entries)
 	if err == nil && first != 0 {
 		err = r.deriveBehind(ctx, first)
@@ -250,7 +257,9 @@ func (r *Register) replaceStore(with string) error {
 // derive takes in entries until it has them all, or ctx ends.
 func (r *Register) derive(ctx context.Context) (err error) {
 	for at, _ := r.position(); err == nil && ctx.Err() == nil && at.Entries < r.journal.CallEntries(); at, _ = r.position() {
-		err = r.takeIn(at)
+		if err = r.takeIn(at); isLost(err) {
+			err = r.passLost(ctx, at)
+		}
 	}
 	return err
 }
@@ -259,9 +268,7 @@ func (r *Register) takeIn(at head) error {
 	r.takingSince.Store(new(time.Now()))
 	defer r.takingSince.Store(nil)
 	e, err := r.journal.CallEntry(at.Entries + 1)
-	if errors.Is(err, ranking.ErrGivenUp) {
-		e, at.Counts.Partial = &call.Entry{Format: call.Format, Restored: at.Restored}, true
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	waiting := map[string]int{}

@@ -46,11 +46,13 @@ func (l *Ledger) Sealed() sealed.Folder { return l.disk.shelf.folder }
 
 // History sums up the volumes.
 type History struct {
-	Files int   `json:"files"`
-	Bytes int64 `json:"bytes"`
+	Files int
+	Bytes int64
 	// LackingFiles and LackingBytes count those of them that are absent or damaged at this hub.
-	LackingFiles int   `json:"lacking_files"`
-	LackingBytes int64 `json:"lacking_bytes"`
+	LackingFiles int
+	LackingBytes int64
+	// Lost counts the values in them that were given up.
+	Lost int
 }
 
 // History does not read the disk.
@@ -58,7 +60,7 @@ func (l *Ledger) History() (h History) {
 	lacking := l.disk.shelf.lacks()
 	volumes := l.disk.shelf.list()
 	for _, v := range volumes {
-		h.Files, h.Bytes = h.Files+1, h.Bytes+v.Size
+		h.Files, h.Bytes, h.Lost = h.Files+1, h.Bytes+v.Size, h.Lost+v.Lost
 	}
 	for _, i := range lacking {
 		h.LackingFiles, h.LackingBytes = h.LackingFiles+1, h.LackingBytes+volumes[i].Size

@@ -28,13 +28,14 @@ const (
 	ReportsHeld    Kind = "reports-held"
 	MirrorDown     Kind = "mirror-down"
 	Unwitnessed    Kind = "unwitnessed"
+	CallsLost      Kind = "calls-lost"
 	HistoryLacking Kind = "history-lacking"
 	DecisionLost   Kind = "decision-lost"
 )
 
 // Grave reports whether pleas for help may be refused, or calls may not reach a commander.
 func (k Kind) Grave() bool {
-	return slices.Contains([]Kind{DiskHung, DiskFailing, DiskFull, CallsStuck}, k)
+	return slices.Contains([]Kind{DiskHung, DiskFailing, DiskFull, CallsLost, CallsStuck}, k)
 }
 
 // Trouble is one thing that is wrong with one node.
