@@ -188,10 +188,11 @@ func (n *Node) nextStep(r *raft.Raft, roster config.Roster) (step func() error) 
 
 func (n *Node) votes(id string) bool { return n.Network.Roster().Find(id).State == config.Voting }
 
-// farewell is the Handover of a leader that has no place among the Voting hubs.
+// farewell is the Handover of a leader that has no place among the Voting hubs. The oldest of those gets
+// the lead, since the cloudlets may have yet to visit a new one, which could then not speak first.
 func (n *Node) farewell() *Handover {
 	h := &Handover{Why: "this hub is not one of those that vote"}
-	for _, id := range n.Network.Roster().In(config.Voting) {
+	for _, id := range slices.Backward(n.Network.Roster().In(config.Voting)) {
 		if n.stateOf(id).Level {
 			h.To = id
 		}

@@ -160,7 +160,13 @@ func parseHost(text, defaultPort string) (host, error) {
 
 func (h host) reach(offset int) string { return net.JoinHostPort(h.name, strconv.Itoa(h.port+offset)) }
 
-func (h host) listen(offset int) string { return config.ListenFor(h.reach(offset)) }
+// listen is on every address, since the one that others reach may belong to a NAT.
+func (h host) listen(offset int) string {
+	if !config.IsLoopback(h.reach(offset)) {
+		h.name = ""
+	}
+	return h.reach(offset)
+}
 
 func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Duration, hubKeys []string) (enrolled []config.Enrolled, err error) {
 	producers := w.Sources.Fleet.Producers
