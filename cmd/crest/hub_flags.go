@@ -36,7 +36,7 @@ func (f *hubFlags) client(ctx context.Context) (*client.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		if token = cmp.Or(token, c.Token); len(urls) == 0 {
+		if token = c.Trusting(cmp.Or(token, c.Token)); len(urls) == 0 {
 			urls = c.HubURLs()
 		}
 	}

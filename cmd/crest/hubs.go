@@ -75,7 +75,7 @@ func addHubCommand(flags *hubFlags) *cobra.Command {
 			}
 			fmt.Fprintf(out, "Added %s. Install %s on %s; `crest hubs` shows when it votes.\n", added.ID, added.Config, wanted.Host)
 			if c.HasAuthority() && wanted.TLS == nil {
-				fmt.Fprintf(out, "Import %s in each browser again. Commands use only the older hubs until you run `crest reissue`, so do that before you remove the last of them.\n", c.Authority())
+				fmt.Fprintf(out, "Import %s in each browser again. Commands without --dir need it in $SSL_CERT_FILE.\n", c.Authority())
 			}
 			return nil
 		}),

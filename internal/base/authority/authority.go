@@ -122,14 +122,16 @@ func NewToken(pin string) string { return strings.TrimSuffix(rand.Text()+"."+pin
 // accept any hub of the token's own cluster, by whatever name it is reached,
 // and any certificate for host that this machine trusts.
 func Trust(host, token string) *tls.Config {
+	token, further, _ := strings.Cut(token, " ")
 	_, pin, _ := strings.Cut(token, ".")
+	pins := append(strings.Fields(further), pin)
 	return &tls.Config{
 		// The roots to verify against are known only once the hub has shown its chain.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			options := x509.VerifyOptions{DNSName: host, Intermediates: x509.NewCertPool()}
 			for _, cert := range state.PeerCertificates[1:] {
-				if options.Intermediates.AddCert(cert); pinOf(cert) == pin {
+				if options.Intermediates.AddCert(cert); slices.Contains(pins, pinOf(cert)) {
 					options.DNSName, options.Roots = "", x509.NewCertPool()
 					options.Roots.AddCert(cert)
 				}
@@ -140,6 +142,20 @@ func Trust(host, token string) *tls.Config {
 			return nil
 		},
 	}
+}
+
+// AlsoTrusting returns a token with which Trust accepts the authorities in some PEM text too. Send only its Bearer.
+func AlsoTrusting(token string, authorities []byte) string {
+	for block, rest := pem.Decode(authorities); block != nil; block, rest = pem.Decode(rest) {
+		token += " " + pinOf(&x509.Certificate{Raw: block.Bytes})
+	}
+	return token
+}
+
+// Bearer returns the Authorization header for a token.
+func Bearer(token string) string {
+	secret, _, _ := strings.Cut(token, " ")
+	return "Bearer " + secret
 }
 
 // ErrUntrusted means that a server could not prove itself a hub, and so was not sent the token.

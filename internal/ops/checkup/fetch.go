@@ -17,7 +17,7 @@ func Fetch[Status any](ctx context.Context, url, token string) (status Status, e
 	if err != nil {
 		return status, err
 	}
-	req.Header.Set("Authorization", "Bearer "+token)
+	req.Header.Set("Authorization", authority.Bearer(token))
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: authority.Trust(req.URL.Hostname(), token), DisableKeepAlives: true}}
 	reply, err := client.Do(req)
 	if err != nil {

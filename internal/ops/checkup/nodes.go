@@ -73,7 +73,7 @@ func FromCluster(dir string, ids []string) (nodes []Node, err error) {
 	add := func(kind config.Kind, group []cluster.Node) {
 		for _, n := range group {
 			if n.URL != "" && (len(ids) == 0 || slices.Contains(ids, n.ID)) {
-				nodes = append(nodes, Node{kind, n.ID, n.URL, cmp.Or(n.Token, c.Token), c.Remote && len(ids) == 0})
+				nodes = append(nodes, Node{kind, n.ID, n.URL, c.Trusting(cmp.Or(n.Token, c.Token)), c.Remote && len(ids) == 0})
 			}
 		}
 	}

@@ -115,7 +115,7 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; a hub's address looks like https://hub0.example.org:8443", err)
 	}
-	req.Header.Set("Authorization", "Bearer "+c.token)
+	req.Header.Set("Authorization", authority.Bearer(c.token))
 	if r.key != "" {
 		req.Header.Set("Idempotency-Key", r.key)
 	}

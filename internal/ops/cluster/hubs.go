@@ -118,6 +118,12 @@ func (c *Cluster) alsoTrust(own *authority.Authority) error {
 	return os.WriteFile(c.Authority(), append(earlier, own.PEM()...), publicMode)
 }
 
+// Trusting returns a token for calling any of the cluster's hubs, whichever authority it has.
+func (c *Cluster) Trusting(token string) string {
+	authorities, _ := os.ReadFile(c.Authority()) // Without them, the token names the first.
+	return authority.AlsoTrusting(token, authorities)
+}
+
 // FollowRoster brings the cluster in dir up to a change of its hubs.
 func FollowRoster(dir string, roster config.Roster) error {
 	c, err := loadToEdit(dir)

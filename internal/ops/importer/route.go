@@ -95,7 +95,7 @@ func countFounders(c *cluster.Cluster) (_ int, err error) {
 func retiredIn(ctx context.Context, c *cluster.Cluster) (map[string]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTime)
 	defer cancel()
-	members, err := client.Choose(ctx, c.HubURLs(), c.Token).Fleet(ctx)
+	members, err := client.Choose(ctx, c.HubURLs(), c.Trusting(c.Token)).Fleet(ctx)
 	retired := map[string]bool{}
 	for _, m := range members {
 		retired[m.ID] = m.Retired != nil || m.Revoked
