@@ -87,6 +87,8 @@ Ten cloudlets behind a terminal that had slowed to 24 kbps each sent a new leade
 | A new leader waits for a mesh's first word longer than 12 s | 18 to 32 s, in 60 runs |
 | Tried and dropped: a first window of two packets | Up to 41 s, in 30 runs |
 
+Remembering such a queue for six minutes was a mistake: at later cuts each lost push then cost 5 to 10 s. It now counts for 10 s.
+
 ## The state case and the rivals
 
 In virtual time, with 1,000 cloudlets, seed 101, no districts ranked, and every ranking checked. These are too few epochs for a p99.
@@ -116,6 +118,7 @@ On private links nothing changed: 100 cloudlets and twelve epochs had a median o
 
 A second count is bound by its bytes. With 20 of 40 cloudlets behind 128 kbps and a third of the events new in each epoch, it adds 170 to 340 entries, or 1.5 to 2.3 KB for each cloudlet. In virtual time (three seeds of seven epochs) most rankings
 took under 1.4 s, and the worst 4.9 to 8.9 s. Undeclared, the worst took 4.4 to 18 s: the terminal's queue overflows, and going on without one straggler changes the catalog for all again. Waiting 2.5 s longer in silence changed nothing.
+On real processes that undeclared mesh had a worst epoch of 3.7 s in one run and 4.7 s in another, and under 1 s without a second count; before the last changes, 12.8 and 13.2 s.
 Compressing a change against the entries that it removes saved only 11%, and was left out.
 
 The very first burst into an undeclared line is still sent at once. With a short queue up to 14 times its bytes were offered before the rate was known, and it took about twice its time. After rain, the first exchange takes two to four times as long as it need.

@@ -34,7 +34,7 @@ type Sample struct {
 type Crowd struct {
 	// Queue is how long packets have lately waited on their way there and back, or zero if they have not.
 	Queue time.Duration
-	// Swamped says that most links of the line are in trouble now, so that it has no room for spare pieces.
+	// Swamped says that the queue is seconds long now, or most links of the line are in trouble, so that it has no room for spare pieces.
 	Swamped bool
 	// Waited says that the lane has had to wait its turn, so others wait for what it sends.
 	Waited bool

@@ -179,7 +179,7 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 // under way, so that gets copies too.
 func (s *sender) cut(now time.Time, size int) *flight {
 	crowd, most := s.Line.Crowd(now), s.quickBytes()
-	if crowd.Queue > mostSlack { // spare pieces lengthen the queue for all
+	if crowd.Swamped { // spare pieces lengthen the queue for all
 		most = 0
 	} else if crowd.Queue > 0 {
 		most = maxCoded

@@ -13,6 +13,8 @@ const (
 	crowdedFrom = 300 * time.Millisecond
 	// crowdMemory reaches from one cut to the next, when the same crowd forms again.
 	crowdMemory = 6 * time.Minute
+	// A line is swamped for swampedFor after a packet has waited swampedFrom.
+	swampedFrom, swampedFor = 3 * time.Second, 10 * time.Second
 	// pathMemory is how long the shortest round trip counts, since a path may grow longer.
 	pathMemory = time.Hour
 )
@@ -29,6 +31,7 @@ type Flow struct {
 
 	// quickest holds round trips, negated, and queued what they have lately exceeded the shortest by.
 	quickest, queued peak[time.Duration]
+	swampedAt        time.Time
 	leastQueue       time.Duration
 	// trips are the last few round trips, and heldAt is when a ranking message last waited for its first sending.
 	trips   [3]time.Duration
@@ -132,7 +135,9 @@ func (f *Flow) Arrived(now time.Time, s lane.Sample) {
 	f.quickest.add(now, -s.RoundTrip)
 	shortest := -f.quickest.get(now)
 	bothWays := s.RoundTrip - shortest
-	f.queued.add(now, bothWays-s.Airtime)
+	if f.queued.add(now, bothWays-s.Airtime); bothWays-s.Airtime > swampedFrom {
+		f.swampedAt = now
+	}
 	// No more can have been spent on one way than on both. That bound follows a clock that drifts or is set.
 	there := min(max(s.OneWay.Sub(f.emptyWay), 0), bothWays)
 	f.emptyWay = s.OneWay - lane.Tick(there/lane.TickLength)
@@ -155,7 +160,7 @@ func (f *Flow) TimedOut(now time.Time, m lane.Mark) {
 func (f *Flow) Crowd(now time.Time) lane.Crowd {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
-	c := lane.Crowd{Waited: f.exit.turn.flow == f}
+	c := lane.Crowd{Waited: f.exit.turn.flow == f, Swamped: now.Sub(f.swampedAt) < swampedFor}
 	if queued := max(f.queued.get(now), f.leastQueue); queued >= crowdedFrom {
 		c.Queue = queued
 	}
