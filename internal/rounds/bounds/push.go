@@ -65,7 +65,7 @@ func FirstPush(o Outlook) *Request {
 		request.Buckets = o.Warm
 	}
 	for i, score := range o.Scores {
-		if 100*score >= watchFrom*o.Threshold {
+		if 100*score >= watchFrom*o.Threshold && !o.Districts {
 			request.Events = append(request.Events, i)
 		}
 	}
