@@ -1,8 +1,12 @@
 package rulings
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"crest/internal/model/district/districttest"
@@ -35,6 +39,62 @@ func (b board) wantIn(district int, want rows) board {
 		b.t.Fatalf("district %d has %+v; want %v", district, b.Districts[district], want)
 	}
 	return b
+}
+
+// plainScores counts each scene's people in the newest epoch's window. A scene is a text.
+func (s *story) plainScores() map[string]uint64 {
+	newest, scores := map[[3]string]int64{}, map[string]uint64{}
+	for cloudlet, log := range s.logs {
+		for _, r := range log {
+			if age := s.epoch - 1 - r.at.UnixMilli()/s.rules.Settings.EpochMs; !s.cut[cloudlet] {
+				newest[[3]string{cloudlet, r.Reporter, r.Text}] = max(int64(s.rules.Settings.Window)-age, 0)
+			}
+		}
+	}
+	for key, value := range newest {
+		scores[key[2]] += uint64(value)
+	}
+	return scores
+}
+
+func TestEachDistrictEqualsAPlainCountAlthoughLoadsDifferAHundredfold(t *testing.T) {
+	t.Parallel()
+	const districtK, scenesEach = 3, 6
+	sizes, trees := []int{900, 80, 9}, strings.Fields("Alder Birch Cedar Hazel Larch Maple Olive Rowan Spruce Walnut Willow Aspen Laurel Poplar Myrtle Juniper Acacia Banyan")
+	for seed := range uint64(2) {
+		s, dice, idOf := newStory(t, 3).withDistricts(len(sizes), 4, districtK), rand.New(rand.NewPCG(seed, 1)), map[string]string{}
+		for epoch := range 5 {
+			for scene, tree := range trees {
+				for at := range cloudlets {
+					size := sizes[scene/scenesEach]
+					people := (size/3 + dice.IntN(size)) * min(dice.IntN(3), 1)
+					s.tell(crowd{
+						name: fmt.Sprint(tree, dice.IntN(4)), people: people, text: "Fire at " + tree + " School", northM: int64(scene%scenesEach) * 9000, spreadM: 20, at: at,
+					}.in(int64(scene / scenesEach)))
+				}
+			}
+			s.cut["p1"] = dice.IntN(4) == 0
+			b, scores := s.next(), s.plainScores()
+			for d, own := range b.Districts {
+				var got, want []uint64
+				for _, tree := range trees[d*scenesEach:][:scenesEach] {
+					if score := scores["Fire at "+tree+" School"]; score > 0 {
+						want = append(want, score)
+					}
+				}
+				slices.SortFunc(want, func(a, b uint64) int { return cmp.Compare(b, a) })
+				for i, e := range own.Events {
+					idOf[e.Title] = cmp.Or(idOf[e.Title], e.ID)
+					if got = append(got, e.Score); e.Score != scores[e.Title] || e.ID != idOf[e.Title] || e.District != own.ID || e.Rank != i+1 {
+						t.Errorf("seed %d, epoch %d: %s has %+v, which was %s and scores %d", seed, epoch, own.ID, e, idOf[e.Title], scores[e.Title])
+					}
+				}
+				if want = want[:min(len(want), districtK)]; !slices.Equal(got, want) {
+					t.Errorf("seed %d, epoch %d: %s has the scores %v, and leaves %+v unresolved; want %v", seed, epoch, own.ID, got, own.Unresolved, want)
+				}
+			}
+		}
+	}
 }
 
 func TestRulingsHoldInADistrict(t *testing.T) {

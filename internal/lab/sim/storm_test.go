@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/fleet"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -35,18 +36,31 @@ func TestFaultsThatComeTogetherLeaveTheHubNoEpochBehind(t *testing.T) {
 // Six of eight cloudlets restart, so that they owe long samples, and their links go dark at the learning cut.
 func TestSilentLinksGetNoTimeForTheirBytesEvenIfTheyAreMostOfTheFleet(t *testing.T) {
 	t.Parallel()
+	if err := rankWithSixSilent(t, 3); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSilentLinksDelayNoRankingWhicheverPacketsAreLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "late-when-most-fall-silent", rankWithSixSilent(t, 13))
+}
+
+// rankWithSixSilent is given the seed of the losses.
+func rankWithSixSilent(t *testing.T, seed uint64) error {
 	s, err := storm(3, 5*time.Second, 200)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.Reports, s.Faults, s.Failovers = s.Reports[:len(s.Reports)/2], nil, nil
+	s.Seed, s.Reports, s.Faults, s.Failovers = seed, s.Reports[:len(s.Reports)/2], nil, nil
 	for _, p := range s.Fleet.Producers[1:7] {
 		s.Faults = append(s.Faults, workload.Fault{AtS: 18.8, ForS: 2, Producer: p.ID, Fault: workload.Kill},
 			workload.Fault{AtS: 22.8, ForS: 20, Producer: p.ID, Fault: workload.Cut})
 	}
 	if first := inEpoch(s, mustRun(t, s), 4)[0]; len(first.Missing) != 6 || delay(first) > 2500*time.Millisecond {
-		t.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
+		return fmt.Errorf("it came after %v, with %+v missing: %s", delay(first), first.Missing, first.Effort.Timeline())
 	}
+	return nil
 }
 
 // storm is like a run of the torture. Two or three of eight cloudlets are faulty at a

@@ -48,6 +48,11 @@ var plants = []plant{
 		breaks: history.Exact,
 	},
 	{
+		name: "a book keeps a report's first event", file: "step/tally/book.go",
+		edits:  [][2]string{{"id != 0 && id != b.label(seq)", "id != 0 && b.label(seq) == 0"}},
+		breaks: history.IDs,
+	},
+	{
 		name: "a false complete", file: "rounds/proposal.go",
 		edits:  [][2]string{{"range a.in.Absent {", "range a.in.Absent {\nif c.byID[id].link != nil { continue }"}},
 		faults: []string{"cut"}, breaks: history.Partial,
