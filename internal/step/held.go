@@ -148,3 +148,16 @@ func (r *run) fixScopes() ([]Scopes, error) {
 	})
 	return append(slices.Clip(r.State.Scopes), scopes), nil
 }
+
+// withScopesOf gives the closings in a past catalog of an earlier release the scopes that they have got since.
+func withScopesOf(past, now *catalog.Catalog) *catalog.Catalog {
+	lacksScope := func(o catalog.Order) bool { return o.Closes() && o.Scope.Digest == 0 }
+	if !slices.ContainsFunc(past.Orders, lacksScope) {
+		return past
+	}
+	scopes := map[uint64]catalog.ScopeID{}
+	for _, o := range slices.Concat(now.Orders, now.Undone) {
+		scopes[o.Seq] = o.Scope
+	}
+	return past.WithClosings(func(o *catalog.Order) { o.Scope = cmp.Or(o.Scope, scopes[o.Seq]) })
+}

@@ -65,7 +65,7 @@ func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
 		past = learn.Obey(past, from.Rulings, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
 		past = withReturns(past, in.State.Closings, in.Epoch-1)
 	}
-	return past, from.Divided
+	return withScopesOf(past, in.State.Catalog), from.Divided
 }
 
 // plan returns the epoch's own plan if it has one, or else the nearest.

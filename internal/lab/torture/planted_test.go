@@ -22,6 +22,7 @@ type plant struct {
 	edits      [][2]string
 	faults     []string
 	mirrors    int
+	splits     bool
 	breaks     history.Promise
 }
 
@@ -50,7 +51,7 @@ var plants = []plant{
 	{
 		name: "a book keeps a report's first event", file: "step/tally/book.go",
 		edits:  [][2]string{{"id != 0 && id != b.label(seq)", "id != 0 && b.label(seq) == 0"}},
-		breaks: history.IDs,
+		splits: true, breaks: history.IDs,
 	},
 	{
 		name: "a false complete", file: "rounds/proposal.go",
@@ -162,7 +163,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults,
 				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
-			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Progress: t.Output()})
+			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Splits: p.splits, Progress: t.Output()})
 			if err != nil {
 				t.Fatal(err)
 			}
