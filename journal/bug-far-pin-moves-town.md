@@ -12,4 +12,7 @@
 - **Wrong guesses:** The first version let any listed name outweigh a pin. "Portail Leogane" is a quarter of Port-au-Prince, far from Leogane, so a name must now
   be whole, and spelt as it is listed. Lifting the cap of 100 km on a fix's error parted the villages, and we took that for the whole fix. All five were still drawn at the mast.
   Widening the disc that reports are matched by kept an event from following a corrected pin, which then lay inside it. So the error is kept beside the shape, and only widens what is drawn.
+- **A second round,** after a tester's scenes: 30 witnesses of a "gas leak in Duval", a neighbourhood, were moved to the listed Duval 110 km off, while six evacuees' "Morvant is flooded" still took Morvant with them.
+  To one report these look alike. The cloudlet now moves only pleas and town-wide troubles, and the hub moves the rest if three senders in the listed town agree.
+  A flood in an unlisted neighbourhood that has a listed town's name is still moved.
 - **Not checked:** The two exports in which it was found were not at hand.

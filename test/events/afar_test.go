@@ -97,3 +97,39 @@ func TestACoarseFixIsNeverDrawnFinerThanItIs(t *testing.T) {
 		}
 	})
 }
+
+// sayAt is say, at one cloudlet.
+func (s *scene) sayAt(cloudlet string, n int, text string, where pins) {
+	all := s.ids
+	s.ids = []string{cloudlet}
+	s.say(n, text, where)
+	s.ids = all
+}
+
+func TestATownsOwnReportsTellEvacueesFromWitnessesOfANamesake(t *testing.T) {
+	garza, city := at(0, 0), at(0, 110_000)
+	for _, c := range []struct {
+		kind, text string
+		locals     int
+	}{{"flood", "Garza is flooded", 5}, {"gas", "Gas leak in Garza", 5}, {"gas", "Gas leak in Garza", 0}} {
+		for _, far := range []int{1, 6, 30} {
+			s := newScene(t, 2, listed("Garza", garza))
+			s.load(func(r *rules.Rules) { r.Sites["p1"] = city.Move(4000, 0) })
+			s.sayAt("p0", c.locals, c.text, unpinned)
+			s.sayAt("p1", far, c.text, within(20, city))
+			want := garza
+			if c.locals == 0 {
+				want = city
+			}
+			s.wantAt(s.want(s.rank(), c.kind, uint64(c.locals+far))[0], 1000, want)
+		}
+	}
+}
+
+func TestOneWrongSiteLosesNoPins(t *testing.T) {
+	s, elsewhere := newScene(t, 2), at(700_000, 0)
+	s.load(func(r *rules.Rules) { r.Sites["p0"], r.Sites["p1"] = at(0, 1_100_000), elsewhere.Move(2000, 0) })
+	s.sayAt("p0", 6, "Fire at Tern Market", within(20, origin))
+	s.sayAt("p1", 30, "Gas leak at Oak School", within(20, elsewhere))
+	s.wantAt(s.want(s.rank(), "fire", 6)[0], 50, origin)
+}

@@ -35,6 +35,8 @@ func (r *reading) writesFromAfar(f *Features, rep *report.Report, pin spot, wher
 		return false
 	case !listed:
 		return remote && forRelative && !where.covers(pin.at, townM)
+	case local && r.mayWitness(f, scene) && !forRelative:
+		return false // Only the hub can tell, by whether others report it from the listed town.
 	case local:
 		// One who tells of a relative's symptoms mostly stands beside them.
 		return givesTown && !r.pleadsForSelf(f) || forRelative && !r.sorts.medical.Has(f.Kind)
@@ -50,6 +52,13 @@ func (r *reading) writesFromAfar(f *Features, rep *report.Report, pin spot, wher
 	}
 	insists := scene.from >= r.inBox || f.Danger && !r.pleadsForSelf(f)
 	return insists && !r.isLong(scene) && pin.at.Distance(at) > townM
+}
+
+// mayWitness reports whether the text tells of one scene, such as a fire, and says no more of where than a town.
+// That may be a neighbourhood with a far town's name. Those who write from afar mostly tell of people, or of a whole town's trouble.
+func (r *reading) mayWitness(f *Features, scene hit) bool {
+	townWide := r.sorts.flood | r.sorts.needs | r.sorts.services | r.sorts.lives
+	return !f.Danger && f.Kind != 0 && f.Kinds&townWide == 0 && scene.from < r.inBox && r.mayBeTown(scene) && len(r.addresses) == 0
 }
 
 // mayWriteFromAfar reports whether a pin that stands is in doubt. The report tells of a relative in what

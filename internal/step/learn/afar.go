@@ -22,7 +22,7 @@ func (s *sample) unpinAfar() {
 		if n.class == plain {
 			continue
 		}
-		for _, it := range slices.Concat(s.farFromCloudlets(n), s.farFromTown(n, crowd)) {
+		for _, it := range slices.Concat(s.farFromCloudlets(n), s.farFromTown(n, crowd), s.farFromListedTown(n)) {
 			if showsTown(it) && !it.Meant {
 				it.takeAsHearsay()
 			}
@@ -65,6 +65,30 @@ func (s *sample) farFromCloudlets(n *name) []*item {
 		return slices.ContainsFunc(users, func(other *item) bool { return atHome(other) && contradicts(other) }) || count(lone, contradicts) >= solidPins
 	})
 }
+
+// farFromListedTown returns the far pins that give a listed town as their scene, if several senders in that town tell of the same trouble.
+func (s *sample) farFromListedTown(n *name) []*item {
+	givesTown := func(it *item) bool {
+		return it.uses[0].name == n && it.uses[0].townLike() && it.uses[0].phrase.ExtentM > 0 && it.Kind != 0
+	}
+	inTown := func(it *item) bool { return it.Place.Distance(it.uses[0].phrase.At) <= regionM }
+	far := filter(n.pins, func(it *item) bool { return givesTown(it) && !inTown(it) && !it.SenderAtStake() })
+	if len(far) == 0 {
+		return nil
+	}
+	locals := thin(filter(n.items, func(it *item) bool { return givesTown(it) && inTown(it) && it.sentNear(it.uses[0].phrase.At) }))
+	pins := filter(locals, isPinned)
+	if 2*count(pins, func(it *item) bool { return it.Place.Distance(it.uses[0].phrase.At) <= 2*s.sceneM }) > len(pins) {
+		return nil // It is one building, perhaps of a chain.
+	}
+	return filter(far, func(it *item) bool {
+		senders, _ := votes(filter(locals, func(local *item) bool { return local.Kind == it.Kind }))
+		return senders >= solidPins
+	})
+}
+
+// regionM is how far from its middle the largest town reaches.
+const regionM = 50_000
 
 func quarterCell(it *item) cell { return cellOf(it.Place, townM/4) }
 

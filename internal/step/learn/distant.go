@@ -9,17 +9,31 @@ import (
 	"crest/internal/step/feature"
 )
 
-// trustDistantPins uses the pins that are out of every cloudlet's reach, if they show that the fleet's sites are wrong:
-// most senders' pins lie in one distant region, and several witness one scene there. Senders abroad are few, or scattered.
+// trustDistantPins uses the pins that are out of every cloudlet's reach, if they show that some sites are wrong:
+// at those cloudlets most senders' pins lie in one distant region, and several witness one scene there. Senders abroad are few, or scattered.
 func (s *sample) trustDistantPins() {
 	distant := filter(s.items, func(it *item) bool { return it.Distant != nil })
-	some := thin(distant)
-	if len(some) == 0 {
+	if len(distant) == 0 {
 		return
 	}
-	placed := len(distant) + count(s.items, func(it *item) bool { return it.Source == feature.Gazetteer || it.Source == feature.Pin && !it.Meant })
-	for _, witness := range some {
-		region := distantWithin(distant, witness.Distant.At, position.ReachM)
+	placedAt, inFleet := map[int]int{}, 0 // by producer, and in all
+	for _, it := range s.items {
+		if it.Distant != nil || it.Source == feature.Gazetteer || it.Source == feature.Pin && !it.Meant {
+			placedAt[it.Producer]++
+			inFleet++
+		}
+	}
+	for _, witness := range thin(distant) {
+		if witness.Distant == nil {
+			continue
+		}
+		region, placed := distantWithin(distant, witness.Distant.At, position.ReachM), 0
+		for _, sent := range partition(region, producerOf) {
+			placed += placedAt[sent[0].Producer]
+		}
+		if witness.Relayed { // A gateway may bring one cloudlet nothing but senders abroad.
+			placed = inFleet
+		}
 		if 2*len(region) <= placed || !s.isWitnessed(witness, region) {
 			continue
 		}
@@ -28,12 +42,11 @@ func (s *sample) trustDistantPins() {
 			trusted.Features = trusted.AtDistantPin()
 			it.Evidence, it.pinned = &trusted, catalog.Precise(&trusted.Features, s.sceneM)
 		}
-		return
 	}
 }
 
 func distantWithin(items []*item, p geo.Point, metres int64) []*item {
-	return filter(items, func(it *item) bool { return it.Distant.At.Distance(p) <= metres })
+	return filter(items, func(it *item) bool { return it.Distant != nil && it.Distant.At.Distance(p) <= metres })
 }
 
 // isWitnessed reports whether several senders tell of an item's trouble from beside its distant pin.
