@@ -133,7 +133,7 @@ func (r *reading) doubtsNews(i, inText int) bool {
 	if r.before(i).own.text == "a" {
 		verb--
 	}
-	return r.before(i) != nobody && verb > 0 && cueOf(r.tokens[verb].own.text)&(cueVerb|cuePast) != 0 && cueOf(r.before(verb).own.text)&news&^(cueOut|cueDown|cueGone) != 0
+	return r.before(i) != nobody && verb > 0 && r.tokens[verb].own.cue&(cueVerb|cuePast) != 0 && r.before(verb).own.cue&news&^(cueOut|cueDown|cueGone) != 0
 }
 
 // tailOf returns where a clause has no more to say but thanks, or how long ago it was.

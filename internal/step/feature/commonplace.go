@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // indoorTopics are the model's topics of words that say where in a house somebody is, or whose house it is.
@@ -16,7 +14,7 @@ func (r *reading) commonplace(c candidate) bool {
 	indoor, home := false, false
 	for i := c.from; i < c.to; i++ {
 		t := &r.tokens[i]
-		switch _, topic := trained.Group(t.own.text); {
+		switch _, topic := t.own.group(); {
 		case slices.Contains(indoorTopics, topic), slices.Contains(unitWords, t.own.text):
 			indoor = true
 		case topic == "home":
@@ -38,7 +36,7 @@ var makes = strings.Fields("toyota honda ford chevy chevrolet nissan dodge jeep 
 // namesVehicle reports whether a run is the car that somebody is in: "in a white Toyota Camry". Strangers drive the same.
 func (r *reading) namesVehicle(c candidate) bool {
 	site := func(t token) bool {
-		_, topic := trained.Group(t.own.text)
+		_, topic := t.own.group()
 		return t.own.class == facility || topic == "public" || topic == "plant" || topic == "home" || slices.Contains([]string{"city", "county", "dealership"}, t.own.text)
 	}
 	if !r.anyWord(c.from, c.to, makes) || slices.ContainsFunc(r.tokens[c.from:c.to], site) {

@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // An unknown word may be what the news is about, and so leaves a vote standing. That is not so of one that
@@ -82,7 +80,7 @@ func (r *reading) hasObject(from, i, to int, cues []cue) bool {
 // markHarmless marks the tokens from..to, unless one may be a trouble: "the wind took him", "with the water rising".
 func (r *reading) markHarmless(from, to int, cues []cue) bool {
 	for i := from; i < to; i++ {
-		_, topic := trained.Group(r.tokens[i].own.text)
+		_, topic := r.tokens[i].own.group()
 		tells := cues[i]&(cueBad|cueWorse|cueWant|cueStill|cueNot|cueNone|cueCannot|cueVerb) != 0 || r.tokens[i].as.sense.supplies != 0 && cues[i] != cueCrew
 		if tells && !r.namesFirm(i) || topic == "river" || topic == "rescuer" || topic == "weather" && !r.anyCue(0, i, cueQuelled) {
 			return false
@@ -100,7 +98,7 @@ func (r *reading) markHarmless(from, to int, cues []cue) bool {
 }
 
 func isElement(t token) bool {
-	_, topic := trained.Group(t.own.text)
+	_, topic := t.own.group()
 	return topic == "water" || topic == "flood" || topic == "river" || topic == "weather"
 }
 

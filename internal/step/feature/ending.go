@@ -192,6 +192,13 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	if inText == 0 || inText > runOn {
 		return false
 	}
+	// Most texts are sure troubles, which only a deed or a set phrase overrules. They are spared the parsing.
+	if v.Trouble && !v.Foreign && v.Scores[trained.Trouble] > sureTrouble {
+		mayTellOfDeed := inText <= short && (r.anyWord(0, inText, deeds) || r.anyWord(0, inText, []string{"out"}))
+		if !mayTellOfDeed && (v.Danger || !r.hasClosing(inText)) {
+			return false
+		}
+	}
 	cues := r.cues(inText)
 	all := r.statements(cues)
 	nearly := v.Scores[trained.Trouble] < ownDoubt && v.Scores[trained.Dispute] > 4*trained.Unit && hasSureNews(all)
@@ -206,6 +213,9 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 	over, _ := r.readEnding(inText, 0, false)
 	return over != Ending{} && (!v.Trouble || v.Foreign && !v.Danger && inText <= short/2 || !r.mayTellOfTrouble(all, cues, v.Danger))
 }
+
+// sureTrouble is the score past which words of good news alone do not end a trouble.
+const sureTrouble = 2*ownDoubt + trained.Unit
 
 // sureNews are the words of good news that have no other sense, as "out", "over" and "got" have.
 const sureNews = goodNews&^(cueHave|cueOut|cueDown|cueGone) | cueDry
@@ -241,7 +251,7 @@ func (r *reading) mayTellOfTrouble(all []statement, cues []cue, danger bool) boo
 // onlyGoodNews reports whether every word of a text is known, and none tells of trouble. Unless the model
 // leans to it, only a retraction or a rescue will do.
 func (r *reading) onlyGoodNews(v *trained.Verdict, all []statement) bool {
-	if v.Trouble && v.Scores[trained.Trouble] > 2*ownDoubt+trained.Unit {
+	if v.Trouble && v.Scores[trained.Trouble] > sureTrouble {
 		return false
 	}
 	leans := v.Scores[trained.Dispute] >= 0 && !v.Danger
@@ -283,7 +293,7 @@ func (r *reading) tellsOfDeed(all []statement) bool {
 	}
 	s, last := &all[0], r.tokens[all[0].to-1].own.text
 	return s.object != 0 && r.anyWord(s.from, s.to, deeds) && (!s.has(cueTaken) || s.medics || s.about.supplies&r.sorts.medical != 0) ||
-		s.hazards() == r.sorts.fire && r.isSubjectOf(r.sorts.fire, s) && last == "out" && cueOf(r.before(s.to-1).own.text)&cueVerb != 0
+		s.hazards() == r.sorts.fire && r.isSubjectOf(r.sorts.fire, s) && last == "out" && r.before(s.to-1).own.cue&cueVerb != 0
 }
 
 var deeds = strings.Fields("rescued rescato rescataron took brought trajeron dieron")

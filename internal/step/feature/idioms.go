@@ -96,7 +96,7 @@ func (d *idiom) lengthAt(r *reading, i, inText int) int {
 		at := i + n
 		ended := at == inText || n > 0 && r.tokens[at].gap >= comma
 		switch {
-		case choices[0] == "$" && (ended || cueOf(r.tokens[at].own.text)&(cueNow|cueAnd) != 0 || slices.Contains(courtesies, r.tokens[at].own.text)):
+		case choices[0] == "$" && (ended || r.tokens[at].own.cue&(cueNow|cueAnd) != 0 || slices.Contains(courtesies, r.tokens[at].own.text)):
 			return n
 		case ended || r.isName(at) || !slices.Contains(choices, r.tokens[at].own.text):
 			return 0

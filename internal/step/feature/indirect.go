@@ -43,7 +43,7 @@ func (r *reading) hearPlea(f *Features, v *trained.Verdict, inText int) {
 // afterGoodNews returns the first token that no later clause of a dispute can have ended.
 func (r *reading) afterGoodNews(dispute bool, inText int) int {
 	for i := inText - 1; dispute && i >= 0; i-- {
-		if cueOf(r.tokens[i].own.text)&(goodNews&^cueHave|cuePast) != 0 && !r.anyCue(r.clauseStart(i), i, cueCannot) {
+		if r.tokens[i].own.cue&(goodNews&^cueHave|cuePast) != 0 && !r.anyCue(r.clauseStart(i), i, cueCannot) {
 			return r.clauseEnd(i, inText)
 		}
 	}
@@ -76,7 +76,7 @@ var contacting = strings.Fields("call text ring reach contact phone cell number 
 // onlyWhoOrWhere reports whether token i could be in a message that only says where somebody is, or how to reach them.
 func (r *reading) onlyWhoOrWhere(i int) bool {
 	t := &r.tokens[i]
-	return r.isSomeone(i) || slices.Contains(contacting, t.own.text) || r.partOfName(i) || t.class == facility || t.class == number || cueOf(t.own.text)&(cuePlace|cueVerb|cueIdle|cueAnd|cueNow) != 0
+	return r.isSomeone(i) || slices.Contains(contacting, t.own.text) || r.partOfName(i) || t.class == facility || t.class == number || t.own.cue&(cuePlace|cueVerb|cueIdle|cueAnd|cueNow) != 0
 }
 
 // reaching are the words by which a hazard has got as far as something.
@@ -91,7 +91,7 @@ func (r *reading) hazardIndoors(inText int) KindSet {
 	const reach = 5
 	for i := range inText {
 		var hazard KindSet
-		switch _, topic := trained.Group(r.tokens[i].own.text); topic {
+		switch _, topic := r.tokens[i].own.group(); topic {
 		case "water", "flood":
 			hazard = r.sorts.flood
 		case "fire":
@@ -122,7 +122,7 @@ func (r *reading) isSubject(i int) bool {
 	if slices.Contains(articles, r.before(i).own.text) {
 		i--
 	}
-	return !r.isName(i) && (r.before(i) == nobody || cueOf(r.before(i).own.text)&(cueAnd|cueBut|cueNow) != 0)
+	return !r.isName(i) && (r.before(i) == nobody || r.before(i).own.cue&(cueAnd|cueBut|cueNow) != 0)
 }
 
 // onlyModifies reports whether token i may only say what sort of thing the next word is: "water pickup", "fire crews".
@@ -142,7 +142,7 @@ func (r *reading) isHousehold(from, to int) bool {
 	household := false
 	for i := from + 1; i < to && r.tokens[i].class != link && r.tokens[i].class != stop; i++ {
 		t := &r.tokens[i]
-		symbol, topic := trained.Group(t.own.text)
+		symbol, topic := t.own.group()
 		switch {
 		case r.isName(i), t.class == facility, t.class == number:
 			return false
@@ -179,7 +179,7 @@ func (r *reading) partIsPlea(first, inText int, unexplained bool) bool {
 
 // opensStatement reports whether token i may be the first of a sentence that lacks its stop.
 func (r *reading) opensStatement(i int) bool {
-	_, topic := trained.Group(r.tokens[i].own.text)
+	_, topic := r.tokens[i].own.group()
 	before := r.before(i).own.text
 	supposed := cueOf(before)&(cueHedge|cueNot|cueNone) != 0 || slices.Contains(unasserting, before)
 	return !supposed && (topic == "we" || topic == "plea")
@@ -197,7 +197,7 @@ func (r *reading) sentenceEnd(from, limit int) int {
 func (r *reading) tellsOfSomeone(from, to int, bareWillDo bool) bool {
 	someone, says := false, false
 	for i := from; i < to; i++ {
-		asks := cueOf(r.tokens[i].own.text)&(cueWant|cueWorse) != 0
+		asks := r.tokens[i].own.cue&(cueWant|cueWorse) != 0
 		someone = someone || r.isSomeone(i)
 		says = says || !r.onlyWhoOrWhere(i) && (bareWillDo || !asks)
 	}

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"crest/internal/model/report"
-	trained "crest/internal/step/sense"
 )
 
 // The model was taught that a name is a place, so it misses what can only befall a person: "Billy fell in the canal".
@@ -57,7 +56,7 @@ func (r *reading) inPersonsName(i int, first bool) bool {
 	case first && t.shape == title && slices.Contains(introductions, t.own.text):
 		return true
 	case first && t.shape == title: // "Bill", "Dawn"
-		symbol, topic := trained.Group(t.own.text)
+		symbol, topic := t.own.group()
 		known := symbol != "" && symbol != "will" && topic != "paper" || t.as.sense != sense{} || t.class == facility || t.class == link || t.class == stop && symbol != "will"
 		return !known && !looksLikeVerb(t.own.text) && t.pronoun() == 0
 	case first:
@@ -68,9 +67,9 @@ func (r *reading) inPersonsName(i int, first bool) bool {
 }
 
 func opensPredicate(t *token) bool {
-	symbol, _ := trained.Group(t.own.text)
+	symbol, _ := t.own.group()
 	const verbs = cueVerb | cuePast | cueHave | cueNeed | cueBad | cueNot | cueNone | cueCannot | cueStill | cueIdle
-	return cueOf(t.own.text)&verbs != 0 && symbol != "of" && symbol != "to" || t.class == telling || t.class != facility && looksLikeVerb(t.own.text)
+	return t.own.cue&verbs != 0 && symbol != "of" && symbol != "to" || t.class == telling || t.class != facility && looksLikeVerb(t.own.text)
 }
 
 // befalls reports whether the tokens from..to have a word of some harm or need.

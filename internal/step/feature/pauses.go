@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // A "no" or a question mark governs its whole clause, so a pause that goes unseen can turn a plea into its opposite.
@@ -20,7 +18,7 @@ func (r *reading) endsSentence(next *token) bool {
 	if name == nobody || name.class == stop || name.class == link || name.class == telling || !IsStreetSort(short.own.key) {
 		return false
 	}
-	symbol, _ := trained.Group(next.own.text)
+	symbol, _ := next.own.group()
 	switch {
 	case slices.Contains(openers, symbol):
 		return true
@@ -34,12 +32,12 @@ func (r *reading) endsSentence(next *token) bool {
 func (r *reading) runsOn(next *token) bool {
 	const reach = 4
 	last := len(r.tokens) - 1
-	text, c := r.tokens[last].own.text, cueOf(next.own.text)
+	text, c := r.tokens[last].own.text, next.own.cue
 	subject := next.pronoun() != 0 && !slices.Contains(objectPronouns, next.own.text)
 	if text == "no" && r.before(last) == nobody {
 		return subject && (next.own.text == "we" || next.own.text == "i" || next.own.text == "im" || next.contractsWe())
 	}
-	_, topic := trained.Group(next.own.text)
+	_, topic := next.own.group()
 	if !subject && c != cueStill && topic != "trapped" && !slices.Contains([]string{"just", "only", "solo"}, next.own.text) || cueOf(text)&cueBad == 0 {
 		return false
 	}

@@ -85,7 +85,7 @@ func (r *reading) person(i int) People {
 	if text == "son" && !r.spanishVerb(i) {
 		return nounBit(text)
 	}
-	return personOf(text)
+	return r.tokens[i].own.person
 }
 
 func (r *reading) spanishVerb(i int) bool {
@@ -131,10 +131,10 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 			continue
 		}
 		who := r.person(i)
-		switch symbol, _ := trained.Group(t.own.text); {
+		switch symbol, _ := t.own.group(); {
 		case accompanied && spoken|nouns == 0 && who != 0:
 			spoken = sender // "stuck on the roof with three kids"
-		case symbol == "number" && spoken|nouns == 0 && t.own.text != "1" && t.own.text != "one" && cueOf(r.after(i).own.text)&cueBad != 0:
+		case symbol == "number" && spoken|nouns == 0 && t.own.text != "1" && t.own.text != "one" && r.after(i).own.cue&cueBad != 0:
 			spoken = sender | party // "3 trapped"
 		case t.own.text == "couple" || t.own.text == "pareja":
 			spoken |= somebody | several

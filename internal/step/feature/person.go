@@ -44,7 +44,7 @@ func (r *reading) namesPerson(c candidate) bool {
 		return false
 	case r.isReferredTo(c):
 		return true
-	case before.class == link, cueOf(before.own.text) == cuePlace, r.tellsOfMissing():
+	case before.class == link, before.own.cue == cuePlace, r.tellsOfMissing():
 		return false
 	}
 	return r.isIntroduced(c) || r.isVictim(c)
@@ -85,7 +85,7 @@ func (r *reading) isIntroduced(c candidate) bool {
 // isVictim is true of "Ana Ruiz is hurt". It is not of "Cedar Heights people are hurt", nor of a town that is "stranded".
 func (r *reading) isVictim(c candidate) bool {
 	last := c.to - 1
-	for cueOf(r.after(last).own.text)&(cueVerb|cuePast|cueNot|cueCannot|cueStill) != 0 || r.after(last).own.text == "no" {
+	for r.after(last).own.cue&(cueVerb|cuePast|cueNot|cueCannot|cueStill) != 0 || r.after(last).own.text == "no" {
 		last++
 	}
 	state := r.after(last).own.text

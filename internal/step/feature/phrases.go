@@ -96,7 +96,7 @@ func (r *reading) onlyNews(c candidate) bool {
 		return true
 	}
 	return c.to <= r.inBox && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool {
-		return t.class == facility || cueOf(t.own.text)&(goodNews|cueIdle|cueAll|cueNow) == 0 && t.own.text != "alarm" && t.own.text != "alarma" || isDigit(t.raw[0])
+		return t.class == facility || t.own.cue&(goodNews|cueIdle|cueAll|cueNow) == 0 && t.own.text != "alarm" && t.own.text != "alarma" || isDigit(t.raw[0])
 	})
 }
 
@@ -117,7 +117,7 @@ func (r *reading) trailsNews(c candidate) bool {
 func (r *reading) didTheDeed(c candidate) bool {
 	const deed = cueSaved | cueMended | cueQuelled
 	verb := c.to
-	if cueOf(r.tokens[c.to-1].own.text)&deed != 0 {
+	if r.tokens[c.to-1].own.cue&deed != 0 {
 		verb--
 	}
 	if verb == 0 || r.after(verb-1) == nobody || r.afterNear(c) || c.place {

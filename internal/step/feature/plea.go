@@ -46,7 +46,7 @@ func (r *reading) vehicleSinks(inText int) bool {
 			continue
 		}
 		for i := from; i < to; i++ {
-			_, topic := trained.Group(r.tokens[i].own.text)
+			_, topic := r.tokens[i].own.group()
 			first, last := max(from, i-reach), min(to, i+1+reach)
 			adrift := r.anyWord(i, last, []string{"floating"}) && r.anyWord(i, min(to, last+1), []string{"away"})
 			van := r.tokens[i].own.text == "van" && slices.Contains(determiners, r.before(i).own.text) // else a Spanish verb
@@ -99,19 +99,19 @@ func isTrapped(t *token) bool {
 // decide that. One who is only "stuck" there has called if the water is rising.
 func (r *reading) opensWithTrapped(i, inText int) bool {
 	t, next := &r.tokens[i], r.after(i).own.text
-	if _, topic := trained.Group(t.own.text); topic != "trapped" || cueOf(next) != cuePlace && next != "inside" && next != "under" {
+	if _, topic := t.own.group(); topic != "trapped" || cueOf(next) != cuePlace && next != "inside" && next != "under" {
 		return false
 	}
 	to := r.clauseEnd(i, inText)
 	pleads := func(t token) bool {
-		return cueOf(t.own.text)&(cueWant|cueStill) != 0 || slices.Contains([]string{"please", "pls", "sos"}, t.own.text)
+		return t.own.cue&(cueWant|cueStill) != 0 || slices.Contains([]string{"please", "pls", "sos"}, t.own.text)
 	}
 	if i > 2 || slices.ContainsFunc(r.tokens[:i], func(t token) bool { return !pleads(t) }) || r.tokens[to-1].asks {
 		return false
 	}
 	for at, c := range r.cues(inText) {
 		inPlace := r.inHouse(at) || r.after(at).class == facility
-		if c&(cueFine|cueSafe|cueSaved|cuePast) != 0 && !inPlace || c&cueOut != 0 && cueOf(r.before(at).own.text)&(cueHave|cueVerb|cueTaken) != 0 && !r.anyCue(0, at, cueCannot|cueNot|cueWant) {
+		if c&(cueFine|cueSafe|cueSaved|cuePast) != 0 && !inPlace || c&cueOut != 0 && r.before(at).own.cue&(cueHave|cueVerb|cueTaken) != 0 && !r.anyCue(0, at, cueCannot|cueNot|cueWant) {
 			return false // the model must judge what came of it
 		}
 	}
@@ -122,7 +122,7 @@ func (r *reading) opensWithTrapped(i, inText int) bool {
 
 func (r *reading) waterRises(inText int) bool {
 	for i := range inText {
-		if _, topic := trained.Group(r.tokens[i].own.text); topic == "water" && r.anyCue(i, min(i+4, r.clauseEnd(i, inText)), cueWorse) {
+		if _, topic := r.tokens[i].own.group(); topic == "water" && r.anyCue(i, min(i+4, r.clauseEnd(i, inText)), cueWorse) {
 			return true
 		}
 	}
@@ -161,7 +161,7 @@ func (r *reading) placeWords(inText int) []bool {
 // clauseEnd returns the first token after from that follows a pause or is "but", or else limit.
 func (r *reading) clauseEnd(from, limit int) int {
 	to := from + 1
-	for to < limit && r.tokens[to].gap < comma && cueOf(r.tokens[to].own.text) != cueBut {
+	for to < limit && r.tokens[to].gap < comma && r.tokens[to].own.cue != cueBut {
 		to++
 	}
 	return to

@@ -27,7 +27,7 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 		}
 	}
 	for i := range inText {
-		_, topic := trained.Group(r.tokens[i].own.text)
+		_, topic := r.tokens[i].own.group()
 		if r.isFrailAge(i) {
 			p.Signs |= plight.Frail
 		}
@@ -48,11 +48,11 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 // isFrailAge reports whether token i is the age of a child or of somebody old: "85 year old", "de 5 años".
 func (r *reading) isFrailAge(i int) bool {
 	const child, old = 12, 70
-	unit, _ := trained.Group(r.after(i).own.text)
+	unit, _ := r.after(i).own.group()
 	if unit != "years" {
 		return false
 	}
-	age, of := r.countAt(i), r.before(i).own.text == "de" && personOf(r.before(i-1).own.text) != 0
+	age, of := r.countAt(i), r.before(i).own.text == "de" && r.before(i-1).own.person != 0
 	return (of || r.after(i+1).own.text == "old") && age > 0 && (age <= child || age >= old)
 }
 
@@ -110,7 +110,7 @@ func (r *reading) headCount(f *Features, inText int) int {
 	for i := range inText {
 		const reach = 3
 		t, who := &r.tokens[i], r.person(i)
-		symbol, topic := trained.Group(t.own.text)
+		symbol, topic := t.own.group()
 		if since++; since > reach || t.gap >= comma {
 			number = 0
 		}
@@ -127,7 +127,7 @@ func (r *reading) headCount(f *Features, inText int) int {
 			parts[t.own.text], number = max(parts[t.own.text], cmp.Or(number, fewest(who))), 0
 		case t.pronoun()&(party|several) != 0, topic == "trapped", topic == "hurt", topic == "missing":
 			total, number = max(total, number), 0 // "four of us", "3 trapped"
-		case t.as.sense.roles&(counted|near) != 0 || t.as.sense.kinds() != 0 || topic != "" || cueOf(t.own.text) == cueAnd:
+		case t.as.sense.roles&(counted|near) != 0 || t.as.sense.kinds() != 0 || topic != "" || t.own.cue == cueAnd:
 			number = 0 // "two days", "80 year old"
 		}
 	}
@@ -154,14 +154,14 @@ func (r *reading) countsAll(i int) bool {
 	if before == nobody || after.as.sense.roles&counted != 0 {
 		return false
 	}
-	symbol, _ := trained.Group(before.own.text)
+	symbol, _ := before.own.group()
 	subject := r.before(i - 1)
-	return before.pronoun()&party != 0 && symbol == "we" || symbol == "is" && subject.pronoun()&party != 0 || symbol == "of" && personOf(subject.own.text)&several != 0
+	return before.pronoun()&party != 0 && symbol == "we" || symbol == "is" && subject.pronoun()&party != 0 || symbol == "of" && subject.own.person&several != 0
 }
 
 // onlyTells reports whether the person at token i is only the source of the news: "my sister says".
 func (r *reading) onlyTells(i int) bool {
-	symbol, _ := trained.Group(r.after(i).own.text)
+	symbol, _ := r.after(i).own.group()
 	return symbol == "heard"
 }
 

@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // People leave their commas out: "got the food need insulin", "fire is out were ok". Read as one statement,
@@ -168,7 +166,7 @@ func (r *reading) isSubjectAt(i, to int, cues []cue) bool {
 	if i+1 >= to || cues[i]&^(cueBad|cueIt|cueAll|cueCrew|cueHeight|cuePart) != 0 && r.tokens[i].own.text != "there" {
 		return false
 	}
-	symbol, _ := trained.Group(r.tokens[i+1].own.text)
+	symbol, _ := r.tokens[i+1].own.group()
 	if r.tokens[i+1].own.text == "were" && !strings.HasSuffix(r.tokens[i].own.text, "s") {
 		return false // it is "we're"
 	}

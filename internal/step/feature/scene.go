@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // bearing is what the words of its own clause say of a listed place.
@@ -161,12 +159,12 @@ func (r *reading) isHome(clause, lead int) bool {
 // the sender or of a home, or the place box only says what that is near.
 func (r *reading) mayBeAtHome(a address, clause, inText int) bool {
 	start := a.from
-	for start > clause && cueOf(r.tokens[start-1].own.text) != cueAnd {
+	for start > clause && r.tokens[start-1].own.cue != cueAnd {
 		start--
 	}
 	for i := range inText {
 		t := &r.tokens[i]
-		_, topic := trained.Group(t.own.text)
+		_, topic := t.own.group()
 		own := t.pronoun()&sender != 0 && !r.anyWord(i, min(i+3, inText), witnessing) || topic == "home" || topic == "room" || topic == "perch"
 		if (i < start || i >= a.to) && own {
 			return true
@@ -180,7 +178,7 @@ func (r *reading) mayBeAtHome(a address, clause, inText int) bool {
 // It is not in "a nurse from X is hurt", "my wife who works at X fell" and "he is bleeding and X is far".
 func (r *reading) tiedToTrouble(h hit, clause, told int) bool {
 	lead := r.leadOf(h, clause)
-	if lead < clause || lead == clause && cueOf(r.tokens[lead].own.text)&(cueBut|cueAnd) != 0 {
+	if lead < clause || lead == clause && r.tokens[lead].own.cue&(cueBut|cueAnd) != 0 {
 		return true
 	}
 	word := r.tokens[lead].own.text
@@ -202,7 +200,7 @@ func (r *reading) tiedToTrouble(h hit, clause, told int) bool {
 	// Only more words for the trouble may stand between it and its place.
 	for i := max(told+1, lead-maxStatement); i < lead; i++ {
 		t := &r.tokens[i]
-		c := cueOf(t.own.text)
+		c := t.own.cue
 		ofTrouble := t.as.sense.kinds() != 0 || c&(cueBad|cueWorse|cueVerb|cueHave|cueStill|cueNow|cuePlace) != 0 || locative && r.person(i) != 0
 		if !ofTrouble && t.class != link && !slices.Contains(tying, t.own.text) && !slices.Contains(nearWays, t.own.text) || c == cueAnd {
 			return false
@@ -229,7 +227,7 @@ func (r *reading) namesUnlisted(clause, inText int) bool {
 		return c.place && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool { return t.listed })
 	}
 	home := func(t token) bool {
-		_, topic := trained.Group(t.own.text)
+		_, topic := t.own.group()
 		return topic == "home" && !t.listed && t.class != facility
 	}
 	return len(r.addresses) > 0 || slices.ContainsFunc(r.candidates, unlisted) ||
@@ -252,7 +250,7 @@ func (r *reading) clauses(inText int) []int {
 func (r *reading) lastWords(from, to int) []token { return r.tokens[max(from, to-maxStatement):to] }
 
 func (r *reading) anyCue(from, to int, cues cue) bool {
-	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return !t.listed && cueOf(t.own.text)&cues != 0 })
+	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return !t.listed && t.own.cue&cues != 0 })
 }
 
 func (r *reading) anyPerson(from, to int) bool {
@@ -301,7 +299,7 @@ func (r *reading) leadOf(h hit, clause int) int {
 func (r *reading) bearingOfWay(clause, way int) bearing {
 	before, from := r.before(way), slices.Contains([]string{"from", "desde", "for"}, r.tokens[way].own.text)
 	sent := r.anyWord(clause, way, summons) || slices.ContainsFunc(r.lastWords(clause, way), func(t token) bool {
-		symbol, _ := trained.Group(t.own.text)
+		symbol, _ := t.own.group()
 		return symbol == "send"
 	})
 	switch {
@@ -309,7 +307,7 @@ func (r *reading) bearingOfWay(clause, way int) bearing {
 		return unmarked
 	case r.anyWord(clause, way+1, journeys), from && r.anyCue(clause, way, cueNeed):
 		return errand
-	case from, before.as.sense.words != 0, cueOf(before.own.text)&(cueBad|cueWorse) != 0:
+	case from, before.as.sense.words != 0, before.own.cue&(cueBad|cueWorse) != 0:
 		return unmarked // "smoke from X", "it has spread to X"
 	}
 	return passed
@@ -319,10 +317,10 @@ func (r *reading) bearingOfWay(clause, way int) bearing {
 // "Police not at X yet" is of somebody else, and says that X is the scene.
 func (r *reading) disowns(clause, lead int) bool {
 	not := lead
-	for not >= clause && (cueOf(r.tokens[not].own.text)&(cuePlace|cueVerb) != 0 || r.tokens[not].own.text == "estamos" || r.tokens[not].own.text == "estoy") {
+	for not >= clause && (r.tokens[not].own.cue&(cuePlace|cueVerb) != 0 || r.tokens[not].own.text == "estamos" || r.tokens[not].own.text == "estoy") {
 		not--
 	}
-	if not < clause || cueOf(r.tokens[not].own.text) != cueNot && r.tokens[not].own.text != "no" {
+	if not < clause || r.tokens[not].own.cue != cueNot && r.tokens[not].own.text != "no" {
 		return false
 	}
 	return r.before(not).listed || r.onlyWhoOrWhat(clause, not) && !r.anyCue(clause, not, cueStill)
@@ -331,17 +329,17 @@ func (r *reading) disowns(clause, lead int) bool {
 // onlyWhoOrWhat reports whether some tokens have no subject but people who are no responders, or a trouble.
 func (r *reading) onlyWhoOrWhat(from, to int) bool {
 	return !slices.ContainsFunc(r.lastWords(from, to), func(t token) bool {
-		c := cueOf(t.own.text)
+		c := t.own.cue
 		plain := c&(cueIdle|cueIt|cueVerb|cueNow|cueStill|cueBut|cueAnd|cueTheirs|cueAll|cueBad|cueHave) != 0
-		return !plain && t.pronoun()|personOf(t.own.text) == 0
+		return !plain && t.pronoun()|t.own.person == 0
 	})
 }
 
 // calledFine reports whether a place is followed by "is ok" or the like.
 func (r *reading) calledFine(h hit) bool {
 	after := h.to - 1
-	for cueOf(r.after(after).own.text)&(cueVerb|cueStill) != 0 {
+	for r.after(after).own.cue&(cueVerb|cueStill) != 0 {
 		after++
 	}
-	return after >= h.to && cueOf(r.after(after).own.text)&(cueFine|cueSafe) != 0
+	return after >= h.to && r.after(after).own.cue&(cueFine|cueSafe) != 0
 }

@@ -112,7 +112,7 @@ func (r *reading) opensSpan(i int) bool {
 	if next.own.text == "de" {
 		next = r.after(i + 1)
 	}
-	symbol, _ := trained.Group(next.own.text)
+	symbol, _ := next.own.group()
 	return symbol == "number" || next.own.text == "a" || next.own.text == "una"
 }
 

@@ -167,7 +167,7 @@ func (r *reading) isName(i int) bool {
 		return true
 	case t.shape != title:
 		return false
-	case t.class == unknown && cueOf(t.own.text) == 0 && t.own.sense == sense{}:
+	case t.class == unknown && t.own.cue == 0 && t.own.sense == sense{}:
 		return !t.initial || after.shape == title || after.class == facility
 	}
 	return !t.initial && t.name != unlikely
@@ -208,7 +208,7 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueCrew // not who was missing
 		case text == "up" && before == "showed" && r.before(i-1).own.text != "they":
 			cues[i] = cueFound
-		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && (cueOf(r.after(i+1).own.text) == cueNow || r.after(i+1) == nobody && r.before(i).pronoun()&somebody != 0):
+		case text == "casa" && before == "en" && r.anyWord(max(i-2, 0), i, []string{"esta", "estan"}), text == "with" && r.after(i).pronoun()&sender != 0 && (r.after(i+1).own.cue == cueNow || r.after(i+1) == nobody && r.before(i).pronoun()&somebody != 0):
 			cues[i] = cueBack
 		case text == "vinieron" && after == "por" && r.after(i+1).pronoun() != 0:
 			cues[i] = cueSaved
@@ -269,7 +269,7 @@ func (r *reading) cues(inText int) []cue {
 		case text == "no" && r.before(i).own.text != "" && after == "":
 			cues[i] = cueNot // "a nosotros no"
 		default:
-			cues[i] = cmp.Or(newsWords[t.own.text], cueOf(t.own.text), r.deedOf(i), cueOf(text))
+			cues[i] = cmp.Or(newsWords[t.own.text], t.own.cue, r.deedOf(i), cueOf(text))
 		}
 	}
 	r.readIdioms(cues)
@@ -278,7 +278,7 @@ func (r *reading) cues(inText int) []cue {
 			cues[i] = cueWorse
 		}
 		if c&cueHarmless != 0 && !r.turnsOutToBe(i) {
-			cues[i] = cueOf(r.tokens[i].own.text)
+			cues[i] = r.tokens[i].own.cue
 		}
 	}
 	return cues
@@ -340,7 +340,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		s.placed = s.placed || c == cuePlace && i+1 < to
 		s.mistakes = s.mistakes || text == "wrong" && i+1 < to && cues[i+1]&^cueHeight == 0 && r.tokens[i+1].own.text != "about"
 		s.mistakes = s.mistakes || c&cueMistaken != 0 && r.after(i).own.text == "de"
-		s.strange = s.strange || (text == "to" || c == 0 && strings.HasSuffix(text, "ar")) && cueOf(r.before(i).own.text)&cueNeed != 0 && !r.anyWord(i+1, min(i+2, to), []string{"come", "send", "be", "evacuate", "respond", "worry"})
+		s.strange = s.strange || (text == "to" || c == 0 && strings.HasSuffix(text, "ar")) && r.before(i).own.cue&cueNeed != 0 && !r.anyWord(i+1, min(i+2, to), []string{"come", "send", "be", "evacuate", "respond", "worry"})
 		s.detailed = s.detailed || r.isName(i) || isDigit(text[0])
 		located = c == cuePlace || text == "from" && s.has(cueHave|cueBack) || located && c&(goodNews|cueVerb|cuePast|cueNot|cueNone) == 0
 		switch {
@@ -360,7 +360,7 @@ func (r *reading) statement(from, to int, cues []cue) (s statement) {
 		case c == cueIdle && cueOf(text) != c && r.person(i) == 0: // inside an idiom
 		case ofOthers[text] != 0 && (c != cueBack || r.anyWord(i, to, []string{"casa"})):
 			s.implied = ofOthers[text]
-		case located, c&cueDoer != 0, cueOf(r.after(i).own.text) == cueCrew && i+1 < to: // "the fire crew"
+		case located, c&cueDoer != 0, r.after(i).own.cue == cueCrew && i+1 < to: // "the fire crew"
 		case r.isName(i):
 			s.named = true
 		case r.person(i) != 0:
@@ -454,7 +454,7 @@ func (r *reading) demandsEscape(i, inText int) bool {
 	if out < inText && r.tokens[out].own.text == "all" {
 		out++
 	}
-	if out >= inText || cueOf(r.tokens[out].own.text)&(cueOut|cueDown) == 0 || cueOf(verb)&^(cueHave|cueTaken|cueWant|cueIdle|cueBack) != 0 || r.tokens[i].pronoun()|r.person(i) != 0 {
+	if out >= inText || r.tokens[out].own.cue&(cueOut|cueDown) == 0 || cueOf(verb)&^(cueHave|cueTaken|cueWant|cueIdle|cueBack) != 0 || r.tokens[i].pronoun()|r.person(i) != 0 {
 		return false
 	}
 	before := r.before(i).own.text
@@ -507,22 +507,22 @@ func (r *reading) onlyPower(i int) bool {
 	for i-from < runOn && r.before(from) != nobody {
 		from--
 	}
-	power := func(t token) bool { return sameThingAs(t.own.text) == "power" || cueOf(t.own.text)&cueIt != 0 }
+	power := func(t token) bool { return sameThingAs(t.own.text) == "power" || t.own.cue&cueIt != 0 }
 	other := func(t token) bool {
-		return !power(t) && !slices.Contains(determiners, t.own.text) && cueOf(t.own.text)&(cueVerb|cueNow|cueBack) == 0
+		return !power(t) && !slices.Contains(determiners, t.own.text) && t.own.cue&(cueVerb|cueNow|cueBack) == 0
 	}
 	return slices.ContainsFunc(r.tokens[from:i], power) && !slices.ContainsFunc(r.tokens[from:i], other)
 }
 
 // endsAt reports whether a clause that ends before to has nothing from token i on but "all".
 func (r *reading) endsAt(i, to int) bool {
-	return i == to || i+1 == to && cueOf(r.tokens[i].own.text) == cueAll
+	return i == to || i+1 == to && r.tokens[i].own.cue == cueAll
 }
 
 // byRescuer reports whether the subject of the verb at token i is somebody, and no thing: "they got her", but not "the water got us".
 func (r *reading) byRescuer(i int) bool {
 	before := r.before(i)
-	_, topic := trained.Group(before.own.text)
+	_, topic := before.own.group()
 	return before.own.text == "they" || before.own.text == "and" && r.before(i-1).own.text == "came" || topic == "responder" || topic == "boat" || topic == "rescuer" || topic == "ambulance"
 }
 

@@ -142,7 +142,7 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 		return lesser
 	case topic == "hurt":
 		same = topic
-	case text == "lanes" && cueOf(r.before(i).own.text) == cueAll && kinds&r.sorts.road != 0:
+	case text == "lanes" && r.before(i).own.cue == cueAll && kinds&r.sorts.road != 0:
 		return 0
 	case slices.Contains(roadParts, text):
 	case topic == "road", t.class == facility && IsStreetSort(t.keyWord().key):
@@ -166,7 +166,7 @@ func (r *reading) suppliesOf(i int) KindSet {
 	t := &r.tokens[i]
 	same := sameThingAs(t.spelling().text)
 	switch {
-	case same == "power" && (sameThingAs(r.after(i).own.text) == "wire" || r.after(i).own.text == "pole"), cueOf(t.own.text)&cuePart != 0:
+	case same == "power" && (sameThingAs(r.after(i).own.text) == "wire" || r.after(i).own.text == "pole"), t.own.cue&cuePart != 0:
 		return 0
 	case same == "power" || same == "signal":
 		return r.sorts.services
@@ -202,7 +202,7 @@ func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 	turns, kept := [named + 1]Terms{lacked: r.unitTerm().and(r.nameTerm(0, r.inBox))}, named
 	for i := range min(len(r.tokens), maxStatement) {
 		t, turn := r.termOf(i, kinds), other
-		switch placed := cueOf(r.before(i).own.text) == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
+		switch placed := r.before(i).own.cue == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
 		case r.isName(i) || i >= r.inBox:
 			t, turn = r.termOf(i, kinds&^r.suppliesOf(i)), named
 			if r.tokens[i].class == facility || r.after(i).class == facility || i >= r.inBox {
@@ -247,7 +247,7 @@ func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms
 		case cues[i] != 0 && cues[i] != cueOf(t.spelling().text): // it has a part of its own in this text
 		case r.before(i).own.text == "or" && s.has(cueNot|cueNone): // "no flames or smoke" says more, and not less
 		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
-		case slices.Contains(possessives, text) && cueOf(r.after(i).own.text)&cueMistaken != 0:
+		case slices.Contains(possessives, text) && r.after(i).own.cue&cueMistaken != 0:
 		case (text == "service" || text == "servicio") && (s.about.supplies&^t.as.sense.supplies != 0 || cues[news]&cueWorking != 0 && i > news):
 		case isDigit(text[0]) && i > news && r.before(i).class != facility:
 		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
@@ -274,7 +274,7 @@ func (r *reading) actsOnObject(i int, s *statement, cues []cue) bool {
 		return false
 	}
 	next := r.after(i)
-	return r.anyWord(s.from, i, []string{"put"}) || !r.anyCue(s.from, i, cueVerb) && (slices.Contains(determiners, next.own.text) || cueOf(next.own.text)&cueIt != 0 || next.as.sense.kinds() != 0)
+	return r.anyWord(s.from, i, []string{"put"}) || !r.anyCue(s.from, i, cueVerb) && (slices.Contains(determiners, next.own.text) || next.own.cue&cueIt != 0 || next.as.sense.kinds() != 0)
 }
 
 // termsOfEnding returns what a report must speak of, for a statement to end it. Good news of people goes
@@ -304,6 +304,6 @@ func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
 }
 
 func isRuin(t token) bool {
-	_, topic := trained.Group(t.own.text)
+	_, topic := t.own.group()
 	return topic == "fall" || topic == "broken" && !strings.HasPrefix(t.own.text, "dam") && !strings.HasPrefix(t.own.text, "dan")
 }

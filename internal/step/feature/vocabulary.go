@@ -67,6 +67,10 @@ type word struct {
 	text  string
 	class class
 	sense sense
+	// symbol and topic are those of its group in the model, and cue and person follow from them.
+	symbol, topic string
+	cue           cue
+	person        People
 	// key stands for the word in names, and hash for the key in the gazetteer.
 	key  string
 	hash uint64
@@ -125,8 +129,12 @@ func keyOf(text string) string {
 func newWord(text string, c class) *word {
 	w := &word{text: text, class: c, joinsAddress: text != "" && isDigit(text[0]) || slices.Contains(cornerWords, text)}
 	w.setKey(keyOf(text))
+	w.symbol, w.topic = trained.Group(text)
+	w.cue, w.person = cueOf(text), personOf(text)
 	return w
 }
+
+func (w *word) group() (symbol, topic string) { return w.symbol, w.topic }
 
 // setKey keeps w's own spelling in place of an empty key, which a lexicon's entry may fold to.
 func (w *word) setKey(key string) {
