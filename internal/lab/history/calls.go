@@ -35,6 +35,8 @@ type CallPast struct {
 	Producer string
 	Seq      uint64
 	State    string
+	// Contact is set in the plea of a household. Each has its own.
+	Contact string
 }
 
 // checkCalls holds each hub to the calls in the logs that still exist. The rest may have arrived before their log was lost.
@@ -88,7 +90,7 @@ func (j *judge) checkCalls() {
 	}
 }
 
-// checkHistories wants a scene closed only if no message has come since a closing, and with the same history at each hub.
+// checkHistories wants a scene closed only if no message has come since a closing, with one household, and with the same history at each hub.
 func (j *judge) checkHistories(r, first Reading[CallList]) {
 	sameMoment := r.Value.Version != 0 && r.Value.Version == first.Value.Version
 	if sameMoment && len(r.Value.Histories) != len(first.Value.Histories) {
@@ -98,6 +100,9 @@ func (j *judge) checkHistories(r, first Reading[CallList]) {
 		newestMessage := slices.IndexFunc(history, func(p CallPast) bool { return p.State == "" })
 		if r.Value.States[id] == "closed" && !slices.Contains(history[:max(newestMessage, 0)], CallPast{State: "closed"}) {
 			j.fail(Called, "%s is closed at %s, though no closing covers its newest message", id, r.Hub)
+		}
+		if pleas := slices.DeleteFunc(slices.Clone(history), func(p CallPast) bool { return p.Contact == "" }); len(pleas) > 1 {
+			j.fail(Called, "%s mixes the households %s and %s at %s", id, pleas[0].Contact, pleas[1].Contact, r.Hub)
 		}
 		if other := first.Value.Histories[id]; (sameMoment || len(other) == len(history)) && !slices.Equal(other, history) {
 			j.fail(Called, "%s has one history at %s, and another at %s", id, r.Hub, first.Hub)

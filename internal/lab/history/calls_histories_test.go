@@ -8,6 +8,7 @@ import (
 func TestACallThatIsClosedUnseenOrDiffersBetweenHubsIsCaught(t *testing.T) {
 	plea, word, closing := CallPast{Producer: "p1", Seq: 1}, CallPast{Producer: "p1", Seq: 2}, CallPast{State: "closed"}
 	right := []CallPast{closing, word, plea}
+	mixed := []CallPast{closing, {Seq: 2, Contact: "b"}, {Seq: 1, Contact: "a"}}
 	for name, c := range map[string]struct {
 		first, second []CallPast
 		broken        bool
@@ -15,6 +16,7 @@ func TestACallThatIsClosedUnseenOrDiffersBetweenHubsIsCaught(t *testing.T) {
 		"sound":          {right, right, false},
 		"closed unseen":  {[]CallPast{word, closing, plea}, []CallPast{word, closing, plea}, true},
 		"a word lacking": {right, []CallPast{closing, plea}, true},
+		"two households": {mixed, mixed, true},
 		"another order":  {right, []CallPast{closing, plea, word}, true},
 	} {
 		r := sound()
