@@ -12,25 +12,29 @@ import (
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 	return map[dispatch.Topic]dispatch.Handler{
-		dispatch.Calls: u.sendCalls, dispatch.Callers: u.hearCallers, dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
+		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
 		dispatch.Claims: u.strays.Claims, dispatch.Verdicts: u.strays.Hear,
 		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,
 	}
 }
 
-// sendCalls holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.
-func (u *uplink) sendCalls(ctx context.Context, question []byte) ([]byte, error) {
-	batch, err := u.health.alarm.Load().Answer(ctx, question)
-	select {
-	case <-u.outdated:
-		return nil, store.ErrPaused
-	default:
-		return batch, err
-	}
+func (u *uplink) streamCalls(ctx context.Context, question []byte, s dispatch.Stream) error {
+	return u.health.alarm.Load().Stream(ctx, question, currentStream{s, u.outdated})
 }
 
-func (u *uplink) hearCallers(_ context.Context, question []byte) ([]byte, error) {
-	return u.health.alarm.Load().Hear(question)
+// currentStream holds back a batch that may have been made while the log was rewritten, since its cursor could pass over calls.
+type currentStream struct {
+	dispatch.Stream
+	outdated <-chan struct{}
+}
+
+func (s currentStream) Send(answer []byte) (int64, error) {
+	select {
+	case <-s.outdated:
+		return 0, store.ErrPaused
+	default:
+		return s.Stream.Send(answer)
+	}
 }
 
 // newestScheme returns the one that the highest epoch was last counted under, or nil.

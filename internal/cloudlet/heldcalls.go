@@ -28,7 +28,6 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 	defer stop()
 	watching.Go(func() { calls.WatchHeld(ctx) })
 	held := func(context.Context, []byte) ([]byte, error) { return nil, store.ErrPaused }
-	hear := func(_ context.Context, question []byte) ([]byte, error) { return calls.Hear(question) }
 	for {
 		conn, err := h.dialer.Dial(ctx)
 		if err == nil {
@@ -42,7 +41,7 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 					unlink()
 				}
 			}()
-			dispatch.Serve(linked, conn, map[dispatch.Topic]dispatch.Handler{dispatch.Calls: calls.Answer, dispatch.Callers: hear, dispatch.ReportTimes: held, dispatch.Reports: held})
+			dispatch.Serve(linked, conn, calls.Stream, map[dispatch.Topic]dispatch.Handler{dispatch.ReportTimes: held, dispatch.Reports: held})
 			unlink()
 			conn.Close()
 			if <-idle {

@@ -1,12 +1,8 @@
 package hub
 
-import "crest/internal/hub/calls"
+import "time"
 
-func (h *hub) fleetForCalls() *calls.Fleet {
-	rules, _ := h.ledger.NewestRules()
-	f := &calls.Fleet{Epoch: rules.Settings.Epoch(), Budgets: map[string]int64{}}
-	for _, m := range h.ledger.Fleet() {
-		f.Budgets[m.ID] = m.BudgetBytes
-	}
-	return f
+func (h *hub) uplinkOf(cloudlet string) (epoch time.Duration, budget int64) {
+	member, _ := h.ledger.Member(cloudlet)
+	return h.ledger.FirstRules().Settings.Epoch(), member.BudgetBytes
 }

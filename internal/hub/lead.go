@@ -112,7 +112,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 
 	began := time.Now()
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
-	collector.Fleet = h.fleetForCalls
+	collector.Uplink = h.uplinkOf
 	corrections := h.newMatchmaker()
 	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)

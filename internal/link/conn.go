@@ -37,12 +37,8 @@ var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dis
 
 var rankOf = [laneCount]share.Rank{share.Ranking, share.Ranking, share.Dispatch, share.Photo}
 
-// The acknowledgement of a plain dispatch waits so long for a reply to ride on. A hub
-// replies to a batch of calls once it is committed, and a cloudlet with its next batch.
-const (
-	hubHold      = 500 * time.Millisecond
-	cloudletHold = 2 * time.Second
-)
+// A cloudlet's acknowledgement of a plain dispatch waits so long for its next calls to ride on. A hub seldom has a reply, so it does not wait.
+const cloudletHold = 4 * time.Second
 
 // Conn is an authenticated connection between a cloudlet and a hub. It is safe
 // for concurrent use. It has a timer, and no goroutine.
@@ -125,7 +121,7 @@ func (c *Conn) lane(id laneID) *lane.Lane {
 			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)), Line: c.flow,
 		}
 		if id == dispatchLane {
-			if o.Hold, o.PeerHold = min(cloudletHold, c.epoch/10), min(hubHold, c.epoch/10); c.streams.atHub {
+			if o.Hold = min(cloudletHold, c.epoch/10); c.streams.atHub {
 				o.Hold, o.PeerHold = o.PeerHold, o.Hold
 			}
 		}

@@ -1,15 +1,14 @@
 // Package alarm sends a cloudlet's life-safety calls to the hubs.
 //
 // It stores nothing. On each link the hub says which calls it has, in a call.Cursor,
-// and the log is read from there. One batch travels at a time, and the hub asks for
-// the next only once it has committed the last. So the order is chosen as late as it
-// can be, and no crash at either end can lose a call.
+// and the log is read from there. The cursor moves only in the hubs' ledger, so no crash
+// at either end can lose a call. Little waits on the link itself, so the order of calls
+// is chosen as late as it can be.
 package alarm
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,7 +16,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
@@ -35,8 +33,8 @@ const (
 	quietBefore    = 1500 * time.Millisecond
 	quietAfter     = 800 * time.Millisecond
 	quietBatchTime = 40 * time.Millisecond
-	// An epoch has at least leastSlots slots, of at most longestSlot. A link sends one batch in each, unless that is full.
-	longestSlot = 2500 * time.Millisecond
+	// An epoch has at least leastSlots slots, of at most longestSlot. With one lost packet, a slot's calls still take under 5 s on average.
+	longestSlot = 3500 * time.Millisecond
 	leastSlots  = 8
 	// Long runs get one part in longRunShare of the budget, so that a flood leaves room for the next lone call.
 	longRunShare = 12
@@ -58,8 +56,6 @@ const (
 	overdueAfter = 5 * time.Second
 	poll         = 250 * time.Millisecond
 )
-
-var errNoCursor = errors.New("the hub has sent no cursor")
 
 // Options describe a cloudlet.
 type Options struct {
@@ -115,12 +111,10 @@ type session struct {
 	unsure []uint64
 	// queued has a bit for each report that has been put in the queue.
 	queued map[uint64]uint64
-	// sent counts the calls of the batch that is on its way, since sentAt.
-	sent   int
-	sentAt time.Time
-	// restUntil is the earliest time for the next batch.
-	restUntil time.Time
-	codec     call.Codec
+	schedule
+	flow
+	offers offers
+	codec  call.Codec
 }
 
 // New returns the alarm of a log.
@@ -143,39 +137,6 @@ func (a *Alarm) reader() reader {
 	return reader{r, a.Producer, a.Scheme()}
 }
 
-// Answer returns the next batch, once there is one. ctx must end with the link.
-func (a *Alarm) Answer(ctx context.Context, question []byte) ([]byte, error) {
-	if len(question) > 0 {
-		cursor, err := call.DecodeCursor(question)
-		if err != nil {
-			return nil, err
-		}
-		a.begin(ctx, cursor)
-	}
-	s := a.session.Load()
-	if s == nil {
-		return nil, errNoCursor
-	}
-	s.mu.Lock()
-	s.sent = 0
-	rest := time.Until(s.restUntil)
-	s.mu.Unlock()
-	if rest > 0 && !sleep.For(ctx, rest) {
-		return nil, ctx.Err()
-	}
-	for asked := time.Now(); ; {
-		if batch, err := a.nextBatch(s, time.Since(asked) > catchUpWait); batch != nil || err != nil {
-			return batch, err
-		}
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-s.found:
-		case <-time.After(poll):
-		}
-	}
-}
-
 // Waiting counts the calls that the hubs lack, if one has waited for longer than a link should take.
 func (a *Alarm) Waiting() int {
 	s, now := a.session.Load(), time.Now()
@@ -185,17 +146,18 @@ func (a *Alarm) Waiting() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	calls, since := s.queue.waiting(now)
-	if now.Sub(since) < overdueAfter && (s.sent == 0 || now.Sub(s.sentAt) < overdueAfter) {
+	sent, sentAt := s.onTheirWay()
+	if now.Sub(since) < overdueAfter && (sent == 0 || now.Sub(sentAt) < overdueAfter) {
 		return 0
 	}
-	return calls + s.sent
+	return calls + sent
 }
 
 // begin reads the log from the last of the cursor's marks that it has.
-func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
-	has := func(m call.Mark) bool { return m == a.mark(m.Seq) }
+func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
+	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
 	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: map[uint64]uint64{}, queue: newQueue(a.Rules().Settings.Epoch())}
-	if a.held != nil {
+	if s.delivered = delivered; a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
 	}
@@ -213,11 +175,13 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor) {
 	if s.parted = !has(cursor.Top); s.parted {
 		cursor.Done, cursor.Top = nil, call.Mark{}
 	}
+	s.offers = a.beginNaming(s.scanned)
 	ctx, s.stop = context.WithCancel(ctx)
 	if old := a.session.Swap(s); old != nil {
 		old.stop()
 	}
 	go a.scan(ctx, s, s.scanned)
+	return s
 }
 
 // mark is zero for a seq that the log lacks.
@@ -226,22 +190,17 @@ func (a *Alarm) mark(seq uint64) call.Mark {
 	if err != nil || seq == 0 {
 		return call.Mark{}
 	}
-	return call.Mark{Seq: seq, Hash: hash}
+	return shortMark(seq, hash)
 }
 
-// nextBatch returns nil if there is nothing to tell yet.
-func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
-	r, now := a.reader(), time.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !hurry && a.reports.Head() > s.scanned+scanChunk {
-		return nil, nil
-	}
-	s.queue.ripen(now)
+func shortMark(seq, hash uint64) call.Mark { return call.Mark{Seq: seq, Hash: uint64(uint32(hash))} }
+
+// nextBatch returns nil if there is nothing to tell yet. It needs the session's lock.
+func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, full bool, _ error) {
 	a.paceLongRuns(now)
 	b := &call.Batch{Parted: s.parted}
 	room, size := a.batchBytes, 0
-	quiet, slotLeft := a.timing()
+	quiet, _ := a.timing()
 	if quiet {
 		room = min(room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
 	}
@@ -252,7 +211,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		}
 		c, seqs, err := a.callOf(r, it)
 		if err != nil {
-			return nil, err // the hub begins again from its cursor
+			return nil, false, err // the hub begins again from its cursor
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
 		cost := c.Bytes() + min(c.More, maxDone)
@@ -269,7 +228,7 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 		through = min(through, s.unsure[i]-1)
 	}
 	if len(b.Calls) == 0 && through < s.told+checkpointEvery {
-		return nil, nil
+		return nil, false, nil
 	}
 	b.Done = slices.DeleteFunc(b.Done, func(seq uint64) bool { return seq <= through })
 	slices.Sort(b.Done)
@@ -280,14 +239,11 @@ func (a *Alarm) nextBatch(s *session, hurry bool) ([]byte, error) {
 	if b.Through = a.mark(through); s.cursor.Top.Seq > through {
 		b.Top = s.cursor.Top
 	}
-	s.told, s.parted, s.sent, s.sentAt = through, false, len(b.Calls), now
-	if len(b.Calls) > 0 && size < room {
-		s.restUntil = now.Add(slotLeft)
-	}
+	s.told, s.parted = through, false
 	if s.ofLog != nil {
 		a.held.withoutSeqs(b, s.ofLog)
 	}
-	return s.codec.Encode(b), nil
+	return b, size >= room, nil
 }
 
 // timing says whether a cut is near, and when the next slot begins. The whole fleet has the same

@@ -25,7 +25,7 @@ type bench struct {
 	Options
 	alarm  *Alarm
 	cursor call.Cursor
-	codec  call.Codec
+	tap    *tap
 	linked bool
 	link   context.Context
 }
@@ -72,8 +72,7 @@ func (b *bench) save(reports ...report.Report) {
 func (b *bench) next() *call.Batch {
 	defer time.AfterFunc(time.Minute, func() { panic("no batch came") }).Stop()
 	if !b.linked {
-		b.linked, b.codec = true, call.Codec{}
-		b.alarm.begin(b.link, must(call.DecodeCursor(b.cursor.Encode())))
+		b.linked, b.tap = true, newTap(b.link, b.alarm, b.cursor)
 	}
 	// The order is fair only among the calls that have been read.
 	for s, read := b.alarm.session.Load(), false; !read; time.Sleep(time.Millisecond) {
@@ -81,13 +80,31 @@ func (b *bench) next() *call.Batch {
 		read = s.scanned == b.Log.Head()
 		s.mu.Unlock()
 	}
-	answer, err := b.alarm.Answer(b.link, nil)
-	if err != nil {
-		b.Fatal(err)
-	}
-	batch, err := b.codec.Decode(answer)
-	if err != nil {
-		b.Fatal(err)
+	return b.tap.next()
+}
+
+// tap is the hub's end of a link that delivers at once. The cloudlet sends only while the test waits for a batch.
+type tap struct {
+	ctx     context.Context
+	alarm   *Alarm
+	session *session
+	codec   call.Codec
+	frames  uint64
+}
+
+func newTap(ctx context.Context, a *Alarm, cursor call.Cursor) *tap {
+	return &tap{ctx: ctx, alarm: a, session: a.begin(ctx, must(call.DecodeCursor(cursor.Encode())), func() int64 { return 0 })}
+}
+
+// next says that all is committed, and returns the next batch.
+func (t *tap) next() (batch *call.Batch) {
+	must(0, t.alarm.hear(t.session, (&call.News{Confirmed: t.frames}).Encode()))
+	for batch == nil {
+		must(0, t.alarm.sendFrame(t.ctx, t.session, func(frame []byte) (int64, error) {
+			t.frames++
+			batch = must(t.codec.Decode(frame)).Batch
+			return 0, nil
+		}))
 	}
 	return batch
 }
@@ -231,12 +248,13 @@ func TestALoneCallGoesAtOnceAndTheNextShareABatch(t *testing.T) {
 	b.save(at("ana", trapped, 0))
 	b.next()
 	s := b.alarm.session.Load()
-	if rest := s.restUntil.Sub(s.sentAt); rest <= 0 || rest > longestSlot+time.Millisecond {
+	sentAt := func() time.Time { return s.unconfirmed[0].at }
+	if rest := s.restUntil.Sub(sentAt()); rest <= 0 || rest > longestSlot+time.Millisecond {
 		t.Fatalf("the link rests for %v", rest)
 	}
 	b.save(at("ben", trapped, 900), at("cy", trapped, 1800))
 	until := s.restUntil
-	if batch := b.next(); len(batch.Calls) != 2 || s.sentAt.Before(until) {
-		t.Errorf("%d calls went, %v after the rest", len(batch.Calls), s.sentAt.Sub(until))
+	if batch := b.next(); len(batch.Calls) != 2 || sentAt().Before(until) {
+		t.Errorf("%d calls went, %v after the rest", len(batch.Calls), sentAt().Sub(until))
 	}
 }

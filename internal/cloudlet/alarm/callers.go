@@ -236,10 +236,8 @@ func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)
 
 // visitors are the callers that a hub has told of. It is safe for concurrent use.
 type visitors struct {
-	mu sync.Mutex
-	// through is the mark up to which a hub has told of them.
-	through uint64
-	byKey   map[uint64]span
+	mu    sync.Mutex
+	byKey map[uint64]span
 	// early has the time of each report that one of them wrote here before a hub told of them, by seq. No cursor covers those.
 	early  map[uint64]time.Time
 	pruned time.Time
@@ -293,38 +291,20 @@ func (v *visitors) earlySeqs() []uint64 {
 	return slices.Sorted(maps.Keys(v.early))
 }
 
-// Hear takes a hub's news of callers, and sends what they have written here since.
-func (a *Alarm) Hear(question []byte) ([]byte, error) {
-	news, err := call.DecodeCallers(question)
+// hearOf sends what some callers have written here.
+func (a *Alarm) hearOf(s *session, list []call.Caller) error {
+	if len(list) == 0 {
+		return nil
+	}
+	early, err := a.wordsOfVisitors(list)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s := a.session.Load()
-	if s == nil {
-		return nil, errNoCursor
-	}
-	early, err := a.wordsOfVisitors(news.List)
-	if err != nil {
-		return nil, err
-	}
-	s.mu.Lock()
-	scanned := s.scanned
-	s.mu.Unlock()
-	var answer call.Callers
-	err = a.nameWriters(news, &answer, scanned)
-	v := &a.visitors
-	v.mu.Lock()
-	maps.Copy(v.early, early)
-	if err == nil {
-		v.through = max(v.through, news.Through)
-	}
-	if v.through == 0 {
-		v.through = uint64(max(a.earliestCallOfNote(s.cursor.Marks[0].Seq).UnixMilli(), 1))
-	}
-	answer.Through = v.through
-	v.mu.Unlock()
-	a.session.Load().readAgain(slices.Collect(maps.Keys(early))...)
-	return answer.Encode(), err
+	a.visitors.mu.Lock()
+	maps.Copy(a.visitors.early, early)
+	a.visitors.mu.Unlock()
+	s.readAgain(slices.Collect(maps.Keys(early))...)
+	return nil
 }
 
 // wordsOfVisitors notes some callers, and returns the time of each report here that goes with their calls, by seq.
@@ -357,15 +337,6 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error
 		}
 	}
 	return early, err
-}
-
-// earliestCallOfNote is the time of the first call elsewhere that a report after a seq may follow.
-func (a *Alarm) earliestCallOfNote(seq uint64) time.Time {
-	oldest := a.now().Add(-call.LongestCut)
-	if saved, err := a.reports.Get(max(seq, 1)); err == nil && saved.Received.After(oldest) {
-		oldest = saved.Received
-	}
-	return oldest.Add(-call.FollowFor - call.RetellAfter)
 }
 
 // now is the hubs' time if it is known, and else the machine's.

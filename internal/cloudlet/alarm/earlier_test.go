@@ -56,7 +56,7 @@ func TestACarriedWithdrawalMarksACallWhoseLastWordWasHeld(t *testing.T) {
 }
 
 func (d *board) hearOf(reporter string, called time.Time) {
-	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey(reporter), At: called}}}).Encode()))
+	must(0, d.alarm.hear(d.tap.session, (&call.News{Late: []call.Caller{{Sender: call.SenderKey(reporter), At: called}}}).Encode()))
 }
 
 func TestAWordJustBeforeACallIsShownAndFillsNothing(t *testing.T) {
@@ -141,7 +141,7 @@ func TestAHouseholdThatWritesUnderANewNameReachesARow(t *testing.T) {
 	other := d.neighbour()
 	d.saveEach(form("a", trapped, "12 Elm Street", phone))
 	other.saveEach(form("b", waiting, "12 Elm Street", phone))
-	must(other.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.ContactKey(phone), At: time.Now()}}}).Encode()))
+	must(0, other.alarm.hear(other.tap.session, (&call.News{Late: []call.Caller{{Sender: call.ContactKey(phone), At: time.Now()}}}).Encode()))
 	if got := summary(other.settle()); got != "ope|12 Elm Street|"+phone+"|2" {
 		t.Error("from another cloudlet the rows are", got)
 	}

@@ -190,7 +190,7 @@ func TestHereAtAnotherCloudletDoesNotPlaceACall(t *testing.T) {
 	d, called := newBoard(b), time.Now().Add(-time.Minute)
 	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{{Seq: 1, Key: 1, Received: called, Reporter: "tablet", Text: trapped}}}}}}))
 	d.settle()
-	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey("tablet"), At: called}}}).Encode()))
+	d.hearOf("tablet", called)
 	d.save(report.Report{Reporter: "tablet", Text: "Where can I charge my phone?", Here: true, Contact: "2"})
 	rows := d.settle()
 	if said := rows[0].History[0]; rows[0].Location != nil || said.Location == nil {

@@ -87,7 +87,7 @@ func (a *Alarm) AwaitIdle(ctx context.Context) bool {
 			continue
 		}
 		s.mu.Lock()
-		idle := s.scanned >= a.held.logged && len(s.queue.open)+len(s.unsure)+s.sent == 0
+		idle := s.scanned >= a.held.logged && len(s.queue.open)+len(s.unsure) == 0 && !s.awaitsCommit()
 		s.mu.Unlock()
 		if idle {
 			return true

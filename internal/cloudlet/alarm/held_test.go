@@ -27,8 +27,8 @@ func TestHeldCallsTravelAndComeOnce(t *testing.T) {
 	fixed.ID, fixed.CorrectsID = "b", "a"
 	d.save(fixed, says("ana", "hurry", ""), report.Report{Danger: true, Contact: "2"})
 	const want = "ope|12 Elm Street|1|3, ope||2|1"
-	for question, messages := d.cursor.Encode(), 0; messages < 4; question = nil {
-		batch := must(d.codec.Decode(must(held.Answer(ctx, question))))
+	for link, messages := newTap(ctx, held, d.cursor), 0; messages < 4; {
+		batch := link.next()
 		d.commit(batch)
 		messages += len(batch.Calls)
 	}
@@ -83,9 +83,8 @@ func (d *board) hold(reports ...report.Report) {
 	ctx, stop := context.WithTimeout(d.Context(), time.Minute)
 	defer stop()
 	held := NewHeld(ctx, d.Options)
-	var codec call.Codec
-	for question, messages := d.cursor.Encode(), 0; messages < len(reports); question = nil {
-		batch := must(codec.Decode(must(held.Answer(ctx, question))))
+	for link, messages := newTap(ctx, held, d.cursor), 0; messages < len(reports); {
+		batch := link.next()
 		d.commit(batch)
 		messages += len(batch.Calls)
 	}
@@ -99,7 +98,7 @@ func TestAHeldCallSaysHowLongItHasWaited(t *testing.T) {
 	d.save(ticks("ana", trapped, ""))
 	held := NewHeld(t.Context(), d.Options)
 	time.Sleep(cut)
-	sent := must(d.codec.Decode(must(held.Answer(t.Context(), d.cursor.Encode())))).Calls[0]
+	sent := newTap(t.Context(), held, d.cursor).next().Calls[0]
 	if sent.Waited < cut || sent.Waited > time.Since(began) {
 		t.Error("it has waited for", sent.Waited)
 	}

@@ -127,7 +127,7 @@ func TestAWithdrawalAtAnotherCloudletIsShown(t *testing.T) {
 	d, called := newBoard(newBench(t)), time.Now().Add(-time.Minute)
 	d.deliver("p2", call.Call{Seq: 1, Key: 1, Received: called, Reporter: "ana", Text: trapped})
 	d.settle()
-	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey("ana"), At: called}}}).Encode()))
+	d.hearOf("ana", called)
 	d.save(withID("2", "1", report.Report{Reporter: "ana", Withdraws: true}))
 	if row := d.settle()[0]; row.History[0].Says != "taken-back" {
 		t.Errorf("the row is %+v", row)
@@ -147,15 +147,14 @@ func TestALogsCallsAndItsCallersWordsGoWhileReportsAreHeld(t *testing.T) {
 	defer stop()
 	held, before := NewHeld(ctx, d.Options), d.cursor.Marks[0]
 	watching.Go(func() { held.WatchHeld(ctx) })
-	var codec call.Codec
-	d.commit(must(codec.Decode(must(held.Answer(ctx, d.cursor.Encode())))))
-	next := make(chan []byte)
-	go func() { next <- must(held.Answer(ctx, nil)) }()
+	link, next := newTap(ctx, held, d.cursor), make(chan *call.Batch)
+	d.commit(link.next())
+	go func() { next <- link.next() }()
 	if !held.AwaitIdle(ctx) {
 		t.Error("it keeps its link with nothing to send")
 	}
 	d.save(says("ana", "It is 45 Elm Avenue", "1"))
-	d.commit(must(codec.Decode(<-next)))
+	d.commit(<-next)
 	if got := whereabouts(d.rows()); got != "45 Elm Avenue|0|1, |0|2" || d.cursor.Marks[0] != before {
 		t.Errorf("the rows are %s, and the cursor %+v", got, d.cursor)
 	}

@@ -54,6 +54,13 @@ type run struct {
 	at    time.Time
 }
 
+// add counts one more call, and returns how many came before it.
+func (r *run) add(at time.Time, drain time.Duration) int {
+	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
+	*r = run{min(before+1, lastTurn), at}
+	return int(before + 0.5)
+}
+
 // item is a call that waits. It holds no text, so a long queue takes little memory.
 type item struct {
 	word
@@ -120,9 +127,9 @@ func (q *queue) count(t topic, at time.Time) int {
 		drain = crowdDrain
 	}
 	r, _ := q.runs.Get(t.key())
-	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
-	q.runs.Add(t.key(), run{min(before+1, lastTurn), at})
-	return int(before + 0.5)
+	before := r.add(at, drain)
+	q.runs.Add(t.key(), r)
+	return before
 }
 
 // foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood.

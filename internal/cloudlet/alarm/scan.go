@@ -137,6 +137,9 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	it := s.queue.add(&c, got.muted, notBefore, time.Now())
 	it.word = *w
+	if it.fold == nil && it.turn < longRunTurn {
+		s.expect(hasteOf(got, &c), time.Now())
+	}
 	// A correction goes again, since it may have gone without what it corrects.
 	s.queue.precede(it, slices.DeleteFunc(earlier, func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }))
 	if c.Seq > s.told {

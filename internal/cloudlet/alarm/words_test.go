@@ -226,7 +226,7 @@ func TestAWordFollowsItsCallFromAnotherCloudlet(t *testing.T) {
 	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{{Seq: 1, Key: 1, Received: called, Reporter: "ana", Text: trapped}}}}}}))
 	d.save(says("ana", "18 Example Lane", ""), says("ben", "20 Example Lane", ""))
 	d.settle() // the cursor passes her address before the hub tells of her call
-	must(d.alarm.Hear((&call.Callers{Through: 1, List: []call.Caller{{Sender: call.SenderKey("ana"), At: called}}}).Encode()))
+	d.hearOf("ana", called)
 	d.next() // this batch is lost
 	d.relink()
 	d.commit(d.next())

@@ -1,9 +1,9 @@
 package alarm
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
-	"maps"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -12,96 +12,129 @@ import (
 	"crest/internal/model/call"
 )
 
-// mostRead bounds the reports that one answer goes through.
-const mostRead = 20_000
+const (
+	// mostRead bounds the reports that one naming goes through.
+	mostRead = 2000
+	// A process does not know how far the last one got, so it names the writers of namedAgain before its cursor.
+	namedAgain = call.FollowFor
+)
 
-// naming is how far a cloudlet has named its writers to a hub, which does not tell it of all callers.
+// stretch is the reports of a log after one seq, through another.
+type stretch struct{ after, through uint64 }
+
+// naming is how far the hubs are done with a cloudlet's writers. It outlasts a link.
 type naming struct {
 	mu sync.Mutex
-	// unsure is when a report may follow a call that the hub left out. It is zero while there is nothing to name.
-	unsure span
-	// The writers of named have been named on this link, and a hub is done with those of done.
-	named, done call.Stretch
-	// doneUntil is the time of the newest report that a hub has been done with.
-	doneUntil time.Time
+	call.Standing
+	// oldest is the time of the first report to name, or zero before the first link.
+	oldest time.Time
+	done   stretch
 }
 
-// nameWriters completes the answer to a question. The log has been read for calls up to scanned.
-func (a *Alarm) nameWriters(question, answer *call.Callers, scanned uint64) error {
+// offers is what has been named on one link.
+type offers struct {
+	// standing is nil once it has been sent.
+	standing *call.Standing
+	named    stretch
+	// reachesBack means that named has all reports from oldest on.
+	oldest      time.Time
+	reachesBack bool
+	bits        int
+	lastAt      time.Time
+	// open are those that the hub is not done with, and done counts the others.
+	open []offer
+	done uint64
+}
+
+type offer struct {
+	// names are whole, and rising.
+	names []uint64
+	// named is all that had been named with it, at that time.
+	named stretch
+	at    time.Time
+}
+
+// beginNaming is for a link on which the log is read after a seq.
+func (a *Alarm) beginNaming(scanned uint64) offers {
 	n := &a.naming
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	switch {
-	case question.Begins():
-		n.named = n.done
-	case question.Stretch != call.Stretch{}:
-		_, at, err := a.writerAt(question.Stretch.Through)
-		if err != nil {
-			return err
+	if n.oldest.IsZero() {
+		n.oldest = a.now().Add(-call.LongestCut)
+		if saved, err := a.reports.Get(max(scanned, 1)); err == nil && saved.Received.After(n.oldest) {
+			n.oldest = saved.Received
 		}
-		if at.IsZero() {
-			at = a.now()
-		}
-		n.done, n.doneUntil = question.Stretch, at
+		n.oldest, n.done = n.oldest.Add(-namedAgain), stretch{scanned, scanned}
+		n.Standing = call.Standing{Through: uint64(max(n.oldest.UnixMilli(), 0)), DoneUntil: n.oldest}
 	}
-	if !question.LeftOut.IsZero() {
-		if n.unsure == (span{}) {
-			n.named, n.done = call.Stretch{After: scanned, Through: scanned}, call.Stretch{After: scanned, Through: scanned}
-		}
-		n.unsure = n.unsure.with(span{spanOf(question.LeftOut).from, spanOf(time.UnixMilli(int64(question.Through))).until})
-	}
-	if n.unsure != (span{}) && question.Room > 0 {
-		wider, writers, err := a.widen(n.named, n.unsure, scanned, question.Room)
-		switch {
-		case err != nil:
-			return err
-		case wider != n.named:
-			n.named, answer.Stretch, answer.Writers = wider, wider, writers
-		case n.done == n.named && scanned == a.reports.Head() && a.now().After(n.unsure.until):
-			n.unsure = span{}
-		}
-	}
-	answer.Naming, answer.DoneUntil = n.unsure != span{}, n.doneUntil
-	return nil
+	return offers{standing: new(n.Standing), named: n.done, oldest: n.oldest, bits: call.MostBits}
 }
 
-// widen takes into a stretch the new reports of a span, and then ever older ones, and returns their writers.
-func (a *Alarm) widen(s call.Stretch, of span, scanned uint64, room int) (call.Stretch, []call.Writer, error) {
-	writers, read := map[call.Writer]bool{}, 0
-	var failed error
-	takes := func(seq uint64, beyond func(time.Time) bool) bool {
-		if read++; read > mostRead || len(writers) >= room || failed != nil {
-			return false
-		}
-		names, at, err := a.writerAt(seq)
-		if failed = err; err != nil || !at.IsZero() && beyond(at) {
-			return false
-		}
-		for _, name := range names {
-			writers[call.WriterOf(name)] = true
-		}
-		return true
-	}
-	for s.Through < scanned && takes(s.Through+1, of.until.Before) {
-		s.Through++
-	}
-	for s.After > 0 && takes(s.After, of.from.After) {
-		s.After--
-	}
-	return s, slices.Sorted(maps.Keys(writers)), failed
+// lacks reports whether some of the log up to a seq has yet to be named.
+func (o *offers) lacks(scanned uint64) bool {
+	return o.named.through < scanned || o.named.after > 0 && !o.reachesBack
 }
 
-// writerAt returns a report's time, and its sender's names unless that is known to have called. Both are zero if the log has lost it.
-func (a *Alarm) writerAt(seq uint64) (names []uint64, at time.Time, _ error) {
-	saved, err := a.reports.Get(seq)
-	if errors.Is(err, store.ErrNotFound) {
-		return nil, at, nil
-	} else if err != nil {
-		return nil, at, fmt.Errorf("looking for writers: %w", err)
+func (o *offers) has(name uint64) bool {
+	return slices.ContainsFunc(o.open, func(made offer) bool {
+		_, there := slices.BinarySearch(made.names, name)
+		return there
+	})
+}
+
+// nameWriters returns those of the new reports, and then of ever older ones, or nil. It needs the session's lock.
+func (a *Alarm) nameWriters(s *session, now time.Time, bytes int) *call.Names {
+	o, names, since := &s.offers, []uint64{}, a.now()
+	for read := 0; read < mostRead && len(names)*o.bits < 8*bytes && o.lacks(s.scanned); read++ {
+		seq, isNew := o.named.after, o.named.through < s.scanned
+		if isNew {
+			seq = o.named.through + 1
+		}
+		saved, err := a.reports.Get(seq)
+		if err != nil && !errors.Is(err, store.ErrNotFound) { // it is tried again, and no call waits for it
+			a.complaints.Do(func() { slog.Error("cannot tell who wrote a report", "seq", seq, "error", err) })
+			break
+		}
+		if isNew {
+			o.named.through++
+		} else {
+			o.named.after--
+			o.reachesBack = !saved.Received.IsZero() && saved.Received.Before(o.oldest)
+		}
+		saved = a.stamped(saved)
+		if unknown := a.unknownNames(&saved); len(unknown) > 0 {
+			names, since = append(names, unknown...), slices.MinFunc([]time.Time{since, saved.Received}, time.Time.Compare)
+		}
 	}
-	sender, at := call.SenderKey(saved.Report.Reporter), a.stamped(saved).Received
-	if a.callers.cover(sender, seq, at) || a.visitors.wrote(sender, at) {
-		return nil, at, nil
+	if len(names) == 0 {
+		return nil
 	}
-	return namesOf(&saved.Report), at, nil
+	slices.Sort(names)
+	o.open, o.lastAt = append(o.open, offer{names, o.named, a.now()}), now
+	writers := make([]call.Writer, len(names))
+	for i, name := range names {
+		writers[i] = call.WriterOf(name, o.bits)
+	}
+	return &call.Names{Writers: slices.Compact(writers), Bits: o.bits, Since: since}
+}
+
+// unknownNames returns those of a report's sender, unless that is known to have called.
+func (a *Alarm) unknownNames(saved *store.Saved) []uint64 {
+	if sender := call.SenderKey(saved.Report.Reporter); a.callers.cover(sender, saved.Seq, saved.Received) || a.visitors.wrote(sender, saved.Received) {
+		return nil
+	}
+	return namesOf(&saved.Report)
+}
+
+// noteProgress follows news whose callers have all been heard of.
+func (a *Alarm) noteProgress(s *session, news *call.News) {
+	n, o := &a.naming, &s.offers
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	o.bits, n.Through = max(cmp.Or(news.Bits, o.bits), call.LeastBits), max(n.Through, news.Through)
+	for ; o.done < news.Done && len(o.open) > 0; o.done, o.open = o.done+1, o.open[1:] {
+		n.done, n.DoneUntil = o.open[0].named, o.open[0].at
+	}
 }

@@ -2,16 +2,14 @@ package calls
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
-	"crest/internal/base/wire"
 	"crest/internal/model/call"
-	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
 )
 
@@ -24,21 +22,24 @@ const (
 	callsPerEntry = 1000
 	retryPause    = 200 * time.Millisecond
 	refusalPause  = 5 * time.Second
+	// overdueAfter is when a call that the hub cannot commit counts as waiting.
+	overdueAfter = 5 * time.Second
 )
 
-// Collector is the leading hub's end of the calls. It asks each cloudlet for a batch, commits
-// what has come from all of them in one entry, and only then asks for the next.
+// Collector is the leading hub's end of the calls. It takes a stream from each cloudlet, and commits what has come from all of them in one entry.
 type Collector struct {
-	// Fleet, if it is set before Meet, lets a later word reach its call from another cloudlet.
-	Fleet func() *Fleet
+	// Uplink gives the epoch, and a cloudlet's budget for it. It must be set before Meet.
+	Uplink func(cloudlet string) (epoch time.Duration, budget int64)
 
+	follower   *follower
 	register   *Register
 	now        func() time.Time
 	rankingDue func() bool
 	ready      chan struct{}
 	wake       chan struct{}
 
-	mu      sync.Mutex
+	mu sync.Mutex
+	// batches stay until they are committed.
 	batches []offered
 	// waiting is what cloudlets have said since the last entry, and told what the journal says.
 	waiting, told map[string]int
@@ -48,12 +49,13 @@ type Collector struct {
 
 type offered struct {
 	call.Delivery
-	committed chan struct{}
+	at        time.Time
+	committed func()
 }
 
 // NewCollector returns a Collector that asks nobody until Run. It commits nothing while rankingDue, which must soon end.
 func NewCollector(r *Register, now func() time.Time, rankingDue func() bool) *Collector {
-	return &Collector{register: r, now: now, rankingDue: rankingDue, ready: make(chan struct{}), wake: make(chan struct{}, 1),
+	return &Collector{follower: newFollower(), register: r, now: now, rankingDue: rankingDue, ready: make(chan struct{}), wake: make(chan struct{}, 1),
 		waiting: map[string]int{}, told: map[string]int{}, busy: map[string]chan struct{}{}}
 }
 
@@ -87,13 +89,16 @@ func (c *Collector) Run(ctx context.Context) error {
 	defer c.register.leader.CompareAndSwap(c, nil)
 	c.awaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
 	close(c.ready)
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { c.followCallers(ctx) })
 	for sinceCursors := 0; ; {
 		var cursors map[string]call.Cursor
 		if sinceCursors >= cursorsEvery {
 			cursors = c.register.cursors(ctx)
 		}
 		c.awaitRanking(ctx)
-		entry, taken := c.gather()
+		entry := c.gather()
 		if entry == nil {
 			select {
 			case <-c.wake:
@@ -117,11 +122,7 @@ func (c *Collector) Run(ctx context.Context) error {
 				return nil
 			}
 		}
-		calls := 0
-		for _, o := range taken {
-			calls += len(o.Calls)
-			close(o.committed)
-		}
+		calls := c.confirm(len(entry.Deliveries))
 		// After a full entry the next follows at once, or finds nothing and waits.
 		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) {
 			return nil
@@ -135,22 +136,33 @@ func (c *Collector) awaitRanking(ctx context.Context) {
 }
 
 // gather returns nil if there is nothing to commit.
-func (c *Collector) gather() (*call.Entry, []offered) {
+func (c *Collector) gather() *call.Entry {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.waiting, func(cloudlet string, calls int) bool { return calls == c.told[cloudlet] })
 	maps.Copy(c.told, c.waiting)
 	if len(c.batches) == 0 && len(c.waiting) == 0 {
-		return nil, nil
+		return nil
 	}
 	entry, n := &call.Entry{At: c.now().UTC(), Waiting: maps.Clone(c.waiting)}, 0
 	for calls := 0; n < len(c.batches) && calls < callsPerEntry; n++ {
 		entry.Deliveries, calls = append(entry.Deliveries, c.batches[n].Delivery), calls+len(c.batches[n].Calls)
 	}
-	taken := c.batches[:n]
-	c.batches = append([]offered{}, c.batches[n:]...)
 	clear(c.waiting)
-	return entry, taken
+	return entry
+}
+
+// confirm follows the commit of the first batches, and counts their calls.
+func (c *Collector) confirm(batches int) (calls int) {
+	c.mu.Lock()
+	taken := c.batches[:batches]
+	c.batches = slices.Clone(c.batches[batches:])
+	c.mu.Unlock()
+	for _, o := range taken {
+		calls += len(o.Calls)
+		o.committed()
+	}
+	return calls
 }
 
 func (c *Collector) note(news func()) {
@@ -174,28 +186,13 @@ func (c *Collector) lines() map[string]int {
 	defer c.mu.Unlock()
 	lines := maps.Clone(c.told)
 	maps.Copy(lines, c.waiting)
+	for _, o := range c.batches {
+		if time.Since(o.at) >= overdueAfter {
+			lines[o.Producer] += len(o.Calls)
+		}
+	}
 	maps.DeleteFunc(lines, func(_ string, calls int) bool { return calls == 0 })
 	return lines
-}
-
-// Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.
-func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.Asker) {
-	done := make(chan struct{})
-	c.mu.Lock()
-	last := c.busy[cloudlet]
-	c.busy[cloudlet] = done
-	c.mu.Unlock()
-	t := &taker{Collector: c, cloudlet: cloudlet, link: link, done: done}
-	go func() {
-		if (last == nil || await(ctx, last)) && await(ctx, c.ready) {
-			t.begin(ctx)
-			if c.Fleet != nil {
-				c.tell(ctx, cloudlet, link)
-			}
-		} else {
-			close(done)
-		}
-	}()
 }
 
 func await(ctx context.Context, done <-chan struct{}) bool {
@@ -204,65 +201,4 @@ func await(ctx context.Context, done <-chan struct{}) bool {
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
-}
-
-// taker takes the calls of one link. Most links wait for a batch at any time, and none keeps a goroutine for that.
-type taker struct {
-	*Collector
-	cloudlet string
-	link     *dispatch.Asker
-	codec    call.Codec
-	done     chan struct{}
-}
-
-// begin asks with the cloudlet's cursor.
-func (t *taker) begin(ctx context.Context) {
-	var cursor call.Cursor
-	err := t.register.CatchUp(ctx, Patience)
-	if err == nil {
-		err = t.register.view(func(x index) error { cursor = *x.cursor(t.cloudlet); return nil })
-	}
-	t.codec = call.Codec{}
-	t.goOn(ctx, cursor.Encode(), err)
-}
-
-// goOn asks the next question, or after an error begins again.
-func (t *taker) goOn(ctx context.Context, question []byte, err error) {
-	if err == nil {
-		t.link.Pose(dispatch.Calls, question, func(answer []byte, err error) {
-			if err == nil {
-				err = t.take(ctx, answer)
-			}
-			t.goOn(ctx, nil, err)
-		})
-		return
-	}
-	select {
-	case <-t.link.Done():
-	case <-ctx.Done():
-	default:
-		pause := retryPause // the link may be ending
-		if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) {
-			slog.Warn("cannot take a cloudlet's calls", "cloudlet", t.cloudlet, "error", err)
-			pause = refusalPause
-		}
-		if sleep.For(ctx, pause) {
-			go t.begin(ctx)
-			return
-		}
-	}
-	close(t.done)
-}
-
-// take returns once a batch is committed.
-func (t *taker) take(ctx context.Context, answer []byte) error {
-	batch, err := t.codec.Decode(answer)
-	if err != nil {
-		return err
-	}
-	batch.Stamp(t.now())
-	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *batch}, make(chan struct{})}
-	t.note(func() { t.batches = append(t.batches, o) })
-	await(ctx, o.committed)
-	return ctx.Err()
 }

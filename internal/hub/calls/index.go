@@ -24,7 +24,7 @@ const (
 	decisionsTable = 'D' // a decision's key: who made it
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	sendersTable   = 'd' // sender: their threads, and when they called
-	callersTable   = 'r' // hash of list, mark: a sender who has called
+	callersTable   = 'r' // list, mark: a sender who has called
 
 	rowsTable    = 's' // row: the row
 	historyTable = 'h' // row, moment, role, key: an item

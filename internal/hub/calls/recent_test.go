@@ -33,6 +33,8 @@ type pipe struct{ out, in chan []byte }
 
 func (p pipe) SendDispatch(msg []byte, _ bool) error { p.out <- msg; return nil }
 
+func (p pipe) PendingDispatches() int { return 0 }
+
 func (p pipe) ReceiveDispatch(ctx context.Context) ([]byte, error) {
 	select {
 	case msg := <-p.in:
@@ -56,20 +58,20 @@ func (d *desk) collect(batches ...*call.Batch) (cursor *call.Cursor) {
 	var running sync.WaitGroup
 	var codec call.Codec
 	c, up, down := NewCollector(d.Register, time.Now, func() bool { return false }), make(chan []byte, 9), make(chan []byte, 9)
+	c.Uplink = leastUplink
 	running.Go(func() { must(c.Run(ctx)) })
 	c.Meet(ctx, "p1", dispatch.NewAsker(ctx, pipe{down, up}))
-	dispatch.Serve(ctx, pipe{up, down}, map[dispatch.Topic]dispatch.Handler{dispatch.Calls: func(_ context.Context, question []byte) ([]byte, error) {
-		if cursor == nil {
-			cursor = check(call.DecodeCursor(question))
+	dispatch.Serve(ctx, pipe{up, down}, func(_ context.Context, question []byte, s dispatch.Stream) error {
+		cursor = check(call.DecodeCursor(question))
+		check(s.Send(codec.Encode(&call.Frame{Standing: &call.Standing{}})))
+		for _, b := range batches {
+			check(s.Send(codec.Encode(&call.Frame{Batch: b, Confirm: true})))
+			<-s.Notes()
+			must(d.CatchUp(ctx, time.Minute))
 		}
-		if must(d.CatchUp(ctx, time.Minute)); len(batches) == 0 {
-			stop()
-			return nil, nil
-		}
-		b := batches[0]
-		batches = batches[1:]
-		return codec.Encode(b), nil
-	}})
+		stop()
+		return nil
+	}, nil)
 	running.Wait()
 	stop()
 	return cursor

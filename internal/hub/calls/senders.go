@@ -74,10 +74,10 @@ func (x index) ownRows(r *row) iter.Seq[*row] {
 }
 
 // callsOf gives the first and the last call since a time of each sender that a writer may be.
-func (x index) callsOf(writer call.Writer, oldest time.Time) (found []call.Caller) {
-	for senders := range x.scan(key(sendersTable), key(sendersTable, writer.FirstSender()), false) {
+func (x index) callsOf(writer call.Writer, bits int, oldest time.Time) (found []call.Caller) {
+	for senders := range x.scan(key(sendersTable), key(sendersTable, writer.FirstSender(bits)), false) {
 		id := lastNumber(senders.Key())
-		if call.WriterOf(id) != writer {
+		if call.WriterOf(id, bits) != writer {
 			break
 		}
 		var known sender
@@ -85,7 +85,7 @@ func (x index) callsOf(writer call.Writer, oldest time.Time) (found []call.Calle
 			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.First, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.Last, 0)})
 		}
 	}
-	return found
+	return slices.Compact(found)
 }
 
 // noteCall has other cloudlets hear of each device that a call stands for, and of its contact.
@@ -104,8 +104,12 @@ func (s *sorter) noteCallTime(id uint64, known *sender, m *scene.Message) {
 	}
 	if since := m.Received.Sub(time.Unix(known.Told, 0)); since < 0 || since >= call.RetellAfter {
 		known.Told = at
-		if s.listCaller(m.Producer, call.Caller{Sender: id, At: m.Received}); m.MayBeStale {
-			s.listCaller(m.Producer, call.Caller{Sender: id, At: earliest})
+		knownAt := m.Producer
+		if id == call.ContactKey(m.Contact) { // a cloudlet looks back only for a device's earlier words
+			knownAt = ""
+		}
+		if s.listCaller(listedCaller{call.Caller{Sender: id, At: m.Received}, knownAt}); m.MayBeStale {
+			s.listCaller(listedCaller{call.Caller{Sender: id, At: earliest}, knownAt})
 		}
 	}
 	if known.Last == 0 || m.Received.Sub(time.Unix(known.Last, 0)) > call.LongestCut {

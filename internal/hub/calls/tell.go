@@ -4,263 +4,260 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
-	"crest/internal/base/wire"
 	"crest/internal/model/call"
-	"crest/internal/model/dispatch"
 )
 
-// A cloudlet sends a report that is no call only if it knows that its sender has called. It is told of every caller while they
-// are few. All of a busy fleet's would fill its link, so there it names its own writers, and the hub looks them up.
+// A cloudlet names its writers, and must hear of each of their calls, whenever that comes:
+//
+//   - A call that is in the index already is looked up.
+//   - A call that comes within watchFor is matched against the names, which are kept in memory.
+//   - A call that comes later still has been held up, and every cloudlet is told of it.
 
 const (
-	fewCallers = 40
-	// Callers are listed under their cloudlet, under anywhere, and under late if their call took over lateAfter to be committed.
-	anywhere, late = "", " late"
-	lateAfter      = 10 * time.Minute
-	// A writer is looked up at once, at the next question, and after lastLookAfter, when any call that the report may go with has come or is late.
-	lastLookAfter = call.LeadIn + lateAfter + time.Minute
-	// One question covers at most mostLate late callers.
+	lateAfter = 10 * time.Minute
+	// After watchFor, any call that a report may go with has come, or is late.
+	watchFor = call.LeadIn + lateAfter + time.Minute
+	// A report may go with a call of longestBefore it, which one Caller of call.RetellAfter before that may stand for.
+	longestBefore = call.FollowFor + call.RetellAfter
+	// One turn goes through at most mostLate late callers for a link.
 	mostLate = 20_000
 	// stampSlack allows for the clocks of two cloudlets, and for a Caller's rounding.
 	stampSlack = 5 * time.Second
-	// Telling takes at most one part in tellShare of a budget, in up to tellsPerEpoch questions that are worth their packets.
-	// An answer may be twice as long as its question.
-	tellShare      = 8
-	tellsPerEpoch  = 10
-	leastTellBytes = 400
-	mostTellBytes  = 3000
-	// tellOverhead is about what a question and its answer cost beside the callers.
-	tellOverhead = 150
+	// A cloudlet hears how far the hub is done with its names with any other news, or else after doneGap.
+	doneGap = 5 * time.Minute
+	turnGap = 250 * time.Millisecond
 )
 
-// Fleet is what a Collector needs to know of the cloudlets.
-type Fleet struct {
-	Epoch   time.Duration
-	Budgets map[string]int64
+// Each caller is listed under everyone, and under late too if the call took over lateAfter to be committed.
+const (
+	everyone = iota
+	late
+)
+
+// listedCaller is one with the cloudlet, if any, that needs no telling.
+type listedCaller struct {
+	call.Caller
+	knownAt string
 }
 
-// pace returns how often a cloudlet is asked, and how many callers a question and writers an answer may have.
-func (f *Fleet) pace(cloudlet string) (gap time.Duration, callers, writers int) {
-	share := f.Budgets[cloudlet] / tellShare
-	tells := min(max(share/leastTellBytes, 1), tellsPerEpoch, max(int64(f.Epoch/time.Second), 1))
-	bytes := int(min(max(share/tells, leastTellBytes), mostTellBytes))
-	return f.Epoch / time.Duration(tells), (bytes - tellOverhead) / call.CallerBytes, (2*bytes - tellOverhead) / call.WriterBytes
+func (l *listedCaller) code(c coder) {
+	at := l.At.Unix()
+	numbers(c, &l.Sender)
+	numbers(c, &at)
+	texts(c, &l.knownAt)
+	l.At = time.Unix(at, 0)
 }
 
 func timeOfMark(mark uint64) time.Time { return time.UnixMilli(int64(mark)) }
 
 func milliOf(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 
-func (s *sorter) listCaller(producer string, c call.Caller) {
+func (s *sorter) listCaller(c listedCaller) {
 	s.head.Mark++
-	lists := []string{producer, anywhere}
-	if timeOfMark(s.head.Mark).Sub(c.At) > lateAfter {
-		lists = append(lists, late)
-	}
-	var w wire.Writer
-	call.WriteCallers(&w, []call.Caller{c})
-	for _, list := range lists {
-		s.put(key(callersTable, hashOf(list), s.head.Mark), w)
+	if s.put(key(callersTable, everyone, s.head.Mark), encode(c.code)); timeOfMark(s.head.Mark).Sub(c.At) > lateAfter {
+		s.put(key(callersTable, late, s.head.Mark), encode(c.code))
 	}
 }
 
 // callersAfter goes through a list from after a mark, with each caller's own.
-func (x index) callersAfter(list string, mark uint64) iter.Seq2[uint64, call.Caller] {
-	return func(yield func(uint64, call.Caller) bool) {
-		for callers := range x.scan(key(callersTable, hashOf(list)), key(callersTable, hashOf(list), mark+1), false) {
-			r := wire.NewReader(callers.Value())
-			stored := call.ReadCallers(r)
-			if must(r.End()); !yield(lastNumber(callers.Key()), stored[0]) {
+func (x index) callersAfter(list, mark uint64) iter.Seq2[uint64, listedCaller] {
+	return func(yield func(uint64, listedCaller) bool) {
+		for callers := range x.scan(key(callersTable, list), key(callersTable, list, mark+1), false) {
+			var c listedCaller
+			if decode(callers.Value(), c.code); !yield(lastNumber(callers.Key()), c) {
 				return
 			}
 		}
 	}
 }
 
-func (x index) lastMark() uint64 {
-	var at head
-	x.getJSON(key(headTable), &at)
-	return at.Mark
+func (x index) lastMark(list uint64) uint64 {
+	for callers := range x.scan(key(callersTable, list), nil, true) {
+		return lastNumber(callers.Key())
+	}
+	return 0
 }
 
-// teller is the hub's end of one link's exchange.
+// follower tells each cloudlet which of its writers have called. Only post may run beside its other methods.
+type follower struct {
+	mu     sync.Mutex
+	posted []*offer
+
+	tellers []*teller
+	// recent has the callers up to the mark seen. It is nil before the first turn.
+	recent *callerFilter
+	seen   uint64
+	// watched has the open offers, by the first call.LeastBits of each of their writers.
+	watched map[call.Writer][]*offer
+}
+
+// teller is what the follower knows of one stream.
 type teller struct {
 	cloudlet string
-	// A cloudlet knows its own callers from linked on. It may have lost the earlier ones with its disk.
+	send     func(*call.News)
+	// Late callers may take so many bytes in each gap.
+	gap   time.Duration
+	bytes int
+	ended atomic.Bool
+
+	call.Standing
+	// linked is the last mark before the stream began. The cloudlet may have lost its earlier calls with its disk.
 	linked uint64
-	// begun is set once the cloudlet has said where it stands, and heard is its last answer.
-	begun  bool
-	heard  call.Callers
-	offers []*offer
+	open   []*offer
+	// news is yet to be sent, and told is the last that was.
+	news, told   call.News
+	toldAt, late time.Time
 }
 
-// offer is the writers of one answer, until they have been looked up for the last time.
+// offer is some names that a cloudlet has sent. Its Names are nil if it only begins a stream.
 type offer struct {
-	writers []call.Writer
-	stretch call.Stretch
-	at      time.Time
-	looks   int
-	told    []call.Caller
+	*call.Names
+	from *teller
+	at   time.Time
 }
 
-// news returns the next callers for the cloudlet.
-func (t *teller) news(x index, most int) *call.Callers {
-	news, first, n := &call.Callers{Through: t.heard.Through}, uint64(0), 0
-	for mark, c := range x.callersAfter(anywhere, t.heard.Through) {
-		if n++; n == 1 {
-			first = mark
-		} else if n > min(fewCallers, most) {
-			return t.lateNews(x, first, most)
-		}
-		knownThere := mark >= t.linked && x.get(key(callersTable, hashOf(t.cloudlet), mark)) != nil
-		if news.Through = mark; !knownThere {
-			news.List = append(news.List, c)
-		}
-	}
-	return news
+func newFollower() *follower { return &follower{watched: map[call.Writer][]*offer{}} }
+
+func newTeller(cloudlet string, standing call.Standing, send func(*call.News)) *teller {
+	return &teller{cloudlet: cloudlet, Standing: standing, send: send}
 }
 
-// lateNews leaves out each caller from a mark on whose words the cloudlet has yet to ask about.
-func (t *teller) lateNews(x index, first uint64, most int) *call.Callers {
-	news, n := &call.Callers{Through: x.lastMark(), LeftOut: timeOfMark(first).Add(-lateAfter)}, 0
-	for mark, c := range x.callersAfter(late, first-1) {
-		if c.At.Before(t.heard.DoneUntil.Add(call.LeadIn+stampSlack)) && !t.heard.DoneUntil.IsZero() {
-			news.List = append(news.List, c)
-		} else if c.At.Before(news.LeftOut) {
-			news.LeftOut = c.At
-		}
-		if n++; n == mostLate || len(news.List) == most {
-			news.Through = mark
-			break
-		}
-	}
-	if oldest := timeOfMark(first).Add(-call.LongestCut); news.LeftOut.Before(oldest) {
-		news.LeftOut = oldest
-	}
-	return news
+func (f *follower) post(from *teller, names *call.Names) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.posted = append(f.posted, &offer{Names: names, from: from})
 }
 
-// look adds to a question those of an offer's writers who have called, and of whom it has not told.
-func (o *offer) look(x index, question *call.Callers) {
-	oldest := timeOfMark(x.lastMark()).Add(-call.LongestCut - call.FollowFor)
-	for _, writer := range o.writers {
-		for _, c := range x.callsOf(writer, oldest) {
-			if !slices.Contains(o.told, c) {
-				o.told, question.List = append(o.told, c), append(question.List, c)
-			}
-		}
-	}
-	o.looks++
-}
-
-// question returns what to ask the cloudlet next, or nil. With atOnce it has only what the last answer calls for.
-func (t *teller) question(x index, fleet *Fleet, now time.Time, atOnce bool) *call.Callers {
-	if t.linked == 0 {
-		t.linked = x.lastMark() + 1
-	}
-	if atOnce {
-		q := &call.Callers{Through: t.heard.Through}
-		if t.offers[len(t.offers)-1].look(x, q); len(q.List) == 0 {
-			return nil
-		}
-		return q
-	}
-	_, callers, writers := fleet.pace(t.cloudlet)
-	q := t.news(x, callers)
-	switch {
-	case len(q.List) == 0 && q.LeftOut.IsZero() && !t.heard.Naming:
-		t.heard.Through = q.Through
-		return nil
-	case !t.begun: // the cloudlet says what it has from earlier links
-		return &call.Callers{}
-	}
-	q.Room = writers
-	for ; len(t.offers) > 0 && now.Sub(t.offers[0].at) >= lastLookAfter; t.offers = t.offers[1:] {
-		t.offers[0].look(x, q)
-		q.Stretch = t.offers[0].stretch
-	}
-	for _, o := range t.offers {
-		if o.looks < 2 {
-			o.look(x, q)
-		}
-	}
-	return q
-}
-
-// hear takes an answer, and reports whether it has writers.
-func (t *teller) hear(answer *call.Callers, now time.Time) bool {
-	t.begun, t.heard = true, *answer
-	if answer.Stretch != (call.Stretch{}) {
-		t.offers = append(t.offers, &offer{writers: answer.Writers, stretch: answer.Stretch, at: now})
-	}
-	return len(t.offers) > 0 && len(answer.Writers) > 0
-}
-
-// channel is what a teller needs of its hub and its link.
-type channel struct {
-	fleet *Fleet
-	now   func() time.Time
-	view  func(func(index) error) error
-	ask   func(*call.Callers) (*call.Callers, error)
-}
-
-// turn asks the next question, if there is one, and those that its answer calls for.
-func (t *teller) turn(l channel) error {
-	for atOnce, justBegun := false, true; atOnce || justBegun; {
-		var question *call.Callers
-		now := l.now() // before the index is read, which then has all that was committed by now
-		err := l.view(func(x index) error {
-			question = t.question(x, l.fleet, now, atOnce)
-			return nil
-		})
-		if err != nil || question == nil {
-			return err
-		}
-		answer, err := l.ask(question)
-		if err != nil {
-			return err
-		}
-		justBegun = !t.begun
-		atOnce = t.hear(answer, l.now())
-	}
-	return nil
-}
-
-// tell keeps a cloudlet told of the callers who matter to it, until its link or ctx ends. It asks nothing while there are none.
-func (c *Collector) tell(ctx context.Context, cloudlet string, link *dispatch.Asker) {
-	t, l := &teller{cloudlet: cloudlet}, channel{now: time.Now}
-	l.view = func(read func(index) error) error {
+// followCallers takes turns until ctx ends.
+func (c *Collector) followCallers(ctx context.Context) {
+	for sleep.For(ctx, turnGap) {
 		c.awaitRanking(ctx)
-		return c.register.viewWhole(ctx, read)
+		now := c.now() // before the index is read, which then has all that was committed by now
+		_ = c.register.viewWhole(ctx, func(x index) error { c.follower.turn(x, now); return nil })
 	}
-	l.ask = func(question *call.Callers) (*call.Callers, error) { return askCallers(ctx, link, question) }
-	for {
-		l.fleet = c.Fleet()
-		if gap, _, _ := l.fleet.pace(cloudlet); !sleep.For(ctx, gap) || ended(link) {
+}
+
+// turn does all that is due. If the index fails it, the next turn goes on from there.
+func (f *follower) turn(x index, now time.Time) {
+	if f.recent == nil {
+		f.recent = newCallerFilter(now)
+		f.seen = milliOf(f.recent.since)
+	}
+	for mark, c := range x.callersAfter(everyone, f.seen) {
+		f.seen = mark
+		f.recent.add(c.Sender)
+		f.match(c)
+	}
+	f.recent.age(now)
+	f.takePosted(x, now)
+	lastLate := x.lastMark(late)
+	f.tellers = slices.DeleteFunc(f.tellers, func(t *teller) bool {
+		ended := t.ended.Load()
+		for ; ended && len(t.open) > 0; t.open = t.open[1:] {
+			f.unwatch(t.open[0])
+		}
+		return ended
+	})
+	for _, t := range f.tellers {
+		if t.Through < lastLate && now.Sub(t.late) >= t.gap {
+			t.addLate(x, now)
+		}
+		for ; len(t.open) > 0 && now.Sub(t.open[0].at) >= watchFor; t.open = t.open[1:] {
+			f.unwatch(t.open[0])
+			t.news.Done, t.DoneUntil = t.news.Done+1, t.open[0].at
+		}
+		t.tell(now, f.recent.bits())
+	}
+}
+
+func (f *follower) takePosted(x index, now time.Time) {
+	f.mu.Lock()
+	posted := f.posted
+	f.mu.Unlock()
+	for _, o := range posted {
+		t := o.from
+		if isNew := t.toldAt.IsZero(); isNew {
+			f.tellers, t.toldAt, t.linked = append(f.tellers, t), now, f.seen
+		}
+		if o.at = now; o.Names != nil {
+			f.lookUp(x, o)
+			f.watch(o)
+		}
+		f.mu.Lock()
+		f.posted = f.posted[1:]
+		f.mu.Unlock()
+	}
+}
+
+func (f *follower) lookUp(x index, o *offer) {
+	oldest := o.Since.Add(-longestBefore)
+	for _, writer := range o.Writers {
+		if f.recent.mayHave(writer, o.Bits, oldest) {
+			o.from.news.Found = append(o.from.news.Found, x.callsOf(writer, o.Bits, oldest)...)
+		}
+	}
+}
+
+func (o *offer) stem(writer call.Writer) call.Writer { return writer >> (o.Bits - call.LeastBits) }
+
+func (f *follower) watch(o *offer) {
+	o.from.open = append(o.from.open, o)
+	for _, writer := range o.Writers {
+		f.watched[o.stem(writer)] = append(f.watched[o.stem(writer)], o)
+	}
+}
+
+func (f *follower) unwatch(o *offer) {
+	for _, writer := range o.Writers {
+		stem := o.stem(writer)
+		if f.watched[stem] = slices.DeleteFunc(f.watched[stem], func(other *offer) bool { return other == o }); len(f.watched[stem]) == 0 {
+			delete(f.watched, stem)
+		}
+	}
+}
+
+// match tells of a new caller wherever they have been named.
+func (f *follower) match(c listedCaller) {
+	for _, o := range f.watched[call.WriterOf(c.Sender, call.LeastBits)] {
+		_, named := slices.BinarySearch(o.Writers, call.WriterOf(c.Sender, o.Bits))
+		if t := o.from; named && c.knownAt != t.cloudlet && mayGoWith(c, o.at) && !slices.Contains(t.news.Found, c.Caller) {
+			t.news.Found = append(t.news.Found, c.Caller)
+		}
+	}
+}
+
+// mayGoWith reports whether what was written by some time may go with a call.
+func mayGoWith(c listedCaller, written time.Time) bool {
+	return c.At.Before(written.Add(call.LeadIn + stampSlack))
+}
+
+// addLate adds to the news the next late callers who may have written what the hubs are done with.
+func (t *teller) addLate(x index, now time.Time) {
+	read := 0
+	for mark, c := range x.callersAfter(late, t.Through) {
+		knownThere := c.knownAt == t.cloudlet && mark > t.linked
+		if t.Through = mark; mayGoWith(c, t.DoneUntil) && !knownThere {
+			t.news.Late, t.late = append(t.news.Late, c.Caller), now
+		}
+		if read++; read == mostLate || len(t.news.Late)*call.CallerBytes >= t.bytes {
 			return
 		}
-		if t.turn(l) != nil { // it begins again from what the cloudlet has
-			t = &teller{cloudlet: cloudlet, linked: t.linked}
-		}
 	}
 }
 
-func askCallers(ctx context.Context, link *dispatch.Asker, question *call.Callers) (*call.Callers, error) {
-	answer, err := link.Ask(ctx, dispatch.Callers, question.Encode())
-	if err != nil {
-		return nil, err
-	}
-	return call.DecodeCallers(answer)
-}
-
-func ended(link *dispatch.Asker) bool {
-	select {
-	case <-link.Done():
-		return true
-	default:
-		return false
+// tell sends the news, if it is worth a packet.
+func (t *teller) tell(now time.Time, bits int) {
+	t.news.Through, t.news.Bits = t.Through, bits
+	hasCallers, hasChanged := len(t.news.Found)+len(t.news.Late) > 0, t.news.Done != t.told.Done || bits != t.told.Bits
+	namesAreFarOff := len(t.open) > 0 && (t.told.Bits == 0 || bits > t.told.Bits+1)
+	if hasCallers || namesAreFarOff || hasChanged && now.Sub(t.toldAt) >= doneGap {
+		t.send(&t.news)
+		t.news.Found, t.news.Late = nil, nil
+		t.told, t.toldAt = t.news, now
 	}
 }

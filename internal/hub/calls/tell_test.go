@@ -12,7 +12,6 @@ import (
 	cloudletstore "crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
-	"crest/internal/model/dispatch"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
@@ -21,22 +20,46 @@ import (
 // exchange is the cloudlet p0 and a hub whose clock the test moves.
 type exchange struct {
 	*desk
-	t       *testing.T
-	log     *cloudletstore.Store
-	alarm   *alarm.Alarm
-	teller  *teller
-	now     time.Time
-	unlink  func()
-	batches chan *call.Batch
-	// sent counts how often each text has come on this link, and bytes is the most that a question and its answer took.
-	sent  map[string]int
-	bytes int
+	t        *testing.T
+	log      *cloudletstore.Store
+	alarm    *alarm.Alarm
+	follower *follower
+	link     *testLink
+	now      time.Time
+	unlink   func()
+	// sent counts how often each text has come on this link. up and down are the most that some names and some news took.
+	sent     map[string]int
+	up, down int
+	told     []call.Caller
 }
 
-var leastFleet = &Fleet{Epoch: 5 * time.Minute, Budgets: map[string]int64{"p0": 12_000}}
+// testLink is a dispatch.Stream that delivers at once, and the hub's end of it.
+type testLink struct {
+	ctx           context.Context
+	frames, notes chan []byte
+	codec         call.Codec
+	taken         uint64
+	teller        *teller
+}
+
+func (l *testLink) Send(frame []byte) (int64, error) {
+	select {
+	case l.frames <- frame:
+	case <-l.ctx.Done():
+	}
+	return 0, nil
+}
+
+func (l *testLink) Delivered() int64 { return 0 }
+
+func (l *testLink) Notes() <-chan []byte { return l.notes }
+
+const leastBudget = 12_000
+
+func leastUplink(string) (time.Duration, int64) { return 5 * time.Minute, leastBudget }
 
 func newExchange(t *testing.T) *exchange {
-	e := &exchange{desk: openDesk(t, t.TempDir(), t.TempDir()), t: t, log: check(cloudletstore.Open(t.TempDir())), now: time.Now(), unlink: func() {}}
+	e := &exchange{desk: openDesk(t, t.TempDir(), t.TempDir()), t: t, follower: newFollower(), log: check(cloudletstore.Open(t.TempDir())), now: time.Now(), unlink: func() {}}
 	t.Cleanup(func() { e.unlink(); e.stop(); e.log.Close() })
 	e.restart()
 	return e
@@ -44,9 +67,9 @@ func newExchange(t *testing.T) *exchange {
 
 func (e *exchange) restart() {
 	newest := rules.Default()
-	newest.Settings.EpochMs = 200
+	newest.Settings.EpochMs = 20
 	e.alarm = alarm.New(alarm.Options{
-		Producer: "p0", Log: e.log, Uplink: config.Uplink{Kbps: 10_000, BudgetBytes: 1 << 24}, Rules: func() *rules.Rules { return newest }, Scheme: func() *tally.Scheme { return nil },
+		Producer: "p0", Log: e.log, Uplink: config.Uplink{Kbps: 10_000, BudgetBytes: leastBudget}, Rules: func() *rules.Rules { return newest }, Scheme: func() *tally.Scheme { return nil },
 	})
 	e.relink()
 }
@@ -56,23 +79,9 @@ func (e *exchange) relink() {
 	var cursor []byte
 	must(e.viewWhole(e.t.Context(), func(x index) error { cursor = x.cursor("p0").Encode(); return nil }))
 	ctx, cancel := context.WithCancel(context.Background())
-	batches, ended, served := make(chan *call.Batch), make(chan struct{}), e.alarm
-	go func() {
-		defer close(ended)
-		var codec call.Codec
-		for question := cursor; ; question = nil {
-			answer, err := served.Answer(ctx, question)
-			if err != nil {
-				return
-			}
-			select {
-			case batches <- check(codec.Decode(answer)):
-			case <-ctx.Done():
-				return
-			}
-		}
-	}()
-	e.batches, e.unlink, e.teller, e.sent = batches, func() { cancel(); <-ended }, &teller{cloudlet: "p0"}, map[string]int{}
+	link, ended, served := &testLink{ctx: ctx, frames: make(chan []byte, 1000), notes: make(chan []byte)}, make(chan error), e.alarm
+	go func() { ended <- served.Stream(ctx, cursor, link) }()
+	e.link, e.unlink, e.sent = link, func() { cancel(); <-ended; link.teller.ended.Store(true) }, map[string]int{}
 	e.drain()
 }
 
@@ -86,39 +95,57 @@ func (e *exchange) write(reporter, text string, danger bool) uint64 {
 	return seq
 }
 
-// drain commits all that the cloudlet has to send.
+// tell returns once the cloudlet has taken the news in, which it has when it takes the next.
+func (e *exchange) tell(news *call.News) {
+	e.down, e.told = max(e.down, len(news.Encode())), slices.Concat(e.told, news.Found, news.Late)
+	e.link.notes <- news.Encode()
+	e.link.notes <- new(call.News).Encode()
+}
+
+// drain commits all that the cloudlet has to send, and takes all its names.
 func (e *exchange) drain() {
-	for last, through := e.write("", "sentinel", true), uint64(0); through < last; {
-		b := <-e.batches
-		for i, c := range b.Calls {
-			e.sent[c.Text]++
-			b.Calls[i].Received = e.now
+	name := fmt.Sprint("sentinel-", e.log.Head())
+	e.write(name, "nice day", false)
+	for l, last, through, named := e.link, e.write("", "sentinel", true), uint64(0), false; through < last || !named; {
+		f := check(l.codec.Decode(<-l.frames))
+		if l.taken++; f.Standing != nil {
+			l.teller = newTeller("p0", *f.Standing, e.tell)
+			l.teller.gap, l.teller.bytes = call.Pace(leastUplink("p0"))
+			e.follower.post(l.teller, nil)
 		}
-		e.commit("p0", *b)
-		if through = b.Through.Seq; through < last { // a report that was being read again held the cursor, which only the next call moves
+		if f.Names != nil {
+			e.follower.post(l.teller, f.Names)
+			e.up = max(e.up, len(new(call.Codec).Encode(&call.Frame{Names: f.Names})))
+			named = named || slices.Contains(f.Names.Writers, call.WriterOf(call.SenderKey(name), f.Names.Bits))
+		}
+		if f.Batch == nil {
+			continue
+		}
+		for i, c := range f.Batch.Calls {
+			e.sent[c.Text]++
+			f.Batch.Calls[i].Received = e.now
+		}
+		e.commit("p0", *f.Batch)
+		e.tell(&call.News{Confirmed: l.taken})
+		if through = f.Batch.Through.Seq; through < last { // a report that was being read again held the cursor, which only the next call moves
 			e.write("", "sentinel", true)
 		}
 	}
 }
 
-// turn is one round of Collector.tell, some time after the last.
+// turn is one of the follower's, some time after the last.
 func (e *exchange) turn(after time.Duration) {
 	e.now = e.now.Add(after)
-	must(e.teller.turn(channel{
-		fleet: leastFleet, now: func() time.Time { return e.now }, view: func(read func(index) error) error { return e.viewWhole(e.t.Context(), read) },
-		ask: func(question *call.Callers) (*call.Callers, error) {
-			answer := check(e.alarm.Hear(question.Encode()))
-			e.bytes = max(e.bytes, len(question.Encode())+len(answer))
-			return call.DecodeCallers(answer)
-		},
-	}))
+	must(e.viewWhole(e.t.Context(), func(x index) error { e.follower.turn(x, e.now); return nil }))
 }
 
 func (e *exchange) callOf(reporter string, at time.Time) call.Call {
 	return e.from(reporter, 0, func(c *call.Call) { c.Received = at })
 }
 
-// Phones call far away and write at p0. Their calls come at once or much later, among many others, while links end and p0 restarts.
+const someCallers = 40
+
+// Phones call far away and write at p0. Their calls come at once or much later, among many others, while links end, p0 restarts and the leader changes.
 func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -131,7 +158,7 @@ func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 				waiting, words[phone], others = append(waiting, e.callOf(phone, began)), fmt.Sprint("hello from ", phone), nil
 				e.write(phone, words[phone], false)
 				e.write(fmt.Sprint("bystander-", step), "no caller wrote this", false)
-				for n := range (fewCallers + 1) * min(dice.IntN(5), 1) {
+				for n := range (someCallers + 1) * min(dice.IntN(5), 1) {
 					others = append(others, e.callOf(fmt.Sprint("house-", step, "-", n), e.now))
 				}
 				if dice.IntN(2) == 0 {
@@ -141,13 +168,13 @@ func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 				e.commit("far", call.Batch{Calls: others})
 				e.drain()
 				e.turn([]time.Duration{time.Second, time.Minute, 6 * time.Minute}[dice.IntN(3)])
-				if fault := dice.IntN(16); fault < 2 {
-					[]func(){e.restart, e.relink}[fault]()
+				if fault := dice.IntN(16); fault < 3 {
+					[]func(){e.restart, e.relink, func() { e.follower = newFollower(); e.relink() }}[fault]()
 				}
 			}
 			e.commit("far", call.Batch{Calls: waiting})
 			for range 4 {
-				e.turn(lastLookAfter)
+				e.turn(watchFor)
 			}
 			e.drain()
 			e.drain()
@@ -158,27 +185,37 @@ func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 					delete(words, row.Reporter)
 				}
 			}
-			if len(words) > 0 || e.sent["no caller wrote this"] > 0 || e.bytes > 12_000/tellShare {
-				t.Errorf("no row has %v; %d bystanders' reports came; an exchange took %d bytes", words, e.sent["no caller wrote this"], e.bytes)
+			if len(words) > 0 || e.sent["no caller wrote this"] > 0 || e.up+e.down > leastBudget/8 {
+				t.Errorf("no row has %v; %d bystanders' reports came; an exchange took %d bytes", words, e.sent["no caller wrote this"], e.up+e.down)
 			}
 		})
 	}
 }
 
-func TestACloudletIsToldOfItsOwnCallersOnlyOnANewLink(t *testing.T) {
+func TestACloudletIsToldOfItsOwnCallerOnlyOnceItHasLostItsLog(t *testing.T) {
 	e := newExchange(t)
+	e.write("ana", "good morning", false)
+	e.drain()
 	e.turn(time.Second)
 	e.write("ana", "Help", true)
 	e.write("ana", "hello", false)
 	e.drain()
-	if e.turn(time.Second); e.bytes > 0 {
+	if e.turn(time.Second); len(e.told) > 0 {
 		t.Error("it is told of its own caller")
 	}
 	e.restart()
 	e.turn(time.Second)
+	if e.drain(); e.sent["hello"] > 0 {
+		t.Errorf("after a restart it sent %v", e.sent)
+	}
+	defer e.log.Close()
+	e.log = check(cloudletstore.Open(t.TempDir()))
+	e.restart()
+	e.write("ana", "18 Example Lane", false)
+	e.drain()
 	e.turn(time.Second)
-	if e.drain(); e.bytes == 0 || e.sent["hello"] > 0 {
-		t.Errorf("it was told %d bytes, and sent %v", e.bytes, e.sent)
+	if e.drain(); e.sent["18 Example Lane"] != 1 {
+		t.Errorf("with a new log it sent %v", e.sent)
 	}
 }
 
@@ -187,7 +224,7 @@ func TestACallerWhoIsToldOfAgainHasNoWordSentAgain(t *testing.T) {
 	for n := range 4 {
 		e.write("ana", fmt.Sprint("hello ", n), false)
 		e.commit("far", call.Batch{Calls: []call.Call{e.callOf("ana", began.Add(time.Duration(n)*call.RetellAfter))}})
-		e.turn(time.Second)
+		e.drain()
 		e.turn(time.Second)
 		e.drain()
 	}
@@ -199,53 +236,46 @@ func TestACallerWhoIsToldOfAgainHasNoWordSentAgain(t *testing.T) {
 	}
 }
 
-// Collector.tell runs over real links, each of which ends after two lists. The callers come a few at a time, so the fleet is quiet.
-func TestACloudletIsToldOfEachCallerOnceAcrossLinks(t *testing.T) {
-	d := openDesk(t, t.TempDir(), t.TempDir())
-	defer d.stop()
-	c := NewCollector(d.Register, time.Now, func() bool { return false })
-	c.Fleet = func() *Fleet { return &Fleet{Epoch: 10 * time.Millisecond, Budgets: leastFleet.Budgets} }
-	const rounds = 8
-	var want, got []uint64
-	var through uint64
-	someCall := func() {
+func TestACloudletIsToldOfEachLateCallerOnceAcrossLinks(t *testing.T) {
+	e := newExchange(t)
+	e.turn(0)
+	e.turn(watchFor)
+	var want []call.Caller
+	for round := range 8 {
 		var batch call.Batch
-		for range fewCallers {
-			reporter := fmt.Sprint("house-", len(want))
-			batch.Calls, want = append(batch.Calls, d.from(reporter, 0), d.from(reporter, 900)), append(want, call.SenderKey(reporter))
+		for range someCallers {
+			c := e.callOf(fmt.Sprint("house-", len(want)), time.Unix(time.Now().Add(-5*time.Hour).Unix(), 0))
+			batch.Calls, want = append(batch.Calls, c, e.callOf(c.Reporter, c.Received)), append(want, call.Caller{Sender: call.SenderKey(c.Reporter), At: c.Received})
 		}
-		check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "far", Batch: batch}}}))
-	}
-	someCall()
-	for lists := 0; lists < rounds; {
-		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-		up, down, told, before := make(chan []byte, 9), make(chan []byte, 9), make(chan struct{}), lists
-		go func() { c.tell(ctx, "p0", dispatch.NewAsker(ctx, pipe{down, up})); close(told) }()
-		dispatch.Serve(ctx, pipe{up, down}, map[dispatch.Topic]dispatch.Handler{dispatch.Callers: func(_ context.Context, question []byte) ([]byte, error) {
-			news := check(call.DecodeCallers(question))
-			if len(question) > 12_000/tellShare {
-				t.Errorf("a question has %d bytes", len(question))
-			}
-			for _, caller := range news.List {
-				got = append(got, caller.Sender)
-			}
-			if through = max(through, news.Through); len(news.List) > 0 {
-				if lists++; lists < rounds {
-					someCall()
-				}
-				if lists == before+2 {
-					stop()
-				}
-			}
-			return (&call.Callers{Through: through}).Encode(), nil
-		}})
-		stop()
-		if <-told; lists == before {
-			break
+		e.commit("far", batch)
+		if e.turn(2 * time.Minute); round%2 == 1 {
+			e.relink()
 		}
 	}
-	if !slices.Equal(got, want) || len(want) != rounds*fewCallers {
-		t.Errorf("it was told of %d callers, and %d have called", len(got), len(want))
+	if !slices.Equal(e.told, want) || e.down > leastBudget/8 {
+		t.Errorf("it was told of %d callers, in up to %d bytes at a time, and %d have called", len(e.told), e.down, len(want))
+	}
+}
+
+func TestTheFilterRulesOutNoCaller(t *testing.T) {
+	dice, now := rand.New(rand.NewPCG(3, 4)), noon
+	f, ruledOut := newCallerFilter(now), 0
+	var callers []call.Caller
+	for range 3000 {
+		now = now.Add(time.Duration(dice.IntN(100)) * time.Second)
+		f.age(now)
+		callers = append(callers, call.Caller{Sender: dice.Uint64() >> 16, At: now})
+		f.add(callers[len(callers)-1].Sender)
+		c, bits := callers[dice.IntN(len(callers))], call.LeastBits+dice.IntN(call.MostBits-call.LeastBits+1)
+		if !f.mayHave(call.WriterOf(c.Sender, bits), bits, c.At) {
+			t.Fatalf("at %v it rules out %+v", now, c)
+		}
+		if !f.mayHave(call.WriterOf(dice.Uint64()>>16, bits), bits, now.Add(-longestBefore)) {
+			ruledOut++
+		}
+	}
+	if ruledOut < 2950 {
+		t.Errorf("it rules out only %d of 3,000 strangers", ruledOut)
 	}
 }
 
@@ -268,7 +298,7 @@ func TestAWordReachesALaterCallThatIsHeldUp(t *testing.T) {
 	e := newExchange(t)
 	busyTurn := func(after time.Duration, calls ...call.Call) {
 		e.now = e.now.Add(after)
-		for range fewCallers + 1 {
+		for range someCallers + 1 {
 			calls = append(calls, e.callOf(fmt.Sprint("house-", e.seq), e.now))
 		}
 		e.commit("far", call.Batch{Calls: calls})
@@ -282,7 +312,7 @@ func TestAWordReachesALaterCallThatIsHeldUp(t *testing.T) {
 	busyTurn(time.Minute)
 	busyTurn(11 * time.Minute)
 	busyTurn(time.Minute, called)
-	busyTurn(lastLookAfter)
+	busyTurn(watchFor)
 	if e.drain(); e.sent["40 Tern Road"] != 1 {
 		t.Errorf("the cloudlet has sent %v", e.sent)
 	}

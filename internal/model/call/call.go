@@ -221,13 +221,13 @@ func (w *Where) OnSpot(p geo.Point) bool {
 // SpotReachM is how far a good pin may be from the building that it is on.
 func (w *Where) SpotReachM() int64 { return min(SpotM+int64(w.PrecisionM), SceneM) }
 
-// Mark is a position in a log, with the log's hash there.
+// Mark is a position in a log, with the log's hash there. Only the low 32 bits of that count.
 type Mark struct {
 	Seq  uint64 `json:"seq"`
 	Hash uint64 `json:"hash"`
 }
 
-// Batch is a cloudlet's answer to a Cursor, or to the word that its last Batch is committed.
+// Batch is some calls, and what they do to their cloudlet's Cursor.
 type Batch struct {
 	Calls []Call `json:"calls,omitempty"`
 	// Through is where no call waits any longer, once this batch is committed.

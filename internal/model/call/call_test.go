@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,14 +42,21 @@ func FuzzMessages(f *testing.F) {
 	}}}
 	cursor := &Cursor{Reread: Mark{5, 6}, OldThrough: 3, OldBefore: time.UnixMilli(1e12).UTC()}
 	cursor.Advance(batch)
-	gotBatch, _ := new(Codec).Decode(new(Codec).Encode(batch))
-	if got, err := DecodeCursor(cursor.Encode()); err != nil || !reflect.DeepEqual(got, cursor) || !reflect.DeepEqual(gotBatch, batch) {
-		f.Fatalf("got %+v and %+v (%v)", gotBatch, got, err)
+	frame := &Frame{&Standing{7, cursor.OldBefore}, batch, &Names{[]Writer{0, 9, 1<<20 - 1}, 20, cursor.OldBefore.Truncate(time.Minute)}, true}
+	news := &News{1, []Caller{{2, time.Unix(3, 0)}}, []Caller{{4, time.Unix(5, 0)}}, 6, 7, 20}
+	if got, err := DecodeNews(news.Encode()); err != nil || !reflect.DeepEqual(got, news) {
+		f.Fatalf("got %+v (%v)", got, err)
 	}
-	f.Add(new(Codec).Encode(batch))
+	gotFrame, _ := new(Codec).Decode(new(Codec).Encode(frame))
+	if got, err := DecodeCursor(cursor.Encode()); err != nil || !reflect.DeepEqual(got, cursor) || !reflect.DeepEqual(gotFrame, frame) {
+		f.Fatalf("got %+v and %+v (%v)", gotFrame, got, err)
+	}
+	f.Add(new(Codec).Encode(frame))
+	f.Add(news.Encode())
 	f.Add(cursor.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = DecodeCursor(data)
+		_, _ = DecodeNews(data)
 		b, err := new(Codec).Decode(data)
 		if err != nil {
 			return
@@ -75,8 +83,15 @@ func TestLaterBatchesAreWrittenAgainstEarlierOnes(t *testing.T) {
 			}
 			b.Calls, plain = append(b.Calls, c), plain+c.Bytes()
 		}
-		data := up.Encode(b)
-		if got, err := down.Decode(data); err != nil || !reflect.DeepEqual(got, b) {
+		b.Through, b.Top = Mark{dice.Uint64N(3), 1}, Mark{dice.Uint64N(2), 0}
+		names := &Names{Bits: LeastBits + dice.IntN(MostBits-LeastBits+1), Since: time.Unix(60*(1+dice.Int64N(99)), 0).UTC()}
+		for range 1 + dice.IntN(9) {
+			names.Writers = append(names.Writers, WriterOf(dice.Uint64N(1<<keyBits), names.Bits))
+		}
+		slices.Sort(names.Writers)
+		frame := []*Frame{{Batch: b}, {Batch: b, Names: names}}[n%2]
+		data := up.Encode(frame)
+		if got, err := down.Decode(data); err != nil || !reflect.DeepEqual(got, frame) {
 			t.Fatalf("%+v came back as %+v (%v)", b, got, err)
 		}
 		sent += len(data)

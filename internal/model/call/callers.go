@@ -11,11 +11,20 @@ const (
 	RetellAfter = 10 * time.Minute
 	// LongestCut is how long callers at other cloudlets matter, since a cloudlet that was cut off hears of them late.
 	LongestCut = 24 * time.Hour
-	// CallerBytes is about what a Caller adds to a question.
+	// CallerBytes is about what a Caller adds to News.
 	CallerBytes = 9
-	// WriterBytes is what a Writer adds to an answer.
-	WriterBytes = 4
 )
+
+// A cloudlet sends a report that is no call only if it knows that its sender has called, and a phone may move between two
+// messages. A fleet has far more callers than one cloudlet has writers. So each names its writers, and hears which have called.
+
+// Pace returns how often a link may carry writers or callers, and how many bytes of them each time. That is an eighth of its budget.
+func Pace(epoch time.Duration, budget int64) (gap time.Duration, bytes int) {
+	const mostPerEpoch, leastBytes, mostBytes = 15, 400, 6000
+	share := budget / 8
+	times := max(min(share/leastBytes, mostPerEpoch, int64(epoch/time.Second)), 1)
+	return epoch / time.Duration(times), int(min(max(share/times, leastBytes), mostBytes))
+}
 
 // Caller is a device that has called at some time, which is rounded down to a second.
 type Caller struct {
@@ -24,80 +33,50 @@ type Caller struct {
 	At     time.Time
 }
 
-// Writer stands for a device that has sent a report, by the top of its SenderKey.
-type Writer uint32
-
-const bitsBelowWriter = 16
-
-// WriterOf shortens a SenderKey.
-func WriterOf(sender uint64) Writer { return Writer(sender >> bitsBelowWriter) }
-
-// FirstSender is the lowest SenderKey that w stands for.
-func (w Writer) FirstSender() uint64 { return uint64(w) << bitsBelowWriter }
-
-// Stretch is the reports of a log after one seq, through another.
-type Stretch struct{ After, Through uint64 }
-
-// Callers tells a cloudlet who has called elsewhere, since a phone may move between two messages, and is also its answer.
-// Where a fleet has too many callers for that, the cloudlet names those who write to it, and is told which of them have called.
-// An empty question begins an exchange.
-type Callers struct {
-	// Through marks how far the cloudlet has been told. It is about the Unix millisecond at which the hubs got the last of those calls.
+// Standing is what a cloudlet has from earlier links.
+type Standing struct {
+	// Through is that of the last News that it has heard.
 	Through uint64
-	List    []Caller
-
-	// LeftOut, unless zero, means that List lacks callers up to Through, none of whom called before that time.
-	LeftOut time.Time
-	// Room is how many Writers the answer may have.
-	Room int
-	// Stretch, in an answer, is all that the cloudlet has named the writers of. A question gives it back once the hub is done with them.
-	Stretch Stretch
-
-	Writers []Writer
-	// Naming means that the cloudlet has writers to name or to hear about, or may get some.
-	Naming bool
-	// DoneUntil is the time of the newest report that a hub is done with. It must be told of anyone who called before that.
+	// DoneUntil is a time up to which it will name no writers again. It must be told of any earlier call that comes late.
 	DoneUntil time.Time
 }
 
-// Begins reports whether a question is the first of an exchange.
-func (c *Callers) Begins() bool { return c.Through == 0 && len(c.List) == 0 }
+// News is all that a hub says after its Cursor. Any of it may be zero.
+type News struct {
+	// Confirmed counts the frames that are committed.
+	Confirmed uint64
+	// Found has callers whom the cloudlet may have named, and Late those whose calls came after the hubs were done with its names.
+	Found, Late []Caller
+	// Through marks how far the cloudlet has been told of late callers. It is about the Unix millisecond at which the last came.
+	Through uint64
+	// Done counts the Names that the hub is done with.
+	Done uint64
+	// Bits is how long a name must be, among so many callers.
+	Bits int
+}
 
-// Encode returns the question, or the answer.
-func (c *Callers) Encode() []byte {
+// Encode returns the news as a note.
+func (n *News) Encode() []byte {
 	var w wire.Writer
-	w.Uint(c.Through)
-	w.Int(milliOf(c.LeftOut))
-	w.Int(milliOf(c.DoneUntil))
-	w.Len(c.Room)
-	w.Uint(c.Stretch.After)
-	w.Uint(c.Stretch.Through)
-	w.Bool(c.Naming)
-	w.Len(len(c.Writers))
-	for _, writer := range c.Writers {
-		w.Fixed32(uint32(writer))
+	for _, number := range []uint64{n.Confirmed, n.Through, n.Done, uint64(n.Bits)} {
+		w.Uint(number)
 	}
-	WriteCallers(&w, c.List)
+	WriteCallers(&w, n.Found)
+	WriteCallers(&w, n.Late)
 	return w
 }
 
-// DecodeCallers is the reverse of Encode.
-func DecodeCallers(data []byte) (*Callers, error) {
-	const mostRoom = 1 << 20
+// DecodeNews is the reverse of Encode.
+func DecodeNews(data []byte) (*News, error) {
 	r := wire.NewReader(data)
-	c := &Callers{
-		Through: r.Uint(), LeftOut: timeAt(r, r.Int()), DoneUntil: timeAt(r, r.Int()), Room: int(r.UintUpTo(mostRoom)), Stretch: Stretch{r.Uint(), r.Uint()}, Naming: r.Bool(),
-	}
-	for range r.Len() {
-		c.Writers = append(c.Writers, Writer(r.Fixed32()))
-	}
-	c.List = ReadCallers(r)
-	return c, r.End()
+	n := &News{Confirmed: r.Uint(), Through: r.Uint(), Done: r.Uint(), Bits: int(r.UintUpTo(MostBits)), Found: ReadCallers(r), Late: ReadCallers(r)}
+	return n, r.End()
 }
 
-// WriteCallers ends a message with some callers.
+// WriteCallers appends some callers.
 func WriteCallers(w *wire.Writer, list []Caller) {
 	var last int64
+	w.Len(len(list))
 	for _, caller := range list {
 		w.Uint(caller.Sender)
 		w.Int(caller.At.Unix() - last)
@@ -107,7 +86,8 @@ func WriteCallers(w *wire.Writer, list []Caller) {
 
 // ReadCallers is the reverse of WriteCallers.
 func ReadCallers(r *wire.Reader) (list []Caller) {
-	for last := int64(0); r.More(); {
+	var last int64
+	for range r.Len() {
 		sender := r.Uint()
 		last += r.Int()
 		list = append(list, Caller{sender, time.Unix(last, 0)})

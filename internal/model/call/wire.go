@@ -11,34 +11,37 @@ import (
 	"crest/internal/model/report"
 )
 
-// Messages hold their fields in the order of the code below. An empty question
-// says that the last Batch is committed, and any other is a Cursor.
+// Messages hold their fields in the order of the code below.
 
 // The bits of a call's first number, above its Word.
 const (
-	wordMask = 7
-	crowdBit = 4 << iota
+	wordMask  = 7
+	plightBit = 4 << iota
+	placedBit
+	bareBit
+	eventBit
+	// The rest are rarer, and cost a byte more.
+	atSiteBit
+	indirectBit
+	crowdBit
+	asideBit
+	reportsBit
+	unrelatedBit
+	photosBit
 	tickedBit
 	floodBit
-	atSiteBit
 	correctsBit
 	foldedBit
-	indirectBit
-	asideBit
+	noIDBit
 	newBootBit
-	bareBit
-	reportsBit
+	skipsBit
 	relayedBit
 	waitedBit
 	staleBit
 	slackBit
 	oldKeyBit
 	strayBit
-	unrelatedBit
-	noIDBit
 	correctsIDBit
-	plightBit
-	photosBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -85,30 +88,28 @@ func (c *Call) Write(w *wire.Writer) { c.write(w, w, &Call{}) }
 // Read is the reverse of Write.
 func Read(r *wire.Reader) Call { return readCall(r, r, &Call{}) }
 
-func (c *Call) texts() []*string {
-	return []*string{&c.Reporter, &c.Text, &c.Contact, &c.Kind, &c.Place, &c.House, &c.Name, &c.Listed, &c.Area, &c.Unit, &c.Detail}
+// texts has the commonest first.
+func (c *Call) texts() [11]*string {
+	return [...]*string{&c.Reporter, &c.Text, &c.Kind, &c.Place, &c.House, &c.Name, &c.Detail, &c.Listed, &c.Area, &c.Contact, &c.Unit}
 }
 
 // write puts the texts apart, and gives the seq, the origin, the time and the place as steps from those in last, which it moves on.
 func (c *Call) write(w, texts *wire.Writer, last *Call) {
-	flags := uint64(c.Says)
-	newBoot := c.Origin.Producer != last.Origin.Producer || c.Origin.Boot != last.Origin.Boot
-	for i, set := range [...]bool{
-		c.Crowd, c.Ticked, c.Flood, c.AtSite, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.Indirect, c.Aside,
-		newBoot, c.Bare, c.Reports, c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin),
-		c.Stray, c.Unrelated, c.ID == 0, c.CorrectsID != 0, c.Plight != plight.Plight{}, c.HasPhotos,
-	} {
-		if set {
-			flags |= crowdBit << i
-		}
-	}
+	newBoot := c.Origin.Producer != last.Origin.Producer || c.Origin.Boot != last.Origin.Boot || c.Origin.IsZero() != last.Origin.IsZero()
+	skipped := c.Origin.Counter - last.Origin.Counter - (c.Seq - last.Seq) // an origin's counter mostly keeps step with the seq
+	flags := uint64(c.Says) | plightBit*bitsOf(
+		c.Plight != plight.Plight{}, c.PrecisionM > 0, c.Bare, c.Event != 0,
+		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
+		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
+		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0,
+	)
 	w.Uint(flags)
 	w.Int(int64(c.Seq - last.Seq))
 	w.Int(milliOf(c.Received) - milliOf(last.Received))
 	if newBoot {
 		c.Origin.Write(w)
-	} else if !c.Origin.IsZero() {
-		w.Int(int64(c.Origin.Counter - last.Origin.Counter))
+	} else if flags&skipsBit != 0 {
+		w.Int(int64(skipped))
 	}
 	if flags&oldKeyBit != 0 {
 		w.Fixed64(c.Key)
@@ -127,19 +128,23 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 		}
 	}
 	if flags&plightBit != 0 {
-		w.Uint(uint64(c.Plight.Signs))
+		w.Uint(uint64(c.Plight.Signs)<<1 | bitsOf(c.Plight.People+c.Plight.WaterCm > 0))
+	}
+	if c.Plight.People+c.Plight.WaterCm > 0 {
 		w.Uint(uint64(c.Plight.People))
 		w.Uint(uint64(c.Plight.WaterCm))
 	}
-	for _, text := range c.texts() {
-		texts.Text(*text)
-	}
-	if w.Uint(uint64(c.PrecisionM)); c.PrecisionM > 0 {
+	c.writeTexts(texts)
+	if c.PrecisionM > 0 {
+		w.Uint(uint64(c.PrecisionM - 1))
 		w.Int(int64(c.At.Lat - last.At.Lat))
 		w.Int(int64(c.At.Lon - last.At.Lon))
 		last.At = c.At
 	}
-	if w.Uint(c.Event); flags&foldedBit != 0 {
+	if c.Event != 0 {
+		w.Uint(c.Event)
+	}
+	if flags&foldedBit != 0 {
 		w.Len(c.More)
 		w.Len(c.Others)
 		w.Len(len(c.Senders))
@@ -151,7 +156,7 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 }
 
 func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*photosBit - 1)
+	flags := r.UintUpTo(2*correctsIDBit - 1)
 	if Word(flags&wordMask) > FollowUp {
 		r.Fail()
 	}
@@ -162,6 +167,9 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	if flags&newBootBit != 0 {
 		c.Origin = report.ReadOriginID(r)
 	} else if !c.Origin.IsZero() {
+		c.Origin.Counter += c.Seq - last.Seq
+	}
+	if flags&skipsBit != 0 {
 		c.Origin.Counter += uint64(r.Int())
 	}
 	if !fitsJSON(c.Origin) {
@@ -186,19 +194,19 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 		c.CorrectsID = ShortID(r.Fixed32())
 	}
 	if c.HasPhotos = flags&photosBit != 0; flags&plightBit != 0 {
-		c.Plight.Signs = plight.Signs(r.UintUpTo(uint64(plight.AllSigns)))
-		c.Plight.People, c.Plight.WaterCm = int32(min(r.Uint(), plight.MostPeople)), int32(min(r.Uint(), plight.MostWaterCm))
+		c.Plight = readPlight(r)
 	}
-	for _, text := range c.texts() {
-		*text = texts.Text()
-	}
-	if c.PrecisionM = int32(r.UintUpTo(math.MaxInt32)); c.PrecisionM > 0 {
+	if c.readTexts(texts); flags&placedBit != 0 {
+		c.PrecisionM = 1 + int32(r.UintUpTo(math.MaxInt32-1))
 		if c.At = (geo.Point{Lat: last.At.Lat + int32(r.Int()), Lon: last.At.Lon + int32(r.Int())}); !geo.OnEarth(c.At.Degrees()) {
 			r.Fail()
 		}
 		last.At = c.At
 	}
-	if c.Event = r.Uint(); flags&foldedBit != 0 {
+	if flags&eventBit != 0 {
+		c.Event = r.Uint()
+	}
+	if flags&foldedBit != 0 {
 		c.More, c.Others = int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))
 		for range r.Len() {
 			c.Senders = append(c.Senders, r.Uint())
@@ -206,6 +214,35 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	}
 	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 	return c
+}
+
+// writeTexts leaves out the empty ones at the end.
+func (c *Call) writeTexts(w *wire.Writer) {
+	texts, n := c.texts(), 0
+	for i, text := range texts {
+		if *text != "" {
+			n = i + 1
+		}
+	}
+	w.Len(n)
+	for _, text := range texts[:n] {
+		w.Text(*text)
+	}
+}
+
+func (c *Call) readTexts(r *wire.Reader) {
+	texts := c.texts()
+	for _, text := range texts[:r.UintUpTo(uint64(len(texts)))] {
+		*text = r.Text()
+	}
+}
+
+func readPlight(r *wire.Reader) (p plight.Plight) {
+	signs := r.UintUpTo(uint64(plight.AllSigns)<<1 | 1)
+	if p.Signs = plight.Signs(signs >> 1); signs&1 == 1 {
+		p.People, p.WaterCm = int32(min(r.Uint(), plight.MostPeople)), int32(min(r.Uint(), plight.MostWaterCm))
+	}
+	return p
 }
 
 // fitsJSON reports whether the ledger could read an origin back.
@@ -261,4 +298,14 @@ func timeAt(r *wire.Reader, milli int64) time.Time {
 		return time.UnixMilli(milli).UTC()
 	}
 	return time.Time{}
+}
+
+// bitsOf returns a number with one bit for each flag, the first lowest.
+func bitsOf(flags ...bool) (bits uint64) {
+	for i, set := range flags {
+		if set {
+			bits |= 1 << i
+		}
+	}
+	return bits
 }

@@ -1,12 +1,13 @@
 // Package dispatch lets a hub ask a cloudlet questions on a link's dispatch lane.
 // Many may be open at once, and each is answered when it is ready.
 //
-// A question is a number, a Topic and a body. Its answer is that number, a byte
-// that is 1 for a refusal, and a body or the reason.
+// A question is a number, a Topic and a body. Its answer is twice that number, with 1 added
+// for a refusal, and then a body or the reason. The question for Calls has many answers: see [Stream].
 package dispatch
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -23,7 +24,8 @@ const (
 	Calls Topic = iota + 1
 	ReportTimes
 	Reports
-	Callers
+	// Note adds to the question for Calls that has its number.
+	Note
 	// Retired tells a cloudlet, as a varint, the first epoch in which its reports do not count.
 	Retired
 	// Holdings asks which carried reports a cloudlet holds. See package holding.
@@ -34,13 +36,14 @@ const (
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
-func (t Topic) urgent() bool { return !slices.Contains([]Topic{Calls, Callers, Claims, Verdicts}, t) }
+func (t Topic) urgent() bool { return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts}, t) }
 
 // Lane is the part of a link.Conn that carries dispatches.
 type Lane interface {
 	SendDispatch(msg []byte, urgent bool) error
 	ReceiveDispatch(ctx context.Context) ([]byte, error)
 	HandleDispatches(f func(msg []byte, err error))
+	PendingDispatches() (bytes int)
 }
 
 // Handler answers a question at a cloudlet, in a goroutine of its own. Its ctx ends with the link.
@@ -53,11 +56,12 @@ type Refusal string
 func (r Refusal) Error() string { return string(r) }
 
 // Serve answers a hub's questions until ctx or the link ends.
-func Serve(ctx context.Context, lane Lane, handlers map[Topic]Handler) {
+func Serve(ctx context.Context, lane Lane, calls Streamer, handlers map[Topic]Handler) {
 	var answering sync.WaitGroup
-	defer answering.Wait()
+	var streaming *stream
+	out := &outlet{lane: lane}
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	defer func() { cancel(); streaming.close(); answering.Wait() }()
 	for {
 		msg, err := lane.ReceiveDispatch(ctx)
 		if err != nil {
@@ -65,21 +69,30 @@ func Serve(ctx context.Context, lane Lane, handlers map[Topic]Handler) {
 		}
 		r := wire.NewReader(msg)
 		number, topic, question := r.Uint(), Topic(r.Byte()), r.Bytes()
-		answering.Go(func() {
-			answer, err := []byte(nil), errors.New("the cloudlet does not know this question; run the same release on hubs and cloudlets")
-			if handler := handlers[topic]; handler != nil && r.End() == nil {
-				answer, err = handler(ctx, question)
-			}
-			var w wire.Writer
-			w.Uint(number)
-			if w.Bool(err != nil); err != nil {
-				answer = []byte(err.Error())
-			}
-			if w.Bytes(answer); ctx.Err() == nil {
-				_ = lane.SendDispatch(w, topic.urgent()) // it fails only on a link that has ended
-			}
-		})
+		switch topic {
+		case Calls:
+			streaming.close()
+			streaming = out.openStream(ctx, number, question, calls)
+		case Note:
+			streaming.note(number, question)
+		default:
+			answering.Go(func() {
+				answer, err := []byte(nil), errors.New("the cloudlet does not know this question; run the same release on hubs and cloudlets")
+				if handler := handlers[topic]; handler != nil && r.End() == nil {
+					answer, err = handler(ctx, question)
+				}
+				if ctx.Err() == nil {
+					_, _ = out.answer(number, topic, answer, err) // it fails only on a link that has ended
+				}
+			})
+		}
 	}
+}
+
+// asked is an open question. each is nil unless it has many answers.
+type asked struct {
+	each func(s Subscription, answer []byte) error
+	then func(answer []byte, err error)
 }
 
 // Asker is a hub's end of one link's dispatch lane. It is safe for concurrent use.
@@ -89,13 +102,13 @@ type Asker struct {
 
 	mu   sync.Mutex
 	last uint64
-	open map[uint64]func(answer []byte, err error)
+	open map[uint64]asked
 }
 
 // NewAsker takes the lane's answers until ctx or the link ends.
 func NewAsker(ctx context.Context, lane Lane) *Asker {
 	ended, end := context.WithCancelCause(ctx)
-	a := &Asker{lane: lane, ended: ended, open: map[uint64]func([]byte, error){}}
+	a := &Asker{lane: lane, ended: ended, open: map[uint64]asked{}}
 	context.AfterFunc(ended, func() {
 		a.mu.Lock()
 		numbers := slices.Collect(maps.Keys(a.open))
@@ -107,23 +120,36 @@ func NewAsker(ctx context.Context, lane Lane) *Asker {
 	lane.HandleDispatches(func(msg []byte, err error) {
 		if err != nil {
 			end(err)
-			return
-		}
-		r := wire.NewReader(msg)
-		if number, refused, body := r.Uint(), r.Bool(), r.Bytes(); refused {
-			a.settle(number, nil, Refusal(body))
 		} else {
-			a.settle(number, body, r.End())
+			a.take(msg)
 		}
 	})
 	return a
+}
+
+func (a *Asker) take(msg []byte) {
+	head, size := binary.Uvarint(msg)
+	number, refused, body := head>>1, head&1 == 1, msg[max(size, 0):]
+	a.mu.Lock()
+	each := a.open[number].each
+	a.mu.Unlock()
+	switch {
+	case refused:
+		a.settle(number, nil, Refusal(body))
+	case each == nil:
+		a.settle(number, body, nil)
+	default:
+		if err := each(Subscription{a, number}, body); err != nil {
+			a.settle(number, nil, err)
+		}
+	}
 }
 
 // settle ends a question, if it is still open.
 func (a *Asker) settle(number uint64, answer []byte, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if then := a.open[number]; then != nil {
+	if then := a.open[number].then; then != nil {
 		delete(a.open, number)
 		go then(answer, err)
 	}
@@ -134,23 +160,33 @@ func (a *Asker) Done() <-chan struct{} { return a.ended.Done() }
 
 // Pose is Ask for a question that may wait long. It calls then once, in a new goroutine, and until then keeps none.
 func (a *Asker) Pose(topic Topic, question []byte, then func(answer []byte, err error)) (withdraw func(cause error)) {
+	number := a.pose(topic, question, asked{then: then})
+	return func(cause error) { a.settle(number, nil, cause) }
+}
+
+func (a *Asker) pose(topic Topic, question []byte, q asked) (number uint64) {
 	a.mu.Lock()
 	a.last++
-	number := a.last
-	a.open[number] = then
+	number = a.last
+	a.open[number] = q
 	a.mu.Unlock()
+	a.send(number, topic, question)
+	return number
+}
 
+// send ends the question if the link has ended.
+func (a *Asker) send(number uint64, topic Topic, body []byte) {
 	var w wire.Writer
 	w.Uint(number)
 	w.Byte(byte(topic))
-	w.Bytes(question)
-	withdraw = func(cause error) { a.settle(number, nil, cause) }
-	if err := context.Cause(a.ended); err != nil {
-		withdraw(err)
-	} else if err := a.lane.SendDispatch(w, topic.urgent()); err != nil {
-		withdraw(err)
+	w.Bytes(body)
+	err := context.Cause(a.ended)
+	if err == nil {
+		err = a.lane.SendDispatch(w, topic.urgent())
 	}
-	return withdraw
+	if err != nil {
+		a.settle(number, nil, err)
+	}
 }
 
 // Ask returns the cloudlet's answer, a Refusal, or why ctx or the link ended first.

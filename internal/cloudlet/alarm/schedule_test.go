@@ -1,0 +1,77 @@
+package alarm
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
+	const step, linger = 100 * time.Millisecond, 20 * time.Second
+	type message struct {
+		haste haste
+		at    time.Time
+	}
+	limits := map[haste]time.Duration{atOnce: longestSlot, nextSlot: longestSlot, withinLinger: linger + longestSlot}
+	for _, oneIn := range []int{2, 50, 3000} {
+		dice, s, packets := rand.New(rand.NewPCG(5, 6)), schedule{}, 0
+		var waiting []message
+		for passed := time.Duration(0); passed < time.Hour; passed += step {
+			now := time.Unix(1e9, 0).Add(passed)
+			if dice.IntN(oneIn) == 0 {
+				waiting = append(waiting, message{haste(dice.IntN(21) / 10), now})
+				s.expect(waiting[len(waiting)-1].haste, now)
+			}
+			if s.tick(now, longestSlot-passed%longestSlot, len(waiting) > 0 && now.Sub(waiting[0].at) >= linger); s.due {
+				s.rest(true)
+				waiting, packets = nil, packets+1
+			}
+			for _, m := range waiting {
+				if calm := oneIn == 3000; calm || now.Sub(m.at) >= limits[m.haste] {
+					t.Fatalf("one in %d: %+v still waits after %v", oneIn, m, now.Sub(m.at))
+				}
+			}
+		}
+		if packets > int(time.Hour/longestSlot)+1 {
+			t.Errorf("one in %d: %d packets are more than one a slot", oneIn, packets)
+		}
+	}
+}
+
+func TestWhatMayBeASendersOwnPleaNeverLingers(t *testing.T) {
+	r := newBench(t).alarm.reader()
+	for _, text := range []string{trapped, "Help! need an ambulance", "Our home: need a doctor", "injured and bleeding", "my mom is stranded on the roof", "a man is not breathing", "Estamos atrapados"} {
+		if got := r.read(store.Saved{Report: says("a", text, "")}); hasteOf(got, new(r.call(got, call.Danger))) == withinLinger {
+			t.Errorf("%q may linger", text)
+		}
+	}
+}
+
+func TestALinkThatDeliversNothingTakesLittleAndItsCallsCountAsWaiting(t *testing.T) {
+	const pleas = 300
+	b := newBench(t)
+	b.Uplink.BudgetBytes = 12_000
+	b.restart()
+	var reports []report.Report
+	for n := range pleas {
+		reports = append(reports, at(fmt.Sprint("phone-", n), trapped, float64(n*500)))
+	}
+	b.save(reports...)
+	s, queued := newTap(t.Context(), b.alarm, b.cursor).session, int64(0)
+	send := func(frame []byte) (int64, error) { queued += int64(len(frame)); return queued, nil }
+	for full := false; !full; time.Sleep(time.Millisecond) {
+		must(b.alarm.sendIfDue(s, send, true))
+		s.mu.Lock()
+		full = s.scanned == pleas && s.isFull(b.alarm.batchBytes)
+		s.mu.Unlock()
+	}
+	s.unconfirmed[0].at = time.Now().Add(-overdueAfter)
+	if wait := must(b.alarm.sendIfDue(s, send, true)); wait == 0 || queued > 1500 || b.alarm.Waiting() != pleas {
+		t.Errorf("the link has %d bytes, and %d calls wait", queued, b.alarm.Waiting())
+	}
+}

@@ -1,0 +1,180 @@
+package alarm
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/model/call"
+	"crest/internal/model/dispatch"
+)
+
+// A hub holds at most about leastWindow bytes of a link's calls that it has yet to commit, or a batch if that is more.
+const leastWindow = 8 << 10
+
+// Stream is a dispatch.Streamer. It sends all that follows the question's cursor.
+func (a *Alarm) Stream(ctx context.Context, question []byte, link dispatch.Stream) error {
+	cursor, err := call.DecodeCursor(question)
+	if err != nil {
+		return err
+	}
+	both, ctx := errgroup.WithContext(ctx)
+	s := a.begin(ctx, cursor, link.Delivered)
+	both.Go(func() error {
+		for {
+			if err := a.sendFrame(ctx, s, link.Send); err != nil {
+				return err
+			}
+		}
+	})
+	both.Go(func() error {
+		for {
+			select {
+			case note := <-link.Notes():
+				if err := a.hear(s, note); err != nil {
+					return err
+				}
+			case <-ctx.Done():
+				return nil
+			}
+		}
+	})
+	return both.Wait()
+}
+
+// sendFrame sends one, once it is due.
+func (a *Alarm) sendFrame(ctx context.Context, s *session, send func([]byte) (int64, error)) error {
+	for began := time.Now(); ctx.Err() == nil; {
+		wait, err := a.sendIfDue(s, send, time.Since(began) > catchUpWait)
+		if wait == 0 || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.found:
+		case <-time.After(wait):
+		}
+	}
+	return ctx.Err()
+}
+
+// sendIfDue returns 0 if it has sent a frame, and else when to try again.
+func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bool) (wait time.Duration, err error) {
+	r, now := a.reader(), time.Now()
+	epoch := r.Rules.Settings.Epoch()
+	namesGap, namesBytes := call.Pace(epoch, a.Uplink.BudgetBytes)
+	_, slotLeft := a.timing()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue.ripen(now)
+	_, oldest := s.queue.waiting(now)
+	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
+	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
+	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
+	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {
+	case readsBacklog, !s.due && !namesDue && s.offers.standing == nil:
+		return min(poll, slotLeft), nil
+	case s.isFull(a.batchBytes):
+		return min(scanGap, slotLeft), nil
+	}
+
+	f, full := &call.Frame{Standing: s.offers.standing}, false
+	if f.Batch, full, err = a.nextBatch(s, r, now); err != nil {
+		return 0, err
+	}
+	if !full {
+		s.rest(f.Batch != nil)
+	}
+	if ridesAlong := mayName && f.Batch != nil && now.Sub(s.offers.lastAt) >= namesGap*2/3; namesDue || ridesAlong {
+		f.Names = a.nameWriters(s, now, namesBytes)
+	}
+	if *f == (call.Frame{}) {
+		return min(poll, slotLeft), nil
+	}
+	f.Confirm = f.Batch != nil && (a.held != nil || s.sinceAsking >= max(a.batchBytes, leastWindow)/2)
+	data := s.codec.Encode(f)
+	end, err := send(data)
+	s.noteSent(f, len(data), end, now)
+	s.offers.standing = nil
+	return 0, err
+}
+
+// hear takes a hub's news.
+func (a *Alarm) hear(s *session, note []byte) error {
+	news, err := call.DecodeNews(note)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.confirm(news.Confirmed)
+	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
+	s.mu.Unlock()
+	if err := a.hearOf(s, append(found, news.Late...)); err != nil {
+		return err
+	}
+	a.noteProgress(s, news)
+	return nil
+}
+
+// flow keeps a link and a hub from holding many calls. Those would be out of the fair order.
+type flow struct {
+	delivered func() int64
+	// unconfirmed are the frames with a batch that the hub has not said to be committed. frames counts all that were sent.
+	unconfirmed []sentFrame
+	frames      uint64
+	// sinceAsking counts the bytes of those after the last that asked for that.
+	sinceAsking int
+	// namesEnd is where the last frame with names ends. No more follow until it is delivered.
+	namesEnd int64
+}
+
+type sentFrame struct {
+	number       uint64
+	bytes, calls int
+	end          int64
+	at           time.Time
+	asks         bool
+}
+
+func (f *flow) noteSent(frame *call.Frame, bytes int, end int64, now time.Time) {
+	if frame.Names != nil {
+		f.namesEnd = end
+	}
+	if f.frames++; frame.Batch == nil {
+		return
+	}
+	f.unconfirmed = append(f.unconfirmed, sentFrame{f.frames, bytes, len(frame.Batch.Calls), end, now, frame.Confirm})
+	if f.sinceAsking += bytes; frame.Confirm {
+		f.sinceAsking = 0
+	}
+}
+
+func (f *flow) confirm(frames uint64) {
+	f.unconfirmed = slices.DeleteFunc(f.unconfirmed, func(sent sentFrame) bool { return sent.number <= frames })
+}
+
+// isFull reports whether the next frame must wait for the link, or for a confirmation that has been asked for.
+func (f *flow) isFull(batchBytes int) bool {
+	delivered, onLink, all, asked := f.delivered(), 0, 0, false
+	for _, sent := range f.unconfirmed {
+		if all, asked = all+sent.bytes, asked || sent.asks; sent.end > delivered {
+			onLink += sent.bytes
+		}
+	}
+	return onLink >= batchBytes/2 || asked && all >= max(batchBytes, leastWindow)
+}
+
+// onTheirWay counts the calls that the link has yet to deliver, and gives the time since which it has had the first.
+func (f *flow) onTheirWay() (calls int, since time.Time) {
+	delivered := f.delivered()
+	for _, sent := range slices.Backward(f.unconfirmed) {
+		if sent.end > delivered && sent.calls > 0 {
+			calls, since = calls+sent.calls, sent.at
+		}
+	}
+	return calls, since
+}
+
+func (f *flow) awaitsCommit() bool { return len(f.unconfirmed) > 0 }

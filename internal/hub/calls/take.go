@@ -1,0 +1,123 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+	"crest/internal/model/dispatch"
+)
+
+// Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.
+func (c *Collector) Meet(ctx context.Context, cloudlet string, link *dispatch.Asker) {
+	done := make(chan struct{})
+	c.mu.Lock()
+	last := c.busy[cloudlet]
+	c.busy[cloudlet] = done
+	c.mu.Unlock()
+	go func() {
+		if (last == nil || await(ctx, last)) && await(ctx, c.ready) {
+			c.subscribe(ctx, cloudlet, link, done)
+		} else {
+			close(done)
+		}
+	}()
+}
+
+// subscribe asks with a cloudlet's cursor, and again after an error. No goroutine waits on a link meanwhile.
+func (c *Collector) subscribe(ctx context.Context, cloudlet string, link *dispatch.Asker, done chan struct{}) {
+	t := &taker{Collector: c, cloudlet: cloudlet}
+	ended := func(err error) {
+		if t.end(ctx); mayAskAgain(ctx, cloudlet, link, err) {
+			go c.subscribe(ctx, cloudlet, link, done)
+		} else {
+			close(done)
+		}
+	}
+	var cursor call.Cursor
+	err := c.register.CatchUp(ctx, Patience)
+	if err == nil {
+		err = c.register.view(func(x index) error { cursor = *x.cursor(cloudlet); return nil })
+	}
+	if err != nil {
+		ended(err)
+		return
+	}
+	link.Subscribe(cursor.Encode(), t.take, ended)
+}
+
+func mayAskAgain(ctx context.Context, cloudlet string, link *dispatch.Asker, err error) bool {
+	select {
+	case <-link.Done():
+		return false
+	default:
+	}
+	if errors.As(err, new(dispatch.Refusal)) || errors.Is(err, wire.ErrMalformed) {
+		slog.Warn("cannot take a cloudlet's calls", "cloudlet", cloudlet, "error", err)
+		return sleep.For(ctx, refusalPause)
+	}
+	return sleep.For(ctx, retryPause) // the link may be ending
+}
+
+// taker takes one stream.
+type taker struct {
+	*Collector
+	cloudlet string
+
+	taking sync.Mutex
+	ended  bool
+	codec  call.Codec
+	frames uint64
+	teller *teller
+	// committed, unless nil, is closed once the last batch is.
+	committed chan struct{}
+}
+
+func (t *taker) take(stream dispatch.Subscription, data []byte) error {
+	t.taking.Lock()
+	defer t.taking.Unlock()
+	f, err := t.codec.Decode(data)
+	if t.frames++; err != nil || t.ended {
+		return err
+	}
+	if isFirst := t.frames == 1; isFirst != (f.Standing != nil) {
+		return wire.ErrMalformed
+	} else if isFirst {
+		t.teller = newTeller(t.cloudlet, *f.Standing, func(news *call.News) { stream.Note(news.Encode()) })
+		t.teller.gap, t.teller.bytes = call.Pace(t.Uplink(t.cloudlet))
+	}
+	if f.Standing != nil || f.Names != nil {
+		t.follower.post(t.teller, f.Names)
+	}
+	if f.Batch == nil {
+		return nil
+	}
+	f.Batch.Stamp(t.now())
+	committed, number := make(chan struct{}), t.frames
+	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *f.Batch}, time.Now(), func() {
+		if close(committed); f.Confirm {
+			stream.Note((&call.News{Confirmed: number}).Encode())
+		}
+	}}
+	t.committed = committed
+	t.note(func() { t.batches = append(t.batches, o) })
+	return nil
+}
+
+// end returns once all that has come is committed, so that the next cursor has it.
+func (t *taker) end(ctx context.Context) {
+	t.taking.Lock()
+	t.ended = true
+	t.taking.Unlock()
+	if t.teller != nil {
+		t.teller.ended.Store(true)
+	}
+	if t.committed != nil {
+		await(ctx, t.committed)
+	}
+}
