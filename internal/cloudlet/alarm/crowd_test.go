@@ -2,15 +2,20 @@ package alarm
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
 )
 
 // The household's call comes amid the crowd's, where folding would leave only a count of it.
@@ -111,4 +116,71 @@ func TestATextThatCannotBeReadIsListedApart(t *testing.T) {
 	if rows := d.saveEach(ticks("a", "", "")); !slices.ContainsFunc(rows, hasBoth) {
 		t.Error("once its sender has called, the rows are", summary(rows))
 	}
+}
+
+// witnesses returns calls about the school in many wordings.
+func witnesses(count int) (reports []report.Report) {
+	dice := rand.New(rand.NewPCG(7, 8))
+	pick := func(parts ...string) string { return parts[dice.IntN(len(parts))] }
+	for range count {
+		text := pick("", "Urgent: ", "OMG, ", "Update: ") + pick("people are trapped", "many people trapped", "students are trapped", "people stuck and screaming") +
+			pick(" at Pelican School", " inside Pelican School") + pick("", ", send help", ", nobody has come", ". 911 is busy", ", so much dust") + pick("", "!", "!!", "...")
+		r := at(strconv.FormatUint(dice.Uint64()>>8, 36), text, float64(dice.IntN(150)))
+		r.ID = fmt.Sprint(dice.Uint64())
+		reports = append(reports, r)
+	}
+	return reports
+}
+
+func TestACrowdIsOneRowWithExactCountsAndItsGravestWords(t *testing.T) {
+	const crowd, gravest = 600, "People are trapped at Pelican School, several are not breathing"
+	d, reports := newBoard(newBench(t, namedSchool)), witnesses(crowd)
+	reports[400].Text = gravest
+	d.save(reports...)
+	for range 3 { // these batches are lost
+		d.next()
+		d.restart()
+		d.commit(d.next())
+		if d.cursor.Marks[0].Seq == crowd {
+			break
+		}
+	}
+	rows := d.settle()
+	hasGravest := slices.ContainsFunc(rows[0].History, func(p calls.Past) bool { return p.Text == gravest })
+	if row := rows[0]; len(rows) != 1 || row.Reporters != crowd || row.Calls != crowd || !hasGravest || row.History[0].Seq != crowd || row.Version > crowd/10 {
+		t.Errorf("the first of %d rows has %d reporters, %d calls and %d messages, the newest %d", len(rows), row.Reporters, row.Calls, row.Version, row.History[0].Seq)
+	}
+}
+
+// BenchmarkCrowd gives the bytes of frames for each of 2,000 witnesses at one cloudlet, who come 50 in a slot.
+func BenchmarkCrowd(b *testing.B) {
+	const crowd = 2000
+	r := rules.Default()
+	reader := reader{tally.NewReader(r), "p1", must(tally.NewScheme(r, &catalog.Catalog{Events: []catalog.Event{namedSchool}, LastID: 9}, nil))}
+	a, q, log, now := &Alarm{}, newQueue(5*time.Minute), &inMemory{}, time.Now()
+	a.reports = log
+	var codec call.Codec
+	var bytes, messages int
+	for n, witness := range witnesses(crowd) {
+		now = now.Add(longestSlot / 50)
+		witness.Origin = report.Origin{ID: report.OriginID{Producer: "p1", Boot: 1, Counter: uint64(n + 1)}, Earliest: now, Latest: now}
+		log.saved = append(log.saved, store.Saved{Seq: uint64(n + 1), Report: witness, Received: now})
+		got := reader.read(log.saved[n])
+		if q.add(new(reader.call(got, call.Danger)), voiceOf(got), 0, now); n%50 < 49 {
+			continue
+		}
+		var batch call.Batch
+		for range 2 { // a fold waits for its line to empty
+			for it, _ := q.take(true); it != nil; it, _ = q.take(true) {
+				c, _, err := a.callOf(reader, it)
+				batch.Calls = append(batch.Calls, must(c, err))
+			}
+			q.ripen(now.Add(time.Duration((n+1)/crowd) * time.Hour))
+		}
+		if len(batch.Calls) > 0 {
+			bytes, messages = bytes+len(codec.Encode(&call.Frame{Batch: &batch})), messages+len(batch.Calls)
+		}
+	}
+	b.ReportMetric(float64(bytes)/crowd, "B/witness")
+	b.ReportMetric(float64(messages), "messages")
 }

@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 )
 
 const (
@@ -39,7 +40,7 @@ type topic struct {
 	reporter, words, contact, place string
 	says                            call.Word
 	at                              geo.Point
-	later                           bool
+	later, strangers                bool
 	event                           uint64
 }
 
@@ -52,12 +53,14 @@ var seed = maphash.MakeSeed()
 type run struct {
 	calls float64
 	at    time.Time
+	// plight, in a crowd's run, is the gravest of those that have travelled.
+	plight plight.Plight
 }
 
 // add counts one more call, and returns how many came before it.
 func (r *run) add(at time.Time, drain time.Duration) int {
 	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
-	*r = run{min(before+1, lastTurn), at}
+	r.calls, r.at = min(before+1, lastTurn), at
 	return int(before + 0.5)
 }
 
@@ -87,8 +90,8 @@ type fold struct {
 // second, and the oldest first among equals. A later word never overtakes its sender's earlier messages. It does no I/O.
 type queue struct {
 	runs *simplelru.LRU[uint64, run]
-	// A fold waits for linger, and a crowd's for a whole epoch.
-	linger, epoch time.Duration
+	// A fold gathers for linger.
+	linger time.Duration
 
 	// inOrder keeps each sender's messages in their order, where the hub has only that to go by.
 	inOrder bool
@@ -104,7 +107,7 @@ type queue struct {
 }
 
 func newQueue(epoch time.Duration) *queue {
-	q := &queue{linger: min(epoch, 30*time.Second), epoch: epoch, folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}}
+	q := &queue{linger: min(epoch, longestLinger), folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}}
 	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil) // fails only for a size below one
 	return q
 }
@@ -132,9 +135,40 @@ func (q *queue) count(t topic, at time.Time) int {
 	return before
 }
 
-// foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood.
+// voice is whose a call is, as far as that lets it travel as a count.
+type voice int
+
+const (
+	// ownVoice may be that of someone in danger, or of their kin.
+	ownVoice voice = iota
+	strangersVoice
+	mutedVoice
+)
+
+func voiceOf(got *reading) voice {
+	switch {
+	case got.muted:
+		return mutedVoice
+	case tellsOfStrangers(got):
+		return strangersVoice
+	}
+	return ownVoice
+}
+
+// addsNothing counts a witness's call, and reports whether a usualRun of its crowd's have travelled, and have told of all its plight.
+func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
+	before := q.count(crowd, c.Received)
+	r, _ := q.runs.Get(crowd.key())
+	told := r.plight
+	r.plight = told.With(c.Plight)
+	q.runs.Add(crowd.key(), r)
+	isRepeat := q.count(topic{event: c.Event, words: c.Text}, c.Received) >= crowdRun
+	return r.plight == told && (before >= usualRun || isRepeat)
+}
+
+// foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a stranger's that adds nothing to a crowd's.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
-func (q *queue) foldOf(c *call.Call, muted bool, before int) (t topic, folds bool) {
+func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) {
 	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House}
 	floods := c.Sender() != "" && before >= usualRun
 	switch {
@@ -142,10 +176,13 @@ func (q *queue) foldOf(c *call.Call, muted bool, before int) (t topic, folds boo
 		return t, true
 	case c.Corrects != 0:
 		return t, false
+	case c.Crowd && v == strangersVoice:
+		t = topic{event: c.Event, strangers: true}
+		return t, q.addsNothing(t, c)
 	case c.Crowd:
 		t = topic{event: c.Event, words: c.Text}
 		return t, q.count(t, c.Received) >= crowdRun
-	case floods && muted:
+	case floods && v == mutedVoice:
 		t.at = c.At
 		return t, true
 	}
@@ -154,15 +191,15 @@ func (q *queue) foldOf(c *call.Call, muted bool, before int) (t topic, folds boo
 }
 
 // add queues a call in a turn no earlier than notBefore, and returns the item that it travels as.
-func (q *queue) add(c *call.Call, muted bool, notBefore int, now time.Time) *item {
+func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 	sender := call.SenderKey(c.Reporter)
 	it := &item{word: word{says: c.Says}, seq: c.Seq, author: cmp.Or(sender, c.Key), due: now}
 	before := 0
 	if sender != 0 { // its calls have one run, and its later words another
 		before = q.count(topic{reporter: c.Reporter, later: c.Says != call.Danger}, c.Received)
 	}
-	it.flood, it.turn = muted || before >= usualRun, max(q.turnOf(c, before), notBefore)
-	t, folds := q.foldOf(c, muted, before)
+	it.flood, it.turn = v == mutedVoice || before >= usualRun, max(q.turnOf(c, before), notBefore)
+	t, folds := q.foldOf(c, v, before)
 	earlier := q.last[cmp.Or(sender, c.Corrects)]
 	if earlier != nil && earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
 		q.release(earlier)
@@ -224,9 +261,6 @@ func (q *queue) gather(t topic, newest *item, sender uint64) *item {
 	if it == nil {
 		it = newest
 		it.fold, it.due = &fold{topic: t.key(), event: t.event}, it.due.Add(q.linger)
-		if t.event != 0 {
-			it.due = it.due.Add(q.epoch - q.linger)
-		}
 		q.folds[t.key()] = it
 	} else {
 		it.fold.seqs = append(it.fold.seqs, it.seq)
@@ -249,8 +283,8 @@ func (q *queue) release(it *item) {
 	}
 }
 
-// ripen lets the folds that are due join the line.
-func (q *queue) ripen(now time.Time) {
+// ripen lets the folds that are due join the line, and reports whether there were any.
+func (q *queue) ripen(now time.Time) bool {
 	var due []*item
 	for _, it := range q.folds {
 		if !now.Before(it.due) && len(q.turns[it.turn]) == 0 { // it goes on gathering while the link is full
@@ -261,6 +295,7 @@ func (q *queue) ripen(now time.Time) {
 	for _, it := range due {
 		q.release(it)
 	}
+	return len(due) > 0
 }
 
 // take removes the next call, unless that is of a long run and those must wait.

@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 )
 
 // retryPause is how soon a part of the log that could not be read is tried again.
@@ -130,12 +131,17 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if a.dayIsLow() && (c.Bytes() > shortCallBytes || w.unread) {
 		notBefore = longRunTurn
 	}
+	voice, sender := voiceOf(got), call.SenderKey(c.Reporter)
+	calledBefore := sender != 0 && (a.callers.byKey[sender].first != got.Seq || a.visitors.wrote(sender, got.Received))
+	if voice == strangersVoice && calledBefore {
+		voice = ownVoice
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.queueOnce(c.Seq) {
 		return nil
 	}
-	it := s.queue.add(&c, got.muted, notBefore, time.Now())
+	it := s.queue.add(&c, voice, notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
 		s.expect(hasteOf(got, &c), time.Now())

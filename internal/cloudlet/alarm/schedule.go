@@ -22,7 +22,9 @@ const (
 	atOnce
 )
 
-func lingerIn(epoch time.Duration) time.Duration { return min(20*time.Second, epoch/15) }
+const longestLinger = 20 * time.Second
+
+func lingerIn(epoch time.Duration) time.Duration { return min(longestLinger, epoch/15) }
 
 func hasteOf(got *reading, c *call.Call) haste {
 	switch {

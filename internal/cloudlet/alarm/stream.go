@@ -68,7 +68,9 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	_, slotLeft := a.timing()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.queue.ripen(now)
+	if s.queue.ripen(now) {
+		s.haste = max(s.haste, nextSlot)
+	}
 	_, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
