@@ -32,7 +32,10 @@ type edit struct {
 
 func (ed *editor) edit(number uint64) *edit {
 	if ed.edits[number] == nil {
-		e := &edit{was: ed.row(number), row: &row{listing: listing{Row: number}}}
+		e := &edit{row: &row{listing: listing{Row: number}}}
+		if !ed.unborn[number] {
+			e.was = ed.row(number)
+		}
 		if e.was != nil {
 			*e.row = *e.was
 			e.Decisions = slices.Clone(e.Decisions)
@@ -52,7 +55,11 @@ func (ed *editor) replace(old, parts []scene.Part) {
 	}
 	for i := range parts {
 		p := &parts[i]
-		if same := content(p); gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
+		var same string
+		if len(gone) > 0 {
+			same = content(p)
+		}
+		if gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
 			delete(gone, same)
 			continue
 		}

@@ -33,10 +33,16 @@ func (x index) sender(id uint64) (s sender) {
 	return s
 }
 
-func (x index) changeSender(id uint64, change func(*sender)) {
-	known := x.sender(id)
-	change(&known)
-	x.put(key(sendersTable, id), encode(known.code))
+// known returns a sender, which settle then saves.
+func (s *sorter) known(id uint64) *sender {
+	if s.senders[id] == nil {
+		s.senders[id] = &sender{}
+		isNew := !s.load(key(sendersTable, id), s.senders[id].code)
+		if first := threadOf(id, 0); isNew && s.threads[first] == nil {
+			s.threads[first] = &thread{}
+		}
+	}
+	return s.senders[id]
 }
 
 // threadOf names a sender's nth thread.
@@ -45,16 +51,14 @@ func threadOf(sender uint64, n int) uint64 {
 }
 
 // noteRecent follows the sorting of one of a sender's threads.
-func (x index) noteRecent(id uint64, t *thread) {
-	x.changeSender(t.Sender, func(known *sender) {
-		if id != threadOf(t.Sender, known.Full) {
-			return
-		}
-		known.Recent = nil
-		for _, p := range slices.Backward(t.Parts[max(len(t.Parts)-scene.Recent, 0):]) {
-			known.Recent = append(known.Recent, p.Row)
-		}
-	})
+func (known *sender) noteRecent(id uint64, t *thread) {
+	if id != threadOf(t.Sender, known.Full) {
+		return
+	}
+	known.Recent = nil
+	for _, p := range slices.Backward(t.Parts[max(len(t.Parts)-scene.Recent, 0):]) {
+		known.Recent = append(known.Recent, p.Row)
+	}
 }
 
 // ownRows goes through a row that is not shared, and the others that only the same device has written to.
@@ -92,7 +96,7 @@ func (x index) callsOf(writer call.Writer, bits int, oldest time.Time) (found []
 func (s *sorter) noteCall(m *scene.Message) {
 	for _, id := range append(m.Callers(), call.ContactKey(m.Contact)) {
 		if id != 0 {
-			s.changeSender(id, func(known *sender) { s.noteCallTime(id, known, m) })
+			s.noteCallTime(id, s.known(id), m)
 		}
 	}
 }

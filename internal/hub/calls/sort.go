@@ -28,10 +28,13 @@ type sorter struct {
 	unsaved, unsorted map[uint64]bool
 	// reread has the messages that have got a better reading.
 	reread map[uint64]bool
+	senders map[uint64]*sender
+	// unborn has the numbers of rows that the store cannot have, since the messages that would begin them are new.
+	unborn map[uint64]bool
 }
 
 func newSorter(x index, at *head) *sorter {
-	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}}
+	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]*sender{}, map[uint64]bool{}}
 }
 
 // take takes in the entry after the head's last.
@@ -110,6 +113,7 @@ func (s *sorter) keep(reading *scene.Message) {
 	} else {
 		s.head.Arrivals++
 		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
+		s.unborn[scene.RowOf(call.Ref{Key: reading.Key})] = true
 	}
 	m.Producer, m.Call = reading.Producer, reading.Call
 	for _, sender := range m.Callers() {
@@ -143,15 +147,14 @@ func (s *sorter) threadFor(m *message, id uint64) uint64 {
 			return ofTarget
 		}
 	}
-	full, limit := s.sender(id).Full, longestThread
+	known, limit := s.known(id), longestThread
 	if m.Says == call.Danger {
 		limit = fullThread
 	}
-	if len(s.thread(threadOf(id, full)).Keys) >= limit {
-		full++
-		s.changeSender(id, func(known *sender) { known.Full = full })
+	if len(s.thread(threadOf(id, known.Full)).Keys) >= limit {
+		known.Full++
 	}
-	return threadOf(id, full)
+	return threadOf(id, known.Full)
 }
 
 func (s *sorter) join(id, sender uint64, m *message) {
@@ -213,12 +216,15 @@ func (s *sorter) settle() []*edit {
 		t.Parts = sorted[id]
 		s.put(key(threadsTable, id), encode(t.code))
 		if t.Sender != 0 {
-			s.noteRecent(id, t)
+			s.known(t.Sender).noteRecent(id, t)
 		}
 	}
 	edits := rows.finish()
 	for messageKey := range s.unsaved {
 		s.put(key(messagesTable, messageKey), encode(s.message(messageKey).code))
+	}
+	for id, known := range s.senders {
+		s.put(key(sendersTable, id), encode(known.code))
 	}
 	*s = *newSorter(s.index, s.head)
 	return edits

@@ -25,14 +25,14 @@ var errStuck = errors.New("it cannot be written")
 const stuckAfter = 3 * time.Second
 
 // store holds the index. It is Pebble, since each call adds several keys at random, and a B-tree would rewrite a page for each.
-// The journal is its write-ahead log: a crash takes it back a few thousand calls, which are derived again.
+// The journal is its write-ahead log: a crash takes it back some 20,000 calls, which are derived again.
 type store struct {
 	*pebble.DB
 	// health ends with the first error of a flush or a compaction, which Pebble would retry for ever.
 	health context.Context
 }
 
-// openStore returns a store that holds about 16 MB in memory.
+// openStore returns a store that holds up to about 128 MB in memory. With an eighth of that, each call costs twice as much.
 func openStore(path string) (store, error) { return openStoreOn(vfs.Default, path) }
 
 func openStoreOn(disk vfs.FS, path string) (store, error) {
@@ -41,7 +41,7 @@ func openStoreOn(disk vfs.FS, path string) (store, error) {
 	}
 	health, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
+		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 128 << 20, MemTableSize: 32 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

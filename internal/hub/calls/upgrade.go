@@ -244,7 +244,7 @@ func (u upgrade) pinOrder(m *scene.Message) {
 
 func (u upgrade) sendersMessages(m *scene.Message) []*scene.Message {
 	id := call.SenderKey(m.Reporter)
-	return u.messagesOf(u.thread(threadOf(id, u.sender(id).Full)))
+	return u.messagesOf(u.thread(threadOf(id, u.known(id).Full)))
 }
 
 // pinCrowd keeps the rows that format 5 gave to strangers. It had one for each text that they repeated, until that was closed
