@@ -81,6 +81,20 @@ func TestOnlyAWitnessWhoNamesTheSceneJoinsItsCrowdFromAfar(t *testing.T) {
 	}
 }
 
+func TestAPleaThatSaysMoreThanAnyWitnessCouldKeepsItsRowAtTheScene(t *testing.T) {
+	r := newBench(t, namedSchool).alarm.reader()
+	for _, text := range []string{
+		"Grandma is trapped at Pelican School", "Wife and kids trapped in Pelican School", "The Nguyen family is trapped at Pelican School",
+		"People trapped in a van two blocks from Pelican School", "People who fled Pelican School are trapped in the laundromat",
+		"Two people trapped on the 7th floor of Pelican School", "Personas atrapadas en la casa frente a Pelican School",
+		"Nou bloke anba dekonm nan Pelican School", "trapped, send help", "badly hurt, need an ambulance",
+	} {
+		if r.call(r.read(store.Saved{Report: at("a", text, 0)}), call.Danger).Crowd {
+			t.Errorf("%q is taken for a witness's", text)
+		}
+	}
+}
+
 func TestACallersUnrelatedReportIsNoNewCall(t *testing.T) {
 	const tree = "A tree is down across the road"
 	for name, c := range map[string]struct {
@@ -166,7 +180,7 @@ func BenchmarkCrowd(b *testing.B) {
 		witness.Origin = report.Origin{ID: report.OriginID{Producer: "p1", Boot: 1, Counter: uint64(n + 1)}, Earliest: now, Latest: now}
 		log.saved = append(log.saved, store.Saved{Seq: uint64(n + 1), Report: witness, Received: now})
 		got := reader.read(log.saved[n])
-		if q.add(new(reader.call(got, call.Danger)), voiceOf(got), 0, now); n%50 < 49 {
+		if q.add(new(reader.call(got, call.Danger)), newVoice, 0, now); n%50 < 49 {
 			continue
 		}
 		var batch call.Batch

@@ -127,7 +127,7 @@ func BenchmarkDaily(b *testing.B) {
 				said[it.says]++
 			}
 			q := queues[report.Producer]
-			q.precede(q.add(&c, ownVoice, 0, report.Received), earlier)
+			q.precede(q.add(&c, newVoice, 0, report.Received), earlier)
 		} else {
 			a.unsent.note(&got.Saved)
 		}

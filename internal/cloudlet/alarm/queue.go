@@ -40,7 +40,7 @@ type topic struct {
 	reporter, words, contact, place string
 	says                            call.Word
 	at                              geo.Point
-	later, strangers                bool
+	later, witnesses                bool
 	event                           uint64
 }
 
@@ -139,21 +139,11 @@ func (q *queue) count(t topic, at time.Time) int {
 type voice int
 
 const (
-	// ownVoice may be that of someone in danger, or of their kin.
-	ownVoice voice = iota
-	strangersVoice
+	newVoice voice = iota
+	// callersVoice is that of a device that has called before, and so may be of someone in danger.
+	callersVoice
 	mutedVoice
 )
-
-func voiceOf(got *reading) voice {
-	switch {
-	case got.muted:
-		return mutedVoice
-	case tellsOfStrangers(got):
-		return strangersVoice
-	}
-	return ownVoice
-}
 
 // addsNothing counts a witness's call, and reports whether a usualRun of its crowd's have travelled, and have told of all its plight.
 func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
@@ -166,7 +156,7 @@ func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
 	return r.plight == told && (before >= usualRun || isRepeat)
 }
 
-// foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a stranger's that adds nothing to a crowd's.
+// foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a witness's that adds nothing to a crowd's.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
 func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) {
 	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House}
@@ -176,12 +166,9 @@ func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) 
 		return t, true
 	case c.Corrects != 0:
 		return t, false
-	case c.Crowd && v == strangersVoice:
-		t = topic{event: c.Event, strangers: true}
+	case c.Crowd && v != callersVoice:
+		t = topic{event: c.Event, witnesses: true}
 		return t, q.addsNothing(t, c)
-	case c.Crowd:
-		t = topic{event: c.Event, words: c.Text}
-		return t, q.count(t, c.Received) >= crowdRun
 	case floods && v == mutedVoice:
 		t.at = c.At
 		return t, true

@@ -151,7 +151,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 		event := &r.scheme.Events[i]
 		centre, reachM := extent(event)
 		heavy := event.LogScore >= catalog.LogScoreOf(leastCrowd*int64(max(r.Rules.Settings.Window, 1)))
-		pinnedThere, namedThere := !c.Indirect && c.OnSpot(centre), tellsOfStrangers(got) && namesTheScene(event, got, &c)
+		pinnedThere, namedThere := !c.Indirect && c.OnSpot(centre), namesTheScene(event, got, &c)
 		onTheSpot := len(event.Shape) > 0 && (pinnedThere || namedThere)
 		c.Event, c.Crowd = uint64(event.ID), heavy && reachM <= compactM && onTheSpot && r.looksOn(event, got, &c)
 	}
@@ -221,7 +221,7 @@ func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	answersForm := c.Ticked || got.Report.People > 0 || got.Report.WaterCm > 0
 	reachable := c.Contact != "" || phoneNumber.MatchString(got.Report.Text)
 	ofHousehold := answersForm || reachable || ownAddress || c.Unit != ""
-	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !ofHousehold && !got.People.HasSender()
+	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !ofHousehold && anyoneCouldSay(e, got)
 }
 
 var phoneNumber = regexp.MustCompile(`(\d[ ().-]{0,2}){7}`)

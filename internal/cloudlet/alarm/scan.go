@@ -131,17 +131,12 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if a.dayIsLow() && (c.Bytes() > shortCallBytes || w.unread) {
 		notBefore = longRunTurn
 	}
-	voice, sender := voiceOf(got), call.SenderKey(c.Reporter)
-	calledBefore := sender != 0 && (a.callers.byKey[sender].first != got.Seq || a.visitors.wrote(sender, got.Received))
-	if voice == strangersVoice && calledBefore {
-		voice = ownVoice
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.queueOnce(c.Seq) {
 		return nil
 	}
-	it := s.queue.add(&c, voice, notBefore, time.Now())
+	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
 		s.expect(hasteOf(got, &c), time.Now())
@@ -152,6 +147,16 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		s.queue.await(c.Seq)
 	}
 	return nil
+}
+
+func (a *Alarm) voiceOf(got *reading) voice {
+	switch sender := call.SenderKey(got.Report.Reporter); {
+	case got.muted:
+		return mutedVoice
+	case sender != 0 && (a.callers.byKey[sender].first != got.Seq || a.visitors.wrote(sender, got.Received)):
+		return callersVoice
+	}
+	return newVoice
 }
 
 // isMessage is false for a record that the log has added by itself.

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	_ "embed"
 	"slices"
 	"strings"
 
@@ -8,39 +9,43 @@ import (
 	"crest/internal/step/catalog"
 )
 
-var (
-	// firstPerson makes a message about its sender, or the sender's own.
-	firstPerson = strings.Fields(`i im ive me my mine we weve us our yo mi mis nos nosotros nuestro nuestra nuestros nuestras estoy estamos somos tengo tenemos`)
-	// nearby puts a trouble beside a place, or in someone's home.
-	nearby = strings.Fields(`
-		across behind beside by close from front near next opposite outside past home homes house houses trailer
-		casa casas cerca detras detrás enfrente frente junto lado por`)
-	within, articles = strings.Fields("at in inside en"), strings.Fields("the el la")
-)
+// firstPerson makes a message about its sender, or the sender's own.
+var firstPerson = strings.Fields(`
+	i im ive me my mine we weve us our yo mi mis nos nosotros nuestro nuestra nuestros nuestras estoy estamos somos tengo tenemos
+	je j mon ma mes moi nous notre m mwen nou tôi toi chúng mình em`)
 
-func usesAny(text string, words []string) bool {
-	return slices.ContainsFunc(wordsOf(strings.ToLower(text)), func(word string) bool { return slices.Contains(words, word) })
-}
+// witnessText has people in general, counts, troubles, calls for help, and the words that join those. It has no word for
+// kin, for a sender, or for a place beside or within another. A word that is missing only gives a witness a row of their own.
+//
+//go:embed witness.txt
+var witnessText string
+
+var witnessWords = strings.Fields(witnessText)
 
 // mayBeOfSender reports whether a message speaks of its sender, or gives a way to reach them.
 func mayBeOfSender(got *reading) bool {
-	return got.People.HasSender() || got.Report.Contact != "" || usesAny(got.Report.Text, firstPerson) || phoneNumber.MatchString(got.Report.Text)
+	isOwn := func(word string) bool { return slices.Contains(firstPerson, word) }
+	reachable := got.Report.Contact != "" || phoneNumber.MatchString(got.Report.Text)
+	return reachable || got.People.HasSender() || slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isOwn)
 }
 
-// tellsOfStrangers reports whether a call is plainly about several other people, who are none of its sender's own.
-func tellsOfStrangers(got *reading) bool { return got.People.AreSeveralOthers() && !mayBeOfSender(got) }
+// anyoneCouldSay reports whether a call tells of several people in general, and has no word but an event's own names and witnessWords.
+func anyoneCouldSay(e *catalog.ViewEvent, got *reading) bool {
+	var ofScene []string
+	for _, p := range got.Phrases {
+		if slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == p.Names[0] }) {
+			ofScene = append(ofScene, wordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
+		}
+	}
+	saysMore := func(word string) bool {
+		isCount := strings.Trim(word, "0123456789") == ""
+		return !isCount && !slices.Contains(ofScene, word) && !slices.Contains(witnessWords, word)
+	}
+	return got.People.AreSeveralOthers() && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text+" "+got.Report.Place)), saysMore)
+}
 
-// namesTheScene reports whether a call's only place is an event's own building, and is worded as
-// the scene: "people trapped at Pelican School", but not "people trapped behind Pelican School".
+// namesTheScene reports whether a call's only place is an event's own building.
 func namesTheScene(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	isItsOwn := func(n catalog.Name) bool { return n.Key == c.Name && !n.Recurs }
-	if len(got.Phrases) != 1 || got.Meant || !slices.ContainsFunc(e.Names, isItsOwn) {
-		return false
-	}
-	before, after, written := strings.Cut(strings.ToLower(got.Report.Text), strings.ToLower(got.Phrases[0].Text))
-	if !written || usesAny(before+" "+after+" "+got.Report.Place, nearby) {
-		return false
-	}
-	lead := slices.DeleteFunc(wordsOf(before[strings.LastIndexAny(before, ".,;:!")+1:]), func(word string) bool { return slices.Contains(articles, word) })
-	return len(lead) == 0 || slices.Contains(within, lead[len(lead)-1])
+	return len(got.Phrases) == 1 && !got.Meant && slices.ContainsFunc(e.Names, isItsOwn)
 }

@@ -390,7 +390,7 @@ func TestOnAFullLinkACallPassesOthersLaterWordsAndItsSendersOwn(t *testing.T) {
 	add := func(c call.Call) {
 		seq++
 		c.Seq, c.Key, c.Received, c.Text = seq, seq, now, fmt.Sprint(seq)
-		q.add(&c, ownVoice, 0, now)
+		q.add(&c, newVoice, 0, now)
 	}
 	for range 10 {
 		add(call.Call{Reporter: "ana", Says: call.FollowUp})

@@ -27,7 +27,7 @@ type sorter struct {
 	threads           map[uint64]*thread
 	unsaved, unsorted map[uint64]bool
 	// reread has the messages that have got a better reading.
-	reread map[uint64]bool
+	reread  map[uint64]bool
 	senders map[uint64]*sender
 	// unborn has the numbers of rows that the store cannot have, since the messages that would begin them are new.
 	unborn map[uint64]bool

@@ -79,8 +79,8 @@ func (e *exchange) relink() {
 	var cursor []byte
 	must(e.viewWhole(e.t.Context(), func(x index) error { cursor = x.cursor("p0").Encode(); return nil }))
 	ctx, cancel := context.WithCancel(context.Background())
-	link, ended, served := &testLink{ctx: ctx, frames: make(chan []byte, 1000), notes: make(chan []byte)}, make(chan error), e.alarm
-	go func() { ended <- served.Stream(ctx, cursor, link) }()
+	link, ended, served := &testLink{ctx: ctx, frames: make(chan []byte, 1000), notes: make(chan []byte)}, make(chan struct{}), e.alarm
+	go func() { _ = served.Stream(ctx, cursor, link); close(ended) }()
 	e.link, e.unlink, e.sent = link, func() { cancel(); <-ended; link.teller.ended.Store(true) }, map[string]int{}
 	e.drain()
 }
