@@ -147,7 +147,9 @@ func (a *Alarm) Waiting() int {
 	defer s.mu.Unlock()
 	calls, since := s.queue.waiting(now)
 	sent, sentAt := s.onTheirWay()
-	if now.Sub(since) < overdueAfter && (sent == 0 || now.Sub(sentAt) < overdueAfter) {
+	lingersOn := now.Sub(since) >= overdueAfter+lingerIn(a.Rules().Settings.Epoch())
+	blocked := s.due && now.Sub(s.dueAt) >= overdueAfter && now.Sub(since) >= overdueAfter
+	if undelivered := sent > 0 && now.Sub(sentAt) >= overdueAfter; !lingersOn && !blocked && !undelivered {
 		return 0
 	}
 	return calls + sent
@@ -157,7 +159,7 @@ func (a *Alarm) Waiting() int {
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
 	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
 	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: map[uint64]uint64{}, queue: newQueue(a.Rules().Settings.Epoch())}
-	if s.delivered = delivered; a.held != nil {
+	if s.flow = newFlow(a.batchBytes, delivered); a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
 	}

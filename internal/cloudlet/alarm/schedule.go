@@ -44,8 +44,9 @@ func hasteOf(got *reading, c *call.Call) haste {
 type schedule struct {
 	// haste is the most that a waiting message has.
 	haste haste
-	// due means that a batch goes as soon as the link has room.
-	due bool
+	// due means that a batch goes as soon as the link has room. It has been so since dueAt.
+	due   bool
+	dueAt time.Time
 	// A link is calm until its messages make a usualRun.
 	messages run
 	// restUntil is the end of the slot in which the last batch went.
@@ -61,6 +62,9 @@ func (s *schedule) expect(h haste, now time.Time) {
 
 // tick sets due, and reports whether a slot has begun since the last tick. lingered means that a message has waited as long as any may.
 func (s *schedule) tick(now time.Time, slotLeft time.Duration, lingered bool) (slotBegins bool) {
+	if !s.due {
+		s.dueAt = now
+	}
 	if slotBegins = !now.Before(s.slotEnd); slotBegins {
 		s.slotEnd = now.Add(slotLeft)
 		s.due = s.due || lingered || s.haste >= nextSlot

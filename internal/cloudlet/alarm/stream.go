@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"crest/internal/model/call"
 	"crest/internal/model/dispatch"
@@ -78,7 +79,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {
 	case readsBacklog, !s.due && !namesDue && s.offers.standing == nil:
 		return min(poll, slotLeft), nil
-	case s.isFull(a.batchBytes):
+	case s.isFull(now):
 		return min(scanGap, slotLeft), nil
 	}
 
@@ -95,7 +96,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	if *f == (call.Frame{}) {
 		return min(poll, slotLeft), nil
 	}
-	f.Confirm = f.Batch != nil && (a.held != nil || s.sinceAsking >= max(a.batchBytes, leastWindow)/2)
+	f.Confirm = f.Batch != nil && (a.held != nil || s.sinceAsking >= s.window()/2)
 	data := s.codec.Encode(f)
 	end, err := send(data)
 	s.noteSent(f, len(data), end, now)
@@ -109,7 +110,9 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	if err != nil {
 		return err
 	}
+	gap, bytes := call.Pace(a.Rules().Settings.Epoch(), a.Uplink.BudgetBytes)
 	s.mu.Lock()
+	s.offers.lastAt = s.offers.lastAt.Add(gap * time.Duration(len(note)/bytes)) // where most writers have called, the answers set the pace
 	s.confirm(news.Confirmed)
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
@@ -122,7 +125,10 @@ func (a *Alarm) hear(s *session, note []byte) error {
 
 // flow keeps a link and a hub from holding many calls. Those would be out of the fair order.
 type flow struct {
-	delivered func() int64
+	batchBytes int
+	delivered  func() int64
+	// pace lets a backlog have half a batch a second, which is at most a quarter of the link. With more, rankings of short epochs run out of budget.
+	pace *rate.Limiter
 	// unconfirmed are the frames with a batch that the hub has not said to be committed. frames counts all that were sent.
 	unconfirmed []sentFrame
 	frames      uint64
@@ -131,6 +137,12 @@ type flow struct {
 	// namesEnd is where the last frame with names ends. No more follow until it is delivered.
 	namesEnd int64
 }
+
+func newFlow(batchBytes int, delivered func() int64) flow {
+	return flow{batchBytes: batchBytes, delivered: delivered, pace: rate.NewLimiter(rate.Limit(batchBytes)/2, batchBytes)}
+}
+
+func (f *flow) window() int { return max(f.batchBytes, leastWindow) }
 
 type sentFrame struct {
 	number       uint64
@@ -147,6 +159,7 @@ func (f *flow) noteSent(frame *call.Frame, bytes int, end int64, now time.Time) 
 	if f.frames++; frame.Batch == nil {
 		return
 	}
+	f.pace.ReserveN(now, min(bytes, f.batchBytes))
 	f.unconfirmed = append(f.unconfirmed, sentFrame{f.frames, bytes, len(frame.Batch.Calls), end, now, frame.Confirm})
 	if f.sinceAsking += bytes; frame.Confirm {
 		f.sinceAsking = 0
@@ -158,14 +171,14 @@ func (f *flow) confirm(frames uint64) {
 }
 
 // isFull reports whether the next frame must wait for the link, or for a confirmation that has been asked for.
-func (f *flow) isFull(batchBytes int) bool {
+func (f *flow) isFull(now time.Time) bool {
 	delivered, onLink, all, asked := f.delivered(), 0, 0, false
 	for _, sent := range f.unconfirmed {
 		if all, asked = all+sent.bytes, asked || sent.asks; sent.end > delivered {
 			onLink += sent.bytes
 		}
 	}
-	return onLink >= batchBytes/2 || asked && all >= max(batchBytes, leastWindow)
+	return f.pace.TokensAt(now) <= 0 || onLink >= f.batchBytes/2 || asked && all >= f.window()
 }
 
 // onTheirWay counts the calls that the link has yet to deliver, and gives the time since which it has had the first.
