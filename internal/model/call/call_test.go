@@ -96,7 +96,7 @@ func TestLaterBatchesAreWrittenAgainstEarlierOnes(t *testing.T) {
 		}
 		sent += len(data)
 	}
-	if sent > plain/2 || len(down.texts) > recalled {
-		t.Errorf("%d bytes travelled as %d, and %d are recalled", plain, sent, len(down.texts))
+	if sent > plain/2 {
+		t.Errorf("%d bytes travelled as %d", plain, sent)
 	}
 }

@@ -1,23 +1,14 @@
 package call
 
 import (
-	"bytes"
 	"cmp"
-	"io"
-	"slices"
-	"sync"
 
-	"github.com/klauspost/compress/flate"
-
+	"crest/internal/base/squeeze"
 	"crest/internal/base/wire"
 )
 
-const (
-	// recalled is how much of a link's earlier texts a batch may refer to.
-	recalled = 16 << 10
-	// maxTexts is many times what a cloudlet puts in one batch.
-	maxTexts = 1 << 20
-)
+// These are many times what a cloudlet puts in one batch.
+const maxTexts, maxCalls = 1 << 20, 1 << 14
 
 // Frame is one message of the stream that follows a Cursor. It may lack any of its parts.
 type Frame struct {
@@ -44,61 +35,53 @@ const (
 // Codec is one end of a stream. Each frame is written against those before it,
 // so the other end must decode them all, in order. After an error it is unusable.
 type Codec struct {
-	texts        []byte
+	// model is nil until there is a batch.
+	model        *squeeze.Model
 	last         Call
 	through, top Mark
 	minute       int64
 }
 
-var (
-	deflaters = sync.Pool{New: func() any {
-		w, _ := flate.NewWriter(nil, flate.BestCompression) // fails only for an unknown level
-		return w
-	}}
-	inflaters = sync.Pool{New: func() any { return flate.NewReader(nil) }}
-)
-
-// Encode returns a frame's flags, the texts of its batch, deflated, and then its numbers.
+// Encode returns a frame's flags, its batch as far as that is compressed, and then the rest.
 func (c *Codec) Encode(f *Frame) []byte {
-	var w, texts wire.Writer
+	var head, w wire.Writer
 	b := cmp.Or(f.Batch, &Batch{Through: c.through, Top: c.top})
-	flags := bitsOf(f.Batch != nil, b.Through != c.through, len(b.Done) > 0, b.Top != c.top, f.Names != nil, f.Confirm, f.Standing != nil, b.Parted)
-	if w.Uint(flags); f.Standing != nil {
+	head.Uint(bitsOf(f.Batch != nil, b.Through != c.through, len(b.Done) > 0, b.Top != c.top, f.Names != nil, f.Confirm, f.Standing != nil, b.Parted))
+	if f.Standing != nil {
 		w.Uint(f.Standing.Through)
 		w.Int(milliOf(f.Standing.DoneUntil))
 	}
 	if f.Names != nil {
 		f.Names.write(&w, &c.minute)
 	}
-	if f.Batch == nil {
-		return w
+	if f.Batch != nil {
+		head.Bytes(c.writeBatch(&w, b))
 	}
-	w.Len(len(b.Calls))
+	return append(head, w...)
+}
+
+func (c *Codec) writeBatch(w *wire.Writer, b *Batch) []byte {
+	m := c.squeezer()
+	m.BeginWriting()
+	choice(m, countField, uint64(len(b.Calls)))
 	for i := range b.Calls {
-		b.Calls[i].write(&w, &texts, &c.last)
+		b.Calls[i].write(w, m, &c.last)
 	}
-	c.writeMark(&w, b.Through, &c.through)
-	if c.writeMark(&w, b.Top, &c.top); len(b.Done) > 0 {
-		writeRising(&w, b.Done)
+	c.writeMark(w, b.Through, &c.through)
+	if c.writeMark(w, b.Top, &c.top); len(b.Done) > 0 {
+		writeRising(w, b.Done)
 	}
-	var frame wire.Writer
-	frame.Uint(flags)
-	head := len(frame)
-	frame.Bytes(c.deflate(texts))
-	return append(frame, w[head:]...)
+	packed, _ := m.End() // only reading fails
+	return packed
 }
 
 // Decode is the reverse of Encode.
 func (c *Codec) Decode(data []byte) (*Frame, error) {
-	r, texts := wire.NewReader(data), wire.NewReader(nil)
+	r := wire.NewReader(data)
 	flags := r.UintUpTo(2*isParted - 1)
 	f := &Frame{Confirm: flags&asksConfirm != 0}
 	if flags&hasBatch != 0 {
-		plain, err := c.inflate(r.Bytes())
-		if err != nil {
-			return nil, wire.ErrMalformed
-		}
-		f.Batch, texts = &Batch{Parted: flags&isParted != 0}, wire.NewReader(plain)
+		c.squeezer().BeginReading(r.Bytes(), maxTexts)
 	}
 	if flags&hasStanding != 0 {
 		f.Standing = &Standing{r.Uint(), timeAt(r, r.Int())}
@@ -106,22 +89,32 @@ func (c *Codec) Decode(data []byte) (*Frame, error) {
 	if flags&hasNames != 0 {
 		f.Names = readNames(r, &c.minute)
 	}
-	if b := f.Batch; b != nil {
-		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-			b.Calls = append(b.Calls, readCall(r, texts, &c.last))
-		}
-		b.Through, b.Top = c.readMark(r, flags&hasThrough != 0, &c.through), c.readMark(r, flags&hasTop != 0, &c.top)
-		if flags&hasDone != 0 {
-			b.Done = readRising(r)
-		}
+	if flags&hasBatch != 0 {
+		f.Batch = c.readBatch(r, flags)
 	}
-	return f, cmp.Or(r.End(), texts.End())
+	return f, r.End()
+}
+
+func (c *Codec) readBatch(r *wire.Reader, flags uint64) *Batch {
+	b := &Batch{Parted: flags&isParted != 0}
+	left := choice(c.model, countField, 0)
+	for ; left > 0 && left <= maxCalls && r.Err() == nil && !c.model.Failed(); left-- {
+		b.Calls = append(b.Calls, readCall(r, c.model, &c.last))
+	}
+	b.Through, b.Top = c.readMark(r, flags&hasThrough != 0, &c.through), c.readMark(r, flags&hasTop != 0, &c.top)
+	if flags&hasDone != 0 {
+		b.Done = readRising(r)
+	}
+	if _, err := c.model.End(); err != nil || left > 0 {
+		r.Fail()
+	}
+	return b
 }
 
 // writeMark leaves out one that has not changed.
 func (c *Codec) writeMark(w *wire.Writer, m Mark, was *Mark) {
 	if m != *was {
-		w.Int(int64(m.Seq - c.last.Seq))
+		step(c.model, markField, int64(m.Seq-c.last.Seq))
 		w.Fixed32(uint32(m.Hash))
 		*was = m
 	}
@@ -129,35 +122,14 @@ func (c *Codec) writeMark(w *wire.Writer, m Mark, was *Mark) {
 
 func (c *Codec) readMark(r *wire.Reader, changed bool, was *Mark) Mark {
 	if changed {
-		*was = Mark{c.last.Seq + uint64(r.Int()), uint64(r.Fixed32())}
+		*was = Mark{c.last.Seq + uint64(step(c.model, markField, 0)), uint64(r.Fixed32())}
 	}
 	return *was
 }
 
-// Deflate ends each flush with flushEnd, so that need not travel. lastBlock then ends the data for a reader.
-const flushEnd, lastBlock = "\x00\x00\xff\xff", "\x03\x00"
-
-func (c *Codec) deflate(texts []byte) []byte {
-	var packed bytes.Buffer
-	deflater := deflaters.Get().(*flate.Writer)
-	defer deflaters.Put(deflater)
-	deflater.ResetDict(&packed, c.texts)
-	_, _ = deflater.Write(texts) // a Buffer takes everything
-	_ = deflater.Flush()
-	c.recall(texts)
-	return bytes.TrimSuffix(packed.Bytes(), []byte(flushEnd))
-}
-
-func (c *Codec) inflate(packed []byte) ([]byte, error) {
-	inflater := inflaters.Get().(io.Reader)
-	defer inflaters.Put(inflater)
-	_ = inflater.(flate.Resetter).Reset(bytes.NewReader(append(slices.Clip(packed), flushEnd+lastBlock...)), c.texts) // never fails
-	plain, err := io.ReadAll(io.LimitReader(inflater, maxTexts))
-	c.recall(plain)
-	return plain, err
-}
-
-func (c *Codec) recall(texts []byte) {
-	texts = texts[max(len(texts)-recalled, 0):]
-	c.texts = append(slices.Delete(c.texts, 0, max(len(c.texts)+len(texts)-recalled, 0)), texts...)
+func (c *Codec) squeezer() *squeeze.Model {
+	if c.model == nil {
+		c.model = squeeze.New()
+	}
+	return c.model
 }

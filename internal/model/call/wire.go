@@ -5,6 +5,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"crest/internal/base/squeeze"
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
 	"crest/internal/model/plight"
@@ -83,18 +84,60 @@ func (c *Call) Bytes() int {
 }
 
 // Write appends a call by itself.
-func (c *Call) Write(w *wire.Writer) { c.write(w, w, &Call{}) }
+func (c *Call) Write(w *wire.Writer) { c.write(w, plainWriter{w}, &Call{}) }
 
 // Read is the reverse of Write.
-func Read(r *wire.Reader) Call { return readCall(r, r, &Call{}) }
+func Read(r *wire.Reader) Call { return readCall(r, plainReader{r}, &Call{}) }
 
-// texts has the commonest first.
-func (c *Call) texts() [11]*string {
-	return [...]*string{&c.Reporter, &c.Text, &c.Kind, &c.Place, &c.House, &c.Name, &c.Detail, &c.Listed, &c.Area, &c.Contact, &c.Unit}
+// fields takes or gives what is worth compressing, as a squeeze.Model does.
+type fields interface {
+	Number(field squeeze.Field, learnt int, n uint64) uint64
+	Text(field squeeze.Field, text string) string
 }
 
-// write puts the texts apart, and gives the seq, the origin, the time and the place as steps from those in last, which it moves on.
-func (c *Call) write(w, texts *wire.Writer, last *Call) {
+type plainWriter struct{ w *wire.Writer }
+
+func (p plainWriter) Number(_ squeeze.Field, _ int, n uint64) uint64 { p.w.Uint(n); return n }
+
+func (p plainWriter) Text(_ squeeze.Field, text string) string { p.w.Text(text); return text }
+
+type plainReader struct{ r *wire.Reader }
+
+func (p plainReader) Number(squeeze.Field, int, uint64) uint64 { return p.r.Uint() }
+
+func (p plainReader) Text(squeeze.Field, string) string { return p.r.Text() }
+
+// The fields of numbers.
+const (
+	flagsField squeeze.Field = iota
+	textsField
+	seqField
+	timeField
+	placeField
+	precisionField
+	eventField
+	signsField
+	peopleField
+	waterField
+	countField
+	markField
+)
+
+// choice codes a number that often has the very same value, and step one of which only the size is alike.
+func choice(f fields, field squeeze.Field, n uint64) uint64 { return f.Number(field, 16, n) }
+
+func step(f fields, field squeeze.Field, n int64) int64 {
+	folded := f.Number(field, 1, uint64(n<<1^n>>63))
+	return int64(folded>>1) ^ -int64(folded&1)
+}
+
+// texts gives each one's squeeze.Field by its place.
+func (c *Call) texts() [11]*string {
+	return [...]*string{squeeze.Prose: &c.Text, &c.Reporter, &c.Kind, &c.Place, &c.House, &c.Name, &c.Detail, &c.Listed, &c.Area, &c.Contact, &c.Unit}
+}
+
+// write gives w what is rare or random. It gives the seq, the origin, the time and the place as steps from those in last, which it moves on.
+func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 	newBoot := c.Origin.Producer != last.Origin.Producer || c.Origin.Boot != last.Origin.Boot || c.Origin.IsZero() != last.Origin.IsZero()
 	skipped := c.Origin.Counter - last.Origin.Counter - (c.Seq - last.Seq) // an origin's counter mostly keeps step with the seq
 	flags := uint64(c.Says) | plightBit*bitsOf(
@@ -103,9 +146,9 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0,
 	)
-	w.Uint(flags)
-	w.Int(int64(c.Seq - last.Seq))
-	w.Int(milliOf(c.Received) - milliOf(last.Received))
+	choice(f, flagsField, flags)
+	step(f, seqField, int64(c.Seq-last.Seq))
+	step(f, timeField, milliOf(c.Received)-milliOf(last.Received))
 	if newBoot {
 		c.Origin.Write(w)
 	} else if flags&skipsBit != 0 {
@@ -128,21 +171,19 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 		}
 	}
 	if flags&plightBit != 0 {
-		w.Uint(uint64(c.Plight.Signs)<<1 | bitsOf(c.Plight.People+c.Plight.WaterCm > 0))
+		choice(f, signsField, uint64(c.Plight.Signs))
+		choice(f, peopleField, uint64(c.Plight.People))
+		choice(f, waterField, uint64(c.Plight.WaterCm))
 	}
-	if c.Plight.People+c.Plight.WaterCm > 0 {
-		w.Uint(uint64(c.Plight.People))
-		w.Uint(uint64(c.Plight.WaterCm))
-	}
-	c.writeTexts(texts)
+	c.writeTexts(f)
 	if c.PrecisionM > 0 {
-		w.Uint(uint64(c.PrecisionM - 1))
-		w.Int(int64(c.At.Lat - last.At.Lat))
-		w.Int(int64(c.At.Lon - last.At.Lon))
+		choice(f, precisionField, uint64(c.PrecisionM-1))
+		step(f, placeField, int64(c.At.Lat-last.At.Lat))
+		step(f, placeField, int64(c.At.Lon-last.At.Lon))
 		last.At = c.At
 	}
 	if c.Event != 0 {
-		w.Uint(c.Event)
+		choice(f, eventField, c.Event)
 	}
 	if flags&foldedBit != 0 {
 		w.Len(c.More)
@@ -155,12 +196,12 @@ func (c *Call) write(w, texts *wire.Writer, last *Call) {
 	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 }
 
-func readCall(r, texts *wire.Reader, last *Call) Call {
-	flags := r.UintUpTo(2*correctsIDBit - 1)
-	if Word(flags&wordMask) > FollowUp {
+func readCall(r *wire.Reader, f fields, last *Call) Call {
+	flags := choice(f, flagsField, 0)
+	if Word(flags&wordMask) > FollowUp || flags >= 2*correctsIDBit {
 		r.Fail()
 	}
-	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(r.Int()), Received: timeAt(r, milliOf(last.Received)+r.Int())}
+	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
 	c.Origin, c.Relayed, c.MayBeStale = last.Origin, flags&relayedBit != 0, flags&staleBit != 0
@@ -194,17 +235,17 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 		c.CorrectsID = ShortID(r.Fixed32())
 	}
 	if c.HasPhotos = flags&photosBit != 0; flags&plightBit != 0 {
-		c.Plight = readPlight(r)
+		c.Plight = readPlight(f)
 	}
-	if c.readTexts(texts); flags&placedBit != 0 {
-		c.PrecisionM = 1 + int32(r.UintUpTo(math.MaxInt32-1))
-		if c.At = (geo.Point{Lat: last.At.Lat + int32(r.Int()), Lon: last.At.Lon + int32(r.Int())}); !geo.OnEarth(c.At.Degrees()) {
+	if c.readTexts(f); flags&placedBit != 0 {
+		c.PrecisionM = 1 + int32(min(choice(f, precisionField, 0), math.MaxInt32-1))
+		if c.At = (geo.Point{Lat: last.At.Lat + int32(step(f, placeField, 0)), Lon: last.At.Lon + int32(step(f, placeField, 0))}); !geo.OnEarth(c.At.Degrees()) {
 			r.Fail()
 		}
 		last.At = c.At
 	}
 	if flags&eventBit != 0 {
-		c.Event = r.Uint()
+		c.Event = choice(f, eventField, 0)
 	}
 	if flags&foldedBit != 0 {
 		c.More, c.Others = int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))
@@ -216,33 +257,35 @@ func readCall(r, texts *wire.Reader, last *Call) Call {
 	return c
 }
 
-// writeTexts leaves out the empty ones at the end.
-func (c *Call) writeTexts(w *wire.Writer) {
-	texts, n := c.texts(), 0
-	for i, text := range texts {
+// writeTexts says which are not empty, and gives those.
+func (c *Call) writeTexts(f fields) {
+	var present uint64
+	for i, text := range c.texts() {
+		present |= bitsOf(*text != "") << i
+	}
+	choice(f, textsField, present)
+	for i, text := range c.texts() {
 		if *text != "" {
-			n = i + 1
+			f.Text(squeeze.Field(i), *text)
 		}
 	}
-	w.Len(n)
-	for _, text := range texts[:n] {
-		w.Text(*text)
+}
+
+func (c *Call) readTexts(f fields) {
+	present := choice(f, textsField, 0)
+	for i, text := range c.texts() {
+		if present>>i&1 == 1 {
+			*text = f.Text(squeeze.Field(i), "")
+		}
 	}
 }
 
-func (c *Call) readTexts(r *wire.Reader) {
-	texts := c.texts()
-	for _, text := range texts[:r.UintUpTo(uint64(len(texts)))] {
-		*text = r.Text()
+func readPlight(f fields) plight.Plight {
+	return plight.Plight{
+		Signs:   plight.Signs(choice(f, signsField, 0)) & plight.AllSigns,
+		People:  int32(min(choice(f, peopleField, 0), plight.MostPeople)),
+		WaterCm: int32(min(choice(f, waterField, 0), plight.MostWaterCm)),
 	}
-}
-
-func readPlight(r *wire.Reader) (p plight.Plight) {
-	signs := r.UintUpTo(uint64(plight.AllSigns)<<1 | 1)
-	if p.Signs = plight.Signs(signs >> 1); signs&1 == 1 {
-		p.People, p.WaterCm = int32(min(r.Uint(), plight.MostPeople)), int32(min(r.Uint(), plight.MostWaterCm))
-	}
-	return p
 }
 
 // fitsJSON reports whether the ledger could read an origin back.
