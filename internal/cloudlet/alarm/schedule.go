@@ -32,7 +32,7 @@ func hasteOf(got *reading, c *call.Call) haste {
 		return atOnce
 	case c.Corrects != 0, c.CorrectsID != 0, c.Contact != "":
 		return nextSlot
-	case c.Says == call.Danger && (got.People.MayBeSender() || mayBeOfSender(got) && !c.Crowd):
+	case c.Says == call.Danger && (got.People.MayBeSender() || mayBeOfSender(got) || c.House != ""):
 		return nextSlot
 	case c.Says != call.Danger && !c.Reports:
 		return nextSlot

@@ -43,6 +43,7 @@ type Lane interface {
 	SendDispatch(msg []byte, urgent bool) error
 	ReceiveDispatch(ctx context.Context) ([]byte, error)
 	HandleDispatches(f func(msg []byte, err error))
+	// PendingDispatches counts what is not yet acknowledged, with the varint that gives each message its length.
 	PendingDispatches() (bytes int)
 }
 

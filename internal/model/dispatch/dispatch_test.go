@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"testing"
+
+	"crest/internal/base/wire"
 )
 
 type pipe struct{ out, in chan []byte }
@@ -74,5 +76,23 @@ func TestAStreamKeepsItsOrderUntilItFails(t *testing.T) {
 		if err := <-ended; !errors.Is(err, Refusal("too long")) || answers != 100 {
 			t.Errorf("it ended after %d answers, with %v", answers, err)
 		}
+	}
+}
+
+// stalled has delivered all but its last message.
+type stalled struct {
+	pipe
+	last wire.Writer
+}
+
+func (s *stalled) SendDispatch(msg []byte, _ bool) error { s.last = nil; s.last.Bytes(msg); return nil }
+
+func (s *stalled) PendingDispatches() int { return len(s.last) }
+
+func TestAnAnswerStaysDeliveredWhileTheNextIsNot(t *testing.T) {
+	s := &stream{outlet: &outlet{lane: &stalled{}}}
+	first, _ := s.Send(make([]byte, 10))
+	if second, _ := s.Send(make([]byte, 300)); s.Delivered() != first || second <= first {
+		t.Errorf("the answers end at %d and %d, and %d is delivered", first, second, s.Delivered())
 	}
 }

@@ -32,7 +32,7 @@ func (o *outlet) answer(number uint64, topic Topic, body []byte, refusal error) 
 	msg := append(binary.AppendUvarint(nil, number), body...)
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.queued += int64(len(msg))
+	o.queued += int64(len(binary.AppendUvarint(nil, uint64(len(msg)))) + len(msg))
 	return o.queued, o.lane.SendDispatch(msg, topic.urgent())
 }
 
