@@ -7,3 +7,4 @@
 - **Test:** `feature.TestSympathyIsNoVote`, marked as a known bug.
 - **Tried and failed:** Making an aside of a text with a word of prayer or grief, on the ten disasters of CrisisLex. It dropped 101 of the 264 tweets of sympathy that count,
   and also 56 that are labelled as reports of harm. Sparing texts with a number gave 88 and 26. People in trouble ask for prayers too, and in doubt a vote stands.
+- **Outcome:** Rarer, and still open. With [moods and more examples](five-languages.md), 25% of one held-out flood's tweets of sympathy count, where 36% did.
