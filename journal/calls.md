@@ -1,5 +1,7 @@
 # Life-safety calls
 
+Rows have since become [a function of sets](calls-as-sets.md), and batches [a stream](calls-in-few-bytes.md).
+
 ## The problem
 
 "4 of us trapped in the attic, baby not breathing" lost to 25 power cuts of three people, and was on no page. A ranking
