@@ -30,6 +30,12 @@ But a hub that was once alone is its own majority there. It would elect itself w
 This was found by reading. Now only a hub that owes no entry writes the first one, and the store refuses a hub's vote for itself until it has caught up
 (`hubs.TestOneHubGoesOnAfterTheOthersAreLostAndShutsThemOut`).
 
+## Under load
+
+All three hubs were replaced in turn while eight real cloudlets took reports, with 5 s epochs, no emulated links and a loaded machine. In five runs no epoch was absent, every probing call arrived, and `crest verify` passed.
+At first a removed leader made way for the newest hub, which no cloudlet had visited, so it could not speak first: the worst delays were 12.6 and 4.3 s. With the oldest hub they were 2.9, 2.9 and 3.0 s.
+In one run of each kind, one epoch's first revision was partial.
+
 ## What is left
 
 - Hubs that are shut out and come back as a majority of the old roster can serve a cloudlet that has not yet called the survivor.

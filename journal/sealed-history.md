@@ -33,6 +33,11 @@ One run each, with the disks in memory, on a machine whose load average was over
 The rise in the first week is the texts, which reach their cap of 24 MB then. What still grows is a small fact for each step, the announcements and the register of IDs; the invented epochs have neither of the last two.
 Before, the month's snapshot would have held the 212 MB too, which take 28 minutes at that rate.
 
+## Power cuts
+
+`ledger.TestAPowerCutOrAFailedWriteWhileSealingLosesNothing` fails each operation on a volume's file in turn, and drops what was not synced.
+A real hub was also stopped 40 times while it sealed a ledger that 068a042 had made: 30 times by shutting its ext4 volume down without a flush, and 10 by a kill. Its 95 rankings read the same each time.
+
 ## Wrong guesses
 
 - **Short parts would keep the fetch out of Raft's way.** Each took at most a quarter of a second, and heartbeats were fine. But at 1 Mbit/s the new hub took no entry for over four minutes.
