@@ -69,6 +69,7 @@ func addHubCommand(flags *hubFlags) *cobra.Command {
 				return err
 			}
 			added, out := c.Hubs[len(c.Hubs)-1], cmd.OutOrStdout()
+			defer fmt.Fprintln(out, "It joins only once it has heard every other hub, so run `crest hubs remove` for any that is gone for good.")
 			if !c.Remote {
 				_, err = fmt.Fprintf(out, "Added %s. Start it with `%s`, or start `crest up` again, which also gives the cloudlets its address.\n", added.ID, strings.Join(added.Command, " "))
 				return err

@@ -17,6 +17,7 @@ import (
 
 var (
 	errCatchingUp = errors.New("this hub lost part of its disk, and takes no part in elections until it has caught up")
+	errNotNow     = errors.New("this hub supports no such candidate just now")
 	errResigned   = errors.New("this hub has handed over the lead")
 )
 
@@ -103,6 +104,13 @@ func (g *gate) refuses(rpc raft.RPC) bool {
 	return false
 }
 
+func (g *gate) whyNot() error {
+	if g.mayVote() {
+		return errNotNow
+	}
+	return errCatchingUp
+}
+
 func (g *gate) filter() {
 	for {
 		select {
@@ -121,7 +129,7 @@ func (g *gate) filter() {
 // admit passes a request to Raft's main loop, unless the hub must refuse it.
 func (g *gate) admit(rpc raft.RPC) {
 	if g.refuses(rpc) {
-		rpc.Respond(nil, errCatchingUp)
+		rpc.Respond(nil, g.whyNot())
 		return
 	}
 	if request, ok := rpc.Command.(*raft.AppendEntriesRequest); ok {
@@ -168,7 +176,7 @@ func (g *gate) expects(heartbeat *raft.AppendEntriesRequest) bool {
 // RequestPreVote comes before any candidacy, so a hub that fails here never stands.
 func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) error {
 	if !g.mayVote() || g.node.defers(endOfLog(request)) {
-		return errCatchingUp
+		return g.whyNot()
 	}
 	if g.stalled() {
 		return errStalled
