@@ -38,3 +38,9 @@ The store's property test carries ten related reports in any order, with failed 
 
 - Two lives of one log can still give out one seq, and a merge then changes one of them. Receipts carry the origin for that reason.
 - An export by an earlier release [does not name its log](bug-old-export-counts-twice.md).
+
+## A parting between a version and its repeats
+
+The property test later found one more case, on a fresh seed. A correction that ends the winner makes the log save an earlier loser again. If a merge cut the log
+between those two records, the second came back as a mere retry, and no version of the family counted. A report that comes again now mends its family
+(`TestAMergeMayPartALogAtAnySeq`).

@@ -60,6 +60,9 @@ func (n *numbering) take(p pending) (Result, error) {
 	r, photos, _ := decodeContent(p.content) // It was encoded here, or has passed its checksum.
 	first, err := n.sameOrigin(&r)
 	if first.Seq != 0 || err != nil {
+		if err == nil {
+			err = n.mendFamily(&first.Report)
+		}
 		return Result{Seq: first.Seq, Origin: first.Report.Origin.ID, Repeated: true}, err
 	}
 	stray := false
@@ -79,6 +82,17 @@ func (n *numbering) take(p pending) (Result, error) {
 	}
 	known.Stray = stray
 	return known, err
+}
+
+// mendFamily is for a report that comes again, as each one does that a merge has cut off the log.
+func (n *numbering) mendFamily(r *report.Report) error {
+	log, err := n.familiesOf(r.Reporter)
+	if log != nil {
+		for _, repeat := range log.Mend(r.Origin.ID, n.nextSeq()-1) {
+			n.failure = cmp.Or(n.failure, n.repeat(repeat))
+		}
+	}
+	return err
 }
 
 // sameOrigin returns the log's own copy of a report. If another report has its origin, it gets the next boot that is free.

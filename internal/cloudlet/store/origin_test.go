@@ -12,6 +12,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	_ "crest/internal/base/seeded"
 	"crest/internal/model/family"
 	"crest/internal/model/report"
 )
@@ -107,6 +108,29 @@ func TestCopiesInAnyOrderKeepTheirOriginsAndLeaveTheSameReportsStanding(t *testi
 			},
 		})
 	})
+}
+
+func TestAMergeMayPartALogAtAnySeq(t *testing.T) {
+	origin := func(i int) report.OriginID { return report.OriginID{Producer: "home", Counter: uint64(i + 1)} }
+	times, targets := []int64{1, 1, 5, 2, 1, 1}, []int{-1, 0, 0, 0, 2, 0}
+	for fork := range uint64(8) {
+		s, err := Open(t.TempDir(), WithProducer("carrier"))
+		must(t, err)
+		// The last to come ends the winner, so that an earlier loser is saved again.
+		for _, i := range []int{0, 2, 5, 3, 1, 4} {
+			at := time.Unix(times[i], 0).UTC()
+			r := &report.Report{Reporter: "ana", Text: fmt.Sprint(i), Origin: report.Origin{ID: origin(i), Earliest: at, Latest: at}}
+			if targets[i] >= 0 {
+				r.CorrectsOrigin = origin(targets[i])
+			}
+			must(t, s.SaveAll(t.Context(), []Submission{{Report: r}})[0].Err)
+		}
+		must(t, errors.Join(s.Suspend(t.Context(), Holding), s.Rewind(t.Context(), fork, fork), s.Resume(t.Context())))
+		if got := counting(t, s); !slices.Equal(got, []report.OriginID{origin(3)}) {
+			t.Errorf("after a parting at %d, %v count", fork, got)
+		}
+		must(t, s.Close())
+	}
 }
 
 func TestACorrectionReachesAFamilyFromLongAgoInFewReads(t *testing.T) {

@@ -127,17 +127,32 @@ func (l *Log) Add(v Version, at Place, restates func(seq uint64) bool) (link Lin
 		ended = ended[1:]
 	}
 	l.follow(m, at.Seq, link)
+	return link, l.settle(m, ended, at.Seq)
+}
+
+// Mend returns the repeats that a saved version's family lacks, to follow the seq last. It lacks
+// some if the log was cut back to a point between a version and its repeats.
+func (l *Log) Mend(origin report.OriginID, last uint64) []Repeat {
+	m := l.set.bearer(origin, "")
+	if m == nil {
+		return nil
+	}
+	return l.settle(m, m.family().countedBesides(m.family().standing()), last)
+}
+
+// settle ends the chains of some of m's relatives, and has the one that stands count.
+func (l *Log) settle(m *member, ended []*member, last uint64) (repeats []Repeat) {
 	repeat := func(again *member, link Link) {
 		repeats = append(repeats, Repeat{again.seq, link})
-		l.follow(again, at.Seq+uint64(len(repeats)), link)
+		l.follow(again, last+uint64(len(repeats)), link)
 	}
 	for _, other := range ended {
 		repeat(m, Link{Corrects: other.vote, Replaced: true})
 	}
-	if standing.chain.counted != standing {
+	if standing := m.family().standing(); standing.chain.counted != standing {
 		repeat(standing, Link{Corrects: standing.vote})
 	}
-	return link, repeats
+	return repeats
 }
 
 // countedBesides returns, by seq, the members other than one that a count would take.
