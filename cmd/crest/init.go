@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/model/config"
 	"crest/internal/model/fleet"
+	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
 )
 
@@ -28,6 +29,9 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
   crest init --dir marisol --fleet fleet.json --hub-hosts hub0.example.org,hub1.example.org,10.0.0.7`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := checkDistrictK(cmd); err != nil {
+				return err
+			}
 			if plan.Sources.Fleet, err = fleet.Read(fleetFile); err != nil {
 				return err
 			}
@@ -59,6 +63,8 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
 	flags.StringVar(&plan.Sources.RulesFile, "rules", "", "a rules.yaml to use in place of the built-in one")
 	flags.DurationVar(&plan.Sources.Epoch, "epoch", 5*time.Minute, "the time between rankings, 1s or more")
 	flags.StringVar(&plan.Sources.Window, "window", "6", `how many epochs a report counts for, or "all"`)
+	flags.StringVar(&plan.Sources.DistrictsFile, "districts", "", "districts, as GeoJSON: each gets a ranking of its own")
+	flags.IntVar(&plan.Sources.DistrictK, "district-k", rules.DefaultDistrictK, "the number of events in a district's ranking")
 	flags.IntVar(&plan.Sources.K, "k", 25, "the number of events in a ranking")
 	flags.StringSliceVar(&plan.HubHosts, "hub-hosts", nil, "each hub's HOST or HOST:PORT as the others reach it (default port 8443, and the next between hubs)")
 	flags.StringVar(&plan.Form, "form", "", "with --hub-hosts, the address at which cloudlets take reports (default "+cluster.DefaultForm+")")

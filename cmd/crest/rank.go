@@ -59,7 +59,7 @@ all its reports count in one epoch, as they would if it were imported.`,
 	f.StringVar(&flags.Window, "window", "6", `epochs that a report counts for, or "all"`)
 	f.IntVar(&flags.K, "k", 25, "length of a ranking")
 	f.StringVar(&flags.DistrictsFile, "districts", "", "districts, as GeoJSON: print each one's ranking after the epoch's")
-	f.IntVar(&flags.DistrictK, "district-k", 10, "length of a district's ranking")
+	f.IntVar(&flags.DistrictK, "district-k", rules.DefaultDistrictK, "length of a district's ranking")
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
 	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
@@ -87,8 +87,8 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	if len(f.without) > 0 && !asks {
 		return errors.New("--without goes with --kind, --bbox or --top")
 	}
-	if f.DistrictsFile == "" && cmd.Flags().Changed("district-k") {
-		return errors.New("--district-k goes with --districts")
+	if err := checkDistrictK(cmd); err != nil {
+		return err
 	}
 	if f.fleet != "" && f.steps == "" {
 		if f.Fleet, err = fleet.Read(f.fleet); err != nil {

@@ -2,16 +2,18 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"crest/internal/model/district"
 	"crest/internal/model/rules"
 	"crest/internal/ops/client"
 )
 
-// ruleDocument is the rules file or the gazetteer, and the file named for it.
+// ruleDocument is the rules file, the gazetteer or the districts, and the file named for it.
 type ruleDocument struct {
 	document client.Document
 	path     string
@@ -19,10 +21,11 @@ type ruleDocument struct {
 
 // addDocumentFlags returns a function that gives the documents that were named.
 func addDocumentFlags(cmd *cobra.Command) func() []ruleDocument {
-	all := []ruleDocument{{document: client.RulesFile}, {document: client.Gazetteer}}
+	all := []ruleDocument{{document: client.RulesFile}, {document: client.Gazetteer}, {document: client.Districts}}
 	cmd.Flags().StringVar(&all[0].path, "rules", "", "the rules file (YAML)")
 	cmd.Flags().StringVar(&all[1].path, "places", "", "the gazetteer (CSV: name,aliases,lat,lon)")
-	cmd.MarkFlagsOneRequired("rules", "places")
+	cmd.Flags().StringVar(&all[2].path, "districts", "", "the districts (GeoJSON)")
+	cmd.MarkFlagsOneRequired("rules", "places", "districts")
 	return func() (named []ruleDocument) {
 		for _, d := range all {
 			if d.path != "" {
@@ -36,15 +39,19 @@ func addDocumentFlags(cmd *cobra.Command) func() []ruleDocument {
 func ruleLoadCommand(hub *hubFlags) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "load",
-		Short:   "Replace the rules file or the gazetteer, from the running epoch on",
+		Short:   "Replace the rules file, the gazetteer or the districts, from the running epoch on",
 		Example: "  crest rule load --rules rules.yaml --places places.csv --dir cluster",
 		Args:    cobra.NoArgs,
 	}
 	var by string
 	addAuthorFlag(cmd, &by)
 	named := addDocumentFlags(cmd)
+	k := cmd.Flags().Int("district-k", 0, "the number of events in a district's ranking; by default as before, or 10")
 	cmd.RunE = hub.run(func(cmd *cobra.Command, _ []string, hub *client.Client) error {
-		// Both are checked before either is sent, so a slip in one changes nothing.
+		if err := checkDistrictK(cmd); err != nil {
+			return err
+		}
+		// All are checked before any is sent, so a slip in one changes nothing.
 		texts := map[client.Document][]byte{}
 		for _, d := range named() {
 			var err error
@@ -53,7 +60,7 @@ func ruleLoadCommand(hub *hubFlags) *cobra.Command {
 			}
 		}
 		for _, d := range named() {
-			loaded, err := hub.Load(cmd.Context(), d.document, texts[d.document], by)
+			loaded, err := hub.Load(cmd.Context(), d.document, texts[d.document], by, *k)
 			switch {
 			case err != nil:
 				return fmt.Errorf("%s: %w", d.path, err)
@@ -68,14 +75,25 @@ func ruleLoadCommand(hub *hubFlags) *cobra.Command {
 	return cmd
 }
 
+func checkDistrictK(cmd *cobra.Command) error {
+	if k, _ := cmd.Flags().GetInt("district-k"); cmd.Flags().Changed("district-k") && (k < 1 || !cmd.Flags().Changed("districts")) {
+		return errors.New("--district-k goes with --districts, and is 1 or more")
+	}
+	return nil
+}
+
 func (d ruleDocument) read() ([]byte, error) {
 	text, err := os.ReadFile(d.path)
 	if err != nil {
 		return nil, err
 	}
-	if d.document == client.RulesFile {
+	switch d.document {
+	case client.Districts:
+		_, err = district.Parse(d.path, text)
+		return text, err
+	case client.RulesFile:
 		_, _, err = rules.ParseFile(text)
-	} else {
+	case client.Gazetteer:
 		_, err = rules.ReadPlaces(bytes.NewReader(text))
 	}
 	if err != nil {

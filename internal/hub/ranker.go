@@ -212,7 +212,7 @@ func (r *ranker) advance() (behind bool, err error) {
 			return false, err
 		}
 		if p.Step.Type == ranking.Rank {
-			p.Ranking.PublishedAt = r.clock.now().UTC()
+			p.Ranking.PublishedAt, p.Ranking.Districts = r.clock.now().UTC(), p.Districts
 		}
 		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {

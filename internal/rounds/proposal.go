@@ -22,7 +22,7 @@ type Proposal struct {
 	Districts []ranking.District
 	Snapshot  *step.Snapshot
 	Marks     map[string]ranking.Mark
-	// Scheme is the one that the events were counted under. Holders follows Ranking.Events,
+	// Scheme is the one that the events were counted under. Holders has every ranked event by falling score,
 	// and is worked out only when called, so that the commit need not wait for it.
 	Scheme  entries.Digest
 	Holders func() []Holders
@@ -115,7 +115,7 @@ func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
 }
 
 func (a *attempt) holders() (all []Holders) {
-	for _, event := range a.result.Top {
+	for _, event := range a.result.Shown {
 		shares := a.Shares(a.result.Scheme, event.Index)
 		all = append(all, a.holdersOf(a.result.Scheme.Events[event.Index].ID, func(i int) uint64 { return shares[i] }))
 	}

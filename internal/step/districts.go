@@ -110,6 +110,13 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 		own.Moved, own.LastKnown = r.moved.into(own.Events), r.lastKnown(snapshot.Silenced, own.ID)
 		all = append(all, own)
 	}
+	for _, id := range r.Absent {
+		if site := r.Rules.Site(id); site != nil {
+			if d, ok := r.districts.At(*site); ok {
+				all[d].Missing = append(all[d].Missing, id)
+			}
+		}
+	}
 	for _, e := range rows {
 		for _, d := range r.touchedBy(e.Description) {
 			if all[d].ID != e.District {

@@ -61,9 +61,9 @@ func build(dir string) (string, error) {
 // plan describes a cluster of three cloudlets. Its zero value has one hub, 1 s
 // epochs, fast links, and a window that outlasts the test.
 type plan struct {
-	hubs          int
-	epoch, window string
-	places, k     string
+	hubs                 int
+	epoch, window        string
+	places, k, districts string
 	// slowKbps and slowBudget apply to the cloudlet far.
 	slowKbps, slowBudget int
 	// hubProgram, if set, runs the first hub.
@@ -117,6 +117,9 @@ func start(t *testing.T, p plan) *rig {
 	args := []string{"init", "--fleet", fleet, "--hubs", fmt.Sprint(max(p.hubs, 1)), "--epoch", cmp.Or(p.epoch, "1s"), "--window", cmp.Or(p.window, "300"), "--k", cmp.Or(p.k, "25")}
 	if p.places != "" {
 		args = append(args, "--places", p.places)
+	}
+	if p.districts != "" {
+		args = append(args, "--districts", r.write("districts.geojson", p.districts), "--district-k", "2")
 	}
 	r.crest(args...)
 	var err error

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/hub/redact"
@@ -46,7 +47,7 @@ func byRuling(reason string, r rules.Ruling) *absence {
 // absenceOf explains an event that latest does not list. The hub has no score for
 // such an event, so the reason comes from the rulings and from how it left.
 func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
-	known, _ := s.Ledger.Catalog()
+	known, inForce := s.Ledger.Catalog()
 	if current, ok := known.Resolve(id); ok && current != id {
 		return &absence{Reason: mergedAway, Into: current.String()}
 	}
@@ -56,6 +57,10 @@ func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
 			return byRuling(closedByRuling, newest.Rulings[order.Seq-1])
 		}
 		return byRuling(reopening, newest.Rulings[order.Seq-1])
+	}
+	// Its district's ranking is the last that an event leaves.
+	if d, _ := known.Describe(id, inForce); eventIn(latest, id.String()) == nil {
+		latest = cmp.Or(latest.OfDistrict(d.District), latest)
 	}
 	if i := slices.IndexFunc(latest.LastKnown, func(e ranking.LastKnown) bool { return e.ID == id.String() }); i >= 0 {
 		return &absence{Reason: cloudletMissing, Cloudlets: latest.LastKnown[i].Missing}
@@ -71,7 +76,11 @@ func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
 
 // lastScore returns the score to beat, if r has as many events as it may.
 func (s *server) lastScore(r *ranking.Ranking) (score uint64, full bool) {
-	if len(r.Events) < s.Ledger.FirstRules().Settings.K {
+	k := s.Ledger.FirstRules().Settings.K
+	if r.District != "" {
+		k = s.Ledger.RulesFor(r.Epoch).DistrictK
+	}
+	if len(r.Events) < max(k, 1) {
 		return 0, false
 	}
 	return r.Events[len(r.Events)-1].Score, true

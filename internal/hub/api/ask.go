@@ -80,12 +80,14 @@ func (s *server) answer(r *http.Request, q ranking.Query, latest *ranking.Rankin
 	if err != nil {
 		return nil, fail(http.StatusServiceUnavailable, "%v", err)
 	}
-	return answer, nil
+	shown := *answer
+	shown.Districts = nil
+	return &shown, nil
 }
 
 // identifier names a ranking. One on demand has a name of its own, which changes with its content.
 func identifier(sender string, r *ranking.Ranking) string {
-	name := capIdentifier(sender, r.Epoch, r.Revision)
+	name := capIdentifier(sender, r.District, r.Epoch, r.Revision)
 	if r.Query != nil {
 		name += fmt.Sprintf("-q%08x", uint32(xxhash.Sum64String(fmt.Sprint(r.Query, r.PublishedAt.UnixNano()))))
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	// keptRankings covers the history on an event's page.
 	keptRankings  = 64
-	keptPages     = 16
+	keptPages     = 256
 	keptIncidents = 1 << 14
 	keptAnswers   = 64
 )
@@ -66,6 +66,7 @@ type revisionKey struct {
 
 type pageKey struct {
 	revisionKey
+	district string
 	redacted bool
 }
 
@@ -77,7 +78,7 @@ type page struct {
 
 // pageOf returns the same page while the ranking's photos stay the same.
 func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
-	key, photos := pageKey{revisionKey{source.Epoch, source.Revision}, redacted}, s.photoIDs(source)
+	key, photos := pageKey{revisionKey{source.Epoch, source.Revision}, source.District, redacted}, s.photoIDs(source)
 	s.paging.Lock()
 	defer s.paging.Unlock()
 	if p, ok := s.pages.Get(key); ok && slices.EqualFunc(p.photos, photos, slices.Equal) {

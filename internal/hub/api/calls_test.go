@@ -131,7 +131,7 @@ func TestAFeedsTokenOpensOnlyTheFeedsUntilItIsRevoked(t *testing.T) {
 	secret := decode[struct{ Token string }](t, h.do(http.MethodPost, "/v1/tokens", `{"name": "gis", "role": "feed"}`).Body.String()).Token
 	query := "?token=" + url.QueryEscape(secret)
 	for route, least := range api.LeastRoles() {
-		method, path, _ := strings.Cut(strings.Replace(route, "rankings/{name}", "rankings/latest.geojson", 1), " ")
+		method, path, _ := strings.Cut(strings.NewReplacer("rankings/{name}", "rankings/latest.geojson", "{district}", "east").Replace(route), " ")
 		w := h.as("", method, path+query, "")
 		if (w.Code == http.StatusOK) != (least == access.Feed) || least > access.Feed && w.Code != http.StatusForbidden || strings.Contains(w.Body.String(), "channel nine") {
 			t.Errorf("%s: %d %.200s", route, w.Code, w.Body)

@@ -71,6 +71,9 @@ func (s *server) encodeCAP(r *ranking.Ranking) ([]byte, error) {
 	if r.Query != nil {
 		alert.Note = "On demand: " + queryOf(r) + ". " + alert.Note
 	}
+	if r.District != "" {
+		alert.Note = "District " + r.District + ". " + alert.Note
+	}
 	if cluster.Drill {
 		alert.Status = "Exercise"
 	}
@@ -112,7 +115,7 @@ func (s *server) capReferences(r *ranking.Ranking, sender string, life time.Dura
 			return nil, true
 		}
 		if p.At.Add(life).After(r.PublishedAt) {
-			references = append(references, sender+","+capIdentifier(sender, p.Epoch, p.Revision)+","+capTime(p.At))
+			references = append(references, sender+","+capIdentifier(sender, r.District, p.Epoch, p.Revision)+","+capTime(p.At))
 		}
 	}
 	return references, false
@@ -203,7 +206,10 @@ func capCategoriesOf(e ranking.Event) (categories []string) {
 	return categories
 }
 
-func capIdentifier(sender string, epoch int64, revision int) string {
+func capIdentifier(sender, district string, epoch int64, revision int) string {
+	if district != "" {
+		sender += "-" + district
+	}
 	return fmt.Sprintf("%s-%d-r%d", sender, epoch, revision)
 }
 

@@ -23,7 +23,7 @@ var (
 	eventColumns  = []string{"rank", "id", "title", "kind", "score", "reporters", "trend", "latitude", "longitude", "place"}
 	statusColumns = []string{"epoch", "revision", "ends_at", "complete", "producers", "missing", "missing_ids"}
 	// moreColumns come last, so that the others keep their positions.
-	moreColumns = []string{"kinds", "disputed", "extent_m", "area", "unresolved", "unresolved_groups", "totals", "query", "last_known"}
+	moreColumns = []string{"kinds", "disputed", "extent_m", "area", "unresolved", "unresolved_groups", "totals", "query", "last_known", "ranking_of"}
 )
 
 // encodeCSV writes a row for each event. A ranking without events gets one row
@@ -35,7 +35,7 @@ func encodeCSV(r *ranking.Ranking) ([]byte, error) {
 		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)), inert(missingIDs(r)),
 	}
 	rows := [][]string{slices.Concat(eventColumns, statusColumns, moreColumns)}
-	beyond := []string{strconv.Itoa(len(r.Unresolved)), inert(unresolvedGroups(r)), inert(totals(r)), queryOf(r), inert(lastKnown(r))}
+	beyond := []string{strconv.Itoa(len(r.Unresolved)), inert(unresolvedGroups(r)), inert(totals(r)), queryOf(r), inert(lastKnown(r)), r.District}
 	for _, e := range r.Events {
 		var lat, lon string
 		if e.Location != nil {

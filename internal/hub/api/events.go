@@ -48,6 +48,8 @@ type placement struct {
 	Trend     ranking.Trend `json:"trend"`
 	// Weight is what its kind multiplies its score by.
 	Weight uint64 `json:"weight"`
+	// RankIn names the district that Rank is of, if only that ranks the event.
+	RankIn string `json:"rank_in,omitempty"`
 }
 
 // resolve returns the ID in a request's path, and the one that its event goes by now.
@@ -115,13 +117,10 @@ func (s *server) addPlacement(reply *event, id string) error {
 	if err != nil {
 		return err
 	}
-	for _, e := range last.Events {
-		if e.ID == id {
-			reply.Description = &e.Description
-			reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
-			reply.placement = &placement{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch)}
-		}
-	}
+	e, rankIn := last.Find(id)
+	reply.Description = &e.Description
+	reply.Ranked = last == latest || last == s.Ledger.Latest() // one may have come out meanwhile
+	reply.placement = &placement{last.Epoch, last.Revision, last.Complete, e.Rank, e.Score, e.Reporters, e.Disputed, e.Cloudlets, e.Trend, s.weight(e.Kind, last.Epoch), rankIn}
 	return nil
 }
 

@@ -21,6 +21,8 @@ type geoStatus struct {
 	// UnresolvedCount is the length of the collection's list.
 	UnresolvedCount int    `json:"unresolved_count"`
 	Query           string `json:"query,omitempty"`
+	// RankingOf names the district, in its own ranking.
+	RankingOf string `json:"ranking_of,omitempty"`
 }
 
 type geoCollection struct {
@@ -47,7 +49,7 @@ type geoProperties struct {
 }
 
 func encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
-	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r)}
+	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r), r.District}
 	features := make([]geoFeature, len(r.Events))
 	for i, e := range r.Events {
 		features[i] = geoFeature{Type: "Feature", ID: e.ID, Properties: geoProperties{e, status}}

@@ -21,6 +21,7 @@ type historyPoint struct {
 	Rank      *int    `json:"rank"`
 	Score     *uint64 `json:"score"`
 	Reporters *uint64 `json:"reporters"`
+	RankIn    string  `json:"rank_in,omitempty"`
 }
 
 // getEventHistory gives the epochs up to the last that ranked the event, from
@@ -57,8 +58,8 @@ func (s *server) history(id string, span int64) (points []historyPoint, err erro
 		if err != nil {
 			return nil, err
 		}
-		if e := eventIn(r, id); e != nil {
-			points = append(points, historyPoint{epoch, r.Complete, &e.Rank, &e.Score, &e.Reporters})
+		if e, rankIn := r.Find(id); e != nil {
+			points = append(points, historyPoint{epoch, r.Complete, &e.Rank, &e.Score, &e.Reporters, rankIn})
 		} else if len(points) > 0 {
 			points = append(points, historyPoint{Epoch: epoch, Complete: r.Complete})
 		}

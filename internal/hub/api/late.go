@@ -157,8 +157,6 @@ func (s *server) revisionsSince(change ranking.Change) ([]*ranking.Ranking, erro
 }
 
 func eventIn(r *ranking.Ranking, id string) *ranking.Event {
-	if i := slices.IndexFunc(r.Events, func(e ranking.Event) bool { return e.ID == id }); i >= 0 {
-		return &r.Events[i]
-	}
-	return nil
+	e, _ := r.Find(id)
+	return e
 }

@@ -19,13 +19,14 @@ paths:
       summary: A ranking, in any format
       x-role: feed
       parameters:
-        - name: name
+        - &rankingName
+          name: name
           in: path
           required: true
           description: '`latest` or an epoch, with an optional ending: `.json`, `.csv`, `.geojson` or `.cap`.'
           schema: {type: string}
           example: latest.csv
-        - {name: revision, in: query, description: Needs an epoch. By default the newest., schema: {type: integer, minimum: 1}}
+        - &revision {name: revision, in: query, description: Needs an epoch. By default the newest., schema: {type: integer, minimum: 1}}
         - {name: download, in: query, allowEmptyValue: true, description: Serve it as a file. CSV gets a byte-order mark., schema: {type: string}}
         - name: kind
           in: query
@@ -36,7 +37,7 @@ paths:
         - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
         - {name: k, in: query, description: "The length. By default that of the regular ranking, and at most that or 1000, whichever is more.", schema: {type: integer, minimum: 1}}
         - {name: published_at, in: query, description: "Gives again the ranking on demand that this hub gave for the same kind, bbox and k with this published_at, in any format. 404 once it has given 64 others, or restarted.", schema: {type: string, format: date-time}}
-      responses:
+      responses: &ranking
         "200":
           description: The ranking. docs/api.md describes the formats other than JSON.
           headers:
@@ -56,6 +57,26 @@ paths:
             application/cap+xml: {}
         "304": &unchanged {description: It still has the ETag given in If-None-Match.}
         default: &error {$ref: "#/components/responses/Error"}
+  /v1/districts:
+    get:
+      summary: The districts, and how each stands in the latest ranking
+      x-role: viewer
+      responses:
+        "200":
+          description: By ID.
+          content: {application/json: {schema: {type: object, required: [epoch, districts], properties: {epoch: {type: integer}, districts: {type: array, items: {$ref: "#/components/schemas/District"}}}}}}
+        default: *error
+  /v1/districts/{district}/rankings/{name}:
+    get:
+      summary: A district's ranking
+      description: It ranks the events whose home is the district, with reports from every cloudlet.
+      x-role: feed
+      parameters:
+        - {name: district, in: path, required: true, schema: {type: string}, example: orleans}
+        - *rankingName
+        - *revision
+        - {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: {type: string}}
+      responses: *ranking
   /v1/rankings/stream:
     get:
       summary: Server-sent events
@@ -258,6 +279,19 @@ paths:
       x-role: admin
       parameters: [*byQuery]
       requestBody: {required: true, content: {text/csv: {}}}
+      responses: *receipt
+  /v1/rules/districts:
+    get:
+      summary: The districts' borders
+      x-role: commander
+      responses:
+        "200": {description: A FeatureCollection with the properties id and name., content: {application/geo+json: {}}}
+        default: *error
+    put:
+      summary: Replace the districts, from the running epoch on
+      x-role: admin
+      parameters: [*byQuery, {name: k, in: query, description: "The length of a district's ranking. By default as before, or 10.", schema: {type: integer}}]
+      requestBody: {required: true, content: {application/geo+json: {}}}
       responses: *receipt
 
   /v1/fleet:
@@ -717,6 +751,18 @@ components:
           first_seen: *time
           names: &strings {type: array, items: *string}
         photos: &photos {type: array, items: {type: object, required: [url], properties: {url: *string}}}
+    District:
+      type: object
+      required: [id, name, cloudlets, missing, events, reporters, last_known]
+      properties:
+        id: *string
+        name: *string
+        cloudlets: {type: integer, description: How many stand in it.}
+        missing: {type: array, description: Those of them that the ranking lacks., items: *string}
+        events: *integer
+        reporters: {type: integer, description: The sum over its ranked events.}
+        last_known: *integer
+        top: {type: object, required: [id, title, score], properties: {id: *string, title: *string, score: *integer, district: *string}}
     LastKnown:
       type: object
       required: [rank, id, score, reporters, kind, title, location, epoch, ends_at, missing]
@@ -737,6 +783,7 @@ components:
         revision: *integer
         complete: *boolean
         weight: {type: integer, description: What its kind multiplies its score by.}
+        rank_in: &rankIn {type: string, description: "The district that rank is of, if only that ranks the event."}
         texts: *strings
         why_not: &whyNot {$ref: "#/components/schemas/WhyNot"}
         late:
@@ -793,7 +840,7 @@ components:
       type: object
       description: The numbers are null where the event was not ranked.
       required: [epoch, complete, rank, score, reporters]
-      properties: {epoch: *integer, complete: *boolean, rank: &maybe {type: integer, nullable: true}, score: *maybe, reporters: *maybe}
+      properties: {epoch: *integer, complete: *boolean, rank: &maybe {type: integer, nullable: true}, score: *maybe, reporters: *maybe, rank_in: *rankIn}
     Change:
       type: object
       required: [seq, epoch, type]

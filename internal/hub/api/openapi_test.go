@@ -101,6 +101,7 @@ func busyHub(t *testing.T) *hub {
 	e.Ranking.Changes = []ranking.Change{{Seq: 1, Type: ranking.Merge, From: []string{"E-1", "E-9"}, To: []string{"E-1"}, Ruling: 1, Action: "merge", By: "ops", Note: "a note"}}
 	e.Ranking.Unresolved = []ranking.Unresolved{{Guard: "G-1", Score: 7, Name: "pier", Location: &ranking.Location{}}}
 	apitest.Enrich(&e.Ranking)
+	e.Ranking.Districts = []ranking.District{{ID: "east", Events: e.Ranking.Events[:1], Changes: e.Ranking.Changes, Reaching: []ranking.Reaching{{ID: "E-2"}}}}
 	made.Publish(e)
 	made.PublishLate(-3, 26, "School collapsed")
 	made.Call("p0", apitest.Attic(1), apitest.Attic(2))
@@ -142,6 +143,9 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "POST /v1/fleet", `{"id": "p9", "public_key": "` + key + `", "kbps": 64, "lat": 29, "lon": -90}`},
 		{200, "POST /v1/cloudlets/p1/retire", `{"note": "moved"}`}, {200, "POST /v1/cloudlets/p2/revoke", `{"note": "stolen"}`},
 		{200, "POST /v1/cloudlets/p0/accept-loss", `{"note": "flooded"}`},
+		{200, "PUT /v1/rules/districts?k=5", `{"type": "Feature", "id": "east", "geometry": {"type": "Polygon", "coordinates": [[[-90, 29], [-89, 29], [-89, 30]]]}}`},
+		{400, "PUT /v1/rules/districts", `{}`}, {200, "GET /v1/rules/districts", ""}, {200, "GET /v1/districts", ""},
+		{200, "GET /v1/districts/east/rankings/latest", ""}, {404, "GET /v1/districts/west/rankings/latest", ""},
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
 		{200, "GET /v1/hubs", ""}, {200, "POST /v1/hubs", `{"remove": "h1"}`}, {400, "POST /v1/hubs", `{}`},
@@ -177,7 +181,7 @@ func (h *hub) checkExchange(route *routers.Route, r *http.Request, body string) 
 		}
 	}
 	request := &openapi3filter.RequestValidationInput{
-		Request: r, Route: route, PathParams: map[string]string{"id": r.PathValue("id"), "name": r.PathValue("name")},
+		Request: r, Route: route, PathParams: map[string]string{"id": r.PathValue("id"), "name": r.PathValue("name"), "district": r.PathValue("district")},
 		Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}
 	if err := openapi3filter.ValidateRequest(h.t.Context(), request); err != nil {

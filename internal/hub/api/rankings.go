@@ -48,6 +48,9 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 		if found, err = s.findRanking(name, r); err != nil {
 			return nil, err
 		}
+		if found, err = s.partAskedFor(r, found); err != nil {
+			return nil, err
+		}
 		return s.pageOf(found, redacted(r)).bodies[ending]()
 	}
 	if asksForMore(r) {
@@ -127,7 +130,7 @@ func (s *server) photoIDs(r *ranking.Ranking) [][]string {
 
 func withPhotos(r *ranking.Ranking, ids [][]string) *ranking.Ranking {
 	filled := *r
-	filled.Events = slices.Clone(r.Events)
+	filled.Events, filled.Districts = slices.Clone(r.Events), nil
 	for i := range filled.Events {
 		filled.Events[i].Photos = photoLinks(ids[i])
 	}

@@ -32,7 +32,7 @@ func redactRanking(r ranking.Ranking) *ranking.Ranking {
 func redactDescription(d ranking.Description) ranking.Description {
 	d = redact.People(d)
 	shown := ranking.Description{
-		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen,
+		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen, District: d.District,
 		Title: redact.Text(d.Title), Place: redact.Text(d.Place), Names: redact.All(d.Names), Location: coarse(d.Location),
 	}
 	if d.Location != nil {

@@ -25,6 +25,7 @@ func (s *server) routes() []route {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
 	return []route{
 		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
+		{get, "/v1/districts/{district}/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
 		{get, "/v1/calls.csv", access.Feed, s.withCalls(s.exportCalls(callsCSV))},
 		{get, "/v1/calls.geojson", access.Feed, s.withCalls(s.exportCalls(callsGeoJSON))},
@@ -32,6 +33,7 @@ func (s *server) routes() []route {
 		{get, "/v1/calls", access.Viewer, s.withCalls(s.limited(s.getCalls))},
 		{get, "/v1/calls/{id}", access.Viewer, s.withCalls(s.limited(s.getCall))},
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
+		{get, "/v1/districts", access.Viewer, s.limited(s.getDistricts)},
 		{get, "/v1/epochs", access.Viewer, s.limited(s.getEpochs)},
 		{get, "/v1/events", access.Viewer, s.limited(s.getEvents)},
 		{get, "/v1/incidents", access.Viewer, s.limited(s.getIncidents)},
@@ -65,10 +67,12 @@ func (s *server) routes() []route {
 		{get, "/v1/hidings", access.Commander, s.getHidings},
 		{get, "/v1/rules/file", access.Commander, s.getRulesFile},
 		{get, "/v1/rules/places", access.Commander, s.getPlaces},
+		{get, "/v1/rules/districts", access.Commander, s.getDistrictsFile},
 		{get, "/v1/losses", access.Commander, s.getLosses},
 		{get, "/v1/revocations", access.Commander, s.getRevocations},
 
 		{put, "/v1/rules/file", access.Admin, s.putRulesFile},
+		{put, "/v1/rules/districts", access.Admin, s.putDistricts},
 		{put, "/v1/rules/places", access.Admin, s.putPlaces},
 		{post, "/v1/cloudlets/{id}/accept-loss", access.Admin, s.acceptLoss},
 		{post, "/v1/cloudlets/{id}/revoke", access.Admin, s.revoke},
@@ -104,6 +108,9 @@ var parameters = map[string][]string{
 	"PUT /v1/rules/file":          {"by"},
 	"PUT /v1/rules/places":        {"by"},
 	"DELETE /v1/tokens/{name}":    {"by", "note"},
+
+	"PUT /v1/rules/districts":                      {"by", "k"},
+	"GET /v1/districts/{district}/rankings/{name}": {"revision", "download"},
 }
 
 // methods holds one path's routes.

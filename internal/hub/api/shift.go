@@ -94,7 +94,8 @@ func (s *server) describeShiftEvent(e *shiftEvent, latest *ranking.Ranking, reda
 		return err
 	}
 	e.Description = eventIn(last, e.ID).Description
-	if id, err := catalog.ParseID(e.ID); err == nil && eventIn(latest, e.ID) == nil {
+	now, rankIn := latest.Find(e.ID)
+	if id, err := catalog.ParseID(e.ID); err == nil && (now == nil || rankIn != "") {
 		e.WhyNot = s.absenceOf(id, latest)
 	}
 	if redacted {

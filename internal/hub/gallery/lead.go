@@ -230,7 +230,7 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 		producers = append(producers, p.ID)
 	}
 	var events []ranked
-	for _, e := range r.Events {
+	for _, e := range r.Listed() {
 		id, _ := catalog.ParseID(e.ID)
 		shown := g.showing(m, uint64(id))
 		if len(shown.unconfirmed) > 0 || late == nil && len(shown.texts) == 0 || announcesLate(late, uint64(id)) && min(len(shown.texts), len(shown.photos)) == 0 {

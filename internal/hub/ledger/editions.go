@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -44,6 +45,9 @@ func (e *edition) withChange(f *rulesFact) *edition {
 	}
 	if f.Places != nil {
 		r.Places = *f.Places
+	}
+	if f.Districts != nil {
+		r.Districts, r.DistrictK = f.Districts, cmp.Or(f.DistrictK, r.DistrictK, rules.DefaultDistrictK)
 	}
 	return newEdition(&r, f.FromEpoch, file)
 }

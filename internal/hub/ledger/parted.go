@@ -255,7 +255,7 @@ func (l *Ledger) rankedAs(after int, steps []*publishedFact, wanted func(id stri
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range r.Events {
+		for _, e := range r.Listed() {
 			if wanted(e.ID) {
 				events = append(events, e)
 			}

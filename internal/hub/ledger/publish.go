@@ -107,7 +107,9 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	r.Events = orEmpty(slices.Clone(r.Events))
 	for i := range r.Events {
 		r.Events[i].Photos = []ranking.Photo{}
-		f.Events = append(f.Events, r.Events[i].ID)
+	}
+	for _, e := range r.Listed() {
+		f.Events = append(f.Events, e.ID)
 	}
 	if past := m.past; m.reborn {
 		s.Incarnation = &past

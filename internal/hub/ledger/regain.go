@@ -62,9 +62,9 @@ type decisionMemory struct {
 	count uint64
 	// settled has the ID of each decision that must not be taken again, with its Seq if it is a ruling here.
 	settled map[uint64]uint64
-	// fileAt and placesAt are when the rules file and the gazetteer were last chosen.
-	fileAt, placesAt time.Time
-	dropped          []Dropped
+	// These are when the rules file, the gazetteer and the districts were last chosen.
+	fileAt, placesAt, districtsAt time.Time
+	dropped                       []Dropped
 }
 
 // isDecision reports whether a person has made the command.
@@ -83,6 +83,9 @@ func (d *decisionMemory) absorb(f fact) {
 	}
 	if f.RulesSet != nil && f.RulesSet.Places != nil {
 		d.placesAt = f.RulesSet.At
+	}
+	if f.RulesSet != nil && f.RulesSet.Districts != nil {
+		d.districtsAt = f.RulesSet.At
 	}
 	if f.Dropped != nil {
 		d.dropped = append(d.dropped, *f.Dropped)
@@ -196,7 +199,10 @@ func (m *memory) standingRules(change RulesChange) (*RulesChange, error) {
 	if m.decisions.placesAt.After(change.At) {
 		change.Places = nil
 	}
-	if change.File == nil && change.Places == nil {
+	if m.decisions.districtsAt.After(change.At) {
+		change.Districts = nil
+	}
+	if change.File == nil && change.Places == nil && change.Districts == nil {
 		return nil, errOverridden
 	}
 	return &change, nil

@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"time"
 
+	"crest/internal/model/district"
 	"crest/internal/model/rules"
 )
 
-// RulesChange replaces the rules file, the gazetteer or both. A nil part stays
+// RulesChange replaces the rules file, the gazetteer or the districts. A zero part stays
 // as it is, and so do the rulings.
 type RulesChange struct {
 	By     string         `json:"by"`
 	At     time.Time      `json:"at"`
 	File   *RulesFile     `json:"file,omitempty"`
 	Places *[]rules.Place `json:"places,omitempty"`
+
+	Districts *district.Map `json:"districts,omitempty"`
+	DistrictK int           `json:"district_k,omitempty"`
 }
 
 // RulesFile is a rules file and what it says. The epoch, the window and k are

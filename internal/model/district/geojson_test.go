@@ -53,6 +53,9 @@ func TestAFileAsAGISSavesItReadsLikeACleanOne(t *testing.T) {
 	if len(want) != 1 || want[0].ID != "87" || want[0].Name != "St. Bernard" || len(want[0].Polygons) != 2 {
 		t.Fatalf("the clean file gives %v", want)
 	}
+	if saved, err := parsed(t, collection(named, both)).GeoJSON(); err != nil || !reflect.DeepEqual(parsed(t, string(saved)).All(), want) {
+		t.Errorf("it is saved as %s, %v", saved, err)
+	}
 	for name, file := range asSaved {
 		t.Run(name, func(t *testing.T) {
 			if got := parsed(t, file).All(); !reflect.DeepEqual(got, want) {

@@ -28,6 +28,8 @@ type Ranking struct {
 	// District is set in a district's own ranking, which has Reaching and no Totals.
 	District string     `json:"district,omitempty"`
 	Reaching []Reaching `json:"reaching,omitempty"`
+	// Districts is set only as the ledger keeps a revision. Readers get each as a ranking of its own.
+	Districts []District `json:"districts,omitempty"`
 	// Query is set in a ranking on demand, which is about this epoch and revision but is never committed.
 	Query *Query `json:"query,omitempty"`
 }

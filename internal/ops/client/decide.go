@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -66,6 +67,7 @@ type Document string
 const (
 	RulesFile Document = "/v1/rules/file"
 	Gazetteer Document = "/v1/rules/places"
+	Districts Document = "/v1/rules/districts"
 )
 
 // Loaded names the rules that loading a document led to.
@@ -82,8 +84,12 @@ func (c *Client) Document(ctx context.Context, d Document) ([]byte, error) {
 }
 
 // Load replaces a document, from the running epoch on.
-func (c *Client) Load(ctx context.Context, d Document, text []byte, by string) (*Loaded, error) {
-	return call[Loaded](ctx, c.patient(), request{method: http.MethodPut, path: string(d) + "?by=" + url.QueryEscape(by), body: text})
+func (c *Client) Load(ctx context.Context, d Document, text []byte, by string, districtK int) (*Loaded, error) {
+	query := url.Values{"by": {by}}
+	if d == Districts {
+		query.Set("k", strconv.Itoa(districtK))
+	}
+	return call[Loaded](ctx, c.patient(), request{method: http.MethodPut, path: string(d) + "?" + query.Encode(), body: text})
 }
 
 // Revoke shuts a cloudlet's key out for good. It returns who first did so, and when.

@@ -102,7 +102,11 @@ func (w *writer) write(first *rules.Rules, editable []byte) (*Cluster, error) {
 	if err := os.WriteFile(filepath.Join(w.Dir, configDir, firstRulesFile), firstJSON, publicMode); err != nil {
 		return nil, err
 	}
-	c, err := w.writeNodes(config.Pack(firstJSON), first.Settings.Epoch())
+	forCloudlets, err := encode(first.WithoutDistricts())
+	if err != nil {
+		return nil, err
+	}
+	c, err := w.writeNodes(config.Pack(firstJSON), config.Pack(forCloudlets), first.Settings.Epoch())
 	if err != nil {
 		return nil, err
 	}

@@ -33,8 +33,8 @@ type hubDraft struct {
 	peer string
 }
 
-// writeNodes writes every node's settings. rules is the first version, as JSON.
-func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster, error) {
+// writeNodes writes every node's settings. The rules are the first version, as JSON.
+func (w *writer) writeNodes(rules, cloudletRules config.Packed, epoch time.Duration) (*Cluster, error) {
 	c := &Cluster{Format: format, Computation: step.Version, Token: authority.NewToken(""), Remote: len(w.HubHosts) > 0, Dir: w.Dir, program: w.Program}
 	hubs, err := w.draftHubs(c, rules)
 	if err != nil {
@@ -50,7 +50,7 @@ func (w *writer) writeNodes(rules config.Packed, epoch time.Duration) (*Cluster,
 		hubKeys, c.Hubs = append(hubKeys, hub.publicKey), append(c.Hubs, hub.Node)
 	}
 	c.ID = config.ClusterID("", hubKeys)
-	if shared.Cloudlets, err = w.writeCloudlets(c, rules, epoch, hubKeys); err != nil {
+	if shared.Cloudlets, err = w.writeCloudlets(c, cloudletRules, epoch, hubKeys); err != nil {
 		return nil, err
 	}
 	for _, hub := range hubs {

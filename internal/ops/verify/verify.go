@@ -150,6 +150,7 @@ func (a *audit) check(record *ranking.Step) error {
 	}
 	got, err := a.book.Revision(record.Epoch, record.Revision)
 	if err == nil {
+		outcome.Ranking.Districts = outcome.Districts
 		err = compare(got, &outcome.Ranking, a.fleetIn(record.Epoch), a.returnedAfter(record.Epoch))
 	}
 	if err != nil {
