@@ -96,6 +96,9 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 			kept = append(kept, e)
 			continue
 		}
+		if slices.ContainsFunc(standing, lacksScope) {
+			continue // Until the first Learn after an upgrade, nobody can tell who is new.
+		}
 		var outnumber uint64
 		if markedFalse(standing) {
 			outnumber = max(e.Closed, r.recentlyClosed(standing))

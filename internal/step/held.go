@@ -151,7 +151,6 @@ func (r *run) fixScopes() ([]Scopes, error) {
 
 // withScopesOf gives the closings in a past catalog of an earlier release the scopes that they have got since.
 func withScopesOf(past, now *catalog.Catalog) *catalog.Catalog {
-	lacksScope := func(o catalog.Order) bool { return o.Closes() && o.Scope.Digest == 0 }
 	if !slices.ContainsFunc(past.Orders, lacksScope) {
 		return past
 	}
@@ -161,3 +160,5 @@ func withScopesOf(past, now *catalog.Catalog) *catalog.Catalog {
 	}
 	return past.WithClosings(func(o *catalog.Order) { o.Scope = cmp.Or(o.Scope, scopes[o.Seq]) })
 }
+
+func lacksScope(o catalog.Order) bool { return o.Closes() && o.Scope.Digest == 0 }
