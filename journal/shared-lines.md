@@ -96,9 +96,11 @@ In virtual time, with 1,000 cloudlets, seed 101, no districts ranked, and every 
 | | Before | After |
 |---|---|---|
 | Peak, five epochs from a cold start, without the slow links | Median 7.3 s, worst 48; 55 MB dropped | 46, 15, 5.0, 1.4 and 4.9 s; 25 KB dropped |
+| The same, with the lead that now grows with the fleet: 22 s, not 10 | | 33, 1.57, 1.39, 1.36 and 1.42 s; none dropped |
 | Night, twelve epochs | Median 0.97 s, worst 3.0; 89 MB dropped | 0.97 s, 3.2; none dropped |
 
-The goals of 1.5 and 4 s are missed at the peak, and the hub's line is the limit. The first catalog is 8.8 KB for each cloudlet, or 35 s of that line. Each later change takes 5 to 7 s, and `Learn` ends under 7 s before the cut.
+The hub's line is the limit. Each change of the catalog takes 5 to 7 s of it, and with the old lead `Learn` ended under 7 s before the cut. The median now meets its goal of 1.5 s. The worst misses 4 s: the first catalog is 8.5 KB for each cloudlet, or 35 s of that line.
+None of the later epochs needed a second count, which would cost 4 s for each KB of change.
 
 `crest-bench compare` on a fifth of the state case (200 cloudlets, a hub's line of 400 kbit/s out, 300,000 reports an hour; two measured epochs, replayed 60 times). The rivals get their catalog for free, and crest's queue.
 
