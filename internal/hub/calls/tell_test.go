@@ -67,7 +67,7 @@ func newExchange(t *testing.T) *exchange {
 
 func (e *exchange) restart() {
 	newest := rules.Default()
-	newest.Settings.EpochMs = 20
+	newest.Settings.EpochMs = 200
 	e.alarm = alarm.New(alarm.Options{
 		Producer: "p0", Log: e.log, Uplink: config.Uplink{Kbps: 10_000, BudgetBytes: leastBudget}, Rules: func() *rules.Rules { return newest }, Scheme: func() *tally.Scheme { return nil },
 	})
@@ -174,7 +174,7 @@ func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 			}
 			e.commit("far", call.Batch{Calls: waiting})
 			for range 4 {
-				e.turn(watchFor)
+				e.turn(11 * time.Minute)
 			}
 			e.drain()
 			e.drain()
