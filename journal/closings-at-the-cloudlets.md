@@ -33,3 +33,8 @@ The rejected options were reasoned about and not built. `step/people.go` and `ca
 
 A report that no event had at the ruling, or that came by hand, is judged by today's entries of the events that existed then. So a neighbour that grows could still take such a report.
 The senders of carried reports are not remembered as earlier reporters after those reports leave the window.
+
+## Found later
+
+A model tester upgraded a cluster of 068a042 with 12 closed events, and all came back on their old reporters. The first guess was that revisions used the old snapshots' closings, which had no scope.
+Mending that did not cure it: a ranking can also run before the first `Learn` of the new release. Now a closing without a scope lets nothing return.

@@ -36,3 +36,5 @@ A cloudlet matches its window once more in each epoch, after the ranking. That w
   The first fix took that seed to 2.59 s. With both, 4 of 24 missed, the worst at 2.67 s.
 - **A young book forgot.** A cloudlet that had not yet heard of its first rankings was treated like one that had lost its book. The simulator's plain model found it at seed 261.
 - **Exact counts found one more split** in the evacuated storm of `test/identity`: 89 of a row's 161 reports came from another event. The test now bounds such splits apart from the changes that learning makes.
+- **New gazetteers emptied books.** A revision counted votes that the hub had kept, read by words that the cloudlet no longer held. It could not repeat that count, and began its book anew.
+  A torture of many loads of rules found it. The hub now sends those labels themselves. It keeps them only in memory, so a change of leader at that moment still costs the book.
