@@ -1,0 +1,96 @@
+package rounds
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/ranking"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+func TestReportsThatNeverCountedGoBeforeOtherRevisionsOnAFullLink(t *testing.T) {
+	// play cuts p1 off with a report, and brings it back on a full link for 60 epochs.
+	play := func(missesRankings bool) error {
+		f := newIdleFleet(t, 3)
+		f.reportAt("p1", 25*time.Second)
+		f.runUntil(15 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(204 * time.Second)
+		used := map[string]int64{"p1": 60_000 - jobBytes}
+		f.config.Link = func(id string) LinkState { return LinkState{Received: used[id]} }
+		f.call("p1")
+		for end := 230 * time.Second; end <= 800*time.Second; end += 30 * time.Second {
+			if f.runUntil(end - time.Second); missesRankings {
+				f.hangUp("p1")
+				f.runUntil(end + 12*time.Second)
+				f.call("p1")
+			}
+		}
+		if !counts(f.newest(2), "p1") {
+			return fmt.Errorf("the report of epoch 2 has not counted, while epochs %v were revised", f.revised())
+		}
+		return nil
+	}
+	if err := play(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "revisions-overtake-uncounted", play(true))
+}
+
+func TestARevisionAsksALinkedCloudletForItsMoves(t *testing.T) {
+	// play has epoch 1 revised for p1, after epoch 2 has counted p0 again.
+	play := func(owesAnswer bool) error {
+		f := newIdleFleet(t, 3)
+		f.reportAt("p0", 0)
+		f.votes["p0"] = slices.Repeat(f.votes["p0"], 5000) // too many for the hub to count by itself
+		for i := range f.votes["p0"] {
+			f.votes["p0"][i].Seq = uint64(i + 1)
+		}
+		f.cutAt = func(id string, at time.Time) uint64 {
+			return uint64(min(len(f.votes[id]), max(0, int(at.Sub(benchStart)/(6*time.Millisecond)))))
+		}
+		answer := f.reply
+		f.reply = func(id string, task *Task, window *tally.Window) []byte {
+			f.must(f.responders[id].TakeNotes(votesLog{votes: f.votes[id]}))
+			return answer(id, task, window)
+		}
+		f.deaf = func(id string, epoch int64) bool { return owesAnswer && id == "p0" && epoch == f.epoch(3) }
+		f.runUntil(11 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(46 * time.Second)
+		f.call("p1")
+		f.runUntil(47 * time.Second)
+		owesAnswer = false
+		f.runUntil(65 * time.Second)
+		revision := f.newest(1)
+		if !revision.Complete {
+			t.Fatalf("the revisions have %v producers and missing", f.sizes(1))
+		}
+		if len(revision.MovedWithout) > 0 {
+			return fmt.Errorf("the revision lacks the moves of %v", revision.MovedWithout)
+		}
+		return nil
+	}
+	if err := play(false); err != nil {
+		t.Error(err)
+	}
+	knownbug.Always(t, "slow-answer-drops-moves", play(true))
+}
+
+// votesLog is as much of a Log as it takes to keep a book.
+type votesLog struct {
+	Log
+	votes []tally.Vote
+}
+
+func (votesLog) Holds(message.Check) (bool, error) { return true, nil }
+
+func (votesLog) KeepBook(*tally.Book, uint64) {}
+
+func (l votesLog) Window(_ *Task, _ *tally.Reader, cuts ranking.Cuts) (*tally.Window, error) {
+	return &tally.Window{Cuts: cuts, Votes: l.votes}, nil
+}
