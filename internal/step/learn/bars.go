@@ -130,6 +130,14 @@ func (all *bars) lowest(home int) *bar {
 // of returns the bar that g must clear, and ofEvent the one for p.
 func (all *bars) of(g *group) *bar { return all.lowest(all.homeOf(g)) }
 
+// toLeave returns the bar that g must clear to be split from p. The mere fringe of one of the region's leaders clears most districts'.
+func (all *bars) toLeave(p *prior, g *group) *bar {
+	if p.heir != nil && all.region.contends(p.heir) {
+		return all.region
+	}
+	return all.of(g)
+}
+
 func (all *bars) ofEvent(p *prior) *bar {
 	return all.lowest(catalog.HomeOf(all.rules, p.Shape, p.Witnesses))
 }

@@ -179,7 +179,11 @@ func (d *draft) isNew(s *sample, g *group, bars *bars, place int) bool {
 		}
 		return false
 	}
-	parts := heavy && d.maySplit(s, holder, g, bars) || (heavy || bars.of(g).shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
+	bar := bars.toLeave(holder, g)
+	if bar != bars.of(g) {
+		heavy = bar.admits(g, bar.place(g.score))
+	}
+	parts := heavy && d.maySplit(s, holder, g, bars) || (heavy || bar.shields(g)) && len(d.transfersTo(&prior{}, g.members(), nil)) == 0
 	holder.splits = holder.splits || parts
 	return parts
 }
@@ -188,7 +192,7 @@ func (d *draft) isNew(s *sample, g *group, bars *bars, place int) bool {
 // one sample shows are gone from the next, so it takes two reviews running, unless g would be among the leaders.
 func (d *draft) maySplit(s *sample, p *prior, g *group, bars *bars) bool {
 	const leaders = 5
-	bar := bars.of(g)
+	bar := bars.toLeave(p, g)
 	last, fewest := max(bar.last, bar.ranked), fewestSampled // Events count more reports than their groups hold.
 	if bar.last > 0 && !s.small() {
 		fewest *= 2
