@@ -49,3 +49,6 @@ and names instead, but a report after the learning cut might then need an entry 
 
 - The first lists of `unresolved` were empty, because leftovers passed over guards that were not divided, which the whole region had weighed against its own threshold.
 - Five of 64 cloudlets on 12,000 bytes missed the second epoch. A catalog that came with a note of a ranking was taken for a short message, and sent twice.
+- **Districts harmed the top 25 at the peak.** At 5 million an hour, 23.0 of 25 were shown once, against 24.25 without districts. The fringe of a giant event clears its district's bar, and was split off.
+  Now only the region's bar can split one of its leaders, which gave 24.25 again, and 83.3% of the districts' leaders. **Still open:** the top 25 then has 36 needless merges and splits an hour,
+  against none without districts, and an F1 of 0.946 against 0.961. The likely cause, not traced, is that unmatched fringes become events of their own, take reports, and are merged back.

@@ -163,6 +163,9 @@ func (r *run) concernedBy(change ranking.Change, describer catalog.Describer) ma
 
 // of returns the part of a snapshot that belongs to one ranking of k places: a district's, or else the whole region's.
 func (s *Snapshot) of(district string, k int) *Snapshot {
+	if s == nil {
+		return nil
+	}
 	part := *s
 	part.Events, part.Plan.Scores = nil, map[catalog.ID]uint64{}
 	for _, e := range s.Events {

@@ -93,10 +93,15 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 	missed := r.From == nil || r.From.Epoch != r.Epoch
 	late := ranking.Change{Type: ranking.Belated}
 	for _, id := range slices.Sorted(maps.Keys(ranked)) {
+		before, from := r.Before, r.From
+		// That its district showed it tells nothing to a reader of the region's ranking.
+		if r.districts != nil && slices.ContainsFunc(r.top.Events, func(e Scored) bool { return r.scheme.Events[e.Index].ID == id }) {
+			before, from = before.of("", r.k), from.of("", r.k)
+		}
 		// What was ranked before a closing says nothing of the reports that came after it.
 		closing, _ := r.catalog.Closing(id)
-		shownBefore := r.Before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings) || r.lostNeighbourRanks(id) && closing.Epoch <= r.State.LastLost
-		known := r.From.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
+		shownBefore := before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings) || r.lostNeighbourRanks(id) && closing.Epoch <= r.State.LastLost
+		known := from.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
 		if shownBeforeARestore := r.Epoch <= r.State.RankedUntil[id]; !known && !shownBeforeARestore {
 			late.To = append(late.To, id.String())
 		}

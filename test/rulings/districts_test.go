@@ -152,3 +152,16 @@ func TestADistrictRemembersWhatAnOutageTook(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventThatOnlyItsDistrictShowedIsLateInTheRegion(t *testing.T) {
+	t.Parallel()
+	s, more := newStory(t, 1).withDistricts(2, 1, 2), market.named("more", 40).in(1)
+	more.at, s.cut["p1"] = 1, true
+	id := s.tell(school, market.in(1), more).next().Districts[1].Events[0].ID
+	s.cut["p1"] = false
+	s.tell(school).next()
+	b := s.rank(s.epoch - 2).want(rows{id: 50})
+	if !slices.ContainsFunc(b.Ranking.Changes, func(c ranking.Change) bool { return c.Type == ranking.Belated && slices.Contains(c.To, id) }) {
+		t.Errorf("the revision is %v", b)
+	}
+}
