@@ -88,6 +88,8 @@ type Options struct {
 	Unready func() error
 	// Links gives the cloudlets' links by their IDs, and none at a hub that does not lead.
 	Links func() map[string]LinkState
+	// LeadersSilences, if set, gives a hub that has no links what the leader last said of them, or nil.
+	LeadersSilences func() *Silences
 	// Failure, if set, gives the step that has failed of late, or nil.
 	Failure func(now time.Time) *ranking.Failure
 	// Troubles, if set, lists what is wrong with the hubs and cloudlets, the gravest first.
@@ -114,6 +116,8 @@ type server struct {
 	Options
 	*caches
 	turns   limiter
+	sharing sharing
+	crier   crier
 	metrics http.Handler
 }
 
@@ -122,6 +126,7 @@ type server struct {
 // BaseContext first.
 func New(o Options) http.Handler {
 	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
+	s.sharing.waiting = map[readerKey]func() (*body, error){}
 	s.metrics = s.newMetrics()
 	byPath := map[string]methods{}
 	for _, r := range s.routes() {

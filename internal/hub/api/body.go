@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -43,6 +44,19 @@ func (b *body) serve(w http.ResponseWriter, r *http.Request, contentType string)
 		write(w, http.StatusOK, contentType, b.plain)
 	}
 }
+
+// zipIfTaken returns a writer for a reply that is too long to keep.
+func zipIfTaken(w http.ResponseWriter, r *http.Request) io.WriteCloser {
+	if w.Header().Set("Vary", "Accept-Encoding"); !acceptsGzip(r) {
+		return unzipped{w}
+	}
+	w.Header().Set("Content-Encoding", "gzip")
+	return gzip.NewWriter(w)
+}
+
+type unzipped struct{ io.Writer }
+
+func (unzipped) Close() error { return nil }
 
 func etagOf(data []byte) string { return fmt.Sprintf(`W/"%016x"`, xxhash.Sum64(data)) }
 

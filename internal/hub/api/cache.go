@@ -14,6 +14,8 @@ const (
 	keptRankings  = 64
 	keptPages     = 256
 	keptIncidents = 1 << 14
+	keptCallPages = 256
+	keptEditions  = 4096
 	keptAnswers   = 64
 )
 
@@ -24,6 +26,9 @@ type caches struct {
 	placings     *lru.Cache[revisionKey, []placing]
 	maps         *lru.Cache[mapKey, func() (*body, error)]
 	descriptions *lru.Cache[descriptionKey, ranking.Description]
+	callPages    *lru.Cache[readerKey, *keptCalls]
+	// editions has the hashes of the rows of some pages of calls.
+	editions *lru.Cache[string, []uint64]
 	// answers are rankings on demand, as they were given.
 	answers *lru.Cache[answerKey, *ranking.Ranking]
 	// paging lets only one of many readers make a page.
@@ -37,6 +42,8 @@ func newCaches() *caches {
 		placings:     newLRU[revisionKey, []placing](longestShift),
 		maps:         newLRU[mapKey, func() (*body, error)](2),
 		descriptions: newLRU[descriptionKey, ranking.Description](keptIncidents),
+		callPages:    newLRU[readerKey, *keptCalls](keptCallPages),
+		editions:     newLRU[string, []uint64](keptEditions),
 		answers:      newLRU[answerKey, *ranking.Ranking](keptAnswers),
 		pages:        newLRU[pageKey, *page](keptPages),
 	}
@@ -72,8 +79,9 @@ type pageKey struct {
 
 // page is a ranking with its photos, as one role sees it. Each format is encoded once, on demand.
 type page struct {
-	photos [][]string
-	bodies map[string]func() (*body, error)
+	photos   [][]string
+	bodies   map[string]func() (*body, error)
+	streamed func() (*streamedRanking, error)
 }
 
 // pageOf returns the same page while the ranking's photos stay the same.
@@ -84,7 +92,8 @@ func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
 	if p, ok := s.pages.Get(key); ok && slices.EqualFunc(p.photos, photos, slices.Equal) {
 		return p
 	}
-	p := &page{photos, map[string]func() (*body, error){}}
+	p := &page{photos: photos, bodies: map[string]func() (*body, error){}}
+	p.streamed = sync.OnceValues(func() (*streamedRanking, error) { return newStreamedRanking(p.bodies["json"]()) })
 	shown := sync.OnceValue(func() *ranking.Ranking {
 		if redacted {
 			return redactRanking(*withPhotos(source, photos))

@@ -42,21 +42,18 @@ type waitingCalls struct {
 	Count    int    `json:"count"`
 }
 
-type callsPage struct {
-	Calls   []calls.Row    `json:"calls"`
-	Gone    []string       `json:"gone,omitzero"`
-	Next    string         `json:"next,omitempty"`
-	Version uint64         `json:"version"`
-	Counts  callCounts     `json:"counts"`
-	Waiting []waitingCalls `json:"waiting"`
+// awaitCounts gives the index a moment to catch up with the ledger. The next status has the rest.
+func (s *server) awaitCounts(ctx context.Context) {
+	if s.Calls != nil {
+		_ = s.Calls.CatchUp(ctx, countsPatience)
+	}
 }
 
-// callCounts also lists where calls wait, the longest queue first.
-func (s *server) callCounts(ctx context.Context) (counts callCounts, waiting []waitingCalls) {
+// countCalls also lists where calls wait, the longest queue first.
+func (s *server) countCalls() (counts callCounts, waiting []waitingCalls) {
 	if waiting = []waitingCalls{}; s.Calls == nil {
 		return counts, waiting
 	}
-	_ = s.Calls.CatchUp(ctx, countsPatience) // the next status has the rest
 	var queues map[string]int
 	counts.Counts, queues = s.Calls.Counts()
 	for _, producer := range slices.Sorted(maps.Keys(queues)) {
@@ -97,20 +94,6 @@ func (s *server) withCalls(next handler) handler {
 		}
 		return callsFailure(err)
 	}
-}
-
-func (s *server) getCalls(r *http.Request) (any, error) {
-	q, err := s.callsQuery(r)
-	if err != nil {
-		return nil, err
-	}
-	if q.Limit, err = queryLimit(r, usualCalls, mostCalls); err != nil {
-		return nil, err
-	}
-	q.After = r.URL.Query().Get("after")
-	counts, waiting := s.callCounts(r.Context())
-	found, err := s.findCalls(r, q)
-	return callsPage{found.Rows, found.Gone, found.Next, versionOf(counts.Counts), counts, waiting}, err
 }
 
 func (s *server) getCall(r *http.Request) (any, error) { return s.oneCall(r) }

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -46,6 +47,7 @@ func (s *server) exportCalls(f callsFormat) handler {
 			}
 		}
 		out.WriteString(f.head)
+		var sink io.WriteCloser
 		for first, between := true, ""; first || q.After != ""; first = false {
 			_, err := s.turns.prepare(r, func() (*body, error) {
 				if counts, _ := s.Calls.Counts(); counts.Partial { // a file has no way to say so
@@ -74,8 +76,12 @@ func (s *server) exportCalls(f callsFormat) handler {
 			if w.Header().Set("Content-Type", f.contentType); q.After == "" {
 				out.WriteString(f.tail)
 			}
-			_, _ = out.WriteTo(w) // a reader that has gone gets no further turn
+			if first {
+				sink = zipIfTaken(w, r)
+			}
+			_, _ = out.WriteTo(sink) // a reader that has gone gets no further turn
 		}
+		_ = sink.Close()
 		return nil
 	}
 }

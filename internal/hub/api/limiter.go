@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"runtime"
+	"sync"
 )
 
 // limiter admits a few readers at a time to work that no cache spares them. Go
@@ -28,17 +30,59 @@ func (turns limiter) prepare(r *http.Request, work func() (*body, error)) (*body
 	return reply, err
 }
 
-// limited serves what answer returns as JSON.
-func (s *server) limited(answer func(*http.Request) (any, error)) handler {
+type answerer = func(*http.Request) (any, error)
+
+func bodyOf(v any, err error) (*body, error) {
+	if err != nil {
+		return nil, err
+	}
+	data, err := encodeJSON(v)
+	return newBody(data), err
+}
+
+// personal serves what answer returns as JSON, to one reader in their turn.
+func (s *server) personal(answer answerer) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		reply, err := s.turns.prepare(r, func() (*body, error) {
-			v, err := answer(r)
-			if err != nil {
-				return nil, err
-			}
-			data, err := encodeJSON(v)
-			return newBody(data), err
-		})
+		reply, err := s.turns.prepare(r, func() (*body, error) { return bodyOf(answer(r)) })
+		if err == nil {
+			reply.serve(w, r, jsonType)
+		}
+		return err
+	}
+}
+
+// readerKey is the same for requests that get the same reply.
+type readerKey struct {
+	asked    string
+	redacted bool
+}
+
+// sharing has the replies that are asked for, and not yet begun.
+type sharing struct {
+	mu      sync.Mutex
+	waiting map[readerKey]func() (*body, error)
+}
+
+// limited serves as JSON an answer that goes only by the address and by redaction. All who ask for it before its turn
+// comes get one reply. So a crowd costs little more than one reader, and no reply is older than its request.
+func (s *server) limited(answer answerer) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		key, all := readerKey{r.URL.RequestURI(), redacted(r)}, &s.sharing
+		all.mu.Lock()
+		if all.waiting[key] == nil {
+			forAll := r.WithContext(context.WithoutCancel(r.Context()))
+			all.waiting[key] = sync.OnceValues(func() (*body, error) {
+				return s.turns.prepare(forAll, func() (*body, error) {
+					all.mu.Lock()
+					delete(all.waiting, key)
+					all.mu.Unlock()
+					return bodyOf(answer(forAll))
+				})
+			})
+		}
+		prepare := all.waiting[key]
+		all.mu.Unlock()
+		reply, err := prepare()
 		if err == nil {
 			reply.serve(w, r, jsonType)
 		}

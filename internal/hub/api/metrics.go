@@ -66,7 +66,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 }
 
 func (c collector) collectCalls(g gauges) {
-	counts, waiting := c.callCounts(context.Background())
+	c.awaitCounts(context.Background())
+	counts, waiting := c.countCalls()
 	scenes := g.family("calls", "The scenes of life-safety calls.", "state")
 	scenes(float64(counts.Open), "open")
 	scenes(float64(counts.Acknowledged), "acknowledged")

@@ -82,6 +82,7 @@ paths:
       summary: Server-sent events
       description: '`status` carries a Summary every second. `ranking` carries the latest Ranking at the start, and whenever it or its photos change.'
       x-role: viewer
+      parameters: [{name: lean, in: query, allowEmptyValue: true, description: "The board's own form, which may change: one `status`, then merge patches of it, and each ranking once.", schema: {type: string}}]
       responses:
         "200": {description: The stream. It ends if its token is revoked., content: {text/event-stream: {}}}
         default: *error
@@ -515,6 +516,7 @@ paths:
         - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest, urgent], default: newest}}
         - &after {name: after, in: query, description: The last page's `next`., schema: *string}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
+        - {name: have, in: query, description: "An earlier page's `edition`. Each row that it had just so is then only its ID, and `calls` is null if the whole page is the same.", schema: *string}
       responses:
         "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Calls"}}}}
         "304": *unchanged
@@ -1019,7 +1021,8 @@ components:
       properties:
         version: {type: integer, description: The `since` that gives all later changes. An export has it in the header `Crest-Calls-Version`.}
         gone: {type: array, items: *string, description: "With `since`, the rows that have become part of another, or that have changed and do not fit the filters."}
-        calls: {type: array, items: {$ref: "#/components/schemas/Call"}}
+        calls: {type: array, nullable: true, items: {oneOf: [{$ref: "#/components/schemas/Call"}, *string]}}
+        edition: {type: string, description: Stands for these rows.}
         next: {type: string, description: There if more follow.}
         counts: &callCounts
           type: object

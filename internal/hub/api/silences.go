@@ -1,8 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"net/http"
 	"time"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/model/ranking"
 )
 
 // A working link is heard every third of an epoch, and at least every 25 s. It
@@ -19,30 +23,51 @@ type limited struct {
 	Reports int64  `json:"reports"`
 }
 
-// getSilences names the cloudlets that are silent, or at which a limit bites,
-// without waiting for the end of the epoch, and gives the backlog.
-// It is small enough for every board to poll.
-func (s *server) getSilences(_ *http.Request) (any, error) {
-	links, now := s.links(), s.Now().UTC()
-	limit := min(max(s.Ledger.FirstRules().Settings.Epoch(), shortestSilence), longestSilence)
-	silences, limits, unlinked := []silence{}, []limited{}, []string{}
-	for _, member := range s.Ledger.Fleet() {
-		if silent := links[member.ID].SilentFor; silent > limit && !s.hasLeft(member) {
-			silences = append(silences, silence{member.ID, now.Add(-silent).Round(time.Second)})
-		}
-		if !links[member.ID].Up && member.Retired == nil {
-			unlinked = append(unlinked, member.ID)
-		}
-		if reports := links[member.ID].Limited; reports > 0 {
-			limits = append(limits, limited{member.ID, reports})
-		}
-	}
-	reply := map[string]any{"silences": silences, "limited": limits, "backlog": s.backlog()}
-	if links != nil {
-		reply["unlinked"] = unlinked
-	}
-	return reply, nil
+// Silences names the cloudlets that are silent, or at which a limit bites, without waiting for the end of the epoch.
+type Silences struct {
+	Limited []limited `json:"limited"`
+	Silent  []silence `json:"silences"`
+	// Unlinked is nil if the links are unknown.
+	Unlinked []string `json:"unlinked,omitzero"`
 }
+
+// SilencesOf sums up the links of the hub that leads.
+func SilencesOf(links map[string]LinkState, l *ledger.Ledger, now time.Time) *Silences {
+	s, settings := &Silences{Silent: []silence{}, Limited: []limited{}}, l.FirstRules().Settings
+	if links == nil {
+		return s
+	}
+	s.Unlinked = []string{}
+	limit := min(max(settings.Epoch(), shortestSilence), longestSilence)
+	for _, member := range l.Fleet() {
+		link := links[member.ID]
+		if link.SilentFor > limit && !member.RetiredBy(settings.EpochOf(now)) {
+			s.Silent = append(s.Silent, silence{member.ID, now.UTC().Add(-link.SilentFor).Round(time.Second)})
+		}
+		if !link.Up && member.Retired == nil {
+			s.Unlinked = append(s.Unlinked, member.ID)
+		}
+		if link.Limited > 0 {
+			s.Limited = append(s.Limited, limited{member.ID, link.Limited})
+		}
+	}
+	return s
+}
+
+type linksAndBacklog struct {
+	Backlog ranking.Backlog `json:"backlog"`
+	*Silences
+}
+
+func (s *server) silences() linksAndBacklog {
+	known := SilencesOf(s.links(), s.Ledger, s.Now())
+	if known.Unlinked == nil && s.LeadersSilences != nil {
+		known = cmp.Or(s.LeadersSilences(), known)
+	}
+	return linksAndBacklog{s.backlog(), known}
+}
+
+func (s *server) getSilences(*http.Request) (any, error) { return s.silences(), nil }
 
 func (s *server) links() map[string]LinkState {
 	if s.Links == nil {

@@ -34,8 +34,7 @@ type summary struct {
 	Cluster string `json:"cluster"`
 	Drill   bool   `json:"drill"`
 	Freshness
-	Hubs   map[string]string `json:"hubs"`
-	Holder access.Holder     `json:"holder"`
+	Hubs map[string]string `json:"hubs"`
 }
 
 type edition struct {
@@ -45,15 +44,15 @@ type edition struct {
 	Coverage string `json:"coverage"`
 }
 
-func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
+func (s *server) summary(latest *ranking.Ranking, redacted bool) summary {
 	settings := s.Ledger.FirstRules().Settings
 	now := summary{
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
-		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Holder: holderOf(r), Troubles: s.troubles(),
+		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Troubles: s.troubles(),
 	}
 	newest, _ := s.Ledger.NewestRules()
-	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted(r))
-	now.Calls, _ = s.callCounts(r.Context())
+	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted)
+	now.Calls, _ = s.countCalls()
 	now.Handlings = s.Ledger.Handlings()
 	cluster := s.identity()
 	now.Cluster, now.Drill = cluster.ID, cluster.Drill
@@ -69,8 +68,9 @@ func (s *server) summary(r *http.Request, latest *ranking.Ranking) summary {
 
 type status struct {
 	summary
-	Disk        *disk `json:"disk"`
-	ClockSkewMs int64 `json:"clock_skew_ms"`
+	Holder      access.Holder `json:"holder"`
+	Disk        *disk         `json:"disk"`
+	ClockSkewMs int64         `json:"clock_skew_ms"`
 	ClockState
 	// Facts counts the changes to the ledger, so that hubs without a leader can be compared.
 	Facts uint64 `json:"facts"`
@@ -85,8 +85,9 @@ type status struct {
 }
 
 func (s *server) getStatus(r *http.Request) (any, error) {
+	s.awaitCounts(r.Context())
 	latest := s.Ledger.Latest()
-	return status{s.summary(r, latest), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(latest, redacted(r)), holderOf(r), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
 }
 
 func (s *server) troubles() []health.Trouble {

@@ -1,69 +1,117 @@
 package api
 
 import (
-	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
+
+	"crest/internal/hub/access"
 )
 
-const (
-	// pulse is how often a stream looks for new photos and shows that the hub
-	// is alive. A new ranking does not wait for it.
-	pulse = time.Second
-	// stallLimit drops a reader that has stopped reading.
-	stallLimit = 30 * time.Second
-)
+// stallLimit drops a reader that has stopped reading.
+const stallLimit = 30 * time.Second
 
-// stream sends server-sent events: "status" at every pulse, and "ranking" at
-// the start and whenever the latest ranking or its photos change. It ends when
-// its token is revoked.
+// news is what the streams of one role are told at one moment.
+type news struct {
+	// status lacks the holder.
+	status []byte
+	// ranking is nil before the first.
+	ranking *streamedRanking
+	lean    func() (*leanNews, error)
+}
+
+// streamedRanking is a ranking's event, by whether that is packed.
+type streamedRanking struct {
+	etag  string
+	event map[bool]func() []byte
+}
+
+func newStreamedRanking(b *body, err error) (*streamedRanking, error) {
+	plain := fmt.Appendf(nil, "event: ranking\ndata: %s\n", b.plain)
+	return &streamedRanking{b.etag, map[bool]func() []byte{
+		false: func() []byte { return plain }, true: sync.OnceValue(func() []byte { return pack(plain, true) }),
+	}}, err
+}
+
+func (s *server) newsNow(redacted bool) (n *news, err error) {
+	latest := s.Ledger.Latest()
+	n, summary := &news{}, s.summary(latest, redacted)
+	var photos [][]string
+	if latest != nil {
+		page := s.pageOf(latest, redacted)
+		photos = page.photos
+		if n.ranking, err = page.streamed(); err != nil {
+			return nil, err
+		}
+	}
+	n.status, err = json.Marshal(summary)
+	n.lean = sync.OnceValues(func() (*leanNews, error) { return s.leanNewsOf(summary, photos) })
+	return n, err
+}
+
+// withHolder adds that member to a JSON object.
+func withHolder(object []byte, holder access.Holder) []byte {
+	own, _ := json.Marshal(holder) // it has only strings
+	return fmt.Appendf(nil, `%s,"holder":%s}`, object[:len(object)-1], own)
+}
+
+// teller returns what to send a reader of some news, given what they have had.
+type teller func(*news) ([]byte, error)
+
+// wholeTeller sends a "status" each time, and a "ranking" whenever that or its photos have changed.
+func wholeTeller(holder access.Holder) teller {
+	var sent string
+	return func(n *news) ([]byte, error) {
+		events := fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.status, holder))
+		if n.ranking != nil && n.ranking.etag != sent {
+			events, sent = append(events, n.ranking.event[false]()...), n.ranking.etag
+		}
+		return events, nil
+	}
+}
+
+// stream sends server-sent events until its token is revoked.
 func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for proxies that would hold events back
-	ticker := time.NewTicker(pulse)
-	defer ticker.Stop()
-	var sent string
-	for r.Method != http.MethodHead {
-		changed := s.Ledger.Changed()
-		if _, stillValid := s.identify(r); !stillValid || s.send(w, r, &sent) != nil {
-			break
+	tell := wholeTeller(holderOf(r))
+	if r.URL.Query().Has("lean") {
+		if tell = leanTeller(holderOf(r), acceptsGzip(r)); acceptsGzip(r) {
+			w.Header().Set("Content-Encoding", "gzip")
 		}
-		select {
-		case <-changed:
-		case <-ticker.C:
-		case <-r.Context().Done():
+	}
+	if r.Method == http.MethodHead {
+		return nil
+	}
+	defer s.listen()()
+	control := http.NewResponseController(w)
+	send := func(n *news, err error) (goesOn bool) {
+		if _, stillValid := s.identify(r); !stillValid || err != nil {
+			return false
+		}
+		_ = control.SetWriteDeadline(time.Now().Add(stallLimit)) // not every writer has deadlines
+		events, err := tell(n)
+		_, writeErr := w.Write(events)
+		return errors.Join(err, writeErr, control.Flush()) == nil
+	}
+	// The crier's last news may be a second old, so a stream begins with its own. It begins again if the crier has gone on meanwhile.
+	var heard *cry
+	for heard != s.crier.newest.Load() {
+		if heard = s.crier.newest.Load(); !send(s.newsNow(redacted(r))) {
 			return nil
 		}
 	}
-	return nil
-}
-
-// send leaves the ranking out if its ETag is the one last sent.
-func (s *server) send(w http.ResponseWriter, r *http.Request, sent *string) error {
-	control := http.NewResponseController(w)
-	_ = control.SetWriteDeadline(time.Now().Add(stallLimit)) // not every writer has deadlines
-	latest := s.Ledger.Latest()
-	var fresh []byte
-	if latest != nil {
-		body, err := s.pageOf(latest, redacted(r)).bodies["json"]()
-		if err != nil {
-			return err
+	for {
+		select {
+		case <-heard.outdated:
+		case <-r.Context().Done():
+			return nil
 		}
-		if body.etag != *sent {
-			fresh, *sent = body.plain, body.etag
-			// A new ranking does not wait for the counts of calls.
-			ended, end := context.WithCancel(r.Context())
-			end()
-			r = r.WithContext(ended)
+		if heard = s.crier.newest.Load(); !send(heard.news[redacted(r)]()) {
+			return nil
 		}
 	}
-	status, err := encodeJSON(s.summary(r, latest))
-	if err != nil {
-		return err
-	}
-	if fmt.Fprintf(w, "event: status\ndata: %s\n", status); fresh != nil {
-		fmt.Fprintf(w, "event: ranking\ndata: %s\n", fresh)
-	}
-	return control.Flush()
 }

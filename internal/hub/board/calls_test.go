@@ -33,7 +33,7 @@ func TestALongListOfCallsHoldsStillAndCanBeNarrowed(t *testing.T) {
 	b.sees("#view [aria-current]", "Newest first")
 	b.sees(".call", "C-p0-300")
 	for seq := uint64(301); seq <= 306; seq++ {
-		b.until("dispatchEvent(new Event('pointermove'))")
+		b.keepUsing()
 		h.Call("p0", apitest.Attic(seq))
 		b.sees("#calls-count", fmt.Sprint(seq, " open calls"))
 		b.until("!$('#held').hidden && !$('#view').innerText.includes('C-p0-301')")

@@ -36,6 +36,8 @@ func BenchmarkIdleBoard(b *testing.B) {
 	for _, page := range []string{"Live", "Calls"} {
 		b.Run(page, func(b *testing.B) {
 			h, seq := apitest.New(b, 1000), uint64(0)
+			stopped, made := h.Now(), time.Now()
+			h.Now = func() time.Time { return stopped.Add(time.Since(made)) }
 			arrive := func(calls int, signs plight.Signs) {
 				batch := make([]call.Call, calls)
 				for i := range batch {

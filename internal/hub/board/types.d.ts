@@ -71,7 +71,7 @@ interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: str
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
 interface CallMessage extends Told { kind?: string; place?: string; contact?: string }
 interface CallPast extends CallMessage { says?: "danger" | "all-clear" | "taken-back" | "corrected" | "follow-up"; corrects?: boolean; replaced?: boolean; more?: number; decision?: CallDecision }
-interface CallsPage { calls: Call[]; next?: string; counts: CallCounts; waiting: { producer: string; count: number }[] }
+interface CallsPage { calls: Call[]; edition: string; next?: string; counts: CallCounts; waiting: { producer: string; count: number }[] }
 
 interface Call extends CallMessage {
   id: string;
@@ -125,6 +125,9 @@ interface Pulse {
   rulings: number;
   hidings: number;
   handlings: number;
+  /** It changes with any of the most urgent calls. */
+  urgent: number;
+  links: { silences: Silence[]; limited: Limited[]; unlinked?: string[] | null; backlog: Backlog };
   waiting: { seq: number; action: string; by: string; events: string[]; undoes?: number; from_epoch: number }[];
   calls: CallCounts;
   troubles: Trouble[];

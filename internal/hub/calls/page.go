@@ -86,6 +86,9 @@ type Query struct {
 	Limit int
 	// History is how much of each row's history to give.
 	History int
+
+	// spans keeps spansOf for one page.
+	spans []turnSpan
 }
 
 // lists reports whether a key is in one of the query's lines.
@@ -97,9 +100,7 @@ func (q *Query) lists(lineKey []byte) bool {
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])
 }
 
-func (q *Query) narrows() bool {
-	return q.Box != ranking.Box{} || len(q.Search) > 0 || q.Kind != "" || q.InEvent != nil
-}
+func (q *Query) fits(r *row) bool { return q.lists(r.lineKey()) && q.keeps(&r.listing) }
 
 func (q *Query) keeps(l *listing) bool {
 	switch {
@@ -116,6 +117,14 @@ func (q *Query) keeps(l *listing) bool {
 }
 
 func (q *Query) goesByUrgency(line uint64) bool { return q.Order == Urgent && line != closedLine }
+
+// keyOf returns a row's key in a listing.
+func (q *Query) keyOf(s standing, b bookmark) []byte {
+	if q.goesByUrgency(s.Line) {
+		return s.keyAt(b.began)
+	}
+	return s.lineKey()
+}
 
 // compare orders two keys as the query lists them.
 func (q *Query) compare(a, b []byte) int {
@@ -166,8 +175,11 @@ func (s *sorter) noteMove(was standing) {
 	s.put(key(movesTable, s.head.Moves), encode(was.code))
 }
 
-// slot is a row's place in a listing. If its listing is nil, the row must be looked up by its ID.
-type slot struct{ key, listing []byte }
+// slot is a row's place in a listing. With neither its listing nor its number, the row is looked up by its ID.
+type slot struct {
+	key, listing []byte
+	row          uint64
+}
 
 // moved returns the hashed IDs of the rows that have left the query's lines, or moved in them, and the slots that are still to come for them.
 func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
@@ -175,10 +187,7 @@ func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
 	for moves := range x.scan(key(movesTable), key(movesTable, b.moves+1), false) {
 		var s standing
 		decode(moves.Value(), s.code)
-		was := s.lineKey()
-		if q.goesByUrgency(s.Line) {
-			was = s.keyAt(b.began)
-		}
+		was := q.keyOf(s, b)
 		if ids[lastNumber(was)] || !q.lists(was) {
 			continue
 		}
@@ -236,15 +245,16 @@ func (x index) page(q *Query) (rows []Row, next string, _ error) {
 	if err != nil {
 		return nil, "", err
 	}
+	q.spans = nil
 	rows, work := []Row{}, 0
 	for at := range x.slots(q, b) {
 		if work++; len(rows) == q.Limit || work > mostScanned {
 			b.from = at.key
 			return rows, b.String(), nil
 		}
-		if listed, there := x.listingAt(at, q); !there || !q.keeps(&listed) {
+		if r := x.rowAt(at, q); r == nil {
 			continue
-		} else if shown := x.present(x.row(listed.Row), math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
+		} else if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
 			rows = append(rows, shown)
 		} else {
 			work += scansPerRow
@@ -253,17 +263,23 @@ func (x index) page(q *Query) (rows []Row, next string, _ error) {
 	return rows, "", nil
 }
 
-// listingAt reports false for a row that has moved, and is now in none of the query's lines.
-func (x index) listingAt(at slot, q *Query) (listed listing, there bool) {
+// rowAt returns nil unless a slot's row is there, and fits the query.
+func (x index) rowAt(at slot, q *Query) *row {
 	if at.listing != nil {
-		decode(at.listing, listed.code)
-		return listed, true
+		var listed listing
+		if decode(at.listing, listed.code); !q.keeps(&listed) {
+			return nil
+		}
+		at.row = listed.Row
 	}
-	r := x.rowByID(lastNumber(at.key))
-	if r == nil || hashOf(r.ID) != lastNumber(at.key) {
-		return listed, false
+	r := x.row(at.row)
+	if at.row == 0 {
+		r = x.rowByID(lastNumber(at.key))
 	}
-	return r.listing, q.lists(r.lineKey())
+	if r == nil || hashOf(r.ID) != lastNumber(at.key) || !q.fits(r) {
+		return nil
+	}
+	return r
 }
 
 // positionOf returns the position in a listing, or the cloudlet's site, or nil.

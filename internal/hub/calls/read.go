@@ -76,6 +76,7 @@ type Row struct {
 	points int
 	signs  plight.Signs
 	ticked bool
+	sender uint64
 }
 
 // Relocate moves a row whose position was looked up in an earlier gazetteer.
@@ -192,7 +193,7 @@ func (x index) present(r *row, through, limit int) Row {
 		ID: r.ID, State: r.State(), Message: *messageOf(&heading), Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
-		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked,
+		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
 	shown.Decisions = x.decisionsOn(r)
 	shown.Owner, shown.Ticket = chargeOf(shown.Decisions)

@@ -6,7 +6,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -56,8 +55,8 @@ func (x index) addToSieves(edits []*edit) {
 		}
 		s := sieves[n]
 		s.add(stemOfKind(e.listing.Kind))
-		for word := range strings.FieldsSeq(string(e.listing.Words)) {
-			s.add(stemOf(word))
+		for stem := range e.listing.Words.stems() {
+			s.add(stem)
 		}
 	}
 	for n, s := range sieves {
@@ -69,11 +68,31 @@ func (x index) addToSieves(edits []*edit) {
 type turnSpan struct{ first, last uint64 }
 
 // spansOf returns, rising, the turns of the rows that may have a query's words and kind.
-func (x index) spansOf(q *Query) (spans []turnSpan) {
-	var stems []string
-	for _, sought := range q.Search {
-		stems = append(stems, stemOf(strings.TrimSpace(sought)))
+func (x index) spansOf(q *Query) []turnSpan {
+	if q.spans == nil {
+		q.spans = x.sift(q)
 	}
+	return q.spans
+}
+
+// fewTurns is a variable for the tests, which have no more.
+var fewTurns uint64 = 60_000
+
+// isFew reports whether it is cheaper to read and sort all rows of some turns than to go through all by their urgency.
+func isFew(spans []turnSpan) bool {
+	var turns uint64
+	for _, span := range spans {
+		turns += span.last - span.first
+	}
+	return turns <= fewTurns
+}
+
+func containsAll(stored []byte, needed [][]byte) bool {
+	return !slices.ContainsFunc(needed, func(part []byte) bool { return !bytes.Contains(stored, part) })
+}
+
+func (x index) sift(q *Query) []turnSpan {
+	spans, stems := []turnSpan{}, q.Search.stems()
 	if q.Kind != "" {
 		stems = append(stems, stemOfKind(q.Kind))
 	}
@@ -115,8 +134,7 @@ func (x index) byTurn(q *Query, line uint64, from []byte) iter.Seq[slot] {
 				if turn := ^binary.BigEndian.Uint64(stored.Key()[linePart:]); turn < span.first || turn > span.last {
 					break
 				}
-				at := slot{stored.Key(), stored.Value()}
-				if lacks := func(text []byte) bool { return !bytes.Contains(at.listing, text) }; !slices.ContainsFunc(needed, lacks) && !yield(at) {
+				if containsAll(stored.Value(), needed) && !yield(slot{key: stored.Key(), listing: stored.Value()}) {
 					return
 				}
 			}

@@ -71,7 +71,7 @@ func (x index) since(version uint64, q *Query) Changes {
 		if stands && r.Changed != changed { // another row has taken the ID over, and has its own place
 			continue
 		}
-		if stands && q.lists(r.lineKey()) && q.keeps(&r.listing) {
+		if stands && q.fits(r) {
 			if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
 				page.Rows = append(page.Rows, shown)
 				continue

@@ -60,8 +60,10 @@ func TestAnyQueryGivesWhatFilteringAndSortingAllRowsWould(t *testing.T) {
 		must(d.Decide(t.Context(), call.Decision{ID: row.ID, State: anyState[i%3], By: "ops"}, noon))
 	}
 	all := d.rows()
+	defer func(usual uint64) { fewTurns = usual }(fewTurns)
 	rapid.Check(t, func(t *rapid.T) {
-		sought := rapid.SliceOfN(rapid.SampledFrom(append(words, "nurs", "roo", "absent")), 0, 2).Draw(t, "words")
+		fewTurns = rapid.SampledFrom([]uint64{0, 9999}).Draw(t, "few")
+		sought := rapid.SliceOfN(rapid.SampledFrom(append(words, "nurs", "insuli", "roo", "absent")), 0, 2).Draw(t, "words")
 		event := rapid.Uint64Max(4).Draw(t, "event")
 		q := Query{
 			States: anyState[:rapid.IntRange(1, 3).Draw(t, "states")], Search: NewSearch(strings.Join(sought, " ")), Kind: rapid.SampledFrom(kinds).Draw(t, "kind"),
@@ -149,11 +151,11 @@ func FuzzAShortTextFindsItself(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		text = text[:min(len(text), 200)]
 		words, s := wordSet("").with(text), make(sieve, sieveBytes)
-		for word := range strings.FieldsSeq(string(words)) {
-			s.add(stemOf(word))
+		for stem := range words.stems() {
+			s.add(stem)
 		}
 		for _, sought := range NewSearch(text) {
-			if !(Search{sought}).finds(words) || s.lacks(stemOf(strings.TrimSpace(sought))) {
+			if !(Search{sought}).finds(words) || s.lacks(Search{sought}.stems()[0]) {
 				t.Errorf("%q is not found in %q", sought, words)
 			}
 		}
@@ -212,5 +214,37 @@ func TestAVersionFromBeforeARestoreIsRefused(t *testing.T) {
 	x.take(&call.Entry{Format: call.Format, Restored: noon})
 	if lost, since := x.knowsChangesSince(7), x.knowsChangesSince(x.head.Counts.Version); !errors.Is(lost, ErrLostVersion) || since != nil {
 		t.Errorf("got %v and %v", lost, since)
+	}
+}
+
+func TestAPageThatStandsIsWhatANewOneWouldBe(t *testing.T) {
+	same := func(a, b Row) bool {
+		a.SameSender, b.SameSender = nil, nil
+		return reflect.DeepEqual(a, b)
+	}
+	db, stood := check(openStore(t.TempDir())), 0
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		x, version, rows, next := newDraftIndex(db), uint64(0), []Row{}, ""
+		q := Query{States: anyState[:2], Limit: rapid.IntRange(1, 4).Draw(t, "limit"), History: 4, Order: Order(rapid.IntRange(0, 2).Draw(t, "order")), Now: noon}
+		for n, m := range rapid.Permutation(scenetest.Readings(t)).Draw(t, "order") {
+			m.Plight.People = int32(m.Key % 9)
+			x.take(entryOf(m))
+			if all := x.rows(); len(all) > 0 && n%3 == 0 {
+				d := &call.Decision{ID: all[n%len(all)].ID, State: rapid.SampledFrom(anyState).Draw(t, "state")}
+				d.Effect, _ = x.effectOf(d, uint64(n+1), noon)
+				x.take(&call.Entry{Format: call.Format, Decision: d})
+			}
+			fresh, freshNext, _ := x.page(&q)
+			if !x.stands(q, version, rows, next) {
+				rows, next = fresh, freshNext
+			} else if stood++; !slices.EqualFunc(rows, fresh, same) || next == "" && freshNext != "" {
+				t.Fatalf("it kept\n%+v\nfor\n%+v", rows, fresh)
+			}
+			version = x.head.Counts.Version
+		}
+	})
+	if stood == 0 {
+		t.Error("no page ever stood")
 	}
 }

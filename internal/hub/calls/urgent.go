@@ -8,8 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"crest/internal/model/call"
 	"crest/internal/model/plight"
 	"crest/internal/model/scene"
 )
@@ -19,8 +21,6 @@ const (
 	tickPoints = 10
 	// A row of up to fewItems is read anew at each change. A longer one, as a crowd's is, only gains words and urgency.
 	fewItems = 50
-	// A filter tries the triedFirst most urgent rows one by one. If those do not fill its page, it is cheaper to find all that fit, and sort them.
-	triedFirst = 2000
 )
 
 // triage notes what a row is found and ordered by. Only the messages that stand count.
@@ -105,7 +105,7 @@ func (x index) list(r *row) {
 	x.put(r.lineKey(), encode(r.listing.code))
 	x.put(key(changedTable, r.Changed), []byte(r.ID))
 	if r.line() != closedLine {
-		x.put(r.standing().urgentKey(), binary.AppendUvarint(nil, r.Turn))
+		x.put(r.standing().urgentKey(), encode(r.brief().code))
 	}
 }
 
@@ -116,37 +116,94 @@ func (x index) unlist(r *row) {
 	}
 }
 
-// byUrgency goes through a line from a key of keyAt on, or from its beginning if that is nil.
+// byUrgency goes through a line from a key of keyAt on, or from its beginning if that is nil. It leaves out most rows that do not fit the query.
 func (x index) byUrgency(q *Query, line, now uint64, from []byte) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
-		tried := 0
-		for at, s := range x.mostUrgent(line, now, from) {
-			if tried++; tried > q.tries() {
-				slices.Values(x.gather(q, line, now, at))(yield)
-				return
-			}
-			if !yield(slot{at, x.get(s.lineKey())}) {
+		if isFew(x.spansOf(q)) {
+			slices.Values(x.gather(q, line, now, from))(yield)
+			return
+		}
+		for at := range x.mostUrgent(q, line, now, from) {
+			if !yield(slot{key: at.key, row: at.brief.Row}) {
 				return
 			}
 		}
 	}
 }
 
-// tries is how many rows are worth reading in the order of their urgency.
-func (q *Query) tries() int {
-	const rowsPerFind = 10
-	if !q.narrows() {
-		return math.MaxInt
+// brief is a row's value in the urgentTable: enough to filter by, so that a filter reads few rows in vain.
+type brief struct {
+	// Its Words are replaced by their prints.
+	listing
+	Changed uint64
+}
+
+func (b *brief) code(c coder) {
+	b.listing.code(c)
+	numbers(c, &b.Changed)
+}
+
+func (r *row) brief() *brief {
+	b := &brief{r.listing, r.Changed}
+	var prints []byte
+	for stem := range r.listing.Words.stems() {
+		prints = appendPrint(prints, stem)
 	}
-	return min(rowsPerFind*q.Limit, triedFirst)
+	b.Words = wordSet(prints)
+	return b
+}
+
+// appendPrint appends two bytes that stand for a stem.
+func appendPrint(to []byte, stem string) []byte {
+	return binary.BigEndian.AppendUint16(to, uint16(xxhash.Sum64String(stem)))
+}
+
+// mayKeep returns a test of a stored brief, which passes all that the query keeps.
+func (q *Query) mayKeep() func(stored []byte) (brief, bool) {
+	needed, butWords := [][]byte{[]byte(q.Kind)}, *q
+	for _, stem := range q.Search.stems() {
+		needed = append(needed, appendPrint(nil, stem))
+	}
+	butWords.Search = nil
+	var b brief
+	return func(stored []byte) (brief, bool) {
+		if !containsAll(stored, needed) {
+			return b, false
+		}
+		decode(stored, b.code)
+		return b, butWords.keeps(&b.listing)
+	}
+}
+
+// DigestOfUrgent returns a number that changes with any of the most urgent rows that are not closed, but not with their order.
+func (r *Register) DigestOfUrgent(rows int, now time.Time) (digest uint32, _ error) {
+	q := &Query{States: []call.State{call.Open, call.Acknowledged}}
+	err := r.view(func(x index) error {
+		left := rows
+		digest = 0
+		for line := range uint64(len(lineStates)) {
+			if left == 0 || !q.lists(key(linesTable, line)) {
+				continue
+			}
+			for at := range x.mostUrgent(q, line, milliOf(now), nil) {
+				digest += uint32(xxhash.Sum64(key(changedTable, at.brief.Changed, at.first.ID)))
+				if left--; left == 0 {
+					break
+				}
+			}
+		}
+		return nil
+	})
+	return digest, err
 }
 
 // gather returns all of a line's rows that may fit a query, from a key of keyAt on, in order.
 func (x index) gather(q *Query, line, now uint64, from []byte) (found []slot) {
 	for at := range x.byTurn(q, line, nil) {
-		if listed, _ := x.listingAt(at, q); q.keeps(&listed) {
+		var listed listing
+		if decode(at.listing, listed.code); q.keeps(&listed) {
 			if k := (standing{line, 0, listed.Since, lastNumber(at.key), listed.Points}).keyAt(now); bytes.Compare(k, from) >= 0 {
-				found = append(found, slot{key: k})
+				found = append(found, slot{key: k, row: listed.Row})
 			}
 		}
 	}
@@ -157,47 +214,58 @@ func (x index) gather(q *Query, line, now uint64, from []byte) (found []slot) {
 // queue is the rows of one line that have equal points, as far as they are still to come.
 type queue struct {
 	first standing
+	brief brief
 	key   []byte
 }
 
 // mostUrgent merges a line's queues. Each is in order already, since a longer wait never gives fewer points.
-func (x index) mostUrgent(line, now uint64, from []byte) iter.Seq2[[]byte, standing] {
-	return func(yield func([]byte, standing) bool) {
+func (x index) mostUrgent(q *Query, line, now uint64, from []byte) iter.Seq[*queue] {
+	return func(yield func(*queue) bool) {
 		keys, err := x.stored.NewIter(&pebble.IterOptions{LowerBound: key(urgentTable, line), UpperBound: key(urgentTable, line+1)})
 		must(err)
 		defer keys.Close()
-		seek := func(k []byte) (s standing, found bool) {
-			if found = keys.SeekGE(k); found {
-				both := binary.BigEndian.Uint64(keys.Key()[linePart:])
-				turn, _ := binary.Uvarint(keys.Value())
-				s = standing{line, turn, both & (1<<sinceBits - 1), lastNumber(keys.Key()), int(both >> sinceBits)}
+		current := func() standing {
+			both := binary.BigEndian.Uint64(keys.Key()[linePart:])
+			return standing{line, 0, both & (1<<sinceBits - 1), lastNumber(keys.Key()), int(both >> sinceBits)}
+		}
+		seek := func(k []byte) bool {
+			found := keys.SeekGE(k)
+			must(keys.Error())
+			return found
+		}
+		var queues []*queue
+		enter := func(s standing, b brief) {
+			next := &queue{s, b, s.keyAt(now)}
+			i, _ := slices.BinarySearchFunc(queues, next, func(a, b *queue) int { return bytes.Compare(a.key, b.key) })
+			queues = slices.Insert(queues, i, next)
+		}
+		// A queue is read only once its best possible row is due. Until then it has no brief.
+		for found := seek(key(urgentTable, line)); found; found = seek(standing{Line: line, Points: current().Points + 1}.urgentKey()) {
+			enter(current().firstFrom(from, now), brief{})
+		}
+		for mayKeep := q.mayKeep(); len(queues) > 0; {
+			top, next := queues[0], queues[0].first.urgentKey()
+			if queues = queues[1:]; top.brief.Row != 0 {
+				if next = append(next, 0); !yield(top) {
+					return
+				}
+			}
+			for found := seek(next); found && current().Points == top.first.Points; found = keys.Next() {
+				if b, kept := mayKeep(keys.Value()); kept {
+					enter(current(), b)
+					break
+				}
 			}
 			must(keys.Error())
-			return s, found
-		}
-		var queues []queue
-		enter := func(k []byte, points int) {
-			if s, found := seek(k); found && s.Points == points {
-				next := queue{s, s.keyAt(now)}
-				i, _ := slices.BinarySearchFunc(queues, next, func(a, b queue) int { return bytes.Compare(a.key, b.key) })
-				queues = slices.Insert(queues, i, next)
-			}
-		}
-		for s, found := seek(key(urgentTable, line)); found; s, found = seek(standing{Line: line, Points: s.Points + 1}.urgentKey()) {
-			enter(s.firstFrom(from, now).urgentKey(), s.Points)
-		}
-		for len(queues) > 0 {
-			top := queues[0]
-			if queues = queues[1:]; !yield(top.key, top.first) {
-				return
-			}
-			enter(append(top.first.urgentKey(), 0), top.first.Points)
 		}
 	}
 }
 
-// firstFrom returns the first place in s's queue whose keyAt does not sort before from.
+// firstFrom returns the first place in a queue, from s on, whose keyAt does not sort before from.
 func (s standing) firstFrom(from []byte, now uint64) standing {
+	if bytes.Compare(s.keyAt(now), from) >= 0 {
+		return s
+	}
 	s.ID = math.MaxUint64
 	low, high := uint64(0), uint64(1<<sinceBits-1)
 	for low < high {

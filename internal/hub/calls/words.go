@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -11,7 +12,8 @@ import (
 
 const (
 	// A sought word of stemLetters or more also finds the words that begin with it.
-	stemLetters = 4
+	stemLetters     = 4
+	longStemLetters = 7
 	// A phone is known by its last phoneDigits, however it is written.
 	phoneDigits = 7
 	// mostWordBytes is about 1,200 different words, which only a crowd or a flood has.
@@ -87,13 +89,39 @@ func (s Search) finds(words wordSet) bool {
 	return !slices.ContainsFunc(s, func(sought string) bool { return !strings.Contains(string(words), sought) })
 }
 
-// stemOf is the same for a sought word and for each that it finds.
-func stemOf(word string) string {
+// stemsOf returns what stands for a word in a filter. Each word that a sought one finds has the sought one's long stem as one of its two.
+func stemsOf(word string) (short, long string) {
+	short, long = word, word
+	if isNumber(word) {
+		return short, long
+	}
 	letters := 0
-	for i := range word {
-		if letters++; letters > stemLetters && !isNumber(word) {
-			return word[:i]
+	for i := range word + " " {
+		switch letters {
+		case stemLetters:
+			short, long = word[:i], word[:i]
+		case longStemLetters:
+			return short, word[:i]
+		}
+		letters++
+	}
+	return short, long
+}
+
+func (s wordSet) stems() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for word := range strings.FieldsSeq(string(s)) {
+			if short, long := stemsOf(word); !yield(short) || long != short && !yield(long) {
+				return
+			}
 		}
 	}
-	return word
+}
+
+func (s Search) stems() (stems []string) {
+	for _, sought := range s {
+		_, long := stemsOf(strings.TrimSpace(sought))
+		stems = append(stems, long)
+	}
+	return stems
 }

@@ -24,7 +24,7 @@ const views = { live: liveView, calls: callsView, incidents: incidentsView, find
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
 const tickMs = 250;
-// How often the late events, the cloudlets' silences, whatever could not be fetched and these views are renewed.
+// How often the late events, the lengths of silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
 const changeBetweenRankings = ["status", "event", "calls", "find"];
 
@@ -64,6 +64,8 @@ export class Board {
   incidents = { incidents: [], total: 0 };
   /** How many rulings this board has learnt of. */
   rulingsSeen = 0;
+  /** How often its reader has asked for the newest data. */
+  asks = 0;
   lost = false;
   /** The hub's clock less this device's, which may be wrong by any amount. */
   #skewMs = 0;
@@ -184,6 +186,7 @@ export class Board {
 
   /** Draws the view that the address names, from the newest data, because its reader wants that. */
   show() {
+    this.asks++;
     this.#askedFrom = this.#showing + 1;
     return this.#renew();
   }
@@ -265,9 +268,11 @@ export class Board {
     this.lost = false;
     this.rulingsSeen = status.rulings;
     byId("rulings-link").hidden = !this.mayRule;
-    if (!before) this.#fetchContext().then(() => this.#showSilences());
-    else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes || status.handlings !== before.handlings) this.#fetchContext();
-    if (JSON.stringify(status.calls) !== JSON.stringify(before?.calls)) this.#newCalls = true;
+    this.#takeLinks(status.links);
+    if (!before) this.#fetchContext();
+    else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
+    else if (status.handlings !== before.handlings) this.#fetchIncidents();
+    if (JSON.stringify(status.calls) !== JSON.stringify(before?.calls) || status.urgent !== before?.urgent) this.#newCalls = true;
     this.#showNewCalls();
   }
 
@@ -327,21 +332,28 @@ export class Board {
       this.#failed = false;
       this.#fetchContext();
     } else if (changeBetweenRankings.includes(view)) this.#renew();
-    this.#showSilences();
+    const showsDurations = this.silences.length > 0 || this.latest?.complete === false;
+    if (!showsDurations || this.#steadiness.pressed) return;
+    showPanels(this, this.#shown);
+    this.map.drawBackdrop();
   }
 
-  async #showSilences() {
+  /** @param {Pulse["links"]} links */
+  #takeLinks(links) {
     const summary = () => JSON.stringify([this.silences.map((s) => s.id), this.unlinked, this.limited, this.backlog]);
     const before = summary();
-    const reply = await this.hub.get("/v1/silences", { hub: this.leader, deadlineMs: againMs }).catch(() => ({}));
-    Object.assign(this, { unlinked: undefined }, reply);
-    const showsDurations = this.silences.length > 0 || this.latest?.complete === false;
-    if (summary() !== before && document.body.dataset.view === "calls") this.#renew();
-    else if (summary() !== before) this.#showBeside();
-    else if (showsDurations && !this.#steadiness.pressed) {
-      showPanels(this, this.#shown);
-      this.map.drawBackdrop();
-    }
+    Object.assign(this, links, { unlinked: links.unlinked ?? undefined });
+    if (summary() === before || this.#drawn === 0) return;
+    if (document.body.dataset.view === "calls") this.#renew();
+    else this.#showBeside();
+  }
+
+  async #fetchIncidents() {
+    const turn = ++this.#fetching;
+    const incidents = await fetchNewest(this).catch(() => undefined);
+    if (incidents && turn === this.#fetching) this.incidents = incidents;
+    else this.#failed = true;
+    this.#renew();
   }
 
   #showBeside() {

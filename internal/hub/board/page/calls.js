@@ -2,6 +2,7 @@
 
 import { showAlbum } from "./album.js";
 import { AreaTool } from "./area.js";
+import { fetchCalls } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
@@ -12,7 +13,6 @@ import { clock, count, duration, messageOf, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
-const pageSize = 200;
 const mostNamed = 12;
 const filterNames = ["q", "kind", "event", "bbox"];
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
@@ -38,7 +38,7 @@ export async function callsView(board, argument) {
    */
   const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
   /** @type {CallsPage} */
-  const page = await board.hub.get(`/v1/calls?${new URLSearchParams({ ...query, after: asked.get("after") ?? "", limit: String(pageSize) })}`).catch((error) => {
+  const page = await fetchCalls(board, new URLSearchParams({ ...query, after: asked.get("after") ?? "" })).catch((error) => {
     if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
     showFilters(board, asked, [], address);
     throw error;

@@ -133,7 +133,7 @@ export class Hub {
    * @returns {Promise<number | undefined>} the status of its refusal, if any
    */
   #listen(listener) {
-    const port = openStream({ url: new URL(this.#addresses[0] + "/v1/rankings/stream", location.href).href, token: this.#token });
+    const port = openStream({ url: new URL(this.#addresses[0] + "/v1/rankings/stream?lean", location.href).href, token: this.#token });
     return new Promise((resolve) => {
       /** @param {number} [refusal] */
       const leave = (refusal) => {

@@ -2,6 +2,7 @@
 // connections to a hub, and a stream for each tab would leave none for requests.
 // This file is also the worker that the tabs share.
 
+import { LeanState } from "./lean.js";
 import { blocksCookies } from "./session.js";
 
 /** @typedef {{url: string, token: string}} Source */
@@ -50,8 +51,7 @@ function serve(tab) {
 class Stream {
   /** @type {Map<MessagePort, {answeredAt: number, ranking?: string}>} each tab, with the ranking that it has */
   #tabs = new Map();
-  /** @type {string | undefined} */
-  #ranking;
+  #state = new LeanState();
   #connection = new AbortController();
 
   /**
@@ -119,11 +119,12 @@ class Stream {
    * @param {string} message
    */
   #pass(message) {
-    const [, name, data = ""] = /^event: (\w+)\ndata: (.*)$/s.exec(message) ?? [];
-    if (name === "status") this.#tell({ name, data });
-    if (name === "ranking") this.#ranking = data;
+    const [, name, data = "{}"] = /^(?:event: (\w+)\n)?data: ?(.*)$/s.exec(message) ?? [];
+    if (name === "ranking") this.#state.takeRanking(JSON.parse(data));
+    else this.#tell({ name: "status", data: this.#state.patch(JSON.parse(data)) });
+    const { ranking } = this.#state;
     for (const [tab, state] of this.#tabs) {
-      if (state.ranking !== this.#ranking) tab.postMessage({ name: "ranking", data: (state.ranking = this.#ranking) });
+      if (state.ranking !== ranking) tab.postMessage({ name: "ranking", data: (state.ranking = ranking) });
     }
   }
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -120,28 +121,30 @@ func millionHub(b *testing.B) (*hub, *madeUpJournal) {
 	return serveHub(b, made), journal
 }
 
-func cpuTime() time.Duration {
+// cpuTime is that of the process, or of this thread.
+func cpuTime(of int) time.Duration {
 	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // it fails only for a bad argument
+	_ = syscall.Getrusage(of, &used) // it fails only for a bad argument
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 // BenchmarkCallPages gives the processor's time for one page that no other reader has asked for.
 func BenchmarkCallPages(b *testing.B) {
-	h, journal := millionHub(b)
+	h, _ := millionHub(b)
 	for _, query := range []string{
 		"order=newest", "order=urgent", "order=urgent&limit=199", "order=urgent&q=504-2777777", "order=urgent&q=4512+belbelbel", "order=urgent&q=zorzorcan", "order=urgent&q=trapped",
 		"order=urgent&q=insulin+dialysis", "order=urgent&kind=boat", "order=urgent&event=E-1", "order=urgent&event=E-25", "order=urgent&bbox=-90.1,29.4,-90,29.5", "since=999000",
 	} {
 		b.Run(query, func(b *testing.B) {
 			token := map[bool]string{false: apitest.CommanderToken, true: apitest.ViewerToken}[strings.Contains(query, "199")]
+			runtime.LockOSThread() // so that the index's compactions do not count
+			defer runtime.UnlockOSThread()
 			var used time.Duration
 			for b.Loop() {
-				journal.grow()
-				_ = h.Calls.CatchUp(b.Context(), time.Hour) // so does the request
-				before := cpuTime()
+				h := serveHub(b, h.Hub) // which has kept no page
+				before := cpuTime(syscall.RUSAGE_THREAD)
 				b.ReportMetric(float64(strings.Count(h.getAs(token, "/v1/calls?"+query), `"urgency"`)), "rows")
-				used += cpuTime() - before
+				used += cpuTime(syscall.RUSAGE_THREAD) - before
 			}
 			b.ReportMetric(used.Seconds()*1000/float64(b.N), "cpu-ms")
 		})
@@ -179,7 +182,7 @@ func (s *screen) get(ctx context.Context) {
 
 // watch holds a stream, and asks for its page every second, which is as often as any board does.
 func (s *screen) watch(ctx context.Context) {
-	if stream := s.open(ctx, "/v1/rankings/stream"); stream != nil {
+	if stream := s.open(ctx, "/v1/rankings/stream?lean"); stream != nil {
 		defer stream.Body.Close()
 		go func(events io.Reader) { _, _ = io.Copy(io.Discard, events) }(stream.Body)
 	}
@@ -198,7 +201,7 @@ func BenchmarkBoards(b *testing.B) {
 	defer cancel()
 	var running sync.WaitGroup
 	screens, client := make([]screen, readers), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers}}
-	began, before := time.Now(), cpuTime()
+	began, before := time.Now(), cpuTime(syscall.RUSAGE_SELF)
 	for i := range screens {
 		const urgent = "/v1/calls?order=urgent"
 		s, n := &screens[i], i/10
@@ -225,7 +228,7 @@ func BenchmarkBoards(b *testing.B) {
 		journal.grow()
 	}
 	running.Wait()
-	b.ReportMetric((cpuTime()-before).Seconds()/time.Since(began).Seconds(), "cores")
+	b.ReportMetric((cpuTime(syscall.RUSAGE_SELF)-before).Seconds()/time.Since(began).Seconds(), "cores")
 	var waits []time.Duration
 	bytes := 0
 	for _, s := range screens {

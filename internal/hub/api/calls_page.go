@@ -1,0 +1,148 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/hub/calls"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+// longestKept is how long a page's waits may go uncounted.
+const longestKept = 30 * time.Second
+
+type callsPage struct {
+	// Calls is nil for a reader who has this edition.
+	Calls   []json.RawMessage `json:"calls"`
+	Edition string            `json:"edition"`
+	Gone    []string          `json:"gone,omitzero"`
+	Next    string            `json:"next,omitempty"`
+	Version uint64            `json:"version"`
+	Counts  callCounts        `json:"counts"`
+	Waiting []waitingCalls    `json:"waiting"`
+}
+
+// rowSetting is all that bears on how a row is shown, beside the calls and the time.
+type rowSetting struct {
+	latest  *ranking.Ranking
+	rules   *rules.Rules
+	catalog *catalog.Catalog
+}
+
+func (s *server) rowSetting() (now rowSetting) {
+	now.latest = s.Ledger.Latest()
+	now.rules, _ = s.Ledger.NewestRules()
+	now.catalog, _ = s.Ledger.Catalog()
+	return now
+}
+
+// keptCalls is one page, for all who ask for it in one role. It is made again only if a change has touched it.
+type keptCalls struct {
+	mu      sync.Mutex
+	query   calls.Query
+	setting rowSetting
+	rows    []calls.Row
+	hashes  []uint64
+	page    callsPage
+	// bodies go by the edition that their reader has.
+	bodies map[string]*body
+}
+
+func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
+	q, err := s.callsQuery(r)
+	if err != nil {
+		return err
+	}
+	if q.Limit, err = queryLimit(r, usualCalls, mostCalls); err != nil {
+		return err
+	}
+	asked, kept := r.URL.Query(), &keptCalls{}
+	have := asked.Get("have")
+	if q.After = asked.Get("after"); q.After == "" && q.since == nil {
+		asked.Del("have")
+		key := readerKey{asked.Encode(), redacted(r)}
+		s.callPages.ContainsOrAdd(key, kept)
+		if shared, there := s.callPages.Get(key); there {
+			kept = shared
+		}
+	}
+	reply, edition, err := s.replyFrom(kept, r, q, have)
+	if err == nil {
+		w.Header().Set("Crest-Edition", edition)
+		reply.serve(w, r, jsonType)
+	}
+	return err
+}
+
+func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have string) (_ *body, edition string, _ error) {
+	kept.mu.Lock()
+	defer kept.mu.Unlock()
+	counts, waiting := s.countCalls()
+	if setting := s.rowSetting(); !s.stands(kept, setting, q.Now, counts.Counts) {
+		if _, err := s.turns.prepare(r, func() (*body, error) { return newBody(nil), s.refill(kept, r, q, setting) }); err != nil {
+			return nil, "", err
+		}
+	}
+	if kept.bodies == nil || counts != kept.page.Counts || !slices.Equal(waiting, kept.page.Waiting) {
+		kept.page.Version, kept.page.Counts, kept.page.Waiting, kept.bodies = versionOf(counts.Counts), counts, waiting, map[string]*body{}
+	}
+	had, known := s.editions.Get(have)
+	if !known {
+		have = ""
+	}
+	if kept.bodies[have] == nil {
+		data, err := encodeJSON(kept.lacking(have, had))
+		if err != nil {
+			return nil, "", err
+		}
+		kept.bodies[have] = newBody(data)
+	}
+	return kept.bodies[have], kept.page.Edition, nil
+}
+
+func (s *server) stands(kept *keptCalls, setting rowSetting, now time.Time, counts calls.Counts) bool {
+	was := kept.page.Counts
+	if kept.setting != setting || now.Sub(kept.query.Now).Abs() > longestKept || counts.Partial || was.Partial || counts.Version < was.Version {
+		return false
+	}
+	return counts.Version == was.Version || s.Calls.Stands(kept.query, was.Version, kept.rows, kept.page.Next)
+}
+
+func (s *server) refill(kept *keptCalls, r *http.Request, q callsQuery, setting rowSetting) error {
+	found, err := s.findCalls(r, q)
+	page, hashes, all := callsPage{Calls: make([]json.RawMessage, len(found.Rows)), Gone: found.Gone, Next: found.Next}, []uint64{}, xxhash.New()
+	for i := 0; i < len(found.Rows) && err == nil; i++ {
+		page.Calls[i], err = json.Marshal(&found.Rows[i])
+		hashes = append(hashes, xxhash.Sum64(page.Calls[i]))
+		_, _ = all.Write(page.Calls[i]) // it takes everything
+	}
+	if err != nil {
+		return err
+	}
+	page.Edition = fmt.Sprintf("%016x", all.Sum64())
+	s.editions.Add(page.Edition, hashes)
+	kept.query, kept.setting, kept.rows, kept.hashes, kept.page, kept.bodies = q.Query, setting, found.Rows, hashes, page, nil
+	return nil
+}
+
+// lacking returns the page with only an ID in place of each row that an earlier edition had, by their hashes.
+func (kept *keptCalls) lacking(edition string, had []uint64) callsPage {
+	page := kept.page
+	if page.Calls = slices.Clone(page.Calls); edition == page.Edition {
+		page.Calls = nil
+	}
+	for i := range page.Calls {
+		if slices.Contains(had, kept.hashes[i]) {
+			page.Calls[i], _ = json.Marshal(kept.rows[i].ID) // a string always encodes
+		}
+	}
+	return page
+}

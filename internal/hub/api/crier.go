@@ -1,0 +1,118 @@
+package api
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// pulse is how often a stream counts the calls, looks for new photos and shows that the hub is alive. A ranking or a ruling does not wait for it.
+const pulse = time.Second
+
+// crier works out the news once for all streams. It runs only while there are any.
+type crier struct {
+	mu        sync.Mutex
+	listeners int
+	stop      context.CancelFunc
+	newest    atomic.Pointer[cry]
+	// urgent is the last digest of the most urgent calls, or 0.
+	urgent atomic.Uint32
+}
+
+// cry is the news of one moment.
+type cry struct {
+	// news goes by whether it is redacted.
+	news map[bool]func() (*news, error)
+	// outdated is closed once there is a newer one.
+	outdated chan struct{}
+}
+
+// listen keeps the crier running until leave is called.
+func (s *server) listen() (leave func()) {
+	c := &s.crier
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.listeners++; c.listeners == 1 {
+		var ctx context.Context
+		ctx, c.stop = context.WithCancel(context.Background())
+		c.urgent.Store(0)
+		s.cry()
+		go s.cryDecisions(ctx, s.Ledger.Changed(), s.headlines())
+		go s.cryPulses(ctx)
+	}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.listeners--; c.listeners == 0 {
+			c.stop()
+		}
+	}
+}
+
+func (s *server) cry() {
+	next := &cry{map[bool]func() (*news, error){}, make(chan struct{})}
+	for _, redacted := range []bool{false, true} {
+		next.news[redacted] = sync.OnceValues(func() (*news, error) { return s.newsNow(redacted) })
+	}
+	if last := s.crier.newest.Swap(next); last != nil {
+		close(last.outdated)
+	}
+}
+
+// headlines is what a stream tells at once. Calls are committed several times a second, and wait for the pulse.
+type headlines struct {
+	latest                      *ranking.Ranking
+	rules                       *rules.Rules
+	changes, hidings, handlings int
+}
+
+func (s *server) headlines() headlines {
+	newest, _ := s.Ledger.NewestRules()
+	return headlines{s.Ledger.Latest(), newest, len(s.Ledger.Changes(0)), len(s.Ledger.Hidings()), s.Ledger.Handlings()}
+}
+
+func (s *server) cryDecisions(ctx context.Context, changed <-chan struct{}, told headlines) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+		changed = s.Ledger.Changed()
+		if now := s.headlines(); now != told {
+			told = now
+			s.cry()
+		}
+	}
+}
+
+// cryPulses waits only briefly for the index of calls, whose disk may hang.
+func (s *server) cryPulses(ctx context.Context) {
+	var digested chan struct{}
+	var version uint64
+	for sleep.For(ctx, pulse) {
+		if counts, _ := s.countCalls(); digested == nil && counts.Version != version {
+			version, digested = counts.Version, make(chan struct{})
+			go s.digestUrgent(digested)
+		}
+		if digested != nil {
+			select {
+			case <-digested:
+				digested = nil
+			case <-time.After(countsPatience):
+			}
+		}
+		s.cry()
+	}
+}
+
+func (s *server) digestUrgent(done chan<- struct{}) {
+	defer close(done)
+	digest, _ := s.Calls.DigestOfUrgent(usualCalls, s.Now()) // After a failure it differs, so the boards ask and are told.
+	s.crier.urgent.Store(digest)
+}

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/flate"
+
+	"crest/internal/hub/access"
+	"crest/internal/model/ranking"
+)
+
+// A lean stream is the board's. After its first "status" it sends only JSON merge patches (RFC 7386) of
+// that, as events without a name. Its status also has what a board would otherwise keep asking for.
+type leanStatus struct {
+	summary
+	Links  linksAndBacklog `json:"links"`
+	Urgent uint32          `json:"urgent"`
+	// Photos are those of the latest ranking, by the index of their event, so that the ranking is sent once.
+	Photos map[int][]ranking.Photo `json:"photos"`
+}
+
+// leanState is what a reader knows after some news.
+type leanState struct {
+	// status lacks the time.
+	status  map[string]any
+	edition edition
+}
+
+type leanNews struct {
+	*leanState
+	// now is by the hub's clock, and made by the machine's.
+	now, made time.Time
+	whole     []byte
+	// steps has the event that leads here from each leanStep.
+	steps sync.Map
+}
+
+type leanStep struct {
+	from             *leanState
+	withTime, packed bool
+}
+
+func (s *server) leanNewsOf(now summary, photos [][]string) (n *leanNews, err error) {
+	if now.Fresh {
+		now.BehindMs = new(int64)
+	}
+	status := leanStatus{now, s.silences(), s.crier.urgent.Load(), map[int][]ranking.Photo{}}
+	for i, ids := range photos {
+		status.Photos[i] = photoLinks(ids)
+	}
+	n = &leanNews{leanState: &leanState{}, now: now.Now, made: time.Now()}
+	if now.Latest != nil {
+		n.edition = *now.Latest
+	}
+	if n.whole, err = json.Marshal(status); err == nil {
+		err = json.Unmarshal(n.whole, &n.status)
+	}
+	delete(n.status, "now")
+	return n, err
+}
+
+func (n *leanNews) step(asked leanStep) []byte {
+	event, _ := n.steps.LoadOrStore(asked, sync.OnceValue(func() []byte {
+		patch := mergePatch(asked.from.status, n.status)
+		if asked.withTime {
+			patch["now"] = n.now
+		}
+		data, _ := json.Marshal(patch) // it was read from JSON
+		return pack(fmt.Appendf(nil, "data:%s\n\n", data), asked.packed)
+	}))
+	return event.(func() []byte)()
+}
+
+// mergePatch returns what turns one object into another.
+func mergePatch(from, to map[string]any) map[string]any {
+	patch := map[string]any{}
+	for name := range from {
+		if _, stays := to[name]; !stays {
+			patch[name] = nil
+		}
+	}
+	for name, value := range to {
+		was, wasObject := from[name].(map[string]any)
+		if is, isObject := value.(map[string]any); reflect.DeepEqual(from[name], value) {
+			continue
+		} else if wasObject && isObject {
+			value = mergePatch(was, is)
+		}
+		patch[name] = value
+	}
+	return patch
+}
+
+// gzipHeader begins a stream that has no end.
+var gzipHeader = []byte{0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff}
+
+// pack deflates events, if that is wanted, without reference to any before them. So all streams can send the same bytes, and none needs a compressor of its own.
+func pack(events []byte, wanted bool) []byte {
+	if !wanted {
+		return events
+	}
+	var out bytes.Buffer
+	if len(events) <= onePacket { // A real compressor takes a megabyte to set up.
+		_ = flate.StatelessDeflate(&out, events, false, nil)
+		return out.Bytes()
+	}
+	z, _ := flate.NewWriter(&out, flate.BestCompression) // Only a bad level fails, and a Buffer takes everything.
+	_, _ = z.Write(events)
+	_ = z.Flush()
+	return out.Bytes()
+}
+
+// leanTeller gives the time only each minute, or if the hub's clock has jumped.
+func leanTeller(holder access.Holder, packed bool) teller {
+	var known *leanState
+	var now, told time.Time
+	return func(whole *news) (events []byte, _ error) {
+		n, err := whole.lean()
+		if err != nil {
+			return nil, err
+		}
+		passed := n.made.Sub(told)
+		withTime := passed > time.Minute || (n.now.Sub(now)-passed).Abs() > pulse/2
+		if withTime {
+			now, told = n.now, n.made
+		}
+		if known != nil {
+			events = n.step(leanStep{known, withTime, packed})
+		} else if known, events = new(leanState), pack(fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.whole, holder)), packed); packed {
+			events = slices.Concat(gzipHeader, events)
+		}
+		if n.edition != known.edition {
+			events = slices.Concat(events, whole.ranking.event[packed]())
+		}
+		known = n.leanState
+		return events, nil
+	}
+}

@@ -1,0 +1,36 @@
+package calls
+
+import "slices"
+
+// Stands reports whether Page would still give the rows that it gave for a query at a Counts.Version or later, with that next.
+// It reads only the rows that have changed since, so it misses one thing: a row's SameSender gaining a crowd's row.
+func (r *Register) Stands(q Query, version uint64, rows []Row, next string) (stands bool) {
+	return r.view(func(x index) error { stands = x.stands(q, version, rows, next); return nil }) == nil && stands
+}
+
+func (x index) stands(q Query, version uint64, rows []Row, next string) bool {
+	const mostChanges = 1000
+	q.After = next
+	end, err := x.bookmark(&q)
+	if err != nil || x.knowsChangesSince(version) != nil {
+		return false
+	}
+	shown, senders, changes := map[string]bool{}, map[uint64]bool{}, 0
+	for i := range rows {
+		for _, id := range slices.Concat(rows[i].SameSender, []string{rows[i].ID, rows[i].Follows}) {
+			shown[id] = true
+		}
+		senders[rows[i].sender] = rows[i].sender != 0
+	}
+	for stored := range x.scan(key(changedTable), key(changedTable, version+1), false) {
+		id := string(stored.Value())
+		if changes++; changes > mostChanges || shown[id] {
+			return false
+		}
+		r := x.rowByID(hashOf(id))
+		if r != nil && (senders[r.Sender] || q.fits(r) && (next == "" || q.compare(q.keyOf(r.standing(), end), end.from) <= 0)) {
+			return false
+		}
+	}
+	return true
+}
