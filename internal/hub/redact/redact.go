@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/text/width"
 )
 
@@ -78,6 +79,20 @@ var (
 // Text returns text without its phone numbers, house numbers, positions, links,
 // handles and e-mail addresses, and without the names of those who introduce themselves or are given as a contact.
 func Text(text string) string {
+	const longestKept = 2000
+	shown, kept := lately.Get(text)
+	if !kept {
+		if shown = hide(text); len(text) <= longestKept {
+			lately.Add(text, shown)
+		}
+	}
+	return shown
+}
+
+// lately has the last results of Text, since a page is made again whenever one of its rows changes.
+var lately, _ = lru.New[string, string](8192) // only a size below 1 fails
+
+func hide(text string) string {
 	text = width.Fold.String(text)
 	for _, p := range patterns {
 		text = p.ReplaceAllString(text, p.with)
