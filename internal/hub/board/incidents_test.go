@@ -44,6 +44,7 @@ func anIncident(r *rig) {
 	b.click("#view button", "Close incident")
 	b.click("#question button", "Close incident")
 	b.sees("#view", "0 incidents")
+	b.sees("#toast", "is closed") // The last one has an "Undo" too.
 	b.click("#toast button", "Undo")
 	b.sees("#view", "1 incident", "assigned · Engine <4>")
 }
