@@ -16,7 +16,7 @@ import (
 )
 
 // callFilters are the parameters that choose calls, in any format.
-var callFilters = []string{"state", "q", "kind", "event", "bbox", "since", "order"}
+var callFilters = []string{"state", "q", "kind", "event", "district", "bbox", "since", "order"}
 
 var callOrders = map[string]calls.Order{"": calls.Newest, "newest": calls.Newest, "oldest": calls.Oldest, "urgent": calls.Urgent}
 
@@ -51,6 +51,9 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	case q.Kind != "" && q.Kind != call.UnreadKind && !slices.Contains(kindNames(newest), q.Kind):
 		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
 	}
+	if q.Within, err = s.districtAskedFor(r); err != nil {
+		return q, err
+	}
 	states := "open,acknowledged"
 	if asked.Get("since") != "" { // a closing is a change too
 		states, q.since = "all", new(uint64)
@@ -62,6 +65,25 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		err = s.keepEvent(&q.Query, asked.Get("event"))
 	}
 	return q, err
+}
+
+// districtAskedFor returns nil if a request names none. A point that lies in no district goes to the nearest.
+func (s *server) districtAskedFor(r *http.Request) (holds func(geo.Point) bool, _ error) {
+	id := r.URL.Query().Get("district")
+	if id == "" {
+		return nil, nil
+	}
+	newest, _ := s.Ledger.NewestRules()
+	wanted, known := newest.Districts.Find(id)
+	if !known {
+		return nil, fail(http.StatusBadRequest, "there is no district %.80q; /v1/districts lists them", id)
+	}
+	return func(p geo.Point) bool {
+		if at, inside := newest.Districts.At(p); inside {
+			return at == wanted
+		}
+		return newest.Districts.Grid().At(p) == wanted
+	}, nil
 }
 
 func kindNames(r *rules.Rules) (names []string) {

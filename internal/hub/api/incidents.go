@@ -19,8 +19,10 @@ type shownIncident struct {
 	Title    string            `json:"title"`
 	Kind     string            `json:"kind"`
 	Location *ranking.Location `json:"location"`
-	// Rank is in the latest ranking.
-	Rank int `json:"rank,omitempty"`
+	District string            `json:"district,omitempty"`
+	// Rank is in the latest ranking, or in that of the district RankIn.
+	Rank   int    `json:"rank,omitempty"`
+	RankIn string `json:"rank_in,omitempty"`
 }
 
 // descriptionKey names an event as one ranking described it.
@@ -34,7 +36,10 @@ func (s *server) showIncident(in incident.Incident, redacted bool) (shownInciden
 	key := descriptionKey{revisionKey{in.LastEpoch, slices.Max(append(s.Ledger.Revisions(in.LastEpoch), 0))}, in.Events[0], redacted}
 	d, kept := s.descriptions.Get(key)
 	if !kept {
-		last, err := s.Ledger.LastRanking(key.event)
+		last, err := s.rankingOf(in.LastEpoch)
+		if err != nil || eventIn(last, key.event) == nil { // a revision has dropped it
+			last, err = s.Ledger.LastRanking(key.event)
+		}
 		if err != nil {
 			return shownIncident{}, err
 		}
@@ -46,8 +51,11 @@ func (s *server) showIncident(in incident.Incident, redacted bool) (shownInciden
 	if redacted {
 		redactIncident(&in)
 	}
-	rank := slices.IndexFunc(s.Ledger.Latest().Events, func(e ranking.Event) bool { return e.ID == in.ID }) + 1
-	return shownIncident{in, d.Title, d.Kind, d.Location, rank}, nil
+	shown := shownIncident{Incident: in, Title: d.Title, Kind: d.Kind, Location: d.Location, District: d.District}
+	if now, rankIn := s.Ledger.Latest().Find(in.ID); now != nil {
+		shown.Rank, shown.RankIn = now.Rank, rankIn
+	}
+	return shown, nil
 }
 
 // redactIncident drops the notes, which often repeat a name or an address, and the tickets, which lead to them.
@@ -77,15 +85,33 @@ func (s *server) getIncidents(r *http.Request) (any, error) {
 			wanted = append(wanted, status)
 		}
 	}
-	all := slices.DeleteFunc(s.Ledger.Incidents().All(), func(in incident.Incident) bool { return !slices.Contains(wanted, in.Status) })
-	shown := make([]shownIncident, min(len(all), limit))
-	for i := range shown {
-		all[i].History = nil
-		if shown[i], err = s.showIncident(all[i], redacted(r)); err != nil {
-			return nil, err
+	ranked, district := r.URL.Query().Get("ranked"), r.URL.Query().Get("district")
+	if _, err := s.districtAskedFor(r); err != nil {
+		return nil, err
+	} else if !slices.Contains([]string{"", "top", "earlier"}, ranked) {
+		return nil, fail(http.StatusBadRequest, `"ranked" must be top or earlier`)
+	}
+	all, listed, total := s.Ledger.Incidents().All(), []shownIncident{}, 0
+	latest := s.Ledger.Latest()
+	for _, in := range all {
+		now, rankIn := latest.Find(in.ID)
+		if !slices.Contains(wanted, in.Status) || ranked == "top" && (now == nil || rankIn != "") || ranked == "earlier" && now != nil {
+			continue
+		}
+		var shown shownIncident
+		if in.History = nil; total < limit || district != "" {
+			if shown, err = s.showIncident(in, redacted(r)); err != nil {
+				return nil, err
+			}
+		}
+		if district != "" && shown.District != district {
+			continue
+		}
+		if total++; total <= limit {
+			listed = append(listed, shown)
 		}
 	}
-	return map[string]any{"incidents": shown, "total": len(all)}, nil
+	return map[string]any{"incidents": listed, "total": total}, nil
 }
 
 func findIncident(record *incident.Record, id string) (incident.Incident, error) {

@@ -100,7 +100,7 @@ paths:
     get:
       summary: Every event that was ranked since an epoch, by its best rank
       x-role: viewer
-      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}]
+      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}, {name: district, in: query, description: Go by that district's rankings., schema: {type: string}}]
       responses:
         "200":
           description: The events.
@@ -511,6 +511,7 @@ paths:
         - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones.", schema: *string}
         - &callKind {name: kind, in: query, schema: *string}
         - &callEvent {name: event, in: query, description: "An event's ID. A page may then be short, and still have a `next`.", schema: *string}
+        - &callDistrict {name: district, in: query, description: "Only those in that district, or nearest to it. One without a position lies at its cloudlet.", schema: *string}
         - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
         - &callsSince {name: since, in: query, description: "A list's `version`. It gives the rows that have changed since, by default in any state, in the order of their last change. After a restore it is a 410.", schema: *integer}
         - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest, urgent], default: newest}}
@@ -558,7 +559,7 @@ paths:
     get:
       summary: All of those calls as CSV
       x-role: feed
-      parameters: &exported [*states, *callWords, *callKind, *callEvent, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each scene., content: {text/csv: {}}}
         default: *error
@@ -609,6 +610,8 @@ paths:
       x-role: viewer
       parameters:
         - {name: status, in: query, description: "Statuses with commas between, or `all`. By default all but `closed`.", schema: *string}
+        - {name: ranked, in: query, description: "Only those in the latest ranking of the whole region, or in no latest ranking at all.", schema: {type: string, enum: [top, earlier]}}
+        - {name: district, in: query, description: Only those whose home it is., schema: *string}
         - {name: limit, in: query, schema: *integer}
       responses:
         "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer}}}}}
@@ -1004,7 +1007,9 @@ components:
         title: *string
         kind: *string
         location: {type: object, nullable: true, properties: {lat: *number, lon: *number}}
-        rank: {type: integer, description: In the latest ranking.}
+        district: *string
+        rank: {type: integer, description: "In the latest ranking, or in that of the district `rank_in`."}
+        rank_in: *string
         status: *incidentStatus
         owner: *string
         ticket: *ticket

@@ -93,7 +93,7 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
-	"GET /v1/incidents":           {"status", "limit"},
+	"GET /v1/incidents":           {"status", "ranked", "district", "limit"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean"},
 	"GET /v1/search":              {"q"},
@@ -103,7 +103,7 @@ var parameters = map[string][]string{
 	"GET /v1/calls/{id}/photos":   {"after"},
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},
-	"GET /v1/events":              {"since"},
+	"GET /v1/events":              {"since", "district"},
 	"GET /v1/events/{id}/history": {"epochs"},
 	"GET /v1/changes":             {"after"},
 	"PUT /v1/rules/file":          {"by"},

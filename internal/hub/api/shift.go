@@ -27,6 +27,9 @@ type shiftEvent struct {
 
 // placing is what is kept of an event in a ranking, so that a long span is read from the disk once.
 type placing struct {
+	// district is "" in the ranking of the whole region.
+	district  string
+	rank      int
 	id        string
 	reporters uint64
 }
@@ -37,6 +40,10 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if _, err := s.districtAskedFor(r); err != nil {
+		return nil, err
+	}
+	district := r.URL.Query().Get("district")
 	latest, epochs := s.Ledger.Latest(), s.Ledger.Epochs(int64(since))
 	if len(epochs) > longestShift {
 		return nil, fail(http.StatusBadRequest, "this covers at most %d epochs; ask with since=%d or later", longestShift, epochs[len(epochs)-longestShift].Epoch)
@@ -51,13 +58,16 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		for i, placed := range placings {
+		for _, placed := range placings {
+			if placed.district != district {
+				continue
+			}
 			e := byID[placed.id]
 			if e == nil {
-				e = &shiftEvent{ID: placed.id, FirstEpoch: p.Epoch, BestRank: i + 1}
+				e = &shiftEvent{ID: placed.id, FirstEpoch: p.Epoch, BestRank: placed.rank}
 				byID[e.ID], events = e, append(events, e)
 			}
-			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, i+1), max(e.MostReporters, placed.reporters)
+			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, placed.rank), max(e.MostReporters, placed.reporters)
 		}
 	}
 	for _, e := range events {
@@ -80,9 +90,11 @@ func (s *server) placingsOf(p ledger.Published) ([]placing, error) {
 	if err != nil {
 		return nil, err
 	}
-	placings := make([]placing, len(r.Events))
-	for i, e := range r.Events {
-		placings[i] = placing{e.ID, e.Reporters}
+	var placings []placing
+	for _, d := range append([]ranking.District{{Events: r.Events}}, r.Districts...) {
+		for i, e := range d.Events {
+			placings = append(placings, placing{d.ID, i + 1, e.ID, e.Reporters})
+		}
 	}
 	s.placings.Add(key, placings)
 	return placings, nil

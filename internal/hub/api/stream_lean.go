@@ -19,8 +19,9 @@ import (
 // that, as events without a name. Its status also has what a board would otherwise keep asking for.
 type leanStatus struct {
 	summary
-	Links  linksAndBacklog `json:"links"`
-	Urgent uint32          `json:"urgent"`
+	Links     linksAndBacklog `json:"links"`
+	Urgent    uint32          `json:"urgent"`
+	Districts int             `json:"districts"`
 	// Photos are those of the latest ranking, by the index of their event, so that the ranking is sent once.
 	Photos map[int][]ranking.Photo `json:"photos"`
 }
@@ -50,7 +51,8 @@ func (s *server) leanNewsOf(now summary, photos [][]string) (n *leanNews, err er
 	if now.Fresh {
 		now.BehindMs = new(int64)
 	}
-	status := leanStatus{now, s.silences(), s.crier.urgent.Load(), map[int][]ranking.Photo{}}
+	newest, _ := s.Ledger.NewestRules()
+	status := leanStatus{now, s.silences(), s.crier.urgent.Load(), len(newest.Districts.All()), map[int][]ranking.Photo{}}
 	for i, ids := range photos {
 		status.Photos[i] = photoLinks(ids)
 	}

@@ -29,6 +29,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a call that goes on", func(t *testing.T) { callGoesOn(startRig(t, program)) })
 	t.Run("triage at a follower", func(t *testing.T) { triage(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("an incident", func(t *testing.T) { anIncident(startRig(t, program, "--window", "5", "--hubs", "3")) })
+	t.Run("districts", func(t *testing.T) { districts(startRig(t, program, "--window", "all", "--k", "1")) })
 	t.Run("the longest wait", func(t *testing.T) { longestWait(startRig(t, program)) })
 	t.Run("calls at a hub that hangs", func(t *testing.T) { callsAtAHungHub(startRig(t, program, "--hubs", "3")) })
 	t.Run("a closing during a cut", func(t *testing.T) { closingDuringACut(startRig(t, program, "--window", "all")) })

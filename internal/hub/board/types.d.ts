@@ -10,12 +10,15 @@ interface Description {
   title: string;
   location: Position | null;
   place?: string;
+  district?: string;
   extent_m: number;
   first_seen: string;
   names?: string[];
 }
 
-interface Placement { rank: number; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
+interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; top?: Pointer }
+interface Pointer { id: string; title: string; score: number }
+interface Placement { rank: number; rank_in?: string; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
 interface LastKnown extends RankedEvent { epoch: number; ends_at: string; missing: string[] }
 interface Silence { id: string; since: string }
@@ -32,6 +35,8 @@ interface Ranking {
   missing: Missing[];
   events: RankedEvent[];
   last_known?: LastKnown[];
+  district?: string;
+  reaching?: Pointer[];
   unresolved?: Unresolved[];
   totals?: Record<string, Total>;
   moved?: { from: string; to: string; reports: number }[] | null;
@@ -99,7 +104,7 @@ interface Call extends CallMessage {
 }
 
 interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; note?: string; by?: string; at: string }
-interface Incident { id: string; title: string; status: string; owner: string; ticket: string; rank?: number; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
+interface Incident { id: string; title: string; status: string; owner: string; ticket: string; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
 interface Incidents { incidents: Incident[]; total: number }
 
 interface ReportsPage {
@@ -111,7 +116,7 @@ interface ReportsPage {
   next?: string;
 }
 
-interface HistoryPoint { epoch: number; complete: boolean; rank: number | null; score: number | null; reporters: number | null }
+interface HistoryPoint { epoch: number; complete: boolean; rank: number | null; rank_in?: string; score: number | null; reporters: number | null }
 interface FullPhoto { state: string; received: number; size: number; reason?: string }
 
 interface RulingRequest { action: string; events?: string[]; name?: string; aliases?: string[]; lat?: number; lon?: number; reporter?: string; undoes?: number; note?: string; last_change?: number; seen?: number }
@@ -125,6 +130,7 @@ interface Pulse {
   rulings: number;
   hidings: number;
   handlings: number;
+  districts: number;
   /** It changes with any of the most urgent calls. */
   urgent: number;
   links: { silences: Silence[]; limited: Limited[]; unlinked?: string[] | null; backlog: Backlog };
@@ -179,7 +185,7 @@ interface Shown {
   /** The calls that the map shows in place of the events. */
   calls?: Call[];
   /** The time controls, for a view that has them. */
-  timeline?: { label: string; epochs: number[]; epoch: number };
+  timeline?: { label: string; epochs: number[]; epoch: number; suffix?: string };
 }
 
 // The globals of the two vendored libraries and of the browser that TypeScript does not know.

@@ -74,6 +74,8 @@ type Query struct {
 	Places *rules.Gazetteer
 	Search Search
 	Kind   string
+	// Within, unless nil, keeps the rows in an area of any shape, as Box does.
+	Within func(geo.Point) bool
 	// InEvent, unless nil, keeps the rows that may be of an event, by the one that their cloudlet gave, or 0, and their position, or nil.
 	InEvent func(event uint64, at *geo.Point) bool
 	// Also, unless nil, has the last word on each row that is left.
@@ -108,6 +110,8 @@ func (q *Query) keeps(l *listing) bool {
 		return false
 	case q.Box != ranking.Box{} && !inBox(q.Box, q.positionOf(l)):
 		return false
+	case q.Within != nil && !q.mayBeWithin(q.positionOf(l)):
+		return false
 	case q.InEvent == nil:
 		return true
 	case l.Placed:
@@ -115,6 +119,8 @@ func (q *Query) keeps(l *listing) bool {
 	}
 	return q.InEvent(l.Event, nil)
 }
+
+func (q *Query) mayBeWithin(at *geo.Point) bool { return at == nil || q.Within(*at) }
 
 func (q *Query) goesByUrgency(line uint64) bool { return q.Order == Urgent && line != closedLine }
 

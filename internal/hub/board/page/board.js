@@ -2,6 +2,7 @@
 
 import { briefingView } from "./briefing.js";
 import { callsView } from "./calls.js";
+import { districtView, districtsView } from "./districts.js";
 import { byId, make, present, refill, toast } from "./dom.js";
 import { eventView } from "./event.js";
 import { findView } from "./find.js";
@@ -19,7 +20,7 @@ import { showTimeline } from "./timeline.js";
 import { messageOf } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, calls: callsView, incidents: incidentsView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
@@ -38,6 +39,9 @@ function markEntry() {
 function wordsOf({ lead, nodes }) {
   return [lead, ...nodes].map((node) => node?.textContent).join();
 }
+
+/** @param {string} [district] */
+const rankingsOf = (district) => (district ? `/v1/districts/${encodeURIComponent(district)}/rankings` : "/v1/rankings");
 
 export class Board {
   /** @type {Pulse | undefined} */
@@ -129,12 +133,17 @@ export class Board {
     return this.status?.role === "follower" ? this.status.hubs[this.status.leader] : undefined;
   }
 
+  /** @param {Ranking} [ranking] */
+  isLive(ranking) {
+    return ranking === this.latest || (!!ranking?.district && ranking.epoch >= (this.latest?.epoch ?? 0));
+  }
+
   /**
    * Gives the cloudlets that the live ranking counts, but that have fallen silent since.
    * @param {Ranking} [ranking]
    */
   silentSince(ranking) {
-    if (ranking !== this.latest) return [];
+    if (!this.isLive(ranking)) return [];
     const missing = new Set(ranking?.missing.map((m) => m.id));
     return this.silences.filter((s) => !missing.has(s.id));
   }
@@ -146,11 +155,12 @@ export class Board {
 
   /**
    * @param {number} epoch
+   * @param {string} [district]
    * @returns {Promise<Ranking | undefined>} nothing if the epoch was never published
    */
-  async rankingOf(epoch) {
+  async rankingOf(epoch, district) {
     try {
-      return await this.hub.get(`/v1/rankings/${epoch}`);
+      return await this.hub.get(`${rankingsOf(district)}/${epoch}`);
     } catch (error) {
       if (error instanceof Refusal && error.status === 404) return;
       throw error;
@@ -267,6 +277,7 @@ export class Board {
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;
     this.rulingsSeen = status.rulings;
+    byId("districts-link").hidden = !status.districts;
     byId("rulings-link").hidden = !this.mayRule;
     this.#takeLinks(status.links);
     if (!before) this.#fetchContext();
@@ -372,8 +383,8 @@ export class Board {
     try {
       const { query } = ranking;
       const asked = query && new URLSearchParams({ kind: query.kind ?? "", bbox: String(query.bbox ?? ""), k: String(query.k), published_at: ranking.published_at });
-      const path = `/v1/rankings/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`;
-      const name = query ? `crest-top-${query.k}-${query.kind ?? "events"}` : `crest-${ranking.epoch}-r${ranking.revision}`;
+      const path = `${rankingsOf(ranking.district)}/${asked ? `latest.${ending}?${asked}` : `${ranking.epoch}.${ending}?revision=${ranking.revision}`}&download`;
+      const name = query ? `crest-top-${query.k}-${query.kind ?? "events"}` : `crest-${ranking.district ? ranking.district + "-" : ""}${ranking.epoch}-r${ranking.revision}`;
       await this.save(path, `${name}.${ending}`);
     } catch (error) {
       toast(messageOf(error));

@@ -1,5 +1,6 @@
 // A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
+import { changesOf, districtOf } from "./districts.js";
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
 import { incidentsBriefing } from "./incidents.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced } from "./panels.js";
@@ -15,34 +16,39 @@ const mostEpochs = 2000;
 
 /**
  * @param {Board} board
- * @param {string} wanted the epoch to compare with; by default that of a shift ago
+ * @param {string} argument the epoch to compare with, by default that of a shift ago, and after "=" any district
  * @returns {Promise<Shown>}
  */
-export async function briefingView(board, wanted) {
-  const { latest, status } = board;
-  if (!latest || !status) return liveView(board);
+export async function briefingView(board, argument) {
+  const [wanted, encoded = ""] = argument.split("=");
+  const [{ status }, district] = [board, decodeURIComponent(encoded)];
+  if (!board.latest || !status) return liveView(board);
+  /** @type {Ranking} */
+  const latest = district ? await board.hub.get(`/v1/districts/${encoded}/rankings/latest`) : board.latest;
+  const name = district && ` for ${(await districtOf(board, district))?.name ?? district}`;
+  const lateEvents = board.late.filter((e) => !district || e.district === district);
   const epochs = (await publishedEpochs(board)).slice(-mostEpochs);
   const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(shiftMs / status.epoch_ms)) ?? latest.epoch;
   /** @type {[Ranking | undefined, Change[], {events: ShiftEvent[]}]} */
-  const [then = latest, all, { events }] = await Promise.all([board.rankingOf(epoch), board.changesAfter(0), board.hub.get(`/v1/events?since=${epoch}`)]);
+  const [then = latest, all, { events }] = await Promise.all([board.rankingOf(epoch, district), board.changesAfter(0), board.hub.get(`/v1/events?since=${epoch}&district=${encoded}`)]);
   const since = clock(Date.parse(then.ends_at), Date.parse(latest.ends_at));
   // A late announcement names a past epoch, so it is placed by its number.
   const first = all.findIndex((c) => c.epoch > epoch);
-  const changes = first < 0 ? [] : all.slice(first);
-  const listed = [...latest.events, ...(latest.last_known ?? []), ...board.late.filter((e) => !e.shown_live)];
+  const changes = first < 0 ? [] : district ? changesOf(all.slice(first), [...latest.events, ...events, ...lateEvents]) : all.slice(first);
+  const listed = [...latest.events, ...(latest.last_known ?? []), ...lateEvents.filter((e) => !e.shown_live)];
   const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
-  const incidents = await incidentsBriefing(board);
+  const incidents = await incidentsBriefing(board, district);
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
   const sheet = make("article", "card briefing",
-    make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
+    make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing${name} as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
     make("p", "hint", `Epoch ${latest.epoch}, revision ${latest.revision}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
       `Times are in ${zone}. These are unverified reports from the public.`),
     // The header keeps this count current.
     make("p", "warning", make("strong", "", "Life-safety calls: "), Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
     ...warnings(board, latest, changes),
-    ...late(board),
-    board.late.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
+    ...late(board, lateEvents),
+    lateEvents.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
     latest.events.length === 0 ? make("p", "", "No events are ranked.")
       : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
     ...lastKnown(board, latest),
@@ -53,7 +59,7 @@ export async function briefingView(board, wanted) {
     make("h3", "", `Announcements (${changes.length})`),
     changes.length === 0 ? make("p", "", "None.") : make("ul", "lines", ...changeLines(board, changes, [...latest.events, ...events, ...board.late])),
   );
-  return { nodes: [sheet], timeline: { label: "Changes since", epochs, epoch } };
+  return { nodes: [sheet], timeline: { label: "Changes since", epochs, epoch, suffix: encoded && "=" + encoded } };
 }
 
 /**
@@ -70,16 +76,19 @@ function warnings(board, ranking, changes) {
   return [
     warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
     warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
-      byUrgency(ranking.missing).map((m) => `${m.id} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
+      (ranking.district ? ranking.missing : byUrgency(ranking.missing)).map((m) => `${m.id} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
     warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)])),
     warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${l.id} (${count(l.reports, "report")})`)),
     warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
   ];
 }
 
-/** @param {Board} board */
-function late(board) {
-  const unseen = board.late.filter((e) => !e.shown_live);
+/**
+ * @param {Board} board
+ * @param {LateEvent[]} all
+ */
+function late(board, all) {
+  const unseen = all.filter((e) => !e.shown_live);
   if (unseen.length === 0) return [];
   const rows = unseen.map((e) => [
     clock(Date.parse(e.ends_at), board.now),

@@ -14,7 +14,7 @@ import { clock, count, duration, messageOf, position } from "./words.js";
 /** @typedef {import("./board.js").Board} Board */
 
 const mostNamed = 12;
-const filterNames = ["q", "kind", "event", "bbox"];
+const filterNames = ["q", "kind", "event", "district", "bbox"];
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
 const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected", "follow-up": "Added" };
 
@@ -53,7 +53,7 @@ export async function callsView(board, argument) {
     make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
-    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
+    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${filters.district ? ` in district ${filters.district}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
     isNarrowed && board.mayRule && decideOnAll(board, page.calls.map((call) => ({ call, unseen: leftOut(call) }))),
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),

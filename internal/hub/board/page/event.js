@@ -1,5 +1,6 @@
 // One event's page.
 
+import { addressOf } from "./districts.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, table, toast } from "./dom.js";
 import { incidentCard } from "./incidents.js";
 import { changeLines } from "./panels.js";
@@ -7,7 +8,7 @@ import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
 import { hidePhoto, ruleButton } from "./rule.js";
 import { fetchRulings, rulingLines } from "./rulings.js";
-import { clock, count, deed, disputes, duration, kindsOf, position, whereabouts, whyNot } from "./words.js";
+import { clock, count, deed, disputes, duration, kindsOf, position, rankOf, whereabouts, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -44,7 +45,7 @@ export async function eventView(board, id) {
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
       incident,
       board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
-      card(event.ranked ? `Why it is number ${event.rank}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
+      card(event.ranked ? `Why it is ${rankOf(event)}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
       moves(board, id),
       card("Lineage", list(changeLines(board, event.lineage), "It has never been merged, split or ruled on.")),
@@ -60,11 +61,12 @@ function heading(board, e) {
   const facts = present([
     e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
     !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`, link("#/calls/event=" + e.id, "its calls"),
+    !!e.district && link(addressOf(e.district), "its district"),
   ]);
   const closed = e.why_not?.reason === "closed" && `This event is ${deed(e.why_not.action)}. Merged with a live one, it is live again.`;
   const { late } = e;
   return make("section", "card heading",
-    make("h2", "", e.ranked && make("span", "badge", String(e.rank)), isolated(e.title ?? e.id)),
+    make("h2", "", e.ranked && !e.rank_in && make("span", "badge", String(e.rank)), isolated(e.title ?? e.id)),
     make("p", "", e.ranked ? make("strong", "", count(e.reporters ?? 0, "reporter"), " ", trendOf(e)) : make("strong", "", "Not in the latest ranking")),
     late && make("p", "warning", `Reported late: at ${clock(Date.parse(late.announced_at), board.now)} it entered `,
       link("#/epoch/" + late.epoch, `the ranking of ${clock(Date.parse(late.ends_at), board.now)}`), ". ",
@@ -118,7 +120,7 @@ function explanation(board, e) {
   const { rank = 0, score = 0, reporters = 0, cloudlets = 0, weight = 1 } = e;
   const missing = latest?.missing.length ? [[`${count(latest.missing.length, "cloudlet")} did not count, so it may rank too low.`]] : [];
   if (!e.ranked) {
-    const last = e.epoch ? `It was last number ${rank}, with ${count(reporters, "reporter")} and a score of ${score.toLocaleString()}, at ${clock(board.endOf(e.epoch), board.now)}.` : "It has never been ranked.";
+    const last = e.epoch ? `It was last ${rankOf(e)}, with ${count(reporters, "reporter")} and a score of ${score.toLocaleString()}, at ${clock(board.endOf(e.epoch), board.now)}.` : "It has never been ranked.";
     const decided = ["closed", "reopening", "missing"].includes(e.why_not?.reason ?? "");
     return [[make("strong", "", ...(e.why_not ? whyNot(e.why_not) : []))], [last], ...(decided ? [] : missing)];
   }
@@ -126,7 +128,7 @@ function explanation(board, e) {
   const span = window ? ` in the last ${duration(window * (status?.epoch_ms ?? 0))}` : "";
   const worth = window ? `${window} for a report in the newest epoch, down to 1 for the oldest` : "1";
   const average = (score / weight / Math.max(reporters, 1)).toLocaleString([], { maximumFractionDigits: 1 });
-  const gaps = [latest?.events[rank - 2], latest?.events[rank]].flatMap((other) => (other ? [gap(score, rank, other)] : []));
+  const gaps = e.rank_in ? [] : [latest?.events[rank - 2], latest?.events[rank]].flatMap((other) => (other ? [gap(score, rank, other)] : []));
   return [
     [`${count(reporters, "reporter")} told of it through ${count(cloudlets, "cloudlet")}${span}. A reporter is one device at one cloudlet, and counts once however often it writes: ${worth}.`],
     [make("strong", "", `Score ${score.toLocaleString()}`), ` = ${reporters.toLocaleString()} × ${average} on average${weight === 1 ? "" : ` × ${weight} for its kind`}.`],
@@ -156,7 +158,7 @@ function chart(board, points) {
   /** @param {HistoryPoint} [p] */
   const time = (p) => clock(board.endOf(p?.epoch ?? 0), board.now);
   const bars = points.map((p) => {
-    const title = `${time(p)}: ${p.rank ? `number ${p.rank}, score ${p.score}` : "not ranked"}${p.complete ? "" : " (partial)"}`;
+    const title = `${time(p)}: ${p.rank ? `${rankOf(p)}, score ${p.score}` : "not ranked"}${p.complete ? "" : " (partial)"}`;
     const bar = Object.assign(link("#/epoch/" + p.epoch), { title, tabIndex: -1, className: p.complete ? "" : "gap" });
     bar.style.setProperty("--share", String((p.score ?? 0) / top));
     return bar;
@@ -173,7 +175,8 @@ function chart(board, points) {
 function recent(board, points) {
   return table(["Time", "#Rank", "#Reporters", "#Score", "Ranking"], points.slice(-listedEpochs).reverse().map((p) => [
     link("#/epoch/" + p.epoch, clock(board.endOf(p.epoch), board.now)),
-    ...[p.rank, p.reporters, p.score].map((n) => n?.toLocaleString() ?? "–"),
+    p.rank ? rankOf(p).replace("number ", "") : "–",
+    ...[p.reporters, p.score].map((n) => n?.toLocaleString() ?? "–"),
     p.complete ? "complete" : "partial",
   ]));
 }

@@ -18,8 +18,9 @@ const shownTroubles = 3;
  */
 export function showHeader(board, past) {
   const { status, now } = board;
-  // A ranking on demand describes itself, and the header stays with the live one.
-  const r = past && !past.query ? past : board.latest;
+  // A ranking on demand or of a district describes itself, and the header stays with the live one.
+  const isPast = !!past && !past.query && !past.district;
+  const r = isPast ? past : board.latest;
   const alarm = alarmOf(board);
   const revision = r && r.revision > 1 ? `, revision ${r.revision}` : "";
   const source = status && status.role !== "lone" ? ` · hub ${status.hub}` : "";
@@ -34,7 +35,7 @@ export function showHeader(board, past) {
   setText("alarm", alarm);
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
-  byId("past").hidden = !past || !!past.query;
+  byId("past").hidden = !isPast;
   document.body.classList.toggle("stale", !!alarm);
   document.body.classList.toggle("partial", r?.complete === false || past?.complete === false);
   document.title = [alarm && "STALE", grave.length > 0 && "FAULT", status?.calls.open && count(status.calls.open, "open call"), r && coverage(r), "crest"].filter(Boolean).join(" · ");

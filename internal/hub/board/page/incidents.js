@@ -4,7 +4,7 @@ import { author } from "./decisions.js";
 import { button, byId, card, eventLink, isolated, joined, keyed, link, list, make, present, refill, setText, table, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
-import { clock, count, deed, messageOf } from "./words.js";
+import { clock, count, deed, messageOf, rankOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -18,8 +18,10 @@ const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports
  * @param {Board} board
  * @returns {Promise<Incidents>}
  */
-export function fetchNewest(board) {
-  return board.hub.get(`/v1/incidents?limit=${(board.latest?.events.length ?? 0) + shownBeside}`);
+export async function fetchNewest(board) {
+  /** @type {[Incidents, Incidents]} */
+  const [top, earlier] = await Promise.all([board.hub.get("/v1/incidents?ranked=top"), board.hub.get(`/v1/incidents?ranked=earlier&limit=${shownBeside}`)]);
+  return { incidents: [...top.incidents, ...earlier.incidents], total: top.total + earlier.total };
 }
 
 /**
@@ -43,7 +45,7 @@ export async function incidentsView(board, status) {
  * @param {Board} board
  * @param {Incident} i
  */
-const standing = (board, i) => [i.rank ? `number ${i.rank}` : `last ranked ${clock(board.endOf(i.last_epoch), board.now)}`, `first ranked ${clock(Date.parse(i.first_ranked), board.now)}`];
+const standing = (board, i) => [i.rank ? rankOf(i) : `last ranked ${clock(board.endOf(i.last_epoch), board.now)}`, `first ranked ${clock(Date.parse(i.first_ranked), board.now)}`];
 
 /**
  * Marks an incident that somebody has taken up.
@@ -63,10 +65,13 @@ export function showIncidents({ incidents: { incidents, total }, latest }) {
   refill(byId("incidents"), unranked.slice(0, shownBeside).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))));
 }
 
-/** @param {Board} board */
-export async function incidentsBriefing(board) {
+/**
+ * @param {Board} board
+ * @param {string} district or "" for all
+ */
+export async function incidentsBriefing(board, district) {
   /** @type {Incidents} */
-  const { incidents } = await board.hub.get("/v1/incidents");
+  const { incidents } = await board.hub.get(`/v1/incidents?${new URLSearchParams({ district })}`);
   const rows = incidents.filter((i) => !i.rank || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.title)), standing(board, i)[0], i.status, isolated(i.owner), isolated(i.ticket)]);
   return rows.length > 0 ? [make("h3", "", `Open incidents, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
 }

@@ -89,7 +89,8 @@ export class EventMap {
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
     const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
 
-    const points = [...cloudlets, ...called, ...[...events, ...late, ...lastKnown].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
+    const ofDistrict = !!ranking?.district && events.some((e) => e.location);
+    const points = [...(ofDistrict ? [] : cloudlets), ...called, ...[...events, ...late, ...lastKnown].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
     if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(Math.max(2 * (calls[0]?.precision_m ?? 0), 4000));

@@ -17,7 +17,7 @@ const restoreMs = 12 * 3600_000;
  * @param {Shown} shown
  */
 export function showPanels(board, { ranking = board.latest, changes: known = board.changes }) {
-  const missing = ranking ? byUrgency(ranking.missing) : [];
+  const missing = ranking?.district ? ranking.missing : byUrgency(ranking?.missing ?? []); // a district's own come first
   byId("missing-panel").hidden = missing.length === 0;
   setText("missing-title", `${count(missing.length, "cloudlet")} missing${ranking?.query ? " from this list" : ""}`);
   /**
@@ -33,7 +33,7 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   setText("silent-title", `${count(silent.length, "cloudlet")} fell silent`);
   refill(byId("silent"), silent.map((s) => line(s, "not heard")));
 
-  const limited = ranking === board.latest ? board.limited : [];
+  const limited = board.isLive(ranking) ? board.limited : [];
   byId("limited-panel").hidden = limited.length === 0;
   setText("limited-title", `${count(limited.length, "cloudlet")} at the limit on new senders`);
   refill(byId("limited"), limited.map((l) => make("li", "", cloudletButton(board, l.id), make("span", "when", `${count(l.reports, "report")} in 10 min`))));
@@ -129,7 +129,7 @@ export function byUrgency(missing) {
  * @param {Ranking} [ranking]
  */
 export function silence(board, { id, since }, ranking) {
-  if (ranking && ranking !== board.latest) return duration(Date.parse(ranking.ends_at) - Date.parse(since));
+  if (ranking && !board.isLive(ranking)) return duration(Date.parse(ranking.ends_at) - Date.parse(since));
   // A ranking counts from the end of an epoch, and the link may have fallen silent well before.
   const heard = board.silences.find((s) => s.id === id)?.since ?? since;
   return duration(board.now - Math.min(Date.parse(since), Date.parse(heard)));

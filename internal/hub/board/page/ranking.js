@@ -37,8 +37,9 @@ export async function pastView(board, wanted) {
  * @param {Board} board
  * @param {Ranking} [ranking]
  * @param {Ranking} [previous]
+ * @param {Incident[]} [incidents]
  */
-export function events(board, ranking, previous) {
+export function events(board, ranking, previous, incidents = board.incidents.incidents) {
   if (!ranking) return make("p", "notice", "Waiting for the first ranking. It comes at the end of an epoch.");
   if (ranking.events.length === 0) {
     const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
@@ -46,7 +47,7 @@ export function events(board, ranking, previous) {
     return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"} in this epoch.` : partial);
   }
   const top = Math.max(ranking.events[0]?.score ?? 0, 1);
-  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, ranking === board.latest, previous)));
+  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, board.isLive(ranking) && incidents, previous)));
   rows.style.setProperty("--half", String(Math.ceil(ranking.events.length / 2)));
   return rows;
 }
@@ -55,12 +56,12 @@ export function events(board, ranking, previous) {
  * @param {Board} board
  * @param {RankedEvent} e
  * @param {number} share its score as a part of the top one
- * @param {boolean} live
+ * @param {Incident[] | false} live the incidents, if its ranking is the live one
  * @param {Ranking} [previous]
  */
 function row(board, e, share, live, previous) {
   const details = present([e.id, !namesItsPlace(e) && whereabouts(e), `score ${e.score.toLocaleString()}`, count(e.cloudlets, "cloudlet")]);
-  const facts = make("p", "facts", ...(live ? [...waitingMarks(board, e.id), chargeOf(board.incidents.incidents.find((i) => i.id === e.id))] : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
+  const facts = make("p", "facts", ...(live ? [...waitingMarks(board, e.id), chargeOf(live.find((i) => i.id === e.id))] : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
   const lines = [make("h3", "", eventLink(e.id, isolated(e.title))), facts];
   if (e.names?.length) lines.push(make("p", "facts names", "Also: ", ...joined(e.names.map(isolated), ", ")));
   for (const line of lines) line.title = line.textContent ?? ""; // long lines are cut short

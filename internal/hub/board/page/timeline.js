@@ -26,11 +26,11 @@ export function nearest(epochs, wanted) {
 export function showTimeline(board, view, timeline) {
   byId("timeline").hidden = !timeline;
   if (!timeline) return;
-  const { label, epochs, epoch } = timeline;
+  const { label, epochs, epoch, suffix = "" } = timeline;
   const index = epochs.indexOf(epoch);
   const [moment, slider] = [inputById("moment"), inputById("slider")];
   /** @param {number} [to] */
-  const go = (to) => Number.isFinite(to) && location.replace(`#/${view}/${to}`);
+  const go = (to) => Number.isFinite(to) && location.replace(`#/${view}/${to}${suffix}`);
 
   setText("timeline-label", label);
   // A new ranking must not disturb a control that is in use.

@@ -63,6 +63,11 @@ export function arrears({ epochs, cloudlets }) {
   ]).join("; ");
 }
 
+/** @param {{rank?: number | null, rank_in?: string}} event */
+export function rankOf({ rank, rank_in: district }) {
+  return `number ${rank}${district ? ` in district ${district}` : ""}`;
+}
+
 /** @param {Position} at */
 export function position({ lat, lon }) {
   // A viewer's positions are coarse, and must not look exact.

@@ -1,0 +1,91 @@
+// The overview of all districts, and each one's own page.
+
+import { card, eventLink, isolated, joined, link, list, make, present, table } from "./dom.js";
+import { chargeOf } from "./incidents.js";
+import { lastKnownSection } from "./lastknown.js";
+import { events } from "./ranking.js";
+import { clock, count } from "./words.js";
+
+/** @typedef {import("./board.js").Board} Board */
+
+const mostUnranked = 20;
+
+/**
+ * @param {Board} board
+ * @returns {Promise<Shown>}
+ */
+export async function districtsView(board) {
+  /** @type {{epoch: number, districts: District[]}} */
+  const { epoch, districts } = await board.hub.get("/v1/districts");
+  if (districts.length === 0) return { nodes: [make("p", "notice", "This cluster has no districts. An admin can load them.")] };
+  const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
+    link(addressOf(d.id), isolated(d.name)), hearing(d), d.top ? eventLink(d.top.id, isolated(d.top.title)) : "none",
+    `${d.events}${d.last_known > 0 ? `, and ${d.last_known} last known` : ""}`,
+  ]);
+  const silent = districts.filter(isSilent).length;
+  return { nodes: [card(`${count(districts.length, "district")}${silent > 0 ? `, ${silent} silent` : ""}`,
+    make("p", "hint", `As of ${clock(board.endOf(epoch), board.now)}. A silent district has no cloudlet that is heard. That does not mean that all is quiet there.`),
+    table(["District", "Its cloudlets", "Top event", "Events"], rows))] };
+}
+
+/** @param {string} id */
+export const addressOf = (id) => "#/district/" + encodeURIComponent(id);
+
+/** @param {District} d */
+const isSilent = (d) => d.missing.length === d.cloudlets;
+
+/** @param {District} d */
+function hearing(d) {
+  if (isSilent(d)) return make("span", "mark silent", d.cloudlets === 0 ? "Silent: it has none" : `Silent: ${d.cloudlets === 1 ? "its only one is" : `all ${d.cloudlets} are`} missing`);
+  return d.missing.length > 0 ? make("span", "mark", `${d.missing.length} of ${d.cloudlets} missing`) : `${d.cloudlets} of ${d.cloudlets} counted`;
+}
+
+/**
+ * @param {Board} board
+ * @param {string} id
+ */
+export async function districtOf(board, id) {
+  /** @type {{districts: District[]}} */
+  const { districts } = await board.hub.get("/v1/districts");
+  return districts.find((d) => d.id === id);
+}
+
+/**
+ * @param {Board} board
+ * @param {string} argument
+ * @returns {Promise<Shown>}
+ */
+export async function districtView(board, argument) {
+  const id = decodeURIComponent(argument);
+  /** @type {[Ranking, District | undefined, Incidents]} */
+  const [ranking, district, { incidents, total }] = await Promise.all([
+    board.hub.get(`/v1/districts/${argument}/rankings/latest`), districtOf(board, id), board.hub.get(`/v1/incidents?district=${argument}&limit=${5 * mostUnranked}`),
+  ]);
+  const previous = await board.rankingOf(ranking.epoch - 1, id);
+  const unranked = incidents.filter((i) => !i.rank);
+  const reaching = (ranking.reaching ?? []).map((e) => make("li", "", make("span", "grow", eventLink(e.id, isolated(e.title))), make("span", "when", `score ${e.score.toLocaleString()}`)));
+  const heading = make("section", "card", make("h2", "", isolated(district?.name ?? id)), make("p", "facts", ...joined(present([
+    district && make("span", "", "Its cloudlets: ", hearing(district)), `as of ${clock(Date.parse(ranking.ends_at), board.now)}`,
+    link("#/calls/district=" + argument, "Its calls"), link("#/briefing/=" + argument, "Its briefing"), link("#/districts", "All districts"),
+  ]), " · ")));
+  return {
+    ranking,
+    changes: changesOf(board.changes, incidents),
+    nodes: present([
+      heading, events(board, ranking, previous, incidents), lastKnownSection(board, ranking),
+      reaching.length > 0 && card("Other districts' events that reach into it", list(reaching, "")),
+      unranked.length > 0 && card(`${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`,
+        list(unranked.slice(0, mostUnranked).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))), "")),
+    ]),
+  };
+}
+
+/**
+ * Keeps the announcements that name one of some events, or none.
+ * @param {Change[]} changes
+ * @param {{id: string}[]} own
+ */
+export function changesOf(changes, own) {
+  const ids = new Set(own.map((e) => e.id));
+  return changes.filter(({ from = [], to = [] }) => from.length + to.length === 0 || [...from, ...to].some((id) => ids.has(id)));
+}
