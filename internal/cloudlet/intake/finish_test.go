@@ -12,6 +12,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
 )
 
 // restartable returns a cloudlet for phones, and a function that makes it forget all that is not on its disk.
