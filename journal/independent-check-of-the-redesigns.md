@@ -9,8 +9,8 @@ It took the promises from the documents, and read code only to aim a fault or to
 
 - **Real processes** behind a lossy relay, used only through their commands and API. Small scenes went through `crest rank` and `crest read`.
 - **068a042 as a control,** to tell a regression from an old fault.
-- **A recorder** of every request on three hubs under faults, with a checker that shares no code with crest. Its nine runs had 176 faults, 46,966 reports and 768 rankings.
-  Two had crowds that repeat themselves, one free texts, one an upgrade and one districts. No receipt was lost or doubled, no score was wrong, and no budget was exceeded.
+- **A recorder** of every request on three hubs under faults, with a checker that shares no code with crest. Its ten runs had 192 faults, 50,803 reports and 816 rankings.
+  Two had crowds that repeat themselves, one free texts, one an upgrade and two districts. No receipt was lost or doubled, no score was wrong, and no budget was exceeded.
 - **A second reading** of changed and removed tests, and of each change to the torture's judge.
 
 The machine's load average was 30 to 200, so no timing here is a measurement. Most stories ran once before a fix, and once after.
@@ -31,7 +31,7 @@ The machine's load average was 30 to 200, so no timing here is a measurement. Mo
 | A failover in the rain swamped a terminal | The first ranking came after 38 s, and was empty | Eased in dc8e670d; not checked again |
 | Five cloudlets on a terminal of 12,000 bytes miss many epochs | Half of the 20 after one failover stayed partial | Open. `crest init` names such a terminal |
 | Small events with different names share a row more often | 12 rows for 560 troubles, and 4 at 068a042. Those that were read had a 1 km fix, a need of water at several buildings, or pins 30 m apart | **Open regression** |
-| With districts, a revision brings an event into a past top 25 with no `late`, if its district had ranked it | 14 times in one run | Open at 741233b7 |
+| With districts, a revision brings an event into a past top 25 with no `late`, if its district had ranked it | 14 times in one run | Fixed in 236886e7: none in one more run. Its `trend` is still not `new` |
 
 ## What held
 
