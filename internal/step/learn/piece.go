@@ -231,7 +231,7 @@ func (s *sample) settlePiece(p *piece) (made []*group) {
 			p.groups[0].dissolve()
 		}
 		return nil
-	case p.gain < 0, s.isTooSlight(p):
+	case p.gain < 0, s.isTooSlight(p), s.mayBeHouseholds(p):
 		return append(s.settlePiece(p.halves[0]), s.settlePiece(p.halves[1])...)
 	}
 	whole := &group{kind: p.kind, pieced: true}
@@ -256,6 +256,12 @@ func (s *sample) settlePiece(p *piece) (made []*group) {
 func (s *sample) isTooSlight(p *piece) bool {
 	sampled := slices.ContainsFunc(p.items, func(it *item) bool { return !it.certain() })
 	return sampled && p.reports < fewestSampled || p.reports < solidPins && p.spreadM > 2*s.sceneM
+}
+
+// mayBeHouseholds reports whether p's reports lie apart, name no place and join no wide group. Among many
+// scattered households, some always lie so by chance.
+func (s *sample) mayBeHouseholds(p *piece) bool {
+	return p.spreadM > s.sceneM && len(s.namesOf(p)) == 0 && !slices.ContainsFunc(p.groups, s.wide)
 }
 
 // piecedTogether reports whether two groups are parts of one that was pieced together.
