@@ -110,7 +110,7 @@ var plants = []plant{
 	},
 	{
 		name: "a stream gives only its first ranking", file: "hub/api/stream.go",
-		edits:  [][2]string{{"body.etag != *sent", `*sent == ""`}},
+		edits:  [][2]string{{"n.ranking.etag != sent", `sent == ""`}},
 		breaks: history.Fixed,
 	},
 }
