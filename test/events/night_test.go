@@ -35,3 +35,11 @@ func TestAFewReportsAreOneEventByAllThatTheySay(t *testing.T) {
 		}
 	}
 }
+
+func TestNearnessJoinsNoTwoBuildings(t *testing.T) {
+	s := newScene(t, 2)
+	for i := range 3 {
+		s.say(1+i%2, "No drinking water at "+landmark(i)+" Church", within(10, at(int64(i)*800, 0)))
+	}
+	s.want(s.rank(), "water", 2, 1, 1)
+}

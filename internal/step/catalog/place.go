@@ -92,12 +92,27 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	}
 	const anyKm = 100
 	away, reach := distanceTo(e, *site), 1000*cmp.Or(e.Reach.Km, anyKm)
-	if !there && e.Reach.Km > 0 && away > reach {
+	toTown, namesTown := distanceToNamedTown(e, f)
+	if !there && e.Reach.Km > 0 && away > reach && (!namesTown || toTown > AfarM) {
 		return against
+	}
+	if namesTown {
+		away = toTown
 	}
 	// Most reports come from the nearest quarter of the reach, and those beyond thin out by the fourth power.
 	usual := reach / 4
 	return clue{odds: min(lg(usual*usual)+lg(1500*1500)-2*lg(usual*usual+away*away), 0)}
+}
+
+// distanceToNamedTown returns the metres from e to the nearest listed town that f gives after its first name.
+func distanceToNamedTown(e *ViewEvent, f *feature.Features) (least int64, found bool) {
+	least = math.MaxInt64
+	for _, p := range f.Phrases[min(len(f.Phrases), 1):] {
+		if IsTown(p) {
+			least, found = min(least, distanceTo(e, p.At)), true
+		}
+	}
+	return least, found
 }
 
 // distanceTo returns the metres from p to e's nearest centre, or zero if e has none.

@@ -110,7 +110,8 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 	}
 	slices.Sort(also)
 	e.Also = filter(slices.Compact(also), func(kind string) bool {
-		gone := may == amend && len(g.pins) >= 2*sureItems && told(kind) == 0
+		wouldShow := len(g.pins) >= 2*sureItems || g.certain() && !s.akin(g.kind, s.kinds.Number(kind))
+		gone := may == amend && wouldShow && told(kind) == 0
 		return !gone && (kind != e.Kind || kind == catalog.Other)
 	})
 	// A kind becomes a main one at a twelfth of the reports, and stays one down to half of that.

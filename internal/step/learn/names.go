@@ -79,7 +79,7 @@ func (s *sample) attested(g *group, t *tally) bool {
 		return false
 	case t.name.class > plain || t.name.several() || t.whole < t.count:
 		// Denials are no evidence, so nothing else may teach a lone report's event the name that they use.
-		return t.count > 1 || len(t.name.items) > 1 || s.small() || t.name.class > plain && s.ranksAlone(g)
+		return t.count > 1 || len(t.name.items) > 1 || s.small() || g.size() > 1 && g.certain() || t.name.class > plain && s.ranksAlone(g)
 	}
 	return t.count > 1 && 10*t.count >= g.size()
 }

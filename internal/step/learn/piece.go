@@ -209,7 +209,7 @@ func (s *sample) wouldMatch(p, half, other *piece) bool {
 	return !slices.ContainsFunc(half.items, lost) && (slices.ContainsFunc(half.items, there) || slices.ContainsFunc(half.items, shares))
 }
 
-// heldApart reports whether two pieces give different houses, or one name at what are known to be two places.
+// heldApart reports whether two pieces give different houses or buildings, or one name at what are known to be two places.
 func (s *sample) heldApart(a, b *piece) bool {
 	for _, g := range a.groups {
 		for _, h := range b.groups {
@@ -219,8 +219,15 @@ func (s *sample) heldApart(a, b *piece) bool {
 		}
 	}
 	housed := func(p *piece) bool { return 2*count(p.items, (*item).hasAddress) > len(p.items) }
+	atBuilding := func(p *piece) bool {
+		return 3*count(p.items, func(it *item) bool { return slices.ContainsFunc(it.uses, s.isOwnPlace) }) > 2*len(p.items)
+	}
 	names := s.namesOf(a)
-	return (housed(a) || housed(b)) && !slices.ContainsFunc(s.namesOf(b), func(n *name) bool { return slices.Contains(names, n) && n.items[0].addressFor(n) != nil })
+	shared := filter(s.namesOf(b), func(n *name) bool { return slices.Contains(names, n) })
+	if housed(a) || housed(b) {
+		return !slices.ContainsFunc(shared, func(n *name) bool { return n.items[0].addressFor(n) != nil })
+	}
+	return len(shared) == 0 && atBuilding(a) && atBuilding(b)
 }
 
 // settlePiece makes groups of p's likeliest division, and returns those that are new.
