@@ -15,3 +15,6 @@ Of 500 households without power, spread evenly over 20 km, ten at a time became 
 A least gain was not tried, since among enough households some chance cluster passes any.
 
 **Cost.** A thin outage whose few reports name no place waits until it is found as an area. The night's figures were not measured again.
+
+**Its sibling.** The same mechanism fused small events that name different buildings: 12 rows among 560 made-up troubles, against 4 at 068a042.
+Two pieces that each name a building, and share no name, now stay apart. The tester's script then gave 4.
