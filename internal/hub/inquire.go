@@ -39,15 +39,20 @@ func (l *links) inquire(ctx context.Context, cloudlet string, topic dispatch.Top
 	defer cancel()
 	if l != nil {
 		if newest, ok := l.newest.Load(cloudlet); ok {
-			conn, asked := newest.(*link.Conn), time.Now()
-			defer time.AfterFunc(max(silentAfter, 3*conn.RoundTrip()), func() {
-				if conn.LastHeard().Before(asked) {
-					cancel()
-				}
-			}).Stop()
+			go cancelOnSilence(ctx, newest.(*link.Conn), time.Now(), cancel)
 		}
 	}
 	return l.ask(ctx, cloudlet, topic, question)
+}
+
+// cancelOnSilence keeps watching, since a packet that was under way as a link was cut is heard after the question.
+func cancelOnSilence(ctx context.Context, conn *link.Conn, asked time.Time, cancel func()) {
+	patience := max(silentAfter, 3*conn.RoundTrip())
+	for wait := patience; sleep.For(ctx, wait); wait = patience / 4 {
+		if heard := conn.LastHeard(); heard.Before(asked) || time.Since(heard) >= patience && conn.AwaitsAck() {
+			cancel()
+		}
+	}
 }
 
 func (in inquirer) here(ctx context.Context, q inquiry.Query) (*inquiry.Page, error) {

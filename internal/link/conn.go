@@ -258,6 +258,12 @@ func (c *Conn) Proven() (proven bool) {
 	return proven
 }
 
+// AwaitsAck reports whether the peer has yet to acknowledge something.
+func (c *Conn) AwaitsAck() (awaits bool) {
+	c.locked(func() { awaits = !unanswered(c).IsZero() })
+	return awaits
+}
+
 // LastHeard returns when the peer was last heard, by the local clock. A cloudlet
 // that can reach its hub sends something every third of an epoch, within 1 to 25 s.
 func (c *Conn) LastHeard() (at time.Time) {
