@@ -17,7 +17,11 @@ import (
 
 // A real reply shows only the fields that its case fills, so this goes by the types.
 func TestTheOpenAPIFileNamesEveryFieldThatAReplyCanHave(t *testing.T) {
-	spec, err := openapi3.NewLoader().LoadFromFile("openapi.yaml")
+	file, err := openAPI()
+	if err != nil {
+		t.Fatal(err)
+	}
+	spec, err := openapi3.NewLoader().LoadFromData(file)
 	if err != nil {
 		t.Fatal(err)
 	}

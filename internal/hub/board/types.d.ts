@@ -1,4 +1,4 @@
-// The replies of the hub's API, as far as the board reads them. ../api/openapi.yaml is the reference.
+// The replies of the hub's API, as far as the board reads them. ../api/openapi/ is the reference.
 
 interface Position { lat: number; lon: number }
 interface Photo { url: string }

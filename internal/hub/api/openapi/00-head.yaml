@@ -1,0 +1,16 @@
+openapi: 3.0.3
+info:
+  title: crest hub
+  version: "1"
+  description: |
+    Rankings of crowd-reported events, and the decisions that commanders and admins make.
+    `x-role` is the least role that may make a request: feed, viewer, commander or admin.
+    A viewer's replies have positions rounded to 0.01 degrees, and numbers, handles and addresses taken out.
+    A feed gets what a viewer would, and only its token may be given as `?token=`.
+    A query parameter that is not listed is refused.
+    Replies may gain fields. A list is never null.
+security:
+  - bearer: []
+  - feed: []
+
+paths:

@@ -1,0 +1,72 @@
+  /v1/events:
+    get:
+      summary: Every event that was ranked since an epoch, by its best rank
+      x-role: viewer
+      parameters: [{name: since, in: query, description: The first epoch. At most 2016 published epochs may follow., schema: {type: integer, minimum: 0}}, {name: district, in: query, description: Go by that district's rankings., schema: {type: string}}]
+      responses:
+        "200":
+          description: The events.
+          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/ShiftEvent"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/search:
+    get:
+      summary: The known events that go by a name, or lie near a place
+      x-role: viewer
+      parameters: [{name: q, in: query, required: true, description: "Words of a title, name, place or kind; a position; or an ID.", schema: {type: string, maxLength: 200}}]
+      responses:
+        "200":
+          description: At most 50 of the total. Names come before places, and ranked events first.
+          content: {application/json: {schema: {type: object, required: [events, total], properties: {total: *integer, events: {type: array, items: {$ref: "#/components/schemas/Found"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/late:
+    get:
+      summary: The events that were announced as late, until a commander dismisses or closes them
+      x-role: viewer
+      responses:
+        "200":
+          description: The heaviest first.
+          content: {application/json: {schema: {type: object, required: [events], properties: {events: {type: array, items: {$ref: "#/components/schemas/LateEvent"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/events/{id}:
+    get:
+      summary: One event, under any ID that it ever had
+      x-role: viewer
+      parameters: &id [{name: id, in: path, required: true, schema: &string {type: string}}]
+      responses:
+        "200": {description: The event., content: {application/json: {schema: {$ref: "#/components/schemas/EventDetails"}}}}
+        "304": *unchanged
+        default: *error
+  /v1/events/{id}/history:
+    parameters: *id
+    get:
+      summary: An event's rank, epoch by epoch, up to the last that ranked it
+      x-role: viewer
+      parameters: [{name: epochs, in: query, schema: {type: integer, minimum: 1, maximum: 288, default: 48}}]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: object, required: [history], properties: {history: {type: array, items: {$ref: "#/components/schemas/HistoryPoint"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/changes:
+    get:
+      summary: Announcements
+      x-role: viewer
+      parameters: [{name: after, in: query, description: The last seq that the reader has seen., schema: {type: integer, minimum: 0}}]
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: object, required: [changes], properties: {changes: &changes {type: array, items: {$ref: "#/components/schemas/Change"}}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/steps:
+    get:
+      summary: What is needed, beside the raw reports, to recompute every ranking
+      x-role: commander
+      responses:
+        "200": {description: The steps in ledger order., content: {application/json: {schema: {$ref: "#/components/schemas/Steps"}}}}
+        default: *error
+

@@ -1,0 +1,103 @@
+  /v1/calls:
+    get:
+      summary: Life-safety calls, a row for each scene
+      description: Open ones come first, then acknowledged ones, then those of floods, each in the given order.
+      x-role: viewer
+      parameters:
+        - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
+        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones.", schema: *string}
+        - &callKind {name: kind, in: query, schema: *string}
+        - &callEvent {name: event, in: query, description: "An event's ID. A page may then be short, and still have a `next`.", schema: *string}
+        - &callDistrict {name: district, in: query, description: "Only those in that district, or nearest to it. One without a position lies at its cloudlet.", schema: *string}
+        - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
+        - &callsSince {name: since, in: query, description: "A list's `version`. It gives the rows that have changed since, by default in any state, in the order of their last change. After a restore it is a 410.", schema: *integer}
+        - &order {name: order, in: query, schema: {type: string, enum: [newest, oldest, urgent], default: newest}}
+        - &after {name: after, in: query, description: The last page's `next`., schema: *string}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 200}}
+        - {name: have, in: query, description: "An earlier page's `edition`. Each row that it had just so is then only its ID, and `calls` is null if the whole page is the same.", schema: *string}
+      responses:
+        "200": {description: A page., content: {application/json: {schema: {$ref: "#/components/schemas/Calls"}}}}
+        "304": *unchanged
+        default: *error
+    post:
+      summary: One decision on several rows, each unless it has news
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}}}}
+                state: &callState {type: string, enum: [open, acknowledged, closed]}
+                owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
+                ticket: &ticket {type: string, description: "Its number in another system, in at most 100 bytes. Never for a viewer."}
+                by: *by
+                note: *string
+      responses:
+        "200":
+          description: The IDs of the rows that it `covered`, and of those that it `spared`. Send its `undo` to the first that it covered.
+          content: {application/json: {schema: {type: object, required: [covered, spared, changed, left, undo], properties: {covered: {type: array, items: *string}, spared: {type: array, items: *string}, changed: *integer, left: *integer, undo: *integer}}}}
+        default: *error
+  /v1/calls/{id}/photos:
+    parameters: *id
+    get:
+      summary: The next photo of a call, fetched from its cloudlet
+      x-role: commander
+      parameters: [*after]
+      responses:
+        "200":
+          description: At most one photo, or one cloudlet that is `missing`.
+          content: {application/json: {schema: {type: object, required: [photos, missing], properties: {photos: {type: array, items: {type: object, properties: {producer: *string, seq: *integer, jpeg: {type: string, format: byte}}}}, missing: {type: array, items: *string}, next: *string}}}}
+        default: *error
+  /v1/calls.csv:
+    get:
+      summary: All of those calls as CSV
+      x-role: feed
+      parameters: &exported [*states, *callWords, *callKind, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      responses:
+        "200": {description: A row for each scene., content: {text/csv: {}}}
+        default: *error
+  /v1/calls.geojson:
+    get:
+      summary: All of those calls as GeoJSON
+      x-role: feed
+      parameters: *exported
+      responses:
+        "200": {description: A feature for each scene., content: {application/geo+json: {}}}
+        default: *error
+  /v1/calls/{id}:
+    parameters: *id
+    get:
+      summary: One scene, with up to 100 items of its history
+      x-role: viewer
+      parameters: [{name: through, in: query, description: The version that the history starts from. By default the newest., schema: *integer}]
+      responses:
+        "200": &aCall {description: The scene., content: {application/json: {schema: {$ref: "#/components/schemas/Call"}}}}
+        "304": *unchanged
+        default: *error
+    post:
+      summary: Acknowledge, close or reopen a scene
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It needs a `state`, an `owner`, a `ticket` or a `note`, or else an `undo`.
+              properties:
+                state: *callState
+                owner: *callOwner
+                ticket: *ticket
+                by: *by
+                note: *string
+                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
+                sender: {type: boolean, description: Do the same to every scene that only this device has called about.}
+                seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Scenes with later news are left. With only `seen`, so are those with later news than this one."}
+                undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
+      responses:
+        "200": *aCall
+        default: *error

@@ -1,0 +1,49 @@
+  /v1/incidents:
+    get:
+      summary: Each event that was ranked, until a person closes it, the last ranked first
+      x-role: viewer
+      parameters:
+        - {name: status, in: query, description: "Statuses with commas between, or `all`. By default all but `closed`.", schema: *string}
+        - {name: ranked, in: query, description: "Only those in the latest ranking of the whole region, or in no latest ranking at all.", schema: {type: string, enum: [top, earlier]}}
+        - {name: district, in: query, description: Only those whose home it is., schema: *string}
+        - {name: limit, in: query, schema: *integer}
+      responses:
+        "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer}}}}}
+        "304": *unchanged
+        default: *error
+  /v1/incidents/{id}:
+    parameters: *id
+    get:
+      summary: The incident that an event is a part of, with its history
+      x-role: viewer
+      responses:
+        "200": &anIncident {description: The incident., content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}}
+        "304": *unchanged
+        default: *error
+    post:
+      summary: Set an incident's status, owner or ticket, or add a note
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                status: &incidentStatus {type: string, enum: [open, assigned, on-scene, closed]}
+                owner: *string
+                ticket: *ticket
+                by: *by
+                note: *string
+                seen: {type: integer, description: The `version` that the commander saw. Any other is a 409.}
+      responses:
+        "200": *anIncident
+        default: *error
+  /v1/timeline.csv:
+    get:
+      summary: All that has happened to each incident and each call, with the minutes since it began
+      x-role: commander
+      parameters: [{name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      responses:
+        "200": {description: A row for each step., content: {text/csv: {}}}
+        default: *error

@@ -1,0 +1,42 @@
+    Progress:
+      type: object
+      required: [state, received, size]
+      properties: {state: {type: string, enum: [none, fetching, ready, failed]}, received: *integer, size: {type: integer, description: 0 until it is known.}}
+    Hiding:
+      type: object
+      required: [photo, hidden, by, at]
+      properties: {photo: *string, hidden: *boolean, by: *string, at: *time}
+    Map:
+      type: object
+      required: [cloudlets, places, basemap]
+      properties:
+        cloudlets: &sites {type: array, items: {type: object, required: [name, lat, lon], properties: {name: *string, lat: *number, lon: *number}}}
+        places: *sites
+        basemap: *boolean
+    Ruling:
+      type: object
+      description: docs/rulings.md gives the fields that each action takes.
+      required: [action]
+      properties:
+        seq: {type: integer, readOnly: true}
+        at: {<<: *time, readOnly: true}
+        from_epoch: {type: integer, readOnly: true}
+        undone: {type: boolean, readOnly: true}
+        lapsed: {type: boolean, readOnly: true, description: "It could not be carried out, or no longer holds."}
+        action: {type: string, enum: [merge, split, keep-apart, rename, add-place, add-alias, resolve, mark-false, dismiss, mute, undo]}
+        by: *by
+        note: *string
+        events: *strings
+        name: *string
+        aliases: *strings
+        lat: *number
+        lon: *number
+        reporter: *string
+        undoes: *integer
+        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of. By default the hub's newest."}
+        seen: {type: integer, writeOnly: true, description: How many rulings the author knew of. A later one on the same subject makes this a 409.}
+        expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
+    RulesReceipt:
+      type: object
+      required: [version, from_epoch, changed]
+      properties: {version: *string, from_epoch: *integer, changed: *boolean}

@@ -1,0 +1,86 @@
+    Calls:
+      type: object
+      required: [calls, version, counts, waiting]
+      properties:
+        version: {type: integer, description: The `since` that gives all later changes. An export has it in the header `Crest-Calls-Version`.}
+        gone: {type: array, items: *string, description: "With `since`, the rows that have become part of another, or that have changed and do not fit the filters."}
+        calls: {type: array, nullable: true, items: {oneOf: [{$ref: "#/components/schemas/Call"}, *string]}}
+        edition: {type: string, description: Stands for these rows.}
+        next: {type: string, description: There if more follow.}
+        counts: &callCounts
+          type: object
+          required: [open, flood, acknowledged, closed, calls, version, waiting]
+          properties:
+            open: *integer
+            flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
+            unread: {type: integer, description: "Further open rows, of texts in a language that crest cannot read. Only `kind=unread` lists them."}
+            acknowledged: *integer
+            closed: *integer
+            calls: {type: integer, description: The reports behind all scenes.}
+            version: {type: integer, description: It rises whenever a scene changes.}
+            waiting: {type: integer, description: The calls that wait for a link.}
+            partial: {type: boolean, description: "There if the hub shows only recent calls, while it sorts the earlier ones."}
+        waiting: {type: array, items: {type: object, required: [producer, count], properties: {producer: *string, count: *integer}}}
+    Call:
+      type: object
+      description: Its message is the scene's first call, with the household's best place and its contact.
+      required: [id, state, producer, seq, received, text, location, event, crowd, reporters, calls, updated, cleared, all_clear, flood, version, history]
+      properties:
+        <<: &message
+          <<: &told
+            producer: *string
+            seq: *integer
+            received: *time
+            text: *string
+            location: &maybeAt {type: object, nullable: true, required: [lat, lon], properties: {lat: *number, lon: *number}}
+            precision_m: *integer
+            at_cloudlet: {type: boolean, description: The location is only where the sender reported from.}
+            reporter: {type: string, description: Never for a viewer.}
+          kind: *string
+          place: {type: string, description: An address or a name in the text.}
+          contact: {type: string, description: Never for a viewer.}
+        id: *string
+        state: *callState
+        event: {type: string, nullable: true, description: The event that it matches.}
+        crowd: {type: boolean, description: "These calls are about that event's own scene, and not a household in or near it."}
+        reporters: *integer
+        calls: {type: integer, description: It is 0 in a row that shows a later place or contact which may be of another household.}
+        updated: *time
+        cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
+        all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
+        flood: *boolean
+        urgency: {type: integer, description: The points for its plight and its wait.}
+        reasons: {type: array, items: *string, description: What those points are for.}
+        people: *integer
+        water_cm: *integer
+        has_photos: {type: boolean, description: A message came with photos. The form can also add some later.}
+        owner: *callOwner
+        ticket: *ticket
+        latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
+        same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
+        follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
+        moved: {type: integer, description: "How many of the `version` messages and decisions have since gone to another row, because a message came late. The history has the rest."}
+        sender_calls:
+          type: object
+          description: In a scene by itself, what a decision with `sender` would cover. Never for a viewer.
+          required: [not_closed, seen_all]
+          properties: {not_closed: *integer, seen_all: *integer}
+        outcome:
+          type: object
+          description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
+          required: [changed, left, undo]
+          properties: {changed: *integer, left: *integer, undo: *integer}
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket}}
+        version: {type: integer, description: The length of its history.}
+        history:
+          type: array
+          description: Its newest messages and decisions, newest first.
+          items:
+            type: object
+            properties:
+              <<: *message
+              says: {type: string, enum: [danger, all-clear, taken-back, corrected, follow-up]}
+              corrects: {type: boolean, description: This follow-up replaces an earlier message.}
+              replaced: {type: boolean, description: "Its sender has since corrected it, or taken it back."}
+              more: {type: integer, description: The calls that travelled with it only as a number.}
+              decision: *callDecision
