@@ -38,6 +38,7 @@ hubs know keeps its site and link, unless they are given.`,
 		RunE: f.hub.run(f.run),
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&f.Name, "name", "", "what people call it, as the board shows it")
 	flags.Float64Var(&f.Kbps, "kbps", 0, "the uplink's rate")
 	flags.Float64Var(&f.Lat, "lat", 0, "the latitude of its site")
 	flags.Float64Var(&f.Lon, "lon", 0, "the longitude of its site")
@@ -105,6 +106,9 @@ func (f *enrolFlags) run(cmd *cobra.Command, args []string, hub *client.Client) 
 func keepUnchanged(p *fleet.Producer, was client.Member, epoch time.Duration, given func(flag string) bool) {
 	if !given("lat") && was.Location != nil {
 		p.Lat, p.Lon = was.Location.Lat, was.Location.Lon
+	}
+	if !given("name") {
+		p.Name = was.Name
 	}
 	if !given("kbps") {
 		p.Kbps = was.Kbps

@@ -55,7 +55,7 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusServiceUnavailable, "the hubs have not yet chosen a leader for the first time; try again")
 	}
 	e := ledger.Enrolment{Act: s.act(r, asked.By, asked.Note), Replace: asked.Replace}
-	e.Enrolled = config.Enrolled{ID: asked.ID, PublicKey: asked.PublicKey, Uplink: uplink}
+	e.Enrolled = config.Enrolled{ID: asked.ID, Name: asked.Name, PublicKey: asked.PublicKey, Uplink: uplink}
 	if asked.Lat != 0 {
 		e.Site = new(geo.FromDegrees(asked.Lat, asked.Lon))
 	}

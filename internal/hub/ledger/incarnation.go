@@ -130,7 +130,7 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 	member := known.Member
 	member.Changed = known.Version
 	if member.PublicKey == "" { // It is missing until it is enrolled again or retired.
-		member.Uplink = kept.Uplink
+		member.Name, member.Uplink = kept.Name, kept.Uplink
 	}
 	if !samePoint(known.Location, kept.Site) {
 		m.moveSite(member.ID, &move{known.Location, f.SitesFrom})

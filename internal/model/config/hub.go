@@ -76,7 +76,9 @@ type Peer struct {
 
 // Enrolled is a cloudlet as its hubs know it.
 type Enrolled struct {
-	ID        string `json:"id"`
+	ID string `json:"id"`
+	// Name is what people call it, or "".
+	Name      string `json:"name,omitempty"`
 	PublicKey string `json:"public_key"`
 	Uplink
 }

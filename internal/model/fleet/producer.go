@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
 	"crest/internal/model/config"
 	"crest/internal/model/geo"
@@ -14,6 +17,7 @@ const (
 	// MinBudgetBytes is the smallest budget that holds a handshake and a ranking.
 	MinBudgetBytes = 12_000
 
+	maxName            = 100
 	defaultBudgetShare = 0.8
 	maxKbps            = 100e6 // 100 Gbit/s, far from overflowing a budget
 )
@@ -23,7 +27,9 @@ var safeID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
 
 // Producer is one cloudlet and its link.
 type Producer struct {
-	ID   string  `json:"id"`
+	ID string `json:"id"`
+	// Name is what people call it, such as "Belle Chasse fire station". It need not be unique.
+	Name string  `json:"name,omitempty"`
 	Lat  float64 `json:"lat"`
 	Lon  float64 `json:"lon"`
 	Kbps float64 `json:"kbps"`
@@ -57,6 +63,8 @@ func (p Producer) Validate() error {
 	switch {
 	case !safeID.MatchString(p.ID):
 		return errors.New(`"id" must be 1 to 64 ASCII letters, digits, '.', '_' or '-', and start with a letter or digit`)
+	case !isName(p.Name):
+		return fmt.Errorf(`"name" must be one line of at most %d characters`, maxName)
 	case !geo.OnEarth(p.Lat, p.Lon):
 		return fmt.Errorf(`the site %g, %g is not on earth; "lat" must be within ±90 and "lon" within ±180`, p.Lat, p.Lon)
 	case (p.Lat == 0) != (p.Lon == 0):
@@ -75,6 +83,10 @@ func (p Producer) Validate() error {
 		return fmt.Errorf(`"loss" is %g; give a fraction from 0 to 1, such as 0.02 for 2%%`, p.Loss)
 	}
 	return nil
+}
+
+func isName(name string) bool {
+	return utf8.ValidString(name) && utf8.RuneCountInString(name) <= maxName && !strings.ContainsFunc(name, unicode.IsControl)
 }
 
 // Budget returns the IP bytes that the link may carry in one epoch, each way:

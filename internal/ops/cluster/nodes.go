@@ -196,7 +196,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 			return nil, err
 		}
 		c.Cloudlets = append(c.Cloudlets, d.Node)
-		enrolled = append(enrolled, config.Enrolled{ID: p.ID, PublicKey: d.publicKey, Uplink: s.Uplink})
+		enrolled = append(enrolled, config.Enrolled{ID: p.ID, Name: p.Name, PublicKey: d.publicKey, Uplink: s.Uplink})
 	}
 	return enrolled, nil
 }
