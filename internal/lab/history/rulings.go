@@ -38,7 +38,7 @@ func (j *judge) checkRulings() {
 // just ranked, so the good reasons are that a split waits, that a closed event is back, and that one is gone which was on trial.
 func (j *judge) checkNote(e entry, c Change, back *comeback, earlier int) {
 	switch ruling := back.Ruling; {
-	case ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && earlier == 0 && !j.heardAll(e):
+	case ruling.Action == Split && strings.HasPrefix(c.Note, "not carried out yet") && earlier == 0 && j.mayWait(ruling, e):
 	case ruling.closes() && back.since == 0 && !holdsAgain(c) && back.rankedBy(e):
 		j.verdict.Returns++
 		back.since = e.Epoch

@@ -1,6 +1,10 @@
 package history
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 // partOf returns the scene for which a report counts.
 func (f effects) partOf(r *Report) int {
@@ -55,7 +59,7 @@ func (j *judge) carriedOut(ruling Ruling, e entry) bool {
 	return false
 }
 
-// checkSplits checks that a split is carried out once, and waits only while a cloudlet is missing.
+// checkSplits checks that a split is carried out once, and waits only while it may.
 func (j *judge) checkSplits() {
 	for _, ruling := range j.Rulings {
 		if ruling.Action != Split {
@@ -67,7 +71,7 @@ func (j *judge) checkSplits() {
 				times++
 				j.checkHalves(ruling, ids)
 			}
-			if times == 0 && e.regular && j.inForce(ruling, e.Epoch) && j.heardAll(e) {
+			if times == 0 && e.regular && j.inForce(ruling, e.Epoch) && !j.mayWait(ruling, e) {
 				j.fail(Ruled, "%v lacks no cloudlet, and has not carried out ruling %d, which splits %v", e.Edition, ruling.Seq, ruling.Events)
 				break
 			}
@@ -107,6 +111,41 @@ func (j *judge) checkHalves(ruling Ruling, ids []string) {
 			idOf[scenes[0]], halfOf[event.ID] = event.ID, scenes[0]
 		}
 	}
+}
+
+// fewForALateSplit is the number of reporters below which a split may wait, once half of the window has passed.
+const fewForALateSplit = 12
+
+// mayWait reports whether a split has cause to wait in a ranking: a cloudlet is missing,
+// or the reports that the commander saw have given way to a few new ones.
+func (j *judge) mayWait(ruling Ruling, e entry) bool {
+	if !j.heardAll(e) {
+		return true
+	}
+	outwaited := j.Settings.Window > 0 && 2*(e.Epoch-ruling.FromEpoch) >= int64(j.Settings.Window)
+	return outwaited && slices.ContainsFunc(j.Steps, func(s Reading[Step]) bool {
+		return s.Value.Epoch == e.Epoch && !s.Value.Ranks() && j.taughtOf(sceneAt(j.Scenes, &Location{ruling.Lat, ruling.Lon}), s.Value) < fewForALateSplit
+	})
+}
+
+// taughtOf counts the reporters of a scene that a step could surely learn from.
+func (j *judge) taughtOf(scene int, step Step) (reporters int) {
+	for _, p := range step.Producers {
+		fewest := math.MaxInt
+		for _, l := range j.logs[p.ID] {
+			heard := map[string]bool{}
+			for seq, s := range l.saved {
+				if seq <= p.Cut && p.value(seq) > 0 && s.Scene == scene && !s.Denies {
+					heard[cmp.Or(s.Reporter, s.ID)] = true
+				}
+			}
+			fewest = min(fewest, len(heard))
+		}
+		if fewest != math.MaxInt {
+			reporters += fewest
+		}
+	}
+	return reporters
 }
 
 // heardAll reports whether a ranking is complete, and was learnt from all its cloudlets.

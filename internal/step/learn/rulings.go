@@ -49,7 +49,7 @@ func (d *draft) hearRulings() {
 	}
 }
 
-var errWaiting = errors.New("it waits for a missing cloudlet that reports the event")
+var errWaiting = errors.New("it waits for a missing cloudlet that reports the event, or for enough reports of both parts")
 
 // try carries out a ruling, or else returns why not.
 func (d *draft) try(r rules.Ruling, cause ranking.Change) (note string) {

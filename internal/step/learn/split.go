@@ -27,7 +27,9 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	empty := part.size() == 0 || rest.size() == 0
 	// With a witness missing, these may be the reports of one part alone, and a place divides any crowd.
 	lacksWitness := slices.ContainsFunc(d.in.Absent, func(id string) bool { return whole.Witnesses[id] > 0 })
-	if (d.unheard(whole) || lacksWitness && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
+	// So may a few that came after those which the commander saw.
+	fewAndNew := len(members) < pinsForALateBorder && d.outwaited(r)
+	if (d.unheard(whole) || (lacksWitness || fewAndNew) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
 		return nil, errWaiting
 	}
 	if empty {
@@ -51,6 +53,15 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	*whole = parts[0]
 	d.Events = append(d.Events, smaller)
 	return []catalog.ID{id, smaller.ID}, nil
+}
+
+// pinsForALateBorder is how many reports make it unlikely that all are of one part.
+const pinsForALateBorder = 12
+
+// outwaited reports whether half of the window has passed since a ruling was made.
+func (d *draft) outwaited(r rules.Ruling) bool {
+	window := d.in.Rules.Settings.Window
+	return window != rules.WindowAll && 2*(d.in.Epoch-r.FromEpoch) >= int64(window)
 }
 
 // lieApart reports whether the pins of two groups are plainly in two places.

@@ -1,0 +1,34 @@
+package learn
+
+import (
+	"testing"
+
+	"crest/internal/model/rules"
+)
+
+// A split that has waited out the window may find only a few new reports, all of one part.
+// A border through those would divide both crowds at random, for ever.
+func TestALateSplitDrawsNoBorderFromAFewReports(t *testing.T) {
+	halves := func(west, east int) []crowd {
+		return []crowd{
+			{event: "a", n: west, text: "fire at Maple Depot", at: at(0, 0), squareM: 20},
+			{event: "b", n: east, text: "fire at Maple Depot", at: at(60, 0), squareM: 20},
+		}
+	}
+	lat, lon := at(60, 0).Degrees()
+	for seed := range uint64(8) {
+		for few := 1; few < pinsForALateBorder; few++ {
+			f := newFleet(t, seed, halves(30, 20)...)
+			f.homes = []int{0, 0}
+			f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon, FromEpoch: f.epoch + 1})
+			f.cut[0] = true
+			for range f.rules.Settings.Window {
+				f.want()
+			}
+			f.cut[0], f.crowds = false, halves(0, few)
+			f.want()
+			f.crowds = halves(30, 20)
+			f.want("split[E-1] [E-1 E-2]").want().wantIDs(ids{"a": 1, "b": 2})
+		}
+	}
+}
