@@ -41,4 +41,7 @@ The torture's faults `carry` and `roam` now do the like. The judge learns the se
 - *A carrier that was chosen still has its copies.* The model of `decide` found that one which had lost its disk kept the custody.
 - *An export shows by its first line.* One that a tool had indented, or whose first line was cut, went to the reader of other files, which drops origins. It is now known by any origin near its start.
 - *Any holder of a copy will do.* A shelter sent one export to a neighbour, and a later one to another. Each kept the run that it had first, so 15 people who had reported in both runs were 30 reporters, and as "new people" they lifted a `mark-false`.
-  A run that is still in the window now moves to the holder with the most of that cloudlet's reports. A device still counts twice if no holder has all of its reports.
+  A run that is still in the window now moves to the holder with the most of that cloudlet's reports.
+- *Preferring the fullest holder is enough.* If no holder had all the reports, as when an export was cut in two, each kept its part, and a device in both parts was two reporters.
+  A producer now has one carrier at a time. A holder with copies that have never counted gets a turn, and then the fullest has it back.
+  Letting each turn last until its reports had faded would have made the last holder wait two windows for each one before it.

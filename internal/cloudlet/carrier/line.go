@@ -41,8 +41,14 @@ func ParseLine(text []byte) (*Line, error) {
 	return line, line.Validate(max(len(line.Digests), len(line.Photos), line.PhotoCount))
 }
 
-// NamesNoLog reports whether the line is from a release that had no origins.
-func (l *Line) NamesNoLog() bool { return l.Origin.ID.Boot == unknownLog }
+// checkFor refuses a line that could count both at a cloudlet and at its first one.
+func (l *Line) checkFor(producer string) error {
+	if first := l.Origin.ID; first.NamesNoLog() && l.CarriedTo(producer) && !l.FirstIsRetired {
+		return fmt.Errorf("an earlier release exported it, so it could count both here and at %[1]s; export %[1]s's folder again with this release, "+
+			"or import the file at %[1]s, or retire %[1]s and import the file with --dir", first.Producer)
+	}
+	return nil
+}
 
 func (l *Line) guessOrigin() {
 	at := func(seq uint64) report.OriginID {
@@ -58,7 +64,7 @@ func (l *Line) guessOrigin() {
 
 func (l *Line) submissionTo(log *store.Store) store.Submission {
 	r := &l.Report
-	if l.NamesNoLog() && !r.CarriedTo(log.Producer()) {
+	if l.Origin.ID.NamesNoLog() && !r.CarriedTo(log.Producer()) {
 		l.recogniseIn(log)
 	}
 	if now, known := log.Now(); known && r.Origin.Latest.After(now) {

@@ -119,6 +119,9 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 	var places []int
 	for text := range bytes.Lines(body) {
 		line, err := ParseLine(text)
+		if err == nil {
+			err = line.checkFor(o.Log.Producer())
+		}
 		if err != nil {
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusBadRequest, Error: err.Error()})
 			continue

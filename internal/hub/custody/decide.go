@@ -31,6 +31,7 @@ type situation struct {
 // decide returns what should be settled now. A run that goes to a carrier with an Until
 // of zero must first be made ready there, which gives its Until.
 func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
+	var before []ledger.Custody
 	carriers := slices.DeleteFunc(slices.Sorted(maps.Keys(s.fleet)), func(id string) bool { return len(s.fleet[id].held) == 0 })
 	for _, run := range s.pieces(settled) {
 		c := ledger.Custody{Home: ledger.HomeAway}
@@ -41,8 +42,12 @@ func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
 		holders := slices.DeleteFunc(slices.Clone(carriers), func(id string) bool { return id == run.First.Producer || !s.holds(id, run) })
 		if c.Run = run; known || len(holders) > 0 {
 			c.Counted = c.Counted || s.counted(c)
-			next = append(next, s.assign(c, holders))
+			before, next = append(before, c), append(next, s.assign(c, holders))
 		}
+	}
+	s.keepOneCarrierEach(next)
+	for i := range next {
+		s.restart(&next[i], before[i])
 	}
 	return next
 }
@@ -85,7 +90,7 @@ func (s situation) counted(c ledger.Custody) bool {
 
 // assign chooses who counts a run: its first cloudlet if that can, and else one of the holders of copies.
 func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
-	was, home := c, s.fleet[c.First.Producer]
+	home := s.fleet[c.First.Producer]
 	if c.Until == 0 {
 		c.Until = s.open
 	}
@@ -94,25 +99,29 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 		c.Home = ledger.HomeHasThem
 	case answered:
 		c.Home = ledger.HomeLacksThem
-	case home.listed:
+	case home.listed && !s.mayBeTwin(c):
 		return c // It is about to answer, or the next ranking will miss it.
 	default:
 		c.Home = ledger.HomeAway
 	}
 	c.Carrier = s.carrierOf(c, holders)
+	return c
+}
+
+// restart has a run begin anew where it has changed hands, or must be made ready again.
+func (s situation) restart(c *ledger.Custody, was ledger.Custody) {
 	if c.Carrier != was.Carrier || c.Home != was.Home && c.Carrier == "" {
 		c.From = 0
 	}
 	if unready := c.From == 0 || s.open > c.Until; unready && !c.Counted && s.holds(c.Carrier, c.Run) {
 		c.From, c.Until = 0, 0
 	}
-	return c
 }
 
 func (s situation) carrierOf(c ledger.Custody, holders []string) string {
 	faded := s.window != rules.WindowAll && s.open > c.Until+int64(s.window)
 	switch now := s.fleet[c.Carrier]; {
-	case c.Home == ledger.HomeHasThem || c.Counted && faded:
+	case c.Home == ledger.HomeHasThem || c.Counted && faded || s.mayBeTwin(c):
 		return ""
 	case s.holds(c.Carrier, c.Run) && s.open > c.Until, now.listed && !now.present:
 		return c.Carrier // Another's newer copies would bring faded reports back.
@@ -126,8 +135,58 @@ func (s situation) carrierOf(c ledger.Custody, holders []string) string {
 	return c.Carrier // If it comes back, the epochs that it has missed are revised with them.
 }
 
-// fullest returns the first of the holders with the most of a producer's reports. They should
-// all have one carrier, since a device whose reports count at two cloudlets is two reporters.
+// mayBeTwin reports whether a run's first cloudlet may count the same reports under other origins.
+func (s situation) mayBeTwin(c ledger.Custody) bool {
+	_, serves := s.fleet[c.First.Producer]
+	return c.First.NamesNoLog() && serves
+}
+
+// keepOneCarrierEach leaves each producer's reports with one carrier, since a device whose reports
+// count at two cloudlets is two reporters. The runs that this carrier lacks wait for their turn.
+func (s situation) keepOneCarrierEach(all []ledger.Custody) {
+	for len(all) > 0 {
+		n := 1
+		for n < len(all) && all[n].First.Producer == all[0].First.Producer {
+			n++
+		}
+		turn := s.whoseTurn(all[:n])
+		for i, c := range all[:n] {
+			if c.Carrier == "" || c.Carrier == turn {
+				continue
+			}
+			if all[i].Carrier = ""; s.holds(turn, c.Run) {
+				all[i].Carrier = turn
+			}
+		}
+		all = all[n:]
+	}
+}
+
+// whoseTurn chooses among the carriers of one producer's runs: one that is in reach, then
+// one with reports that have yet to count, and then the one with the most reports.
+func (s situation) whoseTurn(runs []ledger.Custody) (turn string) {
+	const inReach, owed, copies = 0, 1, 2
+	var best [3]uint64
+	for _, id := range slices.Sorted(maps.Keys(runsBy(runs, func(c ledger.Custody) string { return c.Carrier }))) {
+		var claim [3]uint64
+		if s.fleet[id].present || s.fleet[id].listed {
+			claim[inReach] = 1
+		}
+		for _, c := range runs {
+			if canCount := c.Carrier == id || c.Carrier != "" && s.holds(id, c.Run); canCount {
+				if claim[copies] += c.Count; !c.Counted {
+					claim[owed] = 1
+				}
+			}
+		}
+		if id != "" && slices.Compare(claim[:], best[:]) > 0 {
+			turn, best = id, claim
+		}
+	}
+	return turn
+}
+
+// fullest returns the first of the holders with the most of a producer's reports.
 func (s situation) fullest(producer string, holders []string) string {
 	copies := func(id string) (n uint64) {
 		for _, run := range s.fleet[id].held {

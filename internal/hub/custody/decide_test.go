@@ -102,7 +102,13 @@ func TestEveryReportCountsSomewhereAndThenFades(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"decide": func(*rapid.T) { w.decide() },
 			"rank":   func(*rapid.T) { w.rank(); w.decide() },
-			"link":   func(t *rapid.T) { w.up[anyCloudlet(t)] = rapid.Bool().Draw(t, "up") },
+			"": func(t *rapid.T) {
+				carriers := runsBy(w.settled, func(c ledger.Custody) string { return c.Carrier })
+				if delete(carriers, ""); len(carriers) > 1 {
+					t.Fatalf("a device can count at two carriers: %+v", w.settled)
+				}
+			},
+			"link": func(t *rapid.T) { w.up[anyCloudlet(t)] = rapid.Bool().Draw(t, "up") },
 			"lose": func(t *rapid.T) {
 				kept := rapid.Uint64Range(0, reports).Draw(t, "kept")
 				maps.DeleteFunc(w.logs[anyCloudlet(t)], func(id report.OriginID, _ int64) bool { return id.Counter > kept })
@@ -158,5 +164,17 @@ func TestALaterExportToAnotherNeighbourLeavesOneCarrier(t *testing.T) {
 	w.decide()
 	if counts := runsBy(w.settled, func(c ledger.Custody) string { return c.Carrier })["p2"]; !counts.Has(nth(1)) || !counts.Has(nth(2)) {
 		t.Errorf("a device that sent both reports is two reporters: %+v", w.settled)
+	}
+}
+
+func TestCopiesThatNameNoLogCountOnlyOnceTheirCloudletIsRetired(t *testing.T) {
+	held := report.Runs{{First: report.OriginID{Producer: home, Boot: report.UpgradedBoot, Counter: 1}, Count: 5}}
+	s := situation{map[string]cloudlet{home: {}, "p1": {listed: true, present: true, held: held}}, 99, 100, 6}
+	settled := s.decide(nil)
+	if settled[0].Carrier != "" {
+		t.Errorf("they count beside a cloudlet that may return: %+v", settled)
+	}
+	if delete(s.fleet, home); s.decide(settled)[0].Carrier != "p1" {
+		t.Error("a retired cloudlet's reports count nowhere")
 	}
 }

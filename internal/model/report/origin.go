@@ -31,6 +31,9 @@ const UpgradedBoot = 1 << 63
 // seq that it had, and its Boot the identity of its log with UpgradedBoot set.
 func (id OriginID) Upgraded() bool { return id.Boot&UpgradedBoot != 0 }
 
+// NamesNoLog reports whether the report came in an export from before there were origins. Its first cloudlet may have it under another.
+func (id OriginID) NamesNoLog() bool { return id.Boot == UpgradedBoot }
+
 // Compare orders identities. It is the order of saving among the reports of one cloudlet whose log never forked.
 func (id OriginID) Compare(other OriginID) int {
 	return cmp.Or(cmp.Compare(id.Producer, other.Producer), cmp.Compare(id.Counter, other.Counter), cmp.Compare(id.Boot, other.Boot))

@@ -101,9 +101,7 @@ func (t *transfer) take(ctx context.Context, number int, text []byte) {
 	if line.Lapsed = line.Lapsed && !slices.Contains(t.Columns, "lapsed="); line.Lapsed {
 		t.note("some reports were counted at their own cloudlet and have left the window, so they are saved but do not count again; --column lapsed= has them count")
 	}
-	if line.NamesNoLog() {
-		t.note("an earlier release wrote this export, so at another cloudlet its reports count as well as at their own, should that return; an export by this release counts once")
-	}
+	line.FirstIsRetired = slices.ContainsFunc(t.To, func(c importer.Cloudlet) bool { return c.Retired && c.ID == line.Origin.ID.Producer })
 	t.add(ctx, t.route(line), number, line)
 }
 

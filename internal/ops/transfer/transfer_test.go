@@ -15,7 +15,6 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/status"
@@ -258,8 +257,9 @@ func TestAnEarlierReleasesExportIsTakenOnce(t *testing.T) {
 		`{"id":"~0123456789abcdef","text":"Held","producer":"p0","received":"2027-01-05T10:05:00Z"}`
 	to := newStation(t, "p1")
 	to.save(t, nil, report.Report{Text: "Flood"})
-	expect(t, file, plain, 3, 0, to)
-	expect(t, file, plain, 0, 3, to)
+	retired := &station{Cloudlet: importer.Cloudlet{ID: "p0", Retired: true}}
+	expect(t, file, plain, 3, 0, to, retired)
+	expect(t, file, plain, 0, 3, to, retired)
 	if all := to.reports(t); !all[1].Relayed || all[2].Corrects != 2 || all[2].FormerSite.String() != "29.45000, -89.95000" {
 		t.Errorf("it holds %+v", all)
 	}
@@ -271,14 +271,18 @@ func TestAnEarlierReleasesExportIsTakenOnce(t *testing.T) {
 }
 
 // The hubs know a copy only by its origin. An upgrade makes that of the log's identity, which such an export lacks.
-func TestAnEarlierReleasesExportHasTheOriginsOfItsUpgradedLog(t *testing.T) {
-	to := newStation(t, "p1")
-	expect(t, `{"id":"a","text":"Tree","producer":"p0","received":"2027-01-05T10:03:00Z","seq":1}`, plain, 1, 0, to)
-	var wrong error
-	if line := (carrier.Line{Line: workload.Line{Report: to.reports(t)[0]}}); line.NamesNoLog() {
-		wrong = fmt.Errorf("no log has the origin %v, so the copy counts beside its original", line.Origin.ID)
+func TestAnEarlierReleasesExportGoesOnlyWhereItCannotCountTwice(t *testing.T) {
+	const file = `{"id":"a","text":"Tree","producer":"p0","received":"2027-01-05T10:03:00Z","seq":1}`
+	home, other := newStation(t, "p0"), newStation(t, "p1")
+	counts, said, err := send(t, file, plain, other)
+	if counts.Bad != 1 || other.log.Head() != 0 || err == nil || !strings.Contains(said, "export p0's folder again") {
+		t.Errorf("another cloudlet gave %+v and %v, after %q", counts, err, said)
 	}
-	knownbug.Always(t, "old-export-counts-twice", wrong)
+	expect(t, file, plain, 1, 0, other, home)
+	home.Retired = true
+	if expect(t, file, plain, 1, 0, other, home); other.log.Head() != 1 {
+		t.Error("no cloudlet has the reports of a retired one")
+	}
 }
 
 func TestAReworkedExportIsNeverTakenForOtherJSON(t *testing.T) {
