@@ -98,7 +98,9 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if c.gathers() {
 		return nil, nil
 	}
-	c.advanceAsked()
+	if c.advanceAsked(); c.lostTheLatest() {
+		return nil, nil
+	}
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
 	rest := min(restFor, c.settings.Epoch()/4)
@@ -122,6 +124,13 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	}
 	c.owedTurn = false
 	return nil, nil
+}
+
+// lostTheLatest is true from a restore until the next regular ranking. A past epoch would have no later
+// ranking's catalog to go by, and would show what a Learn or a ruling has changed before that is announced.
+func (c *Coordinator) lostTheLatest() bool {
+	latest := c.config.Ledger.Latest()
+	return c.state.Epoch > 0 && (latest == nil || latest.Epoch < c.state.Epoch)
 }
 
 func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
