@@ -35,7 +35,7 @@ func TestAfterARestoreNoRankingComesBeforeTheOneWithThePendingAnnouncements(t *t
 	if !slices.ContainsFunc(first.Changes, func(c ranking.Change) bool { return c.Type == ranking.Merge }) {
 		t.Errorf("the first ranking is of epoch %d, and announces %v", first.Epoch-f.epoch(0), first.Changes)
 	}
-	if !counts(f.newest(8), "p1") {
-		t.Error("the reports that were owed never count")
+	if owed := f.ledger.Marks()["p1"].Gaps; len(owed) > 0 {
+		t.Errorf("%v is still owed", owed)
 	}
 }
