@@ -65,9 +65,9 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	held := heldFiles{cfg.Dir}
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {
-		kept := held.vocabulary()
+		older, kept := held.vocabularies(own)
 		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
-		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), own, kept)
+		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), older, kept)
 	}
 	responder := newResponder()
 	if m := cfg.Mirror; m != nil {

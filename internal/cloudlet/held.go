@@ -1,6 +1,7 @@
 package cloudlet
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -23,6 +24,8 @@ type heldFiles struct{ dir string }
 const (
 	setsFile       = "held.cache"
 	vocabularyFile = mirror.RulesFile
+	// olderFile holds the vocabulary before that one. The book needs it to take in a ranking that was read by it.
+	olderFile = "vocabulary.older"
 	// heldFormat begins each file. It covers the encoding of the rules and the scheme too.
 	heldFormat = "crest-held/5"
 	// A vocabulary of this format is encoded alike. Until it had come again, calls would lose their places.
@@ -41,8 +44,18 @@ func (f heldFiles) saveSets(sets rounds.Sets) {
 }
 
 // vocabulary returns nil if none is kept.
-func (f heldFiles) vocabulary() (v *rounds.Vocabulary) {
-	if version, held := f.load(vocabularyFile); len(held) == 1 {
+func (f heldFiles) vocabulary() *rounds.Vocabulary { return f.vocabularyIn(vocabularyFile) }
+
+// vocabularies returns the last two that the cloudlet has had, given its first. The newer is nil if none has come.
+func (f heldFiles) vocabularies(first *rounds.Vocabulary) (older, newer *rounds.Vocabulary) {
+	if newer = f.vocabulary(); newer == nil {
+		return first, nil
+	}
+	return cmp.Or(f.vocabularyIn(olderFile), first), newer
+}
+
+func (f heldFiles) vocabularyIn(name string) (v *rounds.Vocabulary) {
+	if version, held := f.load(name); len(held) == 1 {
 		v, _ = rounds.ParseVocabulary(version, held[0])
 	}
 	return v
@@ -83,7 +96,7 @@ func (f heldFiles) saveVocabulary(v *rounds.Vocabulary) {
 func (f heldFiles) load(name string) (label string, sets []entries.Set) {
 	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	r := wire.NewReader(data)
-	if format := r.Text(); format != heldFormat && (format != earlierVocabulary || name != vocabularyFile) {
+	if format := r.Text(); format != heldFormat && (format != earlierVocabulary || name == setsFile) {
 		return "", nil
 	}
 	label = r.Text()
@@ -109,6 +122,9 @@ func (f heldFiles) save(name, label string, sets ...entries.Set) {
 	}
 	path := filepath.Join(f.dir, name)
 	err := os.WriteFile(path+".new", w, 0o600)
+	if err == nil && name == vocabularyFile {
+		_ = os.Rename(path, filepath.Join(f.dir, olderFile)) // There is none before the first.
+	}
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}

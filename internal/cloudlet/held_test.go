@@ -34,3 +34,25 @@ func TestACacheOfAnotherFormatIsPassedOver(t *testing.T) {
 		t.Error("a later format was read")
 	}
 }
+
+func TestARestartKeepsTheLastTwoVocabularies(t *testing.T) {
+	f := heldFiles{t.TempDir()}
+	named := func(version string) *rounds.Vocabulary {
+		v, err := rounds.ParseVocabulary(version, rules.Default().Vocabulary().Entries())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v
+	}
+	first, before := named("v0"), "v0"
+	if older, newer := f.vocabularies(first); older != first || newer != nil {
+		t.Errorf("a new cloudlet holds %v and %v", older, newer)
+	}
+	for _, version := range []string{"v1", "v2", "v3"} {
+		f.saveVocabulary(named(version))
+		if older, newer := f.vocabularies(first); older.Version != before || newer.Version != version {
+			t.Errorf("after %s it holds %s and %s", version, older.Version, newer.Version)
+		}
+		before = version
+	}
+}

@@ -219,11 +219,12 @@ func (u *uplink) install(conn *link.Conn, download *rounds.Download) {
 		conn.Close()
 		return
 	}
+	u.held.saveVocabulary(v) // before a ranking can read by it
 	u.mu.Lock()
 	u.health.inherited.Store(nil)
 	err = conn.Send(u.responder.Install(download, v))
 	u.mu.Unlock()
-	if u.held.saveVocabulary(v); err != nil {
+	if err != nil {
 		conn.Close()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	restFor = 3 * time.Second
 	// jobBytes is a generous guess at what one job takes of a link, each way.
 	jobBytes = 3000
-	// If budgets have let no job start for starvedEpochs, one starts all the same.
+	// Every starvedEpochs, one job that budgets hold back starts all the same.
 	starvedEpochs = 3
 	// recent is how long a past ranking is revised for any cloudlet that returns, and
 	// how long a cloudlet that has gone is expected back.
@@ -41,8 +42,11 @@ type backlog struct {
 	queue []*job
 	// asked holds the rankings on demand, in the order of their asking. They commit nothing.
 	asked []*job
-	// startedIn is the regular epoch during which a past job last started with all its cloudlets.
-	startedIn int64
+	// crowdedOut are the jobs that have just found no room on links that they cannot do without, and turn is the one that starts all the same.
+	crowdedOut []*job
+	turn       *job
+	// turnIn is the regular epoch during which one last did.
+	turnIn int64
 	// owedTurn is true after each regular ranking, so that the queue moves even
 	// if the next one is due at once.
 	owedTurn bool
@@ -51,7 +55,7 @@ type backlog struct {
 }
 
 func (c *Coordinator) startBacklog() {
-	c.startedIn, c.calledAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}
+	c.turnIn, c.calledAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}
 	for _, epoch := range c.config.Ledger.Missed() {
 		c.enqueue(&job{epoch: epoch})
 	}
@@ -111,19 +115,34 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if err := c.sortQueue(); err != nil {
 		return nil, err
 	}
+	c.crowdedOut, c.turn = nil, nil
 	for _, j := range c.queue {
 		if yields && j.revision > 0 {
 			continue
 		}
-		if proposal, err := c.advanceQueued(j); errors.Is(err, ranking.ErrUnreadable) { // The hub may yet get it from another.
-			j.notBefore = c.now.Add(retryAfter)
-			c.wakeAt(j.notBefore)
-		} else if proposal != nil || err != nil {
+		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
 			return proposal, err
 		}
 	}
 	c.owedTurn = false
-	return nil, nil
+	if len(c.crowdedOut) == 0 || c.running() > 0 || c.regular.epoch < c.turnIn+starvedEpochs {
+		return nil, nil
+	}
+	c.turn, c.turnIn = slices.MinFunc(c.crowdedOut, byNeed), c.regular.epoch
+	c.turn.turns++
+	return c.advanceQueued(c.turn)
+}
+
+// byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, the oldest first, since a
+// full link always has a newer revision waiting. A job that has had turns in vain holds up no other.
+func byNeed(a, b *job) int {
+	owedSince := func(j *job) int64 {
+		if slices.ContainsFunc(j.full, func(p *peer) bool { return p.hasGapIn(j.epoch) }) {
+			return j.epoch
+		}
+		return math.MaxInt64
+	}
+	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)))
 }
 
 // lostTheLatest is true from a restore until the next regular ranking. A past epoch would have no later
@@ -134,6 +153,15 @@ func (c *Coordinator) lostTheLatest() bool {
 }
 
 func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
+	proposal, err := c.carryOn(j)
+	if errors.Is(err, ranking.ErrUnreadable) { // The hub may yet get it from another.
+		j.notBefore, err = c.now.Add(retryAfter), nil
+		c.wakeAt(j.notBefore)
+	}
+	return proposal, err
+}
+
+func (c *Coordinator) carryOn(j *job) (*Proposal, error) {
 	if j.attempt == nil && !c.now.Before(j.notBefore) && j.epoch < c.state.Epoch {
 		if ready, err := c.answerForAway(j); !ready {
 			return nil, err
@@ -256,17 +284,16 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 	if j.revision > 0 && len(asked) > 0 && !c.now.Before(j.openUntil) && slices.ContainsFunc(c.queue, waits) {
 		return nil // an epoch without any ranking goes first
 	}
-	starved := running == 0 && c.regular.epoch >= c.startedIn+starvedEpochs
 	j.full = slices.DeleteFunc(asked, func(p *peer) bool {
 		link := c.config.Link(p.ID)
-		return starved || !link.OverBudget && max(link.Sent, link.Received)+int64(running+2)*jobBytes <= p.Budget
+		return j == c.turn || !link.OverBudget && max(link.Sent, link.Received)+int64(running+2)*jobBytes <= p.Budget
 	})
 	if len(j.full) == 0 {
-		c.startedIn = c.regular.epoch
 		return append([]*peer{}, peers...)
 	}
 	peers = without(peers, j.full)
 	if slices.ContainsFunc(j.full, func(p *peer) bool { _, counted := j.counted[p]; return counted }) || !c.improves(j, peers) {
+		c.crowdedOut = append(c.crowdedOut, j)
 		return nil
 	}
 	return peers

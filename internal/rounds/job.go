@@ -42,6 +42,10 @@ type job struct {
 	stored map[string]storedVotes
 	// full are the cloudlets that it started without, since their budgets had no room.
 	full []*peer
+	// turns counts the times that it has started although budgets had no room.
+	turns int
+	// movesBy is when it stops waiting for moves, once it has begun to.
+	movesBy time.Time
 	// Until openUntil any cloudlet that returns brings a revision.
 	openUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.

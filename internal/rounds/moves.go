@@ -22,14 +22,13 @@ const bookShare, mostLabels = 6, 1 << 16
 // Moves implements step.Source. A producer that cannot be asked again is still counted, and its moves are unknown.
 func (a *attempt) Moves(s *tally.Scheme) (all step.Moved, _ error) {
 	a.moved = make([]*message.Moved, len(a.peers))
-	err := a.gather(forMoves,
-		func(i int) bool {
-			p, k := a.peers[i], a.known[i]
-			a.moved[i] = p.movesUnder(k, s)
-			reachable := p.available(k.epoch, a.c.now) && p.link.holds(k.vocabulary)
-			return a.moved[i] != nil || !reachable || p.link.keepsNoBook
-		},
-		func(int) *question { return sumsQuestion(s, &bounds.Request{}) })
+	err := a.gatherMoves(s)
+	for err == nil && a.awaitsMoves() {
+		if !a.pause(struct{}{}) {
+			return all, errStopped
+		}
+		err = a.gatherMoves(s)
+	}
 	for i, moved := range a.moved {
 		if moved == nil {
 			all.Without = append(all.Without, a.peers[i].ID)
@@ -40,10 +39,46 @@ func (a *attempt) Moves(s *tally.Scheme) (all step.Moved, _ error) {
 	return all, err
 }
 
+func (a *attempt) gatherMoves(s *tally.Scheme) error {
+	return a.gather(forMoves,
+		func(i int) bool {
+			p, k := a.peers[i], a.known[i]
+			a.moved[i] = p.movesUnder(k, s)
+			return a.moved[i] != nil || !p.available(k.epoch, a.c.now) || !p.canTellMoves(k)
+		},
+		func(int) *question { return sumsQuestion(s, &bounds.Request{}) })
+}
+
+// canTellMoves reports whether a cloudlet would say what a count moves, if it were asked.
+func (p *peer) canTellMoves(k *knowledge) bool {
+	return p.linked() && p.link.holds(k.vocabulary) && !p.link.keepsNoBook && !p.forgotBook()
+}
+
+// forgotBook reports whether the cloudlet's book could not be made again, and no ranking has begun a new one.
+func (p *peer) forgotBook() bool { return p.mark.LastStep == 0 && p.mark.RemembersFrom != 0 }
+
+// awaitsMoves reports whether a job of the backlog waits for the moves of a producer that is linked, but overdue
+// with some answer. It does so for a limited time, so that one which never answers holds no report up.
+func (a *attempt) awaitsMoves() bool {
+	j, limit := a.job, recent
+	if j.epoch == a.c.state.Epoch {
+		limit = patience // commanders are looking at that ranking
+	}
+	for i, p := range a.peers {
+		if j != a.c.regular && a.moved[i] == nil && p.canTellMoves(a.known[i]) {
+			j.movesBy = cmp.Or(j.movesBy, a.c.now.Add(limit))
+			return !a.c.reached(j.movesBy)
+		}
+	}
+	return false
+}
+
 // movesUnder returns nil unless the hub knows what a count under a scheme would move now.
 func (p *peer) movesUnder(k *knowledge, s *tally.Scheme) *message.Moved {
 	last, start := p.mark.LastStep, tally.Start(k.cuts)
 	switch told := k.moved[s.Digest]; {
+	case p.forgotBook() && k.cuts.Cut > start:
+		return nil
 	case last == 0:
 		return &message.Moved{}
 	case k.cuts.Cut == start:
@@ -94,7 +129,11 @@ func (p *peer) takeMoves(q *question, answer *message.Answer) error {
 func (a *attempt) recordMoves(i int, index uint64, producer *ranking.StepProducer) {
 	mark, moved := a.peers[i].mark, a.moved[i]
 	producer.LastStep, producer.MovesUnknown = mark.LastStep, moved == nil
-	if moved != nil && cmp.Or(moved.From, index) != mark.RemembersFrom && producer.Cut > tally.Start(producer.Cuts) {
+	switch {
+	case producer.Cut == tally.Start(producer.Cuts):
+	case a.peers[i].forgotBook():
+		producer.RemembersFrom = index
+	case moved != nil && cmp.Or(moved.From, index) != mark.RemembersFrom:
 		producer.RemembersFrom = cmp.Or(moved.From, index)
 	}
 }

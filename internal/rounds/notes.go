@@ -119,19 +119,23 @@ func (c *Coordinator) knownStamp(stamp tally.Stamp) tally.Stamp {
 
 // untold returns the rankings that a peer has yet to be told of, oldest first. If they do not
 // lead back to its book, they are as many as a window has and the budget allows, and the book starts anew.
+// There are none if the cloudlet cannot repeat one of those.
 func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
-	index := p.mark.LastStep
+	const revisions, fewNotes = 2, 8
+	index, needed := p.mark.LastStep, min(c.settings.Window+revisions, int(max(p.Budget/jobBytes, 1)))
 	for index > p.link.noted.Step && len(rankings) < message.MostNotes {
 		ranked := c.countingOf(index)
 		if ranked == nil || !c.canRepeat(p, ranked) && ranked.labels[p.ID] == nil {
+			if len(rankings) < needed {
+				return nil, false
+			}
 			break
 		}
 		rankings, index = append(rankings, ranked), ranked.producer(p.ID).LastStep
 	}
-	const revisions, fewNotes = 2, 8
 	hasFewInAll := index == 0 && len(rankings) <= fewNotes
 	if follow = index == p.link.noted.Step && index != 0; !follow && !hasFewInAll {
-		rankings = rankings[:min(len(rankings), c.settings.Window+revisions, int(max(p.Budget/jobBytes, 1)))]
+		rankings = rankings[:min(len(rankings), needed)]
 	}
 	slices.Reverse(rankings)
 	return rankings, follow
@@ -145,7 +149,7 @@ func (c *Coordinator) withNotes(p *peer, q *question) {
 			link.noted = tally.Stamp{}
 		}
 		rankings, follow := c.untold(p)
-		if len(rankings) == 0 { // Its book cannot be made again, so the next ranking starts one.
+		if len(rankings) == 0 { // Its book cannot be made again, so the next ranking lacks its moves, and starts one.
 			p.mark.LastStep = 0
 		}
 		for i, ranked := range rankings {

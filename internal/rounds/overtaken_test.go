@@ -1,13 +1,14 @@
 package rounds
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
@@ -35,29 +36,16 @@ func TestReportsThatNeverCountedGoBeforeOtherRevisionsOnAFullLink(t *testing.T) 
 		}
 		return nil
 	}
-	if err := play(false); err != nil {
+	if err := errors.Join(play(false), play(true)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Always(t, "revisions-overtake-uncounted", play(true))
 }
 
 func TestARevisionAsksALinkedCloudletForItsMoves(t *testing.T) {
 	// play has epoch 1 revised for p1, after epoch 2 has counted p0 again.
 	play := func(owesAnswer bool) error {
 		f := newIdleFleet(t, 3)
-		f.reportAt("p0", 0)
-		f.votes["p0"] = slices.Repeat(f.votes["p0"], 5000) // too many for the hub to count by itself
-		for i := range f.votes["p0"] {
-			f.votes["p0"][i].Seq = uint64(i + 1)
-		}
-		f.cutAt = func(id string, at time.Time) uint64 {
-			return uint64(min(len(f.votes[id]), max(0, int(at.Sub(benchStart)/(6*time.Millisecond)))))
-		}
-		answer := f.reply
-		f.reply = func(id string, task *Task, window *tally.Window) []byte {
-			f.must(f.responders[id].TakeNotes(votesLog{votes: f.votes[id]}))
-			return answer(id, task, window)
-		}
+		f.keepBooks()
 		f.deaf = func(id string, epoch int64) bool { return owesAnswer && id == "p0" && epoch == f.epoch(3) }
 		f.runUntil(11 * time.Second)
 		f.hangUp("p1")
@@ -75,10 +63,9 @@ func TestARevisionAsksALinkedCloudletForItsMoves(t *testing.T) {
 		}
 		return nil
 	}
-	if err := play(false); err != nil {
+	if err := errors.Join(play(false), play(true)); err != nil {
 		t.Error(err)
 	}
-	knownbug.Always(t, "slow-answer-drops-moves", play(true))
 }
 
 // votesLog is as much of a Log as it takes to keep a book.
@@ -93,4 +80,37 @@ func (votesLog) KeepBook(*tally.Book, uint64) {}
 
 func (l votesLog) Window(_ *Task, _ *tally.Reader, cuts ranking.Cuts) (*tally.Window, error) {
 	return &tally.Window{Cuts: cuts, Votes: l.votes}, nil
+}
+
+func TestARankingNamesACloudletWhoseBookCannotBeMadeAgain(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.keepBooks()
+	list := func(name string) { f.amend(func(r *rules.Rules) { r.Places = []rules.Place{{Name: name}} }) }
+	list("Tarrow Wharf")
+	f.runUntil(21 * time.Second)
+	f.hangUp("p0")
+	list("Finch Wharf")
+	f.runUntil(25 * time.Second)
+	f.call("p0") // with neither its book nor the words that the last ranking read by
+	f.runUntil(41 * time.Second)
+	if first, next := f.newest(2), f.newest(3); !slices.Equal(first.MovedWithout, []string{"p0"}) || !next.Complete || len(next.MovedWithout) > 0 {
+		t.Errorf("the ranking lacks the moves of %v, and the next those of %v", first.MovedWithout, next.MovedWithout)
+	}
+}
+
+// keepBooks gives p0 a stream of reports, and has the cloudlets take in their notes.
+func (f *idleFleet) keepBooks() {
+	f.reportAt("p0", 0)
+	f.votes["p0"] = slices.Repeat(f.votes["p0"], 5000) // too many for the hub to count by itself
+	for i := range f.votes["p0"] {
+		f.votes["p0"][i].Seq = uint64(i + 1)
+	}
+	f.cutAt = func(id string, at time.Time) uint64 {
+		return uint64(min(len(f.votes[id]), max(0, int(at.Sub(benchStart)/(6*time.Millisecond)))))
+	}
+	answer := f.reply
+	f.reply = func(id string, task *Task, window *tally.Window) []byte {
+		f.must(f.responders[id].TakeNotes(votesLog{votes: f.votes[id]}))
+		return answer(id, task, window)
+	}
 }

@@ -95,7 +95,7 @@ func NewResponder(id string, library *Library, first *rules.Rules, sets Sets, ke
 	return NewResponderWith(id, library, first.Frame(), sets, newVocabulary(own.Version, own), kept)
 }
 
-// NewResponderWith is NewResponder, given the frame and the vocabulary of the first rules.
+// NewResponderWith is NewResponder, given the frame of the first rules, and their vocabulary or a later one than that.
 func NewResponderWith(id string, library *Library, frame entries.Set, sets Sets, first, kept *Vocabulary) *Responder {
 	if sets.Frames[0] == nil {
 		sets.Frames[0] = frame
@@ -121,6 +121,9 @@ func (r *Responder) Sets() (sets Sets) {
 	}
 	return sets
 }
+
+// Vocabularies returns those that the cloudlet holds. Either may be nil.
+func (r *Responder) Vocabularies() [2]*Vocabulary { return r.vocabularies }
 
 // Hello starts a new link. It adds what the cloudlet holds to its first message.
 func (r *Responder) Hello(hello message.Hello) []byte {

@@ -57,7 +57,7 @@ func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 		return nil, err
 	}
 
-	result := r.counted(slices.Repeat([]ranking.Trend{ranking.Unknown}, len(r.top.Events)))
+	result := r.counted()
 	for i, scored := range r.top.Events {
 		if id := r.scheme.Events[scored.Index].ID; id > from.Catalog.LastID {
 			result.Events[i].ID = fmt.Sprintf("Q-%06x-%d", uint64(r.scheme.Digest)>>40, id-from.Catalog.LastID)

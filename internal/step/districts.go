@@ -107,6 +107,7 @@ func (r *run) publishDistricts(rows []ranking.Event, changes []ranking.Change, s
 			own.Events = append(own.Events, rowOf[e.Index])
 			own.Events[i].Rank = i + 1
 		}
+		setTrends(own.Events, r.trends(snapshot, own.ID, r.Rules.DistrictK))
 		own.Moved, own.LastKnown = r.moved.into(own.Events), r.lastKnown(snapshot.Silenced, own.ID)
 		all = append(all, own)
 	}

@@ -29,7 +29,7 @@ type Result struct {
 }
 
 // counted returns the part of the result that the count gives. Its Events are as yet all that are shown.
-func (r *run) counted(trends []ranking.Trend) *Result {
+func (r *run) counted() *Result {
 	result := &Result{
 		Events: []ranking.Event{}, Changes: []ranking.Change{},
 		Totals: r.top.Published(r.Rules), Unresolved: r.unresolved, Scheme: r.scheme, Top: r.top.Events, Shown: r.shown,
@@ -40,7 +40,7 @@ func (r *run) counted(trends []ranking.Trend) *Result {
 		description, _ := describer.Describe(id)
 		result.Events = append(result.Events, ranking.Event{
 			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: scored.Cloudlets,
-			Trend: trends[i], Description: description, Photos: []ranking.Photo{},
+			Trend: ranking.Unknown, Description: description, Photos: []ranking.Photo{},
 		})
 	}
 	return result
@@ -58,7 +58,8 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	changes = slices.Concat(changes, r.announceMoves(changes))
 	r.followTrail(changes, began)
 	snapshot := r.snapshot(changes)
-	result := r.counted(r.trends(snapshot))
+	result := r.counted()
+	setTrends(result.Events, r.trends(snapshot, "", r.k))
 	snapshot.Silenced = r.silenced(snapshot)
 	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
 

@@ -7,10 +7,10 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// trends compares each event of a ranking with the epoch before, over the producers
-// that both have, so that a cloudlet's leaving or returning is no trend.
-func (r *run) trends(now *Snapshot) []ranking.Trend {
-	before := r.Before
+// trends compares each event of one ranking of k places, a district's or else the whole region's, with that ranking
+// in the epoch before. It goes by the producers that both have, so that a cloudlet's leaving or returning is no trend.
+func (r *run) trends(all *Snapshot, district string, k int) []ranking.Trend {
+	before, now := r.Before.of(district, k), all.of(district, k)
 	if before == nil && len(r.State.Ranked) == 0 {
 		return slices.Repeat([]ranking.Trend{ranking.New}, len(now.Events))
 	}
@@ -28,7 +28,7 @@ func (r *run) trends(now *Snapshot) []ranking.Trend {
 		score, old := now.sharedWith(before, e), before.sharedWith(now, was)
 		switch {
 		case slices.Contains(now.Reshaped, e.ID.String()), 2*score < e.total(), 2*old < was.total():
-		case !ranked && !sameProducers && score < r.lightestShown(before, e.District): // It may have been there, unranked.
+		case !ranked && !sameProducers && score < before.threshold(k): // It may have been there, unranked.
 		case !ranked, e.ClosedBy != was.ClosedBy:
 			trends[i] = ranking.New
 		case 10*score >= 11*old:
@@ -42,14 +42,6 @@ func (r *run) trends(now *Snapshot) []ranking.Trend {
 	return trends
 }
 
-// lightestShown returns the score that an event of a district needed to be in any of a snapshot's rankings.
-func (r *run) lightestShown(s *Snapshot, district string) uint64 {
-	if k := r.Rules.DistrictK; district != "" {
-		return min(s.threshold(r.Rules.Settings.K), s.of(district, k).threshold(k))
-	}
-	return s.threshold(r.Rules.Settings.K)
-}
-
 // sharedWith returns the part of an event's score that is from producers which other has too.
 func (s *Snapshot) sharedWith(other *Snapshot, e Shares) (score uint64) {
 	for i, holder := range e.Holders {
@@ -58,4 +50,10 @@ func (s *Snapshot) sharedWith(other *Snapshot, e Shares) (score uint64) {
 		}
 	}
 	return score
+}
+
+func setTrends(rows []ranking.Event, trends []ranking.Trend) {
+	for i, trend := range trends {
+		rows[i].Trend = trend
+	}
 }

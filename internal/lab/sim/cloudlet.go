@@ -23,7 +23,8 @@ type cloudlet struct {
 	responder *rounds.Responder
 	starts    uint64
 	// kept is what it still holds after a crash. A reboot loses that too.
-	kept rounds.Sets
+	kept         rounds.Sets
+	vocabularies [2]*rounds.Vocabulary
 
 	link     *link
 	up, down meter
@@ -86,10 +87,10 @@ func (c *cloudlet) ownRoundTrip() time.Duration {
 func (c *cloudlet) crash(reboot bool) {
 	c.link.close()
 	if c.disk.restart(reboot); reboot {
-		c.kept = rounds.Sets{}
+		c.kept, c.vocabularies = rounds.Sets{}, [2]*rounds.Vocabulary{}
 		c.disk.loseFiles()
 	} else if c.responder != nil {
-		c.kept = c.responder.Sets()
+		c.kept, c.vocabularies = c.responder.Sets(), c.responder.Vocabularies()
 	}
 	c.responder = nil
 }
@@ -106,6 +107,9 @@ func (c *cloudlet) dial() {
 	if c.responder == nil {
 		c.starts++
 		c.responder = rounds.NewResponder(c.ID, w.library, w.Rules, c.kept, nil)
+		if held := c.vocabularies; held[0] != nil {
+			c.responder = rounds.NewResponderWith(c.ID, w.library, w.Rules.Frame(), c.kept, held[0], held[1])
+		}
 		c.responder.SetBook(c.disk.book())
 	}
 	c.link = newLink(c)

@@ -3,9 +3,12 @@ package sim
 import (
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/link/lane"
 	"crest/internal/link/share"
 	"crest/internal/ops/netem"
+	"crest/internal/step/guard"
 )
 
 const (
@@ -98,6 +101,7 @@ func (e *end) pump() {
 
 func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
+	w.result.Transcript = guard.Mix(w.result.Transcript, uint64(w.now.UnixNano()), xxhash.Sum64(data))
 	e.meter.spend(w, len(data)+packetOverhead)
 	e.flow.Sent(w.now, len(data)+packetOverhead)
 	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead

@@ -28,3 +28,20 @@ func TestNoBookIsLostWhenAnOutageIsRevisedAfterSeveralNewGazetteers(t *testing.T
 		t.Error("the outage was not revised")
 	}
 }
+
+// Each is killed before it has heard of a ranking that read its reports by the older of its two vocabularies.
+func TestNoBookIsLostByARestartJustAfterANewGazetteer(t *testing.T) {
+	t.Parallel()
+	s, err := storm(3, 5*time.Second, 40)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Failovers, s.Faults = nil, nil
+	first, _ := s.span()
+	for n := range int64(6) {
+		place := rules.Place{Name: fmt.Sprint("Finch Wharf ", n), At: geo.FromDegrees(29, -90)}
+		s.Gazetteers = append(s.Gazetteers, Gazetteer{At: s.Rules.Settings.End(first + n).Add(time.Second), Places: []rules.Place{place}})
+		s.Faults = append(s.Faults, workload.Fault{AtS: float64(5*n) + 15.4, ForS: 1, Producer: s.Fleet.Producers[n].ID, Fault: workload.Kill})
+	}
+	mustRun(t, s)
+}

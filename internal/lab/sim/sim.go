@@ -80,6 +80,8 @@ type Result struct {
 	Computing []Computing
 	// Traffic is by the epoch that messages were about.
 	Traffic map[int64]*Traffic
+	// Transcript is a hash of every packet and its time, so that two runs can be compared.
+	Transcript uint64
 	// Overflowed counts the IP bytes that found a shared line's queue full.
 	Overflowed int64
 	// Last is the centralized computation of the last ranking.
