@@ -45,8 +45,15 @@ func (l *links) inquire(ctx context.Context, cloudlet string, topic dispatch.Top
 	return l.ask(ctx, cloudlet, topic, question)
 }
 
+// hearing is what a link tells of its peer's silence.
+type hearing interface {
+	RoundTrip() time.Duration
+	LastHeard() time.Time
+	AwaitsAck() bool
+}
+
 // cancelOnSilence keeps watching, since a packet that was under way as a link was cut is heard after the question.
-func cancelOnSilence(ctx context.Context, conn *link.Conn, asked time.Time, cancel func()) {
+func cancelOnSilence(ctx context.Context, conn hearing, asked time.Time, cancel func()) {
 	patience := max(silentAfter, 3*conn.RoundTrip())
 	for wait := patience; sleep.For(ctx, wait); wait = patience / 4 {
 		if heard := conn.LastHeard(); heard.Before(asked) || time.Since(heard) >= patience && conn.AwaitsAck() {
