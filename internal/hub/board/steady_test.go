@@ -57,24 +57,32 @@ func wantStates(t *testing.T, h *apitest.Hub, want ...call.State) {
 	}
 }
 
+// graver is more urgent than each earlier call, so that it moves every row.
+func graver(seq uint64) call.Call {
+	c := apitest.Attic(seq)
+	c.Plight.People = 1 << seq
+	return c
+}
+
 func openCalls(t *testing.T, calls uint64) (*apitest.Hub, *tab) {
 	t.Parallel()
 	h := storm(t, 2)
 	for seq := range calls {
-		h.Call("p0", apitest.Attic(seq+1))
+		h.Call("p0", graver(seq+1))
 	}
 	b := open(t, h, apitest.CommanderToken)
 	b.do(chromedp.EmulateViewport(1366, 1200))
-	b.sees("#calls-count", "open call")
-	b.visit("#/calls/order=newest") // so that a new call moves every row
+	b.click("nav a", "Calls")
 	b.sees("#view", fmt.Sprint(calls, " open"))
+	b.sees("#view [aria-current]", "Most urgent first")
+	b.sees(".call:first-child", fmt.Sprint("C-p0-", calls))
 	return h, b
 }
 
 func TestTheKeyboardStaysWithItsCall(t *testing.T) {
 	h, b := openCalls(t, 2)
 	b.until("((n) => (n?.focus(), n))(%s)", buttonOf(".call", "C-p0-1"))
-	h.Call("p0", apitest.Attic(3))
+	h.Call("p0", graver(3))
 	b.sees(".call", "C-p0-3")
 	b.do(chromedp.KeyEvent("\r"))
 	b.sees("#view", "1 acknowledged")
@@ -98,7 +106,7 @@ func TestTheKeyboardStaysWithItsRuling(t *testing.T) {
 func TestRowsStayUnderThePointerAndTheBoardSaysSo(t *testing.T) {
 	h, b := openCalls(t, 2)
 	x, y := b.pointAt(buttonOf(".call", "C-p0-2"))
-	h.Call("p0", apitest.Attic(3))
+	h.Call("p0", graver(3))
 	h.Publish(h.Next(2, 0))
 	b.sees("header", "3 open calls", "Complete")
 	b.until("$('#held')?.checkVisibility() || $('#view').innerText.includes('C-p0-3')")
@@ -107,10 +115,29 @@ func TestRowsStayUnderThePointerAndTheBoardSaysSo(t *testing.T) {
 	wantStates(t, h, call.Open, call.Acknowledged, call.Open)
 
 	b.pointAt(buttonOf(".call", "C-p0-1"))
-	h.Call("p0", apitest.Attic(4))
+	h.Call("p0", graver(4))
 	b.sees("#held", "not up to date")
 	b.pointAt("document.querySelector('h1')")
 	b.sees(".call", "C-p0-4")
+	b.until("$('#held').hidden")
+}
+
+// The page's clock stands still but for the test's steps, so that only the pointer's own move can hold the rows.
+func TestRowsHoldStillForTenSecondsAfterThePointerStops(t *testing.T) {
+	h, b := openCalls(t, 2)
+	b.until("(window.stopped = performance.now(), window.passed = 0, performance.now = () => stopped + passed)")
+	button := buttonOf(".call", "C-p0-2")
+	x, y := b.restOn(button)
+	for i, passedMs := range []int{0, 9_900} {
+		b.until("(passed = %d, true)", passedMs)
+		h.Call("p0", graver(uint64(3+i)))
+		b.sees("#calls-count", fmt.Sprint(3+i, " open calls"))
+		b.sees("#held", "not up to date")
+		time.Sleep(time.Second) // four of the board's ticks, each of which could free the rows
+		b.until("%s.contains(document.elementFromPoint(%g, %g)) && !$('#view').innerText.includes('C-p0-3')", button, x, y)
+	}
+	b.until("passed = 10_100")
+	b.sees(".call:first-child", "C-p0-4")
 	b.until("$('#held').hidden")
 }
 
@@ -123,7 +150,7 @@ func TestATapOnARowThatHasJustMovedDoesNothing(t *testing.T) {
 		document.elementFromPoint(at.clientX, at.clientY).dispatchEvent(new MouseEvent('click', {...at, detail: 1, bubbles: true}));
 		watch.disconnect();
 	}).observe($('#view'), {childList: true}), true`)
-	h.Call("p0", apitest.Attic(2))
+	h.Call("p0", graver(2))
 	b.until("/Nothing was done|is acknowledged/.test($('#toast').innerText)")
 	wantStates(t, h, call.Open, call.Open)
 }
@@ -131,7 +158,7 @@ func TestATapOnARowThatHasJustMovedDoesNothing(t *testing.T) {
 func TestASelectionHoldsTheListOnlyWithANotice(t *testing.T) {
 	h, b := openCalls(t, 1)
 	b.until("(dispatchEvent(new Event('pointermove')), getSelection().selectAllChildren($('.call h3')), true)")
-	h.Call("p0", apitest.Attic(2))
+	h.Call("p0", graver(2))
 	b.click("#held button", "Renew")
 	b.sees(".call", "C-p0-2")
 }
@@ -150,7 +177,7 @@ func hanging(next http.Handler, hangs func(*http.Request) bool) http.Handler {
 func TestAPointerThatRestsDoesNotStopTheList(t *testing.T) {
 	h, b := openCalls(t, 2)
 	b.restOn(buttonOf(".call", "C-p0-1"))
-	h.Call("p0", apitest.Attic(3))
+	h.Call("p0", graver(3))
 	b.sees(".call", "C-p0-3")
 }
 
@@ -165,7 +192,7 @@ func TestAPressOutlastsADrawing(t *testing.T) {
 			x, y := b.pointAt(control.element)
 			b.do(chromedp.MouseEvent("mousePressed", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
 			b.until("$('#renew').click(), true")
-			h.Call("p0", apitest.Attic(2))
+			h.Call("p0", graver(2))
 			b.until("$('#held').checkVisibility() || $('#view').innerText.includes('C-p0-2')")
 			b.do(chromedp.MouseEvent("mouseReleased", x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
 			b.sees("#view", control.leadsTo)
