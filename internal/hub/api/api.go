@@ -18,6 +18,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/health"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/photo"
 )
 
@@ -152,6 +153,11 @@ func New(o Options) http.Handler {
 
 func noSuchPath(w http.ResponseWriter, r *http.Request) {
 	writeError(w, fail(http.StatusNotFound, "a hub has no %s; rankings are at /v1/rankings/latest, and reports go to a cloudlet", r.URL.Path))
+}
+
+func (s *server) newestRules() *rules.Rules {
+	newest, _ := s.Ledger.NewestRules()
+	return newest
 }
 
 // identity names a cluster that has no ID by its first rules.

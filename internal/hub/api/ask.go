@@ -68,7 +68,7 @@ func (s *server) answer(r *http.Request, q ranking.Query, latest *ranking.Rankin
 	rules := s.Ledger.RulesFor(latest.Epoch)
 	if answer := withPhotos(latest, s.photoIDs(latest)).Answer(q, rules.Settings.K); answer != nil {
 		if redacted(r) {
-			answer = redactRanking(*answer)
+			answer = s.redactRanking(*answer)
 		}
 		return answer, nil
 	}

@@ -96,7 +96,7 @@ func (s *server) pageOf(source *ranking.Ranking, redacted bool) *page {
 	p.streamed = sync.OnceValues(func() (*streamedRanking, error) { return newStreamedRanking(p.bodies["json"]()) })
 	shown := sync.OnceValue(func() *ranking.Ranking {
 		if redacted {
-			return redactRanking(*withPhotos(source, photos))
+			return s.redactRanking(*withPhotos(source, photos))
 		}
 		return withPhotos(source, photos)
 	})

@@ -35,7 +35,7 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 		for _, e := range own.Events {
 			if summary.Reporters += e.Reporters; summary.Top == nil {
 				if redacted(r) {
-					e.Description = redactDescription(e.Description)
+					e.Description = s.redactDescription(e.Description)
 				}
 				summary.Top = &ranking.Reaching{ID: e.ID, Title: e.Title, Score: e.Score}
 			}
@@ -69,7 +69,7 @@ func (s *server) partAskedFor(r *http.Request, revision *ranking.Ranking) (*rank
 			own.Reaching = slices.Clone(own.Reaching)
 			for i, pointer := range own.Reaching {
 				e, _ := revision.Find(pointer.ID)
-				own.Reaching[i].Title = redactDescription(e.Description).Title
+				own.Reaching[i].Title = s.redactDescription(e.Description).Title
 			}
 		}
 		return own, nil

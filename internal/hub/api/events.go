@@ -99,7 +99,7 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 		return nil, err
 	}
 	if redacted(r) {
-		reply.redact()
+		s.redactEvent(&reply)
 	}
 	reply.Texts = make([]string, len(reply.Samples))
 	for i, sample := range reply.Samples {

@@ -44,7 +44,7 @@ func (s *server) showIncident(in incident.Incident, redacted bool) (shownInciden
 			return shownIncident{}, err
 		}
 		if d = eventIn(last, key.event).Description; redacted {
-			d = redactDescription(d)
+			d = s.redactDescription(d)
 		}
 		s.descriptions.Add(key, d)
 	}

@@ -59,7 +59,7 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		}
 		s.illustrate(&e)
 		if redacted(r) {
-			e.Description = redactDescription(e.Description)
+			e.Description = s.redactDescription(e.Description)
 			redactSamples(e.Samples)
 		}
 		events = append(events, e)

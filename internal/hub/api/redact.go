@@ -9,28 +9,28 @@ import (
 )
 
 // redactRanking comes before any format is encoded, so all of them hide the same.
-func redactRanking(r ranking.Ranking) *ranking.Ranking {
+func (s *server) redactRanking(r ranking.Ranking) *ranking.Ranking {
 	r.Events, r.Unresolved, r.Changes = slices.Clone(r.Events), slices.Clone(r.Unresolved), redactChanges(r.Changes)
 	for i := range r.Events {
-		r.Events[i].Description = redactDescription(r.Events[i].Description)
+		r.Events[i].Description = s.redactDescription(r.Events[i].Description)
 	}
 	r.LastKnown = slices.Clone(r.LastKnown)
 	for i := range r.LastKnown {
-		r.LastKnown[i].Description = redactDescription(r.LastKnown[i].Description)
+		r.LastKnown[i].Description = s.redactDescription(r.LastKnown[i].Description)
 	}
 	for i, group := range r.Unresolved {
 		// A guard's key is made from its name or its place.
 		if group.Guard != "more" && group.Guard != "unexamined" {
 			group.Guard = "withheld"
 		}
-		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Name(group.Name), Location: coarse(group.Location)}
+		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Name(group.Name, s.newestRules()), Location: coarse(group.Location)}
 	}
 	return &r
 }
 
 // redactDescription names each field that a viewer gets, so that a new one is withheld until it is added here.
-func redactDescription(d ranking.Description) ranking.Description {
-	d = redact.People(d)
+func (s *server) redactDescription(d ranking.Description) ranking.Description {
+	d = redact.People(d, s.newestRules())
 	shown := ranking.Description{
 		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen, District: d.District,
 		Title: redact.Text(d.Title), Place: redact.Text(d.Place), Names: redact.All(d.Names), Location: coarse(d.Location),
@@ -75,9 +75,9 @@ func redactSamples(samples []gallery.Sample) {
 	}
 }
 
-func (e *event) redact() {
+func (s *server) redactEvent(e *event) {
 	if e.Description != nil {
-		e.Description = new(redactDescription(*e.Description))
+		e.Description = new(s.redactDescription(*e.Description))
 	}
 	redactSamples(e.Samples)
 	e.WhyNot.redact()

@@ -64,9 +64,9 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		former := describer.Former(e.ID)
 		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
 		if redacted(r) {
-			f.Description, e.Names = redactDescription(f.Description), nil
+			f.Description, e.Names = s.redactDescription(f.Description), nil
 			for i := range former {
-				former[i] = redactDescription(former[i])
+				former[i] = s.redactDescription(former[i])
 			}
 		}
 		if f.By = wanted.fits(&f, e.Names, former); f.By == "" {

@@ -111,7 +111,7 @@ func (s *server) describeShiftEvent(e *shiftEvent, latest *ranking.Ranking, reda
 		e.WhyNot = s.absenceOf(id, latest)
 	}
 	if redacted {
-		e.Description = redactDescription(e.Description)
+		e.Description = s.redactDescription(e.Description)
 		e.WhyNot.redact()
 	}
 	return nil

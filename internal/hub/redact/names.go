@@ -4,21 +4,51 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
+	"unicode"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
-	"crest/internal/step/feature"
 )
 
-// An event goes by the words that its reports share, and "Maria Lopez needs water" has the grammar of
-// "Cedar Falls needs water". So, as with numbers, a name is hidden unless something shows it to be a place's.
+// An event goes by the words that its reports share, and "Tom Bridge is missing" has the words of a bridge
+// that is gone. So, as with numbers, a name is hidden unless something shows that it is nobody's.
 
-var lexicon = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractorWith(rules.Default(), nil) })
+//nolint:misspell // Spanish and French
+var (
+	// institutions are sorts of place that are no one's name. A sort that is not listed may be one.
+	institutions = strings.Fields(`school elementary academy escuela colegio liceo école lycée lekòl university college universidad hospital hôpital lopital
+		clinic clínica clinique pharmacy farmacia supermarket supermercado grocery hotel motel apartments library biblioteca stadium estadio shelter refugio
+		substation airport aeropuerto refinery shipyard warehouse cemetery courthouse museum avenue ave avenida boulevard blvd road rd highway hwy carretera
+		parkway causeway overpass underpass`)
+	// streetAddress starts with a house number, which Text hides, and ends in a sort of street.
+	streetAddress = regexp.MustCompile(`(?i)^\d+\pL? .+ (?:street|st|avenue|ave|road|rd|lane|ln|drive|dr|court|ct|boulevard|blvd)\.?$`)
+)
+
+// gazetteers spares each name the hashing of the rules.
+var gazetteers, _ = lru.New[*rules.Rules, *rules.Gazetteer](1) // only a size below 1 fails
+
+func isListed(name string, r *rules.Rules) bool {
+	g, kept := gazetteers.Get(r)
+	if !kept {
+		g = r.Gazetteer()
+		gazetteers.Add(r, g)
+	}
+	return len(slices.Collect(g.Named(name))) > 0
+}
+
+// isPlace is true of a listed name, an address, a position, and an institution with too few other words to hold a person's full name.
+func isPlace(name string, r *rules.Rules) bool {
+	words := strings.FieldsFunc(strings.ToLower(name), func(c rune) bool { return !unicode.In(c, unicode.L, unicode.M) && !strings.ContainsRune("'’", c) })
+	others := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return slices.Contains(institutions, word) })
+	isInstitution := len(others) < len(words) && len(others) <= 1
+	return len(words) == 0 || isInstitution || streetAddress.MatchString(name) || isListed(name, r)
+}
 
 // Name returns a name that reports gave, if it is surely a place's.
-func Name(name string) string {
-	if name != "" && !lexicon().SurelyPlace(name) {
+func Name(name string, r *rules.Rules) string {
+	if !isPlace(name, r) {
 		return hiddenName
 	}
 	return Text(name)
@@ -26,21 +56,38 @@ func Name(name string) string {
 
 var (
 	// namedTitle matches a title that ends in a name which reports gave, and topicTitle one that starts with their words.
-	namedTitle = regexp.MustCompile(`^(.*?) (at|around) (.*\pL.*)$`)
+	namedTitle = regexp.MustCompile(`^(.*?) (at|around) (.*)$`)
 	topicTitle = regexp.MustCompile(`^.+ (incident\b.*)$`)
 )
 
+// partsOf undoes the ways in which a title joins a kind's label to a name that reports gave.
+func partsOf(title string, kinds []rules.Kind) (label, link, name string) {
+	if parts := namedTitle.FindStringSubmatch(title); parts != nil && slices.ContainsFunc(kinds, func(k rules.Kind) bool { return strings.HasPrefix(title, k.Label+" ") }) {
+		return parts[1], parts[2], parts[3]
+	}
+	for _, kind := range kinds { // "Bridge down" gives "Pelican Bridge down"
+		subject, state, _ := strings.Cut(kind.Label, " ")
+		if name, ok := strings.CutSuffix(title, " "+state); ok && strings.HasSuffix(strings.ToLower(name), " "+strings.ToLower(subject)) {
+			return kind.Label, "at", name
+		}
+	}
+	if parts := namedTitle.FindStringSubmatch(title); parts != nil {
+		return parts[1], parts[2], parts[3]
+	}
+	return title, "", ""
+}
+
 // People returns d without the names that may be a person's. A title that loses one says where by the gazetteer, if it can.
-func People(d ranking.Description) ranking.Description {
-	mayBePerson := func(name string) bool { return !strings.EqualFold(name, d.Place) && !lexicon().SurelyPlace(name) }
+func People(d ranking.Description, r *rules.Rules) ranking.Description {
+	mayBePerson := func(name string) bool { return !strings.EqualFold(name, d.Place) && !isPlace(name, r) }
 	d.Names = slices.DeleteFunc(slices.Clone(d.Names), mayBePerson)
 	d.Title = topicTitle.ReplaceAllString(d.Title, "Other $1")
-	switch parts := namedTitle.FindStringSubmatch(d.Title); {
-	case parts == nil || !mayBePerson(parts[3]):
+	switch label, link, name := partsOf(d.Title, r.Lexicon.Kinds); {
+	case !mayBePerson(name), isListed(d.Title, r):
 	case d.Place != "":
-		d.Title = parts[1] + " near " + d.Place
+		d.Title = label + " near " + d.Place
 	default:
-		d.Title = parts[1] + " " + parts[2] + " " + hiddenName
+		d.Title = label + " " + link + " " + hiddenName
 	}
 	return d
 }

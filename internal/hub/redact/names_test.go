@@ -2,18 +2,57 @@ package redact
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 )
+
+var listing = func() *rules.Rules {
+	r := rules.Default()
+	for _, name := range []string{"Magnolia Street", "Pelican Bridge", "Puente Pelícano", "Tarpon Market"} {
+		r.Places = append(r.Places, rules.Place{Name: name, At: geo.FromDegrees(29, -90)})
+	}
+	return r
+}()
+
+// Any word of the lexicon may be a last name, and any kind may be read into a report of a person.
+func TestNoTitleOfTheCatalogShowsAFullName(t *testing.T) {
+	var lastNames []string
+	for _, sort := range listing.Lexicon.Facilities {
+		lastNames = append(append(lastNames, sort.Name), sort.Words...)
+	}
+	for _, kind := range listing.Lexicon.Kinds {
+		lastNames = append(lastNames, strings.ToLower(strings.Fields(kind.Label)[0]))
+	}
+	lastNames = slices.DeleteFunc(lastNames, func(word string) bool { return slices.Contains(institutions, word) })
+	var known catalog.Catalog
+	for _, kind := range listing.Lexicon.Kinds {
+		for _, last := range lastNames {
+			for _, name := range []string{"tom " + last, last + " tom", "tom " + last + " school"} {
+				known.Events = append(known.Events, catalog.Event{ID: catalog.ID(len(known.Events) + 1), Kind: kind.Name, Called: name, Names: []catalog.Name{{Text: "Dear " + name}}})
+			}
+		}
+	}
+	describer := known.Describer(listing)
+	for _, e := range known.Events {
+		d, _ := describer.Describe(e.ID)
+		if got := People(d, listing); !strings.Contains(d.Title, "Tom") || strings.Contains(got.Title, "Tom") || len(got.Names) > 0 {
+			t.Fatalf("%q gives %+v", d.Title, got)
+		}
+	}
+}
 
 func TestATitleHoldsNoNameThatMayBeAPersons(t *testing.T) {
 	for _, name := range []string{
 		"Maria Lopez", "Tuan", "Tom Hill", "Sarah Park", "Luis Torres", "Charlotte Church", "Rose White", "Dr Patel", "Marina Ruiz", "#FindMariaLopez",
-		"Maria Lopez Cypress School", "Maria Lopez 82", "82 Maria Lopez", "Nguyễn Văn An", "Иван Петров", "Ana de la Torre",
+		"Maria Lopez Cypress School", "Maria Lopez 82", "82 Maria Lopez", "Nguyễn Văn An", "Иван Петров", "Ana de la Torre", "Tom Bridge", "Della Street", "Ana Mercado", "Tom Lane 82",
 	} {
 		d := ranking.Description{Title: "Person missing at " + name, Names: []string{name, "Tarpon Market"}}
-		if got := People(d); got.Title != "Person missing at [name]" || !slices.Equal(got.Names, d.Names[1:]) || Name(name) != hiddenName {
+		if got := People(d, listing); got.Title != "Person missing at [name]" || !slices.Equal(got.Names, d.Names[1:]) || Name(name, listing) != hiddenName {
 			t.Errorf("%q gives %+v", name, got)
 		}
 	}
@@ -27,11 +66,14 @@ func TestATitleStillSaysWhere(t *testing.T) {
 		{"Fire at Puente Pelícano", "", "Fire at Puente Pelícano"},
 		{"Fire at 29.310, -89.920", "", "Fire at 29.310, -89.920"},
 		{"Pelican Bridge down", "", "Pelican Bridge down"},
+		{"Fire at Heron Elementary School", "", "Fire at Heron Elementary School"},
+		{"Tom Bridge down", "", "Bridge down at [name]"},
+		{"Tom Bridge down", "Garza", "Bridge down near Garza"},
 		{"Fire at Garza", "Garza", "Fire at Garza"},
 		{"Water needed at Maria Lopez", "Garza", "Water needed near Garza"},
 		{"Maria Lopez incident near Garza", "Garza", "Other incident near Garza"},
 	} {
-		if got := People(ranking.Description{Title: c[0], Place: c[1]}).Title; got != c[2] {
+		if got := People(ranking.Description{Title: c[0], Place: c[1]}, listing).Title; got != c[2] {
 			t.Errorf("%q gives %q, want %q", c[0], got, c[2])
 		}
 	}
@@ -41,7 +83,7 @@ func FuzzPeople(f *testing.F) {
 	f.Add("Fire at 12 Elm Lane")
 	f.Add("Fire at ,")
 	f.Fuzz(func(t *testing.T, name string) {
-		if got := People(ranking.Description{Title: name, Names: []string{name}}); len(got.Names) == 0 && Name(name) != hiddenName {
+		if got := People(ranking.Description{Title: name, Names: []string{name}}, listing); len(got.Names) == 0 && Name(name, listing) != hiddenName {
 			t.Errorf("%q is hidden only among an event's names", name)
 		}
 	})

@@ -16,8 +16,6 @@ var (
 	// surnames are the sorts of place that are also common last names.
 	surnames = strings.Fields("hill park lane hall ward church bridges mills lake beach shore groves gates street temple towers pond " +
 		"torre torres rio rios plaza villa arroyo arenas lago laguna iglesias calle calles puente puentes calzada colina barrios molino posada cabo")
-	// firstNames are the sorts of place that may also open a person's name.
-	firstNames = strings.Fields("dr marina isla bay camino")
 	// victimTopics are the troubles that a person has and a place does not.
 	victimTopics = strings.Fields("trapped drown dying vital hurt breath wake")
 )
@@ -107,35 +105,4 @@ func (r *reading) nameTerm(from, to int) Terms {
 		i = max(i, end-1)
 	}
 	return 0
-}
-
-// SurelyPlace reports whether a name shows by its own words that it is no person's: it is an address,
-// or has a sort of place that is no last name. Beside that it may have one word that the lexicon lacks, but not two.
-func (e *Extractor) SurelyPlace(name string) bool {
-	r := e.newReading()
-	defer e.readings.Put(r)
-	r.readName(name[:min(len(name), maxTextBytes)])
-	if _, ok := r.wholeAddress(); ok && r.hasFacility(0, len(r.tokens)) {
-		return true
-	}
-	sorts, strange, numbered := 0, 0, false
-	for i := range r.tokens {
-		switch t := &r.tokens[i]; {
-		case t.class == facility && numbered && IsStreetSort(t.keyWord().key):
-			return true
-		case isDigit(t.raw[0]):
-			numbered = true
-		case t.class == facility && !r.mayBeLastName(i):
-			sorts++
-		case t.class == unknown:
-			strange++
-		}
-	}
-	return sorts > 0 && strange < 2 && !slices.Contains(firstNames, r.tokens[0].own.text)
-}
-
-// mayBeLastName is true of the sort of place in "Tom Hill", but not in "Elm Street" or "Puente Viejo".
-func (r *reading) mayBeLastName(i int) bool {
-	t := &r.tokens[i]
-	return t.surname() && t.keyWord().key != "street" && (i > 0 || !t.leads())
 }
