@@ -4,7 +4,7 @@
 
 **Cause.** A name passed if it had a sort of place that was not on a list of last names, and that list could never be finished. A title such as "Tom Bridge down", in which the name replaces the label's subject, was not looked at.
 
-**Fix.** The list is turned round. A viewer gets a name only if the gazetteer has it, it is an address, or it has one of some 50 words that are nobody's name, such as "school", with at most one other word.
+**Fix.** The list is turned round. A viewer gets a name only if the gazetteer has it, it is an address, or it has one of some 55 words that are nobody's name, such as "school", with at most one other word.
 
 **Test.** `redact.TestNoTitleOfTheCatalogShowsAFullName` takes every sort of place and every label as a last name, under every kind, through the catalog's own titles.
 

@@ -20,7 +20,7 @@ var (
 	// institutions are sorts of place that are no one's name. A sort that is not listed may be one.
 	institutions = strings.Fields(`school elementary academy escuela colegio liceo école lycée lekòl university college universidad hospital hôpital lopital
 		clinic clínica clinique pharmacy farmacia supermarket supermercado grocery hotel motel apartments library biblioteca stadium estadio shelter refugio
-		substation airport aeropuerto refinery shipyard warehouse cemetery courthouse museum avenue ave avenida boulevard blvd road rd highway hwy carretera
+		station substation depot factory building bakery airport aeropuerto refinery shipyard warehouse cemetery courthouse museum avenue ave avenida boulevard blvd road rd highway hwy carretera
 		parkway causeway overpass underpass`)
 	// streetAddress starts with a house number, which Text hides, and ends in a sort of street.
 	streetAddress = regexp.MustCompile(`(?i)^\d+\pL? .+ (?:street|st|avenue|ave|road|rd|lane|ln|drive|dr|court|ct|boulevard|blvd)\.?$`)
