@@ -23,16 +23,6 @@ const (
 	nearBy, matters = 4, 12
 )
 
-// proposed is a new or changed entry that only a district could rank.
-type proposed struct {
-	// was is nil for a new one.
-	was, now *catalog.Event
-	bytes    int64
-	needed   bool
-	// worth is the change of its score, in 1,024ths of its district's threshold.
-	worth uint64
-}
-
 // paceLimit returns the most bytes of a catalog's update that districts may take.
 func (r *run) paceLimit() int64 {
 	limit := int64(math.MaxInt64)
@@ -50,14 +40,11 @@ func (r *run) pace(told []ranking.Change, spare, limit int64) error {
 	if r.districts == nil {
 		return nil
 	}
-	before, had := r.schemeOf.catalog, map[catalog.ID]uint64{}
-	for i, e := range r.scheme.Events {
-		had[e.ID] = r.evidence.scores[i]
-	}
-	if err := r.rebuildScheme(); err != nil {
+	all, err := r.proposals(told)
+	if err != nil {
 		return err
 	}
-	all := r.proposals(before, had, told)
+	all = r.weighForDistricts(all)
 	slices.SortStableFunc(all, func(a, b proposed) int { return cmp.Compare(b.worth, a.worth) })
 	waiting := map[catalog.ID]proposed{}
 	for _, needed := range []bool{true, false} {
@@ -78,38 +65,24 @@ func (r *run) pace(told []ranking.Change, spare, limit int64) error {
 	return r.rebuildScheme()
 }
 
-// proposals compares the catalog with an earlier one, under which its events had some scores.
-func (r *run) proposals(before *catalog.Catalog, had map[catalog.ID]uint64, told []ranking.Change) (all []proposed) {
-	bound := map[string]bool{}
-	for _, c := range told {
-		for _, id := range slices.Concat(c.From, c.To) {
-			bound[id] = true
-		}
-	}
-	for _, o := range r.catalog.Orders {
-		for _, id := range o.Events {
-			bound[id.String()] = true
-		}
-	}
-	q, kinds, ofRegion, rereads := r.quota(), catalog.NewKinds(r.Rules), r.forecast().Threshold, r.rereads()
+// weighForDistricts returns the changes that only a district could rank, with what each costs and gains.
+func (r *run) weighForDistricts(all []proposed) (light []proposed) {
+	q, kinds, ofRegion := r.quota(), catalog.NewKinds(r.Rules), r.forecast().Threshold
 	thresholds := q.Thresholds(r.evidence.scores)
-	for i, e := range r.scheme.Events {
-		p, score := proposed{was: before.Find(e.ID), now: r.catalog.Find(e.ID)}, r.evidence.scores[i]
-		most, least := max(score, had[e.ID]), min(score, had[e.ID])
-		leavesRegister, wasLive := p.was == nil && e.ID <= before.LastID, p.was != nil && p.was.FadedAt == 0
-		if concernsRegion := 3*most >= ofRegion; concernsRegion || bound[e.ID.String()] || leavesRegister || wasLive && (rereads || p.was.Stale) {
+	for _, p := range all {
+		if concernsRegion := 3*p.most >= ofRegion; concernsRegion {
 			continue
 		}
 		if p.bytes = updateBytes(p.was, p.now, kinds); p.bytes == 0 {
 			continue
 		}
-		if home := q.Homes[i]; home != catalog.NoHome {
-			p.needed = nearBy*most >= (nearBy-1)*thresholds[home] && matters*(most-least) >= max(most, 1) || wasLive && isElsewhere(p.was, p.now)
-			p.worth = whole * (most - least) / max(thresholds[home], 1)
+		if home := q.Homes[p.index]; home != catalog.NoHome {
+			p.needed = nearBy*p.most >= (nearBy-1)*thresholds[home] && matters*(p.most-p.least) >= max(p.most, 1) || p.wasLive() && isElsewhere(p.was, p.now)
+			p.worth = whole * (p.most - p.least) / max(thresholds[home], 1)
 		}
-		all = append(all, p)
+		light = append(light, p)
 	}
-	return all
+	return light
 }
 
 // isElsewhere reports whether a commander would send help of another kind, or to another place.
@@ -135,28 +108,4 @@ func updateBytes(was, now *catalog.Event, kinds *catalog.Kinds) (bytes int64) {
 		}
 	}
 	return bytes
-}
-
-// without returns a catalog in which some events match reports as they did before.
-func without(c *catalog.Catalog, waiting map[catalog.ID]proposed) *catalog.Catalog {
-	if len(waiting) == 0 {
-		return c
-	}
-	next := *c
-	next.Events, next.Faded = nil, slices.Clone(c.Faded)
-	for _, e := range c.Events {
-		switch p, waits := waiting[e.ID]; {
-		case !waits:
-			next.Events = append(next.Events, e)
-		case p.was == nil:
-		case p.was.FadedAt != 0:
-			next.Faded = append(next.Faded, *p.was)
-		default:
-			kept := *p.was
-			kept.Anchors, kept.Witnesses, kept.Parting = e.Anchors, e.Witnesses, e.Parting
-			next.Events = append(next.Events, kept)
-		}
-	}
-	slices.SortFunc(next.Faded, func(a, b catalog.Event) int { return cmp.Compare(a.ID, b.ID) })
-	return &next
 }

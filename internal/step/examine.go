@@ -207,11 +207,7 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 		lesson.Heavy = r.focus(heavy)
 	}
 	r.catalog, r.learnt = learn.Grow(r.catalog, lesson), true
-	limit := r.paceLimit()
-	if len(heavy) > 0 {
-		limit = 0 // The fleet is waiting to count again.
-	}
-	if err := r.pace(nil, 0, limit); err != nil {
+	if err := r.holdBack(heavy); err != nil {
 		return err
 	}
 	isOld := func(e catalog.Event) bool { return e.ID <= known.LastID }
@@ -225,6 +221,14 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 	}
 	r.catalog = known
 	return r.rebuildScheme()
+}
+
+// holdBack takes back the changes that can wait. Given heavy guards, the fleet would have to count again for any other.
+func (r *run) holdBack(heavy []guard.Sum) error {
+	if len(heavy) > 0 {
+		return r.deferLight()
+	}
+	return r.pace(nil, 0, r.paceLimit())
 }
 
 // weightUnder estimates the unmatched weight under any of some guards.

@@ -60,7 +60,8 @@ type ahead struct {
 	latestAdded bool
 	gained      gained
 	// putOff is true if learning has found events that might rank, and left them to the next epoch.
-	putOff bool
+	putOff   bool
+	deferred deferred
 	// counts holds the schemes that the step has counted under, in order.
 	counts []entries.Digest
 }
@@ -333,7 +334,7 @@ func (r *run) latestUnmatched() (unmatched []*learn.Evidence) {
 	for i, sample := range r.latest {
 		items := r.appendItems(nil, i, sample)
 		for n := range items {
-			if r.scheme == r.latestUnder || r.scheme.Guards(&items[n].Features, items[n].Site) {
+			if r.scheme == r.latestUnder || r.scheme.Guards(&items[n].Features, items[n].Site) && !r.deferred.explains(&items[n]) {
 				unmatched = append(unmatched, &items[n])
 			}
 		}
