@@ -20,8 +20,10 @@ const (
 
 // flight is a segment that has been cut and not acknowledged.
 type flight struct {
-	whole  Piece
-	urgent bool
+	whole Piece
+	// awaited says that an urgent message needs it, and urgent that the line has room to hurry it.
+	awaited, urgent bool
+
 	packet uint64 // the last one to carry any of it
 	sentAt time.Time
 	missed int // how often a later packet has arrived without it
@@ -51,9 +53,10 @@ func (f *flight) send(at time.Time, times, limit int) {
 	f.pieces, f.needed, f.dueAt, f.gap = slices.Repeat(once, times), len(once), at, retryGap/time.Duration(len(once))
 }
 
-// back adds copies of a segment that went without a code, if none are on their way.
-func (f *flight) back(now time.Time) {
-	if !f.urgent && len(f.pieces) == 0 {
+// back adds copies of a segment that went without a code, if none are on their way. On
+// a crowded line the segment is most likely in the queue, which copies would lengthen for all.
+func (f *flight) back(now time.Time, crowded bool) {
+	if !f.urgent && len(f.pieces) == 0 && !crowded {
 		f.pieces, f.dueAt, f.gap = []Piece{f.whole, f.whole}, now, spareSpan
 	}
 	f.urgent = true

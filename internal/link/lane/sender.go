@@ -24,8 +24,8 @@ const (
 	pingGap    = 100 * time.Millisecond
 	// minCut is the smallest piece worth cutting from a longer backlog.
 	minCut = 200
-	// On a crowded line a timeout allows for the queue up to usualSlack, or mostSlack if that queue has lasted,
-	// since a probe costs little. It backs off after crowdedProbes. Only probeBytes are resent before their loss is sure.
+	// On a crowded line a timeout allows for the queue up to usualSlack, or mostSlack if that queue has lasted and nobody
+	// waits, since a probe costs little. It backs off after crowdedProbes. Only probeBytes are resent before their loss is sure.
 	usualSlack, mostSlack = time.Second, 3 * time.Second
 	crowdedProbes         = 2
 	probeBytes            = 100
@@ -176,21 +176,21 @@ func (s *sender) fill(now time.Time, packet uint64, room int) *Piece {
 }
 
 // cut starts a segment. An urgent message is delivered only after all that is
-// under way, so that gets copies too.
+// under way, so that is hurried too.
 func (s *sender) cut(now time.Time, size int) *flight {
-	crowd, most := s.Line.Crowd(now), s.quickBytes()
+	crowd, most := s.Line.Crowd(now), s.quickBytes()-s.inFlight()
 	if crowd.Swamped { // spare pieces lengthen the queue for all
 		most = 0
 	} else if crowd.Queue > 0 {
 		most = maxCoded
 	}
-	f := &flight{urgent: s.urgentEnd > 0 && s.inFlight()+s.urgentEnd <= most}
+	f := &flight{awaited: s.urgentEnd > 0, urgent: s.urgentEnd > 0 && s.urgentEnd <= most}
 	if f.urgent && size == MaxSegment && !crowd.Waited {
 		size = min(len(s.unsent), maxCoded)
 	}
 	if f.whole = (Piece{Segment: s.next, Data: s.unsent[:size:size]}); f.urgent {
 		for _, earlier := range s.flights {
-			earlier.back(now)
+			earlier.back(now, crowd.Queue > 0)
 		}
 		if crowd.Waited {
 			f.encode(now, wholeFirst)
@@ -265,7 +265,11 @@ func (s *sender) armProbe(from time.Time) {
 	}
 	timeout, steady, longest := s.path.timeout(s.RoundTrip), steadyProbes, cmp.Or(s.QuietProbeGap, s.MaxProbeGap)
 	if queue := s.Line.Crowd(from).Queue; queue > 0 {
-		timeout, steady = min(max(timeout, s.path.least+min(queue, usualSlack)+ackDelay), s.path.least+mostSlack), crowdedProbes
+		usual := s.path.least + min(queue, usualSlack) + ackDelay
+		timeout, steady = min(max(timeout, usual), s.path.least+mostSlack), crowdedProbes
+		if awaited := len(s.flights) > 0 && s.flights[len(s.flights)-1].awaited; awaited && s.timeouts == 0 {
+			timeout = usual
+		}
 		longest += 2 * queue
 	}
 	backedOff := timeout << min(max(s.timeouts-steady, 0), 10)

@@ -1,0 +1,36 @@
+# A second count behind a shared terminal
+
+## The problem
+
+Twenty of 40 cloudlets stood behind one undeclared terminal of 128 kbps, and a third of 250 events gave way to new ones in each epoch of 30 s.
+On real processes one ranking in four took 9.5 s. The same scene in virtual time (`churningMesh` in `lab/sim`) took up to 38 s.
+
+Printing what `Rank` learnt after the cut showed the cause. Some 80 new events together made the divided guard of the whole earth surge. `Rank` founded them all,
+and sent 2 KB to each cloudlet for a second count. The heaviest of them had a quarter of the threshold, so that count could not change the ranking.
+The 40 KB overflowed the terminal's queue, a cloudlet lagged, and going on without it changed the catalog for all again.
+
+## What each change gained
+
+Sixty epochs in virtual time: new events 1, 3, 6, 9 and 15 s before the end, two seeds each. The times are until the ranking is complete. The changes add up.
+
+| Change | Median, s | 90th percentile | Worst | First rankings with `unresolved` |
+|---|---|---|---|---|
+| None | 2.96 | 12.8 | 37.8 | |
+| After the cut, a change to an event of under half the threshold waits for the next `Learn` | 1.66 | 2.98 | 5.9 | 11 |
+| It stays if the count needs it to prove an undivided guard light, and a crowded line gets no copies of a draft | 1.66 | 2.59 | 6.8 | 16 |
+| A push is coded although its draft is unacknowledged, and its first probe waits for at most 1 s of queue | 1.66 | 2.64 | 5.3 | 15 |
+| That probe also on a swamped line (120 epochs) | 1.59 | 2.62 | 5.0, then 3.9 | 29 of 120 |
+| By itself: no copies of a draft | 2.89 | 13.1 | 21.3 | 19 |
+
+The reports of an event that waits are left out of the surges of divided guards, or each such ranking would list a group that is none. They still count under their guards.
+
+## Wrong guesses
+
+- The second count seemed bound by its bytes, so a denser coding seemed the cure. Half the bytes would still have left 5 s.
+- Keeping only the events under guards that had *surged* seemed enough. A guard can be heavy with two light events and no surge, and was then listed as `unresolved`.
+- A trace of one link showed what no figure had. When the push followed its draft, the lane sent that draft twice more, into the queue in which it stood. And it sent the push itself
+  without spare packets, since the two together were over the limit for a crowded line.
+
+## What is left
+
+One epoch of the 120 took 5.0 s. The ranking went on without a cloudlet of the mesh after 1.1 s, counted again, and needed a revision.
