@@ -19,8 +19,9 @@ func tokenCommand() *cobra.Command {
 		Use:   "token",
 		Short: "Create, list and revoke the tokens of a running cluster",
 		Long: "A viewer reads rankings and calls, with personal details removed. A feed reads only their exports, and\n" +
-			"its token may stand in an address, as ?token=. A commander also reads reports in full\n" +
-			"and makes rulings. An admin also manages tokens, the fleet, the rules and backups.",
+			"its token may stand in an address, as ?token=. An exact-feed and an observer read the same as those, with\n" +
+			"exact positions and nothing removed. A responder also files reports, and a commander also makes rulings.\n" +
+			"An admin also manages tokens, the fleet, the rules and backups.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -32,13 +33,14 @@ func tokenCommand() *cobra.Command {
 func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 	var record recordFlags
 	var role string
+	var districts []string
 	cmd := &cobra.Command{
-		Use:     "create NAME [--role ROLE]",
+		Use:     "create NAME [--role ROLE] [--district ID]...",
 		Short:   "Make a token for a person or a program, and print it once",
 		Example: `  crest token create "Sector 4" --role commander --dir marisol`,
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
-			holder := access.Holder{Name: args[0]}
+			holder := access.Holder{Name: args[0], Districts: districts}
 			if err := holder.Role.UnmarshalText([]byte(role)); err != nil {
 				return err
 			}
@@ -48,9 +50,13 @@ func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 			use := "Board: " + hub.URL() + "/#token=" + token
-			if holder.Role == access.Feed { // which the board does not take
+			if holder.Role.IsFeed() { // which the board does not take
 				use = "Its feeds:"
-				for _, feed := range []string{"rankings/latest.geojson", "calls.geojson", "alerts.atom"} {
+				rankings := "rankings"
+				if len(districts) > 0 {
+					rankings = "districts/" + districts[0] + "/rankings"
+				}
+				for _, feed := range []string{rankings + "/latest.geojson", "calls.geojson", "alerts.atom"} {
 					use += "\n  " + hub.URL() + "/v1/" + feed + "?token=" + token
 				}
 			}
@@ -58,7 +64,8 @@ func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 			return nil
 		}),
 	}
-	cmd.Flags().StringVar(&role, "role", access.Viewer.String(), "feed, viewer, commander or admin")
+	cmd.Flags().StringVar(&role, "role", access.Viewer.String(), "one of "+access.Roles)
+	cmd.Flags().StringArrayVar(&districts, "district", nil, "limit it to the district with this ID; repeat it for several")
 	record.addTo(cmd)
 	return cmd
 }
@@ -74,9 +81,9 @@ func tokenListCommand(hub *hubFlags) *cobra.Command {
 				return err
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "NAME\tROLE\tCREATED\tREVOKED")
+			fmt.Fprintln(table, "NAME\tROLE\tCREATED\tREVOKED\tDISTRICTS")
 			for _, t := range tokens {
-				fmt.Fprintf(table, "%q\t%s\t%s\t%s\n", t.Name, t.Role, describeAct(t.Created), describeAct(t.Revoked))
+				fmt.Fprintf(table, "%q\t%s\t%s\t%s\t%s\n", t.Name, t.Role, describeAct(t.Created), describeAct(t.Revoked), t.Districts)
 			}
 			return table.Flush()
 		}),

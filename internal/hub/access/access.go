@@ -7,25 +7,41 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 )
 
-// Role is what a token allows. Each role may do all that the lower ones may.
+// Role is what a token allows. Each role may make every request that the lower ones may.
 type Role int
 
 // The roles, lowest first.
 const (
-	// Feed reads the published rankings and the calls' exports, as a viewer would. Only its token may stand in an address.
+	// Feed reads the published rankings and the calls' exports, as a viewer would. Only a feed's token may stand in an address.
 	Feed Role = iota + 1
+	// ExactFeed is a feed that is not redacted, for a map that teams steer by.
+	ExactFeed
 	// Viewer reads all that the board shows, redacted.
 	Viewer
-	// Commander also reads reports in full, and makes rulings.
+	// Observer reads the same without redaction, and changes nothing.
+	Observer
+	// Responder also files reports that are always shown.
+	Responder
+	// Commander also makes rulings, and asks the cloudlets for more.
 	Commander
 	// Admin also manages tokens, the fleet and backups.
 	Admin
 )
 
-var roleNames = []string{"none", "feed", "viewer", "commander", "admin"}
+var roleNames = []string{"none", "feed", "exact-feed", "viewer", "observer", "responder", "commander", "admin"}
+
+// Roles names them all, for a message.
+var Roles = strings.Join(roleNames[Feed:], ", ")
+
+// IsFeed reports whether its token may stand in an address.
+func (r Role) IsFeed() bool { return r == Feed || r == ExactFeed }
+
+// Redacted reports whether its replies leave out personal details and exact positions.
+func (r Role) Redacted() bool { return r < Observer && r != ExactFeed }
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -36,7 +52,7 @@ func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 func (r *Role) UnmarshalText(text []byte) error {
 	role := Role(slices.Index(roleNames, string(text)))
 	if role < Feed {
-		return fmt.Errorf("there is no role %q; use feed, viewer, commander or admin", text)
+		return fmt.Errorf("there is no role %q; use one of %s", text, Roles)
 	}
 	*r = role
 	return nil
@@ -49,6 +65,24 @@ const SettingsName = "settings"
 type Holder struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
+	// Districts are those that the token is limited to.
+	Districts Districts `json:"districts,omitempty"`
+}
+
+// Districts are the IDs of some districts. None means the whole region.
+type Districts []string
+
+// All reports whether they are the whole region.
+func (d Districts) All() bool { return len(d) == 0 }
+
+// Cover reports whether a district is among them. What has no district is only the whole region's.
+func (d Districts) Cover(id string) bool { return d.All() || slices.Contains(d, id) }
+
+func (d Districts) String() string {
+	if d.All() {
+		return "all"
+	}
+	return strings.Join(d, ", ")
 }
 
 // Author returns the name to record for a decision. The settings' token is
@@ -101,7 +135,7 @@ func NewKeyring(settingsToken string, register Register) *Keyring {
 // Settings returns the settings' token.
 func (k *Keyring) Settings() Token {
 	t, _ := k.register.Token(k.settings)
-	return Token{Holder: Holder{SettingsName, Admin}, Hash: k.settings, Revoked: t.Revoked}
+	return Token{Holder: Holder{Name: SettingsName, Role: Admin}, Hash: k.settings, Revoked: t.Revoked}
 }
 
 // Identify returns a token's holder, unless the token is unknown or revoked.

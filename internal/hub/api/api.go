@@ -119,7 +119,9 @@ type server struct {
 	turns   limiter
 	sharing sharing
 	crier   crier
-	metrics http.Handler
+
+	districtCounts districtCounts
+	metrics        http.Handler
 }
 
 // New returns the API with the board. A stream of rankings ends only with its
@@ -129,8 +131,9 @@ func New(o Options) http.Handler {
 	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
 	s.sharing.waiting = map[readerKey]func() (*body, error){}
 	s.metrics = s.newMetrics()
-	byPath := map[string]methods{}
+	byPath, guards := map[string]methods{}, s.guards()
 	for _, r := range s.routes() {
+		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])
 		if byPath[r.path] == nil {
 			byPath[r.path] = methods{}
 		}

@@ -22,7 +22,7 @@ func (s *server) act(r *http.Request, claimed, note string) access.Act {
 }
 
 // redacted reports whether a request's replies must leave out personal details.
-func redacted(r *http.Request) bool { return holderOf(r).Role < access.Commander }
+func redacted(r *http.Request) bool { return holderOf(r).Role.Redacted() }
 
 // allowOtherOrigins lets a board that has lost its own hub read from this one.
 // Any origin is safe, since a browser never adds a bearer token by itself.

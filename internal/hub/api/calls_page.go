@@ -68,7 +68,7 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 	have := asked.Get("have")
 	if q.After = asked.Get("after"); q.After == "" && q.since == nil {
 		asked.Del("have")
-		key := readerKey{asked.Encode(), redacted(r)}
+		key := readerKey{asked.Encode(), sightOf(r)}
 		s.callPages.ContainsOrAdd(key, kept)
 		if shared, there := s.callPages.Get(key); there {
 			kept = shared
@@ -85,7 +85,7 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have string) (_ *body, edition string, _ error) {
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
-	counts, waiting := s.countCalls()
+	counts, waiting := s.countCallsIn(holderOf(r).Districts)
 	if setting := s.rowSetting(); !s.stands(kept, setting, q.Now, counts.Counts) {
 		if _, err := s.turns.prepare(r, func() (*body, error) { return newBody(nil), s.refill(kept, r, q, setting) }); err != nil {
 			return nil, "", err

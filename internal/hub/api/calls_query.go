@@ -43,7 +43,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	case err != nil:
 		return q, fail(http.StatusBadRequest, "%v", err)
 	case (area.Narrows() || text != "") && redacted(r): // ever smaller boxes, or guessed words, would reveal what redaction hides
-		return q, fail(http.StatusForbidden, "the calls of an area or a search need the role %s; ask an admin for another token", access.Commander)
+		return q, fail(http.StatusForbidden, "the calls of an area or a search need a role that reads exact positions, such as %s or %s; ask an admin for another token", access.Observer, access.Commander)
 	case !isOrder:
 		return q, fail(http.StatusBadRequest, "there is no order %q; use urgent, newest or oldest", asked.Get("order"))
 	case text != "" && len(q.Search) == 0:
@@ -51,7 +51,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	case q.Kind != "" && q.Kind != call.UnreadKind && !slices.Contains(kindNames(newest), q.Kind):
 		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
 	}
-	if q.Within, err = s.districtAskedFor(r); err != nil {
+	if q.Within, err = s.areaAskedFor(r); err != nil {
 		return q, err
 	}
 	states := "open,acknowledged"
@@ -65,25 +65,6 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		err = s.keepEvent(&q.Query, asked.Get("event"))
 	}
 	return q, err
-}
-
-// districtAskedFor returns nil if a request names none. A point that lies in no district goes to the nearest.
-func (s *server) districtAskedFor(r *http.Request) (holds func(geo.Point) bool, _ error) {
-	id := r.URL.Query().Get("district")
-	if id == "" {
-		return nil, nil
-	}
-	newest, _ := s.Ledger.NewestRules()
-	wanted, known := newest.Districts.Find(id)
-	if !known {
-		return nil, fail(http.StatusBadRequest, "there is no district %.80q; /v1/districts lists them", id)
-	}
-	return func(p geo.Point) bool {
-		if at, inside := newest.Districts.At(p); inside {
-			return at == wanted
-		}
-		return newest.Districts.Grid().At(p) == wanted
-	}, nil
 }
 
 func kindNames(r *rules.Rules) (names []string) {

@@ -26,10 +26,21 @@ type crier struct {
 
 // cry is the news of one moment.
 type cry struct {
-	// news goes by whether it is redacted.
-	news map[bool]func() (*news, error)
+	// news goes by its audience.
+	news sync.Map
 	// outdated is closed once there is a newer one.
 	outdated chan struct{}
+}
+
+// audience is the same for streams that are told the same.
+type audience struct {
+	sight
+	district string
+}
+
+func (c *cry) newsFor(a audience, work func() (*news, error)) (*news, error) {
+	once, _ := c.news.LoadOrStore(a, sync.OnceValues(work))
+	return once.(func() (*news, error))()
 }
 
 // listen keeps the crier running until leave is called.
@@ -55,11 +66,7 @@ func (s *server) listen() (leave func()) {
 }
 
 func (s *server) cry() {
-	next := &cry{map[bool]func() (*news, error){}, make(chan struct{})}
-	for _, redacted := range []bool{false, true} {
-		next.news[redacted] = sync.OnceValues(func() (*news, error) { return s.newsNow(redacted) })
-	}
-	if last := s.crier.newest.Swap(next); last != nil {
+	if last := s.crier.newest.Swap(&cry{outdated: make(chan struct{})}); last != nil {
 		close(last.outdated)
 	}
 }

@@ -55,17 +55,21 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 	for _, m := range latest.Missing {
 		place(m.ID, m.ID)
 	}
+	all = slices.DeleteFunc(all, func(d districtSummary) bool { return !holderOf(r).Districts.Cover(d.ID) })
 	return map[string]any{"epoch": latest.Epoch, "districts": all}, nil
 }
 
 // partAskedFor returns a revision's ranking of the district in a request's path, or of the whole region if that has none.
 func (s *server) partAskedFor(r *http.Request, revision *ranking.Ranking) (*ranking.Ranking, error) {
-	id := r.PathValue("district")
+	return s.partOf(revision, r.PathValue("district"), redacted(r))
+}
+
+func (s *server) partOf(revision *ranking.Ranking, id string, redacted bool) (*ranking.Ranking, error) {
 	if id == "" {
 		return revision, nil
 	}
 	if own := revision.OfDistrict(id); own != nil {
-		if redacted(r) {
+		if redacted {
 			own.Reaching = slices.Clone(own.Reaching)
 			for i, pointer := range own.Reaching {
 				e, _ := revision.Find(pointer.ID)

@@ -1,6 +1,14 @@
 package api
 
-import "crest/internal/hub/access"
+import (
+	"maps"
+	"slices"
+
+	"crest/internal/hub/access"
+)
+
+// Endings are those of a ranking's formats.
+func Endings() []string { return slices.Collect(maps.Keys(formats)) }
 
 // Parameters gives the query parameters of each route by its method and path.
 var Parameters = parameters

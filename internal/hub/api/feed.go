@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
-
-	"crest/internal/hub/access"
 )
 
 // feedToken is the query parameter in which a program that can send no header gives its token.
@@ -21,7 +20,7 @@ func (s *server) takeFeedToken(r *http.Request) (*http.Request, error) {
 		return r, nil //nolint:nilerr // the route refuses a query that cannot be read
 	}
 	token := query.Get(feedToken)
-	if holder, known := s.Tokens.Identify(token); known && holder.Role != access.Feed {
+	if holder, known := s.Tokens.Identify(token); known && !holder.Role.IsFeed() {
 		return nil, fail(http.StatusForbidden, "only a feed's token may stand in an address; revoke this one, and make one with `crest token create NAME --role feed`")
 	}
 	query.Del(feedToken)
@@ -54,20 +53,28 @@ type atomEntry struct {
 
 // getAlerts lists the latest CAP message, which replaces all earlier ones, or none if a restore has lost that. Its link carries a feed's own token, and no other.
 func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
+	district, err := s.oneDistrictAskedFor(r)
+	if err != nil {
+		return err
+	}
+	latest, rankings := s.Ledger.Latest(), "/v1/rankings"
+	if latest != nil && district != "" {
+		latest, rankings = latest.OfDistrict(district), "/v1/districts/"+district+"/rankings"
+	}
 	sender := "crest-" + s.identity().ID
-	feed := atomFeed{ID: "urn:crest:" + sender, Title: "crest: the top events", Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
-	if latest := s.Ledger.Latest(); latest != nil && !s.Ledger.LatestIsReplaced() {
+	feed := atomFeed{ID: strings.TrimSuffix("urn:crest:"+sender+":"+district, ":"), Title: "crest: the top events", Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
+	if latest != nil && !s.Ledger.LatestIsReplaced() {
 		feed.Updated = latest.PublishedAt.UTC().Format(time.RFC3339)
 		entry := atomEntry{
 			ID: "urn:crest:" + identifier(sender, latest), Updated: feed.Updated,
 			Title: fmt.Sprintf("Epoch %d, revision %d", latest.Epoch, latest.Revision), Summary: fmt.Sprintf("%d events, %s", len(latest.Events), coverage(latest)),
 		}
-		link := url.URL{Scheme: "http", Host: r.Host, Path: fmt.Sprintf("/v1/rankings/%d.cap", latest.Epoch)}
+		link := url.URL{Scheme: "http", Host: r.Host, Path: fmt.Sprintf("%s/%d.cap", rankings, latest.Epoch)}
 		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
 			link.Scheme = "https"
 		}
 		query := url.Values{"revision": {fmt.Sprint(latest.Revision)}}
-		if holderOf(r).Role == access.Feed {
+		if holderOf(r).Role.IsFeed() {
 			query.Set(feedToken, bearerOf(r))
 		}
 		link.RawQuery = query.Encode()

@@ -85,8 +85,9 @@ func (s *server) getIncidents(r *http.Request) (any, error) {
 			wanted = append(wanted, status)
 		}
 	}
-	ranked, district := r.URL.Query().Get("ranked"), r.URL.Query().Get("district")
-	if _, err := s.districtAskedFor(r); err != nil {
+	ranked := r.URL.Query().Get("ranked")
+	districts, err := s.districtsAskedFor(r)
+	if err != nil {
 		return nil, err
 	} else if !slices.Contains([]string{"", "top", "earlier"}, ranked) {
 		return nil, fail(http.StatusBadRequest, `"ranked" must be top or earlier`)
@@ -95,16 +96,17 @@ func (s *server) getIncidents(r *http.Request) (any, error) {
 	latest := s.Ledger.Latest()
 	for _, in := range all {
 		now, rankIn := latest.Find(in.ID)
-		if !slices.Contains(wanted, in.Status) || ranked == "top" && (now == nil || rankIn != "") || ranked == "earlier" && now != nil {
+		isTop := now != nil && (rankIn == "" || !districts.All())
+		if !slices.Contains(wanted, in.Status) || ranked == "top" && !isTop || ranked == "earlier" && now != nil {
 			continue
 		}
 		var shown shownIncident
-		if in.History = nil; total < limit || district != "" {
+		if in.History = nil; total < limit || !districts.All() {
 			if shown, err = s.showIncident(in, redacted(r)); err != nil {
 				return nil, err
 			}
 		}
-		if district != "" && shown.District != district {
+		if !districts.Cover(shown.District) {
 			continue
 		}
 		if total++; total <= limit {

@@ -54,6 +54,9 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
 			e.Description = now
 		}
+		if !holderOf(r).Districts.Cover(e.District) {
+			continue
+		}
 		if last, err := s.Ledger.LastRanking(e.ID); err == nil {
 			e.listings = append(e.listings, listing{last, uint64(id)})
 		}

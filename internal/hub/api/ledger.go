@@ -3,6 +3,7 @@ package api
 import (
 	"log/slog"
 	"net/http"
+	"slices"
 
 	"github.com/klauspost/compress/gzhttp"
 
@@ -23,9 +24,11 @@ func (s *server) getChanges(r *http.Request) (any, error) {
 	for _, ruling := range newest.Rulings {
 		undoes[ruling.Seq] = ruling.Undoes
 	}
-	list := make([]announcement, len(changes))
-	for i, c := range changes {
-		list[i] = announcement{c, undoes[c.Ruling]}
+	list, isOwn := make([]announcement, 0, len(changes)), s.eventsOf(holderOf(r).Districts)
+	for _, c := range changes {
+		if len(c.From)+len(c.To) == 0 || slices.ContainsFunc(c.From, isOwn) || slices.ContainsFunc(c.To, isOwn) {
+			list = append(list, announcement{c, undoes[c.Ruling]})
+		}
 	}
 	return map[string][]announcement{"changes": list}, nil
 }

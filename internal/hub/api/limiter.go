@@ -53,8 +53,8 @@ func (s *server) personal(answer answerer) handler {
 
 // readerKey is the same for requests that get the same reply.
 type readerKey struct {
-	asked    string
-	redacted bool
+	asked string
+	sight
 }
 
 // sharing has the replies that are asked for, and not yet begun.
@@ -63,11 +63,11 @@ type sharing struct {
 	waiting map[readerKey]func() (*body, error)
 }
 
-// limited serves as JSON an answer that goes only by the address and by redaction. All who ask for it before its turn
+// limited serves as JSON an answer that goes only by the address and the reader's sight. All who ask for it before its turn
 // comes get one reply. So a crowd costs little more than one reader, and no reply is older than its request.
 func (s *server) limited(answer answerer) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		key, all := readerKey{r.URL.RequestURI(), redacted(r)}, &s.sharing
+		key, all := readerKey{r.URL.RequestURI(), sightOf(r)}, &s.sharing
 		all.mu.Lock()
 		if all.waiting[key] == nil {
 			forAll := r.WithContext(context.WithoutCancel(r.Context()))

@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/hub/redact"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
@@ -15,7 +17,9 @@ import (
 type geography struct {
 	Cloudlets []site `json:"cloudlets"`
 	Places    []site `json:"places"`
-	Basemap   bool   `json:"basemap"`
+	// Names has those of the cloudlets that have one, by ID.
+	Names   map[string]string `json:"names"`
+	Basemap bool              `json:"basemap"`
 }
 
 type site struct {
@@ -31,14 +35,18 @@ func siteAt(name string, at geo.Point) site {
 
 // mapKey tells one geography from another: the rules hold the positions, and the fleet only grows.
 type mapKey struct {
-	rules     *rules.Rules
-	cloudlets int
-	redacted  bool
+	rules    *rules.Rules
+	names    uint64
+	redacted bool
 }
 
 func (s *server) getMap(w http.ResponseWriter, r *http.Request) error {
 	newest, _ := s.Ledger.NewestRules()
-	key := mapKey{newest, len(s.Ledger.Fleet()), redacted(r)}
+	names := xxhash.New()
+	for _, member := range s.Ledger.Fleet() {
+		_, _ = names.WriteString(member.Name + "\n") // it takes everything
+	}
+	key := mapKey{newest, names.Sum64(), redacted(r)}
 	encode := sync.OnceValues(func() (*body, error) {
 		data, err := encodeJSON(s.geography(key))
 		return newBody(data), err
@@ -55,8 +63,11 @@ func (s *server) getMap(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) geography(key mapKey) geography {
-	g := geography{Cloudlets: []site{}, Places: []site{}, Basemap: s.Basemap != ""}
+	g := geography{Cloudlets: []site{}, Places: []site{}, Names: map[string]string{}, Basemap: s.Basemap != ""}
 	for _, member := range s.Ledger.Fleet() {
+		if member.Name != "" {
+			g.Names[member.ID] = member.Name
+		}
 		if member.Site != nil {
 			g.Cloudlets = append(g.Cloudlets, siteAt(member.ID, *member.Site))
 		}

@@ -206,9 +206,13 @@ func (h *hub) checkExchange(route *routers.Route, r *http.Request, body string) 
 
 // firstEvents returns what a stream sends on connecting.
 func (h *hub) firstEvents(token string) *httptest.ResponseRecorder {
+	return h.firstEventsOf(token, "/v1/rankings/stream")
+}
+
+func (h *hub) firstEventsOf(token, path string) *httptest.ResponseRecorder {
 	gone, leave := context.WithCancel(h.t.Context())
 	leave()
-	r, w := httptest.NewRequestWithContext(gone, http.MethodGet, "/v1/rankings/stream", nil), httptest.NewRecorder()
+	r, w := httptest.NewRequestWithContext(gone, http.MethodGet, path, nil), httptest.NewRecorder()
 	r.Header.Set("Authorization", "Bearer "+token)
 	h.ServeHTTP(w, r)
 	return w

@@ -22,13 +22,17 @@ import (
 
 func TestEachRouteRefusesLowerRoles(t *testing.T) {
 	h := newHub(t)
+	tokens := map[access.Role]string{}
+	for role := access.Feed; role < access.Admin; role++ {
+		tokens[role] = h.newToken(`{"name": "a ` + role.String() + `", "role": "` + role.String() + `"}`)
+	}
 	for route, least := range api.LeastRoles() {
 		method, path, _ := strings.Cut(route, " ")
 		if method != http.MethodGet && least == access.Viewer {
 			t.Errorf("a viewer may %s", route)
 		}
 		wantRefusal(t, h.as("", method, path, ""), http.StatusUnauthorized, "token")
-		for role := access.Viewer; role < least; role++ {
+		for role := access.Feed; role < least; role++ {
 			wantRefusal(t, h.as(tokens[role], method, path, ""), http.StatusForbidden, least.String())
 		}
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 
 	"crest/internal/hub/ledger"
@@ -20,16 +21,19 @@ type listedRuling struct {
 	Lapsed bool `json:"lapsed"`
 }
 
-func (s *server) getRulings(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) getRulings(w http.ResponseWriter, r *http.Request) error {
 	newest, _ := s.Ledger.NewestRules()
 	inForce := map[uint64]bool{}
 	for _, r := range newest.InForce() {
 		inForce[r.Seq] = true
 	}
 	lapsed := s.Ledger.Lapsed()
-	list := make([]listedRuling, len(newest.Rulings))
-	for i, r := range newest.Rulings {
-		list[i] = listedRuling{r, !inForce[r.Seq], lapsed[r.Seq]}
+	own := holderOf(r).Districts
+	list, isOwn := []listedRuling{}, s.eventsOf(own)
+	for _, r := range newest.Rulings {
+		if own.All() || slices.ContainsFunc(newest.Original(r).Events, isOwn) {
+			list = append(list, listedRuling{r, !inForce[r.Seq], lapsed[r.Seq]})
+		}
 	}
 	return writeJSON(w, http.StatusOK, map[string][]listedRuling{"rulings": list})
 }

@@ -61,6 +61,9 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 		}
 		f := found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}
 		f.Description, _ = describer.Describe(e.ID)
+		if !holderOf(r).Districts.Cover(f.District) {
+			continue
+		}
 		former := describer.Former(e.ID)
 		// A viewer's search goes by what a viewer sees, or it would confirm what is withheld.
 		if redacted(r) {

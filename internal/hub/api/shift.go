@@ -40,10 +40,10 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := s.districtAskedFor(r); err != nil {
+	districts, err := s.districtsAskedFor(r)
+	if err != nil {
 		return nil, err
 	}
-	district := r.URL.Query().Get("district")
 	latest, epochs := s.Ledger.Latest(), s.Ledger.Epochs(int64(since))
 	if len(epochs) > longestShift {
 		return nil, fail(http.StatusBadRequest, "this covers at most %d epochs; ask with since=%d or later", longestShift, epochs[len(epochs)-longestShift].Epoch)
@@ -59,7 +59,7 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 			return nil, err
 		}
 		for _, placed := range placings {
-			if placed.district != district {
+			if isOfRegion := placed.district == ""; isOfRegion != districts.All() || !districts.Cover(placed.district) {
 				continue
 			}
 			e := byID[placed.id]

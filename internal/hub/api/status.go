@@ -3,6 +3,7 @@ package api
 import (
 	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"crest/internal/base/durable"
@@ -44,15 +45,19 @@ type edition struct {
 	Coverage string `json:"coverage"`
 }
 
-func (s *server) summary(latest *ranking.Ranking, redacted bool) summary {
+func (s *server) summary(latest *ranking.Ranking, reader access.Holder) summary {
 	settings := s.Ledger.FirstRules().Settings
 	now := summary{
 		Now: s.Now().UTC(), EpochMs: settings.EpochMs, Window: settings.Window,
 		Freshness: s.freshness(s.hubState()), Hubs: map[string]string{}, Troubles: s.troubles(),
 	}
 	newest, _ := s.Ledger.NewestRules()
-	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, redacted)
-	now.Calls, _ = s.countCalls()
+	now.Rulings, now.Hidings, now.Waiting = len(newest.Rulings), len(s.Ledger.Hidings()), waitingRulings(newest, latest, reader.Role.Redacted())
+	if len(now.Waiting) > 0 && !reader.Districts.All() {
+		isOwn := s.eventsOf(reader.Districts)
+		now.Waiting = slices.DeleteFunc(now.Waiting, func(r waitingRuling) bool { return !slices.ContainsFunc(r.Events, isOwn) })
+	}
+	now.Calls, _ = s.countCallsIn(reader.Districts)
 	now.Handlings = s.Ledger.Handlings()
 	cluster := s.identity()
 	now.Cluster, now.Drill = cluster.ID, cluster.Drill
@@ -87,7 +92,7 @@ type status struct {
 func (s *server) getStatus(r *http.Request) (any, error) {
 	s.awaitCounts(r.Context())
 	latest := s.Ledger.Latest()
-	return status{s.summary(latest, redacted(r)), holderOf(r), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
+	return status{s.summary(latest, holderOf(r)), holderOf(r), s.disk(), s.clockSkew().Milliseconds(), s.clockState(), s.Ledger.Facts(), s.damage(), s.failure(), s.backlog(), len(s.Ledger.OpenLate()), s.cloudlets(latest)}, nil
 }
 
 func (s *server) troubles() []health.Trouble {
@@ -140,6 +145,7 @@ const (
 
 type cloudletStatus struct {
 	ID    string `json:"id"`
+	Name  string `json:"name,omitempty"`
 	State string `json:"state"`
 	// BacklogEpochs is for how many epochs in a row it has been missing.
 	BacklogEpochs int64 `json:"backlog_epochs"`
@@ -161,7 +167,7 @@ func (s *server) cloudlets(latest *ranking.Ranking) []cloudletStatus {
 	list := make([]cloudletStatus, len(fleet))
 	for i, member := range fleet {
 		c := states[member.ID]
-		c.ID, c.State, c.BudgetBytes = member.ID, s.stateOf(member, c.State), member.BudgetBytes
+		c.ID, c.Name, c.State, c.BudgetBytes = member.ID, member.Name, s.stateOf(member, c.State), member.BudgetBytes
 		if l, ok := links[member.ID]; ok {
 			c.Link = &linkStatus{l.Up, l.SilentFor.Milliseconds(), l.Limited, l.Usage}
 		}

@@ -14,7 +14,7 @@ import (
 // stallLimit drops a reader that has stopped reading.
 const stallLimit = 30 * time.Second
 
-// news is what the streams of one role are told at one moment.
+// news is what the streams of one audience are told at one moment.
 type news struct {
 	// status lacks the holder.
 	status []byte
@@ -36,12 +36,16 @@ func newStreamedRanking(b *body, err error) (*streamedRanking, error) {
 	}}, err
 }
 
-func (s *server) newsNow(redacted bool) (n *news, err error) {
+// newsNow has the ranking of a district, or of the region for "".
+func (s *server) newsNow(reader access.Holder, district string) (n *news, err error) {
 	latest := s.Ledger.Latest()
-	n, summary := &news{}, s.summary(latest, redacted)
+	if latest != nil {
+		latest, _ = s.partOf(latest, district, reader.Role.Redacted()) // a new district has no ranking yet
+	}
+	n, summary := &news{}, s.summary(latest, reader)
 	var photos [][]string
 	if latest != nil {
-		page := s.pageOf(latest, redacted)
+		page := s.pageOf(latest, reader.Role.Redacted())
 		photos = page.photos
 		if n.ranking, err = page.streamed(); err != nil {
 			return nil, err
@@ -75,6 +79,11 @@ func wholeTeller(holder access.Holder) teller {
 
 // stream sends server-sent events until its token is revoked.
 func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
+	district, err := s.oneDistrictAskedFor(r)
+	if err != nil {
+		return err
+	}
+	work := func() (*news, error) { return s.newsNow(holderOf(r), district) }
 	w.Header().Set("Content-Type", "text/event-stream")
 	w.Header().Set("X-Accel-Buffering", "no") // for proxies that would hold events back
 	tell := wholeTeller(holderOf(r))
@@ -100,17 +109,17 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	// The crier's last news may be a second old, so a stream begins with its own. It begins again if the crier has gone on meanwhile.
 	var heard *cry
 	for heard != s.crier.newest.Load() {
-		if heard = s.crier.newest.Load(); !send(s.newsNow(redacted(r))) {
+		if heard = s.crier.newest.Load(); !send(work()) {
 			return nil
 		}
 	}
-	for {
+	for as := (audience{sightOf(r), district}); ; {
 		select {
 		case <-heard.outdated:
 		case <-r.Context().Done():
 			return nil
 		}
-		if heard = s.crier.newest.Load(); !send(heard.news[redacted(r)]()) {
+		if heard = s.crier.newest.Load(); !send(heard.newsFor(as, work)) {
 			return nil
 		}
 	}

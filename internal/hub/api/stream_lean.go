@@ -137,7 +137,7 @@ func leanTeller(holder access.Holder, packed bool) teller {
 		} else if known, events = new(leanState), pack(fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.whole, holder)), packed); packed {
 			events = slices.Concat(gzipHeader, events)
 		}
-		if n.edition != known.edition {
+		if n.edition != known.edition && whole.ranking != nil {
 			events = slices.Concat(events, whole.ranking.event[packed]())
 		}
 		known = n.leanState

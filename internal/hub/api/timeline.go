@@ -19,6 +19,9 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 		if err != nil {
 			return err
 		}
+		if !holderOf(r).Districts.Cover(shown.District) {
+			continue
+		}
 		for _, step := range in.History {
 			lines = append(lines, timelineLine("incident", in.ID, shown.Title, in.FirstRanked, step))
 		}

@@ -34,7 +34,13 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if asked.Role == 0 {
-		return fail(http.StatusBadRequest, `a token needs a "role": feed, viewer, commander or admin`)
+		return fail(http.StatusBadRequest, `a token needs a "role", one of %s`, access.Roles)
+	}
+	if asked.Districts != nil && (asked.Districts.All() || asked.Role == access.Admin) {
+		return fail(http.StatusBadRequest, `leave "districts" out for the whole region, and for an admin, who could make any other token`)
+	}
+	if err := s.checkDistricts(asked.Districts...); err != nil {
+		return err
 	}
 	secret := authority.NewToken(s.Admin.Pin)
 	if err := s.Ledger.CreateToken(asked.Holder, access.Hash(secret), s.act(r, asked.By, asked.Note)); err != nil {

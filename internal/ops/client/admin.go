@@ -15,7 +15,7 @@ import (
 
 // CreateToken makes a token, and returns it. The hubs keep only its hash.
 func (c *Client) CreateToken(ctx context.Context, holder access.Holder, by, note string) (string, error) {
-	body, err := json.Marshal(map[string]any{"name": holder.Name, "role": holder.Role, "by": by, "note": note})
+	body, err := json.Marshal(map[string]any{"name": holder.Name, "role": holder.Role, "districts": holder.Districts, "by": by, "note": note})
 	if err != nil {
 		return "", err
 	}

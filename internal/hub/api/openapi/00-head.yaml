@@ -4,9 +4,10 @@ info:
   version: "1"
   description: |
     Rankings of crowd-reported events, and the decisions that commanders and admins make.
-    `x-role` is the least role that may make a request: feed, viewer, commander or admin.
+    `x-role` is the least role that may make a request: feed, exact-feed, viewer, observer, responder, commander or admin.
     A viewer's replies have positions rounded to 0.01 degrees, and numbers, handles and addresses taken out.
-    A feed gets what a viewer would, and only its token may be given as `?token=`.
+    A feed gets what a viewer would, and only a feed's token may be given as `?token=`. No other role is redacted.
+    A token that is limited to districts gets lists of only their things, and a 403 for anything of another or of the whole region.
     A query parameter that is not listed is refused.
     Replies may gain fields. A list is never null.
 security:

@@ -66,7 +66,7 @@
       summary: Server-sent events
       description: '`status` carries a Summary every second. `ranking` carries the latest Ranking at the start, and whenever it or its photos change.'
       x-role: viewer
-      parameters: [{name: lean, in: query, allowEmptyValue: true, description: "The board's own form, which may change: one `status`, then merge patches of it, and each ranking once.", schema: {type: string}}]
+      parameters: [{name: lean, in: query, allowEmptyValue: true, description: "The board's own form, which may change: one `status`, then merge patches of it, and each ranking once.", schema: {type: string}}, &oneDistrict {name: district, in: query, description: "Follow this district's ranking. By default the region's, or that of a limited token's first district.", schema: {type: string}}]
       responses:
         "200": {description: The stream. It ends if its token is revoked., content: {text/event-stream: {}}}
         default: *error

@@ -12,6 +12,7 @@
       properties:
         cloudlets: &sites {type: array, items: {type: object, required: [name, lat, lon], properties: {name: *string, lat: *number, lon: *number}}}
         places: *sites
+        names: {type: object, description: "The names of the cloudlets that have one, by ID.", additionalProperties: *string}
         basemap: *boolean
     Ruling:
       type: object

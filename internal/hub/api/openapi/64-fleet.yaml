@@ -13,7 +13,7 @@
     Token:
       type: object
       required: [name, role]
-      properties: {name: *string, role: *role, created: &anAct {$ref: "#/components/schemas/Act"}, revoked: *anAct}
+      properties: {name: *string, role: *role, districts: *districts, created: &anAct {$ref: "#/components/schemas/Act"}, revoked: *anAct}
     Enrolment:
       type: object
       required: [id, public_key, kbps]

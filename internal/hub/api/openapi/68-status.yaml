@@ -31,7 +31,7 @@
         fresh: {type: boolean, description: Whether the hub held everything committed in the last 3 s.}
         behind_ms: *maybe
         hubs: {type: object, description: Each hub's URL by its ID., additionalProperties: *string}
-        holder: {type: object, description: Whose token asked., required: [name, role], properties: {name: *string, role: *role}}
+        holder: {type: object, description: Whose token asked., required: [name, role], properties: {name: *string, role: *role, districts: *districts}}
     Backlog:
       type: object
       required: [epochs, cloudlets]
@@ -65,6 +65,7 @@
             required: [id, state, backlog_epochs, budget_bytes, link]
             properties:
               id: *string
+              name: *string
               state: {type: string, enum: [counted, awaited, retired, revoked, unreachable, late, budget, clock, data-lost]}
               backlog_epochs: {type: integer, description: For how many epochs in a row it has been missing.}
               budget_bytes: *integer
