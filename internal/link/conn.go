@@ -31,6 +31,7 @@ const (
 	controlForwarded
 	controlNeighbours
 	controlCommon
+	controlWindow
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

@@ -30,6 +30,8 @@ const (
 	kindUnknown
 	// kindInvite is kindSealed, from a leader that has heard by a direct way a cloudlet whose link a follower forwards.
 	kindInvite
+	// kindAside is followed by a whole datagram of a link aside.
+	kindAside
 	// kindBrief is kindSealed with a header of two bytes: the start of the session
 	// ID, with this bit set. A hub tries the keys of each session that begins so.
 	kindBrief kind = 0x80

@@ -50,6 +50,9 @@ type CloudletOptions struct {
 	OnClock func(hubTime, at time.Time, roundTrip time.Duration)
 	// Now, if set, gives the hub's time as the cloudlet has kept it, for a hub that has lost it. It must not block.
 	Now func() (_ time.Time, known bool)
+	// Aside makes it a link aside. Beside is then the Dialer whose budget it spends, or nil for a budget of its own, in Dir.
+	Aside  bool
+	Beside *Dialer
 }
 
 // Dialer is a cloudlet's end of its link. It has one Conn at a time.
@@ -75,6 +78,9 @@ type Dialer struct {
 	close     func() error
 
 	follower *follower
+	// beside is as in the options. linkedAsideAt is when a link that was aside of this one last ended.
+	beside        *Dialer
+	linkedAsideAt atomic.Pointer[time.Time]
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -103,8 +109,8 @@ type Dialer struct {
 func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d := &Dialer{
 		line: line{flow: share.AtCloudlet(o.Uplink.Terminal.Cloudlets), uplink: o.Uplink, epoch: o.Epoch}, memo: o.MemoFile, onClock: o.OnClock, now: o.Now,
-		tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
-		wake:   make(chan struct{}, 1), linked: make(chan struct{}, 1),
+		beside: o.Beside, tryTCP: o.OpenSocket == nil && o.Uplink.BudgetBytes >= leastTCPBudget,
+		wake: make(chan struct{}, 1), linked: make(chan struct{}, 1),
 	}
 	d.follower = newFollower(&o)
 	if err := d.check(o); err != nil {
@@ -116,7 +122,12 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	if d.self, err = loadIdentity(o.KeyFile); err != nil {
 		return nil, err
 	}
-	if err := d.openBook(o); err != nil {
+	if d.self.aside = o.Aside; o.Aside {
+		o.OpenSocket, o.KeyFile, d.added = openAside(o.OpenSocket), filepath.Join(o.Dir, "aside"), asideOverhead
+	}
+	if d.beside != nil {
+		d.account, d.received = d.beside.account, d.beside.received
+	} else if err := d.openBook(o); err != nil {
 		return nil, err
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
@@ -128,7 +139,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	d.setTargets()
 	go d.names.run(d.ctx, d.setTargets)
 	go d.runSearch()
-	if o.Uplink.DailyBytes > 0 {
+	if o.Uplink.DailyBytes > 0 && !o.Aside {
 		go d.watchDay()
 	}
 	return d, nil
@@ -238,6 +249,9 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
 	t.hello = nil
 	d.tellReceived(conn)
+	if at := d.linkedAsideAt.Load(); d.beside != nil || at != nil && time.Since(*at) < budget.Window(d.epoch) {
+		d.tellWindow(conn)
+	}
 	if conn.handRound = d.handRound; d.handRound != nil {
 		_ = conn.lane(controlLane).Queue([]byte{controlNeighbours}, false) // the lane has room
 	}
@@ -330,5 +344,9 @@ func (d *Dialer) shutDown() error {
 	d.mu.Unlock()
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first
 	defer d.clockMu.Unlock()
+	if d.beside != nil {
+		d.endAside()
+		return d.ports.close()
+	}
 	return errors.Join(d.book.Close(), d.ports.close(), d.neighbours.close())
 }

@@ -69,6 +69,9 @@ func (l *Listener) newMember(e config.Enrolled) (*member, error) {
 		return nil, err
 	}
 	m := &member{line: line{uplink: e.Uplink, epoch: l.epoch, leadership: l.leadership}, hub: l, id: e.ID, enrolled: e, key: key}
+	if l.aside {
+		m.added = asideOverhead
+	}
 	m.flow = l.exit.Join(e.Terminal.ID, e.Terminal.Kbps*bytesPerKbit, m.takeTurn)
 	m.complaints.Interval = complaintGap
 	for i := range m.limits {

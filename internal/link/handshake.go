@@ -43,9 +43,13 @@ var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.Ha
 type keys struct{ out, in noise.Cipher }
 
 func noiseConfig(self *identity, id sessionID) noise.Config {
+	purpose := "crest link"
+	if self.aside {
+		purpose = "crest link aside"
+	}
 	return noise.Config{
 		CipherSuite: suite, Pattern: noise.HandshakeKX, StaticKeypair: self.static,
-		Prologue: slices.Concat([]byte("crest link"), []byte{version}, id[:]),
+		Prologue: slices.Concat([]byte(purpose), []byte{version}, id[:]),
 	}
 }
 

@@ -92,6 +92,8 @@ func (e *hubEnd) control(c *Conn, msg []byte) error {
 		return nil
 	case msg[0] == controlCommon:
 		return e.withheld.supply(c, msg[1:])
+	case msg[0] == controlWindow:
+		return takeWindow(c, msg[1:])
 	case msg[0] == controlTally:
 		return c.account.Heed(msg[1:], e.spentBefore)
 	}

@@ -78,6 +78,8 @@ func parseKey(path string, content []byte) (ed25519.PrivateKey, error) {
 type identity struct {
 	key    ed25519.PrivateKey
 	static noise.DHKey
+	// aside means that its handshakes are those of links aside.
+	aside bool
 }
 
 func (id *identity) public() ed25519.PublicKey { return id.key.Public().(ed25519.PublicKey) }

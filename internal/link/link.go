@@ -54,6 +54,8 @@ type line struct {
 	// leadership, if set, mutes a hub that may have been replaced. Its successor
 	// counts its unspent leases against the budgets for one window only.
 	leadership Leadership
+	// added is what its socket adds to each datagram.
+	added int
 }
 
 func checkLink(name string, uplink config.Uplink, epoch time.Duration) error {
@@ -71,7 +73,7 @@ func limitsOf(uplink config.Uplink) budget.Limits {
 // only news: routes come and go in the field, so a failed write is a lost packet.
 func (l *line) send(class budget.Class, d datagram, to route) error {
 	data, start := d.bytes(), time.Now()
-	size := len(data) + to.overhead()
+	size := len(data) + to.overhead() + l.added
 	if !l.account.Spend(class, size) || l.leadership != nil && !l.leadership.Leads() {
 		return nil
 	}

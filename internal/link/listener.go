@@ -51,6 +51,8 @@ type HubOptions struct {
 	Spare *budget.Spare
 	// Revoked lists the cloudlets that get no reply, although they are enrolled.
 	Revoked []string
+	// Aside is set if the Port is one that Port.Aside has returned.
+	Aside bool
 }
 
 // Listener is the hub's end of all its links.
@@ -60,6 +62,7 @@ type Listener struct {
 	epoch      time.Duration
 	leadership Leadership
 	port       *Port
+	aside      bool
 	owned      []io.Closer // what ends with the Listener
 	book       *budget.Book
 	exit       *share.Exit
@@ -80,7 +83,7 @@ type Listener struct {
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
-		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port,
+		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}
@@ -132,6 +135,9 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 	l.port.ListenTCP(shared)
 	l.background.Go(l.runErrands)
 	l.background.Go(func() {
+		if l.aside { // Its cloudlets have dropped their links by the time that it starts again.
+			return
+		}
 		for _, m := range l.fleet.all() {
 			m.speakFirst()
 		}
@@ -143,7 +149,7 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 func (l *Listener) openBook(o HubOptions) (err error) {
 	limits := make(map[string]budget.Limits, len(o.Cloudlets))
 	for _, e := range o.Cloudlets {
-		limits[e.ID] = limitsOf(e.Uplink).WithStandby()
+		limits[e.ID] = l.limitsOf(e.Uplink)
 	}
 	if o.Leadership == nil {
 		var copies []string
@@ -161,6 +167,13 @@ func (l *Listener) openBook(o HubOptions) (err error) {
 		m.account = l.book.Account(m.id)
 	}
 	return nil
+}
+
+func (l *Listener) limitsOf(uplink config.Uplink) budget.Limits {
+	if l.aside {
+		return limitsOf(uplink).Aside()
+	}
+	return limitsOf(uplink).WithStandby()
 }
 
 func (l *Listener) release() (err error) {
@@ -184,7 +197,7 @@ func (l *Listener) Enrol(e config.Enrolled) error {
 	if err != nil {
 		return err
 	}
-	if m.account, err = l.book.Add(e.ID, limitsOf(e.Uplink).WithStandby()); err != nil {
+	if m.account, err = l.book.Add(e.ID, l.limitsOf(e.Uplink)); err != nil {
 		return err
 	}
 	if old != nil {

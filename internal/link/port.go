@@ -29,6 +29,9 @@ type Port struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 
+	// aside is nil in a Port that is itself another's.
+	aside *Port
+
 	listener  atomic.Pointer[Listener]
 	toLeader  atomic.Pointer[tunnel]
 	strangers atomic.Int32 // TCP connections that have proved nothing
@@ -65,7 +68,7 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 	}
 	p := &Port{self: self, fleet: fleet, visitors: map[keyHint]*visitor{}}
 	p.ctx, p.stop = context.WithCancel(context.Background())
-	if simulated != nil {
+	if p.aside = p.newAside(); simulated != nil {
 		s := packetSocket{simulated}
 		p.replyBy, p.sockets = s, []io.Closer{s}
 		go s.read(s, p.receive)
@@ -98,6 +101,10 @@ func (p *Port) Close() (err error) {
 }
 
 func (p *Port) receive(d datagram, from route) {
+	if d.kind == kindAside {
+		p.receiveAside(d, from)
+		return
+	}
 	l, stranded := p.listener.Load(), false
 	if d.kind == kindSpent || (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
 		stranded = p.hear(d, from, l != nil)

@@ -139,10 +139,12 @@ func (d *Dialer) step(now time.Time) time.Time {
 	if d.ctx.Err() != nil {
 		return time.Time{}
 	}
-	if v.doubted || conn == nil && d.dialing {
+	if lost := v.doubted || conn == nil && d.dialing; lost && d.self.aside {
+		return d.huntAside(now)
+	} else if lost {
 		return d.hunt(now, v)
 	}
-	if d.search = (search{visitAt: d.search.visitAt}); v.clock.roundTrip == 0 {
+	if d.search = (search{visitAt: d.search.visitAt}); v.clock.roundTrip == 0 || d.self.aside {
 		return time.Time{}
 	}
 	if v.route.relayed() {

@@ -200,13 +200,16 @@ type ports struct {
 	sockets []net.PacketConn // oldest first
 }
 
-func (p *ports) change() (err error) {
-	var conn net.PacketConn
-	if p.open != nil {
-		conn, err = p.open()
-	} else {
-		conn, err = net.ListenPacket("udp", ":0")
+// openSocket calls open, or opens a real one if that is nil.
+func openSocket(open func() (net.PacketConn, error)) (net.PacketConn, error) {
+	if open != nil {
+		return open()
 	}
+	return net.ListenPacket("udp", ":0")
+}
+
+func (p *ports) change() error {
+	conn, err := openSocket(p.open)
 	if err != nil {
 		return fmt.Errorf("opening the link: %w", err)
 	}

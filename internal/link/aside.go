@@ -1,0 +1,141 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"net"
+	"time"
+
+	"crest/internal/base/wire"
+	"crest/internal/link/budget"
+)
+
+// A cloudlet that finds no leader may link aside: to a hub in a minority, or to its mesh's post. That is a second link,
+// with a Dialer and a Listener of its own, so the search for a leader goes on as if there were none. Its datagrams begin with
+// kindAside, and its handshake has another prologue, so that neither end can take it for a leader's link.
+
+// asideOverhead is the byte that a link aside adds to each datagram.
+const asideOverhead = 1
+
+// asideConn is a cloudlet's socket for a link aside.
+type asideConn struct{ net.PacketConn }
+
+func openAside(open func() (net.PacketConn, error)) func() (net.PacketConn, error) {
+	return func() (net.PacketConn, error) {
+		conn, err := openSocket(open)
+		return asideConn{conn}, err
+	}
+}
+
+func (c asideConn) WriteTo(data []byte, to net.Addr) (int, error) {
+	return c.PacketConn.WriteTo(append([]byte{byte(kindAside)}, data...), to)
+}
+
+func (c asideConn) ReadFrom(buf []byte) (int, net.Addr, error) {
+	for {
+		if n, from, err := c.PacketConn.ReadFrom(buf); err != nil {
+			return 0, from, err
+		} else if n > 0 && kind(buf[0]) == kindAside {
+			return copy(buf, buf[asideOverhead:n]), from, nil
+		}
+	}
+}
+
+// asideSocket is the other end's.
+type asideSocket struct{ socket }
+
+func (s asideSocket) write(data []byte, to route) error {
+	to.socket = s.socket
+	return s.socket.write(append([]byte{byte(kindAside)}, data...), to)
+}
+
+// Aside returns the part of the port that takes links aside, for a Listener. It closes with the whole.
+func (p *Port) Aside() *Port { return p.aside }
+
+// OpenAside returns a port that only takes links aside, on a socket that it closes.
+func OpenAside(socket net.PacketConn, keyFile string) (whole *Port, err error) {
+	return openPort("", socket, keyFile, nil)
+}
+
+func (p *Port) newAside() *Port {
+	self := *p.self
+	self.aside = true
+	aside := &Port{self: &self, visitors: map[keyHint]*visitor{}}
+	aside.ctx, aside.stop = context.WithCancel(p.ctx)
+	return aside
+}
+
+func (p *Port) receiveAside(d datagram, from route) {
+	if l := p.aside.listener.Load(); l != nil && from.direct() {
+		from.socket = asideSocket{from.socket}
+		handler(l.receive).take(d.bytes()[asideOverhead:], from)
+	}
+}
+
+// Hubs returns the addresses and the keys of the hubs, as the cloudlet knows them now.
+func (d *Dialer) Hubs() (addresses, keys []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, t := range d.targets {
+		addresses = append(addresses, t.addr.String())
+	}
+	for _, key := range d.hubKeys {
+		keys = append(keys, base64.StdEncoding.EncodeToString(key))
+	}
+	return addresses, keys
+}
+
+// Searching returns for how long the cloudlet has been looking for a hub that answers.
+func (d *Dialer) Searching() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.search.since.IsZero() {
+		return 0
+	}
+	return time.Since(d.search.since)
+}
+
+// huntAside sends hellos only as often as keep-alives, and leaves a budget that runs short to the search for a leader.
+func (d *Dialer) huntAside(now time.Time) time.Time {
+	s := &d.search
+	if s.since = cmp.Or(s.since, now); now.Before(s.helloAt) {
+		return s.helloAt
+	}
+	if leavesRoom := d.account.Left() > d.uplink.BudgetBytes/2; leavesRoom && !d.account.DayLow() {
+		for _, t := range d.targets {
+			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
+		}
+	}
+	if s.rounds++; s.rounds < quickRounds {
+		s.helloAt = now.Add(2 * quickGap)
+	} else {
+		s.helloAt = now.Add(d.keepAlive())
+	}
+	return s.helloAt
+}
+
+// tellWindow tells a Conn's other end what all senders together have lately sent, so that they keep to one budget.
+func (d *Dialer) tellWindow(c *Conn) {
+	w := wire.Writer{controlWindow}
+	w.Uint(uint64(d.account.Usage().ReceivedEpoch))
+	_ = c.lane(controlLane).Queue(w, false) // the lane has room
+}
+
+// endAside has the leader told, on its open link or the next, if a link aside has used any of the budget.
+func (d *Dialer) endAside() {
+	if d.current.Load() == nil {
+		return
+	}
+	d.beside.linkedAsideAt.Store(new(time.Now()))
+	if conn := d.beside.conn(); conn != nil {
+		conn.locked(func() { d.tellWindow(conn); conn.pump() })
+	}
+}
+
+func takeWindow(c *Conn, msg []byte) error {
+	in := wire.NewReader(msg)
+	received := in.UintUpTo(1 << 40)
+	c.account.Share(int64(received))
+	return in.End()
+}
