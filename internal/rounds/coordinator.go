@@ -47,6 +47,8 @@ type Ledger interface {
 type Config struct {
 	Fleet  []Member
 	Ledger Ledger
+	// CutOff means that any cloudlet may be out of reach, so the first ranking waits for none.
+	CutOff bool
 	// Votes may be nil.
 	Votes VoteStore
 	// Link describes a cloudlet's link. If it is nil, all are idle.

@@ -55,6 +55,9 @@ func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Rank
 		} else if ok {
 			p.mark, p.markSaved = &mark, true
 		}
+		if c.config.CutOff && latest == nil {
+			p.missingSince = c.now
+		}
 	}
 	if latest == nil {
 		return

@@ -14,6 +14,8 @@ type Ranking struct {
 	Missing     []Missing  `json:"missing"`
 	Events      []Event    `json:"events"`
 	Changes     []Change   `json:"changes"`
+	// Provisional means that one node has worked it out from what it could reach, and that the hubs never publish it.
+	Provisional bool `json:"provisional,omitempty"`
 	// Moved gives the reports that it counts for another event than the last ranking that counted them did, the largest move first.
 	Moved []Move `json:"moved,omitzero"`
 	// MovedWithout are producers whose moves it lacks: it is counted from what they said before they went away.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
 
 	"crest/internal/model/geo"
 )
@@ -15,15 +14,20 @@ import (
 // ID names an event for ever. A lower ID is an older event.
 type ID uint64
 
-func (id ID) String() string { return "E-" + strconv.FormatUint(uint64(id), 10) }
+func (id ID) String() string {
+	if id.Provisional() {
+		return id.provisionalString()
+	}
+	return "E-" + strconv.FormatUint(uint64(id), 10)
+}
 
 // ParseID reads what ID.String wrote.
 func ParseID(s string) (ID, error) {
-	n, err := strconv.ParseUint(strings.TrimPrefix(s, "E-"), 10, 64)
-	if err != nil || n == 0 || ID(n).String() != s {
+	id, err := parseID(s)
+	if err != nil || id == 0 || id.String() != s {
 		return 0, fmt.Errorf("%q is not an event ID: write it as the ranking does, such as E-142", s)
 	}
-	return ID(n), nil
+	return id, nil
 }
 
 // Catalog is the state that one step hands to the next. Its zero value is the
