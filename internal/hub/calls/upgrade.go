@@ -24,12 +24,13 @@ const (
 
 // The first number of a key in the upgradeTable.
 const (
-	oldKeys   = iota // another key of a message: the one that it is kept under
-	oldNames         // hash of a name: a number
-	oldRows          // row: an oldRow
-	oldCells         // map cell, row: nothing
-	oldFolds         // hash of producer, seq: a call of format 4 that stood for others
-	oldStates        // a message's key: its oldState
+	oldKeys     = iota // another key of a message: the one that it is kept under
+	oldNames           // hash of a name: a number
+	oldRows            // row: an oldRow
+	oldCells           // map cell, row: nothing
+	oldFolds           // hash of producer, seq: a call of format 4 that stood for others
+	oldStates          // a message's key: its oldState
+	oldVersions        // the list's version as an earlier release counted it: the Counts.Version then
 )
 
 // What is still to be done with a message of format 4, once its cloudlet has read it again.
@@ -76,8 +77,15 @@ func (x index) setCursor(producer string, cursor *call.Cursor, e *call.Entry) {
 func (u upgrade) add(m *scene.Message) {
 	if u.format == format4 {
 		u.addOfFormat4(m)
-		return
+	} else {
+		u.addUnderOldKey(m)
 	}
+	if u.format < call.Format {
+		u.raiseOldVersion(u.oldChanges(m, u.settle()))
+	}
+}
+
+func (u upgrade) addUnderOldKey(m *scene.Message) {
 	if u.format == format5 && !u.identify(m) {
 		return
 	}
@@ -103,7 +111,6 @@ func (u upgrade) add(m *scene.Message) {
 	case !u.wasFolded(m):
 		u.pinCrowd(m)
 		u.pinOrder(m)
-		u.countHeading(m)
 		u.excuse(m)
 		u.keep(m)
 	}
@@ -211,18 +218,6 @@ func (u upgrade) preview(m *scene.Message) (home *row, helps bool) {
 	return home, helps && !m.Aside
 }
 
-// countHeading keeps the list's version in step with that of format 5, which its decisions on all of a sender's rows name.
-// That rose once more when a correction left a row to find another heading or other newest words.
-func (u upgrade) countHeading(m *scene.Message) {
-	corrected := u.message(m.Corrects)
-	if u.format != format5 || m.Says == call.Danger || !corrected.hasCome() {
-		return
-	}
-	if ofCall, adds := corrected.Says == call.Danger, m.Says == call.FollowUp; ofCall == adds {
-		u.head.Counts.Version++
-	}
-}
-
 // pinOrder keeps a message of format 5 behind those of its sender's from other cloudlets that came first, as that format sorted it.
 func (u upgrade) pinOrder(m *scene.Message) {
 	if u.format != format5 || m.Sender() == "" {
@@ -297,6 +292,9 @@ func (u upgrade) decide(e *call.Entry) {
 	if named := u.rowByID(hashOf(d.ID)); named != nil {
 		d.Seen = min(d.Seen, named.Version) // format 5 showed a few corrections in more rows
 	}
+	if d.SeenAll != 0 {
+		d.SeenAll = u.versionAt(d.SeenAll)
+	}
 	switch {
 	case u.format == format4:
 		u.decideInFormat4(&d, e.At)
@@ -306,6 +304,77 @@ func (u upgrade) decide(e *call.Entry) {
 		d.Effect, _ = u.effectOf(&d, d.Key, e.At)
 		u.apply(&d, false)
 	}
+	covered := map[uint64]bool{}
+	for _, cover := range d.Covers {
+		for _, ref := range cover.Seen {
+			covered[u.rowWith(ref).number()] = true
+		}
+	}
+	u.raiseOldVersion(len(covered))
+}
+
+// A decision on all of a sender's rows names a version of the whole list. Earlier releases raised that for other
+// changes than today's does, so the upgrade counts as they did, and notes what each of their versions is now.
+
+var oldVersion = nameOf("version")
+
+func (u upgrade) raiseOldVersion(by int) {
+	version := max(u.number(oldNames, oldVersion), uint64(max(u.head.Restored.UnixMicro(), 0))) + uint64(by)
+	u.setNumber(oldNames, oldVersion, version)
+	u.setNumber(oldVersions, version, u.head.Counts.Version)
+}
+
+func (u upgrade) versionAt(old uint64) uint64 {
+	for noted := range u.scan(key(upgradeTable, oldVersions), key(upgradeTable, oldVersions, old), true) {
+		return u.number(oldVersions, lastNumber(noted.Key()))
+	}
+	return 1
+}
+
+// oldChanges counts one for each row that a message went to or took an all-clear from, and one more where it left a row to find other words to show.
+func (u upgrade) oldChanges(m *scene.Message, edits []*edit) (n int) {
+	for _, e := range edits {
+		shows := slices.ContainsFunc(e.fresh, func(it scene.Item) bool { return it.Key == m.Key })
+		if unmarks := e.was != nil && e.Cleared < e.was.Cleared && u.format == format5; shows || unmarks {
+			n++
+		}
+		if e.was != nil && u.format == format5 && u.lookedForWords(e, m, shows) {
+			n++
+		}
+	}
+	return n
+}
+
+// lookedForWords reports whether a correction left a row with a call that stands, but with a heading or newest words that do not.
+func (u upgrade) lookedForWords(e *edit, m *scene.Message, shows bool) bool {
+	replaced, gained := map[uint64]bool{}, 0
+	for _, p := range e.added {
+		for _, it := range p.Items {
+			replaced[it.Key], gained = it.Replaced, gained+oneIf(it.Replaced)
+		}
+	}
+	for _, p := range e.removed {
+		for _, it := range p.Items {
+			gained -= oneIf(it.Replaced)
+		}
+	}
+	stands := e.Parts > 1 || len(e.added) == 1 && e.added[0].Standing
+	if !stands || gained == 0 {
+		return false
+	}
+	lostHeading := replaced[e.was.Head] && !(shows && m.Says == call.Danger && e.Head == m.Key)
+	isNewest := shows && milliOf(m.Received) >= milliOf(u.message(e.was.Latest).Received)
+	if takesBack := m.Says == call.TakenBack; isNewest && (takesBack || m.Text != "") {
+		return lostHeading || takesBack
+	}
+	return lostHeading || replaced[e.was.Latest]
+}
+
+func oneIf(holds bool) int {
+	if holds {
+		return 1
+	}
+	return 0
 }
 
 // The rest is format 4. It put neighbours in one row, so only its own rules can tell which calls one of its decisions covered.

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 	"crest/internal/model/rules"
@@ -107,13 +106,12 @@ func TestTheRowsAndDecisionsOfFormat5Stand(t *testing.T) {
 			t.Errorf("%s: %v", name, d.differences(was))
 		}
 	}
-	// A decision on all of a sender's rows names a version of the whole list, which the upgrade can repeat only nearly.
+	// That release also showed one correction in a row that lacked the word which it corrects. Its own row has it.
 	d, was := upgradedDesk(t, "format5-close-all")
-	knownbug.Always(t, "upgrade-regroups-a-call", d.differences(was))
-	for _, want := range was.Rows {
-		if got := check(d.Row(want.ID, 0, 0)); got.State != want.State && got.State != call.Open {
-			t.Errorf("%s was %s, and is %s", want.ID, want.State, got.State)
-		}
+	shared := &was.Rows[slices.IndexFunc(was.Rows, func(row Row) bool { return row.ID == "C-p1-482" })]
+	shared.History = slices.DeleteFunc(shared.History, func(p Past) bool { return p.Message != nil && p.Seq == 650 })
+	if err := d.differences(was); err != nil {
+		t.Error(err)
 	}
 }
 

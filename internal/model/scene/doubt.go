@@ -60,7 +60,7 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 	d.file(v, call.Apart, v.Says)
 	d.Cleared = false
 	if correctsCall := plain && !filedIn.shared(); !correctsCall {
-		v.home = d
+		v.home, v.upholds = d, false // it never stood for a call there
 	}
 }
 

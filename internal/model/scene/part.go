@@ -23,6 +23,8 @@ type Part struct {
 	Calls, Others int
 	// Cleared means that its sender's last word is that the danger is over.
 	Cleared, Crowd, Flood bool
+	// Standing means that no correction has ended all of its calls.
+	Standing bool
 	Likeness
 }
 
@@ -138,6 +140,7 @@ func (d *draft) finish() Part {
 	p := d.Part
 	p.First, p.Head, p.Placed, p.Named = d.first.Key, d.head.Key, d.placed.Key, d.named.Key
 	p.Contact, p.Latest, p.Likeness = keyOf(d.contact), keyOf(d.latest()), d.likeness()
+	p.Standing = d.standing > 0
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := v.standingMark(it.As, math.MaxUint64)
