@@ -88,6 +88,8 @@ type Alarm struct {
 	scanning sync.Mutex
 	callers  callers
 	unsent   unsent
+	// passed is how far the scan has come. A report that is read again lies before it.
+	passed uint64
 	// recallErr is why the callers could not be recalled at recallFailed.
 	recallErr    error
 	recallFailed time.Time
@@ -107,8 +109,9 @@ type session struct {
 	// scanned is how far the log has been read, and told the last batch's Through.
 	scanned, told uint64
 	parted        bool
-	// unsure lists, rising, the reports that are to be read again.
+	// unsure lists, rising, the reports that are to be read again. doubts counts all that have been added.
 	unsure []uint64
+	doubts int
 	// queued has a bit for each report that has been put in the queue.
 	queued map[uint64]uint64
 	schedule

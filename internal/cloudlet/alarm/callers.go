@@ -3,6 +3,7 @@ package alarm
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -188,7 +189,7 @@ func (a *Alarm) recall(r reader, next *reading) error {
 	}
 	var others []*reading
 	from = from.Add(-time.Minute)
-	a.recallErr = a.scanSince(from, next.Seq-1, func(saved store.Saved) {
+	a.recallErr = a.scanSince(from, max(next.Seq-1, a.passed), func(saved store.Saved) {
 		if saved.Report.Reporter+saved.Report.Contact == "" || !isMessage(&saved) {
 			return
 		}
@@ -239,8 +240,10 @@ type visitors struct {
 	mu    sync.Mutex
 	byKey map[uint64]span
 	// early has the time of each report that one of them wrote here before a hub told of them, by seq. No cursor covers those.
-	early  map[uint64]time.Time
-	pruned time.Time
+	early map[uint64]time.Time
+	// unsought are callers whose words could not be looked for. Their names are not given again, so they stay until that has been done.
+	unsought []call.Caller
+	pruned   time.Time
 }
 
 // span is when a device's reports go with its calls.
@@ -278,7 +281,7 @@ func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
 	from = now
 	for _, c := range list {
 		added := spanOf(c.At)
-		from = slices.MinFunc([]time.Time{from, added.from}, time.Time.Compare)
+		from = slices.MinFunc([]time.Time{from, added.from, cmp.Or(v.byKey[c.Sender].until, from)}, time.Time.Compare) // a span has no gap
 		v.byKey[c.Sender] = v.byKey[c.Sender].with(added)
 	}
 	return from
@@ -291,20 +294,35 @@ func (v *visitors) earlySeqs() []uint64 {
 	return slices.Sorted(maps.Keys(v.early))
 }
 
-// hearOf sends what some callers have written here.
-func (a *Alarm) hearOf(s *session, list []call.Caller) error {
+func (v *visitors) seekLater(list ...call.Caller) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.unsought = append(v.unsought, list...)
+}
+
+func (v *visitors) takeUnsought() (list []call.Caller) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	list, v.unsought = v.unsought, nil
+	return list
+}
+
+// hearOf sends what some callers have written here. If it cannot read the log it returns false, and the scan tries again.
+func (a *Alarm) hearOf(s *session, list []call.Caller) bool {
 	if len(list) == 0 {
-		return nil
+		return true
 	}
 	early, err := a.wordsOfVisitors(list)
 	if err != nil {
-		return err
+		a.complaints.Do(func() { slog.Error("cannot read what some callers have written", "error", err) })
+		a.visitors.seekLater(list...)
+		return false
 	}
 	a.visitors.mu.Lock()
 	maps.Copy(a.visitors.early, early)
 	a.visitors.mu.Unlock()
 	s.readAgain(slices.Collect(maps.Keys(early))...)
-	return nil
+	return true
 }
 
 // wordsOfVisitors notes some callers, and returns the time of each report here that goes with their calls, by seq.

@@ -78,6 +78,9 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 	if err != nil {
 		a.complaints.Do(func() { slog.Error("cannot read what a caller wrote before", "seq", got.Seq, "error", err) })
 	}
+	if sender := call.SenderKey(got.Report.Reporter); err != nil && sender != 0 {
+		a.visitors.seekLater(call.Caller{Sender: sender, At: got.Received})
+	}
 	return words
 }
 

@@ -21,8 +21,9 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 	defer a.scanning.Unlock()
 	s.readAgain(slices.DeleteFunc(a.visitors.earlySeqs(), func(seq uint64) bool { return seq > from })...)
 	for ctx.Err() == nil {
+		a.passed = from
 		var retry <-chan time.Time
-		if !a.catchUp(s, from) {
+		if sought := a.hearOf(s, a.visitors.takeUnsought()); !a.catchUp(s, from) || !sought {
 			retry = time.After(retryPause)
 		}
 		position, moved := a.reports.Position()
@@ -69,7 +70,7 @@ func signal(c chan struct{}) {
 func (s *session) readAgain(seqs ...uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsure = append(s.unsure, seqs...)
+	s.unsure, s.doubts = append(s.unsure, seqs...), s.doubts+len(seqs)
 	slices.Sort(s.unsure)
 	s.unsure = slices.Compact(s.unsure)
 	signal(s.again)
@@ -83,6 +84,7 @@ func (a *Alarm) catchUp(s *session, scanned uint64) bool {
 		if len(s.unsure) > 0 {
 			seq = s.unsure[0]
 		}
+		doubts := s.doubts
 		s.mu.Unlock()
 		if seq == 0 || seq > scanned {
 			return true
@@ -96,7 +98,9 @@ func (a *Alarm) catchUp(s *session, scanned uint64) bool {
 			return false
 		}
 		s.mu.Lock()
-		s.unsure = slices.DeleteFunc(s.unsure, func(other uint64) bool { return other == seq })
+		if heardNothingNew := s.doubts == doubts; heardNothingNew {
+			s.unsure = s.unsure[1:]
+		}
 		s.mu.Unlock()
 		signal(s.found)
 	}

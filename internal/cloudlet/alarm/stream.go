@@ -116,8 +116,8 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	s.confirm(news.Confirmed)
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
-	if err := a.hearOf(s, append(found, news.Late...)); err != nil {
-		return err
+	if !a.hearOf(s, append(found, news.Late...)) {
+		signal(s.again)
 	}
 	a.noteProgress(s, news)
 	return nil

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -37,6 +38,8 @@ type Collector struct {
 	rankingDue func() bool
 	ready      chan struct{}
 	wake       chan struct{}
+	// committing has the time of the entry that is being committed, or nil.
+	committing atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// batches stay until they are committed.
@@ -113,7 +116,7 @@ func (c *Collector) Run(ctx context.Context) error {
 		}
 		sinceCursors++
 		// One that is in doubt is committed again, which does no harm.
-		for {
+		for c.committing.Store(&entry.At); ; {
 			_, err := c.register.journal.AddCalls(entry)
 			if err == nil {
 				break
@@ -122,6 +125,7 @@ func (c *Collector) Run(ctx context.Context) error {
 				return nil
 			}
 		}
+		c.committing.Store(nil)
 		calls := c.confirm(len(entry.Deliveries))
 		// After a full entry the next follows at once, or finds nothing and waits.
 		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) {

@@ -138,6 +138,9 @@ func (c *Collector) followCallers(ctx context.Context) {
 	for sleep.For(ctx, turnGap) {
 		c.awaitRanking(ctx)
 		now := c.now() // before the index is read, which then has all that was committed by now
+		if since := c.committing.Load(); since != nil && now.Sub(*since) > overdueAfter {
+			continue // its calls will not count as late however long it takes, so no names may be done with meanwhile
+		}
 		_ = c.register.viewWhole(ctx, func(x index) error { c.follower.turn(x, now); return nil })
 	}
 }

@@ -178,6 +178,7 @@ func TestALaterWordReachesItsCallFromAnyCloudlet(t *testing.T) {
 			}
 			e.drain()
 			e.drain()
+			must(e.CatchUp(t.Context(), time.Minute))
 			rows, _, err := e.Page(Query{States: []call.State{call.Open}, Limit: 5000})
 			must(err)
 			for _, row := range rows {
