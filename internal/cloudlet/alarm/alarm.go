@@ -19,6 +19,7 @@ import (
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
 )
@@ -279,6 +280,8 @@ func (a *Alarm) callOf(r reader, it *item) (call.Call, []uint64, error) {
 	c.Crowd, c.Event = f.event != 0, cmp.Or(f.event, c.Event)
 	c.More, c.Others = len(f.seqs), len(f.authors)-1
 	c.Senders = slices.DeleteFunc(f.senders, func(sender uint64) bool { return sender == it.author })
+	isItsOwn := func(origin report.OriginID) bool { return origin == c.Origin }
+	c.Named, c.Nameless = slices.DeleteFunc(f.named, isItsOwn), slices.DeleteFunc(f.nameless, isItsOwn)
 	return c, append(f.seqs, it.seq), nil
 }
 

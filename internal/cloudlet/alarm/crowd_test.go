@@ -166,6 +166,36 @@ func TestACrowdIsOneRowWithExactCountsAndItsGravestWords(t *testing.T) {
 	}
 }
 
+// Each cloudlet that has a copy folds the crowd in its own way, and so does each link whose cursor lacks what was sent ahead of it.
+func TestAWitnessCountsOnceHoweverTheCrowdTravels(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const crowd = 300
+			dice, home, reports := rand.New(rand.NewPCG(seed, 2)), newBoard(newBench(t, namedSchool)), witnesses(crowd)
+			for i := range reports {
+				if dice.IntN(3) == 0 {
+					reports[i].Reporter = ""
+				}
+			}
+			home.save(reports...)
+			carrier := &board{bench: newBenchAt(t, "p2", namedSchool), journal: home.journal, hub: home.hub}
+			carrier.save(home.export(crowd)[dice.IntN(50):]...)
+			for range 4 {
+				d := []*board{home, carrier}[dice.IntN(2)]
+				before := d.cursor
+				d.commit(d.next())
+				d.cursor = before
+				d.restart()
+			}
+			carrier.settle()
+			if rows := home.settle(); len(rows) != 1 || rows[0].Calls != crowd || rows[0].Reporters != crowd {
+				t.Errorf("the first of %d rows has %d reporters and %d calls", len(rows), rows[0].Reporters, rows[0].Calls)
+			}
+		})
+	}
+}
+
 // BenchmarkCrowd gives the bytes of frames for each of 2,000 witnesses at one cloudlet, who come 50 in a slot.
 func BenchmarkCrowd(b *testing.B) {
 	const crowd = 2000

@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/plight"
+	"crest/internal/model/report"
 )
 
 const (
@@ -84,6 +85,8 @@ type fold struct {
 	event uint64
 	// seqs are the repeats that travel only as a count. authors has theirs, and senders those of the authors that name a device.
 	seqs, authors, senders []uint64
+	// named and nameless have the origins of a crowd's calls, with that of the item.
+	named, nameless []report.OriginID
 }
 
 // queue puts calls in a fair order: every sender's and every scene's first call before anyone's
@@ -198,6 +201,7 @@ func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 	author := it.author
 	if folds {
 		it = q.gather(t, it, sender)
+		it.fold.noteWitness(c)
 	} else {
 		q.turns[it.turn] = append(q.turns[it.turn], it)
 	}
@@ -260,6 +264,16 @@ func (q *queue) gather(t topic, newest *item, sender uint64) *item {
 		}
 	}
 	return it
+}
+
+func (f *fold) noteWitness(c *call.Call) {
+	switch {
+	case f.event == 0 || c.Origin.IsZero():
+	case c.Sender() == "":
+		f.nameless = append(f.nameless, c.Origin)
+	default:
+		f.named = append(f.named, c.Origin)
+	}
 }
 
 // release puts a fold in line, unless it is there already.

@@ -28,7 +28,7 @@ const (
 
 	rowsTable    = 's' // row: the row
 	historyTable = 'h' // row, moment, role, key: an item
-	saidTable    = 'w' // row, words: how many of a crowd have said them
+	saidTable    = 'w' // row, words or witness: how many of a crowd have said them, or count that one
 	signsTable   = 'g' // sign, and a part's order as a lead: its thread, and what it would lead to
 	leadsTable   = 'G' // sign: the first of those
 	idsTable     = 'n' // hash of a row's ID: the item that bears it

@@ -258,6 +258,10 @@ func codePart(c coder, p *scene.Part) {
 	numbers(c, &p.ReachM)
 	flags(c, &p.Cleared, &p.Crowd, &p.Flood, &p.Joins)
 	list(c, &p.Items, codeItem)
+	list(c, &p.Witnesses, func(c coder, w *scene.Witness) {
+		numbers(c, &w.Name)
+		flags(c, &w.Nameless)
+	})
 	list(c, &p.Decisions, codeDecided)
 }
 

@@ -107,7 +107,7 @@ func (ed *editor) finish() []*edit {
 func (ed *editor) addUp(e *edit) {
 	counts, wasSaid := map[uint64]*scene.Said{}, map[uint64]bool{}
 	code := func(said *scene.Said) func(coder) {
-		return func(c coder) { numbers(c, &said.Decided, &said.Undecided) }
+		return func(c coder) { numbers(c, &said.Decided, &said.Undecided, &said.Times) }
 	}
 	said := func(words uint64) *scene.Said {
 		if counts[words] == nil {

@@ -100,8 +100,10 @@ func (s *sorter) changed(messageKey uint64) {
 
 // add takes a reading of a message, unless the index has one as good.
 func (s *sorter) add(reading *scene.Message) {
-	if m := s.message(reading.Key); !m.hasCome() || reading.Beats(&m.Message) {
+	if m := s.message(reading.Key); !m.hasCome() {
 		s.keep(reading)
+	} else if best, differs := m.With(reading); differs {
+		s.keep(best)
 	}
 }
 

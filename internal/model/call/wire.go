@@ -192,6 +192,8 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		for _, sender := range c.Senders {
 			w.Uint(sender)
 		}
+		WriteOrigins(w, c.Named, c.Origin)
+		WriteOrigins(w, c.Nameless, c.Origin)
 	}
 	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 }
@@ -252,6 +254,7 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 		for range r.Len() {
 			c.Senders = append(c.Senders, r.Uint())
 		}
+		c.Named, c.Nameless = ReadOrigins(r, c.Origin), ReadOrigins(r, c.Origin)
 	}
 	last.Seq, last.Received, last.Origin = c.Seq, c.Received, c.Origin
 	return c

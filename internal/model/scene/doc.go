@@ -6,7 +6,7 @@
 //
 // [Rows] computes everything from sets that fit in memory. A caller that keeps them on disk takes the same steps:
 //
-//  1. Keep one reading of each message, by [Message.Beats], and note on it each decision that names it, by [Marks].
+//  1. Keep one reading of each message, by [Message.With], and note on it each decision that names it, by [Marks].
 //  2. Give one sender's messages to [Sort]. It says which of them stand, and returns that sender's part of each row.
 //  3. Where parts have the same Sign, find the one that leads, by [Part.CompareAsLead], and let the others [Part.Follow] it.
 //  4. Add up the parts that have the same Row, with [Row.Add], and call [Row.Show].

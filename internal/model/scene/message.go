@@ -12,6 +12,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 )
 
 // Message is one reading of a report, with the decisions on it.
@@ -43,17 +44,48 @@ func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 // carried to another cloudlet, and after a lost answer. A plea beats any other word, and then the reader that knew more wins.
 func (m *Message) Beats(other *Message) bool {
 	merits := func(m *Message) []bool {
-		return []bool{m.Says == call.Danger, m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
+		return []bool{m.Says == call.Danger, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
 	}
 	encoded := func(m *Message) (w wire.Writer) {
 		w.Text(m.Producer)
 		m.Write(&w)
 		return w
 	}
+	byMerit := slices.CompareFunc(merits(m), merits(other), compareBools)
+	m, other = m.withoutWitnesses(), other.withoutWitnesses()
 	return cmp.Or(
-		slices.CompareFunc(merits(m), merits(other), compareBools), cmp.Compare(m.More, other.More), compareBools(other.Crowd, m.Crowd),
+		byMerit, cmp.Compare(m.More, other.More), compareBools(other.Crowd, m.Crowd),
 		cmp.Compare(other.Seq, m.Seq), cmp.Compare(milliOf(other.Received), milliOf(m.Received)), bytes.Compare(encoded(m), encoded(other)),
 	) > 0
+}
+
+// With returns the better of two readings of one report, which stands for the witnesses of both, and whether that differs from m.
+func (m *Message) With(other *Message) (best *Message, differs bool) {
+	if best, differs = m, other.Beats(m); differs {
+		best = other
+	}
+	if !m.hasWitnesses() || !other.hasWitnesses() {
+		return best, differs
+	}
+	best = new(*best)
+	best.Named, best.Nameless = union(m.Named, other.Named, report.OriginID.Compare), union(m.Nameless, other.Nameless, report.OriginID.Compare)
+	best.Senders = union(m.Senders, other.Senders, cmp.Compare)
+	best.More, best.Others = len(best.Named)+len(best.Nameless), len(best.Senders)+len(best.Nameless)
+	return best, differs || best.More != m.More
+}
+
+func union[T comparable](a, b []T, compare func(T, T) int) []T {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(a, b)), compare))
+}
+
+func (m *Message) hasWitnesses() bool { return len(m.Named)+len(m.Nameless) > 0 }
+
+func (m *Message) withoutWitnesses() *Message {
+	if m.hasWitnesses() {
+		m = new(*m)
+		m.More, m.Others, m.Senders, m.Named, m.Nameless = 0, 0, nil, nil, nil
+	}
+	return m
 }
 
 // Callers returns the SenderKey of each device whose part of a row the message is in: its own

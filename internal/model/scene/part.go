@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"crest/internal/model/call"
@@ -21,11 +22,31 @@ type Part struct {
 	Decisions []Decided
 	// Calls counts its calls, and Others the callers without a device whose repeats they stand for.
 	Calls, Others int
+	// Witnesses are those of its Calls that another part may count too.
+	Witnesses []Witness
 	// Cleared means that its sender's last word is that the danger is over.
 	Cleared, Crowd, Flood bool
 	// Standing means that no correction has ended all of its calls.
 	Standing bool
 	Likeness
+}
+
+// Witness is one call of a crowd's. A Nameless one is also a reporter of its own.
+type Witness struct {
+	Name     uint64
+	Nameless bool
+}
+
+// witnessesOf returns a call's own, and those that it stands for.
+func witnessesOf(v *version) (all []Witness) {
+	if mayBeInCrowd := v.Crowd || EchoOf(&v.Call) != 0; !mayBeInCrowd || v.Origin.IsZero() {
+		return nil
+	}
+	for i, origin := range append(v.Witnesses(), v.Origin) {
+		nameless := i >= len(v.Named) && (origin != v.Origin || v.Sender() == "")
+		all = append(all, Witness{nameOf(origin.Boot, "witness", origin.Producer, strconv.FormatUint(origin.Counter, 36)), nameless})
+	}
+	return all
 }
 
 // Face says which messages a row shows, by their keys. Contact and Latest may be 0.

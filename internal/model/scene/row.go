@@ -27,12 +27,12 @@ type Row struct {
 	Decisions  []Decided
 }
 
-// Said counts the calls of one crowd that have one text.
-type Said struct{ Decided, Undecided int }
+// Said counts the calls of one crowd that have one text, or else the Times that the row's parts count one Witness.
+type Said struct{ Decided, Undecided, Times int }
 
 func (s *Said) isNew() bool { return s.Undecided > 0 && s.Decided == 0 }
 
-// Add adds a part if by is 1, and takes it away if by is -1. said gives the row's own count for an item's Words.
+// Add adds a part if by is 1, and takes it away if by is -1. said gives the row's own count for an item's Words, or a witness's Name.
 func (r *Row) Add(p *Part, by int, said func(words uint64) *Said) {
 	r.Parts += by
 	r.Items += by * len(p.Items)
@@ -42,6 +42,13 @@ func (r *Row) Add(p *Part, by int, said func(words uint64) *Said) {
 	r.Floods += by * oneIf(p.Flood)
 	if r.Crowds += by * oneIf(p.Crowd); p.Crowd {
 		r.CrowdEvent = p.Event
+	}
+	for _, w := range p.Witnesses {
+		s := said(w.Name)
+		if countedElsewhere := min(s.Times, s.Times+by) > 0; countedElsewhere {
+			r.Calls, r.Reporters = r.Calls-by, r.Reporters-by*oneIf(w.Nameless)
+		}
+		s.Times += by
 	}
 	for _, d := range p.Decisions {
 		r.Decisions = addDecided(r.Decisions, Decided{d.Stamp, d.State, by * d.Names, by * d.Holds})
@@ -150,8 +157,10 @@ type Whole struct {
 func Rows(readings []Message, decisions []call.Effect) (rows []*Whole) {
 	messages := map[uint64]*Message{}
 	for _, m := range readings {
-		if known := messages[m.Key]; known == nil || m.Beats(known) {
+		if known := messages[m.Key]; known == nil {
 			messages[m.Key] = &m
+		} else {
+			messages[m.Key], _ = known.With(&m)
 		}
 	}
 	for i := range decisions {

@@ -239,6 +239,7 @@ func (d *draft) saysOver(v, corrected *version) bool {
 func (d *draft) addCall(v, corrected *version) {
 	d.Calls += 1 + v.More
 	d.Others += v.Others
+	d.Witnesses = append(d.Witnesses, witnessesOf(v)...)
 	if v.standsForCrowd() {
 		d.Others -= min(len(v.Senders), v.Others) // each of those has a part of their own
 	}
