@@ -44,7 +44,6 @@ Both property tests passed, since neither asked where decisions went. The tortur
 ## What is left
 
 - **A thread is cut at 500 to 1,000 messages, by arrival,** or each message of a flood would cost a sort of all before it. So a flood's rows can depend on the order. That can only add a row.
-- **`upgrade-regroups-a-call`.** A decision of 068a042 on all of a sender's rows named a version of the whole list, which the upgrade repeats only nearly. With tangled corrections, a row can get another ID, or be open again. The test wants that none becomes closed.
 - **The parts of one text** make two rows in either order: the plea, and the address that `follows` it. Nothing proves that both are one household's.
 
 ## A lead that was no fault
