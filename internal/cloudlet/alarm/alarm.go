@@ -73,6 +73,8 @@ type Alarm struct {
 	Options
 	// DayLow, if it is set before Answer, reports whether most of a daily cap is spent.
 	DayLow func() bool
+	// Near, if it is set then, means that packets cost nothing, so no message waits for others.
+	Near bool
 
 	// reports are the log, or else held.
 	reports    source

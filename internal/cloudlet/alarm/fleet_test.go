@@ -231,7 +231,9 @@ func TestEveryWordThatGoesWithACallReachesItsRowThroughAnyFault(t *testing.T) {
 				shown := f.texts()
 				for _, w := range all {
 					called := func(c writing) bool { return c.Danger && c.Reporter == w.Reporter }
-					goesWith := func(c writing) bool { return called(c) && c.at.Sub(w.at) < call.LeadIn && w.at.Sub(c.at) < call.FollowFor }
+					goesWith := func(c writing) bool {
+						return called(c) && c.at.Sub(w.at) < call.LeadIn && w.at.Sub(c.at) < call.FollowFor
+					}
 					if slices.ContainsFunc(all, goesWith) && shown[w.Text] != w.Reporter || !slices.ContainsFunc(all, called) && shown[w.Text] != "" {
 						t.Errorf("%q of %s is in a row of %q", w.Text, w.Reporter, shown[w.Text])
 					}

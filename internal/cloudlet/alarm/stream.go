@@ -72,8 +72,9 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	if s.queue.ripen(now) {
 		s.haste = max(s.haste, nextSlot)
 	}
-	_, oldest := s.queue.waiting(now)
+	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
+	s.due = s.due || a.Near && waiting > 0
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
 	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {

@@ -55,6 +55,7 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 
 // Rule is Decide, and says what the decision did.
 func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
+	d.Site = r.Site
 	left, err := r.prepare(ctx, &d, at)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
 		if _, err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
@@ -169,7 +170,7 @@ func (x index) check(d *call.Decision) error {
 
 // effectOf returns what a decision that has passed its check does to the messages that the index has, and counts the rows that it leaves.
 func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e call.Effect, left int) {
-	e = call.Effect{Key: decisionKey, At: at.UTC()}
+	e = call.Effect{Key: decisionKey, At: at.UTC(), Site: d.Site}
 	switch named := x.rowByID(hashOf(d.ID)); {
 	case d.Undo != 0:
 		left = x.coverUndone(&e, d.Undo)
@@ -197,6 +198,9 @@ func (x index) cover(e *call.Effect, r *row, state call.State) {
 	}
 	for _, earlier := range r.Decisions {
 		e.After = max(e.After, earlier.Order)
+		if acrossACut := e.Site != "" || x.decision(earlier).Site != ""; acrossACut && !slices.Contains(e.Saw, earlier.Key) {
+			e.Saw = append(e.Saw, earlier.Key)
+		}
 	}
 }
 
@@ -246,7 +250,7 @@ func (s *sorter) decide(e *call.Entry) {
 func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket})
+		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, d.Site})
 		if v.Missed = refused; !refused {
 			v.Changed = s.mark(&d.Effect)
 		}

@@ -153,3 +153,33 @@ func TestARowThatComesAgainAfterARestoreClosesNoNewerOneOfItsSender(t *testing.T
 		t.Error("the board is", d.board())
 	}
 }
+
+// The centre reopens a call while its shelter is cut off. The shelter acknowledges it, and then closes it.
+func TestNoDecisionOverrulesAFirmerOneFromAcrossACut(t *testing.T) {
+	centre, shelter := openDesk(t, t.TempDir(), t.TempDir()), openDesk(t, t.TempDir(), t.TempDir())
+	defer centre.stop()
+	defer shelter.stop()
+	shelter.Site = "p1"
+	plea, minute := centre.from("ana", 0), 0
+	centre.deliver(plea)
+	shelter.deliver(plea)
+	decide := func(d *desk, state call.State) *call.Entry {
+		minute++
+		outcome := check(d.Rule(t.Context(), call.Decision{ID: "C-p1-1", State: state, By: "ops"}, noon.Add(time.Duration(minute)*time.Minute)))
+		return &call.Entry{Decision: check(d.book.CallEntry(outcome.Undo)).Decision, Again: true}
+	}
+	decide(centre, call.Open)
+	for _, state := range []call.State{call.Acknowledged, call.Closed} {
+		check(centre.book.AddCalls(decide(shelter, state)))
+	}
+	if row := centre.rows()[0]; row.State != call.Open || row.History[0].Decision.Site != "p1" {
+		t.Errorf("the shelter has closed what it never saw reopened: %+v", row)
+	}
+	unseen := decide(shelter, call.Open)
+	if decide(centre, call.Closed); centre.rows()[0].State != call.Closed {
+		t.Error("the centre cannot close what it has seen")
+	}
+	if check(centre.book.AddCalls(unseen)); centre.rows()[0].State != call.Open {
+		t.Error("the centre has closed what it never saw reopened")
+	}
+}

@@ -12,6 +12,8 @@ type authored struct {
 	// Owner, unless nil, is whom it gave the call to, or "" for nobody.
 	Owner  *string `json:"owner,omitempty"`
 	Ticket *string `json:"ticket,omitempty"`
+	// Site is the cut-off node at which it was made, if any.
+	Site string `json:"site,omitempty"`
 }
 
 // decisionsOn returns all of a row's, the oldest first.

@@ -279,6 +279,8 @@ func (m *message) code(c coder) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)
 		numbers(c, &mark.As)
 		texts(c, &mark.State)
+		flags(c, &mark.Apart)
+		list(c, &mark.Saw, codeNumber)
 	})
 	list(c, &m.Bears, func(c coder, b *borneID) {
 		numbers(c, &b.As)

@@ -83,6 +83,9 @@ type head struct {
 
 // Register is a hub's index of the calls. It is safe for concurrent use.
 type Register struct {
+	// Site, if it is set before any decision, names the cut-off node whose own index this is.
+	Site string
+
 	journal Journal
 	path    string
 	db      store

@@ -362,7 +362,8 @@ func (u upgrade) lookedForWords(e *edit, m *scene.Message, shows bool) bool {
 	if !stands || gained == 0 {
 		return false
 	}
-	lostHeading := replaced[e.was.Head] && !(shows && m.Says == call.Danger && e.Head == m.Key)
+	heads := shows && m.Says == call.Danger && e.Head == m.Key
+	lostHeading := replaced[e.was.Head] && !heads
 	isNewest := shows && milliOf(m.Received) >= milliOf(u.message(e.was.Latest).Received)
 	if takesBack := m.Says == call.TakenBack; isNewest && (takesBack || m.Text != "") {
 		return lostHeading || takesBack

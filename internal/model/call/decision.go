@@ -53,8 +53,12 @@ type Effect struct {
 	// Order is the Unix millisecond of At, raised past every decision that its maker saw.
 	Order uint64 `json:"order,omitempty"`
 	// After is the Order up to which its maker saw the decisions on those messages.
-	After  uint64  `json:"after,omitempty"`
-	Covers []Cover `json:"covers,omitempty"`
+	After uint64 `json:"after,omitempty"`
+	// Site is the cut-off node at which it was made, or "" for the hubs. No Order tells what was seen across a cut,
+	// so Saw has the Key of each decision on those rows that its maker had, where either of the two has a Site.
+	Site   string   `json:"site,omitempty"`
+	Saw    []uint64 `json:"saw,omitempty"`
+	Covers []Cover  `json:"covers,omitempty"`
 }
 
 // Cover gives some messages a state.

@@ -123,6 +123,17 @@ type Mark struct {
 	After uint64
 	As    call.Role
 	State call.State
+	// Apart means that the decision has a Site.
+	Apart bool
+	Saw   []uint64
+}
+
+// saw reports whether a decision's maker knew of an earlier one.
+func (m Mark) saw(earlier Mark) bool {
+	if m.Apart || earlier.Apart {
+		return slices.Contains(m.Saw, earlier.Key)
+	}
+	return earlier.Order <= m.After
 }
 
 // Marks goes through the keys of the messages that a decision names, with its mark on each.
@@ -130,7 +141,7 @@ func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 	return func(yield func(uint64, Mark) bool) {
 		for _, cover := range e.Covers {
 			for _, ref := range cover.Seen {
-				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State}) {
+				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State, e.Site != "", e.Saw}) {
 					return
 				}
 			}
@@ -153,7 +164,7 @@ var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Ope
 // standingMark returns the decision that stands on a message, of those made before a Unix millisecond. It is zero if there is none.
 func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
 	for _, mark := range m.Marks {
-		overruled := standing.Order > mark.After && firmness[standing.State] > firmness[mark.State]
+		overruled := !mark.saw(standing) && firmness[standing.State] > firmness[mark.State]
 		if mark.As == as && mark.Order < before && !overruled {
 			standing = mark
 		}

@@ -169,7 +169,7 @@ func (d *draft) finish() Part {
 		for _, mark := range v.Marks {
 			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
 			if mark.As == it.As || !slices.Contains(v.roles, mark.As) {
-				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark == standing)})
+				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark.Stamp == standing.Stamp && mark.As == standing.As)})
 			}
 		}
 	}
