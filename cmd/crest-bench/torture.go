@@ -50,6 +50,7 @@ Whoever injects its faults must stop within --for.`,
 	f.DurationVar(&t.load.For, "for", 2*time.Minute, "how long faults last")
 	f.Float64Var(&t.load.Rate, "rate", 200, "reports a second")
 	f.BoolVar(&t.load.Splits, "splits", true, "add an event that a commander splits and joins by turns")
+	f.BoolVar(&t.load.Districts, "districts", false, "give the cluster four districts, and judge their rankings too")
 	f.BoolVar(&t.cluster.Once, "once", false, "inflict each kind of fault once, however long that takes")
 	f.BoolVar(&t.cluster.Detours, "detours", false, "give each cloudlet a neighbour, and at times leave it only that or only one hub")
 	f.BoolVar(&t.cluster.Shared, "shared", false, "put half the cloudlets behind one terminal and the hubs behind thin lines, with stalls and rain")

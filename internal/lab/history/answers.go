@@ -51,6 +51,9 @@ type Ranking struct {
 		Guard string `json:"guard"`
 		Score uint64 `json:"score"`
 	} `json:"unresolved,omitempty"`
+	// District is that of a district's ranking. The recorder puts those of the same revision in Districts.
+	District  string    `json:"district,omitempty"`
+	Districts []Ranking `json:"recorded_districts,omitempty"`
 }
 
 // Counts reports whether the ranking lists the cloudlet among its producers.
@@ -106,6 +109,7 @@ type Event struct {
 	Title     string    `json:"title"`
 	Trend     string    `json:"trend"`
 	Location  *Location `json:"location"`
+	District  string    `json:"district,omitempty"`
 }
 
 // Location is a position in degrees.

@@ -111,7 +111,7 @@ func (r *Ranking) listed() (ids []string) {
 // misnamed says what is wrong with the ID of an answer's event, if anything.
 func (j *judge) misnamed(event Event, of entry, rules effects) string {
 	scenes := j.scenesOf(event, rules)
-	for _, ranked := range of.Events {
+	for _, ranked := range of.Shown() {
 		if ranked.ID != event.ID && slices.Equal(j.scenesOf(ranked, rules), scenes) {
 			return "and its ranking " + ranked.ID
 		}

@@ -16,7 +16,7 @@ type comeback struct {
 func (b *comeback) onTrial() bool { return b.since != 0 && !b.forGood }
 
 func (b *comeback) rankedBy(e entry) bool {
-	return slices.ContainsFunc(e.Events, func(event Event) bool { return slices.Contains(b.Events, event.ID) })
+	return slices.ContainsFunc(e.Shown(), func(event Event) bool { return slices.Contains(b.Events, event.ID) })
 }
 
 func (b *comeback) holdsIn(e entry) bool {

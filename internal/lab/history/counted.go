@@ -96,21 +96,26 @@ func (j *judge) mayBeAnother(id string, seq uint64, before, after entry) bool {
 // and no others. A late epoch's events are new if no ranking has had them.
 // What a ranking showed before a restore took it back is not late.
 func (j *judge) checkBelated() {
-	ranked, lost := map[string]bool{}, j.lostRankings()
+	ranked, listed, lost := map[string]bool{}, map[string]bool{}, j.lostRankings()
 	for _, e := range j.ledger {
 		announced := e.announcedLate()
 		j.verdict.Belated += len(announced)
 		for _, id := range announced {
-			if e.regular || !e.lists(id) || e.before != nil && e.before.lists(id) {
+			brings := func(place string) bool { return e.in(place).ranks(id) && !e.before.in(place).ranks(id) }
+			if e.regular || !slices.ContainsFunc(j.places(), brings) {
 				j.fail(Counted, "%v announces %s as late, and does not bring it in", e.Edition, id)
 			}
 			if j.surelyShown(id, e, lost) {
 				j.fail(Counted, "%v announces %s as late, which was shown before the restore", e.Edition, id)
 			}
 		}
-		for _, event := range e.Events {
-			brought := e.before != nil && !e.before.lists(event.ID) || !ranked[event.ID]
-			ranked[event.ID] = true
+		for _, event := range e.Shown() {
+			brought := e.before != nil && !e.before.lists(event.ID) || !listed[event.ID]
+			if listed[event.ID] = true; e.ranks(event.ID) {
+				// That a district had it does not tell the readers of the whole.
+				brought = e.before != nil && !e.before.ranks(event.ID) || !ranked[event.ID]
+				ranked[event.ID] = true
+			}
 			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e) {
 				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
 			}
@@ -148,6 +153,11 @@ func (r *Ranking) announcedLate() (ids []string) {
 	return ids
 }
 
+// lists reports whether the ranking or one of its districts has an event.
 func (r *Ranking) lists(id string) bool {
+	return r.ranks(id) || slices.ContainsFunc(r.Districts, func(d Ranking) bool { return d.ranks(id) })
+}
+
+func (r *Ranking) ranks(id string) bool {
 	return slices.ContainsFunc(r.Events, func(e Event) bool { return e.ID == id })
 }

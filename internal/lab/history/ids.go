@@ -35,7 +35,7 @@ func (j *judge) checkIDs() {
 			}
 		}
 		rules := j.rulesOf(e)
-		for _, event := range e.Events {
+		for _, event := range e.Shown() {
 			// A revision or a late epoch may go by an ID as it was before a merge or a split.
 			scenes := j.scenesOf(event, rules)
 			if !e.regular && rules.isHalf(scenes) {
@@ -118,7 +118,7 @@ func (j *judge) checkLookups(mergedInto map[string]string) {
 		}
 	}
 	for _, e := range j.ledger {
-		for _, event := range e.Events {
+		for _, event := range e.Shown() {
 			if known[event.ID] < len(j.Holdings) {
 				j.fail(IDs, "a hub no longer knows %s, which %v ranked", event.ID, e.Edition)
 				return

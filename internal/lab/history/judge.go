@@ -52,6 +52,8 @@ type Verdict struct {
 	// Of the Rankings, Recomputed were compared with the judge's own top k. The
 	// others count a report whose sender never got a receipt.
 	Rankings, Recomputed, Partial, Revisions, Late, Unresolved int
+	// Districts counts the districts' rankings.
+	Districts int
 	// Ties counts rankings whose last event tied with one that was left out.
 	Ties, Announcements int
 	// Photos counts each hub's photos in each ranking, and Probes the requests for what was banned.
@@ -96,6 +98,7 @@ func Judge(r *Record) Verdict {
 	j.checkRestores()
 	j.checkCoverage()
 	j.checkFormats()
+	j.checkDistricts()
 	j.checkStreams()
 	j.checkRulings()
 	j.checkSplits()

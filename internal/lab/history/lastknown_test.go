@@ -21,3 +21,15 @@ func TestAWrongLastKnownEventIsCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventThatVanishesWithItsCloudletIsCaught(t *testing.T) {
+	was := Event{Rank: 1, ID: "E-1", Score: 9, Location: &Location{1, 1}}
+	record := &Record{Settings: Settings{K: 2}, Scenes: []Scene{{"Alpha", *was.Location}}, Reports: []*Report{{Cloudlet: "p0"}}}
+	j := &judge{Record: record, ledger: []entry{
+		{Ranking: &Ranking{Edition: Edition{1, 1}, Producers: []Producer{{ID: "p0"}}, Events: []Event{was}}},
+		{Ranking: &Ranking{Edition: Edition{2, 1}, Missing: []Missing{{ID: "p0", Reason: "late"}}}, regular: true},
+	}}
+	if j.checkLastKnown(); len(j.verdict.Violations) != 1 {
+		t.Errorf("found %v", j.verdict.Violations)
+	}
+}

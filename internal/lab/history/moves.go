@@ -58,6 +58,15 @@ func (j *judge) checkMoves(l labels, e entry, c comparison) {
 	for _, m := range e.Moved {
 		got[Move{From: m.From, To: m.To}] += m.Reports
 	}
+	for _, d := range e.Districts {
+		for _, m := range d.Moved {
+			if move := (Move{From: m.From, To: m.To}); !e.ranks(m.To) {
+				got[move] += m.Reports
+			} else if got[move] != m.Reports {
+				j.fail(IDs, "%v of %s gives the move %v, and the whole gives %v", e.Edition, d.District, m, e.Moved)
+			}
+		}
+	}
 	for event, members := range c.members {
 		for _, m := range members {
 			was, counted := l.last[m]

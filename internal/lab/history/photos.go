@@ -67,7 +67,7 @@ func (j *judge) scenesRanked() map[Showing][]int {
 	scenes := map[Showing][]int{}
 	for _, e := range j.ledger {
 		rules := j.rulesOf(e)
-		for _, event := range e.Events {
+		for _, event := range e.Shown() {
 			scenes[Showing{Edition: e.Edition, Event: event.ID}] = j.scenesOf(event, rules)
 		}
 	}

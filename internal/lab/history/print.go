@@ -17,6 +17,7 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "reports: %d acknowledged of %d, in %d attempts, %d unanswered\n", v.Acknowledged, len(r.Reports), v.Attempts, v.Unanswered)
 	fmt.Fprintf(out, "rankings: %d recomputed of %d; %d partial, %d revisions, %d late, %d tied at the edge, %d unresolved\n",
 		v.Recomputed, v.Rankings, v.Partial, v.Revisions, v.Late, v.Ties, v.Unresolved)
+	fmt.Fprintf(out, "districts: %d rankings\n", v.Districts)
 	fmt.Fprintf(out, "photos: %d showings traced to their reports; bans: %d, tried %d times\n", v.Photos, len(r.Bans), v.Probes)
 	fmt.Fprintf(out, "texts: %d traced; events: %d announced as late, %d back after being closed, %d split; moved reports: %d; restores: %d\n",
 		v.Texts, v.Belated, v.Returns, v.Splits, v.Moved, len(r.Restores))

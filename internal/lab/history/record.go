@@ -33,6 +33,9 @@ type Record struct {
 	// Halves gives, for each scene that a ruling may split, the one that then stands for its eastern reports.
 	Halves map[int]int `json:",omitempty"`
 
+	Districts []District `json:",omitempty"`
+	DistrictK int        `json:",omitempty"`
+
 	Reports []*Report
 	// Lines are what the logs held, at the end, of the reporters whose reports were carried or corrected.
 	Lines   []Line `json:",omitempty"`
@@ -87,7 +90,8 @@ type Record struct {
 // Verification is the outcome of `crest verify` on the stopped cluster.
 type Verification struct {
 	Passed bool
-	Said   string
+	// Said starts with how it exited, if it failed.
+	Said string
 }
 
 // Scene is a true event.
@@ -227,7 +231,7 @@ func parse(data []byte) (*Record, error) {
 	if r.Settings.EpochMs <= 0 || r.Settings.K <= 0 {
 		return nil, fmt.Errorf("it has the settings %+v", r.Settings)
 	}
-	if len(r.Answers) > 0 && len(r.Natures) != len(r.Scenes) {
+	if len(r.Answers)+len(r.Districts) > 0 && len(r.Natures) != len(r.Scenes) {
 		return nil, fmt.Errorf("it has %d natures for %d scenes", len(r.Natures), len(r.Scenes))
 	}
 	for scene, half := range r.Halves {

@@ -101,7 +101,7 @@ func (j *judge) checkRestores() {
 				continue
 			}
 			lost = lost || r.At.After(restore.Backup)
-			for _, event := range r.Value.Events {
+			for _, event := range r.Value.Shown() {
 				named[event.ID] = j.SceneOf(event)
 			}
 		}

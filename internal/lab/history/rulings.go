@@ -206,6 +206,6 @@ func (j *judge) everyStepHeardAll(epoch int64) bool {
 func (j *judge) backForGood(ruling closing, e entry) bool {
 	return ruling.returned && slices.ContainsFunc(j.ledger, func(other entry) bool {
 		return other.Complete && other.step.Index < e.step.Index && ruling.FromEpoch <= other.Epoch && other.Epoch <= e.Epoch &&
-			slices.ContainsFunc(other.Events, func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
+			slices.ContainsFunc(other.Shown(), func(event Event) bool { return slices.Contains(ruling.Events, event.ID) })
 	})
 }

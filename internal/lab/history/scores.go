@@ -119,6 +119,7 @@ func (j *judge) compare(e entry, logs []*log) (c comparison) {
 	}
 	if c.misfits = len(c.violations); c.recomputed {
 		j.compareTotals(&c, e, logs, rules, totals)
+		j.compareDistricts(&c, e, totals, rules)
 		j.compareRanked(&c, e, totals, rules)
 		j.compareUnranked(&c, e, totals, rules)
 	}

@@ -97,7 +97,7 @@ func (j *judge) checkHalves(ruling Ruling, ids []string) {
 			continue
 		}
 		rules := j.rulesOf(e)
-		for _, event := range e.Events {
+		for _, event := range e.Shown() {
 			scenes := j.scenesOf(event, rules)
 			if !rules.isHalf(scenes) {
 				continue

@@ -14,7 +14,12 @@ func (j *judge) checkStreams() {
 	for _, r := range j.Streamed {
 		j.verdict.Streamed++
 		given = append(given, Reading[Edition]{r.Hub, r.At, r.Value.Edition})
-		if !slices.ContainsFunc(j.ledger, func(e entry) bool { return reflect.DeepEqual(*e.Ranking, r.Value) }) {
+		published := func(e entry) bool {
+			whole := r.Value
+			whole.Districts = e.Districts // A stream has none.
+			return reflect.DeepEqual(*e.Ranking, whole)
+		}
+		if !slices.ContainsFunc(j.ledger, published) {
 			j.fail(Fixed, "%s streamed at %s a ranking of %v that is not the published one", r.Hub, clock(r.At), r.Value.Edition)
 		}
 	}

@@ -57,8 +57,12 @@ func (r *run) pick(n int, suits func(scene int) bool) (ids []string, scenes []in
 	latest := r.newest()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i := 0; latest != nil && i < len(latest.Events) && len(ids) < n; i++ {
-		event := latest.Events[i]
+	var shown []history.Event
+	if latest != nil {
+		shown = latest.Shown()
+	}
+	for i := 0; i < len(shown) && len(ids) < n; i++ {
+		event := shown[i]
 		if scene := r.record.SceneOf(event); scene >= 0 && scene != wideScene && (scene != travelScene || !r.travels) && !r.ruled[event.ID] && suits(scene) {
 			ids, scenes, r.ruled[event.ID] = append(ids, event.ID), append(scenes, scene), true
 		}

@@ -23,6 +23,7 @@ type plant struct {
 	faults     []string
 	mirrors    int
 	splits     bool
+	districts  bool
 	breaks     history.Promise
 }
 
@@ -52,6 +53,11 @@ var plants = []plant{
 		name: "a book keeps a report's first event", file: "step/tally/book.go",
 		edits:  [][2]string{{"id != 0 && id != b.label(seq)", "id != 0 && b.label(seq) == 0"}},
 		splits: true, breaks: history.IDs,
+	},
+	{
+		name: "a district lacks its last event", file: "step/districts.go",
+		edits:     [][2]string{{"firstOpen(lists[d], k)", "firstOpen(lists[d], k-1)"}},
+		districts: true, breaks: history.Exact,
 	},
 	{
 		name: "a false complete", file: "rounds/proposal.go",
@@ -163,7 +169,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults,
 				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
-			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Splits: p.splits, Progress: t.Output()})
+			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Splits: p.splits, Districts: p.districts, Progress: t.Output()})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -99,7 +99,7 @@ func (r *reader) watch(ctx context.Context) {
 }
 
 func (r *reader) readLatest(ctx context.Context) {
-	latest, err := r.readRanking(ctx, "latest")
+	latest, err := r.readRanking(ctx, "latest", false)
 	if err != nil {
 		return
 	}
@@ -114,9 +114,12 @@ func (r *reader) readLatest(ctx context.Context) {
 	}
 }
 
-func (r *reader) readRanking(ctx context.Context, which string) (*history.Ranking, error) {
+func (r *reader) readRanking(ctx context.Context, which string, again bool) (*history.Ranking, error) {
 	var ranking history.Ranking
 	if err := r.get(ctx, "/v1/rankings/"+which, &ranking); err != nil {
+		return nil, err
+	}
+	if err := r.readDistricts(ctx, &ranking, again); err != nil {
 		return nil, err
 	}
 	hear(r, &r.record.Rankings, ranking)
@@ -136,7 +139,7 @@ func (r *reader) sweep(ctx context.Context, again bool) (held history.Holding, e
 	for _, step := range steps.Steps {
 		which := fmt.Sprintf("%d?revision=%d", step.Epoch, step.Revision)
 		if step.Ranks() && (again || !r.hasRead(step.Edition)) {
-			if _, err := r.readRanking(ctx, which); err != nil {
+			if _, err := r.readRanking(ctx, which, again); err != nil {
 				return held, err
 			}
 		}
@@ -187,7 +190,7 @@ func (r *run) readAllAgain(ctx context.Context) {
 func (r *reader) lookUpAll(ctx context.Context) {
 	highest := 0
 	for _, reading := range r.record.Rankings {
-		for _, event := range reading.Value.Events {
+		for _, event := range reading.Value.Shown() {
 			n, _ := strconv.Atoi(strings.TrimPrefix(event.ID, "E-")) // the judge objects to an ID that it cannot look up
 			highest = max(highest, n)
 		}

@@ -91,7 +91,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	stations := newStations(spec, load.Seed)
 	g := &rig{crest: spec.Crest, dir: spec.Dir, stations: stations[:len(stations)-1], newcomer: newcomer{station: stations[len(stations)-1]}}
 	defer g.stop()
-	c, err := g.start(ctx, spec, load.Seed)
+	c, err := g.start(ctx, spec, load)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +115,9 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	}
 	record.Traffic = append(record.Traffic, g.terminalTraffic(record.Traffic)...)
 	said, failure := exec.CommandContext(ctx, g.crest, "verify", "--dir", g.dir).CombinedOutput()
+	if failure != nil {
+		said = fmt.Appendf(nil, "%v\n%s", failure, said)
+	}
 	record.Verification = &history.Verification{Passed: failure == nil, Said: string(said)}
 	return record, err
 }
@@ -132,9 +135,9 @@ func newStations(spec Cluster, seed uint64) (stations []*station) {
 	return stations
 }
 
-func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cluster, error) {
-	shared := g.shareLines(spec, seed)
-	c, err := g.initialize(ctx, spec, shared)
+func (g *rig) start(ctx context.Context, spec Cluster, load Load) (*cluster.Cluster, error) {
+	shared := g.shareLines(spec, load.Seed)
+	c, err := g.initialize(ctx, spec, shared, load.Districts)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +149,7 @@ func (g *rig) start(ctx context.Context, spec Cluster, seed uint64) (*cluster.Cl
 	}
 	for i, s := range g.stations {
 		s.direct = g.clockOf(s.ID).Wrap(c.Cloudlets[i].Command)
-		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.Terminal, s.shape, seed<<32+uint64(i)<<8); err != nil {
+		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.Terminal, s.shape, load.Seed<<32+uint64(i)<<8); err != nil {
 			return nil, err
 		}
 	}
@@ -171,7 +174,7 @@ func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
 	}})
 }
 
-func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Terminal) (*cluster.Cluster, error) {
+func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Terminal, districts bool) (*cluster.Cluster, error) {
 	var producers []producer
 	for _, s := range g.stations {
 		producers = append(producers, s.producer)
@@ -183,6 +186,13 @@ func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Termi
 	}
 	commands := [][]string{{"init", "--dir", spec.Dir, "--fleet", fleetFile, "--hubs", fmt.Sprint(spec.Hubs),
 		"--epoch", spec.Epoch.String(), "--window", spec.Window, "--k", fmt.Sprint(spec.K)}}
+	if districts {
+		flags, err := writeDistricts(spec.Dir)
+		if err != nil {
+			return nil, err
+		}
+		commands[0] = append(commands[0], flags...)
+	}
 	for _, p := range producers[:min(max(spec.Mirrors, 0), len(producers))] {
 		commands = append(commands, []string{"mirror", "add", p.ID, "--dir", spec.Dir})
 	}

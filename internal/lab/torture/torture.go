@@ -42,6 +42,8 @@ type Load struct {
 	Denials float64
 	// Splits adds a scene with two halves, which a commander splits and joins by turns.
 	Splits bool
+	// Districts means that the cluster has those of writeDistricts.
+	Districts bool
 	// Skew and Slack are as in history.Record.
 	Skew, Slack time.Duration
 	// Progress is told of each fault and phase.
@@ -98,6 +100,9 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 	}
 	if load.Splits {
 		addWideScene(r.record)
+	}
+	if load.Districts {
+		r.record.Districts, r.record.DistrictK = districts(), districtK
 	}
 	for _, node := range c.Cloudlets {
 		if node.URL == "" {

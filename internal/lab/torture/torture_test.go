@@ -56,10 +56,26 @@ func TestEveryKindOfFault(t *testing.T) {
 	}
 }
 
+// TestDistrictsUnderFaults has the same slack.
+func TestDistrictsUnderFaults(t *testing.T) {
+	spec := Cluster{
+		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
+		Faults: []string{"kill", "cut", "pause", "hub-kill", "cut-and-load"}, Once: true,
+	}
+	load := Load{Seed: 1, For: 12 * time.Second, Rate: 40, Denials: 0.04, Districts: true, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()}
+	record, err := Run(t.Context(), spec, load)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdict := judgeSaved(t, record); len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Districts < 32 {
+		t.Error("want no violation, in a run with districts' rankings")
+	}
+}
+
 // judgeSaved judges a record as it comes back from a file.
 func judgeSaved(t *testing.T, record *history.Record) history.Verdict {
 	t.Helper()
-	path := filepath.Join(t.TempDir(), "record.json")
+	path := filepath.Join(t.ArtifactDir(), "record.json") // -artifacts keeps it
 	if err := record.Write(path); err != nil {
 		t.Fatal(err)
 	}
