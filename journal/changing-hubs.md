@@ -42,3 +42,9 @@ In one run of each kind, one epoch's first revision was partial.
 - A hub that is put back, witness and all, from a time when it was alone takes itself for the cluster.
 - A new hub cannot get a certificate from the cluster's authority, whose key is gone. Keeping that key would let whoever has the folder pose as any site to the browsers that trust it.
 - The torture has no fault that changes the hubs. `consensus.TestHubsThatComeAndGoWhileOthersFailLoseNothing` mixes changes with restarts and emptied disks.
+
+## Why a restore does not recover
+
+A user who has lost two hubs of three may try `crest backup` and `crest restore` on the third. It then waits for the others. It could go on alone instead, but the documented way to restore
+three machines is that same command on each in turn, while the others are silent. The first would shut out the rest, and so would each of them: three clusters, each publishing under the same epochs.
+A timeout only makes that rarer. So the restore, and the waiting hub's log, name `crest hubs recover`, which works after a restore too.

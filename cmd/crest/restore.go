@@ -87,6 +87,9 @@ func restore(out io.Writer, backup *os.File, dir, settings string) error {
 	if err == nil {
 		fmt.Fprintln(out, "Start the hubs once all are restored, and make any later rulings again.\n"+
 			"Revoked tokens stay revoked. If that leaves no admin, `crest reissue` makes a new token.")
+		if settings != "" && len(first.Hubs) > 1 {
+			fmt.Fprintf(out, "This hub waits for all the others. If they are gone for good, run `crest hubs recover --config %s` before you start it.\n", settings)
+		}
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
@@ -20,9 +22,11 @@ const (
 	// A memo takes at most one part in memoShare of a link's budget over time, and one in memoBurst of an epoch's.
 	memoShare = 20
 	memoBurst = 4
-	// progressKeepers is about how many cloudlets are told of each new ID, announcement, decision and epoch. One
+	// progressKeepers is about how many cloudlets are told of each new edition that has the same lists. One
 	// is enough to reveal a hub that was put back, witness and all, from an image.
 	progressKeepers = 6
+	// Calls and photos add to the ledger all the time. They alone make an edition so often an epoch, and so often in a row.
+	minorEditions, minorBurst = 12, 6
 	// maxHeld is well above the one message that a cloudlet sends unasked.
 	maxHeld = 8
 	// directoryCheck is how soon the cloudlets are told of a change of the hubs.
@@ -40,6 +44,7 @@ type history struct {
 	sign      func([]byte) []byte
 	now       func() time.Time
 	current   atomic.Pointer[memo]
+	minor     *rate.Limiter
 	// recalled takes the first memo that goes beyond the ledger.
 	recalled chan ledger.Reach
 	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
@@ -54,6 +59,8 @@ type history struct {
 type memo struct {
 	head
 	signed []byte
+	// steps is how many the ledger had.
+	steps uint64
 }
 
 // recall is the error that ends a hub's links when a cloudlet remembers more than the ledger.
@@ -63,6 +70,7 @@ func (*recall) Error() string { return "a cloudlet remembers more than the ledge
 
 func newHistory(hubLedger *ledger.Ledger, hubKeys func() []string, directory func() link.Directory, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
 	h := &history{ledger: hubLedger, hubKeys: hubKeys, directory: directory, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
+	h.minor = rate.NewLimiter(rate.Every(hubLedger.FirstRules().Settings.Epoch()/minorEditions), minorBurst)
 	h.current.Store(&memo{})
 	h.update()
 	return h
@@ -91,18 +99,25 @@ func (h *history) run(ctx context.Context) error {
 }
 
 func (h *history) update() {
+	steps, _, _ := h.ledger.Head()
 	reach, was := h.ledger.Reach(), h.current.Load()
-	if text := encodeMemo(reach, h.ledger.Tip()); reach.Born != 0 && headOf(text) != was.head {
-		h.current.Store(&memo{headOf(text), h.sign(text)})
-		for _, e := range h.heard.Range {
-			e.(*exchange).supply()
-		}
+	text := encodeMemo(reach, h.ledger.Tip())
+	now := headOf(text)
+	isMinor := now.saysAs(was.head) && now.progress == was.progress && steps == was.steps
+	if reach.Born == 0 || now == was.head || isMinor && !h.minor.Allow() {
+		return
+	}
+	h.current.Store(&memo{now, h.sign(text), steps})
+	for _, e := range h.heard.Range {
+		e.(*exchange).supply()
 	}
 }
 
+func (h *history) running() int64 { return h.ledger.FirstRules().Settings.EpochOf(h.now()) }
+
 // unheard counts the cloudlets that could call, and those of them that have not.
 func (h *history) unheard() (silent, all int) {
-	running := h.ledger.FirstRules().Settings.EpochOf(h.now())
+	running := h.running()
 	for _, m := range h.ledger.Fleet() {
 		if m.PublicKey == "" || m.Revoked || m.RetiredBy(running) {
 			continue
@@ -124,7 +139,7 @@ func (h *history) limitedAt(cloudlet string) int64 {
 
 // troubles lists what the cloudlets in service last said was wrong with them.
 func (h *history) troubles() (all []health.Trouble) {
-	running := h.ledger.FirstRules().Settings.EpochOf(h.now())
+	running := h.running()
 	for id, told := range h.told.Range {
 		report := told.(health.Report)
 		if len(report.Kinds) == 0 {
@@ -208,7 +223,7 @@ func (e *exchange) sort(msg []byte) error {
 
 func (e *exchange) takeHead(theirs head) {
 	ours := e.current.Load().head
-	ahead := theirs.born != ours.born || theirs.progress > ours.progress || !e.ledger.AccountsFor(theirs.tip)
+	ahead := theirs.born != ours.born || theirs.progress > ours.progress || !e.ledger.AccountsFor(theirs.tip, e.running())
 	if theirs.born == 0 || theirs.saysAs(ours) && !ahead {
 		e.agree(theirs)
 		return
@@ -227,6 +242,7 @@ func (e *exchange) takeMemo(signed []byte) {
 	}
 	slog.Warn("a cloudlet remembers more of the cluster's history than the ledger holds", "cloudlet", e.conn.Peer())
 	e.expected, e.holding = 0, true
+	reach.Facts = headOf(text).tip.Facts
 	select {
 	case e.recalled <- reach:
 	default: // It is asked again on its next link.
@@ -235,10 +251,8 @@ func (e *exchange) takeMemo(signed []byte) {
 
 // lacks reports whether a memo shows that the ledger has lost something.
 func (h *history) lacks(remembered ledger.Reach, at head) bool {
-	own, running := h.ledger.Reach(), h.ledger.FirstRules().Settings.EpochOf(h.now())
-	// No new incarnation could pass over an epoch that has yet to end, so that tip is just replaced.
-	lostARanking := at.tip.Epoch < running && !h.ledger.AccountsFor(at.tip)
-	return lostARanking || !own.Covers(remembered) || at.progress > progress(own)
+	own := h.ledger.Reach()
+	return !h.ledger.AccountsFor(at.tip, h.running()) || !own.Covers(remembered) || at.progress > progress(own)
 }
 
 // agree lets the rounds go ahead with a cloudlet that keeps the memo with this head.

@@ -80,7 +80,11 @@ func (h *hub) takeStock(ctx context.Context) error {
 
 // reincarnateIfBehind deals with a ledger that no other hub can bring up to its witness.
 func (h *hub) reincarnateIfBehind(ctx context.Context) error {
-	reached := h.witness.Record().Reach
+	record := h.witness.Record()
+	reached := record.Reach
+	if record.Heard.Facts > max(reached.Facts, h.ledger.Facts()) { // No witness knows what those facts gave out.
+		reached = reached.Join(reachBy(h.clock.latest(), h.ledger.FirstRules().Settings)).Join(ledger.Reach{Facts: record.Heard.Facts})
+	}
 	if h.ledger.Reach().Covers(reached) {
 		return nil
 	}

@@ -20,7 +20,7 @@ import (
 //	8 bytes  the start of the SHA-256 of the lists
 //	8 bytes  progress
 //	1 byte   memoFormat
-//	12 bytes the ledger's Tip
+//	24 bytes the ledger's Tip
 //	lists    revoked keys, the hashes of revoked tokens, cloudlets known by ID alone,
 //	         enrolled cloudlets with their sites and terms, and the latest hidden photos
 //
@@ -65,6 +65,8 @@ func encodeMemo(r ledger.Reach, tip ledger.Tip) []byte {
 	start.Byte(memoFormat)
 	start.Fixed64(uint64(tip.Epoch))
 	start.Fixed32(tip.Stamp)
+	start.Fixed64(tip.Facts)
+	start.Fixed32(tip.Digest)
 	return append(start, w...)
 }
 
@@ -84,7 +86,7 @@ func headOf(memo []byte) head { return readHead(wire.NewReader(memo)) }
 func readHead(r *wire.Reader) head {
 	h := head{born: int64(r.Fixed64()), digest: r.Fixed64(), progress: r.Fixed64(), format: r.Byte()}
 	if h.format > 2 {
-		h.tip = ledger.Tip{Epoch: int64(r.Fixed64()), Stamp: r.Fixed32()}
+		h.tip = ledger.Tip{Epoch: int64(r.Fixed64()), Stamp: r.Fixed32(), Facts: r.Fixed64(), Digest: r.Fixed32()}
 	}
 	if r.Err() != nil {
 		return head{}

@@ -133,10 +133,10 @@ func forgot(witnessed, kept ledger.Reach) bool {
 }
 
 // reachBy bounds how far a ledger can have come, for a hub whose witness is lost
-// too. No cluster gives out a thousand IDs or announcements a second.
+// too. No cluster gives out a thousand IDs, announcements or facts a second.
 func reachBy(now time.Time, s rules.Settings) ledger.Reach {
 	bound := uint64(max(now.UnixMilli(), 0))
-	return ledger.Reach{Guessed: max(now.UnixMilli(), 1), Incarnation: ranking.Incarnation{Epoch: s.EpochOf(now) - 1, LastID: bound, LastChange: bound}}
+	return ledger.Reach{Facts: bound, Guessed: max(now.UnixMilli(), 1), Incarnation: ranking.Incarnation{Epoch: s.EpochOf(now) - 1, LastID: bound, LastChange: bound}}
 }
 
 // checkBackup loads a backup into a scratch ledger, as the hub would, and returns how far it reaches.

@@ -33,7 +33,7 @@ const (
 
 	MemoHealth = 'l'
 
-	MemoHeadSize = 37
+	MemoHeadSize = 49
 	memoPrefix   = "\xff\xffCH"
 	memoContext  = "crest memo"
 )

@@ -1,6 +1,7 @@
 package hubs
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -133,4 +134,29 @@ func (r *rig) awaitMemoOf(epoch int64) {
 		memo, _ := os.ReadFile(r.memoOf(0))
 		return len(memo) > tipAt+8 && int64(binary.BigEndian.Uint64(memo[tipAt:])) >= epoch
 	})
+}
+
+// The epoch is so long that only the call lies between the image and the kill.
+func TestALoneHubFromAnImageNoticesThatItLostACall(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1, "--epoch", "8760h")
+	ready := func() { r.until("the hub is ready", func(context.Context) bool { return r.isReady(0) }) }
+	memo := func() string { data, _ := os.ReadFile(r.memoOf(0)); return string(data) }
+	r.until("a cloudlet has a memo", func(context.Context) bool { return memo() != "" })
+	r.kill(0)
+	putBack := r.image(0)
+	r.revive(0)
+	ready()
+	before := memo()
+	r.send("We are trapped on the roof, please send help")
+	r.shows("/v1/calls", "trapped")
+	r.until("a cloudlet remembers the call", func(context.Context) bool { return memo() != before })
+	r.kill(0)
+	putBack()
+	r.revive(0)
+	r.until("a new incarnation begins", func(context.Context) bool {
+		log, _ := os.ReadFile(r.nodes.Hubs[0].Log)
+		return bytes.Contains(log, []byte("remembers more of the cluster's history"))
+	})
+	r.shows("/v1/calls", "trapped")
 }

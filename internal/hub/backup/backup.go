@@ -2,7 +2,8 @@
 //
 // It is a tar archive of sealed files, each under sealed/HASH: a manifest, a copy of the
 // ledger, that copy's volumes, and the files of a checkpoint of the calls. A hub leaves empty each
-// member that the asker has in an earlier backup, and Complete fills those in. Earlier releases wrote the copy alone.
+// member that the asker has in an earlier backup, and Complete fills those in.
+// A backup with no other member is the copy alone, as in earlier releases.
 package backup
 
 import (
@@ -164,7 +165,7 @@ func Complete(w io.Writer, from io.Reader, earlier *Archive) (found ledger.Summa
 	if err != nil {
 		return found, fmt.Errorf("the hub sent no backup that this crest can read: %w; use the hub's version of crest", err)
 	}
-	err = m.write(w, func(f sealed.File) (func(io.Writer) error, error) {
+	contentOf := func(f sealed.File) (func(io.Writer) error, error) {
 		header, err := archive.Next()
 		if err != nil {
 			return nil, errors.Join(io.ErrUnexpectedEOF, err)
@@ -180,6 +181,13 @@ func Complete(w io.Writer, from io.Reader, earlier *Archive) (found ledger.Summa
 			found, err = ledger.Survey(io.TeeReader(content, w))
 			return err
 		}, nil
-	})
+	}
+	if len(m.members()) > 1 {
+		err = m.write(w, contentOf)
+	} else if content, failure := contentOf(m.Ledger); failure != nil {
+		err = failure
+	} else {
+		err = content(w)
+	}
 	return found, err
 }

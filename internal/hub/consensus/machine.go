@@ -15,6 +15,7 @@ import (
 
 	"crest/internal/base/stopwatch"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/witness"
 	"crest/internal/model/config"
 )
 
@@ -63,6 +64,8 @@ type machine struct {
 	applying stopwatch.Watch
 	// keepsLogTo, if set, is when the next snapshot may be taken.
 	keepsLogTo atomic.Pointer[time.Time]
+	// committed is the last entry that this process has applied.
+	committed atomic.Pointer[witness.Commit]
 
 	mu sync.Mutex
 	progress
@@ -74,6 +77,7 @@ type machine struct {
 func newMachine(hubLedger *ledger.Ledger) *machine {
 	m := &machine{ledger: hubLedger, budgetsAt: []time.Time{time.Now()}, moved: make(chan struct{})}
 	m.restored, m.copied, m.roster = func() error { return nil }, func(int64) error { return nil }, func(config.Roster) error { return nil }
+	m.committed.Store(&witness.Commit{})
 	m.broken, m.halt = context.WithCancelCause(context.Background())
 	return m
 }
@@ -128,6 +132,7 @@ func (m *machine) Apply(entry *raft.Log) any {
 		next.BudgetChanges = append(next.BudgetChanges, data[1:])
 	}
 	if m.fail(err) == nil {
+		m.committed.Store(&witness.Commit{Position: witness.Position{Term: entry.Term, Index: entry.Index}, Facts: m.ledger.Facts()})
 		m.advance(next, known)
 	}
 	return nil

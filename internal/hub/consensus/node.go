@@ -20,6 +20,7 @@ import (
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"crest/internal/base/boltfile"
 	"crest/internal/hub/ledger"
@@ -91,6 +92,8 @@ type Node struct {
 
 	// recalls counts the times that the witness was raised by a ledger that had parted.
 	recalls atomic.Uint64
+	// awaiting spaces the warnings about a candidate that lacks a commit.
+	awaiting rate.Sometimes
 
 	mu sync.Mutex
 	// heard has each hub's last answer, and answers the outcome of the last poll, which is zero if it failed.
@@ -107,6 +110,7 @@ func New(o Options) *Node {
 	}
 	rosterOf.Serve(o.Network, func(struct{}) (config.Roster, error) { return o.Network.Roster(), nil })
 	changeRoster.Serve(o.Network, n.change)
+	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
 	invitation.Serve(o.Network, n.takeInvitation)

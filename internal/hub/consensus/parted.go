@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -40,9 +41,33 @@ func (n *Node) offer() witness.Position {
 	return last
 }
 
-// defers reports whether the hub must not yet support a candidate whose log ends at last: it has not
-// been level with a leader since it started, and another hub has a longer log, or has yet to be asked.
+// lacksACommit reports whether a log lacks an entry that the hub has heard was committed, and that some hub may still have.
+// No sound majority would elect it. If every hub has lost the entry, the leader begins a new incarnation instead.
+func (n *Node) lacksACommit(last witness.Position) bool {
+	own := n.Witness.Record()
+	commit := own.Heard.Position
+	if !last.Before(commit) {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	mayHaveIt := func(id string) bool {
+		theirs := n.answers[id].Witness
+		return !theirs.Seeded || !theirs.Last.Before(commit)
+	}
+	return !own.Last.Before(commit) || slices.ContainsFunc(n.Network.Others(), mayHaveIt)
+}
+
+// defers reports whether the hub must not yet support a candidate whose log ends at last: it lacks a commit, or this hub
+// has not been level with a leader since it started, and another has a longer log, or has yet to be asked.
 func (n *Node) defers(last witness.Position) bool {
+	if n.lacksACommit(last) {
+		n.awaiting.Do(func() {
+			slog.Warn("no hub is supported that lacks an entry which was committed; if none leads, one was put back from an image: " +
+				"start the hub that is down, or use `crest hubs recover`")
+		})
+		return true
+	}
 	if n.freshAt.Load() != nil {
 		return false
 	}

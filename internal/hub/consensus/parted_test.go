@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/base/durable/durabletest"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/witness"
 	"crest/internal/model/config"
 )
 
@@ -20,6 +21,10 @@ import (
 func forgetful(t *testing.T) []*config.Hub { return putBackBy(t, durabletest.Image) }
 
 func putBackBy(t *testing.T, keep func(t testing.TB, witnessFile string) (putBack func())) []*config.Hub {
+	return putBackWhile(t, keep, func([]*config.Hub, []running) {})
+}
+
+func putBackWhile(t *testing.T, keep func(t testing.TB, witnessFile string) (putBack func()), meanwhile func([]*config.Hub, []running)) []*config.Hub {
 	hubs := stopped(t)
 	putBack, disk := keep(t, filepath.Join(hubs[1].Witness, "witness.db")), t.TempDir()
 	must(0, os.CopyFS(disk, os.DirFS(hubs[1].Dir)))
@@ -29,6 +34,7 @@ func putBackBy(t *testing.T, keep func(t testing.TB, witnessFile string) (putBac
 		_, err := nodes[0].Ledger.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"})
 		return err == nil
 	})
+	meanwhile(hubs, nodes)
 	for _, n := range nodes {
 		n.stop()
 	}
@@ -73,4 +79,45 @@ func TestAHubWhoseFilesAreCopiedBackInPlaceWaitsForTheHubThatKnowsMore(t *testin
 	}
 	nodes = append(nodes, start(t, hubs[0]))
 	until(t, "the copy knows what it had confirmed", func() bool { return len(nodes[0].Witness.Record().Reach.Revocations) > 0 })
+}
+
+// Hub 2 hears of the revocation from hub 1's polls alone, since it takes no part in Raft meanwhile.
+func overheard(t *testing.T) []*config.Hub {
+	return putBackWhile(t, durabletest.Image, func(hubs []*config.Hub, nodes []running) {
+		listener := open(t, hubs[2])
+		until(t, "the third hub has heard of the commit", func() bool {
+			return listener.poll(t.Context(), hubs[1].ID) == nil && listener.Witness.Record().Heard.Facts >= nodes[0].Ledger.Facts()
+		})
+		must(0, errors.Join(listener.Network.Close(), listener.Ledger.Close(), listener.Witness.Close()))
+	})
+}
+
+func TestAHubThatOnlyHeardOfACommitElectsNobodyWhoLacksIt(t *testing.T) {
+	t.Parallel()
+	hubs := overheard(t)
+	nodes := startAll(t, hubs[1:])
+	for _, n := range nodes {
+		until(t, "each has stood in vain", func() bool {
+			r := n.raft.Load()
+			return r != nil && (r.State() != raft.Follower || n.leader() != "") && n.Witness.Record().Heard.Index > 0
+		})
+		if last := n.Witness.Record().Last; n.leader() != "" || !n.lacksACommit(last) {
+			t.Fatalf("%s follows %q, or would support a log that ends at %v", n.Network.Self, n.leader(), last)
+		}
+	}
+	nodes = append(nodes, start(t, hubs[0]))
+	if leader := publish(t, nodes, 11); len(nodes[leader].Ledger.Revocations()) == 0 {
+		t.Errorf("hub %d leads without a confirmed decision", leader)
+	}
+}
+
+func TestACommitThatEveryHubHasLostHoldsUpNoElection(t *testing.T) {
+	t.Parallel()
+	hubs := stopped(t)
+	w := must(witness.Open(hubs[2].Witness))
+	lost := witness.Commit{Position: witness.Position{Term: w.Record().Term + 5, Index: 900}, Facts: 800}
+	must(0, errors.Join(w.Hear(lost), w.Close()))
+	nodes := startAll(t, hubs)
+	leader := nodes[publish(t, nodes, 11)]
+	until(t, "the leader knows of the loss", func() bool { return leader.Witness.Record().Heard == lost })
 }

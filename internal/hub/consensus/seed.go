@@ -42,7 +42,7 @@ func (n *Node) seedWitness(ctx context.Context) error {
 			}
 		}
 		if tries%100 == 0 {
-			slog.Warn("a hub that is new, restored or copied must hear from every other hub before it takes part", "waiting_for", awaited)
+			slog.Warn("a hub that is new, restored or copied must hear from every other hub before it takes part; if they are gone for good, use `crest hubs recover`", "waiting_for", awaited)
 		}
 		if !sleep.For(ctx, 50*time.Millisecond) {
 			return nil

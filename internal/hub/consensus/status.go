@@ -50,6 +50,7 @@ func (n *Node) peerState(facts uint64) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
 	s.Roster, s.Level, s.Whole = n.Network.Roster().Number, n.isLevel(), n.Whole == nil || n.Whole()
 	s.Copied = n.wasCopied && n.freshAt.Load() == nil
+	s.Witness.Heard = s.Witness.Heard.Join(*n.machine.committed.Load())
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
 		s.Committed = p.Applied
@@ -83,6 +84,9 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	defer cancel()
 	asked := time.Now()
 	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
+	if err == nil && !n.Ledger.Contradicts(s.Lineage) {
+		err = n.machine.fail(n.Witness.Hear(s.Witness.Heard))
+	}
 	n.mu.Lock()
 	n.answers[id] = s
 	n.mu.Unlock()

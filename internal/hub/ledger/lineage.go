@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/binary"
+	"encoding/json"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -43,33 +44,56 @@ func (l Lineage) followedBy(nonce uint64) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, l.Digest^nonce))
 }
 
-// Tip names the first ranking of an epoch. Two ledgers that have both ranked it differ in the stamp if they had parted.
-type Tip struct {
-	Epoch int64
-	Stamp uint32
+// fingerprint stands in for the nonce at a lone hub, which shares no command with another. The rest of an entry of calls goes with its time.
+func (e effect) fingerprint() uint64 {
+	parts := []any{e.fact, e.step}
+	if e.calls != nil {
+		parts = append(parts, e.calls.At)
+	}
+	sum := xxhash.New()
+	_ = json.NewEncoder(sum).Encode(parts) // Writing the effect meets the same error.
+	return sum.Sum64()
 }
 
-// Tip returns that of the highest epoch, or zero.
+// Tip is how far a ledger has come, in a form that shows whether another has parted from it.
+type Tip struct {
+	// Epoch is the highest that has a ranking, and Stamp names its first one. They can be checked for ever.
+	Epoch int64
+	Stamp uint32
+	// Facts counts all changes, lost ones too, and Digest is from their Lineage. They can be checked until they are sealed.
+	Facts  uint64
+	Digest uint32
+}
+
+// Tip returns the ledger's.
 func (l *Ledger) Tip() Tip {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if l.mem.latest == nil {
-		return Tip{}
+	m := &l.mem
+	t := Tip{Facts: m.facts + m.lostFacts, Digest: uint32(m.lineage(m.facts).Digest)}
+	if m.latest != nil {
+		t.Epoch, t.Stamp = m.latest.Epoch, m.stampOf(m.latest.Epoch)
 	}
-	return l.mem.tipOf(l.mem.latest.Epoch)
+	return t
 }
 
-func (m *memory) tipOf(epoch int64) Tip {
-	steps := m.revisions[epoch]
-	if len(steps) == 0 {
-		return Tip{}
+func (m *memory) stampOf(epoch int64) uint32 {
+	if steps := m.revisions[epoch]; len(steps) > 0 {
+		return uint32(m.published[steps[0]-1].At.UnixNano())
 	}
-	return Tip{epoch, uint32(m.published[steps[0]-1].At.UnixNano())}
+	return 0
 }
 
-// AccountsFor reports whether the ledger has that ranking, or knows that it may have lost those of its epoch.
-func (l *Ledger) AccountsFor(t Tip) bool {
+// AccountsFor reports whether the ledger has all that led to a Tip, or has announced that it may have lost that.
+// No new incarnation could pass over an epoch that is still running, so a ranking of one is taken for a clock's mistake.
+func (l *Ledger) AccountsFor(t Tip, running int64) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.mem.tipOf(t.Epoch) == t || l.mem.leastRevision(t.Epoch) > 1
+	m := &l.mem
+	hasRanking := t.Epoch >= running || m.stampOf(t.Epoch) == t.Stamp || m.leastRevision(t.Epoch) > 1
+	if t.Facts <= max(m.rebornAfter, m.lostFacts+m.sealed.Facts) {
+		return hasRanking
+	}
+	own := m.lineage(t.Facts - m.lostFacts)
+	return hasRanking && own.Facts+m.lostFacts == t.Facts && uint32(own.Digest) == t.Digest
 }

@@ -150,6 +150,8 @@ type memory struct {
 	lostFacts uint64
 	reborn    bool
 	rebornAt  time.Time
+	// rebornAfter is the count of facts, lost ones too, with which the incarnation began.
+	rebornAfter uint64
 	// remembered is what that step must also say.
 	remembered step.Remembered
 	lostLatest []lostRanking
@@ -166,7 +168,9 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if err != nil || e.repeated {
 		return e, err
 	}
-	e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided
+	if e.fact.Nonce, e.fact.Decided = c.Nonce, c.Decided; index == 0 {
+		e.fact.Nonce = e.fingerprint()
+	}
 	l.writing.Start()
 	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
 		err = l.witness(l.mem.reachAfter(e))

@@ -47,12 +47,37 @@ type Record struct {
 	Reach ledger.Reach `json:"reach"`
 	// RestoredIn is the last term before the latest restore. A log that ends in it, or before, is of what was replaced.
 	RestoredIn uint64 `json:"restored_in,omitempty"`
+	// Heard is the furthest that other hubs have said was committed, while this one lacked it.
+	Heard Commit `json:"heard,omitzero"`
+}
+
+// Commit says that a majority has acknowledged an entry, and that the ledger has had so many facts.
+type Commit struct {
+	Position
+	Facts uint64 `json:"facts"`
+}
+
+// Join returns the further of the two.
+func (c Commit) Join(other Commit) Commit {
+	if c.Facts = max(c.Facts, other.Facts); c.Before(other.Position) {
+		c.Position = other.Position
+	}
+	return c
+}
+
+// since returns zero for a Commit of a log that a restore has replaced.
+func (c Commit) since(restoredIn uint64) Commit {
+	if c.Term <= restoredIn {
+		return Commit{}
+	}
+	return c
 }
 
 // Join returns the least Record that covers both.
 func (r Record) Join(other Record) Record {
 	r.Seeded, r.Term, r.Reach = r.Seeded || other.Seeded, max(r.Term, other.Term), r.Reach.Join(other.Reach)
 	r.RestoredIn = max(r.RestoredIn, other.RestoredIn)
+	r.Heard = r.Heard.since(r.RestoredIn).Join(other.Heard.since(r.RestoredIn))
 	if r.Last.Before(other.Last) {
 		r.Last = other.Last
 	}
@@ -124,6 +149,14 @@ func (w *Witness) Raise(r Record) error {
 
 // NoteReach is Raise for a ledger.
 func (w *Witness) NoteReach(r ledger.Reach) error { return w.Raise(Record{Reach: r}) }
+
+// Hear keeps another hub's word of a commit, if that goes beyond all that this hub has acknowledged or heard.
+func (w *Witness) Hear(c Commit) error {
+	if r := w.Record(); !r.Last.Before(c.Position) || r.Join(Record{Heard: c}).Heard == r.Heard {
+		return nil
+	}
+	return w.Raise(Record{Heard: c})
+}
 
 // Copied reports whether the file is a copy, or has had one written over it. It may then lack promises.
 func (w *Witness) Copied() bool {
