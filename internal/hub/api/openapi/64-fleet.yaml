@@ -18,7 +18,7 @@
       type: object
       required: [id, public_key, kbps]
       properties:
-        <<: &enrolled {id: *string, public_key: *string, kbps: *number, budget_bytes: *integer, daily_bytes: *integer}
+        <<: &enrolled {id: *string, name: *string, public_key: *string, kbps: *number, budget_bytes: *integer, daily_bytes: *integer}
         lat: *number
         lon: *number
         uplink: {type: string, description: The ID of the terminal that it shares with other cloudlets.}
