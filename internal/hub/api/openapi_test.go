@@ -154,6 +154,8 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},
 		{200, "GET /v1/calls?order=urgent&q=attic", ""}, {200, "GET /v1/calls/C-p0-1/photos", ""},
 		{200, "POST /v1/incidents/E-1", `{"status": "on-scene", "owner": "Boat 3", "ticket": "CAD-7", "note": "there"}`}, {409, "POST /v1/incidents/E-1", `{"status": "closed", "seen": 1}`},
+		{201, "POST /v1/incidents", `{"text": "Levee seeps", "location": {"lat": 29, "lon": -90}}`}, {200, "POST /v1/incidents/E-2", `{"pinned": true, "verified": true}`},
+		{200, "POST /v1/weights", `{"weights": "lives-first"}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/incidents?pinned", ""},
 		{200, "GET /v1/incidents?status=all", ""}, {200, "GET /v1/incidents/E-26", ""}, {404, "GET /v1/incidents/E-99", ""}, {200, "GET /v1/timeline.csv", ""},
 		{200, "GET /v1/calls.csv?state=all", ""}, {200, "GET /v1/calls.geojson", ""}, {200, "GET /v1/events/E-1/reports", ""}, {200, "GET /v1/alerts.atom", ""},
 		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},

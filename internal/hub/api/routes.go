@@ -51,6 +51,9 @@ func (s *server) routes() []route {
 		{get, "/v1/openapi.yaml", access.Viewer, getOpenAPI},
 		{get, "/metrics", access.Viewer, s.getMetrics},
 
+		{post, "/v1/incidents", access.Responder, s.postFieldReport},
+
+		{post, "/v1/weights", access.Commander, s.postWeights},
 		{post, "/v1/calls", access.Commander, s.withCalls(s.postCalls)},
 		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
 		{get, "/v1/calls/{id}/photos", access.Commander, s.withCalls(s.getCallPhotos)},
@@ -93,7 +96,7 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
-	"GET /v1/incidents":           {"status", "ranked", "district", "limit"},
+	"GET /v1/incidents":           {"status", "ranked", "district", "limit", "pinned"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
 	"GET /v1/alerts.atom":         {"district"},

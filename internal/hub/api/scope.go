@@ -26,6 +26,7 @@ func (s *server) guards() map[string]guard {
 	open := narrowed
 	return map[string]guard{
 		"GET /v1/epochs": open, "GET /v1/map": open, "GET /v1/basemap": open, "GET /v1/silences": open, "GET /v1/openapi.yaml": open,
+		"POST /v1/incidents": open, // a responder who sees trouble across a border must be heard
 
 		"GET /v1/districts": narrowed, "GET /v1/rankings/stream": narrowed, "GET /v1/alerts.atom": narrowed, "GET /v1/status": narrowed,
 		"GET /v1/events": narrowed, "GET /v1/search": narrowed, "GET /v1/late": narrowed, "GET /v1/changes": narrowed, "GET /v1/rulings": narrowed,
@@ -167,7 +168,7 @@ func (s *server) ownEvent(r *http.Request, own access.Districts) error {
 func (s *server) ownIncident(r *http.Request, own access.Districts) error {
 	in, err := findIncident(s.Ledger.Incidents(), r.PathValue("id"))
 	if err != nil {
-		return err
+		return s.ownEvent(r, own) // which it may be about to pin
 	}
 	shown, err := s.showIncident(in, false)
 	return cmp.Or(err, refuseUnless(own.Cover(shown.District), own))

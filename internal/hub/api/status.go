@@ -20,6 +20,9 @@ type summary struct {
 	Now     time.Time `json:"now"`
 	EpochMs int64     `json:"epoch_ms"`
 	Window  int       `json:"window"`
+	// Weights names those of the latest ranking, and NextWeights any others that are to follow.
+	Weights     string `json:"weights"`
+	NextWeights string `json:"next_weights,omitempty"`
 	// Latest is nil before the first ranking.
 	Latest *edition `json:"latest"`
 	// Changes is the seq of the newest announcement.
@@ -62,7 +65,10 @@ func (s *server) summary(latest *ranking.Ranking, reader access.Holder) summary 
 	cluster := s.identity()
 	now.Cluster, now.Drill = cluster.ID, cluster.Drill
 	maps.Copy(now.Hubs, s.HubURLs)
-	if latest != nil {
+	if now.Weights = newest.Lexicon.WeightSet(); latest != nil {
+		if inForce := s.Ledger.RulesFor(latest.Epoch).Lexicon.WeightSet(); inForce != now.Weights {
+			now.Weights, now.NextWeights = inForce, now.Weights
+		}
 		now.Latest = &edition{latest.Epoch, latest.Revision, latest.Complete, coverage(latest)}
 	}
 	if changes := s.Ledger.Changes(0); len(changes) > 0 {

@@ -23,7 +23,7 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 			continue
 		}
 		for _, step := range in.History {
-			lines = append(lines, timelineLine("incident", in.ID, shown.Title, in.FirstRanked, step))
+			lines = append(lines, timelineLine("incident", in.ID, cmp.Or(shown.Text, shown.Title), in.FirstRanked, step))
 		}
 	}
 	head, err := csvOf(lines)
@@ -49,6 +49,11 @@ func timelineOfCall(row *calls.Row) ([]byte, error) {
 }
 
 func timelineLine(subject, id, title string, start time.Time, step incident.Step) []string {
+	for i, mark := range []*bool{step.Pinned, step.Verified} {
+		if mark != nil {
+			step.What += map[bool]string{true: "; ", false: "; not "}[*mark] + []string{"pinned", "verified"}[i]
+		}
+	}
 	return []string{
 		step.At.UTC().Format(time.RFC3339), subject, id, inert(title), step.What, string(step.Status), inert(*cmp.Or(step.Owner, new(""))), inert(*cmp.Or(step.Ticket, new(""))),
 		inert(step.By), inert(step.Note), strconv.FormatFloat(max(step.At.Sub(start).Minutes(), 0), 'f', 1, 64),

@@ -43,6 +43,9 @@ func (e *edition) withChange(f *rulesFact) *edition {
 	if f.File != nil {
 		r.Settings, r.Lexicon, file = f.File.Settings, f.File.Lexicon, f.File.Text
 	}
+	if f.Weights != nil {
+		r.Lexicon, file = r.Lexicon.Weighted(*f.Weights), nil
+	}
 	if f.Places != nil {
 		r.Places = *f.Places
 	}

@@ -63,8 +63,8 @@ type decisionMemory struct {
 	// settled has the ID of each decision that must not be taken again, with its Seq if it is a ruling here.
 	settled map[uint64]uint64
 	// These are when the rules file, the gazetteer and the districts were last chosen.
-	fileAt, placesAt, districtsAt time.Time
-	dropped                       []Dropped
+	fileAt, weightsAt, placesAt, districtsAt time.Time
+	dropped                                  []Dropped
 }
 
 // isDecision reports whether a person has made the command.
@@ -80,6 +80,9 @@ func (f fact) decisionID() uint64 { return cmp.Or(f.Regained, f.Nonce) }
 func (d *decisionMemory) absorb(f fact) {
 	if f.RulesSet != nil && f.RulesSet.File != nil {
 		d.fileAt = f.RulesSet.At
+	}
+	if f.RulesSet != nil && (f.RulesSet.File != nil || f.RulesSet.Weights != nil) {
+		d.weightsAt = f.RulesSet.At
 	}
 	if f.RulesSet != nil && f.RulesSet.Places != nil {
 		d.placesAt = f.RulesSet.At
@@ -196,13 +199,16 @@ func (m *memory) standingRules(change RulesChange) (*RulesChange, error) {
 	if m.decisions.fileAt.After(change.At) {
 		change.File = nil
 	}
+	if m.decisions.weightsAt.After(change.At) {
+		change.Weights = nil
+	}
 	if m.decisions.placesAt.After(change.At) {
 		change.Places = nil
 	}
 	if m.decisions.districtsAt.After(change.At) {
 		change.Districts = nil
 	}
-	if change.File == nil && change.Places == nil && change.Districts == nil {
+	if change.File == nil && change.Weights == nil && change.Places == nil && change.Districts == nil {
 		return nil, errOverridden
 	}
 	return &change, nil

@@ -16,6 +16,9 @@ type RulesChange struct {
 	File   *RulesFile     `json:"file,omitempty"`
 	Places *[]rules.Place `json:"places,omitempty"`
 
+	// Weights replaces only the kinds' weights, and never those that a rules file has chosen.
+	Weights *rules.Weights `json:"weights,omitempty"`
+
 	Districts *district.Map `json:"districts,omitempty"`
 	DistrictK int           `json:"district_k,omitempty"`
 }
@@ -76,6 +79,9 @@ func (m *memory) decideRules(change RulesChange) (effect, error) {
 		return effect{}, err
 	}
 	now := m.newest()
+	if change.Weights != nil && now.rules.Lexicon.WeightSet() == rules.CustomWeights {
+		return effect{}, &Conflict{"the rules file has weights of its own, which this would lose; an admin can load one without them"}
+	}
 	if change.File != nil {
 		file, was := *change.File, now.rules.Settings
 		file.Settings.EpochMs, file.Settings.Window, file.Settings.K = was.EpochMs, was.Window, was.K

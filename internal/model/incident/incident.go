@@ -1,4 +1,4 @@
-// Package incident keeps each event that was ever ranked in sight until a person closes it.
+// Package incident keeps each event that was ever ranked or pinned, and each responder's report, in sight until a person closes it.
 //
 // An incident is a function of the hubs' record, so it follows merges and splits, and their undoing. In doubt, it is open.
 package incident
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"crest/internal/model/ranking"
@@ -39,14 +40,31 @@ func (s *Status) UnmarshalText(text []byte) error {
 // Handling is a commander's word on an incident. What it leaves empty or nil stays as it was.
 type Handling struct {
 	// Events are the parts that the incident had.
-	Events []string  `json:"events"`
-	Status Status    `json:"status,omitempty"`
-	Owner  *string   `json:"owner,omitempty"`
-	Ticket *string   `json:"ticket,omitempty"`
-	Note   string    `json:"note,omitempty"`
-	By     string    `json:"by,omitempty"`
-	At     time.Time `json:"at"`
+	Events   []string `json:"events"`
+	Status   Status   `json:"status,omitempty"`
+	Owner    *string  `json:"owner,omitempty"`
+	Ticket   *string  `json:"ticket,omitempty"`
+	Pinned   *bool    `json:"pinned,omitempty"`
+	Verified *bool    `json:"verified,omitempty"`
+	// About makes an incident of what no ranking has listed.
+	About *Subject  `json:"about,omitempty"`
+	Note  string    `json:"note,omitempty"`
+	By    string    `json:"by,omitempty"`
+	At    time.Time `json:"at"`
 }
+
+// Subject is an event as it was when it was pinned, or a responder's report.
+type Subject struct {
+	ranking.Description
+	// Text is the responder's.
+	Text string `json:"text,omitempty"`
+}
+
+// ReportPrefix starts the ID of a responder's report, which is no event and is never merged or split.
+const ReportPrefix = "R-"
+
+// IsReport reports whether an ID is that of a responder's report.
+func IsReport(id string) bool { return strings.HasPrefix(id, ReportPrefix) }
 
 // What a step of a history is, unless it is a closing ruling's action.
 const (
@@ -93,12 +111,17 @@ type Record struct {
 
 // Incident is one event, with any that have been merged into it.
 type Incident struct {
-	ID          string    `json:"id"`
-	Status      Status    `json:"status"`
-	Owner       string    `json:"owner"`
-	Ticket      string    `json:"ticket"`
+	ID     string `json:"id"`
+	Status Status `json:"status"`
+	Owner  string `json:"owner"`
+	Ticket string `json:"ticket"`
+	// Pinned keeps it above the ranking, and Verified means that a commander vouches for it.
+	Pinned   bool `json:"pinned"`
+	Verified bool `json:"verified"`
+	// If it was never ranked, LastEpoch is 0, FirstRanked is when it became an incident, and only About describes it.
 	FirstRanked time.Time `json:"first_ranked"`
 	LastEpoch   int64     `json:"last_epoch"`
+	About       *Subject  `json:"-"`
 	// Events are its parts, the last ranked first.
 	Events []string `json:"events"`
 	// Version is the length of its History, which has the oldest step first.
@@ -106,14 +129,23 @@ type Incident struct {
 	History []Step `json:"history,omitempty"`
 }
 
-// All returns the incidents, the last ranked first.
+// All returns the incidents, the pinned ones first, and then the last ranked.
 func (r *Record) All() (all []Incident) {
-	parts, steps := map[string][]string{}, r.steps()
+	parts, steps, events := map[string][]string{}, r.steps(), slices.Collect(maps.Keys(r.Sightings))
+	for _, h := range r.Handlings {
+		if h.About != nil {
+			events = append(events, h.Events...)
+		}
+	}
 	newestFirst := func(a, b string) int {
 		return cmp.Or(cmp.Compare(r.Sightings[b].LastEpoch, r.Sightings[a].LastEpoch), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
 	}
-	for _, event := range slices.SortedFunc(maps.Keys(r.Sightings), newestFirst) {
-		id := r.PresentID(event)
+	slices.SortFunc(events, newestFirst)
+	for _, event := range slices.Compact(events) {
+		id := event
+		if !IsReport(event) {
+			id = r.PresentID(event)
+		}
 		if parts[id] = append(parts[id], event); len(parts[id]) == 1 {
 			all = append(all, Incident{ID: id, LastEpoch: r.Sightings[event].LastEpoch})
 		}
@@ -121,26 +153,40 @@ func (r *Record) All() (all []Incident) {
 	for i := range all {
 		all[i].sumUp(parts[all[i].ID], steps)
 	}
+	slices.SortStableFunc(all, func(a, b Incident) int { return b.pinnedAt().Compare(a.pinnedAt()) })
 	return all
 }
 
-// sumUp gives an incident the status of its least advanced part, and the last owner and ticket of any.
+// pinnedAt is zero unless it is pinned.
+func (in *Incident) pinnedAt() (at time.Time) {
+	for _, step := range in.History {
+		if in.Pinned && step.Pinned != nil {
+			at = step.At
+		}
+	}
+	return at
+}
+
+// sumUp gives an incident the status of its least advanced part, and the last owner and ticket of any. It is pinned or verified if any part is.
 func (in *Incident) sumUp(events []string, steps map[string][]*Step) {
 	var history []*Step
 	in.Events, in.Status = events, Closed
 	for _, event := range events {
-		status := Open
+		status, pinned, verified := Open, new(false), new(false)
 		for _, step := range steps[event] {
+			pinned, verified = cmp.Or(step.Pinned, pinned), cmp.Or(step.Verified, verified)
 			if status = cmp.Or(step.Status, status); !slices.Contains(history, step) {
 				history = append(history, step)
 			}
 		}
+		in.Pinned, in.Verified = in.Pinned || *pinned, in.Verified || *verified
 		in.Status = Statuses[min(slices.Index(Statuses, in.Status), slices.Index(Statuses, status))]
 	}
 	slices.SortStableFunc(history, byTime)
 	for _, step := range history {
 		in.Owner, in.Ticket, in.History = *cmp.Or(step.Owner, &in.Owner), *cmp.Or(step.Ticket, &in.Ticket), append(in.History, *step)
-		if step.What == Ranked && in.FirstRanked.IsZero() {
+		in.About, in.History[len(in.History)-1].About = cmp.Or(in.About, step.About), nil
+		if (step.What == Ranked || step.About != nil) && in.FirstRanked.IsZero() {
 			in.FirstRanked = step.At
 		}
 	}
@@ -209,7 +255,7 @@ func (r *Record) partsBefore(epoch int64, events []string) []string {
 	return parts
 }
 
-// handDown gives the new parts of a split what was said of the whole, but for its status. A part that an undo gives back has its own history.
+// handDown gives the new parts of a split what was said of the whole, but for its status and its verification. A part that an undo gives back has its own history.
 func (r *Record) handDown(split ranking.Change, steps map[string][]*Step) {
 	whole, handed := r.partsBefore(split.Epoch, split.From), map[*Step]bool{}
 	for _, event := range whole {
@@ -218,7 +264,7 @@ func (r *Record) handDown(split ranking.Change, steps map[string][]*Step) {
 				continue
 			}
 			inherited := *step
-			inherited.Status, handed[step] = "", true
+			inherited.Status, inherited.Verified, inherited.About, handed[step] = "", nil, nil, true
 			for _, part := range split.To {
 				if !slices.Contains(whole, part) {
 					steps[part] = append(steps[part], &inherited)

@@ -4,6 +4,9 @@
       properties:
         id: {type: string, description: Its event's present ID.}
         title: *string
+        text: {type: string, description: "That of a responder's report, whose ID starts with R-."}
+        pinned: *boolean
+        verified: *boolean
         kind: *string
         location: {type: object, nullable: true, properties: {lat: *number, lon: *number}}
         district: *string
@@ -12,10 +15,10 @@
         status: *incidentStatus
         owner: *string
         ticket: *ticket
-        first_ranked: *time
-        last_epoch: *integer
+        first_ranked: {<<: *time, description: "Or when it was pinned or filed, if that was earlier."}
+        last_epoch: {type: integer, description: 0 if it was never ranked.}
         events: {type: array, items: *string, description: The ranked events that have been merged into it.}
         version: *integer
         history:
           type: array
-          items: {type: object, required: [what, events, at], properties: {what: {type: string, enum: [ranked, returned, handled, resolve, mark-false]}, events: {type: array, items: *string}, status: *incidentStatus, owner: *string, ticket: *ticket, note: *string, by: *string, at: *time}}
+          items: {type: object, required: [what, events, at], properties: {what: {type: string, enum: [ranked, returned, handled, resolve, mark-false]}, events: {type: array, items: *string}, status: *incidentStatus, owner: *string, ticket: *ticket, pinned: *boolean, verified: *boolean, note: *string, by: *string, at: *time}}

@@ -5,6 +5,8 @@
         now: {<<: *time, description: By the fleet's clock.}
         epoch_ms: *integer
         window: {type: integer, description: "In epochs, or 0 for every saved report."}
+        weights: &weights {type: string, enum: [equal, lives-first, custom], description: The kinds' weights in the latest ranking.}
+        next_weights: {<<: *weights, description: There until a ranking has those that were set last.}
         latest:
           type: object
           nullable: true
