@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -18,18 +19,25 @@ func hostCommand() *cobra.Command {
 	var start int64
 	o.Burst = 1 // loss is the network's
 	cmd := &cobra.Command{
-		Use:   "host WORKLOAD_DIR --node ID --url URL --device NAME --start TIME --dir DIR -- COMMAND...",
+		Use:   "host WORKLOAD_DIR --start TIME --dir DIR (--cluster DIR --crest PATH | --node ID --url URL -- COMMAND...)",
 		Short: "Run one machine's part of a benchmark on several",
-		Long: `Run one node with COMMAND, and write a small record for crest-bench gather.
-Beside a cloudlet, this shapes its link, sends its reports and injects its faults.
-Beside a hub, it reads the rankings, with the API's token from $CREST_TOKEN.
+		Long: `Run a hub or some cloudlets, and write small records for crest-bench gather. Beside
+cloudlets, this sends their reports and injects their faults. Beside a hub, it reads the rankings.
 
-It needs root. Give every machine the same --start and the same flags of the run.
-After a power cut, repeat the command. docs/scale.md has the whole method.`,
-		Example: `  crest-bench host daily --node p017 --url http://127.0.0.1:8200 --device eth0 --dir out \
+With --cluster, links and shared lines are emulated, and the machine runs the hub --node or
+one --part of the cloudlets. Without it, the kernel shapes the link of one node, which
+COMMAND runs. That needs root, and a hub's token in $CREST_TOKEN.
+
+Give every machine the same --start and flags of the run. docs/scale.md has the whole method.`,
+		Example: `  crest-bench host peak --cluster marisol --crest bin/crest --part 3 --parts 12 --dir out \
+    --start 1799160000 --epoch 5m --epochs 5 --hubs 3 --district-k 10 --photo-share 0
+  crest-bench host daily --node p017 --url http://127.0.0.1:8200 --device eth0 --dir out \
     --start 1799160000 --epochs 36 --hubs 3 --photos photos -- crest cloudlet --config p017.json --hubs a:7100,b:7100,c:7100`,
-		Args: cobra.MinimumNArgs(2),
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if (o.Cluster == "") == (len(args) == 1) {
+				return errors.New("give either --cluster, or a node's command after --")
+			}
 			o.Workload, o.Node.Command = args[0], args[1:]
 			o.Start, o.Token = time.Unix(start, 0), os.Getenv("CREST_TOKEN")
 			return bench.RunHost(cmd.Context(), o, cmd.ErrOrStderr())
@@ -41,8 +49,15 @@ After a power cut, repeat the command. docs/scale.md has the whole method.`,
 	flags.StringVar(&o.Device, "device", "", "the network device that leads to the other machines; leave it out for cloudlets that share a machine")
 	flags.Int64Var(&start, "start", 0, "when the first epoch begins, in Unix seconds: a multiple of --epoch")
 	flags.StringVar(&o.Dir, "dir", "", "a folder for the record and the node's log")
+	flags.StringVar(&o.Cluster, "cluster", "", "a copy of the folder that crest init --hub-hosts wrote")
+	flags.StringVar(&o.Crest, "crest", "", "with --cluster, the crest binary to run")
+	flags.IntVar(&o.Parts, "parts", 0, "with --cluster, how many machines share the cloudlets")
+	flags.IntVar(&o.Part, "part", 0, "which of them this is, from 0")
 	addRunFlags(cmd, &o.Options)
-	for _, name := range []string{"node", "url", "start", "dir"} {
+	cmd.MarkFlagsRequiredTogether("cluster", "crest")
+	cmd.MarkFlagsOneRequired("node", "parts")
+	cmd.MarkFlagsOneRequired("url", "cluster")
+	for _, name := range []string{"start", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	return cmd

@@ -45,6 +45,7 @@ func addRunFlags(cmd *cobra.Command, o *bench.Options) {
 	flags.IntVar(&o.Warmup, "warmup", 1, "how many epochs are checked but not timed")
 	flags.StringVar(&o.Window, "window", "6", `how many epochs a report counts for, or "all"`)
 	flags.IntVar(&o.K, "k", 25, "the number of events in a ranking")
+	flags.IntVar(&o.DistrictK, "district-k", 0, "the number of events in a ranking for each district of the workload")
 	flags.IntVar(&o.Hubs, "hubs", 1, "the number of hubs: 1, 3 or 5")
 	flags.StringVar(&o.FailLeader, "fail-leader", "", "kill or pause the leading hub at the end of each timed epoch, for half an epoch")
 	flags.IntVar(&o.FailEvery, "fail-every", 1, "fail the leader in only one timed epoch of this many")

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"slices"
 	"time"
 
 	"crest/internal/workload"
@@ -30,7 +31,8 @@ type Options struct {
 	// Epochs is how many are timed, after Warmup. Zero takes all that are left.
 	Epochs, Warmup int
 	Window         string
-	K              int
+	// DistrictK, unless zero, has the workload's districts ranked too.
+	K, DistrictK int
 
 	// Hubs is 1 if zero. FailLeader, if set, is what befalls the leading hub
 	// FailAt after the end of one timed epoch in FailEvery.
@@ -115,7 +117,7 @@ func Run(ctx context.Context, o Options, out, progress io.Writer) (err error) {
 }
 
 func (r *run) conclude(rec *record, out io.Writer) error {
-	violations := append(rec.violations(), rec.checkCalls()...)
+	violations := slices.Concat(rec.violations(), rec.checkCalls(), rec.checkDistricts())
 	for _, v := range violations[:min(len(violations), maxViolationsShown)] {
 		r.say.Printf("VIOLATION: %s", v)
 	}

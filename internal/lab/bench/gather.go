@@ -143,15 +143,17 @@ func (g *gathering) joinReceipts() error {
 			g.say.Printf("The machine of %s was off for %.1f s, from %.1f s into the run.", p.ID, o.To.Sub(o.From).Seconds(), o.From.Sub(g.timeline.Start).Seconds())
 		}
 		g.rec.outages[p.ID] = append(g.rec.outages[p.ID], h.Cloudlet.Down...)
-		g.addFailures(h)
+		g.addTroubles(h)
 	}
 	return errors.Join(err, receipts.finish(g.rec, sent))
 }
 
-func (g *gathering) addFailures(h *hostRecord) {
+func (g *gathering) addTroubles(h *hostRecord) {
 	for _, failure := range h.Failures {
 		g.fail("%s: %s", h.Node, failure)
 	}
+	g.rec.overflow.Terminals += h.Overflow.Terminals
+	g.rec.overflow.Hubs += h.Overflow.Hubs
 }
 
 // joinHubs keeps the first sight of everything at any hub, and the longest ledger's steps.
@@ -163,7 +165,7 @@ func (g *gathering) joinHubs() error {
 	longest := g.hubs[0].Hub
 	var failed []int64
 	for _, h := range g.hubs {
-		g.addFailures(h)
+		g.addTroubles(h)
 		for i, e := range h.Hub.Epochs {
 			g.rec.epochs[i].join(e)
 		}
@@ -224,6 +226,7 @@ func (e *epochRecord) join(other *epochRecord) {
 			e.Revisions[i] = seen
 		}
 	}
+	e.joinDistricts(other)
 	for event, times := range other.PhotosAt {
 		for i, at := range times {
 			if i == len(e.PhotosAt[event]) {
@@ -239,12 +242,13 @@ func (e *epochRecord) join(other *epochRecord) {
 	e.Failures = append(e.Failures, other.Failures...)
 }
 
-// joinTraffic takes each direction from the machines that sent it.
+// joinTraffic takes each direction from the machines that sent it, or from the cloudlet's emulated link.
 func (g *gathering) joinTraffic() {
 	flows := map[netem.Direction]map[string][]map[int64]int64{netem.Up: {}, netem.Down: {}}
 	first, last := int64(math.MaxInt64), int64(0)
 	for id, h := range g.cloudlets {
-		flows[netem.Up][id] = slices.Collect(maps.Values(h.Sent))
+		flows[netem.Up][id] = append(slices.Collect(maps.Values(h.Sent)), h.Cloudlet.Offered[netem.Up])
+		flows[netem.Down][id] = append(flows[netem.Down][id], h.Cloudlet.Offered[netem.Down])
 		for _, hub := range g.hubs {
 			flows[netem.Down][id] = append(flows[netem.Down][id], hub.Sent[h.Address])
 		}

@@ -33,6 +33,11 @@ type Host struct {
 	Device string
 	// Dir takes the record, the node's log, and the notes that outlast a power cut.
 	Dir string
+
+	// Cluster, if set, is the folder that crest init wrote. Links and lines are then emulated, and
+	// the machine runs the hub that Node names, or else the cloudlets of one Part of so many Parts.
+	Cluster     string
+	Part, Parts int
 }
 
 func (p Plan) validate() error {
@@ -81,22 +86,27 @@ func RunHost(ctx context.Context, o Host, progress io.Writer) (err error) {
 	if h.input, err = readSetting(o.Options); err != nil {
 		return err
 	}
-	if h.needsEmulator() {
-		return errors.New("separate machines cannot share a line or stall one; give a workload without uplinks, a hub_line and stalls")
+	if h.needsEmulator() && o.Cluster == "" {
+		return errors.New("the workload has uplinks, a hub_line or stalls, which need emulated links; give --cluster")
 	}
 	h.timeline.Start, h.timeline.Epochs = o.Start, o.Warmup+o.Epochs
 	h.plan = newRecord(o.Options, h.input)
 	h.record = hostRecord{Node: o.Node.ID, Plan: o.Plan, Sent: map[netip.Addr]map[int64]int64{}}
 	h.record.Plan.Start = o.Start.UTC()
-	h.record.Plan.Workload, h.record.Plan.PhotoDir = "", ""
+	h.record.Plan.Workload, h.record.Plan.PhotoDir, h.record.Plan.Crest = "", "", ""
 
 	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
 		return err
 	}
-	if _, isCloudlet := h.known[o.Node.ID]; isCloudlet {
+	switch _, isCloudlet := h.known[o.Node.ID]; {
+	case o.Cluster != "" && o.Node.ID == "":
+		return h.runPart(ctx)
+	case o.Cluster != "":
+		err = h.runHubBehindLine(ctx)
+	case isCloudlet:
 		err = h.runCloudlet(ctx)
-	} else {
-		err = h.runHub(ctx)
+	default:
+		err = h.runTappedHub(ctx)
 	}
 	if err = errors.Join(err, context.Cause(ctx)); err != nil {
 		return err

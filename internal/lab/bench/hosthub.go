@@ -19,13 +19,18 @@ import (
 // aimAhead is how long before a failover a hub is asked whether it leads.
 const aimAhead = time.Second
 
-// runHub runs a hub, polls it as a client would, and makes it fail if it leads at a failover.
-func (h *host) runHub(ctx context.Context) error {
+// runTappedHub is runHub, and counts the bytes that the hub sends.
+func (h *host) runTappedHub(ctx context.Context) error {
 	stopTap, err := kernel.Tap(h.Device, func(p kernel.Packet) { h.record.count(time.Now(), p) })
 	if err != nil {
 		return err
 	}
 	defer func() { h.fail(stopTap()) }()
+	return h.runHub(ctx)
+}
+
+// runHub runs a hub, polls it as a client would, and makes it fail if it leads at a failover.
+func (h *host) runHub(ctx context.Context) error {
 	c := &cluster.Cluster{Dir: h.Dir, Token: h.Token, Hubs: []cluster.Node{h.Node}}
 	supervisor, err := cluster.Start(c, cluster.Supervision{OnCrash: h.fail})
 	if err != nil {

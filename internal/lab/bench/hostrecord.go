@@ -28,6 +28,8 @@ type hostRecord struct {
 	Address  netip.Addr
 	Sent     map[netip.Addr]map[int64]int64
 	Failures []string
+	// Overflow is that of the machine's emulated lines. Only one of its records has it.
+	Overflow overflow `json:",omitzero"`
 
 	Cloudlet *cloudletRecord `json:",omitempty"`
 	Hub      *hubRecord      `json:",omitempty"`
@@ -47,6 +49,8 @@ type cloudletRecord struct {
 	Refusals map[int]string
 	// Down lists the times when the machine itself was off, or not yet on.
 	Down []rehearsal.Outage
+	// Offered holds the IP bytes of an emulated link, by direction and Unix second.
+	Offered [2]map[int64]int64 `json:",omitzero"`
 }
 
 // hubRecord is what a client beside one hub saw.

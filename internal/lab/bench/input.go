@@ -24,6 +24,8 @@ type input struct {
 	known                              map[string]fleet.Producer // the fleet, by ID
 	faults                             []workload.Fault
 	fleetFile, reportsFile, placesFile string // placesFile may be empty
+	// districts holds the IDs of those that are ranked.
+	districts []string
 	// timeline lacks only its Start.
 	timeline rehearsal.Timeline
 	// photos is nil if none will be sent.
@@ -56,6 +58,9 @@ func readSetting(o Options) (in *input, err error) {
 	places := filepath.Join(o.Workload, workload.PlacesFile)
 	if _, err := os.Stat(places); err == nil {
 		in.placesFile = places
+	}
+	if in.districts, err = readDistricts(o); err != nil {
+		return nil, err
 	}
 	for _, p := range in.fleet.Producers {
 		in.known[p.ID] = p

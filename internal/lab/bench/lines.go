@@ -12,14 +12,14 @@ import (
 )
 
 // overflow counts the IP bytes that found a shared line's queue full, both ways.
-type overflow struct{ terminals, hubs int64 }
+type overflow struct{ Terminals, Hubs int64 }
 
 func overflowOf(lines *rehearsal.SharedLines) (o overflow) {
 	for _, l := range lines.Terminals {
-		o.terminals += l.Overflowed(netem.Up) + l.Overflowed(netem.Down)
+		o.Terminals += l.Overflowed(netem.Up) + l.Overflowed(netem.Down)
 	}
 	for _, l := range lines.Hubs {
-		o.hubs += l.Overflowed(netem.Up) + l.Overflowed(netem.Down)
+		o.Hubs += l.Overflowed(netem.Up) + l.Overflowed(netem.Down)
 	}
 	return o
 }
@@ -68,8 +68,8 @@ func (r *record) addSharedLines(m *metrics) {
 		}
 	}
 	m.add("uplink_budget_share_max", share, 4)
-	m.add("uplink_overflow_bytes", float64(r.overflow.terminals), 0)
-	m.add("hub_line_overflow_bytes", float64(r.overflow.hubs), 0)
+	m.add("uplink_overflow_bytes", float64(r.overflow.Terminals), 0)
+	m.add("hub_line_overflow_bytes", float64(r.overflow.Hubs), 0)
 }
 
 // addBriskDelay gives the ranking's delay for the fleet without its slow links, if it has any.
@@ -77,9 +77,13 @@ func (r *record) addBriskDelay(m *metrics) {
 	if !slices.ContainsFunc(r.fleet.Producers, workload.HasSlowLink) {
 		return
 	}
+	m.spread("brisk_delay", r.brisk().rankingDelays(), time.Second, "s")
+}
+
+func (r *record) brisk() *record {
 	brisk := *r
 	brisk.fleet = &fleet.Fleet{Producers: slices.DeleteFunc(slices.Clone(r.fleet.Producers), workload.HasSlowLink)}
-	m.spread("brisk_delay", brisk.rankingDelays(), time.Second, "s")
+	return &brisk
 }
 
 // needsEmulator reports whether the workload has what a machine's own traffic shaping does not give.

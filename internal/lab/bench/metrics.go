@@ -57,6 +57,7 @@ func (r *record) metrics(violations int) metrics {
 	r.addPhotos(&m)
 	m.spread("ranking_delay", r.rankingDelays(), time.Second, "s")
 	r.addBriskDelay(&m)
+	r.addDistricts(&m)
 	r.addSharedLines(&m)
 	r.addFailovers(&m)
 	r.addCalls(&m)

@@ -15,6 +15,7 @@ import (
 	"strconv"
 
 	"crest/internal/model/ranking"
+	"crest/internal/workload"
 )
 
 // The files of a run's folder.
@@ -54,6 +55,9 @@ func newProduct(o Options, in *input, dir string) product {
 	if in.placesFile != "" {
 		p.flags = append(p.flags, "--places", in.placesFile)
 	}
+	if o.DistrictK > 0 {
+		p.flags = append(p.flags, "--districts", filepath.Join(o.Workload, workload.DistrictsFile), "--district-k", strconv.Itoa(o.DistrictK))
+	}
 	return p
 }
 
@@ -87,13 +91,17 @@ func (p *product) rank(ctx context.Context, rec *record) error {
 	if err != nil {
 		return err
 	}
-	rec.central = map[revisionKey]*ranking.Ranking{}
+	rec.central, rec.centralDistricts = map[revisionKey]*ranking.Ranking{}, map[districtKey]*ranking.Ranking{}
 	for line := range bytes.Lines(out) {
 		var r ranking.Ranking
 		if err := json.Unmarshal(line, &r); err != nil {
 			return fmt.Errorf("crest rank printed a line that is no ranking: %w", err)
 		}
-		rec.central[revisionKey{r.Epoch, r.Revision}] = &r
+		if key := (revisionKey{r.Epoch, r.Revision}); r.District == "" {
+			rec.central[key] = &r
+		} else {
+			rec.centralDistricts[districtKey{key, r.District}], r.Producers = &r, nil
+		}
 	}
 	if len(rec.pages) > 0 {
 		if err := rec.checkPages(p.path(labelsFile)); err != nil {

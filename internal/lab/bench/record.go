@@ -40,7 +40,8 @@ type record struct {
 	asked
 
 	// central is what crest rank gave for each step.
-	central map[revisionKey]*ranking.Ranking
+	central          map[revisionKey]*ranking.Ranking
+	centralDistricts map[districtKey]*ranking.Ranking
 	// available is how many different photos an event's counted reports carried
 	// to healthy cloudlets.
 	available map[eventKey]int
@@ -53,6 +54,8 @@ type schedule struct {
 	fleet   *fleet.Fleet
 	epoch   time.Duration
 	outages map[string][]rehearsal.Outage // by cloudlet
+	// districts holds the IDs of those that are ranked.
+	districts []string
 }
 
 type revisionKey struct {
@@ -70,6 +73,8 @@ type epochRecord struct {
 	Number int64
 	// Revisions holds the first sight of each revision, in order.
 	Revisions []sighting
+	// Districts is by revision.
+	Districts map[int]districtSighting `json:",omitempty"`
 	// PhotosAt holds, for each event, when it first had one photo, two, and so on.
 	PhotosAt map[string][]time.Time
 	// WatchedUntil is the time of the last poll.
@@ -96,7 +101,7 @@ func (r *record) timed() []*epochRecord { return r.epochs[r.warmup:] }
 // newRecord returns the empty record of a run on the given timeline.
 func newRecord(o Options, in *input) *record {
 	rec := &record{
-		schedule: schedule{fleet: in.fleet, epoch: o.Epoch, outages: map[string][]rehearsal.Outage{}},
+		schedule: schedule{fleet: in.fleet, epoch: o.Epoch, outages: map[string][]rehearsal.Outage{}, districts: in.districts},
 		warmup:   o.Warmup,
 		settle:   o.Settle,
 	}
@@ -105,7 +110,7 @@ func newRecord(o Options, in *input) *record {
 	}
 	for i := range in.timeline.Epochs {
 		number := rec.epochOf(in.timeline.Start) + int64(i)
-		rec.epochs = append(rec.epochs, &epochRecord{Number: number, PhotosAt: map[string][]time.Time{}})
+		rec.epochs = append(rec.epochs, &epochRecord{Number: number, PhotosAt: map[string][]time.Time{}, Districts: map[int]districtSighting{}})
 		if timed := i - o.Warmup + 1; o.FailLeader != "" && timed > 0 && timed%max(o.FailEvery, 1) == 0 {
 			rec.failovers = append(rec.failovers, number)
 		}

@@ -95,6 +95,9 @@ func (w *watcher) poll(ctx context.Context, e *epochRecord) {
 	seen := sighting{r, e.WatchedUntil}
 	if e.see(seen) {
 		w.announce(e, seen)
+		if len(w.districts) > 0 {
+			w.fetching.Go(func() { w.readDistricts(ctx, e, r) })
+		}
 	}
 	for _, event := range r.Events {
 		for _, photo := range event.Photos {

@@ -97,7 +97,26 @@ func New(hub string, shape Shape, seed uint64, shared ...*Line) (*Link, error) {
 	if err != nil || !address.Addr().Is4() || !address.Addr().IsLoopback() {
 		return nil, fmt.Errorf("emulate a link: %q is not an address like 127.0.0.1:7100", hub)
 	}
-	socket, tcp, err := openPort()
+	return start(address, shape, seed, shared)
+}
+
+// NewRemote is New for a hub on another machine. The cloudlet must still be on this one.
+func NewRemote(hub string, shape Shape, seed uint64, shared ...*Line) (*Link, error) {
+	address, err := net.ResolveUDPAddr("udp4", hub)
+	if err != nil {
+		return nil, fmt.Errorf("emulate a link: %w", err)
+	}
+	return start(netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port()), shape, seed, shared)
+}
+
+var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+func start(address netip.AddrPort, shape Shape, seed uint64, shared []*Line) (*Link, error) {
+	own := loopback
+	if !address.Addr().IsLoopback() {
+		own = netip.IPv4Unspecified()
+	}
+	socket, tcp, err := openPort(own)
 	if err != nil {
 		return nil, fmt.Errorf("emulate a link: %w", err)
 	}
@@ -117,9 +136,9 @@ func New(hub string, shape Shape, seed uint64, shared ...*Line) (*Link, error) {
 
 // openPort also holds the TCP port of the same number, which refuses every call.
 // A cloudlet whose link is cut tries that, and must not reach another program.
-func openPort() (udp *net.UDPConn, tcp *os.File, err error) {
+func openPort(own netip.Addr) (udp *net.UDPConn, tcp *os.File, err error) {
 	for range 100 {
-		if udp, err = net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}); err != nil {
+		if udp, err = net.ListenUDP("udp4", &net.UDPAddr{IP: own.AsSlice()}); err != nil {
 			return nil, nil, err
 		}
 		var fd int
@@ -127,7 +146,7 @@ func openPort() (udp *net.UDPConn, tcp *os.File, err error) {
 			return nil, nil, errors.Join(err, udp.Close())
 		}
 		tcp = os.NewFile(uintptr(fd), "tcp")
-		if err = unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}, Port: udp.LocalAddr().(*net.UDPAddr).Port}); err == nil {
+		if err = unix.Bind(fd, &unix.SockaddrInet4{Addr: loopback.As4(), Port: udp.LocalAddr().(*net.UDPAddr).Port}); err == nil {
 			return udp, tcp, nil
 		}
 		err = errors.Join(err, udp.Close(), tcp.Close())
@@ -137,7 +156,7 @@ func openPort() (udp *net.UDPConn, tcp *os.File, err error) {
 
 // Addr returns the address that the cloudlet dials in place of the hub's.
 func (l *Link) Addr() string {
-	return l.socket.LocalAddr().String()
+	return netip.AddrPortFrom(loopback, l.socket.LocalAddr().(*net.UDPAddr).AddrPort().Port()).String()
 }
 
 // Offered returns the IP bytes that were sent into one direction from the
@@ -168,7 +187,7 @@ func (l *Link) relay() {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil {
+		if err != nil || from != l.hub && !from.Addr().IsLoopback() {
 			continue
 		}
 		direction := Down

@@ -10,11 +10,13 @@ type SharedLines struct {
 	// Terminals are by ID. Hubs follows the cluster's hubs, and is empty if their lines have no limit.
 	Terminals map[string]*netem.Line
 	Hubs      []*netem.Line
+
+	remote bool
 }
 
 // NewSharedLines returns those that a fleet describes.
 func NewSharedLines(f *fleet.Fleet, hubs int, c Conditions) *SharedLines {
-	s := &SharedLines{Terminals: map[string]*netem.Line{}}
+	s := &SharedLines{Terminals: map[string]*netem.Line{}, remote: c.Remote}
 	for i, t := range f.Uplinks {
 		shape := netem.TerminalShape(t)
 		shape.Burst = c.Burst

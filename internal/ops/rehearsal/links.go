@@ -24,9 +24,12 @@ func (s *SharedLines) Interpose(command []string, terminal string, shape netem.S
 	if value == 0 || value == len(command) {
 		return nil, nil, fmt.Errorf("the command %q has no %s ADDRESSES", command, cluster.HubsFlag)
 	}
-	addresses := strings.Split(command[value], ",")
+	addresses, start := strings.Split(command[value], ","), netem.New
+	if s.remote {
+		start = netem.NewRemote
+	}
 	for i, hub := range addresses {
-		link, err := netem.New(hub, shape, seed+uint64(i), s.way(terminal, i)...)
+		link, err := start(hub, shape, seed+uint64(i), s.way(terminal, i)...)
 		if err != nil {
 			return nil, links, err
 		}

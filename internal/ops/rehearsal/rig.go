@@ -25,6 +25,8 @@ type Conditions struct {
 	Seed uint64
 	// Burst is a fade's mean length, as in netem.Shape.
 	Burst float64
+	// Remote says that the hubs run on other machines.
+	Remote bool
 }
 
 // Rig is a running cluster whose cloudlets each reach each hub through a link
