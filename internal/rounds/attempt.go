@@ -42,6 +42,12 @@ type attempt struct {
 	shared   *tally.Scheme
 	sharedIn []*bounds.Partial
 
+	// taught is the lesson that it goes on from, or nil.
+	taught *lesson
+	// optional is true while it waits for a sample that it can do without. The excused have not given that.
+	optional bool
+	excused  []*peer
+
 	// heard is when the latest awaited answer came, or the wait began.
 	heard time.Time
 
@@ -67,6 +73,12 @@ func (c *Coordinator) newAttempt(j *job, in step.Input, peers []*peer) *attempt 
 			producer.Vocabulary = k.vocabulary.version
 		}
 		a.in.Producers, a.known = append(a.in.Producers, producer), append(a.known, k)
+	}
+	if j == c.regular {
+		a.in.Learnt = a.noteLesson
+	}
+	if j.lesson = j.lessonFor(in, peers); j.lesson != nil {
+		a.taught, a.in.Taught = j.lesson, j.lesson.Lesson
 	}
 	a.resume, a.stop = iter.Pull(a.run)
 	return a
@@ -96,16 +108,20 @@ func (a *attempt) compute() (err error) {
 
 // advance runs the step as far as the answers at hand allow.
 func (a *attempt) advance() {
-	for i, p := range a.peers {
-		// What a cloudlet said is void once it has come back on a new link, has
-		// contradicted itself, has turned out to have lost reports, or is retired.
-		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
-			a.dropped = append(a.dropped, p)
-		}
-	}
-	if len(a.dropped) == 0 {
+	if a.dropped = a.voided(); len(a.dropped) == 0 {
 		a.resume()
 	}
+}
+
+// voided returns the producers whose answers no longer hold: they have come back on a new link,
+// have contradicted themselves, have turned out to have lost reports, or are retired.
+func (a *attempt) voided() (void []*peer) {
+	for i, p := range a.peers {
+		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
+			void = append(void, p)
+		}
+	}
+	return void
 }
 
 // outdated reports whether a producer should now be asked in another way.
@@ -161,7 +177,10 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 				posed[i] = a.pose(i, ask)
 			}
 		}
-		if a.dropped = a.laggards(waiting, posed); len(a.dropped) > 0 || !a.pause(struct{}{}) {
+		if a.dropped = a.laggards(waiting, posed); a.excuses() {
+			continue
+		}
+		if len(a.dropped) > 0 || !a.pause(struct{}{}) {
 			return errStopped
 		}
 	}

@@ -46,8 +46,8 @@ func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Req
 		stride := max(a.in.State.Stride, a.stride)
 		a.c.dense = !f.Guards && stride <= smallLoadStride || a.in.State.Stride != 0 && stride <= 2
 	}
-	recount := before != nil && before != s
-	a.job.recounts = a.job.recounts || recount && before.Digest != s.Digest
+	recount := before != nil && before != s || a.taught != nil && before == nil
+	a.job.recounts = a.job.recounts || a.taught != nil || recount && before.Digest != s.Digest
 	return sync.OnceValue(func() *bounds.Request {
 		o := bounds.Outlook{Forecast: f, Excess: a.c.excess, Densest: a.c.densest, Warm: a.c.warm, Recount: recount || s.Filtered()}
 		if a.uniform != nil && f.Guards && before != s {
@@ -58,7 +58,7 @@ func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Req
 		} else {
 			a.c.densest = o.Densest
 		}
-		if recount && f.Guards {
+		if recount && f.Guards && before != nil {
 			o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
 		}
 		return bounds.FirstPush(o)

@@ -22,6 +22,8 @@ type job struct {
 	countsOnly bool
 	// recounts is true once an attempt has counted under a second scheme.
 	recounts bool
+	// lesson is the latest that the regular job has learnt, for as long as it holds.
+	lesson *lesson
 	// push is the latest question that began a count.
 	push    *question
 	attempt *attempt
@@ -66,7 +68,7 @@ func (j *job) abandon() {
 func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
 	r := c.config.Ledger.RulesFor(j.epoch)
 	for {
-		if a := j.attempt; a == nil || a.in.Rules != r || a.in.State != c.state && j.demand == nil || !slices.Equal(a.peers, peers) {
+		if a := j.attempt; a == nil || a.in.Rules != r || !slices.Equal(a.peers, peers) || a.superseded() {
 			if err := c.restart(j, r, peers); err != nil {
 				return false, err
 			}
@@ -88,6 +90,11 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 			return false, nil
 		}
 	}
+}
+
+// superseded reports whether the state or the lesson that an attempt began from no longer holds.
+func (a *attempt) superseded() bool {
+	return a.in.State != a.c.state && a.job.demand == nil || a.taught != nil && !a.taught.isSound()
 }
 
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {

@@ -87,6 +87,10 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
 		quiet = 2 * lagAfter
 	}
+	// One that owes only its moves could be counted at once, so it gets the time to repeat a lost packet.
+	if a.moved != nil {
+		quiet = max(quiet, 2*lagAfter)
+	}
 	start := slices.MaxFunc([]time.Time{q.due, q.sent}, time.Time.Compare)
 	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.heard.Add(quiet))
 }
@@ -108,6 +112,9 @@ func (a *attempt) sitsOutFades(q *question) bool {
 func (a *attempt) tentative(q *question) bool {
 	if q.under == nil {
 		return q.At() == tally.Early && q.Sample.Stride != a.in.Stride()
+	}
+	if a.optional || a.job.lesson.counts(q) {
+		return false
 	}
 	committed := a.c.committedScheme()
 	return committed == nil || q.under.Digest != committed.Digest

@@ -70,18 +70,15 @@ func (c *Coordinator) record(j *job) ranking.Step {
 	if j.learns {
 		record.Type, record.Revision = ranking.Learn, 0
 	}
-	for i, peer := range a.peers {
-		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Cuts: a.known[i].cuts, Hash: a.known[i].hash, Doubts: a.known[i].doubts}
-		if j.learns {
-			producer.Cut, producer.Hash, producer.Doubts = producer.LearnCut, 0, ranking.Doubts{}
-		} else {
+	for i := range a.peers {
+		producer := a.producer(i)
+		if !j.learns {
 			a.recordMoves(i, record.Index, &producer)
 		}
-		producer.Censuses = peer.unrecorded(a.counted, producer.Cuts)
-		if a.in.Producers[i].Vocabulary != "" {
-			producer.Vocabulary = c.config.Ledger.Version(a.known[i].vocabulary.rules)
-		}
 		record.Producers = append(record.Producers, producer)
+	}
+	if a.taught != nil {
+		record.Teaching = c.teaching(a.taught)
 	}
 	for _, id := range a.in.Absent {
 		missing := c.missing(c.byID[id], j.epoch)
@@ -91,6 +88,20 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		record.Missing = append(record.Missing, missing)
 	}
 	return record
+}
+
+// producer returns the record of one, but for its moves.
+func (a *attempt) producer(i int) ranking.StepProducer {
+	p, k := a.peers[i], a.known[i]
+	producer := ranking.StepProducer{ID: p.ID, BudgetBytes: p.Budget, Cuts: k.cuts, Hash: k.hash, Doubts: k.doubts}
+	if a.job.learns {
+		producer.Cut, producer.Hash, producer.Doubts, producer.Excused = producer.LearnCut, 0, ranking.Doubts{}, slices.Contains(a.excused, p)
+	}
+	producer.Censuses = p.unrecorded(a.counted, producer.Cuts)
+	if a.in.Producers[i].Vocabulary != "" {
+		producer.Vocabulary = a.c.config.Ledger.Version(k.vocabulary.rules)
+	}
+	return producer
 }
 
 // missing says why a cloudlet is not in an epoch's ranking, and since when.

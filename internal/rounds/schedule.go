@@ -128,10 +128,10 @@ func (c *Coordinator) members(j *job) []*peer {
 	}
 	joiners := slices.DeleteFunc(without(c.peers, a.peers), behind)
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
-		// One that joins a recount would change the catalog again, and with it every answer.
-		tooLate := j.learns || j.recounts || !c.now.Before(c.cutOf(j).Add(publishBy))
+		// One that joins a recount would change the catalog again, and with it every answer, unless it has helped to teach that.
+		tooLate := j.learns || !c.now.Before(c.cutOf(j).Add(publishBy))
 		joiners = slices.DeleteFunc(joiners, func(p *peer) bool {
-			return tooLate || !p.pushed(j.epoch) || a.in.Prepares && len(p.epochs[j.epoch].loads) == 0
+			return tooLate || j.recounts && !j.takesBack(p) || !p.pushed(j.epoch) || a.in.Prepares && len(p.epochs[j.epoch].loads) == 0
 		})
 	}
 	if len(joiners) == 0 {
@@ -157,11 +157,11 @@ func (c *Coordinator) musters(a *attempt) bool {
 }
 
 // awaitsLaggard reports whether a cloudlet that the ranking has been worked out
-// without may still answer in time. A recount takes back nobody.
+// without may still answer in time. A recount takes back only its teachers.
 func (c *Coordinator) awaitsLaggard(j *job) bool {
-	return !j.recounts && !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
+	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, tally.Final)
-		return q != nil && !q.aside && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
+		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
 	})
 }
 
@@ -222,6 +222,10 @@ func (c *Coordinator) askAhead() {
 		c.askedAhead++
 		c.askFirstOf(j.attempt.peers, c.askedAhead)
 	}
+	// An epoch that ends before its samples are in gets a small load whole, which answers all the rest.
+	if a := j.attempt; !c.gathers() && a.scheme == nil && !a.done && c.racing(notice) {
+		c.askFirstOf(a.peers, j.epoch)
+	}
 	// A hub that is behind asks those too that were lagging then, or each epoch would begin with an exchange for them alone.
 	for epoch := j.epoch + 1; epoch <= c.askedAhead; epoch++ {
 		c.askFirstOf(c.where(func(p *peer) bool { return p.linked() && !p.lags(c.now) }), epoch)
@@ -246,7 +250,7 @@ func (c *Coordinator) askFirst(p *peer, k *knowledge) {
 		}
 	}
 	// A hub that is a whole epoch behind can then run both steps without an exchange.
-	endsUnlearnt := k.epoch > c.regular.epoch && c.reached(c.settings.End(k.epoch).Add(-notice))
+	endsUnlearnt := (k.epoch > c.regular.epoch || k.hasEarlier) && c.reached(c.settings.End(k.epoch).Add(-notice))
 	if q := c.wholeQuestion(p, k); q != nil && (c.settings.Lead() < 2*notice || endsUnlearnt) && p.asking(k.epoch, tally.Final) == nil {
 		c.outbox.post(p, k, q, c.now)
 	}

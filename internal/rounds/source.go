@@ -1,6 +1,8 @@
 package rounds
 
 import (
+	"slices"
+
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -101,8 +103,13 @@ func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	for i := range keys {
 		keys[i] = keyOf(a.sample(i, q), q.Unmatched)
 	}
+	a.optional = q.Optional && a.job.learns
+	excused := func(i int) bool { return a.optional && slices.Contains(a.excused, a.peers[i]) }
 	err := a.gather(forEvidence,
-		func(i int) bool { _, ok := a.known[i].samples[keys[i]]; return ok || a.known[i].provesEmpty(q) },
+		func(i int) bool {
+			_, ok := a.known[i].samples[keys[i]]
+			return ok || a.known[i].provesEmpty(q) || excused(i)
+		},
 		func(i int) *question {
 			sample := a.sample(i, q)
 			votes := min(a.known[i].likelyVotes(q), uint64(sample.Limit))
@@ -114,9 +121,11 @@ func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 		})
 	samples := make([][]tally.Drawn, len(a.peers))
 	for i, k := range a.known {
-		samples[i] = k.samples[keys[i]]
+		if !excused(i) {
+			samples[i] = k.samples[keys[i]]
+		}
 	}
-	if q.Unmatched == nil {
+	if a.optional = false; q.Unmatched == nil {
 		a.uniform, a.stride = samples, q.Stride
 	}
 	return samples, err

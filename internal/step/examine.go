@@ -31,7 +31,11 @@ func (r *run) settle() error {
 	if err != nil {
 		return err
 	}
-	heavy, err := r.weigh()
+	weigh := r.weigh
+	if surged {
+		weigh = r.recount
+	}
+	heavy, err := weigh()
 	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen() || r.districts != nil && !r.seenAll()) {
 		// The step needs a sample after all.
 		if err := r.recall(); err != nil {
@@ -84,7 +88,7 @@ func (r *run) relearn() ([]guard.Sum, error) {
 	if err := r.growLate(nil); err != nil {
 		return nil, err
 	}
-	return r.weigh()
+	return r.recount()
 }
 
 // weigh scores the events, and returns the guards that are too heavy.
@@ -168,7 +172,7 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 	if err := r.rebuildScheme(); err != nil || r.scheme.Digest == counted {
 		return heavy, err
 	}
-	return r.weigh()
+	return r.recount()
 }
 
 // wellSampled reports whether learning has already seen enough of a guard to

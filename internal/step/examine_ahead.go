@@ -64,6 +64,8 @@ type ahead struct {
 	deferred deferred
 	// counts holds the schemes that the step has counted under, in order.
 	counts []entries.Digest
+	// lessons is how often it has learnt and counted again.
+	lessons int
 }
 
 const (
@@ -81,7 +83,9 @@ func (r *run) lookAhead() error {
 	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(r.mostUnmatched()), Scores: map[catalog.ID]uint64{}}
 	p.Denser, p.Districts = r.sparserThan(p.UnmatchedStride), r.districtStrides(r.evidence.scores)
 	if p.Denser || r.tooSparseFor(p.Districts) {
-		if err := cmp.Or(r.take(p.early(r.scheme)), r.grow()); err != nil {
+		denser := p.early(r.scheme)
+		denser.Optional = true
+		if err := cmp.Or(r.take(denser), r.grow()); err != nil {
 			return err
 		}
 	}
@@ -125,9 +129,7 @@ func (r *run) prepare() (surged bool, err error) {
 		return false, err
 	}
 	f := r.forecast()
-	r.early, r.earlyMass = r.evidence.unmatched, f.Unmatched.Mass
-	r.earlyGuards = sync.OnceValue(func() [][]guard.Key { return guardsOf(r.early, func(guard.Key) bool { return true }) })
-	if f.Guards {
+	if r.setEarly(r.evidence.unmatched); f.Guards {
 		r.earlyGuards() // while the cut is still ahead
 	}
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
@@ -152,6 +154,11 @@ func (r *run) prepare() (surged bool, err error) {
 		err = r.growLate(surges)
 	}
 	return r.scheme.Digest != counted, err
+}
+
+func (r *run) setEarly(items []*learn.Evidence) {
+	r.early, r.earlyMass = items, loadOf(items).Mass
+	r.earlyGuards = sync.OnceValue(func() [][]guard.Key { return guardsOf(items, func(guard.Key) bool { return true }) })
 }
 
 func (r *run) addLatest() error {

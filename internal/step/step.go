@@ -37,6 +37,9 @@ type Input struct {
 	// it counts, and so finds a sudden event sooner. Else it takes them only if it must.
 	Prepares bool
 	Around
+	// Taught, if set, takes the place of all that the step would learn. Learnt, if set, is told of each lesson, and its error ends the step.
+	Taught *Lesson
+	Learnt func(*Lesson) error
 }
 
 // Around holds the snapshots of the rankings next to an epoch. Either may be nil.
@@ -201,21 +204,40 @@ func Rank(in Input, source Source) (*Result, error) {
 		r.catalog, divided = in.rewind()
 	}
 	began := r.catalog
-	if err := cmp.Or(r.loadTrail(), r.keepDivided(divided, 0)); err != nil {
-		return nil, err
+	err := r.loadTrail()
+	switch {
+	case err != nil:
+	case in.Taught != nil:
+		err = r.settleAsTaught()
+	default:
+		err = r.settleFrom(divided)
 	}
-	if in.Prepares {
-		if err := r.recall(); err != nil {
-			return nil, err
-		}
-	}
-	if err := r.settle(); err != nil {
-		return nil, err
-	}
-	if err := r.sampleNewcomers(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return r.result(began)
+}
+
+func (r *run) settleFrom(divided map[guard.Key]int64) error {
+	if err := r.keepDivided(divided, 0); err != nil {
+		return err
+	}
+	if r.Prepares {
+		if err := r.recall(); err != nil {
+			return err
+		}
+	}
+	if err := r.settle(); err != nil {
+		return err
+	}
+	return r.sampleNewcomers()
+}
+
+func (r *run) noteRankingBefore() error {
+	if last := cmp.Or(r.From, r.Before); last != nil && r.live() {
+		return r.noteLastRanking(last.Scheme)
+	}
+	return nil
 }
 
 // recall takes the uniform sample, and learns from it unless Learn has. A step that
@@ -224,10 +246,8 @@ func (r *run) recall() error {
 	if err := r.takeUniformSample(); err != nil {
 		return err
 	}
-	if last := cmp.Or(r.From, r.Before); last != nil && r.live() {
-		if err := r.noteLastRanking(last.Scheme); err != nil {
-			return err
-		}
+	if err := r.noteRankingBefore(); err != nil {
+		return err
 	}
 	if !r.current() {
 		r.catalog = r.catalog.WithHindsight(r.State.Catalog)

@@ -170,7 +170,7 @@ func (m *memory) editionNamed(s *ranking.Step, version string) (int, error) {
 
 func (m *memory) vocabulariesOf(s *ranking.Step) (editions map[string]int, err error) {
 	editions = map[string]int{}
-	for _, p := range s.Producers {
+	for _, p := range s.Sources() {
 		if _, known := editions[p.Vocabulary]; !known && p.Vocabulary != "" {
 			if editions[p.Vocabulary], err = m.editionNamed(s, p.Vocabulary); err != nil {
 				return nil, err

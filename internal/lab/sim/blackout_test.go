@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
 )
@@ -19,9 +17,7 @@ func TestADeathInARecountAfterABlackoutHoldsNoRankingForFiveSeconds(t *testing.T
 	}
 	s.Faults[len(s.Faults)-len(s.Fleet.Producers)].ForS = 20
 	s.Faults = append(s.Faults, workload.Fault{AtS: end + 3, ForS: 10, Producer: s.Fleet.Producers[9].ID, Fault: workload.Cut})
-	var wrong error
 	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
-		wrong = fmt.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
+		t.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
 	}
-	knownbug.Always(t, "death-in-a-faded-recount", wrong)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
@@ -288,9 +289,21 @@ func TestADeathInARecountAmongFadesHoldsNoRankingForFiveSeconds(t *testing.T) {
 	t.Parallel()
 	s := surgeThroughFades(t, 0)
 	s.Faults = append(s.Faults, workload.Fault{AtS: 3*epoch.Seconds() + 0.7, ForS: 30, Producer: s.Fleet.Producers[9].ID, Fault: workload.Cut})
-	var wrong error
 	if first := inEpoch(s, mustRun(t, s), 2)[0]; delay(first) > 5*time.Second {
-		wrong = fmt.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
+		t.Errorf("it took %v: %s", delay(first), first.Effort.Timeline())
 	}
-	knownbug.Always(t, "death-in-a-faded-recount", wrong)
+}
+
+func TestADeathInARecountCostsNoThirdCount(t *testing.T) {
+	t.Parallel()
+	s, end := generated(t, generate.Surge, 3), 3*epoch.Seconds()
+	for i, at := range []float64{-0.1, 0.7} {
+		s.Faults = append(s.Faults, workload.Fault{AtS: end + at, ForS: 30, Producer: s.Fleet.Producers[9*i].ID, Fault: workload.Cut})
+	}
+	result := mustRun(t, s)
+	first := inEpoch(s, result, 2)[0]
+	taught := slices.ContainsFunc(result.Steps, func(step ranking.Step) bool { return step.Teaching != nil })
+	if !taught || len(first.Missing) != 2 || delay(first) > 2300*time.Millisecond {
+		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
+	}
 }

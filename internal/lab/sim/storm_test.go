@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/fleet"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -43,7 +42,9 @@ func TestSilentLinksGetNoTimeForTheirBytesEvenIfTheyAreMostOfTheFleet(t *testing
 
 func TestSilentLinksDelayNoRankingWhicheverPacketsAreLost(t *testing.T) {
 	t.Parallel()
-	knownbug.Sometimes(t, "late-when-most-fall-silent", rankWithSixSilent(t, 13))
+	if err := rankWithSixSilent(t, 13); err != nil {
+		t.Error(err)
+	}
 }
 
 // rankWithSixSilent is given the seed of the losses.

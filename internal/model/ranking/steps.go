@@ -47,10 +47,28 @@ type Step struct {
 	Prepares bool `json:"prepares,omitempty"`
 	// CountsOnly is true of a Rank step that learnt nothing, since learning had failed.
 	CountsOnly bool `json:"counts_only,omitempty"`
+	// Teaching is set on a Rank step that lost a cloudlet while the fleet counted again, and kept what it had learnt.
+	Teaching *Teaching `json:"teaching,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
 	// Remembered, on that step, is a step.Remembered: the events that the lost steps had added.
 	Remembered json.RawMessage `json:"remembered,omitempty"`
+}
+
+// Teaching is the fleet that a Rank step learnt from. The step's own producers are some of these.
+type Teaching struct {
+	Producers []StepProducer `json:"producers"`
+	Absent    []string       `json:"absent,omitempty"`
+	// Lesson is how often the step had learnt and counted again.
+	Lesson int `json:"lesson"`
+}
+
+// Sources returns every cloudlet whose reports the step has read.
+func (s *Step) Sources() []StepProducer {
+	if s.Teaching != nil {
+		return s.Teaching.Producers
+	}
+	return s.Producers
 }
 
 // Incarnation holds the highest epoch, event ID and announcement that lost
@@ -84,6 +102,8 @@ type StepProducer struct {
 	RemembersFrom uint64 `json:"remembers_from,omitempty"`
 	// MovesUnknown is true if it could not say which of its reports the ranking moves.
 	MovesUnknown bool `json:"moves_unknown,omitempty"`
+	// Excused is true, in a Learn step, if it fell silent before it had given the step's last sample.
+	Excused bool `json:"excused,omitempty"`
 	Cuts
 }
 

@@ -40,7 +40,7 @@ func newClosings() *closings {
 
 // note takes in the censuses that a step names.
 func (c *closings) note(record *ranking.Step) {
-	for _, p := range record.Producers {
+	for _, p := range slices.Concat(record.Sources(), record.Producers) {
 		for _, census := range p.Censuses {
 			if key := (censusKey{p.ID, census.Ruling}); c.named[key] != census {
 				c.named[key] = census

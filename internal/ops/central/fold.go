@@ -124,6 +124,11 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 		in.State, in.Prepares = f.state, true
 	}
 	in.Around, _ = step.Neighbours(f.ranked, record.Epoch, func(epoch int64) (*step.Snapshot, error) { return f.snapshots[epoch], nil })
+	if record.Teaching != nil {
+		if in.Taught, err = f.teach(record, in.Around); err != nil {
+			return nil, fmt.Errorf("step %d: %w", record.Index, err)
+		}
+	}
 	rank := step.Rank
 	if record.CountsOnly {
 		rank = step.Count
@@ -140,6 +145,18 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	outcome := &Outcome{Ranking: result.Publish(record, *in), Districts: result.Districts, Scheme: result.Scheme, Windows: source.windows, top: result.Shown, source: source, snapshot: result.Snapshot}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
+}
+
+// teach repeats the part of a step that had other producers.
+func (f *Fold) teach(record *ranking.Step, around step.Around) (*step.Lesson, error) {
+	earlier := *record
+	earlier.Producers = record.Teaching.Producers
+	source, err := f.sourceFor(&earlier)
+	if err != nil {
+		return nil, err
+	}
+	source.in.Absent, source.in.Around = record.Teaching.Absent, around
+	return step.Teach(source.in, source, record.Teaching.Lesson)
 }
 
 func (f *Fold) sourceFor(record *ranking.Step) (_ *source, err error) {

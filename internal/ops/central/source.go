@@ -50,6 +50,9 @@ func (s *source) Cuts() (cuts []uint64) {
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
+		if q.Optional && s.record.Producers[i].Excused {
+			return nil, nil
+		}
 		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules.Settings))
 		return drawn, nil
 	})

@@ -188,7 +188,7 @@ func (a *audit) returnedAfter(epoch int64) (ids []string) {
 // lossIn says which of a step's producers has lost reports since, or returns "".
 func (a *audit) lossIn(record *ranking.Step) string {
 	counts := func(id string) bool {
-		return slices.ContainsFunc(record.Producers, func(p ranking.StepProducer) bool { return p.ID == id })
+		return slices.ContainsFunc(record.Sources(), func(p ranking.StepProducer) bool { return p.ID == id })
 	}
 	for _, loss := range a.book.Losses() {
 		if counts(loss.Cloudlet) && record.Index <= loss.Step {

@@ -20,6 +20,9 @@ import (
 // Only a stride of 1 draws the votes that are no report of trouble, but any
 // sample brings the corrections and disputes that may have ended its own.
 type Query struct {
+	// Optional says that a Learn can do without a producer's sample, if its step records that.
+	Optional bool
+
 	At Moment
 	// Stride applies to every vote that the query covers, unless Guards is set.
 	Stride uint64

@@ -16,7 +16,7 @@
               epoch: *integer
               revision: {type: integer, description: 0 for a learn step.}
               rules: *string
-              producers:
+              producers: &step_producers
                 type: array
                 items:
                   type: object
@@ -36,6 +36,7 @@
                     last_step: {type: integer, description: The last rank step that counted it.}
                     remembers_from: {type: integer, description: "The first step whose labels it still knows, if it has forgotten earlier ones."}
                     moves_unknown: {type: boolean, description: True if it could not say which reports moved.}
+                    excused: {type: boolean, description: "True if it gave a learn step every sample but the last."}
                     hash: {type: string, description: That of the cloudlet's log at the cut.}
                     doubts:
                       type: object
@@ -48,4 +49,8 @@
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
               prepares: {type: boolean, description: True of a rank step that took the learn step's samples before it counted.}
               counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed."}
+              teaching:
+                type: object
+                description: The cloudlets that a rank step learnt from, if some left while it counted again. Those are in no score.
+                properties: {producers: *step_producers, absent: {type: array, items: *string}, lesson: *integer}
               incarnation: {type: object, properties: {epoch: *integer, last_id: *integer, last_change: *integer, kept_epoch: *integer, kept_change: *integer}}
