@@ -29,6 +29,7 @@ type linkEvent struct {
 	conn          *link.Conn
 	opened, ended bool
 	message       []byte
+	at            time.Time
 }
 
 // queuedEvents holds a whole fleet's pushes while the hub is computing.
@@ -54,7 +55,7 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 		l.askers.Store(conn.Peer(), asker)
 		l.post(ctx, linkEvent{conn: conn, opened: true})
 		conn.Handle(l.history.meet(conn, func(message []byte, err error) {
-			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil})
+			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil, at: time.Now()})
 		}).take)
 	}
 }

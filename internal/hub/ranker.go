@@ -47,6 +47,7 @@ type ranker struct {
 	// worked is signalled when work in the background is done.
 	worked   chan struct{}
 	failures *failures
+	stages   stages
 }
 
 func newRanker(hubLedger *ledger.Ledger, votes *voteStore, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
@@ -167,7 +168,7 @@ func (r *ranker) handle(event linkEvent) {
 	case event.ended:
 		r.hangUp(id)
 	default:
-		if r.arrived[id] == nil {
+		if r.stages.noteArrival(r.clock.now().Add(-time.Since(event.at))); r.arrived[id] == nil {
 			r.arrived[id] = &rounds.Arrivals{From: id}
 		}
 		r.arrived[id].Messages = append(r.arrived[id].Messages, event.message)
@@ -211,8 +212,8 @@ func (r *ranker) advance() (behind bool, err error) {
 		if p == nil {
 			return false, err
 		}
-		if p.Step.Type == ranking.Rank {
-			p.Ranking.PublishedAt, p.Ranking.Districts = r.clock.now().UTC(), p.Districts
+		if r.stages.computed = r.clock.now(); p.Step.Type == ranking.Rank {
+			p.Ranking.PublishedAt, p.Ranking.Districts = r.stages.computed.UTC(), p.Districts
 		}
 		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
@@ -225,14 +226,16 @@ func (r *ranker) advance() (behind bool, err error) {
 		if err != nil {
 			return false, fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
 		}
+		committed := r.clock.now()
 		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {
+			r.stages.learnt = committed
 			slog.Debug("learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.now()))
 			continue
 		}
 		r.wantPhotos(p)
 		slog.Info("published", "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
 			"missing", len(p.Ranking.Missing), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
-			"effort", p.Effort)
+			"effort", p.Effort, "stages_ms", r.stages.published(p.Ranking.EndsAt, committed))
 	}
 	return true, nil
 }

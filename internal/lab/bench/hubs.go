@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -19,19 +18,15 @@ import (
 	"crest/internal/ops/cluster"
 )
 
-const (
-	samplePeriod = 250 * time.Millisecond
-	slowestShown = 3
-)
+const samplePeriod = 250 * time.Millisecond
 
 // hubUsage is what the kernel charged to one hub, over all of its processes.
 type hubUsage struct {
 	// CPU holds the processor time, in seconds, used in each Unix second.
 	CPU       map[int64]float64
 	PeakBytes uint64
-	// Published holds the hub's own lines about each epoch. They explain a
-	// delay, and are never a source of figures.
-	Published map[int64][]string
+	// Published holds the hub's own lines about each epoch.
+	Published map[int64][]hubLine
 }
 
 // sampleHubs watches the hubs that run on this machine, until stop is called.
@@ -41,16 +36,13 @@ func sampleHubs(hubs []cluster.Node, logDir string) (stop func() []hubUsage) {
 	var sampling sync.WaitGroup
 	for i, hub := range hubs {
 		sampling.Go(func() {
-			usage[i] = hubUsage{CPU: map[int64]float64{}, Published: map[int64][]string{}}
+			usage[i] = hubUsage{CPU: map[int64]float64{}, Published: map[int64][]hubLine{}}
 			usage[i].sample(ctx, hub.Command)
 			log, _ := os.ReadFile(filepath.Join(logDir, "hubs", hub.ID+".log")) // the lines are optional
 			for line := range strings.Lines(string(log)) {
-				var entry struct {
-					Msg   string
-					Epoch int64
-				}
+				var entry hubLine
 				if json.Unmarshal([]byte(line), &entry) == nil && entry.Msg == "published" {
-					usage[i].Published[entry.Epoch] = append(usage[i].Published[entry.Epoch], hub.ID+" "+strings.TrimSpace(line))
+					usage[i].Published[entry.Epoch] = append(usage[i].Published[entry.Epoch], entry)
 				}
 			}
 		})
@@ -129,20 +121,4 @@ func (u *hubUsage) cpuBetween(from, to time.Time) (seconds float64) {
 		seconds += u.CPU[second]
 	}
 	return seconds
-}
-
-// slowest describes the timed epochs with the longest delays, in the hubs' own words.
-func (r *record) slowest() (lines []string) {
-	delays, epochs := r.rankingDelays(), slices.Clone(r.timed())
-	delay := func(e *epochRecord) time.Duration { return delays[e.Number-r.timed()[0].Number] }
-	slices.SortStableFunc(epochs, func(a, b *epochRecord) int { return cmp.Compare(delay(b), delay(a)) })
-	for _, e := range epochs[:min(len(epochs), slowestShown)] {
-		lines = append(lines, fmt.Sprintf("Slow: epoch %d/%d took %.2f s.", e.Number-r.epochs[0].Number+1, len(r.epochs), delay(e).Seconds()))
-		for _, hub := range r.hubs {
-			for _, line := range hub.Published[e.Number] {
-				lines = append(lines, "  "+line)
-			}
-		}
-	}
-	return lines
 }

@@ -60,6 +60,8 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	reader := rehearsal.NewReader(c)
 	stopSampling := sampleHubs(c.Hubs, c.LogDir())
 	defer stopSampling()
+	stopPressure := samplePressure()
+	defer stopPressure()
 	if err := r.drive(ctx, c, rig, reader, rec); err != nil {
 		return nil, err
 	}
@@ -67,7 +69,7 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	if err != nil {
 		return nil, err
 	}
-	rec.hubs = stopSampling()
+	rec.hubs, rec.pressure = stopSampling(), stopPressure()
 	rig.Stop()
 	rec.overflow = overflowOf(rig.Lines)
 	rec.readMeters(func(id string, d netem.Direction, from, to time.Time) int64 {

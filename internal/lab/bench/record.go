@@ -28,6 +28,7 @@ type record struct {
 	peakUp, peakDown int64
 	overflow         overflow
 	hubs             []hubUsage
+	pressure         []pressure
 	// skewed is the number of cloudlets whose wall clock was wrong.
 	skewed int
 	// failovers are the epochs at whose end the leading hub was made to fail.
