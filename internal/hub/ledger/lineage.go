@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"encoding/json"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -91,7 +92,9 @@ func (l *Ledger) AccountsFor(t Tip, running int64) bool {
 	defer l.mu.RUnlock()
 	m := &l.mem
 	hasRanking := t.Epoch >= running || m.stampOf(t.Epoch) == t.Stamp || m.leastRevision(t.Epoch) > 1
-	if t.Facts <= max(m.rebornAfter, m.lostFacts+m.sealed.Facts) {
+	// A ledger that knew itself for a copy ranks the lost epochs again, under other revisions.
+	isFromBeforeADoubt := m.cluster.doubted > 0 && t.Epoch < m.headRules().Settings.EpochOf(time.UnixMilli(m.cluster.doubted))
+	if isFromBeforeADoubt || t.Facts <= max(m.rebornAfter, m.lostFacts+m.sealed.Facts) {
 		return hasRanking
 	}
 	own := m.lineage(t.Facts - m.lostFacts)

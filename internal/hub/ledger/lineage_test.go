@@ -10,6 +10,7 @@ import (
 	_ "crest/internal/base/seeded"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/call"
 )
 
 // An original and its image each go on by themselves, with facts that are neither rankings nor decisions.
@@ -20,7 +21,7 @@ func TestAnImageAccountsForJustTheTipsThatItShares(t *testing.T) {
 		grow := func(l *ledger.Ledger, name string) (tips []ledger.Tip) {
 			for range rapid.IntRange(0, 3).Draw(rt, name) {
 				now = now.Add(time.Second)
-				must(0, l.Doubt(now))
+				must(l.AddCalls(&call.Entry{At: now}))
 				tips = append(tips, l.Tip())
 			}
 			return tips
