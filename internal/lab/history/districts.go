@@ -100,7 +100,7 @@ func (j *judge) checkHome(e entry, d Ranking, event Event) {
 		j.fail(Exact, "%v of %s ranks %s, which is at %v and gives its home as %q", e.Edition, d.District, event.ID, event.Location, event.District)
 	}
 	for _, other := range e.Events {
-		if other.Rank = event.Rank; other.ID == event.ID && !reflect.DeepEqual(other, event) {
+		if other.Rank, other.Trend = event.Rank, event.Trend; other.ID == event.ID && !reflect.DeepEqual(other, event) {
 			j.fail(Exact, "%v has %+v, and its district has %+v", e.Edition, other, event)
 		}
 	}
