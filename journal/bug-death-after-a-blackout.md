@@ -4,7 +4,7 @@
 
 **How it showed.** Every link was black until 2.7 s after an epoch's end, and a cloudlet was killed at 4.1 s. The ranking came after 5.7 s, where the torture requires 5.
 
-**Cause.** The answers that the blackout held back look like fades. So [a recount](bug-fades-chain-recounts.md) waits twice as long for a cloudlet that lags. It is open, as a case of `death-in-a-faded-recount`.
+**Cause.** The answers that the blackout held back look like fades. So [a recount](bug-fades-chain-recounts.md) waits twice as long for a cloudlet that lags. It ended when a recount began to [keep its teachers](teachers.md).
 
 **Test.** `sim.TestADeathInARecountAfterABlackoutHoldsNoRankingForFiveSeconds`, which takes 5.9 s.
 

@@ -99,7 +99,7 @@ func TestASeedReplays(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if diff := cmp.Diff(first.Published, second.Published) + cmp.Diff(first.Traffic, second.Traffic); diff != "" {
+		if diff := cmp.Diff(first.Published, second.Published) + cmp.Diff(first.Traffic, second.Traffic) + cmp.Diff(first.Transcript, second.Transcript); diff != "" {
 			t.Fatalf("seed %d ran differently:\n%s", seed, diff)
 		}
 	}
