@@ -75,7 +75,7 @@ func callsAtAHungHub(r *rig) {
 	defer r.Hubs[leader].Resume()
 	b.click("#view a", "Longest waiting first") // which that hub never answers
 	r.says("oak", "We are trapped at 40 Oak Avenue", true)
-	b.until("$('#alarm').hidden && !$('#epoch').innerText.includes('hub %s')", r.Hubs[leader].ID)
+	b.until("$('#alarm').hidden && !$('#source').innerText.includes('hub %s')", r.Hubs[leader].ID)
 	b.sees(".call", "40 Oak Avenue")
 	b.sees("#calls-count", "2 open calls")
 }

@@ -69,14 +69,14 @@ func TestABoardFindsAnotherHubOverTLS(t *testing.T) {
 		startTLS(t, server)
 	}
 	b := openAt(t, servers["h0"].URL, apitest.CommanderToken)
-	b.sees("header", "hub h0")
+	b.until("$('#source').innerText.includes('hub h0')")
 	start := time.Now()
 	kill(servers["h0"])
-	b.until("$('#epoch').innerText.includes('hub h1') && $('#alarm').hidden")
+	b.until("$('#source').innerText.includes('hub h1') && $('#alarm').hidden")
 	t.Logf("on another hub after %v", time.Since(start))
 
 	cutOff.Store(true)
-	b.until("$('#epoch').innerText.includes('hub h2') && $('#alarm').hidden")
+	b.until("$('#source').innerText.includes('hub h2') && $('#alarm').hidden")
 	h.Shelf.Add(1, "abc")
 	h.Publish(h.Next(1, 0))
 	b.sees("header", "Complete")

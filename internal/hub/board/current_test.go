@@ -56,7 +56,7 @@ func TestTheCallsGoOnAfterAHubHangsInTheMiddleOfTheirList(t *testing.T) {
 	b.sees(".call", "C-p0-1")
 	armed.Store(true)
 	h.Call("p0", apitest.Attic(2))
-	b.until("$('#epoch').innerText.includes('hub h1') && $('#alarm').hidden")
+	b.until("$('#source').innerText.includes('hub h1') && $('#alarm').hidden")
 	b.sees(".call", "C-p0-2")
 	h.Call("p0", apitest.Attic(3))
 	b.sees(".call", "C-p0-3")

@@ -15,7 +15,6 @@ import (
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/hub/gallery"
-	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -67,7 +66,7 @@ func TestTheLiveBoardSaysWhatItLacks(t *testing.T) {
 	t.Parallel()
 	h := storm(t, 2)
 	b := open(t, h, apitest.ViewerToken)
-	b.sees("header", "Partial: 388 of 400 cloudlets", fmt.Sprint("Epoch ", lt.Epoch+1), "2 min ago")
+	b.sees("header", "Partial: 388 of 400 cloudlets", "As of 10:10", "2 min ago")
 	b.sees("#missing li", "unreachable")
 	b.sees("#map .silence span", "2 h 2 min")
 	b.sees("#map span", "°N", "°W", "Marina")
@@ -82,9 +81,9 @@ func TestTheLiveBoardSaysWhatItLacks(t *testing.T) {
 	b.click("nav a", "Past")
 	b.sees("header", "past ranking", "Partial: 388 of 400")
 	b.click("button", "Earlier")
-	b.sees("header", fmt.Sprint("Epoch ", lt.Epoch), "Complete")
+	b.sees("header", "As of 10:05", "Complete")
 	b.until("($('#moment').value = '2027-01-05T10:17'), $('#moment').dispatchEvent(new Event('change'))")
-	b.sees("header", fmt.Sprint("Epoch ", lt.Epoch+2))
+	b.sees("header", "As of 10:15")
 }
 
 func TestACloudletThatFallsSilentShowsBeforeTheNextRanking(t *testing.T) {
@@ -156,7 +155,7 @@ func TestPeoplesWordsStayText(t *testing.T) {
 	h.Publish(e)
 	b := open(t, h, apitest.CommanderToken)
 	b.sees(".event h3 bdi", "الجسر مغلق Route 9?", markup)
-	// The count after the place keeps its number on the left of its noun.
+	// The ID after the place keeps its letter on the left of its number.
 	b.until(`((facts) => {
 		const left = (node, at) => { const r = new Range(); r.setStart(node, at); r.setEnd(node, at + 1); return r.getBoundingClientRect().left; };
 		const count = facts.lastChild;
@@ -298,7 +297,7 @@ func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {
 	h.Shelf.Add(26, "school")
 	h.PublishLate(-9, 26, "Heron School collapsed")
 	for _, tab := range []*tab{b, wall} {
-		tab.sees(".card.late", "Heron School collapsed", "200 reporters", "score 1,100", "number 1 at 09:20")
+		tab.sees(".card.late", "Heron School collapsed", "200 reporters", "number 1 at 09:20")
 		tab.until("$('.card.late .photo:not([hidden])') && $('#map .pin.late')")
 	}
 	b.screenshot("late.png")

@@ -38,7 +38,7 @@ type rig struct {
 func startRig(t *testing.T, program string, flags ...string) *rig {
 	t.Parallel()
 	dir := t.TempDir()
-	const fleet = `{"producers": [{"id": "north", "lat": 29.4, "lon": -90, "kbps": 2000}, {"id": "south", "lat": 29.2, "lon": -90, "kbps": 2000}]}`
+	const fleet = `{"producers": [{"id": "north", "lat": 29.4, "lon": -90, "kbps": 2000}, {"id": "south", "name": "The <south> school", "lat": 29.2, "lon": -90, "kbps": 2000}]}`
 	r := &rig{T: t}
 	r.check(os.WriteFile(filepath.Join(dir, "fleet.json"), []byte(fleet), 0o600))
 	create := exec.CommandContext(t.Context(), program, append([]string{"init", "--dir", "cluster", "--fleet", "fleet.json", "--epoch", "1s"}, flags...)...)
@@ -126,9 +126,9 @@ func (r *rig) await(what string, wanted func(*ranking.Ranking) bool) *ranking.Ra
 }
 
 // open signs a new holder in at a hub.
-func (r *rig) open(hub int, name, role string) *tab {
+func (r *rig) open(hub int, name, role string, districts ...string) *tab {
 	var made struct{ Token string }
-	r.call(http.MethodPost, "/v1/tokens", fmt.Sprintf(`{"name": %q, "role": %q}`, name, role), &made)
+	r.call(http.MethodPost, "/v1/tokens", string(must(json.Marshal(map[string]any{"name": name, "role": role, "districts": districts}))), &made)
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) { // until that hub has the token too
 		request := must(http.NewRequestWithContext(r.Context(), http.MethodGet, r.Hubs[hub].URL+"/v1/status", nil))
 		request.Header.Set("Authorization", "Bearer "+made.Token)

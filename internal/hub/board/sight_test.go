@@ -22,7 +22,7 @@ func TestTheHeaderAndTheMissingAgreeWhileAPageWaits(t *testing.T) {
 	server := serve(t, hanging(api.New(h.Options), func(r *http.Request) bool { return hung.Load() && r.URL.Path != "/v1/rankings/stream" }))
 	b := openAt(t, server.URL, apitest.CommanderToken)
 	b.visit("#/event/E-1")
-	b.sees("#view", "Lineage")
+	b.sees("#view", "What people say")
 	b.sees("#missing-panel", "12 cloudlets missing")
 	hung.Store(true)
 	h.Publish(h.Next(1, 0))

@@ -103,8 +103,8 @@ interface Call extends CallMessage {
   outcome?: { changed: number; left: number; undo: number };
 }
 
-interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; note?: string; by?: string; at: string }
-interface Incident { id: string; title: string; status: string; owner: string; ticket: string; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
+interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; pinned?: boolean; verified?: boolean; note?: string; by?: string; at: string }
+interface Incident { id: string; title: string; text?: string; kind: string; location: Position | null; district?: string; pinned: boolean; verified: boolean; status: string; owner: string; ticket: string; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
 interface Incidents { incidents: Incident[]; total: number }
 
 interface ReportsPage {
@@ -144,13 +144,16 @@ interface Pulse {
   fresh: boolean;
   behind_ms: number | null;
   hubs: Record<string, string>;
-  holder: { name: string; role: string };
+  holder: { name: string; role: string; districts?: string[] };
+  weights: string;
+  next_weights?: string;
 }
 
 interface Usage { sent_epoch: number; received_epoch: number; sent_day: number; received_day: number; daily_bytes: number; queued?: number }
 
 interface CloudletStatus {
   id: string;
+  name?: string;
   state: string;
   backlog_epochs: number;
   budget_bytes: number;
@@ -166,7 +169,7 @@ interface HubStatus extends Pulse {
 }
 
 interface Site extends Position { name: string }
-interface Geography { cloudlets: Site[]; places: Site[]; basemap: boolean }
+interface Geography { cloudlets: Site[]; places: Site[]; names: Record<string, string>; basemap: boolean }
 
 /** What a view of the board gives to show. */
 interface Shown {

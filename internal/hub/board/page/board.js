@@ -12,15 +12,16 @@ import { fetchNewest, incidentsView } from "./incidents.js";
 import { EventMap } from "./map.js";
 import { showPanels } from "./panels.js";
 import { Photos } from "./photos.js";
+import { fileReport, reportView } from "./pinned.js";
 import { liveView, pastView } from "./ranking.js";
 import { rulingsView } from "./rulings.js";
 import { statusView } from "./status.js";
 import { Steadiness } from "./steady.js";
 import { showTimeline } from "./timeline.js";
-import { messageOf } from "./words.js";
+import { messageOf, nameCloudlets } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, report: reportView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
@@ -51,7 +52,7 @@ export class Board {
   /** @type {Ranking | undefined} the ranking of the epoch before the latest's */
   previous;
   /** @type {Geography} */
-  geography = { cloudlets: [], places: [], basemap: false };
+  geography = { cloudlets: [], places: [], names: {}, basemap: false };
   /** @type {Change[]} */
   changes = [];
   /** @type {Silence[]} */
@@ -108,6 +109,7 @@ export class Board {
     this.map = new EventMap(this.hub);
     setInterval(() => this.#tick(), tickMs);
     byId("renew").onclick = () => this.show();
+    byId("file-report").onclick = () => fileReport(this);
     leadApart.onchange = () => this.#renew();
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
@@ -125,7 +127,17 @@ export class Board {
   }
 
   get mayRule() {
-    return !!this.status && this.status.holder.role !== "viewer";
+    return ["commander", "admin"].includes(this.status?.holder.role ?? "");
+  }
+
+  /** Whether the token may also decide what holds in every district. */
+  get mayRuleAll() {
+    return this.mayRule && !this.home;
+  }
+
+  /** The district whose ranking is the live one, if the token is limited to some. */
+  get home() {
+    return this.status?.holder.districts?.[0];
   }
 
   /** The address of the hub that holds the links, unless it is the one in use. */
@@ -158,7 +170,7 @@ export class Board {
    * @param {string} [district]
    * @returns {Promise<Ranking | undefined>} nothing if the epoch was never published
    */
-  async rankingOf(epoch, district) {
+  async rankingOf(epoch, district = this.home) {
     try {
       return await this.hub.get(`${rankingsOf(district)}/${epoch}`);
     } catch (error) {
@@ -279,6 +291,7 @@ export class Board {
     this.rulingsSeen = status.rulings;
     byId("districts-link").hidden = !status.districts;
     byId("rulings-link").hidden = !this.mayRule;
+    byId("file-report").hidden = status.holder.role !== "responder" && !this.mayRule;
     this.#takeLinks(status.links);
     if (!before) this.#fetchContext();
     else if (wasLost || status.rulings !== before.rulings || status.hidings !== before.hidings || status.changes !== before.changes) this.#fetchContext();
@@ -327,6 +340,7 @@ export class Board {
       const all = changes.some((c) => c.type === "restore") ? await this.changesAfter(0) : [...known, ...changes];
       if (turn < this.#fetched) return;
       this.#fetched = turn;
+      nameCloudlets(geography.names);
       Object.assign(this, { geography, late, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;

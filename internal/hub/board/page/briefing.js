@@ -3,10 +3,11 @@
 import { changesOf, districtOf } from "./districts.js";
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
 import { incidentsBriefing } from "./incidents.js";
-import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced } from "./panels.js";
+import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
-import { arrears, clock, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
+import { weightsInWords } from "./weights.js";
+import { arrears, clock, cloudletName, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -20,7 +21,8 @@ const mostEpochs = 2000;
  * @returns {Promise<Shown>}
  */
 export async function briefingView(board, argument) {
-  const [wanted, encoded = ""] = argument.split("=");
+  const [wanted, given] = argument.split("=");
+  const encoded = given || (board.home ?? "");
   const [{ status }, district] = [board, decodeURIComponent(encoded)];
   if (!board.latest || !status) return liveView(board);
   /** @type {Ranking} */
@@ -34,7 +36,8 @@ export async function briefingView(board, argument) {
   const since = clock(Date.parse(then.ends_at), Date.parse(latest.ends_at));
   // A late announcement names a past epoch, so it is placed by its number.
   const first = all.findIndex((c) => c.epoch > epoch);
-  const changes = first < 0 ? [] : district ? changesOf(all.slice(first), [...latest.events, ...events, ...lateEvents]) : all.slice(first);
+  const ofShift = [...latest.events, ...events, ...lateEvents];
+  const changes = first < 0 ? [] : worthTelling(district ? changesOf(all.slice(first), ofShift) : all.slice(first), ofShift);
   const listed = [...latest.events, ...(latest.last_known ?? []), ...lateEvents.filter((e) => !e.shown_live)];
   const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
   const incidents = await incidentsBriefing(board, district);
@@ -42,8 +45,8 @@ export async function briefingView(board, argument) {
 
   const sheet = make("article", "card briefing",
     make("h2", "", `${status.drill ? "Exercise: b" : "B"}riefing${name} as of ${clock(Date.parse(latest.ends_at))}`, make("span", "stamp", coverage(latest))),
-    make("p", "hint", `Epoch ${latest.epoch}, revision ${latest.revision}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
-      `Times are in ${zone}. These are unverified reports from the public.`),
+    make("p", "hint", `${weightsInWords(status)}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
+      `Times are in ${zone}. These are reports from the public, and unverified unless marked.`),
     // The header keeps this count current.
     make("p", "warning", make("strong", "", "Life-safety calls: "), Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
     ...warnings(board, latest, changes),
@@ -76,9 +79,9 @@ function warnings(board, ranking, changes) {
   return [
     warning("The hubs went back to an older record", changes.filter((c) => c.type === "restore").map((c) => c.note ?? "")),
     warning(`${count(ranking.missing.length, "cloudlet")} missing, so events near them may rank too low or not at all`,
-      (ranking.district ? ranking.missing : byUrgency(ranking.missing)).map((m) => `${m.id} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
+      (ranking.district ? ranking.missing : byUrgency(ranking.missing)).map((m) => `${cloudletName(m.id)} (${m.reason === "unreachable" ? "" : reason(m.reason) + ", "}${silence(board, m, ranking)})`)),
     warning("Still catching up, so more events may be reported late", present([arrears(board.backlog)])),
-    warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${l.id} (${count(l.reports, "report")})`)),
+    warning("Many senders count as one, so events near these cloudlets may rank too low", board.limited.map((l) => `${cloudletName(l.id)} (${count(l.reports, "report")})`)),
     warning("As heavy as a ranked event, but not told apart", (ranking.unresolved ?? []).map((g) => make("span", "", groupName(g), ` (score ${g.score.toLocaleString()})`))),
   ];
 }
@@ -105,7 +108,7 @@ function late(board, all) {
  */
 function lastKnown(board, { last_known: events = [] }) {
   const rows = events.map((e) => [
-    clock(Date.parse(e.ends_at), board.now), String(e.rank), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(), e.missing.join(", "),
+    clock(Date.parse(e.ends_at), board.now), String(e.rank), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(), e.missing.map(cloudletName).join(", "),
   ]);
   if (rows.length === 0) return [];
   return [make("h3", "", `Last known at missing cloudlets (${rows.length})`), table(["As of", "#Rank then", "Event", "Position", "#Reporters", "Missing"], rows)];
@@ -119,7 +122,7 @@ function totals(ranking) {
 
 /**
  * @param {Board} board
- * @param {Description & {id: string, disputed?: number}} e
+ * @param {Description & {id: string, disputed?: number, reporters?: number}} e
  */
 function name(board, e) {
   const others = e.kinds?.slice(1) ?? [];

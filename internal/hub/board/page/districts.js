@@ -3,6 +3,7 @@
 import { card, eventLink, isolated, joined, link, list, make, present, table } from "./dom.js";
 import { chargeOf } from "./incidents.js";
 import { lastKnownSection } from "./lastknown.js";
+import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
 import { clock, count } from "./words.js";
 
@@ -53,17 +54,18 @@ export async function districtOf(board, id) {
 /**
  * @param {Board} board
  * @param {string} argument
+ * @param {Ranking} [streamed] its ranking, if that is the board's live one
  * @returns {Promise<Shown>}
  */
-export async function districtView(board, argument) {
+export async function districtView(board, argument, streamed) {
   const id = decodeURIComponent(argument);
   /** @type {[Ranking, District | undefined, Incidents]} */
   const [ranking, district, { incidents, total }] = await Promise.all([
-    board.hub.get(`/v1/districts/${argument}/rankings/latest`), districtOf(board, id), board.hub.get(`/v1/incidents?district=${argument}&limit=${5 * mostUnranked}`),
+    streamed ?? board.hub.get(`/v1/districts/${argument}/rankings/latest`), districtOf(board, id), board.hub.get(`/v1/incidents?district=${argument}&limit=${5 * mostUnranked}`),
   ]);
   const previous = await board.rankingOf(ranking.epoch - 1, id);
-  const unranked = incidents.filter((i) => !i.rank);
-  const reaching = (ranking.reaching ?? []).map((e) => make("li", "", make("span", "grow", eventLink(e.id, isolated(e.title))), make("span", "when", `score ${e.score.toLocaleString()}`)));
+  const unranked = incidents.filter((i) => !i.rank && !i.pinned);
+  const reaching = (ranking.reaching ?? []).map((e) => make("li", "", make("span", "grow", board.home ? isolated(e.title) : eventLink(e.id, isolated(e.title)))));
   const heading = make("section", "card", make("h2", "", isolated(district?.name ?? id)), make("p", "facts", ...joined(present([
     district && make("span", "", "Its cloudlets: ", hearing(district)), `as of ${clock(Date.parse(ranking.ends_at), board.now)}`,
     link("#/calls/district=" + argument, "Its calls"), link("#/briefing/=" + argument, "Its briefing"), link("#/districts", "All districts"),
@@ -72,9 +74,9 @@ export async function districtView(board, argument) {
     ranking,
     changes: changesOf(board.changes, incidents),
     nodes: present([
-      heading, events(board, ranking, previous, incidents), lastKnownSection(board, ranking),
+      heading, pinnedSection(board, incidents), events(board, ranking, previous, incidents), lastKnownSection(board, ranking),
       reaching.length > 0 && card("Other districts' events that reach into it", list(reaching, "")),
-      unranked.length > 0 && card(`${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`,
+      unranked.length > 0 && !streamed && card(`${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`,
         list(unranked.slice(0, mostUnranked).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))), "")),
     ]),
   };

@@ -54,7 +54,7 @@ export function link(href, ...children) {
  */
 export function eventLink(id, label = id) {
   // An event that only a ranking on demand has found has no page.
-  return id.startsWith("Q-") ? make("span", "", label) : link("#/event/" + id, label);
+  return id.startsWith("Q-") ? make("span", "", label) : link((id.startsWith("R-") ? "#/report/" : "#/event/") + id, label);
 }
 
 /**

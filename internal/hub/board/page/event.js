@@ -8,7 +8,7 @@ import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
 import { hidePhoto, ruleButton } from "./rule.js";
 import { fetchRulings, rulingLines } from "./rulings.js";
-import { clock, count, deed, disputes, duration, kindsOf, position, rankOf, whereabouts, whyNot } from "./words.js";
+import { clock, cloudletName, count, deed, disputes, duration, kindsOf, navigation, position, rankOf, whereabouts, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -48,7 +48,7 @@ export async function eventView(board, id) {
       card(event.ranked ? `Why it is ${rankOf(event)}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
       moves(board, id),
-      card("Lineage", list(changeLines(board, event.lineage), "It has never been merged, split or ruled on.")),
+      event.lineage.length > 0 && card("Lineage", list(changeLines(board, event.lineage), "")),
     ]),
   };
 }
@@ -59,7 +59,7 @@ export async function eventView(board, id) {
  */
 function heading(board, e) {
   const facts = present([
-    e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
+    e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), navigation(board, e), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
     !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`, link("#/calls/event=" + e.id, "its calls"),
     !!e.district && link(addressOf(e.district), "its district"),
   ]);
@@ -103,10 +103,10 @@ function moves({ latest }, id) {
  * @param {Sample} sample
  */
 function sample(board, { text, cloudlet, reporter, received }) {
-  const source = present([!!received && clock(Date.parse(received), board.now), !!reporter && isolated(reporter), !!cloudlet && `at ${cloudlet}`]);
+  const source = present([!!received && clock(Date.parse(received), board.now), !!reporter && isolated(reporter), !!cloudlet && `at ${cloudletName(cloudlet)}`]);
   return keyed(`sender ${reporter}`, make("li", "",
     make("span", "grow", "“", isolated(text), "” ", make("span", "hint", ...joined(source, " · "))),
-    !!reporter && board.mayRule && reporter !== crowd && ruleButton(board, { action: "mute", reporter }, { title: reporter }),
+    !!reporter && board.mayRuleAll && reporter !== crowd && ruleButton(board, { action: "mute", reporter }, { title: reporter }),
   ));
 }
 

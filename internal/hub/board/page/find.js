@@ -21,7 +21,7 @@ let area;
 export async function findView(board, asked) {
   const parameters = new URLSearchParams(asked);
   area ??= setUp(board);
-  byId("find-ranking").hidden = !board.mayRule;
+  byId("find-ranking").hidden = !board.mayRuleAll;
   offer("find-kind", reportedKinds(board, parameters.get("kind") ?? "", inputById("find-kind").value));
   if (last?.asked !== asked || document.body.dataset.view !== "find") {
     for (const name of ["q", "kind", "bbox"]) inputById("find-" + name).value = parameters.get(name) ?? "";
@@ -30,7 +30,7 @@ export async function findView(board, asked) {
   }
   const isNew = last?.asked !== asked;
   if (isNew) last = { asked };
-  if (!asked) return notice("status", board.mayRule ? "Search the known events, or ask for the top events of a kind or an area." : "Search the known events by name or place.");
+  if (!asked) return notice("status", board.mayRuleAll ? "Search the known events, or ask for the top events of a kind or an area." : "Search the known events by name or place.");
   if (parameters.has("q")) return found(board, await board.hub.get("/v1/search?" + parameters));
   if (isNew && last) ask(board, last);
   if (last?.error) return notice("alert", `The last request failed: ${messageOf(last.error)} Press Rank to try again.`);

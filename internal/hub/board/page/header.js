@@ -2,6 +2,7 @@
 
 import { author, tokenIsShared } from "./decisions.js";
 import { byId, setText } from "./dom.js";
+import { showWeights } from "./weights.js";
 import { clock, count, coverage, duration } from "./words.js";
 
 // The hub speaks every second, so this much silence is a missed beat and some slack.
@@ -19,16 +20,16 @@ const shownTroubles = 3;
 export function showHeader(board, past) {
   const { status, now } = board;
   // A ranking on demand or of a district describes itself, and the header stays with the live one.
-  const isPast = !!past && !past.query && !past.district;
+  const isPast = !!past && !past.query && (!past.district || document.body.dataset.view === "epoch");
   const r = isPast ? past : board.latest;
   const alarm = alarmOf(board);
-  const revision = r && r.revision > 1 ? `, revision ${r.revision}` : "";
-  const source = status && status.role !== "lone" ? ` · hub ${status.hub}` : "";
-  setText("epoch", r ? `Epoch ${r.epoch}${revision}${source}` : "");
+  showWeights(board, isPast);
+  setText("source", status && status.role !== "lone" ? `at hub ${status.hub}` : "");
+  byId("age").title = r ? `Epoch ${r.epoch}, revision ${r.revision}` : "";
   setText("age", r ? `As of ${clock(Date.parse(r.ends_at), now)}, ${duration(now - Date.parse(r.ends_at))} ago` : "");
   setText("coverage", r ? coverage(past?.complete === false && r.complete ? past : r) : "");
   const as = tokenIsShared(board) && author(board) ? `, as ${author(board)}` : "";
-  setText("holder", status ? `${status.holder.name} (${status.holder.role})${as}` : "");
+  setText("holder", status ? `${status.holder.name} (${status.holder.role}${board.home ? ` of ${status.holder.districts?.join(", ")}` : ""})${as}` : "");
   const grave = status?.troubles.filter((t) => t.grave) ?? [];
   showTroubles(grave);
   showCalls(status?.calls, grave.length > 0);

@@ -19,9 +19,10 @@ const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports
  * @returns {Promise<Incidents>}
  */
 export async function fetchNewest(board) {
-  /** @type {[Incidents, Incidents]} */
-  const [top, earlier] = await Promise.all([board.hub.get("/v1/incidents?ranked=top"), board.hub.get(`/v1/incidents?ranked=earlier&limit=${shownBeside}`)]);
-  return { incidents: [...top.incidents, ...earlier.incidents], total: top.total + earlier.total };
+  /** @type {Incidents[]} */
+  const lists = await Promise.all(["pinned", "ranked=top", `ranked=earlier&limit=${shownBeside}`].map((query) => board.hub.get("/v1/incidents?" + query)));
+  const incidents = [...new Map(lists.flatMap((l) => l.incidents).map((i) => [i.id, i])).values()];
+  return { incidents, total: lists.reduce((sum, l) => sum + l.total - l.incidents.length, incidents.length) };
 }
 
 /**
@@ -35,7 +36,7 @@ export async function incidentsView(board, status) {
   const tabs = [["", "Not closed"], ["closed", "Closed"]].map(([to, label]) => Object.assign(link("#/incidents/" + to, label), { ariaCurrent: status === to ? "true" : null }));
   const save = button("Save the timeline", () => board.save("/v1/timeline.csv?download", "crest-timeline.csv").catch((error) => toast(messageOf(error))));
   const lines = incidents.map((i) => keyed(i.id, make("li", "",
-    make("div", "grow", make("h3", "", eventLink(i.id, isolated(i.title))), make("p", "facts", chargeOf(i), ...joined([i.id, ...standing(board, i)], " · "))),
+    make("div", "grow", make("h3", "", eventLink(i.id, isolated(i.text ?? i.title))), make("p", "facts", chargeOf(i), ...joined([i.id, ...standing(board, i)], " · "))),
     board.mayRule && make("div", "actions", ...actions(board, i)))));
   const title = total > incidents.length ? `The last ${incidents.length} of ${count(total, "incident")}` : count(total, "incident");
   return { nodes: [card(title, make("p", "tabs", ...tabs, board.mayRule && make("span", "hint", Object.assign(save, { className: "plain" }))), list(lines, "There are none."))] };
@@ -45,24 +46,27 @@ export async function incidentsView(board, status) {
  * @param {Board} board
  * @param {Incident} i
  */
-const standing = (board, i) => [i.rank ? rankOf(i) : `last ranked ${clock(board.endOf(i.last_epoch), board.now)}`, `first ranked ${clock(Date.parse(i.first_ranked), board.now)}`];
+function standing(board, i) {
+  const unranked = i.last_epoch ? `last ranked ${clock(board.endOf(i.last_epoch), board.now)}` : "never ranked";
+  return [i.rank ? rankOf(i) : i.text ? i.title : unranked, `since ${clock(Date.parse(i.first_ranked), board.now)}`];
+}
 
 /**
- * Marks an incident that somebody has taken up.
+ * Marks an incident that somebody has taken up or verified.
  * @param {Incident} [i]
  */
 export function chargeOf(i) {
-  const parts = present([i?.status !== "open" && i?.status, i?.owner, i?.ticket && `ticket ${i.ticket}`]);
+  const parts = present([i?.verified && "verified", i?.status !== "open" && i?.status, i?.owner, i?.ticket && `ticket ${i.ticket}`]);
   return parts.length > 0 && make("span", "mark ruled", ...joined(parts.map(isolated), " · "));
 }
 
 /** @param {Board} board */
 export function showIncidents({ incidents: { incidents, total }, latest }) {
   const isRanked = (/** @type {Incident} */ i) => !!latest?.events.some((e) => e.id === i.id);
-  const unranked = incidents.filter((i) => !isRanked(i));
+  const unranked = incidents.filter((i) => !isRanked(i) && !i.pinned && !i.rank);
   byId("incidents-panel").hidden = unranked.length === 0;
   setText("incidents-title", `${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`);
-  refill(byId("incidents"), unranked.slice(0, shownBeside).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))));
+  refill(byId("incidents"), unranked.slice(0, shownBeside).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.text ?? i.title))), chargeOf(i))));
 }
 
 /**
@@ -72,8 +76,8 @@ export function showIncidents({ incidents: { incidents, total }, latest }) {
 export async function incidentsBriefing(board, district) {
   /** @type {Incidents} */
   const { incidents } = await board.hub.get(`/v1/incidents?${new URLSearchParams({ district })}`);
-  const rows = incidents.filter((i) => !i.rank || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.title)), standing(board, i)[0], i.status, isolated(i.owner), isolated(i.ticket)]);
-  return rows.length > 0 ? [make("h3", "", `Open incidents, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
+  const rows = incidents.filter((i) => !i.rank || i.pinned || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(i.owner), isolated(i.ticket)]);
+  return rows.length > 0 ? [make("h3", "", `Open incidents: pinned, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
 }
 
 /**
@@ -85,7 +89,9 @@ export async function incidentCard(board, event) {
   const i = await board.hub.get("/v1/incidents/" + encodeURIComponent(event)).catch((error) => {
     if (!(error instanceof Refusal && error.status === 404)) throw error;
   });
-  return i && card("Incident", make("p", "", chargeOf(i) || "Open, and nobody has it."), list((i.history ?? []).toReversed().map((step) => past(board, step)), ""),
+  const pin = () => decide(board, "Pin", () => board.hub.post("/v1/incidents/" + event, { by: author(board), pinned: true }).then(() => toast(`${event} is pinned.`)).finally(() => board.show()));
+  if (!i) return board.mayRule ? card("Incident", make("p", "hint", "It has never been ranked. Pin it to keep it in sight."), keyed("incident " + event, make("div", "actions", button("Pin", pin)))) : undefined;
+  return card("Incident", make("p", "", chargeOf(i) || "Open, and nobody has it."), list((i.history ?? []).toReversed().map((step) => past(board, step)), ""),
     board.mayRule && keyed("incident " + i.id, make("div", "actions", ...actions(board, i))));
 }
 
@@ -93,10 +99,11 @@ export async function incidentCard(board, event) {
  * @param {Board} board
  * @param {IncidentStep} step
  */
-function past(board, { what, events, status, owner, ticket, note, by, at }) {
+function past(board, { what, events, status, owner, ticket, pinned, verified, note, by, at }) {
   const said = present([
     what !== "handled" && `${happenings[what] ?? deed(what)} (${events.join(", ")})`, status,
-    owner !== undefined && `owner: ${owner || "nobody"}`, ticket !== undefined && `ticket: ${ticket || "none"}`, note, by && `by ${by}`,
+    owner !== undefined && `owner: ${owner || "nobody"}`, ticket !== undefined && `ticket: ${ticket || "none"}`,
+    pinned !== undefined && (pinned ? "pinned" : "unpinned"), verified !== undefined && (verified ? "verified" : "not verified"), note, by && `by ${by}`,
   ]);
   return make("li", "", make("span", "grow", ...joined(said.map(isolated), " · ")), make("span", "when", clock(Date.parse(at), board.now)));
 }
@@ -117,12 +124,17 @@ function actions(board, i) {
     const { status, version: seen } = await post(change);
     toast(`Incident ${i.id} is ${status}. `, button("Undo", () => decide(board, "Undo", () => post({ ...before, seen }).then(() => toast(`Incident ${i.id} is as it was.`)))));
   };
-  const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.title, values: before },
+  const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: before },
     ({ status, owner = "", ticket = "", note }) => {
       const isTakenUp = status === "open" && i.status === "open" && !!owner && owner !== i.owner;
       return record({ status: isTakenUp ? "assigned" : status, note, ...(owner !== i.owner && { owner }), ...(ticket !== i.ticket && { ticket }) });
     });
-  const close = () => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] }, { title: i.title },
+  const close = () => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] }, { title: i.text ?? i.title },
     ({ note }) => record({ status: "closed", note }));
-  return [button("Update", update), i.status !== "closed" && button("Close incident", close)];
+  /**
+   * @param {string} label
+   * @param {object} change
+   */
+  const mark = (label, change) => button(label, () => decide(board, label, () => post(change).then(() => toast(`That is recorded for ${i.id}, and changes no score.`))));
+  return [button("Update", update), mark(i.pinned ? "Unpin" : "Pin", { pinned: !i.pinned }), mark(i.verified ? "Not verified" : "Mark verified", { verified: !i.verified }), i.status !== "closed" && button("Close incident", close)];
 }

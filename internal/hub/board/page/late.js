@@ -52,7 +52,7 @@ function dismissAll(board, events) {
 function item(board, e) {
   const then = link("#/epoch/" + e.epoch, `number ${e.rank} at ${clock(Date.parse(e.ends_at), board.now)}`);
   const details = present([
-    e.id, !namesItsPlace(e) && whereabouts(e), then, `score ${e.score.toLocaleString()}`, `learnt ${duration(board.now - Date.parse(e.announced_at))} ago`,
+    e.id, !namesItsPlace(e) && whereabouts(e), then, `learnt ${duration(board.now - Date.parse(e.announced_at))} ago`,
   ]);
   const node = make("li", "",
     make("div", "grow",

@@ -4,11 +4,12 @@ import { boundsOf } from "./area.js";
 import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
 import { byId, eventLink, isolated, link, make, setText } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
+import { onMap } from "./pinned.js";
 import { spread } from "./spread.js";
-import { count } from "./words.js";
+import { cloudletName, count } from "./words.js";
 
 const closest = 15;
-const eventColors = { ranked: "#0f766e", late: "#7c3aed", "last-known": "#64748b" };
+const eventColors = { ranked: "#0f766e", late: "#7c3aed", pinned: "#1d4ed8", "last-known": "#64748b" };
 const circleCorners = 32;
 const callColor = "#c01f14";
 const tooltipLetters = 80;
@@ -86,11 +87,14 @@ export class EventMap {
     for (const event of late) this.#showEvent(event, "L", 0, "late");
     const lastKnown = calls ? [] : (ranking?.last_known ?? []).filter((e) => !this.#pins.has(e.id));
     for (const event of lastKnown) this.#showEvent(event, "?", 0, "last-known");
+    const ofRanking = (/** @type {Incident} */ i) => !ranking?.district || i.district === ranking.district;
+    const pinned = board.isLive(ranking) && !calls ? board.incidents.incidents.filter((i) => i.pinned && ofRanking(i) && !this.#pins.has(i.id)) : [];
+    for (const i of pinned) this.#showEvent(onMap(i), "P", events.length, "pinned");
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
     const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
 
     const ofDistrict = !!ranking?.district && events.some((e) => e.location);
-    const points = [...(ofDistrict ? [] : cloudlets), ...called, ...[...events, ...late, ...lastKnown].flatMap((e) => e.area ?? e.location ?? [])].map(latLng);
+    const points = [...(ofDistrict ? [] : cloudlets), ...called, ...[...events, ...late, ...lastKnown, ...pinned.map(onMap)].flatMap((/** @type {Description} */ e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);
     if (calls?.length === 1 && called[0]) this.#frame = latLng(called[0]).toBounds(Math.max(2 * (calls[0]?.precision_m ?? 0), 4000));
@@ -134,11 +138,11 @@ export class EventMap {
       const site = sites.get(id);
       if (!site) continue;
       const radius = cloudlets.length > 100 ? 2 : 3.5;
-      L.circleMarker(latLng(site), { radius, color, stroke: false, fillOpacity: 0.7 }).bindTooltip(isolated(id)).addTo(this.#marks);
+      L.circleMarker(latLng(site), { radius, color, stroke: false, fillOpacity: 0.7 }).bindTooltip(isolated(cloudletName(id))).addTo(this.#marks);
     }
     this.#silent = [...byUrgency(ranking?.missing ?? []), ...board.silentSince(ranking)].flatMap((m) => {
       const site = sites.get(m.id);
-      return site ? [{ at: latLng(site), label: () => `${m.id} · ${silence(board, m, ranking)}` }] : [];
+      return site ? [{ at: latLng(site), label: () => `${cloudletName(m.id)} · ${silence(board, m, ranking)}` }] : [];
     });
     for (const { at, label } of this.#silent) {
       marker(at, "silent", make("span", ""), { keyboard: false }).bindTooltip(() => isolated(label())).addTo(this.#marks);

@@ -3,7 +3,7 @@
 import { button, byId, isolated, make, refill, setText } from "./dom.js";
 import { showIncidents } from "./incidents.js";
 import { session } from "./session.js";
-import { announcement, arrears, clock, count, duration, position, reason } from "./words.js";
+import { announcement, arrears, clock, cloudletName, count, duration, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -50,9 +50,20 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
     make("li", "", groupName(g), make("span", "when", `score ${g.score.toLocaleString()}`)),
   ));
 
-  const changes = known.filter((c) => c.epoch <= (ranking?.epoch ?? 0)).slice(-shownChanges);
+  const events = [...(ranking?.events ?? []), ...board.late];
+  const changes = worthTelling(known.filter((c) => c.epoch <= (ranking?.epoch ?? 0)), [...events, ...board.incidents.incidents]).slice(-shownChanges);
   byId("changes-panel").hidden = changes.length === 0;
-  refill(byId("changes"), changeLines(board, changes, [...(ranking?.events ?? []), ...board.late]));
+  refill(byId("changes"), changeLines(board, changes, events));
+}
+
+/**
+ * Leaves out the merges and splits that nobody ordered, of events that are not on show.
+ * @param {Change[]} changes
+ * @param {{id: string}[]} shown
+ */
+export function worthTelling(changes, shown) {
+  const ids = new Set(shown.map((e) => e.id));
+  return changes.filter(({ type, ruling, from = [], to = [] }) => !["merge", "split"].includes(type) || ruling || [...from, ...to].some((id) => ids.has(id)));
 }
 
 /**
@@ -60,7 +71,7 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
  * @param {string} id
  */
 function cloudletButton(board, id) {
-  return Object.assign(button(id, () => board.map.goToCloudlet(id)), { className: "plain" });
+  return Object.assign(button(cloudletName(id), () => board.map.goToCloudlet(id)), { className: "plain" });
 }
 
 /** @param {Unresolved} group */

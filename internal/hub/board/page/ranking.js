@@ -2,10 +2,12 @@
 
 import { eventLink, isolated, joined, make, present } from "./dom.js";
 import { lastKnownSection } from "./lastknown.js";
+import { districtView } from "./districts.js";
 import { chargeOf } from "./incidents.js";
 import { lateSection } from "./late.js";
+import { pinnedSection } from "./pinned.js";
 import { publishedEpochs, nearest } from "./timeline.js";
-import { clock, count, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
+import { clock, deed, disputes, kindsOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -14,10 +16,11 @@ const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady",
 
 /**
  * @param {Board} board
- * @returns {Shown}
+ * @returns {Promise<Shown>}
  */
-export function liveView(board) {
-  return { lead: lateSection(board), nodes: present([lastKnownSection(board, board.latest), events(board, board.latest, board.previous)]) };
+export async function liveView(board) {
+  if (board.home && board.latest) return { ...(await districtView(board, board.home, board.latest)), lead: lateSection(board), ranking: undefined };
+  return { lead: lateSection(board), nodes: present([pinnedSection(board, board.incidents.incidents), lastKnownSection(board, board.latest), events(board, board.latest, board.previous)]) };
 }
 
 /**
@@ -44,7 +47,7 @@ export function events(board, ranking, previous, incidents = board.incidents.inc
   if (ranking.events.length === 0) {
     const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
     if (ranking.unresolved?.length) return make("p", "notice", "No events are ranked, but heavy groups of reports could not be told apart. All is not quiet.");
-    return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"} in this epoch.` : partial);
+    return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"}.` : partial);
   }
   const top = Math.max(ranking.events[0]?.score ?? 0, 1);
   const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, board.isLive(ranking) && incidents, previous)));
@@ -60,7 +63,7 @@ export function events(board, ranking, previous, incidents = board.incidents.inc
  * @param {Ranking} [previous]
  */
 function row(board, e, share, live, previous) {
-  const details = present([e.id, !namesItsPlace(e) && whereabouts(e), `score ${e.score.toLocaleString()}`, count(e.cloudlets, "cloudlet")]);
+  const details = present([!namesItsPlace(e) && whereabouts(e), e.id]);
   const facts = make("p", "facts", ...(live ? [...waitingMarks(board, e.id), chargeOf(live.find((i) => i.id === e.id))] : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
   const lines = [make("h3", "", eventLink(e.id, isolated(e.title))), facts];
   if (e.names?.length) lines.push(make("p", "facts names", "Also: ", ...joined(e.names.map(isolated), ", ")));
@@ -70,7 +73,7 @@ function row(board, e, share, live, previous) {
     make("div", "rank", make("strong", "", String(e.rank)), previous && e.trend !== "unknown" && movement(e, previous)),
     ...lines,
     make("div", "photos", ...e.photos.map((p) => board.photos.tile(e, p.url))),
-    make("div", "count", make("strong", "", e.reporters.toLocaleString()), make("span", "", e.reporters === 1 ? "reporter" : "reporters"), trendOf(e)),
+    make("div", "count", make("strong", "", e.reporters.toLocaleString()), make("span", "", e.reporters === 1 ? "reporter" : "reporters"), e.trend !== "steady" && trendOf(e)),
   );
   item.style.setProperty("--share", String(share));
   item.onpointerenter = () => board.map.highlight(e.id);

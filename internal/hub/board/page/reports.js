@@ -2,7 +2,7 @@
 
 import { button, card, isolated, joined, list, make, present } from "./dom.js";
 import { longDeadlineMs } from "./hub.js";
-import { clock, count, messageOf, position, reason } from "./words.js";
+import { clock, cloudletName, count, messageOf, position, reason } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -18,7 +18,7 @@ export function reportsCard(board, event, muted) {
   if (fetched.event !== event || String(fetched.muted) !== String(muted)) fetched = { event, muted, pages: [], busy: false, error: "" };
   const { pages, busy, error } = fetched;
   const [first, last, reports] = [pages[0], pages.at(-1), pages.flatMap((p) => p.reports)];
-  const missing = [...new Set(pages.flatMap((p) => p.missing.map((m) => `${m.id} (${reason(m.reason)})`)))];
+  const missing = [...new Set(pages.flatMap((p) => p.missing.map((m) => `${cloudletName(m.id)} (${reason(m.reason)})`)))];
   /**
    * @param {string} label
    * @param {string} [after]
@@ -69,7 +69,7 @@ function places(pages) {
  * @param {ReportsPage["reports"][0]} r
  */
 function line(board, r) {
-  const source = present([!!r.location && !r.at_cloudlet && position(r.location), !!r.reporter && isolated(r.reporter), `at ${r.producer}`]);
+  const source = present([!!r.location && !r.at_cloudlet && position(r.location), !!r.reporter && isolated(r.reporter), `at ${cloudletName(r.producer)}`]);
   return make("li", "",
     make("span", "grow", r.danger && make("span", "mark", "Life in danger"), make("q", "", isolated(r.text || (r.tags?.join(", ") ?? "a photo"))), " ", make("span", "hint", ...joined(source, " · "))),
     make("span", "when", clock(Date.parse(r.received), board.now)));

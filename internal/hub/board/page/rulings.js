@@ -15,7 +15,7 @@ export async function rulingsView(board) {
   return {
     nodes: [card("Rulings",
       make("p", "hint", "A ruling wins over evidence, from the next ranking on. To rule on an event or mute a sender, open the event."),
-      make("div", "actions", ruleButton(board, { action: "add-place" })),
+      board.mayRuleAll && make("div", "actions", ruleButton(board, { action: "add-place" })),
       list(lines, "No rulings have been made."),
     )],
   };
@@ -58,5 +58,5 @@ function state(board, { action, undone, lapsed, from_epoch }) {
   if (lapsed) return "lapsed: it no longer holds, or could not be carried out";
   if (action === "dismiss") return "in force";
   const waiting = from_epoch > (board.latest?.epoch ?? 0);
-  return `${waiting ? "takes effect at" : "in force since"} ${clock(board.endOf(from_epoch), board.now)}, epoch ${from_epoch}`;
+  return `${waiting ? "takes effect at" : "in force since"} ${clock(board.endOf(from_epoch), board.now)}`;
 }

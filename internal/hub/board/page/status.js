@@ -64,8 +64,8 @@ function figures({ role, leader, fresh, disk, now, clock_skew_ms: skew, clock_wa
  * @param {CloudletStatus} c
  * @param {Backlog} owed
  */
-function row({ id, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed) {
-  const start = [make("strong", "", id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : ""), backlog > 0 || !!link?.limited)];
+function row({ id, name, state, backlog_epochs: backlog, budget_bytes: budget, link }, owed) {
+  const start = [make("strong", "", name ? `${name} (${id})` : id), judged(reason(state) + (link?.limited ? `, ${count(link.limited, "report")} limited` : ""), backlog > 0 || !!link?.limited)];
   const reports = owed.cloudlets.find((c) => c.id === id)?.reports ?? 0;
   const behind = present([backlog > 0 && count(backlog, "epoch"), reports > 0 && count(reports, "report")]).join(", ") || "none";
   if (!link) return [...start, "unknown", behind, "", "", "", bytes(budget), "", ""];

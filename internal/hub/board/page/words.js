@@ -1,9 +1,23 @@
 // How the board words times, amounts and the hub's terms.
 
-import { eventLink, isolated, joined, make, present } from "./dom.js";
+import { eventLink, isolated, joined, link, make, present } from "./dom.js";
 
 // Longer ago than this, a time of day would not say which day.
 const sameDayMs = 12 * 3600_000;
+
+// Any crowd has a few who deny what the rest report. Only from this share on is that worth a warning.
+const disputedShare = 0.05;
+
+/** @type {Map<string, string>} by ID */
+let cloudletNames = new Map();
+
+/** @param {Record<string, string>} names */
+export function nameCloudlets(names) {
+  cloudletNames = new Map(Object.entries(names));
+}
+
+/** @param {string} id */
+export const cloudletName = (id) => cloudletNames.get(id) ?? id;
 
 /** @param {number} ms */
 export function duration(ms) {
@@ -58,7 +72,7 @@ export function arrears({ epochs, cloudlets }) {
   const back = cloudlets.filter((c) => !c.missing);
   const reports = back.reduce((sum, c) => sum + c.reports, 0);
   return present([
-    reports > 0 && `${count(reports, "report")} from ${back.length > 3 ? count(back.length, "cloudlet") : back.map((c) => c.id).join(", ")} in no ranking yet`,
+    reports > 0 && `${count(reports, "report")} from ${back.length > 3 ? count(back.length, "cloudlet") : back.map((c) => cloudletName(c.id)).join(", ")} in no ranking yet`,
     epochs > 0 && `${count(epochs, "past epoch")} to rank or revise`,
   ]).join("; ");
 }
@@ -73,6 +87,18 @@ export function position({ lat, lon }) {
   // A viewer's positions are coarse, and must not look exact.
   const coarse = [lat, lon].every((d) => Number(d.toFixed(2)) === d);
   return coarse ? `about ${lat.toFixed(2)}, ${lon.toFixed(2)}` : `${lat.toFixed(4)}, ${lon.toFixed(4)}`;
+}
+
+/**
+ * Opens a position in the device's own navigator, which needs no internet, or else in a web map. A viewer's is too coarse to drive to.
+ * @param {import("./board.js").Board} board
+ * @param {{id: string, location?: Position | null}} subject
+ */
+export function navigation(board, { id, location }) {
+  if (!location || board.status?.holder.role === "viewer") return false;
+  const [lat, lon] = [location.lat.toFixed(6), location.lon.toFixed(6)];
+  const web = Object.assign(link(`https://www.openstreetmap.org/?mlat=${lat}&mlon=${lon}#map=17/${lat}/${lon}`, "web map"), { target: "_blank", rel: "noreferrer" });
+  return make("span", "", link(`geo:${lat},${lon}?q=${lat},${lon}(${id})`, "Navigate"), " or ", web);
 }
 
 /** @param {Partial<Description>} event */
@@ -90,10 +116,10 @@ export function kindsOf({ kind, kinds = [kind || "event"] }) {
   return joined(kinds.map((k) => make("span", "kind", isolated(k))), " ");
 }
 
-/** @param {{disputed?: number}} event */
-export function disputes({ disputed }) {
+/** @param {{disputed?: number, reporters?: number}} event */
+export function disputes({ disputed = 0, reporters = 0 }) {
   const title = "Their newest report denies it, or says that it is over. They are not in its score.";
-  return !!disputed && Object.assign(make("span", "mark", `${disputed.toLocaleString()} dispute${disputed === 1 ? "s" : ""} it`), { title });
+  return disputed > disputedShare * reporters && Object.assign(make("span", "mark", `${disputed.toLocaleString()} dispute${disputed === 1 ? "s" : ""} it`), { title });
 }
 
 /**
@@ -102,7 +128,7 @@ export function disputes({ disputed }) {
  * @returns {(Node | string)[]}
  */
 export function whyNot({ reason, into = "", ruling, action, by = "", cloudlets = [], last_score: bar = 0 }) {
-  const named = cloudlets.slice(0, 5).join(", ") + (cloudlets.length > 5 ? ` and ${cloudlets.length - 5} more` : "");
+  const named = cloudlets.slice(0, 5).map(cloudletName).join(", ") + (cloudlets.length > 5 ? ` and ${cloudlets.length - 5} more` : "");
   /** @type {Record<string, (Node | string)[]>} */
   const sentences = {
     merged: ["Merged into ", eventLink(into), "."],
@@ -147,7 +173,7 @@ export function announcement({ type, from = [], to = [], ruling, action, by, und
   const author = by ? [", by ", isolated(by)] : [];
   if (type === "merge") return [...links(from.filter((id) => !to.includes(id))), " merged into ", ...links(to), ...author];
   if (type === "split") return [...links(from), " split into ", ...links(to), ...author];
-  if (type === "rules") return ["The rules or the gazetteer changed"];
+  if (type === "rules") return ["The rules, the weights or the gazetteer changed"];
   if (type === "late") return [...links(to), " reported late"];
   if (type === "restore") return ["The hubs went back to an older record: ", isolated(note ?? "")];
   if (note?.startsWith("holds again")) return [`Ruling ${ruling} holds again: only partial rankings had brought `, ...links(from), " back"];
