@@ -8,6 +8,7 @@ import (
 	"crest/internal/base/cli"
 	"crest/internal/base/heap"
 	"crest/internal/cloudlet"
+	"crest/internal/hub/post"
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
@@ -40,7 +41,7 @@ func init() {
 			}
 			heap.Within(96<<20, 20) // the program's own pages take some 35 MB more
 			feature.KeepFewWords()
-			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")})
+			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")}, post.New)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the cloudlet's settings file")

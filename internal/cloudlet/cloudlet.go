@@ -24,6 +24,7 @@ import (
 	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -35,7 +36,7 @@ import (
 
 // Run runs a cloudlet that dials the given hubs, until ctx ends. It takes
 // reports whether or not a hub is in reach.
-func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following link.Following) (err error) {
+func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following link.Following, newDesk func(*Site) Desk) (err error) {
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
 		return err
@@ -67,6 +68,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	newResponder := func() *rounds.Responder {
 		older, kept := held.vocabularies(own)
 		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
+		health.words.Store(cmp.Or(kept, own))
 		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), older, kept)
 	}
 	responder := newResponder()
@@ -94,15 +96,25 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	defer func() { err = errors.Join(err, dialer.Close()) }()
 	health.dialer = dialer
 
+	if health.outbox, err = outbox.Open(cfg.Dir); err != nil {
+		return err
+	}
+	site := &Site{Config: cfg, Log: log, Outbox: health.outbox, health: health, frame: frame}
+	desk := newDesk(site)
+
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
 	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves})
 	carrier.Routes(mux, carrier.Options{Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves})
+	mux.Handle("/local/", lan.Private(desk))
+	mux.Handle("/v1/local/", lan.Private(desk))
 	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return listen(ctx, cfg, mux) })
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
+	group.Go(func() error { desk.Run(ctx); return nil })
+	group.Go(func() error { site.seekStandIn(ctx); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {

@@ -9,11 +9,15 @@ import (
 	"crest/internal/step/tally"
 )
 
+// homewardShare is the part of the budget that one answer with decisions may take.
+const homewardShare = 12
+
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 	return map[dispatch.Topic]dispatch.Handler{
 		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
-		dispatch.Claims: u.strays.Claims, dispatch.Verdicts: u.strays.Hear,
+		dispatch.Homeward: u.health.outbox.Answer(int(u.link.Budget / homewardShare)),
+		dispatch.Claims:   u.strays.Claims, dispatch.Verdicts: u.strays.Hear,
 		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -29,9 +30,13 @@ type health struct {
 	dialer  *link.Dialer
 	limiter *newcomer.Limiter
 	local   *lan.Guard
+	outbox  *outbox.Box
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]
+	// words and frame are what rules were made of. frame is nil until a hub has asked.
+	words atomic.Pointer[rounds.Vocabulary]
+	frame atomic.Pointer[rules.Rules]
 	// inherited, unless nil, takes the place of the hub's vocabulary in rules: see heldFiles.inherited.
 	inherited atomic.Pointer[rounds.Vocabulary]
 	// retired is the hub's word that the cloudlet is retired, or nil.

@@ -45,8 +45,8 @@ func (l taskLog) Window(near *rounds.Task, reader *tally.Reader, cuts ranking.Cu
 func (u *uplink) withLog(ctx context.Context, task *rounds.Task, work func(rounds.Log) error) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	cutAt := func(t time.Time) (uint64, error) { return u.log.AgeCutAt(ctx, t, task.Rules.Settings.Epoch()) }
-	return contain.Run(func() error { return work(taskLog{censusFiles{u.log}, &u.book, u, cutAt}) })
+	cutAt := func(t time.Time) (uint64, error) { return u.time.AgeCutAt(ctx, t, task.Rules.Settings.Epoch()) }
+	return contain.Run(func() error { return work(u.keeping(taskLog{censusFiles{u.log}, &u.book, u, cutAt})) })
 }
 
 // takeCensuses readies a task for counting, or else asks the hub for the scopes that it lacks.

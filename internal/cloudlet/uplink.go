@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/contain"
+	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/photoserver"
@@ -37,6 +38,7 @@ const diskPause = 500 * time.Millisecond
 // uplink does the I/O for a rounds.Responder.
 type uplink struct {
 	log    *store.Store
+	time   timeline
 	link   rounds.Member
 	health *health
 	held   heldFiles
@@ -47,6 +49,8 @@ type uplink struct {
 	strays *strays.Desk
 	// outdated is closed before the log stops being the one that the hub was told of.
 	outdated <-chan struct{}
+	// censuses is nil but on a link aside, which keeps them there.
+	censuses map[entries.Digest]*tally.Census
 	// abandoned means that a cache has lost votes, so that nothing counted since can be trusted.
 	abandoned atomic.Bool
 
@@ -68,7 +72,7 @@ type uplink struct {
 func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder, outdated <-chan struct{}) *uplink {
 	log := health.log
 	responder.ForgetLog()
-	u := &uplink{log: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
+	u := &uplink{log: log, time: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
 	u.book.log = log
 	responder.SetBook(u.book.load())
 	u.votes = votes.New(log, cfg.ID, u.abandon)
@@ -164,7 +168,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 
 // resumable returns the question that a new link should answer unasked, or nil.
 func (u *uplink) resumable() *message.Question {
-	now, _ := u.log.Now()
+	now, _ := u.time.Now()
 	q := u.responder.Resumable(now)
 	if q != nil && q.Check != nil {
 		if hash, err := u.log.Hash(q.Check.Cut); err != nil || hash != q.Check.Hash {
@@ -188,6 +192,8 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
 			u.health.rules.Store(cmp.Or(u.health.inherited.Load(), task.Words).With(task.Rules))
+			u.health.words.Store(task.Words)
+			u.health.frame.Store(task.Rules)
 		}
 	}
 	return got, nil
@@ -195,7 +201,7 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 
 // learnSite has the log keep the site that a hub gives for the running epoch. One that fails is tried again with the next task.
 func (u *uplink) learnSite(ctx context.Context, task *rounds.Task) {
-	now, known := u.log.Now()
+	now, known := u.time.Now()
 	if site := task.Rules.Site(u.health.id); site != nil && known && task.Epoch >= task.Rules.Settings.EpochOf(now)-1 {
 		_ = u.log.LearnSite(ctx, report.Site(*site))
 	}
@@ -243,7 +249,7 @@ func (u *uplink) passesThrough(ctx context.Context, check *message.Check) bool {
 		hash, err = u.log.Hash(check.Cut)
 	}
 	if err == nil && hash == check.Hash {
-		u.log.Counted(check.Cut)
+		u.time.Counted(check.Cut)
 		return true
 	}
 	slog.Error("the log lacks reports that the hub has counted: restore its folder, or run `crest accept-loss`",
@@ -301,7 +307,7 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	if err == nil && task.At() == tally.Final {
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
-		cuts.Cut, err = u.log.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
+		cuts.Cut, err = u.time.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
 	}
 	if err != nil {
 		return err
@@ -313,7 +319,7 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 func (u *uplink) earlierCuts(ctx context.Context, task *rounds.Task) (cuts ranking.Cuts, err error) {
 	cuts = tally.EarlyCuts(task.Rules, task.Epoch, func(t time.Time) (cut uint64) {
 		if err == nil {
-			cut, err = u.log.AgeCutAt(ctx, t, task.Rules.Settings.Epoch())
+			cut, err = u.time.AgeCutAt(ctx, t, task.Rules.Settings.Epoch())
 		}
 		return cut
 	})
@@ -355,7 +361,7 @@ func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task
 
 // until returns the time left until a task's cut, or zero if the hub's clock is unknown.
 func (u *uplink) until(task *rounds.Task) time.Duration {
-	now, known := u.log.Now()
+	now, known := u.time.Now()
 	if !known {
 		return 0
 	}
@@ -420,7 +426,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if err != nil {
 		return err
 	}
-	u.log.Counted(cuts.Cut) // A merge that begins after the next check knows of it.
+	u.time.Counted(cuts.Cut) // A merge that begins after the next check knows of it.
 	select {
 	case <-u.outdated:
 		return store.ErrPaused

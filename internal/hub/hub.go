@@ -20,6 +20,7 @@ import (
 	"crest/internal/base/authority"
 	"crest/internal/base/serve"
 	machineclock "crest/internal/cloudlet/clock"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
 	"crest/internal/hub/calls"
@@ -68,6 +69,10 @@ type hub struct {
 	unwitnessed bool
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
+	// front and outbox serve its work in a minority.
+	front     Front
+	outbox    *outbox.Box
+	startedAt time.Time
 	// links is nil while the hub does not lead.
 	links atomic.Pointer[links]
 }
@@ -145,7 +150,11 @@ func run(ctx context.Context, cfg *config.Hub) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.calls.Close()) }()
 
-	h.asker = newAsker(h.ledger)
+	if h.outbox, err = outbox.Open(cfg.Dir); err != nil {
+		return err
+	}
+
+	h.asker, h.startedAt = newAsker(h.ledger), time.Now()
 	machine := machineclock.Local()
 	h.clock = newClock(len(h.roster().In(config.Voting)), h.passed(), machine.Uptime)
 	// One of several hubs may lack a history that the others have, so it leaves the question to the leader.
@@ -261,11 +270,12 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.watch.run(ctx) })
 	group.Go(func() error { h.ledger.KeepHistory(ctx); return nil })
 	group.Go(func() error { return h.stopOnceJoined(ctx) })
+	group.Go(func() error { h.standIn(ctx, options); return nil })
 	group.Go(func() error { return h.regain(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
-	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.handler(options)) })
+	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.withFront(options, h.handler(options))) })
 	return group.Wait()
 }
 

@@ -15,9 +15,10 @@ import (
 // links brings what happens on every cloudlet's link into one queue.
 type links struct {
 	listener *link.Listener
-	history  *history
-	events   chan linkEvent
-	began    time.Time
+	// history is nil at a Desk, which neither reads nor changes what the cloudlets remember.
+	history *history
+	events  chan linkEvent
+	began   time.Time
 	// newest holds each cloudlet's last link, open or not.
 	newest sync.Map
 	// askers holds the dispatch.Asker of each of those.
@@ -54,9 +55,13 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 		l.newest.Store(conn.Peer(), conn)
 		l.askers.Store(conn.Peer(), asker)
 		l.post(ctx, linkEvent{conn: conn, opened: true})
-		conn.Handle(l.history.meet(conn, func(message []byte, err error) {
+		take := func(message []byte, err error) {
 			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil, at: time.Now()})
-		}).take)
+		}
+		if l.history != nil {
+			take = l.history.meet(conn, take).take
+		}
+		conn.Handle(take)
 	}
 }
 
@@ -87,7 +92,9 @@ func (l *links) states(fleet []ledger.Member) map[string]api.LinkState {
 		state := api.LinkState{SilentFor: time.Since(l.began), Usage: l.listener.Usage(m.ID)}
 		if newest, ok := l.newest.Load(m.ID); ok {
 			conn := newest.(*link.Conn)
-			state.Limited = l.history.limitedAt(m.ID)
+			if l.history != nil {
+				state.Limited = l.history.limitedAt(m.ID)
+			}
 			state.Up, state.SilentFor = conn.Err() == nil && conn.Proven(), time.Since(conn.LastHeard())
 		}
 		states[m.ID] = state

@@ -48,6 +48,8 @@ type ranker struct {
 	worked   chan struct{}
 	failures *failures
 	stages   stages
+	// cutOff is true at a Desk.
+	cutOff bool
 }
 
 func newRanker(hubLedger *ledger.Ledger, votes *voteStore, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
@@ -111,7 +113,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
-		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed,
+		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed, CutOff: r.cutOff,
 	}, r.clock.now())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
@@ -214,6 +216,7 @@ func (r *ranker) advance() (behind bool, err error) {
 		}
 		if r.stages.computed = r.clock.now(); p.Step.Type == ranking.Rank {
 			p.Ranking.PublishedAt, p.Ranking.Districts = r.stages.computed.UTC(), p.Districts
+			r.announceProvisional(p)
 		}
 		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
@@ -233,7 +236,11 @@ func (r *ranker) advance() (behind bool, err error) {
 			continue
 		}
 		r.wantPhotos(p)
-		slog.Info("published", "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
+		what := "published"
+		if r.cutOff {
+			what = "ranked provisionally"
+		}
+		slog.Info(what, "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
 			"missing", len(p.Ranking.Missing), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
 			"effort", p.Effort, "stages_ms", r.stages.published(p.Ranking.EndsAt, committed))
 	}

@@ -46,6 +46,16 @@ func Listen(ctx context.Context, addr string) (net.Listener, error) {
 
 // On is TLS on a listener, which it closes.
 func On(ctx context.Context, listener net.Listener, cert *tls.Certificate, handler http.Handler) error {
+	return run(ctx, listener, handler, func(server *http.Server, waiting *crowd) error {
+		if cert == nil {
+			return server.Serve(waiting)
+		}
+		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*cert}}
+		return server.ServeTLS(waiting, "", "")
+	})
+}
+
+func run(ctx context.Context, listener net.Listener, handler http.Handler, serve func(*http.Server, *crowd) error) error {
 	waiting := &crowd{Listener: listener}
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
@@ -53,14 +63,7 @@ func On(ctx context.Context, listener net.Listener, cert *tls.Certificate, handl
 		BaseContext: func(net.Listener) context.Context { return ctx }, // ends event streams
 	}
 	failed := make(chan error, 1)
-	go func() {
-		if cert == nil {
-			failed <- server.Serve(waiting)
-			return
-		}
-		server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{*cert}}
-		failed <- server.ServeTLS(waiting, "", "")
-	}()
+	go func() { failed <- serve(server, waiting) }()
 	select {
 	case err := <-failed:
 		return err

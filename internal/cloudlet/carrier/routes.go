@@ -7,10 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/netip"
-	"slices"
 
 	"crest/internal/base/serve"
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -61,10 +60,7 @@ func Routes(mux *http.ServeMux, o Options) {
 
 // fromLocalProgram is true of a request from this machine that shows no sign of a proxy or of a web page.
 func fromLocalProgram(r *http.Request) bool {
-	signs := []string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via", "Origin"}
-	remote, _ := netip.ParseAddrPort(r.RemoteAddr) // No address is no loopback.
-	relayed := slices.ContainsFunc(signs, func(name string) bool { return r.Header[name] != nil }) || !r.ProtoAtLeast(1, 1)
-	return remote.Addr().Unmap().IsLoopback() && !relayed
+	return lan.FromThisMachine(r) && r.Header["Origin"] == nil
 }
 
 func only(allowed func(*http.Request) bool, next http.HandlerFunc) http.HandlerFunc {

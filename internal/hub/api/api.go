@@ -101,6 +101,8 @@ type Options struct {
 	// AcceptClock has the fleet follow it, and returns the step.
 	Clock       func() ClockState
 	AcceptClock func(access.Act) (time.Duration, error)
+	// Provisional means that the ledger is a branch, at a node that works by itself.
+	Provisional bool
 	// Hub is the hub's ID.
 	Hub  string
 	Hubs Hubs
@@ -134,6 +136,7 @@ func New(o Options) http.Handler {
 	byPath, guards := map[string]methods{}, s.guards()
 	for _, r := range s.routes() {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])
+		r.handle = s.locally(r)
 		if byPath[r.path] == nil {
 			byPath[r.path] = methods{}
 		}

@@ -51,6 +51,12 @@ func encodeCSV(r *ranking.Ranking) ([]byte, error) {
 	if len(r.Events) == 0 {
 		rows = append(rows, slices.Concat(make([]string, len(eventColumns)), status, make([]string, len(moreColumns)-len(beyond)), beyond))
 	}
+	if r.Provisional {
+		for i := range rows {
+			rows[i] = append(rows[i], "true")
+		}
+		rows[0][len(rows[0])-1] = "provisional"
+	}
 	return csvOf(rows)
 }
 

@@ -61,8 +61,10 @@ func (s *server) resolve(r *http.Request) (asked, current catalog.ID, err error)
 		return 0, 0, fail(http.StatusNotFound, "%v", err)
 	}
 	known, _ := s.Ledger.Catalog()
-	current, ok := known.Resolve(asked)
-	if !ok {
+	current, ok := known.Resolve(s.Ledger.Placed(asked))
+	if !ok && asked.Provisional() {
+		return 0, 0, fail(http.StatusNotFound, "%s is a provisional ID; it leads to an event once its node is back, and a ranking has learnt from its reports", asked)
+	} else if !ok {
 		return 0, 0, fail(http.StatusNotFound, "there is no event %s; use an ID from a ranking", asked)
 	}
 	return asked, current, nil

@@ -71,7 +71,9 @@ func (s HubState) readiness() error {
 
 func (s *server) freshness(now HubState) Freshness {
 	f := Freshness{Hub: s.Hub, Role: "follower", Leader: now.Leader, Fresh: now.fresh()}
-	if s.HubState == nil {
+	if s.Provisional {
+		f.Role = "provisional"
+	} else if s.HubState == nil {
 		f.Role = "lone"
 	} else if now.Leader == s.Hub {
 		f.Role = "leader"

@@ -142,6 +142,8 @@ func coverage(r *ranking.Ranking) string {
 	word := "partial"
 	if r.Complete {
 		word = "complete"
+	} else if r.Provisional {
+		word = "provisional"
 	}
 	return fmt.Sprintf("%s: %d of %d cloudlets", word, len(r.Producers), len(r.Producers)+len(r.Missing))
 }

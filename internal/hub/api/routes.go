@@ -32,6 +32,7 @@ func (s *server) routes() []route {
 
 		{get, "/v1/calls", access.Viewer, s.withCalls(s.getCalls)},
 		{get, "/v1/calls/{id}", access.Viewer, s.withCalls(s.limited(s.getCall))},
+		{get, "/v1/local/ranking", access.Viewer, s.getLocalRanking},
 		{get, "/v1/rankings/stream", access.Viewer, s.stream},
 		{get, "/v1/districts", access.Viewer, s.limited(s.getDistricts)},
 		{get, "/v1/epochs", access.Viewer, s.limited(s.getEpochs)},

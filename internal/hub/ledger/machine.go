@@ -34,16 +34,17 @@ type command struct {
 	Revoke      *Revocation     `json:"revoke,omitempty"`
 	Reincarnate *reincarnation  `json:"reincarnate,omitempty"`
 
-	Token   *tokenCommand      `json:"token,omitempty"`
-	Hide    *Hiding            `json:"hide,omitempty"`
-	Adopt   *[]config.Enrolled `json:"adopt,omitempty"`
-	Enrol   *Enrolment         `json:"enrol,omitempty"`
-	Retire  *Retirement        `json:"retire,omitempty"`
-	Photos  *photoCommand      `json:"photos,omitempty"`
-	Cluster *clusterCommand    `json:"cluster,omitempty"`
-	Custody *custodyFact       `json:"custody,omitempty"`
-	Handle  *handleCommand     `json:"handle,omitempty"`
-	Calls   *call.Entry        `json:"calls,omitempty"`
+	Token       *tokenCommand      `json:"token,omitempty"`
+	Hide        *Hiding            `json:"hide,omitempty"`
+	Adopt       *[]config.Enrolled `json:"adopt,omitempty"`
+	Enrol       *Enrolment         `json:"enrol,omitempty"`
+	Retire      *Retirement        `json:"retire,omitempty"`
+	Photos      *photoCommand      `json:"photos,omitempty"`
+	Cluster     *clusterCommand    `json:"cluster,omitempty"`
+	Custody     *custodyFact       `json:"custody,omitempty"`
+	Handle      *handleCommand     `json:"handle,omitempty"`
+	Provisional *provisionalFact   `json:"provisional,omitempty"`
+	Calls       *call.Entry        `json:"calls,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Beside the first three,
@@ -62,14 +63,15 @@ type fact struct {
 	Revoked   *Revocation    `json:"revoked,omitempty"`
 	Reborn    *reincarnation `json:"reborn,omitempty"`
 
-	Token   *access.Token      `json:"token,omitempty"`
-	Hiding  *Hiding            `json:"hiding,omitempty"`
-	Adopted *[]config.Enrolled `json:"adopted,omitempty"`
-	Member  *memberFact        `json:"member,omitempty"`
-	Photos  *photoCommand      `json:"photos,omitempty"`
-	Cluster *clusterCommand    `json:"cluster,omitempty"`
-	Custody *custodyFact       `json:"custody,omitempty"`
-	Handled *incident.Handling `json:"handled,omitempty"`
+	Token       *access.Token      `json:"token,omitempty"`
+	Hiding      *Hiding            `json:"hiding,omitempty"`
+	Adopted     *[]config.Enrolled `json:"adopted,omitempty"`
+	Member      *memberFact        `json:"member,omitempty"`
+	Photos      *photoCommand      `json:"photos,omitempty"`
+	Cluster     *clusterCommand    `json:"cluster,omitempty"`
+	Custody     *custodyFact       `json:"custody,omitempty"`
+	Handled     *incident.Handling `json:"handled,omitempty"`
+	Provisional *provisionalFact   `json:"provisional,omitempty"`
 	// Expired is the idempotency key of a ruling that came too late, and is refused for good.
 	Expired string `json:"expired,omitempty"`
 	// Calls is the number of an entry in the journal of calls.
@@ -155,6 +157,10 @@ type memory struct {
 	// remembered is what that step must also say.
 	remembered step.Remembered
 	lostLatest []lostRanking
+
+	provisional provisionalMemory
+	// branchedFrom is the state that a Branch began with, as JSON. It is nil in any other ledger.
+	branchedFrom []byte
 }
 
 // apply is the one way in which a command changes a ledger. index is its place
@@ -233,6 +239,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideCluster(c.Cluster)
 	case c.Custody != nil:
 		return m.decideCustody(*c.Custody)
+	case c.Provisional != nil:
+		return m.decideProvisional(*c.Provisional), nil
 	case c.Calls != nil:
 		return m.decideCalls(c.Calls)
 	}
@@ -252,6 +260,7 @@ func (m *memory) take(e effect) {
 	m.absorbIncidents(e.fact)
 	switch f := e.fact; {
 	case f.Published != nil:
+		m.provisional.place(f.Published.Changes)
 		m.absorbPublished(f.Published)
 		m.reborn, m.remembered = false, step.Remembered{}
 		if m.latestStep == uint64(len(m.published)) {
@@ -286,6 +295,8 @@ func (m *memory) take(e effect) {
 		m.cluster.absorb(f.Cluster)
 	case f.Custody != nil:
 		m.absorbCustody(f.Custody)
+	case f.Provisional != nil:
+		m.provisional.absorb(f.Provisional)
 	case f.Calls != 0:
 		if m.callEntries = f.Calls; !f.Continues {
 			m.callsStart = f.Calls

@@ -127,6 +127,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	if s.Type != ranking.Learn {
 		e.ranking = &r
 	}
+	m.markBranch(&e)
 	if c.Snapshot != nil && c.Snapshot.Catalog == nil {
 		whole := *c.Snapshot
 		whole.Catalog, e.snapshot = c.State.Catalog.Shown(), &whole

@@ -48,6 +48,8 @@ type Cloudlet struct {
 	Mirror *MirrorPeer `json:"mirror,omitempty"`
 	// Neighbours is nil for a cloudlet that has none.
 	Neighbours *Neighbours `json:"neighbours,omitempty"`
+	// Post is nil unless its mesh has one.
+	Post *Post `json:"post,omitempty"`
 	Uplink
 }
 
@@ -68,6 +70,9 @@ func LoadCloudlet(path string) (*Cloudlet, error) {
 	}
 	if problem := c.Neighbours.Check(); err == nil && problem != nil {
 		err = file.Problem("neighbours", `"neighbours": %v`, problem)
+	}
+	if problem := c.Post.Check(); err == nil && problem != nil {
+		err = file.Problem("post", `"post": %v`, problem)
 	}
 	if c.HTTPS != nil {
 		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)

@@ -33,10 +33,14 @@ const (
 	// Claims and Verdicts follow a correction to another cloudlet. See package roaming.
 	Claims
 	Verdicts
+	// Homeward asks what a cloudlet has decided by itself. See package homeward.
+	Homeward
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
-func (t Topic) urgent() bool { return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts}, t) }
+func (t Topic) urgent() bool {
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward}, t)
+}
 
 // Lane is the part of a link.Conn that carries dispatches.
 type Lane interface {

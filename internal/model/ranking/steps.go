@@ -49,6 +49,10 @@ type Step struct {
 	CountsOnly bool `json:"counts_only,omitempty"`
 	// Teaching is set on a Rank step that lost a cloudlet while the fleet counted again, and kept what it had learnt.
 	Teaching *Teaching `json:"teaching,omitempty"`
+	// Start, on the first step of a node that is cut off, is the step.State that it began with.
+	Start json.RawMessage `json:"start,omitempty"`
+	// Joined are the announcements of provisional IDs that its ranking has after its own.
+	Joined []Change `json:"joined,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
 	// Remembered, on that step, is a step.Remembered: the events that the lost steps had added.

@@ -101,6 +101,12 @@ type Outcome struct {
 
 // Next runs the next step. A Learn has no outcome.
 func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
+	if record.Start != nil {
+		f.state = step.Start()
+		if err := json.Unmarshal(record.Start, f.state); err != nil || f.state.Catalog == nil {
+			return nil, fmt.Errorf("step %d starts from no state; save all of /v1/local/steps", record.Index)
+		}
+	}
 	if record.Incarnation != nil {
 		f.state = step.Reincarnate(f.state, *record.Incarnation)
 	}
@@ -137,6 +143,7 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	result.State, result.Snapshot, result.Changes = step.Join(result.State, result.Snapshot, result.Changes, record.Joined)
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
 	for i, p := range record.Producers {

@@ -91,3 +91,6 @@ func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling) {
 	}
 	return rulings
 }
+
+// SeriesAfter returns the ID before the first of the series that comes so many after a provisional ID's.
+func (id ID) SeriesAfter(n uint64) ID { return Series(uint64(id-firstProvisional)>>numberBits + n) }

@@ -26,6 +26,7 @@ type Scheme struct {
 	// Events are the catalog's live events. Sums name them by index here.
 	Events []catalog.ViewEvent
 
+	view     *catalog.View
 	matcher  *catalog.Matcher
 	closings []Closing
 	divided  guard.Table
@@ -102,12 +103,15 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 		return nil, err
 	}
 	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
-	s.closings = closingsOf(view, r)
+	s.view, s.closings = view, closingsOf(view, r)
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
 		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}
 	return s, nil
 }
+
+// View returns the part of the catalog that the scheme has.
+func (s *Scheme) View() *catalog.View { return s.view }
 
 // Match returns the index of the event that a report belongs to, or -1.
 func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {

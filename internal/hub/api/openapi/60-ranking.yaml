@@ -7,6 +7,7 @@
         ends_at: &time {type: string, format: date-time}
         published_at: *time
         complete: {type: boolean, description: True only if missing is empty.}
+        provisional: {type: boolean, description: "One node has worked it out by itself, and it is never complete."}
         producers:
           type: array
           description: The ranking counts exactly the reports with seq <= cut at each of these.

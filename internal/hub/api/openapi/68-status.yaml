@@ -28,7 +28,7 @@
         cluster: {type: string, description: The cluster's ID.}
         drill: {type: boolean, description: Whether the cluster's events are an exercise.}
         hub: *string
-        role: {type: string, enum: [lone, leader, follower]}
+        role: {type: string, enum: [lone, leader, follower, provisional]}
         leader: *string
         fresh: {type: boolean, description: Whether the hub held everything committed in the last 3 s.}
         behind_ms: *maybe

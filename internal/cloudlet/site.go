@@ -1,0 +1,78 @@
+package cloudlet
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"crest/internal/base/entries"
+	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/config"
+	"crest/internal/model/rules"
+	"crest/internal/step/tally"
+)
+
+// LocalDir holds, in a node's folder, what it works out by itself. It can all be made again.
+const LocalDir = "local"
+
+// Desk serves a cloudlet's staff, under /local/ and /v1/local/.
+type Desk interface {
+	http.Handler
+	Run(ctx context.Context)
+}
+
+// Site is what a running cloudlet gives its Desk.
+type Site struct {
+	Config *config.Cloudlet
+	Log    *store.Store
+	Outbox *outbox.Box
+
+	health *health
+	// frame is that of the first rules.
+	frame entries.Set
+}
+
+// Known returns the rules and the scheme that the hubs have last sent. The scheme is nil before any.
+func (s *Site) Known() (*rules.Rules, *tally.Scheme) {
+	var scheme *tally.Scheme
+	if calls := s.health.alarm.Load(); calls != nil {
+		scheme = calls.Scheme()
+	}
+	frame := s.health.frame.Load()
+	if frame == nil || scheme == nil {
+		heldFrame, heldScheme := s.held()
+		frame, scheme = cmp.Or(frame, heldFrame), cmp.Or(scheme, heldScheme)
+	}
+	known := s.health.words.Load().With(frame)
+	known.Carried = frame.Carried
+	return known, scheme
+}
+
+// held returns the newest of the frames and of the schemes that an earlier run has kept. Rulings and IDs only rise.
+func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
+	sets := heldFiles{s.Config.Dir}.sets()
+	for _, set := range sets.Frames {
+		if r, err := rules.FromEntries(set); err == nil && (frame == nil || lastRuling(r) >= lastRuling(frame)) {
+			frame = r
+		}
+	}
+	if frame == nil {
+		return s.health.rules.Load(), nil
+	}
+	for _, set := range sets.Schemes {
+		if kept, err := tally.ParseScheme(frame, set); err == nil && !kept.Filtered() && len(kept.Events) > 0 && (scheme == nil || lastEvent(kept) >= lastEvent(scheme)) {
+			scheme = kept
+		}
+	}
+	return frame, scheme
+}
+
+func lastRuling(r *rules.Rules) (seq uint64) {
+	for _, ruling := range r.Rulings {
+		seq = max(seq, ruling.Seq)
+	}
+	return seq
+}
+
+func lastEvent(s *tally.Scheme) uint64 { return uint64(s.Events[len(s.Events)-1].ID) }

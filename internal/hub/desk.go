@@ -1,0 +1,184 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	machineclock "crest/internal/cloudlet/clock"
+	"crest/internal/cloudlet/outbox"
+	"crest/internal/hub/api"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/gallery"
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/homeward"
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
+)
+
+// A Desk is a hub's work, done by one node for the cloudlets that link aside to it: the same rounds, calls, photos and API,
+// over a branch of the ledger that is thrown away. Only what it puts in its Outbox outlasts it. journal/cut-off.md has the reasons.
+type Desk struct {
+	// Dir holds the branch. The calls there, and the links' budgets, are kept for the next Desk.
+	Dir    string
+	Seed   ledger.Seed
+	Outbox *outbox.Box
+	// Port is the part of the node's port that takes links aside.
+	Port *link.Port
+	// Trunk, unless nil, has the calls that the Desk begins with.
+	Trunk *Trunk
+	// API needs only Hub, Tokens, Now, Cluster and Basemap.
+	API     api.Options
+	OutKbps float64
+
+	// These are set once Run has called opened.
+	Ledger   *ledger.Ledger
+	Calls    *calls.Register
+	handler  http.Handler
+	ctx      context.Context
+	openedAt time.Time
+}
+
+// Trunk is a hub's own calls.
+type Trunk struct {
+	Journal calls.Journal
+	Calls   *calls.Register
+}
+
+// StartState returns the state that a Desk starts from, given what is known. Its first ranking is of the epoch that has just ended.
+func StartState(known *step.State, running int64) *step.State {
+	s := *known
+	s.Epoch, s.Learned, s.Plan, s.Counted, s.Scopes, s.Absent = running-2, running-2, step.Plan{}, step.Counted{}, nil, nil
+	return &s
+}
+
+// Run works until ctx ends.
+func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
+	closing := func(closer interface{ Close() error }) { err = errors.Join(err, closer.Close()) }
+	branch := filepath.Join(d.Dir, "branch")
+	if d.Ledger, err = ledger.Branch(branch, d.Seed); err != nil {
+		return err
+	}
+	defer closing(d.Ledger)
+	journal, err := d.openCalls()
+	if err != nil {
+		_ = os.RemoveAll(d.callsDir()) // The next Desk begins them again.
+		return err
+	}
+	defer closing(journal)
+	keyed, shutOut := admitted(d.Ledger.Fleet(), nil)
+	photos, err := gallery.Open(filepath.Join(branch, "gallery"), keyed, d.Ledger)
+	if err != nil {
+		return err
+	}
+	defer closing(photos)
+	h := &hub{ledger: d.Ledger, gallery: photos, calls: d.Calls, asker: newAsker(d.Ledger), clock: steadyClock(d.API.Now()), votes: newVoteStore(branch, nil)}
+	listener, err := link.Listen(link.HubOptions{
+		Aside: true, Port: d.Port, Dir: d.Dir, Epoch: d.Seed.Rules.Settings.Epoch(), Cloudlets: keyed, Revoked: shutOut, Now: h.clock.now, OutKbps: d.OutKbps,
+	})
+	if err != nil {
+		return err
+	}
+	defer closing(listener)
+	links := newLinks(listener, nil)
+	h.links.Store(links)
+	collector := calls.NewCollector(d.Calls, h.clock.now, func() bool { return false })
+	collector.Uplink = h.uplinkOf
+	if journal.CallEntries() == 0 {
+		if err := collector.Begin(nil, nil); err != nil {
+			return err
+		}
+	}
+
+	group, ctx := errgroup.WithContext(ctx)
+	o := d.API
+	o.Ledger, o.Gallery, o.Calls, o.Now, o.Dir, o.Provisional = d.Ledger, photos, d.Calls, h.clock.now, d.Dir, true
+	o.Ask, o.Inquire, o.Album, o.Failure = h.asker.ask, newInquirer(h).page, h.albums(), h.failures.shown
+	o.Links = func() map[string]api.LinkState { return links.states(d.Ledger.Fleet()) }
+	d.handler, d.ctx, d.openedAt = api.New(o), ctx, time.Now()
+	group.Go(func() error {
+		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
+			photos.Connected(conn)
+			collector.Meet(ctx, conn.Peer(), asker)
+		})
+	})
+	group.Go(func() error { return h.votes.run(ctx) })
+	group.Go(func() error { return d.Calls.Follow(ctx) })
+	group.Go(func() error { return journal.followOutbox(ctx) })
+	group.Go(func() error { return collector.Run(ctx) })
+	group.Go(func() error { return photos.Lead(ctx) })
+	group.Go(func() error { return d.noteEvents(ctx) })
+	group.Go(func() error {
+		r := newRanker(d.Ledger, h.votes, photos, links, h.clock, &h.failures)
+		r.cutOff = true
+		return r.run(ctx, h.asker)
+	})
+	opened()
+	return group.Wait()
+}
+
+// steadyClock runs on from a reading, whatever the wall clock does.
+func steadyClock(now time.Time) *clock {
+	c := newClock(1, now, machineclock.Local().Uptime)
+	c.doubts = true
+	return c
+}
+
+// noteEvents puts each event that is ranked under a provisional ID in the outbox, so that the hubs can say where it leads.
+func (d *Desk) noteEvents(ctx context.Context) error {
+	for noted := (*ranking.Ranking)(nil); ctx.Err() == nil; {
+		changed := d.Ledger.Changed()
+		if latest := d.Ledger.Latest(); latest != noted {
+			events, err := d.Provisional(latest)
+			if err != nil {
+				return err
+			}
+			d.keepOwnEvents()
+			var items []homeward.Item
+			for i := range events {
+				items = append(items, homeward.Item{Event: &events[i]})
+			}
+			if d.Outbox.Put(items...) == nil { // A full disk must not stop the rankings.
+				noted = latest
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// Provisional describes the events that one of the Desk's rankings shows under provisional IDs.
+func (d *Desk) Provisional(r *ranking.Ranking) (events []homeward.Event, _ error) {
+	around, err := d.Ledger.Around(r.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range r.Listed() {
+		id, _ := catalog.ParseID(listed.ID) // The step wrote it.
+		i := slices.IndexFunc(around.From.Events, func(s step.Shares) bool { return s.ID == id })
+		known := around.From.Catalog.Find(id)
+		if !id.Provisional() || i < 0 || known == nil {
+			continue
+		}
+		shares := around.From.Events[i]
+		e := homeward.Event{ID: listed.ID, Title: listed.Title, Kind: known.Kind}
+		e.Cloudlet = around.From.Producers[shares.Holders[slices.Index(shares.Scores, slices.Max(shares.Scores))]]
+		if len(known.Shape) > 0 {
+			e.At = known.Home()
+		}
+		events = append(events, e)
+	}
+	return events, nil
+}

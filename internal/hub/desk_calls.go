@@ -1,0 +1,104 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/call"
+	"crest/internal/model/homeward"
+	"crest/internal/model/rules"
+)
+
+// deskJournal is a Desk's journal of calls: the first entries of its Trunk, if it has one, and then its own.
+type deskJournal struct {
+	*ledger.Ledger
+	desk   *Desk
+	shared uint64
+	// adding keeps any entry from coming between a decision's check and its commit.
+	adding sync.Mutex
+}
+
+func (d *Desk) callsDir() string { return filepath.Join(d.Dir, "calls") }
+
+func (d *Desk) openCalls() (j *deskJournal, err error) {
+	j = &deskJournal{desk: d}
+	if d.Trunk != nil {
+		if err := os.RemoveAll(d.callsDir()); err != nil {
+			return nil, err
+		}
+		if err := d.Trunk.Calls.CopyTo(d.callsDir()); err != nil {
+			slog.Info("the calls so far are sorted again", "cause", err)
+		}
+		j.shared = d.Trunk.Journal.CallEntries()
+	}
+	if j.Ledger, err = ledger.Open(d.callsDir(), &rules.Rules{Settings: d.Seed.Rules.Settings}); err != nil {
+		return nil, err
+	}
+	if d.Calls, err = calls.Open(d.callsDir(), j); err != nil {
+		return nil, errors.Join(err, j.Ledger.Close())
+	}
+	d.Calls.Site = d.API.Hub
+	return j, nil
+}
+
+func (j *deskJournal) Close() error { return errors.Join(j.desk.Calls.Close(), j.Ledger.Close()) }
+
+func (j *deskJournal) CallEntries() uint64 { return j.shared + j.Ledger.CallEntries() }
+
+func (j *deskJournal) CallEntry(n uint64) (*call.Entry, error) {
+	if n <= j.shared {
+		return j.desk.Trunk.Journal.CallEntry(n)
+	}
+	return j.Ledger.CallEntry(n - j.shared)
+}
+
+// AddCalls puts a decision in the outbox before it takes effect, so that none is shown which could fail to come home.
+func (j *deskJournal) AddCalls(e *call.Entry) (uint64, error) {
+	j.adding.Lock()
+	defer j.adding.Unlock()
+	if d := e.Decision; d != nil && !e.Again {
+		if err := j.keep(d); err != nil {
+			return 0, err
+		}
+	}
+	n, err := j.Ledger.AddCalls(e)
+	return j.shared + n, err
+}
+
+func (j *deskJournal) keep(d *call.Decision) error {
+	if err := ledger.CheckAuthor(d.By); err != nil {
+		return err
+	}
+	if admitted, err := j.desk.Calls.Admits(context.Background(), d); err != nil || !admitted {
+		return err
+	}
+	return j.desk.Outbox.Put(homeward.Item{Decision: d})
+}
+
+// followOutbox has the calls show every decision that the node has made or heard of.
+func (j *deskJournal) followOutbox(ctx context.Context) error {
+	for adopted := 0; ctx.Err() == nil; {
+		decisions, changed := j.desk.Outbox.Decisions()
+		var retry <-chan time.Time
+		if err := j.desk.Calls.Adopt(ctx, decisions[adopted:]); errors.Is(err, calls.ErrBehind) {
+			retry = time.After(time.Second)
+		} else if err != nil {
+			return err
+		} else {
+			adopted = len(decisions)
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+// Package homecoming takes in what nodes have decided and shown while they worked by themselves.
+//
+// A node keeps an item until it is told that the ledger has it, and the ledger takes each item once. So a crash
+// at either end, or a second way home, repeats an item at worst.
+package homecoming
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/call"
+	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/homeward"
+)
+
+const (
+	retryPause = 2 * time.Second
+	// A question takes at most one part in budgetShare of its link's budget.
+	budgetShare = 12
+)
+
+// Hall is any hub's way in. It is safe for concurrent use.
+type Hall struct {
+	Ledger *ledger.Ledger
+	Calls  *calls.Register
+	Now    func() time.Time
+}
+
+// Meet takes the news of a cloudlet's new link. It never blocks, and no goroutine waits while there is none.
+func (h Hall) Meet(ctx context.Context, cloudlet string, asker *dispatch.Asker) {
+	h.ask(ctx, cloudlet, asker, homeward.Question{})
+}
+
+func (h Hall) ask(ctx context.Context, cloudlet string, asker *dispatch.Asker, q homeward.Question) {
+	asker.Pose(dispatch.Homeward, q.Encode(), func(data []byte, err error) {
+		var next homeward.Question
+		if err == nil {
+			next, err = h.reply(ctx, cloudlet, data)
+		}
+		select {
+		case <-asker.Done():
+			return
+		default:
+		}
+		if err != nil {
+			slog.Warn("cannot yet take the decisions that were made at a cloudlet", "cloudlet", cloudlet, "error", err)
+			next.Taken = q.Taken
+			if !sleep.For(ctx, max(retryPause, h.Ledger.FirstRules().Settings.Epoch()/4)) {
+				return
+			}
+		}
+		h.ask(ctx, cloudlet, asker, next)
+	})
+}
+
+func (h Hall) reply(ctx context.Context, cloudlet string, data []byte) (q homeward.Question, _ error) {
+	a, err := homeward.DecodeAnswer(data)
+	if err == nil {
+		q.Taken, err = h.Take(ctx, cloudlet, a.Items)
+	}
+	if err == nil && len(a.Watched) > 0 {
+		member, _ := h.Ledger.Member(cloudlet) // Only a member has a link.
+		q.Decisions, err = h.Calls.DecisionsOn(a.Watched)
+		q.Decisions = homeward.Fitting(q.Decisions, int(member.BudgetBytes/budgetShare))
+	}
+	return q, err
+}
+
+// Take commits a node's items, and returns their keys. It logs and drops one that can never be taken, so that it holds up no other.
+func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (taken []uint64, _ error) {
+	var events []homeward.Event
+	for _, it := range items {
+		err := it.Check()
+		switch {
+		case err != nil:
+			err = &ledger.Refusal{Reason: err.Error()}
+		case it.Decision != nil:
+			err = h.Calls.Adopt(ctx, []call.Decision{*it.Decision})
+		case it.Event != nil:
+			events = append(events, *it.Event)
+		default:
+			_, err = h.TakeSigned(ctx, it.Carried)
+		}
+		if _, refused := errors.AsType[*ledger.Refusal](err); refused {
+			slog.Error("news from a node that was cut off is refused", "node", node, "why", err)
+		} else if err != nil {
+			return nil, err
+		}
+		taken = append(taken, it.Key())
+	}
+	if err := h.Ledger.AddProvisional(events, h.Now()); err != nil {
+		return nil, err
+	}
+	return taken, nil
+}
+
+// TakeSigned is Take for items that have come by hand.
+func (h Hall) TakeSigned(ctx context.Context, signed *homeward.Signed) (taken []uint64, _ error) {
+	items, err := signed.Open(h.Verify)
+	if err != nil {
+		return nil, &ledger.Refusal{Reason: err.Error()}
+	}
+	return h.Take(ctx, signed.Node, items)
+}
+
+// Verify refuses a text unless a cloudlet in good standing has signed it.
+func (h Hall) Verify(cloudlet string, text, signature []byte) error {
+	member, _ := h.Ledger.Member(cloudlet)
+	key, err := config.ParsePublicKey(member.PublicKey)
+	if err != nil || member.Revoked || !ed25519.Verify(key, text, signature) {
+		return fmt.Errorf("it is not signed with the key of %.80q, or that is revoked or of another cluster", cloudlet)
+	}
+	return nil
+}

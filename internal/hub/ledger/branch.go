@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"encoding/json"
+	"os"
+
+	"crest/internal/model/rules"
+	"crest/internal/step"
+)
+
+// Seed is what a node that is cut off ranks from.
+type Seed struct {
+	Rules *rules.Rules
+	State *step.State
+	Fleet []Member
+	// Of, unless nil, is the ledger whose hidden photos stay hidden.
+	Of *Ledger
+}
+
+// Branch starts a ledger of provisional rankings in dir, in place of whatever is there. Its seed is
+// only in memory, so it cannot be opened again, and nothing of it ever enters another ledger.
+func Branch(dir string, seed Seed) (*Ledger, error) {
+	start, err := json.Marshal(seed.State)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.RemoveAll(dir); err != nil {
+		return nil, err
+	}
+	l, err := Open(dir, &rules.Rules{Settings: seed.Rules.Settings})
+	if err != nil {
+		return nil, err
+	}
+	m := &l.mem
+	m.branchedFrom, m.state, m.past.LastChange = start, seed.State, seed.State.LastChange
+	m.editions, m.members = []*edition{newEdition(seed.Rules, 0, nil)}, seed.Fleet
+	fleet := m.listFleet()
+	m.fleet = func() []Member { return fleet }
+	if seed.Of != nil {
+		trunk := seed.Of.view()
+		for _, hiding := range trunk.hidings {
+			m.absorbHiding(hiding)
+		}
+		m.hiddenShots = trunk.hiddenShots
+	}
+	return l, nil
+}
+
+// markBranch has a branch's rankings say what they are, and its first step what it starts from.
+func (m *memory) markBranch(e *effect) {
+	if m.branchedFrom == nil {
+		return
+	}
+	if len(m.published) == 0 {
+		e.step.Start = m.branchedFrom
+	}
+	if e.ranking != nil {
+		e.ranking.Provisional, e.ranking.Complete, e.fact.Published.Complete = true, false, false
+	}
+}
+
+// CheckAuthor refuses a name that no decision may have.
+func CheckAuthor(by string) error { return checkAuthor(by) }
