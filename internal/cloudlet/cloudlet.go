@@ -95,6 +95,10 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	}
 	defer func() { err = errors.Join(err, dialer.Close()) }()
 	health.dialer = dialer
+	forCallers, err := health.openReplies(cfg)
+	if err != nil {
+		return err
+	}
 
 	if health.outbox, err = outbox.Open(cfg.Dir); err != nil {
 		return err
@@ -105,7 +109,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
-	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves})
+	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves, Replies: forCallers})
 	carrier.Routes(mux, carrier.Options{Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves})
 	mux.Handle("/local/", lan.Private(desk))
 	mux.Handle("/v1/local/", lan.Private(desk))

@@ -11,6 +11,7 @@ import (
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -31,6 +32,7 @@ type health struct {
 	limiter *newcomer.Limiter
 	local   *lan.Guard
 	outbox  *outbox.Box
+	replies *replies.Box
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]

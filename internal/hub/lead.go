@@ -117,6 +117,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	began := time.Now()
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	collector.Uplink = h.uplinkOf
+	postman := calls.NewPostman(h.calls, h.clock.now, h.uplinkOf)
 	corrections := h.newMatchmaker()
 	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
@@ -129,6 +130,8 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			h.gallery.Connected(conn)
 			carried.Meet(conn.Peer(), asker)
 			collector.Meet(ctx, conn.Peer(), asker)
+			h.hall().Meet(ctx, conn.Peer(), asker)
+			postman.Meet(conn.Peer(), asker)
 			corrections.Meet(conn.Peer(), asker)
 		})
 	})
@@ -145,6 +148,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			return err
 		}
 		group.Go(func() error { return collector.Run(ctx) })
+		group.Go(func() error { postman.Run(ctx, func() bool { return h.rankingDue(began) }); return nil })
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })

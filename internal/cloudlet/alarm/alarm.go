@@ -84,6 +84,7 @@ type Alarm struct {
 	reading    atomic.Pointer[tally.Reader]
 	session    atomic.Pointer[session]
 	visitors   visitors
+	departures departures
 	naming     naming
 	complaints rate.Sometimes
 
@@ -116,7 +117,9 @@ type session struct {
 	unsure []uint64
 	doubts int
 	// queued has a bit for each report that has been put in the queue.
-	queued map[uint64]uint64
+	queued seqSet
+	// batched has the reports of the last batch.
+	batched []uint64
 	schedule
 	flow
 	offers offers
@@ -130,6 +133,7 @@ func New(o Options) *Alarm {
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]caller{}, map[uint64]span{}, map[uint64]time.Time{}
 	a.unsent.bySender = map[uint64][]written{}
+	a.departures.left, a.departures.watched = seqSet{}, map[uint64]bool{}
 	a.complaints.Interval = time.Minute
 	return a
 }
@@ -164,7 +168,7 @@ func (a *Alarm) Waiting() int {
 // begin reads the log from the last of the cursor's marks that it has.
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
 	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
-	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: map[uint64]uint64{}, queue: newQueue(a.Rules().Settings.Epoch())}
+	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, queue: newQueue(a.Rules().Settings.Epoch())}
 	if s.flow = newFlow(a.batchBytes, delivered); a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
@@ -188,6 +192,7 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func()
 	if old := a.session.Swap(s); old != nil {
 		old.stop()
 	}
+	a.chase(s, a.departures.awaited()...)
 	go a.scan(ctx, s, s.scanned)
 	return s
 }
@@ -235,9 +240,10 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, f
 	if i, _ := slices.BinarySearch(s.unsure, s.told+1); i < len(s.unsure) {
 		through = min(through, s.unsure[i]-1)
 	}
-	if len(b.Calls) == 0 && through < s.told+checkpointEvery {
+	if len(b.Calls) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
 		return nil, false, nil
 	}
+	s.batched = slices.Clone(b.Done)
 	b.Done = slices.DeleteFunc(b.Done, func(seq uint64) bool { return seq <= through })
 	slices.Sort(b.Done)
 	b.Done = slices.Compact(b.Done)

@@ -170,7 +170,7 @@ func isMessage(saved *store.Saved) bool {
 
 // queueOnce notes that a report is being queued, and returns false if it has been before.
 func (s *session) queueOnce(seq uint64) bool {
-	was, bit := s.queued[seq/64], uint64(1)<<(seq%64)
-	s.queued[seq/64] = was | bit
-	return was&bit == 0
+	was := s.queued.has(seq)
+	s.queued.add(seq)
+	return !was
 }

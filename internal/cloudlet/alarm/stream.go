@@ -74,7 +74,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	}
 	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0
+	s.due = s.due || a.Near && waiting > 0 || a.mustAsk(s)
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
 	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {
@@ -97,10 +97,11 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	if *f == (call.Frame{}) {
 		return min(poll, slotLeft), nil
 	}
-	f.Confirm = f.Batch != nil && (a.held != nil || s.sinceAsking >= s.window()/2)
+	isAwaited := a.mustAsk(s) || a.departures.isAwaited(s.batched)
+	f.Confirm = f.Batch != nil && (a.held != nil || isAwaited || s.sinceAsking >= s.window()/2)
 	data := s.codec.Encode(f)
 	end, err := send(data)
-	s.noteSent(f, len(data), end, now)
+	s.noteSent(f, s.batched, len(data), end, now)
 	s.offers.standing = nil
 	return 0, err
 }
@@ -114,7 +115,7 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	gap, bytes := call.Pace(a.Rules().Settings.Epoch(), a.Uplink.BudgetBytes)
 	s.mu.Lock()
 	s.offers.lastAt = s.offers.lastAt.Add(gap * time.Duration(len(note)/bytes)) // where most writers have called, the answers set the pace
-	s.confirm(news.Confirmed)
+	a.departures.confirm(s.confirm(news.Confirmed))
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
 	if !a.hearOf(s, append(found, news.Late...)) {
@@ -151,9 +152,10 @@ type sentFrame struct {
 	end          int64
 	at           time.Time
 	asks         bool
+	seqs         []uint64
 }
 
-func (f *flow) noteSent(frame *call.Frame, bytes int, end int64, now time.Time) {
+func (f *flow) noteSent(frame *call.Frame, seqs []uint64, bytes int, end int64, now time.Time) {
 	if frame.Names != nil {
 		f.namesEnd = end
 	}
@@ -161,14 +163,18 @@ func (f *flow) noteSent(frame *call.Frame, bytes int, end int64, now time.Time) 
 		return
 	}
 	f.pace.ReserveN(now, min(bytes, f.batchBytes))
-	f.unconfirmed = append(f.unconfirmed, sentFrame{f.frames, bytes, len(frame.Batch.Calls), end, now, frame.Confirm})
+	f.unconfirmed = append(f.unconfirmed, sentFrame{f.frames, bytes, len(frame.Batch.Calls), end, now, frame.Confirm, seqs})
 	if f.sinceAsking += bytes; frame.Confirm {
 		f.sinceAsking = 0
 	}
 }
 
-func (f *flow) confirm(frames uint64) {
-	f.unconfirmed = slices.DeleteFunc(f.unconfirmed, func(sent sentFrame) bool { return sent.number <= frames })
+// confirm returns the reports of the frames that were not confirmed before.
+func (f *flow) confirm(frames uint64) (seqs []uint64) {
+	for ; len(f.unconfirmed) > 0 && f.unconfirmed[0].number <= frames; f.unconfirmed = f.unconfirmed[1:] {
+		seqs = append(seqs, f.unconfirmed[0].seqs...)
+	}
+	return seqs
 }
 
 // isFull reports whether the next frame must wait for the link, or for a confirmation that has been asked for.

@@ -16,6 +16,10 @@ import (
 // typable leaves out the letters that look like digits.
 var typable = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz")
 
+func asTypable(typed string) string {
+	return strings.NewReplacer("o", "0", "i", "1", "l", "1").Replace(strings.ToLower(typed))
+}
+
 // photoPath is the short address of a saved form, such as /4182-k7xq2m. The part
 // after the seq comes from the form's random id, which only its sender has seen.
 func photoPath(seq uint64, id string) string {
@@ -25,7 +29,7 @@ func photoPath(seq uint64, id string) string {
 
 // savedAt returns the id and reporter of the form whose photoPath someone has typed, or store.ErrNotFound.
 func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string, err error) {
-	path = strings.NewReplacer("o", "0", "i", "1", "l", "1").Replace(strings.ToLower(strings.TrimRight(path, "/. ")))
+	path = asTypable(strings.TrimRight(path, "/. "))
 	var seq uint64
 	if _, err := fmt.Sscanf(path, "/%d-", &seq); err != nil {
 		return ask, "", "", store.ErrNotFound

@@ -89,6 +89,7 @@ func readBatch(in *body) ([][]byte, error) {
 
 type outcome struct {
 	report.Outcome
+	Code string `json:"code,omitempty"`
 	safety
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -98,5 +99,6 @@ func (h *handler) outcome(result store.Result) outcome {
 	if result.Err != nil {
 		return outcome{Outcome: report.Outcome{Status: statusOf(result.Err), Error: result.Err.Error()}}
 	}
-	return outcome{Outcome: report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq, Origin: result.Origin}, safety: h.safetyOf(result)}
+	saved := report.Outcome{Status: savedStatus(result), Producer: h.Producer, Seq: result.Seq, Origin: result.Origin}
+	return outcome{Outcome: saved, Code: h.codeOf(result.Seq, result.Origin), safety: h.safetyOf(result)}
 }

@@ -31,6 +31,8 @@ type filled struct {
 	// namedPhoto means that the form came with only the name of a photo, and
 	// interrupted that it broke off.
 	namedPhoto, interrupted bool
+	// code is that of a receipt, as it was typed.
+	code string
 }
 
 // readForm fills f with as much as arrives, so that a failure can give the text
@@ -126,6 +128,8 @@ func (f *filled) set(name, value string) {
 	switch name {
 	case "id":
 		f.ID = value
+	case "code":
+		f.code = value
 	case "reporter":
 		f.Reporter = value
 	case "cookieless":

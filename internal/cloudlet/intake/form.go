@@ -25,6 +25,8 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	// What has arrived is saved even if its sender has gone.
 	ctx := context.WithoutCancel(r.Context())
 	switch sends := r.URL.Path == sendPath || strings.HasPrefix(r.URL.Path, sendPath+"/"); {
+	case r.URL.Path == progressPath:
+		return h.progressPage(w, r, in)
 	case r.URL.Path != "/" && !sends && r.URL.Path != editPath:
 		return h.photoPage(ctx, w, r, in)
 	case r.Method != http.MethodPost && isProbe(r):
@@ -74,7 +76,7 @@ func (h *handler) form(f page.Fields) page.Form {
 
 func (h *handler) choices(landmark string) page.Choices {
 	r := h.Rules()
-	return page.Choices{Landmarks: h.landmarks.Near(h.Producer, r, landmark), Kinds: r.Lexicon.Kinds, HasSite: r.Site(h.Producer) != nil}
+	return page.Choices{Landmarks: h.landmarks.Near(h.Producer, r, landmark), Kinds: r.Lexicon.Kinds, HasSite: r.Site(h.Producer) != nil, Notice: h.notice()}
 }
 
 // again gives a form back with its text, and says why if there is an error.

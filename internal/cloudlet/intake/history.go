@@ -173,6 +173,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	}
 	if result.Err == nil {
 		*past = history{before + 1, store.Saved{Seq: result.Seq, Report: *next.Report}, photos}
+		past.newest.Report.Origin.ID = result.Origin
 	}
 	return result
 }

@@ -25,7 +25,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-// Options are the parts of a cloudlet that intake works with. All but Linked are required.
+// Options are the parts of a cloudlet that intake works with. All but Linked and Replies are required.
 type Options struct {
 	Producer string
 	Store    *store.Store
@@ -35,6 +35,8 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// Linked reports whether a hub answers the cloudlet. It is nil if there is no link.
 	Linked func() bool
+	// Replies is nil if there is no link either.
+	Replies *Replies
 }
 
 type handler struct {
@@ -75,6 +77,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) route(w http.ResponseWriter, r *http.Request, in *body) error {
+	if code, isReceipt := strings.CutPrefix(r.URL.Path, receiptsPath); isReceipt {
+		return h.getReceipt(w, r, code)
+	}
 	var serve func(http.ResponseWriter, *http.Request, *body) error
 	switch r.URL.Path {
 	case "/v1/reports":
@@ -125,9 +130,10 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		Producer string          `json:"producer"`
 		Seq      uint64          `json:"seq,omitempty"`
 		Origin   report.OriginID `json:"origin"`
+		Code     string          `json:"code,omitempty"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, result.Origin, h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.noFix, result)...)})
+	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.noFix, result)...)})
 	return nil
 }
 

@@ -73,6 +73,11 @@ func (h *handler) receipt(r *http.Request, f *filled, past *history) page.Receip
 	}
 	receipt.Fields, receipt.Choices = f.Fields, h.choices(f.Landmark)
 	receipt.Reporter, receipt.Cookieless, receipt.Version, receipt.Photos = saved.Reporter, "", past.versions, len(past.photos)
+	if past.versions > 1 {
+		receipt.Progress, _ = h.progressOf(&past.newest) // the report is saved, and its sender can ask again
+	} else {
+		receipt.Progress = h.progressOfVersions([]store.Saved{past.newest})
+	}
 	if receipt.Changed = false; receipt.Seq != 0 {
 		receipt.PhotoPath = photoPath(receipt.Seq, f.ID)
 	}

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 
+	"crest/internal/model/call"
 	"crest/internal/model/rules"
 )
 
@@ -59,6 +60,8 @@ type Choices struct {
 	Kinds     []rules.Kind
 	// HasSite means that the cloudlet knows where it is.
 	HasSite bool
+	// Notice, unless nil, is what commanders have posted here.
+	Notice *call.Notice
 }
 
 // Form asks for a report, or for a correction.
@@ -88,7 +91,8 @@ type Receipt struct {
 	AskWhere, AskKind bool
 	Withdrawn         bool
 	// Notes say what became of the photos, and how the words were read.
-	Notes []Message
+	Notes    []Message
+	Progress Progress
 	// PhotoPath is where to add a photo, if anywhere.
 	PhotoPath string
 	// As is the reporter for a further report, if the cookie would name another.
@@ -239,6 +243,9 @@ func Write(w http.ResponseWriter, r *http.Request, status int, p Page) {
 	h.Set("Content-Security-Policy", policy)
 	// With no-store, the Back button would fetch a form with a new id.
 	h.Set("Cache-Control", "private, no-cache")
+	if _, hasAnswers := p.(Check); hasAnswers {
+		h.Set("Cache-Control", "no-store")
+	}
 	w.WriteHeader(status)
 	_, _ = w.Write(html.Bytes()) // A browser that has gone will resend.
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 )
@@ -36,7 +37,7 @@ func TestTheFormStaysUnder30KBWithTheNearestPlacesFirst(t *testing.T) {
 		}
 		for _, l := range languages() {
 			w := httptest.NewRecorder()
-			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+string(l), nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{list, rules.Default().Lexicon.Kinds, true}})
+			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+string(l), nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{Landmarks: list, Kinds: rules.Default().Lexicon.Kinds, HasSite: true}})
 			if t.Logf("%d places in %d bytes", len(list), w.Body.Len()); w.Body.Len() > 29_000 || len(list) < 5 || len(name) < 20 && len(list) != maxLandmarks {
 				t.Errorf("that is wrong for names like %.20q", name)
 			}
@@ -68,6 +69,8 @@ func TestEveryPageStandsAloneInEachLanguage(t *testing.T) {
 	for _, p := range []Page{
 		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
 		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{}, Closed{},
+		Receipt{Fields: Fields{ID: "a"}, Progress: Progress{IsCall: true, Code: "1-a"}}, Check{Problem: WrongCode, Notice: &call.Notice{Text: "x"}},
+		Check{Calls: []Checked{{Seq: 1}, {2, Progress{true, true, true, []Answer{{Text: "x", Age: 1}}, ""}}}},
 	} {
 		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`,
 			"fr": `\b(the|Report|Send)\b`, "ht": `\b(the|Report|Send|photos?)\b`, "vi": `\b(the|Report|Send|photos?)\b`} {

@@ -34,6 +34,12 @@ const (
 	MayGoUnseen        Message = "The report may be in no event, so responders may never see its photos. Its first receipt says why, and lets you correct it."
 )
 
+// Why a call's progress cannot be shown.
+const (
+	WrongCode   Message = "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report."
+	CannotCheck Message = "The station cannot look it up just now. Please try again."
+)
+
 // How a saved report was read.
 const (
 	ReadAsAside      Message = "This reads as a question, an offer or a greeting, so it adds to no event. If something is wrong, correct the report and say what is happening."

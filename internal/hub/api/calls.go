@@ -69,6 +69,7 @@ func callsFailure(err error) error {
 	for cause, status := range map[error]int{
 		calls.ErrNotFound: http.StatusNotFound, calls.ErrBadPage: http.StatusBadRequest, calls.ErrMissed: http.StatusConflict, calls.ErrBehind: http.StatusServiceUnavailable,
 		calls.ErrStalePage: http.StatusBadRequest, calls.ErrNoUndo: http.StatusBadRequest, calls.ErrLostVersion: http.StatusGone,
+		calls.ErrSeveralSenders: http.StatusBadRequest, calls.ErrNoAddressee: http.StatusBadRequest,
 	} {
 		if errors.Is(err, cause) {
 			return fail(status, "%v", err)

@@ -41,13 +41,15 @@ func (c *charge) check() error {
 type callVerdict struct {
 	charge
 	State call.State `json:"state"`
+	// answers means that it has words for the caller too.
+	answers bool
 }
 
 func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.Decision, time.Time, error) {
 	act, err := s.act(r, v.By, v.Note), v.check()
-	decides := v.State != "" || v.Owner != nil || v.Ticket != nil
+	decides := v.State != "" || v.Owner != nil || v.Ticket != nil || v.answers
 	if decides && undo != 0 || !decides && undo == 0 && v.Note == "" {
-		err = fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", a "ticket" or a "note"; or else an "undo"`)
+		err = fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", a "ticket", an "answer" or a "note"; or else an "undo"`)
 	}
 	return call.Decision{State: v.State, Owner: v.Owner, Ticket: v.Ticket, By: act.By, Note: act.Note, Undo: undo}, act.At, err
 }
@@ -55,16 +57,21 @@ func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.D
 func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		callVerdict
-		Seen    int    `json:"seen"`
-		Sender  bool   `json:"sender"`
-		SeenAll uint64 `json:"seen_all"`
-		Undo    uint64 `json:"undo"`
+		Seen    int     `json:"seen"`
+		Sender  bool    `json:"sender"`
+		SeenAll uint64  `json:"seen_all"`
+		Undo    uint64  `json:"undo"`
+		Answer  *string `json:"answer"`
 	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
+	asked.answers = asked.Answer != nil
 	d, at, err := s.decisionOf(r, asked.callVerdict, asked.Undo)
 	if err != nil {
+		return err
+	}
+	if d.Answer, err = answerOf(asked.Answer, asked.Sender); err != nil {
 		return err
 	}
 	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, asked.SeenAll

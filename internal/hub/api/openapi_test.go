@@ -104,7 +104,9 @@ func busyHub(t *testing.T) *hub {
 	e.Ranking.Districts = []ranking.District{{ID: "east", Events: e.Ranking.Events[:1], Changes: e.Ranking.Changes, Reaching: []ranking.Reaching{{ID: "E-2"}}}}
 	made.Publish(e)
 	made.PublishLate(-3, 26, "School collapsed")
-	made.Call("p0", apitest.Attic(1), apitest.Attic(2))
+	answerable := apitest.Attic(1)
+	answerable.Origin.Producer, answerable.Origin.Counter = "p0", 1
+	made.Call("p0", answerable, apitest.Attic(2))
 	roster := (&config.Hub{Hubs: []config.Peer{{ID: "h0"}, {ID: "h1"}}}).FirstRoster("")
 	made.Hubs.Roster = func() config.Roster { return roster }
 	made.Hubs.Change = func(_ context.Context, c api.HubChange) (config.Roster, error) {
@@ -153,6 +155,9 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},
 		{200, "GET /v1/calls?order=urgent&q=attic", ""}, {200, "GET /v1/calls/C-p0-1/photos", ""},
+		{200, "POST /v1/calls/C-p0-1", `{"answer": "A boat is coming"}`}, {400, "POST /v1/calls/C-p0-1", `{"answer": " "}`}, {400, "POST /v1/calls/C-p0-1", `{"answer": "a", "sender": true}`},
+		{200, "POST /v1/notices", `{"all": true, "text": "Boil water", "translations": {"es": "Hierva el agua"}}`}, {200, "GET /v1/notices", ""},
+		{400, "POST /v1/notices", `{"text": "a"}`}, {400, "POST /v1/notices", `{"sites": ["nowhere"], "text": "a"}`}, {400, "POST /v1/notices", `{"all": true, "text": "a", "translations": {"de": "b"}}`},
 		{200, "POST /v1/incidents/E-1", `{"status": "on-scene", "owner": "Boat 3", "ticket": "CAD-7", "note": "there"}`}, {409, "POST /v1/incidents/E-1", `{"status": "closed", "seen": 1}`},
 		{201, "POST /v1/incidents", `{"text": "Levee seeps", "location": {"lat": 29, "lon": -90}}`}, {200, "POST /v1/incidents/E-2", `{"pinned": true, "verified": true}`},
 		{200, "POST /v1/weights", `{"weights": "lives-first"}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/incidents?pinned", ""},

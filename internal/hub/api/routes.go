@@ -57,6 +57,8 @@ func (s *server) routes() []route {
 		{post, "/v1/weights", access.Commander, s.postWeights},
 		{post, "/v1/calls", access.Commander, s.withCalls(s.postCalls)},
 		{post, "/v1/calls/{id}", access.Commander, s.withCalls(s.postCall)},
+		{get, "/v1/notices", access.Commander, s.withCalls(s.getNotices)},
+		{post, "/v1/notices", access.Commander, s.withCalls(s.postNotice)},
 		{get, "/v1/calls/{id}/photos", access.Commander, s.withCalls(s.getCallPhotos)},
 		{get, "/v1/events/{id}/reports", access.Commander, s.getEventReports},
 		{post, "/v1/incidents/{id}", access.Commander, s.postIncident},

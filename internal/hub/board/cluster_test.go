@@ -29,6 +29,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a call that goes on", func(t *testing.T) { callGoesOn(startRig(t, program)) })
 	t.Run("triage at a follower", func(t *testing.T) { triage(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("an incident", func(t *testing.T) { anIncident(startRig(t, program, "--window", "5", "--hubs", "3")) })
+	t.Run("answers", func(t *testing.T) { answers(startRig(t, program, "--hubs", "3")) })
 	t.Run("districts", func(t *testing.T) { districts(startRig(t, program, "--window", "all", "--k", "1")) })
 	t.Run("a parish", func(t *testing.T) { parish(startRig(t, program, "--window", "all", "--k", "1", "--hubs", "3")) })
 	t.Run("pins and weights", func(t *testing.T) { pinsAndWeights(startRig(t, program, "--window", "all", "--k", "2", "--hubs", "3")) })

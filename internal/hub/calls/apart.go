@@ -111,8 +111,12 @@ func (r *Register) DecisionsOn(watched []homeward.Watch) (decisions []call.Decis
 func (x index) decisionOf(mark scene.Mark) *call.Decision {
 	var a authored
 	x.getJSON(key(decisionsTable, mark.Key), &a)
+	var answer *call.Answer
+	if a.Answer != "" {
+		answer = &call.Answer{Text: a.Answer} // the node that took it delivers it
+	}
 	return &call.Decision{
-		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket,
+		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer,
 		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw},
 	}
 }

@@ -114,6 +114,9 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 		if d.Effect, left = x.effectOf(d, max(rand.Uint64(), 1), at); len(d.Covers) == 0 && left > 0 {
 			return ErrMissed
 		}
+		if d.Answer != nil {
+			return x.address(d.Answer, named)
+		}
 		return nil
 	})
 	return left, err
@@ -243,15 +246,22 @@ func (x index) coverUndone(e *call.Effect, entry uint64) (left int) {
 
 // decide takes an entry's decision, once. One that a message or another decision has overtaken on its way to the journal is refused whole.
 func (s *sorter) decide(e *call.Entry) {
-	d := e.Decision
-	s.apply(d, !e.Again && s.check(d) != nil)
+	switch d := e.Decision; {
+	case d.Notice != nil:
+		s.post(d)
+	case e.Again && s.get(key(decisionsTable, d.Key)) != nil: // a cut-off node may get one in parts
+		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Changed: s.mark(&d.Effect)})
+	default:
+		s.apply(d, !e.Again && s.check(d) != nil)
+	}
 }
 
 func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, d.Site})
+		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site})
 		if v.Missed = refused; !refused {
+			s.reply(d)
 			v.Changed = s.mark(&d.Effect)
 		}
 	}

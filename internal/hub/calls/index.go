@@ -38,6 +38,10 @@ const (
 	changedTable = 'v' // Counts.Version: the ID of the row whose last change that was, or whose end
 	sievesTable  = 'x' // some turns: a filter of their rows' words
 
+	repliesTable = 'a' // hash of a cloudlet, list, post: a reply to some of its messages
+	noticesTable = 'N' // a cloudlet's ID: its notice
+	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice
+
 	outcomesTable = 'e' // entry: what its decision did
 	changesTable  = 'u' // entry, row: the state that its decision replaced
 	upgradeTable  = 'U' // see upgrade.go

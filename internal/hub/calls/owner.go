@@ -12,6 +12,8 @@ type authored struct {
 	// Owner, unless nil, is whom it gave the call to, or "" for nobody.
 	Owner  *string `json:"owner,omitempty"`
 	Ticket *string `json:"ticket,omitempty"`
+	// Answer is what it said to the caller.
+	Answer string `json:"answer,omitempty"`
 	// Site is the cut-off node at which it was made, if any.
 	Site string `json:"site,omitempty"`
 }

@@ -69,6 +69,8 @@ type head struct {
 	// Entries is how many it has taken in, and Digest sums up the last.
 	Entries, Digest        uint64
 	Arrivals, Turns, Moves uint64
+	// Posts counts the replies and notices.
+	Posts uint64
 	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
 	Mark uint64
 	// Lost counts the entries that could not be read, from FirstLost on.

@@ -26,6 +26,10 @@ type Decision struct {
 	Owner *string `json:"owner,omitempty"`
 	// Ticket, unless nil, is their number in another system.
 	Ticket *string `json:"ticket,omitempty"`
+	// Answer, unless nil, goes to the row's sender.
+	Answer *Answer `json:"answer,omitempty"`
+	// Notice, unless nil, is all that the decision is, and it is on no row.
+	Notice *Notice `json:"notice,omitempty"`
 	// Also extends it to other rows, each unless it has news.
 	Also []Sight `json:"-"`
 

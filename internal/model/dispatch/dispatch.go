@@ -35,11 +35,13 @@ const (
 	Verdicts
 	// Homeward asks what a cloudlet has decided by itself. See package homeward.
 	Homeward
+	// Replies brings a cloudlet a call.Post. An empty question asks what it holds.
+	Replies
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Replies}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

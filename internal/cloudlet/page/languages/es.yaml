@@ -101,6 +101,24 @@ phrases:
   Over the head: Por encima de la cabeza
   "People:": "Personas:"
   "Water:": "Agua:"
+  "Notice from the responders:": "Aviso de los equipos de respuesta:"
+  "Your call has left this station, and is on the responders' list.": "Su llamada de auxilio salió de esta estación y está en la lista de los equipos de respuesta."
+  "Your call is not yet known to have left this station. The station keeps trying.": "Aún no se ha confirmado que su llamada haya salido de esta estación. La estación sigue intentándolo."
+  "A responder has seen it. This does not mean that help is on its way.": "Alguien del equipo de respuesta la ha visto. Esto no significa que la ayuda esté en camino."
+  "There is no word yet that anyone has seen it.": "Aún no hay noticia de que alguien la haya visto."
+  "There is no answer yet.": "Aún no hay respuesta."
+  "Answer from the responders:": "Respuesta para usted:"
+  "Time since it was written:": "Se escribió hace:"
+  "Check for an answer to your call": "Ver si hay respuesta a su llamada"
+  "What has become of your call": "Estado de su llamada de auxilio"
+  "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Anote este código. Con él podrá consultar más tarde, desde cualquier dispositivo en esta red Wi-Fi. Quien lo tenga podrá leer la respuesta."
+  "Receipt": "Recibo"
+  "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Este reporte no se entendió como una llamada de auxilio, así que no espere respuesta. Si hay una vida en peligro, envíe otro reporte y marque esa casilla."
+  "Code of another receipt (optional)": "Código de otro recibo (opcional)"
+  "Code on your receipt": "Código de su recibo"
+  "Check now": "Consultar ahora"
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Ningún reporte de esta estación tiene ese código. Revíselo, y compruebe que está en la red Wi-Fi desde la que envió su reporte."
+  "The station cannot look it up just now. Please try again.": "La estación no puede consultarlo en este momento. Inténtelo de nuevo."
 kinds:
   animal: Animales
   boat: Embarcación en peligro

@@ -101,6 +101,24 @@ phrases:
   Over the head: Au-dessus de la tête
   "People:": "Personnes :"
   "Water:": "Eau :"
+  "Notice from the responders:": "Avis des secours :"
+  "Your call has left this station, and is on the responders' list.": "Votre appel a quitté cette station et figure sur la liste des secours."
+  "Your call is not yet known to have left this station. The station keeps trying.": "Il n'est pas encore confirmé que votre appel a quitté cette station. La station continue d'essayer."
+  "A responder has seen it. This does not mean that help is on its way.": "Un secouriste l'a vu. Cela ne veut pas dire que les secours sont en route."
+  "There is no word yet that anyone has seen it.": "Rien n'indique encore que quelqu'un l'a vu."
+  "There is no answer yet.": "Il n'y a pas encore de réponse."
+  "Answer from the responders:": "Réponse des secours :"
+  "Time since it was written:": "Écrite il y a :"
+  "Check for an answer to your call": "Voir s'il y a une réponse à votre appel"
+  "What has become of your call": "Où en est votre appel à l'aide"
+  "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Notez ce code. Il permet de vérifier plus tard, depuis n'importe quel appareil sur ce réseau Wi-Fi. Quiconque le connaît peut lire la réponse."
+  "Receipt": "Reçu"
+  "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Ce signalement n'a pas été compris comme un appel à l'aide : n'attendez pas de réponse. Si une vie est en danger, envoyez un nouveau signalement et cochez cette case."
+  "Code of another receipt (optional)": "Code d'un autre reçu (facultatif)"
+  "Code on your receipt": "Code figurant sur votre reçu"
+  "Check now": "Vérifier maintenant"
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Aucun signalement de cette station n'a ce code. Vérifiez-le, et vérifiez que vous êtes sur le réseau Wi-Fi où vous avez envoyé votre signalement."
+  "The station cannot look it up just now. Please try again.": "La station ne peut pas le vérifier pour l'instant. Veuillez réessayer."
 kinds:
   animal: Animaux
   boat: Bateau en détresse

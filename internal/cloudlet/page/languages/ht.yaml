@@ -101,6 +101,24 @@ phrases:
   Over the head: Pi wo pase tèt
   "People:": "Moun:"
   "Water:": "Dlo:"
+  "Notice from the responders:": "Avi sekouris yo:"
+  "Your call has left this station, and is on the responders' list.": "Apèl ou a kite estasyon sa a, epi li sou lis sekouris yo."
+  "Your call is not yet known to have left this station. The station keeps trying.": "Nou poko gen konfimasyon ke apèl ou a kite estasyon sa a. Estasyon an ap kontinye eseye."
+  "A responder has seen it. This does not mean that help is on its way.": "Yon sekouris wè li. Sa pa vle di sekou deja sou wout."
+  "There is no word yet that anyone has seen it.": "Nou poko konnen si gen moun ki wè li."
+  "There is no answer yet.": "Poko gen repons."
+  "Answer from the responders:": "Repons sekouris yo:"
+  "Time since it was written:": "Tan ki pase depi yo ekri l:"
+  "Check for an answer to your call": "Gade si gen repons pou apèl ou a"
+  "What has become of your call": "Ki kote apèl ou a rive"
+  "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Ekri kòd sa a. Avèk li, ou ka tcheke pita, sou nenpòt aparèy ki sou Wi-Fi sa a. Nenpòt moun ki genyen l ka li repons lan."
+  "Receipt": "Resi"
+  "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Nou pa t konprann rapò sa a kòm yon apèl pou sekou, kidonk pa tann repons. Si lavi yon moun an danje, voye yon lòt rapò, epi tcheke ti bwat sa a."
+  "Code of another receipt (optional)": "Kòd yon lòt resi (si ou vle)"
+  "Code on your receipt": "Kòd ki sou resi ou a"
+  "Check now": "Tcheke kounye a"
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Okenn rapò nan estasyon sa a pa gen kòd sa a. Verifye l, epi verifye ou sou Wi-Fi kote ou te voye rapò a."
+  "The station cannot look it up just now. Please try again.": "Estasyon an pa ka chèche l kounye a. Tanpri eseye ankò."
 kinds:
   animal: Bèt
   boat: Bato an danje

@@ -101,6 +101,24 @@ phrases:
   Over the head: Quá đầu người
   "People:": "Số người:"
   "Water:": "Mực nước:"
+  "Notice from the responders:": "Thông báo của lực lượng cứu hộ:"
+  "Your call has left this station, and is on the responders' list.": "Lời kêu cứu của bạn đã được gửi đi từ trạm này và có trong danh sách của lực lượng cứu hộ."
+  "Your call is not yet known to have left this station. The station keeps trying.": "Chưa có xác nhận lời kêu cứu của bạn đã được gửi đi từ trạm này. Trạm vẫn đang tiếp tục gửi."
+  "A responder has seen it. This does not mean that help is on its way.": "Một nhân viên cứu hộ đã xem. Điều này không có nghĩa là cứu hộ đang đến."
+  "There is no word yet that anyone has seen it.": "Chưa có tin cho biết đã có người xem."
+  "There is no answer yet.": "Chưa có câu trả lời."
+  "Answer from the responders:": "Trả lời của lực lượng cứu hộ:"
+  "Time since it was written:": "Được viết cách đây:"
+  "Check for an answer to your call": "Xem câu trả lời cho lời kêu cứu của bạn"
+  "What has become of your call": "Tình trạng lời kêu cứu của bạn"
+  "Write this code down. With it you can check later, from any device on this Wi-Fi. Whoever has it can read the answer.": "Hãy ghi lại mã này. Bạn có thể dùng mã để kiểm tra sau, từ bất kỳ thiết bị nào trên Wi-Fi này. Ai có mã đều đọc được câu trả lời."
+  "Receipt": "Biên nhận"
+  "This report was not read as a call for help, so expect no answer. If a life is in danger, send a new report, and tick that box.": "Báo cáo này không được hiểu là lời kêu cứu, nên sẽ không có trả lời. Nếu có người nguy hiểm đến tính mạng, hãy gửi báo cáo mới và đánh dấu vào ô đó."
+  "Code of another receipt (optional)": "Mã của biên nhận khác (không bắt buộc)"
+  "Code on your receipt": "Mã trên biên nhận của bạn"
+  "Check now": "Kiểm tra ngay"
+  "No report at this station has that code. Check it, and that you are on the Wi-Fi where you sent your report.": "Không có báo cáo nào tại trạm này có mã đó. Hãy kiểm tra lại mã, và chắc chắn bạn đang dùng Wi-Fi nơi bạn đã gửi báo cáo."
+  "The station cannot look it up just now. Please try again.": "Hiện trạm chưa tra cứu được. Vui lòng thử lại."
 kinds:
   animal: Động vật
   boat: Tàu thuyền gặp nạn

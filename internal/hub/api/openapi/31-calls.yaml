@@ -87,11 +87,12 @@
           application/json:
             schema:
               type: object
-              description: It needs a `state`, an `owner`, a `ticket` or a `note`, or else an `undo`.
+              description: It needs a `state`, an `owner`, a `ticket`, an `answer` or a `note`, or else an `undo`.
               properties:
                 state: *callState
                 owner: *callOwner
                 ticket: *ticket
+                answer: &callAnswer {type: string, description: "Up to 300 characters for the row's one sender, who reads them on the receipt. It cannot be taken back. Never for a viewer."}
                 by: *by
                 note: *string
                 seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
@@ -100,4 +101,52 @@
                 undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
       responses:
         "200": *aCall
+        default: *error
+  /v1/notices:
+    get:
+      summary: The notices that stand on the cloudlets' forms
+      x-role: commander
+      responses:
+        "200":
+          description: The newest first, each with the sites that still have it.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [notices]
+                properties:
+                  notices:
+                    type: array
+                    items: &notice
+                      type: object
+                      required: [text, until, sites, by, at]
+                      properties:
+                        text: *string
+                        translations: &translations {type: object, additionalProperties: *string, description: "By the form's languages: en, es, fr, ht and vi."}
+                        until: {type: string, format: date-time}
+                        sites: {type: array, items: *string}
+                        by: *string
+                        at: {type: string, format: date-time}
+        default: *error
+    post:
+      summary: Post a notice on the form of some cloudlets, in place of their last
+      x-role: commander
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: It needs one of `sites`, `district` and `all`.
+              required: [text]
+              properties:
+                text: {type: string, description: "Up to 300 characters, or empty to take their notice down."}
+                translations: *translations
+                hours: {type: number, default: 24, maximum: 720}
+                sites: {type: array, items: *string}
+                district: *string
+                all: {type: boolean}
+                by: *by
+      responses:
+        "200": {description: The notice., content: {application/json: {schema: *notice}}}
         default: *error

@@ -70,7 +70,7 @@
           description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
           required: [changed, left, undo]
           properties: {changed: *integer, left: *integer, undo: *integer}
-        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, site: {type: string, description: The node at which it was made while that worked by itself.}}}
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, answer: *callAnswer, site: {type: string, description: The node at which it was made while that worked by itself.}}}
         version: {type: integer, description: The length of its history.}
         history:
           type: array

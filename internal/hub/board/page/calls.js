@@ -6,10 +6,11 @@ import { fetchCalls } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
+import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { decideOnAll, sparedWords, undoOfCalls } from "./several.js";
 import { showFilters } from "./sift.js";
-import { clock, count, duration, messageOf, position } from "./words.js";
+import { clock, cloudletName, count, duration, messageOf, navigation, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -25,6 +26,7 @@ const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected:
  */
 export async function callsView(board, argument) {
   if (argument.startsWith("C-")) return oneCall(board, argument);
+  if (argument === "notices") return noticesView(board);
   const asked = new URLSearchParams(argument);
   const filters = Object.fromEntries([...asked].filter(([name]) => filterNames.includes(name)));
   const [{ bbox }, isNarrowed] = [filters, Object.keys(filters).length > 0];
@@ -49,7 +51,8 @@ export async function callsView(board, argument) {
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card("Life-safety calls",
     make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to)),
-      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" })))),
+      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" }))),
+      board.mayRule && link("#/calls/notices", "Notices to citizens")),
     make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
@@ -105,8 +108,8 @@ function unheard(board, waiting) {
   const away = [...new Set([...(board.unlinked ?? unreachable), ...board.silences.map((s) => s.id)])];
   return [
     waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
-      some(waiting.map((w) => `${w.count.toLocaleString()} at ${w.producer}`)), ". Each sender's first call goes first."),
-    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away)}. They will once the link is back.`,
+      some(waiting.map((w) => `${w.count.toLocaleString()} at ${cloudletName(w.producer)}`)), ". Each sender's first call goes first."),
+    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away.map(cloudletName))}. They will once the link is back.`,
       !board.unlinked && " This may be out of date: the leading hub has not said how the links stand."),
   ];
 }
@@ -124,9 +127,9 @@ const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - 
  */
 function row(board, c, earlier) {
   const head = c.history.findLast((p) => headsRow(p, c));
-  const others = c.history.filter((p) => p.says && p !== head);
+  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer);
   const facts = present([
-    link("#/calls/" + c.id, c.id), whereOf(c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
+    link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
     !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
     c.decision?.state === c.state && c.decision.owner === undefined && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by)),
@@ -162,7 +165,7 @@ const headsRow = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.
 
 /** @param {CallMessage} m */
 function whereOf(m) {
-  const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${m.producer}`;
+  const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${cloudletName(m.producer)}`;
   return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin);
 }
 
@@ -172,7 +175,8 @@ function whereOf(m) {
  */
 function past(board, p) {
   if (p.decision) {
-    const { state, by, note, at, owner } = p.decision;
+    const { state, by, note, at, owner, answer } = p.decision;
+    if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer))), make("span", "when", clock(Date.parse(at), board.now)));
     const deed = owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
     return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
   }
@@ -232,6 +236,12 @@ function actions(board, c, earlier) {
       await post({ owner, ticket, note, seen: c.version, ...(owner && c.state === "open" && { state: "acknowledged" }) });
       toast(`${c.id} is given to `, isolated(owner || "nobody"), ".");
     });
+  const answer = () =>
+    ask(board, { label: "Answer", effect: "Only this caller can read it, on their receipt, once it has reached their cloudlet. It cannot be taken back. Write in the caller's language.", fields: ["answer"] },
+      { title: c.id }, async ({ answer }) => {
+      await post({ answer, seen: c.version, ...(c.state === "open" && { state: "acknowledged" }) });
+      toast(`The answer to ${c.id} is recorded.`);
+    });
   // The form adds photos to a call without a word to the hub.
   const mayHavePhotos = c.has_photos || !!c.reporter?.startsWith("form-");
   return [
@@ -239,9 +249,10 @@ function actions(board, c, earlier) {
     c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
     c.state !== "closed" && button("Assign", assign),
+    !c.crowd && (c.reporters === 1 || c.calls <= 1) && button("Answer", answer),
     mayHavePhotos && button(c.has_photos ? "Photos" : "Look for photos", () => showAlbum(board, c.id)),
-    c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
-    c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
+    board.mayRuleAll && c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
+    board.mayRuleAll && c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
   ];
 }
 

@@ -25,7 +25,9 @@ export const forms = {
 };
 
 /** @type {Record<string, string>} */
-const labels = { text: "What you see, and where", other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", status: "Status", ticket: "Ticket in another system", owner: "Owner, such as a team or a boat", by: "Your name" };
+const labels = { text: "What you see, and where", other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", status: "Status", ticket: "Ticket in another system", owner: "Owner, such as a team or a boat", by: "Your name",
+  answer: "Answer, in up to 300 characters", notice: "Notice, in up to 300 characters", sites: "Cloudlets, with commas between, or a district, or all", hours: "Hours for which it stands",
+  es: "In Spanish", fr: "In French", ht: "In Haitian Creole", vi: "In Vietnamese" };
 const statuses = ["open", "assigned", "on-scene", "closed"];
 
 // An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
