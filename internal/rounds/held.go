@@ -73,13 +73,13 @@ func slotsOf(sets [message.Slots]entries.Set) (s slots) {
 	return s
 }
 
-func (s *slots) place(p message.Placed) (heldSet, error) {
+func (s *slots) place(p message.Placed, library *Library) (heldSet, error) {
 	if p.Update != nil {
-		set, err := p.Update.Apply(s[p.From].set)
+		updated, err := library.apply(p.Update, s[p.From])
 		if err != nil {
 			return heldSet{}, err
 		}
-		s[p.Slot] = heldSet{set, set.Digest()}
+		s[p.Slot] = updated
 	}
 	return s[p.Slot], nil
 }

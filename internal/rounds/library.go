@@ -14,6 +14,12 @@ import (
 type Library struct {
 	frames  *lru.Cache[entries.Digest, *rules.Rules]
 	schemes *lru.Cache[schemeKey, *tally.Scheme]
+	updated *lru.Cache[updateKey, heldSet]
+}
+
+type updateKey struct {
+	from   entries.Digest
+	update string
 }
 
 type schemeKey struct {
@@ -27,7 +33,18 @@ func NewLibrary() *Library {
 	// These fail only for a size below one.
 	l.frames, _ = lru.New[entries.Digest, *rules.Rules](message.Slots)
 	l.schemes, _ = lru.New[schemeKey, *tally.Scheme](message.Slots)
+	l.updated, _ = lru.New[updateKey, heldSet](message.Slots)
 	return l
+}
+
+func (l *Library) apply(u *message.Update, from heldSet) (heldSet, error) {
+	if u.Whole {
+		from = heldSet{}
+	}
+	return cached(l.updated, updateKey{from.digest, u.Key()}, func() (heldSet, error) {
+		set, err := u.Apply(from.set)
+		return heldSet{set, set.Digest()}, err
+	})
 }
 
 func (l *Library) frame(held heldSet) (*rules.Rules, error) {

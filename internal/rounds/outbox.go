@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -40,7 +41,13 @@ type outbox struct {
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
-	updates *simplelru.LRU[[2]entries.Digest, *message.Update]
+	changes *simplelru.LRU[[2]entries.Digest, *change]
+}
+
+// change leads from one set to another. Its update is made only if it is sent.
+type change struct {
+	added  int
+	update func() *message.Update
 }
 
 // frame is the part of the rules that travels with questions.
@@ -64,7 +71,7 @@ func newOutbox(known []*rules.Rules) *outbox {
 	// These fail only for a size below one.
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
-	o.updates, _ = simplelru.NewLRU[[2]entries.Digest, *message.Update](keptSets, nil)
+	o.changes, _ = simplelru.NewLRU[[2]entries.Digest, *change](keptSets, nil)
 	for _, r := range slices.Concat(known[:1], known[max(len(known)-keptFrames, 1):]) {
 		o.frameOf(r)
 	}
@@ -97,16 +104,18 @@ func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch i
 		s.usedFor[placed.Slot] = max(s.usedFor[placed.Slot], epoch)
 		return placed
 	}
+	var least *change
 	for slot, held := range s.digests {
 		if from, known := o.sets.Get(held); known {
-			if update := o.difference(held, from, digest, set); placed.Update == nil || update.Size() < placed.Update.Size() {
-				placed.Update, placed.From = update, slot
+			if c := o.change(held, from, digest, set); least == nil || c.added < least.added {
+				least, placed.From = c, slot
 			}
 		}
 	}
-	if placed.Update == nil {
-		placed.Update = o.difference(0, nil, digest, set)
+	if least == nil {
+		least = o.change(0, nil, digest, set)
 	}
+	placed.Update = least.update()
 	if placed.Slot = slices.Index(s.digests[:], 0); placed.Slot < 0 {
 		s.usedFor[placed.From] = max(s.usedFor[placed.From], 1) // on a new link, keep one that the ledger knows
 		placed.Slot = slices.Index(s.usedFor[:], slices.Min(s.usedFor[:]))
@@ -115,14 +124,14 @@ func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch i
 	return placed
 }
 
-func (o *outbox) difference(held entries.Digest, from entries.Set, wanted entries.Digest, to entries.Set) *message.Update {
+func (o *outbox) change(held entries.Digest, from entries.Set, wanted entries.Digest, to entries.Set) *change {
 	key := [2]entries.Digest{held, wanted}
-	update, ok := o.updates.Get(key)
+	c, ok := o.changes.Get(key)
 	if !ok {
-		update = message.NewUpdate(from, to)
-		o.updates.Add(key, update)
+		c = &change{entries.Added(from, to), sync.OnceValue(func() *message.Update { return message.NewUpdate(from, to) })}
+		o.changes.Add(key, c)
 	}
-	return update
+	return c
 }
 
 // placeSets has a question name its vocabulary, frame and scheme, and bring the last two if the cloudlet lacks them.

@@ -26,7 +26,7 @@ func TestANewLeaderSendsOnlyTheChangesSinceTheLastRanking(t *testing.T) {
 	}
 	known, _ := learn.Review(&catalog.Catalog{}, in)
 	responder := NewResponder("p", NewLibrary(), r, Sets{}, nil)
-	// lead is a leader that asks under each scheme in turn, and returns the size of its last question.
+	// lead is a leader that asks under each scheme in turn, and returns the size of its last question's update.
 	lead := func(state *step.State, schemes ...guard.Divided) (size int) {
 		ledger := memledger.New(r)
 		ledger.Commit(&ranking.Step{Type: ranking.Learn}, state, nil, nil, nil)
@@ -38,11 +38,11 @@ func TestANewLeaderSendsOnlyTheChangesSinceTheLastRanking(t *testing.T) {
 			scheme, _ := tally.NewScheme(r, known, divided)
 			p := c.peers[0]
 			c.outbox.post(p, c.about(p, 1, r), sumsQuestion(scheme, &bounds.Request{}), benchStart)
-			data := c.Outbox(benchStart)[0].Data
-			if got, err := responder.Receive(data); err != nil || got.Task.Under.Digest != scheme.Digest {
+			got, err := responder.Receive(c.Outbox(benchStart)[0].Data)
+			if err != nil || got.Task.Under.Digest != scheme.Digest {
 				t.Fatalf("the cloudlet holds another scheme: %v", err)
 			}
-			size = len(data)
+			size = got.Task.Scheme.Update.Size()
 		}
 		return size
 	}

@@ -188,7 +188,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 // open takes in the rules, the scheme and the scopes that a question brings or names.
 func (r *Responder) open(q *message.Question) (*Task, error) {
 	task := &Task{Question: q}
-	frame, err := r.frames.place(q.Frame)
+	frame, err := r.frames.place(q.Frame, r.library)
 	if err == nil {
 		task.Rules, err = r.library.frame(frame)
 	}
@@ -202,7 +202,7 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 	r.restOther(q.Vocabulary, q.Epoch)
 
 	if q.HasScheme() {
-		scheme, err := r.schemes.place(q.Scheme)
+		scheme, err := r.schemes.place(q.Scheme, r.library)
 		if err == nil {
 			task.Under, err = r.library.scheme(task.Rules, scheme)
 		}

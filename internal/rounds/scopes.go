@@ -25,7 +25,7 @@ func (o *outbox) withScopes(p *peer, q *question) {
 	sets, digests := []entries.Set{q.under.Entries}, []entries.Digest{q.under.Digest}
 	position := func(set entries.Set, digest entries.Digest) int {
 		if last := len(sets) - 1; !slices.Contains(digests, digest) {
-			update := o.difference(digests[last], sets[last], digest, set)
+			update := o.change(digests[last], sets[last], digest, set).update()
 			sets, digests = append(sets, set), append(digests, digest)
 			q.Scopes.Updates, bytes = append(q.Scopes.Updates, update), bytes+update.Size()
 		}

@@ -2,20 +2,20 @@ package step
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
 // Districts make the catalog thirty times as large, and each change of it goes down every link. Most changes that
 // learning proposes for light events alter no ranking. A step makes those that would, as far as the thinnest
-// link allows, and a few of the others. The rest wait for an epoch in which they matter.
+// link and the hub's line allow, and a few of the others. The rest wait for an epoch in which they matter.
 
 const (
 	// spareBytes is what a Learn spends on changes that no ranking needs yet.
-	spareBytes = 500
+	spareBytes = 250
 	// All changes for districts take at most one part in paceShare of the smallest budget.
 	paceShare = 4
 	// A new entry is needed if it comes within one part in nearBy of its district's
@@ -23,9 +23,16 @@ const (
 	nearBy, matters = 4, 12
 )
 
-// paceLimit returns the most bytes of a catalog's update that districts may take.
+// paceLimit returns the most bytes of a catalog's update that districts may take. They take none from a Rank
+// whose cloudlets would have to count again, unless it is of a past epoch.
 func (r *run) paceLimit() int64 {
-	limit := int64(math.MaxInt64)
+	if fleetWaits := !r.learning && r.current() && r.forecast().Guards; fleetWaits {
+		return 0
+	}
+	limit := r.Rules.CatalogRoom()
+	if isFirst := len(r.State.Catalog.Events) == 0; isFirst {
+		limit -= min(rules.RegionBytes, limit)
+	}
 	for _, p := range r.Producers {
 		if p.Budget > 0 {
 			limit = min(limit, p.Budget/paceShare)
@@ -104,7 +111,7 @@ func updateBytes(was, now *catalog.Event, kinds *catalog.Kinds) (bytes int64) {
 	held := entriesOf(was)
 	for _, entry := range entriesOf(now) {
 		if !slices.Contains(held, entry) {
-			bytes += int64(len(entry))/2 + 1
+			bytes += int64(len(entry)+2) / 4
 		}
 	}
 	return bytes

@@ -100,6 +100,8 @@ type run struct {
 	homesIn   *catalog.Catalog
 	// paced is about how many bytes the step has added to the catalog for districts alone.
 	paced int64
+	// learning is true of a Learn.
+	learning bool
 
 	catalog *catalog.Catalog
 	divided guard.Divided
@@ -150,6 +152,7 @@ func newRun(in Input, source Source) *run {
 // catalog that cannot be encoded.
 func Learn(in Input, source Source) (*State, error) {
 	r := newRun(in, source)
+	r.learning = true
 	if err := cmp.Or(r.loadTrail(), r.takeUniformSample()); err != nil {
 		return nil, err
 	}

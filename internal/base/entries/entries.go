@@ -28,6 +28,19 @@ func (s Set) Digest() Digest {
 	return Digest(sum.Sum64())
 }
 
+// Added returns the bytes of the entries that one set has and another lacks.
+func Added(from, to Set) (bytes int) {
+	for _, entry := range to {
+		for len(from) > 0 && from[0] < entry {
+			from = from[1:]
+		}
+		if len(from) == 0 || from[0] != entry {
+			bytes += len(entry)
+		}
+	}
+	return bytes
+}
+
 // Diff encodes the change from one set to another:
 //
 //	digest of the result

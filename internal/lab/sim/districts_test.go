@@ -4,12 +4,15 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/district/districttest"
+	"crest/internal/model/fleet"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
@@ -39,13 +42,7 @@ func TestRoundsEqualStepInEveryDistrict(t *testing.T) {
 	}
 }
 
-func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
-	t.Parallel()
-	const epochs = 8
-	o := generate.Options{
-		Seed: 5, Shape: generate.Ordinary, Cloudlets: 64, ReportsPerHour: 30_000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
-	}
-	o.Districts = 16
+func withDistricts(t *testing.T, o generate.Options) Scenario {
 	w, err := generate.New(o)
 	dir := t.TempDir()
 	if err == nil {
@@ -62,6 +59,17 @@ func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
 	for r := range w.Reports() {
 		s.Reports = append(s.Reports, r.Line)
 	}
+	return s
+}
+
+func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
+	t.Parallel()
+	const epochs = 8
+	o := generate.Options{
+		Seed: 5, Shape: generate.Ordinary, Cloudlets: 64, ReportsPerHour: 30_000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
+	}
+	o.Districts = 16
+	s := withDistricts(t, o)
 	for i := range s.Fleet.Producers {
 		s.Fleet.Producers[i].BudgetBytes = 12_000
 	}
@@ -74,5 +82,20 @@ func TestDistrictsLeaveNoCloudletOutOnTheSmallestBudget(t *testing.T) {
 				t.Errorf("epoch %d lacks %v", n, m)
 			}
 		}
+	}
+}
+
+// A fiftieth of the state case has a fiftieth of its line, and so takes as long to get a catalog down.
+func TestTheFirstRankingWithDistrictsIsNotLateBehindAThinLine(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 6, Shape: generate.Ordinary, Cloudlets: 20, ReportsPerHour: 200_000, Duration: 2 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts, o.HubLine = 20, fleet.HubLine{InKbps: 2000, OutKbps: 40}
+	s := withDistricts(t, o)
+	result := mustRun(t, s)
+	if delays, _ := result.Delays(&s); delays[len(delays)-1] > 4*time.Second {
+		t.Errorf("the rankings were complete after %v", delays)
+	}
+	if ranked := inEpoch(s, result, 0)[0].Districts; slices.ContainsFunc(ranked, func(d ranking.District) bool { return len(d.Events) == 0 }) || len(ranked) != o.Districts {
+		t.Errorf("of the first ranking's %d districts, one is empty", len(ranked))
 	}
 }

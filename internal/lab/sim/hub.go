@@ -198,6 +198,8 @@ func (h *hub) commit(p *rounds.Proposal) {
 		h.world.result.Learnt[p.Step.Epoch] = Learnt{h.world.settings.End(p.Step.Epoch).Sub(h.world.now), len(p.Step.Missing)}
 		return
 	}
-	h.world.result.Published = append(h.world.result.Published, Published{p.Ranking, p.Effort})
+	published := Published{p.Ranking, p.Effort}
+	published.Districts = p.Districts
+	h.world.result.Published = append(h.world.result.Published, published)
 	h.world.result.Computing, h.computing = append(h.world.result.Computing, h.computing), Computing{}
 }

@@ -29,6 +29,8 @@ type Rules struct {
 	// Districts, unless nil, each have a ranking of DistrictK events.
 	Districts *district.Map `json:"districts,omitempty"`
 	DistrictK int           `json:"district_k,omitempty"`
+	// HubKbps is the rate at which a hub's line sends, or zero if the fleet declares none.
+	HubKbps int64 `json:"hub_kbps,omitempty"`
 }
 
 // Load reads rules in their JSON form. It refuses a key that it does not know,
@@ -55,7 +57,7 @@ func decode(from io.Reader) (*Rules, error) {
 	in.DisallowUnknownFields()
 	fields := map[json.Token]any{
 		"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings, "carried": &r.Carried,
-		"districts": &r.Districts, "district_k": &r.DistrictK,
+		"districts": &r.Districts, "district_k": &r.DistrictK, "hub_kbps": &r.HubKbps,
 	}
 	err := within(in, '{', func() error {
 		key, err := in.Token()

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -44,6 +45,9 @@ func (s Sources) Assemble() (*Rules, error) {
 	}
 	if r.Sites, err = sitesOf(s.Fleet); err != nil {
 		return nil, err
+	}
+	if s.Fleet != nil {
+		r.HubKbps = int64(math.Ceil(s.Fleet.HubKbps()))
 	}
 	if err := CheckReach(r.Places, r.Sites); err != nil {
 		return nil, fmt.Errorf("%s: %w", s.PlacesFile, err)

@@ -1,13 +1,21 @@
 package rules
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
-// Each change of the catalog leaves the hub once for every cloudlet. The usual lead allows for usualFleet of them.
-// In leadPerCloudlet a line of 2 Mbit/s sends 5 KB, which is a large change, or the districts' part of a usual one.
+// Every cloudlet gets each change of the catalog through the hub's one line, between the learning cut and the
+// epoch's end. So a large fleet or a thin line needs a longer lead. journal/catalog-down.md has the figures.
 const (
 	usualFleet      = 400
 	leadPerCloudlet = 20 * time.Millisecond
 	mostFleetLead   = 40 * time.Second
+
+	// RegionBytes is about what a first catalog takes without districts. Each place in a district's ranking adds placeBytes.
+	RegionBytes, placeBytes = 5000, 15
+	// usableBytesPerKbit allows for headers, acknowledgements and resends.
+	usableBytesPerKbit = 105
 )
 
 // Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.
@@ -16,7 +24,25 @@ func (r *Rules) Timing() Settings {
 	if r.Districts != nil {
 		shares += len(r.Sites)
 	}
-	// A frame has it already, and has no districts.
-	s.FleetLead = max(s.FleetLead, min(leadPerCloudlet*time.Duration(shares), mostFleetLead))
+	// A frame has it already, and has neither districts nor a line.
+	s.FleetLead = max(s.FleetLead, min(leadPerCloudlet*time.Duration(shares), mostFleetLead), r.timeForFirstCatalog())
 	return s
+}
+
+func (r *Rules) timeForFirstCatalog() time.Duration {
+	if r.HubKbps <= 0 {
+		return 0
+	}
+	bytes := int64(len(r.Sites)) * int64(RegionBytes+placeBytes*len(r.Districts.All())*r.DistrictK)
+	return min(time.Duration(bytes/usableBytesPerKbit/r.HubKbps)*time.Second, MaxEpoch)
+}
+
+// CatalogRoom returns how many bytes the hub's line takes to every cloudlet in the part of the lead that learning leaves.
+func (r *Rules) CatalogRoom() int64 {
+	if r.HubKbps <= 0 || len(r.Sites) == 0 {
+		return math.MaxInt64
+	}
+	lead := r.Timing().Lead()
+	left := lead - min(usualLead, lead/2)
+	return left.Milliseconds() * min(r.HubKbps, math.MaxInt32) * usableBytesPerKbit / 1000 / int64(len(r.Sites))
 }

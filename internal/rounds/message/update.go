@@ -21,11 +21,20 @@ type Update struct {
 
 // NewUpdate returns the update from one set to another. A nil from is unknown.
 func NewUpdate(from, to entries.Set) *Update {
-	return &Update{Whole: from == nil, packed: pack(entries.Diff(from, to))}
+	packed := pack(entries.Diff(from, to))
+	if added, ok := mixable(from, to); ok && len(packed) >= mixFrom {
+		if shorter := mixChange(from, to, added); len(shorter) < len(packed) {
+			packed = shorter
+		}
+	}
+	return &Update{Whole: from == nil, packed: packed}
 }
 
 // Size returns the bytes that it takes on a link.
 func (u *Update) Size() int { return len(u.packed) }
+
+// Key is the same for two updates that make the same of one set.
+func (u *Update) Key() string { return string(u.packed) }
 
 // Common returns the longer of a question's updates, as its encoding holds it, or nil.
 func (q *Question) Common() (packed []byte) {
@@ -39,19 +48,22 @@ func (q *Question) Common() (packed []byte) {
 
 // Apply returns the updated set.
 func (u *Update) Apply(held entries.Set) (entries.Set, error) {
+	if u.Whole {
+		held = nil
+	}
+	if len(u.packed) > 0 && u.packed[0] == mixed {
+		return applyMixed(held, u.packed[1:])
+	}
 	diff, err := unpack(u.packed)
 	if err != nil {
 		return nil, err
-	}
-	if u.Whole {
-		held = nil
 	}
 	return entries.Patch(held, diff)
 }
 
 const (
 	// Shorter data is not worth the time that compression takes.
-	packFrom = 160
+	packFrom, mixFrom = 160, 60
 	// maxUnpacked bounds the memory that one message can claim.
 	maxUnpacked = 16 << 20
 )
@@ -60,6 +72,7 @@ const (
 const (
 	plain byte = iota
 	deflated
+	mixed
 )
 
 var compressors = sync.Pool{New: func() any {
