@@ -1,22 +1,16 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"crest/internal/base/build"
 )
 
-// release is set by the release script. Other builds have the version that Go derives from git.
-var release string
-
 func init() {
-	if info, ok := debug.ReadBuildInfo(); ok {
-		release = cmp.Or(release, info.Main.Version)
-	}
-	root.Version = fmt.Sprintf("%s (%s, %s/%s)", release, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	root.Version = fmt.Sprintf("%s (%s, %s)", build.Version(), runtime.Version(), build.Platform)
 	root.SetVersionTemplate("crest {{.Version}}\n")
 	root.AddCommand(&cobra.Command{
 		Use:   "version",

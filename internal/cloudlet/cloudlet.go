@@ -25,6 +25,7 @@ import (
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/remote"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -34,9 +35,8 @@ import (
 	"crest/internal/rounds"
 )
 
-// Run runs a cloudlet that dials the given hubs, until ctx ends. It takes
-// reports whether or not a hub is in reach.
-func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following link.Following, newDesk func(*Site) Desk) (err error) {
+func run(ctx context.Context, amended *remote.Amended, hubs []string, following link.Following, newDesk func(*Site) Desk) (err error) {
+	cfg := amended.Settings
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 		open = store.OpenMirrored
 	}
 	token := status.Token(cfg.Token)
-	health := &health{id: cfg.ID, limiter: newcomer.New(cfg.Gateways, token.Opens)}
+	health := &health{id: cfg.ID, amended: amended, limiter: newcomer.New(cfg.Gateways, token.Opens)}
 	pleas := &pleaSorter{rules: health.rules.Load}
 	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea), store.WithSize(cfg.Disk.Bytes()),
 		store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
@@ -61,6 +61,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 
+	amended.MoveTo = log.MoveTo
 	maintain := log.Mend
 	health.log, health.local = log, lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
 	held := heldFiles{cfg.Dir}
@@ -111,6 +112,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	metrics := status.Routes(mux, token, health.ready, health.describe)
 	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves, Replies: forCallers})
 	carrier.Routes(mux, carrier.Options{Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves})
+	mux.Handle("POST /v1/position", token.Guard(amended.Position))
 	mux.Handle("/local/", lan.Private(desk))
 	mux.Handle("/v1/local/", lan.Private(desk))
 	mux.Handle("/", health.local.Only(reports, token.Opens))
@@ -120,6 +122,7 @@ func Run(ctx context.Context, cfg *config.Cloudlet, hubs []string, following lin
 	group.Go(func() error { desk.Run(ctx); return nil })
 	group.Go(func() error { site.seekStandIn(ctx); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
+	group.Go(func() error { return health.stopOnceAmended(ctx) })
 	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {
 		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }

@@ -11,6 +11,7 @@ import (
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/remote"
 	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
@@ -29,6 +30,7 @@ type health struct {
 	log     *store.Store
 	keeper  *mirror.Keeper // nil without a mirror
 	dialer  *link.Dialer
+	amended *remote.Amended
 	limiter *newcomer.Limiter
 	local   *lan.Guard
 	outbox  *outbox.Box

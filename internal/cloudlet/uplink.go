@@ -129,7 +129,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		return err
 	}
 	tasks.Go(func() { u.photos.Serve(ctx, conn) })
-	tasks.Go(func() { dispatch.Serve(ctx, conn, u.streamCalls, u.handlers()) })
+	tasks.Go(func() { dispatch.Serve(ctx, conn, u.streamCalls, u.health.withLifeline(u.handlers())) })
 	next := func() ([]byte, error) {
 		if resumed := hello.Resumed; resumed != nil {
 			hello.Resumed = nil

@@ -19,6 +19,7 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 		}
 		// A retired cloudlet keeps its link until its last epoch has been published.
 		gone := latest != nil && m.RetiredBy(latest.Epoch)
+		m.Name = "" // A new one is no reason to end a link.
 		if keyed = append(keyed, m.Enrolled); m.Revoked || gone {
 			shutOut = append(shutOut, m.ID)
 		}

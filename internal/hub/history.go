@@ -13,8 +13,10 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/steward"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
 	"crest/internal/model/health"
 )
 
@@ -49,9 +51,8 @@ type history struct {
 	recalled chan ledger.Reach
 	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
 	heard sync.Map
-	// told holds the health.Report of each cloudlet that has sent one on its last link.
-	told sync.Map
-	// waiting is told the number of waiting calls that comes with it.
+	// steward keeps each health.Report, and waiting is told the number of waiting calls that comes with it.
+	steward *steward.Steward
 	waiting func(cloudlet string, calls int)
 }
 
@@ -71,6 +72,7 @@ func (*recall) Error() string { return "a cloudlet remembers more than the ledge
 func newHistory(hubLedger *ledger.Ledger, hubKeys func() []string, directory func() link.Directory, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
 	h := &history{ledger: hubLedger, hubKeys: hubKeys, directory: directory, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
 	h.minor = rate.NewLimiter(rate.Every(hubLedger.FirstRules().Settings.Epoch()/minorEditions), minorBurst)
+	h.steward = steward.New(hubLedger, now)
 	h.current.Store(&memo{})
 	h.update()
 	return h
@@ -131,22 +133,14 @@ func (h *history) unheard() (silent, all int) {
 }
 
 // limitedAt returns how many reports have lately met a cloudlet's limit on new reporters.
-func (h *history) limitedAt(cloudlet string) int64 {
-	told, _ := h.told.Load(cloudlet)
-	report, _ := told.(health.Report)
-	return int64(report.Limited)
-}
+func (h *history) limitedAt(cloudlet string) int64 { return int64(h.steward.Word(cloudlet).Limited) }
 
 // troubles lists what the cloudlets in service last said was wrong with them.
 func (h *history) troubles() (all []health.Trouble) {
 	running := h.running()
-	for id, told := range h.told.Range {
-		report := told.(health.Report)
-		if len(report.Kinds) == 0 {
-			continue
-		}
-		if m, ok := h.ledger.Member(id.(string)); ok && !m.Revoked && !m.RetiredBy(running) {
-			all = append(all, report.Troubles(m.ID)...)
+	for _, m := range h.ledger.Fleet() {
+		if !m.Revoked && !m.RetiredBy(running) {
+			all = append(all, h.steward.Word(m.ID).Troubles(m.ID)...)
 		}
 	}
 	return all
@@ -174,8 +168,8 @@ type exchange struct {
 	knows uint32
 }
 
-func (h *history) meet(conn *link.Conn, pass func([]byte, error)) *exchange {
-	h.told.Delete(conn.Peer())
+func (h *history) meet(conn *link.Conn, asker *dispatch.Asker, pass func([]byte, error)) *exchange {
+	h.steward.Meet(conn.Peer(), asker)
 	h.waiting(conn.Peer(), 0)
 	return &exchange{history: h, conn: conn, pass: pass, expected: link.MemoHead}
 }
@@ -205,7 +199,7 @@ func (e *exchange) sort(msg []byte) error {
 		if err != nil {
 			return errors.Join(err, e.conn.Close())
 		}
-		e.told.Store(e.conn.Peer(), report)
+		e.steward.Hear(e.conn.Peer(), report)
 		e.waiting(e.conn.Peer(), report.WaitingCalls)
 	case kind == 0 && len(e.held) < maxHeld:
 		e.held = append(e.held, msg)

@@ -149,6 +149,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		}
 		group.Go(func() error { return collector.Run(ctx) })
 		group.Go(func() error { postman.Run(ctx, func() bool { return h.rankingDue(began) }); return nil })
+		group.Go(func() error { remembered.steward.Run(ctx); return nil })
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })

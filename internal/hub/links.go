@@ -59,7 +59,7 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil, at: time.Now()})
 		}
 		if l.history != nil {
-			take = l.history.meet(conn, take).take
+			take = l.history.meet(conn, asker, take).take
 		}
 		conn.Handle(take)
 	}

@@ -127,7 +127,7 @@ func writeMembers(w *wire.Writer, members []ledger.KnownMember) {
 	w.Len(len(members))
 	for _, m := range members {
 		w.Text(m.ID)
-		w.Int(m.Version)
+		w.Int(m.KeyVersion())
 		if w.Bool(m.Location != nil); m.Location != nil {
 			w.Int(int64(m.Location.Lat))
 			w.Int(int64(m.Location.Lon))

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"crest/internal/base/recent"
 )
 
 const serviceKey = "service"
@@ -26,9 +28,11 @@ func Main(root *cobra.Command) {
 	info, err := os.Stderr.Stat()
 	terminal := err == nil && info.Mode()&os.ModeCharDevice != 0
 	if logs := (&impatientWriter{to: os.Stderr}); terminal {
-		log.SetOutput(logs)
+		slog.SetDefault(slog.New(slog.NewMultiHandler(slog.Default().Handler(), recent.Process)))
+		log.SetOutput(logs) // The first handler writes through package log, which SetDefault has just turned back to it.
+		log.SetFlags(log.LstdFlags)
 	} else {
-		slog.SetDefault(jsonLogger(logs))
+		slog.SetDefault(slog.New(slog.NewMultiHandler(jsonLogger(logs).Handler(), recent.Process)))
 	}
 	root.SilenceUsage, root.SilenceErrors = true, true
 	began := noteBeginning(root)

@@ -36,8 +36,12 @@ func TLS(ctx context.Context, addr string, cert *tls.Certificate, handler http.H
 }
 
 // Listen opens the port for On.
-func Listen(ctx context.Context, addr string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", addr)
+func Listen(ctx context.Context, addr string) (listener net.Listener, err error) {
+	if kept, ok := ctx.Value(portsKey{}).(*Ports); ok {
+		listener, err = kept.listen(ctx, addr)
+	} else {
+		listener, err = new(net.ListenConfig).Listen(ctx, "tcp", addr)
+	}
 	if err != nil {
 		return nil, fmt.Errorf(`%w; stop whatever has that port, or change "http" in the settings`, err)
 	}

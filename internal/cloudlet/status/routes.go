@@ -36,7 +36,8 @@ func (t Token) Opens(r *http.Request) bool {
 	return subtle.ConstantTimeCompare([]byte(given), []byte(t)) == 1
 }
 
-func (t Token) guard(next http.HandlerFunc) http.HandlerFunc {
+// Guard serves only requests that the token opens.
+func (t Token) Guard(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Cache-Control", "no-store")
 		if t.Opens(r) {
@@ -62,13 +63,13 @@ func Routes(mux *http.ServeMux, token Token, ready func() error, describe func()
 		}
 		ok(w, r)
 	})
-	mux.Handle("GET /v1/status", token.guard(func(w http.ResponseWriter, _ *http.Request) { serve.JSON(w, http.StatusOK, describe()) }))
-	mux.Handle("GET /status", token.guard(func(w http.ResponseWriter, _ *http.Request) {
+	mux.Handle("GET /v1/status", token.Guard(func(w http.ResponseWriter, _ *http.Request) { serve.JSON(w, http.StatusOK, describe()) }))
+	mux.Handle("GET /status", token.Guard(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		_ = page.Execute(w, describe()) // The client has gone.
 	}))
 	metrics := prometheus.NewRegistry()
 	metrics.MustRegister(collector(describe), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	mux.Handle("GET /metrics", token.guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP))
+	mux.Handle("GET /metrics", token.Guard(promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP))
 	return metrics
 }

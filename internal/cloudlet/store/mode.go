@@ -67,7 +67,7 @@ func (s *Store) resume() error {
 		if err := s.giveUpMissing(next); err != nil {
 			return err
 		}
-		if err := s.standAt(s.current.Load().state, s.site); err != nil {
+		if err := s.standAt(s.current.Load().state, s.site.Load()); err != nil {
 			return err
 		}
 		s.disk.witness.outer.vouch()

@@ -14,6 +14,8 @@ type sites struct {
 	Now *report.Site `json:"now,omitempty"`
 	// Former are by rising seq.
 	Former []formerSite `json:"former,omitempty"`
+	// Stamped means that every report after the last of those is stored with its site, so a move need add no other.
+	Stamped bool `json:"stamped,omitempty"`
 }
 
 // formerSite is where the reports up to a seq were saved, but for those of an earlier one.
@@ -25,15 +27,29 @@ type formerSite struct {
 // WithSite says where the cloudlet stands. If it stood elsewhere, the reports so far keep that place, which
 // is before if the log does not know. A nil site changes nothing.
 func WithSite(site, before *report.Site) Option {
-	return func(s *Store) { s.site, s.siteBefore = site, before }
+	return func(s *Store) { s.site.Store(site); s.siteBefore = before }
 }
 
 // Site returns where the cloudlet stands, or nil.
 func (s *Store) Site() *report.Site {
-	if s.site != nil {
-		return s.site
-	}
-	return s.current.Load().Sites.Now
+	return cmp.Or(s.site.Load(), s.current.Load().Sites.Now)
+}
+
+// MoveTo has later reports saved at another site. The first move changes how the earlier ones read, so it ends the Mode's term.
+func (s *Store) MoveTo(ctx context.Context, site report.Site) error {
+	return s.change(ctx, func(next state) error {
+		if s.term.Load().mode != Numbering { // Resuming notes the move.
+			s.site.Store(&site)
+			return nil
+		}
+		if err := s.standAt(next, &site); err != nil {
+			return err
+		}
+		if s.site.Store(&site); len(next.Sites.Former) == 0 && len(s.current.Load().Sites.Former) > 0 {
+			s.beginTerm(Numbering)
+		}
+		return nil
+	})
 }
 
 // LearnSite keeps a hub's word on where the cloudlet stands, unless that is known.
@@ -49,8 +65,8 @@ func (s *Store) standAt(next state, site *report.Site) error {
 	if known := next.Sites.Now; site == nil || known != nil && *known == *site {
 		return nil
 	}
-	if was := cmp.Or(next.Sites.Now, s.siteBefore); was != nil {
-		next.Sites.Former = append(slices.Clip(next.Sites.Former), formerSite{next.Head, *was})
+	if was := cmp.Or(next.Sites.Now, s.siteBefore); was != nil && !next.Sites.Stamped {
+		next.Sites.Former, next.Sites.Stamped = append(slices.Clip(next.Sites.Former), formerSite{next.Head, *was}), true
 	}
 	next.Sites.Now = site
 	return s.commit(next)

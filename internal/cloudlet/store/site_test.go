@@ -107,3 +107,39 @@ func TestEachReportKeepsItsSiteThroughHoldsAndMerges(t *testing.T) {
 		}
 	}
 }
+
+func TestATrucksReportsKeepTheirSitesAndItsStateDoesNotGrow(t *testing.T) {
+	dice, dir := rand.New(rand.NewPCG(2, 2)), t.TempDir()
+	site := report.Site{Lat: 2_900_000, Lon: -9_000_000}
+	s, err := Open(dir, WithSite(new(site), nil))
+	must(t, err)
+	var savedAt []report.Site
+	for move := range 30 {
+		for range dice.IntN(3) {
+			savedAt = append(savedAt, site)
+			saveText(t, s, fmt.Sprint(len(savedAt)), uint64(len(savedAt)))
+		}
+		term := s.term.Load()
+		site.Lat += 100
+		must(t, s.MoveTo(t.Context(), site))
+		if ended := term != s.term.Load(); ended != (move == 0) {
+			t.Fatalf("move %d ends the term: %t", move, ended)
+		}
+		if dice.IntN(8) == 0 {
+			must(t, s.Close())
+			s, err = Open(dir, WithSite(new(site), nil))
+			must(t, err)
+		}
+	}
+	defer s.Close()
+	all, err := scanAll(s)
+	must(t, err)
+	for i, saved := range all {
+		if at := saved.Report.FormerSite; at == nil || *at != savedAt[i] {
+			t.Errorf("report %d from %v is at %v", saved.Seq, savedAt[i], at)
+		}
+	}
+	if former := s.current.Load().Sites.Former; len(former) != 1 {
+		t.Errorf("the state lists %v", former)
+	}
+}

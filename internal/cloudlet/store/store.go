@@ -93,7 +93,8 @@ type Store struct {
 	producer string
 	boot     uint64
 	// site and siteBefore are those of WithSite.
-	site, siteBefore *report.Site
+	site       atomic.Pointer[report.Site]
+	siteBefore *report.Site
 	// outerPath and owner are those of WithWitness.
 	outerPath string
 	owner     uint64

@@ -104,8 +104,9 @@ type Options struct {
 	// Provisional means that the ledger is a branch, at a node that works by itself.
 	Provisional bool
 	// Hub is the hub's ID.
-	Hub  string
-	Hubs Hubs
+	Hub       string
+	Hubs      Hubs
+	Cloudlets Cloudlets
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
 	HubURLs map[string]string
 	// Dir is the folder of the hub's state, whose disk the status describes.
@@ -134,7 +135,7 @@ func New(o Options) http.Handler {
 	s.sharing.waiting = map[readerKey]func() (*body, error){}
 	s.metrics = s.newMetrics()
 	byPath, guards := map[string]methods{}, s.guards()
-	for _, r := range s.routes() {
+	for _, r := range append(s.routes(), s.upkeepRoutes()...) {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])
 		r.handle = s.locally(r)
 		if byPath[r.path] == nil {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/steward"
 	"crest/internal/model/config"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
@@ -18,21 +19,22 @@ type listedMember struct {
 	Location *ranking.Location `json:"location"`
 	// Mirrored means that it had a mirror when it was last counted.
 	Mirrored bool `json:"mirrored,omitempty"`
+	// Health is nil unless the leading hub has heard it.
+	Health *cloudletHealth `json:"health,omitempty"`
 }
 
 func listMember(m ledger.Member) listedMember {
-	if m.Site == nil {
-		return listedMember{Member: m}
-	}
-	lat, lon := m.Site.Degrees()
-	return listedMember{Member: m, Location: &ranking.Location{Lat: lat, Lon: lon}}
+	return listedMember{Member: m, Location: locationOf(m.Site)}
 }
 
-func (s *server) getFleet(w http.ResponseWriter, _ *http.Request) error {
-	list, marks := []listedMember{}, s.Ledger.Marks()
+func (s *server) getFleet(w http.ResponseWriter, r *http.Request) error {
+	list, marks, words := []listedMember{}, s.Ledger.Marks(), map[string]steward.Word{}
+	if s.Cloudlets.Words != nil {
+		words = s.Cloudlets.Words(r.Context())
+	}
 	for _, m := range s.Ledger.Fleet() {
 		listed := listMember(m)
-		listed.Mirrored = marks[m.ID].Mirrored
+		listed.Mirrored, listed.Health = marks[m.ID].Mirrored, healthOf(words[m.ID])
 		list = append(list, listed)
 	}
 	return writeJSON(w, http.StatusOK, map[string][]listedMember{"cloudlets": list})
@@ -69,12 +71,10 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "cluster": s.identity().ID, "rules": current.WithoutDistricts()})
 }
 
-// spenders returns the fleet with the budgets that may still be spent. A revoked cloudlet has none.
+// spenders returns the fleet with the budgets that may still be spent.
 func (s *server) spenders() (all []config.Enrolled) {
 	for _, m := range s.Ledger.Fleet() {
-		if m.Revoked {
-			m.BudgetBytes = 0
-		}
+		m.BudgetBytes = m.Spends()
 		all = append(all, m.Enrolled)
 	}
 	return all

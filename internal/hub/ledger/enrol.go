@@ -129,6 +129,10 @@ func (m *memory) decideRetirement(r Retirement) (effect, error) {
 	}
 	member.Terms, member.Retired, member.Revoked = slices.Clone(member.Terms), &r.Act, false
 	member.Terms[len(member.Terms)-1].Until = max(r.FromEpoch, open)
+	if member.Amended != nil { // The memo must tell of a retirement.
+		member.Amended = new(*member.Amended)
+		member.Amended.Keyed = 0
+	}
 	return effect{fact: fact{Member: &memberFact{Member: member}}}, nil
 }
 
@@ -141,7 +145,7 @@ func (m *memory) absorbMember(f *memberFact) {
 
 // stamped gives a change to a member its Changed: the time of the act, but above the last change's.
 func (m *memory) stamped(member Member) Member {
-	member.Changed = max(cmp.Or(member.Retired, member.Enrolment, &access.Act{}).At.UnixMilli(), 1)
+	member.Changed = max(cmp.Or(member.Retired, member.Enrolment, &access.Act{}).At.UnixMilli(), member.amended().Serial, 1)
 	for _, earlier := range slices.Backward(m.members) {
 		if earlier.ID == member.ID {
 			member.Changed = max(member.Changed, earlier.Changed+1)

@@ -22,9 +22,11 @@ type Member struct {
 	Enrolment *access.Act `json:"enrolled,omitempty"`
 	// Retired is set if its last term has an end.
 	Retired *access.Act `json:"retired,omitempty"`
+	// Amended is nil if it is as it was enrolled.
+	Amended *Amended `json:"amended,omitempty"`
 	// Revoked means that its key is shut out.
 	Revoked bool `json:"revoked"`
-	// Changed rises with each of its enrolments and retirements, across restores too. It is zero before any.
+	// Changed rises with each of its enrolments, amendments and retirements, across restores too. It is zero before any.
 	Changed int64 `json:"-"`
 }
 

@@ -39,6 +39,8 @@ type command struct {
 	Adopt       *[]config.Enrolled `json:"adopt,omitempty"`
 	Enrol       *Enrolment         `json:"enrol,omitempty"`
 	Retire      *Retirement        `json:"retire,omitempty"`
+	Amend       *Amendment         `json:"amend,omitempty"`
+	Settle      *Settlement        `json:"settle,omitempty"`
 	Photos      *photoCommand      `json:"photos,omitempty"`
 	Cluster     *clusterCommand    `json:"cluster,omitempty"`
 	Custody     *custodyFact       `json:"custody,omitempty"`
@@ -233,6 +235,10 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideEnrolment(*c.Enrol)
 	case c.Retire != nil:
 		return m.decideRetirement(*c.Retire)
+	case c.Amend != nil:
+		return m.decideAmendment(*c.Amend)
+	case c.Settle != nil:
+		return m.decideSettlement(*c.Settle), nil
 	case c.Photos != nil:
 		return m.decidePhotos(c.Photos)
 	case c.Cluster != nil:

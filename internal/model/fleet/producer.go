@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -56,6 +57,45 @@ type Enrolment struct {
 	Replace bool   `json:"replace,omitempty"`
 	By      string `json:"by,omitempty"`
 	Note    string `json:"note,omitempty"`
+}
+
+// Amendment asks the hubs to change a cloudlet that keeps its key. What is nil stays as it is.
+type Amendment struct {
+	Name *string  `json:"name,omitempty"`
+	Lat  *float64 `json:"lat,omitempty"`
+	Lon  *float64 `json:"lon,omitempty"`
+	Kbps *float64 `json:"kbps,omitempty"`
+	// BudgetBytes and DailyBytes are as in a Producer, so zero asks for the default.
+	BudgetBytes *int64 `json:"budget_bytes,omitempty"`
+	DailyBytes  *int64 `json:"daily_bytes,omitempty"`
+	By          string `json:"by,omitempty"`
+	Note        string `json:"note,omitempty"`
+}
+
+// Uplink checks the amendment, and returns the link that it leaves a cloudlet with. A declared
+// budget stays. One that followed from the old rate follows from the new.
+func (a Amendment) Uplink(was config.Enrolled, epoch time.Duration) (config.Uplink, error) {
+	p := Producer{
+		ID: was.ID, Name: *cmp.Or(a.Name, new("")), Lat: *cmp.Or(a.Lat, new(0.0)), Lon: *cmp.Or(a.Lon, new(0.0)),
+		Kbps: *cmp.Or(a.Kbps, &was.Kbps), BudgetBytes: *cmp.Or(a.BudgetBytes, new(int64(0))), DailyBytes: *cmp.Or(a.DailyBytes, &was.DailyBytes),
+	}
+	if (a.Lat != nil || a.Lon != nil) && (p.Lat == 0 || p.Lon == 0) {
+		return config.Uplink{}, errors.New(`give both "lat" and "lon", and neither as 0`)
+	}
+	if err := p.Validate(); err != nil {
+		return config.Uplink{}, err
+	}
+	u := p.Uplink(epoch)
+	if wasDeclared := was.BudgetBytes != (Producer{Kbps: was.Kbps}).Budget(epoch); a.BudgetBytes == nil && wasDeclared {
+		u.BudgetBytes = was.BudgetBytes
+	}
+	if u.Terminal = was.Terminal; u.Terminal.ID != "" {
+		u.Kbps = min(u.Kbps, u.Terminal.Kbps)
+	}
+	if u == was.Uplink {
+		return u, nil
+	}
+	return u, p.CheckUplink(u, epoch)
 }
 
 // Validate reports the first field that is wrong.

@@ -3,11 +3,15 @@ package health
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/geo"
 )
 
 // DiskPatience is how long one write may take before its disk counts as hung.
@@ -79,6 +83,21 @@ type Report struct {
 	// WaitingCalls is how many life-safety calls wait for the link.
 	WaitingCalls int
 	Kinds        []Kind
+
+	Version string
+	// Mirror is the state of its mirror, or "" if it has none.
+	Mirror string
+	// Settings is the serial of the lifeline.Settings in force. Site is where it stands, if that is not where its file says.
+	Settings int64
+	Site     *geo.Point
+	Gauges
+}
+
+// Gauges are the part of a Report whose changes can wait.
+type Gauges struct {
+	FreeMB int
+	// Errors is how many different warnings and errors it has logged within an hour.
+	Errors int
 }
 
 // Equal reports whether two reports say the same.
@@ -100,25 +119,41 @@ const (
 	limitedTag = iota + 1
 	waitingCallsTag
 	kindTag
+	versionTag
+	mirrorTag
+	settingsTag
+	siteTag
+	freeTag
+	errorsTag
 )
 
 // Encode gives a tag, a length and a value for each field that is not zero, and for each kind.
 func (r Report) Encode() []byte {
 	var w wire.Writer
-	count := func(tag byte, n int) {
-		if n > 0 {
-			var value wire.Writer
-			value.Len(n)
+	field := func(tag byte, value []byte) {
+		if len(value) > 0 {
 			w.Byte(tag)
 			w.Bytes(value)
 		}
 	}
-	count(limitedTag, r.Limited)
-	count(waitingCallsTag, r.WaitingCalls)
-	for _, k := range r.Kinds {
-		w.Byte(kindTag)
-		w.Text(string(k))
+	count := func(tag byte, n int64) {
+		if n > 0 {
+			field(tag, binary.AppendUvarint(nil, uint64(n)))
+		}
 	}
+	count(limitedTag, int64(r.Limited))
+	count(waitingCallsTag, int64(r.WaitingCalls))
+	for _, k := range r.Kinds {
+		field(kindTag, []byte(k))
+	}
+	field(versionTag, []byte(r.Version))
+	field(mirrorTag, []byte(r.Mirror))
+	count(settingsTag, r.Settings)
+	if r.Site != nil {
+		field(siteTag, binary.AppendVarint(binary.AppendVarint(nil, int64(r.Site.Lat)), int64(r.Site.Lon)))
+	}
+	count(freeTag, int64(r.FreeMB))
+	count(errorsTag, int64(r.Errors))
 	return w
 }
 
@@ -135,9 +170,38 @@ func Decode(data []byte) (r Report, _ error) {
 			if k := Kind(value); atCloudlet[k] != "" && !slices.Contains(r.Kinds, k) {
 				r.Kinds = append(r.Kinds, k)
 			}
+		case versionTag:
+			r.Version = Printable(string(value), longestWord)
+		case mirrorTag:
+			r.Mirror = Printable(string(value), longestWord)
+		case settingsTag:
+			r.Settings = int64(min(wire.NewReader(value).Uint(), math.MaxInt64))
+		case siteTag:
+			r.Site = siteIn(value)
+		case freeTag:
+			r.FreeMB = countIn(value)
+		case errorsTag:
+			r.Errors = countIn(value)
 		}
 	}
 	return r, in.End()
 }
 
+const longestWord = 64
+
+// Printable returns the start of a cloudlet's text, without anything that a terminal would obey.
+func Printable(text string, most int) string {
+	kept := slices.DeleteFunc([]rune(strings.ToValidUTF8(text, "")), func(r rune) bool { return !unicode.IsPrint(r) })
+	return string(kept[:min(len(kept), most)])
+}
+
 func countIn(value []byte) int { return int(min(wire.NewReader(value).Uint(), math.MaxInt32)) }
+
+// siteIn returns nil for what is not on earth.
+func siteIn(value []byte) *geo.Point {
+	in := wire.NewReader(value)
+	if site := (geo.Point{Lat: int32(in.Int()), Lon: int32(in.Int())}); in.End() == nil && geo.OnEarth(site.Degrees()) {
+		return &site
+	}
+	return nil
+}

@@ -10,6 +10,7 @@ import (
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/fleet"
+	"crest/internal/model/lifeline"
 	"crest/internal/model/ranking"
 )
 
@@ -46,6 +47,29 @@ type Member struct {
 	ledger.Member
 	Location *ranking.Location `json:"location"`
 	Mirrored bool              `json:"mirrored,omitempty"`
+	// Health is nil unless the leading hub has heard it.
+	Health *struct {
+		At              time.Time
+		Version, Mirror string
+		FreeMB          int64 `json:"disk_free_mb"`
+		Errors          int
+		Troubles        []string
+		Position        *ranking.Location
+	} `json:"health"`
+}
+
+// Amend changes a cloudlet's name, link or site.
+func (c *Client) Amend(ctx context.Context, cloudlet string, a fleet.Amendment) (*Member, error) {
+	body, err := json.Marshal(a)
+	if err != nil {
+		return nil, err
+	}
+	return insist[Member](ctx, c, request{method: http.MethodPost, path: "/v1/cloudlets/" + url.PathEscape(cloudlet) + "/settings", body: body})
+}
+
+// Examine asks a cloudlet, through the hubs, for its status and its recent errors.
+func (c *Client) Examine(ctx context.Context, cloudlet string) (*lifeline.Examination, error) {
+	return call[lifeline.Examination](ctx, c, get("/v1/cloudlets/"+url.PathEscape(cloudlet)+"/status"))
 }
 
 // Fleet lists every cloudlet, retired ones too.

@@ -38,6 +38,28 @@
         terms: {type: array, items: {type: object, required: [from_epoch], properties: {from_epoch: *integer, until_epoch: *integer}}}
         enrolled: *anAct
         retired: *anAct
+        amended:
+          type: object
+          description: The last change since it got its key.
+          properties:
+            <<: *act
+            serial: *integer
+            pending: {type: boolean, description: The cloudlet has yet to say that the change is in force.}
+            site: {type: object, description: Where it is to move to., properties: {lat_e5: *integer, lon_e5: *integer}}
+            former_budget_bytes: {type: integer, description: What it may be spending meanwhile.}
+            keyed: *integer
+        health:
+          type: object
+          description: What it last told the hub that leads now.
+          required: [at, version, disk_free_mb, errors, troubles]
+          properties:
+            at: *time
+            version: *string
+            disk_free_mb: *integer
+            mirror: {type: string, description: "Its mirror's state, if it has one."}
+            errors: {type: integer, description: How many different warnings and errors it had logged within an hour.}
+            troubles: *strings
+            position: *location
         revoked: *boolean
         mirrored: {type: boolean, description: There if it had a mirror when it was last counted.}
     Enrolled:
