@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"crest/internal/base/durable"
+	"crest/internal/base/sealed"
 	"crest/internal/hub/backup"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
-	"crest/internal/hub/sealed"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/geo"

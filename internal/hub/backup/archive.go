@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 
 	"crest/internal/base/durable"
+	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
-	"crest/internal/hub/sealed"
 )
 
 // Archive is a backup that is being read.

@@ -18,8 +18,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
-	"crest/internal/hub/sealed"
 )
 
 // maxManifest is room for a year's files.

@@ -9,9 +9,9 @@ import (
 	"reflect"
 	"testing"
 
+	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
-	"crest/internal/hub/sealed"
 	"crest/internal/model/rules"
 )
 

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/sealed"
 	"crest/internal/base/sleep"
-	"crest/internal/hub/sealed"
 )
 
 // Deriving a month's index takes more than a day. So a hub that lacks most of it takes a

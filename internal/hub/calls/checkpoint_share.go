@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/durable"
+	"crest/internal/base/sealed"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/peers"
-	"crest/internal/hub/sealed"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
-	"crest/internal/hub/sealed"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/base/mapping"
-	"crest/internal/hub/sealed"
+	"crest/internal/base/sealed"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )

@@ -3,7 +3,7 @@ package ledger
 import (
 	"encoding/json"
 
-	"crest/internal/hub/sealed"
+	"crest/internal/base/sealed"
 )
 
 // ApplyJSON applies a command as a replicated log would deliver it.

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/sealed"
 	"crest/internal/base/sleep"
-	"crest/internal/hub/sealed"
 )
 
 const (

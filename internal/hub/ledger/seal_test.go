@@ -20,9 +20,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/google/go-cmp/cmp"
 
+	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
-	"crest/internal/hub/sealed"
 	"crest/internal/model/call"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"

@@ -12,7 +12,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"crest/internal/hub/sealed"
+	"crest/internal/base/sealed"
 	"crest/internal/model/ranking"
 )
 

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"crest/internal/hub/sealed"
+	"crest/internal/base/sealed"
 )
 
 // A volume ends after so many steps or facts, whichever come first: an hour of a quiet
