@@ -112,6 +112,34 @@ may lack a report that came by the form with only a landmark, so one of under fi
 Queries stop with the faults. With one always waiting, at 5 s epochs, late epochs came at their least rate of one in three, and recovery took two
 to three minutes. How much of that the queries caused was not measured.
 
+## Many requests in one epoch
+
+Each request asked every cloudlet, so 64 commanders cost each link 389 KB. The aim was to ask only the cloudlets that could matter.
+
+**That cannot be known from a push.** A report with no pin can name an event of the area from any shelter, and a denial anywhere counts in `disputed`. A summary proves neither absent.
+Leaving out the cloudlets that have no report of the area under the known catalog would be cheap, but then the scores of new events would be short. It was not built.
+
+So requests share *votes* instead. The hub adds up what an epoch's requests have cost each link. Once all of a cloudlet's votes would cost no more, it fetches them, and answers for that cloudlet
+in every later request, by the code that serves small loads. That at most doubles a lone request's bytes. The votes stay in the link's pool, so the next epoch fetches only new ones.
+It holds 250,000 at most, and takes from a cloudlet only what crosses its link in a second.
+
+Sixteen boxes in one epoch, with 40 cloudlets and 40,000 reports in the window, in virtual time (`TestRankingsOnDemandShareTheVotesThatTheyFetch`):
+
+| Design | Payload of that epoch, per link | The slowest request |
+|---|---|---|
+| Every request asks all | 35.4 KB | 2.7 s |
+| Fetch in place of a request's first sample | 19.3 to 21.4 KB | 3.6 to 3.8 s, and 7.0 s for one near a cut |
+| **Fetch after a request has been answered** | 21.1 KB | 2.7 s |
+
+The first design put a long answer without spare packets on a request's path. No request is quicker either way, since the busiest cloudlets are still asked.
+At the daily load a mean window has 2,500 votes, so the limit of 250,000 covers only the quieter cloudlets. That was not measured. Requests still run one at a time.
+
+## A test that depended on the machine
+
+`TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes` failed once under load. Four copies on one busy core showed it again, twice: "the budget never ran short". Slow requests
+spend a budget no faster than it refills, so the product was right and the test's premise was not. Sharing votes would also have spared its cloudlet, which has two reports.
+The simulator's test of that name now makes the budget run short, and fails if the reserve is taken out. The test of real processes keeps only its check that every ranking is complete.
+
 ## What is left
 
 - A faded event that a query finds again gets a `Q-` ID, since a snapshot keeps no faded events.

@@ -66,6 +66,9 @@ func (c *Coordinator) advanceAsked() {
 		if answer == nil && err == nil {
 			return
 		}
+		if answer != nil && c.clearFor(sampleTime+patience) {
+			j.attempt.fetchVotes()
+		}
 		j.abandon()
 		c.forget(j)
 		c.asked = slices.Delete(c.asked, 0, 1)
@@ -174,12 +177,18 @@ func (c *Coordinator) affords(j *job, p *peer, q *question) bool {
 		return true
 	}
 	down := c.updateBytes(p, q.under)
-	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
-	// A message takes up to half as much again, in headers and spare copies.
-	if link.OverBudget || link.Sent+int64(down*3/2) > room || link.Received+int64(q.replyBytes*3/2) > room {
+	if !c.hasRoom(p, down, q.replyBytes) {
 		j.demand.starved[p] = true
 	}
+	p.epochs[j.epoch].requestsCost += down + q.replyBytes
 	return !j.demand.starved[p]
+}
+
+// hasRoom reports whether a link can spare so many bytes each way.
+func (c *Coordinator) hasRoom(p *peer, down, up int) bool {
+	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
+	// A message takes up to half as much again, in headers and spare copies.
+	return !link.OverBudget && link.Sent+int64(down*3/2) <= room && link.Received+int64(up*3/2) <= room
 }
 
 // updateBytes returns what it takes to bring a linked cloudlet a scheme, which may be nil.

@@ -10,6 +10,7 @@ import (
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -157,6 +158,9 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 			k.answer(a.peers[i], ask(i))
 		}
 		return has(i)
+	}
+	if slices.ContainsFunc(a.known, (*knowledge).hasVotes) {
+		parallel.Each(len(waiting), func(i int) { answered(i) })
 	}
 	// posed holds the question that each producer is expected to answer next.
 	posed := make([]*question, len(a.peers))

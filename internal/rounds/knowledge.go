@@ -36,6 +36,8 @@ type knowledge struct {
 	samples  map[sampleKey][]tally.Drawn
 	partials map[entries.Digest]*bounds.Partial
 	moved    map[entries.Digest]*message.Moved
+	// requestsCost is about how many bytes the link has carried for rankings on demand.
+	requestsCost int
 	// whole is nil unless the hub holds all of the votes.
 	whole *whole
 }

@@ -65,3 +65,62 @@ func TestRankingsOnDemandAreQuickAndDisturbNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestRankingsOnDemandShareTheVotesThatTheyFetch(t *testing.T) {
+	t.Parallel()
+	s := generated(t, generate.Ordinary, 2)
+	first, _ := s.span()
+	const requests = 16
+	for n := range requests {
+		at := s.Fleet.Producers[n]
+		box := ranking.Box{at.Lon - 0.1, at.Lat - 0.1, at.Lon + 0.1, at.Lat + 0.1}
+		s.Asks = append(s.Asks, Ask{s.Rules.Settings.End(first + 1).Add(time.Duration(n+1) * 10 * time.Second), ranking.Query{Box: box}})
+	}
+	result := mustRun(t, s)
+	if len(result.Answers) != requests {
+		t.Fatalf("%d of %d were answered", len(result.Answers), requests)
+	}
+	var took []time.Duration
+	for _, a := range result.Answers {
+		if took = append(took, a.Took); !a.Complete || a.Took > 5*time.Second {
+			t.Errorf("the %v took %v, and lacks %v", a.Query, a.Took, a.Missing)
+		}
+	}
+	traffic := result.Traffic[first+1]
+	perLink := (traffic.Evidence + traffic.Sums + traffic.Catalog + traffic.Requests) / len(s.Fleet.Producers)
+	if t.Log(perLink, took); perLink > 30_000 {
+		t.Errorf("the epoch took %d bytes of a link", perLink)
+	}
+}
+
+// The busiest cloudlet has too many votes to send, so every request must ask it.
+func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
+	t.Parallel()
+	s, err := storm(7, 6*time.Second, 100)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const thin = 3
+	s.Faults, s.Failovers = nil, nil
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].Kbps, s.Fleet.Producers[i].RTTMs, s.Fleet.Producers[i].Loss = 2000, 10, 0
+	}
+	for i := 0; i < len(s.Reports); i += 3 {
+		s.Reports[i].Producer = s.Fleet.Producers[thin].ID
+	}
+	first, _ := s.span()
+	for n := range 120 {
+		box := ranking.Box{-91, 28, -89.9 + float64(n)/400, 31}
+		s.Asks = append(s.Asks, Ask{s.Rules.Settings.End(first + 5).Add(time.Duration(n) * 150 * time.Millisecond), ranking.Query{Box: box}})
+	}
+	result := mustRun(t, s)
+	for _, p := range result.Published {
+		if !p.Complete {
+			t.Errorf("epoch %d lacks %v", p.Epoch, p.Missing)
+		}
+	}
+	starved := func(a Answer) bool { return len(a.Missing) > 0 && a.Missing[0].Reason == ranking.Budget }
+	if !slices.ContainsFunc(result.Answers, starved) {
+		t.Error("the budget never ran short, so this tests nothing")
+	}
+}
