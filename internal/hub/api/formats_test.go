@@ -239,17 +239,20 @@ func TestGeoJSONFitsTheSchemas(t *testing.T) {
 	}
 }
 
-func TestCAPFitsTheSchema(t *testing.T) {
-	schema := schemaFile(t, "CAP-v1.2.xsd")
+func xmllint(t *testing.T, schema, document string) ([]byte, error) {
 	if _, err := exec.LookPath("xmllint"); err != nil {
 		t.Skip("xmllint is not installed")
 	}
-	h := newHub(t)
+	check := exec.CommandContext(t.Context(), "xmllint", "--nonet", "--noout", "--schema", schema, "-")
+	check.Stdin = strings.NewReader(document)
+	return check.CombinedOutput()
+}
+
+func TestCAPFitsTheSchema(t *testing.T) {
+	schema, h := schemaFile(t, "CAP-v1.2.xsd"), newHub(t)
 	for _, publish := range []func(){h.publishAwkward, func() { h.publish(1, 1) }, func() { h.publish(2, 0) }} {
 		publish()
-		check := exec.CommandContext(t.Context(), "xmllint", "--nonet", "--noout", "--schema", schema, "-")
-		check.Stdin = strings.NewReader(h.get("/v1/rankings/latest.cap"))
-		if out, err := check.CombinedOutput(); err != nil {
+		if out, err := xmllint(t, schema, h.get("/v1/rankings/latest.cap")); err != nil {
 			t.Errorf("%v: %s", err, out)
 		}
 	}

@@ -132,6 +132,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 	}{
 		{200, "GET /v1/rankings/latest", ""}, {200, "GET /v1/rankings/5997144?revision=1", ""}, {200, "GET /v1/rankings/latest.csv?download", ""},
 		{200, "GET /v1/rankings/latest.geojson", ""}, {200, "GET /v1/rankings/latest.cap", ""}, {404, "GET /v1/rankings/7", ""},
+		{200, "GET /v1/rankings/latest.kml", ""}, {200, "GET /v1/rankings/latest.cot", ""}, {200, "GET /v1/calls.kml", ""}, {200, "GET /v1/calls.cot", ""},
 		{200, "GET /v1/rankings/latest?k=3", ""}, {200, "GET /v1/search?q=e", ""},
 		{200, "GET /v1/rankings/stream", ""}, {200, "GET /v1/epochs", ""}, {200, "GET /v1/local/ranking", ""}, {200, "GET /v1/changes?after=0", ""}, {200, "GET /v1/steps", ""},
 		{200, "GET /v1/photos/abc", ""}, {404, "GET /v1/photos/abc/full", ""}, {202, "POST /v1/photos/abc/full", ""},

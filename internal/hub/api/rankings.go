@@ -26,6 +26,8 @@ var formats = map[string]format{
 	"csv":     {csvType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeCSV(r) }},
 	"geojson": {"application/geo+json", func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeGeoJSON(r) }},
 	"cap":     {"application/cap+xml", (*server).encodeCAP},
+	"kml":     {kmlType, (*server).encodeKML},
+	"cot":     {cotType, (*server).encodeCoT},
 }
 
 // getRanking serves "latest" or an epoch, in the format that its ending names.
@@ -36,7 +38,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	}
 	f, ok := formats[ending]
 	if !ok {
-		return fail(http.StatusNotFound, "there is no format %q; use .json, .csv, .geojson or .cap", ending)
+		return fail(http.StatusNotFound, "there is no format %q; use .json, .csv, .geojson, .cap, .kml or .cot", ending)
 	}
 	var found *ranking.Ranking
 	download := r.URL.Query().Has("download")

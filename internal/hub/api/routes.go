@@ -29,6 +29,8 @@ func (s *server) routes() []route {
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
 		{get, "/v1/calls.csv", access.Feed, s.withCalls(s.exportCalls(callsCSV))},
 		{get, "/v1/calls.geojson", access.Feed, s.withCalls(s.exportCalls(callsGeoJSON))},
+		{get, "/v1/calls.kml", access.Feed, s.withCalls(s.exportCalls(callsKML))},
+		{get, "/v1/calls.cot", access.Feed, s.withCalls(s.exportCalls(s.callsCoT()))},
 
 		{get, "/v1/calls", access.Viewer, s.withCalls(s.getCalls)},
 		{get, "/v1/calls/{id}", access.Viewer, s.withCalls(s.limited(s.getCall))},
@@ -107,6 +109,8 @@ var parameters = map[string][]string{
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit", "have"}),
 	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),
 	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls.kml":           slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls.cot":           slices.Concat(callFilters, []string{"download"}),
 	"GET /v1/calls/{id}/photos":   {"after"},
 	"GET /v1/calls/{id}":          {"through"},
 	"GET /v1/events/{id}/reports": {"after", "limit"},

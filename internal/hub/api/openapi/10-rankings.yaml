@@ -7,7 +7,7 @@
           name: name
           in: path
           required: true
-          description: '`latest` or an epoch, with an optional ending: `.json`, `.csv`, `.geojson` or `.cap`.'
+          description: '`latest` or an epoch, with an optional ending: `.json`, `.csv`, `.geojson`, `.cap`, `.kml` or `.cot`.'
           schema: {type: string}
           example: latest.csv
         - &revision {name: revision, in: query, description: Needs an epoch. By default the newest., schema: {type: integer, minimum: 1}}
@@ -39,6 +39,8 @@
                   spaces between its items. Other lists have |: a circle is "latitude,longitude kilometres", and a total "kind=ranked/reports".
             application/geo+json: {}
             application/cap+xml: {}
+            application/vnd.google-earth.kml+xml: {}
+            text/plain: {}
         "304": &unchanged {description: It still has the ETag given in If-None-Match.}
         default: &error {$ref: "#/components/responses/Error"}
   /v1/districts:
