@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -141,12 +142,14 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 	before := r.settled()
 	var asking sync.WaitGroup
 	const readers = 4
+	var answered atomic.Bool
 	stop := make(chan struct{})
 	for reader := range readers {
 		asking.Go(func() {
 			for k := 200 + reader; ; k += readers {
 				// Each box is another, so that no answer serves twice.
-				r.request(http.MethodGet, fmt.Sprintf("/v1/rankings/latest?bbox=-91,28,%g,31", -90.4+float64(k%97)/200), "")
+				status, _ := r.request(http.MethodGet, fmt.Sprintf("/v1/rankings/latest?bbox=-91,28,%g,31", -90.4+float64(k%97)/200), "")
+				answered.CompareAndSwap(false, status == http.StatusOK)
 				select {
 				case <-stop:
 					return
@@ -164,6 +167,9 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 		if !p.Complete {
 			t.Errorf("%v lacks %v", p, p.Missing)
 		}
+	}
+	if !answered.Load() {
+		t.Error("no request was answered, so this tests nothing")
 	}
 }
 
