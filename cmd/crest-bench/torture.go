@@ -52,6 +52,7 @@ Whoever injects its faults must stop within --for.`,
 	f.BoolVar(&t.load.Splits, "splits", true, "add an event that a commander splits and joins by turns")
 	f.BoolVar(&t.load.Districts, "districts", false, "give the cluster four districts, and judge their rankings too")
 	f.BoolVar(&t.cluster.Once, "once", false, "inflict each kind of fault once, however long that takes")
+	f.BoolVar(&t.cluster.Apart, "apart", false, "add partitions during which staff work at the node that is cut off")
 	f.BoolVar(&t.cluster.Detours, "detours", false, "give each cloudlet a neighbour, and at times leave it only that or only one hub")
 	f.BoolVar(&t.cluster.Shared, "shared", false, "put half the cloudlets behind one terminal and the hubs behind thin lines, with stalls and rain")
 	f.Float64Var(&t.load.Denials, "denials", 0.04, "the share of reports that deny their event")

@@ -29,7 +29,7 @@ func (j *judge) checkIDs() {
 	mergedInto := map[string]string{}
 	for _, e := range j.ledger {
 		for _, change := range e.Changes {
-			if change.Type == "merge" || change.Type == "split" {
+			if change.reshapes() {
 				j.reshape(n, change)
 				follow(mergedInto, change)
 			}
@@ -129,7 +129,7 @@ func (j *judge) checkLookups(mergedInto map[string]string) {
 
 func (j *judge) reshaped(id string) bool {
 	return slices.ContainsFunc(j.announced, func(c Change) bool {
-		return (c.Type == "merge" || c.Type == "split") && slices.Contains(slices.Concat(c.From, c.To), id)
+		return c.reshapes() && slices.Contains(slices.Concat(c.From, c.To), id)
 	})
 }
 

@@ -71,6 +71,8 @@ type Verdict struct {
 	Calls int
 	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
 	Answers, Narrower int
+	// Provisional counts the rankings of nodes that worked by themselves, and Led the announcements of their IDs.
+	Provisional, ProvisionalOfSeveral, Led int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
 	// for the epochs that had to be on time.
 	Delays []time.Duration
@@ -117,6 +119,7 @@ func Judge(r *Record) Verdict {
 	j.checkOriginals()
 	j.checkCalls()
 	j.checkAnswers()
+	j.checkProvisional()
 	j.checkBudgets()
 	j.checkRecovery()
 	if !r.Attached {

@@ -24,6 +24,7 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions\n", v.Calls, len(r.CallDecisions))
+	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets; %d IDs led home; %d decisions\n", v.Provisional, v.ProvisionalOfSeveral, v.Led, len(r.DecisionsApart))
 	fmt.Fprintf(out, "on demand: %d recomputed of %d answers to %d queries; %d lacked more cloudlets than their ranking\n", v.Answers, len(r.Answers), r.Queries, v.Narrower)
 	if r.Verification != nil {
 		said := strings.Split(strings.TrimSpace(r.Verification.Said), "\n")

@@ -93,6 +93,11 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 			chosen = append(chosen, k)
 		}
 	}
+	for _, k := range apartKinds {
+		if c.Apart && (k.part != hub || c.Hubs > 1) {
+			chosen = append(chosen, k)
+		}
+	}
 	if c.Detours {
 		chosen = append(chosen, detourKinds...)
 	}

@@ -40,6 +40,8 @@ type Cluster struct {
 	Shared bool
 	// Detours gives each cloudlet a neighbour, and adds faults that leave it only that, or only one hub.
 	Detours bool
+	// Apart adds long, flapping and one-way partitions, during which staff work at the node that is cut off.
+	Apart bool
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
@@ -50,8 +52,10 @@ type rig struct {
 	stations   []*station
 	newcomer   newcomer
 	backbone   backbone
-	lines      *rehearsal.SharedLines
-	terminal   fleet.Terminal
+	// branches are guarded by the run's lock.
+	branches []*branch
+	lines    *rehearsal.SharedLines
+	terminal fleet.Terminal
 	// crashes is guarded by crashMu, since a node may crash before the run exists.
 	crashMu sync.Mutex
 	crashes []string
@@ -108,6 +112,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	}
 	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, deal) })
 	g.readTravels(ctx)
+	g.recomputeProvisional(ctx)
 	g.stop()
 	record.Crashes = g.crashes
 	for _, s := range stations {
