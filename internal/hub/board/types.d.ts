@@ -31,6 +31,7 @@ interface Ranking {
   ends_at: string;
   published_at: string;
   complete: boolean;
+  provisional?: boolean;
   producers: { id: string }[];
   missing: Missing[];
   events: RankedEvent[];
@@ -71,7 +72,7 @@ interface EventDetails extends Partial<Description>, Partial<Placement> {
 }
 
 interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; unread?: number; partial?: boolean }
-interface CallDecision { state: Call["state"]; by: string; note?: string; at: string; owner?: string; answer?: string }
+interface CallDecision { state: Call["state"]; by: string; site?: string; note?: string; at: string; owner?: string; answer?: string }
 interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
 interface CallMessage extends Told { kind?: string; place?: string; contact?: string }

@@ -132,7 +132,7 @@ function row(board, c, earlier) {
     link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
     !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
-    c.decision?.state === c.state && c.decision.owner === undefined && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by)),
+    c.decision?.state === c.state && c.decision.owner === undefined && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by), !!c.decision.site && ` at ${c.decision.site}`),
   ]);
   const node = make("li", `card call ${c.state}`,
     make("h3", "", make("span", "state", labels[c.state]), isolated(c.text || "No text: the sender ticked that a life is in danger.")),
@@ -175,10 +175,10 @@ function whereOf(m) {
  */
 function past(board, p) {
   if (p.decision) {
-    const { state, by, note, at, owner, answer } = p.decision;
+    const { state, by, note, at, owner, answer, site } = p.decision;
     if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer))), make("span", "when", clock(Date.parse(at), board.now)));
     const deed = owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
-    return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
+    return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!site && ` at ${site}`, !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
   }
   const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
   return make("li", "",

@@ -2,6 +2,7 @@
 
 import { author, tokenIsShared } from "./decisions.js";
 import { byId, setText } from "./dom.js";
+import { showLocal } from "./local.js";
 import { showWeights } from "./weights.js";
 import { clock, count, coverage, duration } from "./words.js";
 
@@ -24,7 +25,8 @@ export function showHeader(board, past) {
   const r = isPast ? past : board.latest;
   const alarm = alarmOf(board);
   showWeights(board, isPast);
-  setText("source", status && status.role !== "lone" ? `at hub ${status.hub}` : "");
+  showLocal(board);
+  setText("source", status && !["lone", "provisional"].includes(status.role) ? `at hub ${status.hub}` : "");
   byId("age").title = r ? `Epoch ${r.epoch}, revision ${r.revision}` : "";
   setText("age", r ? `As of ${clock(Date.parse(r.ends_at), now)}, ${duration(now - Date.parse(r.ends_at))} ago` : "");
   setText("coverage", r ? coverage(past?.complete === false && r.complete ? past : r) : "");

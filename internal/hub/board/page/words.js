@@ -61,7 +61,7 @@ export function messageOf(error) {
 
 /** @param {Ranking} r */
 export function coverage(r) {
-  return `${r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets`;
+  return `${r.provisional ? "Provisional" : r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets`;
 }
 
 /**
