@@ -30,21 +30,31 @@ crest import and crest rank --steps. The cloudlet may be running or stopped.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: flags.run,
 	}
-	f := cmd.Flags()
-	f.StringVar(&flags.dir, "dir", "", "the folder of the cloudlet's cluster")
-	f.StringVar(&flags.config, "config", "", "the cloudlet's settings file")
-	f.StringVar(&flags.photos, "photos", "", "copy the photos to this folder; save the reports beside it")
+	flags.addTo(cmd)
+	cmd.Flags().StringVar(&flags.photos, "photos", "", "copy the photos to this folder; save the reports beside it")
 	root.AddCommand(cmd)
 }
 
-func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
-	settings, err := f.cloudlet(args)
-	if err != nil {
-		return err
+func (f *exportFlags) addTo(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the folder of the cloudlet's cluster")
+	cmd.Flags().StringVar(&f.config, "config", "", "the cloudlet's settings file")
+}
+
+func (f *exportFlags) export(cmd *cobra.Command, args []string) (settings *config.Cloudlet, export transfer.Export, err error) {
+	if settings, err = f.cloudlet(args); err != nil {
+		return nil, export, err
 	}
-	export := transfer.Export{Producer: settings.ID, Dir: settings.Dir, URL: "http://" + settings.HTTP, Token: settings.Token}
+	export = transfer.Export{Producer: settings.ID, Dir: settings.Dir, URL: "http://" + settings.HTTP, Token: settings.Token}
 	if export.Rules, err = rules.Load(settings.Rules); err != nil {
 		cmd.PrintErrf("note: %v; the lines may not say which reports have left the window\n", err)
+	}
+	return settings, export, nil
+}
+
+func (f *exportFlags) run(cmd *cobra.Command, args []string) error {
+	settings, export, err := f.export(cmd, args)
+	if err != nil {
+		return err
 	}
 	if f.photos != "" {
 		if export.PhotoDir, err = filepath.Abs(f.photos); err != nil {

@@ -88,7 +88,7 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 			if err != nil {
 				return nil //nolint:nilerr // It fails only once ctx has ended.
 			}
-			h := &health{id: cfg.ID, log: s.Log, dialer: dialer, outbox: s.Outbox}
+			h := &health{id: cfg.ID, log: s.Log, dialer: dialer, replies: s.health.replies}
 			h.rules.Store(s.health.rules.Load())
 			h.conn.Store(conn)
 			responder := rounds.NewResponderAside(cfg.ID, s.frame, heldFiles{s.Config.Dir}.sets(), s.health.words.Load())
@@ -196,9 +196,11 @@ func (l logAside) KeepCensus(scope entries.Digest, census *tally.Census) {
 
 func (logAside) KeepBook(*tally.Book, uint64) {}
 
+func (u *uplink) isAside() bool { return u.censuses != nil }
+
 // keeping returns the log that an uplink's responder may write to.
 func (u *uplink) keeping(log taskLog) rounds.Log {
-	if u.censuses != nil {
+	if u.isAside() {
 		return logAside{log}
 	}
 	return log

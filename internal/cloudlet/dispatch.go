@@ -14,10 +14,13 @@ const homewardShare = 12
 
 // handlers answer a link's dispatches.
 func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
+	if u.isAside() { // A node that stands in for the leader may only read, and answer callers.
+		return map[dispatch.Topic]dispatch.Handler{dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick, dispatch.Replies: u.health.replies.Guest()}
+	}
 	return map[dispatch.Topic]dispatch.Handler{
 		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick,
-		dispatch.Homeward: u.health.outbox.Answer(int(u.link.Budget / homewardShare)),
-		dispatch.Claims:   u.strays.Claims, dispatch.Verdicts: u.strays.Hear, dispatch.Replies: u.health.replies.Take,
+		dispatch.Homeward: u.health.outbox.Answer(int(u.link.Budget / homewardShare)), dispatch.Carry: carrier.Carry(u.log),
+		dispatch.Claims: u.strays.Claims, dispatch.Verdicts: u.strays.Hear, dispatch.Replies: u.health.replies.Take,
 		dispatch.Retired: u.health.hearRetired, dispatch.Holdings: carrier.NewHoldings(u.log, u.health.rules.Load).Answer,
 	}
 }

@@ -93,6 +93,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	h.links.Store(links)
 	collector := calls.NewCollector(d.Calls, h.clock.now, func() bool { return false })
 	collector.Uplink = h.uplinkOf
+	postman := calls.NewPostman(d.Calls, h.clock.now, h.uplinkOf)
 	if journal.CallEntries() == 0 {
 		if err := collector.Begin(nil, nil); err != nil {
 			return err
@@ -109,12 +110,14 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			photos.Connected(conn)
 			collector.Meet(ctx, conn.Peer(), asker)
+			postman.Meet(conn.Peer(), asker)
 		})
 	})
 	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return d.Calls.Follow(ctx) })
 	group.Go(func() error { return journal.followOutbox(ctx) })
 	group.Go(func() error { return collector.Run(ctx) })
+	group.Go(func() error { postman.Run(ctx, func() bool { return false }); return nil })
 	group.Go(func() error { return photos.Lead(ctx) })
 	group.Go(func() error { return d.noteEvents(ctx) })
 	group.Go(func() error {

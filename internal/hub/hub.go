@@ -249,7 +249,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
 		Cloudlets: h.cloudlets(), Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
-		Calls: h.calls, Inquire: newInquirer(h).page, Album: h.albums(), LeadersSilences: h.leadersSilences(ctx), Failure: h.failures.shown, Troubles: h.troubles, TellRetired: h.retirementTeller(),
+		Calls: h.calls, Inquire: newInquirer(h).page, Album: h.albums(), Bundles: h.bundles(), LeadersSilences: h.leadersSilences(ctx), Failure: h.failures.shown, Troubles: h.troubles, TellRetired: h.retirementTeller(),
 	}
 	listener, err := serve.Listen(ctx, h.cfg.HTTP)
 	if err != nil {

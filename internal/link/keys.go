@@ -108,3 +108,12 @@ func staticOf(key ed25519.PublicKey) []byte {
 	}
 	return point.BytesMontgomery()
 }
+
+// PrivateKey returns the key in a file.
+func PrivateKey(path string) (ed25519.PrivateKey, error) {
+	self, err := loadIdentity(path)
+	if err != nil {
+		return nil, err
+	}
+	return self.key, nil
+}

@@ -16,7 +16,7 @@ func Join(state *State, snapshot *Snapshot, changes, joined []ranking.Change) (*
 	next, kept, changes := *state, *snapshot, slices.Clone(changes)
 	for _, change := range joined {
 		next.LastChange++
-		change.Seq = next.LastChange
+		change.Seq, change.Epoch = next.LastChange, snapshot.Epoch
 		changes = append(changes, change)
 	}
 	isNamed := func(id catalog.ID) bool {

@@ -70,6 +70,8 @@ type plan struct {
 	hubProgram string
 	// neighbours is a group of those, as JSON.
 	neighbours string
+	// post, if set, is the address at which near is the post of its mesh.
+	post string
 }
 
 // The cloudlets. Faults strike far, unless a test says otherwise.
@@ -111,9 +113,9 @@ func start(t *testing.T, p plan) *rig {
 	r := &rig{T: t, clock: wallclock.Clock(filepath.Join(t.TempDir(), "clock"))}
 	r.layout = &cluster.Cluster{Dir: t.TempDir()}
 	fleet := r.write("fleet.json", fmt.Sprintf(`{"producers": [
-		{"id": "p1", "lat": 29.35, "lon": -89.80, "kbps": 2000},
+		{"id": "p1", "lat": 29.35, "lon": -89.80, "kbps": 2000, "post": %q},
 		{"id": "p2", "lat": 29.32, "lon": -89.90, "kbps": %d, "budget_bytes": %d},
-		{"id": "p3", "lat": 29.385, "lon": -89.85, "kbps": 2000}], "neighbours": [%s]}`, cmp.Or(p.slowKbps, 2000), cmp.Or(p.slowBudget, 200_000), p.neighbours))
+		{"id": "p3", "lat": 29.385, "lon": -89.85, "kbps": 2000}], "neighbours": [%s]}`, p.post, cmp.Or(p.slowKbps, 2000), cmp.Or(p.slowBudget, 200_000), p.neighbours))
 	args := []string{"init", "--fleet", fleet, "--hubs", fmt.Sprint(max(p.hubs, 1)), "--epoch", cmp.Or(p.epoch, "1s"), "--window", cmp.Or(p.window, "300"), "--k", cmp.Or(p.k, "25")}
 	if p.places != "" {
 		args = append(args, "--places", p.places)

@@ -2,6 +2,7 @@ package carrier
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/lan"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -40,6 +42,10 @@ type Options struct {
 	// HasToken reports whether a request has the cloudlet's token, and Linked whether a hub answers the cloudlet.
 	HasToken func(*http.Request) bool
 	Linked   func() bool
+	// The rest is for bundles.
+	Cluster string
+	HubKeys func() []string
+	Outbox  *outbox.Box
 }
 
 // Receipts answer a transfer, with an outcome for each line.
@@ -56,6 +62,8 @@ func Routes(mux *http.ServeMux, o Options) {
 	isOperator := func(r *http.Request) bool { return o.HasToken(r) || fromLocalProgram(r) }
 	mux.Handle("PUT "+TransferPath, only(isOperator, withBody(MaxTransferBytes, o.transfer)))
 	mux.Handle("PUT "+PhotoPath, only(isOperator, withBody(report.MaxPhotoBytes, o.keepPhoto)))
+	mux.Handle("PUT "+NewsPath, only(isOperator, withBody(MaxTransferBytes, o.takeNews)))
+	mux.Handle("PUT "+ReturnPath, only(isOperator, withBody(MaxReturnBytes, o.takeReturn)))
 }
 
 // fromLocalProgram is true of a request from this machine that shows no sign of a proxy or of a web page.
@@ -110,30 +118,38 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Errorf("nothing was saved; send at most %d lines at a time", MaxTransferLines))
 		return
 	}
+	outcomes, err := saveLines(r.Context(), o.Log, body)
+	if err != nil {
+		refuse(w, http.StatusServiceUnavailable, err)
+		return
+	}
+	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
+}
+
+func saveLines(ctx context.Context, log *store.Store, body []byte) ([]report.Outcome, error) {
 	outcomes := []report.Outcome{}
 	var copies []store.Submission
 	var places []int
 	for text := range bytes.Lines(body) {
 		line, err := ParseLine(text)
 		if err == nil {
-			err = line.checkFor(o.Log.Producer())
+			err = line.checkFor(log.Producer())
 		}
 		if err != nil {
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusBadRequest, Error: err.Error()})
 			continue
 		}
-		copies, places = append(copies, line.submissionTo(o.Log)), append(places, len(outcomes))
-		outcomes = append(outcomes, report.Outcome{Status: http.StatusCreated, Producer: o.Log.Producer()})
+		copies, places = append(copies, line.submissionTo(log)), append(places, len(outcomes))
+		outcomes = append(outcomes, report.Outcome{Status: http.StatusCreated, Producer: log.Producer()})
 	}
-	for i, result := range o.Log.SaveAll(r.Context(), copies) {
+	for i, result := range log.SaveAll(ctx, copies) {
 		if result.Err != nil { // No copy is refused for what it says.
-			refuse(w, http.StatusServiceUnavailable, result.Err)
-			return
+			return nil, result.Err
 		}
 		outcome := &outcomes[places[i]]
 		if outcome.Seq, outcome.Origin = result.Seq, result.Origin; result.Repeated {
 			outcome.Status = http.StatusOK
 		}
 	}
-	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
+	return outcomes, nil
 }

@@ -151,6 +151,11 @@ func (b *Box) Waiting() []homeward.Item {
 	return slices.Clone(b.waiting)
 }
 
+// WaitingDecisions counts the node's own decisions among them.
+func (b *Box) WaitingDecisions() int {
+	return len(slices.DeleteFunc(b.Waiting(), func(it homeward.Item) bool { return it.Decision == nil }))
+}
+
 // Decisions returns all that were made or heard of, in that order, and a channel that is closed at the next change.
 func (b *Box) Decisions() ([]call.Decision, <-chan struct{}) {
 	b.mu.Lock()

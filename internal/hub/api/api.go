@@ -101,6 +101,7 @@ type Options struct {
 	// AcceptClock has the fleet follow it, and returns the step.
 	Clock       func() ClockState
 	AcceptClock func(access.Act) (time.Duration, error)
+	Bundles     Bundles
 	// Provisional means that the ledger is a branch, at a node that works by itself.
 	Provisional bool
 	// Hub is the hub's ID.

@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
 	"io"
@@ -18,12 +19,14 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/google/go-cmp/cmp"
 
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/hub/gallery"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
+	"crest/internal/model/homeward"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -90,6 +93,12 @@ func busyHub(t *testing.T) *hub {
 	made.Basemap, made.HubURLs = filepath.Join(t.TempDir(), "map.pmtiles"), map[string]string{"h0": "https://h0.example"}
 	made.Admin = api.Admin{HubKeys: []string{"key"}, Dial: []string{"h0.example:7100"}}
 	made.Clock = func() api.ClockState { return api.ClockState{Jumps: 1, Warning: "The clock is a day ahead."} }
+	made.Bundles.Carry = func(context.Context, []byte) (carrier.Tally, error) {
+		return carrier.Tally{Carrier: "p1", Saved: 1}, nil
+	}
+	made.Bundles.Visit = func(_ context.Context, v homeward.Visit) (*homeward.Signed[homeward.Question], error) {
+		return homeward.Sign(v.Node, homeward.Question{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))), nil
+	}
 	made.AcceptClock = func(access.Act) (time.Duration, error) { return time.Hour, nil }
 	if err := os.WriteFile(made.Basemap, []byte("PMTiles"), 0o600); err != nil {
 		t.Fatal(err)
@@ -152,6 +161,7 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "GET /v1/fleet", ""}, {200, "GET /v1/revocations", ""}, {200, "GET /v1/losses", ""},
 		{201, "POST /v1/tokens", `{"name": "press", "role": "viewer"}`}, {200, "DELETE /v1/tokens/press?note=left", ""}, {200, "GET /v1/tokens", ""},
 		{200, "GET /v1/hubs", ""}, {200, "POST /v1/hubs", `{"remove": "h1"}`}, {400, "POST /v1/hubs", `{}`},
+		{200, "POST /v1/bundles/reports", ""}, {200, "POST /v1/bundles/news", `{"node": "p0"}`},
 		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=1&kind=fire", ""},

@@ -93,6 +93,8 @@ func (s *server) routes() []route {
 		{http.MethodDelete, "/v1/tokens/{name}", access.Admin, s.revokeToken},
 		{get, "/v1/hubs", access.Admin, s.getHubs},
 		{post, "/v1/hubs", access.Admin, s.changeHubs},
+		{post, "/v1/bundles/reports", access.Admin, s.postBundleReports},
+		{post, "/v1/bundles/news", access.Admin, s.postBundleNews},
 		{get, "/v1/backup", access.Admin, s.getBackup},
 		{post, "/v1/backup", access.Admin, s.postBackup},
 	}

@@ -6,9 +6,7 @@ package homecoming
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
-	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
 )
@@ -103,20 +100,14 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 }
 
 // TakeSigned is Take for items that have come by hand.
-func (h Hall) TakeSigned(ctx context.Context, signed *homeward.Signed) (taken []uint64, _ error) {
-	items, err := signed.Open(h.Verify)
+func (h Hall) TakeSigned(ctx context.Context, signed *homeward.Signed[[]homeward.Item]) (taken []uint64, _ error) {
+	var keys []string
+	if member, _ := h.Ledger.Member(signed.Node); !member.Revoked {
+		keys = append(keys, member.PublicKey)
+	}
+	items, err := signed.Open(keys...)
 	if err != nil {
 		return nil, &ledger.Refusal{Reason: err.Error()}
 	}
 	return h.Take(ctx, signed.Node, items)
-}
-
-// Verify refuses a text unless a cloudlet in good standing has signed it.
-func (h Hall) Verify(cloudlet string, text, signature []byte) error {
-	member, _ := h.Ledger.Member(cloudlet)
-	key, err := config.ParsePublicKey(member.PublicKey)
-	if err != nil || member.Revoked || !ed25519.Verify(key, text, signature) {
-		return fmt.Errorf("it is not signed with the key of %.80q, or that is revoked or of another cluster", cloudlet)
-	}
-	return nil
 }

@@ -35,13 +35,15 @@ const (
 	Verdicts
 	// Homeward asks what a cloudlet has decided by itself. See package homeward.
 	Homeward
+	// Carry has a cloudlet save reports that have come to a hub by hand. See package carrier.
+	Carry
 	// Replies brings a cloudlet a call.Post. An empty question asks what it holds.
 	Replies
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Replies}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

@@ -107,5 +107,5 @@ func (f *Fleet) validate() error {
 		}
 		first[id] = i
 	}
-	return cmp.Or(f.validateLines(), f.validateNeighbours())
+	return cmp.Or(f.validateLines(), f.validateNeighbours(), f.validatePosts())
 }

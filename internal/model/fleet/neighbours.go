@@ -20,10 +20,7 @@ func (f *Fleet) NeighboursOf(id string) *config.Neighbours {
 		if !belongs {
 			continue
 		}
-		// The network may come up after the cloudlet, so it listens on all its addresses.
-		if n.Listen = fmt.Sprint(":", own.Port()); own.Addr().IsLoopback() {
-			n.Listen = own.String()
-		}
+		n.Listen = listenFor(own)
 		for _, other := range slices.Sorted(maps.Keys(group)) {
 			if other != id && !slices.Contains(n.Addresses, group[other]) {
 				n.Addresses = append(n.Addresses, group[other])

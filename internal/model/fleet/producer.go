@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"strings"
 	"time"
@@ -41,6 +42,9 @@ type Producer struct {
 
 	// UplinkID names the Terminal that it shares, if any.
 	UplinkID string `json:"uplink,omitempty"`
+
+	// Post, if it is set, makes it the post of its mesh, at this UDP address on the mesh's own network.
+	Post netip.AddrPort `json:"post,omitzero"`
 
 	// Only the link emulator reads these. The round trip and loss are added to the terminal's.
 	QueueBytes int     `json:"queue_bytes,omitempty"`

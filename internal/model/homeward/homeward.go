@@ -5,7 +5,6 @@ package homeward
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,7 +19,7 @@ type Item struct {
 	Decision *call.Decision `json:"decision,omitempty"`
 	Event    *Event         `json:"event,omitempty"`
 	// Carried is another cloudlet's news, which has come by hand.
-	Carried *Signed `json:"carried,omitempty"`
+	Carried *Signed[[]Item] `json:"carried,omitempty"`
 }
 
 // Event is one that a provisional ranking has shown under a provisional ID.
@@ -31,13 +30,6 @@ type Event struct {
 	At    *geo.Point `json:"at,omitempty"`
 	// Cloudlet is one that holds its reports.
 	Cloudlet string `json:"cloudlet"`
-}
-
-// Signed is some items as JSON, with the signature of the node that made them.
-type Signed struct {
-	Node      string `json:"node"`
-	Items     []byte `json:"items"`
-	Signature []byte `json:"signature"`
 }
 
 // maxText is well above all that the API takes of a decision's texts, and that a ranking gives of an event's.
@@ -81,9 +73,9 @@ const WatchBytes = 9
 // Question confirms the last Answer, and waits for the next.
 type Question struct {
 	// Taken has the Key of each of its items that the hubs now have.
-	Taken []uint64
+	Taken []uint64 `json:"taken"`
 	// Decisions are on its watched messages.
-	Decisions []call.Decision
+	Decisions []call.Decision `json:"decisions"`
 }
 
 // Answer comes once a cloudlet has something to tell or to ask.
@@ -164,30 +156,4 @@ func readList[T any](in *wire.Reader) (list []T) {
 		list = append(list, member)
 	}
 	return list
-}
-
-// Open returns the items, if verify finds that the node has signed them.
-func (s *Signed) Open(verify func(node string, text, signature []byte) error) (items []Item, _ error) {
-	if err := verify(s.Node, s.text(), s.Signature); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(s.Items, &items); err != nil {
-		return nil, fmt.Errorf("the decisions of %s cannot be read: %w", s.Node, err)
-	}
-	return items, nil
-}
-
-// Sign is the reverse of Open.
-func Sign(node string, items []Item, sign func(text []byte) []byte) *Signed {
-	s := &Signed{Node: node}
-	s.Items, _ = json.Marshal(items) // They always encode.
-	s.Signature = sign(s.text())
-	return s
-}
-
-func (s *Signed) text() []byte {
-	var w wire.Writer
-	w.Text("crest homeward")
-	w.Text(s.Node)
-	return append(w, s.Items...)
 }

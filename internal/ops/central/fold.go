@@ -21,9 +21,11 @@ type Reports interface {
 
 // Fold runs steps one after another, from an empty catalog.
 type Fold struct {
-	reports Reports
-	rules   map[string]*rules.Rules
-	state   *step.State
+	// provisional means that the steps are those of a node that worked by itself.
+	provisional bool
+	reports     Reports
+	rules       map[string]*rules.Rules
+	state       *step.State
 	// readers are those of the last step, by the versions of its rules and of their vocabulary.
 	readers  map[[2]string]*tally.Reader
 	names    map[*rules.Rules]rulesNames
@@ -102,7 +104,7 @@ type Outcome struct {
 // Next runs the next step. A Learn has no outcome.
 func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if record.Start != nil {
-		f.state = step.Start()
+		f.state, f.provisional = step.Start(), true
 		if err := json.Unmarshal(record.Start, f.state); err != nil || f.state.Catalog == nil {
 			return nil, fmt.Errorf("step %d starts from no state; save all of /v1/local/steps", record.Index)
 		}
@@ -150,6 +152,9 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 		f.labelsOf(p).note(record.Index, result.Snapshot, result.Scheme, source.members[i])
 	}
 	outcome := &Outcome{Ranking: result.Publish(record, *in), Districts: result.Districts, Scheme: result.Scheme, Windows: source.windows, top: result.Shown, source: source, snapshot: result.Snapshot}
+	if f.provisional {
+		outcome.Ranking.Provisional, outcome.Ranking.Complete = true, false
+	}
 	outcome.Ranking.PublishedAt = outcome.Ranking.EndsAt
 	return outcome, nil
 }

@@ -171,6 +171,7 @@ func (h host) listen(offset int) string {
 func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Duration, hubKeys []string) (enrolled []config.Enrolled, err error) {
 	producers := w.Sources.Fleet.Producers
 	var free []string
+	var files []cloudletFile
 	if !c.Remote {
 		if free, err = FreeAddresses(len(producers)); err != nil {
 			return nil, err
@@ -192,11 +193,15 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		if p.Lat != 0 || p.Lon != 0 {
 			s.Site = new(report.Site(geo.FromDegrees(p.Lat, p.Lon)))
 		}
-		if err := writeJSON(d.Config, c.finishCloudlet(d, s, c.hubLinks())); err != nil {
-			return nil, err
-		}
+		files = append(files, c.finishCloudlet(d, s, c.hubLinks()))
 		c.Cloudlets = append(c.Cloudlets, d.Node)
 		enrolled = append(enrolled, config.Enrolled{ID: p.ID, Name: p.Name, PublicKey: d.publicKey, Uplink: s.Uplink})
+	}
+	for i, file := range files {
+		file.Post = w.Sources.Fleet.PostOf(producers[i], enrolled)
+		if err := writeJSON(c.Cloudlets[i].Config, file); err != nil {
+			return nil, err
+		}
 	}
 	return enrolled, nil
 }

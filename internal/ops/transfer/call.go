@@ -22,8 +22,8 @@ const (
 	maxAnswerBytes        = 4 << 20
 )
 
-// client goes through no proxy, since a cloudlet is on this machine or its network.
-var client = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: requestTime}}
+// direct goes through no proxy, since a cloudlet is on this machine or its network.
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: requestTime}}
 
 // refusal is a cloudlet's answer other than 200.
 type refusal struct {
@@ -35,13 +35,13 @@ func (r *refusal) Error() string {
 	return cmp.Or(r.Cause, "it does not answer as a cloudlet does; check the address, and that it runs this release")
 }
 
-func call(ctx context.Context, method, url, token string, body []byte) (*http.Response, error) {
+func exchange(ctx context.Context, method, url, token string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
-	response, err := client.Do(request)
+	response, err := direct.Do(request)
 	if err != nil || response.StatusCode == http.StatusOK {
 		return response, err
 	}
@@ -57,7 +57,7 @@ func call(ctx context.Context, method, url, token string, body []byte) (*http.Re
 func put(ctx context.Context, to importer.Cloudlet, path string, body []byte, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTime+time.Duration(len(body)/slowestBytesPerSecond)*time.Second)
 	defer cancel()
-	response, err := call(ctx, http.MethodPut, to.URL+path, to.Token, body)
+	response, err := exchange(ctx, http.MethodPut, to.URL+path, to.Token, body)
 	if err != nil {
 		return err
 	}

@@ -41,12 +41,24 @@ func (e Export) Write(ctx context.Context, out io.Writer) (photosLeft int, err e
 			return 0, err
 		}
 	}
+	err = e.each(ctx, out, func(line *carrier.Line) error {
+		if e.PhotoDir == "" {
+			photosLeft += len(line.Digests)
+			return nil
+		}
+		return e.namePhotos(line, filepath.Base(e.PhotoDir), func(name string, _ store.Digest, data []byte) error {
+			return os.WriteFile(filepath.Join(e.PhotoDir, name), data, 0o600)
+		})
+	})
+	return photosLeft, err
+}
+
+// each writes every line, once prepare has seen it.
+func (e Export) each(ctx context.Context, out io.Writer, prepare func(*carrier.Line) error) error {
 	lines := json.NewEncoder(out)
 	lines.SetEscapeHTML(false)
 	write := func(line *carrier.Line) error {
-		if e.PhotoDir == "" {
-			photosLeft += len(line.Digests)
-		} else if err := e.copyPhotos(line); err != nil {
+		if err := prepare(line); err != nil {
 			return err
 		}
 		return lines.Encode(line)
@@ -61,12 +73,12 @@ func (e Export) Write(ctx context.Context, out io.Writer) (photosLeft int, err e
 			err = fmt.Errorf("it is running, and did not give all its reports: %w; try again, or stop it first", err)
 		}
 	}
-	return photosLeft, err
+	return err
 }
 
 // ask takes the lines from the running cloudlet.
 func (e Export) ask(ctx context.Context, each func(*carrier.Line) error) error {
-	response, err := call(ctx, http.MethodGet, e.URL+carrier.ExportPath, e.Token, nil)
+	response, err := exchange(ctx, http.MethodGet, e.URL+carrier.ExportPath, e.Token, nil)
 	if err != nil {
 		return err
 	}
@@ -86,8 +98,8 @@ func (e Export) ask(ctx context.Context, each func(*carrier.Line) error) error {
 	return nil
 }
 
-// copyPhotos gives a line the copies' names, as seen from a file beside PhotoDir.
-func (e Export) copyPhotos(line *carrier.Line) error {
+// namePhotos has a line's photos copied to a folder, and gives it their names, as seen from a file beside that.
+func (e Export) namePhotos(line *carrier.Line, folder string, copyPhoto func(name string, digest store.Digest, data []byte) error) error {
 	for n, digest := range line.Digests {
 		data, err := store.PhotoIn(e.Dir, digest)
 		if err != nil {
@@ -103,10 +115,10 @@ func (e Export) copyPhotos(line *carrier.Line) error {
 			name = fmt.Sprintf("held-%x", digest[:])
 		}
 		name = url.PathEscape(e.Producer) + "-" + name + "." + cmp.Or(format, "bin")
-		if err := os.WriteFile(filepath.Join(e.PhotoDir, name), data, 0o600); err != nil {
+		if err := copyPhoto(name, digest, data); err != nil {
 			return err
 		}
-		line.Photos = append(line.Photos, filepath.Base(e.PhotoDir)+"/"+name)
+		line.Photos = append(line.Photos, folder+"/"+name)
 	}
 	return nil
 }

@@ -7,3 +7,19 @@
         "200": {description: The ranking., content: {application/json: {schema: {$ref: "#/components/schemas/Ranking"}}}}
         "304": *unchanged
         default: *error
+  /v1/bundles/reports:
+    post:
+      summary: Have a cloudlet carry some reports of a bundle, as `crest bundle load` does
+      x-role: admin
+      requestBody: {content: {application/x-ndjson: {schema: {type: string, description: Lines of one cloudlet's export.}}}}
+      responses:
+        "200": {description: They are saved., content: {application/json: {schema: {type: object, required: [saved, repeated], properties: {carrier: *string, saved: *integer, repeated: *integer}}}}}
+        default: *error
+  /v1/bundles/news:
+    post:
+      summary: Take a bundle's signed decisions, and make its return bundle, as `crest bundle load` does
+      x-role: admin
+      requestBody: {required: true, content: {application/json: {schema: {type: object, properties: {node: *string, news: {type: array, nullable: true, items: {type: object}}, reports: {type: array, nullable: true, items: *integer}}}}}}
+      responses:
+        "200": {description: The return bundle., content: {application/json: {schema: {type: object, required: [node, text, signature], properties: {node: *string, text: *string, signature: *string}}}}}
+        default: *error

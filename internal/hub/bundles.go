@@ -1,0 +1,124 @@
+package hub
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+
+	"crest/internal/cloudlet/carrier"
+	"crest/internal/hub/api"
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/peers"
+	"crest/internal/link"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/homeward"
+	"crest/internal/model/report"
+)
+
+// A hub keeps no reports, so it passes those of a bundle on to a cloudlet, which carries them as if they had been loaded there.
+
+var carryByLeader = peers.Method[[]byte, carrier.Tally]("/carry")
+
+var errNoCarrier = errors.New("no other cloudlet has a link, and a hub keeps no reports; load the bundle again once one has")
+
+func (h *hub) bundles() api.Bundles {
+	if h.network != nil {
+		carryByLeader.Serve(h.network, func(lines []byte) (carrier.Tally, error) { return h.carry(context.Background(), lines) })
+	}
+	return api.Bundles{Visit: h.takeVisit, Carry: func(ctx context.Context, lines []byte) (carrier.Tally, error) {
+		if h.links.Load() != nil || h.network == nil {
+			return h.carry(ctx, lines)
+		}
+		return carryByLeader.Await(ctx, h.network, h.asker.leader(), lines)
+	}}
+}
+
+// carry passes on some lines of one bundle.
+func (h *hub) carry(ctx context.Context, lines []byte) (tally carrier.Tally, _ error) {
+	settled, _ := h.ledger.Custody(h.clock.now())
+	var needed []byte
+	var from string
+	for text := range bytes.Lines(lines) {
+		line, err := carrier.ParseLine(text)
+		if err != nil {
+			return tally, err
+		}
+		if from = line.Producer; line.Lapsed || hasCounted(settled, line.Origin.ID) {
+			tally.Repeated++
+		} else {
+			needed = append(needed, text...)
+		}
+	}
+	if len(needed) == 0 {
+		return tally, nil
+	}
+	links := h.links.Load()
+	chosen := chooseCarrier(h.ledger.Fleet(), links.states(h.ledger.Fleet()), settled, from)
+	if chosen == "" {
+		return tally, errNoCarrier
+	}
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	answer, err := links.ask(ctx, chosen, dispatch.Carry, carrier.Pack(needed))
+	var carried carrier.Tally
+	if err == nil {
+		err = json.Unmarshal(answer, &carried)
+	}
+	carried.Repeated += tally.Repeated
+	return carried, err
+}
+
+// hasCounted is true of a copy that has counted and left the window. One that still counts is sent
+// again, since all of a cloudlet's reports must be at one carrier, and that may have changed.
+func hasCounted(settled []ledger.Custody, id report.OriginID) bool {
+	i, known := slices.BinarySearchFunc(settled, id, ledger.Custody.Locate)
+	return known && settled[i].Counted && settled[i].Carrier == ""
+}
+
+// chooseCarrier prefers the cloudlet that carries the others of those reports, and then the one with the largest budget.
+func chooseCarrier(fleet []ledger.Member, links map[string]api.LinkState, settled []ledger.Custody, from string) string {
+	fit := slices.DeleteFunc(slices.Clone(fleet), func(m ledger.Member) bool {
+		return m.ID == from || m.Retired != nil || !links[m.ID].Up || links[m.ID].SilentFor > link.SearchGap
+	})
+	for _, m := range fit {
+		if slices.ContainsFunc(settled, func(c ledger.Custody) bool { return c.First.Producer == from && c.Carrier == m.ID }) {
+			return m.ID
+		}
+	}
+	if len(fit) == 0 {
+		return ""
+	}
+	dailyCap := func(m ledger.Member) int64 { return cmp.Or(m.DailyBytes, math.MaxInt64) }
+	return slices.MaxFunc(fit, func(a, b ledger.Member) int {
+		return cmp.Or(cmp.Compare(dailyCap(a), dailyCap(b)), cmp.Compare(a.BudgetBytes, b.BudgetBytes))
+	}).ID
+}
+
+// takeVisit commits a bundle's decisions, and returns the return bundle.
+func (h *hub) takeVisit(ctx context.Context, visit homeward.Visit) (*homeward.Signed[homeward.Question], error) {
+	var reply homeward.Question
+	for _, signed := range visit.News {
+		taken, err := h.hall().TakeSigned(ctx, signed)
+		if err != nil {
+			return nil, err
+		}
+		reply.Taken = append(reply.Taken, taken...)
+	}
+	watched := make([]homeward.Watch, len(visit.Reports))
+	for i, key := range visit.Reports {
+		watched[i].Key = key
+	}
+	key, err := link.PrivateKey(h.cfg.Key)
+	if err == nil {
+		reply.Decisions, err = h.calls.DecisionsOn(watched)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Decisions = homeward.Fitting(reply.Decisions, carrier.MaxReturnBytes/2)
+	return homeward.Sign(visit.Node, reply, key), nil
+}

@@ -1,0 +1,104 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"crest/internal/cloudlet/carrier"
+	"crest/internal/model/call"
+	"crest/internal/model/homeward"
+	"crest/internal/ops/client"
+	"crest/internal/ops/importer"
+)
+
+const (
+	// carriedAtOnce is about 3 KB on a link, once it is compressed.
+	carriedAtOnce = 20 << 10
+	// parcelsAtOnce stay well within a request.
+	parcelsAtOnce = 100
+	// mostReturned is for how many of the newest reports a return bundle has the decisions.
+	mostReturned = 300_000
+)
+
+// LoadAt gives a bundle to a cloudlet, which is the one in o.To. That passes the decisions on once it has a link.
+func (b *Bundle) LoadAt(ctx context.Context, o importer.Options) (c importer.Counts, _ error) {
+	// The first request has no news, so a cloudlet of another cluster refuses even a bundle without any.
+	for _, parcels := range append([]news{nil}, slices.Collect(slices.Chunk(b.news, parcelsAtOnce))...) {
+		body, _ := json.Marshal(carrier.Delivery{Cluster: b.Cluster, News: parcels}) // It was read from JSON.
+		if err := keepTrying(ctx, o.Patience, func() error { return put(ctx, o.To[0], carrier.NewsPath, body, new(struct{})) }); err != nil {
+			return c, fmt.Errorf("cloudlet %s: %w", o.To[0].ID, err)
+		}
+	}
+	reports, err := os.Open(filepath.Join(b.dir, reportsFile))
+	if err != nil {
+		return c, err
+	}
+	defer reports.Close()
+	o.Folder = b.dir
+	return Import(ctx, reports, o)
+}
+
+// LoadAtHub gives a bundle to the hubs, but for its photos, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
+func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carrier.Tally, back *homeward.Signed[homeward.Question], _ error) {
+	visit := homeward.Visit{Node: b.Node, News: b.news}
+	err := b.eachLine(func(line *carrier.Line) error {
+		visit.Reports = append(visit.Reports, call.KeyOf(line.Origin.ID))
+		return nil
+	})
+	if visit.Reports = visit.Reports[max(len(visit.Reports)-mostReturned, 0):]; err == nil {
+		back, err = hub.Visit(ctx, visit)
+	}
+	if err != nil {
+		return total, nil, err
+	}
+	var lines []byte
+	flush := func() error {
+		tally, err := hub.Carry(ctx, lines)
+		if lines = nil; err == nil {
+			total = carrier.Tally{Carrier: cmp.Or(tally.Carrier, total.Carrier), Saved: total.Saved + tally.Saved, Repeated: total.Repeated + tally.Repeated}
+		}
+		return err
+	}
+	err = b.eachLine(func(line *carrier.Line) error {
+		line.Photos = nil
+		text, _ := json.Marshal(line) // It was read from JSON.
+		if lines = append(append(lines, text...), '\n'); len(lines) >= carriedAtOnce {
+			return flush()
+		}
+		return nil
+	})
+	if err == nil {
+		err = flush()
+	}
+	return total, back, err
+}
+
+func (b *Bundle) eachLine(each func(*carrier.Line) error) error {
+	file, err := os.Open(filepath.Join(b.dir, reportsFile))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	lines := linesOf(file)
+	for lines.Scan() {
+		line, err := carrier.ParseLine(lines.Bytes())
+		if err == nil {
+			err = each(line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return lines.Err()
+}
+
+// Return gives a return bundle to its cloudlet.
+func Return(ctx context.Context, back []byte, o importer.Options) (returned carrier.Returned, _ error) {
+	err := keepTrying(ctx, o.Patience, func() error { return put(ctx, o.To[0], carrier.ReturnPath, back, &returned) })
+	return returned, err
+}
