@@ -13,9 +13,13 @@ import (
 
 // adoptStrays gives each group to the heavier one that it most likely tells of, if that is clear.
 func (s *sample) adoptStrays() {
-	// The more small troubles there are, the likelier a few reports are to be one of them.
-	lone := count(s.pins, func(it *item) bool { return it.loose() || len(it.group.pins) == 1 })
-	a := adoption{sample: s, crowding: max(lnRatio(lone, fewLone*4/3), 0) * 3 / 2}
+	a := adoption{sample: s, lone: census{}}
+	for _, it := range s.pins {
+		if it.loose() || len(it.group.pins) == 1 {
+			a.lone[censusKey{townAt(it.Place), anyKind}]++
+			a.allLone++
+		}
+	}
 	// An adopted stray brings its home names that may place another. So a small sample first gets a pass without guesses.
 	if s.small() {
 		a.pass()
@@ -27,6 +31,9 @@ func (s *sample) adoptStrays() {
 // adoption is what the odds of a stray depend on, beside itself and its home.
 type adoption struct {
 	*sample
+	// lone counts the pins of small troubles, and crowding is the odds that the stray in hand is one of those.
+	lone     census
+	allLone  int
 	crowding odds
 	// guess is true if a stray may go by its kind alone, and free if people name the events in many ways.
 	guess, free bool
@@ -54,6 +61,7 @@ func (s *adoption) pass() {
 	s.free = s.small() && once > 0 && 12*once >= reports
 	homes, placed := map[clue][]*wording{}, newGrid[*wording](areaScenes*s.sceneM)
 	for _, w := range all {
+		s.crowding = s.crowdingAt(w.group)
 		var clues []clue
 		for n := range w.uses {
 			clues = append(clues, clue{name: n})
@@ -92,6 +100,15 @@ func (s *adoption) pass() {
 			}
 		}
 	}
+}
+
+// crowdingAt grows with the small troubles in g's town. A sample shows too few of those, so there all count.
+func (s *adoption) crowdingAt(g *group) odds {
+	const quietTown = 8
+	if g.certain() {
+		return max(lnRatio(s.lone.around(g.town(), anyKind), quietTown), 0) * 3 / 2
+	}
+	return max(lnRatio(s.allLone, fewLone*4/3), 0) * 3 / 2
 }
 
 // likeliestHome returns the rival that w belongs to, or nil, and whether no other fits it nearly as well.

@@ -59,7 +59,10 @@ func (b *bar) admits(g *group, place int) bool {
 	if !g.certain() {
 		return reporters >= fewestSampled && (EnterBelow*g.score >= b.last || risingBelow*g.score >= b.last && b.rising(g))
 	}
-	return EnterBelow*g.score >= b.last && (place < enterRanks*b.k || reporters > 1 && 10*g.score >= 9*b.last)
+	if reporters == 1 { // Later reports often show whose it is, and an ID that is given must then be merged.
+		return place < b.k
+	}
+	return EnterBelow*g.score >= b.last && (place < enterRanks*b.k || 10*g.score >= 9*b.last)
 }
 
 // rising reports whether g has twice the usual share of this epoch's votes. It may
@@ -85,6 +88,9 @@ func (b *bar) shields(g *group) bool {
 
 // contends reports whether g may well be ranked.
 func (b *bar) contends(g *group) bool { return 4*g.score >= 3*b.last }
+
+// ranks reports whether g would be ranked, unless by a tie.
+func (b *bar) ranks(g *group) bool { return b.place(g.score) < b.k }
 
 // light reports whether g is so far from being ranked that a rough entry will do.
 // What the entry misses counts under the guards.

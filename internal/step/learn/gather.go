@@ -36,6 +36,7 @@ func findGroups(in Input, cluster method) *sample {
 	s.groups = remaining(s.groups)
 	s.sendHome()
 	s.admit(s.groupByDistrict())
+	s.takeFringes()
 	s.keepTowns()
 	s.scoreGroups()
 	return s

@@ -107,6 +107,7 @@ func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change
 	d := newDraft(prev, in)
 	d.noteAbsent()
 	d.hearRulings()
+	in.Evidence = d.levelled()
 	d.reconcile(findGroups(in, fitMixture))
 	d.retire()
 	return d.finish(), d.changes
@@ -120,6 +121,7 @@ func Grow(prev *catalog.Catalog, in Input) *catalog.Catalog {
 	d.growOnly = true
 	in.Rules = new(*in.Rules) // the draft keeps the real ones, whose vocabulary is indexed
 	in.Rules.Settings.K = cmp.Or(in.K, in.Rules.Settings.K)
+	in.Evidence = d.levelled()
 	if len(in.Heavy) == 0 || len(in.Evidence) <= quickItems {
 		d.reconcile(findGroups(in, fitMixture))
 		return d.finish()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 	"crest/internal/step/parallel"
 )
@@ -145,8 +146,10 @@ func (g *group) town() cell {
 	if at == nil {
 		return cell{}
 	}
-	return cellOf(*at, townRadiusM*2/3)
+	return townAt(*at)
 }
+
+func townAt(p geo.Point) cell { return cellOf(p, townRadiusM*2/3) }
 
 func (s *sample) namesOf(p *piece) (names []*name) {
 	for _, it := range p.items {

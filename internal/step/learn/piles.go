@@ -98,7 +98,7 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point)
-		if desk || belied || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
+		if desk || belied || s.isSentFromAllOver(point) || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()
@@ -109,6 +109,16 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		}
 	}
 	return atDesks
+}
+
+// isSentFromAllOver reports whether a pile came to the cloudlets of several other towns, and tells of unrelated troubles.
+func (s *sample) isSentFromAllOver(pile []*item) bool {
+	far := filter(pile, func(it *item) bool { return it.Site != nil && !it.sentNear(it.Place) })
+	if len(far) < solidPins || 2*len(far) <= len(pile) || len(areas(far, townCell)) < 2 {
+		return false
+	}
+	main := mainKind(pile)
+	return slices.ContainsFunc(pile, func(it *item) bool { return it.Kind != 0 && !s.akin(main, it.Kind) }) && !s.atOneBuilding(pile)
 }
 
 // atOneBuilding reports whether items tell of one building: most of them name it,

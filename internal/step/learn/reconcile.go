@@ -92,8 +92,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 	merged, apart := []catalog.ID{d.shown(winner.ID)}, []*prior{winner}
 	for _, p := range rivals[1:] {
 		part := p.part(s.kinds)
-		onGround := s.takesIn(g, p.share)
-		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || onGround || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
+		clear := 3*len(p.share) >= 2*len(p.items) && (len(p.share) >= fewestSampled || part.certain() && (s.small() || s.takesIn(g, p.share) || len(p.share) >= solidPins || len(p.Shape) == 0 || 2*len(p.share) >= len(winner.share)))
 		p.heir, part.score = nil, part.mass*int64(s.kinds.Of(part.kind).Weight)
 		two := s.areTwo(winner, p)
 		// An old closing takes nothing from an open event that has spread over its ground.
@@ -109,7 +108,7 @@ func (d *draft) settle(s *sample, rivals []*prior, bars *bars) {
 			g.giveUp(part)
 			p.heir = part
 		case !clear || !d.mayLose(p) || !d.mayLose(winner):
-		case p.live && !onGround && d.in.Ranked[d.shown(p.ID)] == 0 && !bars.of(part).contends(part) && 4*part.mass < main.mass:
+		case p.live && d.in.Ranked[d.shown(p.ID)] == 0 && !bars.of(part).ranks(part) && (4*part.mass < main.mass || part.size() < solidPins):
 			// A merge would change little on the board. The part may fade first.
 		default:
 			merged = append(merged, d.shown(p.ID))

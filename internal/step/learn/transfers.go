@@ -32,7 +32,6 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 	for _, t := range filter(transfers, func(t transfer) bool { return d.mayLose(t.from) }) {
 		d.announceTransfer(t, len(taken[t.from]))
 	}
-	d.announceShifts(priors, taken, transfers, bars)
 	var live, faded []catalog.Event
 	for _, p := range priors {
 		switch e := p.Event; {
@@ -202,28 +201,6 @@ func returnNames(s *sample, t transfer) bool {
 	from.Names, to.Names = slices.Concat(from.Names, lost), kept
 	t.from.next, t.to.next = &from, &to
 	return true
-}
-
-// announceShifts announces the moves that are too small to be transfers, but that readers could notice:
-// an event that enters the catalog, and may be ranked, takes reports that the board shows for another.
-// In a sample, they must be a tenth of those.
-func (d *draft) announceShifts(priors []*prior, taken map[*prior][]*item, transfers []transfer, bars *bars) {
-	const noticeablePart = 10
-	for _, to := range priors {
-		if to.live || to.heir == nil || !bars.of(to.heir).contends(to.heir) {
-			continue
-		}
-		shown := filter(taken[to], func(it *item) bool { return d.onBoard[it] && d.counted[it] != to })
-		for _, same := range partition(shown, func(it *item) *prior { return d.counted[it] }) {
-			from := d.counted[same[0]]
-			noticeable := same[0].certain() || len(same) >= solidPins && noticeablePart*len(same) >= len(from.counted)
-			told := slices.ContainsFunc(transfers, func(t transfer) bool { return t.from == from && t.to == to })
-			if noticeable && !told && !to.merged && d.mayLose(from) && d.shown(from.ID) != d.shown(to.ID) {
-				to.Published = true
-				d.announceSplit(d.shown(from.ID), d.shown(to.ID))
-			}
-		}
-	}
 }
 
 // announceTransfer announces t, whose first event keeps so many items: as a merge if
