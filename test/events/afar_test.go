@@ -133,3 +133,16 @@ func TestOneWrongSiteLosesNoPins(t *testing.T) {
 	s.sayAt("p1", 30, "Gas leak at Oak School", within(20, elsewhere))
 	s.wantAt(s.want(s.rank(), "fire", 6)[0], 50, origin)
 }
+
+func TestANeighbourhoodWithAFarTownsNameKeepsItsTroubles(t *testing.T) {
+	garza, quarter := at(0, 110_000), origin
+	// Once the town itself has the trouble, those who do not say "here" may be its evacuees.
+	for inTown, want := range map[int][]uint64{0: {8}, 6: {12, 2}} {
+		s := newScene(t, 2, listed("Garza", garza))
+		s.load(func(r *rules.Rules) { r.Sites["p1"] = garza.Move(2000, 0) })
+		s.sayAt("p0", 2, "Our street is flooded here in Garza", within(100, quarter))
+		s.sayAt("p0", 6, "Flooding in Garza", within(100, quarter))
+		s.sayAt("p1", inTown, "Flooding in Garza", within(100, garza))
+		s.wantAt(s.want(s.rank(), "flood", want...)[len(want)-1], 500, quarter)
+	}
+}

@@ -35,6 +35,8 @@ func (r *reading) writesFromAfar(f *Features, rep *report.Report, pin spot, wher
 		return false
 	case !listed:
 		return remote && forRelative && !where.covers(pin.at, townM)
+	case !forRelative && r.isHere(scene):
+		return false // It is a neighbourhood with a far town's name.
 	case local && r.mayWitness(f, scene) && !forRelative:
 		return false // Only the hub can tell, by whether others report it from the listed town.
 	case local:
@@ -141,6 +143,14 @@ func (r *reading) namesPlaceAt(pin spot, forRelative bool) bool {
 func (r *reading) isWhereSenderIs(h hit) bool {
 	clause := r.clauseStart(h.from)
 	return r.bearingOf(h, clause) == whereabouts && r.anyOwn(clause, h.from)
+}
+
+// isHere reports whether the sender says that they are in a listed place: "flooded here in Garza", "aquí en Garza".
+func (r *reading) isHere(h hit) bool {
+	if h.from >= r.inBox || !r.followsIn(h.from) {
+		return false
+	}
+	return slices.Contains(hereWords, r.before(h.from-1).own.text) || r.isWhereSenderIs(h)
 }
 
 // isGivenAsTown reports whether a listed place may be a town, and is used as one: "in Garza", "12 Oak Street, Garza".

@@ -75,12 +75,3 @@ func TestSympathyIsNoVote(t *testing.T) {
 	}
 	knownbug.Always(t, "sympathy-counts", errors.Join(errs...))
 }
-
-func TestAFloodStaysInANeighbourhoodWithAFarTownsName(t *testing.T) {
-	var wrong error
-	pin := belmar.Move(2345, 1234)
-	if f := twoTownReader().ExtractAt(pinned(say("Our street is flooded here in Garza"), pin, 10), Where{&belmarSite, twoTownFleet}); f.Place != pin {
-		wrong = fmt.Errorf("it is %d m from its witness", f.Place.Distance(pin))
-	}
-	knownbug.Always(t, "neighbourhood-taken-for-town", wrong)
-}

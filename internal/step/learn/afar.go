@@ -96,7 +96,7 @@ func quarterCell(it *item) cell { return cellOf(it.Place, townM/4) }
 // That is where the name is commonest among all pins: a city of relatives has pins for every town. It returns the pins
 // that lie elsewhere, which are all if no two agree and most reports have none.
 func (s *sample) farFromTown(n *name, crowd census) []*item {
-	users := filter(n.items, func(it *item) bool { return s.givesOnlyTown(it, n) })
+	users := filter(n.items, func(it *item) bool { return s.givesAsTown(it, n) })
 	pins := filter(users, showsTown)
 	if len(pins) == 0 {
 		return nil
@@ -141,11 +141,15 @@ func (c census) around(where cell, kind feature.Kind) (n int) {
 	return n
 }
 
-// givesOnlyTown reports whether it tells of a trouble that many homes may have, and begins with n, which may be an unlisted town.
-func (s *sample) givesOnlyTown(it *item, n *name) bool {
-	first := it.uses[0]
-	mayBeTown := first.name == n && !first.isHashtag() && !first.phrase.Listed && !first.phrase.Address && !s.namesOneScene(n.key) && !s.isRoad(n)
-	return mayBeTown && s.befallsMany(it.Kind)
+// givesAsTown reports whether n may be the unlisted town of an item. It follows the item's house or
+// building, or else is all that the item says of a trouble that many homes may have.
+func (s *sample) givesAsTown(it *item, n *name) bool {
+	u := it.uses[slices.IndexFunc(it.uses, func(u use) bool { return u.name == n })]
+	if u.isHashtag() || u.phrase.Listed || u.phrase.Address || s.namesOneScene(n.key) || s.isRoad(n) {
+		return false
+	}
+	_, setting := s.settingOf(it)
+	return setting == n || it.uses[0].name == n && s.befallsMany(it.Kind)
 }
 
 func (s *sample) befallsMany(kind feature.Kind) bool {
