@@ -11,7 +11,7 @@
     post:
       summary: Have a cloudlet carry some reports of a bundle, as `crest bundle load` does
       x-role: admin
-      requestBody: {content: {application/x-ndjson: {schema: {type: string, description: Lines of one cloudlet's export.}}}}
+      requestBody: {content: {text/plain: {schema: {type: string, description: JSON Lines of one cloudlet's export.}}}}
       responses:
         "200": {description: They are saved., content: {application/json: {schema: {type: object, required: [saved, repeated], properties: {carrier: *string, saved: *integer, repeated: *integer}}}}}
         default: *error
