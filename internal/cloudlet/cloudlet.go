@@ -26,6 +26,7 @@ import (
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/remote"
+	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
@@ -120,6 +121,11 @@ func run(ctx context.Context, amended *remote.Amended, hubs []string, following 
 	mux.Handle("/v1/local/", lan.Private(desk))
 	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
+	if cfg.SMS != nil {
+		texts := sms.New(*cfg.SMS, log, health.replies.AnswersAfter)
+		mux.Handle(sms.Path, texts)
+		group.Go(func() error { texts.Run(ctx); return nil })
+	}
 	group.Go(func() error { return listen(ctx, cfg, mux) })
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
 	group.Go(func() error { desk.Run(ctx); return nil })

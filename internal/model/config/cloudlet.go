@@ -50,6 +50,8 @@ type Cloudlet struct {
 	Neighbours *Neighbours `json:"neighbours,omitempty"`
 	// Post is nil unless its mesh has one.
 	Post *Post `json:"post,omitempty"`
+	// SMS is nil for a cloudlet that takes no text messages.
+	SMS *SMS `json:"sms,omitempty"`
 	Uplink
 }
 
@@ -73,6 +75,9 @@ func LoadCloudlet(path string) (*Cloudlet, error) {
 	}
 	if problem := c.Post.Check(); err == nil && problem != nil {
 		err = file.Problem("post", `"post": %v`, problem)
+	}
+	if problem := c.SMS.Check(); err == nil && problem != nil {
+		err = file.Problem("sms", `"sms": %v`, problem)
 	}
 	if c.HTTPS != nil {
 		c.HTTPS.Cert, c.HTTPS.Key = file.Resolve(c.HTTPS.Cert), file.Resolve(c.HTTPS.Key)

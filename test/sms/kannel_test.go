@@ -1,0 +1,86 @@
+//go:build kannel
+
+package sms
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"crest/internal/model/config"
+	"crest/internal/ops/cluster"
+)
+
+var ucs2 = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
+
+// It runs the settings that crest ships, with Kannel's fake SMSC in place of the modem.
+func TestThroughKannel(t *testing.T) {
+	t.Parallel()
+	converse(start(t, func(cloudletURL string) gateway {
+		dir, free := t.TempDir(), must(cluster.FreeAddresses(4))
+		port := func(i int) string { return free[i][strings.LastIndex(free[i], ":")+1:] }
+		shipped, _, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "# The modem.")
+		settings := filepath.Join(dir, "kannel.conf")
+		must(0, os.WriteFile(settings, []byte(strings.NewReplacer(
+			"SECRET", secret, "13000", port(0), "13001", port(1), "13013", port(2), "http://127.0.0.1:8080", cloudletURL, "/var/spool/kannel", t.TempDir(), "delay = 5", "delay = 1",
+		).Replace(shipped)+"group = smsc\nsmsc = fake\nconnect-allow-ip = 127.0.0.1\nport = "+port(3)+"\n"), 0o600))
+
+		run := func(program string, listensAt string) {
+			log := must(os.Create(filepath.Join(dir, program+".log")))
+			box := exec.Command(program, settings)
+			box.Stdout, box.Stderr = log, log
+			must(0, box.Start())
+			t.Cleanup(func() {
+				_, _ = box.Process.Kill(), box.Wait()
+				if log.Close() == nil && t.Failed() {
+					t.Logf("%s", must(os.ReadFile(log.Name())))
+				}
+			})
+			dial(t, listensAt).Close()
+		}
+		run("bearerbox", free[1])
+		run("smsbox", free[2])
+		network, texted := dial(t, free[3]), make(chan string, 9)
+		t.Cleanup(func() { network.Close() })
+		go func() {
+			for lines := bufio.NewScanner(network); lines.Scan(); {
+				parts := append(strings.SplitN(lines.Text(), " ", 4), "", "", "") // from, to, coding, words
+				if parts[2] == "ucs-2" {
+					parts[3] = must(ucs2.NewDecoder().String(must(url.QueryUnescape(parts[3]))))
+				}
+				texted <- parts[1] + " " + parts[3]
+			}
+		}()
+		return gateway{
+			settings: config.SMS{Gateway: config.Kannel, Secret: secret, Account: "crest", Number: "+15045550100", SendURL: "http://" + free[2] + "/cgi-bin/sendsms"},
+			texted:   texted,
+			text: func(from, words string) {
+				if utf8.RuneCountInString(words) == len(words) {
+					must(fmt.Fprintln(network, from, "+15045550100 text", words))
+				} else {
+					must(fmt.Fprintln(network, from, "+15045550100 ucs2", url.QueryEscape(must(ucs2.NewEncoder().String(words)))))
+				}
+			},
+		}
+	}))
+}
+
+func dial(t *testing.T, address string) net.Conn {
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if conn, err := net.Dial("tcp", address); err == nil {
+			return conn
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
+	}
+}
