@@ -1,6 +1,8 @@
 package board_test
 
 import (
+	"github.com/chromedp/chromedp"
+
 	"crest/internal/ops/netem"
 )
 
@@ -22,13 +24,15 @@ func aShelter(r *rig) {
 	}
 	staff.sees(".call.open", "shelter gym")
 	staff.until("((n) => (n?.click(), n))(%s)", buttonOf(".call.open", "shelter gym"))
+	staff.sees("#question", "Your name")
+	staff.do(chromedp.SendKeys(chromedp.CSS("#question [name=by]"), "Nurse\r"))
 	staff.sees(".call.acknowledged", "shelter gym")
 	staff.screenshot("staff-calls")
 
 	r.links[north].Set(netem.Shape{})
 	commander := r.open(0, "ana", "commander")
 	commander.click("nav a", "Calls")
-	commander.sees(".call.acknowledged", "shelter gym", "at north")
+	commander.sees(".call.acknowledged", "shelter gym", "Nurse at north")
 }
 
 func aHubInAMinority(r *rig) {
