@@ -36,7 +36,9 @@ func (r *run) settle() error {
 		weigh = r.recount
 	}
 	heavy, err := weigh()
-	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen() || r.districts != nil && !r.seenAll()) {
+	// Districts use a sample only to list what is unresolved. An epoch's first ranking does not wait for that.
+	districtsWant := r.districts != nil && !r.seenAll() && !r.Regular()
+	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen() || districtsWant) {
 		// The step needs a sample after all.
 		if err := r.recall(); err != nil {
 			return err

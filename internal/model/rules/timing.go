@@ -16,6 +16,8 @@ const (
 	RegionBytes, placeBytes = 5000, 15
 	// usableBytesPerKbit allows for headers, acknowledgements and resends.
 	usableBytesPerKbit = 105
+	// With districts the line stands idle for this much longer, since Learn takes two more samples and groups ten times the votes.
+	districtsIdle = 25 * time.Second
 )
 
 // Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.
@@ -34,7 +36,16 @@ func (r *Rules) timeForFirstCatalog() time.Duration {
 		return 0
 	}
 	bytes := int64(len(r.Sites)) * int64(RegionBytes+placeBytes*len(r.Districts.All())*r.DistrictK)
-	return min(time.Duration(bytes/usableBytesPerKbit/r.HubKbps)*time.Second, MaxEpoch)
+	carrying := min(time.Duration(bytes/usableBytesPerKbit/r.HubKbps)*time.Second, MaxEpoch)
+	return carrying + min(r.idle()-usualLead, carrying)
+}
+
+// idle returns the part of the lead in which the hub's line has nothing of the catalog to carry.
+func (r *Rules) idle() time.Duration {
+	if r.Districts != nil {
+		return usualLead + districtsIdle
+	}
+	return usualLead
 }
 
 // CatalogRoom returns how many bytes the hub's line takes to every cloudlet in the part of the lead that learning leaves.
@@ -43,6 +54,6 @@ func (r *Rules) CatalogRoom() int64 {
 		return math.MaxInt64
 	}
 	lead := r.Timing().Lead()
-	left := lead - min(usualLead, lead/2)
+	left := lead - min(r.idle(), lead/2)
 	return left.Milliseconds() * min(r.HubKbps, math.MaxInt32) * usableBytesPerKbit / 1000 / int64(len(r.Sites))
 }
