@@ -116,7 +116,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 
 	began := time.Now()
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
-	collector.Uplink = h.uplinkOf
+	collector.Uplink, collector.Locate = h.uplinkOf, h.locateCalls
 	postman := calls.NewPostman(h.calls, h.clock.now, h.uplinkOf)
 	corrections := h.newMatchmaker()
 	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)

@@ -31,6 +31,8 @@ const (
 type Collector struct {
 	// Uplink gives the epoch, and a cloudlet's budget for it. It must be set before Meet.
 	Uplink func(cloudlet string) (epoch time.Duration, budget int64)
+	// Locate, unless nil, may give positions to a cloudlet's calls before they are committed.
+	Locate func(cloudlet string, calls []call.Call)
 
 	follower   *follower
 	register   *Register

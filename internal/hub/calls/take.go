@@ -98,6 +98,9 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 		return nil
 	}
 	f.Batch.Stamp(t.now())
+	if t.Locate != nil {
+		t.Locate(t.cloudlet, f.Batch.Calls)
+	}
 	committed, number := make(chan struct{}), t.frames
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *f.Batch}, time.Now(), func() {
 		if close(committed); f.Confirm {

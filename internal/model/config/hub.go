@@ -26,6 +26,8 @@ type Hub struct {
 	PlainHTTP bool `json:"plain_http,omitempty"`
 	// Basemap is a PMTiles file for the board's map.
 	Basemap string `json:"basemap,omitempty"`
+	// AddressBook is where `crest addresses` puts that. It need not exist.
+	AddressBook string `json:"-"`
 	// Dir holds the hub's changing state.
 	Dir string `json:"dir"`
 	// Witness is the folder that remembers how far Dir has come. It must not be
@@ -53,6 +55,9 @@ type Hub struct {
 	// Cloudlets is the fleet that the cluster began with. Later changes are in the ledger.
 	Cloudlets []Enrolled `json:"cloudlets"`
 }
+
+// AddressBookFile lies beside a hub's settings.
+const AddressBookFile = "addresses.book"
 
 // TLS names the PEM files of a certificate chain and its private key.
 type TLS struct {
@@ -128,6 +133,7 @@ func (f *File) Hub() (*Hub, error) {
 	if err := f.require(&c.Dir, &c.Key, &c.Rules, &c.Witness); err != nil {
 		return nil, err
 	}
+	c.AddressBook = f.Resolve(AddressBookFile)
 	if c.Basemap = f.Resolve(c.Basemap); c.TLS != nil {
 		c.TLS.Cert, c.TLS.Key = f.Resolve(c.TLS.Cert), f.Resolve(c.TLS.Key)
 	}
