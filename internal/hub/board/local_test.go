@@ -15,7 +15,7 @@ func aShelter(r *rig) {
 	staff.sees("#coverage", "Provisional: 1 of 2")
 	staff.sees(".event", "Pelican Bridge")
 	staff.until("!$('#rulings-link').checkVisibility()")
-	staff.screenshot("staff")
+	staff.screenshot("staff.png")
 	staff.click(".event a", "Pelican Bridge")
 	staff.sees("#view", "Pelican Bridge is down")
 	for _, page := range []string{"Find", "Past", "Briefing", "Status", "Calls"} {
@@ -27,7 +27,7 @@ func aShelter(r *rig) {
 	staff.sees("#question", "Your name")
 	staff.do(chromedp.SendKeys(chromedp.CSS("#question [name=by]"), "Nurse\r"))
 	staff.sees(".call.acknowledged", "shelter gym")
-	staff.screenshot("staff-calls")
+	staff.screenshot("staff-calls.png")
 
 	r.links[north].Set(netem.Shape{})
 	commander := r.open(0, "ana", "commander")
