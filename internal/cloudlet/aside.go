@@ -13,9 +13,11 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
 	"crest/internal/rounds"
 	"crest/internal/step/tally"
 )
@@ -23,7 +25,7 @@ import (
 // A link aside has an uplink of its own, which reads the log and changes nothing that the hubs' rankings rest on.
 
 // cutOffPoll is how soon a cloudlet notices that it is cut off, or no longer is.
-const cutOffPoll = 250 * time.Millisecond
+const cutOffPoll = 500 * time.Millisecond
 
 // CutOffAfter is how long a node looks for a leader before it works without one. It outlasts a usual election.
 func CutOffAfter(epoch time.Duration) time.Duration {
@@ -81,13 +83,9 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 	if err != nil {
 		return err
 	}
-	idle := func(context.Context) error { return nil }
-	return errors.Join(whileNumbering(ctx, s.Log, idle, func(ctx context.Context, outdated <-chan struct{}) error {
-		for {
-			conn, err := dialer.Dial(ctx)
-			if err != nil {
-				return nil //nolint:nilerr // It fails only once ctx has ended.
-			}
+	whileHolding := func(ctx context.Context) error { s.sendHeldCallsAside(ctx, dialer, o); return nil }
+	return errors.Join(whileNumbering(ctx, s.Log, whileHolding, func(ctx context.Context, outdated <-chan struct{}) error {
+		for conn, err := dialer.Dial(ctx); err == nil; conn, err = dialer.Dial(ctx) { // It fails only once ctx has ended.
 			h := &health{id: cfg.ID, log: s.Log, dialer: dialer, replies: s.health.replies}
 			h.rules.Store(s.health.rules.Load())
 			h.conn.Store(conn)
@@ -100,7 +98,23 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 			slog.Info("linked aside", "to", conn.Peer())
 			slog.Info("the link aside has ended", "to", conn.Peer(), "cause", u.converse(ctx, conn))
 		}
+		return nil
 	}), dialer.Close())
+}
+
+// sendHeldCallsAside serves calls alone, since reports that are held for the mirror cannot be ranked.
+func (s *Site) sendHeldCallsAside(ctx context.Context, dialer *link.Dialer, o link.CloudletOptions) {
+	calls := alarm.NewHeld(ctx, alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: o.Uplink, Rules: s.health.rules.Load, Scheme: func() *tally.Scheme { return nil }})
+	if calls == nil {
+		return
+	}
+	calls.DayLow, calls.Near = dialer.DayLow, o.Beside == nil
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { calls.WatchHeld(ctx) })
+	for conn, err := dialer.Dial(ctx); err == nil; conn, err = dialer.Dial(ctx) {
+		dispatch.Serve(ctx, conn, calls.Stream, map[dispatch.Topic]dispatch.Handler{dispatch.Replies: s.health.replies.Guest()})
+	}
 }
 
 // timeline is the part of a store.Store that places its reports in time.

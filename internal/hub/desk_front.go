@@ -32,6 +32,7 @@ type Front struct {
 	endTerm context.CancelFunc
 	users   int
 	usedAt  time.Time
+	asked   chan struct{}
 }
 
 // Show has requests go to a Desk, until that has ended.
@@ -54,7 +55,20 @@ func (f *Front) UsedWithin(d time.Duration) bool {
 func (f *Front) use(by int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.users, f.usedAt = f.users+by, time.Now()
+	if f.users, f.usedAt = f.users+by, time.Now(); f.asked != nil {
+		close(f.asked)
+		f.asked = nil
+	}
+}
+
+// Asked returns a channel that is closed at the next use.
+func (f *Front) Asked() <-chan struct{} {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.asked == nil {
+		f.asked = make(chan struct{})
+	}
+	return f.asked
 }
 
 // current returns the open Desk or nil, and a context that ends when that changes.

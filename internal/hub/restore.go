@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"crest/internal/base/durable"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/backup"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/consensus"
@@ -189,7 +190,7 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 	var names []string
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case name == stagingDir, name == "lost+found", slices.Contains(keep, name):
+		case name == stagingDir, name == "lost+found", name == outbox.File, slices.Contains(keep, name):
 		case name == consensus.RaftDir:
 			names = append(names, name)
 		default:

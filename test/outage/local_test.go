@@ -149,7 +149,7 @@ func (r *rig) wantLead(provisional string, s scene) {
 }
 
 func TestAShelterWorksThroughACutAndARestart(t *testing.T) {
-	r := start(t, plan{})
+	r := start(t, plan{places: "testdata/places.csv"})
 	shelter := r.deskAt(far)
 	r.show(far, market, 12)
 	r.tell(near, market, 7)

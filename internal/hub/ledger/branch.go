@@ -61,3 +61,16 @@ func (m *memory) markBranch(e *effect) {
 
 // CheckAuthor refuses a name that no decision may have.
 func CheckAuthor(by string) error { return checkAuthor(by) }
+
+// withPlacesListed returns rules whose JSON has their gazetteer. That of a cloudlet, which came over its link, has none.
+func withPlacesListed(r *rules.Rules) *rules.Rules {
+	if r.Received == nil {
+		return r
+	}
+	listed := *r
+	listed.Received = nil
+	for n := range r.Received.Len() {
+		listed.Places = append(listed.Places, r.Received.Place(n))
+	}
+	return &listed
+}

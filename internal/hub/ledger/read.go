@@ -193,6 +193,9 @@ func (l *Ledger) StepsHeader() (count uint64, header *ranking.Steps) {
 			header.Rules[version] = m.editions[edition].rules
 		}
 	}
+	for version, r := range header.Rules {
+		header.Rules[version] = withPlacesListed(r)
+	}
 	return uint64(len(m.published)), header
 }
 

@@ -34,7 +34,7 @@ import (
 const (
 	// keptOpen is how long the desk outlasts its last use.
 	keptOpen     = 10 * time.Minute
-	wantCheck    = 200 * time.Millisecond
+	cutOffCheck  = 500 * time.Millisecond
 	failurePause = 5 * time.Second
 	// watchShare is the part of the link's budget that asking for the hubs' decisions may take.
 	watchShare  = 12
@@ -63,8 +63,17 @@ func (p *post) isWanted() bool { return p.UsedWithin(keptOpen) || p.servesMesh()
 
 // Run keeps the desk open while it is wanted. No failure of it stops the cloudlet.
 func (p *post) Run(ctx context.Context) {
-	for sleep.For(ctx, wantCheck) {
-		if !p.isWanted() {
+	for ctx.Err() == nil {
+		if asked := p.Asked(); !p.isWanted() {
+			var recheck <-chan time.Time
+			if p.servesMesh() {
+				recheck = time.After(cutOffCheck)
+			}
+			select {
+			case <-asked:
+			case <-recheck:
+			case <-ctx.Done():
+			}
 			continue
 		}
 		if err := contain.Run(func() error { return p.work(ctx) }); err != nil {
