@@ -62,7 +62,7 @@ func addressBookOf(dir, settings string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		return filepath.Join(filepath.Dir(c.FirstRules()), config.AddressBookFile), nil
+		settings = c.Hubs[0].Config // All hubs' settings lie in one folder.
 	}
 	hub, err := config.LoadHub(settings)
 	if err != nil {

@@ -56,9 +56,6 @@ type Hub struct {
 	Cloudlets []Enrolled `json:"cloudlets"`
 }
 
-// AddressBookFile lies beside a hub's settings.
-const AddressBookFile = "addresses.book"
-
 // TLS names the PEM files of a certificate chain and its private key.
 type TLS struct {
 	Cert string `json:"cert"`
@@ -133,7 +130,7 @@ func (f *File) Hub() (*Hub, error) {
 	if err := f.require(&c.Dir, &c.Key, &c.Rules, &c.Witness); err != nil {
 		return nil, err
 	}
-	c.AddressBook = f.Resolve(AddressBookFile)
+	c.AddressBook = f.Resolve("addresses.book")
 	if c.Basemap = f.Resolve(c.Basemap); c.TLS != nil {
 		c.TLS.Cert, c.TLS.Key = f.Resolve(c.TLS.Cert), f.Resolve(c.TLS.Key)
 	}
