@@ -243,7 +243,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 		place = roughlyElsewhere
 	}
 	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)
-	if h.first > 0 && m.tellsOfAnother(h, f, there) || m.inAnotherTown(e, f) || elsewhereInTown {
+	if h.first > 0 && (m.tellsOfAnother(h, f, there) || !there && m.isOwnTownsBuilding(h, f)) || m.inAnotherTown(e, f) || elsewhereInTown {
 		return
 	}
 	if !there && h.first > 0 && m.facilities.IsLandmark(f.Phrases[0]) {
@@ -269,6 +269,12 @@ func (m *Matcher) tellsOfAnother(h hit, f *feature.Features, there bool) bool {
 	}
 	// The event may be all of a town's, and a flood or the like takes in its houses.
 	return !m.spreading.Has(f.Kind) && (first.Address || IsTown(f.Phrases[h.first]))
+}
+
+// isOwnTownsBuilding reports whether f begins with a listed town that the event is far from, and then names an unlisted building.
+func (m *Matcher) isOwnTownsBuilding(h hit, f *feature.Features) bool {
+	town, building := f.Phrases[0], f.Phrases[h.first]
+	return IsTown(town) && !building.Listed && m.facilities.IsLandmark(building) && distanceTo(&m.events[h.event], town.At) > AfarM
 }
 
 // IsTown reports whether p is a listed place that may be as large as a town.

@@ -19,8 +19,16 @@ func (s *sample) isOwnPlace(u use) bool {
 
 // settingOf returns the house or building that it begins with, and the proper name that follows. Both are nil if it lacks either.
 func (s *sample) settingOf(it *item) (subject, setting *name) {
-	if len(it.Phrases) < 2 || len(it.uses) == 0 || !s.isOwnPlace(it.uses[0]) {
+	if len(it.Phrases) < 2 || len(it.uses) == 0 {
 		return nil, nil
+	}
+	if first := it.uses[0]; !s.isOwnPlace(first) {
+		// "Near Oak Market, Garza" begins with its town.
+		i := slices.IndexFunc(it.uses, func(u use) bool { return s.isOwnPlace(u) && !u.phrase.Listed })
+		if i < 0 || !catalog.IsTown(first.phrase) || !first.townLike() {
+			return nil, nil
+		}
+		return it.uses[i].name, first.name
 	}
 	for _, u := range it.uses {
 		if u.whole && u.phrase != it.Phrases[0] && u.class > plain && (!s.isOwnPlace(u) || u.name.amongHouses && it.Phrases[0].Address) && !u.isHashtag() {
@@ -81,7 +89,7 @@ func (s *sample) bySetting(items []*item) [][]*item {
 			return nil
 		}
 		// What follows a building with a name of its own may be a nickname, unless it is a listed town.
-		if it.Phrases[0].Address || s.everyTownHas(subject) || s.isTownOf(it, n) {
+		if it.Phrases[0].Address || s.everyTownHas(subject) || s.isTownOf(it, n) || n.agreed != nil {
 			return n
 		}
 		return nil
@@ -114,8 +122,29 @@ func listedWithin(metres int64, a, b *item) bool {
 	return a.Source == feature.Gazetteer && b.Source == feature.Gazetteer && a.Place.Distance(b.Place) <= metres
 }
 
-// inTwoTowns reports whether two groups without pins give one address or building in different towns.
+// townOf returns the middle of the town that most of g's reports give with their house or building, if that is known.
+func (s *sample) townOf(g *group) *geo.Point {
+	members := evenly(g.members(), mostJudged)
+	for _, same := range partition(members, func(it *item) *name { _, setting := s.settingOf(it); return setting }) {
+		_, n := s.settingOf(same[0])
+		switch {
+		case n == nil || 2*len(same) <= len(members):
+		case n.agreed != nil:
+			return &n.agreed.Centre
+		case s.isTownOf(same[0], n):
+			return &same[0].uses[slices.IndexFunc(same[0].uses, func(u use) bool { return u.name == n })].phrase.At
+		}
+	}
+	return nil
+}
+
+// inTwoTowns reports whether two groups give their addresses or buildings in different towns. Without pins, those need not be known.
 func (s *sample) inTwoTowns(a, b *group) bool {
+	if b.size() <= mostJudged {
+		if x, y := s.townOf(b), s.townOf(a); x != nil && y != nil && x.Distance(*y) > catalog.AfarM {
+			return true
+		}
+	}
 	if len(a.pins)+len(b.pins) > 0 || a.top == nil || a.top != b.top {
 		return false
 	}
