@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"crest/internal/base/sleep"
 	"crest/internal/model/rules"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/rehearsal"
@@ -24,12 +23,13 @@ import (
 const (
 	seed           = 1
 	cloudlets      = 12
+	parishes       = 4
 	reportsPerHour = 18_000
 	// The storm is replayed in laps, each epoch holding five minutes of it.
 	stormEpoch = 5 * time.Minute
 	lapEpochs  = 24
 
-	// In each lap, one cloudlet's link is cut from the middle of one epoch to
+	// In each lap, one parish's links are cut from the middle of one epoch to
 	// the middle of a later one.
 	cutInEpoch, healInEpoch = 3, 5
 
@@ -54,7 +54,7 @@ type Options struct {
 func Run(ctx context.Context, o Options, out io.Writer) error {
 	options := generate.Daily()
 	options.Seed, options.Cloudlets, options.ReportsPerHour = seed, cloudlets, reportsPerHour
-	options.Epoch, options.Duration = stormEpoch, lapEpochs*stormEpoch
+	options.Epoch, options.Duration, options.Districts = stormEpoch, lapEpochs*stormEpoch, parishes
 	storm, err := generate.New(options)
 	if err != nil {
 		return err
@@ -77,9 +77,10 @@ func Run(ctx context.Context, o Options, out io.Writer) error {
 
 type demo struct {
 	Options
-	storm  *generate.Workload
-	origin time.Time
-	say    *log.Logger
+	storm    *generate.Workload
+	origin   time.Time
+	parishes []parish
+	say      *log.Logger
 }
 
 func (d *demo) run(ctx context.Context, c *cluster.Cluster) error {
@@ -104,7 +105,7 @@ func (d *demo) run(ctx context.Context, c *cluster.Cluster) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { d.narrate(ctx, rehearsal.NewReader(c), timeline.Start) })
-	background.Go(func() { d.askForMore(ctx, rehearsal.NewReader(c), timeline.At(2*stormEpoch)) })
+	background.Go(func() { d.showParish(ctx, c, timeline.At(2*stormEpoch)) })
 	abort(d.replay(ctx, c, rig, timeline, &background))
 	background.Wait()
 	return context.Cause(ctx)
@@ -114,11 +115,15 @@ func (d *demo) init(dir string) (*cluster.Cluster, error) {
 	if err := d.storm.WriteSetting(dir); err != nil {
 		return nil, err
 	}
+	districts := filepath.Join(dir, workload.DistrictsFile)
+	if err := d.findParishes(districts); err != nil {
+		return nil, err
+	}
 	settings := rules.Default().Settings
 	return cluster.Init(cluster.Plan{
 		Dir: filepath.Join(dir, "cluster"), Program: d.Program, Hubs: 1, Drill: true,
 		Sources: rules.Sources{
-			PlacesFile: filepath.Join(dir, workload.PlacesFile), Fleet: d.storm.Fleet,
+			PlacesFile: filepath.Join(dir, workload.PlacesFile), Fleet: d.storm.Fleet, DistrictsFile: districts, DistrictK: rules.DefaultDistrictK,
 			Epoch: d.Epoch, Window: fmt.Sprint(settings.Window), K: settings.K,
 		},
 	})
@@ -141,7 +146,7 @@ func (d *demo) replay(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Ri
 	photos := rehearsal.SyntheticPhotos(photoPool, seed)
 	for lap := 0; ; lap++ {
 		epochs := timeline
-		background.Go(func() { d.cutOff(ctx, rig, c.Cloudlets[lap%len(c.Cloudlets)].ID, epochs) })
+		background.Go(func() { d.cutOff(ctx, rig, d.parishes[lap%len(d.parishes)], epochs) })
 		err := timeline.Replay(ctx, d.reports, func(line workload.Line, due time.Time) {
 			line.ID = fmt.Sprintf("%d-%s", lap, line.ID)
 			sender.Send(ctx, &rehearsal.Delivery{
@@ -164,16 +169,4 @@ func (d *demo) reports(fn func(workload.Line) error) error {
 		}
 	}
 	return nil
-}
-
-func (d *demo) cutOff(ctx context.Context, rig *rehearsal.Rig, id string, lap rehearsal.Timeline) {
-	middleOf := func(epoch time.Duration) time.Time { return lap.At(epoch*stormEpoch - stormEpoch/2) }
-	outage := rehearsal.Outage{Producer: id, Fault: workload.Cut, From: middleOf(cutInEpoch), To: middleOf(healInEpoch)}
-	if !sleep.Until(ctx, outage.From) {
-		return
-	}
-	d.say.Printf("\n>>> The link of %s is cut. It keeps taking reports, and rankings will say that they lack it.", id)
-	if rig.Inject(ctx, outage); ctx.Err() == nil {
-		d.say.Printf("\n>>> The link of %s is back. The rankings that lacked it will be revised.", id)
-	}
 }

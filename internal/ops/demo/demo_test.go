@@ -49,7 +49,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	if status := statusOf(await(`^Report form of \w+: (\S+)$`)[1]); status != http.StatusOK {
 		t.Errorf("the form answers %d", status)
 	}
-	id := await(`The link of (\w+) is cut`)[1]
+	id := await(`The parish of .* is cut off: (\w+)`)[1]
 	await(`PARTIAL: .*` + id)
 	await(`^Revision \d+ of the ranking at .* is complete: all 12 cloudlets`)
 	await(`^Ranking at `)
@@ -60,7 +60,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") || !strings.Contains(transcript.String(), "on the board's Calls page") {
 		t.Errorf("the demo ended with %v:\n%s", err, &transcript)
 	}
-	if !regexp.MustCompile(`the district's leaders in epoch .*\n +1\. [EQ]-\S+ score \d+: \S`).MatchString(transcript.String()) {
+	if !regexp.MustCompile(`the smallest:\n +1\. E-\S+ score \d+: \S(.*\n)+ +Its commander's board .*#token=\w`).MatchString(transcript.String()) {
 		t.Errorf("the demo ranked no district:\n%s", &transcript)
 	}
 	if statusOf(board) != 0 {
