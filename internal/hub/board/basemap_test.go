@@ -85,3 +85,19 @@ func TestTheBasemapIsDrawnOrItsFaultNamed(t *testing.T) {
 	b.until("(([red, , blue]) => blue > red + 50)($('canvas.leaflet-tile-loaded').getContext('2d').getImageData(99, 99, 1, 1).data) && !$('.degrees')")
 	b.screenshot("basemap.png")
 }
+
+// streetMap sets the map up as docs/board.md says.
+func streetMap(r *rig) {
+	hub := r.Hubs[0]
+	path := hub.Command[slices.Index(hub.Command, "--config")+1]
+	r.check(os.WriteFile(filepath.Join(filepath.Dir(path), "marisol.pmtiles"), ocean(), 0o600))
+	r.check(os.WriteFile(path, bytes.Replace(must(os.ReadFile(path)), []byte("{"), []byte(`{"basemap": "marisol.pmtiles", `), 1), 0o600))
+	hub.Kill()
+	hub.Revive()
+	r.twoEvents()
+	b := r.open(0, "boat", "observer")
+	b.sees("#map-note", "OpenStreetMap")
+	b.until("$('canvas.leaflet-tile-loaded') && !$('.degrees')")
+	b.click(".event a", "Heron School")
+	b.until(`$('.heading a[href^="geo:29.210"]') && !$('#view .actions') && $('#file-report').hidden`)
+}

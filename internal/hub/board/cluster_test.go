@@ -33,6 +33,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("districts", func(t *testing.T) { districts(startRig(t, program, "--window", "all", "--k", "1")) })
 	t.Run("a parish", func(t *testing.T) { parish(startRig(t, program, "--window", "all", "--k", "1", "--hubs", "3")) })
 	t.Run("pins and weights", func(t *testing.T) { pinsAndWeights(startRig(t, program, "--window", "all", "--k", "2", "--hubs", "3")) })
+	t.Run("a street map", func(t *testing.T) { streetMap(startRig(t, program, "--window", "all")) })
 	t.Run("the longest wait", func(t *testing.T) { longestWait(startRig(t, program)) })
 	t.Run("calls at a hub that hangs", func(t *testing.T) { callsAtAHungHub(startRig(t, program, "--hubs", "3")) })
 	t.Run("a closing during a cut", func(t *testing.T) { closingDuringACut(startRig(t, program, "--window", "all")) })

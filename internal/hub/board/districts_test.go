@@ -46,7 +46,7 @@ func districts(r *rig) {
 
 	r.links[south].Set(netem.Shape{Cut: true})
 	b.click("nav a", "Districts")
-	b.sees("tbody tr:first-child", "Lower <Bayou>", "Silent")
+	b.sees("tbody tr:first-child", "Lower <Bayou>", "Silent", "last known")
 	b.screenshot("districts.png")
 }
 

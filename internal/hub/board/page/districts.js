@@ -20,8 +20,8 @@ export async function districtsView(board) {
   const { epoch, districts } = await board.hub.get("/v1/districts");
   if (districts.length === 0) return { nodes: [make("p", "notice", "This cluster has no districts. An admin can load them.")] };
   const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
-    link(addressOf(d.id), isolated(d.name)), hearing(d), d.top ? eventLink(d.top.id, isolated(d.top.title)) : "none",
-    `${d.events}${d.last_known > 0 ? `, and ${d.last_known} last known` : ""}`,
+    link(addressOf(d.id), isolated(d.name)), hearing(d), d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 ? "unknown" : "none",
+    present([d.events > 0 && `${d.events} ranked`, d.last_known > 0 && `${d.last_known} last known`]).join(", "),
   ]);
   const silent = districts.filter(isSilent).length;
   return { nodes: [card(`${count(districts.length, "district")}${silent > 0 ? `, ${silent} silent` : ""}`,
@@ -74,7 +74,7 @@ export async function districtView(board, argument, streamed) {
     ranking,
     changes: changesOf(board.changes, incidents),
     nodes: present([
-      heading, pinnedSection(board, incidents), events(board, ranking, previous, incidents), lastKnownSection(board, ranking),
+      heading, pinnedSection(board, incidents), lastKnownSection(board, ranking), events(board, ranking, previous, incidents),
       reaching.length > 0 && card("Other districts' events that reach into it", list(reaching, "")),
       unranked.length > 0 && !streamed && card(`${count(total - incidents.length + unranked.length, "open incident")} no longer ranked`,
         list(unranked.slice(0, mostUnranked).map((i) => make("li", "", make("span", "grow", eventLink(i.id, isolated(i.title))), chargeOf(i))), "")),

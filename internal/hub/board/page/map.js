@@ -93,7 +93,7 @@ export class EventMap {
     if (focus && !this.#pins.has(focus.id)) this.#showEvent(focus, "•", 0);
     const called = (calls ?? []).flatMap((c) => this.#showCall(c, cloudlets));
 
-    const ofDistrict = !!ranking?.district && events.some((e) => e.location);
+    const ofDistrict = !!ranking?.district && [...events, ...lastKnown].some((e) => e.location);
     const points = [...(ofDistrict ? [] : cloudlets), ...called, ...[...events, ...late, ...lastKnown, ...pinned.map(onMap)].flatMap((/** @type {Description} */ e) => e.area ?? e.location ?? [])].map(latLng);
     this.#everything = points.length > 0 ? L.latLngBounds(points) : undefined;
     this.#frame = focus?.location ? latLng(focus.location).toBounds(Math.max((focus.area ? 2.2 : 6) * focus.extent_m, 4000)) : (boundsOf(ranking?.query?.bbox) ?? this.#everything);

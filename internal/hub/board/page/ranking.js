@@ -66,7 +66,6 @@ function row(board, e, share, live, previous) {
   const details = present([!namesItsPlace(e) && whereabouts(e), e.id]);
   const facts = make("p", "facts", ...(live ? [...waitingMarks(board, e.id), chargeOf(live.find((i) => i.id === e.id))] : []), disputes(e), ...kindsOf(e), " ", ...joined(details, " · "));
   const lines = [make("h3", "", eventLink(e.id, isolated(e.title))), facts];
-  if (e.names?.length) lines.push(make("p", "facts names", "Also: ", ...joined(e.names.map(isolated), ", ")));
   for (const line of lines) line.title = line.textContent ?? ""; // long lines are cut short
 
   const item = make("li", "event",
