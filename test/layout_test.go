@@ -30,7 +30,7 @@ func TestStepAndRoundsDoNoIOAndReadNoClock(t *testing.T) {
 
 // A folder imports only itself and those before it. The product ends before lab.
 func TestImportsRunOneWay(t *testing.T) {
-	order := strings.Fields("base model workload step rounds link photo cloudlet hub ops crest lab crest-bench")
+	order := strings.Fields("base model workload step rounds link upgrade photo cloudlet hub ops crest lab crest-bench")
 	place := func(path string) int { return slices.Index(order, strings.Split(path, "/")[2]) }
 	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "crest/cmd/...", "crest/internal/...").Output()
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"crest/internal/base/cli"
 	"crest/internal/base/heap"
-	"crest/internal/base/serve"
 	"crest/internal/cloudlet"
 	"crest/internal/hub/post"
 	"crest/internal/link"
@@ -42,8 +41,7 @@ func init() {
 			}
 			heap.Within(96<<20, 20) // the program's own pages take some 35 MB more
 			feature.KeepFewWords()
-			ctx, _ := serve.KeepPorts(cmd.Context())
-			return cloudlet.Run(ctx, cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")}, post.New)
+			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")}, post.New)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the cloudlet's settings file")

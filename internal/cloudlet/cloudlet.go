@@ -34,9 +34,10 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
+	"crest/internal/upgrade/stage"
 )
 
-func run(ctx context.Context, amended *remote.Amended, hubs []string, following link.Following, newDesk func(*Site) Desk) (err error) {
+func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hubs []string, following link.Following, newDesk func(*Site) Desk) (err error) {
 	cfg := amended.Settings
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
@@ -53,7 +54,7 @@ func run(ctx context.Context, amended *remote.Amended, hubs []string, following 
 		open = store.OpenMirrored
 	}
 	token := status.Token(cfg.Token)
-	health := &health{id: cfg.ID, amended: amended, limiter: newcomer.New(cfg.Gateways, token.Opens)}
+	health := &health{id: cfg.ID, amended: amended, stage: releases, limiter: newcomer.New(cfg.Gateways, token.Opens)}
 	pleas := &pleaSorter{rules: health.rules.Load}
 	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea), store.WithSize(cfg.Disk.Bytes()),
 		store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))
@@ -108,6 +109,10 @@ func run(ctx context.Context, amended *remote.Amended, hubs []string, following 
 	site := &Site{Config: cfg, Log: log, Outbox: health.outbox, health: health, frame: frame}
 	desk := newDesk(site)
 
+	if err := releases.Started(); err != nil {
+		return err
+	}
+	health.upgrader = remote.NewUpgrader(releases, first.Settings.Epoch(), health.roomForReleases)
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
@@ -131,7 +136,8 @@ func run(ctx context.Context, amended *remote.Amended, hubs []string, following 
 	group.Go(func() error { desk.Run(ctx); return nil })
 	group.Go(func() error { site.seekStandIn(ctx); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
-	group.Go(func() error { return health.stopOnceAmended(ctx) })
+	group.Go(func() error { return health.stopWhenDue(ctx) })
+	group.Go(func() error { return health.proveRelease(ctx) })
 	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {
 		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }

@@ -18,6 +18,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
+	"crest/internal/upgrade/stage"
 )
 
 // overdueEpochs is how long a report may wait to be counted: for its own epoch
@@ -26,15 +27,17 @@ const overdueEpochs = 2
 
 // health is what the parts of a cloudlet show of themselves.
 type health struct {
-	id      string
-	log     *store.Store
-	keeper  *mirror.Keeper // nil without a mirror
-	dialer  *link.Dialer
-	amended *remote.Amended
-	limiter *newcomer.Limiter
-	local   *lan.Guard
-	outbox  *outbox.Box
-	replies *replies.Box
+	id       string
+	log      *store.Store
+	keeper   *mirror.Keeper // nil without a mirror
+	dialer   *link.Dialer
+	amended  *remote.Amended
+	stage    *stage.Stage
+	upgrader *remote.Upgrader
+	limiter  *newcomer.Limiter
+	local    *lan.Guard
+	outbox   *outbox.Box
+	replies  *replies.Box
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]

@@ -45,7 +45,7 @@ func (h *health) tellHub(ctx context.Context) {
 		}
 		drained := told.WaitingCalls > 0 && now.WaitingCalls == 0
 		turnedGrave := now.Grave() && !told.Grave()
-		if drained || turnedGrave || now.Settings != told.Settings || !time.Now().Before(quietUntil) {
+		if drained || turnedGrave || now.Settings != told.Settings || now.Release != told.Release || !time.Now().Before(quietUntil) {
 			now.Gauges, gaugedAt = h.gauges(), time.Now()
 			// A send fails only if the link has ended, and the next is told afresh.
 			_ = over.SendMemo(link.MemoHealth, now.Encode())
@@ -58,6 +58,7 @@ func (h *health) tellHub(ctx context.Context) {
 func (h *health) report(waited time.Duration) vitals.Report {
 	r := vitals.Report{Limited: int(h.limiter.Lately()), WaitingCalls: h.waitingCalls()}
 	h.amended.Describe(&r)
+	_, r.Release = h.stage.InForce()
 	if r.Version = build.Version(); h.keeper != nil {
 		r.Mirror = h.keeper.Status().State
 	}

@@ -41,7 +41,7 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 					unlink()
 				}
 			}()
-			dispatch.Serve(linked, conn, calls.Stream, h.withLifeline(map[dispatch.Topic]dispatch.Handler{dispatch.ReportTimes: held, dispatch.Reports: held, dispatch.Replies: h.replies.Take}))
+			h.serveDispatches(linked, conn, calls.Stream, map[dispatch.Topic]dispatch.Handler{dispatch.ReportTimes: held, dispatch.Reports: held, dispatch.Replies: h.replies.Take})
 			unlink()
 			conn.Close()
 			if <-idle {

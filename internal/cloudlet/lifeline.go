@@ -3,7 +3,9 @@ package cloudlet
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
+	"sync"
 	"time"
 
 	"crest/internal/base/build"
@@ -14,23 +16,53 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/lifeline"
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
 )
 
-// Run runs a cloudlet that dials the given hubs, until ctx ends. It takes
-// reports whether or not a hub is in reach.
+// Run runs a cloudlet that dials the given hubs, until ctx ends. It takes reports whether or not
+// a hub is in reach. The process may become a release that the cloudlet has been sent.
 func Run(ctx context.Context, file *config.Cloudlet, hubs []string, following link.Following, newDesk func(*Site) Desk) error {
+	s := stage.Open(file.Dir, release.Trust{Cluster: config.ClusterID(file.Cluster, file.HubKeys), PublicKey: file.ReleaseKey})
+	return s.Run(ctx, func(ctx context.Context) error {
+		for {
+			if err := run(ctx, remote.Amend(file), s, hubs, following, newDesk); !errors.Is(err, remote.ErrAmended) {
+				return err
+			}
+		}
+	})
+}
+
+// serveDispatches answers the base protocol's questions and, unless the hub has another dialect, those of handlers too.
+func (h *health) serveDispatches(ctx context.Context, conn *link.Conn, calls dispatch.Streamer, handlers map[dispatch.Topic]dispatch.Handler) {
+	all := map[dispatch.Topic]dispatch.Handler{
+		dispatch.Amend: lifeline.Handle(h.amended.Take), dispatch.Examine: lifeline.Handle(h.examine), dispatch.Offer: lifeline.Handle(h.upgrader.Take(conn)),
+	}
+	if conn.Foreign() {
+		calls = remote.PlainCalls(calls)
+	} else {
+		maps.Copy(all, handlers)
+	}
+	dispatch.Serve(ctx, conn, calls, all)
+}
+
+// speakBase keeps a link with a hub of another dialect, until that ends.
+func (u *uplink) speakBase(ctx context.Context, conn *link.Conn, tasks *sync.WaitGroup) error {
+	slog.Warn("the hub runs another release, so calls go to it, but no report is ranked until both run the same")
+	tasks.Go(func() { u.health.serveDispatches(ctx, conn, u.streamCalls, nil) })
 	for {
-		if err := run(ctx, remote.Amend(file), hubs, following, newDesk); !errors.Is(err, remote.ErrAmended) {
+		if _, err := conn.Receive(ctx); err != nil { // That carries on the exchange of memos.
 			return err
 		}
 	}
 }
 
-// withLifeline adds the handlers of the base protocol.
-func (h *health) withLifeline(handlers map[dispatch.Topic]dispatch.Handler) map[dispatch.Topic]dispatch.Handler {
-	all := map[dispatch.Topic]dispatch.Handler{dispatch.Amend: lifeline.Handle(h.amended.Take), dispatch.Examine: lifeline.Handle(h.examine)}
-	maps.Copy(all, handlers)
-	return all
+// roomForReleases returns the free space, if that is ample.
+func (h *health) roomForReleases() int64 {
+	if free, state := h.log.Space(); state == "ok" {
+		return free
+	}
+	return 0
 }
 
 func (h *health) examine(context.Context, struct{}) (lifeline.Examination, error) {
@@ -42,17 +74,39 @@ func (h *health) examine(context.Context, struct{}) (lifeline.Examination, error
 	return e, nil
 }
 
-// stopOnceAmended ends the cloudlet between two cuts, if its link must be made anew.
-func (h *health) stopOnceAmended(ctx context.Context) error {
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-h.amended.Outdated():
+// stopWhenDue ends the cloudlet between two cuts, if its link must be made anew or it is to run another release.
+func (h *health) stopWhenDue(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-h.amended.Outdated():
+			if h.awaitLull(ctx) {
+				return remote.ErrAmended
+			}
+		case signed := <-h.upgrader.Due():
+			// One that cannot be ranked as it is has nothing to wait for.
+			if !h.conn.Load().Foreign() && !h.awaitLull(ctx) {
+				return nil
+			}
+			if err := h.stage.Switch(signed); err != nil {
+				return err
+			}
+		}
 	}
-	if !h.awaitLull(ctx) {
-		return nil
-	}
-	return remote.ErrAmended
+}
+
+// proveRelease ends the cloudlet if a release that is on trial finds no hub of its own dialect.
+func (h *health) proveRelease(ctx context.Context) error {
+	const slack = 10 * time.Minute
+	period := 2 * release.TrialPeriod(h.rules.Load().Settings.Epoch())
+	return h.stage.Prove(ctx, period, period+slack, func() (bool, error) {
+		conn := h.conn.Load()
+		if conn != nil && conn.Foreign() {
+			return false, errors.New("the hubs no longer run it")
+		}
+		return conn != nil, nil
+	})
 }
 
 // awaitLull returns true when a restart would cost no ranking, or false once ctx has ended.

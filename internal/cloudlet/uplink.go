@@ -20,7 +20,6 @@ import (
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
 	"crest/internal/model/config"
-	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -122,6 +121,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer conn.Close()
+	if conn.Foreign() {
+		return u.speakBase(ctx, conn, &tasks)
+	}
 
 	identity, lacking := u.log.Identity()
 	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: instance, Resumed: u.resumable()}
@@ -129,7 +131,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		return err
 	}
 	tasks.Go(func() { u.photos.Serve(ctx, conn) })
-	tasks.Go(func() { dispatch.Serve(ctx, conn, u.streamCalls, u.health.withLifeline(u.handlers())) })
+	tasks.Go(func() { u.health.serveDispatches(ctx, conn, u.streamCalls, u.handlers()) })
 	next := func() ([]byte, error) {
 		if resumed := hello.Resumed; resumed != nil {
 			hello.Resumed = nil

@@ -28,11 +28,14 @@ import (
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
+	"crest/internal/hub/rollout"
 	"crest/internal/hub/witness"
 	"crest/internal/link"
 	"crest/internal/link/budget"
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
 )
 
 var errResized = errors.New("this hub has run with another number of hubs; put its settings back, and use `crest hubs` to change that number")
@@ -50,6 +53,8 @@ type hub struct {
 	votes    *voteStore
 	failures failures
 	lookout  lookout
+	releases *stage.Stage
+	rollout  *rollout.Rollout
 	// cluster is the cluster's ID.
 	cluster string
 	hubs    rosterKeeper
@@ -77,9 +82,14 @@ type hub struct {
 	links atomic.Pointer[links]
 }
 
-// Run runs a hub until ctx ends.
+// Run runs a hub until ctx ends. The process may become a release that the hub has been sent.
 func Run(ctx context.Context, cfg *config.Hub) error {
-	return restarting(cfg.Dir, func() error { return run(ctx, cfg) })
+	h, err := newHub(cfg)
+	if err != nil {
+		return err
+	}
+	s := stage.Open(cfg.Dir, release.Trust{Cluster: h.cluster, PublicKey: cfg.ReleaseKey})
+	return s.Run(ctx, func(ctx context.Context) error { return restarting(cfg.Dir, func() error { return run(ctx, cfg, s) }) })
 }
 
 // restarting runs a hub again each time that it has had to give way to the others' history.
@@ -102,7 +112,7 @@ func restarting(dir string, run func() error) error {
 	}
 }
 
-func run(ctx context.Context, cfg *config.Hub) (err error) {
+func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	first, err := rules.Load(cfg.Rules)
 	if err != nil {
 		return err
@@ -111,7 +121,7 @@ func run(ctx context.Context, cfg *config.Hub) (err error) {
 	if err != nil {
 		return err
 	}
-	if cfg.TLS != nil {
+	if h.releases = s; cfg.TLS != nil {
 		certificate, err := tls.LoadX509KeyPair(cfg.TLS.Cert, cfg.TLS.Key)
 		if err != nil {
 			return err
@@ -155,6 +165,9 @@ func run(ctx context.Context, cfg *config.Hub) (err error) {
 	}
 
 	h.asker, h.startedAt = newAsker(h.ledger), time.Now()
+	if err := s.Started(); err != nil {
+		return err
+	}
 	machine := machineclock.Local()
 	h.clock = newClock(len(h.roster().In(config.Voting)), h.passed(), machine.Uptime)
 	// One of several hubs may lack a history that the others have, so it leaves the question to the leader.
@@ -244,11 +257,12 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 
 // serve serves the API while work runs.
 func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
+	h.rollout = h.newRollout()
 	options := api.Options{
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Hubs: api.Hubs{Roster: h.roster, Change: h.changeHubs},
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
-		Cloudlets: h.cloudlets(), Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
+		Cloudlets: h.cloudlets(), Upgrades: h.upgrades(), Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,
 		Calls: h.calls, Inquire: newInquirer(h).page, Album: h.albums(), Bundles: h.bundles(), LeadersSilences: h.leadersSilences(ctx), Failure: h.failures.shown, Troubles: h.troubles, TellRetired: h.retirementTeller(),
 	}
 	listener, err := serve.Listen(ctx, h.cfg.HTTP)
@@ -272,6 +286,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.stopOnceJoined(ctx) })
 	group.Go(func() error { h.standIn(ctx, options); return nil })
 	group.Go(func() error { return h.regain(ctx) })
+	group.Go(func() error { return h.rollout.Run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
@@ -281,7 +296,7 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 
 func (h *hub) admin() api.Admin {
 	hubs := h.directory()
-	a := api.Admin{HubKeys: hubs.Keys, Dial: hubs.Links, Form: h.cfg.Form}
+	a := api.Admin{HubKeys: hubs.Keys, Dial: hubs.Links, Form: h.cfg.Form, ReleaseKey: h.cfg.ReleaseKey}
 	if h.certificate != nil {
 		a.Pin = authority.PinOfChain(*h.certificate)
 	}

@@ -122,20 +122,25 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)
+	releases := h.leadRollout(links)
 	h.links.Store(links)
 	defer h.links.Store(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
+			releases.Meet(conn, asker)
+			if collector.Meet(ctx, conn.Peer(), asker); conn.Foreign() {
+				return
+			}
 			h.gallery.Connected(conn)
 			carried.Meet(conn.Peer(), asker)
-			collector.Meet(ctx, conn.Peer(), asker)
 			h.hall().Meet(ctx, conn.Peer(), asker)
 			postman.Meet(conn.Peer(), asker)
 			corrections.Meet(conn.Peer(), asker)
 		})
 	})
 	group.Go(func() error { return remembered.run(ctx) })
+	group.Go(func() error { releases.Run(ctx); return nil })
 	group.Go(func() error { return h.clock.awaitStep(ctx) })
 	if h.reach != nil {
 		group.Go(func() error { return h.reach.watch(ctx, links, listener.Silenced) })

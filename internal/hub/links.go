@@ -51,10 +51,13 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 			return err
 		}
 		asker := dispatch.NewAsker(ctx, conn)
+		asker.Plain = conn.Foreign()
 		connected(conn, asker)
 		l.newest.Store(conn.Peer(), conn)
 		l.askers.Store(conn.Peer(), asker)
-		l.post(ctx, linkEvent{conn: conn, opened: true})
+		if !conn.Foreign() { // The rounds pass over all else from a link that they have not seen open.
+			l.post(ctx, linkEvent{conn: conn, opened: true})
+		}
 		take := func(message []byte, err error) {
 			l.post(ctx, linkEvent{conn: conn, message: message, ended: err != nil, at: time.Now()})
 		}

@@ -21,6 +21,7 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
+	"crest/internal/upgrade/stage"
 )
 
 // Restore makes stopped hubs start again from a backup, or from nothing if backup is nil. What their
@@ -190,7 +191,7 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 	var names []string
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case name == stagingDir, name == "lost+found", name == outbox.File, slices.Contains(keep, name):
+		case name == stagingDir, name == stage.Dir, name == "lost+found", name == outbox.File, slices.Contains(keep, name):
 		case name == consensus.RaftDir:
 			names = append(names, name)
 		default:

@@ -126,6 +126,9 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 			"It lacks %d of its %d files of history (%s), and fetches them from any other hub that has them. Empty no other hub meanwhile.",
 			past.LackingFiles, past.Files, status.Bytes(past.LackingBytes))))
 	}
+	if h.rollout != nil {
+		troubles = append(troubles, h.rollout.Troubles()...)
+	}
 	if links := h.links.Load(); links != nil {
 		troubles = append(troubles, links.history.troubles()...)
 	}

@@ -45,11 +45,12 @@ const cloudletHold = 4 * time.Second
 // for concurrent use. It has a timer, and no goroutine.
 type Conn struct {
 	*line
-	id   sessionID
-	peer string
-	end  end
-	ctx  context.Context
-	stop context.CancelCauseFunc
+	id      sessionID
+	peer    string
+	foreign bool
+	end     end
+	ctx     context.Context
+	stop    context.CancelCauseFunc
 
 	// divert, if set, takes some messages in place of Receive's caller.
 	divert func(msg []byte) bool
@@ -105,7 +106,7 @@ type end interface {
 func newConn(l *line, id sessionID, peer string, e end, k *keys, to route, roundTrip time.Duration) *Conn {
 	now := time.Now()
 	c := &Conn{
-		line: l, id: id, peer: peer, end: e, route: to, keys: keyring{current: k, madeAt: now},
+		line: l, id: id, peer: peer, foreign: k.foreign, end: e, route: to, keys: keyring{current: k, madeAt: now},
 		pacer: newPacer(l.bytesPerSecond(), l.uplink.Terminal.Cloudlets, roundTrip), lastHeard: now, lastSent: now,
 	}
 	_, c.streams.atHub = e.(*hubEnd)
@@ -140,6 +141,9 @@ func (c *Conn) locked(f func()) {
 
 // Peer returns the cloudlet's ID at a hub, and the hub's address at a cloudlet.
 func (c *Conn) Peer() string { return c.peer }
+
+// Foreign reports whether the peer has another dialect, and so speaks only the base protocol.
+func (c *Conn) Foreign() bool { return c.foreign }
 
 // Send queues a copy of msg on the ranking lane, and never blocks. Messages
 // arrive in order and exactly once, for as long as the Conn lasts. A message

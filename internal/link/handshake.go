@@ -13,14 +13,14 @@ import (
 // The handshake is Noise_KX_25519_ChaChaPoly_SHA256, with the version and the
 // session's ID in its prologue:
 //
-//	cloudlet: hello    e
-//	hub:      welcome  e, ee, se, s, es
+//	cloudlet: hello    e, its dialect
+//	hub:      welcome  e, ee, se, s, es, its dialect
 //
 // The session's ID names the cloudlet's key. The hub sends its own, since a cloudlet
 // does not know which hub has which address. A hello is signed, so that no stranger can make one. It may be
 // a copy, so the cloudlet is believed only from its first sealed packet. journal/link-handshake.md has the reasons.
 
-// version covers everything that travels on a link, the rounds' messages included.
+// version covers the link itself, which is frozen with the base protocol (package lifeline). What travels on it has a build.Dialect.
 const version = 5
 
 const otherVersion = "the other end of the link speaks another version of its protocol; run the same release of crest on both"
@@ -28,8 +28,8 @@ const otherVersion = "the other end of the link speaks another version of its pr
 const (
 	keySize     = 32
 	tagSize     = 16
-	helloSize   = keySize
-	welcomeSize = keySize + keySize + tagSize + tagSize
+	helloSize   = keySize + 1
+	welcomeSize = keySize + keySize + tagSize + 1 + tagSize
 )
 
 var (
@@ -40,7 +40,11 @@ var (
 var suite = noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256)
 
 // keys seal the two directions of a Conn.
-type keys struct{ out, in noise.Cipher }
+type keys struct {
+	out, in noise.Cipher
+	// foreign means that the other end has another dialect.
+	foreign bool
+}
 
 func noiseConfig(self *identity, id sessionID) noise.Config {
 	purpose := "crest link"
@@ -72,8 +76,8 @@ func newHello(self *identity, id sessionID) *hello {
 func (h *hello) begin() (*noise.HandshakeState, []byte) {
 	c := noiseConfig(h.self, h.id)
 	c.Initiator, c.Random = true, bytes.NewReader(h.secret[:])
-	state, _ := noise.NewHandshakeState(c)           // fails only for a preshared key
-	message, _, _, _ := state.WriteMessage(nil, nil) // fails only without randomness
+	state, _ := noise.NewHandshakeState(c)                              // fails only for a preshared key
+	message, _, _, _ := state.WriteMessage(nil, []byte{h.self.dialect}) // fails only without randomness
 	return state, message
 }
 
@@ -84,13 +88,13 @@ func (h *hello) datagram(k kind) datagram {
 // finish returns the session's keys, and the hub's among those that are trusted.
 func (h *hello) finish(welcome []byte, trusted []ed25519.PublicKey) (*keys, ed25519.PublicKey, error) {
 	state, _ := h.begin()
-	_, up, down, err := state.ReadMessage(nil, welcome)
-	if err != nil {
+	dialect, up, down, err := state.ReadMessage(nil, welcome)
+	if err != nil || len(dialect) != 1 {
 		return nil, nil, errBadHandshake
 	}
 	for _, hub := range trusted {
 		if bytes.Equal(staticOf(hub), state.PeerStatic()) {
-			return &keys{up.Cipher(), down.Cipher()}, hub, nil
+			return &keys{up.Cipher(), down.Cipher(), dialect[0] != h.self.dialect}, hub, nil
 		}
 	}
 	return nil, nil, errStrangeHub
@@ -101,14 +105,16 @@ func answerHello(self *identity, cloudlet ed25519.PublicKey, id sessionID, hello
 	c := noiseConfig(self, id)
 	c.PeerStatic = staticOf(cloudlet)
 	state, _ := noise.NewHandshakeState(c) // fails only for a preshared key
-	if _, _, _, err := state.ReadMessage(nil, hello); err != nil || len(hello) != helloSize {
+	dialect, _, _, err := state.ReadMessage(nil, hello)
+	// A link aside has no use for the base protocol.
+	if err != nil || len(hello) != helloSize || self.aside && dialect[0] != self.dialect {
 		return nil, nil, errBadHandshake
 	}
-	welcome, up, down, err := state.WriteMessage(nil, nil)
+	welcome, up, down, err := state.WriteMessage(nil, []byte{self.dialect})
 	if err != nil {
 		return nil, nil, errBadHandshake
 	}
-	return welcome, &keys{down.Cipher(), up.Cipher()}, nil
+	return welcome, &keys{down.Cipher(), up.Cipher(), dialect[0] != self.dialect}, nil
 }
 
 // versionIn reads the version at the start of a body. The first version gave none.

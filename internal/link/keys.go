@@ -12,6 +12,8 @@ import (
 
 	"filippo.io/edwards25519"
 	"github.com/flynn/noise"
+
+	"crest/internal/base/build"
 )
 
 // GenerateKey returns a new private key as the content of its file, and the public key to enrol.
@@ -76,8 +78,9 @@ func parseKey(path string, content []byte) (ed25519.PrivateKey, error) {
 
 // identity is a node's own key, and the same key as Noise takes it.
 type identity struct {
-	key    ed25519.PrivateKey
-	static noise.DHKey
+	key     ed25519.PrivateKey
+	static  noise.DHKey
+	dialect byte
 	// aside means that its handshakes are those of links aside.
 	aside bool
 }
@@ -95,7 +98,7 @@ func loadIdentity(path string) (*identity, error) {
 	}
 	// Ed25519 and X25519 share a curve, and both take the first half of this hash for the scalar.
 	scalar := sha512.Sum512(key.Seed())
-	id := &identity{key: key}
+	id := &identity{key: key, dialect: build.Dialect()}
 	id.static = noise.DHKey{Private: scalar[:32], Public: staticOf(id.public())}
 	return id, nil
 }

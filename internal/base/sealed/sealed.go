@@ -190,7 +190,7 @@ func (l *Lister) List(dir string) (Listing, error) {
 		at := stamp{entry.Name(), info.Size(), info.ModTime().UnixNano()}
 		f, found := l.known[at]
 		if !found {
-			if f, err = measureFile(vfs.Default.PathJoin(dir, at.name)); err != nil {
+			if f, err = MeasureFile(vfs.Default.PathJoin(dir, at.name)); err != nil {
 				return nil, err
 			}
 		}
@@ -200,7 +200,8 @@ func (l *Lister) List(dir string) (Listing, error) {
 	return listing, nil
 }
 
-func measureFile(path string) (File, error) {
+// MeasureFile names the content of a file.
+func MeasureFile(path string) (File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return File{}, err

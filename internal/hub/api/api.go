@@ -63,6 +63,8 @@ type Admin struct {
 	HubKeys, Dial []string
 	// Form is where a cloudlet takes reports.
 	Form string
+	// ReleaseKey is the public half of the key that signs releases.
+	ReleaseKey string
 }
 
 // Options are what the API serves.
@@ -108,6 +110,7 @@ type Options struct {
 	Hub       string
 	Hubs      Hubs
 	Cloudlets Cloudlets
+	Upgrades  Upgrades
 	// HubURLs holds the address of each hub by its ID, as a browser reaches it.
 	HubURLs map[string]string
 	// Dir is the folder of the hub's state, whose disk the status describes.
@@ -136,7 +139,7 @@ func New(o Options) http.Handler {
 	s.sharing.waiting = map[readerKey]func() (*body, error){}
 	s.metrics = s.newMetrics()
 	byPath, guards := map[string]methods{}, s.guards()
-	for _, r := range append(s.routes(), s.upkeepRoutes()...) {
+	for _, r := range s.routes() {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])
 		r.handle = s.locally(r)
 		if byPath[r.path] == nil {

@@ -28,6 +28,9 @@ func (s *server) upkeepRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/cloudlets/{id}/status", access.Admin, s.examineCloudlet},
 		{http.MethodPost, "/v1/cloudlets/{id}/settings", access.Admin, s.amendCloudlet},
+		{http.MethodGet, "/v1/upgrade", access.Admin, s.getUpgrade},
+		{http.MethodPost, "/v1/upgrade", access.Admin, s.postUpgrade},
+		{http.MethodPost, "/v1/upgrade/programs", access.Admin, s.postProgram},
 	}
 }
 

@@ -68,7 +68,7 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "cluster": s.identity().ID, "rules": current.WithoutDistricts()})
+	return writeJSON(w, http.StatusOK, map[string]any{"cloudlet": listMember(member), "hub_keys": s.Admin.HubKeys, "dial": s.Admin.Dial, "form": s.Admin.Form, "release_key": s.Admin.ReleaseKey, "cluster": s.identity().ID, "rules": current.WithoutDistricts()})
 }
 
 // spenders returns the fleet with the budgets that may still be spent.

@@ -23,7 +23,7 @@ type route struct {
 // redacted; what cannot be, such as the rulings and the steps, needs a commander.
 func (s *server) routes() []route {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
-	return []route{
+	return append(s.upkeepRoutes(), []route{
 		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/districts/{district}/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
@@ -97,7 +97,7 @@ func (s *server) routes() []route {
 		{post, "/v1/bundles/news", access.Admin, s.postBundleNews},
 		{get, "/v1/backup", access.Admin, s.getBackup},
 		{post, "/v1/backup", access.Admin, s.postBackup},
-	}
+	}...)
 }
 
 // parameters gives the query parameters of each route that takes any.

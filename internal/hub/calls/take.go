@@ -11,6 +11,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/dispatch"
+	"crest/internal/model/lifeline"
 )
 
 // Meet takes the calls of a cloudlet's new link, until that or ctx ends. It never blocks.
@@ -48,7 +49,11 @@ func (c *Collector) subscribe(ctx context.Context, cloudlet string, link *dispat
 		ended(err)
 		return
 	}
-	link.Subscribe(cursor.Encode(), t.take, ended)
+	if link.Plain {
+		link.Subscribe(lifeline.Pack(cursor), t.takePlain, ended)
+	} else {
+		link.Subscribe(cursor.Encode(), t.take, ended)
+	}
 }
 
 func mayAskAgain(ctx context.Context, cloudlet string, link *dispatch.Asker, err error) bool {

@@ -16,15 +16,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/build"
 	"crest/internal/base/dial"
 	"crest/internal/model/config"
 )
 
-// The two protocols, as TLS negotiates them.
-const (
-	raftProtocol = "crest-raft/3"
-	callProtocol = "crest-calls/3"
-)
+// The two protocols, as TLS negotiates them. Hubs of two dialects share no log, but can still call each other, which is how one upgrades the other.
+const callProtocol = "crest-calls/3"
+
+var raftProtocol = fmt.Sprint("crest-raft/3.", build.Dialect())
 
 const (
 	// Timeout bounds a connection's set-up, and a call.

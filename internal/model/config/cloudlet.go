@@ -41,6 +41,8 @@ type Cloudlet struct {
 	Key string `json:"key"`
 	// HubKeys are the public keys of the hubs that the cloudlet trusts.
 	HubKeys []string `json:"hub_keys"`
+	// ReleaseKey is the public half of the key that signs the releases which it runs. Without one it takes none.
+	ReleaseKey string `json:"release_key,omitempty"`
 	// Rules is the file with the first version of the rules, as JSON. Later
 	// versions come over the link.
 	Rules string `json:"rules"`

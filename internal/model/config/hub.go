@@ -37,6 +37,8 @@ type Hub struct {
 	Key string `json:"key"`
 	// Token is an admin's token, until it is revoked. Other tokens are in the ledger.
 	Token string `json:"token"`
+	// ReleaseKey is the public half of the key that signs the releases which it runs. Without one it takes none.
+	ReleaseKey string `json:"release_key,omitempty"`
 	// Rules is the file with the first version of the rules, as JSON. Later
 	// versions are in the ledger.
 	Rules string `json:"rules"`

@@ -106,6 +106,9 @@ type asked struct {
 
 // Asker is a hub's end of one link's dispatch lane. It is safe for concurrent use.
 type Asker struct {
+	// Plain, which is set before any question, means that the cloudlet knows only the base protocol.
+	Plain bool
+
 	lane  Lane
 	ended context.Context
 

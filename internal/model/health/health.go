@@ -35,6 +35,8 @@ const (
 	CallsLost      Kind = "calls-lost"
 	HistoryLacking Kind = "history-lacking"
 	DecisionLost   Kind = "decision-lost"
+	UpgradeFailed  Kind = "upgrade-failed"
+	OtherRelease   Kind = "other-release"
 )
 
 // Grave reports whether pleas for help may be refused, or calls may not reach a commander.
@@ -85,6 +87,8 @@ type Report struct {
 	Kinds        []Kind
 
 	Version string
+	// Release is the serial of the one that it runs, or 0 for the program that was installed.
+	Release int64
 	// Mirror is the state of its mirror, or "" if it has none.
 	Mirror string
 	// Settings is the serial of the lifeline.Settings in force. Site is where it stands, if that is not where its file says.
@@ -125,6 +129,7 @@ const (
 	siteTag
 	freeTag
 	errorsTag
+	releaseTag
 )
 
 // Encode gives a tag, a length and a value for each field that is not zero, and for each kind.
@@ -154,6 +159,7 @@ func (r Report) Encode() []byte {
 	}
 	count(freeTag, int64(r.FreeMB))
 	count(errorsTag, int64(r.Errors))
+	count(releaseTag, r.Release)
 	return w
 }
 
@@ -175,7 +181,9 @@ func Decode(data []byte) (r Report, _ error) {
 		case mirrorTag:
 			r.Mirror = Printable(string(value), longestWord)
 		case settingsTag:
-			r.Settings = int64(min(wire.NewReader(value).Uint(), math.MaxInt64))
+			r.Settings = serialIn(value)
+		case releaseTag:
+			r.Release = serialIn(value)
 		case siteTag:
 			r.Site = siteIn(value)
 		case freeTag:
@@ -196,6 +204,8 @@ func Printable(text string, most int) string {
 }
 
 func countIn(value []byte) int { return int(min(wire.NewReader(value).Uint(), math.MaxInt32)) }
+
+func serialIn(value []byte) int64 { return int64(min(wire.NewReader(value).Uint(), math.MaxInt64)) }
 
 // siteIn returns nil for what is not on earth.
 func siteIn(value []byte) *geo.Point {

@@ -23,13 +23,13 @@ func TestAReportSurvivesFieldsAndKindsThatTheHubDoesNotKnow(t *testing.T) {
 }
 
 var whole = Report{
-	Limited: 300, WaitingCalls: 2, Kinds: []Kind{DiskHung}, Version: "v2", Mirror: "down", Settings: 1 << 40,
+	Limited: 300, WaitingCalls: 2, Kinds: []Kind{DiskHung}, Version: "v2", Release: 7, Mirror: "down", Settings: 1 << 40,
 	Site: &geo.Point{Lat: 2931000, Lon: -8992000}, Gauges: Gauges{FreeMB: 21000, Errors: 3},
 }
 
 // The base protocol is frozen, so these bytes must always read the same.
 func TestAReportKeepsItsBytes(t *testing.T) {
-	const frozen = "0102ac0202010203096469736b2d68756e67040276320504646f776e06068080808080200708f0e4e502ffd3c908080388a401090103"
+	const frozen = "0102ac0202010203096469736b2d68756e67040276320504646f776e06068080808080200708f0e4e502ffd3c908080388a4010901030a0107"
 	data, _ := hex.DecodeString(frozen)
 	if got, err := Decode(data); err != nil || !reflect.DeepEqual(got, whole) || !bytes.Equal(whole.Encode(), data) {
 		t.Errorf("it reads %+v, %v, and writes %x", got, err, whole.Encode())

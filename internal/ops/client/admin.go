@@ -90,6 +90,8 @@ type Welcome struct {
 	// Cluster is the cluster's ID, and Form where its cloudlets take reports, if the hub knows.
 	Cluster string `json:"cluster"`
 	Form    string `json:"form"`
+	// ReleaseKey is the public half of the key that signs releases.
+	ReleaseKey string `json:"release_key"`
 }
 
 // Enrol gives a cloudlet a key, and puts it in the fleet if it is not.

@@ -69,6 +69,9 @@ func (c *Client) patient() *Client {
 	return &Client{c.url, c.token, &http.Client{Transport: transport}}
 }
 
+// Close ends the connections that it keeps.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
 // URL returns the hub's address.
 func (c *Client) URL() string { return c.url }
 

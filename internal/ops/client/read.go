@@ -37,6 +37,7 @@ func (c *Client) Steps(ctx context.Context) (*ranking.Steps, error) {
 
 // Status is how a hub stands among the others.
 type Status struct {
+	Cluster string    `json:"cluster"`
 	Now     time.Time `json:"now"`
 	EpochMs int64     `json:"epoch_ms"`
 	Hub     string    `json:"hub"`

@@ -147,6 +147,7 @@ func (c *Cluster) saveEnrolment(d *draft, s config.Cloudlet, dial []string, welc
 	}
 	d.encloseRules(config.Pack(welcome.Rules))
 	c.ID, s.HTTP = cmp.Or(welcome.Cluster, c.ID), cmp.Or(s.HTTP, welcome.Form, c.firstForm(), DefaultForm)
+	s.ReleaseKey = cmp.Or(s.ReleaseKey, welcome.ReleaseKey)
 	s.HubKeys, s.Uplink = welcome.HubKeys, welcome.Cloudlet.Uplink
 	if err := replaceJSON(d.Config, c.finishCloudlet(d, s, dial)); err != nil || c.Dir == "" {
 		return err

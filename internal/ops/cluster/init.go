@@ -84,8 +84,9 @@ func (p Plan) check() error {
 // writer writes one cluster, and remembers what to remove if it cannot finish.
 type writer struct {
 	Plan
-	own     []string // files and trees that hold nothing of anyone else's
-	parents []string // folders made on the way to Dir, deepest first
+	releaseKey string
+	own        []string // files and trees that hold nothing of anyone else's
+	parents    []string // folders made on the way to Dir, deepest first
 }
 
 func (w *writer) write(first *rules.Rules, editable []byte) (*Cluster, error) {

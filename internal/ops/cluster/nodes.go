@@ -40,6 +40,9 @@ func (w *writer) writeNodes(rules, cloudletRules config.Packed, epoch time.Durat
 	if err != nil {
 		return nil, err
 	}
+	if w.releaseKey, err = c.releaseKey(); err != nil {
+		return nil, err
+	}
 	var shared config.Hub
 	var hubKeys []string
 	for _, hub := range hubs {
@@ -56,6 +59,7 @@ func (w *writer) writeNodes(rules, cloudletRules config.Packed, epoch time.Durat
 	for _, hub := range hubs {
 		s := hub.settings
 		s.ID, s.Dir, s.Key, s.Rules, s.Token = hub.ID, hub.state, hub.key, hub.rules, c.Token
+		s.ReleaseKey = w.releaseKey
 		s.Cluster, s.Drill, s.Form, s.OutKbps = c.ID, w.Drill, w.Form, w.Sources.Fleet.HubKbps()
 		if s.Cloudlets, s.Hubs, s.Addresses = shared.Cloudlets, shared.Hubs, shared.Addresses; len(hubs) == 1 {
 			s.Peer = ""
@@ -186,7 +190,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 		if err != nil {
 			return nil, err
 		}
-		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, Uplink: uplink, Neighbours: w.Sources.Fleet.NeighboursOf(p.ID)}
+		s := config.Cloudlet{HTTP: cmp.Or(w.Form, DefaultForm), Token: statusToken(), HubKeys: hubKeys, ReleaseKey: w.releaseKey, Uplink: uplink, Neighbours: w.Sources.Fleet.NeighboursOf(p.ID)}
 		if !c.Remote {
 			s.HTTP = free[i]
 		}

@@ -42,6 +42,9 @@ func (c *Cluster) upgrade() error {
 	if err := c.adoptIfCopied(); err != nil {
 		return err
 	}
+	if err := c.addReleaseKey(); err != nil {
+		return err
+	}
 	if c.Format >= format && c.Computation >= step.Version {
 		return c.saveIfMoved()
 	}

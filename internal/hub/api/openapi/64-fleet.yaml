@@ -65,4 +65,4 @@
     Enrolled:
       type: object
       required: [cloudlet, hub_keys, dial, rules]
-      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, cluster: *string, rules: {type: object}}
+      properties: {cloudlet: {$ref: "#/components/schemas/Member"}, hub_keys: *strings, dial: *strings, form: *string, release_key: *string, cluster: *string, rules: {type: object}}

@@ -1,0 +1,62 @@
+package rollout
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"sync"
+
+	"crest/internal/base/sealed"
+	"crest/internal/upgrade/patch"
+)
+
+// patches are made one at a time, since each takes a core for some seconds, and about five times the program's size in memory.
+type patches struct {
+	mu   sync.Mutex
+	made map[[2]sealed.File]sealed.File
+}
+
+// patchTo returns the patch to a program from another, or the program compressed if the hub lacks that other.
+func (r *Rollout) patchTo(program, from sealed.File) (sealed.File, error) {
+	files, p := r.Stage.Files, &r.patches
+	if !files.Has(from) {
+		from = sealed.File{}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if made, ok := p.made[[2]sealed.File{from, program}]; ok && files.Has(made) {
+		return made, nil
+	}
+	next, err := r.readSound(program)
+	old, failure := r.readSound(from)
+	var packed bytes.Buffer
+	if err = errors.Join(err, failure); err == nil {
+		err = patch.Make(&packed, old, next)
+	}
+	if err != nil {
+		return sealed.File{}, err
+	}
+	made, err := r.Stage.Write(sealed.File{}, func(w io.Writer) error { _, err := packed.WriteTo(w); return err })
+	if p.made == nil {
+		p.made = map[[2]sealed.File]sealed.File{}
+	}
+	if err == nil {
+		p.made[[2]sealed.File{from, program}] = made
+	}
+	return made, err
+}
+
+// readSound deletes a file that is damaged, so that it is fetched or made again. The zero File is empty.
+func (r *Rollout) readSound(f sealed.File) ([]byte, error) {
+	if f == (sealed.File{}) {
+		return nil, nil
+	}
+	data, err := os.ReadFile(r.Stage.Files.Path(f))
+	if err == nil {
+		if err = f.Copy(io.Discard, bytes.NewReader(data)); err != nil {
+			err = errors.Join(err, os.Remove(r.Stage.Files.Path(f)))
+		}
+	}
+	return data, err
+}

@@ -1,0 +1,127 @@
+package rollout
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/base/sealed"
+	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
+	"crest/internal/upgrade/release"
+)
+
+// The calls between hubs that belong to the base protocol.
+const (
+	exchange    peers.Method[word, word]             = "/upgrade"
+	programPart peers.Method[sealed.Part, peers.Raw] = "/upgrade-part"
+)
+
+// touchGap is how often hubs exchange their words, and look for programs that they lack.
+const touchGap = time.Second
+
+func (r *Rollout) servePeers() {
+	exchange.Serve(r.Network, func(theirs word) (word, error) {
+		r.hear(theirs)
+		return r.word(), nil
+	})
+	programPart.Serve(r.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(r.Stage.Files.FS, r.Stage.Files.Path(p.File)) })
+}
+
+// hear returns another hub's word, with its signatures checked.
+func (r *Rollout) hear(w word) word {
+	if len(w.Plan.Release.Text) > 0 {
+		_ = r.adopt(w.Plan) // A hub without the plan is listed as lacking it.
+		w.Plan.manifest, _ = r.Stage.Trust.Open(w.Plan.Release)
+	}
+	if m, err := r.Stage.Trust.Open(w.Proven); err == nil {
+		w.proven = m
+	}
+	return w
+}
+
+func (r *Rollout) keepInTouch(ctx context.Context, hub string) {
+	defer r.heard.Delete(hub)
+	for ok := true; ok; ok = sleep.For(ctx, touchGap) {
+		if theirs, err := exchange.Call(ctx, r.Network, hub, r.word()); err == nil {
+			r.heard.Store(hub, r.hear(theirs))
+		} else {
+			r.heard.Delete(hub)
+		}
+	}
+}
+
+// tellAll has the other hubs switch at the same moment. One that misses this hears later.
+func (r *Rollout) tellAll(ctx context.Context) {
+	if r.Network == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, touchGap)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, w := range r.words() {
+		if r.current().follows(w.Plan) {
+			telling.Go(func() { _, _ = exchange.Call(ctx, r.Network, w.Hub, r.word()) })
+		}
+	}
+	telling.Wait()
+}
+
+// gather fetches the programs that this hub or its cloudlets may need, and keeps its standing up to date.
+func (r *Rollout) gather(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, touchGap/4) {
+		plan := r.current()
+		due, _ := r.due()
+		wanted := slices.Concat(programsOf(due.manifest), programsOf(r.inForce().manifest))
+		if plan.Phase != "" && plan.Phase != Cancelled {
+			wanted = slices.Concat(wanted, programsOf(plan.manifest), plan.Bases)
+			r.weigh(plan)
+		}
+		for _, f := range wanted {
+			if !r.Stage.Files.Has(f) && r.fetch(ctx, f) {
+				break
+			}
+		}
+	}
+}
+
+// weigh counts a release as staged only with the programs of every platform, since this hub may have to hand them out.
+func (r *Rollout) weigh(plan Plan) {
+	if was := r.standing.Load(); was.serial == plan.manifest.Serial && was.State == release.Refused {
+		return
+	}
+	standing, _ := r.Stage.Standing(plan.Release)
+	if standing.State == release.Staged && slices.ContainsFunc(programsOf(plan.manifest), func(f sealed.File) bool { return !r.Stage.Files.Has(f) }) {
+		standing.State = release.Lacking
+	}
+	r.standing.Store(&standingWith{plan.manifest.Serial, standing})
+}
+
+// fetch reports whether it got a program: from itself, or from any hub that has it.
+func (r *Rollout) fetch(ctx context.Context, f sealed.File) bool {
+	if f == r.standing.Load().Program {
+		_, err := r.Stage.Write(f, func(w io.Writer) error {
+			own, err := r.Stage.OpenOwn()
+			if err == nil {
+				defer own.Close()
+				_, err = io.Copy(w, own)
+			}
+			return err
+		})
+		if err != nil {
+			slog.Warn("cannot keep a copy of this program, to make patches from", "error", err)
+			sleep.For(ctx, time.Minute)
+		}
+		return err == nil
+	}
+	return slices.ContainsFunc(r.words(), func(w word) bool {
+		from := sealed.NewSource(func(ctx context.Context, p sealed.Part) ([]byte, error) {
+			return programPart.Await(ctx, r.Network, w.Hub, p)
+		})
+		from.Turn = r.Network.Spare.Turn
+		return r.Stage.Files.Pull(ctx, f, from) == nil
+	})
+}

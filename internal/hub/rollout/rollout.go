@@ -1,0 +1,256 @@
+// Package rollout upgrades the fleet. It takes a signed release to every hub, and from the leader to every cloudlet in reach. The hubs then switch
+// between two cuts, and a cloudlet follows whichever release its hub runs, then or whenever it returns. journal/upgrades.md has the reasons.
+package rollout
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/base/build"
+	"crest/internal/base/durable"
+	"crest/internal/base/sealed"
+	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
+)
+
+// Options describe a hub.
+type Options struct {
+	Hub   string
+	Stage *stage.Stage
+	// Network is nil at a lone hub.
+	Network *peers.Network
+	Epoch   time.Duration
+	// Voters gives the hubs that vote, and Works whether this one does its job.
+	Voters func() []string
+	Works  func() bool
+}
+
+// Rollout is one hub's part. It is safe for concurrent use.
+type Rollout struct {
+	Options
+	patches patches
+	// standing is the hub's own with the plan, as last worked out.
+	standing atomic.Pointer[standingWith]
+	// heard has the last word of each other hub that answers.
+	heard sync.Map
+	// lead is nil while the hub does not lead.
+	lead atomic.Pointer[Lead]
+
+	mu   sync.Mutex
+	plan Plan
+}
+
+type standingWith struct {
+	serial int64
+	release.Standing
+}
+
+// New takes up the plan that the hub had, and answers the other hubs.
+func New(o Options) *Rollout {
+	r := &Rollout{Options: o}
+	r.standing.Store(&standingWith{})
+	var saved Plan
+	data, _ := os.ReadFile(r.planPath()) // The other hubs have it too.
+	if err := json.Unmarshal(data, &saved); err == nil {
+		if saved.manifest, err = o.Stage.Trust.Open(saved.Release); err == nil {
+			r.plan = saved
+		}
+	}
+	if o.Network != nil {
+		r.servePeers()
+	}
+	return r
+}
+
+func (r *Rollout) planPath() string { return filepath.Join(r.Stage.Files.Dir, "plan") }
+
+func (r *Rollout) current() Plan {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.plan
+}
+
+// adopt keeps a plan that follows the hub's own.
+func (r *Rollout) adopt(p Plan) (err error) {
+	if p.manifest, err = r.Stage.Trust.Open(p.Release); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !p.follows(r.plan) {
+		return nil
+	}
+	data, err := json.Marshal(p)
+	if err == nil {
+		err = cmp.Or(durable.MakeDir(r.Stage.Files.Dir), durable.WriteFile(r.planPath(), data))
+	}
+	if err != nil {
+		return err
+	}
+	slog.Info("an upgrade moves on", "release", p.manifest.Name, "phase", p.Phase, "by", p.By)
+	if p.manifest.Serial != r.plan.manifest.Serial {
+		r.Stage.Sweep(slices.Concat(programsOf(p.manifest), p.Bases, programsOf(r.inForce().manifest))...)
+	}
+	r.plan = p
+	return nil
+}
+
+func programsOf(m release.Manifest) []sealed.File {
+	return slices.SortedFunc(maps.Values(m.Programs), func(a, b sealed.File) int { return slices.Compare(a.Hash[:], b.Hash[:]) })
+}
+
+// inForce returns the release that the hub runs, as a plan. It is zero for the installed program.
+func (r *Rollout) inForce() (p Plan) {
+	if signed, serial := r.Stage.InForce(); serial != 0 {
+		p.Release = signed
+		p.manifest, _ = r.Stage.Trust.Open(signed) // It fails only if the hub's key has been changed since.
+	}
+	return p
+}
+
+// Refusal is the error for a request that is wrong in itself.
+type Refusal struct{ error }
+
+// Store keeps a program that an operator sends.
+func (r *Rollout) Store(content io.Reader) (sealed.File, error) {
+	return r.Stage.Write(sealed.File{}, func(w io.Writer) error { _, err := io.Copy(w, content); return err })
+}
+
+// Begin starts an upgrade to a release whose programs, and bases, have been stored at this hub. It ends any other that is still staging.
+func (r *Rollout) Begin(p Plan) (err error) {
+	if p.manifest, err = r.Stage.Trust.Open(p.Release); err != nil {
+		return Refusal{fmt.Errorf("hub %s refuses the release: %w", r.Hub, err)}
+	}
+	was := r.current()
+	if p.manifest.Serial < was.manifest.Serial {
+		return Refusal{errors.New("the hubs have a later release; sign this one again")}
+	}
+	if slices.ContainsFunc(slices.Concat(programsOf(p.manifest), p.Bases), func(f sealed.File) bool { return !r.Stage.Files.Has(f) }) {
+		return Refusal{errors.New("this hub has not been sent every program of the release")}
+	}
+	standing, _ := r.Stage.Standing(p.Release)
+	if standing.State == release.Refused {
+		return Refusal{fmt.Errorf("hub %s refuses the release: %s", r.Hub, standing.Why)}
+	}
+	var bases []sealed.File
+	for _, f := range slices.Concat(p.Bases, []sealed.File{standing.Program}, programsOf(r.inForce().manifest), was.Bases) {
+		if !slices.Contains(bases, f) && len(bases) < mostBases {
+			bases = append(bases, f)
+		}
+	}
+	p.Bases, p.Phase = bases, Staging
+	return r.adopt(p)
+}
+
+// Move takes the upgrade that is staging to Hurrying or Cancelled.
+func (r *Rollout) Move(to Phase, by string, at time.Time) error {
+	p := r.current()
+	if !p.isStaging() {
+		return Refusal{errors.New("no upgrade is waiting. To go back, upgrade to the earlier program")}
+	}
+	p.Phase, p.By, p.At = to, by, at
+	return r.adopt(p)
+}
+
+func (r *Rollout) word() word {
+	w := word{Hub: r.Hub, Version: build.Version(), Plan: r.current(), Displaced: r.Stage.Displaced(), Proven: r.Stage.Proven()}
+	if w.Standing.State = release.Lacking; r.standing.Load().serial == w.Plan.manifest.Serial {
+		w.Standing = r.standing.Load().Standing
+	}
+	return w
+}
+
+// words returns those of the other hubs that answer.
+func (r *Rollout) words() (all []word) {
+	for _, w := range r.heard.Range {
+		all = append(all, w.(word))
+	}
+	return all
+}
+
+// Run returns once ctx ends, or with an error for the stage.
+func (r *Rollout) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if r.Network != nil {
+		group.Go(func() error { r.Network.ForEach(ctx, r.keepInTouch); return nil })
+	}
+	group.Go(func() error { r.gather(ctx); return nil })
+	group.Go(func() error { return r.follow(ctx) })
+	period := release.TrialPeriod(r.Epoch)
+	group.Go(func() error {
+		return r.Stage.Prove(ctx, period, period+trialSlack, func() (bool, error) {
+			// A new hub may take long to catch up, through no fault of a release that the others run.
+			_, serial := r.Stage.InForce()
+			return r.Works() || r.provenElsewhere().manifest.Serial == serial, nil
+		})
+	})
+	return group.Wait()
+}
+
+const (
+	// trialSlack is how long after its trial period a release may still be getting to work.
+	trialSlack = 2 * time.Minute
+	// retryEpochs is how long a hub runs before it tries a release again that has failed here, and works elsewhere.
+	retryEpochs = 12
+	followGap   = 50 * time.Millisecond
+)
+
+// provenElsewhere returns the latest release that another hub has proved.
+func (r *Rollout) provenElsewhere() (latest Plan) {
+	for _, w := range r.words() {
+		if w.proven.Serial > latest.manifest.Serial {
+			latest = Plan{Release: w.Proven, manifest: w.proven}
+		}
+	}
+	return latest
+}
+
+// due returns the release that the hub should be running and is not, which is zero if there is none.
+func (r *Rollout) due() (_ Plan, worksElsewhere bool) {
+	_, floor := r.Stage.InForce()
+	floor = max(floor, r.Stage.Displaced())
+	plan, proven := r.current(), r.provenElsewhere()
+	isDisplaced := slices.ContainsFunc(r.words(), func(w word) bool { return w.Displaced >= plan.manifest.Serial })
+	switch {
+	case proven.manifest.Serial > floor:
+		return proven, true
+	case plan.Phase == Switching && plan.manifest.Serial > floor && !isDisplaced:
+		return plan, false
+	}
+	return Plan{}, false
+}
+
+// follow ends the hub once it has a release that is due.
+func (r *Rollout) follow(ctx context.Context) error {
+	for began, gap := time.Now(), followGap; sleep.For(ctx, gap); {
+		due, worksElsewhere := r.due()
+		if gap = followGap; due.manifest.Serial == 0 {
+			continue
+		}
+		standing, _ := r.Stage.Standing(due.Release)
+		mayRetry := standing.State == release.Failed && worksElsewhere && time.Since(began) > retryEpochs*r.Epoch
+		if gap = time.Second; standing.State == release.Staged || mayRetry {
+			r.tellAll(ctx)
+			if err := r.Stage.Switch(due.Release); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+package hub
+
+import (
+	"context"
+	"time"
+
+	"crest/internal/hub/api"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/rollout"
+	"crest/internal/model/config"
+	"crest/internal/model/lifeline"
+	"crest/internal/upgrade/release"
+)
+
+const progressAtLeader peers.Method[struct{}, rollout.Progress] = "/upgrade-progress"
+
+func (h *hub) newRollout() *rollout.Rollout {
+	epoch, began := h.ledger.FirstRules().Settings.Epoch(), h.ledger.Latest()
+	return rollout.New(rollout.Options{
+		Hub: h.cfg.ID, Stage: h.releases, Network: h.network, Epoch: epoch, Voters: func() []string { return h.roster().In(config.Voting) },
+		Works: func() bool {
+			hasRanked := h.ledger.Latest() != began || epoch > release.TrialPeriod(epoch)
+			return hasRanked && h.withheld() == nil && len(h.ownTroubles()) == 0 && (h.node == nil || h.isLevel())
+		},
+	})
+}
+
+func (h *hub) leadRollout(l *links) *rollout.Lead {
+	return h.rollout.NewLead(rollout.Fleet{
+		Usage: l.listener.Usage,
+		Release: func(cloudlet string) (int64, bool) {
+			word := l.history.steward.Word(cloudlet)
+			return word.Release, !word.At.IsZero()
+		},
+		MaySwitch: func() bool {
+			now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
+			sinceCut := now.Sub(settings.End(settings.EpochOf(now) - 1))
+			// The release may be the cure for rankings that do not come.
+			awaitsRanking := latest != nil && latest.Epoch == settings.EpochOf(now)-2 && sinceCut < RankingPatience
+			leavesTime := settings.Epoch()-sinceCut >= min(settings.Epoch()/2, 3*time.Minute)
+			return lifeline.BetweenCuts(now, settings.Epoch()) && leavesTime && !awaitsRanking
+		},
+	})
+}
+
+func (h *hub) upgrades() api.Upgrades {
+	here := func() rollout.Progress {
+		return h.rollout.Progress(h.ledger.FleetIn(h.ledger.FirstRules().Settings.EpochOf(h.clock.now())))
+	}
+	atLeader := atLeader(h, progressAtLeader, time.Second, func(context.Context, *links, struct{}) (rollout.Progress, error) { return here(), nil })
+	return api.Upgrades{Store: h.rollout.Store, Begin: h.rollout.Begin, Move: h.rollout.Move, Progress: func(ctx context.Context) rollout.Progress {
+		own := here()
+		if leaders, err := atLeader(ctx, struct{}{}); err == nil && leaders.Serial == own.Serial {
+			return leaders
+		}
+		return own
+	}}
+}
