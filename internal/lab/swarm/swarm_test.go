@@ -171,7 +171,7 @@ func dial(b *testing.B, c *cluster.Cluster, fleet []*cloudlet) []*link.Dialer {
 		alike[hintOf(key)]++
 		mu.Unlock()
 		dialers[i] = must(link.NewDialer(link.CloudletOptions{
-			Hubs: addresses, KeyFile: cfg.Key, HubKeys: cfg.HubKeys, Epoch: epoch, Uplink: cfg.Uplink, MemoFile: filepath.Join(cfg.Dir, "never", "kept"),
+			Hubs: addresses, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: epoch, Uplink: cfg.Uplink, MemoFile: filepath.Join(cfg.Dir, "never", "kept"),
 			OpenSocket: func() (net.PacketConn, error) { return g.open(key, &fleet[i].down), nil },
 		}))
 	})
