@@ -131,6 +131,7 @@ func (r *run) prepare() (surged bool, err error) {
 	f := r.forecast()
 	if r.setEarly(r.evidence.unmatched); f.Guards {
 		r.earlyGuards() // while the cut is still ahead
+		r.groupAhead()
 	}
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f); err != nil {

@@ -27,6 +27,8 @@ type leftover struct {
 	around guard.Key
 	// regional is true if that is wider than a town.
 	regional bool
+	// localShare, for a kind that covers ground, is the largest share of that kind in the region that it has in one town.
+	localShare uint64
 }
 
 type leftoverKey struct {
@@ -37,14 +39,17 @@ type leftoverKey struct {
 // withPatches returns the unmatched reports, and those of the patches that learning may have cut from a thin flood or the like:
 // open events that are not ranked, and that cover ground or are a few pins with no name. They are in the order of evidence.unmatched.
 func (r *run) withPatches() []*learn.Evidence {
+	return r.patchedWithout(func(event int, _ catalog.ID) bool {
+		return slices.ContainsFunc(r.shown, func(ranked Scored) bool { return ranked.Index == event })
+	})
+}
+
+func (r *run) patchedWithout(ranked func(event int, id catalog.ID) bool) []*learn.Evidence {
 	standing := make([][]*learn.Evidence, len(r.scheme.Events))
 	for i, event := range r.evidence.events {
 		if item := &r.evidence.matched[i]; event >= 0 && !item.Corrected && !item.Ended {
 			standing[event] = append(standing[event], item)
 		}
-	}
-	for _, ranked := range r.shown {
-		standing[ranked.Index] = nil
 	}
 	facilities, overlay := catalog.NewFacilities(r.Rules), r.catalog.Overlay()
 	named := func(item *learn.Evidence) bool { return !facilities.Nameless(&item.Features) }
@@ -56,24 +61,28 @@ func (r *run) withPatches() []*learn.Evidence {
 		if len(items) == 0 || e.Kind == 0 || !r.Rules.Lexicon.Kinds[e.Kind-1].Spreads() || slices.ContainsFunc(items, sampled) || overlay.Closings(e.ID) != nil {
 			continue
 		}
-		if catalog.CoversGround(e.Shape, r.Rules.Settings.SceneM) || len(items) < crowd && !slices.ContainsFunc(items, named) {
+		if patch := catalog.CoversGround(e.Shape, r.Rules.Settings.SceneM) || len(items) < crowd && !slices.ContainsFunc(items, named); patch && !ranked(i, e.ID) {
 			all = append(all, items...)
 		}
 	}
-	slices.SortStableFunc(all, byReporter)
+	if len(all) > len(r.evidence.unmatched) {
+		slices.SortStableFunc(all, byReporter)
+	}
 	return all
 }
 
 // leftovers returns the groups of strays that would be ranked if they were events, heaviest first. A group shares a name
 // or a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
 func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted uint64) {
-	weights := r.weighUnmatched(strays)
+	all, least := r.grouped(strays), r.least()
 	var groups, doubts []*leftover
-	for _, g := range r.gatherLeftovers(strays, weights) {
-		if g.score = r.weightOf(g.items); !r.wouldRank(g, g.items) {
+	for _, g := range all.groups {
+		// A guard that is not divided has been weighed exactly.
+		weighed := !r.seenAll() && !r.unguarded && !r.divided[g.guard]
+		if weighed || g.score <= r.threshold() || !r.wouldRank(g, g.items, g.score, least) {
 			continue
 		}
-		switch r.standingOf(g, weights) {
+		switch r.standingOf(g, all.weights) {
 		case standsOut:
 			groups = append(groups, g)
 		case inDoubt:
@@ -86,7 +95,8 @@ func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted ui
 	})
 	listed := map[*learn.Evidence]bool{}
 	isNews := func(g *leftover) bool {
-		return r.wouldRank(g, slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] }))
+		news := slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] })
+		return r.wouldRank(g, news, all.weights.of(news), least)
 	}
 	for _, g := range groups {
 		if !isNews(g) {
@@ -133,9 +143,9 @@ func (r *run) standingOf(g *leftover, w unmatchedWeights) standing {
 	switch {
 	case known && r.outnumbers(g, usual, w):
 		return standsOut
-	case (3*g.score >= ofAnyKind || r.top.Unmatched.Reports <= smallLoad) && 4*r.localShare(g, w) >= whole:
+	case (3*g.score >= ofAnyKind || r.top.Unmatched.Reports <= smallLoad) && 4*g.localShare >= whole:
 		return standsOut
-	case known && !g.regional && w.excess(g, usual) > r.threshold(), !known && 4*r.localShare(g, w) >= 3*whole:
+	case known && !g.regional && w.excess(g, usual) > r.threshold(), !known && 4*g.localShare >= 3*whole:
 		return inDoubt
 	}
 	return households
@@ -179,15 +189,14 @@ func (r *run) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
 	return w.excess(g, usual) > r.threshold() && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
 }
 
-// localShare returns the largest share of its kind in the region that g has in one town.
-func (r *run) localShare(g *leftover, w unmatchedWeights) uint64 {
+func (w unmatchedWeights) localShare(g *leftover) uint64 {
 	var inRegion, inTown uint64
 	towns := map[guard.Key]uint64{}
 	for _, item := range g.items {
 		windows := guard.Windows(item.Place, g.kind)
 		for shift := range guard.Shifts {
 			region, town := windows[shift], windows[guard.Shifts+shift]
-			towns[town] += item.Weight * r.Rules.MaxWeight()
+			towns[town] += item.Weight * w.scale
 			inRegion, inTown = max(inRegion, w.under[leftoverKey{region, g.kind}]), max(inTown, towns[town])
 		}
 	}
@@ -203,20 +212,22 @@ type unmatchedWeights struct {
 	under  map[leftoverKey]uint64
 	ofKind [rules.MaxKinds + 1]uint64
 	all    uint64
+	// scale is the highest weight of a kind.
+	scale uint64
 }
 
-func (r *run) weighUnmatched(strays []*learn.Evidence) unmatchedWeights {
-	w := unmatchedWeights{under: map[leftoverKey]uint64{}}
-	r.eachLeftover(strays, func(item *learn.Evidence, g leftover) {
-		w.under[g.leftoverKey] += item.Weight * r.Rules.MaxWeight()
+func weighUnmatched(r *rules.Rules, strays []*learn.Evidence) unmatchedWeights {
+	w := unmatchedWeights{under: make(map[leftoverKey]uint64, 8*len(strays)), scale: r.MaxWeight()}
+	eachLeftover(r, strays, func(item *learn.Evidence, g leftover) {
+		w.under[g.leftoverKey] += item.Weight * w.scale
 		if g.around != 0 && g.kind != 0 {
-			w.under[leftoverKey{guard: g.around}] += item.Weight * r.Rules.MaxWeight()
+			w.under[leftoverKey{guard: g.around}] += item.Weight * w.scale
 		}
 	})
 	for _, item := range strays {
 		if !item.Corrected && onMap(item) {
-			w.ofKind[item.Kind] += item.Weight * r.Rules.MaxWeight()
-			w.all += item.Weight * r.Rules.MaxWeight()
+			w.ofKind[item.Kind] += item.Weight * w.scale
+			w.all += item.Weight * w.scale
 		}
 	}
 	return w
@@ -226,27 +237,9 @@ func onMap(item *learn.Evidence) bool {
 	return item.Source == feature.Pin || item.Source == feature.Gazetteer
 }
 
-// gatherLeftovers returns the groups that may outweigh the last ranked event, names and finer windows first.
-func (r *run) gatherLeftovers(strays []*learn.Evidence, w unmatchedWeights) (groups []*leftover) {
-	index := map[leftoverKey]*leftover{}
-	r.eachLeftover(strays, func(item *learn.Evidence, g leftover) {
-		// A guard that is not divided has been weighed exactly.
-		weighed, chatter := !r.seenAll() && !r.unguarded && !r.divided[g.guard], g.around != 0 && g.kind == 0
-		if weighed || chatter || w.under[g.leftoverKey] <= r.threshold() {
-			return
-		}
-		if index[g.leftoverKey] == nil {
-			index[g.leftoverKey] = new(g)
-			groups = append(groups, index[g.leftoverKey])
-		}
-		index[g.leftoverKey].items = append(index[g.leftoverKey].items, item)
-	})
-	return groups
-}
-
 // eachLeftover gives each stray with each group that it is of, as yet empty.
-func (r *run) eachLeftover(strays []*learn.Evidence, add func(*learn.Evidence, leftover)) {
-	facilities := catalog.NewFacilities(r.Rules)
+func eachLeftover(r *rules.Rules, strays []*learn.Evidence, add func(*learn.Evidence, leftover)) {
+	facilities := catalog.NewFacilities(r)
 	for _, item := range strays {
 		if item.Corrected {
 			continue
@@ -272,24 +265,23 @@ func (r *run) eachLeftover(strays []*learn.Evidence, add func(*learn.Evidence, l
 	}
 }
 
-// wouldRank reports whether some items of a group outweigh the last ranked event. A sample must
+// wouldRank reports whether some items of a group, with their score, outweigh the last ranked event. A sample must
 // hold a crowd of them, and reports of no known kind, which are mostly chatter, must be many.
-func (r *run) wouldRank(g *leftover, items []*learn.Evidence) bool {
-	score := r.weightOf(items)
+func (r *run) wouldRank(g *leftover, items []*learn.Evidence, score, least uint64) bool {
 	switch {
 	case !r.seenAll() && len(items) < crowd:
 		return false
 	case !r.seenAll(), g.kind == 0 && !slices.ContainsFunc(items, func(item *learn.Evidence) bool { return item.Danger }):
-		return score > r.least()
+		return score > least
 	}
 	return score > r.threshold()
 }
 
-// weightOf returns the most that items could score as an event. A reporter's must be together, the heaviest first.
-func (r *run) weightOf(items []*learn.Evidence) (weight uint64) {
+// of returns the most that items could score as an event. A reporter's must be together, the heaviest first.
+func (w unmatchedWeights) of(items []*learn.Evidence) (weight uint64) {
 	for i, item := range items {
 		if i == 0 || item.Reporter != items[i-1].Reporter {
-			weight += item.Weight * r.Rules.MaxWeight()
+			weight += item.Weight * w.scale
 		}
 	}
 	return weight

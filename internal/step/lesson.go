@@ -39,6 +39,7 @@ func (r *run) recount() ([]guard.Sum, error) {
 			return nil, err
 		}
 	}
+	r.groupAhead()
 	return r.weigh()
 }
 
