@@ -18,9 +18,8 @@ const (
 	spareBytes = 250
 	// All changes for districts take at most one part in paceShare of the smallest budget.
 	paceShare = 4
-	// A new entry is needed if it comes within one part in nearBy of its district's
-	// threshold. So is a change that gives such an event, or takes from it, one part in matters.
-	nearBy, matters = 4, 12
+	// A change is needed if it is not slight, and its event comes within one part in nearBy of its district's threshold.
+	nearBy = 4
 )
 
 // paceLimit returns the most bytes of a catalog's update that districts may take. They take none from a Rank
@@ -84,7 +83,7 @@ func (r *run) weighForDistricts(all []proposed) (light []proposed) {
 			continue
 		}
 		if home := q.Homes[p.index]; home != catalog.NoHome {
-			p.needed = nearBy*p.most >= (nearBy-1)*thresholds[home] && matters*(p.most-p.least) >= max(p.most, 1) || p.wasLive() && isElsewhere(p.was, p.now)
+			p.needed = nearBy*p.most >= (nearBy-1)*thresholds[home] && !p.isSlight() || p.wasLive() && isElsewhere(p.was, p.now)
 			p.worth = whole * (p.most - p.least) / max(thresholds[home], 1)
 		}
 		light = append(light, p)

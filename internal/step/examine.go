@@ -229,10 +229,14 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 	return r.rebuildScheme()
 }
 
-// holdBack takes back the changes that can wait. Given heavy guards, the fleet would have to count again for any other.
+// holdBack takes back the changes that can wait. Given heavy guards, or where a revision brings
+// a cloudlet that Learn lacked, the fleet would have to count again for any other.
 func (r *run) holdBack(heavy []guard.Sum) error {
 	if len(heavy) > 0 {
-		return r.deferLight()
+		return r.deferLight(false)
+	}
+	if addsToLearn := r.teaches && r.current() && r.State.Learned == r.Epoch && !r.rereads(); addsToLearn && r.forecast().Guards {
+		return r.deferLight(true)
 	}
 	return r.pace(nil, 0, r.paceLimit())
 }

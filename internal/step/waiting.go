@@ -31,6 +31,9 @@ type proposed struct {
 
 func (p proposed) wasLive() bool { return p.was != nil && p.was.FadedAt == 0 }
 
+// isSlight reports whether the change gives the event, or takes from it, under a twelfth of its score.
+func (p proposed) isSlight() bool { return 12*(p.most-p.least) < max(p.most, 1) }
+
 // proposals follows learning, and brings the scheme up to its catalog. An event that is announced or ruled on cannot wait.
 func (r *run) proposals(told []ranking.Change) (all []proposed, _ error) {
 	before, had := r.schemeOf.catalog, map[catalog.ID]uint64{}
@@ -78,10 +81,13 @@ func (d deferred) explains(item *learn.Evidence) bool {
 	return event >= 0 && d.events[d.scheme.Events[event].ID].now != nil
 }
 
-// deferLight follows learning after the cut. It takes back the changes to events of under half the threshold,
-// unless the count needs them to prove a guard light.
-func (r *run) deferLight() error {
-	threshold, unmatched := cmp.Or(r.threshold(), r.forecast().Threshold), r.evidence.unmatched
+// deferLight follows learning after the cut. It takes back the changes to events of under half the threshold, and with
+// slightToo those that hardly move a score, unless the count needs them to prove a guard light.
+func (r *run) deferLight(slightToo bool) error {
+	threshold, unmatched := r.threshold(), r.evidence.unmatched
+	if len(r.counts) == 0 {
+		threshold = r.forecast().Threshold
+	}
 	all, err := r.proposals(nil)
 	if err != nil {
 		return err
@@ -89,7 +95,8 @@ func (r *run) deferLight() error {
 	lightens := r.lighteners(unmatched, threshold*3/4)
 	r.deferred = deferred{r.scheme, map[catalog.ID]proposed{}}
 	for _, p := range all {
-		if couldRank := 2*p.most >= threshold; !couldRank && !lightens[p.index] {
+		couldRank := 2*p.most >= threshold
+		if (!couldRank || slightToo && p.isSlight()) && !lightens[p.index] {
 			r.deferred.events[p.now.ID] = p
 		}
 	}
