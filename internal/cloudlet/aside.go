@@ -69,6 +69,7 @@ func (s *Site) seekStandIn(ctx context.Context) {
 
 // LinkToOwnDesk serves the cloudlet's own desk, at an address of this machine, until ctx ends.
 func (s *Site) LinkToOwnDesk(ctx context.Context, address string, self config.Enrolled) error {
+	defer s.ownCalls.Store(nil)
 	return s.linkAside(ctx, "own", link.CloudletOptions{Hubs: []string{address}, HubKeys: []string{self.PublicKey}, Uplink: self.Uplink})
 }
 
@@ -92,7 +93,7 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 			responder := rounds.NewResponderAside(cfg.ID, s.frame, heldFiles{s.Config.Dir}.sets(), s.health.words.Load())
 			u := newUplink(&cfg, h, responder, outdated)
 			responder.SetBook(&tally.Book{})
-			h.alarm.Load().Near = o.Beside == nil
+			s.note(h.alarm.Load(), o)
 			u.time = &reckonedTime{desk: asked, log: s.Log.Reckon(asked.now())}
 			u.censuses = map[entries.Digest]*tally.Census{}
 			slog.Info("linked aside", "to", conn.Peer())
@@ -102,13 +103,39 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 	}), dialer.Close())
 }
 
+// note takes the alarm of a link aside.
+func (s *Site) note(calls *alarm.Alarm, o link.CloudletOptions) {
+	if calls.Near = o.Beside == nil; calls.Near {
+		s.ownCalls.Store(calls)
+	}
+}
+
+// HasSentOwnCalls reports whether the cloudlet's own desk has been sent the calls of its log up to a seq.
+func (s *Site) HasSentOwnCalls(through uint64) bool {
+	calls := s.ownCalls.Load()
+	return calls != nil && calls.HasSent(through)
+}
+
+// longAtTheHubs returns the last report that came a day before the last one that the hubs have counted. A desk gets only the calls after it,
+// since a month's would keep the newest waiting for minutes, and most are closed.
+func longAtTheHubs(log *store.Store) uint64 {
+	position, _ := log.Position()
+	counted, err := log.Get(min(position.Counted, position.Head))
+	if err != nil || counted.Received.IsZero() {
+		return 0
+	}
+	seq, _ := log.Reckon(time.Now()).Before(counted.Received.Add(-24 * time.Hour)) // It is 0 after an error.
+	return seq
+}
+
 // sendHeldCallsAside serves calls alone, since reports that are held for the mirror cannot be ranked.
 func (s *Site) sendHeldCallsAside(ctx context.Context, dialer *link.Dialer, o link.CloudletOptions) {
 	calls := alarm.NewHeld(ctx, alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: o.Uplink, Rules: s.health.rules.Load, Scheme: func() *tally.Scheme { return nil }})
 	if calls == nil {
 		return
 	}
-	calls.DayLow, calls.Near = dialer.DayLow, o.Beside == nil
+	calls.DayLow = dialer.DayLow
+	s.note(calls, o)
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { calls.WatchHeld(ctx) })

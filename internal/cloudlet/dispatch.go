@@ -26,6 +26,9 @@ func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 }
 
 func (u *uplink) streamCalls(ctx context.Context, question []byte, s dispatch.Stream) error {
+	if u.isAside() {
+		question = u.health.alarm.Load().Skipping(question, longAtTheHubs(u.log))
+	}
 	return u.health.alarm.Load().Stream(ctx, question, currentStream{s, u.outdated})
 }
 

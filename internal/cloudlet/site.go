@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	"crest/internal/base/entries"
+	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
@@ -31,6 +33,8 @@ type Site struct {
 	health *health
 	// frame is that of the first rules.
 	frame entries.Set
+	// ownCalls is the alarm that serves its own desk, or nil.
+	ownCalls atomic.Pointer[alarm.Alarm]
 }
 
 // Known returns the rules and the scheme that the hubs have last sent. The scheme is nil before any.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ type Desk struct {
 	Port *link.Port
 	// Trunk, unless nil, has the calls that the Desk begins with.
 	Trunk *Trunk
+	// HasOwnCalls, if set, reports whether a cloudlet has sent its own desk the calls that it had when that opened.
+	HasOwnCalls func() bool
 	// API needs only Hub, Tokens, Now, Cluster and Basemap.
 	API     api.Options
 	OutKbps float64
@@ -46,6 +49,8 @@ type Desk struct {
 	handler  http.Handler
 	ctx      context.Context
 	openedAt time.Time
+	// loaded is set once the calls are all that the node had, with its decisions on them.
+	loaded atomic.Bool
 }
 
 // Trunk is a hub's own calls.
@@ -105,6 +110,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	o.Ledger, o.Gallery, o.Calls, o.Now, o.Dir, o.Provisional = d.Ledger, photos, d.Calls, h.clock.now, d.Dir, true
 	o.Ask, o.Inquire, o.Album, o.Failure = h.asker.ask, newInquirer(h).page, h.albums(), h.failures.shown
 	o.Links = func() map[string]api.LinkState { return links.states(d.Ledger.Fleet()) }
+	o.Troubles = d.troubles
 	d.handler, d.ctx, d.openedAt = api.New(o), ctx, time.Now()
 	group.Go(func() error {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
@@ -116,6 +122,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	group.Go(func() error { return h.votes.run(ctx) })
 	group.Go(func() error { return d.Calls.Follow(ctx) })
 	group.Go(func() error { return journal.followOutbox(ctx) })
+	group.Go(func() error { journal.awaitLoad(ctx, collector); return nil })
 	group.Go(func() error { return collector.Run(ctx) })
 	group.Go(func() error { postman.Run(ctx, func() bool { return false }); return nil })
 	group.Go(func() error { return photos.Lead(ctx) })

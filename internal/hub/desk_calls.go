@@ -7,11 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
+	"crest/internal/model/health"
 	"crest/internal/model/homeward"
 	"crest/internal/model/rules"
 )
@@ -23,6 +26,8 @@ type deskJournal struct {
 	shared uint64
 	// adding keeps any entry from coming between a decision's check and its commit.
 	adding sync.Mutex
+	// hasAdopted is set once the journal has had all of the outbox.
+	hasAdopted atomic.Bool
 }
 
 func (d *Desk) callsDir() string { return filepath.Join(d.Dir, "calls") }
@@ -93,6 +98,7 @@ func (j *deskJournal) followOutbox(ctx context.Context) error {
 			return err
 		} else {
 			adopted = len(decisions)
+			j.hasAdopted.Store(true)
 		}
 		select {
 		case <-changed:
@@ -101,4 +107,23 @@ func (j *deskJournal) followOutbox(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitLoad follows the calls that the node had through each stage on their way to the rows.
+func (j *deskJournal) awaitLoad(ctx context.Context, collector *calls.Collector) {
+	d := j.desk
+	wereSent := func() bool { return d.HasOwnCalls == nil || d.HasOwnCalls() }
+	areRows := func() bool { return d.Calls.CatchUp(ctx, time.Second) == nil }
+	for _, done := range []func() bool{j.hasAdopted.Load, wereSent, collector.Idle, areRows} {
+		for sleep.For(ctx, openingPoll) && !done() {
+		}
+	}
+	d.loaded.Store(ctx.Err() == nil)
+}
+
+func (d *Desk) troubles() []health.Trouble {
+	if d.loaded.Load() {
+		return nil
+	}
+	return []health.Trouble{{Node: d.API.Hub, Kind: health.CallsWaiting, Grave: true, Text: "It is still reading its calls. The newest come last."}}
 }

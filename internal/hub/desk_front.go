@@ -131,12 +131,18 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	handler.ServeHTTP(w, r)
 }
 
-// await gives a Desk a moment to make its first ranking, by when it has the first calls too.
+// isReady allows a new Desk a while to load its calls, and a moment to rank, since an empty page looks like safety.
+func (d *Desk) isReady() bool {
+	open := time.Since(d.openedAt)
+	return (d.loaded.Load() || open > openingTime) && (d.Ledger.Latest() != nil || open > openingTime/4)
+}
+
+// await returns nil if no Desk opens in time.
 func (f *Front) await(ctx context.Context) (http.Handler, context.Context) {
 	for began := time.Now(); ; {
 		desk, term := f.current()
 		late := time.Since(began) > openingTime
-		if desk != nil && (desk.Ledger.Latest() != nil || late || time.Since(desk.openedAt) > openingTime/4) {
+		if desk != nil && (late || desk.isReady()) {
 			return desk.handler, term
 		}
 		if desk == nil && f.Instead != nil {

@@ -221,6 +221,11 @@ func TestCitizensCanNeitherOpenNorOverhearTheStaffsPage(t *testing.T) {
 		return response.StatusCode, response.Header.Get("Location") + string(body)
 	}
 	https := strings.Replace(node.URL, "http:", "https:", 1)
+	// The first page has the call, or else says that it is not whole.
+	_, first := ask(secure, https+"/v1/local/status", node.Token)
+	if !strings.Contains(first, `"open":1`) && !strings.Contains(first, "still reading") && !strings.Contains(first, "cannot yet") {
+		t.Errorf("the first page is %s", first)
+	}
 	r.until("the staff see the call", func() bool {
 		_, body := ask(secure, https+"/v1/local/calls", node.Token)
 		return strings.Contains(body, "attic")

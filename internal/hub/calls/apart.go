@@ -120,3 +120,10 @@ func (x index) decisionOf(mark scene.Mark) *call.Decision {
 		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw},
 	}
 }
+
+// Idle reports whether all that has come is committed.
+func (c *Collector) Idle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.batches) == 0
+}

@@ -123,6 +123,8 @@ func (p *post) work(ctx context.Context) (err error) {
 		Hub: cfg.ID, Now: clock.Now, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
 		Cluster: func() api.Identity { return api.Identity{ID: config.ClusterID(cfg.Cluster, cfg.HubKeys)} },
 	}}
+	head := p.site.Log.Head()
+	d.HasOwnCalls = func() bool { return p.site.HasSentOwnCalls(head) }
 	d.Seed = ledger.Seed{Rules: known.rules, State: known.start(p.dir, clock.Now(), p.site.Outbox.Events()), Fleet: p.fleet(self, known)}
 
 	ctx, stop := context.WithCancel(ctx)
