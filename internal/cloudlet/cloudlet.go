@@ -119,7 +119,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	reports := intake.New(intake.Options{Producer: cfg.ID, Store: log, Limiter: health.limiter, Rules: health.rules.Load, Metrics: metrics, Linked: health.serves, Replies: forCallers})
 	carrier.Routes(mux, carrier.Options{
 		Log: log, Rules: health.rules.Load, HasToken: token.Opens, Linked: health.serves,
-		Cluster: config.ClusterID(cfg.Cluster, cfg.HubKeys), HubKeys: func() []string { _, keys := dialer.Hubs(); return keys }, Outbox: health.outbox,
+		Cluster: config.ClusterID(cfg.Cluster, cfg.HubKeys), HubKeys: func() []string { _, keys := dialer.Hubs(); return keys }, Outbox: health.outbox, IsGone: health.outbox.IsGone,
 	})
 	mux.Handle("POST /v1/position", token.Guard(amended.Position))
 	mux.Handle("/local/", lan.Private(desk))

@@ -422,3 +422,21 @@ func (r *rig) tampered(bundle string) string {
 	r.must(to.Close())
 	return r.write("tampered.zip", out.String())
 }
+
+func TestAnEarlierReleasesExportCountsOnceItsLostCloudletIsRetired(t *testing.T) {
+	r := start(t, plan{})
+	r.settled()
+	kill(r, far)
+	file := r.write("old.jsonl", fmt.Sprintf(`{"producer": "p2", "seq": 1, "reporter": "ann", "text": %q, "location": {"lat": %v, "lon": %v}}`, depot.text, depot.lat, depot.lon))
+	load := func() ([]byte, error) {
+		return exec.Command(program, "import", file, "--to", r.layout.Cloudlets[near].URL).CombinedOutput()
+	}
+	if out, err := load(); err == nil || !bytes.Contains(out, []byte("crest retire p2")) {
+		t.Fatalf("while its cloudlet may return, the import gives %v: %s", err, out)
+	}
+	r.crest("retire", "p2")
+	if out, err := load(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	r.await("it counts", func(p published) bool { return p.at(depot).Reporters == 1 })
+}

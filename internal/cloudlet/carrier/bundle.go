@@ -87,13 +87,13 @@ func Pack(lines []byte) []byte {
 }
 
 // Carry returns the dispatch.Handler that saves the lines which a hub has got by hand. Its answer counts them as a Tally does.
-func Carry(log *store.Store) func(context.Context, []byte) ([]byte, error) {
+func Carry(log *store.Store, isGone func(context.Context, string) bool) func(context.Context, []byte) ([]byte, error) {
 	return func(ctx context.Context, question []byte) ([]byte, error) {
 		lines, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(question)), MaxTransferBytes))
 		if err != nil {
 			return nil, err
 		}
-		outcomes, err := saveLines(ctx, log, lines)
+		outcomes, err := saveLines(ctx, log, isGone, lines)
 		if err != nil {
 			return nil, err
 		}

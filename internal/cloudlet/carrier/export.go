@@ -29,8 +29,6 @@ type Line struct {
 	HereAt *report.Site `json:"here_at,omitempty"`
 	// Lapsed means that a ranking has counted it, and that it has left the window.
 	Lapsed bool `json:"lapsed,omitempty"`
-	// FirstIsRetired is an import's word that the cloudlet which saved the report counts nothing any more.
-	FirstIsRetired bool `json:"first_is_retired,omitempty"`
 }
 
 // Export calls each with the log's reports, and then the held ones. The rules, unless nil, give the window,

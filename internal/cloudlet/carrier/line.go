@@ -42,10 +42,10 @@ func ParseLine(text []byte) (*Line, error) {
 }
 
 // checkFor refuses a line that could count both at a cloudlet and at its first one.
-func (l *Line) checkFor(producer string) error {
-	if first := l.Origin.ID; first.NamesNoLog() && l.CarriedTo(producer) && !l.FirstIsRetired {
+func (l *Line) checkFor(producer string, isGone func(cloudlet string) bool) error {
+	if first := l.Origin.ID; first.NamesNoLog() && l.CarriedTo(producer) && !isGone(first.Producer) {
 		return fmt.Errorf("an earlier release exported it, so it could count both here and at %[1]s; export %[1]s's folder again with this release, "+
-			"or import the file at %[1]s, or retire %[1]s and import the file with --dir", first.Producer)
+			"or import the file at %[1]s, or if %[1]s is lost for good, run `crest retire %[1]s` and import the file at a cloudlet that has a link", first.Producer)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/lan"
@@ -33,6 +34,9 @@ const (
 	MaxTransferLines = 1000
 )
 
+// hubPatience is how long a transfer waits for the hubs to say whether a cloudlet is retired.
+const hubPatience = 10 * time.Second
+
 var errRewritten = errors.New("the log was checked against its mirror, or repaired, while it was read; export it again")
 
 // Options are the parts of a cloudlet that the routes work with.
@@ -42,6 +46,8 @@ type Options struct {
 	// HasToken reports whether a request has the cloudlet's token, and Linked whether a hub answers the cloudlet.
 	HasToken func(*http.Request) bool
 	Linked   func() bool
+	// IsGone asks the hubs whether a cloudlet is retired.
+	IsGone func(ctx context.Context, cloudlet string) bool
 	// The rest is for bundles.
 	Cluster string
 	HubKeys func() []string
@@ -118,7 +124,7 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Errorf("nothing was saved; send at most %d lines at a time", MaxTransferLines))
 		return
 	}
-	outcomes, err := saveLines(r.Context(), o.Log, body)
+	outcomes, err := saveLines(r.Context(), o.Log, o.IsGone, body)
 	if err != nil {
 		refuse(w, http.StatusServiceUnavailable, err)
 		return
@@ -126,14 +132,23 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
 }
 
-func saveLines(ctx context.Context, log *store.Store, body []byte) ([]report.Outcome, error) {
+func saveLines(ctx context.Context, log *store.Store, isGone func(context.Context, string) bool, body []byte) ([]report.Outcome, error) {
+	asking, stop := context.WithTimeout(ctx, hubPatience)
+	defer stop()
+	fates := map[string]bool{}
+	askOnce := func(cloudlet string) bool {
+		if _, asked := fates[cloudlet]; !asked {
+			fates[cloudlet] = isGone(asking, cloudlet)
+		}
+		return fates[cloudlet]
+	}
 	outcomes := []report.Outcome{}
 	var copies []store.Submission
 	var places []int
 	for text := range bytes.Lines(body) {
 		line, err := ParseLine(text)
 		if err == nil {
-			err = line.checkFor(log.Producer())
+			err = line.checkFor(log.Producer(), askOnce)
 		}
 		if err != nil {
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusBadRequest, Error: err.Error()})

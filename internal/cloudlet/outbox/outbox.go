@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,11 +45,13 @@ type Box struct {
 	events    []homeward.Event
 	watched   []homeward.Watch
 	changed   chan struct{}
+	// inquiries holds the cloudlet that each channel awaits the fate of.
+	inquiries map[chan bool]string
 }
 
 // Open reads the outbox in a node's folder. It makes no file until there is something to keep.
 func Open(dir string) (*Box, error) {
-	b := &Box{path: filepath.Join(dir, File), known: map[uint64]bool{}, changed: make(chan struct{})}
+	b := &Box{path: filepath.Join(dir, File), known: map[uint64]bool{}, changed: make(chan struct{}), inquiries: map[chan bool]string{}}
 	data, err := os.ReadFile(b.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("reading the decisions that were made here: %w", err)
@@ -123,6 +126,7 @@ func (b *Box) Put(items ...homeward.Item) error {
 func (b *Box) Hear(q homeward.Question) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.tellFates(q.Fates)
 	var records []record
 	if slices.ContainsFunc(b.waiting, func(it homeward.Item) bool { return slices.Contains(q.Taken, it.Key()) }) {
 		records = append(records, record{Home: q.Taken})
@@ -187,7 +191,7 @@ func (b *Box) Answer(bytes int) func(context.Context, []byte) ([]byte, error) {
 		}
 		for err == nil {
 			answer, changed := b.news(bytes)
-			if len(answer.Items)+len(answer.Watched) > 0 {
+			if len(answer.Items)+len(answer.Watched)+len(answer.About) > 0 {
 				return answer.Encode(), nil
 			}
 			select {
@@ -211,5 +215,6 @@ func (b *Box) news(bytes int) (a homeward.Answer, changed <-chan struct{}) {
 	if a.Items = homeward.Fitting(a.Items, bytes); len(a.Items) == 0 {
 		a.Watched, b.watched = b.watched, nil
 	}
+	a.About = slices.Collect(maps.Values(b.inquiries))
 	return a, b.changed
 }

@@ -63,6 +63,10 @@ func (h Hall) reply(ctx context.Context, cloudlet string, data []byte) (q homewa
 	if err == nil {
 		q.Taken, err = h.Take(ctx, cloudlet, a.Items)
 	}
+	for _, about := range a.About {
+		member, known := h.Ledger.Member(about)
+		q.Fates = append(q.Fates, homeward.Fate{Cloudlet: about, Gone: !known || member.Retired != nil})
+	}
 	if err == nil && len(a.Watched) > 0 {
 		member, _ := h.Ledger.Member(cloudlet) // Only a member has a link.
 		q.Decisions, err = h.Calls.DecisionsOn(a.Watched)

@@ -76,15 +76,25 @@ type Question struct {
 	Taken []uint64 `json:"taken"`
 	// Decisions are on its watched messages.
 	Decisions []call.Decision `json:"decisions"`
+	// Fates answer its About.
+	Fates []Fate `json:"fates,omitempty"`
+}
+
+// Fate says whether a cloudlet is retired, or was never in the fleet.
+type Fate struct {
+	Cloudlet string `json:"cloudlet"`
+	Gone     bool   `json:"gone"`
 }
 
 // Answer comes once a cloudlet has something to tell or to ask.
 type Answer struct {
 	Items   []Item
 	Watched []Watch
+	// About are cloudlets whose Fate it asks for.
+	About []string
 }
 
-// Encode takes two bytes for the question that every new link gets.
+// Encode takes three bytes for the question that every new link gets.
 func (q Question) Encode() []byte {
 	var w wire.Writer
 	w.Len(len(q.Taken))
@@ -92,6 +102,7 @@ func (q Question) Encode() []byte {
 		w.Fixed64(key)
 	}
 	writeList(&w, q.Decisions)
+	writeList(&w, q.Fates)
 	return w
 }
 
@@ -101,7 +112,7 @@ func DecodeQuestion(data []byte) (q Question, _ error) {
 	for range in.Len() {
 		q.Taken = append(q.Taken, in.Fixed64())
 	}
-	q.Decisions = readList[call.Decision](in)
+	q.Decisions, q.Fates = readList[call.Decision](in), readList[Fate](in)
 	return q, in.End()
 }
 
@@ -109,6 +120,7 @@ func DecodeQuestion(data []byte) (q Question, _ error) {
 func (a Answer) Encode() []byte {
 	var w wire.Writer
 	writeList(&w, a.Items)
+	writeList(&w, a.About)
 	w.Len(len(a.Watched))
 	for _, watch := range a.Watched {
 		w.Fixed64(watch.Key)
@@ -120,7 +132,7 @@ func (a Answer) Encode() []byte {
 // DecodeAnswer is the reverse of Encode.
 func DecodeAnswer(data []byte) (a Answer, _ error) {
 	in := wire.NewReader(data)
-	a.Items = readList[Item](in)
+	a.Items, a.About = readList[Item](in), readList[string](in)
 	for range in.Len() {
 		a.Watched = append(a.Watched, Watch{in.Fixed64(), int(in.UintUpTo(math.MaxInt32))})
 	}

@@ -101,7 +101,6 @@ func (t *transfer) take(ctx context.Context, number int, text []byte) {
 	if line.Lapsed = line.Lapsed && !slices.Contains(t.Columns, "lapsed="); line.Lapsed {
 		t.note("some reports were counted at their own cloudlet and have left the window, so they are saved but do not count again; --column lapsed= has them count")
 	}
-	line.FirstIsRetired = slices.ContainsFunc(t.To, func(c importer.Cloudlet) bool { return c.Retired && c.ID == line.Origin.ID.Producer })
 	t.add(ctx, t.route(line), number, line)
 }
 

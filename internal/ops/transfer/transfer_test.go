@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type station struct {
 	log    *store.Store
 	rules  *rules.Rules
 	cutOff bool
+	// gone is the cloudlet that its hubs know to be retired.
+	gone string
 }
 
 func newStation(t *testing.T, id string) *station {
@@ -48,6 +51,7 @@ func newStation(t *testing.T, id string) *station {
 	s, mux := &station{log: log, rules: rules.Default()}, http.NewServeMux()
 	carrier.Routes(mux, carrier.Options{
 		Log: log, Rules: func() *rules.Rules { return s.rules }, HasToken: status.Token("secret").Opens, Linked: func() bool { return !s.cutOff },
+		IsGone: func(_ context.Context, cloudlet string) bool { return cloudlet == s.gone },
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(func() { server.Close(); _ = log.Close() })
@@ -257,9 +261,9 @@ func TestAnEarlierReleasesExportIsTakenOnce(t *testing.T) {
 		`{"id":"~0123456789abcdef","text":"Held","producer":"p0","received":"2027-01-05T10:05:00Z"}`
 	to := newStation(t, "p1")
 	to.save(t, nil, report.Report{Text: "Flood"})
-	retired := &station{Cloudlet: importer.Cloudlet{ID: "p0", Retired: true}}
-	expect(t, file, plain, 3, 0, to, retired)
-	expect(t, file, plain, 0, 3, to, retired)
+	to.gone = "p0"
+	expect(t, file, plain, 3, 0, to)
+	expect(t, file, plain, 0, 3, to)
 	if all := to.reports(t); !all[1].Relayed || all[2].Corrects != 2 || all[2].FormerSite.String() != "29.45000, -89.95000" {
 		t.Errorf("it holds %+v", all)
 	}
@@ -279,8 +283,8 @@ func TestAnEarlierReleasesExportGoesOnlyWhereItCannotCountTwice(t *testing.T) {
 		t.Errorf("another cloudlet gave %+v and %v, after %q", counts, err, said)
 	}
 	expect(t, file, plain, 1, 0, other, home)
-	home.Retired = true
-	if expect(t, file, plain, 1, 0, other, home); other.log.Head() != 1 {
+	other.gone = "p0"
+	if expect(t, file, plain, 1, 0, other); other.log.Head() != 1 {
 		t.Error("no cloudlet has the reports of a retired one")
 	}
 }
