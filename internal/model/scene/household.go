@@ -26,12 +26,23 @@ type household struct {
 	draft *draft
 }
 
+// shown is all that a household is made of.
+type shown struct {
+	head, placed, named, contact *version
+	near                         bool
+}
+
+// household must not be changed. Each later message of its sender is compared with it, so it is kept until the row shows something else.
 func (d *draft) household() *household {
+	now := shown{d.head, d.placed, d.named, nil, d.Near}
 	var contact *Message
 	if d.contact != nil && !d.shared() {
-		contact = &d.contact.Message
+		now.contact, contact = d.contact, &d.contact.Message
 	}
-	return &household{compose(&d.head.Message, &d.placed.Message, &d.named.Message, contact, d.Near).Call, d}
+	if d.shown != now {
+		d.shown, d.showing = now, &household{compose(&d.head.Message, &d.placed.Message, &d.named.Message, contact, d.Near).Call, d}
+	}
+	return d.showing
 }
 
 func positioned(c *call.Call) bool { return c.PrecisionM > 0 && !c.AtSite }
