@@ -19,14 +19,15 @@ import (
 type draftIndex struct {
 	index
 	head head
+	memo *memo
 }
 
 func newDraftIndex(db store) *draftIndex {
 	batch := db.NewIndexedBatch()
-	return &draftIndex{index: index{batch, batch}}
+	return &draftIndex{index: index{batch, batch}, memo: newMemo()}
 }
 
-func (x *draftIndex) take(e *call.Entry) { newSorter(x.index, &x.head).take(e) }
+func (x *draftIndex) take(e *call.Entry) { newSorter(x.index, &x.head, x.memo).take(e) }
 
 func (x *draftIndex) rows() (rows []*row) {
 	for stored := range x.scan(key(rowsTable), nil, false) {
@@ -75,7 +76,7 @@ func (x *draftIndex) checkAgainst(t *rapid.T, readings []scene.Message, decision
 	x.checkSums(t)
 	var got, want []string
 	for _, r := range x.rows() {
-		got = append(got, content(r.Row, slices.Collect(x.items(r.number(), false))))
+		got = append(got, content(r.Row, slices.Collect(x.items(r, false))))
 	}
 	for _, r := range scene.Rows(readings, decisions) {
 		want = append(want, content(r.Row, r.History))
@@ -106,7 +107,7 @@ func TestAnyOrderOfArrivalGivesTheSameRows(t *testing.T) {
 				if r.Version < versions[r.ID] {
 					t.Fatalf("the version of %s has fallen", r.ID)
 				}
-				read, had[r], versions[r.ID] = append(read, r), slices.Collect(x.items(r.number(), false)), r.Version
+				read, had[r], versions[r.ID] = append(read, r), slices.Collect(x.items(r, false)), r.Version
 			}
 			if len(read) > 0 {
 				seen := read[len(read)-1-rapid.IntRange(0, len(read)-1).Draw(t, "view")]
@@ -166,7 +167,7 @@ func TestEntriesOfAnyFormatSortIntoRowsThatAddUp(t *testing.T) {
 
 // checkSeen fails if a decision that has passed its check settles a message that its maker did not see, other than a crowd's repeat.
 func checkSeen(t *rapid.T, x *draftIndex, d *call.Decision, seen []scene.Item) {
-	for it := range x.items(x.rowByID(hashOf(d.ID)).number(), false) {
+	for it := range x.items(x.rowByID(hashOf(d.ID)), false) {
 		known := func(other scene.Item) bool { return other.Ref == it.Ref || it.Words != 0 && other.Words == it.Words }
 		if d.State != call.Open && !slices.ContainsFunc(seen, known) {
 			t.Fatalf("%+v covers %+v, which its maker did not see", d, it)

@@ -72,7 +72,7 @@ func (r *Register) Watched(most int) (watched []homeward.Watch, _ error) {
 				}
 				continue
 			}
-			for it := range x.items(found.number(), false) {
+			for it := range x.items(found, false) {
 				watched = append(watched, homeward.Watch{Key: it.Key, Decisions: len(x.storedMessage(it.Key).Marks)})
 			}
 		}

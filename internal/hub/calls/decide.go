@@ -196,7 +196,7 @@ func (x index) cover(e *call.Effect, r *row, state call.State) {
 	if i < 0 {
 		i, e.Covers = len(e.Covers), append(e.Covers, call.Cover{State: state})
 	}
-	for it := range x.items(r.number(), false) {
+	for it := range x.items(r, false) {
 		e.Covers[i].Seen = append(e.Covers[i].Seen, it.Ref)
 	}
 	for _, earlier := range r.Decisions {
@@ -271,7 +271,11 @@ func (s *sorter) apply(d *call.Decision, refused bool) {
 // mark notes an effect on the messages that it names, whether or not they have come, and counts the rows that get another state.
 func (s *sorter) mark(e *call.Effect) (changed int) {
 	for messageKey, mark := range scene.Marks(e) {
-		s.message(messageKey).Note(mark)
+		m := s.message(messageKey)
+		if m.Note(mark); !m.hasCome() && !m.Awaited {
+			m.Awaited = true
+			s.head.Awaited++
+		}
 		s.changed(messageKey)
 	}
 	for _, r := range s.settle() {

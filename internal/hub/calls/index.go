@@ -25,6 +25,7 @@ const (
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	sendersTable   = 'd' // sender: their threads, and when they called
 	callersTable   = 'r' // list, mark: a sender who has called
+	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
 	rowsTable    = 's' // row: the row
 	historyTable = 'h' // row, moment, role, key: an item

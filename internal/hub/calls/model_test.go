@@ -108,7 +108,7 @@ func TestRowsAreThoseOfAPlainModelInAnyOrderOfArrival(t *testing.T) {
 			x.take(entryOf(m))
 			if rows := x.rows(); len(rows) > 0 && rapid.Bool().Draw(t, "closes") {
 				r := rapid.SampledFrom(rows).Draw(t, "row")
-				for it := range x.items(r.number(), false) {
+				for it := range x.items(r, false) {
 					closed[it.Key] = closed[it.Key] || it.As == call.Filed // closing a word that has come before its call closes no call
 				}
 				d := &call.Decision{ID: r.ID, State: call.Closed, Seen: r.Version}

@@ -16,7 +16,7 @@ func (r *Register) MayHavePhotos(id string) (messages []scene.Message, err error
 		if messages = nil; found == nil {
 			return r.unknown()
 		}
-		for it := range x.items(found.number(), false) {
+		for it := range x.items(found, false) {
 			if read++; read > mostRead || len(messages) == most {
 				break
 			}

@@ -224,7 +224,7 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 		skip--
 		return skip < 0 && len(history) < limit
 	}
-	for it := range q.items(r.number(), true) {
+	for it := range q.items(r, true) {
 		if len(history) == limit {
 			break
 		}

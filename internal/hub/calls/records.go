@@ -2,6 +2,7 @@ package calls
 
 import (
 	"iter"
+	"slices"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -18,6 +19,8 @@ type message struct {
 	Threads []uint64
 	// Bears has the IDs that were given to rows for it.
 	Bears []borneID
+	// Awaited means that it is stored, and has not come.
+	Awaited bool
 }
 
 type borneID struct {
@@ -55,6 +58,8 @@ type row struct {
 	Plight            plight.Plight
 	Ticked, HasPhotos bool
 	listing           listing
+	// Sole, in a row that is as it began, may have its one item. The historyTable then has none. Most rows stay so.
+	Sole []scene.Item
 }
 
 func (r *row) number() uint64 { return r.listing.Row }
@@ -153,9 +158,12 @@ func historyKey(row uint64, it scene.Item) []byte {
 }
 
 // items goes through a row's history. They have no State.
-func (x index) items(row uint64, newestFirst bool) iter.Seq[scene.Item] {
+func (x index) items(r *row, newestFirst bool) iter.Seq[scene.Item] {
+	if r.Sole != nil {
+		return slices.Values(r.Sole)
+	}
 	return func(yield func(scene.Item) bool) {
-		for stored := range x.scan(key(historyTable, row), nil, newestFirst) {
+		for stored := range x.scan(key(historyTable, r.number()), nil, newestFirst) {
 			var it scene.Item
 			if decode(stored.Value(), func(c coder) { codeItem(c, &it) }); !yield(it) {
 				return
@@ -273,7 +281,7 @@ func (m *message) code(c coder) {
 	}
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
-	flags(c, &m.Fixed, &m.Shared)
+	flags(c, &m.Fixed, &m.Shared, &m.Awaited)
 	list(c, &m.Threads, codeNumber)
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)
@@ -307,6 +315,7 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
 	flags(c, &r.Ticked, &r.HasPhotos)
 	r.listing.code(c)
+	list(c, &r.Sole, codeItem)
 }
 
 func (l *listing) code(c coder) {

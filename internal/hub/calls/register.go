@@ -32,7 +32,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 7
+	format = 8
 )
 
 // ErrBehind means that the index is still being derived.
@@ -69,6 +69,8 @@ type head struct {
 	// Entries is how many it has taken in, and Digest sums up the last.
 	Entries, Digest        uint64
 	Arrivals, Turns, Moves uint64
+	// Awaited counts the messages that only decisions have named.
+	Awaited int
 	// Posts counts the replies and notices.
 	Posts uint64
 	// Mark is that of the last caller. It keeps up with the entries' time, so that it goes on rising after a restore.
@@ -91,6 +93,7 @@ type Register struct {
 	journal Journal
 	path    string
 	db      store
+	memo    *memo
 	checkpoints
 	// rechecked is when Follow last looked for a lost entry.
 	rechecked time.Time
@@ -140,6 +143,7 @@ func (r *Register) open() (err error) {
 	if r.db, err = openStore(r.path); err != nil {
 		return err
 	}
+	r.memo = newMemo()
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more
@@ -279,7 +283,8 @@ func (r *Register) takeIn(at head) error {
 	waiting := map[string]int{}
 	maps.Copy(waiting, at.Waiting)
 	at.Waiting = waiting
-	if err := update(r.db, func(x index) { newSorter(x, &at).take(e) }); err != nil {
+	if err := update(r.db, func(x index) { newSorter(x, &at, r.memo).take(e) }); err != nil {
+		r.memo = newMemo()
 		return markDamage(err)
 	}
 	r.announce(at)

@@ -40,7 +40,7 @@ func (x index) address(answer *call.Answer, r *row) error {
 	}
 	sender := x.storedMessage(r.First).Reporter
 	answer.To = map[string][]report.OriginID{}
-	for it := range x.items(r.number(), true) {
+	for it := range x.items(r, true) {
 		m := x.storedMessage(it.Key)
 		for _, cloudlet := range holdersOf(&m.Message) {
 			if m.Reporter == sender && len(answer.To[cloudlet]) < mostAddressed {

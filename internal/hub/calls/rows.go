@@ -135,6 +135,16 @@ func (ed *editor) addUp(e *edit) {
 }
 
 func (ed *editor) writeHistory(e *edit) {
+	if e.was == nil && len(e.added) == 1 && len(e.added[0].Items) == 1 {
+		e.fresh = slices.Clone(e.added[0].Items)
+		e.Sole = slices.Clone(e.fresh)
+		e.Sole[0].State = ""
+		return
+	}
+	for _, it := range e.Sole {
+		ed.put(historyKey(e.number(), it), encode(func(c coder) { codeItem(c, &it) }))
+	}
+	e.Sole = nil
 	gone := map[call.Ref]scene.Item{}
 	for _, p := range e.removed {
 		for _, it := range p.Items {
@@ -178,7 +188,7 @@ func (ed *editor) giveUpID(e *edit) {
 
 // save completes a row, and puts it in its line.
 func (ed *editor) save(e *edit) {
-	history := func(newestFirst bool) iter.Seq[scene.Item] { return ed.items(e.number(), newestFirst) }
+	history := func(newestFirst bool) iter.Seq[scene.Item] { return ed.items(e.row, newestFirst) }
 	if e.Parts == 1 && len(e.added) == 1 {
 		history = scene.History(e.added[0].Items)
 	}
@@ -274,7 +284,7 @@ func (ed *editor) newID(bearer call.Ref) string {
 	m := ed.message(bearer.Key)
 	taken := func(id string) bool { return ed.get(key(idsTable, hashOf(id))) != nil }
 	id := fmt.Sprintf("C-%s-%d", m.Producer, m.Seq)
-	if m.Seq == 0 || taken(id) { // it is held for a mirror, or another log had this seq
+	if m.Seq == 0 || !ed.useFresh(hashOf("ids", m.Producer), m.Seq) && taken(id) { // it is held for a mirror, or another log had this seq
 		for id += fmt.Sprintf("x%04x", uint16(m.Key)); taken(id); {
 			id += "x"
 		}

@@ -31,10 +31,11 @@ type sorter struct {
 	senders map[uint64]*sender
 	// unborn has the numbers of rows that the store cannot have, since the messages that would begin them are new.
 	unborn map[uint64]bool
+	memo   *memo
 }
 
-func newSorter(x index, at *head) *sorter {
-	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]*sender{}, map[uint64]bool{}}
+func newSorter(x index, at *head, m *memo) *sorter {
+	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]*sender{}, map[uint64]bool{}, m}
 }
 
 // take takes in the entry after the head's last.
@@ -59,6 +60,7 @@ func (s *sorter) take(e *call.Entry) {
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
 		for _, c := range d.Calls {
+			s.expect(&c)
 			add(&scene.Message{Producer: d.Producer, Call: c})
 		}
 		cursor := s.cursor(d.Producer)
@@ -75,10 +77,14 @@ func (s *sorter) take(e *call.Entry) {
 }
 
 func (s *sorter) message(messageKey uint64) *message {
-	if s.messages[messageKey] == nil {
-		s.messages[messageKey] = s.storedMessage(messageKey)
+	m := s.messages[messageKey]
+	if m == nil {
+		if m, _ = s.memo.messages.Get(messageKey); m == nil {
+			m = s.storedMessage(messageKey)
+		}
+		s.messages[messageKey] = m
 	}
-	return s.messages[messageKey]
+	return m
 }
 
 func (s *sorter) reading(messageKey uint64) *scene.Message { return &s.message(messageKey).Message }
@@ -114,6 +120,8 @@ func (s *sorter) keep(reading *scene.Message) {
 		s.reread[reading.Key] = true
 	} else {
 		s.head.Arrivals++
+		s.head.Awaited -= oneIf(m.Awaited)
+		m.Awaited = false
 		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
 		s.unborn[scene.RowOf(call.Ref{Key: reading.Key})] = true
 	}
@@ -190,7 +198,11 @@ func (s *sorter) joinFamily(m *message) {
 // messagesOf returns those that a thread sorts. A new reading may no longer stand for its sender.
 func (s *sorter) messagesOf(t *thread) (messages []*scene.Message) {
 	for _, messageKey := range t.Keys {
-		if m := s.message(messageKey); len(m.Threads) == 1 || m.IsOf(t.Sender) {
+		m := s.message(messageKey)
+		if len(t.Keys) >= busyThread && !s.unsaved[messageKey] {
+			s.memo.messages.Add(messageKey, m)
+		}
+		if len(m.Threads) == 1 || m.IsOf(t.Sender) {
 			messages = append(messages, &m.Message)
 		}
 	}
@@ -224,10 +236,11 @@ func (s *sorter) settle() []*edit {
 	edits := rows.finish()
 	for messageKey := range s.unsaved {
 		s.put(key(messagesTable, messageKey), encode(s.message(messageKey).code))
+		s.memo.messages.Remove(messageKey)
 	}
 	for id, known := range s.senders {
 		s.put(key(sendersTable, id), encode(known.code))
 	}
-	*s = *newSorter(s.index, s.head)
+	*s = *newSorter(s.index, s.head, s.memo)
 	return edits
 }
