@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/store"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
@@ -95,6 +96,7 @@ type smallFleet struct {
 	journal   *stallingJournal
 	hub       *calls.Register
 	collector *calls.Collector
+	postman   *calls.Postman
 	term      context.Context
 	depose    func()
 	sites     []*site
@@ -105,6 +107,9 @@ type site struct {
 	log   *failingLog
 	alarm *Alarm
 	cut   func()
+	// box is in dir.
+	box *replies.Box
+	dir string
 }
 
 func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
@@ -117,7 +122,7 @@ func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
 	for n := range sites {
 		log := must(store.Open(t.TempDir(), store.WithProducer(fmt.Sprint("p", n))))
 		must(0, log.SetClock(time.Now(), time.Now(), time.Millisecond))
-		s := &site{log: &failingLog{Store: log}, cut: func() {}, Options: Options{
+		s := &site{log: &failingLog{Store: log}, cut: func() {}, dir: t.TempDir(), Options: Options{
 			Producer: log.Producer(), Log: log, Uplink: config.Uplink{Kbps: 64, BudgetBytes: 12_000},
 			Rules: func() *rules.Rules { return r }, Scheme: func() *tally.Scheme { return nil },
 		}}
@@ -131,7 +136,7 @@ func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
 
 func (s *site) restart() {
 	s.cut()
-	s.alarm = New(s.Options)
+	s.alarm, s.box = New(s.Options), replies.Open(s.dir)
 	s.alarm.reports = s.log
 }
 
@@ -142,7 +147,9 @@ func (f *smallFleet) elect() {
 	term, end := context.WithCancel(f.Context())
 	collector, ended := calls.NewCollector(f.hub, time.Now, func() bool { return false }), make(chan error)
 	collector.Uplink = func(string) (time.Duration, int64) { return 5 * time.Minute, 12_000 }
+	f.postman = calls.NewPostman(f.hub, time.Now, collector.Uplink)
 	go func() { ended <- collector.Run(term) }()
+	go f.postman.Run(term, func() bool { return false })
 	f.collector, f.term, f.depose = collector, term, sync.OnceFunc(func() { end(); must(0, <-ended) })
 	for _, s := range f.sites {
 		f.link(s)
@@ -155,8 +162,11 @@ func (f *smallFleet) link(s *site) {
 	up, down, served, stream := make(chan flying, 1<<12), make(chan flying, 1<<12), make(chan struct{}), s.alarm.Stream
 	delay := func() time.Duration { return time.Duration(f.dice.IntN(3000)) * time.Millisecond }
 	cloudletsEnd := wire{ctx, down, up, delay()}
-	go func() { dispatch.Serve(ctx, cloudletsEnd, stream, nil); close(served) }()
-	f.collector.Meet(f.term, s.Producer, dispatch.NewAsker(ctx, wire{ctx, up, down, delay()}))
+	handlers := map[dispatch.Topic]dispatch.Handler{dispatch.Replies: s.box.Take}
+	go func() { dispatch.Serve(ctx, cloudletsEnd, stream, handlers); close(served) }()
+	asker := dispatch.NewAsker(ctx, wire{ctx, up, down, delay()})
+	f.collector.Meet(f.term, s.Producer, asker)
+	f.postman.Meet(s.Producer, asker)
 	s.cut = func() { cut(); <-served }
 }
 
