@@ -67,16 +67,18 @@ func (s *server) leanNewsOf(now summary, photos [][]string) (n *leanNews, err er
 	return n, err
 }
 
-func (n *leanNews) step(asked leanStep) []byte {
-	event, _ := n.steps.LoadOrStore(asked, sync.OnceValue(func() []byte {
+// step also reports whether no more than the counts of calls have changed. The most urgent calls are then the same.
+func (n *leanNews) step(asked leanStep) (event []byte, onlyCounts bool) {
+	made, _ := n.steps.LoadOrStore(asked, sync.OnceValues(func() ([]byte, bool) {
 		patch := mergePatch(asked.from.status, n.status)
 		if asked.withTime {
 			patch["now"] = n.now
 		}
 		data, _ := json.Marshal(patch) // it was read from JSON
-		return pack(fmt.Appendf(nil, "data:%s\n\n", data), asked.packed)
+		delete(patch, "calls")
+		return pack(fmt.Appendf(nil, "data:%s\n\n", data), asked.packed), len(patch) == 0
 	}))
-	return event.(func() []byte)()
+	return made.(func() ([]byte, bool))()
 }
 
 // mergePatch returns what turns one object into another.
@@ -118,10 +120,11 @@ func pack(events []byte, wanted bool) []byte {
 	return out.Bytes()
 }
 
-// leanTeller gives the time only each minute, or if the hub's clock has jumped.
+// leanTeller gives the time only each minute, or if the hub's clock has jumped. A packet and its acknowledgement
+// cost more than the counts of calls in it, so it leaves out every other pulse that has nothing else.
 func leanTeller(holder access.Holder, packed bool) teller {
 	var known *leanState
-	var now, told time.Time
+	var now, told, sent time.Time
 	return func(whole *news) (events []byte, _ error) {
 		n, err := whole.lean()
 		if err != nil {
@@ -133,14 +136,17 @@ func leanTeller(holder access.Holder, packed bool) teller {
 			now, told = n.now, n.made
 		}
 		if known != nil {
-			events = n.step(leanStep{known, withTime, packed})
+			var onlyCounts bool
+			if events, onlyCounts = n.step(leanStep{known, withTime, packed}); onlyCounts && n.made.Sub(sent) < pulse*3/2 {
+				return nil, nil
+			}
 		} else if known, events = new(leanState), pack(fmt.Appendf(nil, "event: status\ndata: %s\n\n", withHolder(n.whole, holder)), packed); packed {
 			events = slices.Concat(gzipHeader, events)
 		}
 		if n.edition != known.edition && whole.ranking != nil {
 			events = slices.Concat(events, whole.ranking.event[packed]())
 		}
-		known = n.leanState
+		known, sent = n.leanState, n.made
 		return events, nil
 	}
 }

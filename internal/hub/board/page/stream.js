@@ -11,8 +11,8 @@ import { blocksCookies } from "./session.js";
  * "bytes" says that a long message is on its way, and "end" has the status of the hub's refusal, if any.
  */
 
-// The hub sends its status every second, so this much silence means a cut link.
-export const silenceMs = 4000;
+// The hub sends its status at least every two seconds, so this much silence means a cut link.
+export const silenceMs = 5000;
 // A tab answers all news. One that has not for this long is frozen or gone.
 const goneMs = 30_000;
 
