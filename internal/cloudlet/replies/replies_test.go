@@ -46,9 +46,10 @@ func TestABoxHasAllThatItSaysItHoldsWhateverBecomesOfItsFile(t *testing.T) {
 			before := heldBy(t, b)
 			data, _ := os.ReadFile(path)
 			at, fault := rapid.IntRange(0, len(data)-1).Draw(t, "at"), rapid.IntRange(0, 2).Draw(t, "fault")
-			if fault == 1 {
+			switch fault {
+			case 1:
 				data = data[:at]
-			} else if fault == 2 {
+			case 2:
 				data[at] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
 			}
 			_ = os.WriteFile(path, data, 0o600)

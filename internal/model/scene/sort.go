@@ -22,8 +22,8 @@ type draft struct {
 	messages []*version
 	// These become its Face. Only contact may be nil.
 	first, head, placed, named, contact *version
-	shown shown
-	showing *household
+	shown                               shown
+	showing                             *household
 	// standing counts its calls that have not been ended by a correction.
 	standing int
 	// passed means that its device may have passed to someone else since the last message that was surely this household's.
