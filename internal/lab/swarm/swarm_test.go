@@ -36,11 +36,12 @@ var (
 	program = flag.String("crest", "", "the hubs' program (default: built from this checkout)")
 	size    = flag.Int("cloudlets", 10_000, "the size of the fleet")
 	epochs  = flag.Int("epochs", 8, "how many epochs to run, of which the first two are not timed")
+	length  = flag.Duration("epoch", 20*time.Second, "the length of an epoch, which must divide five minutes")
+	load    = flag.Int("reports-per-hour", generate.Daily().ReportsPerHour, "the load")
 	killAt  = flag.Int("kill-at", 0, "kill the leading hub at the end of this epoch")
 )
 
 const (
-	epoch   = 20 * time.Second
 	warmUp  = 2
 	downFor = 10 * time.Second
 )
@@ -56,8 +57,8 @@ func must[T any](v T, err error) T {
 // a hundredth of the fleet loses its link. It reports the delay until a ranking has all the rest, and what the busiest hub used.
 func BenchmarkSwarm(b *testing.B) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	o, dir := generate.Daily(), b.TempDir()
-	o.Cloudlets, o.Duration = *size, time.Duration(*epochs)*o.Epoch
+	o, dir, epoch := generate.Daily(), b.TempDir(), *length
+	o.Cloudlets, o.ReportsPerHour, o.Duration = *size, *load, time.Duration(*epochs)*o.Epoch
 	w := must(generate.New(o))
 	must(0, w.WriteSetting(dir))
 	if *program == "" {
@@ -171,7 +172,7 @@ func dial(b *testing.B, c *cluster.Cluster, fleet []*cloudlet) []*link.Dialer {
 		alike[hintOf(key)]++
 		mu.Unlock()
 		dialers[i] = must(link.NewDialer(link.CloudletOptions{
-			Hubs: addresses, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: epoch, Uplink: cfg.Uplink, MemoFile: filepath.Join(cfg.Dir, "never", "kept"),
+			Hubs: addresses, KeyFile: cfg.Key, Dir: cfg.Dir, HubKeys: cfg.HubKeys, Epoch: *length, Uplink: cfg.Uplink, MemoFile: filepath.Join(cfg.Dir, "never", "kept"),
 			OpenSocket: func() (net.PacketConn, error) { return g.open(key, &fleet[i].down), nil },
 		}))
 	})
@@ -181,7 +182,7 @@ func dial(b *testing.B, c *cluster.Cluster, fleet []*cloudlet) []*link.Dialer {
 // awaitRanking returns how long after its end an epoch had a ranking that lacks only failed cloudlets.
 func awaitRanking(ctx context.Context, hub *client.Client, number int64, end time.Time, failed map[string]bool) time.Duration {
 	healthy := func(m ranking.Missing) bool { return !failed[m.ID] }
-	for time.Since(end) < epoch*3/4 && sleep.For(ctx, 25*time.Millisecond) {
+	for time.Since(end) < *length*3/4 && sleep.For(ctx, 25*time.Millisecond) {
 		if r, err := hub.Ranking(ctx, number); err == nil && !slices.ContainsFunc(r.Missing, healthy) {
 			break
 		}

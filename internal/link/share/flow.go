@@ -11,6 +11,9 @@ import (
 const (
 	// crowdedFrom is more delay than a link's own photos cause.
 	crowdedFrom = 300 * time.Millisecond
+	// A link with no declared terminal first believes in a crowd when two round trips in a row are provenFrom late. A busy
+	// processor at either end causes less, and a crowd that is none holds back the spare pieces that a ranking waits for.
+	provenFrom = time.Second
 	// crowdMemory reaches from one cut to the next, when the same crowd forms again.
 	crowdMemory = 6 * time.Minute
 	// A line is swamped for swampedFor after a packet has waited swampedFrom.
@@ -33,6 +36,8 @@ type Flow struct {
 	quickest, queued peak[time.Duration]
 	swampedAt        time.Time
 	leastQueue       time.Duration
+	// proven is true from such round trips until it has met no queue for crowdMemory.
+	proven bool
 	// trips are the last few round trips, and heldAt is when a ranking message last waited for its first sending.
 	trips   [3]time.Duration
 	heldAt  time.Time
@@ -135,6 +140,7 @@ func (f *Flow) Arrived(now time.Time, s lane.Sample) {
 	f.quickest.add(now, -s.RoundTrip)
 	shortest := -f.quickest.get(now)
 	bothWays := s.RoundTrip - shortest
+	f.proven = f.proven && f.queued.get(now) >= crowdedFrom || min(f.trips[0], f.trips[1])-shortest-s.Airtime >= provenFrom
 	if f.queued.add(now, bothWays-s.Airtime); bothWays-s.Airtime > swampedFrom {
 		f.swampedAt = now
 	}
@@ -161,7 +167,8 @@ func (f *Flow) Crowd(now time.Time) lane.Crowd {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
 	c := lane.Crowd{Waited: f.exit.turn.flow == f, Swamped: now.Sub(f.swampedAt) < swampedFor}
-	if queued := max(f.queued.get(now), f.leastQueue); queued >= crowdedFrom {
+	declared := f.queue.line != nil || f.leastQueue > 0
+	if queued := max(f.queued.get(now), f.leastQueue); queued >= crowdedFrom && (declared || f.proven) {
 		c.Queue = queued
 	}
 	for _, l := range f.lines {
