@@ -90,7 +90,7 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 	if s.Fleet, err = fleet.Read(filepath.Join(dir, workload.FleetFile)); err != nil {
 		return err
 	}
-	sources.Fleet, sources.PlacesFile = s.Fleet, filepath.Join(dir, workload.PlacesFile)
+	sources.Fleet, sources.PlacesFile = s.Declared(), filepath.Join(dir, workload.PlacesFile)
 	if _, err := os.Stat(sources.PlacesFile); errors.Is(err, fs.ErrNotExist) {
 		sources.PlacesFile = ""
 	}

@@ -37,7 +37,7 @@ func (c *cloudlet) member() rounds.Member {
 func (w *world) addSharedLines() {
 	w.uplinks = map[string]*uplink{}
 	for _, p := range w.Fleet.Producers {
-		u := w.declared().Uplink(p, w.settings.Epoch())
+		u := w.Declared().Uplink(p, w.settings.Epoch())
 		w.uplinks[p.ID] = &uplink{u, share.AtCloudlet(u.Terminal.Cloudlets)}
 	}
 	for _, t := range w.Fleet.Uplinks {
@@ -85,7 +85,7 @@ func (h *hub) openExit() {
 	w := h.world
 	var exit *share.Exit
 	var timer alarm
-	exit = share.NewExit(w.declared().HubKbps()*1000/8, func(at time.Time) { timer.setBy(w, at, func() { exit.Serve(func() time.Time { return w.now }) }) })
+	exit = share.NewExit(w.Declared().HubKbps()*1000/8, func(at time.Time) { timer.setBy(w, at, func() { exit.Serve(func() time.Time { return w.now }) }) })
 	h.flows = map[string]*share.Flow{}
 	for _, p := range w.Fleet.Producers {
 		t := w.uplinks[p.ID].Terminal
@@ -97,8 +97,8 @@ func (h *hub) openExit() {
 	}
 }
 
-// declared returns the fleet as its nodes know it.
-func (s *Scenario) declared() *fleet.Fleet {
+// Declared returns the fleet as its nodes know it.
+func (s *Scenario) Declared() *fleet.Fleet {
 	if s.Undeclared {
 		return &fleet.Fleet{Producers: s.Fleet.Producers}
 	}
