@@ -47,7 +47,7 @@ type Ledger interface {
 type Config struct {
 	Fleet  []Member
 	Ledger Ledger
-	// CutOff means that any cloudlet may be out of reach, so the first ranking waits for none.
+	// CutOff means that any cloudlet may be out of reach, so the first ranking waits for none, and that the past is left to the hubs.
 	CutOff bool
 	// Votes may be nil.
 	Votes VoteStore

@@ -65,7 +65,7 @@ func (p *peer) hasGapIn(epoch int64) bool {
 func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 	wanted = map[int64]bool{}
 	for _, p := range c.peers {
-		if !p.linked() || p.lost {
+		if !p.linked() || p.lost || c.config.CutOff {
 			continue
 		}
 		for _, gap := range p.mark.Gaps {

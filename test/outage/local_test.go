@@ -440,3 +440,16 @@ func TestAnEarlierReleasesExportCountsOnceItsLostCloudletIsRetired(t *testing.T)
 	}
 	r.await("it counts", func(p published) bool { return p.at(depot).Reporters == 1 })
 }
+
+func TestADeskLeavesThePastToTheHubs(t *testing.T) {
+	r := start(t, plan{window: "2"})
+	r.tell(far, market, 5)
+	for range 3 {
+		r.settled()
+	}
+	opened, shelter := r.settled().Epoch, r.deskAt(far)
+	awaitAt(shelter, "/ranking", "a few rankings", func(p published) bool { return p.Epoch > opened+3 })
+	if epochs := awaitAt(shelter, "/epochs", "its epochs", func(struct{ Epochs []int64 }) bool { return true }).Epochs; epochs[0] < opened-1 {
+		t.Errorf("a desk that opened in epoch %d has ranked %v", opened, epochs)
+	}
+}

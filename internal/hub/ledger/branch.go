@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"encoding/json"
+	"maps"
 	"os"
 
 	"crest/internal/model/rules"
@@ -53,6 +54,11 @@ func (m *memory) markBranch(e *effect) {
 	}
 	if len(m.published) == 0 {
 		e.step.Start = m.branchedFrom
+	}
+	e.marks = maps.Clone(e.marks)
+	for id, mark := range e.marks { // A branch owes no past epoch.
+		mark.Gaps = nil
+		e.marks[id] = mark
 	}
 	if e.ranking != nil {
 		e.ranking.Provisional, e.ranking.Complete, e.fact.Published.Complete = true, false, false

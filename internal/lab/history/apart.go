@@ -63,8 +63,9 @@ func (j *judge) checkProvisional() {
 	}
 	for _, r := range j.whole.CallLists {
 		for _, note := range j.whole.DecisionsApart {
-			if times := len(slices.DeleteFunc(slices.Clone(r.Value.Notes), func(kept string) bool { return kept != note })); times != 1 {
-				j.fail(Called, "%s has the decision %q %d times", r.Hub, note, times)
+			// A decision names messages. With other cloudlets' messages, the hubs may sort those into several rows.
+			if !slices.Contains(r.Value.Notes, note) || slices.Contains(r.Value.Repeated, note) {
+				j.fail(Called, "%s lacks the decision %q, or has it twice in one row", r.Hub, note)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ func TestAWrongProvisionalRankingOrAWrongWayHomeIsCaught(t *testing.T) {
 		"announced twice":     func(j *judge) { j.announced = append(j.announced, lead) },
 		"led astray":          func(j *judge) { j.named["E-1"] = 1 },
 		"a lost decision":     func(j *judge) { j.CallLists[0].Value.Notes = nil },
-		"a repeated decision": func(j *judge) { j.CallLists[0].Value.Notes = []string{"closed", "closed"} },
+		"a repeated decision": func(j *judge) { j.CallLists[0].Value.Repeated = []string{"closed"} },
 	} {
 		shown := func() Ranking { return Ranking{Events: []Event{{ID: "P-1-1", Score: 9, Location: &Location{1, 1}}}} }
 		record := &Record{

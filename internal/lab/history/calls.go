@@ -11,6 +11,8 @@ type CallList struct {
 	Contacts []string
 	// Notes are those of all decisions.
 	Notes []string
+	// Repeated are the notes that one row has more than once.
+	Repeated []string `json:",omitempty"`
 	// States gives each scene's state, by its ID.
 	States map[string]string
 	// Histories gives each scene's messages and decisions, the newest first.

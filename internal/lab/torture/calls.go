@@ -183,6 +183,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 		}
 		for _, row := range page.Calls {
 			list.States[row.ID] = row.State
+			firstNote := len(list.Notes)
 			for through := row.Version; through > 0; through -= max(len(row.History), 1) {
 				if through < row.Version {
 					row.History = nil
@@ -195,6 +196,9 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 					if past.Contact != "" {
 						list.Contacts = append(list.Contacts, past.Contact)
 					} else if past.Decision.Note != "" {
+						if slices.Contains(list.Notes[firstNote:], past.Decision.Note) {
+							list.Repeated = append(list.Repeated, past.Decision.Note)
+						}
 						list.Notes = append(list.Notes, past.Decision.Note)
 					}
 				}
