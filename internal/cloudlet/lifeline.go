@@ -11,6 +11,7 @@ import (
 	"crest/internal/base/build"
 	"crest/internal/base/recent"
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/excerpt"
 	"crest/internal/cloudlet/remote"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -42,6 +43,7 @@ func (h *health) serveDispatches(ctx context.Context, conn *link.Conn, calls dis
 		calls = remote.PlainCalls(calls)
 	} else {
 		maps.Copy(all, handlers)
+		all[dispatch.RawReports] = (&excerpt.Server{Log: h.log}).Answer
 	}
 	dispatch.Serve(ctx, conn, calls, all)
 }

@@ -55,6 +55,7 @@ func (h *hub) cloudlets() api.Cloudlets {
 		return words, nil
 	})
 	return api.Cloudlets{
+		Excerpt: h.excerpts(),
 		Words: func(ctx context.Context) map[string]steward.Word {
 			all, _ := words(ctx, struct{}{}) // The fleet is listed without.
 			return all

@@ -10,10 +10,18 @@ import (
 	"crest/internal/step/tally"
 )
 
+// Log is the part of a store.Store that a Cache reads.
+type Log interface {
+	Head() uint64
+	Scan(after, through uint64, visit func(store.Saved) error) error
+	Get(seq uint64) (store.Saved, error)
+	Dir() string
+}
+
 // Cache reads each report from the store once, for as long as the rules stay
 // the same. It is not safe for concurrent use, but the windows it returns are.
 type Cache struct {
-	store    *store.Store
+	store    Log
 	producer string
 	onLoss   func()
 
@@ -40,7 +48,7 @@ const readAtOnce = 256
 // New returns an empty cache of a producer's store. onLoss is called, in the midst of a count, if the
 // disk does not give back votes. That count is wrong, and the cache and its windows must be dropped.
 // If it is nil, all votes stay in memory.
-func New(s *store.Store, producer string, onLoss func()) *Cache {
+func New(s Log, producer string, onLoss func()) *Cache {
 	return &Cache{store: s, producer: producer, onLoss: onLoss, families: tally.Families{}}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"crest/internal/cloudlet/excerpt"
 	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/steward"
@@ -19,6 +20,8 @@ import (
 type Cloudlets struct {
 	// Words, if set, has what each has last said of itself. It is empty if no hub leads.
 	Words func(context.Context) map[string]steward.Word
+	// Excerpt fetches a piece of a log. An error that is no dispatch.Refusal will pass.
+	Excerpt func(ctx context.Context, cloudlet string, q excerpt.Question) (excerpt.Piece, error)
 	// Examine asks one now. Its errors are for the reader.
 	Examine func(ctx context.Context, cloudlet string) (lifeline.Examination, error)
 }
@@ -31,6 +34,8 @@ func (s *server) upkeepRoutes() []route {
 		{http.MethodGet, "/v1/upgrade", access.Admin, s.getUpgrade},
 		{http.MethodPost, "/v1/upgrade", access.Admin, s.postUpgrade},
 		{http.MethodPost, "/v1/upgrade/programs", access.Admin, s.postProgram},
+		{http.MethodGet, "/v1/audit", access.Admin, s.getDossier},
+		{http.MethodGet, "/v1/cloudlets/{id}/log", access.Admin, s.getExcerpt},
 	}
 }
 

@@ -123,6 +123,8 @@ var parameters = map[string][]string{
 	"PUT /v1/rules/places":        {"by"},
 	"DELETE /v1/tokens/{name}":    {"by", "note"},
 
+	"GET /v1/audit":                                {"epoch", "revision"},
+	"GET /v1/cloudlets/{id}/log":                   {"after", "through", "offset"},
 	"PUT /v1/rules/districts":                      {"by", "k"},
 	"GET /v1/districts/{district}/rankings/{name}": {"revision", "download"},
 }

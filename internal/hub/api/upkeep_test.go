@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/base/recent"
 	"crest/internal/base/sealed"
+	"crest/internal/cloudlet/excerpt"
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -27,12 +28,16 @@ type exchange = struct {
 var upkeepExchanges = []exchange{
 	{200, "POST /v1/cloudlets/p9/settings", `{"name": "Truck 4", "kbps": 32, "lat": 29.5, "lon": -90}`}, {200, "GET /v1/cloudlets/p9/status", ""}, {200, "GET /v1/fleet", ""},
 	{200, "POST /v1/upgrade/programs", "ELF"}, {200, "POST /v1/upgrade", `{"phase": "hurrying"}`}, {400, "POST /v1/upgrade", `{"phase": "cancelled", "release": {}}`}, {200, "GET /v1/upgrade", ""},
+	{404, "GET /v1/audit?epoch=7", ""}, {200, "GET /v1/cloudlets/p0/log?through=5", ""}, {400, "GET /v1/cloudlets/p0/log?through=5000", ""},
 }
 
 func withUpkeep(made *apitest.Hub) *apitest.Hub {
 	made.Cloudlets = api.Cloudlets{
 		Words: func(context.Context) map[string]steward.Word {
 			return map[string]steward.Word{"p0": {Report: health.Report{Version: "v2", Mirror: "down", Site: &geo.Point{}}, At: lt.During(1)}}
+		},
+		Excerpt: func(context.Context, string, excerpt.Question) (excerpt.Piece, error) {
+			return excerpt.Piece{Data: []byte{1}}, nil
 		},
 		Examine: func(context.Context, string) (lifeline.Examination, error) {
 			return lifeline.Examination{Findings: []lifeline.Finding{{}}, Errors: []recent.Entry{{}}}, nil

@@ -39,11 +39,13 @@ const (
 	Carry
 	// Replies brings a cloudlet a call.Post. An empty question asks what it holds.
 	Replies
+	// RawReports asks for a stretch of a log, for an audit. See package excerpt.
+	RawReports
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

@@ -1,0 +1,86 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/excerpt"
+	"crest/internal/hub/peers"
+	"crest/internal/hub/steward"
+	"crest/internal/model/config"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/lifeline"
+)
+
+const (
+	// Audits get one part in auditShare of a link's budget. A piece holds up the calls behind it for at most pieceTime.
+	auditShare = 6
+	pieceTime  = 500 * time.Millisecond
+	// pieceOverhead is about what its question, headers and acknowledgements cost.
+	pieceOverhead = 150
+)
+
+var errNoRoom = errors.New("its budget has no room just now")
+
+const excerptAtLeader peers.Method[excerptRequest, excerptReply] = "/excerpt"
+
+type excerptRequest struct {
+	Cloudlet string
+	excerpt.Question
+}
+
+// excerptReply tells a refusal, which will last, from an error.
+type excerptReply struct {
+	excerpt.Piece
+	Refusal dispatch.Refusal
+}
+
+// excerpts returns a function that fetches a piece of a cloudlet's log, on what rankings and calls leave of its link.
+func (h *hub) excerpts() func(context.Context, string, excerpt.Question) (excerpt.Piece, error) {
+	var paces sync.Map // by cloudlet and link
+	epoch := h.ledger.FirstRules().Settings.Epoch()
+	ask := atLeader(h, excerptAtLeader, examinePatience, func(ctx context.Context, l *links, r excerptRequest) (reply excerptReply, _ error) {
+		m, _ := h.ledger.Member(r.Cloudlet)
+		size := int(min(int64(m.Kbps*1000/8*pieceTime.Seconds())+1, m.BudgetBytes/auditShare/2, 32<<10))
+		pace, _ := paces.LoadOrStore(config.Enrolled{ID: m.ID, Uplink: m.Uplink}, rate.NewLimiter(rate.Limit(float64(m.BudgetBytes/auditShare)/epoch.Seconds()), size+pieceOverhead))
+		if !h.awaitSpare(ctx, l, m.ID, pace.(*rate.Limiter)) {
+			return reply, errNoRoom
+		}
+		answer, err := l.ask(ctx, m.ID, dispatch.RawReports, r.Encode(size))
+		if errors.As(err, &reply.Refusal) {
+			return reply, nil
+		} else if err != nil {
+			return reply, steward.ErrUnlinked
+		}
+		reply.Piece, err = excerpt.DecodePiece(answer)
+		return reply, err
+	})
+	return func(ctx context.Context, cloudlet string, q excerpt.Question) (excerpt.Piece, error) {
+		reply, err := ask(ctx, excerptRequest{cloudlet, q})
+		if reply.Refusal != "" {
+			err = reply.Refusal
+		}
+		return reply.Piece, err
+	}
+}
+
+// awaitSpare takes a piece's turn on a link, between two cuts, and while under half of its budget and of its daily cap is spent.
+// It leaves half of ctx's time for the answer.
+func (h *hub) awaitSpare(ctx context.Context, l *links, cloudlet string, pace *rate.Limiter) bool {
+	epoch := h.ledger.FirstRules().Settings.Epoch()
+	ctx, cancel := context.WithTimeout(ctx, examinePatience/2)
+	defer cancel()
+	for ok := true; ok; ok = sleep.For(ctx, min(epoch/16, 250*time.Millisecond)) {
+		u := l.listener.Usage(cloudlet)
+		hasRoom := 2*u.ReceivedEpoch < u.BudgetBytes && (u.DailyBytes == 0 || 2*u.ReceivedDay < u.DailyBytes)
+		if hasRoom && lifeline.BetweenCuts(h.clock.now(), epoch) && pace.AllowN(time.Now(), pace.Burst()) {
+			return true
+		}
+	}
+	return false
+}
