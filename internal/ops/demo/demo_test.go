@@ -18,7 +18,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	program, temp := clustertest.Build(t), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "demo", "--epoch", "4s", "--for", "2m")
+	cmd := exec.CommandContext(ctx, program, "demo", "--for", "2m")
 	cmd.Env = append(os.Environ(), "TMPDIR="+temp)
 	out, err := cmd.StdoutPipe()
 	if err != nil {
