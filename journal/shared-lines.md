@@ -50,6 +50,10 @@ A change to the catalog is the same for all, and is most of what a mesh receives
 The sketch had a gateway and a signature. A gateway must be chosen, and replaced when it dies. Here the first two cloudlets that are sent a change get it whole, and the others ask neighbours at random, so the hub knows no topology.
 The hash comes in each cloudlet's own sealed message, so nothing needs signing. It also serves as the key, so the mesh cannot read the catalog. The simulator and the generated workloads have no neighbours, so their figures leave this out.
 
+A gazetteer goes the same way, if its parcels are equal. So on a link that hands round, they end at multiples of 8,000 bytes and no longer follow the link's own window. The cloudlets then move as a pack:
+whoever is ahead gets a parcel whole and is slowed by it. Twelve real cloudlets behind 1 Mbit/s took 5,000 places in 418 KB, against 1,171 KB without neighbours (one run each, rankings included).
+The least would be about 200 KB. Its epochs were 20 s, and around each cut parcels are small and go to each cloudlet.
+
 ## What went wrong
 
 - **Acknowledgements bypassed the queue.** They are small, but 40 links that probe can draw more answers than 6 kbps carries, and connections were lost. They now wait too, ahead of all else. Ten seconds ahead was not enough.
@@ -121,6 +125,6 @@ On private links nothing changed: 100 cloudlets and twelve epochs had a median o
 A second count is bound by its bytes. With 20 of 40 cloudlets behind 128 kbps and a third of the events new in each epoch, it adds 170 to 340 entries, or 1.5 to 2.3 KB for each cloudlet. In virtual time (three seeds of seven epochs) most rankings
 took under 1.4 s, and the worst 4.9 to 8.9 s. Undeclared, the worst took 4.4 to 18 s: the terminal's queue overflows, and going on without one straggler changes the catalog for all again. Waiting 2.5 s longer in silence changed nothing.
 On real processes that undeclared mesh had a worst epoch of 3.7 s in one run and 4.7 s in another, and under 1 s without a second count; before the last changes, 12.8 and 13.2 s.
-Compressing a change against the entries that it removes saved only 11%, and was left out.
+Compressing a change against the entries that it removes saved only 11%, and was left out. [That second count](second-count.md) and [the catalog's bytes](catalog-down.md) were taken up later.
 
 The very first burst into an undeclared line is still sent at once. With a short queue up to 14 times its bytes were offered before the rate was known, and it took about twice its time. After rain, the first exchange takes two to four times as long as it need.

@@ -92,7 +92,7 @@ func (r *ranker) linkState(id string) rounds.LinkState {
 	state := rounds.LinkState{OverBudget: r.links.listener.OverBudget(id), Sent: usage.SentEpoch, Received: usage.ReceivedEpoch}
 	state.DayHalfSpent = usage.DailyBytes > 0 && 2*(usage.SentDay+usage.Queued) >= usage.DailyBytes
 	if conn := r.conns[id]; conn != nil {
-		state.SilentFor = time.Since(conn.LastHeard())
+		state.SilentFor, state.HandsRound = time.Since(conn.LastHeard()), conn.HandsRound()
 	}
 	return state
 }

@@ -30,7 +30,7 @@ const (
 	wholeCopies = 2
 	// A hub counts on those copies for copiesLast. Both ends keep keptCommon parts.
 	copiesLast = 10 * time.Second
-	keptCommon = 16
+	keptCommon = 64
 	// A cloudlet that has had to ask the hub for mostMisses parts in a row gets them whole for missPause.
 	mostMisses = 2
 	missPause  = time.Hour
@@ -73,6 +73,13 @@ type withheldPart struct {
 	key    commonKey
 	data   []byte
 	missed bool
+}
+
+// HandsRound reports, at a hub, whether SendCommon may leave a part to the cloudlet's neighbours.
+func (c *Conn) HandsRound() (hands bool) {
+	e := c.end.(*hubEnd)
+	c.locked(func() { hands = !e.withheld.from.IsZero() && !time.Now().Before(e.withheld.from) })
+	return hands
 }
 
 // SendCommon is Send, or SendUrgent, at a hub, for a message of which a part is about to go to other cloudlets too. The part may be empty, and must not change.

@@ -69,6 +69,8 @@ type LinkState struct {
 	Sent, Received int64
 	// DayHalfSpent is true while half of a daily cap is. The rest is for calls and rankings.
 	DayHalfSpent bool
+	// HandsRound is true while the cloudlet can get a Message's Common from its neighbours.
+	HandsRound bool
 }
 
 // Coordinator is the hub's side of the rounds. It is not safe for concurrent use.

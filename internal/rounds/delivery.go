@@ -11,6 +11,8 @@ import (
 // the lane with questions, so only as many are in flight as the link carries without a queue.
 const (
 	parcelBytes = 1000
+	// Neighbours can hand round only equal parcels, so theirs end at multiples of handedBytes. That needs a budget of handedBudget.
+	handedBytes, handedBudget = 8000, 64_000
 	// The window shrinks when a receipt takes this much longer than the quickest.
 	queueFor = 400 * time.Millisecond
 	// Epochs of at least quietEpoch get no parcels from their learning cut to their
@@ -46,17 +48,21 @@ func (c *Coordinator) parcels(now time.Time) (messages []Message) {
 	racing := c.racing(c.settings.Lead() + notice)
 	for _, p := range c.peers {
 		for p.link != nil && !p.lost {
-			data := c.nextParcel(p, now, racing)
-			if data == nil {
+			next := c.nextParcel(p, now, racing)
+			if next == nil {
 				break
 			}
-			messages = append(messages, Message{To: p.ID, Data: data})
+			m := Message{To: p.ID, Data: next.Encode()}
+			if len(next.Data) == handedBytes && next.Offset%handedBytes == 0 {
+				m.Common = next.Data
+			}
+			messages = append(messages, m)
 		}
 	}
 	return messages
 }
 
-func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
+func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.Parcel {
 	link, d, target := p.link, &p.link.delivery, c.vocabularies.target
 	if len(d.inFlight) == 0 && d.takenBack(target) {
 		*d = delivery{lastAt: d.lastAt}
@@ -71,16 +77,19 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
 	for _, parcel := range d.inFlight {
 		flying += parcel.bytes
 	}
-	size := max(d.window/4, parcelBytes)
+	size, usage := max(d.window/4, parcelBytes), c.config.Link(p.ID)
+	if usage.HandsRound && p.Budget >= handedBudget {
+		size = handedBytes - d.sent%handedBytes
+	}
 	if racing && p.linked() {
 		if size = parcelBytes; flying > 0 || c.settings.Epoch() >= quietEpoch && now.Sub(d.lastAt) < 2*c.settings.Epoch() && !d.lastAt.IsZero() {
 			return nil
 		}
 	}
-	if d.done || flying+size > d.window {
+	if d.done || flying > 0 && flying+size > d.window {
 		return nil
 	}
-	update, usage := c.vocabularies.update(d.base, d.to), c.config.Link(p.ID)
+	update := c.vocabularies.update(d.base, d.to)
 	// A ruling's update is one parcel, which costs no more than a question.
 	if usage.DayHalfSpent && len(update) > parcelBytes {
 		return nil
@@ -96,7 +105,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) []byte {
 	if next.Last = d.sent == len(update); next.Last {
 		d.done, link.vocabularies[1-d.from], link.unruled[1-d.from] = true, nil, 0
 	}
-	return next.Encode()
+	return &next
 }
 
 // takenBack reports whether the rules have gone back to the gazetteer that the delivery would replace.

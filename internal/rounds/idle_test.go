@@ -29,6 +29,8 @@ type idleFleet struct {
 	votes map[string][]tally.Vote
 	// commitTakes is how long the ledger takes to save a ranking.
 	commitTakes time.Duration
+	// common holds the common parts of the messages to each cloudlet.
+	common map[string][]string
 	// steps follows published.
 	published []ranking.Ranking
 	steps     []ranking.Step
@@ -118,6 +120,9 @@ func (f *idleFleet) turn() {
 }
 
 func (f *idleFleet) deliver(m Message) {
+	if f.common != nil && m.Common != nil {
+		f.common[m.To] = append(f.common[m.To], string(m.Common))
+	}
 	got, err := f.responders[m.To].Receive(m.Data)
 	if f.must(err); got.Task != nil {
 		f.tasks[m.To] = append(f.tasks[m.To], got.Task)

@@ -174,3 +174,17 @@ func TestARulingDoesNotWaitForAGazetteerThatWasTakenBack(t *testing.T) {
 	f.runUntil(71 * time.Second)
 	f.wantNewestRules()
 }
+
+func TestNeighboursGetAGazetteerInEqualParcels(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.common, f.config.Link = map[string][]string{}, func(string) LinkState { return LinkState{HandsRound: true} }
+	for _, p := range f.peers {
+		p.Budget = 1_000_000
+	}
+	f.amend(gazetteer)
+	f.runUntil(61 * time.Second)
+	f.wantNewestRules()
+	if one, other := f.common["p0"], f.common["p1"]; len(one) < 3 || !slices.Equal(one, other) {
+		t.Errorf("they have %d and %d common parts, which differ or are too few", len(one), len(other))
+	}
+}
