@@ -172,6 +172,8 @@ type Reach struct {
 	Km int64 `json:"km,omitempty"`
 	// NearKm, unless zero, is how far away those stand that tell of little else of its kind.
 	NearKm int64 `json:"near_km,omitempty"`
+	// Local is true of an event that is too light to be what other towns mean by a part of its name, or by one that recurs.
+	Local bool `json:"local,omitempty"`
 	// From is where they stand, for an event without a shape.
 	From *geo.Point `json:"from,omitempty"`
 }

@@ -250,7 +250,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 		h.grounds -= aboutAnother
 	}
 	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
-		if from := m.siteClue(e, f, site, there); sum+from.grounds >= enough {
+		if from := m.siteClue(e, f, site, there, h.grounds <= recurring); sum+from.grounds >= enough {
 			best.consider(h.event, bit*e.LogScore+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}

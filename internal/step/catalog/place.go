@@ -83,7 +83,7 @@ func (m *Matcher) bell(squared, spread int64, discs int) int64 {
 }
 
 // siteClue returns what f's cloudlet says of e: it tells a name's two towns apart.
-func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, there bool) clue {
+func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, there, weakName bool) clue {
 	if site == nil && f.Source == feature.Pin {
 		site = &f.Place // then only a pin can tell one town from another
 	}
@@ -93,7 +93,8 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	const anyKm = 100
 	away, reach := distanceTo(e, *site), 1000*cmp.Or(e.Reach.Km, anyKm)
 	toTown, namesTown := distanceToNamedTown(e, f)
-	if !there && e.Reach.Km > 0 && away > reach && (!namesTown || toTown > AfarM) {
+	outOfReach := e.Reach.Km > 0 && away > reach || e.Reach.Local && weakName && away > AfarM
+	if !there && outOfReach && (!namesTown || toTown > AfarM) {
 		return against
 	}
 	if namesTown {
@@ -191,7 +192,7 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 		e := &m.events[event]
 		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
 		if !m.passesOver(event, f) && distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
-			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false).odds)
+			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false, false).odds)
 		}
 	}
 	return int(best.event)

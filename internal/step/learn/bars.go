@@ -138,6 +138,18 @@ func (all *bars) toLeave(p *prior, g *group) *bar {
 	return all.of(g)
 }
 
+// noteLocal marks the next entries that only a district could rank. A mark changes only on clear evidence.
+func (d *draft) noteLocal(next []*prior, all *bars) {
+	for _, p := range next {
+		if all.districts == nil || p.heir == nil || p.fixed || p.live && !d.mayLose(p) || d.holdsClosed(p.ID) {
+			continue
+		}
+		e := *p.next
+		e.Reach.Local = EnterBelow*p.heir.score < all.region.last || p.Reach.Local && !all.region.contends(p.heir)
+		p.next = &e
+	}
+}
+
 func (all *bars) ofEvent(p *prior) *bar {
 	return all.lowest(catalog.HomeOf(all.rules, p.Shape, p.Witnesses))
 }

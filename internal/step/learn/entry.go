@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
@@ -191,44 +192,54 @@ func (s *sample) talkItems(kind feature.Kind) int {
 	return 12
 }
 
+// talk counts some reports of one kind: those that say where they are, those of them that are one event's, and the rest.
+type talk struct{ placed, own, vague int }
+
+// siteTalk is that of one cloudlet's site.
+type siteTalk struct {
+	site geo.Point
+	talk
+}
+
 // addNearby gives the next entries their NearKm.
 func (d *draft) addNearby(s *sample, next []*prior) {
-	eventOf := owners(s.match(d.entriesOf(next), s.items), next)
-	told := map[feature.Kind][]*item{}
-	for _, it := range s.items {
-		if it.Site != nil && it.Kind != 0 {
-			told[it.Kind] = append(told[it.Kind], it)
+	taken := s.match(d.entriesOf(next), s.items)
+	vague := func(it *item) bool { return s.facilities.Vague(&it.Features, s.sceneM) }
+	told := map[feature.Kind][]siteTalk{}
+	for _, same := range partition(filter(s.items, func(it *item) bool { return it.Site != nil && it.Kind != 0 }), kindOf) {
+		for _, items := range partition(same, func(it *item) geo.Point { return *it.Site }) {
+			n := count(items, vague)
+			told[same[0].Kind] = append(told[same[0].Kind], siteTalk{*items[0].Site, talk{placed: len(items) - n, vague: n}})
 		}
 	}
-	for _, p := range next {
+	for i, p := range next {
 		if p.fixed || p.live && !d.mayLose(p) || d.holdsClosed(p.ID) {
 			continue
 		}
-		e := *p.next
+		e, kind := *p.next, s.kinds.Number(p.next.Kind)
 		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= s.talkItems(p.heir.kind) {
-			e.Reach.NearKm = s.nearKm(&e, p.Reach.NearKm, told[s.kinds.Number(e.Kind)], func(it *item) bool { return eventOf[it] == p })
+			var within [rings + 1]talk // The last is of no ring.
+			ring := func(site geo.Point) *talk {
+				return &within[min(bits.Len64(uint64(e.Home().Distance(site)/1000)), rings)]
+			}
+			for _, at := range told[kind] {
+				ring(at.site).placed += at.placed
+				ring(at.site).vague += at.vague
+			}
+			for _, it := range taken[i] {
+				if it.Site != nil && kind != 0 && it.Kind == kind && !vague(it) {
+					ring(*it.Site).own++
+				}
+			}
+			e.Reach.NearKm = s.nearKm(&e, p.Reach.NearKm, within[:rings])
 		}
 		p.next = &e
 	}
 }
 
-// nearKm returns how far from e it is the talk of the cloudlets, given the items of its kind. If the
+// nearKm returns how far from e it is the talk of the cloudlets, given each ring's reports of its kind. If the
 // vague ones are many beside its own, they must be of something else.
-func (s *sample) nearKm(e *catalog.Event, old int64, items []*item, isOwn func(*item) bool) (km int64) {
-	var within [rings]struct{ own, placed, vague int }
-	for _, it := range items {
-		ring := bits.Len64(uint64(e.Home().Distance(*it.Site) / 1000))
-		switch {
-		case ring >= rings:
-		case s.facilities.Vague(&it.Features, s.sceneM):
-			within[ring].vague++
-		case isOwn(it):
-			within[ring].own++
-			fallthrough
-		default:
-			within[ring].placed++
-		}
-	}
+func (s *sample) nearKm(e *catalog.Event, old int64, within []talk) (km int64) {
 	own, vague, merit, best, holds, fewest := 0, 0, 0, 0, false, s.talkItems(s.kinds.Number(e.Kind))
 	for i, ring := range within {
 		percent := talkPercent

@@ -51,7 +51,8 @@ func (d *draft) reconcile(s *sample) {
 			priors = append(priors, p)
 		}
 	}
-	if next := filter(priors, func(p *prior) bool { return p.next != nil }); !d.growOnly {
+	next := filter(priors, func(p *prior) bool { return p.next != nil })
+	if d.noteLocal(next, bars); !d.growOnly {
 		d.addRareNames(s, next, bars)
 		d.addNearby(s, next)
 	}
