@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,31 +23,40 @@ func backupCommand() *cobra.Command {
 	var hub hubFlags
 	var rows bool
 	cmd := &cobra.Command{
-		Use:   "backup FILE",
-		Short: "Copy a running hub's ledger to a file",
+		Use:   "backup (FILE | FOLDER/)",
+		Short: "Copy a running hub's ledger to a file or a folder",
 		Long: `Write every step, ranking, call, ruling, token and enrolment to FILE, as they were at one
 moment. Photos, keys and settings are not in it. Only what FILE lacks is fetched from the hub.
 FILE is replaced only by a copy that can be restored. If it held more, as after the loss of
-a hub's disk, it is kept as FILE.before-TIME.`,
-		Example: "  crest backup marisol.backup --dir marisol",
+a hub's disk, it is kept as FILE.before-TIME.
+
+A FILE is written anew each time. A FOLDER only gains the files that are new, so use one for a long response.`,
+		Example: "  crest backup marisol.backup --dir marisol\n  crest backup /mnt/backups/marisol/ --dir marisol",
 		Args:    cobra.ExactArgs(1),
 		RunE: hub.run(func(cmd *cobra.Command, args []string, hub *client.Client) error {
 			path := args[0]
 			var earlier *backup.Archive
 			if file, err := os.Open(path); err == nil {
 				defer file.Close()
-				earlier, _ = backup.Open(file) // If it is damaged, everything is fetched.
+				earlier, _ = backup.OpenFile(file) // If it is damaged, everything is fetched.
 			}
-			var copied client.Copied
-			err := durable.Replace(path, func(w io.Writer) (err error) {
-				if copied, err = hub.Backup(cmd.Context(), w, earlier, rows); err != nil {
-					return err
+			copied, err := hub.Backup(cmd.Context(), earlier, rows, func(from io.Reader) (found ledger.Summary, err error) {
+				if info, err := os.Stat(path); err == nil && info.IsDir() || strings.HasSuffix(path, "/") {
+					return backup.CompleteFolder(path, from, func(found ledger.Summary) error {
+						return keepIfFuller(cmd, filepath.Join(path, backup.ManifestFile), earlier, found)
+					})
 				}
-				if copied.Lost > 0 {
-					cmd.PrintErrf("note: the copy lacks %d values that were damaged on the hub's disk; it has every call that the hub shows\n", copied.Lost)
-				}
-				return keepIfFuller(cmd, path, earlier, copied)
+				err = durable.Replace(path, func(w io.Writer) (err error) {
+					if found, err = backup.Complete(w, from, earlier); err != nil {
+						return err
+					}
+					return keepIfFuller(cmd, path, earlier, found)
+				})
+				return found, err
 			})
+			if copied.Lost > 0 {
+				cmd.PrintErrf("note: the copy lacks %d values that were damaged on the hub's disk; it has every call that the hub shows\n", copied.Lost)
+			}
 			if err != nil {
 				return err
 			}
@@ -63,7 +74,7 @@ a hub's disk, it is kept as FILE.before-TIME.`,
 
 // keepIfFuller moves an earlier backup out of the way of one that holds less. A ledger is
 // never pruned, so the earlier one may be the only copy of what the hubs have lost.
-func keepIfFuller(cmd *cobra.Command, path string, earlier *backup.Archive, copied client.Copied) error {
+func keepIfFuller(cmd *cobra.Command, path string, earlier *backup.Archive, copied ledger.Summary) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return nil //nolint:nilerr // There is nothing to keep.
 	}

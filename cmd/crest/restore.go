@@ -19,7 +19,7 @@ func init() {
 	var dir, settings string
 	var empty bool
 	cmd := &cobra.Command{
-		Use:   "restore (FILE | --empty) (--dir D | --config FILE)",
+		Use:   "restore (FILE | FOLDER | --empty) (--dir D | --config FILE)",
 		Short: "Start stopped hubs again from a backup",
 		Long: `Make stopped hubs start from a backup. What they held is moved aside. They then
 reuse no epoch, event ID or announcement number from after the backup, and

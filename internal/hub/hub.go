@@ -150,7 +150,7 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 		return err
 	}
 
-	if h.gallery, err = gallery.Open(filepath.Join(cfg.Dir, "gallery"), cfg.Cloudlets, h.ledger); err != nil {
+	if h.gallery, err = gallery.Open(filepath.Join(cfg.Dir, galleryDir), cfg.Cloudlets, h.ledger); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.gallery.Close()) }()

@@ -85,7 +85,7 @@ const stagingDir = "restoring"
 
 // stage gives each hub a copy of the backup in its stagingDir, and returns how far that reaches.
 func (h *hub) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reach ledger.Reach, _ error) {
-	archive, err := backup.Open(file)
+	archive, err := backup.OpenFile(file)
 	if err == nil {
 		reach, err = h.checkBackup(archive.Copy(), first)
 	}

@@ -8,11 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"crest/internal/base/durable"
 	"crest/internal/base/sleep"
 	"crest/internal/base/stopwatch"
 	"crest/internal/cloudlet/status"
-	"crest/internal/cloudlet/store"
 	"crest/internal/hub/peers"
 	"crest/internal/model/health"
 )
@@ -34,19 +32,15 @@ type lookout struct {
 	heard sync.Map
 	// unregained means that a ledger in partedDir could not be read.
 	unregained atomic.Bool
-	// filling means that the state's disk has little room left.
-	filling atomic.Bool
+	// room is nil while the state's disk has enough.
+	room atomic.Pointer[health.Trouble]
 }
 
 // lookOut tries the disks and asks the other hubs, until ctx ends. Nothing waits for it, since a disk may hang.
 func (h *hub) lookOut(ctx context.Context) {
 	go probe(ctx, h.cfg.Dir, &h.lookout.stateDisk)
 	go probe(ctx, h.cfg.Witness, &h.lookout.witnessDisk)
-	go func() {
-		for sleep.For(ctx, probeGap) {
-			h.lookout.filling.Store(store.SpaceState(durable.Space(h.cfg.Dir)) != "ok")
-		}
-	}()
+	go h.keepRoom(ctx)
 	if h.network == nil {
 		return
 	}
@@ -112,8 +106,8 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 	if h.lookout.unregained.Load() {
 		troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, "It cannot bring back the decisions that the other hubs went on without. Read its log."))
 	}
-	if h.lookout.filling.Load() {
-		troubles = append(troubles, health.DiskLow.At(h.cfg.ID, "Its disk is filling up. Free space there before it cannot save calls and rankings."))
+	if short := h.lookout.room.Load(); short != nil {
+		troubles = append(troubles, *short)
 	}
 	if h.calls != nil && h.calls.Lost() > 0 {
 		troubles = append(troubles, health.CallsLost.At(h.cfg.ID,

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/durable"
@@ -46,6 +47,8 @@ type voteStore struct {
 	unsaved chan votesPiece
 	unsent  sync.Map
 	network *peers.Network
+	// room is the most that the records may take, and bytes what they do.
+	room, bytes atomic.Int64
 
 	mu       sync.Mutex
 	arriving votesPiece
@@ -54,7 +57,7 @@ type voteStore struct {
 // newVoteStore takes a nil network at a lone hub.
 func newVoteStore(hubDir string, network *peers.Network) *voteStore {
 	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: make(chan votesPiece, queuedVotes), network: network}
-	if network != nil {
+	if s.room.Store(mostVoteBytes); network != nil {
 		for _, other := range network.Others() {
 			s.queueFor(other)
 		}
@@ -174,24 +177,32 @@ func (s *voteStore) sizes() map[int64]int64 {
 }
 
 // save writes a record or removes an empty one, and keeps sizes current and within bounds.
-func (s *voteStore) save(record votesPiece, sizes map[int64]int64) error {
-	if len(record.Data) == 0 {
-		return s.remove(record.Epoch, sizes)
+func (s *voteStore) save(record votesPiece, sizes map[int64]int64) (err error) {
+	if sizes[record.Epoch] = int64(len(record.Data)); len(record.Data) == 0 {
+		err = s.remove(record.Epoch, sizes)
+	} else {
+		err = errors.Join(os.MkdirAll(s.dir, 0o700), durable.WriteFile(s.path(record.Epoch), record.Data))
 	}
-	sizes[record.Epoch] = int64(len(record.Data))
-	err := errors.Join(os.MkdirAll(s.dir, 0o700), durable.WriteFile(s.path(record.Epoch), record.Data))
 	var total int64
 	for _, size := range sizes {
 		total += size
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(sizes)) {
-		if total <= mostVoteBytes && len(sizes) <= mostVotesEpochs {
+		if total <= s.room.Load() && len(sizes) <= mostVotesEpochs {
 			break
 		}
 		total -= sizes[epoch]
 		err = errors.Join(err, s.remove(epoch, sizes))
 	}
+	s.bytes.Store(total)
 	return err
+}
+
+// fit has the records brought within so many bytes.
+func (s *voteStore) fit(room int64) {
+	if room = min(room, mostVoteBytes); s.room.Swap(room) != room {
+		offer(s.unsaved, votesPiece{})
+	}
 }
 
 func (s *voteStore) remove(epoch int64, sizes map[int64]int64) error {

@@ -16,8 +16,10 @@ import (
 // Archive is a backup that is being read.
 type Archive struct {
 	manifest
+	// file and offsets are nil if the members are in folder.
 	file    io.ReaderAt
 	offsets map[sealed.File]int64
+	folder  sealed.Folder
 }
 
 // Open finds the members of a backup, without checking them.
@@ -53,6 +55,9 @@ func damaged(cause error) error {
 }
 
 func (a *Archive) open(f sealed.File) io.Reader {
+	if a.file == nil {
+		return io.NewSectionReader(memberFile(a.folder.Path(f)), 0, f.Size)
+	}
 	return io.NewSectionReader(a.file, a.offsets[f], f.Size)
 }
 

@@ -9,6 +9,7 @@ package backup
 import (
 	"archive/tar"
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,14 +41,16 @@ func (m manifest) members() []sealed.File {
 	return files
 }
 
+// named returns the manifest as text, and that text's name.
+func (m manifest) named() ([]byte, sealed.File) {
+	text, _ := json.Marshal(m) // It always encodes.
+	return text, sealed.File{Hash: sha256.Sum256(text), Size: int64(len(text))}
+}
+
 func nameOf(f sealed.File) string { return ledger.SealedDir + "/" + f.Hash.String() }
 
 // write writes an archive. contentOf gives what writes a member, or nil to leave it empty.
 func (m manifest) write(w io.Writer, contentOf func(sealed.File) (func(io.Writer) error, error)) error {
-	text, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
 	archive := tar.NewWriter(w)
 	add := func(f sealed.File, content func(io.Writer) error) error {
 		header := &tar.Header{Name: nameOf(f), Mode: 0o644}
@@ -60,9 +63,8 @@ func (m manifest) write(w io.Writer, contentOf func(sealed.File) (func(io.Writer
 		}
 		return content(archive)
 	}
-	writeText := func(w io.Writer) error { _, err := w.Write(text); return err }
-	own, _ := sealed.Measure(io.Discard, writeText) // nothing there can fail
-	if err := add(own, writeText); err != nil {
+	text, own := m.named()
+	if err := add(own, func(w io.Writer) error { _, err := w.Write(text); return err }); err != nil {
 		return err
 	}
 	for _, f := range m.members() {
@@ -158,12 +160,20 @@ func (d *Draft) send(w io.Writer, f sealed.File) error {
 	return err
 }
 
-// Complete copies a backup from a hub, takes the members that it left empty from an earlier one, and checks them all.
-func Complete(w io.Writer, from io.Reader, earlier *Archive) (found ledger.Summary, _ error) {
+func readFromHub(from io.Reader) (manifest, *tar.Reader, error) {
 	archive := tar.NewReader(from)
 	m, err := readManifest(archive)
 	if err != nil {
-		return found, fmt.Errorf("the hub sent no backup that this crest can read: %w; use the hub's version of crest", err)
+		err = fmt.Errorf("the hub sent no backup that this crest can read: %w; use the hub's version of crest", err)
+	}
+	return m, archive, err
+}
+
+// Complete copies a backup from a hub, takes the members that it left empty from an earlier one, and checks them all.
+func Complete(w io.Writer, from io.Reader, earlier *Archive) (found ledger.Summary, _ error) {
+	m, archive, err := readFromHub(from)
+	if err != nil {
+		return found, err
 	}
 	contentOf := func(f sealed.File) (func(io.Writer) error, error) {
 		header, err := archive.Next()

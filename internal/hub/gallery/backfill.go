@@ -29,13 +29,13 @@ type backfill struct {
 func (g *Gallery) dueBackfills() (backfills []backfill) {
 	for _, r := range g.ledger.FullRequests() {
 		item := g.linkedFirst(g.holdersOf(r.Photo))
-		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size) && !g.ledger.Hidden(r.Photo.String()) {
+		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size && g.hasRoomFor(r.Sum)) && !g.ledger.Hidden(r.Photo.String()) {
 			backfills = append(backfills, backfill{item, &r})
 		}
 	}
 	for _, item := range slices.Backward(g.ledger.Photos()) {
 		fetched := func(other *ledger.Item) bool { return !other.Pinned() }
-		if !g.whole(item) || item.Pinned() && !slices.ContainsFunc(g.ledger.ItemsOf(item.Photo.ID), fetched) {
+		if !g.whole(item) && g.hasRoomFor(item.Photo.ID) || item.Pinned() && !slices.ContainsFunc(g.ledger.ItemsOf(item.Photo.ID), fetched) {
 			backfills = append(backfills, backfill{item, nil})
 		}
 	}

@@ -136,13 +136,13 @@ func (f *files) remove(id photo.ID) {
 	delete(f.sizes, id)
 }
 
-// sweep deletes the files that are not named, and were last written before a time.
-func (f *files) sweep(named map[photo.ID]bool, before time.Time) {
+// sweep deletes the files that are not to be kept, and were last written before a time.
+func (f *files) sweep(keep func(photo.ID) bool, before time.Time) {
 	f.mu.RLock()
 	ids := slices.Collect(maps.Keys(f.sizes))
 	f.mu.RUnlock()
 	for _, id := range ids {
-		if named[id] {
+		if keep(id) {
 			continue
 		}
 		if info, err := os.Stat(f.path(id)); err != nil || info.ModTime().Before(before) {

@@ -53,6 +53,8 @@ type Gallery struct {
 	members func(*ranking.Ranking) (members, error)
 	mutes   atomic.Pointer[mutes]
 	files   *files
+	// unkept has the photos for which the hub has no room.
+	unkept atomic.Pointer[map[photo.ID]bool]
 	// old is what an earlier release's gallery held, until it is imported.
 	old atomic.Pointer[oldGallery]
 	// shared is true if there are other hubs.
@@ -136,7 +138,7 @@ func (g *Gallery) sweep(now time.Time) {
 	for _, r := range g.ledger.FullRequests() {
 		named[r.Sum] = true
 	}
-	g.files.sweep(named, now.Add(-sweepGap))
+	g.files.sweep(func(id photo.ID) bool { return named[id] }, now.Add(-sweepGap))
 }
 
 // tell gives the plan some news, and has its orders carried out.

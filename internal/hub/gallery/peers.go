@@ -71,7 +71,7 @@ func (g *Gallery) copyFrom(network *peers.Network, hub string) (progressed bool)
 
 func (g *Gallery) lackingParts() (parts []part) {
 	lacks := func(id photo.ID, size int) {
-		if have := g.files.size(id); have < size {
+		if have := g.files.size(id); have < size && g.hasRoomFor(id) {
 			parts = append(parts, part{id, have})
 		}
 	}

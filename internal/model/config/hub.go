@@ -30,6 +30,8 @@ type Hub struct {
 	AddressBook string `json:"-"`
 	// Dir holds the hub's changing state.
 	Dir string `json:"dir"`
+	// Disk is the size that Dir is to keep to.
+	Disk Gigabytes `json:"disk_gb,omitempty"`
 	// Witness is the folder that remembers how far Dir has come. It must not be
 	// emptied or restored along with Dir. By default it lies beside the settings file.
 	Witness string `json:"witness,omitempty"`

@@ -19,10 +19,10 @@ type Copied struct {
 	Fetched int64
 }
 
-// Backup writes a backup of the hub's ledger, and fails unless that is whole and sound.
+// Backup has complete save a backup of the hub's ledger, as backup.Complete does.
 // It fetches nothing that an earlier one has, which may be nil.
-func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archive, rows bool) (Copied, error) {
-	copied, err := c.patient().copyLedger(ctx, to, earlier, rows)
+func (c *Client) Backup(ctx context.Context, earlier *backup.Archive, rows bool, complete func(io.Reader) (ledger.Summary, error)) (Copied, error) {
+	copied, err := c.patient().copyLedger(ctx, earlier, rows, complete)
 	if err == nil {
 		return copied, nil
 	}
@@ -33,7 +33,7 @@ func (c *Client) Backup(ctx context.Context, to io.Writer, earlier *backup.Archi
 	return Copied{}, fmt.Errorf("no backup was made from %s: %w", c.url, err)
 }
 
-func (c *Client) copyLedger(ctx context.Context, to io.Writer, earlier *backup.Archive, rows bool) (Copied, error) {
+func (c *Client) copyLedger(ctx context.Context, earlier *backup.Archive, rows bool, complete func(io.Reader) (ledger.Summary, error)) (Copied, error) {
 	wanted := backup.Request{Rows: rows}
 	if earlier != nil {
 		wanted.Has = earlier.Sound()
@@ -45,6 +45,6 @@ func (c *Client) copyLedger(ctx context.Context, to io.Writer, earlier *backup.A
 	}
 	defer body.Close()
 	unread := &io.LimitedReader{R: body, N: math.MaxInt64}
-	found, err := backup.Complete(to, unread, earlier)
+	found, err := complete(unread)
 	return Copied{found, math.MaxInt64 - unread.N}, err
 }

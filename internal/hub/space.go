@@ -1,0 +1,116 @@
+package hub
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"crest/internal/base/durable"
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/status"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/health"
+)
+
+// A hub's folder holds its record, which is never deleted, and copies: the photos, and the votes of partial rankings. The copies
+// give way, so that the folder keeps to its declared size and the disk keeps room for calls. No call or ranking is ever refused.
+
+const (
+	// The copies leave so much free, or a tenth of a small disk, for what the record may gain before they are next measured.
+	copiesMargin = 256 << 20
+	// The reserve holds some 50,000 calls. It is let go once the disk has less than a quarter of that left.
+	reserveBytes = 32 << 20
+	galleryDir   = "gallery"
+)
+
+// disk is the room that a hub has.
+type disk struct {
+	// free and total are of the volume, or of the declared size if that leaves less. free counts the copies' bytes too.
+	free, total int64
+}
+
+// roomOn returns that of a hub with a declared size, which may be zero, given the bytes of its record and of its copies.
+func roomOn(volume disk, declared, record, copies int64) disk {
+	if volume.total == 0 { // It cannot be measured.
+		volume = disk{1 << 60, 1 << 60}
+	}
+	if volume.free += copies; declared > 0 && declared-record < volume.free {
+		return disk{max(declared-record, 0), declared}
+	}
+	return volume
+}
+
+func (d disk) forCopies() int64 { return max(d.free-min(copiesMargin, d.total/10), 0) }
+
+// keepRoom fits the copies to the disk, and keeps the reserve, until ctx ends.
+func (h *hub) keepRoom(ctx context.Context) {
+	var reserve *os.File
+	defer func() { _ = reserve.Close() }()
+	epoch := h.ledger.FirstRules().Settings.Epoch()
+	for pause := time.Duration(0); sleep.For(ctx, pause); {
+		began := time.Now()
+		var volume disk
+		var record int64
+		if volume.free, volume.total = durable.Space(h.cfg.Dir); h.cfg.Disk > 0 {
+			record = bytesUnder(h.cfg.Dir, galleryDir, votesDir)
+		}
+		room := roomOn(volume, h.cfg.Disk.Bytes(), record, h.gallery.Bytes()+h.votes.bytes.Load())
+		h.votes.fit(room.forCopies() / 2)
+		// A photo that has just been fetched is on a board.
+		h.gallery.Fit(room.forCopies()-h.votes.bytes.Load(), time.Now().Add(-min(epoch, time.Hour)))
+
+		size := min(reserveBytes, volume.total/50)
+		if volume.free < size/4 {
+			_, reserve = reserve.Close(), nil
+		} else if reserve == nil && volume.free > 4*size {
+			reserve = occupy(h.cfg.Dir, size)
+		}
+		h.lookout.room.Store(h.troubleWith(room, reserve == nil && volume.free < size))
+		pause = max(min(probeGap, epoch), 100*time.Since(began))
+	}
+}
+
+// occupy takes room on a disk, in a file that has no name. So it is in no copy of the folder, and a hub that stops frees it.
+func occupy(dir string, size int64) *os.File {
+	file := namelessFile(dir)
+	if file != nil {
+		_ = durable.Allocate(file, size) // Some file systems cannot.
+	}
+	return file
+}
+
+// troubleWith returns nil while the disk has room.
+func (h *hub) troubleWith(room disk, onReserve bool) *health.Trouble {
+	const remedy = `Free space there, such as its "replaced-" folders, or raise "disk_gb".`
+	switch {
+	case onReserve:
+		return new(health.DiskFull.At(h.cfg.ID, "Its disk is full, and it saves calls and rankings only while its reserve lasts. "+remedy))
+	case room.forCopies() == 0:
+		return new(health.DiskLow.At(h.cfg.ID, "It has no room left for photos, and keeps only the newest. It goes on saving calls and rankings. "+remedy))
+	case store.SpaceState(room.free, room.total) != "ok":
+		return new(health.DiskLow.At(h.cfg.ID, fmt.Sprintf("Its disk is filling up: %s are left for calls and rankings. %s", status.Bytes(room.free), remedy)))
+	}
+	return nil
+}
+
+// bytesUnder adds up the files in a folder, but for those in some of its own folders.
+func bytesUnder(dir string, but ...string) (total int64) {
+	// A file that goes meanwhile takes no room.
+	_ = filepath.WalkDir(dir+"/", func(path string, entry fs.DirEntry, _ error) error {
+		for _, name := range but {
+			if path == filepath.Join(dir, name) {
+				return fs.SkipDir
+			}
+		}
+		if entry != nil {
+			if info, err := entry.Info(); err == nil {
+				total += info.Size()
+			}
+		}
+		return nil
+	})
+	return total
+}
