@@ -143,7 +143,7 @@ func (s *server) eventsOf(own access.Districts) func(event string) bool {
 	}
 	return func(event string) bool {
 		id, _ := catalog.ParseID(event) // no event has the ID 0
-		id, _ = known.Resolve(id)
+		id, _ = known.Resolve(s.Ledger.Placed(id))
 		if _, found := homes[id.String()]; !found {
 			d, described := describer.Describe(id)
 			if homes[id.String()] = d.District; !described {
