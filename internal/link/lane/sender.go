@@ -185,6 +185,9 @@ func (s *sender) cut(now time.Time, size int) *flight {
 		most = maxCoded
 	}
 	f := &flight{awaited: s.urgentEnd > 0, urgent: s.urgentEnd > 0 && s.urgentEnd <= most}
+	for _, earlier := range s.flights {
+		earlier.awaited = earlier.awaited || f.awaited
+	}
 	if f.urgent && size == MaxSegment && !crowd.Waited {
 		size = min(len(s.unsent), maxCoded)
 	}
@@ -238,10 +241,10 @@ func (s *sender) sent(now time.Time, p *Packet) {
 // retries returns how many times to send a segment that seems lost.
 func (s *sender) retries(now time.Time, f *flight) int {
 	switch {
-	case s.timeouts > 1 || s.crowded(now) || !f.urgent && s.limit == 0:
+	case s.timeouts > 1 || !f.urgent && (s.limit == 0 || s.crowded(now)):
 		return 1
-	case !f.urgent:
-		return 2 // a second loss would hold up a whole photo again
+	case !f.urgent || s.crowded(now):
+		return 2 // a second loss would hold up a whole photo, or the ranking, again
 	}
 	return min(max(max(s.RetryBytes, retryBytes)/(s.inFlight()+pieceCost), 2), maxRetries)
 }
