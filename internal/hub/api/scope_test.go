@@ -175,8 +175,8 @@ func TestAnObserverAndAnExactFeedReadExactPositionsAndChangeNothing(t *testing.T
 
 func TestADistrictsPartOfAProvisionalRankingIsProvisional(t *testing.T) {
 	h := twoDistricts(t)
-	e := lt.Next(h.ledger, lt.Epoch+3, "Fire")
-	e.Ranking.Provisional, e.Ranking.Complete, e.Ranking.Districts = true, false, []ranking.District{{ID: "ours", Events: e.Ranking.Events}}
+	e := lt.Partial(lt.Next(h.ledger, lt.Epoch+3, "Fire"), 1)
+	e.Ranking.Provisional, e.Ranking.Districts = true, []ranking.District{{ID: "ours", Events: e.Ranking.Events}}
 	h.Publish(e)
 	for _, ending := range []string{"json", "csv", "geojson", "kml", "cot"} {
 		if got := h.get("/v1/districts/ours/rankings/latest." + ending); !strings.Contains(got, "provisional") {
