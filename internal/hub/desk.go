@@ -183,7 +183,7 @@ func (d *Desk) Provisional(r *ranking.Ranking) (events []homeward.Event, _ error
 			continue
 		}
 		shares := around.From.Events[i]
-		e := homeward.Event{ID: listed.ID, Title: listed.Title, Kind: known.Kind}
+		e := homeward.Event{ID: listed.ID, Title: listed.Title, Kind: known.Kind, Epoch: r.Epoch}
 		e.Cloudlet = around.From.Producers[shares.Holders[slices.Index(shares.Scores, slices.Max(shares.Scores))]]
 		if len(known.Shape) > 0 {
 			e.At = known.Home()

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -9,10 +10,12 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/rounds"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
 )
 
 // mostSought bounds the time that one ranking spends on provisional events.
-const mostSought = 64
+const mostSought = 256
 
 func (h *hub) hall() homecoming.Hall {
 	return homecoming.Hall{Ledger: h.ledger, Calls: h.calls, Now: h.clock.now}
@@ -38,18 +41,33 @@ func (r *ranker) announceProvisional(p *rounds.Proposal) {
 	if len(waiting) == 0 {
 		return
 	}
-	scheme, err := p.Snapshot.Scheme(p.Rules)
-	if err != nil {
+	// An event may have come home only after the revisions that found it, and have faded again.
+	var faded []catalog.ID
+	for _, e := range p.State.Catalog.Faded {
+		faded = append(faded, e.ID)
+	}
+	live, err := p.Snapshot.Scheme(p.Rules)
+	all, failure := tally.NewScheme(p.Rules, p.State.Catalog.WithLive(faded), nil)
+	if err != nil || failure != nil {
 		return
 	}
-	finder := homecoming.NewFinder(p.Rules, scheme)
-	for n := range min(len(waiting), mostSought) {
-		e := waiting[(int(p.Step.Index)*mostSought+n)%len(waiting)]
+	finder := homecoming.NewFinder(p.Rules, live, all)
+	for _, e := range sought(waiting, p.Step, p.Rules.Settings.Window) {
 		if to := finder.Find(e); to != 0 && p.State.Catalog.Find(to) != nil {
 			p.Step.Joined = append(p.Step.Joined, homecoming.Announcement(e.ID, to))
 		}
 	}
 	p.State, p.Snapshot, p.Ranking.Changes = step.Join(p.State, p.Snapshot, p.Ranking.Changes, p.Step.Joined)
+}
+
+// sought returns the events that a step looks for. Those of its own window go first, since one
+// that has faded is only in the revisions of its time. The others take turns.
+func sought(waiting []homeward.Event, s ranking.Step, window int) []homeward.Event {
+	first := int(s.Index) * mostSought % len(waiting)
+	windowsAway := func(e homeward.Event) int64 { return min(max(e.Epoch-s.Epoch, s.Epoch-e.Epoch)/int64(window+1), 1) }
+	waiting = slices.Concat(waiting[first:], waiting[:first])
+	slices.SortStableFunc(waiting, func(a, b homeward.Event) int { return cmp.Compare(windowsAway(a), windowsAway(b)) })
+	return waiting[:min(len(waiting), mostSought)]
 }
 
 func hasTaught(p *rounds.Proposal, cloudlet string) bool {
@@ -60,5 +78,6 @@ func hasTaught(p *rounds.Proposal, cloudlet string) bool {
 		}
 	}
 	counted := slices.ContainsFunc(p.Step.Producers, func(s ranking.StepProducer) bool { return s.ID == cloudlet })
-	return counted && !slices.Contains(p.State.Absent, cloudlet)
+	isPast := p.Step.Epoch < p.State.Epoch // It has no Learn, and finds its events itself.
+	return counted && (isPast || !slices.Contains(p.State.Absent, cloudlet))
 }

@@ -453,3 +453,25 @@ func TestADeskLeavesThePastToTheHubs(t *testing.T) {
 		t.Errorf("a desk that opened in epoch %d has ranked %v", opened, epochs)
 	}
 }
+
+func TestAnEventThatCameAndWentDuringALongCutLeadsHome(t *testing.T) {
+	r := start(t, plan{window: "4"})
+	r.settled()
+	heal, shelter := cut(r, far), r.deskAt(far)
+	var shown published
+	r.until("the staff see the event", func() bool {
+		r.tellAtOnce(far, depot, 3)
+		shown = awaitAt(shelter, "/ranking", "a ranking", func(published) bool { return true })
+		return shown.at(depot).ID != ""
+	})
+	faded := shelter.ranks(1, map[scene]uint64{depot: 0})
+	awaitAt(shelter, "/ranking", "another window", func(p published) bool { return p.Epoch > faded.Epoch+4 })
+	heal()
+	page := get[struct {
+		MergedInto string `json:"merged_into"`
+		Title      string
+	}](r, "/v1/events/"+shown.at(depot).ID)
+	if !strings.HasPrefix(page.MergedInto, "E-") || !strings.Contains(page.Title, "Juniper Depot") {
+		t.Errorf("%v leads to %+v", shown, page)
+	}
+}

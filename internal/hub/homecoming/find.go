@@ -11,13 +11,13 @@ import (
 
 // Finder tells which of the hubs' events a provisional one is: the one that would count a report of it.
 type Finder struct {
-	reader *tally.Reader
-	scheme *tally.Scheme
+	reader  *tally.Reader
+	schemes []*tally.Scheme
 }
 
-// NewFinder looks among the events of a scheme.
-func NewFinder(r *rules.Rules, scheme *tally.Scheme) Finder {
-	return Finder{tally.NewReader(r), scheme}
+// NewFinder looks among the events of some schemes, in turn.
+func NewFinder(r *rules.Rules, schemes ...*tally.Scheme) Finder {
+	return Finder{tally.NewReader(r), schemes}
 }
 
 // Find returns zero if there is none.
@@ -29,8 +29,11 @@ func (f Finder) Find(e homeward.Event) catalog.ID {
 		told.Location.Lat, told.Location.Lon = e.At.Degrees()
 	}
 	site := f.reader.Rules.Site(e.Cloudlet)
-	if i := f.scheme.Match(new(f.reader.Read(site, &told)), site); i >= 0 {
-		return f.scheme.Events[i].ID
+	features := f.reader.Read(site, &told)
+	for _, scheme := range f.schemes {
+		if i := scheme.Match(&features, site); i >= 0 {
+			return scheme.Events[i].ID
+		}
 	}
 	return 0
 }

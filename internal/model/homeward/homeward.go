@@ -28,8 +28,9 @@ type Event struct {
 	Title string     `json:"title"`
 	Kind  string     `json:"kind"`
 	At    *geo.Point `json:"at,omitempty"`
-	// Cloudlet is one that holds its reports.
+	// Cloudlet is one that holds its reports, and Epoch the first that showed it.
 	Cloudlet string `json:"cloudlet"`
+	Epoch    int64  `json:"epoch"`
 }
 
 // maxText is well above all that the API takes of a decision's texts, and that a ranking gives of an event's.
