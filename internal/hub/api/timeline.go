@@ -40,6 +40,10 @@ func timelineOfCall(row *calls.Row) ([]byte, error) {
 	for _, d := range row.Decisions {
 		handling := incident.Handling{Status: incident.Status(d.State), Owner: d.Owner, Ticket: d.Ticket, By: d.By, Note: d.Note, At: d.At}
 		lines = append(lines, timelineLine("call", row.ID, row.Text, row.Received, incident.Step{What: incident.Handled, Handling: handling}))
+		if d.Answer != "" {
+			answer := incident.Handling{By: d.By, Note: d.Answer, At: d.At}
+			lines = append(lines, timelineLine("call", row.ID, row.Text, row.Received, incident.Step{What: "answered", Handling: answer}))
+		}
 	}
 	if d := row.Decision; d != nil && d.State != row.State {
 		again := incident.Handling{Status: incident.Status(row.State), At: row.Updated}

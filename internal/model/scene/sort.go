@@ -65,7 +65,7 @@ func Sort(sender uint64, messages []*Message) (parts []Part) {
 
 func partsOf(sender uint64, messages []*Message) []Part {
 	s := &sorter{sender: sender, byHouse: map[string]*draft{}, byRow: map[uint64]*draft{}}
-	for _, v := range inOrder(messages) {
+	for _, v := range inOrder(withoutIdleCounts(sender, messages)) {
 		v.Crowd = v.Crowd && v.Says == call.Danger
 		switch {
 		case v.Says == call.Danger:
@@ -84,6 +84,21 @@ func partsOf(sender uint64, messages []*Message) []Part {
 		parts[i] = d.finish()
 	}
 	return parts
+}
+
+// withoutIdleCounts leaves out each of another's messages that only counts a call of the sender's which has come by itself too.
+func withoutIdleCounts(sender uint64, messages []*Message) []*Message {
+	isOwn := func(m *Message) bool { return call.SenderKey(m.Reporter) == sender }
+	isIdle := func(count *Message) bool {
+		isCounted := func(m *Message) bool {
+			return m.Says == call.Danger && slices.Contains(count.Named, m.Origin) && isOwn(m)
+		}
+		return len(count.Named) > 0 && !isOwn(count) && slices.ContainsFunc(messages, isCounted)
+	}
+	if !slices.ContainsFunc(messages, isIdle) {
+		return messages
+	}
+	return slices.DeleteFunc(slices.Clone(messages), isIdle)
 }
 
 // takeCall takes a call, and with a sender's first, the words before it. Those of long before are no part of it.
