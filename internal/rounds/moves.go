@@ -39,6 +39,21 @@ func (a *attempt) Moves(s *tally.Scheme) (all step.Moved, _ error) {
 	return all, err
 }
 
+// askMovesAhead puts the question of Moves along with a count, to the producers whose votes the hub counts by itself
+// and whose books it lacks. Where some of the fleet must push, that spares a late ranking an exchange.
+func (a *attempt) askMovesAhead(s *tally.Scheme) {
+	mustPush := func(k *knowledge) bool { return k.whole == nil && k.partials[s.Digest] == nil }
+	if a.job != a.c.regular || !a.pastEnd() || !slices.ContainsFunc(a.known, mustPush) {
+		return
+	}
+	for i, p := range a.peers {
+		k := a.known[i]
+		if k.whole != nil && p.available(k.epoch, a.c.now) && p.canTellMoves(k) && p.canCount(s, k.cuts) && p.asking(k.epoch, tally.Final) == nil && p.movesUnder(k, s) == nil {
+			a.c.outbox.post(p, k, sumsQuestion(s, &bounds.Request{}), a.c.now)
+		}
+	}
+}
+
 func (a *attempt) gatherMoves(s *tally.Scheme) error {
 	return a.gather(forMoves,
 		func(i int) bool {

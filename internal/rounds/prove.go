@@ -13,6 +13,7 @@ import (
 // Latest implements step.Source. The sample rides with the push.
 func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides, f step.Forecast) ([][]tally.Drawn, error) {
 	push := a.firstPush(s, f)
+	a.askMovesAhead(s)
 	draw := func(i int) bounds.Draw {
 		return bounds.Draw{Stride: stride, Districts: districts, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
 	}
@@ -43,6 +44,7 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	push := a.firstPush(s, f)
 	a.counted = append(a.counted, s)
+	a.askMovesAhead(s)
 	err := a.gather(forPush,
 		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
 		func(i int) *question { return a.pushQuestion(i, s, push()) })

@@ -33,8 +33,8 @@ type Lesson struct {
 // recount is weigh under a scheme that the step has just learnt.
 func (r *run) recount() ([]guard.Sum, error) {
 	if r.lessons++; r.Learnt != nil {
-		e := r.evidence
-		kept := evidence{mass: e.mass, stride: e.stride, districts: e.districts, drawn: slices.Clone(e.drawn)}
+		kept := r.evidence
+		kept.drawn = slices.Clone(kept.drawn)
 		if err := r.Learnt(&Lesson{r.lessons, r.scheme, r.Producers, r.catalog, maps.Clone(r.crowdedIn), kept, r.ahead}); err != nil {
 			return nil, err
 		}
@@ -76,7 +76,8 @@ func (r *run) settleAsTaught() error {
 		}
 		return some
 	}
-	r.catalog, r.ahead, r.evidence = l.catalog, l.ahead, evidence{mass: l.evidence.mass, stride: l.evidence.stride, districts: l.evidence.districts}
+	r.catalog, r.ahead, r.evidence = l.catalog, l.ahead, l.evidence.matchesOf(kept)
+	r.scheme, r.schemeOf = l.Scheme, schemeParts{l.catalog, len(l.crowdedIn)}
 	r.latest, r.gained, r.counts = own(l.ahead.latest), gained{}, nil
 	r.setEarly(slices.DeleteFunc(slices.Clone(l.ahead.early), func(item *learn.Evidence) bool {
 		_, stays := slices.BinarySearch(kept, item.Producer)
@@ -86,9 +87,21 @@ func (r *run) settleAsTaught() error {
 	if err := cmp.Or(r.noteRankingBefore(), r.keepDivided(l.crowdedIn, 0)); err != nil {
 		return err
 	}
+	r.groupAhead()
 	heavy, err := r.weigh()
 	if err == nil {
 		r.listUnresolved(heavy)
 	}
 	return err
+}
+
+// matchesOf returns evidence with no samples yet, which knows where those of some producers were matched.
+func (e *evidence) matchesOf(producers []int) evidence {
+	some := evidence{mass: e.mass, stride: e.stride, districts: e.districts, matchedTo: e.matchedTo}
+	for i, item := range e.matched {
+		if at, stays := slices.BinarySearch(producers, item.Producer); stays {
+			some.matched, some.events = append(some.matched, learn.Evidence{Producer: at, Seq: item.Seq}), append(some.events, e.events[i])
+		}
+	}
+	return some
 }
