@@ -12,8 +12,8 @@ const (
 	// crowdedFrom is more delay than a link's own photos cause.
 	crowdedFrom = 300 * time.Millisecond
 	// A link with no declared terminal first believes in a crowd when two round trips in a row are provenFrom late. A busy
-	// processor at either end causes less, and a crowd that is none holds back the spare pieces that a ranking waits for.
-	provenFrom = time.Second
+	// processor at either end causes single ones, and a crowd that is none holds back the spare pieces that a ranking waits for.
+	provenFrom = 500 * time.Millisecond
 	// crowdMemory reaches from one cut to the next, when the same crowd forms again.
 	crowdMemory = 6 * time.Minute
 	// A line is swamped for swampedFor after a packet has waited swampedFrom.

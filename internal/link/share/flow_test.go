@@ -21,7 +21,7 @@ func TestAHiccupIsNoCrowd(t *testing.T) {
 		t.Errorf("behind a terminal the queue is %v", queue)
 	}
 	f := AtCloudlet(1)
-	if queue := after(f, 0, 700*ms, 800*ms, 0, 2000*ms, 0); queue != 0 {
+	if queue := after(f, 0, 400*ms, 800*ms, 0, 2000*ms, 0); queue != 0 {
 		t.Errorf("after hiccups the queue is %v", queue)
 	}
 	if queue := after(f, 1200*ms, 1100*ms, 0, 0, 400*ms, 0, 0, 0, 400*ms, 0, 0, 0); queue != 400*ms {
