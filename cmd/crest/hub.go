@@ -27,11 +27,18 @@ func init() {
 			if err != nil {
 				return err
 			}
-			heap.Within(300<<20+50<<10*uint64(len(cfg.Cloudlets)), 60)
+			keepHubHeap(uint64(len(cfg.Cloudlets)))
 			return hub.Run(cmd.Context(), cfg)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the hub's settings file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
+}
+
+// keepHubHeap lets a hub use memory by the size of its fleet: 725 MB for 400 cloudlets, and 1,340 MB for 10,000.
+// With 320 MB for 400, collecting took a fifth of its CPU (journal/after-the-last-push.md).
+func keepHubHeap(cloudlets uint64) {
+	heap.CollectAt(200)
+	heap.Within(300<<20+min(cloudlets, 400)<<20+cloudlets<<16, 60)
 }
