@@ -44,6 +44,7 @@ Whoever injects its faults must stop within --for.`,
 	}
 	f := cmd.Flags()
 	f.StringVar(&t.cluster.Crest, "crest", "", "the crest binary")
+	f.StringVar(&t.cluster.Next, "next", "", "a second build, of another version: adds upgrades, replaced hubs, changed links, audits and damaged sealed files")
 	f.StringVar(&t.attach, "attach", "", "the folder with the cluster.json of a running cluster")
 	f.StringVar(&t.record, "record", "", "where to save the record (default: record.json in the cluster's folder)")
 	f.Uint64Var(&t.load.Seed, "seed", 1, "the seed of the workload and the faults")

@@ -3,7 +3,6 @@ package torture
 import (
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -39,7 +38,7 @@ func (b *backbone) interpose(ctx context.Context, hubs []cluster.Node) error {
 				return err
 			}
 			b.listeners, peer["address"] = append(b.listeners, listener), listener.Addr().String()
-			go relay(ctx, listener, address, func() bool { return b.isolated[from].Load() || b.isolated[to].Load() })
+			go relay(ctx, listener, func() string { return address }, func() bool { return b.isolated[from].Load() || b.isolated[to].Load() })
 		}
 		if err := writeJSON(hub.Config, settings); err != nil {
 			return err
@@ -54,13 +53,13 @@ func (b *backbone) close() {
 	}
 }
 
-func relay(ctx context.Context, listener net.Listener, address string, isCut func() bool) {
+func relay(ctx context.Context, listener net.Listener, address func() string, isCut func() bool) {
 	for {
 		near, err := listener.Accept()
 		if err != nil {
 			return
 		}
-		far, err := net.Dial("tcp", address)
+		far, err := net.Dial("tcp", address())
 		if err != nil {
 			near.Close()
 			continue
@@ -97,7 +96,7 @@ func (g *rig) leader(ctx context.Context) int {
 			Leader string `json:"leader"`
 		}
 		if reader.get(ctx, "/v1/status", &status) == nil && status.Leader != "" {
-			return max(0, slices.Index(g.record.Hubs, status.Leader))
+			return max(0, g.placeOf(status.Leader))
 		}
 	}
 	return 0

@@ -51,7 +51,7 @@ func (g *rig) startNewcomer(ctx context.Context) error {
 		return err
 	}
 	node := c.Cloudlets[slices.IndexFunc(c.Cloudlets, func(node cluster.Node) bool { return node.ID == n.ID })]
-	if node.Command, n.links, err = rehearsal.Interpose(node.Command, n.shape, g.Seed); err != nil {
+	if node.Command, n.links, err = rehearsal.Interpose(g.throughPlaces(node.Command), n.shape, g.Seed); err != nil {
 		return err
 	}
 	alone := &cluster.Cluster{Dir: filepath.Join(g.dir, "newcomer"), Cloudlets: []cluster.Node{node}}

@@ -98,6 +98,11 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 			chosen = append(chosen, k)
 		}
 	}
+	for _, k := range upkeepKinds {
+		if c.Next != "" && (!k.replicated || c.Hubs > 1) {
+			chosen = append(chosen, k)
+		}
+	}
 	if c.Detours {
 		chosen = append(chosen, detourKinds...)
 	}

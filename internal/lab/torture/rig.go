@@ -42,6 +42,8 @@ type Cluster struct {
 	Detours bool
 	// Apart adds long, flapping and one-way partitions, during which staff work at the node that is cut off.
 	Apart bool
+	// Next is a second build. It adds upgrades to that and back, hubs that are replaced, and the rest of upkeepKinds.
+	Next string
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
@@ -52,6 +54,7 @@ type rig struct {
 	stations   []*station
 	newcomer   newcomer
 	backbone   backbone
+	upkeep     upkeep
 	// branches are guarded by the run's lock.
 	branches []*branch
 	lines    *rehearsal.SharedLines
@@ -146,7 +149,7 @@ func (g *rig) start(ctx context.Context, spec Cluster, load Load) (*cluster.Clus
 	if err != nil {
 		return nil, err
 	}
-	if err := g.backbone.interpose(ctx, c.Hubs); err != nil {
+	if err := errors.Join(g.backbone.interpose(ctx, c.Hubs), g.openPlaces(ctx, spec, c)); err != nil {
 		return nil, err
 	}
 	for i, hub := range c.Hubs {
@@ -227,7 +230,7 @@ func writeJSON(path string, value any) error {
 }
 
 func (g *rig) stop() {
-	for _, supervisor := range []*cluster.Supervisor{g.supervisor, g.newcomer.supervisor} {
+	for _, supervisor := range append(g.upkeep.added, g.supervisor, g.newcomer.supervisor) {
 		if supervisor != nil {
 			supervisor.Stop()
 		}

@@ -1,0 +1,32 @@
+package torture
+
+import (
+	"testing"
+	"time"
+
+	"crest/internal/ops/cluster/clustertest"
+)
+
+// TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad has the slack of TestShortRun. The two builds have no protocol in common but the base.
+func TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad(t *testing.T) {
+	spec := Cluster{
+		Crest: clustertest.BuildRelease(t, "v1", 101), Next: clustertest.BuildRelease(t, "v2", 102), Dir: t.TempDir(),
+		Hubs: 3, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
+		Faults: []string{"kill", "cut", "loss", "hub-kill"}, Once: true,
+	}
+	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 20 * time.Second, Rate: 30, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict := judgeSaved(t, record)
+	for _, v := range verdict.Violations {
+		t.Errorf("%s: %s", v.Promise, v.Detail)
+	}
+	done := map[string]int{}
+	for _, f := range record.Faults {
+		done[f.Kind]++
+	}
+	if done["hub-replace"] != 3 || done["upgrade"] != 1 || verdict.Recomputed < 20 || verdict.Calls == 0 || len(record.Restores) > 0 {
+		t.Errorf("want three hubs replaced and an upgrade, with rankings and calls; the faults were %v", done)
+	}
+}
