@@ -96,7 +96,7 @@ func (r *run) unresolvedIn(d int, strays []*learn.Evidence) (list []ranking.Unre
 	}
 	leftovers, doubted := alone.leftovers(strays)
 	for _, g := range leftovers {
-		list = append(list, g.unresolved())
+		list = append(list, g.unresolved(r.Rules))
 	}
 	list = shortened(list, alone.least())
 	if unseen := r.heaviestUnseen(d, strays); unseen > alone.threshold() {

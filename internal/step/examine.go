@@ -270,7 +270,7 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 	leftovers, doubted := r.leftovers(r.withPatches())
 	for _, g := range leftovers {
 		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard.String() }) {
-			r.unresolved = append(r.unresolved, g.unresolved())
+			r.unresolved = append(r.unresolved, g.unresolved(r.Rules))
 		}
 	}
 	slices.SortStableFunc(r.unresolved, func(a, b ranking.Unresolved) int { return cmp.Compare(b.Score, a.Score) })

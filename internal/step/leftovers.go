@@ -298,8 +298,10 @@ func (g *leftover) precedence() int {
 	return 0
 }
 
-func (g *leftover) unresolved() ranking.Unresolved {
+func (g *leftover) unresolved(r *rules.Rules) ranking.Unresolved {
 	u := describe(guard.Sum{Key: g.guard, Score: g.score}, g.items)
-	u.Name = cmp.Or(g.name, u.Name)
+	if u.Name = cmp.Or(g.name, u.Name); g.around != 0 && g.kind != 0 { // No one household's address stands for a wide window.
+		u.Name = r.Lexicon.Kinds[g.kind-1].Label + ", scattered"
+	}
 	return u
 }

@@ -2,10 +2,13 @@ package events
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -144,5 +147,48 @@ func TestANeighbourhoodWithAFarTownsNameKeepsItsTroubles(t *testing.T) {
 		s.sayAt("p0", 6, "Flooding in Garza", within(100, quarter))
 		s.sayAt("p1", inTown, "Flooding in Garza", within(100, garza))
 		s.wantAt(s.want(s.rank(), "flood", want...)[len(want)-1], 500, quarter)
+	}
+}
+
+func TestCallsAboutOneAddressKeepThePointThatWasLookedUp(t *testing.T) {
+	s, house := newScene(t, 1, listed("Garza", origin)), at(9000, 2000)
+	s.say(4, "Flooding at 7545 Bellerive St, Garza", within(0, house))
+	s.wantAt(s.want(s.rank(), "flood", 4)[0], 50, house)
+}
+
+// Each town's requests give a house or a building and then the town. Three in ten come with a relative's pin, from one of two cities.
+func TestAnExportsRowsLieInTheTownsThatTheyGive(t *testing.T) {
+	t.Parallel()
+	towns := map[string]geo.Point{"Garza": origin, "Belmar": at(30_000, 0), "Tamarack": at(0, 30_000), "Ostrica": at(30_000, 30_000)}
+	streets, troubles := []string{"Oak", "Elm", "Cedar", "Pine", "Maple"}, []string{"Family of 4 trapped", "Need food", "Need medicine urgently"}
+	for _, isListed := range []bool{false, true} {
+		s, names := newScene(t, 1), slices.Sorted(maps.Keys(towns))
+		s.rules().Sites, s.rules().Settings.K = nil, 100
+		for _, name := range names {
+			if isListed {
+				s.rules().Places = append(s.rules().Places, listed(name, towns[name]))
+			}
+		}
+		for i := range 80 {
+			town, street := names[i%4], streets[s.random.IntN(len(streets))]
+			pin, place := within(1500, towns[town]), fmt.Sprintf("%d %s St, %s", 100+i, street, town)
+			if i%10 < 3 {
+				pin = within(5000, at(s.random.Int64N(2)*80_000, 150_000))
+			}
+			if isListed && i%3 == 0 {
+				place = fmt.Sprintf("near %s School, %s", street, town)
+			}
+			lat, lon := pin(s.random).Degrees()
+			s.save("p0", report.Report{Reporter: fmt.Sprint(i), Text: troubles[s.random.IntN(3)], Place: place, Location: &report.Location{Lat: lat, Lon: lon}})
+		}
+		r := s.rank()
+		for _, e := range r.Events {
+			if e.Location != nil && (geo.FromDegrees(e.Location.Lat, e.Location.Lon).Distance(origin) > 50_000 || e.ExtentM > 12_000) {
+				t.Errorf("listed %v: %q is at %+v, %d m wide", isListed, e.Title, e.Location, e.ExtentM)
+			}
+		}
+		if len(r.Events) < 20 {
+			t.Errorf("listed %v: %s", isListed, brief(r))
+		}
 	}
 }

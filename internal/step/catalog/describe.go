@@ -80,6 +80,8 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	d.Title = title(label, spoken(e.Called), bearing, d.ExtentM > aroundM || e.atManyHouses(), d)
 	if d.Densest = by.densest(own); len(d.Densest) > 0 && e.Called == "" {
 		d.Title = title(label+" densest", "", "", false, ranking.Description{Place: d.Densest[0].Place, Location: &d.Densest[0].Location})
+	} else if len(d.Densest) > 0 && d.Densest[0].Place != "" && d.Densest[0].Place != e.Called {
+		d.Title += ", densest near " + d.Densest[0].Place
 	}
 	if d.Location != nil {
 		d.ExtentM = max(d.ExtentM, own.ErrorM)

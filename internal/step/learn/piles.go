@@ -97,7 +97,7 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
-		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point)
+		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
 		if desk || belied || s.isSentFromAllOver(point) || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
@@ -109,6 +109,14 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		}
 	}
 	return atDesks
+}
+
+// isLookedUp reports whether most of a pile give one unlisted address. A call centre has then looked up its point, which in a city is far from the middle.
+func isLookedUp(pile []*item) bool {
+	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address && !it.Phrases[0].Listed })
+	return slices.ContainsFunc(partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] }), func(same []*item) bool {
+		return 2*len(same) > len(pile)
+	})
 }
 
 // isSentFromAllOver reports whether a pile came to the cloudlets of several other towns, and tells of unrelated troubles.
