@@ -60,7 +60,10 @@ func (l *labels) note(index uint64, ranked *step.Snapshot, s *tally.Scheme, memb
 
 // Moves implements step.Source.
 func (s *source) Moves(scheme *tally.Scheme) (all step.Moved, err error) {
-	s.members, err = each(len(s.windows), func(i int) ([]tally.Member, error) { return slices.Collect(s.windows[i].EachMember(scheme)), nil })
+	if scheme != s.counted {
+		s.counted = scheme
+		s.members, err = each(len(s.windows), func(i int) ([]tally.Member, error) { return slices.Collect(s.windows[i].EachMember(scheme)), nil })
+	}
 	for i, p := range s.record.Producers {
 		if p.MovesUnknown {
 			all.Without = append(all.Without, p.ID)

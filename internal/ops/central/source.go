@@ -26,8 +26,9 @@ type source struct {
 	sums []*tally.Sums
 	// scored are its events that have a score, by rank.
 	scored []step.Scored
-	// members are each producer's, once Moves has been asked.
+	// members are each producer's, under the scheme counted.
 	members [][]tally.Member
+	counted *tally.Scheme
 }
 
 // Load implements step.Source.
@@ -71,7 +72,10 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 	if err := s.fold.giveCensuses(s, scheme); err != nil {
 		return top, err
 	}
-	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) { return s.windows[i].Count(scheme), nil })
+	s.counted, s.members = scheme, make([][]tally.Member, len(s.windows))
+	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) {
+		return s.windows[i].CountWith(scheme, func(m tally.Member) { s.members[i] = append(s.members[i], m) }), nil
+	})
 	events := make([]step.Scored, len(scheme.Events))
 	for _, sums := range s.sums {
 		top.All.Add(sums.All)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math/bits"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -16,7 +17,20 @@ const (
 
 // Spellings finds the known name that a name misspells. One edit leaves a name's
 // first or last half whole, so names are indexed by their halves.
-type Spellings map[uint64][]string
+type Spellings map[uint64][]spelling
+
+// spelling is a name with the set of its letters, which rules out most names without a look at them.
+type spelling struct {
+	name    string
+	letters uint64
+}
+
+func lettersOf(name string) (letters uint64) {
+	for i := range len(name) {
+		letters |= 1 << (name[i] % 64)
+	}
+	return letters
+}
 
 // halves returns hashes of the first and last half of a name that is looked up with some length.
 func halves(name string, length int) [2]uint64 {
@@ -32,7 +46,7 @@ func (s Spellings) Add(name string) {
 	for length := len(name) - 1; length <= len(name)+1; length++ {
 		for _, h := range halves(name, length) {
 			if len(s[h]) < maxAlike {
-				s[h] = append(s[h], name)
+				s[h] = append(s[h], spelling{name, lettersOf(name)})
 			}
 		}
 	}
@@ -43,10 +57,14 @@ func (s Spellings) Near(found []string, name string) []string {
 	if len(name) < shortestMisspelt-1 || hasDigit(name) {
 		return found
 	}
+	letters := lettersOf(name)
 	for i, h := range halves(name, len(name)) {
 		for _, known := range s[h] {
-			if (i == 0 || !strings.HasPrefix(known, name[:(len(name)-1)/2])) && OneTypo(name, known) {
-				found = append(found, known)
+			if bits.OnesCount64(letters^known.letters) > 2 {
+				continue
+			}
+			if (i == 0 || !strings.HasPrefix(known.name, name[:(len(name)-1)/2])) && OneTypo(name, known.name) {
+				found = append(found, known.name)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -125,6 +126,9 @@ func listedWithin(metres int64, a, b *item) bool {
 // townOf returns the middle of the town that most of g's reports give with their house or building, if that is known.
 func (s *sample) townOf(g *group) *geo.Point {
 	members := evenly(g.members(), mostJudged)
+	if 2*count(members, func(it *item) bool { return len(it.Phrases) > 1 }) <= len(members) {
+		return nil
+	}
 	for _, same := range partition(members, func(it *item) *name { _, setting := s.settingOf(it); return setting }) {
 		_, n := s.settingOf(same[0])
 		switch {
@@ -141,7 +145,7 @@ func (s *sample) townOf(g *group) *geo.Point {
 // inTwoTowns reports whether two groups give their addresses or buildings in different towns. Without pins, those need not be known.
 func (s *sample) inTwoTowns(a, b *group) bool {
 	if b.size() <= mostJudged {
-		if x, y := s.townOf(b), s.townOf(a); x != nil && y != nil && x.Distance(*y) > catalog.AfarM {
+		if own := s.townOf(b); own != nil && cmp.Or(s.townOf(a), own).Distance(*own) > catalog.AfarM {
 			return true
 		}
 	}

@@ -103,9 +103,12 @@ func (s *Sums) Clone() *Sums {
 
 // Count sums the window under a scheme. Under each key a reporter counts once,
 // with the value of their newest report there.
-func (w *Window) Count(s *Scheme) *Sums {
+func (w *Window) Count(s *Scheme) *Sums { return w.CountWith(s, nil) }
+
+// CountWith is Count, and also tells each member, as EachMember would in a pass of its own.
+func (w *Window) CountWith(s *Scheme, member func(Member)) *Sums {
 	sums := &Sums{Events: make([]Sum, len(s.Events)), Members: make([]ByKind, len(s.Events)), Guards: map[guard.Key]uint64{}}
-	w.count(s, sums, nil, 1)
+	w.count(s, sums, nil, 1, member)
 	sums.Latest = w.Latest(s)
 	return sums
 }
@@ -130,8 +133,8 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	earlier := *some
 	earlier.Cuts.Cut = through
 	const minusOne = math.MaxUint64
-	earlier.count(s, sums, affected, minusOne)
-	some.count(s, sums, affected, 1)
+	earlier.count(s, sums, affected, minusOne, nil)
+	some.count(s, sums, affected, 1, nil)
 	sums.Latest = w.Latest(s)
 }
 
@@ -170,7 +173,7 @@ func (w *Window) Latest(s *Scheme) func(stride uint64, districts Strides, limit 
 }
 
 // count adds the ballots of some reporters to sums, times one or minus one.
-func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64) {
+func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64, member func(Member)) {
 	guards := GuardSums{Scores: sums.Guards}
 	for ballots := range (poll{window: w, scheme: s, only: only, keyed: true}).byReporter() {
 		for _, b := range ballots {
@@ -197,6 +200,9 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 			case b.role == backing:
 				sums.Members[b.event].add(b.trouble.Kind, times)
 				w.Book.addMove(&sums.Moves, b.seq, s.Events[b.event].ID, times)
+				if member != nil {
+					member(Member{b.seq, int(b.event)})
+				}
 			case b.role == disputing:
 				sums.Events[b.event].Disputed += times
 			case b.unmatched:
