@@ -2,7 +2,7 @@
 
 ## The problem
 
-In true five-minute epochs, calls took 15.4 KB of each link, more than shipping every report's text does. The goal was 2.5 KB. **They now take 8.4 KB, so the goal is missed.** This page says where the rest goes.
+In true five-minute epochs, calls took 15.4 KB of each link, more than shipping every report's text does. The goal was 2.5 KB. **They now take 8.0 to 8.4 KB, so the goal is missed.** This page says where the rest goes.
 
 ## What the traffic is
 
@@ -75,10 +75,44 @@ Bytes for one message, two to a packet, once a link has run for a while. The rea
 The libraries' rows for real texts include the lengths of ten empty fields, which flatters `squeeze` by a few bytes. Its price is 400 lines, and 24 KB more for each link at the hub.
 A prototype with seven contexts and a 512 KB table took 44 µs a message and gave 35 and 37 bytes for the real texts, so the version with four contexts was kept. Its own CPU was not timed.
 
-### What is left
+### The roofline
 
-Of 8.4 KB, 4.3 are the headers of 38 packets and their replies, about 2.6 the messages, and about 1.1 the names. With 2% loss, a p99 of 5 s needs an acknowledgement for each packet.
-So 2.5 KB cannot be had at this load while every plea travels in 5 s and every caller is followed.
+This is one cloudlet's epoch on real processes: 24 cloudlets with the daily load each (seed 43), the mean of two true epochs, with about 58 messages.
+The floor keeps what the goals demand: a plea in 5 s at the p99 with 2% loss, a seal on each packet, and every caller followed.
+
+| Part | Floor | Measured | How the floor is reckoned |
+|---|---|---|---|
+| IP, UDP and seals | 3,170 | 3,470 | 36 packets and 36 acknowledgements, at 28 + 16 bytes |
+| The link's own headers | 220 | 700 | 3 bytes a packet |
+| Messages | 2,030 | 3,830 with the names | 35 bytes each, which a model of twice the size reached |
+| Names of writers | 1,000 | | 349 names, of about 23 bits |
+| Resends | 200 | in the above | 2% of each way, and what follows |
+| **In all** | **6,600** | **8,000** | |
+
+So calls are at 1.2 times their floor, and the floor is 2.6 times the goal. **The headers alone are over the goal.** With the daily case's arrival times, these are the packets of a cloudlet's epoch:
+
+| Prompt are | Packets | Verdict |
+|---|---|---|
+| As now, in slots of 3.5 s | 35.8 | |
+| The same without other people's addresses | 34.3 | Rejected: 0.15 KB for a slower rescue |
+| Only pleas with a contact, or a word such as "I" or "we" | 27.9 | Rejected: "Stranded, send a crew" has none. Even this leaves 2.5 KB of headers |
+| As now, 3 s after the first that waits | 31.6 | Rejected: 0.45 KB, but each lone plea would wait the whole 3 s |
+| As now, in slots of 4 s | 34.0 | Rejected: with the board's pulse, the p99 would pass 5 s |
+| None: all wait 20 s | 10.4 | Misses the goal for pleas |
+
+The wrong guess was that looser rules of haste would save a quarter. But 38 of the 59 prompt messages speak of their sender.
+
+A message of the fourth epoch takes 38.9 bytes. Its text has 15.2, its sender's name 6.5, the place's words 4.8, its ID 4.0, its pin 3.4, its time 1.8, and the rest 3.2. The name, the ID and the pin are random, and cannot shrink.
+These were reckoned and not built:
+
+| Idea | Would save at most | Why not |
+|---|---|---|
+| Give a place as a span of the text | 0.15 KB | 2% |
+| Seals of 8 bytes | 0.6 KB | ChaCha20-Poly1305 has no such mode, and crest writes no cryptography of its own |
+| Leave 40% of the packets unacknowledged, which a p99 allows | 0.8 KB | It would delay one plea in 125 by seconds, to meet the letter of a goal |
+| Name writers every 100 s | 0.2 KB | A word at another cloudlet would take over 30 s |
+
+At night, with four reports an hour at each cloudlet, calls and names take 0.16 KB an epoch.
 
 ## Crowds: a summary, or every call
 
@@ -113,6 +147,27 @@ CPU for each of 300,000 daily messages, with the ledger's, 290 to an entry. The 
 | And long values kept apart | 299 |
 
 The last two were dropped. At 293 µs, the daily case's 25,000 messages take 7 s, which alone is over the hub's goal of 6 s. The profile is now flat: a quarter is look-ups and a fifth compactions. The next gain needs fewer keys for each message, which has about a dozen.
+
+A second pass replayed 350,000 daily messages, 340 to an entry. The figures are for the last third. Each group ran side by side on a loaded machine, and the first version at another time, so its allocations say more than its time.
+
+| Version | µs a message | Bytes allocated |
+|---|---|---|
+| Before | 296 to 335 | 44,400 |
+| **A row's household is kept while its sender is sorted** | 271 | 31,300 |
+| And one iterator for all of an entry's look-ups | 267 | 31,400 |
+| **And a row's only item is kept in the row** | 257 | 31,000 |
+| **And busy senders' messages stay decoded** | 242 | 28,800 |
+| And compactions wait for 12 files | 232 | 28,600 |
+
+| Version | µs a message |
+|---|---|
+| The second version above | 253 |
+| **The three bold ones, and no look for a message or an ID whose number is above any used** (82aab927) | **211** |
+| And compactions wait for 12 files | 196 |
+| And memtables of 64 MB | 234 |
+
+The iterator gained nothing: the wrong guess was that setting one up costs more than the search, but it seeks in every level, where a plain look stops at the first hit. Later compactions were dropped, since every page would read more files.
+In a profile of a real hub at the daily load, decoding takes another 55 µs a message, and following callers 13. So calls still cost the hub 6 to 8 s of a daily epoch, before their packets, and **its goal of 6 s in all is missed.**
 
 ## Faults on the way
 

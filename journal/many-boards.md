@@ -33,8 +33,9 @@ Keeping redaction's last results took a viewer's page from 178 ms of CPU to a me
 | The live page | 17.6 | 2.2 |
 | The most urgent calls | 110 | 2.7 |
 
-The goal was 2, so this is a miss. By arithmetic, a pulse each second costs 1.2 kbit/s in headers and acknowledgements even when it is empty, and the changing counts 0.5 more.
-A pulse every two seconds would meet the goal, and would show a dead hub and a new plea up to a second later. That was not judged worth it.
+The goal was 2. By arithmetic, a pulse each second costs 1.2 kbit/s in headers and acknowledgements even when it is empty, and the changing counts 0.5 more.
+A pulse every two seconds was rejected at first, since a new plea would show a second later. But only a pulse with nothing except counts need be left out: a change among the most urgent calls still goes within a second.
+That gave **1.3 and 1.9 kbit/s**, in one run each. A board now gives a silent hub 5 s in place of 4.
 
 The stream sends merge patches. A compressor for each connection would have needed no new protocol, but about a megabyte for each board, and would pack each ranking a thousand times.
 Each event is instead deflated once, without history, and all streams send the same bytes.
