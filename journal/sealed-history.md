@@ -55,7 +55,14 @@ A real hub was also stopped 40 times while it sealed a ledger that 068a042 had m
   The rows still had them, so a backup of damaged history now always holds the rows. If they are gone too, the hub sorts the rest, lists a grave trouble, and sorts again once the file is back.
   Asking the cloudlets again was not built: the lost entry no longer says whose calls it held, so all would have to resend everything since.
 
-## Not built
+## Backups in a folder
 
-- A backup stays one file, because a file and a folder would silently break whoever copies only the file off site. So it is written anew each time, from the old one and what is new.
-- Hubs delete no volume once it is backed up. The rows are three quarters of a hub's disk, and cannot go while a call may be open or reopened.
+A backup was kept as one file, because a file and a folder would silently break whoever copies only the file off site. But that file is written anew each time, 203 MB on day 29, and so is its copy off site.
+A name that ends in `/` now asks for a folder of the same members, of which a later backup writes only the new ones. The manifest is replaced last, so the folder can be restored at every moment.
+
+## A declared size
+
+Only copies give way to `disk_gb` or a filling disk: photos, and the votes from which partial rankings are revised. Refusing a call to keep to a number would be the wrong way round, so the record can pass it.
+The reserve is a file without a name, so no copy of the folder holds it, and a hub that has stopped on a full disk can start again.
+
+Deleting volumes once they are backed up was rejected. They are a quarter of the record, and new hubs and the sorting of calls both need them. The rows are the rest, and cannot go while a call may be open or reopened.

@@ -70,7 +70,7 @@ func (r *rig) verifyUpgraded(name string) {
 	}
 }
 
-// prepare follows the upgrade in docs/deploying.md. A cluster must also run from its old settings.
+// prepare follows the upgrade in docs/upgrading.md. A cluster must also run from its old settings.
 func (r *rig) prepare(name string, fromBackup bool) {
 	r.crest("check", "--dir", name)
 	if fromBackup {
