@@ -1,9 +1,11 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,9 @@ const (
 	// its replies would arrive. Its wait doubles with each such turn.
 	shortestTurn = 30 * time.Second
 	longestTurn  = 4 * time.Minute
+	// A handover moves the whole fleet, and the new leader must fetch every sample again. It is worth that at once for one
+	// cloudlet in worthShare. For fewer, they must have had no link, even through a follower, for longer than any stall lasts.
+	worthShare, outlastsStalls = 10, 5 * time.Minute
 	// muteFor is how long a hub that heard cloudlets as the leader, and could link none, makes no claim to hear them.
 	muteFor = time.Hour
 )
@@ -97,6 +102,7 @@ func (r *reach) earshot(q earshotQuery) earshot {
 // watch runs while the hub leads. It returns a Handover if another hub should.
 func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) error {
 	linkedAt, visits := time.Now(), rate.Sometimes{Interval: visitsGap}
+	var lacking linkless
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
 		heard, linked := r.heardHere(callers, links.directStates(callers))
@@ -111,7 +117,8 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 			visits.Do(links.listener.AskForVisits)
 			others = r.askOthers(ctx, earshotQuery{Whole: true})
 		}
-		if to, gain := heard.best(others); gain > 0 {
+		lacking = lacking.follow(links.states(callers), heard, others, time.Now())
+		if to, gain := heard.best(others); worthHandingOver(gain, len(callers), lacking, time.Now()) {
 			return &consensus.Handover{To: to, Why: fmt.Sprintf("it hears %d more cloudlets than this hub; check this hub's uplink", gain)}
 		}
 		if time.Since(linkedAt) > r.turn && len(others) > 0 {
@@ -124,6 +131,34 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 		}
 	}
 	return nil
+}
+
+// linkless holds since when each cloudlet has had no link at all, of those that a follower has heard search meanwhile.
+type linkless map[string]spell
+
+type spell struct{ from, lastHeard time.Time }
+
+// follow ends a cloudlet's spell when the leader hears it in any way, or when no follower has for a while.
+func (l linkless) follow(links map[string]api.LinkState, heard silences, others []answer, now time.Time) linkless {
+	next, unheard := linkless{}, func(id string) bool { return !links[id].Up && heard[id].length > link.SearchGap }
+	for id, s := range l {
+		if unheard(id) && now.Sub(s.lastHeard) < visitsGap {
+			next[id] = s
+		}
+	}
+	for _, o := range others {
+		for id := range o.Searching {
+			if unheard(id) {
+				next[id] = spell{cmp.Or(next[id].from, now), now}
+			}
+		}
+	}
+	return next
+}
+
+func worthHandingOver(gain, fleet int, lacking linkless, now time.Time) bool {
+	lasted := slices.ContainsFunc(slices.Collect(maps.Values(lacking)), func(s spell) bool { return now.Sub(s.from) >= outlastsStalls })
+	return gain > 0 && (gain*worthShare >= fleet || lasted)
 }
 
 // silences holds how long the leader has not heard each cloudlet, in any way. One that has had no link counts from when it began to lead.

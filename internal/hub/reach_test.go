@@ -40,3 +40,28 @@ func TestALinkThatHasJustEndedIsNoSilence(t *testing.T) {
 		t.Errorf("the gain is %d", gain)
 	}
 }
+
+func TestOneCloudletOfManyMovesTheLeadOnlyIfItStaysWithoutALink(t *testing.T) {
+	follower := []answer{{"h1", earshot{Searching: map[string]time.Duration{"a": 12 * time.Second}}}}
+	for name, c := range map[string]struct {
+		fleet      int
+		forwarded  bool
+		strandedBy time.Duration
+		moves      bool
+	}{
+		"one of three":                  {3, true, time.Second, true},
+		"one that a follower passes on": {1000, true, time.Hour, false},
+		"one that stalls":               {1000, false, 2 * time.Minute, false},
+		"one that only a follower gets": {1000, false, 6 * time.Minute, true},
+	} {
+		var lacking linkless
+		moved, start := false, time.Unix(0, 0)
+		for at := time.Duration(0); at < c.strandedBy; at += reachCheck {
+			lacking = lacking.follow(map[string]api.LinkState{"a": {Up: c.forwarded}}, silences{"a": {length: time.Minute + at}}, follower, start.Add(at))
+			moved = moved || worthHandingOver(1, c.fleet, lacking, start.Add(at))
+		}
+		if moved != c.moves {
+			t.Errorf("%s: the lead moves: %t", name, moved)
+		}
+	}
+}

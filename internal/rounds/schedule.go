@@ -54,7 +54,9 @@ func (c *Coordinator) nextRegular() *job {
 	// Its guards still find whatever is new, but in more exchanges than Learn would.
 	ended := !c.now.Before(c.settings.End(epoch))
 	c.eventful = c.eventful && ended
-	makesDo := ended && !c.eventful && c.state.Learned == epoch-1 &&
+	// So does one of a large fleet that has lost much of its lead, as to a new leader, since its Learn would end after the cut.
+	tooLateToLearn := c.settings.End(epoch).Sub(c.now) < min(c.settings.FleetLead, c.settings.Lead())*2/3
+	makesDo := (ended || tooLateToLearn) && !c.eventful && c.state.Learned == epoch-1 &&
 		c.config.Ledger.RulesFor(epoch) == c.rules && c.state.Version == step.Version
 	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
 }
