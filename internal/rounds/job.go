@@ -44,8 +44,6 @@ type job struct {
 	stored map[string]storedVotes
 	// full are the cloudlets that it started without, since their budgets had no room.
 	full []*peer
-	// outrun counts its attempts that another step's commit has ended.
-	outrun int
 	// turns counts the times that it has started although budgets had no room.
 	turns int
 	// movesBy is when it stops waiting for moves, once it has begun to.
@@ -69,9 +67,6 @@ func (j *job) abandon() {
 // An attempt that is done may have failed. The only error is the ledger's.
 func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
 	r := c.config.Ledger.RulesFor(j.epoch)
-	if j.attempt != nil && j.attempt.in.State != c.state {
-		j.outrun++
-	}
 	for {
 		if a := j.attempt; a == nil || a.in.Rules != r || !slices.Equal(a.peers, peers) || a.superseded() {
 			if err := c.restart(j, r, peers); err != nil {

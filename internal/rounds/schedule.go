@@ -56,13 +56,9 @@ func (c *Coordinator) nextRegular() *job {
 	c.eventful = c.eventful && ended
 	// So does one of a large fleet that has lost much of its lead, as to a new leader, since its Learn would end after the cut.
 	tooLateToLearn := c.settings.End(epoch).Sub(c.now) < min(c.settings.FleetLead, c.settings.Lead())*2/3
-	makesDo := ((ended || tooLateToLearn) && !c.eventful || c.outrunsBacklog()) && c.state.Learned == epoch-1 &&
+	makesDo := (ended || tooLateToLearn) && !c.eventful && c.state.Learned == epoch-1 &&
 		c.config.Ledger.RulesFor(epoch) == c.rules && c.state.Version == step.Version
 	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
-}
-
-func (c *Coordinator) outrunsBacklog() bool {
-	return slices.ContainsFunc(c.queue, func(j *job) bool { return j.attempt != nil && j.outrun >= 2 && j.outrun < 8 })
 }
 
 func (c *Coordinator) advanceRegular() (*Proposal, error) {
