@@ -28,17 +28,3 @@ A model read screenshots at three sizes, asking of each thing which decision it 
 | "Save as" on a phone | Wider screens |
 
 The screenshots also showed two faults that no test had: a silent district's top event read "none", and its last known events lay below a large "No events are ranked".
-
-## The demo with parishes
-
-Districts made the demo too heavy for the 4 s epochs that its test used, each of which replays five minutes. One run each, on a loaded machine:
-
-| Epoch | Districts | After the cut parish is back |
-|---|---|---|
-| 4 s | none | Both revisions within 16 s; rankings 0.4 to 1.9 s late |
-| 4 s | 4, top 10 | No revision in 20 s; up to 4.5 s late, and a cloudlet out of budget |
-| 4 s | 4, top 3 | No revision in 36 s; up to 6.9 s late. So the list's length is not the cause |
-| 6 s | 4, top 10 | Both within 25 s; up to 2.4 s late |
-| 10 s, the default | 4, top 10 | Both within 25 s; up to 2.1 s late |
-
-The test passed at 4 s, but needed nearly all of its two minutes. It now runs the default, which is also the shortest epoch advised for satellite links. The cause at 4 s was not traced.

@@ -39,5 +39,6 @@ ranking. It needs no root, network or set-up, and removes its files when it stop
 	}
 	cmd.Flags().DurationVar(&limit, "for", 0, "stop after this long (default: run until interrupted)")
 	cmd.Flags().DurationVar(&o.Epoch, "epoch", 10*time.Second, "the time between rankings")
+	cmd.Flags().BoolVar(&o.NoParishes, "no-parishes", false, "leave the districts out, as epochs under about 6 s need")
 	root.AddCommand(cmd)
 }

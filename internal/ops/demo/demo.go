@@ -47,6 +47,8 @@ type Options struct {
 	// Program is the absolute path of the crest binary.
 	Program string
 	Epoch   time.Duration
+	// NoParishes leaves the districts out, as epochs under about 6 s need.
+	NoParishes bool
 }
 
 // Run runs the demo until ctx ends, which is not an error, and removes its
@@ -54,7 +56,10 @@ type Options struct {
 func Run(ctx context.Context, o Options, out io.Writer) error {
 	options := generate.Daily()
 	options.Seed, options.Cloudlets, options.ReportsPerHour = seed, cloudlets, reportsPerHour
-	options.Epoch, options.Duration, options.Districts = stormEpoch, lapEpochs*stormEpoch, parishes
+	options.Epoch, options.Duration = stormEpoch, lapEpochs*stormEpoch
+	if !o.NoParishes {
+		options.Districts = parishes
+	}
 	storm, err := generate.New(options)
 	if err != nil {
 		return err
@@ -105,7 +110,11 @@ func (d *demo) run(ctx context.Context, c *cluster.Cluster) error {
 	}
 	var background sync.WaitGroup
 	background.Go(func() { d.narrate(ctx, rehearsal.NewReader(c), timeline.Start) })
-	background.Go(func() { d.showParish(ctx, c, timeline.At(2*stormEpoch)) })
+	if d.NoParishes {
+		background.Go(func() { d.askForMore(ctx, rehearsal.NewReader(c), timeline.At(2*stormEpoch)) })
+	} else {
+		background.Go(func() { d.showParish(ctx, c, timeline.At(2*stormEpoch)) })
+	}
 	abort(d.replay(ctx, c, rig, timeline, &background))
 	background.Wait()
 	return context.Cause(ctx)
@@ -116,7 +125,9 @@ func (d *demo) init(dir string) (*cluster.Cluster, error) {
 		return nil, err
 	}
 	districts := filepath.Join(dir, workload.DistrictsFile)
-	if err := d.findParishes(districts); err != nil {
+	if d.NoParishes {
+		districts = ""
+	} else if err := d.findParishes(districts); err != nil {
 		return nil, err
 	}
 	settings := rules.Default().Settings
@@ -146,7 +157,7 @@ func (d *demo) replay(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Ri
 	photos := rehearsal.SyntheticPhotos(photoPool, seed)
 	for lap := 0; ; lap++ {
 		epochs := timeline
-		background.Go(func() { d.cutOff(ctx, rig, d.parishes[lap%len(d.parishes)], epochs) })
+		background.Go(func() { d.cutOff(ctx, rig, lap, epochs) })
 		err := timeline.Replay(ctx, d.reports, func(line workload.Line, due time.Time) {
 			line.ID = fmt.Sprintf("%d-%s", lap, line.ID)
 			sender.Send(ctx, &rehearsal.Delivery{

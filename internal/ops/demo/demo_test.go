@@ -15,10 +15,19 @@ import (
 )
 
 func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
+	watchDemo(t, `The link of (\w+) is cut`, `the district's leaders in epoch .*\n +1\. [EQ]-\S+ score \d+: \S`, "--epoch", "4s", "--no-parishes")
+}
+
+func TestDemoShowsAParishAndCutsItOff(t *testing.T) {
+	watchDemo(t, `The parish of .* is cut off: (\w+)`, `the smallest:\n +1\. E-\S+ score \d+: \S(.*\n)+ +Its commander's board .*#token=\w`)
+}
+
+// watchDemo is given the patterns of the line that names a cut cloudlet, and of a district's leaders.
+func watchDemo(t *testing.T, cut, leaders string, flags ...string) {
 	program, temp := clustertest.Build(t), t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "demo", "--for", "2m")
+	cmd := exec.CommandContext(ctx, program, append([]string{"demo", "--for", "2m"}, flags...)...)
 	cmd.Env = append(os.Environ(), "TMPDIR="+temp)
 	out, err := cmd.StdoutPipe()
 	if err != nil {
@@ -49,7 +58,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	if status := statusOf(await(`^Report form of \w+: (\S+)$`)[1]); status != http.StatusOK {
 		t.Errorf("the form answers %d", status)
 	}
-	id := await(`The parish of .* is cut off: (\w+)`)[1]
+	id := await(cut)[1]
 	await(`PARTIAL: .*` + id)
 	await(`^Revision \d+ of the ranking at .* is complete: all 12 cloudlets`)
 	await(`^Ranking at `)
@@ -60,7 +69,7 @@ func TestDemoRanksLosesACloudletRecoversAndCleansUp(t *testing.T) {
 	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") || !strings.Contains(transcript.String(), "on the board's Calls page") {
 		t.Errorf("the demo ended with %v:\n%s", err, &transcript)
 	}
-	if !regexp.MustCompile(`the smallest:\n +1\. E-\S+ score \d+: \S(.*\n)+ +Its commander's board .*#token=\w`).MatchString(transcript.String()) {
+	if !regexp.MustCompile(leaders).MatchString(transcript.String()) {
 		t.Errorf("the demo ranked no district:\n%s", &transcript)
 	}
 	if statusOf(board) != 0 {

@@ -68,20 +68,26 @@ func (d *demo) showParish(ctx context.Context, c *cluster.Cluster, at time.Time)
 	}
 }
 
-func (d *demo) cutOff(ctx context.Context, rig *rehearsal.Rig, p parish, lap rehearsal.Timeline) {
+// cutOff cuts the links of the parish whose turn it is, or without parishes that of one cloudlet.
+func (d *demo) cutOff(ctx context.Context, rig *rehearsal.Rig, turn int, lap rehearsal.Timeline) {
 	middleOf := func(epoch time.Duration) time.Time { return lap.At(epoch*stormEpoch - stormEpoch/2) }
 	if !sleep.Until(ctx, middleOf(cutInEpoch)) {
 		return
 	}
-	d.say.Printf("\n>>> The parish of %s is cut off: %s. It keeps taking reports. Rankings will say that they lack it, and the board's Districts page that it is silent.",
-		p.name, strings.Join(p.cloudlets, ", "))
+	ids := []string{d.storm.Fleet.Producers[turn%cloudlets].ID}
+	subject, list := "The link of "+ids[0], ""
+	if !d.NoParishes {
+		p := d.parishes[turn%len(d.parishes)]
+		ids, subject, list = p.cloudlets, "The parish of "+p.name, " off: "+strings.Join(p.cloudlets, ", ")
+	}
+	d.say.Printf("\n>>> %s is cut%s. It keeps taking reports, and rankings will say that they lack it.", subject, list)
 	var links sync.WaitGroup
-	for _, id := range p.cloudlets {
+	for _, id := range ids {
 		links.Go(func() {
 			rig.Inject(ctx, rehearsal.Outage{Producer: id, Fault: workload.Cut, From: middleOf(cutInEpoch), To: middleOf(healInEpoch)})
 		})
 	}
 	if links.Wait(); ctx.Err() == nil {
-		d.say.Printf("\n>>> %s is back. The rankings that lacked it will be revised.", p.name)
+		d.say.Printf("\n>>> %s is back. The rankings that lacked it will be revised.", subject)
 	}
 }

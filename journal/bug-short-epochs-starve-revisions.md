@@ -1,0 +1,23 @@
+# Short epochs with districts starve revisions
+
+**Found by** giving the demo districts. Its test, at 4 s epochs over 600 ms links, then needed nearly all of its two minutes. One run each, on a loaded machine:
+
+| Epoch | Districts | After the cut parish is back |
+|---|---|---|
+| 4 s | none | Both revisions within 16 s; rankings 0.4 to 1.9 s late |
+| 4 s | 4, top 10 | No revision in 20 s; up to 4.5 s late, and a cloudlet out of budget |
+| 4 s | 4, top 3 | No revision in 36 s; up to 6.9 s late. So the list's length is not the cause |
+| 6 s | 4, top 10 | Both within 25 s; up to 2.4 s late |
+| 10 s, the default | 4, top 10 | Both within 25 s; up to 2.1 s late |
+
+**Cause,** from logging each question to one cloudlet. With districts, Learn and Rank take two exchanges each, so the links are free for about a second an epoch. A revision needs two exchanges too.
+Each regular commit ends its attempt. That should cost nothing, as answers are kept, but each new attempt asked under another scheme: one epoch had seven in seven epochs. So no answer was ever of use.
+The likely reason is that the events which a revision founds take their IDs from the newest state. That was not checked.
+
+**Tried and failed.** Skipping Learn while a past job keeps being ended, in the commit "Skip Learn while commits keep ending a past epoch's attempt". Rankings then learnt by themselves, in up to four exchanges, and no revision came in 36 s.
+
+**Not tried.** Keeping a past job's IDs for it between attempts, which changes the step. Counting without learning, which would hide the very events that a cut-off parish has.
+
+**A wrong turn.** The demo's test was first moved to 10 s epochs, which only hid this. It is back at 4 s without districts, beside one with them at 10 s.
+
+**Test.** `sim.TestShortEpochsWithDistrictsAreRevised`, marked as a known bug. In virtual time it fails at 4 s and passes at 10 s.
