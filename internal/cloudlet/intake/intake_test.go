@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"crest/internal/cloudlet/newcomer"
+	"crest/internal/cloudlet/replies"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/geo"
@@ -71,6 +72,7 @@ func newHandler(s *store.Store) http.Handler {
 	return New(Options{
 		Producer: "p017", Store: s, Limiter: newcomer.New([]netip.Prefix{gateway}, status.Token(token).Opens),
 		Rules: func() *rules.Rules { return r }, Metrics: prometheus.NewRegistry(),
+		Replies: &Replies{replies.Open(s.Dir()), []byte("a secret"), func(uint64) bool { return false }},
 	})
 }
 
