@@ -25,7 +25,12 @@ func (s *stages) published(end, now time.Time) slog.Value {
 		arrivals = []time.Time{end}
 	}
 	slices.SortFunc(arrivals, time.Time.Compare)
-	after := func(name string, t time.Time) slog.Attr { return slog.Int64(name, t.Sub(end).Milliseconds()) }
+	after := func(name string, t time.Time) slog.Attr {
+		if t.IsZero() { // another hub has learnt
+			return slog.Attr{}
+		}
+		return slog.Int64(name, t.Sub(end).Milliseconds())
+	}
 	return slog.GroupValue(after("learnt", s.learnt), after("half_heard", arrivals[len(arrivals)/2]), after("heard", arrivals[len(arrivals)-1]),
 		after("computed", s.computed), after("committed", now))
 }

@@ -3,6 +3,7 @@ package rounds
 import (
 	"slices"
 
+	"crest/internal/base/contain"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -83,6 +84,11 @@ func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 
 func (a *attempt) sample(i int, q tally.Query) *message.Sample {
 	return sampleOf(a.peers[i], a.in.Rules, q)
+}
+
+// Meanwhile runs a step's work while it waits for answers. A panic recurs in the step, when that asks for the result.
+func (a *attempt) Meanwhile(work func()) {
+	a.c.config.Background(func() { _ = contain.Run(func() error { work(); return nil }) })
 }
 
 // Shares implements step.Source.

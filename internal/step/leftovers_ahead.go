@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"crest/internal/base/contain"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/learn"
@@ -26,13 +25,22 @@ type groupingAhead struct {
 	get    func() grouping
 }
 
+// waitingSource is a Source whose answers take time. Meanwhile runs work that asks it nothing, and may return before that is done.
+type waitingSource interface {
+	Meanwhile(work func())
+}
+
 // groupAhead begins the grouping that the next count will most likely call for.
 func (r *run) groupAhead() {
+	source, waits := r.source.(waitingSource)
+	if !waits {
+		return
+	}
 	rules, strays := r.Rules, r.patchedWithout(func(_ int, id catalog.ID) bool { return r.State.Ranked[id] > 0 })
 	bar := r.forecast().Threshold / 2
 	r.grouping = groupingAhead{strays, bar, sync.OnceValue(func() grouping { return group(rules, strays, bar) })}
 	get := r.grouping.get
-	go contain.Run(func() error { get(); return nil }) //nolint:errcheck // A panic recurs in the step, when it asks for the result.
+	source.Meanwhile(func() { get() })
 }
 
 // grouped returns a grouping of some strays whose bar is at most the threshold.
