@@ -29,7 +29,7 @@ export function showWeights(board, isPast) {
   const newest = status.next_weights ?? status.weights;
   const weights = newest === "equal" ? "lives-first" : "equal";
   setText("weights", weightsInWords(status));
-  control.disabled = !board.mayRuleAll || newest === "custom";
+  control.disabled = !board.mayRuleAll || status.role === "provisional" || newest === "custom";
   control.onclick = () => ask(board, changes[weights], {}, async () => {
     /** @type {{from_epoch: number}} */
     const { from_epoch: epoch } = await board.hub.post("/v1/weights", { weights, by: author(board) });
