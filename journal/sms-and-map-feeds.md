@@ -26,4 +26,7 @@ Both formats are written from one list of markers. Each marker repeats how compl
 KML is checked with `xmllint` against the OGC's schema, which the MIT-licensed go-kml module ships. Its imports of Atom and xAL are left open, as crest writes neither.
 MITRE's schema for Cursor on Target could be read in ATAK's repository, but not fetched: the module proxy refused the one Go module that was thought to have it. So that test holds each line to a pattern written from the schema, and no validator has seen the feed.
 
+Once, by hand, on a cluster with its leader killed and a link cut, GDAL 3.6's `ogrinfo` read both KML feeds, and the npm package @tak-ps/node-cot 12.23 read every line of both others.
+That showed that a call without a position, as most text messages are, was on no map. It now stands at its cloudlet, named "POSITION UNKNOWN".
+
 Calls are plain spots. TAK's emergency type was rejected, since it alarms every device, and the demo alone has 800 open calls.

@@ -16,7 +16,9 @@ The last three were weighed on paper only. `TestALimitedTokenReadsNothingOfAnoth
 - Undoing a decision on one call undoes it on every row that it covered. So a limited token undoes only its holder's own, and cannot close "all of this sender's".
 - A call with no position, from a cloudlet with no site, is in every district. Hiding it from all of them would be the worse failure.
 - The gallery cannot say which event a photo belongs to, so the guard searches the districts' incidents. A photo that only a past ranking shows is refused.
-- The header said "841 open calls" over a list of 15. The index counts only the whole region, so one pass now counts every district, and rests nine times as long as it took. Its time at a million calls was not measured.
+- The header said "841 open calls" over a list of 15. The index counts only the whole region, so one pass now counts every district, and rests nine times as long as it took. One pass over 100,000 open calls in two square districts took 0.14 s of CPU, so a million would lag by about 14 s. Detailed coasts were not tried.
 
 **Roles.** The first plan had one role for exact positions. But KML readers can send a token only in an address, and a token that opens the board should never stand there. So there are two, `exact-feed` and `observer`.
 Exact positions with redacted words were rejected: a position to a metre is the house number, and a boat needs the phone number too.
+
+**Found later, by a scripted user.** At a hub in a minority a district's ranking lacked `provisional`, and a limited token could not follow a provisional ID to its own event. `TestADistrictsPartOfAProvisionalRankingIsProvisional` holds the first.

@@ -78,8 +78,8 @@ func (s *server) encodeCoT(r *ranking.Ranking) (stream []byte, _ error) {
 func (s *server) callsCoT() callsFormat {
 	return callsFormat{name: "crest-calls.cot", contentType: cotType, row: func(row *calls.Row) ([]byte, error) {
 		if row.State != call.Open && row.State != call.Acknowledged {
-			return s.cotOf(markerOfCall(row), s.Now(), 0)
+			return s.cotOf(s.markerOfCall(row), s.Now(), 0)
 		}
-		return s.cotOf(markerOfCall(row), s.Now(), cotCallLife)
+		return s.cotOf(s.markerOfCall(row), s.Now(), cotCallLife)
 	}}
 }

@@ -13,16 +13,18 @@ import (
 
 const kmlType = "application/vnd.google-earth.kml+xml"
 
-var callsKML = callsFormat{
-	name: "crest-calls.kml", contentType: kmlType,
-	head: xml.Header + `<kml xmlns="` + kml.Namespace + `"><Document><name>crest: calls</name>`, between: "\n", tail: "</Document></kml>\n",
-	row: func(row *calls.Row) ([]byte, error) {
-		placemark, err := placemarkOf(markerOfCall(row))
-		if err != nil {
-			return nil, err
-		}
-		return xml.Marshal(placemark)
-	},
+func (s *server) callsKML() callsFormat {
+	return callsFormat{
+		name: "crest-calls.kml", contentType: kmlType,
+		head: xml.Header + `<kml xmlns="` + kml.Namespace + `"><Document><name>crest: calls</name>`, between: "\n", tail: "</Document></kml>\n",
+		row: func(row *calls.Row) ([]byte, error) {
+			placemark, err := placemarkOf(s.markerOfCall(row))
+			if err != nil {
+				return nil, err
+			}
+			return xml.Marshal(placemark)
+		},
+	}
 }
 
 func (s *server) encodeKML(r *ranking.Ranking) ([]byte, error) {

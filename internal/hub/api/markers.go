@@ -10,6 +10,9 @@ import (
 	"crest/internal/model/ranking"
 )
 
+// unknownM is what Cursor on Target gives for a distance that nobody knows.
+const unknownM = 9_999_999
+
 // marker is what a map program shows of an event or a call, in KML or Cursor on Target.
 type marker struct {
 	id, name, remarks string
@@ -39,15 +42,21 @@ func markersOf(r *ranking.Ranking) []marker {
 	return markers
 }
 
-func markerOfCall(row *calls.Row) marker {
+// markerOfCall puts a call without a position near its cloudlet, as the board does, since a map would otherwise not show it.
+func (s *server) markerOfCall(row *calls.Row) marker {
+	name, at, radiusM := fmt.Sprintf("Call %s, %s", row.ID, row.State), row.Location, row.PrecisionM
 	remarks := fmt.Sprintf("%s\nReceived %s.", row.Text, row.Received.UTC().Format(time.RFC3339))
-	if row.AtCloudlet {
-		remarks += " The position is only that of the cloudlet."
+	if at == nil || row.AtCloudlet {
+		name, remarks = name+", POSITION UNKNOWN", remarks+" Any mark is only at the cloudlet that it came through."
+	}
+	if site := s.newestRules().Site(row.Producer); at == nil && site != nil {
+		lat, lon := site.Degrees()
+		at, radiusM = coarse(&ranking.Location{Lat: lat, Lon: lon}), unknownM
 	}
 	for _, part := range [][2]string{{"Latest", row.LatestText}, {"Place", row.Name}, {"Contact", row.Contact}, {"Owner", row.Owner}} {
 		if part[1] != "" {
 			remarks += "\n" + part[0] + ": " + part[1]
 		}
 	}
-	return marker{id: row.ID, name: fmt.Sprintf("Call %s, %s", row.ID, row.State), remarks: remarks, at: row.Location, radiusM: row.PrecisionM}
+	return marker{id: row.ID, name: name, remarks: remarks, at: at, radiusM: radiusM}
 }

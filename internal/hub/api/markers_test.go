@@ -31,7 +31,7 @@ func eachMapFeed(t *testing.T, ending string, check func(feed string)) {
 	for path, phrases := range map[string][]string{
 		"rankings/5997144": {"1. Fire at Heron Marina", "partial: 2 of 3 cloudlets", "Missing: p0 (unreachable)", "Last known: Heron School", "0.0000001"},
 		"rankings/latest":  {"partial: 1 of 3 cloudlets", "m1 (unreachable)"},
-		"calls":            {"Call C-p0-1, open", "Call C-p0-2", "4512 Elm Street", "29.22234"},
+		"calls":            {"Call C-p0-1, open", "Call C-p0-2, open, POSITION UNKNOWN", "4512 Elm Street", "29.22234"},
 	} {
 		feed := h.get("/v1/" + path + "." + ending)
 		for _, phrase := range phrases {
@@ -41,6 +41,9 @@ func eachMapFeed(t *testing.T, ending string, check func(feed string)) {
 		}
 		if seen := h.getAs(apitest.ViewerToken, "/v1/"+path+"."+ending); strings.Contains(seen, "4512") || strings.Contains(seen, "29.222") {
 			t.Errorf("%s gives a viewer %s", path, seen)
+		}
+		if path == "calls" && strings.Count(feed, "<Point>")+strings.Count(feed, "b-m-p-s-m") != 2 {
+			t.Errorf("a call is not on the map: %s", feed)
 		}
 		check(feed)
 	}

@@ -29,7 +29,7 @@ func (s *server) routes() []route {
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
 		{get, "/v1/calls.csv", access.Feed, s.withCalls(s.exportCalls(callsCSV))},
 		{get, "/v1/calls.geojson", access.Feed, s.withCalls(s.exportCalls(callsGeoJSON))},
-		{get, "/v1/calls.kml", access.Feed, s.withCalls(s.exportCalls(callsKML))},
+		{get, "/v1/calls.kml", access.Feed, s.withCalls(s.exportCalls(s.callsKML()))},
 		{get, "/v1/calls.cot", access.Feed, s.withCalls(s.exportCalls(s.callsCoT()))},
 
 		{get, "/v1/calls", access.Viewer, s.withCalls(s.getCalls)},
