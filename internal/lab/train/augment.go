@@ -59,11 +59,7 @@ func (w *writer) drafts(corpus []Message) (drafts []Message) {
 			drafts = append(drafts, m)
 		}
 	}
-	drafts = append(drafts, w.fromAnyWords()...)
-	for range entryRepeats {
-		drafts = append(drafts, w.fromLexicon()...)
-	}
-	return drafts
+	return slices.Concat(drafts, w.fromAnyWords(), w.fromLexicon())
 }
 
 func pick[T any](w *writer, list []T) T { return list[w.IntN(len(list))] }
@@ -123,11 +119,7 @@ func (w *writer) vary(m Message) Message {
 	if m.Stance == Question && w.chance(0.4) {
 		text = strings.TrimRight(text, "?") + "?"
 	}
-	text = w.pad(text, m)
-	for strings.Contains(text, "~") {
-		name := w.name()
-		text = strings.Replace(text, "~", strings.ToUpper(name[:1])+name[1:], 1)
-	}
+	text = w.withNames(w.pad(text, m))
 	switch {
 	case len(m.Tags) > 0:
 	case m.Kinds != 0 && w.chance(0.1) && (m.Stance == Trouble || w.chance(0.4)):
@@ -146,6 +138,14 @@ func (w *writer) vary(m Message) Message {
 		m.Text = WithoutAccents(m.Text)
 	}
 	return m
+}
+
+func (w *writer) withNames(text string) string {
+	for strings.Contains(text, "~") {
+		name := w.name()
+		text = strings.Replace(text, "~", strings.ToUpper(name[:1])+name[1:], 1)
+	}
+	return text
 }
 
 // pad adds words that change no label, so that the model learns to pass over them.
@@ -223,7 +223,7 @@ func (w *writer) join(m Message) Message {
 		if other = w.like(m, Dispute); other.Kinds == 0 || other.Kinds&(m.Kinds|m.Maybe) != 0 {
 			return m
 		}
-		m.Maybe |= other.Kinds
+		m.Not, other.Kinds = m.Not|other.Kinds, 0
 		if w.chance(0.6) {
 			m.Text = other.Text + w.oneOf(" |, ") + w.frame(m, "$but") + " " + m.Text
 			return m

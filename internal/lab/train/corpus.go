@@ -50,6 +50,8 @@ type Message struct {
 	Danger, MaybeDanger bool
 	// Dying is a danger that is a matter of minutes, and Steady one that can wait. Most are labelled as neither.
 	Dying, Steady bool
+	// Recants takes a message back, and Concludes says that its trouble is over. Only replies are labelled as either.
+	Recants, Concludes bool
 	// Language is empty for English and Spanish.
 	Language string
 	// Edited is true for a public text whose names have their capitals.

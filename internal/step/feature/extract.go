@@ -33,8 +33,10 @@ type Extractor struct {
 	model      *trained.Model
 	bridge     *bridge
 	sorts      kindSorts
+	arbiter    *arbiter
 
 	words    cache[*word]
+	others   cache[*trained.Word] // pictures, and the words of glossed texts
 	splits   cache[[]int]
 	phrases  cache[Phrase]
 	listed   cache[*Phrase] // by name
@@ -50,6 +52,7 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 	v := newVocabulary(&r.Lexicon)
 	g := newGazetteer(r, v)
 	b := newBridge(&r.Lexicon)
+	sorts := newKindSorts(b)
 	return &Extractor{
 		siteM:      r.Settings.SiteM,
 		kinds:      len(r.Lexicon.Kinds),
@@ -58,8 +61,10 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		dictionary: newDictionary(v),
 		model:      model,
 		bridge:     b,
-		sorts:      newKindSorts(b),
+		sorts:      sorts,
+		arbiter:    &arbiter{model, b.outputs, sorts.lives},
 		words:      make(cache[*word], wordSlots),
+		others:     make(cache[*trained.Word], splitSlots),
 		splits:     make(cache[[]int], splitSlots),
 		phrases:    make(cache[Phrase], phraseSlots),
 		listed:     make(cache[*Phrase], min(8*g.Len()+1, phraseSlots)),
@@ -124,7 +129,6 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
-	r.hearNamedPatient(&f, text, inText)
 	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)

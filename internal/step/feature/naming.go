@@ -39,12 +39,17 @@ func (n Naming) differs(other Naming) bool {
 	return n.First&^other.All != 0 && other.First&^n.All != 0
 }
 
+// firstPlace returns the first of some phrases that surely names a place.
+func firstPlace(phrases []*Phrase) Naming {
+	if i := slices.IndexFunc(phrases, (*Phrase).surelyNames); i >= 0 {
+		return namingOf(phrases[i : i+1])
+	}
+	return Naming{}
+}
+
 // placeEnding gives f's all-clear its place, once f has its phrases.
 func (f *Features) placeEnding() {
-	if f.Over == nil {
-		return
-	}
-	if i := slices.IndexFunc(f.Phrases, (*Phrase).surelyNames); i >= 0 {
-		f.Over.Place = namingOf(f.Phrases[i : i+1])
+	if f.Over != nil {
+		f.Over.Place = firstPlace(f.Phrases)
 	}
 }

@@ -16,7 +16,7 @@ type bridge struct {
 	kindOf [len(trained.Kinds)]Kind
 	// known holds those that the rules have.
 	known   trained.Set
-	outputs [rules.MaxKinds + 1]trained.Set
+	outputs kindOutputs
 	// changes holds the entries that the operator added, moved or removed, by their first word.
 	changes map[string][]change
 }
@@ -106,9 +106,12 @@ func (b *bridge) note(entries []string, kinds KindSet) {
 	}
 }
 
-func (b *bridge) toModel(kinds KindSet) (set trained.Set) {
+// kindOutputs gives the model's kinds that each of the rules' stands for.
+type kindOutputs [rules.MaxKinds + 1]trained.Set
+
+func (o *kindOutputs) of(kinds KindSet) (set trained.Set) {
 	for ; kinds != 0; kinds &= kinds - 1 {
-		set |= b.outputs[kinds.lowest()]
+		set |= o[kinds.lowest()]
 	}
 	return set
 }

@@ -3,7 +3,7 @@ package feature
 import "testing"
 
 func TestGoodNewsOfAPartOrOfLaterEndsNothing(t *testing.T) {
-	if standing, over := endedShares(t, "testdata/partial-news.txt"); standing > 0 || over < 0.8 {
+	if standing, over := endedShares(t, taughtPairs+"partial-news.txt"); standing > 0 || over < 0.8 {
 		t.Errorf("%.3f of standing troubles are ended, and %.3f of all-clears are heard; want none and at least 0.8", standing, over)
 	}
 }

@@ -31,6 +31,8 @@ const (
 // HasSender reports whether the message speaks of its own sender.
 func (p People) HasSender() bool { return p&sender != 0 }
 
+func (p People) nouns() People { return p &^ (firstNoun - 1) }
+
 // surelySender reports whether the sender is among those at stake, and not just a witness of others.
 func (p People) surelySender() bool { return p.HasSender() && p&others == 0 }
 
