@@ -17,18 +17,16 @@ import (
 )
 
 type trainFlags struct {
-	data, out, test, talks, split string
-	seed, holdOut                 uint64
-	rounds                        int
-	weights                       string
-	misses                        bool
+	data, out, test, split string
+	seed, models, holdOut  uint64
+	misses                 bool
 }
 
 func init() {
 	var flags trainFlags
 	cmd := &cobra.Command{
 		Use:   "train",
-		Short: "Train the reader's model, and compare it with the lexicon alone",
+		Short: "Train the reader's linear model, and compare it with the lexicon alone",
 		Long: `Train on the messages in internal/lab/train/corpus and on the public data that
 internal/step/sense/CREDITS.md lists. Without --out or --hold-out, train nothing and
 score the built-in model.`,
@@ -44,9 +42,7 @@ score the built-in model.`,
 	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
 	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
 	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
-	f.IntVar(&flags.rounds, "rounds", 16, "how many rounds to train for; each takes about 30 s of one core")
-	f.StringVar(&flags.talks, "conversations", "", `score these lines of "report | reply", under "= ends" and "= stands"`)
-	f.StringVar(&flags.weights, "weights", "", "score the weights in this file, and not the built-in ones")
+	f.Uint64Var(&flags.models, "models", 16, "how many models to train and average; each takes about 90 s of one core")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
 	cmd.AddCommand(&cobra.Command{
@@ -56,6 +52,7 @@ score the built-in model.`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return writePairs(args[0]) },
 	})
+	cmd.AddCommand(trainNetworkCommand())
 	root.AddCommand(cmd)
 }
 
@@ -123,8 +120,8 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 	if f.out == "" && f.holdOut == 0 {
 		return sense.Builtin(), tests, nil
 	}
-	if f.rounds < 1 {
-		return nil, nil, errors.New("--rounds must be at least 1")
+	if f.models == 0 {
+		return nil, nil, errors.New("--models must be at least 1")
 	}
 	corpus, err := train.Corpus()
 	if err != nil {
@@ -143,11 +140,11 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 			return nil, nil, err
 		}
 	}
-	talks, err := train.Talks()
-	if err != nil {
-		return nil, nil, err
+	var seeds []uint64
+	for i := range f.models {
+		seeds = append(seeds, f.seed*f.models+i)
 	}
-	weights, err := train.Train(train.Course{Corpus: corpus, Public: public, Talks: talks}, f.seed, f.rounds)
+	weights, err := train.Train(corpus, public, seeds)
 	if err == nil && f.out != "" {
 		err = os.WriteFile(f.out, weights, 0o644)
 	}

@@ -52,7 +52,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		}
 		return nil, nil
 	case got.Danger:
-		w.says, w.bare = call.Danger, got.People&^r.we() == 0
+		w.says, w.bare = call.Danger, got.People&^feature.We == 0
 		return w, nil
 	case replaced.call != nil:
 		return r.wordOnCorrected(w, got, replaced.call), nil
@@ -91,7 +91,7 @@ func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
 	unticked.Danger = false
 	// In place of the call itself, "we" takes in whoever the call was about.
 	ours := plea.Trouble()
-	ours.People = r.we()
+	ours.People = feature.We
 	switch {
 	case (got.Ends(ours) || r.concludesOver(got, plea)) && !got.Elsewhere(&plea.Features):
 		w.says = call.AllClear
@@ -99,11 +99,6 @@ func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
 		w.says = call.Corrected
 	}
 	return w
-}
-
-// we returns a sender and their party.
-func (r reader) we() feature.People {
-	return r.Extractor.Extract(&report.Report{Text: "we are trapped"}, nil).People
 }
 
 // concludesOver reports whether a correction's last clause denies a call's trouble for everyone, and what leads up

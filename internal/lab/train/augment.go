@@ -59,7 +59,11 @@ func (w *writer) drafts(corpus []Message) (drafts []Message) {
 			drafts = append(drafts, m)
 		}
 	}
-	return slices.Concat(drafts, w.fromAnyWords(), w.fromLexicon())
+	drafts = append(drafts, w.fromAnyWords()...)
+	for range entryRepeats {
+		drafts = append(drafts, w.fromLexicon()...)
+	}
+	return drafts
 }
 
 func pick[T any](w *writer, list []T) T { return list[w.IntN(len(list))] }
@@ -223,7 +227,7 @@ func (w *writer) join(m Message) Message {
 		if other = w.like(m, Dispute); other.Kinds == 0 || other.Kinds&(m.Kinds|m.Maybe) != 0 {
 			return m
 		}
-		m.Not, other.Kinds = m.Not|other.Kinds, 0
+		m.Maybe |= other.Kinds
 		if w.chance(0.6) {
 			m.Text = other.Text + w.oneOf(" |, ") + w.frame(m, "$but") + " " + m.Text
 			return m

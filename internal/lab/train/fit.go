@@ -2,134 +2,166 @@ package train
 
 import (
 	"math"
+	"math/bits"
 	"math/rand/v2"
-
-	"github.com/viterin/vek/vek32"
 
 	"crest/internal/step/sense"
 )
 
-// The settings of fitting. journal/reader-as-a-network.md has what each is worth.
-var (
-	batch = int(knob("batch", 64))
-	// denseRate is Adam's, and vectorRate AdaGrad's. Both fall to nothing by the end.
-	denseRate, vectorRate = knob("dr", 0.003), knob("vr", 0.15)
-	// decay draws the dense weights to zero, and vectorDecay a vector each time that it is used.
-	decay, vectorDecay = knob("decay", 0.05), knob("vdecay", 0.0005)
-	// Dropout keeps the network from relying on any one feature, on a word's spelling, on the lexicon or on a unit.
-	featureDropout, spellingDropout, lexiconDropout, unitDropout = knob("fd", 0.25), knob("sd", 0.2), knob("ld", 0.2), knob("ud", 0.08)
-	wordDropout = knob("wd", 0.05)
-	// No label is taken as quite certain.
-	stanceDoubt, pairDoubt = knob("doubt", 0.005), knob("pdoubt", 0.005)
-	pairWeight             = knob("pw", 1)
-)
+type row [sense.Outputs]float32
 
-// trust scales the steps of each family's features. One with little is leaned on only where the others fall short.
-var trust = [sense.Families]float32{sense.Spelling: knob("ts", 1), sense.Letters: knob("tl", 0.8), sense.Topic: knob("tt", 1.5), sense.Shape: knob("tt", 1.5), sense.Field: knob("tt", 1.5), sense.Source: knob("ts", 1)}
-
-// fit moves a network towards its examples.
+// fit is a logistic regression by AdaGrad. It has a row for each feature.
 type fit struct {
-	pass
-	change, moment, square []float32
-	// squares holds AdaGrad's sum for each row of vectors.
-	squares []float32
-	steps   int
+	features         []sense.Feature
+	weights, squares []row
 }
 
-func newFit(seed uint64) *fit {
-	f := &fit{pass: pass{network: &network{dense: make([]float32, sense.DenseLen)}, dice: rand.New(rand.NewPCG(seed, 2))}}
-	f.change, f.moment, f.square = make([]float32, sense.DenseLen), make([]float32, sense.DenseLen), make([]float32, sense.DenseLen)
-	for _, start := range []struct {
-		sense.Layer
-		spread float64
-	}{{sense.Detect, 0.08}, {sense.Combine, 0.1}, {sense.Judge, 0.05}, {sense.Digest, 0.05}, {sense.Relate, 0.15}, {sense.Conclude, 0.3}} {
-		for i := start.At; i < start.End(); i++ {
-			f.dense[i] = float32(start.spread * f.dice.NormFloat64())
+// sample is a part after dropout.
+type sample struct {
+	rows []int32
+	sums row
+}
+
+func (t *trainer) fit(seed uint64) *fit {
+	f := &fit{features: t.features}
+	f.weights, f.squares = make([]row, len(t.features)), make([]row, len(t.features))
+	dice := rand.New(rand.NewPCG(seed, 2))
+	var samples []sample
+	mean, rounds := make([]row, len(f.weights)), 0
+	for pass := range passes {
+		for done, i := range dice.Perm(len(t.examples)) {
+			e := &t.examples[i]
+			for len(samples) < len(e.parts) {
+				samples = append(samples, sample{})
+			}
+			var hidden [sense.Families]bool
+			for family := range hidden {
+				hidden[family] = pass < earlyPasses && dice.Float64() < familyDropout
+			}
+			for n, p := range e.parts {
+				f.draw(&samples[n], p, e.known&uint64(anyKind) != 0, &hidden, dice)
+			}
+			f.learn(e, samples[:len(e.parts)])
+			if (done+1)%max(len(t.examples)/roundsPerPass, 1) != 0 {
+				continue
+			}
+			if pass >= earlyPasses {
+				rounds++
+				f.addTo(mean, rounds)
+			}
+			f.shrink()
 		}
 	}
-	const rare = -4
-	for k := range sense.Kinds {
-		sense.Row(f.dense, sense.Judge, sense.Found)[k] = rare
-	}
+	f.weights = mean
 	return f
 }
 
-// addRow gives a feature a vector.
-func (f *fit) addRow(feature sense.Feature) int32 {
-	var v vector
-	for i := 0; i < len(v) && trust[feature.Family()] > 1; i++ { // The others start at nothing, which is what an untaught word has.
-		v[i] = float32(0.15 * f.dice.NormFloat64())
-	}
-	f.features, f.vectors, f.squares = append(f.features, feature), append(f.vectors, v), append(f.squares, 0)
-	return int32(len(f.features) - 1)
-}
+// roundsPerPass is how often in a pass the weights are shrunk, and after the early passes averaged.
+const roundsPerPass = 8
 
-// round takes the examples once, in any order. The rates fall from one share of their full value to another.
-func (f *fit) round(examples []example, from, to float32) {
-	for done, i := range f.dice.Perm(len(examples)) {
-		share := from + (to-from)*float32(done)/float32(len(examples))
-		f.learn(&examples[i], f.change)
-		f.stepVectors(share)
-		if (done+1)%batch == 0 {
-			f.stepDense(share)
+// addTo makes the weights the last of the n that mean is the mean of.
+func (f *fit) addTo(mean []row, n int) {
+	for i := range mean {
+		for o := range mean[i] {
+			mean[i][o] += (f.weights[i][o] - mean[i][o]) / float32(n)
 		}
 	}
 }
 
-func (f *fit) stepVectors(share float32) {
-	// damping keeps a rare feature's first steps small.
-	damping := knobDamping
-	for at, rows := range f.kept {
-		change := f.words[at][:]
-		square := vek32.Dot(change, change) / sense.Dim
-		for _, row := range rows {
-			f.squares[row] += square
-			v := f.vectors[row][:]
-			vek32.MulNumber_Inplace(v, 1-vectorDecay*share/(1+f.squares[row]))
-			addScaled(v, change, share*vectorRate*trust[f.features[row].Family()]/float32(math.Sqrt(float64(f.squares[row]+damping))))
+// shrink fades what the examples do not keep confirming.
+func (f *fit) shrink() {
+	for i := range f.weights {
+		for o := range f.weights[i] {
+			f.weights[i][o] *= float32(1 - fade)
 		}
 	}
 }
 
-var knobDamping = knob("damp", 0.02)
+// draw sums the kinds only if it is asked to.
+func (f *fit) draw(s *sample, part []int32, kinds bool, hidden *[sense.Families]bool, dice *rand.Rand) {
+	s.rows, s.sums = s.rows[:0], row{}
+	for _, n := range part {
+		if feature := f.features[n]; feature == sense.Bias || !hidden[feature.Family()] && dice.Float64() >= dropout {
+			s.rows = append(s.rows, n)
+			from := sense.Trouble
+			if kinds && trust[feature.Family()][0] > 0 {
+				from = 0
+			}
+			sums := s.sums[from:]
+			for o, w := range f.weights[n][from:] {
+				sums[o] += w
+			}
+		}
+	}
+}
 
-func (f *fit) stepDense(share float32) {
-	const inertia, memory, warmUp, floor = 0.9, 0.995, 100, 1e-3
-	f.steps++
-	rate := denseRate * share * min(float32(f.steps)/warmUp, 1)
-	for i, change := range f.change {
-		if change == 0 && f.square[i] == 0 {
+// effective returns the weights of row n for a reader that drops no feature.
+func (f *fit) effective(n int) *row {
+	weights := f.weights[n]
+	if f.features[n] != sense.Bias {
+		for o := range weights {
+			weights[o] *= float32(1 - dropout)
+		}
+	}
+	return &weights
+}
+
+// learn takes one step on an example. The scores are those of sense.Model.Read.
+// The stances compete, and each other output stands by itself.
+func (f *fit) learn(e *example, parts []sample) {
+	var odds [sense.Outputs]float64
+	var best [sense.Outputs]int
+	stances := 0.0
+	for rest := e.known; rest != 0; rest &= rest - 1 {
+		o := bits.TrailingZeros64(rest)
+		top, share := e.pooling(o)
+		score := parts[0].sums[o]
+		best[o] = 1
+		for i := 1; i < len(parts); i++ {
+			if score += share * parts[i].sums[o]; parts[i].sums[top] > parts[best[o]].sums[top] {
+				best[o] = i
+			}
+		}
+		if odds[o] = math.Exp(float64(score + share*parts[best[o]].sums[top])); isStance(o) {
+			stances += odds[o]
+		}
+	}
+	for rest := e.known; rest != 0; rest &= rest - 1 {
+		o := bits.TrailingZeros64(rest)
+		chance := odds[o] / (1 + odds[o])
+		if isStance(o) {
+			chance = odds[o] / stances
+		}
+		miss := float64(e.want>>o&1) - chance
+		if math.Abs(miss) < minError {
 			continue
 		}
-		// The small terms keep these from becoming denormal, which is slow.
-		f.moment[i] = inertia*f.moment[i] + (1-inertia)*change + 1e-20
-		f.square[i] = memory*f.square[i] + (1-memory)*change*change + 1e-20
-		f.dense[i] += rate * (f.moment[i]/(float32(math.Sqrt(float64(f.square[i])))+floor) - decay*f.dense[i])
+		top, share := e.pooling(o)
+		f.nudge(&parts[0], o, float32(miss))
+		for i := 1; i < len(parts); i++ {
+			f.nudge(&parts[i], o, share*float32(miss))
+		}
+		f.nudge(&parts[best[o]], top, share*float32(miss))
 	}
-	clear(f.change)
 }
 
-// leastVector is the length under which a vector is left out, as saying nothing.
-const leastVector = 0.06
+func isStance(output int) bool { return sense.Trouble <= output && output <= sense.Warning }
 
-// rounded returns the weights in integers.
-func (n *network) rounded() *sense.Weights {
-	round := func(value float32, bits int, most float64) float64 {
-		return max(min(math.Round(math.Ldexp(float64(value), bits)), most), -most)
+// pooling returns the output whose best clause is added to the clauses' sum of
+// output o, and the share of each that counts.
+func (e *example) pooling(o int) (top int, share float32) {
+	if o < len(sense.Kinds) || o == sense.Dying {
+		return o, e.emphasis / 2
 	}
-	w := &sense.Weights{Dense: make([]int16, len(n.dense)), Vectors: map[sense.Feature][sense.Dim]int8{}}
-	for i, value := range n.dense {
-		w.Dense[i] = int16(round(value, sense.DenseBits, math.MaxInt16))
-	}
-	for row, v := range n.vectors {
-		if vek32.Norm(v[:]) < leastVector {
-			continue
+	return o + 1, 1
+}
+
+func (f *fit) nudge(s *sample, output int, by float32) {
+	judgement := min(output/len(sense.Kinds), 1)
+	for _, n := range s.rows {
+		if trust := trust[f.features[n].Family()][judgement]; trust > 0 {
+			f.squares[n][output] += by * by
+			f.weights[n][output] += trust * by * float32(rate/math.Sqrt(float64(f.squares[n][output])+damping))
 		}
-		var small [sense.Dim]int8
-		for i, value := range v {
-			small[i] = int8(round(value, sense.VectorBits, math.MaxInt8))
-		}
-		w.Vectors[n.features[row]] = small
 	}
-	return w
 }

@@ -10,7 +10,7 @@ import (
 	"crest/internal/step/sense"
 )
 
-// This file is sense.Model in floats, with its gradients.
+// This file is sense.Network in floats, with its gradients.
 
 type vector = [sense.Dim]float32
 
@@ -29,8 +29,8 @@ type place struct {
 	clause int
 }
 
-// example is a message with its targets.
-type example struct {
+// exercise is a message with its targets.
+type exercise struct {
 	places      []place
 	want, known uint64 // by output
 	pairs       []pair
@@ -53,6 +53,8 @@ type pass struct {
 	*network
 	// dice is nil if nothing is dropped.
 	dice *rand.Rand
+	// noise is the share of the dropout that applies. It falls towards the end, so that the network settles on whole texts.
+	noise float32
 	// kept and marks hold what dropout left of each place.
 	kept  [][]int32
 	marks [][]sense.Mark
@@ -80,18 +82,18 @@ func resized[T any](s []T, n int) []T {
 	return append(s, make([]T, max(n-len(s), 0))...)[:n]
 }
 
-func (p *pass) drops(chance float32) bool { return p.dice != nil && p.dice.Float32() < chance }
+func (p *pass) drops(chance float32) bool { return p.dice != nil && p.dice.Float32() < chance*p.noise }
 
 // weightOf makes up for the features that dropout takes.
 func (p *pass) weightOf(row int32) float32 {
 	if p.dice == nil || p.features[row].Family() == sense.Shape {
 		return 1
 	}
-	return 1 / (1 - featureDropout)
+	return 1 / (1 - featureDropout*p.noise)
 }
 
 // embed sums each word's vector. The part that a word plays is never dropped, or "not" would be.
-func (p *pass) embed(e *example) {
+func (p *pass) embed(e *exercise) {
 	n, noLexicon := len(e.places), p.drops(lexiconDropout)
 	p.kept, p.marks, p.words, p.seen = resized(p.kept, n), resized(p.marks, n), resized(p.words, n), resized(p.seen, n)
 	for at, place := range e.places {
@@ -116,7 +118,7 @@ func (p *pass) embed(e *example) {
 func tapOf(row []float32, tap sense.Tap) []float32 { return row[int(tap)*sense.Dim:][:sense.Dim] }
 
 // surround fills in what the detectors see at each place.
-func (p *pass) surround(e *example) {
+func (p *pass) surround(e *exercise) {
 	clauses := e.places[len(e.places)-1].clause + 1
 	p.means, p.shares = resized(p.means, clauses+1), resized(p.shares, clauses+1)
 	clear(p.means)
@@ -144,7 +146,7 @@ func (p *pass) surround(e *example) {
 	}
 }
 
-func (p *pass) detect(e *example) {
+func (p *pass) detect(e *exercise) {
 	clear(p.found[:])
 	var inText, around [sense.Width]float32
 	for d := range inText {
@@ -187,14 +189,14 @@ func (p *pass) activate(from, to int) {
 		case p.dice == nil:
 			p.gain[i] = 1
 		default:
-			p.gain[i] = 1 / (1 - unitDropout)
+			p.gain[i] = 1 / (1 - unitDropout*p.noise)
 		}
 		p.found[i] *= p.gain[i]
 	}
 }
 
 // score returns the outputs, in log odds.
-func (p *pass) score(e *example) (scores [sense.Outputs]float32) {
+func (p *pass) score(e *exercise) (scores [sense.Answers]float32) {
 	p.embed(e)
 	p.surround(e)
 	p.detect(e)
@@ -207,7 +209,7 @@ func (p *pass) score(e *example) (scores [sense.Outputs]float32) {
 
 type gist = [sense.GistLen]float32
 
-// ends is sense.Model.Ends. It also returns the activity of its units.
+// ends is sense.Network.Ends. It also returns the activity of its units.
 func (p *pass) ends(g gist, facts sense.Pair) (score float32, units gist) {
 	for fact := range facts.Each {
 		vek32.Add_Inplace(g[:], sense.Row(p.dense, sense.Relate, int(fact)))
@@ -219,19 +221,19 @@ func (p *pass) ends(g gist, facts sense.Pair) (score float32, units gist) {
 	return weights[sense.GistLen] + vek32.Dot(g[:], weights[:sense.GistLen]), g
 }
 
-func chance(score float32) float32 { return float32(1 / (1 + math.Exp(-float64(score)))) }
+func chanceOf(score float32) float32 { return float32(1 / (1 + math.Exp(-float64(score)))) }
 
 // missesOf returns how each output should change. The stances compete, and each other output stands by itself.
-func missesOf(e *example, scores *[sense.Outputs]float32) (misses [sense.Outputs]float32) {
-	top, total := vek32.Max(scores[sense.Trouble:sense.Warning+1]), 0.0
-	for _, score := range scores[sense.Trouble : sense.Warning+1] {
+func missesOf(e *exercise, scores *[sense.Answers]float32) (misses [sense.Answers]float32) {
+	top, total := vek32.Max(scores[sense.FirstStance:sense.SaysDanger]), 0.0
+	for _, score := range scores[sense.FirstStance:sense.SaysDanger] {
 		total += math.Exp(float64(score - top))
 	}
 	for rest := e.known; rest != 0; rest &= rest - 1 {
 		o := bits.TrailingZeros64(rest)
-		want, got := float32(e.want>>o&1), chance(scores[o])
-		if sense.Trouble <= o && o <= sense.Warning {
-			want, got = want*(1-6*stanceDoubt)+stanceDoubt, float32(math.Exp(float64(scores[o]-top))/total)
+		want, got := float32(e.want>>o&1), chanceOf(scores[o])
+		if sense.FirstStance <= o && o < sense.SaysDanger {
+			want, got = want*(1-6*labelDoubt)+labelDoubt, float32(math.Exp(float64(scores[o]-top))/total)
 		}
 		misses[o] = want - got
 	}
@@ -249,17 +251,16 @@ func (p *pass) unapply(l sense.Layer, change, in, misses, inMisses []float32) {
 	}
 }
 
-func (p *pass) learnPairs(e *example, change, foundMisses []float32) {
+func (p *pass) learnPairs(e *exercise, change, foundMisses []float32) {
 	var g, gistMisses gist
 	p.apply(sense.Digest, p.found[:sense.Found], g[:])
 	weights, weightChange := sense.Row(p.dense, sense.Conclude, 0), sense.Row(change, sense.Conclude, 0)
 	for _, pair := range e.pairs {
 		score, units := p.ends(g, pair.facts)
-		miss := pairDoubt - chance(score)
+		miss := labelDoubt - chanceOf(score)
 		if pair.ends {
-			miss += 1 - 2*pairDoubt
+			miss += 1 - 2*labelDoubt
 		}
-		miss *= pairWeight
 		addScaled(weightChange[:sense.GistLen], units[:], miss)
 		weightChange[sense.GistLen] += miss
 		for i := range units {
@@ -276,7 +277,7 @@ func (p *pass) learnPairs(e *example, change, foundMisses []float32) {
 }
 
 // learn adds to change how the dense weights should move for e, and leaves in p.words how each word's vector should.
-func (p *pass) learn(e *example, change []float32) {
+func (p *pass) learn(e *exercise, change []float32) {
 	scores := p.score(e)
 	misses := missesOf(e, &scores)
 	var found [sense.Found]float32
@@ -307,7 +308,7 @@ func (p *pass) learn(e *example, change []float32) {
 	p.unsurround(e, seen, means)
 }
 
-func (p *pass) unsurround(e *example, seen [][local]float32, means []vector) {
+func (p *pass) unsurround(e *exercise, seen [][local]float32, means []vector) {
 	for at := len(e.places) - 1; at >= 0; at-- {
 		word, clause := p.words[at][:], e.places[at].clause
 		copy(word, tapOf(seen[at][:], sense.Self))

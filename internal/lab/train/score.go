@@ -118,11 +118,10 @@ type TalkScores struct {
 	// Heard is of the all-clears, and Ended of the troubles that stand.
 	Heard, Ended Share
 	Misses       []string
-	Curve        [2][8]int
 }
 
 func (s *TalkScores) String() string {
-	return fmt.Sprintf("all-clears heard %v, standing troubles ended %v", s.Heard, s.Ended) + fmt.Sprint(s.Curve)
+	return fmt.Sprintf("all-clears heard %v, standing troubles ended %v", s.Heard, s.Ended)
 }
 
 // ScoreTalks reads each reply after its talk's first report. It leaves out a report that is no vote.
@@ -130,28 +129,17 @@ func (j *Judge) ScoreTalks(talks []Talk) *TalkScores {
 	s := new(TalkScores)
 	for _, talk := range talks {
 		first, kinds := j.read(talk.Reports[0], nil)
+		if first.Stance != feature.Happening {
+			continue
+		}
 		for _, reply := range talk.Replies {
 			later, _ := j.read(reply.Text, nil)
 			share, ends := &s.Ended, later.Ends(first.Trouble())
 			if reply.Says.ends() {
 				share = &s.Heard
 			}
-			if first.Stance != feature.Happening {
-				continue
-			}
-			sure := int32(-999)
-			if later.Over != nil {
-				sure = later.Over.Sureness(first.Trouble())
-			}
-			for i := range 8 {
-				if sure > int32(i-2)*24 && reply.Says.ends() {
-					s.Curve[0][i]++
-				} else if sure > int32(i-2)*24 {
-					s.Curve[1][i]++
-				}
-			}
 			if share.add(ends); ends != reply.Says.ends() {
-				s.Misses = append(s.Misses, fmt.Sprintf("ends %t: %s %v | %s [%v %d]", ends, talk.Reports[0], kinds, reply.Text, later.Stance, sure))
+				s.Misses = append(s.Misses, fmt.Sprintf("ends %t: %s %v | %s [%v]", ends, talk.Reports[0], kinds, reply.Text, later.Stance))
 			}
 		}
 	}

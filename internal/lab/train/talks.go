@@ -51,7 +51,7 @@ func Talks() (all []Talk, err error) {
 		if err != nil {
 			return nil, err
 		}
-		parse, language := parseTalks, strings.TrimSuffix(strings.Split(path.Base(name), "-")[0], ".txt")
+		parse, language := parseTalks, path.Base(name)[:2]
 		if slices.Contains(pairs, name) {
 			parse, language = ParsePairs, ""
 		}
@@ -200,13 +200,11 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 		e.text = w.mistype(w.withNames(e.text))
 		l.earlier = append(l.earlier, e)
 	}
-	for range 1 {
-		if text, found := w.otherTrouble(label); found && r.Says == EndsOnlyThis && w.chance(float64(foreign)) {
-			if w.chance(0.3) && label.Kinds&ofPeople == 0 && label.Language == "en" { // It leaves the other half of a report.
-				text = l.earlier[0].text + w.oneOf(", |. | and ") + text
-			}
-			l.earlier = append(l.earlier, earlier{text: text})
+	if text, found := w.otherTrouble(label); found && r.Says == EndsOnlyThis && w.chance(0.8) {
+		if w.chance(0.3) && label.Kinds&ofPeople == 0 && label.Language == "en" { // It leaves the other half of a report.
+			text = l.earlier[0].text + w.oneOf(", |. | and ") + text
 		}
+		l.earlier = append(l.earlier, earlier{text: text})
 	}
 	if r.Says == EndsOnlyThis && w.chance(0.15) {
 		w.placeReply(&l, label, fill(pick(w, talk.Reports)))
@@ -217,7 +215,6 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 	return l
 }
 
-var foreign = knob("foreign", 0.8)
 var ofPeople = sense.SetOf("rescue", "medical", "missing", "boat", "evacuation", "shelter")
 
 // placeReply adds a place to good news. It then ends a report of that place, and none of another, unless it is of people, who move.

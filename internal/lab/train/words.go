@@ -16,8 +16,6 @@ const (
 	familiarUses = 3
 	// everydayUses is how often a careful writer must put a word in lower case for it to be no name.
 	everydayUses = 2
-	// How often each pattern is expanded, to find its words, and each frame, to count its pairs.
-	wordExpansions, pairExpansions = 100, 12
 )
 
 // usage is a text whose words each count so much towards being familiar, and towards being everyday.
@@ -26,51 +24,48 @@ type usage struct {
 	familiar, everyday int
 }
 
-// familiarWords returns the words of English and Spanish, and whether each is a common one.
-func (t *trainer) familiarWords() (map[sense.Feature]bool, error) {
-	_, blank, err := readerWith(t.encoded())
+// familiarWords returns the Familiar weights of the words of English and Spanish.
+func (c *course) familiarWords() (map[sense.Feature][]sense.Weight, error) {
+	blank, err := readerWith(nil)
 	if err != nil {
 		return nil, err
 	}
-	usages, totals := t.usages(), map[sense.Feature]usage{}
+	usages, totals := c.usages(), map[sense.Feature]usage{}
 	for i, text := range parallel.Map(usages, func(u usage) *sense.Text { return blank.Example(&report.Report{Text: u.text}, true) }) {
 		for _, token := range text.Tokens {
-			if id := token.Word.ID(); token.Word.Text != "" {
+			if id := token.Word.ID(); token.Word != sense.Unspelt {
 				totals[id] = usage{familiar: totals[id].familiar + usages[i].familiar, everyday: totals[id].everyday + usages[i].everyday}
 			}
 		}
 	}
-	words := map[sense.Feature]bool{}
+	words := map[sense.Feature][]sense.Weight{}
 	for id, total := range totals {
-		if total.familiar >= familiarUses {
-			words[id] = total.everyday >= everydayUses
+		switch {
+		case total.familiar < familiarUses:
+		case total.everyday >= everydayUses:
+			words[id] = []sense.Weight{{Output: uint8(sense.Familiar), Value: sense.Everyday}}
+		default:
+			words[id] = []sense.Weight{{Output: uint8(sense.Familiar), Value: 1}}
 		}
 	}
 	return words, nil
 }
 
-func (t *trainer) usages() (all []usage) {
+func (c *course) usages() (all []usage) {
 	inLowerCase := func(text string) usage {
 		words := slices.DeleteFunc(strings.Fields(text), func(word string) bool { return word != strings.ToLower(word) || strings.ContainsAny(word, "#~") })
 		return usage{text: strings.Join(words, " "), everyday: 1}
 	}
-	for _, m := range t.Corpus {
+	for _, m := range c.corpus {
 		if m.Language == "" {
 			all = append(all, usage{text: m.Text, familiar: familiarUses}, inLowerCase(m.Text))
 		}
 	}
-	for _, talk := range t.Talks {
-		for _, reply := range talk.Replies {
-			if text := strings.NewReplacer("{", " ", "/", " ", "}", " ").Replace(reply.Text); slices.Contains([]string{"", "en", "es"}, talk.Label.Language) {
-				all = append(all, usage{text: text, familiar: familiarUses}, inLowerCase(text))
-			}
-		}
-	}
-	w := newWriter(0, t.writer.grammars, nil)
-	for _, pattern := range slices.Repeat(t.writer.grammars[""].patterns, wordExpansions) {
+	w := newWriter(0, c.grammars, nil)
+	for _, pattern := range slices.Repeat(c.grammars[""].patterns, expansions) {
 		all = append(all, usage{text: w.expand(pattern).Text, familiar: 1})
 	}
-	for _, m := range t.Public {
+	for _, m := range c.public {
 		if m.Stance != Chatter && m.Language == "" { // Chatter is in any language.
 			all = append(all, usage{text: m.Text, familiar: 1})
 		}
@@ -100,7 +95,7 @@ func Pairs() (map[string]string, error) {
 	for language := range texts {
 		w := newWriter(0, g, nil)
 		frames := append([]Message{{Text: "$opener. $tail. $alarm. $plea. $since. $place. $passedOn. $askedAbout. $denied"}}, g[language].patterns...)
-		for _, frame := range slices.Repeat(frames, pairExpansions) {
+		for _, frame := range slices.Repeat(frames, variants) {
 			texts[language] = append(texts[language], w.frame(Message{Language: language}, frame.Text))
 		}
 		files[language+".pairs"] = gloss.CountPairs(texts[language])

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var conversations = flag.String("conversations", "", "a `file` of conversations to score, in the format of step/feature/testdata/conversations.txt")
+var conversations = flag.String("conversations", "", "a `file` of conversations to score, in the format of step/feature/testdata/held-out.txt")
 
 // ranksAfter reports whether an event is ranked after one sender's messages, which all have one pin.
 func ranksAfter(t *testing.T, texts ...string) (ranked bool) {

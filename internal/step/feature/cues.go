@@ -124,6 +124,22 @@ var (
 	})
 )
 
+// newsWords have a cue only in a text that may be an all-clear.
+//
+//nolint:misspell // Spanish
+var newsWords = byWord(map[cue]string{
+	cueMended:   "replaced unblocked rebuilt",
+	cueQuelled:  "smothered taparon",
+	cueMistaken: "misunderstood confundi",
+	cueBack:     "bak donated lent loaned handed trajo mandaron pusieron prendieron",
+	cueTreated:  "stitched curaron",
+	cueHarmless: "steam fog dust fireworks firecrackers thunder bbq barbecue grill grilling cooking cookout bonfire campfire backfire skunk " +
+		"vapor neblina niebla polvo cohetes cuetes trueno truenos asado fogata parrillada",
+	cueMended | cueOpen: "abierta abiertos abiertas",
+	cueFine:             "sana sanos sanas",
+	cueIdle:             "finaly puro pura overnight actual managed level nivel definitely fortunately luckily thankfully officially entirely guys right toda alright wanted let know afortunadamente suerte quedo quedaron pudimos",
+})
+
 // cueOf returns the part that a folded spelling plays, or zero for a word of some other meaning.
 func cueOf(text string) cue {
 	symbol, topic := trained.Group(text)

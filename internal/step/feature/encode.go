@@ -9,7 +9,6 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
-	trained "crest/internal/step/sense"
 )
 
 // Encoded features are:
@@ -24,7 +23,7 @@ import (
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint for People, and the Plight
 //	a varint: Terms
-//	for Disputing, a byte that is 1 if there is an Over; then a varint for each field of its News but Place, its Gist, and a byte for Recants
+//	for Disputing, Over: a varint each for Kinds, Perils and People, a byte for Escaped, varints for the rest, and its Opinion
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
@@ -157,33 +156,31 @@ func decodeRareBits(r *wire.Reader, f *Features, site *geo.Point) byte {
 }
 
 func encodeEnding(w *wire.Writer, over *Ending) {
-	if w.Bool(over != nil); over == nil {
-		return
+	if over == nil {
+		over = new(Ending)
 	}
-	for _, n := range [...]uint64{uint64(over.Named), uint64(over.People), uint64(over.Which), uint64(over.Things), uint64(over.Words)} {
-		w.Uint(n)
-	}
-	for _, value := range over.Gist {
-		w.Byte(byte(value))
-	}
-	w.Bool(over.Recants)
+	w.Uint(uint64(over.Kinds))
+	w.Uint(uint64(over.Perils))
+	w.Uint(uint64(over.People))
+	w.Bool(over.Escaped)
+	w.Uint(uint64(over.Implied))
+	w.Uint(uint64(over.Narrow))
+	w.Uint(uint64(over.Terms))
+	w.Uint(over.Place.First)
+	w.Uint(over.Place.All)
+	encodeOpinion(w, over.Opinion)
 }
 
-// decodeEnding leaves the place to the caller, who has yet to read the phrases.
 func (e *Extractor) decodeEnding(r *wire.Reader) *Ending {
-	if !r.Bool() || e.model == nil {
+	over := Ending{
+		Kinds: KindSet(r.Uint()), Perils: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Escaped: r.Bool(),
+		Implied: KindSet(r.Uint()), Narrow: KindSet(r.Uint()), Terms: Terms(r.Uint()), Place: Naming{r.Uint(), r.Uint()}, Opinion: e.decodeOpinion(r),
+	}
+	if over == (Ending{}) {
 		return nil
 	}
-	news := News{Named: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Which: Terms(r.Uint()), Things: Terms(r.Uint()), Words: Terms(r.Uint())}
-	var gist trained.Gist
-	for i := range gist {
-		gist[i] = int8(r.Byte())
-	}
-	over := e.newEnding(news, gist, r.Bool())
-	if over == nil {
-		r.Fail()
-	}
-	return over
+	e.weigh(&over)
+	return &over
 }
 
 func (e *Extractor) encodePhrase(w *wire.Writer, p *Phrase) {
@@ -240,7 +237,6 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 		return Features{}
 	}
 	f.setHousesApart()
-	f.placeEnding()
 	return f
 }
 

@@ -101,3 +101,11 @@ func TestATroubleThatOnlyPausesOrMovesStands(t *testing.T) {
 	checkEnds(t, false, say("Fire at the mill"), "it is back", "ya volvio")
 	checkEnds(t, true, say("the power is out"), "its back on now", "ya volvio")
 }
+
+func TestAllClearsThatAreToldAsStoriesAreHeard(t *testing.T) {
+	for _, path := range []string{"testdata/stories.txt", "testdata/texts.txt"} {
+		if standing, over := endedShares(t, path); standing > 0.02 || over < 0.6 {
+			t.Errorf("%s: %.3f of standing troubles are ended, and %.3f of all-clears are heard; want at most 0.02 and at least 0.6", path, standing, over)
+		}
+	}
+}

@@ -19,8 +19,8 @@ import (
 var wordSlots, phraseSlots, splitSlots = 1 << 15, 1 << 16, 1 << 13
 
 // KeepFewWords shrinks the caches to what one cloudlet's reports need, which saves 35 MB
-// once they are full. It must come before any Extractor is made.
-func KeepFewWords() { wordSlots, phraseSlots = 1<<13, 1<<13 }
+// once they are full, and has its two readers share each reading. It must come before any Extractor is made.
+func KeepFewWords() { wordSlots, phraseSlots, handoverRoom = 1<<13, 1<<13, 1<<14 }
 
 // Extractor reads reports by one version of the rules. It is safe for
 // concurrent use, and its results depend on nothing that it read before.
@@ -41,6 +41,7 @@ type Extractor struct {
 	phrases  cache[Phrase]
 	listed   cache[*Phrase] // by name
 	readings sync.Pool
+	handover *handover
 }
 
 // NewExtractor prepares to read reports by r, which must be valid.
@@ -61,8 +62,9 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		dictionary: newDictionary(v),
 		model:      model,
 		bridge:     b,
+		handover:   newHandover(),
 		sorts:      sorts,
-		arbiter:    &arbiter{model, b.outputs, sorts.lives},
+		arbiter:    &arbiter{model, b.outputs, sorts},
 		words:      make(cache[*word], wordSlots),
 		others:     make(cache[*trained.Word], splitSlots),
 		splits:     make(cache[[]int], splitSlots),
@@ -129,6 +131,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
+	r.hearNamedPatient(&f, text, inText)
 	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)

@@ -36,16 +36,23 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if r.model == nil || inText == 0 && len(r.text.Emoji) == 0 {
 		return told
 	}
-	v := r.model.Read(&r.text)
+	v := r.model.ReadTwice(&r.text)
 	own, changed := r.hideChanged(inText)
 	denied := own & r.denied()
 	if own &= f.Kinds; changed {
 		first := v
-		if v = r.model.Read(&r.text); own == 0 || first.Danger {
+		if v = r.model.ReadTwice(&r.text); own == 0 || first.Danger {
 			v.Trouble, v.Dispute, v.Danger = first.Trouble, first.Dispute, first.Danger
 		} else {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
 		}
+	}
+	trapped := r.saysTrapped(inText)
+	if !v.Danger && (trapped || !v.Dispute && v.Scores[trained.Danger] > narrowlyCalm && r.direWithoutPlaces(inText)) {
+		v.Trouble, v.Danger = true, true
+	}
+	if !v.Dispute && !trapped && r.plainlyEnds(&v, inText) {
+		v.Trouble, v.Dispute, v.Foreign, v.Danger = false, true, false, false
 	}
 	switch {
 	case v.Trouble:
@@ -59,12 +66,13 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		own |= r.mentions[0].words // one entry of the lexicon has no context to turn it
 	}
 	if !v.Foreign {
-		r.chooseKinds(f, &found, &v, own)
+		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
 	}
 	if f.Stance == Disputing {
-		if f.Over = r.newEnding(r.readNews(inText), r.model.Gist(&r.text), v.Scores[trained.Recants] > 0); f.Over == nil {
-			f.Stance = Aside
-		}
+		r.checkDispute(f, &v, inText)
+	}
+	if !f.Danger {
+		r.hearPlea(f, &v, inText)
 	}
 	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
@@ -84,17 +92,11 @@ func (r *reading) denied() (kinds KindSet) {
 	return kinds
 }
 
-// cleared returns those of some kinds that the lexicon found first in a clause that is, by itself, a denial or an all-clear.
-func (r *reading) cleared(found *tally, among KindSet) (kinds KindSet) {
-	inText := len(r.text.Tokens)
-	for rest := among & found.atLeast(backdrop); rest != 0; rest &= rest - 1 {
-		k := rest.lowest()
-		if found.first[k] >= inText {
-			continue
-		}
-		from := r.clauseStart(found.first[k])
-		if to := r.clauseEnd(found.first[k], inText); to-from < inText {
-			if v := r.model.Read(r.alone(from, r.text.Tokens[from:to])); v.Dispute && v.Scores[trained.Dispute] > 0 {
+// cleared returns the kinds that the lexicon found first in a clause that a trouble sets aside.
+func (r *reading) cleared(found *tally) (kinds KindSet) {
+	for _, c := range r.text.Clauses {
+		for rest := found.atLeast(backdrop); c.Cleared && rest != 0; rest &= rest - 1 {
+			if k := rest.lowest(); c.From <= found.first[k] && found.first[k] < c.To {
 				kinds |= 1 << k
 			}
 		}
@@ -108,11 +110,7 @@ func (r *reading) cleared(found *tally, among KindSet) (kinds KindSet) {
 func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own KindSet) {
 	known := v.Kinds & r.bridge.known
 	lead, best := f.Kind, Kind(0)
-	kinds := own | (found.by[labeled]|found.by[backdrop])&^r.bridge.fromModel(v.Foretold)
-	if v.Trouble {
-		kinds &^= r.cleared(found, kinds&^r.bridge.fromModel(known))
-	}
-	own, kinds = own&kinds, kinds|r.bridge.fromModel(known)
+	kinds := own | (found.by[labeled]|found.by[backdrop])&^r.cleared(found)&^r.bridge.fromModel(v.Foretold) | r.bridge.fromModel(known)
 	if known != 0 {
 		best = r.bridge.fromModel(v.Main(known)).lowest()
 	}
@@ -137,11 +135,10 @@ func (r *reading) readBoth(text string, inText int) tally {
 	r.addTokens(inText) // before readKinds spends the words
 	found := r.readKinds()
 	r.addClues(&found)
-	pictures := make([]rune, 0, maxEmoji)
 	for _, c := range text[:min(len(text), maxTextBytes)] {
-		if c > unicode.MaxLatin1 && len(pictures) < maxEmoji && unicode.Is(unicode.So, c) && !slices.Contains(pictures, c) {
-			pictures, r.buffer = append(pictures, c), utf8.AppendRune(r.buffer[:0], c)
-			r.text.Emoji = append(r.text.Emoji, *r.others.get(r.buffer, trained.Picture))
+		if c > unicode.MaxLatin1 && len(r.text.Emoji) < maxEmoji && unicode.Is(unicode.So, c) && !slices.Contains(r.text.Emoji, c) {
+			r.buffer = utf8.AppendRune(r.buffer[:0], c)
+			r.text.Emoji, r.text.Pictures = append(r.text.Emoji, c), append(r.text.Pictures, *r.others.get(r.buffer, trained.Picture))
 		}
 	}
 	return found
@@ -149,15 +146,16 @@ func (r *reading) readBoth(text string, inText int) tally {
 
 func (r *reading) addTokens(inText int) {
 	if r.text.Reset(); r.glossed.language != nil {
-		code := r.glossed.language.Code
-		for _, word := range r.glossed.source.Words() {
+		r.text.Language, r.text.Source = r.glossed.language.Code, r.glossed.source.Words()
+		code := r.text.Language
+		for _, word := range r.text.Source {
 			r.buffer = append(append(append(r.buffer[:0], code...), ' '), word...)
-			r.text.Source = append(r.text.Source, *r.others.get(r.buffer, func(key string) *trained.Word { return trained.Foreign(code, key[len(code)+1:]) }))
+			r.text.Own = append(r.text.Own, *r.others.get(r.buffer, func(key string) *trained.Word { return trained.Foreign(code, key[len(code)+1:]) }))
 		}
 	}
 	for i := range r.tokens {
 		t := &r.tokens[i]
-		token := trained.Token{Word: r.model.Name, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
+		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
 		if slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= i && i < a.to && t.class == facility }) {
 			token.Class = trained.Name // The avenue in an address says nothing of roads.
 		}
@@ -262,20 +260,27 @@ func (e *Extractor) Example(rep *report.Report, verbatim bool) *trained.Text {
 		read = r.tagText(r.tags[0])
 	}
 	return &trained.Text{
-		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues), Tags: slices.Clone(read.Tags),
-		Emoji: slices.Clone(read.Emoji), Source: slices.Clone(read.Source), IsTag: read.IsTag,
+		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues), Tags: slices.Clone(read.Tags), Emoji: slices.Clone(read.Emoji),
+		IsTag: read.IsTag, Language: read.Language, Source: read.Source, Pictures: slices.Clone(read.Pictures), Own: slices.Clone(read.Own),
 	}
 }
 
-// NewsOf returns what a text speaks of if it is read as a dispute, for training.
-func (e *Extractor) NewsOf(text string) News {
+// AsEnding reads a text as if the model took it for a dispute, for training. It returns nil for one without words.
+func (e *Extractor) AsEnding(text string) *Ending {
 	r, rep := e.newReading(), &report.Report{Text: text}
 	defer e.readings.Put(r)
 	english, inText, _ := r.take(rep, Where{})
-	r.unit = r.findUnit()
-	r.readBoth(english, inText)
-	news := r.readNews(inText)
+	if r.unit = r.findUnit(); inText == 0 {
+		return nil
+	}
+	var f Features
+	found := r.readBoth(english, inText)
+	f.Kinds, f.Kind = found.result()
+	v := r.model.Read(&r.text)
+	r.chooseKinds(&f, &found, &v, 0)
+	f.Over, _ = r.ending(&f, inText)
 	r.explained = r.named != 0
-	news.Place = firstPlace(r.readPhrases(rep, 0, inText, Disputing))
-	return news
+	f.Phrases = r.readPhrases(rep, 0, inText, Disputing)
+	f.placeEnding()
+	return f.Over
 }

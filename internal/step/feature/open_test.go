@@ -11,9 +11,9 @@ import (
 )
 
 func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
-	checkCalls(t, true, "grandpa is very quiet and cold", "he stopped shivering and is talking nonsense")
+	checkCalls(t, true, "grandpa is very quiet and cold", "he stopped shivering and is talking nonsense", "the baby has not had a wet diaper in two days")
 	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("the baby has not had a wet diaper in two days"), nil); !f.Danger {
+	if f := NewExtractor(rules.Default()).Extract(say("his pupils are two different sizes"), nil); !f.Danger {
 		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
 	}
 	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
@@ -22,7 +22,8 @@ func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
 func TestAHarmlessRemarkIsNoCall(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	var errs []error
-	for _, text := range []string{"a trickle came out, brown", "people are driving over it anyway", "across the street has lights again but not us"} {
+	checkCalls(t, false, "a trickle came out, brown", "people are driving over it anyway")
+	for _, text := range []string{"across the street has lights again but not us"} {
 		if e.Extract(say(text), nil).Danger {
 			errs = append(errs, fmt.Errorf("%q is a call", text))
 		}

@@ -6,16 +6,16 @@ import (
 	trained "crest/internal/step/sense"
 )
 
-// Pair returns what the model is told of a report of trouble, and of how a later message's words bear on it.
-func (e *Extractor) Pair(n *News, t Trouble) trained.Pair { return e.arbiter.pair(n, t) }
-
-// pair lists the facts in the order of their weights: train the model again after any change.
-func (a *arbiter) pair(n *News, t Trouble) trained.Pair {
+// Pair returns what the network is told of a report of trouble, and of how a later message's words bear on it.
+// The facts are in the order of their weights: train the model again after any change.
+func (e *Ending) Pair(t Trouble) trained.Pair {
+	a, n := e.Opinion.arbiter, &e.Opinion.News
+	ended := e.Kinds | e.Perils | e.Implied
 	main := KindSet(1) << t.Kind &^ 1
 	p := trained.Pair{Main: a.outputs.of(main), Others: a.outputs.of(t.Kinds &^ main)}
 	theirNouns, itsNouns := t.People.nouns(), n.People.nouns()
 	things, words := n.Things.against(t.Terms), n.Words.against(t.Terms)
-	bothPlaced, lacked := n.Place.First != 0 && t.Place.First != 0, t.Terms.against(n.Things)
+	bothPlaced, lacked := e.Place.First != 0 && t.Place.First != 0, t.Terms.against(n.Things)
 	for i, holds := range [...]bool{
 		true, t.Danger, p.Main == 0, p.Others != 0, bits.OnesCount64(uint64(p.Others)) > 1,
 		// The kinds that the message names.
@@ -36,7 +36,10 @@ func (a *arbiter) pair(n *News, t Trouble) trained.Pair {
 		t.Terms.has(lesser), t.Terms.has(roadTerm), t.Terms.has(houseTerm), t.Terms.has(wireTerm), t.Terms.has(ownTerm), t.Terms.has(hurtTerm), t.Terms.has(carTerm),
 		n.Things.has(ownTerm) && !t.Terms.has(ownTerm), n.Things.has(houseTerm) && !t.Terms.has(houseTerm),
 		// Where.
-		n.Place.differs(t.Place), bothPlaced && !n.Place.differs(t.Place), n.Place.First != 0 && t.Place.First == 0, n.Which != 0,
+		e.Place.differs(t.Place), bothPlaced && !e.Place.differs(t.Place), e.Place.First != 0 && t.Place.First == 0, n.Which != 0,
+		// What the rules make of it.
+		e.Opinion.Doubt == unclear, e.Opinion.Doubt == worrying, n.Strange, ended != 0, e.endsByItsWords(t), e.spares(t),
+		e.Narrow&t.Kinds != 0 && !e.Terms.answer(t.Terms), ended == 0 && !n.Strange,
 	} {
 		if holds {
 			p.Relations |= 1 << i
@@ -64,9 +67,12 @@ func (ts Terms) against(other Terms) (o overlap) {
 	return o
 }
 
-// readNews returns what the text speaks of, but for its place.
+// storyWords is the fewest that have room for a story.
+const storyWords = 7
+
+// readNews returns what the text speaks of.
 func (r *reading) readNews(inText int) News {
-	n := News{Named: r.named, Which: r.unitTerm().and(r.nameTerm(0, inText))}
+	n := News{Named: r.named, Strange: r.strangeNews, Long: inText >= storyWords, Which: r.unitTerm().and(r.nameTerm(0, inText))}
 	for i := range min(inText, maxStatement) {
 		if r.partOfName(i) {
 			continue
@@ -76,7 +82,7 @@ func (r *reading) readNews(inText int) News {
 		symbol, _ := t.own.group()
 		isThing := symbol == "thing" || symbol == "supply" || symbol == "our" || t.class == facility || t.as.sense.things|t.as.sense.supplies != 0
 		switch term := r.termOf(i, n.Named); {
-		case r.person(i) != 0:
+		case r.person(i) != 0, n.Things.full(), n.Words.full():
 		case isThing || term == lesser || term.isSupply():
 			n.Things = n.Things.with(term)
 		default:
@@ -84,4 +90,16 @@ func (r *reading) readNews(inText int) News {
 		}
 	}
 	return n
+}
+
+// spares reports whether the rules have understood the news, and it is of something or somebody else.
+func (e *Ending) spares(t Trouble) bool {
+	ended := e.Kinds | e.Perils | e.Implied
+	if ended == 0 {
+		return false
+	}
+	ofOtherKinds := ended&t.allKinds() == 0
+	ofOtherPeople := t.People != 0 && e.People != 0 && t.People&e.People == 0 && e.People&somebody == 0 && t.People&somebody == 0
+	leavesADamage := e.Terms.has(denialOfRuin) && t.Terms.has(lesser)
+	return ofOtherKinds || ofOtherPeople || leavesADamage
 }

@@ -78,7 +78,7 @@ func (t *token) pronoun() People {
 	if t.contractsWe() {
 		return pronouns["we"]
 	}
-	return pronouns[t.own.text]
+	return t.own.pronoun
 }
 
 // person returns whom token i stands for, if it is a noun for a person. "Son" is otherwise a Spanish verb.

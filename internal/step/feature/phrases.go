@@ -73,7 +73,9 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 	r.findCandidates()
 	r.dropContact(rep, told, len(phrases) > 0)
 	if stance == Disputing {
-		r.candidates = slices.DeleteFunc(r.candidates, r.onlyNews)
+		cues := r.cues(inText)
+		r.statements(cues) // It marks who did the deed.
+		r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.onlyNews(c) || r.onlyIdiom(c, cues) })
 	}
 	for _, c := range r.candidates {
 		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {
@@ -90,7 +92,7 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 // onlyNews reports whether a run has only the words of an all-clear, such as "false alarm".
 // With a name, an all-clear is of that place, and not of its sender's last report.
 func (r *reading) onlyNews(c candidate) bool {
-	if c.to <= r.inBox && (r.isUnmarked(c) || r.didTheDeed(c)) {
+	if c.to <= r.inBox && (r.trailsNews(c) || r.didTheDeed(c)) {
 		return true
 	}
 	return c.to <= r.inBox && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool {
@@ -98,10 +100,17 @@ func (r *reading) onlyNews(c candidate) bool {
 	})
 }
 
-// isUnmarked reports whether a run has nothing to mark it as a name: "road's clear", "rescued tysm".
-func (r *reading) isUnmarked(c candidate) bool {
-	marks := func(t token) bool { return t.proper || t.tag || t.class == facility || isDigit(t.raw[0]) }
-	return !slices.ContainsFunc(r.tokens[c.from:c.to], marks) && (!r.afterNear(c) || r.everyday(c))
+// trailsNews reports whether a run has nothing to mark it as a name, and is the verb of good news or comes after it: "road's clear", "rescued tysm".
+func (r *reading) trailsNews(c candidate) bool {
+	before := r.before(c.from)
+	marked := slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool { return t.proper || t.tag || t.class == facility || isDigit(t.raw[0]) })
+	if marked || r.afterNear(c) || before.class == link || before.own.text == "to" {
+		return false
+	}
+	last := r.tokens[c.to-1].own.text
+	instead := r.anyWord(max(c.from-3, 0), c.from, []string{"was", "era"}) && r.after(c.to-1) == nobody // "no fire, it was steam"
+	return instead || r.tokens[c.from].pronoun() != 0 || cueOf(last)&(cueVerb|goodNews) != 0 && r.tokens[c.from].class != unknown || slices.Contains(gratitude, last) ||
+		r.anyCue(0, c.from, goodNews) && !r.anyCue(c.to, r.clauseEnd(c.to-1, r.inBox), goodNews|cueVerb)
 }
 
 // didTheDeed reports whether a run is who saved somebody or mended something: "the Coast Guard got us", "Red Cross brought food".

@@ -3,18 +3,16 @@ package feature
 import (
 	"cmp"
 	"iter"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-
-	trained "crest/internal/step/sense"
 )
 
-// One kind holds many troubles: a shed and a warehouse, a fallen line and a dark house. So the model is told
-// which of the things that good news speaks of were in the report.
+// One kind holds many troubles: a shed and a warehouse, a fallen line and a dark house. So good news
+// ends a report only if the report speaks of everything that the news does. A word that the reader
+// does not know thus leaves a vote standing.
 
 // Terms holds a byte for each of the first different things that a message speaks of, the latest lowest.
 type Terms uint64
@@ -25,6 +23,10 @@ type termHash byte
 const (
 	lastSupply = 47
 	mostTerms  = 7
+	// unmatched is in no report. It ends the Terms of good news that speaks of too many things.
+	unmatched termHash = 255
+	// denialOfRuin is in no report either. It marks good news that only says that a thing has not fallen or broken.
+	denialOfRuin termHash = 254
 )
 
 func (t termHash) isSupply() bool { return t != 0 && t <= lastSupply }
@@ -57,8 +59,11 @@ func (ts Terms) supplies() bool {
 func (ts Terms) full() bool { return ts>>(8*(mostTerms-1)) != 0 }
 
 func (ts Terms) with(t termHash) Terms {
-	if t == 0 || ts.has(t) || ts.full() {
+	switch {
+	case t == 0 || ts.has(t) || termHash(ts) == unmatched:
 		return ts
+	case ts.full():
+		t = unmatched
 	}
 	return ts<<8 | Terms(t)
 }
@@ -68,6 +73,25 @@ func (ts Terms) and(more Terms) Terms {
 		ts = ts.with(t)
 	}
 	return ts
+}
+
+// answer reports whether good news with these terms is of a report's own trouble: it
+// speaks of nothing else, and if it tells of supplies, then of all that the report lacks.
+func (ts Terms) answer(report Terms) bool {
+	supplies, lacks := false, false
+	for t := range ts.all() {
+		if !t.isSupply() && t != denialOfRuin && !report.has(t) {
+			return false
+		}
+		supplies = supplies || t.isSupply()
+	}
+	for t := range report.all() {
+		if supplies && t.isSupply() && !ts.has(t) {
+			return false
+		}
+		lacks = lacks || t.isSupply()
+	}
+	return lacks || !supplies
 }
 
 func (ts Terms) hasAll(some Terms) bool {
@@ -107,9 +131,8 @@ func sameThingAs(text string) string {
 // termOf returns the term of token i, or zero if it names nothing, or only a trouble of some kinds.
 func (r *reading) termOf(i int, kinds KindSet) termHash {
 	t := &r.tokens[i]
-	text, is := t.spelling().text, &t.as.sense
-	symbol, topic := trained.Group(text)
-	same, c := sameThingAs(text), cueOf(text)
+	w, is := t.spelling(), &t.as.sense
+	text, symbol, topic, same, c := w.text, w.symbol, w.topic, w.same, w.cue
 	switch {
 	case slices.Contains(possessives, text):
 		return ownTerm
@@ -145,9 +168,9 @@ func (r *reading) termOf(i int, kinds KindSet) termHash {
 // suppliesOf returns the kinds that the lack of token i is, unless it is part of a thing: the power of "power line".
 func (r *reading) suppliesOf(i int) KindSet {
 	t := &r.tokens[i]
-	same := sameThingAs(t.spelling().text)
+	same := t.spelling().same
 	switch {
-	case same == "power" && (sameThingAs(r.after(i).own.text) == "wire" || r.after(i).own.text == "pole"), t.own.cue&cuePart != 0:
+	case same == "power" && (r.after(i).own.same == "wire" || r.after(i).own.text == "pole"), t.own.cue&cuePart != 0:
 		return 0
 	case same == "power" || same == "signal":
 		return r.sorts.services
@@ -162,7 +185,7 @@ func hashed(word string, supply bool) termHash {
 	if supply {
 		return termHash(1 + sum%lastSupply)
 	}
-	return termHash(lastSupply + 1 + sum%(math.MaxUint8-lastSupply-1))
+	return min(termHash(lastSupply+1+sum%(uint64(unmatched)-lastSupply-1)), denialOfRuin-1)
 }
 
 // stemOf is crude, and makes one of "looting" and "looters".
@@ -183,7 +206,7 @@ func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 	turns, kept := [named + 1]Terms{lacked: r.unitTerm().and(r.nameTerm(0, r.inBox))}, named
 	for i := range min(len(r.tokens), maxStatement) {
 		t, turn := r.termOf(i, kinds), other
-		switch placed := r.before(i).own.cue == cuePlace || cueOf(r.before(max(i-1, 0)).own.text) == cuePlace && r.before(i).class == link; {
+		switch placed := r.before(i).own.cue == cuePlace || r.before(max(i-1, 0)).own.cue == cuePlace && r.before(i).class == link; {
 		case r.isName(i) || i >= r.inBox:
 			t, turn = r.termOf(i, kinds&^r.suppliesOf(i)), named
 			if r.tokens[i].class == facility || r.after(i).class == facility || i >= r.inBox {
@@ -199,10 +222,40 @@ func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 		}
 	}
 	for _, turn := range turns[:kept] {
-		for _, t := range slices.Backward(slices.Collect(turn.all())) {
-			if !ts.full() {
-				ts = ts.with(t)
-			}
+		for shift := 8 * (mostTerms - 1); shift >= 0 && !ts.full(); shift -= 8 {
+			ts = ts.with(termHash(turn >> shift))
+		}
+	}
+	return ts
+}
+
+// termsOfNews returns what a statement of good news about some kinds speaks of. It leaves out names, which the
+// caller compares as places, and whoever did the good deed, and those words after the news that may only say how or when.
+func (r *reading) termsOfNews(s *statement, kinds KindSet, cues []cue) (ts Terms) {
+	news := s.from + max(slices.IndexFunc(cues[s.from:s.to], func(c cue) bool { return c&(goodNews&^cueHave|cueNot|cueNone) != 0 }), 0)
+	from, inNoun := s.from, false
+	if r.actsOnObject(news, s, cues) {
+		from = news
+	}
+	for i := from; i < s.to; i++ {
+		t := &r.tokens[i]
+		text := t.own.text
+		if i > news && slices.Contains(circumstances, text) {
+			break
+		}
+		known := t.as.sense.things|t.as.sense.supplies != 0 || t.class == facility || t.class == modifier
+		inNoun = slices.Contains(determiners, text) || cues[i]&(cuePlace|cueHave) != 0 || inNoun && t.as.class != stop && cues[i]&goodNews == 0
+		switch {
+		case cues[i] != 0 && cues[i] != t.spelling().cue: // it has a part of its own in this text
+		case r.before(i).own.text == "or" && s.has(cueNot|cueNone): // "no flames or smoke" says more, and not less
+		case r.partOfName(i), kinds&r.sorts.lives != 0 && (r.person(i) != 0 || slices.Contains(possessives, text)):
+		case slices.Contains(possessives, text) && r.after(i).own.cue&cueMistaken != 0:
+		case (text == "service" || text == "servicio") && (s.about.supplies&^t.as.sense.supplies != 0 || cues[news]&cueWorking != 0 && i > news):
+		case isDigit(text[0]) && i > news && r.before(i).class != facility:
+		case i > news && slices.Contains(possessives, text) && (i+1 == s.to || r.termOf(i+1, 0) == 0):
+		case slices.Contains(possessives, text) && i+1 < s.to && r.termOf(i+1, kinds).isSupply():
+		case i <= news || inNoun || cues[i-1] == cuePlace || known || isDigit(text[0]) || s.has(cueNot|cueNone):
+			ts = ts.with(r.termOf(i, kinds))
 		}
 	}
 	return ts
@@ -212,4 +265,47 @@ func (r *reading) termsOfReport(kinds KindSet) (ts Terms) {
 func (r *reading) partOfName(i int) bool {
 	beside := r.before(i) != nobody && r.isName(i-1) || r.after(i) != nobody && r.isName(i+1)
 	return r.isName(i) || r.inHouse(i) || r.tokens[i].class == facility && beside
+}
+
+// circumstances begin the words that say how, when or why something is over.
+var circumstances = strings.Fields("with w from by after since because thanks thank so con por gracias desde porque")
+
+// actsOnObject reports whether the good news at token i is a deed that is done to what follows: "the city fixed the main".
+func (r *reading) actsOnObject(i int, s *statement, cues []cue) bool {
+	if cues[i]&(cueMended|cueQuelled|cueWorking|cueOut|cueBack) == 0 || s.has(cueHave) && cues[i]&cueOut == 0 && !r.anyWord(s.from, i, []string{"has", "have"}) {
+		return false
+	}
+	next := r.after(i)
+	return r.anyWord(s.from, i, []string{"put"}) || !r.anyCue(s.from, i, cueVerb) && (slices.Contains(determiners, next.own.text) || next.own.cue&cueIt != 0 || next.as.sense.kinds() != 0)
+}
+
+// termsOfEnding returns what a report must speak of, for a statement to end it. Good news of people goes
+// by who they are, and not by where they are now.
+func (r *reading) termsOfEnding(s *statement, ended Ending, cues []cue) Terms {
+	ofPeople := ended.Perils != 0 && (ended.Kinds == 0 || ended.Escaped && s.people() != 0)
+	switch {
+	case ended == Ending{}, s.supplied:
+		return 0
+	case ended.Kinds == r.sorts.services && !s.specific() && s.turnedBack:
+		return Terms(hashed("power", true)).with(hashed("signal", true)) // "it is back on" is no good news of a fallen line
+	case ended.Retracts(), ofPeople && !s.has(cueNot|cueNone) && (s.people() != 0 && (ended.Escaped || s.about.supplies&r.sorts.medical == 0) || s.about.supplies == 0):
+		return r.unitTerm().and(r.nameTerm(s.from, s.to))
+	}
+	kinds := ended.Kinds | ended.Perils
+	if r.sorts.sweeping(kinds) {
+		kinds = s.kinds()
+	}
+	terms := r.unitTerm().and(r.nameTerm(s.from, s.to)).and(r.termsOfNews(s, kinds, cues))
+	if s.has(cueNot|cueNone) && !terms.has(lesser) && slices.ContainsFunc(r.tokens[s.from:s.to], isRuin) {
+		terms = terms.with(denialOfRuin)
+	}
+	if s.antecedent != nil && !s.antecedent.has(goodNews&^(cueHave|cueDown)|cueCrew) {
+		terms = terms.and(r.termsOfNews(s.antecedent, kinds, cues))
+	}
+	return terms
+}
+
+func isRuin(t token) bool {
+	_, topic := t.own.group()
+	return topic == "fall" || topic == "broken" && !strings.HasPrefix(t.own.text, "dam") && !strings.HasPrefix(t.own.text, "dan")
 }

@@ -33,3 +33,13 @@ func TestGoodNewsOfAnotherPartOfOneTroubleEndsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestGoodNewsOfTooManyThingsEndsNothing(t *testing.T) {
+	var report Terms
+	for n := range termHash(mostTerms) {
+		report = report.with(lastSupply + 1 + n)
+	}
+	if !report.answer(report) || report.with(lastSupply+1+mostTerms).answer(report) {
+		t.Error("a term that has no room is taken to be in the report")
+	}
+}

@@ -78,6 +78,10 @@ type reading struct {
 	explained bool
 	// dying is true if the model takes a danger in the text to be a matter of minutes.
 	dying bool
+	// reworded is true while a text is read with a relative in place of a name.
+	reworded bool
+	// strangeNews is true if the last text that was read for its ending had words that the rules lack.
+	strangeNews bool
 	// named are the kinds that the lexicon has any clue to in the text.
 	named KindSet
 	// glossed is the report's text. verbatim keeps any text from being glossed.

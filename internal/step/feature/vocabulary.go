@@ -71,6 +71,10 @@ type word struct {
 	symbol, topic string
 	cue           cue
 	person        People
+	// pronoun is whom it stands for as one, same the thing that it is a word for, and closes whether it may be part of a closing.
+	pronoun People
+	same    string
+	closes  bool
 	// key stands for the word in names, and hash for the key in the gazetteer.
 	key  string
 	hash uint64
@@ -130,7 +134,7 @@ func newWord(text string, c class) *word {
 	w := &word{text: text, class: c, joinsAddress: text != "" && isDigit(text[0]) || slices.Contains(cornerWords, text)}
 	w.setKey(keyOf(text))
 	w.symbol, w.topic = trained.Group(text)
-	w.cue, w.person = cueOf(text), personOf(text)
+	w.cue, w.person, w.pronoun, w.same, w.closes = cueOf(text), personOf(text), pronouns[text], sameThingAs(text), closingWords()[text]
 	return w
 }
 

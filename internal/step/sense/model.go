@@ -1,204 +1,191 @@
 package sense
 
-// Model is the network. It never changes, and is safe for concurrent use.
-// lab/train has the same network in floats, and a test there holds the two together.
-type Model struct {
-	dense             []int16
-	vectors, familiar table
-	combine, judge    packed
-	digest            packed
-	// marks holds the layer Marked, in units of activity.
-	marks [Marks]detectors
-	// Name stands for every word of a name.
-	Name *Word
-	// These stand between the parts of a text.
-	pause, question, tags, source *Word
-}
+import (
+	"crypto/sha256"
+	_ "embed" // for the weights
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"maps"
+	"math"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync"
 
-func newModel(dense []int16, vectors, familiar table) *Model {
-	m := &Model{dense: dense, vectors: vectors, familiar: familiar, combine: pack(dense, Combine), judge: pack(dense, Judge), digest: pack(dense, Digest)}
-	for mark := range m.marks {
-		for i, weight := range Row(dense, Marked, mark) {
-			m.marks[mark].set(i, max(min(int64(weight)>>(DenseBits-activityBits), mostTap/3), -mostTap/3))
-		}
-	}
-	m.Name, m.pause, m.question, m.tags, m.source = sign("name"), sign("pause"), sign("question"), sign("tags"), sign("source")
-	return m
-}
-
-// detectors holds a number for each detector, four to a word: the sum of each number times 1<<(16*lane).
-// So one addition adds four, and a negative number borrows from the next lane until raise is added.
-type detectors [Width / 4]uint64
-
-const (
-	laneBits = 16
-	lanes    = 0x0001_0001_0001_0001
-	// raise makes every lane positive, and is also the top bit of each.
-	raise = lanes << (laneBits - 1)
-	// mostTap bounds what one word adds to a detector, and a third of it what a mark adds, so that the sums stay in their lanes.
-	mostTap = 6 << activityBits
+	"crest/internal/base/wire"
+	"crest/internal/step/gloss"
 )
 
-func (d *detectors) set(i int, value int64) {
-	d[i/4] += uint64(max(min(value, mostTap), -mostTap)) << (laneBits * (i % 4))
+//go:embed weights.bin
+var builtinWeights []byte
+
+//go:embed network.bin
+var builtinNetwork []byte
+
+// Builtin returns the model that crest ships.
+var Builtin = sync.OnceValue(func() *Model {
+	m, err := Decode(builtinWeights)
+	n, networkErr := DecodeNetwork(builtinNetwork)
+	if err := errors.Join(err, networkErr); err != nil {
+		panic("the built-in weights are wrong: " + err.Error())
+	}
+	return m.With(n)
+})
+
+// Version names the built-in model's weights and lists of words. Programs with
+// different versions may read a report differently.
+var Version = sync.OnceValue(func() string {
+	hash := sha256.New()
+	hash.Write(builtinWeights)
+	hash.Write(builtinNetwork)
+	hash.Write([]byte(groupsFile + fieldsFile + spellingsFile + amountsFile))
+	for _, l := range gloss.All() {
+		hash.Write([]byte(l.Source))
+	}
+	return hex.EncodeToString(hash.Sum(nil)[:6])
+})
+
+// Weight is what a feature adds to one output.
+type Weight struct {
+	Output uint8
+	Value  int8
 }
 
-func (d *detectors) add(other *detectors) {
-	for i := range d {
-		d[i] += other[i]
-	}
+// Model holds the weights of each feature. It never changes, and is safe for concurrent use.
+type Model struct {
+	// slots is a hash table with linear probing, at most half full.
+	slots []slot
+	kinds []Weight
+	bias  sums
+	// Network is nil in a model that reads without a second opinion.
+	Network *Network
 }
 
-// taps is what a word adds to the detectors in each way that they see it.
-type taps [Taps]detectors
+// With returns m with another network, or with none.
+func (m *Model) With(n *Network) *Model {
+	both := *m
+	both.Network = n
+	return &both
+}
 
-var noTaps taps
+// slot holds a feature and its weights. Most features have one for each judgement and for
+// no kind, so those take one trip to memory, and no branch.
+type slot struct {
+	feature Feature
+	// span is the start and length of its weights for the kinds. It is zero in an empty slot.
+	span       uint32
+	judgements [judgementBytes]byte
+}
 
-func (m *Model) tapsOf(w *Word) *taps {
-	if known := w.taps.Load(); known != nil {
-		return known
-	}
-	var vector [Dim]int64
-	for _, f := range w.Features() {
-		for i, value := range m.vectors.find(f) {
-			vector[i] += int64(int8(value))
+// judgementBytes has room for the outputs from Trouble on, each an int8.
+const judgementBytes = 16
+
+const (
+	lengthBits = 6
+	lengthMask = 1<<lengthBits - 1
+)
+
+// slotOf returns the slot of f, or else the empty one that it would take.
+func (m *Model) slotOf(f Feature) *slot {
+	mask := uint32(len(m.slots) - 1)
+	for i := uint32(f) & mask; ; i = (i + 1) & mask {
+		if s := &m.slots[i]; s.feature == f || s.span == 0 {
+			return s
 		}
 	}
-	t := &noTaps
-	if vector != [Dim]int64{} {
-		t = new(taps)
-		for detector := range Width {
-			row := Row(m.dense, Detect, detector)
-			for tap := range t {
-				sum := int64(1) << (VectorBits + DenseBits - activityBits - 1)
-				for i, weight := range (*[Dim]int16)(row[tap*Dim:]) {
-					sum += vector[i] * int64(weight)
-				}
-				t[tap].set(detector, sum>>(VectorBits+DenseBits-activityBits))
+}
+
+// add adds the weights of some features to s. The table is larger than a processor's
+// cache, so it is first touched in a loop with no branches, whose misses overlap.
+func (m *Model) add(s *sums, features []Feature) {
+	mask, touched := uint32(len(m.slots)-1), uint32(0)
+	for _, f := range features {
+		touched += m.slots[uint32(f)&mask].span
+	}
+	for some := range slices.Chunk(features, laneAdds) {
+		var low, high lanes
+		var spans [laneAdds + 1]uint32
+		n := 0
+		for _, f := range some {
+			found := m.slotOf(f)
+			low, high = low.plus(found.judgements[:8]), high.plus(found.judgements[8:])
+			// It keeps the spans that are not empty, with no branch.
+			spans[n] = found.span
+			n += int(min(found.span&lengthMask, 1))
+		}
+		for _, span := range spans[:n] {
+			touched += uint32(m.kinds[span>>lengthBits].Output)
+		}
+		for _, span := range spans[:n] {
+			for _, w := range m.kinds[span>>lengthBits:][:span&lengthMask] {
+				s[w.Output] += int32(w.Value)
 			}
 		}
+		low.addTo(s[Trouble:Trouble+8], len(some))
+		high.addTo(s[Trouble+8:], len(some))
 	}
-	w.taps.Store(t)
-	return t
+	runtime.KeepAlive(touched)
 }
 
-// MeanOver is what the sum over some words is divided by, in quarters. It is more than their number,
-// so that one word of a short text does not weigh ten times what it does in a long one.
-func MeanOver(words int) int { return words + 3 }
+// lanes adds up eight int8s at once. Each is raised by 128, and has 16 bits, which laneAdds cannot overflow.
+type lanes struct{ even, odd uint64 }
 
-// meanOf returns the mean of one tap over some words.
-func meanOf(words []*taps, tap Tap) (mean detectors) {
-	const fitInALane, alternate, scaleBits = 16, 0x0000_ffff_0000_ffff, 13
-	// Each half holds two lanes of 32 bits, each raised by mostTap for every word.
-	var even, odd detectors
-	for from := 0; from < len(words); from += fitInALane {
-		var sum detectors
-		some := words[from:min(from+fitInALane, len(words))]
-		for _, word := range some {
-			sum.add(&word[tap])
-		}
-		for i, value := range &sum {
-			value += uint64(len(some)) * mostTap * lanes
-			even[i], odd[i] = even[i]+value&alternate, odd[i]+value>>laneBits&alternate
-		}
-	}
-	scale := uint64(4<<scaleBits) / uint64(MeanOver(len(words)))
-	raised := uint64(len(words)) * mostTap * scale >> scaleBits * lanes
-	for i := range mean {
-		mean[i] = even[i]*scale>>scaleBits&alternate + odd[i]*scale>>scaleBits&alternate<<laneBits - raised
-	}
-	return mean
+const laneAdds = 64
+
+func (l lanes) plus(values []byte) lanes {
+	const signs, alternate = 0x8080808080808080, 0x00ff00ff00ff00ff
+	raised := binary.LittleEndian.Uint64(values) ^ signs
+	return lanes{l.even + raised&alternate, l.odd + raised>>8&alternate}
 }
 
-// detect returns each detector's highest activity over the places of t.
-func (m *Model) detect(t *Text) (best detectors) {
-	words := t.taps[:0]
-	for i := range t.Places {
-		words = append(words, m.tapsOf(t.Places[i].Word))
+func (l lanes) addTo(s []int32, adds int) {
+	for i := range s {
+		s[i] += int32(uint16(l.even)) - int32(128*adds)
+		l = lanes{l.odd, l.even >> 16}
 	}
-	t.taps = append(words, &noTaps)
-	inText := meanOf(words, InText)
-	inText.add(&m.marks[Everywhere])
-	previous := &noTaps
-	for from, to := 0, 0; from < len(words); from = to {
-		to = t.ClauseEnd(from)
-		around := meanOf(words[from:to], InClause)
-		around.add(&inText)
-		var earlier detectors
-		for at := from; at < to; at++ {
-			sum, self, next := around, words[at], t.taps[at+1]
-			for _, mark := range t.MarksAt(at) {
-				sum.add(&m.marks[mark])
+}
+
+// Encode returns the file form of a model: for each feature in order, varints of
+// its distance from the last and of its number of weights, then each weight as two bytes.
+func Encode(weights map[Feature][]Weight) []byte {
+	var w wire.Writer
+	var last Feature
+	w.Len(len(weights))
+	for _, f := range slices.Sorted(maps.Keys(weights)) {
+		w.Uint(uint64(f - last))
+		w.Len(len(weights[f]))
+		for _, weight := range weights[f] {
+			w.Byte(weight.Output)
+			w.Byte(byte(weight.Value))
+		}
+		last = f
+	}
+	return w
+}
+
+// Decode reads what Encode wrote.
+func Decode(data []byte) (*Model, error) {
+	r := wire.NewReader(data)
+	n := r.UintUpTo(uint64(len(data)))
+	m := &Model{slots: make([]slot, 2<<bits.Len64(n)), kinds: make([]Weight, 1)} // so that no span is zero
+	var f Feature
+	for ; n > 0 && r.Err() == nil; n-- {
+		f += Feature(r.UintUpTo(math.MaxUint32))
+		s, start := slot{feature: f}, len(m.kinds)
+		for range r.UintUpTo(uint64(Outputs)) {
+			if w := (Weight{uint8(r.UintUpTo(uint64(Outputs - 1))), int8(r.Byte())}); int(w.Output) < Trouble {
+				m.kinds = append(m.kinds, w)
+			} else {
+				s.judgements[int(w.Output)-Trouble] = byte(w.Value)
 			}
-			for i := range sum {
-				best[i] = highest(best[i], sum[i]+previous[Previous][i]+self[Self][i]+next[Next][i]+earlier[i])
-				// A quarter of it fades at each word.
-				earlier[i] += self[Earlier][i] - ((earlier[i]+raise)>>2&(0x3fff*lanes) - raise>>2)
-			}
-			previous = self
 		}
+		s.span = uint32(start<<lengthBits | (len(m.kinds) - start))
+		*m.slotOf(f) = s
 	}
-	return best
-}
-
-// highest returns the greater of each lane. Those of best are not negative, and nor are the result's.
-func highest(best, sum uint64) uint64 {
-	sum += raise
-	positive := sum & raise
-	sum &= positive - positive>>(laneBits-1)
-	greater := ((sum | raise) - best) & raise
-	return best ^ (best^sum)&(greater-greater>>(laneBits-1))
-}
-
-// packed is a layer with two columns to a word, in lanes of 32 bits.
-type packed [][]int64
-
-func pack(dense []int16, l Layer) packed {
-	rows, words := make(packed, l.Rows), make([]int64, l.Rows*l.Cols/2)
-	for r := range rows {
-		rows[r] = words[r*l.Cols/2:][:l.Cols/2]
-		for c, weight := range Row(dense, l, r) {
-			rows[r][c/2] += int64(weight) << (32 * (c % 2))
-		}
+	if r.End() != nil {
+		return nil, errors.New("not a file of weights")
 	}
-	return rows
-}
-
-// apply fills out, which has room for each column, with the layer's answer to in.
-func (p packed) apply(in, out []int32) {
-	var room [Deep / 2]int64
-	sums := room[:len(out)/2]
-	for i, bias := range p[len(in)] {
-		sums[i] = bias << activityBits
-	}
-	for r, activity := range in {
-		if activity == 0 {
-			continue
-		}
-		for i, weights := range p[r][:len(sums)] {
-			sums[i] += weights * int64(activity)
-		}
-	}
-	for i, sum := range sums {
-		out[2*i], out[2*i+1] = int32(sum)>>DenseBits, int32((sum+1<<31)>>32)>>DenseBits
-	}
-}
-
-// Score returns the network's outputs for t, in Units. It leaves in t what Gist needs.
-func (m *Model) Score(t *Text) (scores [Outputs]int32) {
-	m.Lay(t)
-	for i, four := range m.detect(t) {
-		for lane := range 4 {
-			t.found[4*i+lane] = int32(uint16(four >> (laneBits * lane)))
-		}
-	}
-	m.combine.apply(t.found[:Width], t.found[Width:])
-	for i := Width; i < Found; i++ {
-		t.found[i] = max(t.found[i], 0)
-	}
-	m.judge.apply(t.found[:], scores[:])
-	for i := range scores {
-		scores[i] = scores[i] * Unit >> activityBits
-	}
-	return scores
+	m.add(&m.bias, []Feature{Bias})
+	return m, nil
 }

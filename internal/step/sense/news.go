@@ -5,21 +5,22 @@ import (
 	"math/bits"
 )
 
-// Gist is what the model keeps of a later message, to tell which reports of its sender's it ends.
+// Gist is what the network keeps of a later message, to tell which reports of its sender's it ends.
 type Gist [GistLen]int8
 
 // gistBits is the fixed point of a Gist.
-const gistBits = 4
+const gistBits = 3
 
-// Gist returns that of the text that t was when it was last read.
-func (m *Model) Gist(t *Text) (g Gist) {
+// Gist returns that of t, and whether t takes a message back.
+func (n *Network) Gist(t *Text) (g Gist, recants bool) {
+	recants = n.Score(t)[Recants] > 0
 	var wide [GistLen]int32
-	m.digest.apply(t.found[:], wide[:])
+	n.digest.apply(t.found[:], wide[:], DenseBits)
 	for i, value := range wide {
 		const shift = activityBits - gistBits
 		g[i] = int8(max(min((value+1<<(shift-1))>>shift, math.MaxInt8), math.MinInt8))
 	}
-	return g
+	return g, recants
 }
 
 // Fact is something that holds of a report of trouble, or between it and a later message.
@@ -50,15 +51,15 @@ func (p Pair) Each(yield func(Fact) bool) {
 	}
 }
 
-// Ends returns how sure the model is that the later message of a pair says that the report's trouble is over, in Units.
-func (m *Model) Ends(g *Gist, p Pair) int32 {
+// Ends returns how sure the network is that the later message of a pair says that the report's trouble is over, in Units.
+func (n *Network) Ends(g *Gist, p Pair) int32 {
 	var sums [GistLen]int64
 	for fact := range p.Each {
-		for i, weight := range Row(m.dense, Relate, int(fact)) {
+		for i, weight := range Row(n.dense, Relate, int(fact)) {
 			sums[i] += int64(weight)
 		}
 	}
-	weights := Row(m.dense, Conclude, 0)
+	weights := Row(n.dense, Conclude, 0)
 	score := int64(weights[GistLen]) << DenseBits
 	for i, sum := range sums {
 		score += max(sum+int64(g[i])<<(DenseBits-gistBits), 0) * int64(weights[i])

@@ -1,14 +1,15 @@
 // Package sense is the trained reader. It judges what a text is about, whether
-// it reports trouble, whether a life is in danger, and which earlier reports it ends.
+// it reports trouble, and whether a life is in danger.
 //
-// It is a small network. A word's vector is the sum of those of its spelling, its runs of letters and its groups.
-// Detectors look at each word in its surroundings, with what the lexicon found there, and the judgements are read
-// from each detector's best place. Weights and sums are integers, so every
-// processor reads a text alike. `crest-bench train` makes weights.bin, and
-// CREDITS.md names the data behind it.
+// It is a linear model over hashed n-grams of letters, words and word groups,
+// and over what the lexicon found. A small network gives a second opinion where that is in doubt,
+// and judges which reports a later message ends. Weights and sums are integers, so every
+// processor reads a text alike. `crest-bench train` makes weights.bin and network.bin, and
+// CREDITS.md names the data behind them.
 package sense
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -21,6 +22,8 @@ var Kinds = [...]string{
 	"boat", "crash", "explosion", "debris", "tornado", "disease", "death", "evacuation", "animal", "earthquake",
 	"supplies", "tsunami", "collapse",
 }
+
+var rescue = slices.Index(Kinds[:], "rescue")
 
 // causes gives, for a kind that says only what came of something, the kinds that say what that was.
 var causes = map[Set]Set{
@@ -43,40 +46,51 @@ type Set uint64
 
 func (s Set) has(k int) bool { return s>>k&1 == 1 }
 
-// The outputs after those of the kinds. The six stances compete.
+// The outputs after those of the kinds. Each judgement has two:
+// the first is summed over the text, and the second is taken from the clause
+// where it is highest. So "the fire is out, but we have no water" is a trouble
+// by one clause, while "they say the levee broke. Not true" is none.
 const (
-	Trouble = len(Kinds) + iota
+	Trouble = len(Kinds) + 2*iota
 	Dispute
 	Question
 	Offer
 	Chatter
 	Warning
 	Danger
-	// Dying tells a danger that is a matter of minutes from one that can wait.
+	// Dying tells a danger that is a matter of minutes from one that can wait. It has one output, which is pooled as a kind's is.
 	Dying
-	// Recants tells the taking back of a message from news that its trouble is over.
-	Recants
-	// Outputs must be even.
-	Outputs
+	// Familiar is set for the words of the languages that the model was taught, and is
+	// Everyday for those that were written as no name.
+	Familiar = Dying + 1
+	Outputs  = Familiar + 1
 )
+
+// Everyday is the Familiar weight of a common word.
+const Everyday = Unit
 
 // Unit is the score that multiplies the odds by e.
 const Unit = 24
 
-// The scores above which a judgement holds. journal/reader-as-a-network.md has the trade-offs.
+// The scores above which a judgement holds. journal/trained-reader.md has the trade-offs.
 const (
-	troubleBar = 0
+	// troubleBar is above zero because most training messages are troubles.
+	troubleBar = Unit
 	// dangerBar is low because a missed call costs more than a false one.
 	dangerBar = -2 * Unit
-	kindBar   = 0
+	kindBar   = 3 * Unit / 4
+	// rescueCredit is the most by which a danger lowers the bar for a rescue.
+	rescueCredit = 2 * Unit
 	// statedBar is enough for a kind that the lexicon is sure of.
 	statedBar = -Unit
 	// guessBar is enough for the best kind, if no kind reaches its bar.
-	guessBar = -3 * Unit / 2
+	guessBar = -Unit / 3
 	// cluedBar is enough for that, if the lexicon has a clue to it.
-	cluedBar = -5 * Unit / 2
-	// disputeBar is low because Ends has the last word on a dispute.
-	disputeBar = -3 * Unit
+	cluedBar = -2 * Unit
+	// clearBar is how plainly a clause must dispute for its kinds to be left out of a trouble.
+	clearBar = Unit
+	// plainCredit is added to the score of a text that states a kind plainly, or is tagged with one.
+	plainCredit = 3 * Unit / 2
 )
 
 // Verdict is what the model makes of a text.
@@ -119,74 +133,139 @@ func (v *Verdict) Main(among Set) (best Set) {
 // glossGaps is the share, as one in so many, of untranslated words that make a gloss unsafe to go by.
 const glossGaps = 4
 
+type sums [Outputs]int32
+
 // Read judges t, and uses it as working memory.
-func (m *Model) Read(t *Text) Verdict {
+func (m *Model) Read(t *Text) Verdict { return m.read(t, nil) }
+
+// ReadTwice is Read, with the network's opinion wherever the linear model is in doubt.
+func (m *Model) ReadTwice(t *Text) Verdict { return m.read(t, m.Network) }
+
+func (m *Model) read(t *Text, n *Network) Verdict {
+	t.Analyse()
+	var whole sums
+	m.add(&whole, t.Whole)
+	t.sums = t.sums[:0]
+	for _, c := range t.Clauses {
+		t.sums = append(t.sums, sums{})
+		s := &t.sums[len(t.sums)-1]
+		for _, token := range t.Tokens[c.From:c.To] {
+			for o, value := range &token.Word.weights {
+				s[o] += int32(value)
+			}
+		}
+		m.add(s, c.Features)
+	}
 	foreign, unread, strange := t.strangeness()
-	call := m.buriedCall(t)
-	v := Verdict{Foreign: foreign, Unread: unread || len(t.Source) > 0 && glossGaps*int(strange) >= len(t.Tokens), Scores: m.Score(t)}
+	v := Verdict{Foreign: foreign, Unread: unread || t.Language != "" && glossGaps*int(strange) >= len(t.Tokens)}
 	// A word that the model was not taught may name a trouble that it has never heard of.
-	v.Scores[Chatter] -= Unit * min(strange, 2) / 2
-	v.Scores[Trouble], v.Scores[Dispute] = leads(&v.Scores)
+	whole[Chatter] -= Unit * min(strange, 2)
+	v.Scores[Trouble], v.Scores[Dispute] = stance(&whole, t.sums)
+	v.Scores[Danger] = judge(Danger, &whole, t.sums)
+	v.Scores[Dying] = pooled(Dying, &whole, t.sums, t.Emphasis())
+	second := n.opinionOn(t, &v, &whole)
+	second.revise(&v, t)
 	// A likely danger settles a doubt about the stance, but does not outweigh a plain denial.
-	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]-dangerBar, 0), 2*Unit)
+	trouble := v.Scores[Trouble] + min(max(v.Scores[Danger]+Unit, 0), 2*Unit)
+	if t.plain {
+		trouble += plainCredit
+	}
+	call := m.buriedCall(t)
 	v.Trouble = v.Foreign || call || trouble > troubleBar
-	v.Dispute = !v.Trouble && v.Scores[Dispute] > disputeBar
+	v.Dispute = !v.Trouble && (v.Scores[Dispute] > 0 || second.disputes(&v))
 	v.Danger = call || v.Trouble && v.Dire()
 	if !v.Foreign {
-		v.readKinds(t, strange)
+		v.readKinds(t, &whole, m.live(t, v.Trouble), strange, &second)
 	}
 	return v
 }
 
-// leads returns by how much a trouble outscores every other stance, and a dispute every aside.
-func leads(scores *[Outputs]int32) (trouble, dispute int32) {
-	aside := slices.Max(scores[Question : Warning+1])
-	return scores[Trouble] - max(scores[Dispute], aside), scores[Dispute] - aside
-}
-
-// longTokens is the length past which a text is also read in parts. Few that the model was taught are longer.
+// longTokens is the length of text past which the sum of its words says little.
 const longTokens = 40
 
-// buriedCall reports whether t is long, and has a part that is by itself a sure danger.
+// buriedCall reports whether t is long, and has a clause that is by itself a sure danger.
 // That stands, however many calm words or all-clears are around it.
 func (m *Model) buriedCall(t *Text) bool {
-	if len(t.Tokens) <= longTokens {
-		return false
-	}
-	part := new(Text)
-	for from, to := 0, 0; from < len(t.Tokens); from = to {
-		to = from + 1
-		for to < len(t.Tokens) && !t.Tokens[to].Pause && to-from < longTokens/2 {
-			to++
-		}
-		part.Tokens = t.Tokens[from:to]
-		if to < len(t.Tokens) && !t.Tokens[to].Pause {
-			to -= longTokens / 4 // The cut may be in the middle of the call.
-		}
-		scores := m.Score(part)
-		if trouble, _ := leads(&scores); trouble > Unit && scores[Danger] > Unit {
+	for i := 0; i < len(t.sums) && len(t.Tokens) > longTokens; i++ {
+		alone := t.sums[i : i+1]
+		if trouble, _ := stance(&m.bias, alone); trouble > troubleBar && judge(Danger, &m.bias, alone) > Unit {
 			return true
 		}
 	}
 	return false
 }
 
-// guessTokens is the longest text that gets a guess against the odds. A longer one has had room to say.
-// shortTokens is the longest that the lexicon's kinds stand in for.
-const guessTokens, shortTokens = 24, 12
+// stance returns by how much a trouble outscores every other stance, and a
+// dispute every aside.
+func stance(whole *sums, clauses []sums) (trouble, dispute int32) {
+	aside := max(judge(Question, whole, clauses), judge(Offer, whole, clauses), judge(Chatter, whole, clauses), judge(Warning, whole, clauses))
+	dispute = judge(Dispute, whole, clauses)
+	return judge(Trouble, whole, clauses) - max(dispute, aside), dispute - aside
+}
 
-// readKinds chooses the kinds. For a text with a strange word, it guesses only what the lexicon has a clue to.
-func (v *Verdict) readKinds(t *Text, strange int32) {
-	top, stated, clued := 0, t.Stated(), t.Clued()
+func judge(output int, whole *sums, clauses []sums) int32 {
+	sum, best := whole[output], int32(math.MinInt32)
+	for i := range clauses {
+		sum, best = sum+clauses[i][output], max(best, clauses[i][output+1])
+	}
+	return sum + best
+}
+
+// live returns the sums of t's clauses. For a trouble it leaves out those that
+// by themselves deny something, or say that it is over, and marks them Cleared.
+func (m *Model) live(t *Text, trouble bool) []sums {
+	if !trouble || len(t.sums) == 1 {
+		return t.sums
+	}
+	cleared := 0
+	for i := range t.sums {
+		if trouble, dispute := stance(&m.bias, t.sums[i:i+1]); dispute > 0 && trouble < -clearBar {
+			t.Clauses[i].Cleared = true
+			cleared++
+		}
+	}
+	if cleared == len(t.sums) {
+		for i := range t.Clauses {
+			t.Clauses[i].Cleared = false
+		}
+		return t.sums
+	}
+	live := t.sums[:0]
+	for i := range t.sums {
+		if !t.Clauses[i].Cleared {
+			live = append(live, t.sums[i])
+		}
+	}
+	return live
+}
+
+// guessTokens is the longest text that gets a guess against the odds. A longer one has had room to say.
+const guessTokens = 18
+
+// pooled scores an output by its best clause, with the others counting half.
+func pooled(output int, whole *sums, clauses []sums, emphasis int32) int32 {
+	sum, best := int32(0), int32(math.MinInt32)
+	for i := range clauses {
+		sum, best = sum+clauses[i][output], max(best, clauses[i][output])
+	}
+	return whole[output] + (sum+best)*emphasis/(2*FullEmphasis)
+}
+
+// readKinds scores each kind. For a text with a strange word, it guesses only what the lexicon has a clue to.
+func (v *Verdict) readKinds(t *Text, whole *sums, clauses []sums, strange int32, second *opinion) {
+	top, stated, clued, emphasis := 0, t.Stated(), t.Clued(), t.Emphasis()
 	for k := range Kinds {
 		bar := int32(kindBar)
+		if k == rescue && v.Danger {
+			bar -= min(max(v.Scores[Danger], 0), rescueCredit)
+		}
 		if !clued.has(k) && 2*int(strange) >= len(t.Tokens) {
 			bar += strange * Unit // The few words that it knows may be another language's.
 		}
 		if stated.has(k) {
 			bar = min(bar, statedBar)
 		}
-		if v.Scores[k] > bar {
+		if v.Scores[k] = second.onKind(k, pooled(k, whole, clauses, emphasis)); v.Scores[k] > bar {
 			v.Kinds |= 1 << k
 		}
 		if v.Scores[k] > v.Scores[top] {
@@ -197,7 +276,7 @@ func (v *Verdict) readKinds(t *Text, strange int32) {
 		v.Kinds, v.Foretold = v.Kinds&^foretold, foretold
 	}
 	likely := v.Trouble && strange == 0 && v.Scores[top] > guessBar || (v.Trouble || v.Dispute) && clued.has(top) && v.Scores[top] > cluedBar
-	if v.Kinds == 0 && likely && len(t.Tokens) <= guessTokens {
+	if v.Kinds == 0 && (likely && len(t.Tokens) <= guessTokens || strange == 0 && v.Scores[top] > 0) {
 		v.Kinds, v.Guessed = 1<<top, true
 	}
 	if v.Kinds == 0 && v.Trouble && len(t.Tokens) <= shortTokens {

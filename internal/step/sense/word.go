@@ -12,18 +12,21 @@ import (
 	"crest/internal/step/gloss"
 )
 
-// Feature is the hash of something that a word has.
+// Feature is the hash of something that a text has.
 type Feature uint32
 
 // Family is a sort of feature. Training trusts some sorts more than others.
 type Family uint8
 
-// The families. Shape is the part that a word plays, whatever it is.
+// The families. Shape is the part that words play, whatever they are.
 const (
 	Spelling Family = iota
 	Letters
 	Topic
+	WordPair
 	Shape
+	Lexicon
+	TopicPair
 	Field
 	Source
 	Families
@@ -31,7 +34,7 @@ const (
 
 const familyShift = 28
 
-// Family returns the family of a feature that a Word lists.
+// Family returns the family of a feature that a Text or a Word lists.
 func (f Feature) Family() Family { return Family(f >> familyShift) }
 
 func (f Feature) in(family Family) Feature {
@@ -55,11 +58,12 @@ type Word struct {
 	symbol, topic Feature
 	// fields is what it brings to mind. The first stands in for a missing topic.
 	fields []Feature
-	// language is set for a word of a text that is glossed.
-	language Feature
-	// taps is worked out when the word is first read.
-	taps     atomic.Pointer[taps]
+	// weights is the sum over Features.
+	weights  [Familiar]int16
 	familiar bool
+	// language is set for a word of a text that is glossed, and taps when the network first reads the word.
+	language Feature
+	taps     atomic.Pointer[taps]
 	// Everyday is true for a common word, as opposed to a name.
 	Everyday bool
 	// Glossed is true for one that is not, and that another language has.
@@ -67,22 +71,7 @@ type Word struct {
 }
 
 // Unspelt stands for a word whose spelling must not count.
-var Unspelt = func() *Word {
-	w := new(Word)
-	w.taps.Store(&noTaps)
-	return w
-}()
-
-// sign returns a word that no text can spell.
-func sign(name string) *Word { return &Word{id: named(name + ":").in(Shape)} }
-
-// Picture returns the word for an emoji.
-func Picture(emoji string) *Word { return &Word{id: named(emoji), symbol: named("=picture")} }
-
-// Foreign returns a word of a glossed language, as it was before it was glossed.
-func Foreign(language, text string) *Word {
-	return &Word{Text: text, id: named(language).with(named(text)).in(Source), language: named(language)}
-}
+var Unspelt = &Word{}
 
 //go:embed groups.txt
 var groupsFile string
@@ -163,10 +152,14 @@ func (m *Model) Word(text string) *Word {
 	if w.topic == 0 && w.symbol == 0 && len(w.fields) > 0 {
 		w.topic = w.fields[0]
 	}
-	taught := m.familiar.find(w.id)
-	w.familiar = taught != nil || w.symbol != 0 || len(w.fields) > 0
-	w.Everyday = taught != nil && taught[0] == 1 || w.symbol != 0
+	var s sums
+	m.add(&s, w.Features())
+	w.familiar = s[Familiar] > 0 || w.symbol != 0 || len(w.fields) > 0
+	w.Everyday = s[Familiar] >= Everyday || w.symbol != 0
 	w.Glossed = !w.Everyday && gloss.Lists(text)
+	for o := range w.weights {
+		w.weights[o] = int16(s[o])
+	}
 	return w
 }
 
@@ -182,16 +175,13 @@ const (
 // ID is the feature of w itself.
 func (w *Word) ID() Feature { return w.id }
 
-// Features returns those that w has wherever it stands: itself first, then its symbol, its
+// Features returns those that w has wherever it stands: itself first, then its
 // topic, its fields, its stem and its runs of letters.
 func (w *Word) Features() []Feature {
 	if w == Unspelt {
 		return nil
 	}
 	features := []Feature{w.id}
-	if w.symbol != 0 {
-		features = append(features, w.symbol.in(Shape))
-	}
 	if w.topic != 0 {
 		features = append(features, w.topic.in(Topic))
 	}
@@ -199,18 +189,37 @@ func (w *Word) Features() []Feature {
 	if len(w.Text) < gramLetters || len(w.Text) > maxWordBytes || w.id == number {
 		return features
 	}
-	opening := named(w.Text[:min(len(w.Text), stemLetters)] + "-")
-	if w.language != 0 {
-		return append(features, w.language.with(opening).in(Letters))
-	}
-	features = append(features, named(stem(w.Text)+"+").in(Spelling), opening.in(Letters))
-	for _, n := range [...]int{2, 3} { // An ending tells a deed that is done from one that is under way.
-		features = append(features, named("-"+w.Text[len(w.Text)-n:]).in(Letters))
-	}
+	features = append(features, named(stem(w.Text)+"+").in(Spelling), named(w.Text[:min(len(w.Text), stemLetters)]+"-").in(Letters))
 	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
-		features = append(features, named(rest[:gramLetters]).in(Letters))
+		features = append(features, named(rest[:gramLetters]).with(letters).in(Letters))
 	}
 	return features
+}
+
+// NetworkFeatures returns Features, with the part that w plays and its ending, which tells a deed that is done from one that is under way.
+func (w *Word) NetworkFeatures() []Feature {
+	if w.language != 0 {
+		return []Feature{w.id, w.language.with(named(w.Text[:min(len(w.Text), stemLetters)])).in(Letters)}
+	}
+	features := w.Features()
+	if w.symbol != 0 {
+		features = append(features, w.symbol.in(Shape))
+	}
+	if n := len(w.Text); n >= gramLetters && w.id != number {
+		features = append(features, named("-"+w.Text[n-2:]).in(Letters), named("-"+w.Text[n-3:]).in(Letters))
+	}
+	return features
+}
+
+// sign returns a word that no text can spell.
+func sign(name string) *Word { return &Word{id: named(name + ":").in(Shape)} }
+
+// Picture returns the word for an emoji.
+func Picture(emoji string) *Word { return &Word{id: named(emoji), symbol: named("=picture")} }
+
+// Foreign returns a word of a glossed language, as it was before it was glossed.
+func Foreign(language, text string) *Word {
+	return &Word{Text: text, id: named(language).with(named(text)).in(Source), language: named(language)}
 }
 
 // Grouped reports whether text is in one of the model's word groups.

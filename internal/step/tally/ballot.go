@@ -150,7 +150,7 @@ func (j *judge) deniesEvent(b *ballot) bool {
 	if b.over == nil {
 		return false
 	}
-	event, over := &j.scheme.Events[b.event], b.over.Kinds
+	event, over := &j.scheme.Events[b.event], b.over.Kinds|b.over.Perils&b.trouble.Kinds
 	return over.Has(event.Kind) || slices.ContainsFunc(event.Parts, func(part catalog.ViewEvent) bool { return over.Has(part.Kind) })
 }
 
@@ -223,7 +223,10 @@ func (j *judge) followPast(b *ballot, before past) {
 
 // followReport gives a dispute that names nothing and matches no event the event of a report that it ends.
 func (j *judge) followReport(b, report *ballot) {
-	if b.event < 0 && !b.named && report != nil && b.over.Ends(report.trouble) {
+	if b.event >= 0 || report == nil {
+		return
+	}
+	if ofAnotherPlace := b.named && !b.over.TellsWhereTheyWent(report.trouble); !ofAnotherPlace && b.over.Ends(report.trouble) {
 		b.event, b.closing, b.closed = report.event, report.closing, b.seq <= j.window.Cuts.Closed[report.closing]
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/maphash"
 	"time"
 
 	"crest/internal/base/wire"
@@ -58,7 +59,11 @@ type Reader struct {
 	// Vocabulary is the version of the one that the Extractor reads by.
 	Vocabulary string
 	muted      map[string]bool
+	// fleet is a hash of the rules' sites.
+	fleet uint64
 }
+
+var sitesSeed = maphash.MakeSeed()
 
 // NewReader returns a Reader for the rules.
 func NewReader(r *rules.Rules) *Reader { return ReaderBy(r, r.Vocabulary()) }
@@ -70,7 +75,11 @@ func ReaderBy(r *rules.Rules, v *rules.Vocabulary) *Reader {
 	for _, reporter := range r.Muted() {
 		muted[reporter] = true
 	}
-	return &Reader{Rules: r, Extractor: feature.ExtractorOf(v), Vocabulary: v.Version, muted: muted}
+	var fleet uint64
+	for _, site := range r.Sites {
+		fleet += maphash.Comparable(sitesSeed, site)
+	}
+	return &Reader{Rules: r, Extractor: feature.ExtractorOf(v), Vocabulary: v.Version, muted: muted, fleet: fleet}
 }
 
 // Vote reads a report that the producer at site saved. It returns false if the
@@ -114,7 +123,7 @@ func (r *Reader) Read(site *geo.Point, rep *report.Report) feature.Features {
 	if former != nil && site != nil && *former == *site {
 		former = nil
 	}
-	f := r.Extractor.ExtractAt(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites})
+	f := r.Extractor.ExtractSaved(rep, feature.Where{Site: cmp.Or(former, site), Fleet: r.Rules.Sites}, r.fleet)
 	f.FormerSite = former
 	return f
 }

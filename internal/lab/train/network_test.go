@@ -1,0 +1,130 @@
+package train
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/model/report"
+	"crest/internal/step/sense"
+)
+
+// smallTutor has been through two rounds of a thirtieth of the course.
+func smallTutor(t *testing.T) *tutor {
+	t.Helper()
+	c, err := NewCourse(sense.Builtin())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Corpus = slices.DeleteFunc(c.Corpus, func(m Message) bool { return xxhash.Sum64String(m.Text)%30 != 0 })
+	c.Talks = c.Talks[:4]
+	tutor, err := newTutor(c, 7)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for language, g := range tutor.writer.grammars {
+		g.patterns = nil
+		tutor.writer.grammars[language] = g
+	}
+	if err := tutor.teach(2); err != nil {
+		t.Fatal(err)
+	}
+	return tutor
+}
+
+// The floats are the plain model of the packed integers that ship.
+func TestTheNetworkRepeatsAndScoresAlikeInIntegers(t *testing.T) {
+	tutor := smallTutor(t)
+	if !bytes.Equal(tutor.encoded(), smallTutor(t).encoded()) {
+		t.Error("one seed gave two networks")
+	}
+	integers, err := sense.DecodeNetwork(tutor.encoded())
+	if err != nil {
+		t.Fatal(err)
+	}
+	floats := pass{network: tutor.network}
+	var apart, pairsApart, spread float64
+	for _, m := range tutor.Corpus {
+		text := tutor.reader.Example(&report.Report{Text: tutor.writer.vary(tutor.writer.bury(m)).Text}, false)
+		got := integers.Score(text)
+		want := floats.score(new(tutor.exercise(&lesson{text: text})))
+		for o := range want {
+			apart, spread = apart+math.Abs(float64(got[o])/sense.Unit-float64(want[o])), spread+math.Abs(float64(want[o]))
+		}
+		var wide gist
+		floats.apply(sense.Digest, floats.found[:sense.Found], wide[:])
+		facts := sense.Pair{Main: m.Kinds & -m.Kinds, Relations: xxhash.Sum64String(m.Text) & xxhash.Sum64String(m.Text+".")}
+		small, _ := integers.Gist(text)
+		ends, _ := floats.ends(wide, facts)
+		pairsApart += math.Abs(float64(integers.Ends(&small, facts))/sense.Unit - float64(ends))
+	}
+	if n := float64(len(tutor.Corpus)); apart > spread/50 || pairsApart/n > 0.15 {
+		t.Errorf("the answers differ by %.3f of their size, and the pairs by %.3f", apart/spread, pairsApart/n)
+	}
+}
+
+// Moving a weight as learn says must lower the loss, and by as much as it says.
+func TestTheNetworksGradientsAreThoseOfItsLoss(t *testing.T) {
+	tutor := smallTutor(t)
+	text := tutor.reader.Example(&report.Report{Text: "the fire is not out, but we got the kids to the car"}, false)
+	tutor.blank.Lay(text)
+	e := tutor.exercise(&lesson{text: text})
+	e.known, e.want = 1<<sense.SaysDanger, 1<<sense.SaysDanger
+	p, change := pass{network: tutor.network}, make([]float32, sense.DenseLen)
+	p.learn(&e, change)
+	row := e.places[3].rows[0]
+	var rowChange vector
+	for at, rows := range p.kept {
+		if slices.Contains(rows, row) {
+			addScaled(rowChange[:], p.words[at][:], 1)
+		}
+	}
+	gain := func() float64 { return math.Log(float64(chanceOf(p.score(&e)[sense.SaysDanger]))) }
+	for name, c := range map[string][2][]float32{"dense": {p.dense, change}, "vector": {p.vectors[row][:], rowChange[:]}} {
+		weights, by := c[0], c[1]
+		var length float64
+		for _, x := range by {
+			length += float64(x * x)
+		}
+		step, before := 1e-3/math.Sqrt(length), gain()
+		saved := slices.Clone(weights)
+		for i := range weights {
+			weights[i] += float32(step) * by[i]
+		}
+		if ratio := (gain() - before) / (step * length); math.Abs(ratio-1) > 0.1 {
+			t.Errorf("a step of the %s weights gained %.2f of what its gradient said", name, ratio)
+		}
+		copy(weights, saved)
+	}
+}
+
+func TestTheBuiltInNetworkFitsItsConversations(t *testing.T) {
+	talks, err := Talks()
+	if err != nil {
+		t.Fatal(err)
+	}
+	talks = slices.DeleteFunc(talks, func(talk Talk) bool { return len(talk.Reports) == 0 })
+	for i := range talks {
+		talks[i].Replies = slices.DeleteFunc(talks[i].Replies, func(r Reply) bool { return Message{Text: r.Text}.hasSlots() })
+	}
+	if s := NewJudge(sense.Builtin()).ScoreTalks(talks); s.Heard.Value() < 0.85 || s.Ended.Value() > 0.01 {
+		t.Errorf("train the network again, as docs/reading.md says: %v", s)
+	}
+}
+
+func FuzzParseTalks(f *testing.F) {
+	f.Add("= trouble power\n> no power\n+ it is back | lights on\n")
+	f.Add("= ends\nno power | it is back\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		scenes, _ := parseTalks(text)
+		pairs, _ := ParsePairs(text)
+		for _, talk := range append(scenes, pairs...) {
+			if talk.Label.Stance == Unlabelled || slices.ContainsFunc(talk.Replies, func(r Reply) bool { return r.Says == 0 }) {
+				t.Errorf("%q gives a talk without a label", text)
+			}
+		}
+	})
+}
