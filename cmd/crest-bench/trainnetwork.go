@@ -30,7 +30,7 @@ func trainNetworkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			weights, err := train.TrainNetwork(course, seed, rounds)
+			weights, err := train.Network(course, seed, rounds)
 			if err != nil {
 				return err
 			}

@@ -61,9 +61,9 @@ type tutor struct {
 	wordRows map[*sense.Word][]int32
 }
 
-// TrainNetwork returns a network's weights in their file form, after some rounds.
+// Network returns a network's weights in their file form, after some rounds.
 // The same course and seed give the same file on the same sort of processor.
-func TrainNetwork(c Course, seed uint64, rounds int) ([]byte, error) {
+func Network(c Course, seed uint64, rounds int) ([]byte, error) {
 	t, err := newTutor(c, seed)
 	if err != nil {
 		return nil, err
