@@ -136,10 +136,11 @@ func (w *writer) otherTrouble(m Message) (text string, found bool) {
 // unrelatedTo returns some reports that a message of the corpus may follow, where its label tells what it does to them.
 func (w *writer) unrelatedTo(m Message) (reports []earlier) {
 	if m.Stance != Dispute {
-		if w.chance(0.1) && (m.Stance != Trouble || m.Maybe == 0) {
-			return []earlier{{text: w.withNames(w.like(m, Trouble).Text)}}
+		if m.Stance == Trouble && !w.chance(0.15) || !w.chance(0.6) {
+			return nil
 		}
-		return nil
+		anyOne := func() earlier { return earlier{kinds: 1 << w.IntN(len(sense.Kinds))} }
+		return []earlier{anyOne(), anyOne(), {text: w.withNames(w.like(m, Trouble).Text)}}
 	}
 	if m.Kinds == 0 {
 		return nil

@@ -76,8 +76,8 @@ func (e *Ending) Sureness(t Trouble) int32 {
 
 const (
 	// endBar is how sure the network must be to end a trouble that the rules leave.
-	// A life at stake raises that, and so does a word that worries the rules.
-	endBar, forALife, forAWorry = trained.Unit, trained.Unit / 2, trained.Unit
+	// A life at stake raises that, and so does a word that worries the rules, or a text so short that they should have known it.
+	endBar, forALife, forTheRules = trained.Unit, trained.Unit / 2, trained.Unit
 	// objectionBar is how sure it must be that a trouble stands, to keep one that the rules end.
 	objectionBar = -3 * trained.Unit
 )
@@ -104,8 +104,8 @@ func (e *Ending) endsByOpinion(t Trouble) bool {
 		return false
 	}
 	bar := int32(endBar)
-	if o.Doubt == worrying {
-		bar += forAWorry
+	if o.Doubt == worrying || !o.Long {
+		bar += forTheRules
 	}
 	if t.Danger {
 		bar += forALife
