@@ -232,7 +232,7 @@ func (r *ranker) advance() (behind bool, err error) {
 		committed := r.clock.now()
 		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {
 			r.stages.learnt = committed
-			slog.Debug("learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.now()))
+			slog.Log(context.Background(), learntLevel(p), "learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.now()), "effort", p.Effort)
 			continue
 		}
 		r.wantPhotos(p)
@@ -257,4 +257,12 @@ func (r *ranker) send() {
 			go conn.Close() // its end arrives as an event
 		}
 	}
+}
+
+// learntLevel has the log show where the time goes in a large fleet's long lead.
+func learntLevel(p *rounds.Proposal) slog.Level {
+	if p.Rules.Timing().FleetLead > 0 {
+		return slog.LevelInfo
+	}
+	return slog.LevelDebug
 }

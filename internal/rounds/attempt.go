@@ -137,6 +137,11 @@ func (a *attempt) outdated() bool {
 
 func (a *attempt) pastEnd() bool { return !a.c.now.Before(a.c.settings.End(a.in.Epoch)) }
 
+// isTimed reports whether the step's waits now count as its Effort.
+func (a *attempt) isTimed() bool {
+	return a.pastEnd() || a.job.learns && !a.c.now.Before(a.c.cutOf(a.job))
+}
+
 // What a step waits for.
 const (
 	forEvidence = "evidence"
@@ -170,7 +175,7 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 			a.heard = a.c.now
 		}
 		if len(waiting) == 0 && !a.c.musters(a) {
-			if last != nil && a.pastEnd() {
+			if last != nil && a.isTimed() {
 				a.effort.Rounds++
 				a.effort.note(Wait{what, last.ID, a.c.now.Sub(a.c.settings.End(a.in.Epoch))})
 			}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Effort is what a step cost after its epoch had ended.
+// Effort is what a step cost after its epoch had ended, or a Learn after its learning cut.
 type Effort struct {
 	// Rounds counts the exchanges that the step waited out, the push included, and
 	// Restarts the times that it went on without some cloudlet. Waits describes the first few of both.

@@ -81,7 +81,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 		if len(a.dropped) == 0 {
 			return a.done, nil
 		}
-		if a.pastEnd() {
+		if a.isTimed() {
 			j.effort.Restarts++
 			j.effort.note(Wait{"without", a.dropped[0].ID, c.now.Sub(c.settings.End(j.epoch))})
 		}

@@ -34,11 +34,11 @@ type Proposal struct {
 
 func (c *Coordinator) propose(j *job) *Proposal {
 	a := j.attempt
-	p := &Proposal{Step: c.record(j), State: a.result.State, Rules: a.in.Rules, job: j}
+	p := &Proposal{Step: c.record(j), State: a.result.State, Rules: a.in.Rules, Effort: j.effort, job: j}
 	if j.learns {
 		return p
 	}
-	p.Snapshot, p.Marks, p.Scheme, p.Holders, p.Effort = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders, j.effort
+	p.Snapshot, p.Marks, p.Scheme, p.Holders = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders
 	for _, peer := range c.peers {
 		// The mark of a lost log is saved only once, so as not to bring back one
 		// that an operator has just removed.

@@ -16,8 +16,8 @@ const (
 	RegionBytes, placeBytes = 5000, 15
 	// usableBytesPerKbit allows for headers, acknowledgements and resends.
 	usableBytesPerKbit = 105
-	// With districts the line stands idle for this much longer, since Learn takes two more samples and groups ten times the votes.
-	districtsIdle = 25 * time.Second
+	// With districts the line stands idle for this much longer, since Learn takes two more samples, and twice groups ten times the votes.
+	districtsIdle = 55 * time.Second
 )
 
 // Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.

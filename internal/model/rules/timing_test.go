@@ -19,7 +19,7 @@ func TestTheLeadLetsTheLineCarryAFirstCatalog(t *testing.T) {
 		{400, 0, 0, 5 * time.Minute, 10 * time.Second, 1 << 40},
 		{400, 0, 512, 5 * time.Minute, 47 * time.Second, 4900},
 		{1000, 0, 2000, 5 * time.Minute, 33 * time.Second, 4800},
-		{1000, 64, 2000, 5 * time.Minute, 104 * time.Second, 14_000},
+		{1000, 64, 2000, 5 * time.Minute, 120 * time.Second, 12_500},
 		{1000, 64, 2000, time.Minute, 24 * time.Second, 2500},
 		{1000, 64, 1_000_000, 5 * time.Minute, 42 * time.Second, 1_000_000},
 	} {
