@@ -98,6 +98,8 @@ func (e *Ending) endsByOpinion(t Trouble) bool {
 		return false
 	case rulesHaveSpoken && !o.Long, o.Doubt == worrying && !o.isStory():
 		return false
+	case t.Danger && e.Narrow&t.Kinds != 0 && !e.Terms.answer(t.Terms): // "nobody is trapped in the trailer", of a car
+		return false
 	case !t.Terms.hasAll(o.Which): // It is of another flat, or of somebody else by name.
 		return false
 	case e.Place.differs(t.Place) && (t.People == 0 || o.People == 0): // Only people move.
