@@ -16,8 +16,11 @@ The likely reason is that the events which a revision founds take their IDs from
 
 **Tried and failed.** Skipping Learn while a past job keeps being ended, in the commit "Skip Learn while commits keep ending a past epoch's attempt". Rankings then learnt by themselves, in up to four exchanges, and no revision came in 36 s.
 
+**Fix.** A job that commits have ended twice gets the right of way after a ranking: the regular job goes on asking, but commits nothing until that job is done, or for 4 s. That happens at most every third epoch.
+It can delay a ranking by up to 4 s less the epoch's length, plus Learn's lead, so it costs nothing from about 7 s epochs on. A revision that needs over 4 s, and more than the time between two commits, can still be outrun. The demo was not run again.
+
 **Not tried.** Keeping a past job's IDs for it between attempts, which changes the step. Counting without learning, which would hide the very events that a cut-off parish has.
 
 **A wrong turn.** The demo's test was first moved to 10 s epochs, which only hid this. It is back at 4 s without districts, beside one with them at 10 s.
 
-**Test.** `sim.TestShortEpochsWithDistrictsAreRevised`, marked as a known bug. In virtual time it fails at 4 s and passes at 10 s.
+**Test.** `sim.TestShortEpochsWithDistrictsAreRevised`. Before the fix it failed at 4 s and passed at 10 s.

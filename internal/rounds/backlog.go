@@ -50,6 +50,7 @@ type backlog struct {
 	// owedTurn is true after each regular ranking, so that the queue moves even
 	// if the next one is due at once.
 	owedTurn bool
+	way      rightOfWay
 	// calledAt is when each cloudlet last said Hello.
 	calledAt map[*peer]time.Time
 }
@@ -108,7 +109,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
 	rest := min(restFor, c.settings.Epoch()/4)
-	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
+	yields := c.racing(rest) && !c.owedTurn && !c.givesWay() && !c.racing(-publishBy-c.settings.Epoch())
 	if yields && !c.racing(-rest) {
 		return nil, nil
 	}

@@ -46,6 +46,8 @@ type job struct {
 	full []*peer
 	// turns counts the times that it has started although budgets had no room.
 	turns int
+	// outrun counts the attempts that another step's commit has ended.
+	outrun int
 	// movesBy is when it stops waiting for moves, once it has begun to.
 	movesBy time.Time
 	// Until openUntil any cloudlet that returns brings a revision.
@@ -69,6 +71,9 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 	r := c.config.Ledger.RulesFor(j.epoch)
 	for {
 		if a := j.attempt; a == nil || a.in.Rules != r || !slices.Equal(a.peers, peers) || a.superseded() {
+			if a != nil && a.superseded() {
+				j.outrun++
+			}
 			if err := c.restart(j, r, peers); err != nil {
 				return false, err
 			}

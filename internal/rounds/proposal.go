@@ -167,6 +167,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	if j == c.regular {
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers)
+		c.grantWay()
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)
 	c.storeVotes(j, !p.Ranking.Complete)

@@ -91,7 +91,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	c.askAhead()
 	c.askLeftOut(j) // the push may be new
 	c.askSamples(j.attempt)
-	if !c.reached(c.cutOf(j)) || !done || !j.learns && c.awaitsLaggard(j) {
+	if !c.reached(c.cutOf(j)) || !done || c.givesWay() || !j.learns && c.awaitsLaggard(j) {
 		return nil, nil
 	}
 	return c.propose(j), nil

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
@@ -47,5 +46,7 @@ func unrevised(t *testing.T, short time.Duration) error {
 
 func TestShortEpochsWithDistrictsAreRevised(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "short-epochs-starve-revisions", unrevised(t, 4*time.Second))
+	if err := unrevised(t, 4*time.Second); err != nil {
+		t.Error(err)
+	}
 }
