@@ -185,7 +185,14 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 		return errResigned
 	}
 	g.noteBid(request)
-	return g.NetworkTransport.RequestPreVote(id, to, request, reply)
+	// A follower says no until its own turn to give up on the leader, and its bid may then lose to this one.
+	// Raft would wait a whole election before asking again.
+	for until := time.Now().Add(3 * standGap); ; time.Sleep(standGap / 3) {
+		err := g.NetworkTransport.RequestPreVote(id, to, request, reply)
+		if r := g.node.raft.Load(); err != nil || reply.Granted || time.Now().After(until) || r == nil || r.State() != raft.Candidate || r.CurrentTerm() >= request.Term {
+			return err
+		}
+	}
 }
 
 // RequestVote asks again while the election lasts, since a slow disk may have taken
