@@ -53,6 +53,15 @@ func (s *Site) Known() (*rules.Rules, *tally.Scheme) {
 	return known, scheme
 }
 
+// WasSeen reports whether a commander, or the staff of some node, has acted on one of this cloudlet's reports.
+func (s *Site) WasSeen(producer string, seq uint64) bool {
+	if producer != s.Config.ID {
+		return false
+	}
+	saved, err := s.Log.Get(seq)
+	return err == nil && s.health.replies.StatusOf(saved.Report.Origin.ID, nil).Seen
+}
+
 // held returns the newest of the frames and of the schemes that an earlier run has kept. Rulings and IDs only rise.
 func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
 	sets := heldFiles{s.Config.Dir}.sets()

@@ -39,7 +39,7 @@ type Desk struct {
 	Trunk *Trunk
 	// HasOwnCalls, if set, reports whether a cloudlet has sent its own desk the calls that it had when that opened.
 	HasOwnCalls func() bool
-	// API needs only Hub, Tokens, Now, Cluster and Basemap.
+	// API needs only Hub, Tokens, Now, Cluster, Basemap and WasSeen.
 	API     api.Options
 	OutKbps float64
 

@@ -18,31 +18,31 @@ import (
 // asideOverhead is the byte that a link aside adds to each datagram.
 const asideOverhead = 1
 
-// asideConn is a cloudlet's socket for a link aside.
-type asideConn struct{ net.PacketConn }
+// openPorts gives a link aside the ports of the Dialer beside it, if there is one, so that a NAT needs no second mapping.
+func (d *Dialer) openPorts(open func() (net.PacketConn, error)) error {
+	switch {
+	case d.beside != nil:
+		d.udp = asideSocket{d.beside.ports}
+		d.beside.aside.Store(d)
+		return nil
+	case d.self.aside:
+		d.ports = &ports{open: open, handle: d.receiveAside}
+		d.udp = asideSocket{d.ports}
+	default:
+		d.ports = &ports{open: open, handle: d.receive}
+		d.udp = d.ports
+	}
+	return d.ports.change()
+}
 
-func openAside(open func() (net.PacketConn, error)) func() (net.PacketConn, error) {
-	return func() (net.PacketConn, error) {
-		conn, err := openSocket(open)
-		return asideConn{conn}, err
+func (d *Dialer) receiveAside(g datagram, from route) {
+	if g.kind == kindAside && d.ctx.Err() == nil {
+		from.socket = d.udp
+		handler(d.receive).take(g.bytes()[asideOverhead:], from)
 	}
 }
 
-func (c asideConn) WriteTo(data []byte, to net.Addr) (int, error) {
-	return c.PacketConn.WriteTo(append([]byte{byte(kindAside)}, data...), to)
-}
-
-func (c asideConn) ReadFrom(buf []byte) (int, net.Addr, error) {
-	for {
-		if n, from, err := c.PacketConn.ReadFrom(buf); err != nil {
-			return 0, from, err
-		} else if n > 0 && kind(buf[0]) == kindAside {
-			return copy(buf, buf[asideOverhead:n]), from, nil
-		}
-	}
-}
-
-// asideSocket is the other end's.
+// asideSocket marks what it sends.
 type asideSocket struct{ socket }
 
 func (s asideSocket) write(data []byte, to route) error {
@@ -102,7 +102,7 @@ func (d *Dialer) huntAside(now time.Time) time.Time {
 	if s.since = cmp.Or(s.since, now); now.Before(s.helloAt) {
 		return s.helloAt
 	}
-	if leavesRoom := d.account.Left() > d.uplink.BudgetBytes/2; leavesRoom && !d.account.DayLow() {
+	if leavesRoom := d.account.Left() > min(shortBelow, d.uplink.BudgetBytes/2); leavesRoom && !d.account.DayLow() {
 		for _, t := range d.targets {
 			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
 		}

@@ -60,8 +60,10 @@ type Dialer struct {
 	line
 	self    *identity
 	hubKeys []ed25519.PublicKey
-	ports   *ports
-	names   *names
+	// udp sends by ports, which is nil in a Dialer that uses those of the one beside it.
+	udp   socket
+	ports *ports
+	names *names
 	// neighbours is nil for a cloudlet that has none. hosts has a target for each.
 	neighbours *neighbours
 	// handRound is nil unless it also shares a terminal.
@@ -78,8 +80,9 @@ type Dialer struct {
 	close     func() error
 
 	follower *follower
-	// beside is as in the options. linkedAsideAt is when a link that was aside of this one last ended.
+	// beside is as in the options, and aside is the last Dialer that had this one so. linkedAsideAt is when a link that was aside of this one last ended.
 	beside        *Dialer
+	aside         atomic.Pointer[Dialer]
 	linkedAsideAt atomic.Pointer[time.Time]
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
@@ -123,7 +126,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 		return nil, err
 	}
 	if d.self.aside = o.Aside; o.Aside {
-		o.OpenSocket, o.KeyFile, d.added = openAside(o.OpenSocket), filepath.Join(o.Dir, "aside"), asideOverhead
+		o.KeyFile, d.added = filepath.Join(o.Dir, "aside"), asideOverhead
 	}
 	if d.beside != nil {
 		d.account, d.received = d.beside.account, d.beside.received
@@ -132,8 +135,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
-	d.ports = &ports{open: o.OpenSocket, handle: d.receive}
-	if err := errors.Join(d.ports.change(), d.openNeighbours(o)); err != nil {
+	if err := errors.Join(d.openPorts(o.OpenSocket), d.openNeighbours(o)); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.setTargets()
@@ -177,6 +179,10 @@ func (d *Dialer) check(o CloudletOptions) (err error) {
 func (d *Dialer) conn() *Conn { return d.current.Load().ifOpen() }
 
 func (d *Dialer) receive(g datagram, from route) {
+	if aside := d.aside.Load(); aside != nil && g.kind == kindAside {
+		aside.receiveAside(g, from)
+		return
+	}
 	d.account.Received(g.ipSize(from))
 	conn := d.conn()
 	switch ours := conn != nil && (g.session == conn.id || g.kind == kindBrief); {
@@ -346,7 +352,7 @@ func (d *Dialer) shutDown() error {
 	defer d.clockMu.Unlock()
 	if d.beside != nil {
 		d.endAside()
-		return d.ports.close()
+		return nil
 	}
 	return errors.Join(d.book.Close(), d.ports.close(), d.neighbours.close())
 }

@@ -75,7 +75,7 @@ func (d *Dialer) setTargets() {
 	for name, addr := range d.names.addresses() {
 		same := func(t *target) bool { return t.addr == addr }
 		if i := slices.IndexFunc(old, same); i < 0 {
-			old = append(old, &target{name: name, addr: addr, via: d.ports})
+			old = append(old, &target{name: name, addr: addr, via: d.udp})
 			d.search.helloAt = time.Time{}
 		}
 		if !slices.ContainsFunc(d.targets, same) {

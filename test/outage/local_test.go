@@ -204,6 +204,25 @@ func TestAShelterWorksThroughACutAndARestart(t *testing.T) {
 	awaitAt(shelter, "/ranking", "the hubs' ID", func(p published) bool { return p.at(depot).ID == id })
 }
 
+func TestStaffWhoComeDuringACutLearnWhichCallsCommandersHaveSeen(t *testing.T) {
+	r := start(t, plan{})
+	shelter := r.deskAt(far)
+	taken, waiting := r.call(household(0, attic)), r.call(household(1, attic))
+	r.decide(taken, call.Acknowledged)
+	r.until("the cloudlet has word of it", func() bool {
+		info, err := os.Stat(filepath.Join(shelter.node.Dir, "replies"))
+		return err == nil && info.Size() > 0
+	})
+	cut(r, far)
+	awaitAt(shelter, "/calls/"+taken, "that a commander has acted", func(row calls.Row) bool { return row.DecidedElsewhere && row.State == call.Open })
+	awaitAt(shelter, "/calls/"+waiting, "that nobody has", func(row calls.Row) bool { return !row.DecidedElsewhere })
+	for _, format := range []string{"csv", "geojson", "kml"} {
+		if _, file := shelter.request(http.MethodGet, "/calls."+format, ""); !bytes.Contains(file, []byte("provisional")) {
+			t.Errorf("this could pass for the hubs':\n%s", file)
+		}
+	}
+}
+
 func TestCitizensCanNeitherOpenNorOverhearTheStaffsPage(t *testing.T) {
 	r := start(t, plan{})
 	r.call(household(0, attic))

@@ -106,6 +106,8 @@ type Options struct {
 	Bundles     Bundles
 	// Provisional means that the ledger is a branch, at a node that works by itself.
 	Provisional bool
+	// WasSeen, if set, reports whether the sender of a call has been told that someone has acted on it.
+	WasSeen func(producer string, seq uint64) bool
 	// Hub is the hub's ID.
 	Hub       string
 	Hubs      Hubs

@@ -124,6 +124,8 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 			redactCall(row)
 		}
 		row.Weigh(now)
+		row.Provisional = s.Provisional
+		row.DecidedElsewhere = s.WasSeen != nil && len(row.Decisions) == 0 && s.WasSeen(row.Producer, row.Seq)
 	}
 }
 

@@ -46,7 +46,11 @@ func (s *server) exportCalls(f callsFormat) handler {
 				out.WriteString(byteOrderMark)
 			}
 		}
-		out.WriteString(f.head)
+		if s.Provisional && f.contentType == csvType {
+			out.WriteString(strings.TrimSuffix(f.head, "\n") + ",provisional\n")
+		} else {
+			out.WriteString(f.head)
+		}
 		var sink io.WriteCloser
 		for first, between := true, ""; first || q.After != ""; first = false {
 			_, err := s.turns.prepare(r, func() (*body, error) {
@@ -56,7 +60,7 @@ func (s *server) exportCalls(f callsFormat) handler {
 				found, err := s.findCalls(r, q)
 				rows := found.Rows
 				for _, id := range found.Gone {
-					rows = append(rows, calls.Row{ID: id, State: "gone"})
+					rows = append(rows, calls.Row{ID: id, State: "gone", Provisional: s.Provisional})
 				}
 				for i := 0; i < len(rows) && err == nil; i++ {
 					var row []byte
@@ -97,13 +101,17 @@ func callLine(row *calls.Row) ([]byte, error) {
 	if d := row.Decision; d != nil {
 		by, at, note = d.By, d.At.Format(time.RFC3339), d.Note
 	}
-	return csvOf([][]string{{
+	line := []string{
 		row.ID, string(row.State), row.Received.Format(time.RFC3339), row.Updated.Format(time.RFC3339), inert(row.Text), inert(row.Kind),
 		lat, lon, precision, strconv.FormatBool(row.AtCloudlet), inert(row.Name), inert(row.Contact), inert(row.Reporter),
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
 		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner), inert(row.Ticket),
-	}})
+	}
+	if row.Provisional {
+		line = append(line, "true")
+	}
+	return csvOf([][]string{line})
 }
 
 func unlessZero(n int32) string {

@@ -58,5 +58,8 @@ func (s *server) markerOfCall(row *calls.Row) marker {
 			remarks += "\n" + part[0] + ": " + part[1]
 		}
 	}
+	if row.Provisional {
+		name += ", provisional"
+	}
 	return marker{id: row.ID, name: name, remarks: remarks, at: at, radiusM: radiusM}
 }

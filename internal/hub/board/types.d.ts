@@ -89,6 +89,7 @@ interface Call extends CallMessage {
   cleared: number;
   all_clear: boolean;
   flood: boolean;
+  decided_elsewhere?: boolean;
   urgency: number;
   reasons: string[];
   owner: string;

@@ -52,6 +52,9 @@ type Row struct {
 	Owner string `json:"owner"`
 	// Ticket is its number in another system.
 	Ticket string `json:"ticket,omitempty"`
+	// Provisional means that a node shows it by itself. DecidedElsewhere means that someone has acted on it, and that this node has heard no more.
+	Provisional      bool `json:"provisional,omitempty"`
+	DecidedElsewhere bool `json:"decided_elsewhere,omitempty"`
 	// Decisions has all that were made on it, the oldest first.
 	Decisions []*Decision `json:"-"`
 	// LatestText is the newest that anyone has said, unless that is Text.

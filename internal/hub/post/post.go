@@ -120,7 +120,7 @@ func (p *post) work(ctx context.Context) (err error) {
 		return err
 	}
 	d := &hub.Desk{Dir: p.dir, Outbox: p.site.Outbox, Port: port.Aside(), API: api.Options{
-		Hub: cfg.ID, Now: clock.Now, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
+		Hub: cfg.ID, Now: clock.Now, WasSeen: p.site.WasSeen, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
 		Cluster: func() api.Identity { return api.Identity{ID: config.ClusterID(cfg.Cluster, cfg.HubKeys)} },
 	}}
 	head := p.site.Log.Head()
@@ -143,8 +143,8 @@ func (p *post) work(ctx context.Context) (err error) {
 // attend returns once the desk is no longer wanted, or should begin again from what the hubs have sent since.
 func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
 	gap := min(seeded.rules.Settings.Epoch(), 30*time.Second)
-	for wait := min(gap, 2*time.Second); sleep.For(ctx, wait) && p.isWanted(); wait = gap {
-		if known, err := p.know(); err == nil && known.outdates(seeded, d) {
+	for wait, began := min(gap, 2*time.Second), time.Now(); sleep.For(ctx, wait) && p.isWanted(); wait = gap {
+		if known, err := p.know(); err == nil && time.Since(began) >= gap && known.outdates(seeded, d) {
 			return
 		}
 		// Asking every gap takes at most the share of an epoch's budget.

@@ -49,6 +49,8 @@
         cleared: {type: integer, description: The reporters whose last word is that there is no danger.}
         all_clear: {type: boolean, description: All of them have said so. It stays until it is closed.}
         flood: *boolean
+        provisional: {type: boolean, description: A node shows it by itself.}
+        decided_elsewhere: {type: boolean, description: "Someone has acted on it, and this cloudlet has heard no more."}
         urgency: {type: integer, description: The points for its plight and its wait.}
         reasons: {type: array, items: *string, description: What those points are for.}
         people: *integer

@@ -139,6 +139,7 @@ function row(board, c, earlier) {
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
+      !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
       !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
       c.flood && make("span", "mark", "Repeated caller"),
