@@ -24,8 +24,10 @@ The first review of the reports gives the titles back. The first step records th
 | The desk answers the search for a leader | A far election would lose its quick takeover, and the memo, the clock and the book would each have to know who was asking. |
 | A second link *aside*, with another first byte and Noise prologue | Chosen. The search goes on untouched, and the second uplink writes nothing but a scratch folder. |
 
-Both links spend one account upward. Downward, two senders share a budget and cannot talk, so the cloudlet tells each newcomer what it has received in the window, and a desk may spend only half.
-A leader that returns can therefore overspend only within its first round trip, and only if it sends over half a budget in that.
+Both links spend one account upward. Downward, two senders share a budget and cannot talk, so each has half. A desk spends nothing until the cloudlet has said what it has lately received.
+A leader leaves the other half for as long as the cloudlet's packets carry a flag, which is for a window after the link aside, and across a restart. Telling the leader once, by a message, failed the fault test: a link that resumed spent its whole budget before the message came.
+What a leader sends into a cut is unknown to all others, and is allowed a quarter of the budget.
+The two links share the cloudlet's ports. With a socket each, the link emulator gave one link's replies to the other.
 
 Cuts aside are reckoned from the log's stamps, and remembered for that link alone. A cloudlet shifts the desk's times by the difference of their clocks, so a hub that restarted alone with a wrong clock still counts the right reports.
 

@@ -69,3 +69,45 @@ func TestNeitherEndTakesALinkAsideForALeaders(t *testing.T) {
 		}
 	})
 }
+
+// Both senders have all that they can send, and the leader is back at any moment of a window, by its old link or a new one.
+func TestALeaderThatReturnsLeavesAStandInItsHalf(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		for _, epoch := range []time.Duration{time.Second, time.Minute} {
+			simulate(t, epoch, func(t *testing.T, r *rig) {
+				s := r.add(512, 12_000, satellite(512, 0.05))
+				r.startHub()
+				standIn := r.standIn()
+				up, down := s.connect(time.Minute)
+				for turn := range time.Duration(7) {
+					r.setDead(hubPort, true)
+					aside := s.aside()
+					must(aside.Dial(r.within(5 * time.Minute)))
+					other := must(standIn.Accept(r.within(time.Minute)))
+					_ = other.Send(make([]byte, 100_000))
+					time.Sleep(5*time.Second + epoch*turn/7)
+					r.setDead(hubPort, false)
+					if restarts {
+						aside.Close()
+						s.restart(hubPort)
+					}
+					if restarts || up.Err() != nil || down.Err() != nil {
+						up, down = s.connect(5 * time.Minute)
+					}
+					heard := down.LastHeard()
+					for !restarts && down.Err() == nil && !down.LastHeard().After(heard) {
+						time.Sleep(time.Millisecond)
+					}
+					_ = down.Send(make([]byte, 12_000))
+					time.Sleep(time.Second)
+					aside.Close()
+					r.expect(up, make([]byte, 12_000), 5*time.Minute)
+					time.Sleep(s.dialer.halvedFor() + time.Second)
+				}
+				if s.dialer.halving.on.Load() {
+					t.Error("the leader never gets the whole budget back")
+				}
+			})
+		}
+	}
+}

@@ -80,10 +80,10 @@ type Dialer struct {
 	close     func() error
 
 	follower *follower
-	// beside is as in the options, and aside is the last Dialer that had this one so. linkedAsideAt is when a link that was aside of this one last ended.
-	beside        *Dialer
-	aside         atomic.Pointer[Dialer]
-	linkedAsideAt atomic.Pointer[time.Time]
+	// beside is as in the options, and aside is the last Dialer that had this one so.
+	beside  *Dialer
+	aside   atomic.Pointer[Dialer]
+	halving halving
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -133,6 +133,7 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	} else if err := d.openBook(o); err != nil {
 		return nil, err
 	}
+	d.halving.resume(o.Dir, d.halvedFor())
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	if err := errors.Join(d.openPorts(o.OpenSocket), d.openNeighbours(o)); err != nil {
@@ -255,7 +256,7 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
 	t.hello = nil
 	d.tellReceived(conn)
-	if at := d.linkedAsideAt.Load(); d.beside != nil || at != nil && time.Since(*at) < budget.Window(d.epoch) {
+	if d.self.aside {
 		d.tellWindow(conn)
 	}
 	if conn.handRound = d.handRound; d.handRound != nil {
@@ -351,7 +352,9 @@ func (d *Dialer) shutDown() error {
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first
 	defer d.clockMu.Unlock()
 	if d.beside != nil {
-		d.endAside()
+		if d.current.Load() != nil {
+			d.beside.halving.endIn(d.halvedFor())
+		}
 		return nil
 	}
 	return errors.Join(d.book.Close(), d.ports.close(), d.neighbours.close())

@@ -27,6 +27,8 @@ type hubEnd struct {
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
 	withheld    withheld
+	// knowsWindow is set once a link aside has been told how much it may spend.
+	knowsWindow bool
 }
 
 func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
@@ -36,6 +38,7 @@ func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, fr
 			c.lanes[rankingLane].Ask()
 		}
 	}
+	c.account.Yield(p.Shared)
 	e.welcome, e.copies = nil, 0
 	e.member.noticeAt.Store(nil)
 	if from != c.route {
@@ -93,7 +96,7 @@ func (e *hubEnd) control(c *Conn, msg []byte) error {
 	case msg[0] == controlCommon:
 		return e.withheld.supply(c, msg[1:])
 	case msg[0] == controlWindow:
-		return takeWindow(c, msg[1:])
+		return e.takeWindow(c, msg[1:])
 	case msg[0] == controlTally:
 		return c.account.Heed(msg[1:], e.spentBefore)
 	}

@@ -120,8 +120,9 @@ func (m *member) finishHandshake(d datagram, from route) bool {
 		return false
 	}
 	conn := m.open(h, from, &hubEnd{member: m})
-	conn.receive(d, from)
-	m.hub.handOver(conn)
+	if conn.receive(d, from); !m.hub.aside {
+		m.hub.handOver(conn)
+	}
 	return true
 }
 

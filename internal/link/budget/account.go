@@ -67,6 +67,8 @@ type Account struct {
 	// standby is the part of the budget that epoch's limit leaves out. Until lossEnds nothing else may be spent.
 	standby  int64
 	lossEnds time.Time
+	// yields means that another node may spend half of the budget.
+	yields bool
 
 	spent  int64 // since the book was opened
 	leased int64 // what spent may reach, by the record on disk

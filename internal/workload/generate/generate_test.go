@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	gocmp "github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
 	_ "crest/internal/base/seeded"
@@ -93,7 +95,7 @@ func TestFolderHoldsTheStream(t *testing.T) {
 		t.Errorf("%d reports, error %v, difference %s", len(read), err, diff)
 	}
 	f, err := fleet.Read(filepath.Join(dir, workload.FleetFile))
-	if err != nil || !gocmp.Equal(f, w.Fleet) || f.Producers[4].RTTMs != 1000 || f.Producers[4].Loss != 0.1 {
+	if err != nil || !gocmp.Equal(f, w.Fleet, cmpopts.EquateComparable(netip.AddrPort{})) || f.Producers[4].RTTMs != 1000 || f.Producers[4].Loss != 0.1 {
 		t.Errorf("fleet %+v, error %v", f, err)
 	}
 	faults, err := workload.ReadFaults(filepath.Join(dir, workload.FaultsFile))
