@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	gocmp "github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"github.com/peterstace/simplefeatures/geom"
 
 	"crest/internal/model/fleet"
@@ -27,7 +29,7 @@ func TestTheStatesFolderHasItsLinesAndDistricts(t *testing.T) {
 		t.Fatal(err)
 	}
 	f, err := fleet.Read(filepath.Join(dir, workload.FleetFile))
-	if diff := gocmp.Diff(w.Fleet, f); err != nil || diff != "" {
+	if diff := gocmp.Diff(w.Fleet, f, cmpopts.EquateComparable(netip.AddrPort{})); err != nil || diff != "" {
 		t.Fatalf("the fleet reads back otherwise: %v\n%s", err, diff)
 	}
 	meshes, slow := map[string]int{}, 0
