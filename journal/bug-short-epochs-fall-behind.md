@@ -8,3 +8,5 @@
 - **Cost:** A Learn for each epoch while the hub catches up among new events.
 - **What stays** (`TestShortEpochsThatOutgrowTheirLinksHoldNoRankingForFiveSeconds`): Three of those seeds still have rankings 19 to 41 s late, two of them later than before. In the two that were traced, single exchanges take 2 to 4 s, on links whose budget is about 12,000 bytes. Each sample depends on the one before, and the hub skips epochs at 10 s.
 - **Tried:** Learning in every late epoch gains as much, but costs a new leader an exchange. Learning after any recount failed `TestSilentLinksGetNoTimeForTheirBytesEvenIfTheyAreMostOfTheFleet`. Learning for just one epoch, or only taking the samples before the count, gained less.
+- **Later:** A late ranking spent an exchange of its own on the moves of the cloudlets whose votes the hub counts. That question now goes with the count. On seeds 20 to 31, first rankings over 5 s late went from 34 to 26 of 240,
+  the median fell on four seeds and rose on one, and the worst went from 51 to 37 s. Seeds are chaotic, so that is weak evidence. Seed 28 still falls behind: each of its epochs needs a denser sample, a push and a recount.

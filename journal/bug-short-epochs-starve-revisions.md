@@ -16,8 +16,9 @@ The likely reason is that the events which a revision founds take their IDs from
 
 **Tried and failed.** Skipping Learn while a past job keeps being ended, in the commit "Skip Learn while commits keep ending a past epoch's attempt". Rankings then learnt by themselves, in up to four exchanges, and no revision came in 36 s.
 
-**Fix.** A job that commits have ended twice gets the right of way after a ranking: the regular job goes on asking, but commits nothing until that job is done, or for 4 s. That happens at most every third epoch.
-It can delay a ranking by up to 4 s less the epoch's length, plus Learn's lead, so it costs nothing from about 7 s epochs on. A revision that needs over 4 s, and more than the time between two commits, can still be outrun. The demo was not run again.
+**Fix.** Jobs that commits have ended twice get the right of way after a ranking: the regular job goes on asking, but commits nothing until they are done. That lasts 4 s, ends at the latest 1.5 s after the next epoch,
+and happens at most every third epoch. In the test, the revisions came 18 and 12 s before its limit, and the latest regular ranking 3.3 s after its epoch. A first version served one job at a time, for a flat 4 s: the second
+revision then missed the limit, and a ranking of 2 s epochs came after 6.1 s. A revision that needs over 4 s, and more than the time between two commits, can still be outrun. The demo was not run again.
 
 **Not tried.** Keeping a past job's IDs for it between attempts, which changes the step. Counting without learning, which would hide the very events that a cut-off parish has.
 
