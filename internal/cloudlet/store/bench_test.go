@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -126,32 +125,4 @@ func BenchmarkCutDelay(b *testing.B) {
 		must(b, err)
 	}
 	reportLatency(b, took)
-}
-
-// BenchmarkCardWear gives the bytes that a report makes the process write when each comes alone, as at the daily load.
-func BenchmarkCardWear(b *testing.B) {
-	s, err := Open(b.TempDir(), WithWitness(b.TempDir()+"/witness", "p1"))
-	must(b, err)
-	defer s.Close()
-	fill(b, s, 120_000)
-	written := func() (bytes float64) {
-		text, err := os.ReadFile("/proc/self/io")
-		must(b, err)
-		_, rest, _ := strings.Cut(string(text), "wchar:")
-		_, err = fmt.Sscan(rest, &bytes)
-		must(b, err)
-		return bytes
-	}
-	writes := func() (n float64) {
-		text, _ := os.ReadFile("/proc/self/io")
-		_, rest, _ := strings.Cut(string(text), "\nwrite_bytes:")
-		_, _ = fmt.Sscan(rest, &n)
-		return n
-	}
-	asked, dirtied := written(), writes()
-	for b.Loop() {
-		fill(b, s, 1)
-	}
-	b.ReportMetric((written()-asked)/float64(b.N)/1024, "asked-KB/report")
-	b.ReportMetric((writes()-dirtied)/float64(b.N)/1024, "paged-KB/report")
 }

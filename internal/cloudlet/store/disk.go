@@ -33,16 +33,13 @@ type disk struct {
 	fault func() error
 
 	reads atomic.Uint64
-	tail  tail
 
 	// witness is nil if the file is read-only, or is not yet the folder's log.
 	witness *witness
 }
 
 func newDisk(dir string, readOnly bool) *disk {
-	d := &disk{path: filepath.Join(dir, logFile), readOnly: readOnly}
-	d.tail.view.Store(new(tailView))
-	return d
+	return &disk{path: filepath.Join(dir, logFile), readOnly: readOnly}
 }
 
 // createDisk makes a database in dir that holds one entry.
@@ -69,28 +66,11 @@ func (d *disk) reopen() error {
 	defer d.mu.Unlock()
 	d.forget() // Whatever was wrong with it is why it is being replaced.
 	err := corrupt(d.open())
-	if err == nil {
-		err = corrupt(d.loadTail())
-	}
 	if err != nil {
 		d.forget()
 		d.db, _ = boltfile.Open(d.path, true)
 	}
 	return err
-}
-
-func (d *disk) loadTail() error {
-	return d.db.View(func(tx *bolt.Tx) error {
-		b, err := bucket(tx, stateTable)
-		if err != nil {
-			return err
-		}
-		saved, _, _, err := locate(b, stateTable, stateKey)
-		if err != nil {
-			return err
-		}
-		return d.tail.load(filepath.Dir(d.path), saved.payload)
-	})
 }
 
 func (d *disk) forget() {
@@ -162,14 +142,7 @@ func (d *disk) close() error {
 // write stores all entries or none. If it fails, only reopen can tell which.
 func (d *disk) write(entries []entry) error {
 	return d.use(func(db boltfile.DB) error {
-		if fits, err := d.tail.add(entries); fits {
-			return err
-		}
-		all := d.tail.before(entries)
-		err := corrupt(db.Update(func(tx *bolt.Tx) error { return put(tx, all) }))
-		if err == nil {
-			d.tail.taken(all)
-		}
+		err := corrupt(db.Update(func(tx *bolt.Tx) error { return put(tx, entries) }))
 		if errors.Is(err, ErrCorrupt) {
 			d.checked.Store(false)
 		}
@@ -216,12 +189,7 @@ func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
 // get returns a copy of a key's payload, or nil if the key is absent. It checks
 // the value before it copies, since a damaged one can claim gigabytes.
 func (d *disk) get(t table, key []byte) (payload []byte, err error) {
-	inTail := d.tail.view.Load().find(t, key)
 	err = d.view(t, func(b *bolt.Bucket) error {
-		if inTail != nil {
-			payload, _ = verify(key, bytes.Clone(inTail))
-			return nil
-		}
 		found, _, _, err := locate(b, t, key)
 		payload = bytes.Clone(found.payload)
 		return err
@@ -233,21 +201,9 @@ func (d *disk) get(t table, key []byte) (payload []byte, err error) {
 // are valid only during the visit, which must be brief: the file cannot grow
 // past its mapping meanwhile.
 func (d *disk) walk(t table, from []byte, visit func(key, value []byte) bool) error {
-	var inTail []entry
-	if t == logTable { // It is taken first, so that what leaves it meanwhile is in the file.
-		inTail = d.tail.view.Load().from(from)
-	}
 	return d.view(t, func(b *bolt.Bucket) error {
 		c := b.Cursor()
-		for k, v := c.Seek(from); k != nil && (len(inTail) == 0 || bytes.Compare(k, inTail[0].key) < 0); k, v = c.Next() {
-			if !visit(k, v) {
-				return nil
-			}
-		}
-		for _, e := range inTail {
-			if !visit(e.key, e.value) {
-				break
-			}
+		for k, v := c.Seek(from); k != nil && visit(k, v); k, v = c.Next() {
 		}
 		return nil
 	})

@@ -14,7 +14,6 @@ const (
 	logFile     = "reports.db"
 	damagedFile = "reports.db.damaged"
 	parkedFile  = "reports.db.parked"
-	tailFile    = "reports.tail"
 	witnessFile = "reports.witness"
 	ballastFile = "ballast"
 	photoDir    = "photos"

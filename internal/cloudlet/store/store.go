@@ -15,7 +15,6 @@
 // A store's folder holds:
 //
 //	reports.db           the log, its indexes and the state
-//	reports.tail         the last few reports, until reports.db takes them
 //	reports.witness      the newest root and state, in case reports.db loses them
 //	reports.db.damaged   the log as it was before its last repair
 //	reports.db.parked    a damaged log that waits for room for its repair
@@ -162,7 +161,6 @@ func open(dir string, role role, machine clock.Machine, options ...Option) (*Sto
 	s.close = sync.OnceValue(func() error {
 		close(s.closing)
 		<-s.stopped
-		s.emptyTail()
 		return s.release()
 	})
 	err := s.load()
@@ -218,9 +216,6 @@ func (s *Store) start() error {
 		return err
 	}
 	s.space.layBallast()
-	if s.role != copied && s.disk.tail.file == nil { // A copy's states are its twin's, and can come again.
-		s.disk.tail.openForWriting(s.dir)
-	}
 	return s.restore()
 }
 
@@ -316,17 +311,10 @@ func (s *Store) publish(next state) {
 // Close finishes the commit in progress and frees the folder.
 func (s *Store) Close() error { return s.close() }
 
-// emptyTail leaves the whole of a stopped log in one file.
-func (s *Store) emptyTail() {
-	if now := s.current.Load(); now != nil && !s.disk.readOnly && !s.unsettled && s.disk.tail.view.Load().pages > 0 {
-		_ = s.commit(now.state) // The tail is as durable.
-	}
-}
-
 func (s *Store) release() error {
 	var err error
 	if s.disk != nil {
-		err = errors.Join(s.disk.close(), s.disk.tail.close(), s.disk.witness.close())
+		err = errors.Join(s.disk.close(), s.disk.witness.close())
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"crest/internal/base/boltfile"
@@ -30,8 +29,6 @@ type wreck struct {
 type fragment struct {
 	number   uint64
 	at, size int64
-	// inTail is the payload itself, if it is not in the file.
-	inTail []byte
 }
 
 func openWreck(path string) (*wreck, error) {
@@ -47,9 +44,6 @@ func openWreck(path string) (*wreck, error) {
 	w := &wreck{file: file}
 	if err := boltfile.Carve(file, info.Size(), maxEntryBytes, w.take); err != nil {
 		slog.Error("cannot read part of the report log; check the disk", "error", err)
-	}
-	if err := w.takeTail(filepath.Dir(path)); err != nil {
-		slog.Error("cannot read the end of the report log; check the disk", "error", err)
 	}
 	byNumber := func(a, b fragment) int { return cmp.Compare(a.number, b.number) }
 	slices.SortFunc(w.records, byNumber)
@@ -89,33 +83,7 @@ func (w *wreck) take(e boltfile.Entry) {
 	}
 }
 
-// takeTail adds the commits of the folder's tail that are later than any in the file.
-func (w *wreck) takeTail(dir string) error {
-	pages, err := readTailPages(dir)
-	inFile := w.newest
-	for _, p := range slices.DeleteFunc(pages, func(p tailPage) bool { return p.entries == nil }) {
-		last := len(p.entries) - 1
-		payload, _ := verify(stateKey, p.entries[last].value)
-		s, err := decodeState(payload)
-		if ofThisLog := inFile.LogID == 0 || s.LogID == inFile.LogID; err != nil || !ofThisLog || s.Commit <= inFile.Commit {
-			continue
-		}
-		for _, e := range p.entries[:last] {
-			if payload, whole := verify(e.key, e.value); whole && len(e.key) == seqSize {
-				w.records = append(w.records, fragment{number: binary.BigEndian.Uint64(e.key), inTail: payload})
-			}
-		}
-		if s.Commit > w.newest.Commit {
-			w.newest = s
-		}
-	}
-	return err
-}
-
 func (w *wreck) read(f fragment) ([]byte, error) {
-	if f.inTail != nil {
-		return f.inTail, nil
-	}
 	payload := make([]byte, f.size)
 	_, err := w.file.ReadAt(payload, f.at)
 	return payload, err
