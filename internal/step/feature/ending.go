@@ -218,7 +218,8 @@ func (r *reading) plainlyEnds(v *trained.Verdict, inText int) bool {
 		return false
 	}
 	// Most texts are sure troubles, which only a deed or a set phrase overrules. They are spared the parsing.
-	if v.Trouble && !v.Foreign && v.Scores[trained.Trouble] > sureTrouble {
+	leansToDispute := v.Scores[trained.Dispute] >= 0 && !v.Danger
+	if lead := v.Scores[trained.Trouble]; v.Trouble && !v.Foreign && (lead > sureTrouble || lead > ownDoubt+trained.Unit && !leansToDispute) {
 		mayTellOfDeed := inText <= short && (r.anyWord(0, inText, deeds) || r.anyWord(0, inText, []string{"out"}))
 		if !mayTellOfDeed && (v.Danger || !r.hasClosing(inText)) {
 			return false
