@@ -32,6 +32,23 @@ func (e *Effort) note(w Wait) {
 	}
 }
 
+// afterEnd returns the part of a Learn's effort that delays the ranking.
+func (e Effort) afterEnd() (late Effort) {
+	for _, w := range e.Waits {
+		if w.Until < 0 {
+			continue
+		}
+		if late.note(w); w.For == wentWithout {
+			late.Restarts++
+		} else {
+			late.Rounds++
+		}
+	}
+	return late
+}
+
+const wentWithout = "without"
+
 // Timeline lists the waits, as in "push:p017:0.45s,pull:p203:1.12s".
 func (e Effort) Timeline() string {
 	var waits []string

@@ -88,7 +88,7 @@ func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (d
 		}
 		if a.isTimed() {
 			j.effort.Restarts++
-			j.effort.note(Wait{"without", a.dropped[0].ID, c.now.Sub(c.settings.End(j.epoch))})
+			j.effort.note(Wait{wentWithout, a.dropped[0].ID, c.now.Sub(c.settings.End(j.epoch))})
 		}
 		if peers = without(peers, a.dropped); !willDo(peers) {
 			j.abandon()

@@ -141,7 +141,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	c.wake = c.now // no answer is taken in while the ledger is written, so that counts as a stall
 	if j.learns {
 		j.abandon()
-		c.rules, c.regular = p.Rules, &job{epoch: j.epoch, prepares: true, effort: j.effort}
+		c.rules, c.regular = p.Rules, &job{epoch: j.epoch, prepares: true, effort: j.effort.afterEnd()}
 		return
 	}
 	for _, producer := range p.Step.Producers {
