@@ -112,7 +112,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	if err := releases.Started(); err != nil {
 		return err
 	}
-	health.upgrader = remote.NewUpgrader(releases, first.Settings.Epoch(), health.roomForReleases)
+	health.upgrader = remote.NewUpgrader(releases, first.Settings.Epoch(), log.Spare)
 	slog.Info("cloudlet started", "id", cfg.ID, "http", cfg.HTTP, "saved", log.Head())
 	mux := http.NewServeMux()
 	metrics := status.Routes(mux, token, health.ready, health.describe)
@@ -138,6 +138,9 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
 	group.Go(func() error { return health.proveRelease(ctx) })
+	if cfg.Mirror != nil {
+		group.Go(func() error { health.keeper.OfferReleases(ctx, releases); return nil })
+	}
 	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {
 		whileHolding := func(ctx context.Context) error { return health.sendHeldCalls(ctx, cfg) }

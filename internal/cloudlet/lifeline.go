@@ -59,14 +59,6 @@ func (u *uplink) speakBase(ctx context.Context, conn *link.Conn, tasks *sync.Wai
 	}
 }
 
-// roomForReleases returns the free space, if that is ample.
-func (h *health) roomForReleases() int64 {
-	if free, state := h.log.Space(); state == "ok" {
-		return free
-	}
-	return 0
-}
-
 func (h *health) examine(context.Context, struct{}) (lifeline.Examination, error) {
 	e := lifeline.Examination{Findings: []lifeline.Finding{{Name: "version", Level: "ok", Text: build.Version() + ", " + build.Platform}}}
 	for _, line := range h.describe().Lines() {

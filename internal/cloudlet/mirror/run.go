@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,10 +14,17 @@ import (
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
 )
 
-// Run runs a mirror until ctx ends.
-func Run(ctx context.Context, cfg *config.Mirror) (err error) {
+// Run runs a mirror until ctx ends. The process may become a release that its cloudlet has sent.
+func Run(ctx context.Context, cfg *config.Mirror) error {
+	s := stage.Open(cfg.Dir, release.Trust{Cluster: cfg.Cluster, PublicKey: cfg.ReleaseKey})
+	return s.Run(ctx, func(ctx context.Context) error { return run(ctx, cfg, s) })
+}
+
+func run(ctx context.Context, cfg *config.Mirror, releases *stage.Stage) (err error) {
 	log, err := store.OpenCopy(cfg.Dir, store.WithSize(cfg.Disk.Bytes()))
 	if err != nil {
 		return err
@@ -26,6 +34,11 @@ func Run(ctx context.Context, cfg *config.Mirror) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := releases.Started(); err != nil {
+		return err
+	}
+	server.follower = &follower{stage: releases, log: log, retryAt: time.Now().Add(retryAfter), due: make(chan release.Signed, 1)}
+	server.tls.NextProtos = append(server.tls.NextProtos, releaseProtocol)
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", cfg.Listen)
 	if err != nil {
 		return err
@@ -38,6 +51,7 @@ func Run(ctx context.Context, cfg *config.Mirror) (err error) {
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
+	group.Go(func() error { return server.follower.follow(ctx, server.Linked) })
 	server.Serve(ctx, listener)
 	return group.Wait()
 }

@@ -27,6 +27,8 @@ type Server struct {
 	log   *store.Store
 	tls   *tls.Config
 	watch *watch
+	// follower is set if tls offers releaseProtocol.
+	follower *follower
 
 	// working is held during a request, so that one from a replaced connection
 	// cannot follow the hello of its successor.
@@ -64,7 +66,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		tasks.Go(func() {
 			defer raw.Close()
 			defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-			err := s.converse(ctx, raw)
+			conn := tls.Server(raw, s.tls)
+			_ = raw.SetDeadline(time.Now().Add(stall)) // If the connection is closed, the read says so.
+			if conn.Handshake() == nil && conn.ConnectionState().NegotiatedProtocol == releaseProtocol {
+				if err := s.follower.take(conn); err != nil {
+					slog.Warn("cannot take a release from the cloudlet", "error", err)
+				}
+				return
+			}
+			err := s.converse(ctx, raw, conn)
 			s.release(raw, err)
 			slog.Info("connection ended", "from", raw.RemoteAddr(), "cause", err, "saved", s.log.Head())
 		})
@@ -80,9 +90,7 @@ func (s *Server) Linked() bool {
 
 func (s *Server) ownerAlive() bool { return s.owner != nil && time.Since(s.heard) < lease }
 
-func (s *Server) converse(ctx context.Context, raw net.Conn) error {
-	conn := tls.Server(raw, s.tls)
-	_ = raw.SetDeadline(time.Now().Add(stall)) // If the connection is closed, the read says so.
+func (s *Server) converse(ctx context.Context, raw, conn net.Conn) error {
 	for answered := time.Duration(0); ; {
 		k, body, err := readFrame(conn, func() { s.hear(raw) })
 		if err != nil {

@@ -4,11 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/durable"
@@ -29,6 +29,8 @@ type Upgrader struct {
 	room    func() int64
 	retryAt time.Time
 	due     chan release.Signed
+	// staged is the release that hubs of this dialect last had it stage.
+	staged atomic.Pointer[release.Signed]
 	// fetching is held by the link that fetches.
 	fetching sync.Mutex
 }
@@ -43,27 +45,35 @@ func (u *Upgrader) Due() <-chan release.Signed { return u.due }
 
 // Take returns what answers dispatch.Offer on a link.
 func (u *Upgrader) Take(conn *link.Conn) func(context.Context, release.Offer) (release.Standing, error) {
+	// The hubs have switched since, and waiting for their word would cost a few round trips.
+	if conn.Foreign() {
+		if signed := u.staged.Swap(nil); signed != nil {
+			u.makeDue(*signed)
+		}
+	}
 	return func(ctx context.Context, o release.Offer) (release.Standing, error) {
 		u.fetching.Lock()
 		defer u.fetching.Unlock()
-		standing, program := u.stage.Standing(o.Release)
-		// The program must fit beside its patch, and leave as much again.
-		if needs := 3 * program.Size; standing.State == release.Lacking && u.room() < needs {
-			standing.State, standing.Why = release.Refused, fmt.Sprintf("its disk lacks the %d MB of room that a release needs", needs/1e6)
-		}
+		standing, program := u.stage.StandingWithin(o.Release, u.room())
 		if standing.State == release.Lacking && o.Patch != nil {
 			if err := u.fetch(ctx, conn, *o.Patch, program); err != nil {
 				return standing, err
 			}
 			standing, _ = u.stage.Standing(o.Release)
 		}
-		if mayRetry := standing.State == release.Failed && time.Now().After(u.retryAt); o.Run && (standing.State == release.Staged || mayRetry) {
-			select {
-			case u.due <- o.Release:
-			default:
-			}
+		if o.Run && standing.MaySwitch(u.retryAt) {
+			u.makeDue(o.Release)
+		} else if standing.State == release.Staged && !conn.Foreign() {
+			u.staged.Store(&o.Release)
 		}
 		return standing, nil
+	}
+}
+
+func (u *Upgrader) makeDue(signed release.Signed) {
+	select {
+	case u.due <- signed:
+	default:
 	}
 }
 

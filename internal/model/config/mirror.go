@@ -20,6 +20,8 @@ type Mirror struct {
 	Key string `json:"key"`
 	// CloudletKey is the public key of the only peer that the mirror serves.
 	CloudletKey string `json:"cloudlet_key"`
+	// ReleaseKey is as in Cloudlet.
+	ReleaseKey string `json:"release_key,omitempty"`
 }
 
 // MirrorPeer tells a cloudlet where its mirror is.

@@ -91,7 +91,7 @@ func (c *Cluster) writeMirror(cloudlet Node, settings *cloudletFile, host string
 		return Node{}, nil, err
 	}
 	d.Token = settings.Token
-	s := config.Mirror{ID: d.ID, Cluster: config.ClusterID(settings.Cluster, settings.HubKeys), Token: settings.Token, Dir: d.state, Key: d.key, CloudletKey: cloudletKey}
+	s := config.Mirror{ID: d.ID, Cluster: config.ClusterID(settings.Cluster, settings.HubKeys), Token: settings.Token, Dir: d.state, Key: d.key, CloudletKey: cloudletKey, ReleaseKey: settings.ReleaseKey}
 	if c.Remote {
 		err = placeMirror(d, &s, host)
 	} else {

@@ -28,6 +28,9 @@ func (c *Cluster) addReleaseKey() error {
 	for i := 0; i < len(c.Cloudlets) && err == nil; i++ {
 		err = edit(c.Cloudlets[i], config.CloudletKind, func(s *cloudletFile) error { s.ReleaseKey = key; return nil })
 	}
+	for i := 0; i < len(c.Mirrors) && err == nil; i++ {
+		err = edit(c.Mirrors[i], config.MirrorKind, func(s *mirrorFile) error { s.ReleaseKey = key; return nil })
+	}
 	for i := len(c.Hubs) - 1; i >= 0 && err == nil; i-- {
 		err = edit(c.Hubs[i], config.HubKind, func(s *hubFile) error { s.ReleaseKey = key; return nil })
 	}

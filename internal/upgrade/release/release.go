@@ -100,6 +100,11 @@ type Standing struct {
 	Program  sealed.File `json:"program,omitzero"`
 }
 
+// MaySwitch reports whether the node has the program, and either has not tried it or may by now try again.
+func (s Standing) MaySwitch(retryAt time.Time) bool {
+	return s.State == Staged || s.State == Failed && time.Now().After(retryAt)
+}
+
 // Runs reports whether the node has switched.
 func (s State) Runs() bool { return s == OnTrial || s == Running }
 

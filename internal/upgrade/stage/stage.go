@@ -168,10 +168,20 @@ func (s *Stage) Standing(signed release.Signed) (_ release.Standing, wanted seal
 	return standing(release.Staged, ""), e.Program
 }
 
+// StandingWithin is Standing for a node that has so many bytes to spare. The program must fit beside its patch, and leave as much again.
+func (s *Stage) StandingWithin(signed release.Signed, room int64) (release.Standing, sealed.File) {
+	standing, program := s.Standing(signed)
+	if needs := 3 * program.Size; standing.State == release.Lacking && room < needs {
+		standing.State, standing.Why = release.Refused, fmt.Sprintf("its disk lacks the %d MB of room that a release needs", needs/1e6)
+	}
+	return standing, program
+}
+
 // Write adds a file, unless that is not the wanted one. The zero File wants any.
 func (s *Stage) Write(wanted sealed.File, write func(io.Writer) error) (sealed.File, error) {
 	s.writing.Lock()
 	defer s.writing.Unlock()
+	clear(s.fit) // The new file may take the place of one that had passed.
 	return s.Files.Write(func(w io.Writer) error {
 		got, err := sealed.Measure(w, write)
 		if err == nil && wanted != (sealed.File{}) && got != wanted {
@@ -179,6 +189,12 @@ func (s *Stage) Write(wanted sealed.File, write func(io.Writer) error) (sealed.F
 		}
 		return err
 	})
+}
+
+// IsOwn reports whether a program is the one that is running.
+func (s *Stage) IsOwn(program sealed.File) bool {
+	own, err := s.own()
+	return err == nil && own == program
 }
 
 // OpenOwn opens the program that is running.

@@ -195,7 +195,11 @@ func (s *Stage) insist(edit func(*record)) {
 
 // try rehearses a release, while the node is stopped, and then enters it. It returns nil if this program is to go on.
 func (s *Stage) try(ctx context.Context, e *entry) error {
-	said, err := s.output(ctx, rehearsalPatience, e.Program, os.Args[1:], roleVariable+"="+rehearsing)
+	var said string
+	err := s.check(e.Program) // One that has failed may have been sent again.
+	if err == nil {
+		said, err = s.output(ctx, rehearsalPatience, e.Program, os.Args[1:], roleVariable+"="+rehearsing)
+	}
 	if err == nil && !strings.Contains(said, rehearsalSucceeded) {
 		err = errors.New("it ended without starting the node")
 	}

@@ -1,0 +1,45 @@
+// Command node is the least node that has a stage. It prints its name, takes the release in DIR/offer if there is one, and ends.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"path/filepath"
+	"time"
+
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
+)
+
+// name also says how it behaves.
+var name string
+
+func main() {
+	if os.Args[1] == "version" {
+		fmt.Println("crest", name)
+		return
+	}
+	s, offer := stage.Open(os.Args[1], release.Trust{Cluster: "c", PublicKey: os.Args[2]}), filepath.Join(os.Args[1], "offer")
+	err := s.Run(context.Background(), func(ctx context.Context) error {
+		if err := s.Started(); err != nil {
+			return err
+		}
+		if fmt.Print(name, " "); name == "crashes" {
+			os.Exit(3)
+		}
+		if err := s.Prove(ctx, time.Millisecond, time.Millisecond, func() (bool, error) { return name != "idles", nil }); err != nil {
+			return err
+		}
+		var signed release.Signed
+		if text, _ := os.ReadFile(offer); json.Unmarshal(text, &signed) != nil || os.Remove(offer) != nil {
+			return nil
+		}
+		return s.Switch(signed)
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+}
