@@ -72,10 +72,11 @@ func (f *upgradeFlags) run(cmd *cobra.Command, args []string) error {
 }
 
 func (f *upgradeFlags) upgradeFleet(cmd *cobra.Command, args []string, hub *client.Client) error {
+	var serial int64
 	if len(args) > 0 {
 		order, err := f.order(args)
 		if err == nil {
-			err = upgrader.Begin(cmd.Context(), hub, order)
+			serial, err = upgrader.Begin(cmd.Context(), hub, order)
 		}
 		if err != nil {
 			return err
@@ -86,7 +87,7 @@ func (f *upgradeFlags) upgradeFleet(cmd *cobra.Command, args []string, hub *clie
 			return err
 		}
 	}
-	if err := upgrader.Follow(cmd.Context(), f.hub.client, cmd.OutOrStdout()); err != nil {
+	if err := upgrader.Follow(cmd.Context(), serial, f.hub.client, cmd.OutOrStdout()); err != nil {
 		return err
 	}
 	fmt.Fprintln(cmd.OutOrStdout(), "Every node in reach runs the release. Any other takes it when it returns.")

@@ -2,7 +2,10 @@ package hubs
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -10,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/link"
 	"crest/internal/model/health"
@@ -95,5 +99,39 @@ func TestAReleaseThatIsForgedOrDoesNotStartLeavesTheFleetAsItWas(t *testing.T) {
 	r.mustCrest("upgrade", clustertest.BuildRelease(t, "v2", 101))
 	r.awaitVersion(1, "v2")
 	r.awaitTrouble(0, health.UpgradeFailed, false)
+	r.finish()
+}
+
+func TestAPatchGoesOnWhereAKilledCloudletLeftIt(t *testing.T) {
+	t.Parallel()
+	const noise, kept = 1 << 20, 600 << 10
+	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 1), clustertest.BuildRelease(t, "v2", 101)
+	program, err := os.ReadFile(next)
+	padding := make([]byte, noise)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(padding) // It cannot fail.
+	r.must(errors.Join(err, os.WriteFile(next+".padded", append(program, padding...), 0o600)))
+	r.await(0, complete)
+	ended := make(chan error, 1)
+	go func() { _, err := r.crest("upgrade", next+".padded"); ended <- err }()
+
+	cloudlet := r.nodes.Cloudlets[0]
+	r.until("part of the patch has come", func(context.Context) bool {
+		parts, _ := filepath.Glob(filepath.Join(cloudlet.Dir, "releases", "*.part"))
+		return len(parts) == 1 && megabytes(parts[0])*1e6 > kept
+	})
+	cloudlet.Kill()
+	cloudlet.Revive()
+	var sent int64 // The hub's count ends with the switch.
+	for ; len(ended) == 0; time.Sleep(50 * time.Millisecond) {
+		var status struct{ Cloudlets []struct{ Link link.Usage } }
+		if text, err := r.clients[0].Get(t.Context(), "/v1/status"); err == nil && json.Unmarshal(text, &status) == nil {
+			sent = max(sent, status.Cloudlets[0].Link.SentDay)
+		}
+	}
+	if r.must(<-ended); sent < kept || sent > noise+kept*3/4 {
+		t.Errorf("the cloudlet was sent %d bytes", sent)
+	}
+	t.Log("bytes sent:", sent)
+	r.awaitVersion(0, "v2")
 	r.finish()
 }

@@ -176,7 +176,7 @@ func (l *Lead) attend(ctx context.Context, line *line, wanted Plan, e errand) {
 }
 
 func (l *Lead) send(ctx context.Context, line *line, offer release.Offer, program, from sealed.File) (release.Standing, error) {
-	made, err := l.patchTo(program, from)
+	made, err := l.patchTo(ctx, program, from)
 	if err != nil {
 		return release.Standing{}, err
 	}

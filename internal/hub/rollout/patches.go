@@ -2,9 +2,11 @@ package rollout
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"crest/internal/base/sealed"
@@ -17,10 +19,11 @@ type patches struct {
 	made map[[2]sealed.File]sealed.File
 }
 
-// patchTo returns the patch to a program from another, or the program compressed if the hub lacks that other.
-func (r *Rollout) patchTo(program, from sealed.File) (sealed.File, error) {
+// patchTo returns the patch to a program from another, or the program compressed if no hub has that other.
+func (r *Rollout) patchTo(ctx context.Context, program, from sealed.File) (sealed.File, error) {
 	files, p := r.Stage.Files, &r.patches
-	if !files.Has(from) {
+	// The first cloudlets may ask before the hub has gathered its bases.
+	if !files.Has(from) && (!slices.Contains(r.current().Bases, from) || !r.fetch(ctx, from)) {
 		from = sealed.File{}
 	}
 	p.mu.Lock()

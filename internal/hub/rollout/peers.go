@@ -100,9 +100,14 @@ func (r *Rollout) weigh(plan Plan) {
 	r.standing.Store(&standingWith{plan.manifest.Serial, standing})
 }
 
-// fetch reports whether it got a program: from itself, or from any hub that has it.
+// fetch reports whether the hub has a program, once it has tried to get it from itself, or from any hub that has it.
 func (r *Rollout) fetch(ctx context.Context, f sealed.File) bool {
-	if f == r.standing.Load().Program {
+	r.fetching.Lock()
+	defer r.fetching.Unlock()
+	if r.Stage.Files.Has(f) {
+		return true
+	}
+	if r.Stage.IsOwn(f) {
 		_, err := r.Stage.Write(f, func(w io.Writer) error {
 			own, err := r.Stage.OpenOwn()
 			if err == nil {

@@ -45,6 +45,8 @@ type Options struct {
 type Rollout struct {
 	Options
 	patches patches
+	// fetching admits one fetch at a time.
+	fetching sync.Mutex
 	// standing is the hub's own with the plan, as last worked out.
 	standing atomic.Pointer[standingWith]
 	// heard has the last word of each other hub that answers.

@@ -26,27 +26,27 @@ type Order struct {
 	By             string
 }
 
-// Begin signs a release and hands it to a hub, unless the hubs are at work on the same programs.
-func Begin(ctx context.Context, hub *client.Client, o Order) error {
+// Begin signs a release and hands it to a hub, unless the hubs are at work on the same programs. It returns the serial.
+func Begin(ctx context.Context, hub *client.Client, o Order) (int64, error) {
 	status, err := hub.Status(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	last, err := hub.Upgrade(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	m := release.Manifest{Cluster: status.Cluster, Serial: last.Serial + 1, Name: o.Programs[0].Name, Programs: map[string]sealed.File{}}
 	// Hubs that have lost their folders know no serial, and the cloudlets take none below their last.
 	m.Serial = max(m.Serial, time.Now().UnixMilli())
 	for _, p := range o.Programs {
 		if _, twice := m.Programs[p.Platform]; twice {
-			return fmt.Errorf("two of the programs are for %s; give one", p.Platform)
+			return 0, fmt.Errorf("two of the programs are for %s; give one", p.Platform)
 		}
 		m.Programs[p.Platform] = p.File
 	}
 	if isUnderWay := last.Phase == rollout.Staging || last.Phase == rollout.Hurrying; isUnderWay && maps.Equal(last.Programs, m.Programs) && len(o.From) == 0 && failure(last) == nil {
-		return nil
+		return last.Serial, nil
 	}
 	order := rollout.Order{Release: new(release.Sign(m, o.Key)), By: o.By}
 	for _, p := range o.From {
@@ -54,11 +54,11 @@ func Begin(ctx context.Context, hub *client.Client, o Order) error {
 	}
 	for _, p := range slices.Concat(o.Programs, o.From) {
 		if _, err := hub.SendProgram(ctx, p.Content); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	_, err = hub.OrderUpgrade(ctx, order)
-	return err
+	return m.Serial, err
 }
 
 const (
@@ -67,15 +67,16 @@ const (
 	relinking = time.Minute
 )
 
-// Follow prints the upgrade's progress until every node in reach runs the release, or one has failed. The hubs restart meanwhile, so it asks any.
-func Follow(ctx context.Context, hubs func(context.Context) (*client.Client, error), out io.Writer) error {
+// Follow prints the upgrade's progress until every node in reach runs the release, or one has failed. The hubs restart meanwhile, so it asks any,
+// and passes over one that has yet to hear of the serial.
+func Follow(ctx context.Context, serial int64, hubs func(context.Context) (*client.Client, error), out io.Writer) error {
 	var said string
 	lastSeen := map[string]time.Time{}
 	for ok := true; ok; ok = sleep.For(ctx, followGap) {
 		p, err := ask(ctx, hubs)
 		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status < 500 {
 			return err
-		} else if err != nil {
+		} else if err != nil || p.Serial < serial {
 			continue
 		}
 		if now := Summary(p); now != said {
