@@ -48,12 +48,19 @@ func (h *hub) excerpts() func(context.Context, string, excerpt.Question) (excerp
 		m, _ := h.ledger.Member(r.Cloudlet)
 		size := int(min(int64(m.Kbps*1000/8*pieceTime.Seconds())+1, m.BudgetBytes/auditShare/2, 32<<10))
 		pace, _ := paces.LoadOrStore(config.Enrolled{ID: m.ID, Uplink: m.Uplink}, rate.NewLimiter(rate.Limit(float64(m.BudgetBytes/auditShare)/epoch.Seconds()), size+pieceOverhead))
-		if !h.awaitSpare(ctx, l, m.ID, pace.(*rate.Limiter)) {
+		if !h.awaitTurn(ctx, l, m.ID, pace.(*rate.Limiter)) {
 			return reply, errNoRoom
+		}
+		// Photos can keep a link busy for good. There an audit goes at a quarter of its pace, which leaves the calls their margin.
+		if u := l.listener.Usage(m.ID); 2*u.ReceivedEpoch >= u.BudgetBytes {
+			pace.(*rate.Limiter).ReserveN(time.Now(), size+pieceOverhead)
+			size = (size + 1) / 2
 		}
 		answer, err := l.ask(ctx, m.ID, dispatch.RawReports, r.Encode(size))
 		if errors.As(err, &reply.Refusal) {
 			return reply, nil
+		} else if ctx.Err() != nil {
+			return reply, errNoRoom
 		} else if err != nil {
 			return reply, steward.ErrUnlinked
 		}
@@ -69,15 +76,16 @@ func (h *hub) excerpts() func(context.Context, string, excerpt.Question) (excerp
 	}
 }
 
-// awaitSpare takes a piece's turn on a link, between two cuts, and while under half of its budget and of its daily cap is spent.
+// awaitTurn takes a piece's turn on a link, between two cuts, while no call waits for it and under half of its daily cap is spent.
 // It leaves half of ctx's time for the answer.
-func (h *hub) awaitSpare(ctx context.Context, l *links, cloudlet string, pace *rate.Limiter) bool {
+func (h *hub) awaitTurn(ctx context.Context, l *links, cloudlet string, pace *rate.Limiter) bool {
 	epoch := h.ledger.FirstRules().Settings.Epoch()
 	ctx, cancel := context.WithTimeout(ctx, examinePatience/2)
 	defer cancel()
 	for ok := true; ok; ok = sleep.For(ctx, min(epoch/16, 250*time.Millisecond)) {
 		u := l.listener.Usage(cloudlet)
-		hasRoom := 2*u.ReceivedEpoch < u.BudgetBytes && (u.DailyBytes == 0 || 2*u.ReceivedDay < u.DailyBytes)
+		_, waiting := h.calls.Counts()
+		hasRoom := waiting[cloudlet] == 0 && (u.DailyBytes == 0 || 2*u.ReceivedDay < u.DailyBytes)
 		if hasRoom && lifeline.BetweenCuts(h.clock.now(), epoch) && pace.AllowN(time.Now(), pace.Burst()) {
 			return true
 		}

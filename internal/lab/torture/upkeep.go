@@ -14,10 +14,13 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/sealed"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
+	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
 )
 
 // upkeepKinds are what an operator does in a long response. One that cannot be carried out counts as a crash.
@@ -129,10 +132,27 @@ func (g *rig) upgrade(ctx context.Context, _ blow) error {
 	for n := 0; sleep.For(ctx, poll); n++ {
 		fleet.Cloudlets = nil
 		if g.readers[n%len(g.readers)].get(ctx, "/v1/fleet", &fleet) == nil && len(fleet.Cloudlets) > 0 && !slices.ContainsFunc(fleet.Cloudlets, isBehind) {
-			return nil
+			return g.awaitMirrors(ctx, u.builds[0])
 		}
 	}
 	return fmt.Errorf("not every cloudlet came to run %s", said)
+}
+
+// awaitMirrors returns once each has been seen to run a program.
+func (g *rig) awaitMirrors(ctx context.Context, program string) error {
+	wanted, err := sealed.MeasureFile(program)
+	for _, mirror := range g.supervisor.Mirrors {
+		for err == nil {
+			signed := stage.Open(mirror.Dir, release.Trust{}).Proven()
+			if bytes.Contains(signed.Text, []byte(hex.EncodeToString(wanted.Hash[:]))) {
+				break
+			}
+			if !sleep.For(ctx, poll) {
+				err = fmt.Errorf("the mirror of %s did not come to run %s", mirror.ID, program)
+			}
+		}
+	}
+	return err
 }
 
 // amend lowers a link's rate for a while, and renames its cloudlet.
@@ -148,11 +168,11 @@ func (g *rig) amend(ctx context.Context, b blow) error {
 	return set(s.Kbps)
 }
 
-// auditLatest tries until an audit has come to an end.
+// auditLatest runs an audit, which must outlast the other faults. It is begun again only if no hub would begin it.
 func (g *rig) auditLatest(ctx context.Context, _ blow) error {
 	for {
-		out, err := g.onFolder(ctx, "audit", "--timeout", "30s")
-		if err == nil || strings.Contains(out, "differs") || !sleep.For(ctx, time.Second) {
+		out, err := g.onFolder(ctx, "audit")
+		if err == nil || strings.Contains(out, "fetching") || !sleep.For(ctx, time.Second) {
 			return err
 		}
 		g.say.Print(err)

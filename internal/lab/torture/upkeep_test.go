@@ -11,7 +11,7 @@ import (
 func TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad(t *testing.T) {
 	spec := Cluster{
 		Crest: clustertest.BuildRelease(t, "v1", 101), Next: clustertest.BuildRelease(t, "v2", 102), Dir: t.TempDir(),
-		Hubs: 3, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
+		Hubs: 3, Cloudlets: 4, Mirrors: 1, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "loss", "hub-kill"}, Once: true,
 	}
 	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 20 * time.Second, Rate: 30, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()})

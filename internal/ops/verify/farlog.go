@@ -94,6 +94,9 @@ func (l *farLog) piece(q excerpt.Question) (*excerpt.Piece, error) {
 			return nil, err
 		default:
 			l.wait.Store(new(err.Error()))
+			if _, err := hub.Get(l.ctx, "/readyz"); err != nil { // It may have been removed, or cut off.
+				failed = hub
+			}
 		}
 	}
 	return nil, l.ctx.Err()
