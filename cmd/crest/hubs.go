@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -30,9 +31,9 @@ func init() {
 				return err
 			}
 			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "HUB\tADDRESS\tSTATE")
+			fmt.Fprintln(table, "HUB\tADDRESS\tSTATE\tNOW")
 			for _, m := range roster.Hubs {
-				fmt.Fprintf(table, "%s\t%s\t%s\n", m.ID, m.URL, m.State)
+				fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", m.ID, m.URL, m.State, doing(cmd.Context(), flags, m.URL))
 			}
 			return table.Flush()
 		}),
@@ -40,6 +41,26 @@ func init() {
 	flags.addTo(cmd)
 	cmd.AddCommand(addHubCommand(&flags), removeHubCommand(&flags), recoverCommand(&flags))
 	root.AddCommand(cmd)
+}
+
+// doing asks one hub what it is doing.
+func doing(ctx context.Context, flags hubFlags, url string) string {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	flags.urls = []string{url}
+	hub, err := flags.client(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	defer hub.Close()
+	switch status, err := hub.Status(ctx); {
+	case err != nil:
+		return "does not answer"
+	case !status.Fresh:
+		return "out of touch with a leader"
+	default:
+		return status.Role
+	}
 }
 
 func addHubCommand(flags *hubFlags) *cobra.Command {
