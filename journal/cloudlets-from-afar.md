@@ -31,3 +31,7 @@ An amendment is a ledger entry, which the leader repeats to the cloudlet until i
 
 So an audit checks the scores, order and totals, and each log against the hash in the ledger. It trusts which reports are one event, and which closed events came back.
 `hubs.TestAnAuditCountsARankingAgainWhileTheClusterRuns` puts a proxy that changes one count in front of a hub, and the audit fails.
+
+**Wrong guess: an audit could wait until a link is less than half full.** In a torture, photos kept the 64 kbps links fuller than that for good, and no audit ended.
+It now goes on there at a quarter of its pace, and waits only for calls. It also kept asking a hub that had been removed, and now turns to another.
+That torture gave each try 30 s, which a sixth of a 12 KB budget cannot meet for 379 reports. It now runs one audit, which must outlast the other faults.

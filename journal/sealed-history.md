@@ -33,6 +33,23 @@ One run each, with the disks in memory, on a machine whose load average was over
 The rise in the first week is the texts, which reach their cap of 24 MB then. What still grows is a small fact for each step, the announcements and the register of IDs; the invented epochs have neither of the last two.
 Before, the month's snapshot would have held the 212 MB too, which take 28 minutes at that rate.
 
+## A month of real steps
+
+Invented epochs have no IDs and no announcements. So `BenchmarkQuickenedMonth` has three real hubs and two cloudlets rank 8,640 epochs of 0.1 s, each with four reports and a call, and a new event in every sixth.
+One run, with the disks in memory, on a machine whose load average went from 45 to 140. The heap is half of the collector's target, and so includes some garbage.
+
+| Epochs | Leader's heap; resident | Leader's folder | Follower's restart; CPU; resident then | Cloudlet's restart CPU; resident then |
+|---|---|---|---|---|
+| 288 | 69; 181 MB | 10 MB | 0.18 s; 0.20 s; 82 MB | 0.08 s; 56 MB |
+| 2,016 | 89; 258 MB | 44 MB | 0.32 s; 0.49 s; 123 MB | 0.10 s; 56 MB |
+| 4,320 | 118; 316 MB | 56 MB | 0.34 s; 0.69 s; 146 MB | 0.11 s; 53 MB |
+| 6,480 | 132; 363 MB | 69 MB | 3.08 s; 1.15 s; 204 MB | 0.11 s; 59 MB |
+| 8,640 | 137; 381 MB | 80 MB | 0.88 s; 0.86 s; 228 MB | 0.14 s; 66 MB |
+
+**That is not level.** A hub's memory doubles over the month, and a restart takes four times the CPU, though that stays about 1 s against a goal of 10. The 3.08 s fell in the machine's worst load.
+Heap profiles of a second run, to 4,320 epochs, showed no one cause. The live heap gained about 3 KB an epoch, in texts that were still below their cap, the register of IDs, and the fact kept for each step.
+The trace beside the witness also grows: it packs every event that was ever ranked, after each ranking.
+
 ## Power cuts
 
 `ledger.TestAPowerCutOrAFailedWriteWhileSealingLosesNothing` fails each operation on a volume's file in turn, and drops what was not synced.

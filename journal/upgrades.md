@@ -35,9 +35,24 @@ The installed binary stays as it is, and at each start hands over to the newest 
 
 `torture.TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad` upgrades between two builds that share only the base protocol, while all three hubs are replaced by ones with the old build.
 
+`crest-bench torture --next` does the same with real limits. With 8 cloudlets, 600 ms round trips, 2% loss and 5 s epochs, every epoch was ranked, but **the first after the switch came 5.8 s after its cut**, against a limit of 5 s.
+The switch began 1.4 s after a cut, and took 7 s: an election, a link in the base protocol, the hub's word to switch, a restart, and another link.
+
+| Change | Saves | Verdict |
+|---|---|---|
+| A cloudlet that has staged a release switches as soon as it meets a hub of another dialect | 1.4 to 1.9 s in that run's logs | Kept. The next run was still late, 6.9 s, on a machine with a load average over 100 |
+| The leader tells the cloudlets to switch before it does | About 3.5 s, by estimate | Rejected. A release that fails at the hubs now never reaches a cloudlet, and with 5-minute epochs the seconds do not matter |
+
+Three more faults showed only in tests:
+
+- On a loaded machine, the first cloudlet asked before the leader had copied its own program to patch from. It was sent the whole 21.5 MB, and the test ran out of time. The leader now fetches the base first.
+- `crest upgrade` asked any hub for progress, and one that had not yet heard of the new release answered for the last, which was complete. It now goes by the serial.
+- A release whose file was damaged and sent again was never made executable, since it counted as checked.
+
 ## Not built
 
-- The code that reads earlier formats still runs at each start, where it was. It has not been moved into migrations that run once.
-- Mirrors have no link to the hubs, and are upgraded by hand.
+- The code that reads earlier formats still runs at each start, where it was. The large parts already run once, from files of their own: a cloudlet's store, the rows of calls, the gallery and the cluster's folder.
+  The rest is some 30 places that read a missing field in replicated or sealed history. Rewriting that would change the files' names, and every hub would have to do it at the same entry.
+- A mirror gets its cloudlet's own program, so one of another platform is upgraded by hand.
 - Going back does not undo a migration of stored data. If the old release refuses the data, the node tries the new one again.
 - The two builds of the tests differ only in their names and dialects. No test yet spans a real change of format, since no earlier release can be upgraded this way.
