@@ -118,7 +118,7 @@ func (a *attempt) advance() {
 // have contradicted themselves, have turned out to have lost reports, or are retired.
 func (a *attempt) voided() (void []*peer) {
 	for i, p := range a.peers {
-		if p.epochs[a.in.Epoch] != a.known[i] || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
+		if p.epochs[a.in.Epoch] != a.known[i] && !a.outlastsLink(i) || p.refusal(a.in.Epoch) != "" || !p.mayCount(a.in.Epoch) {
 			void = append(void, p)
 		}
 	}
@@ -128,7 +128,7 @@ func (a *attempt) voided() (void []*peer) {
 // outdated reports whether a producer should now be asked in another way.
 func (a *attempt) outdated() bool {
 	for i, p := range a.peers {
-		if p.linked() && a.c.about(p, a.in.Epoch, a.in.Rules) != a.known[i] {
+		if p.linked() && !a.outlastsLink(i) && a.c.about(p, a.in.Epoch, a.in.Rules) != a.known[i] {
 			return true
 		}
 	}
@@ -200,7 +200,7 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 // backlog. Only one that still waits for its cut, and is no longer of use, is replaced.
 func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	p, k := a.peers[i], a.known[i]
-	if !p.linked() || k.refusal != "" {
+	if !p.linked() || k.refusal != "" || k.relinked {
 		return nil
 	}
 	q := ask(i)

@@ -25,6 +25,8 @@ type knowledge struct {
 	retryAt time.Time
 	// otherCut means that the log which an earlier revision counted has been given up.
 	otherCut bool
+	// relinked means that the cloudlet has since come back on a new link. Nothing is added to it then.
+	relinked bool
 
 	cuts               ranking.Cuts
 	hasEarlier, hasCut bool

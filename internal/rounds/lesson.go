@@ -60,6 +60,10 @@ func (c *Coordinator) teaching(l *lesson) *ranking.Teaching {
 	return t
 }
 
+// outlastsLink reports whether Learn keeps what a producer said on an earlier link. It does once it has sent its draft
+// of the catalog, which a large fleet takes a minute to get, and in which some cloudlet always calls again.
+func (a *attempt) outlastsLink(i int) bool { return a.optional && a.known[i].relinked }
+
 // excuses reports whether the attempt goes on with the cloudlets that have just dropped out, but without the sample that they owe.
 func (a *attempt) excuses() bool {
 	refuses := func(p *peer) bool { return p.refusal(a.in.Epoch) != "" }

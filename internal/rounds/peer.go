@@ -152,6 +152,9 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 		p.link.vocabularies[i] = known.named(version)
 	}
 	known.choose(p.link)
+	for _, k := range p.epochs {
+		k.relinked = true
+	}
 	clear(p.epochs)
 	clear(p.censuses)
 }

@@ -99,3 +99,20 @@ func TestTheFirstRankingWithDistrictsIsNotLateBehindAThinLine(t *testing.T) {
 		t.Errorf("of the first ranking's %d districts, one is empty", len(ranked))
 	}
 }
+
+func TestCloudletsThatRestartWhileADraftOfTheCatalogSpreadsDoNotDelayLearn(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 6, Shape: generate.Ordinary, Cloudlets: 20, ReportsPerHour: 300_000, Duration: epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts, o.HubLine = 3, fleet.HubLine{InKbps: 2000, OutKbps: 16}
+	s := withDistricts(t, o)
+	s.Rules.Districts, s.Rules.Settings.K = nil, 150 // so light a threshold needs a denser sample, under the draft
+	first := s.Rules.Settings.EpochOf(s.Reports[0].Received)
+	calm := mustRun(t, s).Learnt[first]
+	for i := range 4 {
+		at := epoch - s.Rules.Timing().Lead() + time.Duration(10+3*i)*time.Second
+		s.Faults = append(s.Faults, workload.Fault{AtS: at.Seconds(), ForS: 1, Producer: s.Fleet.Producers[i].ID, Fault: workload.Kill})
+	}
+	if got := mustRun(t, s).Learnt[first]; got.Before < calm.Before-5*time.Second || got.Missing > 0 {
+		t.Errorf("Learn ended as %+v, and without restarts as %+v", got, calm)
+	}
+}
