@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -42,7 +43,8 @@ uses it from the next call on. Across machines, each hub needs its own copy.`,
 					cmd.PrintErrf("note: %d rows are left out, such as %v\n", summary.Skipped, summary.FirstSkipped)
 				}
 			}
-			if err := durable.Replace(path, book.Write); err != nil {
+			const anyoneReads = 0o644 // A hub may run as another user.
+			if err := cmp.Or(durable.Replace(path, book.Write), os.Chmod(path, anyoneReads)); err != nil {
 				return err
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s. Each hub on another machine needs a copy beside its settings.\n", path)

@@ -166,6 +166,7 @@ func (r *Result) String() string {
 		line("district_shown_once", 4, ratio(d.ShownOnce, d.Wanted))
 		line("district_shown_once_worst", 4, shares[0])
 		line("districts_under_90_percent", 0, float64(below))
+		line("district_chatter_rows", 3, ratio(d.ChatterRows, d.Rows))
 		line("district_f1", 4, d.F1())
 		line("district_needless_changes_per_hour", 2, float64(d.IDChanges+d.Merges+d.Splits)/r.Hours/float64(len(d.byDistrict)))
 	}
