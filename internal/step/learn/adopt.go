@@ -170,9 +170,6 @@ func (w *wording) few(home *wording) bool { return w.reports <= max(solidPins, h
 
 // belonging returns the odds that w's reports tell of home, and not of an event of their own.
 func (s *adoption) belonging(home, w *wording) odds {
-	if s.oneGround(home, w) || s.roughlyAt(home, w) && s.akin(home.kind, w.kind) && s.kinds.Of(w.kind).Public() {
-		return samePlace
-	}
 	if s.inTwoTowns(home.group, w.group) {
 		return never
 	}
@@ -304,8 +301,6 @@ func (s *sample) placingOf(home, w *wording) odds {
 		return 0
 	case s.wide(w.group) && !s.wide(home.group) && len(home.pins) >= 3*len(w.pins) && home.at.Distance(*w.at) <= 2*w.extent().spreadM:
 		return wrongPlace // a heavy event is surrounded by coarse fixes that state no error
-	case s.small() && s.wide(w.group) && len(home.pins) >= 3*len(w.pins) && s.sharesArea(home, w) && s.oneInArea(w.top, w.kind) && s.confusable(home.group, w.pins[0]):
-		return wrongPlace // some homes lie near each other
 	case s.beside(home, w):
 		if s.placedByTown(w) {
 			return 0
@@ -348,22 +343,6 @@ func (s *sample) inArea(home, w *wording) bool {
 	return w.top != nil && len(home.pins) > 0 && !s.wide(home.group) && s.namesArea(w.top, home.extent().centre)
 }
 
-// sharesArea reports whether home is a scene of w's kind that goes by w's town or street too.
-func (s *sample) sharesArea(home, w *wording) bool {
-	return home.top == w.top && home.kind == w.kind && s.inArea(home, w)
-}
-
-// oneGround reports whether two groups are neighbouring streets of one flood, or the like, that is too thinly told to be an area.
-func (s *adoption) oneGround(home, w *wording) bool {
-	ground := func(w *wording) bool {
-		return len(w.pins) > 0 && len(w.pins) < cutPins && w.gives != aBuilding || s.wide(w.group)
-	}
-	if !s.free || w.kind != home.kind || !s.kinds.Of(w.kind).Spreads() || s.isNeed(w.kind) || !ground(home) || !ground(w) || len(w.pins) >= cutPins {
-		return false
-	}
-	return slices.ContainsFunc(thin(home.pins), func(it *item) bool { return it.Place.Distance(*w.at) <= areaScenes*s.sceneM })
-}
-
 // beside reports whether w lies on home's ground, or just outside.
 func (s *sample) beside(home, w *wording) bool {
 	reachM := s.sceneM * 3 / 2
@@ -371,12 +350,6 @@ func (s *sample) beside(home, w *wording) bool {
 		reachM = max(reachM, s.sceneM+3*home.extent().spreadM)
 	}
 	return home.at.Distance(*w.at) <= reachM
-}
-
-// roughlyAt reports whether w has only a few coarse fixes, and no place of its own, that may all be of home's scene.
-func (s *adoption) roughlyAt(home, w *wording) bool {
-	return s.small() && len(w.pins) == 0 && w.at == nil && w.gives == noPlace && w.few(home) && home.at != nil && home.reports >= solidPins &&
-		!slices.ContainsFunc(w.others, func(it *item) bool { return it.Source != feature.Pin || it.Place.Distance(*home.at) > it.RoughM() })
 }
 
 func producerOf(it *item) int { return it.Producer }

@@ -24,7 +24,7 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 		return false
 	}
 	if len(large.pins) == 0 || len(small.pins) == 0 {
-		return d == grave && s.outgrown(large, small) || !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0 && !s.oneBuilding(large, small)
+		return d == grave && s.outgrown(large, small) || !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0
 	}
 	return s.together(large, small) < -d
 }

@@ -187,13 +187,6 @@ func (s *sample) namesBuilding(key string, class catalog.NameClass) bool {
 	return (class == landmark || class == proper && strings.Contains(key, " ")) && !s.facilities.Broad(key)
 }
 
-// oneBuilding reports whether a group without pins goes by a building of the heavier one's,
-// and one of them is a need.
-func (s *sample) oneBuilding(large, small *group) bool {
-	return (s.isNeed(large.kind) || s.isNeed(small.kind)) && s.isBuilding(small.top) && !large.onlyNear() && !small.onlyNear() &&
-		(large.top == small.top || large.goesBy(small.top))
-}
-
 // onlyNear reports whether most of g's reports only chose a landmark on the form. They are then placed less exactly than it is.
 func (g *group) onlyNear() bool {
 	members := thin(g.members())
