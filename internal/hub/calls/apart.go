@@ -127,3 +127,32 @@ func (c *Collector) Idle() bool {
 	defer c.mu.Unlock()
 	return len(c.batches) == 0
 }
+
+// A crowd's call can be a message at a node that is cut off, and come to the hubs only as a count in another.
+// A decision on it is then shown on that other, in a role that gives it no state, since it stands for more than was seen.
+
+func isOwn(mark scene.Mark) bool { return mark.As != call.Counted }
+
+func (s *sorter) noteWitnesses(counter *message) {
+	for _, origin := range counter.Witnesses() {
+		witness := call.KeyOf(origin)
+		s.put(key(countedTable, witness), encode(func(c coder) { numbers(c, &counter.Key) }))
+		if s.head.Awaited == 0 {
+			continue
+		}
+		if m := s.message(witness); m.Awaited {
+			for _, mark := range m.Marks {
+				s.showOnCounter(witness, mark)
+			}
+		}
+	}
+}
+
+func (s *sorter) showOnCounter(witness uint64, mark scene.Mark) {
+	var counter uint64
+	if s.load(key(countedTable, witness), func(c coder) { numbers(c, &counter) }) {
+		mark.As = call.Counted
+		s.message(counter).Note(mark)
+		s.changed(counter)
+	}
+}

@@ -276,7 +276,9 @@ func (s *sorter) mark(e *call.Effect) (changed int) {
 			m.Awaited = true
 			s.head.Awaited++
 		}
-		s.changed(messageKey)
+		if s.changed(messageKey); !m.hasCome() {
+			s.showOnCounter(messageKey, mark)
+		}
 	}
 	for _, r := range s.settle() {
 		if r.was != nil && r.was.State() != r.State() {

@@ -21,6 +21,7 @@ const (
 	cursorsTable = 'c' // a producer's ID: its call.Cursor
 
 	messagesTable  = 'm' // a message's key: the message, and the decisions that name it
+	countedTable   = 'k' // a message's key: the message that has brought it as a count
 	decisionsTable = 'D' // a decision's key: who made it
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	sendersTable   = 'd' // sender: their threads, and when they called

@@ -2,6 +2,7 @@ package call
 
 import (
 	"encoding/base64"
+	"math"
 	"time"
 
 	"crest/internal/base/wire"
@@ -81,6 +82,8 @@ const (
 	Apart
 	// Mentioned is a row that shows a correction because it has the word that was corrected. So is each higher Role.
 	Mentioned
+	// Counted is no row's. It is for a decision on one of the calls that a message has brought as a count.
+	Counted Role = math.MaxUint8
 )
 
 // Ref names a message in one row.
