@@ -19,5 +19,13 @@ func (e *Extractor) Doubt(rep *report.Report, where Where) position.Doubt {
 	if inTown && rep.Place == "" && !positioned(rep.Text) && !slices.ContainsFunc(rep.Tags, positioned) {
 		return position.None
 	}
+	// Only a listed place, a written position or a relative elsewhere can add to the pin's own doubt, or lift it.
+	onlyThePinTells := false
+	e.skim(rep, where, func(r *reading, written position.Fix) {
+		onlyThePinTells = len(r.hits) == 0 && written.PrecisionM == 0 && !r.tellsOfRelative()
+	})
+	if onlyThePinTells && !rep.Withdraws {
+		return pin.doubt
+	}
 	return e.Placing(rep, where).Doubt
 }

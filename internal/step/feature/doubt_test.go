@@ -22,6 +22,9 @@ func TestDoubtIsThatOfAFullReading(t *testing.T) {
 			rep.Place = "48.85661, 2.35222"
 		case 3:
 			pinned(rep, shelter.Move(dice.Int64N(400_000), 0), 10)
+		case 5:
+			rep.Text = "my mother is trapped at Fenguljom School"
+			pinned(rep, shelter.Move(dice.Int64N(400_000), 0), 10)
 		case 4:
 			lat, lon := shelter.Degrees()
 			rep.Location = &report.Location{Lat: lon, Lon: lat}

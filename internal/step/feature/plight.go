@@ -63,11 +63,13 @@ func (r *reading) waterCm(inText int) (deepest int) {
 		depth, wet := 0, false
 		for i := from; i < to; i++ {
 			text := r.tokens[i].own.text
-			_, topic := trained.Group(text)
+			topic := r.tokens[i].own.topic
 			wet = wet || topic == "water" || topic == "flood" || text == "deep"
 			unit := strings.TrimLeft(text, digits) // "4ft"
-			times, _ := strconv.Atoi(strings.TrimSuffix(text, unit))
-			if unit == text && i > from {
+			times := 0
+			if unit != text {
+				times, _ = strconv.Atoi(strings.TrimSuffix(text, unit))
+			} else if i > from && trained.Length.Of(unit) > 0 {
 				times = r.countAt(i - 1)
 			}
 			depth = max(depth, min(times, plight.MostWaterCm)*trained.Length.Of(unit))
@@ -88,8 +90,10 @@ func (r *reading) countAt(i int) int {
 	if r.inHouse(i) || t.numbered || t.listed || slices.Contains(unitWords, before.own.text) {
 		return 0
 	}
-	if n, err := strconv.Atoi(t.own.text); err == nil && len(t.own.text) <= maxLooseDigits {
-		return n
+	if text := t.own.text; text != "" && isDigit(text[0]) && len(text) <= maxLooseDigits {
+		if n, err := strconv.Atoi(text); err == nil {
+			return n
+		}
 	}
 	const tens = 20
 	switch n, lead := trained.Count.Of(t.own.text), trained.Count.Of(before.own.text); {

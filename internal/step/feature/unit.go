@@ -3,6 +3,7 @@ package feature
 import (
 	"slices"
 
+	"crest/internal/model/position"
 	"crest/internal/model/report"
 )
 
@@ -10,7 +11,9 @@ import (
 
 // UnitOf returns the number of the first flat, room or lot that a report gives, in lower case, or "".
 func (e *Extractor) UnitOf(rep *report.Report) (unit string) {
-	e.readOrRaise(rep, Where{}, func(r *reading, _ Features) { unit = r.unit })
+	if !rep.Withdraws {
+		e.skim(rep, Where{}, func(r *reading, _ position.Fix) { unit = r.findUnit() })
+	}
 	return unit
 }
 

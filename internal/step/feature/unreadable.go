@@ -10,6 +10,23 @@ import (
 // start, and so goes on. Tests leave it, so that no such bug passes them.
 var OnUnreadable = func(cause error) { panic(cause) }
 
+// skim passes a report's words, places and addresses to use, without judging what it says. It reports whether it could.
+func (e *Extractor) skim(rep *report.Report, where Where, use func(r *reading, written position.Fix)) bool {
+	r := e.newReading()
+	r.fleet = where.Fleet
+	err := contain.Run(func() error {
+		_, _, written := r.take(rep, where)
+		use(r, written)
+		return nil
+	})
+	if err != nil {
+		OnUnreadable(err)
+		return false
+	}
+	e.readings.Put(r)
+	return true
+}
+
 // readOrRaise passes what a report says to use. One that the reader fails on is taken for
 // a life in danger at its pin, so that it becomes a call and a person reads it.
 func (e *Extractor) readOrRaise(rep *report.Report, where Where, use func(*reading, Features)) {
