@@ -20,7 +20,7 @@ var wordSlots, phraseSlots, splitSlots = 1 << 15, 1 << 16, 1 << 13
 
 // KeepFewWords shrinks the caches to what one cloudlet's reports need, which saves 35 MB
 // once they are full, and has its two readers share each reading. It must come before any Extractor is made.
-func KeepFewWords() { wordSlots, phraseSlots, handoverRoom = 1<<13, 1<<13, 1<<14 }
+func KeepFewWords() { wordSlots, phraseSlots, handoverRoom = 1<<13, 1<<13, 1<<13 }
 
 // Extractor reads reports by one version of the rules. It is safe for
 // concurrent use, and its results depend on nothing that it read before.

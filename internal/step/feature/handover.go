@@ -10,13 +10,16 @@ import (
 // A cloudlet wants each saved report twice: at once, to find calls, and a little later, to count it.
 // The first to read a report leaves the reading here, and the second takes it away.
 
-// handoverRoom is how many readings are sure to wait. It is zero but in a cloudlet, where it lasts a second at full speed.
+// handoverRoom is how many readings are sure to wait. It is zero but in a cloudlet, where it lasts half a second at full speed.
 var handoverRoom = 0
 
-// handover holds the readings that wait, in two generations. When the newer is full, the older is dropped.
+// handover holds the readings that wait, in two generations. The older is dropped once the newer has had its share,
+// so what a burst leaves behind does not stay.
 type handover struct {
 	mu           sync.Mutex
 	newer, older map[readingKey]Features
+	// left counts those that were put in newer.
+	left int
 }
 
 // readingKey is all that a reading depends on, beside its Extractor. An origin names one content for ever, but a version
@@ -66,8 +69,8 @@ func (h *handover) take(key readingKey) (Features, bool) {
 func (h *handover) leave(key readingKey, f Features) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if len(h.newer) >= handoverRoom {
-		h.newer, h.older = map[readingKey]Features{}, h.newer
+	if h.left++; h.left > handoverRoom {
+		h.newer, h.older, h.left = map[readingKey]Features{}, h.newer, 1
 	}
 	h.newer[key] = f
 }

@@ -10,8 +10,8 @@ import (
 // start, and so goes on. Tests leave it, so that no such bug passes them.
 var OnUnreadable = func(cause error) { panic(cause) }
 
-// skim passes a report's words, places and addresses to use, without judging what it says. It reports whether it could.
-func (e *Extractor) skim(rep *report.Report, where Where, use func(r *reading, written position.Fix)) bool {
+// skim passes a report's words, places and addresses to use, without judging what it says.
+func (e *Extractor) skim(rep *report.Report, where Where, use func(r *reading, written position.Fix)) {
 	r := e.newReading()
 	r.fleet = where.Fleet
 	err := contain.Run(func() error {
@@ -21,10 +21,9 @@ func (e *Extractor) skim(rep *report.Report, where Where, use func(r *reading, w
 	})
 	if err != nil {
 		OnUnreadable(err)
-		return false
+		return
 	}
 	e.readings.Put(r)
-	return true
 }
 
 // readOrRaise passes what a report says to use. One that the reader fails on is taken for
