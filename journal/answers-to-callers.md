@@ -38,3 +38,4 @@ The first receipt's code came from a report whose origin was not filled in yet, 
 ## What is left
 
 The board does not say whether an answer was delivered. That needs the cloudlets' receipts in the ledger, or a question to the leader. A crowd's row takes no answer.
+A device's ninth word-for-word repeat travels only as a count, so its own receipt never says that it was seen. Asking about it after a restart sends it again, which opens its row.

@@ -112,7 +112,15 @@ These were reckoned and not built:
 | Leave 40% of the packets unacknowledged, which a p99 allows | 0.8 KB | It would delay one plea in 125 by seconds, to meet the letter of a goal |
 | Name writers every 100 s | 0.2 KB | A word at another cloudlet would take over 30 s |
 
-At night, with four reports an hour at each cloudlet, calls and names take 0.16 KB an epoch.
+These runs had the same 24 cloudlets and workload, once each, and no violation. The ranking's lane carries far more at 24 cloudlets than at 400, since each sends a larger share of the sample.
+
+| KB a cloudlet and true epoch | Calls | Ranking | All, by the benchmark | Own pleas to the index: median, p99 | Other calls, p99 |
+|---|---|---|---|---|---|
+| 068a042 | 13.8 | 7.4 | 23.2 | 0.7 s, 3.0 s | 3.0 s |
+| d4b0b6e2 | 8.1 | 7.4 | 18.2 | 2.0 s, 4.0 s | 12.9 s |
+| Shipping each text once, in virtual time | | | 13.2 | | |
+
+"Own" means a tick or a word such as "we". At night, with four reports an hour at each cloudlet, calls and names took 0.03 to 0.16 KB of an epoch's 2.6. The rest is the ranking and keep-alives.
 
 ## Crowds: a summary, or every call
 

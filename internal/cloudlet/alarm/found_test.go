@@ -141,7 +141,9 @@ func TestOneNameAtTwoCloudletsJoinsNoTwoTowns(t *testing.T) {
 	far.Origin.Producer, far.Seq, far.Key, far.Text = "far", 8, 8, "Elderly man stuck in bed, 12 Main Street"
 	asks := call.Call{Seq: 9, Key: 9, Received: far.Received, Says: call.FollowUp, Reporter: "tablet", Text: "Where can I charge my phone?", Where: call.Where{PrecisionM: 500, AtSite: true}}
 	must(d.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "far", Batch: call.Batch{Calls: []call.Call{far, asks}}}}}))
-	if got := whereabouts(d.rows()); got != "12 Main Street|0|, |0|, 12 Main Street|0|" {
+	rows := d.rows() // the far word may tie with the tablet's call, and come first in its history
+	slices.SortFunc(rows, func(a, b calls.Row) int { return int(a.Seq) - int(b.Seq) })
+	if got := whereabouts(rows); got != "12 Main Street|0|, |0|, 12 Main Street|0|" {
 		t.Error("the rows are", got)
 	}
 }
