@@ -78,7 +78,7 @@ func (c *Coordinator) expectNew(link *session) (likely, most int) {
 func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 	return &message.Sample{
 		At: q.At, Stride: q.Stride, Unmatched: q.Unmatched != nil, Naming: q.Naming, Guards: q.Guards, Districts: q.Districts, PerEvent: q.PerEvent,
-		Limit: step.Producer{Budget: p.Budget}.LimitFor(q, r.Settings),
+		Limit: step.Producer{Budget: p.Budget}.LimitFor(q, r),
 	}
 }
 

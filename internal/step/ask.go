@@ -86,7 +86,7 @@ func (r *run) mayTakeAll() bool {
 	const mostHeld = 100_000
 	var room uint64
 	for _, p := range r.Producers {
-		room += uint64(p.LimitFor(tally.Query{Unmatched: r.scheme}, r.Rules.Settings))
+		room += uint64(p.LimitFor(tally.Query{Unmatched: r.scheme}, r.Rules))
 	}
 	return r.top.Unmatched.Reports <= min(room, mostHeld)
 }

@@ -24,10 +24,20 @@ const (
 	evidenceBytes, packedVoteBytes = 36, 10
 )
 
-// Limit returns how many votes a sample may take from the producer. Samples of
-// successive epochs overlap, so the votes new in each take at most about a
-// third of its budget. A sample that is all new must still cross the link well within the lead.
+// Limit returns how many votes a sample may take from the producer. A sample
+// that is all new must still cross the link well within the lead.
 func (p Producer) Limit(s rules.Settings) int {
+	if p.Budget == 0 || s.EvidencePerEvent == 0 {
+		return math.MaxInt32
+	}
+	const slowLink = 2500 // a small budget is no sign of a link slower than 64 kbps
+	inTime := max(p.Budget/packedVoteBytes*(s.Lead()*2/5).Milliseconds()/s.EpochMs, slowLink)
+	return int(min(int64(p.budgetedVotes(s)), inTime))
+}
+
+// budgetedVotes returns the size of a sample whose new votes take at most about a
+// third of the budget, since the samples of successive epochs overlap.
+func (p Producer) budgetedVotes(s rules.Settings) int {
 	if p.Budget == 0 || s.EvidencePerEvent == 0 {
 		return math.MaxInt32
 	}
@@ -36,9 +46,7 @@ func (p Producer) Limit(s rules.Settings) int {
 	if s.Window != rules.WindowAll {
 		epochsKept = min(int64(s.Window+1)/2, mostEpochs)
 	}
-	const slowLink = 2500 // a small budget is no sign of a link slower than 64 kbps
-	inTime := max(p.Budget/packedVoteBytes*(s.Lead()*2/5).Milliseconds()/s.EpochMs, slowLink)
-	return int(min(p.Budget/3/evidenceBytes*epochsKept, inTime, math.MaxInt32))
+	return int(min(p.Budget/3/evidenceBytes*epochsKept, math.MaxInt32))
 }
 
 // sampleCap is the most votes that the uniform sample aims at. Its share for

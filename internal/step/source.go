@@ -119,13 +119,24 @@ type Producer struct {
 	Vocabulary string
 }
 
+// ampleVotes is the sample of a budget of about 36,000 bytes.
+const ampleVotes = 1000
+
 // LimitFor returns how many votes a sample may take from the producer. Somebody is waiting
 // for a ranking on demand, and it must leave the budget to the regular ones.
-func (p Producer) LimitFor(q tally.Query, s rules.Settings) int {
-	if q.Unmatched.Filtered() {
+func (p Producer) LimitFor(q tally.Query, r *rules.Rules) int {
+	switch s := r.Settings; {
+	case q.Unmatched.Filtered():
 		return min(p.Limit(s)/2, p.LatestLimit(s))
+	case r.Districts != nil && p.budgetedVotes(s) < ampleVotes:
+		// They take two more samples and a longer push, for which a small budget has no room to spare.
+		const uniformShare, otherShare = 2, 6
+		if q.Unmatched == nil {
+			return min(p.Limit(s), p.budgetedVotes(s)/uniformShare)
+		}
+		return min(p.Limit(s), p.budgetedVotes(s)/otherShare)
 	}
-	return p.Limit(s)
+	return p.Limit(r.Settings)
 }
 
 // LatestLimit returns how many votes may travel with the producer's push: what its

@@ -116,3 +116,16 @@ func TestCloudletsThatRestartWhileADraftOfTheCatalogSpreadsDoNotDelayLearn(t *te
 		t.Errorf("Learn ended as %+v, and without restarts as %+v", got, calm)
 	}
 }
+
+func TestDistrictsFitTheSmallestBudgetAtThePeak(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 7, Shape: generate.Ordinary, Cloudlets: 30, ReportsPerHour: 150_000, Duration: 2 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 3
+	s := withDistricts(t, o)
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].BudgetBytes = 12_000
+	}
+	if delays, _ := mustRun(t, s).Delays(&s); len(delays) < 2 || delays[1] > 12*time.Second {
+		t.Errorf("the rankings were complete after %v", delays)
+	}
+}

@@ -54,7 +54,7 @@ func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 		if q.Optional && s.record.Producers[i].Excused {
 			return nil, nil
 		}
-		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules.Settings))
+		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules))
 		return drawn, nil
 	})
 }
