@@ -49,6 +49,7 @@ The announcement is added after a step and recorded in it, so `crest verify` rep
 | 5,000 reports at a lone cloudlet | The first page said "No open calls" for over a second. | It waits for its calls, or says that it is still reading. |
 | The same with 60,000 | 11,000 calls took about 30 s, the newest last. A month would take half an hour. | A desk gets only the day before the last counted report, and all since. |
 | A cut of several windows | An event that came and went led nowhere. The revisions that found it came before any Learn had its cloudlet, and it had faded by the next. | A revision needs no Learn, and faded events are searched too. |
+| The torture, in two runs of eleven | Staff decided on a crowd's call that reached the hubs only as a count in another message, so no row showed the decision. | The index knows which message counts each such call, and shows the decision there, without its state. A flood's repeats have no origins, so this does not cover them. |
 | Reading `giveWay` | A hub that sets its folder aside would have lost its outbox. | That file stays. |
 | The torture's judge | It wanted each decision in exactly one row, and 11 of 290 were in two to seven. The hubs knew those senders' words at other cloudlets, and so sorted the same messages into more rows. No row had one twice. | The check was wrong. It now wants each decision at every hub, and once in a row. |
 
