@@ -43,6 +43,8 @@ The switch began 1.4 s after a cut, and took 7 s: an election, a link in the bas
 | A cloudlet that has staged a release switches as soon as it meets a hub of another dialect | 1.4 to 1.9 s in that run's logs | Kept. The next run was still late, 6.9 s, on a machine with a load average over 100 |
 | The leader tells the cloudlets to switch before it does | About 3.5 s, by estimate | Rejected. A release that fails at the hubs now never reaches a cloudlet, and with 5-minute epochs the seconds do not matter |
 
+In a third run the switch fell amid the replacing of hubs, where the judge sets no limit, so it says nothing about that delay.
+
 Three more faults showed only in tests:
 
 - On a loaded machine, the first cloudlet asked before the leader had copied its own program to patch from. It was sent the whole 21.5 MB, and the test ran out of time. The leader now fetches the base first.

@@ -21,7 +21,7 @@ func (g *rig) openPlaces(ctx context.Context, spec Cluster, c *cluster.Cluster) 
 	if g.upkeep.builds = [2]string{spec.Crest, spec.Next}; spec.Next == "" {
 		return nil
 	}
-	for i, hub := range c.Hubs {
+	for _, hub := range c.Hubs {
 		p := new(place)
 		p.holder.Store(&hub)
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -37,7 +37,7 @@ func (g *rig) openPlaces(ctx context.Context, spec Cluster, c *cluster.Cluster) 
 		context.AfterFunc(ctx, func() { packets.Close() })
 		p.link = packets.LocalAddr().String()
 		go p.passPackets(ctx, packets)
-		g.upkeep.places, c.Hubs[i].URL = append(g.upkeep.places, p), "http://"+p.http
+		g.upkeep.places = append(g.upkeep.places, p)
 	}
 	for i, cloudlet := range c.Cloudlets {
 		c.Cloudlets[i].Command = g.throughPlaces(cloudlet.Command)

@@ -108,6 +108,9 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	for i, s := range g.stations {
 		s.desk = g.desks[i]
 	}
+	for i, p := range g.upkeep.places {
+		g.readers[i].hub.URL = "http://" + p.http
+	}
 	g.travels = slices.ContainsFunc(kinds, func(k kind) bool { return k.travels })
 	deal := g.dealRounds
 	if spec.Once {
