@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
 
@@ -105,5 +106,20 @@ func TestNeedsThatOutlastAnIncidentGetAnotherID(t *testing.T) {
 		if e := s.want(r, "water", uint64(6*n))[0]; e.ID == was.ID {
 			t.Errorf("%d an epoch: %s %q has become %q", n, was.ID, was.Title, e.Title)
 		}
+	}
+}
+
+func TestCarriedReportsWithNoPositionKeepTheirEvent(t *testing.T) {
+	s, home := newScene(t, 2), at(0, -33_000)
+	s.rules().Sites["p0"] = home
+	s.sayAt("p0", 8, "Fire at Heron School", unpinned)
+	before := s.want(s.rank(), "fire", 8)[0]
+	for i, r := range s.logs["p0"] {
+		r.Origin.ID, r.FormerSite = report.OriginID{Producer: "p0", Boot: 1, Counter: uint64(i + 1)}, (*report.Site)(&home)
+		s.save("p1", r.Report)
+	}
+	s.ids = s.ids[1:]
+	if after := s.want(s.rank(), "fire", 8)[0]; after.ID != before.ID {
+		t.Errorf("%s has become %s", before.ID, after.ID)
 	}
 }

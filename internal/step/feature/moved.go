@@ -19,3 +19,12 @@ func (f Features) ForPresentSite() Features {
 	}
 	return f.Exact()
 }
+
+// AsCarried returns f as another cloudlet counts it. A name moves with its own cloudlet, but
+// the carrier's site says nothing of it, so a report with no place goes by its names alone.
+func (f Features) AsCarried() Features {
+	if len(f.Phrases) > 0 && (f.Source == Nowhere || f.Source == Site) {
+		f.Source, f.Place, f.PrecisionM, f.Relayed = Nowhere, geo.Point{}, 0, true
+	}
+	return f
+}

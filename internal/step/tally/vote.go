@@ -98,6 +98,9 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Read(site, rep)}
+	if vote.FormerSite != nil && rep.CarriedTo(producer) {
+		vote.Features = vote.AsCarried()
+	}
 	if enteredLate := rep.Precedes != 0; enteredLate && !rep.Origin.Latest.IsZero() {
 		vote.CameMs = rep.Origin.Latest.UnixMilli()
 	}
