@@ -153,7 +153,7 @@ func (s *server) eventOfCall(row *calls.Row) *string {
 	if err != nil || len(basis.Readers) == 0 {
 		return nil
 	}
-	told, site := report.Report{Text: row.Text}, basis.Rules.Site(row.Producer)
+	told, site := report.Report{Text: row.Text}, basis.Rules.Site(row.Home())
 	if at := row.Location; at != nil {
 		told.Location = &report.Location{Lat: at.Lat, Lon: at.Lon, AccuracyM: float64(row.PrecisionM)}
 	}
@@ -189,7 +189,7 @@ func mayBeHouseNumber(row *calls.Row) bool {
 
 // redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
 func redactMessage(m calls.Message, contacts []string) calls.Message {
-	shown := calls.Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: redact.Message(m.Text, contacts...), Kind: m.Kind}
+	shown := calls.Message{Producer: m.Producer, CarriedFrom: m.CarriedFrom, Seq: m.Seq, Received: m.Received, Text: redact.Message(m.Text, contacts...), Kind: m.Kind}
 	shown.Name = redact.Message(m.Name, contacts...)
 	if m.Location != nil {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = coarse(m.Location), redact.Radius(m.PrecisionM), m.AtCloudlet

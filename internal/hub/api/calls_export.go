@@ -22,7 +22,7 @@ type callsFormat struct {
 var (
 	callsCSV = callsFormat{
 		name: "crest-calls.csv", contentType: csvType, row: callLine,
-		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket\n",
+		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from\n",
 	}
 	callsGeoJSON = callsFormat{
 		name: "crest-calls.geojson", contentType: "application/geo+json", row: callFeature,
@@ -107,6 +107,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
 		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner), inert(row.Ticket),
+		inert(row.CarriedFrom),
 	}
 	if row.Provisional {
 		line = append(line, "true")

@@ -47,9 +47,9 @@ func (s *server) markerOfCall(row *calls.Row) marker {
 	name, at, radiusM := fmt.Sprintf("Call %s, %s", row.ID, row.State), row.Location, row.PrecisionM
 	remarks := fmt.Sprintf("%s\nReceived %s.", row.Text, row.Received.UTC().Format(time.RFC3339))
 	if at == nil || row.AtCloudlet {
-		name, remarks = name+", POSITION UNKNOWN", remarks+" Any mark is only at the cloudlet that it came through."
+		name, remarks = name+", POSITION UNKNOWN", remarks+" Any mark is only at the cloudlet that took it."
 	}
-	if site := s.newestRules().Site(row.Producer); at == nil && site != nil {
+	if site := s.newestRules().Site(row.Home()); at == nil && site != nil {
 		lat, lon := site.Degrees()
 		at, radiusM = coarse(&ranking.Location{Lat: lat, Lon: lon}), unknownM
 	}

@@ -210,7 +210,7 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 			if err != nil {
 				return err
 			}
-			at := site(row.Producer)
+			at := site(row.Home())
 			if row.Relocate(places); row.Location != nil {
 				at = new(geo.FromDegrees(row.Location.Lat, row.Location.Lon))
 			}

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -111,7 +112,12 @@ type Message struct {
 	Place
 	Reporter string `json:"reporter,omitempty"`
 	Contact  string `json:"contact,omitempty"`
+	// CarriedFrom is the cloudlet that the sender reached, if that is not Producer.
+	CarriedFrom string `json:"carried_from,omitempty"`
 }
+
+// Home returns the cloudlet that the sender reached.
+func (m *Message) Home() string { return cmp.Or(m.CarriedFrom, m.Producer) }
 
 // Place is where a call is.
 type Place struct {
@@ -271,6 +277,9 @@ func (x index) sameSender(r *row) (ids []string) {
 
 func messageOf(m *scene.Message) *Message {
 	shown := &Message{Producer: m.Producer, Seq: m.Seq, Received: m.Received, Text: m.Text, Kind: m.Kind, Reporter: m.Sender(), Contact: m.Contact}
+	if m.Home() != m.Producer {
+		shown.CarriedFrom = m.Home()
+	}
 	if shown.Name = m.Place; m.PrecisionM > 0 {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = locationOf(m.At), int64(m.PrecisionM), m.AtSite
 	}

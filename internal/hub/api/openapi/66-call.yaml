@@ -36,6 +36,7 @@
             precision_m: *integer
             at_cloudlet: {type: boolean, description: The location is only where the sender reported from.}
             reporter: {type: string, description: Never for a viewer.}
+          carried_from: {type: string, description: "The cloudlet that the sender reached, if the message was carried to its producer."}
           kind: *string
           place: {type: string, description: An address or a name in the text.}
           contact: {type: string, description: Never for a viewer.}

@@ -166,7 +166,7 @@ const headsRow = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.
 
 /** @param {CallMessage} m */
 function whereOf(m) {
-  const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${cloudletName(m.producer)}`;
+  const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${cloudletName(m.carried_from ?? m.producer)}`;
   return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin);
 }
 

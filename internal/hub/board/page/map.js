@@ -172,8 +172,8 @@ export class EventMap {
    * @param {Call} call
    * @param {Site[]} cloudlets
    */
-  #showCall({ id, state, flood, text, location, at_cloudlet: vague, precision_m: radius = 0, producer }, cloudlets) {
-    const at = location ?? cloudlets.find((c) => c.name === producer);
+  #showCall({ id, state, flood, text, location, at_cloudlet: vague, precision_m: radius = 0, producer, carried_from: home = producer }, cloudlets) {
+    const at = location ?? cloudlets.find((c) => c.name === home);
     if (!at) return [];
     if (!vague && radius > exactM) L.circle(latLng(at), { radius, color: callColor, weight: 1, fill: false, interactive: false }).addTo(this.#marks);
     const pin = marker(latLng(at), `pin help ${state}${flood ? " repeated" : ""}`, make("span", "", location && !vague ? "!" : "?"), { zIndexOffset: flood ? 1000 : state === "open" ? 9000 : 5000, keyboard: false });
