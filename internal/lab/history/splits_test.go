@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -71,5 +72,35 @@ func TestASplitIsHeldToTheReceipts(t *testing.T) {
 			c.doctor(r)
 			wantViolation(t, r, c.breaks, c.words)
 		})
+	}
+}
+
+func TestASplitMayWaitOnlyOnceItIsLateAndItsReportersAreFew(t *testing.T) {
+	const last = epochs - 1
+	for name, c := range map[string]struct {
+		window, ruledIn, reporters int
+		learns, may                bool
+	}{
+		"late and few":      {4, last - 2, fewForALateSplit - 1, true, true},
+		"enough reporters":  {4, last - 2, fewForALateSplit, true, false},
+		"not late yet":      {4, last - 1, 1, true, false},
+		"an endless window": {0, 0, 1, true, false},
+		"nothing is learnt": {4, last - 2, 1, false, false},
+	} {
+		taught := &log{saved: map[uint64]saved{}}
+		for seq := range c.reporters {
+			taught.saved[uint64(seq+1)] = saved{Report: &Report{ID: fmt.Sprint(seq)}}
+		}
+		edition := Edition{last, 1}
+		step := Step{Edition: edition, Producers: []Producer{{ID: "a", Cut: uint64(c.reporters)}}}
+		if c.learns {
+			step.Type = "learn"
+		}
+		record := &Record{Settings: Settings{Window: c.window}, Scenes: []Scene{{"Alpha", Location{1, 1}}}, Steps: []Reading[Step]{{Value: step}}}
+		j := &judge{Record: record, logs: map[string][]*log{"a": {taught}}}
+		complete := entry{Ranking: &Ranking{Edition: edition, Complete: true, Producers: step.Producers}}
+		if got := j.mayWait(Ruling{FromEpoch: int64(c.ruledIn), Lat: 1, Lon: 1}, complete); got != c.may {
+			t.Errorf("%s: it may wait: %t", name, got)
+		}
 	}
 }
