@@ -235,7 +235,7 @@ func (r *run) holdBack(heavy []guard.Sum) error {
 	if len(heavy) > 0 {
 		return r.deferLight(false)
 	}
-	if addsToLearn := r.teaches && r.current() && r.State.Learned == r.Epoch && !r.rereads(); addsToLearn && r.forecast().Guards {
+	if r.teaches && r.addsToLearn() && r.forecast().Guards {
 		return r.deferLight(true)
 	}
 	return r.pace(nil, 0, r.paceLimit())

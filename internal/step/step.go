@@ -259,6 +259,14 @@ func (r *run) recall() error {
 	if r.learnt = r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() && !r.rereads(); r.learnt || r.Prepares {
 		return r.rebuildScheme()
 	}
+	if r.addsToLearn() {
+		if err := r.rebuildScheme(); err != nil {
+			return err
+		}
+		if r.learnt = r.latecomersAreLight(); r.learnt {
+			return nil
+		}
+	}
 	r.teaches = true
 	return r.grow()
 }

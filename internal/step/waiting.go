@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
@@ -79,6 +80,23 @@ func (d deferred) explains(item *learn.Evidence) bool {
 	}
 	event := d.scheme.Match(&item.Features, item.Site)
 	return event >= 0 && d.events[d.scheme.Events[event].ID].now != nil
+}
+
+// addsToLearn reports whether the epoch's own Learn has seen all that the step would learn from, but for the cloudlets that it lacked.
+func (r *run) addsToLearn() bool { return r.current() && r.State.Learned == r.Epoch && !r.rereads() }
+
+// latecomersAreLight reports whether those cloudlets' unmatched reports of each kind weigh under a third of
+// the threshold. Grouping the whole sample again would then find only changes that wait, and the guards still hold.
+func (r *run) latecomersAreLight() bool {
+	f, weights := r.forecast(), map[feature.Kind]uint64{}
+	var heaviest uint64
+	for _, item := range r.evidence.unmatched {
+		if slices.Contains(r.State.Absent, r.Producers[item.Producer].ID) {
+			weights[item.Kind] += item.Weight * r.Rules.MaxWeight()
+			heaviest = max(heaviest, weights[item.Kind])
+		}
+	}
+	return f.Guards && 3*heaviest < f.Threshold
 }
 
 // deferLight follows learning after the cut. It takes back the changes to events of under half the threshold, and with
