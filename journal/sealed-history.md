@@ -83,3 +83,6 @@ Only copies give way to `disk_gb` or a filling disk: photos, and the votes from 
 The reserve is a file without a name, so no copy of the folder holds it, and a hub that has stopped on a full disk can start again.
 
 Deleting volumes once they are backed up was rejected. They are a quarter of the record, and new hubs and the sorting of calls both need them. The rows are the rest, and cannot go while a call may be open or reopened.
+
+**Wrong guess: a backup with more facts holds all of one with fewer.** A model tester backed a second cluster up to the first one's folder, which destroyed that backup. A nightly job would do the same after a new `crest init`, or once a restored cluster had grown.
+A copy now names its cluster and incarnation, and replaces only one of the same. Any other is kept aside, as is one from a release that named neither. Refusing instead would leave the running cluster without backups.

@@ -27,8 +27,8 @@ func backupCommand() *cobra.Command {
 		Short: "Copy a running hub's ledger to a file or a folder",
 		Long: `Write every step, ranking, call, ruling, token and enrolment to FILE, as they were at one
 moment. Photos, keys and settings are not in it. Only what FILE lacks is fetched from the hub.
-FILE is replaced only by a copy that can be restored. If it held more, as after the loss of
-a hub's disk, it is kept as FILE.before-TIME.
+FILE is replaced only by a copy that can be restored. If it held more, or is of another cluster
+or from before a restore, it is kept as FILE.before-TIME.
 
 A FILE is written anew each time. A FOLDER only gains the files that are new, so use one for a long response.`,
 		Example: "  crest backup marisol.backup --dir marisol\n  crest backup /mnt/backups/marisol/ --dir marisol",
@@ -72,14 +72,14 @@ A FILE is written anew each time. A FOLDER only gains the files that are new, so
 	return cmd
 }
 
-// keepIfFuller moves an earlier backup out of the way of one that holds less. A ledger is
+// keepIfFuller moves an earlier backup out of the way of one that may lack any of it. A ledger is
 // never pruned, so the earlier one may be the only copy of what the hubs have lost.
 func keepIfFuller(cmd *cobra.Command, path string, earlier *backup.Archive, copied ledger.Summary) error {
 	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() || info.Size() == 0 {
 		return nil //nolint:nilerr // There is nothing to keep.
 	}
 	if earlier != nil {
-		if was, err := ledger.Survey(earlier.Copy()); err == nil && was.Facts <= copied.Facts && was.Lost >= copied.Lost {
+		if was, err := ledger.Survey(earlier.Copy()); err == nil && copied.Supersedes(was) {
 			return nil
 		}
 	}

@@ -19,6 +19,8 @@ type copyHeader struct {
 	Format         string
 	Facts, Applied uint64
 	Volumes        []Volume
+	// History is as in Summary.
+	History string
 }
 
 type copyRecord struct {
@@ -35,6 +37,7 @@ func newCopySum(header copyHeader) copySum {
 	for _, v := range header.Volumes {
 		fmt.Fprintf(sum, "%v", v)
 	}
+	fmt.Fprint(sum, header.History)
 	return sum
 }
 
@@ -59,7 +62,7 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket, photosBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -121,10 +124,21 @@ func CheckCopy(r io.Reader) error {
 
 // Summary is what a copy holds.
 type Summary struct {
+	// History names the cluster and its incarnation. An earlier release's copy has none.
+	History string
 	Facts   uint64
 	Volumes []Volume
 	// Lost counts the values that it and its volumes lack because they were damaged.
 	Lost int
+}
+
+func (m *memory) history() string {
+	return fmt.Sprintf("%s %d %d", m.cluster.id, m.cluster.born, m.rebornAt.UnixMilli())
+}
+
+// Supersedes reports whether the copy is known to hold all that another does.
+func (s Summary) Supersedes(was Summary) bool {
+	return s.History == was.History && s.Facts >= was.Facts && s.Lost <= was.Lost
 }
 
 // Survey is CheckCopy, and sums the copy up.
@@ -134,7 +148,7 @@ func Survey(r io.Reader) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	found := Summary{Facts: header.Facts, Volumes: header.Volumes}
+	found := Summary{History: header.History, Facts: header.Facts, Volumes: header.Volumes}
 	for _, v := range header.Volumes {
 		found.Lost += v.Lost
 	}
