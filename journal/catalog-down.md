@@ -44,13 +44,18 @@ The names of generated storms come from short lists, so real ones will gain less
 
 ### The lead
 
-With a declared line, the lead is now 10 s plus the line's time for 5 KB to each cloudlet, and 15 bytes more for each place in a district's ranking. In the state case that is 33 s, or 79 s with districts.
+With a declared line, the lead is now 10 s plus the line's time for 5 KB to each cloudlet, and 15 bytes more for each place in a district's ranking. In the state case that was 33 s, or 79 s with districts.
 The fear was that events would be found later. `crest-bench score`, at 500,000 reports an hour (seed 202, six epochs):
 
 | Lead | Top 25 shown once | Districts' leaders shown once | F1 of those |
 |---|---|---|---|
 | 42 s | 24.0 | 89.3% | 0.914 |
 | 79 s | 24.2 | 89.3% | 0.915 |
+| 120 s, with later changes to learning | 24.0 | 89.3% | 0.949 |
+
+79 s was a wrong guess: it forgot that the line stands idle while Learn samples and computes. At the peak the first ranking still took 13 s. With 104 s it took 3.5 s in virtual time, and districts now have 120.
+A long lead has a price that these figures do not show. More reports come after the learning cut, so a second count is likelier and longer. With k = 150 on 100 bytes a second for each cloudlet,
+a lead of 120 s in place of 71 turned a first ranking of 15 s into one of 31. So the lead does not grow with k.
 
 A lead that is long only for a first catalog would have needed a learning cut that depends on the ledger's state, which every cloudlet and `crest rank` would have to know. That was not worth it for no gain.
 
@@ -59,3 +64,44 @@ A lead that is long only for a first catalog would have needed a learning cut th
 At the peak a cloudlet has reports of 28 of the 640 ranked events in the first epoch, and of 80 in the fifth. So an oracle would save nine tenths, far more than any coding.
 But each cloudlet meets 10 to 17 more of those events in every epoch, which is three or four after the learning cut. Nearly every cloudlet would then lack an entry at the cut, and fetch it while the top 25 waits.
 It also cannot know that it lacks one without a directory of all names, and names are half of the bytes.
+
+## What real machines showed
+
+The state case ran twice on 13 machines, with 1,000 processes, true epochs and a twentieth of the cloudlets faulty. The simulator had shown none of these faults, since its computing is free and its links seldom call again.
+
+| Seen | Cause | Change |
+|---|---|---|
+| The lead went round the hubs every three minutes, and first rankings took 13 and 19 s | Among 1,000 cloudlets some follower always heard one more | The lead moves at once only for a tenth of the fleet. The second run kept its leader. |
+| A leader that took over 44 s before the cut ended its Learn 9 s after it | It had to fetch every sample again | With under two thirds of the fleet's lead left, it makes do with the last catalog. No test covers this. |
+| From cold, Learn ended 31 s after the cut | Probably: a cloudlet that called again made Learn start anew, and send another catalog | Learn keeps its draft. With four restarts among 20 cloudlets in virtual time, it had ended 16 s later, and now ends no later. |
+| The leader used 200 to 370 CPU seconds an epoch, a third of them in revisions | Each revision grouped the whole sample again for a cloudlet or two | It does not if their unmatched reports are light. Eight revisions of 100 cloudlets took 6.7 s in place of 19. |
+
+A new leader's first ranking also waited for the districts' samples, which only say what is `unresolved`: 12.7 s on 60 real cloudlets. Without them it took 4.9 s, in epochs twice as long.
+
+## A budget of 12,000 bytes
+
+The uplink was the limit, not the catalog. Each of three samples could take a third of the budget. With 60 such cloudlets at 5,000 reports an hour each, 5 to 11 were missing from every ranking, and the backlog never ended.
+Halving every limit left 4 missing. With half for the uniform sample and a sixth for the others, the first two epochs were complete after 6 s and later ones after 0.7 s. The six districts then filled 51 of their 60 places.
+The same shares on every budget seemed to cost the top 25 nearly one event (23.2 against 24.0, though learning had changed too), so they apply only under about 36,000 bytes.
+
+## Results
+
+In virtual time, with every ranking checked. These are single runs of a few epochs, and give no p99. Delays are until every healthy cloudlet is counted, and the districts come in the same step.
+
+| Case | First epoch | Later epochs |
+|---|---|---|
+| Peak, 1,000 cloudlets, no districts (seed 201) | 4.4 s; it was 32 | 1.4 to 2.3 s |
+| Peak with districts, lead 104 s (seed 211) | 3.5 s; at a tenth of the load it was 163 | 3.1 s |
+| Peak with districts, lead 79 s (seed 201) | 13.7 s | 1.4 to 2.6 s |
+| Night with districts, twelve epochs | 1.0 s | Median 1.0 s, worst 3.1 |
+| 200 cloudlets and 64 districts on a fifth of the line; the leader dies at the cut | 5.9 s | 3.3 and 4.3 s; 17 and 28 s with the slow links |
+| 400 cloudlets on 512 kbit/s, declared | 0.4 s | 0.4 s |
+| The same, undeclared | **43 s** | 2.2 s |
+
+At the peak a cloudlet's ranking takes 6.7 to 7.3 KB an epoch with districts, and 2.3 to 2.8 without. So they cost **4.3 KB more, where the goal is 3**. The catalog is 2.1 KB of that, evidence 0.7, and questions 0.4.
+
+## What is left
+
+- An undeclared thin line gets no longer lead, and its first catalog alone takes 29 s. The first burst overflows the line too. Starting slowly would gain at most 17 s, so the goal of 15 s would still be missed.
+- A revision that lacks room on a link starts again every second, and computes its step up to that point each time.
+- Each question after a ranking lists the 640 ranked events again, which a difference would shorten.

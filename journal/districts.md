@@ -38,7 +38,7 @@ In virtual time, with 1,000 cloudlets, shared lines and a lead of 50 s, every ra
 | Catalog, for each cloudlet and epoch | 0.8 to 1.3 KB | 4.4 to 6.6 KB from the third epoch |
 | Evidence | 0.1 KB | 0.5 KB |
 
-So the goal of 3 KB more is missed, at about 5.
+So the goal of 3 KB more was missed, at about 5. [catalog-down.md](catalog-down.md) has what followed.
 
 ## Not built
 

@@ -129,3 +129,9 @@ Carried on in a line, that is 2.4 GB and 100 Mbit/s at 10,000: a larger hub, not
   with its sender. Each of the first seven epochs lacked a healthy cloudlet, and the run was stopped. Among 997 the busiest gets about 107.
 - 1,000 processes on a shared 32-core machine, at a load average over 400, acknowledged under half of the reports. It gave a profile and nothing else.
 - 20 million reports an hour in 180 s epochs outran 8 cores, and the sender grew to 5 GB. It was made again in real time.
+
+## Shared lines on several machines
+
+The kernel could shape only one cloudlet's link on each machine, and could not stall one. For the state case, `host --cluster` runs the user-space emulator in its place: a machine holds whole meshes,
+and a relay on each hub's machine is that hub's line. It needs no root, so its test runs anywhere. Shaping a mesh's machine as one terminal would have needed 55 machines for the meshes, and 500 for the rest.
+The price is that the relay shares the hub's cores, and that a part cannot go on after a power cut.

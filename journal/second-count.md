@@ -31,6 +31,13 @@ The reports of an event that waits are left out of the surges of divided guards,
 - A trace of one link showed what no figure had. When the push followed its draft, the lane sent that draft twice more, into the queue in which it stood. And it sent the push itself
   without spare packets, since the two together were over the limit for a crowded line.
 
+## Later
+
+A link without a declared terminal was made slower to believe in a crowd, for the daily case's sake. Three of 120 epochs then took 4.2 to 6.8 s. Traces showed a draft that was lost twice, and then waited 3 s for a probe,
+since only the push itself counted as awaited. With that mended, and two copies of such a resend, the median was 1.62 s and the worst 4.7 s.
+
+On real processes the worst of four epochs was 3.3 s in each of two runs.
+
 ## What is left
 
-One epoch of the 120 took 5.0 s. The ranking went on without a cloudlet of the mesh after 1.1 s, counted again, and needed a revision.
+Two epochs of the 120 take over 4 s. Both are the second from cold, when each push has 1.6 KB.
