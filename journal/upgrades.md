@@ -45,6 +45,10 @@ The switch began 1.4 s after a cut, and took 7 s: an election, a link in the bas
 
 In a third run the switch fell amid the replacing of hubs, where the judge sets no limit, so it says nothing about that delay.
 
+One run with every kind of fault besides (seed 3, 60 faults, 2 s epochs) carried out the upgrade, the audit and all three replacements, and was **not** clean.
+The torture could not cut a replacement hub off, though it recorded that it had, so those faults are now left out of such runs.
+And three rankings counted two carried reports that had been corrected at their carrier just after it restarted.
+
 Three more faults showed only in tests:
 
 - On a loaded machine, the first cloudlet asked before the leader had copied its own program to patch from. It was sent the whole 21.5 MB, and the test ran out of time. The leader now fetches the base first.

@@ -76,7 +76,6 @@ func (g *rig) insist(ctx context.Context, args ...string) error {
 }
 
 // replaceHub adds a hub, which is installed from the first build, and removes the one in the place.
-// The new hub is behind no relay of the backbone, so it cannot be isolated.
 func (g *rig) replaceHub(ctx context.Context, b blow) error {
 	g.backbone.minority.Lock()
 	defer g.backbone.minority.Unlock()
