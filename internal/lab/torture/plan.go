@@ -110,7 +110,9 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 		chosen = append(chosen, sharedKinds...)
 	}
 	if c.Next != "" { // A hub that replaces another is behind no relay of the backbone, so nothing would cut it off.
-		chosen = slices.DeleteFunc(chosen, func(k kind) bool { return k.part == hub && strings.Contains(k.name, history.Isolate) })
+		chosen = slices.DeleteFunc(chosen, func(k kind) bool {
+			return k.part == hub && (strings.Contains(k.name, history.Isolate) || strings.Contains(k.name, "partition"))
+		})
 	}
 	return chosen, nil
 }
