@@ -3,6 +3,7 @@ package learn
 import (
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/parallel"
@@ -29,11 +30,20 @@ func (d *draft) levelled() []Evidence {
 			rates[event] = max(rates[event], evidence[i].Weight)
 		}
 	}
-	named, placed := map[string]uint64{}, newGrid[uint64](areaScenes*sceneM)
+	// A name that recurs is an event's only in its own town.
+	type bearer struct {
+		rate uint64
+		town *geo.Point
+	}
+	named, placed := map[string][]bearer{}, newGrid[uint64](areaScenes*sceneM)
 	for i, e := range d.Events {
 		for _, n := range e.Names {
-			if !n.Around && !n.Recurs {
-				named[n.Key] = max(named[n.Key], rates[i])
+			switch {
+			case n.Around:
+			case n.Recurs && e.Home() != nil:
+				named[n.Key] = append(named[n.Key], bearer{rates[i], e.Home()})
+			default:
+				named[n.Key] = append(named[n.Key], bearer{rate: rates[i]})
 			}
 		}
 		if len(e.Shape) > 0 && !catalog.CoversGround(e.Shape, sceneM) {
@@ -45,7 +55,11 @@ func (d *draft) levelled() []Evidence {
 		rate := e.Weight
 		if matches[i] < 0 {
 			for _, p := range e.Phrases {
-				rate = max(rate, named[p.Names[0]])
+				for _, b := range named[p.Names[0]] {
+					if b.town == nil || e.isFrom(*b.town) {
+						rate = max(rate, b.rate)
+					}
+				}
 			}
 			if e.Source == feature.Pin {
 				placed.near(e.Place, sceneM, func(own uint64, _ int64) { rate = max(rate, own) })
@@ -59,4 +73,12 @@ func (d *draft) levelled() []Evidence {
 		}
 	}
 	return level
+}
+
+// isFrom reports whether e's pin, or else its cloudlet, lies in the town around a point.
+func (e *Evidence) isFrom(town geo.Point) bool {
+	if e.Source == feature.Pin {
+		return e.Place.Distance(town) <= catalog.AfarM
+	}
+	return e.Site != nil && e.Site.Distance(town) <= catalog.AfarM
 }
