@@ -39,6 +39,21 @@ and states of 8, 32 and 64 districts. A neutral edit moves a mean by about 0.1 e
 
 The first four rows were measured with a wider reach, which was dropped.
 
+## On new seeds
+
+The reader was replaced meanwhile, so these compare whole programs. Cells are changes an hour, and events shown once of 25.
+
+| World | At the start (66f3f75f) | Now |
+|---|---|---|
+| 5 cloudlets, 1,500 an hour, 4 seeds | 27.8, 20.5 | 12.5, 20.4 |
+| Night, 4 seeds | 20.0, 21.6; 71% of districts' leaders | 18.0, 21.5; 74% |
+| 60 cloudlets with far relatives, 2 seeds | Not run | 4.0, 23.0 |
+| The state's peak, 35 minutes, 1 seed | Not run; 36 and 83% on an earlier seed | 29.1, 23.7; 88.6% |
+| The same, after the fix below, so no longer a new seed | | 12.0, 24.1; 88.6% |
+
+The new seed showed a hole. Strays were not thinned where the event's name recurs, and that is just where its home pins match nothing. They became a second event as wide as the town.
+They are now thinned within the event's town. What is left at the peak is mostly patches of wide events, and one such ring of home pins. Of the districts' misses, most are now absent, not fused: the likely cause, not traced, is new events that wait for room on the links.
+
 ## Tried and dropped
 
 | Idea | Result |
