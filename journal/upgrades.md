@@ -47,7 +47,7 @@ In a third run the switch fell amid the replacing of hubs, where the judge sets 
 
 One run with every kind of fault besides (seed 3, 60 faults, 2 s epochs) carried out the upgrade, the audit and all three replacements, and was **not** clean.
 The torture could not cut a replacement hub off, though it recorded that it had, so those faults are now left out of such runs.
-And three rankings counted two carried reports that had been corrected at their carrier just after it restarted.
+And three rankings counted two carried reports that had been corrected at their carrier just after it had been told to count them.
 
 Three more faults showed only in tests:
 
