@@ -1,8 +1,10 @@
 package carrier
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -148,4 +150,23 @@ func FuzzParseLine(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestAWithdrawalEndsACopyThatWasSavedAgain(t *testing.T) {
+	log := openLog(t)
+	carry(t, log, 1, report.Report{ID: "a", Reporter: "ana", Text: "Fire"})
+	must(t, log.Renew(t.Context(), []uint64{1}))
+	_, _, err := log.Save(t.Context(), &report.Report{Reporter: "ana", CorrectsID: "a", Withdraws: true}, nil)
+	must(t, err)
+	// A count takes the last version of each chain, and the first copy has left the window.
+	chainOf, stands := map[uint64]uint64{}, map[uint64]bool{}
+	must(t, log.Scan(1, log.Head(), func(saved store.Saved) error {
+		r := &saved.Report
+		chainOf[saved.Seq] = cmp.Or(chainOf[r.Corrects], r.Corrects, saved.Seq)
+		stands[chainOf[saved.Seq]] = !r.Withdraws && !r.Replaced
+		return nil
+	}))
+	if log.Head() < 3 || slices.Contains(slices.Collect(maps.Values(stands)), true) {
+		t.Errorf("of %d reports, these chains stand: %v", log.Head(), stands)
+	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -34,6 +35,9 @@ func (n *numbering) renew(seqs []uint64) error {
 			continue
 		}
 		again := family.Repeat{Of: seq, Link: family.Link{Corrects: r.Corrects}}
+		if r.Reporter != "" {
+			again.Corrects = cmp.Or(r.Corrects, seq) // A later correction ends the first copy's chain, and no other.
+		}
 		if log := n.logs[r.Reporter]; log != nil {
 			noteVersion(log, saved)
 			log.Note(family.VersionOf(r), family.Place{Seq: n.nextSeq()}, again.Link)
