@@ -56,6 +56,26 @@ A declared terminal is believed as before. The daily figures above were taken wi
 and 100 ms for the median cloudlet and 250 for the last, whose cut waits for a commit that is under way. A hub with its own disk pays none of it.
 Publishing before the witness is written would save half of the commit. It was not built, since a disk that is lost in that moment could then have an ID used twice.
 
+## Against 068a042
+
+Seed 7315 for 25 minutes, by `crest-bench run --epoch 20s --warmup 2 --photo-share 0`, alternately, with every ranking checked. A run has three timed epochs. No report comes after the last one's cut,
+so that one is quicker, and a "median" of only two epochs, as in the figures that began this entry, is mostly that one.
+
+| | aedff63c | 068a042 | Goal |
+|---|---|---|---|
+| Delay, median, s | 0.94, 0.94, 1.02 | 1.20, 1.13, 1.02 | 0.5 |
+| Delay, worst | 1.03, 0.97, 1.06 | 1.27, 2.37, 1.02 | 1.25 |
+| The last epoch | 0.57, 0.97, 0.63 | 0.72, 0.75, 0.70 | |
+| The hub's CPU an epoch, median | 16.2, 14.8, 14.8 | 37.2, 41.5, 36.1 | 6 |
+| Its peak memory, MB | 896, 897, 870 | 530, 525, 530 | |
+
+The host was busy in each version's second run. The CPU is well above the 12.0 s of the profile below, although the collector's setting is near to that one's. Other work had landed between them, and the cause was not found.
+
+**9,000 cloudlets miss their goal.** `lab/swarm` needs two files for each, and the machine allowed 20,000. One run, with a hundredth failing at each timed cut, took 2.4 and 9.7 s, and over 15 s with the leader killed,
+where the first ranking came at 7.6 s. The leader peaked at 1,370 MB, and used 32 s of CPU an epoch. The slow epochs were not traced. No ranking of that run was checked.
+
+With 120 cloudlets, a surge and a tenth failing at each cut, one run of 16f2b578 took 1.26, 1.26, 1.36 and 3.12 s. In the slow epoch a second count waited until 2.7 s for its last answer. That was not traced either.
+
 ## Failover
 
 With the leader killed at the cut, 120 cloudlets took 3.4 to 7.3 s, and the new leader was elected only at 2.6 s. The first follower to stand was refused, since the second still followed the leader.
@@ -83,3 +103,4 @@ The hub now collects at 200%, within 725 MB for 400 cloudlets. Fewer threads sav
 - **Fewer second counts.** They come from events that rise after the learning cut, which in a 20 s epoch hides two minutes of the storm. A second look before the cut needs a third cut at every cloudlet.
 - **A pause of a second** (`brief-pause-misses-first-ranking`). Its answer comes at about 1.6 s, and a dead cloudlet must be given up by 1.5 s. The hub cannot tell them apart, so the revision stays.
 - **The ranking's bytes** were left alone. In the simulator, 100 cloudlets at the daily load took 2.8 to 2.9 KB a true epoch, without keep-alives.
+  Twenty real cloudlets that shared a whole state's night, at 17 reports each, took 8.2 KB in all, which was not broken down.
