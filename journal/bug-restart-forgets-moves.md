@@ -5,3 +5,5 @@
 - **Fix:** The cloudlet keeps both vocabularies on disk, and saves a new one before its receipt. If a book still cannot be made again, as after a power cut or a restore, the next ranking names the cloudlet in `moved_without`.
 - **Cost:** A start parses two vocabularies once the rules have changed twice.
 - **Tests:** `sim.TestNoBookIsLostByARestartJustAfterANewGazetteer`, `cloudlet.TestARestartKeepsTheLastTwoVocabularies`, and `rounds.TestARankingNamesACloudletWhoseBookCannotBeMadeAgain`. No test kills a real process in that moment.
+- **What stays:** A revision from stored votes can be read by a vocabulary that the cloudlet no longer holds. The hub then keeps the labels for it, but only in memory. One torture, with many loads of rules, lost a book when
+  the leader died just after three such revisions, and its judge counts that as a violation. The cause is read from the steps, and has no test. Keeping those labels beside the stored votes was not tried.
