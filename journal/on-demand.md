@@ -134,6 +134,11 @@ Sixteen boxes in one epoch, with 40 cloudlets and 40,000 reports in the window, 
 The first design put a long answer without spare packets on a request's path. No request is quicker either way, since the busiest cloudlets are still asked.
 At the daily load a mean window has 2,500 votes, so the limit of 250,000 covers only the quieter cloudlets. That was not measured. Requests still run one at a time.
 
+## A second count that pulled twice
+
+After other changes, a request for one kind took 6.1 s against its test's 5. A trace showed seven exchanges: its forecast expected no guards, so each of its two counts had to lower the floors and then open buckets.
+A request's second count now asks at once for the guards that its first one needed, and the test passes unchanged. Only lowering the forecast threshold changed nothing.
+
 ## A test that depended on the machine
 
 `TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes` failed once under load. Four copies on one busy core showed it again, twice: "the budget never ran short". Slow requests

@@ -37,6 +37,8 @@ type attempt struct {
 	expected step.Forecast
 	// counted are all the schemes whose top events it has asked for.
 	counted []*tally.Scheme
+	// least is the weight from which it last asked about guards, or zero if it has not.
+	least uint64
 	// moved holds what the last of them moves at each producer, or nil where that is unknown.
 	moved []*message.Moved
 	// sharedIn holds the answers under shared, the last scheme whose shares were wanted.

@@ -58,7 +58,11 @@ func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Req
 		} else {
 			a.c.densest = o.Densest
 		}
-		if recount && f.Guards && before != nil {
+		// A request's forecast comes from a thin sample. If its first count needed guards, so will the second, and as light ones.
+		if recount && s.Filtered() && a.least > 0 {
+			o.Guards, o.Threshold, o.Excess = true, a.least, 0
+		}
+		if recount && o.Guards && before != nil {
 			o.Warm = bounds.Warm(a.partials(before), f.Least(o.Likely(), f.Unmatched), mostWarmAgain)
 		}
 		return bounds.FirstPush(o)

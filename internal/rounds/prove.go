@@ -63,6 +63,7 @@ func (a *attempt) Districts(s *tally.Scheme, q step.Quota) ([][]step.Scored, err
 
 // Guards implements step.Source.
 func (a *attempt) Guards(s *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
+	a.least = least
 	return prove(a, s, func(partials []*bounds.Partial) ([]guard.Sum, []*bounds.Request) {
 		return bounds.ProveGuards(partials, least, limit)
 	})
