@@ -95,10 +95,22 @@ In virtual time, with every ranking checked. These are single runs of a few epoc
 | Peak with districts, lead 79 s (seed 201) | 13.7 s | 1.4 to 2.6 s |
 | Night with districts, twelve epochs | 1.0 s | Median 1.0 s, worst 3.1 |
 | 200 cloudlets and 64 districts on a fifth of the line; the leader dies at the cut | 5.9 s | 3.3 and 4.3 s; 17 and 28 s with the slow links |
+| 200 cloudlets, 13 districts, flat scores | 1.0 s | 1.1 to 1.2 s |
+| 100 cloudlets, two of them up for 30 s in ten minutes | 1.4 s | 1.0 to 1.3 s; each counted 5 to 12 s after its link came up |
 | 400 cloudlets on 512 kbit/s, declared | 0.4 s | 0.4 s |
 | The same, undeclared | **43 s** | 2.2 s |
 
 At the peak a cloudlet's ranking takes 6.7 to 7.3 KB an epoch with districts, and 2.3 to 2.8 without. So they cost **4.3 KB more, where the goal is 3**. The catalog is 2.1 KB of that, evidence 0.7, and questions 0.4.
+
+`crest-bench compare` on a fifth of the state case without districts (seed 217, 300,000 reports an hour, two measured epochs replayed 60 times). The rivals get their catalog for free.
+
+| | Median, s | Worst | IP bytes of a cloudlet and epoch |
+|---|---|---|---|
+| crest | 1.15 | 1.44 | 3,583 |
+| Textbook TPUT | 6.67 | 7.81 | 3,563 |
+| All counts at the cut | 1.58 | 2.57 | 1,869 |
+| All counts, mostly ahead | 1.04 | 1.09 | 1,711 |
+| The text | 1.07 | 3.48 | 5,318 |
 
 ## What is left
 
