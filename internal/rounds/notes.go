@@ -141,6 +141,12 @@ func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 	return rankings, follow
 }
 
+// owesNoteBy reports whether a cloudlet has yet to be told of a ranking that read its reports by a vocabulary.
+func (c *Coordinator) owesNoteBy(p *peer, v *vocabulary) bool {
+	rankings, _ := c.untold(p)
+	return v != nil && slices.ContainsFunc(rankings, func(ranked *counting) bool { return c.vocabularyIn(ranked, p) == v })
+}
+
 // withNotes adds to a question the rankings that its cloudlet has yet to be told of.
 func (c *Coordinator) withNotes(p *peer, q *question) {
 	link := p.link

@@ -1,0 +1,42 @@
+package rounds
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
+)
+
+// p0 has yet to take in a ranking that read by the older of its two vocabularies, and a third waits for it.
+// It returns during a step, which p1 draws out, so that it is not asked at once.
+func TestANewGazetteerCostsAReturningCloudletNoBook(t *testing.T) {
+	for back, newLeader := range map[time.Duration]bool{26 * time.Second: false, 28 * time.Second: true, 30 * time.Second: false, 38 * time.Second: true} {
+		f := newIdleFleet(t, 2)
+		f.keepBooks()
+		list := func(name string) { f.amend(func(r *rules.Rules) { r.Places = []rules.Place{{Name: name}} }) }
+		callAgain := func(id string) { f.must(f.Receive(id, f.responders[id].Hello(message.Hello{Log: 1}), f.clock)) }
+		f.runUntil(19 * time.Second)
+		list("Tarrow Wharf")
+		f.runUntil(24 * time.Second)
+		f.hangUp("p0")
+		if list("Finch Wharf"); newLeader {
+			f.succeed(25 * time.Second)
+			callAgain("p1")
+		}
+		f.deaf = func(id string, epoch int64) bool {
+			return id == "p1" && f.clock.Before(f.settings.End(epoch).Add(time.Second))
+		}
+		f.runUntil(back)
+		callAgain("p0")
+		f.runUntil(52 * time.Second)
+		if slices.ContainsFunc(f.published, func(r ranking.Ranking) bool { return len(r.MovedWithout) > 0 }) {
+			t.Errorf("back after %v, it has lost its book", back)
+		}
+		if !f.byID["p0"].link.holds(f.vocabularies.target) || !f.newest(4).Complete {
+			t.Errorf("back after %v, it lacks the newest gazetteer, or is not counted", back)
+		}
+	}
+}
