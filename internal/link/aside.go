@@ -13,7 +13,6 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/link/budget"
-	"crest/internal/link/lane"
 )
 
 // A cloudlet that finds no leader may link aside: to a hub in a minority, or to its mesh's post. That is a second link,
@@ -209,19 +208,4 @@ func (c *Conn) mustHearFirst(now time.Time) bool {
 	default:
 		return !c.proven && c.account.Spent()-e.spentBefore > c.uplink.BudgetBytes*3/8
 	}
-}
-
-// risksTooMuch reports whether one more packet of a leader's could make what a cut loses more than a stand-in allows for.
-func (c *Conn) risksTooMuch() bool {
-	e, atHub := c.end.(*hubEnd)
-	return atHub && c.proven && !e.member.hub.aside && c.account.Spent()-e.settled+lane.MaxPacket > c.uplink.BudgetBytes/4
-}
-
-func (c *Conn) onTheWay() (size int64) {
-	for _, l := range c.lanes {
-		if l != nil {
-			size += int64(l.Pending() - l.Unsent())
-		}
-	}
-	return size
 }

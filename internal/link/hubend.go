@@ -27,8 +27,6 @@ type hubEnd struct {
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
 	withheld    withheld
-	// settled is what the account had Spent when the cloudlet was last heard, less what was then on its way.
-	settled int64
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
 }
@@ -41,7 +39,6 @@ func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, fr
 		}
 	}
 	c.account.Yield(p.Shared)
-	e.settled = c.account.Spent() - c.onTheWay()
 	e.welcome, e.copies = nil, 0
 	e.member.noticeAt.Store(nil)
 	if from != c.route {

@@ -85,7 +85,7 @@ func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 		if id == photoLane && (c.lanes[id] != nil || len(c.streams.sending) > 0) {
 			from = later(c.pacer.idleAt, c.end.photosFrom(c, now))
 		}
-		mayGo := (!paced || c.proven && !behind && !now.Before(from)) && !c.risksTooMuch()
+		mayGo := !paced || c.proven && !behind && !now.Before(from)
 		if id == photoLane && mayGo && (len(c.guests[id]) == 0 || rand.IntN(2) == 0) { // a host's photos share the lane with its guests'
 			c.feedPhotos()
 		}
