@@ -2,9 +2,12 @@ package link
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"crest/internal/base/knownbug"
 )
 
 // standIn opens a second hub's port, and listens aside on it.
@@ -110,4 +113,35 @@ func TestALeaderThatReturnsLeavesAStandInItsHalf(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The cut begins before a long message, or at some moment of its way.
+func TestAStandInAllowsForWhatTheLeaderSentIntoTheCut(t *testing.T) {
+	var wrong error
+	for _, budget := range []int64{12_000, 200_000} {
+		for after := time.Duration(0); after < 3*time.Second; after += 200 * time.Millisecond {
+			simulate(t, time.Minute, func(t *testing.T, r *rig) {
+				s := r.add(512, budget, satellite(512, 0))
+				r.startHub()
+				standIn := r.standIn()
+				_, down := s.connect(time.Minute)
+				time.Sleep(2 * time.Minute)
+				r.setDead(hubPort, after == 0)
+				_ = down.Send(make([]byte, budget))
+				time.Sleep(after)
+				r.setDead(hubPort, true)
+				time.Sleep(20 * time.Second)
+				aside := s.aside()
+				defer aside.Close()
+				must(aside.Dial(r.within(time.Minute)))
+				_ = must(standIn.Accept(r.within(time.Minute))).Send(make([]byte, budget))
+				time.Sleep(time.Minute)
+				if most := int64(s.down.busiest(r.epoch)); most > budget {
+					wrong = fmt.Errorf("with a cut after %v, %d bytes came down in an epoch, on a budget of %d", after, most, budget)
+				}
+				s.BudgetBytes += budget / 2 // The rig then checks that the bug costs no more than the stand-in's half.
+			})
+		}
+	}
+	knownbug.Always(t, "stand-in-overspends-after-cut", wrong)
 }
