@@ -5,9 +5,13 @@ import (
 	"encoding/csv"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 	"testing"
+	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/central"
 	"crest/internal/step"
@@ -59,4 +63,14 @@ func TestEventsAreRight(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The goal is one needless change an hour.
+func TestALightLoadKeepsItsIDs(t *testing.T) {
+	r, _ := newStorm(t, "gulf", 7, 5, 1500).score(t)
+	var wrong error
+	if changes, hours := r.IDChanges+r.Merges+r.Splits, (time.Duration(r.Epochs) * epoch).Hours(); float64(changes) > math.Ceil(hours) {
+		wrong = fmt.Errorf("%d needless changes in %.1f hours", changes, hours)
+	}
+	knownbug.Always(t, "needless-merges-and-splits", wrong)
 }
