@@ -1,10 +1,8 @@
 package events
 
 import (
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/district/districttest"
 	"crest/internal/model/report"
 )
@@ -19,9 +17,7 @@ func TestCarriedReportsWithNoPositionKeepTheirDistrict(t *testing.T) {
 		s.save("p1", r.Report)
 	}
 	s.ids = s.ids[1:]
-	var wrong error
 	if after := s.want(s.rank(), "fire", 8)[0]; after.District != before.District {
-		wrong = fmt.Errorf("it has gone from %q to %q", before.District, after.District)
+		t.Errorf("it has gone from %q to %q", before.District, after.District)
 	}
-	knownbug.Always(t, "carried-event-in-carriers-district", wrong)
 }

@@ -99,7 +99,7 @@ type Event struct {
 	// Joined holds, as they were before, itself and then the events that an alias makes one with it.
 	// An event that an alias has only renamed holds itself alone.
 	Joined []Event `json:"joined,omitempty"`
-	// Witnesses gives the cloudlets that report it most, each with its estimated score.
+	// Witnesses gives the cloudlets that report it most, each with its estimated score. Witness makes the keys.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
 	// Placers is the most senders whose reports a review has seen in its shape, up to a few.
 	Placers int `json:"placers,omitempty"`

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
@@ -33,8 +35,8 @@ func HomeOf(r *rules.Rules, shape []Disc, witnesses map[string]int64) int {
 		}
 	}
 	heard := make([]int64, len(r.Districts.All()))
-	for cloudlet, score := range witnesses {
-		if site := r.Site(cloudlet); site != nil {
+	for witness, score := range witnesses {
+		if site := siteOf(r, witness); site != nil {
 			if home := HomeAt(r, *site); home != NoHome {
 				heard[home] += score
 			}
@@ -44,6 +46,33 @@ func HomeOf(r *rules.Rules, shape []Disc, witnesses map[string]int64) int {
 		return slices.Index(heard, most)
 	}
 	return NoHome
+}
+
+// Witness returns the key in Witnesses for the reports that a cloudlet counts, and that were taken at formerSite, unless that is nil.
+func Witness(cloudlet string, formerSite *geo.Point) string {
+	if formerSite == nil {
+		return cloudlet
+	}
+	return fmt.Sprintf("%s%s%d %d", cloudlet, takenAt, formerSite.Lat, formerSite.Lon)
+}
+
+// takenAt is in no cloudlet's ID.
+const takenAt = " at "
+
+// CloudletOf returns the cloudlet that counts a witness's reports.
+func CloudletOf(witness string) string {
+	cloudlet, _, _ := strings.Cut(witness, takenAt)
+	return cloudlet
+}
+
+func siteOf(r *rules.Rules, witness string) *geo.Point {
+	cloudlet, place, elsewhere := strings.Cut(witness, takenAt)
+	if !elsewhere {
+		return r.Site(cloudlet)
+	}
+	var site geo.Point
+	_, _ = fmt.Sscan(place, &site.Lat, &site.Lon) // Witness wrote it.
+	return &site
 }
 
 // Home returns the district that an event's description gives.

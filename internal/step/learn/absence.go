@@ -17,7 +17,7 @@ func (d *draft) noteAbsent() {
 	var since map[string]int64
 	for _, e := range d.Events {
 		for id := range e.Witnesses {
-			if !d.absent[id] {
+			if !d.lacks(id) {
 				continue
 			}
 			if since == nil {
@@ -36,7 +36,7 @@ func (d *draft) testimony(e *catalog.Event, id string, score int64) int64 {
 	since, missed := d.AbsentSince[id]
 	window := int64(d.in.Rules.Settings.Window)
 	// Ground that only a missing cloudlet hears looks dry, however long that has been away.
-	if !missed || !d.absent[id] || window == rules.WindowAll || d.coversGround(e) {
+	if !missed || !d.lacks(id) || window == rules.WindowAll || d.coversGround(e) {
 		return score
 	}
 	return max(score>>(max(d.in.Epoch-since, 0)/(2*window)), 1)
@@ -52,7 +52,7 @@ func (d *draft) unheard(e *catalog.Event) bool {
 	var missing, all int64
 	for id, score := range e.Witnesses {
 		score = d.testimony(e, id, score)
-		if all += score; d.absent[id] {
+		if all += score; d.lacks(id) {
 			missing += score
 		}
 	}
@@ -77,11 +77,16 @@ func (d *draft) producer(it *item) string {
 	return d.in.Producers[it.Producer]
 }
 
-// heard returns each cloudlet's share of items.
+func (d *draft) witness(it *item) string { return catalog.Witness(d.producer(it), it.FormerSite) }
+
+// lacks reports whether a witness's cloudlet is missing.
+func (d *draft) lacks(witness string) bool { return d.absent[catalog.CloudletOf(witness)] }
+
+// heard returns each witness's share of items.
 func (d *draft) heard(items []*item) map[string]int64 {
 	scores := map[string]int64{}
 	for _, it := range items {
-		scores[d.producer(it)] += it.mass()
+		scores[d.witness(it)] += it.mass()
 	}
 	return scores
 }
@@ -91,7 +96,7 @@ func (d *draft) heard(items []*item) map[string]int64 {
 func (d *draft) witnesses(p *prior, items []*item) map[string]int64 {
 	old, scores := p.Witnesses, d.heard(items)
 	for id, score := range old {
-		if d.growOnly || d.absent[id] {
+		if d.growOnly || d.lacks(id) {
 			scores[id] = score
 		}
 	}
@@ -114,14 +119,14 @@ func (d *draft) witnesses(p *prior, items []*item) map[string]int64 {
 func (d *draft) keepMissingShare(scores map[string]int64) {
 	var missing, heard int64
 	for id, score := range scores {
-		if d.absent[id] {
+		if d.lacks(id) {
 			missing += score
 		} else {
 			heard += score
 		}
 	}
 	for id, score := range scores {
-		if !d.absent[id] && missing > 0 && heard > 2*missing {
+		if !d.lacks(id) && missing > 0 && heard > 2*missing {
 			scores[id] = max(score*2*missing/heard, 1)
 		}
 	}

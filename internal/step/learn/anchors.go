@@ -81,7 +81,7 @@ func (d *draft) followAnchors(s *sample, priors []*prior) {
 		left := d.heard(p.items)
 		for _, it := range append(lost, d.readAlikeTo(lost, func(it *item) bool { return ownerOf(it) == nil })...) {
 			// A cloudlet that has the new words before the others falls silent on the event.
-			silent := 3*left[d.producer(it)] < p.Witnesses[d.producer(it)]
+			silent := 3*left[d.witness(it)] < p.Witnesses[d.witness(it)]
 			samePlace := s.calls(it, p.Names) || it.pinned && it.liesIn(p.Shape)
 			switch {
 			case bereft, it.was == nil && samePlace && (silent || p.Kind == catalog.Other):

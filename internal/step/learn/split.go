@@ -2,6 +2,7 @@ package learn
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"crest/internal/model/geo"
@@ -26,7 +27,7 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	part, rest := gatherGroup(filter(members, inPart)), gatherGroup(filter(members, func(it *item) bool { return !inPart(it) }))
 	empty := part.size() == 0 || rest.size() == 0
 	// With a witness missing, these may be the reports of one part alone, and a place divides any crowd.
-	lacksWitness := slices.ContainsFunc(d.in.Absent, func(id string) bool { return whole.Witnesses[id] > 0 })
+	lacksWitness := slices.ContainsFunc(slices.Collect(maps.Keys(whole.Witnesses)), func(id string) bool { return d.lacks(id) && whole.Witnesses[id] > 0 })
 	// So may a few that came after those which the commander saw.
 	fewAndNew := len(members) < pinsForALateBorder && d.outwaited(r)
 	if (d.unheard(whole) || (lacksWitness || fewAndNew) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
