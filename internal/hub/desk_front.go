@@ -116,7 +116,7 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if !f.Opens(r) {
 		w.Header().Set("WWW-Authenticate", `Bearer realm="crest"`)
-		refuse(w, http.StatusUnauthorized, `the token is missing or wrong; send "Authorization: Bearer TOKEN", at a cloudlet with the "token" in its settings`)
+		refuse(w, http.StatusUnauthorized, `the token is missing or wrong, or has expired in a week's cut; send "Authorization: Bearer TOKEN", at a cloudlet with the "token" in its settings`)
 		return
 	}
 	f.use(1)

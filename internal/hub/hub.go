@@ -258,8 +258,10 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 // serve serves the API while work runs.
 func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
 	h.rollout = h.newRollout()
+	tokens := access.NewKeyring(h.cfg.Token, h.ledger)
+	tokens.Unchecked = h.outOfTouch
 	options := api.Options{
-		Ledger: h.ledger, Gallery: h.gallery, Tokens: access.NewKeyring(h.cfg.Token, h.ledger), Hubs: api.Hubs{Roster: h.roster, Change: h.changeHubs},
+		Ledger: h.ledger, Gallery: h.gallery, Tokens: tokens, Hubs: api.Hubs{Roster: h.roster, Change: h.changeHubs},
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
 		Cluster: func() api.Identity { return api.Identity{ID: h.cluster, Drill: h.cfg.Drill} }, Clock: h.watch.state, AcceptClock: h.watch.acceptAndSpread,
 		Cloudlets: h.cloudlets(), Upgrades: h.upgrades(), Hub: h.cfg.ID, Dir: h.cfg.Dir, Basemap: h.cfg.Basemap, Ask: h.asker.ask,

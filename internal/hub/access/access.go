@@ -121,15 +121,21 @@ type Register interface {
 	Token(hash string) (Token, bool)
 }
 
+// TrustedFor is how long a register's tokens last without news of revocations. The
+// settings' token outlasts that, since whoever has the machine can replace it.
+const TrustedFor = 7 * 24 * time.Hour
+
 // Keyring knows every token of a cluster.
 type Keyring struct {
 	settings string // its hash
 	register Register
+	// Unchecked, if set, returns for how long no revocation could have reached the register.
+	Unchecked func() time.Duration
 }
 
 // NewKeyring returns the tokens of a register, and the settings' token as an admin's.
 func NewKeyring(settingsToken string, register Register) *Keyring {
-	return &Keyring{Hash(settingsToken), register}
+	return &Keyring{settings: Hash(settingsToken), register: register}
 }
 
 // Settings returns the settings' token.
@@ -138,10 +144,11 @@ func (k *Keyring) Settings() Token {
 	return Token{Holder: Holder{Name: SettingsName, Role: Admin}, Hash: k.settings, Revoked: t.Revoked}
 }
 
-// Identify returns a token's holder, unless the token is unknown or revoked.
+// Identify returns a token's holder, unless the token is unknown, revoked or expired.
 func (k *Keyring) Identify(token string) (Holder, bool) {
 	hash := Hash(token)
 	t, known := k.register.Token(hash)
+	known = known && (k.Unchecked == nil || k.Unchecked() < TrustedFor)
 	if subtle.ConstantTimeCompare([]byte(hash), []byte(k.settings)) == 1 {
 		t, known = k.Settings(), token != ""
 	}
