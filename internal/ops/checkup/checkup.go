@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/status"
 	"crest/internal/model/config"
 )
@@ -72,7 +73,7 @@ func Ask(ctx context.Context, nodes []Node) []Result {
 func (n Node) ask(ctx context.Context) (Result, error) {
 	switch n.Kind {
 	case config.CloudletKind:
-		c, err := Fetch[status.Cloudlet](ctx, n.URL, n.Token)
+		c, err := fetchBy[status.Cloudlet](ctx, n.URL, n.Token, lan.Discreet)
 		return Result{Lines: c.Lines()}, cmp.Or(err, n.is(c.ID))
 	case config.MirrorKind:
 		m, err := Fetch[status.Mirror](ctx, n.URL, n.Token)

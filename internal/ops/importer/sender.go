@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"crest/internal/cloudlet/lan"
 )
 
 const (
@@ -54,7 +56,7 @@ func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns = 0
 	s := &sender{
-		router: newRouter(o.To), client: &http.Client{Transport: transport}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
+		router: newRouter(o.To), client: &http.Client{Transport: lan.Discreet(transport)}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
 		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
 		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)),
 	}

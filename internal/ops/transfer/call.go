@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/lan"
 	"crest/internal/ops/importer"
 )
 
@@ -23,7 +24,7 @@ const (
 )
 
 // direct goes through no proxy, since a cloudlet is on this machine or its network.
-var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: requestTime}}
+var direct = &http.Client{Transport: lan.Discreet(&http.Transport{DisableKeepAlives: true, ResponseHeaderTimeout: requestTime})}
 
 // refusal is a cloudlet's answer other than 200.
 type refusal struct {
