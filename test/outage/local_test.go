@@ -204,6 +204,22 @@ func TestAShelterWorksThroughACutAndARestart(t *testing.T) {
 	awaitAt(shelter, "/ranking", "the hubs' ID", func(p published) bool { return p.at(depot).ID == id })
 }
 
+func TestAStaffAnswerOutlastsAKillThoughNobodyOpensThePageAgain(t *testing.T) {
+	r := start(t, plan{})
+	r.settled()
+	shelter := r.deskAt(far)
+	cut(r, far)
+	shelter.decide(r.call(household(0, attic)), `{"answer": "A boat is coming"}`)
+	r.kill(r.nodes.Cloudlets[far])
+	replies := filepath.Join(shelter.node.Dir, "replies")
+	r.must(os.RemoveAll(replies)) // as if the kill had come before the desk passed it on
+	r.nodes.Cloudlets[far].Revive()
+	r.until("the cloudlet has the answer for its caller", func() bool {
+		kept, _ := os.ReadFile(replies)
+		return bytes.Contains(kept, []byte("A boat is coming"))
+	})
+}
+
 func TestStaffWhoComeDuringACutLearnWhichCallsCommandersHaveSeen(t *testing.T) {
 	r := start(t, plan{})
 	shelter := r.deskAt(far)

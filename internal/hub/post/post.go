@@ -48,6 +48,8 @@ type post struct {
 	hub.Front
 	site *cloudlet.Site
 	dir  string
+	// owedUntil keeps the desk open after a start, since only it passes its staff's answers on to their callers.
+	owedUntil time.Time
 }
 
 // New returns a cloudlet's desk.
@@ -59,10 +61,17 @@ func New(site *cloudlet.Site) cloudlet.Desk {
 
 func (p *post) servesMesh() bool { return p.site.Config.Post != nil && p.site.Config.Post.Listen != "" }
 
-func (p *post) isWanted() bool { return p.UsedWithin(keptOpen) || p.servesMesh() && p.site.CutOff() }
+func (p *post) isWanted() bool {
+	return p.UsedWithin(keptOpen) || time.Now().Before(p.owedUntil) || p.servesMesh() && p.site.CutOff()
+}
+
+func hasAnswer(it homeward.Item) bool { return it.Decision != nil && it.Decision.Answer != nil }
 
 // Run keeps the desk open while it is wanted. No failure of it stops the cloudlet.
 func (p *post) Run(ctx context.Context) {
+	if slices.ContainsFunc(p.site.Outbox.Waiting(), hasAnswer) {
+		p.owedUntil = time.Now().Add(keptOpen)
+	}
 	for ctx.Err() == nil {
 		if asked := p.Asked(); !p.isWanted() {
 			var recheck <-chan time.Time
