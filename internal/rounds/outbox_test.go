@@ -38,11 +38,14 @@ func TestANewLeaderSendsOnlyTheChangesSinceTheLastRanking(t *testing.T) {
 			scheme, _ := tally.NewScheme(r, known, divided)
 			p := c.peers[0]
 			c.outbox.post(p, c.about(p, 1, r), sumsQuestion(scheme, &bounds.Request{}), benchStart)
-			got, err := responder.Receive(c.Outbox(benchStart)[0].Data)
+			data := c.Outbox(benchStart)[0].Data
+			got, err := responder.Receive(data)
 			if err != nil || got.Task.Under.Digest != scheme.Digest {
 				t.Fatalf("the cloudlet holds another scheme: %v", err)
 			}
-			size = got.Task.Scheme.Update.Size()
+			if size = got.Task.Scheme.Update.Size(); len(data)-size > 20 {
+				t.Errorf("the question has %d bytes beside its update", len(data)-size)
+			}
 		}
 		return size
 	}
