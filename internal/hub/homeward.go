@@ -53,7 +53,8 @@ func (r *ranker) announceProvisional(p *rounds.Proposal) {
 	}
 	finder := homecoming.NewFinder(p.Rules, live, all)
 	for _, e := range sought(waiting, p.Step, p.Rules.Settings.Window) {
-		if to := finder.Find(e); to != 0 && p.State.Catalog.Find(to) != nil {
+		// A revision finds an event as it was in its epoch, and a merge may have been announced since.
+		if to, found := p.State.Catalog.Resolve(finder.Find(e)); found && p.State.Catalog.Find(to) != nil {
 			p.Step.Joined = append(p.Step.Joined, homecoming.Announcement(e.ID, to))
 		}
 	}

@@ -1,0 +1,53 @@
+package hub
+
+import (
+	"slices"
+	"testing"
+
+	"crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/geo"
+	"crest/internal/model/homeward"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/rounds"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
+)
+
+func TestARevisionLeadsAProvisionalIDToTheIDThatItsEventHasNow(t *testing.T) {
+	const epoch = 100
+	r := rules.Default()
+	reader, in := tally.NewReader(r), learn.Input{Rules: r, Epoch: epoch}
+	for i := range 20 {
+		said := report.Report{Text: "A house is on fire", Location: &report.Location{Lat: 29 + float64(i%2), Lon: -89, AccuracyM: 10}}
+		in.Evidence = append(in.Evidence, learn.Evidence{Features: reader.Extractor.Extract(&said, nil), Reporter: uint64(i), Value: 1, Weight: 1})
+	}
+	then, _ := learn.Review(&catalog.Catalog{}, in)
+	l := ledgertest.Open(t, t.TempDir())
+	shown := homeward.Event{ID: "P-3TFEI841-3", Title: "Fire", Kind: "fire", At: new(geo.FromDegrees(29, -89)), Cloudlet: "p0", Epoch: epoch}
+	if err := l.AddProvisional([]homeward.Event{shown}, ledgertest.During(epoch)); err != nil {
+		t.Fatal(err)
+	}
+	leadsTo := func(now *catalog.Catalog) catalog.ID {
+		p := &rounds.Proposal{
+			Step:  ranking.Step{Epoch: epoch, Revision: 2, Producers: []ranking.StepProducer{{ID: "p0"}}},
+			State: &step.State{Epoch: epoch + 5, Catalog: now}, Snapshot: &step.Snapshot{Epoch: epoch, Catalog: then}, Rules: r,
+		}
+		(&ranker{ledger: l}).announceProvisional(p)
+		if len(p.Ranking.Changes) != 1 {
+			t.Fatalf("the announcements are %+v", p.Ranking.Changes)
+		}
+		to, _ := catalog.ParseID(p.Ranking.Changes[0].To[0])
+		return to
+	}
+	own := leadsTo(then)
+	other := then.Events[slices.IndexFunc(then.Events, func(e catalog.Event) bool { return e.ID != own })].ID
+	merged := *then
+	merged.Orders = []catalog.Order{{Seq: 1, Action: rules.Merge, Events: []catalog.ID{other, own}}}
+	if to := leadsTo(&merged); to != other {
+		t.Errorf("it leads to %s, and %s has been merged into %s", to, own, other)
+	}
+}
