@@ -221,6 +221,9 @@ func cloneCluster(s *station, i backup) (*cluster.Cluster, error) {
 	node := cluster.Node{ID: s.ID, URL: "http://" + address, Config: fmt.Sprintf("%s.clone-%d", s.process.Config, i.Log), Command: slices.Clone(s.direct)}
 	node.Command[slices.Index(node.Command, s.process.Config)] = node.Config
 	settings["http"], settings["dir"] = address, i.dir
+	if neighbours, has := settings["neighbours"].(map[string]any); has {
+		neighbours["listen"] = address // Its original holds that port too.
+	}
 	c := &cluster.Cluster{Dir: i.dir + "-cluster", Cloudlets: []cluster.Node{node}}
 	return c, errors.Join(writeJSON(node.Config, settings), os.Mkdir(c.Dir, 0o700))
 }
