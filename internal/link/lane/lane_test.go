@@ -277,3 +277,31 @@ func FuzzPacket(f *testing.F) {
 		}
 	})
 }
+
+// A paced lane has a new segment for each turn, and those go before a spare copy. The turns are too quick for a timeout.
+func TestASegmentThatIsLostTwiceIsNotStarvedByNewOnes(t *testing.T) {
+	from, to, now, copies := newLane(), newLane(), start, 0
+	from.Limit(MaxQueued)
+	if err := errors.Join(from.Queue([]byte("first"), false), from.Queue(make([]byte, 200_000), false)); err != nil {
+		t.Fatal(err)
+	}
+	for range 10 {
+		p, _ := from.Emit(now, MaxPacket)
+		if p.Piece != nil && p.Piece.Segment == 0 {
+			if copies++; copies <= 2 {
+				continue
+			}
+		}
+		if a, err := to.Absorb(now, p); err != nil {
+			t.Fatal(err)
+		} else if len(a.Messages) > 0 {
+			return
+		}
+		now = now.Add(40 * time.Millisecond)
+		ack, _ := to.Emit(now, MaxPacket)
+		if _, err := from.Absorb(now, ack); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Errorf("the first message has not come in ten turns, of which it had %d", copies)
+}

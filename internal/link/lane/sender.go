@@ -361,7 +361,8 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 // resends them after a little more time in case they were only reordered. It returns their bytes.
 func (s *sender) markOvertaken(now time.Time, echo uint64, roundTrip time.Duration) (lost int) {
 	for _, f := range s.flights {
-		if f.packet < echo && len(f.pieces) == 0 {
+		// A spare copy may never get its turn while there are new segments.
+		if onlyCopiesLeft := !f.urgent && f.needed == 0; f.packet < echo && (len(f.pieces) == 0 || onlyCopiesLeft) {
 			f.missed++
 			lost += len(f.whole.Data)
 			s.path.missed(len(f.whole.Data), f.missed, s.crowded(now))
