@@ -127,3 +127,21 @@ func TestAHouseThatIsToldOfFromAllOverTown(t *testing.T) {
 	w.wantReview()
 	w.wantIDs(nil)
 }
+
+// Each cell that has a pin of a kind has at least that one, so chance alone gives a kind two fifths of its own cells.
+func TestThinHouseholdsOfManyKindsMakeNoArea(t *testing.T) {
+	const texts = "we have no power|our roof collapsed|we need food|a tree fell on our car|we smell a gas leak|we need insulin"
+	for seed := range uint64(60) {
+		w := newWorld(t, seed).tell(bridge, crowd{event: "?", n: 320, text: texts, at: at(0, 0), squareM: 20_000})
+		w.wantReview()
+		for _, e := range w.catalog.Events {
+			if w.gathered(e.ID) > 25 && e.Kind != "bridge" {
+				t.Errorf("with seed %d, %d households are one event of the kind %s", seed, w.gathered(e.ID), e.Kind)
+			}
+		}
+	}
+}
+
+func (w *world) gathered(id catalog.ID) int {
+	return count(w.labels(), func(label catalog.ID) bool { return label == id })
+}

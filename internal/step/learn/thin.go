@@ -29,11 +29,11 @@ func (s *sample) thinAreas(groups []*group) []*group {
 			continue
 		}
 		for _, pins := range areas(same, where) {
-			all := 0
-			for _, part := range partition(pins, where) {
+			all, cells := 0, partition(pins, where)
+			for _, part := range cells {
 				all += inCell[where(part[0])]
 			}
-			if s.places(pins) < sureItems || !s.ownsGround(pins, all) || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
+			if s.places(pins) < sureItems || !s.ownsGround(pins, all, len(cells)) || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
 				continue
 			}
 			if mostlyIn(s.knots(pins), pins) {
@@ -55,7 +55,7 @@ func (s *sample) thinAreas(groups []*group) []*group {
 
 // ownsGround reports whether pins of one kind are too many of all the lone pins on their ground to be households.
 // Where all reports are known, those that name no place need be only two fifths, or mostly in patches that would be events.
-func (s *sample) ownsGround(pins []*item, all int) bool {
+func (s *sample) ownsGround(pins []*item, all, cells int) bool {
 	unplaced := func(it *item) bool { return it.certain() && s.facilities.Nameless(&it.Features) }
 	patches := 0
 	for _, same := range partition(pins, groupOf) {
@@ -63,7 +63,9 @@ func (s *sample) ownsGround(pins []*item, all int) bool {
 			patches += count(same, unplaced)
 		}
 	}
-	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all || 2*patches > len(pins)
+	// Each cell was chosen for one of the pins, so only its other pins show how common the kind is there.
+	rareThere := 5*(len(pins)-cells) < all-cells && all-cells > len(pins)
+	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all && !rareThere || 2*patches > len(pins)
 }
 
 // standsAlone reports whether g is a scene, or ground that its pins show, and not a patch of scattered pins.
