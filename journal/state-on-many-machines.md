@@ -7,3 +7,25 @@
    The smallest cluster for that is three hubs of 4 cores, and ten machines of 8 cores with 100 cloudlets each.
 2. **Do the new formats keep every receipt, ranking and decision through real power cuts?** A killed process keeps what it had not synced, and the one test that drops unsynced writes covers a lone cloudlet.
    That needs a machine for each node that loses power apart: three hubs, five cloudlets and a client.
+
+## The state's peak, three times
+
+Each run was `crest-bench generate --case state` with true five-minute epochs, 64 districts and [`host --cluster`](../docs/scale.md), on those 13 machines. The leader was killed at the third cut.
+Links and lines were emulated on each machine. The machines' speeds vary, and their traffic is tunnelled. Seconds are until the first ranking, and in brackets until one had every healthy cloudlet.
+
+| Commit, seed, share failing | From cold | Second epoch | Leader killed | Fourth | Leader's CPU an epoch; memory | Checked |
+|---|---|---|---|---|---|---|
+| 372fd912, 86101, 5% | 13.6 (56) | 19.4 | stopped | | | no |
+| 03118442, 86102, 5% | 31.7 (56) | 4.0 | 10.3 (42) | 4.3 | 255 s; 1.6 GB | 18 rankings and 1,088 of districts, over 1.67 million reports: no violation |
+| a80dd9bd, 86103, 10% | 2.6 | 3.5 | 8.0 (60) | | 241 s; 1.3 GB | 20 and 1,216, over 1.25 million: none differed |
+
+- **The first run found that the lead went round the hubs** every three minutes. Among 1,000 cloudlets, some follower always hears one more. No smaller fleet had shown it. [catalog-down.md](catalog-down.md) has the fix.
+- **The second found that `Learn` began again** whenever a cloudlet called on a new link while the draft catalog went down. Virtual time had given 3.5 s for that cold start.
+- **The leader's CPU is four times the goal of 60 s.** In a profile of 233 s of the second run, `Grow` under revisions took 36%, the collector 17%, the gallery 4%, calls 4% and `Learn` 2%. Each straggler brought a revision that grouped the whole sample again.
+  The guess had been calls and `Learn`. Sparing light latecomers that work left the total as it was in the third run, which had twice the failures and 12 revisions in one epoch. It was not profiled. A follower takes 35 s.
+- **A failover is the worst gap.** The first ranking comes in 8 to 10 s, but the few healthy cloudlets that it lacks wait for a revision, which takes four exchanges and starts again at each new failure.
+- **The third run has one violation, of the benchmark's own,** so by its rule those figures do not count. The killed leader restarts 150 s after the last cut, and `host` asked it for its steps in that same second, before it listened. End such a run with an epoch that kills nobody.
+- **Districts were compared with `crest rank`,** which shares the step's code. Only [the torture](../docs/promises.md#the-torture) counts them independently, on nine cloudlets.
+- The third run's links carried 36 KB a cloudlet and epoch, with calls. The fullest terminal used 22% of its budget.
+
+The three runs and their set-up took 92 core-hours.
