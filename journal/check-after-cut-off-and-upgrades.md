@@ -31,7 +31,7 @@ The recorder had `--seconds 200 --hubs 3 --mirrors 2`. The torture had `--hubs 3
 - p005 was late, and held the district's E-8. So the district's last score was 16, far under the whole ranking's 100.
 - Revision 2 came 0.2 s later with p005, and was right, since its last score was 65. The next epoch ranked the scene as E-95.
 
-The likely cause is in `heaviestUnseen`, which says that nothing is unseen when the sample's stride is 1. It does not ask whether the evidence has the reports from after the learning cut.
+The likely cause is in `heaviestUnseen`, which says that nothing is unseen when the sample's stride is 1. That is the early sample's stride. Reports from after the learning cut are drawn at the plan's strides, which follow the forecast, and not the threshold that was counted.
 That is read from the code, and not confirmed. There is no test and no fix: time did not allow checking a change to the step.
 
 ## Fixed: a provisional ID was led to an ID that was gone (I2)
