@@ -16,4 +16,4 @@ Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, its 
 | Calls | [calls](calls.md), [calls as sets](calls-as-sets.md), [calls in few bytes](calls-in-few-bytes.md), [triage](triage.md), [many boards](many-boards.md), [answers to callers](answers-to-callers.md), [street addresses](street-addresses.md) |
 | Photos | [previews](previews.md), [fetching photos](fetching-photos.md) |
 | Running it | [local cluster](local-cluster.md), [deployment](deployment.md), [import](import.md), [safe defaults](safe-defaults.md), [admitted limits](admitted-limits.md), [library assumptions](library-assumptions.md), [import mappings](import-mappings.md), [upgrades](upgrades.md), [cloudlets from afar](cloudlets-from-afar.md) |
-| Measuring and testing | [figures at e62e221](figures-at-e62e221.md), [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md), [tests that fail sometimes](tests-that-fail-sometimes.md), [state case workload](state-case-workload.md), [last fault check](last-fault-check.md), [figures at 5bd275c](figures-at-5bd275c.md), [independent check of the redesigns](independent-check-of-the-redesigns.md), [figures at 62bce8a](figures-at-62bce8a.md), [the state on many machines](state-on-many-machines.md) |
+| Measuring and testing | [figures at e62e221](figures-at-e62e221.md), [baseline](baseline.md), [benchmark](benchmark.md), [link emulator](link-emulator.md), [rivals](rivals.md), [history checker](history-checker.md), [what the torture missed](what-the-torture-missed.md), [separate machines](separate-machines.md), [many machines](many-machines.md), [ten thousand](ten-thousand.md), [tests that fail sometimes](tests-that-fail-sometimes.md), [state case workload](state-case-workload.md), [last fault check](last-fault-check.md), [figures at 5bd275c](figures-at-5bd275c.md), [independent check of the redesigns](independent-check-of-the-redesigns.md), [figures at 62bce8a](figures-at-62bce8a.md), [the state on many machines](state-on-many-machines.md), [the check after cut-off work and upgrades](check-after-cut-off-and-upgrades.md) |

@@ -29,3 +29,18 @@ Links and lines were emulated on each machine. The machines' speeds vary, and th
 - The third run's links carried 36 KB a cloudlet and epoch, with calls. The fullest terminal used 22% of its budget.
 
 The three runs and their set-up took 92 core-hours.
+
+## Power cuts
+
+Commit 870f0120 ran on nine machines, with 10 s epochs, four districts, a round trip of 600 ms, 2% loss and an MTU of 1,500. One cloudlet had a budget of 12,000 bytes. None had a mirror.
+A client that was never struck ran `crest-bench torture --attach --districts --for 5m --rate 60 --seed 86201`. A cut dropped a machine's unsynced writes, but did not restart its kernel.
+
+There were 29 planned cuts, one for each machine struck: all cloudlets three times, all hubs three times, once within a second of each other, and five single nodes. One partition of 35 s left a hub with two cloudlets.
+A first, random plan was replaced after 17 s, since it had drawn no cut of all hubs.
+
+- **Held:** all 20,434 receipts, 52 rankings and 208 of districts by an independent count, 23 rulings, and 375 calls with 691 decisions.
+- **Broken, `ids`, twice:** two cloudlets had "forgotten the rankings before step 59", so a revision lacked their moves. The first came after all hubs lost power, 4 to 7 s after three revisions. That fits [a known issue](bug-restart-forgets-moves.md), but it is not proved.
+- **Broken, `pictured`, at all three hubs:** one of six full-size photos that had been asked for gave 404 at the end. The cause is not known. A request should outlast restarts.
+- **The record is lost.** It was too large to fetch, and the machines were given back before that was noticed. Only the verdict and the nodes' logs were read. Compress it next time.
+
+Budgets and deadlines are not checked in such a run. The small budget's cloudlet still had 968 calls waiting when the load ended, and had sent them within five minutes.
