@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/base/serve"
+	"crest/internal/cloudlet/lan"
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/config"
@@ -34,6 +35,10 @@ func run(ctx context.Context, cfg *config.Mirror, releases *stage.Stage) (err er
 	if err != nil {
 		return err
 	}
+	certificate, err := lan.OwnCertificate(cfg.Dir)
+	if err != nil {
+		return err
+	}
 	if err := releases.Started(); err != nil {
 		return err
 	}
@@ -44,13 +49,13 @@ func run(ctx context.Context, cfg *config.Mirror, releases *stage.Stage) (err er
 		return err
 	}
 
-	slog.Info("mirror started", "of", cfg.ID, "listen", cfg.Listen, "http", cfg.HTTP, "saved", log.Head())
+	slog.Info("mirror started", "of", cfg.ID, "listen", cfg.Listen, "http", cfg.HTTP, "saved", log.Head(), "certificate_sha256", lan.Fingerprint(certificate))
 	mux := http.NewServeMux()
 	status.Routes(mux, status.Token(cfg.Token), func() error { return nil }, func() status.Node {
 		return status.Mirror{Of: cfg.ID, Linked: server.Linked(), Log: status.Of(log)}
 	})
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve.HTTP(ctx, cfg.HTTP, mux) })
+	group.Go(func() error { return serve.Both(ctx, cfg.HTTP, certificate, mux) })
 	group.Go(func() error { return server.follower.follow(ctx, server.Linked) })
 	server.Serve(ctx, listener)
 	return group.Wait()

@@ -76,7 +76,7 @@ func (n Node) ask(ctx context.Context) (Result, error) {
 		c, err := fetchBy[status.Cloudlet](ctx, n.URL, n.Token, lan.Discreet)
 		return Result{Lines: c.Lines()}, cmp.Or(err, n.is(c.ID))
 	case config.MirrorKind:
-		m, err := Fetch[status.Mirror](ctx, n.URL, n.Token)
+		m, err := fetchBy[status.Mirror](ctx, n.URL, n.Token, lan.Discreet)
 		return Result{Lines: m.Lines()}, cmp.Or(err, n.is(m.Of))
 	}
 	h, err := Fetch[hub](ctx, n.URL, n.Token)
