@@ -17,3 +17,12 @@
 **Later.** With [a chain of starts](forks-of-a-history.md), the hub notices a clone from before any start that it has heard (`rounds.TestALogFromBeforeAStartThatAHubHeardIsLost`).
 What is left needs all of these: an image of the blocks or a deleted witness, no mirror, and no start or counted report of the original's heard since the copy.
 One sign goes unused there: the hub may have had a call from the original in the epoch after the copy. That call stays on the board, but the ranking does not take it for proof of a loss.
+
+**Later still: the card's serial number.** The proof assumes that the started process reads the same bytes. An image that is written to another card does not:
+the card has another serial number, which no copy of its blocks changes. The witness's seal now holds a hash of it, and two known numbers that differ make the witness a copy
+(`durable.TestAnImageOnAnotherCardIsKnownForACopy`, on a made-up `/sys`; no real card was at hand). Hubs use the same seal.
+We chose the disk's number over the machine's, since moving a card to a spare board is the usual repair, and loses nothing.
+
+The proof still covers an image on the same card, and disks that show no number: virtual and encrypted ones, and two cards in one USB reader.
+It also covers a copy without its witness, which is byte for byte the documented way to move a cloudlet.
+The cost is one more false alarm: a card that moves between a slot and a USB reader shows another number, and needs `crest accept-loss` unless a mirror vouches for it.

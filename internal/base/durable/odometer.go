@@ -14,7 +14,7 @@ import (
 // It is an empty file in a folder beside that file, and its name is a count that only rises.
 // The file holds a Seal with that count. Copying files back either leaves the newer name
 // where it is, or makes the older name anew, with another birth. Only an image of the
-// disk's blocks puts back both.
+// disk's blocks puts back both, and the disk's serial number tells if that is on another disk.
 //
 // Write the Next seal into the file, durably, and then Show it. So the count is never ahead
 // of the file, and no crash raises a false alarm. Nor does a change of owner, mode or times.
@@ -31,6 +31,8 @@ type Seal struct {
 	Count    uint64 `json:"count"`
 	// Path is a hash of where the file lay.
 	Path uint64 `json:"path"`
+	// Disk is a hash of its disk's serial number, or 0.
+	Disk uint64 `json:"disk,omitempty"`
 }
 
 // SealOfBirth returns the Seal of a file that holds only its own Birth.
@@ -44,7 +46,7 @@ func OdometerDir(file string) string { return file + ".odometer" }
 func OpenOdometer(file string) (*Odometer, error) {
 	o := &Odometer{dir: OdometerDir(file), now: SealOfBirth(Birth(file))}
 	whole, _ := filepath.Abs(file) // It fails only without a working folder.
-	o.now.Path = xxhash.Sum64String(whole)
+	o.now.Path, o.now.Disk = xxhash.Sum64String(whole), diskSerial(file)
 	count, err := o.keepHighest()
 	if err == nil {
 		path := o.path(count)
@@ -81,6 +83,9 @@ func (o *Odometer) keepHighest() (highest uint64, _ error) {
 // if the Odometer is itself a copy, or was deleted, and then nothing tells how far.
 func (o *Odometer) Behind(s Seal) (steps uint64, sameFiles bool) {
 	steps = o.now.Count - min(s.Count, o.now.Count)
+	if onAnotherDisk := s.Disk != 0 && o.now.Disk != 0 && s.Disk != o.now.Disk; onAnotherDisk {
+		return steps, false
+	}
 	if s.Odometer != 0 && s.Odometer == o.now.Odometer {
 		return steps, true
 	}

@@ -103,7 +103,8 @@ func decodeOuterWitness(content []byte) (*outerWitness, bool) {
 		w.logs[i] = progress{in.Fixed64(), in.Fixed64(), span{in.Fixed64(), in.Fixed64()}, in.Fixed64(), in.Fixed64(), in.Fixed64()}
 	}
 	if in.More() { // Up to format 4 of the store, it ended here.
-		w.seal.Odometer, w.seal.Count, w.seal.Path, w.started = in.Fixed64(), in.Fixed64(), in.Fixed64(), in.Fixed64()
+		w.seal.Odometer, w.seal.Count, w.seal.Path, w.seal.Disk = in.Fixed64(), in.Fixed64(), in.Fixed64(), in.Fixed64()
+		w.started = in.Fixed64()
 	}
 	return w, in.End() == nil
 }
@@ -161,6 +162,7 @@ func (w *outerWitness) save() error {
 	out.Fixed64(w.seal.Odometer)
 	out.Fixed64(w.seal.Count)
 	out.Fixed64(w.seal.Path)
+	out.Fixed64(w.seal.Disk)
 	out.Fixed64(w.started)
 	err := w.write(newEntry("", nil, out).value)
 	if err == nil && w.vouched() {
