@@ -17,3 +17,18 @@ The epochs in between still cannot be placed, so the report's age counts as befo
 The disk is the same in both histories. In the second the people wrote after the ruling, and closing them would hide a new need. In doubt a vote stands, and a second `resolve` closes them.
 
 **Tried and failed.** The wall clock, on paper. A machine without a battery resumes at the time of its last shutdown, so it would date new reports before the ruling.
+
+**Later: the battery clock.** The two histories differ on a machine whose hardware clock ran while it was off. That clock is read from
+`/sys/class/rtc`, never through the system's time, which a machine without a battery takes from a file. It need not be right, only steady.
+It dates an unheard boot if all of these hold, and otherwise the bound above stays:
+
+- It stands to the hub's time after that boot as it did before, within 2 s and 100 parts in a million.
+- Its reading in that boot is not from before the last contact, as that of a clock that was reset is.
+- The kernel was not synchronized at any save in between, nor when the boot that hears the hub opened the log. Otherwise a clock that stood still, and was then put right, would pass.
+
+A sound clock dates a report at most 6 s and 0.03% of the outage late. Our first version asked about a time service only in the last boot.
+The property test (`clock.TestABatteryClockDatesNoReportTooEarlyAndASoundOneDatesItClosely`) broke that in its 232nd history. It now passes 200,000.
+A clock that loses some time, and is moved forward by the same amount where crest cannot see it, still dates reports too early.
+No machine with such a clock was at hand, so only simulated ones were tried. The cloudlet's systemd unit now allows `adjtimex`, without the capability to set the time.
+
+Without a battery, as on a Raspberry Pi 4, the proof above stands. A phone's claimed time would tell the histories apart, but any sender could then close other people's reports.

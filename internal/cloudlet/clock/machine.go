@@ -17,10 +17,17 @@ import (
 type Machine struct {
 	Boot   string
 	Uptime func() time.Duration
+	// Battery reads the clock that runs while the machine is off, or gives 0. Synchronized
+	// reports whether a time service may have set that clock in this boot.
+	Battery      func() Stamp
+	Synchronized func() bool
 }
 
 // Process returns a clock that starts now and ends with this process.
 func Process() Machine {
 	start := time.Now()
-	return Machine{Boot: rand.Text(), Uptime: func() time.Duration { return time.Since(start) }}
+	return Machine{
+		Boot: rand.Text(), Uptime: func() time.Duration { return time.Since(start) },
+		Battery: func() Stamp { return 0 }, Synchronized: func() bool { return false },
+	}
 }

@@ -30,7 +30,8 @@ type Timeline struct {
 	// Seen is the uptime at which the timeline was last saved, or 0 if that is not known.
 	Seen time.Duration `json:"seen_ns,omitempty"`
 	// Anchor is nil until the hub has been heard in this boot.
-	Anchor *Anchor `json:"anchor,omitempty"`
+	Anchor  *Anchor `json:"anchor,omitempty"`
+	Battery Battery `json:"battery,omitzero"`
 
 	// Floor is the lowest stamp that a report can still get, so every cut up to it is final.
 	Floor Stamp `json:"floor_ns"`
@@ -78,9 +79,7 @@ type Gap struct {
 // over every cut that can have been given out since the timeline was saved.
 // It returns by how much a reboot has set the uptime back.
 func (t *Timeline) Resume(boot string, uptime time.Duration, head uint64) (setBack time.Duration) {
-	// A machine restored from a snapshot keeps its boot, but its uptime goes back.
-	rewound := uptime < max(t.Opened, t.Seen) || t.Anchor != nil && uptime < t.Anchor.Uptime
-	if boot != t.Boot || rewound {
+	if t.rebooted(boot, uptime) {
 		t.endBoot(head)
 		setBack = t.Seen - uptime
 		t.Boot, t.Opened, t.Seen, t.Anchor, t.Inherited = boot, uptime, uptime, nil, head
@@ -91,6 +90,12 @@ func (t *Timeline) Resume(boot string, uptime time.Duration, head uint64) (setBa
 	}
 	t.Floor = max(t.Floor, reached)
 	return setBack
+}
+
+func (t *Timeline) rebooted(boot string, uptime time.Duration) bool {
+	// A machine restored from a snapshot keeps its boot, but its uptime goes back.
+	rewound := uptime < max(t.Opened, t.Seen) || t.Anchor != nil && uptime < t.Anchor.Uptime
+	return boot != t.Boot || rewound
 }
 
 // Now returns the hub's time at an uptime, if the timeline is anchored.

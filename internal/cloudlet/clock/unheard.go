@@ -15,6 +15,8 @@ type Unheard struct {
 	Seen   time.Duration `json:"seen_ns"`
 	// Since is the uptime of the boots between that one and this.
 	Since time.Duration `json:"since_ns"`
+	// Booted is that boot's Battery.Booted.
+	Booted Stamp `json:"booted_ns,omitempty"`
 }
 
 // Waiting reports whether a log that ends at head has reports without a stamp.
@@ -27,16 +29,21 @@ func (t *Timeline) endBoot(head uint64) {
 		t.Unheard[i].Since += max(t.Seen-t.Opened, 0)
 	}
 	if first := max(t.Stamped, t.Inherited); t.Waiting(head) && first < head && t.Seen != 0 {
-		t.Unheard = append(t.Unheard, Unheard{After: first, Through: head, Opened: t.Opened, Seen: t.Seen})
+		t.Unheard = append(t.Unheard, Unheard{After: first, Through: head, Opened: t.Opened, Seen: t.Seen, Booted: t.Battery.Booted})
 	}
+	t.Battery = t.Battery.afterBoot()
 }
 
-// stampUnheard dates the reports of earlier boots as if the machine had never been off. They count from when this boot opened the log.
+// stampUnheard dates the reports of earlier boots by the battery clock, or else as if the machine had never been off.
+// They count from when this boot opened the log.
 func (t *Timeline) stampUnheard(opened Stamp) {
 	t.noteSetBack(opened)
 	first := len(t.Spans)
 	for _, boot := range t.Unheard {
 		end := Anchor{Hub: opened - Stamp(boot.Since), Uptime: boot.Seen}
+		if latest, known := t.Battery.latestEnd(boot, *t.Anchor); known {
+			end.Hub = min(end.Hub, latest)
+		}
 		t.stampAt(boot.After, end.At(boot.Opened))
 		t.stampBy(boot.Through, end, end.Hub)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"crest/internal/base/durable/durabletest"
 	"crest/internal/base/knownbug"
+	"crest/internal/cloudlet/clock"
 	"crest/internal/model/report"
 )
 
@@ -153,6 +154,16 @@ func rulingAfterAnUnheardBoot(s *site, off bool) uint64 {
 func TestARulingsCutCoversTheReportsOfABootThatHeardNoHub(t *testing.T) {
 	onSite(t, func(s *site) {
 		if cut := rulingAfterAnUnheardBoot(s, false); cut != 2 {
+			s.t.Errorf("2 reports came before the ruling, and its cut is %d", cut)
+		}
+	})
+}
+
+func TestARulingsCutCoversTheReportsOfAMachineWhoseBatteryClockRanOn(t *testing.T) {
+	onSite(t, func(s *site) {
+		s.battery = func() clock.Stamp { return clock.StampOf(time.Now()) }
+		s.reboot()
+		if cut := rulingAfterAnUnheardBoot(s, true); cut != 2 {
 			s.t.Errorf("2 reports came before the ruling, and its cut is %d", cut)
 		}
 	})

@@ -24,6 +24,7 @@ func (s *Store) SetClock(hubTime, at time.Time, roundTrip time.Duration) error {
 	}
 	return s.changeTime(context.Background(), func(next state) error {
 		next.Timeline.Observe(sample, s.machine.Uptime(), next.Head)
+		next.Timeline.CompareBattery(s.machine)
 		if s.savedAnchor == nil || s.savedAnchor.Distance(*next.Timeline.Anchor) > clock.Slack {
 			return s.commit(next)
 		}

@@ -19,6 +19,8 @@ type site struct {
 	t      *testing.T
 	dir    string
 	booted clock.Machine
+	// battery, if set, is the battery clock from the next boot on.
+	battery func() clock.Stamp
 }
 
 // hubAhead is how far the cloudlet's wall clock is behind the hub's.
@@ -46,7 +48,9 @@ func (s *site) restart() {
 }
 
 func (s *site) reboot() {
-	s.booted = clock.Process()
+	if s.booted = clock.Process(); s.battery != nil {
+		s.booted.Battery = s.battery
+	}
 	s.restart()
 }
 

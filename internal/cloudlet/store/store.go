@@ -288,7 +288,7 @@ func (s *Store) bringUpToDate(saved *state) error {
 // resumeTimeline makes a saved timeline this machine's. A copy keeps the cloudlet's as it is.
 func (s *Store) resumeTimeline(saved *state) {
 	if s.role != copied {
-		saved.EarlierUptime += saved.Timeline.Resume(s.machine.Boot, s.machine.Uptime(), saved.Reach)
+		saved.EarlierUptime += saved.Timeline.ResumeOn(s.machine, saved.Reach)
 	}
 }
 

@@ -216,7 +216,7 @@ func (s *Store) save(next *state, entries []entry) error {
 	s.committing.Store(new(time.Now()))
 	defer s.committing.Store(nil)
 	if s.role != copied {
-		next.Timeline.Seen = s.machine.Uptime()
+		next.Timeline.See(s.machine)
 	}
 	if err := s.space.wrote(s.persist(append(entries, next.entry()))); err != nil {
 		s.unsettled = true
