@@ -15,7 +15,8 @@ On real processes, with 64 kbps links and epochs of five minutes, a lone hub sho
 The alert on a spent budget, and `crest status`, wanted 95% and 90% of the whole, which a hub then never sent; the model tester `operator` saw that, and both now allow for the standby.
 62bce8a kept no standby, so the bound holds from one window after an upgrade.
 
-**What no fix can remove** (`budget.TestRestoredHubsMaySpeakOnceTheirLastBytesAreOld`). Only bytes that are never used otherwise can pay for speaking early, and a handshake with a question takes some 4,000.
-A budget of 12,000 needs all that it has for its rankings. Under 64,000, an eighth would be earned too late to help, and the hubs stay silent for the window.
+**Budgets under 64,000** have no standby, since an eighth would be earned too late to help. This entry once said that no fix could help them: the hub may have sent a whole budget, and the link dropped it all.
+That was a wrong guess. With [claims](bug-stand-in-overspends-after-cut.md) a hub cannot do so unless the cloudlet knows. A hello now says, in one signed byte, that no claim counts. The hub then assumes only what may be sent unasked, and has over half of the budget at once.
+It stays silent only where it has really claimed the budget within the last epoch and a fifth. `link.TestHubsThatHaveLostEveryRecordSpeakOnBudgetsWithNoStandby` replaces the marked test, which had no cloudlet in it.
 
 **Tried and failed.** Giving the whole standby at once, on paper: two losses in a window would spend it twice. Earning it byte by byte: on real processes it all went on telling the cloudlet that the budget had come back, and gone again.

@@ -5,13 +5,8 @@ import (
 	"context"
 	"encoding/base64"
 	"net"
-	"os"
-	"path/filepath"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"crest/internal/base/wire"
 	"crest/internal/link/budget"
 )
 
@@ -100,10 +95,10 @@ func (d *Dialer) Searching() time.Duration {
 	return time.Since(d.search.since)
 }
 
-// huntAside sends hellos only as often as keep-alives, and leaves a budget that runs short to the search for a leader.
+// huntAside sends hellos only as often as keep-alives, and none while a claim counts. It leaves a budget that runs short to the search for a leader.
 func (d *Dialer) huntAside(now time.Time) time.Time {
 	s := &d.search
-	if s.since = cmp.Or(s.since, now); now.Before(s.helloAt) {
+	if s.since, s.helloAt = cmp.Or(s.since, now), later(s.helloAt, d.downlink.claimed.end()); now.Before(s.helloAt) {
 		return s.helloAt
 	}
 	if leavesRoom := d.account.Left() > min(shortBelow, d.uplink.BudgetBytes/2); leavesRoom && !d.account.DayLow() {
@@ -117,95 +112,4 @@ func (d *Dialer) huntAside(now time.Time) time.Time {
 		s.helloAt = now.Add(d.keepAlive())
 	}
 	return s.helloAt
-}
-
-// The downlink's budget is split in halves. A link aside spends one, less what others have lately sent, and only once it
-// has been told that. A leader leaves that half for as long as the cloudlet's packets are Shared, and before it has heard any.
-
-// sharedFile is there while a cloudlet's packets are Shared, so that they still are after a restart.
-const sharedFile = "linked-aside"
-
-// lastWords is how long a node goes on sending to a link aside that is silent, and may have ended.
-func (l *line) lastWords() time.Duration { return 2*l.keepAlive() + time.Second }
-
-// halvedFor is how long after a link aside has ended its bytes may count.
-func (l *line) halvedFor() time.Duration { return quickGap + l.lastWords() + budget.Window(l.epoch) }
-
-// halving says whether a link aside may have used some of the present window's budget.
-type halving struct {
-	file string
-	on   atomic.Bool
-
-	mu     sync.Mutex
-	ending *time.Timer
-}
-
-func (s *halving) resume(dir string, lasts time.Duration) {
-	s.file = filepath.Join(dir, sharedFile)
-	if _, err := os.Stat(s.file); err == nil {
-		s.on.Store(true)
-		s.endIn(lasts)
-	}
-}
-
-// begin reports whether it had begun already.
-func (s *halving) begin() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.ending = nil
-	_ = os.WriteFile(s.file, nil, 0o600) // A full disk must not stop the link.
-	return s.on.Swap(true)
-}
-
-func (s *halving) endIn(wait time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var ending *time.Timer
-	ending = time.AfterFunc(wait, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.ending == ending {
-			s.on.Store(false)
-			_ = os.Remove(s.file) // If it stays, it costs half of one window after each start.
-		}
-	})
-	s.ending = ending
-}
-
-// tellWindow tells the other end of a link aside how much of its half is spent. The leader's bytes
-// count beyond a quarter of the budget, which leaves another quarter for those that were lost.
-func (d *Dialer) tellWindow(c *Conn) {
-	var spent int64
-	if d.beside != nil {
-		if spent = d.account.Usage().ReceivedEpoch; !d.beside.halving.begin() {
-			spent = max(spent-d.uplink.BudgetBytes/4, 0)
-		}
-	}
-	w := wire.Writer{controlWindow}
-	w.Uint(uint64(spent))
-	_ = c.lane(controlLane).Queue(w, false) // the lane has room
-}
-
-func (e *hubEnd) takeWindow(c *Conn, msg []byte) error {
-	in := wire.NewReader(msg)
-	spent := in.UintUpTo(1 << 40)
-	if !e.member.hub.aside || e.knowsWindow || in.End() != nil {
-		return wire.ErrMalformed
-	}
-	c.account.Share(int64(spent))
-	e.knowsWindow = true
-	e.member.hub.handOver(c)
-	return nil
-}
-
-// mustHearFirst reports whether a hub's end has sent all that it may without a word of who else is sending.
-func (c *Conn) mustHearFirst(now time.Time) bool {
-	switch e, atHub := c.end.(*hubEnd); {
-	case !atHub:
-		return false
-	case e.member.hub.aside:
-		return now.Sub(c.lastHeard) > c.lastWords()
-	default:
-		return !c.proven && c.account.Spent()-e.spentBefore > c.uplink.BudgetBytes*3/8
-	}
 }

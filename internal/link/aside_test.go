@@ -2,12 +2,9 @@ package link
 
 import (
 	"context"
-	"fmt"
 	"path/filepath"
 	"testing"
 	"time"
-
-	"crest/internal/base/knownbug"
 )
 
 // standIn opens a second hub's port, and listens aside on it.
@@ -105,9 +102,9 @@ func TestALeaderThatReturnsLeavesAStandInItsHalf(t *testing.T) {
 					time.Sleep(time.Second)
 					aside.Close()
 					r.expect(up, make([]byte, 12_000), 5*time.Minute)
-					time.Sleep(s.dialer.halvedFor() + time.Second)
+					time.Sleep(s.dialer.lentFor() + time.Second)
 				}
-				if s.dialer.halving.on.Load() {
+				if s.dialer.downlink.lent.on() {
 					t.Error("the leader never gets the whole budget back")
 				}
 			})
@@ -117,7 +114,6 @@ func TestALeaderThatReturnsLeavesAStandInItsHalf(t *testing.T) {
 
 // The cut begins before a long message, or at some moment of its way.
 func TestAStandInAllowsForWhatTheLeaderSentIntoTheCut(t *testing.T) {
-	var wrong error
 	for _, budget := range []int64{12_000, 200_000} {
 		for after := time.Duration(0); after < 3*time.Second; after += 200 * time.Millisecond {
 			simulate(t, time.Minute, func(t *testing.T, r *rig) {
@@ -137,11 +133,9 @@ func TestAStandInAllowsForWhatTheLeaderSentIntoTheCut(t *testing.T) {
 				_ = must(standIn.Accept(r.within(time.Minute))).Send(make([]byte, budget))
 				time.Sleep(time.Minute)
 				if most := int64(s.down.busiest(r.epoch)); most > budget {
-					wrong = fmt.Errorf("with a cut after %v, %d bytes came down in an epoch, on a budget of %d", after, most, budget)
+					t.Errorf("with a cut after %v, %d bytes came down in an epoch, on a budget of %d", after, most, budget)
 				}
-				s.BudgetBytes += budget / 2 // The rig then checks that the bug costs no more than the stand-in's half.
 			})
 		}
 	}
-	knownbug.Always(t, "stand-in-overspends-after-cut", wrong)
 }

@@ -82,6 +82,9 @@ type Conn struct {
 type end interface {
 	// heard sees each packet that is newer than all before it on its lane.
 	heard(c *Conn, now time.Time, p *lane.Packet, roundTrip time.Duration, from route, ipSize int)
+	// flag sets a packet's Claim, and takeFlag reads the peer's.
+	flag(c *Conn, id laneID, p *lane.Packet)
+	takeFlag(c *Conn, now time.Time, id laneID, p *lane.Packet, roundTrip time.Duration)
 	// alive takes a datagram of kindAlive.
 	alive(c *Conn, from route)
 	// relayed takes a datagram that the link has carried for a guest.
@@ -218,6 +221,7 @@ func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route, ipSi
 		logNarrow(c.peer)
 	}
 	c.pacer.measure(now, a.Feedback, id >= dispatchLane)
+	c.end.takeFlag(c, now, id, p, a.RoundTrip)
 	if a.Newest {
 		c.end.heard(c, now, p, a.RoundTrip, from, ipSize)
 		c.proven, c.lastHeard, c.peerHeld = true, now, p.Held

@@ -81,9 +81,9 @@ type Dialer struct {
 
 	follower *follower
 	// beside is as in the options, and aside is the last Dialer that had this one so.
-	beside  *Dialer
-	aside   atomic.Pointer[Dialer]
-	halving halving
+	beside   *Dialer
+	aside    atomic.Pointer[Dialer]
+	downlink downlink
 
 	// received counts what the hubs have sent, under a daily cap, in case they lose their record of it. Else it is nil.
 	received *budget.Account
@@ -128,12 +128,12 @@ func NewDialer(o CloudletOptions) (_ *Dialer, err error) {
 	if d.self.aside = o.Aside; o.Aside {
 		o.KeyFile, d.added = filepath.Join(o.Dir, "aside"), asideOverhead
 	}
+	d.downlink = downlink{openSpell(filepath.Join(o.Dir, "link-claimed"), d.claimedFor()), openSpell(filepath.Join(o.Dir, "linked-aside"), d.lentFor())}
 	if d.beside != nil {
-		d.account, d.received = d.beside.account, d.beside.received
+		d.account, d.received, d.downlink.claimed = d.beside.account, d.beside.received, d.beside.downlink.claimed
 	} else if err := d.openBook(o); err != nil {
 		return nil, err
 	}
-	d.halving.resume(o.Dir, d.halvedFor())
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
 	if err := errors.Join(d.openPorts(o.OpenSocket), d.openNeighbours(o)); err != nil {
@@ -243,6 +243,12 @@ func (d *Dialer) shouldMove(hubKey ed25519.PublicKey, hubSpokeFirst bool) bool {
 // link replaces the Conn. A cloudlet that follows a new leader brings its last
 // reading of the clock that all hubs share, so that it can speak at once.
 func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome datagram, to route) {
+	var earlier, lent bool
+	if d.beside != nil {
+		if earlier, lent = d.beside.lend(); !lent {
+			return
+		}
+	}
 	var known clockSample
 	if old := d.current.Load(); old != nil {
 		if v := viewOf(old); !v.hubKey.Equal(hubKey) && time.Since(old.LastHeard()) < d.patience() {
@@ -257,7 +263,7 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 	t.hello = nil
 	d.tellReceived(conn)
 	if d.self.aside {
-		d.tellWindow(conn)
+		d.tellWindow(conn, earlier)
 	}
 	if conn.handRound = d.handRound; d.handRound != nil {
 		_ = conn.lane(controlLane).Queue([]byte{controlNeighbours}, false) // the lane has room
@@ -352,10 +358,10 @@ func (d *Dialer) shutDown() error {
 	d.clockMu.Lock() // a call of OnClock that is under way finishes first
 	defer d.clockMu.Unlock()
 	if d.beside != nil {
-		if d.current.Load() != nil {
-			d.beside.halving.endIn(d.halvedFor())
-		}
+		d.beside.recall()
 		return nil
 	}
+	d.downlink.claimed.close()
+	d.downlink.lent.close()
 	return errors.Join(d.book.Close(), d.ports.close(), d.neighbours.close())
 }

@@ -63,6 +63,8 @@ type hello struct {
 	id      sessionID
 	secret  [keySize]byte
 	message []byte
+	// vouches is as for budget.Account.Vouch, and may differ between copies.
+	vouches bool
 }
 
 func newHello(self *identity, id sessionID) *hello {
@@ -81,8 +83,18 @@ func (h *hello) begin() (*noise.HandshakeState, []byte) {
 	return state, message
 }
 
+// datagram has one more byte if the hello vouches.
 func (h *hello) datagram(k kind) datagram {
-	return datagram{k, h.id, append([]byte{version}, h.message...)}.signed(h.self.key)
+	body := append([]byte{version}, h.message...)
+	if h.vouches {
+		body = append(body, 1)
+	}
+	return datagram{k, h.id, body}.signed(h.self.key)
+}
+
+// helloIn takes the body of a hello without its signature.
+func helloIn(body []byte) (message []byte, vouches bool) {
+	return body[min(len(body), 1):min(len(body), 1+helloSize)], len(body) > 1+helloSize
 }
 
 // finish returns the session's keys, and the hub's among those that are trusted.

@@ -29,6 +29,7 @@ type hubEnd struct {
 	withheld    withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
+	claimsFrom  [laneCount]uint64
 }
 
 func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
@@ -38,7 +39,6 @@ func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, fr
 			c.lanes[rankingLane].Ask()
 		}
 	}
-	c.account.Yield(p.Shared)
 	e.welcome, e.copies = nil, 0
 	e.member.noticeAt.Store(nil)
 	if from != c.route {

@@ -173,7 +173,7 @@ func (l *Listener) limitsOf(uplink config.Uplink) budget.Limits {
 	if l.aside {
 		return limitsOf(uplink).Aside()
 	}
-	return limitsOf(uplink).WithStandby()
+	return limitsOf(uplink).Leading()
 }
 
 func (l *Listener) release() (err error) {

@@ -95,6 +95,9 @@ func (m *member) receive(d datagram, from route) {
 }
 
 func (m *member) greet(d datagram, from route) {
+	if _, vouches := helloIn(d.body); vouches {
+		m.account.Vouch()
+	}
 	// With the day spent, a link would only waste the cloudlet's bytes as well.
 	if m.account.DaySpent() || m.flow.Jammed(time.Now()) || !m.mayReply(from, m.copyOf(d.session)) {
 		return

@@ -204,7 +204,8 @@ func (hs *handshakes) remove(h *handshake) {
 // answer returns the handshake for a hello, which is the same for each copy, or nil if the hello is bad.
 func (hs *handshakes) answer(self *identity, cloudlet ed25519.PublicKey, d datagram, from route) *handshake {
 	hs.remove(nil)
-	h, hello := hs.find(d.session), d.body[min(len(d.body), 1):]
+	hello, _ := helloIn(d.body)
+	h := hs.find(d.session)
 	if h == nil {
 		welcome, keys, err := answerHello(self, cloudlet, d.session, hello)
 		if err != nil {

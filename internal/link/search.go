@@ -104,6 +104,7 @@ func (d *Dialer) helloFor(t *target, k kind) datagram {
 	if t.hello == nil || time.Since(t.madeAt) > renewAfter {
 		t.hello, t.madeAt = newHello(d.self, newSessionID(d.self.public())), time.Now()
 	}
+	t.hello.vouches = d.vouches()
 	return t.hello.datagram(k)
 }
 
@@ -219,6 +220,8 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
 			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
 		case v.unknown: // The notice proves nothing until probes go unanswered, and a hub that has a link ignores a visit.
+			d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
+		case s.rounds > quickRounds && d.vouches(): // The hub may have lost its record, and then cannot even give that notice.
 			d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
 		} // Else the Conn's own probes try this address.
 	}

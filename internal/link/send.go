@@ -42,7 +42,7 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 			}
 			return now.Add(wait)
 		}
-		if c.mustHearFirst(now) || !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
+		if c.hasSaidLastWords(now) || !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
 			return next
 		}
 		if retry, sent := c.sendOne(now); !sent {
@@ -168,9 +168,7 @@ func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 }
 
 func (c *Conn) transmit(id laneID, class budget.Class, p *lane.Packet) (ipSize int) {
-	if e, atCloudlet := c.end.(*cloudletEnd); atCloudlet {
-		p.Shared = e.dialer.halving.on.Load()
-	}
+	c.end.flag(c, id, p)
 	d := c.end.frame(c, c.lanes[id], p, c.keys.current.seal(id, p))
 	_ = c.send(class, d, c.route) // a cloudlet's search reports routes that fail
 	return d.ipSize(c.route)

@@ -45,6 +45,7 @@ func Window(epoch time.Duration) time.Duration {
 type Limits struct {
 	Epoch, Day int64
 	standby    int64
+	unasked
 }
 
 func (l Limits) check(id string) error {
@@ -67,8 +68,7 @@ type Account struct {
 	// standby is the part of the budget that epoch's limit leaves out. Until lossEnds nothing else may be spent.
 	standby  int64
 	lossEnds time.Time
-	// yields means that another node may spend half of the budget.
-	yields bool
+	claim    claim
 
 	spent  int64 // since the book was opened
 	leased int64 // what spent may reach, by the record on disk
@@ -86,6 +86,7 @@ func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
 	return &Account{
 		renew:   renew,
 		standby: limits.standby,
+		claim:   claim{unasked: limits.unasked, graceUsed: meter{window: Window(epoch)}},
 		epoch:   meter{limit: limits.Epoch - limits.standby, window: Window(epoch)},
 		day:     dayMeter{meter: meter{limit: limits.Day, window: Window(Day)}},
 
@@ -135,7 +136,7 @@ func (a *Account) Spend(class Class, size int) bool {
 }
 
 func (a *Account) room(class Class) int64 {
-	return min(a.dayRoom(class), a.windowRoom(class), a.leaseRoom(class))
+	return min(a.dayRoom(class), a.windowRoom(class), a.claimRoom(class), a.leaseRoom(class))
 }
 
 func (a *Account) count(class Class, n int64) {
@@ -143,6 +144,7 @@ func (a *Account) count(class Class, n int64) {
 	if class >= Dispatch {
 		photo = n
 	}
+	a.countGrace(n)
 	a.epoch.count(n, photo)
 	a.day.count(n, 0)
 	a.spent += n
@@ -200,13 +202,13 @@ func (a *Account) Charge(size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.count(Control, int64(size))
-	return min(a.dayRoom(Control), a.windowRoom(Control)) >= -a.margin/3
+	return min(a.dayRoom(Control), a.windowRoom(Control), a.claimRoom(Control)) >= -a.margin/3
 }
 
 func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin }
 
 // Wait returns zero if size bytes may be sent now, or else how long to wait
-// before asking again. capped says that the budget is the cause, not the disk.
+// before asking again. capped says that the budget is the cause, not the disk or a claim that is on its way.
 func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -215,6 +217,8 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 		return a.day.untilMore(), true
 	case int64(size) > a.windowRoom(class):
 		return a.untilMore(), true
+	case int64(size) > a.claimRoom(class):
+		return min(a.untilMore(), a.claim.graceUsed.untilMore()), a.claim.refused || class == Control
 	case int64(size) > a.leaseRoom(class):
 		a.renew()
 		return leasePoll, false

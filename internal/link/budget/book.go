@@ -145,7 +145,7 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.epoch.limit, a.day.limit = limits.Epoch-limits.standby, limits.Day
-	a.standby, a.lossEnds = limits.standby, b.lossEnds
+	a.standby, a.lossEnds, a.claim.unasked = limits.standby, b.lossEnds, limits.unasked
 	b.chargeUnknown(a)
 	return a, nil
 }

@@ -1,12 +1,9 @@
 package budget
 
 import (
-	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"crest/internal/base/knownbug"
 )
 
 // soundLog is a Shared whose writes all succeed.
@@ -46,20 +43,6 @@ func TestHandingTheLeadOverCostsNoneOfADailyCap(t *testing.T) {
 				return
 			}
 		}
-	})
-}
-
-// The budget has no standby, like any that is too small for one.
-func TestRestoredHubsMaySpeakOnceTheirLastBytesAreOld(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(2 * Window(epoch)) // the hubs have been down for so long, and have no spares to show it
-		book := takeOver(t, &soundLog{[]Saved{{}}}, true)
-		defer book.Close()
-		var silent error
-		if book.Account("a").Room(Control) == 0 {
-			silent = errors.New("the link is silent for a further epoch")
-		}
-		knownbug.Always(t, "lost-witness-silences-links", silent)
 	})
 }
 

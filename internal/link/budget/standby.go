@@ -51,7 +51,7 @@ func (b *Book) followLoss() {
 // left returns how much of the epoch's budget may still be spent.
 func (a *Account) left() int64 {
 	if !a.earning() {
-		return a.epoch.left() - a.yielded()
+		return a.epoch.left()
 	}
 	steps, _ := a.earned()
 	return steps*standbyStep - a.epoch.used()

@@ -26,9 +26,9 @@ type Packet struct {
 	Held bool
 	// Close says that the sender has closed the connection.
 	Close bool
-	// Shared says that another node may be spending half of the receiver's budget.
-	Shared bool
-	Ack    *Ack
+	// Claim, from a hub, asks for more of the budget than it may spend unasked. From a cloudlet it refuses that.
+	Claim bool
+	Ack   *Ack
 	// Clock is the sender's time as the packet left, or zero.
 	Clock time.Time
 	Piece *Piece
@@ -68,8 +68,8 @@ const (
 	flagRelayed
 )
 
-// flagShared is the flag that has no other meaning in such a packet, so an earlier release passes over it.
-func flagShared(hasData bool) byte {
+// flagClaim is the flag that has no other meaning in such a packet.
+func flagClaim(hasData bool) byte {
 	if hasData {
 		return flagRelayed
 	}
@@ -102,7 +102,7 @@ func (p *Packet) Encode() []byte {
 	flag(flagAsk, p.Ask)
 	flag(flagHeld, p.Held)
 	flag(flagClose, p.Close)
-	flag(flagShared(p.Piece != nil), p.Shared)
+	flag(flagClaim(p.Piece != nil), p.Claim)
 	if flag(flagAck, p.Ack != nil) {
 		w.Uint(p.Ack.Echo)
 		w = binary.BigEndian.AppendUint16(w, uint16(p.Ack.At))
@@ -132,7 +132,7 @@ func Decode(number uint64, data []byte) (*Packet, error) {
 	r := wire.NewReader(data)
 	flags := r.Byte()
 	p := &Packet{Number: number, Ask: flags&flagAsk != 0, Held: flags&flagHeld != 0, Close: flags&flagClose != 0}
-	p.Shared = flags&flagShared(flags&flagData != 0) != 0
+	p.Claim = flags&flagClaim(flags&flagData != 0) != 0
 	if flags&flagAck != 0 {
 		p.Ack = decodeAck(r)
 	}

@@ -1,0 +1,131 @@
+package budget
+
+import (
+	"math"
+	"time"
+)
+
+// Nodes that cannot confer may send down one link: a leader into a cut, a stand-in, or a hub that has lost its
+// record. None knows what the others have lost on the way. So each sends only a small part of the budget unasked. For
+// more it needs a claim, which the cloudlet has acknowledged. A cloudlet that has seen no claim can thus bound what was sent.
+
+const (
+	// mostLeaders may follow one another in a window, and each spend its grace.
+	mostLeaders = 3
+	// largestPacket is an upper bound, in IP bytes.
+	largestPacket = 1100
+)
+
+// unasked is what a node may send without a claim: until the window holds free bytes, and then grace more, to make its claim with.
+type unasked struct{ free, grace int64 }
+
+func graceOf(budget int64) int64 { return min(max(budget/10, 360), 16<<10) }
+
+func standInPart(budget int64) int64 { return budget * 7 / 16 }
+
+// Leading returns the limits of the leading hub, which unasked leaves a stand-in its part.
+func (l Limits) Leading() Limits {
+	grace := graceOf(l.Epoch)
+	l.unasked = unasked{l.Epoch - standInPart(l.Epoch) - mostLeaders*grace, grace}
+	return l.WithStandby()
+}
+
+// Aside returns the limits of a node that stands in for the leader.
+func (l Limits) Aside() Limits {
+	l.standby, l.unasked = l.Epoch-standInPart(l.Epoch), unasked{l.Epoch / 8, graceOf(l.Epoch)}
+	return l
+}
+
+// Unasked returns the most that one node sends in a window without a claim.
+func (l Limits) Unasked() int64 { return l.free + l.grace }
+
+// ClaimTime is how long a claim holds, from when it was sent.
+func ClaimTime(epoch time.Duration) time.Duration { return max(epoch/5, 4*time.Second) }
+
+// claim is an account's standing with its cloudlet. An account with no grace needs none.
+type claim struct {
+	unasked
+	graceUsed meter
+	until     time.Time
+	// refused means that a stand-in may be spending its part.
+	refused bool
+}
+
+func (c *claim) holds() bool { return c.grace == 0 || time.Now().Before(c.until) }
+
+// freeLeft is nothing after a loss, since the lost record may have spent it.
+func (a *Account) freeLeft() int64 {
+	if a.earning() {
+		return 0
+	}
+	return max(a.claim.free-a.epoch.used()-a.margin, 0)
+}
+
+// claimRoom keeps a quarter of the grace for the packets that make a claim.
+func (a *Account) claimRoom(class Class) int64 {
+	if a.claim.holds() {
+		return math.MaxInt64
+	}
+	room := a.freeLeft() + a.claim.grace - a.claim.graceUsed.used()
+	if class == Control {
+		return room
+	}
+	return room - a.claim.grace/4
+}
+
+func (a *Account) countGrace(n int64) {
+	if beyond := n - a.freeLeft(); beyond > 0 && !a.claim.holds() {
+		a.claim.graceUsed.count(beyond, 0)
+	}
+}
+
+func (a *Account) claims() bool {
+	free := a.freeLeft()
+	return free == 0 || free+a.claim.grace*3/4-a.claim.graceUsed.used() < largestPacket
+}
+
+// Claims reports whether the next packet should make a claim.
+func (a *Account) Claims() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.claims()
+}
+
+// Answered takes a packet from the cloudlet, which refuses claims, or else lets one hold until a time that may be zero.
+// It reports whether the account should ask for another answer.
+func (a *Account) Answered(refused bool, until time.Time) (asks bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := &a.claim
+	if c.refused = refused; refused {
+		return false
+	}
+	if until.After(c.until) && time.Now().Before(until) {
+		c.until, c.graceUsed = until, meter{window: a.epoch.window}
+	}
+	return !c.holds() && a.claims()
+}
+
+// Vouch takes the cloudlet's word that no claim and no stand-in reaches into the present window.
+// After a loss, an account without a standby then assumes only that hubs have sent all that they may unasked.
+func (a *Account) Vouch() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	most := a.claim.free + (mostLeaders-1)*a.claim.grace
+	if a.standby == 0 && time.Now().Before(a.lossEnds) && a.spent == 0 && a.epoch.used() > most {
+		a.epoch = meter{limit: a.epoch.limit, window: a.epoch.window}
+		a.epoch.count(most, 0)
+	}
+}
+
+// NeedsVouching reports whether hubs that have lost their record are silent until Vouch.
+func (l Limits) NeedsVouching() bool { return l.WithStandby().standby == 0 }
+
+// Share takes the cloudlet's word of how much of a stand-in's part may have been spent in the last window.
+func (a *Account) Share(spent int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if unknown := min(spent, a.epoch.limit) - a.epoch.used(); unknown > 0 {
+		a.epoch.count(unknown, 0)
+	}
+}
