@@ -4,9 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"crest/internal/model/ranking"
-	"crest/internal/step/learn"
-	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -28,24 +25,27 @@ func (r *run) districtStrides(scores []uint64) tally.Strides {
 	}
 	q := r.quota()
 	strides, most := q.Thresholds(scores), uint64(min(mostStrays/q.Districts, mostOwnStrays))
-	for d, strays := range r.byDistrict(r.evidence.unmatched) {
+	for d, load := range r.strayLoads() {
 		strides[d] = r.strideFor(strides[d] * districtThinning)
-		if load := loadOf(strays); load.Reports > most {
+		if load.Reports > most {
 			strides[d] = max(strides[d], load.Mass/most*3/2) // which is then rounded down
 		}
 	}
 	return tally.StridesOf(strides)
 }
 
-// byDistrict shares out some evidence, and keeps its order.
-func (r *run) byDistrict(items []*learn.Evidence) [][]*learn.Evidence {
-	own := make([][]*learn.Evidence, len(r.districts.All()))
-	for _, item := range items {
-		if d := r.scheme.DistrictOf(&item.Features, item.Site); d >= 0 {
-			own[d] = append(own[d], item)
+// strayLoads estimates the load of the unmatched votes that each district's stride applies to.
+func (r *run) strayLoads() []tally.Load {
+	loads := make([]tally.Load, len(r.districts.All()))
+	for _, item := range r.evidence.unmatched {
+		near := r.scheme.SampledFor(&item.Features, item.Site)
+		for i, d := range near {
+			if d >= 0 && !slices.Contains(near[:i], d) {
+				loads[d].Add(loadOf(item))
+			}
 		}
 	}
-	return own
+	return loads
 }
 
 // takeDistrictSample adds enough of each known event's votes to the evidence, and of each district's
@@ -75,48 +75,4 @@ func (r *run) tooSparseFor(strides tally.Strides) bool {
 		}
 	}
 	return false
-}
-
-// unresolvedByDistrict lists the groups of unmatched reports that would rank in each district.
-func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
-	strays := r.evidence.unmatched
-	if !r.latestAdded {
-		strays = slices.SortedStableFunc(slices.Values(slices.Concat(strays, r.gained.items)), byReporter)
-	}
-	own := r.byDistrict(strays)
-	lists := make([][]ranking.Unresolved, len(own))
-	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d]) })
-	return lists
-}
-
-func (r *run) unresolvedIn(d int, strays []*learn.Evidence) (list []ranking.Unresolved) {
-	alone := &run{
-		Input: r.Input, k: r.Rules.DistrictK, evidence: evidence{unmatched: strays}, unguarded: true,
-		top: Top{Events: r.leaders[d], All: r.top.All, Unmatched: loadOf(strays)}, scheme: &tally.Scheme{},
-	}
-	leftovers, doubted := alone.leftovers(strays)
-	for _, g := range leftovers {
-		list = append(list, g.unresolved(r.Rules))
-	}
-	list = shortened(list, alone.least())
-	if unseen := r.heaviestUnseen(d, strays); unseen > alone.threshold() {
-		list = append(list, ranking.Unresolved{Guard: unexamined, Score: unseen})
-	}
-	return covering(list, doubted)
-}
-
-// heaviestUnseen returns the score from which a group of a district's unmatched reports is all but sure to be a crowd in its sample.
-func (r *run) heaviestUnseen(d int, strays []*learn.Evidence) uint64 {
-	mass := r.top.Unmatched.Mass
-	if r.seenAll() {
-		return 0
-	}
-	if r.evidence.taken {
-		stride := min(r.evidence.districts.Of(d), r.evidence.stride)
-		if thinned := slices.ContainsFunc(strays, func(item *learn.Evidence) bool { return item.Weight > item.Value }); stride == 1 && !thinned {
-			return 0
-		}
-		mass = min(mass, 2*crowd*stride)
-	}
-	return mass * r.Rules.MaxWeight()
 }

@@ -109,6 +109,9 @@ func (r *run) take(q tally.Query) error {
 		return err
 	}
 	r.evidence.districts = cmp.Or(q.Districts, r.evidence.districts)
+	if coversAllStrays := q.Guards == nil && q.PerEvent == 0; coversAllStrays && r.districts != nil {
+		r.evidence.sparse = r.sparsenessOf(q, samples).within(r.evidence.sparse)
+	}
 	r.addEvidence(samples)
 	return nil
 }
@@ -156,6 +159,8 @@ type evidence struct {
 	mass, stride uint64
 	// districts are those of the latest sample that had any.
 	districts tally.Strides
+	// sparse is that of the unmatched votes up to the learning cut.
+	sparse sparseness
 	// drawn and sites are by producer.
 	drawn [][]tally.Drawn
 	sites []*geo.Point

@@ -81,6 +81,9 @@ const (
 // likely threshold needs, and divides the crowded guards.
 func (r *run) lookAhead() error {
 	p := Plan{Epoch: r.Epoch, Stride: r.evidence.stride, UnmatchedStride: r.unmatchedStride(r.mostUnmatched()), Scores: map[catalog.ID]uint64{}}
+	if r.districts != nil && p.Stride == 1 {
+		p.UnmatchedStride = 1 // Districts then have no strides of their own.
+	}
 	p.Denser, p.Districts = r.sparserThan(p.UnmatchedStride), r.districtStrides(r.evidence.scores)
 	if p.Denser || r.tooSparseFor(p.Districts) {
 		denser := p.early(r.scheme)
@@ -158,7 +161,7 @@ func (r *run) prepare() (surged bool, err error) {
 }
 
 func (r *run) setEarly(items []*learn.Evidence) {
-	r.early, r.earlyMass = items, loadOf(items).Mass
+	r.early, r.earlyMass = items, loadOf(items...).Mass
 	r.earlyGuards = sync.OnceValue(func() [][]guard.Key { return guardsOf(items, func(guard.Key) bool { return true }) })
 }
 
@@ -199,7 +202,7 @@ func (r *run) evidenceIsWhole() bool {
 }
 
 // loadOf estimates the load that some evidence stands for.
-func loadOf(items []*learn.Evidence) (load tally.Load) {
+func loadOf(items ...*learn.Evidence) (load tally.Load) {
 	for _, item := range items {
 		load.Add(tally.Load{Reports: (item.Weight + item.Value/2) / item.Value, Mass: item.Weight})
 	}
@@ -208,10 +211,10 @@ func loadOf(items []*learn.Evidence) (load tally.Load) {
 
 // forecast estimates the scores from the evidence, or repeats the plan's if there is none.
 func (r *run) forecast() Forecast {
-	f := Forecast{Districts: r.districts != nil, weight: r.Rules.MaxWeight(), light: 2 * r.Rules.Settings.EvidencePerEvent * r.Rules.MaxWeight()}
+	f := Forecast{Districts: r.districts != nil, weight: r.Rules.MaxWeight(), light: lightestGuard(r.Rules)}
 	p, _ := r.plan()
 	if r.evidence.taken {
-		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, loadOf(r.evidence.unmatched)
+		f.Scores, f.Mass, f.Unmatched = r.evidence.scores, r.evidence.mass, loadOf(r.evidence.unmatched...)
 	} else {
 		f.Mass, f.Unmatched = p.Mass, p.Unmatched
 		for _, event := range r.scheme.Events {

@@ -71,18 +71,36 @@ func (r *run) patchedWithout(ranked func(event int, id catalog.ID) bool) []*lear
 	return all
 }
 
-// leftovers returns the groups of strays that would be ranked if they were events, heaviest first. A group shares a name
-// or a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
+// sieve is what one ranking holds its leftovers to.
+type sieve struct {
+	rules *rules.Rules
+	// threshold is the score to beat, and least that for a group which the evidence shows less surely.
+	threshold, least uint64
+	// sampled is true if a group must be a crowd. few is true if the unmatched reports are a small load.
+	sampled, few bool
+	// divided, unless it is nil, holds the only guards that have not been weighed exactly.
+	divided guard.Divided
+}
+
+// leftovers is sift for the whole region's ranking.
 func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted uint64) {
-	all, least := r.grouped(strays), r.least()
+	s := sieve{rules: r.Rules, threshold: r.threshold(), least: r.least(), sampled: !r.seenAll(), few: r.top.Unmatched.Reports <= smallLoad}
+	if s.sampled {
+		s.divided = r.divided
+	}
+	return s.sift(r.grouped(strays))
+}
+
+// sift returns the groups that would be ranked if they were events, heaviest first. A group shares a name or
+// a scene, or else a wider window in which it stands out. It also returns the highest score of any that is in doubt.
+func (s sieve) sift(all grouping) (heavy []*leftover, doubted uint64) {
 	var groups, doubts []*leftover
 	for _, g := range all.groups {
-		// A guard that is not divided has been weighed exactly.
-		weighed := !r.seenAll() && !r.unguarded && !r.divided[g.guard]
-		if weighed || g.score <= r.threshold() || !r.wouldRank(g, g.items, g.score, least) {
+		weighed := s.divided != nil && !s.divided[g.guard]
+		if weighed || g.score <= s.threshold || !s.wouldRank(g, g.items, g.score) {
 			continue
 		}
-		switch r.standingOf(g, all.weights) {
+		switch s.standingOf(g, all.weights) {
 		case standsOut:
 			groups = append(groups, g)
 		case inDoubt:
@@ -96,7 +114,7 @@ func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted ui
 	listed := map[*learn.Evidence]bool{}
 	isNews := func(g *leftover) bool {
 		news := slices.DeleteFunc(slices.Clone(g.items), func(item *learn.Evidence) bool { return listed[item] })
-		return r.wouldRank(g, news, all.weights.of(news), least)
+		return s.wouldRank(g, news, all.weights.of(news))
 	}
 	for _, g := range groups {
 		if !isNews(g) {
@@ -127,7 +145,7 @@ const (
 	households
 )
 
-func (r *run) standingOf(g *leftover, w unmatchedWeights) standing {
+func (s sieve) standingOf(g *leftover, w unmatchedWeights) standing {
 	ofAnyKind := w.under[leftoverKey{guard: g.around}]
 	switch {
 	case g.around == 0:
@@ -136,16 +154,16 @@ func (r *run) standingOf(g *leftover, w unmatchedWeights) standing {
 		return households
 	case 3*g.score >= 2*ofAnyKind:
 		return standsOut
-	case !r.Rules.Lexicon.Kinds[g.kind-1].Spreads():
+	case !s.rules.Lexicon.Kinds[g.kind-1].Spreads():
 		return households
 	}
 	usual, known := w.usualShare(g)
 	switch {
-	case known && r.outnumbers(g, usual, w):
+	case known && s.outnumbers(g, usual, w):
 		return standsOut
-	case (3*g.score >= ofAnyKind || r.top.Unmatched.Reports <= smallLoad) && 4*g.localShare >= whole:
+	case (3*g.score >= ofAnyKind || s.few) && 4*g.localShare >= whole:
 		return standsOut
-	case known && !g.regional && w.excess(g, usual) > r.threshold(), !known && 4*g.localShare >= 3*whole:
+	case known && !g.regional && w.excess(g, usual) > s.threshold, !known && 4*g.localShare >= 3*whole:
 		return inDoubt
 	}
 	return households
@@ -178,7 +196,7 @@ func (w unmatchedWeights) excess(g *leftover, usual uint64) uint64 {
 }
 
 // outnumbers reports whether g has clearly more than the usual share of its window, and would rank by the excess alone.
-func (r *run) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
+func (s sieve) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
 	share := w.share(g)
 	if 2*share <= 3*usual {
 		return false
@@ -186,7 +204,7 @@ func (r *run) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
 	// The square root of a count varies by a half, and chance has many windows to try.
 	const deviations = 5
 	seen := uint64(g.reporters()) * whole * whole
-	return w.excess(g, usual) > r.threshold() && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
+	return w.excess(g, usual) > s.threshold && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
 }
 
 func (w unmatchedWeights) localShare(g *leftover) uint64 {
@@ -267,14 +285,14 @@ func eachLeftover(r *rules.Rules, strays []*learn.Evidence, add func(*learn.Evid
 
 // wouldRank reports whether some items of a group, with their score, outweigh the last ranked event. A sample must
 // hold a crowd of them, and reports of no known kind, which are mostly chatter, must be many.
-func (r *run) wouldRank(g *leftover, items []*learn.Evidence, score, least uint64) bool {
+func (s sieve) wouldRank(g *leftover, items []*learn.Evidence, score uint64) bool {
 	switch {
-	case !r.seenAll() && len(items) < crowd:
+	case s.sampled && len(items) < crowd:
 		return false
-	case !r.seenAll(), g.kind == 0 && !slices.ContainsFunc(items, func(item *learn.Evidence) bool { return item.Danger }):
-		return score > least
+	case s.sampled, g.kind == 0 && !slices.ContainsFunc(items, func(item *learn.Evidence) bool { return item.Danger }):
+		return score > s.least
 	}
-	return score > r.threshold()
+	return score > s.threshold
 }
 
 // of returns the most that items could score as an event. A reporter's must be together, the heaviest first.

@@ -97,7 +97,7 @@ func (r *run) settleAsTaught() error {
 
 // matchesOf returns evidence with no samples yet, which knows where those of some producers were matched.
 func (e *evidence) matchesOf(producers []int) evidence {
-	some := evidence{mass: e.mass, stride: e.stride, districts: e.districts, matchedTo: e.matchedTo}
+	some := evidence{mass: e.mass, stride: e.stride, districts: e.districts, sparse: e.sparse, matchedTo: e.matchedTo}
 	for i, item := range e.matched {
 		if at, stays := slices.BinarySearch(producers, item.Producer); stays {
 			some.matched, some.events = append(some.matched, learn.Evidence{Producer: at, Seq: item.Seq}), append(some.events, e.events[i])

@@ -96,10 +96,12 @@ type Forecast struct {
 	// Unmatched is the load of the votes that count under guards.
 	Unmatched tally.Load
 
-	// weight and light are the highest weight of a kind, and the lowest threshold
-	// that guards can save anything at.
+	// weight is the highest of a kind, and light is lightestGuard.
 	weight, light uint64
 }
+
+// lightestGuard returns the lowest threshold that guards can save anything at.
+func lightestGuard(r *rules.Rules) uint64 { return 2 * r.Settings.EvidencePerEvent * r.MaxWeight() }
 
 // resolution limits the work of a proof: no guard is weighed against less than this
 // fraction of all the unmatched votes, so only about so many can be heavy at each size.

@@ -105,8 +105,6 @@ type run struct {
 
 	catalog *catalog.Catalog
 	divided guard.Divided
-	// unguarded is true if every guard is to be taken as divided.
-	unguarded bool
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
@@ -352,9 +350,12 @@ type schemeParts struct {
 }
 
 // threshold returns the last ranked score, or 0 if the ranking is not full.
-func (r *run) threshold() uint64 {
-	if len(r.top.Events) == r.k {
-		return r.top.Events[r.k-1].Score
+func (r *run) threshold() uint64 { return lastOf(r.top.Events, r.k) }
+
+// lastOf returns the score in the last of k places, or 0 if that is empty.
+func lastOf(events []Scored, k int) uint64 {
+	if len(events) == k {
+		return events[k-1].Score
 	}
 	return 0
 }

@@ -1,9 +1,14 @@
 package events
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"crest/internal/model/district/districttest"
+	"crest/internal/model/ranking"
 )
 
 func TestAQuietDistrictLearnsEventsThatTheRegionHasNoRoomFor(t *testing.T) {
@@ -58,4 +63,49 @@ func TestAHeavyEventsMisreadReportsGetNoRowInItsQuietDistrict(t *testing.T) {
 			t.Fatalf("the quiet district ranks %+v, after %+v", rows, s.reshaped())
 		}
 	}
+}
+
+// The scores are worked out here, and not by a step.
+func TestEveryGroupAboveADistrictsThresholdIsRankedOrUnresolved(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		pick := func(name string, from ...int) int { return rapid.SampledFrom(from).Draw(t, name) }
+		s, scores := newScene(t, 3), map[string]uint64{}
+		s.rules().Districts, s.rules().Settings.K, s.rules().DistrictK = districttest.Strips(2, 29, -90.75, 2, 0.5), 2, 2
+		s.budget, s.people = int64(pick("budget", 0, 12_000, 60_000)), rapid.IntRange(0, 1e6).Draw(t, "first reporter")
+		tell := func(cloudlet string, event, people int, value uint64) {
+			s.sayAt(cloudlet, people, "Fire at "+landmark(100+event)+" Market", within(20, at(50_000, int64(event)*5000)))
+			scores[landmark(100+event)] += uint64(people) * value
+		}
+		households := func(n int) { s.sayAt("p1", n, homeTroubles, within(20_000, origin)) }
+
+		s.others(2, pick("the region's leaders", 20, 100, 400))
+		last := pick("the district's last", 3, 8, 30)
+		tell("p0", 0, 5*last, 5)
+		tell("p2", 1, 5*last/2, 5)
+		tell("p0", 2, last, 5)
+		s.rank()
+		people := max(last*pick("percent of that", 100, 150, 300, 450)/100, 5)
+		early := people * pick("percent before the learning cut", 0, 30, 100) / 100
+		tell("p1", 3, early, 6)
+		households(pick("early households", 0, 400))
+		s.late = true
+		tell("p1", 3, people-early, 6)
+		households(pick("late households", 0, 400))
+		if rapid.Bool().Draw(t, "p2 goes missing") {
+			s.rank("p2")
+			delete(scores, landmark(101))
+		} else {
+			s.rank()
+		}
+
+		d := s.last.Districts[1]
+		for name, score := range scores {
+			ranked := slices.ContainsFunc(d.Events, func(e ranking.Event) bool { return strings.Contains(e.Title, name) })
+			covered := slices.ContainsFunc(d.Unresolved, func(u ranking.Unresolved) bool { return u.Score >= score })
+			if light := len(d.Events) == 2 && score <= d.Events[1].Score; !ranked && !covered && !light {
+				t.Fatalf("%s scores %d, but the district ranks %v, and leaves unresolved %+v", name, score, rowsOf(&ranking.Ranking{Events: d.Events}), d.Unresolved)
+			}
+		}
+	})
 }

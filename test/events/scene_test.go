@@ -179,23 +179,34 @@ func (s *scene) others(events, n int) (sent []receipt) {
 	return sent
 }
 
-// rank ends the epoch.
-func (s *scene) rank() *ranking.Ranking {
-	s.t.Helper()
-	record := &ranking.Step{Epoch: s.epoch, Revision: 1, Rules: s.version}
+// step returns the epoch's record, without some cloudlets.
+func (s *scene) step(kind ranking.StepType, missing ...string) *ranking.Step {
+	record := &ranking.Step{Type: kind, Epoch: s.epoch, Revision: 1, Rules: s.version, Prepares: true}
 	for _, id := range s.ids {
+		if slices.Contains(missing, id) {
+			record.Missing = append(record.Missing, ranking.Missing{ID: id})
+			continue
+		}
 		log := s.logs[id]
 		cuts := tally.CutsOf(s.rules(), s.epoch, func(end time.Time) uint64 {
 			return uint64(sort.Search(len(log), func(i int) bool { return !log[i].received.Before(end) }))
 		})
 		record.Producers = append(record.Producers, ranking.StepProducer{ID: id, BudgetBytes: s.budget, Vocabulary: s.behind[id], Cuts: cuts})
 	}
-	outcome, err := s.fold.Next(record)
-	if err != nil {
-		s.t.Fatalf("epoch %d: %v", s.epoch, err)
+	return record
+}
+
+// rank ends the epoch. Some cloudlets may go missing after its Learn.
+func (s *scene) rank(missing ...string) *ranking.Ranking {
+	s.t.Helper()
+	for _, record := range []*ranking.Step{s.step(ranking.Learn), s.step(ranking.Rank, missing...)} {
+		var err error
+		if s.last, err = s.fold.Next(record); err != nil {
+			s.t.Fatalf("epoch %d: %v", s.epoch, err)
+		}
 	}
-	s.last, s.changes, s.epoch, s.late = outcome, append(s.changes, outcome.Ranking.Changes...), s.epoch+1, false
-	return &outcome.Ranking
+	s.changes, s.epoch, s.late = append(s.changes, s.last.Ranking.Changes...), s.epoch+1, false
+	return &s.last.Ranking
 }
 
 // after ends so many epochs, and returns the last ranking.

@@ -78,6 +78,15 @@ func (g *Grid) cellOf(p geo.Point) int64 {
 // At returns the district of a point.
 func (g *Grid) At(p geo.Point) int { return int(g.cells[g.cellOf(p)]) }
 
+// Around returns the districts of the four cells whose centres surround a point. The one that truly holds it is among them, unless it is a sliver there.
+func (g *Grid) Around(p geo.Point) (districts [4]int) {
+	row, column := (int64(p.Lat)-int64(g.southWest.Lat)-g.side/2)/g.side, (int64(p.Lon)-int64(g.southWest.Lon)-g.side/2)/g.side
+	for i := range int64(len(districts)) {
+		districts[i] = int(g.cells[g.cell(row+i/2, column+i%2)])
+	}
+	return districts
+}
+
 // Encode returns the fields in order, with the cells as runs: a district, and a length.
 func (g *Grid) Encode() []byte {
 	var w wire.Writer

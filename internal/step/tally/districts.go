@@ -30,18 +30,46 @@ func (s Strides) Of(district int) uint64 {
 	return 1 << min(s[district], mostLevel)
 }
 
-// DistrictOf returns the district that a report is sampled for: roughly that of its place, or else of its cloudlet. It is -1 without either.
-func (s *Scheme) DistrictOf(f *feature.Features, site *geo.Point) int {
+// Whereabouts returns the point that gives an unmatched report its district: its place, or else its cloudlet's, if that is known.
+func Whereabouts(f *feature.Features, site *geo.Point) (_ geo.Point, known bool) {
 	switch site = f.SentFrom(site); {
-	case s.grid == nil:
 	case f.Distant != nil:
-		return s.grid.At(f.AtDistantPin().Place)
+		return f.AtDistantPin().Place, true
 	case f.Source != feature.Nowhere:
-		return s.grid.At(f.Place)
+		return f.Place, true
 	case site != nil:
-		return s.grid.At(*site)
+		return *site, true
 	}
-	return -1
+	return geo.Point{}, false
+}
+
+// SampledFor returns the districts that an unmatched report may lie in, for all that a cloudlet knows. It repeats some, and has -1 for none.
+func (s *Scheme) SampledFor(f *feature.Features, site *geo.Point) [4]int {
+	if at, known := Whereabouts(f, site); known && s.grid != nil {
+		return s.grid.Around(at)
+	}
+	return [4]int{-1, -1, -1, -1}
+}
+
+// strayStride returns the stride of an unmatched vote, under a query that has no Guards.
+func (q Query) strayStride(f *feature.Features, site *geo.Point) uint64 {
+	stride := q.Stride
+	if q.Districts != "" {
+		for _, d := range q.Unmatched.SampledFor(f, site) {
+			stride = min(stride, q.Districts.Of(d))
+		}
+	}
+	return stride
+}
+
+// FloorOf returns the floor that a sample shows Window.Sample to have set, for a query that has no Guards or PerEvent.
+func (q Query) FloorOf(sample []Drawn, site *geo.Point) uint64 {
+	for _, d := range sample {
+		if d.Weight > d.Value && d.Weight > q.strayStride(&d.Features, site) {
+			return d.Weight
+		}
+	}
+	return 1
 }
 
 // timesPerEvent is how many times a query's PerEvent the heaviest events of a district give.
@@ -56,7 +84,7 @@ func (q Query) strideByDistrict(site *geo.Point) func(*Vote) uint64 {
 			event = s.Match(&v.Features, site)
 		}
 		if event < 0 {
-			return min(q.Stride, q.Districts.Of(s.DistrictOf(&v.Features, site)))
+			return q.strayStride(&v.Features, site)
 		}
 		if ofEvent[event] == 0 {
 			e := &s.Events[event]

@@ -1,0 +1,140 @@
+package step
+
+import (
+	"slices"
+	"sort"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/parallel"
+	"crest/internal/step/tally"
+)
+
+// A district has no guards, so its sample says what may be missing. Strides follow a forecast, and a full link lengthens
+// them. So a group is weighed by the most that it could score, given the strides at which it was really drawn.
+
+// sparseness gives each district the longest stride at which its unmatched votes were drawn.
+type sparseness []uint64
+
+// sparsenessOf returns that of the answer to a query. Any cloudlet may hold reports of any district, so one's floor counts for all.
+func (r *run) sparsenessOf(q tally.Query, samples [][]tally.Drawn) sparseness {
+	floor := uint64(1)
+	for i, sample := range samples {
+		floor = max(floor, q.FloorOf(sample, r.Rules.Site(r.Producers[i].ID)))
+	}
+	strides := make(sparseness, len(r.districts.All()))
+	for d := range strides {
+		strides[d] = max(min(q.Stride, q.Districts.Of(d)), floor)
+	}
+	return strides
+}
+
+// within lowers s to what it is together with an earlier sample, whose sparseness may be nil.
+func (s sparseness) within(earlier sparseness) sparseness {
+	for d, stride := range earlier {
+		s[d] = min(s[d], stride)
+	}
+	return s
+}
+
+// gap is the most score that one sampled report stands for beside its own. It is zero if the sample is whole.
+type gap uint64
+
+// ceiling returns the most that a group can be believed to score, given its estimate: three deviations more, and a crowd that was not drawn.
+func (g gap) ceiling(estimate uint64) uint64 {
+	const deviations = 3
+	return estimate + deviations*uint64(geo.Sqrt(int64(estimate*uint64(g)))) + crowd*uint64(g)
+}
+
+// bar returns the highest estimate that need not be listed: one whose ceiling is within a threshold, or that is short of a crowd.
+func (g gap) bar(threshold uint64) uint64 {
+	within := sort.Search(int(threshold), func(estimate int) bool { return g.ceiling(uint64(estimate+1)) > threshold })
+	return max(uint64(within), (crowd-1)*uint64(g))
+}
+
+// gaps returns each district's, over both sides of the learning cut.
+func (r *run) gaps() []gap {
+	gaps := make([]gap, len(r.districts.All()))
+	if r.seenAll() {
+		return gaps
+	}
+	latest := tally.Query{Stride: r.planned.UnmatchedStride, Unmatched: r.latestUnder, Districts: r.planned.Districts}
+	for d, late := range r.sparsenessOf(latest, r.latest) {
+		stride := r.evidence.sparse[d]
+		if thinsNewVotes := late > uint64(r.Rules.Settings.Window); thinsNewVotes {
+			stride = max(stride, late)
+		}
+		gaps[d] = gap((stride - 1) * r.Rules.MaxWeight())
+	}
+	return gaps
+}
+
+// unresolvedByDistrict lists the groups of unmatched reports that might rank in each district.
+func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
+	lists := make([][]ranking.Unresolved, len(r.leaders))
+	if !r.evidence.taken {
+		for d := range lists {
+			lists[d] = r.withUnseen(nil, d, r.top.Unmatched.Mass*r.Rules.MaxWeight())
+		}
+		return lists
+	}
+	strays := r.evidence.unmatched
+	if !r.latestAdded {
+		strays = slices.SortedStableFunc(slices.Values(slices.Concat(strays, r.gained.items)), byReporter)
+	}
+	own, gaps := byHome(r.Rules, strays), r.gaps()
+	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d], gaps[d]) })
+	return lists
+}
+
+// byHome shares out some strays by the home that an event of theirs would have, and keeps their order.
+func byHome(r *rules.Rules, strays []*learn.Evidence) [][]*learn.Evidence {
+	own := make([][]*learn.Evidence, len(r.Districts.All()))
+	for i, home := range parallel.Map(strays, func(item *learn.Evidence) int { return homeOf(r, item) }) {
+		if home != catalog.NoHome {
+			own[home] = append(own[home], strays[i])
+		}
+	}
+	return own
+}
+
+func homeOf(r *rules.Rules, stray *learn.Evidence) int {
+	home := catalog.NoHome
+	if at, known := tally.Whereabouts(&stray.Features, stray.Site); known {
+		home = catalog.HomeAt(r, at)
+	}
+	if home == catalog.NoHome && stray.Site != nil {
+		return catalog.HomeAt(r, *stray.Site)
+	}
+	return home
+}
+
+func (r *run) unresolvedIn(d int, strays []*learn.Evidence, g gap) (list []ranking.Unresolved) {
+	bar := g.bar(r.thresholdIn(d))
+	s := sieve{rules: r.Rules, threshold: bar, least: max(r.thresholdIn(d), bar, lightestGuard(r.Rules)), few: loadOf(strays...).Reports <= smallLoad}
+	leftovers, doubted := s.sift(group(r.Rules, strays, bar))
+	for _, leftover := range leftovers {
+		u := leftover.unresolved(r.Rules)
+		u.Score = g.ceiling(u.Score)
+		list = append(list, u)
+	}
+	list = r.withUnseen(shortened(list, s.least), d, g.ceiling(bar))
+	if doubted == 0 {
+		return list
+	}
+	return covering(list, g.ceiling(doubted))
+}
+
+// withUnseen ends a district's list with the most that an unlisted group may score, if that would rank.
+func (r *run) withUnseen(list []ranking.Unresolved, d int, score uint64) []ranking.Unresolved {
+	if score <= r.thresholdIn(d) {
+		return list
+	}
+	return append(list, ranking.Unresolved{Guard: unexamined, Score: score})
+}
+
+// thresholdIn returns a district's last ranked score, or 0 if its ranking is not full.
+func (r *run) thresholdIn(d int) uint64 { return lastOf(r.leaders[d], r.Rules.DistrictK) }
