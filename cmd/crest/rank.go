@@ -27,8 +27,8 @@ import (
 
 type rankFlags struct {
 	rules.Sources
-	file                        importer.Options
-	fleet, labels, calls, steps string
+	file                                 importer.Options
+	fleet, labels, calls, matches, steps string
 	// kind, bbox and top ask for rankings on demand, which lack the producers in without.
 	kind, bbox, top string
 	without         []string
@@ -62,6 +62,7 @@ all its reports count in one epoch, as they would if it were imported.`,
 	f.IntVar(&flags.DistrictK, "district-k", rules.DefaultDistrictK, "length of a district's ranking")
 	f.StringVar(&flags.labels, "labels", "", "write the event of each ranked report to this CSV file")
 	f.StringVar(&flags.calls, "calls", "", "write each report that is read as a life-safety call, ranked or not, to this CSV file")
+	f.StringVar(&flags.matches, "matches", "", "write every known event and its reports to this JSON Lines file, for a count of your own")
 	f.StringVar(&flags.steps, "steps", "", "follow a cluster's steps and their rules, as saved from /v1/steps")
 	f.StringVar(&flags.kind, "kind", "", "print rankings on demand, as a hub gives them: of the reports that mention this kind")
 	f.StringVar(&flags.bbox, "bbox", "", "the same, of the reports in an area: `W,S,E,N` in degrees")
@@ -76,8 +77,12 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	heap.CollectAt(200)
 	heap.Within(860<<20, 80) // 2 million reports then take about 1.3 GB
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile, f.DistrictsFile}
-	if err := cmp.Or(checkOutput("--labels", f.labels, inputs), checkOutput("--calls", f.calls, append(inputs, f.labels))); err != nil {
-		return err
+	for _, flag := range []string{"labels", "calls", "matches"} {
+		output := cmd.Flag(flag).Value.String()
+		if err := checkOutput("--"+flag, output, inputs); err != nil {
+			return err
+		}
+		inputs = append(inputs, output)
 	}
 	query, err := ranking.ParseQuery(f.kind, f.bbox, f.top)
 	if err != nil {
@@ -86,6 +91,9 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	asks := query != ranking.Query{}
 	if len(f.without) > 0 && !asks {
 		return errors.New("--without goes with --kind, --bbox or --top")
+	}
+	if f.matches != "" && asks {
+		return errors.New("--matches does not go with --kind, --bbox or --top")
 	}
 	if err := checkDistrictK(cmd); err != nil {
 		return err
@@ -117,6 +125,14 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 		return err
 	}
 	defer calls.close(&err)
+	var matches *os.File
+	if f.matches != "" {
+		if matches, err = os.Create(f.matches); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, matches.Close()) }()
+	}
+	given := central.MatchesGiven{}
 
 	stdout := bufio.NewWriter(cmd.OutOrStdout())
 	rankings := json.NewEncoder(stdout)
@@ -132,7 +148,10 @@ func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 				return err
 			}
 		}
-		err = rankings.Encode(o.Ranking)
+		if matches != nil {
+			err = json.NewEncoder(matches).Encode(given.Next(o))
+		}
+		err = cmp.Or(err, rankings.Encode(o.Ranking))
 		for _, d := range o.Districts {
 			err = cmp.Or(err, rankings.Encode(o.Ranking.Of(d)))
 		}

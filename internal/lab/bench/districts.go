@@ -112,6 +112,9 @@ func (r *record) addDistricts(m *metrics) {
 		checked += len(e.Districts) * len(r.districts)
 	}
 	m.count("district_rankings_checked", checked)
+	m.count("recounted_rankings", r.recounted.Rankings)
+	m.count("recounted_rows", r.recounted.Rows)
+	m.count("recounted_homes_trusted", r.recounted.TrustedHomes)
 }
 
 // districtDelays adds to each ranking's delay the time until all of its districts had been read.

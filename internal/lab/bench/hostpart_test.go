@@ -51,7 +51,7 @@ func TestHostsWithEmulatedLinesAndDistricts(t *testing.T) {
 		return out.String(), err
 	}
 	out, err := gather()
-	if err != nil || !strings.Contains(out, "4 of 4 cloudlets") || strings.Contains(out, "_mean=0\n") || strings.Contains(out, "district_rankings_checked=0\n") {
+	if err != nil || !strings.Contains(out, "4 of 4 cloudlets") || strings.Contains(out, "_mean=0\n") || strings.Contains(out, "district_rankings_checked=0\n") || strings.Contains(out, "recounted_rows=0\n") {
 		t.Fatalf("got %v, and want a complete ranking and every figure in:\n%s", err, out)
 	}
 	path := filepath.Join(folders[0], "h0"+recordSuffix)

@@ -23,6 +23,7 @@ const (
 	reportsFile = "acknowledged.jsonl"
 	stepsFile   = "steps.json"
 	labelsFile  = "labels.csv"
+	matchesFile = "matches.jsonl"
 )
 
 // product runs the commands of the crest binary under test.
@@ -31,6 +32,9 @@ type product struct {
 	dir     string // the run's folder
 	// flags are those that init and rank share.
 	flags []string
+	// districtsFile is empty unless districts are ranked.
+	districtsFile string
+	k, districtK  int
 }
 
 func (p *product) path(name string) string { return filepath.Join(p.dir, name) }
@@ -50,13 +54,14 @@ func (p *product) command(ctx context.Context, args ...string) (stdout []byte, e
 }
 
 func newProduct(o Options, in *input, dir string) product {
-	p := product{program: o.Crest, dir: dir}
+	p := product{program: o.Crest, dir: dir, k: o.K, districtK: o.DistrictK}
 	p.flags = []string{"--fleet", in.fleetFile, "--epoch", o.Epoch.String(), "--window", o.Window, "--k", strconv.Itoa(o.K)}
 	if in.placesFile != "" {
 		p.flags = append(p.flags, "--places", in.placesFile)
 	}
 	if o.DistrictK > 0 {
-		p.flags = append(p.flags, "--districts", filepath.Join(o.Workload, workload.DistrictsFile), "--district-k", strconv.Itoa(o.DistrictK))
+		p.districtsFile = filepath.Join(o.Workload, workload.DistrictsFile)
+		p.flags = append(p.flags, "--districts", p.districtsFile, "--district-k", strconv.Itoa(o.DistrictK))
 	}
 	return p
 }
@@ -87,7 +92,13 @@ func (p *product) rank(ctx context.Context, rec *record) error {
 	if rec.hasPhotos() || len(rec.pages) > 0 {
 		args = append(args, "--labels", p.path(labelsFile))
 	}
+	if p.districtsFile != "" {
+		args = append(args, "--matches", p.path(matchesFile))
+	}
 	out, err := p.command(ctx, args...)
+	if err == nil && p.districtsFile != "" {
+		err = p.recount(rec)
+	}
 	if err != nil {
 		return err
 	}

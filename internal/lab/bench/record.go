@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/lab/recount"
 	"crest/internal/model/fleet"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/netem"
@@ -43,6 +44,8 @@ type record struct {
 	// central is what crest rank gave for each step.
 	central          map[revisionKey]*ranking.Ranking
 	centralDistricts map[districtKey]*ranking.Ranking
+	// recounted is the verdict of the independent count, where districts are ranked.
+	recounted recount.Verdict
 	// available is how many different photos an event's counted reports carried
 	// to healthy cloudlets.
 	available map[eventKey]int

@@ -38,12 +38,23 @@ const (
 
 // byReporter yields each reporter's ballots, newest first. Each slice is overwritten by the next.
 func (p poll) byReporter() iter.Seq[[]ballot] {
-	corrected, forwarders := p.window.replacements()
-	p.corrected = corrected
-	if len(forwarders) > 0 {
-		p.copies = mergeForwards(poll{window: p.window, scheme: p.scheme, only: forwarders, corrected: corrected}.judged())
-	}
+	p.corrected, p.copies = p.window.replaced(p.scheme)
 	return p.judged()
+}
+
+// replaced returns the seqs of the votes that were corrected, and Forwards.
+func (w *Window) replaced(s *Scheme) (corrected map[uint64]bool, forwards map[uint64]uint32) {
+	corrected, forwarders := w.replacements()
+	if len(forwarders) > 0 {
+		forwards = mergeForwards(poll{window: w, scheme: s, only: forwarders, corrected: corrected}.judged())
+	}
+	return corrected, forwards
+}
+
+// Forwards returns, by seq, the worth of each forward that counts for its copies.
+func (w *Window) Forwards(s *Scheme) map[uint64]uint32 {
+	_, forwards := w.replaced(s)
+	return forwards
 }
 
 // judged is byReporter, once it is known which votes others replace.
