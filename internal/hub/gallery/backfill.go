@@ -30,6 +30,9 @@ func (g *Gallery) dueBackfills() (backfills []backfill) {
 	for _, r := range g.ledger.FullRequests() {
 		item := g.linkedFirst(g.holdersOf(r.Photo))
 		if item != nil && r.Refusal == "" && (!r.Arrived || g.files.size(r.Sum) < r.Size && g.hasRoomFor(r.Sum)) && !g.ledger.Hidden(r.Photo.String()) {
+			if !g.whole(item) && g.hasRoomFor(item.Photo.ID) { // its own preview must not wait for it
+				backfills = append(backfills, backfill{item, nil})
+			}
 			backfills = append(backfills, backfill{item, &r})
 		}
 	}

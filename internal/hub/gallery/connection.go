@@ -182,7 +182,7 @@ func (g *Gallery) download(ctx context.Context, c *connection, cloudlet string, 
 		return nil, err
 	}
 	g.files.dropNote(o.ID)
-	data, err := g.files.read(o.ID)
+	data, err := g.files.keep(o.ID)
 	var preview *photo.Preview
 	if err == nil {
 		preview, err = photo.Parse(data)

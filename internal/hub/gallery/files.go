@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/durable"
 	"crest/internal/photo"
 )
 
@@ -23,8 +24,8 @@ const noteSuffix = ".json"
 var errGap = errors.New("the photo's earlier bytes are gone")
 
 // files holds photos of either size, or their first bytes, each in a file
-// named by the hash of the whole. Nothing is synced: a file that a power cut
-// has shortened or damaged fails its hash, and is fetched again.
+// named by the hash of the whole. The hub that fetches a photo syncs it before the ledger names it. Any
+// other file that a power cut has shortened or damaged fails its hash, and is copied or fetched again.
 type files struct {
 	dir string
 	// writing is held during a change, and mu only to look at sizes.
@@ -35,7 +36,7 @@ type files struct {
 
 func openFiles(dir string) (*files, error) {
 	f := &files{dir: filepath.Join(dir, "photos"), sizes: map[photo.ID]int{}}
-	if err := os.MkdirAll(f.dir, 0o700); err != nil {
+	if err := durable.MakeDir(f.dir); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(f.dir)
@@ -99,6 +100,15 @@ func (f *files) read(id photo.ID) ([]byte, error) {
 		return nil, photo.ErrBadPreview
 	}
 	return data, nil
+}
+
+// keep is read, for a photo that must then outlast a power cut.
+func (f *files) keep(id photo.ID) ([]byte, error) {
+	data, err := f.read(id)
+	if err == nil {
+		err = errors.Join(durable.Sync(f.path(id)), durable.Sync(f.dir))
+	}
+	return data, err
 }
 
 // write adds a photo's bytes from an offset on, but for those that are here.

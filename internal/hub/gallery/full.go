@@ -111,7 +111,7 @@ func (g *Gallery) fetchSlice(ctx context.Context, c *connection, h *holder, e ba
 		return errors.Join(err, g.files.write(sheet.Sum, offset, data))
 	})
 	if r.Refusal == "" && r.Size > 0 && g.files.size(r.Sum) >= r.Size {
-		data, _ := g.files.read(r.Sum)
+		data, _ := g.files.keep(r.Sum)
 		if r.Arrived = photo.IsFull(data, r.Sum); !r.Arrived {
 			r.Refusal = "the photo arrived damaged; ask for it again"
 		}

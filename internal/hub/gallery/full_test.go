@@ -200,3 +200,20 @@ func TestEveryCopyIsUprightWithoutMetadata(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestStandsWhileTheHubsLackThePreviewsBytes(t *testing.T) {
+	t.Parallel()
+	g, silent, healthy := loneHub(t), newEnlarger(t, 1), newEnlarger(t, 1)
+	silent.limit = 0
+	id := silent.show(t, g)
+	request(t, g, id)
+
+	g = g.restart(t, t.TempDir())
+	if full, err := g.Full(id); err != nil || full.State != Fetching {
+		t.Fatalf("the request is %q: %v", full.State, err)
+	}
+	healthy.limit = 5000
+	g.connected(t.Context(), "a", healthy.open)
+	awaitPhoto(t, g, healthy.preview) // it does not wait for the full size
+	awaitFull(t, g, id, Fetching, 5000)
+}

@@ -229,15 +229,19 @@ func (g *Gallery) holdersOf(id photo.ID) (items []*ledger.Item) {
 	return items
 }
 
-// find returns an item of a preview that may be served, or ErrNotFound.
+// find returns an item of a preview that the ledger has, whether or not its bytes are here, or ErrNotFound.
 func (g *Gallery) find(photoID string) (*ledger.Item, error) {
+	return g.await(photoID, func(*ledger.Item) bool { return true })
+}
+
+func (g *Gallery) await(photoID string, ready func(*ledger.Item) bool) (*ledger.Item, error) {
 	var id photo.ID
 	if id.UnmarshalText([]byte(photoID)) != nil {
 		return nil, ErrNotFound
 	}
 	for deadline := time.Now().Add(catchUpWait); ; {
 		item := g.source(id)
-		if item != nil && g.whole(item) {
+		if item != nil && ready(item) {
 			return item, nil
 		}
 		muted := item == nil && len(g.ledger.ItemsOf(id)) > 0
@@ -249,7 +253,7 @@ func (g *Gallery) find(photoID string) (*ledger.Item, error) {
 
 // Preview gives the preview with an ID, or ErrNotFound.
 func (g *Gallery) Preview(id string) (data []byte, contentType string, err error) {
-	item, err := g.find(id)
+	item, err := g.await(id, g.whole)
 	if err != nil {
 		return nil, "", err
 	}
