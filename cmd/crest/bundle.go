@@ -69,7 +69,7 @@ func bundleLoadCommand() *cobra.Command {
 		Short: "Load a bundle at a hub or at a neighbour",
 		Long: `Load a bundle at a hub, or with --to at any other cloudlet, whose token --token then is. Its reports
 and decisions count once, however often it is loaded, and whether or not its cloudlet's link returns.
-A hub leaves the photos out, and can write a return bundle with the commanders' decisions.`,
+A hub takes the photos as previews, and can write a return bundle with the commanders' decisions.`,
 		Example: "  crest bundle load usb/p017.zip --hub https://hub0.example.org:8443 --return usb/p017.back\n  crest bundle load usb/p017.zip --to http://127.0.0.1:8218",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -129,6 +129,11 @@ func loadAtHub(cmd *cobra.Command, path string, hub *client.Client, backPath str
 	}
 	if back != nil && backPath != "" {
 		err = errors.Join(err, durable.Replace(backPath, func(w io.Writer) error { return json.NewEncoder(w).Encode(back) }))
+	}
+	if err == nil && tally.Carrier != "" {
+		var sent int
+		sent, err = b.SendPreviews(cmd.Context(), hub)
+		fmt.Fprintf(cmd.OutOrStdout(), "%s has previews of %d photos\n", tally.Carrier, sent)
 	}
 	return errors.Join(err, b.Close())
 }

@@ -14,6 +14,7 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/alarm"
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/strays"
@@ -77,7 +78,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u.votes = votes.New(log, cfg.ID, u.abandon)
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
 	u.recent = recentCounts{log: log, producer: cfg.ID, rules: health.rules.Load, onLoss: u.abandon}
-	u.photos = photoserver.New(log, &u.recent)
+	u.photos = photoserver.New(carrier.WithPreviews{Store: log}, &u.recent)
 	u.strays = strays.New(log)
 	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
 	calls.DayLow = health.dialer.DayLow

@@ -407,6 +407,7 @@ func TestASiteWithoutALinkIsServedByHand(t *testing.T) {
 	}
 	succeed(append([]string{"load", bundle}, atHub...)...)
 	counts(8)
+	r.await("the event has its photo", func(p published) bool { return len(p.at(depot).Photos) > 0 })
 	// The hubs name a row by the cloudlet that has brought it.
 	rows := r.callsUntil("both calls have come", func(p callsPage) bool { return len(p.Calls) == 2 }).Calls
 	slices.SortFunc(rows, func(a, b calls.Row) int { return strings.Compare(a.Reporter, b.Reporter) })

@@ -23,6 +23,8 @@ type Line struct {
 	// Photos name the copies of its photos, if those were made, and Digests the photos themselves.
 	Photos  []string       `json:"photos,omitempty"`
 	Digests []store.Digest `json:"photo_sha256,omitempty"`
+	// Previews has those of some Digests, by their place, in a line that a hub passes on.
+	Previews map[int][]byte `json:"previews,omitempty"`
 	// RecordHash names a report that has no id, and was saved before there were origins.
 	RecordHash string `json:"record_hash,omitempty"`
 	// HereAt is the cloudlet's site, if the report puts its event there.

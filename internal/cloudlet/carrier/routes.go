@@ -150,6 +150,9 @@ func saveLines(ctx context.Context, log *store.Store, isGone func(context.Contex
 		if err == nil {
 			err = line.checkFor(log.Producer(), askOnce)
 		}
+		if err == nil {
+			err = WithPreviews{log}.keep(line)
+		}
 		if err != nil {
 			outcomes = append(outcomes, report.Outcome{Status: http.StatusBadRequest, Error: err.Error()})
 			continue

@@ -3,8 +3,11 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,11 +17,14 @@ import (
 	"crest/internal/model/homeward"
 	"crest/internal/ops/client"
 	"crest/internal/ops/importer"
+	"crest/internal/photo"
 )
 
 const (
 	// carriedAtOnce is about 3 KB on a link, once it is compressed.
 	carriedAtOnce = 20 << 10
+	// previewBytes fit the least budget.
+	previewBytes = 8000
 	// parcelsAtOnce stay well within a request.
 	parcelsAtOnce = 100
 	// mostReturned is for how many of the newest reports a return bundle has the decisions.
@@ -43,7 +49,7 @@ func (b *Bundle) LoadAt(ctx context.Context, o importer.Options) (c importer.Cou
 	return Import(ctx, reports, o)
 }
 
-// LoadAtHub gives a bundle to the hubs, but for its photos, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
+// LoadAtHub gives a bundle to the hubs, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
 func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carrier.Tally, back *homeward.Signed[homeward.Question], _ error) {
 	visit := homeward.Visit{Node: b.Node, News: b.news}
 	err := b.eachLine(func(line *carrier.Line) error {
@@ -76,6 +82,36 @@ func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carri
 		err = flush()
 	}
 	return total, back, err
+}
+
+// SendPreviews follows LoadAtHub, so that no call waits for a photo. It sends a preview of each photo to the reports' carrier, and counts them.
+func (b *Bundle) SendPreviews(ctx context.Context, hub *client.Client) (sent int, _ error) {
+	err := b.eachLine(func(line *carrier.Line) error {
+		names := line.Photos
+		line.Photos = nil
+		for _, name := range names {
+			original, err := fs.ReadFile(os.DirFS(b.dir), name)
+			if err != nil {
+				return err
+			}
+			preview, err := photo.Make(ctx, original, previewBytes)
+			if errors.Is(err, photo.ErrNotAnImage) || errors.Is(err, photo.ErrTooLarge) {
+				continue // no cloudlet could show it either
+			} else if err != nil {
+				return err
+			}
+			line.Previews = map[int][]byte{slices.Index(line.Digests, sha256.Sum256(original)): preview.Data}
+			text, _ := json.Marshal(line) // It was read from JSON.
+			tally, err := hub.Carry(ctx, append(text, '\n'))
+			if err != nil {
+				return fmt.Errorf("some previews were not sent; load the bundle again: %w", err)
+			} else if tally.Carrier != "" {
+				sent++
+			}
+		}
+		return nil
+	})
+	return sent, err
 }
 
 func (b *Bundle) eachLine(each func(*carrier.Line) error) error {
