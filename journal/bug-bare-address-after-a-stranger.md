@@ -3,8 +3,10 @@
 - **Found by** a model tester, with [bug-stranger-fills-a-sole-row.md](bug-stranger-fills-a-sole-row.md).
 - **It showed** so: Under one API `reporter`, "When does the bus leave" and then "5 Oak Street" gave that address to another's call.
 - **Cause:** A bare address goes on from the last message, which counted as the caller's unless it had a hazard, a place or a contact.
-- **Fix, in part:** A remark that tells of no trouble now counts as a stranger's too, unless it denies something. The address then heads a row that follows the call.
-- **Still open** after a denial, or words that could be a caller's. **No fix is possible:** a caller may herself write a plea, "There is no bus" and "5 Oak Street". Her three reports are then the same, byte for byte, as when a stranger wrote the last two.
-  [Her address](bug-false-all-clear-on-a-call.md) must reach her row, and the stranger's must not, so any rule is wrong for one of them. Only a `reporter` for each person ends it.
-- **Tests:** `alarm.TestABareAddressGoesOnFromTheLastMessage`, whose last case is marked as expected to fail.
+- **First fix, in part:** A remark that tells of no trouble counted as a stranger's too, unless it denied something.
+- **No rule can tell the rest apart:** a caller may herself write a plea, "There is no bus" and "5 Oak Street". Her three reports are then the same, byte for byte, as when a stranger wrote the last two.
+- **Fix:** So the cheaper error was chosen. After any message with a subject of its own, an address heads a row that follows the call. It is in the call's history too, so [her address](bug-false-all-clear-on-a-call.md) is not lost. A stranger's no longer sends a boat to the wrong house.
+- **Tried first:** The same rule in package `scene`. It sorted old messages anew, and an upgrade opened a row in a closed call. The cloudlet now sets the flag, so only new messages follow the rule.
+- **Tests:** `alarm.TestABareAddressGoesOnFromTheLastMessage`.
 - **Cost:** A caller who writes "my battery is low" and then an address has two rows.
+- **Left:** A bare address straight after a plea fills its row, whoever typed it. Only a `reporter` for each person ends that.

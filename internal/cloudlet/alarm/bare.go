@@ -30,7 +30,7 @@ func isBare(got *reading) bool {
 	return !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isSubject) && !strings.ContainsAny(got.Report.Text, "?¿")
 }
 
-// changesSubject reports whether a message neither tells of trouble nor denies anything, as "there is no boat" does. A stranger may begin so.
+// changesSubject reports whether a message neither tells of trouble nor denies anything, as "there is no boat" does.
 func (r reader) changesSubject(got *reading) bool {
 	denies := func(word string) bool { return slices.Contains(r.Rules.Lexicon.Negations, word) }
 	return got.Stance == feature.Aside && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), denies)

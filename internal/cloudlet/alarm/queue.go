@@ -42,7 +42,7 @@ type topic struct {
 	says                            call.Word
 	at                              geo.Point
 	later, witnesses                bool
-	event                           uint64
+	event, boot                     uint64
 }
 
 // key stands for a topic in the tables, which then hold no texts.
@@ -162,7 +162,7 @@ func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
 // foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a witness's that adds nothing to a crowd's.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
 func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) {
-	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House}
+	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House, boot: c.Origin.Boot}
 	floods := c.Sender() != "" && before >= usualRun
 	switch {
 	case floods && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine:

@@ -143,7 +143,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
-		s.expect(hasteOf(got, &c), time.Now())
+		s.expect(hasteOf(got, &c, w), time.Now())
 	}
 	// A correction goes again, since it may have gone without what it corrects.
 	s.queue.precede(it, slices.DeleteFunc(earlier, func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }))

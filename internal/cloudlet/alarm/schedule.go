@@ -26,7 +26,7 @@ const longestLinger = 20 * time.Second
 
 func lingerIn(epoch time.Duration) time.Duration { return min(longestLinger, epoch/15) }
 
-func hasteOf(got *reading, c *call.Call) haste {
+func hasteOf(got *reading, c *call.Call, w *word) haste {
 	switch {
 	case c.Ticked, c.Plight.Signs&plight.Dying != 0:
 		return atOnce
@@ -34,7 +34,7 @@ func hasteOf(got *reading, c *call.Call) haste {
 		return nextSlot
 	case c.Says == call.Danger && (got.People.MayBeSender() || mayBeOfSender(got) || c.House != ""):
 		return nextSlot
-	case c.Says != call.Danger && !c.Reports:
+	case c.Says != call.Danger && !w.offSubject:
 		return nextSlot
 	}
 	return withinLinger

@@ -19,6 +19,8 @@ type word struct {
 	corrects uint64
 	// These are those of a call.Call.
 	aside, unrelated, bare, reports, stray bool
+	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.
+	offSubject bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
 	visiting bool
 	// unread means that it travels only because the reader does not know its language.
@@ -135,7 +137,7 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 		otherTrouble := trouble != 0 && known.kinds != 0 && trouble&known.kinds == 0
 		w.unrelated = otherTrouble && !got.Danger && !mayBeOfSender(got) && r.addressKey(got) == 0
 		w.bare = isBare(got)
-		w.reports = trouble != 0 || !w.bare && r.changesSubject(got)
+		w.reports, w.offSubject = trouble != 0 || !w.bare, trouble != 0 || !w.bare && r.changesSubject(got)
 	}
 	return w
 }

@@ -1,11 +1,9 @@
 package calls
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
@@ -40,28 +38,36 @@ func TestADecisionOnACallThatCameOnlyAsACountIsShownAndClosesNothing(t *testing.
 
 // The count is as a cloudlet sends it: a flood's has no origins.
 func TestADecisionOnAFloodsRepeatThatCameOnlyAsACountIsShown(t *testing.T) {
-	centre, shelter := openDesk(t, t.TempDir(), t.TempDir()), openDesk(t, t.TempDir(), t.TempDir())
-	defer centre.stop()
-	defer shelter.stop()
-	flooding := func(c *call.Call) {
-		c.Flood, c.Origin = true, report.OriginID{Producer: "p1", Boot: 1, Counter: c.Seq}
-		c.Key = call.KeyOf(c.Origin)
-	}
-	repeat, counter := centre.from("ana", 0, flooding), centre.from("ana", 0, flooding)
-	counter.More = 1
+	for _, decisionFirst := range []bool{true, false} {
+		centre, shelter := openDesk(t, t.TempDir(), t.TempDir()), openDesk(t, t.TempDir(), t.TempDir())
+		defer centre.stop()
+		defer shelter.stop()
+		flooding := func(c *call.Call) {
+			c.Flood, c.Origin = true, report.OriginID{Producer: "p1", Boot: 1, Counter: c.Seq}
+			c.Key = call.KeyOf(c.Origin)
+		}
+		count := func(house string) func(*call.Call) {
+			return func(c *call.Call) { flooding(c); c.More, c.House, c.Place = 1, house, house }
+		}
+		earlier, repeat := centre.from("ana", 0, count("1 elm")), centre.from("ana", 0, flooding)
+		counts := []call.Call{earlier, centre.from("bo", 0, count("2 elm")), centre.from("ana", 0, count("3 elm")), centre.from("ana", 0, count("4 elm"))}
 
-	shelter.Site = "p1"
-	shelter.deliver(repeat)
-	outcome := check(shelter.Rule(t.Context(), call.Decision{ID: shelter.rows()[0].ID, State: call.Closed, By: "staff", Note: "all out"}, noon))
-	centre.deliver(counter)
-	must(centre.Adopt(t.Context(), []call.Decision{*check(shelter.book.CallEntry(outcome.Undo)).Decision}))
-	row := centre.rows()[0]
-	if row.State != call.Open {
-		t.Errorf("a repeat that nobody saw is %s", row.State)
+		shelter.Site = "p1"
+		shelter.deliver(repeat)
+		outcome := check(shelter.Rule(t.Context(), call.Decision{ID: shelter.rows()[0].ID, State: call.Closed, By: "staff", Note: "all out"}, noon))
+		if !decisionFirst {
+			centre.deliver(counts...)
+		}
+		must(centre.Adopt(t.Context(), []call.Decision{*check(shelter.book.CallEntry(outcome.Undo)).Decision}))
+		if decisionFirst {
+			centre.deliver(counts...)
+		}
+		rows := centre.rows()
+		for _, row := range rows {
+			shown := slices.ContainsFunc(row.History, func(h Past) bool { return h.Decision != nil && h.Decision.Note == "all out" })
+			if len(rows) != len(counts) || row.State != call.Open || shown != (row.Name == "3 elm") {
+				t.Errorf("with the decision first: %v, the centre has %+v", decisionFirst, row)
+			}
+		}
 	}
-	var wrong error
-	if !slices.ContainsFunc(row.History, func(h Past) bool { return h.Decision != nil && h.Decision.Note == "all out" }) {
-		wrong = fmt.Errorf("the decision is not in the history %+v", row.History)
-	}
-	knownbug.Always(t, "decision-on-repeats-in-no-row", wrong)
 }

@@ -174,7 +174,11 @@ func (x index) check(d *call.Decision) error {
 // effectOf returns what a decision that has passed its check does to the messages that the index has, and counts the rows that it leaves.
 func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e call.Effect, left int) {
 	e = call.Effect{Key: decisionKey, At: at.UTC(), Site: d.Site}
-	switch named := x.rowByID(hashOf(d.ID)); {
+	named := x.rowByID(hashOf(d.ID))
+	if head := x.storedMessage(named.Head); d.Site != "" && head.Sender() != "" && !head.Origin.IsZero() {
+		e.Head = call.Repeat{Sender: call.SenderKey(head.Reporter), Origin: head.Origin}
+	}
+	switch {
 	case d.Undo != 0:
 		left = x.coverUndone(&e, d.Undo)
 	case d.Sender && !named.Shared():
@@ -279,6 +283,11 @@ func (s *sorter) mark(e *call.Effect) (changed int) {
 		if s.changed(messageKey); !m.hasCome() {
 			s.showOnCounter(messageKey, mark)
 		}
+	}
+	if e.Head.Sender != 0 {
+		known := s.known(e.Head.Sender)
+		known.Awaited = append(known.Awaited, e.Head.Origin)
+		s.findCounters(e.Head.Sender)
 	}
 	for _, r := range s.settle() {
 		if r.was != nil && r.was.State() != r.State() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 	"crest/internal/model/scene"
 )
 
@@ -20,12 +21,18 @@ type sender struct {
 	Told int64
 	// First and Last are the Unix times of its calls since it last made none for a call.LongestCut.
 	First, Last int64
+	// Awaited has the Head of each decision that is in no row yet.
+	Awaited []report.OriginID
 }
 
 func (s *sender) code(c coder) {
 	numbers(c, &s.Full)
 	numbers(c, &s.Told, &s.First, &s.Last)
 	list(c, &s.Recent, codeNumber)
+	list(c, &s.Awaited, func(c coder, o *report.OriginID) {
+		texts(c, &o.Producer)
+		numbers(c, &o.Boot, &o.Counter)
+	})
 }
 
 func (x index) sender(id uint64) (s sender) {

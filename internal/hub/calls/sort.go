@@ -137,7 +137,7 @@ func (s *sorter) keep(reading *scene.Message) {
 	if m.Says == call.Danger {
 		s.noteCall(&m.Message)
 	}
-	s.noteWitnesses(m)
+	s.noteCounts(m)
 	s.changed(m.Key)
 }
 

@@ -77,7 +77,7 @@ type Call struct {
 	// Unrelated means that a later word tells of other trouble than its sender's calls, and has no address, no contact and no word of its sender.
 	Unrelated bool `json:"unrelated,omitempty"`
 	// Bare means that a later word gives nothing but a place or a contact, or that a call speaks of no third person.
-	// Reports means that a later word tells of a hazard, or changes the subject.
+	// Reports means that a later word has a subject of its own, so that a stranger may begin with it.
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
 

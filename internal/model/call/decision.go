@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/report"
 )
 
 // Decision is a commander's word on some messages.
@@ -64,6 +65,21 @@ type Effect struct {
 	Site   string   `json:"site,omitempty"`
 	Saw    []uint64 `json:"saw,omitempty"`
 	Covers []Cover  `json:"covers,omitempty"`
+	// Head, if it has a Site, is the message that headed its row. The hubs may get that only as a count.
+	Head Repeat `json:"head,omitzero"`
+}
+
+// Repeat names a device's message so that a later one of that device's can be known to stand for it.
+type Repeat struct {
+	Sender uint64          `json:"sender"`
+	Origin report.OriginID `json:"origin"`
+}
+
+// MayCount reports whether a call of the same sender's may have brought a message as one of its More.
+// A count overtakes none of its sender's messages, and is of one boot. So the first that may count a message which has not come does.
+func (c *Call) MayCount(repeat report.OriginID) bool {
+	sameBoot := c.Origin.Producer == repeat.Producer && c.Origin.Boot == repeat.Boot
+	return c.More > 0 && !c.Crowd && sameBoot && c.Origin.Counter > repeat.Counter
 }
 
 // Cover gives some messages a state.
