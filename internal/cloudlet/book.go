@@ -12,8 +12,8 @@ import (
 	"crest/internal/step/tally"
 )
 
-// bookFile keeps the tally.Book. Each record replaces the end of what came before it. Appending is
-// not synced, since the hub tells a cloudlet again of the rankings that its book lacks.
+// bookFile keeps the tally.Book. Each record replaces the end of what came before it.
+// Each is synced: a ranking can be taken in again only while the cloudlet holds the vocabulary that it read by.
 type bookFile struct {
 	log *store.Store
 	// room is how much may be appended before the file is written anew. It is zero unless the file is known to end with a whole record.
@@ -62,5 +62,5 @@ func (f *bookFile) write(book *tally.Book, changedAfter uint64) error {
 	}
 	f.room -= len(record)
 	_, err = file.Write(record)
-	return cmp.Or(err, file.Close())
+	return cmp.Or(err, file.Sync(), file.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"crest/internal/base/durable"
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/mirror"
@@ -16,9 +17,8 @@ import (
 )
 
 // heldFiles keep the vocabulary, the frames and the schemes that came over the link,
-// so that a restart does not fetch them again. They are only a cache: they are not
-// synced, and each set carries its digest, so a torn or missing file costs only bytes.
-// So does one of another format, which is passed over.
+// so that a restart does not fetch them again. Each set carries its digest, so a torn file is passed over,
+// and so is one of another format. Only the vocabularies are synced, since the book needs them.
 type heldFiles struct{ dir string }
 
 const (
@@ -40,7 +40,12 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 }
 
 func (f heldFiles) saveSets(sets rounds.Sets) {
-	f.save(setsFile, "", append(sets.Frames[:], sets.Schemes[:]...)...)
+	path := filepath.Join(f.dir, setsFile)
+	err := os.WriteFile(path+".new", encodeHeld("", append(sets.Frames[:], sets.Schemes[:]...)...), 0o600)
+	if err == nil {
+		err = os.Rename(path+".new", path)
+	}
+	warnUnsaved(err)
 }
 
 // vocabulary returns nil if none is kept.
@@ -88,8 +93,14 @@ func (f heldFiles) inherited(first *rules.Rules) *rounds.Vocabulary {
 	return v
 }
 
-func (f heldFiles) saveVocabulary(v *rounds.Vocabulary) {
-	f.save(vocabularyFile, v.Version, v.Entries())
+// saveVocabulary is given the version of the one that stays. After an undo, that is the older.
+func (f heldFiles) saveVocabulary(v *rounds.Vocabulary, beside string) {
+	path := filepath.Join(f.dir, vocabularyFile)
+	newer, _ := os.ReadFile(path) // There is none before the first.
+	if r := wire.NewReader(newer); r.Text() != "" && r.Text() == beside {
+		warnUnsaved(durable.WriteFile(filepath.Join(f.dir, olderFile), newer))
+	}
+	warnUnsaved(durable.WriteFile(path, encodeHeld(v.Version, v.Entries())))
 }
 
 // load returns no sets unless the file is sound.
@@ -110,8 +121,7 @@ func (f heldFiles) load(name string) (label string, sets []entries.Set) {
 	return label, sets
 }
 
-func (f heldFiles) save(name, label string, sets ...entries.Set) {
-	var w wire.Writer
+func encodeHeld(label string, sets ...entries.Set) (w wire.Writer) {
 	w.Text(heldFormat)
 	w.Text(label)
 	w.Len(len(sets))
@@ -120,14 +130,10 @@ func (f heldFiles) save(name, label string, sets ...entries.Set) {
 		w.Len(len(diff))
 		w = slices.Insert(diff, 0, w...) // in place, since a gazetteer is large
 	}
-	path := filepath.Join(f.dir, name)
-	err := os.WriteFile(path+".new", w, 0o600)
-	if err == nil && name == vocabularyFile {
-		_ = os.Rename(path, filepath.Join(f.dir, olderFile)) // There is none before the first.
-	}
-	if err == nil {
-		err = os.Rename(path+".new", path)
-	}
+	return w
+}
+
+func warnUnsaved(err error) {
 	if err != nil {
 		slog.Warn("cannot cache the rules and the catalog", "error", err)
 	}

@@ -21,7 +21,7 @@ func TestACacheOfAnotherFormatIsPassedOver(t *testing.T) {
 	var sets rounds.Sets
 	sets.Frames[1], sets.Schemes[3] = r.Frame(), entries.Set{"a"}
 	f.saveSets(sets)
-	f.saveVocabulary(vocabulary)
+	f.saveVocabulary(vocabulary, "")
 	if got := f.vocabulary(); !reflect.DeepEqual(f.sets(), sets) || got.Version != "v1" || got.Entries().Digest() != r.Vocabulary().Entries().Digest() {
 		t.Fatal("the rules did not come back")
 	}
@@ -49,10 +49,14 @@ func TestARestartKeepsTheLastTwoVocabularies(t *testing.T) {
 		t.Errorf("a new cloudlet holds %v and %v", older, newer)
 	}
 	for _, version := range []string{"v1", "v2", "v3"} {
-		f.saveVocabulary(named(version))
+		f.saveVocabulary(named(version), before)
 		if older, newer := f.vocabularies(first); older.Version != before || newer.Version != version {
 			t.Errorf("after %s it holds %s and %s", version, older.Version, newer.Version)
 		}
 		before = version
+	}
+	f.saveVocabulary(named("v4"), "v2")
+	if older, newer := f.vocabularies(first); older.Version != "v2" || newer.Version != "v4" {
+		t.Errorf("after v3 was undone it holds %s and %s", older.Version, newer.Version)
 	}
 }

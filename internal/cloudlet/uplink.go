@@ -156,7 +156,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		case err != nil:
 			return err
 		case got.Download != nil:
-			tasks.Go(func() { u.install(conn, got.Download) })
+			tasks.Go(func() { u.install(ctx, conn, got.Download) })
 		case task == nil:
 		case intact && u.passesThrough(ctx, task.Check):
 			tasks.Go(func() { u.answer(ctx, conn, task) })
@@ -221,14 +221,19 @@ func (u *uplink) saveSets() {
 }
 
 // install builds a new vocabulary while the rounds go on by the old one.
-func (u *uplink) install(conn *link.Conn, download *rounds.Download) {
+func (u *uplink) install(ctx context.Context, conn *link.Conn, download *rounds.Download) {
 	v, err := download.Build()
+	u.mu.Lock()
+	newest := u.newest
+	if u.mu.Unlock(); err == nil && newest != nil {
+		err = u.withLog(ctx, newest, u.responder.TakeNotes)
+	}
 	if err != nil {
 		slog.Warn("cannot take new rules", "error", err)
 		conn.Close()
 		return
 	}
-	u.held.saveVocabulary(v) // before a ranking can read by it
+	u.held.saveVocabulary(v, download.Beside) // before a ranking can read by it
 	u.mu.Lock()
 	u.health.inherited.Store(nil)
 	err = conn.Send(u.responder.Install(download, v))

@@ -18,8 +18,15 @@ type noted struct {
 // SetBook gives the responder the book that its log has kept. It must come before Hello.
 func (r *Responder) SetBook(book *tally.Book) { r.book = *book }
 
-// TakeNotes labels the reports by the rankings that questions have told of. It must come before Prepare and Answer.
+// TakeNotes labels the reports by the rankings that questions have told of. It must come before Prepare and Answer,
+// and before a new vocabulary is saved, since a note may need the one that it replaces.
 func (r *Responder) TakeNotes(log Log) error {
+	page, changedAfter := r.book.Page, r.book.Through()
+	defer func() {
+		if r.book.Page != page {
+			log.KeepBook(&r.book, changedAfter)
+		}
+	}()
 	for ; len(r.notes) > 0; r.notes = slices.Delete(r.notes, 0, 1) {
 		n := r.notes[0]
 		labels, err := r.labelsOf(n, log)
@@ -28,13 +35,11 @@ func (r *Responder) TakeNotes(log Log) error {
 		}
 		follows := n.Follows != 0 && n.Follows == r.book.Last.Step
 		if !follows || labels == nil {
-			r.book = tally.Book{Page: tally.Page{Last: n.Ranking}}
+			r.book, changedAfter = tally.Book{Page: tally.Page{Last: n.Ranking}}, 0
 		}
-		var changedAfter uint64
 		if labels != nil {
-			changedAfter = r.book.Note(labels)
+			changedAfter = min(changedAfter, r.book.Note(labels))
 		}
-		log.KeepBook(&r.book, changedAfter)
 	}
 	return nil
 }

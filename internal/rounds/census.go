@@ -23,7 +23,7 @@ type Log interface {
 	// Census returns the one that was kept for a scope, or nil if it is lost or was taken of other reports.
 	Census(scope entries.Digest) *tally.Census
 	KeepCensus(scope entries.Digest, census *tally.Census)
-	// KeepBook keeps the book, which has changed only after a seq.
+	// KeepBook makes the book durable, which has changed only after a seq.
 	KeepBook(book *tally.Book, changedAfter uint64)
 }
 

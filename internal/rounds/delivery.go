@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"maps"
 	"time"
 
 	"crest/internal/rounds/message"
@@ -107,6 +108,8 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, Offset: d.sent, Data: update[d.sent:][:size]}
 	d.sent, d.lastAt, d.inFlight = d.sent+size, now, append(d.inFlight, parcel{size, now})
 	if next.Last = d.sent == len(update); next.Last {
+		// Neither end could label the reports behind its sums any more.
+		maps.DeleteFunc(p.epochs, func(_ int64, k *knowledge) bool { return k.vocabulary == link.vocabularies[1-d.from] && k.whole == nil })
 		d.done, link.vocabularies[1-d.from], link.unruled[1-d.from] = true, nil, 0
 	}
 	return &next

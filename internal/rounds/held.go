@@ -86,6 +86,8 @@ func (s *slots) place(p message.Placed, library *Library) (heldSet, error) {
 
 // Download is a vocabulary whose last parcel has come.
 type Download struct {
+	// Beside is the version of the vocabulary that stays, if any.
+	Beside  string
 	version string
 	from    *rules.Vocabulary
 	slot    int
@@ -107,6 +109,9 @@ func (r *Responder) receiveParcel(p *message.Parcel) (*Download, error) {
 		return nil, nil
 	}
 	d := &Download{version: p.Version, slot: 1 - p.From, packed: have.Data}
+	if stays := r.vocabularies[p.From]; stays != nil {
+		d.Beside = stays.Version
+	}
 	if !p.Whole {
 		d.from = r.vocabularies[p.From].shared
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
@@ -167,6 +168,27 @@ func (c *Coordinator) labels(now *counting, producer ranking.StepProducer) bool 
 	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary
 }
 
+// labelsBy returns the labels that a ranking gives an epoch's reports, or nil unless the hub can count those by itself.
+func (p *peer) labelsBy(k *knowledge, ranked *counting) *tally.Book {
+	if k.whole == nil || !p.canCount(ranked.scheme, k.cuts) {
+		return nil
+	}
+	k.whole.window.Censuses = p.censuses
+	return k.whole.window.Labels(ranked.stamp, ranked.scheme, ranked.ranked)
+}
+
+// labelsToKeep returns a producer's labels for the ledger. One that holds the vocabulary needs
+// none, since that is not taken from it until its book has the ranking.
+func (a *attempt) labelsToKeep(i int, now *counting) (kept wire.Writer) {
+	p, k := a.peers[i], a.known[i]
+	if p.link == nil || !p.link.holds(k.vocabulary) {
+		if labels := p.labelsBy(k, now); labels != nil {
+			labels.Write(&kept)
+		}
+	}
+	return kept
+}
+
 // noteLabels follows the commit of an attempt's ranking. It brings the hub's knowledge of the producers' books up to date.
 func (a *attempt) noteLabels(now *counting) {
 	s := now.scheme
@@ -185,16 +207,8 @@ func (a *attempt) noteLabels(now *counting) {
 		if before == 0 {
 			p.book = &tally.Book{After: tally.Start(k.cuts)}
 		}
-		if k.whole == nil || !p.canCount(s, k.cuts) {
-			p.book = nil
-			continue
-		}
-		k.whole.window.Censuses = p.censuses
-		labels := k.whole.window.Labels(now.stamp, s, now.ranked)
-		if k.vocabulary != a.c.vocabularies.target {
-			now.labels[p.ID] = labels
-		}
-		if follows := p.book != nil && p.book.Last.Step == before && k.cuts.Cut < p.book.After+mostLabels; follows {
+		follows := p.book != nil && p.book.Last.Step == before && k.cuts.Cut < p.book.After+mostLabels
+		if labels := p.labelsBy(k, now); follows && labels != nil {
 			p.book.Note(labels)
 		} else {
 			p.book = nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
@@ -16,30 +17,31 @@ import (
 // The next question after a ranking tells each counted cloudlet of it. Each step names the one that counted a producer before, so
 // any leader can tell a returning cloudlet what it missed. One that has lost its book is told of the last few rankings again.
 
-// keptCountings allows for all that one cloudlet may have missed.
-const keptCountings = message.MostNotes
+// keptCountings allows for the notes of one question. A book that is over mostUntold rankings behind starts anew.
+const keptCountings, mostUntold = message.MostNotes, 4096
 
 // counting is a committed ranking, as far as it labels reports.
 type counting struct {
 	stamp  tally.Stamp
 	record *ranking.Step
 	rules  *rules.Rules
+	// scheme is nil until a note has needed it. ranked holds the indexes of the ranking's events in it, rising.
 	scheme *tally.Scheme
-	// ranked holds the indexes of its events in the scheme, rising.
 	ranked []int
-	// labels holds, by cloudlet, those that the hub has made of votes which an outdated vocabulary read.
-	labels map[string]*tally.Book
 }
 
-func newCounting(record *ranking.Step, r *rules.Rules, scheme *tally.Scheme, snapshot *step.Snapshot) *counting {
-	c := &counting{stamp: tally.Stamp{Step: record.Index}, record: record, rules: r, scheme: scheme, labels: map[string]*tally.Book{}}
-	c.stamp.Check = uint32(guard.Mix(record.Index, uint64(record.Epoch), uint64(record.Revision)))
+func newCounting(record *ranking.Step, r *rules.Rules) *counting {
+	check := uint32(guard.Mix(record.Index, uint64(record.Epoch), uint64(record.Revision)))
+	return &counting{stamp: tally.Stamp{Step: record.Index, Check: check}, record: record, rules: r}
+}
+
+func (c *counting) setScheme(scheme *tally.Scheme, snapshot *step.Snapshot) {
+	c.scheme = scheme
 	for index, e := range scheme.Events {
 		if snapshot.Plan.Scores[e.ID] > 0 {
 			c.ranked = append(c.ranked, index)
 		}
 	}
-	return c
 }
 
 // producer returns an empty one if the ranking did not count it.
@@ -53,7 +55,7 @@ func (c *counting) producer(id string) ranking.StepProducer {
 
 // covers reports whether a revision of c's epoch ranks only events that c did, under the same rules and scheme.
 func (c *counting) covers(revision *counting) bool {
-	alike := c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme.Digest == revision.scheme.Digest
+	alike := c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme != nil && c.scheme.Digest == revision.scheme.Digest
 	return alike && !slices.ContainsFunc(revision.ranked, func(index int) bool { return !slices.Contains(c.ranked, index) })
 }
 
@@ -67,17 +69,25 @@ func (c *Coordinator) countingOf(index uint64) *counting {
 		return nil
 	}
 	r := c.rulesNamed(record.Rules)
-	snapshot, _ := c.config.Ledger.Snapshot(index)
-	if r == nil || snapshot == nil {
+	if r == nil {
 		return nil
 	}
-	scheme, err := snapshot.Scheme(r)
-	if err != nil {
-		return nil
-	}
-	loaded := newCounting(record, r, scheme, snapshot)
+	loaded := newCounting(record, r)
 	c.countings.Add(index, loaded)
 	return loaded
+}
+
+// hasScheme loads a ranking's scheme, and reports whether the ledger could give it.
+func (c *Coordinator) hasScheme(ranked *counting) bool {
+	if ranked.scheme != nil {
+		return true
+	}
+	if snapshot, _ := c.config.Ledger.Snapshot(ranked.stamp.Step); snapshot != nil {
+		if scheme, err := snapshot.Scheme(ranked.rules); err == nil {
+			ranked.setScheme(scheme, snapshot)
+		}
+	}
+	return ranked.scheme != nil
 }
 
 func (c *Coordinator) rulesNamed(version string) *rules.Rules {
@@ -123,9 +133,13 @@ func (c *Coordinator) knownStamp(stamp tally.Stamp) tally.Stamp {
 func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 	const revisions, fewNotes = 2, 8
 	index, needed := p.mark.LastStep, min(c.settings.Window+revisions, int(max(p.Budget/jobBytes, 1)))
-	for index > p.link.noted.Step && len(rankings) < message.MostNotes {
+	most := mostUntold
+	if hasNoBook := p.link.noted.Step == 0; hasNoBook {
+		most = message.MostNotes
+	}
+	for index > p.link.noted.Step && len(rankings) < most {
 		ranked := c.countingOf(index)
-		if ranked == nil || !c.canRepeat(p, ranked) && ranked.labels[p.ID] == nil {
+		if ranked == nil || !c.canRepeat(p, ranked) && ranked.producer(p.ID).Labels == nil {
 			if len(rankings) < needed {
 				return nil, false
 			}
@@ -147,7 +161,7 @@ func (c *Coordinator) owesNoteBy(p *peer, v *vocabulary) bool {
 	return v != nil && slices.ContainsFunc(rankings, func(ranked *counting) bool { return c.vocabularyIn(ranked, p) == v })
 }
 
-// withNotes adds to a question the rankings that its cloudlet has yet to be told of.
+// withNotes adds to a question the rankings that its cloudlet has yet to be told of. The next question brings any more.
 func (c *Coordinator) withNotes(p *peer, q *question) {
 	link := p.link
 	if p.mark.LastStep != 0 && p.mark.LastStep != link.noted.Step {
@@ -155,8 +169,9 @@ func (c *Coordinator) withNotes(p *peer, q *question) {
 			link.noted = tally.Stamp{}
 		}
 		rankings, follow := c.untold(p)
-		if len(rankings) == 0 { // Its book cannot be made again, so the next ranking lacks its moves, and starts one.
-			p.mark.LastStep = 0
+		rankings = rankings[:min(len(rankings), message.MostNotes)]
+		if len(rankings) == 0 || slices.ContainsFunc(rankings, func(ranked *counting) bool { return !c.hasScheme(ranked) }) {
+			p.mark.LastStep, rankings = 0, nil // Its book cannot be made again, so the next ranking lacks its moves, and starts one.
 		}
 		for i, ranked := range rankings {
 			q.Notes = append(q.Notes, c.noteOf(p, ranked, !follow))
@@ -176,7 +191,7 @@ func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.N
 	under := sumsQuestion(ranked.scheme, &bounds.Request{Events: ranked.ranked})
 	under.Epoch, under.Check = ranked.record.Epoch, &message.Check{Cut: producer.Cut, Hash: producer.Hash}
 	if !c.canRepeat(p, ranked) {
-		return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question, Labels: ranked.labels[p.ID]}
+		return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question, Labels: tally.ReadBook(wire.NewReader(producer.Labels))}
 	}
 	c.outbox.placeSets(p.link, under, c.outbox.frameOf(ranked.rules), c.vocabularyIn(ranked, p))
 	if lostBook {

@@ -46,11 +46,12 @@ func (c *Coordinator) propose(j *job) *Proposal {
 			p.Marks[peer.ID] = *peer.mark
 		}
 	}
-	p.counting = newCounting(new(p.Step), p.Rules, a.result.Scheme, p.Snapshot)
-	for _, producer := range p.Step.Producers {
+	p.counting = newCounting(new(p.Step), p.Rules)
+	p.counting.setScheme(a.result.Scheme, p.Snapshot)
+	for i, producer := range p.Step.Producers {
 		mark := p.Marks[producer.ID]
 		if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); c.labels(p.counting, producer) {
-			mark.LastStep = p.Step.Index
+			mark.LastStep, p.Step.Producers[i].Labels = p.Step.Index, a.labelsToKeep(i, p.counting)
 		}
 		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
 		p.Marks[producer.ID] = mark

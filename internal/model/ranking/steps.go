@@ -106,6 +106,9 @@ type StepProducer struct {
 	RemembersFrom uint64 `json:"remembers_from,omitempty"`
 	// MovesUnknown is true if it could not say which of its reports the ranking moves.
 	MovesUnknown bool `json:"moves_unknown,omitempty"`
+	// Labels gives the event of each report, as a tally.Book, if the hub counted its votes while it was away or read
+	// by other words. The cloudlet may be unable to work that out again.
+	Labels []byte `json:"labels,omitempty"`
 	// Excused is true, in a Learn step, if it fell silent before it had given the step's last sample.
 	Excused bool `json:"excused,omitempty"`
 	Cuts
