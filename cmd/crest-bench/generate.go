@@ -19,7 +19,7 @@ import (
 func init() {
 	o := generate.Daily()
 	var with map[string]int
-	var named string
+	var startFromCase func() error
 	cmd := &cobra.Command{
 		Use:   "generate DIR",
 		Short: "Write a seeded workload folder with ground truth",
@@ -30,7 +30,7 @@ func init() {
   crest-bench generate mixed --shape surge --reports-per-hour 1400000 --with city=400000,wide=200000`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if err := startFrom(named, &o, cmd.Flags()); err != nil {
+			if err := startFromCase(); err != nil {
 				return err
 			}
 			if err := writeWorkload(args[0], o); err != nil {
@@ -39,8 +39,14 @@ func init() {
 			return addShapes(args[0], o, with)
 		},
 	}
-	flags := cmd.Flags()
-	flags.StringVar(&named, "case", "daily", "what the other flags start from: daily, state, or the state's night")
+	startFromCase = addWorkloadFlags(cmd.Flags(), &o)
+	cmd.Flags().StringToIntVar(&with, "with", nil, "hostile shapes to mix in, each with its reports an hour")
+	root.AddCommand(cmd)
+}
+
+// addWorkloadFlags returns what completes o once the flags have been parsed.
+func addWorkloadFlags(flags *pflag.FlagSet, o *generate.Options) func() error {
+	named := flags.String("case", "daily", "what the other flags start from: daily, state, or the state's night")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
 	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, hostile, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
 	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge; in the hostile world: "+strings.Join(hostile.Shapes(), ", "))
@@ -61,8 +67,7 @@ func init() {
 	flags.Float64Var(&o.Relatives, "relatives", 0, "fraction of an event's reporters whose pin is 15 to 150 km away")
 	flags.Float64Var(&o.WildFixes, "wild-fixes", 0, "fraction of pins with an accuracy of 20 to 120 km")
 	flags.Float64Var(&o.Chatter, "chatter", 0, "fraction of reports that are chatter, beside the usual share of the rest")
-	flags.StringToIntVar(&with, "with", nil, "hostile shapes to mix in, each with its reports an hour")
-	root.AddCommand(cmd)
+	return func() error { return startFrom(*named, o, flags) }
 }
 
 // startFrom makes o the named case, but for the flags that were given.

@@ -86,7 +86,8 @@ is shown beside each ranking.`,
 	root.AddCommand(cmd)
 }
 
-func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error) {
+// loadSetting reads all of a workload but its reports.
+func loadSetting(s *sim.Scenario, dir string, sources rules.Sources) (err error) {
 	if s.Fleet, err = fleet.Read(filepath.Join(dir, workload.FleetFile)); err != nil {
 		return err
 	}
@@ -100,7 +101,12 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) (err error
 	if s.Rules, err = sources.Assemble(); err != nil {
 		return err
 	}
-	if s.Faults, err = workload.ReadFaults(filepath.Join(dir, workload.FaultsFile)); err != nil {
+	s.Faults, err = workload.ReadFaults(filepath.Join(dir, workload.FaultsFile))
+	return err
+}
+
+func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) error {
+	if err := loadSetting(s, dir, sources); err != nil {
 		return err
 	}
 	reports, err := os.Open(filepath.Join(dir, workload.ReportsFile))
@@ -141,10 +147,6 @@ func printDelays(out io.Writer, result *sim.Result, s *sim.Scenario) {
 	delays, leftOut := result.Delays(s)
 	fmt.Fprintf(out, "epochs_covered=%d\nepochs_with_healthy_left_out=%d\n", len(delays), leftOut)
 	printSpread(out, "delay", delays)
-	if slices.ContainsFunc(s.Fleet.Producers, workload.HasSlowLink) {
-		delays, _ = result.DelaysWithout(s, workload.HasSlowLink)
-		printSpread(out, "brisk_delay", delays)
-	}
 	if s.Fleet.SharesLines() {
 		fmt.Fprintf(out, "overflow_bytes=%d\n", result.Overflowed)
 	}

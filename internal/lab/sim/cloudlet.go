@@ -38,16 +38,14 @@ type cloudlet struct {
 func (w *world) addCloudlets() error {
 	w.cloudlets = map[string]*cloudlet{}
 	for _, p := range w.Fleet.Producers {
-		c := &cloudlet{Producer: p, world: w, disk: &disk{log: log{id: p.ID}, world: w, random: rand.New(rand.NewPCG(w.random.Uint64(), 0))}}
+		c := &cloudlet{Producer: p, world: w, disk: &disk{log: w.logs.copyOf(p.ID), world: w, random: rand.New(rand.NewPCG(w.random.Uint64(), 0))}}
 		c.disk.restart(true)
 		w.cloudlets[p.ID] = c
 	}
-	for i := range w.Reports {
-		c := w.cloudlets[w.Reports[i].Producer]
-		if c == nil {
-			return fmt.Errorf("a report is from %s, which is not in the fleet", w.Reports[i].Producer)
+	for id := range w.logs.of {
+		if w.cloudlets[id] == nil {
+			return fmt.Errorf("a report is from %s, which is not in the fleet", id)
 		}
-		c.disk.reports = append(c.disk.reports, &w.Reports[i])
 	}
 	for _, fault := range w.Faults {
 		c := w.cloudlets[fault.Producer]

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/model/fleet"
 	"crest/internal/model/ranking"
 	"crest/internal/workload"
 )
@@ -18,8 +17,8 @@ const (
 )
 
 func (s *Scenario) span() (first, last int64) {
-	settings := s.Rules.Settings
-	return settings.EpochOf(s.Reports[0].Received), settings.EpochOf(s.Reports[len(s.Reports)-1].Received)
+	settings, logs := s.Rules.Settings, s.logs()
+	return settings.EpochOf(logs.first), settings.EpochOf(logs.last)
 }
 
 // StrikeAtCuts cuts off, kills or slows a share of the fleet for 20 s in every
@@ -49,32 +48,32 @@ func (s *Scenario) FailOverAtCuts(after time.Duration) {
 // epochs had a ranking with every healthy cloudlet. leftOut counts the epochs
 // whose first ranking lacked one.
 func (r *Result) Delays(s *Scenario) (delays []time.Duration, leftOut int) {
-	return r.DelaysWithout(s, func(fleet.Producer) bool { return false })
-}
-
-// DelaysWithout is Delays for the fleet without some of its cloudlets.
-func (r *Result) DelaysWithout(s *Scenario, excuse func(fleet.Producer) bool) (delays []time.Duration, leftOut int) {
-	excused := map[string]bool{}
-	for _, p := range s.Fleet.Producers {
-		excused[p.ID] = excuse(p)
-	}
-	first, last := s.span()
-	start, covered := s.Rules.Settings.End(first-1), map[int64]bool{}
-	for _, p := range r.Published {
-		end := p.EndsAt.Sub(start)
-		healthy := func(m ranking.Missing) bool {
-			return !excused[m.ID] && !slices.ContainsFunc(s.Faults, func(f workload.Fault) bool {
-				return f.Producer == m.ID && f.At() < end+grace && f.At()+f.For() > end-recovery
-			})
-		}
-		switch {
-		case p.Epoch > last || covered[p.Epoch]:
-		case !slices.ContainsFunc(p.Missing, healthy):
-			delays, covered[p.Epoch] = append(delays, p.PublishedAt.Sub(p.EndsAt)), true
-		case p.Revision == 1:
+	for _, p := range r.Covering(s) {
+		if delays = append(delays, p.Delay()); p.Revision > 1 {
 			leftOut++
 		}
 	}
 	slices.Sort(delays)
 	return delays, leftOut
+}
+
+// Delay is from the epoch's end.
+func (p *Published) Delay() time.Duration { return p.PublishedAt.Sub(p.EndsAt) }
+
+// Covering returns each epoch's first ranking with every healthy cloudlet. An epoch may have none.
+func (r *Result) Covering(s *Scenario) (covering []Published) {
+	first, last := s.span()
+	start, covered := s.Rules.Settings.End(first-1), map[int64]bool{}
+	for _, p := range r.Published {
+		end := p.EndsAt.Sub(start)
+		healthy := func(m ranking.Missing) bool {
+			return !slices.ContainsFunc(s.Faults, func(f workload.Fault) bool {
+				return f.Producer == m.ID && f.At() < end+grace && f.At()+f.For() > end-recovery
+			})
+		}
+		if p.Epoch <= last && !covered[p.Epoch] && !slices.ContainsFunc(p.Missing, healthy) {
+			covering, covered[p.Epoch] = append(covering, p), true
+		}
+	}
+	return covering
 }

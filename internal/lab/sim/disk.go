@@ -9,40 +9,10 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
-	"crest/internal/model/ranking"
-	"crest/internal/step/tally"
-	"crest/internal/workload"
 )
 
 // clockError is the most by which a sample of the hub's clock is off.
 const clockError = 30 * time.Millisecond
-
-// log is a cloudlet's reports, whose seqs count from 1.
-type log struct {
-	// labels and remembersFrom are the judge's.
-	labels        map[uint64]label
-	remembersFrom uint64
-
-	id      string
-	reports []*workload.Line
-	reader  *tally.Reader
-	votes   []tally.Vote
-}
-
-func (l *log) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
-	site := reader.Rules.Site(l.id)
-	if reader != l.reader {
-		l.reader, l.votes = reader, nil
-		families := tally.Families{}
-		for i, line := range l.reports {
-			if vote, counts := reader.Vote(l.id, site, uint64(i+1), &line.Report); counts {
-				families.Join(&vote)
-				l.votes = append(l.votes, vote)
-			}
-		}
-	}
-	return &tally.Window{Site: site, Cuts: cuts, Votes: l.votes}
-}
 
 // disk places a log's reports in time with the real clock.Timeline, on a machine
 // whose clock drifts and which forgets in a crash what it had not saved.
@@ -74,8 +44,8 @@ func (d *disk) uptimeAt(t time.Time) time.Duration {
 
 // catchUp saves the reports that have arrived, and returns the machine's uptime.
 func (d *disk) catchUp() time.Duration {
-	for n := len(d.readings); n < len(d.reports) && d.reports[n].Received.Before(d.world.now); n++ {
-		d.readings = append(d.readings, d.timeline.Append(d.uptimeAt(d.reports[n].Received), uint64(n+1)))
+	for n := len(d.readings); n < len(d.received) && d.received[n].Before(d.world.now); n++ {
+		d.readings = append(d.readings, d.timeline.Append(d.uptimeAt(d.received[n]), uint64(n+1)))
 		d.saved = d.timeline
 	}
 	return d.uptimeAt(d.world.now)

@@ -43,10 +43,10 @@ type cutOf struct {
 func newJudge(w *world, versions map[string]*rules.Rules) *judge {
 	j := &judge{
 		world: w, logs: map[string]*log{}, newest: map[int64]*ranking.Ranking{}, cuts: map[cutOf]uint64{},
-		counted: map[string][]bool{}, uncounted: len(w.Reports), outcomes: map[revisionOf]*central.Outcome{},
+		counted: map[string][]bool{}, uncounted: w.logs.reports, outcomes: map[revisionOf]*central.Outcome{},
 	}
 	for id, c := range w.cloudlets {
-		j.logs[id], j.counted[id] = &log{id: id, reports: c.disk.reports}, make([]bool, len(c.disk.reports))
+		j.logs[id], j.counted[id] = new(w.logs.copyOf(id)), make([]bool, len(c.disk.received))
 	}
 	j.fold = central.NewFold(j, versions)
 	return j
@@ -111,12 +111,12 @@ func (j *judge) checkRecord(p *rounds.Proposal) error {
 
 // checkCuts checks that the cut is at the epoch's end, and that no cut has moved.
 func (j *judge) checkCuts(p ranking.StepProducer, epoch int64) error {
-	settings, reports := j.world.settings, j.logs[p.ID].reports
+	settings, received := j.world.settings, j.logs[p.ID].received
 	end, epsilon := settings.End(epoch), min(time.Second, settings.Epoch()/10)
-	if p.Cut > 0 && reports[p.Cut-1].Received.After(end.Add(epsilon)) {
+	if p.Cut > 0 && received[p.Cut-1].After(end.Add(epsilon)) {
 		return fmt.Errorf("cut %d holds a report from after the epoch", p.Cut)
 	}
-	if p.Cut < uint64(len(reports)) && reports[p.Cut].Received.Before(end.Add(-epsilon)) {
+	if p.Cut < uint64(len(received)) && received[p.Cut].Before(end.Add(-epsilon)) {
 		return fmt.Errorf("cut %d lacks a report of the epoch", p.Cut)
 	}
 	for age, cut := range slices.Concat([]uint64{p.Cut}, p.Earlier) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -102,7 +103,9 @@ func (e *end) pump() {
 func (e *end) transmit(number uint64, data []byte) {
 	c, w := e.link.cloudlet, e.link.cloudlet.world
 	w.result.Transcript = guard.Mix(w.result.Transcript, uint64(w.now.UnixNano()), xxhash.Sum64(data))
-	e.meter.spend(w, len(data)+packetOverhead)
+	if e.meter.spend(w, len(data)+packetOverhead); w.streamed != nil && e.meter.used(w.now) > c.uplink().BudgetBytes {
+		w.fail(fmt.Errorf("the link of %s exceeds its budget", c.ID))
+	}
 	e.flow.Sent(w.now, len(data)+packetOverhead)
 	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead
 	size, arrive := len(data)+packetOverhead, func() { e.peer.absorb(number, data) }

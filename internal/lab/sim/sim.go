@@ -46,6 +46,8 @@ type Scenario struct {
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
 	Handover  Handover
+
+	streamed *logs
 }
 
 // Handover is how a new leader gets the pushes. journal/resumed-push.md compares the designs.
@@ -127,6 +129,7 @@ const (
 
 type world struct {
 	Scenario
+	logs     *logs
 	settings rules.Settings
 	library  *rounds.Library
 	random   *rand.Rand
@@ -143,15 +146,16 @@ type world struct {
 }
 
 // Run plays a scenario. It fails if a ranking is wrong, if an epoch is never
-// published, if a report counts in no ranking, or if the last ranking is not complete.
+// published, if a report counts in no ranking, if a streamed run exceeds a budget, or if the last ranking is not complete.
 func Run(s Scenario) (*Result, error) {
-	if len(s.Reports) == 0 {
+	logs := s.logs()
+	if logs.reports == 0 {
 		return nil, errors.New("the scenario has no reports")
 	}
 	settings := s.Rules.Settings
 	first, last := s.span()
 	w := &world{
-		Scenario: s, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)),
+		Scenario: s, logs: logs, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)),
 		result:  Result{Traffic: map[int64]*Traffic{}, Learnt: map[int64]Learnt{}},
 		library: rounds.NewLibrary(), now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
@@ -167,7 +171,7 @@ func Run(s Scenario) (*Result, error) {
 	for range s.HubCrashes {
 		w.after(w.upTo(w.calmFrom.Sub(w.now)), w.hub.crash)
 	}
-	if s.Mishap > 0 || s.HubCrashes > 0 || len(s.Faults) > 0 {
+	if s.Mishap > 0 || s.HubCrashes > 0 || len(s.Faults) > 0 && s.streamed == nil {
 		last = settings.EpochOf(w.calmFrom.Add(healing)) + 1
 	}
 
