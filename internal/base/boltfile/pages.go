@@ -55,6 +55,9 @@ func (p page) branch(i int64) element {
 // none is on the way to a bucket's last key. Keys can then be appended without harm.
 var ErrInnerPages = errors.New("the other pages are sound")
 
+// ErrFreeList comes with Check's ErrDamaged if the file can still be read, since only its list of free pages is damaged.
+var ErrFreeList = errors.New("the list of free pages")
+
 // errNoPage is damage that bbolt refuses to follow.
 var errNoPage = errors.New("the page is gone")
 
@@ -225,7 +228,7 @@ func (c *checker) freeList(number uint64) error {
 	if number == unsaved {
 		return nil
 	}
-	damaged := fmt.Errorf("the list of free pages: %w", ErrDamaged)
+	damaged := fmt.Errorf("%w: %w", ErrFreeList, ErrDamaged)
 	header, size, err := c.open(number)
 	if err != nil || header.kind() != freeListPage {
 		return damaged

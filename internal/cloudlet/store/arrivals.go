@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"time"
 
 	"crest/internal/base/wire"
@@ -17,38 +16,19 @@ type arrival struct {
 	// at is when it came, as state.lived counts, unless it is not timed.
 	at    time.Duration
 	timed bool
-	// site is where the cloudlet stood, if format 4 noted that. Now the origin has it.
-	site *report.Site
 }
 
-// arrivalMark begins an arrival that has more than content. No id is so long that content could begin with it.
-var arrivalMark = []byte{0xff, 0xff, 0x7f}
-
 func (a arrival) encode() []byte {
-	w := wire.Writer(bytes.Clone(arrivalMark))
+	var w wire.Writer
 	w.Bool(a.timed)
 	w.Int(int64(a.at))
-	if w.Bool(a.site != nil); a.site != nil {
-		w.Int(int64(a.site.Lat))
-		w.Int(int64(a.site.Lon))
-	}
-	w.Bytes(a.content)
-	return w
+	return append(w, a.content...)
 }
 
 // decodeArrival takes a payload that has passed its checksum.
 func decodeArrival(payload []byte) arrival {
-	rest, marked := bytes.CutPrefix(payload, arrivalMark)
-	if !marked {
-		return arrival{content: payload}
-	}
-	in := wire.NewReader(rest)
-	a := arrival{timed: in.Bool(), at: time.Duration(in.Int())}
-	if in.Bool() {
-		a.site = &report.Site{Lat: int32(in.Int()), Lon: int32(in.Int())}
-	}
-	a.content = in.Bytes()
-	return a
+	in := wire.NewReader(payload)
+	return arrival{timed: in.Bool(), at: time.Duration(in.Int()), content: in.Rest()}
 }
 
 // lived turns an uptime into a time that runs on through reboots, and stands still while the machine is off.
@@ -73,8 +53,6 @@ func (s *Store) arriving(next *state, content []byte) (arrival, report.OriginID)
 	}
 	return arrival{content: encodeContent(&r, photos), at: next.lived(uptime), timed: true}, r.Origin.ID
 }
-
-func (a arrival) damaged() bool { return a.content == nil }
 
 // awaitsStamps reports whether the next boot would need to know how long this one lasted.
 func (s *Store) awaitsStamps() bool {

@@ -49,11 +49,6 @@ func sameTarget(sent, saved *report.Report) bool {
 	return saved.CorrectsID == "" && saved.CorrectsOrigin.IsZero() && (saved.Corrects == 0 || saved.Replaced)
 }
 
-// inFormat2 returns the fields that format 2 kept of a report.
-func inFormat2(r report.Report) report.Report {
-	return report.Report{ID: r.ID, Reporter: r.Reporter, Time: r.Time, Text: r.Text, Tags: r.Tags, Location: r.Location}
-}
-
 // withIDSuffix returns content whose id has a suffix, and still fits its limit.
 func withIDSuffix(content []byte, suffix uint64) []byte {
 	r, photos, _ := decodeContent(content) // It has passed its checksum.

@@ -17,7 +17,7 @@ var everything = report.Report{
 
 // withOrigins returns a report with the fields of format 5 too.
 func withOrigins(r report.Report) report.Report {
-	r.People, r.WaterCm = 4, 50
+	r.People, r.WaterCm, r.Format = 4, 50, 4
 	id := func(counter uint64) report.OriginID { return report.OriginID{Producer: "p", Boot: 9, Counter: counter} }
 	r.Origin = report.Origin{ID: id(2), Site: &report.Site{Lat: 1, Lon: 2}, Earliest: time.Unix(0, 3).UTC(), Latest: time.Unix(0, 4).UTC()}
 	r.CorrectsOrigin, r.ReplacedBy, r.Precedes, r.CountedElsewhere, r.Again, r.Row = id(1), id(3), 1, true, true, 6
@@ -32,7 +32,7 @@ const (
 	secondPart = "\x03Elm\x01\x04Mill" + one + two + "\x01\x01" + two + one + "\x00\x00\x00\x00\x00\x00\x00\x00\x01\x03555\x01\x01a\x01"
 
 	boot       = "\x01p\x00\x00\x00\x00\x00\x00\x00\x09"
-	originPart = "\xff\xff\x7e\x02" + boot + "\x01\x02\x04\x01\x06\x01\x08\x01\x01\x01\x06\x03" + boot
+	originPart = "\xff\xff\x7e\x02" + boot + "\x01\x02\x04\x01\x06\x01\x08\x01\x01\x09\x06\x03" + boot
 )
 
 func TestContentKeepsItsBytes(t *testing.T) {
@@ -83,9 +83,8 @@ func TestAMirrorHoldsEveryField(t *testing.T) {
 
 func TestARetryMatchesAReportSavedBeforePhotosGavePositions(t *testing.T) {
 	s, photos := openStore(t, t.TempDir()), [][]byte{[]byte("photo")}
-	_, _, err := s.Save(t.Context(), &report.Report{ID: "a"}, photos)
+	_, _, err := s.Save(t.Context(), &report.Report{ID: "a", Format: 3}, photos)
 	must(t, err)
-	must(t, s.change(t.Context(), func(next state) error { next.Format3 = 1; return s.commit(next) }))
 	if seq, repeated, err := s.Save(t.Context(), &report.Report{ID: "a", PhotoLocation: everything.PhotoLocation}, photos); seq != 1 || !repeated {
 		t.Errorf("got %d, %t, %v", seq, repeated, err)
 	}

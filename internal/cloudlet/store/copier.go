@@ -65,9 +65,6 @@ func (c *copier) run(ctx context.Context, keep uint64, holdRest bool) error {
 	if err := c.copyHeld(); err != nil {
 		return err
 	}
-	if keep < c.old.Head || c.lost > 0 { // Format 2's reports may not be the first that are held.
-		c.next.HeldFormat2 = 0
-	}
 	c.next.lose(c.lost)
 	c.unwritten = append(c.unwritten, c.next.entry())
 	return c.flush()
@@ -155,11 +152,7 @@ func (c *copier) replacement(after uint64) (r record, err error) {
 }
 
 func (c *copier) copyHeld() error {
-	var before uint64
-	hold := func(a arrival) error {
-		before++
-		return c.add(c.next.Held.add(c.old.withOrigin(a, before)))
-	}
+	hold := func(a arrival) error { return c.add(c.next.Held.add(a)) }
 	keep := func(fragments []fragment) error {
 		for _, f := range fragments {
 			payload, err := c.wreck.read(f)
@@ -185,9 +178,6 @@ func (c *copier) copyHeld() error {
 		if err != nil {
 			return err
 		}
-	}
-	if c.from == nil && c.old.Version < placesSince {
-		return keep(c.wreck.hashed)
 	}
 	return nil
 }

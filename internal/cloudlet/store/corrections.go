@@ -79,14 +79,6 @@ func (n *numbering) familiesOf(reporter string) (*family.Log, error) {
 
 func (n *numbering) readFamilies(reporter string) (*family.Log, error) {
 	seqs, err := n.disk.corrections(reporter)
-	if errors.Is(err, errUnlisted) {
-		if n.failure == nil {
-			n.failure = n.listCorrections()
-		}
-		if err = n.failure; err == nil {
-			seqs, err = n.disk.corrections(reporter)
-		}
-	}
 	if len(seqs) == 0 || err != nil {
 		return nil, err
 	}

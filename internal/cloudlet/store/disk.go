@@ -153,9 +153,6 @@ func (d *disk) write(entries []entry) error {
 func put(tx *bolt.Tx, entries []entry) error {
 	for _, e := range entries {
 		b, err := bucket(tx, e.table)
-		if errors.Is(err, errUnlisted) {
-			continue
-		}
 		if err != nil {
 			return err
 		}
@@ -175,9 +172,7 @@ func put(tx *bolt.Tx, entries []entry) error {
 }
 
 func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
-	if b = tx.Bucket([]byte(t)); b == nil && t == correctionTable {
-		return nil, errUnlisted
-	} else if b == nil {
+	if b = tx.Bucket([]byte(t)); b == nil {
 		return nil, fmt.Errorf("no %s table: %w", t, ErrCorrupt)
 	}
 	if t == logTable {

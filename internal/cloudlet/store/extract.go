@@ -108,7 +108,8 @@ func (e *Extract) Encode() []byte {
 func DecodeExtract(data []byte) (e *Extract, err error) {
 	in := wire.NewReader(data)
 	e = &Extract{after: in.Uint(), base: in.Fixed64()}
-	if e.source, err = decodeState(in.Bytes()); err != nil {
+	source, err := decodeEarlierState(in.Bytes()) // The twin may not have been upgraded yet.
+	if err != nil {
 		return nil, fmt.Errorf("%w: %s", wire.ErrMalformed, err.Error()) // It is not damage to a disk here.
 	}
 	for range in.Len() {
@@ -119,9 +120,10 @@ func DecodeExtract(data []byte) (e *Extract, err error) {
 		if err != nil {
 			return nil, wire.ErrMalformed
 		}
-		e.records = append(e.records, r)
+		e.records = append(e.records, source.upgradeRecord(e.Through()+1, r))
 	}
-	s := e.source
+	e.source = source.upgraded()
+	s := source.state
 	if s.Version == 0 || s.LogID == 0 || e.after > s.Head || uint64(len(e.records)) > s.Head-e.after || s.Timeline.Stamped > s.Reach {
 		in.Fail()
 	}
@@ -146,7 +148,7 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 		}
 		next := e.source
 		next.Head, next.Hash, next.Reach, next.Held = own.Head, e.base, max(next.Reach, own.Reach), own.Held
-		next.HeldFormat2, next.NewVoids = own.HeldFormat2, 0
+		next.NewVoids = 0
 		if s.role != copied {
 			if own.Astray.open() {
 				next.Astray = own.Astray

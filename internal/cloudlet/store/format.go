@@ -16,10 +16,8 @@ import (
 	"crest/internal/model/fork"
 )
 
-// formatVersion covers the tables below and the folder's layout. In format 2 no content
-// has a second part. Before format 4 the retry keys have no links, and held reports no places.
-// Before format 5 no content has an origin, and there is no correctionTable. upgrade.go deals with those.
-const formatVersion, oldestFormat = 5, 2
+// formatVersion covers the tables below and the folder's layout. migrate.go deals with the earlier ones.
+const formatVersion = 5
 
 // A table's every value ends in the CRC-32C of its key and the rest of the value.
 type table string
@@ -78,17 +76,10 @@ type state struct {
 	Counter  uint64 `json:"counter,omitempty"`
 	// Carries means that the log has taken reports that another cloudlet saved first.
 	Carries bool `json:"carries,omitempty"`
-	// UpgradedBoot is the boot in the origins of the records that were saved without one.
-	UpgradedBoot uint64 `json:"upgraded_boot,omitempty"`
 	// Held is this disk's own, and is not taken from a twin.
 	Held span `json:"held,omitzero"`
 	// EarlierUptime is this disk's own too: see lived.
 	EarlierUptime time.Duration `json:"earlier_uptime_ns,omitempty"`
-	// The reports up to these seqs were saved in formats 2 and 3 at the latest.
-	Format2 uint64 `json:"format_2,omitempty"`
-	Format3 uint64 `json:"format_3,omitempty"`
-	// HeldFormat2 is how many of the oldest held reports were held in format 2.
-	HeldFormat2 uint64 `json:"held_format_2,omitempty"`
 	// Parked is set while the log's records are in a damaged file that waits for room.
 	Parked *parked `json:"parked,omitempty"`
 	// Inherited is as Store.Inherited returns it.
@@ -153,7 +144,6 @@ func decodeState(payload []byte) (state, error) {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
 	}
 	s.Reach = max(s.Reach, s.Head)
-	s.noteFormat()
 	return s, nil
 }
 

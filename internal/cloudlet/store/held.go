@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 )
 
@@ -29,8 +27,7 @@ func (h *span) add(reports ...arrival) []entry {
 }
 
 // The keys of held reports differ from all others in their length, by which a repair knows them.
-// Before format 4 they were hashes.
-const heldKeySize, hashedKeySize = 9, 16
+const heldKeySize = 9
 
 func heldKey(place uint64) []byte { return append([]byte{'h'}, seqKey(place)...) }
 
@@ -117,19 +114,12 @@ func (s *Store) judgeHeld(p pending, sameCommit []byte) (known Result) {
 		return Result{}
 	}
 	earlier, err := s.heldUnder(p.key)
-	wasFormat2 := len(earlier) > 0 && s.heldByFormat2(p.key)
 	if sameCommit != nil {
 		earlier = append(earlier, sameCommit)
 	}
 	for _, content := range earlier {
 		if known = s.repeatOf(p, 0, content); known.Repeated {
 			return known
-		}
-	}
-	if wasFormat2 {
-		sent, photos, _ := decodeContent(p.content) // It was encoded here.
-		if old := s.repeatOf(pendingOf(encodeContent(new(inFormat2(sent)), photos)), 0, earlier[0]); old.Repeated {
-			return old
 		}
 	}
 	inLog := s.findOriginal(p)
@@ -144,32 +134,27 @@ func (s *Store) judgeHeld(p pending, sameCommit []byte) (known Result) {
 	return known
 }
 
-// heldByFormat2 reports whether format 2 held the oldest report that heldUnder has found for a key.
-func (s *Store) heldByFormat2(key retryKey) bool {
-	now := s.current.Load()
-	return slices.ContainsFunc(s.heldIndex.places[key], func(place uint64) bool {
-		return place > now.Held.After && place <= now.Held.After+now.HeldFormat2
-	})
-}
-
 // Held returns how many reports wait outside the log, where Scan does not see them.
 func (s *Store) Held() uint64 { return s.current.Load().Held.count() }
 
-// EachHeld is ScanHeld for a folder of any format, also a stopped cloudlet's, and gives the photos too.
+// EachHeld is ScanHeld for a stopped cloudlet's folder too, and gives the photos. It goes on past a damaged report.
 func (s *Store) EachHeld(fn func(Saved, []Digest) error) error {
 	var all []arrival
-	read := func(now state) (err error) {
-		all, _, err = s.allHeld(&now)
-		if err == nil && (uint64(len(all)) < now.Held.count() || slices.ContainsFunc(all, arrival.damaged)) {
-			err = fmt.Errorf("a held report is missing or fails its checksum: %w", ErrCorrupt)
+	read := func(now state) (failure error) {
+		for place := now.Held.After + 1; place <= now.Held.Through; place++ {
+			if a, err := s.disk.held(place); err == nil {
+				all = append(all, a)
+			} else {
+				failure = err
+			}
 		}
-		return err
+		return failure
 	}
 	err := s.change(context.Background(), read)
 	if errors.Is(err, ErrReadOnly) {
 		err = read(s.current.Load().state)
 	}
-	for _, a := range slices.DeleteFunc(all, arrival.damaged) {
+	for _, a := range all {
 		if err := fn(s.view().held(a.content), record{content: a.content}.photos()); err != nil {
 			return err
 		}
@@ -190,7 +175,7 @@ func (s *Store) ScanHeld(after uint64, fn func(place uint64, saved Saved) error)
 			}
 			return s.notice(err)
 		})
-		if a.content == nil {
+		if len(a.content) == 0 {
 			return err
 		}
 		saved := s.view().held(a.content)
@@ -220,8 +205,7 @@ func (s *Store) admitHeld() error {
 		next := s.current.Load().state
 		var reports []pending
 		var deletions []entry
-		most := int(min(cmp.Or(next.HeldFormat2, maxGroup), maxGroup))
-		for size := 0; next.Held.count() > 0 && len(reports) < most && size < extractBytes; {
+		for size := 0; next.Held.count() > 0 && len(reports) < maxGroup && size < extractBytes; {
 			next.Held.After++
 			a, err := s.disk.held(next.Held.After)
 			if err != nil {
@@ -238,10 +222,6 @@ func (s *Store) admitHeld() error {
 			if p.result.Err != nil {
 				return p.result.Err
 			}
-		}
-		if next.HeldFormat2 > 0 {
-			next.HeldFormat2 -= uint64(len(reports))
-			next.Format2 = next.Head + uint64(len(fresh))
 		}
 		if err := n.commit(next, deletions...); err != nil {
 			return err

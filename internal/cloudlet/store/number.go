@@ -97,7 +97,7 @@ func (n *numbering) mendFamily(r *report.Report) error {
 
 // sameOrigin returns the log's own copy of a report. If another report has its origin, it gets the next boot that is free.
 func (n *numbering) sameOrigin(r *report.Report) (Saved, error) {
-	for r.Origin.ID = n.view().identify(r.Origin.ID, 0); ; r.Origin.ID.Boot++ {
+	for r.Origin.ID = n.view().identify(r.Origin.ID); ; r.Origin.ID.Boot++ {
 		if saved, err := n.byOrigin(r.Origin.ID); saved.Seq == 0 || !sharesOriginOnly(r, &saved.Report) {
 			return saved, err
 		}
@@ -107,7 +107,7 @@ func (n *numbering) sameOrigin(r *report.Report) (Saved, error) {
 // nameTarget gives a correction the id and the origin of its target, if the log has that. A seq that is not its
 // sender's, which could not be refused if the correction was held, becomes an id that names nothing.
 func (n *numbering) nameTarget(r *report.Report) (stray bool, err error) {
-	r.CorrectsOrigin = n.view().identify(r.CorrectsOrigin, 0)
+	r.CorrectsOrigin = n.view().identify(r.CorrectsOrigin)
 	target, err := n.findTarget(r)
 	if target.isOf(r.Reporter) {
 		r.CorrectsID, r.CorrectsOrigin = target.Report.ID, target.Report.Origin.ID

@@ -37,16 +37,13 @@ type view struct {
 
 func (s *Store) view() view { return view{&s.current.Load().state, s.Producer(), s.Site()} }
 
-// identify returns the origin of the record at a seq, given the one that it is stored with.
-func (v view) identify(stored report.OriginID, seq uint64) report.OriginID {
-	if stored.IsZero() {
-		stored = report.OriginID{Boot: v.UpgradedBoot, Counter: seq}
+// identify adds this cloudlet to an origin that names none.
+func (v view) identify(id report.OriginID) report.OriginID {
+	if id.IsZero() {
+		return report.OriginID{}
 	}
-	if !stored.IsZero() {
-		stored.Producer = cmp.Or(stored.Producer, v.producer)
-		return stored
-	}
-	return report.OriginID{}
+	id.Producer = cmp.Or(id.Producer, v.producer)
+	return id
 }
 
 // saved reads a record that is no void.
@@ -57,9 +54,8 @@ func (v view) saved(seq uint64, r record) (Saved, error) {
 	}
 	saved, t := Saved{Seq: seq, Report: content, Photos: len(photos)}, &v.Timeline
 	origin := &saved.Report.Origin
-	if origin.IsZero() {
+	if asMigrated(&content) {
 		saved.Hash = r.hash
-		v.upgrade(&saved.Report, seq)
 	}
 	if !content.CarriedTo(v.producer) {
 		origin.Site = cmp.Or(origin.Site, v.Sites.at(seq))
@@ -83,7 +79,7 @@ func (v view) saved(seq uint64, r record) (Saved, error) {
 
 // complete adds to a report, held or not, what its origin implies.
 func (v view) complete(r *report.Report) {
-	r.Origin.ID, r.CorrectsOrigin = v.identify(r.Origin.ID, 0), v.identify(r.CorrectsOrigin, 0)
+	r.Origin.ID, r.CorrectsOrigin = v.identify(r.Origin.ID), v.identify(r.CorrectsOrigin)
 	if r.Origin.Earliest.Equal(unbounded) {
 		r.Origin.Earliest = time.Time{}
 	}

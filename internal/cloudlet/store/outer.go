@@ -67,6 +67,14 @@ type outerWitness struct {
 	started uint64
 	// readOnly means that the file may have fallen behind in an earlier run too.
 	readOnly bool
+	// migrated means that the log comes from a release which may have kept no witness.
+	migrated bool
+}
+
+func (w *outerWitness) noteMigration() {
+	if w != nil {
+		w.migrated = true
+	}
 }
 
 func openOuterWitness(path string, owner uint64, mirrored bool, open func(string) (*note, []byte, error)) *outerWitness {
@@ -241,7 +249,7 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	if !w.mirrored {
 		w.catchUpWith(saved)
 	}
-	if !w.vouched() && !w.mirrored && saved.Version == formatVersion { // No earlier format had a witness.
+	if !w.vouched() && !w.mirrored && !w.migrated {
 		saved.Inherited = saved.Head
 	}
 	if w.copied() && !w.mirrored {

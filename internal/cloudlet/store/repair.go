@@ -94,7 +94,6 @@ func (s *Store) Rewind(ctx context.Context, keep, reach uint64) error {
 			reach = max(reach, old.Reach)
 		}
 		next.Reach, next.Counted = max(keep, reach), min(next.Counted, keep)
-		next.Format2, next.Format3 = min(next.Format2, keep), min(next.Format3, keep)
 		next.Inherited = min(next.Inherited, keep)
 		next.Timeline.Trim(keep)
 		next.Sites = next.Sites.trimmed(keep)
@@ -194,7 +193,6 @@ func (s *Store) rewrite(ctx context.Context, c *copier, keep uint64) error {
 	if err := s.roomToCopy(s.disk.path); keep > 0 && errors.Is(err, errNoRoomForCopy) {
 		return err
 	}
-	c.next.Version = formatVersion
 	if s.role != copied { // A copy that counted its own commits would seem ahead.
 		c.next.Commit++
 	}

@@ -188,18 +188,13 @@ func (s *Store) findByKey(p pending) Result {
 func (s *Store) repeatOf(p pending, seq uint64, content []byte) Result {
 	sent, photos, _ := decodeContent(p.content) // Each was encoded here, or has passed its checksum.
 	saved, savedPhotos, _ := decodeContent(content)
-	now := s.current.Load()
-	savedBy := func(format uint64) bool { return seq != 0 && seq <= format }
-	if savedBy(now.Format2) {
-		sent = inFormat2(sent)
-	}
-	if p.unlocated || savedBy(now.Format3) && len(photos) > 0 && saved.PhotoLocation == nil {
+	if forgiveFormat(&sent, &saved, len(photos)); p.unlocated {
 		sent.PhotoLocation = saved.PhotoLocation
 	}
 	if !sameTarget(&sent, &saved) || !bytes.Equal(encodeContent(new(sent.Words()), photos), encodeContent(new(saved.Words()), savedPhotos)) {
 		return Result{Err: ErrConflict}
 	}
-	return Result{Seq: seq, Origin: s.view().identify(saved.Origin.ID, seq), Repeated: true}
+	return Result{Seq: seq, Origin: s.view().identify(saved.Origin.ID), Repeated: true}
 }
 
 // Compare returns the seq of r if it is in the log with whatever photos, or ErrNotFound or ErrConflict.

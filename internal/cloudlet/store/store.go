@@ -79,6 +79,8 @@ type Store struct {
 	retries retryIndex
 	space   *space
 	machine clock.Machine
+	// scratch is the folder of a reader's own copy of an earlier format's log, or "".
+	scratch string
 
 	current atomic.Pointer[snapshot]
 	term    atomic.Pointer[term]
@@ -189,6 +191,9 @@ func (s *Store) load() (err error) {
 	s.disk = newDisk(s.dir, s.role == reader)
 	s.persist = s.disk.write
 	if s.role == reader {
+		if err := s.migrate(); err != nil {
+			return err
+		}
 		if err = s.reload(); err == nil && s.isParked() {
 			return errParked
 		}
@@ -213,6 +218,9 @@ func (s *Store) load() (err error) {
 
 func (s *Store) start() error {
 	if err := prepareFolder(s.dir, s.role != alone); err != nil {
+		return err
+	}
+	if err := s.migrate(); err != nil {
 		return err
 	}
 	s.space.layBallast()
@@ -269,13 +277,8 @@ func (s *Store) bringUpToDate(saved *state) error {
 	if err := s.notice(s.retries.recover(s.disk, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
 		return err
 	}
-	entries, err := s.upgradeHeld(saved)
-	if err != nil {
-		return err
-	}
-	if changed := s.disk.witness.correct(saved); changed || len(entries) > 0 {
-		saved.Version = formatVersion
-		if err := s.persist(append(entries, saved.entry())); err != nil {
+	if s.disk.witness.correct(saved) {
+		if err := s.persist([]entry{saved.entry()}); err != nil {
 			return err
 		}
 	}
@@ -315,6 +318,9 @@ func (s *Store) release() error {
 	var err error
 	if s.disk != nil {
 		err = errors.Join(s.disk.close(), s.disk.witness.close())
+	}
+	if s.scratch != "" {
+		err = errors.Join(err, os.RemoveAll(s.scratch))
 	}
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())

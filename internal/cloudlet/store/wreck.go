@@ -20,7 +20,7 @@ const maxEntryBytes = 1 << 20
 type wreck struct {
 	file *os.File
 	// records and held are by rising seq or place.
-	records, held, hashed []fragment
+	records, held []fragment
 	// newest is the state of the highest commit, or zero.
 	newest state
 }
@@ -59,7 +59,7 @@ func (w *wreck) close() {
 
 // take tells the tables apart by the lengths of their keys.
 func (w *wreck) take(e boltfile.Entry) {
-	if len(e.Key) > hashedKeySize {
+	if len(e.Key) > heldKeySize {
 		return
 	}
 	payload, whole := verify(e.Key, e.Value)
@@ -72,10 +72,6 @@ func (w *wreck) take(e boltfile.Entry) {
 	case len(e.Key) == heldKeySize:
 		f.number = binary.BigEndian.Uint64(e.Key[1:])
 		w.held = append(w.held, f)
-	case len(e.Key) == hashedKeySize:
-		if r, _, err := decodeContent(payload); err == nil && r.ID != "" {
-			w.hashed = append(w.hashed, f)
-		}
 	case bytes.Equal(e.Key, stateKey):
 		if s, err := decodeState(payload); err == nil && s.Commit > w.newest.Commit {
 			w.newest = s
@@ -119,7 +115,7 @@ func (w *wreck) sift(of state) error {
 		seq := w.records[len(w.records)-1].number
 		rivals := numbered(w.records, seq)
 		w.records = w.records[:len(w.records)-max(len(rivals), 1)]
-		hasAfter := len(kept) > 0 && kept[len(kept)-1].number == seq+1 && !after.void()
+		hasAfter := len(kept) > 0 && kept[len(kept)-1].number == seq+1 && !after.void() && !asMigrated(new(heldAs(after.content).Report))
 		fitting, chosen := map[uint64]record{}, fragment{}
 		for _, f := range rivals {
 			r, err := w.record(f)

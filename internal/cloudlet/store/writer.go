@@ -198,7 +198,6 @@ func (s *Store) commit(next state, entries ...entry) error {
 
 func (s *Store) makeDurable(next *state, entries []entry) error {
 	if s.role != copied {
-		next.Version = formatVersion
 		next.Commit++
 		next.Producer, next.Counter = s.Producer(), max(next.Counter, s.counter)
 		if s.term.Load().mode == Numbering {

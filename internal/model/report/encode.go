@@ -73,12 +73,13 @@ var savedMark = []byte{0xff, 0xff, 0x7e}
 // AppendSaved is Append with the report's origin, and the rest of what only a log keeps.
 func AppendSaved[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []byte {
 	w := wire.Writer(to)
-	if !r.Origin.IsZero() || r.Row != 0 || !r.ReplacedBy.IsZero() {
+	if !r.Origin.IsZero() || r.Row != 0 || r.Format != 0 || !r.ReplacedBy.IsZero() {
 		w = append(w, savedMark...)
 		r.Origin.Write(&w)
 		w.Uint(r.Precedes)
 		w.Bool(r.CountedElsewhere)
 		w.Bool(r.Again)
+		w[len(w)-1] |= r.Format << 1
 		w.Uint(uint64(r.Row))
 		r.ReplacedBy.Write(&w)
 	}
@@ -90,8 +91,10 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 	content, saved := bytes.CutPrefix(content, savedMark)
 	in := wire.NewReader(content)
 	if saved {
-		r.Origin, r.Precedes, r.CountedElsewhere, r.Again, r.Row = ReadOrigin(in), in.Uint(), in.Bool(), in.Bool(), Key(in.Uint())
-		r.ReplacedBy = ReadOriginID(in)
+		r.Origin, r.Precedes, r.CountedElsewhere = ReadOrigin(in), in.Uint(), in.Bool()
+		flags := in.Byte()
+		r.Again, r.Format = flags&1 != 0, flags>>1
+		r.Row, r.ReplacedBy = Key(in.Uint()), ReadOriginID(in)
 	}
 	r.ID, r.Reporter, r.Time, r.Text = in.Text(), in.Text(), in.Text(), in.Text()
 	if n := in.Len(); n > 0 {
