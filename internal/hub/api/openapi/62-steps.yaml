@@ -36,6 +36,7 @@
                     last_step: {type: integer, description: The last rank step that counted it.}
                     remembers_from: {type: integer, description: "The first step whose labels it still knows, if it has forgotten earlier ones."}
                     moves_unknown: {type: boolean, description: True if it could not say which reports moved.}
+                    labels: {type: string, description: "The event of each of its reports, packed, if the hub counted them while it was away."}
                     excused: {type: boolean, description: "True if it gave a learn step every sample but the last."}
                     hash: {type: string, description: That of the cloudlet's log at the cut.}
                     doubts:
@@ -48,7 +49,7 @@
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
               prepares: {type: boolean, description: True of a rank step that took the learn step's samples before it counted.}
-              counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed."}
+              counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed or a producer had gone."}
               teaching:
                 type: object
                 description: The cloudlets that a rank step learnt from, if some left while it counted again. Those are in no score.
