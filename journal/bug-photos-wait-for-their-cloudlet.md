@@ -15,3 +15,6 @@ in each answer at the cut, against 2.5 to 4 KB for a cloudlet's whole epoch. Cit
 No shorter answer is exact: a cloudlet that is not told which items the hub shows must tell apart every set of withdrawn reports.
 
 **Not built.** The hub could name its items in the ranking's own round, with a bit for each in the answer. That costs bytes in every epoch, and still leaves the all-clears whose reach depends on the scheme, which comes after that answer.
+
+**Designed, and not built.** A cloudlet could name only the doubts among the reports that it has sent to the hubs, which are a few dozen. But a text for a past ranking may be sent after the answer at a later cut, and would then pass as undoubted there.
+So each item and each answer would need a serial number, and a restart would put all in doubt. Nine withdrawn items, or an all-clear of a like trouble, would still wait. That changes three protocols and only narrows a delay, whose error is on the safe side.

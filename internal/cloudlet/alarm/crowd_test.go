@@ -228,3 +228,15 @@ func BenchmarkCrowd(b *testing.B) {
 	b.ReportMetric(float64(bytes)/crowd, "B/witness")
 	b.ReportMetric(float64(messages), "messages")
 }
+
+func TestStrangersShareARowForTheSameWordsOnlyIfThoseAreAWitnesss(t *testing.T) {
+	for text, rows := range map[string]int{"We are trapped in Cypress Towers": 3, "My grandma is trapped in Cypress Towers": 3, "People trapped in Cypress Towers": 1} {
+		d := newBoard(newBench(t))
+		for n := range 3 {
+			d.save(pinned(says(fmt.Sprint("phone-", n), text, ""), 0, 10))
+		}
+		if got := d.settle(); len(got) != rows {
+			t.Errorf("%q makes the rows %s", text, whereabouts(got))
+		}
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/plight"
 	"crest/internal/model/report"
+	"crest/internal/model/scene"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 	"crest/internal/step/tally"
@@ -144,6 +145,7 @@ func (r reader) call(got *reading, says call.Word) call.Call {
 			c.Area = cmp.Or(c.Area, p.Names[0])
 		}
 	}
+	c.Personal = scene.EchoOf(&c) != 0 && !isWitness([]catalog.Name{{Key: c.Name}}, got, &c)
 	if r.scheme == nil || says != call.Danger {
 		return c
 	}
@@ -218,10 +220,14 @@ func extent(e *catalog.ViewEvent) (centre geo.Point, reachM int64) {
 func (r reader) looksOn(e *catalog.ViewEvent, got *reading, c *call.Call) bool {
 	ownAddress := c.House != "" && !slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == c.House })
 	otherHazards := got.Kinds &^ (r.partOf(e.Kind) | r.kindsOfSafety())
+	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !ownAddress && isWitness(e.Names, got, c)
+}
+
+// isWitness reports whether a call about a scene with some names has nothing of a household's.
+func isWitness(names []catalog.Name, got *reading, c *call.Call) bool {
 	answersForm := c.Ticked || got.Report.People > 0 || got.Report.WaterCm > 0
 	reachable := c.Contact != "" || phoneNumber.MatchString(got.Report.Text)
-	ofHousehold := answersForm || reachable || ownAddress || c.Unit != ""
-	return got.Kinds.Has(e.Kind) && otherHazards == 0 && !ofHousehold && anyoneCouldSay(e, got)
+	return !answersForm && !reachable && c.Unit == "" && anyoneCouldSay(names, got)
 }
 
 var phoneNumber = regexp.MustCompile(`(\d[ ().-]{0,2}){7}`)

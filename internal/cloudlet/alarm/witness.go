@@ -29,11 +29,11 @@ func mayBeOfSender(got *reading) bool {
 	return reachable || got.People.HasSender() || slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isOwn)
 }
 
-// anyoneCouldSay reports whether a call tells of several people in general, and has no word but an event's own names and witnessWords.
-func anyoneCouldSay(e *catalog.ViewEvent, got *reading) bool {
+// anyoneCouldSay reports whether a call tells of several people in general, and has no word but its scene's own names and witnessWords.
+func anyoneCouldSay(names []catalog.Name, got *reading) bool {
 	var ofScene []string
 	for _, p := range got.Phrases {
-		if slices.ContainsFunc(e.Names, func(n catalog.Name) bool { return n.Key == p.Names[0] }) {
+		if slices.ContainsFunc(names, func(n catalog.Name) bool { return n.Key == p.Names[0] }) {
 			ofScene = append(ofScene, wordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
 		}
 	}

@@ -88,6 +88,8 @@ type Call struct {
 	// of that event's own scene, and not of a household in or near it.
 	Event uint64 `json:"event,omitempty"`
 	Crowd bool   `json:"crowd,omitempty"`
+	// Personal means that it is from a named building, and is no mere witness's. So a stranger's very same words are another household's.
+	Personal bool `json:"personal,omitempty"`
 	// Ticked is the sender's own word that a life is in danger.
 	Ticked bool `json:"ticked,omitempty"`
 	// Flood means that the sender is muted, or has called far more often than one person would.

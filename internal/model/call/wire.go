@@ -43,6 +43,7 @@ const (
 	oldKeyBit
 	strayBit
 	correctsIDBit
+	personalBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -144,7 +145,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.Plight != plight.Plight{}, c.PrecisionM > 0, c.Bare, c.Event != 0,
 		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
-		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0,
+		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -200,14 +201,14 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*correctsIDBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*personalBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
 	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
 	c.Origin, c.Relayed, c.MayBeStale = last.Origin, flags&relayedBit != 0, flags&staleBit != 0
-	if flags&newBootBit != 0 {
+	if c.Personal = flags&personalBit != 0; flags&newBootBit != 0 {
 		c.Origin = report.ReadOriginID(r)
 	} else if !c.Origin.IsZero() {
 		c.Origin.Counter += c.Seq - last.Seq

@@ -143,7 +143,7 @@ func (p *Part) Follow(lead Lead) {
 // EchoOf is 0 unless a call may be one of a crowd that has no event yet: it names a site, has its own good pin, and has nothing of a household's.
 func EchoOf(c *call.Call) uint64 {
 	onSite := c.Name != "" && c.Sharp() && !c.Indirect
-	ofHousehold := c.Ticked || cmp.Or(c.Contact, c.House, c.Unit) != ""
+	ofHousehold := c.Ticked || c.Personal || cmp.Or(c.Contact, c.House, c.Unit) != ""
 	if c.Text == "" || !onSite || ofHousehold || c.Flood {
 		return 0
 	}
