@@ -161,11 +161,13 @@ func (m *Message) Note(mark Mark) {
 // someone has reopened is not closed behind their back, and one that is closed is not undone by an acknowledgement.
 var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Open: 3}
 
-// standingMark returns the decision that stands on a message, of those made before a Unix millisecond. It is zero if there is none.
+// standingMark returns the decision that stands on a message, of those made before a Unix millisecond:
+// the firmest that no later one's maker saw. It is zero if there is none.
 func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
-	for _, mark := range m.Marks {
-		overruled := !mark.saw(standing) && firmness[standing.State] > firmness[mark.State]
-		if mark.As == as && mark.Order < before && !overruled {
+	counts := func(mark Mark) bool { return mark.As == as && mark.Order < before }
+	for i, mark := range m.Marks {
+		supersedes := func(later Mark) bool { return counts(later) && later.saw(mark) }
+		if counts(mark) && firmness[mark.State] >= firmness[standing.State] && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
 			standing = mark
 		}
 	}
