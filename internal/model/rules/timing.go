@@ -18,6 +18,8 @@ const (
 	usableBytesPerKbit = 105
 	// With districts the line stands idle for this much longer, since Learn takes two more samples, and twice groups ten times the votes.
 	districtsIdle = 55 * time.Second
+	// A line that is not declared may have only thinKbps for each usualFleet. A first catalog then delays its ranking by about thinDelay.
+	thinKbps, thinDelay = 512, 10 * time.Second
 )
 
 // Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.
@@ -26,17 +28,21 @@ func (r *Rules) Timing() Settings {
 	if r.Districts != nil {
 		shares += len(r.Sites)
 	}
-	// A frame has it already, and has neither districts nor a line.
-	s.FleetLead = max(s.FleetLead, min(leadPerCloudlet*time.Duration(shares), mostFleetLead), r.timeForFirstCatalog())
+	if s.FleetLead == 0 { // A frame has it already, and has neither districts nor a line.
+		s.FleetLead = max(min(leadPerCloudlet*time.Duration(shares), mostFleetLead), r.timeForFirstCatalog())
+	}
 	return s
 }
 
 func (r *Rules) timeForFirstCatalog() time.Duration {
-	if r.HubKbps <= 0 {
-		return 0
-	}
 	bytes := int64(len(r.Sites)) * int64(RegionBytes+placeBytes*len(r.Districts.All())*r.DistrictK)
-	carrying := min(time.Duration(bytes/usableBytesPerKbit/r.HubKbps)*time.Second, MaxEpoch)
+	timeAt := func(kbps int64) time.Duration {
+		return min(time.Duration(bytes/usableBytesPerKbit/kbps)*time.Second, MaxEpoch)
+	}
+	carrying := max(timeAt(thinKbps*int64(max(len(r.Sites), usualFleet))/usualFleet)-thinDelay, 0)
+	if r.HubKbps > 0 {
+		carrying = max(timeAt(r.HubKbps), time.Millisecond) // so that its frame does not take it for undeclared
+	}
 	return carrying + min(r.idle()-usualLead, carrying)
 }
 

@@ -16,7 +16,8 @@ func TestTheLeadLetsTheLineCarryAFirstCatalog(t *testing.T) {
 		epoch, lead          time.Duration
 		leastRoom            int64
 	}{
-		{400, 0, 0, 5 * time.Minute, 10 * time.Second, 1 << 40},
+		{100, 0, 0, 5 * time.Minute, 10 * time.Second, 1 << 40},
+		{400, 0, 0, 5 * time.Minute, 37 * time.Second, 1 << 40},
 		{400, 0, 512, 5 * time.Minute, 47 * time.Second, 4900},
 		{1000, 0, 2000, 5 * time.Minute, 33 * time.Second, 4800},
 		{1000, 64, 2000, 5 * time.Minute, 120 * time.Second, 12_500},
