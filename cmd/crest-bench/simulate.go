@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"crest/internal/lab/sim"
 	"crest/internal/model/fleet"
@@ -81,9 +82,14 @@ is shown beside each ranking.`,
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	f.StringVar((*string)(&scenario.Handover), "handover", string(sim.Resume), "how a new leader gets the pushes: resume, or the rival designs ask and standby")
-	f.BoolVar(&scenario.Undeclared, "undeclared", false, "do not tell the nodes of the shared lines")
+	addLineFlags(f, &scenario)
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)
+}
+
+func addLineFlags(f *pflag.FlagSet, s *sim.Scenario) {
+	f.BoolVar(&s.Undeclared, "undeclared", false, "do not tell the nodes of the shared lines")
+	f.Float64Var(&s.Rain, "rain", 0, "the part of its rate that each shared line keeps in two epochs of every four")
 }
 
 // loadSetting reads all of a workload but its reports.

@@ -57,7 +57,7 @@ A line for each epoch gives the delay until a ranking had every healthy cloudlet
 	f.IntVar(&jobs, "jobs", 4, "how many of them run at once")
 	f.IntVar(&sources.K, "k", 25, "length of a ranking")
 	f.IntVar(&sources.DistrictK, "district-k", 0, "length of a ranking for each district")
-	f.BoolVar(&scenario.Undeclared, "undeclared", false, "do not tell the nodes of the shared lines")
+	addLineFlags(f, &scenario)
 	root.AddCommand(cmd)
 }
 

@@ -16,8 +16,20 @@ type sharedLine [2]*netem.Wire
 func (w *world) newSharedLine(up, down netem.Shape) sharedLine {
 	seed := w.random.Uint64()
 	line := sharedLine{netem.Up: netem.NewWire(up, seed, netem.Up), netem.Down: netem.NewWire(down, seed, netem.Down)}
-	w.lines = append(w.lines, line)
+	if w.lines = append(w.lines, line); w.Rain > 0 {
+		w.after(w.settings.Epoch()*3/2, func() { w.changeWeather(line, [2]netem.Shape{netem.Up: up, netem.Down: down}, true) })
+	}
 	return line
+}
+
+func (w *world) changeWeather(line sharedLine, dry [2]netem.Shape, rains bool) {
+	for d, shape := range dry {
+		if rains {
+			shape.Kbps *= w.Rain
+		}
+		line[d].Reshape(shape, w.now)
+	}
+	w.after(2*w.settings.Epoch(), func() { w.changeWeather(line, dry, !rains) })
 }
 
 // uplink is a cloudlet's link as it is declared, and what the cloudlet has learnt of it.

@@ -43,6 +43,8 @@ type Scenario struct {
 	HubCrashes int
 	// Burst is as in netem.Shape.
 	Burst float64
+	// Rain, if set, is the part of its rate that each shared line keeps, for two cuts of every four from the second on.
+	Rain float64
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
 	Handover  Handover
