@@ -17,6 +17,6 @@ The alert on a spent budget, and `crest status`, wanted 95% and 90% of the whole
 
 **Budgets under 64,000** have no standby, since an eighth would be earned too late to help. This entry once said that no fix could help them: the hub may have sent a whole budget, and the link dropped it all.
 That was a wrong guess. With [claims](bug-stand-in-overspends-after-cut.md) a hub cannot do so unless the cloudlet knows. A hello now says, in one signed byte, that no claim counts. The hub then assumes only what may be sent unasked, and has over half of the budget at once.
-It stays silent only where it has really claimed the budget within the last epoch and a fifth. `link.TestHubsThatHaveLostEveryRecordSpeakOnBudgetsWithNoStandby` replaces the marked test, which had no cloudlet in it.
+It stays silent only where it has really claimed the budget within the last epoch and a fifth. `link.TestHubsThatHaveLostEveryRecordSpeakOnBudgetsWithNoStandby` replaces the marked test, which had no cloudlet in it. Its waits were first 10 s and 5 s, and it failed in three runs of eight: hellos come 16 s apart on such a budget. They are now 30 s.
 
 **Tried and failed.** Giving the whole standby at once, on paper: two losses in a window would spend it twice. Earning it byte by byte: on real processes it all went on telling the cloudlet that the budget had come back, and gone again.

@@ -86,10 +86,15 @@ type spell struct {
 // openSpell takes how long one lasts that was on before the start.
 func openSpell(file string, lasts time.Duration) *spell {
 	s := &spell{file: file}
-	if _, err := os.Stat(file); err == nil {
+	if exists(file) {
 		s.keepFor(lasts)
 	}
 	return s
+}
+
+func exists(file string) bool {
+	_, err := os.Stat(file)
+	return err == nil
 }
 
 func (s *spell) end() time.Time {

@@ -13,7 +13,7 @@ import (
 )
 
 // A part that many messages have in common, such as a change to the catalog, need not cross a terminal for each
-// cloudlet. The first few get it whole. The others get its hash, and fetch it from their neighbours (handround.go), or
+// cloudlet. One, its carrier, gets it whole. The others get its hash, and fetch it from their neighbours (handround.go), or
 // else from the hub. So a neighbour cannot forge it. These messages share memoPrefix:
 //
 //	commonWhole  the message before the part, and the part, each after its length; the rest
@@ -26,9 +26,7 @@ const (
 const (
 	// leastCommon is the smallest part that is worth the time that neighbours take.
 	leastCommon = 200
-	// wholeCopies cross each terminal, so that one lost packet or dead cloudlet holds up no other.
-	wholeCopies = 2
-	// A hub counts on those copies for copiesLast. Both ends keep keptCommon parts.
+	// A hub counts on a copy for copiesLast. Both ends keep keptCommon parts.
 	copiesLast = 10 * time.Second
 	keptCommon = 64
 	// A cloudlet that has had to ask the hub for mostMisses parts in a row gets them whole for missPause.
@@ -38,11 +36,12 @@ const (
 
 type commonKey [sha256.Size]byte
 
-// copies counts those that a hub has lately sent across each terminal.
+// copies are those that a hub has lately sent across each terminal.
 type copies struct {
+	// mu comes before any Conn's lock, and guards the carriers too.
 	mu    sync.Mutex
 	since time.Time
-	sent  map[crossing]int
+	sent  map[crossing]*carrier
 }
 
 type crossing struct {
@@ -50,15 +49,47 @@ type crossing struct {
 	part     commonKey
 }
 
-// enough reports whether a terminal has had its copies, and else counts one more.
-func (c *copies) enough(x crossing) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// carrier is the link that takes a part across a terminal. It has done so when one of its lanes has delivered so many bytes.
+type carrier struct {
+	conn    *Conn
+	lane    laneID
+	through int64
+}
+
+func (c *copies) carrierOf(x crossing) *carrier {
 	if time.Since(c.since) > copiesLast {
-		c.since, c.sent = time.Now(), map[crossing]int{}
+		c.since, c.sent = time.Now(), map[crossing]*carrier{}
 	}
-	c.sent[x]++
-	return c.sent[x] > wholeCopies
+	if c.sent[x] == nil {
+		c.sent[x] = &carrier{}
+	}
+	return c.sent[x]
+}
+
+// progress reports whether the part has crossed, and else whether its carrier has failed.
+func (k *carrier) progress() (crossed, failed bool) {
+	if k.conn.ifOpen() == nil {
+		return false, true
+	}
+	k.conn.locked(func() { crossed = k.conn.lanes[k.lane].Delivered() >= k.through })
+	return crossed, !crossed && k.conn.isStuck()
+}
+
+// isStuck reports whether a budget holds the link back, or an answer is overdue.
+func (c *Conn) isStuck() (stuck bool) {
+	c.locked(func() {
+		stuck = c.held || slices.ContainsFunc(c.lanes[:], func(l *lane.Lane) bool { return l != nil && l.Retrying() })
+	})
+	return stuck
+}
+
+// send makes a link the carrier, unless another has not failed.
+func (k *carrier) send(c *Conn, id laneID, msg []byte, urgent bool) error {
+	err := c.queue(id, msg, urgent)
+	if _, failed := k.progress(); failed && err == nil {
+		c.locked(func() { *k = carrier{c, id, c.lanes[id].Queued()} })
+	}
+	return err
 }
 
 // withheld is what a hub has left a cloudlet to fetch, under the Conn's lock.
@@ -66,13 +97,15 @@ type withheld struct {
 	// from is when the hub may begin to. It is zero for a cloudlet that has not said that it has neighbours.
 	from time.Time
 	// parts are the latest, oldest first.
-	parts []withheldPart
+	parts []*withheldPart
 }
 
 type withheldPart struct {
-	key    commonKey
-	data   []byte
-	missed bool
+	key     commonKey
+	data    []byte
+	carrier *carrier
+	// sought is set by the first request after the part has crossed, and missed once the hub has sent it again.
+	sought, missed bool
 }
 
 // HandsRound reports, at a hub, whether SendCommon may leave a part to the cloudlet's neighbours.
@@ -95,35 +128,57 @@ func (c *Conn) SendCommon(msg, part []byte, urgent bool) error {
 		return c.queue(rankingLane, msg, urgent)
 	}
 	w, key := wire.Writer(memoPrefix), commonKey(sha256.Sum256(part))
-	if time.Now().Before(from) || !e.member.hub.copies.enough(crossing{c.uplink.Terminal.ID, key}) {
+	copies := &e.member.hub.copies
+	copies.mu.Lock()
+	defer copies.mu.Unlock()
+	carrier := copies.carrierOf(crossing{c.uplink.Terminal.ID, key})
+	if _, failed := carrier.progress(); failed || time.Now().Before(from) {
 		w.Byte(commonWhole)
 		w.Bytes(before)
 		w.Bytes(part)
-	} else {
-		w.Byte(commonHash)
-		w.Bytes(before)
-		w.Bytes(key[:])
-		w.Len(len(part))
-		c.locked(func() {
-			e.withheld.parts = append(last(e.withheld.parts, keptCommon-1), withheldPart{key: key, data: part})
-		})
+		return carrier.send(c, rankingLane, append(w, after...), urgent)
 	}
+	w.Byte(commonHash)
+	w.Bytes(before)
+	w.Bytes(key[:])
+	w.Len(len(part))
+	c.locked(func() {
+		e.withheld.parts = append(last(e.withheld.parts, keptCommon-1), &withheldPart{key: key, data: part, carrier: carrier})
+	})
 	return c.queue(rankingLane, append(w, after...), urgent)
 }
 
 func last[T any](s []T, n int) []T { return s[max(len(s)-n, 0):] }
 
-// supply sends a part that the cloudlet's neighbours did not have.
-func (w *withheld) supply(c *Conn, key []byte) error {
-	i := slices.IndexFunc(w.parts, func(p withheldPart) bool { return bytes.Equal(p.key[:], key) && !p.missed })
-	if i < 0 {
+// takeRequest takes a cloudlet's word that its neighbours lack a part. It repeats that until it has the part.
+func (e *hubEnd) takeRequest(c *Conn, key []byte) error {
+	// A part may have been withheld twice.
+	named := slices.DeleteFunc(slices.Clone(e.withheld.parts), func(p *withheldPart) bool { return !bytes.Equal(p.key[:], key) })
+	if len(named) == 0 {
 		return wire.ErrMalformed
 	}
-	w.parts[i].missed = true
-	if run := last(w.parts[:i+1], mostMisses); len(run) == mostMisses && !slices.ContainsFunc(run, func(p withheldPart) bool { return !p.missed }) {
-		w.from = time.Now().Add(missPause)
+	go e.supply(c, named[len(named)-1])
+	return nil
+}
+
+// supply sends the part if its carrier has failed, or the neighbours have had time to hand it round.
+func (e *hubEnd) supply(c *Conn, p *withheldPart) {
+	e.member.hub.copies.mu.Lock()
+	defer e.member.hub.copies.mu.Unlock()
+	crossed, failed := p.carrier.progress()
+	if due := failed || p.sought; p.missed || !due {
+		p.sought = crossed
+		return
 	}
-	return c.lane(controlLane).Queue(append([]byte{controlCommon}, w.parts[i].data...), false)
+	p.missed = true
+	c.locked(func() {
+		w := &e.withheld
+		run := last(w.parts[:slices.Index(w.parts, p)+1], mostMisses)
+		if len(run) == mostMisses && !slices.ContainsFunc(run, func(p *withheldPart) bool { return !p.missed || !p.sought }) {
+			w.from = time.Now().Add(missPause)
+		}
+	})
+	_ = p.carrier.send(c, controlLane, append([]byte{controlCommon}, p.data...), true) // fails only if the Conn has ended
 }
 
 // restore returns the message that one from the hub stands for, which is mostly itself.

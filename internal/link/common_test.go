@@ -46,7 +46,7 @@ func (c *crowd) announce(seed uint64, size int) (took time.Duration, bytes int) 
 	return quantile(times, 0.5), c.line.down.since(start)
 }
 
-func TestWhatIsCommonCrossesATerminalOnlyTwice(t *testing.T) {
+func TestWhatIsCommonCrossesATerminalOnlyOnce(t *testing.T) {
 	const size = 8000
 	var without time.Duration
 	simulate(t, daily, func(_ *testing.T, r *rig) {
@@ -63,8 +63,34 @@ func TestWhatIsCommonCrossesATerminalOnlyTwice(t *testing.T) {
 			took, bytes := c.announce(seed+2, size)
 			times, crossed = append(times, took), append(crossed, bytes)
 		}
-		if slices.Sort(crossed); quantile(times, 0.5) > without/2 || crossed[4] > 4*size {
+		if slices.Sort(crossed); quantile(times, 0.5) > without/2 || crossed[4] > 3*size {
 			t.Errorf("it took %v, against %v, and %v bytes", times, without, crossed)
+		}
+	})
+}
+
+// A second copy would take the bytes over twice the size.
+func TestOneCopyCrossesATerminalThatIsFarSlowerThanDeclared(t *testing.T) {
+	const size = 60_000
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := village(r, func(w wifi) net.PacketConn { return w })
+		c.line.down.set(shape{kbps: 24})
+		if _, crossed := c.announce(1, size); crossed > 2*size {
+			t.Errorf("%d bytes crossed", crossed)
+		}
+	})
+}
+
+func TestANeighbourTakesTheTurnOfADeadCarrier(t *testing.T) {
+	const size = 30_000
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := village(r, func(w wifi) net.PacketConn { return w })
+		c.sites[0].set(shape{cut: true})
+		part := junk(1, size)
+		_ = c.downs[0].SendCommon(part, part, true)
+		c.ups, c.downs = c.ups[1:], c.downs[1:]
+		if took, crossed := c.announce(1, size); took > 10*time.Second || crossed > 3*size {
+			t.Errorf("it took %v, and %d bytes crossed", took, crossed)
 		}
 	})
 }

@@ -155,10 +155,14 @@ func (d *Dialer) openBook(o CloudletOptions) (err error) {
 	if o.Uplink.DailyBytes > 0 {
 		limits[hubsName] = limitsOf(o.Uplink)
 	}
-	d.book, err = budget.Open(strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, o.Epoch, limits, filepath.Join(o.Dir, budgetFile))
+	record, inDir := strings.TrimSuffix(o.KeyFile, ".key")+budgetSuffix, filepath.Join(o.Dir, budgetFile)
+	if lostDir := exists(record) && !exists(inDir); lostDir {
+		d.downlink.claimed.keepFor(d.claimedFor())
+	}
+	d.book, err = budget.Open(record, o.Epoch, limits, inDir)
 	if errors.As(err, new(*fs.PathError)) {
 		slog.Warn("cannot keep the link budget beside the key, so losing the state folder would refill it", "error", err)
-		d.book, err = budget.Open(filepath.Join(o.Dir, budgetFile), o.Epoch, limits)
+		d.book, err = budget.Open(inDir, o.Epoch, limits)
 	}
 	if err == nil {
 		d.account, d.received = d.book.Account(name), d.book.Account(hubsName)

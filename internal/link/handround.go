@@ -21,8 +21,10 @@ const (
 	chunkSize, chunksAtOnce = 900, 8
 	// askGap spaces a cloudlet's requests, each to a neighbour drawn at random. Those that have the part about double with each.
 	askGap = 15 * time.Millisecond
-	// handTime is how long that may take once the whole copies have crossed the terminal.
-	handTime = 600 * time.Millisecond
+	// handTime is how long that may take once the part has crossed the terminal. After that, requests are slowGap apart.
+	handTime, slowGap = 600 * time.Millisecond, 60 * time.Millisecond
+	// The wait before each request to the hub doubles, up to mostWaits times the first.
+	mostWaits = 4
 )
 
 // handRound is a cloudlet's side of that.
@@ -76,7 +78,8 @@ func (r *handRound) fetch(ctx context.Context, c *Conn, key commonKey, size int)
 	r.mu.Unlock()
 	asking := time.NewTicker(askGap)
 	defer asking.Stop()
-	for askHub := time.After(airtime(wholeCopies*size, c.uplink.Terminal.Kbps*bytesPerKbit) + handTime); ; {
+	wait, waits := handTime+c.RoundTrip(), time.Duration(1)
+	for askHub := time.After(wait); ; {
 		part, offset := r.progress(key)
 		if part != nil {
 			return part, nil
@@ -86,7 +89,8 @@ func (r *handRound) fetch(ctx context.Context, c *Conn, key commonKey, size int)
 		case <-r.changed:
 		case <-asking.C:
 		case <-askHub:
-			asking.Reset(handTime)
+			asking.Reset(slowGap)
+			askHub, waits = time.After(wait*waits), min(2*waits, mostWaits)
 			_ = c.queue(controlLane, append([]byte{controlCommon}, key[:]...), true) // fails only if the Conn has ended
 		case <-c.Done():
 			return nil, c.Err()

@@ -94,7 +94,7 @@ func (e *hubEnd) control(c *Conn, msg []byte) error {
 		e.withheld.from = time.Now()
 		return nil
 	case msg[0] == controlCommon:
-		return e.withheld.supply(c, msg[1:])
+		return e.takeRequest(c, msg[1:])
 	case msg[0] == controlWindow:
 		return e.takeWindow(c, msg[1:])
 	case msg[0] == controlTally:

@@ -21,6 +21,8 @@ const (
 // flight is a segment that has been cut and not acknowledged.
 type flight struct {
 	whole Piece
+	// offset is the bytes of all segments before it.
+	offset int64
 	// awaited says that an urgent message needs it, and urgent that the line has room to hurry it.
 	awaited, urgent bool
 

@@ -101,6 +101,17 @@ func (l *Lane) Retrying() bool { return l.out.timeouts > 0 }
 // Pending returns the bytes that the peer has yet to acknowledge, sent or not.
 func (l *Lane) Pending() int { return len(l.out.unsent) + l.out.inFlight() }
 
+// Delivered returns the bytes that the peer is known to have without a gap.
+func (l *Lane) Delivered() int64 {
+	if len(l.out.flights) == 0 {
+		return l.out.cutBytes
+	}
+	return l.out.flights[0].offset
+}
+
+// Queued returns what Delivered will be when every message has arrived.
+func (l *Lane) Queued() int64 { return l.out.cutBytes + int64(len(l.out.unsent)) }
+
 // Unanswered returns since when the peer has owed an answer, or zero.
 func (l *Lane) Unanswered() time.Time {
 	if l.out.owedSince.IsZero() {

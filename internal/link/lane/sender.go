@@ -55,6 +55,7 @@ type sender struct {
 	unsent    []byte
 	urgentEnd int // the length of unsent up to the end of its last urgent message
 	next      uint64
+	cutBytes  int64     // of all segments so far
 	flights   []*flight // by rising number
 	stamps    []stamp   // of the latest packets that call for an acknowledgement
 
@@ -204,6 +205,7 @@ func (s *sender) cut(now time.Time, size int) *flight {
 	} else {
 		f.send(now, 1, size)
 	}
+	f.offset, s.cutBytes = s.cutBytes, s.cutBytes+int64(size)
 	s.next++
 	s.flights = append(s.flights, f)
 	if s.unsent = s.unsent[size:]; len(s.unsent) == 0 {
