@@ -251,7 +251,7 @@ func (r *run) recall() error {
 	if err := r.noteRankingBefore(); err != nil {
 		return err
 	}
-	if !r.current() {
+	if !r.current() && !r.Prepares {
 		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
 	}
 	if r.learnt = r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() && !r.rereads(); r.learnt || r.Prepares {
@@ -277,6 +277,9 @@ func (r *run) hasOneThatLearnLacked() bool {
 func (r *run) lendLaterGround() error {
 	if r.current() {
 		return nil
+	}
+	if r.Prepares { // It has counted without hindsight, so as to keep the scheme.
+		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
 	}
 	var pins []geo.Point
 	for _, item := range r.evidence.unmatched {
