@@ -110,5 +110,9 @@ func (s *server) putDistricts(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fail(http.StatusBadRequest, "%v", err)
 	}
+	newest, _ := s.Ledger.NewestRules()
+	if err := rules.CheckDistricts(districts, newest.Sites); err != nil {
+		return fail(http.StatusBadRequest, "the districts: %v", err)
+	}
 	return s.setRules(w, r, ledger.RulesChange{Districts: districts, DistrictK: int(k)})
 }

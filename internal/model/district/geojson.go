@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -26,6 +27,20 @@ import (
 const MaxFileBytes = 256 << 20
 
 var notInID = regexp.MustCompile(`[^a-z0-9]+`)
+
+// These are the properties that give an ID and a name, the first that has a value. Those after the
+// plain one are the US Census Bureau's, and the UN's for each level of administration, the finest first.
+var (
+	idKeys   = patterns(`id`, `geoid\d*`, `fips`, `adm4_pcode`, `adm3_pcode`, `adm2_pcode`, `adm1_pcode`)
+	nameKeys = patterns(`name`, `name\d+`, `adm4_(..|name)`, `adm3_(..|name)`, `adm2_(..|name)`, `adm1_(..|name)`)
+)
+
+func patterns(keys ...string) (all []*regexp.Regexp) {
+	for _, key := range keys {
+		all = append(all, regexp.MustCompile(`(?i)^`+key+`$`))
+	}
+	return all
+}
 
 type feature struct {
 	ID         any             `json:"id"`
@@ -60,6 +75,8 @@ func Parse(path string, data []byte) (*Map, error) {
 		Type     string    `json:"type"`
 		Features []feature `json:"features"`
 		feature
+		// CutShort is set by an ArcGIS server, here or among the properties.
+		CutShort bool `json:"exceededTransferLimit"`
 	}
 	if err := jsonfile.Decode(path, data, &file); err != nil {
 		return nil, err
@@ -69,18 +86,23 @@ func Parse(path string, data []byte) (*Map, error) {
 	} else if file.Type != "FeatureCollection" {
 		return nil, fmt.Errorf("%s: its type is %.40q, not FeatureCollection; export the layer as GeoJSON", path, file.Type)
 	}
+	if file.CutShort || file.Properties["exceededTransferLimit"] == true {
+		return nil, fmt.Errorf("%s: its server left out some features (exceededTransferLimit); download the whole layer", path)
+	}
 	var districts []District
-	seen := map[[2]string]int{}
+	var firsts []feature
 	for i, f := range file.Features {
 		d, err := f.district()
 		if err != nil {
 			return nil, fmt.Errorf("%s: feature %d: %w", path, i+1, err)
 		}
-		if at, ok := seen[[2]string{d.ID, d.Name}]; ok {
+		switch at := slices.IndexFunc(districts[:min(len(districts), MaxDistricts)], func(e District) bool { return e.ID == d.ID && e.Name == d.Name }); {
+		case at < 0:
+			districts, firsts = append(districts, d), append(firsts, f)
+		case f.id() == "" && !reflect.DeepEqual(f.Properties, firsts[at].Properties):
+			return nil, fmt.Errorf("%s: feature %d: another is called %.80q too; give each a property \"id\", which is the same only for parts of one district", path, i+1, d.Name)
+		default:
 			districts[at].Polygons = append(districts[at].Polygons, d.Polygons...)
-		} else {
-			seen[[2]string{d.ID, d.Name}] = len(districts)
-			districts = append(districts, d)
 		}
 	}
 	m, err := New(districts)
@@ -90,10 +112,14 @@ func Parse(path string, data []byte) (*Map, error) {
 	return m, nil
 }
 
-func (f feature) district() (District, error) {
+func (f feature) id() string {
 	// A feature's own id that is a number counts rows, and changes when the layer is saved again.
-	ownID, _ := f.ID.(string)
-	id, name := cmp.Or(f.property("id"), ownID), f.property("name")
+	own, _ := f.ID.(string)
+	return cmp.Or(f.property(idKeys), own)
+}
+
+func (f feature) district() (District, error) {
+	id, name := f.id(), f.property(nameKeys)
 	d := District{ID: cmp.Or(id, name), Name: cmp.Or(name, id)}
 	if d.ID == "" {
 		return d, fmt.Errorf("it has no property \"name\" or \"id\"; rename one of %.40q", slices.Sorted(maps.Keys(f.Properties)))
@@ -115,22 +141,25 @@ func (f feature) district() (District, error) {
 	return d, nil
 }
 
-// property returns the first property with a value that is called key, in lower case or else in any.
-func (f feature) property(key string) string {
-	for _, k := range slices.Insert(slices.Sorted(maps.Keys(f.Properties)), 0, key) {
-		if !strings.EqualFold(k, key) {
-			continue
-		}
-		switch value := f.Properties[k].(type) {
-		case float64:
-			return strconv.FormatFloat(value, 'f', -1, 64)
-		case string:
-			if words := strings.Fields(value); len(words) > 0 {
-				return strings.Join(words, " ")
+// property returns the value of the first of some keys that has one. Of a key's spellings, lower case goes first.
+func (f feature) property(keys []*regexp.Regexp) string {
+	own := slices.Sorted(maps.Keys(f.Properties))
+	for _, key := range keys {
+		for _, k := range slices.Backward(own) {
+			if key.MatchString(k) && textOf(f.Properties[k]) != "" {
+				return textOf(f.Properties[k])
 			}
 		}
 	}
 	return ""
+}
+
+func textOf(value any) string {
+	if number, ok := value.(float64); ok {
+		return strconv.FormatFloat(number, 'f', -1, 64)
+	}
+	text, _ := value.(string)
+	return strings.Join(strings.Fields(text), " ")
 }
 
 // polygonsOf ignores the points and lines that clipping leaves beside polygons.

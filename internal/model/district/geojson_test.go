@@ -38,6 +38,8 @@ func parsed(t *testing.T, file string) *Map {
 var asSaved = map[string]string{
 	"a byte-order mark":     "\ufeff" + collection(named, both),
 	"a shapefile's columns": collection(`{"ID":87.0,"NAME":"St. Bernard   ","ALAND":1e9,"name":null}`, both),
+	"a census's columns":    collection(`{"GEOID20":"87","NAME20":"St. Bernard","NAMELSAD20":"St. Bernard Parish"}`, both),
+	"the UN's columns":      collection(`{"ADM1_PCODE":"8","ADM1_FR":"Sud","ADM2_PCODE":"87","ADM2_FR":"St. Bernard"}`, both),
 	"a feature an island":   collection(named, square, named, triangle),
 	"leftovers of clipping": collection(named, `{"type":"GeometryCollection","geometries":[{"type":"Point","coordinates":[0,0]},`+both+`]}`),
 	"heights":               collection(named, strings.NewReplacer("30]", "30,0]", "31]", "31,0]", "29]", "29,0]").Replace(both)),
@@ -89,6 +91,8 @@ func TestABadFileIsRefusedWithItsCause(t *testing.T) {
 		`2: "Orleans" has no geome`: collection(named, square, `{"name":"Orleans"}`, "null"),
 		"its Point encloses no":     collection(named, `{"type":"Point","coordinates":[-90,30]}`),
 		`Bernard" encloses no`:      polygon(`[[-91,30],[-90,30],[-91,30]]`),
+		`called "Jefferson" too`:    collection(`{"NAME":"Jefferson","STATE":22}`, square, `{"NAME":"Jefferson","STATE":28}`, triangle),
+		"left out some features":    `{"properties":{"exceededTransferLimit":true},` + collection(named, square)[1:],
 		"EPSG:4326":                 polygon(`[[782000,3318000],[783000,3318000],[783000,3319000]]`),
 		"latitude first":            polygon(`[[30,-91],[30,-92],[31,-92]]`),
 		"180th meridian":            polygon(`[[179,-17],[-179,-17],[-179,-16]]`),

@@ -56,6 +56,9 @@ func (s Sources) Assemble() (*Rules, error) {
 		if r.Districts, err = district.Read(s.DistrictsFile); err != nil {
 			return nil, err
 		}
+		if err := CheckDistricts(r.Districts, r.Sites); err != nil {
+			return nil, fmt.Errorf("%s: %w", s.DistrictsFile, err)
+		}
 		r.DistrictK = s.DistrictK
 	}
 	if err := r.Validate(); err != nil {
