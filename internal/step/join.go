@@ -4,24 +4,35 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
-// Join adds to the outcome of a Rank some announcements of where provisional IDs lead. Their
-// events count as published from then on, so that no later merge of one goes unannounced.
-func Join(state *State, snapshot *Snapshot, changes, joined []ranking.Change) (*State, *Snapshot, []ranking.Change) {
+// Join adds to the outcome of a Rank some announcements of where provisional IDs lead, and gives them to the districts that they
+// concern. Their events count as published from then on, so that no later merge of one goes unannounced.
+func (r *Result) Join(under *rules.Rules, joined []ranking.Change) {
 	if len(joined) == 0 {
-		return state, snapshot, changes
+		return
 	}
-	next, kept, changes := *state, *snapshot, slices.Clone(changes)
+	r.State, r.Snapshot, r.Districts = new(*r.State), new(*r.Snapshot), slices.Clone(r.Districts)
+	// A revision's own catalog may lack an event, or give it another home than the newest does.
+	then, now := r.Snapshot.Catalog.Describer(under), r.State.Catalog.Describer(under)
+	named := map[catalog.ID]bool{}
 	for _, change := range joined {
-		next.LastChange++
-		change.Seq, change.Epoch = next.LastChange, snapshot.Epoch
-		changes = append(changes, change)
+		r.State.LastChange++
+		change.Seq, change.Epoch = r.State.LastChange, r.Snapshot.Epoch
+		r.Changes = append(slices.Clip(r.Changes), change)
+		homes := map[int]bool{}
+		for _, name := range change.To {
+			id, _ := catalog.ParseID(name) // One that is no event's has no home.
+			named[id], homes[then.Home(id)], homes[now.Home(id)] = true, true, true
+		}
+		for d := range r.Districts {
+			if homes[d] {
+				r.Districts[d].Changes = append(slices.Clip(r.Districts[d].Changes), change)
+			}
+		}
 	}
-	isNamed := func(id catalog.ID) bool {
-		return slices.ContainsFunc(joined, func(c ranking.Change) bool { return slices.Contains(c.To, id.String()) })
-	}
-	next.Catalog, kept.Catalog = next.Catalog.Publish(isNamed), kept.Catalog.Publish(isNamed)
-	return &next, &kept, changes
+	isNamed := func(id catalog.ID) bool { return named[id] }
+	r.State.Catalog, r.Snapshot.Catalog = r.State.Catalog.Publish(isNamed), r.Snapshot.Catalog.Publish(isNamed)
 }

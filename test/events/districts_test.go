@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"crest/internal/model/district/districttest"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 )
 
@@ -108,4 +109,31 @@ func TestEveryGroupAboveADistrictsThresholdIsRankedOrUnresolved(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestADistrictHearsWhereAProvisionalIDLeads(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.rules().Districts, s.rules().DistrictK = districttest.Strips(2, 29, -90.75, 2, 0.5), 3
+	s.say(6, "Fire at Heron Market", within(20, at(50_000, 0)))
+	record := s.step("")
+	record.Joined = []ranking.Change{{Type: ranking.Merge, From: []string{"P-A-1", "E-1"}, To: []string{"E-1"}}}
+	o, err := s.fold.Next(record)
+	if err != nil || len(o.Districts[0].Changes) != 0 || len(o.Districts[1].Changes) != 1 || o.Districts[1].Changes[0].Seq != o.Ranking.Changes[0].Seq {
+		t.Fatalf("the districts are %+v, %v", o.Districts, err)
+	}
+}
+
+// A cloudlet knows the border only to within a cell of 1.5 km.
+func TestAQuietDistrictFindsAnEventJustInsideItsBorderWithABusyOne(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 2)
+	s.rules().Districts, s.rules().Settings.K, s.rules().DistrictK = districttest.Strips(2, 29, -90.75, 2, 0.493), 3, 3
+	s.others(4, 1500)
+	s.rank()
+	s.say(3, "A house is on fire", within(20, geo.FromDegrees(29.5, -90.255)))
+	s.rank()
+	if quiet := s.last.Districts[1]; len(quiet.Events) != 1 || quiet.Events[0].Reporters != 3 {
+		t.Fatalf("the quiet district has %+v", quiet)
+	}
 }

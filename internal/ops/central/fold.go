@@ -145,7 +145,7 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	result.State, result.Snapshot, result.Changes = step.Join(result.State, result.Snapshot, result.Changes, record.Joined)
+	result.Join(in.Rules, record.Joined)
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
 	for i, p := range record.Producers {
