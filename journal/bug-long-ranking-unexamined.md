@@ -11,3 +11,6 @@
 - **No fix is possible at every load.** Where the last score is a few reports, an event may be one unmatched report at each of a few cloudlets. To rule that out is to show that their sets of places are disjoint,
   which takes bytes in proportion to the sets, however they are summed. The budgets are fixed and the reports are not, so past some load only a bound can be given.
   More time for a question would raise that load, at the regular rankings' expense; the daily case would then pass the 100,000 reports that a hub holds for one.
+- **Tried and failed: finer guards.** With guards down to a 2,500th of the unmatched weight, the top 100 and 300 of three daily epochs (seed 7001) lost their `unexamined`, and gained nothing.
+  They ended in `more` at the same score or a higher one: 4,008, 6,812 and 5,544 for the top 100, against 2,274, 5,074 and 5,544. The top 300 also filled all 64 places of `unresolved`.
+  At that depth the bound is set by crowds of households that may be one flood or outage, which no guard decides.

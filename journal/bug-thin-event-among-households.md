@@ -10,8 +10,19 @@
 - **The second fix.** A town's excess over the usual share had to be proved before anything was said. Now `more` covers the group whenever that excess would rank. And the pairs and patches
   that learning cuts from a thin outage are weighed with the rest of it. Of 400 random towns, 3 to 16 km wide, with an outage of twice the last score, 31 hid it before and 7 do now.
   `TestNoOutageOfATownIsHidden` draws such towns. Six storms of 5 cloudlets list 139 groups in 72 rankings, against 103. Seven of 40 cloudlets have `more` in 27 of 84, against 20. No row changed.
-- **Still open:** Those seven are 12 to 16 km wide, so no town's window holds them, and among as many other troubles or more. `TestAnOutageThatIsWiderThanATownIsNotHidden` is marked as a known bug.
-  Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart, and a region has none.
+- **The third fix.** Those seven were 12 to 16 km wide, and no window lay between a town's 14 km and a region's 110. Leftovers now have one of 55 km. It is no guard, so it costs no bytes, and only raises `more`.
+  Of 200 random outages, 12 to 30 km wide:
+
+  | A county's group is in doubt | Hidden | False alarms |
+  |---|---|---|
+  | Never | 16 | |
+  | With 1.5 times its usual share | 5 | None |
+  | With any excess that would rank | 1 | `TestALongAnswerLeavesNothingUnexamined` |
+  | **With an excess of two deviations** | 4 | None |
+
+  It is in doubt too if no other county reports. Eight storms of 5 to 400 cloudlets had `more` in the same 4 of 48 rankings as before. A disaster that fits in one county will have it more often.
+- **Still open:** The four are 30 km wide, across towns whose homes also lose power, so that the excess is within chance. `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden` is marked as a known bug.
+  Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart.
 - **Tried and failed:** Listing every such kind that outweighs the last row put two to six groups of households in every ranking of every large storm, and failed `proof.TestNoShapeHidesAHeavyGroup`.
   One `more` for them all stood in every ranking too, above most events, and so said nothing.
   So it did in five of seven storms when half of a region's reports in one town were enough for doubt. Doubting a region's excess too failed `central.TestALongAnswerLeavesNothingUnexamined`.

@@ -25,8 +25,10 @@ type leftover struct {
 	name string
 	// around is the window for any kind, if the guard is a window that is wider than a scene.
 	around guard.Key
-	// regional is true if that is wider than a town.
+	// regional is true if that is a region's, and so wider than a town's.
 	regional bool
+	// county is true of a window between those sizes. It is no guard, so its group is at most in doubt.
+	county bool
 	// localShare, for a kind that covers ground, is the largest share of that kind in the region that it has in one town.
 	localShare uint64
 }
@@ -152,14 +154,17 @@ func (s sieve) standingOf(g *leftover, w unmatchedWeights) standing {
 		return standsOut
 	case len(g.items) < crowd:
 		return households
-	case 3*g.score >= 2*ofAnyKind:
+	case 3*g.score >= 2*ofAnyKind && !g.county:
 		return standsOut
 	case !s.rules.Lexicon.Kinds[g.kind-1].Spreads():
 		return households
 	}
 	usual, known := w.usualShare(g)
 	switch {
-	case known && s.outnumbers(g, usual, w):
+	case g.county && (!known || s.exceeds(g, usual, w, doubtfulDeviations)):
+		return inDoubt
+	case g.county:
+	case known && 2*w.share(g) > 3*usual && s.exceeds(g, usual, w, sureDeviations):
 		return standsOut
 	case (3*g.score >= ofAnyKind || s.few) && 4*g.localShare >= whole:
 		return standsOut
@@ -195,16 +200,17 @@ func (w unmatchedWeights) excess(g *leftover, usual uint64) uint64 {
 	return 0
 }
 
-// outnumbers reports whether g has clearly more than the usual share of its window, and would rank by the excess alone.
-func (s sieve) outnumbers(g *leftover, usual uint64, w unmatchedWeights) bool {
-	share := w.share(g)
-	if 2*share <= 3*usual {
+// Chance has many windows to try, so it takes many deviations to rule it out.
+const doubtfulDeviations, sureDeviations = 2, 5
+
+// exceeds reports whether g has more than the usual share of its window by some deviations, and would rank by the excess alone.
+func (s sieve) exceeds(g *leftover, usual uint64, w unmatchedWeights, deviations int64) bool {
+	if w.excess(g, usual) <= s.threshold {
 		return false
 	}
-	// The square root of a count varies by a half, and chance has many windows to try.
-	const deviations = 5
+	// The square root of a count varies by a half.
 	seen := uint64(g.reporters()) * whole * whole
-	return w.excess(g, usual) > s.threshold && 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/share))) >= deviations*whole
+	return 2*(geo.Sqrt(int64(seen))-geo.Sqrt(int64(seen*usual/w.share(g)))) >= deviations*whole
 }
 
 func (w unmatchedWeights) localShare(g *leftover) uint64 {
@@ -280,7 +286,16 @@ func eachLeftover(r *rules.Rules, strays []*learn.Evidence, add func(*learn.Evid
 			}
 			add(item, g)
 		}
+		around = counties(item.Place, 0)
+		for i, key := range counties(item.Place, item.Kind) {
+			add(item, leftover{leftoverKey: leftoverKey{key, item.Kind}, around: around[i], county: true})
+		}
 	}
+}
+
+// counties returns the windows around a point that are four times as wide as a town's.
+func counties(p geo.Point, kind feature.Kind) []guard.Key {
+	return guard.Windows(geo.Point{Lat: p.Lat / 4, Lon: p.Lon / 4}, kind)[guard.Shifts : 2*guard.Shifts]
 }
 
 // wouldRank reports whether some items of a group, with their score, outweigh the last ranked event. A sample must

@@ -1,6 +1,7 @@
 package events
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -86,14 +87,14 @@ func TestAnOutageIsNotHiddenAmongAsManyHomesWithoutPower(t *testing.T) {
 }
 
 func TestNoOutageOfATownIsHidden(t *testing.T) {
-	for seed := range uint64(60) {
+	for seed := range uint64(90) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newScene(t, 2)
 			s.random = rand.New(rand.NewPCG(seed, 7))
 			pick := func(from ...int) int { return from[s.random.IntN(len(from))] }
 			n, troubles := pick(8, 12, 20, 40), []string{homeTroubles, homeTroubles + "|The power is out"}[pick(0, 1)]
-			if err := hidesOutageWithin(int64(pick(1500, 4000)), s, n, n*pick(0, 1, 2, 4, 10), pick(0, 1, 3, 8), troubles); err != nil {
+			if err := hidesOutageWithin(int64(pick(1500, 4000, 8000)), s, n, n*pick(0, 1, 2, 4, 10), pick(0, 1, 3, 8), troubles); err != nil {
 				t.Error(err)
 			}
 		})
@@ -102,7 +103,20 @@ func TestNoOutageOfATownIsHidden(t *testing.T) {
 
 func TestAnOutageThatIsWiderThanATownIsNotHidden(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, "thin-event-among-households", hidesOutageWithin(15_000, newScene(t, 2), 60, 1200, 0, homeTroubles))
+	if err := hidesOutageWithin(15_000, newScene(t, 2), 60, 1200, 0, homeTroubles); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden(t *testing.T) {
+	t.Parallel()
+	var hidden error
+	for seed := range uint64(12) {
+		s := newScene(t, 2)
+		s.random = rand.New(rand.NewPCG(seed, 7))
+		hidden = cmp.Or(hidden, hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out"))
+	}
+	knownbug.Always(t, "thin-event-among-households", hidden)
 }
 
 // amongHouseholds has 40 events, of which the last 15 are far too light for the guards.
