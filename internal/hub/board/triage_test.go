@@ -70,4 +70,15 @@ func triage(r *rig) {
 	r.Hubs[leader].Kill()
 	b.click("#view a", "Show all calls")
 	b.sees("#view", "3 open", "1 closed", "room 21", "room 22", "Owner: Boat <3>")
+	closingManyCoversOnlyThoseSeen(r, b)
+}
+
+func closingManyCoversOnlyThoseSeen(r *rig, b *tab) {
+	for n := range 60 {
+		r.says(fmt.Sprint("flat-", n), fmt.Sprintf("We are trapped at %d Juniper Street", 100+n), true)
+	}
+	b.visit("#/calls/q=juniper")
+	b.click("#view button", "Close these 60")
+	b.sees("#question", "Scroll to add")
+	b.until("((list) => (list.scrollBy(0, 200), list.onscroll(), $('#question').innerText.includes('This covers 60 calls')))($('.covered'))")
 }

@@ -130,6 +130,11 @@ export class Board {
     return ["commander", "admin"].includes(this.status?.holder.role ?? "");
   }
 
+  /** Whether this node works by itself. The cloudlets that it lacks may then be perfectly well. */
+  get provisional() {
+    return this.status?.role === "provisional";
+  }
+
   /** Whether the token may also decide what holds in every district. */
   get mayRuleAll() {
     return this.mayRule && !this.home;

@@ -9,7 +9,7 @@ import { Refusal } from "./hub.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { decideOnAll, sparedWords, undoOfCalls } from "./several.js";
-import { showFilters } from "./sift.js";
+import { readDistricts, showFilters } from "./sift.js";
 import { clock, cloudletName, count, duration, messageOf, navigation, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -39,6 +39,7 @@ export async function callsView(board, argument) {
    * @param {string} value
    */
   const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
+  await readDistricts(board);
   /** @type {CallsPage} */
   const page = await fetchCalls(board, new URLSearchParams({ ...query, after: asked.get("after") ?? "" })).catch((error) => {
     if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
@@ -52,7 +53,7 @@ export async function callsView(board, argument) {
   const heading = card("Life-safety calls",
     make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to)),
       make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" }))),
-      board.mayRule && link("#/calls/notices", "Notices to citizens")),
+      board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens")),
     make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
@@ -109,7 +110,7 @@ function unheard(board, waiting) {
   return [
     waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
       some(waiting.map((w) => `${w.count.toLocaleString()} at ${cloudletName(w.producer)}`)), ". Each sender's first call goes first."),
-    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away.map(cloudletName))}. They will once the link is back.`,
+    away.length > 0 && !board.provisional && make("p", "warning", `Calls cannot arrive from ${some(away.map(cloudletName))}. They will once the link is back.`,
       !board.unlinked && " This may be out of date: the leading hub has not said how the links stand."),
   ];
 }
@@ -217,13 +218,13 @@ function actions(board, c, earlier) {
   const warning = c.reporters > 1 ? `This closes the calls of all ${count(c.reporters, "sender")}. If one is another household, help them first.` : undefined;
   // A decision says that its author has seen the whole history, so the question shows what the row does not.
   const askToCloseOne = async () => {
-    if (earlier === 0) return askToClose("Close", { title: c.id, warning });
+    if (earlier === 0) return askToClose("Close the call", { title: c.id, warning });
     /** @type {Call} */
     const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${earlier + 1 + (c.moved ?? 0)}`);
     const older = earlier + 1 - history.length;
     const details = make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.map((p) => past(board, p)), ""),
       older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`));
-    askToClose("Close", { title: c.id, warning, details });
+    askToClose("Close the call", { title: c.id, warning, details });
   };
   const askToCloseAll = async () => {
     /** @type {Call} */

@@ -7,9 +7,8 @@ const isLocalPage = location.pathname.endsWith("/local/");
 let wasProvisional;
 
 /** @param {import("./board.js").Board} board */
-export function showLocal({ status, latest }) {
+export function showLocal({ status, latest, provisional }) {
   if (!status) return;
-  const provisional = status.role === "provisional";
   // The two sides number their rankings and their calls' versions differently, so nothing of the other may stay.
   if (provisional !== (wasProvisional ??= provisional)) location.reload();
   const counted = latest ? ` It counts only ${latest.producers.length > 3 ? `${latest.producers.length} cloudlets` : latest.producers.map((p) => p.id).join(", ") || "what it hears"}.` : "";

@@ -140,7 +140,7 @@ export class EventMap {
       const radius = cloudlets.length > 100 ? 2 : 3.5;
       L.circleMarker(latLng(site), { radius, color, stroke: false, fillOpacity: 0.7 }).bindTooltip(isolated(cloudletName(id))).addTo(this.#marks);
     }
-    this.#silent = [...byUrgency(ranking?.missing ?? []), ...board.silentSince(ranking)].flatMap((m) => {
+    this.#silent = (board.provisional ? [] : [...byUrgency(ranking?.missing ?? []), ...board.silentSince(ranking)]).flatMap((m) => {
       const site = sites.get(m.id);
       return site ? [{ at: latLng(site), label: () => `${cloudletName(m.id)} · ${silence(board, m, ranking)}` }] : [];
     });

@@ -26,16 +26,26 @@ export function decideOnAll(board, listed) {
 function askAbout(board, listed, state) {
   const choices = listed.map(({ call, unseen }) => {
     const isRead = unseen === 0 || state !== "closed";
-    return { call, box: Object.assign(make("input", ""), { type: "checkbox", checked: isRead, disabled: !isRead }) };
+    return { call, box: Object.assign(make("input", ""), { type: "checkbox", checked: state !== "closed", disabled: !isRead }) };
   });
   const chosen = () => choices.filter(({ box }) => box.checked).map(({ call }) => call);
   const covers = Object.assign(make("p", "warning"), { role: "status" });
-  const details = make("div", "", covers, make("ul", "lines covered", ...choices.map(({ call, box }) => household(call, box))));
-  const recount = () => (covers.textContent = `This covers ${count(chosen().length, "call")}, from ${count(chosen().reduce((sum, c) => sum + c.reporters, 0), "sender")}.`);
-  details.onchange = recount;
-  recount();
+  const households = make("ul", "lines covered", ...choices.map(({ call, box }) => household(call, box)));
+  const details = make("div", "", covers, households);
+  // No household is closed unseen: each is ticked as it first comes into view.
+  const unseen = new Set(choices.map(({ box }) => box).filter((box) => !box.checked && !box.disabled));
+  const recount = () => {
+    const frame = households.getBoundingClientRect();
+    for (const box of unseen) {
+      const { top, bottom } = box.getBoundingClientRect();
+      if (top >= frame.top && bottom <= frame.bottom) box.checked = unseen.delete(box);
+    }
+    const senders = count(chosen().reduce((sum, c) => sum + c.reporters, 0), "sender");
+    covers.textContent = `This covers ${count(chosen().length, "call")}, from ${senders}.${unseen.size > 0 ? ` Scroll to add ${unseen.size} more.` : ""}`;
+  };
+  details.onchange = households.onscroll = recount;
   const effect = "It covers only the ticked calls, and leaves any that has news before you confirm.";
-  const form = state === "closed" ? { label: "Close", effect, fields: ["note?"] } : { label: "Acknowledge", effect, fields: ["owner?", "note?"] };
+  const form = state === "closed" ? { label: "Close the calls", effect, fields: ["note?"] } : { label: "Acknowledge", effect, fields: ["owner?", "note?"] };
   ask(board, form, { details }, async ({ owner, note }) => {
     if (chosen().length === 0) throw new Error("Tick at least one call.");
     /** @type {{covered: string[], spared: string[], undo: number}} */
@@ -43,6 +53,7 @@ function askAbout(board, listed, state) {
       .post("/v1/calls", { by: author(board), state, owner, note, calls: chosen().map((c) => ({ id: c.id, seen: c.version })) }).finally(() => board.show());
     toast(`${count(covered.length, "call")} ${state}. `, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `, undoOfCalls(board, covered[0] ?? "", undo));
   });
+  recount();
 }
 
 /**
