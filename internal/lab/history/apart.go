@@ -1,9 +1,11 @@
 package history
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Provisional is a ranking that a node gave by itself, under /v1/local.
@@ -15,13 +17,23 @@ type Provisional struct {
 	// Central is what `crest rank` gives for it, from the node's steps and the cloudlets' exports. Failure says why there is none.
 	Central *Ranking `json:",omitempty"`
 	Failure string   `json:",omitempty"`
+	// LogIsGone means that its steps counted a cloudlet which was emptied, rolled back or cloned before its reports could be exported.
+	LogIsGone bool `json:",omitempty"`
 }
 
-func isProvisional(id string) bool { return strings.HasPrefix(id, "P-") }
+// Quarrel is a call that staff kept open at a cut-off node, and that a commander then closed without having seen that.
+type Quarrel struct {
+	// These are notes. Seen has all that the row had once it was closed.
+	Reopening, Closing string
+	Seen               []string
+}
+
+// IsProvisional reports whether a node that worked by itself gave an ID.
+func IsProvisional(id string) bool { return strings.HasPrefix(id, "P-") }
 
 // leads reports whether an announcement only says where a provisional ID leads.
 func (c Change) leads() bool {
-	return c.Type == Merge && len(c.From) == 2 && isProvisional(c.From[0]) && slices.Equal(c.From[1:], c.To)
+	return c.Type == Merge && len(c.From) == 2 && IsProvisional(c.From[0]) && slices.Equal(c.From[1:], c.To)
 }
 
 func (c Change) reshapes() bool { return c.Type == Merge && !c.leads() || c.Type == Split }
@@ -37,9 +49,12 @@ func (j *judge) checkProvisional() {
 		if len(p.Producers) > 1 {
 			j.verdict.ProvisionalOfSeveral++
 		}
-		if p.Central == nil {
+		switch {
+		case p.LogIsGone:
+			j.verdict.ProvisionalUnchecked++
+		case p.Central == nil:
 			j.fail(Exact, "%v of %s cannot be recomputed: %s", p.Edition, p.Node, p.Failure)
-		} else if !reflect.DeepEqual(p.Events, p.Central.Events) || !reflect.DeepEqual(p.Producers, p.Central.Producers) {
+		case !reflect.DeepEqual(p.Events, p.Central.Events) || !reflect.DeepEqual(p.Producers, p.Central.Producers):
 			j.fail(Exact, "%v of %s has %+v, and crest rank has %+v", p.Edition, p.Node, p.Events, p.Central.Events)
 		}
 		for _, e := range p.Events {
@@ -61,11 +76,85 @@ func (j *judge) checkProvisional() {
 			j.fail(IDs, "announcement %d leads %s, which was %s, to %s", c.Seq, from, j.Scenes[scene].Name, to)
 		}
 	}
+	unled := j.unled()
+	for _, id := range slices.Sorted(maps.Keys(unled)) {
+		j.fail(IDs, "no announcement says where %s leads, though %v ranks its event", id, unled[id])
+	}
 	for _, r := range j.whole.CallLists {
+		j.checkQuarrels(r)
 		for _, note := range j.whole.DecisionsApart {
 			// A decision names messages. With other cloudlets' messages, the hubs may sort those into several rows.
 			if !slices.Contains(r.Value.Notes, note) || slices.Contains(r.Value.Repeated, note) {
 				j.fail(Called, "%s lacks the decision %q, or has it twice in one row", r.Hub, note)
+			}
+		}
+	}
+}
+
+// followLead requires that a provisional ID leads to one that is in use, and that every hub can then look it up.
+func (j *judge) followLead(mergedInto map[string]string, c Change) {
+	from, to := c.From[0], c.To[0]
+	if mergedInto[to] != "" || IsProvisional(to) {
+		j.fail(IDs, "announcement %d leads %s to %s, which is not in use", c.Seq, from, to)
+	}
+	mergedInto[from] = to
+	for _, held := range j.Holdings {
+		announced := slices.ContainsFunc(j.Changes, func(r Reading[Change]) bool { return r.Hub == held.Hub && r.Value.Seq == c.Seq })
+		if announced && !slices.ContainsFunc(j.Leads, func(r Reading[Lookup]) bool { return r.Hub == held.Hub && r.Value.ID == from }) {
+			j.fail(IDs, "%s has announced where %s leads, and cannot look it up", held.Hub, from)
+		}
+	}
+}
+
+// unled returns each provisional ID that staff saw and that leads nowhere, with a ranking of that
+// time which has its event. The ID may be lost with its node's disk, or by a restore.
+func (j *judge) unled() map[string]Edition {
+	unled := map[string]Edition{}
+	for _, p := range j.whole.Provisionals {
+		if p.LogIsGone || j.lostDiskSince(p.Node, p.EndsAt) || j.Lost(p.Epoch) {
+			continue
+		}
+		for _, e := range j.ledger {
+			if e.Epoch != p.Epoch || slices.ContainsFunc(p.Producers, func(heard Producer) bool { return !e.Counts(heard.ID) }) {
+				continue
+			}
+			for _, own := range p.Events {
+				scene := j.SceneOf(own)
+				if IsProvisional(own.ID) && slices.ContainsFunc(e.Shown(), func(ranked Event) bool { return j.SceneOf(ranked) == scene }) {
+					unled[own.ID] = e.Edition
+				}
+			}
+		}
+	}
+	for _, r := range j.Changes {
+		if r.Value.leads() {
+			delete(unled, r.Value.From[0])
+		}
+	}
+	return unled
+}
+
+func (j *judge) lostDiskSince(node string, t time.Time) bool {
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return f.LosesDisk && f.To.After(t) && slices.Contains(f.Nodes, node)
+	})
+}
+
+// checkQuarrels requires that such a call is open, unless someone else has decided on it since.
+func (j *judge) checkQuarrels(r Reading[CallList]) {
+	for _, q := range j.whole.Quarrels {
+		for id, history := range r.Value.Histories {
+			has := func(note string) bool {
+				return slices.ContainsFunc(history, func(p CallPast) bool { return p.Note == note })
+			}
+			isLater := func(p CallPast) bool {
+				return p.State != "" && p.Note != q.Reopening && !slices.Contains(q.Seen, p.Note)
+			}
+			if !has(q.Reopening) || !has(q.Closing) || slices.ContainsFunc(history, isLater) {
+				continue
+			}
+			if j.verdict.Quarrels++; r.Value.States[id] != "open" {
+				j.fail(Called, "%s is %s at %s, though whoever closed it had not seen %q", id, r.Value.States[id], r.Hub, q.Reopening)
 			}
 		}
 	}
@@ -76,9 +165,9 @@ func (j *judge) checkProvisionalID(p Provisional, e Event, sceneOfID map[string]
 	earlier, shown := sceneOfID[e.ID]
 	switch {
 	case scene < 0:
-	case !isProvisional(e.ID) && j.standsForAnother(e.ID, scene), shown && earlier != scene:
+	case !IsProvisional(e.ID) && j.standsForAnother(e.ID, scene), shown && earlier != scene:
 		j.fail(IDs, "%v of %s gives %s the ID %s, which stands for another event", p.Edition, p.Node, j.Scenes[scene].Name, e.ID)
-	case isProvisional(e.ID):
+	case IsProvisional(e.ID):
 		sceneOfID[e.ID] = scene
 	}
 }

@@ -30,3 +30,53 @@ func TestAWrongProvisionalRankingOrAWrongWayHomeIsCaught(t *testing.T) {
 		}
 	}
 }
+
+// ledHome has staff see Alpha as P-1-1, and the hubs lead that to E-1.
+func ledHome() *Record {
+	r := sound()
+	shown := Ranking{Edition: ranked(r, 1).Edition, Events: []Event{{ID: "P-1-1", Location: &r.Scenes[0].Location}}}
+	r.Provisionals = []Provisional{{Node: "a", Ranking: shown, Marked: true, Central: &shown}}
+	announce(r, Change{Type: Merge, From: []string{"P-1-1", "E-1"}, To: []string{"E-1"}})
+	r.Leads = append(r.Leads, Reading[Lookup]{"h0", at(86), Lookup{ID: "P-1-1", MergedInto: "E-1"}})
+	return r
+}
+
+func TestAProvisionalIDThatLeadsNowhereIsCaught(t *testing.T) {
+	if found := Judge(ledHome()).Violations; len(found) > 0 {
+		t.Fatal(found)
+	}
+	for words, doctor := range map[string]func(*Record){
+		"says where P-1-2 leads":  func(r *Record) { r.Provisionals[0].Events[0].ID = "P-1-2" },
+		"cannot look it up":       func(r *Record) { r.Leads = nil },
+		"the announcements say":   func(r *Record) { r.Leads[0].Value.MergedInto = "E-2" },
+		"with the provisional ID": func(r *Record) { ranked(r, 1).Events[0].ID = "P-1-1" },
+		"which is not in use": func(r *Record) {
+			ranked(r, 1).Changes = []Change{{Type: Merge, From: []string{"E-1", "E-3"}, To: []string{"E-3"}}}
+		},
+	} {
+		r := ledHome()
+		doctor(r)
+		wantViolation(t, r, IDs, words)
+	}
+}
+
+func TestACallThatIsClosedInDoubtIsCaught(t *testing.T) {
+	quarrel := []CallPast{{State: "closed", Note: "at the hubs"}, {State: "open", Note: "at the shelter"}, {Producer: "a", Seq: 1}}
+	for name, c := range map[string]struct {
+		state   string
+		history []CallPast
+		broken  bool
+	}{
+		"open":                   {"open", quarrel, false},
+		"closed":                 {"closed", quarrel, true},
+		"acknowledged by nobody": {"acknowledged", quarrel[2:], true},
+		"closed again":           {"closed", append([]CallPast{{State: "closed", Note: "later"}}, quarrel...), false},
+	} {
+		r := sound()
+		r.Quarrels = []Quarrel{{"at the shelter", "at the hubs", []string{"at the hubs"}}}
+		r.CallLists = []Reading[CallList]{{"h0", at(90), CallList{States: map[string]string{"C-a-1": c.state}, Histories: map[string][]CallPast{"C-a-1": c.history}}}}
+		if found := Judge(r).Violations; (len(found) > 0) != c.broken {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}

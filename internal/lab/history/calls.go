@@ -3,6 +3,7 @@ package history
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // CallList is what a hub held of the calls at the end, closed ones too.
@@ -39,6 +40,8 @@ type CallPast struct {
 	State    string
 	// Contact is set in the plea of a household. Each has its own.
 	Contact string
+	// Note is a decision's.
+	Note string `json:",omitempty"`
 }
 
 // checkCalls holds each hub to the calls in the logs that still exist. The rest may have arrived before their log was lost.
@@ -84,6 +87,7 @@ func (j *judge) checkCalls() {
 		}
 		first := j.whole.CallLists[0]
 		j.checkHistories(r, first)
+		j.checkLaterWords(r, owed)
 		for id, state := range r.Value.States {
 			if other, both := first.Value.States[id]; both && other != state {
 				j.fail(Called, "%s is %s at %s, and %s at %s", id, state, r.Hub, other, first.Hub)
@@ -100,7 +104,11 @@ func (j *judge) checkHistories(r, first Reading[CallList]) {
 	}
 	for id, history := range r.Value.Histories {
 		newestMessage := slices.IndexFunc(history, func(p CallPast) bool { return p.State == "" })
-		if r.Value.States[id] == "closed" && !slices.Contains(history[:max(newestMessage, 0)], CallPast{State: "closed"}) {
+		setsItsState := func(p CallPast) bool { return p.State == r.Value.States[id] }
+		if r.Value.States[id] == "acknowledged" && !slices.ContainsFunc(history, setsItsState) {
+			j.fail(Called, "%s is acknowledged at %s, though nobody has decided so", id, r.Hub)
+		}
+		if r.Value.States[id] == "closed" && !slices.ContainsFunc(history[:max(newestMessage, 0)], setsItsState) {
 			j.fail(Called, "%s is closed at %s, though no closing covers its newest message", id, r.Hub)
 		}
 		if pleas := slices.DeleteFunc(slices.Clone(history), func(p CallPast) bool { return p.Contact == "" }); len(pleas) > 1 {
@@ -108,6 +116,39 @@ func (j *judge) checkHistories(r, first Reading[CallList]) {
 		}
 		if other := first.Value.Histories[id]; (sameMoment || len(other) == len(history)) && !slices.Equal(other, history) {
 			j.fail(Called, "%s has one history at %s, and another at %s", id, r.Hub, first.Hub)
+		}
+	}
+}
+
+// wordWait is the longest that a caller's word may wait at another cloudlet.
+const wordWait = 100 * time.Second
+
+// checkLaterWords requires that all that a caller wrote after the call is in a row, from any cloudlet. A witness's words may be only in a crowd's count.
+func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
+	called, shown := map[string]time.Time{}, map[CallPast]bool{}
+	for _, report := range slices.Backward(j.Reports) {
+		if first := slices.IndexFunc(report.Attempts, func(a Attempt) bool { return a.Seq > 0 }); owed[report.ID] && report.Reporter != "" && first >= 0 {
+			called[report.Reporter] = report.Attempts[first].Done
+		}
+	}
+	for _, history := range r.Value.Histories {
+		for _, p := range history {
+			shown[CallPast{Producer: p.Producer, Seq: p.Seq}] = true
+		}
+	}
+	for cloudlet, logs := range j.logs {
+		if len(logs) > 1 || slices.Contains(j.ShutOut, cloudlet) || r.At.Sub(j.Calm) < wordWait+j.Slack {
+			continue
+		}
+		for seq, s := range logs[0].saved {
+			since, isCaller := called[s.Reporter]
+			kind := kinds[s.Scene%len(kinds)]
+			if isWitness := !s.Denies && (kind == "rescue" || kind == "medical"); !isCaller || isWitness || s.sent.Before(since) || s.confirmed.After(j.Calm) {
+				continue
+			}
+			if j.verdict.LaterWords++; !shown[CallPast{Producer: cloudlet, Seq: seq}] {
+				j.fail(Called, "%s lacks %s, which the caller %s wrote at %s as seq %d", r.Hub, s.ID, s.Reporter, cloudlet, seq)
+			}
 		}
 	}
 }

@@ -5,12 +5,13 @@ import (
 	"time"
 )
 
-// Uncounted returns how many saved reports still wait for a ranking that counts them.
+// Uncounted returns how many saved reports still wait for a ranking that counts them, and provisional IDs for one that leads them home.
 func (r *Record) Uncounted() (n int) {
-	for _, seqs := range rebuild(r).uncounted() {
+	j := rebuild(r)
+	for _, seqs := range j.uncounted() {
 		n += len(seqs)
 	}
-	return n
+	return n + len(j.unled())
 }
 
 // checkReportsCount checks that each saved report is in the window of some ranking

@@ -32,10 +32,15 @@ func (j *judge) checkIDs() {
 			if change.reshapes() {
 				j.reshape(n, change)
 				follow(mergedInto, change)
+			} else if change.leads() {
+				j.followLead(mergedInto, change)
 			}
 		}
 		rules := j.rulesOf(e)
 		for _, event := range e.Shown() {
+			if IsProvisional(event.ID) {
+				j.fail(IDs, "%v is published with the provisional ID %s", e.Edition, event.ID)
+			}
 			// A revision or a late epoch may go by an ID as it was before a merge or a split.
 			scenes := j.scenesOf(event, rules)
 			if !e.regular && rules.isHalf(scenes) {
@@ -103,10 +108,13 @@ func (j *judge) bind(n naming, e entry, id string, scenes []int) {
 // ever ranked, and where an announced merge took it.
 func (j *judge) checkLookups(mergedInto map[string]string) {
 	known := map[string]int{}
-	for _, r := range j.Lookups {
+	for _, r := range slices.Concat(j.Lookups, j.Leads) {
 		l := r.Value
 		known[l.ID]++
 		want := mergedInto[l.ID]
+		if want == "" && IsProvisional(l.ID) {
+			continue // It was announced after the last ranking that was read.
+		}
 		for range len(mergedInto) {
 			want = cmp.Or(mergedInto[want], want)
 		}

@@ -67,12 +67,14 @@ type Verdict struct {
 	Streamed, Originals int
 	// Corrections counts those that were sent to another cloudlet, and Carried the rankings that took copies from a carrier.
 	Corrections, Carried int
-	// Calls counts the life-safety calls that every hub had to show.
-	Calls int
+	// Calls counts the life-safety calls that every hub had to show, and LaterWords their senders' other reports, at each hub.
+	Calls, LaterWords int
 	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
 	Answers, Narrower int
 	// Provisional counts the rankings of nodes that worked by themselves, and Led the announcements of their IDs.
-	Provisional, ProvisionalOfSeveral, Led int
+	Provisional, ProvisionalOfSeveral, ProvisionalUnchecked, Led int
+	// Quarrels counts, at each hub, the calls that ended with two conflicting decisions.
+	Quarrels int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
 	// for the epochs that had to be on time.
 	Delays []time.Duration

@@ -23,8 +23,9 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 		v.Texts, v.Belated, v.Returns, v.Splits, v.Moved, len(r.Restores))
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
-	fmt.Fprintf(out, "calls: %d traced, with %d decisions\n", v.Calls, len(r.CallDecisions))
-	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets; %d IDs led home; %d decisions\n", v.Provisional, v.ProvisionalOfSeveral, v.Led, len(r.DecisionsApart))
+	fmt.Fprintf(out, "calls: %d traced, with %d decisions and %d readings of later words\n", v.Calls, len(r.CallDecisions), v.LaterWords)
+	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets, %d of logs that are gone; %d IDs led home; %d decisions, and %d readings of conflicting ones\n",
+		v.Provisional, v.ProvisionalOfSeveral, v.ProvisionalUnchecked, v.Led, len(r.DecisionsApart), v.Quarrels)
 	fmt.Fprintf(out, "on demand: %d recomputed of %d answers to %d queries; %d lacked more cloudlets than their ranking\n", v.Answers, len(r.Answers), r.Queries, v.Narrower)
 	if r.Verification != nil {
 		said := strings.Split(strings.TrimSpace(r.Verification.Said), "\n")

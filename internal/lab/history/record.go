@@ -59,8 +59,8 @@ type Record struct {
 	Pulses   []Reading[Edition]
 	// Originals are the answers, at the end, for the full-size photos that were asked for.
 	Originals []Reading[Original]
-	// Lookups are what /v1/events said of every ID at the end.
-	Lookups []Reading[Lookup]
+	// Lookups are what /v1/events said of every ID at the end, and Leads of every provisional one that was announced.
+	Lookups, Leads []Reading[Lookup]
 	// Holdings are the lengths of each hub's lists at the end.
 	Holdings []Reading[Holding]
 
@@ -72,6 +72,7 @@ type Record struct {
 	// Provisionals and DecisionsApart are the rankings, and the notes of the confirmed decisions, at nodes that worked by themselves.
 	Provisionals   []Provisional `json:",omitempty"`
 	DecisionsApart []string      `json:",omitempty"`
+	Quarrels       []Quarrel     `json:",omitempty"`
 	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.
 	Queries int
 	Answers []Reading[Answer]
@@ -171,6 +172,8 @@ type Fault struct {
 	Kind     string
 	Nodes    []string
 	From, To time.Time
+	// LosesDisk means that the node started on an empty folder or an older one.
+	LosesDisk bool `json:",omitempty"`
 	// Unhealed means that the run gave up waiting for its end.
 	Unhealed bool `json:",omitempty"`
 }

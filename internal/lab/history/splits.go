@@ -124,8 +124,13 @@ func (j *judge) mayWait(ruling Ruling, e entry) bool {
 	}
 	outwaited := j.Settings.Window > 0 && 2*(e.Epoch-ruling.FromEpoch) >= int64(j.Settings.Window)
 	return outwaited && slices.ContainsFunc(j.Steps, func(s Reading[Step]) bool {
-		return s.Value.Epoch == e.Epoch && !s.Value.Ranks() && j.taughtOf(sceneAt(j.Scenes, &Location{ruling.Lat, ruling.Lon}), s.Value) < fewForALateSplit
+		return s.Value.teaches(e) && j.taughtOf(sceneAt(j.Scenes, &Location{ruling.Lat, ruling.Lon}), s.Value) < fewForALateSplit
 	})
+}
+
+// teaches reports whether a ranking was learnt in this step. One that came after it excuses nothing.
+func (s Step) teaches(e entry) bool {
+	return s.Epoch == e.Epoch && !s.Ranks() && s.Index <= e.step.Index
 }
 
 // taughtOf counts the reporters of a scene that a step could surely learn from.
@@ -151,6 +156,6 @@ func (j *judge) taughtOf(scene int, step Step) (reporters int) {
 // heardAll reports whether a ranking is complete, and was learnt from all its cloudlets.
 func (j *judge) heardAll(e entry) bool {
 	return e.Complete && !slices.ContainsFunc(j.Steps, func(s Reading[Step]) bool {
-		return s.Value.Epoch == e.Epoch && !s.Value.Ranks() && len(s.Value.Producers) < len(e.Producers)
+		return s.Value.teaches(e) && len(s.Value.Producers) < len(e.Producers)
 	})
 }

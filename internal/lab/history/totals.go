@@ -47,8 +47,7 @@ func (j *judge) compareTotals(c *comparison, e entry, logs []*log, rules effects
 	right := len(e.Totals) == len(want)
 	for kind, got := range e.Totals {
 		right = right && got.Reports == want[kind].Reports && got.Ranked <= want[kind].Ranked
-		ofEarlierRelease := e.Moved == nil && got.Closed == 0
-		right = right && (got.Closed == want[kind].Closed || ofEarlierRelease)
+		right = right && got.Closed == want[kind].Closed
 		reporters -= got.Ranked
 	}
 	if !right || reporters > 0 {

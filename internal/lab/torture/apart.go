@@ -1,23 +1,12 @@
 package torture
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"math/rand/v2"
-	"net/http"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
-	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
 )
 
@@ -28,7 +17,9 @@ var apartKinds = []kind{
 	{name: "staffed-flap", part: uplink, epochs: 8, inflict: staffed(uplink, repeated(shaped(cut)))},
 	{name: "staffed-deaf", part: uplink, epochs: 8, inflict: staffed(uplink, (*rig).deafen)},
 	{name: "staffed-partitions", part: hub, epochs: 14, inflict: staffed(hub, (*rig).partitionByTurns)},
-	{name: "staffed-partition-and-restart", part: hub, epochs: 14, inflict: staffed(hub, (*rig).partitionAndRestart)},
+	{name: "staffed-partition-and-restart", part: hub, epochs: 14, inflict: staffed(hub, withRestart(hub, (*rig).partition))},
+	{name: "staffed-cut-and-restart", part: uplink, epochs: 6, inflict: staffed(uplink, withRestart(cloudlet, shaped(cut)))},
+	{name: "staffed-mesh-and-restart", part: uplink, aim: meshed, epochs: 8, inflict: staffed(uplink, withRestart(cloudlet, atTerminal(cut)))},
 }
 
 // leastApart lets a node notice that it is cut off, and rank.
@@ -50,12 +41,9 @@ func (g *rig) partition(ctx context.Context, b blow) error {
 			}
 		}
 	}
-	g.backbone.isolated[b.node].Store(true)
-	isolation := history.Fault{Kind: history.Isolate, Nodes: []string{g.process(hub, b.node).ID}, From: time.Now()}
-	sleep.For(ctx, max(b.length, leastApart))
-	isolation.To, fault.To = time.Now(), time.Now()
-	g.backbone.isolated[b.node].Store(false)
-	note(g.run, &g.record.Faults, fault, isolation)
+	g.isolateMeanwhile(ctx, blow{node: b.node, length: max(b.length, leastApart)})
+	fault.To = time.Now()
+	note(g.run, &g.record.Faults, fault)
 	return nil
 }
 
@@ -69,138 +57,19 @@ func (g *rig) partitionByTurns(ctx context.Context, b blow) error {
 	return nil
 }
 
-func (g *rig) partitionAndRestart(ctx context.Context, b blow) error {
-	var restart sync.WaitGroup
-	defer restart.Wait()
-	restart.Go(func() {
-		if sleep.For(ctx, leastApart) {
-			_ = kill(hub)(g, ctx, blow{node: b.node, length: poll}) // It never fails.
-		}
-	})
-	return g.partition(ctx, blow{b.node, 2 * leastApart, b.dice})
-}
-
-// staffed has staff work at a node during a fault, and for a moment after it.
-func staffed(p part, inflict inflicter) inflicter {
+// withRestart kills the node once it has begun to work by itself, and leaves it time to begin again.
+func withRestart(p part, inflict inflicter) inflicter {
 	return func(g *rig, ctx context.Context, b blow) error {
-		s := &staff{rig: g, node: g.process(p, b.node), token: g.cluster.Token, dice: rand.New(rand.NewPCG(b.dice.Uint64(), 0))}
-		if p != hub {
-			s.token = g.stations[b.node].token()
-		}
-		working, stop := context.WithCancel(ctx)
-		var done sync.WaitGroup
-		done.Go(func() { s.work(working) })
-		err := inflict(g, ctx, b)
-		sleep.For(ctx, time.Second)
-		stop()
-		done.Wait()
-		return err
-	}
-}
-
-type staff struct {
-	*rig
-	node  *cluster.Process
-	token string
-	dice  *rand.Rand
-}
-
-// branch is some rankings of one node, with its steps as they were afterwards.
-type branch struct {
-	steps    []byte
-	rankings []history.Provisional
-}
-
-// ask reports whether the node has answered by itself.
-func (s *staff) ask(ctx context.Context, method, path string, body, into any) bool {
-	data, _ := json.Marshal(body) // It holds only plain values.
-	response, answer, err := s.roundTrip(ctx, method, s.node.URL+"/v1/local"+path, bearer(s.token), bytes.NewReader(data))
-	return err == nil && response.StatusCode == http.StatusOK && response.Header.Get("Crest-Provisional") == "true" && json.Unmarshal(answer, into) == nil
-}
-
-func (s *staff) work(ctx context.Context) {
-	branches := map[string]*branch{}
-	for sleep.For(ctx, sweepEvery/2) {
-		var page callsPage
-		if s.ask(ctx, http.MethodGet, "/calls?state=all&limit=50", nil, &page) && len(page.Calls) > 0 {
-			state := []string{"open", "acknowledged", "closed"}[s.dice.IntN(3)]
-			words := fmt.Sprintf("%s at %s, %x", state, s.node.ID, s.dice.Uint64())
-			if s.ask(ctx, http.MethodPost, "/calls/"+page.Calls[s.dice.IntN(len(page.Calls))].ID, map[string]string{"state": state, "by": author, "note": words}, new(any)) {
-				note(s.run, &s.record.DecisionsApart, words)
+		var restart sync.WaitGroup
+		defer restart.Wait()
+		restart.Go(func() {
+			sleep.For(ctx, leastApart)
+			if p == cloudlet { // The fault holds only its link's lane.
+				g.lanes[p][b.node].busy.Lock()
+				defer g.lanes[p][b.node].busy.Unlock()
 			}
-		}
-		s.readRanking(ctx, branches)
+			_ = kill(p)(g, ctx, blow{node: b.node, length: poll}) // It never fails.
+		})
+		return inflict(g, ctx, blow{b.node, 2 * leastApart, b.dice})
 	}
-	for _, b := range branches {
-		note(s.run, &s.branches, b)
-	}
-}
-
-// readRanking keeps a ranking only if the same steps began before and after it, since the node may begin again at any time.
-func (s *staff) readRanking(ctx context.Context, branches map[string]*branch) {
-	firstStep := func() (first string, all json.RawMessage) {
-		var list struct{ Steps []json.RawMessage }
-		if s.ask(ctx, http.MethodGet, "/steps", nil, &all) && json.Unmarshal(all, &list) == nil && len(list.Steps) > 0 {
-			first = string(list.Steps[0])
-		}
-		return first, all
-	}
-	before, _ := firstStep()
-	shown := history.Provisional{Node: s.node.ID}
-	if before == "" || !s.ask(ctx, http.MethodGet, "/ranking", nil, &shown) {
-		return
-	}
-	after, steps := firstStep()
-	if after != before {
-		return
-	}
-	if branches[before] == nil {
-		branches[before] = &branch{}
-	}
-	b := branches[before]
-	if b.steps = steps; !slices.ContainsFunc(b.rankings, func(p history.Provisional) bool { return p.Edition == shown.Edition }) {
-		b.rankings = append(b.rankings, shown)
-	}
-}
-
-// recomputeProvisional records each ranking that staff have read, with that of `crest rank`. It needs logs that never forked.
-func (g *rig) recomputeProvisional(ctx context.Context) {
-	if len(g.branches) == 0 || len(g.record.Forks) > 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
-	defer cancel()
-	var lines []byte
-	for _, node := range slices.Concat(g.supervisor.Cloudlets, g.newcomers()) {
-		exported, _ := exec.CommandContext(ctx, g.crest, "export", "--config", node.Config).Output() // A ranking that counts it then differs.
-		lines = append(lines, exported...)
-	}
-	reports, steps := filepath.Join(g.dir, "exports.jsonl"), filepath.Join(g.dir, "local-steps.json")
-	unwritten := os.WriteFile(reports, lines, 0o600)
-	for _, b := range g.branches {
-		var said bytes.Buffer
-		rank := exec.CommandContext(ctx, g.crest, "rank", reports, "--steps", steps)
-		rank.Stderr = &said
-		err := errors.Join(unwritten, os.WriteFile(steps, b.steps, 0o600))
-		out, failure := rank.Output()
-		central := map[history.Edition]*history.Ranking{}
-		for line := range bytes.Lines(out) {
-			if r := new(history.Ranking); json.Unmarshal(line, r) == nil && r.District == "" {
-				central[r.Edition] = r
-			}
-		}
-		for _, shown := range b.rankings {
-			if shown.Central = central[shown.Edition]; shown.Central == nil {
-				shown.Failure = fmt.Sprint(errors.Join(err, failure), " ", &said)
-			}
-			g.record.Provisionals = append(g.record.Provisionals, shown)
-		}
-	}
-}
-
-func (g *rig) newcomers() []*cluster.Process {
-	if g.newcomer.supervisor == nil {
-		return nil
-	}
-	return g.newcomer.supervisor.Cloudlets
 }

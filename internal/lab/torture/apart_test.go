@@ -21,7 +21,7 @@ func TestNodesThatWorkApart(t *testing.T) {
 	for _, v := range verdict.Violations {
 		t.Errorf("%s: %s", v.Promise, v.Detail)
 	}
-	if verdict.ProvisionalOfSeveral == 0 || len(record.DecisionsApart) == 0 {
+	if verdict.ProvisionalOfSeveral == 0 || len(record.DecisionsApart) == 0 || len(record.Quarrels) == 0 {
 		t.Error("want a run with provisional rankings of several cloudlets, and decisions on both sides")
 	}
 }

@@ -192,7 +192,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 					}
 				}
 				for _, past := range row.History {
-					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact})
+					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, Note: past.Decision.Note})
 					if past.Contact != "" {
 						list.Contacts = append(list.Contacts, past.Contact)
 					} else if past.Decision.Note != "" {

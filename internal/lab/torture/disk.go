@@ -224,6 +224,7 @@ func cloneCluster(s *station, i backup) (*cluster.Cluster, error) {
 	if neighbours, has := settings["neighbours"].(map[string]any); has {
 		neighbours["listen"] = address // Its original holds that port too.
 	}
+	delete(settings, "post") // Or that one.
 	c := &cluster.Cluster{Dir: i.dir + "-cluster", Cloudlets: []cluster.Node{node}}
 	return c, errors.Join(writeJSON(node.Config, settings), os.Mkdir(c.Dir, 0o700))
 }

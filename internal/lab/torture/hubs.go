@@ -2,49 +2,99 @@ package torture
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/lab/history"
 	"crest/internal/ops/cluster"
 )
 
 // backbone relays the hubs' connections to one another, so that one can be cut off.
 type backbone struct {
-	isolated  []atomic.Bool
+	// isolated counts, for each place, the faults that cut it off.
+	isolated  []atomic.Int32
 	listeners []net.Listener
 	// minority lets only one hub at a time be without its data, or the right time.
 	minority sync.Mutex
+	ends     map[string]end
+}
+
+// end is a hub's place, and where it listens for the others.
+type end struct {
+	place   int
+	address string
 }
 
 // interpose points each hub's settings at relays to the others, which run until ctx ends.
 func (b *backbone) interpose(ctx context.Context, hubs []cluster.Node) error {
-	b.isolated = make([]atomic.Bool, len(hubs))
-	for from, hub := range hubs {
+	b.isolated, b.ends = make([]atomic.Int32, len(hubs)), map[string]end{}
+	for place, hub := range hubs {
 		settings, err := readSettings(hub.Config)
 		if err != nil {
 			return err
 		}
-		peers, _ := settings["hubs"].([]any)
-		for to, peer := range peers {
-			peer, _ := peer.(map[string]any)
-			address, ok := peer["address"].(string)
-			if to == from || !ok {
-				continue
-			}
-			listener, err := net.Listen("tcp", "127.0.0.1:0")
-			if err != nil {
-				return err
-			}
-			b.listeners, peer["address"] = append(b.listeners, listener), listener.Addr().String()
-			go relay(ctx, listener, func() string { return address }, func() bool { return b.isolated[from].Load() || b.isolated[to].Load() })
-		}
-		if err := writeJSON(hub.Config, settings); err != nil {
+		b.ends[hub.ID] = end{place, fmt.Sprint(settings["peer"])}
+	}
+	for _, hub := range hubs {
+		if err := b.divert(ctx, hub); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// admit does that for a hub that is to take a place. The running hubs know it only by the roster's address, so a relay takes that.
+// This relay cannot tell who calls, so it is cut while any hub is cut off. The new hub can then only call out.
+func (b *backbone) admit(ctx context.Context, hub cluster.Node, place int) error {
+	settings, err := readSettings(hub.Config)
+	if err != nil {
+		return err
+	}
+	moved, err := cluster.FreeAddresses(1)
+	if err != nil {
+		return err
+	}
+	b.ends[hub.ID] = end{place, moved[0]}
+	if _, err := b.open(ctx, fmt.Sprint(settings["peer"]), b.ends[hub.ID], slices.Collect(maps.Values(b.ends))...); err != nil {
+		return err
+	}
+	settings["peer"] = moved[0]
+	return errors.Join(writeJSON(hub.Config, settings), b.divert(ctx, hub))
+}
+
+func (b *backbone) divert(ctx context.Context, hub cluster.Node) error {
+	settings, err := readSettings(hub.Config)
+	if err != nil {
+		return err
+	}
+	peers, _ := settings["hubs"].([]any)
+	for _, peer := range peers {
+		if peer, _ := peer.(map[string]any); peer["id"] != hub.ID {
+			if peer["address"], err = b.open(ctx, "127.0.0.1:0", b.ends[fmt.Sprint(peer["id"])], b.ends[hub.ID]); err != nil {
+				return err
+			}
+		}
+	}
+	return writeJSON(hub.Config, settings)
+}
+
+// open returns the address of a new relay.
+func (b *backbone) open(ctx context.Context, at string, to end, callers ...end) (string, error) {
+	listener, err := net.Listen("tcp", at)
+	if err != nil {
+		return "", err
+	}
+	b.listeners = append(b.listeners, listener)
+	isCutOff := func(e end) bool { return b.isolated[e.place].Load() > 0 }
+	go relay(ctx, listener, func() string { return to.address }, func() bool { return isCutOff(to) || slices.ContainsFunc(callers, isCutOff) })
+	return listener.Addr().String(), nil
 }
 
 func (b *backbone) close() {
@@ -83,10 +133,25 @@ func forward(ctx context.Context, from, to net.Conn, isCut func() bool) {
 }
 
 func (g *rig) isolate(ctx context.Context, b blow) error {
-	g.backbone.isolated[b.node].Store(true)
+	uncalled := history.Fault{Kind: "calls-out-only", From: time.Now()}
+	g.backbone.isolated[b.node].Add(1)
 	sleep.For(ctx, b.length)
-	g.backbone.isolated[b.node].Store(false)
+	g.backbone.isolated[b.node].Add(-1)
+	for i, p := range g.upkeep.places {
+		if p.admitted.Load() {
+			uncalled.Nodes, uncalled.To = []string{g.record.Hubs[i]}, time.Now()
+			note(g.run, &g.record.Faults, uncalled)
+		}
+	}
 	return nil
+}
+
+// isolateMeanwhile is isolate as a part of another fault, which the record names apart.
+func (g *rig) isolateMeanwhile(ctx context.Context, b blow) {
+	fault := history.Fault{Kind: history.Isolate, Nodes: []string{g.record.Hubs[b.node]}, From: time.Now()}
+	_ = g.isolate(ctx, b) // It never fails.
+	fault.To = time.Now()
+	note(g.run, &g.record.Faults, fault)
 }
 
 // leader returns the hub that some hub takes for the leader, or else the first.

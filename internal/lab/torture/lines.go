@@ -26,7 +26,7 @@ var sharedKinds = []kind{
 func (g *rig) shareLines(spec Cluster, seed uint64) []fleet.Terminal {
 	const queueSeconds = 4
 	f := &fleet.Fleet{}
-	if spec.Shared {
+	if spec.Shared || spec.Apart {
 		g.terminal = fleet.Terminal{ID: terminalID, Kbps: 512, RTTMs: float64(spec.RoundTrip.Milliseconds()), Loss: 0.02}
 		g.terminal.QueueBytes = int(queueSeconds * g.terminal.Kbps * 1000 / 8)
 		for i := 0; i < len(g.stations); i += 2 {
@@ -34,7 +34,10 @@ func (g *rig) shareLines(spec Cluster, seed uint64) []fleet.Terminal {
 			s.Terminal, s.shape = terminalID, netem.Shape{Kbps: s.Kbps}
 			g.terminal.BudgetBytes += max(s.Budget/2, leastBudget)
 		}
-		f.Uplinks, f.HubLine = []fleet.Terminal{g.terminal}, &fleet.HubLine{InKbps: 2000, OutKbps: 512}
+		f.Uplinks = []fleet.Terminal{g.terminal}
+	}
+	if spec.Shared {
+		f.HubLine = &fleet.HubLine{InKbps: 2000, OutKbps: 512}
 	}
 	g.lines = rehearsal.NewSharedLines(f, spec.Hubs, rehearsal.Conditions{Seed: seed})
 	return f.Uplinks

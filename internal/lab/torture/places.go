@@ -14,6 +14,8 @@ import (
 type place struct {
 	holder     atomic.Pointer[cluster.Node]
 	http, link string
+	// admitted means that a later hub has come for it.
+	admitted atomic.Bool
 }
 
 // openPlaces gives each hub a place until ctx ends, if hubs may be replaced.

@@ -49,6 +49,8 @@ type kind struct {
 	replicated, clock bool
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
+	// losesDisk is as in history.Fault.
+	losesDisk bool
 	// travels means that it needs two cloudlets with mirrors.
 	travels bool
 	// epochs is the longest that it is planned to last.
@@ -93,6 +95,11 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 			chosen = append(chosen, k)
 		}
 	}
+	return chosen, nil
+}
+
+// addedKinds returns those that the cluster's features bring.
+func (c Cluster) addedKinds() (chosen []kind) {
 	for _, k := range apartKinds {
 		if c.Apart && (k.part != hub || c.Hubs > 1) {
 			chosen = append(chosen, k)
@@ -109,12 +116,7 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 	if c.Shared {
 		chosen = append(chosen, sharedKinds...)
 	}
-	if c.Next != "" { // A hub that replaces another is behind no relay of the backbone, so nothing would cut it off.
-		chosen = slices.DeleteFunc(chosen, func(k kind) bool {
-			return k.part == hub && (strings.Contains(k.name, history.Isolate) || strings.Contains(k.name, "partition"))
-		})
-	}
-	return chosen, nil
+	return chosen
 }
 
 // lane keeps the faults at one part of one node apart: in the plan, and when one overruns.
@@ -126,19 +128,25 @@ type lane struct {
 // lanes holds each part's lanes, by node.
 type lanes [hub + 1][]lane
 
-// A dealer plans the faults, and gives each to launch with its start.
-type dealer func(kinds []kind, lanes lanes, launch func(kind, blow, time.Time))
-
-// disturb inflicts the faults that deal plans, and returns when all are over.
-func (g *rig) disturb(ctx context.Context, kinds []kind, deal dealer) {
+// disturb inflicts the faults, and returns when all are over. Each added kind comes up, even in a run that is too short for the whole deck.
+func (g *rig) disturb(ctx context.Context, chosen, added []kind, once bool) {
 	var faults sync.WaitGroup
 	defer faults.Wait()
 	faults.Go(func() { sleep.For(ctx, g.For) })
 	faults.Go(func() { g.welcome(ctx) })
-	all := lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
-	deal(kinds, all, func(k kind, b blow, start time.Time) {
-		faults.Go(func() { g.strike(ctx, k, b, all[k.part], start) })
+	g.lanes = lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
+	launch := func(k kind, b blow, start time.Time) {
+		faults.Go(func() { g.strike(ctx, k, b, g.lanes[k.part], start) })
+	}
+	if once {
+		g.dealOnce(slices.Concat(chosen, added), launch)
+		return
+	}
+	g.dealRounds(slices.Concat(chosen, added), func(k kind, b blow, start time.Time) {
+		added = slices.DeleteFunc(added, func(dealt kind) bool { return dealt.name == k.name })
+		launch(k, b, start)
 	})
+	g.dealOnce(added, launch)
 }
 
 func (g *rig) span(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
@@ -148,7 +156,7 @@ func (g *rig) lengthOf(k kind, dice *rand.Rand) time.Duration {
 }
 
 // dealOnce spreads the kinds evenly, in a random order. One whose lane is taken waits for it.
-func (g *rig) dealOnce(kinds []kind, _ lanes, launch func(kind, blow, time.Time)) {
+func (g *rig) dealOnce(kinds []kind, launch func(kind, blow, time.Time)) {
 	dice := g.dice(forFaults)
 	for turn, i := range dice.Perm(len(kinds)) {
 		k, at := kinds[i], g.epoch()+g.For*time.Duration(turn)/time.Duration(len(kinds))
@@ -161,7 +169,7 @@ func (g *rig) dealOnce(kinds []kind, _ lanes, launch func(kind, blow, time.Time)
 
 // dealRounds deals the kinds like cards, so that each comes up once before any
 // comes again. One whose lane is taken is passed over.
-func (g *rig) dealRounds(kinds []kind, lanes lanes, launch func(kind, blow, time.Time)) {
+func (g *rig) dealRounds(kinds []kind, launch func(kind, blow, time.Time)) {
 	dice := g.dice(forFaults)
 	var deck []kind
 	for at := g.epoch(); at < g.For && len(kinds) > 0; at += g.span(2 * dice.Float64()) {
@@ -173,7 +181,7 @@ func (g *rig) dealRounds(kinds []kind, lanes lanes, launch func(kind, blow, time
 		deck = deck[1:]
 		for _, node := range g.victims(k, dice) {
 			b := blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
-			if begins, ok := g.book(k, b, lanes[k.part], at); ok {
+			if begins, ok := g.book(k, b, g.lanes[k.part], at); ok {
 				start := g.startOf(begins, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
 				launch(k, b, start)
 			}
@@ -245,7 +253,7 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	defer lanes[b.node].busy.Unlock()
 	id := g.process(k.part, b.node).ID
 	g.say.Printf("%s at %s for %v", k.name, id, b.length.Round(100*time.Millisecond))
-	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now()}
+	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now(), LosesDisk: k.losesDisk}
 	if k.alone {
 		fault.Nodes = g.record.Hubs
 	} else if k.aim == meshed {

@@ -183,6 +183,11 @@ func (r *run) readAllAgain(ctx context.Context) {
 	}
 	for _, reader := range r.readers {
 		reader.lookUpAll(ctx)
+		for _, announced := range r.record.Changes {
+			if from := announced.Value.From; announced.Hub == reader.hub.ID && len(from) > 0 && history.IsProvisional(from[0]) {
+				reader.lookUp(ctx, from[0], &r.record.Leads)
+			}
+		}
 	}
 }
 
@@ -195,18 +200,22 @@ func (r *reader) lookUpAll(ctx context.Context) {
 			highest = max(highest, n)
 		}
 	}
-	for n := 1; ctx.Err() == nil; {
-		var lookup history.Lookup
-		switch err := r.get(ctx, fmt.Sprint("/v1/events/E-", n), &lookup); {
-		case err == nil:
-			hear(r, &r.record.Lookups, lookup)
-		case !errors.Is(err, errNotFound):
-			sleep.For(ctx, poll)
-			continue
-		case n > highest:
-			return
-		}
+	for n := 1; r.lookUp(ctx, fmt.Sprint("E-", n), &r.record.Lookups) || n <= highest; {
 		n++
+	}
+}
+
+// lookUp asks until the hub answers, and reports whether it knows the ID.
+func (r *reader) lookUp(ctx context.Context, id string, into *[]history.Reading[history.Lookup]) bool {
+	for {
+		var lookup history.Lookup
+		err := r.get(ctx, "/v1/events/"+id, &lookup)
+		if err == nil {
+			hear(r, into, lookup)
+		}
+		if err == nil || errors.Is(err, errNotFound) || !sleep.For(ctx, poll) {
+			return err == nil
+		}
 	}
 }
 

@@ -40,7 +40,7 @@ type Cluster struct {
 	Shared bool
 	// Detours gives each cloudlet a neighbour, and adds faults that leave it only that, or only one hub.
 	Detours bool
-	// Apart adds long, flapping and one-way partitions, during which staff work at the node that is cut off.
+	// Apart adds a mesh with a post, and long, flapping and one-way partitions, during which staff work at the node that is cut off.
 	Apart bool
 	// Next is a second build. It adds upgrades to that and back, hubs that are replaced, and the rest of upkeepKinds.
 	Next string
@@ -55,6 +55,7 @@ type rig struct {
 	newcomer   newcomer
 	backbone   backbone
 	upkeep     upkeep
+	lanes      lanes
 	// branches are guarded by the run's lock.
 	branches []*branch
 	lines    *rehearsal.SharedLines
@@ -87,6 +88,8 @@ type producer struct {
 	Budget int64   `json:"budget_bytes"`
 	// Terminal is empty unless it is in the mesh.
 	Terminal string `json:"uplink,omitempty"`
+	// Post is the address at which it ranks the mesh, while that is cut off.
+	Post string `json:"post,omitempty"`
 }
 
 // Run makes a cluster, and records it under load and faults.
@@ -112,11 +115,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 		g.readers[i].hub.URL = "http://" + p.http
 	}
 	g.travels = slices.ContainsFunc(kinds, func(k kind) bool { return k.travels })
-	deal := g.dealRounds
-	if spec.Once {
-		deal = g.dealOnce
-	}
-	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, deal) })
+	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, spec.addedKinds(), spec.Once) })
 	g.readTravels(ctx)
 	g.recomputeProvisional(ctx)
 	g.stop()
@@ -186,6 +185,13 @@ func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
 }
 
 func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Terminal, districts bool) (*cluster.Cluster, error) {
+	if spec.Apart && len(g.mesh()) > 1 {
+		address, err := cluster.FreeAddresses(1)
+		if err != nil {
+			return nil, err
+		}
+		g.stations[0].Post = address[0]
+	}
 	var producers []producer
 	for _, s := range g.stations {
 		producers = append(producers, s.producer)

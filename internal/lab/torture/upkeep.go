@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -88,11 +89,12 @@ func (g *rig) replaceHub(ctx context.Context, b blow) error {
 		return err
 	}
 	node, old, at := c.Hubs[len(c.Hubs)-1], g.supervisor.Hubs[b.node], g.upkeep.places[b.node]
+	at.admitted.Store(true)
 	// The record knows a hub by its place.
 	standIn := node
 	standIn.ID = old.ID
 	alone := &cluster.Cluster{Dir: filepath.Join(g.dir, node.ID), Hubs: []cluster.Node{standIn}}
-	if err := os.Mkdir(alone.Dir, 0o700); err != nil {
+	if err := errors.Join(os.Mkdir(alone.Dir, 0o700), g.backbone.admit(ctx, node, b.node)); err != nil {
 		return err
 	}
 	started, err := g.supervise(alone)
@@ -112,8 +114,8 @@ func (g *rig) replaceHub(ctx context.Context, b blow) error {
 	return nil
 }
 
-// upgrade returns once every cloudlet in the fleet has told a hub that it runs the other build.
-func (g *rig) upgrade(ctx context.Context, _ blow) error {
+// upgrade returns once every cloudlet in the fleet has told a hub that it runs the other build. One of several hubs is cut off as it begins.
+func (g *rig) upgrade(ctx context.Context, b blow) error {
 	u := &g.upkeep
 	u.upgrading.Lock()
 	defer u.upgrading.Unlock()
@@ -122,6 +124,13 @@ func (g *rig) upgrade(ctx context.Context, _ blow) error {
 	if err != nil {
 		return err
 	}
+	var isolation sync.WaitGroup
+	defer isolation.Wait()
+	isolation.Go(func() {
+		if len(g.readers) > 1 && sleep.For(ctx, time.Duration(b.dice.Int64N(int64(3*time.Second)))) {
+			g.isolateMeanwhile(ctx, blow{node: b.dice.IntN(len(g.readers)), length: g.span(4)})
+		}
+	})
 	if _, err := g.onFolder(ctx, "upgrade", u.builds[0]); err != nil {
 		return err
 	}
