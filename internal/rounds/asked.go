@@ -93,7 +93,7 @@ func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
 	if !c.reached(j.notBefore) {
 		return nil, nil
 	}
-	counted := c.where(func(p *peer) bool { _, ok := j.counted[p]; return ok })
+	counted := c.where(j.counts)
 	peers := slices.DeleteFunc(slices.Clone(counted), func(p *peer) bool { return !p.available(j.epoch, c.now) && !p.pushed(j.epoch) })
 	if j.attempt != nil {
 		peers = j.attempt.peers

@@ -35,6 +35,7 @@ type attempt struct {
 	stride   uint64
 	scheme   *tally.Scheme
 	expected step.Forecast
+	sampled  sampling
 	// counted are all the schemes whose top events it has asked for.
 	counted []*tally.Scheme
 	// least is the weight from which it last asked about guards, or zero if it has not.
@@ -183,6 +184,9 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 			}
 			return nil
 		}
+		if a.dropped = a.outOfReach(waiting); len(a.dropped) > 0 {
+			return errStopped
+		}
 		for _, i := range waiting {
 			if last = a.peers[i]; !last.awaits(posed[i]) {
 				posed[i] = a.pose(i, ask)
@@ -198,7 +202,7 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 }
 
 // pose returns the question whose answer a producer owes, or nil if it cannot be asked.
-// A link has one question about each cut in flight, so a slow one builds no
+// A link has one question on each topic in flight, so a slow one builds no
 // backlog. Only one that still waits for its cut, and is no longer of use, is replaced.
 func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	p, k := a.peers[i], a.known[i]
@@ -208,7 +212,7 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	q := ask(i)
 	// A push must hear of a revision that has counted the cloudlet since it was asked for.
 	outdated := q.Sums != nil && p.mark.LastStep > p.link.noted.Step
-	if pending := p.asking(k.epoch, q.At()); pending != nil && (pending.into == k && pending.serves(q) && !outdated || !a.c.now.Before(pending.due)) {
+	if pending := p.asking(k.epoch, q.Topic()); pending != nil && (pending.into == k && pending.serves(q) && !outdated || !a.c.now.Before(pending.due)) {
 		return pending
 	}
 	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {

@@ -51,12 +51,13 @@ type backlog struct {
 	// if the next one is due at once.
 	owedTurn bool
 	way      rightOfWay
-	// calledAt is when each cloudlet last said Hello.
-	calledAt map[*peer]time.Time
+	// calledAt is when each cloudlet last said Hello, and startedAt when the hub began to lead.
+	calledAt  map[*peer]time.Time
+	startedAt time.Time
 }
 
 func (c *Coordinator) startBacklog() {
-	c.turnIn, c.calledAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}
+	c.turnIn, c.calledAt, c.startedAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}, c.now
 	for _, epoch := range c.config.Ledger.Missed() {
 		c.enqueue(&job{epoch: epoch})
 	}
@@ -91,7 +92,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 	if r.Complete {
 		return
 	}
-	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent))}
+	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent)), script: j.script}
 	if r.Revision > 1 {
 		next.pausedUntil = c.now.Add(reviseEvery)
 	}
@@ -168,11 +169,12 @@ func (c *Coordinator) carryOn(j *job) (*Proposal, error) {
 			return nil, err
 		}
 	}
+	c.catchUp(j)
 	peers := c.startWith(j)
 	if peers == nil {
 		return nil, nil
 	}
-	done, err := c.drive(j, peers, func(peers []*peer) bool { return c.improves(j, peers) })
+	done, err := c.driveQueued(j, peers)
 	if done {
 		j.clearDoubts()
 	}
@@ -190,6 +192,27 @@ func (c *Coordinator) carryOn(j *job) (*Proposal, error) {
 		c.wakeAt(j.notBefore)
 	}
 	return nil, nil
+}
+
+// driveQueued is drive, for as long as the job would improve its epoch. If a producer has gone, it makes do with less.
+func (c *Coordinator) driveQueued(j *job, peers []*peer) (done bool, err error) {
+	lostProducer := false
+	done, err = c.drive(j, peers, func(rest []*peer) bool {
+		lostProducer = slices.ContainsFunc(without(peers, rest), j.counts)
+		return c.improves(j, rest)
+	})
+	if j.attempt != nil || err != nil {
+		return done, err
+	}
+	if lostProducer {
+		if peers = c.makeDo(j, peers); peers != nil && c.improves(j, peers) {
+			return c.driveQueued(j, peers)
+		}
+	}
+	if j.withoutSamples {
+		j.withoutSamples, j.countsOnly = false, false
+	}
+	return false, nil
 }
 
 // sortQueue adds a job for each gap of a cloudlet that can be reached, and removes
@@ -244,11 +267,14 @@ func (c *Coordinator) startWith(j *job) []*peer {
 		if !j.takes(p) {
 			return false
 		}
-		if _, counted := j.counted[p]; counted || j.revision == 0 {
+		if j.counts(p) || j.revision == 0 {
 			return p.available(j.epoch, c.now) || p.pushed(j.epoch)
 		}
 		joins := p.available(j.epoch, c.now) && (!p.lags(c.now) || p.pushed(j.epoch)) || p.pushed(j.epoch) && p.link == nil
-		straggler = straggler || joins && p.pushed(j.epoch) && c.now.Before(c.settings.End(j.epoch).Add(publishBy))
+		if c.followsScript(j) {
+			joins = c.hasCaughtUp(j, p)
+		}
+		straggler = straggler || joins && c.isStraggler(j, p)
 		return joins
 	})
 	if !c.improves(j, peers) {
@@ -264,6 +290,12 @@ func (c *Coordinator) startWith(j *job) []*peer {
 		return c.admit(j, peers)
 	}
 	return append([]*peer{}, peers...)
+}
+
+// isStraggler reports whether a cloudlet has only just missed a first ranking, or a new leader's start. It brings a revision of its own.
+func (c *Coordinator) isStraggler(j *job, p *peer) bool {
+	wasAsked := c.calledAt[p].Before(j.openUntil.Add(-recent))
+	return p.pushed(j.epoch) && (wasAsked && c.now.Before(c.settings.End(j.epoch).Add(publishBy)) || c.now.Before(c.startedAt.Add(gatherBy)))
 }
 
 // running counts the jobs of past epochs that have started.
@@ -285,19 +317,22 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 	if j.revision > 0 && len(asked) > 0 && !c.now.Before(j.openUntil) && slices.ContainsFunc(c.queue, waits) {
 		return nil // an epoch without any ranking goes first
 	}
-	j.full = slices.DeleteFunc(asked, func(p *peer) bool {
-		link := c.config.Link(p.ID)
-		return j == c.turn || !link.OverBudget && max(link.Sent, link.Received)+int64(running+2)*jobBytes <= p.Budget
-	})
+	j.full = slices.DeleteFunc(asked, func(p *peer) bool { return j == c.turn || c.carriesJobs(p, running+1) })
 	if len(j.full) == 0 {
 		return append([]*peer{}, peers...)
 	}
 	peers = without(peers, j.full)
-	if slices.ContainsFunc(j.full, func(p *peer) bool { _, counted := j.counted[p]; return counted }) || !c.improves(j, peers) {
+	if slices.ContainsFunc(j.full, j.counts) || !c.improves(j, peers) {
 		c.crowdedOut = append(c.crowdedOut, j)
 		return nil
 	}
 	return peers
+}
+
+// carriesJobs reports whether a link's budget has room for so many jobs, and for the next ranking.
+func (c *Coordinator) carriesJobs(p *peer, jobs int) bool {
+	link := c.config.Link(p.ID)
+	return !link.OverBudget && max(link.Sent, link.Received)+int64(jobs+1)*jobBytes <= p.Budget
 }
 
 // improves reports whether a ranking of these cloudlets is worth publishing. A
@@ -314,7 +349,7 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	}
 	kept, fillsGap := 0, false
 	for _, p := range peers {
-		if _, counted := j.counted[p]; counted {
+		if j.counts(p) {
 			kept++
 		} else {
 			fillsGap = fillsGap || p.hasGapIn(j.epoch)
@@ -323,10 +358,7 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if kept == len(j.counted) {
 		return len(peers) > kept
 	}
-	awaited := func(p *peer) bool {
-		_, counted := j.counted[p]
-		return counted && !c.givenUp(p, j.epoch) && !c.longGone(p)
-	}
+	awaited := func(p *peer) bool { return j.counts(p) && !c.givenUp(p, j.epoch) && !c.longGone(p) }
 	return fillsGap && j.epoch != c.state.Epoch && c.mostOfFleet(j.epoch, peers) && !slices.ContainsFunc(without(c.peers, peers), awaited)
 }
 

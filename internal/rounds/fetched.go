@@ -30,7 +30,7 @@ func (a *attempt) fetchVotes() {
 	for i, k := range a.known {
 		if _, tried := k.samples[keyOf(allVotes.Sample, nil)]; tried || k.whole != nil {
 			room -= k.window()
-		} else if p := a.peers[i]; p.available(k.epoch, a.c.now) && p.link.holds(k.vocabulary) && p.asking(k.epoch, tally.Final) == nil {
+		} else if p := a.peers[i]; p.available(k.epoch, a.c.now) && p.link.holds(k.vocabulary) && p.asking(k.epoch, message.OfCut) == nil {
 			candidates = append(candidates, i)
 		}
 	}

@@ -93,13 +93,18 @@ func (c *Coordinator) remember(a *attempt) {
 	if !a.expected.Guards {
 		return
 	}
-	var threshold uint64
-	if top := a.result.Top; len(top) == a.in.Rules.Settings.K {
-		threshold = top[len(top)-1].Score
-	}
+	threshold := a.threshold()
 	c.warm = bounds.Warm(a.partials(a.result.Scheme), a.expected.Least(threshold, a.expected.Unmatched), mostWarm)
 	if a.uniform != nil && threshold > 0 {
 		excess := min(max(100*a.expected.Threshold/threshold, 100), 200) - 100
 		c.excess = (2*c.excess + excess) / 3
 	}
+}
+
+// threshold returns the last ranked score of a finished attempt, or zero if its ranking is not full.
+func (a *attempt) threshold() uint64 {
+	if top := a.result.Top; len(top) == a.in.Rules.Settings.K {
+		return top[len(top)-1].Score
+	}
+	return 0
 }

@@ -36,6 +36,9 @@ type job struct {
 	revision int
 	counted  map[*peer]uint64
 	lacks    int
+	// script is nil unless this hub has made that revision. withoutSamples is true once a producer has failed to give those of the script.
+	script         *script
+	withoutSamples bool
 	// doubted are the producers of that revision for which a clone may have answered. They are not in counted.
 	doubted map[*peer]ranking.StepProducer
 	// former holds the producers of its step, once they have been needed.
@@ -117,6 +120,7 @@ func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error)
 			return err
 		}
 	}
+	in.Prepares = in.Prepares || c.hasSamples(j, in.From)
 	for _, p := range without(c.peers, peers) {
 		if p.serves(j.epoch) {
 			in.Absent = append(in.Absent, p.ID)
@@ -153,8 +157,13 @@ func (c *Coordinator) formerly(j *job, p *peer) (ranking.StepProducer, error) {
 
 // takes reports whether a job has any use for a cloudlet.
 func (j *job) takes(p *peer) bool {
+	return j.counts(p) || p.serves(j.epoch) || p.hasGapIn(j.epoch)
+}
+
+// counts reports whether the ranking that a job follows has counted a cloudlet.
+func (j *job) counts(p *peer) bool {
 	_, counted := j.counted[p]
-	return counted || p.serves(j.epoch) || p.hasGapIn(j.epoch)
+	return counted
 }
 
 // where returns the cloudlets of which keep is true, by rising ID.

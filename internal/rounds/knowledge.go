@@ -115,6 +115,11 @@ func (k *knowledge) fitsSums(reply *bounds.Reply) bool {
 	})
 }
 
+func (k *knowledge) hasSample(key sampleKey, q tally.Query) bool {
+	_, taken := k.samples[key]
+	return taken || k.provesEmpty(q)
+}
+
 // provesEmpty reports whether the cloudlet's bounds show that it has no vote
 // that the query covers.
 func (k *knowledge) provesEmpty(q tally.Query) bool {

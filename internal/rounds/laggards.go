@@ -43,6 +43,16 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 	return nil
 }
 
+// outOfReach returns the awaited producers that a revision cannot ask. The others are spared questions that would be in vain.
+func (a *attempt) outOfReach(waiting []int) (gone []*peer) {
+	for _, i := range waiting {
+		if p := a.peers[i]; a.job.script != nil && !p.available(a.in.Epoch, a.c.now) && !p.owes(a.in.Epoch) {
+			gone = append(gone, p)
+		}
+	}
+	return gone
+}
+
 // foresee has a question lag, or be overdue, early if waiting out its bytes' time would be in vain.
 func (a *attempt) foresee(p *peer, q *question) {
 	c, early := a.c, q.At() == tally.Early

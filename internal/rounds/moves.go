@@ -49,7 +49,7 @@ func (a *attempt) askMovesAhead(s *tally.Scheme) {
 	}
 	for i, p := range a.peers {
 		k := a.known[i]
-		if k.whole != nil && p.available(k.epoch, a.c.now) && p.canTellMoves(k) && p.canCount(s, k.cuts) && p.asking(k.epoch, tally.Final) == nil && p.movesUnder(k, s) == nil {
+		if k.whole != nil && p.available(k.epoch, a.c.now) && p.canTellMoves(k) && p.canCount(s, k.cuts) && p.asking(k.epoch, message.OfCut) == nil && p.movesUnder(k, s) == nil {
 			a.c.outbox.post(p, k, sumsQuestion(s, &bounds.Request{}), a.c.now)
 		}
 	}

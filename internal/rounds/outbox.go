@@ -171,7 +171,7 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	q.due = q.Due(settings)
 	rich := p.Budget >= richBudget
 	q.Urgent = (rich || q.Sums != nil) && (end.Sub(now) < urgentWithin || end.Sub(q.due) < urgentWithin)
-	if pending := p.asking(q.Epoch, q.At()); pending != nil {
+	if pending := p.asking(q.Epoch, q.Topic()); pending != nil {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}
 	link.asked = append(link.asked, q)

@@ -47,6 +47,8 @@ type peer struct {
 	trips [2]time.Duration
 	// lateAt is when an answer last came although it had begun to lag.
 	lateAt time.Time
+	// caughtUpAt is when it was last asked as a latecomer.
+	caughtUpAt time.Time
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
@@ -179,7 +181,7 @@ func (p *peer) receive(data []byte, now time.Time) error {
 		return p.takeDraft(q, data)
 	}
 	p.link.asked = slices.DeleteFunc(p.link.asked, func(other *question) bool {
-		return other.Epoch == q.Epoch && other.At() == q.At() && other.ID <= id
+		return other.Epoch == q.Epoch && other.Topic() == q.Topic() && other.ID <= id
 	})
 	if q.lags(now) && !q.overdue(now) {
 		p.lateAt = now

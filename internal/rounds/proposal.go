@@ -172,5 +172,6 @@ func (c *Coordinator) Committed(p *Proposal) {
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)
 	c.storeVotes(j, !p.Ranking.Complete)
+	j.script = j.attempt.nextScript()
 	c.reopen(j, &p.Ranking)
 }

@@ -3,6 +3,7 @@ package rounds
 import (
 	"math"
 
+	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -14,15 +15,14 @@ import (
 func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides, f step.Forecast) ([][]tally.Drawn, error) {
 	push := a.firstPush(s, f)
 	a.askMovesAhead(s)
-	draw := func(i int) bounds.Draw {
-		return bounds.Draw{Stride: stride, Districts: districts, Limit: a.in.Producers[i].LatestLimit(a.in.Rules.Settings)}
-	}
+	a.sampled.latest = &bounds.Draw{Stride: stride, Districts: districts}
+	draw := func(i int) bounds.Draw { return *a.peers[i].drawOf(a.sampled.latest, a.in.Rules) }
 	err := a.gather(forPush,
 		func(i int) bool { p := a.known[i].partials[s.Digest]; return p != nil && p.Latest(draw(i)) != nil },
 		func(i int) *question {
 			request := *push()
 			request.Latest = new(draw(i))
-			return a.pushQuestion(i, s, &request)
+			return a.c.pushQuestion(a.peers[i], a.known[i], s, &request)
 		})
 	if err != nil {
 		return nil, err
@@ -40,6 +40,14 @@ func (a *attempt) Latest(s *tally.Scheme, stride uint64, districts tally.Strides
 	return samples, nil
 }
 
+// drawOf returns a Draw, which may be nil, with the cloudlet's own limit.
+func (p *peer) drawOf(d *bounds.Draw, r *rules.Rules) *bounds.Draw {
+	if d == nil {
+		return nil
+	}
+	return &bounds.Draw{Stride: d.Stride, Districts: d.Districts, Limit: step.Producer{Budget: p.Budget}.LatestLimit(r.Settings)}
+}
+
 // Top implements step.Source.
 func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	push := a.firstPush(s, f)
@@ -47,7 +55,7 @@ func (a *attempt) Top(s *tally.Scheme, k int, f step.Forecast) (step.Top, error)
 	a.askMovesAhead(s)
 	err := a.gather(forPush,
 		func(i int) bool { return a.known[i].partials[s.Digest] != nil },
-		func(i int) *question { return a.pushQuestion(i, s, push()) })
+		func(i int) *question { return a.c.pushQuestion(a.peers[i], a.known[i], s, push()) })
 	if err != nil {
 		return step.Top{}, err
 	}
@@ -108,19 +116,19 @@ const (
 	ceilingBytes = 2
 )
 
-func (a *attempt) pushQuestion(i int, s *tally.Scheme, push *bounds.Request) *question {
-	censusBytes := int(min(a.peers[i].Budget/censusShare, math.MaxInt32))
-	if q := a.c.wholeQuestion(a.peers[i], a.known[i]); q != nil {
-		if !a.peers[i].canCount(s, a.known[i].cuts) {
+func (c *Coordinator) pushQuestion(p *peer, k *knowledge, s *tally.Scheme, push *bounds.Request) *question {
+	censusBytes := int(min(p.Budget/censusShare, math.MaxInt32))
+	if q := c.wholeQuestion(p, k); q != nil {
+		if !p.canCount(s, k.cuts) {
 			q.under, q.Sample.ToCount, q.CensusBytes = s, true, censusBytes
 		}
 		return q
 	}
 	q := sumsQuestion(s, push)
-	if a.known[i].whole != nil {
+	if k.whole != nil {
 		q.CensusBytes = censusBytes
 	}
-	if link := a.peers[i].link; link != nil && link.summary != nil {
+	if link := p.link; link != nil && link.summary != nil {
 		q.replyBytes += ceilingBytes * len(link.summary.Buckets)
 	}
 	return q

@@ -75,16 +75,21 @@ func (p *peer) timeAnswer(q *question, size int, now time.Time) {
 // roundTrip takes the quicker of the last two answers, so that one lost packet counts for nothing.
 func (p *peer) roundTrip() time.Duration { return min(p.trips[0], p.trips[1]) }
 
-// asking returns the peer's unanswered question about one of an epoch's cuts, if any.
-func (p *peer) asking(epoch int64, at tally.Moment) *question {
+// asking returns the peer's unanswered question on a topic, if any.
+func (p *peer) asking(epoch int64, topic message.Topic) *question {
 	if p.link != nil {
 		for _, q := range p.link.asked {
-			if q.Epoch == epoch && q.At() == at && !q.replaced {
+			if q.Epoch == epoch && q.Topic() == topic && !q.replaced {
 				return q
 			}
 		}
 	}
 	return nil
+}
+
+// owes reports whether the peer has an unanswered question about an epoch.
+func (p *peer) owes(epoch int64) bool {
+	return p.link != nil && slices.ContainsFunc(p.link.asked, func(q *question) bool { return q.Epoch == epoch })
 }
 
 func (p *peer) awaits(q *question) bool {

@@ -29,7 +29,7 @@ type Responder struct {
 	readers [2]keptReader
 
 	sent pool
-	// tasks holds the unanswered question about each cut.
+	// tasks holds the unanswered question on each topic.
 	tasks map[taskKey]*Task
 	// counted holds the latest sums, newest last, for the pulls that follow a push.
 	counted []counted
@@ -50,7 +50,7 @@ type keptReader struct {
 
 type taskKey struct {
 	epoch int64
-	at    tally.Moment
+	topic message.Topic
 }
 
 type counted struct {
@@ -228,7 +228,7 @@ func (r *Responder) reader(frame *rules.Rules, v *Vocabulary) *tally.Reader {
 	return r.readers[0].Reader
 }
 
-func (t *Task) key() taskKey { return taskKey{t.Epoch, t.At()} }
+func (t *Task) key() taskKey { return taskKey{t.Epoch, t.Topic()} }
 
 // Closed returns a window with the task's censuses.
 func (t *Task) Closed(window *tally.Window) *tally.Window {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
@@ -162,7 +163,7 @@ func (c *Coordinator) musters(a *attempt) bool {
 // without may still answer in time. A recount takes back only its teachers.
 func (c *Coordinator) awaitsLaggard(j *job) bool {
 	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
-		q := p.asking(j.epoch, tally.Final)
+		q := p.asking(j.epoch, message.OfCut)
 		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
 	})
 }
@@ -174,17 +175,14 @@ func (c *Coordinator) askLeftOut(j *job) {
 		return
 	}
 	for _, p := range without(c.peers, j.attempt.peers) {
-		if !j.takes(p) || !p.available(j.epoch, c.now) || p.asking(j.epoch, tally.Final) != nil {
+		if !j.takes(p) || !p.available(j.epoch, c.now) || p.asking(j.epoch, message.OfCut) != nil {
 			continue
 		}
 		k := c.about(p, j.epoch, j.attempt.in.Rules)
 		q := j.attempt.wholeAtOnce(p, k)
 		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
 			request := *j.push.Sums
-			if request.Latest != nil {
-				request.Latest = new(*request.Latest)
-				request.Latest.Limit = step.Producer{Budget: p.Budget}.LatestLimit(c.settings)
-			}
+			request.Latest = p.drawOf(request.Latest, j.attempt.in.Rules)
 			q = sumsQuestion(j.push.under, &request)
 		}
 		if q != nil && k.whole == nil && p.link.holds(k.vocabulary) {
@@ -201,7 +199,7 @@ func (c *Coordinator) askSamples(a *attempt) {
 		return
 	}
 	for i, p := range a.peers {
-		if k := a.known[i]; len(k.loads) == 0 && p.available(k.epoch, c.now) && p.link.holds(k.vocabulary) && p.asking(k.epoch, tally.Early) == nil {
+		if k := a.known[i]; len(k.loads) == 0 && p.available(k.epoch, c.now) && p.link.holds(k.vocabulary) && p.asking(k.epoch, message.OfAllVotes) == nil {
 			c.outbox.post(p, k, c.loadQuestion(p, a.in.Rules, tally.Query{At: tally.Early, Stride: a.in.Stride()}), c.now)
 		}
 	}
@@ -246,14 +244,14 @@ func (c *Coordinator) askFirstOf(peers []*peer, epoch int64) {
 func (c *Coordinator) askFirst(p *peer, k *knowledge) {
 	// A link keeps its order, so a long sample for a later epoch would hold up the
 	// answers that this one waits for, and the cloudlet would seem to lag.
-	if k.epoch > c.regular.epoch && len(k.loads) == 0 && p.asking(k.epoch, tally.Early) == nil {
+	if k.epoch > c.regular.epoch && len(k.loads) == 0 && p.asking(k.epoch, message.OfAllVotes) == nil {
 		if q := c.loadQuestion(p, k.reader.Rules, tally.Query{At: tally.Early, Stride: max(c.state.Stride, 1)}); p.crossing(q.replyBytes*usualVoteBytes/voteBytes) < notice {
 			c.outbox.post(p, k, q, c.now)
 		}
 	}
 	// A hub that is a whole epoch behind can then run both steps without an exchange.
 	endsUnlearnt := (k.epoch > c.regular.epoch || k.hasEarlier) && c.reached(c.settings.End(k.epoch).Add(-notice))
-	if q := c.wholeQuestion(p, k); q != nil && (c.settings.Lead() < 2*notice || endsUnlearnt) && p.asking(k.epoch, tally.Final) == nil {
+	if q := c.wholeQuestion(p, k); q != nil && (c.settings.Lead() < 2*notice || endsUnlearnt) && p.asking(k.epoch, message.OfCut) == nil {
 		c.outbox.post(p, k, q, c.now)
 	}
 }

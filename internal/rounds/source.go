@@ -82,8 +82,13 @@ func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 	}
 }
 
-func (a *attempt) sample(i int, q tally.Query) *message.Sample {
-	return sampleOf(a.peers[i], a.in.Rules, q)
+func sampleQuestion(p *peer, k *knowledge, r *rules.Rules, q tally.Query) *question {
+	sample := sampleOf(p, r, q)
+	size := int(min(k.likelyVotes(q), uint64(sample.Limit))) * voteBytes
+	if q.Unmatched.Filtered() { // its limit is tight, so a close guess will do
+		size = min(size, sample.Limit*usualVoteBytes)
+	}
+	return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: size}
 }
 
 // Meanwhile runs a step's work while it waits for answers. A panic recurs in the step, when that asks for the result.
@@ -107,24 +112,13 @@ func (a *attempt) Shares(s *tally.Scheme, event int) []uint64 {
 func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	keys := make([]sampleKey, len(a.peers))
 	for i := range keys {
-		keys[i] = keyOf(a.sample(i, q), q.Unmatched)
+		keys[i] = keyOf(sampleOf(a.peers[i], a.in.Rules, q), q.Unmatched)
 	}
 	a.optional = q.Optional && a.job.learns
 	excused := func(i int) bool { return a.optional && slices.Contains(a.excused, a.peers[i]) }
 	err := a.gather(forEvidence,
-		func(i int) bool {
-			_, ok := a.known[i].samples[keys[i]]
-			return ok || a.known[i].provesEmpty(q) || excused(i)
-		},
-		func(i int) *question {
-			sample := a.sample(i, q)
-			votes := min(a.known[i].likelyVotes(q), uint64(sample.Limit))
-			size := int(votes) * voteBytes
-			if q.Unmatched.Filtered() { // its limit is tight, so a close guess will do
-				size = min(size, sample.Limit*usualVoteBytes)
-			}
-			return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: size}
-		})
+		func(i int) bool { return a.known[i].hasSample(keys[i], q) || excused(i) },
+		func(i int) *question { return sampleQuestion(a.peers[i], a.known[i], a.in.Rules, q) })
 	samples := make([][]tally.Drawn, len(a.peers))
 	for i, k := range a.known {
 		if !excused(i) {
@@ -133,6 +127,9 @@ func (a *attempt) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	}
 	if a.optional = false; q.Unmatched == nil {
 		a.uniform, a.stride = samples, q.Stride
+	}
+	if q.At == tally.Early {
+		a.sampled.early = append(a.sampled.early, q)
 	}
 	return samples, err
 }

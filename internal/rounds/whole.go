@@ -91,7 +91,7 @@ func (k *knowledge) likelyLate(s rules.Settings) int {
 func (a *attempt) announce() {
 	for i, p := range a.peers {
 		k, epoch := a.known[i], a.in.Epoch
-		if k.whole != nil && p.epochs[epoch] == k && p.available(epoch, a.c.now) && p.link.holds(k.vocabulary) && p.asking(epoch, tally.Final) == nil {
+		if k.whole != nil && p.epochs[epoch] == k && p.available(epoch, a.c.now) && p.link.holds(k.vocabulary) && p.asking(epoch, message.OfCut) == nil {
 			a.c.outbox.post(p, k, sumsQuestion(a.result.Scheme, &bounds.Request{}), a.c.now)
 		}
 	}

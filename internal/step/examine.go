@@ -36,8 +36,8 @@ func (r *run) settle() error {
 		weigh = r.recount
 	}
 	heavy, err := weigh()
-	// Districts use a sample only to list what is unresolved. An epoch's first ranking does not wait for that.
-	districtsWant := r.districts != nil && !r.seenAll() && !r.Regular()
+	// Districts use a sample only to list what is unresolved. The latest ranking does not wait for that.
+	districtsWant := r.districts != nil && !r.seenAll() && !r.live()
 	if err == nil && !r.evidence.taken && (len(heavy) > 0 || r.unseen() || districtsWant) {
 		// The step needs a sample after all.
 		if err := r.recall(); err != nil {

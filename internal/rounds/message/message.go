@@ -111,6 +111,27 @@ func (q *Question) At() tally.Moment {
 	return tally.Final
 }
 
+// Topic tells apart the questions about one epoch that may be in flight together. A later one on the same topic replaces the earlier.
+type Topic int
+
+// The first two are samples up to the learning cut.
+const (
+	OfAllVotes Topic = iota
+	OfUnmatched
+	OfCut
+)
+
+// Topic returns the question's.
+func (q *Question) Topic() Topic {
+	switch {
+	case q.At() == tally.Final:
+		return OfCut
+	case q.Sample.Unmatched:
+		return OfUnmatched
+	}
+	return OfAllVotes
+}
+
 // Due returns when the question can first be answered.
 func (q *Question) Due(s rules.Settings) time.Time {
 	if q.At() == tally.Early {
