@@ -54,6 +54,7 @@ type carrier struct {
 	conn    *Conn
 	lane    laneID
 	through int64
+	since   time.Time
 }
 
 func (c *copies) carrierOf(x crossing) *carrier {
@@ -71,23 +72,22 @@ func (k *carrier) progress() (crossed, failed bool) {
 	if k.conn.ifOpen() == nil {
 		return false, true
 	}
-	k.conn.locked(func() { crossed = k.conn.lanes[k.lane].Delivered() >= k.through })
-	return crossed, !crossed && k.conn.isStuck()
-}
-
-// isStuck reports whether a budget holds the link back, or an answer is overdue.
-func (c *Conn) isStuck() (stuck bool) {
+	c := k.conn
 	c.locked(func() {
-		stuck = c.held || slices.ContainsFunc(c.lanes[:], func(l *lane.Lane) bool { return l != nil && l.Retrying() })
+		l := c.lanes[k.lane]
+		// One timeout shows little behind a deep queue, unless the link has yet to answer at all.
+		silent := l.Retrying() && (!c.lastHeard.After(k.since) || time.Since(c.lastHeard) > copiesLast)
+		crossed = l.Delivered() >= k.through
+		failed = !crossed && (silent || c.held)
 	})
-	return stuck
+	return crossed, failed
 }
 
 // send makes a link the carrier, unless another has not failed.
 func (k *carrier) send(c *Conn, id laneID, msg []byte, urgent bool) error {
 	err := c.queue(id, msg, urgent)
 	if _, failed := k.progress(); failed && err == nil {
-		c.locked(func() { *k = carrier{c, id, c.lanes[id].Queued()} })
+		c.locked(func() { *k = carrier{c, id, c.lanes[id].Queued(), time.Now()} })
 	}
 	return err
 }
