@@ -55,6 +55,8 @@ type carrier struct {
 	lane    laneID
 	through int64
 	since   time.Time
+	// patience grows with the part, and so with the cost of a needless copy.
+	patience time.Duration
 }
 
 func (c *copies) carrierOf(x crossing) *carrier {
@@ -78,7 +80,7 @@ func (k *carrier) progress() (crossed, failed bool) {
 		// One timeout shows little behind a deep queue, unless the link has yet to answer at all.
 		silent := l.Retrying() && (!c.lastHeard.After(k.since) || time.Since(c.lastHeard) > copiesLast)
 		crossed = l.Delivered() >= k.through
-		failed = !crossed && (silent || c.held)
+		failed = !crossed && (silent && time.Since(k.since) > k.patience || c.held)
 	})
 	return crossed, failed
 }
@@ -87,7 +89,9 @@ func (k *carrier) progress() (crossed, failed bool) {
 func (k *carrier) send(c *Conn, id laneID, msg []byte, urgent bool) error {
 	err := c.queue(id, msg, urgent)
 	if _, failed := k.progress(); failed && err == nil {
-		c.locked(func() { *k = carrier{c, id, c.lanes[id].Queued(), time.Now()} })
+		c.locked(func() {
+			*k = carrier{c, id, c.lanes[id].Queued(), time.Now(), c.pacer.least + airtime(len(msg)/2, c.bytesPerSecond())}
+		})
 	}
 	return err
 }

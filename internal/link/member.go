@@ -80,7 +80,7 @@ func (m *member) receive(d datagram, from route) {
 		case !ok:
 		case ours:
 			conn.locked(func() { conn.end.(*hubEnd).welcomeAgain(conn, from) })
-		case from.forwarded() && conn != nil && conn.heardDirectly():
+		case (from.forwarded() || m.sharesTerminal(from)) && conn != nil && conn.heardDirectly():
 		case d.kind == kindHello || conn == nil || !conn.Proven(): // else it visits its own hub, by another address
 			m.greet(hello, from)
 		default:

@@ -76,6 +76,12 @@ func (r route) relayed() bool {
 	return false
 }
 
+// sharesTerminal reports whether a way through a neighbour would only cross the cloudlet's own terminal again.
+func (m *member) sharesTerminal(r route) bool {
+	h, relayed := r.socket.(host)
+	return relayed && m.uplink.Terminal.ID != "" && h.member.uplink.Terminal.ID == m.uplink.Terminal.ID
+}
+
 func (h host) write(data []byte, to route) error {
 	h.member.hub.runLater(func() {
 		if conn := h.member.conn(); conn != nil {
