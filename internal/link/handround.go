@@ -91,13 +91,23 @@ func (r *handRound) fetch(ctx context.Context, c *Conn, key commonKey, size int)
 		case <-askHub:
 			asking.Reset(slowGap)
 			askHub, waits = time.After(wait*waits), min(2*waits, mostWaits)
-			_ = c.queue(controlLane, append([]byte{controlCommon}, key[:]...), true) // fails only if the Conn has ended
+			c.request(key)
 		case <-c.Done():
 			return nil, c.Err()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// request asks the hub for a part, unless the last request is still on its way. Two that came together would draw a needless copy.
+func (c *Conn) request(key commonKey) {
+	c.locked(func() {
+		if l := c.lane(controlLane); l.Pending() == 0 {
+			_ = l.Queue(append([]byte{controlCommon}, key[:]...), true) // the lane is empty
+			c.pump()
+		}
+	})
 }
 
 // progress returns the wanted part, or else how much of it has come. What does not have the right hash is thrown away.
