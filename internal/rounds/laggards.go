@@ -72,6 +72,9 @@ func (a *attempt) foresee(p *peer, q *question) {
 	}
 	// A link acknowledges a question at once. Counting may take a while, but drawing a sample does not.
 	silence := c.config.Link(p.ID).SilentFor
+	if pace := p.pace(); pace.Held { // It has nothing to acknowledge while the hub's queue holds its packets.
+		silence = min(silence, pace.HeldAgo)
+	}
 	silent := silence >= lagAfter && (early || silence >= c.now.Sub(q.sent))
 	// One that was missing owes a whole sample, and Learn does as well without it once more.
 	if !q.lags(c.now) && (silent || early && a.job.learns && !p.missingSince.IsZero()) {
