@@ -20,3 +20,9 @@ can tell which is right. So either the held-up reports never count, or the revis
 `TestHeldUpReportsCountAlthoughAnEarlierProducerNeverReturns` is marked for that.
 
 **Tried and failed.** On paper, putting the votes in the ledger: every partial ranking would wait for a window's votes to cross the links between hubs.
+
+**A second attempt.** [A revision now counts under the scheme that it follows](latecomers.md), so the latest ranking keeps a dead producer at any load: if that one cannot count again, the revision counts the known events and says `unexamined`.
+For a past epoch that would hide the very event that the held-up reports bring, so it still waits. Two more designs were worked through, and not built:
+
+- **Store each producer's sums beside the votes.** That is about 0.5 MB for each partial ranking of a state, or 30 s of the slow copy to each hub. It keeps the dead producer only if the returning one reveals no event, which is when the revision matters least.
+- **Count the dead producer only for the events that it had counted for.** The revision would then name a producer of which it counts some reports and not others, and would differ from `crest rank` over the same cuts. Naming it as missing is the honest answer.

@@ -166,7 +166,7 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 	}
 	c.calledAt[p] = now
 	p.greet(hello, c.vocabularies)
-	if p.link.noted = c.knownStamp(hello.Book); hello.Resumed != nil {
+	if c.checkBook(p); hello.Resumed != nil {
 		c.resume(p, hello.Resumed, now)
 	}
 	return nil

@@ -67,7 +67,10 @@ func (a *attempt) gatherMoves(s *tally.Scheme) error {
 
 // canTellMoves reports whether a cloudlet would say what a count moves, if it were asked.
 func (p *peer) canTellMoves(k *knowledge) bool {
-	return p.linked() && p.link.holds(k.vocabulary) && !p.link.keepsNoBook && !p.forgotBook()
+	if !p.linked() || !p.link.holds(k.vocabulary) {
+		return false
+	}
+	return !p.link.keepsNoBook && !p.link.notesWait && !p.forgotBook()
 }
 
 // forgotBook reports whether the cloudlet's book could not be made again, and no ranking has begun a new one.

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"crest/internal/base/wire"
@@ -59,13 +60,13 @@ func (c *counting) covers(revision *counting) bool {
 	return alike && !slices.ContainsFunc(revision.ranked, func(index int) bool { return !slices.Contains(c.ranked, index) })
 }
 
-// countingOf returns that of a step, or nil if the ledger cannot give it.
-func (c *Coordinator) countingOf(index uint64) *counting {
+// countingOf returns that of a step, or nil if the ledger cannot give it. If it will once it has fetched it, the peer's notes wait.
+func (c *Coordinator) countingOf(index uint64, p *peer) *counting {
 	if known, found := c.countings.Get(index); found || index == 0 {
 		return known
 	}
 	record, err := c.config.Ledger.Step(index)
-	if err != nil {
+	if p.link.awaitLedger(err); err != nil {
 		return nil
 	}
 	r := c.rulesNamed(record.Rules)
@@ -77,17 +78,22 @@ func (c *Coordinator) countingOf(index uint64) *counting {
 	return loaded
 }
 
-// hasScheme loads a ranking's scheme, and reports whether the ledger could give it.
-func (c *Coordinator) hasScheme(ranked *counting) bool {
+// hasScheme loads a ranking's scheme for a peer's note, and reports whether the ledger could give it.
+func (c *Coordinator) hasScheme(ranked *counting, p *peer) bool {
 	if ranked.scheme != nil {
 		return true
 	}
-	if snapshot, _ := c.config.Ledger.Snapshot(ranked.stamp.Step); snapshot != nil {
+	snapshot, err := c.config.Ledger.Snapshot(ranked.stamp.Step)
+	if p.link.awaitLedger(err); snapshot != nil {
 		if scheme, err := snapshot.Scheme(ranked.rules); err == nil {
 			ranked.setScheme(scheme, snapshot)
 		}
 	}
 	return ranked.scheme != nil
+}
+
+func (s *session) awaitLedger(err error) {
+	s.notesWait = s.notesWait || errors.Is(err, ranking.ErrFetching)
 }
 
 func (c *Coordinator) rulesNamed(version string) *rules.Rules {
@@ -117,14 +123,17 @@ func (c *Coordinator) canRepeat(p *peer, ranked *counting) bool {
 	return v != nil && slices.Contains(p.link.vocabularies[:], v)
 }
 
-// knownStamp returns that of a cloudlet's book, or none if it names a ranking that the hubs have lost.
-func (c *Coordinator) knownStamp(stamp tally.Stamp) tally.Stamp {
-	if stamp.Step <= c.steps {
-		if ranked := c.countingOf(stamp.Step); ranked != nil && ranked.stamp == stamp {
-			return stamp
+// checkBook takes a Hello's word for how far the book has come, unless it names a ranking that the hubs have lost.
+func (c *Coordinator) checkBook(p *peer) {
+	link := p.link
+	if link.claimed.Step <= c.steps {
+		if ranked := c.countingOf(link.claimed.Step, p); ranked != nil && ranked.stamp == link.claimed {
+			link.noted = link.claimed
 		}
 	}
-	return tally.Stamp{}
+	if !link.notesWait {
+		link.claimed = tally.Stamp{}
+	}
 }
 
 // untold returns the rankings that a peer has yet to be told of, oldest first. If they do not
@@ -138,7 +147,7 @@ func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 		most = message.MostNotes
 	}
 	for index > p.link.noted.Step && len(rankings) < most {
-		ranked := c.countingOf(index)
+		ranked := c.countingOf(index, p)
 		if ranked == nil || !c.canRepeat(p, ranked) && ranked.producer(p.ID).Labels == nil {
 			if len(rankings) < needed {
 				return nil, false
@@ -158,31 +167,42 @@ func (c *Coordinator) untold(p *peer) (rankings []*counting, follow bool) {
 // owesNoteBy reports whether a cloudlet has yet to be told of a ranking that read its reports by a vocabulary.
 func (c *Coordinator) owesNoteBy(p *peer, v *vocabulary) bool {
 	rankings, _ := c.untold(p)
-	return v != nil && slices.ContainsFunc(rankings, func(ranked *counting) bool { return c.vocabularyIn(ranked, p) == v })
+	readBy := func(ranked *counting) bool { return c.vocabularyIn(ranked, p) == v }
+	return v != nil && (p.link.notesWait || slices.ContainsFunc(rankings, readBy))
 }
 
 // withNotes adds to a question the rankings that its cloudlet has yet to be told of. The next question brings any more.
 func (c *Coordinator) withNotes(p *peer, q *question) {
-	link := p.link
-	if p.mark.LastStep != 0 && p.mark.LastStep != link.noted.Step {
-		if link.noted.Step > p.mark.LastStep {
-			link.noted = tally.Stamp{}
-		}
-		rankings, follow := c.untold(p)
-		rankings = rankings[:min(len(rankings), message.MostNotes)]
-		if len(rankings) == 0 || slices.ContainsFunc(rankings, func(ranked *counting) bool { return !c.hasScheme(ranked) }) {
-			p.mark.LastStep, rankings = 0, nil // Its book cannot be made again, so the next ranking lacks its moves, and starts one.
-		}
-		for i, ranked := range rankings {
-			q.Notes = append(q.Notes, c.noteOf(p, ranked, !follow))
-			if follow || i > 0 {
-				q.Notes[i].Follows = link.noted.Step
-			}
-			link.noted = ranked.stamp
-		}
+	p.link.notesWait = false
+	if c.checkBook(p); p.mark.LastStep != 0 && p.mark.LastStep != p.link.noted.Step {
+		q.Notes = c.nextNotes(p)
 	}
-	q.noted = link.noted.Step
+	q.noted = p.link.noted.Step
 	p.wantBook(q)
+}
+
+func (c *Coordinator) nextNotes(p *peer) (notes []message.Note) {
+	link := p.link
+	if link.noted.Step > p.mark.LastStep {
+		link.noted = tally.Stamp{}
+	}
+	rankings, follow := c.untold(p)
+	rankings = rankings[:min(len(rankings), message.MostNotes)]
+	lacksScheme := slices.ContainsFunc(rankings, func(ranked *counting) bool { return !c.hasScheme(ranked, p) })
+	if link.notesWait {
+		return nil
+	}
+	if len(rankings) == 0 || lacksScheme {
+		p.mark.LastStep = 0 // Its book cannot be made again, so the next ranking lacks its moves, and starts one.
+		return nil
+	}
+	for i, ranked := range rankings {
+		if notes = append(notes, c.noteOf(p, ranked, !follow)); follow || i > 0 {
+			notes[i].Follows = link.noted.Step
+		}
+		link.noted = ranked.stamp
+	}
+	return notes
 }
 
 // noteOf returns the note of a ranking. A cloudlet that has lost its book may have lost its censuses too.

@@ -40,3 +40,32 @@ func TestANewGazetteerCostsAReturningCloudletNoBook(t *testing.T) {
 		}
 	}
 }
+
+// lacking is a ledger that is fetching its past steps from another hub, until a time.
+type lacking struct {
+	Ledger
+	fetches func() bool
+}
+
+func (l lacking) Step(index uint64) (*ranking.Step, error) {
+	if l.fetches() {
+		return nil, ranking.ErrFetching
+	}
+	return l.Ledger.Step(index)
+}
+
+func TestALeaderThatIsStillFetchingItsHistoryCostsNoBook(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.keepBooks()
+	f.runUntil(21 * time.Second)
+	from := f.ledger.Marks()["p0"].RemembersFrom
+	f.config.Ledger = lacking{f.ledger, func() bool { return f.clock.Before(benchStart.Add(33 * time.Second)) }}
+	f.succeed(22 * time.Second)
+	for id, responder := range f.responders {
+		f.must(f.Receive(id, responder.Hello(message.Hello{Log: 1}), f.clock))
+	}
+	f.runUntil(41 * time.Second)
+	if now := f.ledger.Marks()["p0"].RemembersFrom; now != from || !f.newest(2).Complete || len(f.newest(3).MovedWithout) > 0 {
+		t.Errorf("its book began at step %d, and now at %d; the ranking after the fetch lacks the moves of %v", from, now, f.newest(3).MovedWithout)
+	}
+}

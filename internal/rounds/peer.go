@@ -76,6 +76,9 @@ type session struct {
 	// noted is the last ranking that it has been told of. keepsNoBook means that its last answer had not taken that in.
 	noted       tally.Stamp
 	keepsNoBook bool
+	// notesWait is true while the ledger is fetching a ranking that they need. claimed is the Hello's Book, until that has been checked.
+	notesWait bool
+	claimed   tally.Stamp
 
 	received pool
 	// reading is that of the last sample that was asked for, and readings counts its changes.
@@ -146,7 +149,7 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	p.recognise(hello)
 	p.link = &session{
-		inherited: hello.Inherited, starts: hello.Starts,
+		inherited: hello.Inherited, starts: hello.Starts, claimed: hello.Book,
 		frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
 	}
 	p.mark.Mirrored, p.link.forgot = hello.Mirrored, p.mark.Taught && hello.Vocabularies[1] == ""
