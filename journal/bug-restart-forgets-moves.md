@@ -8,7 +8,7 @@
 
 ## It came back with revisions
 
-One torture, and then real power cuts of all hubs 4 to 7 s after three revisions, lost books again. The kind is the same: a note needed something that was gone. Reading for every such thing gave five, and a later torture a sixth.
+One torture, and then real power cuts of all hubs 4 to 7 s after three revisions, lost books again. The kind is the same: a note needed something that was gone. Reading for every such thing gave five, and a later torture two more.
 
 | What was gone | Shown by | Now |
 |---|---|---|
@@ -17,7 +17,8 @@ One torture, and then real power cuts of all hubs 4 to 7 s after three revisions
 | The unsynced end of the book, or the unsynced vocabulary, after a power cut. | Reading | Both are synced: one more sync for each ranking, after its answer. Notes are taken in before a vocabulary is replaced. |
 | The older vocabulary on disk, after an undo had made the hub keep that one. | Reading | The cloudlet keeps the one that the hub does. |
 | The words behind sums that a later revision used again. | Reading | Those sums are dropped with the words. |
-| A past step, in a sealed file that the leader was fetching again. | A torture on seed 92003, whose leader had a damaged file; then `TestALeaderThatIsStillFetchingItsHistoryCostsNoBook` | The notes wait. A ranking meanwhile names the cloudlet in `moved_without`, but the book stays. That this was the torture's cause is read from its logs. |
+| A past step, in a sealed file that the leader was fetching again. | `TestALeaderThatIsStillFetchingItsHistoryCostsNoBook`, first. It was the wrong guess for the torture below. | The notes wait. A ranking meanwhile names the cloudlet in `moved_without`, but the book stays. |
+| The first vocabulary, which only the settings held. Enrolling a revoked cloudlet again gives it today's. | A torture on seed 92003. The cloudlet had no vocabulary file, although a gazetteer had been loaded. | The first start saves a copy. |
 
 `sim.TestNoBookIsLostToRevisionsThatACloudletWasAwayFor` has the first two. Which of them struck under the power cuts is not known, since that run's record is lost, and no test cuts a cloudlet's power between a note and a new vocabulary.
 

@@ -51,12 +51,28 @@ func (f heldFiles) saveSets(sets rounds.Sets) {
 // vocabulary returns nil if none is kept.
 func (f heldFiles) vocabulary() *rounds.Vocabulary { return f.vocabularyIn(vocabularyFile) }
 
-// vocabularies returns the last two that the cloudlet has had, given its first. The newer is nil if none has come.
+// vocabularies returns the last two that the cloudlet has had, given the one in its settings. The newer is nil if none has come.
+// The first is kept too, since a new enrolment may replace it while the book still needs it.
 func (f heldFiles) vocabularies(first *rounds.Vocabulary) (older, newer *rounds.Vocabulary) {
-	if newer = f.vocabulary(); newer == nil {
-		return first, nil
+	newer, path := f.vocabulary(), filepath.Join(f.dir, olderFile)
+	if kept, _ := os.ReadFile(path); labelOf(kept) == first.Version {
+		return first, newer
 	}
-	return cmp.Or(f.vocabularyIn(olderFile), first), newer
+	if older = f.vocabularyIn(olderFile); older == nil {
+		warnUnsaved(durable.WriteFile(path, encodeHeld(first.Version, first.Entries())))
+		return first, newer
+	}
+	if newer == nil {
+		f.saveVocabulary(first, older.Version)
+	}
+	return older, cmp.Or(newer, first)
+}
+
+// labelOf returns the version in a vocabulary's file, or nothing.
+func labelOf(file []byte) string {
+	r := wire.NewReader(file)
+	r.Text()
+	return r.Text()
 }
 
 func (f heldFiles) vocabularyIn(name string) (v *rounds.Vocabulary) {
@@ -97,7 +113,7 @@ func (f heldFiles) inherited(first *rules.Rules) *rounds.Vocabulary {
 func (f heldFiles) saveVocabulary(v *rounds.Vocabulary, beside string) {
 	path := filepath.Join(f.dir, vocabularyFile)
 	newer, _ := os.ReadFile(path) // There is none before the first.
-	if r := wire.NewReader(newer); r.Text() != "" && r.Text() == beside {
+	if newer != nil && labelOf(newer) == beside {
 		warnUnsaved(durable.WriteFile(filepath.Join(f.dir, olderFile), newer))
 	}
 	warnUnsaved(durable.WriteFile(path, encodeHeld(v.Version, v.Entries())))

@@ -44,6 +44,11 @@ func TestARestartKeepsTheLastTwoVocabularies(t *testing.T) {
 		}
 		return v
 	}
+	enrolledAgain := heldFiles{t.TempDir()}
+	enrolledAgain.vocabularies(named("v0"))
+	if older, newer := enrolledAgain.vocabularies(named("v1")); older.Version != "v0" || newer.Version != "v1" {
+		t.Errorf("with new settings it holds %v and %v", older, newer)
+	}
 	first, before := named("v0"), "v0"
 	if older, newer := f.vocabularies(first); older != first || newer != nil {
 		t.Errorf("a new cloudlet holds %v and %v", older, newer)
