@@ -5,8 +5,9 @@
 - **Cause:** A bare address goes on from the last message, which counted as the caller's unless it had a hazard, a place or a contact.
 - **First fix, in part:** A remark that tells of no trouble counted as a stranger's too, unless it denied something.
 - **No rule can tell the rest apart:** a caller may herself write a plea, "There is no bus" and "5 Oak Street". Her three reports are then the same, byte for byte, as when a stranger wrote the last two.
-- **Fix:** So the cheaper error was chosen. After any message with a subject of its own, an address heads a row that follows the call. It is in the call's history too, so [her address](bug-false-all-clear-on-a-call.md) is not lost. A stranger's no longer sends a boat to the wrong house.
+- **Fix:** So the cheaper error was chosen. After any remark that is not about a danger or a rescue, even a denial, an address heads a row that follows the call. It is in the call's history too, so [her address](bug-false-all-clear-on-a-call.md) is not lost. A stranger's no longer sends a boat to the wrong house.
 - **Tried first:** The same rule in package `scene`. It sorted old messages anew, and an upgrade opened a row in a closed call. The cloudlet now sets the flag, so only new messages follow the rule.
+- **Tried next** (50e86032): After any remark at all. Then "There is no boat" or "still no help", which trapped callers do write, split a caller from her own address.
 - **Tests:** `alarm.TestABareAddressGoesOnFromTheLastMessage`.
 - **Cost:** A caller who writes "my battery is low" and then an address has two rows.
-- **Left:** A bare address straight after a plea fills its row, whoever typed it. Only a `reporter` for each person ends that.
+- **Left:** A bare address after a plea, or after words about a rescue, fills its row, whoever typed it. Only a `reporter` for each person ends that.

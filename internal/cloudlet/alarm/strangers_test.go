@@ -66,9 +66,10 @@ func TestABareAddressGoesOnFromTheLastMessage(t *testing.T) {
 	}
 	const filled, apart = "5 Oak Street|0|", "|0|, 5 Oak Street|0|"
 	for want, cases := range map[string][][]string{
-		filled: {{"5 Oak Street"}, {"We're at 5 Oak Street."}, {"Estamos en 5 Oak Street"}, {"Please call us at 5 Oak Street"}},
+		filled: {{"5 Oak Street"}, {"We're at 5 Oak Street."}, {"Estamos en 5 Oak Street"}, {"Please call us at 5 Oak Street"},
+			{"There is no boat", "5 Oak Street"}, {"still no help", "5 Oak Street"}, {"The neighbours were rescued, we were not", "5 Oak Street"}},
 		apart: {{"Is anyone at 5 Oak Street?"}, {"We are not at 5 Oak Street"}, {"We need diapers", "5 Oak Street"}, {"Our street is flooded", "hello", "5 Oak Street"},
-			{"There is no bus", "5 Oak Street"}, {"When does the bus leave", "5 Oak Street"}, {"My sister wants to volunteer", "5 Oak Street"}, {"Where can I charge my phone?", "5 Oak Street"}},
+			{"There is no bus", "5 Oak Street"}, {"I have no charger", "5 Oak Street"}, {"When does the bus leave", "5 Oak Street"}, {"My sister wants to volunteer", "5 Oak Street"}, {"Where can I charge my phone?", "5 Oak Street"}},
 	} {
 		for _, texts := range cases {
 			if got := rowsAfter(texts...); got != want {

@@ -137,7 +137,9 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 		otherTrouble := trouble != 0 && known.kinds != 0 && trouble&known.kinds == 0
 		w.unrelated = otherTrouble && !got.Danger && !mayBeOfSender(got) && r.addressKey(got) == 0
 		w.bare = isBare(got)
-		w.reports, w.offSubject = trouble != 0 || !w.bare, trouble != 0 || !w.bare && r.changesSubject(got)
+		w.offSubject = trouble != 0 || !w.bare && r.changesSubject(got)
+		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
+		w.reports = w.offSubject || !w.bare && !speaksOfDanger
 	}
 	return w
 }

@@ -64,7 +64,7 @@ func TestWhichRowAMessageReaches(t *testing.T) {
 		"a new call from the same house": {reports{ticks("a", elm, "")}, reports{ticks("a", "My son is under the roof at 12 Elm Street", "1")}, "ope|12 Elm Street|1|2"},
 		"a plea after a close":           {reports{ticks("a", elm, "")}, reports{says("a", "still waiting", "")}, "ope|12 Elm Street||2"},
 		"a denial, and then the address": {
-			reports{ticks("a", trapped, "")}, reports{says("a", "There is no boat", ""), says("a", "it is 45 Elm Avenue", "1")}, "ope|||3, ope|45 Elm Avenue|1|1"},
+			reports{ticks("a", trapped, "")}, reports{says("a", "There is no boat", ""), says("a", "it is 45 Elm Avenue", "1")}, "ope|45 Elm Avenue|1|3"},
 		"those who got out are others": {reports{ticks("a", trapped, "")}, reports{says("a", "The neighbours were rescued, we were not", "")}, "ope|||2"},
 		"the way in":                   {reports{ticks("a", trapped, "")}, reports{says("a", "Come from the north side, the road is clear that way", "")}, "ope|||2"},
 		"an all-clear":                 {reports{ticks("a", trapped, "")}, reports{says("a", "we have been rescued", "")}, "ope|||2 clear"},
