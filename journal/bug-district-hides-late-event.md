@@ -13,5 +13,5 @@
   five late reporters, a cloudlet missing, and nothing unresolved. It now passes 300 draws. `TestAQuietDistrictFindsAnEventJustInsideItsBorderWithABusyOne` failed first too.
 - **Cost:** On 30 minutes of the state case at 500,000 reports an hour (seed 7003), districts showed 90.3% of their true leaders once, as before. The top 25 showed 24.3 against 24.5, which is one row in six rankings.
   A first version of the ceilings listed about 170 groups in 64 districts, against 100. Nearly every district listed something before too, mostly households of one kind or a giant event's fringe.
-- **Floors are rare,** so one cloudlet's counts for every district. At 5 million reports an hour only two cloudlets had one, in the first epoch. Sharing a full link fairly between districts was therefore not built.
+- **Floors are rare,** so one cloudlet's counts for every district. At 5 million reports an hour only two cloudlets had one, in the first epoch. [Small budgets](districts.md#a-quiet-district-on-a-full-link) have them often.
 - **Still a limit:** Three deviations leave about one chance in 700 for a group at the threshold. A part of a district that is thinner than a cell can be drawn at its neighbour's stride.

@@ -52,3 +52,18 @@ and names instead, but a report after the learning cut might then need an entry 
 - **Districts harmed the top 25 at the peak.** At 5 million an hour, 23.0 of 25 were shown once, against 24.25 without districts. The fringe of a giant event clears its district's bar, and was split off.
   Now only the region's bar can split one of its leaders, which gave 24.25 again, and 83.3% of the districts' leaders. **Still open:** the top 25 then has 36 needless merges and splits an hour,
   against none without districts, and an F1 of 0.946 against 0.961. The likely cause, not traced, is that unmatched fringes become events of their own, take reports, and are merged back.
+
+## A quiet district on a full link
+
+A district of five reports, whose people had all fled to a busy town, had an empty ranking on budgets of 12,000 bytes. A sample that was over its limit lengthened every stride alike, so the busy district's votes crowded out the five.
+Now the newest few votes of each district are spared that. How many travels inside the sample's floor, so a hub can still draw the sample again from any votes that include it.
+
+`crest-bench score` on 100 cloudlets of 12,000 bytes in 12 districts, at 500,000 reports an hour, for seeds 7011 and 7012. The limits on samples are the same in each row.
+
+| Room for spared votes | Districts' leaders shown once | In the worst district | Top 25 shown once |
+|---|---|---|---|
+| None | 74.7%, 71.6% | 32%, 13% | 23.4, 23.6 |
+| Half of the limit | 81.3%, 80.8% | 45%, 39% | 23.2, 23.6 |
+| **Three quarters** | 83.4%, 82.4% | 51%, 48% | 23.0, 23.6 |
+
+So the goal of 90% is missed on such budgets, and the first seed's top 25 lost two rows in five rankings. Thirty equal events of four reports each do not fit such a sample at all, and their district says `unexamined`.

@@ -137,3 +137,47 @@ func TestAQuietDistrictFindsAnEventJustInsideItsBorderWithABusyOne(t *testing.T)
 		t.Fatalf("the quiet district has %+v", quiet)
 	}
 }
+
+// hardDistricts has a busy district whose cloudlets are all there are, and a quiet one with ten places.
+func hardDistricts(t *testing.T, budget int64) *scene {
+	s := newScene(t, 3)
+	s.rules().Districts, s.rules().Settings.K, s.rules().DistrictK, s.budget = districttest.Strips(2, 29, -90.75, 2, 0.5), 3, 10, budget
+	s.others(5, 700)
+	s.rank()
+	s.say(600, homeTroubles, within(20_000, origin))
+	return s
+}
+
+func TestADistrictOfFiveReportsFromPeopleWhoFledRanksThem(t *testing.T) {
+	t.Parallel()
+	for _, budget := range []int64{0, 12_000} {
+		s := hardDistricts(t, budget)
+		s.say(3, "Fire at Heron Market", within(20, at(50_000, 0)))
+		s.say(2, "Gas leak at Cypress School", within(20, at(55_000, 0)))
+		s.rank()
+		if quiet := s.last.Districts[1]; len(quiet.Events) != 2 || quiet.Events[0].Reporters != 3 || quiet.Events[1].Reporters != 2 {
+			t.Errorf("on a budget of %d, the quiet district has %+v", budget, quiet)
+		}
+	}
+}
+
+func TestADistrictWithFlatScoresKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	for _, budget := range []int64{0, 12_000} {
+		s := hardDistricts(t, budget)
+		for i := range 15 {
+			s.say(4, "Fire at "+landmark(100+i)+" Market", within(20, at(50_000, int64(i)*2000)))
+		}
+		var first []string
+		for epoch := range 3 {
+			s.rank()
+			quiet := s.last.Ranking.Of(s.last.Districts[1])
+			if epoch == 0 {
+				first = rowsOf(quiet)
+			}
+			if s.want(quiet, "fire", slices.Repeat([]uint64{4}, 10)...); !slices.Equal(rowsOf(quiet), first) {
+				t.Fatalf("on a budget of %d, the rows were %v, and %s", budget, first, brief(quiet))
+			}
+		}
+	}
+}

@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
@@ -51,15 +53,18 @@ func (s *Scheme) SampledFor(f *feature.Features, site *geo.Point) [4]int {
 	return [4]int{-1, -1, -1, -1}
 }
 
+// districtOf returns the one of SampledFor with the shortest stride, or -1 if the query has no Districts.
+func (q Query) districtOf(f *feature.Features, site *geo.Point) int {
+	if q.Districts == "" {
+		return -1
+	}
+	near := q.Unmatched.SampledFor(f, site)
+	return slices.MinFunc(near[:], func(a, b int) int { return cmp.Compare(q.Districts.Of(a), q.Districts.Of(b)) })
+}
+
 // strayStride returns the stride of an unmatched vote, under a query that has no Guards.
 func (q Query) strayStride(f *feature.Features, site *geo.Point) uint64 {
-	stride := q.Stride
-	if q.Districts != "" {
-		for _, d := range q.Unmatched.SampledFor(f, site) {
-			stride = min(stride, q.Districts.Of(d))
-		}
-	}
-	return stride
+	return min(q.Stride, q.Districts.Of(q.districtOf(f, site)))
 }
 
 // FloorOf returns the floor that a sample shows Window.Sample to have set, for a query that has no Guards or PerEvent.

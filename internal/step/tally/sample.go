@@ -64,13 +64,28 @@ func (v *Vote) Voice() uint32 { return cmp.Or(uint32(v.Forward), v.Device()) }
 // maxRepeats bounds how often a thinned sample holds one sender saying one thing.
 const maxRepeats = 3
 
-// Sample draws the query's votes, by rising Seq. If they are more than limit
-// it lengthens every stride to at least the returned floor, so that they fit.
+// thinning is how a sample was made to fit. No vote is drawn at less than stride, but for the newest few
+// of each district, which are spared so that a busy district does not crowd out a quiet one.
+type thinning struct{ stride, spared uint64 }
+
+const sparedBits = 7
+
+// floor returns the thinning as the one number that travels, which is 1 for none.
+func (t thinning) floor() uint64 { return (t.stride-1)<<sparedBits + t.spared + 1 }
+
+func thinningOf(floor uint64) thinning {
+	n := max(floor, 1) - 1
+	return thinning{n>>sparedBits + 1, n % (1 << sparedBits)}
+}
+
+// Sample draws the query's votes, by rising Seq. If they are more than limit, it thins them as the returned floor says.
 func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
-	for floor = 1; ; {
+	// After so many tries, the spared votes and their senders' later words must be what does not fit.
+	const usualTries = 8
+	for t, tries := (thinning{stride: 1}), 0; ; tries++ {
 		size, lightest := 0, uint64(math.MaxUint64)
-		for d := range w.draw(q, floor) {
-			if size, lightest = size+1, min(lightest, d.Weight); size <= limit {
+		for d := range w.draw(q, t) {
+			if size, lightest = size+1, min(lightest, max(d.Weight, t.stride)); size <= limit {
 				drawn = append(drawn, d)
 			}
 		}
@@ -78,18 +93,43 @@ func (w *Window) Sample(q Query, limit int) (drawn []Drawn, floor uint64) {
 			drawn = w.withLaterWords(q, drawn)
 			size = len(drawn)
 		}
-		if size <= limit {
-			return drawn, floor
+		switch {
+		case size <= limit:
+			return drawn, t.floor()
+		case tries == 0:
+			t.spared = w.fairShare(q, limit*3/4)
+		case tries >= usualTries:
+			t.spared /= 2
 		}
-		drawn, floor = nil, max(lightest+lightest/8+1, lightest*uint64(size)/uint64(max(limit, 1)))
+		drawn, t.stride = nil, max(lightest+lightest/8+1, lightest*uint64(size)/uint64(max(limit, 1)))
 	}
 }
 
-// SampleFrom draws the query's votes with no stride shorter than floor. Run on
+// fairShare returns the size of the largest district whose votes fit in some room, beside as many of each larger one and all of each smaller.
+func (w *Window) fairShare(q Query, room int) uint64 {
+	if q.Districts == "" {
+		return 0
+	}
+	sizes := map[int]int{}
+	for d := range w.draw(q, thinning{stride: 1}) {
+		sizes[q.districtOf(&d.Features, w.Site)]++
+	}
+	rising := slices.Sorted(maps.Values(sizes))
+	var share int
+	for i, size := range rising {
+		if size*(len(rising)-i) > room {
+			break
+		}
+		share, room = size, room-size
+	}
+	return min(uint64(share), 1<<sparedBits-1)
+}
+
+// SampleFrom draws the query's votes as thinned by a floor. Run on
 // any part of the window's votes that holds the whole result, it gives that
 // same result, so a hub can cache votes and need not be sent one twice.
 func (w *Window) SampleFrom(q Query, floor uint64) []Drawn {
-	return w.withLaterWords(q, slices.Collect(w.draw(q, floor)))
+	return w.withLaterWords(q, slices.Collect(w.draw(q, thinningOf(floor))))
 }
 
 // withLaterWords completes what draw has yielded, and puts it in order of rising Seq.
@@ -102,10 +142,10 @@ func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
 }
 
 // draw yields a sample, newest first.
-func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
+func (w *Window) draw(q Query, t thinning) iter.Seq[Drawn] {
 	return func(yield func(Drawn) bool) {
 		var keys []guard.Key
-		repeats := map[uint32]int{}
+		repeats, taken := map[uint32]int{}, map[int]uint64{}
 		densest := q.Stride
 		if len(q.Guards) > 0 {
 			densest = slices.Min(slices.Collect(maps.Values(q.Guards)))
@@ -114,15 +154,24 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 		if q.Districts != "" {
 			densest, strideOf = 1, q.strideByDistrict(w.Site)
 		}
-		for vote, value := range w.narrowed(q).newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, max(densest, floor)) }) {
-			stride := strideOf(vote)
+		if t.spared == 0 {
+			densest = max(densest, t.stride)
+		}
+		for vote, value := range w.narrowed(q).newest(q.At, q.after, func(h head, value uint64) bool { return wins(h.lot(), value, densest) }) {
+			stride, district := strideOf(vote), 0
+			if t.spared > 0 {
+				district = q.districtOf(&vote.Features, w.Site)
+			}
 			if q.Guards != nil {
 				keys = q.Unmatched.divided.Keys(keys[:0], &vote.Features)
 				if stride = shortest(q.Guards, keys); stride == 0 {
 					continue
 				}
 			}
-			if stride = max(stride, floor); stride > 1 && vote.Stance != feature.Happening {
+			if taken[district] >= t.spared {
+				stride = max(stride, t.stride)
+			}
+			if stride > 1 && vote.Stance != feature.Happening {
 				continue
 			}
 			lot := vote.lot()
@@ -137,7 +186,7 @@ func (w *Window) draw(q Query, floor uint64) iter.Seq[Drawn] {
 					continue
 				}
 			}
-			if !yield(Drawn{w.keep(vote), value, max(value, stride), w.Before(vote.Seq)}) {
+			if taken[district]++; !yield(Drawn{w.keep(vote), value, max(value, stride), w.Before(vote.Seq)}) {
 				return
 			}
 		}

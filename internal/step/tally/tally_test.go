@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	"pgregory.net/rapid"
 
+	"crest/internal/model/district/districttest"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -261,11 +262,19 @@ func TestCountingOnEqualsCountingAfresh(t *testing.T) {
 
 func TestASampleCanBeRebuiltFromAnyPartThatHoldsIt(t *testing.T) {
 	scheme := twoEvents(t)
+	scheme.grid = districttest.Strips(3, 29, -89.5, 1, 0.25).Grid()
 	rapid.Check(t, func(t *rapid.T) {
 		w, limit := drawWindow(t), rapid.IntRange(0, 100).Draw(t, "limit")
 		q := Query{At: Moment(rapid.IntRange(0, 1).Draw(t, "at")), Stride: rapid.Uint64Range(1, 20).Draw(t, "stride")}
 		if rapid.Bool().Draw(t, "unmatched") {
 			q.Unmatched = scheme
+		}
+		if rapid.Bool().Draw(t, "by district") {
+			q.Unmatched, q.PerEvent = scheme, rapid.Uint64Range(0, 2).Draw(t, "per event")
+			q.Districts = StridesOf(rapid.SliceOfN(rapid.Uint64Range(1, 8), 3, 3).Draw(t, "strides"))
+			for i := range w.Votes {
+				w.Votes[i].Place.Lon += rapid.SampledFrom([]int32{0, 0, 0, -25_000, 25_000}).Draw(t, "east")
+			}
 		}
 		want, floor := w.Sample(q, limit)
 		part := *w
