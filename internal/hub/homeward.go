@@ -58,9 +58,9 @@ func (r *ranker) announceProvisional(p *rounds.Proposal) {
 			p.Step.Joined = append(p.Step.Joined, homecoming.Announcement(e.ID, to))
 		}
 	}
-	result := step.Result{State: p.State, Snapshot: p.Snapshot, Changes: p.Ranking.Changes, Districts: p.Districts}
+	result := step.Result{State: p.State, Snapshot: p.Snapshot, Changes: p.Ranking.Changes, Districts: p.Ranking.Districts}
 	result.Join(p.Rules, p.Step.Joined)
-	p.State, p.Snapshot, p.Ranking.Changes, p.Districts = result.State, result.Snapshot, result.Changes, result.Districts
+	p.State, p.Snapshot, p.Ranking.Changes, p.Ranking.Districts = result.State, result.Snapshot, result.Changes, result.Districts
 }
 
 // sought returns the events that a step looks for. Those of its own window go first, since one

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/district/districttest"
 	"crest/internal/model/geo"
 	"crest/internal/model/homeward"
 	"crest/internal/model/ranking"
@@ -20,6 +21,7 @@ import (
 func TestARevisionLeadsAProvisionalIDToTheIDThatItsEventHasNow(t *testing.T) {
 	const epoch = 100
 	r := rules.Default()
+	r.Districts, r.DistrictK = districttest.Strips(1, 28, -90, 3, 2), 10
 	reader, in := tally.NewReader(r), learn.Input{Rules: r, Epoch: epoch}
 	for i := range 20 {
 		said := report.Report{Text: "A house is on fire", Location: &report.Location{Lat: 29 + float64(i%2), Lon: -89, AccuracyM: 10}}
@@ -35,10 +37,11 @@ func TestARevisionLeadsAProvisionalIDToTheIDThatItsEventHasNow(t *testing.T) {
 		p := &rounds.Proposal{
 			Step:  ranking.Step{Epoch: epoch, Revision: 2, Producers: []ranking.StepProducer{{ID: "p0"}}},
 			State: &step.State{Epoch: epoch + 5, Catalog: now}, Snapshot: &step.Snapshot{Epoch: epoch, Catalog: then}, Rules: r,
+			Ranking: ranking.Ranking{Districts: []ranking.District{{ID: "d0"}}},
 		}
 		(&ranker{ledger: l}).announceProvisional(p)
-		if len(p.Ranking.Changes) != 1 {
-			t.Fatalf("the announcements are %+v", p.Ranking.Changes)
+		if len(p.Ranking.Changes) != 1 || len(p.Ranking.Districts[0].Changes) != 1 {
+			t.Fatalf("the ranking is %+v", p.Ranking)
 		}
 		to, _ := catalog.ParseID(p.Ranking.Changes[0].To[0])
 		return to
