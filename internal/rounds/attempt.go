@@ -4,7 +4,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"time"
 
 	"crest/internal/base/contain"
 	"crest/internal/rounds/bounds"
@@ -51,9 +50,6 @@ type attempt struct {
 	// optional is true while it waits for a sample that it can do without. The excused have not given that.
 	optional bool
 	excused  []*peer
-
-	// heard is when the latest awaited answer came, or the wait began.
-	heard time.Time
 
 	pause  func(struct{}) bool
 	resume func() (struct{}, bool)
@@ -173,10 +169,13 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 	// posed holds the question that each producer is expected to answer next.
 	posed := make([]*question, len(a.peers))
 	for last := (*peer)(nil); ; {
-		before := len(waiting)
-		if waiting = slices.DeleteFunc(waiting, answered); len(waiting) < before || last == nil {
-			a.heard = a.c.now
-		}
+		waiting = slices.DeleteFunc(waiting, func(i int) bool {
+			has := answered(i)
+			if has && posed[i] != nil {
+				a.job.hear(a.peers[i], a.c.now)
+			}
+			return has
+		})
 		if len(waiting) == 0 && !a.c.musters(a) {
 			if last != nil && a.isTimed() {
 				a.effort.Rounds++
@@ -218,6 +217,7 @@ func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {
 		return nil
 	}
+	a.job.hear(p, a.c.now)
 	if a.c.outbox.post(p, k, q, a.c.now); q.Sums != nil && q.Sums.Push != nil && q.Sums.Push.Events != bounds.Silent {
 		a.job.push = q
 	}

@@ -29,6 +29,8 @@ const (
 	refusedFor = 10 * time.Second
 	// reviseEvery spaces the revisions that cloudlets bring by returning one by one.
 	reviseEvery = 3 * time.Second
+	// Those that stragglers bring are stragglerGap further apart each time, so that a stream of them brings few.
+	stragglerGap = 150 * time.Millisecond
 	// Held-up reports wait for an earlier producer until it has been missing for awaitedEpochs, and for at least awaitedAtLeast.
 	awaitedEpochs, awaitedAtLeast = 24, time.Minute
 )
@@ -94,7 +96,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 	}
 	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent)), script: j.script}
 	if r.Revision > 1 {
-		next.pausedUntil = c.now.Add(reviseEvery)
+		next.pausedUntil, next.notBefore = c.now.Add(reviseEvery), c.now.Add(min(time.Duration(r.Revision-2)*stragglerGap, retryAfter))
 	}
 	c.follow(next, r)
 	c.enqueue(next)

@@ -28,6 +28,8 @@ type job struct {
 	push    *question
 	attempt *attempt
 	effort  Effort
+	// heard is when it last put a question or got an answer, over all its attempts. heardInQueue is the same for shared lines.
+	heard, heardInQueue time.Time
 	// demand is nil but for a ranking on demand.
 	demand *demand
 
@@ -57,6 +59,12 @@ type job struct {
 	openUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
 	notBefore, pausedUntil time.Time
+}
+
+func (j *job) hear(p *peer, now time.Time) {
+	if j.heard = now; p.pace().Shared {
+		j.heardInQueue = now
+	}
 }
 
 func (j *job) abandon() {

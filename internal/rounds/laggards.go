@@ -105,7 +105,7 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 		quiet = max(quiet, 2*lagAfter)
 	}
 	start := slices.MaxFunc([]time.Time{q.due, q.sent}, time.Time.Compare)
-	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.heard.Add(quiet))
+	return c.reached(start.Add(c.settings.End(a.in.Epoch).Sub(start)/3)) && c.reached(a.job.heard.Add(quiet))
 }
 
 // sitsOutFades reports whether to wait on for the answers to q, for twice the patience. While links fade, asking
@@ -146,7 +146,7 @@ func (a *attempt) flowing(overdue []*peer) bool {
 	if len(overdue) == len(a.peers) { // none has answered yet
 		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
 	}
-	return a.awaitsQueues(overdue) || len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.heard.Add(pause))
+	return a.awaitsQueues(overdue) || len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.job.heard.Add(pause))
 }
 
 // awaitsQueues reports whether the late cloudlets seem only to be waiting for their shared lines, which still carry their packets.
@@ -154,7 +154,7 @@ func (a *attempt) awaitsQueues(late []*peer) bool {
 	if !queuing(late) {
 		return false
 	}
-	pause, heard := max(queuePause, a.c.fleetTrip()), a.heard
+	pause, heard := max(queuePause, a.c.fleetTrip()), a.job.heardInQueue
 	switch {
 	case !a.c.reached(a.queuesEnd()):
 		heard = later(heard, a.c.lastHeard(late))
@@ -174,7 +174,7 @@ func (a *attempt) queuesEnd() time.Time {
 	if a.job.learns {
 		return a.c.cutOf(a.job).Add(a.c.settings.Lead() / 2)
 	}
-	return a.c.cutOf(a.job).Add(publishBy)
+	return a.c.publishBy(a.job)
 }
 
 // starving reports whether most of the producers are held back by their budgets,

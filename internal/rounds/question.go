@@ -61,7 +61,9 @@ func (m Member) crossing(bytes int) time.Duration {
 func (p *peer) setDeadline(q *question, size int, now time.Time) {
 	q.sent = now.Add(p.crossing(size))
 	start := slices.MaxFunc([]time.Time{q.due, q.sent.Add(p.crossing(size))}, time.Time.Compare)
-	q.lagsAt = start.Add(min(max(lagAfter, p.roundTrip()*5/4), patience) + p.crossing(q.replyBytes))
+	// The question's own way down is over, as far as it left before it was due.
+	wayDown := min(max(q.due.Sub(q.sent), 0), p.roundTrip()/2)
+	q.lagsAt = start.Add(min(max(lagAfter, p.roundTrip()*5/4-wayDown), patience) + p.crossing(q.replyBytes))
 	q.deadline = start.Add(patience + 2*p.crossing(q.replyBytes))
 }
 

@@ -113,6 +113,12 @@ func (c *Coordinator) cutOf(j *job) time.Time {
 	return c.settings.End(j.epoch)
 }
 
+// publishBy returns when a ranking stops taking in stragglers. A new leader's fleet has had less time, by as much as it began after the cut.
+func (c *Coordinator) publishBy(j *job) time.Time {
+	cut := c.cutOf(j)
+	return earlier(later(cut, c.startedAt).Add(publishBy), cut.Add(gatherBy))
+}
+
 // members returns the cloudlets of the regular job. Those that keep up join it until
 // the cut. Later, one joins only if the step need not wait for its first answer,
 // or if most of the fleet was away.
@@ -132,7 +138,7 @@ func (c *Coordinator) members(j *job) []*peer {
 	joiners := slices.DeleteFunc(without(c.peers, a.peers), behind)
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
 		// One that joins a recount would change the catalog again, and with it every answer, unless it has helped to teach that.
-		tooLate := j.learns || !c.now.Before(c.cutOf(j).Add(publishBy))
+		tooLate := j.learns || !c.now.Before(c.publishBy(j))
 		joiners = slices.DeleteFunc(joiners, func(p *peer) bool {
 			return tooLate || j.recounts && !j.takesBack(p) || !p.pushed(j.epoch) || a.in.Prepares && len(p.epochs[j.epoch].loads) == 0
 		})
@@ -194,8 +200,9 @@ func (c *Coordinator) askLeftOut(j *job) {
 
 // askSamples sends for the samples along with the pull of a ranking that has none, as after a change
 // of leader. A pull mostly means a heavy guard, and the next Learn needs nearly the same votes anyway.
+// On shared lines they would hold up the pull.
 func (c *Coordinator) askSamples(a *attempt) {
-	if a.in.Prepares || a.job.learns || a.job.countsOnly || a.effort.Pulled == 0 {
+	if a.in.Prepares || a.job.learns || a.job.countsOnly || a.effort.Pulled == 0 || queuing(a.peers) {
 		return
 	}
 	for i, p := range a.peers {
