@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -48,5 +49,30 @@ func TestHeldUpReportsCountAlthoughAnEarlierProducerIsLinkedAndOfNoUse(t *testin
 		if f.runUntil(501 * time.Second); !counts(f.newest(2), "p1") {
 			t.Errorf("%s: the revisions have %v producers and missing", name, f.sizes(2))
 		}
+	}
+}
+
+// In a large fleet some producer is always away, and none for long.
+func TestHeldUpReportsCountAlthoughEarlierProducersAreAwayByTurns(t *testing.T) {
+	f := newIdleFleet(t, 5)
+	f.reportAt("p1", 25*time.Second)
+	f.votes["p2"], f.votes["p3"] = f.votes["p1"], f.votes["p1"]
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(201 * time.Second)
+	f.succeed(202 * time.Second)
+	for _, id := range []string{"p0", "p1", "p4"} {
+		f.call(id)
+	}
+	for turn := range 10 {
+		if turn == 7 && len(f.sizes(2)) != 1 {
+			t.Errorf("they were not waited for: %v", f.sizes(2))
+		}
+		f.hangUp(fmt.Sprint("p", 2+turn%2))
+		f.call(fmt.Sprint("p", 3-turn%2))
+		f.runUntil(time.Duration(232+30*turn) * time.Second)
+	}
+	if !counts(f.newest(2), "p1") {
+		t.Errorf("after 30 epochs the revisions have %v producers and missing", f.sizes(2))
 	}
 }

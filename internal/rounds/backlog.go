@@ -31,7 +31,7 @@ const (
 	reviseEvery = 3 * time.Second
 	// Those that stragglers bring are stragglerGap further apart each time, so that a stream of them brings few.
 	stragglerGap = 150 * time.Millisecond
-	// Held-up reports wait for an earlier producer until it has been missing for awaitedEpochs, and for at least awaitedAtLeast.
+	// Held-up reports wait for earlier producers for awaitedEpochs, and for at least awaitedAtLeast, or until those have been missing that long.
 	awaitedEpochs, awaitedAtLeast = 24, time.Minute
 )
 
@@ -282,6 +282,7 @@ func (c *Coordinator) startWith(j *job) []*peer {
 	if !c.improves(j, peers) {
 		if !c.now.Before(j.openUntil) && j.epoch < c.state.Epoch {
 			j.notBefore = c.now.Add(retryAfter)
+			c.noteHeldUp(j, peers)
 		}
 		return nil
 	}
@@ -339,7 +340,7 @@ func (c *Coordinator) carriesJobs(p *peer, jobs int) bool {
 
 // improves reports whether a ranking of these cloudlets is worth publishing. A
 // revision keeps every producer and adds one, so it waits for any that is away. It does without
-// one that an operator has given up, or that is long gone, if reports would otherwise never count.
+// one that an operator has given up, or that it has waited for too long, if reports would otherwise never count.
 func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if j.revision == 0 {
 		return c.mostOfFleet(j.epoch, peers)
@@ -349,19 +350,33 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 			return false
 		}
 	}
-	kept, fillsGap := 0, false
+	kept, fillsGap, hasWaited := 0, false, false
 	for _, p := range peers {
 		if j.counts(p) {
 			kept++
-		} else {
-			fillsGap = fillsGap || p.hasGapIn(j.epoch)
+		} else if p.hasGapIn(j.epoch) {
+			fillsGap, hasWaited = true, hasWaited || p.heldUpFor > c.longestWait()
 		}
 	}
 	if kept == len(j.counted) {
 		return len(peers) > kept
 	}
 	awaited := func(p *peer) bool { return j.counts(p) && !c.givenUp(p, j.epoch) && !c.longGone(p) }
-	return fillsGap && j.epoch != c.state.Epoch && c.mostOfFleet(j.epoch, peers) && !slices.ContainsFunc(without(c.peers, peers), awaited)
+	mayGoAhead := hasWaited || !slices.ContainsFunc(without(c.peers, peers), awaited)
+	return fillsGap && j.epoch != c.state.Epoch && mayGoAhead && c.mostOfFleet(j.epoch, peers)
+}
+
+// noteHeldUp adds up the time for which reports wait for earlier producers. In a large fleet some producer is always away.
+func (c *Coordinator) noteHeldUp(j *job, peers []*peer) {
+	for _, p := range peers {
+		if p.hasGapIn(j.epoch) {
+			p.heldUpFor, p.heldUpAt = p.heldUpFor+min(c.now.Sub(p.heldUpAt), 2*restFor), c.now
+		}
+	}
+}
+
+func (c *Coordinator) longestWait() time.Duration {
+	return max(awaitedEpochs*c.settings.Epoch(), awaitedAtLeast)
 }
 
 // givenUp reports whether a cloudlet is retired, or the loss of the log that it had in an epoch has been accepted.
@@ -373,7 +388,7 @@ func (c *Coordinator) givenUp(p *peer, epoch int64) bool {
 
 // longGone reports whether a cloudlet has been missing for too long to wait for. One that has only just called may count again.
 func (c *Coordinator) longGone(p *peer) bool {
-	longAgo := c.now.Add(-max(awaitedEpochs*c.settings.Epoch(), awaitedAtLeast))
+	longAgo := c.now.Add(-c.longestWait())
 	justCalled := p.link != nil && !p.lost && c.calledAt[p].After(longAgo)
 	return !p.missingSince.IsZero() && p.missingSince.Before(longAgo) && !justCalled
 }

@@ -60,6 +60,16 @@ func (p *peer) hasGapIn(epoch int64) bool {
 	return p.mark != nil && slices.ContainsFunc(p.mark.Gaps, func(gap ranking.Gap) bool { return gap.Epoch == epoch })
 }
 
+// endWaits follows a job's ranking. A cloudlet's wait begins anew once it owes no past reports, or a revision for it has kept every producer.
+func (c *Coordinator) endWaits(j *job) {
+	keptAll := j.epoch < c.state.Epoch && !slices.ContainsFunc(without(c.peers, j.attempt.peers), j.counts)
+	for _, p := range j.attempt.peers {
+		if len(p.mark.Gaps) == 0 || keptAll && !j.counts(p) {
+			p.heldUpFor = 0
+		}
+	}
+}
+
 // queueGaps returns the past epochs in which cloudlets that can be reached have gaps, and makes sure
 // that each has a job. A gap goes only when its reports have counted, so the status shows any other.
 func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {

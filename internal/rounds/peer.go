@@ -43,6 +43,9 @@ type peer struct {
 
 	// missingSince is zero if the latest ranking counted it.
 	missingSince time.Time
+	// heldUpFor is how long its past reports had waited for other producers by heldUpAt, since a revision last had them all.
+	heldUpFor time.Duration
+	heldUpAt  time.Time
 	// trips are the round trips of its last two answers.
 	trips [2]time.Duration
 	// lateAt is when an answer last came although it had begun to lag.

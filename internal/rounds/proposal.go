@@ -151,6 +151,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	for id, mark := range p.Marks {
 		*c.byID[id].mark, c.byID[id].markSaved = mark, true
 	}
+	c.endWaits(j)
 	c.countings.Add(p.Step.Index, p.counting)
 	j.attempt.noteLabels(p.counting)
 	if j.epoch == c.state.Epoch {
