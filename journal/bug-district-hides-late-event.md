@@ -15,3 +15,4 @@
   A first version of the ceilings listed about 170 groups in 64 districts, against 100. Nearly every district listed something before too, mostly households of one kind or a giant event's fringe.
 - **Floors are rare,** so one cloudlet's counts for every district. At 5 million reports an hour only two cloudlets had one, in the first epoch. [Small budgets](districts.md#a-quiet-district-on-a-full-link) have them often.
 - **Still a limit:** Three deviations leave about one chance in 700 for a group at the threshold. A part of a district that is thinner than a cell can be drawn at its neighbour's stride.
+- **A default pin** gathered strays from the whole state in one district, which listed seven false groups at that point. Such a report now goes with its cloudlet. That took 78 of 1,017 groups out of six rankings, and changed no score.

@@ -6,7 +6,6 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/learn"
 	"crest/internal/step/parallel"
@@ -85,29 +84,35 @@ func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
 	if !r.latestAdded {
 		strays = slices.SortedStableFunc(slices.Values(slices.Concat(strays, r.gained.items)), byReporter)
 	}
-	own, gaps := byHome(r.Rules, strays), r.gaps()
+	own, gaps := r.byHome(strays), r.gaps()
 	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d], gaps[d]) })
 	return lists
 }
 
 // byHome shares out some strays by the home that an event of theirs would have, and keeps their order.
-func byHome(r *rules.Rules, strays []*learn.Evidence) [][]*learn.Evidence {
-	own := make([][]*learn.Evidence, len(r.Districts.All()))
-	for i, home := range parallel.Map(strays, func(item *learn.Evidence) int { return homeOf(r, item) }) {
+// One default pin gathers strays from the whole region, so they lose it.
+func (r *run) byHome(strays []*learn.Evidence) [][]*learn.Evidence {
+	own := make([][]*learn.Evidence, len(r.districts.All()))
+	for i, home := range parallel.Map(strays, r.homeOf) {
+		stray := strays[i]
+		if r.scheme.OnPlaceholder(&stray.Features) {
+			stray = new(*stray)
+			stray.Features = stray.Unpinned()
+		}
 		if home != catalog.NoHome {
-			own[home] = append(own[home], strays[i])
+			own[home] = append(own[home], stray)
 		}
 	}
 	return own
 }
 
-func homeOf(r *rules.Rules, stray *learn.Evidence) int {
+func (r *run) homeOf(stray *learn.Evidence) int {
 	home := catalog.NoHome
-	if at, known := tally.Whereabouts(&stray.Features, stray.Site); known {
-		home = catalog.HomeAt(r, at)
+	if at, known := r.scheme.Whereabouts(&stray.Features, stray.Site); known {
+		home = catalog.HomeAt(r.Rules, at)
 	}
 	if home == catalog.NoHome && stray.Site != nil {
-		return catalog.HomeAt(r, *stray.Site)
+		return catalog.HomeAt(r.Rules, *stray.Site)
 	}
 	return home
 }

@@ -181,3 +181,13 @@ func TestADistrictWithFlatScoresKeepsItsRows(t *testing.T) {
 		}
 	}
 }
+
+func TestADefaultPinLeavesNothingUnresolvedInItsDistrict(t *testing.T) {
+	t.Parallel()
+	s := hardDistricts(t, 0)
+	s.say(400, "Power is out|Need insulin|Looters are breaking in|Need food|Street is flooded|Road blocked", within(0, at(50_000, 0)))
+	s.rank()
+	if quiet := s.last.Districts[1]; len(quiet.Events)+len(quiet.Unresolved) > 0 {
+		t.Errorf("the quiet district has %+v", quiet)
+	}
+}

@@ -33,11 +33,11 @@ func (s Strides) Of(district int) uint64 {
 }
 
 // Whereabouts returns the point that gives an unmatched report its district: its place, or else its cloudlet's, if that is known.
-func Whereabouts(f *feature.Features, site *geo.Point) (_ geo.Point, known bool) {
+func (s *Scheme) Whereabouts(f *feature.Features, site *geo.Point) (_ geo.Point, known bool) {
 	switch site = f.SentFrom(site); {
 	case f.Distant != nil:
 		return f.AtDistantPin().Place, true
-	case f.Source != feature.Nowhere:
+	case f.Source != feature.Nowhere && !s.OnPlaceholder(f):
 		return f.Place, true
 	case site != nil:
 		return *site, true
@@ -47,7 +47,7 @@ func Whereabouts(f *feature.Features, site *geo.Point) (_ geo.Point, known bool)
 
 // SampledFor returns the districts that an unmatched report may lie in, for all that a cloudlet knows. It repeats some, and has -1 for none.
 func (s *Scheme) SampledFor(f *feature.Features, site *geo.Point) [4]int {
-	if at, known := Whereabouts(f, site); known && s.grid != nil {
+	if at, known := s.Whereabouts(f, site); known && s.grid != nil {
 		return s.grid.Around(at)
 	}
 	return [4]int{-1, -1, -1, -1}
