@@ -62,6 +62,9 @@ func TestALatecomerCountsAtOnceAlthoughADeadProducerCannotCountAgain(t *testing.
 	if !second.Complete || delay(second) > 29*time.Second || !isUnexamined(second) {
 		t.Errorf("the revision came after %v, lacks %v, and leaves %v unresolved", delay(second), second.Missing, second.Unresolved)
 	}
+	if !slices.ContainsFunc(second.Unresolved, func(u ranking.Unresolved) bool { return u.Score >= 300*uint64(s.Rules.Settings.Window) }) {
+		t.Errorf("the revision bounds what it lacks by %v, which is under the event's score", second.Unresolved)
+	}
 	if !slices.ContainsFunc(next.Events, func(e ranking.Event) bool { return strings.Contains(e.Title, "Zorblat") }) {
 		t.Error("the next epoch lacks the latecomer's event")
 	}
