@@ -22,7 +22,27 @@ func (l *line) lentFor() time.Duration { return quickGap + l.lastWords() + budge
 // claimedFor is how long after a claim has arrived its bytes may count.
 func (l *line) claimedFor() time.Duration { return budget.ClaimTime(l.epoch) + budget.Window(l.epoch) }
 
-// flag notes from which packet of each lane on all have made the claim.
+// claimBurst is how long the packets of one try at a claim take to leave.
+const claimBurst = 250 * time.Millisecond
+
+// claiming is a hub's side of that.
+type claiming struct {
+	// claimsFrom is the packet of each lane from which on all have made the claim, or zero.
+	claimsFrom    [laneCount]uint64
+	triedAt       time.Time
+	triedUrgently bool
+}
+
+// claim draws the acknowledgement that a claim needs. It tries again only once it has heard the cloudlet, so a cut leaves it some grace.
+func (e *hubEnd) claim(c *Conn, now time.Time) {
+	l := c.lanes[rankingLane]
+	heardSince, urgent := c.lastHeard.After(e.triedAt.Add(c.pacer.least/2)), l.Pending() > 0
+	if (heardSince || urgent && !e.triedUrgently) && c.account.AwaitsClaim() {
+		e.triedAt, e.triedUrgently = now, urgent
+		l.Probe(now, urgent)
+	}
+}
+
 func (e *hubEnd) flag(c *Conn, id laneID, p *lane.Packet) {
 	if p.Claim = c.account.Claims(); !p.Claim {
 		e.claimsFrom[id] = 0
@@ -36,9 +56,7 @@ func (e *hubEnd) takeFlag(c *Conn, now time.Time, id laneID, p *lane.Packet, rou
 	if echoesClaim := roundTrip > 0 && e.claimsFrom[id] > 0 && p.Ack.Echo >= e.claimsFrom[id]; echoesClaim {
 		until = now.Add(budget.ClaimTime(c.epoch) - roundTrip - p.Ack.Hold)
 	}
-	if c.account.Answered(p.Claim, until) {
-		c.lanes[rankingLane].Ask()
-	}
+	c.account.Answered(p.Claim, until)
 }
 
 func (e *cloudletEnd) flag(_ *Conn, _ laneID, p *lane.Packet) { p.Claim = e.dialer.downlink.lent.on() }
@@ -159,8 +177,11 @@ func (e *hubEnd) takeWindow(c *Conn, msg []byte) error {
 	return nil
 }
 
-// hasSaidLastWords reports whether this is a stand-in's end that must hear the cloudlet before it sends more.
-func (c *Conn) hasSaidLastWords(now time.Time) bool {
+// mustHearFirst reports whether this is a hub's end that sends no more until it hears the cloudlet.
+func (c *Conn) mustHearFirst(now time.Time) bool {
 	e, atHub := c.end.(*hubEnd)
-	return atHub && e.member.hub.aside && now.Sub(c.lastHeard) > c.lastWords()
+	if !atHub || now.Sub(later(c.lastHeard, e.triedAt)) < claimBurst {
+		return false
+	}
+	return e.member.hub.aside && now.Sub(c.lastHeard) > c.lastWords() || c.account.GraceIsLow()
 }

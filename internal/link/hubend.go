@@ -29,7 +29,7 @@ type hubEnd struct {
 	withheld    withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
-	claimsFrom  [laneCount]uint64
+	claiming
 }
 
 func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
@@ -139,6 +139,7 @@ func (e *hubEnd) extra(*Conn) int { return len(e.welcome) }
 
 func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	if c.proven {
+		e.claim(c, now)
 		return time.Time{}, c.lastHeard.Add(c.patience())
 	}
 	if e.copies > 0 {

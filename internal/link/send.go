@@ -42,7 +42,7 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 			}
 			return now.Add(wait)
 		}
-		if c.hasSaidLastWords(now) || !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
+		if c.mustHearFirst(now) || !c.proven && !c.flow.MaySend(now, c.greetingRank(now)) {
 			return next
 		}
 		if retry, sent := c.sendOne(now); !sent {

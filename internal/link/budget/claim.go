@@ -92,18 +92,27 @@ func (a *Account) Claims() bool {
 }
 
 // Answered takes a packet from the cloudlet, which refuses claims, or else lets one hold until a time that may be zero.
-// It reports whether the account should ask for another answer.
-func (a *Account) Answered(refused bool, until time.Time) (asks bool) {
+func (a *Account) Answered(refused bool, until time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := &a.claim
-	if c.refused = refused; refused {
-		return false
-	}
-	if until.After(c.until) && time.Now().Before(until) {
+	if c.refused = refused; !refused && until.After(c.until) && time.Now().Before(until) {
 		c.until, c.graceUsed = until, meter{window: a.epoch.window}
 	}
-	return !c.holds() && a.claims()
+}
+
+// AwaitsClaim reports whether the account lacks a claim that the cloudlet would grant.
+func (a *Account) AwaitsClaim() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.claims() && !a.claim.refused && !a.claim.holds()
+}
+
+// GraceIsLow reports whether only the part of the grace that is kept for making a claim is left.
+func (a *Account) GraceIsLow() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.claimRoom(Ranking) <= 0
 }
 
 // Vouch takes the cloudlet's word that no claim and no stand-in reaches into the present window.

@@ -83,6 +83,13 @@ func (l *Lane) Poke() { l.poked = true }
 // waiting for an answer anyway.
 func (l *Lane) Ask() { l.out.ask = l.out.ask || l.out.probeAt.IsZero() }
 
+// Probe is Ask at once, whatever the lane waits for. An urgent one is repeated, in case of loss.
+func (l *Lane) Probe(now time.Time, urgent bool) {
+	if l.out.ask = true; urgent {
+		l.out.pings, l.out.pingAt = probePings, now
+	}
+}
+
 // Resume has a lane that has given up resending probe at once, since the link has healed.
 func (l *Lane) Resume() { l.out.resume() }
 
