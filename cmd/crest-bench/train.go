@@ -18,7 +18,8 @@ import (
 
 type trainFlags struct {
 	data, out, test, split string
-	seed, models, holdOut  uint64
+	seed, holdOut          uint64
+	rounds                 int
 	misses                 bool
 }
 
@@ -26,11 +27,11 @@ func init() {
 	var flags trainFlags
 	cmd := &cobra.Command{
 		Use:   "train",
-		Short: "Train the reader's linear model, and compare it with the lexicon alone",
-		Long: `Train on the messages in internal/lab/train/corpus and on the public data that
+		Short: "Train the reader's model, and compare it with the lexicon alone",
+		Long: `Train on the messages in internal/lab/train and on the public data that
 internal/step/sense/CREDITS.md lists. Without --out or --hold-out, train nothing and
 score the built-in model.`,
-		Example: `  crest-bench train --data ../shared/data --out internal/step/sense/weights.bin
+		Example: `  crest-bench train --data ../shared/data --out internal/step/sense/network.bin
   crest-bench train --data ../shared/data --hold-out 5 --misses
   crest-bench train --test my-messages.txt`,
 		Args: cobra.NoArgs,
@@ -42,7 +43,7 @@ score the built-in model.`,
 	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
 	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
 	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
-	f.Uint64Var(&flags.models, "models", 16, "how many models to train and average; each takes about 90 s of one core")
+	f.IntVar(&flags.rounds, "rounds", 20, "how many rounds to train for")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
 	cmd.AddCommand(&cobra.Command{
@@ -52,7 +53,6 @@ score the built-in model.`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return writePairs(args[0]) },
 	})
-	cmd.AddCommand(trainNetworkCommand())
 	root.AddCommand(cmd)
 }
 
@@ -65,7 +65,7 @@ func writePairs(dir string) error {
 }
 
 func (f *trainFlags) run(cmd *cobra.Command) error {
-	model, tests, err := f.prepare()
+	model, tests, err := f.prepare(cmd.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (f *trainFlags) scorePublic(out io.Writer, judge *train.Judge) error {
 }
 
 // prepare returns the model to score, and the messages to score it on.
-func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err error) {
+func (f *trainFlags) prepare(progress io.Writer) (model *sense.Model, tests []train.Message, err error) {
 	if f.test != "" {
 		text, err := os.ReadFile(f.test)
 		if err != nil {
@@ -120,31 +120,29 @@ func (f *trainFlags) prepare() (model *sense.Model, tests []train.Message, err e
 	if f.out == "" && f.holdOut == 0 {
 		return sense.Builtin(), tests, nil
 	}
-	if f.models == 0 {
-		return nil, nil, errors.New("--models must be at least 1")
+	if f.rounds < 2 {
+		return nil, nil, errors.New("--rounds must be at least 2, since the first teaches no conversations")
 	}
-	corpus, err := train.Corpus()
+	course, err := train.NewCourse()
 	if err != nil {
 		return nil, nil, err
 	}
-	corpus = slices.DeleteFunc(corpus, func(m train.Message) bool {
+	course.Corpus = slices.DeleteFunc(course.Corpus, func(m train.Message) bool {
 		held := f.holdOut > 1 && xxhash.Sum64String(m.Text)%f.holdOut == 0
 		if held {
 			tests = append(tests, m)
 		}
 		return held
 	})
-	var public []train.Message
 	if f.data != "" {
-		if public, err = train.Public(f.data); err != nil {
+		if course.Public, err = train.Public(f.data); err != nil {
 			return nil, nil, err
 		}
 	}
-	var seeds []uint64
-	for i := range f.models {
-		seeds = append(seeds, f.seed*f.models+i)
+	course.Progress = func(round, misread int) {
+		fmt.Fprintf(progress, "round %d: %d settled readings are wrong\n", round, misread)
 	}
-	weights, err := train.Train(corpus, public, seeds)
+	weights, err := train.Train(course, f.seed, f.rounds)
 	if err == nil && f.out != "" {
 		err = os.WriteFile(f.out, weights, 0o644)
 	}

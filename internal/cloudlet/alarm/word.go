@@ -3,8 +3,6 @@ package alarm
 import (
 	"errors"
 	"reflect"
-	"slices"
-	"strings"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
@@ -95,30 +93,12 @@ func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
 	ours := plea.Trouble()
 	ours.People = feature.We
 	switch {
-	case (got.Ends(ours) || r.concludesOver(got, plea)) && !got.Elsewhere(&plea.Features):
+	case got.Ends(ours) && !got.Elsewhere(&plea.Features):
 		w.says = call.AllClear
 	case plea.Report.Danger && saySame(got.Report, unticked):
 		w.says = call.Corrected
 	}
 	return w
-}
-
-// concludesOver reports whether a correction's last clause denies a call's trouble for everyone, and what leads up
-// to that tells of none: "The car was empty, nobody is trapped". Good news of some people only is never enough.
-func (r reader) concludesOver(got, plea *reading) bool {
-	const mostClauses = 8
-	clauses := strings.FieldsFunc(strings.TrimSpace(got.Report.Text), func(c rune) bool { return strings.ContainsRune(".,;:!\n", c) })
-	if len(clauses) < 2 || len(clauses) > mostClauses || got.Stance == feature.Happening {
-		return false
-	}
-	read := func(text string) *feature.Features { return new(r.Extractor.Extract(&report.Report{Text: text}, nil)) }
-	anyones := plea.Trouble()
-	if denial := read("nobody is trapped").Over; denial != nil {
-		anyones.People = denial.People
-	}
-	last := len(clauses) - 1
-	tellsOfTrouble := func(clause string) bool { return read(clause).Stance == feature.Happening }
-	return read(clauses[last]).Ends(anyones) && !slices.ContainsFunc(clauses[:last], tellsOfTrouble)
 }
 
 // wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.

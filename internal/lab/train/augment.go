@@ -7,9 +7,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
-	"unicode"
-
-	"github.com/gosimple/unidecode"
 
 	"crest/internal/model/rules"
 	"crest/internal/step/sense"
@@ -21,6 +18,9 @@ type writer struct {
 	grammars grammars
 	lexicon  *rules.Lexicon
 	bySort   map[sort][]Message
+	talks    []Talk
+	// part is the shard of each list that it writes.
+	part int
 }
 
 // sort is what messages must share to stand in for one another.
@@ -32,38 +32,99 @@ type sort struct {
 func newWriter(seed uint64, g grammars, corpus []Message) *writer {
 	w := &writer{Rand: rand.New(rand.NewPCG(seed, 1)), grammars: g, lexicon: &rules.Default().Lexicon, bySort: map[sort][]Message{}}
 	for _, m := range corpus {
-		s := sort{m.Stance, m.language()}
-		w.bySort[s] = append(w.bySort[s], m)
+		if s := (sort{m.Stance, m.language()}); !m.hasSlots() {
+			w.bySort[s] = append(w.bySort[s], m)
+		}
 	}
 	return w
 }
 
-// drafts returns the corpus, the patterns and the lexicon's entries, each several times, and some joined or doubted.
-func (w *writer) drafts(corpus []Message) (drafts []Message) {
-	for _, m := range slices.Repeat(corpus, variants) {
-		switch draw := w.Float64(); {
-		case draw < 0.4:
-			m = w.join(m)
-		case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && w.rumourLike(m):
-			m = w.doubt(m)
+// forPart returns a writer of one shard, with dice of its own.
+func (w writer) forPart(seed uint64, part int) *writer {
+	w.Rand, w.part = rand.New(rand.NewPCG(seed, uint64(part))), part
+	return &w
+}
+
+// partOf returns w's part of a list.
+func partOf[T any](w *writer, all []T) (some []T) {
+	for i := w.part; i < len(all); i += shards {
+		some = append(some, all[i])
+	}
+	return some
+}
+
+// How many times a round has each message of the corpus, each pattern and each tag, and how many troubles it has in made-up words.
+const variants, expansions, tagRepeats, strangers = 2, 20, 3, 1000
+
+// lessons returns w's part of a round.
+func (w *writer) lessons(corpus, tags []Message) (all []lesson) {
+	for _, m := range w.drafts(corpus) {
+		all = append(all, lesson{Message: w.vary(m), earlier: w.unrelatedTo(m)})
+	}
+	for _, m := range slices.Repeat(partOf(w, tags), tagRepeats) { // These teach which tags say by themselves that a life is in danger.
+		all = append(all, lesson{Message: Message{Tags: []string{m.Text}, Maybe: anyKind, Danger: m.Danger}})
+	}
+	for _, m := range partOf(w, corpus) { // Most words are no such tag.
+		if words := strings.Fields(m.Text); m.Stance == Trouble && !m.Danger && m.Kinds&mayEndanger == 0 && m.Kinds != 0 && len(words) > 0 && !m.hasSlots() && w.chance(0.2) {
+			all = append(all, lesson{Message: Message{Tags: []string{pick(w, words)}, Maybe: anyKind}})
 		}
-		drafts = append(drafts, m)
+	}
+	return append(all, w.replies(partOf(w, w.talks))...)
+}
+
+// drafts returns the corpus, the patterns and the lexicon's entries, some joined or doubted.
+func (w *writer) drafts(corpus []Message) (drafts []Message) {
+	for _, m := range partOf(w, corpus) {
+		for range min(variants+2*strings.Count(m.Text, "/"), 2*expansions) {
+			if m.hasSlots() {
+				drafts = append(drafts, w.recast(w.expand(m)))
+			} else {
+				drafts = append(drafts, w.recast(m))
+			}
+		}
 	}
 	for _, language := range slices.Sorted(maps.Keys(w.grammars)) {
-		for _, pattern := range slices.Repeat(w.grammars[language].patterns, expansions) {
+		for _, pattern := range slices.Repeat(partOf(w, w.grammars[language].patterns), expansions) {
 			pattern.Language = language
 			m := w.expand(pattern)
-			if w.chance(0.15) {
+			if w.chance(0.25) {
 				m = w.join(m)
 			}
 			drafts = append(drafts, m)
 		}
 	}
-	drafts = append(drafts, w.fromAnyWords()...)
-	for range entryRepeats {
-		drafts = append(drafts, w.fromLexicon()...)
+	return slices.Concat(drafts, w.fromAnyWords(), partOf(w, w.fromLexicon()))
+}
+
+func (m Message) hasSlots() bool { return strings.Contains(m.Text, "{") }
+
+// recast sometimes joins m to other messages, or doubts it.
+func (w *writer) recast(m Message) Message {
+	switch draw := w.Float64(); {
+	case draw < 0.35:
+		return w.join(m)
+	case draw < 0.39 && (m.Danger || m.Stance == Chatter):
+		return w.bury(m)
+	case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && w.rumourLike(m):
+		return w.doubt(m)
 	}
-	return drafts
+	return m
+}
+
+// bury puts m among much other talk, which changes no label.
+func (w *writer) bury(m Message) Message {
+	m.Language = m.language()
+	for range 2 + w.IntN(7) {
+		other := w.like(m, pick(w, []Stance{Chatter, Chatter, Question, Offer}))
+		if m.Maybe |= other.Maybe | other.Kinds; m.Stance == Chatter && other.Stance != Chatter {
+			continue
+		}
+		if w.chance(0.3) {
+			m.Text, other.Text = other.Text, m.Text
+		}
+		m.Text = other.Text + w.oneOf(". |, ") + m.Text
+	}
+	return m
 }
 
 func pick[T any](w *writer, list []T) T { return list[w.IntN(len(list))] }
@@ -123,6 +184,9 @@ func (w *writer) vary(m Message) Message {
 	if m.Stance == Question && w.chance(0.4) {
 		text = strings.TrimRight(text, "?") + "?"
 	}
+	if w.chance(0.15) { // What befalls "my mom" may befall Billy.
+		text = w.reword(text, m.Language, "$byName", 1)
+	}
 	text = w.withNames(w.pad(text, m))
 	switch {
 	case len(m.Tags) > 0:
@@ -138,7 +202,7 @@ func (w *writer) vary(m Message) Message {
 		text += " #" + w.oneOf(topic+"PH|"+topic+"MX|"+w.name()+topic+"|PrayFor"+w.name())
 		m.Maybe = anyKind
 	}
-	if m.Text = w.mistype(text); w.chance(0.4) {
+	if m.Text = w.mistype(text, m.Language); w.chance(0.4) {
 		m.Text = WithoutAccents(m.Text)
 	}
 	return m
@@ -165,44 +229,21 @@ func (w *writer) pad(text string, m Message) string {
 			text += w.oneOf(" |, |. ") + words
 		}
 	}
-	return text
-}
-
-func (w *writer) mistype(text string) string {
-	if w.chance(0.15) {
-		text = strings.NewReplacer(",", "", ".", "", ":", "").Replace(text)
-	}
-	if letters := []rune(text); w.chance(0.25) && len(letters) > 12 {
-		switch i := 1 + w.IntN(len(letters)-1); w.IntN(3) {
-		case 0:
-			letters[i-1], letters[i] = letters[i], letters[i-1]
-		case 1:
-			letters = slices.Delete(letters, i, i+1)
-		default:
-			letters = slices.Insert(letters, i, letters[i])
-		}
-		// A slip in a short word, such as "no", would change the sense.
-		if typed := string(letters); !slices.ContainsFunc(strings.Fields(text), func(word string) bool { return len(word) < 5 && !strings.Contains(typed, word) }) {
-			text = typed
+	for w.chance(0.1) { // words that say nothing to the model
+		if word := w.name(); w.chance(0.5) {
+			text = word + " " + text
+		} else if !strings.HasSuffix(text, "?") {
+			text += " " + word
 		}
 	}
-	if w.chance(0.5) {
-		return strings.ToLower(text)
-	}
-	return text
-}
-
-// WithoutAccents returns a text as it is typed on a keyboard that has none.
-func WithoutAccents(text string) string {
-	var plain strings.Builder
-	for _, r := range text {
-		if unicode.Is(unicode.Latin, r) && r > unicode.MaxASCII {
-			plain.WriteString(unidecode.Unidecode(string(r)))
+	for rambles := w.chance(0.15); rambles; rambles = w.chance(0.55) {
+		if glue := w.oneOf(". |, | "); w.chance(0.5) {
+			text = w.frame(m, "$preamble") + glue + text
 		} else {
-			plain.WriteRune(r)
+			text += glue + w.frame(m, "$signOff")
 		}
 	}
-	return plain.String()
+	return text
 }
 
 // like returns a message of the given stance in m's language, or else an empty one.
@@ -216,18 +257,20 @@ func (w *writer) like(m Message, stance Stance) Message {
 // join returns m with another message before or after it, if the two have a certain label together.
 func (w *writer) join(m Message) Message {
 	m.Language = m.language()
-	other, glue := w.like(m, Chatter), w.oneOf(". |, |. |! ")
+	other, glue := w.like(m, Chatter), w.oneOf(". |, |. |! | ")
 	switch draw := w.Float64(); {
 	case m.Stance == Trouble && draw < 0.25:
 		other = w.like(m, Trouble)
 		m.Kinds, m.Maybe, m.Not = m.Kinds|other.Kinds, m.Maybe|other.Maybe, 0
 		m.Danger, m.MaybeDanger = m.Danger || other.Danger, m.MaybeDanger || other.MaybeDanger
 		m.Dying, m.Steady = m.Dying || other.Dying, m.Steady && (other.Steady || !other.Danger)
+	case m.Danger && draw < 0.4:
+		other = Message{Text: w.frame(m, "$comfort")}
 	case m.Stance == Trouble && draw < 0.55 && m.Kinds != 0:
 		if other = w.like(m, Dispute); other.Kinds == 0 || other.Kinds&(m.Kinds|m.Maybe) != 0 {
 			return m
 		}
-		m.Maybe |= other.Kinds
+		m.Not |= other.Kinds &^ akin(m.Kinds)
 		if w.chance(0.6) {
 			m.Text = other.Text + w.oneOf(" |, ") + w.frame(m, "$but") + " " + m.Text
 			return m
@@ -311,7 +354,7 @@ func (w *writer) blend() string {
 // fromAnyWords returns troubles of no known kind, in made-up words. They make
 // counting the default for words that the model has no view of.
 func (w *writer) fromAnyWords() (messages []Message) {
-	for range strangers {
+	for range strangers / shards {
 		text := w.name()
 		for w.chance(0.4) {
 			text += " " + w.name()

@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 
+	"crest/internal/model/report"
 	"crest/internal/step/sense"
 )
 
@@ -23,17 +24,20 @@ type Stance string
 
 // The stances. Unlabelled teaches kinds only.
 const (
-	Trouble    Stance = "trouble"
-	Dispute    Stance = "dispute"
-	Question   Stance = "question"
-	Offer      Stance = "offer"
-	Chatter    Stance = "chatter"
-	Warning    Stance = "warning"
+	Trouble  Stance = "trouble"
+	Dispute  Stance = "dispute"
+	Question Stance = "question"
+	Offer    Stance = "offer"
+	Chatter  Stance = "chatter"
+	Warning  Stance = "warning"
+	// Aside is any of the last four.
+	Aside      Stance = "aside"
 	Unlabelled Stance = ""
 )
 
-var stanceOutputs = map[Stance]int{
-	Trouble: sense.Trouble, Dispute: sense.Dispute, Question: sense.Question, Offer: sense.Offer, Chatter: sense.Chatter, Warning: sense.Warning,
+var stanceOutputs = map[Stance][]int{
+	Trouble: {sense.Trouble}, Dispute: {sense.Dispute}, Question: {sense.Question}, Offer: {sense.Offer}, Chatter: {sense.Chatter}, Warning: {sense.Warning},
+	Aside: {sense.Question, sense.Offer, sense.Chatter, sense.Warning},
 }
 
 // Message is a labelled text. "~" in Text stands for any name.
@@ -50,12 +54,12 @@ type Message struct {
 	Danger, MaybeDanger bool
 	// Dying is a danger that is a matter of minutes, and Steady one that can wait. Most are labelled as neither.
 	Dying, Steady bool
-	// Recants takes a message back, and Concludes says that its trouble is over. Only replies are labelled as either.
-	Recants, Concludes bool
+	// Closes ends a report of any trouble, and Recants does so by taking it back. Specific does neither. Most disputes leave that open.
+	Closes, Recants, Specific bool
 	// Language is empty for English and Spanish.
 	Language string
-	// Edited is true for a public text whose names have their capitals.
-	Edited bool
+	// Edited is true for a public text whose names have their capitals, and OffTopic for one that is only known to be of no disaster.
+	Edited, OffTopic bool
 }
 
 const anyKind = sense.Set(1)<<len(sense.Kinds) - 1
@@ -95,16 +99,23 @@ func Parse(text string) (messages []Message, err error) {
 		case label.Stance == Unlabelled:
 			return nil, fmt.Errorf(`line %d has no label: put a line such as "= trouble flood" above it`, n+1)
 		default:
-			parts, m := strings.Split(line, "|"), label
-			m.Text, m.Tags = parts[0], parts[1:]
-			messages = append(messages, m)
+			messages = append(messages, withTags(label, line))
 		}
 	}
 	return messages, nil
 }
 
+// withTags returns a label with the text and tags of a line.
+func withTags(m Message, line string) Message {
+	parts := strings.Split(line, "|")
+	m.Text, m.Tags = parts[0], parts[1:]
+	return m
+}
+
+func (m Message) report() *report.Report { return &report.Report{Text: m.Text, Tags: m.Tags} }
+
 func parseLabel(words []string) (m Message, err error) {
-	if len(words) == 0 || stanceOutputs[Stance(words[0])] == 0 {
+	if len(words) == 0 || stanceOutputs[Stance(words[0])] == nil {
 		return m, fmt.Errorf("a label starts with trouble, dispute, question, offer, chatter or warning, not %q", words)
 	}
 	if m.Stance = Stance(words[0]); m.Stance == Offer || m.Stance == Warning {
@@ -118,6 +129,10 @@ func parseLabel(words []string) (m Message, err error) {
 			m.Dying = true
 		case word == "steady":
 			m.Steady = true
+		case word == "closes", word == "recants":
+			m.Closes, m.Recants = true, word == "recants"
+		case word == "specific":
+			m.Specific = true
 		case word == "?danger":
 			m.MaybeDanger = true
 		case word == "?":

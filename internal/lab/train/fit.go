@@ -2,166 +2,209 @@ package train
 
 import (
 	"math"
-	"math/bits"
 	"math/rand/v2"
+	"slices"
 
+	"github.com/viterin/vek/vek32"
+
+	"crest/internal/step/parallel"
 	"crest/internal/step/sense"
 )
 
-type row [sense.Outputs]float32
+// A batch is always cut into the same shards, so the number of cores changes no sum.
+const batch, shards = 384, 8
 
-// fit is a logistic regression by AdaGrad. It has a row for each feature.
+// The settings of fitting a network. journal/one-judge.md has what each is worth.
+const (
+	// denseRate is Adam's, and vectorRate AdaGrad's. Both fall to nothing by the end.
+	denseRate, vectorRate = 0.01, 0.07
+	// decay draws the dense weights to zero.
+	decay = 0.1
+	// Dropout keeps the network from relying on any one feature, on a word or its spelling, on the lexicon or on a unit.
+	featureDropout, wordDropout, spellingDropout, lexiconDropout, unitDropout = 0.25, 0.07, 0.2, 0.2, 0.1
+	// lastNoise is the share of that dropout which is left at the end.
+	lastNoise = 0.4
+	// labelDoubt keeps any stance or pair from being taken as quite certain.
+	labelDoubt = 0.002
+)
+
+// trust scales the steps of each family's features.
+var trust = [sense.Families]float32{sense.Spelling: 1, sense.Letters: 0.6, sense.Topic: 1.5, sense.Shape: 1.5, sense.Lexicon: 1, sense.Field: 1.5, sense.Source: 1}
+
+// fit moves a network towards its exercises.
 type fit struct {
-	features         []sense.Feature
-	weights, squares []row
+	network
+	dice           *rand.Rand
+	shards         [shards]shard
+	moment, square []float32
+	// squares holds AdaGrad's sum for each row of vectors.
+	squares []float32
+	steps   int
 }
 
-// sample is a part after dropout.
-type sample struct {
-	rows []int32
-	sums row
+// shard learns from its part of a batch, and lists how the vectors should move.
+type shard struct {
+	pass
+	changes []vector
+	// moves are listed by the shard that is to make them.
+	moves [shards][]move
 }
 
-func (t *trainer) fit(seed uint64) *fit {
-	f := &fit{features: t.features}
-	f.weights, f.squares = make([]row, len(t.features)), make([]row, len(t.features))
-	dice := rand.New(rand.NewPCG(seed, 2))
-	var samples []sample
-	mean, rounds := make([]row, len(f.weights)), 0
-	for pass := range passes {
-		for done, i := range dice.Perm(len(t.examples)) {
-			e := &t.examples[i]
-			for len(samples) < len(e.parts) {
-				samples = append(samples, sample{})
-			}
-			var hidden [sense.Families]bool
-			for family := range hidden {
-				hidden[family] = pass < earlyPasses && dice.Float64() < familyDropout
-			}
-			for n, p := range e.parts {
-				f.draw(&samples[n], p, e.known&uint64(anyKind) != 0, &hidden, dice)
-			}
-			f.learn(e, samples[:len(e.parts)])
-			if (done+1)%max(len(t.examples)/roundsPerPass, 1) != 0 {
-				continue
-			}
-			if pass >= earlyPasses {
-				rounds++
-				f.addTo(mean, rounds)
-			}
-			f.shrink()
-		}
+type move struct {
+	row, change int32
+	square      float32
+}
+
+func newFit(seed uint64) *fit {
+	zeros := func() []float32 { return make([]float32, sense.DenseLen) }
+	f := &fit{network: network{dense: zeros(), straight: map[sense.Layer]*matrix{}, turned: map[sense.Layer]*matrix{}}, dice: rand.New(rand.NewPCG(seed, 2)), moment: zeros(), square: zeros()}
+	for i := range f.shards {
+		f.shards[i].pass = pass{network: &f.network, change: zeros(), dice: rand.New(rand.NewPCG(seed, f.dice.Uint64()))}
 	}
-	f.weights = mean
+	for _, l := range layers {
+		for i := l.At; i < l.End()-l.Cols; i++ {
+			f.dense[i] = float32(f.dice.NormFloat64() / math.Sqrt(float64(l.Inputs)))
+		}
+		f.straight[l], f.turned[l] = new(matrix), new(matrix)
+		f.straight[l].reset(l.Inputs, l.Cols)
+		f.turned[l].reset(l.Cols, max(l.Inputs, sense.Block))
+		f.turn(l)
+	}
+	const rare, leastOpen, mostOpen = -4, -3, 2
+	for k := range sense.Kinds {
+		sense.Row(f.dense, sense.Judge, sense.Found)[k] = rare
+	}
+	bias := sense.Row(f.dense, sense.Bring, sense.Dim)
+	for i := range 2 * sense.Memory { // Each memory starts with parts that last a word, and parts that last thirty.
+		bias[sense.GatesAt+i] = leastOpen + (mostOpen-leastOpen)*float32(i%sense.Memory)/sense.Memory
+	}
+	bias[sense.DetectorsAt] = 1 // Every word starts with some stress.
 	return f
 }
 
-// roundsPerPass is how often in a pass the weights are shrunk, and after the early passes averaged.
-const roundsPerPass = 8
+var layers = [...]sense.Layer{sense.Relate, sense.Bring, sense.Recall, sense.Combine, sense.Judge, sense.Digest, sense.Compare, sense.Conclude}
 
-// addTo makes the weights the last of the n that mean is the mean of.
-func (f *fit) addTo(mean []row, n int) {
-	for i := range mean {
-		for o := range mean[i] {
-			mean[i][o] += (f.weights[i][o] - mean[i][o]) / float32(n)
+func (f *fit) turn(l sense.Layer) {
+	turned := f.turned[l]
+	for input := range l.Inputs {
+		copy(f.straight[l].row(input), sense.Row(f.dense, l, input))
+		for c, weight := range sense.Row(f.dense, l, input) {
+			turned.values[c*turned.stride+input] = weight
 		}
 	}
 }
 
-// shrink fades what the examples do not keep confirming.
-func (f *fit) shrink() {
-	for i := range f.weights {
-		for o := range f.weights[i] {
-			f.weights[i][o] *= float32(1 - fade)
-		}
+// addRow gives a feature a vector.
+func (f *fit) addRow(feature sense.Feature) int32 {
+	var v vector
+	for i := 0; i < len(v) && trust[feature.Family()] > 1; i++ { // The others start at nothing, which is what an untaught word has.
+		v[i] = float32(0.2 * f.dice.NormFloat64())
 	}
+	f.features, f.vectors, f.squares = append(f.features, feature), append(f.vectors, v), append(f.squares, 0)
+	return int32(len(f.features) - 1)
 }
 
-// draw sums the kinds only if it is asked to.
-func (f *fit) draw(s *sample, part []int32, kinds bool, hidden *[sense.Families]bool, dice *rand.Rand) {
-	s.rows, s.sums = s.rows[:0], row{}
-	for _, n := range part {
-		if feature := f.features[n]; feature == sense.Bias || !hidden[feature.Family()] && dice.Float64() >= dropout {
-			s.rows = append(s.rows, n)
-			from := sense.Trouble
-			if kinds && trust[feature.Family()][0] > 0 {
-				from = 0
+// round takes the exercises once, in any order. The rates fall from one share of their full value to another.
+func (f *fit) round(all []*exercise, from, to float32) {
+	f.dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	done := 0
+	for some := range slices.Chunk(all, batch) {
+		share := from + (to-from)*float32(done)/float32(len(all))
+		done, f.steps = done+len(some), f.steps+1
+		parallel.Each(shards, func(i int) {
+			f.shards[i].learnAll(some[i*len(some)/shards:(i+1)*len(some)/shards], min(1, lastNoise+2.5*share))
+		})
+		parallel.Each(len(layers)+shards, func(i int) {
+			if i < len(layers) {
+				f.stepDense(layers[i], share)
+			} else {
+				f.stepVectors(i-len(layers), share)
 			}
-			sums := s.sums[from:]
-			for o, w := range f.weights[n][from:] {
-				sums[o] += w
+		})
+	}
+}
+
+func (s *shard) learnAll(exercises []*exercise, noise float32) {
+	s.changes = s.changes[:0]
+	for _, e := range exercises {
+		if s.noise = noise; e.whole {
+			s.noise = 0
+		}
+		s.embed(e)
+		s.learn(e)
+		for at, rows := range s.kept {
+			change := s.words.miss.row(at)
+			square := vek32.Dot(change, change)/sense.Dim + tiny
+			for _, row := range rows {
+				s.moves[row%shards] = append(s.moves[row%shards], move{row, int32(len(s.changes)), square})
 			}
+			s.changes = append(s.changes, vector(change))
 		}
 	}
 }
 
-// effective returns the weights of row n for a reader that drops no feature.
-func (f *fit) effective(n int) *row {
-	weights := f.weights[n]
-	if f.features[n] != sense.Bias {
-		for o := range weights {
-			weights[o] *= float32(1 - dropout)
+func (f *fit) stepVectors(part int, share float32) {
+	// damping keeps a rare feature's first steps small.
+	const damping float32 = 0.02
+	for i := range f.shards {
+		for _, m := range f.shards[i].moves[part] {
+			f.squares[m.row] += m.square
 		}
 	}
-	return &weights
+	for i := range f.shards {
+		s := &f.shards[i]
+		for _, m := range s.moves[part] {
+			rate := f.warm(share) * vectorRate * trust[f.features[m.row].Family()]
+			addScaled(f.vectors[m.row][:], s.changes[m.change][:], rate/float32(math.Sqrt(float64(f.squares[m.row]+damping))))
+		}
+		s.moves[part] = s.moves[part][:0]
+	}
 }
 
-// learn takes one step on an example. The scores are those of sense.Model.Read.
-// The stances compete, and each other output stands by itself.
-func (f *fit) learn(e *example, parts []sample) {
-	var odds [sense.Outputs]float64
-	var best [sense.Outputs]int
-	stances := 0.0
-	for rest := e.known; rest != 0; rest &= rest - 1 {
-		o := bits.TrailingZeros64(rest)
-		top, share := e.pooling(o)
-		score := parts[0].sums[o]
-		best[o] = 1
-		for i := 1; i < len(parts); i++ {
-			if score += share * parts[i].sums[o]; parts[i].sums[top] > parts[best[o]].sums[top] {
-				best[o] = i
-			}
-		}
-		if odds[o] = math.Exp(float64(score + share*parts[best[o]].sums[top])); isStance(o) {
-			stances += odds[o]
-		}
+// warm lessens the first steps.
+func (f *fit) warm(share float32) float32 {
+	const warmUp = 100
+	return share * min(float32(f.steps)/warmUp, 1)
+}
+
+func (f *fit) stepDense(l sense.Layer, share float32) {
+	const inertia, memory, floor = 0.9, 0.99, 1e-3
+	changes, rate := f.shards[0].change[l.At:l.End()], denseRate*f.warm(share)
+	for i := 1; i < shards; i++ {
+		vek32.Add_Inplace(changes, f.shards[i].change[l.At:l.End()])
+		clear(f.shards[i].change[l.At:l.End()])
 	}
-	for rest := e.known; rest != 0; rest &= rest - 1 {
-		o := bits.TrailingZeros64(rest)
-		chance := odds[o] / (1 + odds[o])
-		if isStance(o) {
-			chance = odds[o] / stances
-		}
-		miss := float64(e.want>>o&1) - chance
-		if math.Abs(miss) < minError {
+	dense, moment, square := f.dense[l.At:], f.moment[l.At:], f.square[l.At:]
+	for i, change := range changes {
+		moment[i] = inertia*moment[i] + (1-inertia)*change + tiny
+		square[i] = memory*square[i] + (1-memory)*change*change + tiny
+		dense[i] += rate * (moment[i]/(float32(math.Sqrt(float64(square[i])))+floor) - decay*dense[i])
+	}
+	clear(changes)
+	f.turn(l)
+}
+
+// leastVector is the length under which a vector is left out, as saying nothing.
+const leastVector = 0.1
+
+// encoded returns the weights in their file form, with the words that are known.
+func (n *network) encoded(words map[sense.Feature]sense.Usage) []byte {
+	round := func(value float32, bits int, most float64) float64 {
+		return max(min(math.Round(float64(value)*float64(int(1)<<bits)), most), -most)
+	}
+	w := &sense.Weights{Dense: make([]int16, len(n.dense)), Words: words, Vectors: map[sense.Feature][sense.Dim]int8{}}
+	for i, value := range n.dense {
+		w.Dense[i] = int16(round(value, sense.DenseBits, math.MaxInt16))
+	}
+	for row := range n.vectors {
+		if vek32.Norm(n.vectors[row][:]) < leastVector {
 			continue
 		}
-		top, share := e.pooling(o)
-		f.nudge(&parts[0], o, float32(miss))
-		for i := 1; i < len(parts); i++ {
-			f.nudge(&parts[i], o, share*float32(miss))
+		var small [sense.Dim]int8
+		for i, value := range &n.vectors[row] {
+			small[i] = int8(round(value, sense.VectorBits, math.MaxInt8))
 		}
-		f.nudge(&parts[best[o]], top, share*float32(miss))
+		w.Vectors[n.features[row]] = small
 	}
-}
-
-func isStance(output int) bool { return sense.Trouble <= output && output <= sense.Warning }
-
-// pooling returns the output whose best clause is added to the clauses' sum of
-// output o, and the share of each that counts.
-func (e *example) pooling(o int) (top int, share float32) {
-	if o < len(sense.Kinds) || o == sense.Dying {
-		return o, e.emphasis / 2
-	}
-	return o + 1, 1
-}
-
-func (f *fit) nudge(s *sample, output int, by float32) {
-	judgement := min(output/len(sense.Kinds), 1)
-	for _, n := range s.rows {
-		if trust := trust[f.features[n].Family()][judgement]; trust > 0 {
-			f.squares[n][output] += by * by
-			f.weights[n][output] += trust * by * float32(rate/math.Sqrt(float64(f.squares[n][output])+damping))
-		}
-	}
+	return w.Encode()
 }

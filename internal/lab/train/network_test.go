@@ -7,20 +7,20 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/viterin/vek/vek32"
 
-	"crest/internal/model/report"
 	"crest/internal/step/sense"
 )
 
 // smallTutor has been through two rounds of a thirtieth of the course.
 func smallTutor(t *testing.T) *tutor {
 	t.Helper()
-	c, err := NewCourse(sense.Builtin())
+	c, err := NewCourse()
 	if err != nil {
 		t.Fatal(err)
 	}
 	c.Corpus = slices.DeleteFunc(c.Corpus, func(m Message) bool { return xxhash.Sum64String(m.Text)%30 != 0 })
-	c.Talks = c.Talks[:4]
+	c.Talks, c.Settled = c.Talks[:4], nil
 	tutor, err := newTutor(c, 7)
 	if err != nil {
 		t.Fatal(err)
@@ -29,37 +29,38 @@ func smallTutor(t *testing.T) *tutor {
 		g.patterns = nil
 		tutor.writer.grammars[language] = g
 	}
-	if err := tutor.teach(2); err != nil {
-		t.Fatal(err)
-	}
+	tutor.teach(2)
 	return tutor
 }
 
 // The floats are the plain model of the packed integers that ship.
 func TestTheNetworkRepeatsAndScoresAlikeInIntegers(t *testing.T) {
 	tutor := smallTutor(t)
-	if !bytes.Equal(tutor.encoded(), smallTutor(t).encoded()) {
+	if !bytes.Equal(tutor.weights, smallTutor(t).weights) {
 		t.Error("one seed gave two networks")
 	}
-	integers, err := sense.DecodeNetwork(tutor.encoded())
+	integers, err := sense.Decode(tutor.weights)
 	if err != nil {
 		t.Fatal(err)
 	}
-	floats := pass{network: tutor.network}
+	for row := range tutor.vectors {
+		if vek32.Norm(tutor.vectors[row][:]) < leastVector { // which the file leaves out
+			tutor.vectors[row] = vector{}
+		}
+	}
+	floats := pass{network: &tutor.network}
 	var apart, pairsApart, spread float64
 	for _, m := range tutor.Corpus {
-		text := tutor.reader.Example(&report.Report{Text: tutor.writer.vary(tutor.writer.bury(m)).Text}, false)
+		text := tutor.current.reader.Example(tutor.writer.vary(tutor.writer.bury(m)).report(), false)
 		got := integers.Score(text)
-		want := floats.score(new(tutor.exercise(&lesson{text: text})))
-		for o := range want {
-			apart, spread = apart+math.Abs(float64(got[o])/sense.Unit-float64(want[o])), spread+math.Abs(float64(want[o]))
+		floats.embed(tutor.exercises([]lesson{{text: text}}, false)[0])
+		for o, want := range floats.score() {
+			apart, spread = apart+math.Abs(float64(got[o])/sense.Unit-float64(want)), spread+math.Abs(float64(want))
 		}
-		var wide gist
-		floats.apply(sense.Digest, floats.found[:sense.Found], wide[:])
-		facts := sense.Pair{Main: m.Kinds & -m.Kinds, Relations: xxhash.Sum64String(m.Text) & xxhash.Sum64String(m.Text+".")}
-		small, _ := integers.Gist(text)
-		ends, _ := floats.ends(wide, facts)
-		pairsApart += math.Abs(float64(integers.Ends(&small, facts))/sense.Unit - float64(ends))
+		floats.digest()
+		with, gist := pair{}, integers.Gist(text)
+		with.facts.Facts[0], with.facts.Facts[2] = uint64(m.Kinds), xxhash.Sum64String(m.Text)&xxhash.Sum64String(m.Text+".")
+		pairsApart += math.Abs(float64(integers.Ends(&gist, &with.facts))/sense.Unit - float64(floats.ends(&with)))
 	}
 	if n := float64(len(tutor.Corpus)); apart > spread/50 || pairsApart/n > 0.15 {
 		t.Errorf("the answers differ by %.3f of their size, and the pairs by %.3f", apart/spread, pairsApart/n)
@@ -69,20 +70,29 @@ func TestTheNetworkRepeatsAndScoresAlikeInIntegers(t *testing.T) {
 // Moving a weight as learn says must lower the loss, and by as much as it says.
 func TestTheNetworksGradientsAreThoseOfItsLoss(t *testing.T) {
 	tutor := smallTutor(t)
-	text := tutor.reader.Example(&report.Report{Text: "the fire is not out, but we got the kids to the car"}, false)
-	tutor.blank.Lay(text)
-	e := tutor.exercise(&lesson{text: text})
-	e.known, e.want = 1<<sense.SaysDanger, 1<<sense.SaysDanger
-	p, change := pass{network: tutor.network}, make([]float32, sense.DenseLen)
-	p.learn(&e, change)
-	row := e.places[3].rows[0]
+	l := tutor.laidOut(lesson{Message: Message{Text: "the shed fire is not out, but we got the kids to the car"}, earlier: []earlier{{text: "Fire in the shed", ticked: true, ends: true}}})
+	e := tutor.exercises([]lesson{l}, true)[0]
+	e.known, e.want = 1<<sense.Danger, 1<<sense.Danger
+	change := make([]float32, sense.DenseLen)
+	p := pass{network: &tutor.network, change: change}
+	p.embed(e)
+	p.learn(e)
+	row := e.places[3][0]
 	var rowChange vector
 	for at, rows := range p.kept {
 		if slices.Contains(rows, row) {
-			addScaled(rowChange[:], p.words[at][:], 1)
+			addScaled(rowChange[:], p.words.miss.row(at), 1)
 		}
 	}
-	gain := func() float64 { return math.Log(float64(chanceOf(p.score(&e)[sense.SaysDanger]))) }
+	gain := func() float64 {
+		for _, l := range layers {
+			tutor.turn(l)
+		}
+		p.embed(e)
+		danger := chanceOf(p.score()[sense.Danger])
+		p.digest()
+		return math.Log(float64(danger)) + math.Log(float64(chanceOf(p.ends(&e.pairs[0]))))
+	}
 	for name, c := range map[string][2][]float32{"dense": {p.dense, change}, "vector": {p.vectors[row][:], rowChange[:]}} {
 		weights, by := c[0], c[1]
 		var length float64

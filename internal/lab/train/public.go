@@ -62,9 +62,9 @@ func Public(dir string) (messages []Message, err error) {
 	if rows, err = readTable(filepath.Join(dir, "messages/crisislex_on_topic.csv")); err != nil {
 		return nil, err
 	}
-	for i, row := range rows {
-		if row["label"] == "off-topic" && row["event"] != untaughtChatter && i%4 == 0 {
-			messages = append(messages, Message{Text: row["tweet"], Stance: Chatter, Maybe: anyKind})
+	for _, row := range rows {
+		if row["label"] == "off-topic" && row["event"] != untaughtChatter {
+			messages = append(messages, Message{Text: row["tweet"], Stance: Chatter, Maybe: anyKind, OffTopic: true})
 		}
 	}
 	return messages, nil
@@ -87,7 +87,7 @@ func tweetMessage(row map[string]string) Message {
 	case row["Information Type"] == "Donations and volunteering" && !needs.MatchString(text):
 		stance = Offer
 	}
-	return Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance == Trouble || stance == Unlabelled}
+	return Message{Text: row["Tweet Text"], Stance: stance, Maybe: anyKind, MaybeDanger: stance == Trouble || stance == Unlabelled, OffTopic: row["Informativeness"] == "Not related"}
 }
 
 // moreDisasters are those of the further file whose tweets are in English.
@@ -99,6 +99,7 @@ const untaughtChatter = "2013_Alberta_Floods"
 // taughtDisasters are half of those in CrisisLex. Their tweets teach no kinds.
 var taughtDisasters = []string{
 	"2012_Colorado_wildfires", "2012_Costa_Rica_earthquake", "2013_Colorado_floods", "2013_Savar_building_collapse", "2013_West_Texas_explosion",
+	"2012_Venezuela_refinery",
 }
 
 // needs tells the tweets that ask for supplies from those that raise money or offer help.

@@ -42,6 +42,18 @@ const (
 
 func (s Says) ends() bool { return s != LeavesIt && s != GoesOn }
 
+// label returns a reply as a message, with what its mark says of it.
+func (r Reply) label() Message {
+	m := withTags(Message{Maybe: anyKind, MaybeDanger: !r.Says.ends(), Specific: !r.Says.ends() || r.Says == EndsOnlyThis}, r.Text)
+	switch {
+	case r.Says.ends():
+		m.Stance = Dispute
+	case r.Says == GoesOn:
+		m.Stance = Trouble
+	}
+	return m
+}
+
 // Talks returns the model-written conversations in talks/.
 func Talks() (all []Talk, err error) {
 	scenes, _ := fs.Glob(talkFiles, "talks/*.txt") // The patterns are valid.
@@ -120,17 +132,31 @@ var together = []sense.Set{
 	sense.SetOf("fire", "explosion"), sense.SetOf("rescue", "boat", "evacuation", "missing"), sense.SetOf("medical", "disease"),
 }
 
-// otherTrouble returns a report that good news of m's kinds says nothing of, if it finds one.
-func (w *writer) otherTrouble(m Message) (text string, found bool) {
-	own := m.Kinds | m.Maybe
+// akin adds to some kinds those whose end may be theirs.
+func akin(own sense.Set) sense.Set {
 	near := own
 	for _, kinds := range together {
 		if kinds&own != 0 {
 			near |= kinds
 		}
 	}
+	return near
+}
+
+// otherTrouble returns a report that good news of m's kinds says nothing of, if it finds one.
+func (w *writer) otherTrouble(m Message) (text string, found bool) {
 	other := w.like(Message{Language: w.oneOf("en|en|es")}, Trouble)
-	return w.withNames(other.Text), other.Kinds != 0 && other.Kinds&near == 0
+	return w.withNames(other.Text), other.Kinds != 0 && other.Kinds&akin(m.Kinds|m.Maybe) == 0
+}
+
+// otherKinds returns a few reports that speak of just what good news of m's kinds does, and are of other kinds.
+func (w *writer) otherKinds(m Message) (reports []earlier) {
+	for range 2 {
+		if kind := sense.Set(1) << w.IntN(len(sense.Kinds)); kind&akin(m.Kinds|m.Maybe) == 0 {
+			reports = append(reports, earlier{kinds: kind})
+		}
+	}
+	return reports
 }
 
 // unrelatedTo returns some reports that a message of the corpus may follow, where its label tells what it does to them.
@@ -149,10 +175,13 @@ func (w *writer) unrelatedTo(m Message) (reports []earlier) {
 		reports = append(reports, earlier{kinds: m.Kinds, ends: true})
 	}
 	if text, found := w.otherTrouble(m); found {
-		reports = append(reports, earlier{text: text})
+		reports = append(reports, earlier{text: text, ticked: w.chance(0.1)})
 	}
-	return reports
+	return append(reports, w.otherKinds(m)...)
 }
+
+// replyRepeats is how many times a round has each reply of a talk.
+const replyRepeats = 3
 
 // replies returns the reports and replies of some talks, each written anew.
 func (w *writer) replies(talks []Talk) (lessons []lesson) {
@@ -181,14 +210,10 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 	}
 	fill := func(text string) string { return w.expand(Message{Text: text, Language: label.Language}).Text }
 	r = w.joinReply(talk, r, label)
-	l := lesson{Message: Message{Text: fill(r.Text), Maybe: anyKind, MaybeDanger: true, Language: label.Language}}
-	switch {
-	case r.Says.ends():
-		l.Stance, l.MaybeDanger, l.Recants = Dispute, false, r.Says == TakesBack
-		l.Concludes = !l.Recants && len(talk.Replies) > 1
-	case r.Says == GoesOn:
-		l.Stance = Trouble
-	default:
+	l := lesson{Message: Reply{fill(r.Text), r.Says}.label()}
+	l.Closes = r.Says.ends() && len(talk.Reports) == 0
+	l.Language, l.Recants = label.Language, r.Says == TakesBack
+	if r.Says == LeavesIt {
 		l.MaybeDanger = label.Danger || label.MaybeDanger
 	}
 	for range min(3, len(talk.Replies)) {
@@ -198,7 +223,7 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 		} else if e.text = fill(pick(w, talk.Reports)); w.chance(0.25) {
 			e.text += " " + w.frame(label, "$place")
 		}
-		e.text = w.mistype(w.withNames(e.text))
+		e.text = w.mistype(w.withNames(e.text), label.Language)
 		l.earlier = append(l.earlier, e)
 	}
 	if text, found := w.otherTrouble(label); found && r.Says == EndsOnlyThis && w.chance(0.8) {
@@ -210,7 +235,7 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 	if r.Says == EndsOnlyThis && w.chance(0.15) {
 		w.placeReply(&l, label, fill(pick(w, talk.Reports)))
 	}
-	if l.Text = w.mistype(w.withNames(l.Text)); w.chance(0.4) {
+	if l.Text = w.mistype(w.withNames(l.Text), label.Language); w.chance(0.4) {
 		l.Text = WithoutAccents(l.Text)
 	}
 	return l
@@ -236,6 +261,8 @@ func (w *writer) joinReply(talk *Talk, r Reply, label Message) Reply {
 		return Reply{r.Text + glue + w.frame(label, "$thanks"), r.Says}
 	case draw < 0.18:
 		return Reply{w.frame(label, "$update") + glue + r.Text, r.Says}
+	case draw > 0.6 && r.Says == GoesOn:
+		return Reply{w.besideGoodNews(r.Text, label), GoesOn}
 	case draw > 0.45 || other == r:
 		return r
 	case other.Says == GoesOn && w.chance(0.4):
@@ -251,4 +278,22 @@ func (w *writer) joinReply(talk *Talk, r Reply, label Message) Reply {
 		r.Text, other.Text = other.Text, r.Text
 	}
 	return Reply{r.Text + glue + other.Text, r.Says}
+}
+
+// besideGoodNews joins to a text the good news of any talk in its language, if it soon finds some.
+func (w *writer) besideGoodNews(text string, label Message) string {
+	const tries = 50
+	for range tries {
+		talk := &w.talks[w.IntN(len(w.talks))]
+		if len(talk.Replies) == 0 {
+			continue
+		}
+		if news := pick(w, talk.Replies); news.Says.ends() && (&Message{Text: news.Text, Language: talk.Label.Language}).language() == label.Language {
+			if w.chance(0.6) {
+				text, news.Text = news.Text, text
+			}
+			return text + w.oneOf(" |, |. | "+w.frame(label, "$but")+" ") + news.Text
+		}
+	}
+	return text
 }

@@ -1,12 +1,10 @@
 package train
 
 import (
-	"bytes"
 	"cmp"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,12 +20,12 @@ func mustCorpus(t *testing.T) []Message {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return corpus
+	return slices.DeleteFunc(corpus, Message.hasSlots)
 }
 
-func TestTrainingRepeatsAndBeatsTheLexiconOnOtherMessages(t *testing.T) {
+func TestTrainingBeatsTheLexiconOnOtherMessages(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it trains two models")
+		t.Skip("it trains a model")
 	}
 	var taught, heldOut []Message
 	for _, m := range mustCorpus(t) {
@@ -38,15 +36,10 @@ func TestTrainingRepeatsAndBeatsTheLexiconOnOtherMessages(t *testing.T) {
 			heldOut = append(heldOut, m)
 		}
 	}
-	var weights [2][]byte
-	var both sync.WaitGroup
-	for i := range weights {
-		both.Go(func() { weights[i], _ = Train(taught, nil, []uint64{7}) }) // Decode fails if this does
-	}
-	both.Wait()
-	model, err := sense.Decode(weights[0])
-	if err != nil || !bytes.Equal(weights[0], weights[1]) {
-		t.Fatalf("one seed gave %d and %d bytes that differ, or: %v", len(weights[0]), len(weights[1]), err)
+	weights, _ := Train(Course{Corpus: taught}, 7, 3) // Decode fails if this does.
+	model, err := sense.Decode(weights)
+	if err != nil {
+		t.Fatal(err)
 	}
 	with, alone := NewJudge(model).Score(heldOut), NewJudge(nil).Score(heldOut)
 	if with.RightKind.Had <= alone.RightKind.Had || 2*with.FalseEvents.Had >= alone.FalseEvents.Had {
@@ -59,6 +52,19 @@ func TestTheBuiltInWeightsFitTheCorpus(t *testing.T) {
 	s := NewJudge(sense.Builtin()).Score(mustCorpus(t))
 	if s.Counted.Value() < 0.98 || s.RightKind.Value() < 0.97 || s.FalseCounts.Value() > 0.03 || s.DangerRecall.Value() < 0.99 {
 		t.Errorf("train the model again, as docs/reading.md says:\n%v", s)
+	}
+}
+
+func TestNoSettledReadingIsWrong(t *testing.T) {
+	settled, err := AllSettled()
+	if err != nil || len(settled) == 0 {
+		t.Fatal(len(settled), err)
+	}
+	judge := NewJudge(sense.Builtin())
+	for _, s := range settled {
+		if miss := judge.Misreads(s); miss != "" {
+			t.Error(miss)
+		}
 	}
 }
 

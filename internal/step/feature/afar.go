@@ -181,12 +181,3 @@ func (r *reading) hasFacility(from, to int) bool {
 func (r *reading) followsIn(i int) bool {
 	return r.before(i).own.text == "in" || r.before(i).own.text == "en"
 }
-
-// clauseStart returns the first token of the run of words that token i is in.
-func (r *reading) clauseStart(i int) int {
-	from := i
-	for i-from < maxStatement && r.before(from) != nobody {
-		from--
-	}
-	return from
-}

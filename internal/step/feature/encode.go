@@ -23,7 +23,7 @@ import (
 //	if there are more kinds, their number and a byte for each
 //	if lives are at stake, a varint for People, and the Plight
 //	a varint: Terms
-//	for Disputing, Over: a varint each for Kinds, Perils and People, a byte for Escaped, varints for the rest, and its Opinion
+//	for Disputing, Over
 //	unless Source is Nowhere, a byte: the index of PrecisionM in precisions, and Meant in bit 7
 //	for Pin and Gazetteer, two zigzag varints: Place less the site
 //	for each phrase, a varint: twice the sum of its casing and three times its
@@ -153,34 +153,6 @@ func decodeRareBits(r *wire.Reader, f *Features, site *geo.Point) byte {
 		r.Fail()
 	}
 	return rare &^ f.rareBits()
-}
-
-func encodeEnding(w *wire.Writer, over *Ending) {
-	if over == nil {
-		over = new(Ending)
-	}
-	w.Uint(uint64(over.Kinds))
-	w.Uint(uint64(over.Perils))
-	w.Uint(uint64(over.People))
-	w.Bool(over.Escaped)
-	w.Uint(uint64(over.Implied))
-	w.Uint(uint64(over.Narrow))
-	w.Uint(uint64(over.Terms))
-	w.Uint(over.Place.First)
-	w.Uint(over.Place.All)
-	encodeOpinion(w, over.Opinion)
-}
-
-func (e *Extractor) decodeEnding(r *wire.Reader) *Ending {
-	over := Ending{
-		Kinds: KindSet(r.Uint()), Perils: KindSet(r.Uint()), People: People(r.UintUpTo(uint64(everyone))), Escaped: r.Bool(),
-		Implied: KindSet(r.Uint()), Narrow: KindSet(r.Uint()), Terms: Terms(r.Uint()), Place: Naming{r.Uint(), r.Uint()}, Opinion: e.decodeOpinion(r),
-	}
-	if over == (Ending{}) {
-		return nil
-	}
-	e.weigh(&over)
-	return &over
 }
 
 func (e *Extractor) encodePhrase(w *wire.Writer, p *Phrase) {

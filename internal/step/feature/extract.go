@@ -64,7 +64,7 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		bridge:     b,
 		handover:   newHandover(),
 		sorts:      sorts,
-		arbiter:    &arbiter{model, b.outputs, sorts},
+		arbiter:    &arbiter{model, b.outputs},
 		words:      make(cache[*word], wordSlots),
 		others:     make(cache[*trained.Word], splitSlots),
 		splits:     make(cache[[]int], splitSlots),
@@ -90,7 +90,7 @@ func (r *reading) take(rep *report.Report, where Where) (text string, inText int
 	site := where.Site
 	r.tokens, r.tags = r.tokens[:0], r.tags[:0]
 	box, inBox := cutPosition(rep.Place, maxTagBytes, coarsestM, site, position.Parse)
-	text, written = cutPosition(rep.Text, maxTextBytes, coarsestM, site, position.Find)
+	text, written = cutPosition(unmangled(rep.Text), maxTextBytes, coarsestM, site, position.Find)
 	r.addText(text)
 	r.glossed = r.putInEnglish(0, text, r.addText)
 	inText = len(r.tokens)
@@ -131,7 +131,6 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	if r.tokens = all; rep.Danger {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
-	r.hearNamedPatient(&f, text, inText)
 	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
 		f.People = r.peopleAtStake(&f, inText)

@@ -6,7 +6,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"crest/internal/model/report"
 	trained "crest/internal/step/sense"
 )
 
@@ -29,30 +28,27 @@ const maxEmoji = 4
 // model has the last word, except on tags and the operator's own words.
 func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	found := r.readBoth(text, inText)
-	r.dying, r.explained = false, found.atLeast(hinted)|found.by[backdrop] != 0
+	r.dying, r.explained = false, found.explains()
 	if f.Kinds, f.Kind = found.result(); f.Kind != 0 && found.first[f.Kind] < inText {
 		told = found.first[f.Kind]
 	}
-	if r.model == nil || inText == 0 && len(r.text.Emoji) == 0 {
+	if r.model == nil || inText == 0 && len(r.text.Pictures) == 0 {
 		return told
 	}
-	v := r.model.ReadTwice(&r.text)
+	v := r.model.Read(&r.text)
 	own, changed := r.hideChanged(inText)
 	denied := own & r.denied()
 	if own &= f.Kinds; changed {
 		first := v
-		if v = r.model.ReadTwice(&r.text); own == 0 || first.Danger {
-			v.Trouble, v.Dispute, v.Danger = first.Trouble, first.Dispute, first.Danger
+		if v = r.model.Read(&r.text); own == 0 || first.Danger {
+			onlyDenies := denied != 0 && f.Kinds == 0 && !first.Danger
+			v.Trouble, v.Dispute, v.Danger = first.Trouble && !onlyDenies, first.Dispute || onlyDenies, first.Danger
 		} else {
-			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble] > -ownDoubt
+			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}
 	}
-	trapped := r.saysTrapped(inText)
-	if !v.Danger && (trapped || !v.Dispute && v.Scores[trained.Danger] > narrowlyCalm && r.direWithoutPlaces(inText)) {
+	if !v.Danger && r.buriesAPlea(inText) {
 		v.Trouble, v.Danger = true, true
-	}
-	if !v.Dispute && !trapped && r.plainlyEnds(&v, inText) {
-		v.Trouble, v.Dispute, v.Foreign, v.Danger = false, true, false, false
 	}
 	switch {
 	case v.Trouble:
@@ -66,17 +62,42 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		own |= r.mentions[0].words // one entry of the lexicon has no context to turn it
 	}
 	if !v.Foreign {
-		r.chooseKinds(f, &found, &v, own&^r.cleared(&found))
+		r.chooseKinds(f, &found, &v, own)
 	}
 	if f.Stance == Disputing {
-		r.checkDispute(f, &v, inText)
-	}
-	if !f.Danger {
-		r.hearPlea(f, &v, inText)
+		if f.Over = r.readEnding(f, &v, inText); f.Over == nil {
+			f.Stance = Aside
+		}
 	}
 	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
 	return told
+}
+
+// buriesAPlea reports whether a long text has a clause that is by itself a sure danger.
+// That stands, however many calm words are around it.
+func (r *reading) buriesAPlea(inText int) bool {
+	const long, sure = 20, 3 * trained.Unit
+	for from, to := 0, 0; from < inText && inText > long; from = to {
+		to = r.clauseEnd(from, min(from+long, inText))
+		if r.model.Score(r.alone(from, r.text.Tokens[from:to]))[trained.Danger] > sure {
+			return true
+		}
+	}
+	return false
+}
+
+// alone returns some tokens, of which the first is token from, as a text of their own. That holds until the next call.
+func (r *reading) alone(from int, tokens []trained.Token) *trained.Text {
+	part := &r.part
+	part.Reset()
+	part.Tokens = append(part.Tokens, tokens...)
+	for _, clue := range r.text.Clues {
+		if clue.Token -= from; 0 <= clue.Token && clue.Token < len(tokens) {
+			part.Clues = append(part.Clues, clue)
+		}
+	}
+	return part
 }
 
 // ownDoubt is how far the model may doubt a trouble in the operator's words, and still yield.
@@ -92,25 +113,13 @@ func (r *reading) denied() (kinds KindSet) {
 	return kinds
 }
 
-// cleared returns the kinds that the lexicon found first in a clause that a trouble sets aside.
-func (r *reading) cleared(found *tally) (kinds KindSet) {
-	for _, c := range r.text.Clauses {
-		for rest := found.atLeast(backdrop); c.Cleared && rest != 0; rest &= rest - 1 {
-			if k := rest.lowest(); c.From <= found.first[k] && found.first[k] < c.To {
-				kinds |= 1 << k
-			}
-		}
-	}
-	return kinds
-}
-
 // chooseKinds replaces the lexicon's kinds in f. Where the model accepts the kind
 // that the lexicon found stated first, that stays the main one: it is the same in
 // more of an event's reports than the highest score is.
 func (r *reading) chooseKinds(f *Features, found *tally, v *trained.Verdict, own KindSet) {
 	known := v.Kinds & r.bridge.known
 	lead, best := f.Kind, Kind(0)
-	kinds := own | (found.by[labeled]|found.by[backdrop])&^r.cleared(found)&^r.bridge.fromModel(v.Foretold) | r.bridge.fromModel(known)
+	kinds := own | found.by[labeled] | found.by[backdrop] | r.bridge.fromModel(known)
 	if known != 0 {
 		best = r.bridge.fromModel(v.Main(known)).lowest()
 	}
@@ -135,10 +144,10 @@ func (r *reading) readBoth(text string, inText int) tally {
 	r.addTokens(inText) // before readKinds spends the words
 	found := r.readKinds()
 	r.addClues(&found)
-	for _, c := range text[:min(len(text), maxTextBytes)] {
-		if c > unicode.MaxLatin1 && len(r.text.Emoji) < maxEmoji && unicode.Is(unicode.So, c) && !slices.Contains(r.text.Emoji, c) {
+	for at, c := range text[:min(len(text), maxTextBytes)] {
+		if c > unicode.MaxLatin1 && len(r.text.Pictures) < maxEmoji && unicode.Is(unicode.So, c) && !strings.ContainsRune(text[:at], c) {
 			r.buffer = utf8.AppendRune(r.buffer[:0], c)
-			r.text.Emoji, r.text.Pictures = append(r.text.Emoji, c), append(r.text.Pictures, *r.others.get(r.buffer, trained.Picture))
+			r.text.Pictures = append(r.text.Pictures, *r.others.get(r.buffer, trained.Picture))
 		}
 	}
 	return found
@@ -146,16 +155,15 @@ func (r *reading) readBoth(text string, inText int) tally {
 
 func (r *reading) addTokens(inText int) {
 	if r.text.Reset(); r.glossed.language != nil {
-		r.text.Language, r.text.Source = r.glossed.language.Code, r.glossed.source.Words()
-		code := r.text.Language
-		for _, word := range r.text.Source {
+		code := r.glossed.language.Code
+		for _, word := range r.glossed.source.Words() {
 			r.buffer = append(append(append(r.buffer[:0], code...), ' '), word...)
 			r.text.Own = append(r.text.Own, *r.others.get(r.buffer, func(key string) *trained.Word { return trained.Foreign(code, key[len(code)+1:]) }))
 		}
 	}
 	for i := range r.tokens {
 		t := &r.tokens[i]
-		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks}
+		token := trained.Token{Word: trained.Unspelt, Class: t.part(), Pause: t.gap >= comma, Asks: t.asks, InTag: t.tag}
 		if slices.ContainsFunc(r.addresses, func(a address) bool { return a.from <= i && i < a.to && t.class == facility }) {
 			token.Class = trained.Name // The avenue in an address says nothing of roads.
 		}
@@ -244,43 +252,4 @@ func (r *reading) addClues(found *tally) {
 	if _, lead := found.result(); lead != 0 {
 		add(found.first[lead], leadClue, 1<<lead)
 	}
-}
-
-// Example returns a report as the model gets it, for training. Of one that has only a tag, it returns that tag.
-// If verbatim, it is not glossed.
-func (e *Extractor) Example(rep *report.Report, verbatim bool) *trained.Text {
-	r := e.newReading()
-	defer e.readings.Put(r)
-	r.verbatim = verbatim
-	text, inText, _ := r.take(rep, Where{})
-	r.tokens, r.verbatim = r.tokens[:r.inBox], false
-	r.readBoth(text, inText)
-	read := &r.text
-	if rep.Text == "" && len(r.tags) == 1 {
-		read = r.tagText(r.tags[0])
-	}
-	return &trained.Text{
-		Tokens: slices.Clone(read.Tokens), Clues: slices.Clone(read.Clues), Tags: slices.Clone(read.Tags), Emoji: slices.Clone(read.Emoji),
-		IsTag: read.IsTag, Language: read.Language, Source: read.Source, Pictures: slices.Clone(read.Pictures), Own: slices.Clone(read.Own),
-	}
-}
-
-// AsEnding reads a text as if the model took it for a dispute, for training. It returns nil for one without words.
-func (e *Extractor) AsEnding(text string) *Ending {
-	r, rep := e.newReading(), &report.Report{Text: text}
-	defer e.readings.Put(r)
-	english, inText, _ := r.take(rep, Where{})
-	if r.unit = r.findUnit(); inText == 0 {
-		return nil
-	}
-	var f Features
-	found := r.readBoth(english, inText)
-	f.Kinds, f.Kind = found.result()
-	v := r.model.Read(&r.text)
-	r.chooseKinds(&f, &found, &v, 0)
-	f.Over, _ = r.ending(&f, inText)
-	r.explained = r.named != 0
-	f.Phrases = r.readPhrases(rep, 0, inText, Disputing)
-	f.placeEnding()
-	return f.Over
 }

@@ -63,6 +63,9 @@ func (t *tally) atLeast(strength int) (kinds KindSet) {
 	return kinds
 }
 
+// explains reports whether the lexicon knows what happened.
+func (t *tally) explains() bool { return t.atLeast(hinted)|t.by[backdrop] != 0 }
+
 func (s KindSet) lowest() Kind { return Kind(bits.TrailingZeros64(uint64(s))) }
 
 // result returns the report's kinds and the best of them: the one with the

@@ -1,45 +1,30 @@
 package feature
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 )
 
 func TestAPleaWithNoWordOfDangerIsACall(t *testing.T) {
-	checkCalls(t, true, "grandpa is very quiet and cold", "he stopped shivering and is talking nonsense", "the baby has not had a wet diaper in two days")
-	var wrong error
-	if f := NewExtractor(rules.Default()).Extract(say("his pupils are two different sizes"), nil); !f.Danger {
-		wrong = fmt.Errorf("it is no call, but %v", f.Stance)
-	}
-	knownbug.Always(t, "indirect-plea-is-no-call", wrong)
+	checkCalls(t, true, "grandpa is very quiet and cold", "he stopped shivering and is talking nonsense", "the baby has not had a wet diaper in two days",
+		"his pupils are two different sizes")
+}
+
+func TestABareCryIsACallHoweverItIsTyped(t *testing.T) {
+	checkCalls(t, true, "help", "HELP!!!", "help me", "help help help", "helpppp", "heeeeelp meeeee", "ayudaaaaa", "H E L P", "S.O.S.", "🆘🆘🆘", "911", "call 911",
+		"we%20are%20trapped", "w\x00e\x00 \x00a\x00r\x00e\x00 \x00t\x00r\x00a\x00p\x00p\x00e\x00d\x00")
+	checkCalls(t, false, "412", "thanks for the help", "can I help?")
 }
 
 func TestAHarmlessRemarkIsNoCall(t *testing.T) {
-	e := NewExtractor(rules.Default())
-	var errs []error
-	checkCalls(t, false, "a trickle came out, brown", "people are driving over it anyway")
-	for _, text := range []string{"across the street has lights again but not us"} {
-		if e.Extract(say(text), nil).Danger {
-			errs = append(errs, fmt.Errorf("%q is a call", text))
-		}
-	}
-	knownbug.Always(t, "harmless-remark-is-a-call", errors.Join(errs...))
+	checkCalls(t, false, "a trickle came out, brown", "people are driving over it anyway", "across the street has lights again but not us")
 }
 
 func TestGoodNewsOfALikeTroubleEndsNothing(t *testing.T) {
-	e := NewExtractor(rules.Default())
-	var errs []error
-	for first, second := range map[string]string{"the woods behind walmart are on fire": "walmart is not on fire", "Water main burst on Oak": "Our tap water is back"} {
-		if trouble, later := e.Extract(say(first), nil), e.Extract(say(second), nil); later.Ends(trouble.Trouble()) {
-			errs = append(errs, fmt.Errorf("%q ends %q", second, first))
-		}
-	}
-	knownbug.Always(t, "like-news-ends-vote", errors.Join(errs...))
+	checkEnds(t, false, say("the woods behind walmart are on fire"), "walmart is not on fire")
+	checkEnds(t, false, say("Water main burst on Oak"), "Our tap water is back")
 }
 
 func TestAWrongSiteLosesNoPin(t *testing.T) {
@@ -67,12 +52,5 @@ func TestAMissingPersonIsNoPlace(t *testing.T) {
 }
 
 func TestSympathyIsNoVote(t *testing.T) {
-	e := NewExtractor(rules.Default())
-	var errs []error
-	for _, text := range []string{"Stay strong Korvel, the floods have taken so much", "Korvel is burning and my heart is broken"} {
-		if e.Extract(say(text), nil).Stance == Happening {
-			errs = append(errs, fmt.Errorf("%q counts", text))
-		}
-	}
-	knownbug.Always(t, "sympathy-counts", errors.Join(errs...))
+	checkReadings(t, rules.Default(), map[string]string{"Stay strong Korvel, the floods have taken so much": "aside", "Korvel is burning and my heart is broken": "aside"})
 }

@@ -1,35 +1,6 @@
 package feature
 
-import (
-	"slices"
-	"strings"
-
-	"crest/internal/model/report"
-)
-
-// The model was taught that a name is a place, so it misses what can only befall a person: "Billy fell in the canal".
-
-// hearNamedPatient makes a call of a text that would be one if its first named subject were a relative.
-// A text that tells of a place's trouble is left alone: "Korvel is flooded".
-func (r *reading) hearNamedPatient(f *Features, text string, inText int) {
-	ofPeople := r.sorts.lives | r.sorts.collapse
-	if f.Danger || f.Stance == Disputing || r.model == nil || r.reworded || inText > 2*runOn || !f.Guessed && f.Kinds&^ofPeople != 0 {
-		return
-	}
-	from, to := r.namedSubject(inText)
-	reworded, ok := r.replace(text, from, to, "my mom")
-	if !ok {
-		return
-	}
-	again := r.newReading()
-	defer r.readings.Put(again)
-	again.reworded = true
-	as := again.read(&report.Report{Text: reworded}, nil)
-	again.reworded = false
-	if as.Danger && as.Kinds&r.sorts.lives != 0 && again.model.Read(&again.text).Danger {
-		f.Stance, f.Danger, f.Kinds, f.Kind, f.Guessed = Happening, true, as.Kinds, as.Kind, as.Guessed
-	}
-}
+import "slices"
 
 // namedSubject returns the first name that opens a clause, may be a person's, and is followed by a verb. With none, from is to.
 func (r *reading) namedSubject(inText int) (from, to int) {
@@ -75,22 +46,6 @@ func opensPredicate(t *token) bool {
 // befalls reports whether the tokens from..to have a word of some harm or need.
 func (r *reading) befalls(from, to int) bool {
 	return r.anyCue(from, to, cueBad|cueNeed|cueCannot|cueHeight|cueWorse) || r.anyWord(from, to, []string{"under", "underneath", "debajo"})
-}
-
-// replace returns the text with other words in place of the tokens from..to, if there are any.
-func (r *reading) replace(text string, from, to int, words string) (string, bool) {
-	start, end := 0, 0
-	for i := range to {
-		at := strings.Index(text[end:], r.tokens[i].raw)
-		if at < 0 {
-			return "", false
-		}
-		if i == from {
-			start = end + at
-		}
-		end += at + len(r.tokens[i].raw)
-	}
-	return text[:start] + words + text[end:], to > from
 }
 
 // namesVictim reports whether the text's trouble is that of somebody with a name.

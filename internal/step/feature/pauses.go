@@ -27,23 +27,3 @@ func (r *reading) endsSentence(next *token) bool {
 	}
 	return next.class == stop || next.class == telling || short.own.text != "st" && name.shape == title && !name.initial
 }
-
-// runsOn reports whether next begins a statement after a denied trouble, with no comma: "not hurt just trapped", "no injuries we are trapped".
-func (r *reading) runsOn(next *token) bool {
-	const reach = 4
-	last := len(r.tokens) - 1
-	text, c := r.tokens[last].own.text, next.own.cue
-	subject := next.pronoun() != 0 && !slices.Contains(objectPronouns, next.own.text)
-	if text == "no" && r.before(last) == nobody {
-		return subject && (next.own.text == "we" || next.own.text == "i" || next.own.text == "im" || next.contractsWe())
-	}
-	_, topic := next.own.group()
-	if !subject && c != cueStill && topic != "trapped" && !slices.Contains([]string{"just", "only", "solo"}, next.own.text) || cueOf(text)&cueBad == 0 {
-		return false
-	}
-	from := last
-	for last-from < reach && r.before(from) != nobody {
-		from--
-	}
-	return r.anyCue(from, last, cueNot|cueNone)
-}

@@ -23,7 +23,7 @@ const (
 	several
 	firstNoun
 
-	nounBits = 17
+	nounBits = 24
 	everyone = firstNoun<<nounBits - 1
 	others   = everyone &^ (sender | party)
 )
@@ -32,6 +32,11 @@ const (
 func (p People) HasSender() bool { return p&sender != 0 }
 
 func (p People) nouns() People { return p &^ (firstNoun - 1) }
+
+// areOthersThan reports whether both have nouns of their own, and p has no word that could stand for those of the other.
+func (p People) areOthersThan(other People) bool {
+	return p.nouns() != 0 && other.nouns() != 0 && p&(other.nouns()|somebody) == 0 && !other.HasSender()
+}
 
 // surelySender reports whether the sender is among those at stake, and not just a witness of others.
 func (p People) surelySender() bool { return p.HasSender() && p&others == 0 }
@@ -165,7 +170,7 @@ func (r *reading) peopleAtStake(f *Features, inText int) People {
 // Their own safety then frees nobody.
 func (r *reading) onlyWitness(inText int) bool {
 	for from, to := 0, 0; from < inText; from = to {
-		to = r.clauseEnd(from, min(from+maxStatement, inText))
+		to = r.clauseEnd(from, min(from+longestClause, inText))
 		own := r.anyOwn(from, to) || r.anyWord(from, to, []string{"with", "w", "con"})
 		involved := r.anyCue(from, to, cueBad|cueHeight|cueWorse) || r.anyWord(from, to, []string{"us", "nos", "somos"}) ||
 			r.anyCue(from, to, cueCannot|cueNot|cueNone) && !r.anyWord(from, to, []string{"him", "her", "them"})

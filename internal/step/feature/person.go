@@ -100,7 +100,7 @@ func (r *reading) nameTerm(from, to int) Terms {
 			end++
 		}
 		if c := (candidate{from: i, to: end}); end > i && (r.isVictim(c) || r.before(i) != nobody && r.person(i-1) != 0) {
-			return Terms(hashed("@"+r.tokens[i].own.text, false))
+			return termFor("@" + r.tokens[i].own.text)
 		}
 		i = max(i, end-1)
 	}

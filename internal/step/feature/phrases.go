@@ -73,9 +73,7 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 	r.findCandidates()
 	r.dropContact(rep, told, len(phrases) > 0)
 	if stance == Disputing {
-		cues := r.cues(inText)
-		r.statements(cues) // It marks who did the deed.
-		r.candidates = slices.DeleteFunc(r.candidates, func(c candidate) bool { return r.onlyNews(c) || r.onlyIdiom(c, cues) })
+		r.candidates = slices.DeleteFunc(r.candidates, r.onlyNews)
 	}
 	for _, c := range r.candidates {
 		if len(phrases) == MaxPhrases || len(phrases) >= maxWeakPhrases && c.promise < strongPromise {
@@ -89,35 +87,24 @@ func (r *reading) readPhrases(rep *report.Report, told, inText int, stance Stanc
 	return append([]*Phrase(nil), phrases...)
 }
 
-// onlyNews reports whether a run has only the words of an all-clear, such as "false alarm".
+// onlyNews reports whether a run is part of what an all-clear says, and no place: "road's clear", "rescued tysm".
 // With a name, an all-clear is of that place, and not of its sender's last report.
 func (r *reading) onlyNews(c candidate) bool {
-	if c.to <= r.inBox && (r.trailsNews(c) || r.didTheDeed(c)) {
-		return true
-	}
-	return c.to <= r.inBox && !slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool {
-		return t.class == facility || t.own.cue&(goodNews|cueIdle|cueAll|cueNow) == 0 && t.own.text != "alarm" && t.own.text != "alarma" || isDigit(t.raw[0])
-	})
-}
-
-// trailsNews reports whether a run has nothing to mark it as a name, and is the verb of good news or comes after it: "road's clear", "rescued tysm".
-func (r *reading) trailsNews(c candidate) bool {
-	before := r.before(c.from)
-	marked := slices.ContainsFunc(r.tokens[c.from:c.to], func(t token) bool { return t.proper || t.tag || t.class == facility || isDigit(t.raw[0]) })
-	if marked || r.afterNear(c) || before.class == link || before.own.text == "to" {
+	if c.to > r.inBox {
 		return false
 	}
-	last := r.tokens[c.to-1].own.text
-	instead := r.anyWord(max(c.from-3, 0), c.from, []string{"was", "era"}) && r.after(c.to-1) == nobody // "no fire, it was steam"
-	return instead || r.tokens[c.from].pronoun() != 0 || cueOf(last)&(cueVerb|goodNews) != 0 && r.tokens[c.from].class != unknown || slices.Contains(gratitude, last) ||
-		r.anyCue(0, c.from, goodNews) && !r.anyCue(c.to, r.clauseEnd(c.to-1, r.inBox), goodNews|cueVerb)
+	run, before := r.tokens[c.from:c.to], r.before(c.from)
+	marked := slices.ContainsFunc(run, func(t token) bool { return t.proper || t.tag || t.class == facility || isDigit(t.raw[0]) })
+	everyday := !slices.ContainsFunc(run, func(t token) bool { return !t.spelling().learnt(r.model).Everyday })
+	placed := r.afterNear(c) || !everyday && (before.class == link || before.own.text == "to")
+	trails := r.anyCue(0, c.from, goodNews) && !r.anyCue(c.to, r.clauseEnd(c.to-1, r.inBox), goodNews|cueVerb)
+	return !marked && !placed && (everyday || trails) || r.didTheDeed(c)
 }
 
 // didTheDeed reports whether a run is who saved somebody or mended something: "the Coast Guard got us", "Red Cross brought food".
 func (r *reading) didTheDeed(c candidate) bool {
-	const deed = cueSaved | cueMended | cueQuelled
 	verb := c.to
-	if r.tokens[c.to-1].own.cue&deed != 0 {
+	if r.tokens[c.to-1].own.cue&cueDeed != 0 {
 		verb--
 	}
 	if verb == 0 || r.after(verb-1) == nobody || r.afterNear(c) || c.place {
@@ -125,9 +112,9 @@ func (r *reading) didTheDeed(c candidate) bool {
 	}
 	text, object := r.tokens[verb].own.text, r.after(verb).own.text
 	if slices.Contains(objectPronouns, object) || object == "it" {
-		return cueOf(text)&(deed|cueHave|cueTaken) != 0 || text == "put"
+		return true
 	}
-	return text == "brought" || cueOf(text)&deed != 0 && cueOf(text)&cueOpen == 0 && slices.Contains(articles, object)
+	return text == "brought" || cueOf(text) == cueDeed && slices.Contains(articles, object)
 }
 
 // pausesBetween counts the commas and stops between a token and the run from..to.

@@ -56,6 +56,9 @@ func (r *reading) isFrailAge(i int) bool {
 	return (of || r.after(i+1).own.text == "old") && age > 0 && (age <= child || age >= old)
 }
 
+// reaching are the words by which water has got as far as something.
+var reaching = strings.Fields("at to over above past reached reaches reaching touching touches covers covered covering a al hasta en sobre tapa tapo cubre cubrio alcanza alcanzo")
+
 // waterCm returns the greatest depth that is given in a clause about water.
 func (r *reading) waterCm(inText int) (deepest int) {
 	for from, to := 0, 0; from < inText; from = to {

@@ -1,9 +1,8 @@
 package feature
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
+	"os"
 	"strings"
 	"testing"
 
@@ -58,18 +57,13 @@ func TestWhoDidTheDeedDoesNotMatterUnlessItIsTheTrouble(t *testing.T) {
 	checkEnds(t, false, say(onTheRoof), "the water pulled us out", "the current carried us out", "the wind took us to the edge", "get us out", "why did you cancel my report")
 }
 
-// Any run of the words that the rule knows is read without a panic, which Extract would hide.
+// Any run of the words of conversations is read without a panic, which Extract would hide.
 func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
-	words := slices.Concat(slices.Sorted(maps.Keys(cueWords)), slices.Sorted(maps.Keys(newsWords)), courtesies, giving, obtaining, means, quenching, []string{"Elm", "12", "?", ","})
-	for _, first := range slices.Sorted(maps.Keys(idioms)) {
-		for _, d := range idioms[first] {
-			var phrase []string
-			for _, choices := range d.words {
-				phrase = append(phrase, strings.Trim(choices[0], "$"))
-			}
-			words = append(words, strings.Join(phrase, " "))
-		}
+	pairs, err := os.ReadFile(taughtPairs + "run-ons.txt")
+	if err != nil {
+		t.Fatal(err)
 	}
+	words := append(strings.Fields(string(pairs)), "Elm", "12", "?", ",")
 	common := strings.Fields("it out the we no not is was lo la ya and so us of all got put fire water just need were my trapped at ,")
 	e, random := NewExtractor(rules.Default()), rand.New(rand.NewPCG(1, 2))
 	r := e.newReading()
@@ -83,9 +77,6 @@ func TestAnyRunOfTheRulesWordsIsRead(t *testing.T) {
 		f := r.read(say(strings.Join(text, " ")), nil)
 		if (f.Stance == Disputing) != (f.Over != nil) {
 			t.Fatalf("%q is %v, and ends %v", text, f.Stance, f.Over)
-		}
-		if len(r.tokens) > 0 {
-			r.readEnding(len(r.tokens), 0, false)
 		}
 	}
 }

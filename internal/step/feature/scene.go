@@ -31,6 +31,7 @@ var (
 	journeys = strings.Fields("ambulance ride transport transfer go going get take taken taking reach drive driving walk walking head heading headed way evacuate " +
 		"ambulancia ir vamos llevar llevarlo llevarla llevarnos llegar trasladar traslado camino rumbo")
 	summons = strings.Fields("come coming dispatch vengan venga")
+	havens  = strings.Fields("shelter albergue refugio hospital er shore")
 
 	// within put something at a place, and not beside it. residing say that a place is somebody's home.
 	within   = strings.Fields("at in en on inside")
@@ -152,7 +153,7 @@ func (r *reading) yieldsToBox(a address, told int, clauses []int) bool {
 // isHome reports whether the address after token lead is given as where its sender lives.
 func (r *reading) isHome(clause, lead int) bool {
 	from := max(clause, lead-2)
-	return lead >= clause && r.anyWord(from, lead+1, residing) && (r.isOwn(clause, lead+1) || r.anyWord(from, lead+1, []string{"vivo", "vivimos"}))
+	return lead >= clause && r.anyWord(from, lead+1, residing) && (r.anyOwn(clause, lead+1) || r.anyWord(clause, lead+1, possessives) || r.anyWord(from, lead+1, []string{"vivo", "vivimos"}))
 }
 
 // mayBeAtHome reports whether a trouble may be at its sender's own address a: the rest of the text tells of
@@ -194,11 +195,11 @@ func (r *reading) tiedToTrouble(h hit, clause, told int) bool {
 	if !locative && (!slices.Contains(ways, word) || r.anyCue(clause, h.from, cueNeed)) {
 		return false
 	}
-	if word == "from" && r.tokens[told].as.sense.kinds()&r.sorts.passing == 0 {
+	if word == "from" && r.tokens[told].as.sense.kinds()&r.sorts.spreading == 0 {
 		return false // smoke comes from its scene, but the injured have left theirs
 	}
 	// Only more words for the trouble may stand between it and its place.
-	for i := max(told+1, lead-maxStatement); i < lead; i++ {
+	for i := max(told+1, lead-longestClause); i < lead; i++ {
 		t := &r.tokens[i]
 		c := t.own.cue
 		ofTrouble := t.as.sense.kinds() != 0 || c&(cueBad|cueWorse|cueVerb|cueHave|cueStill|cueNow|cuePlace) != 0 || locative && r.person(i) != 0
@@ -246,24 +247,13 @@ func (r *reading) clauses(inText int) []int {
 	return clauses
 }
 
-// lastWords returns the tokens from..to, or the last of them if they are more than a statement has.
-func (r *reading) lastWords(from, to int) []token { return r.tokens[max(from, to-maxStatement):to] }
-
-func (r *reading) anyCue(from, to int, cues cue) bool {
-	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return !t.listed && t.own.cue&cues != 0 })
-}
-
 func (r *reading) anyPerson(from, to int) bool {
-	for i := max(from, to-maxStatement); i < to; i++ {
+	for i := max(from, to-longestClause); i < to; i++ {
 		if r.tokens[i].pronoun()|r.person(i) != 0 {
 			return true
 		}
 	}
 	return false
-}
-
-func (r *reading) anyWord(from, to int, words []string) bool {
-	return slices.ContainsFunc(r.lastWords(from, to), func(t token) bool { return slices.Contains(words, t.own.text) })
 }
 
 // bearingOf reads the clause of a place, which starts at a token.
@@ -330,7 +320,7 @@ func (r *reading) disowns(clause, lead int) bool {
 func (r *reading) onlyWhoOrWhat(from, to int) bool {
 	return !slices.ContainsFunc(r.lastWords(from, to), func(t token) bool {
 		c := t.own.cue
-		plain := c&(cueIdle|cueIt|cueVerb|cueNow|cueStill|cueBut|cueAnd|cueTheirs|cueAll|cueBad|cueHave) != 0
+		plain := c&(cueIdle|cueVerb|cueNow|cueStill|cueBut|cueAnd|cueBad|cueHave) != 0
 		return !plain && t.pronoun()|t.own.person == 0
 	})
 }
@@ -341,5 +331,5 @@ func (r *reading) calledFine(h hit) bool {
 	for r.after(after).own.cue&(cueVerb|cueStill) != 0 {
 		after++
 	}
-	return after >= h.to && r.after(after).own.cue&(cueFine|cueSafe) != 0
+	return after >= h.to && r.after(after).own.cue&cueFine != 0
 }

@@ -70,6 +70,28 @@ func (r *reading) moveSpace() {
 	r.add(right, r.word(right), space, false)
 }
 
+// joinLetters makes one word of the last tokens, if they are single letters that spell a word of trouble or a plea: "H E L P", "S.O.S.".
+func (r *reading) joinLetters() {
+	const shortest, longest = 3, 10
+	raw := ""
+	for from := len(r.tokens) - 1; from >= 0 && len(r.tokens[from].raw) == 1 && len(raw) < longest; from-- {
+		if raw = r.tokens[from].raw + raw; len(raw) >= shortest && r.word(raw).cue&(cueBad|cueWant|cueWorse) != 0 {
+			gap := r.tokens[from].gap
+			r.tokens = r.tokens[:from]
+			r.add(raw, r.word(raw), gap, false)
+			return
+		}
+	}
+}
+
+// unmangled undoes what a gateway may do to a text: UTF-16 that was taken for bytes, and spaces that were left escaped.
+func unmangled(text string) string {
+	if !strings.Contains(text, " ") && !strings.Contains(text, "://") {
+		text = strings.ReplaceAll(text, "%20", " ")
+	}
+	return strings.ReplaceAll(text, "\x00", "")
+}
+
 // spelt reports whether w is a word of the lexicon or the gazetteer as it stands.
 func (w *word) spelt() bool { return w.class != unknown || w.listed || w.noun || w.formOf != nil }
 

@@ -46,16 +46,23 @@ func looksLikeVerb(text string) bool {
 	})
 }
 
-// unstretched returns the spellings that "heeelp" or "floooood" may stand for,
-// with two letters and with one for a run of three or more.
+// unstretched returns what a word such as "heeelppp" may stand for: each long run of a letter is two, or else each is one.
 func unstretched(text string) []string {
-	for i := 2; i < len(text); i++ {
-		if text[i] == text[i-1] && text[i] == text[i-2] {
-			rest := strings.TrimLeft(text[i:], text[i:i+1])
-			return []string{text[:i] + rest, text[:i-1] + rest}
+	var two, one []byte
+	for rest := text; rest != ""; {
+		run := 1
+		for run < len(rest) && rest[run] == rest[0] {
+			run++
 		}
+		if two = append(two, rest[:min(run, 2)]...); run == 2 {
+			one = append(one, rest[0])
+		}
+		one, rest = append(one, rest[0]), rest[run:]
 	}
-	return nil
+	if len(two) == len(text) {
+		return nil
+	}
+	return []string{string(two), string(one)}
 }
 
 // edit is how one spelling differs from another, the likeliest typo last.

@@ -34,7 +34,7 @@ type tagSpan struct {
 	hashtag  bool
 }
 
-// tagText returns a tag as the model reads it by itself.
+// tagText returns a tag as the model reads it by itself. That holds until the next call.
 func (r *reading) tagText(tag tagSpan) *trained.Text {
 	inText := len(r.text.Tokens)
 	text := r.alone(tag.from, r.text.Tags[tag.from-inText:tag.to-inText])
@@ -42,8 +42,8 @@ func (r *reading) tagText(tag tagSpan) *trained.Text {
 	return text
 }
 
-// tagBar is even odds. It is higher than a message's bar, since a tag that is misread is so on every report that has it.
-const tagBar = 0
+// tagBar is higher than a message's bar, since a tag that is misread is so on every report that has it.
+const tagBar = trained.Unit
 
 // hearTags makes a call of a report with a tag that says by itself that a life is in danger, such as the type
 // TRAPPED. The text then gives only details, so no calm word in it outweighs the tag. Only an all-clear does.

@@ -34,12 +34,12 @@ func TestGoodNewsOfAnotherPartOfOneTroubleEndsNothing(t *testing.T) {
 	}
 }
 
-func TestGoodNewsOfTooManyThingsEndsNothing(t *testing.T) {
-	var report Terms
-	for n := range termHash(mostTerms) {
-		report = report.with(lastSupply + 1 + n)
+func TestTermsKeepTheFirstThatFit(t *testing.T) {
+	var terms Terms
+	for term := range Term(2 * mostTerms) {
+		terms = terms.with(term).with(term)
 	}
-	if !report.answer(report) || report.with(lastSupply+1+mostTerms).answer(report) {
-		t.Error("a term that has no room is taken to be in the report")
+	if !terms.has(1) || !terms.has(mostTerms) || terms.has(mostTerms+1) {
+		t.Errorf("got %x", terms)
 	}
 }

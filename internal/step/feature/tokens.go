@@ -78,10 +78,6 @@ type reading struct {
 	explained bool
 	// dying is true if the model takes a danger in the text to be a matter of minutes.
 	dying bool
-	// reworded is true while a text is read with a relative in place of a name.
-	reworded bool
-	// strangeNews is true if the last text that was read for its ending had words that the rules lack.
-	strangeNews bool
 	// named are the kinds that the lexicon has any clue to in the text.
 	named KindSet
 	// glossed is the report's text. verbatim keeps any text from being glossed.
@@ -171,6 +167,7 @@ func (r *reading) addWord(p piece) {
 	}
 	r.add(p.raw, w, p.gap, false)
 	r.moveSpace()
+	r.joinLetters()
 }
 
 // addPiece splits a hashtag at its capitals, or else at known words: the capitals
@@ -240,9 +237,6 @@ func (r *reading) add(raw string, w *word, g gap, tag bool) {
 		if short := last.own.translated() && len(last.own.text) <= maxAbbreviation || last.abbreviated(); short && !r.endsSentence(&t) {
 			t.gap = space
 		}
-	}
-	if len(r.tokens) > 0 && g == space && !tag && r.runsOn(&t) {
-		t.gap = comma
 	}
 	if t.opens = t.gap >= comma; !t.opens && len(r.tokens) > 0 {
 		last := &r.tokens[len(r.tokens)-1]

@@ -33,7 +33,7 @@ func (r *reading) tellsOfHouse(end int) (house bool) {
 		if text == "from" || text == "desde" || pronouns[text]&sender != 0 || slices.Contains(witnessing, text) {
 			return false
 		}
-		house = house || (sameThingAs(text) == "house" || text == "home") && r.beginsItsPhrase(i)
+		house = house || r.tokens[i].own.thing == dwelling && r.beginsItsPhrase(i)
 	}
 	return house
 }

@@ -33,5 +33,5 @@ func (r *reading) unitTerm() Terms {
 	if r.unit == "" {
 		return 0
 	}
-	return Terms(hashed("#"+r.unit, false))
+	return termFor("#" + r.unit)
 }

@@ -71,13 +71,12 @@ type word struct {
 	symbol, topic string
 	cue           cue
 	person        People
-	// pronoun is whom it stands for as one, same the thing that it is a word for, and closes whether it may be part of a closing.
+	// pronoun is whom it stands for as one, and thing the number of the thing that it is a word for.
 	pronoun People
-	same    string
-	closes  bool
-	// key stands for the word in names, and hash for the key in the gazetteer.
-	key  string
-	hash uint64
+	thing   int
+	// key stands for the word in names, hash for the key in the gazetteer, and stem for it among terms.
+	key        string
+	hash, stem uint64
 	// listed is true if some name in the gazetteer has the key.
 	listed bool
 	// noun is true for one of the lexicon's translations.
@@ -134,7 +133,7 @@ func newWord(text string, c class) *word {
 	w := &word{text: text, class: c, joinsAddress: text != "" && isDigit(text[0]) || slices.Contains(cornerWords, text)}
 	w.setKey(keyOf(text))
 	w.symbol, w.topic = trained.Group(text)
-	w.cue, w.person, w.pronoun, w.same, w.closes = cueOf(text), personOf(text), pronouns[text], sameThingAs(text), closingWords()[text]
+	w.cue, w.person, w.pronoun, w.thing = cueOf(text), personOf(text), pronouns[text], trained.ThingOf(text)
 	return w
 }
 
@@ -143,7 +142,7 @@ func (w *word) group() (symbol, topic string) { return w.symbol, w.topic }
 // setKey keeps w's own spelling in place of an empty key, which a lexicon's entry may fold to.
 func (w *word) setKey(key string) {
 	w.key = cmp.Or(key, w.text)
-	w.hash = xxhash.Sum64String(w.key)
+	w.hash, w.stem = xxhash.Sum64String(w.key), xxhash.Sum64String(stemOf(w.key))
 }
 
 func (w *word) translated() bool { return w.class == facility || w.class == modifier || w.noun }

@@ -1,77 +1,72 @@
 package sense
 
-import (
-	"encoding/binary"
-	"errors"
-	"maps"
-	"slices"
-	"sort"
-)
-
 // The sizes of the network's layers.
 const (
 	// Dim is the length of a word's vector.
-	Dim = 48
-	// Width is the number of detectors, which each look at every word in its surroundings.
-	Width = 128
+	Dim = Block
+	// Memory is the length of what is kept of the words before a place, and of those after it.
+	Memory = Block
+	// Width is the number of detectors, which each look at every place.
+	Width = 4 * Block
+	// Aware is how many of them also see both memories.
+	Aware = 2 * Block
 	// Deep is the number of units that combine what the detectors found.
-	Deep = 64
+	Deep = Block
 	// Found is the length of what the outputs are read from: the detectors, then those units.
 	Found = Width + Deep
 	// GistLen is the length of a Gist.
-	GistLen = 24
+	GistLen = 32
+	// PairUnits is the number of units that weigh a later message against a report.
+	PairUnits = 2 * Block
 )
 
-// The network's outputs are the kinds, the stances, which compete, and then these. Their number must be even.
+// What a word brings to its place: the gates of the two memories, the news for them, its part of each detector,
+// and how it leans on each output wherever it stands.
 const (
-	FirstStance = len(Kinds)
-	// SaysDanger and SaysDying are as Danger and Dying.
-	SaysDanger = FirstStance + len(Stances)
-	SaysDying  = SaysDanger + 1
-	// Recants tells the taking back of a message from news that its trouble is over.
-	Recants = SaysDying + 1
-	Answers = Recants + 1
+	GatesAt     = 0
+	NewsAt      = GatesAt + 2*Memory
+	DetectorsAt = NewsAt + 2*Memory
+	LeaningAt   = DetectorsAt + Width
+	Brought     = LeaningAt + Block
 )
 
-// Stances lists the linear model's output for each of the network's stances.
-var Stances = [...]int{Trouble, Dispute, Question, Offer, Chatter, Warning}
-
-// Tap is a way in which a detector sees a word.
-type Tap int
-
-// A detector sees the word that it is at, its neighbours, the earlier words of its clause
-// with the nearest counting most, and the means of the clause and of the text.
+// The network's outputs are the kinds, and then these. The stances, from Trouble to Warning, compete.
 const (
-	Previous Tap = iota
-	Self
-	Next
-	Earlier
-	InClause
-	InText
-	Taps
+	Trouble = len(Kinds) + iota
+	Dispute
+	Question
+	Offer
+	Chatter
+	Warning
+	Danger
+	// Dying tells a danger that is a matter of minutes from one that can wait.
+	Dying
+	// Closes is for a message that ends a report of any trouble, as "resolved" does. Recants is for one that does so by taking it back.
+	Closes
+	Recants
+	Outputs
 )
 
-// Layer is a matrix among the network's dense weights.
-type Layer struct{ At, Rows, Cols int }
+// Layer is a matrix among the network's dense weights. It has a row for each input, and then its bias.
+type Layer struct{ At, Inputs, Cols int }
 
 // End is where the next layer starts.
-func (l Layer) End() int { return l.At + l.Rows*l.Cols }
+func (l Layer) End() int { return l.At + (l.Inputs+1)*l.Cols }
 
 // Row returns a row of l.
 func Row[T any](dense []T, l Layer, row int) []T { return dense[l.At+row*l.Cols:][:l.Cols] }
 
-// The layers. In Combine, Judge and Digest, each row is an input's and the last is the bias.
+// The layers, in the order in which a text passes them.
 var (
-	// Detect has a row for each detector: a vector for each Tap.
-	Detect = Layer{0, Width, int(Taps) * Dim}
-	// Marked has a row for each Mark, which it adds to the detectors at its word.
-	Marked  = Layer{Detect.End(), int(Marks), Width}
-	Combine = Layer{Marked.End(), Width + 1, Deep}
-	Judge   = Layer{Combine.End(), Found + 1, Answers}
-	Digest  = Layer{Judge.End(), Found + 1, GistLen}
-	// Relate has a row for each Fact, which it adds to a Gist. Conclude weighs the sum, and ends with a bias.
-	Relate   = Layer{Digest.End(), int(Facts), GistLen}
-	Conclude = Layer{Relate.End(), 1, GistLen + 1}
+	Bring   = Layer{0, Dim, Brought}
+	Recall  = Layer{Bring.End(), 2 * Memory, Aware}
+	Combine = Layer{Recall.End(), Width, Deep}
+	Judge   = Layer{Combine.End(), Found, Block}
+	Digest  = Layer{Judge.End(), Found, Block}
+	// Compare takes a Gist and then a Pair's stress. Relate adds a row for each of its facts, and Conclude's first column is the answer.
+	Compare  = Layer{Digest.End(), GistLen + Matches, PairUnits}
+	Relate   = Layer{Compare.End(), Facts, PairUnits}
+	Conclude = Layer{Relate.End(), PairUnits, Block}
 	// DenseLen is the number of dense weights.
 	DenseLen = Conclude.End()
 )
@@ -83,42 +78,42 @@ const (
 	activityBits = 8
 )
 
-// NetworkWeights is a network as training makes it.
-type NetworkWeights struct {
-	Dense   []int16
-	Vectors map[Feature][Dim]int8
+// packed is a layer as weigh takes it, by block of columns.
+type packed struct {
+	weights [][]pairs
+	bias    []block
 }
 
-// Encode returns the file form, in little-endian order: the dense weights, and then each feature in order with its vector.
-func (w *NetworkWeights) Encode() []byte {
-	data, _ := binary.Append(nil, binary.LittleEndian, w.Dense) // These types have a fixed size.
-	for _, f := range slices.Sorted(maps.Keys(w.Vectors)) {
-		data, _ = binary.Append(binary.LittleEndian.AppendUint32(data, uint32(f)), binary.LittleEndian, w.Vectors[f])
+func pack(dense []int16, l Layer) packed {
+	p := packed{make([][]pairs, l.Cols/Block), activities(Row(dense, l, l.Inputs))}
+	for b := range p.weights {
+		p.weights[b] = make([]pairs, l.Inputs/2)
+		for input := range l.Inputs {
+			for i, weight := range Row(dense, l, input)[b*Block:][:Block] {
+				p.weights[b][input/2][i][input%2] = weight
+			}
+		}
 	}
-	return data
+	return p
 }
 
-// vectors is searched where it lies in the file, so it takes no memory of its own.
-type vectors []byte
-
-const keyBytes, rowBytes = 4, 4 + Dim
-
-// find returns the vector of f, or nil.
-func (v vectors) find(f Feature) []byte {
-	key := func(i int) Feature { return Feature(binary.LittleEndian.Uint32(v[i*rowBytes:])) }
-	rows := len(v) / rowBytes
-	if i := sort.Search(rows, func(i int) bool { return key(i) >= f }); i < rows && key(i) == f {
-		return v[i*rowBytes:][keyBytes:rowBytes]
+// activities returns what a row of weights adds when its input is 1.
+func activities(row []int16) []block {
+	const shift = DenseBits - activityBits
+	blocks := make([]block, len(row)/Block)
+	for i, weight := range row {
+		blocks[i/Block][i%Block] = int16((int32(weight) + 1<<(shift-1)) >> shift)
 	}
-	return nil
+	return blocks
 }
 
-// DecodeNetwork reads what NetworkWeights.Encode wrote. The network keeps data.
-func DecodeNetwork(data []byte) (*Network, error) {
-	dense := make([]int16, DenseLen)
-	n, err := binary.Decode(data, binary.LittleEndian, dense)
-	if err != nil || (len(data)-n)%rowBytes != 0 {
-		return nil, errors.New("not a file of a network's weights")
+// addTo adds to out the layer's answer to in.
+func (p *packed) addTo(out, in []block) {
+	add(out[:len(p.bias)], p.bias)
+	for b, weights := range p.weights {
+		weigh(&out[b], in, weights)
 	}
-	return newNetwork(dense, data[n:]), nil
 }
+
+// Damping is what the sum of some places' leanings is divided by, in sixteenths. In a long text, many words that each say little would add up.
+func Damping(places int) int32 { return int32(places) + 16 }

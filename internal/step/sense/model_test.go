@@ -1,34 +1,29 @@
 package sense
 
 import (
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 )
 
 func TestAModelHasTheWeightsThatWereEncoded(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 1))
-	weights := map[Feature][]Weight{}
+	w := Weights{make([]int16, DenseLen), map[Feature]Usage{}, map[Feature][Dim]int8{}}
 	for range 5000 {
-		f := Feature(dice.Uint32() &^ 0x1f0) // many share a slot
-		weights[f] = nil
-		for _, output := range dice.Perm(Outputs)[:1+dice.IntN(Outputs)] {
-			weights[f] = append(weights[f], Weight{uint8(output), int8(dice.Uint32())})
-		}
+		w.Words[Feature(dice.Uint32()|1)], w.Vectors[Feature(dice.Uint32()|1)] = Usage(1+dice.IntN(2)), [Dim]int8{Dim - 1: int8(dice.Int())}
 	}
-	m, err := Decode(Encode(weights))
+	m, err := Decode(w.Encode())
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, f := range slices.Sorted(maps.Keys(weights)) {
-		var got, want sums
-		for _, w := range weights[f] {
-			want[w.Output] = int32(w.Value)
+	for f, usage := range w.Words {
+		if got := m.words.find(f); len(got) != 1 || Usage(got[0]) != usage || m.words.find(f-1) != nil {
+			t.Fatalf("word %d has %v, not %v", f, got, usage)
 		}
-		if m.add(&got, []Feature{f, f | 0x10}); got != want {
-			t.Fatalf("feature %x and an unknown one have %v, want %v", f, got, want)
+	}
+	for f, vector := range w.Vectors {
+		if got := m.vectors.find(f); len(got) != Dim || int8(got[Dim-1]) != vector[Dim-1] || m.vectors.find(f-1) != nil {
+			t.Fatalf("feature %d has %v, not %v", f, got, vector)
 		}
 	}
 }
@@ -44,19 +39,29 @@ func textOf(m *Model, words string) *Text {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(Encode(map[Feature][]Weight{Bias: {{1, -5}}, 7: {{0, 3}, {40, 9}}}), "fire at 12 oak, no")
-	f.Fuzz(func(t *testing.T, data []byte, words string) {
-		if m, err := Decode(data); err == nil {
-			if v := m.Read(textOf(m, words)); v.Danger && !v.Trouble || v.Trouble && v.Dispute {
-				t.Errorf("%q is read as %+v", words, v)
-			}
+	f.Add([]byte{1, 0, 0, 0, 7, 0, 0, 0, 2}, "fire at 12 oak, no")
+	f.Fuzz(func(_ *testing.T, tables []byte, words string) {
+		if m, err := Decode(append(builtinWeights[:2*DenseLen:2*DenseLen], tables...)); err == nil {
+			m.Read(textOf(m, words))
+		}
+	})
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add("the fire is out, but we have no water")
+	f.Add("")
+	f.Fuzz(func(t *testing.T, words string) {
+		if v := Builtin().Read(textOf(Builtin(), words)); v.Danger && !v.Trouble || v.Trouble && v.Dispute {
+			t.Errorf("got %+v", v)
 		}
 	})
 }
 
 func TestWeightsThatAreCutShortAreRefused(t *testing.T) {
-	if _, err := Decode(builtinWeights[:len(builtinWeights)-1]); err == nil {
-		t.Error("they were taken")
+	for _, size := range []int{0, 2*DenseLen - 1, 2*DenseLen + 3, 2*DenseLen + 9, len(builtinWeights) - 1} {
+		if _, err := Decode(builtinWeights[:size]); err == nil {
+			t.Errorf("their first %d bytes were taken", size)
+		}
 	}
 }
 

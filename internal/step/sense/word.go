@@ -3,6 +3,7 @@ package sense
 import (
 	"cmp"
 	_ "embed" // for the word groups
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,10 +24,8 @@ const (
 	Spelling Family = iota
 	Letters
 	Topic
-	WordPair
 	Shape
 	Lexicon
-	TopicPair
 	Field
 	Source
 	Families
@@ -58,12 +57,12 @@ type Word struct {
 	symbol, topic Feature
 	// fields is what it brings to mind. The first stands in for a missing topic.
 	fields []Feature
-	// weights is the sum over Features.
-	weights  [Familiar]int16
-	familiar bool
-	// language is set for a word of a text that is glossed, and taps when the network first reads the word.
-	language Feature
-	taps     atomic.Pointer[taps]
+	// fixed holds the features of a sign, a picture or a word of a glossed text.
+	fixed []Feature
+	// idle is true for one that the network passes over, such as "the", and turns for one that can make no trouble of a trouble.
+	familiar, idle, turns bool
+	// brought is set when the network first reads the word.
+	brought atomic.Pointer[brought]
 	// Everyday is true for a common word, as opposed to a name.
 	Everyday bool
 	// Glossed is true for one that is not, and that another language has.
@@ -120,7 +119,7 @@ func Respell(text string) string { return cmp.Or(spellings()[text], text) }
 
 // groupOf also finds a plural, and a Spanish feminine.
 func groupOf(text string) group {
-	if '0' <= text[0] && text[0] <= '9' {
+	if '0' <= text[0] && text[0] <= '9' && !Grouped(text) {
 		return group{symbol: number, part: "number"}
 	}
 	const minStem = 3
@@ -143,7 +142,7 @@ func (m *Model) Word(text string) *Word {
 	text = Respell(text)
 	g := groupOf(text)
 	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic, fields: fields()[stem(text)]}
-	if '0' <= text[0] && text[0] <= '9' {
+	if '0' <= text[0] && text[0] <= '9' && w.symbol == number {
 		w.id = number
 	}
 	if len(text) == len(firstYear) && firstYear <= text && text <= lastYear && strings.Trim(text, "0123456789") == "" {
@@ -152,16 +151,21 @@ func (m *Model) Word(text string) *Word {
 	if w.topic == 0 && w.symbol == 0 && len(w.fields) > 0 {
 		w.topic = w.fields[0]
 	}
-	var s sums
-	m.add(&s, w.Features())
-	w.familiar = s[Familiar] > 0 || w.symbol != 0 || len(w.fields) > 0
-	w.Everyday = s[Familiar] >= Everyday || w.symbol != 0
-	w.Glossed = !w.Everyday && gloss.Lists(text)
-	for o := range w.weights {
-		w.weights[o] = int16(s[o])
-	}
+	usage := m.words.find(w.id)
+	w.familiar = usage != nil || w.symbol != 0 || len(w.fields) > 0
+	w.Everyday = usage != nil && Usage(usage[0]) == Everyday || w.symbol != 0
+	w.Glossed, w.idle = !w.Everyday && gloss.Lists(text), w.symbol == skipped && !slices.Contains(telling, text)
+	w.turns = slices.Contains(turning, g.part) || w.symbol == year
 	return w
 }
+
+// The symbols of groups.txt that the code treats specially.
+var skipped, at, number, year = named("=skip"), named("=at"), named("=number"), named("=year")
+
+// telling are the idle words that may say something after all. Those of Spanish are also pronouns.
+var telling = strings.Fields("just la los las")
+
+var turning = strings.Fields("not nothing nobody fine open ended saved came back already false cancel true know offer thanks pray hello if would warning recall years was")
 
 // A number between these may be a year that somebody remembers.
 const firstYear, lastYear = "1901", "2099"
@@ -175,51 +179,39 @@ const (
 // ID is the feature of w itself.
 func (w *Word) ID() Feature { return w.id }
 
-// Features returns those that w has wherever it stands: itself first, then its
-// topic, its fields, its stem and its runs of letters.
+// Features returns those that w has wherever it stands: itself, its topic and fields, the part that it plays, its stem,
+// its runs of letters, and its ending, which tells a deed that is done from one that is under way.
 func (w *Word) Features() []Feature {
-	if w == Unspelt {
-		return nil
+	if w.Text == "" {
+		return w.fixed
 	}
-	features := []Feature{w.id}
+	features := append([]Feature{w.id}, w.fields...)
 	if w.topic != 0 {
 		features = append(features, w.topic.in(Topic))
 	}
-	features = append(features, w.fields...)
-	if len(w.Text) < gramLetters || len(w.Text) > maxWordBytes || w.id == number {
-		return features
-	}
-	features = append(features, named(stem(w.Text)+"+").in(Spelling), named(w.Text[:min(len(w.Text), stemLetters)]+"-").in(Letters))
-	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
-		features = append(features, named(rest[:gramLetters]).with(letters).in(Letters))
-	}
-	return features
-}
-
-// NetworkFeatures returns Features, with the part that w plays and its ending, which tells a deed that is done from one that is under way.
-func (w *Word) NetworkFeatures() []Feature {
-	if w.language != 0 {
-		return []Feature{w.id, w.language.with(named(w.Text[:min(len(w.Text), stemLetters)])).in(Letters)}
-	}
-	features := w.Features()
 	if w.symbol != 0 {
 		features = append(features, w.symbol.in(Shape))
 	}
-	if n := len(w.Text); n >= gramLetters && w.id != number {
-		features = append(features, named("-"+w.Text[n-2:]).in(Letters), named("-"+w.Text[n-3:]).in(Letters))
+	n := len(w.Text)
+	if n < gramLetters || n > maxWordBytes || w.id == number {
+		return features
 	}
-	return features
+	features = append(features, named(stem(w.Text)+"+"), named(w.Text[:min(n, stemLetters)]+"-").in(Letters))
+	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
+		features = append(features, named(rest[:gramLetters]).in(Letters))
+	}
+	return append(features, named("-"+w.Text[n-2:]).in(Letters), named("-"+w.Text[n-3:]).in(Letters))
 }
 
-// sign returns a word that no text can spell.
-func sign(name string) *Word { return &Word{id: named(name + ":").in(Shape)} }
-
 // Picture returns the word for an emoji.
-func Picture(emoji string) *Word { return &Word{id: named(emoji), symbol: named("=picture")} }
+func Picture(emoji string) *Word {
+	return &Word{id: named(emoji), fixed: append([]Feature{named(emoji), named("=picture").in(Shape)}, fields()[emoji]...)}
+}
 
 // Foreign returns a word of a glossed language, as it was before it was glossed.
 func Foreign(language, text string) *Word {
-	return &Word{Text: text, id: named(language).with(named(text)).in(Source), language: named(language)}
+	of := named(language)
+	return &Word{fixed: []Feature{of.with(named(text)).in(Source), of.with(named(text[:min(len(text), stemLetters)])).in(Letters)}}
 }
 
 // Grouped reports whether text is in one of the model's word groups.

@@ -150,7 +150,7 @@ func (j *judge) deniesEvent(b *ballot) bool {
 	if b.over == nil {
 		return false
 	}
-	event, over := &j.scheme.Events[b.event], b.over.Kinds|b.over.Perils&b.trouble.Kinds
+	event, over := &j.scheme.Events[b.event], b.over.Kinds
 	return over.Has(event.Kind) || slices.ContainsFunc(event.Parts, func(part catalog.ViewEvent) bool { return over.Has(part.Kind) })
 }
 
