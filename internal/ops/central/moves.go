@@ -62,7 +62,7 @@ func (l *labels) note(index uint64, ranked *step.Snapshot, s *tally.Scheme, memb
 func (s *source) Moves(scheme *tally.Scheme) (all step.Moved, err error) {
 	if scheme != s.counted {
 		s.counted = scheme
-		s.members, err = each(len(s.windows), func(i int) ([]tally.Member, error) { return slices.Collect(s.windows[i].EachMember(scheme)), nil })
+		s.members = each(len(s.windows), func(i int) []tally.Member { return slices.Collect(s.windows[i].EachMember(scheme)) })
 	}
 	for i, p := range s.record.Producers {
 		if p.MovesUnknown {

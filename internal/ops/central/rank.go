@@ -98,14 +98,14 @@ func (f *File) WriteLabels(w *csv.Writer, o *Outcome) error {
 		}
 	}
 	epoch := strconv.FormatInt(o.Ranking.Epoch, 10)
-	byProducer, _ := each(len(o.Windows), func(i int) (rows [][4]string, _ error) {
+	byProducer := each(len(o.Windows), func(i int) (rows [][4]string) {
 		producer, window := o.Ranking.Producers[i].ID, o.Windows[i]
 		for _, vote := range window.Members(o.Scheme) {
 			if labels[vote.Event] != "" {
 				rows = append(rows, [4]string{epoch, producer, idCell(f.idOf(producer, vote.Seq)), labels[vote.Event]})
 			}
 		}
-		return rows, nil
+		return rows
 	})
 	for _, rows := range byProducer {
 		for _, row := range slices.Backward(rows) {

@@ -3,14 +3,12 @@
 package central
 
 import (
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/guard"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -33,11 +31,10 @@ type source struct {
 
 // Load implements step.Source.
 func (s *source) Load(at tally.Moment) (total tally.Load, _ error) {
-	loads, err := each(len(s.windows), func(i int) (tally.Load, error) { return s.windows[i].Load(at), nil })
-	for _, load := range loads {
+	for _, load := range each(len(s.windows), func(i int) tally.Load { return s.windows[i].Load(at) }) {
 		total.Add(load)
 	}
-	return total, err
+	return total, nil
 }
 
 // Cuts implements step.Source.
@@ -50,21 +47,21 @@ func (s *source) Cuts() (cuts []uint64) {
 
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
-	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
+	return each(len(s.windows), func(i int) []tally.Drawn {
 		if q.Optional && s.record.Producers[i].Excused {
-			return nil, nil
+			return nil
 		}
 		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules))
-		return drawn, nil
-	})
+		return drawn
+	}), nil
 }
 
 // Latest implements step.Source.
 func (s *source) Latest(scheme *tally.Scheme, stride uint64, districts tally.Strides, _ step.Forecast) ([][]tally.Drawn, error) {
-	return each(len(s.windows), func(i int) ([]tally.Drawn, error) {
+	return each(len(s.windows), func(i int) []tally.Drawn {
 		drawn, _ := s.windows[i].Latest(scheme)(stride, districts, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
-		return drawn, nil
-	})
+		return drawn
+	}), nil
 }
 
 // Top implements step.Source.
@@ -73,8 +70,8 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 		return top, err
 	}
 	s.counted, s.members = scheme, make([][]tally.Member, len(s.windows))
-	s.sums, err = each(len(s.windows), func(i int) (*tally.Sums, error) {
-		return s.windows[i].CountWith(scheme, func(m tally.Member) { s.members[i] = append(s.members[i], m) }), nil
+	s.sums = each(len(s.windows), func(i int) *tally.Sums {
+		return s.windows[i].CountWith(scheme, func(m tally.Member) { s.members[i] = append(s.members[i], m) })
 	})
 	events := make([]step.Scored, len(scheme.Events))
 	for _, sums := range s.sums {
@@ -119,7 +116,7 @@ func (s *source) Shares(_ *tally.Scheme, event int) []uint64 {
 // Guards implements step.Source.
 func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
 	const parts = 3
-	heavy, err := each(parts, func(part int) (heavy []guard.Sum, _ error) {
+	heavy := each(parts, func(part int) (heavy []guard.Sum) {
 		totals := map[guard.Key]uint64{}
 		for _, sums := range s.sums {
 			for key, score := range sums.Guards {
@@ -133,21 +130,14 @@ func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, 
 				heavy = append(heavy, guard.Sum{Key: key, Score: score})
 			}
 		}
-		return heavy, nil
+		return heavy
 	})
-	return guard.Heaviest(slices.Concat(heavy...), limit), err
+	return guard.Heaviest(slices.Concat(heavy...), limit), nil
 }
 
 // each returns f(0) to f(n-1), computed on all cores.
-func each[T any](n int, f func(i int) (T, error)) ([]T, error) {
+func each[T any](n int, f func(i int) T) []T {
 	results := make([]T, n)
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range n {
-		group.Go(func() (err error) {
-			results[i], err = f(i)
-			return err
-		})
-	}
-	return results, group.Wait()
+	parallel.Each(n, func(i int) { results[i] = f(i) })
+	return results
 }

@@ -202,7 +202,7 @@ func (m *Matcher) index(event int) int {
 func (m *Matcher) choose(f *feature.Features, site *geo.Point, named []hit) int {
 	site, f = f.SentFrom(site), m.InRegion(f)
 	switch {
-	case f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]:
+	case m.OnPlaceholder(f):
 		f = new(f.Unpinned())
 	case (f.Rounded() || f.Source == feature.Site) && m.centres[f.Place] && (f.Source != feature.Site || m.facilities.Nameless(f)):
 		f = new(f.Exact())

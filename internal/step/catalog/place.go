@@ -211,3 +211,8 @@ const AfarM = 12_000
 func writesHome(e *ViewEvent, f *feature.Features, site *geo.Point) bool {
 	return site != nil && !f.Meant && distanceTo(e, *site) <= AfarM && site.Distance(f.Place) > AfarM && distanceTo(e, f.Place) > AfarM
 }
+
+// OnPlaceholder reports whether a report's pin is a point that devices give when they do not know where they are.
+func (m *Matcher) OnPlaceholder(f *feature.Features) bool {
+	return f.Source == feature.Pin && !f.Meant && m.placeholders[f.Place]
+}

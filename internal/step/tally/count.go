@@ -222,9 +222,6 @@ type GuardSums struct {
 	counted []guard.Key
 }
 
-// NewGuardSums returns empty sums.
-func NewGuardSums() *GuardSums { return &GuardSums{Scores: map[guard.Key]uint64{}} }
-
 // Add counts a vote under its keys. A reporter's votes must come one after
 // another, the most valuable first.
 func (g *GuardSums) Add(keys []guard.Key, reporter, value uint64) {

@@ -141,3 +141,9 @@ func (s *Scheme) WeighDistricts(sums *[guard.Districts]uint64, sample []Drawn, s
 		}
 	}
 }
+
+// InRegion returns a report at its distant pin if that is near some event, and otherwise f itself.
+func (s *Scheme) InRegion(f *feature.Features) *feature.Features { return s.matcher.InRegion(f) }
+
+// OnPlaceholder reports whether a report's pin is a known default, and so no place.
+func (s *Scheme) OnPlaceholder(f *feature.Features) bool { return s.matcher.OnPlaceholder(f) }
