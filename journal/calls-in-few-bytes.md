@@ -181,3 +181,25 @@ In a profile of a real hub at the daily load, decoding takes another 55 µs a me
 
 - **The stream filled its part of the budget.** Waiting for each commit had been an unplanned limit. In a torture, a link of 12,000 bytes sent 5,300 an epoch for its backlog. A backlog is now held to about the old rate. Rankings in that run were late too, but so were those of a control without the stream.
 - **Calls counted as waiting that were not,** which drew about ten reports of health an epoch. First the lingering ones counted. Then a delivered frame seemed undelivered while the next was under way, since the lane's length prefixes were not counted. The second fix has a test, and was not measured on a cluster.
+
+## Must every packet be acknowledged?
+
+The floor above assumes so. These schemes were simulated on the daily case's own arrival times (seed 23, 400 cloudlets, four epochs), with 2% loss, 47 bytes a packet, 38 a message, and 0.3 s each for the way and the commit.
+The bytes are all but the messages themselves, for a cloudlet and epoch. None was built.
+
+| Scheme | Slot | Bytes | A plea's p99 | Over 5 s | Worst |
+|---|---|---|---|---|---|
+| **Acknowledge each packet** | 3.5 s | 3,510 | 4.1 s | 0 | 5.0 s |
+| The hub reports gaps, and acknowledges one packet in eight | 3.5 s | 2,040 | 7.4 s | 1.9% | 25 s |
+| The same | 2 s | 2,440 | 5.3 s | 1.1% | 23 s |
+| Each packet repeats the last one's messages | 3.5 s | 4,260 | 7.0 s | 1.7% | 24 s |
+| The same | 2 s | 4,650 | 4.7 s | 0.95% | 23 s |
+| Send each packet twice | 4.4 s | 5,640 | 5.0 s | 0.03% | 26 s |
+| A link that fills most slots sends in all, and the hub reports a silent slot | 3.5 s | 3,100 | 4.1 s | 0 | 5.0 s |
+
+The wrong guess was that the next packet comes soon enough to show a loss. Only 55% of packets have another in the next slot, and that is 3.5 s away. Two messages also cost more than an acknowledgement, so repeating them loses.
+Only the last scheme keeps the goal. It would save 0.4 KB, on a third of the links, for a second way of finding losses in the link layer.
+
+With today's reader a cloudlet's epoch has 76 messages. Their 2.7 KB, the names' 1 KB and the 1.7 KB of headers on their own packets make 5.4 KB **with no acknowledgement at all.** So 6 KB with the ranking cannot be met while 18% of reports must reach a commander in seconds.
+
+**Crowds save almost nothing in the daily case:** about 25 of its 30,000 messages an epoch are a witness's by the strict rule. A fifth match an event, but add words such as "kids and elderly here".
