@@ -295,10 +295,11 @@ func (c *Coordinator) startWith(j *job) []*peer {
 	return append([]*peer{}, peers...)
 }
 
-// isStraggler reports whether a cloudlet has only just missed a first ranking, or a new leader's start. It brings a revision of its own.
+// isStraggler reports whether a cloudlet has only just missed a first ranking, on a slow link or on its way to a new leader. It brings a revision of its own.
 func (c *Coordinator) isStraggler(j *job, p *peer) bool {
-	wasAsked := c.calledAt[p].Before(j.openUntil.Add(-recent))
-	return p.pushed(j.epoch) && (wasAsked && c.now.Before(c.settings.End(j.epoch).Add(publishBy)) || c.now.Before(c.startedAt.Add(gatherBy)))
+	first := j.openUntil.Add(-recent)
+	wasLinked, leaderIsNew := c.calledAt[p].Before(first), c.startedAt.After(c.settings.End(j.epoch).Add(-publishBy))
+	return p.pushed(j.epoch) && c.now.Before(first.Add(gatherBy)) && (wasLinked || leaderIsNew)
 }
 
 // running counts the jobs of past epochs that have started.

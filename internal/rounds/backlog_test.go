@@ -287,3 +287,18 @@ func TestOneFullLinkHoldsUpNoLateEpoch(t *testing.T) {
 		t.Errorf("once the link has room, the revisions have %v producers and missing", f.sizes(1))
 	}
 }
+
+func TestAFullLinkCatchesUpWithOneRecentRankingInEachEpoch(t *testing.T) {
+	f := newIdleFleet(t, 3, epochsOf(5*time.Second))
+	f.config.Link = func(string) LinkState { return LinkState{Received: 58_000} }
+	f.runUntil(11 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(31 * time.Second)
+	f.call("p1")
+	for n := range int64(3) {
+		f.runUntil(time.Duration(34+5*n) * time.Second)
+		if !f.newest(5-n).Complete || n < 2 && f.newest(4-n).Complete {
+			t.Errorf("after %d epochs, the revisions are %v, and those before %v", n, f.sizes(5-n), f.sizes(4-n))
+		}
+	}
+}
