@@ -51,6 +51,8 @@ type store struct {
 	mayVote func() bool
 	// base is the end of the last snapshot that was loaded, which the log may lack.
 	base atomic.Pointer[witness.Position]
+	// newest is the last entry that was stored, or nil. An idle Raft reads that many times a second, and a ranking's is large.
+	newest atomic.Pointer[raft.Log]
 }
 
 // open opens the log and the snapshots under s.dir, the hub's state folder.
@@ -111,6 +113,10 @@ func checksum(entry *raft.Log) []byte {
 
 // GetLog takes on trust an entry without a checksum, as earlier releases wrote them.
 func (s *store) GetLog(index uint64, entry *raft.Log) error {
+	if newest := s.newest.Load(); newest != nil && newest.Index == index {
+		*entry = *newest
+		return nil
+	}
 	err := boltfile.Guard(func() error { return s.BoltStore.GetLog(index, entry) })
 	if err == nil && len(entry.Extensions) > 0 && !bytes.Equal(entry.Extensions, checksum(entry)) {
 		err = fmt.Errorf("entry %d fails its checksum", index)
@@ -134,8 +140,14 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 	if err := s.BoltStore.StoreLogs(summed); err != nil {
 		return s.fail(err)
 	}
-	last := entries[len(entries)-1]
+	last := summed[len(summed)-1]
+	s.newest.Store(last)
 	return s.fail(s.witness.Raise(witness.Record{Last: witness.Position{Term: last.Term, Index: last.Index}}))
+}
+
+func (s *store) DeleteRange(from, through uint64) error {
+	s.newest.Store(nil)
+	return s.BoltStore.DeleteRange(from, through)
 }
 
 func (s *store) SetUint64(key []byte, value uint64) error {
