@@ -72,10 +72,11 @@ func (r *run) noteLastRanking(scheme func(*rules.Rules) (*tally.Scheme, error)) 
 }
 
 // sampleNewcomers makes sure of a sample in a revision that ranks another event after the next Learn.
-// That Learn may have given the event's reports away, since nobody had seen it.
+// That Learn may have given the event's reports away, since nobody had seen it. Some district gains
+// an event in nearly every revision, which is not worth the whole fleet's samples: the books still count its moves.
 func (r *run) sampleNewcomers() error {
 	newcomer := func(e Scored) bool { return !r.From.ranks(r.scheme.Events[e.Index].ID) }
-	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.shown, newcomer) {
+	if r.evidence.taken || r.current() || !r.live() || !slices.ContainsFunc(r.top.Events, newcomer) {
 		return nil
 	}
 	if err := r.recall(); err != nil {
