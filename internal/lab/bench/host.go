@@ -52,9 +52,13 @@ func (p Plan) validate() error {
 	return nil
 }
 
-// finish is when every machine stops its node.
+// finish is when every machine stops its node. A hub that fails at the last cut is back by then, and can be read.
 func (p Plan) finish() time.Time {
-	return p.Start.Add(time.Duration(p.Warmup+p.Epochs)*p.Epoch + p.Settle)
+	settle := p.Settle
+	if p.FailLeader != "" {
+		settle = max(settle, p.FailAt+p.Epoch/2+restartPatience)
+	}
+	return p.Start.Add(time.Duration(p.Warmup+p.Epochs)*p.Epoch + settle)
 }
 
 // host is one machine's part under way.

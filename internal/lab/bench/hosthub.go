@@ -16,8 +16,12 @@ import (
 	"crest/internal/workload"
 )
 
-// aimAhead is how long before a failover a hub is asked whether it leads.
-const aimAhead = time.Second
+const (
+	// aimAhead is how long before a failover a hub is asked whether it leads.
+	aimAhead = time.Second
+	// restartPatience is the goal for a hub to be ready after a restart.
+	restartPatience = 10 * time.Second
+)
 
 // runTappedHub is runHub, and counts the bytes that the hub sends.
 func (h *host) runTappedHub(ctx context.Context) error {
