@@ -7,6 +7,8 @@
    The smallest cluster for that is three hubs of 4 cores, and ten machines of 8 cores with 100 cloudlets each.
 2. **Do the new formats keep every receipt, ranking and decision through real power cuts?** A killed process keeps what it had not synced, and the one test that drops unsynced writes covers a lone cloudlet.
    That needs a machine for each node that loses power apart: three hubs, five cloudlets and a client.
+3. **Are the two promises that power cuts broke kept now?** The lost moves and the photo's 404 each have a likely cause and a fix, but only simulated cuts have tried those. It takes the same nine machines.
+4. **Do revisions in one exchange bring the failover to 8 s, and the leader's CPU to 60 s? Does every district's ranking equal an independent count there?** It takes the same 13.
 
 ## The state's peak, three times
 
