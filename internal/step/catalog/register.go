@@ -1,12 +1,8 @@
 package catalog
 
 import (
-	"cmp"
 	"iter"
 	"slices"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/geo"
 )
@@ -27,115 +23,108 @@ type Record struct {
 // Register holds the records that catalogs have retired. A later record of an ID replaces an earlier
 // one, and a catalog's own entry replaces both. A Register never changes, and nil is the empty one.
 type Register struct {
-	earlier *Register
-	// records are those of the newest block, by rising ID, and index finds their events.
-	records []Record
-	index   []posting
-	// unsealed counts the records added since the last full block.
-	unsealed int
+	// blocks has the oldest first.
+	blocks []block
 }
 
-// posting lists one of a block's records under a name or a band of latitude.
-type posting struct {
-	key    uint64
-	record int
+// mostInBlock bounds what one step copies.
+const mostInBlock = 1 << 15
+
+func (r *Register) all() []block {
+	if r == nil {
+		return nil
+	}
+	return r.blocks
 }
 
-// blockRecords is how many records are gathered into one block, so that a search visits few.
-const blockRecords = 1024
-
-// With returns r with more records.
+// With returns r with more records. Blocks of like size are joined, so that a search visits few.
 func (r *Register) With(records []Record) *Register {
 	if len(records) == 0 {
 		return r
 	}
-	next := &Register{earlier: r, records: slices.Clone(records), unsealed: len(records)}
-	slices.Reverse(next.records) // of those with one ID, the first is kept
-	if r != nil {
-		next.unsealed += r.unsealed
-	}
-	if next.unsealed >= blockRecords {
-		for next.unsealed = 0; next.earlier != nil && next.earlier.unsealed > 0; next.earlier = next.earlier.earlier {
-			next.records = append(next.records, next.earlier.records...)
+	blocks, newest := r.all(), blockOf(records)
+	for len(blocks) > 0 {
+		last := blocks[len(blocks)-1]
+		if len(last.entries) > 2*len(newest.entries) || len(last.entries)+len(newest.entries) > mostInBlock {
+			break
 		}
+		blocks, newest = blocks[:len(blocks)-1], last.followedBy(newest)
 	}
-	slices.SortStableFunc(next.records, func(a, b Record) int { return cmp.Compare(a.ID, b.ID) })
-	next.records = slices.CompactFunc(next.records, func(a, b Record) bool { return a.ID == b.ID })
-	for i, record := range next.records {
-		for _, key := range keysOf(record.Event) {
-			next.index = append(next.index, posting{key, i})
-		}
-	}
-	slices.SortFunc(next.index, func(a, b posting) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.record, b.record)) })
-	next.index = slices.Compact(next.index)
-	return next
+	return &Register{append(slices.Clip(blocks), newest)}
 }
 
-// keysOf returns all that an event can be found under. The event may be nil.
-func keysOf(e *Event) (keys []uint64) {
-	if e == nil {
+// Len counts the records, replaced ones too.
+func (r *Register) Len() (records int) {
+	for _, b := range r.all() {
+		records += len(b.entries)
+	}
+	return records
+}
+
+// Through returns r as it was when it had so many records.
+func (r *Register) Through(records int) *Register {
+	if records == r.Len() {
+		return r
+	} else if records == 0 {
 		return nil
 	}
-	// A new lexicon may give a name another key, but leaves it written as it was.
-	for _, n := range e.Names {
-		keys = append(keys, nameKey(n.Key), nameKey(cmp.Or(n.Text, n.Key)))
-	}
-	for _, d := range e.Shape {
-		const widestM = 50_000
-		reach := min(d.RadiusM, widestM) + nearM // a unit of latitude is over a metre
-		for band := bandOf(int64(d.Centre.Lat) - reach); band <= bandOf(int64(d.Centre.Lat)+reach); band++ {
-			keys = append(keys, band)
+	past := new(Register)
+	for _, b := range r.blocks {
+		if b.entries = b.entries[:min(records, len(b.entries))]; records > 0 {
+			past.blocks, records = append(past.blocks, b), records-len(b.entries)
 		}
 	}
-	for i := range e.Joined {
-		keys = append(keys, keysOf(&e.Joined[i])...)
-	}
-	return keys
+	return past
 }
 
-// nearM is how far outside its shape an event is still found.
-const nearM = 500
-
-func nameKey(name string) uint64 { return xxhash.Sum64String(strings.ToLower(name)) }
-
-func bandOf(lat int64) uint64 {
-	const bandUnits = 1024
-	return uint64(lat+180*geo.UnitsPerDegree) / bandUnits
+// latest finds the latest record of an ID. The block is nil if there is none.
+func (r *Register) latest(id ID) (*block, int) {
+	for i := range slices.Backward(r.all()) {
+		b := &r.blocks[i]
+		for _, p := range slices.Backward(b.under(idKey(id))) {
+			if b.entries[p.record()].id == id {
+				return b, p.record()
+			}
+		}
+	}
+	return nil, 0
 }
 
 // Find returns the latest record of an ID, or the zero Record.
 func (r *Register) Find(id ID) Record {
-	for ; r != nil; r = r.earlier {
-		if i, found := slices.BinarySearchFunc(r.records, id, func(r Record, id ID) int { return cmp.Compare(r.ID, id) }); found {
-			return r.records[i]
-		}
+	if b, i := r.latest(id); b != nil {
+		return Record{id, b.entries[i].into, b.event(i)}
 	}
 	return Record{}
 }
 
-// Named yields the entries that have a name, as a key or as written. Their order is not defined.
-func (r *Register) Named(name string) iter.Seq[*Event] {
-	return r.under(nameKey(name), func(*Event) bool { return true })
+// into is Find(id).Into, without unpacking an event.
+func (r *Register) into(id ID) ID {
+	if b, i := r.latest(id); b != nil {
+		return b.entries[i].into
+	}
+	return 0
 }
 
-// At is like Named, for the entries that lie at or beside a point.
-func (r *Register) At(p geo.Point) iter.Seq[*Event] {
-	return r.under(bandOf(int64(p.Lat)), func(e *Event) bool { return e.liesNear(p) })
+// Named yields the events that have a name, as a key or as written, and by chance a few others. Their order is not defined.
+func (r *Register) Named(name string) iter.Seq[ID] {
+	return r.search(nameKey(name), func(*entry) bool { return true })
 }
 
-func (e *Event) liesNear(p geo.Point) bool {
-	return slices.ContainsFunc(e.Shape, func(d Disc) bool { return d.Holds(p, nearM) }) ||
-		slices.ContainsFunc(e.Joined, func(part Event) bool { return part.liesNear(p) })
+// At is like Named, for the events that lie at or beside a point, or around it.
+func (r *Register) At(p geo.Point) iter.Seq[ID] {
+	return r.search(appendCells(nil, p, 0)[0], func(e *entry) bool { return e.liesNear(p) })
 }
 
-func (r *Register) under(key uint64, wanted func(*Event) bool) iter.Seq[*Event] {
-	return func(yield func(*Event) bool) {
-		for block := r; block != nil; block = block.earlier {
-			i, _ := slices.BinarySearchFunc(block.index, key, func(p posting, key uint64) int { return cmp.Compare(p.key, key) })
-			for ; i < len(block.index) && block.index[i].key == key; i++ {
-				e := block.records[block.index[i].record].Event
-				if wanted(e) && r.Find(e.ID).Event == e && !yield(e) {
-					return
+func (r *Register) search(key uint32, wanted func(*entry) bool) iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for i := range r.all() {
+			b := &r.blocks[i]
+			for _, p := range b.under(key) {
+				if e := &b.entries[p.record()]; wanted(e) {
+					if newest, at := r.latest(e.id); newest == b && at == p.record() && !yield(e.id) {
+						return
+					}
 				}
 			}
 		}
@@ -157,7 +146,7 @@ func (c *Catalog) Heir(id ID) ID {
 	for {
 		into := c.Merged[id]
 		if retired := into == 0 && c.Register != nil && c.Find(id) == nil; retired && !slices.Contains(followed, id) {
-			into, followed = c.Register.Find(id).Into, append(followed, id)
+			into, followed = c.Register.into(id), append(followed, id)
 		}
 		if into == 0 {
 			return id
@@ -170,11 +159,15 @@ func (c *Catalog) Heir(id ID) ID {
 func (c *Catalog) Known(retired int) []Event {
 	known := slices.Concat(c.Events, c.Faded)
 	seen := map[ID]bool{}
-	for block := c.Register; block != nil && retired > 0; block = block.earlier {
-		for _, record := range slices.Backward(block.records) {
-			replaced := seen[record.ID] || c.Find(record.ID) != nil || c.Merged[record.ID] != 0
-			if seen[record.ID] = true; !replaced && record.Event != nil && retired > 0 {
-				known, retired = append(known, *record.Event), retired-1
+	for _, b := range slices.Backward(c.Register.all()) {
+		for i := len(b.entries) - 1; i >= 0 && retired > 0; i-- {
+			id := b.entries[i].id
+			replaced := seen[id] || c.Find(id) != nil || c.Merged[id] != 0
+			if seen[id] = true; replaced {
+				continue
+			}
+			if e := b.event(i); e != nil {
+				known, retired = append(known, *e), retired-1
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -37,23 +38,27 @@ func TestEveryVersionOfARegisterAgreesWithAMap(t *testing.T) {
 				}
 				records, latest[record.ID] = append(records, record), record
 			}
-			versions = append(versions, version{from.register.With(records), latest})
+			grown := from.register.With(records)
+			if rapid.Bool().Draw(t, "rewound") {
+				versions = append(versions, version{grown.Through(from.register.Len()), from.latest})
+			}
+			versions = append(versions, version{grown, latest})
 		}
 		for _, v := range versions {
 			entries := 0
 			for id := range ID(ids + 500) {
 				want := v.latest[id]
-				if got := v.register.Find(id); got != want {
+				if got := v.register.Find(id); !reflect.DeepEqual(got, want) {
 					t.Fatalf("%v is %+v, want %+v", id, got, want)
 				}
 				for e := range v.register.Named(fmt.Sprint("name ", id)) {
-					if e != want.Event {
+					if e != id || want.Event == nil {
 						t.Fatalf("a replaced record of %v is found", id)
 					}
 				}
 				if e := want.Event; e != nil {
 					entries++
-					if !slices.Contains(slices.Collect(v.register.Named(e.Names[0].Key)), e) || !slices.Contains(slices.Collect(v.register.At(e.Shape[0].Centre.Move(0, 600))), e) {
+					if !slices.Contains(slices.Collect(v.register.Named(e.Names[0].Key)), id) || !slices.Contains(slices.Collect(v.register.At(e.Shape[0].Centre.Move(0, 600))), id) {
 						t.Fatalf("%v is not found by its name and its place", id)
 					}
 				}

@@ -16,21 +16,26 @@ func (d *draft) recall(s *sample) {
 	if d.Register == nil {
 		return
 	}
-	wanted := map[catalog.ID]bool{}
+	askers := map[catalog.ID][]*group{}
 	for _, g := range s.groups {
 		for _, found := range d.searchesFor(s, g) {
-			for e := range found {
-				if kind := s.kinds.Number(e.Kind); kind == 0 || s.akin(kind, g.kind) || s.kinds.Set(e).Has(g.kind) {
-					wanted[e.ID] = true
-				}
+			for id := range found {
+				askers[id] = append(askers[id], g)
 			}
 		}
 	}
-	d.fetch(slices.Sorted(maps.Keys(wanted))...)
+	d.fetch(filter(slices.Sorted(maps.Keys(askers)), func(id catalog.ID) bool {
+		e := d.Register.Find(id).Event
+		if e == nil {
+			return false
+		}
+		kind, kinds := s.kinds.Number(e.Kind), s.kinds.Set(e)
+		return slices.ContainsFunc(askers[id], func(g *group) bool { return kind == 0 || s.akin(kind, g.kind) || kinds.Has(g.kind) })
+	})...)
 }
 
 // searchesFor asks the register by g's place, and by each way to write its commonest names.
-func (d *draft) searchesFor(s *sample, g *group) (searches []iter.Seq[*catalog.Event]) {
+func (d *draft) searchesFor(s *sample, g *group) (searches []iter.Seq[catalog.ID]) {
 	const mostNames = 4
 	if placed := filter(g.members(), isPlaced); len(placed) > 0 {
 		searches = append(searches, d.Register.At(measure(placed).centre))
