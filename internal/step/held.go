@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"crest/internal/base/entries"
@@ -80,19 +81,20 @@ func (r *run) firstClosingAfter(d tally.Drawn) uint64 {
 
 // held returns where the closings since a report was saved found it. One without a Seq is of the trail, so a ranking has seen it.
 func (r *run) held(item *learn.Evidence) (held []catalog.Held) {
-	for _, c := range r.judged {
-		if item.Before == 0 || item.Before > c.ruling {
-			continue
-		}
-		at := slices.IndexFunc(item.Held, func(h catalog.Held) bool { return h.Ruling == c.ruling && h.Entry != 0 })
+	if item.Before == 0 {
+		return nil
+	}
+	judged := tally.Judged{Features: &item.Features, Site: item.Site}
+	for _, c := range r.judged[sort.Search(len(r.judged), func(i int) bool { return r.judged[i].ruling >= item.Before }):] {
+		at, known := slices.BinarySearchFunc(item.Held, c.ruling, func(h catalog.Held, ruling uint64) int { return cmp.Compare(h.Ruling, ruling) })
 		switch {
-		case at >= 0:
+		case known && item.Held[at].Entry != 0:
 			held = append(held, item.Held[at])
 		case c.judgement == nil:
 			held = append(held, catalog.Held{Ruling: c.ruling})
 		default:
 			seen := item.Seq == 0 || item.Seq <= c.seen[r.Producers[item.Producer].ID]
-			held = append(held, c.judgement.Held(&item.Features, item.Site, seen))
+			held = append(held, c.judgement.Held(&judged, seen))
 		}
 	}
 	return held
@@ -104,12 +106,19 @@ func (r *run) noteHeld(items []learn.Evidence) {
 	}
 }
 
+func (r *run) isFresh(o catalog.Order) bool {
+	return slices.ContainsFunc(r.fresh, func(c freshClosing) bool { return c.order.Seq == o.Seq })
+}
+
 // openScope notes the catalog that a closing finds, unless it has had its scope since an earlier Learn.
 func (r *run) openScope(o catalog.Order, found *catalog.Catalog, samples ...[]learn.Evidence) {
-	if o.Scope.Digest != 0 || slices.ContainsFunc(r.fresh, func(c freshClosing) bool { return c.order.Seq == o.Seq }) {
+	if o.Scope.Digest != 0 || r.isFresh(o) {
 		return
 	}
-	before := tally.EntriesOf(r.Rules, found)
+	// No ranking has shown this Learn's other closings. Without them, all find one scheme, so a report is matched once for all.
+	shown := *found
+	shown.Orders = slices.DeleteFunc(slices.Clone(found.Orders), r.isFresh)
+	before := tally.EntriesOf(r.Rules, &shown)
 	judgement, err := r.schemes.Judgement(o.Seq, tally.Scope{Closes: found.Overlay().ClosedBy(o), Before: before})
 	if err != nil {
 		r.failure = cmp.Or(r.failure, err)

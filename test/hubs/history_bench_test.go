@@ -34,11 +34,11 @@ import (
 )
 
 // BenchmarkHistory gives three real hubs a made-up day, week or month of 5-minute epochs, and times what must not grow with it.
-// Each epoch has 400 producers, 40 texts and 120 calls, but the last seven have the daily case's 23,400 calls.
+// Each epoch has 400 producers, 40 texts and 120 calls, but the last seven have the daily case's 23,400 calls. addSteps has the rest.
 func BenchmarkHistory(b *testing.B) {
 	for _, epochs := range []int{288, 2016, 8640} {
 		b.Run(fmt.Sprint(epochs, " epochs"), func(b *testing.B) {
-			r := start(b, buildSettable(b), 3, "--epoch", "10s", "--window", "6")
+			r := start(b, buildSettable(b), 3, "--epoch", "10s", "--window", "6", "--districts", writeDistricts(b))
 			r.kill(r.all()...)
 			past := r.inventPast(epochs)
 			r.restore(past.path)
@@ -57,6 +57,7 @@ func BenchmarkHistory(b *testing.B) {
 			r.await(hub, complete)
 			b.ReportMetric(r.metric(hub, "process_resident_memory_bytes")/1e6, "resident-MB")
 			b.ReportMetric(r.metric(hub, "process_cpu_seconds_total"), "start-CPU-s")
+			r.timePages(b, hub)
 
 			r.kill(hub)
 			r.replaceDisk(hub, b.TempDir())
@@ -148,6 +149,8 @@ type inventor struct {
 	*rand.Rand
 	entry          ledger.Entry
 	seq, cursorsAt uint64
+	// passed is how many events have left the rankings.
+	passed int
 }
 
 func (w *inventor) addEpoch(book *ledger.Ledger, epoch int64, entries, callsEach int) (err error) {
@@ -168,11 +171,7 @@ func (w *inventor) addEpoch(book *ledger.Ledger, epoch int64, entries, callsEach
 		c := w.call(end)
 		texts = append(texts, &ledger.Item{Cloudlet: "p000", CountsAt: c.Seq, Report: photo.Report{Seq: c.Seq, Content: report.Report{Reporter: c.Reporter, Text: c.Text}}})
 	}
-	e := &w.entry
-	steps, _, _ := book.Head()
-	e.Step.Index, e.Step.Epoch, e.Ranking.Epoch, e.State.Epoch = steps+1, epoch, epoch, epoch
-	e.Ranking.EndsAt, e.Ranking.PublishedAt, e.Marks = end, end, nil
-	return errors.Join(err, book.AddItems(texts), book.Commit(*e))
+	return errors.Join(err, book.AddItems(texts), w.addSteps(book, epoch))
 }
 
 func (w *inventor) call(at time.Time) call.Call {

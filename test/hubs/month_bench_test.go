@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/model/rules"
 	"crest/internal/ops/cluster/clustertest"
 )
 
@@ -31,7 +32,8 @@ func BenchmarkQuickenedMonth(b *testing.B) {
 	defer load.Wait()
 	defer stop()
 	load.Go(func() { r.reportEveryEpoch(ctx) })
-	table := "\nepochs  calls | leader's MB: heap, resident, disk | follower's restart: s, CPU s, resident MB | cloudlet's restart: s, CPU s, resident MB"
+	load.Go(func() { r.resolveEverySixthEpoch(ctx) })
+	table := "\nepochs  calls rulings ranked | leader's CPU s; MB of heap, resident, disk | follower's restart: s, CPU s, resident MB | cloudlet's restart: s, CPU s, resident MB"
 	for _, epochs := range []int64{288, 2016, 4320, 6480, 8640} {
 		r.timeUntil(func() bool {
 			time.Sleep(time.Second)
@@ -41,7 +43,11 @@ func BenchmarkQuickenedMonth(b *testing.B) {
 		leader, followers := r.roles()
 		calls, err := r.clients[leader].Get(ctx, "/v1/calls?limit=1")
 		r.must(err)
-		table += fmt.Sprintf("\n%6d %6.0f | %5.1f %5.0f %5.0f", epochs, number(calls, `"closed":\d+,"calls":(\d+)`),
+		rulings, err := r.clients[leader].Rulings(ctx)
+		ranked, failure := r.clients[leader].Get(ctx, "/v1/epochs")
+		r.must(errors.Join(err, failure))
+		table += fmt.Sprintf("\n%6d %6.0f %7d %6d | %5.0f %5.1f %5.0f %5.0f", epochs, number(calls, `"closed":\d+,"calls":(\d+)`), len(rulings), bytes.Count(ranked, []byte(","))+1,
+			r.metric(leader, "process_cpu_seconds_total"),
 			r.metric(leader, "go_memstats_next_gc_bytes")/2e6, r.metric(leader, "process_resident_memory_bytes")/1e6, megabytes(r.layout.Hubs[leader].Dir))
 
 		hub := followers[0]
@@ -96,6 +102,14 @@ func (r *rig) reportEveryEpoch(ctx context.Context) {
 			post(n, texts[epoch/6%len(texts)], lat, lon, false)
 		}
 		post(4, fmt.Sprintf("We are trapped in the attic at %d Oak Street", epoch), 29+dice.Float64(), -91+dice.Float64(), true)
+	}
+}
+
+func (r *rig) resolveEverySixthEpoch(ctx context.Context) {
+	for sleep.For(ctx, 6*quickEpoch) {
+		if latest, err := r.clients[0].Latest(ctx); err == nil && len(latest.Events) > 0 {
+			_, _ = r.clients[0].Rule(ctx, rules.Ruling{Action: rules.Resolve, Events: []string{latest.Events[0].ID}, By: "desk"}) // The table counts them.
+		}
 	}
 }
 

@@ -13,7 +13,6 @@ const (
 	// keptRankings covers the history on an event's page.
 	keptRankings  = 64
 	keptPages     = 256
-	keptIncidents = 1 << 14
 	keptCallPages = 256
 	keptEditions  = 4096
 	keptAnswers   = 64
@@ -22,11 +21,10 @@ const (
 // caches hold what many readers ask for. Each entry is checked against its
 // source at every use, so none is ever behind.
 type caches struct {
-	rankings     *lru.Cache[int64, *ranking.Ranking]
-	placings     *lru.Cache[revisionKey, []placing]
-	maps         *lru.Cache[mapKey, func() (*body, error)]
-	descriptions *lru.Cache[descriptionKey, ranking.Description]
-	callPages    *lru.Cache[readerKey, *keptCalls]
+	rankings  *lru.Cache[int64, *ranking.Ranking]
+	placings  *lru.Cache[revisionKey, []placing]
+	maps      *lru.Cache[mapKey, func() (*body, error)]
+	callPages *lru.Cache[readerKey, *keptCalls]
 	// editions has the hashes of the rows of some pages of calls.
 	editions *lru.Cache[string, []uint64]
 	// answers are rankings on demand, as they were given.
@@ -38,14 +36,13 @@ type caches struct {
 
 func newCaches() *caches {
 	return &caches{
-		rankings:     newLRU[int64, *ranking.Ranking](keptRankings),
-		placings:     newLRU[revisionKey, []placing](longestShift),
-		maps:         newLRU[mapKey, func() (*body, error)](2),
-		descriptions: newLRU[descriptionKey, ranking.Description](keptIncidents),
-		callPages:    newLRU[readerKey, *keptCalls](keptCallPages),
-		editions:     newLRU[string, []uint64](keptEditions),
-		answers:      newLRU[answerKey, *ranking.Ranking](keptAnswers),
-		pages:        newLRU[pageKey, *page](keptPages),
+		rankings:  newLRU[int64, *ranking.Ranking](keptRankings),
+		placings:  newLRU[revisionKey, []placing](longestShift),
+		maps:      newLRU[mapKey, func() (*body, error)](2),
+		callPages: newLRU[readerKey, *keptCalls](keptCallPages),
+		editions:  newLRU[string, []uint64](keptEditions),
+		answers:   newLRU[answerKey, *ranking.Ranking](keptAnswers),
+		pages:     newLRU[pageKey, *page](keptPages),
 	}
 }
 

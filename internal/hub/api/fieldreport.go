@@ -52,7 +52,7 @@ func (s *server) postFieldReport(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	in, err := findIncident(s.Ledger.Incidents(), id)
+	in, err := s.findIncident(id)
 	if err != nil {
 		return err
 	}

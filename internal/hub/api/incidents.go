@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/redact"
-	"crest/internal/model/geo"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -23,73 +23,64 @@ type shownIncident struct {
 	Text     string            `json:"text,omitempty"`
 	Kind     string            `json:"kind"`
 	Location *ranking.Location `json:"location"`
-	District string            `json:"district,omitempty"`
 	// Rank is in the latest ranking, or in that of the district RankIn.
 	Rank   int    `json:"rank,omitempty"`
 	RankIn string `json:"rank_in,omitempty"`
 }
 
-// descriptionKey names an event as one ranking described it.
-type descriptionKey struct {
-	revisionKey
-	event    string
-	redacted bool
-}
+// A page of incidents has so many, unless it asks for a number up to the most.
+const usualIncidents, mostIncidents = 2000, 10_000
 
-func (s *server) showIncident(in incident.Incident, redacted bool) (shownIncident, error) {
-	d, err := s.describeIncident(in, redacted)
-	shown := shownIncident{Title: d.Title, Kind: d.Kind, Location: d.Location, District: d.District}
-	if in.About != nil {
-		shown.Text = in.About.Text
-	}
-	if redacted {
-		redactIncident(&in)
-		shown.Text = redact.Text(shown.Text)
-	}
-	shown.Incident = in
-	if latest := s.Ledger.Latest(); latest != nil {
+// showIncidents describes each as the latest ranking does, or else as the catalog does.
+func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]shownIncident, error) {
+	known, inForce := s.Ledger.Catalog()
+	latest, describer, all := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), known.Describer(inForce), []shownIncident{}
+	for _, in := range incidents {
+		var shown shownIncident
+		var d ranking.Description
+		id, _ := catalog.ParseID(in.ID) // no event has the ID 0
 		if now, rankIn := latest.Find(in.ID); now != nil {
-			shown.Rank, shown.RankIn = now.Rank, rankIn
+			d, shown.Rank, shown.RankIn = now.Description, now.Rank, rankIn
+		} else if described, isKnown := describer.Describe(id); isKnown {
+			d = described
+		} else if in.About != nil {
+			d = in.About.Description
+		} else if last, err := s.lastRankingOf(in); err != nil {
+			return nil, err
+		} else {
+			d = eventIn(last, in.Events[0]).Description
 		}
+		if in.About != nil {
+			shown.Text = in.About.Text
+		}
+		if redacted {
+			redactIncident(&in)
+			d, shown.Text = s.redactDescription(d), redact.Text(shown.Text)
+		}
+		shown.Incident, shown.Title, shown.Kind, shown.Location = in, d.Title, d.Kind, d.Location
+		all = append(all, shown)
 	}
-	return shown, err
+	return all, nil
 }
 
-func (s *server) describeIncident(in incident.Incident, redacted bool) (d ranking.Description, _ error) {
-	if in.LastEpoch == 0 {
-		if d = s.describeUnranked(in); redacted {
-			d = s.redactDescription(d)
-		}
-		return d, nil
+func (s *server) lastRankingOf(in incident.Incident) (*ranking.Ranking, error) {
+	if last, err := s.rankingOf(in.LastEpoch); err == nil && eventIn(last, in.Events[0]) != nil {
+		return last, nil
 	}
-	key := descriptionKey{revisionKey{in.LastEpoch, slices.Max(append(s.Ledger.Revisions(in.LastEpoch), 0))}, in.Events[0], redacted}
-	d, kept := s.descriptions.Get(key)
-	if !kept {
-		last, err := s.rankingOf(in.LastEpoch)
-		if err != nil || eventIn(last, key.event) == nil { // a revision has dropped it
-			last, err = s.Ledger.LastRanking(key.event)
-		}
-		if err != nil {
-			return d, err
-		}
-		if d = eventIn(last, key.event).Description; redacted {
-			d = s.redactDescription(d)
-		}
-		s.descriptions.Add(key, d)
-	}
-	return d, nil
+	return s.Ledger.LastRanking(in.Events[0]) // a revision has dropped it
 }
 
-// describeUnranked prefers the catalog, which may have learnt more of a pinned event, or have forgotten it.
-func (s *server) describeUnranked(in incident.Incident) ranking.Description {
-	if now, known := s.describeEvent(in.ID); known {
-		return now
+func (s *server) showIncident(in incident.Incident, redacted bool) (*shownIncident, error) {
+	all, err := s.showIncidents([]incident.Incident{in}, redacted)
+	if err != nil {
+		return nil, err
 	}
-	d := in.About.Description
-	if d.Location != nil {
-		d.District = districtAt(s.newestRules(), geo.FromDegrees(d.Location.Lat, d.Location.Lon))
-	}
-	return d
+	return &all[0], nil
+}
+
+// incidentsOf returns every incident of some districts.
+func (s *server) incidentsOf(districts access.Districts) []incident.Incident {
+	return s.Ledger.Incidents(incident.Query{Districts: districts, Limit: math.MaxInt32}).Incidents
 }
 
 func (s *server) describeEvent(event string) (d ranking.Description, ok bool) {
@@ -112,66 +103,75 @@ func redactIncident(in *incident.Incident) {
 	}
 }
 
-func (s *server) getIncidents(r *http.Request) (any, error) {
-	limit, err := queryLimit(r, math.MaxInt32, math.MaxInt32)
-	if err != nil {
-		return nil, err
+func (s *server) incidentQuery(r *http.Request) (q incident.Query, err error) {
+	asked := r.URL.Query()
+	if q.Limit, err = queryLimit(r, usualIncidents, mostIncidents); err != nil {
+		return q, err
+	} else if q.Districts, err = s.districtsAskedFor(r); err != nil {
+		return q, err
+	} else if q.After.UnmarshalText([]byte(asked.Get("after"))) != nil {
+		return q, fail(http.StatusBadRequest, `"after" must be the "next" of an earlier page`)
 	}
-	wanted := incident.Statuses
-	if names := cmp.Or(r.URL.Query().Get("status"), "open,assigned,on-scene"); names != "all" {
-		wanted = nil
+	if names := cmp.Or(asked.Get("status"), "open,assigned,on-scene"); names != "all" {
 		for name := range strings.SplitSeq(names, ",") {
 			var status incident.Status
 			if err := status.UnmarshalText([]byte(name)); err != nil {
-				return nil, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
+				return q, fail(http.StatusBadRequest, "%v, several with commas, or all", err)
 			}
-			wanted = append(wanted, status)
+			q.Statuses = append(q.Statuses, status)
 		}
 	}
-	ranked := r.URL.Query().Get("ranked")
-	districts, err := s.districtsAskedFor(r)
-	if err != nil {
-		return nil, err
-	} else if !slices.Contains([]string{"", "top", "earlier"}, ranked) {
-		return nil, fail(http.StatusBadRequest, `"ranked" must be top or earlier`)
+	if asked.Has("pinned") {
+		q.Pinned = new(true)
 	}
-	all, listed, total := s.Ledger.Incidents().All(), []shownIncident{}, 0
-	latest, onlyPinned := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), r.URL.Query().Has("pinned")
-	for _, in := range all {
-		now, rankIn := latest.Find(in.ID)
-		isTop := now != nil && (rankIn == "" || !districts.All())
-		isEarlier := now == nil && !in.Pinned
-		if !slices.Contains(wanted, in.Status) || onlyPinned && !in.Pinned || ranked == "top" && !isTop || ranked == "earlier" && !isEarlier {
-			continue
-		}
-		var shown shownIncident
-		if in.History = nil; total < limit || !districts.All() {
-			if shown, err = s.showIncident(in, redacted(r)); err != nil {
-				return nil, err
-			}
-		}
-		if !districts.Cover(shown.District) {
-			continue
-		}
-		if total++; total <= limit {
-			listed = append(listed, shown)
-		}
+	switch latest, ranked := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), asked.Get("ranked"); {
+	case ranked == "top" && len(q.Districts) == 0:
+		q.Only = idsOfEvents(latest.Events)
+	case ranked == "top":
+		q.Only = idsOfEvents(latest.Listed())
+	case ranked == "earlier" && q.Pinned == nil:
+		q.Except, q.Pinned = idsOfEvents(latest.Listed()), new(false)
+	case ranked != "":
+		return q, fail(http.StatusBadRequest, `"ranked" must be top or, without "pinned", earlier`)
 	}
-	return map[string]any{"incidents": listed, "total": total}, nil
+	return q, nil
 }
 
-func findIncident(record *incident.Record, id string) (incident.Incident, error) {
-	present := record.PresentID(id)
-	for _, in := range record.All() {
-		if in.ID == present || slices.Contains(in.Events, id) {
-			return in, nil
-		}
+func idsOfEvents(events []ranking.Event) []string {
+	ids := make([]string, len(events))
+	for i := range events {
+		ids[i] = events[i].ID
 	}
-	return incident.Incident{}, fail(http.StatusNotFound, "%q was never ranked or pinned, so it is no incident; pin it, or take an ID from /v1/incidents", id)
+	return ids
+}
+
+func (s *server) getIncidents(r *http.Request) (any, error) {
+	q, err := s.incidentQuery(r)
+	if err != nil {
+		return nil, err
+	}
+	page := s.Ledger.Incidents(q)
+	for i := range page.Incidents {
+		page.Incidents[i].History = nil
+	}
+	shown, err := s.showIncidents(page.Incidents, redacted(r))
+	return struct {
+		Incidents []shownIncident `json:"incidents"`
+		Total     int             `json:"total"`
+		Next      incident.Cursor `json:"next,omitzero"`
+	}{shown, page.Total, page.Next}, err
+}
+
+func (s *server) findIncident(id string) (incident.Incident, error) {
+	in, found := s.Ledger.Incident(id)
+	if !found {
+		return in, fail(http.StatusNotFound, "%q was never ranked or pinned, so it is no incident; pin it, or take an ID from /v1/incidents", id)
+	}
+	return in, nil
 }
 
 func (s *server) getIncident(r *http.Request) (any, error) {
-	in, err := findIncident(s.Ledger.Incidents(), r.PathValue("id"))
+	in, err := s.findIncident(r.PathValue("id"))
 	if err != nil {
 		return nil, err
 	}
@@ -194,9 +194,9 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitLeader(r.Context()); err != nil { // its author may have read another hub
 		return err
 	}
-	record, act := s.Ledger.Incidents(), s.act(r, asked.By, asked.Note)
+	handlings, act := s.Ledger.Handlings(), s.act(r, asked.By, asked.Note)
 	h := incident.Handling{Status: asked.Status, Owner: asked.Owner, Ticket: asked.Ticket, Pinned: asked.Pinned, Verified: asked.Verified, Note: act.Note, By: act.By, At: act.At}
-	in, err := findIncident(record, r.PathValue("id"))
+	in, err := s.findIncident(r.PathValue("id"))
 	if err == nil {
 		// It must follow all that its author saw, although the hubs' clocks differ a little.
 		h.Events, h.At = in.Events, slices.MaxFunc([]time.Time{act.At, in.History[in.Version-1].At.Add(time.Microsecond)}, time.Time.Compare)
@@ -207,7 +207,7 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 	}
 	var known *int
 	if asked.Seen != 0 {
-		if known = new(len(record.Handlings)); asked.Seen != in.Version {
+		if known = &handlings; asked.Seen != in.Version {
 			return ledger.ErrHandledSince
 		}
 	}

@@ -64,7 +64,7 @@ func (s *server) sitesAskedFor(r *http.Request, district string) (map[string]boo
 		}
 		own = []string{district}
 	}
-	isOwn := func(at *geo.Point) bool { return own.All() || at != nil && own.Cover(districtAt(newest, *at)) }
+	isOwn := func(at *geo.Point) bool { return own.All() || at != nil && own.Cover(newest.Districts.HomeOf(*at)) }
 	for _, member := range s.Ledger.Fleet() {
 		if !s.hasLeft(member) && isOwn(newest.Site(member.ID)) {
 			sites[member.ID] = true

@@ -103,7 +103,7 @@ func (s *server) routes() []route {
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
 	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
-	"GET /v1/incidents":           {"status", "ranked", "district", "limit", "pinned"},
+	"GET /v1/incidents":           {"status", "ranked", "district", "limit", "after", "pinned"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
 	"GET /v1/alerts.atom":         {"district"},

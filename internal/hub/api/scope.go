@@ -110,21 +110,9 @@ func (s *server) checkDistricts(ids ...string) error {
 func (s *server) areaAskedFor(r *http.Request) (holds func(geo.Point) bool, _ error) {
 	asked, err := s.districtsAskedFor(r)
 	if newest := s.newestRules(); !asked.All() {
-		holds = func(p geo.Point) bool { return asked.Cover(districtAt(newest, p)) }
+		holds = func(p geo.Point) bool { return asked.Cover(newest.Districts.HomeOf(p)) }
 	}
 	return holds, err
-}
-
-// districtAt gives a point that lies in no district to the nearest.
-func districtAt(r *rules.Rules, p geo.Point) string {
-	if len(r.Districts.All()) == 0 {
-		return ""
-	}
-	at, inside := r.Districts.At(p)
-	if !inside {
-		at = r.Districts.Grid().At(p)
-	}
-	return r.Districts.All()[at].ID
 }
 
 // eventsOf returns a function that says whether an event, under any of its IDs, has its home in some districts.
@@ -166,7 +154,7 @@ func (s *server) ownEvent(r *http.Request, own access.Districts) error {
 }
 
 func (s *server) ownIncident(r *http.Request, own access.Districts) error {
-	in, err := findIncident(s.Ledger.Incidents(), r.PathValue("id"))
+	in, err := s.findIncident(r.PathValue("id"))
 	if err != nil {
 		return s.ownEvent(r, own) // which it may be about to pin
 	}
@@ -215,7 +203,7 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 				at = new(geo.FromDegrees(row.Location.Lat, row.Location.Lon))
 			}
 			// A call that may be anywhere is everybody's.
-			isOwn = isOwn && (at == nil || own.Cover(districtAt(newest, *at)))
+			isOwn = isOwn && (at == nil || own.Cover(newest.Districts.HomeOf(*at)))
 		}
 		return refuseUnless(isOwn, own)
 	})(nil, r)
@@ -240,7 +228,7 @@ func (s *server) ownPhoto(r *http.Request, own access.Districts) error {
 			}
 		}
 	}
-	for _, in := range s.Ledger.Incidents().All() {
+	for _, in := range s.incidentsOf(own) {
 		if slices.ContainsFunc(in.Events, shows) {
 			return nil
 		}

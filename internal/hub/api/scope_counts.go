@@ -54,7 +54,7 @@ func (s *server) countCallsIn(own access.Districts) (counts callCounts, waiting 
 		}
 	}
 	for _, queue := range queues {
-		if site := newest.Site(queue.Producer); site == nil || own.Cover(districtAt(newest, *site)) {
+		if site := newest.Site(queue.Producer); site == nil || own.Cover(newest.Districts.HomeOf(*site)) {
 			waiting, counts.Waiting = append(waiting, queue), counts.Waiting+queue.Count
 		}
 	}
@@ -100,7 +100,7 @@ func (s *server) countByDistrict(r *rules.Rules) (map[string]*calls.Counts, erro
 	} {
 		// Keeping no row that has a position spares the index the reading of it.
 		q := calls.Query{States: []call.State{line.state}, Kind: line.kind, Site: s.Ledger.FixedSites(), Places: r.Gazetteer(), Now: s.Now(), Limit: mostCalls}
-		q.Within = func(p geo.Point) bool { line.add(of[districtAt(r, p)]); return false }
+		q.Within = func(p geo.Point) bool { line.add(of[r.Districts.HomeOf(p)]); return false }
 		for more := true; more; more = q.After != "" {
 			placeless, next, err := s.Calls.Page(q)
 			if q.After = next; err != nil {

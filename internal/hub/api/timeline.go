@@ -14,16 +14,13 @@ import (
 // getTimeline exports all that has happened to each incident, and then to each call.
 func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 	lines := [][]string{{"at", "subject", "id", "title", "what", "status", "owner", "ticket", "by", "note", "minutes_after_start"}}
-	for _, in := range slices.Backward(s.Ledger.Incidents().All()) {
-		shown, err := s.showIncident(in, false)
-		if err != nil {
-			return err
-		}
-		if !holderOf(r).Districts.Cover(shown.District) {
-			continue
-		}
+	incidents, err := s.showIncidents(s.incidentsOf(holderOf(r).Districts), false)
+	if err != nil {
+		return err
+	}
+	for _, in := range slices.Backward(incidents) {
 		for _, step := range in.History {
-			lines = append(lines, timelineLine("incident", in.ID, cmp.Or(shown.Text, shown.Title), in.FirstRanked, step))
+			lines = append(lines, timelineLine("incident", in.ID, cmp.Or(in.Text, in.Title), in.FirstRanked, step))
 		}
 	}
 	head, err := csvOf(lines)

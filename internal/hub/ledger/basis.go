@@ -5,6 +5,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
@@ -14,6 +15,7 @@ import (
 
 // caches hold what was last read or worked out about steps, by their index.
 type caches struct {
+	stories   *lru.Cache[storyKey, incident.Story]
 	steps     *lru.Cache[uint64, *ranking.Step]
 	snapshots *lru.Cache[uint64, *step.Snapshot]
 	bases     *lru.Cache[uint64, *step.Basis]
@@ -26,6 +28,7 @@ func newCaches() (c caches) {
 	c.snapshots, _ = lru.New[uint64, *step.Snapshot](16)
 	c.bases, _ = lru.New[uint64, *step.Basis](8)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
+	c.stories, _ = lru.New[storyKey, incident.Story](1)
 	return c
 }
 
@@ -52,8 +55,9 @@ func (l *Ledger) Around(epoch int64) (step.Around, error) {
 
 // Catalog returns the events as readers know them, and the rules of the latest Learn.
 // What a Learn changes stays out of it until the ranking that announces it.
-func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) {
-	m := l.view()
+func (l *Ledger) Catalog() (*catalog.Catalog, *rules.Rules) { return l.catalogOf(new(l.view())) }
+
+func (l *Ledger) catalogOf(m *memory) (*catalog.Catalog, *rules.Rules) {
 	if m.latest == nil || m.state.Learned <= m.latest.Epoch {
 		return m.catalog(), m.headRules()
 	}

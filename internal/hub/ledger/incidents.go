@@ -1,10 +1,11 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/model/incident"
+	"crest/internal/step"
 )
 
 // ErrHandledSince refuses a word on an incident by someone who has not seen all of it.
@@ -19,7 +20,7 @@ type handleCommand struct {
 
 type incidentMemory struct {
 	handlings []incident.Handling
-	sightings map[string]incident.Sighting
+	book      *incident.Book
 }
 
 // Handle records a handling. The error is ErrHandledSince if known is set, and a later handling than those is of the same incident.
@@ -31,22 +32,56 @@ func (l *Ledger) Handle(h incident.Handling, known *int) error {
 // Handlings counts them.
 func (l *Ledger) Handlings() int { return len(l.view().incidents.handlings) }
 
-// Incidents returns what they are made from. It does not read the disk.
-func (l *Ledger) Incidents() *incident.Record {
-	l.mu.RLock()
-	m, sightings := l.mem, maps.Clone(l.mem.incidents.sightings)
-	l.mu.RUnlock()
-	newest, lapsed := m.newest().rules, l.Lapsed()
-	r := &incident.Record{
-		Sightings: sightings, Handlings: m.incidents.handlings, Changes: m.changes, Settings: newest.Settings,
-		PresentID: func(event string) string { return m.currentID(event).String() },
+// Incidents answers a query. It does not read the disk.
+func (l *Ledger) Incidents(q incident.Query) incident.Page {
+	m := l.view()
+	return m.incidents.book.List(l.story(&m), q)
+}
+
+// Incident returns the one that has an event, under any of its IDs.
+func (l *Ledger) Incident(event string) (incident.Incident, bool) {
+	m := l.view()
+	return m.incidents.book.Find(l.story(&m), event)
+}
+
+// storyKey changes with all of a story but its handlings.
+type storyKey struct {
+	state *step.State
+	rules *edition
+}
+
+func (l *Ledger) story(m *memory) *incident.Story {
+	key := storyKey{m.state, m.newest()}
+	s, kept := l.stories.Get(key)
+	if !kept {
+		s = l.tell(m)
+		l.stories.Add(key, s)
+	}
+	s.Handlings = m.incidents.handlings
+	return &s
+}
+
+// tell goes by the catalog that rankings show, since a merge or split that only a Learn has made is not announced yet.
+func (l *Ledger) tell(m *memory) incident.Story {
+	known, inForce := l.catalogOf(m)
+	newest, lapsed, overlay, describer := m.newest().rules, m.lapsed(known), known.Overlay(), known.Describer(inForce)
+	s := incident.Story{Edition: uint64(len(m.published)+len(m.editions)) + m.rebornAfter}
+	s.Changes, s.Settings = m.changes, newest.Settings
+	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
+	s.HomeOf = func(in incident.Incident) string {
+		if d, described := describer.Describe(numberOf(in.ID)); described {
+			return d.District
+		} else if at := in.About.Location; at != nil {
+			return newest.Districts.HomeOf(geo.FromDegrees(at.Lat, at.Lon))
+		}
+		return in.About.District
 	}
 	for _, ruling := range newest.InForce() {
 		if ruling.Action.Closes() && !lapsed[ruling.Seq] {
-			r.Closings = append(r.Closings, ruling)
+			s.Closings = append(s.Closings, ruling)
 		}
 	}
-	return r
+	return s
 }
 
 func (m *memory) decideHandling(c handleCommand) (effect, error) {
@@ -66,14 +101,8 @@ func (m *memory) absorbIncidents(f fact) {
 	if f.Handled != nil {
 		in.handlings = append(in.handlings, *f.Handled)
 	}
-	if f.Published == nil {
-		return
-	}
-	if in.sightings == nil {
-		in.sightings = map[string]incident.Sighting{}
-	}
-	for _, event := range f.Published.Events {
-		in.sightings[event] = in.sightings[event].And(f.Published.Epoch, f.Published.At, m.newest().rules.Settings.Window)
+	if p := f.Published; p != nil && p.Revision > 0 {
+		in.book.Sight(uint64(len(m.published)+1), p.Epoch, p.At, m.newest().rules.Settings.Window, p.Listing)
 	}
 }
 

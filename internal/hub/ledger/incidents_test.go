@@ -25,7 +25,7 @@ func TestAPartedHubsWordOnAnIncidentComesBackOnceAndInItsTime(t *testing.T) {
 		must(f.kept.Regain(f.lost))
 	}
 	must(0, f.kept.Close())
-	in := lt.Open(t, f.keptDir).Incidents().All()[0]
+	in := lt.Open(t, f.keptDir).Incidents(incident.Query{Limit: 1}).Incidents[0]
 	if got := fmt.Sprintln(in.ID, in.Status, in.Owner, in.Ticket, in.Version); got != "E-1 open Boat 5 CAD-7 3\n" {
 		t.Error(got)
 	}

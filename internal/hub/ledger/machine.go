@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 var errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
@@ -111,9 +112,7 @@ type memory struct {
 
 	published []*publishedFact   // by step index, from 1
 	revisions map[int64][]uint64 // each epoch's step indexes
-	// lastRanked is the step of the highest epoch that ranked each event.
-	lastRanked map[string]uint64
-	changes    []ranking.Change
+	changes   []ranking.Change
 	// latestStep is the step of the newest revision of the highest epoch.
 	latestStep uint64
 	latest     *ranking.Ranking
@@ -122,6 +121,7 @@ type memory struct {
 	// headEdition is that of the latest Learn.
 	headEdition int
 	state       *step.State
+	register    *catalog.Register
 
 	editions    []*edition
 	rulings     []rules.Ruling          // every edition has a start of these
@@ -312,7 +312,7 @@ func (m *memory) take(e effect) {
 		m.fleet = sync.OnceValue((*m).listFleet)
 	}
 	if e.state != nil {
-		m.state = e.state
+		m.state = withRegister(e.state, m.register)
 	}
 	if e.marks != nil {
 		m.marks = e.marks

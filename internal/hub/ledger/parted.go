@@ -5,7 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -132,13 +135,22 @@ func (d *disk) eachFact(after, through uint64, visit func(n uint64, f fact) erro
 
 // eachLastingFact visits the facts that outlast some volumes, and then all up to a number. It needs none of those volumes' files.
 func (d *disk) eachLastingFact(volumes []Volume, through uint64, visit func(n uint64, f fact)) error {
-	for i := range volumes {
-		kept, err := fetch[[]keptFact[fact]](d, keptBucket, number(uint64(i+1)))
-		if err != nil {
+	for first, atOnce := 0, 8*runtime.GOMAXPROCS(0); first < len(volumes); first += atOnce {
+		var unpacking errgroup.Group
+		batch := make([]*[]keptFact[fact], min(atOnce, len(volumes)-first))
+		for i := range batch {
+			unpacking.Go(func() (err error) {
+				batch[i], err = fetch[[]keptFact[fact]](d, keptBucket, number(uint64(first+i+1)))
+				return err
+			})
+		}
+		if err := unpacking.Wait(); err != nil {
 			return err
 		}
-		for _, k := range *kept {
-			visit(k.N, k.Fact)
+		for _, kept := range batch {
+			for _, k := range *kept {
+				visit(k.N, k.Fact)
+			}
 		}
 	}
 	return d.eachFact(endOf(volumes).Facts, through, func(n uint64, f fact) error { visit(n, f); return nil })
@@ -245,21 +257,19 @@ func (p *parting) twin(event string) (string, error) {
 	return p.twins[event], nil
 }
 
-// rankedAs returns the wanted events as each ranking showed them, in the steps that follow an index.
+// rankedAs returns the wanted events as each ranking showed them, in the steps that follow an index. No earlier one may list any.
 func (l *Ledger) rankedAs(after int, steps []*publishedFact, wanted func(id string) bool) (events []ranking.Event, _ error) {
+	wasListed := false
 	for i, step := range steps {
-		if !slices.ContainsFunc(step.Events, wanted) {
+		if step.Revision == 0 || !wasListed && !slices.ContainsFunc(step.Events, wanted) {
 			continue
 		}
 		r, err := l.rankingOf(uint64(after + i + 1))
 		if err != nil {
 			return nil, err
 		}
-		for _, e := range r.Listed() {
-			if wanted(e.ID) {
-				events = append(events, e)
-			}
-		}
+		found := slices.DeleteFunc(r.Listed(), func(e ranking.Event) bool { return !wanted(e.ID) })
+		events, wasListed = append(events, found...), len(found) > 0
 	}
 	return events, nil
 }

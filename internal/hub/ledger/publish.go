@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
@@ -54,12 +55,12 @@ type publishedFact struct {
 	Edition int    `json:"edition"`
 	Version string `json:"version"`
 	// Vocabularies gives the edition of each other version that a producer read by.
-	Vocabularies map[string]int   `json:"vocabularies,omitempty"`
-	Events       []string         `json:"events,omitempty"`
-	Changes      []ranking.Change `json:"changes,omitempty"`
-	// Retired is what a Learn has added to the register of IDs, and register is the whole of that after the step.
-	Retired  []catalog.Record `json:"retired,omitempty"`
-	register *catalog.Register
+	Vocabularies map[string]int `json:"vocabularies,omitempty"`
+	incident.Listing
+	Changes []ranking.Change `json:"changes,omitempty"`
+	// Retired is what a Learn has added to the register of IDs, which then has so many records.
+	Retired    []catalog.Record `json:"retired,omitempty"`
+	registered int
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the
@@ -108,8 +109,8 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	for i := range r.Events {
 		r.Events[i].Photos = []ranking.Photo{}
 	}
-	for _, e := range r.Listed() {
-		f.Events = append(f.Events, e.ID)
+	if s.Type != ranking.Learn {
+		f.Listing = m.incidents.book.ListingOf(r.Listed())
 	}
 	if past := m.past; m.reborn {
 		s.Incarnation = &past
@@ -122,8 +123,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	if s.Type == ranking.Learn && c.State.Catalog != nil {
 		f.Retired = c.State.Catalog.Retired
 	}
-	f.register = m.registerAfter(len(m.published)).With(f.Retired)
-	e := effect{fact: fact{Published: f}, step: &s, state: withRegister(c.State, f.register), marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
+	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
 	if s.Type != ranking.Learn {
 		e.ranking = &r
 	}
@@ -203,10 +203,8 @@ func (m *memory) checkPromises(c *publishCommand) error {
 }
 
 func (m *memory) absorbPublished(f *publishedFact) {
-	if f.register == nil { // it was read from the disk
-		f.register = m.registerAfter(len(m.published)).With(f.Retired)
-	}
-	m.published, f.Retired = append(m.published, f), nil
+	m.register = m.register.With(f.Retired)
+	m.published, f.Retired, f.registered = append(m.published, f), nil, m.register.Len()
 	index := uint64(len(m.published))
 	// A revision may follow an edition that was made later, and that no Learn has followed.
 	if f.Edition <= m.editionFor(f.Epoch) {
@@ -222,17 +220,11 @@ func (m *memory) absorbPublished(f *publishedFact) {
 	}
 	m.revisions[f.Epoch] = append(m.revisions[f.Epoch], index)
 	m.changes = append(m.changes, f.Changes...)
-	supersedes := func(earlier uint64) bool { return earlier == 0 || m.published[earlier-1].Epoch <= f.Epoch }
-	if supersedes(m.latestStep) {
+	if m.latestStep == 0 || m.published[m.latestStep-1].Epoch <= f.Epoch {
 		m.latestStep = index
 	}
-	for _, id := range f.Events {
-		if supersedes(m.lastRanked[id]) {
-			m.lastRanked[id] = index
-		}
-	}
 	// These would be most of what a long ledger keeps in memory.
-	f.Events, f.Changes = nil, nil
+	f.Listing, f.Changes = incident.Listing{}, nil
 }
 
 // orEmpty makes a list encode as [] and not null.

@@ -80,9 +80,7 @@ func (l *Ledger) stepOf(epoch int64, revision int) (uint64, error) {
 // LastRanking returns the ranking of the highest epoch that lists an event, or
 // ErrNotFound.
 func (l *Ledger) LastRanking(event string) (*ranking.Ranking, error) {
-	l.mu.RLock()
-	index := l.mem.lastRanked[event]
-	l.mu.RUnlock()
+	index := l.view().incidents.book.LastRanked(event)
 	if index == 0 {
 		return nil, fmt.Errorf("%w: %s was never ranked", ErrNotFound, event)
 	}

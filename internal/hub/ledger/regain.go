@@ -174,7 +174,7 @@ func (m *memory) standingRuling(d lostDecision) (*ruleCommand, error) {
 		case !later.At.After(c.Ruling.At):
 		case sameDecision(later, c.Ruling):
 			return nil, nil
-		case m.sameSubject(c.Ruling, later) && mayContradict(now, c.Ruling, later):
+		case m.sameSubjectAs(c.Ruling)(later) && mayContradict(now, c.Ruling, later):
 			return nil, errOverridden
 		}
 	}

@@ -13,7 +13,7 @@ func (m *memory) registerAfter(steps int) *catalog.Register {
 	if steps == 0 {
 		return nil
 	}
-	return m.published[steps-1].register
+	return m.register.Through(m.published[steps-1].registered)
 }
 
 // withRegister returns a decoded state with its register.

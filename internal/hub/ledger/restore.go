@@ -5,6 +5,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step"
@@ -27,7 +28,7 @@ func (d *disk) restore(m *memory) error {
 		return err
 	}
 	*m = memory{
-		revisions: map[int64][]uint64{}, lastRanked: map[string]uint64{},
+		revisions: map[int64][]uint64{}, incidents: incidentMemory{book: new(incident.Book)},
 		editions: []*edition{newEdition(first, 0, nil)},
 		keys:     map[string]*ruleCommand{}, expired: map[string]bool{}, marks: map[string]Mark{},
 		hidden: map[string]bool{}, fleet: func() []Member { return nil },

@@ -178,11 +178,15 @@ func checkAgainstRules(r rules.Ruling, now *rules.Rules) error {
 
 // Lapsed returns the rulings, by Seq, that have no effect: they could not be carried out, or no longer hold.
 func (l *Ledger) Lapsed() map[uint64]bool {
-	m, lapsed := l.view(), map[uint64]bool{}
-	known, _ := l.Catalog()
-	noted := m.noted()
+	m := l.view()
+	known, _ := l.catalogOf(&m)
+	return m.lapsed(known)
+}
+
+func (m *memory) lapsed(known *catalog.Catalog) map[uint64]bool {
+	lapsed, noted, overlay := map[uint64]bool{}, m.noted(), known.Overlay()
 	for _, r := range m.headRules().InForce() {
-		if returned := r.Action.Closes() && noted[r.Seq] && !m.state.Closings[r.Seq].HoldsInPart(); returned || known.Fruitless(r) {
+		if returned := r.Action.Closes() && noted[r.Seq] && !m.state.Closings[r.Seq].HoldsInPart(); returned || overlay.Fruitless(r) {
 			lapsed[r.Seq] = true
 		}
 	}

@@ -33,9 +33,9 @@ func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
 	if c.Seen == nil {
 		return nil
 	}
-	all := m.newest().rules.Rulings
+	all, sameSubject := m.newest().rules.Rulings, m.sameSubjectAs(r)
 	for _, other := range slices.Backward(all[min(*c.Seen, uint64(len(all))):]) {
-		if m.sameSubject(r, other) {
+		if sameSubject(other) {
 			return &Conflict{fmt.Sprintf("%s has just ruled on this too (ruling %d, %s), so yours was not recorded; look again, and repeat it if it is still right",
 				other.By, other.Seq, other.Action)}
 		}
@@ -53,8 +53,9 @@ func (l *Ledger) checkRenumbered(r rules.Ruling, key string, c Conditions) error
 	if c.Seen == nil || m.rebornAt.IsZero() || m.keys[key] != nil || undoesNothing {
 		return nil
 	}
+	sameSubject := m.sameSubjectAs(r)
 	for _, other := range m.newest().rules.Rulings {
-		if other.Seq > *c.Seen || other.At.Before(m.rebornAt) || other.By == r.By || !m.sameSubject(r, other) {
+		if other.Seq > *c.Seen || other.At.Before(m.rebornAt) || other.By == r.By || !sameSubject(other) {
 			continue
 		}
 		if told, _ := l.toldOfRestore.Swap(r.By, m.rebornAt.UnixNano()); told == m.rebornAt.UnixNano() {
@@ -70,8 +71,9 @@ func (l *Ledger) checkRenumbered(r rules.Ruling, key string, c Conditions) error
 // Only the newest on its subject can be: after any other, the same words may
 // mean something new.
 func (m *memory) repeatedBy(r rules.Ruling) *rules.Ruling {
+	sameSubject := m.sameSubjectAs(r)
 	for _, last := range slices.Backward(m.newest().rules.InForce()) {
-		if !m.sameSubject(r, last) {
+		if !sameSubject(last) {
 			continue
 		}
 		if !sameDecision(last, r) || m.noted()[last.Seq] || m.cameBackSince(last) {
@@ -92,21 +94,23 @@ func sameDecision(a, b rules.Ruling) bool {
 // cameBackSince reports whether an event that r took off the board is on it again.
 func (m *memory) cameBackSince(r rules.Ruling) bool {
 	return r.Action.ClearsLate() && slices.ContainsFunc(r.Events, func(event string) bool {
-		id := m.currentID(event)
+		id := m.catalog().Overlay().Shown(numberOf(event))
 		ranked := r.Action.Closes() && m.latest != nil && m.latest.Epoch >= r.FromEpoch &&
 			slices.ContainsFunc(m.latest.Events, func(e ranking.Event) bool { return e.ID == id.String() })
 		return ranked || m.announcedLate(id, r.LastChange)
 	})
 }
 
-// sameSubject reports whether two rulings concern one event, sender or place.
-func (m *memory) sameSubject(a, b rules.Ruling) bool {
-	now := m.newest().rules
-	a, b = now.Original(a), now.Original(b)
-	if len(a.Events) == 0 && len(b.Events) == 0 {
-		return a.Reporter == b.Reporter && a.Name == b.Name
+// sameSubjectAs returns a function that reports whether another ruling concerns the same event, sender or place.
+func (m *memory) sameSubjectAs(a rules.Ruling) func(rules.Ruling) bool {
+	now, overlay := m.newest().rules, m.catalog().Overlay()
+	a = now.Original(a)
+	return func(b rules.Ruling) bool {
+		if b = now.Original(b); len(a.Events) == 0 && len(b.Events) == 0 {
+			return a.Reporter == b.Reporter && a.Name == b.Name
+		}
+		return slices.ContainsFunc(a.Events, func(x string) bool {
+			return slices.ContainsFunc(b.Events, func(y string) bool { return overlay.Shown(numberOf(x)) == overlay.Shown(numberOf(y)) })
+		})
 	}
-	return slices.ContainsFunc(a.Events, func(x string) bool {
-		return slices.ContainsFunc(b.Events, func(y string) bool { return x == y || m.currentID(x) == m.currentID(y) })
-	})
 }

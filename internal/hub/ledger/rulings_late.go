@@ -21,15 +21,17 @@ type Late struct {
 // It does not read the disk.
 func (l *Ledger) OpenLate() []Late {
 	m := l.view()
-	cleared := map[catalog.ID]uint64{}
-	var closings []rules.Ruling
+	known := m.catalog()
+	overlay, cleared, closings := known.Overlay(), map[catalog.ID]uint64{}, map[uint64]rules.Ruling{}
+	closedBy := map[catalog.ID][]uint64{}
 	for _, r := range m.newest().rules.InForce() {
 		for _, event := range r.Events {
-			id := m.currentID(event)
+			id := overlay.Shown(numberOf(event))
 			cleared[id] = max(cleared[id], r.LastChange)
 		}
 		if r.Action.Closes() {
-			closings = append(closings, r)
+			named := known.Heir(numberOf(r.Events[0]))
+			closings[r.Seq], closedBy[named] = r, append(closedBy[named], r.Seq)
 		}
 	}
 	var open []Late
@@ -39,9 +41,14 @@ func (l *Ledger) OpenLate() []Late {
 			continue
 		}
 		for _, event := range change.To {
-			id := m.currentID(event)
-			closed := func(r rules.Ruling) bool { return m.closedAllOf(r, event, change.Epoch) }
-			if change.Seq <= cleared[id] || slices.ContainsFunc(closings, closed) {
+			// A closing is of the event, or of one that it was a part of.
+			id, entry := overlay.Shown(numberOf(event)), known.Heir(numberOf(event))
+			cameAfter := func(seq uint64) bool {
+				closing, inForce := closings[seq]
+				return inForce && m.cameAfter(closing, change.Epoch)
+			}
+			if change.Seq <= cleared[id] || slices.ContainsFunc(closedBy[entry], cameAfter) ||
+				slices.ContainsFunc(overlay.OrdersOn(entry), func(o catalog.Order) bool { return cameAfter(o.Seq) }) {
 				continue
 			}
 			if _, known := places[id]; !known {
@@ -55,32 +62,15 @@ func (l *Ledger) OpenLate() []Late {
 	return open
 }
 
-// closedAllOf reports whether a closing came after an epoch, and was of the event or of one that it was a part of.
-func (m *memory) closedAllOf(closing rules.Ruling, event string, epoch int64) bool {
-	// The ranking of an epoch that had been learnt by then still counts all that was closed. The next one shows any new reporters.
-	if epoch >= max(m.newest().rules.Settings.EpochOf(closing.At), closing.FromEpoch) {
-		return false
-	}
-	known := m.catalog()
-	id, _ := catalog.ParseID(event) // the ledger records only what parses
-	named, _ := catalog.ParseID(closing.Events[0])
-	return known.Heir(id) == known.Heir(named) || slices.ContainsFunc(known.Orders, func(o catalog.Order) bool {
-		return o.Seq == closing.Seq && known.Binds(o, known.Heir(id))
-	})
+// cameAfter is false for an epoch that had been learnt by the time of a closing: its ranking still counts all that was closed.
+func (m *memory) cameAfter(closing rules.Ruling, epoch int64) bool {
+	return epoch < max(m.newest().rules.Settings.EpochOf(closing.At), closing.FromEpoch)
 }
 
 // announcedLate reports whether an announcement with a Seq above after calls the event late.
 func (m *memory) announcedLate(id catalog.ID, after uint64) bool {
+	overlay := m.catalog().Overlay()
 	return slices.ContainsFunc(m.changes, func(c ranking.Change) bool {
-		return c.Type == ranking.Belated && c.Seq > after && slices.ContainsFunc(c.To, func(event string) bool { return m.currentID(event) == id })
+		return c.Type == ranking.Belated && c.Seq > after && slices.ContainsFunc(c.To, func(event string) bool { return overlay.Shown(numberOf(event)) == id })
 	})
-}
-
-// currentID follows the merges of an ID from a ruling or an announcement.
-func (m *memory) currentID(event string) catalog.ID {
-	id, _ := catalog.ParseID(event) // the ledger records only what parses
-	if current, ok := m.catalog().Resolve(id); ok {
-		return current
-	}
-	return id
 }

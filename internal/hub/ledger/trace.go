@@ -49,7 +49,7 @@ func (l *Ledger) Trace() *Trace {
 	t.Events, t.RankedUntil = step.Ranked(m.state).Events, map[catalog.ID]int64{}
 	for _, e := range t.Events {
 		// An announcement that no commander has dismissed must be made again.
-		if index := m.lastRanked[e.ID.String()]; index > 0 && !late[e.ID.String()] {
+		if index := m.incidents.book.LastRanked(e.ID.String()); index > 0 && !late[e.ID.String()] {
 			t.RankedUntil[e.ID] = m.published[index-1].Epoch
 		}
 	}

@@ -132,6 +132,18 @@ func (m *Map) At(p geo.Point) (int, bool) {
 	return slices.MinFunc(holders, m.prefer), true
 }
 
+// HomeOf returns the ID of the district that holds a point, or else of the nearest. It is "" if there are none.
+func (m *Map) HomeOf(p geo.Point) string {
+	if len(m.All()) == 0 {
+		return ""
+	}
+	at, inside := m.At(p)
+	if !inside {
+		at = m.Grid().At(p)
+	}
+	return m.All()[at].ID
+}
+
 // Nearest returns the district that holds p, or else the nearest within some metres of it.
 func (m *Map) Nearest(p geo.Point, metres int64) (int, bool) {
 	if home, ok := m.At(p); ok {

@@ -81,19 +81,23 @@ type Step struct {
 
 // Sighting says when an event was in a ranking.
 type Sighting struct {
-	// Returned, unless zero, is when it last came back after a whole window, and so with only new reports.
-	First, Returned time.Time
-	LastEpoch       int64
+	// These are in Unix nanoseconds. returned, unless zero, is when it last came back after a whole window, and so with only new reports.
+	first, returned int64
+	lastEpoch       int64
 }
 
 // And returns the sighting after a ranking of an epoch has listed the event.
 func (s Sighting) And(epoch int64, published time.Time, window int) Sighting {
-	if s.First.IsZero() {
-		s.First = published
-	} else if window != rules.WindowAll && epoch-s.LastEpoch > int64(window) {
-		s.Returned = published
+	return s.and(epoch, nanos(published), window)
+}
+
+func (s Sighting) and(epoch, published int64, window int) Sighting {
+	if s.first == 0 {
+		s.first = published
+	} else if window != rules.WindowAll && epoch-s.lastEpoch > int64(window) {
+		s.returned = published
 	}
-	s.LastEpoch = max(s.LastEpoch, epoch)
+	s.lastEpoch = max(s.lastEpoch, epoch)
 	return s
 }
 
@@ -122,6 +126,8 @@ type Incident struct {
 	FirstRanked time.Time `json:"first_ranked"`
 	LastEpoch   int64     `json:"last_epoch"`
 	About       *Subject  `json:"-"`
+	// District is its home when it was last ranked. Only a Book gives it.
+	District string `json:"district,omitempty"`
 	// Events are its parts, the last ranked first.
 	Events []string `json:"events"`
 	// Version is the length of its History, which has the oldest step first.
@@ -138,7 +144,7 @@ func (r *Record) All() (all []Incident) {
 		}
 	}
 	newestFirst := func(a, b string) int {
-		return cmp.Or(cmp.Compare(r.Sightings[b].LastEpoch, r.Sightings[a].LastEpoch), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(r.Sightings[b].lastEpoch, r.Sightings[a].lastEpoch), compareIDs(a, b))
 	}
 	slices.SortFunc(events, newestFirst)
 	for _, event := range slices.Compact(events) {
@@ -147,7 +153,7 @@ func (r *Record) All() (all []Incident) {
 			id = r.PresentID(event)
 		}
 		if parts[id] = append(parts[id], event); len(parts[id]) == 1 {
-			all = append(all, Incident{ID: id, LastEpoch: r.Sightings[event].LastEpoch})
+			all = append(all, Incident{ID: id, LastEpoch: r.Sightings[event].lastEpoch})
 		}
 	}
 	for i := range all {
@@ -156,6 +162,8 @@ func (r *Record) All() (all []Incident) {
 	slices.SortStableFunc(all, func(a, b Incident) int { return b.pinnedAt().Compare(a.pinnedAt()) })
 	return all
 }
+
+func compareIDs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
 // pinnedAt is zero unless it is pinned.
 func (in *Incident) pinnedAt() (at time.Time) {
@@ -205,8 +213,8 @@ func (r *Record) steps() map[string][]*Step {
 		}
 	}
 	for event, seen := range r.Sightings {
-		if add(Ranked, Handling{Events: []string{event}, At: seen.First}); !seen.Returned.IsZero() {
-			add(Returned, Handling{Events: []string{event}, At: seen.Returned})
+		if add(Ranked, Handling{Events: []string{event}, At: timeOf(seen.first)}); seen.returned != 0 {
+			add(Returned, Handling{Events: []string{event}, At: timeOf(seen.returned)})
 		}
 	}
 	for _, h := range r.Handlings {
@@ -216,7 +224,7 @@ func (r *Record) steps() map[string][]*Step {
 		add(string(c.Action), Handling{Events: r.partsBefore(c.FromEpoch, c.Events), Status: Closed, Note: c.Note, By: c.By, At: c.At})
 	}
 	for _, change := range r.Changes {
-		if change.Type == ranking.Split {
+		if change.Type == ranking.Split && len(r.Handlings) > 0 {
 			r.handDown(change, steps)
 		}
 	}

@@ -3,6 +3,7 @@ package incident
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -32,6 +33,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			return event
 		}}
+		var book Book
 		for epoch := range rapid.Int64Range(1, 30).Draw(t, "epochs") {
 			at, fresh := r.Settings.End(epoch), fmt.Sprint("E-", epoch+1)
 			deed, id, other := "rank", "", ""
@@ -53,7 +55,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 				cards[fresh] = &card{Open, 0, []string{fresh}, false}
 				r.Handlings = append(r.Handlings, Handling{Events: []string{fresh}, Pinned: new(true), About: &Subject{}, At: at})
 			case deed == "resolve":
-				c.status, r.Closings = Closed, append(r.Closings, rules.Ruling{Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1})
+				c.status, r.Closings = Closed, append(r.Closings, rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1})
 			case deed == "split":
 				cards[fresh], r.Sightings[fresh] = &card{Open, c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 				r.Changes = append(r.Changes, ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}})
@@ -74,9 +76,90 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			if !maps.Equal(got, want) {
 				t.Fatalf("got %v, want %v", got, want)
 			}
+			if _, ranked := r.Sightings[fresh]; ranked {
+				book.Sight(uint64(epoch+1), epoch, at, 6, listingOf(&book, fresh))
+			}
+			if rapid.Bool().Draw(t, "asked") {
+				checkBook(t, &book, r, epoch)
+			}
+		}
+		for epoch := range int64(4) { // Events return, and closings are undone.
+			if ranked := slices.Sorted(maps.Keys(r.Sightings)); rapid.Bool().Draw(t, "returns") {
+				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), r.Settings.End(40+epoch)
+				r.Sightings[id] = r.Sightings[id].And(40+epoch, at, 6)
+				book.Sight(uint64(41+epoch), 40+epoch, at, 6, listingOf(&book, id))
+			} else {
+				r.Closings = r.Closings[min(len(r.Closings), 1):]
+			}
+			checkBook(t, &book, r, 40+epoch)
 		}
 	})
 }
+
+func homeOf(event string) string { return fmt.Sprint(event[len(event)-1] % 2) }
+
+func listingOf(book *Book, id string) Listing {
+	return book.ListingOf([]ranking.Event{{ID: id, Description: ranking.Description{District: homeOf(id)}}})
+}
+
+func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var brief, whole Book
+		story := &Story{Record: Record{PresentID: func(event string) string { return event }}}
+		for step := range uint64(12) {
+			var events []ranking.Event
+			var all Listing
+			for _, n := range rapid.SliceOfDistinct(rapid.IntRange(1, 5), rapid.ID).Draw(t, "events") {
+				e := ranking.Event{ID: fmt.Sprint("E-", n)}
+				e.District = rapid.SampledFrom([]string{"", "a", "b"}).Draw(t, "home")
+				events, all.Events, all.Homes = append(events, e), append(all.Events, e.ID), append(all.Homes, e.District)
+			}
+			epoch, at := rapid.Int64Range(1, 9).Draw(t, "epoch"), time.Unix(int64(step+1), 0)
+			brief.Sight(step+1, epoch, at, 2, brief.ListingOf(events))
+			whole.Sight(step+1, epoch, at, 2, all)
+			if got, want := brief.List(story, Query{Limit: 9}), whole.List(story, Query{Limit: 9}); !reflect.DeepEqual(got, want) || brief.LastRanked("E-1") != whole.LastRanked("E-1") {
+				t.Fatalf("got %+v, want %+v", got, want)
+			}
+		}
+	})
+}
+
+// checkBook reads some query's incidents page by page, and each by every ID that it has.
+func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
+	s := &Story{Record: *r, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
+	q := Query{
+		Statuses:  rapid.SampledFrom([][]Status{nil, {Closed}, {Open, OnScene}}).Draw(t, "statuses"),
+		Districts: rapid.SampledFrom([][]string{nil, {"1"}}).Draw(t, "districts"),
+		Only:      rapid.SampledFrom([][]string{nil, {}, {"E-1", "E-2", "E-5"}}).Draw(t, "only"),
+		Except:    rapid.SampledFrom([][]string{nil, {"E-1", "E-3"}}).Draw(t, "except"),
+		Pinned:    rapid.Ptr(rapid.Bool(), true).Draw(t, "pinned"),
+		Limit:     rapid.IntRange(1, 3).Draw(t, "limit"),
+	}
+	var got, want []Incident
+	for _, in := range r.All() {
+		in.District = homeOf(in.Events[0])
+		for _, event := range in.Events {
+			if found, _ := book.Find(s, event); !reflect.DeepEqual(found, in) {
+				t.Fatalf("%s is in %+v, want %+v", event, found, in)
+			}
+		}
+		if allows(q.Statuses, in.Status) && allows(q.Districts, in.District) && allows(q.Only, in.ID) &&
+			!slices.Contains(q.Except, in.ID) && (q.Pinned == nil || *q.Pinned == in.Pinned) {
+			want = append(want, in)
+		}
+	}
+	for more := true; more; more = q.After != (Cursor{}) {
+		page := book.List(s, q)
+		if got, q.After = append(got, page.Incidents...), page.Next; page.Total != len(want) {
+			t.Fatalf("the total is %d, want %d", page.Total, len(want))
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, want %+v", got, want)
+	}
+}
+
+func allows[T comparable](list []T, v T) bool { return list == nil || slices.Contains(list, v) }
 
 func TestAClosedIncidentOpensOnlyIfItsEventReturnsWithNewReports(t *testing.T) {
 	noon := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 
 	"crest/internal/model/geo"
@@ -181,7 +182,7 @@ type Reach struct {
 // Find returns the live or faded entry of id, or nil.
 func (c *Catalog) Find(id ID) *Event {
 	for _, events := range [][]Event{c.Events, c.Faded} {
-		if i, found := slices.BinarySearchFunc(events, id, func(e Event, id ID) int { return cmp.Compare(e.ID, id) }); found {
+		if i, found := sort.Find(len(events), func(i int) int { return cmp.Compare(id, events[i].ID) }); found {
 			return &events[i]
 		}
 	}

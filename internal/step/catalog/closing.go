@@ -188,8 +188,8 @@ func (m *Matcher) passesOver(entry int32, f *feature.Features) bool {
 
 // closedBy reports whether one of some rulings closed an entry.
 func (m *Matcher) closedBy(entry int, rulings []Held) bool {
-	return slices.ContainsFunc(rulings, func(h Held) bool {
-		return slices.ContainsFunc(m.closings[int32(entry)], func(c Closing) bool { return c.Ruling == h.Ruling })
+	return len(rulings) > 0 && slices.ContainsFunc(m.closings[int32(entry)], func(c Closing) bool {
+		return slices.ContainsFunc(rulings, func(h Held) bool { return c.Ruling == h.Ruling })
 	})
 }
 

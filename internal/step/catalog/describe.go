@@ -104,7 +104,7 @@ func (by Describer) densest(e *Event) (cores []ranking.Core) {
 // Former describes each part of the event id as it would be without rulings. It returns nil if none is in force.
 func (by Describer) Former(id ID) (parts []ranking.Description) {
 	ruled := by.overlay
-	if !slices.ContainsFunc(ruled.catalog.Orders, func(o Order) bool { return ruled.Shown(o.Events[0]) == id }) {
+	if len(ruled.about[id]) == 0 {
 		return nil
 	}
 	by.overlay = (&Catalog{Events: ruled.catalog.Events, Faded: ruled.catalog.Faded}).Overlay()

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"crest/internal/model/rules"
@@ -55,11 +56,15 @@ type Overlay struct {
 	closings map[ID][]Order
 	// parted gives the parts that splits took from each entry.
 	parted map[ID][]ID
+	// binding gives the places of the orders that bind each entry, and about of those whose first event goes by each ID.
+	binding, about map[ID][]int
+	// taken gives the events that orders have merged into each ID, rising.
+	taken map[ID][]ID
 }
 
 // Overlay applies the orders as they are now.
 func (c *Catalog) Overlay() Overlay {
-	v := Overlay{c, map[ID]ID{}, map[ID][]Order{}, map[ID][]ID{}}
+	v := Overlay{c, map[ID]ID{}, map[ID][]Order{}, map[ID][]ID{}, map[ID][]int{}, map[ID][]int{}, map[ID][]ID{}}
 	for _, o := range c.Orders {
 		if o.Action == rules.Split {
 			v.parted[o.Events[0]] = append(v.parted[o.Events[0]], o.Events[1])
@@ -74,7 +79,17 @@ func (c *Catalog) Overlay() Overlay {
 			}
 		}
 	}
-	for _, o := range c.Orders {
+	for _, part := range slices.Sorted(maps.Keys(v.into)) {
+		v.taken[v.Shown(part)] = append(v.taken[v.Shown(part)], part)
+	}
+	for i, o := range c.Orders {
+		shown := v.Shown(o.Events[0])
+		v.about[shown] = append(v.about[shown], i)
+		for _, id := range o.Events {
+			if id = c.Heir(id); !slices.Contains(v.binding[id], i) {
+				v.binding[id] = append(v.binding[id], i)
+			}
+		}
 		if o.Closes() {
 			for _, id := range v.withLaterParts(o, o.Events...) {
 				v.closings[id] = append(v.closings[id], o)
@@ -107,14 +122,18 @@ func (v Overlay) Shown(id ID) ID {
 
 // Parts returns the events that are shown as one with id, the survivor first.
 func (v Overlay) Parts(id ID) []ID {
-	parts := []ID{v.Shown(id)}
-	for part := range v.into {
-		if v.Shown(part) == parts[0] {
-			parts = append(parts, part)
-		}
+	id = v.Shown(id)
+	return append([]ID{id}, v.taken[id]...)
+}
+
+// OrdersOn returns the orders that bind id.
+func (v Overlay) OrdersOn(id ID) []Order { return v.ordersAt(v.binding[id]) }
+
+func (v Overlay) ordersAt(places []int) (orders []Order) {
+	for _, i := range places {
+		orders = append(orders, v.catalog.Orders[i])
 	}
-	slices.Sort(parts[1:])
-	return parts
+	return orders
 }
 
 // ruled returns the event id as commanders see it: with the events that rulings
@@ -130,10 +149,7 @@ func (v Overlay) ruled(id ID) (e Event, title string) {
 	}
 	// A part's title is the whole's if it was given after the last merge, or if the whole has none.
 	var partsTitle, earlierTitle string
-	for _, o := range v.catalog.Orders {
-		if v.Shown(o.Events[0]) != id {
-			continue
-		}
+	for _, o := range v.ordersAt(v.about[id]) {
 		e.Names = withNames(e.Names, o.Names)
 		switch {
 		case o.Joins():
@@ -177,11 +193,11 @@ func (c *Catalog) Closing(id ID) (Order, bool) { return c.Overlay().Closing(id) 
 
 // Fruitless reports whether a ruling on events that is in force has been heard, and has no effect:
 // it could not be carried out, or a later ruling has joined what it held apart.
-func (c *Catalog) Fruitless(r rules.Ruling) bool {
+func (v Overlay) Fruitless(r rules.Ruling) bool {
+	c := v.catalog
 	if len(r.Events) == 0 || r.Action == rules.Dismiss || !slices.Contains(c.Heard, r.Seq) || slices.Contains(c.Waiting, r.Seq) {
 		return false
 	}
-	v := c.Overlay()
 	return !slices.ContainsFunc(c.Orders, func(o Order) bool {
 		holdsApart := o.Action == rules.Split || o.Action == rules.KeepApart
 		return o.Seq == r.Seq && (!holdsApart || v.Shown(o.Events[0]) != v.Shown(o.Events[1]))

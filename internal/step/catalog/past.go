@@ -14,10 +14,10 @@ import (
 // Shown returns c without what no count needs: the register, the anchors, the undone orders, and the faded events
 // that no order binds. Those that still have reports stay, since a ranking on demand may show them.
 func (c *Catalog) Shown() *Catalog {
-	shown := *c
+	shown, overlay := *c, c.Overlay()
 	shown.Events, shown.Faded, shown.Undone, shown.Retired, shown.Register = slices.Clone(c.Events), nil, nil, nil, nil
 	for _, e := range c.Faded {
-		if e.LingersUntil != 0 || slices.ContainsFunc(c.Orders, func(o Order) bool { return c.Binds(o, e.ID) }) {
+		if e.LingersUntil != 0 || len(overlay.binding[e.ID]) > 0 {
 			shown.Faded = append(shown.Faded, e)
 		}
 	}

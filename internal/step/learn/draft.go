@@ -36,6 +36,8 @@ type draft struct {
 	fromRegister map[catalog.ID]bool
 	// lifted gives the names that each event has just lost with an alias.
 	lifted map[catalog.ID][]string
+	// overlay is that of the orders and redirects, or nil if either has changed since it was made.
+	overlay *catalog.Overlay
 	// words is the vocabulary of in.Rules.
 	words *rules.Vocabulary
 }
@@ -111,7 +113,7 @@ func (d *draft) redirect(from, to catalog.ID) {
 	if d.Merged == nil {
 		d.Merged = map[catalog.ID]catalog.ID{}
 	}
-	d.Merged[from] = to
+	d.Merged[from], d.overlay = to, nil
 }
 
 // undirect ends the redirect of an event that gets its entry back.
@@ -119,6 +121,20 @@ func (d *draft) undirect(id catalog.ID) {
 	if delete(d.Merged, id); d.Register.Find(id).Into != 0 {
 		d.file(catalog.Record{ID: id})
 	}
+	d.overlay = nil
+}
+
+func (d *draft) setOrders(orders []catalog.Order) {
+	slices.SortStableFunc(orders, catalog.BySeq)
+	d.Orders, d.overlay = orders, nil
+}
+
+// Overlay is the catalog's. With thousands of rulings, it is too dear to make for each question.
+func (d *draft) Overlay() catalog.Overlay {
+	if d.overlay == nil {
+		d.overlay = new(d.Catalog.Overlay())
+	}
+	return *d.overlay
 }
 
 // announce records a change under the IDs that commanders know.
@@ -164,9 +180,7 @@ func idTexts(ids []catalog.ID) (texts []string) {
 func (d *draft) shown(id catalog.ID) catalog.ID { return d.Overlay().Shown(id) }
 
 // ordersOn returns the orders that bind id.
-func (d *draft) ordersOn(id catalog.ID) []catalog.Order {
-	return filter(d.Orders, func(o catalog.Order) bool { return d.Binds(o, id) })
-}
+func (d *draft) ordersOn(id catalog.ID) []catalog.Order { return d.Overlay().OrdersOn(id) }
 
 // known reports whether commanders follow e. Any other ID can be found by search, so its merges are announced all the same.
 func (d *draft) known(e *catalog.Event) bool { return e.Published || len(d.ordersOn(e.ID)) > 0 }

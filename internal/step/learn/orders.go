@@ -51,10 +51,11 @@ func (d *draft) withRejoinedParts(ids []catalog.ID) (all []catalog.ID) {
 
 // completeOrders brings the orders of an earlier release up to date.
 func (d *draft) completeOrders() {
-	slices.SortStableFunc(d.Orders, catalog.BySeq)
+	d.setOrders(d.Orders)
 	for i, o := range d.Orders {
-		if at := slices.IndexFunc(d.in.Rules.Rulings, func(r rules.Ruling) bool { return r.Seq == o.Seq }); o.LastID == 0 && at >= 0 {
-			d.Orders[i] = d.completed(o, d.in.Rules.Rulings[at])
+		if rulings := d.in.Rules.Rulings; o.LastID == 0 && o.Seq-1 < uint64(len(rulings)) {
+			d.Orders[i] = d.completed(o, rulings[o.Seq-1])
+			d.setOrders(d.Orders)
 		}
 		d.seal(d.Orders[i])
 	}
@@ -70,8 +71,7 @@ func (d *draft) seal(o catalog.Order) {
 // enact puts an order in force. Orders apply in the order of their rulings, whenever each was carried out.
 func (d *draft) enact(o catalog.Order) {
 	d.seal(o)
-	d.Orders = append(d.Orders, o)
-	slices.SortStableFunc(d.Orders, catalog.BySeq)
+	d.setOrders(append(d.Orders, o))
 }
 
 func (d *draft) hasOrders(seq uint64) bool {
@@ -93,10 +93,12 @@ func (d *draft) retract(seq uint64, cause ranking.Change) {
 		o, before := d.Orders[i], d.shownAll(d.Orders[i].Events)
 		if o.Action == rules.Split && len(before) > 1 && d.closedApart(o) {
 			d.Orders[i].Rejoined = true
+			d.setOrders(d.Orders)
 			d.announce(as(ranking.Merge, cause), before, before[:1])
 			continue
 		}
-		d.Orders, d.Undone = slices.Delete(d.Orders, i, i+1), append(d.Undone, o)
+		d.setOrders(slices.Delete(d.Orders, i, i+1))
+		d.Undone = append(d.Undone, o)
 		switch after := d.shownAll(o.Events); {
 		case o.Action == rules.Merge && len(after) > 1:
 			d.announce(as(ranking.Split, cause), before, d.shownAll(slices.Concat(before, after)))
@@ -128,7 +130,8 @@ func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
 	d.Undone = slices.DeleteFunc(d.Undone, ruled)
 	for _, o := range orders {
 		before := d.shownAll(o.Events)
-		d.Orders, o.Rejoined = slices.DeleteFunc(d.Orders, rejoined), false
+		d.setOrders(slices.DeleteFunc(d.Orders, rejoined))
+		o.Rejoined = false
 		switch o.Action {
 		case rules.Merge:
 			d.announceJoin(o, cause)

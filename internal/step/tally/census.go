@@ -73,9 +73,11 @@ func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Wind
 			}
 		}
 	}
-	each(asSeen, func(v *Vote) catalog.Held { return j.under(j.before, &v.Features, asSeen.Site) })
+	each(asSeen, func(v *Vote) catalog.Held {
+		return j.under(j.before, &Judged{Features: &v.Features, Site: asSeen.Site})
+	})
 	each(now, func(v *Vote) catalog.Held {
-		return j.settle(c.held(span.Ruling, v.Seq), &v.Features, now.Site, v.Seq <= seen)
+		return j.settle(c.held(span.Ruling, v.Seq), &Judged{Features: &v.Features, Site: now.Site}, v.Seq <= seen)
 	})
 	c.devices, c.Reporters = slices.Sorted(maps.Keys(devices)), uint64(len(devices))
 	return c

@@ -58,23 +58,39 @@ func (s Schemes) Judgement(ruling uint64, scope Scope) (j Judgement, err error) 
 	return j, err
 }
 
-// Held returns the entry that had a report at the ruling. seen says whether a ranking had had the report to count.
-func (j Judgement) Held(f *feature.Features, site *geo.Point, seen bool) catalog.Held {
-	return j.settle(j.under(j.before, f, site), f, site, seen)
+// Judged is a report before some judgements. It remembers its last two entries, since the closings of one Learn share their schemes.
+type Judged struct {
+	Features *feature.Features
+	Site     *geo.Point
+	schemes  [2]*Scheme
+	entries  [2]catalog.ID
 }
 
-func (j Judgement) under(s *Scheme, f *feature.Features, site *geo.Point) catalog.Held {
-	entry := s.matcher.Entry(f, site)
+func (r *Judged) entryIn(s *Scheme) catalog.ID {
+	if i := slices.Index(r.schemes[:], s); i >= 0 {
+		return r.entries[i]
+	}
+	r.schemes, r.entries = [2]*Scheme{s, r.schemes[0]}, [2]catalog.ID{s.matcher.Entry(r.Features, r.Site), r.entries[0]}
+	return r.entries[0]
+}
+
+// Held returns the entry that had a report at the ruling. seen says whether a ranking had had the report to count.
+func (j Judgement) Held(r *Judged, seen bool) catalog.Held {
+	return j.settle(j.under(j.before, r), r, seen)
+}
+
+func (j Judgement) under(s *Scheme, r *Judged) catalog.Held {
+	entry := r.entryIn(s)
 	return catalog.Held{Ruling: j.ruling, Entry: entry, Closed: slices.Contains(j.closes, entry)}
 }
 
 // settle takes where the ruling found a report. That stands if a commander could have seen it there.
 // Any other report goes by the later scheme, which has learnt from it.
-func (j Judgement) settle(found catalog.Held, f *feature.Features, site *geo.Point, seen bool) catalog.Held {
+func (j Judgement) settle(found catalog.Held, r *Judged, seen bool) catalog.Held {
 	if shown := seen && found.Entry != 0; shown || found.Closed {
 		return found
 	}
-	if later := j.under(j.after, f, site); later.Entry != 0 {
+	if later := j.under(j.after, r); later.Entry != 0 {
 		return later
 	}
 	return found

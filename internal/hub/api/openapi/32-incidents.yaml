@@ -6,10 +6,11 @@
         - {name: status, in: query, description: "Statuses with commas between, or `all`. By default all but `closed`.", schema: *string}
         - {name: ranked, in: query, description: "Only those in the latest ranking of the whole region, or those that are neither pinned nor in any latest ranking.", schema: {type: string, enum: [top, earlier]}}
         - {name: district, in: query, description: Only those whose home it is., schema: *string}
-        - {name: limit, in: query, schema: *integer}
+        - {name: limit, in: query, description: "By default 2,000, and at most 10,000.", schema: *integer}
+        - {name: after, in: query, description: "The `next` of the page before.", schema: *string}
         - {name: pinned, in: query, allowEmptyValue: true, description: Only the pinned ones., schema: *string}
       responses:
-        "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer}}}}}
+        "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer, next: *string}}}}}
         "304": *unchanged
         default: *error
     post:

@@ -1,0 +1,146 @@
+package incident
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"unique"
+)
+
+// Query picks incidents. A nil list sets no condition.
+type Query struct {
+	Statuses  []Status
+	Districts []string
+	// Pinned, unless nil, is whether they are.
+	Pinned *bool
+	// Only and Except name incidents by their present IDs.
+	Only, Except []string
+	// After, unless zero, is the Next of the page before. Limit must be positive.
+	After Cursor
+	Limit int
+}
+
+// Page is a part of the incidents that a query picks, in the order of Record.All.
+type Page struct {
+	Incidents []Incident
+	// Total counts those of other pages too.
+	Total int
+	// Next is zero on the last page.
+	Next Cursor
+}
+
+// Cursor is an incident's place in the order.
+type Cursor struct {
+	pinnedAt, lastEpoch int64
+	event               string
+}
+
+// MarshalText gives text that is safe in a URL.
+func (c Cursor) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%d~%d~%s", c.pinnedAt, c.lastEpoch, c.event), nil
+}
+
+// UnmarshalText takes no text for the zero Cursor.
+func (c *Cursor) UnmarshalText(text []byte) (err error) {
+	if *c = (Cursor{}); len(text) > 0 {
+		_, err = fmt.Sscanf(string(text), "%d~%d~%s", &c.pinnedAt, &c.lastEpoch, &c.event)
+	}
+	return err
+}
+
+func (c Cursor) compare(d Cursor) int {
+	if c.pinnedAt != d.pinnedAt || c.lastEpoch != d.lastEpoch {
+		return cmp.Or(cmp.Compare(d.pinnedAt, c.pinnedAt), cmp.Compare(d.lastEpoch, c.lastEpoch))
+	}
+	return compareIDs(c.event, d.event)
+}
+
+// List answers a query.
+func (b *Book) List(s *Story, q Query) (page Page) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.follow(s)
+	var first []Cursor
+	trim := func() {
+		if slices.SortFunc(first, Cursor.compare); len(first) > q.Limit {
+			first, page.Next = first[:q.Limit], first[q.Limit-1]
+		}
+	}
+	worked := workings{}
+	picks := b.picker(q, worked)
+	for n := int32(len(b.events)) - 1; n >= 0; n-- { // The newest come first, so few of the rest need sorting.
+		at, picked := picks(n)
+		if !picked {
+			continue
+		}
+		if page.Total++; (q.After == Cursor{} || at.compare(q.After) > 0) && (page.Next == Cursor{} || at.compare(page.Next) < 0) {
+			if first = append(first, at); len(first)/2 > q.Limit {
+				trim()
+			}
+		}
+	}
+	trim()
+	for _, at := range first {
+		in, _ := b.find(at.event, worked)
+		page.Incidents = append(page.Incidents, in)
+	}
+	return page
+}
+
+// picker returns a function that says whether an event is the first of an incident that q picks, and gives its place.
+func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
+	wanted := make([]bool, len(Statuses)+1)
+	for _, s := range Statuses {
+		wanted[codeOf(s)] = q.Statuses == nil || slices.Contains(q.Statuses, s)
+	}
+	var homes []unique.Handle[string]
+	for _, d := range q.Districts {
+		homes = append(homes, unique.Make(d))
+	}
+	firstEvents := func(ids []string) []bool {
+		named := make([]bool, len(b.events))
+		for _, id := range ids {
+			if in, found := b.find(id, worked); found && in.ID == id {
+				named[b.numbers[in.Events[0]]] = true
+			}
+		}
+		return named
+	}
+	only, except := firstEvents(q.Only), firstEvents(q.Except)
+	return func(n int32) (at Cursor, _ bool) {
+		e := &b.events[n]
+		if !wanted[e.status] || homes != nil && !slices.Contains(homes, e.home) || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && e.pinned != *q.Pinned {
+			return at, false
+		}
+		if at.lastEpoch, at.event = e.lastEpoch, e.id; e.pinned {
+			at.pinnedAt = b.pins[n]
+		}
+		return at, true
+	}
+}
+
+// Find returns the incident that has an event, or the one that the event goes by.
+func (b *Book) Find(s *Story, event string) (Incident, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.follow(s)
+	if in, found := b.find(event, workings{}); found || IsReport(event) {
+		return in, found
+	}
+	return b.find(s.PresentID(event), workings{})
+}
+
+// workings holds the incidents of the families that have been worked out, under each of their IDs.
+type workings map[string]*Incident
+
+func (b *Book) find(id string, worked workings) (Incident, bool) {
+	if n, known := b.numbers[id]; known && worked[id] == nil {
+		for _, in := range b.incidentsOf(cmp.Or(b.events[n].family, &family{events: []int32{n}})) {
+			in.District = b.events[b.numbers[in.Events[0]]].home.Value()
+			for _, name := range append([]string{in.ID}, in.Events...) {
+				worked[name] = &in
+			}
+		}
+	}
+	return *cmp.Or(worked[id], &Incident{}), worked[id] != nil
+}
