@@ -24,6 +24,7 @@ type plant struct {
 	mirrors    int
 	splits     bool
 	districts  bool
+	apart      bool
 	breaks     history.Promise
 }
 
@@ -119,6 +120,21 @@ var plants = []plant{
 		edits:  [][2]string{{"n.ranking.etag != sent", `sent == ""`}},
 		breaks: history.Fixed,
 	},
+	{
+		name: "no provisional ID is led home", file: "hub/homeward.go",
+		edits: [][2]string{{"len(waiting) == 0", "len(waiting) >= 0"}},
+		apart: true, breaks: history.IDs,
+	},
+	{
+		name: "a closing beats a reopening that it never saw", file: "model/scene/message.go",
+		edits: [][2]string{{"call.Closed: 2, call.Open: 3", "call.Closed: 3, call.Open: 2"}},
+		apart: true, breaks: history.Called,
+	},
+	{
+		name: "a cut-off node's decisions are dropped", file: "hub/homecoming/homecoming.go",
+		edits: [][2]string{{"[]call.Decision{*it.Decision}", "[]call.Decision{}"}},
+		apart: true, breaks: history.Called,
+	},
 }
 
 // overlay returns the file for `go build -overlay` that plants the bug.
@@ -167,7 +183,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if out, err := build.CombinedOutput(); err != nil {
 				t.Fatalf("build: %v\n%s", err, out)
 			}
-			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults,
+			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults, Apart: p.apart,
 				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
 			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Splits: p.splits, Districts: p.districts, Progress: t.Output()})
 			if err != nil {
