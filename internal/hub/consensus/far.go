@@ -13,15 +13,17 @@ import (
 // and a lease runs from the sending. So with a round trip over half of leaderTimeout it would lapse between two answers.
 var extraBeats = []time.Duration{leaderTimeout / 4, leaderTimeout / 2}
 
-// beatMeanwhile repeats a heartbeat, until answered is called.
+// beatMeanwhile repeats a request that is a heartbeat, until answered is called.
 func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest) (answered func()) {
 	var timers []*time.Timer
-	for _, after := range extraBeats {
-		timers = append(timers, time.AfterFunc(after, func() {
-			if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
-				_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
-			}
-		}))
+	if isHeartbeat(&request) {
+		for _, after := range extraBeats {
+			timers = append(timers, time.AfterFunc(after, func() {
+				if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
+					_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
+				}
+			}))
+		}
 	}
 	return func() {
 		for _, t := range timers {

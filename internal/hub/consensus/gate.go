@@ -221,16 +221,9 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	if g.tooEarly(id, request) {
 		return errTooEarly
 	}
-	return g.insist(raft.Leader, request.Term, func() (err error) {
-		if isHeartbeat(request) {
-			defer g.beatMeanwhile(id, to, *request)()
-			return g.appendOnce(id, to, request, reply)
-		}
-		g.node.lull.pace(id, request, func() bool {
-			err = g.appendOnce(id, to, request, reply)
-			return err == nil && reply.Success
-		})
-		return err
+	return g.insist(raft.Leader, request.Term, func() error {
+		defer g.beatMeanwhile(id, to, *request)()
+		return g.appendOnce(id, to, request, reply)
 	})
 }
 

@@ -86,7 +86,6 @@ func (n *Node) commitInTime(entry []byte) (uint64, error) {
 }
 
 func (n *Node) apply(r *raft.Raft, entry []byte) (uint64, error) {
-	defer n.lull.interrupt()()
 	future := r.Apply(entry, peers.Timeout)
 	if err := future.Error(); err != nil {
 		return 0, err

@@ -72,7 +72,6 @@ type Node struct {
 	// raft is nil until the hub knows its earlier promises.
 	raft atomic.Pointer[raft.Raft]
 	gate atomic.Pointer[gate]
-	lull lull
 	// intact means that the hub started with all that it ever had.
 	intact atomic.Bool
 	// leading is true from when a leader has applied every earlier entry.
