@@ -167,6 +167,8 @@ func dial(b *testing.B, c *cluster.Cluster, fleet []*cloudlet) []*link.Dialer {
 	parallel.Each(len(fleet), func(i int) {
 		cfg := must(config.LoadCloudlet(c.Cloudlets[i].Config))
 		key := must(config.ParsePublicKey(must(link.PublicKey(cfg.Key))))
+		// With no record beside its key, a cloudlet holds one file open and not two.
+		must(0, os.Mkdir(strings.TrimSuffix(cfg.Key, ".key")+".budget", 0o700))
 		mu.Lock()
 		g := gateways[(int(key[0]&0x7f)<<8+int(key[1])+alike[hintOf(key)])%len(gateways)]
 		alike[hintOf(key)]++
