@@ -208,11 +208,11 @@ func (s silences) stranded(follower earshot) int {
 
 // gain is how many more cloudlets a follower hears than the leader.
 func (s silences) gain(follower earshot) int {
-	gain := s.stranded(follower)
+	gain, others := s.stranded(follower), slices.Sorted(slices.Values(follower.Others))
 	for id, here := range s {
 		_, searching := follower.Searching[id]
 		inReach := here.linked || here.length < link.SearchGap
-		if inReach && !searching && !slices.Contains(follower.Others, id) {
+		if _, visited := slices.BinarySearch(others, id); inReach && !searching && !visited {
 			gain--
 		}
 	}

@@ -76,7 +76,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 			ready = false
 			continue
 		}
-		k.reader = tally.ReaderBy(r, k.vocabulary.indexed.Load())
+		k.reader = k.vocabulary.readerUnder(r)
 		if k.recall(p, was, answer) {
 			p.epochs[j.epoch] = k
 		}

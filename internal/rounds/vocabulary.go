@@ -27,6 +27,15 @@ type vocabulary struct {
 	unruled entries.Digest
 	// updates holds the way to it from each base.
 	updates map[base]*atomic.Pointer[[]byte]
+	reader  *tally.Reader
+}
+
+// readerUnder shares one among all cloudlets, since making it goes over the whole fleet. The vocabulary must be ready.
+func (v *vocabulary) readerUnder(r *rules.Rules) *tally.Reader {
+	if v.reader == nil || v.reader.Rules != r {
+		v.reader = tally.ReaderBy(r, v.indexed.Load())
+	}
+	return v.reader
 }
 
 func (v *vocabulary) prepare() {
@@ -184,6 +193,7 @@ func (all *vocabularies) release(peers []*peer) {
 	for _, v := range all.byVersion {
 		if !needed[v] && v.ready() {
 			v.indexed.Store(nil)
+			v.reader = nil
 			v.preparing, v.updates = false, nil
 		}
 	}
@@ -215,7 +225,7 @@ func (c *Coordinator) about(p *peer, epoch int64, r *rules.Rules) *knowledge {
 	}
 	k = newKnowledge(epoch, f, v)
 	if v.ready() {
-		k.reader = tally.ReaderBy(r, v.indexed.Load())
+		k.reader = v.readerUnder(r)
 	}
 	p.epochs[epoch] = k
 	return k
