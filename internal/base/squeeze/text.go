@@ -35,10 +35,7 @@ type history struct {
 }
 
 func small(b byte) byte {
-	if b-'A' < 26 {
-		return b + 'a' - 'A'
-	}
-	return b
+	return b | byte(oneIf(b-'A' < 26))*('a'-'A')
 }
 
 func isLetter(b byte) bool { return b-'a' < 26 }
@@ -112,7 +109,7 @@ func (m *Model) letter(field Field, letter byte) byte {
 	if m.run >= leastRun {
 		at := m.contexts(field, guess)
 		at[0] = hash(0, ofField, field) >> (32 - fewBits)
-		if m.mix(&m.mixers[field][guessing], at, 0, hash(trust, ofGuess, field), oneIf(letter == byte(guess))) == 1 {
+		if m.mix(&m.mixers[field][guessing], &at, 0, hash(trust, ofGuess, field), oneIf(letter == byte(guess))) == 1 {
 			return byte(guess)
 		}
 		stage = spellingAfterMiss
@@ -130,7 +127,7 @@ func (m *Model) letter(field Field, letter byte) byte {
 		if m.run > 0 && guess>>(i+1) == node {
 			expected = trust<<1 | uint64(guess>>i&1)
 		}
-		bit := uint32(m.mix(&m.mixers[field][stage], at, half, hash(expected, ofGuess, TextFields), int32(letter>>i&1)))
+		bit := uint32(m.mix(&m.mixers[field][stage], &at, half, hash(expected, ofGuess, TextFields), int32(letter>>i&1)))
 		node, half = node<<1|bit, half<<1|bit
 	}
 	return byte(node)
@@ -146,21 +143,24 @@ func (m *Model) contexts(field Field, node uint32) [3]uint32 {
 }
 
 // mix codes a bit by a weighted sum of four counters' odds, and moves the weights towards those that were right.
-func (m *Model) mix(w *weights, at [3]uint32, node, ofGuess uint32, bit int32) int32 {
-	const heaviest = 1 << 20
-	counters := [...]*counter{&m.few[at[0]^node], &m.many[at[1]^node], &m.many[at[2]^node], &m.few[ofGuess>>(32-fewBits)]}
-	var odds [len(counters)]int32
-	var sum int64
-	for i, c := range counters {
-		odds[i] = c.odds()
-		sum += int64(odds[i]) * int64(w[i])
-	}
+func (m *Model) mix(w *weights, at *[3]uint32, node, ofGuess uint32, bit int32) int32 {
+	// A loop over the four costs a third more.
+	a, b := &m.few[(at[0]^node)%(1<<fewBits)], &m.many[(at[1]^node)%(1<<manyBits)]
+	c, d := &m.many[(at[2]^node)%(1<<manyBits)], &m.few[ofGuess>>(32-fewBits)]
+	ofA, ofB, ofC, ofD := a.odds(), b.odds(), c.odds(), d.odds()
+	sum := int64(ofA)*int64(w[0]) + int64(ofB)*int64(w[1]) + int64(ofC)*int64(w[2]) + int64(ofD)*int64(w[3])
 	p := int32(probabilityOf[longestOdds+min(max(sum>>16, -longestOdds), longestOdds)])
 	bit = m.code(p, bit)
 	miss := bit<<probabilityBits - p
-	for i, c := range counters {
-		w[i] = min(max(w[i]+odds[i]*miss/2048, -heaviest), heaviest)
-		c.learn(bit)
-	}
+	w[0], w[1], w[2], w[3] = nudged(w[0], ofA*miss), nudged(w[1], ofB*miss), nudged(w[2], ofC*miss), nudged(w[3], ofD*miss)
+	a.learn(bit)
+	b.learn(bit)
+	c.learn(bit)
+	d.learn(bit)
 	return bit
+}
+
+func nudged(weight, by int32) int32 {
+	const heaviest = 1 << 20
+	return min(max(weight+by/2048, -heaviest), heaviest)
 }

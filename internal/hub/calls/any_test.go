@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -30,8 +31,10 @@ func newDraftIndex(db store) *draftIndex {
 func (x *draftIndex) take(e *call.Entry) { newSorter(x.index, &x.head, x.memo).take(e) }
 
 func (x *draftIndex) rows() (rows []*row) {
-	for stored := range x.scan(key(rowsTable), nil, false) {
-		rows = append(rows, x.row(lastNumber(stored.Key())))
+	for stored := range x.scan(key(messagesTable), nil, false) {
+		if r := x.row(lastNumber(stored.Key())); r != nil {
+			rows = append(rows, r)
+		}
 	}
 	return rows
 }
@@ -174,3 +177,34 @@ func checkSeen(t *rapid.T, x *draftIndex, d *call.Decision, seen []scene.Item) {
 		}
 	}
 }
+
+func TestTheMemoChangesNoByteOfTheIndex(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	stored := func(x *draftIndex) (all []string) {
+		for k := range x.scan(nil, nil, false) {
+			if k.Key()[0] != ceilingsTable {
+				all = append(all, fmt.Sprintf("%x %x", k.Key(), k.Value()))
+			}
+		}
+		return all
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		helped, plain := newDraftIndex(db), newDraftIndex(db)
+		helped.head.Arrivals, plain.head.Arrivals = worthLearning, worthLearning
+		for batch := range slices.Chunk(rapid.Permutation(scenetest.Readings(t)).Draw(t, "order"), 2) {
+			if rapid.IntRange(0, 4).Draw(t, "restart") == 4 {
+				helped.memo = newMemo()
+			}
+			plain.memo = newMemo()
+			plain.memo.threads, plain.memo.learnt = everyThread(), math.MaxUint64
+			helped.take(entryOf(batch...))
+			plain.take(entryOf(batch...))
+		}
+		if got, want := stored(helped), stored(plain); !slices.Equal(got, want) || len(want) == 0 {
+			t.Fatalf("with the memo it has\n%q\nand without\n%q", got, want)
+		}
+	})
+}
+
+var everyThread = sync.OnceValue(func() []uint64 { return slices.Repeat([]uint64{math.MaxUint64}, threadBits/64) })

@@ -145,7 +145,7 @@ func (s *sorter) noteCounts(counter *message) {
 }
 
 func (s *sorter) noteCounted(counted uint64, counter *message) {
-	s.put(key(countedTable, counted), encode(func(c coder) { numbers(c, &counter.Key) }))
+	s.store(key(countedTable, counted), func(c coder) { numbers(c, &counter.Key) })
 	if s.head.Awaited == 0 {
 		return
 	}

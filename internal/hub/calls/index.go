@@ -20,24 +20,23 @@ const (
 	headTable    = 'H' // the head
 	cursorsTable = 'c' // a producer's ID: its call.Cursor
 
-	messagesTable  = 'm' // a message's key: the message, and the decisions that name it
+	messagesTable  = 'm' // a message's key: the message, the decisions that name it, and the row of that number
 	countedTable   = 'k' // a message's key: the message that has brought it as a count
 	decisionsTable = 'D' // a decision's key: who made it
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
-	sendersTable   = 'd' // sender: their threads, and when they called
-	callersTable   = 'r' // list, mark: a sender who has called
+	callersTable   = 'r' // a log by mark: a sender who has called
+	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
-	rowsTable    = 's' // row: the row
 	historyTable = 'h' // row, moment, role, key: an item
 	saidTable    = 'w' // row, words or witness: how many of a crowd have said them, or count that one
 	signsTable   = 'g' // sign, and a part's order as a lead: its thread, and what it would lead to
 	leadsTable   = 'G' // sign: the first of those
 	idsTable     = 'n' // hash of a row's ID: the item that bears it
 	linesTable   = 'l' // line, turn, hash of ID: a row and its position, in the order of the board
-	movesTable   = 'o' // n: the standing that the nth row to move had
+	movesTable   = 'o' // a log by n: the standing that the nth row to move had
 	urgentTable  = 'p' // line, points and time, hash of ID: the turn of a row that is not closed
-	changedTable = 'v' // Counts.Version: the ID of the row whose last change that was, or whose end
+	changedTable = 'v' // a log by Counts.Version: the row that changed then, or the ID that ended
 	sievesTable  = 'x' // some turns: a filter of their rows' words
 
 	repliesTable = 'a' // hash of a cloudlet, list, post: a reply to some of its messages
@@ -116,15 +115,22 @@ func hashOf(parts ...string) uint64 {
 	return sum.Sum64()
 }
 
-// get returns nil for a key that is absent.
-func (x index) get(k []byte) []byte {
+// borrow reports whether a key is there, and if so calls use with its value, which must not be kept.
+func (x index) borrow(k []byte, use func(value []byte)) bool {
 	value, held, err := x.stored.Get(k)
 	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
+		return false
 	}
 	must(err)
 	defer held.Close()
-	return bytes.Clone(value)
+	use(value)
+	return true
+}
+
+// get returns nil for a key that is absent.
+func (x index) get(k []byte) (value []byte) {
+	x.borrow(k, func(stored []byte) { value = bytes.Clone(stored) })
+	return value
 }
 
 // put deletes the key if the value is nil.

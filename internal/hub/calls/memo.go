@@ -1,6 +1,8 @@
 package calls
 
 import (
+	"math"
+
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"crest/internal/model/call"
@@ -12,6 +14,11 @@ const (
 	mostMemoized = 20_000
 	// A ceiling is raised by headroom at a time, so that it is seldom written.
 	headroom = 1024
+	// Most threads are new, and a look for a key that is absent is the dearest. With 5 million threads, 7% of new ones still need it.
+	threadBits = 1 << 26
+	// After a start, each entry learns of so many of the store's threads.
+	threadsPerEntry = 20_000
+	worthLearning   = 10_000
 )
 
 // memo spares the sorter reads of the store, and changes no outcome. It must be dropped if an update fails.
@@ -20,6 +27,9 @@ type memo struct {
 	messages *simplelru.LRU[uint64, *message]
 	// series has the counters of each boot, and the seqs in each cloudlet's IDs.
 	series map[uint64]*series
+	// threads has a bit set for each stored thread below learnt, and for each that has been written since the start.
+	threads []uint64
+	learnt  uint64
 }
 
 // series is some numbers that mostly rise. None above highest has been used. The store has only a ceiling, which is no lower.
@@ -27,7 +37,37 @@ type series struct{ highest, ceiling uint64 }
 
 func newMemo() *memo {
 	messages, _ := simplelru.NewLRU[uint64, *message](mostMemoized, nil) // fails only for a size below one
-	return &memo{messages, map[uint64]*series{}}
+	return &memo{messages: messages, series: map[uint64]*series{}}
+}
+
+// learnThreads goes on through the store's. It begins only once there are enough messages to be worth 8 MB.
+func (s *sorter) learnThreads() {
+	m := s.memo
+	if s.head.Arrivals < worthLearning || m.learnt == math.MaxUint64 {
+		return
+	}
+	if m.threads == nil {
+		m.threads = make([]uint64, threadBits/64)
+	}
+	left := threadsPerEntry
+	for stored := range s.scan(key(threadsTable), key(threadsTable, m.learnt), false) {
+		m.learnt = lastNumber(stored.Key())
+		m.noteThread(m.learnt)
+		if left--; left == 0 {
+			return
+		}
+	}
+	m.learnt = math.MaxUint64
+}
+
+func (m *memo) noteThread(id uint64) {
+	if m.threads != nil {
+		m.threads[id%threadBits/64] |= 1 << (id % 64)
+	}
+}
+
+func (m *memo) lacksThread(id uint64) bool {
+	return id < m.learnt && m.threads[id%threadBits/64]>>(id%64)&1 == 0
 }
 
 // useFresh notes that a number of a series is used, and reports whether it surely was not before.
@@ -40,7 +80,7 @@ func (s *sorter) useFresh(name, number uint64) bool {
 	}
 	if number > known.ceiling {
 		known.ceiling = max(number+headroom, number)
-		s.put(key(ceilingsTable, name), encode(func(c coder) { numbers(c, &known.ceiling) }))
+		s.store(key(ceilingsTable, name), func(c coder) { numbers(c, &known.ceiling) })
 	}
 	isFresh := number > known.highest
 	known.highest = max(known.highest, number)

@@ -178,7 +178,7 @@ func (x index) bookmark(q *Query) (bookmark, error) {
 
 func (s *sorter) noteMove(was standing) {
 	s.head.Moves++
-	s.put(key(movesTable, s.head.Moves), encode(was.code))
+	s.log(movesTable, s.head.Moves, was.code)
 }
 
 // slot is a row's place in a listing. With neither its listing nor its number, the row is looked up by its ID.
@@ -190,9 +190,9 @@ type slot struct {
 // moved returns the hashed IDs of the rows that have left the query's lines, or moved in them, and the slots that are still to come for them.
 func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
 	ids = map[uint64]bool{}
-	for moves := range x.scan(key(movesTable), key(movesTable, b.moves+1), false) {
+	for _, stored := range x.logAfter(movesTable, b.moves) {
 		var s standing
-		decode(moves.Value(), s.code)
+		decode(stored, s.code)
 		was := q.keyOf(s, b)
 		if ids[lastNumber(was)] || !q.lists(was) {
 			continue

@@ -3,6 +3,7 @@ package calls
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -21,6 +22,8 @@ type message struct {
 	Bears []borneID
 	// Awaited means that it is stored, and has not come.
 	Awaited bool
+	// storedRow is the encoded row whose number is its key, if any. A row that no call begins has a message that never comes.
+	storedRow string
 }
 
 type borneID struct {
@@ -32,6 +35,8 @@ func (m *message) hasCome() bool { return m.Producer != "" }
 
 // thread is the messages that are sorted together: one sender's, or one family's that names no device.
 type thread struct {
+	// known is zero but in a sender's first thread.
+	known  sender
 	Sender uint64
 	Keys   []uint64
 	Parts  []scene.Part
@@ -101,11 +106,7 @@ type claim struct {
 
 // load reports whether a key is there, and reads its value if so.
 func (x index) load(k []byte, code func(coder)) bool {
-	stored := x.get(k)
-	if stored != nil {
-		decode(stored, code)
-	}
-	return stored != nil
+	return x.borrow(k, func(stored []byte) { decode(stored, code) })
 }
 
 func (x index) storedMessage(messageKey uint64) *message {
@@ -122,10 +123,20 @@ func (x index) storedThread(id uint64) *thread {
 
 // row returns nil if there is none of that number.
 func (x index) row(number uint64) *row {
-	if r := (&row{}); number != 0 && x.load(key(rowsTable, number), r.code) {
-		return r
+	var stored string
+	if number != 0 {
+		x.load(key(messagesTable, number), func(c coder) { texts(c, &stored); c.r.Rest() })
 	}
-	return nil
+	return decodeRow(stored)
+}
+
+func decodeRow(stored string) *row {
+	if stored == "" {
+		return nil
+	}
+	r := &row{}
+	decode([]byte(stored), r.code)
+	return r
 }
 
 // rowByID returns the row that has an ID, or that has taken in the one which had it, or nil.
@@ -176,18 +187,54 @@ func (x index) items(r *row, newestFirst bool) iter.Seq[scene.Item] {
 type coder struct {
 	w *wire.Writer
 	r *wire.Reader
+	// lastHashes are the two that the record has given last.
+	lastHashes *[2]uint64
 }
 
-func encode(code func(coder)) []byte {
-	w := make(wire.Writer, 0, 128)
-	code(coder{w: &w})
-	return w
+// workspace is what a coder points to. Most records are too short to be worth allocating one.
+type workspace struct {
+	w          wire.Writer
+	r          wire.Reader
+	lastHashes [2]uint64
 }
+
+var workspaces = sync.Pool{New: func() any { return &workspace{} }}
+
+// lend encodes a record, in bytes that last only until use returns.
+func lend(code func(coder), use func(encoded []byte)) {
+	s := workspaces.Get().(*workspace)
+	*s = workspace{w: s.w[:0]}
+	code(coder{w: &s.w, lastHashes: &s.lastHashes})
+	use(s.w)
+	workspaces.Put(s)
+}
+
+func (x index) store(k []byte, code func(coder)) { lend(code, func(value []byte) { x.put(k, value) }) }
 
 func decode(stored []byte, code func(coder)) {
-	r := wire.NewReader(stored)
-	code(coder{r: r})
-	must(r.End())
+	s := workspaces.Get().(*workspace)
+	*s = workspace{w: s.w, r: *wire.NewReader(stored)}
+	code(coder{r: &s.r, lastHashes: &s.lastHashes})
+	must(s.r.End())
+	workspaces.Put(s)
+}
+
+// hashes codes random numbers, such as a message's key. A row names one message up to ten times, so a repeat takes one byte.
+func hashes(c coder, fields ...*uint64) {
+	for _, f := range fields {
+		known := [...]uint64{0, c.lastHashes[0], c.lastHashes[1]}
+		i := slices.Index(known[:], *f)
+		switch numbers(c, &i); {
+		case i >= 0:
+			*f = known[i%len(known)]
+			continue
+		case c.r != nil:
+			*f = c.r.Fixed64()
+		default:
+			c.w.Fixed64(*f)
+		}
+		*c.lastHashes = [2]uint64{*f, c.lastHashes[0]}
+	}
 }
 
 func numbers[N ~uint8 | int | int32 | int64 | uint64](c coder, fields ...*N) {
@@ -231,10 +278,10 @@ func list[T any](c coder, field *[]T, code func(coder, *T)) {
 	}
 }
 
-func codeNumber(c coder, n *uint64) { numbers(c, n) }
+func codeHash(c coder, n *uint64) { hashes(c, n) }
 
 func codeRef(c coder, ref *call.Ref) {
-	numbers(c, &ref.Key)
+	hashes(c, &ref.Key)
 	numbers(c, &ref.As)
 }
 
@@ -253,14 +300,16 @@ func codeDecided(c coder, d *scene.Decided) {
 }
 
 func codeFace(c coder, f *scene.Face) {
-	numbers(c, &f.First, &f.Head, &f.Placed, &f.Named, &f.Contact, &f.Latest, &f.Event, &f.Follows)
+	hashes(c, &f.First, &f.Head, &f.Placed, &f.Named, &f.Contact, &f.Latest, &f.Follows)
+	numbers(c, &f.Event)
 	flags(c, &f.Near)
-	list(c, &f.Followers, codeNumber)
+	list(c, &f.Followers, codeHash)
 }
 
 func codePart(c coder, p *scene.Part) {
 	codeFace(c, &p.Face)
-	numbers(c, &p.Row, &p.Sign, &p.Since.Milli, &p.Since.N)
+	hashes(c, &p.Row)
+	numbers(c, &p.Sign, &p.Since.Milli, &p.Since.N)
 	numbers(c, &p.Calls, &p.Others)
 	numbers(c, &p.At.Lat, &p.At.Lon)
 	numbers(c, &p.ReachM)
@@ -274,7 +323,7 @@ func codePart(c coder, p *scene.Part) {
 }
 
 func (m *message) code(c coder) {
-	if c.r != nil {
+	if texts(c, &m.storedRow); c.r != nil {
 		m.Call = call.Read(c.r)
 	} else {
 		m.Write(c.w)
@@ -282,13 +331,13 @@ func (m *message) code(c coder) {
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
 	flags(c, &m.Fixed, &m.Shared, &m.Awaited)
-	list(c, &m.Threads, codeNumber)
+	list(c, &m.Threads, codeHash)
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)
 		numbers(c, &mark.As)
 		texts(c, &mark.State)
 		flags(c, &mark.Apart)
-		list(c, &mark.Saw, codeNumber)
+		list(c, &mark.Saw, codeHash)
 	})
 	list(c, &m.Bears, func(c coder, b *borneID) {
 		numbers(c, &b.As)
@@ -297,8 +346,9 @@ func (m *message) code(c coder) {
 }
 
 func (t *thread) code(c coder) {
+	t.known.code(c)
 	numbers(c, &t.Sender)
-	list(c, &t.Keys, codeNumber)
+	list(c, &t.Keys, codeHash)
 	list(c, &t.Parts, codePart)
 }
 
@@ -319,7 +369,8 @@ func (r *row) code(c coder) {
 }
 
 func (l *listing) code(c coder) {
-	numbers(c, &l.Row, &l.Event, &l.Since)
+	hashes(c, &l.Row)
+	numbers(c, &l.Event, &l.Since)
 	numbers(c, &l.Points)
 	texts(c, &l.Words)
 	texts(c, &l.Producer, &l.Listed, &l.Kind)
@@ -329,7 +380,8 @@ func (l *listing) code(c coder) {
 
 func (l *label) code(c coder) {
 	codeRef(c, &l.Bearer)
-	numbers(c, &l.Row, &l.Turn)
+	hashes(c, &l.Row)
+	numbers(c, &l.Turn)
 	numbers(c, &l.Version)
 }
 

@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/model/call"
 	"crest/internal/model/scene"
 )
@@ -32,10 +34,8 @@ type edit struct {
 
 func (ed *editor) edit(number uint64) *edit {
 	if ed.edits[number] == nil {
-		e := &edit{row: &row{listing: listing{Row: number}}}
-		if !ed.unborn[number] {
-			e.was = ed.row(number)
-		}
+		e := &edit{was: decodeRow(ed.message(number).storedRow), row: &row{listing: listing{Row: number}}}
+		ed.unsaved[number] = true
 		if e.was != nil {
 			*e.row = *e.was
 			e.Decisions = slices.Clone(e.Decisions)
@@ -47,19 +47,14 @@ func (ed *editor) edit(number uint64) *edit {
 
 // replace takes a thread's new parts in place of its old ones.
 func (ed *editor) replace(old, parts []scene.Part) {
-	content := func(p *scene.Part) string { return string(encode(func(c coder) { codePart(c, p) })) }
 	isReread := func(it scene.Item) bool { return ed.reread[it.Key] }
-	gone := make(map[string]*scene.Part, len(old))
+	gone := make(map[uint64]*scene.Part, len(old))
 	for i := range old {
-		gone[content(&old[i])] = &old[i]
+		gone[digestOfPart(&old[i])] = &old[i]
 	}
 	for i := range parts {
 		p := &parts[i]
-		var same string
-		if len(gone) > 0 {
-			same = content(p)
-		}
-		if gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
+		if same := digestOfPart(p); gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
 			delete(gone, same)
 			continue
 		}
@@ -70,6 +65,11 @@ func (ed *editor) replace(old, parts []scene.Part) {
 		e := ed.edit(p.Row)
 		e.removed = append(e.removed, p)
 	}
+}
+
+func digestOfPart(p *scene.Part) (digest uint64) {
+	lend(func(c coder) { codePart(c, p) }, func(encoded []byte) { digest = xxhash.Sum64(encoded) })
+	return digest
 }
 
 // finish saves the rows. All give up what they have lost before any takes it over.
@@ -90,7 +90,7 @@ func (ed *editor) finish() []*edit {
 	for _, e := range edits {
 		ed.head.Counts.Version += uint64(max(len(e.fresh), 1))
 		if e.Parts == 0 {
-			ed.put(key(rowsTable, e.number()), nil)
+			ed.message(e.number()).storedRow = ""
 			ed.noteChange(e)
 		} else {
 			ed.save(e)
@@ -124,7 +124,7 @@ func (ed *editor) addUp(e *edit) {
 		e.Add(p, 1, said)
 	}
 	for words, count := range counts {
-		ed.put(key(saidTable, e.number(), words), encode(code(count)))
+		ed.store(key(saidTable, e.number(), words), code(count))
 	}
 	ed.writeHistory(e)
 	e.news = slices.ContainsFunc(e.fresh, func(it scene.Item) bool { return !wasSaid[it.Words] })
@@ -142,7 +142,7 @@ func (ed *editor) writeHistory(e *edit) {
 		return
 	}
 	for _, it := range e.Sole {
-		ed.put(historyKey(e.number(), it), encode(func(c coder) { codeItem(c, &it) }))
+		ed.store(historyKey(e.number(), it), func(c coder) { codeItem(c, &it) })
 	}
 	e.Sole = nil
 	gone := map[call.Ref]scene.Item{}
@@ -161,7 +161,7 @@ func (ed *editor) writeHistory(e *edit) {
 				ed.put(historyKey(e.number(), old), nil)
 			}
 			if it.State = ""; it != old {
-				ed.put(historyKey(e.number(), it), encode(func(c coder) { codeItem(c, &it) }))
+				ed.store(historyKey(e.number(), it), func(c coder) { codeItem(c, &it) })
 			}
 		}
 	}
@@ -182,7 +182,7 @@ func (ed *editor) giveUpID(e *edit) {
 	if e.was.State() != call.Closed {
 		l.Turn = e.Turn
 	}
-	ed.put(key(idsTable, hashOf(e.ID)), encode(l.code))
+	ed.store(key(idsTable, hashOf(e.ID)), l.code)
 	e.ID = ""
 }
 
@@ -207,7 +207,7 @@ func (ed *editor) save(e *edit) {
 	}
 	ed.triage(e, &heading, history(false))
 	ed.noteChange(e)
-	ed.put(key(rowsTable, e.number()), encode(e.code))
+	lend(e.code, func(encoded []byte) { ed.message(e.number()).storedRow = string(encoded) })
 	ed.list(e.row)
 	ed.head.Counts.add(e.row, 1)
 }
@@ -276,7 +276,7 @@ func (ed *editor) giveID(e *edit, history iter.Seq[scene.Item]) {
 		ed.load(key(idsTable, hashOf(e.ID)), former.code)
 		e.Version, e.Turn = max(e.Version, former.Version+1), cmp.Or(e.Turn, former.Turn)
 	}
-	ed.put(key(idsTable, hashOf(e.ID)), encode((&label{Bearer: e.Bearer, Row: e.number()}).code))
+	ed.store(key(idsTable, hashOf(e.ID)), (&label{Bearer: e.Bearer, Row: e.number()}).code)
 }
 
 // newID makes an ID from a message's receipt, so that it comes back the same after a restore.

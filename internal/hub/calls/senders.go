@@ -28,33 +28,39 @@ type sender struct {
 func (s *sender) code(c coder) {
 	numbers(c, &s.Full)
 	numbers(c, &s.Told, &s.First, &s.Last)
-	list(c, &s.Recent, codeNumber)
+	list(c, &s.Recent, codeHash)
 	list(c, &s.Awaited, func(c coder, o *report.OriginID) {
 		texts(c, &o.Producer)
 		numbers(c, &o.Boot, &o.Counter)
 	})
 }
 
+// read takes a sender from the start of their first thread.
+func (s *sender) read(c coder) {
+	s.code(c)
+	c.r.Rest()
+}
+
 func (x index) sender(id uint64) (s sender) {
-	x.load(key(sendersTable, id), s.code)
+	x.load(key(threadsTable, id), s.read)
 	return s
 }
 
 // known returns a sender, which settle then saves.
 func (s *sorter) known(id uint64) *sender {
-	if s.senders[id] == nil {
-		s.senders[id] = &sender{}
-		isNew := !s.load(key(sendersTable, id), s.senders[id].code)
-		if first := threadOf(id, 0); isNew && s.threads[first] == nil {
-			s.threads[first] = &thread{}
-		}
-	}
-	return s.senders[id]
+	s.touched[id] = true
+	return &s.thread(id).known
 }
+
+// notFirst is in the name of every thread but a sender's first, which has the sender's own key.
+const notFirst = 1 << 63
 
 // threadOf names a sender's nth thread.
 func threadOf(sender uint64, n int) uint64 {
-	return hashOf("sender", strconv.FormatUint(sender, 36), strconv.Itoa(n))
+	if n == 0 {
+		return sender
+	}
+	return notFirst | hashOf("sender", strconv.FormatUint(sender, 36), strconv.Itoa(n))
 }
 
 // noteRecent follows the sorting of one of a sender's threads.
@@ -86,13 +92,13 @@ func (x index) ownRows(r *row) iter.Seq[*row] {
 
 // callsOf gives the first and the last call since a time of each sender that a writer may be.
 func (x index) callsOf(writer call.Writer, bits int, oldest time.Time) (found []call.Caller) {
-	for senders := range x.scan(key(sendersTable), key(sendersTable, writer.FirstSender(bits)), false) {
+	for senders := range x.scan(key(threadsTable), key(threadsTable, writer.FirstSender(bits)), false) {
 		id := lastNumber(senders.Key())
-		if call.WriterOf(id, bits) != writer {
+		if id >= notFirst || call.WriterOf(id, bits) != writer {
 			break
 		}
 		var known sender
-		if decode(senders.Value(), known.code); known.Last >= oldest.Unix() {
+		if decode(senders.Value(), known.read); known.Last >= oldest.Unix() {
 			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.First, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.Last, 0)})
 		}
 	}

@@ -38,7 +38,7 @@ func (g signs) lead(sign uint64) claim {
 
 func (g signs) setLead(sign uint64, lead claim) {
 	g.leads[sign] = lead
-	g.put(key(leadsTable, sign), encode(lead.code))
+	g.store(key(leadsTable, sign), lead.code)
 }
 
 // replace takes a thread's new parts in place of its old ones.
@@ -62,7 +62,7 @@ func (g signs) enter(sign uint64, c claim) {
 	if c == lead {
 		return
 	}
-	g.put([]byte(c.Key), encode(c.code))
+	g.store([]byte(c.Key), c.code)
 	if lead.Key == "" || c.Key <= lead.Key {
 		g.setLead(sign, c)
 	}

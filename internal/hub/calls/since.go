@@ -9,6 +9,9 @@ import (
 // ErrLostVersion means that rows may have vanished since a version, and nothing says which.
 var ErrLostVersion = errors.New(`this "since" is from before a restore; ask for the whole list again`)
 
+// mostPassed ends a page that has gone through so many changes which later ones replace.
+const mostPassed = 5000
+
 // Changes is a page of what has changed since a version.
 type Changes struct {
 	Rows []Row
@@ -17,16 +20,26 @@ type Changes struct {
 	Next string
 }
 
-// noteChange gives a row the present version. Its last is forgotten, unless an ID has ended with it.
+// logged is a row's change, or with no Row the end of its ID.
+type logged struct {
+	ID  string
+	Row uint64
+}
+
+func (l *logged) code(c coder) {
+	texts(c, &l.ID)
+	numbers(c, &l.Row)
+}
+
+// noteChange gives a row the present version.
 func (ed *editor) noteChange(e *edit) {
-	if e.was != nil {
-		ed.put(key(changedTable, e.was.Changed), nil)
-	}
 	if e.was != nil && (e.Parts == 0 || e.ID != e.was.ID) {
-		ed.put(key(changedTable, ed.head.Counts.Version), []byte(e.was.ID))
+		ed.log(changedTable, ed.head.Counts.Version, (&logged{ID: e.was.ID}).code)
 		ed.head.Counts.Version++
 	}
-	e.Changed = ed.head.Counts.Version
+	if e.Changed = ed.head.Counts.Version; e.Parts > 0 {
+		ed.log(changedTable, e.Changed, (&logged{e.ID, e.number()}).code)
+	}
 }
 
 // Since returns the rows that have changed after a Counts.Version, in the order of their last change. One that changes again while the pages are read comes again.
@@ -60,24 +73,29 @@ func (x index) knowsChangesSince(version uint64) error {
 
 func (x index) since(version uint64, q *Query) Changes {
 	page := Changes{Rows: []Row{}, Gone: []string{}}
-	for stored := range x.scan(key(changedTable), key(changedTable, version+1), false) {
-		id, changed := string(stored.Value()), lastNumber(stored.Key())
-		if len(page.Rows)+len(page.Gone) == q.Limit {
+	work := 0
+	for changed, stored := range x.logAfter(changedTable, version) {
+		if work++; len(page.Rows)+len(page.Gone) == q.Limit || work-mostPassed > q.Limit {
 			page.Next = strconv.FormatUint(changed-1, 10)
 			break
 		}
-		r := x.rowByID(hashOf(id))
-		stands := r != nil && r.ID == id
-		if stands && r.Changed != changed { // another row has taken the ID over, and has its own place
+		var l logged
+		decode(stored, l.code)
+		r := x.row(l.Row)
+		if l.Row == 0 {
+			if heir := x.rowByID(hashOf(l.ID)); heir != nil && heir.ID == l.ID {
+				continue // it has its own place
+			}
+		} else if isLast := r != nil && r.Changed == changed; !isLast {
 			continue
 		}
-		if stands && q.fits(r) {
+		if r != nil && q.fits(r) {
 			if shown := x.present(r, math.MaxInt, q.History); q.Also == nil || q.Also(&shown) {
 				page.Rows = append(page.Rows, shown)
 				continue
 			}
 		}
-		page.Gone = append(page.Gone, id)
+		page.Gone = append(page.Gone, l.ID)
 	}
 	return page
 }

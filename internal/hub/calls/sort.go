@@ -22,20 +22,19 @@ const (
 type sorter struct {
 	index
 	head *head
-	// messages and threads are those that it has read or changed. settle writes the unsaved messages, and sorts the unsorted threads.
-	messages          map[uint64]*message
-	threads           map[uint64]*thread
-	unsaved, unsorted map[uint64]bool
+	// messages and threads are those that it has read or changed. settle writes the unsaved messages, sorts the unsorted threads, and writes those and the touched.
+	messages                   map[uint64]*message
+	threads                    map[uint64]*thread
+	unsaved, unsorted, touched map[uint64]bool
 	// reread has the messages that have got a better reading.
-	reread  map[uint64]bool
-	senders map[uint64]*sender
-	// unborn has the numbers of rows that the store cannot have, since the messages that would begin them are new.
-	unborn map[uint64]bool
+	reread map[uint64]bool
+	logs   map[byte]logEnd
 	memo   *memo
 }
 
 func newSorter(x index, at *head, m *memo) *sorter {
-	return &sorter{x, at, map[uint64]*message{}, map[uint64]*thread{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[uint64]*sender{}, map[uint64]bool{}, m}
+	type set = map[uint64]bool
+	return &sorter{index: x, head: at, memo: m, messages: map[uint64]*message{}, threads: map[uint64]*thread{}, unsaved: set{}, unsorted: set{}, touched: set{}, reread: set{}, logs: map[byte]logEnd{}}
 }
 
 // take takes in the entry after the head's last.
@@ -45,6 +44,7 @@ func (s *sorter) take(e *call.Entry) {
 		s.head.Counts.Version = max(s.head.Counts.Version, uint64(max(e.Restored.UnixMicro(), 0)))
 	}
 	s.head.Restored = e.Restored
+	s.learnThreads()
 	add, decide := s.add, s.decide
 	if s.head.Upgraded = s.head.Upgraded || e.Format < call.Format; s.head.Upgraded {
 		add, decide = upgrade{s, e.Format}.add, upgrade{s, e.Format}.decide
@@ -91,7 +91,11 @@ func (s *sorter) reading(messageKey uint64) *scene.Message { return &s.message(m
 
 func (s *sorter) thread(id uint64) *thread {
 	if s.threads[id] == nil {
-		s.threads[id] = s.storedThread(id)
+		if s.memo.lacksThread(id) {
+			s.threads[id] = &thread{}
+		} else {
+			s.threads[id] = s.storedThread(id)
+		}
 	}
 	return s.threads[id]
 }
@@ -123,7 +127,6 @@ func (s *sorter) keep(reading *scene.Message) {
 		s.head.Awaited -= oneIf(m.Awaited)
 		m.Awaited = false
 		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
-		s.unborn[scene.RowOf(call.Ref{Key: reading.Key})] = true
 	}
 	m.Producer, m.Call = reading.Producer, reading.Call
 	for _, sender := range m.Callers() {
@@ -176,7 +179,7 @@ func (s *sorter) join(id, sender uint64, m *message) {
 
 // joinFamily puts a message that names no device in the thread of the one that it corrects, with any of its own corrections that came first.
 func (s *sorter) joinFamily(m *message) {
-	familyOf := func(messageKey uint64) uint64 { return hashOf("family", strconv.FormatUint(messageKey, 36)) }
+	familyOf := func(messageKey uint64) uint64 { return notFirst | hashOf("family", strconv.FormatUint(messageKey, 36)) }
 	own := familyOf(m.Key)
 	if s.threadOf(m, 0) == 0 {
 		s.join(own, 0, m)
@@ -228,20 +231,21 @@ func (s *sorter) settle() []*edit {
 		t := s.thread(id)
 		signs.follow(sorted[id])
 		rows.replace(t.Parts, sorted[id])
-		t.Parts = sorted[id]
-		s.put(key(threadsTable, id), encode(t.code))
+		t.Parts, s.touched[id] = sorted[id], true
 		if t.Sender != 0 {
 			s.known(t.Sender).noteRecent(id, t)
 		}
 	}
 	edits := rows.finish()
 	for messageKey := range s.unsaved {
-		s.put(key(messagesTable, messageKey), encode(s.message(messageKey).code))
+		s.store(key(messagesTable, messageKey), s.message(messageKey).code)
 		s.memo.messages.Remove(messageKey)
 	}
-	for id, known := range s.senders {
-		s.put(key(sendersTable, id), encode(known.code))
+	for id := range s.touched {
+		s.memo.noteThread(id)
+		s.store(key(threadsTable, id), s.thread(id).code)
 	}
+	s.writeLogs()
 	*s = *newSorter(s.index, s.head, s.memo)
 	return edits
 }

@@ -22,12 +22,13 @@ func (x index) stands(q Query, version uint64, rows []Row, next string) bool {
 		}
 		senders[rows[i].sender] = rows[i].sender != 0
 	}
-	for stored := range x.scan(key(changedTable), key(changedTable, version+1), false) {
-		id := string(stored.Value())
-		if changes++; changes > mostChanges || shown[id] {
+	for _, stored := range x.logAfter(changedTable, version) {
+		var l logged
+		decode(stored, l.code)
+		if changes++; changes > mostChanges || shown[l.ID] {
 			return false
 		}
-		r := x.rowByID(hashOf(id))
+		r := x.row(l.Row)
 		if r != nil && (senders[r.Sender] || q.fits(r) && (next == "" || q.compare(q.keyOf(r.standing(), end), end.from) <= 0)) {
 			return false
 		}

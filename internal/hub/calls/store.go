@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/wire"
@@ -45,6 +46,19 @@ func openStoreOn(disk vfs.FS, path string) (store, error) {
 		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	//ZZ
+	if z := os.Getenv("Z"); z != "" {
+		var cache, mem, l0, comp, block int
+		fmt.Sscan(z, &cache, &mem, &l0, &comp, &block)
+		options.CacheSize, options.MemTableSize, options.L0CompactionThreshold, options.L0StopWritesThreshold = int64(cache)<<20, uint64(mem)<<20, l0, 50
+		options.Levels[0].BlockSize = block << 10
+		for i := range options.Levels {
+			options.Levels[i].Compression = func() *sstable.CompressionProfile {
+				return []*sstable.CompressionProfile{sstable.SnappyCompression, sstable.NoCompression, sstable.MinLZCompression}[comp]
+			}
+		}
+	}
+	//YY
 	var db *pebble.DB
 	var err error
 	opened := make(chan struct{})

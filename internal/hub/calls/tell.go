@@ -33,12 +33,6 @@ const (
 	turnGap = 250 * time.Millisecond
 )
 
-// Each caller is listed under everyone, and under late too if the call took over lateAfter to be committed.
-const (
-	everyone = iota
-	late
-)
-
 // listedCaller is one with the cloudlet, if any, that needs no telling.
 type listedCaller struct {
 	call.Caller
@@ -59,25 +53,25 @@ func milliOf(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
 
 func (s *sorter) listCaller(c listedCaller) {
 	s.head.Mark++
-	if s.put(key(callersTable, everyone, s.head.Mark), encode(c.code)); timeOfMark(s.head.Mark).Sub(c.At) > lateAfter {
-		s.put(key(callersTable, late, s.head.Mark), encode(c.code))
+	if s.log(callersTable, s.head.Mark, c.code); timeOfMark(s.head.Mark).Sub(c.At) > lateAfter {
+		s.log(lateTable, s.head.Mark, c.code)
 	}
 }
 
-// callersAfter goes through a list from after a mark, with each caller's own.
-func (x index) callersAfter(list, mark uint64) iter.Seq2[uint64, listedCaller] {
+// callersAfter goes through a log of callers from after a mark, with each one's own.
+func (x index) callersAfter(table byte, after uint64) iter.Seq2[uint64, listedCaller] {
 	return func(yield func(uint64, listedCaller) bool) {
-		for callers := range x.scan(key(callersTable, list), key(callersTable, list, mark+1), false) {
+		for mark, stored := range x.logAfter(table, after) {
 			var c listedCaller
-			if decode(callers.Value(), c.code); !yield(lastNumber(callers.Key()), c) {
+			if decode(stored, c.code); !yield(mark, c) {
 				return
 			}
 		}
 	}
 }
 
-func (x index) lastMark(list uint64) uint64 {
-	for callers := range x.scan(key(callersTable, list), nil, true) {
+func (x index) lastMark(table byte) uint64 {
+	for callers := range x.scan(key(table), nil, true) {
 		return lastNumber(callers.Key())
 	}
 	return 0
@@ -151,14 +145,14 @@ func (f *follower) turn(x index, now time.Time) {
 		f.recent = newCallerFilter(now)
 		f.seen = milliOf(f.recent.since)
 	}
-	for mark, c := range x.callersAfter(everyone, f.seen) {
+	for mark, c := range x.callersAfter(callersTable, f.seen) {
 		f.seen = mark
 		f.recent.add(c.Sender)
 		f.match(c)
 	}
 	f.recent.age(now)
 	f.takePosted(x, now)
-	lastLate := x.lastMark(late)
+	lastLate := x.lastMark(lateTable)
 	f.tellers = slices.DeleteFunc(f.tellers, func(t *teller) bool {
 		ended := t.ended.Load()
 		for ; ended && len(t.open) > 0; t.open = t.open[1:] {
@@ -242,7 +236,7 @@ func mayGoWith(c listedCaller, written time.Time) bool {
 // addLate adds to the news the next late callers who may have written what the hubs are done with.
 func (t *teller) addLate(x index, now time.Time) {
 	read := 0
-	for mark, c := range x.callersAfter(late, t.Through) {
+	for mark, c := range x.callersAfter(lateTable, t.Through) {
 		knownThere := c.knownAt == t.cloudlet && mark > t.linked
 		if t.Through = mark; mayGoWith(c, t.DoneUntil) && !knownThere {
 			t.news.Late, t.late = append(t.news.Late, c.Caller), now

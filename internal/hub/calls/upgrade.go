@@ -52,7 +52,7 @@ func (u upgrade) number(table, name uint64) (n uint64) {
 }
 
 func (u upgrade) setNumber(table, name, n uint64) {
-	u.put(key(upgradeTable, table, name), encode(func(c coder) { numbers(c, &n) }))
+	u.store(key(upgradeTable, table, name), func(c coder) { numbers(c, &n) })
 }
 
 // keptUnder returns the key of the message that another key stands for.

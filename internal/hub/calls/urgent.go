@@ -102,10 +102,9 @@ func (s standing) keyAt(now uint64) []byte {
 
 // list puts a row in each table that pages are read from.
 func (x index) list(r *row) {
-	x.put(r.lineKey(), encode(r.listing.code))
-	x.put(key(changedTable, r.Changed), []byte(r.ID))
+	x.store(r.lineKey(), r.listing.code)
 	if r.line() != closedLine {
-		x.put(r.standing().urgentKey(), encode(r.brief().code))
+		x.store(r.standing().urgentKey(), r.brief().code)
 	}
 }
 

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -20,41 +21,44 @@ const (
 	mostWordBytes = 8 << 10
 )
 
-// wordsOf returns a text's words and numbers, without capitals or accents. Each Chinese character is a word.
-func wordsOf(text string) []string {
-	var plain strings.Builder
-	plain.Grow(len(text))
+// appendPlain appends a text's words and numbers, without capitals or accents, and with a space after each. Each Chinese character is a word.
+func appendPlain(plain []byte, text string) []byte {
 	for _, r := range norm.NFKD.String(text) {
 		switch r = unicode.ToLower(r); {
+		case 'a' <= r && r <= 'z':
+			plain = append(plain, byte(r))
 		case r == 'đ':
-			plain.WriteByte('d')
+			plain = append(plain, 'd')
 		case r >= utf8.RuneSelf && unicode.Is(unicode.Han, r):
-			plain.WriteString(" " + string(r) + " ")
+			plain = append(plain, " "+string(r)+" "...)
 		case unicode.IsLetter(r) || unicode.IsDigit(r):
-			plain.WriteRune(r)
-		case !unicode.IsMark(r):
-			plain.WriteByte(' ')
+			plain = utf8.AppendRune(plain, r)
+		case r < utf8.RuneSelf || !unicode.IsMark(r):
+			plain = append(plain, ' ')
 		}
 	}
-	return strings.Fields(plain.String())
+	return append(plain, ' ')
 }
 
-func isNumber(word string) bool { return strings.Trim(word, "0123456789") == "" }
+func isNumber(word string) bool {
+	return !strings.ContainsFunc(word, func(r rune) bool { return r < '0' || r > '9' })
+}
 
 // wordSet has each word once, with a space on either side.
 type wordSet string
 
 func (s wordSet) with(texts ...string) wordSet {
-	var all strings.Builder
-	all.WriteString(max(string(s), " "))
+	const usualBytes = 256
+	all, sought := append(make([]byte, 0, usualBytes), max(s, " ")...), make([]byte, 0, usualBytes)
 	add := func(word string) {
-		if all.Len()+len(word) < mostWordBytes && !strings.Contains(all.String(), " "+word+" ") {
-			all.WriteString(word + " ")
+		sought = append(append(append(sought[:0], ' '), word...), ' ')
+		if len(all)+len(word) < mostWordBytes && !bytes.Contains(all, sought) {
+			all = append(all, sought[1:]...)
 		}
 	}
 	for _, text := range texts {
 		digits := ""
-		for _, word := range wordsOf(text) {
+		for word := range strings.FieldsSeq(string(appendPlain(sought[:0], text))) {
 			if add(word); !isNumber(word) {
 				digits = ""
 			} else if digits += word; len(digits) >= phoneDigits {
@@ -63,7 +67,7 @@ func (s wordSet) with(texts ...string) wordSet {
 			}
 		}
 	}
-	return wordSet(all.String())
+	return wordSet(all)
 }
 
 // Search holds what a row's words must all have.
@@ -71,7 +75,7 @@ type Search []string
 
 // NewSearch returns an empty Search for a text without a word or a number.
 func NewSearch(text string) (s Search) {
-	for words := wordsOf(text); len(words) > 0; {
+	for words := strings.Fields(string(appendPlain(nil, text))); len(words) > 0; {
 		numbers := slices.IndexFunc(append(words, "end"), func(word string) bool { return !isNumber(word) })
 		switch digits := strings.Join(words[:numbers], ""); {
 		case len(digits) >= phoneDigits:

@@ -153,8 +153,13 @@ func EchoOf(c *call.Call) uint64 {
 // RowOfEvent names the row of the crowd that calls about an event's own scene.
 func RowOfEvent(event uint64) uint64 { return nameOf(event, "event") }
 
-// RowOf names the row that a message begins.
-func RowOf(first call.Ref) uint64 { return nameOf(first.Key, "row", string(rune(first.As))) }
+// RowOf names the row that a message begins. A call's has the message's own key, so that an index can keep the two together.
+func RowOf(first call.Ref) uint64 {
+	if first.As == call.Filed {
+		return first.Key
+	}
+	return nameOf(first.Key, "row", string(rune(first.As)))
+}
 
 // finish returns a draft as a Part, once all its sender's messages are sorted.
 func (d *draft) finish() Part {

@@ -138,8 +138,9 @@ func Leading(items iter.Seq[Item]) (first Item) {
 // History goes through sorted items, as Show wants them.
 func History(items []Item) func(newestFirst bool) iter.Seq[Item] {
 	return func(newestFirst bool) iter.Seq[Item] {
-		ordered := slices.Clone(items)
-		if newestFirst {
+		ordered := items
+		if newestFirst && len(items) > 1 {
+			ordered = slices.Clone(items)
 			slices.Reverse(ordered)
 		}
 		return slices.Values(ordered)
