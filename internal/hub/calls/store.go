@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/wire"
@@ -33,7 +32,7 @@ type store struct {
 	health context.Context
 }
 
-// openStore returns a store that holds up to about 128 MB in memory. With an eighth of that, each call costs twice as much.
+// openStore returns a store that holds up to about 64 MB in memory. journal/calls-index.md has the figures.
 func openStore(path string) (store, error) { return openStoreOn(vfs.Default, path) }
 
 func openStoreOn(disk vfs.FS, path string) (store, error) {
@@ -42,23 +41,12 @@ func openStoreOn(disk vfs.FS, path string) (store, error) {
 	}
 	health, fail := context.WithCancelCause(context.Background())
 	options := &pebble.Options{
-		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 128 << 20, MemTableSize: 32 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
+		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 64 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	//ZZ
-	if z := os.Getenv("Z"); z != "" {
-		var cache, mem, l0, comp, block int
-		fmt.Sscan(z, &cache, &mem, &l0, &comp, &block)
-		options.CacheSize, options.MemTableSize, options.L0CompactionThreshold, options.L0StopWritesThreshold = int64(cache)<<20, uint64(mem)<<20, l0, 50
-		options.Levels[0].BlockSize = block << 10
-		for i := range options.Levels {
-			options.Levels[i].Compression = func() *sstable.CompressionProfile {
-				return []*sstable.CompressionProfile{sstable.SnappyCompression, sstable.NoCompression, sstable.MinLZCompression}[comp]
-			}
-		}
-	}
-	//YY
+	// With Pebble's own 4, each call costs a tenth more, and pages no less.
+	options.L0CompactionThreshold, options.L0StopWritesThreshold = 12, 50
 	var db *pebble.DB
 	var err error
 	opened := make(chan struct{})

@@ -36,7 +36,7 @@ func (g *Gallery) dueBackfills() (backfills []backfill) {
 			backfills = append(backfills, backfill{item, &r})
 		}
 	}
-	for _, item := range slices.Backward(g.ledger.Photos()) {
+	for _, item := range slices.Backward(g.unfinished()) {
 		fetched := func(other *ledger.Item) bool { return !other.Pinned() }
 		if !g.whole(item) && g.hasRoomFor(item.Photo.ID) || item.Pinned() && !slices.ContainsFunc(g.ledger.ItemsOf(item.Photo.ID), fetched) {
 			backfills = append(backfills, backfill{item, nil})

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/durable"
@@ -32,6 +33,8 @@ type files struct {
 	writing sync.Mutex
 	mu      sync.RWMutex
 	sizes   map[photo.ID]int
+	// removals counts the files that have been deleted.
+	removals atomic.Uint64
 }
 
 func openFiles(dir string) (*files, error) {
@@ -144,6 +147,7 @@ func (f *files) remove(id photo.ID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.sizes, id)
+	f.removals.Add(1)
 }
 
 // sweep deletes the files that are not to be kept, and were last written before a time.

@@ -53,6 +53,7 @@ type Gallery struct {
 	members func(*ranking.Ranking) (members, error)
 	mutes   atomic.Pointer[mutes]
 	files   *files
+	lacking lacking
 	// unkept has the photos for which the hub has no room.
 	unkept atomic.Pointer[map[photo.ID]bool]
 	// old is what an earlier release's gallery held, until it is imported.

@@ -65,6 +65,7 @@ func (g *Gallery) Lead(ctx context.Context) error {
 	g.resume()
 	var committed time.Time
 	var followed <-chan struct{}
+	var at place
 	for ok := true; ok; ok = wait(ctx, photoBatchGap/2, g.wakeLeader, followed) {
 		batch := g.dueBatch(committed)
 		if len(batch) > 0 {
@@ -75,16 +76,27 @@ func (g *Gallery) Lead(ctx context.Context) error {
 			}
 		}
 		// Taken before reading, so that no change is missed.
-		if changed := g.ledger.Changed(); changed != followed || len(batch) > 0 {
-			followed = changed
+		changed, was := g.ledger.Changed(), at
+		if at = (place{g.ledger.CallEntries(), g.ledger.Facts()}); at.calls != g.ledger.CallEntries() {
+			at = place{}
+		}
+		if changed != followed && !at.hasOnlyCallsAfter(was) || len(batch) > 0 {
 			g.follow(batch)
 		}
+		followed = changed
 		g.takePublished()
 		g.takeLikely()
 	}
 	loops.Wait()
 	g.tell(func(time.Time) { g.plan.standDown(); g.published, g.likely = nil, nil })
 	return nil
+}
+
+// place is how far the ledger has come. It is zero if that changed while it was read.
+type place struct{ calls, facts uint64 }
+
+func (p place) hasOnlyCallsAfter(was place) bool {
+	return p.calls > was.calls && p.facts-was.facts == p.calls-was.calls
 }
 
 // recall tells the plan of the previews that are here, in whole or in part.

@@ -75,7 +75,7 @@ func (g *Gallery) lackingParts() (parts []part) {
 			parts = append(parts, part{id, have})
 		}
 	}
-	for _, item := range slices.Backward(g.ledger.Photos()) {
+	for _, item := range slices.Backward(g.unfinished()) {
 		lacks(item.Photo.ID, item.Photo.Size)
 	}
 	if older := parts[min(len(parts), newestParts):]; len(older) > newestParts {

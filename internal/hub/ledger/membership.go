@@ -45,6 +45,8 @@ type Members struct {
 	// basis and closings are worked out only once an item lies within the cuts.
 	basis    func() (*step.Basis, error)
 	closings func() ([]scoped, error)
+	// places gives each event's index in the scheme. It follows a basis that did not fail.
+	places func() map[uint64]int
 
 	mu            sync.Mutex
 	photos, texts sorted
@@ -85,6 +87,14 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 			slog.Warn("a ranking goes without photos and texts", "epoch", record.Epoch, "revision", record.Revision, "error", err)
 		}
 		return b, err
+	})
+	m.places = sync.OnceValue(func() map[uint64]int {
+		b, _ := m.basis()
+		places := map[uint64]int{}
+		for i := range b.Scheme.Events {
+			places[uint64(b.Scheme.Events[i].ID)] = i
+		}
+		return places
 	})
 	m.closings = sync.OnceValues(func() ([]scoped, error) {
 		b, err := m.basis()

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/photo"
-	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -104,8 +103,8 @@ func (m *Members) Setting(producer string, event uint64) (s Setting) {
 	if err != nil {
 		return s
 	}
-	i := slices.IndexFunc(b.Scheme.Events, func(e catalog.ViewEvent) bool { return uint64(e.ID) == event })
-	if i < 0 {
+	i, known := m.places()[event]
+	if !known {
 		return s
 	}
 	e, cuts := &b.Scheme.Events[i], m.Cuts(producer)
