@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step"
 )
 
 // move takes the first cloudlet 80 km away.
@@ -47,4 +48,22 @@ func TestPeopleWhoMoveWithTheirCloudletTellOfOneEvent(t *testing.T) {
 	s.move()
 	s.say(3, "Fire at Heron Market", unpinned)
 	s.want(s.after(2), "fire", 9)
+}
+
+func TestAStepThatIsSkippedAfterItRanLeavesNoLabels(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 1)
+	s.plain(0, 10)
+	skipped := s.step("")
+	if _, err := s.fold.Next(skipped); err != nil {
+		t.Fatal(err)
+	}
+	s.fold.Skip(skipped, nil)
+	checkpoint := step.Start()
+	checkpoint.Catalog.LastID = 7
+	s.fold.Resume(checkpoint)
+	s.epoch++
+	if r := s.rank(); len(r.Events) != 1 || len(r.Moved) > 0 {
+		t.Errorf("%s, and moves %v", brief(r), r.Moved)
+	}
 }

@@ -31,7 +31,8 @@ type Fold struct {
 	names    map[*rules.Rules]rulesNames
 	closings *closings
 	// labels are by producer.
-	labels map[string]*labels
+	labels     map[string]*labels
+	unlabelled unlabelled
 
 	// ranked holds the epochs that have a ranking, rising, and snapshots those of
 	// them that a later step may need. No later step revises a settled one.
@@ -103,6 +104,7 @@ type Outcome struct {
 
 // Next runs the next step. A Learn has no outcome.
 func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
+	f.label()
 	if record.Start != nil {
 		f.state, f.provisional = step.Start(), true
 		if err := json.Unmarshal(record.Start, f.state); err != nil || f.state.Catalog == nil {
@@ -148,9 +150,7 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	result.Join(in.Rules, record.Joined)
 	f.state = result.State
 	f.Pass(record, result.Snapshot)
-	for i, p := range record.Producers {
-		f.labelsOf(p).note(record.Index, result.Snapshot, result.Scheme, source.members[i])
-	}
+	f.unlabelled = unlabelled{record, result.Snapshot, result.Scheme, source.members}
 	outcome := &Outcome{Ranking: result.Publish(record, *in), Districts: result.Districts, Scheme: result.Scheme, Windows: source.windows, top: result.Shown, source: source, snapshot: result.Snapshot}
 	if f.provisional {
 		outcome.Ranking.Provisional, outcome.Ranking.Complete = true, false

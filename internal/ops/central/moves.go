@@ -58,6 +58,22 @@ func (l *labels) note(index uint64, ranked *step.Snapshot, s *tally.Scheme, memb
 	}
 }
 
+// unlabelled is the last ranking. It labels its reports only when the fold goes on, since it may yet be skipped.
+type unlabelled struct {
+	record   *ranking.Step
+	snapshot *step.Snapshot
+	scheme   *tally.Scheme
+	members  [][]tally.Member
+}
+
+func (f *Fold) label() {
+	last := f.unlabelled
+	for i, members := range last.members {
+		f.labelsOf(last.record.Producers[i]).note(last.record.Index, last.snapshot, last.scheme, members)
+	}
+	f.unlabelled = unlabelled{}
+}
+
 // Moves implements step.Source.
 func (s *source) Moves(scheme *tally.Scheme) (all step.Moved, err error) {
 	if scheme != s.counted {
@@ -74,9 +90,13 @@ func (s *source) Moves(scheme *tally.Scheme) (all step.Moved, err error) {
 	return all, err
 }
 
-// Skip is Pass for a Rank step that the fold cannot run. It labels the reports as the step's snapshot, which may be nil, counts
+// Skip is Pass for a Rank step that the fold cannot run, or has just run with a wrong outcome. It labels the reports as the step's snapshot, which may be nil, counts
 // them. That leaves out a producer whose reports are gone, and so does that cloudlet's own book.
 func (f *Fold) Skip(record *ranking.Step, snapshot *step.Snapshot) {
+	if f.unlabelled.record == record {
+		f.unlabelled = unlabelled{}
+	}
+	f.label()
 	f.Pass(record, snapshot)
 	if snapshot == nil || f.rules[record.Rules] == nil {
 		return
