@@ -20,7 +20,10 @@
   | With any excess that would rank | 1 | `TestALongAnswerLeavesNothingUnexamined` |
   | **With an excess of two deviations** | 4 | None |
 
-  It is in doubt too if no other county reports. Eight storms of 5 to 400 cloudlets had `more` in the same 4 of 48 rankings as before. A disaster that fits in one county will have it more often.
+  It is in doubt too if no other county reports. Eight storms of 5 to 400 cloudlets had `more` in the same 4 of 48 rankings as before.
+  **That figure was luck.** Where reports are sampled, a county was passed over as a guard that is not divided. Once it was weighed, `more` stood in 22 of the 48.
+  Asking a sample for another county and five deviations gave 3 of 48, but found nothing in 24 scenes that the towns' windows had missed. So counties count only where every report is known.
+  At a heavy load, an outage across the only county that reports can still be hidden.
 - **Still open:** The four are 30 km wide, across towns whose homes also lose power, so that the excess is within chance. `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden` is marked as a known bug.
   Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart.
 - **Tried and failed:** Listing every such kind that outweighs the last row put two to six groups of households in every ranking of every large storm, and failed `proof.TestNoShapeHidesAHeavyGroup`.

@@ -41,9 +41,6 @@ type attempt struct {
 	least uint64
 	// moved holds what the last of them moves at each producer, or nil where that is unknown.
 	moved []*message.Moved
-	// sharedIn holds the answers under shared, the last scheme whose shares were wanted.
-	shared   *tally.Scheme
-	sharedIn []*bounds.Partial
 
 	// taught is the lesson that it goes on from, or nil.
 	taught *lesson

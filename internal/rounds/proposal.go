@@ -128,8 +128,7 @@ func (c *Coordinator) missing(p *peer, epoch int64) ranking.Missing {
 
 func (a *attempt) holders() (all []Holders) {
 	for _, event := range a.result.Shown {
-		shares := a.Shares(a.result.Scheme, event.Index)
-		all = append(all, a.holdersOf(a.result.Scheme.Events[event.Index].ID, func(i int) uint64 { return shares[i] }))
+		all = append(all, a.holdersOf(a.result.Scheme.Events[event.Index].ID, event.ShareOf))
 	}
 	return all
 }

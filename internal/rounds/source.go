@@ -3,7 +3,6 @@ package rounds
 import (
 	"slices"
 
-	"crest/internal/base/contain"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
@@ -89,23 +88,6 @@ func sampleQuestion(p *peer, k *knowledge, r *rules.Rules, q tally.Query) *quest
 		size = min(size, sample.Limit*usualVoteBytes)
 	}
 	return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: size}
-}
-
-// Meanwhile runs a step's work while it waits for answers. A panic recurs in the step, when that asks for the result.
-func (a *attempt) Meanwhile(work func()) {
-	a.c.config.Background(func() { _ = contain.Run(func() error { work(); return nil }) })
-}
-
-// Shares implements step.Source.
-func (a *attempt) Shares(s *tally.Scheme, event int) []uint64 {
-	if a.shared != s {
-		a.shared, a.sharedIn = s, a.partials(s)
-	}
-	shares := make([]uint64, len(a.known))
-	for i, partial := range a.sharedIn {
-		shares[i], _ = partial.Event(event)
-	}
-	return shares
 }
 
 // Evidence implements step.Source.

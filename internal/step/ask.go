@@ -110,7 +110,7 @@ func (r *run) growLeftovers() error {
 	lesson := r.learnInput()
 	heavy, _ := r.leftovers(r.evidence.unmatched)
 	for _, g := range heavy[:min(len(heavy), 2*r.k)] {
-		lesson.Heavy = append(lesson.Heavy, g.guard)
+		lesson.Heavy = append(lesson.Heavy, g.guard())
 	}
 	if len(lesson.Heavy) == 0 {
 		return nil

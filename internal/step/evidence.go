@@ -125,17 +125,29 @@ func (r *run) addEvidence(samples [][]tally.Drawn) {
 			e.sites = append(e.sites, r.Rules.Site(p.ID))
 		}
 	}
-	e.items = make([]learn.Evidence, 0, len(e.items))
-	for i, sample := range samples {
+	parallel.Each(len(samples), func(i int) {
 		// Of a vote that is drawn twice, the denser sample gives the weight. A later word has none.
-		all := slices.Concat(e.drawn[i], sample)
+		all := slices.Concat(e.drawn[i], samples[i])
 		slices.SortFunc(all, func(a, b tally.Drawn) int {
 			return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(min(b.Weight, 1), min(a.Weight, 1)), cmp.Compare(a.Weight, b.Weight))
 		})
 		e.drawn[i] = slices.CompactFunc(all, func(a, b tally.Drawn) bool { return a.Seq == b.Seq })
-		e.items = r.appendItems(e.items, i, e.drawn[i])
-	}
+	})
+	e.items = r.itemsOf(e.drawn)
 	r.noteHeld(e.items)
+}
+
+// itemsOf returns the reports of trouble in each producer's sample.
+func (r *run) itemsOf(samples [][]tally.Drawn) []learn.Evidence {
+	size := 0
+	for _, sample := range samples {
+		size += len(sample)
+	}
+	items := make([]learn.Evidence, 0, size)
+	for producer, sample := range samples {
+		items = r.appendItems(items, producer, sample)
+	}
+	return items
 }
 
 // appendItems appends a producer's reports of trouble, as learning takes them.

@@ -143,7 +143,7 @@ func (r *run) unseen() bool {
 
 // examine learns what it can from heavy guards, and returns those that are heavy afterwards.
 func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
-	early := r.estimateGuards(r.early, among(heavy))
+	early := r.estimateGuards(r.early, heavy)
 	// Where more of the finest guards are heavy than can be listed, they hold a dense crowd, and an event would stand out from it.
 	inCrowd := func(g guard.Sum) bool { return len(heavy) == mostHeavy && g.Score < 2*heavy[mostHeavy-1].Score }
 	isNews := func(g guard.Sum) bool { return g.Key.Divisible() || !inCrowd(g) && !r.wellSampled(g, early[g.Key]) }
@@ -154,7 +154,7 @@ func (r *run) examine(heavy []guard.Sum) ([]guard.Sum, error) {
 	if err := r.addLatest(); err != nil {
 		return nil, err
 	}
-	estimates, strides := r.estimateGuards(r.evidence.unmatched, among(heavy)), map[guard.Key]uint64{}
+	estimates, strides := r.estimateGuards(r.evidence.unmatched, heavy), map[guard.Key]uint64{}
 	for _, g := range heavy {
 		if !r.wellSampled(g, estimates[g.Key]) && len(strides) < lookGuards {
 			strides[g.Key] = max(g.Score/r.Rules.MaxWeight()/lookVotes, 1)
@@ -269,7 +269,7 @@ func (r *run) listUnresolved(heavy []guard.Sum) {
 	guards := r.unresolved
 	leftovers, doubted := r.leftovers(r.withPatches())
 	for _, g := range leftovers {
-		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard.String() }) {
+		if !slices.ContainsFunc(guards, func(u ranking.Unresolved) bool { return u.Guard == g.guard().String() }) {
 			r.unresolved = append(r.unresolved, g.unresolved(r.Rules))
 		}
 	}

@@ -3,14 +3,13 @@ package step
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
-	"sync"
 
 	"crest/internal/base/entries"
 	"crest/internal/step/catalog"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
-	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -49,11 +48,8 @@ func (p Plan) early(s *tally.Scheme) tally.Query {
 type ahead struct {
 	// planned is the epoch's plan, once the step has one.
 	planned Plan
-	// early is the sample of the unmatched votes up to the learning cut, which all weighed earlyMass.
-	early     []*learn.Evidence
-	earlyMass uint64
-	// earlyGuards has all the guards of each of those votes.
-	earlyGuards func() [][]guard.Key
+	// early is the sample of the unmatched votes up to the learning cut.
+	early []*learn.Evidence
 	// latest is that of the votes since then that were unmatched under latestUnder, by producer.
 	latest      [][]tally.Drawn
 	latestUnder *tally.Scheme
@@ -132,10 +128,7 @@ func (r *run) prepare() (surged bool, err error) {
 		return false, err
 	}
 	f := r.forecast()
-	if r.setEarly(r.evidence.unmatched); f.Guards {
-		r.earlyGuards() // while the cut is still ahead
-		r.groupAhead()
-	}
+	r.early = r.evidence.unmatched
 	counted, seen := r.scheme.Digest, len(r.evidence.items)
 	if r.latest, err = r.source.Latest(r.scheme, r.planned.UnmatchedStride, r.planned.Districts, f); err != nil {
 		return false, err
@@ -158,11 +151,6 @@ func (r *run) prepare() (surged bool, err error) {
 		err = r.growLate(surges)
 	}
 	return r.scheme.Digest != counted, err
-}
-
-func (r *run) setEarly(items []*learn.Evidence) {
-	r.early, r.earlyMass = items, loadOf(items...).Mass
-	r.earlyGuards = sync.OnceValue(func() [][]guard.Key { return guardsOf(items, func(guard.Key) bool { return true }) })
 }
 
 func (r *run) addLatest() error {
@@ -236,8 +224,8 @@ func (r *run) forecast() Forecast {
 // although learning found no event in them. A guard that was divided before
 // stays so until it is much lighter, which keeps the links quiet.
 func (r *run) divideCrowded(threshold uint64) {
-	for key, e := range r.estimateGuards(r.evidence.unmatched, sharedBy(crowd/2, r.evidence.unmatched)) {
-		if !key.Divisible() || 4*e.score < threshold || e.reporters < crowd/2 {
+	for key, e := range r.crowdedGuards(r.evidence.unmatched, crowd/2, (threshold+3)/4) {
+		if !key.Divisible() {
 			continue
 		}
 		if _, wasDivided := r.State.Divided[key]; wasDivided || 5*e.score >= 2*threshold && e.reporters >= crowd {
@@ -246,58 +234,45 @@ func (r *run) divideCrowded(threshold uint64) {
 	}
 }
 
-// gained is what the latest sample holds under a scheme: its unmatched
-// votes, their mass, and the guards that a crowd of them count under, with what those held before.
+// gained is what the latest sample holds under a scheme.
 type gained struct {
-	under          *tally.Scheme
-	items          []*learn.Evidence
-	mass           uint64
+	under *tally.Scheme
+	items []*learn.Evidence
+	// guards has those that a crowd of the items count under, if they weigh at least bar. before is what those held before.
 	guards, before map[guard.Key]estimate
+	bar            uint64
+	// pace is the items' mass, in 1,024ths of the earlier ones'.
+	pace uint64
 }
 
-// weighLatest brings r.gained up to the scheme.
+// weighLatest brings r.gained's items up to the scheme.
 func (r *run) weighLatest() {
 	if r.gained.under != r.scheme {
-		latest := r.latestUnmatched()
-		r.gained = gained{under: r.scheme, items: latest, guards: r.estimateGuards(latest, sharedBy(crowd, latest))}
-		maps.DeleteFunc(r.gained.guards, func(_ guard.Key, e estimate) bool { return e.reporters < crowd })
-		r.gained.before = map[guard.Key]estimate{}
-		for _, item := range latest {
-			r.gained.mass += item.Weight
-		}
+		r.gained = gained{under: r.scheme, items: r.latestUnmatched(), bar: math.MaxUint64}
+		r.gained.pace = whole * loadOf(r.gained.items...).Mass / max(loadOf(r.early...).Mass, 1)
 	}
 }
 
-// weighEarly brings r.gained.before up to the guards that have gained at least so much. Most often none has.
-func (r *run) weighEarly(gain uint64) {
-	wanted := map[guard.Key]bool{}
-	for key, e := range r.gained.guards {
-		if _, known := r.gained.before[key]; !known && e.score >= gain {
-			wanted[key], r.gained.before[key] = true, estimate{}
-		}
-	}
-	if len(wanted) == 0 || len(r.early) == 0 {
+// weighGains brings r.gained up to the guards that have gained at least so much. It goes lower, since the next call's gain may be less.
+func (r *run) weighGains(gain uint64) {
+	if r.weighLatest(); gain >= r.gained.bar {
 		return
 	}
-	maps.Copy(r.gained.before, r.weighGuards(r.early, parallel.Map(r.earlyGuards(), func(keys []guard.Key) (some []guard.Key) {
-		for _, key := range keys {
-			if wanted[key] {
-				some = append(some, key)
-			}
-		}
-		return some
-	})))
+	g, wanted := &r.gained, guard.Divided{}
+	g.bar = gain / 3
+	g.guards = r.crowdedGuards(g.items, crowd, g.bar)
+	for key := range g.guards {
+		wanted[key] = true
+	}
+	g.before = r.weighGuards(r.early, guardsBy(r.early, wanted.Table().Held))
 }
 
 // surges returns the guards that seem to weigh least, and have gained far more since the learning cut than
 // their share of all unmatched votes would give them. Of a divided guard, only that gain is weighed.
 func (r *run) surges(least uint64) (surges []guard.Sum) {
-	r.weighLatest()
-	r.weighEarly(least / 3)
-	const one = 1 << 10
-	pace := one * r.gained.mass / max(r.earlyMass, 1)
+	r.weighGains(least / 3)
 	for key, e := range r.gained.guards {
-		usual := r.gained.before[key].score * pace / one
+		usual := r.gained.before[key].score * r.gained.pace / whole
 		if e.score < usual+max(least/3, usual/2) {
 			continue
 		}
@@ -342,12 +317,10 @@ func (r *run) focus(heavy []guard.Sum) []guard.Key {
 
 // latestUnmatched returns the votes since the learning cut that still count under guards.
 func (r *run) latestUnmatched() (unmatched []*learn.Evidence) {
-	for i, sample := range r.latest {
-		items := r.appendItems(nil, i, sample)
-		for n := range items {
-			if r.scheme == r.latestUnder || r.scheme.Guards(&items[n].Features, items[n].Site) && !r.deferred.explains(&items[n]) {
-				unmatched = append(unmatched, &items[n])
-			}
+	items := r.itemsOf(r.latest)
+	for i := range items {
+		if item := &items[i]; r.scheme == r.latestUnder || r.scheme.Guards(&item.Features, item.Site) && !r.deferred.explains(item) {
+			unmatched = append(unmatched, item)
 		}
 	}
 	slices.SortStableFunc(unmatched, func(a, b *learn.Evidence) int { return cmp.Compare(a.Reporter, b.Reporter) })

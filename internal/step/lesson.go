@@ -39,7 +39,6 @@ func (r *run) recount() ([]guard.Sum, error) {
 			return nil, err
 		}
 	}
-	r.groupAhead()
 	return r.weigh()
 }
 
@@ -79,15 +78,14 @@ func (r *run) settleAsTaught() error {
 	r.catalog, r.ahead, r.evidence = l.catalog, l.ahead, l.evidence.matchesOf(kept)
 	r.scheme, r.schemeOf = l.Scheme, schemeParts{l.catalog, len(l.crowdedIn)}
 	r.latest, r.gained, r.counts = own(l.ahead.latest), gained{}, nil
-	r.setEarly(slices.DeleteFunc(slices.Clone(l.ahead.early), func(item *learn.Evidence) bool {
+	r.early = slices.DeleteFunc(slices.Clone(l.ahead.early), func(item *learn.Evidence) bool {
 		_, stays := slices.BinarySearch(kept, item.Producer)
 		return !stays
-	}))
+	})
 	r.addEvidence(own(l.evidence.drawn))
 	if err := cmp.Or(r.noteRankingBefore(), r.keepDivided(l.crowdedIn, 0)); err != nil {
 		return err
 	}
-	r.groupAhead()
 	heavy, err := r.weigh()
 	if err == nil {
 		r.listUnresolved(heavy)

@@ -39,7 +39,7 @@ func (r *run) counted() *Result {
 		id := r.scheme.Events[scored.Index].ID
 		description, _ := describer.Describe(id)
 		result.Events = append(result.Events, ranking.Event{
-			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: scored.Cloudlets,
+			Rank: i + 1, ID: id.String(), Score: scored.Score, Reporters: scored.Reporters, Disputed: scored.Disputed, Cloudlets: len(scored.Holders),
 			Trend: ranking.Unknown, Description: description, Photos: []ranking.Photo{},
 		})
 	}

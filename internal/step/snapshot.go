@@ -108,11 +108,7 @@ func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	for _, scored := range r.shown {
 		e := r.scheme.Events[scored.Index]
 		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy, Reporters: scored.Reporters, Disputed: scored.Disputed, District: r.homeID(scored.Index)}
-		for i, score := range r.source.Shares(r.scheme, scored.Index) {
-			if score > 0 {
-				shares.Holders, shares.Scores = append(shares.Holders, i), append(shares.Scores, score)
-			}
-		}
+		shares.Holders, shares.Scores = scored.Holders, scored.Shares
 		s.Events, s.Plan.Scores[e.ID] = append(s.Events, shares), scored.Score
 	}
 	s.Catalog = r.catalog.Publish(s.ranks).Shown()

@@ -1,6 +1,8 @@
 package step
 
 import (
+	"slices"
+
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -24,8 +26,6 @@ type Source interface {
 	Top(s *tally.Scheme, k int, f Forecast) (Top, error)
 	// Districts returns the highest of each district's events, as Top does. It follows a Top of the same scheme.
 	Districts(s *tally.Scheme, q Quota) ([][]Scored, error)
-	// Shares returns each producer's part of the score of an event that Top or Districts has returned.
-	Shares(s *tally.Scheme, event int) []uint64
 	// Earlier returns, by ruling, how many people's reports each closing that was made
 	// within the window closed. It follows a Top of the same scheme.
 	Earlier(s *tally.Scheme) map[uint64]uint64
@@ -69,17 +69,26 @@ type Scored struct {
 	tally.Sum
 	// Members counts the reports that the event counts.
 	Members tally.ByKind
-	// Cloudlets is how many producers have a share in the score.
-	Cloudlets int
+	// Holders are the positions of the producers that have a share in the score, rising, and Shares follows them.
+	Holders []int
+	Shares  []uint64
 }
 
-// AddShare adds one producer's share of the event.
-func (s *Scored) AddShare(sum tally.Sum, members tally.ByKind) {
+// AddShare adds the next producer's share of the event.
+func (s *Scored) AddShare(producer int, sum tally.Sum, members tally.ByKind) {
 	s.Add(sum)
 	s.Members.Add(members)
 	if sum.Score > 0 {
-		s.Cloudlets++
+		s.Holders, s.Shares = append(s.Holders, producer), append(s.Shares, sum.Score)
 	}
+}
+
+// ShareOf returns a producer's part of the score.
+func (s *Scored) ShareOf(producer int) uint64 {
+	if at, holds := slices.BinarySearch(s.Holders, producer); holds {
+		return s.Shares[at]
+	}
+	return 0
 }
 
 // Forecast is the step's guess at what Top will say. A source may use it to

@@ -125,7 +125,6 @@ type run struct {
 	learnt, teaches bool
 	ahead
 	scoping
-	grouping groupingAhead
 
 	top Top
 	// leaders are each district's events. shown are those and top's, by rank.

@@ -23,9 +23,10 @@ func (r *run) trends(all *Snapshot, district string, k int) []ranking.Trend {
 		earlier[e.ID] = e
 	}
 	sameProducers := slices.Equal(before.Producers, now.Producers)
+	stayed, remains := alsoIn(now.Producers, before.Producers), alsoIn(before.Producers, now.Producers)
 	for i, e := range now.Events {
 		was, ranked := earlier[e.ID]
-		score, old := now.sharedWith(before, e), before.sharedWith(now, was)
+		score, old := e.from(stayed), was.from(remains)
 		switch {
 		case slices.Contains(now.Reshaped, e.ID.String()), 2*score < e.total(), 2*old < was.total():
 		case !ranked && !sameProducers && score < before.threshold(k): // It may have been there, unranked.
@@ -42,10 +43,22 @@ func (r *run) trends(all *Snapshot, district string, k int) []ranking.Trend {
 	return trends
 }
 
-// sharedWith returns the part of an event's score that is from producers which other has too.
-func (s *Snapshot) sharedWith(other *Snapshot, e Shares) (score uint64) {
+// alsoIn tells which of some producers are among others. Both rise.
+func alsoIn(producers, others []string) []bool {
+	found := make([]bool, len(producers))
+	for i, id := range producers {
+		for len(others) > 0 && others[0] < id {
+			others = others[1:]
+		}
+		found[i] = len(others) > 0 && others[0] == id
+	}
+	return found
+}
+
+// from returns the part of an event's score that is from some of its snapshot's producers.
+func (e Shares) from(producers []bool) (score uint64) {
 	for i, holder := range e.Holders {
-		if _, shared := slices.BinarySearch(other.Producers, s.Producers[holder]); shared {
+		if producers[holder] {
 			score += e.Scores[i]
 		}
 	}

@@ -134,7 +134,7 @@ func (r *run) lighteners(unmatched []*learn.Evidence, heavy uint64) map[int]bool
 			taken[key] = true
 		}
 	}
-	weights, lightens := r.estimateGuards(unmatched, func(key guard.Key) bool { return taken[key] }), map[int]bool{}
+	weights, lightens := r.weighGuards(unmatched, guardsOf(unmatched, func(key guard.Key) bool { return taken[key] })), map[int]bool{}
 	for i, event := range events {
 		if slices.ContainsFunc(keys[i], func(key guard.Key) bool { return weights[key].score >= heavy }) {
 			lightens[event] = true

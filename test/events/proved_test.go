@@ -108,6 +108,15 @@ func TestAnOutageThatIsWiderThanATownIsNotHidden(t *testing.T) {
 	}
 }
 
+func TestAWideOutageIsNotHiddenFromASampleThatHasAnotherCounty(t *testing.T) {
+	t.Parallel()
+	s := newScene(t, 2)
+	s.say(3000, homeTroubles, within(15_000, at(-45_000, -60_000)))
+	if err := hidesOutageWithin(15_000, s, 300, 3000, 0, homeTroubles); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden(t *testing.T) {
 	t.Parallel()
 	var hidden error

@@ -49,6 +49,7 @@ type Map struct {
 	edges     []edge
 	index     *rtree.RTree
 	grid      func() *Grid
+	inland    func() []bool
 }
 
 // New checks the districts and indexes them.
@@ -72,7 +73,7 @@ func New(districts []District) (*Map, error) {
 			polygons++
 		}
 	}
-	m.index, m.grid = rtree.BulkLoad(items), sync.OnceValue(m.drawGrid)
+	m.index, m.grid, m.inland = rtree.BulkLoad(items), sync.OnceValue(m.drawGrid), sync.OnceValue(m.findInland)
 	return m, nil
 }
 
@@ -125,6 +126,13 @@ func (m *Map) Find(id string) (int, bool) {
 // At returns the district that holds p, border included. Of several it is the smallest, as a city
 // within a county is, and then the first.
 func (m *Map) At(p geo.Point) (int, bool) {
+	if m != nil && m.grid().holds(p) && m.inland()[m.grid().cellOf(p)] {
+		return m.grid().At(p), true
+	}
+	return m.atByBorders(p)
+}
+
+func (m *Map) atByBorders(p geo.Point) (int, bool) {
 	holders := m.holding(p)
 	if len(holders) == 0 {
 		return 0, false

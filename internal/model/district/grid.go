@@ -35,8 +35,7 @@ func (m *Map) drawGrid() *Grid {
 	g.columns, g.rows = width/g.side+1, height/g.side+1
 	g.cells = slices.Repeat([]int16{-1}, int(g.columns*g.rows))
 	for cell := range g.columns * g.rows {
-		centre := geo.Point{Lat: low.Lat + int32(cell/g.columns*g.side+g.side/2), Lon: low.Lon + int32(cell%g.columns*g.side+g.side/2)}
-		if d, inside := m.At(centre); inside {
+		if d, inside := m.atByBorders(g.centre(cell)); inside {
 			g.cells[cell] = int16(d)
 		}
 	}
@@ -47,6 +46,34 @@ func (m *Map) drawGrid() *Grid {
 	}
 	g.spread()
 	return g
+}
+
+// findInland tells which of the grid's cells lie wholly in their district.
+func (m *Map) findInland() []bool {
+	g := m.grid()
+	inland := slices.Repeat([]bool{true}, len(g.cells))
+	for _, e := range m.edges {
+		low := g.cellOf(geo.Point{Lat: min(e.a.Lat, e.b.Lat), Lon: min(e.a.Lon, e.b.Lon)})
+		high := g.cellOf(geo.Point{Lat: max(e.a.Lat, e.b.Lat), Lon: max(e.a.Lon, e.b.Lon)})
+		for west := low; west <= high; west += g.columns {
+			clear(inland[west : west+(high-low)%g.columns+1])
+		}
+	}
+	for cell := range inland {
+		if inland[cell] {
+			_, inland[cell] = m.atByBorders(g.centre(int64(cell)))
+		}
+	}
+	return inland
+}
+
+func (g *Grid) centre(cell int64) geo.Point {
+	return geo.Point{Lat: g.southWest.Lat + int32(cell/g.columns*g.side+g.side/2), Lon: g.southWest.Lon + int32(cell%g.columns*g.side+g.side/2)}
+}
+
+func (g *Grid) holds(p geo.Point) bool {
+	north, east := int64(p.Lat)-int64(g.southWest.Lat), int64(p.Lon)-int64(g.southWest.Lon)
+	return min(north, east) >= 0 && north < g.rows*g.side && east < g.columns*g.side
 }
 
 // spread gives each empty cell the district of the nearest that has one.

@@ -84,9 +84,10 @@ func (f *File) Windows(reader *tally.Reader, producers []ranking.StepProducer) (
 	f.readTo(r, now, runtime.GOMAXPROCS(0))
 	var windows []*tally.Window
 	for _, p := range producers {
-		read := r.of(cmp.Or(f.logs[p.ID], noLog))
+		log := cmp.Or(f.logs[p.ID], noLog)
+		read := r.of(log)
 		if f.onward {
-			read.votes = tally.After(read.votes, tally.Start(p.Cuts))
+			read.slide(tally.Start(p.Cuts), max(next[log]-read.rows, 0))
 		}
 		windows = append(windows, &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts, Votes: slices.Clip(read.votes)})
 	}
@@ -160,6 +161,13 @@ func (f *File) warm(rows []row) {
 		touched += report[len(report)-1]
 	}
 	runtime.KeepAlive(touched)
+}
+
+// slide drops the votes up to a seq, and makes room for more. To grow later, while a step holds the votes, would take their memory twice.
+func (l *readLog) slide(faded uint64, more int) {
+	if l.votes = tally.After(l.votes, faded); len(l.votes)+more > cap(l.votes) {
+		l.votes = append(make([]tally.Vote, 0, len(l.votes)+more+more/4), l.votes...)
+	}
 }
 
 // take adds the n votes that have been written past the end of votes. A muted one has no Seq.

@@ -38,7 +38,7 @@ func Recount(reports Reports, steps *ranking.Steps, snapshot *step.Snapshot, sco
 	})
 	rows := func(events []step.Scored) (rows []ranking.Event) {
 		for i, e := range events {
-			rows = append(rows, ranking.Event{Rank: i + 1, ID: scheme.Events[e.Index].ID.String(), Score: e.Score, Reporters: e.Reporters, Disputed: e.Disputed, Cloudlets: e.Cloudlets})
+			rows = append(rows, ranking.Event{Rank: i + 1, ID: scheme.Events[e.Index].ID.String(), Score: e.Score, Reporters: e.Reporters, Disputed: e.Disputed, Cloudlets: len(e.Holders)})
 		}
 		return rows
 	}

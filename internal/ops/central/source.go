@@ -71,17 +71,20 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 	}
 	s.counted, s.members = scheme, make([][]tally.Member, len(s.windows))
 	s.sums = each(len(s.windows), func(i int) *tally.Sums {
-		return s.windows[i].CountWith(scheme, func(m tally.Member) { s.members[i] = append(s.members[i], m) })
+		members := make([]tally.Member, 0, len(tally.After(s.windows[i].Votes, tally.Start(s.windows[i].Cuts))))
+		sums := s.windows[i].CountWith(scheme, func(m tally.Member) { members = append(members, m) })
+		s.members[i] = members
+		return sums
 	})
 	events := make([]step.Scored, len(scheme.Events))
-	for _, sums := range s.sums {
+	for producer, sums := range s.sums {
 		top.All.Add(sums.All)
 		top.Unmatched.Add(sums.Unmatched)
 		top.Totals.Add(sums.Totals)
 		top.Closed.Add(sums.Closed)
 		for i, sum := range sums.Events {
 			events[i].Index = i
-			events[i].AddShare(sum, sums.Members[i])
+			events[i].AddShare(producer, sum, sums.Members[i])
 		}
 	}
 	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })
@@ -102,15 +105,6 @@ func (s *source) Earlier(scheme *tally.Scheme) map[uint64]uint64 {
 		w.Censuses.AddEarlier(counts, scheme, w.Cuts)
 	}
 	return counts
-}
-
-// Shares implements step.Source.
-func (s *source) Shares(_ *tally.Scheme, event int) []uint64 {
-	shares := make([]uint64, len(s.sums))
-	for i, sums := range s.sums {
-		shares[i] = sums.Events[event].Score
-	}
-	return shares
 }
 
 // Guards implements step.Source.

@@ -123,12 +123,14 @@ func (f *fleet) guards(t failer, least uint64, limit int) []guard.Sum {
 func (f *fleet) countTop(k int) (want []step.Scored) {
 	for index := range f.events {
 		total := step.Scored{Index: index}
-		for _, sums := range f.sums {
+		for producer, sums := range f.sums {
 			total.Score += sums.Events[index].Score
 			total.Reporters += sums.Events[index].Reporters
 			total.Disputed += sums.Events[index].Disputed
 			total.Members.Add(sums.Members[index])
-			total.Cloudlets += int(min(sums.Events[index].Score, 1))
+			if score := sums.Events[index].Score; score > 0 {
+				total.Holders, total.Shares = append(total.Holders, producer), append(total.Shares, score)
+			}
 		}
 		if total.Score > 0 {
 			want = append(want, total)

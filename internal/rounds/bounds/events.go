@@ -91,10 +91,10 @@ func scored(partials []*Partial, totals []interval, k, events int) (top []step.S
 		top = append(top, step.Scored{Index: total.index})
 		places[total.index] = len(top)
 	}
-	for _, p := range partials {
+	for producer, p := range partials {
 		for _, e := range p.events {
 			if place := places[e.Index]; place > 0 {
-				top[place-1].AddShare(e.Sum, e.Members)
+				top[place-1].AddShare(producer, e.Sum, e.Members)
 			}
 		}
 	}

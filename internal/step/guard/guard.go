@@ -39,12 +39,12 @@ func Heaviest(sums []Sum, limit int) []Sum {
 // for the whole earth. Each size is laid out three times, shifted diagonally by
 // thirds, so any group that spans at most a third of the size lies whole in one window.
 // The table holds the logarithm of a third of each size.
-var thirds = [...]uint32{15, 12, 10, 8, 6}
+var thirds = [Sizes]uint32{15, 12, 10, 8, 6}
 
 const (
-	// Shifts is how many windows of each size hold a point.
-	Shifts       = 3
-	districtSize = 6144
+	// Shifts is how many windows of each of the Sizes hold a point.
+	Shifts, Sizes = 3, 5
+	districtSize  = 6144
 )
 
 // Table is Divided for a count, which asks it some 30 times for each report.
@@ -78,6 +78,11 @@ func (t Table) slot(key Key) *uint64 {
 // a key more than once.
 func (t Table) Keys(keys []Key, f *feature.Features) []Key {
 	return walk(keys, f, func(key Key) (counts, finer bool) { divided := *t.slot(key) != 0; return !divided, divided })
+}
+
+// Held appends those of a report's guards that the table holds, as far as it holds a coarser one of the report's too.
+func (t Table) Held(keys []Key, f *feature.Features) []Key {
+	return walk(keys, f, func(key Key) (counts, finer bool) { held := *t.slot(key) != 0; return held, held })
 }
 
 // All appends every guard that a report could count under, whichever are divided.
@@ -136,18 +141,26 @@ func oneIf(b bool) int {
 	return 0
 }
 
+// Window numbers the window around p among those of one size and shift. Size 0 is the coarsest.
+func Window(p geo.Point, size, shift int) uint64 {
+	column, row := windowAt(p, thirds[size], uint32(shift))
+	return uint64(column)<<32 | uint64(row)
+}
+
+func windowAt(p geo.Point, third, shift uint32) (column, row uint32) {
+	const origin = 360 * geo.UnitsPerDegree // keeps coordinates positive
+	return (uint32(p.Lon+origin)>>third - shift) / Shifts, (uint32(p.Lat+origin)>>third - shift) / Shifts
+}
+
 // windows appends the windows around p, from the coarsest on, for a kind or else for any.
 func (r route) windows(keys []Key, p geo.Point, kind feature.Kind) []Key {
-	const origin = 360 * geo.UnitsPerDegree // keeps coordinates positive
-	x, y := uint32(p.Lon+origin), uint32(p.Lat+origin)
 	keys, finer := r.take(keys, windowKey(uint64(kind), uint64(kind), 0))
 	for level := 0; finer && level < len(thirds); level++ {
 		divided := 0
 		for shift := range uint32(Shifts) {
 			third := thirds[level]
-			size, offset := uint32(Shifts)<<third, shift<<third
-			column, row := (x-offset)>>third/Shifts, (y-offset)>>third/Shifts
-			left, bottom := column*size+offset, row*size+offset
+			column, row := windowAt(p, third, shift)
+			left, bottom := (column*Shifts+shift)<<third, (row*Shifts+shift)<<third
 			district := scatter(uint64(left/districtSize)<<32 | uint64(bottom/districtSize))
 			corner := scatter(uint64(level)<<56 | uint64(kind)<<48 | uint64(column)<<24 | uint64(row))
 			key := windowKey(district, corner, corner>>32+uint64(2*shift))

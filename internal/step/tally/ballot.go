@@ -21,6 +21,8 @@ type ballot struct {
 	// trouble is what it is about, and over what a dispute says is over.
 	trouble feature.Trouble
 	over    *feature.Ending
+	// lasting, unless it is nil, is the vote. Its trouble then has only its Kind, until a dispute needs more.
+	lasting *Vote
 	// keys are its guards, if it is unmatched and they were asked for.
 	keys []guard.Key
 	// forward is zero unless the vote passes on a report of trouble.
@@ -93,6 +95,13 @@ type dispute struct {
 // decide takes one reporter's ballots, newest first.
 func (j *judge) decide(ballots []ballot) {
 	j.turn++
+	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.stance == feature.Disputing }) {
+		for i := range ballots {
+			if b := &ballots[i]; b.lasting != nil {
+				b.trouble = b.lasting.Trouble()
+			}
+		}
+	}
 	j.follow(ballots)
 	j.disputes = j.disputes[:0]
 	for i := range ballots {

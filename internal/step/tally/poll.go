@@ -68,7 +68,7 @@ func (p poll) judged() iter.Seq[[]ballot] {
 		defer spareGroups.Put(groups)
 		for i := range boxes {
 			boxes[i] = spareBoxes.Get().(*box)
-			defer spareBoxes.Put(boxes[i])
+			defer boxes[i].spare()
 		}
 		for part := range parts {
 			wanted := func(h head, _ uint64) bool {
@@ -88,6 +88,12 @@ func (p poll) judged() iter.Seq[[]ballot] {
 type box struct {
 	ballots []ballot
 	keys    []guard.Key
+}
+
+// spare empties the box, so that it keeps no vote alive, and leaves it to the next poll.
+func (b *box) spare() {
+	clear(b.ballots)
+	spareBoxes.Put(b)
 }
 
 // The memory of a poll serves the next, or it would be most of the garbage.
@@ -116,8 +122,13 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	var held []catalog.Held
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
-			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, trouble: vote.Trouble(), over: vote.Over, value: uint32(value), worth: uint32(value),
+			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, over: vote.Over, value: uint32(value), worth: uint32(value),
 			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq],
+		}
+		if b.trouble.Kind = vote.Kind; len(run.Older) == 0 {
+			b.lasting = vote
+		} else {
+			b.trouble = vote.Trouble()
 		}
 		if b.stance != feature.Aside {
 			held = p.closed.appendHeld(held[:0], vote)
