@@ -42,9 +42,11 @@ func Heaviest(sums []Sum, limit int) []Sum {
 var thirds = [Sizes]uint32{15, 12, 10, 8, 6}
 
 const (
-	// Shifts is how many windows of each of the Sizes hold a point.
-	Shifts, Sizes = 3, 5
-	districtSize  = 6144
+	// Sizes is how many sizes of window there are.
+	Sizes = 5
+	// Shifts is how many windows of each size hold a point.
+	Shifts       = 3
+	districtSize = 6144
 )
 
 // Table is Divided for a count, which asks it some 30 times for each report.
