@@ -23,6 +23,7 @@ func init() {
 	o, sources := generate.Daily(), rules.Sources{Window: "6"}
 	var scenario sim.Scenario
 	var seeds, jobs int
+	var limit time.Duration
 	var startFromCase func() error
 	cmd := &cobra.Command{
 		Use:   "tail",
@@ -38,6 +39,9 @@ A line for each epoch gives the delay until a ranking had every healthy cloudlet
 			}
 			if min(seeds, jobs) < 1 {
 				return errors.New("give --seeds and --jobs of at least 1")
+			}
+			if limit > 0 {
+				scenario.StopAt = time.Now().Add(limit)
 			}
 			all := tail{out: cmd.OutOrStdout()}
 			var group errgroup.Group
@@ -55,6 +59,7 @@ A line for each epoch gives the delay until a ranking had every healthy cloudlet
 	startFromCase = addWorkloadFlags(f, &o)
 	f.IntVar(&seeds, "seeds", 1, "how many workloads to run, from --seed on")
 	f.IntVar(&jobs, "jobs", 4, "how many of them run at once")
+	f.DurationVar(&limit, "stop-after", 0, "end each run at its next epoch once this much real time has passed")
 	f.IntVar(&sources.K, "k", 25, "length of a ranking")
 	f.IntVar(&sources.DistrictK, "district-k", 0, "length of a ranking for each district")
 	addLineFlags(f, &scenario)
@@ -96,7 +101,11 @@ func (t *tail) run(o generate.Options, sources rules.Sources, s sim.Scenario) er
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.epochs += int(o.Duration / o.Epoch)
+	for _, p := range result.Published {
+		if p.Revision == 1 && !p.EndsAt.After(o.Start.Add(o.Duration)) {
+			t.epochs++
+		}
+	}
 	for _, p := range result.Covering(&s) {
 		nth := p.Epoch - s.Rules.Settings.EpochOf(o.Start) + 1
 		if nth == 1 {

@@ -196,6 +196,7 @@ func (h *hub) commit(p *rounds.Proposal) {
 	h.coordinator.Committed(p)
 	if h.world.result.Steps = append(h.world.result.Steps, p.Step); p.Step.Type == ranking.Learn {
 		h.world.result.Learnt[p.Step.Epoch] = Learnt{h.world.settings.End(p.Step.Epoch).Sub(h.world.now), len(p.Step.Missing)}
+		h.world.stopped = !h.world.StopAt.IsZero() && time.Now().After(h.world.StopAt)
 		return
 	}
 	published := Published{p.Ranking, p.Effort}

@@ -48,6 +48,8 @@ type Scenario struct {
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
 	Handover  Handover
+	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
+	StopAt time.Time
 
 	streamed *logs
 }
@@ -137,6 +139,7 @@ type world struct {
 	random   *rand.Rand
 	result   Result
 	err      error
+	stopped  bool
 
 	now       time.Time
 	agenda    agenda
@@ -178,7 +181,7 @@ func Run(s Scenario) (*Result, error) {
 	}
 
 	giveUp := settings.End(last).Add(10*healing + graceEpochs*settings.Epoch())
-	for w.err == nil && !w.hub.settled(last) {
+	for w.err == nil && !w.stopped && !w.hub.settled(last) {
 		next := heap.Pop(&w.agenda).(appointment)
 		if w.now = next.at; w.now.After(giveUp) {
 			return nil, fmt.Errorf("seed %d: the rankings up to epoch %d were never all published, with the latest complete and every report counted: "+
