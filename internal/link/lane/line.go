@@ -26,8 +26,9 @@ type Sample struct {
 	RoundTrip, Airtime time.Duration
 	// OneWay is the way there, plus the unknown difference between the two ends' clocks.
 	OneWay Tick
-	// AfterLoss says that a packet was lost shortly before it.
+	// AfterLoss says that a packet was lost shortly before it. Oldest is the first that had been unanswered.
 	AfterLoss bool
+	Oldest    Mark
 }
 
 // Crowd is how full a Line is.

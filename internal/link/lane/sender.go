@@ -39,7 +39,7 @@ type stamp struct {
 	at, left time.Time
 	mark     Mark
 	size     int
-	// retry says that it followed a timeout.
+	// retry says that it repeated a piece after a timeout. The answer to a bare probe tells whether any was lost.
 	retry bool
 }
 
@@ -235,7 +235,7 @@ func (s *sender) sent(now time.Time, p *Packet) {
 	if p.Ask {
 		s.ask, s.asked = false, p.Number
 	}
-	s.stamps = append(s.stamps[max(len(s.stamps)-2*span, 0):], stamp{p.Number, now, s.idleAt, s.Line.Mark(), size + s.Overhead, s.timeouts > 0})
+	s.stamps = append(s.stamps[max(len(s.stamps)-2*span, 0):], stamp{p.Number, now, s.idleAt, s.Line.Mark(), size + s.Overhead, s.timeouts > 0 && p.Piece != nil})
 	s.owedSince = Earlier(s.owedSince, now)
 	s.armProbe(s.idleAt)
 }
@@ -334,13 +334,13 @@ func (s *sender) acknowledge(now time.Time, a *Ack, lastPacket uint64) (shown Fe
 		roundTrip := max(now.Sub(s.stamps[i].at)-a.Hold, time.Microsecond)
 		// Timers run from when a packet has left, so its own time on the wire does not count.
 		afterLeaving := max(now.Sub(s.stamps[i].left)-a.Hold, roundTrip/2)
-		echoed := s.stamps[i]
+		echoed, oldest := s.stamps[i], s.stamps[0]
 		s.stamps = s.stamps[i+1:]
 		s.path.measure(afterLeaving, min(shown.Acked, len(s.unsent)))
 		shown.RoundTrip, shown.Lost = roundTrip, s.markOvertaken(now, a.Echo, roundTrip)
 		s.Line.Arrived(now, Sample{
 			Mark: echoed.mark, SentAt: echoed.at, Size: echoed.size, RoundTrip: roundTrip, Airtime: echoed.left.Sub(echoed.at), OneWay: a.At - tickOf(echoed.at),
-			AfterLoss: (echoed.retry || shown.Lost > 0) && now.Sub(s.owedSince) < longestLoss,
+			AfterLoss: (echoed.retry || shown.Lost > 0) && now.Sub(s.owedSince) < longestLoss, Oldest: oldest.mark,
 		})
 	}
 	if a.Echo >= s.asked {

@@ -148,7 +148,7 @@ func (f *Flow) Arrived(now time.Time, s lane.Sample) {
 	there := min(max(s.OneWay.Sub(f.emptyWay), 0), bothWays)
 	f.emptyWay = s.OneWay - lane.Tick(there/lane.TickLength)
 	for i, l := range f.lines {
-		l.countLoss(now, f.userOf(l), s.Mark[i], s.AfterLoss)
+		l.countLoss(now, f.userOf(l), s.Oldest[i], s.AfterLoss)
 		l.arrived(now, f.userOf(l), passage{s.Mark[i], int64(s.Size), s.SentAt, max(there-s.Airtime, 0)}, shortest)
 	}
 }

@@ -203,7 +203,9 @@ func (l *line) judge(now time.Time) {
 	slices.Sort(l.shown)
 	carries := max(l.shown[(len(l.shown)-1)/2], l.proven.get(now))
 	choked := l.idleAt.After(now) && now.Sub(l.shortest.sentAt) > 2*rateMemory
-	if carries < l.rate && (l.congested() || choked || carries > l.rate/2) {
+	// One packet that waited elsewhere shows far too low a rate, so a deep fall takes the word of several.
+	deepFallShown := (l.congested() || choked) && len(l.shown) >= min(len(l.users)/8, 5)
+	if carries < l.rate && (deepFallShown || carries > l.rate/2) {
 		l.fall(now, carries*usable)
 	}
 }
