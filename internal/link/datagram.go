@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"slices"
@@ -108,12 +109,22 @@ func (d datagram) signed(key ed25519.PrivateKey) datagram {
 	return d
 }
 
-// signedBy returns the datagram without its signature, and reports whether that is the key's.
-func (d datagram) signedBy(key ed25519.PublicKey) (datagram, bool) {
+// signer checks one cloudlet's signatures. It remembers the last good one, since a hello comes many times.
+type signer struct {
+	key  ed25519.PublicKey
+	good []byte
+}
+
+// verify returns the datagram without its signature, and reports whether that is the key's.
+func (s *signer) verify(d datagram) (datagram, bool) {
 	end := len(d.body) - ed25519.SignatureSize
 	if end < 0 {
 		return d, false
 	}
-	bare := datagram{d.kind, d.session, d.body[:end]}
-	return bare, ed25519.Verify(key, bare.signedText(), d.body[end:])
+	bare, whole := datagram{d.kind, d.session, d.body[:end]}, d.bytes()
+	if !bytes.Equal(whole, s.good) && !ed25519.Verify(s.key, bare.signedText(), d.body[end:]) {
+		return bare, false
+	}
+	s.good = whole
+	return bare, true
 }

@@ -33,7 +33,7 @@ func FuzzDatagram(f *testing.F) {
 		if !bytes.Equal(d.bytes(), data) {
 			t.Error("the datagram changed on a round trip")
 		}
-		if bare, signed := d.signedBy(self.public()); signed != bytes.Equal(data, bare.signed(self.key).bytes()) {
+		if bare, signed := (&signer{key: self.public()}).verify(d); signed != bytes.Equal(data, bare.signed(self.key).bytes()) {
 			t.Error("the signature covers the wrong bytes")
 		}
 		if _, _, err := h.finish(d.body, []ed25519.PublicKey{self.public()}); err == nil {

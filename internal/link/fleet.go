@@ -68,7 +68,7 @@ func (l *Listener) newMember(e config.Enrolled) (*member, error) {
 	if err := checkLink(e.ID, e.Uplink, l.epoch); err != nil {
 		return nil, err
 	}
-	m := &member{line: line{uplink: e.Uplink, epoch: l.epoch, leadership: l.leadership}, hub: l, id: e.ID, enrolled: e, key: key}
+	m := &member{line: line{uplink: e.Uplink, epoch: l.epoch, leadership: l.leadership}, hub: l, id: e.ID, enrolled: e, signer: signer{key: key}}
 	if l.aside {
 		m.added = asideOverhead
 	}

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"crypto/ed25519"
 	"log/slog"
 	"slices"
 	"sync"
@@ -20,7 +19,7 @@ type member struct {
 	hub      *Listener
 	id       string
 	enrolled config.Enrolled
-	key      ed25519.PublicKey
+	signer   // under mu
 	revoked  atomic.Bool
 	// limits are by what a reply is to, and then for the host that it last spoke from and for all others.
 	limits [asks]struct{ home, away replyLimit }
@@ -68,11 +67,11 @@ func (m *member) receive(d datagram, from route) {
 	ours := conn != nil && conn.id == d.session
 	switch d.kind {
 	case kindSpent:
-		if _, ok := d.signedBy(m.key); ok && m.uplink.DailyBytes > 0 {
+		if _, ok := m.verify(d); ok && m.uplink.DailyBytes > 0 {
 			m.noticeAt.Store(new(time.Now()))
 		}
 	case kindHello, kindVisit:
-		hello, ok := d.signedBy(m.key)
+		hello, ok := m.verify(d)
 		switch theirs := versionIn(d.body); {
 		case theirs != version:
 			m.complaints.Do(func() { slog.Error(otherVersion, "cloudlet", m.id, "its_version", theirs, "our_version", version) })

@@ -44,7 +44,7 @@ type Port struct {
 
 // visitor is an enrolled cloudlet, as a hub that does not lead sees it.
 type visitor struct {
-	key     ed25519.PublicKey
+	signer  // under mu
 	keyText string
 	work    *rate.Limiter // of handshakes
 
@@ -123,12 +123,12 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 	if v == nil {
 		return false
 	}
-	d, ok := d.signedBy(v.key)
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	d, ok := v.verify(d)
 	if !ok {
 		return false
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
 	if d.kind == kindSpent {
 		v.noticeAt = new(time.Now())
 		return false
@@ -148,7 +148,7 @@ func (p *Port) visitor(hint keyHint) *visitor {
 	if p.visitors[hint] == nil && p.fleet != nil && time.Since(p.readAt) > time.Second {
 		for _, e := range p.fleet() {
 			if key, err := config.ParsePublicKey(e.PublicKey); err == nil && p.visitors[keyHint(key)] == nil {
-				p.visitors[keyHint(key)] = &visitor{key: key, keyText: e.PublicKey, work: rate.NewLimiter(1, maxHandshakes)}
+				p.visitors[keyHint(key)] = &visitor{signer: signer{key: key}, keyText: e.PublicKey, work: rate.NewLimiter(1, maxHandshakes)}
 			}
 		}
 		p.readAt = time.Now()

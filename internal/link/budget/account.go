@@ -213,6 +213,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	switch {
+	case a.isAmple(int64(size)) && int64(size) <= a.leaseRoom(class):
 	case int64(size) > a.dayRoom(class):
 		return a.day.untilMore(), true
 	case int64(size) > a.windowRoom(class):
@@ -224,6 +225,11 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 		return leasePoll, false
 	}
 	return 0, false
+}
+
+// isAmple reports, without reading a clock, that no budget or claim can hold a packet of any class back.
+func (a *Account) isAmple(size int64) bool {
+	return a.day.limit == 0 && !a.earning() && a.epoch.total+a.claim.graceUsed.total+a.margin+size+a.reserve() < a.claim.free
 }
 
 func (a *Account) windowRoom(class Class) int64 {

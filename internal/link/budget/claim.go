@@ -51,7 +51,7 @@ type claim struct {
 	refused bool
 }
 
-func (c *claim) holds() bool { return c.grace == 0 || time.Now().Before(c.until) }
+func (c *claim) holds() bool { return c.grace == 0 || isAhead(c.until) }
 
 // freeLeft is nothing after a loss, since the lost record may have spent it.
 func (a *Account) freeLeft() int64 {
@@ -80,6 +80,9 @@ func (a *Account) countGrace(n int64) {
 }
 
 func (a *Account) claims() bool {
+	if a.isAmple(largestPacket) {
+		return false
+	}
 	free := a.freeLeft()
 	return free == 0 || free+a.claim.grace*3/4-a.claim.graceUsed.used() < largestPacket
 }
@@ -96,7 +99,7 @@ func (a *Account) Answered(refused bool, until time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := &a.claim
-	if c.refused = refused; !refused && until.After(c.until) && time.Now().Before(until) {
+	if c.refused = refused; !refused && until.After(c.until) && isAhead(until) {
 		c.until, c.graceUsed = until, meter{window: a.epoch.window}
 	}
 }
@@ -112,7 +115,7 @@ func (a *Account) AwaitsClaim() bool {
 func (a *Account) GraceIsLow() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.claimRoom(Ranking) <= 0
+	return a.claims() && a.claimRoom(Ranking) <= 0
 }
 
 // Vouch takes the cloudlet's word that no claim and no stand-in reaches into the present window.
@@ -121,7 +124,7 @@ func (a *Account) Vouch() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	most := a.claim.free + (mostLeaders-1)*a.claim.grace
-	if a.standby == 0 && time.Now().Before(a.lossEnds) && a.spent == 0 && a.epoch.used() > most {
+	if a.standby == 0 && isAhead(a.lossEnds) && a.spent == 0 && a.epoch.used() > most {
 		a.epoch = meter{limit: a.epoch.limit, window: a.epoch.window}
 		a.epoch.count(most, 0)
 	}

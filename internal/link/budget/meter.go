@@ -78,7 +78,7 @@ func (m *meter) used() int64 {
 }
 
 func (m *meter) expire() {
-	for now := time.Now(); len(m.charges) > 0 && !m.charges[0].expires.After(now); m.charges = m.charges[1:] {
+	for ; len(m.charges) > 0 && time.Until(m.charges[0].expires) <= 0; m.charges = m.charges[1:] {
 		m.total -= m.charges[0].total
 		m.photo -= m.charges[0].photo
 	}

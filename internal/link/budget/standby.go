@@ -57,7 +57,10 @@ func (a *Account) left() int64 {
 	return steps*standbyStep - a.epoch.used()
 }
 
-func (a *Account) earning() bool { return a.standby > 0 && time.Now().Before(a.lossEnds) }
+func (a *Account) earning() bool { return a.standby > 0 && isAhead(a.lossEnds) }
+
+// isAhead reads no clock for a zero time, since each packet asks several times.
+func isAhead(t time.Time) bool { return !t.IsZero() && time.Until(t) > 0 }
 
 // earned returns how many steps of the standby have been earned, and how long the next one takes.
 func (a *Account) earned() (steps int64, next time.Duration) {
