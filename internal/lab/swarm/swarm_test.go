@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -57,6 +58,7 @@ func must[T any](v T, err error) T {
 // a hundredth of the fleet loses its link. It reports the delay until a ranking has all the rest, and what the busiest hub used.
 func BenchmarkSwarm(b *testing.B) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+	defer debug.SetGCPercent(debug.SetGCPercent(300)) // One heap for all cloudlets would else stall them together.
 	o, dir, epoch := generate.Daily(), b.TempDir(), *length
 	o.Cloudlets, o.ReportsPerHour, o.Duration = *size, *load, time.Duration(*epochs)*o.Epoch
 	w := must(generate.New(o))
@@ -90,6 +92,7 @@ func BenchmarkSwarm(b *testing.B) {
 	}
 	var delays []time.Duration
 	var used usage
+	var reader *client.Client
 	for n := range *epochs {
 		number := start + int64(n)
 		end, failed := first.Settings.End(number), map[string]bool{}
@@ -108,8 +111,9 @@ func BenchmarkSwarm(b *testing.B) {
 			hubs.Hubs[leader].Kill()
 			time.AfterFunc(downFor, hubs.Hubs[leader].Revive)
 		}
-		delay := awaitRanking(ctx, client.New(c.Hubs[(leader+1)%3].URL, c.Token), number, end, failed)
-		if fmt.Printf("epoch %d: %.2f s\n", n+1, delay.Seconds()); n >= warmUp {
+		reader = client.New(c.Hubs[(leader+1)%3].URL, c.Token)
+		delay := awaitRanking(ctx, reader, number, end, failed)
+		if fmt.Printf("epoch %d: %.2f s, %d MB, %.0f CPU-s so far\n", n+1, delay.Seconds(), used.peakBytes/1e6, used.cpu); n >= warmUp {
 			delays = append(delays, delay)
 		}
 	}
@@ -127,6 +131,8 @@ func BenchmarkSwarm(b *testing.B) {
 	b.ReportMetric(used.cpu/float64(max(len(delays)-1, 1)), "cpu-s/epoch")
 	b.ReportMetric(float64(used.peakBytes)/1e6, "peak-MB")
 	b.ReportMetric(0, "ns/op")
+	stop()
+	b.ReportMetric(float64(must(check(b.Context(), reader, fleet))), "rankings-checked")
 }
 
 func readFleet(w *generate.Workload, first *rules.Rules) (fleet []*cloudlet) {
