@@ -61,3 +61,9 @@ for e62e221, and 0.50 to 0.58 s before drafts. The last push arrives at 0.37 s, 
 Timers in the simulation, at 400 cloudlets, split the hub's 40 ms after the last push: 11 to 13 for weighing the early sample under the guards that had gained since, 9 for the proofs,
 15 to 17 for the result (of which the trail is 8 to 11), and 3 to 4 for listing each event's holders. The first now lists its guards before the cut, and weighs only those that have gained enough to be a surge:
 under 1 ms. Holders are listed after the commit. A simulation with surges gave the same rounds and bytes. This has not been timed on real processes.
+
+## Long drafts leave earlier, and not together
+
+Nearly every draft left 1.5 s before the cut. Twenty of 1 KB take that long to cross a terminal, so one loss put a draft in front of its push. A draft of 600 bytes or more now leaves 3 to 8 s before a five-minute epoch's end, by a hash of the cloudlet's ID.
+With a fifth of the state case in virtual time (seeds 21 to 24, 16 epochs, no faults), the mean delay went from 1.44 to 1.26 s and the worst from 2.58 to 1.92 s, for 70 more bytes a cloudlet and epoch.
+Spreading them over the last two seconds was the first idea. It would have made half of them later.

@@ -361,7 +361,7 @@ func (u *uplink) cacheFor(task *rounds.Task) *votes.Cache {
 // the photo server find an event's reports, and the more often the nearer the cut is.
 func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) {
 	for first := true; task.Sums != nil && u.countSoFar(conn, task, cuts, first); first = false {
-		if wait, again := rounds.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
+		if wait, again := task.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
 			return
 		}
 	}

@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -16,12 +19,19 @@ const (
 	plainUntil = time.Second
 	// The drafts of a push take at most one part in draftShare of the budget.
 	draftShare = 12
-	lastLook   = 200 * time.Millisecond
+	// A cloudlet looks at its sums firstLook before the cut, and then each time that half of the rest has passed.
+	firstLook, lastLook = 3 * time.Second, 200 * time.Millisecond
+	// Long drafts would overflow a shared line if they all left at once. They are spread over a part of the epoch before firstLook.
+	longDraft, spreadShare = 600, 60
 )
 
 // worthDrafting reports whether to send a draft that takes so long to cross the link. It waits
 // for the last look that leaves it time, and one with spare packets must save more.
-func worthDrafting(crossing, left time.Duration) bool {
+func (t *Task) worthDrafting(bytes int, link Member, left time.Duration) bool {
+	crossing := link.crossing(bytes)
+	if left > firstLook && left <= t.earlyLook && bytes >= longDraft {
+		return true
+	}
 	if left >= plainUntil {
 		return crossing >= 10*time.Millisecond && left < 2*plainUntil+4*crossing
 	}
@@ -36,9 +46,19 @@ type drafts struct {
 
 // NextLook returns how long to wait before Prepare is called again, given the time left
 // until the cut, or false if the answer comes next.
-func NextLook(left time.Duration) (wait time.Duration, again bool) {
-	const first = 3 * time.Second
-	return max(left/2, left-first), left > lastLook
+func (t *Task) NextLook(left time.Duration) (wait time.Duration, again bool) {
+	switch {
+	case left > t.earlyLook:
+		return left - t.earlyLook, true
+	case left > firstLook:
+		return left - firstLook/2, true
+	}
+	return left / 2, left > lastLook
+}
+
+// earlyLookOf returns how long before the cut a cloudlet sends a long draft.
+func earlyLookOf(id string, s rules.Settings) time.Duration {
+	return firstLook + time.Duration(xxhash.Sum64String(id)%uint64(1+min(s.Epoch()/spreadShare, 2*firstLook)))
 }
 
 // Prepare counts the votes that have come so far for a current task about sums, given a window that
@@ -47,12 +67,12 @@ func NextLook(left time.Duration) (wait time.Duration, again bool) {
 func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left time.Duration) (draft []byte, urgent bool) {
 	sums := r.count(t, window)
 	most := int(link.Budget/draftShare) - t.drafts.bytes
-	if t.ID == 0 || !worthDrafting(link.crossing(most), left) {
+	if t.ID == 0 || !t.worthDrafting(most, link, left) {
 		return nil, false
 	}
 	reply := bounds.Answer(sums, t.Sums)
 	draft = r.codec(t).Encode(t.Question, &message.Answer{Draft: true, Sums: reply})
-	if len(draft) > most || !worthDrafting(link.crossing(len(draft)), left) {
+	if len(draft) > most || !t.worthDrafting(len(draft), link, left) {
 		return nil, false
 	}
 	for i := range reply.Events {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
@@ -76,8 +77,9 @@ type Task struct {
 	// Censuses are set by TakeCensuses.
 	Censuses tally.Censuses
 
-	frame  entries.Digest
-	drafts drafts
+	frame     entries.Digest
+	drafts    drafts
+	earlyLook time.Duration
 }
 
 // Received is what a message from the hub leads to. Exactly one field is set.
@@ -180,7 +182,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.tasks[task.key()] = task
+	r.tasks[task.key()], task.earlyLook = task, earlyLookOf(r.id, task.Rules.Settings)
 	r.last.asked(task, task.frame)
 	return task, nil
 }

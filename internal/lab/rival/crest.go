@@ -146,7 +146,7 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 		if draft, urgent := r.responders[i].Prepare(task, &soFar, rounds.Member{Kbps: l.Kbps, Budget: l.uplink.BudgetBytes}, left); draft != nil {
 			a.replies = append(a.replies, reply{draft, due.Add(-left), urgent})
 		}
-		wait, again := rounds.NextLook(left)
+		wait, again := task.NextLook(left)
 		if left -= wait; !again {
 			break
 		}

@@ -166,7 +166,7 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 			if draft, urgent := c.responder.Prepare(task, window, c.member(), wait); draft != nil {
 				c.send(l, task, draft, urgent)
 			}
-			if look, again := rounds.NextLook(wait); again {
+			if look, again := task.NextLook(wait); again {
 				wait = look
 			}
 		}
