@@ -30,6 +30,16 @@ Virtual time, with a fifth of the state case: 200 cloudlets, 16 districts, a fif
 
 The last two were not run apart. They explain the healthy cloudlets that the first ranking lacked: a resumed push has no draft before it, so it is 1,280 bytes and not 100, and it was still in its terminal's queue at 4 s.
 
+So the resumed push was made shorter. On seeds 21 to 24, without other faults, each change by itself:
+
+| The resumed push | Until every cloudlet counted, s |
+|---|---|
+| As the old leader had asked for it | 8.2, 4.7, 5.5, 6.9 |
+| Without spare packets | 5.3, 5.4, 6.8, 6.6 |
+| **Without the districts' latest votes,** which are useless without the earlier samples | 4.2, 3.9, 4.2, 4.2 |
+
+Those votes had been guessed at 150 bytes, and not worth the try.
+
 With 12 cloudlets and a producer that is dead for 100 s, a latecomer counted 97 s after its return, and now does after 1.1 s (`TestALatecomerCostsOneExchangeOnItsOwnLinkWhoeverFails`).
 
 **Full links.** A past epoch's job started only if a link had 6,000 bytes to spare, or else one job in three epochs for the whole fleet. Calls fill a link of 12,000, so recent epochs closed unrevised.

@@ -49,9 +49,14 @@ func (r *Responder) Resumable(now time.Time) *message.Question {
 	if late := now.Sub(t.Due(t.Rules.Settings)); late < -resumeBefore || late > resumeAfter {
 		return nil
 	}
+	push := *t.Sums
+	// The districts' latest votes are much of a push, and of no use to a hub that lacks the earlier ones.
+	if push.Latest != nil && push.Latest.Districts != "" {
+		push.Latest = nil
+	}
 	return &message.Question{
 		Epoch: t.Epoch, Urgent: true, WantEarlier: true, Check: r.last.before, Vocabulary: t.Vocabulary,
-		Frame: message.Placed{Slot: t.Frame.Slot}, Scheme: message.Placed{Slot: t.Scheme.Slot}, Sums: t.Sums,
+		Frame: message.Placed{Slot: t.Frame.Slot}, Scheme: message.Placed{Slot: t.Scheme.Slot}, Sums: &push,
 	}
 }
 
