@@ -68,3 +68,10 @@ None of these was built.
 - If a latecomer brings a new top event while an earlier producer is dead, the revision says `unexamined`, and the event waits for the next epoch. It used to wait for the dead producer.
 - A leader that did not make a ranking has no script for it, and needs all of its producers to revise it.
 - Reports that were held up for over half a window still cost the whole fleet a sample and a recount, [or a long wait](bug-producers-away-by-turns.md).
+
+## The bottleneck moved
+
+Cheap revisions came more often: 30 an epoch in the full state case. A trace showed two costs that four exchanges had hidden.
+
+- Some district gains an event in nearly every revision, so each one sent a note to every cloudlet, which then matched its whole window again. Only those with a share of a new event get one now. With 200 cloudlets and 25 revisions an epoch, 1,711 notes became 281.
+- Each revision changes the state, so it began the next `Learn` anew, even while that one's draft of the catalog was crossing the line. Revisions now wait for that part of a `Learn` with a long lead. That is 5 s for 200 cloudlets and about 25 s for 1,000, during which a healed cloudlet misses its goal of 10 s. The CPU that it saves was not measured apart.

@@ -106,7 +106,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if c.gathers() {
 		return nil, nil
 	}
-	if c.advanceAsked(); c.lostTheLatest() {
+	if c.advanceAsked(); c.lostTheLatest() || c.draftSpreads() {
 		return nil, nil
 	}
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
@@ -147,6 +147,13 @@ func byNeed(a, b *job) int {
 		return math.MaxInt64
 	}
 	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)))
+}
+
+// draftSpreads is true while a large fleet gets Learn's draft of the catalog. A revision would change
+// the state under that Learn, which would then group the whole sample again, and send another draft.
+func (c *Coordinator) draftSpreads() bool {
+	a, hasLongLead := c.regular.attempt, c.settings.Lead() > recent
+	return hasLongLead && a != nil && a.optional && !a.pastEnd()
 }
 
 // lostTheLatest is true from a restore until the next regular ranking. A past epoch would have no later

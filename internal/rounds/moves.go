@@ -159,16 +159,24 @@ func (a *attempt) recordMoves(i int, index uint64, producer *ranking.StepProduce
 
 // labels reports whether a ranking may change a producer's book, so that the cloudlet must be told of it.
 // A revision that counts the same reports for the same events does not.
-func (c *Coordinator) labels(now *counting, producer ranking.StepProducer) bool {
+func (a *attempt) labels(i int, now *counting) bool {
+	producer := now.record.Producers[i]
 	if producer.Cut == tally.Start(producer.Cuts) {
 		return false
 	}
-	last, known := c.countings.Peek(producer.LastStep)
-	if !known || producer.RemembersFrom != 0 || !last.covers(now) {
+	last, known := a.c.countings.Get(producer.LastStep)
+	if !known || producer.RemembersFrom != 0 || !last.isAlike(now) {
 		return true
 	}
-	was := last.producer(producer.ID)
-	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary
+	was, sums := last.producer(producer.ID), a.known[i].partials[now.scheme.Digest]
+	isNews := func(index int) bool {
+		if last.ranks(index) {
+			return false
+		}
+		_, most := sums.Event(index)
+		return most > 0
+	}
+	return was.Hash != producer.Hash || was.Vocabulary != producer.Vocabulary || slices.ContainsFunc(now.ranked, isNews)
 }
 
 // labelsBy returns the labels that a ranking gives an epoch's reports, or nil unless the hub can count those by itself.

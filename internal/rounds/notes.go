@@ -54,10 +54,14 @@ func (c *counting) producer(id string) ranking.StepProducer {
 	return ranking.StepProducer{}
 }
 
-// covers reports whether a revision of c's epoch ranks only events that c did, under the same rules and scheme.
-func (c *counting) covers(revision *counting) bool {
-	alike := c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme != nil && c.scheme.Digest == revision.scheme.Digest
-	return alike && !slices.ContainsFunc(revision.ranked, func(index int) bool { return !slices.Contains(c.ranked, index) })
+// isAlike reports whether a revision is of c's epoch, under the same rules and scheme.
+func (c *counting) isAlike(revision *counting) bool {
+	return c.record.Epoch == revision.record.Epoch && c.rules == revision.rules && c.scheme != nil && c.scheme.Digest == revision.scheme.Digest
+}
+
+func (c *counting) ranks(index int) bool {
+	_, found := slices.BinarySearch(c.ranked, index)
+	return found
 }
 
 // countingOf returns that of a step, or nil if the ledger cannot give it. If it will once it has fetched it, the peer's notes wait.

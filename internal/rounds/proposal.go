@@ -50,7 +50,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	p.counting.setScheme(a.result.Scheme, p.Snapshot)
 	for i, producer := range p.Step.Producers {
 		mark := p.Marks[producer.ID]
-		if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); c.labels(p.counting, producer) {
+		if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); a.labels(i, p.counting) {
 			mark.LastStep, p.Step.Producers[i].Labels = p.Step.Index, a.labelsToKeep(i, p.counting)
 		}
 		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
