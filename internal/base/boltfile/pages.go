@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"slices"
+
+	"crest/internal/base/durable"
 )
 
 // A page has a header, then its elements, and then their keys and values. The
@@ -51,15 +53,8 @@ func (p page) branch(i int64) element {
 	return element{key: key, value: end, end: end, child: native.Uint64(p[at+8:])}
 }
 
-// ErrInnerPages comes with Check's ErrDamaged if each damaged page is a leaf or is gone, and
-// none is on the way to a bucket's last key. Keys can then be appended without harm.
-var ErrInnerPages = errors.New("the other pages are sound")
-
 // ErrFreeList comes with Check's ErrDamaged if the file can still be read, since only its list of free pages is damaged.
 var ErrFreeList = errors.New("the list of free pages")
-
-// errNoPage is damage that bbolt refuses to follow.
-var errNoPage = errors.New("the page is gone")
 
 // Check returns ErrDamaged unless the pages of a file that nobody is writing fit together.
 // bbolt trusts them: a wrong count can use up the memory, a wrong child the stack, and a
@@ -78,7 +73,7 @@ func Check(path string) error {
 }
 
 func check(file io.ReaderAt, size int64) error {
-	file = &patientReader{file: file}
+	file = durable.Patient(file)
 	root, whole, err := NewestRoot(file)
 	if err != nil {
 		return err
@@ -87,7 +82,6 @@ func check(file io.ReaderAt, size int64) error {
 		return fmt.Errorf("%w: it has no root, or is cut short", ErrDamaged)
 	}
 	c := checker{file: file, pageSize: root.PageSize(), claimed: make([]bool, root.pages()), due: []uint64{root.top()}}
-	c.rightmost = map[uint64]bool{root.top(): true}
 	for len(c.due) > 0 {
 		last := len(c.due) - 1
 		number := c.due[last]
@@ -96,10 +90,7 @@ func check(file io.ReaderAt, size int64) error {
 			return fmt.Errorf("page %d: %w", number, err)
 		}
 	}
-	if err := c.freeList(root.FreeList()); err != nil {
-		return err
-	}
-	return c.innerPage
+	return c.freeList(root.FreeList())
 }
 
 type checker struct {
@@ -108,10 +99,6 @@ type checker struct {
 	claimed  []bool
 	due      []uint64
 	buffer   []byte
-	// rightmost has the pages on the way to each bucket's last key.
-	rightmost map[uint64]bool
-	// innerPage is the fault of a page that is not among them, or nil.
-	innerPage error
 }
 
 // claim reports whether some pages lie in the file, and had no other use.
@@ -141,10 +128,10 @@ func (c *checker) open(number uint64) (header page, size int64, err error) {
 		return nil, 0, ErrDamaged
 	}
 	if header, err = c.read(int64(number)*c.pageSize, headerSize); err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", err, errNoPage)
+		return nil, 0, err
 	}
 	if header.number() != number {
-		return nil, 0, fmt.Errorf("%w: %w", ErrDamaged, errNoPage)
+		return nil, 0, ErrDamaged
 	}
 	if header.pages() > 1 && !c.claim(number+1, header.pages()-1) {
 		return nil, 0, ErrDamaged
@@ -153,22 +140,11 @@ func (c *checker) open(number uint64) (header page, size int64, err error) {
 }
 
 func (c *checker) tree(number uint64) error {
-	var kind uint16
-	children := len(c.due)
 	header, size, err := c.open(number)
-	if err == nil {
-		kind = header.kind() // The next read replaces the header.
-		err = c.elements(header, int64(number)*c.pageSize, size, false)
+	if err != nil {
+		return err
 	}
-	leadsNowhere := kind == leafPage || errors.Is(err, errNoPage)
-	switch {
-	case err != nil && leadsNowhere && !c.rightmost[number]:
-		c.innerPage = fmt.Errorf("page %d: %w: %w", number, err, ErrInnerPages)
-		return nil
-	case err == nil && kind == branchPage && c.rightmost[number]:
-		c.rightmost[c.due[children]] = true
-	}
-	return err
+	return c.elements(header, int64(number)*c.pageSize, size, false)
 }
 
 // elements checks those of the page with the given header, place and size.
@@ -215,7 +191,6 @@ func (c *checker) bucket(at, size int64) error {
 		return err
 	case size == bucketSize:
 		c.due = append(c.due, native.Uint64(value))
-		c.rightmost[native.Uint64(value)] = true
 		return nil
 	case size < bucketSize+headerSize || native.Uint64(value) != 0:
 		return ErrDamaged
@@ -250,62 +225,4 @@ func (c *checker) freeList(number uint64) error {
 		}
 	}
 	return nil
-}
-
-// Entry is what may be a key and its value, which follows it in the file.
-type Entry struct {
-	At         int64
-	Key, Value []byte
-}
-
-// Carve finds the entries of a damaged file, without its tree or any page's header.
-// Some are garbage, and some were deleted or never committed: only the caller's
-// own checksums can tell. It leaves out those of over limit bytes. An entry is
-// valid only during the visit. The error is that of any part that it could not read.
-func Carve(file io.ReaderAt, size, limit int64, visit func(Entry)) (unreadable error) {
-	file = &patientReader{file: file}
-	pageSize := int64(os.Getpagesize())
-	if root, whole, _ := NewestRoot(file); whole > 0 {
-		pageSize = root.PageSize()
-	}
-	c := carver{file: file, size: size, limit: limit, visit: visit}
-	p := make(page, pageSize)
-	for at := 2 * pageSize; at < size; at += pageSize {
-		if n, err := file.ReadAt(p, at); err == nil || errors.Is(err, io.EOF) {
-			c.page(p[:n], at, false)
-		} else {
-			c.unreadable = err
-		}
-	}
-	return c.unreadable
-}
-
-type carver struct {
-	file        io.ReaderAt
-	size, limit int64
-	visit       func(Entry)
-	unreadable  error
-}
-
-// page tries every place in p that could hold an element.
-func (c *carver) page(p page, at int64, inline bool) {
-	for i := int64(0); headerSize+(i+1)*elementSize <= int64(len(p)); i++ {
-		e := p.leaf(i)
-		if e.key == e.value || e.end-e.key > c.limit || at+e.end > c.size {
-			continue
-		}
-		data := p[min(e.key, int64(len(p))):min(e.end, int64(len(p)))]
-		if int64(len(data)) < e.end-e.key {
-			data = make([]byte, e.end-e.key)
-			if _, err := c.file.ReadAt(data, at+e.key); err != nil {
-				c.unreadable = err
-				continue
-			}
-		}
-		key, value := data[:e.value-e.key], data[e.value-e.key:]
-		c.visit(Entry{at + e.key, key, value})
-		if !inline && e.flags != 0 && len(value) > bucketSize {
-			c.page(value[bucketSize:], at+e.value+bucketSize, true)
-		}
-	}
 }

@@ -49,11 +49,6 @@ func TestOnlyALastingReadErrorIsDamage(t *testing.T) {
 			if err := check(file(), int64(len(image))); (err == nil) != passes || errors.Is(err, ErrDamaged) == passes {
 				t.Errorf("with errors for %v, the check gives %v", lasts, err)
 			}
-			found := false
-			err := Carve(file(), int64(len(image)), 1000, func(e Entry) { found = found || string(e.Key) == "key" })
-			if found != passes || (err == nil) != passes {
-				t.Errorf("with errors for %v, carving gives %t, %v", lasts, found, err)
-			}
 		}
 	})
 }

@@ -41,3 +41,7 @@ func WriteFile(path string, content []byte) error {
 		return err
 	})
 }
+
+// Data is a file whose Sync makes only its bytes and its size durable, where the system allows that.
+// A write in place then needs no commit of the file system's journal.
+type Data struct{ *os.File }

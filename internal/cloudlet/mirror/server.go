@@ -236,8 +236,7 @@ func answerAt(ctx context.Context, log *store.Store, k kind, seq uint64) ([]byte
 		return encodeNumber(hash), err
 	case read:
 		extract, err := log.Export(seq)
-		// The records before a damaged one may be all that the cloudlet needs.
-		if err != nil && extract.Through() == seq {
+		if err != nil {
 			return nil, err
 		}
 		return extract.Encode(), nil

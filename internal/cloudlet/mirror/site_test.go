@@ -83,7 +83,7 @@ func (n *node) swapDisk(image string) {
 func (n *node) spoil(text string) {
 	n.stop()
 	photos, _ := filepath.Glob(filepath.Join(n.dir, "photos", "*"))
-	for _, path := range append(photos, filepath.Join(n.dir, "reports.db")) {
+	for _, path := range append(photos, filepath.Join(n.dir, "reports.db"), filepath.Join(n.dir, "reports.witness")) {
 		data, err := os.ReadFile(path)
 		must(n.t, err)
 		must(n.t, os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), bytes.Repeat([]byte("#"), len(text))), 0o600))

@@ -83,7 +83,7 @@ func (s *Store) hasArrived(after uint64) bool {
 }
 
 func (s *Store) hasAsItWas(wanted token) bool {
-	seq, err := s.retries.find(s.disk, wanted.key())
+	seq, err := s.disk.find(wanted.key())
 	if s.notice(err) != nil || seq == 0 {
 		return false
 	}

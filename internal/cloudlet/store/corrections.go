@@ -1,14 +1,10 @@
 package store
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"fmt"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-	bolt "go.etcd.io/bbolt"
 
 	"crest/internal/model/family"
 	"crest/internal/model/report"
@@ -20,43 +16,6 @@ const keptFamilies = 1024
 func newFamilies() *simplelru.LRU[string, *family.Log] {
 	kept, _ := simplelru.NewLRU[string, *family.Log](keptFamilies, nil) // It fails only for a size below 1.
 	return kept
-}
-
-// correctionKey is a hash of the reporter, and the seq.
-func correctionKey(reporter string, seq uint64) []byte {
-	hash := keyOf(own, "", reporter)
-	return append(hash[:], seqKey(seq)...)
-}
-
-// listing returns a record's entry in correctionTable, if it has one. A report without a reporter can replace no other.
-func (r record) listing(seq uint64) []entry {
-	if content, _, _ := decodeContent(r.content); content.IsCorrection() && content.Reporter != "" {
-		return []entry{newEntry(correctionTable, correctionKey(content.Reporter, seq), nil)}
-	}
-	return nil
-}
-
-// corrections returns the seqs that correctionTable has for a reporter. The entries on each side must be whole too.
-func (d *disk) corrections(reporter string) (seqs []uint64, err error) {
-	first := correctionKey(reporter, 0)
-	err = d.view(correctionTable, func(b *bolt.Bucket) error {
-		if _, _, _, err := locate(b, correctionTable, first); err != nil {
-			return err
-		}
-		c := b.Cursor()
-		for key, value := c.Seek(first); key != nil; key, value = c.Next() {
-			if _, whole := verify(key, value); !whole {
-				return fmt.Errorf("an entry of the %s table fails its checksum: %w", correctionTable, ErrCorrupt)
-			}
-			seq, theirs := bytes.CutPrefix(key, first[:len(first)-seqSize])
-			if !theirs {
-				break
-			}
-			seqs = append(seqs, binary.BigEndian.Uint64(seq))
-		}
-		return nil
-	})
-	return seqs, err
 }
 
 // familiesOf returns a reporter's corrections, those of this commit too, or nil if there are none.
@@ -78,13 +37,16 @@ func (n *numbering) familiesOf(reporter string) (*family.Log, error) {
 }
 
 func (n *numbering) readFamilies(reporter string) (*family.Log, error) {
-	seqs, err := n.disk.corrections(reporter)
+	seqs, err := n.disk.seqs(correctionsKey(reporter))
 	if len(seqs) == 0 || err != nil {
 		return nil, err
 	}
 	log := family.NewLog()
 	for _, seq := range seqs {
 		saved, err := n.Get(seq)
+		if err == nil && !saved.isOf(reporter) {
+			continue
+		}
 		if err == nil {
 			err = n.noteTargets(log, &saved.Report)
 		}
@@ -96,7 +58,7 @@ func (n *numbering) readFamilies(reporter string) (*family.Log, error) {
 	return log, nil
 }
 
-// noteTargets tells log of the originals that a report names or replaces. Corrections it gets from their table.
+// noteTargets tells log of the originals that a report names or replaces. Corrections it gets from the index.
 func (n *numbering) noteTargets(log *family.Log, r *report.Report) error {
 	bySeq, seqErr := n.get(r.Corrects)
 	byOrigin, originErr := n.byOrigin(r.CorrectsOrigin)

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -14,30 +13,32 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/boltfile"
+	"crest/internal/cloudlet/store/index"
+	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/report"
 )
 
-func rootOf(t *testing.T, image []byte) *boltfile.Root {
-	root, _, err := boltfile.NewestRoot(bytes.NewReader(image))
-	must(t, err)
-	return &root
-}
-
-func pageAt(image []byte, number uint64) []byte {
-	return image[int(number)*os.Getpagesize():][:os.Getpagesize()]
-}
-
-// topOf returns the first page of a table that has pages of its own, or for "", the page of the tables.
-func topOf(t *testing.T, image []byte, name table) []byte {
-	tables := pageAt(image, binary.NativeEndian.Uint64(rootOf(t, image)[32:]))
-	for at := 16; name != ""; at += 16 {
-		key := tables[at+int(binary.NativeEndian.Uint32(tables[at+4:])):]
-		if value, ok := bytes.CutPrefix(key, []byte(name)); ok {
-			return pageAt(image, binary.NativeEndian.Uint64(value))
-		}
+// rootsOf returns the slots of an image's two roots, by the commit numbers in them.
+func rootsOf(image []byte) (older, newest []byte) {
+	older, newest = image[tape.PrefaceBytes:][:2*tape.PageBytes], image[tape.PrefaceBytes+tape.SlotBytes:]
+	newest = newest[:min(len(newest), len(older))]
+	if bytes.Compare(older[16:24], newest[16:24]) > 0 {
+		return newest, older
 	}
-	return tables
+	return older, newest
+}
+
+// roots are the parts of a file that a spare makes good.
+var roots = map[string]func(image []byte) []byte{
+	"the older root":  func(image []byte) []byte { older, _ := rootsOf(image); return older },
+	"the newest root": newestRoot,
+	"both roots":      func(image []byte) []byte { return image[tape.PrefaceBytes:min(tape.BodyAt, len(image))] },
+}
+
+func newestRoot(image []byte) []byte { _, newest := rootsOf(image); return newest }
+
+func bodyPage(image []byte, number int) []byte {
+	return image[tape.BodyAt+number*tape.PageBytes:][:tape.PageBytes]
 }
 
 // folder is a closed log, with its reports.
@@ -51,12 +52,12 @@ func newFolder(t *testing.T, reports int) folder {
 	dir := t.TempDir()
 	s := openStore(t, dir)
 	fill(t, s, reports/2)
-	// A commit that is cut off before its root leaves other reports with the next seqs in free pages.
-	roots := slices.Clip(readLog(t, dir)[:2*os.Getpagesize()])
+	// A commit that is cut off before its root leaves other reports with the next seqs in the file.
+	roots := slices.Clip(readLog(t, dir)[:tape.BodyAt])
 	witness, err := os.ReadFile(filepath.Join(dir, witnessFile))
 	fill(t, s, reports)
 	must(t, errors.Join(err, s.Close(), os.WriteFile(filepath.Join(dir, witnessFile), witness, 0o600)))
-	writeLog(t, dir, append(roots, readLog(t, dir)[2*os.Getpagesize():]...))
+	writeLog(t, dir, append(roots, readLog(t, dir)[tape.BodyAt:]...))
 	s = openStore(t, dir)
 	for range 5 {
 		fill(t, s, reports/10)
@@ -114,56 +115,93 @@ func (f folder) lostBy(t *testing.T, damage func(image []byte)) int {
 	return lost
 }
 
-func TestDamageThatTouchesNoReportLosesNone(t *testing.T) {
+func TestADamagedRootLosesNoReport(t *testing.T) {
+	t.Parallel()
 	f, random := newFolder(t, 1000), rand.New(rand.NewPCG(3, 3))
-	for name, part := range map[string]func(image []byte) []byte{
-		"the log's top page":   func(image []byte) []byte { return topOf(t, image, logTable) },
-		"the page of tables":   func(image []byte) []byte { return topOf(t, image, "") },
-		"the free list":        func(image []byte) []byte { return pageAt(image, rootOf(t, image).FreeList()) },
-		"the two roots":        func(image []byte) []byte { return image[:2*os.Getpagesize()] },
-		"the header of a leaf": func(image []byte) []byte { return lastLeafOf(t, image, logTable)[:16] },
-	} {
+	for name, part := range roots {
 		if lost := f.lostBy(t, func(image []byte) { clear(part(image)) }); lost > 0 {
 			t.Errorf("without %s, %d reports are lost", name, lost)
 		}
-		for at := range 32 {
-			if lost := f.lostBy(t, func(image []byte) { p := part(image); p[at%len(p)] ^= 1 << random.IntN(8) }); lost > 0 {
+		for i := range 48 {
+			at := max(i, (i-39)*300)
+			if lost := f.lostBy(t, func(image []byte) { part(image)[at] ^= 1 << random.IntN(8) }); lost > 0 {
 				t.Errorf("a bit in byte %d of %s loses %d reports", at, name, lost)
 			}
 		}
 	}
 }
 
-func lastLeafOf(t *testing.T, image []byte, name table) []byte {
-	p := topOf(t, image, name)
-	for p[8] == 1 {
-		p = pageAt(image, binary.NativeEndian.Uint64(p[16*binary.NativeEndian.Uint16(p[10:])+8:]))
-	}
-	return p
-}
-
 func TestAnyDamagedPageCostsAtMostItsOwnReports(t *testing.T) {
 	f, random := newFolder(t, 300), rand.New(rand.NewPCG(4, 4))
-	perPage := os.Getpagesize() / len(encodeContent(typical(), nil))
-	for number := range uint64(len(readLog(t, f.dir)) / os.Getpagesize()) {
-		if lost := f.lostBy(t, func(image []byte) { clear(pageAt(image, number)) }); lost > perPage {
+	perPage := tape.PageBytes / len(encodeContent(typical(), nil))
+	for number := range (len(readLog(t, f.dir)) - tape.BodyAt) / tape.PageBytes {
+		if lost := f.lostBy(t, func(image []byte) { clear(bodyPage(image, number)) }); lost > perPage {
 			t.Errorf("page %d costs %d reports", number, lost)
 		}
-		if lost := f.lostBy(t, func(image []byte) { pageAt(image, number)[random.IntN(512)] ^= 1 << random.IntN(8) }); lost > 1 {
+		if lost := f.lostBy(t, func(image []byte) { bodyPage(image, number)[random.IntN(512)] ^= 1 << random.IntN(8) }); lost > 1 {
 			t.Errorf("a bit in page %d costs %d reports", number, lost)
 		}
 	}
 }
 
-func TestALostStateIsOwnedUpToIfNoWitnessHasIt(t *testing.T) {
-	f := newFolder(t, 300)
-	dir := f.damaged(t, func(image []byte) { clear(topOf(t, image, "")) })
+func TestALostRootIsOwnedUpToIfNoWitnessHasItAndCostsOnlyItsOwnReports(t *testing.T) {
+	f := newFolder(t, 1000)
+	var inBody []Saved
+	dir := f.damaged(t, func(image []byte) {
+		whole := openStore(t, copyOf(t, f.dir))
+		for _, saved := range f.reports {
+			r, _ := whole.record(saved.Seq)
+			if bytes.Contains(image[:tape.BodyAt+whole.disk.tape.End()/tape.PageBytes*tape.PageBytes-4][tape.BodyAt:], r.content) {
+				inBody = append(inBody, saved)
+			}
+		}
+		clear(newestRoot(image))
+	})
 	must(t, os.Remove(filepath.Join(dir, witnessFile)))
 	s := openStore(t, dir)
-	repairIfAsked(t, s)
-	// Reports that were never acknowledged may follow.
-	if all, err := scanAll(s); len(all) < len(f.reports) || !reflect.DeepEqual(all[:len(f.reports)], f.reports) || s.LogID() == f.logID {
+	if all, err := scanAll(s); len(all) < 980 || !reflect.DeepEqual(all, inBody) || s.LogID() == f.logID {
 		t.Errorf("%d reports are left in log %x: %v", len(all), s.LogID(), err)
+	}
+}
+
+// Such a report is in no spare, so the outer witness must notice. Without that, nothing vouches for the log.
+func TestALoneReportThatIsLostWithItsRootIsNoticed(t *testing.T) {
+	for _, keepsWitness := range []bool{true, false} {
+		witness, dir := filepath.Join(t.TempDir(), "witness"), t.TempDir()
+		s, err := Open(dir, WithWitness(witness, "p0"))
+		must(t, err)
+		for seq := range uint64(5) {
+			saveText(t, s, fmt.Sprint(seq), seq+1)
+		}
+		must(t, s.Close())
+		overwrite(t, s, func(image []byte) { clear(newestRoot(image)) })
+		if !keepsWitness {
+			witness = filepath.Join(t.TempDir(), "witness")
+		}
+		for range 2 {
+			s, err = Open(dir, WithWitness(witness, "p0"))
+			must(t, err)
+			all, err := scanAll(s)
+			if _, lacking := s.Identity(); !lacking || len(all) != 4 {
+				t.Errorf("keepsWitness=%t: %d reports are left, lacking=%t", keepsWitness, len(all), lacking)
+			}
+			must(t, errors.Join(err, s.Close()))
+		}
+	}
+}
+
+func TestARootThatAPowerCutGarblesRaisesNoAlarm(t *testing.T) {
+	witness, dir := WithWitness(filepath.Join(t.TempDir(), "witness"), "p0"), t.TempDir()
+	for saved := range 30 {
+		s, err := Open(dir, witness)
+		must(t, err)
+		all, err := scanAll(s)
+		if _, lacking := s.Identity(); lacking || len(all) != saved || err != nil {
+			t.Fatalf("%d of %d reports are left, lacking=%t: %v", len(all), saved, lacking, err)
+		}
+		fill(t, s, 1)
+		must(t, s.Close())
+		overwrite(t, s, func(image []byte) { clear(roots["the older root"](image)) })
 	}
 }
 
@@ -177,38 +215,54 @@ func overwrite(t *testing.T, s *Store, damage func(image []byte)) {
 	must(t, errors.Join(err, f.Close()))
 }
 
-func TestAnIndexThatHidesKeysCannotSaveAReportTwice(t *testing.T) {
+func TestADamagedIndexCannotSaveAReportTwice(t *testing.T) {
+	t.Parallel()
+	const reports = index.RunPairs / 2
 	s := openStore(t, t.TempDir())
-	fill(t, s, 10_000)
+	fill(t, s, reports)
 	all, err := scanAll(s)
-	must(t, err)
+	must(t, errors.Join(err, s.Close()))
 	var retries []Submission
 	for _, saved := range all {
 		retries = append(retries, retryOf(saved))
 	}
-	for _, page := range []func(*testing.T, []byte, table) []byte{lastLeafOf, topOf} {
-		overwrite(t, s, func(image []byte) { binary.NativeEndian.PutUint16(page(t, image, retryTable)[10:], 1) })
-		s.SaveAll(t.Context(), retries)
-		repairIfAsked(t, s)
-		if slices.ContainsFunc(s.SaveAll(t.Context(), retries), func(r Result) bool { return !r.Repeated }) || s.Head() != 10_000 {
-			t.Fatalf("10000 reports have become %d", s.Head())
+	for name, damage := range map[string]func(run []byte) []byte{
+		"a bit of a key":    func(run []byte) []byte { run[16*5+1] ^= 0x80; return run },
+		"a page":            func(run []byte) []byte { clear(run[4096:8192]); return run },
+		"a misplaced block": func(run []byte) []byte { copy(run, run[2036:2*2036]); return run },
+		"its count":         func(run []byte) []byte { run[len(run)-6] = 1; return run },
+		"its end":           func(run []byte) []byte { return run[:len(run)/4] },
+	} {
+		for _, running := range []bool{false, true} {
+			copied := openStore(t, copyOf(t, s.dir))
+			runs, _ := filepath.Glob(filepath.Join(copied.dir, indexDir, "*"))
+			run, err := os.ReadFile(runs[0])
+			must(t, errors.Join(err, os.WriteFile(runs[0], damage(run), 0o600)))
+			if !running {
+				must(t, copied.Close())
+				copied = openStore(t, copied.dir)
+			}
+			isNew := func(r Result) bool { return !r.Repeated }
+			if slices.ContainsFunc(copied.SaveAll(t.Context(), retries), isNew) && slices.ContainsFunc(copied.SaveAll(t.Context(), retries), isNew) {
+				t.Errorf("%s: a second retry fails too", name)
+			}
+			if copied.Head() != reports || copied.LogID() != s.LogID() {
+				t.Errorf("%s: %d reports have become %d, or another log", name, reports, copied.Head())
+			}
+			must(t, copied.Close())
 		}
 	}
 }
 
 func TestRootsDamagedUnderARunningStoreNeitherHangNorDropAReport(t *testing.T) {
-	for name, roots := range map[string]func(image []byte) []byte{
-		"the newest": func(image []byte) []byte { return pageAt(image, rootOf(t, image).Transaction()%2) },
-		"both":       func(image []byte) []byte { return image[:2*os.Getpagesize()] },
-	} {
+	for name, part := range roots {
 		s := openStore(t, t.TempDir())
 		fill(t, s, 100)
 		id := s.LogID()
-		overwrite(t, s, func(image []byte) { clear(roots(image)) })
-		if _, _, err := s.Save(t.Context(), &report.Report{Text: "no id"}, nil); !errors.Is(err, ErrCorrupt) {
-			t.Errorf("%s: %v", name, err)
-		}
+		overwrite(t, s, func(image []byte) { clear(part(image)) })
 		saveText(t, s, "next", 101)
+		must(t, s.Close())
+		s = openStore(t, s.dir)
 		if all, err := scanAll(s); len(all) != 101 || s.LogID() != id {
 			t.Errorf("%s: log %x has %d reports: %v", name, s.LogID(), len(all), err)
 		}
@@ -234,22 +288,20 @@ func TestHeldReportsKeepTheirOrderThroughARebuild(t *testing.T) {
 	for i := range 200 {
 		holdAll(t, s, &report.Report{ID: fmt.Sprint(i + 1), Text: "two people on a roof"})
 	}
-	must(t, s.Close())
-	image := readLog(t, dir)
-	clear(topOf(t, image, waitingTable))
-	writeLog(t, dir, image)
+	overwrite(t, s, func(image []byte) { clear(image[:tape.BodyAt]) })
+	must(t, errors.Join(s.Repair(t.Context(), nil), s.Close()))
 	all, err := scanAll(openStore(t, dir))
 	if len(all) != 200 || slices.ContainsFunc(all, func(r Saved) bool { return r.Report.ID != fmt.Sprint(r.Seq) }) {
 		t.Errorf("the log is %v, %v", all, err)
 	}
 }
 
-func FuzzWreck(f *testing.F) {
-	f.Add(uint16(2), uint16(15), []byte{0x40})
-	f.Add(uint16(4), uint16(8), []byte{1, 0, 1, 0, 0, 0, 0, 0, 16, 0, 0, 0, 1, 0, 0, 0, 4})
+func FuzzDamage(f *testing.F) {
+	f.Add(uint16(tape.PrefaceBytes/tape.PageBytes), uint16(15), []byte{0x40})
+	f.Add(uint16(tape.BodyAt/tape.PageBytes), uint16(8), []byte{1, 0, 1, 0, 0, 0, 0, 0, 16, 0, 0, 0, 1, 0, 0, 0, 4})
 	f.Fuzz(func(t *testing.T, page, at uint16, garbage []byte) {
 		newFolder(t, 100).lostBy(t, func(image []byte) {
-			copy(image[(int(page)*os.Getpagesize()+int(at))%len(image):], garbage)
+			copy(image[(int(page)*tape.PageBytes+int(at))%len(image):], garbage)
 		})
 	})
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -9,230 +8,180 @@ import (
 	"sync"
 	"sync/atomic"
 
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
-
-	"crest/internal/base/boltfile"
-	"crest/internal/base/mapping"
+	"crest/internal/base/durable"
+	"crest/internal/cloudlet/store/index"
+	"crest/internal/cloudlet/store/tape"
 )
 
-// readsPerTrim is how often the pages that reads have touched are let go. The
-// kernel maps 64 KB around each, so this bounds them at about 8 MB.
-const readsPerTrim = 128
-
-// disk is the embedded database: sorted tables, changed by atomic durable writes.
+// disk is the log's file, which is the record, with the index that is made from it.
 type disk struct {
-	path     string
-	readOnly bool
-
-	mu sync.RWMutex // held for writing only to replace db
-	db boltfile.DB
-	// checked means that the file's pages were found to fit together, and no write has met damage since.
-	checked atomic.Bool
+	dir, path string
+	// hasRoom is as in index.Options, and so is nil for a reader.
+	hasRoom func(bytes int) bool
 	// fault, which only tests set, can fail any operation.
 	fault func() error
-
 	reads atomic.Uint64
 
-	// witness is nil if the file is read-only, or is not yet the folder's log.
-	witness *witness
+	mu          sync.RWMutex // held for writing only to replace these
+	file, spare *os.File
+	tape        *tape.Tape
+	index       *index.Index
+	closed      bool
+
+	// found and gaps are what opening the file showed, until the store has dealt with that.
+	found tape.Found
+	gaps  bool
 }
 
-func newDisk(dir string, readOnly bool) *disk {
-	return &disk{path: filepath.Join(dir, logFile), readOnly: readOnly}
+func newDisk(dir string, hasRoom func(int) bool) *disk {
+	return &disk{dir: dir, path: filepath.Join(dir, logFile), hasRoom: hasRoom}
 }
 
-// createDisk makes a database in dir that holds one entry.
-func createDisk(dir string, first entry) error {
-	db, err := boltfile.Open(filepath.Join(dir, logFile), false)
-	if err != nil {
-		return err
-	}
-	err = db.Update(func(tx *bolt.Tx) error {
-		for _, t := range []table{stateTable, logTable, retryTable, waitingTable, correctionTable} {
-			if _, err := tx.CreateBucket([]byte(t)); err != nil {
-				return err
-			}
-		}
-		return put(tx, []entry{first})
-	})
-	return errors.Join(err, db.Close())
-}
+func (d *disk) readOnly() bool { return d.hasRoom == nil }
 
-// reopen forgets what it knew of the file, and makes what it finds there durable.
-// If that fails, the file may still be open for reading.
-func (d *disk) reopen() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.forget() // Whatever was wrong with it is why it is being replaced.
-	err := corrupt(d.open())
-	if err != nil {
-		d.forget()
-		d.db, _ = boltfile.Open(d.path, true)
-	}
-	return err
-}
-
-func (d *disk) forget() {
-	if d.db.DB != nil {
-		_ = d.db.Close()
-		d.db.DB = nil
-	}
-}
-
-func (d *disk) open() error {
+// settle opens the file and makes what it finds there durable, or else undoes a failed commit.
+// If that fails, an open file can still be read.
+func (d *disk) settle() error {
 	if err := d.injected(); err != nil {
 		return err
 	}
-	info, err := os.Stat(d.path)
-	if err != nil {
-		return err
+	if d.tape == nil {
+		return d.open()
 	}
-	if info.Size() == 0 { // bbolt would take it for a new file.
-		return fmt.Errorf("%s is empty: %w", logFile, ErrCorrupt)
+	if d.index.Damaged() {
+		d.mu.Lock()
+		d.index.Close()
+		d.openIndex()
+		d.mu.Unlock()
 	}
-	if err := d.witness.mendRoot(); err != nil {
-		return err
-	}
-	if d.readOnly {
-		d.db, err = boltfile.Open(d.path, true)
-		return err
-	}
-	if !d.checked.Load() {
-		if err := boltfile.Check(d.path); err != nil {
-			return err
-		}
-		d.checked.Store(true)
-	}
-	// It syncs the name too, which a repair has just replaced.
-	if d.db, err = boltfile.Create(d.path); err != nil {
-		return err
-	}
-	return rewriteStart(d.path, 2*d.db.Info().PageSize)
+	return d.tape.Undo()
 }
 
-// rewriteStart writes bbolt's two root pages again, and syncs them. After a kill
-// or a failed fsync, the newer may exist only in the kernel's cache, where it
-// may even count as clean. The pages that it points to were synced before it.
-func rewriteStart(path string, size int) error {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	roots := make([]byte, size)
-	if _, err := f.ReadAt(roots, 0); err != nil {
-		return err
-	}
-	if _, err := f.WriteAt(roots, 0); err != nil {
-		return err
-	}
-	return f.Sync()
-}
-
-func (d *disk) close() error {
+func (d *disk) open() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.db.DB == nil {
-		return nil
+	if err = d.openTape(); err != nil {
+		d.release()
+		return corrupt(err)
 	}
-	return d.db.Close()
-}
-
-// write stores all entries or none. If it fails, only reopen can tell which.
-func (d *disk) write(entries []entry) error {
-	return d.use(func(db boltfile.DB) error {
-		err := corrupt(db.Update(func(tx *bolt.Tx) error { return put(tx, entries) }))
-		if errors.Is(err, ErrCorrupt) {
-			d.checked.Store(false)
-		}
-		return err
-	})
-}
-
-func put(tx *bolt.Tx, entries []entry) error {
-	for _, e := range entries {
-		b, err := bucket(tx, e.table)
-		if err != nil {
-			return err
-		}
-		switch {
-		case e.value == nil:
-			err = b.Delete(e.key)
-		case e.table == retryTable:
-			err = putLinked(b, e.key, e.value)
-		default:
-			err = b.Put(e.key, e.value)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	d.openIndex()
 	return nil
 }
 
-func bucket(tx *bolt.Tx, t table) (b *bolt.Bucket, err error) {
-	if b = tx.Bucket([]byte(t)); b == nil {
-		return nil, fmt.Errorf("no %s table: %w", t, ErrCorrupt)
+func (d *disk) openTape() (err error) {
+	flags, spareFlags := os.O_RDWR, os.O_RDWR|os.O_CREATE
+	if d.readOnly() {
+		flags, spareFlags = os.O_RDONLY, os.O_RDONLY
 	}
-	if t == logTable {
-		b.FillPercent = 1 // It only grows at its end.
+	if d.file, err = os.OpenFile(d.path, flags, 0); err != nil {
+		return err
 	}
-	return b, nil
+	if d.spare, err = os.OpenFile(filepath.Join(d.dir, witnessFile), spareFlags, 0o600); err != nil && !d.readOnly() {
+		return err
+	}
+	if d.tape, d.found, err = tape.Open(durable.Data{File: d.file}, durable.Data{File: d.spare}); err != nil {
+		return fmt.Errorf("no state of the log is intact; move %s away to start a new one: %w", d.path, err)
+	}
+	if _, err = decodeState(d.tape.State()); err != nil || d.readOnly() {
+		return err
+	}
+	// A repair may just have replaced the name.
+	return errors.Join(durable.Sync(d.dir), d.tape.Settle(d.found))
 }
 
-// get returns a copy of a key's payload, or nil if the key is absent. It checks
-// the value before it copies, since a damaged one can claim gigabytes.
-func (d *disk) get(t table, key []byte) (payload []byte, err error) {
-	err = d.view(t, func(b *bolt.Bucket) error {
-		found, _, _, err := locate(b, t, key)
-		payload = bytes.Clone(found.payload)
+// openIndex adds the entries that the index's files lack.
+func (d *disk) openIndex() {
+	var next int64
+	d.index, next = index.Open(index.Options{Dir: filepath.Join(d.dir, indexDir), Seal: d.tape.Seal, HasRoom: d.hasRoom})
+	for place, data := range d.tape.Scan(next) {
+		d.gaps, next = d.gaps || place != next, tape.After(place, data)
+		if d.enter(decodeEntry(data), place); d.index.Due() {
+			d.index.Wait()
+			d.index.Checkpoint(next)
+		}
+	}
+	d.gaps = d.gaps || next != d.tape.End()
+}
+
+// release needs mu. Every write has been synced, or has failed.
+func (d *disk) release() {
+	if d.index != nil {
+		d.index.Close()
+	}
+	_, _ = d.file.Close(), d.spare.Close()
+	d.file, d.spare, d.tape, d.index = nil, nil, nil, nil
+}
+
+// close lets go of the files, for good or until the next settle.
+func (d *disk) close(forGood bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.release()
+	d.closed = forGood
+}
+
+// write stores all entries or none. The last is the state. If it fails, settle must follow.
+func (d *disk) write(entries []entry) error {
+	return d.use(func() error {
+		entries, state := entries[:len(entries)-1], entries[len(entries)-1]
+		places, err := d.tape.Commit(state.payload, encodeEntries(entries))
+		for i, place := range places {
+			d.enter(entries[i], place)
+		}
+		if d.index.Due() {
+			d.index.Checkpoint(d.tape.End())
+		}
 		return err
 	})
+}
+
+// walk visits a table's entries from a number on, until visit returns false or one is damaged.
+// It fails unless the first is there. It reads ahead so many bytes.
+func (d *disk) walk(t table, first uint64, ahead int64, visit func(entry) bool) error {
+	return d.use(func() error {
+		places, err := d.index.Find(t.key(first))
+		if err != nil {
+			return err
+		}
+		next := first
+		if len(places) > 0 {
+			err = d.tape.Read(int64(places[len(places)-1]), ahead, func(data []byte) bool {
+				e := decodeEntry(data)
+				if e.table != t || e.number != next {
+					return e.table != t
+				}
+				next++
+				return visit(e)
+			})
+		}
+		if next > first {
+			return nil
+		}
+		return errors.Join(t.missing(first), err)
+	})
+}
+
+// usualEntryBytes is more than most entries have.
+const usualEntryBytes = 400
+
+func (d *disk) get(t table, number uint64) (payload []byte, err error) {
+	err = d.walk(t, number, usualEntryBytes, func(e entry) bool { payload = e.payload; return false })
 	return payload, err
 }
 
-// walk visits a table's entries from a key on, until visit returns false. They
-// are valid only during the visit, which must be brief: the file cannot grow
-// past its mapping meanwhile.
-func (d *disk) walk(t table, from []byte, visit func(key, value []byte) bool) error {
-	return d.view(t, func(b *bolt.Bucket) error {
-		c := b.Cursor()
-		for k, v := c.Seek(from); k != nil && visit(k, v); k, v = c.Next() {
-		}
-		return nil
-	})
-}
-
-func (d *disk) view(t table, read func(*bolt.Bucket) error) error {
-	return d.use(func(db boltfile.DB) error {
-		return db.View(func(tx *bolt.Tx) error {
-			b, err := bucket(tx, t)
-			if err != nil {
-				return err
-			}
-			if d.reads.Add(1)%readsPerTrim == 0 {
-				mapping.Trim(tx)
-			}
-			return read(b)
-		})
-	})
-}
-
-func (d *disk) use(fn func(boltfile.DB) error) error {
+func (d *disk) use(fn func() error) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	if err := d.injected(); err != nil {
+	d.reads.Add(1)
+	switch err := d.injected(); {
+	case err != nil:
 		return err
-	}
-	if d.db.DB == nil {
-		return fmt.Errorf("%s could not be reopened after a failed write; check the disk", d.path)
-	}
-	err := corrupt(fn(d.db))
-	if errors.Is(err, bolterrors.ErrDatabaseNotOpen) {
+	case d.closed:
 		return ErrClosed
+	case d.tape == nil:
+		return fmt.Errorf("%s could not be opened again after its repair; check the disk", d.path)
 	}
-	return err
+	return corrupt(fn())
 }
 
 func (d *disk) injected() error {
@@ -242,9 +191,9 @@ func (d *disk) injected() error {
 	return d.fault()
 }
 
-// corrupt gives damage that bbolt met the name that callers know.
+// corrupt gives damage the name that callers know.
 func corrupt(err error) error {
-	if errors.Is(err, boltfile.ErrDamaged) && !errors.Is(err, ErrCorrupt) {
+	if damaged := errors.Is(err, tape.ErrDamaged) || errors.Is(err, index.ErrDamaged); damaged && !errors.Is(err, ErrCorrupt) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	return err

@@ -33,7 +33,7 @@ func (p Position) Whole() bool { return !p.Blank && !p.Unvouched && p.Head == p.
 // Position returns the log's position, and a channel that is closed when it may have moved.
 func (s *Store) Position() (Position, <-chan struct{}) {
 	now := s.current.Load()
-	p := Position{now.LogID, now.Head, now.Extent, s.disk.witness.unvouched()}
+	p := Position{now.LogID, now.Head, now.Extent, s.outer.unvouched()}
 	p.Counted = max(p.Counted, s.counted.Load())
 	return p, now.replaced
 }
@@ -134,9 +134,6 @@ func DecodeExtract(data []byte) (e *Extract, err error) {
 // replaces no report. Until the rest has followed, the log knows that it is short.
 func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 	return s.change(ctx, func(own state) error {
-		if own.Parked != nil {
-			return errParked
-		}
 		if s.term.Load().mode == Numbering || e.after != own.Head || e.after > 0 && e.base != own.Hash {
 			return ErrParted
 		}
@@ -179,9 +176,6 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 // were given out, so that none is given again.
 func (s *Store) Expect(ctx context.Context, head, reach uint64) error {
 	return s.change(ctx, func(next state) error {
-		if next.Parked != nil { // A restore would fill the disk, and then no report could be held.
-			return errParked
-		}
 		if next.Head != head {
 			return ErrParted
 		}

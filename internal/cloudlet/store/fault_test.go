@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/report"
 )
 
@@ -37,16 +38,31 @@ func readLog(t *testing.T, dir string) []byte {
 	return data
 }
 
-// scanImage returns the reports that a store finds in a log file with these bytes.
-func scanImage(t *testing.T, image []byte) ([]Saved, error) {
+// spoil changes a text in every file that has it.
+func spoil(t *testing.T, dir, text, into string) {
+	for _, path := range []string{filepath.Join(dir, logFile), filepath.Join(dir, witnessFile)} {
+		data, err := os.ReadFile(path)
+		must(t, errors.Join(err, os.WriteFile(path, bytes.ReplaceAll(data, []byte(text), []byte(into)), 0o600)))
+	}
+}
+
+var errLacking = errors.New("the log says that it lacks reports")
+
+// scanImage returns the reports that a store finds in a log file and a spare with these bytes.
+func scanImage(t *testing.T, image, spare []byte) ([]Saved, error) {
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, logFile), image, 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, witnessFile), spare, 0o600))
 	s, err := Open(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	return scanAll(s)
+	all, err := scanAll(s)
+	if _, lacking := s.Identity(); lacking {
+		return all, errLacking
+	}
+	return all, err
 }
 
 func TestAFailedCommitAcknowledgesNothing(t *testing.T) {
@@ -78,10 +94,12 @@ func TestAcknowledgedReportsSurviveATornCommit(t *testing.T) {
 	acknowledged, err := scanAll(s)
 	must(t, err)
 	before := readLog(t, dir)
+	spare, err := os.ReadFile(filepath.Join(dir, witnessFile))
+	must(t, err)
 	fill(t, s, 100)
 	after := readLog(t, dir)
 
-	random, roots := rand.New(rand.NewPCG(1, 1)), 2*os.Getpagesize()
+	random, roots := rand.New(rand.NewPCG(1, 1)), tape.BodyAt
 	for trial := range 40 {
 		image := make([]byte, len(after))
 		copy(image, before)
@@ -95,7 +113,7 @@ func TestAcknowledgedReportsSurviveATornCommit(t *testing.T) {
 				copy(image[at:at+step], after[at:])
 			}
 		}
-		got, err := scanImage(t, image)
+		got, err := scanImage(t, image, spare)
 		if err != nil || len(got) != 100 && len(got) != 200 || !reflect.DeepEqual(got[:100], acknowledged) {
 			t.Fatalf("trial %d: %d reports, %v", trial, len(got), err)
 		}
@@ -110,21 +128,24 @@ func TestDamageIsAnErrorAndNeverAnotherReport(t *testing.T) {
 	must(t, err)
 	whole := readLog(t, dir)
 
-	random, page, noticed := rand.New(rand.NewPCG(2, 2)), os.Getpagesize(), 0
+	random, page, noticed := rand.New(rand.NewPCG(2, 2)), tape.PageBytes, 0
 	for trial := range 150 {
 		image := slices.Clone(whole)
-		start := page * (2 + random.IntN(len(whole)/page-2))
+		start := tape.BodyAt + page*(random.IntN((len(whole)-tape.BodyAt)/page+2)-2)
+		if start < tape.BodyAt {
+			start = tape.BodyAt - (tape.BodyAt-start)/page*tape.SlotBytes
+		}
 		switch trial % 4 {
 		case 0:
 			image[start+random.IntN(page)] ^= 1 << random.IntN(8)
 		case 1:
-			image[start+random.IntN(64)] ^= 1 << random.IntN(8) // A page's header and first offsets.
+			image[start+random.IntN(64)] ^= 1 << random.IntN(8) // A root's head.
 		case 2:
 			clear(image[start : start+page])
 		case 3:
 			image = image[:random.IntN(start)]
 		}
-		got, err := scanImage(t, image)
+		got, err := scanImage(t, image, nil)
 		if err != nil {
 			noticed++
 		}
@@ -143,7 +164,7 @@ func TestADamagedReportDoesNotStopTheCloudlet(t *testing.T) {
 	saveText(t, s, "two people on roof", 1)
 	_, _, err := s.Save(t.Context(), typical(), [][]byte{[]byte("photo")})
 	must(t, errors.Join(err, s.Close()))
-	must(t, os.WriteFile(filepath.Join(dir, logFile), bytes.ReplaceAll(readLog(t, dir), []byte("two people"), []byte("ten people")), 0o600))
+	spoil(t, dir, "two people", "ten people")
 	photos, _ := filepath.Glob(filepath.Join(dir, photoDir, "*"))
 	must(t, os.WriteFile(photos[0], []byte("other"), 0o600))
 
@@ -159,7 +180,7 @@ func TestADamagedReportDoesNotStopTheCloudlet(t *testing.T) {
 
 func TestAnUnknownFormatIsRefused(t *testing.T) {
 	dir := t.TempDir()
-	must(t, createDisk(dir, state{Version: 99}.entry()))
+	must(t, errors.Join(prepareFolder(dir, false), createLog(dir, state{Version: 99})))
 	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "format 99") {
 		t.Errorf("Open: %v", err)
 	}
@@ -198,7 +219,7 @@ func TestAFillingDiskRefusesPhotosThenTextButNotCuts(t *testing.T) {
 
 func TestALogThatCannotGrowIsAFullDisk(t *testing.T) {
 	s := openStore(t, t.TempDir())
-	s.persist = func([]entry) error { return errors.New("file sync error: sync reports.db: " + syscall.ENOSPC.Error()) }
+	s.persist = func([]entry) error { return &os.PathError{Op: "sync", Path: logFile, Err: syscall.ENOSPC} }
 	if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrDiskFull) {
 		t.Errorf("got %v", err)
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	logFile     = "reports.db"
 	damagedFile = "reports.db.damaged"
-	parkedFile  = "reports.db.parked"
+	indexDir    = "index"
 	witnessFile = "reports.witness"
 	ballastFile = "ballast"
 	photoDir    = "photos"
@@ -38,10 +38,7 @@ func prepareFolder(dir string, blank bool) error {
 	}
 	_, err = os.Stat(filepath.Join(dir, logFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		// The log is made aside, so that a crash cannot leave half of one.
-		if err = createDisk(incoming, newState(blank).entry()); err == nil {
-			err = os.Rename(filepath.Join(incoming, logFile), filepath.Join(dir, logFile))
-		}
+		err = createLog(dir, newState(blank))
 	}
 	return err
 }

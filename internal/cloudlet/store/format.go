@@ -16,45 +16,59 @@ import (
 	"crest/internal/model/fork"
 )
 
-// formatVersion covers the tables below and the folder's layout. migrate.go deals with the earlier ones.
+// formatVersion covers the entries below and the folder's layout. migrate.go deals with the earlier ones.
 const formatVersion = 5
 
-// A table's every value ends in the CRC-32C of its key and the rest of the value.
-type table string
+// table is a sort of entry.
+type table byte
 
 const (
-	// stateTable holds the state as JSON, under stateKey.
-	stateTable table = "state"
-	// logTable maps a seq (8 bytes) to the chained hash (8), a clock reading (8) and content.
-	logTable table = "log"
-	// retryTable maps a retryKey to a seq (8 bytes) and a link (8).
-	retryTable table = "retry"
-	// waitingTable maps a heldKey to the arrival of a report that has no seq yet.
-	waitingTable table = "waiting"
-	// correctionTable has a correctionKey for each report that names or replaces another, and no values.
-	correctionTable table = "corrections"
+	// stateTable has the state, as JSON. Each commit replaces it.
+	stateTable table = iota
+	// logTable has, by seq, the chained hash (8 bytes), a clock reading (8) and content.
+	logTable
+	// waitingTable has, by place, the arrivals of reports that got no seq at first.
+	waitingTable
 )
 
-var (
-	stateKey   = []byte("state")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+func (t table) missing(number uint64) error {
+	if t == waitingTable {
+		return fmt.Errorf("a held report is missing or fails its checksum: %w", ErrCorrupt)
+	}
+	return fmt.Errorf("report %d is missing or fails its checksum: %w", number, ErrCorrupt)
+}
 
-// entry sets a key, or deletes it if value is nil. In retryTable the value is just the seq.
+// entry is stored as its table, its number as a varint, and its payload.
 type entry struct {
-	table      table
-	key, value []byte
+	table   table
+	number  uint64
+	payload []byte
 }
 
-func newEntry(t table, key, payload []byte) entry {
-	return entry{t, key, binary.BigEndian.AppendUint32(payload, checksum(key, payload))}
+func encodeEntries(entries []entry) [][]byte {
+	encoded := make([][]byte, len(entries))
+	for i, e := range entries {
+		w := make(wire.Writer, 0, 1+binary.MaxVarintLen64+len(e.payload))
+		w.Byte(byte(e.table))
+		w.Uint(e.number)
+		encoded[i] = append(w, e.payload...)
+	}
+	return encoded
 }
+
+// decodeEntry takes data that has passed its checksum.
+func decodeEntry(data []byte) entry {
+	in := wire.NewReader(data)
+	return entry{table(in.Byte()), in.Uint(), in.Rest()}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(key, payload []byte) uint32 {
 	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, payload)
 }
 
-// verify returns the payload of a value, if it is whole and belongs to key.
+// verify returns the payload of a value that ends in its checksum.
 func verify(key, value []byte) ([]byte, bool) {
 	end := len(value) - crc32.Size
 	if end < 0 || binary.BigEndian.Uint32(value[end:]) != checksum(key, value[:end]) {
@@ -80,8 +94,6 @@ type state struct {
 	Held span `json:"held,omitzero"`
 	// EarlierUptime is this disk's own too: see lived.
 	EarlierUptime time.Duration `json:"earlier_uptime_ns,omitempty"`
-	// Parked is set while the log's records are in a damaged file that waits for room.
-	Parked *parked `json:"parked,omitempty"`
 	// Inherited is as Store.Inherited returns it.
 	Inherited uint64 `json:"inherited,omitempty"`
 	// Starts name the log's last branches, and go with it to its twin and back.
@@ -122,15 +134,7 @@ func (s state) encode() []byte {
 	return payload
 }
 
-func (s state) entry() entry { return newEntry(stateTable, stateKey, s.encode()) }
-
-func readState(d *disk) (state, error) {
-	payload, err := d.get(stateTable, stateKey)
-	if err != nil {
-		return state{}, err
-	}
-	return decodeState(payload)
-}
+func (s state) entry() entry { return entry{stateTable, 0, s.encode()} }
 
 func decodeState(payload []byte) (state, error) {
 	var s state
@@ -174,7 +178,7 @@ func (r record) keys(seq uint64) []retryKey {
 }
 
 func (r record) encode() []byte {
-	w := make(wire.Writer, 0, 16+len(r.content)+crc32.Size)
+	w := make(wire.Writer, 0, 16+len(r.content))
 	w.Fixed64(r.hash)
 	w.Fixed64(uint64(r.reading))
 	return append(w, r.content...)
@@ -182,11 +186,7 @@ func (r record) encode() []byte {
 
 func decodeRecord(seq uint64, payload []byte) (record, error) {
 	if len(payload) < 16 {
-		return record{}, corruptReport(seq)
+		return record{}, logTable.missing(seq)
 	}
 	return record{binary.BigEndian.Uint64(payload), clock.Reading(binary.BigEndian.Uint64(payload[8:])), payload[16:]}, nil
-}
-
-func corruptReport(seq uint64) error {
-	return fmt.Errorf("report %d is missing or fails its checksum: %w", seq, ErrCorrupt)
 }

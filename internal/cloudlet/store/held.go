@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 )
@@ -21,21 +20,13 @@ func (h *span) add(reports ...arrival) []entry {
 	entries := make([]entry, len(reports))
 	for i, a := range reports {
 		h.Through++
-		entries[i] = newEntry(waitingTable, heldKey(h.Through), a.encode())
+		entries[i] = entry{waitingTable, h.Through, a.encode()}
 	}
 	return entries
 }
 
-// The keys of held reports differ from all others in their length, by which a repair knows them.
-const heldKeySize = 9
-
-func heldKey(place uint64) []byte { return append([]byte{'h'}, seqKey(place)...) }
-
 func (d *disk) held(place uint64) (arrival, error) {
-	payload, err := d.get(waitingTable, heldKey(place))
-	if err == nil && payload == nil {
-		err = fmt.Errorf("a held report is missing: %w", ErrCorrupt)
-	}
+	payload, err := d.get(waitingTable, place)
 	return decodeArrival(payload), err
 }
 
@@ -101,7 +92,7 @@ func (s *Store) hold(reports []pending) {
 		fail(reports, ErrDiskFull)
 		return
 	}
-	s.disk.witness.outer.expect(len(fresh), true, func(i int) token { return tokenOf(heldAs(fresh[i].content)) })
+	s.outer.expect(len(fresh), true, func(i int) token { return tokenOf(heldAs(fresh[i].content)) })
 	entries := next.Held.add(fresh...)
 	if err := s.commit(next, entries...); err != nil {
 		fail(reports, err)
@@ -204,7 +195,6 @@ func (s *Store) admitHeld() error {
 	for s.Held() > 0 {
 		next := s.current.Load().state
 		var reports []pending
-		var deletions []entry
 		for size := 0; next.Held.count() > 0 && len(reports) < maxGroup && size < extractBytes; {
 			next.Held.After++
 			a, err := s.disk.held(next.Held.After)
@@ -214,7 +204,6 @@ func (s *Store) admitHeld() error {
 			p := pendingOf(a.content)
 			p.held = &a
 			reports, size = append(reports, p), size+len(a.content)
-			deletions = append(deletions, entry{waitingTable, heldKey(next.Held.After), nil})
 		}
 		n := s.number(reports)
 		fresh := n.fresh
@@ -223,7 +212,7 @@ func (s *Store) admitHeld() error {
 				return p.result.Err
 			}
 		}
-		if err := n.commit(next, deletions...); err != nil {
+		if err := n.commit(next); err != nil {
 			return err
 		}
 		slog.Info("held reports are in the log now", "reports", len(fresh), "saved", s.Head())

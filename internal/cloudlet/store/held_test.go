@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"syscall"
 	"testing"
@@ -101,7 +100,7 @@ func TestAMergeDoesNotHideWhatItCouldNotRead(t *testing.T) {
 	saveText(t, twin, "theirs", 2)
 	saveText(t, s, "two people on roof", 2)
 	must(t, s.Close())
-	writeLog(t, dir, bytes.ReplaceAll(readLog(t, dir), []byte("two people"), []byte("ten people")))
+	spoil(t, dir, "two people", "ten people")
 	s = openStore(t, dir)
 	must(t, s.Suspend(t.Context(), Paused))
 	must(t, s.Rewind(t.Context(), 1, 2))

@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,7 +13,9 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/mapping"
 	"crest/internal/base/wire"
+	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/report"
 )
 
@@ -131,49 +132,91 @@ func sharesOriginOnly(a, b *report.Report) bool {
 // migrate replaces a log of an earlier format. A reader gets a copy of its own. If it fails, nothing has changed.
 func (s *Store) migrate() error {
 	db, old, err := openEarlier(s.dir)
-	if db.DB == nil {
+	if db.DB != nil {
+		defer db.Close()
+	}
+	if err != nil || old.LogID == 0 { // A preface has a state without one.
 		return err
 	}
-	defer db.Close()
-	into := filepath.Join(s.dir, incomingDir)
+	aside := filepath.Join(s.dir, incomingDir)
 	if s.role == reader {
-		if into, err = os.MkdirTemp("", "crest-"); err != nil {
+		if s.scratch, err = os.MkdirTemp("", "crest-"); err != nil {
 			return err
 		}
-		s.scratch, s.disk = into, newDisk(into, true)
-		return old.copyInto(into, db)
+		aside, s.disk = filepath.Join(s.scratch, incomingDir), newDisk(s.scratch, nil)
+	} else if info, err := os.Stat(s.disk.path); err == nil {
+		slog.Info("the report log is written anew, in this release's format", "dir", s.dir, "reports", old.Head)
+		if err := s.roomToCopy(info.Size()); err != nil {
+			return fmt.Errorf("this release must write the log anew, but %w, as with `crest archive`", err)
+		}
 	}
-	slog.Info("the report log is written anew, in this release's format", "dir", s.dir, "reports", old.Head)
-	if err := s.roomToCopy(s.disk.path); err != nil {
-		return fmt.Errorf("this release must write the log anew, but %w", err)
-	}
-	defer os.Remove(filepath.Join(into, logFile))
-	if err := old.copyInto(into, db); err != nil {
+	if err := writePreface(filepath.Join(aside, logFile)); err != nil {
 		return err
 	}
-	s.disk.witness.outer.noteMigration()
-	return os.Rename(filepath.Join(into, logFile), s.disk.path)
+	to, err := newDraft(aside)
+	if err != nil {
+		return err
+	}
+	defer to.discard()
+	if err := db.View(func(tx *bolt.Tx) error { return old.copy(tx, to) }); err != nil {
+		return err
+	}
+	s.outer.noteMigration()
+	return os.Rename(to.file.Name(), s.disk.path)
 }
+
+// writePreface begins a log with what an earlier release needs to refuse it by its format, and not take it for a damaged one.
+func writePreface(path string) error {
+	_ = os.Mkdir(filepath.Dir(path), 0o700) // It may be there already.
+	db, err := bolt.Open(path, 0o600, &bolt.Options{PageSize: tape.PageBytes})
+	if err != nil {
+		return err
+	}
+	err = db.Update(func(tx *bolt.Tx) error {
+		b, err := tx.CreateBucket(earlierStateKey)
+		if err != nil {
+			return err
+		}
+		value := wire.Writer(state{Version: formatVersion}.encode())
+		value.Fixed32(checksum(earlierStateKey, value))
+		return b.Put(earlierStateKey, value)
+	})
+	return errors.Join(err, db.Close())
+}
+
+var earlierStateKey = []byte("state")
 
 // openEarlier returns no database if the folder's log is not of an earlier format.
 func openEarlier(dir string) (db boltfile.DB, old earlierState, err error) {
-	path := filepath.Join(dir, logFile)
-	if db, err = boltfile.Open(path, true); err != nil {
-		return boltfile.DB{}, old, nil //nolint:nilerr // Opening it as a log says why.
+	file, err := os.Open(filepath.Join(dir, logFile))
+	if err != nil {
+		return db, old, err
 	}
-	if err = boltfile.Check(path); err == nil || errors.Is(err, boltfile.ErrFreeList) {
+	defer file.Close()
+	if tape.Is(file) {
+		return db, old, nil
+	}
+	_, roots, err := boltfile.NewestRoot(file)
+	reach := earlierReach(dir)
+	if err != nil || roots == 0 && reach == 0 {
+		return db, old, err
+	}
+	if err = boltfile.Check(file.Name()); err == nil || errors.Is(err, boltfile.ErrFreeList) {
+		db, err = boltfile.Open(file.Name(), true)
+	}
+	if err == nil {
 		err = db.View(func(tx *bolt.Tx) (err error) {
-			key := []byte("state")
-			payload, _ := verify(key, tx.Bucket(key).Get(key))
+			payload, _ := verify(earlierStateKey, tx.Bucket(earlierStateKey).Get(earlierStateKey))
 			old, err = decodeEarlierState(payload)
 			return err
 		})
 	}
-	if err != nil || old.Version == formatVersion {
-		return boltfile.DB{}, old, db.Close()
+	damaged, lostItsRoot := errors.Is(err, boltfile.ErrDamaged) || errors.Is(err, ErrCorrupt), roots == 1 && reach > old.Reach
+	if damaged || lostItsRoot || old.Parked != nil {
+		err = errors.New("an earlier release left the log damaged; start that release until it has repaired the log, and then this one")
 	}
-	old.Reach = max(old.Reach, earlierReach(dir))
-	return db, old, nil
+	old.Reach = max(old.Reach, reach)
+	return db, old, err
 }
 
 // earlierReach returns how far the log had come by reports.witness, which began with that, a root of bbolt's and a checksum.
@@ -183,33 +226,31 @@ func earlierReach(dir string) uint64 {
 	return wire.NewReader(payload).Fixed64()
 }
 
-// copyInto makes the new log in a folder. A damaged report leaves a gap there, for a Repair to fill.
-func (old *earlierState) copyInto(dir string, db boltfile.DB) error {
-	c := &copier{next: old.upgraded(), to: newDisk(dir, false), leavesGaps: true}
-	if err := cmp.Or(createDisk(dir, c.next.entry()), c.to.reopen()); err != nil {
+// copy fills the new log. A damaged report leaves a gap there, for a Repair to fill.
+func (old *earlierState) copy(tx *bolt.Tx, to *draft) error {
+	for seq, log := uint64(1), tx.Bucket([]byte("log")); seq <= old.Head; seq++ {
+		if seq%(1<<14) == 0 {
+			mapping.Trim(tx)
+		}
+		payload, _ := verify(seqKey(seq), log.Get(seqKey(seq)))
+		if r, err := decodeRecord(seq, payload); err != nil {
+			continue
+		} else if err := to.add([]entry{{logTable, seq, old.upgradeRecord(seq, r).encode()}}); err != nil {
+			return err
+		}
+	}
+	next := old.upgraded()
+	next.Held.Through = next.Held.After
+	err := tx.Bucket([]byte("waiting")).ForEach(func(key, value []byte) error {
+		if payload, whole := verify(key, value); whole {
+			return to.add(next.Held.add(old.upgradeHeld(next.Held.count()+1, payload)))
+		}
+		next.Held.Through++
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	c.next.Head, c.next.Held.Through = 0, old.Held.After
-	err := db.View(func(tx *bolt.Tx) error {
-		for seq, log := uint64(1), tx.Bucket([]byte("log")); seq <= old.Head; seq++ {
-			payload, _ := verify(seqKey(seq), log.Get(seqKey(seq)))
-			var kept *record
-			if r, err := decodeRecord(seq, payload); err == nil {
-				kept = new(old.upgradeRecord(seq, r))
-			}
-			if err := c.copyRecord(seq, kept); err != nil {
-				return err
-			}
-		}
-		return tx.Bucket([]byte("waiting")).ForEach(func(key, value []byte) error {
-			if payload, whole := verify(key, value); whole {
-				return c.add(c.next.Held.add(old.upgradeHeld(c.next.Held.count()+1, payload)))
-			}
-			c.next.Held.Through++
-			return nil
-		})
-	})
-	c.next.Hash, c.next.Held.Through = old.Hash, max(c.next.Held.Through, old.Held.Through)
-	c.unwritten = append(c.unwritten, c.next.entry())
-	return errors.Join(err, c.flush(), c.to.close())
+	next.Held.Through = max(next.Held.Through, old.Held.Through)
+	return to.finish(next)
 }

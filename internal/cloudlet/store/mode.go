@@ -57,9 +57,6 @@ func (s *Store) Resume(ctx context.Context) error {
 func (s *Store) resume() error {
 	if s.term.Load().mode != Numbering {
 		next := s.current.Load().state
-		if next.Parked != nil {
-			return errParked
-		}
 		if t := next.Timeline; t.Anchor == nil && t.Promised != 0 {
 			// The last boot's promise must have come due before anything new is stamped.
 			time.Sleep(clock.MaxLead - s.machine.Uptime())
@@ -70,7 +67,7 @@ func (s *Store) resume() error {
 		if err := s.standAt(s.current.Load().state, s.site.Load()); err != nil {
 			return err
 		}
-		s.disk.witness.outer.vouch()
+		s.outer.vouch()
 		s.noteStart()
 		defer s.beginTerm(Numbering)
 	}

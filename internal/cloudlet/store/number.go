@@ -37,12 +37,12 @@ func (s *Store) number(reports []pending) *numbering {
 	return n
 }
 
-// commit appends the fresh reports to next, along with any other entries.
-func (n *numbering) commit(next state, others ...entry) error {
+// commit appends the fresh reports to next.
+func (n *numbering) commit(next state) error {
 	next.Carries = next.Carries || n.carries
 	err := n.failure
 	if err == nil {
-		err = n.Store.append(next, n.fresh, others...)
+		err = n.Store.append(next, n.fresh)
 	}
 	if err == nil {
 		n.keepFamilies()
@@ -233,7 +233,7 @@ func (n *numbering) get(seq uint64) (Saved, error) {
 func (n *numbering) byKey(key retryKey) (_ Saved, err error) {
 	seq := n.freshKeys[key]
 	if seq == 0 {
-		if seq, err = n.retries.find(n.disk, key); err != nil {
+		if seq, err = n.disk.find(key); err != nil {
 			return Saved{}, err
 		}
 	}

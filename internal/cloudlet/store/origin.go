@@ -50,7 +50,7 @@ func (v view) identify(id report.OriginID) report.OriginID {
 func (v view) saved(seq uint64, r record) (Saved, error) {
 	content, photos, err := decodeContent(r.content)
 	if err != nil {
-		return Saved{}, corruptReport(seq)
+		return Saved{}, logTable.missing(seq)
 	}
 	saved, t := Saved{Seq: seq, Report: content, Photos: len(photos)}, &v.Timeline
 	origin := &saved.Report.Origin

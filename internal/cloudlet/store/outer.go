@@ -172,7 +172,8 @@ func (w *outerWitness) save() error {
 	out.Fixed64(w.seal.Path)
 	out.Fixed64(w.seal.Disk)
 	out.Fixed64(w.started)
-	err := w.write(newEntry("", nil, out).value)
+	out.Fixed32(checksum(nil, out))
+	err := w.write(out)
 	if err == nil && w.vouched() {
 		w.odometer.Show(w.seal)
 	}
@@ -220,9 +221,14 @@ func (w *outerWitness) unvouched() bool {
 	return !w.vouched()
 }
 
+// knowsAll reports whether the witness can be trusted to know of every receipt.
+func (w *outerWitness) knowsAll() bool {
+	return w != nil && !w.readOnly && !w.failing.Load() && !w.unvouched()
+}
+
 // Unwitnessed reports whether the witness cannot be written, so that a loss may go unnoticed.
 func (s *Store) Unwitnessed() bool {
-	w := s.disk.witness.outer
+	w := s.outer
 	return s.outerPath != "" && (w == nil || w.readOnly || w.failing.Load())
 }
 
@@ -307,7 +313,7 @@ func (w *outerWitness) compare(saved *state) (missing bool) {
 // AccountsFor reports whether this disk or its witness knew of every seq up to reach. If the twin
 // has one that neither did, then this is an old copy of both, and more may have been lost.
 func (s *Store) AccountsFor(reach uint64) bool {
-	return s.disk.witness.outer.accountsFor(reach, s.current.Load().state)
+	return s.outer.accountsFor(reach, s.current.Load().state)
 }
 
 func (w *outerWitness) accountsFor(reach uint64, now state) bool {

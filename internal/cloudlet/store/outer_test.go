@@ -61,7 +61,10 @@ func TestHeldReportsAreNotLostUnnoticed(t *testing.T) {
 }
 
 func TestEachWriteOfTheWitnessIsSynced(t *testing.T) {
-	flags, err := unix.FcntlInt(openStore(t, t.TempDir()).disk.witness.file.Fd(), unix.F_GETFL, 0)
+	s, err := Open(t.TempDir(), WithWitness(filepath.Join(t.TempDir(), "witness"), "p0"))
+	must(t, err)
+	defer s.Close()
+	flags, err := unix.FcntlInt(s.outer.file.Fd(), unix.F_GETFL, 0)
 	if err != nil || flags&unix.O_DSYNC == 0 {
 		t.Errorf("its flags are %#x: %v", flags, err)
 	}

@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 
 	"crest/internal/base/durable"
@@ -38,7 +37,7 @@ type Upload struct {
 func (s *Store) Receive(r io.Reader) (*Upload, error) {
 	out := spool{space: s.space}
 	u := &Upload{}
-	if s.disk.readOnly {
+	if s.disk.readOnly() {
 		out.err = ErrReadOnly
 	} else if s.Stalled() {
 		out.err = ErrStalled
@@ -147,9 +146,8 @@ func (u *Upload) keep(path string) error {
 	return nil
 }
 
-// isFull goes by the message, since bbolt does not wrap the error that it gets when it grows its file.
 func isFull(err error) bool {
-	return err != nil && (strings.Contains(err.Error(), syscall.ENOSPC.Error()) || strings.Contains(err.Error(), syscall.EDQUOT.Error()))
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (s *Store) photoPath(d Digest) string { return d.pathIn(s.dir) }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -11,7 +10,7 @@ import (
 	"crest/internal/model/report"
 )
 
-// scanChunk is how many bytes Scan copies out of the database at a time.
+// scanChunk is how many bytes Scan reads at a time.
 const scanChunk = 64 << 10
 
 // Saved is a report in the log.
@@ -48,7 +47,10 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 	}
 	now := s.view()
 	for after < through {
-		records, readErr := s.disk.records(after, through, scanChunk)
+		records, err := s.disk.records(after, through, scanChunk)
+		if err != nil {
+			return s.notice(err)
+		}
 		for _, r := range records {
 			if after++; r.void() {
 				continue
@@ -60,9 +62,6 @@ func (s *Store) Scan(after, through uint64, fn func(Saved) error) error {
 			if err := fn(saved); err != nil {
 				return err
 			}
-		}
-		if readErr != nil {
-			return s.notice(readErr)
 		}
 	}
 	return nil
@@ -114,7 +113,7 @@ func (s *Store) FindName(name Name) (Saved, error) {
 
 func (s *Store) find(key retryKey) (saved Saved, photos []Digest, err error) {
 	began := s.term.Load()
-	if s.role != reader && (began.mode == Paused || !s.retries.knows(s.Head())) {
+	if s.role != reader && began.mode == Paused {
 		return Saved{}, nil, ErrPaused
 	}
 	if s.Held() > 0 && s.role != reader {
@@ -127,7 +126,7 @@ func (s *Store) find(key retryKey) (saved Saved, photos []Digest, err error) {
 			return s.view().held(held[len(held)-1]), record{content: held[len(held)-1]}.photos(), nil
 		}
 	}
-	seq, err := s.retries.find(s.disk, key)
+	seq, err := s.disk.find(key)
 	if s.notice(err) == nil {
 		saved, err = s.Get(seq)
 	}
@@ -140,30 +139,22 @@ func (s *Store) find(key retryKey) (saved Saved, photos []Digest, err error) {
 	return saved, photos, err
 }
 
-// records returns the records that follow after, until they fill size bytes: at
-// least one, or those before an error.
+// records returns some of the records that follow after: at least one, and no more once they fill size bytes.
 func (d *disk) records(after, through uint64, size int) (records []record, err error) {
-	whole := false
-	err = d.walk(logTable, seqKey(after+1), func(key, value []byte) bool {
-		payload, _ := verify(key, value)
-		r, err := decodeRecord(after+1, bytes.Clone(payload))
-		if err != nil || !bytes.Equal(key, seqKey(after+1)) {
-			return false
-		}
-		records, after, size = append(records, r), after+1, size-len(value)
-		whole = size <= 0 || after == through
-		return !whole
+	ahead := min(uint64(size), (through-after)*usualEntryBytes)
+	err = d.walk(logTable, after+1, int64(ahead), func(e entry) bool {
+		r, _ := decodeRecord(e.number, e.payload) // It has passed its checksum.
+		const framing = 32                        // Counting it keeps the last of them within what was read ahead.
+		records, size = append(records, r), size-len(e.payload)-framing
+		return size > 0 && e.number < through
 	})
-	if err == nil && !whole {
-		err = corruptReport(after + 1)
-	}
 	return records, err
 }
 
 func (d *disk) record(seq uint64) (record, error) {
-	payload, err := d.get(logTable, seqKey(seq))
+	payload, err := d.get(logTable, seq)
 	if err != nil {
-		return record{}, fmt.Errorf("read report %d: %w", seq, err)
+		return record{}, err
 	}
 	return decodeRecord(seq, payload)
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +9,7 @@ import (
 	"testing"
 
 	"crest/internal/cloudlet/store/storetest"
+	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/report"
 )
 
@@ -65,49 +65,40 @@ func crowded(t *testing.T, volume string, damage func(image []byte)) (dir, fille
 	damage(image)
 	writeLog(t, dir, image)
 	free, total := s.space.measure()
-	must(t, os.WriteFile(filler, make([]byte, free-total/50-int64(len(image))/2), 0o600))
+	must(t, os.WriteFile(filler, make([]byte, free-total/50-int64(len(image)-tape.BodyAt)/2), 0o600))
 	return dir, filler
 }
 
-func TestAnErasedOldPageStopsNoStartThatLacksRoomForARepair(t *testing.T) {
+func TestNoDamageStopsAStartThatLacksRoomForARepair(t *testing.T) {
 	volume, ok := storetest.SmallVolume(t)
 	if !ok {
 		return
 	}
-	dir, _ := crowded(t, volume, func(image []byte) {
-		clear(pageAt(image, binary.NativeEndian.Uint64(topOf(t, image, logTable)[24:])))
-	})
-	saveText(t, openStore(t, dir), "new", 201)
-}
-
-func TestADamagedOldPageStopsNoStartThatLacksRoomForARepair(t *testing.T) {
-	volume, ok := storetest.SmallVolume(t)
-	if !ok {
-		return
+	for name, c := range map[string]struct {
+		damage func(image []byte)
+		costs  int
+	}{
+		"the first page": {func(image []byte) { clear(bodyPage(image, 0)) }, 5},
+		"the last page":  {func(image []byte) { clear(image[len(image)-tape.PageBytes:]) }, 6},
+		"a length":       {func(image []byte) { bodyPage(image, 0)[2] ^= 1 }, 1},
+		"both roots":     {func(image []byte) { clear(image[:tape.BodyAt]) }, 0},
+	} {
+		dir, filler := crowded(t, volume, c.damage)
+		must(t, openStore(t, dir).Close())
+		s := openStore(t, dir)
+		saveText(t, s, "new", 201)
+		if seq, _, err := s.Save(t.Context(), &report.Report{ID: "7", Text: "<7>" + strings.Repeat("x", 900)}, nil); seq != 8 || s.Repair(t.Context(), nil) == nil {
+			t.Errorf("%s: a retry gets %d, %v, or there was room", name, seq, err)
+		}
+		if must(t, os.Remove(filler)); c.costs > 0 {
+			repairIfAsked(t, s)
+		}
+		all, err := scanAll(s)
+		if _, lacking := s.Identity(); len(all) < 201-c.costs || err != nil || lacking != (c.costs > 0) {
+			t.Errorf("%s: the repair leaves %d reports, lacking=%t: %v", name, len(all), lacking, err)
+		}
+		must(t, errors.Join(s.Close(), os.RemoveAll(dir)))
 	}
-	dir, filler := crowded(t, volume, func(image []byte) {
-		firstChild := binary.NativeEndian.Uint64(topOf(t, image, logTable)[24:])
-		pageAt(image, firstChild)[10] ^= 1
-	})
-	s := openStore(t, dir)
-	saveText(t, s, "new", 201)
-	must(t, os.Remove(filler))
-	repairIfAsked(t, s)
-	if all, err := scanAll(s); len(all) != 201 || err != nil {
-		t.Errorf("the repair leaves %d reports: %v", len(all), err)
-	}
-}
-
-func TestADamagedFreeListStopsNoStartThatLacksRoomForARepair(t *testing.T) {
-	volume, ok := storetest.SmallVolume(t)
-	if !ok {
-		return
-	}
-	dir, filler := crowded(t, volume, func(image []byte) { clear(pageAt(image, rootOf(t, image).FreeList())) })
-	s, err := Open(dir)
-	must(t, err)
-	must(t, errors.Join(s.Close(), os.Remove(filler)))
-	saveText(t, openStore(t, dir), "new", 201)
 }
 
 func TestAReportThatFormat2HeldIsKnownToItsRetry(t *testing.T) {

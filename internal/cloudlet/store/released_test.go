@@ -2,11 +2,14 @@ package store
 
 import (
 	"archive/zip"
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
+	"crest/internal/base/boltfile"
 	"crest/internal/model/report"
 )
 
@@ -54,7 +57,8 @@ func TestTheHeldReportsOfReleasesAreAllAdmitted(t *testing.T) {
 		for _, damaged := range []bool{false, true} {
 			dir := released(t, "held-"+release)
 			if image := readLog(t, dir); damaged {
-				clear(pageAt(image, rootOf(t, image).FreeList()))
+				root, _, _ := boltfile.NewestRoot(bytes.NewReader(image))
+				clear(image[int64(root.FreeList())*root.PageSize():][:root.PageSize()])
 				writeLog(t, dir, image)
 			}
 			s, err := OpenMirrored(dir)
@@ -66,5 +70,28 @@ func TestTheHeldReportsOfReleasesAreAllAdmitted(t *testing.T) {
 				t.Errorf("%s, damaged=%t: the log is %v, %v", release, damaged, all, err)
 			}
 		}
+	}
+}
+
+func TestAMigrationThatMeetsDamageLosesNothingUnnoticed(t *testing.T) {
+	want, err := scanAll(openStore(t, released(t, "log-62bce8a")))
+	must(t, err)
+	const page = 4096
+	for at := 0; at < len(readLog(t, released(t, "log-62bce8a"))); at += page {
+		dir := released(t, "log-62bce8a")
+		image := readLog(t, dir)
+		clear(image[at:][:page])
+		writeLog(t, dir, image)
+		s, err := Open(dir)
+		if err != nil {
+			if !strings.Contains(err.Error(), "start that release") || !bytes.Equal(readLog(t, dir), image) {
+				t.Errorf("with damage at %d, the file has changed, or the refusal is: %v", at, err)
+			}
+			continue
+		}
+		if got, err := scanAll(s); len(got) != len(want) && !errors.Is(err, ErrCorrupt) {
+			t.Errorf("with damage at %d, %d reports are left: %v", at, len(got), err)
+		}
+		must(t, s.Close())
 	}
 }

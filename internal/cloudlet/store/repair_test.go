@@ -1,16 +1,13 @@
 package store
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
-	"crest/internal/base/boltfile"
-	"crest/internal/model/report"
+	"crest/internal/cloudlet/store/tape"
 )
 
 func writeLog(t *testing.T, dir string, image []byte) {
@@ -36,9 +33,9 @@ func TestADamagedRootDropsNothing(t *testing.T) {
 		saveText(t, s, fmt.Sprint(seq), seq+1)
 		must(t, s.Close())
 		// Commits take the roots in turn, so this hits the newer and the older.
-		image, root := readLog(t, dir), int(seq/2%2)*os.Getpagesize()
+		image, root := readLog(t, dir), tape.PrefaceBytes+int(seq/2%2)*tape.SlotBytes
 		if image[root+40] ^= 1; seq >= 4 {
-			clear(image[root : root+os.Getpagesize()])
+			clear(image[root : root+tape.PageBytes])
 		}
 		writeLog(t, dir, image)
 		s = openStore(t, dir)
@@ -68,37 +65,6 @@ func TestALogThatForgetsReportsReusesNoSeq(t *testing.T) {
 	})
 }
 
-func TestADamagedRetryKeyCannotSaveAReportTwice(t *testing.T) {
-	dir := t.TempDir()
-	s := openStore(t, dir)
-	early := make([]Submission, 2000)
-	for i := range early {
-		early[i].Report = &report.Report{ID: fmt.Sprint(i + 1), Text: "x"}
-	}
-	must(t, s.SaveAll(t.Context(), early)[0].Err)
-	fill(t, s, unindexedTail)
-	id, head := s.LogID(), s.Head()
-	for i, at := range []int{0, 1, 15} {
-		must(t, s.Close())
-		r := early[i*700].Report
-		key := retryKeyOf(r)
-		damaged := key
-		damaged[at] ^= 0x80
-		writeLog(t, dir, bytes.ReplaceAll(readLog(t, dir), key[:], damaged[:]))
-		s = openStore(t, dir)
-		if _, _, err := s.Save(t.Context(), r, nil); !errors.Is(err, ErrCorrupt) {
-			t.Fatalf("a retry with byte %d of its key damaged: %v", at, err)
-		}
-		repairIfAsked(t, s)
-		if seq, repeated, err := s.Save(t.Context(), r, nil); fmt.Sprint(seq) != r.ID || !repeated || err != nil {
-			t.Errorf("after the repair, report %s gets %d, %t, %v", r.ID, seq, repeated, err)
-		}
-	}
-	if s.LogID() != id || s.Head() != head {
-		t.Error("repairing the index changed the log")
-	}
-}
-
 func TestAReportThatCannotBeRepairedIsGivenUpOpenly(t *testing.T) {
 	onSite(t, func(s *site) {
 		s.hear(0)
@@ -107,7 +73,7 @@ func TestAReportThatCannotBeRepairedIsGivenUpOpenly(t *testing.T) {
 		saveText(s.t, s.Store, "two people on roof", 2)
 		last, id := s.saveAfter(time.Minute), s.LogID()
 		must(s.t, s.Close())
-		writeLog(s.t, s.dir, bytes.ReplaceAll(readLog(s.t, s.dir), []byte("two people"), []byte("ten people")))
+		spoil(s.t, s.dir, "two people", "ten people")
 		s.restart()
 		_, ended := s.Mode()
 		repairIfAsked(s.t, s.Store)
@@ -178,39 +144,6 @@ func TestTheMachinesOwnDateDecidesNothing(t *testing.T) {
 			s.wantCut(second.Add(off-time.Second), 1, nil)
 			s.wantCut(second.Add(off), 2, nil)
 		})
-	}
-}
-
-// spoilFreeList overwrites, in place, the page that the newest root names as the free list.
-func spoilFreeList(t *testing.T, s *Store) {
-	f, err := os.OpenFile(s.disk.path, os.O_RDWR, 0)
-	must(t, err)
-	defer f.Close()
-	root, _, err := boltfile.NewestRoot(f)
-	must(t, err)
-	_, err = f.WriteAt(make([]byte, root.PageSize()), int64(root.FreeList())*root.PageSize())
-	must(t, err)
-}
-
-func TestADamagedFreeListNeitherHangsNorLosesTheLog(t *testing.T) {
-	for _, running := range []bool{false, true} {
-		dir := t.TempDir()
-		s := openStore(t, dir)
-		id := s.LogID()
-		saveText(t, s, "first", 1)
-		if spoilFreeList(t, s); !running {
-			must(t, s.Close())
-			s = openStore(t, dir)
-		}
-		if running {
-			if _, _, err := s.Save(t.Context(), typical(), nil); !errors.Is(err, ErrCorrupt) {
-				t.Fatal(err)
-			}
-		}
-		saveText(t, s, "second", 2)
-		if all, err := scanAll(s); len(all) != 2 || err != nil || s.LogID() != id {
-			t.Errorf("running=%t: log %x holds %v, %v", running, s.LogID(), all, err)
-		}
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 	if s.role != mirrored || !slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) {
 		return results
 	}
-	defer s.disk.witness.outer.acknowledge(s.Head())
+	defer s.outer.acknowledge(s.Head())
 	if s.awaitTwin() && rewinds == s.rewinds.Load() {
 		for i, r := range results {
 			photosWentAlong := !r.Repeated && missed == s.twin.missedPhotos.Load()
@@ -172,7 +172,7 @@ func (s *Store) findOriginal(p pending) Result {
 }
 
 func (s *Store) findByKey(p pending) Result {
-	seq, err := s.retries.find(s.disk, p.key)
+	seq, err := s.disk.find(p.key)
 	// A report past the head is not known to be durable yet.
 	if err != nil || seq == 0 || seq > s.Head() {
 		return Result{Err: s.notice(err)}

@@ -128,7 +128,7 @@ func TestOtherPhotosAreAConflictAndAreNotKept(t *testing.T) {
 
 func TestRetriesAreFoundAtAnyAge(t *testing.T) {
 	dir := t.TempDir()
-	all := make([]Submission, unindexedTail+5000)
+	all := make([]Submission, 1<<16+5000)
 	for i := range all {
 		all[i].Report = &report.Report{ID: fmt.Sprint(i + 1), Text: "x"}
 	}
@@ -138,7 +138,7 @@ func TestRetriesAreFoundAtAnyAge(t *testing.T) {
 		must(t, s.SaveAll(t.Context(), all[saved:next])[0].Err)
 		saved = next
 	}
-	// The oldest reports lie on both sides of what a restart reads back from the log.
+	// These lie on both sides of what a restart reads back from the log.
 	retries := slices.Concat(all[:7000], all[len(all)-1000:])
 	for restarts := range 2 {
 		if restarts > 0 {

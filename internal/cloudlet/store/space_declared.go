@@ -26,7 +26,7 @@ func WithSize(bytes int64) Option {
 		}
 		disk := s.space.measure
 		s.space.measure = func() (int64, int64) {
-			left := max(bytes-bytesIn(s.dir)-bytesIn(filepath.Join(s.dir, incomingDir))-s.space.photos.bytes(s.dir), 0)
+			left := max(bytes-bytesIn(s.dir)-bytesIn(filepath.Join(s.dir, incomingDir))-bytesIn(filepath.Join(s.dir, indexDir))-s.space.photos.bytes(s.dir), 0)
 			if free, total := disk(); total > 0 && free < left {
 				return free, min(total, bytes)
 			}

@@ -39,7 +39,7 @@ func (s *space) wrote(err error) error {
 
 // submit has the writer answer a request. After ErrStalled the writer may still set its results.
 func (s *Store) submit(ctx context.Context, req *request) error {
-	if s.disk.readOnly {
+	if s.disk.readOnly() {
 		return ErrReadOnly
 	}
 	if err := ctx.Err(); err != nil {

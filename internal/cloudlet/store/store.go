@@ -14,10 +14,10 @@
 //
 // A store's folder holds:
 //
-//	reports.db           the log, its indexes and the state
-//	reports.witness      the newest root and state, in case reports.db loses them
+//	reports.db           the log and the state: see package tape
+//	reports.witness      a spare of its newest root
+//	index/               finds reports in the log, and is made again if it is lost
 //	reports.db.damaged   the log as it was before its last repair
-//	reports.db.parked    a damaged log that waits for room for its repair
 //	ballast              space that is given up when a full disk fails a write
 //	photos/              originals, each named by its SHA-256
 //	incoming/            uploads in progress, emptied at each start
@@ -37,9 +37,9 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"crest/internal/base/boltfile"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/family"
 	"crest/internal/model/report"
 )
@@ -76,7 +76,7 @@ type Store struct {
 	role    role
 	lock    *os.File
 	disk    *disk
-	retries retryIndex
+	outer   *outerWitness // nil if the log has none
 	space   *space
 	machine clock.Machine
 	// scratch is the folder of a reader's own copy of an earlier format's log, or "".
@@ -115,9 +115,7 @@ type Store struct {
 	heldIndex    heldIndex
 	renamed      renamed
 	arrived      span // the places in the roll whose reports were found in this file
-	rebuilt      bool // the file was made from a wreck, and has gaps
-	wasParked    bool // at the start
-	unparkFailed time.Time
+	spareFailing atomic.Bool
 	unsettled    bool // a commit failed, so the disk may hold more than current says
 }
 
@@ -168,9 +166,7 @@ func open(dir string, role role, machine clock.Machine, options ...Option) (*Sto
 	err := s.load()
 	go s.write()
 	if err == nil && role == alone {
-		if err = s.Resume(context.Background()); errors.Is(err, errParked) {
-			err = s.Suspend(context.Background(), Holding)
-		}
+		err = s.Resume(context.Background())
 	}
 	if err != nil {
 		_ = s.Close()
@@ -188,30 +184,21 @@ func (s *Store) load() (err error) {
 	if s.lock, err = lockDir(s.dir, s.role == reader); err != nil {
 		return err
 	}
-	s.disk = newDisk(s.dir, s.role == reader)
-	s.persist = s.disk.write
 	if s.role == reader {
+		s.disk = newDisk(s.dir, nil)
 		if err := s.migrate(); err != nil {
 			return err
 		}
-		if err = s.reload(); err == nil && s.isParked() {
-			return errParked
-		}
-		return err
+		return s.reload()
 	}
-	if s.disk.witness, err = openWitness(s.dir); err != nil {
-		return err
-	}
-	s.disk.witness.outer = openOuterWitness(s.outerPath, s.owner, s.role == mirrored, openNote)
+	s.disk = newDisk(s.dir, func(bytes int) bool { return s.space.after(bytes) < cutsOnly })
+	s.persist = s.disk.write
+	s.outer = openOuterWitness(s.outerPath, s.owner, s.role == mirrored, openNote)
 	if err = s.start(); errors.Is(err, ErrCorrupt) && s.role != alone {
 		slog.Error("the report log cannot be opened, so it is set aside and will be copied from its twin", "dir", s.dir, "error", err)
 		if err = os.Rename(s.disk.path, filepath.Join(s.dir, damagedFile)); err == nil {
 			err = s.start()
 		}
-	}
-	s.wasParked = err == nil && s.isParked()
-	if s.wasParked && s.unpark() != nil {
-		slog.Error(errParked.Error(), "dir", s.dir)
 	}
 	return err
 }
@@ -224,40 +211,16 @@ func (s *Store) start() error {
 		return err
 	}
 	s.space.layBallast()
-	return s.restore()
+	return s.reload()
 }
 
-// restore takes the state from the disk, at the start and after a failed commit, and
-// rebuilds a file that is not safe to write.
-func (s *Store) restore() error {
-	err := s.reload()
-	if !errors.Is(err, ErrCorrupt) {
-		return err
-	}
-	slog.Error("the report log is damaged, and is rebuilt from what is intact; check the disk", "dir", s.dir, "error", err)
-	failure := s.rebuild(false)
-	if !errors.Is(failure, errNoRoomForCopy) {
-		return failure
-	}
-	// If new reports touch no damaged page of the log, the repair can wait for room.
-	if errors.Is(err, boltfile.ErrInnerPages) {
-		s.disk.checked.Store(true)
-		if s.reload() == nil {
-			_ = s.notice(err)
-			return nil
-		}
-	}
-	if starting := s.current.Load() == nil; starting && s.role != copied {
-		return s.rebuild(true)
-	}
-	return failure
-}
-
+// reload takes the state from the disk: at the start, and after a repair or a failed commit.
 func (s *Store) reload() error {
-	if err := s.disk.reopen(); err != nil {
+	s.unsettled = true
+	if err := s.disk.settle(); err != nil {
 		return err
 	}
-	saved, err := readState(s.disk)
+	saved, err := decodeState(s.disk.tape.State())
 	if err != nil {
 		return err
 	}
@@ -272,19 +235,30 @@ func (s *Store) reload() error {
 	return nil
 }
 
-// bringUpToDate prepares the index and the witnesses for a state that was read from the disk.
-func (s *Store) bringUpToDate(saved *state) error {
-	if err := s.notice(s.retries.recover(s.disk, saved.Head)); err != nil && !errors.Is(err, ErrCorrupt) {
-		return err
+// bringUpToDate adds to a state from the disk what the witnesses know.
+func (s *Store) bringUpToDate(saved *state) (err error) {
+	var entries []entry
+	doubt := s.mayLackACommit()
+	if doubt {
+		if entries, err = s.disk.salvage(saved); err != nil {
+			return err
+		}
+		saved.lose(1)
 	}
-	if s.disk.witness.correct(saved) {
-		if err := s.persist([]entry{saved.entry()}); err != nil {
+	spare, _ := decodeState(s.disk.found.SpareState) // One that is damaged knows nothing.
+	short := spare.Reach > saved.Reach
+	if saved.Reach = max(saved.Reach, spare.Reach); s.outer.correct(saved) || doubt || short {
+		if err := s.persist(append(entries, saved.entry())); err != nil {
 			return err
 		}
 	}
+	if s.disk.gaps {
+		_ = s.notice(fmt.Errorf("part of %s fails its checksums: %w", logFile, ErrCorrupt))
+	}
+	s.disk.found, s.disk.gaps = tape.Found{}, false
 	s.heldIndex, s.arrived, s.renamed = heldIndex{}, span{}, renamed{}
 	s.families.Purge()
-	s.disk.witness.record(*saved)
+	s.witness(*saved, false)
 	return nil
 }
 
@@ -317,7 +291,10 @@ func (s *Store) Close() error { return s.close() }
 func (s *Store) release() error {
 	var err error
 	if s.disk != nil {
-		err = errors.Join(s.disk.close(), s.disk.witness.close())
+		s.disk.close(true)
+	}
+	if s.outer != nil {
+		err = s.outer.file.Close()
 	}
 	if s.scratch != "" {
 		err = errors.Join(err, os.RemoveAll(s.scratch))

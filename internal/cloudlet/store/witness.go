@@ -1,19 +1,13 @@
 package store
 
 import (
-	"encoding/binary"
 	"io"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
-
-	"crest/internal/base/boltfile"
-	"crest/internal/base/wire"
 )
 
 // note is a small file that is written over in place, and synced by that write.
@@ -37,112 +31,55 @@ func openNoteWith(path string, flags int) (*note, []byte, error) {
 
 func (n *note) write(content []byte) error {
 	_, err := n.file.WriteAt(content, 0)
-	if failed := n.failing.Swap(err != nil); err != nil && !failed {
-		slog.Error("cannot write a witness, so a later loss may go unnoticed; check the disk", "error", err)
-	}
+	noteWitnessed(&n.failing, err)
 	return err
 }
 
-// witness is written after each commit, and before its receipts. bbolt takes a
-// damaged root for a torn commit and falls back to the one before, which would
-// drop acknowledged reports. The witness has a spare root and a spare state, and
-// knows how far the log reached. It is never ahead of what was durable, so it
-// raises no false alarm.
-//
-// The file holds reach (8 bytes), the newest root and a CRC-32C, and then the
-// state with its length and a CRC-32C of its own.
-type witness struct {
-	*note
-	logPath string
-	// outer is nil if the log has none.
-	outer *outerWitness
-
-	reach uint64
-	spare boltfile.Root
-	state []byte
+func noteWitnessed(failing *atomic.Bool, err error) {
+	if failed := failing.Swap(err != nil); err != nil && !failed {
+		slog.Error("cannot write a witness, so a later loss may go unnoticed; check the disk", "error", err)
+	}
 }
 
-func openWitness(dir string) (*witness, error) {
-	const firstPart = 8 + len(boltfile.Root{}) + 4
-	n, content, err := openNote(filepath.Join(dir, witnessFile))
+// witness follows each commit, and comes before its receipts. A damaged root looks like a torn commit, and would
+// take acknowledged reports along unnoticed. So the spare gets a copy of it, and the outer witness its reach.
+// Neither is ever ahead of what was durable, and one that cannot be written only falls behind.
+//
+// If a commit only added reports, and they lie in the root itself, the outer witness is enough: as
+// with any other page, damage there costs just the reports in it, and is noticed.
+func (s *Store) witness(now state, onlyAddedReports bool) {
+	var outer sync.WaitGroup
+	defer outer.Wait()
+	if !onlyAddedReports || !s.disk.tape.SpareLeadsToBody() {
+		outer.Go(func() { s.outer.record(now) })
+	} else if s.outer.record(now); s.outer.knowsAll() {
+		return
+	}
+	noteWitnessed(&s.spareFailing, s.disk.tape.Spare())
+}
+
+// mayLackACommit reports whether a root is bad, and no witness can tell whether its commit was acknowledged.
+func (s *Store) mayLackACommit() bool {
+	witnessed := s.disk.found.SpareFits && (s.outerPath == "" || s.outer.knowsAll())
+	return s.disk.found.BadRoot && !witnessed
+}
+
+// salvage adds to a state the reports that continue it in the file, and returns their entries.
+func (d *disk) salvage(saved *state) (entries []entry, err error) {
+	info, err := d.file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	w := &witness{note: n, logPath: filepath.Join(dir, logFile)}
-	if len(content) < firstPart {
-		return w, nil
+	for _, data := range d.tape.Beyond(info.Size()) {
+		e := decodeEntry(data)
+		if e.table == waitingTable && e.number == saved.Held.Through+1 {
+			entries = append(entries, saved.Held.add(decodeArrival(e.payload))...)
+		} else if r, _ := decodeRecord(e.number, e.payload); chain(saved.Hash, r.reading, r.content).hash == r.hash {
+			entries = append(entries, saved.grow([]record{r})...)
+		}
 	}
-	if payload, ok := verify(nil, content[:firstPart]); ok {
-		w.reach, w.spare = binary.BigEndian.Uint64(payload), boltfile.Root(payload[8:])
+	if saved.Timeline.Anchor != nil {
+		saved.Timeline.Stamped = max(saved.Timeline.Stamped, saved.Head)
 	}
-	w.state, _ = verify(nil, wire.NewReader(content[firstPart:]).Bytes())
-	return w, nil
-}
-
-func (w *witness) save() error {
-	content := wire.Writer(newEntry("", nil, slices.Concat(seqKey(w.reach), w.spare[:])).value)
-	content.Bytes(newEntry("", nil, slices.Clone(w.state)).value)
-	return w.write(content)
-}
-
-// correct adds to a state from the disk what the witnesses know, and reports
-// whether that found reports to be missing.
-func (w *witness) correct(saved *state) (missing bool) {
-	saved.Reach = max(saved.Reach, w.reach)
-	return w.outer.correct(saved)
-}
-
-// record notes a commit. A witness that cannot be written only falls behind.
-func (w *witness) record(now state) {
-	var outer sync.WaitGroup
-	defer outer.Wait()
-	outer.Go(func() { w.outer.record(now) })
-	w.reach, w.state = now.Reach, now.encode()
-	if log, err := os.Open(w.logPath); err == nil {
-		w.spare, _, _ = boltfile.NewestRoot(log)
-		_ = log.Close()
-	}
-	_ = w.save()
-}
-
-// mendRoot puts back the newest root if it is damaged. The pages that it points
-// to are intact, since bbolt reuses them only after the next commit, which would
-// have replaced the surviving root.
-func (w *witness) mendRoot() error {
-	if w == nil || !w.spare.Whole() {
-		return nil
-	}
-	log, err := os.OpenFile(w.logPath, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	survivor, whole, err := boltfile.NewestRoot(log)
-	if whole != 1 || survivor.Transaction()+1 != w.spare.Transaction() {
-		return err
-	}
-	slog.Warn("the report log's newest root was damaged, and is restored from its spare; check the disk", "file", w.logPath)
-	_, err = log.WriteAt(w.spare[:], int64(w.spare.Transaction()%2)*w.spare.PageSize())
-	return err
-}
-
-// forget must come before the log's file is replaced by one that holds next, and may reach less far.
-func (w *witness) forget(next state) error {
-	w.reach, w.spare = min(w.reach, next.Reach), boltfile.Root{}
-	if err := w.save(); err != nil {
-		return err
-	}
-	return w.outer.lower(next)
-}
-
-func (w *witness) unvouched() bool { return w != nil && w.outer.unvouched() }
-
-func (w *witness) close() error {
-	if w == nil {
-		return nil
-	}
-	if w.outer != nil {
-		_ = w.outer.file.Close() // Each write was synced.
-	}
-	return w.file.Close()
+	return entries, nil
 }

@@ -31,7 +31,7 @@ func (s *Store) change(ctx context.Context, fn func(next state) error) error {
 		}
 		done <- err
 	}
-	if s.disk.readOnly {
+	if s.disk.readOnly() {
 		return ErrReadOnly
 	}
 	if err := ctx.Err(); err != nil {
@@ -66,7 +66,7 @@ func (s *Store) changeTime(ctx context.Context, fn func(next state) error) error
 // since a ranking waits for them.
 func (s *Store) write() {
 	defer close(s.stopped)
-	var look, note <-chan time.Time
+	var note <-chan time.Time
 	for {
 		select {
 		case task := <-s.tasks:
@@ -78,9 +78,6 @@ func (s *Store) write() {
 		if s.unsettled {
 			retry = time.After(settlePause)
 		}
-		if look == nil && s.waitsForRoom() {
-			look = time.After(parkedPause)
-		}
 		if note == nil && s.awaitsStamps() {
 			note = time.After(uptimePause)
 		}
@@ -88,11 +85,8 @@ func (s *Store) write() {
 		case <-note:
 			note = nil
 			s.noteUptime()
-		case <-look:
-			look = nil
-			s.lookForRoom()
 		case <-retry:
-			_ = s.restore() // Reads may be failing until it works.
+			_ = s.reload() // The next write says why it fails.
 		case task := <-s.tasks:
 			task()
 		case first := <-s.saves:
@@ -144,8 +138,8 @@ func (s *Store) saveGroup(first *request) {
 	s.welcomeAstray()
 }
 
-// append commits next with new reports, along with any other entries.
-func (s *Store) append(next state, fresh []pending, others ...entry) error {
+// append commits next with new reports.
+func (s *Store) append(next state, fresh []pending) error {
 	uptime := s.machine.Uptime()
 	records := make([]record, len(fresh))
 	hash := next.Hash
@@ -157,22 +151,16 @@ func (s *Store) append(next state, fresh []pending, others ...entry) error {
 		}
 		hash = records[i].hash
 	}
-	s.disk.witness.outer.expect(len(records), s.Held() > 0, func(i int) token {
+	s.outer.expect(len(records), s.Held() > 0, func(i int) token {
 		return tokenOf(heldAs(records[i].content))
 	})
-	return s.extend(next, records, others...)
+	return s.extend(next, records)
 }
 
 // extend commits next, with records after its head.
-func (s *Store) extend(next state, records []record, others ...entry) error {
-	after, keys := next.Head, keysOfAll(next.Head, records)
-	entries := slices.Concat(next.grow(records), s.retries.entries(after, keys), others)
-	if err := s.makeDurable(&next, entries); err != nil {
-		return err
-	}
-	s.retries.committed(after, keys)
-	s.publish(next)
-	return nil
+func (s *Store) extend(next state, records []record) error {
+	entries := next.grow(records)
+	return s.commit(next, entries...)
 }
 
 // grow moves the head over records, and returns their entries.
@@ -180,8 +168,7 @@ func (s *state) grow(records []record) []entry {
 	entries := make([]entry, len(records))
 	for i, r := range records {
 		s.Head, s.Hash = s.Head+1, r.hash
-		entries[i] = newEntry(logTable, seqKey(s.Head), r.encode())
-		entries = append(entries, r.listing(s.Head)...)
+		entries[i] = entry{logTable, s.Head, r.encode()}
 	}
 	s.Reach = max(s.Reach, s.Head)
 	return entries
@@ -221,18 +208,22 @@ func (s *Store) save(next *state, entries []entry) error {
 		s.unsettled = true
 		return s.writeFailure(s.notice(err))
 	}
-	s.disk.witness.record(*next)
+	s.witness(*next, next.onlyAddsReportsTo(&s.current.Load().state) && s.term.Load().mode == Numbering)
 	s.savedAnchor = next.Timeline.Anchor
 	return nil
 }
 
-// settle finds out whether a failed commit reached the disk. Until then no seq
+func (s *state) onlyAddsReportsTo(last *state) bool {
+	return s.Head > last.Head && s.Held == last.Held && s.Astray == last.Astray
+}
+
+// settle undoes a failed commit, and makes a damaged index again. Until then no seq
 // can be given out and no cut made.
 func (s *Store) settle() error {
-	if !s.unsettled {
+	if !s.unsettled && !s.disk.index.Damaged() {
 		return nil
 	}
-	if err := s.restore(); err != nil {
+	if err := s.reload(); err != nil {
 		return s.writeFailure(err)
 	}
 	return nil

@@ -1,4 +1,4 @@
-package boltfile
+package durable
 
 import (
 	"errors"
@@ -14,7 +14,9 @@ const (
 	leastTries = 3
 )
 
-// patientReader waits for a read error to pass, since what stays unreadable is given up.
+// Patient returns a reader that waits for a read error to pass, since what stays unreadable is given up.
+func Patient(file io.ReaderAt) io.ReaderAt { return &patientReader{file: file} }
+
 type patientReader struct {
 	file   io.ReaderAt
 	waited time.Duration
