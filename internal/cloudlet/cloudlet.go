@@ -135,6 +135,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { health.local.FindHubs(ctx, hubs); return nil })
 	group.Go(func() error { desk.Run(ctx); return nil })
 	group.Go(func() error { site.seekStandIn(ctx); return nil })
+	group.Go(func() error { lendForFloods(ctx, log); return nil })
 	group.Go(func() error { log.Scrub(ctx); return nil })
 	group.Go(func() error { return health.stopWhenDue(ctx) })
 	group.Go(func() error { return health.proveRelease(ctx) })

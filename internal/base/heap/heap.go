@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 )
 
 // CollectAt has the heap collected whenever it has grown by so many percent. An operator's own GOGC stands.
@@ -33,7 +34,12 @@ func Within(budgetBytes, percent uint64) {
 	for _, s := range samples[3:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*percent/100))))
+	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*percent/100)) + loan.Load()))
 	// The next collection frees this, and so sets the limit again.
 	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes, percent) }, struct{}{})
 }
+
+var loan atomic.Uint64
+
+// Lend lets Within use so many more bytes, from the next collection until Lend is called again.
+func Lend(bytes uint64) { loan.Store(bytes) }

@@ -1,0 +1,23 @@
+package cloudlet
+
+import (
+	"context"
+	"time"
+
+	"crest/internal/base/heap"
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+)
+
+// A report leaves about garbagePerReport bytes for the collector.
+const garbagePerReport, mostLent = 16 << 10, 128 << 20
+
+// lendForFloods gives the heap room for a second's garbage, until ctx ends. Within its usual
+// budget, thousands of reports a second would have the collector take a third of the CPU.
+func lendForFloods(ctx context.Context, log *store.Store) {
+	for last := log.Head(); sleep.For(ctx, time.Second); {
+		head := log.Head()
+		heap.Lend(min((head-min(last, head))*garbagePerReport, mostLent))
+		last = head
+	}
+}
