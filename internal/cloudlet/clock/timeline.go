@@ -117,6 +117,15 @@ func (t *Timeline) Append(uptime time.Duration, head uint64) Reading {
 	return Reading(t.advance(now))
 }
 
+// Recover is Append for a report that has its reading already.
+func (t *Timeline) Recover(r Reading, head uint64) {
+	if t.Anchor == nil {
+		t.Last, t.Seen = r, max(t.Seen, time.Duration(r))
+	} else {
+		t.Stamped, t.Floor = head, max(t.Floor, Stamp(r))
+	}
+}
+
 // AppendHeld is Append for reports that have waited outside the log since an earlier uptime.
 // They are stamped with that, but pass no report and no final cut.
 func (t *Timeline) AppendHeld(arrived, uptime time.Duration, head uint64) Reading {

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/durable/durabletest"
 	"crest/internal/cloudlet/store/index"
 	"crest/internal/cloudlet/store/tape"
 	"crest/internal/model/report"
@@ -164,6 +165,44 @@ func TestALostRootIsOwnedUpToIfNoWitnessHasItAndCostsOnlyItsOwnReports(t *testin
 	}
 }
 
+// As in a cloudlet, the log has an outer witness, so a small commit is in no spare.
+func TestABitInTheRootOfASmallCommitCostsOnlyTheReportThatItHits(t *testing.T) {
+	t.Parallel()
+	for _, together := range []int{1, 3} {
+		witness, dir := filepath.Join(t.TempDir(), "witness"), t.TempDir()
+		s, err := Open(dir, WithWitness(witness, "p0"))
+		must(t, errors.Join(err, s.SetClock(time.Now(), time.Now(), 0)))
+		fill(t, s, 2)
+		newFrames := int(-s.disk.tape.End())
+		fill(t, s, together)
+		newFrames += int(s.disk.tape.End())
+		last, _ := s.record(s.Head())
+		want, err := scanAll(s)
+		must(t, errors.Join(err, s.Close()))
+		folderBack, witnessBack := durabletest.Backup(t, dir), durabletest.Image(t, witness)
+		end := bytes.Index(newestRoot(readLog(t, dir)), last.content) + len(last.content) + 4
+		for at := 0; at < end; at += 1 + at/20 {
+			folderBack()
+			witnessBack()
+			overwrite(t, s, func(image []byte) { newestRoot(image)[at] ^= 1 << (at % 8) })
+			after, err := Open(dir, WithWitness(witness, "p0"))
+			must(t, err)
+			if _, err := scanAll(after); err != nil {
+				repairIfAsked(t, after)
+			}
+			got, err := scanAll(after)
+			_, lacking := after.Identity()
+			changed := slices.ContainsFunc(got, func(r Saved) bool { return !reflect.DeepEqual(r, want[r.Seq-1]) })
+			if hit := at >= end-newFrames; err != nil || changed || lacking != hit || len(got) < len(want)-1 || len(got) < len(want) != hit {
+				t.Fatalf("a bit in byte %d of %d leaves %d of %d reports, lacking=%t: %v", at, end, len(got), len(want), lacking, err)
+			}
+			saveText(t, after, "next", uint64(len(want)+1))
+			must(t, after.Close())
+			_ = os.Remove(filepath.Join(dir, damagedFile))
+		}
+	}
+}
+
 // Such a report is in no spare, so the outer witness must notice. Without that, nothing vouches for the log.
 func TestALoneReportThatIsLostWithItsRootIsNoticed(t *testing.T) {
 	for _, keepsWitness := range []bool{true, false} {
@@ -242,8 +281,8 @@ func TestADamagedIndexCannotSaveAReportTwice(t *testing.T) {
 				must(t, copied.Close())
 				copied = openStore(t, copied.dir)
 			}
-			isNew := func(r Result) bool { return !r.Repeated }
-			if slices.ContainsFunc(copied.SaveAll(t.Context(), retries), isNew) && slices.ContainsFunc(copied.SaveAll(t.Context(), retries), isNew) {
+			copied.SaveAll(t.Context(), retries) // Those that meet the damage may fail.
+			if slices.ContainsFunc(copied.SaveAll(t.Context(), retries), func(r Result) bool { return !r.Repeated }) {
 				t.Errorf("%s: a second retry fails too", name)
 			}
 			if copied.Head() != reports || copied.LogID() != s.LogID() {

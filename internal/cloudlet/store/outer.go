@@ -221,6 +221,19 @@ func (w *outerWitness) unvouched() bool {
 	return !w.vouched()
 }
 
+// reachOf returns how far a log is known to have given receipts, and to have been durable.
+func (w *outerWitness) reachOf(logID uint64) (acknowledged, durable uint64) {
+	if w == nil {
+		return 0, 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i := w.find(logID); i >= 0 {
+		return w.logs[i].reach, w.logs[i].offered
+	}
+	return 0, 0
+}
+
 // knowsAll reports whether the witness can be trusted to know of every receipt.
 func (w *outerWitness) knowsAll() bool {
 	return w != nil && !w.readOnly && !w.failing.Load() && !w.unvouched()

@@ -238,16 +238,17 @@ func (s *Store) reload() error {
 // bringUpToDate adds to a state from the disk what the witnesses know.
 func (s *Store) bringUpToDate(saved *state) (err error) {
 	var entries []entry
-	doubt := s.mayLackACommit()
-	if doubt {
-		if entries, err = s.disk.salvage(saved); err != nil {
+	doubt, reach := s.mayLackACommit(), saved.Reach
+	if s.disk.found.BadRoot {
+		if entries, err = s.salvage(saved, doubt); err != nil {
 			return err
 		}
+	}
+	if doubt {
 		saved.lose(1)
 	}
 	spare, _ := decodeState(s.disk.found.SpareState) // One that is damaged knows nothing.
-	short := spare.Reach > saved.Reach
-	if saved.Reach = max(saved.Reach, spare.Reach); s.outer.correct(saved) || doubt || short {
+	if saved.Reach = max(saved.Reach, spare.Reach); s.outer.correct(saved) || doubt || saved.Reach > reach {
 		if err := s.persist(append(entries, saved.entry())); err != nil {
 			return err
 		}

@@ -45,8 +45,8 @@ func noteWitnessed(failing *atomic.Bool, err error) {
 // take acknowledged reports along unnoticed. So the spare gets a copy of it, and the outer witness its reach.
 // Neither is ever ahead of what was durable, and one that cannot be written only falls behind.
 //
-// If a commit only added reports, and they lie in the root itself, the outer witness is enough: as
-// with any other page, damage there costs just the reports in it, and is noticed.
+// If a commit only added reports, and they lie in the root itself, the outer witness is enough: it tells
+// salvage which to look for, so damage there costs just the reports that it hits, and is noticed.
 func (s *Store) witness(now state, onlyAddedReports bool) {
 	var outer sync.WaitGroup
 	defer outer.Wait()
@@ -64,22 +64,34 @@ func (s *Store) mayLackACommit() bool {
 	return s.disk.found.BadRoot && !witnessed
 }
 
-// salvage adds to a state the reports that continue it in the file, and returns their entries.
-func (d *disk) salvage(saved *state) (entries []entry, err error) {
-	info, err := d.file.Stat()
+// salvage adds to a state the reports of the next commit, whose root is bad, and returns their entries. It takes those that
+// the outer witness knows to have been durable, and leaves a gap for any that is damaged. In doubt it takes all that continue the log.
+func (s *Store) salvage(saved *state, doubt bool) (entries []entry, err error) {
+	info, err := s.disk.file.Stat()
 	if err != nil {
 		return nil, err
 	}
-	for _, data := range d.tape.Beyond(info.Size()) {
-		e := decodeEntry(data)
-		if e.table == waitingTable && e.number == saved.Held.Through+1 {
+	acknowledged, durable := s.outer.reachOf(saved.LogID)
+	take := func(e entry, sure bool) {
+		r, _ := decodeRecord(e.number, e.payload) // Only a record is used.
+		switch {
+		case doubt && e.table == waitingTable && e.number == saved.Held.Through+1:
 			entries = append(entries, saved.Held.add(decodeArrival(e.payload))...)
-		} else if r, _ := decodeRecord(e.number, e.payload); chain(saved.Hash, r.reading, r.content).hash == r.hash {
+		case e.table != logTable || e.number <= saved.Head:
+		case sure || doubt && chain(saved.Hash, r.reading, r.content).hash == r.hash:
+			s.disk.gaps, saved.Head = s.disk.gaps || e.number != saved.Head+1, e.number-1
 			entries = append(entries, saved.grow([]record{r})...)
+			saved.Timeline.Recover(r.reading, saved.Head)
 		}
 	}
-	if saved.Timeline.Anchor != nil {
-		saved.Timeline.Stamped = max(saved.Timeline.Stamped, saved.Head)
+	inBody, inRoot := s.disk.tape.Beyond(info.Size())
+	for _, data := range inRoot {
+		e := decodeEntry(data)
+		take(e, e.number <= durable)
 	}
+	for _, data := range inBody {
+		take(decodeEntry(data), false)
+	}
+	saved.Reach = max(saved.Reach, acknowledged)
 	return entries, nil
 }

@@ -214,7 +214,8 @@ func (s *Store) save(next *state, entries []entry) error {
 }
 
 func (s *state) onlyAddsReportsTo(last *state) bool {
-	return s.Head > last.Head && s.Held == last.Held && s.Astray == last.Astray
+	sameStanding := s.Astray == last.Astray && s.Carries == last.Carries && len(s.Timeline.Gaps) == len(last.Timeline.Gaps)
+	return s.Head > last.Head && s.Held == last.Held && sameStanding
 }
 
 // settle undoes a failed commit, and makes a damaged index again. Until then no seq

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"iter"
+	"slices"
 
 	"crest/internal/base/durable"
 )
@@ -94,9 +95,28 @@ func (t *Tape) Read(place, ahead int64, visit func(entry []byte) bool) error {
 // Scan gives every whole entry from a place on, and passes over damage. It waits for read errors to pass.
 func (t *Tape) Scan(place int64) iter.Seq2[int64, []byte] { return t.scan(t.newest.Load(), place) }
 
-// Beyond is Scan for what a file of some size has after the last commit: parts of commits that failed, or whose root is lost.
-func (t *Tape) Beyond(size int64) iter.Seq2[int64, []byte] {
-	return t.scan(&root{id: t.newest.Load().id, end: size - BodyAt}, t.End())
+// Beyond is Scan for what a file of some size has after the last commit: parts of commits that failed, or whose root is bad.
+// The first sequence is of the body, and the second of that root.
+func (t *Tape) Beyond(size int64) (inBody, inRoot iter.Seq2[int64, []byte]) {
+	last := t.newest.Load()
+	tail := slices.Concat(last.tail, t.tailBeyond(last))
+	return t.scan(&root{id: last.id, end: size - BodyAt}, last.end),
+		t.scan(&root{id: last.id, end: last.bodyEnd() + int64(len(tail)), tail: tail}, last.end)
+}
+
+// tailBeyond returns what the root after last may have added to its tail. If that root's head is damaged, the first new frame shows where.
+func (t *Tape) tailBeyond(last *root) []byte {
+	file, at := pageByPage{durable.Patient(t.file)}, slotAt(last.number+1)
+	if next := readRoot(file, at); next != nil {
+		return next.tail[min(len(last.tail), len(next.tail)):]
+	}
+	slot := make([]byte, SlotBytes)
+	for _, _ = file.ReadAt(slot, at); len(slot) >= PageBytes; slot = slot[1:] { // What cannot be read has no frames.
+		if binary.BigEndian.Uint32(slot[4:]) == last.stamp(last.end, binary.BigEndian.Uint32(slot)) {
+			return slot[:PageBytes]
+		}
+	}
+	return nil
 }
 
 func (t *Tape) scan(r *root, place int64) iter.Seq2[int64, []byte] {

@@ -193,9 +193,11 @@ func filled(t testing.TB) (file, spare *card, want content) {
 			t.Fatal(err)
 		}
 	}
-	if tape.spare = spare; tape.Spare() != nil {
-		t.Fatal("no spare")
+	if tape.spare = spare; tape.Spare() != nil || len(spare.dirty) > 0 {
+		t.Fatal("the spare is not synced")
 	}
+	file.losePower()
+	spare.losePower()
 	return file, spare, want
 }
 
