@@ -26,7 +26,8 @@ type memo struct {
 	// messages has those of busy threads, just as the store has them.
 	messages *simplelru.LRU[uint64, *message]
 	// series has the counters of each boot, and the seqs in each cloudlet's IDs.
-	series map[uint64]*series
+	series  map[uint64]*series
+	cursors map[string]*call.Cursor
 	// threads has a bit set for each stored thread below learnt, and for each that has been written since the start.
 	threads []uint64
 	learnt  uint64
@@ -37,7 +38,7 @@ type series struct{ highest, ceiling uint64 }
 
 func newMemo() *memo {
 	messages, _ := simplelru.NewLRU[uint64, *message](mostMemoized, nil) // fails only for a size below one
-	return &memo{messages: messages, series: map[uint64]*series{}}
+	return &memo{messages: messages, series: map[uint64]*series{}, cursors: map[string]*call.Cursor{}}
 }
 
 // learnThreads goes on through the store's. It begins only once there are enough messages to be worth 8 MB.

@@ -63,7 +63,11 @@ func (s *sorter) take(e *call.Entry) {
 			s.expect(&c)
 			add(&scene.Message{Producer: d.Producer, Call: c})
 		}
-		cursor := s.cursor(d.Producer)
+		cursor := s.memo.cursors[d.Producer]
+		if cursor == nil {
+			cursor = s.cursor(d.Producer)
+			s.memo.cursors[d.Producer] = cursor
+		}
 		cursor.Advance(&d.Batch)
 		s.setCursor(d.Producer, cursor, e)
 	}
