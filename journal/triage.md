@@ -38,3 +38,12 @@ A decision for a scene takes a list of rows with the version seen of each, and n
 An owner lies on a decision, so it survives restores and forks as decisions do, and the caller's next word changes only the state.
 
 A count of photos in each call would not do, since the form's usual way is to add a photo afterwards, which sends the hubs nothing. So photos are asked for from the cloudlet, by the report's origin.
+
+## A second look in a browser
+
+| Seen in the demo | Change |
+|---|---|
+| "Close these 200" ticked all, and showed nine. Its button said "Close", beside "Cancel". | A household is ticked as it scrolls into view. The button says "Close the calls". |
+| Only the API and a district's own page could filter by district. | The Calls page has that filter. |
+| A shelter's page marked every other cloudlet as silent, and said that their calls would come with the link. | A provisional board says only whom it counts. |
+| On a phone, the map pushed the first call off the screen. | The list comes first. |
