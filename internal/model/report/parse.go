@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	fastjson "github.com/segmentio/encoding/json"
+
 	"crest/internal/model/plight"
 )
 
@@ -56,7 +58,7 @@ func decode(data []byte) (Report, error) {
 		People         json.RawMessage
 		WaterCm        json.RawMessage `json:"water_cm"`
 	}
-	if err := json.Unmarshal(data, &in); err != nil {
+	if err := unmarshal(data, &in); err != nil {
 		cause := "it is not an object"
 		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
 			cause = fmt.Sprintf("%v at byte %d", syntax, syntax.Offset)
@@ -83,10 +85,22 @@ func decode(data []byte) (Report, error) {
 	f.read(bytes.Trim(in.Row, `"`), &r.Row, "import_row", "a number in a string")
 	f.read(in.Withdraws, &r.Withdraws, "withdraws", "true")
 	r.People, r.WaterCm = Amount(string(in.People), plight.MostPeople), Amount(string(in.WaterCm), plight.MostWaterCm)
-	if !empty(in.Time) && json.Unmarshal(in.Time, &r.Time) != nil {
+	if !empty(in.Time) && unmarshal(in.Time, &r.Time) != nil {
 		r.Time = string(bytes.ToValidUTF8(in.Time, nil))
 	}
 	return r, f.err
+}
+
+// unmarshal is a variable so that a test can compare it with the standard library's, which takes nearly twice as long.
+var unmarshal = func(data []byte, into any) error {
+	switch into.(type) {
+	case *uint64, *Key: // The fast one lets some overflow.
+		return json.Unmarshal(data, into)
+	}
+	if fastjson.Unmarshal(data, into) != nil {
+		return json.Unmarshal(data, into) // Its errors say where the fault is.
+	}
+	return nil
 }
 
 // Amount reads a count or a depth, up to most. Anything but a number is 0, since a bad answer must not lose a plea.
@@ -102,7 +116,7 @@ func Amount(text string, most int32) int32 {
 type fields struct{ err error }
 
 func (f *fields) read(raw json.RawMessage, into any, name, want string) {
-	if f.err == nil && !empty(raw) && json.Unmarshal(raw, into) != nil {
+	if f.err == nil && !empty(raw) && unmarshal(raw, into) != nil {
 		f.err = fmt.Errorf("%s has the wrong type; send %s, or leave it out", name, want)
 	}
 }
