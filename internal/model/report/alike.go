@@ -26,7 +26,7 @@ var number = regexp.MustCompile(`(^|, )'?\+?0*(\d+)(?:\.0+)?($|,)`)
 
 // Plain returns a cell's text as it is once a spreadsheet has saved it: a number has no leading zeros or plus.
 func Plain(text string) string {
-	if !strings.ContainsAny(text, "0+'") {
+	if isWords := !strings.Contains(text, ",") && strings.Trim(text, "0123456789+'.") != ""; isWords || !strings.ContainsAny(text, "0+'") {
 		return text
 	}
 	// The numbers of a list share their commas, so one pass finds every second one.

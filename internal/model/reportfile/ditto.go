@@ -34,6 +34,9 @@ func splitMark(cell string) (number, mark, remark string) {
 	if word, _, more := strings.Cut(cell, " "); more && len(word) <= len("ditto") && ofCell().Ditto.MatchString(strings.ToLower(word)) {
 		return "", word, cell[len(word):]
 	}
+	if !strings.ContainsAny(cell, ",;+(: ") {
+		return "", cell, ""
+	}
 	if end := markEnds.FindStringIndex(cell[:min(len(cell), longestMark)]); end != nil {
 		return "", cell[:end[0]], cell[end[0]:]
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/nyaruka/phonenumbers"
 
 	"crest/internal/base/table"
@@ -86,6 +87,20 @@ var mobileMark = regexp.MustCompile(`^(?:(52)1|(54)9)(\d{10})$`)
 // phoneKey returns the digits that all ways of writing a phone number share, or "" if
 // the cell is none. They are its national number, since a file seldom says which country it is from.
 func phoneKey(cell string) string {
+	const longestKept = 64
+	key, known := phoneKeys.Peek(cell)
+	if !known {
+		if key = readPhoneKey(cell); len(cell) <= longestKept {
+			phoneKeys.Add(strings.Clone(cell), key)
+		}
+	}
+	return key
+}
+
+// phoneKeys has the latest, since a row asks for each several times, and that is the dearest part of reading it.
+var phoneKeys, _ = lru.New[string, string](1 << 10)
+
+func readPhoneKey(cell string) string {
 	parts := phoneNumber.FindStringSubmatch(cell)
 	if parts == nil {
 		return ""

@@ -207,6 +207,9 @@ func (c calendar) parse(written string) (time.Time, bool) {
 	if t, err := time.Parse(time.RFC3339, written); err == nil {
 		return t, true
 	}
+	if t, err := time.ParseInLocation(time.DateTime, written, cmp.Or(c.zone, time.UTC)); err == nil && t.Year() > 0 {
+		return t, true
+	}
 	written, name := in24Hours(c.spelt(meridiem.Replace(written))), ""
 	if parts := zoned.FindStringSubmatch(written); parts != nil {
 		written, name = strings.TrimSpace(parts[1]+" "+strings.TrimSpace(parts[3])), parts[2]
