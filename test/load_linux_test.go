@@ -156,7 +156,7 @@ func BenchmarkPhotos(b *testing.B) {
 // BenchmarkRestart times a killed cloudlet until it is ready, with its log out
 // of the kernel's cache, as after a power cut.
 func BenchmarkRestart(b *testing.B) {
-	for _, load := range []int64{1, 20} {
+	for _, load := range []int64{1, 30} {
 		b.Run(fmt.Sprint("load=", load), func(b *testing.B) {
 			l := startLoaded(b, "24h")
 			l.fill(load * meanDay)

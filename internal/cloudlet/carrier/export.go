@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 	"crest/internal/workload"
 )
 
@@ -39,11 +40,19 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 	_, rewritten := log.Mode()
 	e := newExporter(log, r)
 	// The held reports are read first, so that one which enters the log meanwhile is written twice rather than never.
-	var held []*Line
+	var held, waiting []exported
 	heldErr := log.EachHeld(func(saved store.Saved, photos []store.Digest) error {
-		held = append(held, e.line(saved, photos))
+		held = append(held, exported{saved, photos})
 		return nil
 	})
+	write := func(reports []exported) error {
+		for _, line := range parallel.Map(reports, e.line) {
+			if err := each(line); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	err := log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
 		var photos []store.Digest
 		if saved.Photos > 0 {
@@ -52,10 +61,13 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		return each(e.line(saved, photos))
+		if waiting = append(waiting, exported{saved, photos}); len(waiting) == readAtOnce {
+			err, waiting = write(waiting), waiting[:0]
+		}
+		return err
 	})
-	for i := 0; err == nil && i < len(held); i++ {
-		err = each(held[i])
+	if err = cmp.Or(write(waiting), err); err == nil {
+		err = write(held)
 	}
 	select {
 	case <-rewritten:
@@ -63,6 +75,14 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 	default:
 		return cmp.Or(err, heldErr)
 	}
+}
+
+// readAtOnce is how many reports are taken from the log, and then read on all cores.
+const readAtOnce = 1024
+
+type exported struct {
+	store.Saved
+	photos []store.Digest
 }
 
 type exporter struct {
@@ -93,8 +113,8 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 	return e
 }
 
-func (e *exporter) line(saved store.Saved, photos []store.Digest) *Line {
-	line := &Line{Digests: photos, Line: workload.Line{
+func (e *exporter) line(saved exported) *Line {
+	line := &Line{Digests: saved.photos, Line: workload.Line{
 		Report: saved.Report, Producer: e.producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 	}}
 	if saved.Received.IsZero() {

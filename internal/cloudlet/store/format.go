@@ -164,9 +164,10 @@ type record struct {
 
 // chain returns the record that follows one with the given hash.
 func chain(prev uint64, reading clock.Reading, content []byte) record {
-	r := record{prev, reading, content}
-	r.hash = xxhash.Sum64(r.encode())
-	return r
+	sum := xxhash.New()
+	_, _ = sum.Write(record{hash: prev, reading: reading}.encode()) // A hash takes any write.
+	_, _ = sum.Write(content)
+	return record{sum.Sum64(), reading, content}
 }
 
 func (r record) void() bool { return len(r.content) == 0 }

@@ -113,8 +113,8 @@ func (c *Cache) pack() {
 func (c *Cache) readThrough(stop uint64) error {
 	site := c.reader.Rules.Site(c.producer)
 	for c.to < stop {
-		var reports []store.Saved
 		through := min(c.to+readAtOnce, stop)
+		reports := make([]store.Saved, 0, through-c.to)
 		if err := c.store.Scan(c.to, through, func(saved store.Saved) error { reports = append(reports, saved); return nil }); err != nil {
 			return err
 		}
