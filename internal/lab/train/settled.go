@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"crest/internal/model/plight"
+	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 	"crest/internal/step/sense"
 )
@@ -23,7 +24,7 @@ type Settled struct {
 	after *earlier
 }
 
-// AllSettled returns those in settled/.
+// AllSettled returns those in settled/, and that each entry of the lexicon means its kind.
 func AllSettled() (all []Settled, _ error) {
 	messages, messagesErr := Parse(settledReadings)
 	for _, m := range messages {
@@ -38,6 +39,19 @@ func AllSettled() (all []Settled, _ error) {
 					all = append(all, Settled{reply.label(), &earlier{text: text, ticked: ticked, ends: reply.Says.ends()}})
 				}
 			}
+		}
+	}
+	for _, k := range rules.Default().Lexicon.Kinds {
+		entry := func(format string, words []string) {
+			for _, word := range words {
+				all = append(all, Settled{Message: Message{Text: fmt.Sprintf(format, word), Kinds: sense.SetOf(k.Name), Maybe: anyKind, MaybeDanger: true}})
+			}
+		}
+		entry("%s", k.Words)
+		entry("%s destroyed", k.Things)
+		entry("we need %s", k.Supplies)
+		if len(k.Signs) > 0 {
+			entry("%s "+k.Signs[0], k.Subjects)
 		}
 	}
 	return all, errors.Join(messagesErr, err)
@@ -79,7 +93,7 @@ func (j *Judge) Misreads(s Settled) string {
 	rightKinds := s.Kinds&^kinds == 0 && kinds&^(s.Kinds|s.Maybe&^s.Not) == 0
 	rightDanger := (f.Danger == s.Danger || s.MaybeDanger) && (dying || !s.Dying) && (!dying || !s.Steady)
 	rightReach := f.Over.Retracts() == s.Closes && (!s.Closes || f.Over.News.Recants == s.Recants) || !s.Closes && !s.Specific
-	if rightStance && rightKinds && rightDanger && rightReach {
+	if (rightStance || s.Stance == Unlabelled) && rightKinds && rightDanger && rightReach {
 		return ""
 	}
 	return fmt.Sprintf("%q %v, a %s, is read as %v %v, danger %t, dying %t, closes %t", s.Text, s.Tags, s.Stance, f.Stance, names, f.Danger, dying, f.Over.Retracts())

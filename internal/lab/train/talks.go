@@ -194,7 +194,11 @@ func (w *writer) replies(talks []Talk) (lessons []lesson) {
 		}
 		for _, reply := range talk.Replies {
 			// One with slots stands for many.
-			for range min(replyRepeats, 1+len(talk.Replies)) * (1 + strings.Count(reply.Text, "/")/3) {
+			choices := strings.Count(reply.Text, "/")
+			if reply.Says == LeavesIt {
+				choices /= 3
+			}
+			for range min(replyRepeats, 1+len(talk.Replies)) + choices {
 				lessons = append(lessons, w.reply(talk, reply))
 			}
 		}
@@ -231,6 +235,9 @@ func (w *writer) reply(talk *Talk, r Reply) lesson {
 			text = l.earlier[0].text + w.oneOf(", |. | and ") + text
 		}
 		l.earlier = append(l.earlier, earlier{text: text})
+	}
+	if r.Says == EndsOnlyThis {
+		l.earlier = append(l.earlier, w.otherKinds(label)...)
 	}
 	if r.Says == EndsOnlyThis && w.chance(0.15) {
 		w.placeReply(&l, label, fill(pick(w, talk.Reports)))

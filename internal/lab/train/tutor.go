@@ -291,8 +291,8 @@ func (l *lesson) targets() (want, known uint64) {
 		teach(output, m.Stance != Unlabelled, slices.Contains(stanceOutputs[m.Stance], output))
 	}
 	teach(sense.Danger, m.Danger || !m.MaybeDanger, m.Danger)
-	teach(sense.Dying, m.Dying || m.Steady, m.Dying)
-	teach(sense.Closes, m.Closes || m.Specific || m.Stance != Dispute && m.Stance != Unlabelled || m.Kinds != 0, m.Closes)
+	teach(sense.Dying, m.Dying || m.Steady || !m.Danger && !m.MaybeDanger, m.Dying)
+	teach(sense.Closes, m.Closes || m.Specific || m.Stance != Dispute && m.Stance != Unlabelled || m.Kinds|text.Clued() != 0, m.Closes)
 	teach(sense.Recants, m.Closes, m.Recants)
 	return want, known
 }

@@ -179,7 +179,7 @@ func (r *reading) isUnsortedHouse(i int, s street, placed, marked, plural bool) 
 // trimUnsorted ends a name that no sort of street closes at its first everyday word.
 func (r *reading) trimUnsorted(s *street) {
 	for i := s.nameFrom + 1; i < s.nameTo; i++ {
-		if t := &r.tokens[i]; slices.Contains(unitWords, t.own.text) || t.shape == lower && t.class != facility && (r.tokens[i-1].class != modifier || isDigit(r.tokens[i-1].as.key[0])) {
+		if t := &r.tokens[i]; t.own.isUnit || t.shape == lower && t.class != facility && (r.tokens[i-1].class != modifier || isDigit(r.tokens[i-1].as.key[0])) {
 			s.nameTo, s.to = i, i
 		}
 	}
@@ -201,7 +201,7 @@ func (r *reading) numberLast(s street) (a address, ok bool) {
 	}
 	end := r.readSide(&s, i+1)
 	after := r.next(end)
-	counts := after.as.sense.roles&counted != 0 && after.class != link && !slices.Contains(unitWords, after.own.text) || after.own.class == number
+	counts := after.as.sense.roles&counted != 0 && after.class != link && !after.own.isUnit || after.own.class == number
 	sortFirst := s.sort != "" && r.tokens[s.from].opensStreet()
 	ok = sortFirst && (signed || !counts && (t.gap <= space && after.class != unknown || after == nobody || after.proper)) ||
 		s.sort == "" && signed && r.tokens[s.nameFrom].shape == title && r.placedAt(s.from) && r.tokens[s.nameTo-1].class != facility
@@ -217,7 +217,7 @@ func (r *reading) unitEnd(i int) int {
 	switch {
 	case t.numbered:
 		return i + 1
-	case slices.Contains(unitWords, t.own.text) && after != nobody && (len(after.raw) == 1 || isDigit(after.raw[0])):
+	case t.own.isUnit && after != nobody && (len(after.raw) == 1 || isDigit(after.raw[0])):
 		return i + 2
 	}
 	return i

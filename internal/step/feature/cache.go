@@ -1,13 +1,14 @@
 package feature
 
 import (
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// cache remembers the results of a pure function of text. Each text has one
-// slot, which the newest text takes, so it needs no lock and cannot grow.
+// cache remembers the results of a pure function of text. Each text has a pair of slots, so it needs no lock and cannot grow.
+// A new text takes the second, and moves to the first when it is asked for again. So typos seldom push a common word out.
 type cache[V any] []atomic.Pointer[cached[V]]
 
 type cached[V any] struct {
@@ -17,15 +18,27 @@ type cached[V any] struct {
 	value V
 }
 
+func (c *cached[V]) is(head *[16]byte, text []byte) bool {
+	return c != nil && c.head == *head && len(c.text) == len(text) && (len(text) <= len(head) || c.text == string(text))
+}
+
 func (c cache[V]) get(text []byte, compute func(string) V) *V {
-	slot := &c[xxhash.Sum64(text)%uint64(len(c))]
-	entry := slot.Load()
+	at, _ := bits.Mul64(xxhash.Sum64(text), uint64(len(c)))
+	first, second := &c[at&^1], &c[min(int(at|1), len(c)-1)]
 	var head [16]byte
-	n := copy(head[:], text)
-	if entry == nil || entry.head != head || len(entry.text) != len(text) || n < len(text) && entry.text != string(text) {
-		entry = &cached[V]{head: head, text: string(text)}
-		entry.value = compute(entry.text)
-		slot.Store(entry)
+	copy(head[:], text)
+	proven := first.Load()
+	if proven.is(&head, text) {
+		return &proven.value
 	}
+	entry := second.Load()
+	if entry.is(&head, text) {
+		first.Store(entry)
+		second.Store(proven)
+		return &entry.value
+	}
+	entry = &cached[V]{head: head, text: string(text)}
+	entry.value = compute(entry.text)
+	second.Store(entry)
 	return &entry.value
 }

@@ -15,7 +15,7 @@ func (r *reading) commonplace(c candidate) bool {
 	for i := c.from; i < c.to; i++ {
 		t := &r.tokens[i]
 		switch _, topic := t.own.group(); {
-		case slices.Contains(indoorTopics, topic), slices.Contains(unitWords, t.own.text):
+		case slices.Contains(indoorTopics, topic), t.own.isUnit:
 			indoor = true
 		case topic == "home":
 			home = !t.proper && t.shape != caseless

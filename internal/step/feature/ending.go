@@ -59,7 +59,7 @@ func (e *Ending) Ends(t Trouble) bool {
 
 func (e *Ending) bar(t Trouble) int32 {
 	switch {
-	case e.News.Closes:
+	case e.News.Recants, e.News.Closes && !t.Danger:
 		return retractionBar
 	case t.Danger:
 		return endBar + forALife
@@ -71,10 +71,20 @@ func (e *Ending) bar(t Trouble) int32 {
 func (e *Ending) isOfAnother(t Trouble) bool {
 	notRetracted := e.Retracted != nil && (t.Danger && t != *e.Retracted || t.allKinds()&^e.Retracted.allKinds() != 0)
 	mayBeOfARemark := e.SparesLives && (t.Danger || t.People != 0)
-	otherFlatOrPerson := e.News != nil && (!t.Terms.hasAll(e.News.Which) || e.News.People.areOthersThan(t.People))
+	otherFlatOrPerson := e.News != nil && (!t.Terms.hasAll(e.News.Which) || e.News.isOfOthers(t))
 	otherPlace := e.Place.differs(t.Place) && !e.TellsWhereTheyWent(t)
 	return notRetracted || mayBeOfARemark || otherFlatOrPerson || otherPlace
 }
+
+// isOfOthers reports whether n speaks of people, and of none whom a report was about. Where a sender was trapped, it must speak of them.
+func (n *News) isOfOthers(t Trouble) bool {
+	if t.People.HasSender() {
+		return n.People != 0 && !n.People.HasSender() && !n.Closes && n.arbiter.outputs.of(t.Kinds)&rescue != 0 && t.People&others == 0
+	}
+	return n.People.nouns() != 0 && t.People.nouns() != 0 && n.People&(t.People.nouns()|somebody) == 0
+}
+
+var rescue = trained.SetOf("rescue")
 
 // TellsWhereTheyWent reports whether the places that e names may be where a report's people are now, and so say nothing of which report it ends.
 func (e *Ending) TellsWhereTheyWent(t Trouble) bool {
@@ -87,7 +97,11 @@ func (e *Ending) Retracts() bool { return e != nil && e.Kinds == ^KindSet(0) }
 // Sweeps reports whether e does not say what it is about, as in a retraction or "it is fixed".
 func (e *Ending) Sweeps() bool {
 	const tooManyToName = 16
-	return e != nil && bits.OnesCount64(uint64(e.Kinds)) >= tooManyToName
+	if e == nil || e.Retracted != nil {
+		return false
+	}
+	namesNothing := e.News != nil && e.News.Named|e.News.About == 0 && e.News.People == 0
+	return namesNothing || bits.OnesCount64(uint64(e.Kinds)) >= tooManyToName
 }
 
 // After returns what e ends if it follows a message of its sender's. A retraction ends only that one's trouble.

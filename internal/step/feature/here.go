@@ -3,8 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-
-	trained "crest/internal/step/sense"
 )
 
 // The words for "here", and the neighbours that change their sense, folded.
@@ -54,8 +52,7 @@ var (
 // tellsOfRelative reports whether the sender writes for somebody else: "my parents", "mi anciana tía".
 func (r *reading) tellsOfRelative() bool {
 	for i := range r.tokens[:r.inBox] {
-		mine := slices.Contains(myWords, r.before(i).own.text) || r.before(i) != nobody && slices.Contains(myWords, r.before(i-1).own.text)
-		if mine && slices.Contains(relatives, trained.Respell(r.tokens[i].own.text)) {
+		if r.tokens[i].own.isRelative && (slices.Contains(myWords, r.before(i).own.text) || r.before(i) != nobody && slices.Contains(myWords, r.before(i-1).own.text)) {
 			return true
 		}
 	}

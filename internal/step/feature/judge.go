@@ -41,8 +41,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if own &= f.Kinds; changed {
 		first := v
 		if v = r.model.Read(&r.text); own == 0 || first.Danger {
-			onlyDenies := denied != 0 && f.Kinds == 0 && !first.Danger
-			v.Trouble, v.Dispute, v.Danger = first.Trouble && !onlyDenies, first.Dispute || onlyDenies, first.Danger
+			v.Trouble, v.Dispute, v.Danger = first.Trouble, first.Dispute, first.Danger
 		} else {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}
@@ -51,6 +50,8 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		v.Trouble, v.Danger = true, true
 	}
 	switch {
+	case denied != 0 && f.Kinds == 0 && !v.Danger: // The model knows nothing of what is denied.
+		f.Stance, f.Over, own = Disputing, &Ending{Kinds: denied}, denied
 	case v.Trouble:
 		f.Danger = v.Danger
 	case v.Dispute:
@@ -64,7 +65,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own)
 	}
-	if f.Stance == Disputing {
+	if f.Stance == Disputing && f.Over == nil {
 		if f.Over = r.readEnding(f, &v, inText); f.Over == nil {
 			f.Stance = Aside
 		}

@@ -22,7 +22,7 @@ func (r *reading) endsSentence(next *token) bool {
 	switch {
 	case slices.Contains(openers, symbol):
 		return true
-	case next.shape != title || next.class == facility || slices.Contains(unitWords, next.own.text) || len(next.raw) <= maxAbbreviation && next.class == modifier:
+	case next.shape != title || next.class == facility || next.own.isUnit || len(next.raw) <= maxAbbreviation && next.class == modifier:
 		return false
 	}
 	return next.class == stop || next.class == telling || short.own.text != "st" && name.shape == title && !name.initial

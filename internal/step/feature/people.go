@@ -33,11 +33,6 @@ func (p People) HasSender() bool { return p&sender != 0 }
 
 func (p People) nouns() People { return p &^ (firstNoun - 1) }
 
-// areOthersThan reports whether both have nouns of their own, and p has no word that could stand for those of the other.
-func (p People) areOthersThan(other People) bool {
-	return p.nouns() != 0 && other.nouns() != 0 && p&(other.nouns()|somebody) == 0 && !other.HasSender()
-}
-
 // surelySender reports whether the sender is among those at stake, and not just a witness of others.
 func (p People) surelySender() bool { return p.HasSender() && p&others == 0 }
 

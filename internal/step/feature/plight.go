@@ -90,7 +90,7 @@ func (r *reading) waterCm(inText int) (deepest int) {
 // countAt returns the number that ends at token i, unless that is a house's or a flat's.
 func (r *reading) countAt(i int) int {
 	t, before := &r.tokens[i], r.before(i)
-	if r.inHouse(i) || t.numbered || t.listed || slices.Contains(unitWords, before.own.text) {
+	if r.inHouse(i) || t.numbered || t.listed || before.own.isUnit {
 		return 0
 	}
 	if text := t.own.text; text != "" && isDigit(text[0]) && len(text) <= maxLooseDigits {
@@ -122,7 +122,7 @@ func (r *reading) headCount(f *Features, inText int) int {
 			number = 0
 		}
 		switch n := r.countAt(i); {
-		case t.listed, symbol == "of":
+		case t.listed, symbol == "of", n > 0 && r.before(i).own.text == "at": // which is a house, even if its street is not read
 		case n > 0 && r.countsAll(i):
 			total = max(total, n)
 		case n > 0:

@@ -85,3 +85,12 @@ func TestATextInAnUnknownLanguageIsUnreadAndVotes(t *testing.T) {
 func TestWhoIsTrappedWithAnimalsCalls(t *testing.T) {
 	checkCalls(t, true, "Trapped with 12 dogs at 10 Fig St", "Atrapada con mi perro en el techo", "stuck on the roof with my cat")
 }
+
+func TestAHousesNumberIsNoHeadCount(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	for _, street := range []string{"alvarado lane", "montoya lane", "whatever its called"} {
+		if f := e.Extract(say("my cousin at 968 "+street+" trapped, water up to the windows"), nil); f.Plight.People != 1 {
+			t.Errorf("at %s there are %d people", street, f.Plight.People)
+		}
+	}
+}

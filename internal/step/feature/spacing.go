@@ -27,7 +27,8 @@ func (r *reading) seam(raw string, w *word) int {
 			return at
 		}
 	}
-	if w.seam == 0 || !w.strange() || caseOf(raw) == title {
+	mayBeStreet := len(r.tokens) > 0 && r.tokens[len(r.tokens)-1].own.class == number // "968 alvarado lane"
+	if w.seam == 0 || !w.strange() || caseOf(raw) == title || mayBeStreet {
 		return 0
 	}
 	return letterOffset(raw, w.seam)

@@ -49,7 +49,7 @@ func (t *token) streetSort() string {
 	if w.class == facility && w != t.own.formOf && slices.Contains(streetSorts, w.key) {
 		return w.key
 	}
-	return otherSorts[t.own.text]
+	return t.own.otherSort
 }
 
 // IsStreetSort reports whether a word of a normalised name is a sort of street, such as "lane".
@@ -57,12 +57,10 @@ func IsStreetSort(word string) bool {
 	return slices.Contains(streetSorts, word) || otherSorts[word] != ""
 }
 
-func (t *token) opensStreet() bool {
-	return slices.Contains(leadingSorts, t.as.text) || slices.Contains(eitherSorts, t.as.text)
-}
+func (t *token) opensStreet() bool { return t.as.opensStreet }
 
 func (t *token) closesStreet() bool {
-	return t.streetSort() != "" && !slices.Contains(leadingSorts, t.as.text)
+	return t.streetSort() != "" && !t.as.leadsStreet
 }
 
 // next returns token i if it goes on with an address that began earlier. A full
@@ -75,7 +73,7 @@ func (r *reading) next(i int) *token {
 	t, last := &r.tokens[i], &r.tokens[i-1]
 	if t.gap <= space && !t.and || t.gap == period && len(last.raw) <= longest && !isDigit(last.raw[len(last.raw)-1]) &&
 		(len(last.raw) <= maxAbbreviation || last.streetSort() != "" || slices.Contains(cornerCues, last.own.text) ||
-			slices.Contains(numberWords, last.own.text) || slices.Contains(unitWords, last.own.text)) {
+			slices.Contains(numberWords, last.own.text) || last.own.isUnit) {
 		return t
 	}
 	return nobody
@@ -141,7 +139,7 @@ func (r *reading) readNameAfterSort(s street, i int) (street, bool) {
 		first := &r.tokens[s.nameTo-1]
 		opens := words == 0 && (t.own.class == number || len(t.raw) == 1 && t.shape == caseless)
 		dated := first.own.class == number && i == s.nameTo+1
-		if words > 0 && (directions[t.own.text] != "" || slices.Contains(numberWords, t.own.text) || slices.Contains(unitWords, t.own.text) ||
+		if words > 0 && (directions[t.own.text] != "" || slices.Contains(numberWords, t.own.text) || t.own.isUnit ||
 			first.own.class == number && !dated || t.class == facility && t.leads()) || !opens && (!r.namesStreet(t) || words > 0 && !sameCase(first, t)) {
 			break
 		}
@@ -187,7 +185,7 @@ func (r *reading) standsAlone(i int) bool {
 		return false
 	}
 	opensName := r.tokens[i].own.text == "pte" && i+1 < len(r.tokens) && r.tokens[i+1].shape == title && r.tokens[i+1].class != facility
-	return (r.after(i) == nobody || slices.Contains(unitWords, r.after(i).own.text)) && !opensName
+	return (r.after(i) == nobody || r.after(i).own.isUnit) && !opensName
 }
 
 // routeCode reads a route that goes by letters and a number at token i: "LA-23", "FM 1960".
@@ -197,7 +195,7 @@ func (r *reading) routeCode(i int) (street, bool) {
 		return street{}, false
 	}
 	otherWord := directions[code.own.text] != "" || code.streetSort() != "" || code.as.sense.roles&(counted|near) != 0 ||
-		slices.Contains(notRoutes, code.own.text) || slices.Contains(unitWords, code.own.text)
+		slices.Contains(notRoutes, code.own.text) || code.own.isUnit
 	after := r.next(i + 2)
 	ok := !otherWord && (code.shape == caseless || num.gap == joined) && after.as.sense.roles&counted == 0 && after.streetSort() == ""
 	return street{from: i, to: i + 2, nameFrom: i + 1, nameTo: i + 2, sort: "route", coded: true}, ok

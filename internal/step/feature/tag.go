@@ -53,12 +53,9 @@ func (r *reading) hearTags(f *Features, inText int) {
 	}
 	for _, tag := range r.tags {
 		text := r.tagText(tag)
-		if v := r.model.Read(text); v.Scores[trained.Danger] <= tagBar {
-			continue
-		}
 		kinds := r.bridge.fromModel(text.Clued()) & r.sorts.lives
 		slogan := tag.hashtag && kinds == 0 // "#SOS" is on posts of every sort
-		if slogan || f.Stance != Happening && r.isTopic(tag) || r.endsPlea(f, kinds, inText) {
+		if slogan || f.Stance != Happening && r.isTopic(tag) || r.model.Score(text)[trained.Danger] <= tagBar || r.endsPlea(f, kinds, inText) {
 			continue
 		}
 		if f.Stance != Happening {

@@ -99,6 +99,8 @@ func (r *reading) termOf(i int, kinds KindSet) Term {
 		return Term(1 + w.thing%lastSupply)
 	case lacked:
 		return Term(1 + t.keyWord().stem%lastSupply)
+	case w.topic == "hurt":
+		return hurtTerm
 	case w.thing != 0:
 		return Term(lastSupply + w.thing)
 	case w.topic == "rescuer", w.topic == "ambulance", (is.words|is.hints|is.named)&kinds != 0:

@@ -20,7 +20,7 @@ func (e *Extractor) UnitOf(rep *report.Report) (unit string) {
 func (r *reading) findUnit() string {
 	for i := range r.tokens {
 		t := &r.tokens[i]
-		afterWord := i > 0 && slices.Contains(unitWords, r.tokens[i-1].own.text) && t.gap != comma && (isDigit(t.raw[0]) || len(t.raw) == 1 && t.own.text != "i" && t.shape != lower)
+		afterWord := i > 0 && r.tokens[i-1].own.isUnit && t.gap != comma && (isDigit(t.raw[0]) || len(t.raw) == 1 && t.own.text != "i" && t.shape != lower)
 		endsAddress := t.numbered && slices.ContainsFunc(r.addresses, func(a address) bool { return a.to == i+1 && a.house != i })
 		if afterWord || endsAddress {
 			return t.own.text

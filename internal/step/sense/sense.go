@@ -20,6 +20,8 @@ var Kinds = [...]string{
 	"supplies", "tsunami", "collapse",
 }
 
+var rescue = SetOf("rescue")
+
 // causes gives, for a kind that says only what came of something, the kinds that say what that was.
 var causes = map[Set]Set{
 	SetOf("collapse"): SetOf("building"),
@@ -51,11 +53,11 @@ const (
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
 	dangerBar, personBar = -2 * Unit, -3 * Unit
 	kindBar              = Unit / 2
-	// statedBar is enough for a kind that the lexicon is sure of. One that it has no clue to in a long text needs uncluedBar.
-	statedBar, uncluedBar = -2 * Unit, Unit
+	// statedBar is enough for a kind that the lexicon is sure of. A second kind that it has no clue to needs uncluedBar.
+	statedBar, uncluedBar = -2 * Unit, 5 * Unit / 4
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
 	guessBar, longGuessBar = -2 * Unit, -Unit / 2
-	// In doubt a vote stands. So a trouble gains plainCredit if the lexicon finds it stated plainly, and strangeCredit
+	// In doubt a vote stands. So a trouble, and the danger of a rescue, gain plainCredit if the lexicon finds it stated plainly. A trouble gains strangeCredit
 	// for each of two words that the model was not taught, which may name a trouble that it has never heard of.
 	plainCredit, strangeCredit = 2 * Unit, Unit
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
@@ -105,10 +107,13 @@ func (m *Model) Read(t *Text) Verdict {
 		aside -= min(strange, 2) * strangeCredit
 	}
 	lead := v.Scores[Trouble] - max(dispute, aside)
-	if t.statesPlainly() {
-		lead += plainCredit
+	danger := v.Scores[Danger]
+	if plain := t.plainlyStated(); plain != 0 {
+		if lead += plainCredit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOfAnyone() {
+			danger += plainCredit
+		}
 	}
-	danger := v.Scores[Danger] + min(lead, 0)/2
+	danger += min(lead, 0) / 2
 	v.Danger = danger > dangerBar || danger > personBar && t.tellsOfAnyone()
 	v.Trouble = v.Foreign || v.Danger || lead > 0
 	v.Dispute = !v.Trouble && disputes
@@ -120,13 +125,11 @@ func (m *Model) Read(t *Text) Verdict {
 
 // readKinds chooses v's kinds. For a text with a strange word, it guesses only what the lexicon has a clue to.
 func (v *Verdict) readKinds(t *Text, strange int32) {
-	top, stated, clued, short := 0, t.Stated(), t.Clued(), len(t.Tokens) <= shortTokens
-	for k, score := range v.Scores[:len(Kinds)] {
-		if score > uncluedBar || score > kindBar && (short || clued.has(k)) || score > statedBar && stated.has(k) {
+	scores, stated, clued, short := v.Scores[:len(Kinds)], t.Stated(), t.Clued(), len(t.Tokens) <= shortTokens
+	top := slices.Index(scores, slices.Max(scores))
+	for k, score := range scores {
+		if score > uncluedBar || score > kindBar && (k == top || clued.has(k)) || score > statedBar && stated.has(k) {
 			v.Kinds |= 1 << k
-		}
-		if score > v.Scores[top] {
-			top = k
 		}
 	}
 	mayGuess := v.Trouble && strange == 0 || (v.Trouble || v.Dispute) && clued.has(top)
@@ -141,12 +144,18 @@ func (t *Text) tellsOfAnyone() bool {
 
 var personal = [...]Feature{named("=person"), named("=we"), named("=our"), named("=they")}
 
-// statesPlainly reports whether the lexicon is sure of a kind, and no word of the text may turn that into something else.
-func (t *Text) statesPlainly() bool {
-	states := func(c Clue) bool { // A disaster's hashtag is on every post about it.
-		return c.Sort == Stated && (c.Token >= len(t.Tokens) || !t.Tokens[c.Token].InTag)
+// plainlyStated returns the kinds that the lexicon is sure of, unless a word of the text may turn them into something else.
+func (t *Text) plainlyStated() (kinds Set) {
+	if slices.ContainsFunc(t.Tokens, func(token Token) bool { return token.Asks || token.Word.turns }) {
+		return 0
 	}
-	return slices.ContainsFunc(t.Clues, states) && !slices.ContainsFunc(t.Tokens, func(token Token) bool { return token.Asks || token.Word.turns })
+	for _, c := range t.Clues {
+		// A disaster's hashtag is on every post about it.
+		if inHashtag := c.Token < len(t.Tokens) && t.Tokens[c.Token].InTag; c.Sort == Stated && !inHashtag {
+			kinds |= c.Kinds
+		}
+	}
+	return kinds
 }
 
 // strangeness counts the unfamiliar words of t. The text is foreign if they have most of its letters, names
