@@ -21,6 +21,12 @@ type Provisional struct {
 	LogIsGone bool `json:",omitempty"`
 }
 
+// DecisionApart is one that a node confirmed by itself.
+type DecisionApart struct {
+	Node, Note string
+	At         time.Time
+}
+
 // Quarrel is a call that staff kept open at a cut-off node, and that a commander then closed without having seen that.
 type Quarrel struct {
 	// These are notes. Seen has all that the row had once it was closed.
@@ -82,10 +88,10 @@ func (j *judge) checkProvisional() {
 	}
 	for _, r := range j.whole.CallLists {
 		j.checkQuarrels(r)
-		for _, note := range j.whole.DecisionsApart {
+		for _, d := range j.whole.DecisionsApart {
 			// A decision names messages. With other cloudlets' messages, the hubs may sort those into several rows.
-			if !slices.Contains(r.Value.Notes, note) || slices.Contains(r.Value.Repeated, note) {
-				j.fail(Called, "%s lacks the decision %q, or has it twice in one row", r.Hub, note)
+			if !slices.Contains(r.Value.Notes, d.Note) && !j.mayBeLost(d) || slices.Contains(r.Value.Repeated, d.Note) {
+				j.fail(Called, "%s lacks the decision %q, or has it twice in one row", r.Hub, d.Note)
 			}
 		}
 	}
@@ -111,7 +117,8 @@ func (j *judge) followLead(mergedInto map[string]string, c Change) {
 func (j *judge) unled() map[string]Edition {
 	unled := map[string]Edition{}
 	for _, p := range j.whole.Provisionals {
-		if p.LogIsGone || j.lostDiskSince(p.Node, p.EndsAt) || j.Lost(p.Epoch) {
+		lostDisk := slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(p.Node, p.EndsAt) })
+		if p.LogIsGone || lostDisk || j.Lost(p.Epoch) {
 			continue
 		}
 		for _, e := range j.ledger {
@@ -134,10 +141,21 @@ func (j *judge) unled() map[string]Edition {
 	return unled
 }
 
-func (j *judge) lostDiskSince(node string, t time.Time) bool {
-	return slices.ContainsFunc(j.Faults, func(f Fault) bool {
-		return f.LosesDisk && f.To.After(t) && slices.Contains(f.Nodes, node)
-	})
+func (f Fault) tookDiskSince(node string, t time.Time) bool {
+	return f.LosesDisk && f.To.After(t) && slices.Contains(f.Nodes, node)
+}
+
+// mayBeLost reports whether a decision had had no chance to come home when its node lost its disk, or before a backup that was restored.
+func (j *judge) mayBeLost(d DecisionApart) bool {
+	wasAway := func(until time.Time) bool {
+		wellFrom := func(t time.Time) bool {
+			home := t.Add(j.Rejoin())
+			return !t.Before(d.At) && home.Before(until) && j.faulty(append([]string{d.Node}, j.Hubs...), t, home) == 0
+		}
+		return !wellFrom(d.At) && !slices.ContainsFunc(j.Faults, func(f Fault) bool { return wellFrom(f.To) })
+	}
+	return slices.ContainsFunc(j.Restores, func(r Restore) bool { return d.At.Before(r.At) && wasAway(r.Backup) }) ||
+		slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(d.Node, d.At) && wasAway(f.To) })
 }
 
 // checkQuarrels requires that such a call is open, unless someone else has decided on it since.
@@ -150,7 +168,8 @@ func (j *judge) checkQuarrels(r Reading[CallList]) {
 			isLater := func(p CallPast) bool {
 				return p.State != "" && p.Note != q.Reopening && !slices.Contains(q.Seen, p.Note)
 			}
-			if !has(q.Reopening) || !has(q.Closing) || slices.ContainsFunc(history, isLater) {
+			closedAgain := slices.Contains(r.Value.Repeated, q.Closing) // by a retry, which may have seen more
+			if !has(q.Reopening) || !has(q.Closing) || closedAgain || slices.ContainsFunc(history, isLater) {
 				continue
 			}
 			if j.verdict.Quarrels++; r.Value.States[id] != "open" {

@@ -19,7 +19,7 @@ func TestAWrongProvisionalRankingOrAWrongWayHomeIsCaught(t *testing.T) {
 		shown := func() Ranking { return Ranking{Events: []Event{{ID: "P-1-1", Score: 9, Location: &Location{1, 1}}}} }
 		record := &Record{
 			Scenes: []Scene{{"Alpha", Location{1, 1}}, {"Bravo", Location{2, 2}}}, Provisionals: []Provisional{{Node: "p0", Ranking: shown(), Marked: true, Central: new(shown())}},
-			DecisionsApart: []string{"closed"}, CallLists: []Reading[CallList]{{Value: CallList{Notes: []string{"closed"}}}},
+			DecisionsApart: []DecisionApart{{Note: "closed"}}, CallLists: []Reading[CallList]{{Value: CallList{Notes: []string{"closed"}}}},
 		}
 		j := &judge{Record: record, whole: record, announced: []Change{lead}, named: map[string]int{"E-1": 0, "E-2": 1}}
 		if plant != nil {
@@ -77,6 +77,29 @@ func TestACallThatIsClosedInDoubtIsCaught(t *testing.T) {
 		r.CallLists = []Reading[CallList]{{"h0", at(90), CallList{States: map[string]string{"C-a-1": c.state}, Histories: map[string][]CallPast{"C-a-1": c.history}}}}
 		if found := Judge(r).Violations; (len(found) > 0) != c.broken {
 			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
+
+func TestADecisionMayBeLostOnlyWithADiskOrARestoreBeforeItCouldComeHome(t *testing.T) {
+	emptied := func(node string, second float64) func(*Record) {
+		return func(r *Record) {
+			r.Faults = append(r.Faults, Fault{Nodes: []string{node}, From: at(second), To: at(second + 1), LosesDisk: true})
+		}
+	}
+	restored := func(second float64) func(*Record) {
+		return func(r *Record) { r.Restores = []Restore{{Backup: at(second), At: at(second + 1)}} }
+	}
+	for name, c := range map[string]struct {
+		fault func(*Record)
+		may   bool
+	}{
+		"emptied in the cut": {emptied("b", 55), true}, "emptied before": {emptied("b", 40), false}, "emptied long after": {emptied("b", 90), false},
+		"another emptied": {emptied("a", 55), false}, "restored at the heal": {restored(60), true}, "restored before": {restored(40), false}, "restored long after": {restored(90), false},
+	} {
+		r := sound()
+		if c.fault(r); (&judge{Record: r}).mayBeLost(DecisionApart{Node: "b", At: at(50)}) != c.may {
+			t.Errorf("%s: it may be lost: %t", name, !c.may)
 		}
 	}
 }

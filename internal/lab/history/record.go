@@ -69,10 +69,10 @@ type Record struct {
 	CallLists              []Reading[CallList]
 	CallDecisions, ShutOut []string
 
-	// Provisionals and DecisionsApart are the rankings, and the notes of the confirmed decisions, at nodes that worked by themselves.
-	Provisionals   []Provisional `json:",omitempty"`
-	DecisionsApart []string      `json:",omitempty"`
-	Quarrels       []Quarrel     `json:",omitempty"`
+	// Provisionals and DecisionsApart are the rankings, and the confirmed decisions, at nodes that worked by themselves.
+	Provisionals   []Provisional   `json:",omitempty"`
+	DecisionsApart []DecisionApart `json:",omitempty"`
+	Quarrels       []Quarrel       `json:",omitempty"`
 	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.
 	Queries int
 	Answers []Reading[Answer]

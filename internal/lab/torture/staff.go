@@ -70,7 +70,7 @@ func (s *staff) work(ctx context.Context) {
 			state := []string{"open", "acknowledged", "closed"}[s.dice.IntN(3)]
 			words := fmt.Sprintf("%s at %s, %x", state, s.node.ID, s.dice.Uint64())
 			if s.ask(ctx, http.MethodPost, "/calls/"+page.Calls[s.dice.IntN(len(page.Calls))].ID, map[string]string{"state": state, "by": author, "note": words}, new(any)) {
-				note(s.run, &s.record.DecisionsApart, words)
+				note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: words, At: time.Now()})
 			}
 		}
 		s.readRanking(ctx, branches)
@@ -100,7 +100,7 @@ func (s *staff) quarrelOver(ctx context.Context, id string) {
 	if !s.ask(ctx, http.MethodPost, "/calls/"+id, map[string]string{"state": "open", "by": author, "note": q.Reopening}, new(any)) {
 		return
 	}
-	note(s.run, &s.record.DecisionsApart, q.Reopening)
+	note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: q.Reopening, At: time.Now()})
 	var row callRow
 	if !s.post(ctx, "/v1/calls/"+id, q.Closing, map[string]string{"state": "closed", "by": author, "note": q.Closing}, &row) {
 		return
