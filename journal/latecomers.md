@@ -44,6 +44,7 @@ With 12 cloudlets and a producer that is dead for 100 s, a latecomer counted 97 
 
 **Full links.** A past epoch's job started only if a link had 6,000 bytes to spare, or else one job in three epochs for the whole fleet. Calls fill a link of 12,000, so recent epochs closed unrevised.
 The script is far smaller than a whole job, so a full link now carries one in each epoch (`TestAFullLinkCatchesUpWithOneRecentRankingInEachEpoch`).
+A later torture (seed 92500) still left one recent epoch unrevised, amid the backlog after a restore. Its job seems to have closed at 30 s with the late answer in hand, so such a job now stays for 30 s more. That cause is not proved.
 
 ## Options that lost
 

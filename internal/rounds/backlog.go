@@ -234,7 +234,7 @@ func (c *Coordinator) sortQueue() error {
 	oldest := c.settings.OldestOwed(c.regular.epoch)
 	c.queue = slices.DeleteFunc(c.queue, func(j *job) bool {
 		open := j.epoch == c.state.Epoch || c.now.Before(j.openUntil) || j.revision == 0 && j.epoch >= oldest
-		return j.attempt == nil && !open && !wanted[j.epoch]
+		return j.attempt == nil && !open && !wanted[j.epoch] && !c.holdsLateAnswer(j)
 	})
 	if c.owedTurn {
 		for _, p := range c.peers {
@@ -245,6 +245,12 @@ func (c *Coordinator) sortQueue() error {
 		}
 	}
 	return nil
+}
+
+// holdsLateAnswer reports whether a latecomer has answered for a job that other cloudlets, or other jobs, have held up for a while.
+func (c *Coordinator) holdsLateAnswer(j *job) bool {
+	hasAnswered := func(p *peer) bool { return !j.counts(p) && p.pushed(j.epoch) }
+	return c.now.Before(j.openUntil.Add(recent)) && slices.ContainsFunc(c.peers, hasAnswered)
 }
 
 // forgetRefusals has the cloudlets asked again that refused a job's epoch a while ago.

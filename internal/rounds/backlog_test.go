@@ -302,3 +302,20 @@ func TestAFullLinkCatchesUpWithOneRecentRankingInEachEpoch(t *testing.T) {
 		}
 	}
 }
+
+// p1 answers late, and by then p2's answers have gone with its link.
+func TestARevisionIsNotGivenUpWhileALateAnswerWaitsForIt(t *testing.T) {
+	f := newIdleFleet(t, 3, epochsOf(5*time.Second))
+	f.reportAt("p2", 22*time.Second)
+	f.deaf = func(id string, epoch int64) bool {
+		return id == "p1" && epoch == f.epoch(4) && f.clock.Before(benchStart.Add(28*time.Second))
+	}
+	f.runUntil(27900 * time.Millisecond)
+	f.call("p2")
+	f.hangUp("p2")
+	f.runUntil(70 * time.Second)
+	f.call("p2")
+	if f.runUntil(80 * time.Second); !slices.Equal(f.sizes(4), [][2]int{{2, 1}, {3, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(4))
+	}
+}
