@@ -26,9 +26,12 @@ const tracedEpochs = 8
 
 // Trace returns the ledger's Trace.
 func (l *Ledger) Trace() *Trace {
-	late := map[string]bool{}
+	// These go by their own IDs, since a restore may lose a ruling that has merged one into an event that was shown.
+	late, known := map[catalog.ID]bool{}, new(l.view()).catalog()
 	for _, open := range l.OpenLate() {
-		late[open.Event] = true
+		for _, change := range open.Changes {
+			late[known.Heir(numberOf(change.To[0]))] = true
+		}
 	}
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -49,7 +52,7 @@ func (l *Ledger) Trace() *Trace {
 	t.Events, t.RankedUntil = step.Ranked(m.state).Events, map[catalog.ID]int64{}
 	for _, e := range t.Events {
 		// An announcement that no commander has dismissed must be made again.
-		if index := m.incidents.book.LastRanked(e.ID.String()); index > 0 && !late[e.ID.String()] {
+		if index := m.incidents.book.LastRanked(e.ID.String()); index > 0 && !late[e.ID] {
 			t.RankedUntil[e.ID] = m.published[index-1].Epoch
 		}
 	}

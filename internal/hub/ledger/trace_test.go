@@ -6,6 +6,9 @@ import (
 	"time"
 
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
 )
 
 func TestTheLostRankingsOutlastRestoresWithNoRankingBetween(t *testing.T) {
@@ -30,5 +33,17 @@ func TestTheLostRankingsOutlastRestoresWithNoRankingBetween(t *testing.T) {
 	lt.Commit(t, l, lt.Next(l, 12, "a"))
 	if got := l.Superseded(l.Latest(), time.Time{}); len(got) != 2 || got[1].Epoch != 11 || l.LatestIsReplaced() {
 		t.Errorf("epoch 12 supersedes %v, and is replaced: %v", got, l.LatestIsReplaced())
+	}
+}
+
+func TestAShownEventIsNotTracedAsLateForHavingTakenInALateOne(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	e := lt.Next(l, 10, "shown", "late")
+	e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: 10, Type: ranking.Belated, To: []string{"E-2"}}}
+	e.State.Catalog = e.State.Catalog.Publish(func(catalog.ID) bool { return true })
+	e.State.Catalog.Orders = []catalog.Order{{Seq: 1, Action: rules.Merge, Events: []catalog.ID{1, 2}}}
+	lt.Commit(t, l, e)
+	if got := l.Trace().RankedUntil; len(got) != 1 || got[1] != 10 {
+		t.Errorf("the trace has these as shown: %v", got)
 	}
 }
