@@ -21,16 +21,17 @@ func (o *Outcome) Ask(q ranking.Query, without []string) (*Outcome, error) {
 	}
 	in, asked := step.Input{Rules: of.Rules, Archive: of.Archive, Epoch: of.Epoch, Around: step.Around{From: o.snapshot}}, &Outcome{}
 	var leftOut []ranking.Missing
-	var readers []*tally.Reader
+	some := &source{fold: o.source.fold}
 	for i, p := range of.Producers {
 		if slices.Contains(without, p.ID) {
 			leftOut = append(leftOut, ranking.Missing{ID: p.ID, Reason: ranking.Unreachable, Since: o.Ranking.EndsAt})
 		} else {
 			in.Producers, asked.Windows = append(in.Producers, p), append(asked.Windows, o.Windows[i])
-			readers = append(readers, o.source.readers[i])
+			some.readers, some.answers = append(some.readers, o.source.readers[i]), append(some.answers, &answers{samples: map[sampleKey][]tally.Drawn{}})
 		}
 	}
-	result, err := step.Ask(in, q, &source{fold: o.source.fold, in: in, windows: asked.Windows, readers: readers})
+	some.in, some.windows = in, asked.Windows
+	result, err := step.Ask(in, q, some)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,8 @@ type Fold struct {
 	readers  map[[2]string]*tally.Reader
 	names    map[*rules.Rules]rulesNames
 	closings *closings
-	// labels are by producer.
+	// answers and labels are by producer.
+	answers    map[string]*answers
 	labels     map[string]*labels
 	unlabelled unlabelled
 
@@ -47,7 +48,7 @@ type Fold struct {
 func NewFold(reports Reports, versions map[string]*rules.Rules) *Fold {
 	return &Fold{
 		reports: reports, rules: versions, state: step.Start(), names: map[*rules.Rules]rulesNames{}, closings: newClosings(),
-		labels: map[string]*labels{}, settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{},
+		answers: map[string]*answers{}, labels: map[string]*labels{}, settled: map[int64]bool{}, snapshots: map[int64]*step.Snapshot{},
 	}
 }
 
@@ -213,6 +214,9 @@ func (f *Fold) sourceFor(record *ranking.Step) (_ *source, err error) {
 		for n, i := range alike[version] {
 			s.windows[i], s.readers[i] = some[n], readers[key]
 		}
+	}
+	for i, p := range record.Producers {
+		s.answers = append(s.answers, f.answersOf(record.Epoch, p, s.readers[i]))
 	}
 	f.readers = readers
 	return s, nil

@@ -3,6 +3,8 @@
 package central
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -17,9 +19,10 @@ type source struct {
 	fold   *Fold
 	record *ranking.Step
 	in     step.Input
-	// windows and readers follow the input's producers.
+	// windows, readers and answers follow the input's producers.
 	windows []*tally.Window
 	readers []*tally.Reader
+	answers []*answers
 	// sums are each producer's, under the scheme of the last Top.
 	sums []*tally.Sums
 	// scored are its events that have a score, by rank.
@@ -47,20 +50,24 @@ func (s *source) Cuts() (cuts []uint64) {
 
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
+	rest, under := q, cmp.Or(q.Unmatched, &tally.Scheme{}).Digest
+	rest.Unmatched = nil
+	query := fmt.Sprintf("%#v", rest)
 	return each(len(s.windows), func(i int) []tally.Drawn {
 		if q.Optional && s.record.Producers[i].Excused {
 			return nil
 		}
-		drawn, _ := s.windows[i].Sample(q, s.in.Producers[i].LimitFor(q, s.in.Rules))
-		return drawn
+		limit := s.in.Producers[i].LimitFor(q, s.in.Rules)
+		return s.answers[i].sample(sampleKey{query, under, limit}, func() ([]tally.Drawn, uint64) { return s.windows[i].Sample(q, limit) })
 	}), nil
 }
 
 // Latest implements step.Source.
 func (s *source) Latest(scheme *tally.Scheme, stride uint64, districts tally.Strides, _ step.Forecast) ([][]tally.Drawn, error) {
+	query := fmt.Sprintf("latest %d %q", stride, districts)
 	return each(len(s.windows), func(i int) []tally.Drawn {
-		drawn, _ := s.windows[i].Latest(scheme)(stride, districts, s.in.Producers[i].LatestLimit(s.in.Rules.Settings))
-		return drawn
+		limit := s.in.Producers[i].LatestLimit(s.in.Rules.Settings)
+		return s.answers[i].sample(sampleKey{query, scheme.Digest, limit}, func() ([]tally.Drawn, uint64) { return s.windows[i].Latest(scheme)(stride, districts, limit) })
 	}), nil
 }
 
@@ -70,10 +77,8 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 		return top, err
 	}
 	s.counted, s.members = scheme, make([][]tally.Member, len(s.windows))
-	s.sums = each(len(s.windows), func(i int) *tally.Sums {
-		members := make([]tally.Member, 0, len(tally.After(s.windows[i].Votes, tally.Start(s.windows[i].Cuts))))
-		sums := s.windows[i].CountWith(scheme, func(m tally.Member) { members = append(members, m) })
-		s.members[i] = members
+	s.sums = each(len(s.windows), func(i int) (sums *tally.Sums) {
+		sums, s.members[i] = s.answers[i].count(s.windows[i], scheme)
 		return sums
 	})
 	events := make([]step.Scored, len(scheme.Events))
