@@ -95,6 +95,13 @@ func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error 
 		}
 		err := check(record)
 		if err == nil {
+			if doubt != "" && record.Type != ranking.Learn { // A later revision starts from this epoch's catalog.
+				snapshot, err := a.book.Snapshot(record.Index)
+				if err != nil {
+					return err
+				}
+				a.fold.Pass(record, snapshot)
+			}
 			if done++; doubt != "" && a.atCheckpoint(record.Index) {
 				doubt = ""
 			}
