@@ -104,3 +104,27 @@ The hub now collects at 200%, within 725 MB for 400 cloudlets. Fewer threads sav
 - **A pause of a second** (`brief-pause-misses-first-ranking`). Its answer comes at about 1.6 s, and a dead cloudlet must be given up by 1.5 s. The hub cannot tell them apart, so the revision stays.
 - **The ranking's bytes** were left alone. In the simulator, 100 cloudlets at the daily load took 2.8 to 2.9 KB a true epoch, without keep-alives.
   Twenty real cloudlets that shared a whole state's night, at 17 reports each, took 8.2 KB in all, which was not broken down.
+
+## Rank in the state case
+
+On 13 machines, `Rank` took 1.6 s after the last push. A profile of the simulator's hub showed why the head start above did not help. Among 1,000 cloudlets one is late in about half of the epochs.
+The step then starts again, and does after the cut all that it had done before. Grouping 40,000 strays took 0.6 s on one core for the region, and as much again for the districts.
+
+The floor is one pass over some 50,000 sampled votes. Each has names that lie three cache misses away, so a pass takes about 25 ms, and a step that starts again needs two. On four cores that is 15 ms. These are estimates.
+
+So the grouping was made cheap, and its head start was deleted. Here `Rank` ran 20 times on recorded answers, for the third epoch at the peak (seed 7002). Cells are median CPU milliseconds on a busy machine.
+
+| | Before the push | After it | A step that starts again |
+|---|---|---|---|
+| At first | 581 | 525 | 1,106 |
+| One look-up for each pin and layout, in place of four; only the guards that gained are weighed | 189 | 420 | 609 |
+| Homes from the grid where no border is near (68 ms); trends by one merge (20); scores carry their holders (15) | 156 | 265 | 421 |
+| The daily case, at first | 199 | 44 | 243 |
+| The daily case now | 44 | 47 | 91 |
+
+On four threads the peak's whole step took 780 ms, and now 290 to 300. The daily case gains only when it starts again. In the simulator's hub, at 500,000 reports an hour, the last turn takes about 120 ms with districts and 45 without.
+So the top 25 is still some 75 ms later for the districts' computing. Publishing it first would take a second commit, which costs about as much.
+
+**Not built:** a memo of matches across attempts and revisions. It would save 110 ms of CPU a run, and must know when a vote was read anew. What is left after the push is mostly three more passes over the names.
+
+**Not traced:** In one of six simulated epochs with districts, the pushes were in at 1.08 s and the ranking came at 7.3 s, without a slow cloudlet. It looks like a second count, which the districts' longer lead makes likelier.

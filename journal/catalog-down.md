@@ -117,3 +117,21 @@ At the peak a cloudlet's ranking takes 6.7 to 7.3 KB an epoch with districts, an
 - An undeclared thin line gets no longer lead, and its first catalog alone takes 29 s. The first burst overflows the line too. Starting slowly would gain at most 17 s, so the goal of 15 s would still be missed.
 - A revision that lacks room on a link starts again every second, and computes its step up to that point each time.
 - Each question after a ranking lists the 640 ranked events again, which a difference would shorten.
+
+## The cost falls as the catalog settles
+
+The 4.3 KB above is of a storm's first epochs. Here are IP bytes for a mean cloudlet, in virtual time, on 1,000 cloudlets at 500,000 reports an hour (seed 7003):
+
+| Epoch | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|
+| With districts | 6,600 | 5,719 | 6,381 | 4,609 | 4,238 |
+| Without | 2,434 | 1,970 | 2,220 | 1,959 | 1,978 |
+
+So the goal of 3 KB more is met from the fifth epoch at this load. The peak was not run so long. In the sixth epoch, new events were 45% of the catalog's change, names 21%, headers 12% and shapes 11%.
+Two ways to send less were tried, and neither was kept, since each buys few bytes with right events:
+
+| | The change, mean of epochs 4 to 6 | Districts' leaders shown once |
+|---|---|---|
+| As it is | 1,971 | 91.0% |
+| No spare bytes for changes that can wait | 1,758 | 90.7% |
+| A change under a sixth of the score can wait, and not a twelfth | 1,870 | 90.8% |
