@@ -195,6 +195,7 @@ func (f *Flow) wait(now time.Time, r Rank) {
 	case f.waits():
 		f.setAside = f.ticket
 		f.stopWaiting()
+	case r == Spare: // An earlier spare piece may have been acknowledged unsent, and its place must not pass to this one.
 	case f.setAside.rank == r && !f.setAside.at.IsZero():
 		t, f.setAside = f.setAside, ticket{}
 	}
