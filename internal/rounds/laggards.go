@@ -33,6 +33,11 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 		}
 	}
 	switch {
+	case len(gone) == 0 && a.leavesTheLast(len(waiting), latest):
+		for _, i := range waiting {
+			gone = append(gone, a.peers[i])
+		}
+		return gone
 	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
 		return gone
 	case a.sitsOutFades(latest):
@@ -41,6 +46,17 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 		return lagging
 	}
 	return nil
+}
+
+// leavesTheLast reports whether a ranking that is late already should go without the last fiftieth of a fleet, however
+// much time their links still have for q, since answers have stopped coming. A revision takes them in at no further exchange.
+func (a *attempt) leavesTheLast(waiting int, q *question) bool {
+	const share = 50
+	c, j := a.c, a.job
+	if j != c.regular || j.learns || waiting == 0 || share*waiting > len(a.peers) {
+		return false
+	}
+	return !a.tentative(q) && c.reached(c.publishBy(j)) && c.reached(j.heard.Add(lagAfter))
 }
 
 // outOfReach returns the awaited producers that a revision cannot ask. The others are spared questions that would be in vain.

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -20,7 +21,8 @@ const (
 	urgentWithin = 3500 * time.Millisecond
 	richBudget   = 30_000
 	// keptSets is how many frames and schemes the hub can send a difference from.
-	keptSets = 256
+	keptSets      = 256
+	manyQuestions = 100
 )
 
 // Message is for the hub to send to a cloudlet.
@@ -181,6 +183,10 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 
 // flush encodes the queued questions, and starts their deadlines.
 func (o *outbox) flush(now time.Time) (messages []Message) {
+	// A large fleet's questions take a second to leave the hub, so those with the longest way go first.
+	if len(o.queue) > manyQuestions {
+		slices.SortStableFunc(o.queue, func(a, b posted) int { return cmp.Compare(b.peer.roundTrip(), a.peer.roundTrip()) })
+	}
 	for _, m := range o.queue {
 		if m.peer.link != m.link {
 			continue

@@ -227,3 +227,13 @@ func TestACloudletThatStillOwesItsSampleIsAskedForItsPushAllTheSame(t *testing.T
 		t.Errorf("the revisions have %v producers and missing", got)
 	}
 }
+
+// p0's link is so slow that its answer would not be late for a minute.
+func TestTheLastOfALargeFleetHoldsNoRankingForItsBytes(t *testing.T) {
+	f := newIdleFleet(t, 50, epochsOf(time.Minute))
+	f.byID["p0"].Kbps = 0.2
+	f.deaf = func(id string, epoch int64) bool { return id == "p0" && !f.clock.Before(f.settings.End(epoch)) }
+	if f.runUntil(64500 * time.Millisecond); !slices.Equal(f.sizes(0), [][2]int{{49, 1}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(0))
+	}
+}
