@@ -41,3 +41,18 @@ On real processes the worst of four epochs was 3.3 s in each of two runs.
 ## What is left
 
 Two epochs of the 120 take over 4 s. Both are the second from cold, when each push has 1.6 KB.
+
+## Among 1,000 cloudlets
+
+On 13 machines, two first rankings of the state case (seed 93101) took 16.6 and 11.9 s. Each seemed to wait for one straggler. The simulator showed that both were second counts, which a lead of 120 s makes likely while a storm is young.
+Their roofline is about 4.5 s: 1.7 s to hear the fleet, 1.5 s for 1,000 questions of 360 bytes to leave the hub, and the answers.
+
+| Change, in virtual time | A surge among 200 cloudlets, s | Seed 93101, s |
+|---|---|---|
+| None | 5.5 | 8.7, 8.0 |
+| No spare copies of the questions. Not kept. | 4.7 | |
+| **A spare piece no longer gets the place of one that was acknowledged unsent,** which was minutes old, and so before every first copy | 4.6 | |
+| With that, the slowest links are asked first, and after 4 s the last fiftieth is left to a revision | | 8.4, 6.8 |
+
+The last two were not run apart. Calling a link silent as soon as it had sent nothing since the cut gained nothing, and was in the first two rows' runs among 200.
+A trace showed two more costs. The hub had halved its line's rate, for losses that were not the line's. And one late answer renews the second for which the hub waits on shared lines, so the count began at 2.6 s.
