@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
 	"crest/internal/link"
+	"crest/internal/model/ranking"
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -52,6 +54,7 @@ func (c *cloudlet) converse(ctx context.Context, conn *link.Conn) {
 		}
 		c.mu.Lock()
 		task := must(c.responder.Receive(data)).Task
+		must(0, c.responder.TakeNotes(c))
 		c.mu.Unlock()
 		tasks.Go(func() { c.answer(ctx, conn, task) })
 	}
@@ -68,17 +71,30 @@ func (c *cloudlet) answer(ctx context.Context, conn *link.Conn, task *rounds.Tas
 	if !c.responder.Current(task) {
 		return
 	}
-	cuts := tally.CutsOf(task.Rules, task.Epoch, func(t time.Time) uint64 {
-		before, _ := slices.BinarySearchFunc(c.received, t, time.Time.Compare)
-		return uint64(before)
-	})
+	cuts := tally.CutsOf(task.Rules, task.Epoch, func(t time.Time) uint64 { return must(c.CutAt(t)) })
 	if task.At() == tally.Early {
 		cuts.Cut = 0
 	}
-	answer := c.responder.Answer(task, &tally.Window{Site: task.Reader.Rules.Site(c.id), Cuts: cuts, Votes: c.votes}, cuts.Cut)
+	answer := c.responder.Answer(task, must(c.Window(task, task.Reader, cuts)), cuts.Cut)
 	if sleep.Until(ctx, due); task.Urgent {
 		_ = conn.SendUrgent(answer)
 	} else {
 		_ = conn.Send(answer)
 	}
 }
+
+// The rest makes a cloudlet a rounds.Log that loses nothing, in a run without rulings.
+
+func (c *cloudlet) CutAt(t time.Time) (uint64, error) {
+	before, _ := slices.BinarySearchFunc(c.received, t, time.Time.Compare)
+	return uint64(before), nil
+}
+
+func (c *cloudlet) Window(_ *rounds.Task, reader *tally.Reader, cuts ranking.Cuts) (*tally.Window, error) {
+	return &tally.Window{Site: reader.Rules.Site(c.id), Cuts: cuts, Votes: c.votes}, nil
+}
+
+func (*cloudlet) Holds(message.Check) (bool, error)        { return true, nil }
+func (*cloudlet) Census(entries.Digest) *tally.Census      { return nil }
+func (*cloudlet) KeepCensus(entries.Digest, *tally.Census) {}
+func (*cloudlet) KeepBook(*tally.Book, uint64)             {}
