@@ -180,8 +180,8 @@ func (l *line) rise(now time.Time, p passage) {
 		l.best.add(now, proven)
 	}
 	gain := 1.25
-	if fellInError := proven > 1.1*l.fellTo; fellInError {
-		gain = 2
+	if proven > gain*l.fellTo {
+		gain = 1.5
 	}
 	if len(l.losers) < fewLinks { // else what seems to have crossed may have been dropped
 		if gain*proven > l.rate/usable {
