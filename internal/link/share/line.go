@@ -18,6 +18,8 @@ const (
 	fewLinks, manyLinks = 3, 32
 	// A line's rate falls no lower than leastRate, or than leastShare for each link, in bytes a second.
 	leastRate, leastShare = 500, 10
+	// Links lose up to one packet in usualOdds by themselves, there and back.
+	usualOdds = 5
 	// rateMemory is how long a line is believed to carry what it has carried.
 	rateMemory = 2 * time.Second
 )
@@ -62,6 +64,10 @@ type line struct {
 	// losses is by how many the lost packets outnumber the others, since they began to. They were those of losers.
 	losses int
 	losers map[user]bool
+	// crossed counts the packets that arrived before those, the last at crossedAt. They excuse the usual share
+	// of losses, which all show together at the end of a burst, a timeout after the rest.
+	crossed   int
+	crossedAt time.Time
 }
 
 // passage is a packet's way through a line.
@@ -214,6 +220,8 @@ func (l *line) judge(now time.Time) {
 func (l *line) countLoss(now time.Time, u user, mark int64, lost bool) {
 	switch {
 	case mark < l.fellAt:
+	case lost && l.crossed >= usualOdds && now.Sub(l.crossedAt) < swampedFor:
+		l.crossed -= usualOdds
 	case lost:
 		if l.losses, l.losers[u] = l.losses+1, true; l.isMost(l.losers) {
 			l.best.kept = nil // it has counted what was dropped
@@ -222,7 +230,7 @@ func (l *line) countLoss(now time.Time, u user, mark int64, lost bool) {
 	case l.losses > 1:
 		l.losses = min(l.losses-1, manyLinks)
 	default:
-		l.losses = 0
+		l.losses, l.crossed, l.crossedAt = 0, min(l.crossed+1, l.links), now
 		clear(l.losers)
 	}
 }
