@@ -19,7 +19,7 @@ for the next Learn, 470 bytes more than usual, where nobody waits for it.
 
 ## Three designs
 
-`crest-bench simulate --fail-at 0s --handover NAME`: 400 cloudlets, 150,000 reports an hour, seed 31, three failovers each. The election takes 1.2 s.
+`crest-bench simulate --fail-at 0s --handover NAME`, last in 17ca3f32: 400 cloudlets, 150,000 reports an hour, seed 31, three failovers each. The election takes 1.2 s.
 Bytes are IP bytes of a mean cloudlet in the epoch of the failover, both ways, without handshakes, keep-alives or calls. An epoch without one takes 2.5 to 3.1 KB.
 
 | `--handover` | Design | Delay, s | Bytes |

@@ -43,9 +43,6 @@ is shown beside each ranking.`,
 			if min(loss, struck) < 0 || max(loss, struck) >= 1 || len(scenario.Reports) == 0 {
 				return errors.New("give a workload with reports, and --loss and --struck from 0 to below 1")
 			}
-			if !slices.Contains([]sim.Handover{sim.Resume, sim.AskAgain, sim.Standby}, scenario.Handover) {
-				return errors.New("give --handover as resume, ask or standby")
-			}
 			for i := range scenario.Fleet.Producers {
 				scenario.Fleet.Producers[i].Loss = cmp.Or(loss, scenario.Fleet.Producers[i].Loss)
 			}
@@ -81,7 +78,6 @@ is shown beside each ranking.`,
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
-	f.StringVar((*string)(&scenario.Handover), "handover", string(sim.Resume), "how a new leader gets the pushes: resume, or the rival designs ask and standby")
 	addLineFlags(f, &scenario)
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	root.AddCommand(cmd)

@@ -114,9 +114,7 @@ func (c *cloudlet) dial() {
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
 	hello := message.Hello{Log: 1, Instance: c.starts}
-	if w.Handover != AskAgain {
-		hello.Resumed = c.responder.Resumable(w.now)
-	}
+	hello.Resumed = c.responder.Resumable(w.now)
 	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
 		c.receive(c.link, hello.Resumed.Encode())
 	}

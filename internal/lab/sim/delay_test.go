@@ -226,31 +226,6 @@ func rankASurgeThroughFades(t *testing.T, seed uint64) {
 	}
 }
 
-func TestTheHandoversAreARoundTripApart(t *testing.T) {
-	t.Parallel()
-	var before time.Duration
-	for _, handover := range []Handover{Standby, Resume, AskAgain} {
-		s := generated(t, generate.Ordinary, 3)
-		s.Handover = handover
-		s.FailOverAtCuts(0)
-		took := delay(inEpoch(s, mustRun(t, s), 2)[0])
-		if took < before+500*time.Millisecond {
-			t.Errorf("by %s it took %v, and by the design before %v", handover, took, before)
-		}
-		before = took
-	}
-}
-
-func TestAFollowerThatHoldsThePushesRanksAtItsElection(t *testing.T) {
-	t.Parallel()
-	s := generated(t, generate.Ordinary, 3)
-	s.Handover = Standby
-	s.FailOverAtCuts(0)
-	if first := inEpoch(s, mustRun(t, s), 2)[0]; !first.Complete || delay(first) != 1200*time.Millisecond {
-		t.Errorf("it took %v, lacking %d: %s", delay(first), len(first.Missing), first.Effort.Timeline())
-	}
-}
-
 func TestANewLeaderAsksASmallLoadOnce(t *testing.T) {
 	t.Parallel()
 	s := paced(t, 10*time.Second, 600)

@@ -20,7 +20,6 @@ type hub struct {
 	links       map[string]*link
 	flows       map[string]*share.Flow
 	nextTurn    alarm
-	leadsFrom   time.Time
 	computing   Computing
 	// awaited counts the rankings on demand that the coordinator owes.
 	awaited int
@@ -108,14 +107,7 @@ func (h *hub) failOver() {
 	for _, l := range h.links {
 		l.closed = true
 	}
-	h.links, h.leadsFrom, h.nextTurn = nil, w.now.Add(election), alarm{}
-	if w.Handover == Standby {
-		h.start()
-		for _, p := range w.Fleet.Producers {
-			w.cloudlets[p.ID].dial()
-		}
-		return
-	}
+	h.links, h.nextTurn = nil, alarm{}
 	w.after(election, func() {
 		h.start()
 		for _, p := range w.Fleet.Producers {
@@ -163,7 +155,7 @@ func (h *hub) turnSoon() { h.turnBy(h.world.now.Add(2 * time.Millisecond)) }
 
 func (h *hub) turnBy(t time.Time) {
 	if !t.IsZero() {
-		h.nextTurn.setBy(h.world, later(t, h.leadsFrom), h.turn)
+		h.nextTurn.setBy(h.world, t, h.turn)
 	}
 }
 

@@ -47,25 +47,11 @@ type Scenario struct {
 	Rain float64
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
-	Handover  Handover
 	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
 	StopAt time.Time
 
 	streamed *logs
 }
-
-// Handover is how a new leader gets the pushes. journal/resumed-push.md compares the designs.
-type Handover string
-
-const (
-	// Resume is the product's, and the default: the push rides on the new leader's handshake.
-	Resume Handover = "resume"
-	// AskAgain has the new leader ask once it has heard the Hello.
-	AskAgain Handover = "ask"
-	// Standby has the follower hold a link and the push before it is elected. That saves a round
-	// trip, but would take two more pushes in every epoch, which the simulation leaves out.
-	Standby Handover = "standby"
-)
 
 // Gazetteer is a list of places that replaces the one in the rules.
 type Gazetteer struct {
