@@ -40,7 +40,7 @@ a twentieth of 128 kbps is over ten times what a cloudlet needs. With short epoc
 
 ## Handing the catalog round
 
-A change to the catalog is the same for all, and is most of what a mesh receives. Twenty cloudlets behind 128 kbps, in virtual time (`TestWhatIsCommonCrossesATerminalOnlyTwice`):
+A change to the catalog is the same for all, and is most of what a mesh receives. Twenty cloudlets behind 128 kbps, in virtual time (`TestWhatIsCommonCrossesATerminalOnlyOnce`, then with two copies):
 
 | Change | To each: the last has it after; bytes across the terminal | Handed round |
 |---|---|---|
