@@ -71,6 +71,21 @@ While any hidden photo's looks are unknown, previews are never small.
 
 **Not built.** Sending a preview unasked would save half a round trip, but 400 cloudlets cannot know which of them should. Spare packets for a first photo would remove most of the 0.7 s.
 
+## Against the goals, and the plan's CPU
+
+Each run was `crest-bench run` on real processes, once, on a machine with two or three times more work than cores. Cells are median / worst, in seconds.
+
+| Case | Epochs | Ranking | One photo; goal 3 | Three; goal 5 |
+|---|---|---|---|---|
+| Daily, 40 cloudlets, seed 91, photo share 0.02 | 9 of 30 s | 0.45 / 0.52 | 1.37 / 3.21 | 1.57 / 5.70 |
+| Daily, 48 cloudlets, seed 94, share 0.05 | 36 of 20 s | 0.47 / 2.32 | 0.49 / 3.18 | 2.13 / 3.58 |
+| State, 48 cloudlets in 8 districts, seed 92, share 0.2 | 4 of 70 s | 1.16 / 3.72 | 2.44 / 9.77 | 5.77 / 11.72 |
+
+In the last run a client read every district twice a second. Of 386 rows, 280 got a photo: after 2.2 s at the median, and 9.8 s at worst, against a goal of 60 s. Whether the other rows' reports had any was not checked.
+
+**A real leader of 1,000 cloudlets spent 12 of its 152 CPU-seconds in the plan, with no photo at all.** Four times a second, each of 640 searches went through all its holders twice, to find nothing to do.
+A search now picks nothing while nothing is offered, and one with nobody to ask rests for longer as its ranking ages, up to 4 s. A modelled epoch with 100 holders an event went from 9.9 to 1.3 CPU-s, with as many questions.
+
 # The first design, and what still stands of it
 
 Its goals were 10 and 30 s. The benchmarks named below are in the parent of "Have cloudlets list their photos, and fetch without asking first".

@@ -19,6 +19,9 @@ const (
 	// A holder that has maxAsks to answer is asked nothing. Only a question about
 	// photos goes to one that has any, so the others travel together in the next.
 	maxAsks = 4
+	// A search that has nobody to ask rests for one part in idleShare of its ranking's age.
+	idleShare   = 16
+	longestIdle = 4 * time.Second
 	// In an epoch, an event asks up to textHolders for new texts, and records up to maxNewTexts.
 	textHolders = 13
 	maxNewTexts = 2 * photo.PerEvent
@@ -66,7 +69,7 @@ func (p *plan) askAround(now time.Time, searches []*search) {
 	}
 	for _, s := range idle {
 		if !p.wave(now, s, nil, p.textWave(s, spare)) {
-			s.idleUntil = now.Add(tick / 2)
+			s.idleUntil = now.Add(min(max(tick/2, now.Sub(s.since)/idleShare), longestIdle))
 		}
 	}
 }

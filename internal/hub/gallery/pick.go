@@ -110,6 +110,9 @@ func (p *plan) pickOne(now time.Time, n *need) {
 			own = append(own, t.offer)
 		}
 	}
+	if nothingIsOffered := len(own)+len(p.stock[n.event])+len(n.photoVisits) == 0; nothingIsOffered {
+		return
+	}
 	bestUpTo := func(worst photo.Likeness) *choice {
 		if best := p.best(now, n, slices.Values(own), worst); best != nil {
 			return best
@@ -118,8 +121,10 @@ func (p *plan) pickOne(now time.Time, n *need) {
 	}
 	best := bestUpTo(photo.Different)
 	waited := n.current && !n.ahead && now.Sub(n.since) >= choosyFor
-	if best == nil && len(n.picks) < n.places && (waited || n.searchedOut()) && !slices.ContainsFunc(n.picks, unseen) {
-		best = bestUpTo(photo.Alike)
+	if best == nil && len(n.picks) < n.places && !slices.ContainsFunc(n.picks, unseen) {
+		if alike := bestUpTo(photo.Alike); alike != nil && (waited || n.searchedOut()) {
+			best = alike
+		}
 	}
 	if best == nil {
 		return

@@ -99,13 +99,13 @@ func newSearch(event uint64) *search {
 // update takes in what the ledger shows. If that is less, the search starts afresh.
 func (s *search) update(now time.Time, shown showing) {
 	if len(shown.photos) < len(s.shown.photos) {
-		s.since = now
+		s.since, s.idleUntil = now, time.Time{}
 	}
 	if len(shown.texts) < len(s.shown.texts) {
-		s.textsAsked, s.textsGained = 0, 0
+		s.textsAsked, s.textsGained, s.idleUntil = 0, 0, time.Time{}
 		clear(s.textVisits)
 	}
-	s.shown, s.idleUntil = shown, time.Time{}
+	s.shown = shown
 }
 
 // newEpoch renews the limits that hold for one epoch.
@@ -113,6 +113,7 @@ func (s *search) newEpoch(now time.Time, batch batch) {
 	s.fetched = slices.DeleteFunc(s.fetched, func(item *ledger.Item) bool { return !slices.Contains(batch, item) })
 	s.since, s.described, s.photosAsked, s.textsAsked, s.textsGained = now, 0, 0, 0, 0
 	s.awaited, s.waveAt = 0, time.Time{} // a wave about the last ranking holds up none about this one
+	s.idleUntil = time.Time{}
 	clear(s.absent)
 	clear(s.uncounted)
 	clear(s.asked)
