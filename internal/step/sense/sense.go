@@ -53,13 +53,15 @@ const (
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
 	dangerBar, personBar = -2 * Unit, -3 * Unit
 	kindBar              = Unit / 2
-	// statedBar is enough for a kind that the lexicon is sure of. A second kind that it has no clue to needs uncluedBar.
-	statedBar, uncluedBar = -2 * Unit, 5 * Unit / 4
+	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
+	statedBar, uncluedBar = -2 * Unit, Unit
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
-	guessBar, longGuessBar = -2 * Unit, -Unit / 2
-	// In doubt a vote stands. So a trouble, and the danger of a rescue, gain plainCredit if the lexicon finds it stated plainly. A trouble gains strangeCredit
-	// for each of two words that the model was not taught, which may name a trouble that it has never heard of.
-	plainCredit, strangeCredit = 2 * Unit, Unit
+	guessBar, longGuessBar = -5 * Unit / 2, -Unit / 2
+	// In doubt a vote stands. So a trouble gains credit if the lexicon finds it stated plainly, and again for each
+	// of two words that the model was not taught, which may name a trouble that it has never heard of.
+	credit = Unit
+	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
+	trappedCredit = 2 * Unit
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
 	shortTokens, terseTokens = 18, 10
 )
@@ -104,13 +106,13 @@ func (m *Model) Read(t *Text) Verdict {
 	dispute, aside := v.Scores[Dispute]-disputeBar, slices.Max(v.Scores[Question:Warning+1])
 	disputes := dispute > aside
 	if len(t.Tokens) <= terseTokens {
-		aside -= min(strange, 2) * strangeCredit
+		aside -= min(strange, 2) * credit
 	}
 	lead := v.Scores[Trouble] - max(dispute, aside)
 	danger := v.Scores[Danger]
 	if plain := t.plainlyStated(); plain != 0 {
-		if lead += plainCredit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOfAnyone() {
-			danger += plainCredit
+		if lead += credit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOfAnyone() {
+			danger += trappedCredit
 		}
 	}
 	danger += min(lead, 0) / 2
@@ -128,7 +130,7 @@ func (v *Verdict) readKinds(t *Text, strange int32) {
 	scores, stated, clued, short := v.Scores[:len(Kinds)], t.Stated(), t.Clued(), len(t.Tokens) <= shortTokens
 	top := slices.Index(scores, slices.Max(scores))
 	for k, score := range scores {
-		if score > uncluedBar || score > kindBar && (k == top || clued.has(k)) || score > statedBar && stated.has(k) {
+		if score > uncluedBar || score > kindBar && (short || k == top || clued.has(k)) || score > statedBar && stated.has(k) {
 			v.Kinds |= 1 << k
 		}
 	}
