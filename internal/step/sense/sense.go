@@ -54,16 +54,16 @@ const (
 	dangerBar, personBar = -2 * Unit, -3 * Unit
 	kindBar              = Unit / 2
 	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
-	statedBar, uncluedBar = -2 * Unit, Unit
+	statedBar, uncluedBar = -2 * Unit, 2 * Unit
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
-	guessBar, longGuessBar = -5 * Unit / 2, -Unit / 2
+	guessBar, longGuessBar = -7 * Unit / 4, 0
 	// In doubt a vote stands. So a trouble gains credit if the lexicon finds it stated plainly, and again for each
 	// of two words that the model was not taught, which may name a trouble that it has never heard of.
 	credit = Unit
 	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
 	trappedCredit = 2 * Unit
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
-	shortTokens, terseTokens = 18, 10
+	shortTokens, terseTokens = 14, 10
 )
 
 // Verdict is what the model makes of a text.
