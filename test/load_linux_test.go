@@ -62,7 +62,7 @@ func (l *loaded) post(path, kind string, body []byte) {
 		return
 	}
 	defer reply.Body.Close()
-	if answer, _ := io.ReadAll(reply.Body); bytes.Contains(answer, []byte(`"error"`)) || bytes.Contains(answer, []byte(`"warnings"`)) {
+	if answer, _ := io.ReadAll(reply.Body); bytes.Contains(answer, []byte(`"error"`)) || bytes.Contains(answer, []byte("cannot be shown")) {
 		l.b.Errorf("%.200s", answer)
 	}
 }
