@@ -1,5 +1,7 @@
 # What a lone report writes to the card
 
+The log has since become [a file that only grows](report-tape.md).
+
 ## The problem
 
 At the daily load each report has a commit of its own, and the goal is 12 KB for it. We counted the sectors written to a loop device with ext4, for 1,024 lone reports after 120,000: 32.5 KB each.

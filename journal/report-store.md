@@ -1,5 +1,7 @@
 # The cloudlet's store: bbolt, with retry keys written in shards
 
+The log has since become [a file that only grows](report-tape.md).
+
 ## Problem
 
 A cloudlet must take 10,000 durable reports a second on 2 cores, stay small enough that a thousand

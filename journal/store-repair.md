@@ -1,5 +1,7 @@
 # Damage that the store notices, and one way to repair it
 
+The log has since become [a file that only grows](report-tape.md).
+
 ## Problem
 
 A review of the store took up four known gaps. Damage to bbolt's newest root looked like a torn commit and
