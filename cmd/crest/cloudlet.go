@@ -41,7 +41,6 @@ func init() {
 			}
 			heap.Within(96<<20, 20) // the program's own pages take some 35 MB more
 			feature.KeepFewWords()
-			cloudlet.SpareThreads()
 			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")}, post.New)
 		},
 	}

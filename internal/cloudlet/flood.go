@@ -2,8 +2,6 @@ package cloudlet
 
 import (
 	"context"
-	"os"
-	"runtime"
 	"time"
 
 	"crest/internal/base/heap"
@@ -21,13 +19,5 @@ func lendForFloods(ctx context.Context, log *store.Store) {
 		head := log.Head()
 		heap.Lend(min((head-min(last, head))*garbagePerReport, mostLent))
 		last = head
-	}
-}
-
-// SpareThreads lets two more goroutines run than there are cores. While counting fills those, a request
-// then waits for the kernel, and not 10 ms at each step for Go. An operator's own GOMAXPROCS stands.
-func SpareThreads() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 2)
 	}
 }
