@@ -29,6 +29,7 @@ const (
 // record is one address. Its parts are hashes, and zero where it has none.
 type record struct {
 	// house is of the number and the street's bare name. Each town has a record too, whose house is townKey.
+	// A postcode counts as a second town.
 	house           uint64
 	town            uint32
 	direction, sort uint16

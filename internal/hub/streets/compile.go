@@ -31,6 +31,7 @@ const (
 	afterField
 	wholeField
 	townField
+	postcodeField
 	latField
 	lonField
 )
@@ -46,6 +47,7 @@ var columns = table.Schema{
 		afterField:       {Name: "postdir", Synonyms: "stposdir stnposdir postdirection postdirectional suffixdirection sufdir"},
 		wholeField:       {Name: "address", Synonyms: "fulladdr fulladdress siteaddr siteaddress situsaddress situsaddr streetaddress"},
 		townField:        {Name: "city", Synonyms: "postcity postalcity postcomm municipality incmuni town community placename addrcity situscity"},
+		postcodeField:    {Name: "postcode", Synonyms: "zip zipcode zip5 postalcode addrpostcode situszip"},
 		latField:         table.Lat,
 		lonField:         table.Lon,
 	},
@@ -120,6 +122,9 @@ func (c *Compiler) addRow(row table.Row) error {
 	r := recordOf(house, c.readTown(row.Cells[townField]))
 	r.at = geo.FromDegrees(lat, lon)
 	c.records = append(c.records, r)
+	if r.town = uint32(hash(postcode.FindString(row.Cells[postcodeField].Text))); r.town != 0 {
+		c.records = append(c.records, r, record{house: townKey(r.town)})
+	}
 	return nil
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
@@ -47,9 +46,13 @@ func Locate(path string, calls []call.Call, site *geo.Point) error {
 func needsPosition(c *call.Call) bool { return feature.IsHouse(c.House) && !c.Exact() }
 
 func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
-	given := recordOf(feature.HouseOf(c.House), c.Area)
+	house := feature.HouseOf(c.House)
+	if disownsAddress(c, house.Number) {
+		return geo.Point{}, false
+	}
+	given := recordOf(house, c.Area)
 	differ := func(a, b uint16) bool { return a != 0 && b != 0 && a != b }
-	inTown := b.townTest(c, given.town, site)
+	inTown := b.townTest(c, given.town, uint32(hash(postcodeOf(c, house.Number))), site)
 	houses := slices.DeleteFunc(b.find(given.house), func(r record) bool {
 		return differ(r.direction, given.direction) || differ(r.sort, given.sort) || !inTown(r)
 	})
@@ -60,16 +63,18 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 }
 
 // townTest returns a test of whether a house lies where a call may be.
-func (b *book) townTest(c *call.Call, town uint32, site *geo.Point) func(record) bool {
+func (b *book) townTest(c *call.Call, town, postcode uint32, site *geo.Point) func(record) bool {
 	near := func(p geo.Point, metres int64) func(record) bool {
 		return func(r record) bool { return r.at.Distance(p) <= metres }
 	}
 	switch {
+	case postcode != 0 && len(b.find(townKey(postcode))) > 0:
+		return func(r record) bool { return r.town == postcode }
 	case town != 0 && len(b.find(townKey(town))) > 0:
 		return func(r record) bool { return r.town == town }
 	case c.Listed != "":
 		return near(c.At, townM)
-	case mayGiveTown(c):
+	case postcode != 0, mayGiveAnotherPlace(c):
 		return func(record) bool { return false } // The book may lack that town, and have its address in another.
 	case c.PrecisionM > 0 && !c.AtSite:
 		return near(c.At, roughSlack*int64(c.PrecisionM))
@@ -77,10 +82,4 @@ func (b *book) townTest(c *call.Call, town uint32, site *geo.Point) func(record)
 		return near(*site, townM)
 	}
 	return func(record) bool { return true }
-}
-
-// mayGiveTown reports whether a call has a name beside its address that is no building's, and no lower-case word of its text.
-func mayGiveTown(c *call.Call) bool {
-	first, _, _ := strings.Cut(c.Area, " ")
-	return c.Area != "" && c.Area != c.Name && !strings.Contains(c.Text, first)
 }

@@ -42,7 +42,7 @@ func callOf(text string) call.Call {
 	c := call.Call{Text: text}
 	for _, p := range slices.Backward(reader.Extract(&report.Report{Text: text}, nil).Phrases) {
 		if p.Address {
-			c.House = p.Names[0]
+			c.Place, c.House = p.Text, p.Names[0]
 		} else {
 			c.Area = p.Names[0]
 		}
@@ -139,6 +139,28 @@ func TestACallGetsTheOneHouseThatFitsOrNone(t *testing.T) {
 			t.Fatalf("%q is at %v, not %v, in\n%s", text, at, want, file)
 		}
 	})
+}
+
+func TestAnAddressPlacesACallOnlyIfItsOtherWordsAgree(t *testing.T) {
+	path := bookOf(t, t.TempDir(), "address,city,zip,lat,lon\n12 Oak St,Garza,70118,29,-90\n12 Oak St,Belmar,70360-1234,30,-90\n")
+	garza, belmar := geo.FromDegrees(29, -90), geo.FromDegrees(30, -90)
+	for want, texts := range map[geo.Point][]string{
+		garza: {
+			"trapped at 12 Oak St", "help, he is not breathing, 12 Oak St", "send a boat to 12 Oak St", "I live at 12 Oak St and the water is in the attic",
+			"12 oak st 70118 trapped, call 504 555 0123", "atrapados en la calle Oak #12",
+		},
+		belmar: {"trapped at 12 Oak St 70360", "trapped at 12 oak st belmar"},
+		{}: {
+			"trapped at 12 Oak St 70458", "trapped at 12 oak st slidell", "we left 12 Oak St, now stuck in the car on the bridge", "we are not at 12 Oak St, stuck in the car",
+			"I live at 12 Oak St but my mother is trapped at the nursing home", "family of 12 Oak St by the bridge", "salimos de la calle Oak #12, atrapados en el carro",
+		},
+	} {
+		for _, text := range texts {
+			if at := located(t, path, callOf(text), &garza); at != want {
+				t.Errorf("%q is at %v, not %v", text, at, want)
+			}
+		}
+	}
 }
 
 func TestOnlyAWorsePositionIsReplaced(t *testing.T) {
