@@ -115,3 +115,24 @@ to gather a commit would slow every sender that waits for its receipt.
 
 On an idle machine a cloudlet on 2 cores took 9,100 reports a second, against 12,400 or more at e62e221. A profile gives 35% of its time to reading: 16% for the vote, 12% for the receipt's
 warning about the pin, and 10% for the scan for calls. Reading once and sharing the result should bring it back over 10,000. That has not been built.
+
+## `crest rank` with the trained reader
+
+Two million reports of the daily case (seed 7001). A profile gave reading 46%, counting 18%, parsing the file 10%, the collector 6% and learning about as much. Each report is read once, and matched once in each of its six epochs, since the catalog changes.
+8 s on 8 cores allows 64 CPU seconds, which is about what the run takes without reading. So the goal needs every stage to be halved, and it is missed.
+
+| Change | Gain by itself |
+|---|---|
+| A count hashes a report's names only if its sender has disputed something | 5 of the count's 37 s, in the profile before it |
+| A window gets its room before a step holds it | Live votes fell from 325 to 166 MB |
+| The heap may grow by half between collections, in place of 80% | About 160 MB, for about a tenth more CPU |
+
+The first two rows ran alternately, on ten cores of a machine with a load of 100. So wall times say little, and none was taken on an idle machine.
+
+| | CPU, s | Peak memory, MiB | Wall, s |
+|---|---|---|---|
+| 068a042 | 352, 347, 314 | 1,019, 1,044, 1,012 | 73, 91, 68 |
+| With a cheaper reader and the first two changes | 129, 113, 114 | 1,115, 1,121, 1,186 | 43, 33, 30 |
+| And the third | 129, 132 | 988, 981 | 39, 44 |
+
+`crest verify` counted and sampled every window again for each revision. It now keeps each producer's answers while its window stays the same. For 41 rankings of 40 cloudlets, that took 30 CPU seconds against 42, in one run each.

@@ -75,7 +75,7 @@ all its reports count in one epoch, as they would if it were imported.`,
 func (f *rankFlags) run(cmd *cobra.Command, path string) (err error) {
 	heap.UseHugePages(768 << 20)
 	heap.CollectAt(200)
-	heap.Within(860<<20, 80) // 2 million reports then take about 1.3 GB
+	heap.Within(860<<20, 50) // 2 million reports then take about 1 GB
 	inputs := []string{path, f.fleet, f.steps, f.PlacesFile, f.RulesFile, f.DistrictsFile}
 	for _, flag := range []string{"labels", "calls", "matches"} {
 		output := cmd.Flag(flag).Value.String()
