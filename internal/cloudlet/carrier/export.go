@@ -117,6 +117,7 @@ func (e *exporter) line(saved exported) *Line {
 	line := &Line{Digests: saved.photos, Line: workload.Line{
 		Report: saved.Report, Producer: e.producer, Received: saved.Received.UTC(), PhotoCount: saved.Photos, Seq: saved.Seq,
 	}}
+	line.Format = 0 // It only serves retries at this cloudlet.
 	if saved.Received.IsZero() {
 		line.Received = e.began
 	}

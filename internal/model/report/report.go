@@ -76,7 +76,7 @@ type Report struct {
 	// Again is set by a cloudlet on a report that its log has at an earlier seq too, where it has stopped counting.
 	Again bool `json:"again,omitempty"`
 	// Format is set by a migration, to the earlier format of the log that saved the report first.
-	Format uint8 `json:"-"`
+	Format uint8 `json:"crest_format,omitempty"`
 }
 
 // CarriedTo reports whether r, in the log of a producer, is a copy of a report that another saved first.
