@@ -76,12 +76,19 @@ func (e *Ending) isOfAnother(t Trouble) bool {
 	return notRetracted || mayBeOfARemark || otherFlatOrPerson || otherPlace
 }
 
-// isOfOthers reports whether n speaks of people, and of none whom a report was about. Where a sender was trapped, it must speak of them.
+// isOfOthers reports whether n speaks of people, and of none whom a report was about.
+// A sender who was trapped must be among them, and a sender's own rescue frees no relative.
 func (n *News) isOfOthers(t Trouble) bool {
-	if t.People.HasSender() {
-		return n.People != 0 && !n.People.HasSender() && !n.Closes && n.arbiter.outputs.of(t.Kinds)&rescue != 0 && t.People&others == 0
+	trapped := n.arbiter.outputs.of(t.Kinds)&rescue != 0 && n.People != 0 && !n.Closes
+	switch {
+	case t.People.HasSender():
+		return trapped && t.People.surelySender() && !n.People.HasSender()
+	case t.People.nouns() == 0:
+		return false
+	case n.People.surelySender():
+		return trapped
 	}
-	return n.People.nouns() != 0 && t.People.nouns() != 0 && n.People&(t.People.nouns()|somebody) == 0
+	return n.People.nouns() != 0 && n.People&(t.People.nouns()|somebody) == 0
 }
 
 var rescue = trained.SetOf("rescue")

@@ -132,3 +132,8 @@ func TestARetractionOfALaterRemarkLeavesTheCall(t *testing.T) {
 		}
 	}
 }
+
+func TestASendersOwnRescueFreesNoRelative(t *testing.T) {
+	checkEnds(t, false, say("My mother is trapped in her house"), "ya nos rescataron", "We were rescued", "I got out")
+	checkEnds(t, true, say("My mother is trapped in her house"), "she was rescued")
+}
