@@ -1,5 +1,7 @@
 # All-clears in any words
 
+[One judge](one-judge.md) has replaced this design.
+
 ## The problem
 
 The rules heard 13 of 50 sealed all-clears. We wrote 164 chatty conversations before anything else, and they heard 28 of 76: "couple of guys with chainsaws took care of it, traffic's moving" has no word that they know.

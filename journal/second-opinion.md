@@ -1,5 +1,7 @@
 # A network as the reader, and then as its second opinion
 
+[One judge](one-judge.md) has replaced this design.
+
 ## The problem
 
 On [sealed sets](five-languages.md#the-sealed-sets) the linear model gave 77% to 83% of troubles a right kind, and 23% to 43% of jokes, memories, sympathy and appeals voted.
