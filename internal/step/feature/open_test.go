@@ -54,3 +54,8 @@ func TestAMissingPersonIsNoPlace(t *testing.T) {
 func TestSympathyIsNoVote(t *testing.T) {
 	checkReadings(t, rules.Default(), map[string]string{"Stay strong Korvel, the floods have taken so much": "aside", "Korvel is burning and my heart is broken": "aside"})
 }
+
+// By that kind, a call's row tells its caller's remark from a stranger's.
+func TestARemarkOnARescueIsOfThatKind(t *testing.T) {
+	checkReadings(t, rules.Default(), map[string]string{"My husband got out. I did not": "rescue", "There is no boat": "rescue"})
+}

@@ -57,6 +57,8 @@ const (
 	statedBar, uncluedBar = -2 * Unit, 2 * Unit
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
 	guessBar, longGuessBar = -7 * Unit / 4, 0
+	// asideGuessBar is enough for that of any other short text, which may follow a call.
+	asideGuessBar = -Unit / 2
 	// In doubt a vote stands. So a trouble gains credit if the lexicon finds it stated plainly, and again for each
 	// of two words that the model was not taught, which may name a trouble that it has never heard of.
 	credit = Unit
@@ -135,7 +137,8 @@ func (v *Verdict) readKinds(t *Text, strange int32) {
 		}
 	}
 	mayGuess := v.Trouble && strange == 0 || (v.Trouble || v.Dispute) && clued.has(top)
-	if v.Kinds == 0 && mayGuess && (v.Scores[top] > longGuessBar || v.Scores[top] > guessBar && short) {
+	likely := mayGuess && (v.Scores[top] > longGuessBar || v.Scores[top] > guessBar && short)
+	if v.Kinds == 0 && (likely || short && strange == 0 && v.Scores[top] > asideGuessBar) {
 		v.Kinds, v.Guessed = 1<<top, true
 	}
 }
