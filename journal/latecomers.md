@@ -46,6 +46,8 @@ With 12 cloudlets and a producer that is dead for 100 s, a latecomer counted 97 
 The script is far smaller than a whole job, so a full link now carries one in each epoch (`TestAFullLinkCatchesUpWithOneRecentRankingInEachEpoch`).
 A later torture (seed 92500) still left one recent epoch unrevised, amid the backlog after a restore. Its job seems to have closed at 30 s with the late answer in hand, so such a job now stays for 30 s more. That cause is not proved.
 
+**On 13 machines** (cfccd3b9, seed 93101, one run), a new leader's first ranking came after 7.8 s, and one with every healthy cloudlet after 10.4 s. The goal of 8 s is still missed, and the leader still used 152 CPU-s in four minutes.
+
 ## Options that lost
 
 | Option | Why not |

@@ -53,6 +53,7 @@ Their roofline is about 4.5 s: 1.7 s to hear the fleet, 1.5 s for 1,000 question
 | No spare copies of the questions. Not kept. | 4.7 | |
 | **A spare piece no longer gets the place of one that was acknowledged unsent,** which was minutes old, and so before every first copy | 4.6 | |
 | With that, the slowest links are asked first, and after 4 s the last fiftieth is left to a revision | | 8.4, 6.8 |
+| And the hub no longer halves its line's rate. These first rankings lack four and two healthy cloudlets, mostly on slow links. | | 5.9, 5.1 |
 
-The last two were not run apart. Calling a link silent as soon as it had sent nothing since the cut gained nothing, and was in the first two rows' runs among 200.
+The last two were not run apart. Calling a link silent as soon as it had sent nothing since the cut gained nothing, and was taken out. The first two rows among 200 were run with it.
 A trace showed two more costs. The hub had halved its line's rate, for losses that were not the line's. And one late answer renews the second for which the hub waits on shared lines, so the count began at 2.6 s.
