@@ -59,6 +59,19 @@ a lead of 120 s in place of 71 turned a first ranking of 15 s into one of 31. So
 
 A lead that is long only for a first catalog would have needed a learning cut that depends on the ledger's state, which every cloudlet and `crest rank` would have to know. That was not worth it for no gain.
 
+### An undeclared line
+
+No controller can bring 400 first catalogs down 512 kbit/s in less than 29 s, so the lead must allow for it before anything has been measured. A hub could measure its line and amend the rules, but a machine's stall looks like a thin line.
+So a fleet without `hub_line` gets the lead of that line, less 10 s: 37 s for 400 cloudlets, and no more than before for about 100. The first ranking went from 32.4 to 8.4 s (seed 910, 500,000 reports an hour).
+The fear was second counts on wide lines. [300 daily epochs](the-tail.md) had none, and four pulls. They were not run with the old lead, so the price is not known exactly.
+
+A lead that grows with k was tried again, for k = 150 on 100 bytes a second for each of 20 cloudlets (three seeds). The first catalog alone is 100 s of that line.
+
+| Lead | First ranking | Second |
+|---|---|---|
+| 71 s, kept | 88 to 121 s | 3, 4 and 25 s |
+| 120 s | 29 to 54 s | 23 to 28 s, each with a second count |
+
 ### Only the entries that match
 
 At the peak a cloudlet has reports of 28 of the 640 ranked events in the first epoch, and of 80 in the fifth. So an oracle would save nine tenths, far more than any coding.
@@ -114,7 +127,6 @@ At the peak a cloudlet's ranking takes 6.7 to 7.3 KB an epoch with districts, an
 
 ## What is left
 
-- An undeclared thin line gets no longer lead, and its first catalog alone takes 29 s. The first burst overflows the line too. Starting slowly would gain at most 17 s, so the goal of 15 s would still be missed.
 - A revision that lacks room on a link starts again every second, and computes its step up to that point each time.
 - Each question after a ranking lists the 640 ranked events again, which a difference would shorten.
 

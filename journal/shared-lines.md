@@ -54,6 +54,23 @@ A gazetteer goes the same way, if its parcels are equal. So on a link that hands
 whoever is ahead gets a parcel whole and is slowed by it. Twelve real cloudlets behind 1 Mbit/s took 5,000 places in 418 KB, against 1,171 KB without neighbours (one run each, rankings included).
 The least would be about 200 KB. Its epochs were 20 s, and around each cut parcels are small and go to each cloudlet.
 
+## Falls in error
+
+A trace of the rate, second by second, showed that much of a late ranking was a line standing idle. 400 cloudlets behind an undeclared 512 kbit/s, first ranking, seed 955, the worst of six. The changes add up.
+
+| Change | Complete after |
+|---|---|
+| With [a lead for an undeclared line](catalog-down.md#an-undeclared-line) | 21.6 s |
+| A fall below half takes five samples. The lower of two had cut 60 KB/s to 9 | 16.2 s |
+| An answered probe is no loss | 15.1 s |
+| A loss counts by the place of the lost packet, so one from before the last fall causes no other. Tried first and alone, this gained nothing | 13.0 s |
+
+A declared line was halved too, 2.6 s after each burst to 1,000 cloudlets. The usual 4% of losses are all heard of together, a timeout after the rest, and forty in a row looked like most packets. Each five arrivals now excuse one loss.
+In the comparison of controllers above (24 runs each), a declared line went from 1.48 times the least time and 1.70 times the bytes to 1.28 and 1.45, and an undeclared one from 1.72 and 2.76 to 1.64 and 2.74.
+That includes a fix of the queue's order, made at the same time.
+
+*Tried and reverted* (d06cfbe1): doubling the rate as soon as a fall is disproved. Ten seconds after a stall, an exchange took 4.5 to 8.3 s, against 7.7 to 12.7 before all these changes. But 6 runs of 48 swamped an undeclared line, against 1.
+
 ## What went wrong
 
 - **Acknowledgements bypassed the queue.** They are small, but 40 links that probe can draw more answers than 6 kbps carries, and connections were lost. They now wait too, ahead of all else. Ten seconds ahead was not enough.

@@ -71,3 +71,29 @@ and these are from the hubs' logs alone.
 | First ranking of the nine epochs with 100 dead and no failover | 1.7 to 2.4 s, lacking only those |
 | The first two loaded epochs, with no fault | 3.1 and 3.4 s. The push was in at 0.6 to 0.8 s, and a recount then took 2.2 to 2.5 s |
 | The failover | A leader at 1.0 s. A ranking at 4.7 s that lacked 18 healthy cloudlets, and all at 8.6 s |
+
+## Two squares
+
+With 9,000 cloudlets the swarm's rankings had come to take up to 9.7 s. A profile of a leader of 10,000 on an overloaded machine, 260 CPU seconds in all, showed:
+
+| Cause | Its share | Change |
+|---|---|---|
+| A reader for each cloudlet and epoch, each hashing every site, on the one goroutine of the rounds | 14 s | One reader for all |
+| The check of who hears whom searched a list for each cloudlet | 8 s | A sorted list |
+| Each packet read the clock many times for its budget | 11 s | No clock while the budget is far from spent |
+| Each copy of a hello had its signature checked | 13 s | The last good one is remembered |
+
+They were not timed one by one. One run of 17ca3f32 on an idle machine, with 10,000 cloudlets, epochs of 30 s and the hubs being profiled:
+
+| Until a client had every healthy cloudlet | |
+|---|---|
+| The first catalog | **16.1 s** |
+| No fault | 0.94 s |
+| A hundredth failing at the cut | 1.55 and 1.63 s |
+| The leader killed | **10.8 s lacking 746, and not all by 22 s** |
+| The leader's peak memory, and CPU an epoch | 1,392 MB, 26 s |
+
+The run was stopped before its rankings had been checked. Runs of 200 and 2,500 cloudlets were, and were right.
+
+At the failover half of the pushes were in at 2.8 s, and the hub then waited for moves. The swarm's cloudlets kept no books, which is the likely cause. They do now.
+On a busy machine the same swarm showed a hub's rate falling to 200 KB/s on loopback, and taking 10 s to come back. [One cause](shared-lines.md#falls-in-error) was fixed after this run. Neither miss was measured again at 10,000.
