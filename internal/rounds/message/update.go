@@ -36,11 +36,16 @@ func (u *Update) Size() int { return len(u.packed) }
 // Key is the same for two updates that make the same of one set.
 func (u *Update) Key() string { return string(u.packed) }
 
-// Common returns the longer of a question's updates, as its encoding holds it, or nil.
+// Common returns the longest update of a question or its notes, as its encoding holds it, or nil.
 func (q *Question) Common() (packed []byte) {
 	for _, u := range []*Update{q.Frame.Update, q.Scheme.Update} {
 		if u != nil && u.Size() > len(packed) {
 			packed = u.packed
+		}
+	}
+	for _, n := range q.Notes {
+		if noted := n.Under.Common(); len(noted) > len(packed) {
+			packed = noted
 		}
 	}
 	return packed
