@@ -54,6 +54,18 @@ A gazetteer goes the same way, if its parcels are equal. So on a link that hands
 whoever is ahead gets a parcel whole and is slowed by it. Twelve real cloudlets behind 1 Mbit/s took 5,000 places in 418 KB, against 1,171 KB without neighbours (one run each, rankings included).
 The least would be about 200 KB. Its epochs were 20 s, and around each cut parcels are small and go to each cloudlet.
 
+### One copy
+
+The second copy covered for a dead cloudlet. It hid a worse fault: a cloudlet asked the hub once the copies *should* have crossed, by the terminal's declared rate. In rain, or behind the hub's own queue, all eighteen would then get their own.
+Now the hub follows the one link that carries a part. It ignores requests while that link works, and makes the first asker the carrier if it has failed. 8,000 bytes now take 21 KB, not 30, with the other cloudlets' own messages.
+60,000 bytes cross a terminal at a fifth of its declared rate in 72 to 74 KB. A dead carrier costs about 2 s.
+
+Hundreds of runs of that slow terminal found three faults. One timeout behind a deep queue was taken for a failure. Requests that were resent together looked like two misses, and each drew a copy.
+And a cloudlet moved to a neighbour behind the same terminal, which only replaced its connection.
+
+Twelve real cloudlets at a light load then showed almost no gain from neighbours. There the catalog travels in the notes of past rankings, which were not looked at for a common part.
+Now 59 KB crossed the terminal in the first half minute, against 84 without neighbours (one run each, handshakes included).
+
 ## Falls in error
 
 A trace of the rate, second by second, showed that much of a late ranking was a line standing idle. 400 cloudlets behind an undeclared 512 kbit/s, first ranking, seed 955, the worst of six. The changes add up.
