@@ -9,6 +9,7 @@
    That needs a machine for each node that loses power apart: three hubs, five cloudlets and a client.
 3. **Are the two promises that power cuts broke kept now?** The lost moves and the photo's 404 each have a likely cause and a fix, but only simulated cuts have tried those. It takes the same nine machines.
 4. **Do revisions in one exchange bring the failover to 8 s, and the leader's CPU to 60 s? Does every district's ranking equal an independent count there?** It takes the same 13.
+5. **Do the fixes to second counts and to the leader's CPU hold there, on a new seed?** Virtual time has been wrong about this case twice. It takes the same 13.
 
 ## The state's peak, three times
 
