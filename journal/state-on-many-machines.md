@@ -47,3 +47,10 @@ A first, random plan was replaced after 17 s, since it had drawn no cut of all h
 - **The record is lost.** It was too large to fetch, and the machines were given back before that was noticed. Only the verdict and the nodes' logs were read. Compress it next time.
 
 Budgets and deadlines are not checked in such a run. The small budget's cloudlet still had 968 calls waiting when the load ended, and had sent them within five minutes.
+
+### Again, with the cloudlet's new log
+
+Commit c269bfdc ran on the same nine machines, with `--for 4m --seed 93201`. There were 35 cuts: all cloudlets five times, all hubs three times, once together, and one single cloudlet. The partition was as before.
+
+**Every promise was kept:** 15,430 receipts, 142 rankings and 568 of districts, 19 rulings, 277 calls with 544 decisions, and 2,267 moved reports. Of 18 full-size photos that were asked for, 15 had come by the end, and none gave 404.
+Just before, the same nodes had taken 37 cuts with no load, since the client lacked the cluster's authority in `SSL_CERT_FILE`.
