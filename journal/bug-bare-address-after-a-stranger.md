@@ -11,4 +11,4 @@
 - **Tests:** `alarm.TestABareAddressGoesOnFromTheLastMessage`.
 - **Cost:** A caller who writes "my battery is low" and then an address has two rows.
 - **Left:** A bare address after a plea, or after words about a rescue, fills its row, whoever typed it. Only a `reporter` for each person ends that.
-- **Kept on purpose:** The reader now takes "My husband got out. I did not" for a plea. With no place or contact, it gets a row beside its device's first call, and the address that follows gets a third. All three name each other. Joining them would also join a stranger's "we cannot get out".
+- **Kept on purpose:** A later remark may be read as a plea. With no place or contact, it gets a row beside its device's first call, and the address that follows gets a third. All three name each other. Joining them would also join a stranger's "we cannot get out".
