@@ -18,7 +18,7 @@ Delay in seconds until a ranking had every healthy cloudlet. The night and the p
 | Night, no slow links | 21786f7a | 940 to 942 | 300 | 0.69 | 1.05 | 1.59 |
 | Night | 21786f7a | 930 to 932 | 300 | 0.99 | 2.20 | 2.36 |
 | Peak, no slow links, first three or four epochs | 17ca3f32 | 1000 to 1015 | 49 | 1.46 | | **5.52** |
-| The same, nine epochs, after the fixes below | 700c684e | 1040 to 1044 | 43 | 0.86 | | **4.07** |
+| The same, up to nine epochs, after the fixes below | 700c684e | 1040 to 1044 | 43 | 0.86 | | **4.07** |
 | Peak, first three epochs | 17ca3f32 | 1020 to 1027 | 24 | 2.09 | | 8.54 |
 | 400 cloudlets behind an undeclared 512 kbit/s, first two epochs | 700c684e | 970 to 975 | 12 | 4.06 | | 10.12 |
 | 400 behind 2 Mbit/s that rain cuts to a quarter, declared and not | 700c684e | 980, 981 | 10 | 4.05 | | 6.74 |
