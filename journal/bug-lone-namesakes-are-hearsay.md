@@ -10,3 +10,5 @@
 - **No fix is possible for the rest.** Four people each pin "Fire at the Dollar General store". In one history four stores burn, each with one witness. In another one burns, and four people tell of it from home.
   Texts, pins, times and cloudlets are the same, and the first needs four rows and the second one. One row is kept, since the brief's own case is one event that is told of from all over,
   and four rows of one reporter each would hide that event from any full ranking. No report is left out of the row. `TestLoneFiresAtNamesakesHaveARowEach` is marked as a known bug.
+- **A second attempt** took up to seven scattered pins that name one building for namesakes, unless the trouble is public or the name an address. The four fires were still one row, now drawn wide:
+  the mixture joins them by their common name. Eight light worlds went from 20.82 events shown once to 20.79, and 16 others did not change. It was not kept.
