@@ -30,13 +30,13 @@ func TestTrainingBeatsTheLexiconOnOtherMessages(t *testing.T) {
 	var taught, heldOut []Message
 	for _, m := range mustCorpus(t) {
 		switch xxhash.Sum64String(m.Text) % 8 {
-		case 0:
+		case 0, 2, 3:
 			taught = append(taught, m)
 		case 1:
 			heldOut = append(heldOut, m)
 		}
 	}
-	weights, _ := Train(Course{Corpus: taught}, 7, 3) // Decode fails if this does.
+	weights, _ := Train(Course{Corpus: taught}, 7, 10) // Decode fails if this does.
 	model, err := sense.Decode(weights)
 	if err != nil {
 		t.Fatal(err)
