@@ -250,6 +250,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 		SaveRoster: h.takeRoster, Whole: h.hasAllHistory,
 	})
 	h.reach = newReach(h.ledger, h.port, network, h.node)
+	askIntroduction.Serve(network, h.introduceLeader)
 	h.asker.share(network, func() string { return h.node.Status().Leader })
 	hubState := func() api.HubState { return api.HubState(h.node.Status()) }
 	return h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })

@@ -102,6 +102,7 @@ func (h *hub) linkOptions() link.HubOptions {
 	if h.node != nil {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port
 		options.LedBefore, options.Spare = h.ledger.Latest() != nil, h.spare
+		options.Introduce = h.fetchIntroduction
 	}
 	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
 	return options

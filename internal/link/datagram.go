@@ -33,6 +33,9 @@ const (
 	kindInvite
 	// kindAside is followed by a whole datagram of a link aside.
 	kindAside
+	// kindChallenge asks a leader whose key the cloudlet does not trust for a kindIntroduction.
+	kindChallenge
+	kindIntroduction
 	// kindBrief is kindSealed with a header of two bytes: the start of the session
 	// ID, with this bit set. A hub tries the keys of each session that begins so.
 	kindBrief kind = 0x80

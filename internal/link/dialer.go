@@ -199,7 +199,7 @@ func (d *Dialer) receive(g datagram, from route) {
 		d.heardAtHome(conn, from)
 	case ours:
 		conn.receive(g, from)
-	case g.kind == kindWelcome || g.kind == kindUnknown:
+	case g.kind == kindWelcome || g.kind == kindUnknown || g.kind == kindIntroduction:
 		d.takeReply(g, from)
 	}
 }
@@ -222,15 +222,24 @@ func (d *Dialer) takeReply(g datagram, from route) {
 		if theirs := versionIn(g.body); theirs != version {
 			d.troubles.report(otherVersion, "hub", t.name, "its_version", theirs, "our_version", version)
 		}
-	case len(g.body) >= welcomeSize && (d.dialing || d.conn() != nil):
-		k, hubKey, err := t.hello.finish(g.body[:welcomeSize], d.hubKeys)
-		if errors.Is(err, errStrangeHub) {
-			d.troubles.report(err.Error(), "hub", t.name)
-		}
-		// Only a hub that speaks first puts a packet behind its welcome.
-		if _, _, spokeFirst := k.open(g.body[welcomeSize:]); err == nil && d.shouldMove(hubKey, spokeFirst) {
-			d.link(t, k, hubKey, g, route{socket: from.socket, remote: t.addr})
-		}
+	case !d.dialing && d.conn() == nil:
+	case g.kind == kindIntroduction:
+		d.takeIntroduction(t, g, from)
+	case len(g.body) >= welcomeSize:
+		d.takeWelcome(t, g, from, d.hubKeys)
+	}
+}
+
+func (d *Dialer) takeWelcome(t *target, g datagram, from route, trusted []ed25519.PublicKey) {
+	to := route{socket: from.socket, remote: t.addr}
+	k, hubKey, err := t.hello.finish(g.body[:welcomeSize], trusted)
+	if errors.Is(err, errStrangeHub) {
+		d.troubles.report(err.Error(), "hub", t.name)
+		d.challengeStranger(t, g, to)
+	}
+	// Only a hub that speaks first puts a packet behind its welcome.
+	if _, _, spokeFirst := k.open(g.body[welcomeSize:]); err == nil && d.shouldMove(hubKey, spokeFirst) {
+		d.link(t, k, hubKey, g, to)
 	}
 }
 

@@ -45,6 +45,8 @@ type HubOptions struct {
 	OnClock func(cloudlet string, theirs time.Time)
 	// Leadership is set where several hubs take turns. It then keeps the budgets, in place of Dir.
 	Leadership Leadership
+	// Introduce, if set, returns what Port.Introduce gives for a challenge at any other hub, or nil.
+	Introduce func(ctx context.Context, challenge []byte) []byte
 	// LedBefore says that the cluster has spoken to cloudlets, so that Leadership lacks budgets only if it has lost them.
 	LedBefore bool
 	// Spare, if set, keeps a copy of them that outlasts a restore.
@@ -61,6 +63,7 @@ type Listener struct {
 	onClock    func(string, time.Time)
 	epoch      time.Duration
 	leadership Leadership
+	introduce  func(context.Context, []byte) []byte
 	port       *Port
 	aside      bool
 	owned      []io.Closer // what ends with the Listener
@@ -83,7 +86,7 @@ type Listener struct {
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
-		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, port: o.Port, aside: o.Aside,
+		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}

@@ -85,6 +85,10 @@ func (m *member) receive(d datagram, from route) {
 		default:
 			conn.locked(func() { conn.end.(*hubEnd).invite(conn, from) })
 		}
+	case kindChallenge:
+		if challenge, ok := m.verify(d); ok && m.hub.introduce != nil && m.mayReply(from, challenged) {
+			go m.answerChallenge(d.session, slices.Clone(challenge.body), from)
+		}
 	case kindSealed, kindAlive:
 		if ours && (conn.receive(d, from) || conn.Proven()) || !ours && m.finishHandshake(d, from) {
 			return
@@ -177,6 +181,8 @@ const (
 	// fresh is one of the first few copies of a hello, and repeated a later one, as anyone who has seen it can send.
 	fresh
 	repeated
+	// challenged is a signed kindChallenge.
+	challenged
 	asks
 )
 

@@ -44,6 +44,8 @@ type target struct {
 	// hello is the same until it is used or old, so that any copy's welcome will do.
 	hello  *hello
 	madeAt time.Time
+	// stranger is the last that was challenged here.
+	stranger stranger
 }
 
 func (t *target) route() route { return route{socket: t.via, remote: t.addr} }

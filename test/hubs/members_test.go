@@ -180,3 +180,34 @@ func TestOneHubGoesOnAfterTheOthersAreLostAndShutsThemOut(t *testing.T) {
 	r.await(0, complete)
 	r.verify()
 }
+
+// The leader hears the cloudlet as well as the old hub does, so it has no reason to hand over.
+func TestACloudletThatKnowsOnlyAFollowerLinksToANewLeader(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.letCloudletsFollow()
+	r.await(0, complete)
+	away := r.nodes.Cloudlets[1]
+	away.Kill()
+	r.addHub()
+	r.addHub()
+	roster, err := r.clients[2].Hubs(t.Context())
+	r.must(err)
+	r.kill(0)
+	leader, _ := r.roles()
+	r.revive(0)
+	away.Command = append(away.Command, "--hubs", roster.Hubs[0].Link+","+roster.Hubs[1].Link+","+roster.Hubs[2].Link)
+	away.Revive()
+	r.await(leader, complete)
+
+	// It has learnt the new hubs, and needs the old one no more.
+	r.until("the cloudlet has the roster", func(context.Context) bool {
+		log, _ := os.ReadFile(away.Log)
+		return strings.Contains(string(log), "the hubs have changed")
+	})
+	r.kill(0)
+	away.Kill()
+	away.Revive()
+	r.await(leader, complete)
+	r.verify()
+}
