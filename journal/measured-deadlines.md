@@ -29,6 +29,15 @@ Looking at the link only when a deadline came seemed enough, and cheaper. But a 
 A link that is up for 30 s in ten minutes needed nothing new in the rounds: in virtual time it brings its revisions within seconds. What it needed was to notice sooner. A connection that had outlasted the cut probed only every 25 s, which is most of the half minute.
 A cloudlet now probes every 4 s, where that takes no more than a fiftieth of its budget and it has no daily cap.
 
+## A new link's first sample
+
+After a failover in a surge, a ranking went without four healthy cloudlets of 40 (`sim.TestANewLeaderAsksForSamplesWithItsPull`). The newest rules for stragglers were suspected, but the test passes at a03391aa and at 33d50a0e, which have them.
+
+The fault was older. The five busiest cloudlets' samples, of 13 to 21 kB, outgrow a new link's first window, so they take two round trips. Only links slower than 0.8 s were allowed for that. These lagged at 3.09 s, and answered by 3.22 s.
+Luck had hidden it: a sixth sample, of 11.5 kB, came at 3.07 s, and the hub waits for 250 ms after any answer. When the reader changed, that sample shrank to 11.3 kB and fitted one window.
+
+A link's first long sample now gets a round trip more, if the link has been heard since the answer could first have come. So a dead cloudlet costs no more time, and neither does a link that has carried a sample. The ranking is complete at 3.84 s; it was partial at 4.32 s.
+
 ## What is left
 
 A fleet that turns slow between its last exchange and the cut looks like a blackout, and that one ranking comes without it after 4 s.

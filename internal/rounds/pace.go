@@ -81,11 +81,21 @@ func (c *Coordinator) putOff(p *peer, q *question) {
 	soonest := later(q.due.Add(trip/2), q.sent.Add(trip))
 	switch {
 	case trip <= lagAfter:
+		// The start of the answer is here, and the rest waits for that to be acknowledged.
+		if p.outgrowsWindow(q) && c.lastHeard([]*peer{p}).After(soonest) {
+			q.lagsAt = later(q.lagsAt, start.Add(lagAfter+trip+crossing))
+		}
 	case trip <= 2*c.fleetTrip():
 		q.lagsAt = later(q.lagsAt, start.Add(trip*5/4+crossing))
 	case soonest.After(start.Add(patience)): // to wait would be in vain
 		q.lagsAt = start.Add(lagAfter)
 	}
+}
+
+// outgrowsWindow reports whether q asks for the first long answer on a link, as after a change of leader.
+// Nobody waits for that of a cloudlet which has been missing.
+func (p *peer) outgrowsWindow(q *question) bool {
+	return q.Sample != nil && q.replyBytes > firstWindow && len(p.link.received.votes) == 0 && p.missingSince.IsZero()
 }
 
 func (c *Coordinator) fleetTrip() time.Duration {
