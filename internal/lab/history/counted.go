@@ -137,7 +137,11 @@ func shownIn(lost []Reading[Ranking], id string, e entry) bool {
 func (j *judge) surelyShown(id string, e entry, lost []Reading[Ranking]) bool {
 	remembered := slices.DeleteFunc(slices.Clone(lost), func(r Reading[Ranking]) bool {
 		restore, _ := j.takenBack(r.Value.PublishedAt)
-		return restore.At.Sub(r.At) < j.Rejoin()
+		// If a kept revision of that epoch has the event, the restore took nothing of it.
+		kept := slices.ContainsFunc(j.ledger, func(own entry) bool {
+			return own.Epoch == r.Value.Epoch && own.PublishedAt.Before(restore.At) && own.lists(id)
+		})
+		return kept || restore.At.Sub(r.At) < j.Rejoin()
 	})
 	wasLate := func(r Reading[Ranking]) bool {
 		return r.Value.PublishedAt.Before(e.PublishedAt) && slices.Contains(r.Value.announcedLate(), id)

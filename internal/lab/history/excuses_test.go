@@ -40,6 +40,7 @@ func TestWhatALostRankingShowedIsNotLate(t *testing.T) {
 		"shown at the last moment":   {false, func(r *Record) { bringBackBeta(r, late).At = at(73) }},
 		"shown in an earlier epoch":  {true, func(r *Record) { bringBackBeta(r).Value.Epoch-- }},
 		"not shown":                  {true, func(r *Record) { bringBackBeta(r).Value.Events = nil }},
+		"a kept revision has it too": {false, func(r *Record) { bringBackBeta(r, late).Value.Epoch++ }},
 		"late, and not announced":    {true, func(r *Record) { bringBackBeta(r).Value.Changes = []Change{late} }},
 		"late, and announced afresh": {false, func(r *Record) { bringBackBeta(r, late).Value.Changes = []Change{late} }},
 	} {
