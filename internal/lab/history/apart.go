@@ -25,6 +25,8 @@ type Provisional struct {
 type DecisionApart struct {
 	Node, Note string
 	At         time.Time
+	// Cloudlet has its call. If that is lost, the decision is in no row.
+	Cloudlet string
 }
 
 // Quarrel is a call that staff kept open at a cut-off node, and that a commander then closed without having seen that.
@@ -145,17 +147,20 @@ func (f Fault) tookDiskSince(node string, t time.Time) bool {
 	return f.LosesDisk && f.To.After(t) && slices.Contains(f.Nodes, node)
 }
 
-// mayBeLost reports whether a decision had had no chance to come home when its node lost its disk, or before a backup that was restored.
+// mayBeLost reports whether a decision had had no chance to come home when its node or its call's lost its disk, or before a backup that was restored.
 func (j *judge) mayBeLost(d DecisionApart) bool {
-	wasAway := func(until time.Time) bool {
+	wasAway := func(node string, until time.Time) bool {
 		wellFrom := func(t time.Time) bool {
 			home := t.Add(j.Rejoin())
-			return !t.Before(d.At) && home.Before(until) && j.faulty(append([]string{d.Node}, j.Hubs...), t, home) == 0
+			return !t.Before(d.At) && home.Before(until) && j.faulty(append([]string{node}, j.Hubs...), t, home) == 0
 		}
 		return !wellFrom(d.At) && !slices.ContainsFunc(j.Faults, func(f Fault) bool { return wellFrom(f.To) })
 	}
-	return slices.ContainsFunc(j.Restores, func(r Restore) bool { return d.At.Before(r.At) && wasAway(r.Backup) }) ||
-		slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(d.Node, d.At) && wasAway(f.To) })
+	lostDisk := func(node string) bool {
+		return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(node, d.At) && wasAway(node, f.To) })
+	}
+	restored := slices.ContainsFunc(j.Restores, func(r Restore) bool { return d.At.Before(r.At) && wasAway(d.Node, r.Backup) })
+	return restored || lostDisk(d.Node) || len(j.logs[d.Cloudlet]) > 1 && lostDisk(d.Cloudlet)
 }
 
 // checkQuarrels requires that such a call is open, unless someone else has decided on it since.

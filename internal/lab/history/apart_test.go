@@ -101,5 +101,9 @@ func TestADecisionMayBeLostOnlyWithADiskOrARestoreBeforeItCouldComeHome(t *testi
 		if c.fault(r); (&judge{Record: r}).mayBeLost(DecisionApart{Node: "b", At: at(50)}) != c.may {
 			t.Errorf("%s: it may be lost: %t", name, !c.may)
 		}
+		unmirrored, atPost := &judge{Record: r, logs: map[string][]*log{"b": {{}, {}}}}, DecisionApart{Node: "post", Cloudlet: "b", At: at(50)}
+		if len(r.Restores) == 0 && (unmirrored.mayBeLost(atPost) != c.may || (&judge{Record: r}).mayBeLost(atPost)) {
+			t.Errorf("%s: a post's decision goes only with its call's log", name)
+		}
 	}
 }

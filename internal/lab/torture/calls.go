@@ -21,6 +21,7 @@ const callBytes, callShare = 80, 12
 
 type callRow struct {
 	ID       string `json:"id"`
+	Producer string `json:"producer"`
 	State    string `json:"state"`
 	Version  int    `json:"version"`
 	Decision struct {
