@@ -1,6 +1,6 @@
 # A stricter torture, and what it found
 
-A model that wrote none of crest did this, while others changed it. The machine's load average was 20 to 100, so no time here is a measurement. All texts are model-written and model-labelled.
+A model that wrote none of crest did this, while others changed it. The machine's load average was 20 to 220, so no time here is a measurement. All texts are model-written and model-labelled.
 
 ## The problem
 
@@ -20,11 +20,13 @@ The torture and the recorder passed, and were to be the proof of two claims: tha
 
 Three planted bugs gave 30, 54 and 364 violations: no ID is led home, a closing beats an unseen reopening, and a node's decisions are dropped. The old judge had no check for the first two.
 
-A second model read these changes. They bring three excuses:
+A second model read these changes. They bring these excuses:
 
 - A provisional ranking of a log that is gone is not recomputed, as above.
 - While any hub is cut off, a hub that replaced another counts as faulty for deadlines. Its relay cannot tell who calls, and cuts all.
 - A cut-off node's decision may be lost with its disk or by a restore, as the manual says, but only if no time without faults lay between. Seed 92015 lost 74 so. A conflict is passed over if a retry made its closing twice.
+- Likewise, a post's decision may go with its call's lost log, as 20 did in seed 92021. One more there, on a later word at another cloudlet, is not traced.
+- An event may be announced as late after a restore, if a kept revision shows it wherever a lost one did. Seed 92020 was flagged for such a true announcement.
 
 ## Finds
 
@@ -39,11 +41,14 @@ A second model read these changes. They bring three excuses:
 | In the new report log, one flipped bit in the newest root lost a lone report that was itself intact | Review | Fixed before it landed. Its tests had opened the log without the witness that every cloudlet has |
 | "help", "S.O.S." and "ayudaaaaa" were no calls | `crest read` | Fixed |
 | Two counties of one name became one district. Swapped axes and a cut-short download were accepted | 40 files | Fixed |
-| A postcode, a town in lower case or "we left 12 Oak St" put a call on the wrong house | 33 texts | Sent to its owner |
+| A postcode, a town in lower case or "we left 12 Oak St" put a call on the wrong house | 33 texts | Fixed |
 | On 12,000 bytes and 5 s epochs, a recent epoch is not revised while older ones are | Seeds 92003, 92500 | Open |
 | A ranking took 5.2 s of its 5: `Learn` gave up on a cut cloudlet only after the end, and began again | Seed 92005 | Seen once |
 | An upgrade ended 2 s after the run's patience. Staging took 145 s while every hub was replaced | Seed 92010 | Not traced: no log says whom it waited for |
-| An event that a lost ruling had merged is announced as `late` after the restore, though it had been shown | Seeds 92001, 92014 | Open. It costs a needless announcement |
+| An event that a lost ruling had merged is announced as `late` after the restore, though it had been shown | Seeds 92001, 92014 | Changed, and not seen since |
+| A cloudlet that had been away knew only a follower's key, and stayed unlinked until that hub led | Seed 92021 | Changed in 96230a2a. That seed has not run since |
+| In a missed epoch, one half of a split lay at the whole's centre, 29 m off, with its right score. The judge took it for the other half: 49 violations | Seed 92026 | Open |
+| In two provisional rankings, one event's `trend` differed from the replay's | Seed 92024 | Not traced here |
 | The better reader takes a grave second message for a plea, so one household has three rows, and the first lacks the address | `calls/not_over_is_all_clear` | Kept: a stranger's plea under a shared name looks the same. The script no longer runs to its verdict |
 
 ## What held
@@ -77,6 +82,33 @@ A late split of under 12 reporters may still wait, since no border can be drawn 
 - Fourteen have successors. Three of those expect something else by design: the same row imported at two cloudlets is two calls; a lone report's new ID is announced as a split, not a merge; and a word just before a call is shown.
 - Four tested the closings' samples and surroundings, which are gone. `test/rulings` holds their outcomes.
 - Two had none, and are back: `TestAReportThatIsImportedAfterItsCloudletsMoveKeepsItsSite` and `TestAStrangerEchoesARowWhoseOnlyWordsWereTakenBack`.
+
+## The last runs
+
+| Run | Commit | Result |
+|---|---|---|
+| All 186 bug scripts, eight of them adapted | b88e0a48 | Right. The copy of `not_over_is_all_clear` is weaker: it takes the address in any open row that is tied to the call |
+| The recorder with households: 16 faults, 1,572 reports | b6344e5e | No plea lost, hidden or mixed |
+| The recorder as before: 18 faults, 3,257 reports | b6344e5e | Every promise kept |
+| `--next --districts`, seed 92025 | b6344e5e | Every promise kept |
+| `--apart --districts`, seeds 92024 and 92026 | b6344e5e, 7527c2c2 | Both failed, as above |
+
+So of eight runs with `--apart --districts`, none passed as it ran. Seed 92020 passes the corrected judge.
+
+## A sealed test of the reader
+
+352 texts with typos and slang, and ten scenes, were written before any of the reader had been read, and scored once. Its training texts are by a like model, which flatters both.
+
+| | 0a6588fe | b6344e5e |
+|---|---|---|
+| Pleas that are calls | 92 of 93 | 92 of 93 |
+| Calls among 164 other texts | 4 | 2 |
+| Troubles with a right kind | 74 of 75 | 73 of 75 |
+| Jokes, memories, sympathy and appeals that vote | 4 of 48 | 3 of 48 |
+| Plain chatter that votes | 1 of 41 | 3 of 41 |
+| All-clears heard, of troubles that voted | 30 of 43 | 35 of 44 |
+| Standing troubles that a remark ended | 1 of 48 | 0 of 49 |
+| Events shown once, of 20 | 20, in 20 rows | 19, in 25 rows |
 
 ## Wrong guesses
 
