@@ -45,12 +45,6 @@ func (g *Gazetteer) Aliases(name string) (aliases []string) {
 	return aliases
 }
 
-// NameAt returns the name of the place on an exact point, or nothing.
-func (g *Gazetteer) NameAt(p geo.Point) string {
-	place, _ := g.nearest(p, 1)
-	return place.Name
-}
-
 // nearest returns the place nearest to p and its distance, or no place if none is
 // nearer than withinM. Of two as near it returns the first by name.
 func (g *Gazetteer) nearest(p geo.Point, withinM int64) (rules.Place, int64) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
 )
@@ -25,68 +26,50 @@ type account struct {
 const (
 	// townRadiusM is how far a town's people live from its middle.
 	townRadiusM = townM / 2
+	// A kind is misread so seldom as a related one, as a guess at any one other, and as any one other for sure.
+	readAsRelated, readAsNone, guessedWrong, readWrong = -2 * nat, -2 * nat, -9 * nat / 2, -7 * nat
+	// toldElsewhere is the odds that a report comes to the cloudlets of any one other town.
+	toldElsewhere = -4 * nat
 	// listedElsewhere is the odds that a listed name means another place.
 	listedElsewhere = -4 * nat
+	// ownName is the odds against two events having one name, if no third piece has it.
+	ownName = 7 * nat
 	// unheardOf is more than any names can make up for.
 	unheardOf = -24 * nat
 )
 
-// accountOf returns that of some items of a kind. wideM, unless zero, is how widely they are known to lie.
-func (s *sample) accountOf(items []*item, kind feature.Kind, wideM int64) account {
-	best := account{odds: never}
-	var placedRoom [2 * mostJudged]*item
-	var triedRoom [2 * mostJudged]geo.Point
-	placed, tried := placedRoom[:0], triedRoom[:0]
-	isNew := func(p geo.Point, withinM int64) bool {
-		if slices.ContainsFunc(tried, func(q geo.Point) bool { return p.DistanceSquared(q) <= square(withinM) }) {
-			return false
-		}
-		tried = append(tried, p)
-		return true
-	}
-	for _, it := range items {
-		if showsPlace(it) {
-			placed = append(placed, it)
-		}
-		if town := *cmp.Or(it.town, it.Site, &it.Place); isNew(town, townM) {
-			if a := s.toldAt(items, town, 0); a.odds > best.odds {
-				best = a
-			}
-		}
-	}
-	for _, size := range s.sizesOf(kind, wideM) {
-		if size.odds == never {
-			break
-		}
-		tried = tried[:0]
+// accountOf returns that of a piece's items.
+func (s *sample) accountOf(p *piece) account {
+	items, kind := p.items, p.kind
+	best := s.toldAt(items, *cmp.Or(middleSite(items), &geo.Point{}), 0)
+	placed := filter(items, showsPlace)
+	for _, size := range s.sizesOf(p) {
+		var tried []geo.Point
 		for _, it := range placed {
-			if !isNew(it.Place, 2*size.spreadM) {
+			if slices.ContainsFunc(tried, func(p geo.Point) bool { return p.Distance(it.Place) <= 2*size.spreadM }) {
 				continue
 			}
+			tried = append(tried, it.Place)
 			a := s.toldAt(items, s.middleNear(placed, account{at: it.Place, spreadM: size.spreadM * 3 / 2}), size.spreadM)
 			if a.odds += size.odds; a.odds > best.odds {
 				best = a
 			}
 		}
 	}
+	best.odds += s.readingOdds(items, kind) + s.namingOdds(items, kind)
 	return best
 }
 
-// sizesOf returns how widely an event's witnesses may stand, each with its odds: at a scene, along a street or over a quarter.
-func (s *sample) sizesOf(kind feature.Kind, wideM int64) [3]account {
-	sceneM, streetM, quarterM := max(s.noiseM*5/6, s.sceneM*3/10), s.sceneM*3/2, max(wideM, 4*s.sceneM)
-	switch {
-	case s.kinds.Of(kind).Spreads() || wideM > 0:
-		return [3]account{{odds: -nat / 2, spreadM: sceneM}, {odds: -5 * nat / 2, spreadM: streetM}, {odds: -6 * nat / 5, spreadM: quarterM}}
-	case s.busy && !s.befallsHomes(kind):
-		return [3]account{{spreadM: sceneM}, {odds: -9 * nat / 2, spreadM: streetM}, {odds: -7 * nat / 2, spreadM: quarterM}}
+// sizesOf returns how widely p's witnesses may stand, each with its odds: at a scene, along a street or over a quarter.
+func (s *sample) sizesOf(p *piece) []account {
+	sceneM := s.sceneM * 2 / 5
+	if !s.kinds.Of(p.kind).Spreads() && !slices.ContainsFunc(p.groups, s.wide) {
+		return []account{{spreadM: sceneM}}
 	}
-	return [3]account{{spreadM: sceneM}, {odds: never}}
+	return []account{{odds: -nat / 2, spreadM: sceneM}, {odds: -2 * nat, spreadM: s.sceneM * 3 / 2}, {odds: -nat, spreadM: 4 * s.sceneM}}
 }
 
-func showsPlace(it *item) bool {
-	return it.Source == feature.Pin && !it.piled || it.Source == feature.Gazetteer
-}
+func showsPlace(it *item) bool { return it.Source == feature.Pin || it.Source == feature.Gazetteer }
 
 // variance is that of an item's place about a's scene, along each axis.
 func (a account) variance(it *item) int64 {
@@ -108,11 +91,9 @@ func (s *sample) straying(it *item) odds {
 	switch {
 	case int64(it.PrecisionM) > townRadiusM:
 		return 0
-	case givesOnlyTown(it):
-		return -nat / 2
 	case it.Source == feature.Gazetteer:
 		return listedElsewhere
-	case it.pinned && !it.drawn && s.pinsOwnScene(it):
+	case it.pinned && !it.drawn && (it.SenderAtStake() || it.lead != nil && it.lead.namesakes): // Who is in danger pins their own scene.
 		return unheardOf
 	case it.Site != nil && !it.sentNear(it.Place):
 		return s.wrongPins - 2*nat
@@ -122,13 +103,13 @@ func (s *sample) straying(it *item) odds {
 	return s.wrongPins
 }
 
-func (a account) hasWitness(it *item) bool { return a.witnessing(it) > it.straying }
+func (s *sample) witnesses(a account, it *item) bool { return a.witnessing(it) > s.straying(it) }
 
 // middleNear returns the mean place of the items that show a's scene.
 func (s *sample) middleNear(placed []*item, a account) geo.Point {
 	var east, north, total int64
 	for _, it := range placed {
-		if a.hasWitness(it) {
+		if s.witnesses(a, it) {
 			x, y := a.at.Offset(it.Place)
 			weight := 1024*square(a.spreadM)/a.variance(it) + 1
 			east, north, total = east+weight*x, north+weight*y, total+weight
@@ -144,10 +125,7 @@ func (s *sample) toldAt(items []*item, at geo.Point, spreadM int64) account {
 	var sharpness int64 // how many times better than the town alone the scene is known
 	for _, it := range items {
 		if it.Site != nil && !it.sentNear(at) {
-			a.odds += it.afar
-		}
-		if it.town != nil && it.town.DistanceSquared(at) > square(catalog.AfarM) {
-			a.odds += listedElsewhere
+			a.odds += toldElsewhere
 		}
 		if !showsPlace(it) || slices.Contains(listed, it.Place) {
 			continue
@@ -155,7 +133,7 @@ func (s *sample) toldAt(items []*item, at geo.Point, spreadM int64) account {
 		if !it.pinned { // A listed place, or a mast's, says no more for being given twice.
 			listed = append(listed, it.Place)
 		}
-		there, elsewhere := a.witnessing(it), it.straying
+		there, elsewhere := a.witnessing(it), s.straying(it)
 		if a.odds += max(there, elsewhere); there > elsewhere {
 			sharpness += square(townRadiusM) / (2 * a.variance(it))
 		}
@@ -164,10 +142,69 @@ func (s *sample) toldAt(items []*item, at geo.Point, spreadM int64) account {
 	return a
 }
 
-// givesOnlyTown reports whether an item's place is the middle of the town that it names.
-func givesOnlyTown(it *item) bool { return it.town != nil && *it.town == it.Place }
+func (s *sample) readingOdds(items []*item, kind feature.Kind) (total odds) {
+	var related [rules.MaxKinds + 1]int
+	for _, it := range items {
+		switch {
+		case it.Kind == kind:
+		case it.Kind == 0:
+			total += readAsNone
+		case s.akin(kind, it.Kind) || it.Kinds.Has(kind):
+			related[it.Kind]++
+			total += readAsRelated / int64(min(related[it.Kind], 2))
+		case it.Guessed:
+			total += guessedWrong
+		default:
+			total += readWrong
+		}
+	}
+	return total
+}
 
-// pinsOwnScene reports whether an item's sender is in danger, or tells of one house in a town, or of one of several namesakes.
-func (s *sample) pinsOwnScene(it *item) bool {
-	return it.SenderAtStake() || it.InTown && !s.kinds.Of(it.Kind).Public() || it.lead != nil && it.lead.namesakes
+// namingOdds is as in model.go, for all of the items' proper names.
+func (s *sample) namingOdds(items []*item, kind feature.Kind) (total odds) {
+	var used []*name
+	for _, it := range items {
+		used = append(used, s.placeNames(it, kind)...)
+	}
+	names := partition(used, func(n *name) *name { return n })
+	for _, same := range names {
+		if n := len(same); n > 1 {
+			total += lnGamma(2*n-1) - lnGamma(1) + int64(n-1)*(ownName-2*ln(same[0].pieces-1))
+		}
+	}
+	return total + naming(len(used), len(names))
+}
+
+// placeNames returns those of an item's names that one event of a kind may have to itself.
+func (s *sample) placeNames(it *item, kind feature.Kind) (names []*name) {
+	for _, u := range it.uses {
+		n := u.name
+		switch {
+		case !u.whole, u.mention, n.class == plain, n.district, n.amongHouses:
+		case s.kinds.Of(kind).Person() && n.class < landmark && !n.several():
+		case u.townLike() && catalog.IsTown(u.phrase), s.befallsHomes(kind) && !u.phrase.Address && (s.isStreet(n) || it.InTown):
+		default:
+			names = append(names, n)
+		}
+	}
+	return names
+}
+
+// measureWrongPins finds how often this crowd's pins lie away from the scenes that their reports name.
+func (s *sample) measureWrongPins() {
+	wrong, all, events := 0, 0, 0
+	for _, g := range s.groups {
+		if len(g.pins) > 1 && g.top != nil && !g.top.namesakes {
+			stray := func(it *item) bool {
+				return s.akin(g.kind, it.Kind) && (it.drawn || it.loose() || it.group != g && (len(it.group.pins) == 1 || s.wide(it.group)))
+			}
+			away := count(thin(g.top.pins), stray) + count(thin(g.top.items), func(it *item) bool { return wasHeard(it) || it.Source == feature.Site })
+			wrong, all, events = wrong+away, all+away+min(g.localNames[g.top], mostThinned)+1, events+min(away, 1)
+		}
+	}
+	// One event's may be its namesakes'.
+	if s.wrongPins = unheardOf; events > 1 {
+		s.wrongPins = lnRatio(wrong, all)
+	}
 }

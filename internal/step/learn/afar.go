@@ -32,7 +32,7 @@ func (s *sample) unpinAfar() {
 }
 
 func (it *item) sentNear(p geo.Point) bool {
-	return it.Site != nil && it.Site.DistanceSquared(p) <= square(catalog.AfarM)
+	return it.Site != nil && it.Site.Distance(p) <= catalog.AfarM
 }
 
 // farFromCloudlets returns those of n's pins that nothing bears out, if most of its reports come from another town. People

@@ -21,21 +21,8 @@ func (s *sample) mostEvents() int {
 
 // findGroups divides the evidence into would-be events.
 func findGroups(in Input, cluster method) *sample {
-	s := findClearGroups(in, cluster)
-	s.pieceTogether()
-	s.sendHome()
-	s.admit(s.groupByDistrict())
-	s.weighStrays()
-	s.keepTowns()
-	s.scoreGroups()
-	return s
-}
-
-// findClearGroups makes those that pins or a common name show.
-func findClearGroups(in Input, cluster method) *sample {
 	s := newSample(in)
-	s.findWords()
-	groups := s.partNeighbours(s.partFarFlung(s.groupPins(cluster)))
+	groups := s.partFarFlung(s.groupPins(cluster))
 	s.findNamesakes(groups)
 	s.admit(filter(groups, func(g *group) bool { return (len(g.pins) >= solidPins || s.mayBeNamesake(g)) && s.isEvent(g) }))
 	// Small groups wait for the others to take their strays.
@@ -44,6 +31,14 @@ func findClearGroups(in Input, cluster method) *sample {
 	}))
 	s.admit(s.groupByName())
 	s.admit(s.roughGroups())
+	s.pieceTogether()
+	s.adoptStrays()
+	s.groups = remaining(s.groups)
+	s.sendHome()
+	s.admit(s.groupByDistrict())
+	s.takeFringes()
+	s.keepTowns()
+	s.scoreGroups()
 	return s
 }
 

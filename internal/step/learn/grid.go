@@ -177,6 +177,3 @@ func count[T any](values []T, match func(T) bool) (n int) {
 	}
 	return n
 }
-
-// most reports whether over half of some values match.
-func most[T any](values []T, match func(T) bool) bool { return 2*count(values, match) > len(values) }

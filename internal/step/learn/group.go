@@ -35,8 +35,6 @@ type group struct {
 	district *name
 	// pieced is true if it was joined by all that its reports say, and not by their pins alone.
 	pieced bool
-	// doubtful is true if its few reports may well be another group's. It then gets no ID yet.
-	doubtful bool
 	// candidate is true for a would-be event.
 	candidate bool
 	// score is the estimated score, once the members are settled.
@@ -61,15 +59,6 @@ func (g *group) addPin(it *item) {
 
 func (g *group) addOther(it *item) {
 	it.group, it.drawn, g.others, g.mass = g, true, append(g.others, it), g.mass+it.mass()
-}
-
-// add makes it a member, whose pin, if it has one, may place g.
-func (g *group) add(it *item, places bool) {
-	if it.drawn = false; it.pinned && places {
-		g.addPin(it)
-	} else {
-		g.addOther(it)
-	}
 }
 
 // take moves every member of other into g.

@@ -78,3 +78,9 @@ func (d *draft) partHazards(s *sample, priors []*prior) {
 		}
 	}
 }
+
+// isLoneLack reports whether w tells of a lack, of water or the like, at a hazard where nobody tells of another need.
+func (s *sample) isLoneLack(home, w *wording) bool {
+	otherNeed := func(it *item) bool { return s.isNeed(it.Kind) && !s.akin(it.Kind, w.kind) }
+	return s.isNeed(w.kind) && !s.ofPeople(w.kind) && home.kind != 0 && !s.isNeed(home.kind) && !slices.ContainsFunc(thin(home.members()), otherNeed)
+}

@@ -23,9 +23,6 @@ func (s *sample) apart(large, small *group, d doubt) bool {
 	if s.piecedTogether(large, small) {
 		return false
 	}
-	if d == grave && s.cluesPart(large, small) {
-		return true
-	}
 	if len(large.pins) == 0 || len(small.pins) == 0 {
 		return d == grave && s.outgrown(large, small) || !s.akin(large.kind, small.kind) && large.kind != 0 && small.kind != 0
 	}

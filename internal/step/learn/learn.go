@@ -9,9 +9,7 @@
 //  3. Ground where a kind is far denser than usual is one event (area.go), and kinds
 //     at one place may be one incident (scene.go).
 //  4. Events take the reports that name them. The rest are grouped by name
-//     (unpinned.go).
-//  5. Small groups are parted, joined or put in doubt (assemble.go) by all that their
-//     reports say (clues.go), given how this crowd is seen to err (habits.go).
+//     (unpinned.go), and small groups join the events that they tell of (adopt.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains

@@ -95,12 +95,10 @@ func (s *sample) atShelter(pile []*item) bool {
 // share, or that is not where they say, such as the middle of a town that a form fills in. It returns those at a call centre's desk.
 func (s *sample) dropPlaceholders() (atDesks []*item) {
 	const fewest = 8
-	points := piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant }))
-	fillsInTowns := count(points, s.isMiddleOfTown) >= solidPins
-	for _, point := range points {
+	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
-		if desk || belied || fillsInTowns && s.isMiddleOfTown(point) || s.isSentFromAllOver(point) || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
+		if desk || belied || s.isSentFromAllOver(point) || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()
@@ -111,26 +109,6 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		}
 	}
 	return atDesks
-}
-
-// doubtPiles marks the pins that several senders of a busy crowd share, other than by rounding.
-func (s *sample) doubtPiles() {
-	const threeDecimals = geo.UnitsPerDegree / 1000
-	for _, pile := range piles(s.pins) {
-		shared := slices.ContainsFunc(pile, func(it *item) bool { return it.Reporter != pile[0].Reporter && it.PrecisionM == pile[0].PrecisionM })
-		for _, it := range pile {
-			it.piled = s.errs() && shared && !it.Meant && it.Place.Lat%threeDecimals != 0
-		}
-	}
-}
-
-// isMiddleOfTown reports whether a pile lies on the very point of a listed town that most of its reports do not name.
-func (s *sample) isMiddleOfTown(pile []*item) bool {
-	name := s.gazetteer.NameAt(pile[0].Place)
-	if name == "" || s.facilities.In(strings.ToLower(name)) {
-		return false
-	}
-	return 2*count(pile, func(it *item) bool { return it.Unpinned().Place == it.Place }) <= len(pile)
 }
 
 // isLookedUp reports whether most of a pile give one unlisted address. A call centre has then looked up its point, which in a city is far from the middle.

@@ -166,8 +166,6 @@ func (d *draft) isNew(s *sample, g *group, bars *bars, place int) bool {
 		}
 	}
 	switch {
-	case g.doubtful:
-		return false
 	case holder == nil:
 		return heavy
 	case holder.heir == nil || holder.fixed || 2*held(d.in.Lent, g.pins) > massOf(g.pins):

@@ -29,9 +29,9 @@ type sample struct {
 	sceneM, noiseM int64
 	// precisionM is the error that the usual pin states.
 	precisionM int64
-	habits
+	// wrongPins is the odds that a pin is not at its scene.
+	wrongPins  odds
 	facilities catalog.Facilities
-	gazetteer  *catalog.Gazetteer
 
 	items []*item
 	// replaced holds the reports that their senders have corrected or withdrawn, in order of arrival.
@@ -71,13 +71,6 @@ type item struct {
 	// heardAt is its sender's pin, if that was taken for hearsay.
 	heardAt *geo.Point
 	uses    []use
-	// marks are the names that its event may have to itself, and town is the listed town that it names, or nil.
-	marks []*name
-	town  *geo.Point
-	// straying is the odds of its place if that is not its scene, and afar those of its cloudlet if that is in another town.
-	straying, afar odds
-	// piled is true if its pin may be a form's default, though too few have it to be sure.
-	piled bool
 	// localNames are those of its names that belong to the area of its pin.
 	localNames []*name
 	// named is true if it has a local name, or another name that is more than a town's.
@@ -107,10 +100,6 @@ func (it *item) labelled() bool {
 
 func (it *item) hasAddress() bool {
 	return slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address })
-}
-
-func (it *item) givesHouse() bool {
-	return slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return p.Address && !isCorner(p) })
 }
 
 func (it *item) has(n *name) bool {
@@ -149,16 +138,12 @@ type name struct {
 	district bool
 	// namesakes is true if several places have it, so that a pin elsewhere is not likely to be wrong.
 	namesakes bool
-	// road is true for one that other towns are likely to have too.
-	road bool
 	// amongHouses is true for a building that several houses tell the way by.
 	amongHouses bool
 	// kindWord is true for a kind of trouble that the lexicon lacks.
 	kindWord bool
 	// pieces counts the groups and loose reports that use it, before they are pieced together.
 	pieces int
-	// words are those that tell it from other names of its sort.
-	words []*word
 	// agreed, unless nil, is where pins show the unlisted town of this name to be.
 	agreed *catalog.Disc
 	// misspells is the name that it was folded into, if any.
@@ -168,7 +153,7 @@ type name struct {
 func newSample(in Input) *sample {
 	s := &sample{rules: in.Rules, oneKind: in.OneKind, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
 	s.noiseM, s.ruled = s.sceneM/2, new(catalog.Catalog).Overlay()
-	s.facilities, s.gazetteer = catalog.NewFacilities(in.Rules), catalog.GazetteerOf(in.Rules.Vocabulary())
+	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
 	s.trustDistantPins()
 	s.doubtShelterPins()
@@ -384,5 +369,3 @@ func evenly(items []*item, most int) []*item {
 	}
 	return few
 }
-
-func producerOf(it *item) int { return it.Producer }

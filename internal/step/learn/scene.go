@@ -157,7 +157,7 @@ func (s *sample) underOneRoof(large, small *group) bool {
 	var pins []*item
 	switch {
 	case len(small.pins) < fewestSampled:
-	case large.named() && (s.isBuilding(large.top) || 2*count(large.pins, (*item).givesHouse) > len(large.pins)) && 2*small.localNames[large.top] > len(small.pins):
+	case large.named() && (s.isBuilding(large.top) || s.placeGiven(large.top, thin(large.pins)) == aHouse) && 2*small.localNames[large.top] > len(small.pins):
 		pins = filter(s.sceneAt(a).pins, func(it *item) bool { return it.isAbout(large.top) })
 	case s.nameless(large) && s.nameless(small) && !s.sheltered(large) && 4*max(a.spreadM, b.spreadM, a.centre.Distance(b.centre)) <= s.sceneM:
 		pins = thin(s.pinsNear(a.centre, s.sceneM/2))

@@ -267,6 +267,30 @@ func (s *sample) soleEventIn(n *name, kind feature.Kind) *group {
 	return nil
 }
 
+// isSetting reports whether n only says in which town w's house or building is. A flood or the like may cover all that.
+func (s *sample) isSetting(w *wording, n *name) bool {
+	if w.gives < aBuilding || n == w.top || s.floods(w.kind) {
+		return false
+	}
+	members := thin(w.members())
+	return 2*count(members, func(it *item) bool {
+		_, setting := s.settingOf(it)
+		return setting == n && w.gives == aHouse || s.isTownOf(it, n)
+	}) > len(members)
+}
+
+// placedByTown reports whether w is a house or a building whose only position is the middle of its listed town, or a landmark near it.
+func (s *sample) placedByTown(w *wording) bool {
+	if w.gives < aBuilding || len(w.pins) > 0 || w.at == nil || s.floods(w.kind) {
+		return false
+	}
+	return slices.ContainsFunc(thin(w.others), func(it *item) bool {
+		_, setting := s.settingOf(it)
+		byLandmark := setting != nil && setting.amongHouses
+		return len(it.Phrases) > 1 && slices.ContainsFunc(it.Phrases[1:], func(p *feature.Phrase) bool { return (catalog.IsTown(p) || byLandmark) && p.At == *w.at })
+	})
+}
+
 // mayBeTag reports whether n may be only a tag that a cloudlet's form adds: every report with it has a tag, and some have places of their own.
 func mayBeTag(n *name) bool {
 	return slices.ContainsFunc(n.items, isPinned) && !slices.ContainsFunc(n.items, func(it *item) bool { return !it.Tagged })
@@ -276,20 +300,3 @@ func (u use) isHashtag() bool { return strings.HasPrefix(u.phrase.Text, "#") }
 
 // floods reports whether k is a hazard that covers ground, so that houses in one town may share it.
 func (s *sample) floods(k feature.Kind) bool { return s.kinds.Of(k).Spreads() && !s.isNeed(k) }
-
-// addressFor returns the house or corner by which it uses n, or nil.
-func (it *item) addressFor(n *name) *feature.Phrase {
-	if i := slices.IndexFunc(it.uses, func(u use) bool { return u.name == n && u.phrase.Address }); i >= 0 {
-		return it.uses[i].phrase
-	}
-	return nil
-}
-
-func isCorner(p *feature.Phrase) bool { return strings.Contains(p.Text, "&") }
-
-// isStreet reports whether n names a street or a district, and nothing that stands there.
-func (s *sample) isStreet(n *name) bool {
-	words := strings.Fields(n.key)
-	street := func(word string) bool { return s.facilities.Broad(word) || feature.IsStreetSort(word) }
-	return slices.ContainsFunc(words, street) && !slices.ContainsFunc(words, func(word string) bool { return s.facilities.In(word) && !street(word) })
-}

@@ -31,9 +31,6 @@ func (s *sample) otherKinds(g *group) (names []string) {
 	for _, items := range partition(told, kindOf) {
 		kind, n := items[0].Kind, len(items)
 		joined := !s.akin(kind, g.kind) && (8*n >= len(told) || items[0].certain() && !items[0].Kinds.Has(g.kind) && 25*n >= len(told))
-		if s.errs() && n == 1 {
-			continue
-		}
 		// Wide ground has households of every kind.
 		if s.wide(g) && 6*n < len(told) {
 			continue
