@@ -25,3 +25,9 @@ revision then missed the limit, and a ranking of 2 s epochs came after 6.1 s. A 
 **A wrong turn.** The demo's test was first moved to 10 s epochs, which only hid this. It is back at 4 s without districts, beside one with them at 10 s.
 
 **Test.** `sim.TestShortEpochsWithDistrictsAreRevised`. Before the fix it failed at 4 s and passed at 10 s.
+
+## One job at a time has the right of way
+
+`sim.TestShortEpochsWithDistrictsAreRevised` began to fail after 33d50a0e. A trace showed one revision outrun 16 times, 9 of them by other revisions. The right of way held back only the regular job. Two outrun jobs filled the links together, and the first to commit voided the other's answers. The full links then left healthy cloudlets out of four regular rankings, whose revisions took up the next right of way.
+
+Now the job that has been outrun most has it alone, and other past epochs wait. The starved revision comes 43.9 s into the run (50.4 s before; the limit is 48 s), and those four rankings are complete at once. Holding back the latest ranking's revisions too gave the same times, so they go on.
