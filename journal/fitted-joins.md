@@ -1,5 +1,9 @@
 # One fitted sum for joining, parting and doubting small groups
 
+**This design lost, and 1daff911 took it back.** It is commit 72d9c51e. On the worlds it was better at night, and worse at the state's peak. But the whole suite then showed that it fuses small events with different names:
+four fires became one row, two addresses were joined, and two tortures each had a merge that no evidence called for. One explosion in a real file got two rows.
+Its weights were fitted to generated worlds alone. So the "Rules" column below is today's product, and the flood's fringe is as it was.
+
 ## The problem
 
 At night 21 of 25 events were shown once, 72% of districts' leaders, with 18 needless changes an hour. Three sets of hand-set rules dealt with small groups: pieces, strays and fringes.
