@@ -18,7 +18,7 @@ type labels struct {
 }
 
 type label struct {
-	event uint32
+	event catalog.ID
 	step  uint32
 }
 
@@ -41,7 +41,7 @@ func (l *labels) moves(s *tally.Scheme, members []tally.Member) tally.Moves {
 			continue
 		}
 		was := l.bySeq[m.Seq]
-		if move := (tally.Move{From: catalog.ID(was.event), To: s.Events[m.Event].ID}); move.From != 0 && move.From != move.To && uint64(was.step) >= l.from {
+		if move := (tally.Move{From: was.event, To: s.Events[m.Event].ID}); move.From != 0 && move.From != move.To && uint64(was.step) >= l.from {
 			moves[move]++
 		}
 	}
@@ -53,7 +53,7 @@ func (l *labels) note(index uint64, ranked *step.Snapshot, s *tally.Scheme, memb
 	for _, m := range members {
 		if id := s.Events[m.Event].ID; ranked.Plan.Scores[id] > 0 {
 			l.bySeq = append(l.bySeq, make([]label, max(int(m.Seq)+1-len(l.bySeq), 0))...)
-			l.bySeq[m.Seq] = label{uint32(id), uint32(index)}
+			l.bySeq[m.Seq] = label{id, uint32(index)}
 		}
 	}
 }

@@ -3,7 +3,6 @@ package tally
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"crest/internal/base/wire"
@@ -17,7 +16,7 @@ type Book struct {
 	// After is the seq after which the labels start. It is zero but in a part of a book.
 	After uint64
 	// labels holds IDs, or zero for a report that no ranking has counted.
-	labels []uint32
+	labels []catalog.ID
 }
 
 // Page says which rankings a book has taken in.
@@ -65,7 +64,7 @@ func (b *Book) label(seq uint64) catalog.ID {
 	if b == nil || seq <= b.After || seq > b.Through() {
 		return 0
 	}
-	return catalog.ID(b.labels[seq-b.After-1])
+	return b.labels[seq-b.After-1]
 }
 
 // addMove counts a report's move to an event, unless it has no label or that one.
@@ -88,7 +87,7 @@ func (b *Book) Through() uint64 { return b.After + uint64(len(b.labels)) }
 
 func (b *Book) extendTo(seq uint64) {
 	if seq > b.Through() {
-		b.labels = append(b.labels, make([]uint32, seq-b.Through())...)
+		b.labels = append(b.labels, make([]catalog.ID, seq-b.Through())...)
 	}
 }
 
@@ -98,7 +97,7 @@ func (w *Window) Labels(ranking Stamp, s *Scheme, ranked []int) *Book {
 	b.extendTo(w.Cuts.Cut)
 	for member := range w.EachMember(s) {
 		if _, counted := slices.BinarySearch(ranked, member.Event); counted {
-			b.labels[member.Seq-b.After-1] = uint32(s.Events[member.Event].ID)
+			b.labels[member.Seq-b.After-1] = s.Events[member.Event].ID
 		}
 	}
 	return b
@@ -110,7 +109,7 @@ func (b *Book) Note(next *Book) (changedAfter uint64) {
 	b.extendTo(next.Through())
 	for seq := max(next.After, b.After) + 1; seq <= next.Through(); seq++ {
 		if id := next.label(seq); id != 0 && id != b.label(seq) {
-			b.labels[seq-b.After-1], changedAfter = uint32(id), min(changedAfter, seq-1)
+			b.labels[seq-b.After-1], changedAfter = id, min(changedAfter, seq-1)
 		}
 	}
 	return changedAfter
@@ -169,7 +168,7 @@ func (b *Book) Write(w *wire.Writer) {
 func ReadBook(r *wire.Reader) *Book {
 	b := &Book{Page: ReadPage(r), After: r.UintUpTo(longestLog)}
 	for range r.Len() {
-		b.labels = append(b.labels, uint32(r.UintUpTo(math.MaxUint32)))
+		b.labels = append(b.labels, catalog.ID(r.Uint()))
 	}
 	return b
 }
