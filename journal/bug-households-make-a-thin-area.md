@@ -7,5 +7,5 @@
 - **Fix:** Leave out the pin that chose each cell. If the kind has under a fifth of the others, and those are many, it owns no ground. Using only that unbiased share would lose true floods with about one pin a cell; it was not tried.
 - **Test:** `learn.TestThinHouseholdsOfManyKindsMakeNoArea`, which fails on 3 of 60 seeds without the fix.
 - **Left:** In one of those six timings, 18 reports at the flood's edge are now a row of their own in the first ranking, which would fail the same test. The worlds were not scored again.
-- **The edge, later:** A small group beside a wide event is now weighed against that event's own spread, and extends it ([fitted joins](fitted-joins.md)). In a scene of the same town whose review sees a ninth of the reports,
+- **The edge, in a design that was taken back:** A small group beside a wide event was weighed against that event's own spread, and extends it ([fitted joins](fitted-joins.md)). In a scene of the same town whose review sees a ninth of the reports,
   the edge was a row on 1 of 40 seeds before, and on none after: `events.TestAFloodsEdgeIsNoEventOfItsOwn`. That row had 3 reports. The simulator's 500 timings were not run again, so the row of 18 is not shown to be gone.

@@ -33,6 +33,23 @@ Links and lines were emulated on each machine. The machines' speeds vary, and th
 
 The three runs and their set-up took 92 core-hours.
 
+## Twice more, with revisions in one exchange
+
+The set-up was the same, with a tenth failing. Seconds are until a ranking had every healthy cloudlet. Neither run had a violation, and [the independent count](independent-count.md) agreed with 3,403 and 3,338 rankings, the districts' included.
+
+| Commit, seed | From cold | Second epoch | Leader killed | Leader's CPU, median and worst |
+|---|---|---|---|---|
+| cfccd3b9, with a profiler, 93101 | 16.7 | 12.0 | 10.4 | 228, 381 s |
+| b6344e5e, 93102 | 4.5 | 10.6 | 9.6 | 165, 234 s |
+
+- **A failover fell from 60 s to 10,** and a latecomer's revision takes 0.3 s.
+- **The worst gap is now a second count.** Half of the fleet is heard within about 1 s in every epoch. Seed 86103 had needed none, so its 3 s were luck. The first guess was that one slow link held up the rest.
+  Between the runs, the hub came to ask the slowest links first, and no longer halved its line for ordinary losses. Virtual time then gave 5 to 6 s for the first seed. The second run's slow epoch was not traced.
+  A lead of two minutes makes a new top event before the cut common, so a second, small Learn just before the cut is the next thing to try.
+- **The leader's CPU has no one cause now.** Of 152 s in the first run's profile, the step took 26, the gallery 23 without a single photo, the collector 17, calls 16 and sending 10. The gallery's was fixed before the second.
+
+These runs and the second power cuts took 74 core-hours.
+
 ## Power cuts
 
 Commit 870f0120 ran on nine machines, with 10 s epochs, four districts, a round trip of 600 ms, 2% loss and an MTU of 1,500. One cloudlet had a budget of 12,000 bytes. None had a mirror.
