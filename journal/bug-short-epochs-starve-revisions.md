@@ -26,8 +26,14 @@ revision then missed the limit, and a ranking of 2 s epochs came after 6.1 s. A 
 
 **Test.** `sim.TestShortEpochsWithDistrictsAreRevised`. Before the fix it failed at 4 s and passed at 10 s.
 
-## One job at a time has the right of way
+## Tried: one job at a time has the right of way
 
-`sim.TestShortEpochsWithDistrictsAreRevised` began to fail after 33d50a0e. A trace showed one revision outrun 16 times, 9 of them by other revisions. The right of way held back only the regular job. Two outrun jobs filled the links together, and the first to commit voided the other's answers. The full links then left healthy cloudlets out of four regular rankings, whose revisions took up the next right of way.
+With the events of 72d9c51e, `sim.TestShortEpochsWithDistrictsAreRevised` failed: one revision was outrun 16 times, 9 of them by other revisions, which the right of way does not hold back. d48ec3e1 gave it to one job alone. The table shows when the tested revision came; the limit is 48 s.
 
-Now the job that has been outrun most has it alone, and other past epochs wait. The starved revision comes 43.9 s into the run (50.4 s before; the limit is 48 s), and those four rankings are complete at once. Holding back the latest ranking's revisions too gave the same times, so they go on.
+| Who has it | With 72d9c51e | Without |
+|---|---|---|
+| All outrun jobs (kept) | 50.4 s | 36.0 s |
+| The most outrun, then the newest (d48ec3e1) | 43.9 s | 48.2 s |
+| The most outrun, then the oldest | not run | 36.0 s |
+
+d48ec3e1 is reverted. The last row is the one to try further. One right of way is long enough for only one such revision, and the next comes three epochs later: without 72d9c51e, the second revision came at 48.2 s in every row. So the test still depends on which goes first.

@@ -120,10 +120,8 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 		return nil, err
 	}
 	c.crowdedOut, c.turn = nil, nil
-	holder := c.wayHolder()
 	for _, j := range c.queue {
-		wouldOutrun := holder != nil && j != holder && j.epoch < c.state.Epoch
-		if yields && j.revision > 0 || wouldOutrun {
+		if yields && j.revision > 0 {
 			continue
 		}
 		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {

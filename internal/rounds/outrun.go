@@ -36,17 +36,3 @@ func (c *Coordinator) grantWay() {
 func (c *Coordinator) givesWay() bool {
 	return c.now.Before(c.way.until) && slices.ContainsFunc(c.queue, (*job).isOutrun) && !c.reached(c.way.until)
 }
-
-// wayHolder returns the job that has the right of way, or nil. It is the one most often outrun. Those of
-// other past epochs wait for it, since their commits would outrun it as the regular job's do.
-func (c *Coordinator) wayHolder() (holder *job) {
-	if !c.givesWay() {
-		return nil
-	}
-	for _, j := range c.queue {
-		if j.isOutrun() && (holder == nil || j.outrun > holder.outrun) {
-			holder = j
-		}
-	}
-	return holder
-}
