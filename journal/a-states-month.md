@@ -72,7 +72,8 @@ This is the quickened month at 192c4c8b. Under that load, and with 1,344 rulings
 ## What still grows
 
 The register, the incidents and the announcements must be kept, and they are in memory. So are the rulings, and each event that one names stays in the catalog, which goes to every hub with every step: about 250 bytes of JSON a ruling.
-A cloudlet that has lost its cache is sent every closing in force. Moving the register to a mapped file would make memory level, and was not built.
+A cloudlet that has lost its cache is sent every closing in force. [A summary](summary-of-history.md) has since removed most of that growth.
+At 2a105fab, `crest verify` passed over all 7,042 epochs that a quickened month had ranked.
 
 ## An idle leader
 

@@ -52,3 +52,14 @@ Only the daily case was timed on both.
 `compare` gave a p99 of 0.43 s, while one real daily epoch of 60 took 3.27 s: an event rose after the learning cut. The replay has only 12
 different epochs, so it might simply have missed such epochs. But in 416 different five-minute epochs of `simulate`, none took over 1.05 s.
 So we put the slow epoch down to replaying five minutes in 20 s. No long run of real processes with five-minute epochs has confirmed that.
+
+## Against the state release
+
+Commit 2c41a584 and the baseline ran alternately on 32 idle cores, under the newer harness: seed 94301, three timed epochs of 20 s a run, and no violation.
+
+| | Median delay, s | Worst, s | Bytes | Hub's CPU | Hub's memory |
+|---|---|---|---|---|---|
+| 8a10c3b | 0.77, 0.75, 0.67 | 0.79, 1.23, 0.74 | 3.0 KB | 1.1 to 1.2 s | 165 to 168 MB |
+| 2c41a584 | 0.79, 0.47, 0.51 | 1.00, 0.65, 0.54 | 8.6 KB | 10.0 to 10.7 s | 608 to 638 MB |
+
+A ranking is a third sooner in two runs of three, and no sooner in the first. The hub costs nine times the CPU, and the links nearly three times the bytes. The baseline has no calls, and reads by a word list.

@@ -7,4 +7,4 @@
 - **Fix:** A count overtakes none of its sender's messages. So a message that has not come, though a later count of its sender's has, is in the first such count. A cut-off node's decision now names the sender and origin of its row's head, and the hubs show it on that count. It sets no state there.
 - **Wrong guess:** That a count must carry its first origin. The order already says that, so no byte was added to a call. A fold now ends with its boot, so that counters can be compared.
 - **Cost:** About 80 bytes in such a decision. One on many rows names only the row that it was made on.
-- **Test:** `calls.TestADecisionOnAFloodsRepeatThatCameOnlyAsACountIsShown`, in both orders, beside an earlier count, a later one and a stranger's.
+- **Since replaced:** [the decision now brings that message](bug-decision-without-its-call.md).

@@ -6,6 +6,21 @@
 - **A wrong first guess** was the narrowed sample of `Grow`, which keeps one kind whole and thins the rest. Weighing it changed nothing.
 - **Fix:** Leave out the pin that chose each cell. If the kind has under a fifth of the others, and those are many, it owns no ground. Using only that unbiased share would lose true floods with about one pin a cell; it was not tried.
 - **Test:** `learn.TestThinHouseholdsOfManyKindsMakeNoArea`, which fails on 3 of 60 seeds without the fix.
-- **Left:** In one of those six timings, 18 reports at the flood's edge are now a row of their own in the first ranking, which would fail the same test. The worlds were not scored again.
-- **The edge, in a design that was taken back:** A small group beside a wide event was weighed against that event's own spread, and extends it ([fitted joins](fitted-joins.md)). In a scene of the same town whose review sees a ninth of the reports,
-  the edge was a row on 1 of 40 seeds before, and on none after: `events.TestAFloodsEdgeIsNoEventOfItsOwn`. That row had 3 reports. The simulator's 500 timings were not run again, so the row of 18 is not shown to be gone.
+
+## The flood's edge, and the second fix
+
+In one of those six timings, 18 reports at the flood's edge were then a row of their own. [Fitted joins](fitted-joins.md) removed that, but were taken back.
+
+The same town was drawn with 800 seeds and ten timings, in which learning first sees a ninth of the reports or more. That showed two faults.
+
+| | Before | After |
+|---|---|---|
+| The flood's edge is a row | 4 of 300 | 0 of 800 |
+| Homes without power are a wide event | 15 of 800 | 3 of 800 |
+
+- **The edge.** An area takes in the groups beside it when it is filled. Two lone pins, 300 to 400 m from its nearest pin, were pieced together only after that. The pair got an ID, and then all later reports from its ground.
+  Areas now look again after piecing, and take nameless groups by the same test. The guess that `Grow` founded the edge from its uneven sample was wrong: all four were pairs in the first sample.
+- **The households.** The first fix was too weak: a chain often has few other pins in its cells, and so escaped the test. The disc that holds half of the chain's pins is now counted too.
+  The kind needs a third of that disc, or two fifths if it is common elsewhere. Asking for half left 1 of 800, but hid a true outage in `TestNoOutageOfATownIsHidden`. As it is, none of 500 such outages is hidden.
+- **Test:** `events.TestAThinFirstSampleMakesNoEventOfAFloodsEdgeOrOfHouseholds`, which fails without either change.
+- **Left:** Those three chains are as dense as the thinnest true outages. The row of 18 itself was not seen again: 200 timings of the process test's own reports passed with and without the change for edges.

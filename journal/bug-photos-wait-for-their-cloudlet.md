@@ -18,3 +18,5 @@ No shorter answer is exact: a cloudlet that is not told which items the hub show
 
 **Designed, and not built.** A cloudlet could name only the doubts among the reports that it has sent to the hubs, which are a few dozen. But a text for a past ranking may be sent after the answer at a later cut, and would then pass as undoubted there.
 So each item and each answer would need a serial number, and a restart would put all in doubt. Nine withdrawn items, or an all-clear of a like trouble, would still wait. That changes three protocols and only narrows a delay, whose error is on the safe side.
+
+**Considered again.** The limit of 4,096 could end at the last unread correction or all-clear, and not at the last unread report. But a few in a hundred reports are such, so that would gain almost nothing.

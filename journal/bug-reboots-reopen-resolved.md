@@ -32,3 +32,12 @@ A clock that loses some time, and is moved forward by the same amount where cres
 No machine with such a clock was at hand, so only simulated ones were tried. The cloudlet's systemd unit now allows `adjtimex`, without the capability to set the time.
 
 Without a battery, as on a Raspberry Pi 4, the proof above stands. A phone's claimed time would tell the histories apart, but any sender could then close other people's reports.
+
+**A third look, on paper.** Each of these fails on the unsafe side, or adds nothing.
+
+| Idea | Why not |
+|---|---|
+| Extend the cut only over a run of reports that each claim a time before the ruling, so that no sender closes another's | A phone without a network can be hours behind, and its new plea would be closed. The form sends no time |
+| Close an undated report if its reporter is among those whom the ruling closed | Those are repeaters already. The fault lies with reporters whom no hub has heard of |
+| Ask the mirror or a neighbour when it last saw that boot | One that knew the hub's time then would need a link that the cloudlet could not use, and a site's machines lose power together |
+| The file system's times, or the journal's | They come from the same wall clock, which resumed at its last shutdown |

@@ -10,3 +10,6 @@
 - **Tried:** Learning in every late epoch gains as much, but costs a new leader an exchange. Learning after any recount failed `TestSilentLinksGetNoTimeForTheirBytesEvenIfTheyAreMostOfTheFleet`. Learning for just one epoch, or only taking the samples before the count, gained less.
 - **Later:** A late ranking spent an exchange of its own on the moves of the cloudlets whose votes the hub counts. That question now goes with the count. On seeds 20 to 31, first rankings over 5 s late went from 34 to 26 of 240,
   the median fell on four seeds and rose on one, and the worst went from 51 to 37 s. Seeds are chaotic, so that is weak evidence. Seed 28 still falls behind: each of its epochs needs a denser sample, a push and a recount.
+- **A wrong claim:** Once [outrun revisions no longer rested](bug-short-epochs-starve-revisions.md), seed 28 passed, and lost its mark. That was luck: one more byte in some questions brought back a ranking 23 s late, so it is marked again, beside seed 22.
+  A trace showed three or four exchanges in each late epoch. Two more cures failed, on seeds 20 to 35, where 9 of 205 first rankings are over 5 s late. Asking for the push along with Rank's sample, by the last epoch's floors, gave 17 of 211.
+  Learning in every epoch for 30 s after a recount gave 11 of 207.

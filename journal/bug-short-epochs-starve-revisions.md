@@ -37,3 +37,30 @@ With the events of 72d9c51e, `sim.TestShortEpochsWithDistrictsAreRevised` failed
 | The most outrun, then the oldest | not run | 36.0 s |
 
 d48ec3e1 is reverted. The last row is the one to try further. One right of way is long enough for only one such revision, and the next comes three epochs later: without 72d9c51e, the second revision came at 48.2 s in every row. So the test still depends on which goes first.
+
+## Fixed: the job that is outrun most does not rest
+
+A trace of every exchange confirmed the cause: one revision asked under eleven schemes in a row. It also showed what the table could not. That revision needed three exchanges, or 2.7 s, and Learn commits only every 4 s.
+But the queue rested from 1 s before each cut until its ranking, so answers lay unread for 2.3 s of each epoch.
+
+Now one job, the most outrun and then the oldest, works through that rest, and holds back the other revisions too while it has the right of way. The two were not run apart, nor apart from the next section's change.
+Cells are when each ranking that lacked the cut cloudlet was complete, in virtual time. The runs ended at 60 s.
+
+| Seed | Before, s | Now, s | Latest first ranking, before and now |
+|---|---|---|---|
+| 1, the test's | 18.8, 36.0, 48.2 | 18.8, 31.9, 35.3 | 4.0, 2.0 |
+| 2 | none | 43.9, 51.6 | 3.6, 3.1 |
+| 3 | none, none, 35.3 | 47.1, 52.7, 59.9 | 3.2, 3.4 |
+| 4 | 29.9, 31.2 | 27.0, 30.4 | 2.1, 2.7 |
+
+So they all end, but seeds 2 and 3 would miss the test's 48 s.
+
+**The scheme still changes with each attempt,** and that was left so. IDs are only part of it: a revision also revives the events that later epochs have founded, with their later names and ground.
+If it kept the state that it began from, it would found a twin of each event that Learn has meanwhile found in the same returning cloudlet's reports.
+
+## A full link let a recent epoch close
+
+With a budget of 12,000 bytes, a returning cloudlet catches up with about one epoch in each, the newest first. A job closed 30 s after its ranking, whether or not its turn had come.
+After a cut of 20 s among 5 s epochs, three of four seeds left one epoch partial for good. A job now stays open while a cloudlet that returned in time waits for room, for up to 24 epochs (`TestARecentRankingWaitsForRoomOnAFullLink`).
+A new leader still reopens only the latest ranking, and those that owe reports, so with a failover during that cut one epoch stays partial. Its reports count in the next.
+The torture's `revised` violation of seed 92003 fits that. Its `rejoins` of seed 92500 was not reproduced.

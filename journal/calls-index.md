@@ -55,3 +55,6 @@ With a million calls and 1,000 boards (`api.BenchmarkBoards`), a page's p99 was 
 - **The gallery** went through every preview of the ledger four times a second, once for each other hub and once more at the leader. It now keeps the list of those that it lacks. It also worked out every event's photos again after each entry of calls, which was 2% of a leader's time. Neither gain was timed.
 - **A real leader of three** had the daily reports on 50 cloudlets, and took 7.8 CPU-s for an epoch of 100 s. The index, without its last tuning, had 1.1 s of that, decoding 0.7, Raft's replication 1.3 and Go's scheduler 1.0. A follower took 3.5 s.
   So calls still take about 5 s of a true epoch, and the hub's goal of 6 s in all is missed.
+- **Cold models.** In a leader of 1,000 cloudlets, half of the mixer's time was in loading counters: each link's model has 40 KB, and is out of the cache by its next batch. Reading it through once before each batch took `squeeze.BenchmarkAFleetsStreams` from 72 to 63 µs, in three alternating runs. That is only a few percent of what calls cost a leader.
+- **A cloudlet's own desk** got its calls at the pace of a thin link. Without that, 14,700 rows of 60,000 reports loaded in 23 s in place of 45, once each, with the same 25 CPU-s. The newest still come last.
+  Meanwhile only its status said so, and a search could find nothing without a warning. Its lists now have `partial`.

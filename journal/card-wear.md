@@ -36,3 +36,20 @@ On a machine at a load of 40 to 60, so only CPU and memory mean much. Every repo
 
 The second opinion first made it worse, at 464 to 519 µs against 399 to 432: each report there has a word never seen before, and was [read three times](second-opinion.md#reading-once).
 Of 127 MB of live heap in `BenchmarkPhotos`, 28 MB were the table of callers and the queue of calls, 21 MB votes, 16 MB the reader's caches, 13 MB the linear model and 12 MB readings that a burst had left behind. Those are now dropped.
+
+## Later: the tape in a whole fleet
+
+The tape's 16.2 KB was measured in a fleet of one, where the cloudlet keeps every edition of the hubs' memo. Among 400 it keeps few.
+These are 280 generated reports at 1.4 a second, after 120,000, on ext4 with the witness, in one run each.
+
+| KB a report | As ext4 comes | Mounted with `commit=60` |
+|---|---|---|
+| In a fleet of one | 18.0 | |
+| In a fleet of 400, of which it alone runs | 14.6 | 12.2 |
+| The same, with the file grown 64 KB ahead (07f4ab94) | 13.7 | 11.1 |
+
+Growing the file ahead was taken back (14cd9fc3). On a full disk its zeros took the room that is kept for pleas, as `TestPleasAreSavedWhileAnotherProgramTakesEveryFreeByte` showed.
+`TestNoDamageStopsAStartThatLacksRoomForARepair` failed too, since it noticed no damage.
+
+**The goal is missed.** A receipt needs two synced pages, which are 8.2 KB, and ext4's commit every 5 s adds about 3.5 at this load.
+A direct write of one sector for the witness would take 3.5 KB off the count, and nothing off the wear, since a card writes whole pages. We did not build it.

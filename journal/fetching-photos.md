@@ -81,10 +81,16 @@ Each run was `crest-bench run` on real processes, once, on a machine with two or
 | Daily, 48 cloudlets, seed 94, share 0.05 | 36 of 20 s | 0.47 / 2.32 | 0.49 / 3.18 | 2.13 / 3.58 |
 | State, 48 cloudlets in 8 districts, seed 92, share 0.2 | 4 of 70 s | 1.16 / 3.72 | 2.44 / 9.77 | 5.77 / 11.72 |
 
-In the last run a client read every district twice a second. Of 386 rows, 280 got a photo: after 2.2 s at the median, and 9.8 s at worst, against a goal of 60 s. Whether the other rows' reports had any was not checked.
+In the last run a client read every district twice a second. Of 386 rows, 280 got a photo: after 2.2 s at the median, and 9.8 s at worst, against a goal of 60 s.
+The benchmark now checks the other rows against the labels of `crest rank`. In three runs of 40 to 56 cloudlets and 8 to 48 districts, all 990 rows that had a photo to be had showed one, within 9.8 s. The other 1,909 had none.
 
 **A real leader of 1,000 cloudlets spent 12 of its 152 CPU-seconds in the plan, with no photo at all.** Four times a second, each of 640 searches went through all its holders twice, to find nothing to do.
 A search now picks nothing while nothing is offered, and one with nobody to ask rests for longer as its ranking ages, up to 4 s. A modelled epoch with 100 holders an event went from 9.9 to 1.3 CPU-s, with as many questions.
+
+A later profile of such a leader still had 5 s in the plan, which made a pass at every piece of news, and 2.9 s in reading each text again for each ranking. A pass is now followed by a rest of 0.1 ms for each search, and texts' votes are kept.
+With 56 cloudlets and 48 districts, once each, the plan went from 2.8 to 1.2 CPU-s in two epochs. Taking in the rankings went from 0.18 to 0.06 s, but all reading of texts did not fall (0.31 and 0.39 s), since so short a run reads most only once. A full window was not measured.
+
+**The daily goals are still missed in the worst epoch.** By reading the link's code, spare packets would not help as was guessed above. On 64 kbps they take nearly as long as the loss that they cover. Only a preview of under 6,000 bytes is left, and it was not tried.
 
 # The first design, and what still stands of it
 

@@ -136,3 +136,29 @@ The first two rows ran alternately, on ten cores of a machine with a load of 100
 | And the third | 129, 132 | 988, 981 | 39, 44 |
 
 `crest verify` counted and sampled every window again for each revision. It now keeps each producer's answers while its window stays the same. For 41 rankings of 40 cloudlets, that took 30 CPU seconds against 42, in one run each.
+
+## The roofline of `crest rank`
+
+Two million reports of the daily case (seed 31077), on 8 cores of an idle machine, three runs of each in turn:
+
+| | Wall, s | CPU, s | Peak memory, MiB |
+|---|---|---|---|
+| 068a042 | 39.0, 32.7, 33.9 | 287, 242, 252 | 1,001 to 1,023 |
+| 89e00166 | 18.2, 16.1, 16.3 | 123, 109, 110 | 973 to 1,022 |
+
+Each version printed the same bytes every time. They read and learn differently, and in each epoch 21 to 25 of their top 25 agree in place, and in score within a tenth.
+
+The cores are 85% busy, so the floor for this work is 13.7 s. A profile of 117 CPU seconds gave reading 57, parsing the file 16, counting 13, the collector 11 and learning 8.
+The goroutine that takes the lines and then learns had 14, most of which no other core can share. So a free reader would leave 7.5 s of work for each core, and a serial path as long.
+The goal of 8 s needs both a far cheaper reader and learning in parallel, and is missed. What else was looked at would give about 2% each, and was left: validating JSON while it is tokenized, and sliding a window without a copy.
+
+## Revisions of the state's peak
+
+`crest-bench gather` on the records of three epochs and 51 rankings took 75 s, of which `crest rank --steps` took 47. The 22 minutes that it once took did not recur.
+The records were of an earlier commit, so that run timed the work, and its rankings differed. Its profile gave `Rank` 14 s, and showed the work below, which is now spared or spread. The gains were not timed again.
+
+| Work | In that profile |
+|---|---|
+| Each ranking that lacked a cloudlet hashed the lexicon once for every district, also at the hub | 1.5 s, or 30 ms a ranking |
+| The central count added up every guard in a map | 1.5 s on one core, of three |
+| `--matches` found each producer's forwards in turn | 1.1 s |

@@ -17,7 +17,20 @@ Real processes with eight cloudlets, epochs of 10 s, and the leader killed 0.3 s
 
 The extra heartbeats are for the lease. It runs for 1 s from the sending of a request, and Raft has one heartbeat under way at a time. At 600 ms it could lapse between two answers, and a leader without a lease sends nothing to its cloudlets.
 
+## The slow failovers
+
+One failover had taken 7.4 s. Sixteen more took 5.4 to 6.2, so the logs of all three hubs were laid side by side for each. They showed three causes.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| Raft keeps idle connections, and asks for a pre-vote once. One that dates from before the other follower's restart loses the request. | An `EOF` from a hub that was up. With a follower restarted on purpose: 8.9, 5.5, 8.8 and 5.6 s. | The request goes through the closed connections: 5.5, 5.5, 5.6 and 5.6 s. |
+| The first hub in turn asks again for 450 ms if the second still follows the leader. But a far hub's first answer comes later than that. Both then lost, and split the next vote. | 6.4, 12.7 and 12.8 s among twelve, once [empty requests were held back](an-idle-hub.md). Those had kept the followers' last contacts close together. | The time is judged by when the request left. |
+| A term's first request waited 20 ms for its entry, which a busy disk exceeds. | 1.2 s from the vote to the lead, in place of 0.6. | It waits for the entry itself. |
+
+Of 28 failovers after that, 25 took 5.0 to 5.7 s. The others took 7.0, 9.8 and 10.0 s, while 1,400 other nodes shared the cores and the disk.
+The first cause holds for near hubs too. The change that uncovered the second had passed every test, since none has far hubs.
+
 ## What is left
 
-An entry waits for the idle request ahead of it, half a round trip on average. Raft's pipeline would end that, but it bypasses the checks for a hung disk and a resigned leader.
+An entry waits for one that is under way. Raft's pipeline would end that, but it bypasses the checks for a hung disk and a resigned leader.
 Hubs take each other's clocks as they arrive, so the fleet's clock runs behind by about one way. Beyond a round trip of about 700 ms the lease lapses again, and at 1 s no leader lasts: the timeout would have to follow the distance at all hubs at once.

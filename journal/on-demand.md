@@ -148,4 +148,4 @@ The simulator's test of that name now makes the budget run short, and fails if t
 ## What is left
 
 - A faded event that a query finds again gets a `Q-` ID, since a snapshot keeps no faded events.
-- Requests still run one at a time. A link carries one question about each cut at a time, so two requests would only take turns on it. To gain, one question would have to carry several filters.
+- Requests then still ran one at a time. [many-requests.md](many-requests.md) has what followed.

@@ -50,7 +50,8 @@ Those starts had almost no log to read again; the most is about 4 MB. Without it
 - We expected the log to decide the rate of reports. It was [a seventh of their CPU](socket-to-receipt.md).
 
 Fault tests and bug scripts that parsed bbolt's pages were replaced by ones that damage roots, body pages and index files. A model that had not written them judged them as strict, apart from the case above.
-It also killed a migration at 10 moments, and a loaded cloudlet 20 times with spells of failing writes: of 154,191 receipts, none was lost or doubled.
+`test/damage_linux_test.go` has the six faults of those scripts, on real processes.
+That model also killed a migration at 10 moments, and a loaded cloudlet 20 times with spells of failing writes: of 154,191 receipts, none was lost or doubled.
 
 ## Migration
 
@@ -58,6 +59,9 @@ It also killed a migration at 10 moments, and a loaded cloudlet 20 times with sp
 The new file begins with a tiny bbolt database, so that an old release refuses it by its format. An export of an old folder migrates a temporary copy.
 
 A migration refuses without room for a second copy, or if the old file's pages do not fit together. The old release repairs that, and keeping its 400 lines for one start was not worth it.
+
+Real binaries of 068a042, 62bce8a and e62e221 each saved 20,001 reports, and were killed. This release then started on the folder: undisturbed; killed 5 times within the migration and 25 times after it;
+killed as the file was renamed, with and without a mirror; and with 0 to 7 MB free. In all 15 runs every retry got its old seq, and a complete ranking counted every report. With 5 MB or less it refused to start.
 
 ## The declared disk
 

@@ -77,6 +77,8 @@ A trace of the rate, second by second, showed that much of a late ranking was a 
 | An answered probe is no loss | 15.1 s |
 | A loss counts by the place of the lost packet, so one from before the last fall causes no other. Tried first and alone, this gained nothing | 13.0 s |
 
+Those runs had a quarter of the daily load. At the whole load (2a105fab, seeds 3601, 3611 and 3612), the first ranking was complete after 11.6, 13.8 and 2.9 s, and the nine later ones within 3.0 s.
+
 A declared line was halved too, 2.6 s after each burst to 1,000 cloudlets. The usual 4% of losses are all heard of together, a timeout after the rest, and forty in a row looked like most packets. Each five arrivals now excuse one loss.
 In the comparison of controllers above (24 runs each), a declared line went from 1.48 times the least time and 1.70 times the bytes to 1.28 and 1.45, and an undeclared one from 1.72 and 2.76 to 1.64 and 2.74.
 That includes a fix of the queue's order, made at the same time.

@@ -35,6 +35,18 @@ Each change by itself, in single runs on a loaded machine, where repeats differ 
 No stage is over a quarter now. We guessed that sharing one reading between calls and votes was still to do, but `feature/handover.go` does that, unless one of them lags by thousands of reports.
 The pin's warning skims a report on the receipt's path, since the receipt must carry it.
 
+### Later
+
+With a cheaper reader and [spare threads](slow-receipts.md), 256 senders got 9,861, 9,104 and 8,881 receipts a second, in turn with 4,599, 4,725 and 4,881 at 068a042. **The goal is still missed.**
+The threads by themselves gave 8,596 against 5,651, in one run each on a loaded machine, where the senders had two threads in the second as well.
+
+A counter then showed that the guess above had been right after all. Reading ahead slept for 2 s, in which a flood overflows the handover, so a report was read 1.55, 1.51 and 1.25 times.
+It now sleeps for 0.1 s after a backlog, which gave 1.29 and 1.15, and 1.12 over a minute. The rest is probably calls, which are read again as they are sent. The gain in CPU was less than the runs differ.
+In that minute, at 9,400 reports a second, the search for calls was 7,600 reports behind after 5 s, and then at most 2,300 in any sample.
+
+Not built: taking the pin's warning from the shared reading. Its skim is 6%, and a third of that fills the cache of words for the reading.
+On an Intel machine the first SHA-256 after parsing takes 3%, and the later ones nearly nothing. We suspect that the JSON library leaves the vector registers dirty.
+
 ## Photos
 
 `BenchmarkPhotos` misses both goals, of 50 ms and 150 MB, and is no better than before. Its window holds 90,000 calls, each with a new name.
@@ -48,20 +60,6 @@ We guessed that receipts wait for Go's scheduler while counting fills both cores
 | Now | 284; 173; 257 | 248 to 270 |
 | With spare threads | 209; 166; 253 | 259 to 281 |
 
-The last two rows ran at once on one disk, so they compare only with each other. The gain is less than the runs differ.
+The last two rows ran at once on one disk, so they compare only with each other. The gain is less than the runs differ. [A second attempt](slow-receipts.md) found the cause.
 
-## The other interfaces
-
-CPU seconds of the command, in one run each, with a generated call log of 100,000 rows. With 10 rows, each takes 0.1.
-
-| | 0a6588fe | Now | |
-|---|---|---|---|
-| `import --dry-run` | 28 | 17 | Reading a phone number once, with two shortcuts, gave 23.6 to 18.5 by itself |
-| `import` | 33 | 23 | The cloudlet's part fell from 63 to 32 |
-| The same again | 36 | 22 | The cloudlet's part is 54 to 78, and has not clearly changed |
-| `export` of a stopped cloudlet | 10 | 6 | Reading on all cores took it from 5.6 s to 3.0 s of waiting |
-| A cloudlet's start | 0.42 | 0.09 | |
-| `backup` of a new hub | 0.16 | 0.09 | No large ledger was tried |
-
-The form takes 1 to 3 ms to show, and about 4 ms with its sending.
-The worst that is left is the second import. Three tenths of the cloudlet's CPU then go to `alarm.wordsOfVisitors`, which scans the log again and again.
+[Import, export and the rest](other-interfaces.md) have their own entry.

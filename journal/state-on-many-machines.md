@@ -10,6 +10,9 @@
 3. **Are the two promises that power cuts broke kept now?** The lost moves and the photo's 404 each have a likely cause and a fix, but only simulated cuts have tried those. It takes the same nine machines.
 4. **Do revisions in one exchange bring the failover to 8 s, and the leader's CPU to 60 s? Does every district's ranking equal an independent count there?** It takes the same 13.
 5. **Do the fixes to second counts and to the leader's CPU hold there, on a new seed?** Virtual time has been wrong about this case twice. It takes the same 13.
+6. **Does a second, small Learn before the cut remove the second counts there, and where does a failover's time go on 4 cores?** Virtual time has no CPU. It takes the same 13.
+7. **What is the delay on the finished code, with every ranking checked?** The waits and the failover have changed since. It takes the same 13.
+8. **Do a hub's summary, and the quieter Raft, outlast real power cuts?** No killed process loses a file that it had not synced. It takes the nine.
 
 ## The state's peak, three times
 
@@ -50,6 +53,23 @@ The set-up was the same, with a tenth failing. Seconds are until a ranking had e
 
 These runs and the second power cuts took 74 core-hours.
 
+## Twice more, with a second Learn
+
+| Commit, seed | From cold | Second epoch | Leader killed | Leader's CPU | Checked |
+|---|---|---|---|---|---|
+| dc5e6fb7, with a profiler, 94101; first rankings, by the hubs' logs | 4.3 | 3.0 | 7.3 | 123 s in one epoch | no |
+| 4ed82dc9, 94102; until every healthy cloudlet | 1.6 | 2.2 | 9.2, the first at 6.8 | 130 s, worst 183; 1.5 GB | 50 rankings and 3,136 of districts, also by the independent count: no violation |
+
+- **No epoch needed a second count.** The first run committed [a second Learn](second-learn.md) 25 s before both cuts. The second run committed none, so its seed may have been as lucky as 86103. Only virtual time has compared one seed with and without.
+- **The first run's cold epoch waited 4 s for dead cloudlets,** although the last answer came at 1.2 s. That wait was removed before the second.
+- **A failover still misses 8 s.** Half of the fleet is heard by 2.8 s, the hub gives up on the rest at 6.6, and 20 healthy cloudlets then take four revisions.
+- **The leader's CPU is twice its goal, and flat.** In the profile, steps took 17%, the collector 10%, the scheduler 8%, sending 8% and calls 6%.
+
+**One machine would have done.** The same commit and seed then ran as 1,000 processes on 32 shared cores, with the leader killed at the second cut. Rankings took 1.6, 9.0 and 1.8 s, and all 43 passed every check, `crest verify` included.
+The leader took 92 and 132 CPU-s. Processes queued for cores 6% to 12% of the time. So the first question's premise, that one machine measures only its own queue, came from short epochs, and is wrong for true ones on this code.
+
+These runs and the third power cuts took 73 core-hours.
+
 ## Power cuts
 
 Commit 870f0120 ran on nine machines, with 10 s epochs, four districts, a round trip of 600 ms, 2% loss and an MTU of 1,500. One cloudlet had a budget of 12,000 bytes. None had a mirror.
@@ -71,3 +91,10 @@ Commit c269bfdc ran on the same nine machines, with `--for 4m --seed 93201`. The
 
 **Every promise was kept:** 15,430 receipts, 142 rankings and 568 of districts, 19 rulings, 277 calls with 544 decisions, and 2,267 moved reports. Of 18 full-size photos that were asked for, 15 had come by the end, and none gave 404.
 Just before, the same nodes had taken 37 cuts with no load, since the client lacked the cluster's authority in `SSL_CERT_FILE`.
+
+### Again, with a hub's summary
+
+Commit 4ed82dc9 ran on nine machines with `--for 4m --seed 94201`, with large packets and no partition. There were 29 cuts: all cloudlets three times, all hubs four times, and one single node of each sort.
+
+**Every promise was kept:** 15,760 receipts, 46 rankings and 184 of districts, 461 rankings on demand, 20 rulings, 101 notes on incidents, and 290 calls with 605 decisions.
+Each hub had [a summary](summary-of-history.md) at the last cut, but none was cut while it wrote one, as far as is known. Again 15 of 18 full-size photos had come by the end.

@@ -97,3 +97,27 @@ The run was stopped before its rankings had been checked. Runs of 200 and 2,500 
 
 At the failover half of the pushes were in at 2.8 s, and the hub then waited for moves. The swarm's cloudlets kept no books, which is the likely cause. They do now.
 On a busy machine the same swarm showed a hub's rate falling to 200 KB/s on loopback, and taking 10 s to come back. [One cause](shared-lines.md#falls-in-error) was fixed after this run. Neither miss was measured again at 10,000.
+
+## Six more runs
+
+Each had 10,000 cloudlets and epochs of 30 s, on a virtual machine of 32 cores that ran nothing else. But its host had other tenants, and only one run got its cores. Cells are seconds until a client had every healthy cloudlet.
+
+| Commit | Cores waited for the host, s | From cold | No fault | A hundredth failing | The leader killed | CPU-s an epoch | MB | Checked |
+|---|---|---|---|---|---|---|---|---|
+| 90ad52e3 | 0 | 4.6 | 1.0 | 1.8 | 4.4 | 18 | 1,364 | yes |
+| 90ad52e3 | 219 | over 22 | 13.4 | 5.6 | 7.4 | 54 | 1,433 | yes |
+| 90ad52e3 | 393 | 4.4 | 0.8 | 1.4 | over 22 | 23 | 1,376 | no |
+| de762938 | 340 | over 22 | over 22 | 20.2 | over 22 | 34 | 1,433 | yes |
+| de762938 | 528 | over 22 | 7.6 | 2.7 | over 22 | 41 | 1,365 | no |
+| de762938 | 787 | over 22 | 20.3 | 19.2 | over 22 | 41 | 1,464 | no |
+
+So with its cores, the cold start and the failover fell from 16 and over 22 s to under 5, which still misses the goal of 2.5. **The later commit has no such run, so these cannot rule out that it is slower.**
+Side by side on one busy machine, 3,000 cloudlets took 2.7, 0.7 and 7.9 s (cold, no fault, leader killed) with the earlier code, and 1.1, 0.7 and 6.6 with the later. One after the other, under unequal load, 5,000 took 6.3, 1.0 and 4.3 s, and 20.4, 3.1 and 5.6.
+
+A starved machine does far worse than its lack of CPU explains. A profile of 5,000 suggests why: cloudlets whose answers are overdue search, the followers forward their hellos, and the leader makes new handshakes while it is already behind.
+The leader also checks each hello's signature twice, at its port and for its link. Neither was changed.
+
+## Three more runs, at 83565645
+
+The host was busy again: the machine's cores waited for 300 to 860 s a run. Warm epochs took 19.0 and 5.5 s, 19.1 and 2.6 s, and over 22 s twice. Failovers took 5.5, 10.4 and 10.3 s. All 59 rankings that were checked were right.
+No run since 90ad52e3 has had its cores, so a regression is not ruled out.

@@ -21,3 +21,11 @@ each would fail more than half of all runs. So the whole suite was run in a loop
 The second failure was first put down to `SIGSTOP`, which returns before a process's threads have stopped. `Pause` now waits for that, but it was not
 the cause: the next loop failed the same test under a cut and a kill too, all in the same second. Tests that share the wall clock share the phase of
 their epochs, so failures that come together point to the phase.
+
+## A replaced hub seemed to go back
+
+`TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad` failed once in the whole suite at 27d67514: "h1" went back by one epoch, just as its replacement ended. The torture names a hub by its place, so it compared the old hub's last answer with the new hub's first.
+The promise is that no one hub goes back, and the manual says that a reader who changes hubs may get an older ranking. The record was not kept, so this cause is inferred from the time.
+The record now has each answer's `Crest-Hub` header, and the judge orders answers by that. If one hub did go back, the test still fails.
+A second model rejected the first version: a new hub's first answer went unrecorded if it equalled the old hub's last, which would have hidden its going back. That answer is now recorded, as the checker proposed.
+It also found that this test's five minutes of slack turn off the check that bursts of requests are answered. That is not changed.

@@ -32,9 +32,14 @@ The last two had 500,000 reports an hour. Computing takes no virtual time, and t
 
 ## What failed
 
-**The peak has no p99.** 300 epochs need about 20 minutes of 32 cores. A first try of 112 epochs was stopped after eight minutes, and printed nothing, since a seed prints only when it ends. Hence `--stop-after`.
+**The peak long had no p99.** 300 epochs need about 20 minutes of 32 cores. A first try of 112 epochs was stopped after eight minutes, and printed nothing, since a seed prints only when it ends. Hence `--stop-after`.
 
 ## A healed link
 
 The simulator had given 5 to 12 s for a link that is up for 30 s. On twelve real cloudlets at 21786f7a, with three hubs and epochs of a minute, ten such links counted after 3.8 to 7.3 s.
 Up to 4 s of that is the wait for the cloudlet's next probe.
+
+## The peak's p99
+
+With [a second Learn](second-learn.md), commit 6bffba65 ran the first five epochs of seeds 94400 to 94459, without slow links, in 20 minutes of 32 idle cores. Every ranking and budget was checked.
+The median of the 300 was 0.79 s, and the p99 3.54. The slowest were 3.54, 3.96 and **10.31 s.** That last was the first epoch of seed 94415, which took a revision with two exchanges; it is not traced. The window never fills in five epochs.

@@ -128,21 +128,24 @@ func BenchmarkPhotos(b *testing.B) {
 		took = make([]time.Duration, 1500)
 		var sending sync.WaitGroup
 		began := time.Now()
+		// A scrape can take a second. If the senders waited for it, their photos would come in bursts.
+		sending.Go(func() {
+			for tick := time.Tick(time.Second / 10); time.Since(began) < 30*time.Second; <-tick {
+				peak = max(peak, l.residentMB())
+			}
+		})
 		for i := range took {
 			var body bytes.Buffer
 			parts := multipart.NewWriter(&body)
 			l.must(parts.WriteField("report", string(sample(int64(i)))))
 			l.must(parts.WriteField("photo", string(jpeg)+rand.Text()))
 			l.must(parts.Close())
-			time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / 50)))
+			due := began.Add(time.Duration(i+1) * time.Second / 50)
+			time.Sleep(time.Until(due))
 			sending.Go(func() {
-				sent := time.Now()
 				l.post("/v1/reports", parts.FormDataContentType(), body.Bytes())
-				took[i] = time.Since(sent)
+				took[i] = time.Since(due)
 			})
-			if i%5 == 0 {
-				peak = max(peak, l.residentMB())
-			}
 		}
 		sending.Wait()
 	}

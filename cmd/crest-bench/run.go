@@ -30,6 +30,7 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 	addRunFlags(cmd, &o)
 	flags.Float64Var(&o.Burst, "burst", 1, "lose packets in fades that last, on average, as long as this many full packets take; 1 loses each independently")
 	flags.Float64Var(&o.CallShare, "calls", 0, "make this share of the reports life-safety calls, have one device flood, and time the calls to the board")
+	flags.IntVar(&o.Crowd, "crowd", 0, "in place of --ask, have so many commanders ask for their own area or kind at once, and check each eighth answer")
 	flags.BoolVar(&o.Ask, "ask", false, "in each timed epoch, time and check three events' reports and two rankings on demand")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if it passes")
 	cobra.CheckErr(cmd.MarkFlagRequired("crest"))

@@ -25,7 +25,8 @@ func init() {
 	var sources rules.Sources
 	var scenario sim.Scenario
 	var loss, struck float64
-	var asks int
+	var asks, atOnce int
+	var askAt []time.Duration
 	var failAt time.Duration
 	cmd := &cobra.Command{
 		Use:   "simulate WORKLOAD_DIR",
@@ -48,6 +49,9 @@ is shown beside each ranking.`,
 			}
 			scenario.StrikeAtCuts(struck)
 			scenario.AskAtRandom(asks)
+			for _, after := range askAt {
+				scenario.AskAtOnce(atOnce, scenario.Reports[0].Received.Add(after))
+			}
 			if cmd.Flags().Changed("fail-at") {
 				scenario.FailOverAtCuts(failAt)
 			}
@@ -80,6 +84,8 @@ is shown beside each ranking.`,
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	addLineFlags(f, &scenario)
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
+	f.DurationSliceVar(&askAt, "crowd-at", nil, "how long after the first report many commanders ask at once")
+	f.IntVar(&atOnce, "crowd", 64, "how many they are")
 	root.AddCommand(cmd)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,7 @@ A line for each epoch gives the delay until a ranking had every healthy cloudlet
 			if min(seeds, jobs) < 1 {
 				return errors.New("give --seeds and --jobs of at least 1")
 			}
+			signal.Reset() // A simulation has nothing to put away, and heeds no context.
 			if limit > 0 {
 				scenario.StopAt = time.Now().Add(limit)
 			}

@@ -43,7 +43,7 @@ score the built-in model.`,
 	f.StringVar(&flags.test, "test", "", "score these labelled messages, in the corpus's format")
 	f.StringVar(&flags.split, "split", "validation", `the public messages to score: "validation" or "test"`)
 	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
-	f.IntVar(&flags.rounds, "rounds", 32, "how many rounds to train for")
+	f.IntVar(&flags.rounds, "rounds", 36, "how many rounds to train for")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
 	cmd.AddCommand(&cobra.Command{

@@ -27,7 +27,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			keepHubHeap(uint64(len(cfg.Cloudlets)))
+			heap.Within(hubMemory(len(cfg.Cloudlets)), 60)
 			return hub.Run(cmd.Context(), cfg)
 		},
 	}
@@ -36,9 +36,5 @@ func init() {
 	root.AddCommand(cmd)
 }
 
-// keepHubHeap lets a hub use memory by the size of its fleet: 725 MB for 400 cloudlets, and 1,340 MB for 10,000.
-// With 320 MB for 400, collecting took a fifth of its CPU (journal/after-the-last-push.md).
-func keepHubHeap(cloudlets uint64) {
-	heap.CollectAt(200)
-	heap.Within(300<<20+min(cloudlets, 400)<<20+cloudlets<<16, 60)
-}
+// hubMemory is what a hub may use before it collects sooner: 700 MB for 400 cloudlets, and 1,300 MB from 1,000 on.
+func hubMemory(cloudlets int) uint64 { return uint64(300+min(cloudlets, 1000)) << 20 }

@@ -67,7 +67,7 @@ func (f *upgradeFlags) run(cmd *cobra.Command, args []string) error {
 	if err := cluster.Upgrade(f.hub.dir); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%s is up to date.\n", f.hub.dir)
+	fmt.Fprintf(cmd.OutOrStdout(), "The settings in %s now suit this release. On other machines, install each node's file again.\n", f.hub.dir)
 	return nil
 }
 

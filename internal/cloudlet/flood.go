@@ -2,6 +2,8 @@ package cloudlet
 
 import (
 	"context"
+	"os"
+	"runtime"
 	"time"
 
 	"crest/internal/base/heap"
@@ -19,5 +21,16 @@ func lendForFloods(ctx context.Context, log *store.Store) {
 		head := log.Head()
 		heap.Lend(min((head-min(last, head))*garbagePerReport, mostLent))
 		last = head
+	}
+}
+
+// spareThreads is more than can be busy with counts, calls, previews and the collector.
+const spareThreads = 6
+
+// SpareThreads lets more goroutines run than there are cores. While other work fills those, a request
+// then waits for the kernel, and not 10 ms at each step for Go. An operator's own GOMAXPROCS, or quota of CPU, stands.
+func SpareThreads() {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) == runtime.NumCPU() {
+		runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + spareThreads)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
+	"crest/internal/step/tally"
 	"crest/internal/upgrade/stage"
 )
 
@@ -44,6 +45,8 @@ type health struct {
 	// words and frame are what rules were made of. frame is nil until a hub has asked.
 	words atomic.Pointer[rounds.Vocabulary]
 	frame atomic.Pointer[rules.Rules]
+	// committed is as in rounds.Sets, once a hub has named one.
+	committed atomic.Pointer[tally.Scheme]
 	// inherited, unless nil, takes the place of the hub's vocabulary in rules: see heldFiles.inherited.
 	inherited atomic.Pointer[rounds.Vocabulary]
 	// retired is the hub's word that the cloudlet is retired, or nil.

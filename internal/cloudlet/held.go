@@ -33,15 +33,18 @@ const (
 )
 
 func (f heldFiles) sets() (sets rounds.Sets) {
-	if _, held := f.load(setsFile); len(held) == len(sets.Frames)+len(sets.Schemes) {
-		copy(sets.Schemes[:], held[copy(sets.Frames[:], held):])
+	if _, held := f.load(setsFile); len(held) >= len(sets.Frames)+len(sets.Schemes) {
+		held = held[copy(sets.Frames[:], held):]
+		if held = held[copy(sets.Schemes[:], held):]; len(held) > 0 {
+			sets.Committed = held[0]
+		}
 	}
 	return sets
 }
 
 func (f heldFiles) saveSets(sets rounds.Sets) {
 	path := filepath.Join(f.dir, setsFile)
-	err := os.WriteFile(path+".new", encodeHeld("", append(sets.Frames[:], sets.Schemes[:]...)...), 0o600)
+	err := os.WriteFile(path+".new", encodeHeld("", append(slices.Concat(sets.Frames[:], sets.Schemes[:]), sets.Committed)...), 0o600)
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}

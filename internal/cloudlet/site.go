@@ -37,13 +37,9 @@ type Site struct {
 	ownCalls atomic.Pointer[alarm.Alarm]
 }
 
-// Known returns the rules and the scheme that the hubs have last sent. The scheme is nil before any.
+// Known returns the rules, and the committed scheme, that the hubs have last sent. The scheme is nil before any.
 func (s *Site) Known() (*rules.Rules, *tally.Scheme) {
-	var scheme *tally.Scheme
-	if calls := s.health.alarm.Load(); calls != nil {
-		scheme = calls.Scheme()
-	}
-	frame := s.health.frame.Load()
+	frame, scheme := s.health.frame.Load(), s.health.committed.Load()
 	if frame == nil || scheme == nil {
 		heldFrame, heldScheme := s.held()
 		frame, scheme = cmp.Or(frame, heldFrame), cmp.Or(scheme, heldScheme)
@@ -62,7 +58,7 @@ func (s *Site) WasSeen(producer string, seq uint64) bool {
 	return err == nil && s.health.replies.StatusOf(saved.Report.Origin.ID, nil).Seen
 }
 
-// held returns the newest of the frames and of the schemes that an earlier run has kept. Rulings and IDs only rise.
+// held returns the newest frame, and the committed scheme, that an earlier run has kept. Rulings only rise.
 func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
 	sets := heldFiles{s.Config.Dir}.sets()
 	for _, set := range sets.Frames {
@@ -73,10 +69,8 @@ func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
 	if frame == nil {
 		return s.health.rules.Load(), nil
 	}
-	for _, set := range sets.Schemes {
-		if kept, err := tally.ParseScheme(frame, set); err == nil && !kept.Filtered() && len(kept.Events) > 0 && (scheme == nil || lastEvent(kept) >= lastEvent(scheme)) {
-			scheme = kept
-		}
+	if kept, err := tally.ParseScheme(frame, sets.Committed); err == nil && len(kept.Events) > 0 {
+		scheme = kept
 	}
 	return frame, scheme
 }
@@ -87,5 +81,3 @@ func lastRuling(r *rules.Rules) (seq uint64) {
 	}
 	return seq
 }
-
-func lastEvent(s *tally.Scheme) uint64 { return uint64(s.Events[len(s.Events)-1].ID) }

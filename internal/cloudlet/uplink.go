@@ -146,7 +146,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 			return err
 		}
 		got, err := u.receive(conn, data)
-		if task := got.Task; task != nil && task.BringsSets() {
+		if task := got.Task; task != nil && (task.ChangesSlots() || task.Committed != nil) {
 			tasks.Go(u.saveSets)
 		}
 		if got.Task != nil && u.log.Site() == nil {
@@ -191,6 +191,9 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 		return got, err
 	case task == nil:
 		return got, conn.Send(got.Receipt)
+	}
+	if task.Committed != nil {
+		u.health.committed.Store(task.Committed)
 	}
 	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
@@ -312,6 +315,10 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	if err == nil {
 		err = u.takeCensuses(ctx, conn, task, cuts)
 	}
+	if s := task.Rules.Settings; err == nil && task.At() == tally.Late {
+		cuts.Cut, err = u.time.AgeCutAt(ctx, task.Due(s), s.Epoch())
+		cuts.Cut = max(cuts.Cut, cuts.LearnCut)
+	}
 	if err == nil && task.At() == tally.Final {
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
@@ -380,10 +387,13 @@ func (u *uplink) until(task *rounds.Task) time.Duration {
 // that is. Reading takes ten times as long as counting, and would otherwise hold up the answer.
 func (u *uplink) keepUp(ctx context.Context, task *rounds.Task) {
 	const shortest, longest = 50 * time.Millisecond, 2 * time.Second
-	for more := false; ctx.Err() == nil; {
+	for more, pause := false, longest; ctx.Err() == nil; pause = min(2*pause, longest) {
 		left := u.until(task)
-		if left <= shortest || !more && !sleep.For(ctx, min(max(left/4, shortest), longest)) {
+		if left <= shortest || !more && !sleep.For(ctx, min(max(left/4, shortest), pause)) {
 			return
+		}
+		if more { // In a flood, what was read for the calls is not kept for long.
+			pause = shortest
 		}
 		u.mu.Lock()
 		current := u.responder.Current(task)

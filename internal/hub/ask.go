@@ -15,13 +15,15 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/model/ranking"
+	"crest/internal/rounds"
 )
 
 const (
-	// askFor is how long a ranking on demand may take, with a full queue or a change of leader.
-	askFor      = 45 * time.Second
+	// askFor is how long a ranking on demand may take, behind a full queue on thin links. Without a leader, it waits for seekFor.
+	seekFor     = 45 * time.Second
+	askFor      = 3 * time.Minute
 	askAgain    = 200 * time.Millisecond
-	keptAnswers = 32
+	keptAnswers = rounds.MostAsked
 )
 
 var errNoLeader = errors.New("no hub could reach the cloudlets in time; see /v1/status, and ask again")
@@ -127,7 +129,7 @@ func (a *asker) ask(ctx context.Context, q ranking.Query) (*ranking.Ranking, err
 func (a *asker) obtain(ctx context.Context, q ranking.Query) (*ranking.Ranking, error) {
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
-	for {
+	for range seekFor / askAgain {
 		var reply askReply
 		if inbox := a.inbox.Load(); inbox != nil {
 			reply = inbox.ask(ctx, q)
@@ -143,6 +145,7 @@ func (a *asker) obtain(ctx context.Context, q ranking.Query) (*ranking.Ranking, 
 			return nil, errNoLeader
 		}
 	}
+	return nil, errNoLeader
 }
 
 // ask gives an empty reply if the ranker stops first.

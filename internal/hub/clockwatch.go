@@ -81,7 +81,7 @@ func (w *clockWatch) run(ctx context.Context) error {
 				was = 0
 			}
 		}
-		if !sleep.For(ctx, watchGap) {
+		if !sleep.Tick(ctx, watchGap) {
 			return nil
 		}
 	}
@@ -157,7 +157,7 @@ const relinkTime = 3 * time.Second
 
 // awaitStep returns errClockStepped, or nil when ctx ends.
 func (c *clock) awaitStep(ctx context.Context) error {
-	for was := c.compare().reading; sleep.For(ctx, watchGap); {
+	for was := c.compare().reading; sleep.Tick(ctx, watchGap); {
 		now := c.compare().reading
 		if now.Time.Sub(was.by(now.Uptime)) > maxDrift {
 			return errClockStepped

@@ -110,7 +110,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	o.Ledger, o.Gallery, o.Calls, o.Now, o.Dir, o.Provisional = d.Ledger, photos, d.Calls, h.clock.now, d.Dir, true
 	o.Ask, o.Inquire, o.Album, o.Failure = h.asker.ask, newInquirer(h).page, h.albums(), h.failures.shown
 	o.Links = func() map[string]api.LinkState { return links.states(d.Ledger.Fleet()) }
-	o.Troubles = d.troubles
+	o.Troubles, o.LoadingCalls = d.troubles, func() bool { return !d.loaded.Load() }
 	d.handler, d.ctx, d.openedAt = api.New(o), ctx, time.Now()
 	group.Go(func() error {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {

@@ -19,7 +19,7 @@ func (h *hub) stopAfterFailedWrite(ctx context.Context) error {
 		return nil
 	case <-h.ledger.Failed():
 	}
-	for sleep.For(ctx, time.Second) {
+	for sleep.Tick(ctx, time.Second) {
 		if takesWrites(h.cfg.Dir) && takesWrites(h.cfg.Witness) {
 			return h.ledger.Err()
 		}

@@ -17,20 +17,23 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 		if m.PublicKey == "" {
 			continue
 		}
-		// A retired cloudlet keeps its link until its last epoch has been published.
-		gone := latest != nil && m.RetiredBy(latest.Epoch)
 		m.Name = "" // A new one is no reason to end a link.
-		if keyed = append(keyed, m.Enrolled); m.Revoked || gone {
+		if keyed = append(keyed, m.Enrolled); isShutOut(m, latest) {
 			shutOut = append(shutOut, m.ID)
 		}
 	}
 	return keyed, shutOut
 }
 
+// isShutOut is false of a retired cloudlet until its last epoch has been published.
+func isShutOut(m ledger.Member, latest *ranking.Ranking) bool {
+	return m.Revoked || latest != nil && m.RetiredBy(latest.Epoch)
+}
+
 func (r *ranker) roundsFleet() (fleet []rounds.Member) {
 	for _, m := range r.fleet {
 		pace := func() rounds.Pace { return rounds.Pace(r.links.listener.Pace(m.ID)) }
-		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Serves: m.Serves, LastServed: m.LastServed, Pace: pace})
+		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Terminal: m.Terminal, Serves: m.Serves, LastServed: m.LastServed, Pace: pace})
 	}
 	return fleet
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
-	"crest/internal/hub/api"
-	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 )
@@ -23,7 +21,7 @@ const (
 func forwardLinks(port *link.Port, network *peers.Network, leader func() string) {
 	forwarding.Serve(network, port.TakeForwarded)
 	go func() {
-		for sleep.For(port.Context(), leaderCheck) {
+		for sleep.Tick(port.Context(), leaderCheck) {
 			to := leader()
 			if to == "" || to == network.Self {
 				continue
@@ -36,20 +34,9 @@ func forwardLinks(port *link.Port, network *peers.Network, leader func() string)
 					}
 				}
 			}()
-			for sleep.For(ctx, leaderCheck) && leader() == to {
+			for sleep.Tick(ctx, leaderCheck) && leader() == to {
 			}
 			end()
 		}
 	}()
-}
-
-// directStates is states as if no follower forwarded any link.
-func (l *links) directStates(fleet []ledger.Member) map[string]api.LinkState {
-	states := l.states(fleet)
-	for id := range states {
-		if conn, ok := l.newest.Load(id); ok && conn.(*link.Conn).Forwarded() {
-			states[id] = api.LinkState{SilentFor: time.Since(l.began)}
-		}
-	}
-	return states
 }

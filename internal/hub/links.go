@@ -85,22 +85,35 @@ func (l *links) post(ctx context.Context, event linkEvent) {
 	}
 }
 
-// states describes each cloudlet's link. One that has not called is silent since this hub began to lead.
+// states describes each cloudlet's link.
 func (l *links) states(fleet []ledger.Member) map[string]api.LinkState {
 	if l == nil {
 		return nil
 	}
-	states := make(map[string]api.LinkState, len(fleet))
+	states := l.presence(fleet, anyWay)
+	for id, state := range states {
+		if state.Usage = l.listener.Usage(id); l.history != nil {
+			state.Limited = l.history.limitedAt(id)
+		}
+		states[id] = state
+	}
+	return states
+}
+
+// presence gives only Up and SilentFor, by the links that count. A cloudlet without one is silent since this hub began to lead.
+func (l *links) presence(fleet []ledger.Member, counts func(*link.Conn) bool) map[string]api.LinkState {
+	states, now := make(map[string]api.LinkState, len(fleet)), time.Now()
 	for _, m := range fleet {
-		state := api.LinkState{SilentFor: time.Since(l.began), Usage: l.listener.Usage(m.ID)}
-		if newest, ok := l.newest.Load(m.ID); ok {
-			conn := newest.(*link.Conn)
-			if l.history != nil {
-				state.Limited = l.history.limitedAt(m.ID)
-			}
-			state.Up, state.SilentFor = conn.Err() == nil && conn.Proven(), time.Since(conn.LastHeard())
+		state := api.LinkState{SilentFor: now.Sub(l.began)}
+		newest, _ := l.newest.Load(m.ID)
+		if conn, ok := newest.(*link.Conn); ok && counts(conn) {
+			state.Up, state.SilentFor = conn.Err() == nil && conn.Proven(), max(now.Sub(conn.LastHeard()), 0)
 		}
 		states[m.ID] = state
 	}
 	return states
 }
+
+func anyWay(*link.Conn) bool { return true }
+
+func unforwarded(conn *link.Conn) bool { return !conn.Forwarded() }

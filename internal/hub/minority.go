@@ -61,7 +61,7 @@ func (h *hub) mayWorkAlone() bool { return h.withheld() == nil && !h.node.Status
 // standIn opens a Desk for as long as the hub is in a minority, and sends the decisions that were made there home afterwards.
 func (h *hub) standIn(ctx context.Context, options api.Options) {
 	dir, patience := filepath.Join(h.cfg.Dir, cloudlet.LocalDir), cloudlet.CutOffAfter(h.ledger.FirstRules().Settings.Epoch())
-	for hasWorkedAlone := true; h.node != nil && sleep.For(ctx, touchCheck); {
+	for hasWorkedAlone := true; h.node != nil && sleep.Tick(ctx, touchCheck); {
 		switch apart := h.outOfTouch(); {
 		case h.isInTouch():
 			if hasWorkedAlone {

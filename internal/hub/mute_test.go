@@ -46,13 +46,12 @@ func TestAHubThatHeardCloudletsAndLinkedNoneClaimsNoneForAnHour(t *testing.T) {
 	fleet, l := []config.Enrolled{cloudlet}, lt.Open(t, t.TempDir())
 	must(l.Enrol(ledger.Enrolment{Enrolled: cloudlet, Act: access.Act{By: "ops", At: lt.During(10)}}))
 	// The port hears the cloudlet, but has no listener to answer it.
-	address := unusedAddress()
-	port := must(link.OpenPort(address, mute.Key, func() []config.Enrolled { return fleet }))
+	port := must(link.OpenPort("127.0.0.1:0", mute.Key, func() []config.Enrolled { return fleet }))
 	defer port.Close()
 	unheard := must(link.Listen(link.HubOptions{Addr: "127.0.0.1:0", KeyFile: mute.Key, Dir: t.TempDir(), Epoch: time.Minute, Now: time.Now, Cloudlets: fleet}))
 	defer unheard.Close()
 	dialer := must(link.NewDialer(link.CloudletOptions{
-		Hubs: []string{address}, HubKeys: []string{mute.Hubs[0].PublicKey}, Epoch: time.Minute, Uplink: cloudlet.Uplink, Dir: t.TempDir(), KeyFile: keyOf("p"),
+		Hubs: []string{port.Addr().String()}, HubKeys: []string{mute.Hubs[0].PublicKey}, Epoch: time.Minute, Uplink: cloudlet.Uplink, Dir: t.TempDir(), KeyFile: keyOf("p"),
 	}))
 	defer dialer.Close()
 	go func() { _, _ = dialer.Dial(ctx) }() // It searches until the test ends.

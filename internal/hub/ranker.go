@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
@@ -113,7 +114,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
-		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Failed: r.failed, CutOff: r.cutOff,
+		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.cutOff,
 	}, r.clock.now())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
@@ -137,10 +138,12 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 		} else if wake := r.coordinator.Wake(); !wake.IsZero() {
 			idle = min(idle, wake.Sub(r.clock.now()))
 		}
+		wakeAt := time.Now().Add(idle)
 		select {
 		case <-ctx.Done():
 		case event := <-r.links.events:
 			r.handle(event)
+			sleep.For(ctx, min(r.gatherTime(), time.Until(wakeAt)))
 		case <-time.After(idle):
 		case <-r.worked:
 		case request := <-asks:
@@ -154,6 +157,15 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	return nil
 }
 
+// gatherTime is how long a message waits for others, since each turn of the rounds looks at the whole fleet. None waits while a ranking is due.
+func (r *ranker) gatherTime() time.Duration {
+	const perCloudlet, longest = 40 * time.Microsecond, 40 * time.Millisecond
+	if latest := r.ledger.Latest(); latest == nil || latest.Epoch < r.runningEpoch()-1 {
+		return 0
+	}
+	return min(time.Duration(len(r.fleet))*perCloudlet, longest)
+}
+
 func (r *ranker) handle(event linkEvent) {
 	id := event.conn.Peer()
 	if (event.opened || event.ended) && r.arrived[id] != nil {
@@ -163,8 +175,8 @@ func (r *ranker) handle(event linkEvent) {
 	case event.opened:
 		r.coordinator.Disconnected(id)
 		r.conns[id] = event.conn
-		if i := slices.IndexFunc(r.fleet, func(m ledger.Member) bool { return m.ID == id }); i >= 0 {
-			r.links.tellRetired(r.fleet[i])
+		if m, ok := r.ledger.Member(id); ok {
+			r.links.tellRetired(m)
 		}
 	case event.conn != r.conns[id]: // left over from a link that has been replaced
 	case event.ended:
@@ -228,6 +240,9 @@ func (r *ranker) advance() (behind bool, err error) {
 		}
 		if err != nil {
 			return false, fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
+		}
+		if p.Step.Type == ranking.Rank {
+			p.State = r.ledger.Sharing(p.State)
 		}
 		committed := r.clock.now()
 		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {

@@ -77,9 +77,8 @@ func newReach(l *ledger.Ledger, port *link.Port, network *peers.Network, node *c
 
 // callers returns the cloudlets that a leader would give a link.
 func (r *reach) callers() []ledger.Member {
-	fleet := r.ledger.Fleet()
-	_, shutOut := admitted(fleet, r.ledger.Latest())
-	return slices.DeleteFunc(slices.Clone(fleet), func(m ledger.Member) bool { return m.PublicKey == "" || slices.Contains(shutOut, m.ID) })
+	latest := r.ledger.Latest()
+	return slices.DeleteFunc(slices.Clone(r.ledger.Fleet()), func(m ledger.Member) bool { return m.PublicKey == "" || isShutOut(m, latest) })
 }
 
 func (r *reach) earshot(q earshotQuery) earshot {
@@ -105,7 +104,7 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 	var lacking linkless
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
 		callers := r.callers()
-		heard, linked := r.heardHere(callers, links.directStates(callers))
+		heard, linked := r.heardHere(callers, links.presence(callers, unforwarded))
 		if linked || len(callers) == 0 || silenced() {
 			linkedAt, r.turn = time.Now(), shortestTurn
 		}
@@ -117,7 +116,7 @@ func (r *reach) watch(ctx context.Context, links *links, silenced func() bool) e
 			visits.Do(links.listener.AskForVisits)
 			others = r.askOthers(ctx, earshotQuery{Whole: true})
 		}
-		lacking = lacking.follow(links.states(callers), heard, others, time.Now())
+		lacking = lacking.follow(links.presence(callers, anyWay), heard, others, time.Now())
 		if to, gain := heard.best(others); worthHandingOver(gain, len(callers), lacking, time.Now()) {
 			return &consensus.Handover{To: to, Why: fmt.Sprintf("it hears %d more cloudlets than this hub; check this hub's uplink", gain)}
 		}

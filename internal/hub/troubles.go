@@ -47,7 +47,7 @@ func (h *hub) lookOut(ctx context.Context) {
 	troublesOf.Serve(h.network, func(struct{}) ([]health.Trouble, error) { return h.firstHandTroubles(), nil })
 	go h.network.ForEach(ctx, func(ctx context.Context, other string) {
 		defer h.lookout.heard.Delete(other)
-		for sleep.For(ctx, troublesGap) {
+		for sleep.Tick(ctx, troublesGap) {
 			theirs, _ := troublesOf.Call(ctx, h.network, other, struct{}{}) // A silent leader is a fault by itself.
 			h.lookout.heard.Store(other, theirs)
 		}

@@ -32,6 +32,7 @@ func (h *hub) leadRollout(l *links) *rollout.Lead {
 			word := l.history.steward.Word(cloudlet)
 			return word.Release, !word.At.IsZero()
 		},
+		Version: func(cloudlet string) string { return l.history.steward.Word(cloudlet).Version },
 		MaySwitch: func() bool {
 			now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
 			sinceCut := now.Sub(settings.End(settings.EpochOf(now) - 1))

@@ -44,7 +44,7 @@ type votesPiece struct {
 type voteStore struct {
 	dir string
 	// unsaved and unsent, by hub, hold whole records.
-	unsaved chan votesPiece
+	unsaved *votesQueue
 	unsent  sync.Map
 	network *peers.Network
 	// room is the most that the records may take, and bytes what they do.
@@ -56,7 +56,7 @@ type voteStore struct {
 
 // newVoteStore takes a nil network at a lone hub.
 func newVoteStore(hubDir string, network *peers.Network) *voteStore {
-	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: make(chan votesPiece, queuedVotes), network: network}
+	s := &voteStore{dir: filepath.Join(hubDir, votesDir), unsaved: newVotesQueue(), network: network}
 	if s.room.Store(mostVoteBytes); network != nil {
 		for _, other := range network.Others() {
 			s.queueFor(other)
@@ -78,16 +78,48 @@ func (s *voteStore) KeptVotes(epoch int64) []byte {
 
 // KeepVotes implements rounds.VoteStore.
 func (s *voteStore) KeepVotes(epoch int64, record []byte) {
-	offer(s.unsaved, votesPiece{Epoch: epoch, Data: record})
+	s.unsaved.offer(votesPiece{Epoch: epoch, Data: record})
 	for _, queue := range s.unsent.Range {
-		offer(queue.(chan votesPiece), votesPiece{Epoch: epoch, Data: record})
+		queue.(*votesQueue).offer(votesPiece{Epoch: epoch, Data: record})
 	}
 }
 
-func offer(queue chan<- votesPiece, record votesPiece) {
-	select {
-	case queue <- record:
-	default:
+// votesQueue holds whole records. One takes the place of its epoch's last, if that still waits: a large fleet's takes minutes to send.
+type votesQueue struct {
+	epochs chan int64
+
+	mu     sync.Mutex
+	newest map[int64]votesPiece
+}
+
+func newVotesQueue() *votesQueue {
+	return &votesQueue{epochs: make(chan int64, queuedVotes), newest: map[int64]votesPiece{}}
+}
+
+func (q *votesQueue) offer(record votesPiece) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if _, waits := q.newest[record.Epoch]; !waits {
+		if len(q.newest) == queuedVotes {
+			return
+		}
+		q.epochs <- record.Epoch
+	}
+	q.newest[record.Epoch] = record
+}
+
+func (q *votesQueue) each(ctx context.Context, take func(votesPiece)) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case epoch := <-q.epochs:
+			q.mu.Lock()
+			record := q.newest[epoch]
+			delete(q.newest, epoch)
+			q.mu.Unlock()
+			take(record)
+		}
 	}
 }
 
@@ -102,7 +134,7 @@ func (s *voteStore) receive(piece votesPiece) (struct{}, error) {
 	}
 	s.arriving.Data = append(s.arriving.Data, piece.Data...)
 	if piece.Last {
-		offer(s.unsaved, s.arriving)
+		s.unsaved.offer(s.arriving)
 		s.arriving = votesPiece{}
 	}
 	return struct{}{}, nil
@@ -116,7 +148,7 @@ func (s *voteStore) run(ctx context.Context) error {
 		sending.Go(func() { s.network.ForEach(ctx, s.keepSending) })
 	}
 	sizes, failing := s.sizes(), false
-	each(ctx, s.unsaved, func(record votesPiece) {
+	s.unsaved.each(ctx, func(record votesPiece) {
 		err := s.save(record, sizes)
 		if err != nil && !failing {
 			slog.Warn("cannot keep the votes of a partial ranking, so its revision may lack a cloudlet that has gone", "error", err)
@@ -129,23 +161,12 @@ func (s *voteStore) run(ctx context.Context) error {
 func (s *voteStore) keepSending(ctx context.Context, hub string) {
 	queue := s.queueFor(hub)
 	defer s.unsent.Delete(hub)
-	each(ctx, queue, func(record votesPiece) { s.send(ctx, hub, record) })
+	queue.each(ctx, func(record votesPiece) { s.send(ctx, hub, record) })
 }
 
-func (s *voteStore) queueFor(hub string) chan votesPiece {
-	queue, _ := s.unsent.LoadOrStore(hub, make(chan votesPiece, queuedVotes))
-	return queue.(chan votesPiece)
-}
-
-func each(ctx context.Context, queue <-chan votesPiece, take func(votesPiece)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case record := <-queue:
-			take(record)
-		}
-	}
+func (s *voteStore) queueFor(hub string) *votesQueue {
+	queue, _ := s.unsent.LoadOrStore(hub, newVotesQueue())
+	return queue.(*votesQueue)
 }
 
 // send tries again until the hub has the record, unless so many wait that newer ones would be dropped.
@@ -157,7 +178,7 @@ func (s *voteStore) send(ctx context.Context, hub string, record votesPiece) {
 		pause := votesPieceGap * time.Duration(len(piece.Data)) / votesPieceSize
 		offset, done = end, piece.Last
 		if err != nil {
-			offset, done, pause = 0, len(s.queueFor(hub)) > queuedVotes/2, votesPieceGap
+			offset, done, pause = 0, len(s.queueFor(hub).epochs) > queuedVotes/2, votesPieceGap
 		}
 		sleep.For(ctx, pause)
 	}
@@ -201,7 +222,7 @@ func (s *voteStore) save(record votesPiece, sizes map[int64]int64) (err error) {
 // fit has the records brought within so many bytes.
 func (s *voteStore) fit(room int64) {
 	if room = min(room, mostVoteBytes); s.room.Swap(room) != room {
-		offer(s.unsaved, votesPiece{})
+		s.unsaved.offer(votesPiece{})
 	}
 }
 

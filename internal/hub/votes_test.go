@@ -61,3 +61,23 @@ func TestTheOldestStoredVotesMakeRoom(t *testing.T) {
 		t.Errorf("the records are %v", left)
 	}
 }
+
+func TestOnlyAnEpochsNewestVotesWait(t *testing.T) {
+	q := newVotesQueue()
+	for _, record := range []votesPiece{{Epoch: 6, Data: []byte("a")}, {Epoch: 7, Data: []byte("b")}, {Epoch: 6, Data: []byte("c")}} {
+		q.offer(record)
+	}
+	var taken []byte
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	q.each(ctx, func(record votesPiece) {
+		if taken = append(taken, record.Data...); len(taken) == 1 {
+			q.offer(votesPiece{Epoch: 6, Data: []byte("d")})
+		} else if len(q.epochs) == 0 {
+			cancel()
+		}
+	})
+	if string(taken) != "cbd" {
+		t.Errorf("the records taken are %q", taken)
+	}
+}

@@ -61,6 +61,7 @@ type Conn struct {
 	// changed is broadcast when something has arrived or left, or the Conn has ended.
 	changed sync.Cond
 	timer   *time.Timer
+	dueAt   time.Time // of the timer
 	route   route
 	keys    keyring
 	lanes   [laneCount]*lane.Lane // nil until used
@@ -211,6 +212,7 @@ func (c *Conn) absorb(now time.Time, id laneID, p *lane.Packet, from route, ipSi
 		c.finish(errPeerClosed)
 		return nil
 	}
+	c.noticePause(now)
 	l := c.lane(id)
 	narrow := l.Narrow()
 	a, err := l.Absorb(now, p)

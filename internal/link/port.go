@@ -86,6 +86,9 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 	return p, nil
 }
 
+// Addr returns the address that the Port is bound to.
+func (p *Port) Addr() net.Addr { return p.addr }
+
 // Close releases the port.
 func (p *Port) Close() (err error) {
 	p.stop()

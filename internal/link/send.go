@@ -15,10 +15,21 @@ func (c *Conn) overhead() int { return sealOverhead + c.end.extra(c) + c.route.o
 
 // wakeIn needs the lock.
 func (c *Conn) wakeIn(wait time.Duration) {
-	if c.timer == nil {
+	now := time.Now()
+	c.noticePause(now)
+	if c.dueAt = now.Add(max(wait, 0)); c.timer == nil {
 		c.timer = time.AfterFunc(wait, func() { c.locked(c.pump) })
 	} else {
 		c.timer.Reset(wait)
+	}
+}
+
+// pausedFrom is how late a timer must be to show that this node has stood still.
+const pausedFrom = 2 * time.Second
+
+func (c *Conn) noticePause(now time.Time) {
+	if c.timer != nil && now.Sub(c.dueAt) > pausedFrom {
+		c.flow.Resumed(now)
 	}
 }
 

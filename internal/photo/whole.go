@@ -31,7 +31,7 @@ func hasEnd(file []byte) bool {
 			size := binary.BigEndian.Uint16(file[len(file)-len(body)-2:])
 			scan = skip(body, max(int64(size)-2, 0))
 		}
-		return bytes.Contains(scan, []byte{0xFF, 0xD9})
+		return bytes.LastIndex(scan, []byte{0xFF, 0xD9}) >= 0
 	case "image/png":
 		return bytes.Contains(file, []byte("IEND\xAE\x42\x60\x82"))
 	case "image/gif":

@@ -1,24 +1,27 @@
 package rounds
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
-	"crest/internal/base/contain"
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/tally"
 )
 
 // A ranking on demand is a job of the backlog that commits nothing. Its filter travels
-// in its schemes, so it asks the same questions as any other.
+// in its schemes, so it asks the same questions as any other. Many run at once, and none
+// bears on what another answers: asked_links.go shares out the links, and asked_source.go the cores.
 
-// MostAsked is how many rankings on demand may wait their turn.
-const MostAsked = 8
+// MostAsked is how many rankings on demand may run or wait their turn.
+const MostAsked = 256
 
 // Why a ranking on demand is refused.
 var (
@@ -27,22 +30,29 @@ var (
 	errFailed    = errors.New("the hub has failed to work this ranking out; its log says why, and another query may succeed")
 )
 
-const (
-	// refills is the longest epoch at which a ranking on demand waits for budgets to refill.
-	refills = 5 * time.Second
-	// A pull takes a round trip, and a sample a second of the link as well.
-	pullTime, sampleTime = time.Second, 1800 * time.Millisecond
-)
+// refills is the longest epoch at which a ranking on demand waits for budgets to refill.
+const refills = 5 * time.Second
 
 // demand is the part of a job that only a ranking on demand has.
 type demand struct {
 	query ranking.Query
 	reply func(*ranking.Ranking, error)
 
-	// of is the ranking that was the latest when the job began, and snapshot is its own.
+	// of is the ranking that was the latest when the job began, and snapshot and rules are its own.
 	of       *ranking.Ranking
 	snapshot *step.Snapshot
+	rules    *rules.Rules
 	began    time.Time
+	// readBy has the vocabulary by which that ranking read each producer.
+	readBy map[string]*vocabulary
+	// track is zero until it runs. unfetched is how many of its producers it has to ask.
+	track, unfetched int
+	// heldUp is true once it has waited for votes to be fetched.
+	heldUp bool
+	// likelyVotes estimates the size of each one's next sample.
+	likelyVotes map[*peer]int
+	// computing counts its attempts that do so in the background.
+	computing atomic.Int32
 	// starved holds the cloudlets whose budgets had no room, and schemes those that it has asked under.
 	starved map[*peer]bool
 	schemes map[entries.Digest]bool
@@ -58,28 +68,44 @@ func (c *Coordinator) Ask(q ranking.Query, reply func(*ranking.Ranking, error)) 
 	c.asked = append(c.asked, &job{demand: &demand{query: q, reply: reply, starved: map[*peer]bool{}, schemes: map[entries.Digest]bool{}}})
 }
 
-// advanceAsked runs the rankings on demand one at a time, in order.
+// advanceAsked runs the rankings on demand that have a track, the oldest first.
 func (c *Coordinator) advanceAsked() {
-	for len(c.asked) > 0 && c.clearFor(pullTime) {
-		j := c.asked[0]
+	// They leave the cores to a ranking that is due, unless one always is.
+	if rests := len(c.asked) == 0 || !c.clearFor(pullTime) && !c.racing(-publishBy) && c.settings.Epoch() > refills; rests {
+		return
+	}
+	for i := 0; i < len(c.asked); i++ {
+		j := c.asked[i]
+		if !c.giveTrack(j.demand) {
+			continue
+		}
 		answer, err := c.answer(j)
 		if answer == nil && err == nil {
-			return
+			continue
 		}
-		if answer != nil && c.clearFor(sampleTime+patience) {
+		if answer != nil {
 			j.attempt.fetchVotes()
 		}
 		j.abandon()
 		c.forget(j)
-		c.asked = slices.Delete(c.asked, 0, 1)
+		c.asked, i = slices.Delete(c.asked, i, i+1), -1
 		j.demand.reply(answer, err)
 	}
 }
 
-// clearFor reports whether an exchange that takes so long would be over before the next ranking needs the links.
-// Where epochs are short or rankings late, they are never free, and it must go all the same.
-func (c *Coordinator) clearFor(exchange time.Duration) bool {
-	return !c.racing(min(exchange, c.settings.Epoch()/4)) || c.owedTurn || c.racing(-publishBy-c.settings.Epoch())
+// giveTrack reports whether a request has one now. Two of the same reports take turns, since their answers are filed alike.
+func (c *Coordinator) giveTrack(d *demand) bool {
+	if d.track != 0 {
+		return true
+	}
+	taken := [message.Tracks + 1]bool{0: true, fetchTrack: true}
+	for _, j := range c.asked {
+		if taken[j.demand.track] = true; j.demand.track != 0 && step.SameReports(j.demand.query, d.query) {
+			return false
+		}
+	}
+	d.track = max(slices.Index(taken[:], false), 0)
+	return d.track != 0
 }
 
 // answer returns neither a ranking nor an error while the job must wait.
@@ -90,14 +116,21 @@ func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
 			return nil, err
 		}
 	}
-	if !c.reached(j.notBefore) {
+	if c.revisesByOtherRules(j) {
+		j.abandon()
+		d.of = nil
 		return nil, nil
 	}
-	counted := c.where(j.counts)
-	peers := slices.DeleteFunc(slices.Clone(counted), func(p *peer) bool { return !p.available(j.epoch, c.now) && !p.pushed(j.epoch) })
+	if !c.reached(j.notBefore) || j.attempt == nil && !c.hasWordsOf(d) {
+		return nil, nil
+	}
+	var peers []*peer
 	if j.attempt != nil {
 		peers = j.attempt.peers
 	} else {
+		peers = c.where(func(p *peer) bool {
+			return j.counts(p) && (p.available(j.epoch, c.now) || p.pushed(j.epoch)) && c.readsAsRanked(j, p)
+		})
 		clear(d.starved)
 	}
 	waits := c.settings.Epoch() <= refills && c.now.Sub(d.began) < refills
@@ -115,7 +148,7 @@ func (c *Coordinator) answer(j *job) (*ranking.Ranking, error) {
 	}
 
 	var leftOut []ranking.Missing
-	for _, p := range without(counted, j.attempt.peers) {
+	for _, p := range without(c.where(j.counts), j.attempt.peers) {
 		missing := c.missing(p, j.epoch)
 		if d.starved[p] {
 			missing.Reason = ranking.Budget
@@ -139,13 +172,69 @@ func (c *Coordinator) begin(j *job) error {
 	if around.From == nil || c.config.Ledger.LeastRevision(latest.Epoch) > 1 {
 		return ErrNoRanking
 	}
+	// Custody changes an epoch's rules after its ranking, whose counts an answer must share.
+	record, err := c.config.Ledger.LastStep(latest.Epoch)
+	if err != nil {
+		return err
+	}
+	versions := append(c.config.Ledger.RulesVersions(), c.config.Ledger.RulesFor(latest.Epoch))
+	slices.Reverse(versions)
+	named := map[string]*rules.Rules{}
+	find := func(name string) bool {
+		if named[name] == nil {
+			if at := slices.IndexFunc(versions, func(r *rules.Rules) bool { return c.config.Ledger.Version(r) == name }); at >= 0 {
+				named[name] = versions[at]
+			}
+		}
+		return named[name] != nil
+	}
+	if !find(record.Rules) {
+		return ErrNoRanking
+	}
+	j.demand.rules, j.demand.readBy = named[record.Rules], map[string]*vocabulary{}
+	for _, p := range record.Producers {
+		if name := cmp.Or(p.Vocabulary, record.Rules); find(name) {
+			j.demand.readBy[p.ID] = c.vocabularies.of(named[name])
+		}
+	}
 	// The lexicon may have lost the kind since the query was checked.
-	if _, err := step.CheckQuery(j.demand.query, c.config.Ledger.RulesFor(latest.Epoch)); err != nil {
+	if _, err := step.CheckQuery(j.demand.query, j.demand.rules); err != nil {
 		return err
 	}
 	j.epoch, j.demand.of, j.demand.snapshot, j.demand.began = latest.Epoch, latest, around.From, c.now
 	c.follow(j, latest)
 	return nil
+}
+
+// hasWordsOf reports whether a request's vocabularies are indexed, and sees to that. A new leader has indexed only the newest.
+func (c *Coordinator) hasWordsOf(d *demand) bool {
+	for _, p := range c.peers {
+		v := d.readBy[p.ID]
+		if c.vocabularies.want(v); v != nil && !v.ready() {
+			return false
+		}
+	}
+	return true
+}
+
+// readsAsRanked has a producer read by the vocabulary that a request's ranking did, and reports whether it still can.
+func (c *Coordinator) readsAsRanked(j *job, p *peer) bool {
+	v := j.demand.readBy[p.ID]
+	return v != nil && c.aboutBy(p, j.epoch, j.demand.rules, v).vocabulary == v
+}
+
+// revisesByOtherRules reports whether a request must wait for a revision, since the hub keeps each cloudlet's answers about an epoch under one frame.
+func (c *Coordinator) revisesByOtherRules(j *job) bool {
+	at, queued := c.find(j.epoch)
+	return queued && c.queue[at].attempt != nil && c.queue[at].attempt.in.Rules != j.demand.rules
+}
+
+// rulesOf returns those that a job goes by.
+func (c *Coordinator) rulesOf(j *job) *rules.Rules {
+	if j.demand != nil {
+		return j.demand.rules
+	}
+	return c.config.Ledger.RulesFor(j.epoch)
 }
 
 // forget frees the answers that only a finished job could use.
@@ -158,93 +247,17 @@ func (c *Coordinator) forget(j *job) {
 		}
 		maps.DeleteFunc(k.samples, func(key sampleKey, _ []tally.Drawn) bool { return schemes[key.under] })
 		for digest := range schemes {
-			if delete(k.partials, digest); k.whole != nil {
-				delete(k.whole.sums, digest)
+			delete(k.partials, digest)
+			for _, held := range []*whole{k.whole, k.fetched} {
+				if held != nil {
+					delete(held.sums, digest)
+				}
 			}
 		}
 	}
 }
 
-// asksAbout reports whether the running ranking on demand is of an epoch.
+// asksAbout reports whether a running ranking on demand is of an epoch.
 func (c *Coordinator) asksAbout(epoch int64) bool {
-	return len(c.asked) > 0 && c.asked[0].epoch == epoch
-}
-
-// affords reports whether a job may put a question to a cloudlet. A ranking on demand may
-// not touch the part of a budget that the next ranking needs.
-func (c *Coordinator) affords(j *job, p *peer, q *question) bool {
-	if j.demand == nil {
-		return true
-	}
-	down := c.updateBytes(p, q.under)
-	if !c.hasRoom(p, down, q.replyBytes) {
-		j.demand.starved[p] = true
-	}
-	p.epochs[j.epoch].requestsCost += down + q.replyBytes
-	return !j.demand.starved[p]
-}
-
-// hasRoom reports whether a link can spare so many bytes each way.
-func (c *Coordinator) hasRoom(p *peer, down, up int) bool {
-	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
-	// A message takes up to half as much again, in headers and spare copies.
-	return !link.OverBudget && link.Sent+int64(down*3/2) <= room && link.Received+int64(up*3/2) <= room
-}
-
-// updateBytes returns what it takes to bring a linked cloudlet a scheme, which may be nil.
-func (c *Coordinator) updateBytes(p *peer, scheme *tally.Scheme) int {
-	if shelf := p.link.schemes; scheme != nil {
-		if update := c.outbox.place(&shelf, scheme.Digest, scheme.Entries, 0).Update; update != nil {
-			return update.Size()
-		}
-	}
-	return 0
-}
-
-// demandSource notes the schemes that a ranking on demand asks under, and keeps it out of the next ranking's way.
-type demandSource struct{ *attempt }
-
-// await pauses the step until ready.
-func (s demandSource) await(ready func() bool) error {
-	for !ready() {
-		if !s.pause(struct{}{}) {
-			return errStopped
-		}
-	}
-	return nil
-}
-
-func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
-	if q.Unmatched != nil {
-		s.job.demand.schemes[q.Unmatched.Digest] = true
-	}
-	if err := s.await(func() bool { return s.c.clearFor(sampleTime) }); err != nil {
-		return nil, err
-	}
-	return s.attempt.Evidence(q)
-}
-
-// Aside learns off the goroutine of the rounds. If the attempt stops meanwhile, nobody reads what the work leaves.
-func (s demandSource) Aside(work func() error) error {
-	var outcome atomic.Pointer[error]
-	s.c.config.Background(func() { outcome.Store(new(contain.Run(work))) })
-	if err := s.await(func() bool { return outcome.Load() != nil }); err != nil {
-		return err
-	}
-	return *outcome.Load()
-}
-
-func (s demandSource) Top(scheme *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
-	s.job.demand.schemes[scheme.Digest] = true
-	var slowest time.Duration
-	for _, p := range s.peers {
-		if p.linked() {
-			// The scheme goes down with its spare packets, and the answer is about half as long.
-			slowest = max(slowest, p.crossing(2*s.c.updateBytes(p, scheme)))
-		}
-	}
-	if err := s.await(func() bool { return s.c.clearFor(pullTime + slowest) }); err != nil {
-		return step.Top{}, err
-	}
-	return s.attempt.Top(scheme, k, f)
+	return slices.ContainsFunc(c.asked, func(j *job) bool { return j.epoch == epoch })
 }

@@ -91,10 +91,14 @@ func (a *attempt) run(pause func(struct{}) bool) {
 func (a *attempt) compute() (err error) {
 	switch {
 	case a.job.learns:
+		learn := a.c.computation.learn
+		if a.job.second {
+			learn = step.LearnAgain
+		}
 		a.result = &step.Result{}
-		a.result.State, err = a.c.computation.learn(a.in, a)
+		a.result.State, err = learn(a.in, a)
 	case a.job.demand != nil:
-		a.result, err = step.Ask(a.in, a.job.demand.query, demandSource{a})
+		a.result, err = a.ask()
 	case a.job.countsOnly:
 		a.result, err = a.c.computation.count(a.in, a)
 	default:
@@ -155,8 +159,8 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 		waiting[i] = i
 	}
 	answered := func(i int) bool {
-		if k := a.known[i]; k.whole != nil && !has(i) {
-			k.answer(a.peers[i], ask(i))
+		if k := a.known[i]; a.votesOf(k) != nil && !has(i) {
+			k.answer(a.peers[i], a.votesOf(k), ask(i))
 		}
 		return has(i)
 	}
@@ -202,17 +206,27 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 // backlog. Only one that still waits for its cut, and is no longer of use, is replaced.
 func (a *attempt) pose(i int, ask func(i int) *question) *question {
 	p, k := a.peers[i], a.known[i]
-	if !p.linked() || k.refusal != "" || k.relinked {
+	if asksNobody := a.job.second; asksNobody || !p.linked() || k.refusal != "" || k.relinked {
 		return nil
 	}
 	q := ask(i)
+	if q.under.Filtered() {
+		q.Track = a.job.demand.track
+	}
 	// A push must hear of a revision that has counted the cloudlet since it was asked for.
 	outdated := q.Sums != nil && p.mark.LastStep > p.link.noted.Step
 	if pending := p.asking(k.epoch, q.Topic()); pending != nil && (pending.into == k && pending.serves(q) && !outdated || !a.c.now.Before(pending.due)) {
 		return pending
 	}
-	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) || !a.c.affords(a.job, p, q) {
+	if !p.available(k.epoch, a.c.now) || !p.link.holds(k.vocabulary) {
 		return nil
+	}
+	switch a.admit(p, k, q) {
+	case overBudget:
+		return nil
+	case notYet:
+		return q // It has no deadline until it is sent.
+	case admitted:
 	}
 	a.job.hear(p, a.c.now)
 	if a.c.outbox.post(p, k, q, a.c.now); q.Sums != nil && q.Sums.Push != nil && q.Sums.Push.Events != bounds.Silent {

@@ -112,7 +112,12 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
 	rest := min(restFor, c.settings.Epoch()/4)
-	yields := c.racing(rest) && !c.owedTurn && !c.givesWay() && !c.racing(-publishBy-c.settings.Epoch())
+	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
+	if j, restsHalfTheTime := c.mostOutrun(), rest < restFor; yields && j != nil && restsHalfTheTime {
+		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
+			return proposal, err
+		}
+	}
 	if yields && !c.racing(-rest) {
 		return nil, nil
 	}
@@ -194,6 +199,7 @@ func (c *Coordinator) carryOn(j *job) (*Proposal, error) {
 		c.fail(j, j.attempt.err)
 	case done && j.revision > 0 && !c.improves(j, j.attempt.peers): // another ranking has counted what it was for
 		j.abandon()
+	case done && c.givesWay(j):
 	case done && j.keepsCuts():
 		return c.propose(j), nil
 	case j.attempt == nil:
@@ -233,7 +239,7 @@ func (c *Coordinator) sortQueue() error {
 	}
 	oldest := c.settings.OldestOwed(c.regular.epoch)
 	c.queue = slices.DeleteFunc(c.queue, func(j *job) bool {
-		open := j.epoch == c.state.Epoch || c.now.Before(j.openUntil) || j.revision == 0 && j.epoch >= oldest
+		open := c.isOpen(j) || j.revision == 0 && j.epoch >= oldest
 		return j.attempt == nil && !open && !wanted[j.epoch] && !c.holdsLateAnswer(j)
 	})
 	if c.owedTurn {
@@ -245,6 +251,18 @@ func (c *Coordinator) sortQueue() error {
 		}
 	}
 	return nil
+}
+
+// isOpen reports whether any cloudlet that returns brings a revision of a job's epoch.
+func (c *Coordinator) isOpen(j *job) bool {
+	return j.epoch == c.state.Epoch || c.now.Before(later(j.openUntil, j.keptUntil))
+}
+
+// keepOpen notes that a cloudlet has returned in time for a job, and waits only for room on its link.
+func (c *Coordinator) keepOpen(j *job) {
+	if c.isOpen(j) {
+		j.keptUntil = earlier(c.now.Add(recent), j.openUntil.Add(c.longestWait()))
+	}
 }
 
 // holdsLateAnswer reports whether a latecomer has answered for a job that other cloudlets, or other jobs, have held up for a while.
@@ -341,6 +359,7 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 	peers = without(peers, j.full)
 	if slices.ContainsFunc(j.full, j.counts) || !c.improves(j, peers) {
 		c.crowdedOut = append(c.crowdedOut, j)
+		c.keepOpen(j)
 		return nil
 	}
 	return peers

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
@@ -301,6 +302,51 @@ func TestAFullLinkCatchesUpWithOneRecentRankingInEachEpoch(t *testing.T) {
 			t.Errorf("after %d epochs, the revisions are %v, and those before %v", n, f.sizes(5-n), f.sizes(4-n))
 		}
 	}
+}
+
+func TestARecentRankingWaitsForRoomOnAFullLink(t *testing.T) {
+	f := newIdleFleet(t, 3, epochsOf(5*time.Second))
+	f.config.Link = func(string) LinkState { return LinkState{Received: 58_000} }
+	f.runUntil(11 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(41 * time.Second)
+	f.call("p1")
+	f.runUntil(80 * time.Second)
+	for n := int64(2); n < 8; n++ {
+		if !f.newest(n).Complete {
+			t.Errorf("the revisions of epoch %d have %v producers and missing", n, f.sizes(n))
+		}
+	}
+}
+
+func TestACloudletThatIsBackBrieflyOnAFullLinkIsRevisedIn(t *testing.T) {
+	partialEpochs := func(link LinkState) (partial []int64) {
+		f := newIdleFleet(t, 3, epochsOf(5*time.Second))
+		f.config.Link = func(string) LinkState { return link }
+		f.runUntil(11 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(41 * time.Second)
+		f.call("p1")
+		f.runUntil(56 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(2 * time.Minute)
+		f.call("p1")
+		f.runUntil(4 * time.Minute)
+		for n := int64(2); n < 8; n++ {
+			if !f.newest(n).Complete {
+				partial = append(partial, n)
+			}
+		}
+		return partial
+	}
+	if partial := partialEpochs(LinkState{}); partial != nil {
+		t.Fatalf("on an idle link, the epochs %v stay partial", partial)
+	}
+	var wrong error
+	if partial := partialEpochs(LinkState{Received: 58_000}); partial != nil {
+		wrong = fmt.Errorf("the epochs %v stay partial", partial)
+	}
+	knownbug.Always(t, "full-link-misses-a-revision", wrong)
 }
 
 // p1 answers late, and by then p2's answers have gone with its link.

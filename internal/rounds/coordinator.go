@@ -56,6 +56,8 @@ type Config struct {
 	// Background runs work that may take seconds, and then has Advance called. If it
 	// is nil, the work is done at once.
 	Background func(work func())
+	// Cores is how many the hub has.
+	Cores int
 	// Failed, if set, is told of each step that fails, and of what that costs.
 	Failed func(epoch int64, effect string, cause error)
 }
@@ -120,7 +122,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.archive = step.ArchiveOf(config.Ledger.Around)
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.
-	c.outbox.withNotes = c.withNotes
+	c.outbox.withNotes, c.outbox.isCommitted = c.withNotes, c.isCommitted
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {

@@ -13,6 +13,7 @@ import (
 // What a failure costs.
 const (
 	learnsNothing = "learning failed, so events are not merged or split, and new rulings wait"
+	learnsOnce    = "the second Learn failed, so the ranking may come a few seconds later"
 	onlyCounts    = "ranking failed, so only the known events are counted, and the other reports are unexamined"
 	setAside      = "counting failed, so the epoch waits for its ranking or revision"
 	unanswered    = "a ranking on demand failed, and was refused"
@@ -26,6 +27,10 @@ type computation struct {
 
 // fail gives up a job's attempt, and readies the job to make do with less.
 func (c *Coordinator) fail(j *job, cause error) {
+	if j.second {
+		c.config.Failed(j.epoch, learnsOnce, cause)
+		return
+	}
 	r := j.attempt.in.Rules
 	j.abandon()
 	switch {

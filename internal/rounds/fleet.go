@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 )
 
@@ -13,6 +14,8 @@ type Member struct {
 	ID     string
 	Kbps   float64
 	Budget int64
+	// Terminal is zero unless it shares one.
+	Terminal config.Terminal
 	// Serves reports whether an epoch's ranking accounts for the cloudlet. If it
 	// is nil, all do.
 	Serves func(epoch int64) bool

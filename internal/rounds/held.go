@@ -16,6 +16,21 @@ import (
 // Sets are a cloudlet's frames and schemes, which are worth keeping over a restart.
 type Sets struct {
 	Frames, Schemes [message.Slots]entries.Set
+	// Committed is the newest scheme that is known to be in the ledger. Any other may have IDs that the hubs went on to give to other events.
+	Committed entries.Set
+}
+
+// committedSet is Sets.Committed, with the epoch of the question or the note that last named it.
+type committedSet struct {
+	heldSet
+	epoch int64
+}
+
+// follow takes the scheme of a task or a note that is not tentative, and reports whether it is news.
+func (c *committedSet) follow(t *Task) bool {
+	isNews := c.digest != t.Under.Digest
+	*c = committedSet{heldSet{t.Under.Entries, t.Under.Digest}, t.Epoch}
+	return isNews
 }
 
 // Vocabulary is one that a cloudlet holds, under the hubs' name for it.

@@ -31,6 +31,10 @@ const usualExcess = 15
 // Beyond it the hub would have to count a large load by itself, after the cut.
 const smallLoadStride = 8
 
+func isDense(s *step.State, stride uint64, guards bool) bool {
+	return !guards && stride <= smallLoadStride || s.Stride != 0 && stride <= 2
+}
+
 // The most buckets that a push opens in case they get hot: at the cut, and when a step counts again.
 const (
 	mostWarm      = 12
@@ -43,8 +47,7 @@ func (a *attempt) firstPush(s *tally.Scheme, f step.Forecast) func() *bounds.Req
 	before := a.scheme
 	a.scheme, a.expected = s, f
 	if a.uniform != nil && before != s && a.in.Regular() {
-		stride := max(a.in.State.Stride, a.stride)
-		a.c.dense = !f.Guards && stride <= smallLoadStride || a.in.State.Stride != 0 && stride <= 2
+		a.c.dense = isDense(a.in.State, max(a.in.State.Stride, a.stride), f.Guards)
 	}
 	recount := before != nil && before != s || a.taught != nil && before == nil
 	a.job.recounts = a.job.recounts || a.taught != nil || recount && before.Digest != s.Digest

@@ -15,6 +15,9 @@ import (
 type job struct {
 	epoch  int64
 	learns bool
+	// second is true of the second Learn.
+	second bool
+	secondLearn
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
 	// unlearnt holds the rules under which the epoch's Learn failed, if it did, and countsOnly is true if its Rank did.
@@ -28,6 +31,7 @@ type job struct {
 	push    *question
 	attempt *attempt
 	effort  Effort
+	outset  step.Outset
 	// heard is when it last put a question or got an answer, over all its attempts. heardInQueue is the same for shared lines.
 	heard, heardInQueue time.Time
 	// demand is nil but for a ranking on demand.
@@ -55,8 +59,8 @@ type job struct {
 	outrun int
 	// movesBy is when it stops waiting for moves, once it has begun to.
 	movesBy time.Time
-	// Until openUntil any cloudlet that returns brings a revision.
-	openUntil time.Time
+	// Until openUntil any cloudlet that returns brings a revision. One whose link has had no room keeps it open until keptUntil.
+	openUntil, keptUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
 	notBefore, pausedUntil time.Time
 }
@@ -65,6 +69,13 @@ func (j *job) hear(p *peer, now time.Time) {
 	if j.heard = now; p.pace().Shared {
 		j.heardInQueue = now
 	}
+}
+
+// pushFor returns the job's latest push as a question to any cloudlet.
+func (j *job) pushFor(p *peer, r *rules.Rules) *question {
+	request := *j.push.Sums
+	request.Latest = p.drawOf(request.Latest, r)
+	return sumsQuestion(j.push.under, &request)
 }
 
 func (j *job) abandon() {
@@ -79,7 +90,7 @@ func (j *job) abandon() {
 // every answer is kept. If the rest will not do, the job is left without an attempt.
 // An attempt that is done may have failed. The only error is the ledger's.
 func (c *Coordinator) drive(j *job, peers []*peer, willDo func([]*peer) bool) (done bool, err error) {
-	r := c.config.Ledger.RulesFor(j.epoch)
+	r := c.rulesOf(j)
 	for {
 		if a := j.attempt; a == nil || a.in.Rules != r || !slices.Equal(a.peers, peers) || a.superseded() {
 			if a != nil && a.superseded() {
@@ -127,6 +138,9 @@ func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error)
 		if in.Around, err = c.config.Ledger.Around(j.epoch); err != nil {
 			return err
 		}
+	}
+	if j == c.regular {
+		in.Outset = &j.outset
 	}
 	in.Prepares = in.Prepares || c.hasSamples(j, in.From)
 	for _, p := range without(c.peers, peers) {

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"slices"
+	"weak"
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
@@ -15,7 +16,11 @@ import (
 const mostKept, keptOverhead = 100_000, 25
 
 // keptVotes lists the epochs whose votes are kept, in the order of their rankings.
-type keptVotes struct{ kept []keptEpoch }
+type keptVotes struct {
+	kept []keptEpoch
+	// encoded has what was stored of the votes that the hub still holds.
+	encoded map[weak.Pointer[whole]]encodedVotes
+}
 
 type keptEpoch struct {
 	epoch  int64

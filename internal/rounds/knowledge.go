@@ -30,6 +30,8 @@ type knowledge struct {
 
 	cuts               ranking.Cuts
 	hasEarlier, hasCut bool
+	// lateCut is the second learning cut.
+	lateCut uint64
 	// hash and doubts are the log's at the cut.
 	hash   uint64
 	doubts ranking.Doubts
@@ -40,8 +42,8 @@ type knowledge struct {
 	moved    map[entries.Digest]*message.Moved
 	// requestsCost is about how many bytes the link has carried for rankings on demand.
 	requestsCost int
-	// whole is nil unless the hub holds all of the votes.
-	whole *whole
+	// whole is nil unless the hub holds all of the votes. fetched is the same, if only rankings on demand may use them.
+	whole, fetched *whole
 }
 
 func newKnowledge(epoch int64, f *frame, v *vocabulary) *knowledge {
@@ -70,14 +72,28 @@ func (k *knowledge) absorbCuts(q *question, answer *message.Answer, window int) 
 		k.cuts, k.hasEarlier = answer.Cuts, true
 		k.cuts.Cut = cut
 	}
-	if q.At() != tally.Final {
+	switch q.At() {
+	case tally.Early:
 		return nil
+	case tally.Late:
+		k.lateCut = answer.Cuts.Cut
+		return tally.CheckCuts(k.cutsAt(tally.Late), window)
+	case tally.Final:
 	}
 	if k.hasCut && k.cuts.Cut != answer.Cuts.Cut {
 		return errContradiction
 	}
 	k.cuts.Cut, k.hash, k.doubts, k.hasCut = answer.Cuts.Cut, answer.Hash, answer.Doubts, true
 	return tally.CheckCuts(k.cuts, window)
+}
+
+// cutsAt returns those of the window at a moment.
+func (k *knowledge) cutsAt(at tally.Moment) ranking.Cuts {
+	cuts := k.cuts
+	if at == tally.Late {
+		cuts.Cut = k.lateCut
+	}
+	return cuts
 }
 
 func (k *knowledge) absorbSums(q *question, reply *bounds.Reply) error {
@@ -100,7 +116,7 @@ func (k *knowledge) absorbSums(q *question, reply *bounds.Reply) error {
 
 // fits reports whether the cuts leave room for a load.
 func (k *knowledge) fits(load tally.Load, at tally.Moment) bool {
-	room, highestValue := tally.Stop(k.cuts, at)-tally.Start(k.cuts), uint64(max(len(k.cuts.Earlier), 1))
+	room, highestValue := tally.Stop(k.cutsAt(at), at)-tally.Start(k.cuts), uint64(max(len(k.cuts.Earlier), 1))
 	return load.Reports <= room && load.Reports <= load.Mass && load.Mass <= load.Reports*highestValue
 }
 

@@ -38,6 +38,11 @@ func (a *attempt) laggards(waiting []int, posed []*question) []*peer {
 			gone = append(gone, a.peers[i])
 		}
 		return gone
+	case len(gone) == 0 && a.fellSilent(waiting, posed):
+		for _, i := range waiting {
+			gone, posed[i].lagsAt = append(gone, a.peers[i]), earlier(posed[i].lagsAt, a.c.now)
+		}
+		return gone
 	case len(gone) > 0 || len(lagging) < len(waiting) || len(waiting) == 0:
 		return gone
 	case a.sitsOutFades(latest):
@@ -57,6 +62,32 @@ func (a *attempt) leavesTheLast(waiting int, q *question) bool {
 		return false
 	}
 	return !a.tentative(q) && c.reached(c.publishBy(j)) && c.reached(j.heard.Add(lagAfter))
+}
+
+// fellSilent reports whether a ranking lacks only the pushes of a few cloudlets whose first packet after the cut is overdue,
+// while the rest of a large fleet has answered. They stand in no queue, and need no more time for their bytes.
+func (a *attempt) fellSilent(waiting []int, posed []*question) bool {
+	const share = 30
+	c, j := a.c, a.job
+	if j != c.regular || j.learns || len(waiting) == 0 || share*len(waiting) > len(a.peers) {
+		return false
+	}
+	return !slices.ContainsFunc(waiting, func(i int) bool {
+		p, q := a.peers[i], posed[i]
+		isPushAtTheCut := q.At() == tally.Final && q.sent.Before(q.due) && !a.tentative(q)
+		return !isPushAtTheCut || !c.reached(earlier(q.lagsAt, p.firstPacketBy(q))) || c.config.Link(p.ID).SilentFor < c.now.Sub(q.due)
+	})
+}
+
+// firstPacketBy returns when the start of an answer, or a spare copy of it, will have come. One that follows a draft is short.
+func (p *peer) firstPacketBy(q *question) time.Time {
+	const packetBytes = 1300
+	trip := max(p.roundTrip(), p.pace().RoundTrip)
+	at := later(q.due.Add(trip/2), q.sent.Add(trip)).Add(2 * grace)
+	if q.draft == nil {
+		at = at.Add(p.crossing(min(q.replyBytes, packetBytes)))
+	}
+	return later(at, q.due.Add(lagAfter))
 }
 
 // outOfReach returns the awaited producers that a revision cannot ask. The others are spared questions that would be in vain.
@@ -145,8 +176,7 @@ func (a *attempt) tentative(q *question) bool {
 	if a.optional || a.job.lesson.counts(q) {
 		return false
 	}
-	committed := a.c.committedScheme()
-	return committed == nil || q.under.Digest != committed.Digest
+	return !a.c.isCommitted(q.under)
 }
 
 // bearsWith reports whether to wait on for overdue producers, up to an epoch more,

@@ -77,7 +77,7 @@ func (c *Coordinator) owed(s *script, p *peer, k *knowledge, r *rules.Rules) (ow
 
 // followsScript reports whether a job's latecomers catch up before they join.
 func (c *Coordinator) followsScript(j *job) bool {
-	return j.script != nil && (j.epoch == c.state.Epoch || c.now.Before(j.openUntil))
+	return j.script != nil && c.isOpen(j)
 }
 
 // catchUp asks the latecomers of a job for what they owe. For the latest ranking it
@@ -96,11 +96,15 @@ func (c *Coordinator) catchUp(j *job) {
 			continue
 		}
 		unasked := slices.DeleteFunc(c.owed(j.script, p, k, r), func(q *question) bool { return p.asking(j.epoch, q.Topic()) != nil })
-		if len(unasked) > 0 && (isLatest || c.mayCatchUp(p)) {
+		switch {
+		case len(unasked) == 0:
+		case isLatest || c.mayCatchUp(p):
 			for _, q := range unasked {
 				c.outbox.post(p, k, q, c.now)
 			}
 			p.caughtUpAt = c.now
+		default:
+			c.keepOpen(j)
 		}
 	}
 }

@@ -229,7 +229,7 @@ func (a *attempt) noteLabels(now *counting) {
 
 // wantBook has a question for all of a cloudlet's votes ask for its book too, unless the hub has a copy.
 func (p *peer) wantBook(q *question) {
-	forAllVotes := q.Sample != nil && q.At() == tally.Final && q.Sample.Stride == 1 && !q.Sample.Unmatched
+	forAllVotes := q.Sample != nil && q.At() == tally.Final && q.Sample.Stride == 1 && !q.Sample.Unmatched && q.Track == 0
 	if lacks := p.book == nil || p.book.Last.Step != p.mark.LastStep; forAllVotes && lacks && p.mark.LastStep != 0 {
 		q.BookLabels = int(min(p.Budget/bookShare, mostLabels/2))
 	}

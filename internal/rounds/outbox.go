@@ -13,6 +13,7 @@ import (
 	"crest/internal/rounds/message"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
 )
 
 const (
@@ -37,9 +38,10 @@ type Message struct {
 // outbox turns questions into messages, bringing each cloudlet's frame and
 // scheme up to date on the way.
 type outbox struct {
-	queue     []posted
-	findScope func(catalog.ScopeID) (*step.Scope, error)
-	withNotes func(*peer, *question)
+	queue       []posted
+	findScope   func(catalog.ScopeID) (*step.Scope, error)
+	withNotes   func(*peer, *question)
+	isCommitted func(*tally.Scheme) bool
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -69,7 +71,7 @@ type posted struct {
 // newOutbox is given the versions of the rules that cloudlets may hold.
 func newOutbox(known []*rules.Rules) *outbox {
 	const keptFrames = 16
-	o := &outbox{withNotes: func(*peer, *question) {}}
+	o := &outbox{withNotes: func(*peer, *question) {}, isCommitted: func(*tally.Scheme) bool { return true }}
 	// These fail only for a size below one.
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
@@ -106,6 +108,17 @@ func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch i
 		s.usedFor[placed.Slot] = max(s.usedFor[placed.Slot], epoch)
 		return placed
 	}
+	placed = o.shortest(s, digest, set)
+	if placed.Slot = slices.Index(s.digests[:], 0); placed.Slot < 0 {
+		s.usedFor[placed.From] = max(s.usedFor[placed.From], 1) // on a new link, keep one that the ledger knows
+		placed.Slot = slices.Index(s.usedFor[:], slices.Min(s.usedFor[:]))
+	}
+	s.digests[placed.Slot], s.usedFor[placed.Slot] = digest, epoch
+	return placed
+}
+
+// shortest returns the shortest update to a set from any on a shelf.
+func (o *outbox) shortest(s *shelf, digest entries.Digest, set entries.Set) (placed message.Placed) {
 	var least *change
 	for slot, held := range s.digests {
 		if from, known := o.sets.Get(held); known {
@@ -118,11 +131,6 @@ func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch i
 		least = o.change(0, nil, digest, set)
 	}
 	placed.Update = least.update()
-	if placed.Slot = slices.Index(s.digests[:], 0); placed.Slot < 0 {
-		s.usedFor[placed.From] = max(s.usedFor[placed.From], 1) // on a new link, keep one that the ledger knows
-		placed.Slot = slices.Index(s.usedFor[:], slices.Min(s.usedFor[:]))
-	}
-	s.digests[placed.Slot], s.usedFor[placed.Slot] = digest, epoch
 	return placed
 }
 
@@ -140,12 +148,12 @@ func (o *outbox) change(held entries.Digest, from entries.Set, wanted entries.Di
 func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) {
 	q.Vocabulary = slices.Index(link.vocabularies[:], v)
 	q.Frame = o.place(&link.frames, f.digest, f.set, q.Epoch)
-	if q.under != nil {
-		usedFor := q.Epoch
-		if q.under.Filtered() {
-			usedFor = 0 // each takes the place of the one before
-		}
-		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, usedFor)
+	switch {
+	case q.under == nil:
+	case q.Track == 0:
+		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, q.Epoch)
+	case link.tracks[q.Track-1] != q.under.Digest:
+		q.Scheme, link.tracks[q.Track-1] = o.bring(link, q.under), q.under.Digest
 	}
 }
 
@@ -157,7 +165,7 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	if link.lastID++; link.lastID == 1 && p.mark.Cut > 0 {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
 	}
-	q.ID = link.lastID
+	q.ID, q.Tentative = link.lastID, q.under != nil && q.Track == 0 && !o.isCommitted(q.under)
 	o.withNotes(p, q)
 	o.placeSets(link, q, into.frame, into.vocabulary)
 	if q.Counts() {
@@ -172,13 +180,13 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	end := settings.End(q.Epoch)
 	q.due = q.Due(settings)
 	rich := p.Budget >= richBudget
-	q.Urgent = (rich || q.Sums != nil) && (end.Sub(now) < urgentWithin || end.Sub(q.due) < urgentWithin)
+	q.Urgent = !q.bulk && (rich || q.Sums != nil) && (end.Sub(now) < urgentWithin || end.Sub(q.due) < urgentWithin)
 	if pending := p.asking(q.Epoch, q.Topic()); pending != nil {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}
 	link.asked = append(link.asked, q)
 	short := !q.BringsSets() && len(q.Scopes.Scopes) == 0
-	o.queue = append(o.queue, posted{p, link, q, (rich || short) && end.Sub(now) < urgentWithin})
+	o.queue = append(o.queue, posted{p, link, q, !q.bulk && (rich || short) && end.Sub(now) < urgentWithin})
 }
 
 // flush encodes the queued questions, and starts their deadlines.

@@ -55,3 +55,36 @@ func TestANewLeaderSendsOnlyTheChangesSinceTheLastRanking(t *testing.T) {
 		t.Errorf("it sent %d bytes, and the whole scheme has %d", changes, whole)
 	}
 }
+
+// A desk shows the IDs of that scheme, and those of any other may yet go to other events.
+func TestACloudletTellsTheCommittedSchemeFromThoseThatAStepOnlyTries(t *testing.T) {
+	r := rules.Default()
+	withEvents := func(n catalog.ID) *step.State {
+		known := &catalog.Catalog{LastID: n}
+		for id := range n {
+			known.Events = append(known.Events, catalog.Event{ID: id + 1, Kind: "fire", Names: []catalog.Name{{Key: fmt.Sprint("pier ", id)}}})
+		}
+		return &step.State{Catalog: known}
+	}
+	responder := NewResponder("p", NewLibrary(), r, Sets{}, nil)
+	for _, turn := range []struct {
+		inLedger, asked, kept catalog.ID
+		isNews                bool
+	}{{1, 1, 1, true}, {1, 2, 1, false}, {1, 1, 1, false}, {3, 2, 1, false}, {3, 3, 3, true}, {3, 1, 3, false}} {
+		ledger := memledger.New(r)
+		ledger.Commit(&ranking.Step{Type: ranking.Learn}, withEvents(turn.inLedger), nil, nil, nil)
+		c := NewCoordinator(Config{Fleet: []Member{{ID: "p", Kbps: 64}}, Ledger: ledger}, benchStart)
+		if err := c.Receive("p", responder.Hello(message.Hello{Log: 1}), benchStart); err != nil {
+			t.Fatal(err)
+		}
+		asked, _ := withEvents(turn.asked).Scheme(r)
+		c.outbox.post(c.peers[0], c.about(c.peers[0], 1, r), sumsQuestion(asked, &bounds.Request{}), benchStart)
+		got, err := responder.Receive(c.Outbox(benchStart)[0].Data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if kept, _ := withEvents(turn.kept).Scheme(r); responder.Sets().Committed.Digest() != kept.Digest || (got.Task.Committed != nil) != turn.isNews {
+			t.Errorf("%+v: it keeps another scheme, or is told of it out of turn", turn)
+		}
+	}
+}

@@ -65,6 +65,8 @@ type session struct {
 	forgot bool
 
 	frames, schemes shelf
+	// tracks holds the scheme of each.
+	tracks [message.Tracks]entries.Digest
 	// vocabularies has nil for one that the hub does not know.
 	vocabularies [2]*vocabulary
 	// unruled is as in the Hello, until a slot is given another vocabulary.
@@ -192,7 +194,7 @@ func (p *peer) receive(data []byte, now time.Time) error {
 	if q.lags(now) && !q.overdue(now) {
 		p.lateAt = now
 	}
-	if !q.replaced && id > 0 && !now.Before(q.due) {
+	if !q.replaced && id > 0 && q.queued == 0 && !now.Before(q.due) {
 		p.timeAnswer(q, len(data), now)
 	}
 	return p.absorb(q, data)
@@ -252,8 +254,8 @@ func (s *session) inOrder(epoch int64, cut uint64) bool {
 
 // absorbEvidence rebuilds the cloudlet's sample from the votes received so far.
 func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Point) error {
-	k := q.into
-	start, stop := tally.Start(k.cuts), tally.Stop(k.cuts, q.Sample.At)
+	k, cuts := q.into, q.into.cutsAt(q.Sample.At)
+	start, stop := tally.Start(cuts), tally.Stop(cuts, q.Sample.At)
 	if !k.fits(e.Load, q.Sample.At) {
 		return errContradiction
 	}
@@ -275,22 +277,29 @@ func (s *session) absorbEvidence(q *question, e *message.Evidence, site *geo.Poi
 		return nil
 	}
 
-	window := tally.Window{Site: site, Cuts: k.cuts, Votes: s.received.votes}
+	window := tally.Window{Site: site, Cuts: cuts, Votes: s.received.votes}
 	drawn := window.SampleFrom(q.Sample.Query(q.under), e.Floor)
 	if len(drawn) != e.Size || len(e.New) > e.Size {
 		return errContradiction
+	}
+	if q.under.Filtered() {
+		drawn = detached(drawn)
 	}
 	k.samples[keyOf(q.Sample, q.under)] = drawn
 	if e.Whole {
 		if q.At() != tally.Final || window.Load(tally.Final) != e.Load {
 			return errContradiction
 		}
-		k.whole = &whole{&window, map[entries.Digest]*tally.Sums{}}
+		if all := (&whole{&window, map[entries.Digest]*tally.Sums{}}); q.Track == 0 {
+			k.whole = all
+		} else {
+			k.fetched = all
+		}
 	}
 	if q.Epoch > s.sampledEpoch {
 		s.sampledEpoch, s.newVotes = q.Epoch, [2]int{0, s.newVotes[0]}
 	}
-	if !q.Sample.Unmatched {
+	if !q.Sample.Unmatched && q.Track == 0 {
 		s.newVotes[0] += len(e.New)
 	}
 	return nil

@@ -69,7 +69,7 @@ func (c *Coordinator) record(j *job) ranking.Step {
 		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: a.in.Prepares, CountsOnly: j.countsOnly,
 	}
 	if j.learns {
-		record.Type, record.Revision = ranking.Learn, 0
+		record.Type, record.Revision, record.Second = ranking.Learn, 0, j.second
 	}
 	for i := range a.peers {
 		producer := a.producer(i)
@@ -97,6 +97,9 @@ func (a *attempt) producer(i int) ranking.StepProducer {
 	producer := ranking.StepProducer{ID: p.ID, BudgetBytes: p.Budget, Cuts: k.cuts, Hash: k.hash, Doubts: k.doubts}
 	if a.job.learns {
 		producer.Cut, producer.Hash, producer.Doubts, producer.Excused = producer.LearnCut, 0, ranking.Doubts{}, slices.Contains(a.excused, p)
+		if a.job.second {
+			producer.Cut = k.lateCut
+		}
 	}
 	producer.Censuses = p.unrecorded(a.counted, producer.Cuts)
 	if a.in.Producers[i].Vocabulary != "" {
@@ -139,8 +142,14 @@ func (c *Coordinator) Committed(p *Proposal) {
 	j := p.job
 	c.steps, c.state = p.Step.Index, p.State
 	c.wake = c.now // no answer is taken in while the ledger is written, so that counts as a stall
+	if j.second {
+		c.rankAgain()
+		return
+	}
 	if j.learns {
 		j.abandon()
+		// After a surge, a cloudlet that is asked before Rank has its samples would send all its votes.
+		c.dense = c.dense && isDense(c.state, c.state.Stride, c.state.Plan.Guards)
 		c.rules, c.regular = p.Rules, &job{epoch: j.epoch, prepares: true, effort: j.effort.afterEnd()}
 		return
 	}

@@ -125,7 +125,7 @@ func (c *Coordinator) pushQuestion(p *peer, k *knowledge, s *tally.Scheme, push 
 		return q
 	}
 	q := sumsQuestion(s, push)
-	if k.whole != nil {
+	if k.whole != nil || k.fetched != nil && s.Filtered() {
 		q.CensusBytes = censusBytes
 	}
 	if link := p.link; link != nil && link.summary != nil {

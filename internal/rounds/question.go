@@ -29,6 +29,11 @@ type question struct {
 	noted uint64
 	// replyBytes is a generous guess at the size of the answer.
 	replyBytes int
+	// A request's question takes a flight of its link, and is queued behind others' for so long.
+	flight flight
+	queued time.Duration
+	// bulk means that it and its answer go without spare packets.
+	bulk bool
 	// replaced means that a later question has taken its place. Its answer may be on its way even so.
 	replaced bool
 	// aside means that it was put to a cloudlet outside the attempt, so no ranking waits for it.
@@ -60,7 +65,7 @@ func (m Member) crossing(bytes int) time.Duration {
 // its declared rate.
 func (p *peer) setDeadline(q *question, size int, now time.Time) {
 	q.sent = now.Add(p.crossing(size))
-	start := slices.MaxFunc([]time.Time{q.due, q.sent.Add(p.crossing(size))}, time.Time.Compare)
+	start := slices.MaxFunc([]time.Time{q.due, q.sent.Add(p.crossing(size))}, time.Time.Compare).Add(q.queued)
 	// The question's own way down is over, as far as it left before it was due.
 	wayDown := min(max(q.due.Sub(q.sent), 0), p.roundTrip()/2)
 	q.lagsAt = start.Add(min(max(lagAfter, p.roundTrip()*5/4-wayDown), patience) + p.crossing(q.replyBytes))

@@ -21,7 +21,10 @@ type Responder struct {
 	library *Library
 
 	frames, schemes slots
-	vocabularies    [2]*Vocabulary
+	committed       committedSet
+	// tracks holds the scheme of each.
+	tracks       [message.Tracks]heldSet
+	vocabularies [2]*Vocabulary
 	// askedIn holds the newest epoch so far when each was last asked by, or zero if it has not been since it came or rested.
 	askedIn [2]int64
 	// partial holds the parcels of a vocabulary so far.
@@ -74,6 +77,8 @@ type Task struct {
 	Reader *tally.Reader
 	// Under is nil if the question does not depend on a scheme.
 	Under *tally.Scheme
+	// Committed is nil unless the question has changed Sets.Committed.
+	Committed *tally.Scheme
 	// Censuses are set by TakeCensuses.
 	Censuses tally.Censuses
 
@@ -104,14 +109,14 @@ func NewResponderWith(id string, library *Library, frame entries.Set, sets Sets,
 	}
 	return &Responder{
 		id: id, library: library, frames: slotsOf(sets.Frames), schemes: slotsOf(sets.Schemes),
-		vocabularies: [2]*Vocabulary{first, kept},
+		vocabularies: [2]*Vocabulary{first, kept}, committed: committedSet{heldSet: heldSet{set: sets.Committed}},
 	}
 }
 
 // ForgetLog keeps only the rules and the schemes. It must follow any rewrite of the log.
 func (r *Responder) ForgetLog() {
 	*r = Responder{
-		id: r.id, library: r.library, frames: r.frames, schemes: r.schemes,
+		id: r.id, library: r.library, frames: r.frames, schemes: r.schemes, committed: r.committed,
 		vocabularies: r.vocabularies, askedIn: r.askedIn, partial: r.partial, readers: r.readers,
 	}
 }
@@ -121,6 +126,7 @@ func (r *Responder) Sets() (sets Sets) {
 	for i := range message.Slots {
 		sets.Frames[i], sets.Schemes[i] = r.frames[i].set, r.schemes[i].set
 	}
+	sets.Committed = r.committed.set
 	return sets
 }
 
@@ -169,6 +175,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	var committed *Task
 	for _, note := range q.Notes {
 		task := &Task{Question: note.Under}
 		if note.Labels == nil {
@@ -176,11 +183,19 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 				return nil, err
 			}
 		}
-		r.notes = append(r.notes, noted{note, task})
+		if r.notes = append(r.notes, noted{note, task}); task.Under != nil && task.Epoch >= r.committed.epoch {
+			committed, r.committed.epoch = task, task.Epoch
+		}
 	}
 	task, err := r.open(q)
 	if err != nil {
 		return nil, err
+	}
+	if isHubsOwn := task.ID != 0 && task.Track == 0; isHubsOwn && task.Under != nil && !task.Tentative {
+		committed = task
+	}
+	if committed != nil && r.committed.follow(committed) {
+		task.Committed = committed.Under
 	}
 	r.tasks[task.key()], task.earlyLook = task, earlyLookOf(r.id, task.Rules.Settings)
 	r.last.asked(task, task.frame)
@@ -204,7 +219,7 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 	r.restOther(q.Vocabulary, q.Epoch)
 
 	if q.HasScheme() {
-		scheme, err := r.schemes.place(q.Scheme, r.library)
+		scheme, err := r.placeScheme(q)
 		if err == nil {
 			task.Under, err = r.library.scheme(task.Rules, scheme)
 		}
@@ -216,6 +231,17 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 		}
 	}
 	return task, nil
+}
+
+func (r *Responder) placeScheme(q *message.Question) (_ heldSet, err error) {
+	if q.Track == 0 {
+		return r.schemes.place(q.Scheme, r.library)
+	}
+	own := &r.tracks[q.Track-1]
+	if q.Scheme.Update != nil {
+		*own, err = r.library.apply(q.Scheme.Update, r.schemes[q.Scheme.From])
+	}
+	return *own, err
 }
 
 // reader returns the same Reader for as long as it gives the same votes.

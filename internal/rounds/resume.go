@@ -18,7 +18,7 @@ const resumeBefore, resumeAfter = 1500 * time.Millisecond, 5 * time.Second
 
 // lastPush is what a Responder needs to resume a push.
 type lastPush struct {
-	// task is the first push of the highest epoch, asked under frame.
+	// task is the push that the highest epoch ended with, or else its first, asked under frame.
 	task  *Task
 	frame entries.Digest
 	// before is the furthest that hubs had known the log to reach then, and reached is that now.
@@ -27,8 +27,15 @@ type lastPush struct {
 
 func (l *lastPush) asked(t *Task, frame entries.Digest) {
 	l.reach(t.Check)
-	if t.Sums != nil && t.Sums.Push != nil && (l.task == nil || t.Epoch > l.task.Epoch) {
+	if t.Sums != nil && t.Sums.Push != nil && t.Track == 0 && (l.task == nil || t.Epoch > l.task.Epoch) {
 		l.task, l.frame, l.before = t, frame, l.reached
+	}
+}
+
+// awaitsCut notes a task that has come before its cut. After a second Learn, that is not the epoch's first push.
+func (l *lastPush) awaitsCut(t *Task) {
+	if l.task != nil && t.Epoch == l.task.Epoch && t.Sums.Push != nil && t.Track == 0 {
+		l.task, l.frame = t, t.frame
 	}
 }
 
@@ -73,6 +80,11 @@ func (c *Coordinator) committedScheme() *tally.Scheme {
 		c.committed.scheme, _ = c.state.Scheme(c.rules)
 	}
 	return c.committed.scheme
+}
+
+func (c *Coordinator) isCommitted(s *tally.Scheme) bool {
+	committed := c.committedScheme()
+	return committed != nil && s.Digest == committed.Digest
 }
 
 // resume awaits the answer to a question in a Hello, if it is of use.

@@ -92,7 +92,10 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	c.askAhead()
 	c.askLeftOut(j) // the push may be new
 	c.askSamples(j.attempt)
-	if !c.reached(c.cutOf(j)) || !done || c.givesWay() || !j.learns && c.awaitsLaggard(j) {
+	if !c.reached(c.cutOf(j)) {
+		return c.learnAgain(j)
+	}
+	if !done || c.givesWay(j) || !j.learns && c.awaitsLaggard(j) {
 		return nil, nil
 	}
 	return c.propose(j), nil
@@ -168,10 +171,23 @@ func (c *Coordinator) musters(a *attempt) bool {
 // awaitsLaggard reports whether a cloudlet that the ranking has been worked out
 // without may still answer in time. A recount takes back only its teachers.
 func (c *Coordinator) awaitsLaggard(j *job) bool {
+	resent := c.resentAt(j)
 	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, message.OfCut)
-		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(c.cutOf(j).Add(resentBy)))
+		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(resent))
 	})
+}
+
+// resentAt returns when the pushes that were lost will have come again. If a full queue has lost much of the fleet's, they come in a stream.
+func (c *Coordinator) resentAt(j *job) time.Time {
+	const share = 10
+	at := c.cutOf(j).Add(resentBy)
+	if cameLate := c.where(func(p *peer) bool { return p.lateAt.After(c.cutOf(j)) }); len(cameLate) > max(few, len(c.peers)/share) {
+		for _, p := range cameLate {
+			at = later(at, p.lateAt.Add(2*grace))
+		}
+	}
+	return at
 }
 
 // askLeftOut puts the latest push to the cloudlets that the job is without. One that joins then
@@ -187,9 +203,7 @@ func (c *Coordinator) askLeftOut(j *job) {
 		k := c.about(p, j.epoch, j.attempt.in.Rules)
 		q := j.attempt.wholeAtOnce(p, k)
 		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
-			request := *j.push.Sums
-			request.Latest = p.drawOf(request.Latest, j.attempt.in.Rules)
-			q = sumsQuestion(j.push.under, &request)
+			q = j.pushFor(p, j.attempt.in.Rules)
 		}
 		if q != nil && k.whole == nil && p.link.holds(k.vocabulary) {
 			q.aside = true

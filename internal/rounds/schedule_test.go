@@ -237,3 +237,18 @@ func TestTheLastOfALargeFleetHoldsNoRankingForItsBytes(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(0))
 	}
 }
+
+// A full queue has lost the pushes of 18 cloudlets, which come again from 1.1 to 1.6 s after the cut.
+func TestARankingWaitsOutAStreamOfResentPushes(t *testing.T) {
+	f := newIdleFleet(t, 40)
+	comes := map[string]time.Time{}
+	for i, p := range f.peers[:18] {
+		p.Kbps, comes[p.ID] = 512, f.settings.End(f.epoch(2)).Add(1100*time.Millisecond+time.Duration(i/3)*100*time.Millisecond)
+	}
+	f.deaf = func(id string, epoch int64) bool {
+		return epoch == f.epoch(2) && !f.clock.Before(f.settings.End(epoch)) && f.clock.Before(comes[id])
+	}
+	if f.runUntil(35 * time.Second); !slices.Equal(f.sizes(2), [][2]int{{40, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(2))
+	}
+}

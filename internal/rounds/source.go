@@ -84,7 +84,7 @@ func sampleOf(p *peer, r *rules.Rules, q tally.Query) *message.Sample {
 func sampleQuestion(p *peer, k *knowledge, r *rules.Rules, q tally.Query) *question {
 	sample := sampleOf(p, r, q)
 	size := int(min(k.likelyVotes(q), uint64(sample.Limit))) * voteBytes
-	if q.Unmatched.Filtered() { // its limit is tight, so a close guess will do
+	if q.Unmatched.Filtered() || q.At == tally.Late { // its limit is tight, so a close guess will do
 		size = min(size, sample.Limit*usualVoteBytes)
 	}
 	return &question{Question: message.Question{Sample: sample}, under: q.Unmatched, replyBytes: size}

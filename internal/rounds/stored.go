@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"weak"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,6 +12,7 @@ import (
 	"crest/internal/base/wire"
 	"crest/internal/rounds/message"
 	"crest/internal/step"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -79,24 +81,49 @@ func (c *Coordinator) storeVotes(j *job, partial bool) {
 		}
 		return
 	}
-	stored, added := c.stored(j.epoch), false
-	for i, p := range j.attempt.peers {
-		k := j.attempt.known[i]
-		if !k.hasVotes() {
-			continue
+	a, encoded := j.attempt, make([]encodedVotes, len(j.attempt.peers))
+	parallel.Each(len(a.peers), func(i int) {
+		if a.known[i].hasVotes() {
+			encoded[i] = c.encodeVotes(a.peers[i], a.known[i], a.result.Scheme)
 		}
-		votes := tally.After(k.whole.window.Votes, tally.Start(k.cuts))
-		votes = votes[:len(votes)-len(tally.After(votes, k.cuts.Cut))]
-		answer := &message.Answer{Cuts: k.cuts, Hash: k.hash, Sample: &message.Evidence{Size: len(votes), New: votes}, Censuses: tally.Censuses{}}
-		for _, closing := range j.attempt.result.Scheme.Needs(k.cuts) {
-			if census := p.censuses[closing.Scope.Digest]; census.Whole() {
-				answer.Censuses[closing.Scope.Digest] = census
-			}
+	})
+	kept := map[weak.Pointer[whole]]encodedVotes{}
+	for votes, e := range c.encoded {
+		if votes.Value() != nil {
+			kept[votes] = e
 		}
-		stored[p.ID] = storedVotes{p.mark.Log, k.frame.digest, k.vocabulary.version, codec(k.reader, p.ID, nil, nil).Encode(allVotes, answer)}
-		added = true
 	}
-	if added {
+	stored, added := c.stored(j.epoch), false
+	for i, p := range a.peers {
+		if k := a.known[i]; k.hasVotes() {
+			stored[p.ID], added = storedVotes{p.mark.Log, k.frame.digest, k.vocabulary.version, encoded[i].answer}, true
+			kept[weak.Make(k.whole)] = encoded[i]
+		}
+	}
+	if c.encoded = kept; added {
 		c.config.Votes.KeepVotes(j.epoch, encodeStored(stored))
 	}
+}
+
+// encodedVotes is the answer of a storedVotes, with the censuses that it holds.
+type encodedVotes struct {
+	answer   []byte
+	censuses tally.Censuses
+}
+
+// encodeVotes does its work once for all of an epoch's revisions, unless they need other censuses.
+func (c *Coordinator) encodeVotes(p *peer, k *knowledge, under *tally.Scheme) encodedVotes {
+	censuses := tally.Censuses{}
+	for _, closing := range under.Needs(k.cuts) {
+		if census := p.censuses[closing.Scope.Digest]; census.Whole() {
+			censuses[closing.Scope.Digest] = census
+		}
+	}
+	if was, ok := c.encoded[weak.Make(k.whole)]; ok && maps.Equal(was.censuses, censuses) {
+		return was
+	}
+	votes := tally.After(k.whole.window.Votes, tally.Start(k.cuts))
+	votes = votes[:len(votes)-len(tally.After(votes, k.cuts.Cut))]
+	answer := &message.Answer{Cuts: k.cuts, Hash: k.hash, Sample: &message.Evidence{Size: len(votes), New: votes}, Censuses: censuses}
+	return encodedVotes{codec(k.reader, p.ID, nil, nil).Encode(allVotes, answer), censuses}
 }

@@ -213,7 +213,12 @@ func (s *session) bestSlot() int {
 // reads by their vocabulary if that has arrived. It keeps to an older one if it has
 // been asked by that, and there is no time to ask again.
 func (c *Coordinator) about(p *peer, epoch int64, r *rules.Rules) *knowledge {
-	f, v, k := c.outbox.frameOf(r), c.vocabularies.of(r), p.epochs[epoch]
+	return c.aboutBy(p, epoch, r, c.vocabularies.of(r))
+}
+
+// aboutBy is about, with a vocabulary in place of the rules' own.
+func (c *Coordinator) aboutBy(p *peer, epoch int64, r *rules.Rules, v *vocabulary) *knowledge {
+	f, k := c.outbox.frameOf(r), p.epochs[epoch]
 	if p.linked() && (!v.ready() || !p.link.holds(v)) {
 		v = p.link.readBy
 	}

@@ -41,20 +41,20 @@ func distinctDevices(drawn []tally.Drawn) bool {
 
 // answer takes in the answer that the cloudlet would give. If that contradicts
 // one that it has given, it is left out of the epoch. Sums go unanswered for want of a census.
-func (k *knowledge) answer(p *peer, q *question) {
-	window := k.whole.window
+func (k *knowledge) answer(p *peer, held *whole, q *question) {
+	window := held.window
 	if q.Sample != nil {
 		k.loads[q.Sample.At] = window.Load(q.Sample.At)
 		k.samples[keyOf(q.Sample, q.under)], _ = window.Sample(q.Sample.Query(q.under), q.Sample.Limit)
 		return
 	}
-	sums := k.whole.sums[q.under.Digest]
+	sums := held.sums[q.under.Digest]
 	if sums == nil {
-		if window.Censuses = p.censuses; k.hasVotes() && !p.canCount(q.under, k.cuts) {
+		if window.Censuses = p.censuses; len(window.Votes) > 0 && !p.canCount(q.under, k.cuts) {
 			return
 		}
 		sums = window.Count(q.under)
-		k.whole.sums[q.under.Digest] = sums
+		held.sums[q.under.Digest] = sums
 	}
 	if k.absorbSums(q, bounds.Answer(sums, q.Sums)) != nil {
 		k.refusal = ranking.Late

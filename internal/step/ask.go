@@ -75,10 +75,8 @@ func (r *run) weighAsked() error {
 	if err != nil {
 		return err
 	}
-	return r.aside(func() error {
-		r.listUnresolved(heavy)
-		return nil
-	})
+	r.listUnresolved(heavy)
+	return nil
 }
 
 // mayTakeAll reports whether the links have room for every unmatched report, and a hub has the memory.
@@ -97,7 +95,7 @@ func (r *run) weighAll() ([]guard.Sum, error) {
 	if err := r.take(tally.Query{At: tally.Final, Stride: 1, Unmatched: r.scheme}); err != nil {
 		return nil, err
 	}
-	if err := r.aside(r.growLeftovers); err != nil {
+	if err := r.growLeftovers(); err != nil {
 		return nil, err
 	}
 	return r.weigh()
@@ -140,11 +138,19 @@ func withProofOf(regular *ranking.Ranking, own []ranking.Unresolved) []ranking.U
 	return append(slices.DeleteFunc(slices.Concat(own, regular.Unresolved), isBound), bound)
 }
 
-func filterOf(q ranking.Query, r *rules.Rules) *tally.Filter {
-	f := &tally.Filter{SouthWest: geo.FromDegrees(q.Box[1], q.Box[0]), NorthEast: geo.FromDegrees(q.Box[3], q.Box[2])}
+// SameReports reports whether two checked queries differ in their length at most.
+func SameReports(a, b ranking.Query) bool { return a.Kind == b.Kind && areaOf(a) == areaOf(b) }
+
+func areaOf(q ranking.Query) tally.Filter {
+	f := tally.Filter{SouthWest: geo.FromDegrees(q.Box[1], q.Box[0]), NorthEast: geo.FromDegrees(q.Box[3], q.Box[2])}
 	if q.Box != (ranking.Box{}) && f.SouthWest == f.NorthEast {
 		f.NorthEast.Lat++ // a box of under a metre is still a box
 	}
+	return f
+}
+
+func filterOf(q ranking.Query, r *rules.Rules) *tally.Filter {
+	f := new(areaOf(q))
 	if q.Kind != "" {
 		f.Kinds = 1 << catalog.NewKinds(r).Number(q.Kind)
 	}
@@ -165,20 +171,7 @@ func (r *run) learnAsked() error {
 	if err := r.take(tally.Query{At: tally.Final, Stride: r.unmatchedStride(most), Unmatched: r.scheme}); err != nil {
 		return err
 	}
-	return r.aside(r.growAsked)
-}
-
-// aside does work that asks the source nothing.
-func (r *run) aside(work func() error) error {
-	if source, ok := r.source.(busySource); ok {
-		return source.Aside(work)
-	}
-	return work()
-}
-
-// busySource is a Source with other work, which learning must not hold up. Aside runs work that asks it nothing.
-type busySource interface {
-	Aside(work func() error) error
+	return r.growAsked()
 }
 
 // growAsked keeps the scheme short, since it must cross the slowest link while somebody waits. A regular

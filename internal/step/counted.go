@@ -41,7 +41,7 @@ func (r *run) loadTrail() (err error) {
 		span = trailEpochs
 	}
 	r.unnoted = r.State.Counted.Unnoted
-	r.trail, err = r.State.Counted.Trail.Unpack(r.words, r.Epoch-span+1)
+	r.trail, err = r.Outset.trailSince(r.Epoch - span + 1)
 	return cmp.Or(err, r.loadScopes())
 }
 
@@ -95,8 +95,12 @@ func (r *run) note(s *tally.Scheme, counts func(*learn.Evidence, catalog.ID) boo
 			readings[i].Vocabulary = trail.VersionOf(p.Vocabulary)
 		}
 	}
+	isCurrent := s.Digest == r.scheme.Digest && r.schemeOf.catalog == r.catalog
+	if isCurrent {
+		r.evidence.match(r.catalog, r.scheme)
+	}
 	events := r.evidence.events
-	if s != r.scheme || r.evidence.added {
+	if !isCurrent {
 		events = parallel.Map(items, func(item learn.Evidence) int { return s.Place(&item.Features, item.Site, item.Held).Event })
 	}
 	for i, event := range events {

@@ -21,8 +21,8 @@ type sparseness []uint64
 // sparsenessOf returns that of the answer to a query. Any cloudlet may hold reports of any district, so one's floor counts for all.
 func (r *run) sparsenessOf(q tally.Query, samples [][]tally.Drawn) sparseness {
 	floor := uint64(1)
-	for i, sample := range samples {
-		floor = max(floor, q.FloorOf(sample, r.Rules.Site(r.Producers[i].ID)))
+	for _, sample := range samples {
+		floor = max(floor, tally.FloorOf(sample))
 	}
 	strides := make(sparseness, len(r.districts.All()))
 	for d := range strides {

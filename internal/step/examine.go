@@ -233,7 +233,7 @@ func (r *run) growBy(heavy []guard.Sum, most int) error {
 // a cloudlet that Learn lacked, the fleet would have to count again for any other.
 func (r *run) holdBack(heavy []guard.Sum) error {
 	if len(heavy) > 0 {
-		return r.deferLight(false)
+		return r.deferLight(r.learning)
 	}
 	if r.teaches && r.addsToLearn() && r.forecast().Guards {
 		return r.deferLight(true)
@@ -256,15 +256,12 @@ func (r *run) weightUnder(guards []guard.Sum) (weight uint64) {
 
 func (r *run) listUnresolved(heavy []guard.Sum) {
 	r.weighLatest()
-	for _, g := range heavy {
-		r.unresolved = append(r.unresolved, describe(g, r.under(g.Key)))
-	}
 	if !r.seenAll() {
-		for _, g := range r.surges(r.least()) {
-			if r.divided[g.Key] {
-				r.unresolved = append(r.unresolved, describe(g, r.under(g.Key)))
-			}
-		}
+		heavy = slices.Concat(heavy, slices.DeleteFunc(r.surges(r.least()), func(g guard.Sum) bool { return !r.divided[g.Key] }))
+	}
+	under := r.under(heavy)
+	for _, g := range heavy {
+		r.unresolved = append(r.unresolved, describe(g, under[g.Key]))
 	}
 	guards := r.unresolved
 	leftovers, doubted := r.leftovers(r.withPatches())
@@ -309,29 +306,40 @@ func shortened(list []ranking.Unresolved, least uint64) []ranking.Unresolved {
 	return list
 }
 
-// under returns the unmatched evidence that a guard holds, the latest first.
-func (r *run) under(key guard.Key) []*learn.Evidence {
-	var keys []guard.Key
-	return slices.DeleteFunc(slices.Concat(r.gained.items, r.evidence.unmatched), func(item *learn.Evidence) bool {
-		keys = guard.All(keys[:0], &item.Features)
-		return !slices.Contains(keys, key)
-	})
+// under returns the unmatched evidence that each of some guards holds, the latest first.
+func (r *run) under(guards []guard.Sum) map[guard.Key][]*learn.Evidence {
+	if len(guards) == 0 {
+		return nil
+	}
+	items, held := slices.Concat(r.gained.items, r.evidence.unmatched), map[guard.Key][]*learn.Evidence{}
+	for i, keys := range guardsOf(items, among(guards)) {
+		for n, key := range keys {
+			if !slices.Contains(keys[:n], key) {
+				held[key] = append(held[key], items[i])
+			}
+		}
+	}
+	return held
 }
 
-// describe gives an unresolved guard a place and a name from its evidence.
+// describe gives an unresolved guard a place from its evidence, and the name that a third of the named evidence begins with, if any.
 func describe(g guard.Sum, items []*learn.Evidence) ranking.Unresolved {
-	u := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}
+	u, uses, named := ranking.Unresolved{Guard: g.Key.String(), Score: g.Score}, map[string]int{}, 0
 	for _, item := range items {
 		if u.Location == nil && item.Source != feature.Nowhere {
 			lat, lon := item.Place.Degrees()
 			u.Location = &ranking.Location{Lat: lat, Lon: lon}
 		}
-		if u.Name == "" && len(item.Phrases) > 0 {
-			u.Name = item.Phrases[0].Text
+		if len(item.Phrases) > 0 {
+			uses[item.Phrases[0].Names[0]]++
+			named++
 		}
-		if u.Location != nil {
-			break
-		}
+	}
+	isUsual := func(item *learn.Evidence) bool {
+		return len(item.Phrases) > 0 && 3*uses[item.Phrases[0].Names[0]] >= named
+	}
+	if i := slices.IndexFunc(items, isUsual); i >= 0 {
+		u.Name = items[i].Phrases[0].Text
 	}
 	return u
 }

@@ -36,19 +36,20 @@ func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
 	}
-	all := r.silencedIn("", r.Before.of("", r.k), now.of("", r.k), r.threshold())
+	describer := r.Before.Catalog.Describer(r.Rules)
+	all := r.silencedIn("", describer, r.Before.of("", r.k), now.of("", r.k), r.threshold())
 	for _, d := range r.districts.All() {
 		k := r.Rules.DistrictK
-		all = append(all, r.silencedIn(d.ID, r.Before.of(d.ID, k), now, now.of(d.ID, k).threshold(k))...)
+		all = append(all, r.silencedIn(d.ID, describer, r.Before.of(d.ID, k), now, now.of(d.ID, k).threshold(k))...)
 	}
 	return all
 }
 
-func (r *run) silencedIn(district string, before, now *Snapshot, bar uint64) (kept []Silenced) {
-	for _, e := range slices.Concat(before.Silenced, r.justSilenced(before, bar)) {
+func (r *run) silencedIn(district string, describer catalog.Describer, before, now *Snapshot, bar uint64) (kept []Silenced) {
+	for _, e := range slices.Concat(before.Silenced, r.justSilenced(describer, before, bar)) {
 		e.District, e.Bar, e.Silent = district, min(e.Bar, bar), maps.Clone(e.Silent)
 		maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !slices.Contains(r.Absent, id) })
-		heir, _ := r.catalog.Resolve(e.ID)
+		heir := r.overlay().Shown(e.ID)
 		if e.Ranked = now.ranks(heir); len(e.Silent) > 0 && e.presumedScore(r.Epoch, int64(r.Rules.Settings.Window), bar) > e.Bar {
 			kept = append(kept, e)
 		}
@@ -57,14 +58,10 @@ func (r *run) silencedIn(district string, before, now *Snapshot, bar uint64) (ke
 	return kept[:min(len(kept), maxLastKnown)]
 }
 
-// justSilenced returns the events of the ranking before that have lost a holder, with the shares of all their holders.
-func (r *run) justSilenced(before *Snapshot, bar uint64) (left []Silenced) {
+// justSilenced returns the events of the ranking before that have lost a holder, with the shares of those holders.
+func (r *run) justSilenced(describer catalog.Describer, before *Snapshot, bar uint64) (left []Silenced) {
 	absent := func(holder int) bool { return slices.Contains(r.Absent, before.Producers[holder]) }
 	gone := slices.DeleteFunc(slices.Clone(before.Events), func(e Shares) bool { return !slices.ContainsFunc(e.Holders, absent) })
-	if len(gone) == 0 {
-		return nil
-	}
-	describer := before.Catalog.Describer(r.Rules)
 	for _, e := range gone {
 		row := ranking.Event{
 			Rank: 1 + slices.IndexFunc(before.Events, func(other Shares) bool { return other.ID == e.ID }),
@@ -75,7 +72,9 @@ func (r *run) justSilenced(before *Snapshot, bar uint64) (left []Silenced) {
 		row.Description, _ = describer.Describe(e.ID)
 		shares := map[string]uint64{}
 		for i, holder := range e.Holders {
-			shares[before.Producers[holder]] = e.Scores[i]
+			if absent(holder) {
+				shares[before.Producers[holder]] = e.Scores[i]
+			}
 		}
 		left = append(left, Silenced{ID: e.ID, Row: row, Epoch: before.Epoch, ClosedBy: e.ClosedBy, Silent: shares, Bar: bar})
 	}
@@ -104,8 +103,8 @@ func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.La
 		if e.District != district || e.Ranked {
 			continue
 		}
-		heir, _ := r.catalog.Resolve(e.ID)
-		if closing, closed := r.catalog.Closing(e.ID); !listed[heir] && (!closed || closing.Seq <= e.ClosedBy) {
+		heir := r.overlay().Shown(e.ID)
+		if closing, closed := r.overlay().Closing(e.ID); !listed[heir] && (!closed || closing.Seq <= e.ClosedBy) {
 			listed[heir] = true
 			list = append(list, ranking.LastKnown{
 				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),

@@ -76,7 +76,16 @@ func (r *run) announceMoves(told []ranking.Change) (owed []ranking.Change) {
 	return owed
 }
 
+// reportsOfLast returns those of the event in the ranking's last place, or 0 if that is empty.
+func (r *run) reportsOfLast() uint64 {
+	if len(r.top.Events) < r.k {
+		return 0
+	}
+	return r.reportsOf(r.scheme.Events[r.top.Events[r.k-1].Index].ID)
+}
+
 // had returns how many reports an event would have without its moves. Those that an unranked one keeps are not counted, so its last reporters stand in.
+// Partial rankings never lower those, so it is taken to keep no more than the last row has.
 func (r *run) had(id catalog.ID) uint64 {
 	had := r.reportsOf(id)
 	for move, reports := range r.moved.Moves {
@@ -85,7 +94,7 @@ func (r *run) had(id catalog.ID) uint64 {
 		}
 	}
 	if isLive := slices.ContainsFunc(r.scheme.Events, func(e catalog.ViewEvent) bool { return e.ID == id }); isLive && r.reportsOf(id) == 0 {
-		return max(had, min(r.State.Reporters[id], had+r.threshold()))
+		return max(had, min(r.State.Reporters[id], had+r.reportsOfLast()))
 	}
 	return had
 }

@@ -49,3 +49,22 @@ func TestWhichMovesAreAnnounced(t *testing.T) {
 		}
 	}
 }
+
+// E-1 once had 160 reporters, and now ranks below a row of 30 reports.
+func TestAMoveIsJudgedByWhatAnUnrankedEventCanStillHave(t *testing.T) {
+	for moved, want := range map[uint64]int{5: 0, 20: 1} {
+		state := &State{Catalog: &catalog.Catalog{Events: []catalog.Event{{ID: 1}, {ID: 2}, {ID: 3}}, LastID: 3}, Reporters: map[catalog.ID]uint64{1: 160}}
+		r := newRun(Input{Rules: rules.Default(), State: state, Epoch: 2}, nil)
+		if err := r.rebuildScheme(); err != nil {
+			t.Fatal(err)
+		}
+		r.k, r.top = 2, Top{All: tally.Load{Reports: 2 * smallLoad}, Events: []Scored{
+			{Index: 1, Sum: tally.Sum{Score: 280}, Members: tally.ByKind{{Reports: 70}}},
+			{Index: 2, Sum: tally.Sum{Score: 120}, Members: tally.ByKind{{Reports: 30}}},
+		}}
+		r.shown, r.moved.Moves = r.top.Events, tally.Moves{{From: 1, To: 2}: moved}
+		if got := r.announceMoves(nil); len(got) != want {
+			t.Errorf("a move of %d reports is announced as %+v", moved, got)
+		}
+	}
+}

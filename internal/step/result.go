@@ -100,7 +100,7 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 			before, from = before.of("", r.k), from.of("", r.k)
 		}
 		// What was ranked before a closing says nothing of the reports that came after it.
-		closing, _ := r.catalog.Closing(id)
+		closing, _ := r.overlay().Closing(id)
 		shownBefore := before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings) || r.lostNeighbourRanks(id) && closing.Epoch <= r.State.LastLost
 		known := from.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
 		if shownBeforeARestore := r.Epoch <= r.State.RankedUntil[id]; !known && !shownBeforeARestore {

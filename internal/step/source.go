@@ -137,7 +137,7 @@ const ampleVotes = 1000
 // for a ranking on demand, and it must leave the budget to the regular ones.
 func (p Producer) LimitFor(q tally.Query, r *rules.Rules) int {
 	switch s := r.Settings; {
-	case q.Unmatched.Filtered():
+	case q.Unmatched.Filtered(), q.At == tally.Late:
 		return min(p.Limit(s)/2, p.LatestLimit(s))
 	case r.Districts != nil && p.budgetedVotes(s) < ampleVotes:
 		// They take two more samples and a longer push, for which a small budget has no room to spare.

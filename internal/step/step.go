@@ -30,6 +30,8 @@ type Input struct {
 	// Archive may be nil unless the rules close an event.
 	Archive *Archive
 	Epoch   int64
+	// Outset may be nil.
+	Outset *Outset
 	// Producers are by rising ID. Absent is the rest of the fleet.
 	Producers []Producer
 	Absent    []string
@@ -68,7 +70,17 @@ func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
 		past = learn.Obey(past, from.Rulings, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
 		past = withReturns(past, in.State.Closings, in.Epoch-1)
 	}
-	return withScopesOf(past, in.State.Catalog), from.Divided
+	if past = withScopesOf(past, in.State.Catalog); in.mayReadByLaterWords() {
+		past = past.WithHindsight(in.State.Catalog)
+	}
+	return past, from.Divided
+}
+
+// mayReadByLaterWords reports whether the words have changed since a past epoch, and a producer does not read by
+// the epoch's own. Its reports may then use names that the epoch's catalog never knew.
+func (in Input) mayReadByLaterWords() bool {
+	return slices.ContainsFunc(in.Producers, func(p Producer) bool { return p.Vocabulary != "" }) &&
+		in.State.ReadBy != in.Rules.Vocabulary().Version
 }
 
 // plan returns the epoch's own plan if it has one, or else the nearest.
@@ -104,7 +116,10 @@ type run struct {
 	learning bool
 
 	catalog *catalog.Catalog
-	divided guard.Divided
+	// overlaid is the overlay of the catalog overlaidOn.
+	overlaid   catalog.Overlay
+	overlaidOn *catalog.Catalog
+	divided    guard.Divided
 	// crowdedIn becomes the next State.Divided.
 	crowdedIn map[guard.Key]int64
 	scheme    *tally.Scheme
@@ -137,7 +152,8 @@ type run struct {
 }
 
 func newRun(in Input, source Source) *run {
-	words := in.Rules.Vocabulary()
+	in.Outset = in.outset()
+	words := in.Outset.words
 	return &run{
 		Input: in, source: source, k: in.Rules.Settings.K, districts: in.Rules.Districts, catalog: in.State.Catalog, words: words, vocabulary: words.Version,
 		divided: guard.Divided{}, crowdedIn: map[guard.Key]int64{}, untold: in.State.Pending, scoping: scoping{schemes: tally.NewSchemes(in.Rules)},
@@ -220,7 +236,7 @@ func Rank(in Input, source Source) (*Result, error) {
 }
 
 func (r *run) settleFrom(divided map[guard.Key]int64) error {
-	if err := r.keepDivided(divided, 0); err != nil {
+	if err := r.firstScheme(divided); err != nil {
 		return err
 	}
 	if r.Prepares {
@@ -349,6 +365,14 @@ func (r *run) rebuildScheme() (err error) {
 type schemeParts struct {
 	catalog *catalog.Catalog
 	divided int
+}
+
+// overlay returns that of the current catalog.
+func (r *run) overlay() catalog.Overlay {
+	if r.overlaidOn != r.catalog {
+		r.overlaid, r.overlaidOn = r.catalog.Overlay(), r.catalog
+	}
+	return r.overlaid
 }
 
 // threshold returns the last ranked score, or 0 if the ranking is not full.

@@ -11,7 +11,7 @@ import (
 	"crest/internal/ops/cluster"
 )
 
-// replaceStolenHub follows docs/deploying.md, when h0 has gone with its disk.
+// replaceStolenHub follows docs/hubs.md, when h0 has gone with its disk.
 func (d *deployment) replaceStolenHub() {
 	d.crest("enrol", "p1", "--kbps", "2000", "--hub", d.hub.URL(), "--token", d.cluster.Token)
 	if p1 := must(config.LoadCloudlet(d.path("p1.json"))); p1.HTTP != d.address(10) || p1.Cluster != d.cluster.ID {

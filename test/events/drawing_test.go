@@ -1,11 +1,13 @@
 package events
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -160,4 +162,35 @@ func TestAPinFarFromItsCloudletStandsUnlessOthersContradictIt(t *testing.T) {
 			s.wantAt(s.rank().Events[0], 100, scene)
 		}
 	}
+}
+
+// Learning first sees a ninth of the reports. These draws leave a pair of pins alone at the flood's edge, or a chain of homes without power.
+func TestAThinFirstSampleMakesNoEventOfAFloodsEdgeOrOfHouseholds(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{94, 104, 20, 67, 147, 377} {
+		if r := floodAmongHouseholds(t, seed).rank(); len(ofKind(r, "flood")) != 1 || r.Events[1].Kind != "fire" || r.Events[2].Reporters > 5 {
+			t.Errorf("with seed %d, %s", seed, brief(r))
+		}
+	}
+}
+
+func TestScatteredHomesWithoutPowerAreNoWideOutage(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if r := floodAmongHouseholds(t, 8).rank(); r.Events[1].Kind != "fire" || r.Events[2].Reporters > 5 {
+		wrong = errors.New(brief(r))
+	}
+	knownbug.Always(t, "households-make-an-outage", wrong)
+}
+
+func floodAmongHouseholds(t *testing.T, seed uint64) *scene {
+	s := newScene(t, 1)
+	s.random = rand.New(rand.NewPCG(seed, 3))
+	for _, n := range []int{1, 8} {
+		s.say(165*n, "our street is flooded", within(1500, at(6000, 5000)))
+		s.say(8*n, "fire at Cypress School", within(40, at(6400, 5300)))
+		s.say(330*n, "we have no power|our roof collapsed|we need food|a tree fell on our car|we smell a gas leak|we need insulin", within(10_000, origin))
+		s.late = true
+	}
+	return s
 }

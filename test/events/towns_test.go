@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"crest/internal/model/rules"
@@ -79,5 +80,33 @@ func TestAnAddressTakesNoReportsFromItsTownsEvent(t *testing.T) {
 				s.want(r, "rescue", 20)
 			})
 		}
+	}
+}
+
+func TestTwoMapsPointsForOneTownAreOneRow(t *testing.T) {
+	const needs = "Water needed in Belle Rive|Water and food needed in Belle Rive"
+	s := newScene(t, 1, belleRive...)
+	s.others(20, 20)
+	s.say(30, needs, within(0, at(-400, 130)))
+	s.say(28, needs, within(0, at(410, -270)))
+	s.say(3, needs, within(0, at(-610, -730)))
+	s.say(6, "Water needed at Oak School|Water and food needed at Oak School", within(0, at(300, 700)))
+	for range 2 {
+		if town := s.want(s.rank(), "water", 61, 6)[0]; town.ExtentM < 1000 || !strings.HasSuffix(town.Title, "Belle Rive") {
+			t.Errorf("want all of Belle Rive, got %+v", town)
+		}
+	}
+}
+
+func TestScenesOnExactPointsOfOneTownStayApart(t *testing.T) {
+	for kind, text := range map[string]string{
+		"rescue": "We are trapped in Belle Rive|We are trapped and hungry in Belle Rive",
+		"fire":   "Fire in Belle Rive|Fire and smoke, road blocked in Belle Rive",
+		"water":  "Water needed at NAME School, Belle Rive|Water and food needed at NAME School, Belle Rive",
+	} {
+		s := newScene(t, 1, belleRive...)
+		s.say(8, strings.ReplaceAll(text, "NAME", "Oak"), within(0, at(-400, 130)))
+		s.say(6, strings.ReplaceAll(text, "NAME", "Cypress"), within(0, at(410, -270)))
+		s.want(s.after(2), kind, 8, 6)
 	}
 }

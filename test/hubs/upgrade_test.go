@@ -63,6 +63,21 @@ func TestAHubAndACloudletThatWereAwayUpgradeThemselves(t *testing.T) {
 	r.finish()
 }
 
+func TestARestoredHubSaysThatItHasLostTheFleetsRelease(t *testing.T) {
+	t.Parallel()
+	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 1), clustertest.BuildRelease(t, "v2", 101)
+	r.await(0, complete)
+	r.mustCrest("upgrade", next)
+	r.awaitVersion(0, "v2")
+	backup := r.backup()
+	r.kill(0)
+	r.replaceDisk(0, t.TempDir())
+	r.restore(backup)
+	r.awaitTrouble(0, health.OtherRelease, true)
+	r.mustCrest("upgrade", next)
+	r.awaitTrouble(0, health.OtherRelease, false)
+}
+
 // standIn builds a program that passes for crest until it is to run a node.
 func standIn(t *testing.T, afterRehearsal string) string {
 	dir := t.TempDir()

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/lab/sim"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -153,7 +155,26 @@ func (f *follower) followReports(o *central.Outcome) {
 	}
 }
 
-// TestFaultsMoveNoIDUnannounced runs storms through the rounds, and replays their steps to follow the reports.
+// followStorm runs one through the rounds, and replays its steps to follow the reports.
+func followStorm(t *testing.T, world string, seed uint64) (*sim.Result, follower) {
+	s := newStorm(t, world, seed, 12+int(seed%5)*6, *stormReports)
+	result, err := sim.Run(s.scenario(t, seed))
+	must(t, err)
+	steps := &ranking.Steps{Steps: result.Steps, Rules: map[string]*rules.Rules{result.Steps[0].Rules: s.rules}}
+	f := follower{last: map[reportKey]counted{}}
+	must(t, central.Follow(s.file(), steps, f.see))
+	return result, f
+}
+
+func TestAnEventThatHasDwindledLosesNoReportsUnannounced(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	if _, f := followStorm(t, "highlands", 9124); len(f.unannounced) > 0 {
+		wrong = errors.New(f.unannounced[0])
+	}
+	knownbug.Always(t, "dwindled-event-splits-unannounced", wrong)
+}
+
 func TestFaultsMoveNoIDUnannounced(t *testing.T) {
 	var mu sync.Mutex
 	reshaped, shared := 0, 0
@@ -166,12 +187,7 @@ func TestFaultsMoveNoIDUnannounced(t *testing.T) {
 		world := worlds[seed%uint64(len(worlds))]
 		t.Run(fmt.Sprint(world, seed), func(t *testing.T) {
 			t.Parallel()
-			s := newStorm(t, world, seed, 12+int(seed%5)*6, *stormReports)
-			result, err := sim.Run(s.scenario(t, seed))
-			must(t, err)
-			steps := &ranking.Steps{Steps: result.Steps, Rules: map[string]*rules.Rules{result.Steps[0].Rules: s.rules}}
-			f := follower{last: map[reportKey]counted{}}
-			must(t, central.Follow(s.file(), steps, f.see))
+			result, f := followStorm(t, world, seed)
 			for _, move := range f.unannounced {
 				t.Error(move)
 			}

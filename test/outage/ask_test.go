@@ -135,6 +135,56 @@ func TestARankingOnDemandOutlivesTheLeader(t *testing.T) {
 	}
 }
 
+func TestSixtyFourCommandersAskAtOnce(t *testing.T) {
+	r := start(t, plan{hubs: 3, epoch: "6s"})
+	r.busyRegion()
+	// Two cloudlets then have too many votes to send, and the third has few.
+	for i := range 25 {
+		r.tellAtOnce(i%2*third, regionalFire(i), 480)
+	}
+	r.settled()
+	const commanders, firstFire = 64, 60
+	crowd := func(reach float64, mayLack bool, meanwhile func()) {
+		leader := r.leader()
+		r.hub = (leader + 1) % 3
+		var asking sync.WaitGroup
+		answers, boxes, answered := make([]published, commanders), make([]string, commanders), make(chan bool, commanders)
+		for i := range commanders {
+			fire := regionalFire(firstFire + i)
+			boxes[i] = fmt.Sprintf("%g,%g,%g,%g", fire.lon-reach, fire.lat-reach, fire.lon+reach, fire.lat+reach)
+			asking.Go(func() {
+				defer func() { answered <- true }()
+				status, body := r.request(http.MethodGet, "/v1/rankings/latest?bbox="+boxes[i], "")
+				if p := &answers[i]; json.Unmarshal(body, p) != nil || status != http.StatusOK {
+					t.Errorf("commander %d got %d: %s", i, status, body)
+				} else if !p.Complete && !mayLack || p.Complete && (len(p.Events) != 1 || p.at(fire).Reporters != regionalReporters) {
+					t.Errorf("commander %d got %v", i, p)
+				}
+			})
+		}
+		<-answered
+		meanwhile()
+		asking.Wait()
+		for i := 0; i < commanders && !t.Failed(); i += 21 {
+			flags := []string{"--bbox", boxes[i]}
+			for _, m := range answers[i].Missing {
+				flags = append(flags, "--without", m.ID)
+			}
+			r.wantCentral(answers[i], flags...)
+		}
+	}
+	crowd(0.01, false, func() {})
+	var heal func()
+	leader := r.nodes.Hubs[r.leader()]
+	crowd(0.02, true, func() {
+		heal = kill(r, far)
+		r.kill(leader)
+	})
+	heal()
+	leader.Revive()
+	r.settled()
+}
+
 // How soon requests spend a budget depends on the machine, so the simulator's test of this makes sure that they do.
 func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 	r := start(t, plan{epoch: "6s", slowBudget: 12_000})

@@ -59,7 +59,7 @@ func TestNoLullOrCutUndoesASplit(t *testing.T) {
 		north crowd
 		split func(*story)
 	}{
-		"by place": {crowd{text: south.text, northM: 100, spreadM: 1}, func(s *story) { s.splitAt("E-1", 100, 0) }},
+		"by place": {crowd{text: south.text, northM: 100, spreadM: 1}, func(s *story) { s.splitAt(100, 0) }},
 		"by name":  {crowd{text: "Fire at Tiluma Market, in Osprey Library", spreadM: 1}, func(s *story) { s.splitOff("E-1", "Osprey Library") }},
 	} {
 		for _, cut := range []bool{false, true} {

@@ -23,7 +23,7 @@ func TestASplitThatIsRuledInABlackoutIsAnnouncedAsOneSplit(t *testing.T) {
 		}
 		next()
 		next()
-		s.splitAt("E-1", 0, 60)
+		s.splitAt(0, 60)
 		s.cut["p0"], s.cut["p1"] = true, true
 		next()
 		clear(s.cut)

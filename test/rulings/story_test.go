@@ -137,9 +137,9 @@ func (s *story) rule(action rules.Action, events ...string) uint64 {
 
 func (s *story) undo(seq uint64) uint64 { return s.make(rules.Ruling{Action: rules.Undo, Undoes: seq}) }
 
-func (s *story) splitAt(event string, northM, eastM int64) uint64 {
+func (s *story) splitAt(northM, eastM int64) uint64 {
 	lat, lon := origin.Move(eastM, northM).Degrees()
-	return s.make(rules.Ruling{Action: rules.Split, Events: []string{event}, Lat: &lat, Lon: &lon})
+	return s.make(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon})
 }
 
 func (s *story) splitOff(event, name string) uint64 {

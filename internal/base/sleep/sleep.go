@@ -19,3 +19,9 @@ func For(ctx context.Context, d time.Duration) bool {
 
 // Until is For, up to a time.
 func Until(ctx context.Context, t time.Time) bool { return For(ctx, time.Until(t)) }
+
+// Tick is For, up to the clock's next multiple of gap. Loops that only look for work then wake together,
+// and waking an idle process costs more than such a look.
+func Tick(ctx context.Context, gap time.Duration) bool {
+	return For(ctx, gap-time.Duration(time.Now().UnixNano())%gap)
+}

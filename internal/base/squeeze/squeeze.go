@@ -30,6 +30,8 @@ type Model struct {
 	many [1 << manyBits]counter
 	history
 	mixers [TextFields][stages]weights
+	// warmed keeps the compiler from leaving out warm.
+	warmed byte
 }
 
 const fewBits, manyBits = 12, 13
@@ -65,6 +67,17 @@ func (m *Model) BeginReading(data []byte, mostBytes int) {
 	for range 4 {
 		m.shiftIn()
 	}
+	m.warmed = warm(m.few[:]) + warm(m.many[:]) + warm(m.past[:]) + warm(m.places[:])
+}
+
+// warm brings a table into the cache. A hub reads a thousand streams in turn, and
+// would else wait for memory at nearly each bit, since that decides what is read next.
+func warm[T counter | byte | uint16](table []T) (sum byte) {
+	const perCacheLine = 32
+	for i := 0; i < len(table); i += perCacheLine {
+		sum += byte(table[i])
+	}
+	return sum
 }
 
 // Failed reports whether what is being read is malformed. The stream cannot go on then.

@@ -2,6 +2,7 @@ package squeeze
 
 import (
 	"encoding/hex"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -51,4 +52,33 @@ func FuzzReading(f *testing.F) {
 			t.Errorf("it has read %d bytes", len(got))
 		}
 	})
+}
+
+// BenchmarkAFleetsStreams reads two texts from each of many streams in turn, as a hub does, so that no model is in the cache.
+func BenchmarkAFleetsStreams(b *testing.B) {
+	const streams = 4000
+	words, dice := strings.Fields(primer), rand.New(rand.NewPCG(1, 1))
+	writers, readers, messages := make([]*Model, streams), make([]*Model, streams), make([][]byte, b.N)
+	for i := range streams {
+		writers[i], readers[i] = New(), New()
+	}
+	for n := range messages {
+		m := writers[n%streams]
+		m.BeginWriting()
+		for range 2 {
+			var text string
+			for range 16 {
+				text += words[dice.IntN(len(words))] + " "
+			}
+			m.Text(Prose, text)
+		}
+		messages[n], _ = m.End()
+	}
+	b.ResetTimer()
+	for n, data := range messages {
+		m := readers[n%streams]
+		m.BeginReading(data, 1000)
+		m.Text(Prose, "")
+		m.Text(Prose, "")
+	}
 }

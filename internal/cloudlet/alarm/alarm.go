@@ -73,7 +73,7 @@ type Alarm struct {
 	Options
 	// DayLow, if it is set before Answer, reports whether most of a daily cap is spent.
 	DayLow func() bool
-	// Near, if it is set then, means that packets cost nothing, so no message waits for others.
+	// Near, if it is set then, means that packets cost nothing, so no message waits for others, and no backlog is paced.
 	Near bool
 
 	// reports are the log, or else held.
@@ -84,6 +84,7 @@ type Alarm struct {
 	reading    atomic.Pointer[tally.Reader]
 	session    atomic.Pointer[session]
 	visitors   visitors
+	authors    authors
 	departures departures
 	naming     naming
 	complaints rate.Sometimes
@@ -131,7 +132,7 @@ func New(o Options) *Alarm {
 	a, share := &Alarm{Options: o, reports: o.Log}, int(o.Uplink.BudgetBytes/longRunShare)
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
-	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]caller{}, map[uint64]span{}, map[uint64]time.Time{}
+	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]called{}, map[uint64]span{}, map[uint64]time.Time{}
 	a.unsent.bySender = map[uint64][]written{}
 	a.departures.left, a.departures.watched = seqSet{}, map[uint64]bool{}
 	a.complaints.Interval = time.Minute
@@ -173,6 +174,9 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func()
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
 	}
+	if a.Near {
+		s.pace.SetLimit(rate.Inf)
+	}
 	for _, m := range cursor.Marks {
 		if m.Seq > s.scanned && has(m) {
 			s.scanned, s.told = m.Seq, m.Seq
@@ -208,29 +212,33 @@ func (a *Alarm) mark(seq uint64) call.Mark {
 
 func shortMark(seq, hash uint64) call.Mark { return call.Mark{Seq: seq, Hash: uint64(uint32(hash))} }
 
+// batchSize counts bytes before compression.
+type batchSize struct{ room, all, longRuns int }
+
 // nextBatch returns nil if there is nothing to tell yet. It needs the session's lock.
-func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, full bool, _ error) {
+func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, size batchSize, _ error) {
 	a.paceLongRuns(now)
 	b := &call.Batch{Parted: s.parted}
-	room, size := a.batchBytes, 0
+	size.room = a.batchBytes
 	quiet, _ := a.timing()
 	if quiet {
-		room = min(room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
+		size.room = min(size.room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
 	}
-	for overhead := batchOverhead; size < room; {
-		it, longRun := s.queue.take(!quiet && a.longRuns.TokensAt(now) > batchOverhead)
+	// Long runs fill a batch and pay for it afterwards. One call at a time would spend most of their share on headers.
+	longRunsMayGo := !quiet && a.longRuns.TokensAt(now) > batchOverhead
+	for size.all < size.room {
+		it, longRun := s.queue.take(longRunsMayGo && size.longRuns < a.longRuns.Burst())
 		if it == nil {
 			break
 		}
 		c, seqs, err := a.callOf(r, it)
 		if err != nil {
-			return nil, false, err // the hub begins again from its cursor
+			return nil, size, err // the hub begins again from its cursor
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
 		cost := c.Bytes() + min(c.More, maxDone)
-		if size += cost; longRun {
-			a.longRuns.ReserveN(now, min(cost+overhead, a.longRuns.Burst()))
-			overhead = 0
+		if size.all += cost; longRun {
+			size.longRuns += cost
 		}
 	}
 	through := s.scanned
@@ -241,7 +249,7 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, f
 		through = min(through, s.unsure[i]-1)
 	}
 	if len(b.Calls) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
-		return nil, false, nil
+		return nil, size, nil
 	}
 	s.batched = slices.Clone(b.Done)
 	b.Done = slices.DeleteFunc(b.Done, func(seq uint64) bool { return seq <= through })
@@ -257,7 +265,7 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, f
 	if s.ofLog != nil {
 		a.held.withoutSeqs(b, s.ofLog)
 	}
-	return b, size >= room, nil
+	return b, size, nil
 }
 
 // timing says whether a cut is near, and when the next slot begins. The whole fleet has the same
@@ -304,4 +312,11 @@ func (a *Alarm) paceLongRuns(now time.Time) {
 	}
 	a.longRuns.SetLimitAt(now, rate.Limit(perSecond))
 	a.longRuns.SetBurstAt(now, share)
+}
+
+// chargeLongRuns takes their part of a frame of so many bytes from their share.
+func (a *Alarm) chargeLongRuns(size batchSize, frameBytes int, now time.Time) {
+	for owed := (frameBytes + batchOverhead) * size.longRuns / max(size.all, 1); owed > 0; owed -= a.longRuns.Burst() {
+		a.longRuns.ReserveN(now, min(owed, a.longRuns.Burst()))
+	}
 }

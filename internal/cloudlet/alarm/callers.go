@@ -2,7 +2,9 @@ package alarm
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"maps"
 	"slices"
@@ -30,7 +32,7 @@ type plea struct {
 }
 
 func callerOfOne(got *reading) caller {
-	return caller{kinds: got.Kinds, pleas: []plea{{got.Trouble(), got.Phrases}}, first: got.Seq, last: got.Received}
+	return caller{kinds: got.Kinds, pleas: []plea{{got.Trouble(), got.Phrases}}, first: got.Seq}
 }
 
 // endedBy reports whether a message plainly ends every one of a device's calls that it may be about.
@@ -56,20 +58,41 @@ type caller struct {
 	kinds feature.KindSet
 	// pleas are its different calls. Past mostPleas it is a desk or a flood, and no message ends them.
 	pleas []plea
-	// first is the seq of its first call and firstAt its time, and last is the time of its last.
-	first         uint64
-	firstAt, last time.Time
+	// first is the seq of its first call.
+	first uint64
 	// claimed is the earliest time that any of its calls gives, or else has.
 	claimed time.Time
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
 }
 
+// called is what is kept of a caller. There may be very many, so their pleas are read again when a message may end them.
+type called struct {
+	kinds feature.KindSet
+	first uint64
+	// These are in Unix microseconds: the times of its first and last call, and as in caller.
+	firstAt, last, claimed int64
+	pleas                  []loggedPlea
+}
+
+// loggedPlea is where the log has a plea, and a hash that tells it from the caller's others.
+type loggedPlea struct{ seq, sum uint64 }
+
+func logged(got *reading) loggedPlea {
+	var sum maphash.Hash
+	sum.SetSeed(seed)
+	maphash.WriteComparable(&sum, got.Trouble())
+	for _, p := range got.Phrases {
+		maphash.WriteComparable(&sum, p.Text)
+	}
+	return loggedPlea{got.Seq, sum.Sum64()}
+}
+
 // callers are the devices that have called at this cloudlet, by SenderKey. Reading a report again changes nothing here.
 type callers struct {
 	// mu lets cover run beside the one reader of the log, which holds it to change byKey.
 	mu    sync.Mutex
-	byKey map[uint64]caller
+	byKey map[uint64]called
 	// since, unless zero, is the time from which it has every call up to the report that is being read.
 	since time.Time
 	// pruneAt is the size at which it next forgets the oldest.
@@ -81,22 +104,15 @@ func (c *callers) note(got *reading) {
 	if sender == 0 {
 		return
 	}
-	known := c.byKey[sender]
-	if known.first == 0 || got.Seq < known.first {
-		known.first = got.Seq
+	at, claimed, plea := got.Received.UnixMicro(), got.claimed().UnixMicro(), logged(got)
+	known, there := c.byKey[sender]
+	if !there {
+		known = called{first: got.Seq, firstAt: at, last: at, claimed: claimed}
 	}
-	if known.firstAt.IsZero() || got.Received.Before(known.firstAt) {
-		known.firstAt = got.Received
-	}
-	if got.Received.After(known.last) {
-		known.last = got.Received
-	}
-	if claimed := got.claimed(); known.claimed.IsZero() || claimed.Before(known.claimed) {
-		known.claimed = claimed
-	}
-	same := func(p plea) bool { return p.trouble == got.Trouble() && slices.Equal(p.places, got.Phrases) }
-	if len(known.pleas) <= mostPleas && !slices.ContainsFunc(known.pleas, same) {
-		known.pleas = append(known.pleas, plea{got.Trouble(), got.Phrases})
+	known.first, known.firstAt = min(known.first, got.Seq), min(known.firstAt, at)
+	known.last, known.claimed = max(known.last, at), min(known.claimed, claimed)
+	if len(known.pleas) <= mostPleas && !slices.ContainsFunc(known.pleas, func(p loggedPlea) bool { return p.sum == plea.sum }) {
+		known.pleas = append(known.pleas, plea)
 	}
 	known.kinds |= got.Kinds
 	c.mu.Lock()
@@ -112,8 +128,9 @@ func (c *callers) cover(sender, seq uint64, at time.Time) bool {
 	return called && known.first <= seq && (follows(at, known.firstAt) || follows(at, known.last))
 }
 
-func follows(word, called time.Time) bool {
-	return !word.Before(called) && word.Sub(called) < call.FollowFor
+func follows(word time.Time, calledMicros int64) bool {
+	after := word.Sub(time.UnixMicro(calledMicros))
+	return after >= 0 && after < call.FollowFor
 }
 
 // prune forgets those who called long before a time, whenever there are twice as many.
@@ -124,7 +141,7 @@ func (c *callers) prune(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	oldest := now.Add(-keptFor)
-	maps.DeleteFunc(c.byKey, func(_ uint64, known caller) bool { return known.last.Before(oldest) })
+	maps.DeleteFunc(c.byKey, func(_ uint64, known called) bool { return known.last < oldest.UnixMicro() })
 	if !c.since.IsZero() && c.since.Before(oldest) {
 		c.since = oldest
 	}
@@ -141,19 +158,39 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 		return caller{}, false, err
 	}
 	from := got.Received.Add(-call.FollowFor)
-	known, called = a.callers.byKey[sender]
-	isLater := known.first < got.Seq
+	kept, called := a.callers.byKey[sender]
+	isLater := kept.first < got.Seq
 	if got.Report.CarriedTo(a.Producer) { // its seq says only when it was imported
-		isLater = isLater && !got.Received.Before(known.firstAt)
+		isLater = isLater && got.Received.UnixMicro() >= kept.firstAt
 	}
-	if called && isLater && known.last.After(from) {
+	if called && isLater && kept.last > from.UnixMicro() {
+		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed)}
 		var err error
-		if got.Over.Retracts() {
+		if got.Over != nil {
+			known.pleas, err = a.readPleas(r, kept.pleas)
+		}
+		if err == nil && got.Over.Retracts() {
 			known.wroteSince, err = a.wroteSinceCalling(r, got, known.first)
 		}
 		return known, true, err
 	}
 	return caller{}, a.visitors.wrote(sender, leadTime(&got.Saved)), nil
+}
+
+// readPleas returns none if one is damaged or lost. The message then travels at once, and ends nothing.
+func (a *Alarm) readPleas(r reader, kept []loggedPlea) (pleas []plea, _ error) {
+	for _, p := range kept {
+		saved, err := a.reports.Get(p.seq)
+		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		got := r.read(saved)
+		got.Danger = true // It was a call, whatever newer rules make of it.
+		pleas = append(pleas, plea{got.Trouble(), got.Phrases})
+	}
+	return pleas, nil
 }
 
 // wroteSinceCalling reports whether a sender's last message before got, but for other all-clears of a call, is no call. first is the seq of a call of theirs.
@@ -221,7 +258,7 @@ func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)
 	const chunk = 200
 	for passed := false; through > 0 && !passed; through -= min(through, chunk) {
 		err := a.reports.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
-			if !saved.Received.IsZero() && saved.Received.Before(from) {
+			if savedBefore(&saved, from) {
 				passed = true
 			} else {
 				each(saved)
@@ -338,7 +375,7 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error
 		isCall bool
 	}
 	var theirs []message
-	err := a.scanSince(a.visitors.add(list, a.now()), a.reports.Head(), func(saved store.Saved) {
+	err := a.authors.search(a.reports, a.visitors.add(list, a.now()), named, func(saved store.Saved) {
 		saved = a.stamped(saved)
 		isTheirs := func(name uint64) bool { return named[name] && a.visitors.wrote(name, leadTime(&saved)) }
 		if slices.ContainsFunc(namesOf(&saved.Report), isTheirs) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -74,4 +75,34 @@ func TestALinkThatDeliversNothingTakesLittleAndItsCallsCountAsWaiting(t *testing
 	if wait := must(b.alarm.sendIfDue(s, send, true)); wait == 0 || queued > 1500 || b.alarm.Waiting() != pleas {
 		t.Errorf("the link has %d bytes, and %d calls wait", queued, b.alarm.Waiting())
 	}
+}
+
+func TestAFloodSpendsItsShareOnCallsAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget, flood, mostBytesEach = 12_000, 600, 60
+		b := newBench(t)
+		b.Uplink.BudgetBytes = budget
+		b.restart()
+		var reports []report.Report
+		for n := range flood {
+			reports = append(reports, at("desk", trapped, float64(500*n)))
+		}
+		b.save(reports...)
+		tap, began, calls, bytes := newTap(t.Context(), b.alarm, b.cursor), time.Now(), 0, 0
+		for calls < flood {
+			must(0, b.alarm.hear(tap.session, (&call.News{Confirmed: tap.frames}).Encode()))
+			must(0, b.alarm.sendFrame(t.Context(), tap.session, func(frame []byte) (int64, error) {
+				tap.frames++
+				if batch := must(tap.codec.Decode(frame)).Batch; batch != nil {
+					calls, bytes = calls+len(batch.Calls), bytes+len(frame)+batchOverhead
+				}
+				return 0, nil
+			}))
+		}
+		// Beside its rate it has a full bucket to begin with, a batch on credit, and its first usualRun calls.
+		epochs := int(time.Since(began) / b.Rules().Settings.Epoch())
+		if share := budget / longRunShare; bytes > (epochs+3)*share || epochs*share > flood*mostBytesEach {
+			t.Errorf("%d calls took %d bytes and %d epochs", calls, bytes, epochs)
+		}
+	})
 }

@@ -86,6 +86,18 @@ func TestABareAddressGoesOnFromTheLastMessage(t *testing.T) {
 	}
 }
 
+func TestAnAddressAfterAGraveSecondMessageIsShownInBothRows(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(ticks("ana", "Help, trapped at 9 Elm Street", ""), ticks("ana", trapped, ""), ticks("ana", "My mother cannot breathe", ""), says("ana", "18 Cypress Lane", "555 0101"))
+	var got []string
+	for _, row := range d.settle() {
+		got = append(got, row.Name+"|"+row.LatestText)
+	}
+	if want := []string{"9 Elm Street|", "|18 Cypress Lane", "|18 Cypress Lane", "18 Cypress Lane|"}; !slices.Equal(got, want) {
+		t.Errorf("the rows are %q", got)
+	}
+}
+
 func TestALaterWordThatIsTakenBackLeavesItsRow(t *testing.T) {
 	d := newBoard(newBench(t))
 	d.save(ticks("a", trapped, ""), pinned(says("a", "18 Cypress Lane", "1"), 0, 10))

@@ -84,11 +84,12 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 		return min(scanGap, slotLeft), nil
 	}
 
-	f, full := &call.Frame{Standing: s.offers.standing}, false
-	if f.Batch, full, err = a.nextBatch(s, r, now); err != nil {
+	batch, size, err := a.nextBatch(s, r, now)
+	if err != nil {
 		return 0, err
 	}
-	if !full {
+	f := &call.Frame{Standing: s.offers.standing, Batch: batch}
+	if size.all < size.room {
 		s.rest(f.Batch != nil)
 	}
 	if ridesAlong := mayName && f.Batch != nil && now.Sub(s.offers.lastAt) >= namesGap*2/3; namesDue || ridesAlong {
@@ -101,6 +102,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	f.Confirm = f.Batch != nil && (a.held != nil || isAwaited || s.sinceAsking >= s.window()/2)
 	data := s.codec.Encode(f)
 	end, err := send(data)
+	a.chargeLongRuns(size, len(data), now)
 	s.noteSent(f, s.batched, len(data), end, now)
 	s.offers.standing = nil
 	return 0, err

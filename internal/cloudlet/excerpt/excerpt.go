@@ -63,12 +63,20 @@ type Server struct {
 	packed  []byte
 }
 
+var errUnsettled = errors.New("its log waits for its mirror or for a repair")
+
+// Passes reports whether a Server's refusal, of which a link carries only the text, may end by itself.
+func Passes(refusal error) bool { return refusal.Error() == errUnsettled.Error() }
+
 // Answer is a dispatch.Handler.
 func (s *Server) Answer(_ context.Context, question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	after, through, offset, most := r.Uint(), r.Uint(), int(r.UintUpTo(mostBytes)), int(r.UintUpTo(mostBytes))
 	if r.End() != nil || through <= after || through-after > MostReports {
 		return nil, wire.ErrMalformed
+	}
+	if mode, _ := s.Log.Mode(); mode != store.Numbering {
+		return nil, errUnsettled
 	}
 	hash, err := s.Log.Hash(through)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 
 	_ "crest/internal/base/seeded"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/dispatch"
 	"crest/internal/model/report"
 )
 
@@ -51,6 +52,23 @@ func TestPiecesOfAnySizeGiveTheReportsAsTheLogReadsThem(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestALogThatIsShortIsAskedAgainOnlyWhileItsMirrorMayRestoreIt(t *testing.T) {
+	log, err := store.OpenMirrored(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer log.Close()
+	for _, waits := range []bool{true, false} {
+		_, err := (&Server{Log: log}).Answer(t.Context(), Question{Through: 5}.Encode(100))
+		if err == nil || Passes(dispatch.Refusal(err.Error())) != waits {
+			t.Errorf("waits=%t, and the refusal is %v", waits, err)
+		}
+		if err := log.Resume(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
 }
 
 func FuzzUnpack(f *testing.F) {

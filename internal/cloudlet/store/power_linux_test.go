@@ -58,4 +58,30 @@ func TestPowerCutLosesNothingAcknowledged(t *testing.T) {
 	if cut, err := s.CutAt(t.Context(), end); cut != 100 || err != nil {
 		t.Errorf("cut = %d, %v", cut, err)
 	}
+	t.Run("unnoticed, if it also damages the newest root", powerCutDamagesNewestRoot)
+}
+
+func powerCutDamagesNewestRoot(t *testing.T) {
+	for _, together := range []int{1, 20, 300} {
+		image := filepath.Join(t.TempDir(), "disk")
+		run(t, "mkfs.ext4", "-q", image, "64M")
+		volume := mountImage(t, image)
+		dir, witness := filepath.Join(volume, "store"), WithWitness(filepath.Join(volume, "witness"), "p0")
+		s, err := Open(dir, witness)
+		must(t, err)
+		fill(t, s, 10)
+		fill(t, s, together)
+		run(t, "cp", image, image+".cut")
+		must(t, s.Close())
+		run(t, "umount", volume)
+		run(t, "mount", "-o", "loop", image+".cut", volume)
+		overwrite(t, s, func(image []byte) { clear(newestRoot(image)) })
+		s, err = Open(dir, witness)
+		must(t, err)
+		all, _ := scanAll(s)
+		if _, lacking := s.Identity(); lacking != (len(all) < 10+together) {
+			t.Errorf("%d of %d reports are left, lacking=%t", len(all), 10+together, lacking)
+		}
+		must(t, s.Close())
+	}
 }

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,5 +96,35 @@ func TestAMigrationThatMeetsDamageLosesNothingUnnoticed(t *testing.T) {
 			t.Errorf("with damage at %d, %d reports are left: %v", at, len(got), err)
 		}
 		must(t, s.Close())
+	}
+}
+
+var releasedFolders = []string{"log-068a042", "log-62bce8a", "log-e62e221", "held-068a042", "held-62bce8a", "held-e62e221"}
+
+func wantMigrated(t *testing.T, dir string, want []Saved) {
+	t.Helper()
+	s := openStore(t, dir)
+	got, err := scanAll(s)
+	must(t, errors.Join(err, s.Close()))
+	same := func(a, b Saved) bool {
+		return a.Report.Origin.ID == b.Report.Origin.ID && reflect.DeepEqual(a.Report.Words(), b.Report.Words())
+	}
+	if len(want) == 0 || !slices.EqualFunc(got, want, same) {
+		t.Errorf("%d reports have become %d, or have changed", len(want), len(got))
+	}
+}
+
+func TestAMigrationThatWasKilledBeginsAgain(t *testing.T) {
+	for _, name := range releasedFolders {
+		whole := openStore(t, released(t, name))
+		want, err := scanAll(whole)
+		must(t, errors.Join(err, whole.Close()))
+		draft := readLog(t, whole.dir)
+		for _, written := range []int{0, 5000, len(draft) / 2, len(draft) - 1, len(draft)} {
+			dir := released(t, name)
+			incoming := filepath.Join(dir, incomingDir)
+			must(t, errors.Join(os.MkdirAll(incoming, 0o700), os.WriteFile(filepath.Join(incoming, logFile), draft[:written], 0o600)))
+			wantMigrated(t, dir, want)
+		}
 	}
 }

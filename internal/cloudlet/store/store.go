@@ -52,7 +52,7 @@ var (
 		"send the report again without them")
 	ErrDiskFull = errors.New("the cloudlet's disk is full; ask its operator to free space, then send the report again")
 	ErrNoClock  = errors.New("the cut cannot be placed: reports near it were saved without the hub's time")
-	ErrCorrupt  = errors.New("the report log is damaged; check the disk, and see docs/reports.md if the cloudlet does not repair it")
+	ErrCorrupt  = errors.New("the report log is damaged; check the disk, and see docs/cloudlets.md if the cloudlet does not repair it")
 	ErrNotFound = errors.New("not in this cloudlet's log")
 	ErrInUse    = errors.New("another process is using the folder; stop it, or give each cloudlet its own folder")
 	ErrClosed   = errors.New("the cloudlet is shutting down; try again when it is back")

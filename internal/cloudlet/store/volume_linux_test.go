@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -86,5 +87,33 @@ func TestAFullVolumeStopsNoStartAndNoCut(t *testing.T) {
 	saveText(t, s, "after", 1)
 	if info, err := os.Stat(filepath.Join(dir, ballastFile)); err != nil || info.Size() != ballastBytes {
 		t.Errorf("the ballast is not back: %v", err)
+	}
+}
+
+func TestAMigrationOnANearlyFullVolumeIsWholeOrChangesNothing(t *testing.T) {
+	volume, ok := storetest.SmallVolume(t)
+	if !ok {
+		return
+	}
+	dir, filler := filepath.Join(volume, "store"), filepath.Join(volume, "filler")
+	for _, name := range releasedFolders {
+		want, err := scanAll(openStore(t, released(t, name)))
+		must(t, errors.Join(err, os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(released(t, name)))))
+		before := readLog(t, dir)
+		_ = os.WriteFile(filler, make([]byte, 17<<20), 0o600) // It takes what there is.
+		full, err := os.Stat(filler)
+		must(t, err)
+		for free := int64(0); ; free += 16 << 10 {
+			must(t, os.Truncate(filler, full.Size()-free))
+			s, err := Open(dir)
+			if err == nil {
+				must(t, errors.Join(s.Close(), os.Remove(filler)))
+				break
+			}
+			if !bytes.Equal(readLog(t, dir), before) {
+				t.Fatalf("%s, %d bytes free: the log has changed, and the start fails: %v", name, free, err)
+			}
+		}
+		wantMigrated(t, dir, want)
 	}
 }

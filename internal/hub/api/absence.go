@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"slices"
 
 	"crest/internal/hub/redact"
@@ -58,12 +57,18 @@ func (s *server) absenceOf(id catalog.ID, latest *ranking.Ranking) *absence {
 		}
 		return byRuling(reopening, newest.Rulings[order.Seq-1])
 	}
-	// Its district's ranking is the last that an event leaves.
-	if d, _ := known.Describe(id, inForce); eventIn(latest, id.String()) == nil {
-		latest = cmp.Or(latest.OfDistrict(d.District), latest)
+	lastKnown := latest.LastKnown
+	d, _ := known.Describe(id, inForce)
+	if own := latest.OfDistrict(d.District); own != nil && eventIn(latest, id.String()) == nil {
+		// The ranking that is easier to enter is the last that an event leaves. For a city's events that is the region's.
+		lastKnown = slices.Concat(own.LastKnown, lastKnown)
+		ownBar, _ := s.lastScore(own)
+		if bar, _ := s.lastScore(latest); ownBar <= bar {
+			latest = own
+		}
 	}
-	if i := slices.IndexFunc(latest.LastKnown, func(e ranking.LastKnown) bool { return e.ID == id.String() }); i >= 0 {
-		return &absence{Reason: cloudletMissing, Cloudlets: latest.LastKnown[i].Missing}
+	if i := slices.IndexFunc(lastKnown, func(e ranking.LastKnown) bool { return e.ID == id.String() }); i >= 0 {
+		return &absence{Reason: cloudletMissing, Cloudlets: lastKnown[i].Missing}
 	}
 	if sudden := s.suddenLoss(id.String(), latest); sudden != nil {
 		return sudden

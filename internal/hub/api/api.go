@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/hub/access"
@@ -97,6 +98,8 @@ type Options struct {
 	Failure func(now time.Time) *ranking.Failure
 	// Troubles, if set, lists what is wrong with the hubs and cloudlets, the gravest first.
 	Troubles func() []health.Trouble
+	// LoadingCalls, if set, reports whether a node has yet to read some of the calls that it holds.
+	LoadingCalls func() bool
 	// Cluster, if set, gives the cluster's identity.
 	Cluster func() Identity
 	// Clock, if set, says whether the machine's wall clock has jumped, and
@@ -128,9 +131,9 @@ type server struct {
 	turns   limiter
 	sharing sharing
 	crier   crier
+	places  atomic.Pointer[knownPlaces]
 
-	districtCounts districtCounts
-	metrics        http.Handler
+	metrics http.Handler
 }
 
 // New returns the API with the board. A stream of rankings ends only with its
@@ -140,6 +143,9 @@ func New(o Options) http.Handler {
 	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
 	s.sharing.waiting = map[readerKey]func() (*body, error){}
 	s.metrics = s.newMetrics()
+	if s.Calls != nil && len(s.newestRules().Districts.All()) > 0 { // so that the count is ready when a failover brings the boards
+		s.Calls.CountsByDistrict(s.newestRules(), s.Ledger.FixedSites(), 0)
+	}
 	byPath, guards := map[string]methods{}, s.guards()
 	for _, r := range s.routes() {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])

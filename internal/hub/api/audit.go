@@ -48,7 +48,7 @@ func (s *server) getExcerpt(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, "through must be from 1 to %d above after", excerpt.MostReports)
 	}
 	piece, err := s.Cloudlets.Excerpt(r.Context(), id, excerpt.Question{After: after, Through: through, Offset: int(offset)})
-	if refusal, refused := errors.AsType[dispatch.Refusal](err); refused {
+	if refusal, refused := errors.AsType[dispatch.Refusal](err); refused && !excerpt.Passes(refusal) {
 		return fail(http.StatusConflict, "%s cannot give those reports: %s", id, health.Printable(string(refusal), 300))
 	} else if err != nil {
 		return fail(http.StatusServiceUnavailable, "%v; ask again", err)

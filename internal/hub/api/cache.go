@@ -15,7 +15,7 @@ const (
 	keptPages     = 256
 	keptCallPages = 256
 	keptEditions  = 4096
-	keptAnswers   = 64
+	keptAnswers   = 256
 )
 
 // caches hold what many readers ask for. Each entry is checked against its

@@ -56,6 +56,7 @@ func (s *server) countCalls() (counts callCounts, waiting []waitingCalls) {
 	}
 	var queues map[string]int
 	counts.Counts, queues = s.Calls.Counts()
+	counts.Partial = counts.Partial || s.LoadingCalls != nil && s.LoadingCalls()
 	for _, producer := range slices.Sorted(maps.Keys(queues)) {
 		if member, _ := s.Ledger.Member(producer); !s.hasLeft(member) {
 			waiting, counts.Waiting = append(waiting, waitingCalls{producer, queues[producer]}), counts.Waiting+queues[producer]
@@ -116,7 +117,7 @@ func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 	rules, _ := s.Ledger.NewestRules()
-	places, now := rules.Gazetteer(), s.Now()
+	places, now := s.gazetteerOf(rules), s.Now()
 	for i := range rows {
 		row := &rows[i]
 		row.Relocate(places)

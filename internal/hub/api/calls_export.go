@@ -54,7 +54,7 @@ func (s *server) exportCalls(f callsFormat) handler {
 		var sink io.WriteCloser
 		for first, between := true, ""; first || q.After != ""; first = false {
 			_, err := s.turns.prepare(r, func() (*body, error) {
-				if counts, _ := s.Calls.Counts(); counts.Partial { // a file has no way to say so
+				if counts, _ := s.countCalls(); counts.Partial { // a file has no way to say so
 					return nil, calls.ErrBehind
 				}
 				found, err := s.findCalls(r, q)

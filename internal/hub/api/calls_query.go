@@ -34,7 +34,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	order, isOrder := callOrders[asked.Get("order")]
 	newest, _ := s.Ledger.NewestRules()
 	q.Query = calls.Query{
-		Box: area.Box, Site: s.Ledger.FixedSites(), Places: newest.Gazetteer(), Kind: asked.Get("kind"), Order: order, Now: s.Now(), History: shortHistory,
+		Box: area.Box, Site: s.Ledger.FixedSites(), Rules: newest, Places: s.gazetteerOf(newest), Kind: asked.Get("kind"), Order: order, Now: s.Now(), History: shortHistory,
 	}
 	if len(text) <= maxSearchBytes {
 		q.Search = calls.NewSearch(text)
@@ -51,8 +51,10 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	case q.Kind != "" && q.Kind != call.UnreadKind && !slices.Contains(kindNames(newest), q.Kind):
 		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
 	}
-	if q.Within, err = s.areaAskedFor(r); err != nil {
+	if q.Districts, err = s.districtsAskedFor(r); err != nil {
 		return q, err
+	} else if len(q.Districts) > 0 {
+		s.callsByDistrict() // the count also finds each small district's rows
 	}
 	states := "open,acknowledged"
 	if asked.Get("since") != "" { // a closing is a change too

@@ -80,7 +80,7 @@ type headlines struct {
 
 func (s *server) headlines() headlines {
 	newest, _ := s.Ledger.NewestRules()
-	return headlines{s.Ledger.Latest(), newest, len(s.Ledger.Changes(0)), len(s.Ledger.Hidings()), s.Ledger.Handlings()}
+	return headlines{s.Ledger.Latest(), newest, int(s.Ledger.LastChange()), len(s.Ledger.Hidings()), s.Ledger.Handlings()}
 }
 
 func (s *server) cryDecisions(ctx context.Context, changed <-chan struct{}, told headlines) {

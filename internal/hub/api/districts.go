@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"slices"
 
+	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/district"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -23,15 +25,29 @@ type districtSummary struct {
 	Reporters uint64            `json:"reporters"`
 	LastKnown int               `json:"last_known"`
 	Top       *ranking.Reaching `json:"top,omitempty"`
+	// OpenCalls is nil until they have been counted.
+	OpenCalls *int `json:"open_calls,omitempty"`
+	// Border has rings of latitude and longitude, if it is asked for.
+	Border [][][2]float64 `json:"border,omitempty"`
 }
 
 func (s *server) getDistricts(r *http.Request) (any, error) {
 	newest, _ := s.Ledger.NewestRules()
 	latest := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{})
 	all := []districtSummary{}
+	var called map[string]calls.Counts
+	if counts, _ := s.countCalls(); s.Calls != nil && !counts.Partial && len(newest.Districts.All()) > 0 {
+		called = s.callsByDistrict()
+	}
 	for _, d := range newest.Districts.All() {
 		own := cmp.Or(latest.OfDistrict(d.ID), &ranking.Ranking{})
 		summary := districtSummary{ID: d.ID, Name: d.Name, Missing: []string{}, Events: len(own.Events), LastKnown: len(own.LastKnown)}
+		if r.URL.Query().Has("borders") {
+			summary.Border = borderOf(d)
+		}
+		if called != nil {
+			summary.OpenCalls = new(called[d.ID].Open)
+		}
 		for _, e := range own.Events {
 			if summary.Reporters += e.Reporters; summary.Top == nil {
 				if redacted(r) {
@@ -57,6 +73,29 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 	}
 	all = slices.DeleteFunc(all, func(d districtSummary) bool { return !holderOf(r).Districts.Cover(d.ID) })
 	return map[string]any{"epoch": latest.Epoch, "districts": all}, nil
+}
+
+// borderOf leaves out each bend and island of under a hundredth of the district's width.
+func borderOf(d district.District) (border [][][2]float64) {
+	rings := slices.Concat(d.Polygons...)
+	var widthM int64
+	for _, p := range slices.Concat(rings...) {
+		widthM = max(widthM, p.Distance(rings[0][0]))
+	}
+	for _, ring := range rings {
+		var kept [][2]float64
+		var last geo.Point
+		for i, p := range ring {
+			if i == 0 || p.Distance(last) >= widthM/100 {
+				lat, lon := p.Degrees()
+				kept, last = append(kept, [2]float64{lat, lon}), p
+			}
+		}
+		if len(kept) >= 3 {
+			border = append(border, kept)
+		}
+	}
+	return border
 }
 
 // partAskedFor returns a revision's ranking of the district in a request's path, or of the whole region if that has none.

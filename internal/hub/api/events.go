@@ -3,7 +3,6 @@ package api
 import (
 	"errors"
 	"net/http"
-	"slices"
 	"strings"
 
 	"crest/internal/hub/gallery"
@@ -80,7 +79,7 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 		ID:      id.String(),
 		Samples: append([]gallery.Sample{}, s.Gallery.Samples(uint64(current))...),
 		Photos:  photoLinks(shown), HiddenPhotos: photoLinks(hidden),
-		Lineage: s.lineage(id.String()),
+		Lineage: s.Ledger.ChangesOf(id.String()),
 	}
 	if current != id {
 		reply.MergedInto = current.String()
@@ -142,14 +141,4 @@ func (s *server) addLateness(reply *event, id string) error {
 func (s *server) weight(kind string, epoch int64) uint64 {
 	kinds := catalog.NewKinds(s.Ledger.RulesFor(epoch))
 	return kinds.Of(kinds.Number(kind)).Weight
-}
-
-func (s *server) lineage(id string) []ranking.Change {
-	lineage := []ranking.Change{}
-	for _, c := range s.Ledger.Changes(0) {
-		if slices.Contains(c.From, id) || slices.Contains(c.To, id) {
-			lineage = append(lineage, c)
-		}
-	}
-	return lineage
 }

@@ -7,6 +7,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -195,18 +196,8 @@ func (s *screen) watch(ctx context.Context) {
 // are on 25 events' pages, or show the calls of 25 events, 8 kinds or 20 searches. Its CPU includes the boards' own and that of indexing.
 func BenchmarkBoards(b *testing.B) {
 	h, journal := millionHub(b)
-	server := httptest.NewServer(h)
-	defer server.Close()
-	ctx, cancel := context.WithTimeout(b.Context(), 40*time.Second)
-	defer cancel()
-	var running sync.WaitGroup
-	screens, client := make([]screen, readers), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers}}
-	began, before := time.Now(), cpuTime(syscall.RUSAGE_SELF)
-	for i := range screens {
-		const urgent = "/v1/calls?order=urgent"
-		s, n := &screens[i], i/10
-		*s = screen{client: client, url: server.URL, token: apitest.CommanderToken, page: urgent}
-		switch {
+	watchBoards(b, h, journal, func(i int, s *screen) {
+		switch n := i / 10; {
 		case i%10 == 7:
 			s.page = fmt.Sprint("/v1/events/E-", 1+n%25)
 		case i%10 == 8:
@@ -218,6 +209,42 @@ func BenchmarkBoards(b *testing.B) {
 		case i%3 == 0:
 			s.token = apitest.ViewerToken
 		}
+	})
+}
+
+// BenchmarkParishes is the same for the boards of 64 districts, whose calls differ a hundredfold.
+func BenchmarkParishes(b *testing.B) {
+	const districts, parish = 64, `{"type": "Feature", "id": "d%d", "geometry": {"type": "Polygon", "coordinates": [[[%[2]f, %[4]f], [%[3]f, %[4]f], [%[3]f, %[5]f], [%[2]f, %[5]f]]]}}`
+	h, journal := millionHub(b)
+	edge := func(n int) float64 { return (math.Pow(14, float64(n)/8) - 1) / 13 }
+	var parishes, tokens []string
+	for n := range districts {
+		parishes = append(parishes, fmt.Sprintf(parish, n, -91+2.06*edge(n%8), -91+2.06*edge(n%8+1), 29+0.9*edge(n/8), 29+0.9*edge(n/8+1)))
+	}
+	h.do(http.MethodPut, "/v1/rules/districts", `{"type": "FeatureCollection", "features": [`+strings.Join(parishes, ",")+"]}")
+	for n := range districts {
+		tokens = append(tokens, h.newToken(fmt.Sprintf(`{"name": "d%d", "role": "commander", "districts": ["d%[1]d"]}`, n)))
+	}
+	for strings.Contains(h.getAs(tokens[0], "/v1/calls?limit=1"), `"partial"`) { // as a hub counts when it starts
+		time.Sleep(100 * time.Millisecond)
+	}
+	watchBoards(b, h, journal, func(i int, s *screen) { s.token = tokens[i%districts] })
+}
+
+const urgent = "/v1/calls?order=urgent"
+
+func watchBoards(b *testing.B, h *hub, journal *madeUpJournal, choose func(i int, s *screen)) {
+	server := httptest.NewServer(h)
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(b.Context(), 40*time.Second)
+	defer cancel()
+	var running sync.WaitGroup
+	screens, client := make([]screen, readers), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: readers}}
+	began, before := time.Now(), cpuTime(syscall.RUSAGE_SELF)
+	for i := range screens {
+		s := &screens[i]
+		*s = screen{client: client, url: server.URL, token: apitest.CommanderToken, page: urgent}
+		choose(i, s)
 		running.Go(func() {
 			if sleep.For(ctx, time.Duration(i)*10*time.Millisecond) { // they open within ten seconds
 				s.watch(ctx)

@@ -106,6 +106,7 @@ var parameters = map[string][]string{
 	"GET /v1/incidents":           {"status", "ranked", "district", "limit", "after", "pinned"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
+	"GET /v1/districts":           {"borders"},
 	"GET /v1/alerts.atom":         {"district"},
 	"GET /v1/search":              {"q"},
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit", "have"}),

@@ -106,13 +106,20 @@ func (s *server) checkDistricts(ids ...string) error {
 	return nil
 }
 
-// areaAskedFor returns nil for the whole region.
-func (s *server) areaAskedFor(r *http.Request) (holds func(geo.Point) bool, _ error) {
-	asked, err := s.districtsAskedFor(r)
-	if newest := s.newestRules(); !asked.All() {
-		holds = func(p geo.Point) bool { return asked.Cover(newest.Districts.HomeOf(p)) }
+// knownPlaces is the gazetteer of some rules.
+type knownPlaces struct {
+	of *rules.Rules
+	*rules.Gazetteer
+}
+
+// gazetteerOf spares each request the hashing of the rules, which takes a millisecond.
+func (s *server) gazetteerOf(r *rules.Rules) *rules.Gazetteer {
+	known := s.places.Load()
+	if known == nil || known.of != r {
+		known = &knownPlaces{r, r.Gazetteer()}
+		s.places.Store(known)
 	}
-	return holds, err
+	return known.Gazetteer
 }
 
 // eventsOf returns a function that says whether an event, under any of its IDs, has its home in some districts.
@@ -192,7 +199,7 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 	}
 	return s.withCalls(func(http.ResponseWriter, *http.Request) error {
 		newest := s.newestRules()
-		places, site := newest.Gazetteer(), s.Ledger.FixedSites()
+		places, site := s.gazetteerOf(newest), s.Ledger.FixedSites()
 		for _, named := range asked.Calls {
 			row, err := s.Calls.Row(named.ID, 0, 0)
 			if err != nil {

@@ -184,3 +184,37 @@ func TestADistrictsPartOfAProvisionalRankingIsProvisional(t *testing.T) {
 		}
 	}
 }
+
+func TestADistrictComesWithItsOpenCallsAndItsBorder(t *testing.T) {
+	h := twoDistricts(t)
+	limited := h.newToken(`{"name": "limited", "role": "viewer", "districts": ["ours"]}`)
+	var seen string
+	for !strings.Contains(seen, "open_calls") {
+		seen = h.as(limited, http.MethodGet, "/v1/districts?borders", "").Body.String()
+	}
+	if !strings.Contains(seen, `"open_calls":1,"border":[[[29`) || strings.Contains(seen, "theirs") {
+		t.Errorf("it gets %s", seen)
+	}
+}
+
+func TestAnEventThatOnlyTheRegionRankedIsMissingWithItsCloudlet(t *testing.T) {
+	h := twoDistricts(t)
+	e := lt.Next(h.ledger, lt.Epoch+3, "Fire at ours School", "Fire at theirs School")
+	gone := e.Ranking.Events[1]
+	e.State.Catalog.Events[1] = catalog.Event{ID: 2, Kind: "fire", Shape: []catalog.Disc{{Centre: geo.FromDegrees(30.5, -90)}}}
+	e.Ranking.Events, e.Ranking.Districts = e.Ranking.Events[:1], []ranking.District{{ID: "ours"}, {ID: "theirs"}}
+	e.Ranking.LastKnown = []ranking.LastKnown{{Event: gone, Missing: []string{"p1"}}}
+	h.Publish(e)
+	if seen := h.get("/v1/events/E-2"); !strings.Contains(seen, `"why_not":{"reason":"missing","cloudlets":["p1"]}`) {
+		t.Errorf("it gives %s", seen)
+	}
+}
+
+func TestANodeThatStillReadsItsCallsSaysSoAndGivesNoFile(t *testing.T) {
+	made := apitest.New(t, 2)
+	made.LoadingCalls = func() bool { return true }
+	h := serveHub(t, made)
+	if seen, file := h.get("/v1/calls?q=elm"), h.do(http.MethodGet, "/v1/calls.csv", ""); !strings.Contains(seen, `"partial":true`) || file.Code != http.StatusServiceUnavailable {
+		t.Errorf("it gives %s, and the file a %d", seen, file.Code)
+	}
+}

@@ -71,9 +71,7 @@ func (s *server) summary(latest *ranking.Ranking, reader access.Holder) summary 
 		}
 		now.Latest = &edition{latest.Epoch, latest.Revision, latest.Complete, coverage(latest)}
 	}
-	if changes := s.Ledger.Changes(0); len(changes) > 0 {
-		now.Changes = changes[len(changes)-1].Seq
-	}
+	now.Changes = s.Ledger.LastChange()
 	return now
 }
 

@@ -86,7 +86,7 @@ func TestTheBasemapIsDrawnOrItsFaultNamed(t *testing.T) {
 	b.screenshot("basemap.png")
 }
 
-// streetMap sets the map up as docs/board.md says.
+// streetMap sets the map up as docs/technicians.md says.
 func streetMap(r *rig) {
 	hub := r.Hubs[0]
 	path := hub.Command[slices.Index(hub.Command, "--config")+1]

@@ -29,11 +29,11 @@ func districts(r *rig) {
 	b.until("!$('#view').innerText.includes('Pelican') && $('#past').hidden")
 	b.screenshot("district.png")
 	b.click("#view a", "Its calls")
-	b.sees("#view", "in district low", "12 Elm Street")
+	b.sees("#view", "in Lower <Bayou>", "12 Elm Street")
 	b.until("!$('#view').innerText.includes('Oak Avenue')")
 	b.visit("#/district/low")
 	b.click(".event a", "Heron School")
-	b.sees("#view", "Why it is number 1 in district low")
+	b.sees("#view", "Why it is number 1 in Lower <Bayou>")
 	b.click("#view button", "Update")
 	b.until("$('#question [name=owner]').value = 'Engine 4'")
 	b.click("#question button", "Update")
@@ -41,13 +41,15 @@ func districts(r *rig) {
 	b.click("#view a", "its district")
 	b.sees(".event", "Engine 4")
 	b.click("#view a", "Its briefing")
-	b.sees(".briefing", "Briefing for Lower <Bayou>", "Heron School", "Engine 4")
+	b.sees(".briefing", "Briefing for Lower <Bayou>", "1 open in Lower <Bayou>", "Heron School", "Engine 4")
 	b.until("!$('.briefing').innerText.includes('Pelican')")
 
 	r.links[south].Set(netem.Shape{Cut: true})
 	b.click("nav a", "Districts")
 	b.sees("tbody tr:first-child", "Lower <Bayou>", "Silent", "last known")
 	b.screenshot("districts.png")
+	b.click("nav a", "Briefing")
+	b.sees(".briefing", "Districts (2)", "Silent")
 }
 
 // A token that is limited to one district has a whole board of it, through a failover and a cut link.

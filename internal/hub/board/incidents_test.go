@@ -1,11 +1,17 @@
 package board_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
+	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"crest/internal/hub/api"
+	"crest/internal/hub/api/apitest"
 	"crest/internal/model/ranking"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
@@ -90,4 +96,48 @@ func pinsAndWeights(r *rig) {
 	b.click("#view button", "Close incident")
 	b.click("#question button", "Close incident")
 	engineer.sees(".card.pinned", "1 pinned incident")
+}
+
+func TestEveryPageOfIncidentsCanBeRead(t *testing.T) {
+	t.Parallel()
+	hub := api.New(storm(t, 2).Options)
+	for mile := range 12 {
+		filing := httptest.NewRequest(http.MethodPost, "/v1/incidents", strings.NewReader(fmt.Sprintf(`{"id": "%d", "text": "Breach at mile %d."}`, mile, mile)))
+		filing.Header.Set("Authorization", "Bearer "+apitest.CommanderToken)
+		hub.ServeHTTP(httptest.NewRecorder(), filing)
+	}
+	shortPages := func(w http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); r.URL.Path == "/v1/incidents" {
+			query.Set("limit", "10")
+			r.URL.RawQuery = query.Encode()
+		}
+		hub.ServeHTTP(w, r)
+	}
+	b := openAt(t, serve(t, http.HandlerFunc(shortPages)).URL, apitest.CommanderToken)
+	b.sees(".card.pinned", "12 pinned incidents")
+	b.click("nav a", "Briefing")
+	b.sees(".briefing", "no longer ranked (12)")
+	b.click("nav a", "Incidents")
+	for _, last := range []string{"Breach", "E-8 ", "E-18 "} {
+		b.sees("#view", "10 of 37 incidents", last)
+		b.click("#view a", "Older incidents")
+	}
+	b.sees("#view", "7 of 37 incidents", "E-25 ", "The newest incidents")
+}
+
+func TestRankingsThatComeFasterThanRepliesPileUpNoRequests(t *testing.T) {
+	t.Parallel()
+	h := storm(t, 2)
+	b := open(t, h, apitest.CommanderToken)
+	b.visit("#/event/E-1")
+	b.sees("#view", "Incident")
+	b.until(`(window.stalled = 0, ((real) => window.fetch = (url, options) => url.endsWith("/v1/incidents/E-1") ? new Promise(() => stalled++) : real(url, options))(fetch))`)
+	for n := range 5 {
+		h.Publish(h.Next(int64(2+n), 1+n))
+		b.sees("#coverage", fmt.Sprint(399-n, " of 400"))
+	}
+	b.until("stalled > 0")
+	if waiting := run(b, chromedp.Evaluate[int]("stalled")); waiting > 2 { // one may be the visit's own
+		t.Errorf("%d requests for one page wait", waiting)
+	}
 }

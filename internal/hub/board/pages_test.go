@@ -271,7 +271,7 @@ func TestABriefingLeavesNothingOut(t *testing.T) {
 	b := open(t, h, apitest.ViewerToken)
 	b.visit("#/briefing")
 	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 Came and went", "Merged into E-13",
-		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "more groups (score 9)", "flood 9,400 (3,300)", "37 dispute it")
+		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "other groups, at most (score 9)", "flood 9,400 (3,300)", "37 dispute it")
 	b.keep("briefing.pdf", run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
 }
 

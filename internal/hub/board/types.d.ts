@@ -16,7 +16,7 @@ interface Description {
   names?: string[];
 }
 
-interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; top?: Pointer }
+interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; open_calls?: number; border?: [number, number][][]; top?: Pointer }
 interface Pointer { id: string; title: string; score: number }
 interface Placement { rank: number; rank_in?: string; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
@@ -107,7 +107,7 @@ interface Call extends CallMessage {
 
 interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; pinned?: boolean; verified?: boolean; note?: string; by?: string; at: string }
 interface Incident { id: string; title: string; text?: string; kind: string; location: Position | null; district?: string; pinned: boolean; verified: boolean; status: string; owner: string; ticket: string; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
-interface Incidents { incidents: Incident[]; total: number }
+interface Incidents { incidents: Incident[]; total: number; next?: string }
 
 interface ReportsPage {
   epoch: number;
@@ -183,6 +183,8 @@ interface Shown {
   /** The ranking that the header, the map and the panels describe, if not the latest. */
   ranking?: Ranking;
   changes?: Change[];
+  /** The districts that the map shades. */
+  silent?: string[];
   /** Whether the calls fill more than a page, so that new ones may come faster than anyone reads. */
   long?: boolean;
   /** The event that the map goes to. */

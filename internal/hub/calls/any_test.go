@@ -60,7 +60,8 @@ func content(r scene.Row, history []scene.Item) string {
 func (x *draftIndex) checkSums(t *rapid.T) {
 	rows, counts, listed := x.rows(), Counts{Version: x.head.Counts.Version}, 0
 	for _, r := range rows {
-		counts.add(r, 1)
+		counts.Calls += r.Calls
+		counts.addToLine(r.line(), 1)
 		shown := x.present(r, math.MaxInt, math.MaxInt)
 		if x.get(r.lineKey()) == nil || x.rowByID(hashOf(r.ID)).number() != r.number() || shown.Moved < 0 || len(shown.History) != shown.Version-shown.Moved {
 			t.Fatalf("the row is %+v, and is shown as %+v", r, shown)

@@ -11,7 +11,6 @@ import (
 
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
-	"crest/internal/model/report"
 	"crest/internal/model/scene"
 )
 
@@ -127,62 +126,4 @@ func (c *Collector) Idle() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return len(c.batches) == 0
-}
-
-// A crowd's call or a flood's can be a message at a node that is cut off, and come to the hubs only as a count in another.
-// A decision on it is then shown on that other, in a role that gives it no state, since it stands for more than was seen.
-
-func isOwn(mark scene.Mark) bool { return mark.As != call.Counted }
-
-// noteCounts takes in what a message stands for. A crowd's count lists that, and a flood's does not, since it has no bound.
-func (s *sorter) noteCounts(counter *message) {
-	for _, origin := range counter.Witnesses() {
-		s.noteCounted(call.KeyOf(origin), counter)
-	}
-	if counter.More > 0 && counter.Sender() != "" {
-		s.findCounters(call.SenderKey(counter.Reporter))
-	}
-}
-
-func (s *sorter) noteCounted(counted uint64, counter *message) {
-	s.store(key(countedTable, counted), func(c coder) { numbers(c, &counter.Key) })
-	if s.head.Awaited == 0 {
-		return
-	}
-	if m := s.message(counted); m.Awaited {
-		for _, mark := range m.Marks {
-			s.showOnCounter(counted, mark)
-		}
-	}
-}
-
-// findCounters settles those of a sender's awaited messages that have come, by themselves or as counts.
-func (s *sorter) findCounters(id uint64) {
-	known := s.known(id)
-	known.Awaited = slices.DeleteFunc(known.Awaited, func(repeat report.OriginID) bool {
-		if s.message(call.KeyOf(repeat)).hasCome() {
-			return true
-		}
-		var first *message
-		for n := range known.Full + 1 {
-			for _, messageKey := range s.thread(threadOf(id, n)).Keys {
-				if m := s.message(messageKey); m.MayCount(repeat) && (first == nil || m.Origin.Counter < first.Origin.Counter) {
-					first = m
-				}
-			}
-		}
-		if first != nil {
-			s.noteCounted(call.KeyOf(repeat), first)
-		}
-		return first != nil
-	})
-}
-
-func (s *sorter) showOnCounter(witness uint64, mark scene.Mark) {
-	var counter uint64
-	if s.load(key(countedTable, witness), func(c coder) { numbers(c, &counter) }) {
-		mark.As = call.Counted
-		s.message(counter).Note(mark)
-		s.changed(counter)
-	}
 }

@@ -175,8 +175,9 @@ func (x index) check(d *call.Decision) error {
 func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e call.Effect, left int) {
 	e = call.Effect{Key: decisionKey, At: at.UTC(), Site: d.Site}
 	named := x.rowByID(hashOf(d.ID))
-	if head := x.storedMessage(named.Head); d.Site != "" && head.Sender() != "" && !head.Origin.IsZero() {
-		e.Head = call.Repeat{Sender: call.SenderKey(head.Reporter), Origin: head.Origin}
+	if d.Site != "" {
+		head := x.storedMessage(named.Head)
+		e.Head = call.QuoteOf(head.Producer, head.Call)
 	}
 	switch {
 	case d.Undo != 0:
@@ -280,14 +281,7 @@ func (s *sorter) mark(e *call.Effect) (changed int) {
 			m.Awaited = true
 			s.head.Awaited++
 		}
-		if s.changed(messageKey); !m.hasCome() {
-			s.showOnCounter(messageKey, mark)
-		}
-	}
-	if e.Head.Sender != 0 {
-		known := s.known(e.Head.Sender)
-		known.Awaited = append(known.Awaited, e.Head.Origin)
-		s.findCounters(e.Head.Sender)
+		s.changed(messageKey)
 	}
 	for _, r := range s.settle() {
 		if r.was != nil && r.was.State() != r.State() {

@@ -21,7 +21,6 @@ const (
 	cursorsTable = 'c' // a producer's ID: its call.Cursor
 
 	messagesTable  = 'm' // a message's key: the message, the decisions that name it, and the row of that number
-	countedTable   = 'k' // a message's key: the message that has brought it as a count
 	decisionsTable = 'D' // a decision's key: who made it
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	callersTable   = 'r' // a log by mark: a sender who has called

@@ -23,6 +23,8 @@ const (
 
 // memo spares the sorter reads of the store, and changes no outcome. It must be dropped if an update fails.
 type memo struct {
+	// shifts are those of the entry in hand.
+	shifts []shift
 	// messages has those of busy threads, just as the store has them.
 	messages *simplelru.LRU[uint64, *message]
 	// series has the counters of each boot, and the seqs in each cloudlet's IDs.

@@ -74,8 +74,9 @@ type Query struct {
 	Places *rules.Gazetteer
 	Search Search
 	Kind   string
-	// Within, unless nil, keeps the rows in an area of any shape, as Box does.
-	Within func(geo.Point) bool
+	// Districts, unless empty, keeps the rows whose home they are by the Rules, as Box does.
+	Districts []string
+	Rules     *rules.Rules
 	// InEvent, unless nil, keeps the rows that may be of an event, by the one that their cloudlet gave, or 0, and their position, or nil.
 	InEvent func(event uint64, at *geo.Point) bool
 	// Also, unless nil, has the last word on each row that is left.
@@ -91,6 +92,8 @@ type Query struct {
 
 	// spans keeps spansOf for one page.
 	spans []turnSpan
+	// census may be nil.
+	census *census
 }
 
 // lists reports whether a key is in one of the query's lines.
@@ -110,7 +113,7 @@ func (q *Query) keeps(l *listing) bool {
 		return false
 	case q.Box != ranking.Box{} && !inBox(q.Box, q.positionOf(l)):
 		return false
-	case q.Within != nil && !q.mayBeWithin(q.positionOf(l)):
+	case len(q.Districts) > 0 && !q.mayBeWithin(q.positionOf(l)):
 		return false
 	case q.InEvent == nil:
 		return true
@@ -120,7 +123,9 @@ func (q *Query) keeps(l *listing) bool {
 	return q.InEvent(l.Event, nil)
 }
 
-func (q *Query) mayBeWithin(at *geo.Point) bool { return at == nil || q.Within(*at) }
+func (q *Query) mayBeWithin(at *geo.Point) bool {
+	return at == nil || slices.Contains(q.Districts, q.Rules.Districts.HomeOf(*at))
+}
 
 func (q *Query) goesByUrgency(line uint64) bool { return q.Order == Urgent && line != closedLine }
 
@@ -149,6 +154,8 @@ type bookmark struct {
 	moves, began uint64
 	// partial is 1 if the index was, since that one has other turns.
 	partial byte
+	// entries is how many the index has now.
+	entries uint64
 }
 
 func (b bookmark) String() string {
@@ -158,7 +165,7 @@ func (b bookmark) String() string {
 func (x index) bookmark(q *Query) (bookmark, error) {
 	var at head
 	x.getJSON(key(headTable), &at)
-	now := bookmark{moves: at.Moves, began: milliOf(q.Now)}
+	now := bookmark{moves: at.Moves, began: milliOf(q.Now), entries: at.Entries}
 	if at.Counts.Partial {
 		now.partial = 1
 	}
@@ -169,7 +176,7 @@ func (x index) bookmark(q *Query) (bookmark, error) {
 	if err != nil || len(data) != lineKeyBytes+len(key(0, 0, 0)) || data[0] != linesTable {
 		return now, ErrBadPage
 	}
-	b := bookmark{data[:lineKeyBytes], binary.BigEndian.Uint64(data[lineKeyBytes+1:]), lastNumber(data), data[lineKeyBytes]}
+	b := bookmark{data[:lineKeyBytes], binary.BigEndian.Uint64(data[lineKeyBytes+1:]), lastNumber(data), data[lineKeyBytes], at.Entries}
 	if b.partial != now.partial || now.moves > b.moves && now.moves-b.moves > mostScanned {
 		return now, ErrStalePage
 	}
@@ -209,6 +216,7 @@ func (x index) moved(q *Query, b bookmark) (ids map[uint64]bool, slots []slot) {
 // slots goes through a listing from a bookmark on.
 func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 	return func(yield func(slot) bool) {
+		rolled, isRolled := q.census.rolled(q, b)
 		moved, former := x.moved(q, b)
 		for line := range lineStates {
 			prefix, start := key(linesTable, uint64(line)), b.from
@@ -219,7 +227,9 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 				start = nil
 			}
 			inLine := x.byTurn(q, uint64(line), start)
-			if q.goesByUrgency(uint64(line)) {
+			if isRolled && line != closedLine {
+				inLine = slices.Values(slices.DeleteFunc(slices.Clone(rolled), func(at slot) bool { return !bytes.HasPrefix(at.key, prefix) }))
+			} else if q.goesByUrgency(uint64(line)) {
 				inLine = x.byUrgency(q, uint64(line), b.began, start)
 			}
 			for at := range inLine {
@@ -240,6 +250,7 @@ func (x index) slots(q *Query, b bookmark) iter.Seq[slot] {
 // Page returns some rows, and what to ask for next, or "". Open rows come first, those of floods last, and by default the newest first within each.
 func (r *Register) Page(q Query) (rows []Row, next string, _ error) {
 	err := r.view(func(x index) (err error) {
+		q.census = r.shown().census.Load()
 		rows, next, err = x.page(&q)
 		return err
 	})

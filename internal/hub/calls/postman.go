@@ -70,7 +70,7 @@ func (p *Postman) Run(ctx context.Context, rankingDue func() bool) {
 	defer delivering.Wait()
 	// Whoever links is looked at in any case, so only later posts matter.
 	at, _ := p.register.position()
-	for known := at.Posts; sleep.For(ctx, turnGap); {
+	for known := at.Posts; sleep.Tick(ctx, turnGap); {
 		if rankingDue() {
 			continue
 		}

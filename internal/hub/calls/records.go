@@ -330,7 +330,7 @@ func (m *message) code(c coder) {
 	}
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
-	flags(c, &m.Fixed, &m.Shared, &m.Awaited)
+	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted)
 	list(c, &m.Threads, codeHash)
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)

@@ -32,7 +32,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 10
+	format = 11
 )
 
 // ErrBehind means that the index is still being derived.
@@ -107,6 +107,8 @@ type Register struct {
 
 	// takingSince is when it began the entry that it is taking in, or nil.
 	takingSince atomic.Pointer[time.Time]
+	// census is nil until somebody asks for the counts of districts.
+	census atomic.Pointer[census]
 	// leader is set while this hub collects the calls.
 	leader atomic.Pointer[Collector]
 
@@ -144,6 +146,7 @@ func (r *Register) open() (err error) {
 		return err
 	}
 	r.memo = newMemo()
+	r.census.Store(nil)
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more
@@ -286,6 +289,9 @@ func (r *Register) takeIn(at head) error {
 	if err := update(r.db, func(x index) { newSorter(x, &at, r.memo).take(e) }); err != nil {
 		r.memo = newMemo()
 		return markDamage(err)
+	}
+	if c := r.census.Load(); c != nil {
+		c.follow(shifts{at.Entries, r.memo.shifts})
 	}
 	r.announce(at)
 	return nil

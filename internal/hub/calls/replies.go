@@ -71,7 +71,7 @@ func (s *sorter) reply(d *call.Decision) {
 	}
 	seen := map[string][]report.OriginID{}
 	for messageKey := range scene.Marks(&d.Effect) {
-		if m := s.message(messageKey); !slices.ContainsFunc(m.Marks, isOwn) {
+		if m := s.message(messageKey); len(m.Marks) == 0 {
 			for _, cloudlet := range holdersOf(&m.Message) {
 				seen[cloudlet] = append(append(seen[cloudlet], m.Witnesses()...), m.Origin)
 			}

@@ -130,7 +130,7 @@ func (ed *editor) addUp(e *edit) {
 	e.news = slices.ContainsFunc(e.fresh, func(it scene.Item) bool { return !wasSaid[it.Words] })
 	if e.was != nil {
 		ed.unlist(e.was)
-		ed.head.Counts.add(e.was, -1)
+		ed.count(e.was, -1)
 	}
 }
 
@@ -209,7 +209,7 @@ func (ed *editor) save(e *edit) {
 	ed.noteChange(e)
 	lend(e.code, func(encoded []byte) { ed.message(e.number()).storedRow = string(encoded) })
 	ed.list(e.row)
-	ed.head.Counts.add(e.row, 1)
+	ed.count(e.row, 1)
 }
 
 func (e *edit) freshDecisions() int {
@@ -293,10 +293,15 @@ func (ed *editor) newID(bearer call.Ref) string {
 	return id
 }
 
-// add counts a row if by is 1, and no longer if by is -1.
-func (c *Counts) add(r *row, by int) {
-	c.Calls += by * r.Calls
-	switch r.line() {
+// count counts a row if by is 1, and no longer if by is -1.
+func (ed *editor) count(r *row, by int) {
+	ed.head.Counts.Calls += by * r.Calls
+	ed.head.Counts.addToLine(r.line(), by)
+	ed.memo.shifts = append(ed.memo.shifts, shift{&r.listing, r.standing(), by})
+}
+
+func (c *Counts) addToLine(line uint64, by int) {
+	switch line {
 	case closedLine:
 		c.Closed += by
 	case acknowledgedLine:

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"crest/internal/model/call"
-	"crest/internal/model/report"
 	"crest/internal/model/scene"
 )
 
@@ -21,18 +20,12 @@ type sender struct {
 	Told int64
 	// First and Last are the Unix times of its calls since it last made none for a call.LongestCut.
 	First, Last int64
-	// Awaited has the Head of each decision that is in no row yet.
-	Awaited []report.OriginID
 }
 
 func (s *sender) code(c coder) {
 	numbers(c, &s.Full)
 	numbers(c, &s.Told, &s.First, &s.Last)
 	list(c, &s.Recent, codeHash)
-	list(c, &s.Awaited, func(c coder, o *report.OriginID) {
-		texts(c, &o.Producer)
-		numbers(c, &o.Boot, &o.Counter)
-	})
 }
 
 // read takes a sender from the start of their first thread.

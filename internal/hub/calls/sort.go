@@ -43,13 +43,17 @@ func (s *sorter) take(e *call.Entry) {
 	if !e.Restored.Equal(s.head.Restored) {
 		s.head.Counts.Version = max(s.head.Counts.Version, uint64(max(e.Restored.UnixMicro(), 0)))
 	}
-	s.head.Restored = e.Restored
+	s.head.Restored, s.memo.shifts = e.Restored, nil
 	s.learnThreads()
 	add, decide := s.add, s.decide
 	if s.head.Upgraded = s.head.Upgraded || e.Format < call.Format; s.head.Upgraded {
 		add, decide = upgrade{s, e.Format}.add, upgrade{s, e.Format}.decide
 	}
 	if e.Decision != nil {
+		if q := e.Decision.Head; q != nil {
+			s.expect(&q.Call)
+			add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true})
+		}
 		decide(e)
 	}
 	for producer, cut := range e.Old {
@@ -132,7 +136,7 @@ func (s *sorter) keep(reading *scene.Message) {
 		m.Awaited = false
 		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
 	}
-	m.Producer, m.Call = reading.Producer, reading.Call
+	m.Producer, m.Call, m.Quoted = reading.Producer, reading.Call, reading.Quoted
 	for _, sender := range m.Callers() {
 		if s.threadOf(m, sender) == 0 {
 			s.join(s.threadFor(m, sender), sender, m)
@@ -144,7 +148,6 @@ func (s *sorter) keep(reading *scene.Message) {
 	if m.Says == call.Danger {
 		s.noteCall(&m.Message)
 	}
-	s.noteCounts(m)
 	s.changed(m.Key)
 }
 

@@ -129,7 +129,7 @@ func (f *follower) post(from *teller, names *call.Names) {
 
 // followCallers takes turns until ctx ends.
 func (c *Collector) followCallers(ctx context.Context) {
-	for sleep.For(ctx, turnGap) {
+	for sleep.Tick(ctx, turnGap) {
 		c.awaitRanking(ctx)
 		now := c.now() // before the index is read, which then has all that was committed by now
 		if since := c.committing.Load(); since != nil && now.Sub(*since) > overdueAfter {

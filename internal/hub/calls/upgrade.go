@@ -99,7 +99,7 @@ func (u upgrade) addUnderOldKey(m *scene.Message) {
 		m.Corrects = m.Formerly
 	}
 	switch kept := u.message(m.Key); {
-	case kept.Fixed && u.number(oldStates, m.Key) != 0:
+	case kept.Fixed && u.number(oldStates, m.Key) != 0 && !m.Quoted:
 		if m.Says == call.Danger && kept.Says != call.Danger && u.number(oldStates, m.Key) == toUncover {
 			kept.Marks = kept.Marks[1:]
 		}

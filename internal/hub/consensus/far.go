@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"errors"
+	"io"
+	"syscall"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -13,17 +15,15 @@ import (
 // and a lease runs from the sending. So with a round trip over half of leaderTimeout it would lapse between two answers.
 var extraBeats = []time.Duration{leaderTimeout / 4, leaderTimeout / 2}
 
-// beatMeanwhile repeats a request that is a heartbeat, until answered is called.
+// beatMeanwhile repeats a heartbeat, until answered is called.
 func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest) (answered func()) {
 	var timers []*time.Timer
-	if isHeartbeat(&request) {
-		for _, after := range extraBeats {
-			timers = append(timers, time.AfterFunc(after, func() {
-				if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
-					_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
-				}
-			}))
-		}
+	for _, after := range extraBeats {
+		timers = append(timers, time.AfterFunc(after, func() {
+			if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
+				_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
+			}
+		}))
 	}
 	return func() {
 		for _, t := range timers {
@@ -54,9 +54,26 @@ func (g *gate) outbids(request *raft.RequestPreVoteRequest) bool {
 	return own != nil && time.Since(own.at) < firstBid && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
 }
 
+// pooledConns is how many idle connections Raft keeps to a hub. It finds that one has been closed only by using it.
+const pooledConns = 6
+
+// askPreVote goes through the connections that date from before the other hub's last start. A follower has had no use for them since.
+func (g *gate) askPreVote(id raft.ServerID, to raft.ServerAddress, request *raft.RequestPreVoteRequest, reply *raft.RequestPreVoteResponse) (err error) {
+	for range pooledConns + 1 {
+		if err = g.NetworkTransport.RequestPreVote(id, to, request, reply); !wasClosed(err) {
+			break
+		}
+	}
+	return err
+}
+
+func wasClosed(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE)
+}
+
 var errTooEarly = errors.New("waiting for the entry that begins the term")
 
-// tooEarly is true of a term's first request to a hub, but for heartbeats, and waits a moment for the no-op with which
+// tooEarly is true of a term's first request to a hub, but for heartbeats, and waits for the no-op with which
 // the leader takes over. Raft sends that request before there is one, which would then wait a round trip behind it.
 func (g *gate) tooEarly(id raft.ServerID, request *raft.AppendEntriesRequest) bool {
 	if isHeartbeat(request) {
@@ -65,8 +82,15 @@ func (g *gate) tooEarly(id raft.ServerID, request *raft.AppendEntriesRequest) bo
 	if term, _ := g.begun.Swap(id, request.Term); term == request.Term {
 		return false
 	}
-	time.Sleep(commitNotice)
+	for until, stored := time.Now().Add(leaderTimeout/2), false; !stored && time.Now().Before(until); time.Sleep(commitNotice / 4) {
+		stored = g.hasStoredCommandOf(request.Term)
+	}
 	return true
+}
+
+func (g *gate) hasStoredCommandOf(term uint64) bool {
+	newest := g.store.newest.Load()
+	return newest != nil && newest.Term == term && newest.Type != raft.LogNoop && g.node.Witness.Record().Last.Index >= newest.Index
 }
 
 func isHeartbeat(request *raft.AppendEntriesRequest) bool {

@@ -188,8 +188,9 @@ func (g *gate) RequestPreVote(id raft.ServerID, to raft.ServerAddress, request *
 	// A follower says no until its own turn to give up on the leader, and its bid may then lose to this one.
 	// Raft would wait a whole election before asking again.
 	for until := time.Now().Add(3 * standGap); ; time.Sleep(standGap / 3) {
-		err := g.NetworkTransport.RequestPreVote(id, to, request, reply)
-		if r := g.node.raft.Load(); err != nil || reply.Granted || time.Now().After(until) || r == nil || r.State() != raft.Candidate || r.CurrentTerm() >= request.Term {
+		isLast := time.Now().After(until) // by when it is asked, since a far hub's answer comes later than that
+		err := g.askPreVote(id, to, request, reply)
+		if r := g.node.raft.Load(); err != nil || reply.Granted || isLast || r == nil || r.State() != raft.Candidate || r.CurrentTerm() >= request.Term {
 			return err
 		}
 	}
@@ -221,9 +222,13 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	if g.tooEarly(id, request) {
 		return errTooEarly
 	}
+	send := func() error { return g.appendOnce(id, to, request, reply) }
 	return g.insist(raft.Leader, request.Term, func() error {
+		if !isHeartbeat(request) {
+			return g.store.lull.pace(id, request, reply, send)
+		}
 		defer g.beatMeanwhile(id, to, *request)()
-		return g.appendOnce(id, to, request, reply)
+		return send()
 	})
 }
 

@@ -27,13 +27,13 @@ func (h *Handover) Error() string { return h.Why }
 // to the fleet before, since a transfer elects its successor without waiting for the lease to end.
 func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handover) {
 	slog.Warn("handing over the lead", "to", h.To, "why", h.Why)
-	if h.To != "" {
+	g := n.gate.Load()
+	if g.store.lull.suspend(); h.To != "" {
 		if err := r.LeadershipTransferToServer(raft.ServerID(h.To), raft.ServerAddress(h.To)).Error(); err != nil {
 			slog.Warn("that hub did not take the lead, so an election follows", "to", h.To, "error", err)
 		}
 	}
 	// A transfer that timed out may still take effect, so the term ends either way.
-	g := n.gate.Load()
 	g.abstainsTo.Store(new(time.Now().Add(abstainFor)))
 	g.resignedIn.Store(term)
 	for r.State() == raft.Leader && r.CurrentTerm() == term && sleep.For(ctx, leaderTimeout/10) {

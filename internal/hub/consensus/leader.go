@@ -155,7 +155,7 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
-		for sleep.For(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
+		for sleep.Tick(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
 		}
 		n.leading.Store(false)
 		end()

@@ -106,7 +106,7 @@ func (n *Node) partedFrom() []string {
 
 // giveWay returns ErrParted once the hubs that went on without this one have taken its reach.
 func (n *Node) giveWay(ctx context.Context) error {
-	for sleep.For(ctx, pollGap/4) {
+	for sleep.Tick(ctx, pollGap/4) {
 		others := n.partedFrom()
 		if others == nil {
 			continue

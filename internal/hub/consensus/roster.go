@@ -134,7 +134,7 @@ func (n *Node) adopt(roster config.Roster) error {
 
 // keepSettling runs while the hub leads.
 func (n *Node) keepSettling(ctx context.Context, r *raft.Raft) {
-	for sleep.For(ctx, pollGap) {
+	for sleep.Tick(ctx, pollGap) {
 		n.changing.Lock()
 		_ = n.settle(r) // It fails only with the lead, and the next leader goes on.
 		n.changing.Unlock()

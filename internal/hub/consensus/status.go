@@ -12,8 +12,8 @@ import (
 	"crest/internal/hub/witness"
 )
 
-// pollGap is how often a hub asks each other hub how it stands.
-const pollGap = 200 * time.Millisecond
+// pollGap is how often a hub asks each other hub how it stands. While it has a leader, it asks a follower at one poll in followerPolls.
+const pollGap, followerPolls = 200 * time.Millisecond, 3
 
 // Clocks are a hub's wall clock and its reading of the fleet's, which is zero
 // until it has one.
@@ -73,10 +73,24 @@ func (n *Node) follow(ctx context.Context, id string) {
 		case err == nil && !reached:
 			slog.Info("reached another hub", "hub", id)
 		}
-		if reached = err == nil; !sleep.For(ctx, pollGap) {
+		if reached = err == nil; !n.awaitPoll(ctx, id, reached) {
 			return
 		}
 	}
+}
+
+// awaitPoll waits until a hub should be asked again, and reports whether ctx is still live.
+func (n *Node) awaitPoll(ctx context.Context, id string, reached bool) bool {
+	isSoundFollower := func() bool {
+		leader := n.leader()
+		return reached && leader != "" && leader != id && n.freshAt.Load() != nil && n.stateOf(id).Level
+	}
+	for polls := 1; sleep.Tick(ctx, pollGap); polls++ {
+		if polls == followerPolls || !isSoundFollower() {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) poll(ctx context.Context, id string) error {

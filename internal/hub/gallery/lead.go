@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -17,6 +18,8 @@ const (
 	// Items are committed in batches, this far apart.
 	photoBatchGap = 100 * time.Millisecond
 	textBatchGap  = 500 * time.Millisecond
+	// Each piece of news wakes the plan, and each pass goes through all searches. So a state's news is gathered for a moment.
+	restPerSearch = 100 * time.Microsecond
 	// A new leader looks at the last resumedChanges announcements for late events.
 	resumedChanges = 100
 )
@@ -57,7 +60,7 @@ func (g *Gallery) Pause(wait, epoch time.Duration) {
 func (g *Gallery) Lead(ctx context.Context) error {
 	g.recall()
 	var loops sync.WaitGroup
-	loops.Go(func() { repeat(ctx, tick, g.wakePlan, g.dispatch) })
+	loops.Go(func() { repeat(ctx, tick, g.wakePlan, func() { sleep.For(ctx, g.dispatch()) }) })
 	g.importOld()
 	g.dispatchBackfills()
 	loops.Go(func() { repeat(ctx, tick, g.wakeBackfills, g.dispatchBackfills) })
@@ -221,8 +224,7 @@ func (g *Gallery) resume() {
 		return
 	}
 	g.resumeRanking(latest, nil)
-	changes := g.ledger.Changes(0)
-	for _, c := range changes[max(len(changes)-resumedChanges, 0):] {
+	for _, c := range g.ledger.LastChanges(resumedChanges) {
 		if c.Type != ranking.Belated || c.Epoch == latest.Epoch {
 			continue
 		}
@@ -259,11 +261,12 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 	g.tell(func(now time.Time) { g.plan.want(now, &counted{r.Epoch, scheme.Digest(), m}, events) })
 }
 
-func (g *Gallery) dispatch() {
+// dispatch returns how long the next pass must wait.
+func (g *Gallery) dispatch() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.ctx.Err() != nil {
-		return
+		return 0
 	}
 	orders := g.plan.next(time.Now())
 	for _, a := range orders.asks {
@@ -285,4 +288,5 @@ func (g *Gallery) dispatch() {
 			stop()
 		}
 	}
+	return restPerSearch * time.Duration(len(g.plan.current))
 }

@@ -51,7 +51,7 @@ func (s copySum) add(r copyRecord) {
 type Copy struct {
 	disk     *disk
 	header   copyHeader
-	steps    []*publishedFact
+	steps    []stepNote
 	calls    uint64
 	changing []copyRecord
 	// latestStep is that of the latest ranking. A damaged part of a step before salvageBefore gives a tombstone.

@@ -46,7 +46,7 @@ func (l *Ledger) Dossier(r *ranking.Ranking) (*Dossier, error) {
 	return d, l.addScopes(d, own)
 }
 
-func (f *publishedFact) learnsBefore(epoch int64) bool { return f.Revision == 0 && f.Epoch < epoch }
+func (f *stepNote) learnsBefore(epoch int64) bool { return f.Revision == 0 && f.Epoch < epoch }
 
 func (l *Ledger) addStep(d *Dossier, m *memory, index uint64, whole bool) error {
 	record, err := l.Step(index)

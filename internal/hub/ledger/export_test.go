@@ -19,5 +19,14 @@ func (l *Ledger) ApplyJSON(data []byte) error {
 // SealInto keeps the volumes in another folder.
 func (l *Ledger) SealInto(folder sealed.Folder) { l.disk.shelf.folder = folder }
 
+// Memory returns all of memory but what is held in more than one way, and whether a summary is behind it.
+func (l *Ledger) Memory() (all any, summarized bool) {
+	m := l.view()
+	lists := []any{m.changes.From(0), m.incidents.handlings.From(0), m.summary.rare, m.register.Len()}
+	summarized = m.summary.volumes > 0
+	m.changes, m.incidents, m.summary, m.register, m.state = memory{}.changes, incidentMemory{}, summaryMemory{}, nil, nil
+	return append(lists, m), summarized
+}
+
 // PhotoMemory returns all that the facts of photos have left in memory.
 func (l *Ledger) PhotoMemory() any { return []any{l.mem.photos, l.mem.hiddenShots} }

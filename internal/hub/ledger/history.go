@@ -81,7 +81,7 @@ func (l *Ledger) keepSealing(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := l.Changed()
 		if err := l.Seal(ctx); err != nil && ctx.Err() == nil {
-			slog.Error("the ledger's live file grows until its past can be sealed", "error", err)
+			slog.Error("the hub's starts grow longer until the ledger's past can be sealed", "error", err)
 			sleep.For(ctx, sealPause)
 			continue
 		}

@@ -77,8 +77,8 @@ func (m *memory) withKept(past ranking.Incarnation) ranking.Incarnation {
 	if m.latestStep > 0 {
 		past.KeptEpoch = m.published[m.latestStep-1].Epoch
 	}
-	if n := len(m.changes); n > 0 {
-		past.KeptChange = m.changes[n-1].Seq
+	if m.changes.Len() > 0 {
+		past.KeptChange = m.lastKeptChange()
 	}
 	return past
 }
@@ -136,11 +136,4 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 		m.moveSite(member.ID, &move{known.Location, f.SitesFrom})
 	}
 	m.members = append(m.members, member)
-}
-
-func (m *memory) lastChange() uint64 {
-	if n := len(m.changes); n > 0 {
-		return max(m.changes[n-1].Seq, m.past.LastChange)
-	}
-	return m.past.LastChange
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"crest/internal/base/packed"
 	"crest/internal/model/geo"
 	"crest/internal/model/incident"
 	"crest/internal/step"
@@ -19,7 +20,7 @@ type handleCommand struct {
 }
 
 type incidentMemory struct {
-	handlings []incident.Handling
+	handlings packed.List[incident.Handling]
 	book      *incident.Book
 }
 
@@ -30,7 +31,7 @@ func (l *Ledger) Handle(h incident.Handling, known *int) error {
 }
 
 // Handlings counts them.
-func (l *Ledger) Handlings() int { return len(l.view().incidents.handlings) }
+func (l *Ledger) Handlings() int { return l.view().incidents.handlings.Len() }
 
 // Incidents answers a query. It does not read the disk.
 func (l *Ledger) Incidents(q incident.Query) incident.Page {
@@ -86,24 +87,13 @@ func (l *Ledger) tell(m *memory) incident.Story {
 
 func (m *memory) decideHandling(c handleCommand) (effect, error) {
 	if handlings := m.incidents.handlings; c.Known != nil {
-		for _, later := range handlings[min(*c.Known, len(handlings)):] {
+		for _, later := range handlings.From(min(*c.Known, handlings.Len())) {
 			if slices.ContainsFunc(later.Events, func(event string) bool { return slices.Contains(c.Events, event) }) {
 				return effect{}, ErrHandledSince
 			}
 		}
 	}
 	return effect{fact: fact{Handled: &c.Handling}}, checkAuthor(c.By)
-}
-
-// absorbIncidents must see a step before its events are dropped from memory.
-func (m *memory) absorbIncidents(f fact) {
-	in := &m.incidents
-	if f.Handled != nil {
-		in.handlings = append(in.handlings, *f.Handled)
-	}
-	if p := f.Published; p != nil && p.Revision > 0 {
-		in.book.Sight(uint64(len(m.published)+1), p.Epoch, p.At, m.newest().rules.Settings.Window, p.Listing)
-	}
 }
 
 // translateHandling gives a parted ledger's handling the kept ledger's IDs.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/packed"
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
@@ -110,9 +111,11 @@ type memory struct {
 	// applied is the index in the replicated log of the last fact's command.
 	applied uint64
 
-	published []*publishedFact   // by step index, from 1
+	published []stepNote         // by step index, from 1
 	revisions map[int64][]uint64 // each epoch's step indexes
-	changes   []ranking.Change
+	changes   packed.List[ranking.Change]
+	// notices are the changes but for plain merges and splits, which are nearly all.
+	notices []ranking.Change
 	// latestStep is the step of the newest revision of the highest epoch.
 	latestStep uint64
 	latest     *ranking.Ranking
@@ -161,6 +164,7 @@ type memory struct {
 	lostLatest []lostRanking
 
 	provisional provisionalMemory
+	summary     summaryMemory
 	// branchedFrom is the state that a Branch began with, as JSON. It is nil in any other ledger.
 	branchedFrom []byte
 }
@@ -256,6 +260,7 @@ func (m *memory) decide(c command) (effect, error) {
 func (m *memory) absorb(e effect) {
 	m.digests = append(m.digests, m.lineage(m.facts).followedBy(e.fact.Nonce))
 	m.facts++
+	m.noteRare(e.fact)
 	m.take(e)
 	m.noteEnd()
 }
@@ -263,15 +268,15 @@ func (m *memory) absorb(e effect) {
 // take is the part of absorb that a sealed fact needs too.
 func (m *memory) take(e effect) {
 	m.decisions.absorb(e.fact)
-	m.absorbIncidents(e.fact)
 	switch f := e.fact; {
 	case f.Published != nil:
-		m.provisional.place(f.Published.Changes)
 		m.absorbPublished(f.Published)
 		m.reborn, m.remembered = false, step.Remembered{}
 		if m.latestStep == uint64(len(m.published)) {
 			m.latest = e.ranking
 		}
+	case f.Handled != nil && !m.isSummarized():
+		m.incidents.handlings = m.incidents.handlings.Append(*f.Handled)
 	case f.Ruled != nil:
 		m.absorbRuling(f.Ruled.Ruling)
 		if f.Ruled.Key != "" {

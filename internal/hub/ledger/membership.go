@@ -11,6 +11,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step"
 	"crest/internal/step/tally"
@@ -19,17 +20,30 @@ import (
 // cachedMembers is how many rankings' Members are remembered.
 const cachedMembers = 16
 
+// cachedVotes is more than the texts in a state's window, each of which every ranking needs. They take about 15 MB.
+const cachedVotes = 30_000
+
+// itemVote is an item's vote, by some rules and a vocabulary.
+type itemVote struct {
+	rules      *rules.Rules
+	vocabulary string
+	vote       tally.Vote
+	heard      bool
+}
+
 // Membership works out which events the ledger's items show under. It is safe for concurrent use.
 type Membership struct {
 	ledger  *Ledger
 	members *lru.Cache[uint64, *Members]
 	archive *step.Archive
+	votes   *lru.Cache[*Item, *itemVote]
 }
 
 // Membership returns a Membership with an empty cache.
 func (l *Ledger) Membership() *Membership {
 	members, _ := lru.New[uint64, *Members](cachedMembers) // fails only for a size below 1
-	return &Membership{l, members, step.ArchiveOf(l.Around)}
+	votes, _ := lru.New[*Item, *itemVote](cachedVotes)
+	return &Membership{l, members, step.ArchiveOf(l.Around), votes}
 }
 
 // Members sorts items under the events of one ranking, by the code that scored
@@ -38,6 +52,7 @@ func (l *Ledger) Membership() *Membership {
 type Members struct {
 	ledger *Ledger
 	step   *ranking.Step
+	votes  *lru.Cache[*Item, *itemVote]
 	// producers gives each one's index in the step.
 	producers map[string]int
 	// catalogEpoch is what pins go by.
@@ -76,7 +91,7 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Members{ledger: s.ledger, step: record, producers: map[string]int{}, catalogEpoch: s.ledger.CatalogEpoch(r),
+	m := &Members{ledger: s.ledger, step: record, votes: s.votes, producers: map[string]int{}, catalogEpoch: s.ledger.CatalogEpoch(r),
 		photos: sorted{byEvent: map[uint64][]*Item{}}, texts: sorted{byEvent: map[uint64][]*Item{}}}
 	for i, p := range record.Producers {
 		m.producers[p.ID] = i
@@ -192,7 +207,14 @@ func (m *Members) inWindow(item *Item, now *memory) bool {
 
 // voteOf reads an item's report as the ranking did.
 func (m *Members) voteOf(b *step.Basis, item *Item) (tally.Vote, bool) {
-	return voteBy(b.Readers[m.producers[item.Cloudlet]], item)
+	reader := b.Readers[m.producers[item.Cloudlet]]
+	known, _ := m.votes.Get(item)
+	if known == nil || known.rules != reader.Rules || known.vocabulary != reader.Vocabulary {
+		known = &itemVote{rules: reader.Rules, vocabulary: reader.Vocabulary}
+		known.vote, known.heard = voteBy(reader, item)
+		m.votes.Add(item, known)
+	}
+	return known.vote, known.heard
 }
 
 // voteBy reads an item's report. A version that only changes photos has the words of its vote, and takes that one's seq.

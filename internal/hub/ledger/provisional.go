@@ -90,7 +90,7 @@ func (l *Ledger) Placed(id catalog.ID) catalog.ID {
 	if !id.Provisional() {
 		return id
 	}
-	for _, c := range l.view().changes {
+	for _, c := range l.view().notices {
 		if c.Type == ranking.Merge && len(c.To) == 1 && slices.Contains(c.From, id.String()) {
 			if to, _ := catalog.ParseID(c.To[0]); !to.Provisional() { // The step wrote it.
 				return to

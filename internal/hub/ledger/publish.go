@@ -58,9 +58,19 @@ type publishedFact struct {
 	Vocabularies map[string]int `json:"vocabularies,omitempty"`
 	incident.Listing
 	Changes []ranking.Change `json:"changes,omitempty"`
-	// Retired is what a Learn has added to the register of IDs, which then has so many records.
-	Retired    []catalog.Record `json:"retired,omitempty"`
-	registered int
+	// Retired is what a Learn has added to the register of IDs.
+	Retired []catalog.Record `json:"retired,omitempty"`
+}
+
+// stepNote is what memory keeps of a publishedFact.
+type stepNote struct {
+	Published
+	Edition      int
+	Version      string
+	Vocabularies map[string]int
+	// Fact is the fact's number. After it, the register had so many records, and there were so many changes.
+	Fact                  uint64
+	Registered, Announced int32
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the
@@ -81,7 +91,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	s, r := c.Step, c.Ranking
 	index, revision := uint64(len(m.published)+1), m.nextRevision(s.Epoch)
 	if s.Type == ranking.Learn {
-		if revision = 0; s.Epoch < m.firstOpenEpoch() {
+		if revision = 0; !m.takesLearn(&s) {
 			return effect{}, fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
 		}
 	}
@@ -120,7 +130,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 			return effect{}, err
 		}
 	}
-	if s.Type == ranking.Learn && c.State.Catalog != nil {
+	if s.Type == ranking.Learn && !s.Second && c.State.Catalog != nil {
 		f.Retired = c.State.Catalog.Retired
 	}
 	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
@@ -137,6 +147,14 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 		e.checkpoint = s.Index
 	}
 	return e, nil
+}
+
+// takesLearn reports whether a Learn is its epoch's first step or, if it is a second one, comes between the first and the ranking.
+func (m *memory) takesLearn(s *ranking.Step) bool {
+	if s.Second {
+		return m.state != nil && m.state.Learned == s.Epoch && m.state.Epoch < s.Epoch
+	}
+	return s.Epoch >= m.firstOpenEpoch()
 }
 
 func (m *memory) nextRevision(epoch int64) int {
@@ -202,9 +220,31 @@ func (m *memory) checkPromises(c *publishCommand) error {
 	return nil
 }
 
-func (m *memory) absorbPublished(f *publishedFact) {
-	m.register = m.register.With(f.Retired)
-	m.published, f.Retired, f.registered = append(m.published, f), nil, m.register.Len()
+// absorbBulk takes the parts of a step that a summary holds.
+func (m *memory) absorbBulk(f *publishedFact) stepNote {
+	if m.isSummarized() {
+		note := m.summary.opened.Steps[len(m.published)]
+		m.changes = m.changes.Through(int(note.Announced))
+		return note
+	}
+	if m.register = m.register.With(f.Retired); f.Revision > 0 {
+		m.incidents.book.Sight(uint64(len(m.published)+1), f.Epoch, f.At, m.newest().rules.Settings.Window, f.Listing)
+		m.absorbChanges(f.Changes)
+	}
+	note := stepNote{f.Published, f.Edition, f.Version, nil, m.facts, int32(m.register.Len()), int32(m.changes.Len())}
+	if len(f.Vocabularies) > 0 {
+		note.Vocabularies = f.Vocabularies
+	}
+	return note
+}
+
+func (m *memory) absorbPublished(whole *publishedFact) {
+	announced := m.changes.Len()
+	f := m.absorbBulk(whole)
+	if len(m.provisional.unplaced) > 0 {
+		m.provisional.place(m.changes.From(announced))
+	}
+	m.published = append(m.published, f)
 	index := uint64(len(m.published))
 	// A revision may follow an edition that was made later, and that no Learn has followed.
 	if f.Edition <= m.editionFor(f.Epoch) {
@@ -219,12 +259,9 @@ func (m *memory) absorbPublished(f *publishedFact) {
 		m.epochs = slices.Insert(slices.Clip(m.epochs), at, f.Epoch) // views share the list
 	}
 	m.revisions[f.Epoch] = append(m.revisions[f.Epoch], index)
-	m.changes = append(m.changes, f.Changes...)
 	if m.latestStep == 0 || m.published[m.latestStep-1].Epoch <= f.Epoch {
 		m.latestStep = index
 	}
-	// These would be most of what a long ledger keeps in memory.
-	f.Listing, f.Changes = incident.Listing{}, nil
 }
 
 // orEmpty makes a list encode as [] and not null.

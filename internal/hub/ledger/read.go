@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 	"time"
 
 	"crest/internal/model/ranking"
@@ -158,13 +157,6 @@ func (l *Ledger) CatalogEpoch(r *ranking.Ranking) int64 {
 		}
 	}
 	return epoch
-}
-
-// Changes returns every announcement whose Seq is above after, in order.
-func (l *Ledger) Changes(after uint64) []ranking.Change {
-	changes := l.view().changes
-	first := sort.Search(len(changes), func(i int) bool { return changes[i].Seq > after })
-	return orEmpty(slices.Clip(changes[first:]))
 }
 
 // Checkpoint returns the state after a step, or nil if that one was not kept.

@@ -13,7 +13,7 @@ func (m *memory) registerAfter(steps int) *catalog.Register {
 	if steps == 0 {
 		return nil
 	}
-	return m.register.Through(m.published[steps-1].registered)
+	return m.register.Through(int(m.published[steps-1].Registered))
 }
 
 // withRegister returns a decoded state with its register.
@@ -24,4 +24,13 @@ func withRegister(state *step.State, register *catalog.Register) *step.State {
 	whole, known := *state, *state.Catalog
 	whole.Catalog, known.Register = &known, register
 	return &whole
+}
+
+// Sharing returns the state that was committed last, such that its register takes little memory beside the ledger's.
+// That is nearly always the same pointer.
+func (l *Ledger) Sharing(committed *step.State) *step.State {
+	if own := l.view().register; committed.Catalog != nil && committed.Catalog.Register.Duplicates(own) {
+		return withRegister(committed, own)
+	}
+	return committed
 }

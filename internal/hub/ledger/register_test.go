@@ -41,3 +41,23 @@ func TestTheRegisterOfIDsOutlastsARestartAndACopy(t *testing.T) {
 	l.Close()
 	check(lt.Open(t, dir))
 }
+
+func TestALeaderKeepsNoSecondCopyOfTheRegister(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	var own *catalog.Register
+	for epoch, records := range []int{20_000, 5} {
+		learn := lt.Next(l, int64(10+epoch))
+		learn.Step.Type, learn.Step.Revision, learn.Ranking = ranking.Learn, 0, ranking.Ranking{}
+		known := learn.State.Catalog
+		for i := range records {
+			known.Retired = append(known.Retired, catalog.Record{ID: catalog.ID(2 + own.Len() + i), Into: 1})
+		}
+		known.Register = own.With(known.Retired)
+		lt.Commit(t, l, learn)
+		shared := l.Sharing(learn.State)
+		_, head, _ := l.Head()
+		if own = shared.Catalog.Register; own.Duplicates(head.Catalog.Register) || own.Len() != known.Register.Len() || (shared == learn.State) != (records == 5) {
+			t.Errorf("after %d records, it has %d, and the same state: %t", records, own.Len(), shared == learn.State)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"log/slog"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -93,17 +94,23 @@ func (d *disk) replaySealed(m *memory) (*savedPhotos, error) {
 		return nil, err
 	}
 	d.shelf.set(*volumes)
-	err = d.eachLastingFact(*volumes, 0, func(n uint64, f fact) {
-		m.facts = n
-		m.take(effect{fact: f})
-	})
+	end := endOf(*volumes)
+	if s, doubt := d.readSummary(end); doubt == nil {
+		err = s.replay(m, end.Facts)
+	} else {
+		slog.Debug("reading the ledger's sealed facts, for want of a summary", "cause", doubt)
+		err = d.eachLastingFact(*volumes, 0, func(n uint64, f fact) {
+			m.facts = n
+			m.noteRare(f)
+			m.take(effect{fact: f})
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
 	for _, v := range *volumes {
 		m.ends = append(m.ends, v.End)
 	}
-	end := endOf(*volumes)
 	m.facts, m.sealed, m.decisions.count = end.Facts, Lineage{end.Facts, end.Digest}, end.Decisions
 	m.callEntries, m.callsStart = end.Entries, end.Calls+1
 	return fetch[savedPhotos](d, photosBucket, nowKey)

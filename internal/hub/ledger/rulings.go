@@ -196,7 +196,7 @@ func (m *memory) lapsed(known *catalog.Catalog) map[uint64]bool {
 // noted returns the rulings, by Seq, whose last announcement had something to say against them.
 func (m *memory) noted() map[uint64]bool {
 	noted := map[uint64]bool{}
-	for _, change := range m.changes {
+	for _, change := range m.notices {
 		if change.Type == ranking.Ruling {
 			noted[change.Ruling] = change.Note != "" && change.Note != ranking.HoldsAgain
 		}

@@ -36,7 +36,7 @@ func (l *Ledger) OpenLate() []Late {
 	}
 	var open []Late
 	places := map[catalog.ID]int{}
-	for _, change := range m.changes {
+	for _, change := range m.notices {
 		if change.Type != ranking.Belated {
 			continue
 		}
@@ -70,7 +70,7 @@ func (m *memory) cameAfter(closing rules.Ruling, epoch int64) bool {
 // announcedLate reports whether an announcement with a Seq above after calls the event late.
 func (m *memory) announcedLate(id catalog.ID, after uint64) bool {
 	overlay := m.catalog().Overlay()
-	return slices.ContainsFunc(m.changes, func(c ranking.Change) bool {
+	return slices.ContainsFunc(m.notices, func(c ranking.Change) bool {
 		return c.Type == ranking.Belated && c.Seq > after && slices.ContainsFunc(c.To, func(event string) bool { return overlay.Shown(numberOf(event)) == id })
 	})
 }

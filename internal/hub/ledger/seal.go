@@ -27,6 +27,16 @@ func (f fact) outlastsItsVolume() bool { return f.Regained != 0 || f.Calls == 0 
 func (l *Ledger) Seal(ctx context.Context) error {
 	l.sealing.Lock()
 	defer l.sealing.Unlock()
+	if err := l.sealVolumes(ctx); err != nil {
+		return err
+	}
+	if err := l.summarize(); err != nil {
+		return fmt.Errorf("writing the ledger's summary: %w", err)
+	}
+	return nil
+}
+
+func (l *Ledger) sealVolumes(ctx context.Context) error {
 	m, volumes := l.view(), slices.Clip(l.disk.shelf.list())
 	var records []record
 	for len(volumes)+1 < len(m.ends) {

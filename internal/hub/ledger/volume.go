@@ -101,7 +101,7 @@ func (m *memory) noteEnd() {
 }
 
 // places yields the bucket and number of each value that may lie between two points.
-func places(steps []*publishedFact, from, to Point) iter.Seq2[string, uint64] {
+func places(steps []stepNote, from, to Point) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
 		for n := from.Steps + 1; n <= to.Steps; n++ {
 			buckets := []string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}

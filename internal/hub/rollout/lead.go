@@ -35,6 +35,8 @@ const (
 type Fleet struct {
 	// Release gives the serial that a cloudlet has said it runs on its newest link, if it has spoken.
 	Release func(cloudlet string) (serial int64, heard bool)
+	// Version gives the name of the program that it runs.
+	Version func(cloudlet string) string
 	Usage   func(cloudlet string) link.Usage
 	// MaySwitch is true while the hubs can restart and miss no ranking.
 	MaySwitch func() bool
@@ -89,7 +91,7 @@ func (l *Lead) Run(ctx context.Context) {
 	defer l.lead.Store(nil)
 	// By then every cloudlet in reach has called.
 	gathered := time.Now().Add(min(l.Epoch+4*time.Second, time.Minute))
-	for sleep.For(ctx, min(l.Epoch/8, time.Second)) {
+	for sleep.Tick(ctx, min(l.Epoch/8, time.Second)) {
 		plan := l.current()
 		if _, serial := l.Stage.InForce(); serial == 0 && !plan.isStaging() {
 			continue

@@ -45,7 +45,7 @@ func (r *Rollout) hear(w word) word {
 
 func (r *Rollout) keepInTouch(ctx context.Context, hub string) {
 	defer r.heard.Delete(hub)
-	for ok := true; ok; ok = sleep.For(ctx, touchGap) {
+	for ok := true; ok; ok = sleep.Tick(ctx, touchGap) {
 		if theirs, err := exchange.Call(ctx, r.Network, hub, r.word()); err == nil {
 			r.heard.Store(hub, r.hear(theirs))
 		} else {
@@ -72,7 +72,7 @@ func (r *Rollout) tellAll(ctx context.Context) {
 
 // gather fetches the programs that this hub or its cloudlets may need, and keeps its standing up to date.
 func (r *Rollout) gather(ctx context.Context) {
-	for ok := true; ok; ok = sleep.For(ctx, touchGap/4) {
+	for ok := true; ok; ok = sleep.Tick(ctx, touchGap/4) {
 		plan := r.current()
 		due, _ := r.due()
 		wanted := slices.Concat(programsOf(due.manifest), programsOf(r.inForce().manifest))

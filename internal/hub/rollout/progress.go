@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/build"
 	"crest/internal/base/sealed"
 	"crest/internal/model/health"
 	"crest/internal/upgrade/release"
@@ -102,5 +103,20 @@ func (r *Rollout) Troubles() (troubles []health.Trouble) {
 			}
 		}
 	}
+	if version := lead.forgottenRelease(); version != "" {
+		troubles = append(troubles, health.OtherRelease.At(r.Hub, fmt.Sprintf(
+			"It runs %s, but the cloudlets were upgraded to %s, as happens after a restore. Run `crest upgrade` with the newer program.", build.Version(), version)))
+	}
 	return troubles
+}
+
+// forgottenRelease names one that a linked cloudlet runs, and that the hubs neither run nor remember ordering.
+func (l *Lead) forgottenRelease() string {
+	for id, value := range l.lines.Range {
+		serial, _ := l.Release(id.(string))
+		if version := l.Version(id.(string)); value.(*line).isUp() && serial > l.current().manifest.Serial && version != build.Version() {
+			return version
+		}
+	}
+	return ""
 }

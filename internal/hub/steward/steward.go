@@ -117,7 +117,7 @@ func (s *Steward) Examine(ctx context.Context, cloudlet string) (lifeline.Examin
 
 // Run brings the cloudlets and the ledger into line, until ctx ends.
 func (s *Steward) Run(ctx context.Context) {
-	for gap := min(s.ledger.FirstRules().Settings.Epoch()/4, time.Second); sleep.For(ctx, gap); {
+	for gap := min(s.ledger.FirstRules().Settings.Epoch()/4, time.Second); sleep.Tick(ctx, gap); {
 		mayFollow := sync.OnceValue(s.follow.Allow)
 		for _, m := range s.ledger.Fleet() {
 			if l, word := s.link(m.ID), s.Word(m.ID); !word.At.IsZero() && l.key == m.PublicKey && !m.Revoked {

@@ -13,12 +13,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/base/sleep"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/ops/rehearsal"
 )
 
@@ -43,8 +45,9 @@ type reportsPage struct {
 
 type answerOnDemand struct {
 	*ranking.Ranking
-	// flags ask crest rank the same.
+	// flags ask crest rank the same, unless it goes unchecked.
 	flags     []string
+	unchecked bool
 	beforeCut bool
 	took      time.Duration
 }
@@ -54,16 +57,11 @@ type answerOnDemand struct {
 func (r *run) askMore(ctx context.Context, reader *rehearsal.Reader, rec *record) (a asked, failures []string) {
 	var queries []url.Values
 	rank := func(turn int, beforeCut bool) error {
-		q, began := queries[turn%len(queries)], time.Now()
-		answer := answerOnDemand{beforeCut: beforeCut}
-		if err := getJSON(ctx, reader, "/v1/rankings/latest?"+q.Encode(), &answer.Ranking); err != nil {
-			return fmt.Errorf("asking for %s: %w", q.Encode(), err)
+		answer, err := r.askFor(ctx, reader, rec, queries[turn%len(queries)])
+		if answer.beforeCut = beforeCut; err == nil {
+			a.answers = append(a.answers, answer)
 		}
-		answer.took, answer.flags = time.Since(began), []string{"--kind=" + q.Get("kind"), "--bbox=" + q.Get("bbox"), "--top=" + q.Get("k")}
-		r.say.Printf("on demand, %.1f s before a cut: %s after %.2f s, %d events, %d missing",
-			rec.end(rec.epochOf(began)).Sub(began).Seconds(), answer.Query, answer.took.Seconds(), len(answer.Events), len(answer.Missing))
-		a.answers = append(a.answers, answer)
-		return nil
+		return err
 	}
 	for i, e := range rec.timed() {
 		sleep.Until(ctx, rec.end(e.Number-1).Add(r.Epoch/10))
@@ -95,14 +93,57 @@ func (r *run) askMore(ctx context.Context, reader *rehearsal.Reader, rec *record
 	return a, failures
 }
 
+func (r *run) askFor(ctx context.Context, reader *rehearsal.Reader, rec *record, q url.Values) (answer answerOnDemand, _ error) {
+	began := time.Now()
+	if err := getJSON(ctx, reader, "/v1/rankings/latest?"+q.Encode(), &answer.Ranking); err != nil {
+		return answer, fmt.Errorf("asking for %s: %w", q.Encode(), err)
+	}
+	answer.took, answer.flags = time.Since(began), []string{"--kind=" + q.Get("kind"), "--bbox=" + q.Get("bbox"), "--top=" + q.Get("k")}
+	r.say.Printf("on demand, %.1f s before a cut: %s after %.2f s, %d events, %d missing",
+		rec.end(rec.epochOf(began)).Sub(began).Seconds(), answer.Query, answer.took.Seconds(), len(answer.Events), len(answer.Missing))
+	return answer, nil
+}
+
+// askAtOnce is a crowd of commanders, early in each timed epoch. Each seventh wants a kind, and the others the ground around a cloudlet.
+func (r *run) askAtOnce(ctx context.Context, reader *rehearsal.Reader, rec *record) (a asked, failures []string) {
+	var mu sync.Mutex
+	var crowd sync.WaitGroup
+	kinds := rules.Default().Lexicon.Kinds
+	for _, e := range rec.timed() {
+		sleep.Until(ctx, rec.end(e.Number-1).Add(r.Epoch/10))
+		for n := range r.Crowd {
+			q := r.around(n*len(r.fleet.Producers)/r.Crowd, 0.02+0.08*float64(n)/float64(r.Crowd))
+			if n%7 == 6 {
+				q = url.Values{"kind": {kinds[n/7%len(kinds)].Name}}
+			}
+			crowd.Go(func() {
+				answer, err := r.askFor(ctx, reader, rec, q)
+				mu.Lock()
+				defer mu.Unlock()
+				if answer.unchecked = n%8 != 0; err != nil {
+					failures = append(failures, err.Error())
+				} else {
+					a.answers = append(a.answers, answer)
+				}
+			})
+		}
+	}
+	crowd.Wait()
+	return a, failures
+}
+
+// around returns the query for so many degrees each way from a cloudlet.
+func (r *run) around(cloudlet int, reach float64) url.Values {
+	at := r.fleet.Producers[cloudlet]
+	return url.Values{"bbox": {fmt.Sprintf("%.4f,%.4f,%.4f,%.4f", at.Lon-reach, at.Lat-reach, at.Lon+reach, at.Lat+reach)}}
+}
+
 // queriesAbout returns a longer ranking, a kind, 10 km around a cloudlet, and a much longer ranking.
 func (r *run) queriesAbout(latest *ranking.Ranking) []url.Values {
-	const half = 0.05
-	at := r.fleet.Producers[r.Seed%uint64(len(r.fleet.Producers))]
 	return []url.Values{
 		{"k": {strconv.Itoa(4 * r.K)}},
 		{"kind": {latest.Events[len(latest.Events)-1].Kind}},
-		{"bbox": {fmt.Sprintf("%.4f,%.4f,%.4f,%.4f", at.Lon-half, at.Lat-half, at.Lon+half, at.Lat+half)}},
+		r.around(int(r.Seed%uint64(len(r.fleet.Producers))), 0.05),
 		{"k": {strconv.Itoa(8 * r.K)}},
 	}
 }
@@ -110,7 +151,7 @@ func (r *run) queriesAbout(latest *ranking.Ranking) []url.Values {
 // checkAnswers compares each ranking on demand with that of crest rank, which runs once for each query.
 func (p *product) checkAnswers(ctx context.Context, rec *record) error {
 	outputs := map[string][]byte{}
-	for _, answer := range rec.answers {
+	for _, answer := range slices.DeleteFunc(slices.Clone(rec.answers), func(a answerOnDemand) bool { return a.unchecked }) {
 		of := rec.central[revisionKey{answer.Epoch, answer.Revision}]
 		if of == nil {
 			return fmt.Errorf("the answer to %s names a ranking that /v1/steps lacks", answer.Query)

@@ -43,9 +43,10 @@ type Options struct {
 	PhotoDir   string
 	PhotoShare float64
 
-	// CallShare is the share of reports that are made life-safety calls, beside which one device floods. Ask has a commander ask for more.
+	// CallShare is the share of reports that are made life-safety calls, beside which one device floods. Ask has a commander ask for more, and Crowd so many at once.
 	CallShare float64
 	Ask       bool
+	Crowd     int
 
 	Burst float64
 	Seed  uint64

@@ -29,6 +29,8 @@ type districtKey struct {
 type districtSighting struct {
 	Rankings []*ranking.Ranking
 	At       time.Time
+	// PhotoAt has when each of their events first had a photo.
+	PhotoAt map[string]time.Time
 }
 
 func readDistricts(o Options) (ids []string, _ error) {
@@ -54,7 +56,7 @@ func (w *watcher) readDistricts(ctx context.Context, e *epochRecord, whole *rank
 	readers.SetLimit(districtReaders)
 	for i, id := range w.districts {
 		readers.Go(func() error {
-			path := fmt.Sprintf("/v1/districts/%s/rankings/%d?revision=%d", url.PathEscape(id), whole.Epoch, whole.Revision)
+			path := districtPath(id, whole)
 			err := getJSON(ctx, w.reader, path, &rankings[i])
 			for err != nil && sleep.For(ctx, photoPoll) {
 				err = getJSON(ctx, w.reader, path, &rankings[i])
@@ -70,13 +72,41 @@ func (w *watcher) readDistricts(ctx context.Context, e *epochRecord, whole *rank
 		})
 	}
 	err := readers.Wait()
+	seen := districtSighting{Rankings: rankings, At: time.Now()}
+	if err == nil && w.photos {
+		seen.PhotoAt = w.awaitFirstPhotos(ctx, whole)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil {
 		w.failures = append(w.failures, err.Error())
 		return
 	}
-	e.Districts[whole.Revision] = districtSighting{rankings, time.Now()}
+	e.Districts[whole.Revision] = seen
+}
+
+func districtPath(id string, whole *ranking.Ranking) string {
+	return fmt.Sprintf("/v1/districts/%s/rankings/%d?revision=%d", url.PathEscape(id), whole.Epoch, whole.Revision)
+}
+
+// awaitFirstPhotos reads a revision's districts until all their events have a photo, or ctx ends.
+func (w *watcher) awaitFirstPhotos(ctx context.Context, whole *ranking.Ranking) map[string]time.Time {
+	photoAt := map[string]time.Time{}
+	hasAll := func(id string) bool {
+		var own ranking.Ranking
+		all := getJSON(ctx, w.reader, districtPath(id, whole), &own) == nil
+		for _, event := range own.Events {
+			if all = all && len(event.Photos) > 0; len(event.Photos) > 0 {
+				photoAt[event.ID] = cmp.Or(photoAt[event.ID], time.Now())
+			}
+		}
+		return all
+	}
+	lacking := slices.DeleteFunc(slices.Clone(w.districts), hasAll)
+	for len(lacking) > 0 && sleep.For(ctx, latePoll) {
+		lacking = slices.DeleteFunc(lacking, hasAll)
+	}
+	return photoAt
 }
 
 // checkDistricts holds each district's ranking that was read to that of crest rank.
@@ -107,6 +137,7 @@ func (r *record) addDistricts(m *metrics) {
 	}
 	m.spread("district_delay", r.districtDelays(), time.Second, "s")
 	m.spread("brisk_district_delay", r.brisk().districtDelays(), time.Second, "s")
+	r.addDistrictPhotos(m)
 	checked := 0
 	for _, e := range r.epochs {
 		checked += len(e.Districts) * len(r.districts)
@@ -115,6 +146,34 @@ func (r *record) addDistricts(m *metrics) {
 	m.count("recounted_rankings", r.recounted.Rankings)
 	m.count("recounted_rows", r.recounted.Rows)
 	m.count("recounted_homes_trusted", r.recounted.TrustedHomes)
+}
+
+// addDistrictPhotos times each row of a district that has a photo to be had. One that shows none within the time to settle counts as that time, and as short.
+func (r *record) addDistrictPhotos(m *metrics) {
+	var delays []time.Duration
+	short, bare := 0, 0
+	for _, e := range r.timed() {
+		first, covered := r.covering(e)
+		if !covered {
+			continue
+		}
+		seen := e.Districts[first.Revision]
+		for _, own := range seen.Rankings {
+			for _, event := range own.Events {
+				if at, shown := seen.PhotoAt[event.ID]; shown {
+					delays = append(delays, at.Sub(r.end(e.Number)))
+				} else if r.available[eventKey{e.Number, event.ID}] > 0 {
+					delays, short = append(delays, r.settle), short+1
+				} else {
+					bare++
+				}
+			}
+		}
+	}
+	m.spread("district_photo_delay", delays, time.Second, "s")
+	m.count("district_rows_with_photos", len(delays))
+	m.count("district_rows_short", short)
+	m.count("district_rows_without_photos", bare)
 }
 
 // districtDelays adds to each ranking's delay the time until all of its districts had been read.

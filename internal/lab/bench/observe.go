@@ -132,7 +132,9 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 		watching.Go(func() { calls.watch(ctx, allSent, r.timeline.End().Add(r.Settle)) })
 	}
 	var unanswered []string
-	if r.Ask {
+	if r.Crowd > 0 {
+		watching.Go(func() { rec.asked, unanswered = r.askAtOnce(ctx, reader, rec) })
+	} else if r.Ask {
 		watching.Go(func() { rec.asked, unanswered = r.askMore(ctx, reader, rec) })
 	}
 	sent, err := r.replay(sending, sender, calls)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -12,6 +13,7 @@ import (
 type Provisional struct {
 	Node string
 	Ranking
+	Step Step
 	// Marked is its "provisional".
 	Marked bool `json:"provisional"`
 	// Central is what `crest rank` gives for it, from the node's steps and the cloudlets' exports. Failure says why there is none.
@@ -25,8 +27,6 @@ type Provisional struct {
 type DecisionApart struct {
 	Node, Note string
 	At         time.Time
-	// Cloudlet has its call. If that is lost, the decision is in no row.
-	Cloudlet string
 }
 
 // Quarrel is a call that staff kept open at a cut-off node, and that a commander then closed without having seen that.
@@ -64,6 +64,9 @@ func (j *judge) checkProvisional() {
 			j.fail(Exact, "%v of %s cannot be recomputed: %s", p.Edition, p.Node, p.Failure)
 		case !reflect.DeepEqual(p.Events, p.Central.Events) || !reflect.DeepEqual(p.Producers, p.Central.Producers):
 			j.fail(Exact, "%v of %s has %+v, and crest rank has %+v", p.Edition, p.Node, p.Events, p.Central.Events)
+		case !slices.Equal(p.Moved, p.Central.Moved) || !maps.Equal(p.Totals, p.Central.Totals) || fmt.Sprint(p.Changes) != fmt.Sprint(p.Central.Changes):
+			j.fail(IDs, "%v of %s has the moves %v, totals %v and changes %v, and crest rank has %v, %v and %v",
+				p.Edition, p.Node, p.Moved, p.Totals, p.Changes, p.Central.Moved, p.Central.Totals, p.Central.Changes)
 		}
 		for _, e := range p.Events {
 			j.checkProvisionalID(p, e, sceneOfID)
@@ -147,20 +150,23 @@ func (f Fault) tookDiskSince(node string, t time.Time) bool {
 	return f.LosesDisk && f.To.After(t) && slices.Contains(f.Nodes, node)
 }
 
-// mayBeLost reports whether a decision had had no chance to come home when its node or its call's lost its disk, or before a backup that was restored.
+// mayBeLost reports whether a decision had had no chance to come home when its node lost its disk, or before a backup that was restored.
 func (j *judge) mayBeLost(d DecisionApart) bool {
-	wasAway := func(node string, until time.Time) bool {
+	if slices.ContainsFunc(j.Homecomings, func(r Reading[string]) bool {
+		_, doubtful := j.takenBack(r.At)
+		return r.Value == d.Note && !doubtful
+	}) {
+		return false
+	}
+	wasAway := func(until time.Time) bool {
 		wellFrom := func(t time.Time) bool {
 			home := t.Add(j.Rejoin())
-			return !t.Before(d.At) && home.Before(until) && j.faulty(append([]string{node}, j.Hubs...), t, home) == 0
+			return !t.Before(d.At) && home.Before(until) && j.faulty(append([]string{d.Node}, j.Hubs...), t, home) == 0
 		}
 		return !wellFrom(d.At) && !slices.ContainsFunc(j.Faults, func(f Fault) bool { return wellFrom(f.To) })
 	}
-	lostDisk := func(node string) bool {
-		return slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(node, d.At) && wasAway(node, f.To) })
-	}
-	restored := slices.ContainsFunc(j.Restores, func(r Restore) bool { return d.At.Before(r.At) && wasAway(d.Node, r.Backup) })
-	return restored || lostDisk(d.Node) || len(j.logs[d.Cloudlet]) > 1 && lostDisk(d.Cloudlet)
+	return slices.ContainsFunc(j.Restores, func(r Restore) bool { return d.At.Before(r.At) && wasAway(r.Backup) }) ||
+		slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.tookDiskSince(d.Node, d.At) && wasAway(f.To) })
 }
 
 // checkQuarrels requires that such a call is open, unless someone else has decided on it since.

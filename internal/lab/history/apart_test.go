@@ -1,6 +1,9 @@
 package history
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestAWrongProvisionalRankingOrAWrongWayHomeIsCaught(t *testing.T) {
 	lead := Change{Seq: 1, Type: Merge, From: []string{"P-1-1", "E-1"}, To: []string{"E-1"}}
@@ -34,8 +37,10 @@ func TestAWrongProvisionalRankingOrAWrongWayHomeIsCaught(t *testing.T) {
 // ledHome has staff see Alpha as P-1-1, and the hubs lead that to E-1.
 func ledHome() *Record {
 	r := sound()
-	shown := Ranking{Edition: ranked(r, 1).Edition, Events: []Event{{ID: "P-1-1", Location: &r.Scenes[0].Location}}}
-	r.Provisionals = []Provisional{{Node: "a", Ranking: shown, Marked: true, Central: &shown}}
+	shown := *ranked(r, 1)
+	shown.Complete, shown.Events = false, slices.Clone(shown.Events)
+	shown.Events[0].ID = "P-1-1"
+	r.Provisionals = []Provisional{{Node: "a", Ranking: shown, Step: r.Steps[1].Value, Marked: true, Central: &shown}}
 	announce(r, Change{Type: Merge, From: []string{"P-1-1", "E-1"}, To: []string{"E-1"}})
 	r.Leads = append(r.Leads, Reading[Lookup]{"h0", at(86), Lookup{ID: "P-1-1", MergedInto: "E-1"}})
 	return r
@@ -58,6 +63,24 @@ func TestAProvisionalIDThatLeadsNowhereIsCaught(t *testing.T) {
 		doctor(r)
 		wantViolation(t, r, IDs, words)
 	}
+}
+
+func TestAProvisionalRankingIsRecountedThoughItsLogIsGone(t *testing.T) {
+	for words, doctor := range map[string]func(*Provisional){
+		"the receipts give": func(p *Provisional) { p.Events[1].Score++ },
+		"leaves out Beta":   func(p *Provisional) { p.Events = p.Events[:1] },
+	} {
+		r := ledHome()
+		r.Provisionals[0].LogIsGone = true
+		doctor(&r.Provisionals[0])
+		wantViolation(t, r, Exact, words)
+	}
+}
+
+func TestAProvisionalMoveThatTheReplayLacksIsCaught(t *testing.T) {
+	r := ledHome()
+	r.Provisionals[0].Moved = []Move{{"E-2", "P-1-1", 3}}
+	wantViolation(t, r, IDs, "has the moves")
 }
 
 func TestACallThatIsClosedInDoubtIsCaught(t *testing.T) {
@@ -101,9 +124,9 @@ func TestADecisionMayBeLostOnlyWithADiskOrARestoreBeforeItCouldComeHome(t *testi
 		if c.fault(r); (&judge{Record: r}).mayBeLost(DecisionApart{Node: "b", At: at(50)}) != c.may {
 			t.Errorf("%s: it may be lost: %t", name, !c.may)
 		}
-		unmirrored, atPost := &judge{Record: r, logs: map[string][]*log{"b": {{}, {}}}}, DecisionApart{Node: "post", Cloudlet: "b", At: at(50)}
-		if len(r.Restores) == 0 && (unmirrored.mayBeLost(atPost) != c.may || (&judge{Record: r}).mayBeLost(atPost)) {
-			t.Errorf("%s: a post's decision goes only with its call's log", name)
+		r.Homecomings = []Reading[string]{{"h0", at(51), "closed"}}
+		if (&judge{Record: r}).mayBeLost(DecisionApart{Node: "b", Note: "closed", At: at(50)}) {
+			t.Errorf("%s: a decision that had come home may be lost", name)
 		}
 	}
 }

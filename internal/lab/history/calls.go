@@ -44,12 +44,9 @@ type CallPast struct {
 	Note string `json:",omitempty"`
 }
 
-// checkCalls holds each hub to the calls in the logs that still exist. The rest may have arrived before their log was lost.
-func (j *judge) checkCalls() {
-	owed, sent := map[string]bool{}, map[string]bool{}
-	for _, r := range j.Reports {
-		sent[r.ID] = r.Call
-	}
+// owedCalls returns the calls in the logs that still exist. The rest may have arrived before their log was lost.
+func (j *judge) owedCalls() map[string]bool {
+	owed := map[string]bool{}
 	for cloudlet, logs := range j.logs {
 		for _, l := range logs {
 			for _, s := range l.saved {
@@ -58,6 +55,14 @@ func (j *judge) checkCalls() {
 				}
 			}
 		}
+	}
+	return owed
+}
+
+func (j *judge) checkCalls() {
+	owed, sent := j.owedCalls(), map[string]bool{}
+	for _, r := range j.Reports {
+		sent[r.ID] = r.Call
 	}
 	j.verdict.Calls = len(owed)
 	if len(owed) > 0 && len(j.whole.CallLists) < len(j.Hubs) {
@@ -123,6 +128,13 @@ func (j *judge) checkHistories(r, first Reading[CallList]) {
 // wordWait is the longest that a caller's word may wait at another cloudlet.
 const wordWait = 100 * time.Second
 
+// AwaitsWords reports whether a list of calls lacks a caller's later word that may still be on its way.
+func (r *Record) AwaitsWords(list Reading[CallList]) bool {
+	j := &judge{Record: r, logs: rebuild(r).logs}
+	j.checkLaterWords(list, j.owedCalls())
+	return len(j.verdict.Violations) > 0 && list.At.Sub(r.Calm) < wordWait+r.Slack
+}
+
 // checkLaterWords requires that all that a caller wrote after the call is in a row, from any cloudlet. A witness's words may be only in a crowd's count.
 func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 	called, shown := map[string]time.Time{}, map[CallPast]bool{}
@@ -137,7 +149,7 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 		}
 	}
 	for cloudlet, logs := range j.logs {
-		if len(logs) > 1 || slices.Contains(j.ShutOut, cloudlet) || r.At.Sub(j.Calm) < wordWait+j.Slack {
+		if len(logs) > 1 || slices.Contains(j.ShutOut, cloudlet) {
 			continue
 		}
 		for seq, s := range logs[0].saved {

@@ -117,18 +117,26 @@ func (j *judge) checkBelated() {
 				brought = e.before != nil && !e.before.ranks(event.ID) || !ranked[event.ID]
 				ranked[event.ID] = true
 			}
-			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e) {
+			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e.followsOn(), e) {
 				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
 			}
 		}
 	}
 }
 
-// shownIn reports whether a lost ranking of e's epoch, or of a later one, showed the event, and not as a late one.
-func shownIn(lost []Reading[Ranking], id string, e entry) bool {
+// followsOn returns the epoch against which a past ranking's events are news: its own, or for a missed epoch the one before.
+func (e entry) followsOn() int64 {
+	if e.Revision == 1 {
+		return e.Epoch - 1
+	}
+	return e.Epoch
+}
+
+// shownIn reports whether a lost ranking of an epoch, or of a later one, showed the event before e, and not as a late one.
+func shownIn(lost []Reading[Ranking], id string, epoch int64, e entry) bool {
 	return slices.ContainsFunc(lost, func(r Reading[Ranking]) bool {
 		shown := r.Value
-		return shown.PublishedAt.Before(e.PublishedAt) && shown.Epoch >= e.Epoch && shown.lists(id) && !slices.Contains(shown.announcedLate(), id)
+		return shown.PublishedAt.Before(e.PublishedAt) && shown.Epoch >= epoch && shown.lists(id) && !slices.Contains(shown.announcedLate(), id)
 	})
 }
 
@@ -146,7 +154,7 @@ func (j *judge) surelyShown(id string, e entry, lost []Reading[Ranking]) bool {
 	wasLate := func(r Reading[Ranking]) bool {
 		return r.Value.PublishedAt.Before(e.PublishedAt) && slices.Contains(r.Value.announcedLate(), id)
 	}
-	return shownIn(remembered, id, e) && !slices.ContainsFunc(j.whole.Rankings, wasLate) && !slices.ContainsFunc(lost, wasLate)
+	return shownIn(remembered, id, e.Epoch, e) && !slices.ContainsFunc(j.whole.Rankings, wasLate) && !slices.ContainsFunc(lost, wasLate)
 }
 
 func (r *Ranking) announcedLate() (ids []string) {

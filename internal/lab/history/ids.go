@@ -143,6 +143,9 @@ func (j *judge) reshaped(id string) bool {
 
 // serial returns the number in an ID. Events are numbered as they are founded.
 func serial(id string) int {
+	if IsProvisional(id) {
+		return afterAllIDs
+	}
 	n, _ := strconv.Atoi(id[strings.LastIndex(id, "-")+1:])
 	return n
 }

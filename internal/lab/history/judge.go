@@ -72,7 +72,7 @@ type Verdict struct {
 	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
 	Answers, Narrower int
 	// Provisional counts the rankings of nodes that worked by themselves, and Led the announcements of their IDs.
-	Provisional, ProvisionalOfSeveral, ProvisionalUnchecked, Led int
+	Provisional, ProvisionalOfSeveral, ProvisionalRecounted, ProvisionalUnchecked, Led int
 	// Quarrels counts, at each hub, the calls that ended with two conflicting decisions.
 	Quarrels int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
@@ -120,8 +120,12 @@ func Judge(r *Record) Verdict {
 	j.checkPhotosStay()
 	j.checkOriginals()
 	j.checkCalls()
+	j.checkLists()
 	j.checkAnswers()
 	j.checkProvisional()
+	for _, p := range r.Provisionals {
+		j.recountProvisional(p)
+	}
 	j.checkBudgets()
 	j.checkRecovery()
 	if !r.Attached {

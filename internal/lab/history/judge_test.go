@@ -219,9 +219,15 @@ func TestDoctoredRecords(t *testing.T) {
 			r.Streamed = slices.Clone(r.Rankings)
 			r.Streamed[partialAt].Value.Complete = true
 		}},
-		"a stream goes back":      {Fixed, func(r *Record) { r.Streamed = append(slices.Clone(r.Rankings), r.Rankings[0]) }},
-		"a stream is stuck":       {Fixed, func(r *Record) { r.Pulses = []Reading[Edition]{{"h0", at(24), ranked(r, 0).Edition}} }},
-		"a hub goes back":         {Fixed, func(r *Record) { r.Latest = append(r.Latest, r.Latest[0]) }},
+		"a stream goes back": {Fixed, func(r *Record) { r.Streamed = append(slices.Clone(r.Rankings), r.Rankings[0]) }},
+		"a stream is stuck":  {Fixed, func(r *Record) { r.Pulses = []Reading[Edition]{{"h0", at(24), ranked(r, 0).Edition}} }},
+		"a hub goes back":    {Fixed, func(r *Record) { r.Latest = append(r.Latest, r.Latest[0]) }},
+		"a hub that has replaced another goes back": {Fixed, func(r *Record) {
+			r.Latest = append(r.Latest, r.Latest[0])
+			for _, latest := range r.Latest {
+				r.Servers = append(r.Servers, Reading[string]{latest.Hub, latest.At, "h3"})
+			}
+		}},
 		"a hub forgets its steps": {Fixed, func(r *Record) { r.Holdings[0].Value.Steps = 2 }},
 		"a cut-off hub publishes": {Fixed, func(r *Record) {
 			r.Faults = append(r.Faults, Fault{Kind: Isolate, Nodes: r.Hubs, From: at(15), To: at(25)})
@@ -330,11 +336,15 @@ func TestSoundRecords(t *testing.T) {
 		"a text of the event": {0, func(r *Record) {
 			r.Quotes = []Reading[Quote]{{"h0", at(32), Quote{ranked(r, 2).Edition, "E-1", "Fire at Alpha"}}}
 		}},
-		"a retired cloudlet is left out":        {0, func(r *Record) { ban(r, Retired, "b", 45, 55); leaveOut(r) }},
-		"a retirement at the cut":               {0, func(r *Record) { ban(r, Retired, "b", 49.5, 55) }},
-		"a revoked cloudlet is missing":         {0, func(r *Record) { ban(r, Revoked, "b", 45, 55) }},
-		"a cut-off hub takes a revoked token":   {0, func(r *Record) { ask(r, Token, 19, true) }},
-		"its full-size photo":                   {0, func(r *Record) { enlarge(r, 200, "a1") }},
+		"a retired cloudlet is left out":      {0, func(r *Record) { ban(r, Retired, "b", 45, 55); leaveOut(r) }},
+		"a retirement at the cut":             {0, func(r *Record) { ban(r, Retired, "b", 49.5, 55) }},
+		"a revoked cloudlet is missing":       {0, func(r *Record) { ban(r, Revoked, "b", 45, 55) }},
+		"a cut-off hub takes a revoked token": {0, func(r *Record) { ask(r, Token, 19, true) }},
+		"its full-size photo":                 {0, func(r *Record) { enlarge(r, 200, "a1") }},
+		"a new hub is behind the one that it replaces": {0, func(r *Record) {
+			r.Latest = append(r.Latest, Reading[Edition]{"h0", at(999), r.Latest[0].Value})
+			r.Servers = []Reading[string]{{"h0", at(999), "h3"}}
+		}},
 		"a stream that keeps up":                {0, func(r *Record) { r.Streamed, r.Pulses = r.Rankings, r.Latest }},
 		"verify skips a replaced log":           {0, func(r *Record) { rollBack(r, 7*perEpoch); r.Verification = &Verification{Said: skipped} }},
 		"a ranking comes after the polling":     {0, func(r *Record) { r.Watched, r.Rankings[epochs-1].At = at(80.5), at(87) }},

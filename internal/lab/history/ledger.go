@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -162,12 +163,20 @@ func (j *judge) checkLatest() {
 }
 
 func (j *judge) checkOrder(latest []Reading[Edition]) {
-	last := map[string]Reading[Edition]{}
+	type answer struct {
+		place string
+		at    int64
+	}
+	servers, last := map[answer]string{}, map[string]Reading[Edition]{}
+	for _, s := range j.Servers {
+		servers[answer{s.Hub, s.At.UnixNano()}] = s.Value
+	}
 	for _, r := range latest {
-		if before := last[r.Hub]; r.Value.compare(before.Value) < 0 && !j.restoredBetween(before.At, r.At) {
-			j.fail(Fixed, "%s went back from %v to %v at %s", r.Hub, before.Value, r.Value, clock(r.At))
+		hub := cmp.Or(servers[answer{r.Hub, r.At.UnixNano()}], r.Hub)
+		if before := last[hub]; r.Value.compare(before.Value) < 0 && !j.restoredBetween(before.At, r.At) {
+			j.fail(Fixed, "%s went back from %v to %v at %s", hub, before.Value, r.Value, clock(r.At))
 		}
-		last[r.Hub] = r
+		last[hub] = r
 	}
 }
 

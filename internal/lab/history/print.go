@@ -24,8 +24,9 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	fmt.Fprintf(out, "streams: %d rankings; full-size photos: %d served of %d\n", v.Streamed, v.Originals, len(r.Originals))
 	fmt.Fprintf(out, "corrections at another cloudlet: %d; rankings with carried reports: %d\n", v.Corrections, v.Carried)
 	fmt.Fprintf(out, "calls: %d traced, with %d decisions and %d readings of later words\n", v.Calls, len(r.CallDecisions), v.LaterWords)
-	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets, %d of logs that are gone; %d IDs led home; %d decisions, and %d readings of conflicting ones\n",
-		v.Provisional, v.ProvisionalOfSeveral, v.ProvisionalUnchecked, v.Led, len(r.DecisionsApart), v.Quarrels)
+	fmt.Fprintf(out, "incidents: %d notes; lists: %d readings\n", len(r.Handlings), len(r.Lists))
+	fmt.Fprintf(out, "apart: %d provisional rankings, %d of several cloudlets, %d recounted, %d of logs that are gone; %d IDs led home; %d decisions, and %d readings of conflicting ones\n",
+		v.Provisional, v.ProvisionalOfSeveral, v.ProvisionalRecounted, v.ProvisionalUnchecked, v.Led, len(r.DecisionsApart), v.Quarrels)
 	fmt.Fprintf(out, "on demand: %d recomputed of %d answers to %d queries; %d lacked more cloudlets than their ranking\n", v.Answers, len(r.Answers), r.Queries, v.Narrower)
 	if r.Verification != nil {
 		said := strings.Split(strings.TrimSpace(r.Verification.Said), "\n")

@@ -53,6 +53,8 @@ type Record struct {
 	Changes  []Reading[Change]
 	Showings []Reading[Showing]
 	Quotes   []Reading[Quote]
+	// Servers has the Crest-Hub header behind each of Latest and Streamed, under the same time. A new hub takes the place, and so the name, of the one that it replaces.
+	Servers []Reading[string]
 	// Streamed are all the rankings that the hubs' event streams gave, and Pulses
 	// the last of them whenever a stream showed that it was alive.
 	Streamed []Reading[Ranking]
@@ -63,6 +65,9 @@ type Record struct {
 	Lookups, Leads []Reading[Lookup]
 	// Holdings are the lengths of each hub's lists at the end.
 	Holdings []Reading[Holding]
+	// Lists has each incident that Handlings names.
+	Lists     []Reading[List]
+	Handlings []Handling
 
 	// CallLists are each hub's calls at the end, and CallDecisions the notes of the decisions on them that
 	// were confirmed. ShutOut are the cloudlets that were retired or revoked by then, and so may keep some.
@@ -73,10 +78,14 @@ type Record struct {
 	Provisionals   []Provisional   `json:",omitempty"`
 	DecisionsApart []DecisionApart `json:",omitempty"`
 	Quarrels       []Quarrel       `json:",omitempty"`
+	// Homecomings are the notes of the decisions that the hubs showed during the run.
+	Homecomings []Reading[string] `json:",omitempty"`
 	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.
 	Queries int
 	Answers []Reading[Answer]
 	Natures []Nature
+	// Refusals are the queries that got no answer.
+	Refusals []Reading[Refusal]
 	// Gazetteers give places to the scenes that have no pins.
 	Gazetteers []Gazetteer
 
@@ -180,6 +189,9 @@ type Fault struct {
 
 // Isolate ends the Kind of each fault that cuts a hub off from the other hubs.
 const Isolate = "isolate"
+
+// Upgrade is the Kind of the fault in which every node restarts as another release.
+const Upgrade = "upgrade"
 
 // Fork is a cloudlet starting on an empty folder, or on an old copy of one.
 type Fork struct {

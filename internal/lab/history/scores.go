@@ -63,18 +63,25 @@ func (p Producer) cuts() []uint64 { return slices.Concat([]uint64{p.Cut}, p.Earl
 
 // choices returns every way to give each of a ranking's producers a log.
 func (j *judge) choices(e entry) [][]*log {
+	return combine(e.step.Producers, func(id string) []*log {
+		logs := j.sources(e, id)
+		if len(logs) == 0 {
+			j.fail(Lost, "%v counts %s, whose log lacks reports that were counted before", e.Edition, id)
+		}
+		return logs
+	})
+}
+
+func combine(producers []Producer, sources func(id string) []*log) [][]*log {
 	choices := [][]*log{nil}
-	for _, p := range e.step.Producers {
+	for _, p := range producers {
 		var longer [][]*log
-		for _, l := range j.sources(e, p.ID) {
+		for _, l := range sources(p.ID) {
 			for _, choice := range choices {
 				longer = append(longer, append(slices.Clone(choice), l))
 			}
 		}
-		if choices = longer; len(choices) == 0 {
-			j.fail(Lost, "%v counts %s, whose log lacks reports that were counted before", e.Edition, p.ID)
-			break
-		}
+		choices = longer
 	}
 	return choices
 }

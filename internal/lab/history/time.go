@@ -87,6 +87,21 @@ func (j *judge) checkTimeliness() {
 		}
 	}
 	slices.Sort(j.verdict.Delays)
+	for _, r := range j.Refusals {
+		from := r.Value.Sent.Add(-j.Rejoin())
+		upgrades := func(f Fault) bool { return f.Kind == Upgrade && f.From.Before(r.At) && f.To.After(from) }
+		hasRanked := len(j.ledger) > 0 && j.ledger[0].seen.Before(from)
+		if hasRanked && j.faulty(j.Hubs, from, r.At) == 0 && !slices.ContainsFunc(j.Faults, upgrades) {
+			j.fail(OnDemand, "%s gave no answer to %+v from %s to %s, though no hub had a fault: %s", r.Hub, r.Value.Asked, clock(r.Value.Sent), clock(r.At), r.Value.Cause)
+		}
+	}
+}
+
+// Refusal is a query that failed, or took too long.
+type Refusal struct {
+	Asked Query
+	Sent  time.Time
+	Cause string
 }
 
 func (j *judge) checkDelay(first entry) {

@@ -140,6 +140,9 @@ func (r *recorder) answer(e *epoch, q rounds.Message) (answer, error) {
 		window.Cuts.Cut = 0 // it has not happened yet
 	}
 	a, due, l := answer{}, task.Due(r.settings), r.logs[i]
+	if task.At() == tally.Late {
+		window.Cuts.Cut = l.cutAt(due)
+	}
 	for left := due.Sub(r.now); task.Sums != nil && left > 0; {
 		soFar := window
 		soFar.Cuts.Cut = l.cutAt(due.Add(-left))

@@ -45,6 +45,27 @@ func (s *Scenario) AskAtRandom(count int) {
 	}
 }
 
+// AskAtOnce has so many commanders ask at one moment. Each eighth wants a kind, and the others the ground around a cloudlet.
+func (s *Scenario) AskAtOnce(count int, at time.Time) {
+	sites, kinds := s.Fleet.Producers, s.Rules.Lexicon.Kinds
+	for n := range count {
+		site, reach := sites[n*len(sites)/count], 0.02+0.08*float64(n)/float64(count)
+		q := ranking.Query{Box: ranking.Box{site.Lon - reach, site.Lat - reach, site.Lon + reach, site.Lat + reach}}
+		if n%8 == 7 {
+			q = ranking.Query{Kind: kinds[n/8%len(kinds)].Name}
+		}
+		s.Asks = append(s.Asks, Ask{at, q})
+	}
+}
+
+func (h *hub) background(work func()) {
+	if w := h.world; w.Background > 0 {
+		w.after(w.upTo(w.Background), func() { work(); h.turnSoon() })
+	} else {
+		work()
+	}
+}
+
 func (h *hub) ask(a Ask) {
 	w := h.world
 	q, err := step.CheckQuery(a.Query, w.Rules)
@@ -58,7 +79,7 @@ func (h *hub) ask(a Ask) {
 			w.result.Answers = append(w.result.Answers, Answer{answer, w.now.Sub(a.At)})
 			err = h.judge.checkAnswer(answer)
 		}
-		if err != nil && !errors.Is(err, rounds.ErrNoRanking) && !errors.Is(err, rounds.ErrBusy) {
+		if err != nil && !errors.Is(err, rounds.ErrNoRanking) {
 			w.fail(fmt.Errorf("the %v: %w", q, err))
 		}
 	})

@@ -84,11 +84,27 @@ func TestRoundsEqualStepUnderManyClosings(t *testing.T) {
 	}
 }
 
-func TestACloudletThatMissedManyClosingsReturnsOnTheSmallestBudget(t *testing.T) {
+// The hub fetches the votes for so many requests, and has only the outlines of the censuses.
+func TestFetchedVotesAreCountedByTheCensusesOfClosings(t *testing.T) {
 	t.Parallel()
-	const epochs, leaves, returns = 9, 2, 7
+	s := smallFleet(t, 40_000, 3)
+	s.Rules.Settings.EvidencePerEvent = 4 // so that no ranking takes all the votes
+	first, _ := s.span()
+	for n := range 4 {
+		at := s.Rules.Settings.End(first).Add(time.Minute)
+		s.Rulings = append(s.Rulings, rules.Ruling{By: "commander", At: at, Action: rules.Resolve, Events: []string{fmt.Sprint("E-", n+1)}})
+	}
+	const crowd = 8
+	s.AskAtOnce(crowd, s.Rules.Settings.End(first+1).Add(time.Minute))
+	if answers := mustRun(t, s).Answers; len(answers) != crowd || slices.ContainsFunc(answers, func(a Answer) bool { return !a.Complete }) {
+		t.Errorf("%d of %d were answered, or some are partial", len(answers), crowd)
+	}
+}
+
+func smallFleet(t *testing.T, reportsPerHour int, epochs time.Duration) Scenario {
+	t.Helper()
 	w, err := generate.New(generate.Options{
-		Seed: 5, Shape: generate.Ordinary, Cloudlets: 16, ReportsPerHour: 9000, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
+		Seed: 5, Shape: generate.Ordinary, Cloudlets: 16, ReportsPerHour: reportsPerHour, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -100,6 +116,13 @@ func TestACloudletThatMissedManyClosingsReturnsOnTheSmallestBudget(t *testing.T)
 	for r := range w.Reports() {
 		s.Reports = append(s.Reports, r.Line)
 	}
+	return s
+}
+
+func TestACloudletThatMissedManyClosingsReturnsOnTheSmallestBudget(t *testing.T) {
+	t.Parallel()
+	const epochs, leaves, returns = 9, 2, 7
+	s := smallFleet(t, 9000, epochs)
 	for i := range s.Fleet.Producers {
 		s.Fleet.Producers[i].BudgetBytes = 12_000
 	}

@@ -175,6 +175,8 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	cuts := tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt)
 	if task.At() == tally.Early {
 		cuts.Cut = 0 // it has not happened yet
+	} else if task.At() == tally.Late {
+		cuts.Cut = c.disk.cutAt(due)
 	} else if !c.disk.timeline.Placed(clock.StampOf(due)) {
 		l.atCloudlet.send(c.responder.Refuse(task, ranking.Clock), task.Urgent)
 		return

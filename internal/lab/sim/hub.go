@@ -68,7 +68,7 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed}, h.world.now), map[string]*link{}
+	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4}, h.world.now), map[string]*link{}
 	h.openExit()
 	h.turnBy(h.world.now)
 }
@@ -187,7 +187,9 @@ func (h *hub) commit(p *rounds.Proposal) {
 	h.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
 	h.coordinator.Committed(p)
 	if h.world.result.Steps = append(h.world.result.Steps, p.Step); p.Step.Type == ranking.Learn {
-		h.world.result.Learnt[p.Step.Epoch] = Learnt{h.world.settings.End(p.Step.Epoch).Sub(h.world.now), len(p.Step.Missing)}
+		if !p.Step.Second {
+			h.world.result.Learnt[p.Step.Epoch] = Learnt{h.world.settings.End(p.Step.Epoch).Sub(h.world.now), len(p.Step.Missing)}
+		}
 		h.world.stopped = !h.world.StopAt.IsZero() && time.Now().After(h.world.StopAt)
 		return
 	}

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
+	"crest/internal/model/report"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
 )
@@ -46,14 +48,8 @@ func TestALatecomerCostsOneExchangeOnItsOwnLinkWhoeverFails(t *testing.T) {
 func TestALatecomerCountsAtOnceAlthoughADeadProducerCannotCountAgain(t *testing.T) {
 	t.Parallel()
 	s := generated(t, generate.Ordinary, 2)
-	latecomer, end := s.Fleet.Producers[0].ID, s.Reports[0].Received.Truncate(epoch).Add(2*epoch)
-	at := slices.IndexFunc(s.Reports, func(r workload.Line) bool { return r.Received.After(end.Add(-time.Second)) })
-	for i := range 300 {
-		r := s.Reports[at]
-		r.ID, r.Reporter, r.Producer = fmt.Sprint("sudden-", i), fmt.Sprint("witness-", i), latecomer
-		r.Text, r.Tags, r.Location = "Gas leak at Zorblat Depot", nil, nil
-		s.Reports = slices.Insert(s.Reports, at, r)
-	}
+	latecomer := s.Fleet.Producers[0].ID
+	addLeak(&s, 2*epoch-time.Second, 300, nil, latecomer)
 	s.Faults = []workload.Fault{
 		{AtS: 599, ForS: 20, Producer: latecomer, Fault: workload.Stall}, {AtS: 605, ForS: 100, Producer: s.Fleet.Producers[1].ID, Fault: workload.Kill},
 	}
@@ -65,9 +61,47 @@ func TestALatecomerCountsAtOnceAlthoughADeadProducerCannotCountAgain(t *testing.
 	if !slices.ContainsFunc(second.Unresolved, func(u ranking.Unresolved) bool { return u.Score >= 300*uint64(s.Rules.Settings.Window) }) {
 		t.Errorf("the revision bounds what it lacks by %v, which is under the event's score", second.Unresolved)
 	}
-	if !slices.ContainsFunc(next.Events, func(e ranking.Event) bool { return strings.Contains(e.Title, "Zorblat") }) {
-		t.Error("the next epoch lacks the latecomer's event")
+	if err := lacksLeak(next.Events); err != nil {
+		t.Errorf("the next epoch: %v", err)
 	}
+	knownbug.Always(t, "new-event-waits-an-epoch", lacksLeak(second.Events))
+}
+
+// The event is too light for the region, and begins after the last Learn.
+func TestADistrictRanksAnEventThatBeginsJustBeforeTheCut(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 8, Shape: generate.Ordinary, Cloudlets: 12, ReportsPerHour: 120_000, Duration: 3 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 4
+	s := withDistricts(t, o)
+	s.Rules.Settings.K = 3
+	site := s.Fleet.Producers[len(s.Fleet.Producers)-1]
+	addLeak(&s, 2*epoch-time.Second, 300, &report.Location{Lat: site.Lat, Lon: site.Lon}, site.ID)
+	home, _ := s.Rules.Districts.At(*s.Rules.Site(site.ID))
+	result := mustRun(t, s)
+	own, next := inEpoch(s, result, 1)[0].Districts[home], inEpoch(s, result, 2)[0].Districts[home]
+	if err := lacksLeak(next.Events); err != nil || len(own.Unresolved) == 0 {
+		t.Errorf("the district leaves %v unresolved; in the next epoch: %v", own.Unresolved, err)
+	}
+	knownbug.Always(t, "new-event-waits-an-epoch", lacksLeak(own.Events))
+}
+
+// addLeak has some witnesses report a new event at once, so long after the start of the first epoch.
+func addLeak(s *Scenario, after time.Duration, witnesses int, pin *report.Location, producers ...string) {
+	when := s.Reports[0].Received.Truncate(epoch).Add(after)
+	at := slices.IndexFunc(s.Reports, func(r workload.Line) bool { return r.Received.After(when) })
+	for i := range witnesses {
+		r := s.Reports[at]
+		r.ID, r.Reporter, r.Producer = fmt.Sprint("sudden-", i), fmt.Sprint("witness-", i), producers[i%len(producers)]
+		r.Text, r.Tags, r.Location = "Gas leak at Zorblat Depot", nil, pin
+		s.Reports = slices.Insert(s.Reports, at, r)
+	}
+}
+
+func lacksLeak(events []ranking.Event) error {
+	if slices.ContainsFunc(events, func(e ranking.Event) bool { return strings.Contains(e.Title, "Zorblat") }) {
+		return nil
+	}
+	return fmt.Errorf("none of its %d events is the new one", len(events))
 }
 
 func isUnexamined(p Published) bool {

@@ -42,7 +42,7 @@ func (c *cloudlet) uplink() *uplink { return c.world.uplinks[c.ID] }
 
 func (c *cloudlet) member() rounds.Member {
 	pace := func() rounds.Pace { return rounds.Pace(c.world.hub.flows[c.ID].Pace(c.world.now)) }
-	return rounds.Member{Pace: pace, ID: c.ID, Kbps: c.uplink().Kbps, Budget: c.uplink().BudgetBytes}
+	return rounds.Member{Pace: pace, ID: c.ID, Kbps: c.uplink().Kbps, Budget: c.uplink().BudgetBytes, Terminal: c.uplink().Terminal}
 }
 
 // addSharedLines gives each cloudlet the wires that lie beyond its own link.

@@ -43,6 +43,12 @@ func TestShortEpochsThatOutgrowTheirLinksHoldNoRankingForFiveSeconds(t *testing.
 	knownbug.Always(t, "short-epochs-fall-behind", lateAmongNewEvents(t, 28))
 }
 
+// Which seeds show this changes with any byte of any message.
+func TestShortEpochsHoldNoRankingForFiveSecondsWhicheverPacketsAreLost(t *testing.T) {
+	t.Parallel()
+	knownbug.Sometimes(t, "short-epochs-fall-behind", lateAmongNewEvents(t, 22))
+}
+
 // Each epoch brings a top event of its own, so one that is late after the failover can take more round trips than it is long.
 func lateAmongNewEvents(t *testing.T, seed uint64) (wrong error) {
 	const epoch = 2 * time.Second

@@ -32,6 +32,8 @@ type Scenario struct {
 	// Gazetteers are loaded at their times.
 	Gazetteers []Gazetteer
 	Asks       []Ask
+	// Background, if set, is the longest that a piece of the hub's background work takes on one of its four cores.
+	Background time.Duration
 
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault

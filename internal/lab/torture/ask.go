@@ -32,6 +32,25 @@ func (r *run) askAtRandom(ctx context.Context) {
 	}
 }
 
+// askInBursts plays dozens of commanders who ask at one moment, until ctx ends. Some ask for one area with different lengths.
+func (r *run) askInBursts(ctx context.Context) {
+	const gap, fewest, most = 20 * time.Second, 20, 64
+	dice := r.dice(forBursts)
+	for sleep.For(ctx, gap/2+time.Duration(dice.Int64N(int64(gap)))) {
+		var asking sync.WaitGroup
+		var last history.Query
+		for n := range fewest + dice.IntN(most-fewest+1) {
+			q := r.randomQuery(dice)
+			if n%4 == 3 {
+				q.Kind, q.Box = last.Kind, last.Box
+			}
+			last = q
+			asking.Go(func() { r.readers[n%len(r.readers)].ask(ctx, q) })
+		}
+		asking.Wait()
+	}
+}
+
 // askEveryHub asks once the cluster has recovered.
 func (r *run) askEveryHub(ctx context.Context) {
 	dice := r.dice(forLastQueries)
@@ -65,22 +84,16 @@ func (r *reader) ask(ctx context.Context, q history.Query) {
 	if q.Box != [4]float64{} {
 		values.Set("bbox", fmt.Sprintf("%v,%v,%v,%v", q.Box[0], q.Box[1], q.Box[2], q.Box[3]))
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*requestTimeout)
+	waiting, cancel := context.WithTimeout(ctx, 10*requestTimeout+r.Slack)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.hub.URL+"/v1/rankings/latest?"+values.Encode(), nil)
-	if err != nil {
-		return
-	}
-	request.Header = bearer(r.cluster.Token)
 	r.mu.Lock()
 	r.record.Queries++
 	r.mu.Unlock()
-	response, err := r.client.Do(request)
-	if err != nil {
-		return
-	}
-	defer response.Body.Close()
-	if answer := (history.Answer{Asked: q}); response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&answer) == nil {
+	sent := time.Now()
+	response, body, err := r.awaitReply(waiting, http.MethodGet, r.hub.URL+"/v1/rankings/latest?"+values.Encode(), bearer(r.cluster.Token), nil)
+	if answer := (history.Answer{Asked: q}); response.StatusCode == http.StatusOK && json.Unmarshal(body, &answer) == nil {
 		hear(r, &r.record.Answers, answer)
+	} else if ctx.Err() == nil {
+		hear(r, &r.record.Refusals, history.Refusal{Asked: q, Sent: sent, Cause: fmt.Sprintf("%d %.200s %v", response.StatusCode, body, err)})
 	}
 }

@@ -21,7 +21,6 @@ const callBytes, callShare = 80, 12
 
 type callRow struct {
 	ID       string `json:"id"`
-	Producer string `json:"producer"`
 	State    string `json:"state"`
 	Version  int    `json:"version"`
 	Decision struct {
@@ -151,6 +150,7 @@ func (r *run) readCalls(ctx context.Context) {
 			}
 		}
 	}
+	r.awaitLaterWords(ctx)
 	// A crowd's last calls wait for an epoch.
 	quiet := r.epoch() + 5*time.Second + min(r.Slack, 5*time.Second)
 	for version, since := -1, time.Now(); time.Since(since) < quiet && sleep.For(ctx, sweepEvery/2); {
@@ -167,6 +167,13 @@ func (r *run) readCalls(ctx context.Context) {
 		}
 		list.Views = reader.callViews(context.WithoutCancel(ctx))
 		note(r, &r.record.CallLists, history.Reading[history.CallList]{Hub: reader.hub.ID, At: time.Now(), Value: list})
+	}
+}
+
+func (r *run) awaitLaterWords(ctx context.Context) {
+	for awaited := true; awaited && sleep.For(ctx, sweepEvery); {
+		list, err := r.readers[0].listCalls(ctx)
+		awaited = err != nil || r.record.AwaitsWords(history.Reading[history.CallList]{At: time.Now(), Value: list})
 	}
 }
 

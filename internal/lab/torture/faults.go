@@ -16,7 +16,7 @@ var kinds = []kind{
 	{name: "fleet-restart", part: cloudlet, aim: everyOne, epochs: 0.5, inflict: kill(cloudlet)},
 	{name: "empty", part: cloudlet, aim: unmirrored, losesDisk: true, epochs: 4, inflict: (*rig).empty},
 	{name: "rollback", part: cloudlet, aim: unmirrored, losesDisk: true, epochs: 4, inflict: (*rig).rollBack},
-	{name: "copy-back", part: cloudlet, aim: unmirrored, epochs: 0.5, inflict: (*rig).copyBack},
+	{name: "copy-back", part: cloudlet, aim: unmirrored, losesDisk: true, epochs: 0.5, inflict: (*rig).copyBack},
 	{name: history.CloneFault, part: cloudlet, aim: unmirrored, epochs: 5, inflict: (*rig).clone},
 	{name: "mirrored-empty", part: cloudlet, aim: mirrored, losesDisk: true, epochs: 2, inflict: mirroredDisk(false, false)},
 	{name: "mirrored-rollback", part: cloudlet, aim: mirrored, losesDisk: true, epochs: 3, inflict: mirroredDisk(false, true)},

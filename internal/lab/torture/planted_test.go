@@ -57,7 +57,7 @@ var plants = []plant{
 	},
 	{
 		name: "a district lacks its last event", file: "step/districts.go",
-		edits:     [][2]string{{"firstOpen(lists[d], k)", "firstOpen(lists[d], k-1)"}},
+		edits:     [][2]string{{"all = append(all, own)", "own.Events = own.Events[:min(len(own.Events), r.Rules.DistrictK-1)]\nall = append(all, own)"}},
 		districts: true, breaks: history.Exact,
 	},
 	{
@@ -87,7 +87,7 @@ var plants = []plant{
 	},
 	{
 		name: "a rolled-back log passes", file: "cloudlet/uplink.go",
-		edits:  [][2]string{{"if check == nil {", "if check == nil || check.Cut > 0 {"}},
+		edits:  [][2]string{{"if check == nil {", "if check == nil || check.Cut > 0 {"}, {"Starts: u.log.Starts(), ", ""}},
 		faults: []string{"rollback"}, breaks: history.Lost,
 	},
 	{
@@ -134,6 +134,16 @@ var plants = []plant{
 		name: "a cut-off node's decisions are dropped", file: "hub/homecoming/homecoming.go",
 		edits: [][2]string{{"[]call.Decision{*it.Decision}", "[]call.Decision{}"}},
 		apart: true, breaks: history.Called,
+	},
+	{
+		name: "a caller's words at another cloudlet stay there", file: "hub/calls/tell.go",
+		edits:  [][2]string{{"if f.recent.mayHave(", "if false && f.recent.mayHave("}},
+		breaks: history.Called,
+	},
+	{
+		name: "a request gets the answer of one that runs beside it", file: "rounds/asked.go",
+		edits:  [][2]string{{"result.Answer(d.query,", "result.Answer(c.asked[0].demand.query,"}},
+		breaks: history.OnDemand,
 	},
 }
 

@@ -34,6 +34,8 @@ type reader struct {
 	said   map[string]bool
 	read   map[history.Edition]*history.Ranking
 	latest *history.Ranking
+	// server is the hub that gave it.
+	server string
 }
 
 type stepList struct {
@@ -45,17 +47,32 @@ type stepList struct {
 	Steps []history.Step `json:"steps"`
 }
 
+func (l stepList) withRules(step history.Step) history.Step {
+	step.Rulings, step.Carried = l.Rules[step.Rules].Rulings, l.Rules[step.Rules].Carried
+	return step
+}
+
 func bearer(token string) http.Header { return http.Header{"Authorization": {"Bearer " + token}} }
 
 func (r *reader) fetch(ctx context.Context, path string) ([]byte, error) {
-	status, body, err := r.exchange(ctx, http.MethodGet, r.hub.URL+path, bearer(r.cluster.Token), nil)
-	switch {
-	case status == http.StatusNotFound:
-		return nil, errNotFound
-	case err == nil && status != http.StatusOK:
-		return nil, fmt.Errorf("%s answered %s with %d: %s", r.hub.ID, path, status, body)
-	}
+	body, _, err := r.fetchNamed(ctx, path)
 	return body, err
+}
+
+const hubHeader = "Crest-Hub"
+
+// fetchNamed also returns the ID of the hub that answered.
+func (r *reader) fetchNamed(ctx context.Context, path string) ([]byte, string, error) {
+	response, body, err := r.roundTrip(ctx, http.MethodGet, r.hub.URL+path, bearer(r.cluster.Token), nil)
+	switch status := response.StatusCode; {
+	case err != nil:
+		return nil, "", err
+	case status == http.StatusNotFound:
+		return nil, "", errNotFound
+	case status != http.StatusOK:
+		return nil, "", fmt.Errorf("%s answered %s with %d: %s", r.hub.ID, path, status, body)
+	}
+	return body, response.Header.Get(hubHeader), nil
 }
 
 func (r *reader) get(ctx context.Context, path string, into any) error {
@@ -99,19 +116,27 @@ func (r *reader) watch(ctx context.Context) {
 }
 
 func (r *reader) readLatest(ctx context.Context) {
-	latest, err := r.readRanking(ctx, "latest", false)
-	if err != nil {
+	latest := new(history.Ranking)
+	body, server, err := r.fetchNamed(ctx, "/v1/rankings/latest")
+	if err != nil || json.Unmarshal(body, latest) != nil || r.takeRanking(ctx, latest, false) != nil {
 		return
 	}
-	r.mu.Lock()
-	changed := r.latest == nil || r.latest.Edition != latest.Edition
-	if r.latest = latest; changed {
-		r.record.Latest = append(r.record.Latest, history.Reading[history.Edition]{Hub: r.hub.ID, At: time.Now(), Value: latest.Edition})
-	}
-	r.mu.Unlock()
-	if changed {
+	if r.noteLatest(latest, server) {
 		r.readFormats(ctx)
 	}
+}
+
+// noteLatest records an answer if its edition or its hub is new, and reports whether the edition is.
+func (r *reader) noteLatest(latest *history.Ranking, server string) (changed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if changed = r.latest == nil || r.latest.Edition != latest.Edition; changed || server != r.server {
+		at := time.Now()
+		r.record.Servers = append(r.record.Servers, history.Reading[string]{Hub: r.hub.ID, At: at, Value: server})
+		r.record.Latest = append(r.record.Latest, history.Reading[history.Edition]{Hub: r.hub.ID, At: at, Value: latest.Edition})
+	}
+	r.latest, r.server = latest, server
+	return changed
 }
 
 func (r *reader) readRanking(ctx context.Context, which string, again bool) (*history.Ranking, error) {
@@ -119,14 +144,22 @@ func (r *reader) readRanking(ctx context.Context, which string, again bool) (*hi
 	if err := r.get(ctx, "/v1/rankings/"+which, &ranking); err != nil {
 		return nil, err
 	}
-	if err := r.readDistricts(ctx, &ranking, again); err != nil {
+	if err := r.takeRanking(ctx, &ranking, again); err != nil {
 		return nil, err
 	}
-	hear(r, &r.record.Rankings, ranking)
+	return &ranking, nil
+}
+
+// takeRanking adds its districts to a ranking, and records it.
+func (r *reader) takeRanking(ctx context.Context, ranking *history.Ranking, again bool) error {
+	if err := r.readDistricts(ctx, ranking, again); err != nil {
+		return err
+	}
+	hear(r, &r.record.Rankings, *ranking)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.read[ranking.Edition] = &ranking
-	return &ranking, nil
+	r.read[ranking.Edition] = ranking
+	return nil
 }
 
 // sweep reads the steps, their rankings and the announcements. Unless again is
@@ -148,8 +181,7 @@ func (r *reader) sweep(ctx context.Context, again bool) (held history.Holding, e
 				return held, err
 			}
 		}
-		step.Rulings, step.Carried = steps.Rules[step.Rules].Rulings, steps.Rules[step.Rules].Carried
-		hear(r, &r.record.Steps, step)
+		hear(r, &r.record.Steps, steps.withRules(step))
 	}
 	var announced struct {
 		Changes []history.Change `json:"changes"`

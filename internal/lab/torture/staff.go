@@ -69,9 +69,8 @@ func (s *staff) work(ctx context.Context) {
 		if s.ask(ctx, http.MethodGet, "/calls?state=all&limit=50", nil, &page) && len(page.Calls) > 0 {
 			state := []string{"open", "acknowledged", "closed"}[s.dice.IntN(3)]
 			words := fmt.Sprintf("%s at %s, %x", state, s.node.ID, s.dice.Uint64())
-			row := page.Calls[s.dice.IntN(len(page.Calls))]
-			if s.ask(ctx, http.MethodPost, "/calls/"+row.ID, map[string]string{"state": state, "by": author, "note": words}, new(any)) {
-				note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: words, At: time.Now(), Cloudlet: row.Producer})
+			if s.ask(ctx, http.MethodPost, "/calls/"+page.Calls[s.dice.IntN(len(page.Calls))].ID, map[string]string{"state": state, "by": author, "note": words}, new(any)) {
+				note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: words, At: time.Now()})
 			}
 		}
 		s.readRanking(ctx, branches)
@@ -89,19 +88,19 @@ func (s *staff) quarrel(ctx context.Context) {
 		s.ask(ctx, http.MethodGet, "/calls?order=oldest&limit=200", nil, &page)
 		// A fault of a hub holds the lock already, so waiting for it behind a restore would never end.
 		if i := slices.IndexFunc(page.Calls, func(row callRow) bool { return row.Version == 1 }); i >= 0 && s.decisions.TryRLock() {
-			s.quarrelOver(ctx, page.Calls[i].ID, page.Calls[i].Producer)
+			s.quarrelOver(ctx, page.Calls[i].ID)
 			s.decisions.RUnlock()
 		}
 	}
 }
 
-func (s *staff) quarrelOver(ctx context.Context, id, cloudlet string) {
+func (s *staff) quarrelOver(ctx context.Context, id string) {
 	tag := fmt.Sprintf("%s, against %s at %d", id, s.node.ID, time.Now().UnixNano())
 	q := history.Quarrel{Reopening: "open " + tag, Closing: "closed " + tag}
 	if !s.ask(ctx, http.MethodPost, "/calls/"+id, map[string]string{"state": "open", "by": author, "note": q.Reopening}, new(any)) {
 		return
 	}
-	note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: q.Reopening, At: time.Now(), Cloudlet: cloudlet})
+	note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: q.Reopening, At: time.Now()})
 	var row callRow
 	if !s.post(ctx, "/v1/calls/"+id, q.Closing, map[string]string{"state": "closed", "by": author, "note": q.Closing}, &row) {
 		return
@@ -137,6 +136,12 @@ func (s *staff) readRanking(ctx context.Context, branches map[string]*branch) {
 	}
 	b := branches[before]
 	b.steps = steps
+	list := b.list()
+	for _, step := range list.Steps {
+		if step.Edition == shown.Edition {
+			shown.Step = list.withRules(step)
+		}
+	}
 	if _, read := b.rankings[shown.Edition]; !read {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -144,12 +149,15 @@ func (s *staff) readRanking(ctx context.Context, branches map[string]*branch) {
 	}
 }
 
+func (b *branch) list() (list stepList) {
+	_ = json.Unmarshal(b.steps, &list) // Then it cannot be recomputed, which the judge objects to.
+	return list
+}
+
 // counted returns the cloudlets that the branch's steps count, and the first of their epochs.
 func (b *branch) counted() (cloudlets map[string]bool, first int64) {
-	var list stepList
-	_ = json.Unmarshal(b.steps, &list) // Then it cannot be recomputed, which the judge objects to.
 	cloudlets, first = map[string]bool{}, math.MaxInt64
-	for _, step := range list.Steps {
+	for _, step := range b.list().Steps {
 		for _, p := range step.Producers {
 			cloudlets[p.ID], first = true, min(first, step.Epoch)
 		}

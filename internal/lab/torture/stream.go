@@ -21,7 +21,7 @@ func (r *reader) follow(ctx context.Context) {
 		}
 		request.Header = bearer(r.cluster.Token)
 		if response, err := r.client.Do(request); err == nil {
-			r.readStream(bufio.NewReader(response.Body))
+			r.readStream(bufio.NewReader(response.Body), response.Header.Get(hubHeader))
 			response.Body.Close()
 		}
 	}
@@ -29,7 +29,7 @@ func (r *reader) follow(ctx context.Context) {
 
 // readStream records each ranking, and at each pulse but the first, the last one that it got.
 // One that cannot be parsed has no epoch, to which the judge objects.
-func (r *reader) readStream(stream *bufio.Reader) {
+func (r *reader) readStream(stream *bufio.Reader, server string) {
 	var event string
 	var last history.Edition
 	for opened := false; ; {
@@ -45,7 +45,9 @@ func (r *reader) readStream(stream *bufio.Reader) {
 			var ranking history.Ranking
 			_ = json.Unmarshal([]byte(value), &ranking)
 			last = ranking.Edition
-			note(r.run, &r.record.Streamed, history.Reading[history.Ranking]{Hub: r.hub.ID, At: time.Now(), Value: ranking})
+			at := time.Now()
+			note(r.run, &r.record.Servers, history.Reading[string]{Hub: r.hub.ID, At: at, Value: server})
+			note(r.run, &r.record.Streamed, history.Reading[history.Ranking]{Hub: r.hub.ID, At: at, Value: ranking})
 		case opened:
 			note(r.run, &r.record.Pulses, history.Reading[history.Edition]{Hub: r.hub.ID, At: time.Now(), Value: last})
 		default:

@@ -166,6 +166,8 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	}
 	clients.Go(func() { r.administer(disturbing) })
 	clients.Go(func() { r.answerCalls(disturbing) })
+	clients.Go(func() { r.handleIncidents(disturbing) })
+	clients.Go(func() { r.askInBursts(disturbing) })
 	clients.Go(func() { r.askAtRandom(loading) })
 	disturb(disturbing)
 	stop()
@@ -186,6 +188,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	watchers.Wait()
 	r.record.Watched = time.Now()
 	r.readAllAgain(ctx)
+	r.readLists(ctx)
 	r.readOriginals(ctx)
 	r.readCalls(ctx)
 	return r.record, ctx.Err()
@@ -231,6 +234,8 @@ const (
 	forQueries
 	forLastQueries
 	forSplits
+	forIncidents
+	forBursts
 )
 
 // note appends to one of the record's lists.
@@ -257,6 +262,10 @@ type reply struct {
 func (r *run) roundTrip(ctx context.Context, method, url string, header http.Header, body io.Reader) (reply, []byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
+	return r.awaitReply(ctx, method, url, header, body)
+}
+
+func (r *run) awaitReply(ctx context.Context, method, url string, header http.Header, body io.Reader) (reply, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, body)
 	if err != nil {
 		return reply{}, nil, err

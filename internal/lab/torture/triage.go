@@ -24,6 +24,7 @@ func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
 			Calls []struct {
 				ID string
 				history.CallStanding
+				History []struct{ Decision struct{ Note string } }
 			}
 			Gone    []string
 			Next    string
@@ -40,6 +41,9 @@ func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
 		}
 		for _, row := range page.Calls {
 			c.rows[row.ID] = row.CallStanding
+			for _, past := range row.History {
+				hear(r, &r.record.Homecomings, past.Decision.Note)
+			}
 		}
 		for _, id := range page.Gone {
 			delete(c.rows, id)

@@ -18,6 +18,8 @@ import (
 	"crest/internal/base/sealed"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
+	"crest/internal/lab/history"
+	"crest/internal/model/config"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
 	"crest/internal/upgrade/release"
@@ -28,7 +30,7 @@ import (
 var upkeepKinds = []kind{
 	{name: "hub-replace", part: hub, aim: everyOne, replicated: true, epochs: 1, inflict: surely((*rig).replaceHub)},
 	// These take a link's lane, so that any node may be killed meanwhile.
-	{name: "upgrade", part: uplink, epochs: 1, inflict: surely((*rig).upgrade)},
+	{name: history.Upgrade, part: uplink, epochs: 1, inflict: surely((*rig).upgrade)},
 	{name: "amend", part: uplink, epochs: 4, inflict: surely((*rig).amend)},
 	{name: "audit", part: uplink, epochs: 1, inflict: surely((*rig).auditLatest)},
 	{name: "sealed-damage", part: hub, replicated: true, epochs: 1, inflict: surely((*rig).damageSealed)},
@@ -167,8 +169,13 @@ func (g *rig) awaitMirrors(ctx context.Context, program string) error {
 // amend lowers a link's rate for a while, and renames its cloudlet.
 func (g *rig) amend(ctx context.Context, b blow) error {
 	s := g.stations[b.node]
+	// Behind a terminal, it has less than the fleet file asks for.
+	settings, err := config.LoadCloudlet(s.process.Config)
+	if err != nil {
+		return err
+	}
 	set := func(kbps float64) error {
-		return g.insist(ctx, "fleet", "set", s.ID, "--name", fmt.Sprint("At ", kbps), "--kbps", fmt.Sprint(kbps), "--budget-bytes", fmt.Sprint(s.Budget))
+		return g.insist(ctx, "fleet", "set", s.ID, "--name", fmt.Sprint("At ", kbps), "--kbps", fmt.Sprint(kbps), "--budget-bytes", fmt.Sprint(settings.BudgetBytes))
 	}
 	if err := set(s.Kbps * 0.75); err != nil {
 		return err

@@ -57,7 +57,7 @@ type move struct {
 
 func newFit(seed uint64) *fit {
 	zeros := func() []float32 { return make([]float32, sense.DenseLen) }
-	f := &fit{network: network{dense: zeros(), straight: map[sense.Layer]*matrix{}, turned: map[sense.Layer]*matrix{}}, dice: rand.New(rand.NewPCG(seed, 2)), moment: zeros(), square: zeros()}
+	f := &fit{network: network{dense: zeros(), wording: make(wording, sense.WordingRows), straight: map[sense.Layer]*matrix{}, turned: map[sense.Layer]*matrix{}}, dice: rand.New(rand.NewPCG(seed, 2)), moment: zeros(), square: zeros()}
 	for i := range f.shards {
 		f.shards[i].pass = pass{network: &f.network, change: zeros(), dice: rand.New(rand.NewPCG(seed, f.dice.Uint64()))}
 	}
@@ -107,6 +107,7 @@ func (f *fit) addRow(feature sense.Feature) int32 {
 // round takes the exercises once, in any order. The rates fall from one share of their full value to another.
 func (f *fit) round(all []*exercise, from, to float32) {
 	f.dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	f.wording.learn(all, (from+to)/2, f.dice)
 	done := 0
 	for some := range slices.Chunk(all, batch) {
 		share := from + (to-from)*float32(done)/float32(len(all))
@@ -195,6 +196,11 @@ func (n *network) encoded(words map[sense.Feature]sense.Usage) []byte {
 	w := &sense.Weights{Dense: make([]int16, len(n.dense)), Words: words, Vectors: map[sense.Feature][sense.Dim]int8{}}
 	for i, value := range n.dense {
 		w.Dense[i] = int16(round(value, sense.DenseBits, math.MaxInt16))
+	}
+	for row := range n.wording {
+		for o, value := range &n.wording[row].weights {
+			w.Wording[row][o] = int8(round(value, sense.WordingBits, math.MaxInt8))
+		}
 	}
 	for row := range n.vectors {
 		if vek32.Norm(n.vectors[row][:]) < leastVector {

@@ -21,12 +21,14 @@ type network struct {
 	straight, turned map[sense.Layer]*matrix
 	features         []sense.Feature
 	vectors          []vector
+	wording          wording
 }
 
 // exercise is a message with its targets.
 type exercise struct {
 	// places holds the rows of the features of each place's word and marks.
-	places [][]int32
+	places  [][]int32
+	wording []sense.Feature
 	// want and known have a bit for each output. Any one of the stances that are wanted will do.
 	want, known uint64
 	pairs       []pair
@@ -202,6 +204,13 @@ func (p *pass) score() []float32 {
 	return p.answers.is.values[:sense.Outputs]
 }
 
+// meetWording moves the network's scores half way to the table's.
+func (n *network) meetWording(e *exercise, scores []float32) {
+	for o, score := range n.wording.score(e.wording, e.wordingShare()) {
+		worded(scores)[o] = (worded(scores)[o] + score) / 2
+	}
+}
+
 func chanceOf(score float32) float32 { return float32(1 / (1 + math.Exp(-float64(max(score, -25))))) }
 
 // doubted returns a label as a chance, which is never quite certain.
@@ -213,9 +222,8 @@ func doubted(holds bool) float32 {
 }
 
 // mark finds how each output should change. The stances compete, and each other output stands by itself.
-func (p *pass) mark(e *exercise) {
+func (e *exercise) mark(scores, misses []float32) {
 	const stances = sense.Danger - sense.Trouble
-	scores, misses := p.answers.is.values, p.answers.miss.values
 	var odds [sense.Outputs]float32
 	var all, wanted float32
 	top := slices.Max(scores[sense.Trouble:sense.Danger])
@@ -282,8 +290,11 @@ func (p *pass) learnPair(with *pair) {
 
 // learn adds to p.change how the dense weights should move for the embedded words of e, and leaves in p.words how each place's vector should.
 func (p *pass) learn(e *exercise) {
-	p.score()
-	p.mark(e)
+	scores := p.score()
+	if e.whole { // A drill must mend what the reader makes of the two together.
+		p.meetWording(e, scores)
+	}
+	e.mark(scores, p.answers.miss.values)
 	p.unapply(sense.Judge, p.found, p.answers)
 	for at := range e.places {
 		addScaled(p.brought.miss.row(at)[sense.LeaningAt:], p.answers.miss.values, 16/float32(sense.Damping(len(e.places))))

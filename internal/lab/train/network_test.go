@@ -53,8 +53,11 @@ func TestTheNetworkRepeatsAndScoresAlikeInIntegers(t *testing.T) {
 	for _, m := range tutor.Corpus {
 		text := tutor.current.reader.Example(tutor.writer.vary(tutor.writer.bury(m)).report(), false)
 		got := integers.Score(text)
-		floats.embed(tutor.exercises([]lesson{{text: text}}, false)[0])
-		for o, want := range floats.score() {
+		e := tutor.exercises([]lesson{{text: text}}, false)[0]
+		floats.embed(e)
+		scores := floats.score()
+		floats.meetWording(e, scores)
+		for o, want := range scores {
 			apart, spread = apart+math.Abs(float64(got[o])/sense.Unit-float64(want)), spread+math.Abs(float64(want))
 		}
 		floats.digest()

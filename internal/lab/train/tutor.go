@@ -37,8 +37,8 @@ func NewCourse() (Course, error) {
 }
 
 const (
-	// publicShare is the share of the public messages that a round has.
-	publicShare = 0.7
+	// publicShare is the share of the public messages that a round has. With more, their noisy labels are learnt by heart.
+	publicShare = 0.35
 	// leastUses keeps out the features of made-up names and of single public messages.
 	leastUses = 5
 	// After the last round come up to mostMends short ones, at mendingRate, until no settled reading is wrong.
@@ -198,7 +198,7 @@ func (t *tutor) lessons() []lesson {
 	all := parallel.Map(slices.Concat(written[:]...), t.laidOut)
 	t.admit(slices.Concat(all, t.settled))
 	for _, l := range t.public {
-		if t.writer.chance(publicShare) && (l.Stance != Chatter || t.writer.chance(0.25)) { // There is plenty of chatter.
+		if t.writer.chance(publicShare) && (l.Stance != Chatter || t.writer.chance(0.5)) { // There is plenty of chatter.
 			all = append(all, l)
 		}
 	}
@@ -249,7 +249,7 @@ func (t *tutor) exercises(lessons []lesson, withPairs bool) []*exercise {
 		}
 	}
 	return parallel.Map(lessons, func(l lesson) *exercise {
-		e := &exercise{places: make([][]int32, len(l.text.Places))}
+		e := &exercise{places: make([][]int32, len(l.text.Places)), wording: l.text.AppendWording(nil)}
 		for at, place := range l.text.Places {
 			e.places[at] = slices.Clip(rows[place.Word])
 			for _, mark := range l.text.MarksAt(at) {

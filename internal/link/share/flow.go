@@ -43,7 +43,8 @@ type Flow struct {
 	heldAt  time.Time
 	holding bool
 	// emptyWay is the OneWay of a packet that meets no queue.
-	emptyWay lane.Tick
+	emptyWay  lane.Tick
+	resumedAt time.Time
 }
 
 // AtCloudlet returns a flow that never waits, but knows a crowd when it meets one. If it is
@@ -103,6 +104,13 @@ func (f *Flow) Detoured() {
 	f.quickest.kept = nil
 }
 
+// Resumed says that the node itself has stood still. The answers to what it sent before lay unread meanwhile, and so say nothing of the link.
+func (f *Flow) Resumed(now time.Time) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	f.resumedAt = now
+}
+
 // Sent counts a packet, whether or not it waited for MaySend.
 func (f *Flow) Sent(now time.Time, ipBytes int) {
 	f.exit.mu.Lock()
@@ -136,6 +144,9 @@ func (f *Flow) Mark() (m lane.Mark) {
 func (f *Flow) Arrived(now time.Time, s lane.Sample) {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
+	if s.SentAt.Before(f.resumedAt) {
+		return
+	}
 	f.trips = [...]time.Duration{s.RoundTrip, cmp.Or(f.trips[0], s.RoundTrip), cmp.Or(f.trips[1], s.RoundTrip)}
 	f.quickest.add(now, -s.RoundTrip)
 	shortest := -f.quickest.get(now)

@@ -2,11 +2,9 @@ package call
 
 import (
 	"encoding/base64"
-	"math"
 	"time"
 
 	"crest/internal/base/wire"
-	"crest/internal/model/report"
 )
 
 // Decision is a commander's word on some messages.
@@ -65,21 +63,42 @@ type Effect struct {
 	Site   string   `json:"site,omitempty"`
 	Saw    []uint64 `json:"saw,omitempty"`
 	Covers []Cover  `json:"covers,omitempty"`
-	// Head, if it has a Site, is the message that headed its row. The hubs may get that only as a count.
-	Head Repeat `json:"head,omitzero"`
+	// Head, if it has a Site, is the message that headed its row. The hubs may never get that by itself: its
+	// cloudlet may lose its disk, or send it only as a count. The decision would then be in no row.
+	Head *Quote `json:"quote,omitempty"`
 }
 
-// Repeat names a device's message so that a later one of that device's can be known to stand for it.
-type Repeat struct {
-	Sender uint64          `json:"sender"`
-	Origin report.OriginID `json:"origin"`
+// Quote is a copy of a message that one cloudlet has read. It is stored as base64.
+type Quote struct {
+	Producer string
+	Call
 }
 
-// MayCount reports whether a call of the same sender's may have brought a message as one of its More.
-// A count overtakes none of its sender's messages, and is of one boot. So the first that may count a message which has not come does.
-func (c *Call) MayCount(repeat report.OriginID) bool {
-	sameBoot := c.Origin.Producer == repeat.Producer && c.Origin.Boot == repeat.Boot
-	return c.More > 0 && !c.Crowd && sameBoot && c.Origin.Counter > repeat.Counter
+// QuoteOf leaves out the calls that a message stands for, and its event, which may be a provisional one.
+func QuoteOf(producer string, c Call) *Quote {
+	c.Event, c.Crowd, c.More, c.Others, c.Senders, c.Named, c.Nameless = 0, false, 0, 0, nil, nil, nil
+	return &Quote{producer, c}
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (q *Quote) MarshalText() ([]byte, error) {
+	var w wire.Writer
+	w.Text(q.Producer)
+	q.Write(&w)
+	return base64.StdEncoding.AppendEncode(nil, w), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (q *Quote) UnmarshalText(text []byte) error {
+	data, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(data)
+	if *q = *QuoteOf(r.Text(), Read(r)); q.Producer == "" {
+		r.Fail()
+	}
+	return r.End()
 }
 
 // Cover gives some messages a state.
@@ -98,8 +117,6 @@ const (
 	Apart
 	// Mentioned is a row that shows a correction because it has the word that was corrected. So is each higher Role.
 	Mentioned
-	// Counted is no row's. It is for a decision on one of the calls that a message has brought as a count.
-	Counted Role = math.MaxUint8
 )
 
 // Ref names a message in one row.

@@ -2,11 +2,12 @@ package incident
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"time"
-	"unique"
 
+	"crest/internal/base/packed"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -15,54 +16,49 @@ import (
 // It parts the events into families, between which nothing has happened, and works out again only those that have changed.
 // It is safe for concurrent use, and its zero value is empty.
 type Book struct {
-	mu      sync.Mutex
-	numbers map[string]int32
-	events  []event
-	// listed are those of the last Listing.
-	listed []listed
+	mu sync.Mutex
+	table
+	notes
 
-	// The rest is as of the last Story.
-	told Story
-	// closings are the story's, by their first events.
+	// told is the last Story, and closings are its own, by their first events.
+	told     Story
 	closings map[string][]rules.Ruling
-	// stale are events whose families must be worked out again.
-	stale []int32
-	// pins has, for the first event of each pinned incident, when it was pinned.
-	pins map[int32]int64
-	// unranked are the events that only a handling has made incidents.
-	unranked map[int32]bool
 }
 
-// Story is all that incidents are made from but the Sightings. Its Handlings and Changes only grow.
+// notes is the part of a Book that does not grow with every event.
+type notes struct {
+	// Listed are the events of the last Listing.
+	Listed []listed
+	// Homes are districts, and OddIDs those of responders' reports and provisional events.
+	Homes, OddIDs names
+	// Stale are events whose families must be worked out again.
+	Stale map[int32]bool
+	// Pins has, for the first event of each pinned incident, when it was pinned.
+	Pins map[int32]int64
+	// Unranked are the events that only a handling has made incidents.
+	Unranked map[int32]bool
+	// Closed has the events of each closing that has been followed, by its Seq.
+	Closed map[uint64][]string
+}
+
+// Story is all of a Record but the Sightings. Its Handlings and Changes only grow.
 type Story struct {
-	Record
+	Handlings packed.List[Handling]
+	Changes   packed.List[ranking.Change]
+	Closings  []rules.Ruling
+	Settings  rules.Settings
+	PresentID func(event string) string
 	// Edition rises whenever the Closings, or an answer of PresentID or HomeOf, may have changed.
 	Edition uint64
 	// HomeOf gives the district of an incident that was never ranked.
 	HomeOf func(Incident) string
 }
 
-type event struct {
-	id string
-	Sighting
-	// These are of its last ranking.
-	home unique.Handle[string]
-	step uint32
-	// status is 1 more than the place in Statuses of the incident whose first event this is, or else 0.
-	status        uint8
-	pinned, stale bool
-	// family is nil while nothing has happened to it.
-	family *family
-}
-
-// family lists places in the book's events, and in the story's lists.
-type family struct{ events, handlings, changes []int32 }
-
 // LastRanked returns the last step of the highest epoch that listed an event, or 0.
 func (b *Book) LastRanked(id string) uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if n, known := b.numbers[id]; known {
+	if n, known := b.lookUp(id); known {
 		return uint64(b.events[n].step)
 	}
 	return 0
@@ -84,146 +80,99 @@ func timeOf(nanos int64) time.Time {
 	return time.Unix(0, nanos).UTC()
 }
 
-var nowhere, codeOfOpen = unique.Make(""), codeOf(Open)
-
-func (b *Book) number(id string) int32 {
-	if b.numbers == nil {
-		b.numbers, b.pins, b.unranked = map[string]int32{}, map[int32]int64{}, map[int32]bool{}
-	}
-	n, known := b.numbers[id]
-	if !known {
-		n = int32(len(b.events))
-		b.numbers[id], b.events = n, append(b.events, event{id: id, home: nowhere})
-	}
-	return n
-}
-
-func (b *Book) spoil(n int32) {
-	if e := &b.events[n]; !e.stale {
-		e.stale, b.stale = true, append(b.stale, n)
-	}
-}
-
-// join makes one stale family of those of some events.
-func (b *Book) join(ids ...string) *family {
-	whole := new(family)
-	for _, id := range ids {
-		n := b.number(id)
-		part := cmp.Or(b.events[n].family, &family{events: []int32{n}})
-		b.spoil(n)
-		if b.events[n].family = part; part == whole {
-			continue
-		}
-		if len(part.events) > len(whole.events) {
-			whole, part = part, whole
-		}
-		for _, m := range part.events {
-			b.events[m].family = whole
-		}
-		*whole = family{append(whole.events, part.events...), append(whole.handlings, part.handlings...), append(whole.changes, part.changes...)}
-	}
-	return whole
-}
+var codeOfOpen = codeOf(Open)
 
 // follow brings the book up to a story, unless it has been told a later one.
 func (b *Book) follow(s *Story) {
-	if was := b.told; s.Edition >= was.Edition && len(s.Handlings) >= len(was.Handlings) {
+	if was := b.told.Edition; s.Edition >= was && s.Handlings.Len() >= len(b.handlings) {
 		b.told = *s
-		for i := len(was.Handlings); i < len(s.Handlings); i++ {
-			f := b.join(s.Handlings[i].Events...)
-			f.handlings = append(f.handlings, int32(i))
+		for _, h := range s.Handlings.From(len(b.handlings)) {
+			b.handlings.add(&b.join(h.Events...).lastHandling)
 		}
-		for i := len(was.Changes); i < len(s.Changes); i++ {
-			if c := s.Changes[i]; c.Type == ranking.Merge || c.Type == ranking.Split {
-				f := b.join(slices.Concat(c.From, c.To)...)
-				f.changes = append(f.changes, int32(i))
+		for _, c := range s.Changes.From(len(b.changes)) {
+			var related []string
+			if c.Type == ranking.Merge || c.Type == ranking.Split {
+				related = slices.Concat(c.From, c.To)
 			}
+			b.changes.add(&b.join(related...).lastChange)
 		}
-		if s.Edition != was.Edition {
-			b.followEdition(was.Closings)
-		}
-	}
-	done := map[*family]bool{}
-	for _, n := range b.withHeirs() {
-		if f := b.events[n].family; !done[f] {
-			done[f] = true
-			b.rework(f)
+		if s.Edition != was {
+			b.followEdition()
 		}
 	}
-	for _, n := range b.stale {
-		b.events[n].stale = false
-	}
-	b.stale = nil
-}
-
-// followEdition looks again at what can change unannounced: closings, and events that were never ranked.
-func (b *Book) followEdition(closedBefore []rules.Ruling) {
-	differing := map[uint64][]string{}
-	for _, c := range slices.Concat(closedBefore, b.told.Closings) {
-		if _, inBoth := differing[c.Seq]; inBoth {
-			delete(differing, c.Seq)
-		} else {
-			differing[c.Seq] = c.Events
-		}
-	}
-	for _, events := range differing {
-		b.join(events...)
-	}
-	for n := range b.unranked {
-		b.spoil(n)
-	}
-	b.closings = map[string][]rules.Ruling{}
-	for _, c := range b.told.Closings {
-		b.closings[c.Events[0]] = append(b.closings[c.Events[0]], c)
-	}
-}
-
-// withHeirs returns the stale events, once each is in the family of the one that it goes by.
-func (b *Book) withHeirs() []int32 {
-	stale := b.stale
-	for _, n := range stale {
-		if id := b.events[n].id; !IsReport(id) {
+	stale := slices.Sorted(maps.Keys(b.Stale))
+	for _, n := range stale { // Each must be in the family of the one that it goes by.
+		if id := b.idOf(n); !IsReport(id) {
 			b.join(id, b.told.PresentID(id))
 		}
 	}
-	return stale
+	done := map[int32]bool{}
+	for _, n := range stale {
+		if head := b.headOf(n); !done[head] {
+			done[head] = true
+			b.rework(b.familyOf(n))
+		}
+	}
+	b.Stale = map[int32]bool{}
 }
 
-func (b *Book) rework(f *family) {
-	slices.Sort(f.handlings)
-	slices.Sort(f.changes)
-	for _, n := range f.events {
-		b.events[n].status, b.events[n].pinned = 0, false
-		delete(b.pins, n)
-		delete(b.unranked, n)
+// followEdition looks again at what can change unannounced: closings, and events that were never ranked.
+func (b *Book) followEdition() {
+	closed := map[uint64][]string{}
+	b.closings = map[string][]rules.Ruling{}
+	for _, c := range b.told.Closings {
+		closed[c.Seq], b.closings[c.Events[0]] = c.Events, append(b.closings[c.Events[0]], c)
+		if b.Closed[c.Seq] == nil {
+			b.join(c.Events...)
+		}
 	}
-	for _, in := range b.incidentsOf(f) {
-		n := b.numbers[in.Events[0]]
+	for seq, events := range b.Closed {
+		if closed[seq] == nil {
+			b.join(events...)
+		}
+	}
+	b.Closed = closed
+	maps.Copy(b.Stale, b.Unranked)
+}
+
+func (b *Book) rework(family []int32) {
+	for _, n := range family {
+		b.events[n].status, b.events[n].pinned = 0, false
+		delete(b.Pins, n)
+		delete(b.Unranked, n)
+	}
+	for _, in := range b.incidentsOf(family) {
+		n := b.number(in.Events[0])
 		if b.events[n].status = codeOf(in.Status); in.Pinned {
-			b.events[n].pinned, b.pins[n] = true, nanos(in.pinnedAt())
+			b.events[n].pinned, b.Pins[n] = true, nanos(in.pinnedAt())
 		}
 		if b.events[n].step == 0 {
-			b.unranked[n] = true
-			b.events[n].home = unique.Make(b.told.HomeOf(in))
+			b.Unranked[n] = true
+			b.events[n].home = uint16(b.Homes.add(b.told.HomeOf(in)))
 		}
 	}
 }
 
 // incidentsOf is Record.All for a family's part of the record.
-func (b *Book) incidentsOf(f *family) []Incident {
-	r := Record{Sightings: make(map[string]Sighting, len(f.events)), Settings: b.told.Settings, PresentID: b.told.PresentID}
-	for _, n := range f.events {
-		e := &b.events[n]
-		if r.Closings = append(r.Closings, b.closings[e.id]...); e.step > 0 {
-			r.Sightings[e.id] = e.Sighting
+func (b *Book) incidentsOf(family []int32) []Incident {
+	r := Record{Sightings: make(map[string]Sighting, len(family)), Settings: b.told.Settings, PresentID: b.told.PresentID}
+	var handlings, changes []int
+	for _, n := range family {
+		e, id := &b.events[n], b.idOf(n)
+		if r.Closings = append(r.Closings, b.closings[id]...); e.step > 0 {
+			r.Sightings[id] = e.Sighting
 		}
+		handlings, changes = b.handlings.appendChain(handlings, e.lastHandling), b.changes.appendChain(changes, e.lastChange)
 	}
 	slices.SortFunc(r.Closings, func(a, b rules.Ruling) int { return cmp.Compare(a.Seq, b.Seq) })
-	for _, i := range f.handlings {
-		r.Handlings = append(r.Handlings, b.told.Handlings[i])
-	}
-	for _, i := range f.changes {
-		r.Changes = append(r.Changes, b.told.Changes[i])
-	}
+	r.Handlings, r.Changes = inOrder(b.told.Handlings, handlings), inOrder(b.told.Changes, changes)
 	return r.All()
+}
+
+func inOrder[T any](list packed.List[T], places []int) (items []T) {
+	slices.Sort(places)
+	for _, i := range places {
+		items = append(items, list.At(i))
+	}
+	return items
 }

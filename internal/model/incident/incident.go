@@ -223,9 +223,10 @@ func (r *Record) steps() map[string][]*Step {
 	for _, c := range r.Closings {
 		add(string(c.Action), Handling{Events: r.partsBefore(c.FromEpoch, c.Events), Status: Closed, Note: c.Note, By: c.By, At: c.At})
 	}
+	handed := map[*Step]*Step{}
 	for _, change := range r.Changes {
 		if change.Type == ranking.Split && len(r.Handlings) > 0 {
-			r.handDown(change, steps)
+			r.handDown(change, steps, handed)
 		}
 	}
 	for _, history := range steps {
@@ -264,18 +265,23 @@ func (r *Record) partsBefore(epoch int64, events []string) []string {
 }
 
 // handDown gives the new parts of a split what was said of the whole, but for its status and its verification. A part that an undo gives back has its own history.
-func (r *Record) handDown(split ranking.Change, steps map[string][]*Step) {
-	whole, handed := r.partsBefore(split.Epoch, split.From), map[*Step]bool{}
+// handed gives the one form in which each word is handed down, so that no history grows when events split from each other by turns.
+func (r *Record) handDown(split ranking.Change, steps map[string][]*Step, handed map[*Step]*Step) {
+	whole := r.partsBefore(split.Epoch, split.From)
 	for _, event := range whole {
 		for _, step := range steps[event] {
-			if step.What != Handled || step.At.After(r.Settings.End(split.Epoch)) || handed[step] {
+			if step.What != Handled || step.At.After(r.Settings.End(split.Epoch)) {
 				continue
 			}
-			inherited := *step
-			inherited.Status, inherited.Verified, inherited.About, handed[step] = "", nil, nil, true
+			if handed[step] == nil {
+				inherited := *step
+				inherited.Status, inherited.Verified, inherited.About = "", nil, nil
+				handed[step], handed[&inherited] = &inherited, &inherited
+			}
 			for _, part := range split.To {
-				if !slices.Contains(whole, part) {
-					steps[part] = append(steps[part], &inherited)
+				hasIt := slices.ContainsFunc(steps[part], func(own *Step) bool { return handed[own] == handed[step] })
+				if !slices.Contains(whole, part) && !hasIt {
+					steps[part] = append(steps[part], handed[step])
 				}
 			}
 		}

@@ -105,7 +105,7 @@ func listingOf(book *Book, id string) Listing {
 func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var brief, whole Book
-		story := &Story{Record: Record{PresentID: func(event string) string { return event }}}
+		story := &Story{PresentID: func(event string) string { return event }}
 		for step := range uint64(12) {
 			var events []ranking.Event
 			var all Listing
@@ -126,7 +126,18 @@ func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
 
 // checkBook reads some query's incidents page by page, and each by every ID that it has.
 func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
-	s := &Story{Record: *r, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
+	s := &Story{Closings: r.Closings, Settings: r.Settings, PresentID: r.PresentID, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
+	s.Handlings, s.Changes = s.Handlings.Append(r.Handlings...), s.Changes.Append(r.Changes...)
+	if rapid.Bool().Draw(t, "then stored") {
+		defer func() {
+			parts, err := book.Save(s)
+			loaded, failure := Load(parts)
+			if err != nil || failure != nil {
+				t.Fatal(err, failure)
+			}
+			*book = Book{table: loaded.table, notes: loaded.notes}
+		}()
+	}
 	q := Query{
 		Statuses:  rapid.SampledFrom([][]Status{nil, {Closed}, {Open, OnScene}}).Draw(t, "statuses"),
 		Districts: rapid.SampledFrom([][]string{nil, {"1"}}).Draw(t, "districts"),
@@ -175,5 +186,24 @@ func TestAClosedIncidentOpensOnlyIfItsEventReturnsWithNewReports(t *testing.T) {
 		if got := r.All()[0].Status; got != c.want {
 			t.Errorf("%+v is %s", c, got)
 		}
+	}
+}
+
+func TestAHistoryDoesNotGrowWhenEventsSplitFromEachOtherByTurns(t *testing.T) {
+	both := []string{"E-1", "E-2"}
+	r := Record{Sightings: map[string]Sighting{}, Settings: rules.Default().Settings, PresentID: func(string) string { return "E-1" }}
+	for _, id := range both {
+		r.Sightings[id] = Sighting{}.And(1, r.Settings.End(1), 6)
+	}
+	r.Handlings = []Handling{{Events: both[:1], Owner: new("Engine 4"), At: r.Settings.End(2)}}
+	var lengths []int
+	for turn := range int64(8) {
+		r.Changes = append(r.Changes,
+			ranking.Change{Epoch: 10 + 2*turn, Type: ranking.Split, From: both[:1], To: both},
+			ranking.Change{Epoch: 11 + 2*turn, Type: ranking.Split, From: both[1:], To: both})
+		lengths = append(lengths, len(r.All()[0].History))
+	}
+	if len(slices.Compact(slices.Clone(lengths))) > 1 || r.All()[0].Owner != "Engine 4" {
+		t.Errorf("its lengths are %v, and the owner is %q", lengths, r.All()[0].Owner)
 	}
 }

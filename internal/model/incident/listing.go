@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-	"unique"
 
 	"crest/internal/model/ranking"
 )
@@ -20,8 +19,8 @@ type Listing struct {
 }
 
 type listed struct {
-	n    int32
-	home unique.Handle[string]
+	N    int32
+	Home uint16
 }
 
 // ListingOf returns that of the next ranking to be sighted.
@@ -29,8 +28,8 @@ func (b *Book) ListingOf(events []ranking.Event) Listing {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	l, before := Listing{Continues: true}, map[string]string{}
-	for _, was := range b.listed {
-		before[b.events[was.n].id] = was.home.Value()
+	for _, was := range b.Listed {
+		before[b.idOf(was.N)] = b.Homes.List[was.Home]
 	}
 	for i := range events {
 		if home, stays := before[events[i].ID]; stays && home == events[i].District {
@@ -53,22 +52,22 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 	for _, id := range l.Left {
 		left = append(left, b.number(id))
 	}
-	b.listed = slices.DeleteFunc(b.listed, func(was listed) bool { return !l.Continues || slices.Contains(left, was.n) })
+	b.Listed = slices.DeleteFunc(b.Listed, func(was listed) bool { return !l.Continues || slices.Contains(left, was.N) })
 	for i, id := range l.Events {
-		if b.listed = append(b.listed, listed{b.number(id), nowhere}); l.Homes != nil {
-			b.listed[len(b.listed)-1].home = unique.Make(l.Homes[i])
+		if b.Listed = append(b.Listed, listed{N: b.number(id)}); l.Homes != nil {
+			b.Listed[len(b.Listed)-1].Home = uint16(b.Homes.add(l.Homes[i]))
 		}
 	}
 	at := nanos(published)
-	for _, now := range b.listed {
-		e := &b.events[now.n]
+	for _, now := range b.Listed {
+		e := &b.events[now.N]
 		if epoch >= e.lastEpoch {
-			e.step, e.home = uint32(step), now.home
+			e.step, e.home = uint32(step), now.Home
 		}
-		if e.Sighting = e.and(epoch, at, window); e.family == nil {
+		if e.Sighting = e.and(epoch, at, window); e.next == alone {
 			e.status = codeOfOpen
 		} else {
-			b.spoil(now.n)
+			b.Stale[now.N] = true
 		}
 	}
 }

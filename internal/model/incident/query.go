@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"unique"
 )
 
 // Query picks incidents. A nil list sets no condition.
@@ -49,10 +48,11 @@ func (c *Cursor) UnmarshalText(text []byte) (err error) {
 }
 
 func (c Cursor) compare(d Cursor) int {
-	if c.pinnedAt != d.pinnedAt || c.lastEpoch != d.lastEpoch {
-		return cmp.Or(cmp.Compare(d.pinnedAt, c.pinnedAt), cmp.Compare(d.lastEpoch, c.lastEpoch))
-	}
-	return compareIDs(c.event, d.event)
+	return cmp.Or(c.compareTimes(d), compareIDs(c.event, d.event))
+}
+
+func (c Cursor) compareTimes(d Cursor) int {
+	return cmp.Or(cmp.Compare(d.pinnedAt, c.pinnedAt), cmp.Compare(d.lastEpoch, c.lastEpoch))
 }
 
 // List answers a query.
@@ -73,7 +73,11 @@ func (b *Book) List(s *Story, q Query) (page Page) {
 		if !picked {
 			continue
 		}
-		if page.Total++; (q.After == Cursor{} || at.compare(q.After) > 0) && (page.Next == Cursor{} || at.compare(page.Next) < 0) {
+		hasStart, hasEnd := q.After != Cursor{}, page.Next != Cursor{}
+		if page.Total++; hasStart && at.compareTimes(q.After) < 0 || hasEnd && at.compareTimes(page.Next) > 0 {
+			continue
+		}
+		if at.event = b.idOf(n); (!hasStart || at.compare(q.After) > 0) && (!hasEnd || at.compare(page.Next) < 0) {
 			if first = append(first, at); len(first)/2 > q.Limit {
 				trim()
 			}
@@ -87,21 +91,21 @@ func (b *Book) List(s *Story, q Query) (page Page) {
 	return page
 }
 
-// picker returns a function that says whether an event is the first of an incident that q picks, and gives its place.
+// picker returns a function that says whether an event is the first of an incident that q picks, and gives its times.
 func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 	wanted := make([]bool, len(Statuses)+1)
 	for _, s := range Statuses {
 		wanted[codeOf(s)] = q.Statuses == nil || slices.Contains(q.Statuses, s)
 	}
-	var homes []unique.Handle[string]
-	for _, d := range q.Districts {
-		homes = append(homes, unique.Make(d))
+	var homes []bool
+	for _, d := range b.Homes.List {
+		homes = append(homes, len(q.Districts) == 0 || slices.Contains(q.Districts, d))
 	}
 	firstEvents := func(ids []string) []bool {
 		named := make([]bool, len(b.events))
 		for _, id := range ids {
 			if in, found := b.find(id, worked); found && in.ID == id {
-				named[b.numbers[in.Events[0]]] = true
+				named[b.number(in.Events[0])] = true
 			}
 		}
 		return named
@@ -109,11 +113,11 @@ func (b *Book) picker(q Query, worked workings) func(n int32) (Cursor, bool) {
 	only, except := firstEvents(q.Only), firstEvents(q.Except)
 	return func(n int32) (at Cursor, _ bool) {
 		e := &b.events[n]
-		if !wanted[e.status] || homes != nil && !slices.Contains(homes, e.home) || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && e.pinned != *q.Pinned {
+		if !wanted[e.status] || !homes[e.home] || q.Only != nil && !only[n] || except[n] || q.Pinned != nil && e.pinned != *q.Pinned {
 			return at, false
 		}
-		if at.lastEpoch, at.event = e.lastEpoch, e.id; e.pinned {
-			at.pinnedAt = b.pins[n]
+		if at.lastEpoch = e.lastEpoch; e.pinned {
+			at.pinnedAt = b.Pins[n]
 		}
 		return at, true
 	}
@@ -134,9 +138,9 @@ func (b *Book) Find(s *Story, event string) (Incident, bool) {
 type workings map[string]*Incident
 
 func (b *Book) find(id string, worked workings) (Incident, bool) {
-	if n, known := b.numbers[id]; known && worked[id] == nil {
-		for _, in := range b.incidentsOf(cmp.Or(b.events[n].family, &family{events: []int32{n}})) {
-			in.District = b.events[b.numbers[in.Events[0]]].home.Value()
+	if n, known := b.lookUp(id); known && worked[id] == nil {
+		for _, in := range b.incidentsOf(b.familyOf(n)) {
+			in.District = b.Homes.List[b.events[b.number(in.Events[0])].home]
 			for _, name := range append([]string{in.ID}, in.Events...) {
 				worked[name] = &in
 			}

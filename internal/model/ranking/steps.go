@@ -43,6 +43,8 @@ type Step struct {
 	Rules     string         `json:"rules"`
 	Producers []StepProducer `json:"producers"`
 	Missing   []Missing      `json:"missing"`
+	// Second is true of an epoch's second Learn step, which only adds what has surged since the first. Its producers' Cut is the second learning cut.
+	Second bool `json:"second,omitempty"`
 	// Prepares is true of a Rank step that took Learn's samples before it counted.
 	Prepares bool `json:"prepares,omitempty"`
 	// CountsOnly is true of a Rank step that learnt nothing, since learning had failed.

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"math"
 	"regexp"
 	"slices"
@@ -26,11 +27,36 @@ var number = regexp.MustCompile(`(^|, )'?\+?0*(\d+)(?:\.0+)?($|,)`)
 
 // Plain returns a cell's text as it is once a spreadsheet has saved it: a number has no leading zeros or plus.
 func Plain(text string) string {
-	if isWords := !strings.Contains(text, ",") && strings.Trim(text, "0123456789+'.") != ""; isWords || !strings.ContainsAny(text, "0+'") {
+	if !strings.Contains(text, ",") {
+		return plainNumber(text)
+	}
+	if !mayListNumber(text) || !strings.ContainsAny(text, "0+'") {
 		return text
 	}
-	// The numbers of a list share their commas, so one pass finds every second one.
+	// The numbers of a list share their commas, so only every second one is found. Saved ids depend on that, and RowKey makes up for it.
 	return number.ReplaceAllString(number.ReplaceAllString(text, "$1$2$3"), "$1$2$3")
+}
+
+// plainNumber is Plain for a text that is no list.
+func plainNumber(text string) string {
+	whole, fraction, hasPoint := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(text, "'"), "+"), ".")
+	if !consistsOf(whole, digits) || hasPoint && !consistsOf(fraction, "0") {
+		return text
+	}
+	return cmp.Or(strings.TrimLeft(whole, "0"), "0")
+}
+
+const digits = "0123456789"
+
+func consistsOf(text, chars string) bool { return text != "" && strings.TrimLeft(text, chars) == "" }
+
+func mayListNumber(text string) bool {
+	for item := range strings.SplitSeq(text, ", ") {
+		if strings.TrimLeft(item, digits+"+'") != item {
+			return true
+		}
+	}
+	return false
 }
 
 // Gist is Plain, with white space and accents written in one way.

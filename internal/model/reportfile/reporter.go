@@ -120,14 +120,30 @@ func readPhoneKey(cell string) string {
 	}
 	digits := mobileMark.ReplaceAllString(strings.TrimLeft(written, "0"), "$1$2$3")
 	for ; abroad || len(digits) > longestNational; abroad = false {
-		number, err := phonenumbers.Parse("+"+digits, "")
-		if err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {
+		national, possible := nationalNumber(digits)
+		if !possible {
 			break
 		}
-		digits = strings.TrimLeft(phonenumbers.GetNationalSignificantNumber(number), "0")
+		digits = national
 	}
 	if isFiller(digits) {
 		return ""
 	}
 	return digits
+}
+
+// nationalNumber takes a country's code off some digits. It spares the library those of North America, which need no tables.
+func nationalNumber(digits string) (national string, possible bool) {
+	if len(digits) == len("15045550100") && digits[0] == '1' && digits[1] >= '2' {
+		return digits[1:], true
+	}
+	return nationalByTables(digits)
+}
+
+func nationalByTables(digits string) (national string, possible bool) {
+	number, err := phonenumbers.Parse("+"+digits, "")
+	if err != nil || phonenumbers.IsPossibleNumberWithReason(number) != phonenumbers.IS_POSSIBLE {
+		return "", false
+	}
+	return strings.TrimLeft(phonenumbers.GetNationalSignificantNumber(number), "0"), true
 }

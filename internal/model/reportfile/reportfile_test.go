@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,6 +139,17 @@ func TestOnePhoneIsOneReporter(t *testing.T) {
 					t.Errorf("%s %q is reporter %q, want %q", column, cell, got, want)
 				}
 			}
+		}
+	}
+}
+
+func TestANationalNumberIsThatOfTheLibrary(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for start := 1000; start < 3000; start++ {
+		digits := fmt.Sprintf("%d%07d", start, random.IntN(1e7))
+		got, _ := nationalNumber(digits)
+		if want, _ := nationalByTables(digits); got != want {
+			t.Errorf("%s gives %q, and not %q", digits, got, want)
 		}
 	}
 }

@@ -177,6 +177,9 @@ func (t *totals) judge(cells []table.Cell, labels []string) (is string, onlyIfLa
 		return "", false
 	}
 	addends, sparse := max(t.whole.addends(cells), t.part.addends(cells)), t.whole.lacksUsual(cells)
+	if likeTheOthers := len(labels) > 1 && addends == 0 && !sparse; likeTheOthers {
+		return "", false
+	}
 	isTotal, hasTotal := slices.ContainsFunc(labels, ofCell().Total.in), slices.ContainsFunc(labels, ofCell().HasTotal.in)
 	switch alone := len(labels) == 1; {
 	case slices.ContainsFunc(labels, ofCell().Address.in):

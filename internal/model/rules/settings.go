@@ -64,6 +64,12 @@ func (s Settings) End(epoch int64) time.Time { return time.UnixMilli((epoch + 1)
 // LearnAt returns the time of an epoch's learning cut.
 func (s Settings) LearnAt(epoch int64) time.Time { return s.End(epoch).Add(-s.Lead()) }
 
+// LearnAgainAt returns the time of an epoch's second learning cut, and whether the lead is long enough to have one.
+func (s Settings) LearnAgainAt(epoch int64) (at time.Time, hasOne bool) {
+	const shortestLead, timeToSpread = 40 * time.Second, 15 * time.Second
+	return s.End(epoch).Add(-max(s.Lead()/4, timeToSpread)).Truncate(time.Millisecond), s.Lead() >= shortestLead
+}
+
 // OldestOwed returns the oldest missed epoch that is still published once the given one
 // is due: a day's worth of five-minute epochs, and at least half an hour's.
 func (s Settings) OldestOwed(epoch int64) int64 {

@@ -64,6 +64,28 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 	}
 }
 
+// showToEarlierCalls shows a bare place or contact in the rows of its sender's last calls that lack it, and fills none. A grave
+// second message heads a row of its own, since a stranger's would look the same, and the address that follows may be meant for both.
+func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
+	if !v.Bare || v.Aside || v.Fixed || v.early || v.previous != nil {
+		return
+	}
+	as := call.Mentioned
+	for _, h := range s.households(v) {
+		switch d := h.draft; {
+		case d == filedIn:
+			if h.canBeFound() || h.differs(v) {
+				return
+			}
+		case d.shared() || d.Flood || d.standing == 0 || d.Cleared || h.canBeFound() || h.differs(v) || d.closedBefore(v):
+			return
+		case h.lacks(v):
+			d.file(v, as, v.Says)
+			as++
+		}
+	}
+}
+
 // restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
 func (s *sorter) restates(v *version) bool {
 	if s.sender == 0 || s.doubt == nil || s.doubt.head.Kind == call.UnreadKind {

@@ -20,6 +20,8 @@ type Message struct {
 	// Producer is the cloudlet that read it, and that its Seq is of.
 	Producer string
 	call.Call
+	// Quoted means that it came with a decision, and not from its cloudlet.
+	Quoted bool
 	// Marks are sorted by their Stamp.
 	Marks []Mark
 	Pin
@@ -41,10 +43,10 @@ type Pin struct {
 func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 
 // Beats reports whether m is the better of two readings of one report. A report is read again when a hold ends, when it is
-// carried to another cloudlet, and after a lost answer. A plea beats any other word, and then the reader that knew more wins.
+// carried to another cloudlet, and after a lost answer. A quote always loses. A plea beats any other word, and then the reader that knew more wins.
 func (m *Message) Beats(other *Message) bool {
 	merits := func(m *Message) []bool {
-		return []bool{m.Says == call.Danger, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
+		return []bool{!m.Quoted, m.Says == call.Danger, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
 	}
 	encoded := func(m *Message) (w wire.Writer) {
 		w.Text(m.Producer)

@@ -162,6 +162,7 @@ func (s *sorter) take(v *version) {
 		s.noteCalled(d, v)
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
+		s.showToEarlierCalls(v, d)
 	}
 }
 

@@ -2,9 +2,11 @@ package central
 
 import (
 	"reflect"
+	"slices"
 
 	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
+	"crest/internal/step/guard"
 	"crest/internal/step/tally"
 )
 
@@ -13,9 +15,10 @@ type answers struct {
 	reader  *tally.Reader
 	window  windowID
 	samples map[sampleKey][]tally.Drawn
-	// sums and members are of the scheme counted.
+	// The rest is of the scheme counted. guards takes the place of the sums' own.
 	counted entries.Digest
 	sums    *tally.Sums
+	guards  []guard.Sum
 	members []tally.Member
 }
 
@@ -53,7 +56,11 @@ func (a *answers) count(w *tally.Window, s *tally.Scheme) (*tally.Sums, []tally.
 	if a.sums == nil || a.counted != s.Digest || len(w.Censuses) > 0 {
 		members := make([]tally.Member, 0, len(tally.After(w.Votes, tally.Start(w.Cuts))))
 		a.sums = w.CountWith(s, func(m tally.Member) { members = append(members, m) })
-		a.counted, a.members = s.Digest, members
+		a.counted, a.members, a.guards = s.Digest, members, slices.Grow(a.guards[:0], len(a.sums.Guards))
+		for key, score := range a.sums.Guards {
+			a.guards = append(a.guards, guard.Sum{Key: key, Score: score})
+		}
+		a.sums.Guards = nil
 	}
 	return a.sums, a.members
 }

@@ -128,6 +128,10 @@ func (f *Fold) Next(record *ranking.Step) (*Outcome, error) {
 	}
 	in := &source.in
 	f.closings.note(record)
+	if record.Second {
+		f.state, err = step.LearnAgain(*in, source)
+		return nil, err
+	}
 	if record.Type == ranking.Learn || record.Type == "" && in.Regular() {
 		if f.state, err = step.Learn(*in, source); err != nil || record.Type == ranking.Learn {
 			return nil, err

@@ -34,11 +34,12 @@ func (given MatchesGiven) Next(o *Outcome) Matches {
 		d, _ := describer.Describe(e.ID) // The scheme is of that catalog.
 		m.Events = append(m.Events, MatchedEvent{e.ID.String(), d.Kind, d.Location, d.District})
 	}
+	forwards := each(len(o.Windows), func(i int) map[uint64]uint32 { return o.Windows[i].Forwards(o.Scheme) })
 	for i, w := range o.Windows {
 		producer, first := o.Ranking.Producers[i].ID, tally.Start(w.Cuts)+1
-		now, forwards := make([][2]uint32, w.Cuts.Cut+1-first), w.Forwards(o.Scheme)
+		now := make([][2]uint32, w.Cuts.Cut+1-first)
 		for _, member := range o.source.members[i] {
-			now[member.Seq-first] = [2]uint32{uint32(o.Scheme.Events[member.Event].ID), forwards[member.Seq]}
+			now[member.Seq-first] = [2]uint32{uint32(o.Scheme.Events[member.Event].ID), forwards[i][member.Seq]}
 		}
 		last := append(given[producer], make([][2]uint32, max(int(w.Cuts.Cut)+1-len(given[producer]), 0))...)
 		for n, match := range now {

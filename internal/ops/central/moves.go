@@ -6,6 +6,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
@@ -68,9 +69,11 @@ type unlabelled struct {
 
 func (f *Fold) label() {
 	last := f.unlabelled
-	for i, members := range last.members {
-		f.labelsOf(last.record.Producers[i]).note(last.record.Index, last.snapshot, last.scheme, members)
+	all := make([]*labels, len(last.members))
+	for i := range all {
+		all[i] = f.labelsOf(last.record.Producers[i])
 	}
+	parallel.Each(len(all), func(i int) { all[i].note(last.record.Index, last.snapshot, last.scheme, last.members[i]) })
 	f.unlabelled = unlabelled{}
 }
 

@@ -23,9 +23,7 @@ type source struct {
 	windows []*tally.Window
 	readers []*tally.Reader
 	answers []*answers
-	// sums are each producer's, under the scheme of the last Top.
-	sums []*tally.Sums
-	// scored are its events that have a score, by rank.
+	// scored are the events of the last Top that have a score, by rank.
 	scored []step.Scored
 	// members are each producer's, under the scheme counted.
 	members [][]tally.Member
@@ -77,19 +75,21 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 		return top, err
 	}
 	s.counted, s.members = scheme, make([][]tally.Member, len(s.windows))
-	s.sums = each(len(s.windows), func(i int) (sums *tally.Sums) {
+	all := each(len(s.windows), func(i int) (sums *tally.Sums) {
 		sums, s.members[i] = s.answers[i].count(s.windows[i], scheme)
 		return sums
 	})
 	events := make([]step.Scored, len(scheme.Events))
-	for producer, sums := range s.sums {
+	for producer, sums := range all {
 		top.All.Add(sums.All)
 		top.Unmatched.Add(sums.Unmatched)
 		top.Totals.Add(sums.Totals)
 		top.Closed.Add(sums.Closed)
-		for i, sum := range sums.Events {
-			events[i].Index = i
-			events[i].AddShare(producer, sum, sums.Members[i])
+		for i := range sums.Events {
+			if sum := &sums.Events[i]; *sum != (tally.Sum{}) {
+				events[i].Index = i
+				events[i].AddShare(producer, *sum, sums.Members[i])
+			}
 		}
 	}
 	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })
@@ -113,25 +113,27 @@ func (s *source) Earlier(scheme *tally.Scheme) map[uint64]uint64 {
 }
 
 // Guards implements step.Source.
-func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
-	const parts = 3
-	heavy := each(parts, func(part int) (heavy []guard.Sum) {
-		totals := map[guard.Key]uint64{}
-		for _, sums := range s.sums {
-			for key, score := range sums.Guards {
-				if int(key%parts) == part {
-					totals[key] += score
-				}
+func (s *source) Guards(_ *tally.Scheme, least uint64, limit int) (heavy []guard.Sum, _ error) {
+	// Nearly all guards are light, and so are their buckets.
+	buckets, totals := make([]uint64, guard.Buckets), map[guard.Key]uint64{}
+	for _, a := range s.answers {
+		for _, g := range a.guards {
+			buckets[g.Key.Bucket()] += g.Score
+		}
+	}
+	for _, a := range s.answers {
+		for _, g := range a.guards {
+			if buckets[g.Key.Bucket()] >= least {
+				totals[g.Key] += g.Score
 			}
 		}
-		for key, score := range totals {
-			if score >= least {
-				heavy = append(heavy, guard.Sum{Key: key, Score: score})
-			}
+	}
+	for key, score := range totals {
+		if score >= least {
+			heavy = append(heavy, guard.Sum{Key: key, Score: score})
 		}
-		return heavy
-	})
-	return guard.Heaviest(slices.Concat(heavy...), limit), nil
+	}
+	return guard.Heaviest(heavy, limit), nil
 }
 
 // each returns f(0) to f(n-1), computed on all cores.

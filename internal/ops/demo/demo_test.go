@@ -63,14 +63,14 @@ func watchDemo(t *testing.T, cut, leaders string, flags ...string) {
 	await(`^Revision \d+ of the ranking at .* is complete: all 12 cloudlets`)
 	await(`^Ranking at `)
 	await(`^ +1 +E-\d+ +\d+ +\d+ +\d+ +[1-3] +\w+ +\S`) // a top event, with a photo
+	for ranked := regexp.MustCompile(leaders); !ranked.MatchString(transcript.String()); {
+		await(``) // any line
+	}
 
 	_ = cmd.Process.Signal(os.Interrupt)
 	await(`^Stopped`)
 	if err := cmd.Wait(); err != nil || strings.Contains(transcript.String(), "refused") || !strings.Contains(transcript.String(), "on the board's Calls page") {
 		t.Errorf("the demo ended with %v:\n%s", err, &transcript)
-	}
-	if !regexp.MustCompile(leaders).MatchString(transcript.String()) {
-		t.Errorf("the demo ranked no district:\n%s", &transcript)
 	}
 	if statusOf(board) != 0 {
 		t.Error("the hub outlived the demo")

@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"crest/internal/cloudlet/carrier"
@@ -50,7 +51,11 @@ func (e Export) WriteBundle(ctx context.Context, out io.Writer, cluster, keyFile
 	}
 	archive := zip.NewWriter(out)
 	add := func(name string, write func(io.Writer) error) error {
-		file, err := archive.Create(name)
+		header := &zip.FileHeader{Name: name, Method: zip.Deflate}
+		if strings.HasPrefix(name, photosFolder) {
+			header.Method = zip.Store // A photo is compressed already.
+		}
+		file, err := archive.CreateHeader(header)
 		sum := sha256.New()
 		if err == nil {
 			err = write(io.MultiWriter(file, sum))

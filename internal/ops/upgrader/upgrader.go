@@ -138,7 +138,11 @@ func Summary(p *rollout.Progress) string {
 	if p.Phase == "" {
 		return "There has been no upgrade."
 	}
-	return fmt.Sprintf("%s is %s. Hubs: %s. Cloudlets: %s.", p.Name, p.Phase, tally(p.Hubs), tally(p.Cloudlets))
+	phase, isBehind := string(p.Phase), func(n rollout.Node) bool { return n.State != release.Running }
+	if len(p.Cloudlets) > 0 && !slices.ContainsFunc(slices.Concat(p.Hubs, p.Cloudlets), isBehind) {
+		phase = "on every node"
+	}
+	return fmt.Sprintf("%s is %s. Hubs: %s. Cloudlets: %s.", p.Name, phase, tally(p.Hubs), tally(p.Cloudlets))
 }
 
 func tally(nodes []rollout.Node) string {
@@ -151,7 +155,7 @@ func tally(nodes []rollout.Node) string {
 		parts = append(parts, fmt.Sprint(counts[state], " ", state))
 	}
 	if parts == nil {
-		return "not known while no hub leads"
+		return "not known yet"
 	}
 	return strings.Join(parts, ", ")
 }

@@ -21,7 +21,7 @@ import (
 //	a byte with a flag for each of parts; a refusal's position in refusals, or the scopes that it lacks, end the answer
 //	if wanted: the learning cut, the distance back to each earlier cut, the distance
 //	    back to the older epoch if there is one, and each closing ruling with its cut
-//	if about the epoch's own cut: that cut, and the log's hash
+//	if about the epoch's own cut: that cut, and the log's hash; if about the second learning cut: that cut
 //	if flagged: the doubts, each seq as its distance back from the cut; the censuses; the moves; the book
 //	the evidence, or the reply about sums
 //	after the packed part, the votes' devices, which are random and would spoil its compression
@@ -163,8 +163,10 @@ func encodeCuts(w *wire.Writer, q *Question, a *Answer) {
 		}
 		encodeClosed(w, a.Cuts.Closed)
 	}
-	if q.At() == tally.Final {
+	if q.At() != tally.Early {
 		w.Uint(a.Cuts.Cut)
+	}
+	if q.At() == tally.Final {
 		w.Fixed64(a.Hash)
 	}
 }
@@ -182,8 +184,11 @@ func (c Codec) decodeCuts(r *wire.Reader, q *Question, a *Answer) {
 		}
 		a.Cuts.Closed = decodeClosed(r)
 	}
+	if q.At() != tally.Early {
+		a.Cuts.Cut = readValue(r)
+	}
 	if q.At() == tally.Final {
-		a.Cuts.Cut, a.Hash = readValue(r), r.Fixed64()
+		a.Hash = r.Fixed64()
 	}
 }
 

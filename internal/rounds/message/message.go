@@ -23,6 +23,9 @@ import (
 // about several epochs need no update in between.
 const Slots = 4
 
+// Tracks is how many questions for rankings on demand a link carries at once.
+const Tracks = 33
+
 // Hello says which log a cloudlet has, and what it holds.
 type Hello struct {
 	Log uint64
@@ -71,6 +74,8 @@ type Question struct {
 	// Vocabulary is a slot. Scheme is unset unless HasScheme.
 	Vocabulary    int
 	Frame, Scheme Placed
+	// Tentative means that the scheme is not the one that the ledger ends with. It is never set with a Track.
+	Tentative bool
 
 	// Exactly one of these is set.
 	Sample *Sample
@@ -90,6 +95,8 @@ type Question struct {
 	Notes []Note
 	// BookLabels, unless zero, asks for the end of the cloudlet's book, if that many labels cover the window.
 	BookLabels int
+	// Track is zero unless the question is for a ranking on demand. Each track has a slot of its own, which Scheme's Update fills.
+	Track int
 }
 
 // WantsMoves reports whether the answer says what its count would move. That to a pull does not repeat it.
@@ -114,10 +121,11 @@ func (q *Question) At() tally.Moment {
 // Topic tells apart the questions about one epoch that may be in flight together. A later one on the same topic replaces the earlier.
 type Topic int
 
-// The first two are samples up to the learning cut.
+// The first two are samples up to the learning cut. Each track has a topic after the last.
 const (
 	OfAllVotes Topic = iota
 	OfUnmatched
+	OfLate
 	OfCut
 )
 
@@ -125,7 +133,9 @@ const (
 func (q *Question) Topic() Topic {
 	switch {
 	case q.At() == tally.Final:
-		return OfCut
+		return OfCut + Topic(q.Track)
+	case q.At() == tally.Late:
+		return OfLate
 	case q.Sample.Unmatched:
 		return OfUnmatched
 	}
@@ -134,8 +144,13 @@ func (q *Question) Topic() Topic {
 
 // Due returns when the question can first be answered.
 func (q *Question) Due(s rules.Settings) time.Time {
-	if q.At() == tally.Early {
+	switch q.At() {
+	case tally.Early:
 		return s.LearnAt(q.Epoch)
+	case tally.Late:
+		at, _ := s.LearnAgainAt(q.Epoch)
+		return at
+	case tally.Final:
 	}
 	return s.End(q.Epoch)
 }

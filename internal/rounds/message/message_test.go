@@ -65,7 +65,7 @@ func exchanges() []exchange {
 			&Answer{ID: 3, Refusal: ranking.DataLost},
 		},
 		{
-			&Question{ID: 4, Sample: &Sample{At: tally.Final, Stride: 1, Limit: 9}},
+			&Question{ID: 4, Track: Tracks, Sample: &Sample{At: tally.Final, Stride: 1, Limit: 9}},
 			&Answer{ID: 4, Cuts: ranking.Cuts{Cut: 31}, Hash: 7, Doubts: ranking.Doubts{Seqs: []uint64{4, 29}, Through: 12}, Sample: &Evidence{Floor: 1}},
 		},
 		{
@@ -74,6 +74,10 @@ func exchanges() []exchange {
 				Cuts: ranking.Cuts{Cut: 30, LearnCut: 30, Earlier: []uint64{12}, Closed: map[uint64]uint64{7: 25}},
 			}}},
 			&Answer{ID: 5, Cuts: ranking.Cuts{Cut: 31}, Sums: &bounds.Reply{}, Moved: &Moved{page, tally.Moves{{From: 2, To: 5}: 3}}, Book: &tally.Book{Page: page, After: 30}},
+		},
+		{
+			&Question{ID: 6, Tentative: true, Sample: &Sample{At: tally.Late, Unmatched: true, Stride: 7, Limit: 9}},
+			&Answer{ID: 6, Cuts: ranking.Cuts{Cut: 31}, Sample: &Evidence{Floor: 1}},
 		},
 	}
 }

@@ -89,6 +89,15 @@ func (q *Question) BringsSets() bool {
 	return q.Frame.Update != nil || q.Scheme.Update != nil || slices.ContainsFunc(q.Notes, func(n Note) bool { return n.Under.BringsSets() })
 }
 
+// ChangesSlots is BringsSets, but for the scheme of a track.
+func (q *Question) ChangesSlots() bool {
+	rest := *q
+	if q.Track != 0 {
+		rest.Scheme.Update = nil
+	}
+	return rest.BringsSets()
+}
+
 // Bare returns the question without the frames, schemes and scopes that it brings.
 func (q *Question) Bare() *Question {
 	bare := *q

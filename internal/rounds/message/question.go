@@ -129,7 +129,11 @@ func (q *Question) Encode() []byte {
 		w.Len(q.CensusBytes)
 	}
 	encodeNotes(&w, q.Notes)
-	w.Len(q.BookLabels)
+	if w.Len(q.BookLabels); q.Track != 0 {
+		w.Len(q.Track - 1)
+	} else if q.Tentative {
+		w.Len(Tracks)
+	}
 	return w
 }
 
@@ -165,6 +169,10 @@ func decodeQuestion(data []byte, mostNotes uint64) (*Question, error) {
 		q.Scopes, q.CensusBytes = decodeScopes(r), readInt(r)
 	}
 	q.Notes, q.BookLabels = decodeNotes(r, mostNotes), readInt(r)
+	if r.More() {
+		n := int(r.UintUpTo(Tracks))
+		q.Track, q.Tentative = (n+1)%(Tracks+1), n == Tracks
+	}
 	return q, r.End()
 }
 
@@ -178,7 +186,7 @@ func (s Sample) Key() string {
 }
 
 func (s *Sample) encode(w *wire.Writer) {
-	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.ToCount, s.Districts != ""))
+	w.Byte(flags(s.At == tally.Final, s.Unmatched, s.Naming, s.ToCount, s.Districts != "", s.At == tally.Late))
 	if s.Districts != "" {
 		w.Text(string(s.Districts))
 		w.Uint(s.PerEvent)
@@ -195,14 +203,16 @@ func (s *Sample) encode(w *wire.Writer) {
 
 func decodeSample(r *wire.Reader) *Sample {
 	s := &Sample{}
-	var final, districts bool
-	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.ToCount, &districts); final {
+	var final, late, districts bool
+	if readFlags(r, &final, &s.Unmatched, &s.Naming, &s.ToCount, &districts, &late); final {
 		s.At = tally.Final
+	} else if late {
+		s.At = tally.Late
 	}
 	if districts {
 		s.Districts, s.PerEvent = tally.Strides(r.Text()), r.Uint()
 	}
-	if (s.Naming || districts) && !s.Unmatched {
+	if (s.Naming || districts) && !s.Unmatched || final && late {
 		r.Fail()
 	}
 	s.Stride, s.Limit, s.MostNew = r.Uint(), readInt(r), readInt(r)

@@ -89,7 +89,7 @@ func (c *Catalog) WithLaterGround(later *Catalog, pins []geo.Point) (_ *Catalog,
 				continue
 			}
 			gained := slices.DeleteFunc(slices.Clone(now.Shape), func(d Disc) bool {
-				return slices.Contains(e.Shape, d) || c.hasAnotherOn(d, e) || !slices.ContainsFunc(pins, func(p geo.Point) bool { return d.Holds(p, 0) })
+				return slices.Contains(e.Shape, d) || c.HasAnotherOn(d, e) || !slices.ContainsFunc(pins, func(p geo.Point) bool { return d.Holds(p, 0) })
 			})
 			if len(gained) == 0 {
 				continue
@@ -106,8 +106,8 @@ func (c *Catalog) WithLaterGround(later *Catalog, pins []geo.Point) (_ *Catalog,
 	return &past, lent
 }
 
-// hasAnotherOn reports whether a live event of e's kind, other than e, lies on a disc.
-func (c *Catalog) hasAnotherOn(d Disc, e *Event) bool {
+// HasAnotherOn reports whether a live event of e's kind, other than e, lies on a disc.
+func (c *Catalog) HasAnotherOn(d Disc, e *Event) bool {
 	return slices.ContainsFunc(c.Events, func(other Event) bool {
 		return other.ID != e.ID && other.Kind == e.Kind && slices.ContainsFunc(other.Shape, func(its Disc) bool { return d.Holds(its.Centre, 0) })
 	})

@@ -17,8 +17,12 @@ func CoversGround(shape []Disc, sceneM int64) bool {
 }
 
 // Part returns the part of a merged event that a report belongs to, or nil, and whether that is wider than any one scene.
-func (m *Matcher) Part(f *feature.Features, site *geo.Point) (_ *ViewEvent, coversGround bool) {
-	entry := m.entry(f, site)
+// It is given the report's event.
+func (m *Matcher) Part(f *feature.Features, site *geo.Point, event int) (_ *ViewEvent, coversGround bool) {
+	entry := event
+	if len(m.events[event].Parts) > 0 || len(m.closings) > 0 {
+		entry = m.entry(f, site)
+	}
 	if entry < 0 {
 		return nil, false
 	}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"crest/internal/base/mapping"
 	"crest/internal/model/geo"
 )
 
@@ -27,8 +28,8 @@ type Register struct {
 	blocks []block
 }
 
-// mostInBlock bounds what one step copies.
-const mostInBlock = 1 << 15
+// fullBlock is the size from which a block is joined to no other. It bounds what one step copies.
+const fullBlock = 1 << 14
 
 func (r *Register) all() []block {
 	if r == nil {
@@ -45,12 +46,45 @@ func (r *Register) With(records []Record) *Register {
 	blocks, newest := r.all(), blockOf(records)
 	for len(blocks) > 0 {
 		last := blocks[len(blocks)-1]
-		if len(last.entries) > 2*len(newest.entries) || len(last.entries)+len(newest.entries) > mostInBlock {
+		if len(last.entries) > 2*len(newest.entries) || len(last.entries) >= fullBlock {
 			break
 		}
 		blocks, newest = blocks[:len(blocks)-1], last.followedBy(newest)
 	}
 	return &Register{append(slices.Clip(blocks), newest)}
+}
+
+// Block is some of a register's records, as they lie in this program's memory.
+type Block [][]byte
+
+// Blocks returns a register's, the oldest first. So many are full, and are the same in every register that grows from this one.
+func (r *Register) Blocks() (blocks []Block, full int) {
+	for i, b := range r.all() {
+		if blocks = append(blocks, Block{mapping.Bytes(b.entries), b.packed, mapping.Bytes(b.index)}); len(b.entries) >= fullBlock {
+			full = i + 1
+		}
+	}
+	return blocks, full
+}
+
+// From returns r with copies in place of its first blocks. From the empty register, it is the reverse of Blocks.
+func (r *Register) From(copies []Block) *Register {
+	if len(copies) == 0 {
+		return r
+	}
+	var blocks []block
+	for _, b := range copies {
+		blocks = append(blocks, block{mapping.As[entry](b[0]), b[1], mapping.As[posting](b[2])})
+	}
+	return &Register{append(blocks, r.all()[min(len(copies), len(r.all())):]...)}
+}
+
+// Duplicates reports whether r has as many records as another register, and holds a full block of them elsewhere in memory.
+func (r *Register) Duplicates(other *Register) bool {
+	own, _ := r.Blocks()
+	theirs, full := other.Blocks()
+	isSame := func(a, b Block) bool { return &a[0][0] == &b[0][0] }
+	return r.Len() == other.Len() && !slices.EqualFunc(own[:min(full, len(own))], theirs[:full], isSame)
 }
 
 // Len counts the records, replaced ones too.

@@ -13,7 +13,7 @@ import (
 )
 
 // block holds some of a register's records, in the order of their filing. A state's month retires a third of
-// a million events, so they are packed, and give the collector no pointer to follow. No block is ever stored.
+// a million events, so they are packed, and give the collector no pointer to follow.
 type block struct {
 	// entries may have been cut short, and then the other two have more than they need.
 	entries []entry

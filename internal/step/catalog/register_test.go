@@ -39,6 +39,9 @@ func TestEveryVersionOfARegisterAgreesWithAMap(t *testing.T) {
 				records, latest[record.ID] = append(records, record), record
 			}
 			grown := from.register.With(records)
+			if blocks, _ := grown.Blocks(); epoch%2 == 1 {
+				grown = (*Register)(nil).From(blocks).From(blocks[:len(blocks)/2])
+			}
 			if rapid.Bool().Draw(t, "rewound") {
 				versions = append(versions, version{grown.Through(from.register.Len()), from.latest})
 			}

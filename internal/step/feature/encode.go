@@ -50,6 +50,13 @@ const (
 
 // Encode appends the features that Extract gave for a report received at site.
 func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
+	e.encodeAllButPhrases(w, f, site)
+	for _, p := range f.Phrases {
+		e.encodePhrase(w, p)
+	}
+}
+
+func (e *Extractor) encodeAllButPhrases(w *wire.Writer, f *Features, site *geo.Point) {
 	head, more := byte(f.Source)|byte(len(f.Phrases))<<phrasesShift, f.Kinds&^(1<<f.Kind)
 	if f.Tagged {
 		head |= taggedBit
@@ -99,9 +106,6 @@ func (e *Extractor) Encode(w *wire.Writer, f *Features, site *geo.Point) {
 	}
 	if f.Source == Pin || f.Source == Gazetteer {
 		encodePoint(w, f.Place, site)
-	}
-	for _, p := range f.Phrases {
-		e.encodePhrase(w, p)
 	}
 }
 
@@ -176,11 +180,19 @@ func origin(site *geo.Point) geo.Point {
 // Decode reads what Encode wrote with the same rules and site. Anything that
 // Extract could not have given fails r.
 func (e *Extractor) Decode(r *wire.Reader, site *geo.Point) Features {
-	return e.DecodeOver(nil, r, site)
+	f, n := e.decodeAllButPhrases(r, site)
+	for f.Phrases = slices.Grow(f.Phrases, int(n)); n > 0 && r.Err() == nil; n-- {
+		f.Phrases = append(f.Phrases, e.decodePhrase(r))
+	}
+	if r.Err() != nil {
+		return Features{}
+	}
+	f.setHousesApart()
+	return f
 }
 
-// DecodeOver is Decode that reuses the memory of some earlier features' phrases.
-func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Point) Features {
+// decodeAllButPhrases also returns how many of those follow.
+func (e *Extractor) decodeAllButPhrases(r *wire.Reader, site *geo.Point) (Features, byte) {
 	head := r.Byte()
 	f := Features{Source: Source(head & sourceMask), Tagged: head&taggedBit != 0}
 	n := head >> phrasesShift & phrasesMask
@@ -202,14 +214,7 @@ func (e *Extractor) DecodeOver(phrases []*Phrase, r *wire.Reader, site *geo.Poin
 	if n > MaxPhrases || f.PhotoOnly && (n > 0 || f.Tagged || f.Stance != Happening || f.Danger) {
 		r.Fail()
 	}
-	for f.Phrases = slices.Grow(phrases[:0], int(n)); n > 0 && r.Err() == nil; n-- {
-		f.Phrases = append(f.Phrases, e.decodePhrase(r))
-	}
-	if r.Err() != nil {
-		return Features{}
-	}
-	f.setHousesApart()
-	return f
+	return f, n
 }
 
 func (e *Extractor) decodeKinds(r *wire.Reader, f *Features, more bool) {

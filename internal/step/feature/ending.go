@@ -77,10 +77,12 @@ func (e *Ending) isOfAnother(t Trouble) bool {
 }
 
 // isOfOthers reports whether n speaks of people, and of none whom a report was about.
-// A sender who was trapped must be among them, and a sender's own rescue frees no relative.
+// A sender who was trapped must be among them, a sender's own rescue frees no relative, and "she" is no son.
 func (n *News) isOfOthers(t Trouble) bool {
 	trapped := n.arbiter.outputs.of(t.Kinds)&rescue != 0 && n.People != 0 && !n.Closes
 	switch {
+	case n.People.nouns() == 0 && (n.People|t.People)&(male|female) == male|female:
+		return true
 	case t.People.HasSender():
 		return trapped && t.People.surelySender() && !n.People.HasSender()
 	case t.People.nouns() == 0:

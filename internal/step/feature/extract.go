@@ -39,6 +39,7 @@ type Extractor struct {
 	others   cache[*trained.Word] // pictures, and the words of glossed texts
 	splits   cache[[]int]
 	phrases  cache[Phrase]
+	kept     cache[Phrase]
 	listed   cache[*Phrase] // by name
 	readings sync.Pool
 	handover *handover
@@ -69,6 +70,7 @@ func NewExtractorWith(r *rules.Rules, model *trained.Model) *Extractor {
 		others:     make(cache[*trained.Word], splitSlots),
 		splits:     make(cache[[]int], splitSlots),
 		phrases:    make(cache[Phrase], phraseSlots),
+		kept:       make(cache[Phrase], phraseSlots),
 		listed:     make(cache[*Phrase], min(8*g.Len()+1, phraseSlots)),
 	}
 }
@@ -133,7 +135,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 	}
 	r.hearTags(&f, inText)
 	if r.LivesAtStake(&f) {
-		f.People = r.peopleAtStake(&f, inText)
+		f.People = r.withSex(r.peopleAtStake(&f, inText), inText)
 		f.Plight = r.readPlight(&f, inText)
 	}
 	if f.Stance == Happening {

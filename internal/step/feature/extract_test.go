@@ -83,6 +83,11 @@ func checkRoundTrip(t *testing.T, sender, receiver *Extractor, r *report.Report,
 	if diff := cmp.Diff(f, got); diff != "" {
 		t.Fatalf("%+v (-sent +received):\n%s", r, diff)
 	}
+	var kept wire.Writer
+	sender.Keep(&kept, &f, site)
+	if diff := cmp.Diff(f, sender.Kept(nil, kept, site)); diff != "" {
+		t.Fatalf("%+v (-read +kept):\n%s", r, diff)
+	}
 }
 
 func TestACloudletAndTheHubReadAlike(t *testing.T) {

@@ -74,6 +74,7 @@ func (r *reading) readNews(f *Features, v *trained.Verdict, inText int) *News {
 			n.People |= r.tokens[i].pronoun() | r.person(i)
 		}
 	}
+	n.People = r.withSex(n.People, inText)
 	return n
 }
 

@@ -2,6 +2,7 @@ package feature
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -24,14 +25,16 @@ const (
 	firstNoun
 
 	nounBits = 24
-	everyone = firstNoun<<nounBits - 1
-	others   = everyone &^ (sender | party)
+	// male and female are set beside a third person, if the words show which that is.
+	male, female = firstNoun << nounBits, 2 * firstNoun << nounBits
+	everyone     = 2*female - 1
+	others       = (male - 1) &^ (sender | party)
 )
 
 // HasSender reports whether the message speaks of its own sender.
 func (p People) HasSender() bool { return p&sender != 0 }
 
-func (p People) nouns() People { return p &^ (firstNoun - 1) }
+func (p People) nouns() People { return p & others &^ (firstNoun - 1) }
 
 // surelySender reports whether the sender is among those at stake, and not just a witness of others.
 func (p People) surelySender() bool { return p.HasSender() && p&others == 0 }
@@ -42,6 +45,10 @@ var (
 		sender | party:     "we weve us ourselves nos nosotros nosotras estamos somos salimos fuimos hemos podemos necesitamos tenemos logramos pudimos",
 		somebody:           "he she hes shes him her ella",
 		somebody | several: "they theyre theyve them ellos ellas",
+	})
+	sexes = byWord(map[People]string{
+		male:   "he hes him man guy boy son husband brother uncle dad father daddy grandpa grandfather grandson nephew hombre senor nino hijo esposo marido hermano primo tio papa padre abuelo nieto sobrino",
+		female: "she shes her ella woman lady girl daughter wife sister aunt mom mother mama momma grandma grandmother granny granddaughter niece mujer senora nina hija esposa hermana prima tia madre abuela nieta sobrina",
 	})
 	// vagueNouns may stand for anyone who was spoken of before.
 	vagueNouns = strings.Fields("people ppl person folk family families occupant resident patient victim gente persona familia " +
@@ -113,6 +120,21 @@ func personOf(text string) (who People) {
 		}
 	}
 	return who | nounBit(noun)
+}
+
+// withSex adds to some people the sex that a text shows, if they have just one third person. A gloss says "he" for anyone.
+func (r *reading) withSex(p People, inText int) People {
+	if p&others == 0 || p&several != 0 || bits.OnesCount32(uint32(p.nouns())) > 1 || r.glossed.language != nil {
+		return p
+	}
+	var shown People
+	for i := range inText {
+		shown |= sexes[trained.Respell(r.tokens[i].own.text)]
+	}
+	if shown == male|female {
+		return p
+	}
+	return p | shown
 }
 
 func nounBit(noun string) People { return firstNoun << (xxhash.Sum64String(noun) % nounBits) }

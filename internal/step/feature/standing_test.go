@@ -137,3 +137,10 @@ func TestASendersOwnRescueFreesNoRelative(t *testing.T) {
 	checkEnds(t, false, say("My mother is trapped in her house"), "ya nos rescataron", "We were rescued", "I got out")
 	checkEnds(t, true, say("My mother is trapped in her house"), "she was rescued")
 }
+
+func TestNewsOfAWomanEndsNoReportOfAMan(t *testing.T) {
+	checkEnds(t, false, say("My son is missing"), "she came home", "we found her")
+	checkEnds(t, false, say("Mi hija está desaparecida"), "we found him")
+	checkEnds(t, false, say("My dad is having a heart attack"), "she is ok now")
+	checkEnds(t, true, say("My son is missing"), "he came home", "we found him")
+}

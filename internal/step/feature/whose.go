@@ -7,4 +7,4 @@ func (p People) AreSeveralOthers() bool { return p&several != 0 && !p.HasSender(
 const We = sender | party
 
 // MayBeSender is true also of a message that does not say who is at stake, such as "need an ambulance".
-func (p People) MayBeSender() bool { return p.HasSender() || p&^somebody == 0 }
+func (p People) MayBeSender() bool { return p.HasSender() || p&others&^somebody == 0 }

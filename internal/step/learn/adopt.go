@@ -208,9 +208,9 @@ func (s *adoption) belonging(home, w *wording) odds {
 		return total
 	case naming == 0 && s.wide(home.group), home.onlyNear() || w.onlyNear():
 		return never // much else happens on the ground of a wide event, or near a landmark
-	case s.small() && placing == samePlace && len(w.pins)+len(home.pins) > 0 && w.few(home) && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (home.gives == aBuilding || w.gives == aBuilding):
+	case s.small() && placing == samePlace && len(w.pins)+len(home.pins) > 0 && w.few(home) && s.mayBringNeed(w.kind, home.kind) && (home.gives == aBuilding || w.gives == aBuilding):
 		return total + otherKind
-	case minor && (s.isNeed(w.kind) || s.isNeed(home.kind)) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home) && mayBeMisread:
+	case minor && s.mayBringNeed(w.kind, home.kind) && (w.few(home) || s.isBuilding(w.top)), minor && w.few(home) && s.varied(home) && mayBeMisread:
 		return total + otherKind
 	}
 	return never

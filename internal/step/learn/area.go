@@ -101,7 +101,7 @@ func (s *sample) fillAreas(areas []*area, groups []*group) []*group {
 			}
 		}
 		for _, g := range groups {
-			if g.kind == whole.kind && g.area == nil && a.covers(g.pins) && !s.standsOn(a, g) {
+			if s.isPartOf(whole, g) {
 				whole.take(g)
 			}
 		}
@@ -112,6 +112,23 @@ func (s *sample) fillAreas(areas []*area, groups []*group) []*group {
 		}
 	}
 	return remaining(groups)
+}
+
+// takeEdges gives each area the nameless groups at its edge that were too small to be known when it was filled.
+// One or two such pins would get an ID, and with it all later reports from that ground.
+func (s *sample) takeEdges() {
+	for _, whole := range filter(s.groups, func(g *group) bool { return g.area != nil }) {
+		for _, g := range s.groups {
+			if s.isPartOf(whole, g) && s.nameless(g) && s.kinds.Of(g.kind).Spreads() {
+				whole.take(g)
+			}
+		}
+	}
+}
+
+// isPartOf reports whether g is only a part of the group of an area.
+func (s *sample) isPartOf(whole, g *group) bool {
+	return g.kind == whole.kind && g.area == nil && whole.area.covers(g.pins) && !s.standsOn(whole.area, g)
 }
 
 // covers reports whether a fair share of pins lie on or beside a.

@@ -96,7 +96,7 @@ func FirstSince(closings map[uint64]time.Time, since time.Time) (first uint64) {
 }
 
 // isTold reports whether an announcement already leads t's reports to where they go, as far as the trail
-// has them. So it is between the parts of a ruled split, until a ranking has counted those reports.
+// has them. So it is between the parts of a ruled split, or for a part that has faded, until a ranking has counted those reports.
 func (d *draft) isTold(t transfer) bool {
 	known := filter(t.items, func(it *item) bool { return d.trailed[it] != nil })
 	return len(known) > 0 && !slices.ContainsFunc(known, func(it *item) bool { return !d.trailed[it].Reaches(d.shown(t.to.ID)) })

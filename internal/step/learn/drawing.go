@@ -52,6 +52,9 @@ func (s *sample) errorOf(e *catalog.Event, g *group) int64 {
 
 // wholeTown returns the town of a group of households, if that is all that most of them give. The others' pins do not place them.
 func (s *sample) wholeTown(g *group) *catalog.Disc {
+	if town := g.onPointOf; town != nil {
+		return &catalog.Disc{Centre: town.phrase.At, RadiusM: int64(town.phrase.ExtentM)}
+	}
 	townOf := func(it *item) (town catalog.Disc) {
 		if len(it.uses) == 0 || !s.befallsMany(it.Kind) {
 			return town

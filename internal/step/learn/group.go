@@ -33,6 +33,8 @@ type group struct {
 	area *area
 	// district is the name that it goes by, if its reports say only which district they are of.
 	district *name
+	// onPointOf names the town, if its pins are only that town's point on a map.
+	onPointOf *use
 	// pieced is true if it was joined by all that its reports say, and not by their pins alone.
 	pieced bool
 	// candidate is true for a would-be event.

@@ -20,11 +20,21 @@ func (s *sample) hazardBeside(need feature.Kind, it *item) bool {
 	return it.Kind != 0 && !it.Guessed && !s.isNeed(it.Kind) && !s.akin(need, it.Kind)
 }
 
+// isNuisance reports whether a hazard only lies in the way.
+func (s *sample) isNuisance(hazard feature.Kind) bool {
+	return slices.Contains([]string{"road", "tree", "debris", "sewage", "animal"}, s.kinds.Of(hazard).Name)
+}
+
+// mayBringNeed reports whether one of two kinds is a need that may come with the other. A row
+// for a blocked road must not hide the sick who are at the same corner.
+func (s *sample) mayBringNeed(a, b feature.Kind) bool {
+	return (s.isNeed(a) || s.isNeed(b)) && !s.isNuisance(a) && !s.isNuisance(b)
+}
+
 // outranks reports whether an event of a need is called by a hazard that fewer tell of. What
 // only lies in the way says less than the need does, and no event may lose weight by its name.
 func (s *sample) outranks(hazard, need feature.Kind) bool {
-	nuisance := slices.Contains([]string{"road", "tree", "debris", "sewage", "animal"}, s.kinds.Of(hazard).Name)
-	return s.isNeed(need) && !s.isNeed(hazard) && !s.akin(need, hazard) && !nuisance && s.kinds.Of(hazard).Weight >= s.kinds.Of(need).Weight
+	return s.isNeed(need) && !s.isNeed(hazard) && !s.akin(need, hazard) && !s.isNuisance(hazard) && s.kinds.Of(hazard).Weight >= s.kinds.Of(need).Weight
 }
 
 // shownKind returns g's kind, or the hazard at its scene that outranks it.

@@ -29,23 +29,20 @@ func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *
 		case d.hasOrders(o.Seq):
 			d.retract(o.Seq, noCause)
 		case o.Action == rules.Split && d.isFaded(o.Events[1]):
-			d.rejoin(o) // its part is known only from later epochs
+			d.keepToFreeGround(d.Find(o.Events[1])) // that part is known only from later epochs
+			d.rejoin(o)
 		}
 	}
 	for _, o := range filter(known, holds) {
-		if d.restore(o.Seq, noCause) && o.Action == rules.Split && !slices.Contains(d.Heard, o.Seq) {
-			d.shrinkToPart(o)
-		}
+		d.restore(o.Seq, noCause)
 	}
 	d.keepRuled()
 	return d.finish()
 }
 
-// shrinkToPart gives the event that a split left its own ground, in a catalog that knew only the whole.
-func (d *draft) shrinkToPart(split catalog.Order) {
-	if kept := d.Find(split.Events[0]); kept != nil && len(split.Parts[0].Shape) > 0 {
-		kept.Shape = split.Parts[0].Shape
-	}
+// keepToFreeGround takes from an entry of later epochs the ground that a live event of its kind has.
+func (d *draft) keepToFreeGround(later *catalog.Event) {
+	later.Shape = filter(later.Shape, func(disc catalog.Disc) bool { return !d.HasAnotherOn(disc, later) })
 }
 
 func (d *draft) isFaded(id catalog.ID) bool {

@@ -98,7 +98,8 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
-		if desk || belied || s.isSentFromAllOver(point) || len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) {
+		mixed := len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) || s.isSharedByStrangers(point)
+		if desk || belied || mixed || s.isSentFromAllOver(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()
@@ -116,6 +117,24 @@ func isLookedUp(pile []*item) bool {
 	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address && !it.Phrases[0].Listed })
 	return slices.ContainsFunc(partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] }), func(same []*item) bool {
 		return 2*len(same) > len(pile)
+	})
+}
+
+// isSharedByStrangers reports whether a small pile is of no one scene: its senders, at different cloudlets, tell
+// of unrelated troubles at differently named places.
+func (s *sample) isSharedByStrangers(pile []*item) bool {
+	main := mainKind(pile)
+	unrelated := count(pile, func(it *item) bool { return it.Kind != 0 && !s.akin(main, it.Kind) })
+	if senders, _ := votes(pile); senders < solidPins || len(pile) > sureItems || 4*unrelated < len(pile) || s.atOneBuilding(pile) {
+		return false
+	}
+	named := filter(pile, func(it *item) bool {
+		return it.Kind != 0 && len(it.Phrases) > 0 && (it.Phrases[0].Address || s.facilities.NameClass(it.Phrases[0]) > plain)
+	})
+	return slices.ContainsFunc(named, func(a *item) bool {
+		return slices.ContainsFunc(named, func(b *item) bool {
+			return a.Producer != b.Producer && !s.akin(a.Kind, b.Kind) && !namedAlike([]*item{a}, []*item{b}) && !namedAlike([]*item{b}, []*item{a})
+		})
 	})
 }
 

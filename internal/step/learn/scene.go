@@ -91,7 +91,7 @@ func (s *sample) kinship(large, small *group) odds {
 	case s.wide(large) || s.wide(small):
 	case s.underOneRoof(large, small):
 		total, least = strong, strong/2
-	case (s.isNeed(a.kind) || s.isNeed(b.kind)) && s.atBuilding(large):
+	case s.mayBringNeed(a.kind, b.kind) && s.atBuilding(large):
 		// Two events may share a building by chance, but hardly three or four. Two needs may be one, but a fire is no lack of water.
 		total = strong * int64(max(s.troublesAt(large)-2, 0)) * 6 / 5
 		if total == 0 && s.isNeed(a.kind) != s.isNeed(b.kind) && !s.ofPeople(a.kind) && !s.ofPeople(b.kind) {

@@ -168,7 +168,7 @@ func (d *draft) partAgain(split catalog.Order) {
 	}
 	own := keysOf(part.Names, split.Parts[0].Names)
 	whole.Names = filter(whole.Names, func(n catalog.Name) bool { return !slices.Contains(own, n.Key) })
-	if rest := filter(whole.Shape, func(disc catalog.Disc) bool { return !slices.Contains(part.Shape, disc) }); len(rest) > 0 {
+	if rest := groundKept(whole.Shape, split); len(rest) > 0 {
 		whole.Shape = rest
 	}
 	if whole.Called == part.Called {
@@ -178,4 +178,17 @@ func (d *draft) partAgain(split catalog.Order) {
 	d.remove(part.ID)
 	d.Events = append(d.Events, part)
 	slices.SortFunc(d.Events, byID)
+}
+
+// groundKept returns the shape of the part that keeps a whole's ID: what the split gave it, as far as the
+// whole still has that, and what the whole has gained beyond both parts.
+func groundKept(whole []catalog.Disc, split catalog.Order) []catalog.Disc {
+	on := func(shape []catalog.Disc) func(catalog.Disc) bool {
+		return func(disc catalog.Disc) bool {
+			return slices.ContainsFunc(shape, func(other catalog.Disc) bool { return other.Holds(disc.Centre, 0) })
+		}
+	}
+	gained := slices.DeleteFunc(slices.Clone(whole), on(slices.Concat(split.Parts[0].Shape, split.Parts[1].Shape)))
+	kept := append(filter(split.Parts[0].Shape, on(whole)), gained...)
+	return kept[:min(len(kept), maxDiscs)]
 }

@@ -33,7 +33,7 @@ func (s *sample) thinAreas(groups []*group) []*group {
 			for _, part := range cells {
 				all += inCell[where(part[0])]
 			}
-			if s.places(pins) < sureItems || !s.ownsGround(pins, all, len(cells)) || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
+			if s.places(pins) < sureItems || !s.ownsGround(pins, scattered, all, len(cells)) || measure(pins).spreadM > 2*widestScenes*s.sceneM || s.besideArea(pins, groups) {
 				continue
 			}
 			if mostlyIn(s.knots(pins), pins) {
@@ -55,7 +55,7 @@ func (s *sample) thinAreas(groups []*group) []*group {
 
 // ownsGround reports whether pins of one kind are too many of all the lone pins on their ground to be households.
 // Where all reports are known, those that name no place need be only two fifths, or mostly in patches that would be events.
-func (s *sample) ownsGround(pins []*item, all, cells int) bool {
+func (s *sample) ownsGround(pins, scattered []*item, all, cells int) bool {
 	unplaced := func(it *item) bool { return it.certain() && s.facilities.Nameless(&it.Features) }
 	patches := 0
 	for _, same := range partition(pins, groupOf) {
@@ -63,9 +63,14 @@ func (s *sample) ownsGround(pins []*item, all, cells int) bool {
 			patches += count(same, unplaced)
 		}
 	}
-	// Each cell was chosen for one of the pins, so only its other pins show how common the kind is there.
-	rareThere := 5*(len(pins)-cells) < all-cells && all-cells > len(pins)
-	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all && !rareThere || 2*patches > len(pins)
+	// Each cell was chosen for one of the pins. So only its other pins, and the ground between the cells, show how common the kind is there.
+	at := measure(pins)
+	amid := func(it *item) bool { return at.centre.Distance(it.Place) <= at.spreadM }
+	own, there := count(pins, amid), count(scattered, amid)
+	commonElsewhere := 2*count(scattered, func(it *item) bool { return it.Kind == pins[0].Kind }) > 3*len(pins)
+	rareThere := 3*own < there || commonElsewhere && 5*own < 2*there
+	byChance := rareThere && 5*(len(pins)-cells) < 2*(all-cells)
+	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all && !byChance || 2*patches > len(pins)
 }
 
 // standsAlone reports whether g is a scene, or ground that its pins show, and not a patch of scattered pins.

@@ -38,6 +38,9 @@ func (s *sample) isPlace(t *tally) bool {
 // areaName returns the name of the area that g fills, if g has no common name of
 // its own. It cannot tell g's reports from others, but it serves in a title.
 func (s *sample) areaName(g *group, own []*tally) string {
+	if g.onPointOf != nil {
+		return g.onPointOf.phrase.Text
+	}
 	if slices.ContainsFunc(own, func(t *tally) bool { return t.name.class > plain && 5*t.count >= g.size() }) {
 		return ""
 	}

@@ -218,7 +218,8 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 		t.from.merged, t.to.Published = true, true
 		d.announceMerge([]catalog.ID{to, from}, t.to.ID)
 	default:
-		t.to.Published = t.to.Published || d.known(&t.from.Event)
-		d.announceSplit(from, to)
+		if t.to.Published = t.to.Published || d.known(&t.from.Event); t.to.live || !d.isTold(t) {
+			d.announceSplit(from, to)
+		}
 	}
 }

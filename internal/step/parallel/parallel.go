@@ -41,7 +41,7 @@ func Each(n int, f func(int)) {
 		}
 	}
 	var helpers sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), n) - 1 {
+	for range min(runtime.GOMAXPROCS(0), runtime.NumCPU(), n) - 1 {
 		helpers.Go(work)
 	}
 	work()

@@ -15,23 +15,12 @@ var fieldsFile string
 var fields = sync.OnceValue(func() map[string][]Feature {
 	all := map[string][]Feature{}
 	for head, word := range listed(fieldsFile) {
-		if key, field := stem(word), fieldOf(head); !slices.Contains(all[key], field) {
+		if key, field := stem(word), named("^"+head).in(Field); !slices.Contains(all[key], field) {
 			all[key] = append(all[key], field)
 		}
 	}
 	return all
 })
-
-// Evokes reports whether fields.txt has a spelling in one of some fields, or with none given, in any.
-func Evokes(text string, heads ...string) bool {
-	own := fields()[stem(Respell(text))]
-	if len(heads) == 0 {
-		return len(own) > 0
-	}
-	return slices.ContainsFunc(heads, func(head string) bool { return slices.Contains(own, fieldOf(head)) })
-}
-
-func fieldOf(head string) Feature { return named("^" + head).in(Field) }
 
 // listed yields each word of a file of lines "head: words", with its head. A line
 // without a head goes on from the last.

@@ -67,6 +67,7 @@ next:
 
 TEXT ·weigh(SB), NOSPLIT, $0-56
 	OR_PLAIN(·plainWeigh)
+	CMPB ·hasVNNI(SB), $0; JEQ 2(PC); JMP ·wideWeigh(SB)
 	MOVQ out+0(FP), DI
 	MOVQ in_base+8(FP), SI
 	MOVQ weights_base+32(FP), BX
@@ -83,5 +84,27 @@ next:
 	DECQ CX
 	JNZ  next
 	STORE(0, Y0, Y1); STORE(32, Y2, Y3); STORE(64, Y4, Y5); STORE(96, Y6, Y7)
+	VZEROUPPER
+	RET
+
+#define WIDE_GATHER(a, b, c, d) VPBROADCASTD (SI), Z8; VPDPWSSD (BX), Z8, a; VPDPWSSD 64(BX), Z8, b; VPDPWSSD 128(BX), Z8, c; VPDPWSSD 192(BX), Z8, d; ADDQ $4, SI; ADDQ $256, BX; DECQ CX
+#define WIDE_STORE(at, a, b) VPADDD b, a, a; VPSRAD $10, a, a; VPMOVSDW a, Y8; VPADDSW at(DI), Y8, Y8; VMOVDQU Y8, at(DI)
+
+// Two sets of sums take turns, so that no instruction waits for the last.
+TEXT ·wideWeigh(SB), NOSPLIT, $0-56
+	MOVQ out+0(FP), DI
+	MOVQ in_base+8(FP), SI
+	MOVQ weights_base+32(FP), BX
+	MOVQ weights_len+40(FP), CX
+	SPREAD(VPBROADCASTD, 512, X0, Z0)
+	VMOVDQA32 Z0, Z1; VMOVDQA32 Z0, Z2; VMOVDQA32 Z0, Z3
+	VPXOR X4, X4, X4; VPXOR X5, X5, X5; VPXOR X6, X6, X6; VPXOR X7, X7, X7
+next:
+	WIDE_GATHER(Z0, Z1, Z2, Z3)
+	JZ  done
+	WIDE_GATHER(Z4, Z5, Z6, Z7)
+	JNZ next
+done:
+	WIDE_STORE(0, Z0, Z4); WIDE_STORE(32, Z1, Z5); WIDE_STORE(64, Z2, Z6); WIDE_STORE(96, Z3, Z7)
 	VZEROUPPER
 	RET

@@ -41,3 +41,19 @@ func TestThisProcessorGivesThePlainNumbers(t *testing.T) {
 		}
 	})
 }
+
+func TestRowsOfWordingAddUpAsPlainNumbers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := Model{wording: rapid.SliceOfN(rapid.Byte(), 3*Worded, 3*Worded).Draw(t, "table")}
+		rows := slices.Repeat(rapid.SliceOf(rapid.SampledFrom([]Feature{0, 1, 2})).Draw(t, "rows"), rapid.IntRange(1, 600).Draw(t, "repeats"))
+		var want [Worded]int32
+		for _, row := range rows {
+			for o := range want {
+				want[o] += int32(int8(m.wording[int(row)*Worded+o]))
+			}
+		}
+		if got := m.sumWording(rows); got != want {
+			t.Fatalf("got %v, want %v", got, want)
+		}
+	})
+}

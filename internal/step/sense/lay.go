@@ -29,7 +29,10 @@ type signs struct {
 }
 
 func newSigns() signs {
-	sign := func(name string) *Word { return &Word{fixed: []Feature{named(name + ":").in(Shape)}} }
+	sign := func(name string) *Word {
+		id := named(name + ":").in(Shape)
+		return &Word{id: id, fixed: []Feature{id}}
+	}
 	s := signs{
 		name: sign("name"), pause: sign("pause"), question: sign("question"), tags: sign("tags"), source: sign("source"),
 		opensText: sign("opens"), inTag: sign("tag"), tagAlone: sign("alone"),

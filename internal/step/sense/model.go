@@ -41,6 +41,7 @@ var Version = sync.OnceValue(func() string {
 // Model is a trained network, and the words that it was taught. It never changes, and is safe for concurrent use.
 type Model struct {
 	words, vectors table
+	wording        []byte
 
 	bring, recall, combine, judge, digest, compare, conclude packed
 	facts                                                    [Facts][]block
@@ -60,14 +61,16 @@ const (
 // Weights is a model as training makes it.
 type Weights struct {
 	Dense   []int16
+	Wording [WordingRows][Worded]int8
 	Words   map[Feature]Usage
 	Vectors map[Feature][Dim]int8
 }
 
-// Encode returns the file form, in little-endian order: the dense weights, the number of words,
+// Encode returns the file form, in little-endian order: the dense weights, those of wording, the number of words,
 // each word in order with its usage, and each feature in order with its vector.
 func (w *Weights) Encode() []byte {
 	data, _ := binary.Append(nil, binary.LittleEndian, w.Dense) // These types have a fixed size.
+	data, _ = binary.Append(data, binary.LittleEndian, &w.Wording)
 	return appendTable(appendTable(binary.LittleEndian.AppendUint32(data, uint32(len(w.Words))), w.Words), w.Vectors)
 }
 
@@ -103,7 +106,8 @@ func Decode(data []byte) (*Model, error) {
 	const wordBytes, vectorBytes = keyBytes + 1, keyBytes + Dim
 	dense := make([]int16, DenseLen)
 	n, err := binary.Decode(data, binary.LittleEndian, dense)
-	if err != nil || len(data) < n+4 {
+	const wordingBytes = WordingRows * Worded
+	if n += wordingBytes; err != nil || len(data) < n+4 {
 		return nil, errNoWeights
 	}
 	words, tables := int64(binary.LittleEndian.Uint32(data[n:]))*wordBytes, data[n+4:]
@@ -111,7 +115,7 @@ func Decode(data []byte) (*Model, error) {
 		return nil, errNoWeights
 	}
 	m := &Model{
-		words: table{tables[:words], wordBytes}, vectors: table{tables[words:], vectorBytes}, signs: newSigns(),
+		words: table{tables[:words], wordBytes}, vectors: table{tables[words:], vectorBytes}, wording: data[n-wordingBytes : n], signs: newSigns(),
 		bring: pack(dense, Bring), recall: pack(dense, Recall), combine: pack(dense, Combine), judge: pack(dense, Judge),
 		digest: pack(dense, Digest), compare: pack(dense, Compare), conclude: pack(dense, Conclude),
 	}

@@ -8,7 +8,7 @@ import (
 
 func TestAModelHasTheWeightsThatWereEncoded(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 1))
-	w := Weights{make([]int16, DenseLen), map[Feature]Usage{}, map[Feature][Dim]int8{}}
+	w := Weights{Dense: make([]int16, DenseLen), Words: map[Feature]Usage{}, Vectors: map[Feature][Dim]int8{}}
 	for range 5000 {
 		w.Words[Feature(dice.Uint32()|1)], w.Vectors[Feature(dice.Uint32()|1)] = Usage(1+dice.IntN(2)), [Dim]int8{Dim - 1: int8(dice.Int())}
 	}
@@ -38,10 +38,13 @@ func textOf(m *Model, words string) *Text {
 	return t
 }
 
+// fixedBytes is the length of the weights before their tables.
+var fixedBytes = 2*DenseLen + WordingRows*Worded
+
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 7, 0, 0, 0, 2}, "fire at 12 oak, no")
 	f.Fuzz(func(_ *testing.T, tables []byte, words string) {
-		if m, err := Decode(append(builtinWeights[:2*DenseLen:2*DenseLen], tables...)); err == nil {
+		if m, err := Decode(append(builtinWeights[:fixedBytes:fixedBytes], tables...)); err == nil {
 			m.Read(textOf(m, words))
 		}
 	})
@@ -58,7 +61,7 @@ func FuzzRead(f *testing.F) {
 }
 
 func TestWeightsThatAreCutShortAreRefused(t *testing.T) {
-	for _, size := range []int{0, 2*DenseLen - 1, 2*DenseLen + 3, 2*DenseLen + 9, len(builtinWeights) - 1} {
+	for _, size := range []int{0, 2*DenseLen - 1, fixedBytes - 1, fixedBytes + 3, fixedBytes + 9, len(builtinWeights) - 1} {
 		if _, err := Decode(builtinWeights[:size]); err == nil {
 			t.Errorf("their first %d bytes were taken", size)
 		}

@@ -67,7 +67,7 @@ func (m *Model) detect(t *Text) {
 	}
 }
 
-// Score returns the network's outputs for t, in Units. It leaves in t what Gist and Stress need.
+// Score returns the model's outputs for t, in Units. It leaves in t what Gist and Stress need.
 func (m *Model) Score(t *Text) (scores [Outputs]int32) {
 	m.Lay(t)
 	m.detect(t)
@@ -83,5 +83,6 @@ func (m *Model) Score(t *Text) (scores [Outputs]int32) {
 	for o := range scores {
 		scores[o] = int32(out[0][o]) + 16*int32(leaning[0][o])/Damping(len(t.sums))
 	}
+	m.weighWording(t, (*[Worded]int32)(scores[Trouble:]))
 	return scores
 }

@@ -1,8 +1,8 @@
 // Package sense is the trained reader. It judges what a text is about, whether
 // it reports trouble, and whether a life is in danger.
 //
-// It is a small network over words, their letters and groups, and what the lexicon found. It also judges which
-// reports a later message ends. Weights and sums are integers, so every processor reads a text alike.
+// It is a small network over words, their letters and groups, and what the lexicon found, with a table of wordings beside it.
+// It also judges which reports a later message ends. Weights and sums are integers, so every processor reads a text alike.
 // `crest-bench train` makes network.bin, and CREDITS.md names the data behind it.
 package sense
 
@@ -50,8 +50,10 @@ const Unit = 1 << activityBits
 const (
 	// disputeBar is what a dispute must lead by. Training has far more of those than a cloudlet gets.
 	disputeBar = Unit / 2
+	// troubleBar is what a trouble must lead an aside by, with its credit.
+	troubleBar = Unit / 2
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
-	dangerBar, personBar = -2 * Unit, -3 * Unit
+	dangerBar, personBar = -3 * Unit / 2, -9 * Unit / 4
 	kindBar              = Unit / 2
 	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
 	statedBar, uncluedBar = -2 * Unit, 2 * Unit
@@ -110,7 +112,7 @@ func (m *Model) Read(t *Text) Verdict {
 	if len(t.Tokens) <= terseTokens {
 		aside -= min(strange, 2) * credit
 	}
-	lead := v.Scores[Trouble] - max(dispute, aside)
+	lead := v.Scores[Trouble] - max(dispute, aside+troubleBar)
 	danger := v.Scores[Danger]
 	if plain := t.plainlyStated(); plain != 0 {
 		if lead += credit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOfAnyone() {

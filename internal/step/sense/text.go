@@ -74,6 +74,7 @@ type Text struct {
 	// Places is the text in one row, as Model.Lay leaves it. The rest is the network's working memory.
 	Places   []Place
 	marks    []*Word
+	wording  []Feature
 	sums     []brought
 	memories []memories
 	found    [Found / Block]block

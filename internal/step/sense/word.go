@@ -51,7 +51,8 @@ func (f Feature) with(g Feature) Feature {
 // Word is a folded spelling as one model sees it.
 type Word struct {
 	Text string
-	id   Feature
+	// id is its spelling, and stem what its inflections share.
+	id, stem Feature
 	// symbol is the part that the word plays in a sentence, and topic what it is
 	// about. Either may be zero.
 	symbol, topic Feature
@@ -141,9 +142,9 @@ func (m *Model) Word(text string) *Word {
 	}
 	text = Respell(text)
 	g := groupOf(text)
-	w := &Word{Text: text, id: named(text), symbol: g.symbol, topic: g.topic, fields: fields()[stem(text)]}
+	w := &Word{Text: text, id: named(text), stem: named(stem(text) + "+"), symbol: g.symbol, topic: g.topic, fields: fields()[stem(text)]}
 	if '0' <= text[0] && text[0] <= '9' && w.symbol == number {
-		w.id = number
+		w.id, w.stem = number, number
 	}
 	if len(text) == len(firstYear) && firstYear <= text && text <= lastYear && strings.Trim(text, "0123456789") == "" {
 		w.symbol, w.topic = year, named("~past")
@@ -196,7 +197,7 @@ func (w *Word) Features() []Feature {
 	if n < gramLetters || n > maxWordBytes || w.id == number {
 		return features
 	}
-	features = append(features, named(stem(w.Text)+"+"), named(w.Text[:min(n, stemLetters)]+"-").in(Letters))
+	features = append(features, w.stem, named(w.Text[:min(n, stemLetters)]+"-").in(Letters))
 	for rest := "<" + w.Text + ">"; len(rest) >= gramLetters; rest = rest[1:] {
 		features = append(features, named(rest[:gramLetters]).in(Letters))
 	}
@@ -211,7 +212,8 @@ func Picture(emoji string) *Word {
 // Foreign returns a word of a glossed language, as it was before it was glossed.
 func Foreign(language, text string) *Word {
 	of := named(language)
-	return &Word{fixed: []Feature{of.with(named(text)).in(Source), of.with(named(text[:min(len(text), stemLetters)])).in(Letters)}}
+	id := of.with(named(text)).in(Source)
+	return &Word{id: id, fixed: []Feature{id, of.with(named(text[:min(len(text), stemLetters)])).in(Letters)}}
 }
 
 // Grouped reports whether text is in one of the model's word groups.

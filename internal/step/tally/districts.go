@@ -67,12 +67,10 @@ func (q Query) strayStride(f *feature.Features, site *geo.Point) uint64 {
 	return min(q.Stride, q.Districts.Of(q.districtOf(f, site)))
 }
 
-// FloorOf returns the floor that a sample shows Window.Sample to have set, for a query that has no Guards or PerEvent.
-func (q Query) FloorOf(sample []Drawn, site *geo.Point) uint64 {
-	for _, d := range sample {
-		if d.Weight > d.Value && d.Weight > q.strayStride(&d.Features, site) {
-			return d.Weight
-		}
+// FloorOf returns the stride that Window.Sample thinned a sample to, or 1. The weights need not show it, since only votes of less value stand for others.
+func FloorOf(sample []Drawn) uint64 {
+	if i := slices.IndexFunc(sample, func(d Drawn) bool { return d.Floor != 0 }); i >= 0 {
+		return sample[i].Floor
 	}
 	return 1
 }

@@ -86,7 +86,7 @@ func (s *Scheme) placeOf(f *feature.Features, site *geo.Point, event int) (own *
 	if event < 0 || s.centres[event] == nil {
 		return own
 	}
-	part, coversGround := s.matcher.Part(f, site)
+	part, coversGround := s.matcher.Part(f, site, event)
 	holds := func(d catalog.Disc) bool { return d.Holds(*own, 0) }
 	switch {
 	case part == nil || len(part.Shape) == 0:

@@ -11,7 +11,7 @@ import (
 	"crest/internal/step/feature"
 )
 
-// Block holds consecutive votes in about a sixth of the memory, for windows that
+// Block holds consecutive votes in about a quarter of the memory, for windows that
 // are too long to keep unpacked. Its votes never change.
 type Block struct {
 	// Last is the Seq of its newest vote.
@@ -52,7 +52,7 @@ func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
 			vote.WriteExtras(&w)
 		}
 		features = features[:0]
-		extractor.Encode(&features, &vote.Features, site)
+		extractor.Keep(&features, &vote.Features, site)
 		w.Bytes(features)
 		seq = vote.Seq
 	}
@@ -110,7 +110,7 @@ func (b *Block) heads() iter.Seq[head] {
 
 // unpack gives a head's vote its features.
 func (b *Block) unpack(h head, site *geo.Point) *Vote {
-	h.Features = b.extractor.DecodeOver(h.Phrases, wire.NewReader(h.features), site)
+	h.Features = b.extractor.Kept(h.Phrases, h.features, site)
 	return h.Vote
 }
 

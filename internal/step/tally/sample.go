@@ -23,6 +23,7 @@ type Query struct {
 	// Optional says that a Learn can do without a producer's sample, if its step records that.
 	Optional bool
 
+	// At Late, a query leaves out the votes up to the learning cut.
 	At Moment
 	// Stride applies to every vote that the query covers, unless Guards is set.
 	Stride uint64
@@ -53,6 +54,8 @@ type Drawn struct {
 	Value, Weight uint64
 	// Before is Window.Before of it.
 	Before uint64
+	// Floor is the stride that the sample was thinned to.
+	Floor uint64
 }
 
 // Device returns the part of Reporter that travels with evidence.
@@ -143,6 +146,9 @@ func (w *Window) withLaterWords(q Query, drawn []Drawn) []Drawn {
 
 // draw yields a sample, newest first.
 func (w *Window) draw(q Query, t thinning) iter.Seq[Drawn] {
+	if q.At == Late {
+		q.after = w.Cuts.LearnCut
+	}
 	return func(yield func(Drawn) bool) {
 		var keys []guard.Key
 		repeats, taken := map[uint32]int{}, map[int]uint64{}
@@ -186,7 +192,7 @@ func (w *Window) draw(q Query, t thinning) iter.Seq[Drawn] {
 					continue
 				}
 			}
-			if taken[district]++; !yield(Drawn{w.keep(vote), value, max(value, stride), w.Before(vote.Seq)}) {
+			if taken[district]++; !yield(Drawn{w.keep(vote), value, max(value, stride), w.Before(vote.Seq), t.stride}) {
 				return
 			}
 		}

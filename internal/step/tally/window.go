@@ -9,7 +9,7 @@ import (
 	"crest/internal/step/feature"
 )
 
-// Moment is one of an epoch's two cuts.
+// Moment is one of an epoch's cuts.
 type Moment uint8
 
 const (
@@ -17,6 +17,8 @@ const (
 	Early Moment = iota
 	// Final is the epoch's own cut.
 	Final
+	// Late is the second learning cut, which only a long lead has. A window at that moment has it as its Cut.
+	Late
 )
 
 // Window is one cloudlet's votes as one epoch sees them.

@@ -47,6 +47,7 @@
     get:
       summary: The districts, and how each stands in the latest ranking
       x-role: viewer
+      parameters: [{name: borders, in: query, allowEmptyValue: true, description: Add each one's border., schema: {type: string}}]
       responses:
         "200":
           description: By ID.

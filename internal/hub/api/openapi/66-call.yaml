@@ -19,7 +19,7 @@
             calls: {type: integer, description: The reports behind all scenes.}
             version: {type: integer, description: It rises whenever a scene changes.}
             waiting: {type: integer, description: The calls that wait for a link.}
-            partial: {type: boolean, description: "There if the hub shows only recent calls, while it sorts the earlier ones."}
+            partial: {type: boolean, description: "There while the node is still reading or sorting some of its calls."}
         waiting: {type: array, items: {type: object, required: [producer, count], properties: {producer: *string, count: *integer}}}
     Call:
       type: object

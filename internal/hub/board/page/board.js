@@ -18,7 +18,7 @@ import { rulingsView } from "./rulings.js";
 import { statusView } from "./status.js";
 import { Steadiness } from "./steady.js";
 import { showTimeline } from "./timeline.js";
-import { messageOf, nameCloudlets } from "./words.js";
+import { learnNames, messageOf } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
 const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, report: reportView, briefing: briefingView, rulings: rulingsView, status: statusView };
@@ -28,7 +28,7 @@ const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px
 const tickMs = 250;
 // How often the late events, the lengths of silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
-const changeBetweenRankings = ["status", "event", "calls", "find"];
+const changeBetweenRankings = ["status", "event", "calls", "find", "districts"];
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {
@@ -53,6 +53,8 @@ export class Board {
   previous;
   /** @type {Geography} */
   geography = { cloudlets: [], places: [], names: {}, basemap: false };
+  /** @type {District[]} for their names and borders, as of the last change of rules */
+  districts = [];
   /** @type {Change[]} */
   changes = [];
   /** @type {Silence[]} */
@@ -92,6 +94,8 @@ export class Board {
   #showingCalls = false;
   #fetching = 0;
   #fetched = 0;
+  /** @type {Map<string, boolean>} the jobs that are under way, and whether each is due again */
+  #jobsDue = new Map();
   /** The entry of the browser's history that is on show, and how far down each was left. */
   #entry = markEntry();
   /** @type {Map<number, number>} */
@@ -323,8 +327,32 @@ export class Board {
     // The view may have to wait for its data. What the header says and who is missing change together, and at once.
     this.#steadiness.through(() => showHeader(this, this.#shown.ranking));
     showPanels(this, this.#shown);
-    this.#renew();
-    if (ahead !== 0) this.#fetchContext();
+    this.#renewInTurn();
+    if (ahead !== 0) this.#inTurn("context", () => this.#fetchContext());
+  }
+
+  #renewInTurn() {
+    this.#inTurn(location.hash, () => this.#renew());
+  }
+
+  /**
+   * Runs a job, or else once more after the one of that name that is under way. On a slow device or link,
+   * each ranking's requests would otherwise pile up, and a commander's decision would wait behind them all.
+   * @param {string} name
+   * @param {() => Promise<unknown>} job
+   */
+  async #inTurn(name, job) {
+    const isUnderWay = this.#jobsDue.has(name);
+    this.#jobsDue.set(name, true);
+    if (isUnderWay) return;
+    try {
+      while (this.#jobsDue.get(name)) {
+        this.#jobsDue.set(name, false);
+        await job();
+      }
+    } finally {
+      this.#jobsDue.delete(name);
+    }
   }
 
   /** Fetches what stands around the latest ranking, which never waits for it. */
@@ -343,14 +371,17 @@ export class Board {
       ]);
       // A restore may have taken back announcements that this board knows.
       const all = changes.some((c) => c.type === "restore") ? await this.changesAfter(0) : [...known, ...changes];
+      const mayBeRedrawn = this.districts.length === 0 || changes.some((c) => c.type === "rules" || c.type === "restore");
+      /** @type {{districts: District[]}} */
+      const { districts } = mayBeRedrawn && this.status?.districts ? await this.hub.get("/v1/districts?borders") : this;
       if (turn < this.#fetched) return;
       this.#fetched = turn;
-      nameCloudlets(geography.names);
-      Object.assign(this, { geography, late, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
+      learnNames(geography.names, districts);
+      Object.assign(this, { geography, districts, late, incidents, changes: all }, latest?.epoch === this.latest?.epoch && { previous });
     } catch {
       this.#failed = true;
     }
-    if (!bringsOwnRuling) return this.#renew();
+    if (!bringsOwnRuling) return this.#renewInTurn();
     this.#ownRuling = 0;
     return this.show();
   }
@@ -361,7 +392,7 @@ export class Board {
     if (this.#failed || (view === "live" && this.late.length > 0)) {
       this.#failed = false;
       this.#fetchContext();
-    } else if (changeBetweenRankings.includes(view)) this.#renew();
+    } else if (changeBetweenRankings.includes(view)) this.#renewInTurn();
     const showsDurations = this.silences.length > 0 || this.latest?.complete === false;
     if (!showsDurations || this.#steadiness.pressed) return;
     showPanels(this, this.#shown);
@@ -392,7 +423,7 @@ export class Board {
       return;
     }
     showPanels(this, this.#shown);
-    this.map.show(this, this.#shown.ranking ?? this.latest, this.#shown.focus, this.#shown.calls);
+    this.map.show(this, this.#shown);
   }
 
   /** @param {string} ending */

@@ -1,13 +1,13 @@
 // A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
-import { changesOf, districtOf } from "./districts.js";
+import { changesOf, fetchDistricts, overview } from "./districts.js";
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
 import { incidentsBriefing } from "./incidents.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
 import { weightsInWords } from "./weights.js";
-import { arrears, clock, cloudletName, count, coverage, disputes, namesItsPlace, position, reason, whyNot } from "./words.js";
+import { arrears, clock, cloudletName, count, coverage, disputes, districtName, namesItsPlace, position, reason, whyNot } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -27,7 +27,9 @@ export async function briefingView(board, argument) {
   if (!board.latest || !status) return liveView(board);
   /** @type {Ranking} */
   const latest = district ? await board.hub.get(`/v1/districts/${encoded}/rankings/latest`) : board.latest;
-  const name = district && ` for ${(await districtOf(board, district))?.name ?? district}`;
+  const name = district && ` for ${districtName(district)}`;
+  const { districts } = status.districts ? await fetchDistricts(board) : { districts: [] };
+  const ownCalls = districts.length > 1 ? districts.find((d) => d.id === district)?.open_calls : undefined;
   const lateEvents = board.late.filter((e) => !district || e.district === district);
   const epochs = (await publishedEpochs(board)).slice(-mostEpochs);
   const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(shiftMs / status.epoch_ms)) ?? latest.epoch;
@@ -48,13 +50,15 @@ export async function briefingView(board, argument) {
     make("p", "hint", `${weightsInWords(status)}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
       `Times are in ${zone}. These are reports from the public, and unverified unless marked.`),
     // The header keeps this count current.
-    make("p", "warning", make("strong", "", "Life-safety calls: "), Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
+    make("p", "warning", make("strong", "", "Life-safety calls: "), ownCalls !== undefined && `${ownCalls.toLocaleString()} open in ${districtName(district)}. `,
+      !!district && districts.length > 1 && "In all districts: ", Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
     ...warnings(board, latest, changes),
     ...late(board, lateEvents),
     lateEvents.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
     latest.events.length === 0 ? make("p", "", "No events are ranked.")
       : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
     ...lastKnown(board, latest),
+    ...(!district && districts.length > 0 ? [make("h3", "", `Districts (${districts.length})`), overview(districts)] : []),
     ...totals(latest),
     make("h3", "", `No longer ranked (${gone.length})`),
     gone.length === 0 ? make("p", "", "None.") : table(["#Best", "Ranked", "Event", "Why not now", "#Most reporters"], gone.map((e) => goneRow(board, e))),

@@ -9,8 +9,8 @@ import { Refusal } from "./hub.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { decideOnAll, sparedWords, undoOfCalls } from "./several.js";
-import { readDistricts, showFilters } from "./sift.js";
-import { clock, cloudletName, count, duration, messageOf, navigation, position } from "./words.js";
+import { showFilters } from "./sift.js";
+import { clock, cloudletName, count, districtName, duration, messageOf, navigation, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -39,7 +39,6 @@ export async function callsView(board, argument) {
    * @param {string} value
    */
   const tab = (label, name, value) => Object.assign(link(address({ [name]: value }), label), { ariaCurrent: (asked.get(name) ?? "") === value ? "true" : null });
-  await readDistricts(board);
   /** @type {CallsPage} */
   const page = await fetchCalls(board, new URLSearchParams({ ...query, after: asked.get("after") ?? "" })).catch((error) => {
     if (error instanceof Refusal && error.status === 400 && asked.get("after")) location.replace(address({})); // that page is too old to find
@@ -51,21 +50,21 @@ export async function callsView(board, argument) {
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card("Life-safety calls",
-    make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to)),
-      make("span", "hint", "Save as ", ...["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" }))),
-      board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens")),
+    make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to))),
     make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
-    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${filters.district ? ` in district ${filters.district}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
+    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${filters.district ? ` in ${districtName(filters.district)}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
     isNarrowed && board.mayRule && decideOnAll(board, page.calls.map((call) => ({ call, unseen: leftOut(call) }))),
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
-    !!page.counts.partial && make("p", "notice", "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
+    !!page.counts.partial && make("p", "notice", board.provisional ? "Some calls are not here yet, since this node is still reading them." : "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
     !!page.counts.unread && filters.kind !== "unread" &&
       make("p", "warning", link("#/calls/kind=unread", `${count(page.counts.unread, "text")} that crest cannot read`), ". Any may be a plea, so have someone read them."),
     ...unheard(board, page.waiting),
   );
+  heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"),
+    make("span", "saving", "Save as ", ...joined(["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" })), " "))));
   return {
     calls: page.calls,
     long: !!page.next,

@@ -1,7 +1,7 @@
 // The overview of all districts, and each one's own page.
 
 import { card, eventLink, isolated, joined, link, list, make, present, table } from "./dom.js";
-import { chargeOf } from "./incidents.js";
+import { chargeOf, fetchNewest } from "./incidents.js";
 import { lastKnownSection } from "./lastknown.js";
 import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
@@ -16,17 +16,27 @@ const mostUnranked = 20;
  * @returns {Promise<Shown>}
  */
 export async function districtsView(board) {
-  /** @type {{epoch: number, districts: District[]}} */
-  const { epoch, districts } = await board.hub.get("/v1/districts");
+  const { epoch, districts } = await fetchDistricts(board);
   if (districts.length === 0) return { nodes: [make("p", "notice", "This cluster has no districts. An admin can load them.")] };
+  const silent = districts.filter(isSilent).map((d) => d.id);
+  return { silent, nodes: [card(`${count(districts.length, "district")}${silent.length > 0 ? `, ${silent.length} silent` : ""}`,
+    make("p", "hint", `As of ${clock(board.endOf(epoch), board.now)}. A silent district has no cloudlet that is heard. That does not mean that all is quiet there.`), overview(districts))] };
+}
+
+/**
+ * @param {Board} board
+ * @returns {Promise<{epoch: number, districts: District[]}>}
+ */
+export const fetchDistricts = (board) => board.hub.get("/v1/districts");
+
+/** @param {District[]} districts */
+export function overview(districts) {
   const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
-    link(addressOf(d.id), isolated(d.name)), hearing(d), d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 ? "unknown" : "none",
+    link(addressOf(d.id), isolated(d.name)), hearing(d), link("#/calls/district=" + encodeURIComponent(d.id), d.open_calls?.toLocaleString() ?? "uncounted"),
+    d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 ? "unknown" : "none",
     present([d.events > 0 && `${d.events} ranked`, d.last_known > 0 && `${d.last_known} last known`]).join(", "),
   ]);
-  const silent = districts.filter(isSilent).length;
-  return { nodes: [card(`${count(districts.length, "district")}${silent > 0 ? `, ${silent} silent` : ""}`,
-    make("p", "hint", `As of ${clock(board.endOf(epoch), board.now)}. A silent district has no cloudlet that is heard. That does not mean that all is quiet there.`),
-    table(["District", "Its cloudlets", "Top event", "Events"], rows))] };
+  return table(["District", "Its cloudlets", "#Open calls", "Top event", "Events"], rows);
 }
 
 /** @param {string} id */
@@ -37,18 +47,8 @@ const isSilent = (d) => d.missing.length === d.cloudlets;
 
 /** @param {District} d */
 function hearing(d) {
-  if (isSilent(d)) return make("span", "mark silent", d.cloudlets === 0 ? "Silent: it has none" : `Silent: ${d.cloudlets === 1 ? "its only one is" : `all ${d.cloudlets} are`} missing`);
+  if (isSilent(d)) return make("span", "mark silent", d.cloudlets === 0 ? "Silent: it has none" : `Silent: ${d.cloudlets} of ${d.cloudlets} missing`);
   return d.missing.length > 0 ? make("span", "mark", `${d.missing.length} of ${d.cloudlets} missing`) : `${d.cloudlets} of ${d.cloudlets} counted`;
-}
-
-/**
- * @param {Board} board
- * @param {string} id
- */
-export async function districtOf(board, id) {
-  /** @type {{districts: District[]}} */
-  const { districts } = await board.hub.get("/v1/districts");
-  return districts.find((d) => d.id === id);
 }
 
 /**
@@ -59,19 +59,21 @@ export async function districtOf(board, id) {
  */
 export async function districtView(board, argument, streamed) {
   const id = decodeURIComponent(argument);
-  /** @type {[Ranking, District | undefined, Incidents]} */
-  const [ranking, district, { incidents, total }] = await Promise.all([
-    streamed ?? board.hub.get(`/v1/districts/${argument}/rankings/latest`), districtOf(board, id), board.hub.get(`/v1/incidents?district=${argument}&limit=${5 * mostUnranked}`),
+  /** @type {[Ranking, {districts: District[]}, Incidents]} */
+  const [ranking, { districts }, { incidents, total }] = await Promise.all([
+    streamed ?? board.hub.get(`/v1/districts/${argument}/rankings/latest`), fetchDistricts(board), fetchNewest(board, id, 5 * mostUnranked),
   ]);
+  const district = districts.find((d) => d.id === id);
   const previous = await board.rankingOf(ranking.epoch - 1, id);
   const unranked = incidents.filter((i) => !i.rank && !i.pinned);
   const reaching = (ranking.reaching ?? []).map((e) => make("li", "", make("span", "grow", board.home ? isolated(e.title) : eventLink(e.id, isolated(e.title)))));
   const heading = make("section", "card", make("h2", "", isolated(district?.name ?? id)), make("p", "facts", ...joined(present([
     district && make("span", "", "Its cloudlets: ", hearing(district)), `as of ${clock(Date.parse(ranking.ends_at), board.now)}`,
-    link("#/calls/district=" + argument, "Its calls"), link("#/briefing/=" + argument, "Its briefing"), link("#/districts", "All districts"),
+    link("#/calls/district=" + argument, "Its calls"), link("#/incidents/district=" + argument, "Its incidents"), link("#/briefing/=" + argument, "Its briefing"), link("#/districts", "All districts"),
   ]), " · ")));
   return {
     ranking,
+    silent: districts.filter(isSilent).map((d) => d.id),
     changes: changesOf(board.changes, incidents),
     nodes: present([
       heading, pinnedSection(board, incidents), lastKnownSection(board, ranking), events(board, ranking, previous, incidents),

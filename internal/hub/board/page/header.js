@@ -71,7 +71,7 @@ function showCalls(calls, doubtful) {
  */
 function callsInWords({ open, acknowledged, waiting, partial }, doubtful) {
   const none = doubtful ? "Open calls unknown" : "No open calls";
-  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "earlier ones not yet shown"];
+  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "some not yet shown"];
   return [open ? count(open, "open call") : none, ...rest].filter(Boolean).join(" · ");
 }
 

@@ -4,42 +4,67 @@ import { author } from "./decisions.js";
 import { button, byId, card, eventLink, isolated, joined, keyed, link, list, make, present, refill, setText, table, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
-import { clock, count, deed, messageOf, rankOf } from "./words.js";
+import { clock, count, deed, districtName, messageOf, rankOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
 const shownBeside = 5;
-const mostListed = 500;
+const mostListed = 200;
 /** @type {Record<string, string>} */
 const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports" };
 
 /**
- * Fetches as many as the live page shows.
+ * @param {Board} board
+ * @param {Record<string, string>} query
+ * @returns {Promise<Incidents>} one page if the query has a limit, and else all
+ */
+async function fetchIncidents(board, query) {
+  /** @type {Incidents} */
+  const page = await board.hub.get(`/v1/incidents?${new URLSearchParams(query)}`);
+  if (query.limit || !page.next) return page;
+  const rest = await fetchIncidents(board, { ...query, after: page.next });
+  return { ...rest, incidents: [...page.incidents, ...rest.incidents] };
+}
+
+/**
+ * Fetches the pinned and the ranked ones, and some that were ranked earlier.
  * @param {Board} board
  * @returns {Promise<Incidents>}
  */
-export async function fetchNewest(board) {
-  /** @type {Incidents[]} */
-  const lists = await Promise.all(["pinned", "ranked=top", `ranked=earlier&limit=${shownBeside}`].map((query) => board.hub.get("/v1/incidents?" + query)));
+export async function fetchNewest(board, district = "", earlier = shownBeside) {
+  /** @type {Record<string, string>[]} */
+  const queries = [{ pinned: "" }, { ranked: "top" }, { ranked: "earlier", limit: String(earlier) }];
+  const lists = await Promise.all(queries.map((query) => fetchIncidents(board, { ...query, district })));
   const incidents = [...new Map(lists.flatMap((l) => l.incidents).map((i) => [i.id, i])).values()];
   return { incidents, total: lists.reduce((sum, l) => sum + l.total - l.incidents.length, incidents.length) };
 }
 
 /**
  * @param {Board} board
- * @param {string} status of those to list; by default all but closed
+ * @param {string} argument a query, with any of status, district and after
  * @returns {Promise<Shown>}
  */
-export async function incidentsView(board, status) {
-  /** @type {Incidents} */
-  const { incidents, total } = await board.hub.get(`/v1/incidents?${new URLSearchParams({ status, limit: String(mostListed) })}`);
-  const tabs = [["", "Not closed"], ["closed", "Closed"]].map(([to, label]) => Object.assign(link("#/incidents/" + to, label), { ariaCurrent: status === to ? "true" : null }));
+export async function incidentsView(board, argument) {
+  const { status = "", district = "", after = "" } = Object.fromEntries(new URLSearchParams(argument));
+  const { incidents, total, next } = await fetchIncidents(board, { status, district, after, limit: String(mostListed) });
+  const address = (/** @type {object} */ query) => `#/incidents/${new URLSearchParams(Object.entries({ status, district, ...query }).filter(([, value]) => value))}`;
+  const tabs = [["", "Not closed"], ["closed", "Closed"]].map(([to, label]) => Object.assign(link(address({ status: to }), label), { ariaCurrent: status === to ? "true" : null }));
+  const pages = present([!!after && link(address({}), "The newest incidents"), !!next && link(address({ after: next }), "Older incidents")]);
   const save = button("Save the timeline", () => board.save("/v1/timeline.csv?download", "crest-timeline.csv").catch((error) => toast(messageOf(error))));
-  const lines = incidents.map((i) => keyed(i.id, make("li", "",
+  const lines = incidents.toSorted((a, b) => placeInList(a) - placeInList(b)).map((i) => keyed(i.id, make("li", "",
     make("div", "grow", make("h3", "", eventLink(i.id, isolated(i.text ?? i.title))), make("p", "facts", chargeOf(i), ...joined([i.id, ...standing(board, i)], " · "))),
     board.mayRule && make("div", "actions", ...actions(board, i)))));
-  const title = total > incidents.length ? `The last ${incidents.length} of ${count(total, "incident")}` : count(total, "incident");
-  return { nodes: [card(title, make("p", "tabs", ...tabs, board.mayRule && make("span", "hint", Object.assign(save, { className: "plain" }))), list(lines, "There are none."))] };
+  const title = `${total > incidents.length ? `${incidents.length} of ` : ""}${count(total, "incident")}${district && ` in ${districtName(district)}`}`;
+  return { nodes: [card(title, make("p", "tabs", ...tabs, board.mayRule && make("span", "hint", Object.assign(save, { className: "plain" }))), list(lines, "There are none."), pages.length > 0 && make("p", "", ...joined(pages, " · ")))] };
+}
+
+/**
+ * Puts the pinned ones first, then the region's ranking, then the districts', and last those that are not ranked.
+ * @param {Incident} i
+ */
+function placeInList({ pinned, rank, rank_in: district }) {
+  const beyondAnyRank = 10_000;
+  return pinned ? 0 : !rank ? 2 * beyondAnyRank : district ? beyondAnyRank + rank : rank;
 }
 
 /**
@@ -74,8 +99,7 @@ export function showIncidents({ incidents: { incidents, total }, latest }) {
  * @param {string} district or "" for all
  */
 export async function incidentsBriefing(board, district) {
-  /** @type {Incidents} */
-  const { incidents } = await board.hub.get(`/v1/incidents?${new URLSearchParams({ district })}`);
+  const { incidents } = await fetchIncidents(board, { district });
   const rows = incidents.filter((i) => !i.rank || i.pinned || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(i.owner), isolated(i.ticket)]);
   return rows.length > 0 ? [make("h3", "", `Open incidents: pinned, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
 }

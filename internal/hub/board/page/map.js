@@ -8,6 +8,8 @@ import { onMap } from "./pinned.js";
 import { spread } from "./spread.js";
 import { cloudletName, count } from "./words.js";
 
+// Any closer, a rough border would put a house in the wrong district.
+const closestWithBorders = 12;
 const closest = 15;
 const eventColors = { ranked: "#0f766e", late: "#7c3aed", pinned: "#1d4ed8", "last-known": "#64748b" };
 const circleCorners = 32;
@@ -21,6 +23,7 @@ const inUseMs = 60_000;
 export class EventMap {
   #hub;
   #map = L.map("map", { attributionControl: false, zoomControl: false, preferCanvas: true, zoomSnap: 0.25, minZoom: 2, maxZoom: 18 });
+  #borders = L.layerGroup().addTo(this.#map);
   #marks = L.layerGroup().addTo(this.#map);
   #backdrop = L.layerGroup().addTo(this.#map);
   /** @type {Map<string, {pin: L.Marker, at: L.LatLng}>} by event, in rank order */
@@ -70,13 +73,15 @@ export class EventMap {
 
   /**
    * @param {import("./board.js").Board} board
-   * @param {Ranking} [ranking]
-   * @param {Shown["focus"]} [focus]
-   * @param {Call[]} [calls] which take the place of the events
+   * @param {Shown} shown whose calls take the place of the events
    */
-  show(board, ranking, focus, calls) {
+  show(board, { ranking = board.latest, focus, calls, silent = [] }) {
     const { cloudlets, basemap } = (this.#geography = board.geography);
     if (basemap && !this.#basemapAsked) this.#addBasemap();
+    this.#borders.clearLayers();
+    for (const { id, border = [] } of board.districts) {
+      L.polygon(border, { color: "#8795a5", weight: id === ranking?.district ? 3 : 1.5, fill: silent.includes(id), fillColor: "#ffc233", fillOpacity: 0.25, interactive: false }).addTo(this.#borders);
+    }
     this.#marks.clearLayers();
     this.#pins.clear();
     this.#callPins.clear();
@@ -209,6 +214,8 @@ export class EventMap {
     const unseen = this.#focus ? 0 : this.#outOfView().length;
     setText("fit", unseen > 0 ? `Show all: ${count(unseen, "event")} out of view` : "Show all");
     this.#backdrop.clearLayers();
+    if (this.#map.getZoom() > closestWithBorders) this.#borders.remove();
+    else this.#borders.addTo(this.#map);
     if (!this.#hasBasemap) drawGraticule(this.#map, this.#backdrop);
     this.#spreadPins();
     const labels = new Labels(this.#map, this.#backdrop);

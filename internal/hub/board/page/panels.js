@@ -44,8 +44,10 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
   showRestore(board);
   showIncidents(board);
 
-  const groups = ranking?.unresolved ?? [];
+  // Map windows overlap, so one group can be listed under several. The heaviest comes first.
+  const groups = (ranking?.unresolved ?? []).filter((g, i, all) => !g.name || all.findIndex((other) => other.name === g.name) === i);
   byId("unresolved-panel").hidden = groups.length === 0;
+  setText("unresolved-bar", ranking?.events.length ? `The last ranked event scores ${ranking.events.at(-1)?.score.toLocaleString()}.` : "");
   refill(byId("unresolved"), groups.map((g) =>
     make("li", "", groupName(g), make("span", "when", `score ${g.score.toLocaleString()}`)),
   ));
@@ -77,7 +79,7 @@ function cloudletButton(board, id) {
 /** @param {Unresolved} group */
 export function groupName({ name, location, guard }) {
   /** @type {Record<string, string>} */
-  const special = { more: "more groups", unexamined: "reports that were not examined, which may hold an event" };
+  const special = { more: "other groups, at most", unexamined: "reports that were not examined, which may hold an event" };
   return isolated(name ?? (location ? `near ${position(location)}` : (special[guard] ?? "a group without a name or a place")));
 }
 
@@ -159,7 +161,7 @@ export function changeLines(board, changes, events = []) {
     if (c.undoes && !c.note && !undone.has(c.ruling)) undone.add(c.undoes);
     const words = make("span", "", ...announcement(c));
     const title = events.find((e) => e.id === (c.to ?? c.from)?.[0])?.title;
-    if (title) words.append(" (", isolated(title), ")");
+    if (title) words.append(" (", isolated(title), c.type === "late" && Number(c.to?.length) > 1 ? ", and others)" : ")");
     const undo = c.ruling && board.status?.waiting.find((r) => r.undoes === c.ruling);
     if (c.ruling && undone.has(c.ruling)) words.append(" · since undone");
     else if (undo) words.append(` · undone from ${clock(board.endOf(undo.from_epoch), board.now)}`);

@@ -40,9 +40,9 @@ export async function pastView(board, wanted) {
  * @param {Board} board
  * @param {Ranking} [ranking]
  * @param {Ranking} [previous]
- * @param {Incident[]} [incidents]
+ * @param {Incident[] | false} [incidents] a district's page gives its own, which hold even if a newer ranking has come meanwhile
  */
-export function events(board, ranking, previous, incidents = board.incidents.incidents) {
+export function events(board, ranking, previous, incidents = board.isLive(ranking) && board.incidents.incidents) {
   if (!ranking) return make("p", "notice", "Waiting for the first ranking. It comes at the end of an epoch.");
   if (ranking.events.length === 0) {
     const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
@@ -50,7 +50,7 @@ export function events(board, ranking, previous, incidents = board.incidents.inc
     return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"}.` : partial);
   }
   const top = Math.max(ranking.events[0]?.score ?? 0, 1);
-  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, board.isLive(ranking) && incidents, previous)));
+  const rows = make("ol", "events", ...ranking.events.map((e) => row(board, e, e.score / top, incidents, previous)));
   rows.style.setProperty("--half", String(Math.ceil(ranking.events.length / 2)));
   return rows;
 }

@@ -5,18 +5,6 @@ import { reportedKinds } from "./find.js";
 
 /** @type {string | undefined} the query that the controls were last set from */
 let shown;
-/** @type {[string, string][]} each district's ID and name */
-let districts = [];
-/** How many the hub had when those were read. */
-let districtCount = 0;
-
-/** @param {import("./board.js").Board} board */
-export async function readDistricts({ hub, status }) {
-  if (!status || status.districts === districtCount) return;
-  /** @type {{districts: {id: string, name: string}[]} | undefined} */
-  const read = await hub.get("/v1/districts").catch(() => undefined); // the calls show without them
-  if (read) [districts, districtCount] = [read.districts.map((d) => [d.id, d.name]), status.districts];
-}
 
 /**
  * Brings the controls up to date, but leaves what somebody is typing.
@@ -31,6 +19,8 @@ export function showFilters(board, asked, calls, address) {
   /** @type {[string, string][]} */
   const ranked = board.latest?.events.map((e) => [e.id, `${e.id}: ${e.title}`]) ?? [];
   offer("sift-event", new Map(event ? [[event, event], ...ranked] : ranked));
+  /** @type {[string, string][]} */
+  const districts = board.districts.map((d) => [d.id, d.name]);
   offer("sift-district", new Map(district ? [[district, district], ...districts] : districts));
   byId("sift-districts").hidden = districts.length < 2;
   if (shown !== String(asked)) for (const name of ["q", "kind", "event", "district"]) inputById("sift-" + name).value = asked.get(name) ?? "";

@@ -10,11 +10,20 @@ const disputedShare = 0.05;
 
 /** @type {Map<string, string>} by ID */
 let cloudletNames = new Map();
+/** @type {Map<string, string>} by ID */
+let districtNames = new Map();
 
-/** @param {Record<string, string>} names */
-export function nameCloudlets(names) {
+/**
+ * @param {Record<string, string>} names of cloudlets
+ * @param {District[]} districts
+ */
+export function learnNames(names, districts) {
   cloudletNames = new Map(Object.entries(names));
+  districtNames = new Map(districts.map((d) => [d.id, d.name]));
 }
+
+/** @param {string} id */
+export const districtName = (id) => districtNames.get(id) ?? id;
 
 /** @param {string} id */
 export const cloudletName = (id) => cloudletNames.get(id) ?? id;
@@ -79,7 +88,7 @@ export function arrears({ epochs, cloudlets }) {
 
 /** @param {{rank?: number | null, rank_in?: string}} event */
 export function rankOf({ rank, rank_in: district }) {
-  return `number ${rank}${district ? ` in district ${district}` : ""}`;
+  return `number ${rank}${district ? ` in ${districtName(district)}` : ""}`;
 }
 
 /** @param {Position} at */

@@ -1,0 +1,41 @@
+package rounds
+
+import (
+	"testing"
+	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/tally"
+)
+
+// The rules of a ranked epoch change, as with custody, and by the new ones each cloudlet has a vote less.
+func TestARequestCountsByTheRulesOfTheRevisionThatItNames(t *testing.T) {
+	for _, revises := range []bool{false, true} {
+		f := newIdleFleet(t, 2)
+		f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+		f.tell("p1", "Fire at Tern Bakery", 29.1, 3)
+		answer := f.reply
+		f.reply = func(id string, t *Task, window *tally.Window) []byte {
+			window.Votes = window.Votes[len(t.Rules.Muted()):]
+			return answer(id, t, window)
+		}
+		f.hangUp("p1")
+		f.runUntil(13 * time.Second)
+		changed := *f.ledger.Newest()
+		changed.Rulings = []rules.Ruling{{Seq: 1, Action: rules.Mute, Reporter: "a"}}
+		f.ledger.SetRules(&changed, 0)
+		wantRevision, wantReporters := 1, uint64(5)
+		if revises {
+			f.call("p1")
+			f.deaf = func(id string, _ int64) bool { return id == "p0" && f.clock.Before(benchStart.Add(14*time.Second)) }
+			f.runUntil(13700 * time.Millisecond)
+			wantRevision, wantReporters = 2, 6
+		}
+		var got *ranking.Ranking
+		f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
+		if f.runUntil(17 * time.Second); got == nil || got.Revision != wantRevision || len(got.Events) != 1 || got.Events[0].Reporters != wantReporters {
+			t.Errorf("want revision %d with %d reporters, got %+v", wantRevision, wantReporters, got)
+		}
+	}
+}
