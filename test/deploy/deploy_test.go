@@ -51,7 +51,9 @@ func TestDeployments(t *testing.T) {
 		for _, from := range []string{"disk", "backup"} {
 			run(fmt.Sprint(hubs, " hubs of e62e221 from ", from), func(r *rig) { r.upgradeRelease(fmt.Sprint(hubs), from == "backup") })
 			run(fmt.Sprint(hubs, " hubs of 62bce8a from ", from), func(r *rig) { r.upgradeWithCalls(fmt.Sprint(hubs), from == "backup") })
-			run(fmt.Sprint(hubs, " hubs of 068a042 from ", from), func(r *rig) { r.upgradeWithDecisions(fmt.Sprint(hubs), from == "backup") })
+			for _, commit := range []string{"068a042", "2a105fa"} {
+				run(fmt.Sprint(hubs, " hubs of ", commit, " from ", from), func(r *rig) { r.upgradeWithDecisions(commit, fmt.Sprint(hubs), from == "backup") })
+			}
 			for _, archive := range archives {
 				run(fmt.Sprint(hubs, " hubs of ", archive, " from ", from), func(r *rig) { r.upgrade(archive, fmt.Sprint(hubs), from == "backup") })
 			}

@@ -25,10 +25,10 @@ type decidedCall struct {
 	}
 }
 
-// upgradeWithDecisions runs a cluster that commit 068a042 left, as testdata/record.py made it. It has corrections,
+// upgradeWithDecisions runs a cluster that a released commit left, as testdata/record.py made it. It has corrections,
 // a withdrawal, six rulings, five calls of which three were decided on, and a mirror of p0.
-func (r *rig) upgradeWithDecisions(name string, fromBackup bool) {
-	r.unpack("068a042", name)
+func (r *rig) upgradeWithDecisions(commit, name string, fromBackup bool) {
+	r.unpack(commit, name)
 	old, facts := &released{rig: r, name: name}, must(os.ReadFile(r.path(name, "facts.json")))
 	var was struct {
 		Calls []decidedCall
