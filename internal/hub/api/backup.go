@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"strconv"
 
 	"crest/internal/hub/backup"
 	"crest/internal/hub/calls"
@@ -12,8 +13,8 @@ import (
 // maxHasBytes is room for the names of a year's files.
 const maxHasBytes = 16 << 20
 
-func (s *server) getBackup(w http.ResponseWriter, _ *http.Request) error {
-	return s.sendBackup(w, backup.Request{})
+func (s *server) getBackup(w http.ResponseWriter, r *http.Request) error {
+	return s.sendBackup(w, r, backup.Request{})
 }
 
 func (s *server) postBackup(w http.ResponseWriter, r *http.Request) error {
@@ -25,10 +26,15 @@ func (s *server) postBackup(w http.ResponseWriter, r *http.Request) error {
 	if err := json.Unmarshal(data, &request); err != nil {
 		return fail(http.StatusBadRequest, `the body is not {"has": [HASH, ...], "rows": false}: %v`, err)
 	}
-	return s.sendBackup(w, request)
+	return s.sendBackup(w, r, request)
 }
 
-func (s *server) sendBackup(w http.ResponseWriter, request backup.Request) error {
+// sendBackup calls a backup fresh only if it has all that was confirmed before the request.
+// A hub without a leader still sends one, since it may be the last hub left.
+func (s *server) sendBackup(w http.ResponseWriter, r *http.Request, request backup.Request) error {
+	hasAllConfirmed := s.awaitLeader(r.Context()) == nil && s.withheld() == nil
+	w.Header().Set("Crest-Fresh", strconv.FormatBool(hasAllConfirmed))
+	w.Header().Set(backup.ContinuesHeader, strconv.FormatBool(s.Ledger.Lineage(request.After.Facts) == request.After))
 	var rows calls.Checkpoint
 	past := s.Ledger.History()
 	if rowsMayHoldMore := past.LackingFiles+past.Lost > 0; s.Calls != nil && s.Ledger.CallEntries() > 0 && (request.Rows || rowsMayHoldMore) {

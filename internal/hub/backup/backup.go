@@ -105,7 +105,12 @@ type Request struct {
 	// Rows adds a checkpoint of the calls, so that a restored hub need not sort them again. It is off because that is ten times
 	// the journal's size, and much of it changes each day. Turn it on over a fast line. See journal/sealed-history.md.
 	Rows bool `json:"rows,omitempty"`
+	// After is where an earlier backup ends.
+	After ledger.Lineage `json:"after,omitzero"`
 }
+
+// ContinuesHeader is "true" in a hub's reply if its ledger has passed through the request's After.
+const ContinuesHeader = "Crest-Continues"
 
 // Draft is a backup that a hub is ready to send.
 type Draft struct {

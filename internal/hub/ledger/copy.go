@@ -126,7 +126,7 @@ func CheckCopy(r io.Reader) error {
 type Summary struct {
 	// History names the cluster and its incarnation. An earlier release's copy has none.
 	History string
-	Facts   uint64
+	Lineage
 	Volumes []Volume
 	// Lost counts the values that it and its volumes lack because they were damaged.
 	Lost int
@@ -136,9 +136,10 @@ func (m *memory) history() string {
 	return fmt.Sprintf("%s %d %d", m.cluster.id, m.cluster.born, m.rebornAt.UnixMilli())
 }
 
-// Supersedes reports whether the copy is known to hold all that another does.
-func (s Summary) Supersedes(was Summary) bool {
-	return s.History == was.History && s.Facts >= was.Facts && s.Lost <= was.Lost
+// Supersedes reports whether the copy is known to hold all that another does. passed is a Lineage that the copy's ledger once had.
+func (s Summary) Supersedes(was Summary, passed Lineage) bool {
+	continuesIt := s.History == was.History && passed == was.Lineage
+	return continuesIt && s.Facts >= was.Facts && s.Lost <= was.Lost
 }
 
 // Survey is CheckCopy, and sums the copy up.
@@ -148,13 +149,17 @@ func Survey(r io.Reader) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	found := Summary{History: header.History, Facts: header.Facts, Volumes: header.Volumes}
+	found := Summary{History: header.History, Lineage: Lineage{header.Facts, endOf(header.Volumes).Digest}, Volumes: header.Volumes}
 	for _, v := range header.Volumes {
 		found.Lost += v.Lost
 	}
 	err = readRecords(decoder, header, func(r copyRecord) error {
 		if isTombstone(r.Value) {
 			found.Lost++
+		}
+		if r.Bucket == factsBucket {
+			nonce, _ := nonceOf(r.Value) // Without it the digest is no ledger's, so nothing supersedes the copy.
+			found.Digest = found.followedBy(nonce)
 		}
 		return r.check()
 	})

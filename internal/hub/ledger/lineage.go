@@ -45,6 +45,14 @@ func (l Lineage) followedBy(nonce uint64) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(nil, l.Digest^nonce))
 }
 
+func nonceOf(packedFact []byte) (uint64, error) {
+	var f struct {
+		Nonce uint64 `json:"nonce"`
+	}
+	err := unpack(packedFact, &f)
+	return f.Nonce, err
+}
+
 // fingerprint stands in for the nonce at a lone hub, which shares no command with another. The rest of an entry of calls goes with its time.
 func (e effect) fingerprint() uint64 {
 	parts := []any{e.fact, e.step}

@@ -220,13 +220,12 @@ func (s *summary) replay(m *memory, through uint64) error {
 func (s *summary) fits(d *disk, end Point) bool {
 	own := Lineage{end.Facts, end.Digest}
 	for own.Facts < s.Through.Facts {
-		var f struct {
-			Nonce uint64 `json:"nonce"`
-		}
-		if data, err := d.get(factsBucket, number(own.Facts+1)); err != nil || unpack(data, &f) != nil {
+		data, err := d.get(factsBucket, number(own.Facts+1))
+		nonce, unread := nonceOf(data)
+		if err != nil || unread != nil {
 			return false
 		}
-		own = Lineage{own.Facts + 1, own.followedBy(f.Nonce)}
+		own = Lineage{own.Facts + 1, own.followedBy(nonce)}
 	}
 	return own == s.Through
 }

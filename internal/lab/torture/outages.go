@@ -65,9 +65,6 @@ func (g *rig) closeAndCut(ctx context.Context, b blow) error {
 	return err
 }
 
-// behind is the most that a hub which says it is fresh may lag.
-const behind = 3 * time.Second
-
 // restoreHubs takes a backup, merges two events, and then takes every hub back to the backup.
 func (g *rig) restoreHubs(ctx context.Context, b blow) error {
 	crest := func(command string) error {
@@ -78,8 +75,7 @@ func (g *rig) restoreHubs(ctx context.Context, b blow) error {
 		return nil
 	}
 	g.awaitHubs(ctx)
-	sleep.For(ctx, behind)
-	restore := history.Restore{Backup: time.Now().Add(-behind)}
+	restore := history.Restore{Backup: time.Now()}
 	if err := crest("backup"); err != nil {
 		return err
 	}

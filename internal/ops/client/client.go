@@ -114,6 +114,15 @@ type request struct {
 
 // open returns the body of a successful reply, for the caller to close.
 func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
+	resp, err := c.do(ctx, r) //nolint:bodyclose // The caller closes it.
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// do is open, with the reply's headers.
+func (c *Client) do(ctx context.Context, r request) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, r.method, c.url+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, fmt.Errorf("%w; a hub's address looks like https://hub0.example.org:8443", err)
@@ -130,7 +139,7 @@ func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 		return nil, fmt.Errorf("%w; check that a hub is running at %s", err, c.url)
 	}
 	if resp.StatusCode < http.StatusMultipleChoices {
-		return resp.Body, nil
+		return resp, nil
 	}
 	defer resp.Body.Close()
 	refusal := &Error{Status: resp.StatusCode}

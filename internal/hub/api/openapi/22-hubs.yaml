@@ -32,7 +32,7 @@
       summary: A copy of the ledger, for `crest restore`
       x-role: admin
       responses:
-        "200": {description: A tar archive whose members are named by their SHA-256., content: {application/octet-stream: {}}}
+        "200": {description: A tar archive whose members are named by their SHA-256. With `Crest-Fresh` true it has all that was confirmed before the request., content: {application/octet-stream: {}}}
         default: *error
     post:
       summary: The same, with those members left empty that an earlier backup has
