@@ -73,12 +73,8 @@ func (r *Register) freeze(dir string) error {
 	if at, _ := r.position(); r.closed || r.blank.Load() || r.recent.Load() != nil || at.Entries == 0 {
 		return ErrBehind
 	}
-	flushed, err := r.db.AsyncFlush()
-	if err != nil {
+	if err := r.db.writeOut(); err != nil {
 		return err
-	}
-	if !await(r.db.health, flushed) {
-		return context.Cause(r.db.health)
 	}
 	return r.db.Checkpoint(dir)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"time"
 
@@ -13,12 +14,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"crest/internal/base/durable"
 	"crest/internal/base/wire"
 )
 
 var errDamaged = errors.New("it is damaged, or is of another ledger or release")
 
-// errStuck means that Pebble is still retrying a write that fails, and holds the folder until the process ends.
+// errStuck means that the store cannot be opened now, although it may be sound. Pebble may hold the folder until the process ends.
 var errStuck = errors.New("it cannot be written")
 
 // stuckAfter is how long Pebble may take to give up opening a store after an error.
@@ -28,25 +30,51 @@ const stuckAfter = 3 * time.Second
 // The journal is its write-ahead log: a crash takes it back some 20,000 calls, which are derived again.
 type store struct {
 	*pebble.DB
-	// health ends with the first error of a flush or a compaction, which Pebble would retry for ever.
+	// health ends with the first error of a flush or a compaction, which Pebble would retry for ever. A full disk is waited out instead.
 	health context.Context
+	disk   *patientDisk
+	// giveUp ends the waits for room.
+	giveUp context.CancelFunc
 }
 
 // openStore returns a store that holds up to about 64 MB in memory. journal/calls-index.md has the figures.
 func openStore(path string) (store, error) { return openStoreOn(vfs.Default, path) }
 
-func openStoreOn(disk vfs.FS, path string) (store, error) {
+func openStoreOn(files vfs.FS, path string) (store, error) {
+	open, giveUp := context.WithCancel(context.Background())
+	disk := &patientDisk{FS: files, dir: path, open: open}
+	disk.warning.Interval = time.Minute
+	s, err := openPebble(disk, path)
+	if err != nil {
+		if giveUp(); durable.IsPassing(err) && !errors.Is(err, errStuck) {
+			err = fmt.Errorf("%w: %w", errStuck, err)
+		}
+		return store{}, err
+	}
+	s.disk, s.giveUp = disk, giveUp
+	disk.serving.Store(true)
+	return s, nil
+}
+
+func openPebble(disk *patientDisk, path string) (store, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return store{}, err
 	}
 	health, fail := context.WithCancelCause(context.Background())
+	failUnlessFull := func(err error) {
+		if !disk.waitsOut(err) {
+			fail(err)
+		}
+	}
 	options := &pebble.Options{
 		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 64 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
-		EventListener: &pebble.EventListener{BackgroundError: fail, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
+		EventListener: &pebble.EventListener{BackgroundError: failUnlessFull, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// With Pebble's own 4, each call costs a tenth more, and pages no less.
-	options.L0CompactionThreshold, options.L0StopWritesThreshold = 12, 50
+	options.L0CompactionThreshold = 12
+	// Pebble would stop writes until a flush or a compaction succeeds, and nothing can end that wait.
+	options.L0StopWritesThreshold, options.MemTableStopWritesThreshold = math.MaxInt32, math.MaxInt32
 	var db *pebble.DB
 	var err error
 	opened := make(chan struct{})
@@ -64,16 +92,35 @@ func openStoreOn(disk vfs.FS, path string) (store, error) {
 	if cause := context.Cause(health); err == nil && cause != nil {
 		return store{}, errors.Join(cause, db.Close())
 	}
-	return store{db, health}, err
+	return store{DB: db, health: health}, err
+}
+
+// writeOut puts what is in memory on the disk. It does not wait for room.
+func (s store) writeOut() error {
+	flushed, err := s.AsyncFlush()
+	for err == nil {
+		select {
+		case <-flushed:
+			return context.Cause(s.health)
+		case <-s.health.Done():
+			err = context.Cause(s.health)
+		case <-time.After(roomCheck):
+			if s.disk.waiting.Load() > 0 {
+				err = errNoRoom
+			}
+		}
+	}
+	return err
 }
 
 // Close writes out what is in memory, if the disk takes it.
 func (s store) Close() error {
-	flushed, err := s.AsyncFlush()
-	if err == nil {
-		await(s.health, flushed)
+	_ = s.writeOut() // What it leaves is derived again.
+	s.giveUp()
+	if err := s.DB.Close(); !durable.IsFull(err) {
+		return err
 	}
-	return errors.Join(err, s.DB.Close())
+	return nil
 }
 
 func damaged(err error) bool {
@@ -97,4 +144,12 @@ func (storeLog) Errorf(format string, args ...any) {
 }
 
 // Fatalf is how Pebble reports a failed write of its manifest, as on a full disk. The store takes no more writes after it.
-func (l storeLog) Fatalf(format string, args ...any) { l.fail(fmt.Errorf(format, args...)) }
+func (l storeLog) Fatalf(format string, args ...any) {
+	failure := fmt.Errorf(format, args...)
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok && durable.IsPassing(cause) {
+			failure = cause // Pebble's format would hide it.
+		}
+	}
+	l.fail(failure)
+}
