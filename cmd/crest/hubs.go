@@ -130,7 +130,7 @@ func removeHubCommand(flags *hubFlags) *cobra.Command {
 			return cluster.FollowRoster(flags.dir, *roster)
 		}),
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "even if a cloudlet that is away may know no other hub")
+	cmd.Flags().BoolVar(&force, "force", false, "even if a cloudlet may know no other hub, or history that cannot be fetched goes with it")
 	return cmd
 }
 

@@ -13,6 +13,7 @@ import (
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
+	"crest/internal/model/config"
 )
 
 const (
@@ -79,7 +80,7 @@ func (h *hub) checkWallClocks(ctx context.Context) (err error) {
 		case !known || time.Now().Before(deadline):
 		case called > 0 || step < absurd || fleet == 0:
 			return h.settle(step, leads, fleet)
-		case h.node != nil:
+		case len(h.roster().In(config.Voting)) > 1:
 			return &consensus.Handover{Why: "no cloudlet has called to confirm the wall clocks"}
 		}
 	}

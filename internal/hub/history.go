@@ -35,7 +35,10 @@ const (
 	directoryCheck = 200 * time.Millisecond
 )
 
-var errOutOfTurn = errors.New("the cloudlet spoke out of turn")
+var (
+	errOutOfTurn = errors.New("the cloudlet spoke out of turn")
+	errOutdated  = errors.New("a cloudlet knows of later hubs than this one does, and is left to those; install this hub's current settings")
+)
 
 // history has the cloudlets remember what must outlast the hubs' own disks, and
 // compares what each remembers with the ledger. journal/cluster-identity.md has the reasons.
@@ -43,7 +46,7 @@ type history struct {
 	ledger    *ledger.Ledger
 	hubKeys   func() []string
 	directory func() link.Directory
-	sign      func([]byte) []byte
+	listener  *link.Listener
 	now       func() time.Time
 	current   atomic.Pointer[memo]
 	minor     *rate.Limiter
@@ -69,8 +72,8 @@ type recall struct{ reach ledger.Reach }
 
 func (*recall) Error() string { return "a cloudlet remembers more than the ledger holds" }
 
-func newHistory(hubLedger *ledger.Ledger, hubKeys func() []string, directory func() link.Directory, sign func([]byte) []byte, now func() time.Time, waiting func(string, int)) *history {
-	h := &history{ledger: hubLedger, hubKeys: hubKeys, directory: directory, sign: sign, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
+func newHistory(hubLedger *ledger.Ledger, hubKeys func() []string, directory func() link.Directory, listener *link.Listener, now func() time.Time, waiting func(string, int)) *history {
+	h := &history{ledger: hubLedger, hubKeys: hubKeys, directory: directory, listener: listener, now: now, waiting: waiting, recalled: make(chan ledger.Reach, 1)}
 	h.minor = rate.NewLimiter(rate.Every(hubLedger.FirstRules().Settings.Epoch()/minorEditions), minorBurst)
 	h.steward = steward.New(hubLedger, now)
 	h.current.Store(&memo{})
@@ -109,7 +112,7 @@ func (h *history) update() {
 	if reach.Born == 0 || now == was.head || isMinor && !h.minor.Allow() {
 		return
 	}
-	h.current.Store(&memo{now, h.sign(text), steps})
+	h.current.Store(&memo{now, h.listener.SignMemo(text), steps})
 	for _, e := range h.heard.Range {
 		e.(*exchange).supply()
 	}
@@ -164,8 +167,9 @@ type exchange struct {
 	kept    head
 	unsent  []byte
 	resting bool
-	// knows is the digest of the cloudlet's link.Directory, or 0 if it keeps none.
-	knows uint32
+	// told is the digest of the link.Directory that the cloudlet has or was sent, or 0 if it keeps none. known is what it has confirmed.
+	told  uint32
+	known link.Known
 }
 
 func (h *history) meet(conn *link.Conn, asker *dispatch.Asker, pass func([]byte, error)) *exchange {
@@ -201,18 +205,60 @@ func (e *exchange) sort(msg []byte) error {
 		}
 		e.steward.Hear(e.conn.Peer(), report)
 		e.waiting(e.conn.Peer(), report.WaitingCalls)
+	case kind == link.MemoKnown:
+		return e.takeKnown(content)
 	case kind == 0 && len(e.held) < maxHeld:
 		e.held = append(e.held, msg)
 	case kind == 0 || kind != e.expected:
 		return errors.Join(errOutOfTurn, e.conn.Close())
 	case kind == link.MemoHead:
 		r := wire.NewReader(content)
-		e.knows = r.Fixed32()
+		e.takeDigest(r.Fixed32())
 		e.takeHead(readHead(r))
 	default:
 		e.takeMemo(content)
 	}
 	return nil
+}
+
+// takeKnown turns away a cloudlet that knows of later hubs, so that it looks for those, and vouches for no second cluster.
+// A cloudlet that lies here shuts out only itself.
+func (e *exchange) takeKnown(content []byte) error {
+	known, err := link.DecodeKnown(content)
+	if err != nil {
+		return errors.Join(err, e.conn.Close())
+	}
+	if e.isOutdatedBy(known) {
+		slog.Error(errOutdated.Error(), "cloudlet", e.conn.Peer())
+		go e.listener.Revoke(e.conn.Peer())
+		return errOutdated
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.known = known
+	return nil
+}
+
+// isOutdatedBy reports whether this hub leads alone, although the hubs have changed since its roster, and since any restore.
+func (h *history) isOutdatedBy(known link.Known) bool {
+	hubs := h.directory()
+	return len(hubs.Keys) == 1 && known.Number > max(hubs.Number, h.ledger.Reach().Guessed)
+}
+
+// takeDigest takes that of the cloudlet's link.Directory, which is all that one of another dialect says of the hubs.
+func (e *exchange) takeDigest(digest uint32) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.told = digest
+	if hubs := e.directory(); e.conn.Foreign() && digest == hubs.Digest() {
+		e.known = hubs.Known()
+	}
+}
+
+func (e *exchange) knowledge() link.Known {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.known
 }
 
 func (e *exchange) takeHead(theirs head) {
@@ -264,8 +310,10 @@ func (e *exchange) agree(kept head) {
 func (e *exchange) direct(hubs link.Directory) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.knows != 0 && e.knows != hubs.Digest() {
-		e.knows = hubs.Digest()
+	// Its settings may name the same hubs, but give no number.
+	lacksNumber := e.known.Number == 0 && hubs.Number != 0
+	if e.told != 0 && (e.told != hubs.Digest() || lacksNumber) {
+		e.told = hubs.Digest()
 		_ = e.conn.SendMemo(link.MemoHubs, hubs.Encode()) // Its next link asks again.
 	}
 }

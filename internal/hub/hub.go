@@ -38,8 +38,6 @@ import (
 	"crest/internal/upgrade/stage"
 )
 
-var errResized = errors.New("this hub has run with another number of hubs; put its settings back, and use `crest hubs` to change that number")
-
 // hub is what lasts as long as the process.
 type hub struct {
 	cfg      *config.Hub
@@ -133,6 +131,9 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.witness.Close()) }()
 
+	if err := h.takeStanding(); err != nil {
+		return err
+	}
 	if err := h.setAsideIfReplaced(); err != nil {
 		return err
 	}
@@ -180,21 +181,18 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	return h.runWithOthers(ctx)
 }
 
+// newHub returns a hub with the roster of its settings, until takeStanding.
 func newHub(cfg *config.Hub) (*hub, error) {
 	own, err := link.PublicKey(cfg.Key)
 	if err != nil {
 		return nil, err
 	}
 	h := &hub{cfg: cfg, cluster: config.ClusterID(cfg.Cluster, cfg.Keys(own)), hubs: rosterKeeper{joined: make(chan struct{})}}
-	roster, err := loadRoster(cfg, own)
-	h.hubs.current.Store(&roster)
-	return h, err
+	h.hubs.current.Store(new(cfg.FirstRoster(own)))
+	return h, nil
 }
 
 func (h *hub) runAlone(ctx context.Context) error {
-	if h.witness.Record().Seeded {
-		return errResized
-	}
 	if err := h.loadBackup(); err != nil {
 		return err
 	}
@@ -220,9 +218,12 @@ func (h *hub) doubtIfCopied() error {
 }
 
 func (h *hub) runWithOthers(ctx context.Context) (err error) {
-	ranAlone := h.ledger.Reach().Facts > 0 && !consensus.HasRun(h.cfg.Dir) && !h.witness.Record().Seeded
+	ranAlone := h.ledger.Reach().Facts > 0 && !h.hasHadOthers()
 	if ranAlone && h.roster().Number == 0 {
 		return errResized
+	}
+	if err := h.saveRoster(h.roster()); err != nil { // One copy may have been lost.
+		return err
 	}
 	network, err := h.listenToPeers()
 	if err != nil {
@@ -247,7 +248,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.calls.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
-		SaveRoster: h.takeRoster, Whole: h.hasAllHistory,
+		SaveRoster: h.takeRoster, Sorted: h.hasSortedCalls, CheckFleet: h.checkNoneStranded,
 	})
 	h.reach = newReach(h.ledger, h.port, network, h.node)
 	askIntroduction.Serve(network, h.introduceLeader)

@@ -120,7 +120,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	collector.Uplink, collector.Locate = h.uplinkOf, h.locateCalls
 	postman := calls.NewPostman(h.calls, h.clock.now, h.uplinkOf)
 	corrections := h.newMatchmaker()
-	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener.SignMemo, h.clock.now, collector.Waiting)
+	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)
 	releases := h.leadRollout(links)

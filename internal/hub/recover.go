@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
@@ -17,6 +18,9 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/rules"
 )
+
+// strangersCallWithin is several of the polls that each running hub makes of every other.
+const strangersCallWithin = 3 * time.Second
 
 // Recovery says what a hub goes on with.
 type Recovery struct {
@@ -34,7 +38,14 @@ func Recover(ctx context.Context, cfg *config.Hub, now time.Time) (_ *Recovery, 
 		return nil, err
 	}
 	h, err := newHub(cfg)
-	switch {
+	if err != nil {
+		return nil, err
+	}
+	if h.witness, err = witness.Open(cfg.Witness); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, h.witness.Close()) }()
+	switch err := h.takeStanding(); {
 	case err != nil:
 		return nil, err
 	case h.isLone():
@@ -44,10 +55,6 @@ func Recover(ctx context.Context, cfg *config.Hub, now time.Time) (_ *Recovery, 
 	case now.Before(firstPlausible):
 		return nil, fmt.Errorf("the wall clock reads %v, and new IDs must follow from the time; set it first", now.UTC())
 	}
-	if h.witness, err = witness.Open(cfg.Witness); err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, h.witness.Close()) }()
 	if err := h.requireOthersSilent(ctx); err != nil {
 		return nil, err
 	}
@@ -71,7 +78,11 @@ func (h *hub) requireOthersSilent(ctx context.Context) error {
 		return fmt.Errorf("these hubs still answer: %s. If they are a majority with this one, start it, and use `crest hubs remove` for the rest. "+
 			"Otherwise stop them all, and recover the one with the latest ranking", strings.Join(running, ", "))
 	}
-	return nil
+	sleep.For(ctx, strangersCallWithin)
+	if host := network.Stranger(); host != "" {
+		return fmt.Errorf("a hub that this one has not heard of runs at %s, so the hubs have changed; install this hub's current settings, and start it", host)
+	}
+	return ctx.Err()
 }
 
 func (h *hub) listenToPeers() (*peers.Network, error) {

@@ -68,7 +68,10 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		reached = reached.Join(h.reachIn(cfg.Dir))
 		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
 		reached.Facts = max(reached.Facts, kept.Facts) + 1
-		if err := errors.Join(refound(cfg), witnesses[i].Restore(reached, leastTerm)); err != nil {
+		if err := refound(cfg, witnesses[i]); err != nil {
+			return setAside, err
+		}
+		if err := witnesses[i].Restore(reached, leastTerm); err != nil {
 			return setAside, err
 		}
 		aside, err := replaceContents(cfg.Dir, now)
@@ -191,7 +194,7 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 	var names []string
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case name == stagingDir, name == stage.Dir, name == "lost+found", name == outbox.File, slices.Contains(keep, name):
+		case name == stagingDir, name == stage.Dir, name == "lost+found", name == outbox.File, name == rosterFile, slices.Contains(keep, name):
 		case name == consensus.RaftDir:
 			names = append(names, name)
 		default:

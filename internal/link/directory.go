@@ -91,8 +91,9 @@ type follower struct {
 	// settings is the digest of the Directory in the settings. A file holds that, and then the Directory.
 	settings wire.Writer
 
-	mu    sync.Mutex
-	known Directory
+	mu sync.Mutex
+	// known is what it goes by, and kept what it would go by after a restart.
+	known, kept Directory
 }
 
 // newFollower replaces the options' hubs with any that the cloudlet has heard of since.
@@ -106,6 +107,7 @@ func newFollower(o *CloudletOptions) *follower {
 			f.known, o.HubKeys, o.Hubs = saved, saved.Keys, f.addressesOf(saved)
 		}
 	}
+	f.kept = f.known
 	return f
 }
 
@@ -126,7 +128,7 @@ func (f *follower) digest() uint32 {
 	if len(f.Files) == 0 {
 		return 0
 	}
-	return f.known.Digest()
+	return f.kept.Digest()
 }
 
 func (d *Dialer) takeDirectory(data []byte) {
@@ -140,6 +142,8 @@ func (d *Dialer) takeDirectory(data []byte) {
 	for _, path := range f.Files {
 		if err := durable.WriteFile(path, slices.Concat(f.settings, data)); err != nil {
 			slog.Warn("cannot keep the new list of hubs", "error", err)
+		} else {
+			f.kept = next
 		}
 	}
 	f.known = next

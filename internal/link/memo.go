@@ -15,6 +15,7 @@ import (
 // A cloudlet keeps a memo for its hubs, which it cannot forge and need not
 // understand. The exchange shares the ranking lane, behind memoPrefix:
 //
+//	cloudlet: MemoKnown a Known, once the hubs have changed: ahead of MemoHead, and after each MemoHubs
 //	cloudlet: MemoHead  the digest of its Directory and the first MemoHeadSize bytes of its memo, first thing on a link
 //	hub:      MemoAsk   if it wants to see that memo
 //	cloudlet: MemoBody  the memo
@@ -30,6 +31,8 @@ const (
 	// MemoPiece lets a long memo cross a small budget over several epochs.
 	MemoPiece = 'p'
 	MemoHubs  = 'd'
+	// MemoKnown passes only between nodes of one dialect.
+	MemoKnown = 'k'
 
 	MemoHealth = 'l'
 
@@ -40,7 +43,7 @@ const (
 
 // SendMemo sends one message of the exchange.
 func (c *Conn) SendMemo(kind byte, content []byte) error {
-	return c.queue(rankingLane, slices.Concat([]byte(memoPrefix), []byte{kind}, content), kind == MemoHead)
+	return c.queue(rankingLane, slices.Concat([]byte(memoPrefix), []byte{kind}, content), kind == MemoHead || kind == MemoKnown)
 }
 
 // ParseMemo returns the kind and content of a message of the exchange, and kind 0 for any other.
@@ -71,6 +74,7 @@ func OpenMemo(memo []byte, hubKeys []string) (text []byte, ok bool) {
 
 // keepMemo opens the cloudlet's side of the exchange, which Receive then carries on.
 func (d *Dialer) keepMemo(c *Conn) {
+	d.follower.tellKnown(c)
 	var known wire.Writer
 	known.Fixed32(d.follower.digest())
 	memo, _ := os.ReadFile(d.memo) // the hub replaces one that is lost
@@ -84,6 +88,7 @@ func (d *Dialer) keepMemo(c *Conn) {
 			_ = c.SendMemo(MemoBody, memo)
 		case MemoHubs:
 			d.takeDirectory(content)
+			d.follower.tellKnown(c)
 		case MemoPiece:
 			pieces = append(pieces, content...)
 		case MemoBody:

@@ -20,7 +20,7 @@ type HubChange struct {
 	// OwnPeer is where a lone hub is to take the other hubs' connections from now on.
 	OwnPeer string `json:"own_peer,omitempty"`
 	Remove  string `json:"remove,omitempty"`
-	// Force removes it although some cloudlet may know no other.
+	// Force removes it although some cloudlet may know no other, or history may go with it that cannot be fetched.
 	Force bool `json:"force,omitempty"`
 }
 

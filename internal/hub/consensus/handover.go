@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -23,9 +24,15 @@ type Handover struct {
 
 func (h *Handover) Error() string { return h.Why }
 
-// resign returns once the hub has stopped leading in the term. It must have stopped speaking
+// resign returns once the hub has stopped leading in the term, or after a pause if no other hub could lead. It must have stopped speaking
 // to the fleet before, since a transfer elects its successor without waiting for the lease to end.
 func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handover) {
+	if n.votesAlone(r) {
+		slog.Warn("no other hub could take the lead, so this one tries again", "why", h.Why)
+		sleep.For(ctx, leaderTimeout)
+		n.settleNow(r) // A hub that is joining may be able to.
+		return
+	}
 	slog.Warn("handing over the lead", "to", h.To, "why", h.Why)
 	g := n.gate.Load()
 	if g.store.lull.suspend(); h.To != "" {
@@ -37,7 +44,18 @@ func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handove
 	g.abstainsTo.Store(new(time.Now().Add(abstainFor)))
 	g.resignedIn.Store(term)
 	for r.State() == raft.Leader && r.CurrentTerm() == term && sleep.For(ctx, leaderTimeout/10) {
+		if n.votesAlone(r) { // The last other voter has just been removed.
+			g.resignedIn.Store(0)
+			return
+		}
 	}
+}
+
+// votesAlone reports whether no other hub has Raft's vote. Nothing then ends this hub's term.
+func (n *Node) votesAlone(r *raft.Raft) bool {
+	return !slices.ContainsFunc(r.GetConfiguration().Configuration().Servers, func(s raft.Server) bool {
+		return s.Suffrage == raft.Voter && string(s.ID) != n.Network.Self
+	})
 }
 
 // invitation tells a hub that the leader of a term has stopped speaking, and will ask it to stand.

@@ -61,8 +61,10 @@ type Options struct {
 	Clocks   func() Clocks
 	// SaveRoster, if set, keeps each new roster for the next start.
 	SaveRoster func(config.Roster) error
-	// Whole, if set, reports whether the hub has fetched all of the history.
-	Whole func() bool
+	// Sorted, if set, reports whether the hub's index has all of the calls.
+	Sorted func() bool
+	// CheckFleet, if set, is asked at the leader whether the cloudlets could follow a removal that gives this roster.
+	CheckFleet func(config.Roster) error
 }
 
 // Node is one hub's part in the consensus. It is safe for concurrent use.
@@ -109,6 +111,7 @@ func New(o Options) *Node {
 		n.SaveRoster = func(config.Roster) error { return nil }
 	}
 	rosterOf.Serve(o.Network, func(struct{}) (config.Roster, error) { return o.Network.Roster(), nil })
+	holdingsOf.Serve(o.Network, func(struct{}) (holdings, error) { return n.holdings(), nil })
 	changeRoster.Serve(o.Network, n.change)
 	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
@@ -149,17 +152,16 @@ func HasRun(dir string) bool {
 
 // PredatesRestore reports whether a state folder is from before the latest restore that its witness
 // knows of. Its ledger may then hold more than the leader's, and other things under the same numbers.
-func PredatesRestore(dir string, w *witness.Witness) (_ bool, err error) {
+func PredatesRestore(dir string, w *witness.Witness) (bool, error) {
 	restoredIn := w.Record().RestoredIn
-	if restoredIn == 0 || !HasRun(dir) {
+	if restoredIn == 0 {
 		return false, nil
 	}
-	disk := &store{dir: dir, witness: w, fail: func(err error) error { return err }}
-	if err := disk.open(hclog.NewNullLogger()); err != nil {
-		return false, err
-	}
-	defer func() { err = errors.Join(err, disk.Close()) }()
-	last, err := disk.last()
+	var last witness.Position
+	err := inspect(dir, func(disk *store) (err error) {
+		last, err = disk.last()
+		return err
+	})
 	const bootstrapTerm = 1 // every log begins with the same entry
 	return last.Term > bootstrapTerm && last.Term <= restoredIn, err
 }

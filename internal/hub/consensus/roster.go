@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -30,6 +29,8 @@ const (
 type Change struct {
 	Add    *config.Member `json:"add,omitempty"`
 	Remove string         `json:"remove,omitempty"`
+	// Force removes it although a cloudlet may know no other, or history may go with it that cannot be fetched.
+	Force bool `json:"force,omitempty"`
 }
 
 type changed struct {
@@ -80,7 +81,7 @@ func (n *Node) change(c Change) (changed, error) {
 
 func (n *Node) changedBy(was config.Roster, c Change) (config.Roster, error) {
 	if c.Add != nil {
-		return was.Adding(*c.Add, time.Now())
+		return was.Adding(*c.Add, n.Clocks().Now())
 	}
 	if was.Find(c.Remove).ID == "" {
 		if slices.ContainsFunc(was.Former, func(m config.Member) bool { return m.ID == c.Remove }) {
@@ -88,16 +89,28 @@ func (n *Node) changedBy(was config.Roster, c Change) (config.Roster, error) {
 		}
 		return was, fmt.Errorf("there is no hub %q; `crest hubs` lists them", c.Remove)
 	}
-	next := was.With(c.Remove, config.Leaving, time.Now())
+	next := was.With(c.Remove, config.Leaving, n.Clocks().Now())
+	return next, n.checkRemoval(was.Find(c.Remove), next, c.Force)
+}
+
+// checkRemoval returns an error unless the hubs that vote in next can do without one that leaves.
+func (n *Node) checkRemoval(leaving config.Member, next config.Roster, force bool) error {
 	stay := next.In(config.Voting)
 	level := slices.DeleteFunc(slices.Clone(stay), func(id string) bool { return !n.stateOf(id).Level })
-	switch holdsAll := func(id string) bool { return n.stateOf(id).Whole }; {
-	case len(level) <= len(stay)/2:
-		return was, fmt.Errorf("of the %d hubs that would vote without %s, %d are running and caught up; start the others, or remove those first", len(stay), c.Remove, len(level))
-	case holdsAll(c.Remove) && !slices.ContainsFunc(level, holdsAll):
-		return was, fmt.Errorf("only %s has all of the history; wait until `crest status` shows that another hub has fetched it", c.Remove)
+	if len(level) <= len(stay)/2 {
+		return fmt.Errorf("of the %d hubs that would vote without %s, %d are running and caught up; start the others, or remove those first", len(stay), leaving.ID, len(level))
 	}
-	return next, nil
+	if leaving.State != config.Voting { // The cluster has never depended on it.
+		return nil
+	}
+	held := n.askHoldings(append([]string{leaving.ID}, level...))
+	if err := checkHistoryStays(leaving.ID, held[0], held[1:], force); err != nil {
+		return err
+	}
+	if force || n.CheckFleet == nil {
+		return nil
+	}
+	return n.CheckFleet(next)
 }
 
 // stateOf returns the zero state for a hub that does not answer.
@@ -122,7 +135,7 @@ func (n *Node) commitRoster(r *raft.Raft, next config.Roster) error {
 // confirmOwnVote is for a hub that was elected just after it got Raft's vote.
 func (n *Node) confirmOwnVote(r *raft.Raft) bool {
 	roster, self := n.Network.Roster(), n.Network.Self
-	return roster.Find(self).State == config.Joining && n.commitRoster(r, roster.With(self, config.Voting, time.Now())) == nil
+	return roster.Find(self).State == config.Joining && n.commitRoster(r, roster.With(self, config.Voting, n.Clocks().Now())) == nil
 }
 
 func (n *Node) adopt(roster config.Roster) error {
@@ -135,10 +148,14 @@ func (n *Node) adopt(roster config.Roster) error {
 // keepSettling runs while the hub leads.
 func (n *Node) keepSettling(ctx context.Context, r *raft.Raft) {
 	for sleep.Tick(ctx, pollGap) {
-		n.changing.Lock()
-		_ = n.settle(r) // It fails only with the lead, and the next leader goes on.
-		n.changing.Unlock()
+		n.settleNow(r)
 	}
+}
+
+func (n *Node) settleNow(r *raft.Raft) {
+	n.changing.Lock()
+	defer n.changing.Unlock()
+	_ = n.settle(r) // It fails only with the lead, and the next leader goes on.
 }
 
 var errLeaving = errors.New("this hub is being removed")
@@ -168,7 +185,7 @@ func (n *Node) nextStep(r *raft.Raft, roster config.Roster) (step func() error) 
 	for _, m := range roster.Hubs {
 		id, address := raft.ServerID(m.ID), raft.ServerAddress(m.ID)
 		become := func(state config.Standing) func() error {
-			return func() error { return n.commitRoster(r, roster.With(m.ID, state, time.Now())) }
+			return func() error { return n.commitRoster(r, roster.With(m.ID, state, n.Clocks().Now())) }
 		}
 		switch has, known := suffrage[m.ID]; {
 		case m.State == config.Leaving && known:

@@ -42,12 +42,20 @@ func (n *Node) seedWitness(ctx context.Context) error {
 			}
 		}
 		if tries%100 == 0 {
-			slog.Warn("a hub that is new, restored or copied must hear from every other hub before it takes part; if they are gone for good, use `crest hubs recover`", "waiting_for", awaited)
+			n.explainWait(awaited)
 		}
 		if !sleep.For(ctx, 50*time.Millisecond) {
 			return nil
 		}
 	}
+}
+
+func (n *Node) explainWait(awaited []string) {
+	if host := n.Network.Stranger(); host != "" {
+		slog.Warn("a hub that this one has not heard of is calling, so the hubs have changed; install this hub's current settings", "from", host, "waiting_for", awaited)
+		return
+	}
+	slog.Warn("a hub that is new, restored or copied must hear from every other hub before it takes part; if they are gone for good, use `crest hubs recover`", "waiting_for", awaited)
 }
 
 // allAreCopies reports whether every hub was put back from copies of its files. None then knows who

@@ -24,6 +24,14 @@ type Clocks struct {
 	Settled bool `json:"settled"`
 }
 
+// Now returns the fleet's time, or this machine's until there is one.
+func (c Clocks) Now() time.Time {
+	if c.Fleet.IsZero() {
+		return time.Now()
+	}
+	return c.Fleet
+}
+
 // peerState is what hubs tell each other outside Raft.
 type peerState struct {
 	Clocks  Clocks         `json:"clocks"`
@@ -38,17 +46,16 @@ type peerState struct {
 	Offer witness.Position `json:"offer"`
 	// Lineage is that of as many facts as the asker has, or of all its own if those are fewer.
 	Lineage ledger.Lineage `json:"lineage"`
-	// Roster is the number of its roster. Level means that it has lately held every committed entry, and Whole that it has all of the history.
+	// Roster is the number of its roster. Level means that it has lately held every committed entry.
 	Roster int64 `json:"roster,omitempty"`
 	Level  bool  `json:"level,omitempty"`
-	Whole  bool  `json:"whole,omitempty"`
 }
 
 const peerStateOf peers.Method[uint64, peerState] = "/standing"
 
 func (n *Node) peerState(facts uint64) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
-	s.Roster, s.Level, s.Whole = n.Network.Roster().Number, n.isLevel(), n.Whole == nil || n.Whole()
+	s.Roster, s.Level = n.Network.Roster().Number, n.isLevel()
 	s.Copied = n.wasCopied && n.freshAt.Load() == nil
 	s.Witness.Heard = s.Witness.Heard.Join(*n.machine.committed.Load())
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link

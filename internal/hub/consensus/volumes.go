@@ -3,10 +3,12 @@ package consensus
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
+	"crest/internal/model/config"
 )
 
 const (
@@ -38,7 +40,9 @@ func (n *Node) shareVolumes() {
 }
 
 func (b *borrower) borrow(ctx context.Context, wanted ledger.Volume, into sealed.Folder) (_ ledger.Volume, failures error) {
-	offered, hubs := false, b.network.Others()
+	// A hub that is joining has only what the others gave it, and may never have been started.
+	isJoining := func(id string) bool { return b.network.Roster().Find(id).State == config.Joining }
+	offered, hubs := false, slices.DeleteFunc(slices.Clone(b.network.Others()), isJoining)
 	if len(hubs) == 0 {
 		return wanted, ledger.ErrNobodyHasIt
 	}

@@ -42,6 +42,7 @@ type Network struct {
 	settings *config.Hub
 	members  atomic.Pointer[members]
 	adopting sync.Mutex
+	stranger atomic.Pointer[string]
 
 	mux         *http.ServeMux
 	listener    net.Listener
@@ -99,6 +100,7 @@ func (n *Network) admit(conn *tls.Conn) {
 	defer cancel()
 	switch {
 	case conn.HandshakeContext(ctx) != nil:
+		n.noteStranger(conn)
 		conn.Close()
 	case conn.ConnectionState().NegotiatedProtocol == raftProtocol:
 		n.raft.offer(ctx, conn)

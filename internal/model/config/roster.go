@@ -66,6 +66,19 @@ func (r Roster) In(states ...Standing) (ids []string) {
 	return ids
 }
 
+// Keys returns the public key of every hub that the cluster has had.
+func (r Roster) Keys() (keys []string) {
+	for _, m := range slices.Concat(r.Hubs, r.Former) {
+		keys = append(keys, m.PublicKey)
+	}
+	return keys
+}
+
+// HasHad reports whether any of some keys is among the Keys.
+func (r Roster) HasHad(keys []string) bool {
+	return slices.ContainsFunc(r.Keys(), func(key string) bool { return slices.Contains(keys, key) })
+}
+
 func (r Roster) next(now time.Time) Roster {
 	r.Number, r.Hubs, r.Former = max(r.Number+1, now.UnixMilli()), slices.Clone(r.Hubs), slices.Clone(r.Former)
 	return r

@@ -1,0 +1,62 @@
+package hub
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/hub/consensus"
+	"crest/internal/hub/witness"
+	"crest/internal/link"
+	"crest/internal/model/config"
+)
+
+// The model: a hub goes by the newest roster that is left, and runs alone only if nothing shows that it has had others.
+// It also refuses to start if its only copy is damaged.
+func TestAHubGoesByTheNewestRosterThatIsLeft(t *testing.T) {
+	key := filepath.Join(t.TempDir(), "key")
+	own := must(link.NewKey(key))
+	numbered := func(n int64) config.Roster {
+		return config.Roster{Number: n, Hubs: []config.Member{{ID: "h0", PublicKey: own, State: config.Voting}, {ID: fmt.Sprint("h", n), State: config.Voting}}}
+	}
+	rapid.Check(t, func(rt *rapid.T) {
+		cfg := &config.Hub{ID: "h0", Cluster: "ours", Key: key, Dir: t.TempDir(), Witness: t.TempDir()}
+		newest, hadOthers := rapid.Int64Range(0, 1).Draw(rt, "settings"), false
+		if newest > 0 {
+			cfg.Enter(numbered(newest))
+		}
+		var sound, damaged bool
+		for _, dir := range []string{cfg.Dir, cfg.Witness} {
+			writer, number := &hub{cluster: "ours", cfg: &config.Hub{Dir: dir, Witness: dir}}, rapid.Int64Range(1, 3).Draw(rt, "number")
+			switch rapid.SampledFrom([]string{"lost", "sound", "damaged", "foreign"}).Draw(rt, "copy") {
+			case "sound":
+				must(0, writer.saveRoster(numbered(number)))
+				newest, sound = max(newest, number), true
+			case "damaged":
+				must(0, os.WriteFile(filepath.Join(dir, rosterFile), []byte("{"), 0o600))
+				damaged = true
+			case "foreign":
+				writer.cluster = "theirs"
+				must(0, writer.saveRoster(numbered(number)))
+			}
+		}
+		h := must(newHub(cfg))
+		h.witness = must(witness.Open(cfg.Witness))
+		defer h.witness.Close()
+		if rapid.Bool().Draw(rt, "log") {
+			must(0, os.Mkdir(filepath.Join(cfg.Dir, consensus.RaftDir), 0o700))
+			hadOthers = true
+		}
+		if rapid.Bool().Draw(rt, "promises") {
+			must(0, consensus.Found(h.witness))
+			hadOthers = true
+		}
+		err := h.takeStanding()
+		if mustRefuse := newest == 0 && hadOthers || damaged && !sound; mustRefuse != (err != nil) || h.roster().Number != newest {
+			rt.Fatalf("it goes by roster %d, not %d, and says %v", h.roster().Number, newest, err)
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package hub
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/link"
+	"crest/internal/model/config"
+	"crest/internal/model/ranking"
+)
+
+// checkNoneStranded returns an error unless every cloudlet in service is known to have heard of a hub that votes in next.
+// Only the leader can tell.
+func (h *hub) checkNoneStranded(next config.Roster) error {
+	var stranded []string
+	latest := h.ledger.Latest()
+	for _, c := range h.ledger.Fleet() {
+		if inService := c.PublicKey != "" && !isShutOut(c, latest); inService && !h.findsAHub(c, next) {
+			stranded = append(stranded, c.ID)
+		}
+	}
+	if len(stranded) == 0 {
+		return nil
+	}
+	return fmt.Errorf("these cloudlets may not have heard of any hub that would be left: %s; try again once they have linked, "+
+		"and give any that runs with --hubs a new hub's address. Or retire them, or use --force and enrol them again", strings.Join(stranded, ", "))
+}
+
+// findsAHub goes by the cloudlet's word to this leader. Without that, it goes by when the cloudlet was last surely told of the hubs.
+func (h *hub) findsAHub(c ledger.Member, next config.Roster) bool {
+	if known, hasSaid := h.links.Load().knownBy(c.ID); hasSaid {
+		return reachesAVoter(known, next)
+	}
+	told := h.lastTold(c)
+	return slices.ContainsFunc(next.Hubs, func(m config.Member) bool { return m.State == config.Voting && !m.Added.After(told) })
+}
+
+// knownBy returns what a cloudlet has said that it knows of the hubs, on its last link.
+func (l *links) knownBy(cloudlet string) (_ link.Known, hasSaid bool) {
+	if l == nil {
+		return link.Known{}, false
+	}
+	e, hasSaid := l.history.heard.Load(cloudlet)
+	if !hasSaid {
+		return link.Known{}, false
+	}
+	return e.(*exchange).knowledge(), true
+}
+
+func reachesAVoter(known link.Known, next config.Roster) bool {
+	var live, gone []string
+	trusts := false
+	for _, m := range slices.Concat(next.Hubs, next.Former) {
+		if m.State != config.Voting {
+			gone = append(gone, m.Link)
+			continue
+		}
+		isInAllSettings := m.Added.IsZero()
+		live, trusts = append(live, m.Link), trusts || isInAllSettings || known.Trusts(m.PublicKey)
+	}
+	// An address that no hub has had may be a relay's.
+	mayAnswer := func(address string) bool { return slices.Contains(live, address) || !slices.Contains(gone, address) }
+	return trusts && (len(known.Pinned) == 0 || slices.ContainsFunc(known.Pinned, mayAnswer))
+}
+
+// lastTold returns a time after which a cloudlet surely got the list of hubs, or zero.
+// It gets that with its settings, and on each link ahead of the rounds' messages.
+func (h *hub) lastTold(c ledger.Member) (told time.Time) {
+	if c.Enrolment != nil && c.Enrolment.By != recalledBy {
+		told = c.Enrolment.At
+	}
+	if epoch, counted := h.lastCounted(c.ID); counted {
+		if began := h.ledger.FirstRules().Settings.End(epoch - 1); began.After(told) {
+			return began
+		}
+	}
+	return told
+}
+
+// lastCounted returns the last epoch whose ranking counts a cloudlet, if that can be read.
+func (h *hub) lastCounted(cloudlet string) (epoch int64, counted bool) {
+	last := h.ledger.Latest()
+	if last == nil {
+		return 0, false
+	}
+	if i := slices.IndexFunc(last.Missing, func(m ranking.Missing) bool { return m.ID == cloudlet }); i >= 0 {
+		settings, since := h.ledger.FirstRules().Settings, last.Missing[i].Since
+		before := slices.DeleteFunc(h.ledger.Epochs(0), func(p ledger.Published) bool { return !settings.End(p.Epoch).Before(since) })
+		if len(before) == 0 {
+			return 0, false
+		}
+		var err error
+		if last, err = h.ledger.Ranking(before[len(before)-1].Epoch); err != nil {
+			return 0, false
+		}
+	}
+	return last.Epoch, slices.ContainsFunc(last.Producers, func(p ranking.Producer) bool { return p.ID == cloudlet })
+}
