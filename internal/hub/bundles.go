@@ -16,7 +16,6 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
-	"crest/internal/model/report"
 )
 
 // A hub keeps no reports, so it passes those of a bundle on to a cloudlet, which carries them as if they had been loaded there.
@@ -37,23 +36,19 @@ func (h *hub) bundles() api.Bundles {
 	}}
 }
 
-// carry passes on some lines of one bundle.
+// carry passes on some lines of one bundle. It leaves none out: that a ranking has counted a report does not show
+// that the hubs have its call, and the carrier needs all that a caller has written to judge the rest.
 func (h *hub) carry(ctx context.Context, lines []byte) (tally carrier.Tally, _ error) {
 	settled, _ := h.ledger.Custody(h.clock.now())
-	var needed []byte
 	var from string
 	for text := range bytes.Lines(lines) {
 		line, err := carrier.ParseLine(text)
 		if err != nil {
 			return tally, err
 		}
-		if from = line.Producer; line.Lapsed || hasCounted(settled, line.Origin.ID) {
-			tally.Repeated++
-		} else {
-			needed = append(needed, text...)
-		}
+		from = line.Producer
 	}
-	if len(needed) == 0 {
+	if len(lines) == 0 {
 		return tally, nil
 	}
 	links := h.links.Load()
@@ -63,20 +58,12 @@ func (h *hub) carry(ctx context.Context, lines []byte) (tally carrier.Tally, _ e
 	}
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
-	answer, err := links.ask(ctx, chosen, dispatch.Carry, carrier.Pack(needed))
+	answer, err := links.ask(ctx, chosen, dispatch.Carry, carrier.Pack(lines))
 	var carried carrier.Tally
 	if err == nil {
 		err = json.Unmarshal(answer, &carried)
 	}
-	carried.Repeated += tally.Repeated
 	return carried, err
-}
-
-// hasCounted is true of a copy that has counted and left the window. One that still counts is sent
-// again, since all of a cloudlet's reports must be at one carrier, and that may have changed.
-func hasCounted(settled []ledger.Custody, id report.OriginID) bool {
-	i, known := slices.BinarySearchFunc(settled, id, ledger.Custody.Locate)
-	return known && settled[i].Counted && settled[i].Carrier == ""
 }
 
 // chooseCarrier prefers the cloudlet that carries the others of those reports, and then the one with the largest budget.

@@ -1,0 +1,24 @@
+package outage
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// That a ranking has counted a plea does not show that the hubs have its call.
+func TestAHubPassesOnABundlesPleaThatHasLeftTheWindow(t *testing.T) {
+	r := start(t, plan{window: "2"})
+	r.settled()
+	r.call(household(0, attic))
+	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+4 })
+	cut(r, far)
+	bundle := filepath.Join(t.TempDir(), "p2.zip")
+	r.crest("bundle", "take", bundle, "p2")
+	out, err := exec.Command(program, "bundle", "load", bundle, "--hub", r.layout.Hubs[r.hub].URL, "--token", r.layout.Token).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "and 0 were saved before") {
+		t.Errorf("%v: %s", err, out)
+	}
+}
