@@ -97,6 +97,9 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
+		if !desk && isOnePhonesFix(point) {
+			continue
+		}
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
 		mixed := len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) || s.isSharedByStrangers(point)
 		if desk || belied || mixed || s.isSentFromAllOver(point) {
@@ -110,6 +113,16 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		}
 	}
 	return atDesks
+}
+
+// isOnePhonesFix reports whether a pile is from one sender, who gives at most one address and no place that belies it.
+// A phone that stays at home repeats its own fix, whatever troubles it tells of.
+func isOnePhonesFix(pile []*item) bool {
+	if senders, _ := votes(pile); senders > 1 || slices.ContainsFunc(pile, (*item).Belied) {
+		return false
+	}
+	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address })
+	return len(partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] })) <= 1
 }
 
 // isLookedUp reports whether most of a pile give one unlisted address. A call centre has then looked up its point, which in a city is far from the middle.
