@@ -65,6 +65,9 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own)
 	}
+	if unexplained := f.Kinds == 0 || f.Guessed; unexplained && !f.Danger && r.needsHelp(inText) {
+		f.Stance, f.Danger, f.Over = Happening, true, nil
+	}
 	if f.Stance == Disputing && f.Over == nil {
 		if f.Over = r.readEnding(f, &v, inText); f.Over == nil {
 			f.Stance = Aside

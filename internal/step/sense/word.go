@@ -227,3 +227,6 @@ func Group(text string) (symbol, topic string) {
 	g := groupOf(text)
 	return g.part, g.about
 }
+
+// Familiar reports whether the model was taught the word.
+func (w *Word) Familiar() bool { return w.familiar }

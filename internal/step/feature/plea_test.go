@@ -1,0 +1,57 @@
+package feature_test
+
+import (
+	"errors"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step/feature"
+)
+
+func TestANeedOfHelpIsAPleaUnlessItSaysWhatFor(t *testing.T) {
+	e := feature.NewExtractor(rules.Default())
+	for want, texts := range map[bool][]string{
+		true: {
+			"I need help", "We need help", "Need help at 12 Elm St", "necesito ayuda", "Necesitamos ayuda en Calle Sol 4", "help needed", "we really need some help here",
+			"My mom needs help", "J'ai besoin d'aide", "Mwen bezwen èd", "I NEED HELP PLEASE", "We need assistance at 4 Oak Road", "Hello, we need your help",
+		},
+		false: {
+			"Do you need help?", "We don't need help", "We no longer need help", "I need help with my insurance form", "Need help finding a shelter",
+			"If you need help call 211", "Ya no necesito ayuda",
+		},
+	} {
+		for _, text := range texts {
+			if f := e.Extract(&report.Report{Text: text}, nil); f.Danger != want {
+				t.Errorf("%q: danger is %v", text, f.Danger)
+			}
+		}
+	}
+}
+
+func TestAForeignTextIsNoticedDespiteCapitalsAndFalseFriends(t *testing.T) {
+	e := feature.NewExtractor(rules.Default())
+	for want, texts := range map[bool][]string{
+		true: {
+			"Mein Vater atmet nicht", "Gas im Haus, meine Frau ist bewusstlos", "Oma ist gestürzt", "Min far andas inte",
+			"Wir brauchen Hilfe", "Kann uns jemand helfen?", "Hilfe",
+		},
+		false: {"The power is out", "Tchoupitoulas Street is flooded", "Thibodaux Lafourche", "12 Elm Street", "se fue la luz", "Nou bezwen dlo"},
+	} {
+		for _, text := range texts {
+			if got := e.MayBeForeign(text) || want && e.Extract(&report.Report{Text: text}, nil).Unread; got != want {
+				t.Errorf("%q: foreign is %v", text, got)
+			}
+		}
+	}
+}
+
+func TestAForeignPleaInWordsThatEnglishHasTooIsNoticed(t *testing.T) {
+	const plea = "Mein Kind ist im Wasser"
+	e, wrong := feature.NewExtractor(rules.Default()), errors.New("it is neither a call nor unread")
+	if f := e.Extract(&report.Report{Text: plea}, nil); f.Danger || f.Unread || e.MayBeForeign(plea) {
+		wrong = nil
+	}
+	knownbug.Always(t, "foreign-plea-in-no-row", wrong)
+}
