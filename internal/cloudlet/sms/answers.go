@@ -66,7 +66,7 @@ func (d *Desk) text(ctx context.Context, answer call.Reply) error {
 		}
 		told := saved.Report
 		delivery := fmt.Sprintf("%x:%s", answer.Key, d.reporterOf(told.Contact))
-		if cameBySMS := strings.HasPrefix(told.Reporter, reporterPrefix) && phoneNumber.MatchString(told.Contact); !cameBySMS || slices.Contains(d.sent, delivery) {
+		if cameBySMS := Brought(&told) && phoneNumber.MatchString(told.Contact); !cameBySMS || slices.Contains(d.sent, delivery) {
 			continue
 		}
 		if err := d.send(ctx, told.Contact, answer.Text); err != nil {

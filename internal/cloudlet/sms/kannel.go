@@ -4,9 +4,12 @@ import (
 	"context"
 	"crypto/hmac"
 	"io"
+	"math"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -22,13 +25,25 @@ type kannel config.SMS
 
 func (k kannel) read(r *http.Request) (m message, err error) {
 	query := r.URL.Query()
-	if !hmac.Equal([]byte(query.Get("password")), []byte(k.Secret)) {
+	if !k.isSecret(query.Get("password")) && !k.hasSecretAsTyped(r.URL.RawQuery) {
 		return m, errForged
 	}
-	if m = (message{query.Get("id"), query.Get("from"), query.Get("text")}); query.Get("coding") == ucs2 {
+	m = message{id: query.Get("id"), from: query.Get("from"), text: query.Get("text")}
+	if seconds, _ := strconv.ParseUint(query.Get("time"), 10, 64); seconds > 0 && seconds <= math.MaxUint32 {
+		m.sent = time.Unix(int64(seconds), 0)
+	}
+	if query.Get("coding") == ucs2 {
 		m.text, err = unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewDecoder().String(m.text)
 	}
 	return m, err
+}
+
+func (k kannel) isSecret(password string) bool { return hmac.Equal([]byte(password), []byte(k.Secret)) }
+
+// hasSecretAsTyped allows for Kannel, which does not escape the literal parts of its get-url.
+func (k kannel) hasSecretAsTyped(query string) bool {
+	_, rest, _ := strings.Cut("&"+query+"&", "&password=")
+	return len(rest) > len(k.Secret) && k.isSecret(rest[:len(k.Secret)]) && rest[len(k.Secret)] == '&'
 }
 
 func (kannel) reply(w http.ResponseWriter, text string) {

@@ -44,13 +44,19 @@ var phoneNumber = regexp.MustCompile(`^\+?\d{7,15}$`)
 type Log interface {
 	Save(ctx context.Context, r *report.Report, photos [][]byte) (seq uint64, repeated bool, err error)
 	FindOrigin(report.OriginID) (store.Saved, error)
+	Find(reporter, id string) (store.Saved, error)
+	Head() uint64
 	Dir() string
 }
 
 // Answers gives all but the first n answers to this cloudlet's callers, and a channel that is closed when there are more.
 type Answers func(n uint64) (answers []call.Reply, next uint64, changed <-chan struct{})
 
-type message struct{ id, from, text string }
+type message struct {
+	id, from, text string
+	// sent is zero unless the gateway says when the network took the message.
+	sent time.Time
+}
 
 // gateway is what differs between Twilio and Kannel.
 type gateway interface {
@@ -69,6 +75,7 @@ type Desk struct {
 	secret  string
 	log     Log
 	answers Answers
+	backlog backlog
 	// sent is what sentFile holds. Only Run uses it.
 	sent []string
 	// replied has the last message of each sender that was replied to.
@@ -87,6 +94,9 @@ func New(settings config.SMS, log Log, answers Answers) *Desk {
 		d.gateway = twilio(settings)
 	}
 	d.replied, _ = lru.New[string, lastReply](keptSenders) // only a size below 1 fails
+	if hasRunBefore := log.Head() > 0; hasRunBefore {
+		d.backlog.interrupt()
+	}
 	return d
 }
 
@@ -97,6 +107,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = errors.New("the message lacks its ID or its sender; set the gateway up as in docs/sms.md")
 	}
 	told := &report.Report{ID: m.id, Reporter: d.reporterOf(m.from), Text: strings.ToValidUTF8(m.text, "\uFFFD"), Contact: m.from, Relayed: true}
+	told.Time = d.backlog.timeOf(m)
 	isEmpty := strings.TrimSpace(m.text) == ""
 	if err == nil && !isEmpty {
 		err = told.Validate(0)
@@ -110,6 +121,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		d.reply(w, d.unlessLately(m, emptyReply))
 	default:
 		if err := d.save(r.Context(), told); err != nil {
+			d.backlog.interrupt()
 			refuse(w, http.StatusServiceUnavailable, err)
 			return
 		}
@@ -125,11 +137,20 @@ func refuse(w http.ResponseWriter, status int, err error) {
 
 // save keeps both messages if a gateway has given two the same ID.
 func (d *Desk) save(ctx context.Context, told *report.Report) error {
-	_, _, err := d.log.Save(ctx, told, nil)
+	err := d.saveOnce(ctx, *told)
 	if errors.Is(err, store.ErrConflict) {
 		told.ID = fmt.Sprintf("%x", sha256.Sum256([]byte(told.ID+"\n"+told.Text)))
-		_, _, err = d.log.Save(ctx, told, nil)
+		err = d.saveOnce(ctx, *told)
 	}
+	return err
+}
+
+// saveOnce gives a retry the time with which it was first saved.
+func (d *Desk) saveOnce(ctx context.Context, told report.Report) error {
+	if first, err := d.log.Find(told.Reporter, told.ID); err == nil {
+		told.Time = first.Report.Time
+	}
+	_, _, err := d.log.Save(ctx, &told, nil)
 	return err
 }
 

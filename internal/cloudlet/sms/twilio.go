@@ -28,7 +28,7 @@ func (t twilio) read(r *http.Request) (message, error) {
 	if !slices.ContainsFunc(t.signedAddresses(), signs) {
 		return message{}, errForged
 	}
-	return message{r.PostForm.Get("MessageSid"), r.PostForm.Get("From"), r.PostForm.Get("Body")}, nil
+	return message{id: r.PostForm.Get("MessageSid"), from: r.PostForm.Get("From"), text: r.PostForm.Get("Body")}, nil
 }
 
 // signedAddresses gives the webhook's with and without its port, since Twilio signs either.
