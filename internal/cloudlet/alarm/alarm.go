@@ -92,7 +92,7 @@ type Alarm struct {
 	// scanning is held by the one session that reads the log, and guards the rest.
 	scanning sync.Mutex
 	callers  callers
-	unsent   unsent
+	history  history
 	// passed is how far the scan has come. A report that is read again lies before it.
 	passed uint64
 	// recallErr is why the callers could not be recalled at recallFailed.
@@ -117,6 +117,9 @@ type session struct {
 	// unsure lists, rising, the reports that are to be read again. doubts counts all that have been added.
 	unsure []uint64
 	doubts int
+	// stuck has those of them that have failed since stuckSince. Only the scan uses these two.
+	stuck      seqSet
+	stuckSince time.Time
 	// queued has a bit for each report that has been put in the queue.
 	queued seqSet
 	// batched has the reports of the last batch.
@@ -133,7 +136,7 @@ func New(o Options) *Alarm {
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]called{}, map[uint64]span{}, map[uint64]time.Time{}
-	a.unsent.bySender = map[uint64][]written{}
+	a.history.writers = map[uint64]writer{}
 	a.departures.left, a.departures.watched = seqSet{}, map[uint64]bool{}
 	a.complaints.Interval = time.Minute
 	return a

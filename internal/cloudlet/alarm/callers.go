@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/step/feature"
@@ -19,38 +20,56 @@ import (
 const (
 	// stampSlack allows for stamps that are a little out of order, at one cloudlet or between two.
 	stampSlack = 2 * time.Second
-	// Callers are kept for keptFor, so that a new link seldom needs them recalled.
+	// After an upgrade, the reports of keptFor are read again.
 	keptFor = 2 * call.FollowFor
 )
 
-const mostPleas = 8
+// No message ends the calls of a device that has more different pleas, or a call that repeats one more often.
+const mostPleas, mostRepeats = 8, 16
 
 // plea is what it takes to tell whether a message ends a call.
 type plea struct {
 	trouble feature.Trouble
 	places  []*feature.Phrase
+	// keys are those of the calls that make it, and old means that the last was over call.FollowFor ago.
+	keys []uint64
+	old  bool
 }
 
 func callerOfOne(got *reading) caller {
-	return caller{kinds: got.Kinds, pleas: []plea{{got.Trouble(), got.Phrases}}, first: got.Seq}
+	return caller{kinds: got.Kinds, pleas: []plea{{trouble: got.Trouble(), places: got.Phrases}}, first: got.Seq}
 }
 
-// endedBy reports whether a message plainly ends every one of a device's calls that it may be about.
-func (c *caller) endedBy(got *reading) bool {
-	if got.Over.Retracts() && (len(c.pleas) > 1 || c.wroteSince) {
-		return false // "Sorry, my mistake" may be of the last message alone.
-	}
-	ended := false
+// endedBy reports whether a message plainly ends every one of a device's recent calls that it may be about.
+// It returns the keys of all that it ends. Only the hubs know which calls share a row, and which are still open.
+func (c *caller) endedBy(got *reading) (keys []uint64, ended bool) {
+	recent := 0
 	for _, p := range c.pleas {
-		if got.Elsewhere(&feature.Features{Phrases: p.places}) {
-			continue
+		switch {
+		case got.Elsewhere(&feature.Features{Phrases: p.places}):
+		case p.old && got.Over.Retracts() && len(c.pleas) > 1:
+		case got.Ends(p.trouble):
+			keys, ended = append(keys, p.keys...), true
+		case !p.old:
+			return nil, false
 		}
-		if !got.Ends(p.trouble) {
-			return false
+		if !p.old {
+			recent++
 		}
-		ended = true
 	}
-	return ended && len(c.pleas) <= mostPleas
+	if got.Over.Retracts() && (recent > 1 || c.wroteSince) {
+		return nil, false // "Sorry, my mistake" may be of the last message alone.
+	}
+	slices.Sort(keys)
+	return keys, ended && len(c.pleas) <= mostPleas
+}
+
+// mayPrecedeACall reports whether a message that came after a device's calls may have been written before one of them.
+func (c *caller) mayPrecedeACall(got *reading) bool {
+	if sms.Brought(&got.Report) && got.Report.Time != "" {
+		return !got.claimed().After(c.lastClaimed)
+	}
+	return got.Report.Relayed && got.claimed().Before(c.lastClaimed)
 }
 
 // caller is a device that has called.
@@ -60,8 +79,10 @@ type caller struct {
 	pleas []plea
 	// first is the seq of its first call.
 	first uint64
-	// claimed is the earliest time that any of its calls gives, or else has.
-	claimed time.Time
+	// claimed is the earliest time that any of its calls gives, or else has, and lastClaimed the latest.
+	claimed, lastClaimed time.Time
+	// late means that its last call was over call.FollowFor ago.
+	late bool
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
 }
@@ -71,21 +92,40 @@ type called struct {
 	kinds feature.KindSet
 	first uint64
 	// These are in Unix microseconds: the times of its first and last call, and as in caller.
-	firstAt, last, claimed int64
-	pleas                  []loggedPlea
+	firstAt, last, claimed, lastClaimed int64
+	pleas                               []loggedPlea
 }
 
 // loggedPlea is where the log has a plea, and a hash that tells it from the caller's others.
-type loggedPlea struct{ seq, sum uint64 }
+type loggedPlea struct {
+	seq, sum uint64
+	keys     []uint64
+}
 
-func logged(got *reading) loggedPlea {
+// addPlea notes a call among a caller's pleas.
+func (c *called) addPlea(got *reading) {
+	sum := sumOf(got)
+	i := slices.IndexFunc(c.pleas, func(p loggedPlea) bool { return p.sum == sum })
+	if i < 0 {
+		if i = len(c.pleas); i > mostPleas {
+			return
+		}
+		c.pleas = append(c.pleas, loggedPlea{sum: sum})
+	}
+	p, key := &c.pleas[i], unread(&got.Saved).Key
+	if p.seq = max(p.seq, got.Seq); len(p.keys) < mostRepeats && !slices.Contains(p.keys, key) {
+		p.keys = append(p.keys, key)
+	}
+}
+
+func sumOf(got *reading) uint64 {
 	var sum maphash.Hash
 	sum.SetSeed(seed)
 	maphash.WriteComparable(&sum, got.Trouble())
 	for _, p := range got.Phrases {
 		maphash.WriteComparable(&sum, p.Text)
 	}
-	return loggedPlea{got.Seq, sum.Sum64()}
+	return sum.Sum64()
 }
 
 // callers are the devices that have called at this cloudlet, by SenderKey. Reading a report again changes nothing here.
@@ -95,8 +135,6 @@ type callers struct {
 	byKey map[uint64]called
 	// since, unless zero, is the time from which it has every call up to the report that is being read.
 	since time.Time
-	// pruneAt is the size at which it next forgets the oldest.
-	pruneAt int
 }
 
 func (c *callers) note(got *reading) {
@@ -104,17 +142,15 @@ func (c *callers) note(got *reading) {
 	if sender == 0 {
 		return
 	}
-	at, claimed, plea := got.Received.UnixMicro(), got.claimed().UnixMicro(), logged(got)
+	at, claimed := got.Received.UnixMicro(), got.claimed().UnixMicro()
 	known, there := c.byKey[sender]
 	if !there {
 		known = called{first: got.Seq, firstAt: at, last: at, claimed: claimed}
 	}
 	known.first, known.firstAt = min(known.first, got.Seq), min(known.firstAt, at)
 	known.last, known.claimed = max(known.last, at), min(known.claimed, claimed)
-	if len(known.pleas) <= mostPleas && !slices.ContainsFunc(known.pleas, func(p loggedPlea) bool { return p.sum == plea.sum }) {
-		known.pleas = append(known.pleas, plea)
-	}
-	known.kinds |= got.Kinds
+	known.addPlea(got)
+	known.kinds, known.lastClaimed = known.kinds|got.Kinds, max(known.lastClaimed, claimed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.byKey[sender] = known
@@ -133,52 +169,40 @@ func follows(word time.Time, calledMicros int64) bool {
 	return after >= 0 && after < call.FollowFor
 }
 
-// prune forgets those who called long before a time, whenever there are twice as many.
-func (c *callers) prune(now time.Time) {
-	if len(c.byKey) < c.pruneAt {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	oldest := now.Add(-keptFor)
-	maps.DeleteFunc(c.byKey, func(_ uint64, known called) bool { return known.last < oldest.UnixMicro() })
-	if !c.since.IsZero() && c.since.Before(oldest) {
-		c.since = oldest
-	}
-	c.pruneAt = 2*len(c.byKey) + remembered
-}
-
-// callerOf reports whether a report's sender has called within FollowFor before it, here or elsewhere.
+// callerOf reports whether a report's sender has ever called here before it, or within FollowFor elsewhere.
+// A known caller's words do not wait for a part of the log that cannot be read, but end nothing meanwhile.
 func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ error) {
 	sender := call.SenderKey(got.Report.Reporter)
 	if got.Report.Reporter == "" && got.Report.Contact == "" {
 		return caller{}, false, nil
 	}
-	if err := a.recall(r, got); err != nil {
-		return caller{}, false, err
-	}
-	from := got.Received.Add(-call.FollowFor)
+	doubt := errors.Join(a.recall(r, got), a.recallSender(r, got))
+	visits := a.visitors.wrote(sender, leadTime(&got.Saved))
 	kept, called := a.callers.byKey[sender]
 	isLater := kept.first < got.Seq
 	if got.Report.CarriedTo(a.Producer) { // its seq says only when it was imported
 		isLater = isLater && got.Received.UnixMicro() >= kept.firstAt
 	}
-	if called && isLater && kept.last > from.UnixMicro() {
-		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed)}
+	if called && isLater {
+		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed), lastClaimed: time.UnixMicro(kept.lastClaimed)}
+		known.late = !visits && got.Received.Sub(time.UnixMicro(kept.last)) >= call.FollowFor
 		var err error
-		if got.Over != nil {
-			known.pleas, err = a.readPleas(r, kept.pleas)
+		if got.Over != nil && doubt == nil {
+			known.pleas, err = a.readPleas(r, kept.pleas, got.Received)
 		}
 		if err == nil && got.Over.Retracts() {
 			known.wroteSince, err = a.wroteSinceCalling(r, got, known.first)
 		}
 		return known, true, err
 	}
-	return caller{}, a.visitors.wrote(sender, leadTime(&got.Saved)), nil
+	if visits {
+		return caller{}, true, nil
+	}
+	return caller{}, false, doubt
 }
 
 // readPleas returns none if one is damaged or lost. The message then travels at once, and ends nothing.
-func (a *Alarm) readPleas(r reader, kept []loggedPlea) (pleas []plea, _ error) {
+func (a *Alarm) readPleas(r reader, kept []loggedPlea, now time.Time) (pleas []plea, _ error) {
 	for _, p := range kept {
 		saved, err := a.reports.Get(p.seq)
 		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
@@ -186,9 +210,9 @@ func (a *Alarm) readPleas(r reader, kept []loggedPlea) (pleas []plea, _ error) {
 		} else if err != nil {
 			return nil, err
 		}
-		got := r.read(saved)
+		got := r.read(a.stamped(saved))
 		got.Danger = true // It was a call, whatever newer rules make of it.
-		pleas = append(pleas, plea{got.Trouble(), got.Phrases})
+		pleas = append(pleas, plea{got.Trouble(), got.Phrases, p.keys, now.Sub(got.Received) >= call.FollowFor})
 	}
 	return pleas, nil
 }
@@ -234,9 +258,6 @@ func (a *Alarm) recall(r reader, next *reading) error {
 		if got.Danger {
 			a.noteCall(r, got)
 			return
-		}
-		if next.Received.Sub(got.Received) <= call.LeadIn {
-			a.unsent.note(&got.Saved)
 		}
 		if fromForm(got) {
 			others = append(others, got)

@@ -128,8 +128,6 @@ func BenchmarkDaily(b *testing.B) {
 			}
 			q := queues[report.Producer]
 			q.precede(q.add(&c, newVoice, 0, report.Received), earlier)
-		} else {
-			a.unsent.note(&got.Saved)
 		}
 		send(report.Producer, report.Received)
 	}

@@ -1,10 +1,8 @@
 package alarm
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,37 +13,13 @@ import (
 // A word may be saved before the message that makes it matter: the second part of a text before its
 // plea, or a correction before its report. It then travels just ahead of that message.
 
-// mostEarlier is how many of a sender's last reports a call takes along.
+// mostEarlier is how many of those go ahead of a call. The rest follow it, so that it does not wait for them.
 const mostEarlier = usualRun
 
 // written is a report's place in the log, and its time.
 type written struct {
 	seq uint64
 	at  time.Time
-}
-
-// unsent has the last reports of each device that has written within a call.LeadIn, and had not called.
-type unsent struct {
-	bySender map[uint64][]written
-	// pruneAt is the size at which it next forgets the oldest.
-	pruneAt int
-}
-
-func (u *unsent) note(saved *store.Saved) {
-	sender := call.SenderKey(saved.Report.Reporter)
-	if sender == 0 {
-		return
-	}
-	if len(u.bySender) >= u.pruneAt {
-		oldest := saved.Received.Add(-time.Hour) // a new link may go back that far
-		maps.DeleteFunc(u.bySender, func(_ uint64, last []written) bool { return last[len(last)-1].at.Before(oldest) })
-		u.pruneAt = 2*len(u.bySender) + remembered
-	}
-	last := u.bySender[sender]
-	if i, there := slices.BinarySearchFunc(last, saved.Seq, func(w written, seq uint64) int { return cmp.Compare(w.seq, seq) }); !there {
-		last = slices.Insert(last, i, written{saved.Seq, leadTime(saved)})
-		u.bySender[sender] = last[max(len(last)-mostEarlier, 0):]
-	}
 }
 
 // leadTime is the time by which a report may lead up to a call. One that an earlier release saved leads up
@@ -86,12 +60,7 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 
 func (a *Alarm) seqsBefore(r reader, got *reading, w *word) (seqs []uint64, err error) {
 	if sender := call.SenderKey(got.Report.Reporter); w.says == call.Danger && sender != 0 {
-		err = a.recall(r, got)
-		for _, earlier := range a.unsent.bySender[sender] {
-			if got.Received.Sub(earlier.at) < call.LeadIn {
-				seqs = append(seqs, earlier.seq)
-			}
-		}
+		seqs, err = a.leadIn(r, got)
 	}
 	if overtaken := got.Report.Replaced; overtaken && a.held == nil {
 		versions, versionsErr := a.Log.Versions(got.Saved)
@@ -104,6 +73,50 @@ func (a *Alarm) seqsBefore(r reader, got *reading, w *word) (seqs []uint64, err 
 	}
 	slices.Sort(seqs)
 	return slices.DeleteFunc(slices.Compact(seqs), func(seq uint64) bool { return seq >= got.Seq }), err
+}
+
+// leadIn returns the seqs before a call of all that its sender wrote from call.LeadIn before it on, back to a call that took the rest along.
+// A call that was carried here may be older than any of them.
+func (a *Alarm) leadIn(r reader, plea *reading) (seqs []uint64, failed error) {
+	if err := a.history.reach(a.reports, plea.Seq); err != nil {
+		return nil, err
+	}
+	from := plea.Received.Add(-call.LeadIn)
+	for seq := range a.history.before(plea.Seq) {
+		saved, err := a.reports.Get(seq)
+		if err != nil {
+			failed = err
+			continue
+		}
+		if savedBefore(&saved, from) {
+			break
+		}
+		earlier := r.read(a.stamped(saved))
+		if earlier.Danger && !earlier.Received.After(plea.Received) {
+			break
+		}
+		if !earlier.Danger && leadTime(&earlier.Saved).After(from) {
+			seqs = append(seqs, seq)
+		}
+	}
+	return seqs, errors.Join(failed, a.history.doubt(plea.Seq))
+}
+
+// queueEarlier puts in line the words that go with the message at a seq. Its item is nil if the hubs have it. It needs the session's lock.
+func (s *session) queueEarlier(seq uint64, it *item, words []*item) {
+	// A correction goes again, since it may have gone without what it corrects.
+	isQueued := func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }
+	oldest := max(len(words)-mostEarlier, 0)
+	s.queue.trail(seq, slices.DeleteFunc(words[:oldest:oldest], isQueued))
+	if it != nil {
+		s.queue.precede(it, slices.DeleteFunc(words[oldest:], isQueued))
+	}
+	if seq > s.told {
+		s.queue.await(seq)
+	}
+	if it == nil {
+		s.queue.settle([]uint64{seq})
+	}
 }
 
 // leadingWord returns what a report says that was written just before its sender's call. It is nil for one that only changes photos.

@@ -76,6 +76,8 @@ type item struct {
 	// due is when it could first be sent.
 	due  time.Time
 	fold *fold
+	// trails is the seq of the call that an earlier word follows, or 0.
+	trails uint64
 }
 
 // fold is what an item stands for beside itself.
@@ -107,10 +109,12 @@ type queue struct {
 	// open lists, rising, the reports that the hubs lack, but for those in done.
 	open []uint64
 	done map[uint64]bool
+	// trailing counts the items that trail each call.
+	trailing map[uint64]int
 }
 
 func newQueue(epoch time.Duration) *queue {
-	q := &queue{linger: min(epoch, longestLinger), folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}}
+	q := &queue{linger: min(epoch, longestLinger), folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}, trailing: map[uint64]int{}}
 	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil) // fails only for a size below one
 	return q
 }
@@ -225,6 +229,15 @@ func (q *queue) precede(it *item, words []*item) {
 	q.turns[it.turn] = slices.Insert(line, at, words...)
 }
 
+// trail puts some words in line behind the call at a seq. The cursor stays before that until they have gone.
+func (q *queue) trail(seq uint64, words []*item) {
+	for i, word := range words {
+		word.trails, word.turn = seq, min(chatTurn+i/usualRun, lastTurn)
+		q.turns[word.turn] = append(q.turns[word.turn], word)
+		q.trailing[seq]++
+	}
+}
+
 // turnOf returns the line for a message that has so many before it in its sender's run.
 func (q *queue) turnOf(c *call.Call, before int) int {
 	turn := before
@@ -307,6 +320,9 @@ func (q *queue) take(longRuns bool) (it *item, longRun bool) {
 			continue
 		}
 		it, line[0], q.turns[turn] = line[0], nil, line[1:]
+		if q.trailing[it.trails]--; q.trailing[it.trails] <= 0 {
+			delete(q.trailing, it.trails)
+		}
 		authors := []uint64{it.author}
 		if it.fold != nil {
 			authors = it.fold.authors
@@ -336,7 +352,7 @@ func (q *queue) settle(seqs []uint64) uint64 {
 		}
 	}
 	for ; len(q.open) > 0; q.open = q.open[1:] {
-		if !q.done[q.open[0]] {
+		if !q.done[q.open[0]] || q.trailing[q.open[0]] > 0 {
 			return q.open[0]
 		}
 		delete(q.done, q.open[0])

@@ -75,6 +75,7 @@ func (r reader) read(saved store.Saved) *reading {
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
+	c.Late, c.Ends = w.late, w.ends
 	if c.Stray = w.stray; w.corrects == 0 {
 		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)
 	}

@@ -38,13 +38,13 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 			continue
 		}
 		through, r := min(position.Head, from+scanChunk), a.reader()
-		err := a.reports.Scan(from, through, func(saved store.Saved) error {
+		err := scanPastDamage(a.reports, from, through, func(saved store.Saved) error {
 			if a.consider(s, r, saved) != nil {
 				s.readAgain(saved.Seq) // the calls behind it do not wait
 			}
 			from = saved.Seq
 			return ctx.Err()
-		})
+		}, func(damaged uint64) { s.readAgain(damaged) })
 		if err == nil {
 			from = through
 		}
@@ -77,17 +77,15 @@ func (s *session) readAgain(seqs ...uint64) {
 }
 
 // catchUp considers the unsure reports that the scan has passed, and reports whether it could read them.
+// One that fails holds up no other, and rests for a retryPause.
 func (a *Alarm) catchUp(s *session, scanned uint64) bool {
-	for {
-		s.mu.Lock()
-		var seq uint64
-		if len(s.unsure) > 0 {
-			seq = s.unsure[0]
-		}
-		doubts := s.doubts
-		s.mu.Unlock()
-		if seq == 0 || seq > scanned {
-			return true
+	if time.Since(s.stuckSince) >= retryPause {
+		s.stuck, s.stuckSince = seqSet{}, time.Now()
+	}
+	for from := uint64(0); ; {
+		seq, doubts := s.nextUnsure(from)
+		if from = seq; seq == 0 || seq > scanned {
+			return len(s.stuck) == 0
 		}
 		saved, err := a.reports.Get(seq)
 		if err == nil {
@@ -95,15 +93,31 @@ func (a *Alarm) catchUp(s *session, scanned uint64) bool {
 		}
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			a.complaints.Do(func() { slog.Error("cannot tell whether a report follows a call", "seq", seq, "error", err) })
-			return false
+			s.stuck.add(seq)
+			continue
 		}
 		s.mu.Lock()
 		if heardNothingNew := s.doubts == doubts; heardNothingNew {
+			i, _ := slices.BinarySearch(s.unsure, seq)
+			copy(s.unsure[1:], s.unsure[:i]) // only stuck ones are before it
 			s.unsure = s.unsure[1:]
 		}
 		s.mu.Unlock()
 		signal(s.found)
 	}
+}
+
+// nextUnsure returns the first unsure report from a seq on that is not stuck, or 0, and the session's doubts.
+func (s *session) nextUnsure(from uint64) (seq uint64, doubts int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, _ := slices.BinarySearch(s.unsure, from)
+	for _, seq := range s.unsure[i:] {
+		if !s.stuck.has(seq) {
+			return seq, s.doubts
+		}
+	}
+	return 0, s.doubts
 }
 
 // consider queues a report if it is a call, or a later word, that the hubs lack.
@@ -113,11 +127,18 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	got := r.read(a.stamped(saved))
 	if got.Danger {
-		a.callers.prune(got.Received)
 		a.noteCall(r, got)
 	}
-	_, done := slices.BinarySearch(s.cursor.Done, saved.Seq)
-	if done || saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
+	if saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
+		return nil
+	}
+	if _, done := slices.BinarySearch(s.cursor.Done, saved.Seq); done {
+		if got.Danger { // the words that trail it may not have come
+			earlier := a.wordsBefore(r, got, &word{says: call.Danger})
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.queueEarlier(got.Seq, nil, earlier)
+		}
 		return nil
 	}
 	w, err := a.wordOf(r, got)
@@ -125,7 +146,6 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
 	if w == nil {
-		a.unsent.note(&got.Saved)
 		return err
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
@@ -145,11 +165,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if it.fold == nil && it.turn < longRunTurn {
 		s.expect(hasteOf(got, &c, w), time.Now())
 	}
-	// A correction goes again, since it may have gone without what it corrects.
-	s.queue.precede(it, slices.DeleteFunc(earlier, func(word *item) bool { return !s.queueOnce(word.seq) && word.corrects == 0 }))
-	if c.Seq > s.told {
-		s.queue.await(c.Seq)
-	}
+	s.queueEarlier(c.Seq, it, earlier)
 	return nil
 }
 

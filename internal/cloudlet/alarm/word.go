@@ -16,7 +16,8 @@ type word struct {
 	// corrects is the key of the message that it replaces, or 0.
 	corrects uint64
 	// These are those of a call.Call.
-	aside, unrelated, bare, reports, stray bool
+	aside, unrelated, bare, reports, stray, late bool
+	ends                                         []uint64
 	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.
 	offSubject bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
@@ -39,7 +40,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	// "Please call us" adds to a call, if there is one. On a form, which tablets share, it may be the next household's.
 	readAsPlea := got.Danger && !got.Report.Danger && !got.Report.IsCorrection()
 	if readAsPlea && !fromForm(got) && isBare(got) {
-		if known, called, err := a.callerOf(r, got); err == nil && called {
+		if known, called, err := a.callerOf(r, got); err == nil && called && !known.late {
 			w.visiting = known.first == 0
 			return r.wordOnCall(w, got, known, false), nil
 		}
@@ -58,12 +59,12 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return r.wordOnCorrected(w, got, replaced.call), nil
 	}
 	known, called, err := a.callerOf(r, got)
-	if err != nil {
+	if err != nil && !r.mayHideAPlea(got) {
 		return nil, err
 	}
 	w.stray = !called && !a.returnsUnderNewName(r, got)
-	if w.stray && mayHideAPlea(got) {
-		return &word{says: call.FollowUp, corrects: w.corrects, unread: got.Report.Contact == ""}, nil // with a contact it is listed among the calls
+	if w.stray && (a.history.followsUnread(got) && !got.Report.Withdraws || r.mayHideAPlea(got)) {
+		return &word{says: call.FollowUp, corrects: w.corrects, bare: isBare(got) && !r.mayHideAPlea(got), unread: got.Report.Contact == ""}, nil // with a contact it is listed among the calls
 	}
 	if w.stray && !replaced.elsewhere {
 		return nil, nil
@@ -72,13 +73,13 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if takesBackOther {
 		return nil, nil
 	}
-	w.visiting = known.first == 0
+	w.visiting, w.late = known.first == 0, known.late && !r.mayHideAPlea(got) && !a.history.followsUnread(got)
 	return r.wordOnCall(w, got, known, false), nil
 }
 
-// mayHideAPlea reports whether the reader has made nothing of a text, for want of its language.
-func mayHideAPlea(got *reading) bool {
-	return got.Unread && (got.Kinds == 0 || got.Guessed || got.Tagged) && !got.muted
+// mayHideAPlea reports whether the reader lacks a text's language. A word or two that it knows, such as "gas", say nothing of the rest.
+func (r reader) mayHideAPlea(got *reading) bool {
+	return !got.muted && (got.Unread || r.Extractor.MayBeForeign(got.Report.Text))
 }
 
 // wordOnCorrected completes the word of a report that is no call itself, and corrects one.
@@ -106,11 +107,12 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	trouble := r.trouble(got)
 	aboutAnotherReport := got.Report.IsCorrection() && !corrects
 	w.predates = got.Report.Relayed && got.claimed().Before(known.claimed)
+	keys, ended := known.endedBy(got)
 	switch {
 	case got.Report.Withdraws:
 		w.says = call.TakenBack
-	case !aboutAnotherReport && known.endedBy(got) && !w.predates:
-		w.says = call.AllClear
+	case !aboutAnotherReport && ended && !known.mayPrecedeACall(got):
+		w.says, w.ends = call.AllClear, keys
 	case !corrects:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0

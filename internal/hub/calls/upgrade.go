@@ -95,6 +95,10 @@ func (u upgrade) addUnderOldKey(m *scene.Message) {
 		}
 	}
 	m.Key, m.Corrects = u.keptUnder(m.Key), u.keptUnder(m.Corrects)
+	m.Ends = slices.Clone(m.Ends)
+	for i, key := range m.Ends {
+		m.Ends[i] = u.keptUnder(key)
+	}
 	if m.Formerly != 0 && !u.message(m.Corrects).hasCome() && u.message(m.Formerly).hasCome() {
 		m.Corrects = m.Formerly
 	}

@@ -52,6 +52,10 @@ type Call struct {
 	CorrectsID ShortID `json:"corrects_id,omitempty"`
 	// Stray means that it travels only because the report that it corrects may be a call at another cloudlet.
 	Stray bool `json:"stray,omitempty"`
+	// Late means that a later word came over FollowFor after its sender's last call. It matters only while a row of theirs is open.
+	Late bool `json:"late,omitempty"`
+	// Ends has the Key of each call that its cloudlet found an all-clear to end. A correction has none, nor has an earlier release's all-clear.
+	Ends []uint64 `json:"ends,omitempty"`
 	// Only the entries of format 5 have these. Formerly is the key that the corrected call had in format 4, and
 	// Likeness is a hash of the report's content, by which an imported copy was known.
 	Formerly uint64 `json:"formerly,omitempty"`
@@ -107,7 +111,8 @@ type Call struct {
 // Witnesses returns the origins of a crowd's calls that travelled only as a count.
 func (c *Call) Witnesses() []report.OriginID { return slices.Concat(c.Named, c.Nameless) }
 
-// All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it.
+// All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it,
+// and at the call's own cloudlet for as long as its row is open.
 // The parts of one text, and a phone's queued messages, can come in any order.
 const (
 	LeadIn    = 5 * time.Minute

@@ -44,6 +44,8 @@ const (
 	strayBit
 	correctsIDBit
 	personalBit
+	lateBit
+	endsBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -146,6 +148,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
+		c.Late, len(c.Ends) > 0,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -186,6 +189,12 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 	if c.Event != 0 {
 		choice(f, eventField, c.Event)
 	}
+	if flags&endsBit != 0 {
+		w.Len(len(c.Ends))
+		for _, key := range c.Ends {
+			w.Fixed64(key)
+		}
+	}
 	if flags&foldedBit != 0 {
 		w.Len(c.More)
 		w.Len(c.Others)
@@ -201,7 +210,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*personalBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*endsBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
@@ -249,6 +258,11 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	}
 	if flags&eventBit != 0 {
 		c.Event = choice(f, eventField, 0)
+	}
+	if c.Late = flags&lateBit != 0; flags&endsBit != 0 {
+		for range r.Len() {
+			c.Ends = append(c.Ends, r.Fixed64())
+		}
 	}
 	if flags&foldedBit != 0 {
 		c.More, c.Others = int(r.UintUpTo(math.MaxInt32)), int(r.UintUpTo(math.MaxInt32))

@@ -97,12 +97,18 @@ func (s *sorter) restates(v *version) bool {
 // rowWithoutCall returns the row for a word whose sender has made no call.
 func (s *sorter) rowWithoutCall(v *version) *draft {
 	fits := func(h *household) bool {
-		return !h.lacks(v) && !h.differs(v) && (h.Kind != call.UnreadKind || v.Kind == h.Kind)
+		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && (h.Kind != call.UnreadKind || v.Kind == h.Kind)
 	}
 	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
 		s.doubt = s.begin(v, call.Apart)
 	}
 	return s.doubt
+}
+
+// isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
+func (h *household) isPlacedBy(v *version) bool {
+	sameHands := !fromForm(v) && (h.Kind == call.UnreadKind || sameContact(h.Contact, v.Contact))
+	return v.Bare && sameHands && h.House == "" && h.draft.Follows == 0
 }
 
 func (d *draft) noteFollower(follower *draft) {

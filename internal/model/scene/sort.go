@@ -65,11 +65,13 @@ func Sort(sender uint64, messages []*Message) (parts []Part) {
 
 func partsOf(sender uint64, messages []*Message) []Part {
 	s := &sorter{sender: sender, byHouse: map[string]*draft{}, byRow: map[uint64]*draft{}}
-	for _, v := range inOrder(withoutIdleCounts(sender, messages)) {
+	ordered := inOrder(withoutIdleCounts(sender, messages))
+	for i, v := range ordered {
 		v.Crowd = v.Crowd && v.Says == call.Danger
 		switch {
 		case v.Says == call.Danger:
 			s.takeCall(v)
+		case s.isIdle(v, ordered[i+1:]):
 		case len(s.called) == 0 && sender != 0 && !v.Fixed:
 			s.uncalled = append(s.uncalled, v)
 		default:
@@ -139,7 +141,7 @@ func (s *sorter) take(v *version) {
 	case d == nil:
 		as = call.Apart
 		d, plain = s.rowWithoutCall(v), true
-	case says == call.AllClear && (!plain || d.judgedInPart(v)):
+	case says == call.AllClear && (!plain || d.judgedInPart(v) || d.outlasts(v)):
 		v.Says, plain = call.FollowUp, false
 	}
 	if corrected != nil && corrected.Says != call.Danger && !v.Fixed {
@@ -241,6 +243,36 @@ func (d *draft) hear(v, corrected *version, plain bool) {
 // judgedInPart reports whether the cloudlet that took a message for an all-clear lacks some of what its device has said in a row.
 func (d *draft) judgedInPart(v *version) bool {
 	return v.Corrects == 0 && !d.shared() && (d.roamed || v.Home() != d.first.Home())
+}
+
+// outlasts reports whether a row has a standing call that an all-clear does not end. Its cloudlet
+// may have lacked that call, or have taken it for another household's.
+func (d *draft) outlasts(allClear *version) bool {
+	return len(allClear.Ends) > 0 && slices.ContainsFunc(d.messages, func(v *version) bool {
+		if v.home != d || !v.upholds || v.replaced {
+			return false
+		}
+		for v.Says != call.Danger {
+			v = v.previous
+		}
+		return !slices.Contains(allClear.Ends, v.Key)
+	})
+}
+
+// isIdle reports whether a word comes long after all of its sender's rows were closed, and leads up to no call among those that follow it.
+func (s *sorter) isIdle(v *version, following []*version) bool {
+	correctsShown := v.previous != nil && v.previous.home != nil
+	if !v.Late || correctsShown || len(v.Marks) > 0 || len(s.called) == 0 {
+		return false
+	}
+	for _, next := range following {
+		if next.Received.Sub(v.Received) >= call.LeadIn {
+			break
+		} else if next.Says == call.Danger {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.drafts, func(d *draft) bool { return !d.longOver(v) })
 }
 
 // saysOver reports whether a message that is plainly about a row says that its sender's danger there is over.
