@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"slices"
+	"sort"
+	"time"
 
 	"crest/internal/base/packed"
 	"crest/internal/model/geo"
@@ -65,26 +67,36 @@ func (l *Ledger) story(m *memory) *incident.Story {
 // tell goes by the catalog that rankings show, since a merge or split that only a Learn has made is not announced yet.
 func (l *Ledger) tell(m *memory) incident.Story {
 	known, inForce := l.catalogOf(m)
-	newest, lapsed, overlay, describer := m.newest().rules, m.lapsed(known), known.Overlay(), known.Describer(inForce)
+	newest, overlay, describer := m.newest().rules, known.Overlay(), known.Describer(inForce)
 	s := incident.Story{Edition: uint64(len(m.published)+len(m.editions)) + m.rebornAfter}
-	s.Changes, s.Settings = m.changes, newest.Settings
+	s.Changes, s.Closings, s.BordersFrom = m.changes, incident.ClosingsOf(newest), m.bordersFrom()
+	published := m.published
+	s.AnnouncedAt = func(place int) time.Time {
+		return published[sort.Search(len(published), func(i int) bool { return int(published[i].Announced) > place })].At.UTC()
+	}
 	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
 	s.HomeOf = func(in incident.Incident) string {
 		if d, described := describer.Describe(numberOf(in.ID)); described {
 			return d.District
+		} else if in.About == nil {
+			return in.District
 		} else if at := in.About.Location; at != nil {
 			return newest.Districts.HomeOf(geo.FromDegrees(at.Lat, at.Lon))
 		}
 		return in.About.District
 	}
-	for _, ruling := range newest.InForce() {
-		if ruling.Action.Closes() && !lapsed[ruling.Seq] {
-			s.Closings = append(s.Closings, ruling)
-		}
-	}
 	return s
 }
 
+// bordersFrom returns the first epoch of the districts that the latest Learn followed, or 0 if there were never others.
+func (m *memory) bordersFrom() int64 {
+	for i := m.headEdition; i > 0; i-- {
+		if m.editions[i].rules.Districts != m.editions[i-1].rules.Districts {
+			return m.editions[i].from
+		}
+	}
+	return 0
+}
 func (m *memory) decideHandling(c handleCommand) (effect, error) {
 	if handlings := m.incidents.handlings; c.Known != nil {
 		for _, later := range handlings.From(min(*c.Known, handlings.Len())) {

@@ -9,7 +9,6 @@ import (
 
 	"crest/internal/base/packed"
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 )
 
 // Book gives what Record.All would, without going through the whole record: a state's month has a third of a million incidents.
@@ -22,7 +21,7 @@ type Book struct {
 
 	// told is the last Story, and closings are its own, by their first events.
 	told     Story
-	closings map[string][]rules.Ruling
+	closings map[string][]Closing
 }
 
 // notes is the part of a Book that does not grow with every event.
@@ -37,20 +36,26 @@ type notes struct {
 	Pins map[int32]int64
 	// Unranked are the events that only a handling has made incidents.
 	Unranked map[int32]bool
-	// Closed has the events of each closing that has been followed, by its Seq.
-	Closed map[uint64][]string
+	Returns  map[int32][]comeback
+	// LastRuling is the Seq of the last closing, or undo of one, that has been followed.
+	LastRuling uint64
+	// BordersFrom is that of the last Story.
+	BordersFrom int64
 }
 
-// Story is all of a Record but the Sightings. Its Handlings and Changes only grow.
+// Story is all of a Record but the Sightings. Its Handlings, Changes and Closings only grow.
 type Story struct {
 	Handlings packed.List[Handling]
 	Changes   packed.List[ranking.Change]
-	Closings  []rules.Ruling
-	Settings  rules.Settings
-	PresentID func(event string) string
+	Closings  []Closing
+	// AnnouncedAt returns when the change at a place in Changes was published.
+	AnnouncedAt func(place int) time.Time
+	PresentID   func(event string) string
 	// Edition rises whenever the Closings, or an answer of PresentID or HomeOf, may have changed.
 	Edition uint64
-	// HomeOf gives the district of an incident that was never ranked.
+	// BordersFrom is the first epoch of the districts in force.
+	BordersFrom int64
+	// HomeOf gives the district of an incident that has not been ranked since then.
 	HomeOf func(Incident) string
 }
 
@@ -91,7 +96,7 @@ func (b *Book) follow(s *Story) {
 		}
 		for _, c := range s.Changes.From(len(b.changes)) {
 			var related []string
-			if c.Type == ranking.Merge || c.Type == ranking.Split {
+			if c.Type == ranking.Merge || divides(c) || endsClosing(c) {
 				related = slices.Concat(c.From, c.To)
 			}
 			b.changes.add(&b.join(related...).lastChange)
@@ -116,22 +121,26 @@ func (b *Book) follow(s *Story) {
 	b.Stale = map[int32]bool{}
 }
 
-// followEdition looks again at what can change unannounced: closings, and events that were never ranked.
+// followEdition looks again at what can change unannounced: closings, borders, and events that were never ranked.
 func (b *Book) followEdition() {
-	closed := map[uint64][]string{}
-	b.closings = map[string][]rules.Ruling{}
+	followed := b.LastRuling
+	b.closings = map[string][]Closing{}
 	for _, c := range b.told.Closings {
-		closed[c.Seq], b.closings[c.Events[0]] = c.Events, append(b.closings[c.Events[0]], c)
-		if b.Closed[c.Seq] == nil {
+		last := c.Seq
+		for _, undo := range c.Undos {
+			last = undo.Seq
+		}
+		if b.closings[c.Events[0]] = append(b.closings[c.Events[0]], c); last > followed {
 			b.join(c.Events...)
 		}
+		b.LastRuling = max(b.LastRuling, last)
 	}
-	for seq, events := range b.Closed {
-		if closed[seq] == nil {
-			b.join(events...)
+	if b.BordersFrom != b.told.BordersFrom {
+		b.BordersFrom = b.told.BordersFrom
+		for n := range b.events {
+			b.Stale[int32(n)] = true
 		}
 	}
-	b.Closed = closed
 	maps.Copy(b.Stale, b.Unranked)
 }
 
@@ -144,10 +153,13 @@ func (b *Book) rework(family []int32) {
 	for _, in := range b.incidentsOf(family) {
 		n := b.number(in.Events[0])
 		if b.events[n].status = codeOf(in.Status); in.Pinned {
-			b.events[n].pinned, b.Pins[n] = true, nanos(in.pinnedAt())
+			b.events[n].pinned, b.Pins[n] = true, nanos(in.pinnedAt)
 		}
 		if b.events[n].step == 0 {
 			b.Unranked[n] = true
+		}
+		if b.Unranked[n] || in.LastEpoch < b.BordersFrom {
+			in.District = b.Homes.List[b.events[n].home]
 			b.events[n].home = uint16(b.Homes.add(b.told.HomeOf(in)))
 		}
 	}
@@ -155,24 +167,21 @@ func (b *Book) rework(family []int32) {
 
 // incidentsOf is Record.All for a family's part of the record.
 func (b *Book) incidentsOf(family []int32) []Incident {
-	r := Record{Sightings: make(map[string]Sighting, len(family)), Settings: b.told.Settings, PresentID: b.told.PresentID}
+	r := Record{Sightings: make(map[string]Sighting, len(family)), PresentID: b.told.PresentID}
 	var handlings, changes []int
 	for _, n := range family {
 		e, id := &b.events[n], b.idOf(n)
 		if r.Closings = append(r.Closings, b.closings[id]...); e.step > 0 {
-			r.Sightings[id] = e.Sighting
+			r.Sightings[id] = b.sightingOf(n)
 		}
 		handlings, changes = b.handlings.appendChain(handlings, e.lastHandling), b.changes.appendChain(changes, e.lastChange)
 	}
-	slices.SortFunc(r.Closings, func(a, b rules.Ruling) int { return cmp.Compare(a.Seq, b.Seq) })
-	r.Handlings, r.Changes = inOrder(b.told.Handlings, handlings), inOrder(b.told.Changes, changes)
-	return r.All()
-}
-
-func inOrder[T any](list packed.List[T], places []int) (items []T) {
-	slices.Sort(places)
-	for _, i := range places {
-		items = append(items, list.At(i))
+	slices.SortFunc(r.Closings, func(a, b Closing) int { return cmp.Compare(a.Seq, b.Seq) })
+	for _, i := range slices.Sorted(slices.Values(handlings)) {
+		r.Handlings = append(r.Handlings, b.told.Handlings.At(i))
 	}
-	return items
+	for _, i := range slices.Sorted(slices.Values(changes)) {
+		r.Changes = append(r.Changes, Announcement{b.told.Changes.At(i), b.told.AnnouncedAt(i)})
+	}
+	return r.All()
 }

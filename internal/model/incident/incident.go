@@ -1,6 +1,7 @@
 // Package incident keeps each event that was ever ranked or pinned, and each responder's report, in sight until a person closes it.
 //
 // An incident is a function of the hubs' record, so it follows merges and splits, and their undoing. In doubt, it is open.
+// Its history is a set of steps that only grows, and only a person closes it. replay.go has the rules.
 package incident
 
 import (
@@ -66,49 +67,91 @@ const ReportPrefix = "R-"
 // IsReport reports whether an ID is that of a responder's report.
 func IsReport(id string) bool { return strings.HasPrefix(id, ReportPrefix) }
 
-// What a step of a history is, unless it is a closing ruling's action.
+// What a step of a history is, unless it is the action of a closing or of its undo.
 const (
 	Ranked   = "ranked"
 	Returned = "returned"
 	Handled  = "handled"
+	Merged   = "merged"
+	Parted   = "parted"
+	Lapsed   = "lapsed"
 )
 
 // Step is a part of an incident's history.
 type Step struct {
+	// ID is the same in every history that has the step.
+	ID   string `json:"id"`
 	What string `json:"what"`
 	Handling
+	inherited bool
 }
 
 // Sighting says when an event was in a ranking.
 type Sighting struct {
-	// These are in Unix nanoseconds. returned, unless zero, is when it last came back after a whole window, and so with only new reports.
-	first, returned int64
-	lastEpoch       int64
+	span
+	returns []comeback
 }
+
+// span is the part of a Sighting that has a fixed size. first is in Unix nanoseconds.
+type span struct{ first, lastEpoch int64 }
+
+// comeback is a ranking that listed an event after a whole window, and so with only new reports. At is in Unix nanoseconds.
+type comeback struct{ Epoch, At int64 }
 
 // And returns the sighting after a ranking of an epoch has listed the event.
 func (s Sighting) And(epoch int64, published time.Time, window int) Sighting {
-	return s.and(epoch, nanos(published), window)
-}
-
-func (s Sighting) and(epoch, published int64, window int) Sighting {
 	if s.first == 0 {
-		s.first = published
+		s.first = nanos(published)
 	} else if window != rules.WindowAll && epoch-s.lastEpoch > int64(window) {
-		s.returned = published
+		s.returns = append(slices.Clip(s.returns), comeback{epoch, nanos(published)})
 	}
 	s.lastEpoch = max(s.lastEpoch, epoch)
 	return s
+}
+
+// Closing is a ruling that resolves an event or marks it false, whether or not it still holds.
+type Closing struct {
+	rules.Ruling
+	// Undos are those of it, and of each other.
+	Undos []Turn
+}
+
+// Turn is a ruling, and whether it leaves a Closing in force.
+type Turn struct {
+	rules.Ruling
+	InForce bool
+}
+
+// ClosingsOf returns all that were ever made.
+func ClosingsOf(r *rules.Rules) (all []Closing) {
+	places, chains := map[uint64]int{}, map[uint64][]rules.Ruling{}
+	for _, ruling := range r.Rulings {
+		first := r.Original(ruling)
+		if !first.Action.Closes() {
+			continue
+		}
+		if chains[first.Seq] = append(chains[first.Seq], ruling); first.Seq == ruling.Seq {
+			places[first.Seq], all = len(all), append(all, Closing{Ruling: ruling})
+			continue
+		}
+		chain, c := rules.Rules{Rulings: chains[first.Seq]}, &all[places[first.Seq]]
+		c.Undos = append(c.Undos, Turn{ruling, chain.InForce()[0].Seq == first.Seq})
+	}
+	return all
+}
+
+// Announcement is a change, and when its ranking was published.
+type Announcement struct {
+	ranking.Change
+	At time.Time
 }
 
 // Record is what incidents are made from.
 type Record struct {
 	Sightings map[string]Sighting
 	Handlings []Handling
-	// Closings are the rulings that resolve an event or mark it false, and still hold.
-	Closings []rules.Ruling
-	Changes  []ranking.Change
-	Settings rules.Settings
+	Closings  []Closing
+	Changes   []Announcement
 	// PresentID follows an event's merges.
 	PresentID func(event string) string
 }
@@ -126,18 +169,20 @@ type Incident struct {
 	FirstRanked time.Time `json:"first_ranked"`
 	LastEpoch   int64     `json:"last_epoch"`
 	About       *Subject  `json:"-"`
-	// District is its home when it was last ranked. Only a Book gives it.
+	// District is its home among the districts in force. Only a Book gives it.
 	District string `json:"district,omitempty"`
 	// Events are its parts, the last ranked first.
 	Events []string `json:"events"`
 	// Version is the length of its History, which has the oldest step first.
 	Version int    `json:"version"`
 	History []Step `json:"history,omitempty"`
+	// pinnedAt is zero unless it is pinned.
+	pinnedAt time.Time
 }
 
 // All returns the incidents, the pinned ones first, and then the last ranked.
 func (r *Record) All() (all []Incident) {
-	parts, steps, events := map[string][]string{}, r.steps(), slices.Collect(maps.Keys(r.Sightings))
+	parts, replayed, events := map[string][]string{}, r.replay(), slices.Collect(maps.Keys(r.Sightings))
 	for _, h := range r.Handlings {
 		if h.About != nil {
 			events = append(events, h.Events...)
@@ -157,133 +202,35 @@ func (r *Record) All() (all []Incident) {
 		}
 	}
 	for i := range all {
-		all[i].sumUp(parts[all[i].ID], steps)
+		all[i].sumUp(parts[all[i].ID], replayed)
 	}
-	slices.SortStableFunc(all, func(a, b Incident) int { return b.pinnedAt().Compare(a.pinnedAt()) })
+	slices.SortStableFunc(all, func(a, b Incident) int { return b.pinnedAt.Compare(a.pinnedAt) })
 	return all
 }
 
 func compareIDs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
-// pinnedAt is zero unless it is pinned.
-func (in *Incident) pinnedAt() (at time.Time) {
-	for _, step := range in.History {
-		if in.Pinned && step.Pinned != nil {
-			at = step.At
-		}
+func (in *Incident) sumUp(events []string, p *replay) {
+	sum, steps, wholes := p.sumOf(events), history{}, map[string]bool{}
+	in.Events, in.Status, in.Verified, in.About, in.FirstRanked = events, sum.given, sum.verified, sum.about, sum.first.At
+	if sum.owner != nil {
+		in.Owner = *sum.owner.Owner
 	}
-	return at
-}
-
-// sumUp gives an incident the status of its least advanced part, and the last owner and ticket of any. It is pinned or verified if any part is.
-func (in *Incident) sumUp(events []string, steps map[string][]*Step) {
-	var history []*Step
-	in.Events, in.Status = events, Closed
+	if sum.ticket != nil {
+		in.Ticket = *sum.ticket.Ticket
+	}
+	if sum.pin != nil {
+		in.Pinned, in.pinnedAt = true, sum.pin.At
+	}
 	for _, event := range events {
-		status, pinned, verified := Open, new(false), new(false)
-		for _, step := range steps[event] {
-			pinned, verified = cmp.Or(step.Pinned, pinned), cmp.Or(step.Verified, verified)
-			if status = cmp.Or(step.Status, status); !slices.Contains(history, step) {
-				history = append(history, step)
-			}
-		}
-		in.Pinned, in.Verified = in.Pinned || *pinned, in.Verified || *verified
-		in.Status = Statuses[min(slices.Index(Statuses, in.Status), slices.Index(Statuses, status))]
+		wholes[p.merges.whole(event)] = true
 	}
-	slices.SortStableFunc(history, byTime)
-	for _, step := range history {
-		in.Owner, in.Ticket, in.History = *cmp.Or(step.Owner, &in.Owner), *cmp.Or(step.Ticket, &in.Ticket), append(in.History, *step)
-		in.About, in.History[len(in.History)-1].About = cmp.Or(in.About, step.About), nil
-		if (step.What == Ranked || step.About != nil) && in.FirstRanked.IsZero() {
-			in.FirstRanked = step.At
-		}
+	for whole := range wholes {
+		steps.include(p.histories[whole])
 	}
-	in.Version = len(history)
-}
-
-func byTime(a, b *Step) int { return a.At.Compare(b.At) }
-
-// steps returns each event's history.
-func (r *Record) steps() map[string][]*Step {
-	steps := map[string][]*Step{}
-	add := func(what string, h Handling) {
-		step := &Step{what, h}
-		for _, event := range h.Events {
-			steps[event] = append(steps[event], step)
-		}
+	for _, step := range slices.SortedFunc(maps.Values(steps), byTime) {
+		in.History = append(in.History, *step)
+		in.History[len(in.History)-1].About = nil
 	}
-	for event, seen := range r.Sightings {
-		if add(Ranked, Handling{Events: []string{event}, At: timeOf(seen.first)}); seen.returned != 0 {
-			add(Returned, Handling{Events: []string{event}, At: timeOf(seen.returned)})
-		}
-	}
-	for _, h := range r.Handlings {
-		add(Handled, h)
-	}
-	for _, c := range r.Closings {
-		add(string(c.Action), Handling{Events: r.partsBefore(c.FromEpoch, c.Events), Status: Closed, Note: c.Note, By: c.By, At: c.At})
-	}
-	handed := map[*Step]*Step{}
-	for _, change := range r.Changes {
-		if change.Type == ranking.Split && len(r.Handlings) > 0 {
-			r.handDown(change, steps, handed)
-		}
-	}
-	for _, history := range steps {
-		slices.SortStableFunc(history, byTime)
-		reopenOnReturn(history)
-	}
-	return steps
-}
-
-func reopenOnReturn(history []*Step) {
-	status := Open
-	for _, step := range history {
-		if step.What == Returned && status == Closed {
-			step.Status = Open
-		}
-		status = cmp.Or(step.Status, status)
-	}
-}
-
-// partsBefore adds to some events those that were merged into them before an epoch, and not split off again by then.
-func (r *Record) partsBefore(epoch int64, events []string) []string {
-	parts, splitOff := slices.Clone(events), map[string]bool{}
-	isPart := func(event string) bool { return slices.Contains(parts, event) }
-	for _, change := range slices.Backward(r.Changes) {
-		switch {
-		case change.Epoch >= epoch:
-		case change.Type == ranking.Split && slices.ContainsFunc(change.From, isPart):
-			for _, event := range change.To {
-				splitOff[event] = true
-			}
-		case change.Type == ranking.Merge && slices.ContainsFunc(change.To, isPart):
-			parts = append(parts, slices.DeleteFunc(slices.Clone(change.From), func(event string) bool { return isPart(event) || splitOff[event] })...)
-		}
-	}
-	return parts
-}
-
-// handDown gives the new parts of a split what was said of the whole, but for its status and its verification. A part that an undo gives back has its own history.
-// handed gives the one form in which each word is handed down, so that no history grows when events split from each other by turns.
-func (r *Record) handDown(split ranking.Change, steps map[string][]*Step, handed map[*Step]*Step) {
-	whole := r.partsBefore(split.Epoch, split.From)
-	for _, event := range whole {
-		for _, step := range steps[event] {
-			if step.What != Handled || step.At.After(r.Settings.End(split.Epoch)) {
-				continue
-			}
-			if handed[step] == nil {
-				inherited := *step
-				inherited.Status, inherited.Verified, inherited.About = "", nil, nil
-				handed[step], handed[&inherited] = &inherited, &inherited
-			}
-			for _, part := range split.To {
-				hasIt := slices.ContainsFunc(steps[part], func(own *Step) bool { return handed[own] == handed[step] })
-				if !slices.Contains(whole, part) && !hasIt {
-					steps[part] = append(steps[part], handed[step])
-				}
-			}
-		}
-	}
+	in.Version = len(in.History)
 }

@@ -1,6 +1,7 @@
 package incident
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -18,14 +19,13 @@ import (
 // The model keeps one card for each incident, and changes it as things happen.
 func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 	type card struct {
-		status   Status
 		owner    int64
 		events   []string
 		verified bool
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		cards := map[string]*card{}
-		r := &Record{Sightings: map[string]Sighting{}, Settings: rules.Default().Settings, PresentID: func(event string) string {
+		r := &Record{Sightings: map[string]Sighting{}, PresentID: func(event string) string {
 			for id, c := range cards {
 				if slices.Contains(c.events, event) {
 					return id
@@ -33,9 +33,28 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			return event
 		}}
+		statuses, splitFrom := map[string]Status{}, map[string][]string{}
+		give := func(c *card, s Status) {
+			for _, event := range c.events {
+				statuses[event], splitFrom[event] = s, nil
+			}
+		}
+		statusOf := func(c *card) Status {
+			least, anyOpen := Closed, false
+			for _, event := range c.events {
+				anyOpen = anyOpen || statuses[event] == ""
+				if isBack := slices.ContainsFunc(splitFrom[event], func(e string) bool { return slices.Contains(c.events, e) }); !isBack {
+					least = lessAdvanced(least, cmp.Or(statuses[event], Open))
+				}
+			}
+			if least == Closed && anyOpen {
+				return Open
+			}
+			return least
+		}
 		var book Book
 		for epoch := range rapid.Int64Range(1, 30).Draw(t, "epochs") {
-			at, fresh := r.Settings.End(epoch), fmt.Sprint("E-", epoch+1)
+			at, fresh := endOf(epoch), fmt.Sprint("E-", epoch+1)
 			deed, id, other := "rank", "", ""
 			if ids := slices.Sorted(maps.Keys(cards)); len(ids) > 0 {
 				deed = rapid.SampledFrom([]string{"rank", "status", "owner", "verify", "pin", "resolve", "merge", "split"}).Draw(t, "deed")
@@ -43,35 +62,36 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			switch c := cards[id]; {
 			case deed == "rank":
-				cards[fresh], r.Sightings[fresh] = &card{Open, 0, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				cards[fresh], r.Sightings[fresh] = &card{0, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 			case deed == "status":
-				c.status = rapid.SampledFrom(Statuses).Draw(t, "status")
-				r.Handlings = append(r.Handlings, Handling{Events: c.events, Status: c.status, At: at})
+				give(c, rapid.SampledFrom(Statuses).Draw(t, "status"))
+				r.Handlings = append(r.Handlings, Handling{Events: c.events, Status: statuses[id], At: at})
 			case deed == "owner":
 				c.owner, r.Handlings = epoch, append(r.Handlings, Handling{Events: c.events, Owner: new(fmt.Sprint(epoch)), At: at})
 			case deed == "verify":
 				c.verified, r.Handlings = !c.verified, append(r.Handlings, Handling{Events: c.events, Verified: new(!c.verified), At: at})
 			case deed == "pin": // of an event that was never ranked
-				cards[fresh] = &card{Open, 0, []string{fresh}, false}
+				cards[fresh] = &card{0, []string{fresh}, false}
 				r.Handlings = append(r.Handlings, Handling{Events: []string{fresh}, Pinned: new(true), About: &Subject{}, At: at})
 			case deed == "resolve":
-				c.status, r.Closings = Closed, append(r.Closings, rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1})
+				give(c, Closed)
+				r.Closings = append(r.Closings, Closing{Ruling: rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1}})
 			case deed == "split":
-				cards[fresh], r.Sightings[fresh] = &card{Open, c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
-				r.Changes = append(r.Changes, ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}})
+				splitFrom[fresh] = c.events
+				cards[fresh], r.Sightings[fresh] = &card{c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}}))
 			case id != other:
-				c.status = Statuses[min(slices.Index(Statuses, c.status), slices.Index(Statuses, cards[other].status))]
 				c.owner, c.events = max(c.owner, cards[other].owner), slices.Concat(c.events, cards[other].events)
 				c.verified = c.verified || cards[other].verified
 				delete(cards, other)
-				r.Changes = append(r.Changes, ranking.Change{Epoch: epoch, Type: ranking.Merge, From: []string{id, other}, To: []string{id}})
+				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Merge, From: []string{id, other}, To: []string{id}}))
 			}
 			got, want := map[string]string{}, map[string]string{}
 			for _, in := range r.All() {
 				got[in.ID] = fmt.Sprintf("%s %02s %d %t", in.Status, in.Owner, len(in.Events), in.Verified)
 			}
 			for id, c := range cards {
-				want[id] = fmt.Sprintf("%s %02d %d %t", c.status, c.owner, len(c.events), c.verified)
+				want[id] = fmt.Sprintf("%s %02d %d %t", statusOf(c), c.owner, len(c.events), c.verified)
 			}
 			if !maps.Equal(got, want) {
 				t.Fatalf("got %v, want %v", got, want)
@@ -85,15 +105,22 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 		}
 		for epoch := range int64(4) { // Events return, and closings are undone.
 			if ranked := slices.Sorted(maps.Keys(r.Sightings)); rapid.Bool().Draw(t, "returns") {
-				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), r.Settings.End(40+epoch)
+				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), endOf(40+epoch)
 				r.Sightings[id] = r.Sightings[id].And(40+epoch, at, 6)
 				book.Sight(uint64(41+epoch), 40+epoch, at, 6, listingOf(&book, id))
-			} else {
-				r.Closings = r.Closings[min(len(r.Closings), 1):]
+			} else if int(epoch) < len(r.Closings) {
+				r.Closings[epoch].Undos = []Turn{{Ruling: rules.Ruling{Seq: uint64(40 + epoch), Action: rules.Undo, At: endOf(40 + epoch)}}}
 			}
 			checkBook(t, &book, r, 40+epoch)
 		}
 	})
+}
+
+var endOf = rules.Default().Settings.End
+
+func announced(c ranking.Change) Announcement {
+	c.Seq = uint64(c.Epoch)
+	return Announcement{c, endOf(c.Epoch)}
 }
 
 func homeOf(event string) string { return fmt.Sprint(event[len(event)-1] % 2) }
@@ -126,8 +153,11 @@ func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
 
 // checkBook reads some query's incidents page by page, and each by every ID that it has.
 func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
-	s := &Story{Closings: r.Closings, Settings: r.Settings, PresentID: r.PresentID, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
-	s.Handlings, s.Changes = s.Handlings.Append(r.Handlings...), s.Changes.Append(r.Changes...)
+	s := &Story{Closings: r.Closings, AnnouncedAt: func(i int) time.Time { return r.Changes[i].At }, PresentID: r.PresentID, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
+	s.Handlings = s.Handlings.Append(r.Handlings...)
+	for _, c := range r.Changes {
+		s.Changes = s.Changes.Append(c.Change)
+	}
 	if rapid.Bool().Draw(t, "then stored") {
 		defer func() {
 			parts, err := book.Save(s)
@@ -191,16 +221,16 @@ func TestAClosedIncidentOpensOnlyIfItsEventReturnsWithNewReports(t *testing.T) {
 
 func TestAHistoryDoesNotGrowWhenEventsSplitFromEachOtherByTurns(t *testing.T) {
 	both := []string{"E-1", "E-2"}
-	r := Record{Sightings: map[string]Sighting{}, Settings: rules.Default().Settings, PresentID: func(string) string { return "E-1" }}
+	r := Record{Sightings: map[string]Sighting{}, PresentID: func(string) string { return "E-1" }}
 	for _, id := range both {
-		r.Sightings[id] = Sighting{}.And(1, r.Settings.End(1), 6)
+		r.Sightings[id] = Sighting{}.And(1, endOf(1), 6)
 	}
-	r.Handlings = []Handling{{Events: both[:1], Owner: new("Engine 4"), At: r.Settings.End(2)}}
+	r.Handlings = []Handling{{Events: both[:1], Owner: new("Engine 4"), At: endOf(2)}}
 	var lengths []int
 	for turn := range int64(8) {
 		r.Changes = append(r.Changes,
-			ranking.Change{Epoch: 10 + 2*turn, Type: ranking.Split, From: both[:1], To: both},
-			ranking.Change{Epoch: 11 + 2*turn, Type: ranking.Split, From: both[1:], To: both})
+			announced(ranking.Change{Epoch: 10 + 2*turn, Type: ranking.Split, From: both[:1], To: both}),
+			announced(ranking.Change{Epoch: 11 + 2*turn, Type: ranking.Split, From: both[1:], To: both}))
 		lengths = append(lengths, len(r.All()[0].History))
 	}
 	if len(slices.Compact(slices.Clone(lengths))) > 1 || r.All()[0].Owner != "Engine 4" {

@@ -44,6 +44,8 @@ func (b *Book) ListingOf(events []ranking.Event) Listing {
 	return l
 }
 
+func (b *Book) sightingOf(n int32) Sighting { return Sighting{b.events[n].span, b.Returns[n]} }
+
 // Sight notes the listing of a step's ranking.
 func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, l Listing) {
 	b.mu.Lock()
@@ -58,13 +60,16 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 			b.Listed[len(b.Listed)-1].Home = uint16(b.Homes.add(l.Homes[i]))
 		}
 	}
-	at := nanos(published)
 	for _, now := range b.Listed {
 		e := &b.events[now.N]
 		if epoch >= e.lastEpoch {
 			e.step, e.home = uint32(step), now.Home
 		}
-		if e.Sighting = e.and(epoch, at, window); e.next == alone {
+		seen := b.sightingOf(now.N).And(epoch, published, window)
+		if e.span = seen.span; seen.returns != nil {
+			b.Returns[now.N] = seen.returns
+		}
+		if e.next == alone && e.lastEpoch >= b.BordersFrom {
 			e.status = codeOfOpen
 		} else {
 			b.Stale[now.N] = true

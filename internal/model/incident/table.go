@@ -23,7 +23,7 @@ type table struct {
 type event struct {
 	// name is the N of "E-N", or else its number among the OddIDs, negated.
 	name int64
-	Sighting
+	span
 	// toHead leads to the one event that stands for its family, and next goes round that. Both are alone while nothing has happened to it.
 	toHead, next int32
 	// Each handling and change is in a chain of the first event that it names.
@@ -105,6 +105,7 @@ func (b *Book) lookUp(id string) (n int32, known bool) {
 func (b *Book) number(id string) int32 {
 	if len(b.events) == 0 {
 		b.Stale, b.Pins, b.Unranked = map[int32]bool{}, map[int32]int64{}, map[int32]bool{}
+		b.Returns = map[int32][]comeback{}
 		b.Homes.add("")
 	}
 	name := usualName(id)
@@ -171,7 +172,7 @@ func Load(parts [][]byte) (*Book, error) {
 	numbers := func(i int) []int32 { return slices.Clone(mapping.As[int32](parts[i])) }
 	b := &Book{
 		table: table{slices.Clone(mapping.As[event](parts[1])), numbers(2), numbers(3), numbers(4)},
-		notes: notes{Stale: map[int32]bool{}, Pins: map[int32]int64{}, Unranked: map[int32]bool{}},
+		notes: notes{Stale: map[int32]bool{}, Pins: map[int32]int64{}, Unranked: map[int32]bool{}, Returns: map[int32][]comeback{}},
 	}
 	return b, gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&b.notes)
 }

@@ -11,7 +11,7 @@ import { clock, count, deed, districtName, messageOf, rankOf } from "./words.js"
 const shownBeside = 5;
 const mostListed = 200;
 /** @type {Record<string, string>} */
-const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports" };
+const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports", merged: "Merged", parted: "Parted again", undo: "Ruling undone", lapsed: "Ruling lapsed" };
 
 /**
  * @param {Board} board

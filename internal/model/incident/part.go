@@ -1,0 +1,150 @@
+package incident
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// part is what has been decided on one event. No merge changes it, so an undo gives it back whole.
+type part struct {
+	// given is its status while no closing holds.
+	given Status
+	// closings are those since it was last given a status, by Seq.
+	closings map[uint64]hold
+	// These are the steps that gave what it has now, or nil.
+	owner, ticket, pin *Step
+	verified           bool
+	// first made it an incident.
+	first *Step
+	about *Subject
+	// origin is set from its split until it gets a status of its own.
+	origin origin
+}
+
+type hold struct {
+	fromEpoch int64
+	inForce   bool
+}
+
+// origin is the whole that a part was split from.
+type origin struct {
+	events []string
+	// wasClosed means that a commander split what was closed already.
+	wasClosed bool
+}
+
+func (p *part) status() Status {
+	for _, closing := range p.closings {
+		if closing.inForce {
+			return Closed
+		}
+	}
+	return p.given
+}
+
+func (p *part) begin(step *Step) {
+	if p.first == nil || step.At.Before(p.first.At) {
+		p.first = step
+	}
+}
+
+func (p *part) handle(step *Step) {
+	if step.Status != "" {
+		p.given, p.closings, p.origin = step.Status, nil, origin{}
+	}
+	if step.About != nil {
+		p.begin(step)
+	}
+	p.owner, p.ticket, p.pin = giver(p.owner, step, step.Owner), giver(p.ticket, step, step.Ticket), giver(p.pin, step, step.Pinned)
+	p.verified, p.about = *cmp.Or(step.Verified, &p.verified), cmp.Or(p.about, step.About)
+}
+
+// giver returns the step behind a field, after another that has left it alone, cleared it or set it.
+func giver[T comparable](before, step *Step, value *T) *Step {
+	var cleared T
+	switch {
+	case value == nil:
+		return before
+	case *value == cleared:
+		return nil
+	}
+	return step
+}
+
+func (p *part) obey(closing rules.Ruling, turn Turn) {
+	if p.closings == nil {
+		p.closings = map[uint64]hold{}
+	}
+	if _, bears := p.closings[closing.Seq]; bears || turn.Seq == closing.Seq {
+		p.closings[closing.Seq] = hold{closing.FromEpoch, turn.InForce}
+	}
+}
+
+func (p *part) inherit(whole part, from origin) {
+	p.owner, p.ticket, p.pin, p.origin = whole.owner, whole.ticket, whole.pin, from
+}
+
+// comeBack reopens a closed part that a ranking of an epoch has listed. It joins any work that the whole incident has in hand.
+// A revision of an epoch before a closing says nothing against that closing.
+func (p *part) comeBack(epoch int64, whole Status) {
+	wasClosed := p.status() == Closed
+	maps.DeleteFunc(p.closings, func(_ uint64, closing hold) bool { return closing.fromEpoch <= epoch })
+	if wasClosed && whole == Closed {
+		p.given = Open
+	} else if wasClosed {
+		p.given = whole
+	}
+}
+
+func later(a, b *Step) *Step {
+	if a == nil || b != nil && byTime(a, b) < 0 {
+		return b
+	}
+	return a
+}
+
+func byTime(a, b *Step) int { return cmp.Or(a.At.Compare(b.At), compareIDs(a.ID, b.ID)) }
+
+func lessAdvanced(a, b Status) Status {
+	return Statuses[min(slices.Index(Statuses, a), slices.Index(Statuses, b))]
+}
+
+// mergeTree gives the event that each was merged into.
+type mergeTree map[string]string
+
+func (t mergeTree) whole(event string) string {
+	for t[event] != "" {
+		event = t[event]
+	}
+	return event
+}
+
+// partsOf returns all that are one with an event, the survivor first.
+func (t mergeTree) partsOf(event string) []string {
+	parts := []string{t.whole(event)}
+	for other := range t {
+		if t.whole(other) == parts[0] {
+			parts = append(parts, other)
+		}
+	}
+	slices.SortFunc(parts[1:], compareIDs)
+	return parts
+}
+
+func (t mergeTree) follow(c ranking.Change) {
+	switch {
+	case c.Type == ranking.Merge:
+		for _, event := range c.From {
+			t[event] = c.To[0]
+		}
+		delete(t, c.To[0])
+	case divides(c):
+		for _, event := range c.To {
+			delete(t, event)
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package incident
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+// The model has two events, each with a status and an owner, which are one incident while they are merged.
+func TestNoMergeMoveUndoOrReturnErasesADecisionOrAStep(t *testing.T) {
+	both := []string{"E-1", "E-2"}
+	rapid.Check(t, func(t *rapid.T) {
+		merged, statuses, owners := false, map[string]Status{"E-1": Open, "E-2": Open}, map[string]string{}
+		partsOf := func(id string) []string {
+			if merged {
+				return both
+			}
+			return []string{id}
+		}
+		statusOf := func(id string) Status {
+			parts := partsOf(id)
+			return lessAdvanced(statuses[parts[0]], statuses[parts[len(parts)-1]])
+		}
+		seen := Sighting{}.And(1, endOf(1), 6)
+		r := Record{Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, PresentID: func(id string) string { return partsOf(id)[0] }}
+		var ruled rules.Rules
+		last := map[string]Incident{}
+		for epoch := int64(2); epoch < 40; epoch++ {
+			parts := partsOf(rapid.SampledFrom(both).Draw(t, "event"))
+			id, status, owner := parts[0], Status(""), (*string)(nil)
+			announce := func(c ranking.Change) {
+				c.Epoch = epoch
+				r.Changes = append(r.Changes, announced(c))
+			}
+			rule := func(ruling rules.Ruling) uint64 {
+				ruling.Seq, ruling.At, ruling.FromEpoch = uint64(len(ruled.Rulings)+1), endOf(epoch), epoch+1
+				ruled.Rulings = append(ruled.Rulings, ruling)
+				r.Closings = ClosingsOf(&ruled)
+				return ruling.Seq
+			}
+			resolve := rules.Ruling{Action: rules.Resolve, Events: parts[len(parts)-1:]}
+			switch rapid.SampledFrom([]string{"status", "owner", "resolve", "undone", "return", "holds", "move", "regroup"}).Draw(t, "deed") {
+			case "status":
+				status = rapid.SampledFrom(Statuses).Draw(t, "status")
+				r.Handlings = append(r.Handlings, Handling{Events: parts, Status: status, At: endOf(epoch)})
+			case "owner":
+				owner = new(rapid.SampledFrom([]string{"", fmt.Sprintf("Boat %02d", epoch)}).Draw(t, "owner"))
+				r.Handlings = append(r.Handlings, Handling{Events: parts, Owner: owner, At: endOf(epoch)})
+			case "resolve":
+				status = Closed
+				rule(resolve)
+			case "undone":
+				rule(rules.Ruling{Action: rules.Undo, Undoes: rule(resolve)})
+			case "return":
+				if statusOf(id) == Closed {
+					status = Open
+					announce(ranking.Change{Type: ranking.Ruling, Action: "resolve", From: parts[:1], Note: "no longer holds: it is back"})
+				}
+			case "holds":
+				announce(ranking.Change{Type: ranking.Ruling, Action: "resolve", From: parts[:1], Note: ranking.HoldsAgain})
+			case "move":
+				announce(ranking.Change{Type: ranking.Split, From: both[:1], To: both, Note: "some reports moved"})
+			case "regroup":
+				if merged = !merged; merged {
+					announce(ranking.Change{Type: ranking.Merge, From: both, To: both[:1]})
+				} else {
+					announce(ranking.Change{Type: ranking.Split, From: both[:1], To: both})
+				}
+			}
+			for _, part := range parts {
+				if status != "" {
+					statuses[part] = status
+				} else if owner != nil {
+					owners[part] = *owner
+				}
+			}
+			for _, in := range r.All() {
+				if want := max(owners[in.Events[0]], owners[in.Events[len(in.Events)-1]]); in.Owner != want || in.Status != statusOf(in.ID) {
+					t.Fatalf("%s is %s with %q, want %s with %q", in.ID, in.Status, in.Owner, statusOf(in.ID), want)
+				}
+				for _, event := range in.Events {
+					checkGrowth(t, last[event], in, 2*int(epoch))
+					last[event] = in
+				}
+			}
+		}
+	})
+}
+
+func checkGrowth(t *rapid.T, was, now Incident, mostSteps int) {
+	for _, step := range was.History {
+		if !slices.ContainsFunc(now.History, func(s Step) bool { return s.ID == step.ID }) {
+			t.Fatalf("%s has lost %s", now.ID, step.ID)
+		}
+	}
+	differs := fmt.Sprint(was.Status, was.Owner, was.Events) != fmt.Sprint(now.Status, now.Owner, now.Events)
+	if differs && now.Version == was.Version || now.Version > mostSteps {
+		t.Fatalf("%+v became %+v", was, now)
+	}
+}
+
+func TestAClosingTakesThePartsThatEarlierRulingsOfItsEpochLeave(t *testing.T) {
+	both, seen := []string{"E-1", "E-2"}, Sighting{}.And(1, endOf(1), 6)
+	merge := func(epoch int64, ruling uint64) Announcement {
+		return announced(ranking.Change{Epoch: epoch, Type: ranking.Merge, From: both, To: both[:1], Ruling: ruling})
+	}
+	undo := announced(ranking.Change{Epoch: 5, Type: ranking.Split, From: both[:1], To: both, Ruling: 2})
+	for name, c := range map[string]struct {
+		changes []Announcement
+		want    Status
+	}{
+		"merged before": {[]Announcement{merge(5, 2)}, Closed}, "merged after": {[]Announcement{merge(5, 4)}, Open},
+		"merged unseen": {[]Announcement{merge(4, 0)}, Open}, "parted before": {[]Announcement{merge(2, 1), undo}, Open},
+	} {
+		r := Record{
+			Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, Changes: c.changes, PresentID: func(id string) string { return id },
+			Closings: []Closing{{Ruling: rules.Ruling{Seq: 3, Action: rules.Resolve, Events: both[:1], At: endOf(3), FromEpoch: 5}}},
+		}
+		if got := r.All()[1].Status; got != c.want {
+			t.Errorf("%s: the other part is %s", name, got)
+		}
+	}
+}
+
+func TestAFadedIncidentFollowsNewBorders(t *testing.T) {
+	var book Book
+	book.Sight(1, 1, endOf(1), 6, Listing{Events: []string{"E-1"}, Homes: []string{"west"}})
+	s := &Story{Edition: 1, PresentID: func(id string) string { return id }, HomeOf: func(Incident) string { return "east" }}
+	for _, home := range []string{"west", "east"} {
+		if page := book.List(s, Query{Districts: []string{home}, Limit: 1}); page.Total != 1 {
+			t.Errorf("the %s lacks it", home)
+		}
+		s.Edition, s.BordersFrom = 2, 5
+	}
+}
