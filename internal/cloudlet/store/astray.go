@@ -23,10 +23,12 @@ type astray struct {
 
 func (a astray) open() bool { return a.Owed.count() > 0 || a.Unknown }
 
+// mask gives each loss an identity of its own, so that accepting one covers no other.
 func (a *astray) mask(head uint64) {
 	if !a.open() {
-		a.Before, a.Mask, a.Since = a.Mask, newLogID(), head
+		a.Before, a.Since = a.Mask, head
 	}
+	a.Mask = newLogID()
 }
 
 // add reports whether there are any such places.
@@ -34,12 +36,19 @@ func (a *astray) add(places span, head uint64) bool {
 	if places.count() == 0 {
 		return false
 	}
-	a.mask(head)
 	if a.Owed.count() > 0 {
 		places = span{min(places.After, a.Owed.After), max(places.Through, a.Owed.Through)}
 	}
-	a.Owed = places
+	if places != a.Owed {
+		a.mask(head)
+		a.Owed = places
+	}
 	return true
+}
+
+func (a *astray) addUnknown(head uint64) {
+	a.mask(head)
+	a.Unknown = true
 }
 
 // Identity returns the log's identity for the hubs, and whether it is known to lack confirmed reports.

@@ -44,6 +44,7 @@ type outerWitness struct {
 	*note
 	owner uint64
 	roll  roll
+	lacks lacks
 	// seal stays as the file held it, for as long as the odometer does not vouch for it.
 	seal durable.Seal
 	// odometer counts the reports that may have had a receipt.
@@ -90,7 +91,7 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 			return nil
 		}
 	}
-	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly, roll: rollOf(path)}
+	w := &outerWitness{note: n, owner: owner, mirrored: mirrored, readOnly: readOnly, roll: rollOf(path), lacks: openLacks(path, open)}
 	if w.odometer, err = durable.OpenOdometer(path); err != nil && !readOnly {
 		slog.Warn("cannot write beside the witness, so files that are copied back over it may go unnoticed", "error", err)
 	}
@@ -242,7 +243,7 @@ func (w *outerWitness) knowsAll() bool {
 // Unwitnessed reports whether the witness cannot be written, so that a loss may go unnoticed.
 func (s *Store) Unwitnessed() bool {
 	w := s.outer
-	return s.outerPath != "" && (w == nil || w.readOnly || w.failing.Load())
+	return s.outerPath != "" && (w == nil || w.readOnly || w.failing.Load() || w.lacks.failing())
 }
 
 // vouch takes the file for the original. Whatever it may lack must have been restored, or noted in the log.
@@ -273,8 +274,7 @@ func (w *outerWitness) correct(saved *state) (missing bool) {
 	}
 	if w.copied() && !w.mirrored {
 		slog.Error("the witness is a copy, or was copied back, so its original may have confirmed more; stop this cloudlet if it is a clone, or else run `crest accept-loss`")
-		saved.Astray.mask(saved.Head)
-		saved.Astray.Unknown = true
+		saved.Astray.addUnknown(saved.Head)
 		missing = true
 	}
 	return w.compare(saved) || missing
@@ -320,7 +320,7 @@ func (w *outerWitness) compare(saved *state) (missing bool) {
 		gone += known.reach - min(saved.Reach, known.reach)
 	}
 	saved.lose(int(gone))
-	return missing || gone > 0
+	return w.lacks.of(known.logID).passTo(saved) || missing || gone > 0
 }
 
 // AccountsFor reports whether this disk or its witness knew of every seq up to reach. If the twin
@@ -366,6 +366,7 @@ func (w *outerWitness) record(now state) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.lacks.record(&now, w.logs[:]) // It comes first, since the progress that showed the loss is about to go.
 	admittedHeld := now.Held.After > w.logs[keptLogs-1].held.After
 	w.durable = progress{logID: now.LogID, reach: now.Reach, held: now.Held, offered: now.Reach}
 	if now.Blank || now.Head < now.Reach { // The restore is still to come.

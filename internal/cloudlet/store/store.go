@@ -295,7 +295,7 @@ func (s *Store) release() error {
 		s.disk.close(true)
 	}
 	if s.outer != nil {
-		err = s.outer.file.Close()
+		err = errors.Join(s.outer.file.Close(), s.outer.lacks.close())
 	}
 	if s.scratch != "" {
 		err = errors.Join(err, os.RemoveAll(s.scratch))
