@@ -49,7 +49,7 @@ func refOf(r *report.Report) roaming.Ref {
 
 // missingTarget returns the report that a version corrects, unless the log has it.
 func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
-	target := roaming.Ref{Origin: v.CorrectsOrigin, Key: roaming.Key(store.NameOf(v.Reporter, v.CorrectsID))}
+	target := roaming.Ref{Origin: v.CorrectsOrigin, Key: roaming.Key(store.NameOf(v.Reporter, family.VersionOf(v).CorrectsID))}
 	if slices.ContainsFunc(target.Names(), func(name roaming.Name) bool { return f.names[name] != nil }) {
 		return roaming.Ref{}
 	}

@@ -308,3 +308,30 @@ func TestAFloodOfStraysIsBoundedAndStopsNoLaterCorrection(t *testing.T) {
 	f.send(f.sites[1], report.Report{ID: "2", Reporter: "ann", CorrectsID: "1", Text: "flood"})
 	f.want(roaming.MaxClaims-1, "2")
 }
+
+func TestACarriedNoteLeavesAResentCorrectionStanding(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	f.send(f.sites[0], report.Report{ID: "1", Reporter: "ann", Text: "fire"})
+	for _, s := range f.sites {
+		f.send(s, report.Report{ID: "2", Reporter: "ann", CorrectsID: "1", Text: "flood"})
+	}
+	f.want(0, "2")
+	f.carry(f.sites[0], f.sites[1])
+	f.carry(f.sites[1], f.sites[0])
+	f.want(0, "2")
+}
+
+func TestNoVersionYieldsToOneOnAFolderThatIsGone(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 1)
+	s, correction := f.sites[0], report.Report{ID: "2", Reporter: "ann", CorrectsID: "1", Text: "flood"}
+	f.send(s, report.Report{ID: "1", Reporter: "ann", Text: "fire"})
+	f.send(s, correction)
+	original := s.desk
+	s.desk = newFleet(t, t.TempDir(), t.Cleanup, 1).sites[0].desk
+	f.restart(s)
+	f.send(s, correction)
+	f.want(1, "2")
+	s.desk = original
+	f.restart(s)
+	f.want(0, "2")
+}

@@ -29,7 +29,11 @@ type Version struct {
 
 // VersionOf returns the version that a saved report is.
 func VersionOf(r *report.Report) Version {
-	return Version{Origin: r.Origin, ID: r.ID, CorrectsOrigin: r.CorrectsOrigin, CorrectsID: r.CorrectsID, Note: !r.ReplacedBy.IsZero()}
+	v := Version{Origin: r.Origin, ID: r.ID, CorrectsOrigin: r.CorrectsOrigin, CorrectsID: r.CorrectsID, Note: !r.ReplacedBy.IsZero()}
+	if v.Note {
+		v.CorrectsID = "" // The winner has that ID too, if it is the same version sent again.
+	}
+	return v
 }
 
 // Standing returns, for each version, the index of the one that stands for its family.

@@ -68,7 +68,8 @@ func NewBoard(id uint64) *Board {
 	return &Board{last: Cursor{Board: id}, senders: map[uint64]*sender{}, cloudlets: map[string]*cloudlet{}}
 }
 
-// Reconnect begins a cloudlet's new link. Verdicts may have been lost with the last one.
+// Reconnect begins a cloudlet's new link, on which it posts its open claims again. The earlier ones
+// are void: it may have come back on another folder, and no version may yield to one that is gone.
 func (b *Board) Reconnect(id string) {
 	at := b.cloudlets[id]
 	if at == nil {
@@ -76,9 +77,7 @@ func (b *Board) Reconnect(id string) {
 	}
 	at.partial, at.verdicts = nil, nil
 	for _, p := range at.claims {
-		if !p.dropped && !p.told.IsZero() {
-			p.tell(p.told)
-		}
+		p.dropped = true // Its searches last until Expire, so that the fleet is not told them twice.
 	}
 }
 
@@ -123,12 +122,17 @@ func (b *Board) Expire(now time.Time) {
 		}
 		at.claims = held(at.claims)
 	}
+	for _, id := range slices.Sorted(maps.Keys(b.senders)) {
+		if slices.ContainsFunc(b.senders[id].claims, func(p *posted) bool { return p.dropped }) {
+			b.judge(id)
+		}
+	}
 	b.searches = slices.DeleteFunc(b.searches, func(s *search) bool { return s.ended })
 }
 
 // giveUp settles a claim's whole family, whose other claims would only seek it again.
 func (b *Board) giveUp(p *posted) {
-	for _, f := range familiesOf(b.senders[p.Sender].claims) {
+	for _, f := range familiesOf(held(slices.Clone(b.senders[p.Sender].claims))) {
 		if slices.Contains(f, p) {
 			f.settle()
 		}
