@@ -13,11 +13,12 @@ import (
 // ballot is what a count needs of a vote of the window, under a scheme.
 type ballot struct {
 	seq, reporter uint64
+	saved         firstSave
 	// corrects is as in Vote.
 	corrects uint64
-	// leans is true of a dispute that takes its meaning from the message that it corrects. It ends nothing that
+	// leansOn is the message that a dispute corrects, if it takes its meaning from that. It ends nothing that
 	// is newer than that, or it would end it only until that message left the window.
-	leans bool
+	leansOn *ballot
 	// trouble is what it is about, and over what a dispute says is over.
 	trouble feature.Trouble
 	over    *feature.Ending
@@ -101,6 +102,10 @@ func (j *judge) decide(ballots []ballot) {
 				b.trouble = b.lasting.Trouble()
 			}
 		}
+		if !slices.IsSortedFunc(ballots, lastSaidFirst) {
+			slices.SortFunc(ballots, lastSaidFirst)
+			defer backToLogOrder(ballots)
+		}
 	}
 	j.follow(ballots)
 	j.disputes = j.disputes[:0]
@@ -147,7 +152,7 @@ const maxDisputes = 256
 // Only one from before the ruling ends a closed report.
 func (j *judge) ended(b *ballot) (ended bool) {
 	for i := max(len(j.disputes)-maxDisputes, 0); i < len(j.disputes); i++ {
-		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && (!d.leans || b.seq < d.corrects) && d.over.Ends(b.trouble) {
+		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && (d.leansOn == nil || b.saidBefore(d.leansOn)) && d.over.Ends(b.trouble) {
 			d.heard, ended = true, true
 		}
 	}
@@ -179,8 +184,12 @@ func (j *judge) follow(ballots []ballot) {
 	var now past
 	// families holds the past of the next correction of each.
 	var families map[uint64]past
+	var bySeq map[uint64]*ballot
 	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.corrects != 0 && b.over != nil }) {
-		families = map[uint64]past{}
+		families, bySeq = map[uint64]past{}, map[uint64]*ballot{}
+		for i := range ballots {
+			bySeq[ballots[i].seq] = &ballots[i]
+		}
 	}
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
@@ -208,7 +217,9 @@ func (j *judge) follow(ballots []ballot) {
 		case b.corrects == 0:
 			j.followPast(b, now)
 		case known:
-			b.leans = b.event < 0 || b.over.Sweeps()
+			if b.event < 0 || b.over.Sweeps() {
+				b.leansOn = cmp.Or(bySeq[b.corrects], faded(b.corrects))
+			}
 			j.followPast(b, before)
 		case b.over.Sweeps():
 			b.over = nil // What it was about has left the window.

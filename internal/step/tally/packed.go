@@ -97,7 +97,8 @@ func (b *Block) heads() iter.Seq[head] {
 		r, h := wire.NewReader(data), head{Vote: &Vote{Seq: b.Last}}
 		for range b.votes {
 			gap := r.Uint()
-			h.Seq, h.Reporter, h.packedLot, h.Corrects, h.Forward, h.CameMs = h.Seq-gap>>1, r.Fixed64(), r.Fixed32(), 0, 0, 0
+			h.Seq, h.Reporter, h.packedLot = h.Seq-gap>>1, r.Fixed64(), r.Fixed32()
+			h.Corrects, h.Forward, h.CameMs, h.Precedes = 0, 0, 0, 0
 			if gap&1 == 1 {
 				h.ReadExtras(r)
 			}

@@ -123,7 +123,7 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
 			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, over: vote.Over, value: uint32(value), worth: uint32(value),
-			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq],
+			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq], saved: vote.firstSave(),
 		}
 		if b.trouble.Kind = vote.Kind; len(run.Older) == 0 {
 			b.lasting = vote

@@ -30,22 +30,25 @@ type Vote struct {
 	Forward uint64
 	// CameMs is set if the report entered this log late, as by hand. It was first saved by that Unix time.
 	CameMs int64
+	// Precedes is as in report.Report.
+	Precedes uint64
 	feature.Features
 }
 
 // HasExtras reports whether the vote has any of the fields that most lack.
-func (v *Vote) HasExtras() bool { return v.Corrects != 0 || v.Forward != 0 || v.CameMs != 0 }
+func (v *Vote) HasExtras() bool { return v.Corrects|v.Forward|v.Precedes != 0 || v.CameMs != 0 }
 
 // WriteExtras appends those fields.
 func (v *Vote) WriteExtras(w *wire.Writer) {
 	w.Uint(v.Corrects)
 	w.Fixed64(v.Forward)
 	w.Int(v.CameMs)
+	w.Uint(v.Precedes)
 }
 
 // ReadExtras reads what WriteExtras wrote.
 func (v *Vote) ReadExtras(r *wire.Reader) {
-	v.Corrects, v.Forward, v.CameMs = r.Uint(), r.Fixed64(), r.Int()
+	v.Corrects, v.Forward, v.CameMs, v.Precedes = r.Uint(), r.Fixed64(), r.Int(), r.Uint()
 }
 
 // CameBefore reports whether a report that entered the log late was surely first saved before a time.
@@ -97,7 +100,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		identity.Uint(seq)
 	}
 	hash := sha256.Sum256(identity)
-	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Features: r.Read(site, rep)}
+	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Precedes: rep.Precedes, Features: r.Read(site, rep)}
 	if vote.FormerSite != nil && rep.CarriedTo(producer) {
 		vote.Features = vote.AsCarried()
 	}

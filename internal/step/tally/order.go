@@ -1,0 +1,41 @@
+package tally
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A sender's messages end each other in the order of their first saves. That is not the
+// log's order if some came late, as by hand. Their ages still go by the log.
+
+// firstSave orders votes. place is twice the seq that a late one precedes, or else one more than twice its own.
+type firstSave struct {
+	place  uint64
+	cameMs int64
+}
+
+func (v *Vote) firstSave() firstSave { return firstSave{cmp.Or(2*v.Precedes, 2*v.Seq+1), v.CameMs} }
+
+func lastSaidFirst(a, b ballot) int {
+	return cmp.Or(cmp.Compare(b.saved.place, a.saved.place), cmp.Compare(b.saved.cameMs, a.saved.cameMs), cmp.Compare(b.seq, a.seq))
+}
+
+func (b *ballot) saidBefore(other *ballot) bool { return lastSaidFirst(*b, *other) > 0 }
+
+// faded stands in the order for a vote that has left the window.
+func faded(seq uint64) *ballot { return &ballot{seq: seq, saved: (&Vote{Seq: seq}).firstSave()} }
+
+// backToLogOrder sorts one reporter's judged ballots by falling seq, and has the first that stands for each event score.
+func backToLogOrder(ballots []ballot) {
+	slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(b.seq, a.seq) })
+	scored := map[int32]bool{}
+	for i := range ballots {
+		switch b := &ballots[i]; {
+		case b.role != scoring && b.role != backing:
+		case scored[b.event]:
+			b.role = backing
+		default:
+			b.role, scored[b.event] = scoring, true
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package tally
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+)
+
+// Some of a sender's reports and denials are carried in after the others, in any order. Just the reports after the last denial stand.
+func TestDenialsEndWhatWasSaidBeforeThemWheneverTheyArrive(t *testing.T) {
+	scheme := twoEvents(t)
+	rapid.Check(t, func(t *rapid.T) {
+		var own, carried []report.Report
+		var lastDenial time.Time
+		for i := range rapid.Int64Range(1, 8).Draw(t, "messages") {
+			r := spot(0)
+			r.Reporter, r.Origin.Latest = "ann", time.Unix(i+1, 0)
+			if rapid.Bool().Draw(t, "denies") {
+				r.Text, lastDenial = "There is no "+r.Text, r.Origin.Latest
+			}
+			if rapid.Bool().Draw(t, "carried") {
+				r.Precedes = uint64(len(own) + 1)
+				carried = append(carried, r)
+			} else {
+				own = append(own, r)
+			}
+		}
+		log := append(own, rapid.Permutation(carried).Draw(t, "order")...)
+		w := &Window{Cuts: ranking.Cuts{Cut: uint64(len(log))}}
+		var got, want []uint64
+		for i, r := range log {
+			vote, _ := reader.Vote("p", nil, uint64(i+1), &r)
+			if w.Votes = append(w.Votes, vote); r.Origin.Latest.After(lastDenial) {
+				want = append(want, vote.Seq)
+			}
+		}
+		if rapid.Bool().Draw(t, "packed") {
+			w.Older, w.Votes = []*Block{reader.Pack(w.Votes, nil)}, nil
+		}
+		for _, m := range slices.Backward(w.Members(scheme)) {
+			got = append(got, m.Seq)
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("%v stand; want %v", got, want)
+		}
+	})
+}
