@@ -178,6 +178,9 @@ func (c *Coordinator) advanceQueued(j *job) (*Proposal, error) {
 }
 
 func (c *Coordinator) carryOn(j *job) (*Proposal, error) {
+	if !c.lendOwnWords(j) {
+		return nil, nil
+	}
 	if j.attempt == nil && !c.now.Before(j.notBefore) && j.epoch < c.state.Epoch {
 		if ready, err := c.answerForAway(j); !ready {
 			return nil, err

@@ -31,6 +31,8 @@ type Log interface {
 type closed struct {
 	// scopes have come for censuses that are yet to be taken.
 	scopes map[entries.Digest]tally.Scope
+	// seenBy gives each of those the vocabulary that its SeenBy names, if that was at hand.
+	seenBy map[entries.Digest]*Vocabulary
 	// censuses holds those that were needed during the newest epoch, and during the one before.
 	censuses [2]tally.Censuses
 	epoch    int64
@@ -83,6 +85,7 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 		}
 		censuses[digest], r.closed.censuses[0][digest] = census, census
 		delete(r.closed.scopes, digest)
+		delete(r.closed.seenBy, digest)
 	}
 	t.Censuses = censuses
 	return lacks, nil
@@ -123,7 +126,7 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 	}
 	now, err := log.Window(near, t.Reader, span.Cuts())
 	asSeen := now
-	if former := r.vocabularies[1-t.Vocabulary]; err == nil && former != nil && former.Version == scope.SeenBy {
+	if former := r.closed.seenBy[digest]; err == nil && former != nil && former.Version != t.Words.Version {
 		span.SeenBy = former.Version
 		asSeen, err = log.Window(nil, tally.ReaderBy(t.Rules, former.shared), span.Cuts())
 	}

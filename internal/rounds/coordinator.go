@@ -119,6 +119,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.state, c.settings = cmp.Or(c.state, step.Start()), c.rules.Timing()
 	c.dense = c.state.Stride == 1
 	c.outbox, c.vocabularies = newOutbox(config.Ledger.RulesVersions()), newVocabularies(config.Ledger.RulesVersions, config.Background)
+	c.outbox.vocabularies = c.vocabularies
 	c.archive = step.ArchiveOf(config.Ledger.Around)
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.

@@ -69,7 +69,7 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 		*d = delivery{lastAt: d.lastAt}
 	}
 	if d.to == nil {
-		if link.holds(target) || !target.ready() {
+		if link.keeps(target) || !target.ready() {
 			return nil
 		}
 		link.startDelivery(target)
@@ -101,8 +101,8 @@ func (c *Coordinator) nextParcel(p *peer, now time.Time, racing bool) *message.P
 	if update == nil || usage.Sent+int64(flying+size) > p.Budget/2 && (flying > 0 || now.Sub(d.lastAt) < c.settings.Epoch()) {
 		return nil
 	}
-	// The last parcel takes the other vocabulary away, so it waits for the question that brings any notes by that.
-	if d.sent+size == len(update) && c.owesNoteBy(p, link.vocabularies[1-d.from]) {
+	// The last parcel takes the other vocabulary away.
+	if d.sent+size == len(update) && !c.mayTakeAway(p, link.vocabularies[1-d.from]) {
 		return nil
 	}
 	next := message.Parcel{Version: d.to.version, From: d.from, Whole: d.base.of == nil, Unruled: d.base.unruled, Offset: d.sent, Data: update[d.sent:][:size]}

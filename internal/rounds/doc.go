@@ -19,7 +19,8 @@
 // and late epochs. An attempt (attempt.go) is one run of a step, over a fixed set of
 // cloudlets. source.go and prove.go answer that run's questions, and laggards.go decides
 // whom it goes on without. peer.go and knowledge.go hold what each cloudlet has said, and
-// outbox.go what it is about to be asked. delivery.go sends new vocabularies in the background.
+// outbox.go what it is about to be asked. delivery.go sends new vocabularies in the background,
+// and loans.go lends earlier ones.
 // latecomers.go asks a returning cloudlet what a ranking has asked the others, before its revision begins.
 // lesson.go keeps what a step has learnt when a cloudlet leaves, and outrun.go lets a revision end among short epochs.
 // scopes.go and census.go are the two sides of closings, and moves.go, notes.go and book.go those of moves.

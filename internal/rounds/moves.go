@@ -192,7 +192,7 @@ func (p *peer) labelsBy(k *knowledge, ranked *counting) *tally.Book {
 // none, since that is not taken from it until its book has the ranking.
 func (a *attempt) labelsToKeep(i int, now *counting) (kept wire.Writer) {
 	p, k := a.peers[i], a.known[i]
-	if p.link == nil || !p.link.holds(k.vocabulary) {
+	if p.link == nil || !p.link.keeps(k.vocabulary) {
 		if labels := p.labelsBy(k, now); labels != nil {
 			labels.Write(&kept)
 		}

@@ -118,13 +118,16 @@ func (c *Coordinator) vocabularyIn(ranked *counting, p *peer) *vocabulary {
 	if r == nil {
 		return nil
 	}
-	return c.vocabularies.of(r)
+	return c.vocabularies.ofPast(r)
 }
 
-// canRepeat reports whether a cloudlet still holds the vocabulary that a ranking read its reports by.
+// canRepeat reports whether a cloudlet still holds the vocabulary that a ranking read its reports by. Its notes wait while a loan of that is worked out.
 func (c *Coordinator) canRepeat(p *peer, ranked *counting) bool {
 	v := c.vocabularyIn(ranked, p)
-	return v != nil && slices.Contains(p.link.vocabularies[:], v)
+	if !c.vocabularies.prepareLoan(p.link, v) {
+		p.link.notesWait = true
+	}
+	return v != nil && p.link.holds(v)
 }
 
 // checkBook takes a Hello's word for how far the book has come, unless it names a ranking that the hubs have lost.

@@ -38,10 +38,11 @@ type Message struct {
 // outbox turns questions into messages, bringing each cloudlet's frame and
 // scheme up to date on the way.
 type outbox struct {
-	queue       []posted
-	findScope   func(catalog.ScopeID) (*step.Scope, error)
-	withNotes   func(*peer, *question)
-	isCommitted func(*tally.Scheme) bool
+	vocabularies *vocabularies
+	queue        []posted
+	findScope    func(catalog.ScopeID) (*step.Scope, error)
+	withNotes    func(*peer, *question)
+	isCommitted  func(*tally.Scheme) bool
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -144,9 +145,9 @@ func (o *outbox) change(held entries.Digest, from entries.Set, wanted entries.Di
 	return c
 }
 
-// placeSets has a question name its vocabulary, frame and scheme, and bring the last two if the cloudlet lacks them.
+// placeSets has a question name its vocabulary, frame and scheme, and bring those that the cloudlet lacks.
 func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) {
-	q.Vocabulary = slices.Index(link.vocabularies[:], v)
+	link.name(q, v)
 	q.Frame = o.place(&link.frames, f.digest, f.set, q.Epoch)
 	switch {
 	case q.under == nil:
@@ -185,7 +186,7 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 		pending.replaced, pending.lagsAt, pending.deadline = true, time.Time{}, time.Time{}
 	}
 	link.asked = append(link.asked, q)
-	short := !q.BringsSets() && len(q.Scopes.Scopes) == 0
+	short := !q.BringsSets() && q.Loan == nil && len(q.Scopes.Scopes) == 0
 	o.queue = append(o.queue, posted{p, link, q, !q.bulk && (rich || short) && end.Sub(now) < urgentWithin})
 }
 

@@ -69,6 +69,9 @@ type session struct {
 	tracks [message.Tracks]entries.Digest
 	// vocabularies has nil for one that the hub does not know.
 	vocabularies [2]*vocabulary
+	// borrowed is the last that a question has lent it, or nil. mostLent is the size of the largest loan.
+	borrowed *vocabulary
+	mostLent int
 	// unruled is as in the Hello, until a slot is given another vocabulary.
 	unruled [2]entries.Digest
 	// readBy is the one that it reads by where it lacks an epoch's own, or nil.
@@ -116,7 +119,7 @@ func (s *session) poolFor(r reading) uint64 {
 
 // linked reports whether the peer has a link, and a vocabulary that the hub can read by.
 func (p *peer) linked() bool {
-	return p.link != nil && p.link.readBy.ready() && p.link.holds(p.link.readBy)
+	return p.link != nil && p.link.readBy.ready() && p.link.keeps(p.link.readBy)
 }
 
 // pushed reports whether the hub has the peer's first answer about an epoch's own cut.
@@ -154,7 +157,7 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	p.recognise(hello)
 	p.link = &session{
-		inherited: hello.Inherited, starts: hello.Starts, claimed: hello.Book,
+		inherited: hello.Inherited, starts: hello.Starts, claimed: hello.Book, mostLent: mostLent(p.Budget),
 		frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
 	}
 	p.mark.Mirrored, p.link.forgot = hello.Mirrored, p.mark.Taught && hello.Vocabularies[1] == ""

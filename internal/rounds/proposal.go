@@ -176,7 +176,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	}
 	if j == c.regular {
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
-		c.vocabularies.release(c.peers)
+		c.vocabularies.release(c.peers, c.queuedWords())
 		c.grantWay()
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)

@@ -1,13 +1,13 @@
 package rounds
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"crest/internal/base/entries"
-	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/rounds/bounds"
@@ -25,6 +25,8 @@ type Responder struct {
 	// tracks holds the scheme of each.
 	tracks       [message.Tracks]heldSet
 	vocabularies [2]*Vocabulary
+	// borrowed is the last that a question on this link has lent it, or nil.
+	borrowed *Vocabulary
 	// askedIn holds the newest epoch so far when each was last asked by, or zero if it has not been since it came or rested.
 	askedIn [2]int64
 	// partial holds the parcels of a vocabulary so far.
@@ -137,6 +139,7 @@ func (r *Responder) Vocabularies() [2]*Vocabulary { return r.vocabularies }
 func (r *Responder) Hello(hello message.Hello) []byte {
 	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
 	r.closed.told, r.closed.scopes = map[entries.Digest]toldCensus{}, nil
+	r.closed.seenBy, r.borrowed = map[entries.Digest]*Vocabulary{}, nil
 	r.notes, hello.Book = nil, r.book.Last
 	if hello.Resumed == nil {
 		r.counted = nil
@@ -212,11 +215,13 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 	if err != nil {
 		return nil, fmt.Errorf("new rules: %w", err)
 	}
-	if task.Words = r.vocabularies[q.Vocabulary]; task.Words == nil {
-		return nil, wire.ErrMalformed
+	if task.Words, err = r.wordsOf(q); err != nil {
+		return nil, err
 	}
 	task.Reader, task.frame = r.reader(task.Rules, task.Words), frame.digest
-	r.restOther(q.Vocabulary, q.Epoch)
+	if q.Loan == nil {
+		r.restOther(q.Vocabulary, q.Epoch)
+	}
 
 	if q.HasScheme() {
 		scheme, err := r.placeScheme(q)
@@ -224,7 +229,7 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 			task.Under, err = r.library.scheme(task.Rules, scheme)
 		}
 		if err == nil && q.Counts() {
-			err = r.closed.receive(task)
+			err = cmp.Or(r.closed.receive(task), r.keepSeenWords(q.Scopes))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("new catalog: %w", err)

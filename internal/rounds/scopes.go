@@ -45,6 +45,9 @@ func (o *outbox) withScopes(p *peer, q *question) {
 			continue
 		}
 		scope := whole.For(p.ID)
+		if !o.vocabularies.lendSeenWords(link, q, scope.SeenBy) {
+			continue
+		}
 		after := position(scope.After, whole.AfterDigest)
 		q.Scopes.Scopes = append(q.Scopes.Scopes, message.Scope{
 			Digest: id.Digest, Closes: scope.Closes, After: after, Before: position(scope.Before, whole.BeforeDigest), Seen: scope.Seen, SeenBy: scope.SeenBy,

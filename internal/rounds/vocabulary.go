@@ -177,9 +177,9 @@ func (all *vocabularies) update(from base, to *vocabulary) []byte {
 	return nil
 }
 
-// release frees the indexes and updates that no link needs.
-func (all *vocabularies) release(peers []*peer) {
-	needed := map[*vocabulary]bool{all.target: true}
+// release frees the indexes and updates that no link needs, but for some that are needed anyway.
+func (all *vocabularies) release(peers []*peer, needed map[*vocabulary]bool) {
+	needed[all.target] = true
 	for _, p := range peers {
 		if p.link != nil {
 			needed[p.link.readBy] = true
@@ -199,7 +199,13 @@ func (all *vocabularies) release(peers []*peer) {
 	}
 }
 
-func (s *session) holds(v *vocabulary) bool { return slices.Contains(s.vocabularies[:], v) }
+// keeps reports whether a vocabulary is in one of the cloudlet's slots.
+func (s *session) keeps(v *vocabulary) bool { return slices.Contains(s.vocabularies[:], v) }
+
+// holds reports whether a question can be read by a vocabulary.
+func (s *session) holds(v *vocabulary) bool {
+	return s.keeps(v) || s.loanOf(v) != nil
+}
 
 // bestSlot returns the slot whose vocabulary was last in force.
 func (s *session) bestSlot() int {

@@ -111,7 +111,7 @@ func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, sco
 		}
 	}
 	for _, id := range r.Absent {
-		note(id, r.State.taughtBy(id, r.vocabulary))
+		note(id, r.State.TaughtBy(id, r.vocabulary))
 	}
 	for _, p := range r.Producers {
 		note(p.ID, cmp.Or(p.Vocabulary, r.vocabulary))
@@ -119,8 +119,8 @@ func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, sco
 	return &next
 }
 
-// taughtBy returns the vocabulary that a producer last taught by, or first before any step.
-func (s *State) taughtBy(id, first string) string {
+// TaughtBy returns the vocabulary that a producer last taught by, or first before any step.
+func (s *State) TaughtBy(id, first string) string {
 	if vocabulary, ok := s.Behind[id]; ok {
 		return vocabulary
 	}
@@ -134,7 +134,7 @@ func (s *State) taughtBy(id, first string) string {
 // A new vocabulary counts before any producer has it, since it may arrive for a Rank that has no Learn.
 func (r *run) rereads() bool {
 	return r.State.Version != Version || r.State.Rules != "" && r.State.ReadBy != r.vocabulary || slices.ContainsFunc(r.Producers, func(p Producer) bool {
-		return cmp.Or(p.Vocabulary, r.vocabulary) != r.State.taughtBy(p.ID, r.vocabulary)
+		return cmp.Or(p.Vocabulary, r.vocabulary) != r.State.TaughtBy(p.ID, r.vocabulary)
 	})
 }
 

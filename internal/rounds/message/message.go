@@ -72,7 +72,9 @@ type Question struct {
 	// to have reached. A cloudlet whose log does not pass through it refuses.
 	Check *Check
 	// Vocabulary is a slot. Scheme is unset unless HasScheme.
-	Vocabulary    int
+	Vocabulary int
+	// Loan, unless nil, takes the place of Vocabulary.
+	Loan          *Loan
 	Frame, Scheme Placed
 	// Tentative means that the scheme is not the one that the ledger ends with. It is never set with a Track.
 	Tentative bool

@@ -98,10 +98,11 @@ func (q *Question) ChangesSlots() bool {
 	return rest.BringsSets()
 }
 
-// Bare returns the question without the frames, schemes and scopes that it brings.
+// Bare returns the question without the frames, schemes, scopes and loans that it brings.
 func (q *Question) Bare() *Question {
 	bare := *q
 	bare.Frame.Update, bare.Scheme.Update, bare.Scopes, bare.Notes = nil, nil, Scopes{}, slices.Clone(q.Notes)
+	bare.Loan = nil
 	for i, n := range q.Notes {
 		bare.Notes[i].Under = n.Under.Bare()
 	}

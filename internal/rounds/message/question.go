@@ -129,7 +129,11 @@ func (q *Question) Encode() []byte {
 		w.Len(q.CensusBytes)
 	}
 	encodeNotes(&w, q.Notes)
-	if w.Len(q.BookLabels); q.Track != 0 {
+	if w.Len(q.BookLabels); q.Loan != nil {
+		w.Len(loanFollows)
+		q.Loan.encode(&w)
+	}
+	if q.Track != 0 {
 		w.Len(q.Track - 1)
 	} else if q.Tentative {
 		w.Len(Tracks)
@@ -169,11 +173,24 @@ func decodeQuestion(data []byte, mostNotes uint64) (*Question, error) {
 		q.Scopes, q.CensusBytes = decodeScopes(r), readInt(r)
 	}
 	q.Notes, q.BookLabels = decodeNotes(r, mostNotes), readInt(r)
-	if r.More() {
-		n := int(r.UintUpTo(Tracks))
+	q.decodeEnding(r, loanFollows)
+	return q, r.End()
+}
+
+// loanFollows is the number of no track.
+const loanFollows = Tracks + 1
+
+// decodeEnding reads the optional parts at a question's end, whose first number is at most highest.
+func (q *Question) decodeEnding(r *wire.Reader, highest uint64) {
+	if !r.More() {
+		return
+	}
+	if n := int(r.UintUpTo(highest)); n == loanFollows {
+		q.Loan = decodeLoan(r)
+		q.decodeEnding(r, Tracks)
+	} else {
 		q.Track, q.Tentative = (n+1)%(Tracks+1), n == Tracks
 	}
-	return q, r.End()
 }
 
 // Key is the same for two samples exactly if they draw the same votes under

@@ -14,6 +14,8 @@ type Scopes struct {
 	// Each of Updates makes a scheme from the one before it. The first starts from the question's own.
 	Updates []*Update
 	Scopes  []Scope
+	// Loans are the vocabularies that scopes were seen by, and that the cloudlet lacks.
+	Loans []*Loan
 }
 
 // Scope is a tally.Scope whose schemes are given by their positions: 0 for the question's own, and then one for each update.
@@ -58,6 +60,10 @@ func (s *Scopes) encode(w *wire.Writer) {
 	for _, update := range s.Updates {
 		update.encode(w)
 	}
+	w.Len(len(s.Loans))
+	for _, loan := range s.Loans {
+		loan.encode(w)
+	}
 	for _, scope := range s.Scopes {
 		w.Fixed64(uint64(scope.Digest))
 		w.Len(scope.Before)
@@ -78,6 +84,9 @@ func decodeScopes(r *wire.Reader) (s Scopes) {
 	}
 	for range r.UintUpTo(MostUpdates) {
 		s.Updates = append(s.Updates, decodeUpdate(r))
+	}
+	for range r.UintUpTo(MostLoans) {
+		s.Loans = append(s.Loans, decodeLoan(r))
 	}
 	position := func() int { return int(r.UintUpTo(uint64(len(s.Updates)))) }
 	for range count {
