@@ -84,23 +84,29 @@ func (r *run) unresolvedByDistrict() [][]ranking.Unresolved {
 	if !r.latestAdded {
 		strays = slices.SortedStableFunc(slices.Values(slices.Concat(strays, r.gained.items)), byReporter)
 	}
-	own, gaps := r.byHome(strays), r.gaps()
+	gaps := r.gaps()
+	own := r.byHome(strays, gaps)
 	parallel.Each(len(own), func(d int) { lists[d] = r.unresolvedIn(d, own[d], gaps[d]) })
 	return lists
 }
 
-// byHome shares out some strays by the home that an event of theirs would have, and keeps their order.
+// byHome gives each district the strays that an event of its own could have, and keeps their order.
 // One default pin gathers strays from the whole region, so they lose it.
-func (r *run) byHome(strays []*learn.Evidence) [][]*learn.Evidence {
-	own := make([][]*learn.Evidence, len(r.districts.All()))
+func (r *run) byHome(strays []*learn.Evidence, gaps []gap) [][]*learn.Evidence {
+	strays, homes := slices.Clone(strays), make(map[*learn.Evidence]int, len(strays))
 	for i, home := range parallel.Map(strays, r.homeOf) {
-		stray := strays[i]
-		if r.scheme.OnPlaceholder(&stray.Features) {
-			stray = new(*stray)
-			stray.Features = stray.Unpinned()
+		if r.scheme.OnPlaceholder(&strays[i].Features) {
+			strays[i] = new(*strays[i])
+			strays[i].Features = strays[i].Unpinned()
 		}
-		if home != catalog.NoHome {
-			own[home] = append(own[home], stray)
+		homes[strays[i]] = home
+	}
+	own, guestOf := make([][]*learn.Evidence, len(gaps)), r.acrossBorders(strays, homes, gaps)
+	for _, stray := range strays {
+		for _, d := range append(guestOf[stray], homes[stray]) {
+			if d != catalog.NoHome {
+				own[d] = append(own[d], stray)
+			}
 		}
 	}
 	return own

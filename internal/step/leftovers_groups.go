@@ -67,10 +67,14 @@ type pin struct {
 	item   *learn.Evidence
 }
 
+func onMap(item *learn.Evidence) bool {
+	return item.Source == feature.Pin || item.Source == feature.Gazetteer
+}
+
 func group(r *rules.Rules, strays []*learn.Evidence, bar uint64) *grouping {
 	all, pins := &grouping{scale: r.MaxWeight(), bar: bar}, make([]pin, 0, len(strays))
 	for _, item := range strays {
-		if onMap := item.Source == feature.Pin || item.Source == feature.Gazetteer; onMap && !item.Corrected {
+		if onMap(item) && !item.Corrected {
 			weight := item.Weight * all.scale
 			pins = append(pins, pin{item.Place, item.Kind, weight, item})
 			all.ofKind[item.Kind] += weight

@@ -13,6 +13,8 @@ type bars struct {
 	region    *bar
 	districts []*bar
 	homes     map[*group]int
+	// heard is the draft's.
+	heard func([]*item) map[string]int64
 }
 
 func (d *draft) newBars(s *sample, priors []*prior) *bars {
@@ -24,12 +26,12 @@ func (d *draft) newBars(s *sample, priors []*prior) *bars {
 	newBar := func(k int) *bar {
 		return &bar{kinds: s.kinds, k: k, tied: map[int64]int{}, fresh: fresh.fresh, freshShare: fresh.freshShare}
 	}
-	all := &bars{rules: s.rules, region: newBar(s.rules.Settings.K), homes: map[*group]int{}}
+	all := &bars{rules: s.rules, region: newBar(s.rules.Settings.K), homes: map[*group]int{}, heard: d.heard}
 	if s.rules.Districts != nil {
 		for range s.rules.Districts.All() {
 			all.districts = append(all.districts, newBar(s.rules.DistrictK))
 		}
-		for i, home := range parallel.Map(s.groups, func(g *group) int { return all.homeAt(g.whereabouts()) }) {
+		for i, home := range parallel.Map(s.groups, all.findHome) {
 			all.homes[s.groups[i]] = home
 		}
 	}
@@ -161,17 +163,20 @@ func (all *bars) homeOf(g *group) int {
 	if home, known := all.homes[g]; known {
 		return home
 	}
-	return all.homeAt(g.whereabouts())
+	return all.findHome(g)
 }
 
-func (all *bars) homeAt(p *geo.Point) int {
-	if p == nil {
-		return catalog.NoHome
+// findHome returns the district that g would have as an event.
+func (all *bars) findHome(g *group) int {
+	if at := g.whereabouts(); at != nil {
+		if home := catalog.HomeAt(all.rules, *at); home != catalog.NoHome {
+			return home
+		}
 	}
-	return catalog.HomeAt(all.rules, *p)
+	return catalog.HomeOf(all.rules, nil, all.heard(g.members()))
 }
 
-// whereabouts returns the middle of g's pins, or else its listed place, or else the middle of its cloudlets, or nil.
+// whereabouts returns the middle of g's pins, or else its listed place, or nil.
 func (g *group) whereabouts() *geo.Point {
 	if len(g.pins) > 0 {
 		return new(g.extent().centre)
@@ -179,5 +184,5 @@ func (g *group) whereabouts() *geo.Point {
 	if it := listedPlace(g); it != nil {
 		return &it.Place
 	}
-	return middleSite(g.others)
+	return nil
 }
