@@ -21,6 +21,8 @@ type scoping struct {
 	schemes tally.Schemes
 	// judged are the closings of the window, by rising Ruling.
 	judged []judgedClosing
+	// misjudged is as in learn.Input.
+	misjudged bool
 	// fresh are the closings that this Learn carries out, and failure is the first error in that.
 	fresh   []freshClosing
 	failure error
@@ -37,6 +39,8 @@ type judgedClosing struct {
 type freshClosing struct {
 	order  catalog.Order
 	before entries.Set
+	// seenBy is empty unless its author had missed a change of its event.
+	seenBy Readers
 }
 
 // mostJudged bounds how often a step matches each sampled report. It bears on what is learnt, and on no count.
@@ -62,10 +66,18 @@ func (r *run) loadScopes() error {
 				return err
 			}
 			closing.judgement, closing.seen = &judgement, scope.of.Seen
+			r.noteSeenBy(scope.seenBy, Readers{scope.of.SeenBy, scope.of.Behind})
 		}
 		r.judged = append(r.judged, closing)
 	}
 	return nil
+}
+
+// noteSeenBy takes the vocabularies that a closing found reports by.
+func (r *run) noteSeenBy(readers ...Readers) {
+	for _, by := range readers {
+		r.misjudged = r.misjudged || cmp.Or(by.All, r.vocabulary) != r.vocabulary || len(by.Behind) > 0
+	}
 }
 
 // firstClosingAfter returns the Seq of the first closing that was made after a report was first saved, or zero.
@@ -111,12 +123,12 @@ func (r *run) isFresh(o catalog.Order) bool {
 }
 
 // openScope notes the catalog that a closing finds, unless it has had its scope since an earlier Learn.
-func (r *run) openScope(o catalog.Order, found *catalog.Catalog, samples ...[]learn.Evidence) {
+func (r *run) openScope(o catalog.Order, found *catalog.Catalog, seen learn.Seen, samples ...[]learn.Evidence) {
 	if o.Scope.Digest != 0 || r.isFresh(o) {
 		return
 	}
 	// No ranking has shown this Learn's other closings. Without them, all find one scheme, so a report is matched once for all.
-	shown := *found
+	shown := *seen.In(found)
 	shown.Orders = slices.DeleteFunc(slices.Clone(found.Orders), r.isFresh)
 	before := tally.EntriesOf(r.Rules, &shown)
 	judgement, err := r.schemes.Judgement(o.Seq, tally.Scope{Closes: found.Overlay().ClosedBy(o), Before: before})
@@ -124,7 +136,8 @@ func (r *run) openScope(o catalog.Order, found *catalog.Catalog, samples ...[]le
 		r.failure = cmp.Or(r.failure, err)
 		return
 	}
-	r.fresh = append(r.fresh, freshClosing{o, before})
+	r.fresh = append(r.fresh, freshClosing{o, before, r.State.Reshaped.ReadBy[seen.Since]})
+	r.noteSeenBy(r.State.Reshaped.ReadBy[seen.Since], Readers{r.State.ReadBy, r.State.Behind})
 	r.judged = slices.DeleteFunc(r.judged, func(c judgedClosing) bool { return c.ruling == o.Seq })
 	r.judged = append(r.judged, judgedClosing{o.Seq, r.ruling(o.Seq).At, &judgement, r.State.Counted.Cuts})
 	slices.SortFunc(r.judged, func(a, b judgedClosing) int { return cmp.Compare(a.ruling, b.ruling) })
@@ -141,7 +154,7 @@ func (r *run) fixScopes() ([]Scopes, error) {
 	scopes := Scopes{Epoch: r.Epoch, Seen: r.State.Counted.Cuts, SeenBy: cmp.Or(r.State.ReadBy, r.vocabulary), Behind: r.State.Behind}
 	var closed []catalog.ID
 	for _, c := range r.fresh {
-		record := ScopeRecord{Ruling: c.order.Seq, MadeMs: r.ruling(c.order.Seq).At.UnixMilli(), Closes: r.catalog.Overlay().ClosedBy(c.order)}
+		record := ScopeRecord{Ruling: c.order.Seq, MadeMs: r.ruling(c.order.Seq).At.UnixMilli(), Closes: r.catalog.Overlay().ClosedBy(c.order), SeenBy: c.seenBy}
 		scopes.Closings, closed = append(scopes.Closings, record), append(closed, record.Closes...)
 	}
 	last := tally.EntriesOf(r.Rules, r.catalog.WithLive(closed))

@@ -80,6 +80,9 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 		next.LastChange++
 		result.Changes[i].Seq, result.Changes[i].Epoch = next.LastChange, r.Epoch
 	}
+	if r.live() {
+		next.Reshaped = r.reshaped(result.Changes, r.shownBefore())
+	}
 	result.Districts, result.Events = r.publishDistricts(result.Events, result.Changes, snapshot), slices.Clip(result.Events[:len(r.top.Events)])
 	result.State, snapshot.Closings = &next, next.Closings
 	return result, nil

@@ -36,6 +36,8 @@ type ScopeRecord struct {
 	Closes []catalog.ID   `json:"closes"`
 	// Before is the scheme that it found, as its difference from that of the closing before it, or from After.
 	Before []byte `json:"before"`
+	// SeenBy, unless empty, takes the place of the Scopes' own SeenBy and Behind.
+	SeenBy Readers `json:"seen_by,omitzero"`
 }
 
 // name gives each closing a digest of all that its censuses depend on.
@@ -54,12 +56,13 @@ type Scope struct {
 
 	common tally.Scope
 	of     *Scopes
+	seenBy Readers
 }
 
 // For returns the scope as a cloudlet applies it.
 func (s *Scope) For(producer string) tally.Scope {
 	scope := s.common
-	scope.Seen, scope.SeenBy = s.of.Seen[producer], cmp.Or(s.of.Behind[producer], s.of.SeenBy)
+	scope.Seen, scope.SeenBy = s.of.Seen[producer], cmp.Or(s.seenBy.Of(producer), s.of.Behind[producer], s.of.SeenBy)
 	return scope
 }
 
@@ -123,7 +126,7 @@ func (a *Archive) open(id catalog.ScopeID, all []Scopes) (found *Scope, _ error)
 			if before, err = entries.Patch(before, c.Before); err != nil {
 				return nil, err
 			}
-			scope := &Scope{before.Digest(), after.Digest(), tally.Scope{Closes: c.Closes, Before: before, After: after}, &scopes}
+			scope := &Scope{before.Digest(), after.Digest(), tally.Scope{Closes: c.Closes, Before: before, After: after}, &scopes, c.SeenBy}
 			if a.recent.Add(c.Digest, scope); c.Digest == id.Digest {
 				found = scope
 			}

@@ -57,6 +57,8 @@ type State struct {
 	LastChange uint64           `json:"last_change"`
 	Pending    []ranking.Change `json:"pending,omitempty"`
 
+	Reshaped Reshaped `json:"reshaped,omitzero"`
+
 	// Rules identifies those of the latest Learn, apart from the rulings, and
 	// Rulings counts the rulings that it has carried out.
 	Rules   string `json:"vocabulary"`
@@ -102,7 +104,7 @@ func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, sco
 	if r.State.Rules != "" && r.State.Rules != next.Rules {
 		changes = append([]ranking.Change{{Type: ranking.Rules}}, changes...)
 	}
-	next.Pending = slices.Concat(r.State.Pending, changes)
+	next.Pending, next.Reshaped = slices.Concat(r.State.Pending, changes), r.reshaped(changes, r.State.Catalog)
 
 	next.ReadBy, next.Behind, next.Absent = r.vocabulary, map[string]string{}, r.Absent
 	note := func(id, vocabulary string) {

@@ -126,7 +126,10 @@ func (s *story) tell(crowds ...crowd) *story {
 
 // make records a ruling that holds from the running epoch, and returns its Seq.
 func (s *story) make(r rules.Ruling) uint64 {
-	r.Seq, r.At, r.FromEpoch, r.By = uint64(len(s.rules.Rulings)+1), s.tick(), s.epoch, "duty officer"
+	r.Seq, r.At, r.FromEpoch, r.By = uint64(len(s.rules.Rulings)+1), s.tick(), max(s.epoch, s.fold.State().Learned+1), "duty officer"
+	if r.Action.ClearsLate() {
+		r.LastChange = s.fold.State().LastChange
+	}
 	s.rules.Rulings = append(slices.Clip(s.rules.Rulings), r)
 	return r.Seq
 }
@@ -156,9 +159,19 @@ func (s *story) miss() int64 {
 // next ends the running epoch, and returns its ranking.
 func (s *story) next() board { return s.rank(s.miss()) }
 
-// rank runs the steps of an epoch that has ended.
-func (s *story) rank(epoch int64) board {
+// learn runs the Learn of the running epoch. Later rulings hold from the next.
+func (s *story) learn() {
 	s.t.Helper()
+	s.now = s.rules.Settings.LearnAt(s.epoch)
+	record := s.record(s.epoch)
+	record.Type = ranking.Learn
+	if _, err := s.fold.Next(record); err != nil {
+		s.t.Fatalf("epoch %d: %v", s.epoch, err)
+	}
+}
+
+// record returns that of an epoch's steps, over the reports so far.
+func (s *story) record(epoch int64) *ranking.Step {
 	then := s.rules
 	then.Rulings = slices.DeleteFunc(slices.Clone(then.Rulings), func(r rules.Ruling) bool { return r.FromEpoch > epoch })
 	record := &ranking.Step{Epoch: epoch, Revision: 1, Rules: fmt.Sprint(len(then.Rulings))}
@@ -177,6 +190,16 @@ func (s *story) rank(epoch int64) board {
 		record.Producers = append(record.Producers, ranking.StepProducer{
 			ID: id, BudgetBytes: s.budget, Cuts: tally.CutsOf(&then, epoch, cutAt), Censuses: tally.SpansOf(&then, cutAt),
 		})
+	}
+	return record
+}
+
+// rank runs the steps that an ended epoch has yet to have.
+func (s *story) rank(epoch int64) board {
+	s.t.Helper()
+	record := s.record(epoch)
+	if state := s.fold.State(); state.Learned == epoch && state.Epoch < epoch {
+		record.Type, record.Prepares = ranking.Rank, true
 	}
 	outcome, err := s.fold.Next(record)
 	if err != nil {

@@ -39,6 +39,9 @@ func newHub(w *world) *hub {
 	for _, ruling := range w.Rulings {
 		h.amend(ruling.At, func(r *rules.Rules, from int64) {
 			ruling.Seq, ruling.FromEpoch = uint64(len(r.Rulings)+1), from
+			if _, state, _ := h.ledger.Head(); state != nil && ruling.Action.ClearsLate() {
+				ruling.LastChange = state.LastChange
+			}
 			r.Rulings = append(slices.Clip(r.Rulings), ruling)
 		})
 	}

@@ -63,8 +63,8 @@ func TestAClosingTakesTheReportsThatWereSeenHoweverOftenTheWordsChange(t *testin
 		s.Rulings = []rules.Ruling{{Action: rules.MarkFalse, By: "commander", At: made, Events: []string{"E-2"}}}
 		changeWords(&s, made, 1500*time.Millisecond)
 		for _, p := range inEpoch(s, mustRun(t, s), 4) {
-			if closed := p.Totals["fire"].Closed; closed != 5 {
-				t.Errorf("seed %d: the ruling closed %d reports, and its event had 5", seed, closed)
+			if closed := p.Totals["fire"].Closed; closed != 5 || p.Totals["fire"].Ranked != 40 {
+				t.Errorf("seed %d: the ruling closed %d reports of 5, and left %d of 40", seed, closed, p.Totals["fire"].Ranked)
 			}
 		}
 	}

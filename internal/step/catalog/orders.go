@@ -31,6 +31,7 @@ type Order struct {
 	Returned []ID `json:"returned,omitempty"`
 	Lapsed   bool `json:"lapsed,omitempty"`
 	// Border is that of a split or a keep-apart, and Parts are a split's entries as it made them.
+	// A closing has Parts if it took back a merge that its author had not seen.
 	Border *Border `json:"border,omitempty"`
 	Parts  []Event `json:"parts,omitempty"`
 	// Rejoined is true of a split that is undone, but whose parts keep their entries since

@@ -76,9 +76,14 @@ type Input struct {
 	// Returned holds the Seq of each closing whose event has been ranked again, rising. Only Review reads it.
 	Returned []uint64
 	// Seal, unless nil, is told of each closing that comes into force, with the catalog as it is then. It adds to the Held of the evidence.
-	Seal func(catalog.Order, *catalog.Catalog)
+	Seal func(catalog.Order, *catalog.Catalog, Seen)
+	// Reshaped are the latest merges and splits, oldest first. Only Review reads them.
+	Reshaped []Reshaping
 	// Held, unless nil, returns that of a report that is not among the evidence.
 	Held func(*Evidence) []catalog.Held
+	// Misjudged, unless nil, reports whether a closing found reports by other words than they are read by now.
+	// Cloudlets know which entry had each of those, but the Held of the evidence may be wrong.
+	Misjudged func() bool
 	// Trail holds reports that rankings have counted, and Told the announcements that it has yet to hear.
 	Trail trail.Trail
 	Told  []ranking.Change
@@ -106,7 +111,9 @@ type Input struct {
 func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change) {
 	d := newDraft(prev, in)
 	d.noteAbsent()
-	d.hearRulings()
+	if d.hearRulings(); d.in.Reread {
+		d.rereadOrders()
+	}
 	in.Evidence = d.levelled()
 	d.reconcile(findGroups(in, fitMixture))
 	d.retire()

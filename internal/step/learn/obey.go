@@ -34,6 +34,9 @@ func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *
 		}
 	}
 	for _, o := range filter(known, holds) {
+		if o.Closes() && o.Seq > uint64(heard) {
+			d.putBack(o.Parts)
+		}
 		d.restore(o.Seq, noCause)
 	}
 	d.keepRuled()

@@ -57,20 +57,20 @@ func (d *draft) completeOrders() {
 			d.Orders[i] = d.completed(o, rulings[o.Seq-1])
 			d.setOrders(d.Orders)
 		}
-		d.seal(d.Orders[i])
+		d.seal(d.Orders[i], Seen{})
 	}
 }
 
 // seal has the step fix the scope of a closing that has none.
-func (d *draft) seal(o catalog.Order) {
+func (d *draft) seal(o catalog.Order, seen Seen) {
 	if o.Closes() && d.in.Seal != nil {
-		d.in.Seal(o, &d.Catalog)
+		d.in.Seal(o, &d.Catalog, seen)
 	}
 }
 
 // enact puts an order in force. Orders apply in the order of their rulings, whenever each was carried out.
 func (d *draft) enact(o catalog.Order) {
-	d.seal(o)
+	d.seal(o, Seen{})
 	d.setOrders(append(d.Orders, o))
 }
 

@@ -212,6 +212,9 @@ func (d *draft) maySplit(s *sample, p *prior, g *group, bars *bars) bool {
 // stays reports whether p is to be live. Only a full catalog lets an unheard event fade.
 func (d *draft) stays(s *sample, p *prior, bars *bars) bool {
 	_, ranked := d.in.Ranked[d.shown(p.ID)]
+	if d.mayHoldSpared(p.ID) {
+		return true
+	}
 	waits := p.unheard && (len(d.Events) < s.mostEvents() || d.known(&p.Event))
 	return d.growOnly || waits || p.fixed || p.splits || ranked && len(p.items) > 0 || d.pinned(p.ID) || bars.ofEvent(p).keeps(p)
 }

@@ -17,11 +17,7 @@ func (d *draft) reread(s *sample, e *catalog.Event) {
 	d.noteBorrowed(e)
 	e.Stale = true
 	for _, old := range e.Names {
-		readings := d.namesIn(cmp.Or(old.Text, old.Key))
-		if hasKey(readings, old.Key) {
-			continue
-		}
-		for _, n := range readings {
+		for _, n := range d.newReadings(old) {
 			if !hasKey(e.Names, n.Key) && len(e.Names) < 2*maxNames {
 				e.Names = append(slices.Clip(e.Names), catalog.Name{Key: n.Key, Recurs: old.Recurs})
 			}
@@ -33,6 +29,44 @@ func (d *draft) reread(s *sample, e *catalog.Event) {
 			e.Also, e.Kind = append(slices.Clip(e.Also), e.Kind), s.kinds.Of(read.Kind).Name
 		}
 	}
+}
+
+// rereadOrders adds to the names in orders those that the rules now read them as, so that each ruling keeps its meaning.
+func (d *draft) rereadOrders() {
+	for _, orders := range [][]catalog.Order{d.Orders, d.Undone} {
+		for i := range orders {
+			o := &orders[i]
+			for _, n := range o.Names {
+				o.Names = append(slices.Clip(o.Names), filter(d.newReadings(n), func(n catalog.Name) bool { return !hasKey(o.Names, n.Key) })...)
+			}
+			if o.Border != nil {
+				o.Border = d.rereadBorder(*o.Border)
+			}
+		}
+	}
+	d.setOrders(d.Orders)
+}
+
+// rereadBorder gives no side a name that the other has.
+func (d *draft) rereadBorder(b catalog.Border) *catalog.Border {
+	for i, side := range b.Sides {
+		for _, key := range side.Names {
+			for _, n := range d.newReadings(catalog.Name{Key: key}) {
+				if !slices.Contains(slices.Concat(b.Sides[0].Names, b.Sides[1].Names), n.Key) {
+					b.Sides[i].Names = append(slices.Clip(b.Sides[i].Names), n.Key)
+				}
+			}
+		}
+	}
+	return &b
+}
+
+// newReadings returns the names that the rules now read one as, or nothing if they still read it as itself.
+func (d *draft) newReadings(old catalog.Name) []catalog.Name {
+	if readings := d.namesIn(cmp.Or(old.Text, old.Key)); !hasKey(readings, old.Key) {
+		return readings
+	}
+	return nil
 }
 
 // readyForAnyReader returns e with its names as cloudlets read them with the rules' gazetteer and

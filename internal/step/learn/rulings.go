@@ -123,7 +123,8 @@ func (d *draft) apply(r rules.Ruling, cause ranking.Change) error {
 		o.Events = d.heaviestFirst(named)
 		d.announceJoin(o, cause)
 	case rules.Resolve, rules.MarkFalse:
-		o.Events = d.Overlay().Parts(ids[0])
+		d.close(r, cause)
+		return nil
 	case rules.Split:
 		if o.Events, err = d.split(ids[0], r); err != nil {
 			return err
