@@ -159,13 +159,15 @@ func TestACrowdAndAFloodBuryNoHousehold(t *testing.T) {
 	r.tell(far, chapel, 20)
 	event := r.ranked(chapel)[0]
 	r.tell(far, chapel, 280)
-	for n := range 300 {
-		flood := household(10+n, fmt.Sprint("help we are trapped and drowning ", n))
-		flood.Reporter = "flooder"
-		r.call(flood)
+	// In one batch, since on a slow disk the link carries single calls as fast as they are saved, and none waits.
+	flood := make([]report.Report, 600)
+	for n := range flood {
+		flood[n] = household(10+n, fmt.Sprint("help we are trapped and drowning ", n))
+		flood[n].Reporter = "flooder"
 	}
+	saveAtOnce(r, far, flood)
 	r.callsUntil("calls wait at p2", func(p callsPage) bool {
-		return len(p.Waiting) == 1 && p.Waiting[0].Producer == "p2" && p.Waiting[0].Count > 100
+		return len(p.Waiting) == 1 && p.Waiting[0].Producer == "p2" && p.Waiting[0].Count > 200
 	})
 
 	lone := household(0, attic)

@@ -60,19 +60,27 @@ func (r *rig) show(cloudlet int, s scene, people int) {
 // tellAtOnce is tell in one batch, and so within one epoch however slow the disk.
 func (r *rig) tellAtOnce(cloudlet int, s scene, people int) {
 	r.Helper()
-	var lines bytes.Buffer
 	reports := make([]map[string]any, people)
 	for i := range reports {
 		reports[i], _ = r.compose(s, fmt.Sprint("phone-", len(r.sent)))
-		_ = json.NewEncoder(&lines).Encode(reports[i])
 	}
-	_, answer := exchange(http.MethodPost, r.layout.Cloudlets[cloudlet].URL+"/v1/reports/batch", nil, lines.Bytes())
-	if bytes.Count(answer, []byte(`"status":201`)) != people {
-		r.Fatalf("a batch got %s", answer)
-	}
-	for i, receipt := range slices.Collect(bytes.Lines(answer)) {
+	for i, receipt := range saveAtOnce(r, cloudlet, reports) {
 		r.keep(reports[i], receipt)
 	}
+}
+
+// saveAtOnce sends one batch, and returns its receipts.
+func saveAtOnce[Report any](r *rig, cloudlet int, reports []Report) [][]byte {
+	r.Helper()
+	var lines bytes.Buffer
+	for _, one := range reports {
+		r.must(json.NewEncoder(&lines).Encode(one))
+	}
+	_, answer := exchange(http.MethodPost, r.layout.Cloudlets[cloudlet].URL+"/v1/reports/batch", nil, lines.Bytes())
+	if bytes.Count(answer, []byte(`"status":201`)) != len(reports) {
+		r.Fatalf("a batch got %s", answer)
+	}
+	return slices.Collect(bytes.Lines(answer))
 }
 
 func (r *rig) showAtOnce(cloudlet int, s scene, people int) {
