@@ -26,7 +26,7 @@ func (c *censuses) closeAsAStepDoes(in *Input) {
 	if apply(); c.scopes == nil {
 		c.scopes = map[uint64]func(*Evidence) catalog.Held{}
 	}
-	in.Seal = func(o catalog.Order, found *catalog.Catalog) {
+	in.Seal = func(o catalog.Order, found *catalog.Catalog, _ Seen) {
 		if c.scopes[o.Seq] != nil {
 			return
 		}
