@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -82,18 +83,33 @@ func (l votesLog) Window(_ *Task, _ *tally.Reader, cuts ranking.Cuts) (*tally.Wi
 	return &tally.Window{Cuts: cuts, Votes: l.votes}, nil
 }
 
-func TestARankingNamesACloudletWhoseBookCannotBeMadeAgain(t *testing.T) {
+// afterLostBook has a ranking read by these places. Then p0 returns with neither its book nor those words. It returns the next two rankings.
+func afterLostBook(t *testing.T, places []rules.Place) (first, next ranking.Ranking) {
 	f := newIdleFleet(t, 2)
 	f.keepBooks()
-	list := func(name string) { f.amend(func(r *rules.Rules) { r.Places = []rules.Place{{Name: name}} }) }
-	list("Tarrow Wharf")
+	f.amend(func(r *rules.Rules) { r.Places = places })
 	f.runUntil(21 * time.Second)
 	f.hangUp("p0")
-	list("Finch Wharf")
+	f.amend(func(r *rules.Rules) { r.Places = []rules.Place{{Name: "Finch Wharf"}} })
 	f.runUntil(25 * time.Second)
-	f.call("p0") // with neither its book nor the words that the last ranking read by
+	f.call("p0")
 	f.runUntil(41 * time.Second)
-	if first, next := f.newest(2), f.newest(3); !slices.Equal(first.MovedWithout, []string{"p0"}) || !next.Complete || len(next.MovedWithout) > 0 {
+	return f.newest(2), f.newest(3)
+}
+
+func TestARankingNamesACloudletWhoseBookCannotBeMadeAgain(t *testing.T) {
+	var tooManyToLend []rules.Place
+	for n := range 1500 {
+		tooManyToLend = append(tooManyToLend, rules.Place{Name: fmt.Sprintf("Q%.10x Wharf", sha256.Sum256(fmt.Append(nil, n)))})
+	}
+	if first, next := afterLostBook(t, tooManyToLend); !slices.Equal(first.MovedWithout, []string{"p0"}) || !next.Complete || len(next.MovedWithout) > 0 {
+		t.Errorf("the ranking lacks the moves of %v, and the next those of %v", first.MovedWithout, next.MovedWithout)
+	}
+}
+
+func TestABookIsMadeAgainByLentWords(t *testing.T) {
+	first, next := afterLostBook(t, []rules.Place{{Name: "Tarrow Wharf"}})
+	if !first.Complete || !next.Complete || len(first.MovedWithout)+len(next.MovedWithout) > 0 {
 		t.Errorf("the ranking lacks the moves of %v, and the next those of %v", first.MovedWithout, next.MovedWithout)
 	}
 }
