@@ -95,18 +95,26 @@ func DecodePick(data []byte) (Pick, error) {
 	return Pick{readList(r, MaxListed, (*wire.Reader).Uint), upTo(r, maxFrameBytes)}, r.End()
 }
 
+// Picked is a report in the answer to a Pick.
+type Picked struct {
+	Report
+	// Shortened means that it is only an excerpt, which may not read as the whole does.
+	Shortened bool
+}
+
 // AppendReport adds a report to the answer to a Pick.
-func AppendReport(answer []byte, saved Report) []byte {
+func AppendReport(answer []byte, saved Picked) []byte {
 	w := wire.Writer(answer)
-	writeReport(&w, saved)
+	writeReport(&w, saved.Report)
+	w.Bool(saved.Shortened)
 	return w
 }
 
 // DecodeReports reads the answer to a Pick.
-func DecodeReports(data []byte) (reports []Report, _ error) {
+func DecodeReports(data []byte) (reports []Picked, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		reports = append(reports, readReport(r))
+		reports = append(reports, Picked{readReport(r), r.Bool()})
 	}
 	return reports, r.End()
 }

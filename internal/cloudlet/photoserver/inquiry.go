@@ -42,8 +42,8 @@ func (a *Server) Pick(_ context.Context, question []byte) (answer []byte, _ erro
 		if err != nil {
 			return nil, err
 		}
-		r := forHub(saved)
-		if r.Bytes() > pick.Bytes {
+		r := photo.Picked{Report: forHub(saved)}
+		if r.Shortened = r.Bytes() > pick.Bytes; r.Shortened {
 			r.Content.Text, r.Content.Place, r.Content.Tags = photo.Excerpt(r.Content.Text), photo.Excerpt(r.Content.Place), nil
 			r.Content.Contact = photo.Excerpt(r.Content.Contact)
 		}

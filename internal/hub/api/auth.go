@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strings"
 
 	"crest/internal/hub/access"
+	"crest/internal/hub/ledger"
 )
 
 type holderKey struct{}
@@ -69,10 +71,49 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			return
 		}
 		if !ok {
-			w.Header().Set("WWW-Authenticate", `Bearer realm="crest"`)
-			writeError(w, fail(http.StatusUnauthorized, `the token is missing or wrong, or has been revoked; send "Authorization: Bearer TOKEN" with a token from an admin or from cluster.json`))
+			writeError(w, errBadToken)
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), holderKey{}, holder)))
+		r = r.WithContext(context.WithValue(access.WithWarrant(r.Context(), bearerOf(r)), holderKey{}, holder))
+		r.Body = checkedBody{r.Body, func() error { return s.checkToken(r) }}
+		next.ServeHTTP(w, r)
 	})
+}
+
+var errBadToken = fail(http.StatusUnauthorized, `the token is missing or wrong, or has been revoked; send "Authorization: Bearer TOKEN" with a token from an admin or from cluster.json`)
+
+// checkToken is for a request that has waited since its token was first checked.
+func (s *server) checkToken(r *http.Request) error {
+	if _, stillValid := s.identify(r); !stillValid {
+		return errBadToken
+	}
+	return nil
+}
+
+// checkedBody gives nothing that came after its token was revoked. A sender can hold a body back for minutes.
+type checkedBody struct {
+	io.ReadCloser
+	check func() error
+}
+
+func (b checkedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if refusal := b.check(); refusal != nil {
+		return 0, refusal
+	}
+	return n, err
+}
+
+// abreast is for a change that takes no warrant into the ledger. The hub hears of any revocation before it reads the body.
+// Without a leader it cannot, and the change then says for itself whether it needs one.
+func (s *server) abreast(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		_ = s.awaitLeader(r.Context())
+		return next(w, r)
+	}
+}
+
+// ledgerFor returns the ledger through which a request makes its changes.
+func (s *server) ledgerFor(r *http.Request) *ledger.Ledger {
+	return s.Ledger.As(access.WarrantOf(r.Context()))
 }

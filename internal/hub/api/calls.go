@@ -121,6 +121,7 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 	for i := range rows {
 		row := &rows[i]
 		row.Relocate(places)
+		s.narrowCall(row, holderOf(r).Districts)
 		if row.Event = s.presentEvent(row); redacted(r) {
 			redactCall(row)
 		}

@@ -5,8 +5,10 @@ import (
 	"slices"
 	"strconv"
 
+	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/report"
+	"crest/internal/model/scene"
 	"crest/internal/photo"
 )
 
@@ -33,6 +35,14 @@ func (s *server) getCallPhotos(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	row, err := s.Calls.Row(r.PathValue("id"), 0, 0)
+	if err != nil {
+		return err
+	}
+	foreign, _ := s.sortOutMessages(&row, holderOf(r).Districts)
+	messages = slices.DeleteFunc(messages, func(m scene.Message) bool {
+		return slices.ContainsFunc(foreign, func(p calls.Past) bool { return p.Producer == m.Producer && p.Seq == m.Seq })
+	})
 	page, end := callPhotos{Photos: []callPhoto{}, Missing: []string{}}, uint64(len(messages))*report.MaxPhotos
 	for at < end && len(page.Photos)+len(page.Missing) == 0 {
 		m, index := &messages[at/report.MaxPhotos], int(at%report.MaxPhotos)

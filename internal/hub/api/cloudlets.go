@@ -32,7 +32,7 @@ func (s *server) upkeepRoutes() []route {
 		{http.MethodGet, "/v1/cloudlets/{id}/status", access.Admin, s.examineCloudlet},
 		{http.MethodPost, "/v1/cloudlets/{id}/settings", access.Admin, s.amendCloudlet},
 		{http.MethodGet, "/v1/upgrade", access.Admin, s.getUpgrade},
-		{http.MethodPost, "/v1/upgrade", access.Admin, s.postUpgrade},
+		{http.MethodPost, "/v1/upgrade", access.Admin, s.abreast(s.postUpgrade)},
 		{http.MethodPost, "/v1/upgrade/programs", access.Admin, s.postProgram},
 		{http.MethodGet, "/v1/audit", access.Admin, s.getDossier},
 		{http.MethodGet, "/v1/cloudlets/{id}/log", access.Admin, s.getExcerpt},
@@ -99,7 +99,7 @@ func (s *server) amendCloudlet(w http.ResponseWriter, r *http.Request) error {
 	if asked.Lat != nil {
 		a.Site = new(geo.FromDegrees(*asked.Lat, *asked.Lon))
 	}
-	member, err := s.Ledger.Amend(a)
+	member, err := s.ledgerFor(r).Amend(a)
 	if err != nil {
 		return err
 	}

@@ -92,6 +92,10 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 		if description, ok := known.Describe(current, rules); ok {
 			reply.Description = &description
 		}
+		if reply.Description != nil {
+			reply.Description = new(*reply.Description)
+			reply.District = s.Ledger.Homes()(current.String())
+		}
 		if latest := s.Ledger.Latest(); latest != nil {
 			reply.WhyNot = s.absenceOf(current, latest)
 		}
@@ -99,6 +103,7 @@ func (s *server) getEvent(r *http.Request) (any, error) {
 	if err := s.addLateness(&reply, current.String()); err != nil {
 		return nil, err
 	}
+	s.narrowSamples(reply.Samples, holderOf(r).Districts)
 	if redacted(r) {
 		s.redactEvent(&reply)
 	}

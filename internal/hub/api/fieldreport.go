@@ -34,18 +34,22 @@ func (s *server) postFieldReport(w http.ResponseWriter, r *http.Request) error {
 	if about.Text == "" || len(about.Text) > maxNoteBytes {
 		return fail(http.StatusBadRequest, `give a "text" of at most %d bytes`, maxNoteBytes)
 	}
+	var home string
 	if at := asked.Location; at != nil {
 		if at.Lat == nil || at.Lon == nil || !geo.OnEarth(*at.Lat, *at.Lon) {
 			return fail(http.StatusBadRequest, `a "location" has a "lat" and a "lon" in degrees; leave it out if they are unknown`)
 		}
 		about.Location = &ranking.Location{Lat: *at.Lat, Lon: *at.Lon}
-	} else if !holder.Districts.All() {
+		home = s.newestRules().Districts.HomeOf(geo.FromDegrees(*at.Lat, *at.Lon))
+	}
+	// A responder who sees trouble across a border must be heard, but pins nothing there.
+	if !holder.Districts.Cover(home) {
 		about.District = holder.Districts[0]
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q", holder.Name, cmp.Or(asked.ID, rand.Text())))
 	id, status := fmt.Sprintf("%s%x", incident.ReportPrefix, digest[:6]), http.StatusCreated
 	// Its author knows of no handling, so the ledger refuses it if it has the report already.
-	err := s.Ledger.Handle(incident.Handling{Events: []string{id}, Pinned: new(true), About: about, By: act.By, At: act.At}, new(0))
+	err := s.ledgerFor(r).Handle(incident.Handling{Events: []string{id}, Pinned: new(true), About: about, By: act.By, At: act.At}, new(0))
 	if errors.Is(err, ledger.ErrHandledSince) {
 		status, err = http.StatusOK, s.awaitLeader(r.Context())
 	}

@@ -61,7 +61,7 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	if asked.Lat != 0 {
 		e.Site = new(geo.FromDegrees(asked.Lat, asked.Lon))
 	}
-	member, err := s.Ledger.Enrol(e)
+	member, err := s.ledgerFor(r).Enrol(e)
 	if errors.Is(err, ledger.ErrEnrolled) {
 		return fail(http.StatusConflict, "%v", err)
 	}
@@ -101,7 +101,7 @@ func (s *server) retire(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	member, err := s.Ledger.Retire(ledger.Retirement{Cloudlet: id, Act: s.act(r, asked.By, asked.Note), FromEpoch: asked.FromEpoch})
+	member, err := s.ledgerFor(r).Retire(ledger.Retirement{Cloudlet: id, Act: s.act(r, asked.By, asked.Note), FromEpoch: asked.FromEpoch})
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (s *server) acceptLoss(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
-	loss, err := s.Ledger.AcceptLoss(ledger.Loss{Cloudlet: r.PathValue("id"), By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now()})
+	loss, err := s.ledgerFor(r).AcceptLoss(ledger.Loss{Cloudlet: r.PathValue("id"), By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now()})
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (s *server) revoke(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	revocation, err := s.Ledger.Revoke(ledger.Revocation{Cloudlet: id, By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now()})
+	revocation, err := s.ledgerFor(r).Revoke(ledger.Revocation{Cloudlet: id, By: holderOf(r).Author(asked.By), Note: asked.Note, At: s.Now()})
 	if err != nil {
 		return err
 	}

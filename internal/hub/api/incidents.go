@@ -211,7 +211,7 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 			return ledger.ErrHandledSince
 		}
 	}
-	if err := s.Ledger.Handle(h, known); err != nil {
+	if err := s.ledgerFor(r).Handle(h, known); err != nil {
 		return err
 	}
 	shown, err := s.getIncident(r)

@@ -39,7 +39,7 @@ type lateness struct {
 
 // getLate gives the open late events, the heaviest first.
 func (s *server) getLate(r *http.Request) (any, error) {
-	events := []lateEvent{}
+	events, homeOf := []lateEvent{}, s.Ledger.Homes()
 	known, rules := s.Ledger.Catalog()
 	read := map[int64]*ranking.Ranking{}
 	for _, open := range s.Ledger.OpenLate() {
@@ -54,13 +54,14 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		if now, ok := known.Describe(id, rules); ok { // a commander may have renamed it
 			e.Description = now
 		}
-		if !holderOf(r).Districts.Cover(e.District) {
+		if e.District = homeOf(e.ID); !holderOf(r).Districts.Cover(e.District) {
 			continue
 		}
 		if last, err := s.Ledger.LastRanking(e.ID); err == nil {
 			e.listings = append(e.listings, listing{last, uint64(id)})
 		}
 		s.illustrate(&e)
+		s.narrowSamples(e.Samples, holderOf(r).Districts)
 		if redacted(r) {
 			e.Description = s.redactDescription(e.Description)
 			redactSamples(e.Samples)

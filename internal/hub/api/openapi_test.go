@@ -127,15 +127,10 @@ func busyHub(t *testing.T) *hub {
 	return serveHub(t, withUpkeep(made))
 }
 
-func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
-	h := busyHub(t)
-	spec, paths := h.spec(), http.NewServeMux()
-	for path := range spec.Paths.Map() {
-		paths.Handle(path, http.NotFoundHandler())
-	}
-	untried := api.LeastRoles()
+// exchanges has some for every route, in an order that suits a busyHub.
+func exchanges() []exchange {
 	key := base64.StdEncoding.EncodeToString(make([]byte, 32))
-	for _, c := range append([]exchange{
+	return append([]exchange{
 		{200, "GET /v1/rankings/latest", ""}, {200, "GET /v1/rankings/5997144?revision=1", ""}, {200, "GET /v1/rankings/latest.csv?download", ""},
 		{200, "GET /v1/rankings/latest.geojson", ""}, {200, "GET /v1/rankings/latest.cap", ""}, {404, "GET /v1/rankings/7", ""},
 		{200, "GET /v1/rankings/latest.kml", ""}, {200, "GET /v1/rankings/latest.cot", ""}, {200, "GET /v1/calls.kml", ""}, {200, "GET /v1/calls.cot", ""},
@@ -172,7 +167,17 @@ func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
 		{200, "GET /v1/incidents?status=all", ""}, {200, "GET /v1/incidents/E-26", ""}, {404, "GET /v1/incidents/E-99", ""}, {200, "GET /v1/timeline.csv", ""},
 		{200, "GET /v1/calls.csv?state=all", ""}, {200, "GET /v1/calls.geojson", ""}, {200, "GET /v1/events/E-1/reports", ""}, {200, "GET /v1/alerts.atom", ""},
 		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
-	}, upkeepExchanges...) {
+	}, upkeepExchanges...)
+}
+
+func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {
+	h := busyHub(t)
+	spec, paths := h.spec(), http.NewServeMux()
+	for path := range spec.Paths.Map() {
+		paths.Handle(path, http.NotFoundHandler())
+	}
+	untried := api.LeastRoles()
+	for _, c := range exchanges() {
 		method, target, _ := strings.Cut(c.request, " ")
 		r := httptest.NewRequest(method, target, strings.NewReader(c.body))
 		paths.ServeHTTP(httptest.NewRecorder(), r) // finds the pattern and its values

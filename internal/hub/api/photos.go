@@ -124,7 +124,7 @@ func (s *server) hidePhoto(hidden bool) handler {
 				return photoFailure(err)
 			}
 		}
-		if err := s.Ledger.HidePhoto(id, holderOf(r).Author(asked.By), hidden, s.Now()); err != nil {
+		if err := s.ledgerFor(r).HidePhoto(id, holderOf(r).Author(asked.By), hidden, s.Now()); err != nil {
 			return err
 		}
 		return writeJSON(w, http.StatusOK, map[string]bool{"hidden": hidden})

@@ -42,6 +42,8 @@ func statusOf(err error) int {
 	switch {
 	case errors.Is(err, ledger.ErrNotFound):
 		return http.StatusNotFound
+	case errors.Is(err, ledger.ErrTokenRevoked):
+		return http.StatusUnauthorized
 	case errors.Is(err, ledger.ErrKeyReused):
 		return http.StatusConflict
 	case errors.Is(err, ledger.ErrUnavailable), errors.Is(err, ranking.ErrFetching):
@@ -52,7 +54,11 @@ func statusOf(err error) int {
 }
 
 func writeError(w http.ResponseWriter, err error) {
-	_ = writeJSON(w, statusOf(err), map[string]string{"error": err.Error()}) // strings always encode
+	status := statusOf(err)
+	if status == http.StatusUnauthorized {
+		w.Header().Set("WWW-Authenticate", `Bearer realm="crest"`)
+	}
+	_ = writeJSON(w, status, map[string]string{"error": err.Error()}) // strings always encode
 }
 
 // encodeJSON returns v as one line.

@@ -26,7 +26,7 @@ func (s *server) getEventReports(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	q := inquiry.Query{Event: uint64(current), Epoch: last.Epoch, Revision: last.Revision}
+	q := inquiry.Query{Event: uint64(current), Epoch: last.Epoch, Revision: last.Revision, Districts: holderOf(r).Districts}
 	if q.Limit, err = queryLimit(r, usualReports, mostReports); err != nil {
 		return err
 	}

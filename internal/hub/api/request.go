@@ -19,18 +19,25 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 	if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return nil, fail(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes; send less", limit)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errBadToken) {
 		return nil, fail(http.StatusBadRequest, "reading the body: %v; send it again", err)
 	}
-	return data, nil
+	return data, err
 }
 
-// maxJSONBytes is far more than the largest ruling needs.
-const maxJSONBytes = 64 << 10
+// maxJSONBytes is far more than the largest ruling needs, and maxRowBytes than a row's ID and version, however they are indented.
+const maxJSONBytes, maxRowBytes = 64 << 10, 256
+
+func jsonLimitOf(r *http.Request) int64 {
+	if r.Pattern == "/v1/calls" {
+		return maxJSONBytes + mostCalls*maxRowBytes
+	}
+	return maxJSONBytes
+}
 
 // readJSON refuses unknown fields, so that a misspelt one is not ignored.
 func readJSON(w http.ResponseWriter, r *http.Request, v any) error {
-	data, err := readBody(w, r, maxJSONBytes)
+	data, err := readBody(w, r, jsonLimitOf(r))
 	if err != nil {
 		return err
 	}

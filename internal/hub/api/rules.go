@@ -88,7 +88,7 @@ func (s *server) putPlaces(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) setRules(w http.ResponseWriter, r *http.Request, change ledger.RulesChange) error {
 	change.By, change.At = holderOf(r).Author(r.URL.Query().Get("by")), s.Now()
-	receipt, err := s.Ledger.SetRules(change)
+	receipt, err := s.ledgerFor(r).SetRules(change)
 	if err != nil {
 		return err
 	}

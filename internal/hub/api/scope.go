@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"crest/internal/hub/access"
+	"crest/internal/hub/gallery"
 	"crest/internal/model/call"
-	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
@@ -26,11 +26,10 @@ func (s *server) guards() map[string]guard {
 	open := narrowed
 	return map[string]guard{
 		"GET /v1/epochs": open, "GET /v1/map": open, "GET /v1/basemap": open, "GET /v1/silences": open, "GET /v1/openapi.yaml": open,
-		"POST /v1/incidents": open, // a responder who sees trouble across a border must be heard
 
 		"GET /v1/districts": narrowed, "GET /v1/rankings/stream": narrowed, "GET /v1/alerts.atom": narrowed, "GET /v1/status": narrowed,
 		"GET /v1/events": narrowed, "GET /v1/search": narrowed, "GET /v1/late": narrowed, "GET /v1/changes": narrowed, "GET /v1/rulings": narrowed,
-		"GET /v1/incidents": narrowed, "GET /v1/timeline.csv": narrowed,
+		"GET /v1/incidents": narrowed, "POST /v1/incidents": narrowed, "GET /v1/timeline.csv": narrowed,
 		"GET /v1/calls": narrowed, "GET /v1/calls.csv": narrowed, "GET /v1/calls.geojson": narrowed, "GET /v1/calls.kml": narrowed, "GET /v1/calls.cot": narrowed, "GET /v1/notices": narrowed, "POST /v1/notices": narrowed,
 
 		"GET /v1/districts/{district}/rankings/{name}": ownDistrict,
@@ -51,10 +50,8 @@ func (s *server) guarded(next handler, check guard) handler {
 		case own.All():
 		case check == nil:
 			err = fail(http.StatusForbidden, "this is about the whole region, and the token is limited to %s; its ranking is at /v1/districts/%s/rankings/latest", own, own[0])
-		case r.Method == http.MethodPost: // its sender may have read another hub
-			if err = s.awaitLeader(r.Context()); err == nil {
-				err = check(r, own)
-			}
+		case r.Method == http.MethodPost:
+			err = s.checkChange(r, check)
 		default:
 			err = check(r, own)
 		}
@@ -63,6 +60,17 @@ func (s *server) guarded(next handler, check guard) handler {
 		}
 		return next(w, r)
 	}
+}
+
+// checkChange checks last of all. The body may be held back while borders change, and its sender may have read another hub.
+func (s *server) checkChange(r *http.Request, check guard) error {
+	if _, err := peekBody(r); err != nil {
+		return err
+	}
+	if err := s.awaitLeader(r.Context()); err != nil {
+		return err
+	}
+	return check(r, holderOf(r).Districts)
 }
 
 func refuseUnless(isOwn bool, own access.Districts) error {
@@ -127,27 +135,17 @@ func (s *server) eventsOf(own access.Districts) func(event string) bool {
 	if own.All() {
 		return func(string) bool { return true }
 	}
-	known, inForce := s.Ledger.Catalog()
-	describer, homes := known.Describer(inForce), map[string]string{}
-	if latest := s.Ledger.Latest(); latest != nil {
-		for _, d := range latest.Districts {
-			for _, e := range d.Events {
-				homes[e.ID] = d.ID
-			}
+	homeOf := s.Ledger.Homes()
+	return func(event string) bool { return own.Cover(homeOf(event)) }
+}
+
+// narrowSamples redacts those that were sent from another district. A sample has no position but its cloudlet's.
+func (s *server) narrowSamples(samples []gallery.Sample, own access.Districts) {
+	newest := s.newestRules()
+	for i, sample := range samples {
+		if site := newest.Site(sample.Cloudlet); site != nil && !own.Cover(newest.Districts.HomeOf(*site)) {
+			redactSamples(samples[i : i+1])
 		}
-	}
-	return func(event string) bool {
-		id, _ := catalog.ParseID(event) // no event has the ID 0
-		id, _ = known.Resolve(s.Ledger.Placed(id))
-		if _, found := homes[id.String()]; !found {
-			d, described := describer.Describe(id)
-			if homes[id.String()] = d.District; !described {
-				if last, err := s.Ledger.LastRanking(id.String()); err == nil {
-					homes[id.String()] = eventIn(last, id.String()).District
-				}
-			}
-		}
-		return own.Cover(homes[id.String()])
 	}
 }
 
@@ -165,11 +163,11 @@ func (s *server) ownIncident(r *http.Request, own access.Districts) error {
 	if err != nil {
 		return s.ownEvent(r, own) // which it may be about to pin
 	}
-	shown, err := s.showIncident(in, false)
-	return cmp.Or(err, refuseUnless(own.Cover(shown.District), own))
+	return refuseUnless(own.Cover(in.District), own)
 }
 
 // ownRuling refuses those that name no event, such as a mute, since they hold in every district.
+// So does an event's alias: it takes the reports and events of that name, whatever their home, now and later.
 func (s *server) ownRuling(r *http.Request, own access.Districts) error {
 	var ruling rules.Ruling
 	if err := peekJSON(r, &ruling); err != nil {
@@ -179,8 +177,9 @@ func (s *server) ownRuling(r *http.Request, own access.Districts) error {
 		ruling = s.newestRules().Original(ruling)
 	}
 	isOwn := s.eventsOf(own)
+	holdsEverywhere := len(ruling.Events) == 0 || ruling.Action == rules.AddAlias
 	namesAnother := slices.ContainsFunc(ruling.Events, func(event string) bool { return !isOwn(event) })
-	return refuseUnless(len(ruling.Events) > 0 && !namesAnother, own)
+	return refuseUnless(!holdsEverywhere && !namesAnother, own)
 }
 
 // ownCalls also refuses what may extend to rows that it does not name: a decision on all of a sender's, and the undoing of another's decision.
@@ -198,19 +197,13 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 		asked.Calls = append(asked.Calls, call.Sight{ID: id})
 	}
 	return s.withCalls(func(http.ResponseWriter, *http.Request) error {
-		newest := s.newestRules()
-		places, site := s.gazetteerOf(newest), s.Ledger.FixedSites()
+		isOwnRow := s.callsOf(own)
 		for _, named := range asked.Calls {
 			row, err := s.Calls.Row(named.ID, 0, 0)
 			if err != nil {
 				return err
 			}
-			at := site(row.Home())
-			if row.Relocate(places); row.Location != nil {
-				at = new(geo.FromDegrees(row.Location.Lat, row.Location.Lon))
-			}
-			// A call that may be anywhere is everybody's.
-			isOwn = isOwn && (at == nil || own.Cover(newest.Districts.HomeOf(*at)))
+			isOwn = isOwn && isOwnRow(row)
 		}
 		return refuseUnless(isOwn, own)
 	})(nil, r)
@@ -248,9 +241,15 @@ func peekJSON(r *http.Request, v any) error {
 	if r.Method != http.MethodPost {
 		return nil
 	}
-	data, err := readBody(nil, r, maxJSONBytes)
-	if r.Body = io.NopCloser(bytes.NewReader(data)); err == nil && json.Unmarshal(data, v) != nil {
+	data, err := peekBody(r)
+	if err == nil && json.Unmarshal(data, v) != nil {
 		return fail(http.StatusBadRequest, "the body is not the JSON that %s takes", r.URL.Path)
 	}
 	return err
+}
+
+func peekBody(r *http.Request) ([]byte, error) {
+	data, err := readBody(nil, r, jsonLimitOf(r))
+	r.Body = io.NopCloser(bytes.NewReader(data))
+	return data, err
 }

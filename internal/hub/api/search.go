@@ -34,8 +34,10 @@ const (
 type found struct {
 	ID string `json:"id"`
 	ranking.Description
-	// Rank is in the latest ranking. Live is false for an event that has left the catalog.
-	Rank int  `json:"rank,omitempty"`
+	// Rank is in the latest ranking, or in that of the district RankIn.
+	Rank   int    `json:"rank,omitempty"`
+	RankIn string `json:"rank_in,omitempty"`
+	// Live is false for an event that has left the catalog.
 	Live bool `json:"live"`
 	// Closed is the action of the ruling that keeps it out of the ranking, if any.
 	Closed rules.Action `json:"closed,omitempty"`
@@ -54,14 +56,14 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 	}
 	known, rules := s.Ledger.Catalog()
 	wanted, describer, overlay, latest := newSought(text, known, rules, redacted(r)), known.Describer(rules), known.Overlay(), s.Ledger.Latest()
-	events := []found{}
+	events, homeOf := []found{}, s.Ledger.Homes()
 	for i, e := range known.Known(maxSearched) {
 		if overlay.Shown(e.ID) != e.ID {
 			continue
 		}
 		f := found{ID: e.ID.String(), Live: i < len(known.Events), logScore: e.LogScore}
 		f.Description, _ = describer.Describe(e.ID)
-		if !holderOf(r).Districts.Cover(f.District) {
+		if f.District = homeOf(f.ID); !holderOf(r).Districts.Cover(f.District) {
 			continue
 		}
 		former := describer.Former(e.ID)
@@ -76,7 +78,9 @@ func (s *server) getSearch(r *http.Request) (any, error) {
 			continue
 		}
 		if latest != nil {
-			f.Rank = slices.IndexFunc(latest.Events, func(e ranking.Event) bool { return e.ID == f.ID }) + 1
+			if ranked, rankIn := latest.Find(f.ID); ranked != nil {
+				f.Rank, f.RankIn = ranked.Rank, rankIn
+			}
 			f.Closed = s.closedBy(known, e.ID, latest)
 		}
 		events = append(events, f)
@@ -97,8 +101,11 @@ func (s *server) closedBy(known *catalog.Catalog, id catalog.ID, latest *ranking
 
 // order puts names before places, then ranked events, then live ones by weight.
 func (f *found) order() []int64 {
-	const last = rules.MaxK + 1
+	const last = 2*rules.MaxK + 1
 	order := []int64{0, int64(cmp.Or(f.Rank, last)), 0, -f.logScore}
+	if f.RankIn != "" {
+		order[1] += rules.MaxK
+	}
 	if f.By != "name" {
 		order[0] = 1
 	}

@@ -98,7 +98,7 @@ func (s *server) stream(w http.ResponseWriter, r *http.Request) error {
 	defer s.listen()()
 	control := http.NewResponseController(w)
 	send := func(n *news, err error) (goesOn bool) {
-		if _, stillValid := s.identify(r); !stillValid || err != nil {
+		if s.checkToken(r) != nil || err != nil {
 			return false
 		}
 		_ = control.SetWriteDeadline(time.Now().Add(stallLimit)) // not every writer has deadlines

@@ -43,7 +43,7 @@ func (s *server) createToken(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	secret := authority.NewToken(s.Admin.Pin)
-	if err := s.Ledger.CreateToken(asked.Holder, access.Hash(secret), s.act(r, asked.By, asked.Note)); err != nil {
+	if err := s.ledgerFor(r).CreateToken(asked.Holder, access.Hash(secret), s.act(r, asked.By, asked.Note)); err != nil {
 		return err
 	}
 	w.Header().Set("Cache-Control", "no-store")
@@ -68,7 +68,7 @@ func (s *server) revokeToken(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusNotFound, "there is no token named %q; `crest token list` shows them", r.PathValue("name"))
 	}
 	query := r.URL.Query()
-	revoked, err := s.Ledger.RevokeToken(*named, s.Tokens.Settings(), s.act(r, query.Get("by"), query.Get("note")))
+	revoked, err := s.ledgerFor(r).RevokeToken(*named, s.Tokens.Settings(), s.act(r, query.Get("by"), query.Get("note")))
 	if err != nil {
 		return err
 	}

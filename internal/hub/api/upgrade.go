@@ -30,6 +30,8 @@ func (s *server) postProgram(w http.ResponseWriter, r *http.Request) error {
 	stored, err := s.Upgrades.Store(http.MaxBytesReader(w, r.Body, release.MostBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		return fail(http.StatusRequestEntityTooLarge, "a program may have at most %d bytes", release.MostBytes)
+	} else if errors.Is(err, errBadToken) {
+		return err
 	} else if err != nil {
 		return fail(http.StatusServiceUnavailable, "the program cannot be stored: %v; check this hub's free space, and send it again", err)
 	}

@@ -19,7 +19,7 @@ func (s *server) postWeights(w http.ResponseWriter, r *http.Request) error {
 	if !known {
 		return fail(http.StatusBadRequest, `"weights" must be %s or %s`, rules.LivesFirst, rules.EqualWeights)
 	}
-	receipt, err := s.Ledger.SetRules(ledger.RulesChange{By: holderOf(r).Author(asked.By), At: s.Now(), Weights: &set})
+	receipt, err := s.ledgerFor(r).SetRules(ledger.RulesChange{By: holderOf(r).Author(asked.By), At: s.Now(), Weights: &set})
 	if err != nil {
 		return err
 	}

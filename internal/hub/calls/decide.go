@@ -86,6 +86,7 @@ func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Out
 
 // commit returns an entry's number, once the index has it.
 func (r *Register) commit(ctx context.Context, e *call.Entry) (uint64, error) {
+	e.Warrant = string(access.WarrantOf(ctx))
 	n, err := r.journal.AddCalls(e)
 	if err != nil {
 		return 0, err

@@ -19,6 +19,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/tally"
 )
 
@@ -49,12 +50,19 @@ type Service struct {
 	// shares holds each cloudlet's rate.Limiter.
 	shares sync.Map
 	// bare holds, for a first page, the cloudlets that have none of the event's reports.
-	bare *lru.Cache[Query, map[string]bool]
+	bare *lru.Cache[subject, map[string]bool]
+}
+
+// subject is an event in one ranking.
+type subject struct {
+	event    uint64
+	epoch    int64
+	revision int
 }
 
 // New returns a Service.
 func New(hubLedger *ledger.Ledger, ask Ask) *Service {
-	bare, _ := lru.New[Query, map[string]bool](keptHolders) // fails only for a size below one
+	bare, _ := lru.New[subject, map[string]bool](keptHolders) // fails only for a size below one
 	return &Service{ledger: hubLedger, membership: hubLedger.Membership(), ask: ask, bare: bare}
 }
 
@@ -99,7 +107,7 @@ func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 
 // list returns the positions of the next reports, newest first: more than a page of them, if there are more.
 func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []position) {
-	first := Query{Event: in.Event, Epoch: in.Epoch, Revision: in.Revision}
+	first := subject{in.Event, in.Epoch, in.Revision}
 	bare, _ := in.bare.Get(first)
 	var asked []string
 	for _, p := range in.ranking.Producers {
@@ -142,12 +150,12 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 }
 
 // fetch returns, for each cloudlet that answers, the first of its wanted reports.
-func (in *inquiry) fetch(ctx context.Context, wanted []position) map[string][]photo.Report {
+func (in *inquiry) fetch(ctx context.Context, wanted []position) map[string][]photo.Picked {
 	seqs := map[string][]uint64{}
 	for _, p := range wanted {
 		seqs[p.Producer] = append(seqs[p.Producer], p.Seq)
 	}
-	return askAll(ctx, &in.page, slices.Collect(maps.Keys(seqs)), func(ctx context.Context, cloudlet string) ([]photo.Report, bool, error) {
+	return askAll(ctx, &in.page, slices.Collect(maps.Keys(seqs)), func(ctx context.Context, cloudlet string) ([]photo.Picked, bool, error) {
 		member, _ := in.ledger.Member(cloudlet)
 		pick := photo.Pick{Seqs: seqs[cloudlet], Bytes: min(int(member.Kbps*1000/8*answerTime.Seconds()), in.share(cloudlet).Burst(), 1<<18)}
 		answer, err := in.exchange(ctx, cloudlet, dispatch.Reports, pick.Encode())
@@ -160,8 +168,8 @@ func (in *inquiry) fetch(ctx context.Context, wanted []position) map[string][]ph
 }
 
 // fill ends the page before the first report that did not fit its link. It shows
-// only those that the ranking, by the hub's own reading, counts for the event.
-func (in *inquiry) fill(newest []position, fetched map[string][]photo.Report) {
+// only those that the ranking, by the hub's own reading, counts for the event. For an excerpt it takes the cloudlet's word.
+func (in *inquiry) fill(newest []position, fetched map[string][]photo.Picked) {
 	rules, _ := in.ledger.NewestRules()
 	muted := rules.Muted()
 	for i, p := range newest {
@@ -173,10 +181,15 @@ func (in *inquiry) fill(newest []position, fetched map[string][]photo.Report) {
 		if len(reports) == 0 {
 			continue
 		}
-		item := &ledger.Item{Cloudlet: p.Producer, Report: reports[0]}
+		item, shortened := &ledger.Item{Cloudlet: p.Producer, Report: reports[0].Report}, reports[0].Shortened
 		fetched[p.Producer] = reports[1:]
-		if f, counted := in.members.Read(item, in.Event); counted && item.Seq == p.Seq && !slices.Contains(muted, item.Content.Reporter) {
-			in.page.add(item, &f)
+		f, counted := in.members.Read(item, in.Event)
+		switch at := f.ForPresentSite(); {
+		case !counted && !shortened, item.Seq != p.Seq, slices.Contains(muted, item.Content.Reporter):
+		case at.Source != feature.Nowhere && !in.Districts.Cover(rules.Districts.HomeOf(at.Place)):
+			in.page.Elsewhere++
+		default:
+			in.page.add(item, &f, shortened)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
@@ -26,6 +27,8 @@ type Query struct {
 	// After is zero for the first page.
 	After position
 	Limit int
+	// Districts, unless empty, leaves out the reports that lie in others.
+	Districts access.Districts
 }
 
 // position is a report's place in the order of all.
@@ -69,6 +72,8 @@ type Page struct {
 	// Total counts the event's reports at the cloudlets that answered.
 	Total   int      `json:"total"`
 	Reports []Report `json:"reports"`
+	// Elsewhere counts those that this page leaves out, since they lie outside the reader's districts.
+	Elsewhere int `json:"elsewhere,omitempty"`
 	// Places are those that this page's reports name, the most named first.
 	Places []Place `json:"places"`
 	// Missing lists the cloudlets whose reports this page may lack.
@@ -91,6 +96,8 @@ type Report struct {
 	// AtCloudlet means that Location is only where the sender reported from.
 	AtCloudlet bool     `json:"at_cloudlet,omitempty"`
 	Places     []string `json:"places,omitempty"`
+	// Shortened means that the whole report was too long for its link.
+	Shortened bool `json:"shortened,omitempty"`
 }
 
 // Place is a name or an address.
@@ -110,10 +117,10 @@ type Absent struct {
 	Reason ranking.Reason `json:"reason"`
 }
 
-func (p *Page) add(item *ledger.Item, f *feature.Features) {
+func (p *Page) add(item *ledger.Item, f *feature.Features, shortened bool) {
 	r := Report{
 		Producer: item.Cloudlet, Seq: item.Seq, Received: item.Received, Reporter: item.Content.Reporter,
-		Text: item.Content.Typed(), Tags: item.Content.Tags, Danger: f.Danger,
+		Text: item.Content.Typed(), Tags: item.Content.Tags, Danger: f.Danger, Shortened: shortened,
 	}
 	if f := f.ForPresentSite(); f.Source != feature.Nowhere {
 		lat, lon := f.Place.Degrees()

@@ -1,13 +1,16 @@
 package ledger
 
-import "crest/internal/model/call"
+import (
+	"crest/internal/hub/access"
+	"crest/internal/model/call"
+)
 
 // AddCalls appends an entry to the journal of life-safety calls, and returns its number. The ledger only keeps
 // the entries, on disk. Package calls works out what they mean, and takes one that is repeated as it took the first.
 func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) {
 	stamped := *entry
 	stamped.Format, stamped.Restored = call.Format, l.view().rebornAt
-	e, err := l.submit(command{Calls: &stamped})
+	e, err := l.As(access.Warrant(entry.Warrant)).submit(command{Calls: &stamped})
 	return e.fact.Calls, err
 }
 

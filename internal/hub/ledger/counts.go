@@ -6,12 +6,13 @@ import "crest/internal/step/feature"
 func (m *Members) Read(item *Item, event uint64) (f feature.Features, counted bool) {
 	now := m.ledger.view()
 	item.Losses = now.lossesBefore(item.Cloudlet, uint64(len(now.published))+1)
-	if of, counted := m.eventOf(item, &now); !counted || of != event {
+	b, err := m.basis()
+	if err != nil || !m.inWindow(item, &now) {
 		return f, false
 	}
-	b, _ := m.basis() // eventOf has had it
 	vote, _ := m.voteOf(b, item)
-	return vote.Features, true
+	of, counted := m.eventOf(item, &now)
+	return vote.Features, counted && of == event
 }
 
 // Lost reports whether a loss of a cloudlet's log has been accepted since the ranking, so that its seqs may name other reports.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"crest/internal/base/packed"
 	"crest/internal/model/geo"
 	"crest/internal/model/incident"
+	"crest/internal/model/ranking"
 	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 // ErrHandledSince refuses a word on an incident by someone who has not seen all of it.
@@ -76,16 +79,43 @@ func (l *Ledger) tell(m *memory) incident.Story {
 	}
 	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
 	s.HomeOf = func(in incident.Incident) string {
-		if d, described := describer.Describe(numberOf(in.ID)); described {
+		switch d, _ := describer.Describe(numberOf(in.ID)); {
+		case d.District != "":
 			return d.District
-		} else if in.About == nil {
+		case in.About == nil: // the catalog forgets who heard of an event once it fades
 			return in.District
-		} else if at := in.About.Location; at != nil {
-			return newest.Districts.HomeOf(geo.FromDegrees(at.Lat, at.Lon))
+		case in.About.Location == nil, incident.IsReport(in.ID) && in.About.District != "":
+			return in.About.District
 		}
-		return in.About.District
+		return newest.Districts.HomeOf(geo.FromDegrees(in.About.Location.Lat, in.About.Location.Lon))
 	}
 	return s
+}
+
+// Homes returns a function that gives the district of an event, under any of its IDs, or "". Only one goroutine may use it.
+func (l *Ledger) Homes() func(event string) string {
+	m := l.view()
+	known, inForce := l.catalogOf(&m)
+	describer, homes := known.Describer(inForce), map[string]string{}
+	for _, d := range cmp.Or(m.latest, &ranking.Ranking{}).Districts {
+		for _, e := range d.Events {
+			homes[e.ID] = d.ID
+		}
+	}
+	return func(event string) string {
+		id, _ := known.Resolve(l.Placed(numberOf(event)))
+		home, found := homes[id.String()]
+		if found || inForce.Districts == nil {
+			return home
+		}
+		if n := describer.Home(id); n != catalog.NoHome {
+			home = inForce.Districts.All()[n].ID
+		} else if in, isIncident := l.Incident(id.String()); isIncident {
+			home = in.District
+		}
+		homes[id.String()] = home
+		return home
+	}
 }
 
 // bordersFrom returns the first epoch of the districts that the latest Learn followed, or 0 if there were never others.
@@ -97,6 +127,7 @@ func (m *memory) bordersFrom() int64 {
 	}
 	return 0
 }
+
 func (m *memory) decideHandling(c handleCommand) (effect, error) {
 	if handlings := m.incidents.handlings; c.Known != nil {
 		for _, later := range handlings.From(min(*c.Known, handlings.Len())) {

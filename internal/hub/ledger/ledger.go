@@ -30,6 +30,7 @@ import (
 
 	"crest/internal/base/boltfile"
 	"crest/internal/base/stopwatch"
+	"crest/internal/hub/access"
 	"crest/internal/model/rules"
 )
 
@@ -53,6 +54,17 @@ func refuse(format string, args ...any) error { return &Refusal{fmt.Sprintf(form
 
 // Ledger is an open ledger.
 type Ledger struct {
+	*common
+	// warrant is set in what As returns.
+	warrant access.Warrant
+}
+
+// As returns the same ledger for the holder of a token. It refuses their commands with ErrTokenRevoked
+// if the token's revocation comes before them in the log, whatever this hub knew when they were made.
+func (l *Ledger) As(w access.Warrant) *Ledger { return &Ledger{l.common, w} }
+
+// common is what all users of a ledger share.
+type common struct {
 	// toldOfRestore gives, by author, the time of the last restore for which checkRenumbered has refused them.
 	toldOfRestore sync.Map
 
@@ -108,7 +120,7 @@ func OpenReadOnly(dir string) (*Ledger, error) {
 }
 
 func load(d *disk) (*Ledger, error) {
-	l := &Ledger{disk: d, caches: newCaches(), changed: make(chan struct{}), failed: make(chan struct{}), witness: func(Reach) error { return nil }}
+	l := &Ledger{common: &common{disk: d, caches: newCaches(), changed: make(chan struct{}), failed: make(chan struct{}), witness: func(Reach) error { return nil }}}
 	if err := d.restore(&l.mem); err != nil {
 		return nil, errors.Join(err, d.db.Close())
 	}

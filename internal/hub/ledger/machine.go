@@ -19,7 +19,7 @@ import (
 
 var errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
 
-// command is one change to the ledger. Beside the first three, exactly one field is set.
+// command is one change to the ledger. Beside the first four, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
@@ -27,6 +27,8 @@ type command struct {
 	Nonce uint64 `json:"nonce,omitempty"`
 	// Decided means that it counts among the Reach's decisions. Earlier releases counted none.
 	Decided bool `json:"decided,omitempty"`
+	// Warrant is that of the request which made it, if one did.
+	Warrant access.Warrant `json:"warrant,omitempty"`
 
 	Regain      *lostDecision   `json:"regain,omitempty"`
 	Publish     *publishCommand `json:"publish,omitempty"`
@@ -213,6 +215,8 @@ func (l *Ledger) announce() {
 // decide depends on nothing but m and c, and changes neither.
 func (m *memory) decide(c command) (effect, error) {
 	switch {
+	case m.hasRevoked(c.Warrant):
+		return effect{}, ErrTokenRevoked
 	case c.Publish != nil:
 		return m.decidePublish(c.Publish)
 	case c.Regain != nil:

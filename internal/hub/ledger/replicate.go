@@ -26,7 +26,7 @@ func (l *Ledger) Replicate(log Log) { l.log = log }
 
 // submit carries out a command, at every hub.
 func (l *Ledger) submit(c command) (effect, error) {
-	if c.Decided = c.isDecision(); l.log == nil {
+	if c.Decided, c.Warrant = c.isDecision(), l.warrant; l.log == nil {
 		l.applying.Lock()
 		defer l.applying.Unlock()
 		return l.apply(c, 0)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"unicode"
@@ -10,6 +11,13 @@ import (
 
 // maxNameBytes leaves a token's name short enough to stand as a ruling's author.
 const maxNameBytes = 64
+
+// ErrTokenRevoked refuses a command that its token's revocation has overtaken.
+var ErrTokenRevoked = errors.New("the token has been revoked, so nothing was changed; ask an admin for another")
+
+func (m *memory) hasRevoked(w access.Warrant) bool {
+	return w != "" && slices.ContainsFunc(m.tokens, func(t access.Token) bool { return t.Hash == string(w) && t.Revoked != nil })
+}
 
 // Token returns the token with the given hash, revoked or not.
 func (l *Ledger) Token(hash string) (access.Token, bool) { return l.view().token(hash) }

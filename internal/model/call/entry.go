@@ -48,6 +48,8 @@ type Entry struct {
 	Decision *Decision      `json:"decision,omitempty"`
 	// Again means that the Decision was made in another history, so the versions that it names are not checked.
 	Again bool `json:"again,omitempty"`
+	// Warrant is that of the Decision's request. The ledger checks it, and does not store it.
+	Warrant string `json:"-"`
 }
 
 // Delivery is a cloudlet's batch.

@@ -44,6 +44,7 @@
         <<: *description
         id: *string
         rank: {type: integer, description: In the latest ranking. Left out if that does not list it.}
+        rank_in: {type: string, description: "The district that the rank is in, if only that district ranks the event."}
         live: {type: boolean, description: False once it has faded from the catalog.}
         closed: {type: string, enum: [resolve, mark-false], description: The action of the ruling that keeps it out of the ranking. Left out if there is none.}
         by: {type: string, enum: [name, place]}

@@ -6,7 +6,8 @@
         epoch: *integer
         revision: *integer
         total: {type: integer, description: The event's reports at the cloudlets that answered.}
-        reports: {type: array, items: {type: object, required: [producer, seq, received, text, location, danger], properties: {<<: *told, tags: *strings, danger: *boolean, places: *strings}}}
+        reports: {type: array, items: {type: object, required: [producer, seq, received, text, location, danger], properties: {<<: *told, tags: *strings, danger: *boolean, places: *strings, shortened: {type: boolean, description: The whole report was too long for its link.}}}}
+        elsewhere: {type: integer, description: The reports that this page leaves out because they lie outside the token's districts.}
         places:
           type: array
           description: The places and addresses that this page's reports name.
