@@ -40,9 +40,8 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	}
 	p.Snapshot, p.Marks, p.Scheme, p.Holders = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders
 	for _, peer := range c.peers {
-		// The mark of a lost log is saved only once, so as not to bring back one
-		// that an operator has just removed.
-		if peer.mark != nil && (!peer.lost || !peer.markSaved) {
+		// A lost log's mark that could undo an operator's acceptance is saved only once.
+		if peer.mark != nil && (!peer.lost || !peer.markSaved || peer.mark.YieldsToAcceptance()) {
 			p.Marks[peer.ID] = *peer.mark
 		}
 	}

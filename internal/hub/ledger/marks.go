@@ -51,7 +51,8 @@ func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 	}
 	marks := maps.Clone(m.marks)
 	for id, mark := range seen {
-		if mark.Cut >= marks[id].Cut {
+		acceptedMeanwhile := marks[id].Accepted && mark.YieldsToAcceptance()
+		if mark.Cut >= marks[id].Cut && !acceptedMeanwhile {
 			marks[id] = mark
 		}
 	}
@@ -73,7 +74,7 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 	}
 	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
 	marks := maps.Clone(m.marks)
-	marks[loss.Cloudlet] = Mark{Log: mark.Log, Starts: mark.Starts, Gaps: mark.Gaps, Former: mark.Former, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
+	marks[loss.Cloudlet] = Mark{Log: mark.Log, Starts: mark.Starts, Gaps: mark.Gaps, Former: mark.Former, Refused: mark.Refused, Accepted: true, Mirrored: mark.Mirrored, Taught: mark.Taught}
 	e := effect{fact: fact{Loss: &loss}, marks: marks}
 	if !m.reborn { // the state is still the last step's own
 		e.state, e.checkpoint = m.state, loss.Step

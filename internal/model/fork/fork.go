@@ -29,6 +29,12 @@ type Start struct {
 
 func (s Start) joined() bool { return s.Nonce == 0 }
 
+// Branch names a log as it was at one Start.
+type Branch struct {
+	Log   uint64 `json:"log"`
+	Start Start  `json:"start,omitzero"`
+}
+
 // Chain is a log's last Starts, by rising Number. It is replaced, never changed.
 type Chain []Start
 
@@ -62,6 +68,12 @@ func (c Chain) Forgot(s Start) bool {
 		return !own.joined() && own.Nonce != s.Nonce
 	}
 	return c.Last().Number < s.Number
+}
+
+// Skips reports whether the cloudlet has started since s on a folder, or a copy, of which this log knows nothing.
+func (c Chain) Skips(s Start) bool {
+	later := slices.IndexFunc(c, func(own Start) bool { return own.Number > s.Number })
+	return s.Number > 0 && later >= 0 && uint64(len(c)-later) < c.Last().Number-s.Number
 }
 
 // Shared returns a seq up to which two logs have the same reports, as far as both reach.

@@ -183,6 +183,8 @@ type Mark struct {
 	// Forfeit means that reports are gone whatever log the cloudlet now shows:
 	// it gave some up before it had a mark, or a clone of it took some.
 	Forfeit bool `json:"forfeit,omitempty"`
+	// Refused is the log that last called and was found to lack reports. An acceptance is of that log's loss.
+	Refused fork.Branch `json:"refused,omitzero"`
 	// Accepted means that an operator has accepted its loss. Cut and Hash are gone then.
 	Accepted bool `json:"accepted,omitempty"`
 	// Mirrored means that the cloudlet had a mirror when it last called.
@@ -197,6 +199,9 @@ type Mark struct {
 	// Former are the gaps of the marks whose loss was accepted. They are owed again if this log proves to be what is left of theirs.
 	Former []Gap `json:"former,omitempty"`
 }
+
+// YieldsToAcceptance reports whether the mark only tells of a loss, so that an accepted one stays in its place.
+func (m Mark) YieldsToAcceptance() bool { return m.Refused.Log != 0 && !m.Forfeit }
 
 // Backlog is what the hubs still owe about past epochs.
 type Backlog struct {
