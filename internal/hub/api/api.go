@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -128,10 +129,14 @@ type Options struct {
 type server struct {
 	Options
 	*caches
-	turns   limiter
-	sharing sharing
-	crier   crier
-	places  atomic.Pointer[knownPlaces]
+	turns limiter
+	// tokenTurns has a limiter for each token's name.
+	tokenTurns sync.Map
+	sharing    sharing
+	// versionOffset is a part of each era's.
+	versionOffset uint64
+	crier         crier
+	places        atomic.Pointer[knownPlaces]
 
 	metrics http.Handler
 }
@@ -141,7 +146,10 @@ type server struct {
 // BaseContext first.
 func New(o Options) http.Handler {
 	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
-	s.sharing.waiting = map[readerKey]func() (*body, error){}
+	s.sharing.waiting = map[readerKey]*sharedReply{}
+	if s.Provisional {
+		s.versionOffset = ownOffset()
+	}
 	s.metrics = s.newMetrics()
 	if s.Calls != nil && len(s.newestRules().Districts.All()) > 0 { // so that the count is ready when a failover brings the boards
 		s.Calls.CountsByDistrict(s.newestRules(), s.Ledger.FixedSites(), 0)
@@ -177,6 +185,16 @@ func noSuchPath(w http.ResponseWriter, r *http.Request) {
 func (s *server) newestRules() *rules.Rules {
 	newest, _ := s.Ledger.NewestRules()
 	return newest
+}
+
+func (s *server) isDrill() bool { return s.Cluster != nil && s.Cluster().Drill }
+
+// titled marks the title of what a drill publishes.
+func (s *server) titled(title string) string {
+	if s.isDrill() {
+		return "Exercise: " + title
+	}
+	return title
 }
 
 // identity names a cluster that has no ID by its first rules.

@@ -16,15 +16,17 @@ const (
 	keptCallPages = 256
 	keptEditions  = 4096
 	keptAnswers   = 256
+	// keptBodies is for each page of calls. Its readers have one of its last few editions, or none.
+	keptBodies = 4
 )
 
 // caches hold what many readers ask for. Each entry is checked against its
 // source at every use, so none is ever behind.
 type caches struct {
-	rankings  *lru.Cache[int64, *ranking.Ranking]
-	placings  *lru.Cache[revisionKey, []placing]
-	maps      *lru.Cache[mapKey, func() (*body, error)]
-	callPages *lru.Cache[readerKey, *keptCalls]
+	rankings                 *lru.Cache[int64, *ranking.Ranking]
+	placings                 *lru.Cache[revisionKey, []placing]
+	maps                     *lru.Cache[mapKey, func() (*body, error)]
+	callPages, longCallPages *lru.Cache[readerKey, *keptCalls]
 	// editions has the hashes of the rows of some pages of calls.
 	editions *lru.Cache[string, []uint64]
 	// answers are rankings on demand, as they were given.
@@ -36,13 +38,14 @@ type caches struct {
 
 func newCaches() *caches {
 	return &caches{
-		rankings:  newLRU[int64, *ranking.Ranking](keptRankings),
-		placings:  newLRU[revisionKey, []placing](longestShift),
-		maps:      newLRU[mapKey, func() (*body, error)](2),
-		callPages: newLRU[readerKey, *keptCalls](keptCallPages),
-		editions:  newLRU[string, []uint64](keptEditions),
-		answers:   newLRU[answerKey, *ranking.Ranking](keptAnswers),
-		pages:     newLRU[pageKey, *page](keptPages),
+		rankings:      newLRU[int64, *ranking.Ranking](keptRankings),
+		placings:      newLRU[revisionKey, []placing](longestShift),
+		maps:          newLRU[mapKey, func() (*body, error)](2),
+		callPages:     newLRU[readerKey, *keptCalls](keptCallPages),
+		longCallPages: newLRU[readerKey, *keptCalls](keptCallPages * usualCalls / mostCalls),
+		editions:      newLRU[string, []uint64](keptEditions),
+		answers:       newLRU[answerKey, *ranking.Ranking](keptAnswers),
+		pages:         newLRU[pageKey, *page](keptPages),
 	}
 }
 

@@ -19,78 +19,93 @@ type callsFormat struct {
 	row                 func(*calls.Row) ([]byte, error)
 }
 
-var (
-	callsCSV = callsFormat{
-		name: "crest-calls.csv", contentType: csvType, row: callLine,
-		head: "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from\n",
+const callColumns = "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from"
+
+func (s *server) callsCSV() callsFormat {
+	return s.csvFormat("crest-calls.csv", callColumns, callLine)
+}
+
+func (s *server) csvFormat(name, columns string, linesOf func(*calls.Row) [][]string) callsFormat {
+	marks := s.csvMarks(s.Provisional)
+	return callsFormat{
+		name: name, contentType: csvType, head: strings.Join(append([]string{columns}, marks...), ",") + "\n",
+		row: func(row *calls.Row) ([]byte, error) { return csvOf(marked(linesOf(row), marks)) },
 	}
-	callsGeoJSON = callsFormat{
-		name: "crest-calls.geojson", contentType: "application/geo+json", row: callFeature,
+}
+
+func (s *server) callsGeoJSON() callsFormat {
+	return callsFormat{
+		name: "crest-calls.geojson", contentType: "application/geo+json", row: s.callFeature,
 		head: `{"type":"FeatureCollection","features":[`, between: ",\n", tail: "]}\n",
 	}
-)
+}
 
-func (s *server) exportCalls(f callsFormat) handler {
+func (s *server) exportCalls(format func() callsFormat) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		q, err := s.callsQuery(r)
 		if err != nil {
 			return err
 		}
-		q.Limit = mostCalls
-		counts, _ := s.Calls.Counts()
-		w.Header().Set("Crest-Calls-Version", strconv.FormatUint(versionOf(counts), 10))
-		var out bytes.Buffer
-		if r.URL.Query().Has("download") {
-			w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)
-			if f.contentType == csvType {
-				out.WriteString(byteOrderMark)
-			}
-		}
-		if s.Provisional && f.contentType == csvType {
-			out.WriteString(strings.TrimSuffix(f.head, "\n") + ",provisional\n")
-		} else {
-			out.WriteString(f.head)
-		}
-		var sink io.WriteCloser
-		for first, between := true, ""; first || q.After != ""; first = false {
-			_, err := s.turns.prepare(r, func() (*body, error) {
-				if counts, _ := s.countCalls(); counts.Partial { // a file has no way to say so
-					return nil, calls.ErrBehind
-				}
-				found, err := s.findCalls(r, q)
-				rows := found.Rows
-				for _, id := range found.Gone {
-					rows = append(rows, calls.Row{ID: id, State: "gone", Provisional: s.Provisional})
-				}
-				for i := 0; i < len(rows) && err == nil; i++ {
-					var row []byte
-					row, err = f.row(&rows[i])
-					out.WriteString(between)
-					out.Write(row)
-					between = f.between
-				}
-				q.After = found.Next
-				return newBody(nil), err
-			})
-			if err != nil && first {
-				return err
-			} else if err != nil {
-				panic(http.ErrAbortHandler) // so that the reader cannot take a part for the whole
-			}
-			if w.Header().Set("Content-Type", f.contentType); q.After == "" {
-				out.WriteString(f.tail)
-			}
-			if first {
-				sink = zipIfTaken(w, r)
-			}
-			_, _ = out.WriteTo(sink) // a reader that has gone gets no further turn
-		}
-		_ = sink.Close()
-		return nil
+		return s.export(w, r, format(), q)
 	}
 }
 
-func callLine(row *calls.Row) ([]byte, error) {
+// export writes the rows of each query in turn.
+func (s *server) export(w http.ResponseWriter, r *http.Request, f callsFormat, queries ...callsQuery) error {
+	counts, _ := s.Calls.Counts()
+	w.Header().Set("Crest-Calls-Version", strconv.FormatUint(queries[0].era.versionOf(counts), 10))
+	var out bytes.Buffer
+	if r.URL.Query().Has("download") {
+		w.Header().Set("Content-Disposition", `attachment; filename="`+f.name+`"`)
+		if f.contentType == csvType {
+			out.WriteString(byteOrderMark)
+		}
+	}
+	out.WriteString(f.head)
+	var sink io.WriteCloser
+	for between := ""; len(queries) > 0; {
+		q := &queries[0]
+		q.Limit = mostCalls
+		_, err := s.inTurn(r, func() (*body, error) {
+			if counts, _ := s.countCalls(); counts.Partial { // a file has no way to say so
+				return nil, calls.ErrBehind
+			}
+			found, err := s.findCalls(r, *q)
+			rows := found.Rows
+			for _, id := range found.Gone {
+				rows = append(rows, calls.Row{ID: id, State: "gone", Provisional: s.Provisional})
+			}
+			for i := 0; i < len(rows) && err == nil; i++ {
+				var row []byte
+				row, err = f.row(&rows[i])
+				out.WriteString(between)
+				out.Write(row)
+				between = f.between
+			}
+			q.After = found.Next
+			return newBody(nil), err
+		})
+		if err != nil && sink == nil {
+			return err
+		} else if err != nil {
+			panic(http.ErrAbortHandler) // so that the reader cannot take a part for the whole
+		}
+		if q.After == "" {
+			queries = queries[1:]
+		}
+		if w.Header().Set("Content-Type", f.contentType); len(queries) == 0 {
+			out.WriteString(f.tail)
+		}
+		if sink == nil {
+			sink = zipIfTaken(w, r)
+		}
+		_, _ = out.WriteTo(sink) // a reader that has gone gets no further turn
+	}
+	_ = sink.Close()
+	return nil
+}
+
+func callLine(row *calls.Row) [][]string {
 	var lat, lon, precision, event, by, at, note string
 	if row.Location != nil {
 		lat, lon, precision = degrees(row.Location.Lat), degrees(row.Location.Lon), strconv.FormatInt(row.PrecisionM, 10)
@@ -109,10 +124,7 @@ func callLine(row *calls.Row) ([]byte, error) {
 		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner), inert(row.Ticket),
 		inert(row.CarriedFrom),
 	}
-	if row.Provisional {
-		line = append(line, "true")
-	}
-	return csvOf([][]string{line})
+	return [][]string{line}
 }
 
 func unlessZero(n int32) string {
@@ -123,16 +135,17 @@ func unlessZero(n int32) string {
 }
 
 // callFeature has a null geometry for a call without a place.
-func callFeature(row *calls.Row) ([]byte, error) {
+func (s *server) callFeature(row *calls.Row) ([]byte, error) {
 	var geometry any
 	if at := row.Location; at != nil {
 		geometry = map[string]any{"type": "Point", "coordinates": []float64{at.Lon, at.Lat}}
 	}
 	return json.Marshal(map[string]any{"type": "Feature", "id": row.ID, "geometry": geometry, "properties": struct {
 		*calls.Row
+		Exercise bool `json:"exercise,omitempty"`
 		// A map program's table has no room for these.
 		History    any `json:"history,omitempty"`
 		Location   any `json:"location,omitempty"`
 		SameSender any `json:"same_sender,omitempty"`
-	}{Row: row}})
+	}{Row: row, Exercise: s.isDrill()}})
 }

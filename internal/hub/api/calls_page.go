@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -35,11 +36,11 @@ type rowSetting struct {
 	latest  *ranking.Ranking
 	rules   *rules.Rules
 	catalog *catalog.Catalog
+	era     era
 }
 
-func (s *server) rowSetting() (now rowSetting) {
-	now.latest = s.Ledger.Latest()
-	now.rules, _ = s.Ledger.NewestRules()
+func (s *server) rowSetting(q callsQuery) (now rowSetting) {
+	now.latest, now.rules, now.era = s.Ledger.Latest(), q.Rules, q.era
 	now.catalog, _ = s.Ledger.Catalog()
 	return now
 }
@@ -68,11 +69,7 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 	have := asked.Get("have")
 	if q.After = asked.Get("after"); q.After == "" && q.since == nil {
 		asked.Del("have")
-		key := readerKey{asked.Encode(), sightOf(r)}
-		s.callPages.ContainsOrAdd(key, kept)
-		if shared, there := s.callPages.Get(key); there {
-			kept = shared
-		}
+		kept = s.keptPage(readerKey{asked.Encode(), sightOf(r)}, q.Limit)
 	}
 	reply, edition, err := s.replyFrom(kept, r, q, have)
 	if err == nil {
@@ -82,17 +79,28 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
+// keptPage keeps so few long pages that they hold as many rows as the short ones.
+func (s *server) keptPage(key readerKey, limit int) *keptCalls {
+	pages, fresh := s.callPages, &keptCalls{}
+	if limit > usualCalls {
+		pages = s.longCallPages
+	}
+	pages.ContainsOrAdd(key, fresh)
+	shared, _ := pages.Get(key)
+	return cmp.Or(shared, fresh)
+}
+
 func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have string) (_ *body, edition string, _ error) {
 	kept.mu.Lock()
 	defer kept.mu.Unlock()
 	counts, waiting := s.countCallsIn(holderOf(r).Districts)
-	if setting := s.rowSetting(); !s.stands(kept, setting, q.Now, counts.Counts) {
-		if _, err := s.turns.prepare(r, func() (*body, error) { return newBody(nil), s.refill(kept, r, q, setting) }); err != nil {
+	if setting := s.rowSetting(q); !s.stands(kept, setting, q.Now, counts.Counts) {
+		if _, err := s.inTurn(r, func() (*body, error) { return newBody(nil), s.refill(kept, r, q, setting) }); err != nil {
 			return nil, "", err
 		}
 	}
 	if kept.bodies == nil || counts != kept.page.Counts || !slices.Equal(waiting, kept.page.Waiting) {
-		kept.page.Version, kept.page.Counts, kept.page.Waiting, kept.bodies = versionOf(counts.Counts), counts, waiting, map[string]*body{}
+		kept.page.Version, kept.page.Counts, kept.page.Waiting, kept.bodies = q.era.versionOf(counts.Counts), counts, waiting, map[string]*body{}
 	}
 	had, known := s.editions.Get(have)
 	if !known {
@@ -102,6 +110,9 @@ func (s *server) replyFrom(kept *keptCalls, r *http.Request, q callsQuery, have 
 		data, err := encodeJSON(kept.lacking(have, had))
 		if err != nil {
 			return nil, "", err
+		}
+		if len(kept.bodies) == keptBodies {
+			clear(kept.bodies)
 		}
 		kept.bodies[have] = newBody(data)
 	}
@@ -113,7 +124,16 @@ func (s *server) stands(kept *keptCalls, setting rowSetting, now time.Time, coun
 	if kept.setting != setting || now.Sub(kept.query.Now).Abs() > longestKept || counts.Partial || was.Partial || counts.Version < was.Version {
 		return false
 	}
-	return counts.Version == was.Version || s.Calls.Stands(kept.query, was.Version, kept.rows, kept.page.Next)
+	if counts.Version == was.Version {
+		return true
+	}
+	// The later pages must go on from the list as it is now, since a row may have moved into them.
+	next := s.Calls.Renew(kept.query, kept.page.Next)
+	if !s.Calls.Stands(kept.query, was.Version, kept.rows, kept.page.Next) {
+		return false
+	}
+	kept.page.Next = next
+	return true
 }
 
 func (s *server) refill(kept *keptCalls, r *http.Request, q callsQuery, setting rowSetting) error {

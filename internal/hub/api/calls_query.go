@@ -24,10 +24,16 @@ type callsQuery struct {
 	calls.Query
 	// since, unless nil, asks only for what has changed after that version.
 	since *uint64
+	era   era
 }
 
 // callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
 func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
+	since, err := queryNumber(r, "since")
+	if err := cmp.Or(err, s.awaitVersion(r.Context(), since)); err != nil {
+		return q, err
+	}
+	q.era = s.era()
 	asked := r.URL.Query()
 	area, err := ranking.ParseQuery("", asked.Get("bbox"), "")
 	text := strings.TrimSpace(asked.Get("q"))
@@ -59,7 +65,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	states := "open,acknowledged"
 	if asked.Get("since") != "" { // a closing is a change too
 		states, q.since = "all", new(uint64)
-		if *q.since, err = queryNumber(r, "since"); err != nil {
+		if *q.since, err = s.indexVersion(q.era, since); err != nil {
 			return q, err
 		}
 	}
@@ -133,12 +139,4 @@ func (s *server) findCalls(r *http.Request, q callsQuery) (found calls.Changes, 
 	}
 	s.presentCalls(r, found.Rows)
 	return found, err
-}
-
-// versionOf returns the "since" that gives all that a list lacks. The counts must be read before the list.
-func versionOf(counts calls.Counts) uint64 {
-	if counts.Partial {
-		return 0
-	}
-	return counts.Version
 }

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"encoding/xml"
+	"slices"
 	"strconv"
 	"time"
 
@@ -66,13 +68,47 @@ func (s *server) cotOf(m marker, at time.Time, life time.Duration) ([]byte, erro
 // encodeCoT dates a ranking by its epoch, so that a late revision of a past one replaces nothing newer.
 func (s *server) encodeCoT(r *ranking.Ranking) (stream []byte, _ error) {
 	at := r.EndsAt.Add(time.Duration(r.Revision) * time.Millisecond)
-	for _, m := range markersOf(r) {
-		event, err := s.cotOf(m, at, capLifeEpochs*s.Ledger.FirstRules().Settings.Epoch())
+	life, markers := capLifeEpochs*s.Ledger.FirstRules().Settings.Epoch(), markersOf(r)
+	for i, m := range slices.Concat(markers, s.goneFrom(r, life)) {
+		if i == len(markers) { // These are stale at once, and yield to any other feed that still ranks the event.
+			at, life = at.Add(-time.Millisecond), 0
+		}
+		event, err := s.cotOf(m, at, life)
 		if stream = append(stream, event...); err != nil {
 			return nil, err
 		}
 	}
 	return stream, nil
+}
+
+// goneFrom returns the markers that r lacks, and that a map may still have from the rankings before it.
+func (s *server) goneFrom(r *ranking.Ranking, life time.Duration) (gone []marker) {
+	if r.Query != nil {
+		return nil
+	}
+	mapped := map[string]bool{}
+	for _, m := range markersOf(r) {
+		mapped[m.id] = true
+	}
+	for _, p := range slices.Backward(s.Ledger.Superseded(r, r.EndsAt.Add(-life))) {
+		if p.Epoch > r.Epoch {
+			return nil
+		}
+		earlier, err := s.Ledger.Revision(p.Epoch, p.Revision)
+		if err != nil { // a restore or a bad disk has lost it
+			continue
+		}
+		if r.District != "" {
+			earlier = earlier.OfDistrict(r.District)
+		}
+		for _, m := range markersOf(cmp.Or(earlier, r)) {
+			if !mapped[m.id] {
+				mapped[m.id] = true
+				gone = append(gone, marker{id: m.id, name: m.id + " is no longer ranked", at: coarse(m.at), radiusM: unknownM})
+			}
+		}
+	}
+	return gone
 }
 
 func (s *server) callsCoT() callsFormat {

@@ -29,7 +29,7 @@ var (
 // encodeCSV writes a row for each event. A ranking without events gets one row
 // with only its status: a bare header would pass for "all is quiet" even when
 // every cloudlet is missing.
-func encodeCSV(r *ranking.Ranking) ([]byte, error) {
+func (s *server) encodeCSV(r *ranking.Ranking) ([]byte, error) {
 	status := []string{
 		strconv.FormatInt(r.Epoch, 10), strconv.Itoa(r.Revision), r.EndsAt.UTC().Format(time.RFC3339Nano),
 		strconv.FormatBool(r.Complete), strconv.Itoa(len(r.Producers)), strconv.Itoa(len(r.Missing)), inert(missingIDs(r)),
@@ -51,13 +51,26 @@ func encodeCSV(r *ranking.Ranking) ([]byte, error) {
 	if len(r.Events) == 0 {
 		rows = append(rows, slices.Concat(make([]string, len(eventColumns)), status, make([]string, len(moreColumns)-len(beyond)), beyond))
 	}
-	if r.Provisional {
-		for i := range rows {
-			rows[i] = append(rows[i], "true")
-		}
-		rows[0][len(rows[0])-1] = "provisional"
+	marks := s.csvMarks(r.Provisional)
+	return csvOf(append([][]string{slices.Concat(rows[0], marks)}, marked(rows[1:], marks)...))
+}
+
+// csvMarks names the last columns of a file, which are there only if they are true of every row.
+func (s *server) csvMarks(provisional bool) (marks []string) {
+	if provisional {
+		marks = append(marks, "provisional")
 	}
-	return csvOf(rows)
+	if s.isDrill() {
+		marks = append(marks, "exercise")
+	}
+	return marks
+}
+
+func marked(rows [][]string, marks []string) [][]string {
+	for i := range rows {
+		rows[i] = slices.Concat(rows[i], slices.Repeat([]string{"true"}, len(marks)))
+	}
+	return rows
 }
 
 func csvOf(rows [][]string) ([]byte, error) {
@@ -71,11 +84,21 @@ func degrees(d float64) string { return strconv.FormatFloat(d, 'f', -1, 64) }
 // figures is text that a spreadsheet takes for a number, a time or a date. A phone number would lose its first zero, or its last digits.
 var figures = regexp.MustCompile(`^[\d(.][\d\s.,:/()%-]*(?:[eE][+-]?\d+)?$`)
 
+const month = `(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:t|tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)`
+
+var (
+	// spelt is text with letters that a spreadsheet takes for a truth value, an error, money, a time or a date.
+	spelt = regexp.MustCompile(`(?i)^(?:true|false|#[a-z0/]+[!?]|#n/a|\p{Sc} ?[\d.,]+|[\d:/ -]+[ap]m?|(?:\d+[ /-]*` + month + `[\d ,:/-]*|` + month + `[ /-]*\d[\d ,:/-]*)(?:[ap]m)?)\s*$`)
+	// innerFormula would begin a cell in a spreadsheet that parts its columns at semicolons, and so ignores the quotes.
+	innerFormula = regexp.MustCompile(`;"*[=+@-]|[\t\r\n]"*=`)
+)
+
 // inert puts an apostrophe before text that a spreadsheet would change, or run as a
 // formula. Some also take the full-width signs, or skip what is invisible.
 func inert(text string) string {
+	text = innerFormula.ReplaceAllStringFunc(text, func(found string) string { return found[:1] + "'" + found[1:] })
 	visible := strings.TrimLeftFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
-	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 || figures.MatchString(visible) {
+	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 || figures.MatchString(visible) || spelt.MatchString(visible) {
 		return "'" + text
 	}
 	return text

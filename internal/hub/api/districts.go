@@ -112,7 +112,7 @@ func (s *server) partOf(revision *ranking.Ranking, id string, redacted bool) (*r
 			own.Reaching = slices.Clone(own.Reaching)
 			for i, pointer := range own.Reaching {
 				e, _ := revision.Find(pointer.ID)
-				own.Reaching[i].Title = s.redactDescription(e.Description).Title
+				own.Reaching[i].Title = redactBy(s.Ledger.RulesOf(revision.Epoch, revision.Revision), e.Description).Title
 			}
 		}
 		return own, nil

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -11,6 +12,9 @@ import (
 
 // feedToken is the query parameter in which a program that can send no header gives its token.
 const feedToken = "token"
+
+// TokenOf returns the token in a request's address or header, or "".
+func TokenOf(r *http.Request) string { return cmp.Or(r.URL.Query().Get(feedToken), bearerOf(r)) }
 
 // takeFeedToken moves a token from the address to the header, so that no later handler, error or log
 // can repeat it. Addresses end up in other people's logs and files, so only a feed's token is taken there.
@@ -62,12 +66,12 @@ func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 		latest, rankings = latest.OfDistrict(district), "/v1/districts/"+district+"/rankings"
 	}
 	sender := "crest-" + s.identity().ID
-	feed := atomFeed{ID: strings.TrimSuffix("urn:crest:"+sender+":"+district, ":"), Title: "crest: the top events", Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
+	feed := atomFeed{ID: strings.TrimSuffix("urn:crest:"+sender+":"+district, ":"), Title: s.titled("crest: the top events"), Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
 	if latest != nil && !s.Ledger.LatestIsReplaced() {
 		feed.Updated = latest.PublishedAt.UTC().Format(time.RFC3339)
 		entry := atomEntry{
 			ID: "urn:crest:" + identifier(sender, latest), Updated: feed.Updated,
-			Title: fmt.Sprintf("Epoch %d, revision %d", latest.Epoch, latest.Revision), Summary: fmt.Sprintf("%d events, %s", len(latest.Events), coverage(latest)),
+			Title: s.titled(fmt.Sprintf("Epoch %d, revision %d", latest.Epoch, latest.Revision)), Summary: fmt.Sprintf("%d events, %s", len(latest.Events), coverage(latest)),
 		}
 		link := url.URL{Scheme: "http", Host: r.Host, Path: fmt.Sprintf("%s/%d.cap", rankings, latest.Epoch)}
 		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {

@@ -96,12 +96,15 @@ func (s *server) withheld() error {
 	return s.Withheld()
 }
 
-// sayFreshness says in every reply how fresh the hub is.
+// sayFreshness says in every reply how fresh the hub is, and whether it runs a drill.
 func (s *server) sayFreshness(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		f, h := s.freshness(s.hubState()), w.Header()
 		h.Set("Crest-Hub", f.Hub)
 		h.Set("Crest-Fresh", strconv.FormatBool(f.Fresh && s.withheld() == nil))
+		if s.isDrill() {
+			h.Set("Crest-Exercise", "true")
+		}
 		if f.BehindMs != nil {
 			h.Set("Crest-Behind-Ms", strconv.FormatInt(*f.BehindMs, 10))
 		}

@@ -23,6 +23,7 @@ type geoStatus struct {
 	Query           string `json:"query,omitempty"`
 	// RankingOf names the district, in its own ranking.
 	RankingOf string `json:"ranking_of,omitempty"`
+	Exercise  bool   `json:"exercise,omitempty"`
 }
 
 type geoCollection struct {
@@ -48,8 +49,8 @@ type geoProperties struct {
 	geoStatus
 }
 
-func encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
-	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r), r.District}
+func (s *server) encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
+	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r), r.District, s.isDrill()}
 	features := make([]geoFeature, len(r.Events))
 	for i, e := range r.Events {
 		features[i] = geoFeature{Type: "Feature", ID: e.ID, Properties: geoProperties{e, status}}
@@ -76,8 +77,8 @@ const (
 // outline returns the union of an area's circles, since map programs refuse a
 // MultiPolygon whose parts overlap.
 func outline(area []ranking.Circle) (geom.Geometry, error) {
-	parts := make([]geom.Geometry, len(area))
-	for i, c := range area {
+	var parts []geom.Geometry
+	for _, c := range area {
 		// The sides touch the circle, so that the polygon holds all of it.
 		reach := float64(max(c.RadiusM, circleCorners)) / metresPerDegree / math.Cos(math.Pi/circleCorners)
 		var ring []float64
@@ -85,8 +86,28 @@ func outline(area []ranking.Circle) (geom.Geometry, error) {
 			sin, cos := math.Sincos(2 * math.Pi * float64(corner%circleCorners) / circleCorners)
 			ring = append(ring, c.Lon+reach*cos/math.Cos(c.Lat*math.Pi/180), c.Lat+reach*sin)
 		}
-		parts[i] = geom.NewPolygon([]geom.LineString{geom.NewLineString(geom.NewSequence(ring, geom.DimXY))}).AsGeometry().SnapToGrid(outlineDecimals)
+		pieces, err := onTheMap(geom.NewPolygon([]geom.LineString{geom.NewLineString(geom.NewSequence(ring, geom.DimXY))}).AsGeometry().SnapToGrid(outlineDecimals))
+		if parts = append(parts, pieces...); err != nil {
+			return geom.Geometry{}, err
+		}
 	}
 	union, err := geom.UnionMany(parts)
 	return union.ForceCCW(), err
+}
+
+// onTheMap cuts a shape at the date line.
+func onTheMap(shape geom.Geometry) (pieces []geom.Geometry, _ error) {
+	world := geom.NewEnvelope(geom.XY{X: -180, Y: -90}, geom.XY{X: 180, Y: 90})
+	if world.Covers(shape.Envelope()) {
+		return []geom.Geometry{shape}, nil
+	}
+	for _, turn := range []float64{-360, 0, 360} {
+		piece, err := geom.Intersection(shape.TransformXY(geom.XY{X: turn}.Add), world.AsGeometry())
+		if err != nil {
+			return nil, err
+		} else if piece.Area() > 0 {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces, nil
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -122,7 +123,10 @@ func (s *server) incidentQuery(r *http.Request) (q incident.Query, err error) {
 		}
 	}
 	if asked.Has("pinned") {
-		q.Pinned = new(true)
+		pinned, err := strconv.ParseBool(cmp.Or(asked.Get("pinned"), "true"))
+		if q.Pinned = &pinned; err != nil {
+			return q, fail(http.StatusBadRequest, `"pinned" must be true, false or empty`)
+		}
 	}
 	switch latest, ranked := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), asked.Get("ranked"); {
 	case ranked == "top" && len(q.Districts) == 0:

@@ -16,9 +16,9 @@ const kmlType = "application/vnd.google-earth.kml+xml"
 func (s *server) callsKML() callsFormat {
 	return callsFormat{
 		name: "crest-calls.kml", contentType: kmlType,
-		head: xml.Header + `<kml xmlns="` + kml.Namespace + `"><Document><name>crest: calls</name>`, between: "\n", tail: "</Document></kml>\n",
+		head: xml.Header + `<kml xmlns="` + kml.Namespace + `"><Document><name>` + s.titled("crest: calls") + `</name>`, between: "\n", tail: "</Document></kml>\n",
 		row: func(row *calls.Row) ([]byte, error) {
-			placemark, err := placemarkOf(s.markerOfCall(row))
+			placemark, err := s.placemarkOf(s.markerOfCall(row))
 			if err != nil {
 				return nil, err
 			}
@@ -30,12 +30,9 @@ func (s *server) callsKML() callsFormat {
 func (s *server) encodeKML(r *ranking.Ranking) ([]byte, error) {
 	markers := markersOf(r)
 	whole := markers[0]
-	if s.identity().Drill {
-		whole.name = "Exercise: " + whole.name
-	}
-	document := kml.Document(kml.Name(whole.name), kmlDescription(whole))
+	document := kml.Document(kml.Name(s.titled(whole.name)), kmlDescription(whole))
 	for _, m := range markers[1:] {
-		placemark, err := placemarkOf(m)
+		placemark, err := s.placemarkOf(m)
 		if err != nil {
 			return nil, err
 		}
@@ -49,8 +46,8 @@ func (s *server) encodeKML(r *ranking.Ranking) ([]byte, error) {
 func kmlDescription(m marker) kml.Element { return kml.Description(html.EscapeString(m.remarks)) }
 
 // placemarkOf draws a wide event's ground as lines, which need no style to leave the map beneath in sight.
-func placemarkOf(m marker) (kml.Element, error) {
-	placemark := kml.Placemark(kml.Name(m.name), kmlDescription(m), kml.ExtendedData(kml.Data("id", kml.Value(m.id))))
+func (s *server) placemarkOf(m marker) (kml.Element, error) {
+	placemark := kml.Placemark(kml.Name(s.titled(m.name)), kmlDescription(m), kml.ExtendedData(kml.Data("id", kml.Value(m.id))))
 	if m.at == nil {
 		return placemark, nil
 	}

@@ -46,6 +46,11 @@ func markersOf(r *ranking.Ranking) []marker {
 func (s *server) markerOfCall(row *calls.Row) marker {
 	name, at, radiusM := fmt.Sprintf("Call %s, %s", row.ID, row.State), row.Location, row.PrecisionM
 	remarks := fmt.Sprintf("%s\nReceived %s.", row.Text, row.Received.UTC().Format(time.RFC3339))
+	if row.AllClear {
+		name, remarks = name+", sender says it is over", remarks+" The sender has since said that the danger is over, or has taken the call back."
+	} else if row.Cleared > 0 {
+		remarks += fmt.Sprintf(" %d of %d senders say that it is over.", row.Cleared, row.Reporters)
+	}
 	if at == nil || row.AtCloudlet {
 		name, remarks = name+", POSITION UNKNOWN", remarks+" Any mark is only at the cloudlet that took it."
 	}

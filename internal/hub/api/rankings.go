@@ -23,8 +23,8 @@ type format struct {
 // formats holds the formats by the ending of their paths.
 var formats = map[string]format{
 	"json":    {jsonType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeJSON(r) }},
-	"csv":     {csvType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeCSV(r) }},
-	"geojson": {"application/geo+json", func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeGeoJSON(r) }},
+	"csv":     {csvType, (*server).encodeCSV},
+	"geojson": {"application/geo+json", (*server).encodeGeoJSON},
 	"cap":     {"application/cap+xml", (*server).encodeCAP},
 	"kml":     {kmlType, (*server).encodeKML},
 	"cot":     {cotType, (*server).encodeCoT},
@@ -42,7 +42,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	}
 	var found *ranking.Ranking
 	download := r.URL.Query().Has("download")
-	prepare := s.turns.prepare
+	prepare := s.inTurn
 	if name == "latest" && !download { // it is cached, and must never wait
 		prepare = func(_ *http.Request, work func() (*body, error)) (*body, error) { return work() }
 	}
@@ -60,7 +60,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 		if found, err = s.askRanking(name, r); err != nil {
 			return err
 		}
-		prepare, encode = s.turns.prepare, func() (*body, error) {
+		prepare, encode = s.inTurn, func() (*body, error) {
 			data, err := f.encode(s, found)
 			return newBody(data), err
 		}

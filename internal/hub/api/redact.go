@@ -6,31 +6,38 @@ import (
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/redact"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 )
 
 // redactRanking comes before any format is encoded, so all of them hide the same.
+// It goes by the revision's own gazetteer, so that every hub gives the same revision for ever.
 func (s *server) redactRanking(r ranking.Ranking) *ranking.Ranking {
+	then := s.Ledger.RulesOf(r.Epoch, r.Revision)
 	r.Events, r.Unresolved, r.Changes = slices.Clone(r.Events), slices.Clone(r.Unresolved), redactChanges(r.Changes)
 	for i := range r.Events {
-		r.Events[i].Description = s.redactDescription(r.Events[i].Description)
+		r.Events[i].Description = redactBy(then, r.Events[i].Description)
 	}
 	r.LastKnown = slices.Clone(r.LastKnown)
 	for i := range r.LastKnown {
-		r.LastKnown[i].Description = s.redactDescription(r.LastKnown[i].Description)
+		r.LastKnown[i].Description = redactBy(then, r.LastKnown[i].Description)
 	}
 	for i, group := range r.Unresolved {
 		// A guard's key is made from its name or its place.
 		if group.Guard != "more" && group.Guard != "unexamined" {
 			group.Guard = "withheld"
 		}
-		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Name(group.Name, s.newestRules()), Location: coarse(group.Location)}
+		r.Unresolved[i] = ranking.Unresolved{Guard: group.Guard, Score: group.Score, Name: redact.Name(group.Name, then), Location: coarse(group.Location)}
 	}
 	return &r
 }
 
-// redactDescription names each field that a viewer gets, so that a new one is withheld until it is added here.
 func (s *server) redactDescription(d ranking.Description) ranking.Description {
-	d = redact.People(d, s.newestRules())
+	return redactBy(s.newestRules(), d)
+}
+
+// redactBy names each field that a viewer gets, so that a new one is withheld until it is added here.
+func redactBy(r *rules.Rules, d ranking.Description) ranking.Description {
+	d = redact.People(d, r)
 	shown := ranking.Description{
 		Kind: d.Kind, Kinds: d.Kinds, FirstSeen: d.FirstSeen, District: d.District,
 		Title: redact.Text(d.Title), Place: redact.Text(d.Place), Names: redact.All(d.Names), Location: coarse(d.Location),

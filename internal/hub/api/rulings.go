@@ -49,6 +49,10 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 	if asked.Seq != 0 || asked.FromEpoch != 0 || !asked.At.IsZero() {
 		return fail(http.StatusBadRequest, "the hub sets seq, at and from_epoch, and a ruling holds from the running epoch on; leave them out")
 	}
+	if asked.Name != "" && rules.IsBlank(asked.Name) || slices.ContainsFunc(asked.Aliases, rules.IsBlank) {
+		return fail(http.StatusBadRequest, "a name or an alias is empty: fill it in or remove it")
+	}
+	asked.Expires = asked.Expires.UTC() // not every zone that can be read can be written
 	key := r.Header.Get("Idempotency-Key")
 	if len(key) > maxKeyBytes || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }) {
 		return fail(http.StatusBadRequest, "an Idempotency-Key is at most %d printable ASCII characters", maxKeyBytes)

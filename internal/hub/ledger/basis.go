@@ -15,11 +15,12 @@ import (
 
 // caches hold what was last read or worked out about steps, by their index.
 type caches struct {
-	stories   *lru.Cache[storyKey, incident.Story]
-	steps     *lru.Cache[uint64, *ranking.Step]
-	snapshots *lru.Cache[uint64, *step.Snapshot]
-	bases     *lru.Cache[uint64, *step.Basis]
-	shown     *lru.Cache[*step.State, *catalog.Catalog]
+	stories    *lru.Cache[storyKey, incident.Story]
+	mapChanges *lru.Cache[*edition, uint64]
+	steps      *lru.Cache[uint64, *ranking.Step]
+	snapshots  *lru.Cache[uint64, *step.Snapshot]
+	bases      *lru.Cache[uint64, *step.Basis]
+	shown      *lru.Cache[*step.State, *catalog.Catalog]
 }
 
 func newCaches() (c caches) {
@@ -29,6 +30,7 @@ func newCaches() (c caches) {
 	c.bases, _ = lru.New[uint64, *step.Basis](8)
 	c.shown, _ = lru.New[*step.State, *catalog.Catalog](1)
 	c.stories, _ = lru.New[storyKey, incident.Story](1)
+	c.mapChanges, _ = lru.New[*edition, uint64](1)
 	return c
 }
 

@@ -22,6 +22,8 @@ type edition struct {
 	version func() string
 	// onlySites means that it differs from the edition before only in sites.
 	onlySites bool
+	// loadsMap means that it came with a gazetteer or with borders.
+	loadsMap bool
 }
 
 func newEdition(r *rules.Rules, from int64, file []byte) *edition {
@@ -52,7 +54,9 @@ func (e *edition) withChange(f *rulesFact) *edition {
 	if f.Districts != nil {
 		r.Districts, r.DistrictK = f.Districts, cmp.Or(f.DistrictK, r.DistrictK, rules.DefaultDistrictK)
 	}
-	return newEdition(&r, f.FromEpoch, file)
+	next := newEdition(&r, f.FromEpoch, file)
+	next.loadsMap = f.Places != nil || f.Districts != nil
+	return next
 }
 
 func (e *edition) withSite(cloudlet string, moved *move) *edition {
@@ -102,6 +106,16 @@ func (l *Ledger) RulesFor(epoch int64) *rules.Rules {
 		i = m.revisedEdition(i)
 	}
 	return m.editions[i].rules
+}
+
+// RulesOf returns the rules that a revision was published with, or the newest for one that never was.
+func (l *Ledger) RulesOf(epoch int64, revision int) *rules.Rules {
+	index, err := l.stepOf(epoch, revision)
+	m := l.view()
+	if err != nil {
+		return m.newest().rules
+	}
+	return m.editions[m.published[index-1].Edition].rules
 }
 
 // FixedSites returns a function that gives a cloudlet's site, or nil if it has none or has been moved.

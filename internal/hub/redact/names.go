@@ -27,7 +27,7 @@ var (
 )
 
 // gazetteers spares each name the hashing of the rules.
-var gazetteers, _ = lru.New[*rules.Rules, *rules.Gazetteer](1) // only a size below 1 fails
+var gazetteers, _ = lru.New[*rules.Rules, *rules.Gazetteer](2) // only a size below 1 fails
 
 func isListed(name string, r *rules.Rules) bool {
 	g, kept := gazetteers.Get(r)
@@ -89,5 +89,46 @@ func People(d ranking.Description, r *rules.Rules) ranking.Description {
 	default:
 		d.Title = label + " " + link + " " + hiddenName
 	}
+	if !namesOnlyPlaces(d, r) { // a commander may have worded it in any way
+		d.Title = labelOf(d.Kind, r) + " at " + hiddenName
+		if d.Place != "" {
+			d.Title = labelOf(d.Kind, r) + " near " + d.Place
+		}
+	}
 	return d
+}
+
+func labelOf(kind string, r *rules.Rules) string {
+	if i := slices.IndexFunc(r.Lexicon.Kinds, func(k rules.Kind) bool { return k.Name == kind }); i >= 0 {
+		return r.Lexicon.Kinds[i].Label
+	}
+	return "Other incident"
+}
+
+// titleWords are those that join a kind's label to a place.
+var titleWords = strings.Fields(`at around near in on by of the and km across densest n s e w ne nw se sw other incident ` + hiddenName)
+
+func isTitleWord(written string, r *rules.Rules) bool {
+	written = strings.Trim(written, ",.:;!?()")
+	is := func(word string) bool { return strings.EqualFold(word, written) }
+	isOfKind := func(k rules.Kind) bool { return is(k.Name) || slices.ContainsFunc(strings.Fields(k.Label), is) }
+	return !strings.ContainsFunc(written, unicode.IsLetter) || slices.ContainsFunc(titleWords, is) || slices.ContainsFunc(r.Lexicon.Kinds, isOfKind)
+}
+
+// namesOnlyPlaces reports whether each word of a title is one of crest's own, or a part of what is surely a place's name.
+func namesOnlyPlaces(d ranking.Description, r *rules.Rules) bool {
+	words := strings.Fields(d.Title)
+	// explained[n] is true of the first n words.
+	explained := append([]bool{true}, make([]bool, len(words))...)
+	for from := 0; from < len(words) && !explained[len(words)]; from++ {
+		if !explained[from] {
+			continue
+		}
+		explained[from+1] = explained[from+1] || isTitleWord(words[from], r)
+		for to := from + 1; to <= len(words); to++ {
+			name := strings.TrimRight(strings.Join(words[from:to], " "), ",:;")
+			explained[to] = explained[to] || strings.EqualFold(name, d.Place) || isPlace(name, r)
+		}
+	}
+	return explained[len(words)] || isListed(d.Title, r)
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"pgregory.net/rapid"
+
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -75,6 +77,22 @@ func TestATitleStillSaysWhere(t *testing.T) {
 	} {
 		if got := People(ranking.Description{Title: c[0], Place: c[1]}, listing).Title; got != c[2] {
 			t.Errorf("%q gives %q, want %q", c[0], got, c[2])
+		}
+	}
+}
+
+func TestNoWordingOfATitleShowsAName(t *testing.T) {
+	fillers := rapid.SliceOfN(rapid.SampledFrom(strings.Split("Fire|fire|at|near|around|house|down|incident|Tarpon Market|Heron School|,|12|of", "|")), 0, 4)
+	rapid.Check(t, func(t *rapid.T) {
+		title := strings.Join(slices.Concat(fillers.Draw(t, "before"), []string{"Ines Varga"}, fillers.Draw(t, "after")), " ")
+		d := ranking.Description{Kind: "fire", Title: title, Place: rapid.SampledFrom([]string{"", "Garza"}).Draw(t, "place")}
+		if got := People(d, listing).Title; strings.Contains(got, "Ines") || strings.Contains(got, "Varga") {
+			t.Fatalf("%q gives %q", title, got)
+		}
+	})
+	for _, title := range []string{"Tarpon Market fire", "Fire 12 km NE of Tarpon Market", "Flooding, 9 km across, around Magnolia Street", "Heron School: gas leak"} {
+		if got := People(ranking.Description{Title: title}, listing).Title; got != title {
+			t.Errorf("%q gives %q", title, got)
 		}
 	}
 }

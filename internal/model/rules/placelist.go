@@ -44,9 +44,11 @@ func newPlaceList(set entries.Set, digest entries.Digest) *placeList {
 
 // listPlaces joins the places that have one name and position.
 func listPlaces(tag byte, places []Place) *placeList {
-	set := make(entries.Set, len(places))
-	for i, p := range places {
-		set[i] = placeEntry(tag, p)
+	set := make(entries.Set, 0, len(places))
+	for _, p := range places {
+		if !IsBlank(p.Name) {
+			set = append(set, placeEntry(tag, p))
+		}
 	}
 	slices.Sort(set)
 	joined := set[:0]
@@ -61,6 +63,12 @@ func listPlaces(tag byte, places []Place) *placeList {
 	return placeLists.get(digest, func() *placeList { return newPlaceList(joined, digest) })
 }
 
+// IsBlank reports whether a name would reach the cloudlets empty, so that they would refuse the whole gazetteer.
+// A gazetteer leaves out such a name, since a ledger may hold one.
+func IsBlank(name string) bool {
+	return strings.TrimSpace(strings.ReplaceAll(name, separator, " ")) == ""
+}
+
 func placeEntry(tag byte, p Place) string {
 	plain := func(name string) string { return strings.ReplaceAll(name, separator, " ") }
 	entry := append(append(make([]byte, 0, 64), tag), plain(p.Name)+separator...)
@@ -70,6 +78,7 @@ func placeEntry(tag byte, p Place) string {
 	for i, alias := range p.Aliases {
 		aliases[i] = plain(alias)
 	}
+	aliases = slices.DeleteFunc(aliases, IsBlank)
 	slices.Sort(aliases)
 	for _, alias := range slices.Compact(aliases) {
 		entry = append(entry, separator+alias...)

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+
+	"crest/internal/hub/calls"
+)
+
+var errOtherEra = fail(http.StatusGone, `this "since" is from before a restore, a change of places or borders, or a node's work by itself; ask for the whole list again`)
+
+// era is a span in which the index of calls logs all that changes a list. The index knows nothing of places and borders, of a
+// restore until its next entry, or of another index at the same address. Each of those begins an era, with versions of its own.
+type era struct {
+	// offset is added to the index's versions, which are first raised to the floor.
+	offset, floor uint64
+}
+
+// versionsPerEra is more than an index counts between two restores.
+const versionsPerEra = 1 << 32
+
+// ownOffset puts the versions of a node that works by itself far from all others, and below the 2^53 that JavaScript can hold.
+func ownOffset() uint64 { return 1<<52 + rand.Uint64N(1<<50) }
+
+// era must be read before the rules and the rows.
+func (s *server) era() era {
+	return era{s.versionOffset + s.Ledger.MapChanges()*versionsPerEra, uint64(max(s.Ledger.RebornAt().UnixMicro(), 0))}
+}
+
+// versionOf returns the "since" that gives all that a list lacks. The counts must be read before the list.
+func (e era) versionOf(counts calls.Counts) uint64 {
+	if counts.Partial {
+		return 0
+	}
+	return e.offset + max(counts.Version, e.floor)
+}
+
+// indexVersion is the reverse of versionOf. It refuses a version that no list of this era has had.
+func (s *server) indexVersion(e era, since uint64) (uint64, error) {
+	switch counts, _ := s.Calls.Counts(); {
+	case since == 0:
+		return 0, nil
+	case counts.Partial:
+		return 0, calls.ErrBehind
+	case since < e.offset+e.floor, since > e.versionOf(counts):
+		return 0, errOtherEra
+	}
+	return since - e.offset, nil
+}
+
+// awaitVersion catches up with the leader if a version may be from a hub that is ahead of this one.
+func (s *server) awaitVersion(ctx context.Context, since uint64) error {
+	if counts, _ := s.Calls.Counts(); since <= s.era().versionOf(counts) {
+		return nil
+	}
+	if err := s.awaitLeader(ctx); err != nil {
+		return err
+	}
+	return s.Calls.CatchUp(ctx, calls.Patience)
+}
