@@ -96,8 +96,8 @@ var (
 // inert puts an apostrophe before text that a spreadsheet would change, or run as a
 // formula. Some also take the full-width signs, or skip what is invisible.
 func inert(text string) string {
-	text = innerFormula.ReplaceAllStringFunc(text, func(found string) string { return found[:1] + "'" + found[1:] })
 	visible := strings.TrimLeftFunc(text, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) })
+	text = strings.TrimSuffix(text, visible) + innerFormula.ReplaceAllStringFunc(visible, func(found string) string { return found[:1] + "'" + found[1:] })
 	if strings.IndexAny(visible, "=+-@＝＋－＠") == 0 || figures.MatchString(visible) || spelt.MatchString(visible) {
 		return "'" + text
 	}

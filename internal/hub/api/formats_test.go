@@ -118,7 +118,7 @@ func TestEveryFormatSaysWhatTheJSONSays(t *testing.T) {
 	h := serveHub(t, made)
 	h.publishAwkward()
 	for ending, phrases := range map[string][]string{
-		"csv":     {`,flood|rescue,37,150,"29.3,-89.92 1.000|29.3,-89.91`, ",1,old pier (score 70),fire=0/5|flood=60/90,,,\n"},
+		"csv":     {`,flood|rescue,37,150,"29.3,-89.92 1.000|29.3,-89.91`, ",1,old pier (score 70),fire=0/5|flood=60/90,,,,true\n"},
 		"geojson": {`"kinds":["flood","rescue"]`, `"disputed":37`, `"unresolved_count":1`, `"name":"old pier"`, `"flood":{"reports":90,"ranked":60}`},
 		"cap": {
 			"<identifier>crest-5eed-5997144-r1<", "<sender>crest-5eed<", "<status>Exercise<", "<category>Met<", "<category>Rescue<", "<category>Transport<",

@@ -103,7 +103,7 @@ func TestEachLineOfCoTIsAWholeEvent(t *testing.T) {
 				Start time.Time `xml:"start,attr"`
 				Stale time.Time `xml:"stale,attr"`
 			}
-			if err := xml.Unmarshal([]byte(line), &e); err != nil || !shape.MatchString(line) || !e.Stale.After(e.Start) || seen[e.UID] {
+			if err := xml.Unmarshal([]byte(line), &e); err != nil || !shape.MatchString(line) || e.Stale.After(e.Start) == strings.Contains(line, "is no longer ranked") || seen[e.UID] {
 				t.Errorf("%v: %s", err, line)
 			}
 			seen[e.UID] = true

@@ -15,6 +15,7 @@ import (
 	"crest/internal/hub/api"
 	"crest/internal/hub/api/apitest"
 	"crest/internal/hub/gallery"
+	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/ops/client"
@@ -42,7 +43,7 @@ func TestAViewerGetsTheSameRedactionEverywhere(t *testing.T) {
 	const full, redacted = "Alone at 12 Example Lane, call 555-0100", "Alone at [no.] Example Lane, call [phone]"
 	made := apitest.New(t, 2)
 	h := serveHub(t, made)
-	if _, _, err := h.ledger.Rule(rules.Ruling{By: "ops", Action: rules.AddPlace, Name: full, Lat: new(29.0), Lon: new(-90.0)}, "", h.Now()); err != nil {
+	if _, _, err := h.ledger.Rule(rules.Ruling{By: "ops", Action: rules.AddPlace, Name: full, Lat: new(29.0), Lon: new(-90.0)}, "", lt.During(lt.Epoch)); err != nil {
 		t.Fatal(err)
 	}
 	for after := range int64(2) {

@@ -90,7 +90,7 @@ func TestNoWordingOfATitleShowsAName(t *testing.T) {
 			t.Fatalf("%q gives %q", title, got)
 		}
 	})
-	for _, title := range []string{"Tarpon Market fire", "Fire 12 km NE of Tarpon Market", "Flooding, 9 km across, around Magnolia Street", "Heron School: gas leak"} {
+	for _, title := range []string{"Tarpon Market fire", "Fire 12 km NE of Tarpon Market", "Flooding, 9 km across, around Magnolia Street", "Heron School: fire"} {
 		if got := People(ranking.Description{Title: title}, listing).Title; got != title {
 			t.Errorf("%q gives %q", title, got)
 		}

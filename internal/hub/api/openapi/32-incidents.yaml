@@ -8,7 +8,7 @@
         - {name: district, in: query, description: Only those whose home it is., schema: *string}
         - {name: limit, in: query, description: "By default 2,000, and at most 10,000.", schema: *integer}
         - {name: after, in: query, description: "The `next` of the page before.", schema: *string}
-        - {name: pinned, in: query, allowEmptyValue: true, description: Only the pinned ones., schema: *string}
+        - {name: pinned, in: query, allowEmptyValue: true, description: "Only the pinned ones, or with `false` only the others.", schema: *string}
       responses:
         "200": {description: "The incidents, without their histories.", content: {application/json: {schema: {type: object, required: [incidents, total], properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}, total: *integer, next: *string}}}}}
         "304": *unchanged
