@@ -1,0 +1,9 @@
+# A relayed plea waits behind the neighbour's photos
+
+A model tester found it with `hosts_photos_starve_guests_plea`, on unchanged programs.
+
+**Steps.** Make p00 and p01 neighbours, with epochs of 60 s, round trips of 0.6 s and a budget of 60,000 bytes for p01. Cut p00's uplink, and wait until a call of its comes through p01. At p01, report 20 events with six reporters and three noisy 320-pixel photos each. Once those are ranked, send a ticked plea at p00 every 24 s. Pleas wait up to 54 s, or 166 s on a budget of 30,000. Without the photos, each takes 1 s.
+
+**Cause,** from reading the code. `emitGuest` in `link/relay.go` drops whatever does not fit the share for photos, and the host's own previews keep that share spent.
+
+**Fix and test.** None yet.
