@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
@@ -12,7 +13,7 @@ import (
 const retriesEndIn = 2 * time.Minute
 
 // Brought reports whether a report came as a text message. Its order among its sender's is then only that of their times.
-func Brought(r *report.Report) bool { return strings.HasPrefix(r.Reporter, reporterPrefix) }
+func Brought(r *report.Report) bool { return strings.HasPrefix(r.Reporter, call.TextPrefix) }
 
 // backlog knows when a gateway may be retrying. Each text has its own timer there, so they come in any order.
 type backlog struct {

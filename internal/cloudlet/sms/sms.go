@@ -28,7 +28,6 @@ import (
 const Path = "/v1/sms"
 
 const (
-	reporterPrefix = "sms-"
 	// Each reply fits one message in GSM's alphabet.
 	savedReply = "Saved, but help is not promised. If you have not said where, text the address. / Guardado, sin promesa de ayuda. Si falta, escriba la direccion."
 	emptyReply = "No words came, and pictures are not taken. Text what is wrong and where. / No llego texto. Escriba que pasa y donde."
@@ -158,7 +157,7 @@ func (d *Desk) saveOnce(ctx context.Context, told report.Report) error {
 func (d *Desk) reporterOf(number string) string {
 	name := hmac.New(sha256.New, []byte(d.secret))
 	name.Write([]byte(number))
-	return fmt.Sprintf("%s%x", reporterPrefix, name.Sum(nil)[:12])
+	return fmt.Sprintf("%s%x", call.TextPrefix, name.Sum(nil)[:12])
 }
 
 // unlessLately gives a retry its reply again, since the first cannot have arrived.

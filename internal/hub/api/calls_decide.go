@@ -51,7 +51,7 @@ func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.D
 	if decides && undo != 0 || !decides && undo == 0 && v.Note == "" {
 		err = fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", a "ticket", an "answer" or a "note"; or else an "undo"`)
 	}
-	return call.Decision{State: v.State, Owner: v.Owner, Ticket: v.Ticket, By: act.By, Note: act.Note, Undo: undo}, act.At, err
+	return call.Decision{Attempt: r.Header.Get("Idempotency-Key"), State: v.State, Owner: v.Owner, Ticket: v.Ticket, By: act.By, Note: act.Note, Undo: undo}, act.At, err
 }
 
 func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {

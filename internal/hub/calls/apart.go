@@ -93,8 +93,7 @@ func (r *Register) DecisionsOn(watched []homeward.Watch) (decisions []call.Decis
 				if byKey[mark.Key] == nil {
 					byKey[mark.Key] = x.decisionOf(mark)
 				}
-				d := byKey[mark.Key]
-				d.Covers = append(d.Covers, call.Cover{State: mark.State, Seen: call.Refs{{Key: w.Key, As: mark.As}}})
+				byKey[mark.Key].Add(call.Cover{State: mark.State, Engaged: mark.Engaged, Incidental: mark.Incidental}, call.Ref{Key: w.Key, As: mark.As})
 			}
 		}
 		return nil
@@ -109,15 +108,14 @@ func (r *Register) DecisionsOn(watched []homeward.Watch) (decisions []call.Decis
 
 // decisionOf returns the decision that has left a mark, but for what it covers.
 func (x index) decisionOf(mark scene.Mark) *call.Decision {
-	var a authored
-	x.getJSON(key(decisionsTable, mark.Key), &a)
+	a := x.storedDecision(mark.Key)
 	var answer *call.Answer
 	if a.Answer != "" {
 		answer = &call.Answer{Text: a.Answer} // the node that took it delivers it
 	}
 	return &call.Decision{
 		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer,
-		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw},
+		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
 	}
 }
 

@@ -3,6 +3,7 @@ package calls
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,9 @@ var (
 // errAhead means that a decision's maker has seen more than this hub has.
 var errAhead = errors.New("the decision is ahead of the index")
 
+// errRepeated means that the journal has the decision already.
+var errRepeated = errors.New("the decision is a retry")
+
 // applyPatience is how long a decision that is committed may take to reach its rows, of which a flood's has many.
 const applyPatience = 10 * Patience
 
@@ -37,6 +41,7 @@ type Outcome struct {
 // verdict is what the index keeps of an entry's decision.
 type verdict struct {
 	ID      string
+	Key     uint64
 	Changed int
 	Missed  bool
 }
@@ -55,6 +60,27 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 
 // Rule is Decide, and says what the decision did.
 func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
+	d.Key = keyOf(&d)
+	return r.ruleOnce(ctx, d, at)
+}
+
+// keyOf returns the same Key for each retry of a request, and else a random one.
+func keyOf(d *call.Decision) uint64 {
+	if d.Attempt == "" {
+		return max(rand.Uint64(), 1)
+	}
+	request, _ := json.Marshal([]any{d, d.Also}) // These types always encode.
+	return max(hashOf(d.Attempt, string(request)), 1)
+}
+
+// entryOf returns the entry that has a decision, or 0.
+func (x index) entryOf(decisionKey uint64) (n uint64) {
+	x.load(key(attemptsTable, decisionKey), func(c coder) { numbers(c, &n) })
+	return n
+}
+
+// ruleOnce takes a decision that has its Key.
+func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
 	d.Site = r.Site
 	left, err := r.prepare(ctx, &d, at)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
@@ -64,16 +90,16 @@ func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Out
 	}
 	if errors.Is(err, errAhead) {
 		return Outcome{}, ErrMissed
-	} else if err != nil {
-		return Outcome{}, err
+	} else if err == nil {
+		_, err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
 	}
-	n, err := r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
-	if err != nil {
+	if err != nil && !errors.Is(err, errRepeated) {
 		return Outcome{}, err
 	}
 	var v verdict
+	var n uint64
 	err = r.viewWhole(ctx, func(x index) error {
-		if !x.getJSON(key(outcomesTable, n), &v) {
+		if n = x.entryOf(d.Key); !x.getJSON(key(outcomesTable, n), &v) {
 			return ErrBehind
 		}
 		return nil
@@ -99,6 +125,8 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 	err := r.viewWhole(ctx, func(x index) error {
 		named := x.rowByID(hashOf(d.ID))
 		switch {
+		case x.entryOf(d.Key) != 0:
+			return errRepeated
 		case named == nil:
 			return ErrNotFound
 		case r.mayBeOfLostHistory(named, d):
@@ -110,12 +138,13 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 			return err
 		}
 		if onlyOwner := d.State == "" && d.Undo == 0; onlyOwner { // it must not undo what overtakes it
-			d.Seen = named.Version
+			d.Blind, d.Seen = d.Seen == 0, named.Version
 		}
-		if d.Effect, left = x.effectOf(d, max(rand.Uint64(), 1), at); len(d.Covers) == 0 && left > 0 {
+		if d.Effect, left = x.effectOf(d, d.Key, at); len(d.Covers) == 0 && left > 0 {
 			return ErrMissed
 		}
 		if d.Answer != nil {
+			d.Answer = &call.Answer{Text: d.Answer.Text}
 			return x.address(d.Answer, named)
 		}
 		return nil
@@ -152,6 +181,17 @@ func (r *Register) viewWhole(ctx context.Context, read func(index) error) error 
 
 // check says why a decision must be refused.
 func (x index) check(d *call.Decision) error {
+	if err := x.checkInFormat6(d); err != nil {
+		return err
+	}
+	if givesVersion := d.Seen != 0 && d.Undo == 0 && !d.Blind; givesVersion && d.Seen < x.rowByID(hashOf(d.ID)).Noted {
+		return ErrMissed
+	}
+	return nil
+}
+
+// checkInFormat6 minds no colleague's decision but a closing or a reopening.
+func (x index) checkInFormat6(d *call.Decision) error {
 	named := x.rowByID(hashOf(d.ID))
 	var undone verdict
 	switch {
@@ -182,11 +222,11 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 	}
 	switch {
 	case d.Undo != 0:
-		left = x.coverUndone(&e, d.Undo)
+		left = x.coverUndone(&e, d)
 	case d.Sender && !named.Shared():
 		left = x.coverSender(&e, d, named)
 	default:
-		x.cover(&e, named, d.State)
+		x.cover(&e, d, named, d.State)
 		left = x.coverAlso(&e, d)
 	}
 	if e.Order = max(milliOf(at), e.After+1); d.Seen == 0 && d.Undo == 0 {
@@ -196,19 +236,27 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 }
 
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
-func (x index) cover(e *call.Effect, r *row, state call.State) {
-	state = cmp.Or(state, r.State())
-	i := slices.IndexFunc(e.Covers, func(c call.Cover) bool { return c.State == state })
-	if i < 0 {
-		i, e.Covers = len(e.Covers), append(e.Covers, call.Cover{State: state})
-	}
-	for it := range x.items(r, false) {
-		e.Covers[i].Seen = append(e.Covers[i].Seen, it.Ref)
+func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
+	like := call.Cover{State: cmp.Or(state, r.State())}
+	like.Engaged = like.State == call.Acknowledged && x.isEngaged(r, d, e.Undoes)
+	saw := func(earlier scene.Stamp, apart bool) {
+		e.After = max(e.After, earlier.Order)
+		if acrossACut := e.Site != "" || apart; acrossACut && !slices.Contains(e.Saw, earlier.Key) {
+			e.Saw = append(e.Saw, earlier.Key)
+		}
 	}
 	for _, earlier := range r.Decisions {
-		e.After = max(e.After, earlier.Order)
-		if acrossACut := e.Site != "" || x.decision(earlier).Site != ""; acrossACut && !slices.Contains(e.Saw, earlier.Key) {
-			e.Saw = append(e.Saw, earlier.Key)
+		saw(earlier.Stamp, x.decision(earlier).Site != "")
+	}
+	for it := range x.items(r, false) {
+		like.Incidental = !r.Shared() && it.Key != r.First && it.Key != r.Named
+		if e.Add(like, it.Ref); it.Key == r.First || it.Words != 0 {
+			continue
+		}
+		for _, mark := range x.storedMessage(it.Key).Marks {
+			if mayBeAnothers := mark.Incidental && mark.As == it.As; mayBeAnothers { // The row does not list it, and it must not hold the row open.
+				saw(mark.Stamp, mark.Apart)
+			}
 		}
 	}
 }
@@ -216,7 +264,7 @@ func (x index) cover(e *call.Effect, r *row, state call.State) {
 func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left int) {
 	hasNews := func(other *row) bool {
 		if d.SeenAll != 0 {
-			return other.Raised > d.SeenAll
+			return other.Raised > d.SeenAll || other.NotedAt > d.SeenAll && !d.Blind
 		}
 		// One who saw this row saw the others as they stood at its last news, or later.
 		// After a restore it may have come again behind others, which then have the later times.
@@ -225,24 +273,27 @@ func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left i
 	for r := range x.ownRows(named) {
 		switch state := r.State(); {
 		case r == named:
-			x.cover(e, r, d.State)
+			x.cover(e, d, r, d.State)
 		case state == d.State, state == call.Closed && d.State == call.Acknowledged:
 		case d.State != call.Open && hasNews(r):
 			left++
 		default:
-			x.cover(e, r, d.State)
+			x.cover(e, d, r, d.State)
 		}
 	}
 	return left
 }
 
 // coverUndone gives each row that an entry changed its state back, unless something has happened there since.
-func (x index) coverUndone(e *call.Effect, entry uint64) (left int) {
-	for changes := range x.scan(key(changesTable, entry), nil, false) {
+func (x index) coverUndone(e *call.Effect, d *call.Decision) (left int) {
+	var undone verdict
+	x.getJSON(key(outcomesTable, d.Undo), &undone)
+	e.Undoes = undone.Key
+	for changes := range x.scan(key(changesTable, d.Undo), nil, false) {
 		var c change
 		x.getJSON(changes.Key(), &c)
 		if r := x.row(lastNumber(changes.Key())); r != nil && r.Version == c.Version {
-			x.cover(e, r, c.Was)
+			x.cover(e, d, r, c.Was)
 		} else {
 			left++
 		}
@@ -256,27 +307,31 @@ func (s *sorter) decide(e *call.Entry) {
 	case d.Notice != nil:
 		s.post(d)
 	case e.Again && s.get(key(decisionsTable, d.Key)) != nil: // a cut-off node may get one in parts
-		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Changed: s.mark(&d.Effect)})
+		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Key: d.Key, Changed: s.mark(d)})
+	case e.Format <= format6:
+		s.apply(d, !e.Again && s.checkInFormat6(d) != nil)
 	default:
 		s.apply(d, !e.Again && s.check(d) != nil)
 	}
 }
 
 func (s *sorter) apply(d *call.Decision, refused bool) {
-	v := verdict{ID: d.ID}
+	v := verdict{ID: d.ID, Key: d.Key}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		s.putJSON(key(decisionsTable, d.Key), authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site})
+		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site}
+		s.putJSON(key(decisionsTable, d.Key), storedDecision{said, d.Undoes})
+		s.store(key(attemptsTable, d.Key), func(c coder) { numbers(c, &s.head.Entries) })
 		if v.Missed = refused; !refused {
 			s.reply(d)
-			v.Changed = s.mark(&d.Effect)
+			v.Changed = s.mark(d)
 		}
 	}
 	s.putJSON(key(outcomesTable, s.head.Entries), v)
 }
 
 // mark notes an effect on the messages that it names, whether or not they have come, and counts the rows that get another state.
-func (s *sorter) mark(e *call.Effect) (changed int) {
-	for messageKey, mark := range scene.Marks(e) {
+func (s *sorter) mark(d *call.Decision) (changed int) {
+	for messageKey, mark := range scene.Marks(&d.Effect) {
 		m := s.message(messageKey)
 		if m.Note(mark); !m.hasCome() && !m.Awaited {
 			m.Awaited = true
@@ -285,8 +340,11 @@ func (s *sorter) mark(e *call.Effect) (changed int) {
 		s.changed(messageKey)
 	}
 	for _, r := range s.settle() {
-		if r.was != nil && r.was.State() != r.State() {
-			changed++
+		if r.was == nil {
+			continue
+		}
+		changesState, changesCharge := r.was.State() != r.State(), (d.Owner != nil || d.Ticket != nil || d.Undoes != 0) && r.has(d.Key)
+		if changed += oneIf(changesState); changesState || changesCharge {
 			s.putJSON(key(changesTable, s.head.Entries, r.number()), change{r.was.State(), r.Version})
 		}
 	}

@@ -42,6 +42,7 @@ const (
 	noticesTable = 'N' // a cloudlet's ID: its notice
 	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice
 
+	attemptsTable = 'k' // a decision's key: the entry that first had it
 	outcomesTable = 'e' // entry: what its decision did
 	changesTable  = 'u' // entry, row: the state that its decision replaced
 	upgradeTable  = 'U' // see upgrade.go

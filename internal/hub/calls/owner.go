@@ -2,11 +2,13 @@ package calls
 
 import (
 	"cmp"
+	"slices"
 
 	"crest/internal/hub/access"
+	"crest/internal/model/call"
 )
 
-// authored is what the index keeps under a decision's key.
+// authored is what a decision's maker said.
 type authored struct {
 	access.Act
 	// Owner, unless nil, is whom it gave the call to, or "" for nobody.
@@ -18,6 +20,39 @@ type authored struct {
 	Site string `json:"site,omitempty"`
 }
 
+// storedDecision is what the index keeps under a decision's key.
+type storedDecision struct {
+	authored
+	Undoes uint64 `json:"undoes,omitempty"`
+}
+
+// bearsOnOthers reports whether nobody may decide on a row without having seen this. That holds too of any from across a cut,
+// since a version that was read there counts it in another place.
+func (d *Decision) bearsOnOthers() bool {
+	return d.Owner != nil || d.Ticket != nil || d.undoes != 0 || cmp.Or(d.Note, d.Answer, d.Site) != ""
+}
+
+func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
+	x.getJSON(key(decisionsTable, decisionKey), &k)
+	return k
+}
+
+// isEngaged reports whether a row has an owner or an answer, once a decision is made on it.
+func (x index) isEngaged(r *row, d *call.Decision, undoes uint64) bool {
+	all := append(x.decisionsOn(r), &Decision{authored: authored{Owner: d.Owner}, undoes: undoes})
+	owner, _ := chargeOf(all)
+	return owner != "" || d.Answer != nil || slices.ContainsFunc(all, func(d *Decision) bool { return d.Answer != "" })
+}
+
+// isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
+func (q *quoter) isDisputed(r *row) bool {
+	differ := func(a, b *string) bool { return a != nil && b != nil && *a != *b }
+	return len(r.Decisions) > 1 && q.storedMessage(r.Bearer.Key).Disputed(r.Bearer.As, func(one, other uint64) bool {
+		a, b := q.storedDecision(one), q.storedDecision(other)
+		return differ(a.Owner, b.Owner) || differ(a.Ticket, b.Ticket)
+	})
+}
+
 // decisionsOn returns all of a row's, the oldest first.
 func (x index) decisionsOn(r *row) (all []*Decision) {
 	for _, d := range r.Decisions {
@@ -26,10 +61,14 @@ func (x index) decisionsOn(r *row) (all []*Decision) {
 	return all
 }
 
-// chargeOf goes by the last decision that named each, whether or not its state still stands.
+// chargeOf goes by the last decision that named each, whether or not its state still stands, unless it was undone.
 func chargeOf(decisions []*Decision) (owner, ticket string) {
-	for _, d := range decisions {
-		owner, ticket = *cmp.Or(d.Owner, &owner), *cmp.Or(d.Ticket, &ticket)
+	var named, numbered *string
+	var undone []uint64
+	for _, d := range slices.Backward(decisions) {
+		if !slices.Contains(undone, d.key) {
+			named, numbered, undone = cmp.Or(named, d.Owner), cmp.Or(numbered, d.Ticket), append(undone, d.undoes)
+		}
 	}
-	return owner, ticket
+	return *cmp.Or(named, &owner), *cmp.Or(numbered, &ticket)
 }

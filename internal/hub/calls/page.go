@@ -26,7 +26,7 @@ const (
 	openLine = iota
 	acknowledgedLine
 	floodLine
-	// unreadLine has the open rows that are no calls as far as any cloudlet could read. Only a query for their kind lists them.
+	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that nobody has decided on. Only a query for their kind lists them.
 	unreadLine
 	closedLine
 )
@@ -42,7 +42,7 @@ func (r *row) line() uint64 {
 		return closedLine
 	case state == call.Acknowledged:
 		return acknowledgedLine
-	case r.listing.Kind == call.UnreadKind && r.Calls == 0 && r.Follows == 0:
+	case r.listing.Kind == call.UnreadKind && r.Calls == 0 && r.Follows == 0 && len(r.Decisions) == 0:
 		return unreadLine
 	case r.Flood():
 		return floodLine

@@ -56,6 +56,8 @@ type Row struct {
 	// Provisional means that a node shows it by itself. DecidedElsewhere means that someone has acted on it, and that this node has heard no more.
 	Provisional      bool `json:"provisional,omitempty"`
 	DecidedElsewhere bool `json:"decided_elsewhere,omitempty"`
+	// Conflict means that decisions from the two sides of a cut are at odds, and that nobody has decided since.
+	Conflict bool `json:"conflict,omitempty"`
 	// Decisions has all that were made on it, the oldest first.
 	Decisions []*Decision `json:"-"`
 	// LatestText is the newest that anyone has said, unless that is Text.
@@ -145,6 +147,8 @@ type Past struct {
 type Decision struct {
 	State call.State `json:"state"`
 	authored
+
+	key, undoes uint64
 }
 
 // Row returns one row, with up to limit items of its history, from the version `through` back.
@@ -204,7 +208,7 @@ func (x index) present(r *row, through, limit int) Row {
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
-	shown.Decisions = x.decisionsOn(r)
+	shown.Decisions, shown.Conflict = x.decisionsOn(r), q.isDisputed(r)
 	shown.Owner, shown.Ticket = chargeOf(shown.Decisions)
 	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
 		shown.LatestText = q.quote(r.Latest).Text
@@ -260,9 +264,8 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 }
 
 func (x index) decision(d scene.Decided) *Decision {
-	made := &Decision{State: d.State}
-	x.getJSON(key(decisionsTable, d.Key), &made.authored)
-	return made
+	k := x.storedDecision(d.Key)
+	return &Decision{d.State, k.authored, d.Key, k.Undoes}
 }
 
 // sameSender returns the IDs of a device's other newest rows, and of those that follow this one.

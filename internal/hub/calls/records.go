@@ -55,6 +55,9 @@ type row struct {
 	// Version rises with each message and decision. Alarmed is that of the last news, which a decision
 	// must have seen: a message or a reopening. Ended is that of the last close.
 	Version, Alarmed, Ended int
+	// Noted is the Version of its last decision that says more than a state, or has come across a cut, and NotedAt the Counts.Version then.
+	Noted   int
+	NotedAt uint64
 	// Retold, unless 0, is the Unix millisecond of a restore that it began before, and has had news since.
 	Retold uint64
 	// Changed is the Counts.Version of its last change.
@@ -68,6 +71,11 @@ type row struct {
 }
 
 func (r *row) number() uint64 { return r.listing.Row }
+
+// has reports whether a decision is on a row, which may be nil.
+func (r *row) has(decisionKey uint64) bool {
+	return r != nil && slices.ContainsFunc(r.Decisions, func(d scene.Decided) bool { return d.Key == decisionKey })
+}
 
 // length is that of its history.
 func (r *row) length() int { return r.Items + len(r.Decisions) }
@@ -290,7 +298,7 @@ func codeItem(c coder, it *scene.Item) {
 	numbers(c, &it.Milli, &it.N, &it.Words)
 	numbers(c, &it.Says)
 	texts(c, &it.State)
-	flags(c, &it.Replaced, &it.Speaks)
+	flags(c, &it.Replaced, &it.Speaks, &it.Weighs)
 }
 
 func codeDecided(c coder, d *scene.Decided) {
@@ -330,13 +338,13 @@ func (m *message) code(c coder) {
 	}
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
-	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted)
+	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted, &m.Legacy)
 	list(c, &m.Threads, codeHash)
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)
 		numbers(c, &mark.As)
 		texts(c, &mark.State)
-		flags(c, &mark.Apart)
+		flags(c, &mark.Apart, &mark.Engaged, &mark.Incidental)
 		list(c, &mark.Saw, codeHash)
 	})
 	list(c, &m.Bears, func(c coder, b *borneID) {
@@ -356,9 +364,9 @@ func (r *row) code(c coder) {
 	codeFace(c, &r.Face)
 	codeRef(c, &r.Bearer)
 	texts(c, &r.ID)
-	numbers(c, &r.Updated, &r.CrowdEvent, &r.Sender, &r.Turn, &r.Raised, &r.Retold)
+	numbers(c, &r.Updated, &r.CrowdEvent, &r.Sender, &r.Turn, &r.Raised, &r.Retold, &r.NotedAt)
 	numbers(c, &r.Parts, &r.Items, &r.Calls, &r.Reporters, &r.Cleared, &r.Crowds, &r.Floods)
-	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended)
+	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended, &r.Noted)
 	list(c, &r.Decisions, codeDecided)
 	numbers(c, &r.Changed)
 	numbers(c, &r.Plight.Signs)

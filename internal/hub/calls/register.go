@@ -32,7 +32,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 12
+	format = 11
 )
 
 // ErrBehind means that the index is still being derived.

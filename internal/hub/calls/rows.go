@@ -238,6 +238,9 @@ func (ed *editor) noteState(e *edit, renamed bool) {
 	if opened := state == call.Open && was != call.Open; opened || e.news || renamed {
 		e.Alarmed, e.Raised = e.Version, ed.head.Counts.Version
 	}
+	if e.freshDecisions() > 0 && slices.ContainsFunc(e.Decisions, func(d scene.Decided) bool { return !e.was.has(d.Key) && ed.decision(d).bearsOnOthers() }) {
+		e.Noted, e.NotedAt = e.Version, ed.head.Counts.Version
+	}
 	if state == call.Closed && (was != call.Closed || renamed) {
 		e.Ended = e.Version
 	}

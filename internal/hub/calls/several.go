@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"crest/internal/model/call"
-	"crest/internal/model/scene"
 )
 
 // Coverage is what a decision on several rows did.
@@ -24,8 +23,13 @@ func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.S
 	if _, err := r.commit(ctx, &call.Entry{At: at.UTC()}); err != nil {
 		return c, err
 	}
-	var unchanged []call.Sight
+	d.Also = rows
+	d.Key = keyOf(&d)
+	unchanged := rows
 	err = r.viewWhole(ctx, func(x index) error {
+		if isRetry := x.entryOf(d.Key) != 0; isRetry {
+			return nil
+		}
 		unchanged = slices.DeleteFunc(slices.Clone(rows), func(seen call.Sight) bool {
 			one := d.On(seen)
 			return x.check(one) != nil || r.mayBeOfLostHistory(x.rowByID(hashOf(seen.ID)), one)
@@ -39,7 +43,7 @@ func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.S
 	}
 	d = *d.On(unchanged[0])
 	d.Also = unchanged[1:]
-	if c.Outcome, err = r.Rule(ctx, d, at); err != nil {
+	if c.Outcome, err = r.ruleOnce(ctx, d, at); err != nil {
 		return c, err
 	}
 	err = r.viewWhole(ctx, func(x index) error {
@@ -57,7 +61,7 @@ func (x index) coverage(d *call.Decision, rows []call.Sight) (covered, spared []
 	covered, spared = []string{d.ID}, []string{}
 	for _, seen := range rows {
 		r := x.rowByID(hashOf(seen.ID))
-		named := r != nil && r.ID == seen.ID && slices.ContainsFunc(r.Decisions, func(on scene.Decided) bool { return on.Key == d.Key })
+		named := r != nil && r.ID == seen.ID && r.has(d.Key)
 		switch {
 		case seen.ID == d.ID:
 		case named && (d.State == "" || r.State() == d.State):
@@ -75,7 +79,7 @@ func (x index) coverAlso(e *call.Effect, d *call.Decision) (left int) {
 		if x.check(d.On(seen)) != nil {
 			left++
 		} else {
-			x.cover(e, x.rowByID(hashOf(seen.ID)), d.State)
+			x.cover(e, d, x.rowByID(hashOf(seen.ID)), d.State)
 		}
 	}
 	return left

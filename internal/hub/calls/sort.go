@@ -46,13 +46,20 @@ func (s *sorter) take(e *call.Entry) {
 	s.head.Restored, s.memo.shifts = e.Restored, nil
 	s.learnThreads()
 	add, decide := s.add, s.decide
-	if s.head.Upgraded = s.head.Upgraded || e.Format < call.Format; s.head.Upgraded {
+	if s.head.Upgraded = s.head.Upgraded || e.Format < format6; s.head.Upgraded {
 		add, decide = upgrade{s, e.Format}.add, upgrade{s, e.Format}.decide
+	}
+	legacy := e.Format <= format6
+	addQuote := func(q *call.Quote) {
+		s.expect(&q.Call)
+		add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true, Legacy: legacy})
+	}
+	for _, q := range e.Quotes {
+		addQuote(q)
 	}
 	if e.Decision != nil {
 		if q := e.Decision.Head; q != nil {
-			s.expect(&q.Call)
-			add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true})
+			addQuote(q)
 		}
 		decide(e)
 	}
@@ -65,7 +72,7 @@ func (s *sorter) take(e *call.Entry) {
 		d := &e.Deliveries[i]
 		for _, c := range d.Calls {
 			s.expect(&c)
-			add(&scene.Message{Producer: d.Producer, Call: c})
+			add(&scene.Message{Producer: d.Producer, Call: c, Legacy: legacy})
 		}
 		cursor := s.memo.cursors[d.Producer]
 		if cursor == nil {
@@ -134,7 +141,7 @@ func (s *sorter) keep(reading *scene.Message) {
 		s.head.Arrivals++
 		s.head.Awaited -= oneIf(m.Awaited)
 		m.Awaited = false
-		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
+		m.Arrival, m.Pin, m.Legacy = s.head.Arrivals, reading.Pin, reading.Legacy
 	}
 	m.Producer, m.Call, m.Quoted = reading.Producer, reading.Call, reading.Quoted
 	for _, sender := range m.Callers() {

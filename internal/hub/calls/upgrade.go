@@ -20,6 +20,7 @@ import (
 const (
 	format4 = 0
 	format5 = 5
+	format6 = 6
 )
 
 // The first number of a key in the upgradeTable.
@@ -80,7 +81,7 @@ func (u upgrade) add(m *scene.Message) {
 	} else {
 		u.addUnderOldKey(m)
 	}
-	if u.format < call.Format {
+	if u.format < format6 {
 		u.raiseOldVersion(u.oldChanges(m, u.settle()))
 	}
 }
@@ -292,7 +293,7 @@ func (u upgrade) decide(e *call.Entry) {
 		u.sorter.decide(e)
 		return
 	}
-	d.Key = nameOf("decision", u.head.Entries, e.At.UnixNano())
+	d.Key, d.Blind = nameOf("decision", u.head.Entries, e.At.UnixNano()), true
 	if named := u.rowByID(hashOf(d.ID)); named != nil {
 		d.Seen = min(d.Seen, named.Version) // format 5 showed a few corrections in more rows
 	}
@@ -302,11 +303,11 @@ func (u upgrade) decide(e *call.Entry) {
 	switch {
 	case u.format == format4:
 		u.decideInFormat4(&d, e.At)
-	case u.check(&d) != nil:
+	case u.checkInFormat6(&d) != nil:
 		u.apply(&d, true)
 	default:
 		d.Effect, _ = u.effectOf(&d, d.Key, e.At)
-		u.apply(&d, false)
+		u.applyPlainly(&d)
 	}
 	covered := map[uint64]bool{}
 	for _, cover := range d.Covers {
@@ -487,13 +488,22 @@ func (u upgrade) decideInFormat4(d *call.Decision, at time.Time) {
 		if sameSender := old.Reporters == 1 && old.Producer == first.Producer; r.State() == d.State || r != named && !sameSender {
 			continue
 		}
-		u.cover(&d.Effect, r, d.State)
+		u.cover(&d.Effect, d, r, d.State)
 		u.change(old, func() {
 			old.Version++
 			old.Decision, old.Settled = scene.Mark{Stamp: scene.Stamp{Order: order, Key: d.Key}, After: order, State: d.State}, d.State != call.Open
 		})
 	}
 	d.At, d.Order, d.After = at, order, order
+	u.applyPlainly(d)
+}
+
+// applyPlainly takes a decision without what format 7 has added to an effect.
+func (u upgrade) applyPlainly(d *call.Decision) {
+	for i, c := range d.Covers {
+		d.Covers[i] = call.Cover{State: c.State, Seen: c.Seen}
+	}
+	d.Undoes = 0
 	u.apply(d, false)
 }
 

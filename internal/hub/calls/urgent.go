@@ -23,7 +23,7 @@ const (
 	fewItems = 50
 )
 
-// triage notes what a row is found and ordered by. Only the messages that stand count.
+// triage notes what a row is found and ordered by. A correction that only adds detail takes nothing away.
 func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene.Item]) {
 	l, items := &e.listing, slices.Values(e.fresh)
 	if e.Items <= fewItems {
@@ -34,8 +34,8 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	owner, ticket := chargeOf(ed.decisionsOn(e.row))
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
-		if m := ed.reading(it.Key); !it.Replaced {
-			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(m.Plight), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos
+		if m := ed.reading(it.Key); it.Weighs {
+			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(m.Plight), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos && !it.Replaced
 			if texts = append(texts, m.Contact); it.Key != heading.Key {
 				texts = append(texts, m.Text)
 			}

@@ -49,7 +49,7 @@ import (
 const (
 	fileName = "ledger.db"
 	// Each format adds facts and fields to the one before, so the earlier ones are read as they are.
-	format = "5"
+	format = "6"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -79,7 +79,7 @@ var (
 )
 
 func readable(stored string) bool {
-	return slices.Contains([]string{"1", "2", "3", "4", format}, stored)
+	return slices.Contains([]string{"1", "2", "3", "4", "5", format}, stored)
 }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.

@@ -119,6 +119,9 @@ const (
 	FollowFor = 3 * time.Hour
 )
 
+// TextPrefix begins the reporter of each text message.
+const TextPrefix = "sms-"
+
 // UnreadKind is the Kind of a FollowUp that travels only because its cloudlet cannot read its language. It may be a plea.
 const UnreadKind = "unread"
 

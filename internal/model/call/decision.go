@@ -2,6 +2,7 @@ package call
 
 import (
 	"encoding/base64"
+	"slices"
 	"time"
 
 	"crest/internal/base/wire"
@@ -16,11 +17,13 @@ type Decision struct {
 	Note  string `json:"note,omitempty"`
 	// Seen, unless 0, is the version that the commander saw. A decision that would pass over a later message or decision is refused.
 	Seen int `json:"seen,omitempty"`
+	// Blind means that no colleague's owner or note stops it, as when its maker gave no version and Seen is the one that the hub found.
+	Blind bool `json:"blind,omitempty"`
 	// Sender extends it to every row that only the same device has called about.
 	Sender bool `json:"sender,omitempty"`
 	// SeenAll, unless 0, is the version of all the calls that the commander saw. Sender leaves out the rows with later news.
 	SeenAll uint64 `json:"seen_all,omitempty"`
-	// Undo, in place of a State, names the entry of an earlier decision on ID. Each row that it changed gets its state back.
+	// Undo, in place of a State, names the entry of an earlier decision on ID. Each row that it changed gets its state, owner and ticket back.
 	Undo uint64 `json:"undo,omitempty"`
 	// Owner, unless nil, gets the rows, or nobody does if it is "". It needs no State.
 	Owner *string `json:"owner,omitempty"`
@@ -33,6 +36,8 @@ type Decision struct {
 	// Also extends it to other rows, each unless it has news.
 	Also []Sight `json:"-"`
 
+	// Attempt, unless "", is the same in each retry of one request.
+	Attempt string `json:"-"`
 	Effect
 }
 
@@ -63,6 +68,8 @@ type Effect struct {
 	Site   string   `json:"site,omitempty"`
 	Saw    []uint64 `json:"saw,omitempty"`
 	Covers []Cover  `json:"covers,omitempty"`
+	// Undoes, unless 0, is the Key of the decision that it takes back.
+	Undoes uint64 `json:"undoes,omitempty"`
 	// Head, if it has a Site, is the message that headed its row. The hubs may never get that by itself: its
 	// cloudlet may lose its disk, or send it only as a count. The decision would then be in no row.
 	Head *Quote `json:"quote,omitempty"`
@@ -105,6 +112,21 @@ func (q *Quote) UnmarshalText(text []byte) error {
 type Cover struct {
 	State State `json:"state"`
 	Seen  Refs  `json:"seen"`
+	// Engaged means that their row is acknowledged, and has an owner or an answer: somebody expects help.
+	Engaged bool `json:"engaged,omitempty"`
+	// Incidental means that they neither began their row nor gave its address, and so may turn out to be another household's.
+	Incidental bool `json:"incidental,omitempty"`
+}
+
+// Add puts a message in the Cover that is like one, but for its Seen.
+func (e *Effect) Add(like Cover, seen Ref) {
+	i := slices.IndexFunc(e.Covers, func(c Cover) bool {
+		return c.State == like.State && c.Engaged == like.Engaged && c.Incidental == like.Incidental
+	})
+	if i < 0 {
+		i, e.Covers = len(e.Covers), append(e.Covers, like)
+	}
+	e.Covers[i].Seen = append(e.Covers[i].Seen, seen)
 }
 
 // Role tells apart the rows that show one message, since each is closed by itself.

@@ -24,8 +24,9 @@ func (s *State) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Format is that of new entries.
-const Format = 6
+// Format is that of new entries. A rule that changes rows or versions holds only for the entries of the format that brought it,
+// since a decision that was once confirmed could otherwise be refused when the journal is read again.
+const Format = 7
 
 // Entry is one addition to the ledger's journal of calls.
 type Entry struct {
@@ -43,6 +44,8 @@ type Entry struct {
 	Cursors map[string]Cursor `json:"cursors,omitempty"`
 
 	Deliveries []Delivery `json:"deliveries,omitempty"`
+	// Quotes are messages that a hub took while it was in a minority.
+	Quotes []*Quote `json:"quotes,omitempty"`
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`
 	Decision *Decision      `json:"decision,omitempty"`

@@ -86,6 +86,35 @@ func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
 	}
 }
 
+// kinOf returns the rows that a call may be about although it heads its own: it gives no place, and nothing that its sender's last row contradicts.
+func (s *sorter) kinOf(v *version) []*draft {
+	known := s.households(v)
+	if v.Legacy || v.Flood || len(known) == 0 || v.House != "" || v.Name != "" {
+		return nil
+	}
+	last := known[0].draft
+	if ofOneHousehold := !last.shared() && !last.Flood && last.standing > 0; !ofOneHousehold || known[0].differs(v) {
+		return nil
+	}
+	if h := known[0]; placeWords(&h.Call) == "" && h.Contact == "" && !positioned(&h.Call) {
+		return last.kin // closing that row takes nothing away that could lead to the caller
+	}
+	return append([]*draft{last}, last.kin[max(len(last.kin)+1-mostMentions, 0):]...)
+}
+
+// showToKin shows a row's message in those rows too, so that none is closed without it. It fills none of them.
+func (d *draft) showToKin(v *version) {
+	if tellsMore := v.Says == call.Danger || v.Says == call.FollowUp; !tellsMore || v.Legacy || v.early {
+		return
+	}
+	for _, kin := range d.kin {
+		if !slices.Contains(v.shownIn, kin) && !kin.household().differs(v) && !kin.longOver(v) {
+			kin.file(v, max(slices.Max(v.roles)+1, call.Mentioned), call.FollowUp)
+			kin.Cleared = kin.Cleared && kin.standing == 0
+		}
+	}
+}
+
 // restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
 func (s *sorter) restates(v *version) bool {
 	if s.sender == 0 || s.doubt == nil || s.doubt.head.Kind == call.UnreadKind {

@@ -108,7 +108,13 @@ func (h *household) matches(v *version) bool {
 	sameTown := v.Home() == h.draft.first.Home() || positioned(&h.Call) && positioned(&v.Call) // elsewhere compares the positions
 	// Words alone, such as "no phone" or "at the desk", can be any household's.
 	ownContact := strings.ContainsAny(v.Contact, "0123456789@") && sameContact(h.Contact, v.Contact)
-	return v.House != "" && v.House == h.House && sameTown || ownContact
+	return v.House != "" && v.House == h.House && sameTown || ownContact && !h.textsForAnother(v)
+}
+
+// textsForAnother reports whether a call's contact is only the number that it was texted from, while it or the household's is about a third person.
+func (h *household) textsForAnother(v *version) bool {
+	isTextedCall := v.Says == call.Danger && strings.HasPrefix(v.Reporter, call.TextPrefix)
+	return isTextedCall && !v.Legacy && (!h.Bare || !v.Bare)
 }
 
 func (h *household) samePin(v *version) bool {

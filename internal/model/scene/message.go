@@ -22,6 +22,8 @@ type Message struct {
 	call.Call
 	// Quoted means that it came with a decision, and not from its cloudlet.
 	Quoted bool
+	// Legacy means that it first came in an entry before format 7, and is sorted by the rules of that time.
+	Legacy bool
 	// Marks are sorted by their Stamp.
 	Marks []Mark
 	Pin
@@ -128,6 +130,8 @@ type Mark struct {
 	// Apart means that the decision has a Site.
 	Apart bool
 	Saw   []uint64
+	// These are those of its call.Cover.
+	Engaged, Incidental bool
 }
 
 // saw reports whether a decision's maker knew of an earlier one.
@@ -143,7 +147,7 @@ func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 	return func(yield func(uint64, Mark) bool) {
 		for _, cover := range e.Covers {
 			for _, ref := range cover.Seen {
-				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State, e.Site != "", e.Saw}) {
+				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State, e.Site != "", e.Saw, cover.Engaged, cover.Incidental}) {
 					return
 				}
 			}
@@ -160,8 +164,38 @@ func (m *Message) Note(mark Mark) {
 }
 
 // firmness says which of two decisions stands if the later one's maker did not see the earlier. A call that
-// someone has reopened is not closed behind their back, and one that is closed is not undone by an acknowledgement.
-var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Open: 3}
+// someone has reopened, or promised help to, is not closed behind their back. A bare acknowledgement undoes no closing.
+func (m Mark) firmness() int {
+	switch {
+	case m.State == call.Open:
+		return 4
+	case m.Engaged:
+		return 3
+	case m.State == call.Closed:
+		return 2
+	}
+	return oneIf(m.State == call.Acknowledged)
+}
+
+// Disputed reports whether two decisions on a message were made across a cut, are at odds, and have not both been seen by a later one's maker.
+// They are at odds if they leave different states, or if clash says so of their keys.
+func (m *Message) Disputed(as call.Role, clash func(a, b uint64) bool) bool {
+	marks := slices.DeleteFunc(slices.Clone(m.Marks), func(mark Mark) bool { return mark.As != as })
+	wereSeen := func(a, b Mark) bool {
+		return slices.ContainsFunc(marks, func(later Mark) bool { return later.Compare(b.Stamp) > 0 && later.saw(a) && later.saw(b) })
+	}
+	for i, a := range marks {
+		for _, b := range marks[i+1:] {
+			if acrossACut := (a.Apart || b.Apart) && !b.saw(a); !acrossACut || wereSeen(a, b) {
+				continue
+			}
+			if bothStand := !wereSeen(a, a) && !wereSeen(b, b); bothStand && a.State != b.State || clash(a.Key, b.Key) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // standingMark returns the decision that stands on a message, of those made before a Unix millisecond:
 // the firmest that no later one's maker saw. It is zero if there is none.
@@ -169,7 +203,7 @@ func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
 	counts := func(mark Mark) bool { return mark.As == as && mark.Order < before }
 	for i, mark := range m.Marks {
 		supersedes := func(later Mark) bool { return counts(later) && later.saw(mark) }
-		if counts(mark) && firmness[mark.State] >= firmness[standing.State] && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
+		if counts(mark) && mark.firmness() >= standing.firmness() && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
 			standing = mark
 		}
 	}

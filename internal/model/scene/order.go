@@ -24,8 +24,9 @@ type version struct {
 	moment Moment
 	// final is the version that stands for its family in the end, and previous the one that it replaces, or nil.
 	final, previous *version
-	// replaced is set once the sorting has passed a later version.
+	// replaced is set once the sorting has passed a later version, which is next.
 	replaced bool
+	next     *version
 	// ofCall means that it is a call, or has replaced one in any number of steps.
 	ofCall bool
 	// upholds means that it is a call, or has replaced one without ending it.
@@ -39,6 +40,16 @@ type version struct {
 }
 
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
+
+// weighs reports whether a message stands, or has only been corrected by words that leave its danger and say nothing of how grave it is.
+func (v *version) weighs() bool {
+	for later := v.next; later != nil; later = later.next {
+		if addsDetail := later.Says == call.FollowUp || later.Says == call.Danger && later.Plight.Signs == 0; !addsDetail {
+			return false
+		}
+	}
+	return true
+}
 
 // inOrder returns one sender's messages in the order in which they were written, as far as that can be told.
 func inOrder(messages []*Message) []*version {

@@ -76,6 +76,8 @@ type Item struct {
 	Replaced bool
 	// Speaks means that it has words, and stands.
 	Speaks bool
+	// Weighs means that its plight counts for the row.
+	Weighs bool
 	// Words, unless 0, stands for the text of a call that is one of a crowd's.
 	Words uint64
 }
@@ -170,16 +172,27 @@ func (d *draft) finish() Part {
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := v.standingMark(it.As, math.MaxUint64)
+		it.Weighs = v.weighs()
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
 		for _, mark := range v.Marks {
 			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
-			if mark.As == it.As || !slices.Contains(v.roles, mark.As) {
+			if (mark.As == it.As || !slices.Contains(v.roles, mark.As)) && !d.isAnothers(mark) {
 				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark.Stamp == standing.Stamp && mark.As == standing.As)})
 			}
 		}
 	}
 	slices.SortFunc(p.Items, Item.Compare)
 	return p
+}
+
+// isAnothers reports whether a decision was made on another household's row, which has since lost the marked message to this one.
+func (d *draft) isAnothers(mark Mark) bool {
+	if !mark.Incidental || d.Calls == 0 {
+		return false
+	}
+	return !slices.ContainsFunc(d.messages, func(v *version) bool {
+		return slices.ContainsFunc(v.Marks, func(m Mark) bool { return m.Key == mark.Key && (v == d.first || !m.Incidental) })
+	})
 }
 
 func keyOf(v *version) uint64 {

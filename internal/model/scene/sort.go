@@ -32,6 +32,8 @@ type draft struct {
 	roamed bool
 	// restated means that a row without a call also stands for a word that it does not have, so it outlasts the withdrawal of its own.
 	restated bool
+	// kin are its sender's earlier rows that may be of the same household, the newest first.
+	kin []*draft
 }
 
 // shared reports whether a row is more than one device's, and so has no one household's place and contact.
@@ -136,6 +138,7 @@ func (s *sorter) take(v *version) {
 	case d == nil && says == call.Danger:
 		s.unmark(v, nil)
 		d, plain = s.begin(v, as), true
+		d.kin = s.kinOf(v)
 	case d == nil && needsCall && len(v.Marks) == 0: // one that a commander has seen stays, with the decision
 		return
 	case d == nil:
@@ -166,6 +169,7 @@ func (s *sorter) take(v *version) {
 		s.showInDoubt(v, plain)
 		s.showToEarlierCalls(v, d)
 	}
+	d.showToKin(v)
 }
 
 // replace ends the version before v. It returns that if any row has it, and reports whether it stood for a call.
@@ -174,7 +178,7 @@ func (v *version) replace() (corrected *version, wasCall bool) {
 	if v.ofCall = v.Says == call.Danger; old == nil {
 		return nil, false
 	}
-	if old.replaced, v.ofCall = true, v.ofCall || old.ofCall; old.home == nil {
+	if old.replaced, old.next, v.ofCall = true, v, v.ofCall || old.ofCall; old.home == nil {
 		return nil, false
 	}
 	old.home.standing -= oneIf(old.upholds)

@@ -52,6 +52,7 @@
         flood: *boolean
         provisional: {type: boolean, description: A node shows it by itself.}
         decided_elsewhere: {type: boolean, description: "Someone has acted on it, and this cloudlet has heard no more."}
+        conflict: {type: boolean, description: "Decisions from the two sides of a cut are at odds, and nobody has decided since."}
         urgency: {type: integer, description: The points for its plight and its wait.}
         reasons: {type: array, items: *string, description: What those points are for.}
         people: *integer
