@@ -319,7 +319,7 @@ func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID, Key: d.Key}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
 		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site}
-		s.putJSON(key(decisionsTable, d.Key), storedDecision{said, d.Undoes})
+		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes})
 		s.store(key(attemptsTable, d.Key), func(c coder) { numbers(c, &s.head.Entries) })
 		if v.Missed = refused; !refused {
 			s.reply(d)

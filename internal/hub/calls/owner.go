@@ -24,24 +24,26 @@ type authored struct {
 type storedDecision struct {
 	authored
 	Undoes uint64 `json:"undoes,omitempty"`
+	key    uint64
 }
 
 // bearsOnOthers reports whether nobody may decide on a row without having seen this. That holds too of any from across a cut,
 // since a version that was read there counts it in another place.
-func (d *Decision) bearsOnOthers() bool {
-	return d.Owner != nil || d.Ticket != nil || d.undoes != 0 || cmp.Or(d.Note, d.Answer, d.Site) != ""
+func (d storedDecision) bearsOnOthers() bool {
+	return d.Owner != nil || d.Ticket != nil || d.Undoes != 0 || cmp.Or(d.Note, d.Answer, d.Site) != ""
 }
 
 func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
 	x.getJSON(key(decisionsTable, decisionKey), &k)
+	k.key = decisionKey
 	return k
 }
 
 // isEngaged reports whether a row has an owner or an answer, once a decision is made on it.
 func (x index) isEngaged(r *row, d *call.Decision, undoes uint64) bool {
-	all := append(x.decisionsOn(r), &Decision{authored: authored{Owner: d.Owner}, undoes: undoes})
+	all := append(x.decisionsOn(r), storedDecision{authored: authored{Owner: d.Owner}, Undoes: undoes})
 	owner, _ := chargeOf(all)
-	return owner != "" || d.Answer != nil || slices.ContainsFunc(all, func(d *Decision) bool { return d.Answer != "" })
+	return owner != "" || d.Answer != nil || slices.ContainsFunc(all, func(d storedDecision) bool { return d.Answer != "" })
 }
 
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
@@ -54,20 +56,20 @@ func (q *quoter) isDisputed(r *row) bool {
 }
 
 // decisionsOn returns all of a row's, the oldest first.
-func (x index) decisionsOn(r *row) (all []*Decision) {
+func (x index) decisionsOn(r *row) (all []storedDecision) {
 	for _, d := range r.Decisions {
-		all = append(all, x.decision(d))
+		all = append(all, x.storedDecision(d.Key))
 	}
 	return all
 }
 
 // chargeOf goes by the last decision that named each, whether or not its state still stands, unless it was undone.
-func chargeOf(decisions []*Decision) (owner, ticket string) {
+func chargeOf(decisions []storedDecision) (owner, ticket string) {
 	var named, numbered *string
 	var undone []uint64
 	for _, d := range slices.Backward(decisions) {
 		if !slices.Contains(undone, d.key) {
-			named, numbered, undone = cmp.Or(named, d.Owner), cmp.Or(numbered, d.Ticket), append(undone, d.undoes)
+			named, numbered, undone = cmp.Or(named, d.Owner), cmp.Or(numbered, d.Ticket), append(undone, d.Undoes)
 		}
 	}
 	return *cmp.Or(named, &owner), *cmp.Or(numbered, &ticket)

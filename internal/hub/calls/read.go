@@ -72,7 +72,8 @@ type Row struct {
 	Contacts []string `json:"-"`
 	// Decision is the last that a commander made. A new call may have opened the scene since.
 	Decision *Decision `json:"decision,omitempty"`
-	// Version counts the messages and decisions that the row has had, and Moved those that a late message has since taken to another row.
+	// Version counts the messages and decisions that the row has had, and Moved those that are in another row:
+	// a late message has taken them there, or they may be about this household too.
 	Version int `json:"version"`
 	Moved   int `json:"moved,omitempty"`
 	// History holds some of the rest, newest first.
@@ -147,8 +148,6 @@ type Past struct {
 type Decision struct {
 	State call.State `json:"state"`
 	authored
-
-	key, undoes uint64
 }
 
 // Row returns one row, with up to limit items of its history, from the version `through` back.
@@ -208,8 +207,12 @@ func (x index) present(r *row, through, limit int) Row {
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
 	}
-	shown.Decisions, shown.Conflict = x.decisionsOn(r), q.isDisputed(r)
-	shown.Owner, shown.Ticket = chargeOf(shown.Decisions)
+	made := x.decisionsOn(r)
+	for i, d := range made {
+		shown.Decisions = append(shown.Decisions, &Decision{r.Decisions[i].State, d.authored})
+	}
+	shown.Conflict = q.isDisputed(r)
+	shown.Owner, shown.Ticket = chargeOf(made)
 	if r.Latest != 0 && q.quote(r.Latest).Text != shown.Text {
 		shown.LatestText = q.quote(r.Latest).Text
 	}
@@ -264,8 +267,7 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 }
 
 func (x index) decision(d scene.Decided) *Decision {
-	k := x.storedDecision(d.Key)
-	return &Decision{d.State, k.authored, d.Key, k.Undoes}
+	return &Decision{d.State, x.storedDecision(d.Key).authored}
 }
 
 // sameSender returns the IDs of a device's other newest rows, and of those that follow this one.

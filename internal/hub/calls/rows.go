@@ -197,6 +197,9 @@ func (ed *editor) save(e *edit) {
 	e.Sender = call.SenderKey(first.Reporter)
 	e.listing = listing{Row: e.number(), Producer: first.Home(), Placed: heading.PrecisionM > 0, At: heading.At, Listed: heading.Listed}
 	e.Version += len(e.fresh) + e.freshDecisions()
+	if e.was != nil && e.Elsewhere > e.was.Elsewhere {
+		e.Version, e.news = max(e.Version, e.was.Version+1), true
+	}
 	renamed := e.ID == ""
 	if renamed {
 		ed.giveID(e, history(false))
@@ -238,7 +241,7 @@ func (ed *editor) noteState(e *edit, renamed bool) {
 	if opened := state == call.Open && was != call.Open; opened || e.news || renamed {
 		e.Alarmed, e.Raised = e.Version, ed.head.Counts.Version
 	}
-	if e.freshDecisions() > 0 && slices.ContainsFunc(e.Decisions, func(d scene.Decided) bool { return !e.was.has(d.Key) && ed.decision(d).bearsOnOthers() }) {
+	if e.freshDecisions() > 0 && slices.ContainsFunc(e.Decisions, func(d scene.Decided) bool { return !e.was.has(d.Key) && ed.storedDecision(d.Key).bearsOnOthers() }) {
 		e.Noted, e.NotedAt = e.Version, ed.head.Counts.Version
 	}
 	if state == call.Closed && (was != call.Closed || renamed) {

@@ -121,19 +121,24 @@ func TestAWordThatMovesTakesNoDecisionToAnotherHousehold(t *testing.T) {
 	}
 }
 
-func TestAPleaWithoutAPlaceIsNewsInItsSendersLastRow(t *testing.T) {
-	for _, closedFirst := range []bool{false, true} {
-		d := newDesk(t)
-		first, graver := d.says("ana", call.Danger, "we are trapped", "12 elm"), d.says("ana", call.Danger, "my father is not breathing", "")
-		graver.Plight.Signs = plight.Dying
-		if d.deliver(first); closedFirst {
-			check(d.rule(1, call.Decision{State: call.Closed}))
+func TestNoRowIsClosedWithoutAWordInAnotherThatMayBeAboutIt(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.says("ana", call.Danger, "we are trapped", "12 elm"))
+	for _, c := range []struct {
+		word  call.Call
+		stops bool
+	}{
+		{d.says("ana", call.Danger, "my father is not breathing", ""), true},
+		{d.says("ana", call.Danger, "three children", "40 oak"), false},
+		{d.says("ana", call.FollowUp, "the water is higher", ""), true},
+		{d.says("ben", call.Danger, "help", ""), false},
+	} {
+		seen := d.read(1).Version
+		d.deliver(c.word)
+		if _, err := d.rule(1, call.Decision{State: call.Closed, Seen: seen}); errors.Is(err, ErrMissed) != c.stops {
+			t.Errorf("after %q, closing gave %v", c.word.Text, err)
 		}
-		d.deliver(graver)
-		_, err := d.rule(1, call.Decision{State: call.Closed, Seen: 1})
-		if row := d.read(1); !errors.Is(err, ErrMissed) || row.State != call.Open || row.LatestText != graver.Text || row.signs != plight.Dying || len(d.rows()) != 2 {
-			t.Errorf("closing gave %v, and the rows are %+v", err, d.rows())
-		}
+		check(d.rule(1, call.Decision{State: call.Acknowledged, Seen: d.read(1).Version}))
 	}
 }
 

@@ -86,31 +86,15 @@ func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
 	}
 }
 
-// kinOf returns the rows that a call may be about although it heads its own: it gives no place, and nothing that its sender's last row contradicts.
-func (s *sorter) kinOf(v *version) []*draft {
-	known := s.households(v)
-	if v.Legacy || v.Flood || len(known) == 0 || v.House != "" || v.Name != "" {
-		return nil
-	}
-	last := known[0].draft
-	if ofOneHousehold := !last.shared() && !last.Flood && last.standing > 0; !ofOneHousehold || known[0].differs(v) {
-		return nil
-	}
-	if h := known[0]; placeWords(&h.Call) == "" && h.Contact == "" && !positioned(&h.Call) {
-		return last.kin // closing that row takes nothing away that could lead to the caller
-	}
-	return append([]*draft{last}, last.kin[max(len(last.kin)+1-mostMentions, 0):]...)
-}
-
-// showToKin shows a row's message in those rows too, so that none is closed without it. It fills none of them.
-func (d *draft) showToKin(v *version) {
-	if tellsMore := v.Says == call.Danger || v.Says == call.FollowUp; !tellsMore || v.Legacy || v.early {
+// alertOtherRows counts a message in each other row of its sender's that it may be about, so that none is decided on without it.
+func (s *sorter) alertOtherRows(v *version) {
+	tellsMore, namesItsPlace := v.Says == call.Danger || v.Says == call.FollowUp, v.House != "" || v.Name != ""
+	if !tellsMore || namesItsPlace || v.previous != nil || v.Legacy || v.Flood || v.early {
 		return
 	}
-	for _, kin := range d.kin {
-		if !slices.Contains(v.shownIn, kin) && !kin.household().differs(v) && !kin.longOver(v) {
-			kin.file(v, max(slices.Max(v.roles)+1, call.Mentioned), call.FollowUp)
-			kin.Cleared = kin.Cleared && kin.standing == 0
+	for _, h := range s.households(v) {
+		if d := h.draft; !d.shared() && !slices.Contains(v.shownIn, d) && !h.differs(v) {
+			d.Elsewhere++
 		}
 	}
 }

@@ -22,6 +22,8 @@ type Part struct {
 	Decisions []Decided
 	// Calls counts its calls, and Others the callers without a device whose repeats they stand for.
 	Calls, Others int
+	// Elsewhere counts its sender's messages that are in other rows, and may be about this one.
+	Elsewhere int
 	// Witnesses are those of its Calls that another part may count too.
 	Witnesses []Witness
 	// Cleared means that its sender's last word is that the danger is over.

@@ -15,7 +15,7 @@ type Row struct {
 	Face
 	Updated uint64
 
-	Parts, Items, Calls, Reporters int
+	Parts, Items, Calls, Reporters, Elsewhere int
 	// These count the parts that are so.
 	Cleared, Crowds, Floods int
 	// Open, Acknowledged and Closed count the items that are so, but Open leaves out the Repeats.
@@ -37,6 +37,7 @@ func (r *Row) Add(p *Part, by int, said func(words uint64) *Said) {
 	r.Parts += by
 	r.Items += by * len(p.Items)
 	r.Calls += by * p.Calls
+	r.Elsewhere += by * p.Elsewhere
 	r.Reporters += by * (1 + p.Others)
 	r.Cleared += by * oneIf(p.Cleared)
 	r.Floods += by * oneIf(p.Flood)

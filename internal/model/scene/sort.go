@@ -32,8 +32,6 @@ type draft struct {
 	roamed bool
 	// restated means that a row without a call also stands for a word that it does not have, so it outlasts the withdrawal of its own.
 	restated bool
-	// kin are its sender's earlier rows that may be of the same household, the newest first.
-	kin []*draft
 }
 
 // shared reports whether a row is more than one device's, and so has no one household's place and contact.
@@ -138,7 +136,6 @@ func (s *sorter) take(v *version) {
 	case d == nil && says == call.Danger:
 		s.unmark(v, nil)
 		d, plain = s.begin(v, as), true
-		d.kin = s.kinOf(v)
 	case d == nil && needsCall && len(v.Marks) == 0: // one that a commander has seen stays, with the decision
 		return
 	case d == nil:
@@ -169,7 +166,7 @@ func (s *sorter) take(v *version) {
 		s.showInDoubt(v, plain)
 		s.showToEarlierCalls(v, d)
 	}
-	d.showToKin(v)
+	s.alertOtherRows(v)
 }
 
 // replace ends the version before v. It returns that if any row has it, and reports whether it stood for a call.
