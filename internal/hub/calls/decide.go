@@ -184,10 +184,18 @@ func (x index) check(d *call.Decision) error {
 	if err := x.checkInFormat6(d); err != nil {
 		return err
 	}
-	if givesVersion := d.Seen != 0 && d.Undo == 0 && !d.Blind; givesVersion && d.Seen < x.rowByID(hashOf(d.ID)).Noted {
+	named := x.rowByID(hashOf(d.ID))
+	if givesVersion := d.Seen != 0 && d.Undo == 0 && !d.Blind; givesVersion && d.Seen < named.Noted && !x.isARemark(d, named) {
 		return ErrMissed
 	}
 	return nil
+}
+
+// isARemark reports whether a decision adds no more than a note to a row that nobody has charge of.
+func (x index) isARemark(d *call.Decision, r *row) bool {
+	owner, ticket := chargeOf(x.decisionsOn(r))
+	changesNothing := cmp.Or(d.State, r.State()) == r.State() && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil
+	return changesNothing && owner+ticket == ""
 }
 
 // checkInFormat6 minds no colleague's decision but a closing or a reopening.

@@ -197,7 +197,7 @@ func (ed *editor) save(e *edit) {
 	e.Sender = call.SenderKey(first.Reporter)
 	e.listing = listing{Row: e.number(), Producer: first.Home(), Placed: heading.PrecisionM > 0, At: heading.At, Listed: heading.Listed}
 	e.Version += len(e.fresh) + e.freshDecisions()
-	if e.was != nil && e.Elsewhere > e.was.Elsewhere {
+	if e.wasState() != call.Closed && e.Elsewhere > e.was.Elsewhere {
 		e.Version, e.news = max(e.Version, e.was.Version+1), true
 	}
 	renamed := e.ID == ""

@@ -36,7 +36,8 @@ func TestNoDecisionPassesOverAColleagueOrCountsTwice(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		caller := fmt.Sprint("caller ", d.seq)
 		d.deliver(d.from(caller, 0))
-		id, version, mustSee, owner := int(d.seq), 1, 1, ""
+		id, version, mustSee, owner := int(d.seq), 2, 2, ""
+		check(d.rule(id, call.Decision{Ticket: new("CAD-0")}))
 		var made []call.Decision
 		var outcomes []Outcome
 		t.Repeat(map[string]func(*rapid.T){
@@ -89,6 +90,16 @@ func TestNoDecisionPassesOverAColleagueOrCountsTwice(t *testing.T) {
 			},
 		})
 	})
+}
+
+func TestAnUnseenNoteStopsAClosingButNoOtherNote(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.from("ana", 0))
+	for _, state := range []call.State{call.Acknowledged, call.Acknowledged, call.Closed} {
+		if _, err := d.rule(1, call.Decision{State: state, Seen: 1, Note: "rang them"}); errors.Is(err, ErrMissed) != (state == call.Closed) {
+			t.Errorf("%s gave %v", state, err)
+		}
+	}
 }
 
 func TestEntriesOfFormat6KeepTheirRowsAndDecisions(t *testing.T) {
