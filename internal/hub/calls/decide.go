@@ -191,11 +191,12 @@ func (x index) check(d *call.Decision) error {
 	return nil
 }
 
-// isARemark reports whether a decision adds no more than a note to a row that nobody has charge of.
+// isARemark reports whether a decision adds no more than a note to a row that nobody has charge of, or has decided on across a cut.
 func (x index) isARemark(d *call.Decision, r *row) bool {
-	owner, ticket := chargeOf(x.decisionsOn(r))
+	made := x.decisionsOn(r)
+	owner, ticket := chargeOf(made)
 	changesNothing := cmp.Or(d.State, r.State()) == r.State() && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil
-	return changesNothing && owner+ticket == ""
+	return changesNothing && owner+ticket == "" && !slices.ContainsFunc(made, func(other storedDecision) bool { return other.Site != "" })
 }
 
 // checkInFormat6 minds no colleague's decision but a closing or a reopening.
