@@ -75,6 +75,7 @@ func (h *health) report(waited time.Duration) vitals.Report {
 	note(vitals.ReportsHeld, mode == store.Holding)
 	note(vitals.MirrorDown, r.Mirror == "down")
 	note(vitals.Unwitnessed, log.Unwitnessed)
+	note(vitals.DecisionLost, h.outbox.HasLost())
 	return r
 }
 

@@ -95,13 +95,9 @@ func (h *hub) takeVisit(ctx context.Context, visit homeward.Visit) (*homeward.Si
 		}
 		reply.Taken = append(reply.Taken, taken...)
 	}
-	watched := make([]homeward.Watch, len(visit.Reports))
-	for i, key := range visit.Reports {
-		watched[i].Key = key
-	}
 	key, err := link.PrivateKey(h.cfg.Key)
 	if err == nil {
-		reply.Decisions, err = h.calls.DecisionsOn(watched)
+		reply.Decisions, err = h.calls.DecisionsOn(visit.Reports)
 	}
 	if err != nil {
 		return nil, err

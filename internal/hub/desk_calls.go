@@ -73,6 +73,9 @@ func (j *deskJournal) AddCalls(e *call.Entry) (uint64, error) {
 			return 0, err
 		}
 	}
+	if j.desk.Trunk != nil {
+		j.keepCalls(e)
+	}
 	n, err := j.Ledger.AddCalls(e)
 	return j.shared + n, err
 }
@@ -87,12 +90,43 @@ func (j *deskJournal) keep(d *call.Decision) error {
 	return j.desk.Outbox.Put(homeward.Item{Decision: d})
 }
 
+// keepCalls puts a hub's new messages in the outbox, since their cloudlets may never reach the other hubs. Repeats are left to those cloudlets, which count them.
+func (j *deskJournal) keepCalls(e *call.Entry) {
+	var items []homeward.Item
+	for _, d := range e.Deliveries {
+		for _, c := range d.Calls {
+			if !c.Flood && c.More == 0 {
+				items = append(items, homeward.Item{Call: call.QuoteOf(d.Producer, c)})
+			}
+		}
+	}
+	if err := j.desk.Outbox.Put(items...); err != nil { // They must be shown all the same.
+		slog.Warn("some calls will reach the other hubs only from their cloudlets", "error", err)
+	}
+}
+
+// adopt takes in the messages that wait in the outbox, and some decisions.
+func (j *deskJournal) adopt(ctx context.Context, decisions []call.Decision) error {
+	var quotes []*call.Quote
+	if !j.hasAdopted.Load() {
+		for _, it := range j.desk.Outbox.Waiting() {
+			if it.Call != nil {
+				quotes = append(quotes, it.Call)
+			}
+		}
+	}
+	if err := j.desk.Calls.Hold(quotes, j.desk.API.Now()); err != nil {
+		return err
+	}
+	return j.desk.Calls.Adopt(ctx, decisions)
+}
+
 // followOutbox has the calls show every decision that the node has made or heard of.
 func (j *deskJournal) followOutbox(ctx context.Context) error {
 	for adopted := 0; ctx.Err() == nil; {
 		decisions, changed := j.desk.Outbox.Decisions()
 		var retry <-chan time.Time
-		if err := j.desk.Calls.Adopt(ctx, decisions[adopted:]); errors.Is(err, calls.ErrBehind) {
+		if err := j.adopt(ctx, decisions[adopted:]); errors.Is(err, calls.ErrBehind) {
 			retry = time.After(time.Second)
 		} else if err != nil {
 			return err

@@ -27,6 +27,7 @@ const (
 
 // withFront adds the addresses under which the hub shows what it can tell by itself.
 func (h *hub) withFront(options api.Options, committed http.Handler) http.Handler {
+	committed = h.onceHome(committed)
 	h.front.Opens = func(r *http.Request) bool {
 		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 		_, known := options.Tokens.Identify(token)
@@ -44,6 +45,22 @@ func (h *hub) withFront(options api.Options, committed http.Handler) http.Handle
 		} else {
 			committed.ServeHTTP(w, r)
 		}
+	})
+}
+
+// onceHome holds back decisions on calls until the ledger has all that the hub took and decided by itself. Until then
+// a version that was read under /v1/local could equal that of a row with other words in it.
+func (h *hub) onceHome(committed http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		decidesOnCalls := r.Method == http.MethodPost && strings.HasPrefix(r.URL.Path, "/v1/calls")
+		for began := time.Now(); decidesOnCalls && h.node != nil && len(h.outbox.Waiting()) > 0; {
+			if time.Since(began) > outOfTouchAfter || !sleep.For(r.Context(), touchCheck) {
+				w.Header().Set("Retry-After", "1")
+				refuse(w, http.StatusServiceUnavailable, "this hub has yet to pass on what it did while it was cut off; try again in a moment")
+				return
+			}
+		}
+		committed.ServeHTTP(w, r)
 	})
 }
 

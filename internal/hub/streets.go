@@ -1,6 +1,8 @@
 package hub
 
 import (
+	"cmp"
+	"iter"
 	"log/slog"
 
 	"crest/internal/base/contain"
@@ -8,10 +10,28 @@ import (
 	"crest/internal/model/call"
 )
 
-// locateCalls places calls by their addresses. No failure of that holds one up.
+// locateCalls places calls by their addresses, each around the cloudlet that its sender reached. No failure of that holds one up.
 func (h *hub) locateCalls(cloudlet string, calls []call.Call) {
-	site := h.ledger.RulesFor(h.ledger.FirstRules().Settings.EpochOf(h.clock.now())).Site(cloudlet)
-	if err := contain.Run(func() error { return streets.Locate(h.cfg.AddressBook, calls, site) }); err != nil {
-		slog.Warn("cannot read the address book, so calls keep the positions that they came with", "file", h.cfg.AddressBook, "error", err)
+	known := h.ledger.RulesFor(h.ledger.FirstRules().Settings.EpochOf(h.clock.now()))
+	for home, theirs := range byHome(cloudlet, calls) {
+		if err := contain.Run(func() error { return streets.Locate(h.cfg.AddressBook, theirs, known.Site(home)) }); err != nil {
+			slog.Warn("cannot read the address book, so calls keep the positions that they came with", "file", h.cfg.AddressBook, "error", err)
+		}
+	}
+}
+
+// byHome goes through the runs of a cloudlet's calls that were written at one cloudlet.
+func byHome(cloudlet string, calls []call.Call) iter.Seq2[string, []call.Call] {
+	homeOf := func(i int) string { return cmp.Or(calls[i].Origin.Producer, cloudlet) }
+	return func(yield func(string, []call.Call) bool) {
+		for from, to := 0, 1; to <= len(calls); to++ {
+			if to < len(calls) && homeOf(to) == homeOf(from) {
+				continue
+			}
+			if !yield(homeOf(from), calls[from:to]) {
+				return
+			}
+			from = to
+		}
 	}
 }

@@ -187,7 +187,7 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed), lastClaimed: time.UnixMicro(kept.lastClaimed)}
 		known.late = !visits && got.Received.Sub(time.UnixMicro(kept.last)) >= call.FollowFor
 		var err error
-		if got.Over != nil && doubt == nil {
+		if got.Over != nil && doubt == nil && !a.history.leavesDoubt(got, time.UnixMicro(kept.firstAt)) {
 			known.pleas, err = a.readPleas(r, kept.pleas, got.Received)
 		}
 		if err == nil && got.Over.Retracts() {

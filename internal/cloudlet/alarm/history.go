@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 )
@@ -28,6 +29,8 @@ type writer struct {
 	last, noted uint64
 	// unreadAt is the Unix second of its last text that may hide a plea, or 0.
 	unreadAt int64
+	// troubledAt is the latest Unix second that any of its texts by SMS gives, other than good news.
+	troubledAt int64
 }
 
 // scanPastDamage is Scan, but passes the seq of each damaged report to skip, and goes on.
@@ -116,6 +119,9 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 	}
 	w := a.history.writers[sender]
 	note := func(message *reading) {
+		if message.Over == nil && sms.Brought(&message.Report) && message.Report.Time != "" {
+			w.troubledAt = max(w.troubledAt, message.claimed().Unix())
+		}
 		if message.Danger {
 			a.callers.note(message)
 		} else if r.mayHideAPlea(message) {
@@ -144,4 +150,11 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 func (h *history) followsUnread(got *reading) bool {
 	at := h.writers[call.SenderKey(got.Report.Reporter)].unreadAt
 	return at != 0 && got.Received.Sub(time.Unix(at, 0)) < call.FollowFor
+}
+
+// leavesDoubt reports whether good news cannot end all that a caller has said: some of that could not be read, or may have been texted later.
+// It must follow recallSender.
+func (h *history) leavesDoubt(got *reading, firstCall time.Time) bool {
+	w := h.writers[call.SenderKey(got.Report.Reporter)]
+	return w.unreadAt >= firstCall.Add(-call.LeadIn).Unix() || got.Report.Time != "" && w.troubledAt >= got.claimed().Unix()
 }

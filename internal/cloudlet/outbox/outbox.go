@@ -1,68 +1,71 @@
 // Package outbox keeps what a node has decided by itself until the hubs have it, and the decisions that it has heard of.
-//
-// Its file has a line of JSON for each record, and only grows. A record is synced before it is
-// confirmed, so a line that is torn was never confirmed, and is passed over.
 package outbox
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
-	"io/fs"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
-	"crest/internal/base/durable"
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
 )
 
-// File is the outbox's name in a node's folder.
-const File = "decisions.jsonl"
-
-// record has one of its fields set.
+// record is a line of the files. Beside N, it has one of its fields set.
 type record struct {
+	// N counts the records from 1, so that a lost one shows. Those of earlier releases have none.
+	N uint64 `json:"n,omitempty"`
 	// Put is news for the hubs, and Heard a decision that has come from them.
 	Put   *homeward.Item `json:"put,omitempty"`
 	Heard *call.Decision `json:"heard,omitempty"`
 	// Home has the keys of items that the hubs have taken.
 	Home []uint64 `json:"home,omitempty"`
+	// Restored is that of a homeward.Question. The hubs may have lost any decision from before it.
+	Restored uint64 `json:"restored,omitempty"`
+	// Lost is when some earlier record was found to be missing.
+	Lost time.Time `json:"lost,omitzero"`
+	// Watch follows the decisions that it counts.
+	Watch *homeward.Watch `json:"watch,omitempty"`
 }
 
 // Box is safe for concurrent use.
 type Box struct {
-	path string
-
-	mu        sync.Mutex
-	known     map[uint64]bool
-	waiting   []homeward.Item
+	mu      sync.Mutex
+	files   *files
+	known   map[uint64]bool
+	waiting []homeward.Item
+	// again has the decisions that go home once more, since the hubs were restored at restored.
+	again     []homeward.Item
+	restored  uint64
 	decisions []call.Decision
 	events    []homeward.Event
-	watched   []homeward.Watch
-	changed   chan struct{}
+	// heard goes by cloudlet, and watched has those to ask about next.
+	heard   map[string]homeward.Watch
+	watched []string
+	changed chan struct{}
 	// inquiries holds the cloudlet that each channel awaits the fate of.
 	inquiries map[chan bool]string
+	pace      pace
+	// lostAt is set only by Open.
+	lostAt time.Time
 }
 
-// Open reads the outbox in a node's folder. It makes no file until there is something to keep.
+// Open reads the outbox in a node's folder. It writes nothing until there is something to keep.
 func Open(dir string) (*Box, error) {
-	b := &Box{path: filepath.Join(dir, File), known: map[uint64]bool{}, changed: make(chan struct{}), inquiries: map[chan bool]string{}}
-	data, err := os.ReadFile(b.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading the decisions that were made here: %w", err)
+	files, records, err := openFiles(dir)
+	if err != nil {
+		return nil, err
 	}
-	for line := range bytes.Lines(data) {
-		var r record
-		if json.Unmarshal(line, &r) == nil {
-			b.absorb(r)
-		}
+	b := &Box{files: files, known: map[uint64]bool{}, heard: map[string]homeward.Watch{}, changed: make(chan struct{}), inquiries: map[chan bool]string{}}
+	for _, r := range records {
+		b.absorb(r)
 	}
 	return b, nil
+}
+
+// HasLost reports whether a record was lately found damaged in both files.
+func (b *Box) HasLost() bool {
+	const toldFor = 7 * 24 * time.Hour
+	return time.Since(b.lostAt) < toldFor
 }
 
 func (b *Box) absorb(r record) {
@@ -72,10 +75,34 @@ func (b *Box) absorb(r record) {
 			b.events = append(b.events, *it.Event)
 		}
 	}
-	if r.Heard != nil {
+	switch {
+	case r.Heard != nil:
 		b.known[r.Heard.Key], b.decisions = true, append(b.decisions, *r.Heard)
+	case r.Watch != nil:
+		b.heard[r.Watch.Cloudlet] = *r.Watch
+	case !r.Lost.IsZero():
+		b.lostAt = r.Lost
+		clear(b.heard)
+	case r.Home != nil:
+		isHome := func(it homeward.Item) bool { return slices.Contains(r.Home, it.Key()) }
+		b.waiting, b.again = slices.DeleteFunc(b.waiting, isHome), slices.DeleteFunc(b.again, isHome)
+	case r.Restored != 0:
+		b.restored, b.again = r.Restored, wholeDecisions(b.decisions)
 	}
-	b.waiting = slices.DeleteFunc(b.waiting, func(it homeward.Item) bool { return slices.Contains(r.Home, it.Key()) })
+}
+
+// wholeDecisions joins the parts in which decisions were heard, and puts the newest first.
+func wholeDecisions(parts []call.Decision) (items []homeward.Item) {
+	byKey := map[uint64]*call.Decision{}
+	for _, d := range parts {
+		if whole := byKey[d.Key]; whole != nil {
+			whole.Covers = slices.Concat(whole.Covers, d.Covers)
+		} else {
+			byKey[d.Key], items = &d, append(items, homeward.Item{Decision: &d})
+		}
+	}
+	slices.Reverse(items)
+	return items
 }
 
 // write makes some records durable, and then visible. The caller holds b.mu.
@@ -83,18 +110,7 @@ func (b *Box) write(records []record) error {
 	if len(records) == 0 {
 		return nil
 	}
-	text := bytes.NewBufferString("\n") // It ends a torn line.
-	for _, r := range records {
-		if err := json.NewEncoder(text).Encode(r); err != nil {
-			return err
-		}
-	}
-	file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(text.Bytes())
-	if err = errors.Join(err, file.Sync(), file.Close(), durable.Sync(filepath.Dir(b.path))); err != nil {
+	if err := b.files.append(records); err != nil {
 		return err
 	}
 	for _, r := range records {
@@ -122,19 +138,28 @@ func (b *Box) Put(items ...homeward.Item) error {
 	return b.write(records)
 }
 
+// NoteTexted tells the hubs that a gateway has taken an answer.
+func (b *Box) NoteTexted(answer uint64) error { return b.Put(homeward.Item{Texted: answer}) }
+
 // Hear takes the hubs' word: which items they have, and what has been decided elsewhere.
 func (b *Box) Hear(q homeward.Question) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.tellFates(q.Fates)
 	var records []record
-	if slices.ContainsFunc(b.waiting, func(it homeward.Item) bool { return slices.Contains(q.Taken, it.Key()) }) {
+	if q.Restored > b.restored {
+		records = append(records, record{Restored: q.Restored})
+	}
+	if slices.ContainsFunc(slices.Concat(b.waiting, b.again), func(it homeward.Item) bool { return slices.Contains(q.Taken, it.Key()) }) {
 		records = append(records, record{Home: q.Taken})
 	}
 	for _, d := range q.Decisions {
 		if !b.known[d.Key] || !slices.ContainsFunc(b.decisions, func(kept call.Decision) bool { return coversAll(kept, d) }) {
 			records = append(records, record{Heard: &d})
 		}
+	}
+	for _, w := range q.Heard {
+		records = append(records, record{Watch: &w})
 	}
 	return b.write(records)
 }
@@ -174,47 +199,10 @@ func (b *Box) Events() []homeward.Event {
 	return slices.Clip(b.events)
 }
 
-// Watch has the hubs asked once what they have decided on some messages.
-func (b *Box) Watch(messages []homeward.Watch) {
+// Watch has the hubs asked once what they have decided on the calls of some cloudlets.
+func (b *Box) Watch(cloudlets []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.watched = messages
+	b.watched = cloudlets
 	b.announce()
-}
-
-// Answer returns a dispatch.Handler whose answers have about so many bytes.
-func (b *Box) Answer(bytes int) func(context.Context, []byte) ([]byte, error) {
-	return func(ctx context.Context, question []byte) ([]byte, error) {
-		q, err := homeward.DecodeQuestion(question)
-		if err == nil {
-			err = b.Hear(q)
-		}
-		for err == nil {
-			answer, changed := b.news(bytes)
-			if len(answer.Items)+len(answer.Watched)+len(answer.About) > 0 {
-				return answer.Encode(), nil
-			}
-			select {
-			case <-changed:
-			case <-ctx.Done():
-				err = ctx.Err()
-			}
-		}
-		return nil, err
-	}
-}
-
-// news puts decisions before all else.
-func (b *Box) news(bytes int) (a homeward.Answer, changed <-chan struct{}) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	a.Items = slices.DeleteFunc(slices.Clone(b.waiting), func(it homeward.Item) bool { return it.Event != nil })
-	if len(a.Items) == 0 {
-		a.Items = slices.Clone(b.waiting)
-	}
-	if a.Items = homeward.Fitting(a.Items, bytes); len(a.Items) == 0 {
-		a.Watched, b.watched = b.watched, nil
-	}
-	a.About = slices.Collect(maps.Values(b.inquiries))
-	return a, b.changed
 }

@@ -42,7 +42,7 @@ func TestEveryDecisionComesHomeAndNoneIsForgotten(t *testing.T) {
 		ended, cancel := context.WithCancel(context.Background())
 		cancel()
 		exchange := func() (more bool) {
-			data, err := box.Answer(300)(ended, next.Encode())
+			data, err := box.Answer(1200, 0)(ended, next.Encode())
 			if next.Taken = nil; errors.Is(err, context.Canceled) {
 				return false
 			}

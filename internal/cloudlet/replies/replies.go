@@ -52,14 +52,14 @@ type Box struct {
 	size      int64
 	unwritten wire.Writer
 
-	mu         sync.Mutex
-	held       call.Held
-	notice     *call.Notice
-	left, seen originSet
-	answers    []Answer
-	byOrigin   map[report.OriginID][]int
-	byKey      map[uint64]bool
-	changed    chan struct{}
+	mu            sync.Mutex
+	held          call.Held
+	notice        *call.Notice
+	left, seen    originSet
+	answers       []Answer
+	byOrigin      map[report.OriginID][]int
+	byKey, texted map[uint64]bool
+	changed       chan struct{}
 }
 
 // originSet has a word for each 64 counters of a boot.
@@ -85,7 +85,7 @@ func (s originSet) add(ids []report.OriginID) {
 func Open(dir string) *Box {
 	b := &Box{
 		path: filepath.Join(dir, fileName), left: originSet{}, seen: originSet{},
-		byOrigin: map[report.OriginID][]int{}, byKey: map[uint64]bool{}, changed: make(chan struct{}),
+		byOrigin: map[report.OriginID][]int{}, byKey: map[uint64]bool{}, texted: map[uint64]bool{}, changed: make(chan struct{}),
 	}
 	data, err := os.ReadFile(b.path)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -121,8 +121,11 @@ func (b *Box) apply(kind byte, post *call.Post) {
 			b.notice = post.Notice
 		}
 	}
+	for _, answer := range post.Texted {
+		b.texted[answer] = true
+	}
 	for _, reply := range post.Replies {
-		if kind != fromGuest {
+		if hubsHaveTheCall := kind != fromGuest && reply.Text == ""; hubsHaveTheCall { // An answer may have come home ahead of its call.
 			b.left.add(reply.To)
 		}
 		if kind != leftStation {
@@ -225,6 +228,13 @@ func (b *Box) AnswersAfter(n uint64) (answers []Answer, next uint64, changed <-c
 	defer b.mu.Unlock()
 	next = uint64(len(b.answers))
 	return slices.Clone(b.answers[min(n, next):]), next, b.changed
+}
+
+// WasTexted reports whether the hubs knew a gateway to have taken an answer when they sent it.
+func (b *Box) WasTexted(answer uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.texted[answer]
 }
 
 // Notice returns the one that stands at a time, or nil.

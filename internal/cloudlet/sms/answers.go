@@ -1,6 +1,7 @@
 package sms
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,74 +11,141 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"crest/internal/base/durable"
-	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 )
 
 const (
-	// sentFile lists the answers that a gateway has taken. If it is lost they are sent again, which is safer than not at all.
+	// sentFile has a line for each answer that is done with. If it is lost, the hubs know which were texted.
 	sentFile     = "sms-sent"
 	firstRetry   = time.Second
 	slowestRetry = time.Minute
 	sendPatience = 15 * time.Second
+	// An answer that a gateway has refused for giveUpAfter is stale.
+	giveUpAfter = 24 * time.Hour
+	// overtakenNote begins an answer that comes after a newer one has been texted.
+	overtakenNote = "Earlier message / Mensaje anterior: "
 )
 
-// Run texts each answer to a sender of SMS, until ctx ends. One that fails is tried again for as long as the cloudlet keeps it, and keeps no other back.
-func (d *Desk) Run(ctx context.Context) {
+// errRefused means that the gateway works, and will not take this text.
+var errRefused = errors.New("the gateway refuses it")
+
+// texter is what Run keeps.
+type texter struct {
+	*Desk
+	// done has the keys in sentFile, and failing when each other answer first failed.
+	done    map[uint64]bool
+	failing map[uint64]time.Time
+	// phones has the number of each answer whose report was found, or "" for one that is for no phone.
+	phones map[uint64]string
+}
+
+func (d *Desk) newTexter() *texter {
+	t := &texter{d, map[uint64]bool{}, map[uint64]time.Time{}, map[uint64]string{}}
 	kept, _ := os.ReadFile(filepath.Join(d.log.Dir(), sentFile))
-	d.sent = strings.Fields(string(kept))
-	done := map[uint64]bool{}
+	for line := range strings.FieldsSeq(string(kept)) {
+		name, _, _ := strings.Cut(line, ":")
+		key, _ := strconv.ParseUint(name, 16, 64) // No answer has the key 0.
+		t.done[key] = true
+	}
+	return t
+}
+
+// Run texts each answer to a sender of SMS, until ctx ends.
+func (d *Desk) Run(ctx context.Context) {
+	t := d.newTexter()
 	for wait := firstRetry; ctx.Err() == nil; {
 		answers, _, changed := d.answers(0)
 		var retry <-chan time.Time
-		for _, answer := range answers {
-			if done[answer.Key] {
-				continue
-			}
-			err := d.text(ctx, answer)
-			if done[answer.Key] = err == nil; err != nil {
-				slog.Warn("an answer could not be texted yet", "error", err)
-				retry = time.After(wait)
-			}
-		}
-		if wait = min(2*wait, slowestRetry); retry == nil {
+		if t.textAll(ctx, answers, time.Now()) {
 			wait = firstRetry
+		} else {
+			retry, wait = time.After(wait), min(2*wait, slowestRetry)
 		}
 		select {
 		case <-changed:
+			wait = firstRetry
 		case <-retry:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// text sends an answer to each phone that it is for, and that has not had it.
-func (d *Desk) text(ctx context.Context, answer call.Reply) error {
-	for _, origin := range answer.To {
-		saved, err := d.log.FindOrigin(origin)
-		if errors.Is(err, store.ErrNotFound) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		told := saved.Report
-		delivery := fmt.Sprintf("%x:%s", answer.Key, d.reporterOf(told.Contact))
-		if cameBySMS := Brought(&told) && phoneNumber.MatchString(told.Contact); !cameBySMS || slices.Contains(d.sent, delivery) {
-			continue
-		}
-		if err := d.send(ctx, told.Contact, answer.Text); err != nil {
-			return err
-		}
-		d.sent = append(d.sent, delivery)
-		if err := durable.WriteFile(filepath.Join(d.log.Dir(), sentFile), []byte(strings.Join(d.sent, "\n"))); err != nil {
-			slog.Warn("an answer may be texted again after a restart", "error", err)
+// textAll reports whether no answer is left. Each phone gets its answers in order: one that fails holds back
+// the newer ones, unless the gateway refuses that very text. It is then given up once a newer one has gone.
+func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Time) (finished bool) {
+	slices.SortStableFunc(answers, func(a, b call.Reply) int { return a.At.Compare(b.At) })
+	newestDone, held, refused := map[string]time.Time{}, map[string]bool{}, map[string][]uint64{}
+	for _, answer := range answers {
+		if t.findPhone(answer); t.isDone(answer) {
+			newestDone[t.phones[answer.Key]] = answer.At
 		}
 	}
-	return nil
+	for _, answer := range answers {
+		phone := t.phones[answer.Key]
+		if phone == "" || held[phone] || t.isDone(answer) {
+			continue
+		}
+		if since, fails := t.failing[answer.Key]; fails && now.Sub(since) >= giveUpAfter {
+			t.giveUp(answer.Key)
+			continue
+		}
+		if answer.At.Before(newestDone[phone]) {
+			answer.Text = overtakenNote + answer.Text
+		}
+		if err := t.send(ctx, phone, answer.Text); err != nil {
+			slog.Warn("an answer could not be texted yet", "error", err)
+			t.failing[answer.Key] = cmp.Or(t.failing[answer.Key], now)
+			held[phone], refused[phone] = !errors.Is(err, errRefused), append(refused[phone], answer.Key)
+			continue
+		}
+		if err := errors.Join(t.finish(answer.Key), t.NoteTexted(answer.Key)); err != nil {
+			slog.Warn("an answer may be texted again after a restart", "error", err)
+		}
+		t.giveUp(refused[phone]...)
+		delete(refused, phone)
+	}
+	return !slices.ContainsFunc(answers, func(answer call.Reply) bool {
+		phone, found := t.phones[answer.Key]
+		return !t.isDone(answer) && (phone != "" || !found)
+	})
+}
+
+func (t *texter) isDone(answer call.Reply) bool { return t.done[answer.Key] || t.WasTexted(answer.Key) }
+
+// findPhone finds nothing while the answer's reports are held, or on their way back from a mirror.
+func (t *texter) findPhone(answer call.Reply) {
+	if _, found := t.phones[answer.Key]; found {
+		return
+	}
+	for _, origin := range answer.To {
+		if saved, err := t.log.FindOrigin(origin); err == nil {
+			if t.phones[answer.Key] = ""; Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
+				t.phones[answer.Key] = saved.Report.Contact
+				return
+			}
+		}
+	}
+}
+
+func (t *texter) giveUp(answers ...uint64) {
+	for _, answer := range answers {
+		slog.Error("an answer was never texted, and is stale now", "answer", answer, "error", t.finish(answer))
+	}
+}
+
+func (t *texter) finish(answer uint64) error {
+	t.done[answer] = true
+	file, err := os.OpenFile(filepath.Join(t.log.Dir(), sentFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(file, "\n%x", answer)
+	return errors.Join(err, file.Sync(), file.Close(), durable.Sync(t.log.Dir()))
 }
 
 func (d *Desk) send(ctx context.Context, to, text string) error {
@@ -93,7 +161,10 @@ func (d *Desk) send(ctx context.Context, to, text string) error {
 	} else if err != nil {
 		return err
 	}
-	if response.Body.Close(); response.StatusCode >= http.StatusMultipleChoices {
+	switch response.Body.Close(); {
+	case response.StatusCode == http.StatusBadRequest:
+		return errRefused
+	case response.StatusCode >= http.StatusMultipleChoices:
 		return fmt.Errorf("the gateway says %s", response.Status)
 	}
 	return nil

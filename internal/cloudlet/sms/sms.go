@@ -70,13 +70,15 @@ var errForged = errors.New(`the signature or the password is wrong; check "secre
 
 // Desk is one cloudlet's end of a gateway.
 type Desk struct {
+	// WasTexted and NoteTexted must be set before Run. They ask and tell the hubs that a gateway has taken an answer, by its key.
+	WasTexted  func(answer uint64) bool
+	NoteTexted func(answer uint64) error
+
 	gateway
 	secret  string
 	log     Log
 	answers Answers
 	backlog backlog
-	// sent is what sentFile holds. Only Run uses it.
-	sent []string
 	// replied has the last message of each sender that was replied to.
 	replied *lru.Cache[string, lastReply]
 }

@@ -1,16 +1,13 @@
 package calls
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"crest/internal/model/call"
-	"crest/internal/model/homeward"
 	"crest/internal/model/scene"
 )
 
@@ -58,65 +55,29 @@ func (x index) hasNoted(e *call.Effect) bool {
 	return true
 }
 
-// Watched returns the messages of the rows that come first on the board, up to so many. It leaves out a row that does not fit.
-func (r *Register) Watched(most int) (watched []homeward.Watch, _ error) {
-	q := &Query{States: lineStates}
-	err := r.view(func(x index) error {
-		watched = nil
-		passed := 0
-		for at := range x.slots(q, bookmark{moves: math.MaxUint64 - 1}) {
-			found := x.rowAt(at, q)
-			if found == nil || len(watched)+found.Items > most {
-				if passed++; passed > most {
-					break
-				}
-				continue
-			}
-			for it := range x.items(found, false) {
-				watched = append(watched, homeward.Watch{Key: it.Key, Decisions: len(x.storedMessage(it.Key).Marks)})
-			}
-		}
+// Hold commits those of some messages, which a hub took in a minority, that the journal lacks.
+func (r *Register) Hold(quotes []*call.Quote, at time.Time) error {
+	var lacking []*call.Quote
+	if len(quotes) > 0 && r.view(func(x index) error {
+		lacking = slices.DeleteFunc(slices.Clone(quotes), func(q *call.Quote) bool { return x.storedMessage(q.Key).hasCome() })
 		return nil
-	})
-	return watched, err
+	}) != nil {
+		return ErrBehind
+	}
+	for some := range slices.Chunk(lacking, callsPerEntry) {
+		if _, err := r.journal.AddCalls(&call.Entry{At: at.UTC(), Quotes: some}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// DecisionsOn returns the decisions on those of some messages that have more than their watcher knows of, as far as they name them.
-func (r *Register) DecisionsOn(watched []homeward.Watch) (decisions []call.Decision, _ error) {
-	byKey := map[uint64]*call.Decision{}
-	err := r.view(func(x index) error {
-		clear(byKey)
-		for _, w := range watched {
-			marks := x.storedMessage(w.Key).Marks
-			for i := 0; len(marks) > w.Decisions && i < len(marks); i++ {
-				mark := marks[i]
-				if byKey[mark.Key] == nil {
-					byKey[mark.Key] = x.decisionOf(mark)
-				}
-				byKey[mark.Key].Add(call.Cover{State: mark.State, Engaged: mark.Engaged, Incidental: mark.Incidental}, call.Ref{Key: w.Key, As: mark.As})
-			}
-		}
-		return nil
-	})
-	for d := range maps.Values(byKey) {
-		decisions = append(decisions, *d)
+// NoteTexted commits that a gateway has taken some answers, so that no cloudlet texts them again.
+func (r *Register) NoteTexted(answers []uint64, at time.Time) (err error) {
+	if len(answers) > 0 {
+		_, err = r.journal.AddCalls(&call.Entry{At: at.UTC(), Texted: answers})
 	}
-	// The newest come first, in case only some can travel.
-	slices.SortFunc(decisions, func(a, b call.Decision) int { return cmp.Compare(b.Order, a.Order) })
-	return decisions, err
-}
-
-// decisionOf returns the decision that has left a mark, but for what it covers.
-func (x index) decisionOf(mark scene.Mark) *call.Decision {
-	a := x.storedDecision(mark.Key)
-	var answer *call.Answer
-	if a.Answer != "" {
-		answer = &call.Answer{Text: a.Answer} // the node that took it delivers it
-	}
-	return &call.Decision{
-		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer,
-		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
-	}
+	return err
 }
 
 // Idle reports whether all that has come is committed.

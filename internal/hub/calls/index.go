@@ -40,6 +40,8 @@ const (
 
 	repliesTable = 'a' // hash of a cloudlet, list, post: a reply to some of its messages
 	noticesTable = 'N' // a cloudlet's ID: its notice
+	textedTable  = 'T' // an answer's key: nothing, once a gateway has taken it
+	toldTable    = 'f' // hash of a cloudlet, n: the nth decision on one of its messages
 	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice
 
 	attemptsTable = 'k' // a decision's key: the entry that first had it

@@ -20,6 +20,9 @@ type message struct {
 	Threads []uint64
 	// Bears has the IDs that were given to rows for it.
 	Bears []borneID
+	// Carriers are the cloudlets other than its home that have delivered it. Told stands for each pair of a holder and a decision that is listed.
+	Carriers []string
+	Told     []uint64
 	// Awaited means that it is stored, and has not come.
 	Awaited bool
 	// storedRow is the encoded row whose number is its key, if any. A row that no call begins has a message that never comes.
@@ -340,6 +343,8 @@ func (m *message) code(c coder) {
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
 	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted, &m.Legacy)
 	list(c, &m.Threads, codeHash)
+	list(c, &m.Told, codeHash)
+	list(c, &m.Carriers, func(c coder, id *string) { texts(c, id) })
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After)
 		numbers(c, &mark.As)

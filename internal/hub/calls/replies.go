@@ -62,25 +62,11 @@ func holdersOf(m *scene.Message) []string {
 	return slices.Compact([]string{m.Home(), m.Producer})
 }
 
-// reply lists what a decision means to citizens. It goes before the decision's marks are noted.
+// reply lists a decision's answer.
 func (s *sorter) reply(d *call.Decision) {
 	if d.Answer != nil {
 		for _, cloudlet := range slices.Sorted(maps.Keys(d.Answer.To)) {
 			s.listReply(cloudlet, call.Answers, call.Reply{To: d.Answer.To[cloudlet], Text: d.Answer.Text, Key: d.Key, At: d.At})
-		}
-	}
-	seen := map[string][]report.OriginID{}
-	for messageKey := range scene.Marks(&d.Effect) {
-		if m := s.message(messageKey); len(m.Marks) == 0 {
-			for _, cloudlet := range holdersOf(&m.Message) {
-				seen[cloudlet] = append(append(seen[cloudlet], m.Witnesses()...), m.Origin)
-			}
-		}
-	}
-	for _, cloudlet := range slices.Sorted(maps.Keys(seen)) {
-		slices.SortFunc(seen[cloudlet], report.OriginID.Compare)
-		for some := range slices.Chunk(slices.Compact(seen[cloudlet]), mostAddressed) {
-			s.listReply(cloudlet, call.Sightings, call.Reply{To: some, At: d.At})
 		}
 	}
 }
@@ -177,6 +163,9 @@ func (x index) nextPost(cloudlet string, held call.Held, bytes int, now time.Tim
 			at, _, reply := timeOfMark(r.Uint()), r.Uint(), call.ReadReply(r, report.OriginID{})
 			if must(r.End()); now.Sub(at) < repliesKept {
 				p.Replies, size = append(p.Replies, reply), size+len(stored.Value())
+				if reply.Text != "" && x.get(key(textedTable, reply.Key)) != nil {
+					p.Texted = append(p.Texted, reply.Key)
+				}
 			}
 			*last = call.Mark{Seq: lastNumber(stored.Key()), Hash: xxhash.Sum64(stored.Value())}
 		}

@@ -54,6 +54,9 @@ func (s *sorter) take(e *call.Entry) {
 		s.expect(&q.Call)
 		add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true, Legacy: legacy})
 	}
+	for _, answer := range e.Texted {
+		s.put(key(textedTable, answer), []byte{1})
+	}
 	for _, q := range e.Quotes {
 		addQuote(q)
 	}
@@ -129,6 +132,8 @@ func (s *sorter) add(reading *scene.Message) {
 		s.keep(reading)
 	} else if best, differs := m.With(reading); differs {
 		s.keep(best)
+	} else if m.noteCarrier(reading) {
+		s.unsaved[m.Key] = true
 	}
 }
 
@@ -144,6 +149,7 @@ func (s *sorter) keep(reading *scene.Message) {
 		m.Arrival, m.Pin, m.Legacy = s.head.Arrivals, reading.Pin, reading.Legacy
 	}
 	m.Producer, m.Call, m.Quoted = reading.Producer, reading.Call, reading.Quoted
+	m.noteCarrier(reading)
 	for _, sender := range m.Callers() {
 		if s.threadOf(m, sender) == 0 {
 			s.join(s.threadFor(m, sender), sender, m)
@@ -251,6 +257,7 @@ func (s *sorter) settle() []*edit {
 		}
 	}
 	edits := rows.finish()
+	s.tellHolders()
 	for messageKey := range s.unsaved {
 		s.store(key(messagesTable, messageKey), s.message(messageKey).code)
 		s.memo.messages.Remove(messageKey)

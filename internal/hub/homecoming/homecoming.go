@@ -37,6 +37,7 @@ func (h Hall) Meet(ctx context.Context, cloudlet string, asker *dispatch.Asker) 
 }
 
 func (h Hall) ask(ctx context.Context, cloudlet string, asker *dispatch.Asker, q homeward.Question) {
+	q.Restored = h.Calls.Restored()
 	asker.Pose(dispatch.Homeward, q.Encode(), func(data []byte, err error) {
 		var next homeward.Question
 		if err == nil {
@@ -69,8 +70,7 @@ func (h Hall) reply(ctx context.Context, cloudlet string, data []byte) (q homewa
 	}
 	if err == nil && len(a.Watched) > 0 {
 		member, _ := h.Ledger.Member(cloudlet) // Only a member has a link.
-		q.Decisions, err = h.Calls.DecisionsOn(a.Watched)
-		q.Decisions = homeward.Fitting(q.Decisions, int(member.BudgetBytes/budgetShare))
+		q.Decisions, q.Heard, err = h.Calls.Unheard(a.Watched, int(homeward.Packing*member.BudgetBytes/budgetShare))
 	}
 	return q, err
 }
@@ -78,6 +78,8 @@ func (h Hall) reply(ctx context.Context, cloudlet string, data []byte) (q homewa
 // Take commits a node's items, and returns their keys. It logs and drops one that can never be taken, so that it holds up no other.
 func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (taken []uint64, _ error) {
 	var events []homeward.Event
+	var quotes []*call.Quote
+	var texted []uint64
 	for _, it := range items {
 		err := it.Check()
 		switch {
@@ -87,6 +89,10 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 			err = h.Calls.Adopt(ctx, []call.Decision{*it.Decision})
 		case it.Event != nil:
 			events = append(events, *it.Event)
+		case it.Call != nil:
+			quotes = append(quotes, it.Call)
+		case it.Texted != 0:
+			texted = append(texted, it.Texted)
 		default:
 			_, err = h.TakeSigned(ctx, it.Carried)
 		}
@@ -97,19 +103,15 @@ func (h Hall) Take(ctx context.Context, node string, items []homeward.Item) (tak
 		}
 		taken = append(taken, it.Key())
 	}
-	if err := h.Ledger.AddProvisional(events, h.Now()); err != nil {
+	if err := errors.Join(h.Calls.Hold(quotes, h.Now()), h.Calls.NoteTexted(texted, h.Now()), h.Ledger.AddProvisional(events, h.Now())); err != nil {
 		return nil, err
 	}
 	return taken, nil
 }
 
-// TakeSigned is Take for items that have come by hand.
+// TakeSigned is Take for items that have come by hand. Their cloudlet may have got a new key while they were on their way.
 func (h Hall) TakeSigned(ctx context.Context, signed *homeward.Signed[[]homeward.Item]) (taken []uint64, _ error) {
-	var keys []string
-	if member, _ := h.Ledger.Member(signed.Node); !member.Revoked {
-		keys = append(keys, member.PublicKey)
-	}
-	items, err := signed.Open(keys...)
+	items, err := signed.Open(h.Ledger.KeysOf(signed.Node)...)
 	if err != nil {
 		return nil, &ledger.Refusal{Reason: err.Error()}
 	}

@@ -66,6 +66,25 @@ func (l *Ledger) Fleet() []Member { return l.view().fleet() }
 // Member returns one cloudlet of Fleet.
 func (l *Ledger) Member(id string) (Member, bool) { return find(l.Fleet(), id) }
 
+// KeysOf returns the keys that a cloudlet has had since it was last revoked, the newest first.
+func (l *Ledger) KeysOf(id string) (keys []string) {
+	m := l.view()
+	var all []Member
+	for _, founder := range m.founders {
+		all = append(all, Member{Enrolled: founder})
+	}
+	for _, member := range slices.Backward(append(all, m.members...)) {
+		if member.ID != id {
+			continue
+		}
+		if slices.ContainsFunc(m.revocations, func(r Revocation) bool { return r.covers(member) }) {
+			break
+		}
+		keys = append(keys, member.PublicKey)
+	}
+	return slices.Compact(keys)
+}
+
 func find(fleet []Member, id string) (Member, bool) {
 	if i, ok := slices.BinarySearchFunc(fleet, id, func(m Member, id string) int { return cmp.Compare(m.ID, id) }); ok {
 		return fleet[i], true

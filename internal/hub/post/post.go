@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -36,9 +37,8 @@ const (
 	keptOpen     = 10 * time.Minute
 	cutOffCheck  = 500 * time.Millisecond
 	failurePause = 5 * time.Second
-	// watchShare is the part of the link's budget that asking for the hubs' decisions may take.
-	watchShare  = 12
-	mostWatched = 500
+	// mostWatched is how many cloudlets of a mesh are asked about at a time.
+	mostWatched = 16
 )
 
 // ownUplink is the link from a cloudlet to its own desk, which never leaves the machine.
@@ -156,12 +156,20 @@ func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
 		if known, err := p.know(); err == nil && time.Since(began) >= gap && known.outdates(seeded, d) {
 			return
 		}
-		// Asking every gap takes at most the share of an epoch's budget.
-		bytes := p.site.Config.BudgetBytes / watchShare / int64(seeded.rules.Settings.Epoch()/gap)
-		if watched, err := d.Calls.Watched(min(int(bytes/homeward.WatchBytes), mostWatched)); err == nil {
-			p.site.Outbox.Watch(watched)
+		p.site.Outbox.Watch(p.watched())
+	}
+}
+
+// watched returns the cloudlets whose calls the desk may show. In a large mesh they take turns by chance.
+func (p *post) watched() []string {
+	ids := []string{p.site.Config.ID}
+	for _, member := range cmp.Or(p.site.Config.Post, &config.Post{}).Members {
+		if member.ID != ids[0] {
+			ids = append(ids, member.ID)
 		}
 	}
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids[:min(len(ids), mostWatched)]
 }
 
 // fleet returns every cloudlet that has a site, so that a ranking names those that it lacks. Only the mesh's have keys.

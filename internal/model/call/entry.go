@@ -46,6 +46,8 @@ type Entry struct {
 	Deliveries []Delivery `json:"deliveries,omitempty"`
 	// Quotes are messages that a hub took while it was in a minority.
 	Quotes []*Quote `json:"quotes,omitempty"`
+	// Texted has the keys of some answers that a gateway has taken.
+	Texted []uint64 `json:"texted,omitempty"`
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`
 	Decision *Decision      `json:"decision,omitempty"`

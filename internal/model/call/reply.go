@@ -56,6 +56,8 @@ type Post struct {
 	Held
 	Replies []Reply
 	Notice  *Notice
+	// Texted has the Key of each of those answers that some gateway has taken.
+	Texted []uint64
 }
 
 // Write appends a reply. Its origins are steps from last.
@@ -100,6 +102,9 @@ func (p *Post) Encode() []byte {
 			w.Text(p.Notice.Translations[language])
 		}
 	}
+	for _, answer := range p.Texted {
+		w.Fixed64(answer)
+	}
 	return w
 }
 
@@ -124,6 +129,9 @@ func DecodePost(data []byte) (*Post, error) {
 			language := r.Text()
 			p.Notice.Translations[language] = r.Text()
 		}
+	}
+	for r.More() {
+		p.Texted = append(p.Texted, r.Fixed64())
 	}
 	return p, r.End()
 }

@@ -3,23 +3,26 @@
 package homeward
 
 import (
-	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 )
 
-// Item is one piece of news. Exactly one of its pointers is set.
+// Item is one piece of news. Exactly one of its fields is set.
 type Item struct {
 	Decision *call.Decision `json:"decision,omitempty"`
 	Event    *Event         `json:"event,omitempty"`
 	// Carried is another cloudlet's news, which has come by hand.
 	Carried *Signed[[]Item] `json:"carried,omitempty"`
+	// Call is a message that a hub took while it was in a minority.
+	Call *call.Quote `json:"call,omitempty"`
+	// Texted is the Key of an answer that a gateway has taken.
+	Texted uint64 `json:"texted,omitempty"`
 }
 
 // Event is one that a provisional ranking has shown under a provisional ID.
@@ -45,6 +48,10 @@ func (it Item) Key() uint64 {
 		return xxhash.Sum64String(it.Event.ID)
 	case it.Carried != nil:
 		return xxhash.Sum64(it.Carried.Signature)
+	case it.Call != nil:
+		return it.Call.Key
+	case it.Texted != 0:
+		return ^it.Texted
 	}
 	return 0
 }
@@ -62,21 +69,47 @@ func (it Item) Check() error {
 	return nil
 }
 
-// Watch is a call's message that a cloudlet's staff see, and how many decisions they know on it.
+// Watch says which of the decisions on one cloudlet's calls a node has heard. The hubs number those from 1.
 type Watch struct {
-	Key       uint64
-	Decisions int
+	Cloudlet string `json:"of"`
+	// List names that numbering, which a restore or an upgrade may change.
+	List uint32 `json:"list"`
+	// Runs are the first and last numbers of what was heard. They fall, and do not touch.
+	Runs [][2]uint64 `json:"runs"`
 }
 
-// WatchBytes is what a Watch adds to an Answer.
-const WatchBytes = 9
+// Newest returns the highest number up to last that was not heard, or 0.
+func (w *Watch) Newest(last uint64) uint64 {
+	if len(w.Runs) == 0 || w.Runs[0][1] < last {
+		return last
+	}
+	return min(w.Runs[0][0]-1, last)
+}
+
+// Add notes the number that Newest has given.
+func (w *Watch) Add(n uint64) {
+	if len(w.Runs) > 0 && w.Runs[0][1] >= n {
+		w.Runs[0][0] = n
+	} else {
+		w.Runs = slices.Insert(w.Runs, 0, [2]uint64{n, n})
+	}
+	if len(w.Runs) > 1 && w.Runs[1][1]+1 >= n {
+		w.Runs[1][1] = w.Runs[0][1]
+		w.Runs = w.Runs[1:]
+	}
+	const mostRuns = 16 // What is forgotten is only sent again.
+	w.Runs = w.Runs[:min(len(w.Runs), mostRuns)]
+}
 
 // Question confirms the last Answer, and waits for the next.
 type Question struct {
 	// Taken has the Key of each of its items that the hubs now have.
 	Taken []uint64 `json:"taken"`
-	// Decisions are on its watched messages.
+	// Decisions are some that its Watched lacked, and Heard is what becomes of those with them.
 	Decisions []call.Decision `json:"decisions"`
+	Heard     []Watch         `json:"heard,omitempty"`
+	// Restored, unless 0, is the Unix millisecond at which the hubs last went on from an earlier state.
+	Restored uint64 `json:"restored,omitempty"`
 	// Fates answer its About.
 	Fates []Fate `json:"fates,omitempty"`
 }
@@ -93,80 +126,4 @@ type Answer struct {
 	Watched []Watch
 	// About are cloudlets whose Fate it asks for.
 	About []string
-}
-
-// Encode takes three bytes for the question that every new link gets.
-func (q Question) Encode() []byte {
-	var w wire.Writer
-	w.Len(len(q.Taken))
-	for _, key := range q.Taken {
-		w.Fixed64(key)
-	}
-	writeList(&w, q.Decisions)
-	writeList(&w, q.Fates)
-	return w
-}
-
-// DecodeQuestion is the reverse of Encode.
-func DecodeQuestion(data []byte) (q Question, _ error) {
-	in := wire.NewReader(data)
-	for range in.Len() {
-		q.Taken = append(q.Taken, in.Fixed64())
-	}
-	q.Decisions, q.Fates = readList[call.Decision](in), readList[Fate](in)
-	return q, in.End()
-}
-
-// Encode takes about 300 bytes for a decision.
-func (a Answer) Encode() []byte {
-	var w wire.Writer
-	writeList(&w, a.Items)
-	writeList(&w, a.About)
-	w.Len(len(a.Watched))
-	for _, watch := range a.Watched {
-		w.Fixed64(watch.Key)
-		w.Uint(uint64(watch.Decisions))
-	}
-	return w
-}
-
-// DecodeAnswer is the reverse of Encode.
-func DecodeAnswer(data []byte) (a Answer, _ error) {
-	in := wire.NewReader(data)
-	a.Items, a.About = readList[Item](in), readList[string](in)
-	for range in.Len() {
-		a.Watched = append(a.Watched, Watch{in.Fixed64(), int(in.UintUpTo(math.MaxInt32))})
-	}
-	return a, in.End()
-}
-
-// Fitting returns the first of a list that take at most so many bytes, and at least one.
-func Fitting[T any](list []T, bytes int) []T {
-	for i, member := range list {
-		text, _ := json.Marshal(member) // These types always encode.
-		if bytes -= len(text); bytes < 0 && i > 0 {
-			return list[:i]
-		}
-	}
-	return list
-}
-
-func writeList[T any](w *wire.Writer, list []T) {
-	w.Len(len(list))
-	for _, member := range list {
-		text, _ := json.Marshal(member) // These types always encode.
-		w.Bytes(text)
-	}
-}
-
-func readList[T any](in *wire.Reader) (list []T) {
-	for range in.Len() {
-		var member T
-		if json.Unmarshal(in.Bytes(), &member) != nil {
-			in.Fail()
-			break
-		}
-		list = append(list, member)
-	}
-	return list
 }

@@ -13,8 +13,8 @@ import (
 var closing = call.Decision{ID: "C-p1-1", By: "Ana", Effect: call.Effect{Key: 5, Site: "p1", Covers: []call.Cover{{State: call.Closed, Seen: call.Refs{{Key: 7}}}}}}
 
 func FuzzDecode(f *testing.F) {
-	answer := Answer{[]Item{{Decision: &closing}, {Event: &Event{ID: "P-00000001-1"}}}, []Watch{{7, 2}}, []string{"p2"}}
-	question := Question{[]uint64{5}, []call.Decision{closing}, []Fate{{"p2", true}}}
+	answer := Answer{[]Item{{Decision: &closing}, {Event: &Event{ID: "P-00000001-1"}}}, []Watch{{"p1", 7, [][2]uint64{{1, 2}}}}, []string{"p2"}}
+	question := Question{[]uint64{5}, []call.Decision{closing}, answer.Watched, 9, []Fate{{"p2", true}}}
 	a, errA := DecodeAnswer(answer.Encode())
 	q, errQ := DecodeQuestion(question.Encode())
 	if !reflect.DeepEqual(a, answer) || !reflect.DeepEqual(q, question) || errA != nil || errQ != nil {

@@ -15,9 +15,12 @@ import (
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
 	"crest/internal/ops/client"
 	"crest/internal/ops/importer"
 	"crest/internal/photo"
+	"crest/internal/step/feature"
 )
 
 const (
@@ -52,7 +55,11 @@ func (b *Bundle) LoadAt(ctx context.Context, o importer.Options) (c importer.Cou
 // LoadAtHub gives a bundle to the hubs, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
 func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carrier.Tally, back *homeward.Signed[homeward.Question], _ error) {
 	visit := homeward.Visit{Node: b.Node, News: b.news}
+	mayHaveCalled, reader := map[string]bool{}, feature.NewExtractor(rules.Default())
 	err := b.eachLine(func(line *carrier.Line) error {
+		if sender := senderOf(line); !mayHaveCalled[sender] && mayBelongToACall(reader, &line.Report) {
+			mayHaveCalled[sender] = true
+		}
 		visit.Reports = append(visit.Reports, call.KeyOf(line.Origin.ID))
 		return nil
 	})
@@ -71,6 +78,10 @@ func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carri
 		return err
 	}
 	err = b.eachLine(func(line *carrier.Line) error {
+		if line.Lapsed && !mayHaveCalled[senderOf(line)] { // No ranking and no call needs it, and the carrier's link is thin.
+			total.Repeated++
+			return nil
+		}
 		line.Photos = nil
 		text, _ := json.Marshal(line) // It was read from JSON.
 		if lines = append(append(lines, text...), '\n'); len(lines) >= carriedAtOnce {
@@ -82,6 +93,22 @@ func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carri
 		err = flush()
 	}
 	return total, back, err
+}
+
+// senderOf names a line's device, or else the line itself.
+func senderOf(line *carrier.Line) string {
+	if call.SenderKey(line.Reporter) == 0 {
+		return line.Origin.ID.String()
+	}
+	return line.Reporter
+}
+
+// mayBelongToACall is false only for a report that plainly tells of a trouble that is no danger, and gives no address or contact.
+func mayBelongToACall(reader *feature.Extractor, r *report.Report) bool {
+	f := reader.Extract(r, nil)
+	isUnderstood := f.Kinds != 0 && !f.Guessed && f.Stance == feature.Happening && !f.Unread && !reader.MayBeForeign(r.Text)
+	leadsToSomeone := r.Contact != "" || slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return p.Address })
+	return !isUnderstood || r.Danger || f.Danger || leadsToSomeone || r.IsCorrection()
 }
 
 // SendPreviews follows LoadAtHub, so that no call waits for a photo. It sends a preview of each photo to the reports' carrier, and counts them.

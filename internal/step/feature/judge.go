@@ -65,7 +65,8 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	if !v.Foreign {
 		r.chooseKinds(f, &found, &v, own)
 	}
-	if unexplained := f.Kinds == 0 || f.Guessed; unexplained && !f.Danger && r.needsHelp(inText) {
+	unexplained, ofAPeril := f.Kinds == 0 || f.Guessed, f.Kinds&r.sorts.perils != 0 && f.Stance == Happening
+	if (unexplained || ofAPeril) && !f.Danger && r.asksForHelp(inText) {
 		f.Stance, f.Danger, f.Over = Happening, true, nil
 	}
 	if f.Stance == Disputing && f.Over == nil {

@@ -199,6 +199,8 @@ func (t *token) forms() []string {
 type kindSorts struct {
 	// lives are about people.
 	lives, rescue, medical, missing KindSet
+	// perils can kill whoever is there.
+	perils KindSet
 	// needs and services are of things that can be lacked.
 	needs, services KindSet
 	// spreading may come from their scene, and solid are of structures that nothing is in.
@@ -210,7 +212,8 @@ func newKindSorts(b *bridge) kindSorts {
 	of := func(names ...string) KindSet { return b.fromModel(trained.SetOf(names...)) }
 	return kindSorts{
 		lives: of("rescue", "medical", "missing"), rescue: of("rescue"), medical: of("medical"), missing: of("missing"),
-		needs: of("water", "food", "shelter", "supplies", "fuel"), services: of("power", "communications"),
+		perils: of("fire", "gas", "chemical", "explosion", "flood", "tsunami", "landslide", "collapse", "tornado", "crash", "rescue", "medical"),
+		needs:  of("water", "food", "shelter", "supplies", "fuel"), services: of("power", "communications"),
 		spreading: of("flood", "fire", "gas", "chemical", "security", "tree", "debris", "animal", "tornado", "sewage", "crash", "disease"), solid: of("bridge", "levee"),
 		fire: of("fire"), leaks: of("gas", "chemical"), flood: of("flood"), road: of("road"), collapse: of("collapse"),
 	}

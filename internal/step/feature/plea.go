@@ -13,28 +13,50 @@ import (
 var (
 	needWords = strings.Fields("need needs needed needing require requires required necesito necesita necesitamos necesitan ocupo ocupamos")
 	helpWords = strings.Fields("help assistance ayuda auxilio socorro asistencia")
-	// A purposeWord after the help says what it is for, and a waiverWord before it that nobody has asked for any.
-	purposeWords = strings.Fields("with to con para")
+	sendWords = strings.Fields("send manden mande envien envie")
+	// A purposeWord after the help says what it is for. A waiverWord says that nobody has asked for any, if only fillerWords part it from the need.
+	purposeWords = strings.Fields("with con")
 	waiverWords  = strings.Fields("no not t dont doesnt never nobody if who whoever anyone anybody you si quien nadie")
+	fillerWords  = strings.Fields("longer really still urgently do does may might is are in ever se")
+	// A clause of helpWords and cryWords alone is a cry.
+	cryWords = strings.Fields("please pls plz us me someone somebody por favor")
 )
 
-// needsHelp reports whether a clause says that help is needed, and not what for.
-func (r *reading) needsHelp(inText int) bool {
-	among := func(words []string) func(token) bool {
-		return func(t token) bool { return slices.Contains(words, t.spelling().text) }
-	}
+func among(words []string) func(token) bool {
+	return func(t token) bool { return slices.Contains(words, t.spelling().text) }
+}
+
+// asksForHelp reports whether a clause cries for help, or says that some is needed and not what with.
+func (r *reading) asksForHelp(inText int) bool {
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, inText)
 		clause := r.tokens[from:to]
-		need, help := slices.IndexFunc(clause, among(needWords)), slices.IndexFunc(clause, among(helpWords))
-		const furthest = 3 // "need some urgent help"
-		first, last := min(need, help), max(need, help)
-		if first < 0 || last-first > furthest || clause[help].asks {
+		for help, t := range clause {
+			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isCry(clause []token) bool {
+	return !slices.ContainsFunc(clause, func(t token) bool { return !among(helpWords)(t) && !among(cryWords)(t) })
+}
+
+// isNeeded reports whether a clause asks for the help that one of its tokens names.
+func isNeeded(clause []token, help int) bool {
+	const furthest = 3 // "need some urgent help"
+	for need := max(help-furthest, 0); need < min(help+furthest+1, len(clause)); need++ {
+		if !among(needWords)(clause[need]) && (need > help || !among(sendWords)(clause[need])) {
 			continue
 		}
-		next := clause[last+1 : min(last+2, len(clause))]
-		saysWhatFor := slices.ContainsFunc(next, func(t token) bool { return among(purposeWords)(t) || strings.HasSuffix(t.own.text, "ing") })
-		if !saysWhatFor && !slices.ContainsFunc(clause[:last], among(waiverWords)) {
+		first, last := min(need, help), max(need, help)
+		for first > 0 && among(fillerWords)(clause[first-1]) {
+			first--
+		}
+		saysWhatFor := last+1 < len(clause) && among(purposeWords)(clause[last+1])
+		if !saysWhatFor && !slices.ContainsFunc(clause[max(first-1, 0):last], among(waiverWords)) {
 			return true
 		}
 	}

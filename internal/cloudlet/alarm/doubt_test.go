@@ -1,0 +1,46 @@
+package alarm
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+const inGerman = "Meine Mutter liegt unter einem Balken und blutet stark"
+
+func TestGoodNewsEndsNothingUnreadOrTextedLater(t *testing.T) {
+	texted := func(text string, second int) report.Report {
+		return report.Report{Reporter: "sms-1", Relayed: true, Text: text, Time: time.Unix(1.8e9+int64(second), 0).UTC().Format(time.RFC3339)}
+	}
+	const safe, denial = "We are safe now", "No wait, the water is coming back"
+	for _, c := range []struct {
+		said  []report.Report
+		clear bool
+	}{
+		{[]report.Report{says("ana", elmBurns, ""), says("ana", fireIsOut, "")}, true},
+		{[]report.Report{says("ana", elmBurns, ""), says("ana", inGerman, ""), says("ana", fireIsOut, "")}, false},
+		{[]report.Report{texted(atElm, 0), texted(denial, 3), texted(safe, 6)}, true},
+		{[]report.Report{texted(atElm, 0), texted(denial, 6), texted(safe, 3)}, false},
+	} {
+		d := newBoard(newBench(t))
+		if d.save(c.said...); slices.ContainsFunc(d.settle(), isMarked) != c.clear {
+			t.Errorf("%+v leaves %s", c.said, summary(d.rows()))
+		}
+	}
+}
+
+func TestAnAddressBeforeAnUnreadTextReachesItsRow(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(says("ana", "12 Elm Street", ""))
+	d.settle()
+	d.save(says("ana", inGerman, ""))
+	d.settle()
+	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Kind: call.UnreadKind, Limit: 9, History: 9})
+	if got := summary(rows); err != nil || got != "ope|12 Elm Street||2" {
+		t.Error(got, err)
+	}
+}
