@@ -10,14 +10,14 @@ import (
 	"crest/internal/model/report"
 )
 
-const inGerman = "Meine Mutter liegt unter einem Balken und blutet stark"
+const inGerman = "wir sitzen auf dem dach fest und das wasser steigt"
 
 func TestGoodNewsEndsNothingUnreadOrTextedLater(t *testing.T) {
 	texted := func(text string, second int) report.Report {
 		return report.Report{Reporter: "sms-1", Relayed: true, Text: text, Time: time.Unix(1.8e9+int64(second), 0).UTC().Format(time.RFC3339)}
 	}
 	const safe, denial = "We are safe now", "No wait, the water is coming back"
-	for _, c := range []struct {
+	for i, c := range []struct {
 		said  []report.Report
 		clear bool
 	}{
@@ -28,7 +28,7 @@ func TestGoodNewsEndsNothingUnreadOrTextedLater(t *testing.T) {
 	} {
 		d := newBoard(newBench(t))
 		if d.save(c.said...); slices.ContainsFunc(d.settle(), isMarked) != c.clear {
-			t.Errorf("%+v leaves %s", c.said, summary(d.rows()))
+			t.Errorf("case %d leaves %s", i, summary(d.rows()))
 		}
 	}
 }
@@ -39,8 +39,22 @@ func TestAnAddressBeforeAnUnreadTextReachesItsRow(t *testing.T) {
 	d.settle()
 	d.save(says("ana", inGerman, ""))
 	d.settle()
+	if got := d.unreadRows(); got != "ope|12 Elm Street||2" {
+		t.Error(got)
+	}
+}
+
+func (d *board) unreadRows() string {
 	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open}, Kind: call.UnreadKind, Limit: 9, History: 9})
-	if got := summary(rows); err != nil || got != "ope|12 Elm Street||2" {
-		t.Error(got, err)
+	return summary(must(rows, err))
+}
+
+func TestTheWithdrawalOfAnUnreadTextTravels(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(says("ana", inGerman, ""))
+	d.settle()
+	d.save(report.Report{Reporter: "ana", Corrects: 1, Withdraws: true})
+	if d.settle(); d.unreadRows() != "ope|||2 clear" {
+		t.Error(d.unreadRows())
 	}
 }

@@ -29,8 +29,9 @@ type writer struct {
 	last, noted uint64
 	// unreadAt is the Unix second of its last text that may hide a plea, or 0.
 	unreadAt int64
-	// troubledAt is the latest Unix second that any of its texts by SMS gives, other than good news.
-	troubledAt int64
+	// textedAt is the latest Unix second that any of its texts by SMS gives, and texted the seq of one that gives it.
+	textedAt int64
+	texted   uint64
 }
 
 // scanPastDamage is Scan, but passes the seq of each damaged report to skip, and goes on.
@@ -119,8 +120,8 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 	}
 	w := a.history.writers[sender]
 	note := func(message *reading) {
-		if message.Over == nil && sms.Brought(&message.Report) && message.Report.Time != "" {
-			w.troubledAt = max(w.troubledAt, message.claimed().Unix())
+		if sms.Brought(&message.Report) && message.Report.Time != "" && message.claimed().Unix() > w.textedAt {
+			w.textedAt, w.texted = message.claimed().Unix(), message.Seq
 		}
 		if message.Danger {
 			a.callers.note(message)
@@ -156,5 +157,6 @@ func (h *history) followsUnread(got *reading) bool {
 // It must follow recallSender.
 func (h *history) leavesDoubt(got *reading, firstCall time.Time) bool {
 	w := h.writers[call.SenderKey(got.Report.Reporter)]
-	return w.unreadAt >= firstCall.Add(-call.LeadIn).Unix() || got.Report.Time != "" && w.troubledAt >= got.claimed().Unix()
+	wasOvertaken := got.Report.Time != "" && w.texted != got.Seq && w.textedAt >= got.claimed().Unix()
+	return wasOvertaken || w.unreadAt >= firstCall.Add(-call.LeadIn).Unix()
 }

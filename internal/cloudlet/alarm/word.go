@@ -66,6 +66,9 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if w.stray && (a.history.followsUnread(got) && !got.Report.Withdraws || r.mayHideAPlea(got)) {
 		return &word{says: call.FollowUp, corrects: w.corrects, bare: isBare(got) && !r.mayHideAPlea(got), unread: got.Report.Contact == ""}, nil // with a contact it is listed among the calls
 	}
+	if w.stray && got.Report.Withdraws && replaced.last != nil && (r.mayHideAPlea(replaced.last) || a.history.followsUnread(got)) {
+		return &word{says: call.TakenBack, corrects: w.corrects, unread: true}, nil
+	}
 	if w.stray && !replaced.elsewhere {
 		return nil, nil
 	}

@@ -72,7 +72,7 @@ func newHandler(s *store.Store) http.Handler {
 	return New(Options{
 		Producer: "p017", Store: s, Limiter: newcomer.New([]netip.Prefix{gateway}, status.Token(token).Opens),
 		Rules: func() *rules.Rules { return r }, Metrics: prometheus.NewRegistry(),
-		Replies: &Replies{replies.Open(s.Dir()), []byte("a secret"), func(uint64) bool { return false }},
+		Replies: &Replies{Box: replies.Open(s.Dir()), Secret: []byte("a secret"), HasLeft: func(uint64) bool { return false }},
 	})
 }
 

@@ -1,13 +1,9 @@
 package intake
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"crest/internal/base/serve"
@@ -35,31 +31,8 @@ type Replies struct {
 	Secret []byte
 	// HasLeft reports whether the hubs have confirmed a call, by its seq.
 	HasLeft func(seq uint64) bool
-}
 
-// codeOf is a seq and 50 bits, such as 4182-k7xq2-m9f3a. It is empty for a report that is held without a seq.
-func (h *handler) codeOf(seq uint64, origin report.OriginID) string {
-	if seq == 0 || origin.IsZero() || h.Replies == nil {
-		return ""
-	}
-	mac := hmac.New(sha256.New, h.Replies.Secret)
-	mac.Write([]byte(origin.String()))
-	letters := typable.EncodeToString(mac.Sum(nil)[:7])
-	return fmt.Sprintf("%d-%s-%s", seq, letters[:5], letters[5:10])
-}
-
-// savedUnder returns the report whose code someone has typed, or store.ErrNotFound.
-func (h *handler) savedUnder(typed string) (store.Saved, error) {
-	code := strings.Join(strings.FieldsFunc(asTypable(typed), func(c rune) bool { return c == ' ' || c == '-' }), "-")
-	var seq uint64
-	if _, err := fmt.Sscanf(code, "%d-", &seq); err != nil || seq == 0 {
-		return store.Saved{}, store.ErrNotFound
-	}
-	saved, err := h.Store.Confirmed(seq)
-	if err == nil && !hmac.Equal([]byte(code), []byte(h.codeOf(seq, saved.Report.Origin.ID))) {
-		return store.Saved{}, store.ErrNotFound
-	}
-	return saved, err
+	codes codeIndex
 }
 
 // progressOf says how far the newest words of a report's family have come.

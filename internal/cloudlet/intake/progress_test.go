@@ -20,6 +20,7 @@ func (c cloudlet) answer(t *testing.T, seq uint64) {
 	saved, err := c.store.Get(seq)
 	if err == nil {
 		post := call.Post{Replies: []call.Reply{{To: []report.OriginID{saved.Report.Origin.ID}, Text: boat, Key: seq, At: time.Now()}}}
+		post.Replies = append(post.Replies, call.Reply{To: post.Replies[0].To}) // as the hubs add for a call that they have
 		_, err = c.Config.Handler.(*handler).Replies.Take(t.Context(), post.Encode())
 	}
 	if err != nil {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -97,4 +101,64 @@ func TestAHeardDecisionIsKeptAgainOnlyIfItNamesMore(t *testing.T) {
 	if all, _ := box.Decisions(); err != nil || len(all) != 2 || len(box.Waiting()) > 0 {
 		t.Errorf("it has %+v, after %v", all, err)
 	}
+}
+
+func TestDamageLosesNoDecisionOrShows(t *testing.T) {
+	root := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		dir, _ := os.MkdirTemp(root, "")
+		const ofAnEarlierRelease = "\n" + `{"put":{"decision":{"id":"","by":"Ana","key":99}}}` + "\n"
+		failed := os.WriteFile(filepath.Join(dir, File), []byte(ofAnEarlierRelease), 0o600)
+		box, _ := Open(dir)
+		for n := range uint64(3) {
+			failed = errors.Join(failed, box.Put(homeward.Item{Decision: new(decision(n+1, 7))}))
+			want, harmed := box.Waiting(), rapid.SampledFrom([][]string{{File}, {Twin}, {File, Twin}}).Draw(t, "harmed")
+			for _, name := range harmed {
+				data, _ := os.ReadFile(filepath.Join(dir, name))
+				data[rapid.IntRange(0, len(data)-1).Draw(t, "at")] ^= 1 << rapid.IntRange(0, 7).Draw(t, "bit")
+				failed = errors.Join(failed, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+			}
+			if box, _ = Open(dir); box.HasLost() && len(harmed) == 2 {
+				return
+			}
+			if failed != nil || box.HasLost() || len(want) != int(n)+2 || !reflect.DeepEqual(box.Waiting(), want) {
+				t.Fatalf("%d of %d wait, after %v", len(box.Waiting()), len(want), failed)
+			}
+		}
+	})
+}
+
+func TestDecisionsGoHomeWithinTheirShareAndAgainAfterARestore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const budget, epoch, decisions = 12_000, 5 * time.Minute, 300
+		box, err := Open(t.TempDir())
+		dice, items := rand.New(rand.NewPCG(1, 2)), []homeward.Item{}
+		for range decisions {
+			items = append(items, homeward.Item{Decision: new(decision(dice.Uint64(), dice.Uint64()))})
+		}
+		err = errors.Join(err, box.Put(items...))
+		began, spent := time.Now(), 0
+		ctx, cancel := context.WithTimeout(t.Context(), 99*epoch)
+		defer cancel()
+		var next homeward.Question
+		for home := 0; home < 2*decisions && err == nil; {
+			question := next.Encode()
+			data, failure := box.Answer(budget, epoch)(ctx, question)
+			answer, _ := homeward.DecodeAnswer(data)
+			if spent += len(question) + len(data); float64(spent) > budget/budgetShare*(1.5+time.Since(began).Seconds()/epoch.Seconds()) {
+				t.Fatalf("%d bytes in %v", spent, time.Since(began))
+			}
+			next.Taken, err, home = nil, failure, home+len(answer.Items)
+			if home == decisions {
+				next.Restored = 1
+				continue
+			}
+			for _, it := range answer.Items {
+				next.Taken = append(next.Taken, it.Key())
+			}
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

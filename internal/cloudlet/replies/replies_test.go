@@ -89,3 +89,12 @@ func FuzzPost(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyASightingFromTheHubsSaysThatACallHasLeft(t *testing.T) {
+	b := Open(t.TempDir())
+	for i, post := range [][]byte{nthPost(1), (&call.Post{Replies: []call.Reply{{To: []report.OriginID{origin(1)}}}}).Encode()} {
+		if _, err := b.Take(t.Context(), post); err != nil || b.StatusOf(origin(1), nil).Left != (i == 1) {
+			t.Errorf("post %d leaves %+v: %v", i, b.StatusOf(origin(1), nil), err)
+		}
+	}
+}

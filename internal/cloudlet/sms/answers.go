@@ -103,7 +103,7 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 			held[phone], refused[phone] = !errors.Is(err, errRefused), append(refused[phone], answer.Key)
 			continue
 		}
-		if err := errors.Join(t.finish(answer.Key), t.NoteTexted(answer.Key)); err != nil {
+		if err := t.finish(answer.Key); err != nil {
 			slog.Warn("an answer may be texted again after a restart", "error", err)
 		}
 		t.giveUp(refused[phone]...)
@@ -140,6 +140,10 @@ func (t *texter) giveUp(answers ...uint64) {
 
 func (t *texter) finish(answer uint64) error {
 	t.done[answer] = true
+	return errors.Join(t.NoteTexted(answer), t.keep(answer))
+}
+
+func (t *texter) keep(answer uint64) error {
 	file, err := os.OpenFile(filepath.Join(t.log.Dir(), sentFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

@@ -84,14 +84,14 @@ func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) 
 	d.Site = r.Site
 	left, err := r.prepare(ctx, &d, at)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
-		if _, err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
+		if err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
 			left, err = r.prepare(ctx, &d, at)
 		}
 	}
 	if errors.Is(err, errAhead) {
 		return Outcome{}, ErrMissed
 	} else if err == nil {
-		_, err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
+		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: &d})
 	}
 	if err != nil && !errors.Is(err, errRepeated) {
 		return Outcome{}, err
@@ -110,14 +110,14 @@ func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) 
 	return Outcome{v.Changed, left, n}, err
 }
 
-// commit returns an entry's number, once the index has it.
-func (r *Register) commit(ctx context.Context, e *call.Entry) (uint64, error) {
+// commit returns once the index has an entry.
+func (r *Register) commit(ctx context.Context, e *call.Entry) error {
 	e.Warrant = string(access.WarrantOf(ctx))
 	n, err := r.journal.AddCalls(e)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return n, r.catchUpTo(ctx, n, applyPatience)
+	return r.catchUpTo(ctx, n, applyPatience)
 }
 
 // prepare gives a decision its Effect, and counts the rows that it leaves because they have news.

@@ -125,7 +125,7 @@ func (r *Register) Post(ctx context.Context, n call.Notice, by string, at time.T
 		return nil
 	})
 	if err == nil {
-		_, err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: d})
+		err = r.commit(ctx, &call.Entry{At: at.UTC(), Decision: d})
 	}
 	return err
 }

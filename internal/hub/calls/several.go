@@ -20,7 +20,7 @@ type Coverage struct {
 // RuleOnAll makes one decision on each of some rows that is still as its maker saw it. The error is ErrMissed if none is.
 func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.Sight, at time.Time) (c Coverage, err error) {
 	// Its maker may have read another hub, and this one has all of that once it has an entry of its own.
-	if _, err := r.commit(ctx, &call.Entry{At: at.UTC()}); err != nil {
+	if err := r.commit(ctx, &call.Entry{At: at.UTC()}); err != nil {
 		return c, err
 	}
 	d.Also = rows

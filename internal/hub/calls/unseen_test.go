@@ -219,3 +219,15 @@ func TestAConflictAcrossACutLeavesTheCallInSightAndMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplyToALateClosingReopensItsRow(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.says("ana", call.Danger, "we are trapped", "12 elm"))
+	closedAt := noon.Add(4 * time.Hour)
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ops"}, closedAt))
+	reply := d.says("ana", call.FollowUp, "wrong house", "")
+	reply.Late, reply.Received = true, closedAt.Add(time.Minute)
+	if d.deliver(reply); d.read(1).State != call.Open {
+		t.Error("the board is", d.board())
+	}
+}

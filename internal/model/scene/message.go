@@ -166,16 +166,13 @@ func (m *Message) Note(mark Mark) {
 // firmness says which of two decisions stands if the later one's maker did not see the earlier. A call that
 // someone has reopened, or promised help to, is not closed behind their back. A bare acknowledgement undoes no closing.
 func (m Mark) firmness() int {
-	switch {
-	case m.State == call.Open:
-		return 4
-	case m.Engaged:
-		return 3
-	case m.State == call.Closed:
-		return 2
+	if m.Engaged {
+		return 2*firmness[call.Closed] + 1
 	}
-	return oneIf(m.State == call.Acknowledged)
+	return 2 * firmness[m.State]
 }
+
+var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Open: 3}
 
 // Disputed reports whether two decisions on a message were made across a cut, are at odds, and have not both been seen by a later one's maker.
 // They are at odds if they leave different states, or if clash says so of their keys.

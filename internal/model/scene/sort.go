@@ -334,7 +334,10 @@ func (d *draft) longOver(v *version) bool {
 	if len(d.messages) > 0 {
 		last = d.messages[len(d.messages)-1]
 	}
-	return v.Received.Sub(last.Received) > call.FollowFor && d.closedBefore(v)
+	repliesToADecision := !v.Legacy && slices.ContainsFunc(last.Marks, func(m Mark) bool {
+		return m.Order < v.moment.Milli && v.moment.Milli-m.Order <= uint64(call.FollowFor.Milliseconds())
+	})
+	return v.Received.Sub(last.Received) > call.FollowFor && d.closedBefore(v) && !repliesToADecision
 }
 
 // closedBefore reports whether a row was closed when a message was written. A decision that is made later moves no message.

@@ -59,7 +59,7 @@ func TestAForeignPleaInWordsThatEnglishHasTooIsNoticed(t *testing.T) {
 func TestACryBesideAPerilOrInARunOnTextIsAPlea(t *testing.T) {
 	e := feature.NewExtractor(rules.Default())
 	for _, text := range []string{
-		"Send help", "Help! The kitchen is on fire", "Our street is flooded, please help us", "Ayuda, mi casa se quema", "phone not working need help at 4 Oak Road",
+		"Send help", "Help! The kitchen is on fire", "Our street is flooded, please help us", "Ayuda, mi casa se quema", "police not answering need help at 4 Oak Road",
 		"if anybody sees this we need help", "Need help building 9", "I need help to get downstairs", "Necesito ayuda para salir",
 	} {
 		if !e.Extract(&report.Report{Text: text}, nil).Danger {

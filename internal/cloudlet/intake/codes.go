@@ -1,0 +1,102 @@
+package intake
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+	"sync"
+
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+)
+
+func (h *handler) lettersOf(text string) string {
+	mac := hmac.New(sha256.New, h.Replies.Secret)
+	mac.Write([]byte(text))
+	return typable.EncodeToString(mac.Sum(nil)[:7])
+}
+
+// codeOf is a seq and 50 bits, such as 4182-k7xq2-m9f3a. Its middle part depends on the origin alone. It is empty for a report that is held without a seq.
+func (h *handler) codeOf(seq uint64, origin report.OriginID) string {
+	if seq == 0 || origin.IsZero() || h.Replies == nil {
+		return ""
+	}
+	return fmt.Sprintf("%d-%.5s-%.5s", seq, h.lettersOf(origin.String()), h.lettersOf(fmt.Sprint(origin, " at ", seq)))
+}
+
+// earlierCodeOf is the code that earlier releases gave.
+func (h *handler) earlierCodeOf(saved *store.Saved) string {
+	letters := h.lettersOf(saved.Report.Origin.ID.String())
+	return fmt.Sprintf("%d-%s-%s", saved.Seq, letters[:5], letters[5:10])
+}
+
+// savedUnder returns the report whose code someone has typed, or store.ErrNotFound.
+func (h *handler) savedUnder(typed string) (store.Saved, error) {
+	code := strings.Join(strings.FieldsFunc(asTypable(typed), func(c rune) bool { return c == ' ' || c == '-' }), "-")
+	var given uint64
+	if _, err := fmt.Sscanf(code, "%d-", &given); err != nil || given == 0 || h.Replies == nil {
+		return store.Saved{}, store.ErrNotFound
+	}
+	is := func(other string) bool { return hmac.Equal([]byte(code), []byte(other)) }
+	at := func(seq uint64) (store.Saved, error) {
+		saved, err := h.Store.Confirmed(seq)
+		if err == nil && !is(h.codeOf(given, saved.Report.Origin.ID)) && !is(h.earlierCodeOf(&saved)) {
+			return store.Saved{}, store.ErrNotFound
+		}
+		return saved, err
+	}
+	if saved, err := at(given); !errors.Is(err, store.ErrNotFound) {
+		return saved, err
+	}
+	moved, err := h.seqsLike(code)
+	for _, seq := range moved {
+		if saved, err := at(seq); !errors.Is(err, store.ErrNotFound) {
+			return saved, err
+		}
+	}
+	return store.Saved{}, cmp.Or(err, store.ErrNotFound)
+}
+
+// codeIndex finds a report that has got another seq than its code says, by an import or a mirror's merge.
+// It is built at the first such code, and takes four bytes for each report.
+type codeIndex struct {
+	mu sync.Mutex
+	// prints has one for each seq from 1 on, until rewritten is closed.
+	prints    []uint32
+	rewritten <-chan struct{}
+}
+
+// printOf stands for the part of a code that its origin gives.
+func printOf(code string) uint32 {
+	_, letters, _ := strings.Cut(code, "-")
+	letters, _, _ = strings.Cut(letters, "-")
+	return crc32.ChecksumIEEE([]byte(letters))
+}
+
+// seqsLike returns the reports that a code may have been given for.
+func (h *handler) seqsLike(code string) (seqs []uint64, _ error) {
+	x := &h.Replies.codes
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if _, rewritten := h.Store.Mode(); rewritten != x.rewritten {
+		x.prints, x.rewritten = nil, rewritten
+	}
+	for head := h.Store.Head(); uint64(len(x.prints)) < head; {
+		saved, err := h.Store.Get(uint64(len(x.prints)) + 1)
+		if err != nil && !errors.Is(err, store.ErrNotFound) && !errors.Is(err, store.ErrCorrupt) {
+			return nil, err
+		}
+		x.prints = append(x.prints, printOf(h.codeOf(saved.Seq, saved.Report.Origin.ID)))
+	}
+	sought := printOf(code)
+	for i, known := range x.prints {
+		if known == sought {
+			seqs = append(seqs, uint64(i)+1)
+		}
+	}
+	return seqs, nil
+}
