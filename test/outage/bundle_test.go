@@ -22,3 +22,20 @@ func TestAHubPassesOnABundlesPleaThatHasLeftTheWindow(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+func TestAHubLeavesOutABundlesLapsedReportsOfNoCaller(t *testing.T) {
+	r := start(t, plan{window: "2"})
+	r.settled()
+	for n, text := range []string{attic, "The power is out", "The power is out"} {
+		r.call(household(n/2, text))
+	}
+	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+5 })
+	cut(r, far)
+	bundle := filepath.Join(t.TempDir(), "p2.zip")
+	r.crest("bundle", "take", bundle, "p2")
+	out, err := exec.Command(program, "bundle", "load", bundle, "--hub", r.layout.Hubs[r.hub].URL, "--token", r.layout.Token).CombinedOutput()
+	if err != nil || !strings.Contains(string(out), "Of its reports, 2 are now saved") {
+		t.Errorf("%v: %s", err, out)
+	}
+}

@@ -27,12 +27,13 @@ func among(words []string) func(token) bool {
 }
 
 // asksForHelp reports whether a clause cries for help, or says that some is needed and not what with.
-func (r *reading) asksForHelp(inText int) bool {
+// Bystanders say "send help" too, so that counts only where no trouble explains it.
+func (r *reading) asksForHelp(inText int, unexplained bool) bool {
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, inText)
 		clause := r.tokens[from:to]
 		for help, t := range clause {
-			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help)) {
+			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help, unexplained)) {
 				return true
 			}
 		}
@@ -45,10 +46,10 @@ func isCry(clause []token) bool {
 }
 
 // isNeeded reports whether a clause asks for the help that one of its tokens names.
-func isNeeded(clause []token, help int) bool {
+func isNeeded(clause []token, help int, orSent bool) bool {
 	const furthest = 3 // "need some urgent help"
 	for need := max(help-furthest, 0); need < min(help+furthest+1, len(clause)); need++ {
-		if !among(needWords)(clause[need]) && (need > help || !among(sendWords)(clause[need])) {
+		if sendsFor := orSent && need < help && among(sendWords)(clause[need]); !sendsFor && !among(needWords)(clause[need]) {
 			continue
 		}
 		first, last := min(need, help), max(need, help)
