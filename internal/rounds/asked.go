@@ -194,7 +194,7 @@ func (c *Coordinator) begin(j *job) error {
 	j.demand.rules, j.demand.readBy = named[record.Rules], map[string]*vocabulary{}
 	for _, p := range record.Producers {
 		if name := cmp.Or(p.Vocabulary, record.Rules); find(name) {
-			j.demand.readBy[p.ID] = c.vocabularies.of(named[name])
+			j.demand.readBy[p.ID] = c.vocabularies.ofPast(named[name])
 		}
 	}
 	// The lexicon may have lost the kind since the query was checked.
@@ -206,11 +206,15 @@ func (c *Coordinator) begin(j *job) error {
 	return nil
 }
 
-// hasWordsOf reports whether a request's vocabularies are indexed, and sees to that. A new leader has indexed only the newest.
+// hasWordsOf reports whether a request's vocabularies are indexed and can be lent, and sees to that.
+// A new leader has indexed only the newest, and a cloudlet keeps only the last two.
 func (c *Coordinator) hasWordsOf(d *demand) bool {
 	for _, p := range c.peers {
 		v := d.readBy[p.ID]
 		if c.vocabularies.want(v); v != nil && !v.ready() {
+			return false
+		}
+		if p.linked() && !c.vocabularies.prepareLoan(p.link, v) {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -36,6 +37,23 @@ func TestARequestCountsByTheRulesOfTheRevisionThatItNames(t *testing.T) {
 		f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
 		if f.runUntil(17 * time.Second); got == nil || got.Revision != wantRevision || len(got.Events) != 1 || got.Events[0].Reporters != wantReporters {
 			t.Errorf("want revision %d with %d reporters, got %+v", wantRevision, wantReporters, got)
+		}
+	}
+}
+
+func TestARequestIsAnsweredAfterAnyNumberOfNewPlaces(t *testing.T) {
+	for places := range 5 {
+		f := newIdleFleet(t, 2)
+		f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+		f.runUntil(12 * time.Second)
+		for n := range places {
+			f.amend(addPlace(fmt.Sprint("Pier ", n)))
+			f.runUntil(12*time.Second + time.Duration(n+1)*500*time.Millisecond)
+		}
+		var got *ranking.Ranking
+		f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
+		if f.runUntil(17 * time.Second); got == nil || !got.Complete || len(got.Events) != 1 {
+			t.Errorf("after %d places, the answer is %+v", places, got)
 		}
 	}
 }
