@@ -48,6 +48,9 @@ func TestAnAreaIsCutAtTheDateLine(t *testing.T) {
 		h := newHub(t)
 		e := lt.Next(h.ledger, lt.Epoch, "Flooding")
 		e.Ranking.Events[0].Area = []ranking.Circle{{Location: ranking.Location{Lat: -16, Lon: lon}, RadiusM: 2000}}
+		for n := range 20 {
+			e.Ranking.Events[0].Area = append(e.Ranking.Events[0].Area, ranking.Circle{Location: ranking.Location{Lat: -16 + float64(n)/7, Lon: lon}, RadiusM: 900 + 37*int64(n)})
+		}
 		h.Publish(e)
 		drawn := decode[geom.GeoJSONFeatureCollection](t, h.get("/v1/rankings/latest.geojson"))[0].Geometry
 		west, east, _ := drawn.Envelope().MinMaxXYs()

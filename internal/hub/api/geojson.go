@@ -92,7 +92,8 @@ func outline(area []ranking.Circle) (geom.Geometry, error) {
 		}
 	}
 	union, err := geom.UnionMany(parts)
-	return union.ForceCCW(), err
+	clamp := func(p geom.XY) geom.XY { return geom.XY{X: min(max(p.X, -180), 180), Y: p.Y} }
+	return union.TransformXY(clamp).ForceCCW(), err
 }
 
 // onTheMap cuts a shape at the date line.

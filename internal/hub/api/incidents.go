@@ -209,6 +209,9 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 	} else {
 		return err
 	}
+	if h.Status == incident.Closed {
+		h.Review = incident.ReviewOf(h.At, s.newestRules().Settings)
+	}
 	var known *int
 	if asked.Seen != 0 {
 		if known = &handlings; asked.Seen != in.Version {

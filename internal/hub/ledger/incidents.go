@@ -38,7 +38,7 @@ func (l *Ledger) Handle(h incident.Handling, known *int) error {
 // Handlings counts them.
 func (l *Ledger) Handlings() int { return l.view().incidents.handlings.Len() }
 
-// Incidents answers a query. It does not read the disk.
+// Incidents answers a query. Only a later page may read the disk.
 func (l *Ledger) Incidents(q incident.Query) incident.Page {
 	m := l.view()
 	return m.incidents.book.List(l.story(&m), q)
@@ -78,6 +78,7 @@ func (l *Ledger) tell(m *memory) incident.Story {
 		return published[sort.Search(len(published), func(i int) bool { return int(published[i].Announced) > place })].At.UTC()
 	}
 	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
+	s.RankedAt = l.rankedAt
 	s.HomeOf = func(in incident.Incident) string {
 		switch d, _ := describer.Describe(numberOf(in.ID)); {
 		case d.District != "":
@@ -90,6 +91,21 @@ func (l *Ledger) tell(m *memory) incident.Story {
 		return newest.Districts.HomeOf(geo.FromDegrees(in.About.Location.Lat, in.About.Location.Lon))
 	}
 	return s
+}
+
+func (l *Ledger) rankedAt(step uint64) map[string]int64 {
+	if published := l.view().published; step > uint64(len(published)) || published[step-1].Revision == 0 {
+		return nil
+	}
+	r, err := l.rankingOf(step)
+	if err != nil {
+		return nil
+	}
+	epochs := map[string]int64{}
+	for _, e := range r.Listed() {
+		epochs[e.ID] = r.Epoch
+	}
+	return epochs
 }
 
 // Homes returns a function that gives the district of an event, under any of its IDs, or "". Only one goroutine may use it.

@@ -28,6 +28,9 @@ type Book struct {
 type notes struct {
 	// Listed are the events of the last Listing.
 	Listed []listed
+	// LastStep is that Listing's, and LatestStep that of the last one of the highest epoch.
+	LastStep, LatestStep uint64
+	LatestEpoch          int64
 	// Homes are districts, and OddIDs those of responders' reports and provisional events.
 	Homes, OddIDs names
 	// Stale are events whose families must be worked out again.
@@ -57,6 +60,8 @@ type Story struct {
 	BordersFrom int64
 	// HomeOf gives the district of an incident that has not been ranked since then.
 	HomeOf func(Incident) string
+	// RankedAt returns the events of a step's ranking, each with its epoch, or nil if that cannot be read.
+	RankedAt func(step uint64) map[string]int64
 }
 
 // LastRanked returns the last step of the highest epoch that listed an event, or 0.

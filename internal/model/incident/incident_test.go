@@ -1,7 +1,6 @@
 package incident
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -19,6 +18,7 @@ import (
 // The model keeps one card for each incident, and changes it as things happen.
 func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 	type card struct {
+		status   Status
 		owner    int64
 		events   []string
 		verified bool
@@ -33,25 +33,6 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			return event
 		}}
-		statuses, splitFrom := map[string]Status{}, map[string][]string{}
-		give := func(c *card, s Status) {
-			for _, event := range c.events {
-				statuses[event], splitFrom[event] = s, nil
-			}
-		}
-		statusOf := func(c *card) Status {
-			least, anyOpen := Closed, false
-			for _, event := range c.events {
-				anyOpen = anyOpen || statuses[event] == ""
-				if isBack := slices.ContainsFunc(splitFrom[event], func(e string) bool { return slices.Contains(c.events, e) }); !isBack {
-					least = lessAdvanced(least, cmp.Or(statuses[event], Open))
-				}
-			}
-			if least == Closed && anyOpen {
-				return Open
-			}
-			return least
-		}
 		var book Book
 		for epoch := range rapid.Int64Range(1, 30).Draw(t, "epochs") {
 			at, fresh := endOf(epoch), fmt.Sprint("E-", epoch+1)
@@ -62,25 +43,25 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			switch c := cards[id]; {
 			case deed == "rank":
-				cards[fresh], r.Sightings[fresh] = &card{0, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				cards[fresh], r.Sightings[fresh] = &card{Open, 0, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 			case deed == "status":
-				give(c, rapid.SampledFrom(Statuses).Draw(t, "status"))
-				r.Handlings = append(r.Handlings, Handling{Events: c.events, Status: statuses[id], At: at})
+				c.status = rapid.SampledFrom(Statuses).Draw(t, "status")
+				r.Handlings = append(r.Handlings, Handling{Events: c.events, Status: c.status, At: at})
 			case deed == "owner":
 				c.owner, r.Handlings = epoch, append(r.Handlings, Handling{Events: c.events, Owner: new(fmt.Sprint(epoch)), At: at})
 			case deed == "verify":
 				c.verified, r.Handlings = !c.verified, append(r.Handlings, Handling{Events: c.events, Verified: new(!c.verified), At: at})
 			case deed == "pin": // of an event that was never ranked
-				cards[fresh] = &card{0, []string{fresh}, false}
+				cards[fresh] = &card{Open, 0, []string{fresh}, false}
 				r.Handlings = append(r.Handlings, Handling{Events: []string{fresh}, Pinned: new(true), About: &Subject{}, At: at})
 			case deed == "resolve":
-				give(c, Closed)
+				c.status = Closed
 				r.Closings = append(r.Closings, Closing{Ruling: rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1}})
 			case deed == "split":
-				splitFrom[fresh] = c.events
-				cards[fresh], r.Sightings[fresh] = &card{c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				cards[fresh], r.Sightings[fresh] = &card{Open, c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}}))
 			case id != other:
+				c.status = Statuses[min(slices.Index(Statuses, c.status), slices.Index(Statuses, cards[other].status))]
 				c.owner, c.events = max(c.owner, cards[other].owner), slices.Concat(c.events, cards[other].events)
 				c.verified = c.verified || cards[other].verified
 				delete(cards, other)
@@ -91,7 +72,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 				got[in.ID] = fmt.Sprintf("%s %02s %d %t", in.Status, in.Owner, len(in.Events), in.Verified)
 			}
 			for id, c := range cards {
-				want[id] = fmt.Sprintf("%s %02d %d %t", statusOf(c), c.owner, len(c.events), c.verified)
+				want[id] = fmt.Sprintf("%s %02d %d %t", c.status, c.owner, len(c.events), c.verified)
 			}
 			if !maps.Equal(got, want) {
 				t.Fatalf("got %v, want %v", got, want)
@@ -103,13 +84,15 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 				checkBook(t, &book, r, epoch)
 			}
 		}
+		standing := r.Closings
 		for epoch := range int64(4) { // Events return, and closings are undone.
 			if ranked := slices.Sorted(maps.Keys(r.Sightings)); rapid.Bool().Draw(t, "returns") {
 				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), endOf(40+epoch)
 				r.Sightings[id] = r.Sightings[id].And(40+epoch, at, 6)
 				book.Sight(uint64(41+epoch), 40+epoch, at, 6, listingOf(&book, id))
-			} else if int(epoch) < len(r.Closings) {
-				r.Closings[epoch].Undos = []Turn{{Ruling: rules.Ruling{Seq: uint64(40 + epoch), Action: rules.Undo, At: endOf(40 + epoch)}}}
+			} else if len(standing) > 0 {
+				standing[0].Undos = []Turn{{Ruling: rules.Ruling{Seq: uint64(40 + epoch), Action: rules.Undo, At: endOf(40 + epoch)}}}
+				standing = standing[1:]
 			}
 			checkBook(t, &book, r, 40+epoch)
 		}

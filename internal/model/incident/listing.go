@@ -66,6 +66,9 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 			e.step, e.home = uint32(step), now.Home
 		}
 		seen := b.sightingOf(now.N).And(epoch, published, window)
+		if isBack := len(seen.returns) > len(b.Returns[now.N]); isBack {
+			seen.returns[len(seen.returns)-1].Unwatched = e.lastEpoch == b.LatestEpoch
+		}
 		if e.span = seen.span; seen.returns != nil {
 			b.Returns[now.N] = seen.returns
 		}
@@ -74,5 +77,8 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 		} else {
 			b.Stale[now.N] = true
 		}
+	}
+	if b.LastStep = step; epoch >= b.LatestEpoch {
+		b.LatestEpoch, b.LatestStep = epoch, step
 	}
 }

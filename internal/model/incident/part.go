@@ -18,6 +18,8 @@ type part struct {
 	// These are the steps that gave what it has now, or nil.
 	owner, ticket, pin *Step
 	verified           bool
+	// statusBy is the last step that gave it one.
+	statusBy *Step
 	// first made it an incident.
 	first *Step
 	about *Subject
@@ -35,15 +37,24 @@ type origin struct {
 	events []string
 	// wasClosed means that a commander split what was closed already.
 	wasClosed bool
+	// isUndone means that the undo of the split has put it back. After any other merge it counts as an incident of its own.
+	isUndone bool
 }
 
 func (p *part) status() Status {
-	for _, closing := range p.closings {
-		if closing.inForce {
-			return Closed
-		}
+	if p.isRuledClosed() {
+		return Closed
 	}
 	return p.given
+}
+
+func (p *part) isRuledClosed() bool {
+	for _, closing := range p.closings {
+		if closing.inForce {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *part) begin(step *Step) {
@@ -54,7 +65,7 @@ func (p *part) begin(step *Step) {
 
 func (p *part) handle(step *Step) {
 	if step.Status != "" {
-		p.given, p.closings, p.origin = step.Status, nil, origin{}
+		p.given, p.statusBy, p.closings, p.origin = step.Status, step, nil, origin{}
 	}
 	if step.About != nil {
 		p.begin(step)

@@ -3,6 +3,7 @@ package incident
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -32,17 +33,24 @@ type Page struct {
 type Cursor struct {
 	pinnedAt, lastEpoch int64
 	event               string
+	began               outset
+}
+
+// outset is how the book stood at a first page. Later pages keep that order, or an incident could move ahead of them and be on none.
+type outset struct {
+	lastStep, latestStep uint64
+	newestPin            int64
 }
 
 // MarshalText gives text that is safe in a URL.
 func (c Cursor) MarshalText() ([]byte, error) {
-	return fmt.Appendf(nil, "%d~%d~%s", c.pinnedAt, c.lastEpoch, c.event), nil
+	return fmt.Appendf(nil, "%d~%d~%d~%d~%d~%s", c.began.lastStep, c.began.latestStep, c.began.newestPin, c.pinnedAt, c.lastEpoch, c.event), nil
 }
 
 // UnmarshalText takes no text for the zero Cursor.
 func (c *Cursor) UnmarshalText(text []byte) (err error) {
 	if *c = (Cursor{}); len(text) > 0 {
-		_, err = fmt.Sscanf(string(text), "%d~%d~%s", &c.pinnedAt, &c.lastEpoch, &c.event)
+		_, err = fmt.Sscanf(string(text), "%d~%d~%d~%d~%d~%s", &c.began.lastStep, &c.began.latestStep, &c.began.newestPin, &c.pinnedAt, &c.lastEpoch, &c.event)
 	}
 	return err
 }
@@ -57,9 +65,14 @@ func (c Cursor) compareTimes(d Cursor) int {
 
 // List answers a query.
 func (b *Book) List(s *Story, q Query) (page Page) {
+	var rankedThen map[string]int64
+	if step := q.After.began.latestStep; step > 0 && s.RankedAt != nil {
+		rankedThen = s.RankedAt(step)
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.follow(s)
+	began := cmp.Or(q.After.began, outset{b.LastStep, b.LatestStep, slices.Max(slices.AppendSeq([]int64{0}, maps.Values(b.Pins)))})
 	var first []Cursor
 	trim := func() {
 		if slices.SortFunc(first, Cursor.compare); len(first) > q.Limit {
@@ -73,6 +86,7 @@ func (b *Book) List(s *Story, q Query) (page Page) {
 		if !picked {
 			continue
 		}
+		at = b.asItStood(n, at, began, rankedThen)
 		hasStart, hasEnd := q.After != Cursor{}, page.Next != Cursor{}
 		if page.Total++; hasStart && at.compareTimes(q.After) < 0 || hasEnd && at.compareTimes(page.Next) > 0 {
 			continue
@@ -89,6 +103,21 @@ func (b *Book) List(s *Story, q Query) (page Page) {
 		page.Incidents = append(page.Incidents, in)
 	}
 	return page
+}
+
+// asItStood takes an incident that has been ranked or pinned since an outset back to its place then. If that is unknown it comes last, though it may have come already.
+func (b *Book) asItStood(n int32, at Cursor, began outset, rankedThen map[string]int64) Cursor {
+	last := Cursor{lastEpoch: -1, began: began}
+	if at.began = began; at.pinnedAt > began.newestPin {
+		return last
+	}
+	if uint64(b.events[n].step) > began.lastStep {
+		epoch, wasRanked := rankedThen[b.idOf(n)]
+		if at.lastEpoch = epoch; !wasRanked {
+			return last
+		}
+	}
+	return at
 }
 
 // picker returns a function that says whether an event is the first of an incident that q picks, and gives its times.

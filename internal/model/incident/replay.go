@@ -85,7 +85,11 @@ func (p *replay) planSightings() {
 			p.part(event).begin(p.note(Ranked+"-"+event, Ranked, Handling{Events: []string{event}, At: first}))
 		})
 		for _, back := range seen.returns {
-			p.plan(timeOf(back.At), func() { p.comeBack(event, back.Epoch, timeOf(back.At)) })
+			p.plan(timeOf(back.At), func() {
+				if !back.Unwatched || p.sumOf(p.merges.partsOf(event)).given == Closed {
+					p.comeBack(event, back.Epoch, timeOf(back.At))
+				}
+			})
 		}
 	}
 }
@@ -101,6 +105,21 @@ func (p *replay) planHandlings() {
 				p.part(event).handle(step)
 			}
 		})
+		if h.Review != nil {
+			p.plan(h.Review.At, func() { p.review(h, id) })
+		}
+	}
+}
+
+// review reopens what a handling closed, if reports that all came later have kept it ranked.
+func (p *replay) review(h Handling, id string) {
+	staysRanked := func(event string) bool { return p.record.Sightings[event].lastsUntil(h.Review.Epoch) }
+	for _, event := range h.Events {
+		own, parts := p.part(event), p.merges.partsOf(event)
+		isLastWord := own.statusBy != nil && own.statusBy.ID == id && own.given == Closed && !own.isRuledClosed()
+		if isLastWord && slices.ContainsFunc(parts, staysRanked) {
+			p.comeBack(parts[0], h.Review.Epoch, h.Review.At)
+		}
 	}
 }
 
@@ -172,6 +191,13 @@ func (p *replay) merge(c Announcement) {
 			wholes[p.merges.whole(event)] = true
 		}
 	}
+	for _, event := range c.From {
+		for _, own := range p.merges.partsOf(event) {
+			if !p.isBackInItsWhole(own) {
+				p.part(own).origin.isUndone = rules.Action(c.Action) == rules.Undo
+			}
+		}
+	}
 	p.merges.follow(c.Change)
 	for whole := range wholes {
 		if p.merges.whole(whole) != whole {
@@ -181,6 +207,10 @@ func (p *replay) merge(c Announcement) {
 	if p.histories[c.To[0]] = joined; len(wholes) > 1 {
 		p.noteChange(c, Merged, c.From)
 	}
+}
+
+func (p *replay) isBackInItsWhole(event string) bool {
+	return slices.ContainsFunc(p.part(event).origin.events, func(other string) bool { return p.merges.whole(other) == p.merges.whole(event) })
 }
 
 // split leaves alone a part that was an incident of its own already.
@@ -195,7 +225,7 @@ func (p *replay) split(c Announcement) {
 		case p.merges.whole(event) != event:
 			p.histories[event] = maps.Clone(p.historyOf(event))
 		case len(p.historyOf(event)) == 0:
-			p.part(event).inherit(whole, origin{events, c.Ruling != 0 && whole.given == Closed})
+			p.part(event).inherit(whole, origin{events: events, wasClosed: c.Ruling != 0 && whole.given == Closed})
 			p.historyOf(event).include(handedDown(steps))
 		}
 	}
@@ -261,11 +291,11 @@ func (p *replay) sumOf(events []string) part {
 		if own.first == nil {
 			continue
 		}
-		if sum.begin(own.first); !slices.ContainsFunc(own.origin.events, isThere) {
+		if sum.begin(own.first); !own.origin.isUndone || !slices.ContainsFunc(own.origin.events, isThere) {
 			sum.given = lessAdvanced(sum.given, own.status())
 		}
 	}
-	for _, event := range events { // A part that is back in its whole has the whole's status, but is never closed by that.
+	for _, event := range events { // A part whose split was undone has the whole's status, but is never closed by that.
 		if own := p.part(event); sum.given == Closed && own.first != nil && !own.origin.wasClosed {
 			sum.given = own.status()
 		}

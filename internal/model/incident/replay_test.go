@@ -138,3 +138,20 @@ func TestAFadedIncidentFollowsNewBorders(t *testing.T) {
 		s.Edition, s.BordersFrom = 2, 5
 	}
 }
+
+func TestOnlyTheUndoOfASplitKeepsTheMoreAdvancedStatus(t *testing.T) {
+	both := []string{"E-1", "E-2"}
+	for action, want := range map[rules.Action]Status{"": Open, rules.Merge: Open, rules.Undo: OnScene} {
+		r := Record{
+			Sightings: map[string]Sighting{"E-1": Sighting{}.And(1, endOf(1), 6), "E-2": Sighting{}.And(3, endOf(3), 6)},
+			Handlings: []Handling{{Events: both[:1], Status: OnScene, At: endOf(2)}}, PresentID: func(string) string { return "E-1" },
+			Changes: []Announcement{
+				announced(ranking.Change{Epoch: 3, Type: ranking.Split, From: both[:1], To: both, Ruling: 1}),
+				announced(ranking.Change{Epoch: 4, Type: ranking.Merge, From: both, To: both[:1], Action: string(action)}),
+			},
+		}
+		if got := r.All()[0].Status; got != want {
+			t.Errorf("after a merge by %q it is %s", action, got)
+		}
+	}
+}
