@@ -210,7 +210,7 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if h.Status == incident.Closed {
-		h.Review = incident.ReviewOf(h.At, s.newestRules().Settings)
+		h.Review = s.reviewOf(h)
 	}
 	var known *int
 	if asked.Seen != 0 {
@@ -226,4 +226,13 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, shown)
+}
+
+func (s *server) reviewOf(closing incident.Handling) *incident.Review {
+	var reporters uint64
+	if last, err := s.Ledger.LastRanking(closing.Events[0]); err == nil {
+		reporters = eventIn(last, closing.Events[0]).Reporters
+	}
+	settings := s.newestRules().Settings
+	return incident.NewReview(reporters, settings.EpochOf(closing.At), settings.Window)
 }

@@ -10,6 +10,7 @@ import (
 
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 )
 
 func TestPagesHoldEveryIncidentWhateverComesBetweenThem(t *testing.T) {
@@ -49,34 +50,50 @@ func TestPagesHoldEveryIncidentWhateverComesBetweenThem(t *testing.T) {
 	}
 }
 
-func TestAClosedIncidentReopensOnceLaterReportsAloneRankIt(t *testing.T) {
+// closedWhileRanked gives the status after a ranking in each of some epochs, the last of which has so many reporters in place of 20.
+func closedWhileRanked(t *testing.T, reporters uint64, epochs ...int64) string {
 	h := newHub(t)
-	h.publish(0, 0, "goes on", "fades")
-	for _, id := range []string{"E-1", "E-2"} {
-		h.do(http.MethodPost, "/v1/incidents/"+id, `{"status": "closed"}`) // in the next epoch
-	}
-	window := int64(h.ledger.FirstRules().Settings.Window)
-	for after := int64(1); after <= window+2; after++ {
-		titles, want := []string{"goes on", "fades"}, `"total":0`
-		if after > window {
-			titles, want = titles[:1], `"total":1`
+	for i, after := range append([]int64{0}, epochs...) {
+		e := lt.Next(h.ledger, lt.Epoch+after, "Fire")
+		if e.Ranking.Events[0].Reporters = 20; i == len(epochs) {
+			e.Ranking.Events[0].Reporters = reporters
 		}
-		if h.publish(after, 0, titles...); !strings.Contains(h.get("/v1/incidents"), want) {
-			t.Errorf("after %d epochs the open incidents are %s", after, h.get("/v1/incidents"))
+		if h.Publish(e); i == 0 {
+			h.do(http.MethodPost, "/v1/incidents/E-1", `{"status": "closed"}`)
 		}
 	}
-	if page := h.get("/v1/incidents/E-1"); strings.Count(page, `"what":"returned"`) != 1 || strings.Contains(page, "review") {
-		t.Errorf("it is %s", page)
+	return decode[struct{ Status string }](t, h.get("/v1/incidents/E-1")).Status
+}
+
+func TestOnlyNewReportersReopenAnIncidentThatStaysRanked(t *testing.T) {
+	window := int64(rules.Default().Settings.Window)
+	for _, c := range []struct {
+		reporters uint64
+		epochs    []int64
+		want      string
+	}{
+		{40, []int64{1}, "closed"}, {41, []int64{1}, "open"}, {21, []int64{2, window}, "closed"}, {21, []int64{2, window + 1}, "open"},
+		{20, []int64{2, window + 1}, "closed"}, {20, []int64{100}, "closed"}, {21, []int64{100}, "open"},
+	} {
+		if got := closedWhileRanked(t, c.reporters, c.epochs...); got != c.want {
+			t.Errorf("%+v is %s", c, got)
+		}
 	}
 }
 
 func TestAnOutageOfTheHubsIsNoAbsenceOfAnEvent(t *testing.T) {
 	h := newHub(t)
-	h.publish(0, 0, "goes on", "leaves")
-	h.publish(1, 0, "goes on")
-	h.publish(100, 0, "goes on", "leaves")
-	for id, want := range map[string]bool{"E-1": false, "E-2": true} {
-		if page := h.get("/v1/incidents/" + id); strings.Contains(page, "returned") != want {
+	h.publish(0, 0, "goes on", "left meanwhile", "leaves")
+	h.do(http.MethodPost, "/v1/incidents/E-2", `{"status": "closed"}`)
+	h.publish(1, 0, "goes on", "left meanwhile")
+	h.publish(20, 0, "goes on", "left meanwhile", "leaves")
+	for missed := int64(19); missed > 1; missed-- {
+		e := lt.Next(h.ledger, lt.Epoch+missed, "goes on")
+		e.Ranking.PublishedAt = h.Now()
+		h.Publish(e)
+	}
+	for id, want := range map[string]int{"E-1": 0, "E-2": 1, "E-3": 1} {
+		if page := h.get("/v1/incidents/" + id); strings.Count(page, `"what":"returned"`) != want || decode[struct{ Status string }](t, page).Status != "open" {
 			t.Errorf("%s is %s", id, page)
 		}
 	}

@@ -50,6 +50,14 @@ func (l *Ledger) Incident(event string) (incident.Incident, bool) {
 	return m.incidents.book.Find(l.story(&m), event)
 }
 
+func (l *Ledger) grownIn(r *ranking.Ranking) []string {
+	m := l.view()
+	if isLatest := m.latest != nil && r.Epoch >= m.latest.Epoch; !isLatest || m.incidents.handlings.Len() == 0 {
+		return nil
+	}
+	return m.incidents.book.Grown(l.story(&m), r.Epoch, r.Listed())
+}
+
 // storyKey changes with all of a story but its handlings.
 type storyKey struct {
 	state *step.State

@@ -46,6 +46,8 @@ type publishCommand struct {
 	Marks   map[string]Mark `json:"marks"`
 	// Snapshot lacks its catalog if that is the state's.
 	Snapshot *step.Snapshot `json:"snapshot,omitempty"`
+	// Grown are the events whose closed incidents it reopens.
+	Grown []string `json:"grown,omitempty"`
 }
 
 // publishedFact is the trace of a step. That of a Learn has revision zero.
@@ -78,7 +80,7 @@ type stepNote struct {
 // its rules are still RulesFor that epoch.
 func (l *Ledger) Commit(e Entry) error {
 	e.Step.Rules = l.Version(e.Rules)
-	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot}
+	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e.Ranking)}
 	if e.Snapshot != nil && e.State != nil && e.Step.Epoch >= max(e.State.Epoch, e.State.Learned) {
 		bare := *e.Snapshot
 		bare.Catalog, c.Snapshot = nil, &bare
@@ -121,6 +123,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	}
 	if s.Type != ranking.Learn {
 		f.Listing = m.incidents.book.ListingOf(r.Listed())
+		f.Grown = c.Grown
 	}
 	if past := m.past; m.reborn {
 		s.Incarnation = &past

@@ -40,6 +40,7 @@ type notes struct {
 	// Unranked are the events that only a handling has made incidents.
 	Unranked map[int32]bool
 	Returns  map[int32][]comeback
+	Gaps     []gap
 	// LastRuling is the Seq of the last closing, or undo of one, that has been followed.
 	LastRuling uint64
 	// BordersFrom is that of the last Story.

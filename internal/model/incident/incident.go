@@ -47,28 +47,13 @@ type Handling struct {
 	Ticket   *string  `json:"ticket,omitempty"`
 	Pinned   *bool    `json:"pinned,omitempty"`
 	Verified *bool    `json:"verified,omitempty"`
-	// Review is set if it closes the incident, unless reports count for ever.
+	// Review is set if it closes the incident.
 	Review *Review `json:"review,omitempty"`
 	// About makes an incident of what no ranking has listed.
 	About *Subject  `json:"about,omitempty"`
 	Note  string    `json:"note,omitempty"`
 	By    string    `json:"by,omitempty"`
 	At    time.Time `json:"at"`
-}
-
-// Review is the first epoch whose window has no report from before a closing, and when that ends.
-type Review struct {
-	Epoch int64     `json:"epoch"`
-	At    time.Time `json:"at"`
-}
-
-// ReviewOf returns that of a closing at some time, or nil.
-func ReviewOf(at time.Time, s rules.Settings) *Review {
-	if s.Window == rules.WindowAll {
-		return nil
-	}
-	epoch := s.EpochOf(at) + int64(s.Window)
-	return &Review{epoch, s.End(epoch).UTC()}
 }
 
 // Subject is an event as it was when it was pinned, or a responder's report.
@@ -112,19 +97,11 @@ type Sighting struct {
 // span is the part of a Sighting that has a fixed size. first is in Unix nanoseconds.
 type span struct{ first, lastEpoch int64 }
 
-// comeback is a ranking that listed an event after a whole window, and so with only new reports. At is in Unix nanoseconds.
+// comeback is a ranking that listed an event after a whole window, and so with only new reports, or with too many for its Review. At is in Unix nanoseconds.
 type comeback struct {
 	Epoch, At int64
-	// LastEpoch is the one that had listed it before.
-	LastEpoch int64
-	// Unwatched means that no ranking lacked it, since the hubs published none.
+	// Unwatched means that no ranking lacked it, since the hubs published none. It reopens only what no Review can.
 	Unwatched bool
-}
-
-// lastsUntil reports whether an event was ranked around an epoch, or in it, with no whole window between.
-func (s Sighting) lastsUntil(epoch int64) bool {
-	isAway := func(back comeback) bool { return back.LastEpoch < epoch && epoch <= back.Epoch }
-	return s.lastEpoch >= epoch && !slices.ContainsFunc(s.returns, isAway)
 }
 
 // And returns the sighting after a ranking of an epoch has listed the event.
@@ -132,7 +109,7 @@ func (s Sighting) And(epoch int64, published time.Time, window int) Sighting {
 	if s.first == 0 {
 		s.first = nanos(published)
 	} else if window != rules.WindowAll && epoch-s.lastEpoch > int64(window) {
-		s.returns = append(slices.Clip(s.returns), comeback{Epoch: epoch, At: nanos(published), LastEpoch: s.lastEpoch})
+		s.returns = append(slices.Clip(s.returns), comeback{Epoch: epoch, At: nanos(published)})
 	}
 	s.lastEpoch = max(s.lastEpoch, epoch)
 	return s
@@ -207,6 +184,8 @@ type Incident struct {
 	History []Step `json:"history,omitempty"`
 	// pinnedAt is zero unless it is pinned.
 	pinnedAt time.Time
+	// review is nil unless handlings keep it closed.
+	review *Review
 }
 
 // All returns the incidents, the pinned ones first, and then the last ranked.
@@ -247,6 +226,9 @@ func (in *Incident) sumUp(events []string, p *replay) {
 	}
 	if sum.ticket != nil {
 		in.Ticket = *sum.ticket.Ticket
+	}
+	if in.Status == Closed {
+		in.review = p.reviewOf(events)
 	}
 	if sum.pin != nil {
 		in.Pinned, in.pinnedAt = true, sum.pin.At

@@ -89,6 +89,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			if ranked := slices.Sorted(maps.Keys(r.Sightings)); rapid.Bool().Draw(t, "returns") {
 				id, at := rapid.SampledFrom(ranked).Draw(t, "id"), endOf(40+epoch)
 				r.Sightings[id] = r.Sightings[id].And(40+epoch, at, 6)
+				book.Sight(uint64(41+epoch), 39, endOf(39), 6, book.ListingOf(nil))
 				book.Sight(uint64(41+epoch), 40+epoch, at, 6, listingOf(&book, id))
 			} else if len(standing) > 0 {
 				standing[0].Undos = []Turn{{Ruling: rules.Ruling{Seq: uint64(40 + epoch), Action: rules.Undo, At: endOf(40 + epoch)}}}

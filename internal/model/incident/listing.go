@@ -16,6 +16,8 @@ type Listing struct {
 	// Continues means that all of the one before are listed too, but for those that have Left or are among the Events.
 	Continues bool     `json:"continues,omitempty"`
 	Left      []string `json:"left,omitempty"`
+	// Grown is what Book.Grown gave the ranking's hub.
+	Grown []string `json:"grown,omitempty"`
 }
 
 type listed struct {
@@ -66,8 +68,11 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 			e.step, e.home = uint32(step), now.Home
 		}
 		seen := b.sightingOf(now.N).And(epoch, published, window)
-		if isBack := len(seen.returns) > len(b.Returns[now.N]); isBack {
-			seen.returns[len(seen.returns)-1].Unwatched = e.lastEpoch == b.LatestEpoch
+		if isBack := len(seen.returns) > len(b.Returns[now.N]); isBack && e.lastEpoch == b.LatestEpoch {
+			seen.returns[len(seen.returns)-1].Unwatched, b.Gaps = true, append(b.Gaps, gap{now.N, e.lastEpoch, epoch, window, nil})
+		}
+		if len(l.Grown) > 0 && slices.Contains(l.Grown, b.idOf(now.N)) {
+			seen.returns = append(slices.Clip(seen.returns), comeback{Epoch: epoch, At: nanos(published)})
 		}
 		if e.span = seen.span; seen.returns != nil {
 			b.Returns[now.N] = seen.returns
@@ -78,7 +83,52 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 			b.Stale[now.N] = true
 		}
 	}
+	b.fillGaps(epoch, published)
 	if b.LastStep = step; epoch >= b.LatestEpoch {
 		b.LatestEpoch, b.LatestStep = epoch, step
 	}
+}
+
+// gap is the epochs between two rankings of an event that the hubs missed. They rank those later.
+type gap struct {
+	N             int32
+	After, Before int64
+	Window        int
+	// Out are those whose rankings lack the event, rising.
+	Out []int64
+}
+
+// longestGapKept is a week of five-minute epochs.
+const longestGapKept = 2016
+
+// fillGaps notes the return of each event that the missed epochs show to have been out for a whole window.
+func (b *Book) fillGaps(epoch int64, published time.Time) {
+	b.Gaps = slices.DeleteFunc(b.Gaps, func(g gap) bool { return g.Before+longestGapKept < epoch })
+	if len(b.Gaps) == 0 || epoch >= b.LatestEpoch {
+		return
+	}
+	isListed := map[int32]bool{}
+	for _, now := range b.Listed {
+		isListed[now.N] = true
+	}
+	var open []gap
+	for _, g := range b.Gaps {
+		if at, known := slices.BinarySearch(g.Out, epoch); g.After < epoch && epoch < g.Before && !known && !isListed[g.N] {
+			if g.Out = slices.Insert(g.Out, at, epoch); g.hasWholeWindow() {
+				b.Returns[g.N], b.Stale[g.N] = append(slices.Clip(b.Returns[g.N]), comeback{Epoch: g.Before, At: nanos(published)}), true
+				continue
+			}
+		}
+		open = append(open, g)
+	}
+	b.Gaps = open
+}
+
+func (g gap) hasWholeWindow() bool {
+	for i := g.Window - 1; i < len(g.Out); i++ {
+		if g.Out[i]-g.Out[i-g.Window+1] < int64(g.Window) {
+			return true
+		}
+	}
+	return false
 }

@@ -86,7 +86,8 @@ func (p *replay) planSightings() {
 		})
 		for _, back := range seen.returns {
 			p.plan(timeOf(back.At), func() {
-				if !back.Unwatched || p.sumOf(p.merges.partsOf(event)).given == Closed {
+				parts := p.merges.partsOf(event)
+				if isClosedForGood := p.sumOf(parts).given == Closed && p.reviewOf(parts) == nil; !back.Unwatched || isClosedForGood {
 					p.comeBack(event, back.Epoch, timeOf(back.At))
 				}
 			})
@@ -105,21 +106,6 @@ func (p *replay) planHandlings() {
 				p.part(event).handle(step)
 			}
 		})
-		if h.Review != nil {
-			p.plan(h.Review.At, func() { p.review(h, id) })
-		}
-	}
-}
-
-// review reopens what a handling closed, if reports that all came later have kept it ranked.
-func (p *replay) review(h Handling, id string) {
-	staysRanked := func(event string) bool { return p.record.Sightings[event].lastsUntil(h.Review.Epoch) }
-	for _, event := range h.Events {
-		own, parts := p.part(event), p.merges.partsOf(event)
-		isLastWord := own.statusBy != nil && own.statusBy.ID == id && own.given == Closed && !own.isRuledClosed()
-		if isLastWord && slices.ContainsFunc(parts, staysRanked) {
-			p.comeBack(parts[0], h.Review.Epoch, h.Review.At)
-		}
 	}
 }
 
