@@ -27,6 +27,8 @@ type note struct {
 	Successor string `json:"successor,omitempty"`
 	// Returned means that this tag's browser has been seen to keep it.
 	Returned bool `json:"returned,omitempty"`
+	// Handed counts those who have finished at this device, under this tag, or among these tagKeepers.
+	Handed int `json:"handed,omitempty"`
 }
 
 // visitor is all that tells one browser from another.
@@ -44,6 +46,17 @@ func newDesk(dir string) *desk {
 }
 
 func (d *desk) isClosed(name string) bool { return d.book.read(name).Closed }
+
+// handovers rises whenever someone finishes at what may be a visitor's browser. It closes the pages that have saved nothing, and so have no note.
+func (d *desk) handovers(v visitor) int {
+	d.book.mu.Lock()
+	defer d.book.mu.Unlock()
+	byOtherBrowsers := d.book.peek(v.tagKeepers()).Handed - d.book.peek(v.Tag).Handed
+	return d.book.peek(v.Device).Handed - byOtherBrowsers
+}
+
+// tagKeepers names all the browsers that look like a visitor's, and have returned a tag from the same address.
+func (v *visitor) tagKeepers() string { return v.Device + "/" + addressOfTag(v.Tag) }
 
 // openForm notes where a form came from, and returns false if the form is closed.
 func (d *desk) openForm(id string, from visitor) (open bool) {
@@ -75,7 +88,8 @@ func (d *desk) finish(id string, leaver visitor) {
 			return nil
 		}
 		changed := map[string]note{}
-		if page.Open != nil {
+		// The page for a photo may be open in another browser than the form was, whose other reports are not the leaver's.
+		if page.Open != nil && d.mayBeOneBrowser(&leaver, page.Open) {
 			leaver.Senders = slices.Concat(leaver.Senders, page.Open.Senders)
 			if leaver.Tag == "" && leaver.Device == page.Open.Device { // The receipt for a photo carries no tag.
 				leaver.Tag = page.Open.Tag
@@ -91,18 +105,26 @@ func (d *desk) finish(id string, leaver visitor) {
 			changed[name] = note{Closed: true}
 		}
 		if leaver.Device != "" {
-			changed[leaver.Device] = note{Closed: true, Successor: newName()}
+			changed[leaver.Device] = note{Closed: true, Successor: newName(), Handed: d.book.peek(leaver.Device).Handed + 1}
+			if tag := d.book.peek(leaver.Tag); tag.Returned {
+				changed[leaver.Tag] = note{Returned: true, Handed: tag.Handed + 1}
+				changed[leaver.tagKeepers()] = note{Handed: d.book.peek(leaver.tagKeepers()).Handed + 1}
+			}
 		}
 		changed[id] = note{Closed: true, Left: true}
 		return changed
 	})
 }
 
+// is reports whether two visitors are surely one browser.
+func (v *visitor) is(other *visitor) bool {
+	sameSender := slices.ContainsFunc(other.Senders, func(name string) bool { return slices.Contains(v.Senders, name) })
+	return sameSender || v.Tag != "" && v.Tag == other.Tag
+}
+
 func (d *desk) mayBeOneBrowser(leaver, other *visitor) bool {
-	sameSender := slices.ContainsFunc(other.Senders, func(name string) bool { return slices.Contains(leaver.Senders, name) })
-	sameTag := leaver.Tag != "" && leaver.Tag == other.Tag
 	lookAlike := leaver.Device != "" && leaver.Device == other.Device
 	// A browser that keeps its tag would have returned it, and not been given another at that address.
 	toldApart := d.book.peek(leaver.Tag).Returned && addressOfTag(leaver.Tag) == addressOfTag(other.Tag)
-	return sameSender || sameTag || lookAlike && !toldApart
+	return leaver.is(other) || lookAlike && !toldApart
 }

@@ -143,6 +143,8 @@ func (f *filled) set(name, value string) {
 	case "turn":
 		turn, _ := strconv.ParseUint(value, 10, 31)
 		f.Turn = uint32(turn)
+	case "handed":
+		f.Handed, _ = strconv.Atoi(value) // Anything else is 0.
 	case "changed":
 		f.Changed = value != ""
 	case "text":
@@ -199,5 +201,5 @@ func (f *filled) branch() {
 // branchForOther also gives it a reporter of its own.
 func (f *filled) branchForOther() {
 	f.branch()
-	f.Reporter, f.Cookieless = f.otherReporter(), ""
+	f.Reporter, f.Cookieless, f.Other = f.otherReporter(), "", true
 }

@@ -75,7 +75,8 @@ func (h *handler) isFinished(r *http.Request, f *filled) bool {
 	case cookieOf(r) != "":
 		return false
 	}
-	return h.isClosed(f.Cookieless) || h.isForgotten(f)
+	handedOnSince := f.Tag != "" && f.Handed < h.handovers(h.visitorOf(r, f.Tag))
+	return handedOnSince || h.isClosed(f.Cookieless) || h.isForgotten(f)
 }
 
 // isForgotten reports whether a form that the desk does not know was saved from a page, where its sender may have finished.

@@ -38,11 +38,15 @@ func withAgent(p *phone, n int) *phone {
 	return p
 }
 
+func (p *phone) isCovered(kept shown) bool {
+	_, cover, _ := strings.Cut(kept.Body.String(), `data-cover="`)
+	cover, _, _ = strings.Cut(strings.ReplaceAll(cover, "&amp;", "&"), `"`)
+	return p.open(cover).Body.Len() > 0
+}
+
 // reach says which of a receipt's pages a browser still gets.
 func (p *phone) reach(receipt shown) (read, correct, addPhoto bool) {
-	_, cover, _ := strings.Cut(receipt.Body.String(), `data-cover="`)
-	cover, _, _ = strings.Cut(strings.ReplaceAll(cover, "&amp;", "&"), `"`)
-	return p.open(cover).Body.Len() == 0, p.press(editPath, receipt).Code == http.StatusOK, p.open(receipt.link("example.com")).Code == http.StatusOK
+	return !p.isCovered(receipt), p.press(editPath, receipt).Code == http.StatusOK, p.open(receipt.link("example.com")).Code == http.StatusOK
 }
 
 // The model: a report is open until someone finishes at its browser, on any page.

@@ -44,6 +44,7 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 		}
 		f.branch()
 		f.Reporter, f.Cookieless, f.Turn = nameFrom("next", f.ID), "", turnOf(r)
+		f.Handed = h.handovers(h.visitorOf(r, f.Tag))
 	}
 	if cookieOf(r) != "" {
 		f.Tag = ""
@@ -62,6 +63,10 @@ func (h *handler) edit(f *filled) (int, page.Page) {
 	_, past, err := h.savedBy(f)
 	if past.versions > 0 && f.Version > 0 {
 		f.Photos = len(past.photos)
+		var seen sight
+		if seen, err = h.sightOf(&f.Fields, &past); seen.words {
+			f.Version = past.versions
+		}
 	}
 	status, form := h.again(f, err)
 	if f.Changed && err == nil {
@@ -124,7 +129,7 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	return h.again(&asPosted, result.Err)
 }
 
-// saveForm gives store.ErrConflict for a form that was sent before with other words,
+// saveForm gives store.ErrConflict for a form that was sent before with other words or for another person,
 // and is not marked as their correction.
 func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Report, f *filled) (history, store.Result) {
 	turn := h.turns.of(f.ID)
@@ -143,9 +148,9 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	if f.interrupted && past.versions == 0 {
 		h.brokenOff.Add(f.ID, struct{}{})
 	}
-	if err == nil && past.versions > 0 && !past.says(words) && !completes && !words.Withdraws {
-		var known bool
-		if known, err = h.knownTo(&f.Fields, &past); err == nil && !known {
+	if err == nil && past.versions > 0 && (!past.says(words) && !completes || f.changesPerson(reporter)) {
+		var seen sight
+		if seen, err = h.sightOf(&f.Fields, &past); err == nil && !seen.allows(&words) {
 			err = store.ErrConflict
 		}
 	}

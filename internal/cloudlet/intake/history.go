@@ -65,13 +65,43 @@ func (p *history) repeated() store.Result {
 	return store.Result{Seq: p.newest.Seq, Repeated: p.newest.Seq != 0, Held: p.newest.Seq == 0}
 }
 
-// knownTo reports whether the sender of a form has seen the newest words, and so means to replace them.
-func (h *handler) knownTo(f *page.Fields, past *history) (bool, error) {
-	seen, err := h.Store.Find(past.newest.Report.Reporter, report.VersionID(f.ID, f.Version))
-	if errors.Is(err, store.ErrNotFound) {
-		return false, nil
+// sight is how much of the newest version the sender of a form has seen. A post may be an old one, sent
+// again by a reload, so it replaces only what has stood unchanged since the version that its form showed.
+type sight struct {
+	words  bool
+	photos []store.Digest
+	// missedWithdrawal means that the report has been taken back since, and sent anew.
+	missedWithdrawal bool
+}
+
+func (s *sight) allows(words *report.Report) bool {
+	return s.words || words.Withdraws && !s.missedWithdrawal
+}
+
+func (h *handler) sightOf(f *page.Fields, past *history) (sight, error) {
+	if f.Version == 0 || f.Version > past.versions {
+		return sight{}, nil
 	}
-	return past.says(wordsOf(seen.Report)), err
+	seen := sight{words: true, photos: slices.Clone(past.photos)}
+	for version := f.Version; version < past.versions; version++ {
+		earlier, photos, err := h.Store.FindWithPhotos(past.newest.Report.Reporter, report.VersionID(f.ID, version))
+		if err != nil {
+			return sight{}, err
+		}
+		seen.words = seen.words && past.says(wordsOf(earlier.Report))
+		seen.missedWithdrawal = seen.missedWithdrawal || earlier.Report.Withdraws
+		seen.photos = slices.DeleteFunc(seen.photos, func(photo store.Digest) bool { return !slices.Contains(photos, photo) })
+	}
+	return seen, nil
+}
+
+// photosKept returns those of the newest version that a form leaves in place.
+func (h *handler) photosKept(f *page.Fields, past *history) ([]store.Digest, error) {
+	if !f.Drop {
+		return past.photos, nil
+	}
+	seen, err := h.sightOf(f, past)
+	return slices.DeleteFunc(slices.Clone(past.photos), func(photo store.Digest) bool { return slices.Contains(seen.photos, photo) }), err
 }
 
 // over reports whether a saved report no longer counts. Saving it again for the
@@ -116,12 +146,19 @@ func mayEnd(allClear, trouble *feature.Features) bool {
 // moves past on. Photos never cost the words: f's notes say which were left out.
 func (h *handler) saveVersion(ctx context.Context, reporter string, words report.Report, f *filled, past *history) store.Result {
 	next := store.Submission{Report: new(words)}
-	if !f.Drop && !words.Withdraws && len(past.photos) > 0 {
-		next.Kept, next.Report.PhotoLocation = past.photos, past.newest.Report.PhotoLocation
+	if !words.Withdraws {
+		var err error
+		if next.Kept, err = h.photosKept(&f.Fields, past); err != nil {
+			return store.Result{Err: err}
+		}
+	}
+	keepsPhotos := len(next.Kept) == len(past.photos)
+	if keepsPhotos && len(next.Kept) > 0 {
+		next.Report.PhotoLocation = past.newest.Report.PhotoLocation
 	}
 	photos := f.attach(&next)
 	// unchanged is true if the version would only add or remove photos.
-	keepsPhotos, unchanged := len(next.Kept) == len(past.photos), past.says(words)
+	unchanged := past.says(words)
 	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
 	switch {
 	case unchanged && (keepsPhotos || h.placesAlike(&words, &past.newest.Report)) && h.isPlaced(&past.newest.Report):

@@ -20,8 +20,6 @@ const (
 	// progressPath is the form's page for that, and receiptsPath with a code is a program's.
 	progressPath = "/answer"
 	receiptsPath = "/v1/receipts/"
-	// The page lists at most mostListed of a browser's calls.
-	mostListed = 10
 )
 
 // Replies is what a cloudlet can tell its callers.
@@ -123,7 +121,7 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 	} else if err := h.readForm(r.Context(), r, in, &f); err != nil || h.isFinished(r, &f) {
 		return http.StatusGone, page.Closed{}
 	}
-	shown := page.Check{Fields: page.Fields{ID: f.ID, Reporter: f.Reporter, Cookieless: f.Cookieless, Tag: f.Tag, Turn: f.Turn}, Code: f.code, Notice: h.notice()}
+	shown := page.Check{Fields: page.Fields{ID: f.ID, Reporter: f.Reporter, Cookieless: f.Cookieless, Tag: f.Tag, Turn: f.Turn, Handed: f.Handed}, Code: f.code, Notice: h.notice()}
 	reports, err := h.reportsToCheck(r, &f)
 	for i := range reports {
 		p, readErr := h.progressOf(&reports[i])
@@ -148,7 +146,7 @@ func (h *handler) reportsToCheck(r *http.Request, f *filled) (reports []store.Sa
 		}
 		return []store.Saved{saved}, nil
 	}
-	forms := h.formsOf(cookieOf(r))
+	forms := h.formsOf(h.visitorOf(r, f.Tag))
 	if own := h.book.read(f.ID).Open; own != nil {
 		forms[f.ID] = own.Senders
 	}
@@ -164,15 +162,15 @@ func (h *handler) reportsToCheck(r *http.Request, f *filled) (reports []store.Sa
 	}
 	slices.SortFunc(reports, func(a, b store.Saved) int { return b.Report.Origin.ID.Compare(a.Report.Origin.ID) })
 	reports = slices.CompactFunc(reports, func(a, b store.Saved) bool { return a.Report.Origin.ID == b.Report.Origin.ID })
-	return reports[:min(len(reports), mostListed)], nil
+	return reports, nil
 }
 
-// formsOf returns the open forms of a browser's cookie, with the names that each may have been saved under.
-func (d *desk) formsOf(cookie string) map[string][]string {
+// formsOf returns the open forms that surely came from a visitor's browser, with the names that each may have been saved under.
+func (d *desk) formsOf(v visitor) map[string][]string {
 	forms := map[string][]string{}
 	d.book.change(func() map[string]note {
 		for _, name := range d.book.notes.Keys() {
-			if from := d.book.peek(name).Open; from != nil && slices.Contains(from.Senders, cookie) {
+			if from := d.book.peek(name).Open; from != nil && v.is(from) {
 				forms[name] = from.Senders
 			}
 		}

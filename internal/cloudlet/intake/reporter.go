@@ -74,6 +74,7 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
 		h.handOn(r)
 	}
 	f := page.Fields{ID: newName(), Reporter: h.renewCookie(w, r), Tag: h.tagFor(w, r), Turn: nextTurn(w, r), Other: query.Has("other")}
+	f.Handed = h.handovers(h.visitorOf(r, f.Tag))
 	switch as := query.Get("as"); {
 	case madeUp(as) != "" && !h.isClosed(as):
 		f.Reporter = as
@@ -123,6 +124,11 @@ func (f *filled) reporters() []string {
 
 // otherReporter is the name for a form that is for someone else.
 func (f *filled) otherReporter() string { return nameFrom("reporter", f.ID) }
+
+// changesPerson reports whether the tick "for someone else" has changed since a blank form was saved under a name.
+func (f *filled) changesPerson(savedAs string) bool {
+	return f.Version == 0 && savedAs != crowd && f.Other != (savedAs == f.otherReporter())
+}
 
 // turns keeps the two requests of a double tap from choosing different reporters.
 type turns [256]sync.Mutex

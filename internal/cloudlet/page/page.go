@@ -45,6 +45,8 @@ type Fields struct {
 	Changed bool
 	// Turn counts the people who had finished with this browser when the page was written.
 	Turn uint32
+	// Handed is the cloudlet's own count of them, for a browser without cookies.
+	Handed int
 
 	Text, Where, Contact string
 	// Landmark is the Value of a Landmark, and Kind the name of a kind.
@@ -165,10 +167,13 @@ const TurnCookie = "crest-turn"
 const CoverPath = "/cover.css"
 
 // leaveIfFinished runs whenever a page with someone's words is shown. A browser may keep no cookie, so after Back it asks too.
-const leaveIfFinished = `if(+(/` + TurnCookie + `=(\d+)/.exec(document.cookie)||[])[1]>+document.body.dataset.turn)` +
+// It also asks on a return from another tab, but not for a form: a look-alike's Finish must not take away what is being typed.
+const leaveIfFinished = `function check(ask){if(+(/` + TurnCookie + `=(\d+)/.exec(document.cookie)||[])[1]>+document.body.dataset.turn)` +
 	`{document.body.hidden=true;location.replace('/?lang='+document.documentElement.lang)}` +
-	`else if(event.persisted||performance.navigation.type==2){var l=document.createElement('link');l.rel='stylesheet';` +
-	`l.href=document.body.dataset.cover+'&at='+Date.now();document.head.appendChild(l)}`
+	`else if(ask){var l=document.createElement('link');l.rel='stylesheet';` +
+	`l.href=document.body.dataset.cover+'&at='+Date.now();document.head.appendChild(l)}}` +
+	`check(event.persisted||performance.navigation.type==2);` +
+	`window.onfocus=document.onvisibilitychange=function(){if(!document.hidden)check(!document.getElementById('report'))};`
 
 // keepDraft lets a form outlast a reload, with its id, so that it is still one report. The draft lies in the window's
 // name, which needs no cookie. It goes back only into the same person's form, and the next page overwrites it.
@@ -183,7 +188,8 @@ const onShow = leaveIfFinished + keepDraft
 
 // Cover is the address of the style sheet for the page of these fields.
 func (f Fields) Cover() string {
-	return addressWith(CoverPath, "id", f.ID, "reporter", f.Reporter, "cookieless", f.Cookieless, "tag", f.Tag, "turn", strconv.Itoa(int(f.Turn)))
+	return addressWith(CoverPath, "id", f.ID, "reporter", f.Reporter, "cookieless", f.Cookieless, "tag", f.Tag,
+		"turn", strconv.Itoa(int(f.Turn)), "handed", strconv.Itoa(f.Handed))
 }
 
 // Finish is the address that closes what this browser has sent, and gives the next person a blank form.
