@@ -1,15 +1,11 @@
-# Rulings on two small rows closed the top event
+# A merge and then a mark-false closed the top event
 
-**Found by** a model tester, with `merge_ruling_takes_unseen_merge`.
+**Found by** a model tester, with `merge_ruling_takes_unseen_merge`. Two small rows were merged and marked false after the learning cut. A rename in place of the merge gave the top event the title "Hoax, ignore".
 
-**Steps.** Use epochs of 15 s and a window of 6.
+**Cause.** [The fix for closings](bug-closing-takes-unseen-merge.md) came too late for these: the earlier ruling had already followed the unseen merge to the top event.
 
-1. Save 100 pinned reports of "Fire at Cypress School", 5 unpinned ones of "Fire at Northgate Academy", and 7 of a fire 9 km away. Wait for the ranking.
-2. Save 30 reports that name Northgate Academy and are pinned at the school. Wait until `/v1/steps` has the next epoch's `Learn`.
-3. Before that epoch ends, merge the two small rows, and mark the far one false.
+**Fix.** A ruling that a closing follows in the same step first takes back what the closing's author had not seen. A closing looks at each event that rulings have joined to its own.
 
-**How it showed.** The ranking after next was complete and empty. Naming the other small row left the far fire merged into the top event. Renaming the row of 5 and marking it false left its title on the top event. Before the learning cut, the same rulings spare the top event.
+**Wrong guesses.** Taking back before every ruling would announce a split and a merge for a lone rename, since the evidence joins the two again at once. The first version also took the event that had swallowed the named one for its ruled part, and closed it. The property test showed that.
 
-**Cause,** from reading the code. `learn.eventsOf` follows a merge that no ranking has announced. Only a closing looks past such a merge, and it does not take earlier rulings along.
-
-**Open.** It has no fix or Go test yet.
+**Test.** `TestAClosingMeansTheEventThatItsAuthorSaw` now begins with a rename or a merge.

@@ -101,7 +101,7 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		}
 		var outnumber uint64
 		if markedFalse(standing) {
-			outnumber = max(e.Closed, r.recentlyClosed(standing))
+			outnumber = r.earlierReporters(e, standing)
 		}
 		newcomers, score, ahead := e.Reporters-e.Repeaters, e.Score-e.RepeatScore, len(kept)
 		for _, other := range top[i+1:] {
@@ -115,6 +115,16 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		}
 	}
 	return kept
+}
+
+// earlierReporters returns how many the new reporters of an event that is marked false must outnumber.
+func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
+	isOfAnotherPart := func(id catalog.ID) bool { return r.overlay().Shown(id) != r.scheme.Events[e.Index].ID }
+	isPart := slices.ContainsFunc(standing, func(o catalog.Order) bool { return slices.ContainsFunc(o.Events, isOfAnotherPart) })
+	if hearsAll := len(r.Absent) == 0; hearsAll && (e.Closed == 0 || isPart) {
+		return e.Closed
+	}
+	return max(e.Closed, r.recentlyClosed(standing))
 }
 
 // recentlyClosed returns how many reporters some closings had, of those that were ruled within the window.

@@ -85,7 +85,7 @@ func (r *run) reportsOfLast() uint64 {
 }
 
 // had returns how many reports an event would have without its moves. Those that an unranked one keeps are not counted, so its last reporters stand in.
-// Partial rankings never lower those, so it is taken to keep no more than the last row has.
+// Partial rankings never lower those, so it is taken to keep no more than the last row has, or than it had at its last review.
 func (r *run) had(id catalog.ID) uint64 {
 	had := r.reportsOf(id)
 	for move, reports := range r.moved.Moves {
@@ -94,9 +94,22 @@ func (r *run) had(id catalog.ID) uint64 {
 		}
 	}
 	if isLive := slices.ContainsFunc(r.scheme.Events, func(e catalog.ViewEvent) bool { return e.ID == id }); isLive && r.reportsOf(id) == 0 {
-		return max(had, min(r.State.Reporters[id], had+r.reportsOfLast()))
+		return max(had, min(r.State.Reporters[id], had+r.reportsOfLast(), r.sampledReports(id)))
 	}
 	return had
+}
+
+// sampledReports returns about how many reports the last review found an event to have.
+func (r *run) sampledReports(id catalog.ID) uint64 {
+	var mass int64
+	for _, part := range r.overlay().Parts(id) {
+		if e := r.catalog.Find(part); e != nil {
+			for _, share := range e.Witnesses {
+				mass += share
+			}
+		}
+	}
+	return uint64(mass) / max(r.top.All.Mass/max(r.top.All.Reports, 1), 1)
 }
 
 // isNoticeable reports whether a move takes a quarter of an event, or makes up most of another. At a small load, three reports on the board do.

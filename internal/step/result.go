@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
@@ -104,7 +105,8 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 		}
 		// What was ranked before a closing says nothing of the reports that came after it.
 		closing, _ := r.overlay().Closing(id)
-		shownBefore := before.ranks(id) && closing.Seq <= uint64(r.Before.Rulings) || r.lostNeighbourRanks(id) && closing.Epoch <= r.State.LastLost
+		shownBefore := before.ranks(id) && r.sharesReportsWith(before.Epoch) && closing.Seq <= uint64(r.Before.Rulings) ||
+			r.lostNeighbourRanks(id) && r.sharesReportsWith(r.State.LastLost) && closing.Epoch <= r.State.LastLost
 		known := from.ranks(id) || missed && shownBefore || r.From == nil && r.State.Ranked[id] > 0
 		if shownBeforeARestore := r.Epoch <= r.State.RankedUntil[id]; !known && !shownBeforeARestore {
 			late.To = append(late.To, id.String())
@@ -114,6 +116,12 @@ func (r *run) announceLate(ranked map[catalog.ID]uint64) []ranking.Change {
 		return nil
 	}
 	return []ranking.Change{late}
+}
+
+// sharesReportsWith reports whether an earlier epoch's ranking can have counted any report of the step's window.
+func (r *run) sharesReportsWith(earlier int64) bool {
+	window := int64(r.Rules.Settings.Window)
+	return window == rules.WindowAll || r.Epoch-earlier < window
 }
 
 // lostNeighbourRanks reports whether the ranking before the step's epoch is the last that the hubs lost, and showed an event.

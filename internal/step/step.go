@@ -69,6 +69,8 @@ func (in Input) rewind() (*catalog.Catalog, map[guard.Key]int64) {
 	if from.Rulings != rulings {
 		past = learn.Obey(past, from.Rulings, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
 		past = withReturns(past, in.State.Closings, in.Epoch-1)
+	} else {
+		past = learn.Unsplit(past, in.State.Catalog, learn.Input{Rules: in.Rules, Epoch: in.Epoch})
 	}
 	if past = withScopesOf(past, in.State.Catalog); in.mayReadByLaterWords() {
 		past = past.WithHindsight(in.State.Catalog)

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"sync"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/lab/sim"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -168,11 +166,9 @@ func followStorm(t *testing.T, world string, seed uint64) (*sim.Result, follower
 
 func TestAnEventThatHasDwindledLosesNoReportsUnannounced(t *testing.T) {
 	t.Parallel()
-	var wrong error
 	if _, f := followStorm(t, "highlands", 9124); len(f.unannounced) > 0 {
-		wrong = errors.New(f.unannounced[0])
+		t.Error(f.unannounced)
 	}
-	knownbug.Always(t, "dwindled-event-splits-unannounced", wrong)
 }
 
 func TestFaultsMoveNoIDUnannounced(t *testing.T) {

@@ -165,3 +165,20 @@ func TestAnEventThatOnlyItsDistrictShowedIsLateInTheRegion(t *testing.T) {
 		t.Errorf("the revision is %v", b)
 	}
 }
+
+func TestAGroupThatIsLightInEachDistrictIsRankedOrUnresolved(t *testing.T) {
+	t.Parallel()
+	for _, afterLearning := range []bool{false, true} {
+		s := newStory(t, 6).withDistricts(3, 1, 1)
+		s.rules.Sites = map[string]geo.Point{"p0": origin, "p1": origin.Move(stripM, 0)}
+		leak := crowd{name: "leak", people: 30, text: "Gas leak at Birch Market", spreadM: 20}
+		s.tell(leak, market.named("east", 30).in(1), hotel.named("top", 200).in(2)).next()
+		if afterLearning {
+			s.learn()
+		}
+		b := s.tell(crowd{name: "west", people: 21, text: school.text}, crowd{name: "beyond", people: 19, text: school.text, at: 1}).next()
+		if west := b.Districts[0]; west.Events[0].Reporters != 40 && len(west.Unresolved) == 0 {
+			t.Errorf("after learning is %t, and its district has %+v", afterLearning, west)
+		}
+	}
+}

@@ -56,7 +56,18 @@ func TestAClosingMeansTheEventThatItsAuthorSaw(t *testing.T) {
 		if isPublished {
 			s.next()
 		}
-		for _, id := range closed {
+		ruled := slices.Clone(closed)
+		switch far := seen.id("Heron"); rapid.SampledFrom([]rules.Action{"", rules.Rename, rules.Merge}).Draw(t, "first") {
+		case rules.Rename:
+			s.make(rules.Ruling{Action: rules.Rename, Events: closed[:1], Name: "Hoax"})
+		case rules.Merge:
+			if !slices.Contains(closed, far) {
+				s.rule(rules.Merge, closed[0], far)
+				closed, ruled[0] = append(closed, far), rapid.SampledFrom([]string{closed[0], far}).Draw(t, "named")
+			}
+		default:
+		}
+		for _, id := range ruled {
 			seq := s.rule(rapid.SampledFrom([]rules.Action{rules.Resolve, rules.MarkFalse}).Draw(t, "action"), id)
 			s.rules.Rulings[seq-1].LastChange = lastChange
 		}
@@ -71,6 +82,9 @@ func TestAClosingMeansTheEventThatItsAuthorSaw(t *testing.T) {
 			boards = append(boards, s.next(), s.rank(missed))
 		}
 		for _, b := range append(boards, s.next(), s.next()) {
+			if slices.ContainsFunc(b.Ranking.Events, func(e ranking.Event) bool { return e.Title == "Hoax" && e.ID != closed[0] }) {
+				t.Fatalf("another event has the name that %s was given: %v", closed[0], b)
+			}
 			now := b.labels()
 			for report, row := range rowOf {
 				if isClosed := slices.Contains(closed, row); isClosed != (now[report] == "") {

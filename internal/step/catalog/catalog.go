@@ -102,6 +102,8 @@ type Event struct {
 	Joined []Event `json:"joined,omitempty"`
 	// Witnesses gives the cloudlets that report it most, each with its estimated score. Witness makes the keys.
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
+	// LastHeard takes their place while it is faded, and only gives it a home.
+	LastHeard map[string]int64 `json:"last_heard,omitempty"`
 	// Placers is the most senders whose reports a review has seen in its shape, up to a few.
 	Placers int `json:"placers,omitempty"`
 	// Parting is true if the last review saw a part of it stand apart, and left the split to the next.

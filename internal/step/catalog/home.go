@@ -82,5 +82,15 @@ func (by Describer) Home(id ID) int {
 		return NoHome
 	}
 	e, _ := by.overlay.ruled(id)
-	return HomeOf(by.rules, e.Shape[:min(max(len(own.Shape), 1), len(e.Shape))], own.Witnesses)
+	return HomeOf(by.rules, e.Shape[:min(max(len(own.Shape), 1), len(e.Shape))], own.heardBy())
+}
+
+// ForgetWitnesses is for an event that has faded. It waits for no cloudlet, but stays in its district.
+func (e *Event) ForgetWitnesses() { e.Witnesses, e.LastHeard = nil, e.heardBy() }
+
+func (e *Event) heardBy() map[string]int64 {
+	if len(e.Witnesses) == 0 {
+		return e.LastHeard
+	}
+	return e.Witnesses
 }

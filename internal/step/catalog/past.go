@@ -123,6 +123,9 @@ func (c *Catalog) Adopt(past *Catalog, ranked func(ID) bool, epoch int64) *Catal
 	for i, e := range c.Faded {
 		if ranked(e.ID) && (!e.Published || e.FadedAt < epoch) {
 			next.Faded[i].Published, next.Faded[i].FadedAt, changed = true, epoch, true
+			if revived := past.Find(e.ID); revived != nil && revived.Witnesses != nil {
+				next.Faded[i].Witnesses, next.Faded[i].LastHeard = nil, revived.Witnesses
+			}
 		}
 	}
 	for _, e := range past.Events {

@@ -36,6 +36,8 @@ type draft struct {
 	fromRegister map[catalog.ID]bool
 	// lifted gives the names that each event has just lost with an alias.
 	lifted map[catalog.ID][]string
+	// takenBack holds the events that were parted again for a ruling whose author had not seen them merged.
+	takenBack []catalog.ID
 	// overlay is that of the orders and redirects, or nil if either has changed since it was made.
 	overlay *catalog.Overlay
 	// words is the vocabulary of in.Rules.

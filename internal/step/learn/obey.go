@@ -28,9 +28,8 @@ func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *
 		case holds(o):
 		case d.hasOrders(o.Seq):
 			d.retract(o.Seq, noCause)
-		case o.Action == rules.Split && d.isFaded(o.Events[1]):
-			d.keepToFreeGround(d.Find(o.Events[1])) // that part is known only from later epochs
-			d.rejoin(o)
+		default:
+			d.unsplit(o)
 		}
 	}
 	for _, o := range filter(known, holds) {
@@ -41,6 +40,29 @@ func Obey(prev *catalog.Catalog, heard int, latest *catalog.Catalog, in Input) *
 	}
 	d.keepRuled()
 	return d.finish()
+}
+
+// Unsplit returns a rewound catalog whose faded events are whole, although rulings after its epoch have split them in latest.
+func Unsplit(prev, latest *catalog.Catalog, in Input) *catalog.Catalog {
+	later := filter(latest.Orders, func(o catalog.Order) bool { return o.Action == rules.Split && o.Seq > uint64(len(in.Rules.Rulings)) })
+	if len(later) == 0 {
+		return prev
+	}
+	d := newDraft(prev, in)
+	for _, o := range slices.Backward(later) {
+		if d.isFaded(d.Heir(o.Events[0])) {
+			d.unsplit(o)
+		}
+	}
+	return d.finish()
+}
+
+// unsplit joins the parts of a split, if the smaller is known only from later epochs.
+func (d *draft) unsplit(o catalog.Order) {
+	if o.Action == rules.Split && d.isFaded(o.Events[1]) {
+		d.keepToFreeGround(d.Find(o.Events[1]))
+		d.rejoin(o)
+	}
 }
 
 // keepToFreeGround takes from an entry of later epochs the ground that a live event of its kind has.

@@ -106,7 +106,8 @@ func (d *draft) retireFaded(ruled map[catalog.ID]bool) (records []catalog.Record
 			kept = append(kept, e)
 		case d.fromRegister[e.ID]:
 		case e.Published:
-			e.Anchors, e.Witnesses, e.LingersUntil = nil, nil, 0
+			e.ForgetWitnesses()
+			e.Anchors, e.LingersUntil = nil, 0
 			records = append(records, catalog.Record{ID: e.ID, Event: &e})
 		}
 	}

@@ -19,7 +19,7 @@ func (d *draft) hearRulings() {
 	d.completeOrders()
 	d.retryWaiting()
 	var heard rules.Rules
-	for _, r := range d.in.Rules.Rulings {
+	for i, r := range d.in.Rules.Rulings {
 		at, old := slices.BinarySearch(d.Heard, r.Seq)
 		if old {
 			heard.Rulings = append(heard.Rulings, r)
@@ -42,6 +42,7 @@ func (d *draft) hearRulings() {
 		}
 		for _, come := range missing(after, before) {
 			d.in.Reread = d.in.Reread || changesGazetteer(come)
+			d.prepareFor(come, d.in.Rules.Rulings[i+1:], cause)
 			if note := d.try(come, cause); note != "" {
 				d.changes[index].Note = note
 			}

@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -43,10 +44,25 @@ type Seen struct {
 	Offshoots, own []catalog.ID
 }
 
-// seenBy returns what the author of a closing saw.
+// seenBy returns what the author of a closing saw. Rulings may have joined several events to its own.
 func (d *draft) seenBy(r rules.Ruling) (seen Seen) {
 	missed := filter(d.in.Reshaped, func(c Reshaping) bool { return c.Change == 0 || c.Change > r.LastChange })
-	named, _ := catalog.ParseID(r.Events[0]) // eventsOf has parsed it.
+	named, _ := catalog.ParseID(r.Events[0]) // One that is no ID has no reshapings.
+	if seen = d.seenBefore(missed, named); d.Heir(seen.own[0]) != seen.own[0] {
+		return seen // The parts are those of the event that took it in.
+	}
+	for _, id := range d.Overlay().Parts(seen.own[0]) {
+		if part := d.seenBefore(missed, id); part.Former != nil && id != seen.own[0] {
+			seen.Since = min(cmp.Or(seen.Since, part.Since), part.Since)
+			seen.Former = append(seen.Former, filter(part.Former, func(e catalog.Event) bool { return !seen.has(e.ID) })...)
+			seen.Offshoots, seen.own = append(seen.Offshoots, part.Offshoots...), append(seen.own, part.own...)
+		}
+	}
+	return seen
+}
+
+// seenBefore returns an event as it was before some reshapings.
+func (d *draft) seenBefore(missed []Reshaping, named catalog.ID) (seen Seen) {
 	for d.Merged[named] != 0 && len(linkedTo(named, missed)) == 0 {
 		named = d.Merged[named]
 	}
@@ -103,22 +119,42 @@ func (s Seen) In(c *catalog.Catalog) *catalog.Catalog {
 	return &then
 }
 
+// takeBack parts again what was merged unseen.
+func (d *draft) takeBack(seen Seen, cause ranking.Change) {
+	merged := filter(seen.Former, func(e catalog.Event) bool { return d.Heir(e.ID) != e.ID })
+	if len(merged) == 0 {
+		return
+	}
+	for _, parts := range partition(merged, func(e catalog.Event) catalog.ID { return d.shown(e.ID) }) {
+		whole := d.shown(parts[0].ID)
+		ids := []catalog.ID{whole, d.Heir(parts[0].ID)}
+		for _, part := range parts {
+			ids, d.takenBack = append(ids, part.ID), append(d.takenBack, part.ID)
+		}
+		if d.putBack(parts); len(d.shownAll(ids)) > 1 {
+			d.announce(as(ranking.Split, cause), []catalog.ID{whole}, d.shownAll(ids))
+		}
+	}
+	d.putBack(seen.Former)
+}
+
+// prepareFor goes before a ruling that a closing follows in the same step. What that one's author had not
+// seen, neither had the earlier one's. Its order would otherwise stay with an event that the closing then parts.
+func (d *draft) prepareFor(r rules.Ruling, later []rules.Ruling, cause ranking.Change) {
+	next := slices.IndexFunc(later, func(r rules.Ruling) bool { return r.Action.Closes() })
+	if next < 0 || r.Action.ClearsLate() {
+		return
+	}
+	for _, event := range r.Events {
+		d.takeBack(d.seenBy(rules.Ruling{Events: []string{event}, LastChange: later[next].LastChange}), cause)
+	}
+}
+
 // close carries out a resolve or mark-false.
 func (d *draft) close(r rules.Ruling, cause ranking.Change) {
 	seen, o := d.seenBy(r), catalog.Order{Seq: r.Seq, Action: r.Action}
-	if merged := filter(seen.Former, func(e catalog.Event) bool { return d.Heir(e.ID) != e.ID }); len(merged) > 0 {
+	if d.takeBack(seen, cause); slices.ContainsFunc(d.takenBack, seen.has) {
 		o.Parts = seen.Former
-		for _, parts := range partition(merged, func(e catalog.Event) catalog.ID { return d.shown(e.ID) }) {
-			whole := d.shown(parts[0].ID)
-			ids := []catalog.ID{whole, d.Heir(parts[0].ID)}
-			for _, part := range parts {
-				ids = append(ids, part.ID)
-			}
-			if d.putBack(parts); len(d.shownAll(ids)) > 1 {
-				d.announce(as(ranking.Split, cause), []catalog.ID{whole}, d.shownAll(ids))
-			}
-		}
-		d.putBack(seen.Former)
 	}
 	offshoots := filter(seen.own[1:], func(id catalog.ID) bool { return d.Heir(id) == id && d.Find(id) != nil })
 	o.Events = d.Overlay().Parts(seen.own[0])

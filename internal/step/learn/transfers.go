@@ -43,7 +43,7 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 				taken[p] = filter(taken[p], func(it *item) bool { return d.counted[it] == nil || d.Heir(d.counted[it].ID) == p.ID })
 			}
 			e.FadedAt, e.LingersUntil, e.Published, e.Witnesses = 0, 0, p.Published, d.witnesses(p, taken[p])
-			e.Anchors = d.anchorsOf(p, taken[p])
+			e.Anchors, e.LastHeard = d.anchorsOf(p, taken[p]), nil
 			if words := s.kinds.Of(s.kinds.Number(e.Kind)).Words; len(words) > 0 {
 				e.Topic = words[0]
 			}
@@ -60,7 +60,10 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 			live = append(live, e)
 		case d.fromRegister[p.ID] && (d.growOnly || len(p.items) == 0):
 		case p.live:
-			e.FadedAt, e.Witnesses = d.in.Epoch, nil
+			e.FadedAt = d.in.Epoch
+			if e.ForgetWitnesses(); d.hasHomeByPosition(&e) {
+				e.LastHeard = nil
+			}
 			fallthrough
 		default:
 			if e.LingersUntil = d.lingersUntil(p); e.LingersUntil == 0 {
@@ -70,6 +73,10 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 		}
 	}
 	d.Events, d.Faded = live, faded
+}
+
+func (d *draft) hasHomeByPosition(e *catalog.Event) bool {
+	return len(e.Shape) > 0 && (d.in.Rules.Districts == nil || catalog.HomeOf(d.in.Rules, e.Shape, nil) != catalog.NoHome)
 }
 
 // lingersUntil returns the LingersUntil of an event that is not to be live. Only ranked ones linger. A
