@@ -52,7 +52,7 @@ func TestABrowsersCallIsListedAfterManyReportsUntilItFinishes(t *testing.T) {
 		c := start(t)
 		p, lookAlike := browser(c, 1), browser(c, 1)
 		receipt := p.send(p.open("/"), "text", "We are trapped", "danger", "on")
-		c.answer(t, 1)
+		c.answerTheFirst(t)
 		for range 12 {
 			receipt = p.send(p.open(receipt.link("Send another")), "text", "Tree down")
 		}
@@ -82,7 +82,7 @@ func TestInABrowserNoWayBackShowsATypedCodeAfterFinish(t *testing.T) {
 		p := c.phone("192.0.2.1")
 		_, code, _ := strings.Cut(p.send(p.open("/"), "text", "We are trapped", "danger", "on").Body.String(), `id="code">`)
 		code, _, _ = strings.Cut(code, "<")
-		c.answer(t, 1)
+		c.answerTheFirst(t)
 		act(ctx, t, chromedp.Navigate(address+progressPath), enter("code", code), click("check"))
 		see(ctx, t, "answer-by-code", ".answer", boat)
 		act(ctx, t, click("finish"))

@@ -16,7 +16,8 @@ import (
 
 const boat = "A boat comes at noon"
 
-func (c cloudlet) answer(t *testing.T, seq uint64) {
+func (c cloudlet) answerTheFirst(t *testing.T) {
+	const seq = 1
 	saved, err := c.store.Get(seq)
 	if err == nil {
 		post := call.Post{Replies: []call.Reply{{To: []report.OriginID{saved.Report.Origin.ID}, Text: boat, Key: seq, At: time.Now()}}}
@@ -33,7 +34,7 @@ func TestInABrowserNoWayBackShowsAnAnswerAfterFinish(t *testing.T) {
 		act(ctx, t, click("danger"), enter("text", "We are trapped at 12 Elm Street"), click("send"))
 		see(ctx, t, "call", ".progress", "not yet known to have left")
 		code := get(ctx, t, chromedp.Text(css("#code")))
-		c.answer(t, 1)
+		c.answerTheFirst(t)
 		act(ctx, t, click("check"))
 		see(ctx, t, "answer", ".answer", boat, "has left this station")
 		act(ctx, t, click("finish"))
@@ -70,7 +71,7 @@ func TestACodeOpensOnlyItsOwnReport(t *testing.T) {
 		_, receipt := ask(http.MethodPost, "/v1/reports", body)
 		codes = append(codes, receipt["code"].(string))
 	}
-	c.answer(t, 1)
+	c.answerTheFirst(t)
 	// The correction has not been seen, and the answer to its call stays.
 	for i, answers := range []int{1, 0, 1} {
 		if status, p := ask(http.MethodGet, receiptsPath+codes[i], ""); status != http.StatusOK || len(p["answers"].([]any)) != answers || p["call"] != true || p["seen"] != false {

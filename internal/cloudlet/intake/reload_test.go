@@ -49,7 +49,7 @@ func TestReloadingAnyReceiptChangesNothing(t *testing.T) {
 			case "restart":
 				restart()
 			}
-			if got := c.newest(t); got.Report.Text != text || int(got.Photos) != photos {
+			if got := c.newest(t); got.Report.Text != text || got.Photos != photos {
 				rt.Fatalf("want %q with %d photos, got %+v", text, photos, got)
 			}
 		}
