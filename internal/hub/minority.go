@@ -29,8 +29,7 @@ const (
 func (h *hub) withFront(options api.Options, committed http.Handler) http.Handler {
 	committed = h.onceHome(committed)
 	h.front.Opens = func(r *http.Request) bool {
-		_, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		_, known := options.Tokens.Identify(token)
+		_, known := options.Tokens.Identify(api.TokenOf(r))
 		return known
 	}
 	h.front.Instead = func() http.Handler {

@@ -24,6 +24,7 @@ func TestGoodNewsEndsNothingUnreadOrTextedLater(t *testing.T) {
 	}{
 		{[]report.Report{says("ana", elmBurns, ""), says("ana", fireIsOut, "")}, true},
 		{[]report.Report{says("ana", elmBurns, ""), says("ana", inGerman, ""), says("ana", fireIsOut, "")}, false},
+		{[]report.Report{says("ana", elmBurns, ""), {Reporter: "ana", Corrects: 1, Text: "It is a gas leak at 12 Elm Street"}, says("ana", fireIsOut, "")}, false},
 		{[]report.Report{texted(atElm, 0), texted(denial, 3), texted(safe, 6)}, true},
 		{[]report.Report{texted(atElm, 0), texted(denial, 6), texted(safe, 3)}, false},
 	} {
@@ -42,6 +43,14 @@ func TestAnAddressBeforeAnUnreadTextReachesItsRow(t *testing.T) {
 	d.settle()
 	if got := d.unreadRows(); got != "ope|12 Elm Street||2" {
 		t.Error(got)
+	}
+}
+
+func TestAnAddressAfterAnotherSubjectFillsNoUnreadRow(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(says("ana", inGerman, ""), says("ana", "A tree is down on Oak Street", ""), says("ana", "44 Oak Street", ""))
+	if d.settle(); !strings.HasPrefix(d.unreadRows(), "ope|44 Oak Street||1, ") {
+		t.Error(d.unreadRows())
 	}
 }
 

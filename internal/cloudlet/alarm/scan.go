@@ -149,9 +149,6 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		return err
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
-	if nameIsAGuess := w.unread && c.Listed == "" && r.mayHideAPlea(got); nameIsAGuess { // It must not part the text from its address.
-		c.Name = ""
-	}
 	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.unread {
 		notBefore = chatTurn
 	}

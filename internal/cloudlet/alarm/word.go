@@ -24,6 +24,8 @@ type word struct {
 	visiting bool
 	// unread means that it travels only because the reader does not know its language.
 	unread bool
+	// foreign means that it is such a text itself, and not only beside one.
+	foreign bool
 	// predates means that it was imported, with an earlier time than its sender's calls.
 	predates bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
@@ -59,12 +61,16 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return r.wordOnCorrected(w, got, replaced.call), nil
 	}
 	known, called, err := a.callerOf(r, got)
-	if err != nil && !r.mayHideAPlea(got) {
+	if err != nil && !r.mayHideAPlea(got) && !a.history.followsUnread(got) {
 		return nil, err
 	}
 	w.stray = !called && !a.returnsUnderNewName(r, got)
 	if w.stray && (a.history.followsUnread(got) && !got.Report.Withdraws || r.mayHideAPlea(got)) {
-		return &word{says: call.FollowUp, corrects: w.corrects, bare: isBare(got) && !r.mayHideAPlea(got), unread: got.Report.Contact == ""}, nil // with a contact it is listed among the calls
+		w = &word{says: call.FollowUp, corrects: w.corrects, unread: got.Report.Contact == ""} // with a contact it is listed among the calls
+		if w.foreign = r.mayHideAPlea(got); !w.foreign {
+			w.bare, w.reports = isBare(got), r.trouble(got) != 0
+		}
+		return w, nil
 	}
 	if w.stray && got.Report.Withdraws && replaced.last != nil && (r.mayHideAPlea(replaced.last) || a.history.followsUnread(got)) {
 		return &word{says: call.TakenBack, corrects: w.corrects, unread: true}, nil
@@ -116,7 +122,9 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 		w.says = call.TakenBack
 	case !aboutAnotherReport && ended && !known.mayPrecedeACall(got):
 		w.says, w.ends = call.AllClear, keys
-	case !corrects:
+	case corrects:
+		w.reports = trouble&^known.kinds != 0
+	default:
 		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
 		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
 		otherTrouble := trouble != 0 && known.kinds != 0 && trouble&known.kinds == 0

@@ -121,7 +121,8 @@ func (s *sorter) rowWithoutCall(v *version) *draft {
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
 func (h *household) isPlacedBy(v *version) bool {
 	sameHands := !fromForm(v) && (h.Kind == call.UnreadKind || sameContact(h.Contact, v.Contact))
-	return v.Bare && sameHands && h.House == "" && h.draft.Follows == 0
+	changedSubject := !v.Legacy && slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return earlier.Reports })
+	return v.Bare && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
 }
 
 func (d *draft) noteFollower(follower *draft) {

@@ -253,8 +253,10 @@ func (d *draft) outlasts(allClear *version) bool {
 		if v.home != d || !v.upholds || v.replaced {
 			return false
 		}
-		for v.Says != call.Danger {
-			v = v.previous
+		for ; v.Says != call.Danger; v = v.previous {
+			if v.Reports { // The call has been corrected to another trouble.
+				return true
+			}
 		}
 		return !slices.Contains(allClear.Ends, v.Key)
 	})
