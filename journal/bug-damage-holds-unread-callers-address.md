@@ -6,4 +6,6 @@ A model tester found it with `damage_holds_unread_callers_address`, on unchanged
 
 **Cause,** from reading the code. `wordOf` in `cloudlet/alarm/word.go` returns the doubt about the damaged report before it asks `followsUnread`.
 
-**Fix and test.** None yet.
+**Fix.** The address has travelled since the fixes for unread texts, as one more run of the script showed. `crest bundle take` still fails.
+
+**Test.** The tester wrote none.
