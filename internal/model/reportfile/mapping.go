@@ -71,6 +71,7 @@ const (
 	asIgnore    Role = "ignore"
 	asDetail    Role = "detail"
 	asRemark    Role = "remark"
+	asStatus    Role = "status"
 	asName      Role = "name"
 	asSender    Role = "sender"
 	asCaller    Role = "caller"
@@ -90,15 +91,16 @@ const (
 	asFlat        Role = "flat"
 	asUnit        Role = "unit"
 	asTown        Role = "town"
+	asPostcode    Role = "postcode"
 )
 
 // as returns the role of a field's own column.
 func as(field int) Role { return Role(fieldNames[field]) }
 
 var (
-	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown}
+	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown, asPostcode}
 	questions    = []Role{as(dangerField), asHarm, asUrgent, asSafe}
-	unsaved      = []Role{asName, asDetail, asIgnore}
+	unsaved      = []Role{asName, asDetail, asStatus, asIgnore}
 	// usualRoles are in the order in which a guess lists its columns.
 	usualRoles = slices.Concat(
 		[]Role{"id", "reporter", asSender, asCaller, "phone", asOtherTel, "contact", asForOthers, "producer", "received", "date", "time", asHalfOfDay, "timezone"},
