@@ -241,9 +241,8 @@ func byRank(all []*entry) (first, fallbacks []*entry) {
 
 // readRemarks keeps a call for help, whichever column it was typed into.
 func (d *draft) readRemarks() {
-	for _, e := range d.entries {
-		isLeftOver := !e.taken && e.rule.As != asIgnore && !slices.Contains(questions, e.rule.As)
-		if isLeftOver && d.isStrayCall(written(e.Cell)) && !hasWords(d.cells[textField].Text, written(e.Cell)) {
+	for _, e := range d.of(asRemark) {
+		if d.isStrayCall(written(e.Cell)) && !d.isCall(d.cells[textField].Text) {
 			d.join(textField, ". ", e)
 			d.caution("a cell of %.80q is a call for help, so it joins the text", e.Column)
 		}

@@ -115,9 +115,6 @@ func (d *draft) readAddressParts() {
 	if towns := d.partsOf(asTown); len(towns) > 0 && !d.isFinelyPinned() {
 		d.join(placeField, ", ", towns[0])
 	}
-	if codes := d.of(asPostcode); len(codes) > 0 && !d.isFinelyPinned() && houseAddress.MatchString(place.Text) && !hasWords(place.Text, codes[0].Text) {
-		d.join(placeField, " ", codes[0])
-	}
 	for _, e := range d.of(addressParts...) {
 		e.taken = e.taken || hasWords(place.Text, e.Text)
 	}

@@ -153,14 +153,13 @@ func roleOfName(name string, inList bool) Role {
 	if question == as(dangerField) || question == asDoubt || inList {
 		return cmp.Or(question, openingQuestion(name), asIgnore)
 	}
-	name = strings.ReplaceAll(name, "#", " number ")
 	group, last := splitPath(name)
 	words, lastWords, ofNobody := table.NameWords(name), table.NameWords(last), !n.Somebody.MatchString(table.NameWords(group))
 	for _, known := range []struct {
 		Role
 		pattern
 	}{
-		{asHouseNumber, n.HouseNumber}, {asStreet, n.Street}, {asStreetSide, n.StreetSide}, {asStreetType, n.StreetType}, {asFlat, n.Flat}, {asUnit, n.Unit}, {asTown, n.Town}, {asPostcode, n.Postcode},
+		{asHouseNumber, n.HouseNumber}, {asStreet, n.Street}, {asStreetSide, n.StreetSide}, {asStreetType, n.StreetType}, {asFlat, n.Flat}, {asUnit, n.Unit}, {asTown, n.Town},
 		{asName, n.PersonsName}, {asHalfOfDay, n.HalfOfDay}, {asDirection, n.Direction}, {asDirection, n.CodedDirection}, {asForOthers, n.ForOthers},
 	} {
 		if known.MatchString(words) || known.Role != asName && ofNobody && known.MatchString(lastWords) {
@@ -168,7 +167,7 @@ func roleOfName(name string, inList bool) Role {
 		}
 	}
 	if n.Response.MatchString(words) {
-		return cmp.Or(openingQuestion(name), asStatus)
+		return cmp.Or(openingQuestion(name), asIgnore)
 	}
 	return cmp.Or(question, openingQuestion(name), asDetail)
 }

@@ -94,7 +94,7 @@ func (g *guesser) guessQuestions() {
 			c.also = append(c.also, role)
 		}
 	}
-	for _, c := range g.with(asDetail, asStatus, asIgnore) {
+	for _, c := range g.with(asDetail, asIgnore) {
 		g.guessSlash(c)
 	}
 	for _, c := range g.with(as(dangerField)) {

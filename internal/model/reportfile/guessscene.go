@@ -84,28 +84,6 @@ func (g *guesser) guessPlaces() {
 			scenes = append(scenes, c)
 		}
 	}
-	g.doubtDroppedPlaces(scenes)
-}
-
-// doubtDroppedPlaces lets one place stand for another that differs only if their names say which is the scene.
-func (g *guesser) doubtDroppedPlaces(preferred []*candidate) {
-	for _, c := range g.filledWith(as(placeField)) {
-		if !c.Fallback {
-			continue
-		}
-		for _, best := range preferred[:min(len(preferred), maxRivals)] {
-			namesTell := !best.Fallback && (c.owner() != ofScene || best.named(ofName().OfIncident))
-			if !namesTell {
-				g.conflicts = append(g.conflicts, conflict{[]*candidate{best, c}, placesDiffer, twoPlaces(best, c)})
-			}
-		}
-		preferred = append(preferred, c)
-	}
-}
-
-func placesDiffer(cells []table.Cell) bool {
-	one, other := cells[0].Text, cells[1].Text
-	return !hasWords(one, other) && !hasWords(other, one) && !slices.ContainsFunc(cells, holdsPosition)
 }
 
 func isRecord(cell string) bool { return strings.HasPrefix(cell, "{") }
@@ -127,7 +105,7 @@ func twoPlacesTest(a, b *candidate, hasPerson bool) func([]table.Cell) bool {
 	return func(cells []table.Cell) bool {
 		one, other := table.Words(cells[0].Text), table.Words(cells[1].Text)
 		switch {
-		case !placesDiffer(cells):
+		case strings.Contains(one, other), strings.Contains(other, one), slices.ContainsFunc(cells, holdsPosition):
 			return false
 		case isHouse(a, cells[0]) && isHouse(b, cells[1]):
 			return !slices.Equal(strings.Fields(one)[:2], strings.Fields(other)[:2]) // "12 Elm St" is "12 Elm Street"
@@ -152,7 +130,7 @@ func (g *guesser) guessParts() {
 	isWhole := !g.has(asHouseNumber)
 	for _, c := range g.with(addressParts...) {
 		switch {
-		case g.decided(placeField), (c.As == asTown || c.As == asPostcode) && ofSomebody:
+		case g.decided(placeField), c.As == asTown && ofSomebody:
 			c.As = asName
 		case c.named(ofName().OfIncident), len(others) == 0 && !besideIncident:
 		case len(scenes) == 0 && c.As == asStreet:

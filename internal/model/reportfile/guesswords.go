@@ -135,20 +135,13 @@ func (g *guesser) guessTheRest() {
 	placed, hasPhone := g.has(as(placeField), asStreet) || g.decided(placeField), g.has(as(phoneField)) || g.decided(phoneField)
 	foreign := g.isForeign()
 	g.checkForText()
-	for _, c := range g.filledWith(asIgnore, asStatus, asDetail) {
+	for _, c := range g.filledWith(asIgnore, asDetail) {
 		if cell, at, found := c.find(g.isGradeOfDanger); found && c.words != "truth" && !g.decided(dangerField) {
 			c.doubtf("%v: %.80q is %.40q: read the column as danger in the mapping, with values that say which cells mean yes and no, or leave it out with --column danger=", at, c.Name, cell)
 		}
 	}
 	for _, c := range g.filledWith(asIgnore) {
-		pleads := func(cells []table.Cell) bool { return slices.ContainsFunc(answersIn(cells[0]), g.isStrayCall) }
-		g.conflicts = append(g.conflicts, conflict{[]*candidate{c}, pleads,
-			fmt.Sprintf("%.80q holds a call for help, which may be another household's: give that a row of its own, or read the column as %s or %s in the mapping", c.Name, asRemark, asIgnore)})
-	}
-	for _, c := range g.filledWith(asStatus) {
-		if c.words == "truth" {
-			c.As = asIgnore
-		} else if cell, at, found := c.find(isShortCall); found && !g.decided(tagsField, dangerField) {
+		if cell, at, found := c.find(isShortCall); found && c.named(ofName().Response) && c.words != "truth" && !g.decided(tagsField, dangerField) {
 			c.doubtf("%v: %.80q is %.40q, which may be a call for help or a responder's note: read the column with --column tags=%.80[2]q, or as %[4]s in the mapping", at, c.Name, cell, asIgnore)
 		}
 	}

@@ -71,7 +71,6 @@ const (
 	asIgnore    Role = "ignore"
 	asDetail    Role = "detail"
 	asRemark    Role = "remark"
-	asStatus    Role = "status"
 	asName      Role = "name"
 	asSender    Role = "sender"
 	asCaller    Role = "caller"
@@ -91,16 +90,15 @@ const (
 	asFlat        Role = "flat"
 	asUnit        Role = "unit"
 	asTown        Role = "town"
-	asPostcode    Role = "postcode"
 )
 
 // as returns the role of a field's own column.
 func as(field int) Role { return Role(fieldNames[field]) }
 
 var (
-	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown, asPostcode}
+	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown}
 	questions    = []Role{as(dangerField), asHarm, asUrgent, asSafe}
-	unsaved      = []Role{asName, asDetail, asStatus, asIgnore}
+	unsaved      = []Role{asName, asDetail, asIgnore}
 	// usualRoles are in the order in which a guess lists its columns.
 	usualRoles = slices.Concat(
 		[]Role{"id", "reporter", asSender, asCaller, "phone", asOtherTel, "contact", asForOthers, "producer", "received", "date", "time", asHalfOfDay, "timezone"},

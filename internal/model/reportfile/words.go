@@ -41,7 +41,7 @@ type namePatterns struct {
 	Somebody, SomebodyElse, Staff, OnlyStaff, CallersOwn, Home, FormsOwn, OfIncident, NotTheReport, Response, Translation pattern
 	BareNumber, NotAnID, CallersPhone, PhoneClause, Taker, Surveyor, Person, PersonsName, ForOthers                       pattern
 	SurveyApp, Section, NoSubject, WholeQuestion, OpenQuestion, ChoiceOfNone, Need                                        pattern
-	Scene, Postal, FurtherLine, Describes, HouseNumber, Street, StreetSide, StreetType, Flat, Unit, Town, Postcode        pattern
+	Scene, Postal, FurtherLine, Describes, HouseNumber, Street, StreetSide, StreetType, Flat, Unit, Town                  pattern
 	WestOrSouth, EitherSide, LatFirst, LonFirst, Accuracy                                                                 pattern
 	HalfOfDay, Direction, CodedDirection, MessageType, TicksIncoming, TicksOutgoing                                       pattern
 	Danger, Harm, Urgency, Safety, NoQuestion, AnyKind, Reversed, NotOfPeople                                             pattern

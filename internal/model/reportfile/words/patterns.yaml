@@ -62,7 +62,6 @@ names:
   streetType: '${ofScene}street (type|suffix)$'
   flat: '${ofScene}((apt|apartment|flat|suite|lot|room|apto|apartamento|depto)( (suite|number|no|num))*|numero interior)$'
   unit: '${ofScene}((apt|apartment|flat|suite) )?unit( (suite|number|no|num))*$'
-  postcode: '^((${incident}) )?(zip( ?code)?|post(al)? ?code|(codigo|code) postal)$'
   town: '${ofScene}(city|town|village|locality|hamlet|settlement|neighbou?rhood|ciudad|pueblo|localidad|ville)$'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'
