@@ -23,6 +23,9 @@ func (w *workbook) attached(sheet string) (named []string, err error) {
 		for _, run := range comment.Paragraph {
 			text += run.Text
 		}
+		if w.matcher.checksUnread() && err == nil {
+			err = w.matcher.unread(fmt.Sprintf("the comment at %.12s of sheet %.80q", comment.Cell, sheet), []string{text})
+		}
 		cells = append(cells, fmt.Sprintf("%.12s (%.200q)", comment.Cell, text))
 	}
 	name("comments", cells)

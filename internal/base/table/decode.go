@@ -18,6 +18,16 @@ func newDecoder(m *matcher) *decoder {
 }
 
 func (d *decoder) members(rec record) ([]Cell, error) {
+	if rec.parent == nil {
+		return d.ownMembers(rec)
+	}
+	above, _ := d.ownMembers(*rec.parent) // Its own row has any error.
+	above = slices.Clone(above)
+	own, err := d.ownMembers(rec)
+	return append(own, d.matcher.inherited(above, own)...), err
+}
+
+func (d *decoder) ownMembers(rec record) ([]Cell, error) {
 	d.found = d.found[:0]
 	switch {
 	case rec.err != nil:
@@ -43,6 +53,7 @@ func (d *decoder) members(rec record) ([]Cell, error) {
 		}
 		d.found = append(d.found, cell)
 	}
+	d.found = append(d.found, rec.lists...)
 	return d.found, nil
 }
 

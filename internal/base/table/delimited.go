@@ -146,6 +146,9 @@ func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 	if cells := d.withDittos(offset); cells != nil && (len(rec.values) != len(cells) || span > 1 && d.withDittos(offset+span-1) != nil) {
 		rec.values, span, rec.err = cells, 1, nil
 	}
+	if span > 1 && d.areRows(offset, span) {
+		rec.values, span = d.unquoted(offset), 1
+	}
 	holdsData = rec.err != nil || d.take(d.matcher, rec.values, rec.at.N, span)
 	if renamed := d.next == rec.at.N+span; renamed {
 		d.width = len(rec.values)
@@ -156,6 +159,34 @@ func (d *delimited) peek(offset int) (rec record, span int, holdsData bool) {
 			n, len(d.names), d.separator)
 	}
 	return rec, span, holdsData
+}
+
+// areRows reports whether lines that two quotes would make one row are rows of their own: the first and
+// another have the header's cells. Prose has commas by chance, so with those the two must also have numbers in the same columns.
+func (d *delimited) areRows(offset, span int) bool {
+	first := d.unquoted(offset)
+	sameShape := func(a, b string) bool { return a == "" || b == "" || isValue(a) == isValue(b) }
+	for line := offset + 1; line < offset+span && len(first) == len(d.names) && len(first) > 1; line++ {
+		other, numbers := d.unquoted(line), false
+		for i, cell := range first {
+			numbers = numbers || startsWithNumber(cell) && startsWithNumber(cellAt(other, i))
+		}
+		isFullOfTabs := d.separator == "\t" && len(first) > 2 && !slices.ContainsFunc(slices.Concat(first, other), func(cell string) bool { return Words(cell) == "" })
+		if len(other) == len(first) && (isFullOfTabs || numbers && slices.EqualFunc(first, other, sameShape)) {
+			return true
+		}
+	}
+	return false
+}
+
+// unquoted splits a line whose quotes are part of its text.
+func (d *delimited) unquoted(offset int) []string {
+	line, _ := d.in.peek(offset)
+	cells := strings.Split(line, d.separator)
+	for i, cell := range cells {
+		cells[i] = strings.TrimFunc(cell, isPadding)
+	}
+	return cells
 }
 
 // withDittos returns the cells of a line that is a whole row if its lone quotes are taken for ditto marks, as a person types them.

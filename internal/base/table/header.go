@@ -161,13 +161,41 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 }
 
 // renames reports whether a row below the heading is another header, as where two files were joined.
-// It is if it repeats most of the names, or is nothing but names of fields. first is true of the row next to it.
-func (m *matcher) renames(h heading, cells []string, first bool) bool {
+// It is if it repeats most of the names, or is mostly names of fields. first is true of the row next to it.
+func (m *matcher) renames(h under, cells []string, first bool) bool {
 	cells = withoutTail(cells)
 	if slices.ContainsFunc(cells, isValue) || len(cells) < 2 && (!first || len(h.names) > 1) {
 		return false
 	}
-	return h.isRepeatedBy(cells) || m.onlyNames(cells) || first && len(h.names) == 1 && len(cells) == 1 && m.lacking(m.fieldsIn(cells, byName)) == nil
+	isLoneName := len(cells) == 1 && m.lacking(m.fieldsIn(cells, byName)) == nil
+	return h.isRepeatedBy(cells) && m.keepsFields(h.names, cells) || m.onlyNames(cells) || isLoneName || m.interrupts(h.last, cells)
+}
+
+// keepsFields tells a header from a row whose ticks repeat their labels: that has data where the header names its fields.
+func (m *matcher) keepsFields(names, cells []string) bool {
+	had := m.fieldsIn(names, byWords)
+	kept := m.fieldsIn(slices.DeleteFunc(slices.Clone(cells), func(cell string) bool {
+		return !slices.Contains(names, cell) && m.meanings(cell, false, byLastStep) == nil
+	}), byWords)
+	return had == 0 || m.lacking(kept) == nil && 2*kept.count() >= had.count() || 2*(kept&had).count() > had.count()
+}
+
+// interrupts reports whether a row has names where the row above has numbers, and several of them are fields'.
+func (m *matcher) interrupts(above, cells []string) bool {
+	if len(cells) < 3 || slices.Contains(cells, "") || slices.ContainsFunc(cells, startsWithNumber) {
+		return false
+	}
+	numbers := len(slices.DeleteFunc(slices.Clone(above), func(cell string) bool { return !startsWithNumber(cell) }))
+	if numbers == 0 {
+		return false
+	}
+	named := m.fieldsIn(cells, byWords).count()
+	return named > 2 && 2*named > len(cells) || numbers > 1 && named > 1 && m.fieldsIn(cells, byLastStep) != 0 && 3*named > len(cells)
+}
+
+// startsWithNumber knows a time, a phone number and most addresses.
+func startsWithNumber(cell string) bool {
+	return isValue(cell) || cell != "" && unicode.IsDigit(rune(cell[0]))
 }
 
 // isRepeatedBy reports whether a row has most of the heading's names, or is mostly made of them.
@@ -199,9 +227,13 @@ type under struct {
 	header []*column
 	// next is the line below it.
 	next int
+	// last is the latest row of data.
+	last []string
 }
 
-func (m *matcher) under(h heading, next int) under { return under{h, m.header(h), next} }
+func (m *matcher) under(h heading, next int) under {
+	return under{heading: h, header: m.header(h), next: next}
+}
 
 // take reports whether a row holds data. A row that is a header replaces u.
 func (u *under) take(m *matcher, cells []string, line, span int) bool {
@@ -209,10 +241,11 @@ func (u *under) take(m *matcher, cells []string, line, span int) bool {
 	if !u.holdsData(cells, first) {
 		return false
 	}
-	if m.renames(u.heading, cells, first) {
+	if m.renames(*u, cells, first) {
 		*u = m.under(heading{names: withoutTail(cells)}, line+span)
 		return false
 	}
+	u.last = cells
 	return true
 }
 

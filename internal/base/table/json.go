@@ -13,6 +13,8 @@ import (
 
 var jsonStart = regexp.MustCompile(`^[\s\x1e\x{FEFF}]*(\{|\[\s*[\[\]{"])`)
 
+var listOfObjects = regexp.MustCompile(`\[\s*\{`)
+
 func looksLikeJSON(head []byte) bool {
 	return jsonStart.Match(head) || objectALine(bytes.NewReader(head))
 }
@@ -146,7 +148,7 @@ func (f *jsonFile) sample() (records []record) {
 func (f *jsonFile) each(yield func(record) bool) error { return f.read(f.in, yield) }
 
 func (f *jsonFile) read(in io.Reader, yield func(record) bool) error {
-	if f.byLine {
+	if yield = f.matcher.withMembers(yield); f.byLine {
 		return readLines(newLines(in), yield)
 	}
 	var rival error
@@ -166,7 +168,10 @@ func (f *jsonFile) read(in io.Reader, yield func(record) bool) error {
 			if parts := &f.layout.IgnoredParts; n == 1 && len(*parts) < sampleRows && !slices.Contains(*parts, path) {
 				*parts = append(*parts, path)
 			}
-			return true
+			if f.matcher.checksUnread() {
+				rival = f.matcher.unread(fmt.Sprintf("the list %.80q", path), stringsIn(object))
+			}
+			return rival == nil
 		}
 		items++
 		return yield(record{at: At{"item", items}, object: object})

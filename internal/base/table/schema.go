@@ -24,6 +24,11 @@ type Schema struct {
 	Remedy string
 	// ChoosePart tells the user how to choose a sheet or list.
 	ChoosePart string
+	// Repeats, unless nil, has a survey's repeated groups read.
+	Repeats *Repeats
+	// Matters, unless nil, reports whether some words may not be left unread. If they are
+	// in a sheet, a list or a comment that gives no rows, the file is refused, unless Part is set.
+	Matters func(words string) bool
 	// IsOwn, unless nil, tells by its first names whether JSON is in the caller's own
 	// format. Then nothing is needed, and only the names in Own are read, as its fields.
 	IsOwn func(names []string) bool

@@ -112,6 +112,9 @@ type record struct {
 	// unknown says, by position, why some values could not be worked out.
 	unknown map[int]error
 	err     error
+	// parent, unless nil, is the submission that this is a member of. lists are the members that are no rows of their own.
+	parent *record
+	lists  []Cell
 }
 
 // source is a file in one format.
@@ -140,9 +143,14 @@ var otherFormats = []struct{ start, name string }{
 	{"<", "XML or a web page"},
 }
 
+// InUTF8 drops a byte-order mark, and converts the UTF-16 that it may announce.
+func InUTF8(file io.Reader) io.Reader {
+	return transform.NewReader(file, unicode.BOMOverride(transform.Nop))
+}
+
 // NewReader reads the start of a file, and finds the schema's fields in it.
 func NewReader(file io.Reader, schema Schema) (*Reader, error) {
-	in := bufio.NewReaderSize(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), headBytes)
+	in := bufio.NewReaderSize(InUTF8(file), headBytes)
 	head, err := in.Peek(headBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err

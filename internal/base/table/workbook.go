@@ -21,6 +21,8 @@ type workbook struct {
 	file    *excelize.File
 	matcher *matcher
 	sheets  []*sheet
+	// groups are the sheets of a survey's repeated groups.
+	groups []*sheet
 	// merges, formulas and links say whether some sheet has merged cells, a formula to work out, or a hyperlink.
 	merges, formulas, links bool
 	// stale is true if the values that are stored with its formulas cannot be trusted.
@@ -71,9 +73,14 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 		return nil, errors.New("the file is a zip archive, but has no xlsx sheet with rows: unzip it, or " + formats)
 	}
 	best := slices.MaxFunc(wanted, func(a, b *sheet) int { return m.score(a.fields) - m.score(b.fields) })
+	if i := slices.IndexFunc(wanted, func(s *sheet) bool { return s != best && best.isGroupOf(s) }); i >= 0 && m.schema.Repeats != nil {
+		best = wanted[i]
+	}
 	var read []string
 	for _, s := range all {
 		switch visible := slices.Contains(wanted, s); {
+		case visible && s != best && m.schema.Repeats != nil && s.isGroupOf(best):
+			w.groups, read = append(w.groups, s), append(read, fmt.Sprintf("%q as a repeated group", s.name))
 		case visible && (slices.Equal(s.names, best.names) || m.alike(s.fields, best.fields)):
 			titles, err := m.titles(s.heading, s.first[:s.above])
 			if err != nil {
@@ -86,11 +93,14 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 			layout.Attached = append(layout.Attached, attached...)
 			s.under, w.sheets = m.under(s.heading, s.line+1), append(w.sheets, s)
 			read, layout.Titles = append(read, fmt.Sprintf("%q below row %d", s.name, s.line)), append(layout.Titles, titles...)
-		case visible && s.mayHoldRows(best) && m.rivals(s.fields, best.fields):
+		case visible && s.mayHoldRows(best) && (m.rivals(s.fields, best.fields) || slices.Contains(s.names, parentIndex)):
 			return nil, m.rivalParts("sheet", best.name, s.name)
 		case visible && s.continues(best):
 			return nil, fmt.Errorf("sheet %.80q may go on with the rows of sheet %.80q, and has no header: give it one, or %s", s.name, best.name, m.schema.ChoosePart)
 		default:
+			if err := w.checkUnread(s.name); err != nil {
+				return nil, err
+			}
 			layout.IgnoredParts = append(layout.IgnoredParts, s.name)
 		}
 	}
@@ -103,10 +113,10 @@ func newWorkbook(in io.Reader, m *matcher, layout *Layout) (w *workbook, err err
 // parentName matches a column by which a survey's repeated group points to its submission.
 var parentName = regexp.MustCompile(`^_(parent|submission_)_`)
 
-// mayHoldRows is false for a bare header, a repeated group, and a page of notes.
+// mayHoldRows is false for a bare header and a page of notes.
 func (s *sheet) mayHoldRows(best *sheet) bool {
 	isTable := len(s.names) > 1 || slices.Contains(best.names, s.names[0])
-	return isTable && len(s.first) > s.line && !slices.ContainsFunc(s.names, parentName.MatchString)
+	return isTable && len(s.first) > s.line
 }
 
 // recoverDamage turns the library's panic at a damaged file into an error.
@@ -203,6 +213,11 @@ func (w *workbook) each(yield func(record) bool) error {
 			return true
 		})
 		if err != nil {
+			return err
+		}
+	}
+	if len(w.groups) > 0 {
+		if err := w.joinGroups(); err != nil {
 			return err
 		}
 	}

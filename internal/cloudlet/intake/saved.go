@@ -38,7 +38,8 @@ func (h *handler) find(line []byte) report.Outcome {
 	if err = h.checkCorrection(&asked); err == nil || statusOf(err) == http.StatusForbidden {
 		seq, err = h.Store.Compare(&asked)
 	}
-	if !errors.Is(err, store.ErrConflict) {
+	sameWords := err == nil
+	if mayBeNamesake := sameWords && asked.Marks.Any(); !mayBeNamesake && !errors.Is(err, store.ErrConflict) {
 		return h.finding(seq, err)
 	}
 	saved, err := h.Store.Find(asked.Reporter, asked.ID)
@@ -46,7 +47,7 @@ func (h *handler) find(line []byte) report.Outcome {
 		err = store.ErrPaused // It is held, and about to get a seq.
 	}
 	answer := h.finding(saved.Seq, err)
-	if err == nil {
+	if answer.Namesake = asked.Marks.Contradict(saved.Report.Marks); err == nil && (answer.Namesake || !sameWords) {
 		answer.Status, answer.Copy = http.StatusConflict, asked.IsCopyOf(&saved.Report)
 	}
 	return answer

@@ -67,12 +67,15 @@ func (h *handler) search(keys map[report.Key]bool, end *report.SearchEnd, write 
 	reader := h.currentReader()
 	return h.Store.Scan(0, h.Store.Head(), func(saved store.Saved) error {
 		r := &saved.Report
-		switch other := mayBeReadOtherwise(r, keys); {
-		case other && (r.Row != 0 || end.Senders): // Whoever has the row knows what it says.
-			if err := write(report.Trace{Seq: saved.Seq, Report: r}); err != nil {
+		askerKnowsIt := r.Row != 0 && (keys[r.Row] || keys[r.SayingKey()])
+		switch other := (askerKnowsIt || mayBeOfAnEarlierImport(r, keys)) && !keys[r.ReadingKey()]; {
+		case other && (askerKnowsIt || end.Senders):
+			shown := *r
+			shown.Remarks = "" // which the asker may not know
+			if err := write(report.Trace{Seq: saved.Seq, Report: &shown}); err != nil {
 				return err
 			}
-		case other && (r.Relayed || strings.HasPrefix(r.ID, report.RowPrefix)):
+		case other && r.Row == 0 && (r.Relayed || strings.HasPrefix(r.ID, report.RowPrefix)):
 			end.Withheld = true
 		}
 		if !end.Senders || r.Reporter == "" && r.ID == "" {
@@ -87,13 +90,9 @@ func (h *handler) search(keys map[report.Key]bool, end *report.SearchEnd, write 
 	})
 }
 
-// mayBeReadOtherwise is the test for report.Trace's Report.
-func mayBeReadOtherwise(r *report.Report, keys map[report.Key]bool) bool {
-	mayBeARow := keys[r.Row]
-	if r.Row == 0 {
-		mayBeARow = strings.HasPrefix(r.ID, report.RowPrefix) || r.ID != "" && keys[report.IDKey(r.ID)]
-	}
-	return mayBeARow && !keys[r.ReadingKey()]
+// mayBeOfAnEarlierImport reports whether a release that read rows otherwise may have made a report of one.
+func mayBeOfAnEarlierImport(r *report.Report, keys map[report.Key]bool) bool {
+	return r.Marks == "" && (strings.HasPrefix(r.ID, report.RowPrefix) || r.ID != "" && keys[report.IDKey(r.ID)])
 }
 
 func (h *handler) link() string {

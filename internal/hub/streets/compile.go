@@ -63,11 +63,13 @@ type Compiler struct {
 	// streets and towns remember how a cloudlet would read each.
 	streets map[string]feature.House
 	towns   map[string]string
+	// listed holds the towns that have their own record.
+	listed map[uint32]bool
 }
 
 // NewCompiler returns one that has no addresses.
 func NewCompiler() *Compiler {
-	return &Compiler{reader: feature.NewExtractor(rules.Default()), streets: map[string]feature.House{}, towns: map[string]string{}}
+	return &Compiler{reader: feature.NewExtractor(rules.Default()), streets: map[string]feature.House{}, towns: map[string]string{}, listed: map[uint32]bool{}}
 }
 
 // Summary tells what became of a file's rows.
@@ -118,15 +120,40 @@ func (c *Compiler) addRow(row table.Row) error {
 	if house.Number == "" {
 		return fmt.Errorf("%.60q would not be read as an address", written)
 	}
+	house = c.complete(house, row)
 	house.Number = parts[1]
-	r := recordOf(house, c.readTown(row.Cells[townField]))
-	r.at = geo.FromDegrees(lat, lon)
-	c.records = append(c.records, r)
-	if r.town = uint32(hash(postcode.FindString(row.Cells[postcodeField].Text))); r.town != 0 {
-		c.records = append(c.records, r, record{house: townKey(r.town)})
+	towns := []string{""}
+	if town := row.Cells[townField]; town.Filled() {
+		towns = slices.Compact([]string{table.Words(town.Text), cmp.Or(c.readTown(town), table.Words(town.Text))})
+	}
+	if code := postcode.FindString(row.Cells[postcodeField].Text); code != "" {
+		towns = append(towns, code)
+	}
+	for _, town := range towns {
+		r := recordOf(house, town)
+		r.at = geo.FromDegrees(lat, lon)
+		if c.records = append(c.records, r); town != "" && !c.listed[r.town] {
+			c.records, c.listed[r.town] = append(c.records, record{house: townKey(r.town)}), true
+		}
 	}
 	return nil
 }
+
+// complete takes a direction or a sort that a house lacks from any column, whatever its name. A part that is taken by mistake only makes fewer calls fit.
+func (c *Compiler) complete(house feature.House, row table.Row) feature.House {
+	for _, cell := range row.All {
+		if len(cell.Text) > len("northwest") || !oneWord.MatchString(cell.Text) || cell.Column == row.Cells[streetField].Column {
+			continue
+		}
+		if part := c.readStreet("Main " + cell.Text); part.Street == "main" {
+			house.Sort = cmp.Or(house.Sort, part.Sort)
+		}
+		house.Direction = cmp.Or(house.Direction, c.readStreet(cell.Text+" Main St").Direction)
+	}
+	return house
+}
+
+var oneWord = regexp.MustCompile(`^[A-Za-z]+\.?$`)
 
 // addressIn joins an address's parts, or else returns the whole one. A column for the street may repeat the parts beside it.
 func addressIn(cells []table.Cell) string {
@@ -141,6 +168,10 @@ func addressIn(cells []table.Cell) string {
 		if cells[field].Filled() && !repeats {
 			words = append(words, strings.Fields(text)...)
 		}
+	}
+	whole, _, _ := strings.Cut(cells[wholeField].Text, ",")
+	if all := strings.Fields(whole); len(all) > len(words) && all[0] == words[0] {
+		words = all // It has a part whose column is not known.
 	}
 	return strings.Join(words, " ")
 }
@@ -161,7 +192,6 @@ func (c *Compiler) readTown(town table.Cell) string {
 	if !known && town.Filled() {
 		if phrases := c.read("100 Main St, " + town.Text); len(phrases) > 1 {
 			key = phrases[1].Names[0]
-			c.records = append(c.records, record{house: townKey(uint32(hash(key)))})
 		}
 		c.towns[strings.Clone(town.Text)] = key
 	}

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/position"
+	"crest/internal/model/report"
 	"crest/internal/step/feature"
 )
 
@@ -47,39 +50,71 @@ func needsPosition(c *call.Call) bool { return feature.IsHouse(c.House) && !c.Ex
 
 func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	house := feature.HouseOf(c.House)
-	if disownsAddress(c, house.Number) {
+	typed := *c
+	typed.Text, _, _ = strings.Cut(c.Text, report.RemarksFollow)
+	if disownsAddress(&typed, house.Number) || givesTwoHouses(&typed) {
 		return geo.Point{}, false
 	}
-	given := recordOf(house, c.Area)
+	given := recordOf(house, "")
 	differ := func(a, b uint16) bool { return a != 0 && b != 0 && a != b }
-	inTown := b.townTest(c, given.town, uint32(hash(postcodeOf(c, house.Number))), site)
-	houses := slices.DeleteFunc(b.find(given.house), func(r record) bool {
-		return differ(r.direction, given.direction) || differ(r.sort, given.sort) || !inTown(r)
-	})
+	houses := slices.DeleteFunc(b.find(given.house), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
+	// A house has a record for each name of its town, and one for its postcode.
+	for _, fits := range b.townTests(&typed, house.Number, site) {
+		fitting := map[geo.Point]bool{}
+		for _, r := range houses {
+			fitting[r.at] = fitting[r.at] || fits(r)
+		}
+		houses = slices.DeleteFunc(houses, func(r record) bool { return !fitting[r.at] })
+	}
 	if len(houses) == 0 || slices.ContainsFunc(houses, func(r record) bool { return r.at.Distance(houses[0].at) > 2*precisionM }) {
 		return geo.Point{}, false
 	}
 	return houses[len(houses)/2].at, true
 }
 
-// townTest returns a test of whether a house lies where a call may be.
-func (b *book) townTest(c *call.Call, town, postcode uint32, site *geo.Point) func(record) bool {
-	near := func(p geo.Point, metres int64) func(record) bool {
-		return func(r record) bool { return r.at.Distance(p) <= metres }
+type test func(record) bool
+
+func near(p geo.Point, metres int64) test {
+	return func(r record) bool { return r.at.Distance(p) <= metres }
+}
+
+// in takes a town or a postcode, or nothing for a house whose file gave no town.
+func in(town string) test {
+	return func(r record) bool { return r.town == uint32(hash(town)) }
+}
+
+func nowhere(record) bool { return false }
+
+func (b *book) has(town string) bool {
+	return town != "" && len(b.find(townKey(uint32(hash(town))))) > 0
+}
+
+// townTests returns a test for each thing that a call says of where its house lies. The house must pass all.
+func (b *book) townTests(c *call.Call, number string, site *geo.Point) (tests []test) {
+	said := b.localityOf(c, number)
+	for _, town := range said.towns {
+		tests = append(tests, in(town))
 	}
+	if b.has(said.postcode) {
+		tests = append(tests, in(said.postcode))
+	}
+	// The book may lack a town, and have its address in another.
 	switch {
-	case postcode != 0 && len(b.find(townKey(postcode))) > 0:
-		return func(r record) bool { return r.town == postcode }
-	case town != 0 && len(b.find(townKey(town))) > 0:
-		return func(r record) bool { return r.town == town }
-	case c.Listed != "":
-		return near(c.At, townM)
-	case postcode != 0, mayGiveAnotherPlace(c):
-		return func(record) bool { return false } // The book may lack that town, and have its address in another.
+	case tests != nil:
+		return tests
+	case c.Listed != "" && said.otherTown:
+		return []test{near(c.At, townM), in("")}
+	case c.Listed != "" && c.Area != c.Name:
+		inside := near(c.At, int64(c.PrecisionM))
+		return []test{near(c.At, townM), func(r record) bool { return r.town == 0 || inside(r) }}
+	case c.Listed == "" && (said.otherTown || said.postcode != "" || mayGiveAnotherPlace(c)):
+		return []test{nowhere}
 	case c.PrecisionM > 0 && !c.AtSite:
-		return near(c.At, roughSlack*int64(c.PrecisionM))
+		return []test{near(c.At, roughSlack*int64(c.PrecisionM))}
 	case site != nil && !c.Relayed:
-		return near(*site, townM)
+		return []test{near(*site, townM)}
+	case site != nil:
+		return []test{near(*site, position.ReachM)}
 	}
-	return func(record) bool { return true }
+	return nil
 }

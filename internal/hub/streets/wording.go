@@ -59,13 +59,3 @@ func mayGiveAnotherPlace(c *call.Call) bool {
 	hasCapital, followsAddress := !strings.Contains(c.Text, name[0]), slices.Contains(wordsOf(c.Place), lead)
 	return slices.Contains(placing, lead) || !isBuilding && (hasCapital || followsAddress)
 }
-
-// postcodeOf returns the one that a call gives in its text or its place, or nothing.
-func postcodeOf(c *call.Call, number string) string {
-	for _, code := range postcode.FindAllString(c.Text+" "+c.Detail, -1) {
-		if code != number {
-			return code
-		}
-	}
-	return ""
-}

@@ -101,6 +101,9 @@ func Parse(path string, data []byte) (*Map, error) {
 			districts, firsts = append(districts, d), append(firsts, f)
 		case f.id() == "" && !reflect.DeepEqual(f.Properties, firsts[at].Properties):
 			return nil, fmt.Errorf("%s: feature %d: another is called %.80q too; give each a property \"id\", which is the same only for parts of one district", path, i+1, d.Name)
+		case f.property(nameKeys) == "" && f.otherLabel(firsts[at]) != "":
+			return nil, fmt.Errorf("%s: feature %d: another has the id %.80q too, and another %.80q; call that property \"name\" and give each district its own \"id\", or give parts of one district one \"name\"",
+				path, i+1, d.ID, f.otherLabel(firsts[at]))
 		default:
 			districts[at].Polygons = append(districts[at].Polygons, d.Polygons...)
 		}
@@ -110,6 +113,19 @@ func Parse(path string, data []byte) (*Map, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return m, nil
+}
+
+// ofAPart matches the properties that a map program gives each polygon.
+var ofAPart = regexp.MustCompile(`(?i)^(fid|objectid\w*|shape\w*|area|perimeter)$`)
+
+// otherLabel returns a property by which two features may be different districts, or nothing.
+func (f feature) otherLabel(other feature) string {
+	for _, key := range slices.Sorted(maps.Keys(f.Properties)) {
+		if !ofAPart.MatchString(key) && !reflect.DeepEqual(f.Properties[key], other.Properties[key]) {
+			return key
+		}
+	}
+	return ""
 }
 
 func (f feature) id() string {

@@ -21,6 +21,8 @@ type Fix struct {
 	Swapped bool
 	// View is true for the middle of a map's view, which marks nothing.
 	View bool
+	// OfShape is true for the middle of several points.
+	OfShape bool
 	// period, unless zero, is how often a short plus code repeats, in units of a Point.
 	period int32
 }
@@ -29,10 +31,39 @@ type Fix struct {
 // it was read from a phone or picked on a map.
 const finestM = 30
 
-// Find returns the first position in free text, or else the middle of the first map. near is where the text was
+// Find returns the position in free text, or else the middle of the first map. near is where the text was
 // received, or nil. It completes a short code, and vouches for numbers that
 // could otherwise be prices or measurements.
+//
+// Nothing tells which of several positions is the scene, so they give their middle, with a precision that reaches them all.
 func Find(text string, near *geo.Point) (Fix, bool) {
+	fix, found := first(text, near)
+	if !found || fix.View {
+		return fix, found
+	}
+	corners, reachM := []geo.Point{fix.At}, int64(0)
+	for rest := text[fix.To:]; ; {
+		other, more := first(rest, near)
+		if !more || other.View || other.To == 0 {
+			break
+		}
+		if apartM := fix.At.Distance(other.At); apartM > sameSceneM+int64(fix.PrecisionM)+int64(other.PrecisionM) {
+			corners, reachM = append(corners, other.At), max(reachM, apartM)
+		}
+		rest = rest[other.To:]
+	}
+	if len(corners) == 1 {
+		return fix, true
+	}
+	all, _ := middleOf(corners, fix.To)
+	all.From, all.PrecisionM = fix.From, int32(reachM)
+	return all, true
+}
+
+// sameSceneM is how far apart two positions of one scene may be, beyond their errors.
+const sameSceneM = 100
+
+func first(text string, near *geo.Point) (Fix, bool) {
 	if !mayHold(text) {
 		return Fix{}, false
 	}
@@ -88,6 +119,11 @@ func Parse(field string, near *geo.Point) (Fix, bool) {
 	c.skip(" \t\"'([{")
 	if c.opensShape() {
 		return c.shape()
+	}
+	if strings.Contains(field, ";") {
+		if fix, ok := trace(field); ok {
+			return fix, true
+		}
 	}
 	lonFirst := c.take("srid=4326;point", "point z", "point")
 	c.skip(" (")

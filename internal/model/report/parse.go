@@ -55,6 +55,8 @@ func decode(data []byte) (Report, error) {
 		CorrectsID     json.RawMessage `json:"corrects_id"`
 		CorrectsOrigin json.RawMessage `json:"corrects_origin"`
 		Row            json.RawMessage `json:"import_row"`
+		Marks          json.RawMessage `json:"import_marks"`
+		Remarks        json.RawMessage `json:"import_remarks"`
 		People         json.RawMessage
 		WaterCm        json.RawMessage `json:"water_cm"`
 	}
@@ -83,6 +85,8 @@ func decode(data []byte) (Report, error) {
 	f.read(in.CorrectsID, &r.CorrectsID, "corrects_id", "a string")
 	f.read(in.CorrectsOrigin, &r.CorrectsOrigin, "corrects_origin", "the origin of a receipt")
 	f.read(bytes.Trim(in.Row, `"`), &r.Row, "import_row", "a number in a string")
+	f.read(in.Marks, &r.Marks, "import_marks", "a string")
+	f.read(in.Remarks, &r.Remarks, "import_remarks", "a string")
 	f.read(in.Withdraws, &r.Withdraws, "withdraws", "true")
 	r.People, r.WaterCm = Amount(string(in.People), plight.MostPeople), Amount(string(in.WaterCm), plight.MostWaterCm)
 	if !empty(in.Time) && unmarshal(in.Time, &r.Time) != nil {

@@ -46,6 +46,10 @@ type Report struct {
 
 	// Row sums up the cells of the file's row that an import made this report of, however they were read.
 	Row Key `json:"import_row,omitempty,string"`
+	// Marks sums up those of its cells that are not read, and may tell its household from another.
+	Marks Marks `json:"import_marks,omitempty"`
+	// Remarks are its other cells with words, under their columns' names. They reach whoever reads a call, and never the rules.
+	Remarks string `json:"import_remarks,omitempty"`
 
 	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of the same reporter,
 	// which this one replaces. In a saved report it may be another version than the sender named: see family.Log.
@@ -132,6 +136,9 @@ func (r *Report) Typed() string {
 	return r.Text + " — " + r.Place
 }
 
+// RemarksFollow stands between the typed words of a call and its Remarks.
+const RemarksFollow = " ‖ "
+
 // IsCorrection reports whether r names an earlier report.
 func (r *Report) IsCorrection() bool {
 	return r.Corrects != 0 || r.CorrectsID != "" || !r.CorrectsOrigin.IsZero()
@@ -168,4 +175,6 @@ type Outcome struct {
 	Error    string   `json:"error,omitempty"`
 	// Copy is set beside a 409 from /v1/reports/saved if the report is a copy of the saved one. See IsCopyOf.
 	Copy bool `json:"copy,omitempty"`
+	// Namesake is set there instead if the two are of different households. See Marks.
+	Namesake bool `json:"namesake,omitempty"`
 }

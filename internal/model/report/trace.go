@@ -58,11 +58,16 @@ func (r *Report) ReadingKey() Key {
 	if strings.HasPrefix(id, RowPrefix) {
 		id = idStem.ReplaceAllString(id, "$1$2")
 	}
+	return keyOf("reading", id, r.Time, string(r.Marks), fmt.Sprint(r.SayingKey()))
+}
+
+// SayingKey is the same for two reports in the same words, whatever their ids and however a spreadsheet has written their times.
+func (r *Report) SayingKey() Key {
 	pin := ""
 	if r.Location != nil {
 		pin = fmt.Sprintf("%.5f %.5f", r.Location.Lat, r.Location.Lon)
 	}
-	return keyOf("reading", id, r.Reporter, r.Time, pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
+	return keyOf("saying", r.Reporter, pin, Gist(r.Text), Gist(r.Place), Gist(r.Contact), Gist(strings.Join(r.Tags, ", ")),
 		fmt.Sprint(r.Danger, r.Here, r.Withdraws, r.IsCorrection()))
 }
 
@@ -71,7 +76,7 @@ type Trace struct {
 	Key Key    `json:"key,omitempty"`
 	Seq uint64 `json:"seq,omitempty"`
 	// Report is set in place of Key for a report that may be a row of the file under another reading: its ReadingKey is not
-	// among the keys, and its Row is. One that lacks a Row is shown to an operator if an import gave it its id, or its IDKey is asked for.
+	// among the keys, and its Row or its SayingKey is. One that lacks Marks is shown to an operator if an import gave it its id, or its IDKey is asked for.
 	Report   *Report   `json:"report,omitempty"`
 	Time     string    `json:"time,omitempty"`
 	Received time.Time `json:"received,omitzero"`

@@ -70,6 +70,8 @@ func (r *Report) Validate(photos int) error {
 		size, max  int
 	}{
 		{"text", "bytes", len(r.Text), MaxTextBytes},
+		{"import_remarks", "bytes", len(r.Remarks), MaxTextBytes},
+		{"import_marks", "bytes", len(r.Marks), MaxLineBytes},
 		{"id", "bytes", len(r.ID), MaxIDBytes},
 		{"reporter", "bytes", len(r.Reporter), MaxIDBytes},
 		{"corrects_id", "bytes", len(r.CorrectsID), MaxIDBytes},

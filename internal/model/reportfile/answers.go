@@ -108,6 +108,16 @@ func (b builder) pleads(answer string) bool {
 
 // isStrayCall reports whether a cell that may be about anything is a call for help. A few words, such as "In House", must name the peril.
 func (b builder) isStrayCall(cell string) bool {
-	namesPeril := func() bool { return ofCell().Peril.in(cell) || ofName().Danger.in(cell) || ofName().Harm.in(cell) }
-	return hasLetters(cell) && (!isShort(cell) || namesPeril()) && b.isCall(cell)
+	return hasLetters(cell) && (!isShort(cell) || namesPeril(cell)) && b.isCall(cell)
+}
+
+func namesPeril(cell string) bool {
+	words := table.Words(cell)
+	return ofCell().Peril.MatchString(words) || ofName().Danger.MatchString(words) || ofName().Harm.MatchString(words)
+}
+
+// mayNotGoUnread is isStrayCall for a sheet that may be a legend or a list of choices, which have few words.
+func (b builder) mayNotGoUnread(cell string) bool {
+	const longestLabel = 5
+	return !isShort(cell) && (len(strings.Fields(cell)) > longestLabel || namesPeril(cell)) && b.isCall(cell)
 }

@@ -114,6 +114,22 @@ func (o Options) leavesOutPhotos() bool {
 	return decided && column == ""
 }
 
+// repeats gives a household in a repeated group its own report. That takes neither its submission's position nor its sender, since it may be another's.
+var repeats = &table.Repeats{
+	Locates:  hasRole(as(placeField), as(positionField), as(latField), asStreet, asHouseNumber),
+	Tells:    hasRole(append([]Role{as(titleField), as(textField), as(notesField)}, questions...)...),
+	Inherits: hasRole(as(dateField), as(timeField), as(zoneField), as(titleField), as(textField), as(tagsField), asStreet, asTown, asPostcode),
+}
+
+func hasRole(roles ...Role) func(name string, fields []string) bool {
+	return func(name string, fields []string) bool {
+		if len(fields) > 0 {
+			return slices.Contains(roles, Role(fields[0]))
+		}
+		return slices.Contains(roles, roleOfName(name, false))
+	}
+}
+
 func (o Options) schema() (table.Schema, error) {
 	chosen, err := o.chosen()
 	if err != nil {
@@ -132,7 +148,10 @@ func (o Options) schema() (table.Schema, error) {
 		Chosen: chosen, Part: o.Sheet, Whole: true, Respell: respell,
 		ChoosePart: "name one with --sheet NAME, and import each that holds reports in turn",
 		Needs:      [][]string{{"text", "title", "notes", "tags", "photos"}},
-		IsOwn:      isOwn, Own: ownNames,
+		IsOwn:      isOwn, Own: ownNames, Repeats: repeats,
+	}
+	if o.Read != nil {
+		s.Matters = builder{sense: o.Read}.mayNotGoUnread
 	}
 	if o.Mapping != nil {
 		s.IsOwn, s.Known = nil, map[string]string{}

@@ -31,7 +31,7 @@ func splitMark(cell string) (number, mark, remark string) {
 	if parts := numberAndDitto.FindStringSubmatch(cell); parts != nil && len(cell) <= longestMark {
 		return parts[1], parts[2], ""
 	}
-	if word, _, more := strings.Cut(cell, " "); more && len(word) <= len("ditto") && ofCell().Ditto.MatchString(strings.ToLower(word)) {
+	if word, _, more := strings.Cut(cell, " "); more && strings.EqualFold(word, Ditto) { // Other languages' marks are everyday words somewhere.
 		return "", word, cell[len(word):]
 	}
 	if !strings.ContainsAny(cell, ",;+(: ") {

@@ -45,6 +45,8 @@ type draft struct {
 	*Row
 	entries []*entry
 	cells   []table.Cell
+	// hasStrayCall is true if a cell has joined the text for being a call for help.
+	hasStrayCall bool
 }
 
 func (f *follower) row(in table.Row) *Row {
@@ -84,15 +86,18 @@ func (f *follower) read(in table.Row, clock string) reading {
 	d.readPhotos()
 	written := d.readTime(clock)
 	d.readAnswers()
-	d.readRemarks()
+	d.readStrayCalls()
 	saysNothing := !slices.ContainsFunc([]int{titleField, textField, tagsField, dangerField}, func(field int) bool { return d.cells[field].Filled() })
 	if departments := d.of(as(departmentField)); saysNothing && len(departments) > 0 {
 		d.take(departmentField, departments[0])
 	}
 	d.tellApart()
+	d.listTelling()
+	d.keepRemarks()
 	d.account()
 	d.fail(readTicks(d.cells))
-	if d.build(d.Row, d.cells); d.Err != nil || d.verbatim {
+	d.build(d.Row, d.cells)
+	if d.keepCall(); d.Err != nil || d.verbatim {
 		written = ""
 	}
 	return reading{d.Row, written}
@@ -144,7 +149,7 @@ func (d *draft) add(e *entry) {
 	e.Text = d.tidy(e.Text)
 	switch _, soft := e.Err.(softError); { //nolint:errorlint // It is never wrapped.
 	case e.Err == nil:
-		if e.Filled() || d.verbatim && e.rule.As == as(textField) {
+		if e.Filled() || e.rule.As == as(dangerField) && isUnsure(e.Text) || d.verbatim && e.rule.As == as(textField) {
 			d.entries = append(d.entries, e)
 		}
 	case !e.rule.As.isSaved():
@@ -239,16 +244,6 @@ func byRank(all []*entry) (first, fallbacks []*entry) {
 	return first, fallbacks
 }
 
-// readRemarks keeps a call for help, whichever column it was typed into.
-func (d *draft) readRemarks() {
-	for _, e := range d.of(asRemark) {
-		if d.isStrayCall(written(e.Cell)) && !d.isCall(d.cells[textField].Text) {
-			d.join(textField, ". ", e)
-			d.caution("a cell of %.80q is a call for help, so it joins the text", e.Column)
-		}
-	}
-}
-
 func (d *draft) readTags() {
 	var tags []string
 	for _, e := range d.of(as(tagsField)) {
@@ -290,7 +285,7 @@ func (d *draft) readPhotos() {
 // tellApart lists the cells that are not saved, and may be all that tells one household's row from another's: a name or a
 // part of an address, and in a row with no sender that is ticked as a danger or has no text, any detail that a spreadsheet leaves alone.
 func (d *draft) tellApart() {
-	roles := append([]Role{asName, as(reporterField), asSender, asCaller}, addressParts...)
+	roles := slices.Concat([]Role{asName, as(reporterField), asSender, asCaller}, addressParts[:len(addressParts)-1])
 	hasSender := d.cells[idField].Filled() || d.cells[phoneField].Filled() || d.cells[reporterField].Filled()
 	apart := d.of(roles...)
 	if !hasSender && (d.cells[dangerField].Filled() || !d.cells[textField].Filled()) {
@@ -316,7 +311,7 @@ func isLasting(cell string) bool {
 func (d *draft) account() {
 	for _, e := range d.entries {
 		if !e.taken && e.rule.As.isSaved() && e.rule.As != as(departmentField) && !slices.Contains(questions, e.rule.As) {
-			d.caution("a cell of %.80q is left out, since another stands for the same thing, or it says nothing of the event", e.Column)
+			d.caution("a cell of %.80q is left out, since another stands for the same thing, or it says nothing of the event; a call shows it if it has words", e.Column)
 		}
 	}
 }

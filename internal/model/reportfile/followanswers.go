@@ -36,8 +36,14 @@ func (d *draft) readAnswers() {
 	d.cells[dangerField] = tickIf(danger)
 }
 
+// isUnsure knows those marks of a missing value by which somebody answers that they cannot tell.
+func isUnsure(answer string) bool { return answer == "?" || strings.EqualFold(answer, "unknown") }
+
 func (d *draft) readDanger(e *entry, answer string) bool {
 	said, remark := answerToDanger(answer)
+	if isUnsure(answer) {
+		said = unclear
+	}
 	if _, isCount := table.Number(answer); said == unclear && !isCount {
 		d.caution("%.80q says neither yes nor no, so the row counts as a life in danger; a cell of one word is left out", e.Column)
 	}

@@ -22,8 +22,9 @@ func (d *draft) readScene() {
 		pins = otherPins
 		d.caution("the row gives no place of the scene, so it is placed by %.80q", pins[0].Column)
 	}
-	if !addressed {
-		places = otherPlaces[:min(1, len(otherPlaces))]
+	if !addressed && len(otherPlaces) > 0 {
+		best := otherPlaces[0]
+		places = slices.DeleteFunc(otherPlaces, func(e *entry) bool { return e != best && !areTwoHouses(best.Text, e.Text) })
 	}
 	for _, e := range slices.Concat(pins, places) {
 		field := e.rule.As.field()
@@ -37,7 +38,12 @@ func (d *draft) readScene() {
 			d.take(field, e)
 		case field == placeField && !strings.ContainsAny(e.Text, "{["): // A program's record is no more of an address.
 			d.cells[field] = table.Cell{Text: written(d.cells[field])}
-			d.join(field, ", ", e)
+			joint := ", "
+			if areTwoHouses(d.cells[field].Text, e.Text) && ofCell().Address.in(e.Text) {
+				joint = " or "
+				d.caution("%.80q gives a second address, so a call shows both, and is put on neither house", e.Column)
+			}
+			d.join(field, joint, e)
 		}
 		if field == accuracyField && e.taken {
 			d.readAccuracy(e)
@@ -80,8 +86,9 @@ func (d *draft) readAccuracy(e *entry) {
 // partsOf leaves out a yes or a no, as under "Road".
 func (d *draft) partsOf(role Role) []*entry {
 	return slices.DeleteFunc(d.of(role), func(e *entry) bool {
-		said, _ := answerOf(e.Text)
-		return said != unclear && (role == asStreet || role == asStreetType || role == asTown)
+		said, remark := answerOf(e.Text)
+		isLetterStreet := role == asStreet && len(e.Text) == 1 && len(d.of(asHouseNumber, asStreetType)) > 0
+		return said != unclear && remark == "" && !isLetterStreet && (role == asStreet || role == asStreetType || role == asTown)
 	})
 }
 
@@ -112,12 +119,37 @@ func (d *draft) readAddressParts() {
 			d.join(placeField, ", ", e)
 		}
 	}
-	if towns := d.partsOf(asTown); len(towns) > 0 && !d.isFinelyPinned() {
-		d.join(placeField, ", ", towns[0])
+	for _, town := range d.partsOf(asTown) {
+		if !d.isFinelyPinned() {
+			place.Text, town.taken = withTown(place.Text, town.Text), true
+		}
+	}
+	if codes := d.of(asPostcode); len(codes) > 0 && !d.isFinelyPinned() && hasDigits(place.Text) && !isNobody(codes[0].Text) {
+		place.Text, codes[0].taken = joinText(place.Text, " ", wholePostcode(codes[0].Text)), true
 	}
 	for _, e := range d.of(addressParts...) {
 		e.taken = e.taken || hasWords(place.Text, e.Text)
 	}
+}
+
+// withTown adds a town unless the place names it after its street. "12 Ostend Rd" does not.
+func withTown(place, town string) string {
+	_, rest, _ := strings.Cut(place, ",")
+	if houseAddress.MatchString(place) && !hasWords(rest, town) && !strings.HasSuffix(strings.TrimRight(table.Words(place), "0123456789 "), table.Words(town)) {
+		return place + ", " + town
+	}
+	return joinText(place, ", ", town)
+}
+
+// wholePostcode undoes what a spreadsheet adds to a number.
+func wholePostcode(cell string) string {
+	return strings.TrimSuffix(strings.TrimPrefix(cell, "'"), ".0")
+}
+
+// areTwoHouses reports whether two places are addresses, and not one: "12 Elm St" is "12 Elm Street".
+func areTwoHouses(a, b string) bool {
+	start := func(place string) []string { return strings.Fields(table.Words(place))[:2] }
+	return houseAddress.MatchString(a) && houseAddress.MatchString(b) && !slices.Equal(start(a), start(b))
 }
 
 func (d *draft) isFinelyPinned() bool {
@@ -128,7 +160,9 @@ func (d *draft) isFinelyPinned() bool {
 func (d *draft) addressOn(street string) string {
 	for _, role := range []Role{asStreetType, asStreetSide, asHouseNumber} {
 		switch parts := d.partsOf(role); {
-		case len(parts) == 0 || hasWords(street, parts[0].Text):
+		case len(parts) == 0:
+		case role == asStreetType && strings.HasSuffix(table.Words(street), " "+table.Words(parts[0].Text)):
+		case role != asStreetType && strings.HasPrefix(table.Words(street), table.Words(parts[0].Text)+" ") && len(strings.Fields(street)) > 2:
 		case role == asStreetType:
 			street += " " + parts[0].Text
 		default:

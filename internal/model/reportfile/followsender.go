@@ -26,10 +26,11 @@ func (d *draft) readSender() {
 	var named string
 	for _, e := range names {
 		// A phone tells callers apart better than a name, or the device that took the call.
-		if named == "" && (phone == "" || e.rule.As == as(reporterField)) && e.namesSender() {
+		if named == "" && (phone == "" || e.rule.As == as(reporterField) && (e.rule.Exact || mayBeADevice(e.Text))) && e.namesSender() {
 			named, e.taken = written(e.Cell), true
 		}
 	}
+	d.readOtherPhones(named)
 	d.Contact = joinText(d.Contact, ", ", contact)
 	d.cells[phoneField].Text, d.cells[reporterField].Text = phone, named
 	for _, e := range d.of(as(idField), as(phoneField), as(reporterField), asSender, asCaller) {
@@ -68,11 +69,19 @@ func (e *entry) namesSender() bool {
 	if e.rule.As == asCaller {
 		return phoneKey(text) != "" || rounded.MatchString(text) || strings.Contains(text, "@")
 	}
-	return e.rule.Exact || !ofCell().Role.in(text)
+	isShared := ofCell().Role.in(text) || serviceNumber.MatchString(strings.ToLower(text))
+	return e.rule.Exact || !isShared && (e.rule.Accounts || mayBeADevice(text))
 }
 
-// readPhones keeps every number of the sender's in the contact, as written, and returns the first. One that may be
-// somebody else's is kept only where there is no other, under its column's name.
+// mayBeADevice is false for a name, for a team or a desk, and for a number too short to be one person's.
+func mayBeADevice(cell string) bool {
+	if phoneKey(firstNumber(cell)) != "" || rounded.MatchString(cell) || strings.Contains(cell, "@") {
+		return true
+	}
+	return hasLetters(cell) && strings.ContainsAny(cell, "0123456789_") && !strings.Contains(cell, " ")
+}
+
+// readPhones keeps every number of the sender's in the contact, as written, and returns the first.
 func (d *draft) readPhones() (phone string) {
 	for _, e := range d.of(as(phoneField)) {
 		text := strings.TrimSpace(written(e.Cell))
@@ -86,11 +95,18 @@ func (d *draft) readPhones() (phone string) {
 			d.Contact = joinText(d.Contact, ", ", text)
 		}
 	}
+	return phone
+}
+
+// readOtherPhones keeps a number that may be somebody else's only where the sender has none, under its column's name.
+func (d *draft) readOtherPhones(sender string) {
 	for _, e := range d.of(asOtherTel) {
+		if d.Contact == "" && phoneKey(sender) != "" {
+			d.Contact = sender
+		}
 		if text := written(e.Cell); d.Contact == "" && phoneKey(firstNumber(text)) != "" {
 			d.Contact, e.taken = text+" ["+e.name()+"]", true
 			d.caution("%.80q may not be the sender's own number, so it is kept as the contact, and makes no two rows one reporter; --column phone=NAME says that it is", e.Column)
 		}
 	}
-	return phone
 }

@@ -91,7 +91,7 @@ func (f *File) guess(ctx context.Context) (*guesser, error) {
 		g.complete(o.Mapping)
 	} else {
 		// Each step may overrule those before it.
-		for _, step := range []func(){g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.translateAnswers} {
+		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.translateAnswers} {
 			step()
 		}
 		g.list()
@@ -151,15 +151,16 @@ func isTick(cell string) bool {
 func roleOfName(name string, inList bool) Role {
 	n, question := ofName(), questionIn(name)
 	if question == as(dangerField) || question == asDoubt || inList {
-		return cmp.Or(question, openingQuestion(name), asIgnore)
+		return cmp.Or(question, openingQuestion(name), asStatus)
 	}
+	name = strings.ReplaceAll(name, "#", " number ")
 	group, last := splitPath(name)
 	words, lastWords, ofNobody := table.NameWords(name), table.NameWords(last), !n.Somebody.MatchString(table.NameWords(group))
 	for _, known := range []struct {
 		Role
 		pattern
 	}{
-		{asHouseNumber, n.HouseNumber}, {asStreet, n.Street}, {asStreetSide, n.StreetSide}, {asStreetType, n.StreetType}, {asFlat, n.Flat}, {asUnit, n.Unit}, {asTown, n.Town},
+		{asHouseNumber, n.HouseNumber}, {asStreet, n.Street}, {asStreetSide, n.StreetSide}, {asStreetType, n.StreetType}, {asFlat, n.Flat}, {asUnit, n.Unit}, {asTown, n.Town}, {asPostcode, n.Postcode},
 		{asName, n.PersonsName}, {asHalfOfDay, n.HalfOfDay}, {asDirection, n.Direction}, {asDirection, n.CodedDirection}, {asForOthers, n.ForOthers},
 	} {
 		if known.MatchString(words) || known.Role != asName && ofNobody && known.MatchString(lastWords) {
@@ -167,7 +168,7 @@ func roleOfName(name string, inList bool) Role {
 		}
 	}
 	if n.Response.MatchString(words) {
-		return cmp.Or(openingQuestion(name), asIgnore)
+		return cmp.Or(openingQuestion(name), asStatus)
 	}
 	return cmp.Or(question, openingQuestion(name), asDetail)
 }

@@ -42,7 +42,7 @@ func (g *guesser) guessDirection() {
 			}
 			c.Incoming = incoming
 		case c.As == asDirection:
-			c.become(asIgnore)
+			c.become(asStatus)
 		default:
 			c.Outgoing = outgoing
 		}

@@ -42,7 +42,7 @@ func (g *guesser) changedBy(group string, c *candidate, isPlace, hasOtherPlace b
 	n := ofName()
 	english := respell(group)
 	words := table.NameWords(group) + " " + table.NameWords(english)
-	asks := (roleOfName(group, true) != asIgnore || roleOfName(english, true) != asIgnore) && !n.Section.MatchString(words)
+	asks := (roleOfName(group, true) != asStatus || roleOfName(english, true) != asStatus) && !n.Section.MatchString(words)
 	mayAnswer := slices.Contains([]Role{asDetail, as(idField)}, c.As) && !isNoQuestion(c.words)
 	isSender := slices.Contains([]Role{as(phoneField), as(contactField), as(reporterField), asSender, asCaller}, c.As)
 	isElsewhere := n.Staff.MatchString(words) || hasOtherPlace && ownerIn(words) != ofScene

@@ -94,7 +94,7 @@ func (g *guesser) guessQuestions() {
 			c.also = append(c.also, role)
 		}
 	}
-	for _, c := range g.with(asDetail, asIgnore) {
+	for _, c := range g.with(asDetail, asStatus) {
 		g.guessSlash(c)
 	}
 	for _, c := range g.with(as(dangerField)) {
@@ -104,6 +104,43 @@ func (g *guesser) guessQuestions() {
 			c.doubtf("most cells of %.80q say neither yes nor no: give them values in the mapping, or leave the column out with --column danger=", c.Name)
 		}
 	}
+}
+
+// guessOtherQuestions reads the name of any other column of yes and no as its sender's statement. A yes makes a
+// call if the statement would be one. A no does if its denial would be one, or if the statement says that all is well.
+func (g *guesser) guessOtherQuestions() {
+	for _, c := range g.filledWith(asDetail, asStatus) {
+		_, question := splitGroup(c.title)
+		words := table.NameWords(question)
+		if g.decided(dangerField) || !c.most(isTick) || isNoQuestion(words) || ofName().NotOfPeople.MatchString(words) || ofName().ChoiceOfNone.MatchString(words) {
+			continue
+		}
+		stated, denied := statementsOf(words)
+		ifYes, ifNo := g.isStrayCall(stated), g.isCall(denied)
+		switch {
+		case denied != "" && !ifYes && (ifNo || ofName().Wellbeing.MatchString(words)):
+			c.As = asSafe
+		case ifYes && !ifNo && (denied != "" || question == c.title):
+			c.As = asUrgent
+		}
+	}
+}
+
+var (
+	asksYesOrNo = regexp.MustCompile(`^(are|is|can|do|does|have|has) (you all|you|they|everyone|everybody|anyone|anybody|there|(?:the|your|all) \w+) (.+)$`)
+	ownVoice    = strings.NewReplacer(" you ", " we ", " your ", " our ", " anyone ", " someone ", " anybody ", " someone ")
+)
+
+// statementsOf turns "can you get out" into "we can get out" and "we can not get out". Other words are their own statement, and have no denial.
+func statementsOf(words string) (stated, denied string) {
+	parts := asksYesOrNo.FindStringSubmatch(words)
+	if parts == nil {
+		return words, ""
+	}
+	say := func(verb string) string {
+		return strings.TrimSpace(ownVoice.Replace(" " + parts[2] + " " + verb + " " + parts[3]))
+	}
+	return say(parts[1]), say(parts[1] + " not")
 }
 
 func isUnclear(answer string) bool {

@@ -69,19 +69,44 @@ func (g *guesser) guessScene() {
 const maxRivals = 3
 
 func (g *guesser) guessPlaces() {
+	g.findAddresses()
 	var scenes []*candidate
+	victims := slices.ContainsFunc(g.filledWith(as(placeField)), (*candidate).isVictims)
+	hasScene := slices.ContainsFunc(g.filledWith(as(placeField)), (*candidate).isScene)
 	hasPerson := g.hasSender() || g.has(asName)
 	for _, c := range g.with(as(placeField)) {
 		switch {
 		case c.named(ofName().Staff), len(scenes) > 0 && c.share(isRecord) == 1:
 			c.become(asIgnore)
+		case c.isVictims() && !c.isScene():
+			c.heading.Fit = -1
 		case !c.isScene():
-			c.Fallback = true
+			// Only a name that says whose the place is puts it after another. Otherwise a call shows both.
+			isSendersOwn := c.owner() == ofCaller || c.named(ofName().Own) && !isOthers(c.words)
+			if c.Fallback = victims || isSendersOwn || !hasScene || !c.any(ofCell().Address.in); isSendersOwn {
+				c.heading.Fit += 2 * byCells
+			}
 		case c.filled > 0:
 			for _, best := range scenes[:min(len(scenes), maxRivals)] {
 				g.conflicts = append(g.conflicts, conflict{[]*candidate{best, c}, twoPlacesTest(best, c, hasPerson), twoPlaces(best, c)})
 			}
 			scenes = append(scenes, c)
+		}
+	}
+}
+
+// isVictims reports whether a column's name says that help is needed there.
+func (c *candidate) isVictims() bool {
+	return c.named(ofName().Victims) && !c.named(ofName().Staff) && !c.named(ofName().CallersOwn) && !c.holdsPositions() &&
+		!c.named(ofName().Own) && (c.owner() == ofScene || c.named(ofName().Danger))
+}
+
+// findAddresses takes any column of street addresses for a place, beside one that is named so.
+func (g *guesser) findAddresses() {
+	placed := g.has(as(placeField), asStreet)
+	for _, c := range g.filledWith(asDetail, asStatus) {
+		if c.most(ofCell().Address.in) && !isOthers(c.words) && (placed || c.named(ofName().Postal) || c.isVictims()) && !c.heading.InList {
+			c.As, c.heading.Fit = as(placeField), byCells
 		}
 	}
 }
@@ -125,7 +150,7 @@ func (g *guesser) guessParts() {
 			scenes = append(scenes, c)
 		}
 	}
-	besideIncident := len(scenes) > 0 && scenes[0].named(ofName().OfIncident) && !scenes[0].holdsPositions() && g.has(asStreet) && (g.hasSender() || g.has(asName))
+	besideIncident := len(scenes) > 0 && scenes[0].isVictims() && !scenes[0].holdsPositions() && g.has(asStreet) && (g.hasSender() || g.has(asName))
 	ofSomebody := slices.ContainsFunc(g.with(asDetail), func(c *candidate) bool { return c.ends(ofName().Street) })
 	isWhole := !g.has(asHouseNumber)
 	for _, c := range g.with(addressParts...) {

@@ -53,12 +53,52 @@ func (g *guesser) guessSender() {
 		case c.words != "reporter":
 			c.As = asSender
 		}
+		isAPIsName := (c.Name == fieldNames[reporterField] || g.verbatim && c.words != "from") && !c.any(isWrittenAsName)
+		c.Accounts = (c.named(n.Account) || isAPIsName) && !c.Exact && (c.As == asSender || c.As == as(reporterField))
 	}
 	for _, c := range g.with(asForOthers) {
 		if !c.most(isTick) {
 			c.As = asName
 		}
 	}
+}
+
+func isWrittenAsName(cell string) bool { return !hasDigits(cell) && cell != strings.ToLower(cell) }
+
+// guessCounts finds the columns of numbers that are a house's, since they stand before its street, or that only count the lines.
+func (g *guesser) guessCounts() {
+	for i, c := range g.columns {
+		isStreet := func(at int) bool {
+			return at >= 0 && at < len(g.columns) && g.columns[at].As == asStreet && !g.columns[at].most(houseAddress.MatchString)
+		}
+		isBare := c.As == asDetail && table.Words(c.title) == "" || c.As == as(idField) && c.named(ofName().BareNumber) && !g.decided(idField)
+		besideStreet := isStreet(i+1) || isStreet(i-1) || g.verbatim && g.has(asStreet)
+		switch {
+		case c.countsLines():
+			if c.As == asDetail && i == 0 && c.filled == g.profile.rows {
+				c.As = asStatus
+			}
+		case (isBare && besideStreet || c.As == asDetail && isStreet(i+1) && c.named(houseWord)) && c.most(flatNumber.MatchString) && !g.has(asHouseNumber):
+			c.As = asHouseNumber
+		}
+	}
+}
+
+var houseWord = pattern{regexp.MustCompile(`^(house|address|civic|door)\b`)}
+
+// countsLines knows a column that goes up in ones, from one or two.
+func (c *candidate) countsLines() bool {
+	var start float64
+	for i, v := range c.values {
+		n, isNumber := table.Number(v.Text)
+		if i == 0 {
+			start = n
+		}
+		if !isNumber || n != start+float64(i) || c.counts[v.Text] > 1 {
+			return false
+		}
+	}
+	return len(c.values) > 0 && start <= 2
 }
 
 func (g *guesser) guessIDs() {

@@ -135,13 +135,15 @@ func (g *guesser) guessTheRest() {
 	placed, hasPhone := g.has(as(placeField), asStreet) || g.decided(placeField), g.has(as(phoneField)) || g.decided(phoneField)
 	foreign := g.isForeign()
 	g.checkForText()
-	for _, c := range g.filledWith(asIgnore, asDetail) {
+	for _, c := range g.filledWith(asIgnore, asStatus, asDetail) {
 		if cell, at, found := c.find(g.isGradeOfDanger); found && c.words != "truth" && !g.decided(dangerField) {
 			c.doubtf("%v: %.80q is %.40q: read the column as danger in the mapping, with values that say which cells mean yes and no, or leave it out with --column danger=", at, c.Name, cell)
 		}
 	}
-	for _, c := range g.filledWith(asIgnore) {
-		if cell, at, found := c.find(isShortCall); found && c.named(ofName().Response) && c.words != "truth" && !g.decided(tagsField, dangerField) {
+	for _, c := range g.filledWith(asStatus) {
+		if strings.HasPrefix(c.words, "truth") {
+			c.As = asIgnore
+		} else if cell, at, found := c.find(isShortCall); found && c.named(ofName().Response) && !g.decided(tagsField, dangerField) {
 			c.doubtf("%v: %.80q is %.40q, which may be a call for help or a responder's note: read the column with --column tags=%.80[2]q, or as %[4]s in the mapping", at, c.Name, cell, asIgnore)
 		}
 	}
@@ -164,7 +166,7 @@ func (g *guesser) guessTheRest() {
 		case foreign && c.any(isProse):
 			c.doubtf("%.80q holds sentences, which may be the sender's: read it as notes or as %s in the mapping", c.Name, asIgnore)
 		case c.heading.Name == "":
-			c.As = remarkOr(c, asIgnore)
+			c.As = remarkOr(c, asStatus)
 		case !g.decided(notesField):
 			c.As = remarkOr(c, asDetail)
 		}

@@ -47,6 +47,8 @@ type Column struct {
 	Fallback bool `yaml:"fallback,omitempty"`
 	// Exact has a reporter such as "Resident" stand for one person.
 	Exact bool `yaml:"exact,omitempty"`
+	// Accounts has a reporter such as "ann" stand for one person, as a user's name in some program does.
+	Accounts bool `yaml:"accounts,omitempty"`
 	// Negative gives a coordinate the minus that it lacks, and LonFirst turns a position round.
 	Negative bool `yaml:"negative,omitempty"`
 	LonFirst bool `yaml:"lon-first,omitempty"`
@@ -71,6 +73,7 @@ const (
 	asIgnore    Role = "ignore"
 	asDetail    Role = "detail"
 	asRemark    Role = "remark"
+	asStatus    Role = "status"
 	asName      Role = "name"
 	asSender    Role = "sender"
 	asCaller    Role = "caller"
@@ -90,15 +93,16 @@ const (
 	asFlat        Role = "flat"
 	asUnit        Role = "unit"
 	asTown        Role = "town"
+	asPostcode    Role = "postcode"
 )
 
 // as returns the role of a field's own column.
 func as(field int) Role { return Role(fieldNames[field]) }
 
 var (
-	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown}
+	addressParts = []Role{asHouseNumber, asStreetSide, asStreet, asStreetType, asFlat, asUnit, asTown, asPostcode}
 	questions    = []Role{as(dangerField), asHarm, asUrgent, asSafe}
-	unsaved      = []Role{asName, asDetail, asIgnore}
+	unsaved      = []Role{asName, asDetail, asStatus, asIgnore}
 	// usualRoles are in the order in which a guess lists its columns.
 	usualRoles = slices.Concat(
 		[]Role{"id", "reporter", asSender, asCaller, "phone", asOtherTel, "contact", asForOthers, "producer", "received", "date", "time", asHalfOfDay, "timezone"},
@@ -131,6 +135,7 @@ func (c Column) check() error {
 	}{
 		{"fallback", c.Fallback, c.As.isOneOf(textField, notesField, placeField, positionField, latField, lonField, accuracyField)},
 		{"exact", c.Exact, c.As.isOneOf(reporterField)},
+		{"accounts", c.Accounts, c.As.isOneOf(reporterField) || c.As == asSender},
 		{"negative", c.Negative, c.As.isOneOf(latField, lonField)},
 		{"lon-first", c.LonFirst, c.As.isOneOf(placeField, positionField)},
 		{"unit", c.Unit != "", c.As.isOneOf(accuracyField)},

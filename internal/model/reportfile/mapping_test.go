@@ -182,6 +182,7 @@ func TestAFileIsReadAsItsMappingSaysWhateverItsNames(t *testing.T) {
 		read, err := readAll(file.String(), Options{Mapping: m})
 		var got []report.Report
 		for _, row := range read {
+			row.Remarks = "" // The importer's tests check those.
 			got = append(got, row.Report)
 		}
 		if diff := cmp.Diff(want, got); err != nil || diff != "" {

@@ -51,7 +51,7 @@ func (b builder) ownRow(in table.Row) *Row {
 // isCloudletsNote knows what only a cloudlet adds to a report. A line with that was written by crest, and is read back exactly.
 func isCloudletsNote(cell table.Cell) bool {
 	switch name, _, _ := strings.Cut(cell.Column, "."); name {
-	case "crest_origin", "crest_format", "import_row", "photos_only", "former_site", "replaced", "replaced_by", "precedes", "counted_elsewhere", "again":
+	case "crest_origin", "crest_format", "import_row", "import_marks", "import_remarks", "photos_only", "former_site", "replaced", "replaced_by", "precedes", "counted_elsewhere", "again":
 		return true
 	}
 	return false

@@ -77,7 +77,7 @@ func (b builder) setWrittenPin(r *Row, lat, lon, written string) {
 		if len(strings.Fields(written)) == geopointNumbers || !strings.ContainsAny(written, ".,") {
 			r.Location.AccuracyM = float64(fix.PrecisionM)
 		}
-		if shape.MatchString(written) {
+		if fix.OfShape {
 			r.Location.AccuracyM = min(float64(fix.PrecisionM), widestShapeM)
 		}
 	case noFix || strings.Trim(written+lat+lon, "0.,; ") == "":
@@ -90,8 +90,6 @@ func (b builder) setWrittenPin(r *Row, lat, lon, written string) {
 }
 
 var (
-	// shape matches a line or an area in WKT.
-	shape = regexp.MustCompile(`(?i)multipoint|linestring|polygon`)
 	// lonFirstPair matches two numbers, alone or as a GeoJSON point.
 	lonFirstPair = regexp.MustCompile(`^(?:\{.*coordinates["']: *)?[(\[]? *(-?\d+\.\d+)[,; ]+(-?\d+\.\d+)`)
 )

@@ -42,9 +42,15 @@ type Options struct {
 	Zone string
 	// Truth reads a workload's "truth", which only scoring code may.
 	Truth bool
-	// IsCall, unless nil, reports whether words would be a call for help as a message. It must be safe for concurrent use.
-	IsCall func(words string) bool
+	// Read, unless nil, reads a report as a cloudlet would. It must be safe for concurrent use.
+	Read func(*report.Report) Sense
 }
+
+// Sense is what a cloudlet makes of a report. Foreign means that it is in no language that the cloudlet knows.
+type Sense struct{ Call, AllClear, Foreign bool }
+
+// Travels reports whether the report would reach a commander.
+func (s Sense) Travels() bool { return s.Call || s.Foreign }
 
 // Row is a report with what its file says beside it.
 type Row struct {
@@ -87,6 +93,8 @@ type Row struct {
 	NamedPhotos []string
 	// Apart holds cells that are not saved, and still tell the row from another, such as a name.
 	Apart []string
+	// Telling holds all cells that are not read, and may tell its household from another.
+	Telling []Telling
 	// OtherTimes is Time as it is read without Options.Zone, or with the other order of dates.
 	OtherTimes []string
 	// OtherClocks is the row as it is read before or after a spreadsheet cuts its clock to an hour, as 0010 to 10.
@@ -290,7 +298,7 @@ func (f *File) Columns() string {
 		}
 		switch i := slices.IndexFunc(l.Used, func(u table.Use) bool { return u.Field == role }); {
 		case c.As == asRemark:
-			fmt.Fprintf(&more, "Ignored columns, unless a cell is a call for help: %.200q\n", c.Name)
+			fmt.Fprintf(&more, "Shown beside a call, and read if a cell is a call for help: %.200q\n", c.Name)
 		case c.As == as(departmentField):
 			fmt.Fprintf(&more, "Ignored columns, unless a row says nothing else: %.200q\n", c.Name)
 		case !c.As.isSaved(), c.As == as(photosField) && f.options.leavesOutPhotos():
@@ -308,6 +316,9 @@ func (f *File) Columns() string {
 		case Skip:
 			fmt.Fprintf(&more, "Ignored as a total or a footer: the row %.200q\n", v.Text)
 		}
+	}
+	if slices.ContainsFunc(f.Mapping.Columns, func(c Column) bool { return c.As == asDetail || c.As == asStatus }) {
+		more.WriteString("The words of an ignored column are still read for danger and shown beside a call, unless the mapping has it as ignore.\n")
 	}
 	return l.Columns() + more.String()
 }

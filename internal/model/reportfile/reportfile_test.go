@@ -166,7 +166,12 @@ func TestUnknownCallersAreNotOneReporter(t *testing.T) {
 	if got := reporterOf(t, "user\tphone", "desk 2\tasked us to keep it"); got != "" {
 		t.Errorf("a caller without a number is reporter %q", got)
 	}
-	for _, cell := range []string{"Nora Private", "collect:abc", "1", "11", "192.168.10.100", "Team A", "a@example.org"} {
+	for _, cell := range []string{"Nora Private", "Team A"} {
+		if account, name := reporterOf(t, "username", cell), reporterOf(t, "reporter", cell); account != cell || name != "" {
+			t.Errorf("%q is reporter %q as an account, and %q as a name", cell, account, name)
+		}
+	}
+	for _, cell := range []string{"collect:abc", "1", "11", "192.168.10.100", "a@example.org"} {
 		if got := reporterOf(t, "reporter", cell); got != cell {
 			t.Errorf("%q is reporter %q", cell, got)
 		}
@@ -182,7 +187,7 @@ func TestTimesAreConvertedOrKeptAsWritten(t *testing.T) {
 		"5.7.10 18:00", "05-07-2010, 6:00 PM", "July 5, 2010 6:00:00 PM", "5 Jul 2010 18:00", "1278352800", "1278352800000", "40364.75",
 		"2010-07-05T21:00:00.000+03", "2010/07/05 1:00:00 PM GMT-5", "2010-07-05 23:30 UTC+5:30", "Mon Jul 05 18:00:00 +0000 2010", "2010-07-05 13:00 America/Chicago",
 		"Mon, 5 Jul 2010 13:00:00 -0500 (CDT)", "2010-07-05 13:00:00 -0500 CDT", "5/7/2010 6:00 p. m.", "2010-07-05 18:00 UTC", "2010-07-05T18:00Z"} {
-		if got := read(written, ""); got != want {
+		if got, _ := report.ParseTime(read(written, "")); got.UTC().Format(time.RFC3339Nano) != want {
 			t.Errorf("%q is %q", written, got)
 		}
 	}
@@ -201,8 +206,8 @@ func TestTimesAreConvertedOrKeptAsWritten(t *testing.T) {
 	}
 	for file, want := range map[string]string{
 		"text,Time (CDT)\nx,2010-07-05 13:00":                          "2010-07-05 13:00 CDT",
-		"text,date,time,Time zone\nx,2010-07-05,13:00,America/Chicago": want,
-		"text,date,time\nx,2010-07-05,13:00-05:00":                     want,
+		"text,date,time,Time zone\nx,2010-07-05,13:00,America/Chicago": local,
+		"text,date,time\nx,2010-07-05,13:00-05:00":                     local,
 	} {
 		if got := readOne(t, file, Options{}).Time; got != want {
 			t.Errorf("%q gives %q", file, got)

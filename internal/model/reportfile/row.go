@@ -23,17 +23,23 @@ type builder struct {
 	// chosen is Options.chosen.
 	chosen        map[string]string
 	withoutPhotos bool
-	isCall        func(string) bool
+	sense         func(*report.Report) Sense
 }
 
 func (o Options) builder(layout table.Layout) builder {
-	b := builder{own: layout.Own, verbatim: layout.JSON, withoutPhotos: o.leavesOutPhotos(), isCall: o.IsCall}
+	b := builder{own: layout.Own, verbatim: layout.JSON, withoutPhotos: o.leavesOutPhotos(), sense: o.Read}
 	b.calendar, _ = o.calendar() // open has checked both
 	b.chosen, _ = o.chosen()
-	if b.from1904 = layout.Dates1904; b.isCall == nil {
-		b.isCall = func(string) bool { return false }
+	if b.from1904 = layout.Dates1904; b.sense == nil {
+		b.sense = func(*report.Report) Sense { return Sense{} }
 	}
 	return b
+}
+
+// isCall reports whether words would be a call for help as a message.
+func (b builder) isCall(words string) bool {
+	mayBeTag := len(words) <= report.MaxTagBytes && strings.Count(words, " ") < 3
+	return b.sense(&report.Report{Text: words}).Call || mayBeTag && b.sense(&report.Report{Tags: []string{words}}).Call
 }
 
 var errListOfTexts = errors.New("the text is a list: write an object for each report")

@@ -84,7 +84,7 @@ func (b builder) setTimes(r *Row, cells []table.Cell) {
 	switch {
 	case b.verbatim:
 	case ok:
-		r.Time = b.format(r.Claimed)
+		r.Time = format(r.Claimed)
 	case r.Time != "":
 		r.caution("the time or its zone cannot be read for certain, so it is kept as written; --zone settles a name such as CST")
 	}
@@ -99,13 +99,8 @@ func WallClockOf(t time.Time) string {
 	return fmt.Sprint(t.Year(), min(day, month), max(day, month), t.Format(" 15:04"))
 }
 
-// format keeps the offset of the user's zone, so that the file's own clock is known under another zone too.
-func (c calendar) format(t time.Time) string {
-	if t.Location() != c.zone {
-		t = t.UTC()
-	}
-	return t.Format(time.RFC3339Nano)
-}
+// format keeps a time's offset, so that the file's own clock is known under another zone too, or without one.
+func format(t time.Time) string { return t.Format(time.RFC3339Nano) }
 
 // When reads a report's time as the file's own are read. It is zero if that cannot be done, and a bare clock lies in the year 0.
 // eitherHalf is true if the clock may be before noon or after.
@@ -132,7 +127,7 @@ func (c calendar) readings(written string) (all []string) {
 		for _, order := range orders {
 			reading := written
 			if t, ok := (calendar{order: order, zone: zone, from1904: c.from1904}).parse(written); ok {
-				reading = c.format(t)
+				reading = format(t)
 			}
 			if !slices.Contains(all, reading) {
 				all = append(all, reading)

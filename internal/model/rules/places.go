@@ -36,10 +36,11 @@ var placeColumns = table.Schema{
 	Fields: []table.Field{
 		nameField: {Name: "name", Synonyms: "placename place landmark nombre lugar nom lieu", Like: regexp.MustCompile(`\bname$|^(name|nombre|nom) (of|del?|du)\b`),
 			Unlike: regexp.MustCompile(`\b(contact|owner|manager|user|city|town|county|parish|state|country|street|alt|alternate|other)\b`)},
-		townField:    {Name: "town", Synonyms: "locality city cityname townname"},
-		aliasesField: {Name: "aliases", Synonyms: "alias altname othernames alternatenames alternativenames nicknames aka"},
-		latField:     table.Lat,
-		lonField:     table.Lon,
+		townField: {Name: "town", Synonyms: "locality city cityname townname"},
+		aliasesField: {Name: "aliases", Synonyms: "alias altname othernames alternatenames alternativenames nicknames aka",
+			Like: regexp.MustCompile(`\b(alias(es)?|aka|nicknames?|(alt|alternate|alternative|other) names?) ?\d*$`)},
+		latField: table.Lat,
+		lonField: table.Lon,
 	},
 	Needs:      [][]string{{"name", "town"}, {"lat"}, {"lon"}},
 	Remedy:     placesRemedy,
@@ -57,8 +58,8 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 		return nil, err
 	}
 	var places []Place
-	var aliases []string
-	byTown := false
+	var aliases [][]string
+	byTown, byRegion := false, ""
 	var commaInDoubt error
 	for row := range file.Rows() {
 		byTown = row.Err == nil && takeTownsName(row.Cells)
@@ -67,9 +68,12 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
 		places, aliases = append(places, place), append(aliases, unsplit)
-		if commaInDoubt == nil && strings.Contains(unsplit, ",") && row.Cells[aliasesField].Words() != geoNamesAliases {
+		if name := row.Cells[nameField]; regionName.MatchString(name.Words()) {
+			byRegion = name.Column
+		}
+		if commaInDoubt == nil && strings.Contains(strings.Join(unsplit, ""), ",") && row.Cells[aliasesField].Words() != geoNamesAliases {
 			commaInDoubt = fmt.Errorf("%v: %.80q may be one alias or several: part aliases with |, or end the cell with | if commas belong to the names; "+
-				"in a column named %s, commas part them", row.At, unsplit, geoNamesAliases)
+				"in a column named %s, commas part them", row.At, strings.Join(unsplit, " "), geoNamesAliases)
 		}
 	}
 	if err := file.Err(); err != nil {
@@ -80,12 +84,17 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	if byTown && len(unknown) > 0 {
 		return nil, fmt.Errorf("either the town's column or one of %.200q may hold the places' names: %s", unknown, placesRemedy)
 	}
-	separator := aliasSeparator(aliases)
+	if byRegion != "" && len(unknown) > 0 {
+		return nil, fmt.Errorf("either %.80q or one of %.200q may hold the places' names: %s", byRegion, unknown, placesRemedy)
+	}
+	separator := aliasSeparator(slices.Concat(aliases...), ",")
 	if separator == "," && commaInDoubt != nil {
 		return nil, commaInDoubt
 	}
 	for i := range places {
-		places[i].addAliases(strings.Split(aliases[i], separator))
+		for _, cell := range aliases[i] {
+			places[i].addAliases(strings.Split(cell, aliasSeparator([]string{cell}, separator)))
+		}
 		if err := places[i].validate(); err != nil {
 			return nil, err
 		}
@@ -93,14 +102,14 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	return places, nil
 }
 
-// aliasSeparator returns the first of | ; and , that any row has, so that the others may be part of a name.
-func aliasSeparator(cells []string) string {
+// aliasSeparator returns the first of | ; and a line's end that any cell has, so that the others may be part of a name.
+func aliasSeparator(cells []string, otherwise string) string {
 	for _, separator := range []string{"|", ";", "\n"} {
 		if slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, separator) }) {
 			return separator
 		}
 	}
-	return ","
+	return otherwise
 }
 
 // JoinAliases writes a cell that ReadPlaces reads as the same aliases.
@@ -128,30 +137,33 @@ func takeTownsName(cells []table.Cell) bool {
 }
 
 // parsePlace leaves the aliases that share a cell to be split.
-func parsePlace(row table.Row) (place Place, aliases string, err error) {
+func parsePlace(row table.Row) (place Place, aliases []string, err error) {
 	if row.Err != nil {
-		return Place{}, "", row.Err
+		return Place{}, nil, row.Err
 	}
 	cells := row.Cells
 	for _, field := range []int{nameField, latField, lonField} {
 		best := cells[field]
 		if len(best.Rivals) > 0 && best.Ties(best.Rivals[0]) && best.Text != best.Rivals[0].Text {
-			return Place{}, "", fmt.Errorf("both %.80q and %.80q may hold the %s: %s", best.Column, best.Rivals[0].Column, placeColumns.Fields[field].Name, placesRemedy)
+			return Place{}, nil, fmt.Errorf("both %.80q and %.80q may hold the %s: %s", best.Column, best.Rivals[0].Column, placeColumns.Fields[field].Name, placesRemedy)
 		}
 	}
 	lat, latOK := reportfile.Degrees(reportfile.Signed(cells[latField]))
 	lon, lonOK := reportfile.Degrees(reportfile.Signed(cells[lonField]))
 	switch {
 	case !latOK || !lonOK:
-		return Place{}, "", fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in degrees, such as 29.31, -89.92", cells[latField].Text, cells[lonField].Text)
+		return Place{}, nil, fmt.Errorf("%.40q, %.40q is not a position: give lat and lon in degrees, such as 29.31, -89.92", cells[latField].Text, cells[lonField].Text)
 	case !geo.OnEarth(lat, lon):
-		return Place{}, "", offMap(lat, lon)
+		return Place{}, nil, offMap(lat, lon)
 	case lat == 0 && lon == 0:
-		return Place{}, "", errors.New("0, 0 is what a search for an address leaves when it fails: give the place's position, or remove the row")
+		return Place{}, nil, errors.New("0, 0 is what a search for an address leaves when it fails: give the place's position, or remove the row")
 	}
 	place = Place{Name: singleSpaced(cells[nameField].Text), At: geo.FromDegrees(lat, lon)}
-	place.addAliases(cells[aliasesField].List)
-	return place, cells[aliasesField].Text, place.validate()
+	for _, cell := range append([]table.Cell{cells[aliasesField]}, cells[aliasesField].Rivals...) {
+		place.addAliases(cell.List)
+		aliases = append(aliases, cell.Text)
+	}
+	return place, aliases, place.validate()
 }
 
 func (p *Place) addAliases(aliases []string) {

@@ -23,8 +23,12 @@ type copies struct {
 	// alike has the others by what they say, and byToken lists each of its values under the rarest of its tokens.
 	alike   map[string]*alike
 	byToken map[string][]*alike
-	// replaced holds those that a later reading has corrected.
-	replaced map[claim]bool
+	// bySaying has those with a Report.Row by their SayingKey and minute.
+	bySaying map[saying][]trace
+	// replaced gives the later reading that has corrected a report.
+	replaced map[claim]trace
+	// spent holds the reports that stand for some row already.
+	spent map[receipt]bool
 }
 
 // alike holds the saved reports that differ only in their times.
@@ -33,16 +37,20 @@ type alike struct {
 	saved  stamped
 }
 
-// add passes over a report that some row is, as it is read now.
+func newCopies() copies {
+	return copies{byRow: map[report.Key][]trace{}, alike: map[string]*alike{}, bySaying: map[saying][]trace{}, replaced: map[claim]trace{}, spent: map[receipt]bool{}}
+}
+
+// add takes isARow for a report whose id some row has, as that is read now.
 func (c *copies) add(saved trace, isARow bool) {
-	if c.byRow == nil {
-		c.byRow, c.alike, c.replaced = map[report.Key][]trace{}, map[string]*alike{}, map[claim]bool{}
-	}
-	if c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.CorrectsID}] = true; isARow {
-		return
+	if saved.Report.CorrectsID != "" {
+		c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.CorrectsID}] = saved
 	}
 	if row := saved.Report.Row; row != 0 {
-		c.byRow[row] = append(c.byRow[row], saved)
+		said := sayingOf(saved.Report)
+		c.byRow[row], c.bySaying[said] = append(c.byRow[row], saved), append(c.bySaying[said], saved)
+	}
+	if isARow || saved.Report.Marks != "" {
 		return
 	}
 	tokens := tokensOf(saved.Report)
@@ -53,8 +61,10 @@ func (c *copies) add(saved trace, isARow bool) {
 	c.alike[key].saved[stamp] = append(c.alike[key].saved[stamp], saved)
 }
 
-func (c *copies) isReplaced(saved trace) bool {
-	return c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.ID}]
+// isFree reports whether a report still stands, and for no row so far.
+func (c *copies) isFree(saved trace) bool {
+	_, replaced := c.replaced[claim{saved.to, saved.Report.Reporter, saved.Report.ID}]
+	return !replaced && !c.spent[receipt{saved.to, saved.Seq}]
 }
 
 // wordsOf returns a text's words as a spreadsheet leaves them. Signs alone are one word.
@@ -156,17 +166,45 @@ func lacking(tokens []string) func(string) bool {
 	}
 }
 
-// findCopy takes a report that is the row under another reading.
+// findStanding follows a report that is the row to the reading that has replaced it, if one has.
+func (s *sender) findStanding(in *inquiry) {
+	c := &s.traces.copies
+	for _, q := range in.questions {
+		if !q.found() {
+			continue
+		}
+		var last trace
+		for id, steps := q.ID, len(c.replaced); steps > 0; steps-- {
+			next, replaced := c.replaced[claim{q.to, q.Reporter, id}]
+			if !replaced || next.Report.Row != in.Report.Row || next.Report.Row == 0 {
+				break
+			}
+			last, id = next, next.Report.ID
+		}
+		if len(c.byRow) > 0 {
+			c.spent[receipt{q.to, q.answer.Seq}] = true
+		}
+		if q.superseded = last.Report != nil; q.superseded && in.copy == nil {
+			s.foundAs(in, last)
+		}
+	}
+}
+
+// findSameCells takes a report that is the row under another reading.
+func (s *sender) findSameCells(in *inquiry) {
+	c := &s.traces.copies
+	for same := c.byRow[in.Report.Row]; len(same) > 0 && !slices.ContainsFunc(in.questions, (*question).found); same = same[1:] {
+		if c.byRow[in.Report.Row] = same[1:]; c.isFree(same[0]) {
+			s.foundAs(in, same[0])
+		}
+	}
+}
+
+// findCopy takes a report that an earlier release may have made of the row.
 func (s *sender) findCopy(in *inquiry) {
 	c := &s.traces.copies
 	if slices.ContainsFunc(in.questions, (*question).found) {
 		return
-	}
-	for same := c.byRow[in.Report.Row]; len(same) > 0; same = same[1:] {
-		if c.byRow[in.Report.Row] = same[1:]; !c.isReplaced(same[0]) {
-			in.foundAs(same[0])
-			return
-		}
 	}
 	if len(c.alike) == 0 {
 		return
@@ -178,7 +216,7 @@ func (s *sender) findCopy(in *inquiry) {
 	for _, written := range append(slices.DeleteFunc(file.Times(in.Row), func(t string) bool { return stampOf(t) == "" }), "") {
 		for _, a := range in.alike {
 			if saved, found := a.saved.takeAt(written, s.mayBe(in)); found {
-				in.foundAs(saved)
+				s.foundAs(in, saved)
 				return
 			}
 		}
@@ -192,7 +230,7 @@ func (s *sender) findShifted(in *inquiry) {
 		return
 	}
 	fits := func(saved trace) bool {
-		return !saved.Report.Relayed && s.mayBe(in)(saved) && !raisesCall(&in.Report, saved.Report)
+		return !saved.Report.Relayed && saved.Report.Row == 0 && s.mayBe(in)(saved) && !raisesCall(&in.Report, saved.Report)
 	}
 	for _, a := range in.alike {
 		stamps := a.saved.shifted(in.Time, fits)
@@ -201,7 +239,7 @@ func (s *sender) findShifted(in *inquiry) {
 		}
 		if in.mayBeShifted = s.twins != TwinsSaved; !in.mayBeShifted {
 			saved, _ := a.saved.take(stamps[0], fits)
-			in.foundAs(saved)
+			s.foundAs(in, saved)
 		}
 		return
 	}
@@ -213,11 +251,12 @@ func (s *sender) mayBe(in *inquiry) func(trace) bool {
 	return func(saved trace) bool {
 		onlyPhotosDiffer := len(in.NamedPhotos) > 0 && saved.Report.Time == "" && isDerived(saved.Report.ID)
 		sameKind := saved.Report.Withdraws == in.Withdraws && saved.Report.IsCorrection() == in.IsCorrection()
-		return (!listed || saved.to == producer) && sameKind && !onlyPhotosDiffer && !s.traces.copies.isReplaced(saved)
+		return (!listed || saved.to == producer) && sameKind && !onlyPhotosDiffer && s.traces.copies.isFree(saved)
 	}
 }
 
-func (in *inquiry) foundAs(saved trace) {
+func (s *sender) foundAs(in *inquiry, saved trace) {
+	s.traces.copies.spent[receipt{saved.to, saved.Seq}] = true
 	q := in.ask(&item{Row: &reportfile.Row{Report: *saved.Report}}, saved.to, true)
 	in.copy, q.answer.Status, q.answer.Seq = q, http.StatusOK, saved.Seq
 }
@@ -243,10 +282,11 @@ const (
 // judgeCopy never has a row count twice, and never holds back what a call for help has gained.
 func (s *sender) judgeCopy(in *inquiry) verdict {
 	row, saved := &in.Report, &in.copy.form.Report
-	isSure := saved.Row != 0 || s.twins == TwinsSaved
+	sameCells := saved.Row != 0 && (saved.Row == row.Row || saved.SayingKey() == row.SayingKey())
+	isSure := sameCells || s.twins == TwinsSaved
 	canCorrect := row.Reporter != "" && row.Reporter == saved.Reporter && !row.IsCorrection()
 	callGains := isCall(row) && !covers(saved, &report.Report{Text: row.Text, Place: row.Place, Contact: row.Contact})
-	remapped := saved.Row != 0 && (!covers(saved, row) || !covers(row, saved))
+	remapped := sameCells && (!covers(saved, row) || !covers(row, saved))
 	switch raises := raisesCall(row, saved); {
 	case canCorrect && (remapped || raises || callGains):
 		return correctCopy

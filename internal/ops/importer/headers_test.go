@@ -199,7 +199,7 @@ func TestADirectionInWordsKeepsTheHotlinesMessageOut(t *testing.T) {
 }
 
 func TestAnEmergencyLinesNumberIsNoReporter(t *testing.T) {
-	for cell, want := range map[string]string{"Phone\nFire,911": "", "Phone\nFire,9-1-1": "", "Caller ID\nFire,112": "", "Phone\nFire,911 transfer": "", "Phone\nFire,204": "204", "Reporter\nFire,911": "911"} {
+	for cell, want := range map[string]string{"Phone\nFire,911": "", "Phone\nFire,9-1-1": "", "Caller ID\nFire,112": "", "Phone\nFire,911 transfer": "", "Phone\nFire,204": "204", "Reporter\nFire,911": ""} {
 		if got, log, err := preview(t, "Text,"+cell, Options{}); err != nil || got[0].Reporter != want {
 			t.Errorf("%q gives %+v: %s%v", cell, got, log, err)
 		}

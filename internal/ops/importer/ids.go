@@ -7,7 +7,9 @@ import (
 	"encoding/hex"
 	"strconv"
 	"strings"
+	"sync"
 
+	"crest/internal/base/table"
 	"crest/internal/model/report"
 )
 
@@ -27,7 +29,7 @@ func digestOf(data []byte) digest {
 // gist sums up a row in a way that neither a spreadsheet nor an option changes. It leaves out the id.
 func (it *item) gist() digest {
 	r := it.Report
-	r.Row = 0
+	r.Row, r.Marks, r.Remarks = 0, "", ""
 	r.ID, r.Relayed, r.Corrects, r.PhotoLocation, r.FormerSite = "", false, 0, nil, nil
 	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Gist(r.Text), report.Gist(r.Place), report.Gist(r.Contact)
 	r.Tags = []string{report.Gist(strings.Join(r.Tags, ", "))}
@@ -57,6 +59,41 @@ func (it *item) rowKey() report.Key {
 	return report.RowKey(cells)
 }
 
+// marks is empty for crest's own format. A cell that is not understood tells households apart only in a call for help,
+// since it may as well be a note that staff keep up to date.
+func (it *item) marks() report.Marks {
+	if len(it.Cells) == 0 {
+		return ""
+	}
+	cells, pleads := map[string]string{}, sync.OnceValue(func() bool { return sense(&it.Report).Travels() })
+	for _, cell := range it.Telling {
+		if cell.Sure || pleads() && !it.isPinnedDown() {
+			cells[table.Words(cell.Column)] += strings.Join(wordsOf(cell.Text), " ")
+		}
+	}
+	return report.MarksOf(cells)
+}
+
+// isPinnedDown reports whether no other household's row can have this one's id, or its sender, minute and address.
+func (it *item) isPinnedDown() bool {
+	return !it.derived && !isLineNumber(it.ID) || it.Reporter != "" && it.WallClock != "" && !it.DayOnly && it.Place != ""
+}
+
+// isLineNumber knows an id that another sheet may use too.
+func isLineNumber(id string) bool {
+	const mostLines = 9999
+	n, isNumber := table.Number(id)
+	return isNumber && n <= mostLines
+}
+
+// household is gist with the marks.
+func (it *item) household() digest {
+	if !it.Marks.Any() {
+		return it.gist()
+	}
+	return digestOf([]byte(it.gist().String() + string(it.Marks)))
+}
+
 // withOtherClocks returns the row as it is sent from a copy of its file in which a spreadsheet has cut its clock short, or has not.
 func (it *item) withOtherClocks() (forms []*item) {
 	for _, row := range it.OtherClocks {
@@ -74,7 +111,7 @@ func (it *item) withOtherClocks() (forms []*item) {
 func (it *item) makePlain() { it.ID, it.CorrectsID = report.Plain(it.ID), report.Plain(it.CorrectsID) }
 
 // renamed is an id that only a row with the same id and content gets, for when its own id belongs to a different report.
-func (it *item) renamed() string { return withSuffix(it.ID, it.gist()) }
+func (it *item) renamed() string { return withSuffix(it.ID, it.household()) }
 
 func withSuffix(id string, d digest) string {
 	suffix := "~" + d.String()

@@ -68,7 +68,7 @@ func sendAll(ctx context.Context, s *source, to *sender, over time.Duration) err
 		return s.items(ctx, to.progress, func(it *item) error {
 			if !s.Layout.Own {
 				it.makePlain()
-				it.Report.Row = it.rowKey()
+				it.Report.Row, it.Marks = it.rowKey(), it.marks()
 			}
 			return each(it)
 		})

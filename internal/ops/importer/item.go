@@ -72,6 +72,12 @@ func (it *item) stance() feature.Stance { return callReader().Extract(&it.Report
 
 func isCall(r *report.Report) bool { return callReader().Extract(r, nil).Danger }
 
+// sense reads a report as a cloudlet would.
+func sense(r *report.Report) reportfile.Sense {
+	f := callReader().Extract(r, nil)
+	return reportfile.Sense{Call: f.Danger, AllClear: f.Stance == feature.Disputing, Foreign: f.Unread || callReader().MayBeForeign(r.Text)}
+}
+
 func (it *item) json() []byte { return encode(&it.Report) }
 
 // preview is json with the producer that the row names.

@@ -23,9 +23,14 @@ type question struct {
 	byID bool
 	// answer is zero if the cloudlet could not be asked.
 	answer outcome
+	// superseded is true if the report that was found has since been corrected by another reading of the row.
+	superseded bool
 }
 
 func (q *question) found() bool {
+	if q.superseded || q.answer.Namesake {
+		return false
+	}
 	return q.answer.Status == http.StatusOK || q.answer.Status == http.StatusConflict && (q.byID || q.answer.Copy)
 }
 
@@ -142,9 +147,12 @@ func (it *item) hasOrder() bool {
 // askRenamed adds the questions for a row whose id is taken.
 func (in *inquiry) askRenamed() {
 	for _, q := range in.questions[in.checked:] {
-		if q.taken() {
+		if !q.taken() {
+			continue
+		}
+		for _, id := range slices.Compact([]string{q.form.renamed(), withSuffix(q.form.ID, q.form.gist())}) {
 			renamed := &question{to: q.to, Report: q.Report, form: q.form, former: q.former, byID: true}
-			renamed.ID, in.questions = q.form.renamed(), append(in.questions, renamed)
+			renamed.ID, in.questions = id, append(in.questions, renamed)
 		}
 	}
 	in.checked = len(in.questions)
@@ -156,7 +164,7 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
 	}
-	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
+	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findStanding, s.findSameCells, s.findResaved, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
 	for _, add := range steps {
 		var questions []*question
 		for _, in := range inquiries {
@@ -218,7 +226,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		if in.apart != nil {
 			in.item = in.apart
 			s.progress.caution(in.At, "the row may be older than a trouble that its sender has reported, so it is saved as taken back, and ends nothing")
-		} else if now.taken() || other != nil && other.gist() != in.gist() {
+		} else if now.taken() || other != nil && (other.gist() != in.gist() || other.Marks.Contradict(in.Marks)) {
 			in.ID = in.renamed()
 			s.progress.caution(in.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
 		}
@@ -248,6 +256,9 @@ func (s *sender) skips(in *inquiry) bool {
 			i = slices.Index(in.questions, in.copy)
 		case correctCopy:
 			in.CorrectsID = in.copy.ID
+			if slices.ContainsFunc(in.questions, func(q *question) bool { return q.superseded }) {
+				in.ID = in.renamed()
+			}
 			s.progress.caution(in.At, "an earlier import read the row otherwise, so it is saved as a correction of that report")
 		case sendBeside:
 			s.progress.caution(in.At, "an earlier import saved a row like this one, which lacks its call for help or is another's, so it is saved beside that")

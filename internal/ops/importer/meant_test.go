@@ -63,7 +63,7 @@ func TestEveryRowIsReadAsItWasMeant(t *testing.T) {
 			reports{{Text: "Fire", Reporter: "5045550101", Contact: "504-555-0101"}}},
 		"a number":          {"Number,Message\n+15045550101,Fire", reports{{Text: "Fire", Reporter: "5045550101", Contact: "+15045550101"}}},
 		"a role":            {"Reported by,Text\nResident,Fire\n504-555-0101,Gas", reports{{Text: "Fire"}, {Text: "Gas", Reporter: "5045550101"}}},
-		"a reporter's role": {"Reporter,Text\nFamily member,Fire\nann,Gas", reports{{Text: "Fire"}, {Text: "Gas", Reporter: "ann"}}},
+		"a reporter's role": {"Reporter,Text\nFamily member,Fire\nann_7,Gas", reports{{Text: "Fire"}, {Text: "Gas", Reporter: "ann_7"}}},
 		"a tablet":          {"deviceid,username,Text\ncollect:Xk29,team1,Fire", reports{{Text: "Fire"}}},
 		"answers": {"Timestamp,What happened?,Reach you by?,Line?\n,Fire,Call,Landline\n,Gas,Text,Mobile\n,Flood,Call,Mobile",
 			reports{{Text: "Fire"}, {Text: "Gas"}, {Text: "Flood"}}},
@@ -79,7 +79,7 @@ func TestEveryRowIsReadAsItWasMeant(t *testing.T) {
 		"where a form was opened": {"Text,start-geopoint,_start-geopoint_latitude,_start-geopoint_longitude,Where is it?,_Where is it?_latitude,_Where is it?_longitude\n" +
 			"Fire,29.3312 -89.9334 0 5,29.3312,-89.9334,29.4512 -89.8034 0 5,29.4512,-89.8034", reports{{Text: "Fire", Location: at(29.4512, -89.8034, 0)}}},
 		"choices":     {"Type of emergency/Flood,Type of emergency/Fire\n0,1\n1,1", reports{{Tags: []string{"Fire"}}, {Tags: []string{"Flood", "Fire"}}}},
-		"a channel":   {"Type,Message\nInbound,Fire\nFlood,Help", reports{{Text: "Fire"}, {Text: "Help", Tags: []string{"Flood"}}}},
+		"a channel":   {"Type,Message\nInbound,Fire\nFlood,Wet yard", reports{{Text: "Fire"}, {Text: "Wet yard", Tags: []string{"Flood"}}}},
 		"attributes":  {`[{"attributes": [{"description": "Insured?"}, {"description": "Owned?"}], "description": "Fire"}]`, reports{{Text: "Fire"}}},
 		"corners":     {"Text,Address\nFire,23 y 12\nGas,50 N 100 W", reports{{Text: "Fire", Place: "23 y 12"}, {Text: "Gas", Place: "50 N 100 W"}}},
 		"units":       {"Text,Latitude (N),Longitude (W),Accuracy (km)\nFire,29.5,89.25,1.5", reports{{Text: "Fire", Location: at(29.5, -89.25, 1500)}}},

@@ -17,7 +17,16 @@ import (
 )
 
 // preview returns the reports of a file, and what the user is told.
+// preview leaves out the remarks, which rest_test.go checks.
 func preview(t rapid.TB, file string, o Options) (reports []report.Report, log string, err error) {
+	reports, log, err = previewWhole(t, file, o)
+	for i := range reports {
+		reports[i].Remarks = ""
+	}
+	return reports, log, err
+}
+
+func previewWhole(t rapid.TB, file string, o Options) (reports []report.Report, log string, err error) {
 	var out, told bytes.Buffer
 	o.Log = &told
 	err = Preview(context.Background(), strings.NewReader(file), o, &out)

@@ -22,6 +22,7 @@ type source struct {
 	reportfile.Survey
 	names *namer
 	trend trend
+	lines lineCount
 	// corrected holds the ids and the seqs that corrections name.
 	corrected map[string]bool
 	// twentyFourHours is true if a clock shows that the file counts them.
@@ -74,10 +75,7 @@ func start(ctx context.Context, file io.ReaderAt, o Options, searches bool) (*so
 
 // open has a file's answers read as a cloudlet would read them.
 func (o Options) open(file io.ReaderAt) (*reportfile.File, error) {
-	o.IsCall = func(words string) bool {
-		mayBeTag := len(words) <= report.MaxTagBytes && strings.Count(words, " ") < 3
-		return isCall(&report.Report{Text: words}) || mayBeTag && isCall(&report.Report{Tags: []string{words}})
-	}
+	o.Read = sense
 	return reportfile.Open(file, o.Options)
 }
 
@@ -132,6 +130,7 @@ func (s *source) expect(it *item) {
 	if !s.Layout.Own {
 		id = report.Plain(id)
 	}
+	s.lines.see(id)
 	if it.derived {
 		d := it.gist()
 		s.names.expect(d)
@@ -154,7 +153,9 @@ func (s *source) expect(it *item) {
 	}
 	sent := it.Report
 	sent.ID = id
-	s.keys[sent.ReadingKey()], s.keys[it.rowKey()] = true, true
+	s.keys[sent.ReadingKey()], s.keys[sent.SayingKey()], s.keys[it.rowKey()] = true, true, true
+	sent.Marks = it.marks()
+	s.keys[sent.ReadingKey()] = true
 }
 
 func (s *source) itemOf(row *reportfile.Row) *item {

@@ -81,10 +81,11 @@ func TestTheCallersPlaceIsNotTheScenes(t *testing.T) {
 }
 
 func TestAClockInAnyFormKeepsItsDate(t *testing.T) {
+	readsAs(t, "Date,Time,Text\n1/13/2027,9:30:00-06:00,Fire", report.Report{Time: "2027-01-13T09:30:00-06:00", Text: "Fire"})
 	evening := report.Report{Text: "Gas", Time: "2027-01-13T23:00:00Z"} // which shows a count of 24 hours
 	for clock, want := range map[string]string{
 		"0930": "09:30", "930": "09:30", "1500 hrs": "15:00", "9.30": "09:30", "21h15": "21:15", "9am": "09:00", "9.30 p.m.": "21:30", "12am": "00:00",
-		"4.1666666666666664E-2": "01:00", "morning": "00:00", "9:30-10:00": "00:00", "maybe 9": "00:00", "00.30": "00:30", "09.30": "09:30", "9:30p": "21:30", "9:30:00-06:00": "15:30", "9:30 UTC": "09:30",
+		"4.1666666666666664E-2": "01:00", "morning": "00:00", "9:30-10:00": "00:00", "maybe 9": "00:00", "00.30": "00:30", "09.30": "09:30", "9:30p": "21:30", "9:30 UTC": "09:30",
 		"9.3": "09:30", "9.3000000000000007": "09:30", "30": "00:30", "9h": "09:00", "0.0625": "01:30",
 	} {
 		readsAs(t, "Date,Time,Text\n1/13/2027,"+clock+",Fire\n1/13/2027,23:00,Gas", report.Report{Text: "Fire", Time: "2027-01-13T" + want + ":00Z"}, evening)

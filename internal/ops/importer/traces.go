@@ -56,7 +56,7 @@ type trouble struct {
 func newTraces(s *source, cloudlets int) *traces {
 	return &traces{
 		source: s, ends: make([]*report.SearchEnd, cloudlets), homes: map[report.Key][]int{},
-		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{},
+		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, copies: newCopies(),
 	}
 }
 

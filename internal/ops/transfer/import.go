@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"slices"
 
+	"crest/internal/base/table"
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/model/geo"
 	"crest/internal/ops/importer"
@@ -26,8 +27,12 @@ const (
 // originMember cannot match within a JSON string, where quotes are escaped.
 var originMember = regexp.MustCompile(`[{,]\s*"crest_origin"\s*:`)
 
+func textOf(file io.ReaderAt) io.Reader {
+	return table.InUTF8(io.NewSectionReader(file, 0, math.MaxInt64))
+}
+
 func linesOf(file io.ReaderAt) *bufio.Scanner {
-	lines := bufio.NewScanner(io.NewSectionReader(file, 0, math.MaxInt64))
+	lines := bufio.NewScanner(textOf(file))
 	lines.Buffer(nil, maxLineBytes)
 	return lines
 }
@@ -37,9 +42,9 @@ func trimmed(line []byte) []byte { return bytes.Trim(line, "\uFEFF \t\r") }
 // IsExport reports whether crest export wrote a file, by its start. That holds of an export which a tool has laid out
 // otherwise, or whose first line is broken: as any other JSON, it would lose its origins and count twice.
 func IsExport(file io.ReaderAt) bool {
-	start, _ := io.ReadAll(io.NewSectionReader(file, 0, maxLineBytes)) // The import meets any error again.
+	start, _ := io.ReadAll(io.LimitReader(textOf(file), maxLineBytes)) // The import meets any error again.
 	start = bytes.TrimLeft(start, "\uFEFF \t\r\n")
-	if bytes.IndexAny(start, "{[") == 0 && originMember.Match(start) {
+	if originMember.Match(start) {
 		return true
 	}
 	text, _, _ := bytes.Cut(start, []byte("\n"))

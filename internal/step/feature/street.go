@@ -31,8 +31,8 @@ var (
 	eitherSorts = strings.Fields("av ave blvd plaza")
 	// notRoutes stand between two numbers for other reasons.
 	notRoutes = strings.Fields("am pm to or of a o y de al no")
-	// roadKeepers number their roads.
-	roadKeepers = strings.Fields("county parish state farm ranch us")
+	// roadKeepers number the roads that people call by their numbers alone.
+	roadKeepers = strings.Fields("state us")
 	directions  = map[string]string{
 		"n": "n", "north": "n", "norte": "n", "nte": "n", "s": "s", "south": "s", "sur": "s",
 		"e": "e", "east": "e", "este": "e", "oriente": "e", "ote": "e", "w": "w", "west": "w", "oeste": "w", "poniente": "w",
@@ -121,11 +121,25 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 	}
 	if s.nameTo, s.to = i, i; s.sort != "" {
 		if s.to++; s.nameTo == s.nameFrom+1 && slices.Contains(roadKeepers, r.tokens[s.nameFrom].own.text) && r.next(s.to).own.class == number {
-			s.nameFrom, s.nameTo, s.to = s.to, s.to+1, s.to+1 // "County Road 12"
+			s.nameFrom, s.nameTo, s.to = s.to, s.to+1, s.to+1 // "State Highway 12" is "Highway 12"
+		} else if r.numbersRoad(s) {
+			s.nameTo, s.to = s.to+1, s.to+1 // "Old Highway 12" is not
 		}
 		r.readDirection(&s)
 	}
 	return s, s.nameTo > s.nameFrom && s.nameTo-s.nameFrom <= maxStreetWords
+}
+
+// numbersRoad reports whether the token after a road is its number, and no count, postcode or phone number.
+func (r *reading) numbersRoad(s street) bool {
+	const mostDigits = 4
+	n, after := r.next(s.to), r.next(s.to+1)
+	if s.sort != "road" && s.sort != "route" || n.own.class != number || len(n.raw) > mostDigits || s.to-s.nameFrom >= maxStreetWords {
+		return false
+	}
+	counts := after.as.sense.roles&counted != 0 && after.class != link || after.own.text == "of"
+	goesOn := after.own.class == number && len(after.raw) <= mostDigits
+	return !counts && !goesOn
 }
 
 // readNameAfterSort reads the rest of "calle 5", "avenida 5 de Mayo" or "calle de la Cruz".

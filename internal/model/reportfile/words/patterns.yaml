@@ -36,6 +36,7 @@ names:
   taker: '\b(device ?id|device|imei|submitt(ed ?by|er ?(id|name)))$'
   surveyor: '^(meta )?(username|phonenumber)$'
   person: '\b(reported ?by|caller)$'
+  account: '(\b|_|user|sender|reporter|account|contact)id$|\buser ?name$'
   personsName: ['^((first|last|full|family|caller|resident|household|victim|patient|your) (s )?)?name$', '^(surname|nombre( completo)?|apellidos?|nom|prenom|requestee)$']
   forOthers: ['\bfor (others?|someone else|somebody else|another person)$', '\bon behalf\b']
 
@@ -63,6 +64,10 @@ names:
   flat: '${ofScene}((apt|apartment|flat|suite|lot|room|apto|apartamento|depto)( (suite|number|no|num))*|numero interior)$'
   unit: '${ofScene}((apt|apartment|flat|suite) )?unit( (suite|number|no|num))*$'
   town: '${ofScene}(city|town|village|locality|hamlet|settlement|neighbou?rhood|ciudad|pueblo|localidad|ville)$'
+  postcode: '${ofScene}(zip( ?code)?|(zip )?post(al)?( zip)? ?code|(codigo|code) postal)$'
+  # A place that is where help is needed, and one that is only the sender's.
+  victims: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio|rescue|help|assistance|need\w*|trapped|stranded|victim|patient|pickup)\b'
+  own: '\b(your|home|mailing|billing|permanent|contact|${sender})\b'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'
   latFirst: '\blat\w* ?(and |y )?(lon|lng)|^geolocation$'
@@ -96,6 +101,7 @@ names:
   safety:
     - '^((is|are|estan?) )?((the|your) )?((${people}|and|your) )*(safe|unharmed|accounted for|conscious|breathing|a salvo)(( right)? now)?$'
     - '^((is|are|estan?) )?(${people} )+(ok|okay|alright|bien)$'
+  wellbeing: '\b(${people}|members|residents|occupants)\b.*\b(safe|ok|okay|unharmed|accounted for)\b'
   noQuestion: '\b(type|kind|level|zone|notes?|comments?|remarks?|description|details|tipo|nivel|zona|niveau)\b'
   anyKind: '\b(any|algun|cualquier) (kind|type|tipo)\b'
   reversed: '\b(out of|no|not|non|never|free|safe|past|fuera de|sin|libre|hors)( \w+)? (danger|peligro|peril|life|trapped|atrapad\w+|risk|riesgo)\b'

@@ -1,0 +1,140 @@
+package reportfile
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"crest/internal/base/table"
+	"crest/internal/model/report"
+)
+
+// A guess may be wrong about any column. So every cell that no field has taken is still read for danger,
+// shown beside a call, and compared with other rows'. Only a column that is read as ignore is spared.
+
+// leftOver returns the entries that the report lacks.
+func (d *draft) leftOver() []*entry {
+	return slices.DeleteFunc(slices.Clone(d.entries), func(e *entry) bool {
+		return e.rule.As == asIgnore || slices.ContainsFunc(d.entries, func(other *entry) bool { return other.taken && other.Column == e.Column })
+	})
+}
+
+// readStrayCalls keeps a call for help, whichever column it was typed into.
+func (d *draft) readStrayCalls() {
+	for _, e := range d.leftOver() {
+		isReadElsewhere := slices.Contains(questions, e.rule.As) || e.rule.As == as(departmentField)
+		if isReadElsewhere {
+			continue
+		}
+		for _, words := range answersIn(e.Cell) {
+			if d.isStrayCall(words) && !d.isCall(d.cells[textField].Text) {
+				d.say(words)
+				d.caution("a cell of %.80q is a call for help, so it joins the text", e.Column)
+				e.taken, d.hasStrayCall = len(e.List) < 2, true
+			}
+		}
+	}
+}
+
+// keepCall has a row reach a commander if any of its cells would by itself, whatever the others say.
+func (d *draft) keepCall() {
+	cells := d.of(as(titleField), as(textField), as(notesField), as(tagsField), as(placeField), asRemark, asDetail, asStatus)
+	if d.Danger || d.Withdraws || len(d.entries) < 2 {
+		return
+	}
+	whole := d.sense(&d.Report)
+	if whole.Call {
+		return
+	}
+	d.Danger = d.hasStrayCall || slices.ContainsFunc(cells, func(e *entry) bool {
+		words := written(e.Cell)
+		if isMessage := e.rule.As.isOneOf(titleField, textField, notesField); isMessage || !e.taken && isSentence(words) {
+			alone := d.sense(&report.Report{Text: words})
+			return alone.Call || alone.Foreign && !whole.Foreign && !e.rule.Fallback && isSentence(words)
+		}
+		return e.taken && !isShort(words) && e.rule.As == as(placeField) && d.isCall(words)
+	})
+	if d.Danger {
+		d.caution("a cell may be a call for help, though the row as a whole reads as none, so it counts as a life in danger")
+	}
+}
+
+// isSentence tells prose from a long name, whose words have capitals.
+func isSentence(cell string) bool {
+	words := strings.Fields(cell)
+	all := len(words)
+	small := slices.DeleteFunc(words, func(word string) bool {
+		return !hasLetters(word) || word != strings.ToLower(word) || strings.Contains(word, "_")
+	})
+	return isProse(cell) && 2*len(small) > all
+}
+
+// programsOwn matches what no person has typed: a time, a hash or a record.
+var programsOwn = regexp.MustCompile(`^\d{4}-\d\d-\d\d[T ][\d:.+Z-]+$|^(uuid:)?\{?[[:xdigit:]-]{24,}\}?$|^[A-Z]{2}[[:xdigit:]]{32}$`)
+
+// isWorthShowing is false for what says nothing to whoever reads a call.
+func (e *entry) isWorthShowing() bool {
+	words := written(e.Cell)
+	switch {
+	case programsOwn.MatchString(words), appsNote.MatchString(e.Column) && !isProse(words):
+		return false
+	case e.rule.As.isOneOf(positionField, latField, lonField, accuracyField), e.rule.As == asName:
+		return isSentence(words) || houseAddress.MatchString(words)
+	case e.rule.As == asStatus, e.rule.As.isOneOf(idField, dateField, timeField, receivedField, zoneField, departmentField, producerField):
+		return hasLetters(words) && strings.Contains(words, " ")
+	}
+	return true
+}
+
+// keepRemarks puts addresses and sentences first, since a long call is cut short.
+func (d *draft) keepRemarks() {
+	shown := slices.DeleteFunc(d.leftOver(), func(e *entry) bool { return !e.isWorthShowing() })
+	weight := func(e *entry) int {
+		if e.rule.As == as(placeField) {
+			return report.MaxTextBytes
+		}
+		return min(strings.Count(written(e.Cell), " "), 3)
+	}
+	slices.SortStableFunc(shown, func(a, b *entry) int { return cmp.Compare(weight(b), weight(a)) })
+	var remarks []string
+	for _, e := range shown {
+		said, remark := answerOf(written(e.Cell))
+		if isPlainAnswer := slices.Contains(questions, e.rule.As) && said != unclear && remark == ""; !isPlainAnswer {
+			remarks = append(remarks, e.Column+": "+written(e.Cell))
+		}
+	}
+	if d.Remarks = strings.Join(slices.Compact(remarks), "; "); len(d.Remarks) > report.MaxTextBytes {
+		d.Remarks = strings.ToValidUTF8(d.Remarks[:report.MaxTextBytes], "")
+		d.caution("the cells that are not read take over %d KiB, so they are cut short", report.MaxTextBytes>>10)
+	}
+}
+
+// Telling is a cell that may tell one household from another. It is Sure if it is a name, a number to ring or a part of an address.
+type Telling struct {
+	Column, Text string
+	Sure         bool
+}
+
+func (d *draft) listTelling() {
+	sure := append([]Role{asName, as(reporterField), asSender, asCaller, asOtherTel, as(placeField)}, addressParts...)
+	for _, e := range d.leftOver() {
+		words, isSure := written(e.Cell), slices.Contains(sure, e.rule.As)
+		isUnknown := (e.rule.As == asDetail || e.rule.As == asRemark) && e.List == nil && !appsNote.MatchString(e.Column)
+		if !isNobody(words) && (isSure && !rounded.MatchString(words) || isUnknown && (isLasting(words) || isCode(words)) && table.Words(e.Column) != "") {
+			d.Telling = append(d.Telling, Telling{e.Column, words, isSure})
+		}
+	}
+	for _, e := range d.of(as(photosField)) {
+		d.Telling = append(d.Telling, Telling{e.Column, strings.Join(slices.DeleteFunc(slices.Concat(e.List, splitList(e.Text)), isLink), " "), true})
+	}
+}
+
+// isLink knows a photo's address, which may be signed anew in each export.
+func isLink(name string) bool { return strings.Contains(name, "://") }
+
+// isCode knows a phone number, or a whole number that a spreadsheet neither rounds nor makes of a date.
+func isCode(cell string) bool {
+	const longest = 11
+	return mayBePhone(cell) && writtenAsPhone.MatchString(cell) || len(cell) <= longest && strings.Trim(cell, "0123456789") == "" && !serialDate.MatchString(cell)
+}
