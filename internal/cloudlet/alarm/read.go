@@ -103,7 +103,7 @@ func unread(saved *store.Saved) call.Call {
 	content := &saved.Report
 	c := call.Call{
 		Seq: saved.Seq, Origin: content.Origin.ID, Received: content.Origin.Latest, Reporter: content.Reporter, Ticked: content.Danger, Relayed: content.Relayed,
-		Text: clip(cmp.Or(content.Typed(), strings.Join(content.Tags, ", ")), maxTextBytes), Contact: clip(content.Contact, maxContactBytes),
+		Text: textOf(content), Contact: clip(content.Contact, maxContactBytes),
 		Plight: plight.Plight{People: content.People, WaterCm: content.WaterCm}, HasPhotos: saved.Photos > 0,
 	}
 	if slack := content.Origin.Latest.Sub(content.Origin.Earliest); slack > stampSlack {
@@ -113,6 +113,17 @@ func unread(saved *store.Saved) call.Call {
 		c.ID = call.ShortIDOf(content.ID)
 	}
 	return c
+}
+
+// textOf gives an import's remarks the room that the sender's own words leave.
+func textOf(content *report.Report) string {
+	const leastForRemarks = maxTextBytes / 3
+	typed := cmp.Or(content.Typed(), strings.Join(content.Tags, ", "))
+	if content.Remarks == "" {
+		return clip(typed, maxTextBytes)
+	}
+	remarks := clip(report.RemarksFollow+content.Remarks, max(maxTextBytes-len(typed)-len(" … "), leastForRemarks))
+	return clip(typed, maxTextBytes-len(remarks)) + remarks
 }
 
 func keyOf(c *call.Call) uint64 {

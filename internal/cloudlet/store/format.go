@@ -17,7 +17,7 @@ import (
 )
 
 // formatVersion covers the entries below and the folder's layout. migrate.go deals with the earlier ones.
-const formatVersion = 5
+const formatVersion = 6
 
 // table is a sort of entry.
 type table byte
@@ -146,6 +146,9 @@ func decodeState(payload []byte) (state, error) {
 	}
 	if err != nil {
 		return state{}, fmt.Errorf("its state is unreadable: %w", ErrCorrupt)
+	}
+	if s.Version == originsSince { // Its records need no change.
+		s.Version = formatVersion
 	}
 	s.Reach = max(s.Reach, s.Head)
 	return s, nil

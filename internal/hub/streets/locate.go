@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"crest/internal/base/table"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/position"
@@ -51,7 +52,8 @@ func needsPosition(c *call.Call) bool { return feature.IsHouse(c.House) && !c.Ex
 func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	house := feature.HouseOf(c.House)
 	typed := *c
-	typed.Text, _, _ = strings.Cut(c.Text, report.RemarksFollow)
+	text, remarks, _ := strings.Cut(c.Text, report.RemarksFollow)
+	typed.Text = text
 	if disownsAddress(&typed, house.Number) || givesTwoHouses(&typed) {
 		return geo.Point{}, false
 	}
@@ -69,7 +71,23 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	if len(houses) == 0 || slices.ContainsFunc(houses, func(r record) bool { return r.at.Distance(houses[0].at) > 2*precisionM }) {
 		return geo.Point{}, false
 	}
+	if b.remarksDisagree(remarks, houses) {
+		return geo.Point{}, false
+	}
 	return houses[len(houses)/2].at, true
+}
+
+// remarksDisagree reports whether some cells that an import did not understand are towns or postcodes, and none is the house's.
+func (b *book) remarksDisagree(remarks string, house []record) (disagree bool) {
+	for remark := range strings.SplitSeq(remarks, "; ") {
+		if town := table.Words(remark[strings.LastIndex(remark, ": ")+1:]); b.has(town) {
+			if slices.ContainsFunc(house, in(town)) {
+				return false
+			}
+			disagree = true
+		}
+	}
+	return disagree
 }
 
 type test func(record) bool

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"crest/internal/base/table"
 	"crest/internal/model/report"
@@ -28,10 +29,13 @@ func (d *draft) readStrayCalls() {
 			continue
 		}
 		for _, words := range answersIn(e.Cell) {
-			if d.isStrayCall(words) && !d.isCall(d.cells[textField].Text) {
+			if !d.isStrayCall(words) {
+				continue
+			}
+			if d.hasStrayCall = true; !d.sense(&report.Report{Text: d.cells[textField].Text}).Call {
 				d.say(words)
 				d.caution("a cell of %.80q is a call for help, so it joins the text", e.Column)
-				e.taken, d.hasStrayCall = len(e.List) < 2, true
+				e.taken = len(e.List) < 2
 			}
 		}
 	}
@@ -39,22 +43,25 @@ func (d *draft) readStrayCalls() {
 
 // keepCall has a row reach a commander if any of its cells would by itself, whatever the others say.
 func (d *draft) keepCall() {
-	cells := d.of(as(titleField), as(textField), as(notesField), as(tagsField), as(placeField), asRemark, asDetail, asStatus)
-	if d.Danger || d.Withdraws || len(d.entries) < 2 {
+	if d.Danger || d.Withdraws {
 		return
 	}
-	whole := d.sense(&d.Report)
-	if whole.Call {
-		return
-	}
-	d.Danger = d.hasStrayCall || slices.ContainsFunc(cells, func(e *entry) bool {
+	whole := sync.OnceValue(func() Sense { return d.sense(&d.Report) })
+	isLost := func(e *entry) bool {
 		words := written(e.Cell)
-		if isMessage := e.rule.As.isOneOf(titleField, textField, notesField); isMessage || !e.taken && isSentence(words) {
+		switch isMessage := e.rule.As.isOneOf(titleField, textField, notesField); {
+		case e.rule.As == asIgnore:
+		case e.taken && isMessage && words != d.Text:
 			alone := d.sense(&report.Report{Text: words})
-			return alone.Call || alone.Foreign && !whole.Foreign && !e.rule.Fallback && isSentence(words)
+			return alone.Call || alone.Foreign && !whole().Foreign && (isSentence(words) || e.rule.As == as(textField))
+		case e.taken && (isMessage || !slices.Contains(questions, e.rule.As) && isSentence(words)):
+			return namesPeril(words) && d.isCall(words)
+		case !e.taken && isSentence(words):
+			return d.sense(&report.Report{Text: words}).Foreign && !whole().Foreign
 		}
-		return e.taken && !isShort(words) && e.rule.As == as(placeField) && d.isCall(words)
-	})
+		return false
+	}
+	d.Danger = (d.hasStrayCall || slices.ContainsFunc(d.entries, isLost)) && !whole().Call
 	if d.Danger {
 		d.caution("a cell may be a call for help, though the row as a whole reads as none, so it counts as a life in danger")
 	}

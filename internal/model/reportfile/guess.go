@@ -91,7 +91,7 @@ func (f *File) guess(ctx context.Context) (*guesser, error) {
 		g.complete(o.Mapping)
 	} else {
 		// Each step may overrule those before it.
-		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.translateAnswers} {
+		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.dropSharedPhones, g.translateAnswers} {
 			step()
 		}
 		g.list()

@@ -101,11 +101,11 @@ func (c *candidate) isVictims() bool {
 		!c.named(ofName().Own) && (c.owner() == ofScene || c.named(ofName().Danger))
 }
 
-// findAddresses takes any column of street addresses for a place, beside one that is named so.
+// findAddresses takes any column of street addresses for a place.
 func (g *guesser) findAddresses() {
 	placed := g.has(as(placeField), asStreet)
 	for _, c := range g.filledWith(asDetail, asStatus) {
-		if c.most(ofCell().Address.in) && !isOthers(c.words) && (placed || c.named(ofName().Postal) || c.isVictims()) && !c.heading.InList {
+		if c.most(ofCell().Address.in) && !c.named(ofName().Staff) && !c.heading.InList && (placed || !isOthers(c.words)) {
 			c.As, c.heading.Fit = as(placeField), byCells
 		}
 	}
@@ -154,9 +154,13 @@ func (g *guesser) guessParts() {
 	ofSomebody := slices.ContainsFunc(g.with(asDetail), func(c *candidate) bool { return c.ends(ofName().Street) })
 	isWhole := !g.has(asHouseNumber)
 	for _, c := range g.with(addressParts...) {
+		aside := asName
+		if c.As == asTown || c.As == asPostcode {
+			aside = asDetail // which a call shows, and by which a hub checks its house
+		}
 		switch {
-		case g.decided(placeField), c.As == asTown && ofSomebody:
-			c.As = asName
+		case g.decided(placeField), aside == asDetail && ofSomebody:
+			c.As = aside
 		case c.named(ofName().OfIncident), len(others) == 0 && !besideIncident:
 		case len(scenes) == 0 && c.As == asStreet:
 			c.doubtf("%s", twoPlaces(others[0], c))
@@ -164,7 +168,7 @@ func (g *guesser) guessParts() {
 		case c.As == asStreet && isWhole:
 			c.As, c.Fallback, c.heading.Fit = as(placeField), true, byCells
 		default:
-			c.As = asName
+			c.As = aside
 		}
 	}
 }
@@ -175,6 +179,7 @@ type source []*candidate
 // guessPositions returns the sources that are read. The caller's counts only in a row without a scene, and anybody else's never.
 func (g *guesser) guessPositions() (sources []source) {
 	columns := g.with(as(positionField), as(latField), as(lonField))
+	asksForAnothers := slices.ContainsFunc(g.filledWith(as(placeField)), func(c *candidate) bool { return c.isVictims() && c.named(ofName().Another) })
 	hasOther := g.has(as(placeField), asStreet) || slices.ContainsFunc(columns, func(c *candidate) bool { return c.filled > 0 && c.owner() != ofStaff })
 	for _, c := range columns {
 		c.Negative = c.As != as(positionField) && lacksMinus(c.words)
@@ -185,7 +190,7 @@ func (g *guesser) guessPositions() (sources []source) {
 		case owner == ofStaff:
 			c.doubtf("%.80q may not be the scene's position, and no other column gives one: take it with --column %[2]s=%.80[1]q, or none with --column %[2]s=", c.Name, c.As)
 		default:
-			c.Fallback = owner != ofScene
+			c.Fallback = owner != ofScene || asksForAnothers && !c.named(ofName().Victims)
 		}
 	}
 	lons := g.filledWith(as(lonField))

@@ -63,6 +63,23 @@ func (g *guesser) guessSender() {
 	}
 }
 
+// dropSharedPhones keeps a number that all rows have, such as the hotline's own, from being anybody's contact.
+func (g *guesser) dropSharedPhones() {
+	others := g.filledWith(asOtherTel)
+	for _, c := range others {
+		// The more a column's numbers vary, the likelier they are the senders'.
+		if c.heading.Fit -= len(c.values) * byCells / maxValues; len(c.values) > 1 || c.filled < 2 {
+			continue
+		}
+		c.As = asDetail
+		for _, sender := range g.with(asSender, asCaller, as(reporterField)) {
+			if sender.share(isPhone) == 1 && !g.has(as(phoneField)) && sender.also == nil {
+				sender.also = []Role{as(contactField)}
+			}
+		}
+	}
+}
+
 func isWrittenAsName(cell string) bool { return !hasDigits(cell) && cell != strings.ToLower(cell) }
 
 // guessCounts finds the columns of numbers that are a house's, since they stand before its street, or that only count the lines.

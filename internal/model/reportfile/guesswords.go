@@ -38,13 +38,16 @@ var fineDegrees = regexp.MustCompile(`^-?([1-9]\d?|1[0-7]\d)[.,]\d{4,}$`)
 func (c *candidate) holdsDegrees() bool { return c.most(fineDegrees.MatchString) }
 
 // guessByCells looks among the unknown columns for the text and for positions. Some name must be
-// known and none be a number, or the header may be a row of data.
+// known or stand above dates, and none be a number, or the header may be a row of data.
 func (g *guesser) guessByCells() {
 	isNumber := func(c *candidate) bool {
 		_, ok := table.Number(c.Name)
 		return ok
 	}
-	if !slices.ContainsFunc(g.columns, func(c *candidate) bool { return c.heading.Fields != nil }) || slices.ContainsFunc(g.columns, isNumber) {
+	showsHeader := func(c *candidate) bool {
+		return c.heading.Fields != nil || c.Name != "" && !hasDigits(c.Name) && c.share(hasDate.MatchString) == 1
+	}
+	if !slices.ContainsFunc(g.columns, showsHeader) || slices.ContainsFunc(g.columns, isNumber) {
 		return
 	}
 	g.findByCells(textField, func(c *candidate) bool { return !c.named(ofName().NotTheReport) && c.holdsProse() })
@@ -69,7 +72,7 @@ func (g *guesser) findByCells(field int, holds func(*candidate) bool) {
 	}
 	likely := slices.DeleteFunc(g.with(asDetail), func(c *candidate) bool { return !holds(c) })
 	for _, c := range likely {
-		if c.As, c.heading.Fit = as(field), byCells; len(likely) > 1 {
+		if c.As, c.heading.Fit = as(field), byCells; len(likely) > 1 && field != textField { // Several texts are joined.
 			c.doubtf("both %.80q and %.80q may hold the %[3]s: name the column with --column %[3]s=NAME, or take none with --column %[3]s=", likely[0].Name, likely[1].Name, fieldNames[field])
 		}
 	}
@@ -134,6 +137,12 @@ func (g *guesser) guessTheRest() {
 	isShortCall := func(cell string) bool { return isShort(cell) && g.isStrayCall(cell) }
 	placed, hasPhone := g.has(as(placeField), asStreet) || g.decided(placeField), g.has(as(phoneField)) || g.decided(phoneField)
 	foreign := g.isForeign()
+	for _, c := range g.filledWith(asDetail, asStatus) {
+		saysNothing := len(g.with(as(titleField), as(textField), as(notesField), as(tagsField), asTick)) == 0
+		if saysNothing && (placed || hasPhone) && !g.decided(textField) && c.any(g.isStrayCall) {
+			c.As, c.heading.Fit = as(notesField), byCells
+		}
+	}
 	g.checkForText()
 	for _, c := range g.filledWith(asIgnore, asStatus, asDetail) {
 		if cell, at, found := c.find(g.isGradeOfDanger); found && c.words != "truth" && !g.decided(dangerField) {
@@ -143,8 +152,6 @@ func (g *guesser) guessTheRest() {
 	for _, c := range g.filledWith(asStatus) {
 		if strings.HasPrefix(c.words, "truth") {
 			c.As = asIgnore
-		} else if cell, at, found := c.find(isShortCall); found && c.named(ofName().Response) && !g.decided(tagsField, dangerField) {
-			c.doubtf("%v: %.80q is %.40q, which may be a call for help or a responder's note: read the column with --column tags=%.80[2]q, or as %[4]s in the mapping", at, c.Name, cell, asIgnore)
 		}
 	}
 	for _, c := range g.filledWith(asDetail) {
@@ -164,7 +171,7 @@ func (g *guesser) guessTheRest() {
 		case !placed && !c.named(ofName().Somebody) && (c.most(ofCell().Address.in) || foreign && c.most(hasLetters)):
 			c.doubtf("no column is named for the place, and %.80q may hold it: if so, add --column place=%.80[1]q, and otherwise --column place=", c.Name)
 		case foreign && c.any(isProse):
-			c.doubtf("%.80q holds sentences, which may be the sender's: read it as notes or as %s in the mapping", c.Name, asIgnore)
+			c.As, c.heading.Fit = as(notesField), byCells
 		case c.heading.Name == "":
 			c.As = remarkOr(c, asStatus)
 		case !g.decided(notesField):

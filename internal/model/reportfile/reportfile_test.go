@@ -269,7 +269,6 @@ func TestAChoiceRulesOutWhatWouldStandInForIt(t *testing.T) {
 
 func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 	for file, says := range map[string]string{
-		"type,q1,q2\nfire,the old mill is burning,we have sent two crews":                                `both "q1" and "q2" may hold the text`,
 		"1,the old mill is burning\n2,the road is under water":                                           "no column for text",
 		"1,the old mill is burning,phone\n2,the road is under water,app":                                 "no column for text",
 		`{"type": "Feature", "geometry": {"type": "Point", "coordinates": []}, "properties": {"x1": 1}}`: "no column for text",

@@ -324,5 +324,5 @@ func mayBeTwin(it *item, saved *report.Report) bool {
 
 // raisesCall reports whether a row is a call for help, and what was saved of it is none.
 func raisesCall(row, saved *report.Report) bool {
-	return !covers(saved, row) && isCall(row) && !isCall(saved)
+	return !covers(saved, row) && (isCall(row) && !isCall(saved) || sense(row).Travels() && !sense(saved).Travels())
 }

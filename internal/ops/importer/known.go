@@ -48,6 +48,8 @@ type inquiry struct {
 	apart *item
 	// mayBeShifted is true if an earlier release may have saved the row with its time read otherwise.
 	mayBeShifted bool
+	// restores is true if the row goes back to a reading that was corrected away, and so has a new id.
+	restores bool
 	// alike holds the reports that may be made of the row's cells, and copy, unless nil, is the question that stands for the one that is.
 	alike []*alike
 	copy  *question
@@ -226,7 +228,7 @@ func (s *sender) plan(inquiries []*inquiry) (fresh [][]*item, strays map[stray]b
 		if in.apart != nil {
 			in.item = in.apart
 			s.progress.caution(in.At, "the row may be older than a trouble that its sender has reported, so it is saved as taken back, and ends nothing")
-		} else if now.taken() || other != nil && (other.gist() != in.gist() || other.Marks.Contradict(in.Marks)) {
+		} else if now.taken() && !in.restores || other != nil && (other.gist() != in.gist() || other.Marks.Contradict(in.Marks)) {
 			in.ID = in.renamed()
 			s.progress.caution(in.At, "the id belongs to a different report, so the row is saved beside it as ID~HASH")
 		}

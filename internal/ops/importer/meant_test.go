@@ -58,7 +58,7 @@ func TestEveryRowIsReadAsItWasMeant(t *testing.T) {
 			{Text: "Fire", Reporter: "5045550102", Contact: "504-555-0102, ask for Joe"}, {Text: "Gas", Reporter: "5045550102", Contact: "\u202a+1 504-555-0102\u202c"}}},
 		"two phones": {"Text,Home phone,Cell phone\nFire,504-555-0101,504-555-0102", reports{{Text: "Fire", Reporter: "5045550101", Contact: "504-555-0101, 504-555-0102"}}},
 		"a responder's phone": {"Text,Crew phone,Caller phone\nFire,504-555-9999,504-555-0101\nGas,504-555-9999,", reports{
-			{Text: "Fire", Reporter: "5045550101", Contact: "504-555-0101"}, {Text: "Gas", Contact: "504-555-9999 [Crew phone]"}}},
+			{Text: "Fire", Reporter: "5045550101", Contact: "504-555-0101"}, {Text: "Gas"}}},
 		"the same in JSON": {`[{"text": "Fire", "assigned_to": {"phone": "504-555-9999"}, "requester": {"phone": "504-555-0101"}}]`,
 			reports{{Text: "Fire", Reporter: "5045550101", Contact: "504-555-0101"}}},
 		"a number":          {"Number,Message\n+15045550101,Fire", reports{{Text: "Fire", Reporter: "5045550101", Contact: "+15045550101"}}},

@@ -63,10 +63,11 @@ names:
   streetType: '${ofScene}street (type|suffix)$'
   flat: '${ofScene}((apt|apartment|flat|suite|lot|room|apto|apartamento|depto)( (suite|number|no|num))*|numero interior)$'
   unit: '${ofScene}((apt|apartment|flat|suite) )?unit( (suite|number|no|num))*$'
-  town: '${ofScene}(city|town|village|locality|hamlet|settlement|neighbou?rhood|ciudad|pueblo|localidad|ville)$'
+  town: '${ofScene}(city( (or )?town)?|town( (or )?city)?|municipality|village|locality|hamlet|settlement|neighbou?rhood|ciudad|pueblo|localidad|ville)$'
   postcode: '${ofScene}(zip( ?code)?|(zip )?post(al)?( zip)? ?code|(codigo|code) postal)$'
-  # A place that is where help is needed, and one that is only the sender's.
+  # A place that is where help is needed, one that is not the sender's, and one that is only the sender's.
   victims: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio|rescue|help|assistance|need\w*|trapped|stranded|victim|patient|pickup)\b'
+  another: '\b(persons?|people|those|someone|somebody)\b'
   own: '\b(your|home|mailing|billing|permanent|contact|${sender})\b'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'

@@ -183,7 +183,7 @@ a status that may be a plea:
   file: |
     phone,description,status
     504-555-0101,5 people,People trapped
-  refused: may be a call for help
+  want: ["5045550101 | 5 people. People trapped | | |"]
 a plea in a column for something else:
   file: |
     Phone,Message,Access
@@ -239,7 +239,7 @@ an address under an unknown name:
   file: |
     Message,Premises
     Roof gone,12 Oak Street
-  refused: --column place=
+  want: ["| Roof gone | | 12 Oak Street |"]
 a formula's error:
   file: |
     Address,Message,Life in danger
@@ -318,7 +318,7 @@ a grade of danger:
   file: |
     text,Priority,Phone
     Flooded house,Life threatening,5045550101
-  refused: --column tags="Priority"
+  want: ["5045550101 | Flooded house. Life threatening | | |"]
 a grade of danger that is no call by itself:
   file: |
     text,Priority,Phone
