@@ -118,6 +118,8 @@ func (b *book) townTests(c *call.Call, number string, site *geo.Point) (tests []
 	}
 	// The book may lack a town, and have its address in another.
 	switch {
+	case tests != nil && said.towns == nil && said.otherTown:
+		return append(tests, in(""))
 	case tests != nil:
 		return tests
 	case c.Listed != "" && said.otherTown:

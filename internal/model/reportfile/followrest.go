@@ -68,13 +68,15 @@ func (d *draft) keepCall() {
 }
 
 // isSentence tells prose from a long name, whose words have capitals.
-func isSentence(cell string) bool {
+func isSentence(cell string) bool { return isProse(cell) && hasSmallWords(cell) }
+
+func hasSmallWords(cell string) bool {
 	words := strings.Fields(cell)
 	all := len(words)
 	small := slices.DeleteFunc(words, func(word string) bool {
 		return !hasLetters(word) || word != strings.ToLower(word) || strings.Contains(word, "_")
 	})
-	return isProse(cell) && 2*len(small) > all
+	return all > 2 && 2*len(small) > all
 }
 
 // programsOwn matches what no person has typed: a time, a hash or a record.
@@ -87,7 +89,7 @@ func (e *entry) isWorthShowing() bool {
 	case programsOwn.MatchString(words), appsNote.MatchString(e.Column) && !isProse(words):
 		return false
 	case e.rule.As.isOneOf(positionField, latField, lonField, accuracyField), e.rule.As == asName:
-		return isSentence(words) || houseAddress.MatchString(words)
+		return hasSmallWords(words) || !isShort(words) && hasLetters(words) || namesPeril(words) || houseAddress.MatchString(words)
 	case e.rule.As == asStatus, e.rule.As.isOneOf(idField, dateField, timeField, receivedField, zoneField, departmentField, producerField):
 		return hasLetters(words) && strings.Contains(words, " ")
 	}

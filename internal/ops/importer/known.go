@@ -259,7 +259,7 @@ func (s *sender) skips(in *inquiry) bool {
 		case correctCopy:
 			in.CorrectsID = in.copy.ID
 			if slices.ContainsFunc(in.questions, func(q *question) bool { return q.superseded }) {
-				in.ID = in.renamed()
+				in.ID, in.restores = withSuffix(in.ID, digestOf([]byte(in.copy.ID+in.gist().String()))), true
 			}
 			s.progress.caution(in.At, "an earlier import read the row otherwise, so it is saved as a correction of that report")
 		case sendBeside:

@@ -57,19 +57,22 @@ func TestNoRowCountsTwiceThatTheFourthReleaseSaved(t *testing.T) {
 	}
 	files := agencies(t)
 	for name, old := range sent {
-		for _, file := range slices.Compact([]string{files[name].File, strings.ReplaceAll(files[name].File, "2026-09-14 ", "9/14/2026 ")}) {
+		for resaved, file := range slices.Compact([]string{files[name].File, strings.ReplaceAll(files[name].File, "2026-09-14 ", "9/14/2026 ")}) {
 			s, log := newStation(t, "p0"), &strings.Builder{}
 			for _, r := range old {
 				s.save(t, nil, r)
 			}
 			_, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: log})
+			if resaved > 0 && strings.Contains(log.String(), twinsRemedy) {
+				_, err = Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: log, Twins: TwinsSaved})
+			}
 			rows, _, _ := preview(t, file, Options{})
 			held := standing(t, []*station{s})
 			// Only a row or a call that was lost may be added.
 			if lost := max(len(rows)-len(old), calls(rows)-calls(old), 0); err != nil || len(held) > len(old)+lost || calls(held) < calls(rows) {
 				t.Errorf("after %s there stand %q: %s%v", name, inBrief(held), log, err)
 			}
-			must(t, addsNothing(t, file, Options{}, s))
+			must(t, addsNothing(t, file, Options{Twins: TwinsSaved}, s))
 		}
 	}
 }

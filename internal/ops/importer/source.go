@@ -154,8 +154,10 @@ func (s *source) expect(it *item) {
 	sent := it.Report
 	sent.ID = id
 	s.keys[sent.ReadingKey()], s.keys[sent.SayingKey()], s.keys[it.rowKey()] = true, true, true
-	sent.Marks = it.marks()
-	s.keys[sent.ReadingKey()] = true
+	// Rows that only their marks tell apart may have exchanged their ids, so the cloudlets must show them.
+	if sent.Marks = it.marks(); !sent.Marks.Any() || !it.derived && !isLineNumber(id) {
+		s.keys[sent.ReadingKey()] = true
+	}
 }
 
 func (s *source) itemOf(row *reportfile.Row) *item {

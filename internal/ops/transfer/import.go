@@ -40,14 +40,14 @@ func linesOf(file io.ReaderAt) *bufio.Scanner {
 func trimmed(line []byte) []byte { return bytes.Trim(line, "\uFEFF \t\r") }
 
 // IsExport reports whether crest export wrote a file, by its start. That holds of an export which a tool has laid out
-// otherwise, or whose first line is broken: as any other JSON, it would lose its origins and count twice.
+// otherwise, or whose first line is broken or a shell's: as any other JSON, it would lose its origins and count twice.
 func IsExport(file io.ReaderAt) bool {
 	start, _ := io.ReadAll(io.LimitReader(textOf(file), maxLineBytes)) // The import meets any error again.
 	start = bytes.TrimLeft(start, "\uFEFF \t\r\n")
-	if originMember.Match(start) {
+	text, _, _ := bytes.Cut(start, []byte("\n"))
+	if isHeader := !bytes.ContainsAny(text, "{[ :"); !isHeader && originMember.Match(start) {
 		return true
 	}
-	text, _, _ := bytes.Cut(start, []byte("\n"))
 	// An earlier release wrote no origins, and no field that this one lacks.
 	var first carrier.Line
 	strict := json.NewDecoder(bytes.NewReader(text))
