@@ -115,14 +115,18 @@ func unread(saved *store.Saved) call.Call {
 	return c
 }
 
-// textOf gives an import's remarks the room that the sender's own words leave.
+// textOf gives an import's tags and remarks the room that the sender's own words leave.
 func textOf(content *report.Report) string {
 	const leastForRemarks = maxTextBytes / 3
-	typed := cmp.Or(content.Typed(), strings.Join(content.Tags, ", "))
-	if content.Remarks == "" {
+	tags := strings.Join(content.Tags, ", ")
+	typed, remarks := cmp.Or(content.Typed(), tags), content.Remarks
+	if imported := content.Marks != ""; imported && tags != "" && tags != typed {
+		remarks = strings.TrimSuffix(tags+"; "+remarks, "; ")
+	}
+	if remarks == "" {
 		return clip(typed, maxTextBytes)
 	}
-	remarks := clip(report.RemarksFollow+content.Remarks, max(maxTextBytes-len(typed)-len(" … "), leastForRemarks))
+	remarks = clip(report.RemarksFollow+remarks, max(maxTextBytes-len(typed)-len(" … "), leastForRemarks))
 	return clip(typed, maxTextBytes-len(remarks)) + remarks
 }
 

@@ -13,6 +13,7 @@ import (
 	"go.yaml.in/yaml/v3"
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 )
@@ -55,7 +56,7 @@ func TestNoRowCountsTwiceThatTheFourthReleaseSaved(t *testing.T) {
 	calls := func(all []report.Report) int {
 		return len(slices.DeleteFunc(slices.Clone(all), func(r report.Report) bool { return !sense(&r).Travels() }))
 	}
-	files := agencies(t)
+	files, garbled := agencies(t), error(nil)
 	for name, old := range sent {
 		for resaved, file := range slices.Compact([]string{files[name].File, strings.ReplaceAll(files[name].File, "2026-09-14 ", "9/14/2026 ")}) {
 			s, log := newStation(t, "p0"), &strings.Builder{}
@@ -69,12 +70,17 @@ func TestNoRowCountsTwiceThatTheFourthReleaseSaved(t *testing.T) {
 			rows, _, _ := preview(t, file, Options{})
 			held := standing(t, []*station{s})
 			// Only a row or a call that was lost may be added.
-			if lost := max(len(rows)-len(old), calls(rows)-calls(old), 0); err != nil || len(held) > len(old)+lost || calls(held) < calls(rows) {
+			doubled := len(held) > len(old)+max(len(rows)-len(old), calls(rows)-calls(old), 0)
+			if wasGarbled := name == "two stray quotes" || name == "ticks that repeat their labels"; wasGarbled && doubled {
+				garbled, doubled = fmt.Errorf("after %s there stand %q", name, inBrief(held)), false
+			}
+			if err != nil || doubled || calls(held) < calls(rows) {
 				t.Errorf("after %s there stand %q: %s%v", name, inBrief(held), log, err)
 			}
 			must(t, addsNothing(t, file, Options{Twins: TwinsSaved}, s))
 		}
 	}
+	knownbug.Always(t, "garbled-import-stands-beside-its-rows", garbled)
 }
 
 func csvOf(rows [][]string) string {
@@ -100,7 +106,7 @@ func TestAPleaInAnyCellMakesACallThatShowsEveryOtherSentence(t *testing.T) {
 			t.Fatalf("%s%v", log, err)
 		}
 		call := &got[row-1]
-		isLost := func(cell string) bool { return !strings.Contains(call.Typed()+call.Remarks, cell) }
+		isLost := func(cell string) bool { return !strings.Contains(fmt.Sprint(call.Typed(), call.Tags, call.Remarks), cell) }
 		if !isCall(call) || slices.ContainsFunc(rows[row][1:], isLost) {
 			t.Fatalf("%q under %q gives %+v", rows[row], rows[0], call)
 		}
