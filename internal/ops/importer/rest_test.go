@@ -106,7 +106,9 @@ func TestAPleaInAnyCellMakesACallThatShowsEveryOtherSentence(t *testing.T) {
 			t.Fatalf("%s%v", log, err)
 		}
 		call := &got[row-1]
-		isLost := func(cell string) bool { return !strings.Contains(fmt.Sprint(call.Typed(), call.Tags, call.Remarks), cell) }
+		isLost := func(cell string) bool {
+			return !strings.Contains(fmt.Sprint(call.Typed(), call.Tags, call.Remarks), cell)
+		}
 		if !isCall(call) || slices.ContainsFunc(rows[row][1:], isLost) {
 			t.Fatalf("%q under %q gives %+v", rows[row], rows[0], call)
 		}
