@@ -101,7 +101,7 @@ func TestNoRowCountsTwiceThatTheThirdReleaseReadOtherwise(t *testing.T) {
 		o := Options{To: []Cloudlet{all[0].Cloudlet, all[1].Cloudlet}, Twins: TwinsSaved}
 		for _, r := range reports {
 			r.Relayed = true
-			all[newRouter(o.To).route(&item{Row: &reportfile.Row{Report: r}})].save(t, nil, r)
+			all[newRouter(o.To).route(&item{Row: &reportfile.Row{Report: r}})].save(t, r)
 		}
 		// The user settles each doubt by leaving the column or the row out.
 		guess, err := Guess(t.Context(), strings.NewReader(files[name].File), Options{})

@@ -61,7 +61,7 @@ func TestNoRowCountsTwiceThatTheFourthReleaseSaved(t *testing.T) {
 		for resaved, file := range slices.Compact([]string{files[name].File, strings.ReplaceAll(files[name].File, "2026-09-14 ", "9/14/2026 ")}) {
 			s, log := newStation(t, "p0"), &strings.Builder{}
 			for _, r := range old {
-				s.save(t, nil, r)
+				s.save(t, r)
 			}
 			_, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: log})
 			if resaved > 0 && strings.Contains(log.String(), twinsRemedy) {

@@ -111,9 +111,9 @@ func exportOf(t *testing.T, s *station) string {
 	return file.String()
 }
 
-func (s *station) save(t *testing.T, photos [][]byte, reports ...report.Report) {
+func (s *station) save(t *testing.T, reports ...report.Report) {
 	for _, r := range reports {
-		_, _, err := s.log.Save(t.Context(), &r, photos)
+		_, _, err := s.log.Save(t.Context(), &r, nil)
 		must(t, err)
 	}
 }
