@@ -46,6 +46,8 @@ func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]
 			d = described
 		} else if in.About != nil {
 			d = in.About.Description
+		} else if wasNeverRanked := in.LastEpoch == 0; wasNeverRanked {
+			d.Title = in.ID
 		} else if last, err := s.lastRankingOf(in); err != nil {
 			return nil, err
 		} else {

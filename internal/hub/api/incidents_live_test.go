@@ -98,3 +98,17 @@ func TestAnOutageOfTheHubsIsNoAbsenceOfAnEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartOfWorkInHandIsAnIncidentThoughItIsNotRanked(t *testing.T) {
+	for handling, want := range map[string]bool{`{"owner": "Boat 3", "pinned": true}`: true, `{"owner": "Boat 3", "status": "closed"}`: false, "": false} {
+		h := newHub(t)
+		h.publish(0, 0, "Fire")
+		h.do(http.MethodPost, "/v1/incidents/E-1", handling)
+		e := lt.Next(h.ledger, lt.Epoch+1, "Fire")
+		e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: lt.Epoch + 1, Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}}}
+		h.Publish(e)
+		if list := h.get("/v1/incidents"); strings.Contains(list, "E-2") != want || want && !strings.Contains(list, `"id":"E-2","status":"open","owner":"Boat 3","ticket":"","pinned":true`) {
+			t.Errorf("after %q the list is %s", handling, list)
+		}
+	}
+}

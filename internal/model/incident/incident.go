@@ -190,10 +190,11 @@ type Incident struct {
 
 // All returns the incidents, the pinned ones first, and then the last ranked.
 func (r *Record) All() (all []Incident) {
-	parts, replayed, events := map[string][]string{}, r.replay(), slices.Collect(maps.Keys(r.Sightings))
-	for _, h := range r.Handlings {
-		if h.About != nil {
-			events = append(events, h.Events...)
+	var events []string
+	parts, replayed := map[string][]string{}, r.replay()
+	for event, own := range replayed.parts {
+		if own.first != nil {
+			events = append(events, event)
 		}
 	}
 	newestFirst := func(a, b string) int {

@@ -165,8 +165,8 @@ func endsClosing(c ranking.Change) bool {
 	return isOfClosing && c.Note != "" && c.Note != ranking.HoldsAgain
 }
 
-func (p *replay) noteChange(c Announcement, what string, events []string) {
-	p.note(fmt.Sprint("change-", c.Seq), what, Handling{Events: events, By: c.By, At: c.At})
+func (p *replay) noteChange(c Announcement, what string, events []string) *Step {
+	return p.note(fmt.Sprint("change-", c.Seq), what, Handling{Events: events, By: c.By, At: c.At})
 }
 
 func (p *replay) merge(c Announcement) {
@@ -212,7 +212,10 @@ func (p *replay) split(c Announcement) {
 			p.histories[event] = maps.Clone(p.historyOf(event))
 		case len(p.historyOf(event)) == 0:
 			p.part(event).inherit(whole, origin{events: events, wasClosed: c.Ruling != 0 && whole.given == Closed})
-			p.historyOf(event).include(handedDown(steps))
+			handed := handedDown(steps)
+			if p.historyOf(event).include(handed); len(handed) > 0 && whole.given != Closed { // work in hand stays in sight, ranked or not
+				p.part(event).begin(p.noteChange(c, Parted, []string{event}))
+			}
 		}
 	}
 	p.merges.follow(c.Change)
