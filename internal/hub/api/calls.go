@@ -123,7 +123,7 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 		row.Relocate(places)
 		s.narrowCall(row, holderOf(r).Districts)
 		if row.Event = s.presentEvent(row); redacted(r) {
-			redactCall(row)
+			s.redactCall(row)
 		}
 		row.Weigh(now)
 		row.Provisional = s.Provisional
@@ -166,16 +166,16 @@ func (s *server) eventOfCall(row *calls.Row) *string {
 	return nil
 }
 
-func redactCall(row *calls.Row) {
+func (s *server) redactCall(row *calls.Row) {
 	if mayBeHouseNumber(row) {
 		row.People = 0
 	}
-	row.Owner, row.Ticket = redact.Text(row.Owner), ""
-	row.Message, row.Decision = redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
-	row.LatestText, row.SameSender, row.SenderCalls = redact.Message(row.LatestText, row.Contacts...), nil, nil
+	row.Owner, row.Ticket = redact.Owner(row.Owner), ""
+	row.Message, row.Decision = s.redactMessage(row.Message, row.Contacts), redactDecision(row.Decision)
+	row.LatestText, row.SameSender, row.SenderCalls = s.redactWords(row.LatestText, row.Contacts), nil, nil
 	for i, past := range row.History {
 		if row.History[i].Decision = redactDecision(past.Decision); past.Message != nil {
-			row.History[i].Message = new(redactMessage(*past.Message, row.Contacts))
+			row.History[i].Message = new(s.redactMessage(*past.Message, row.Contacts))
 		}
 	}
 }
@@ -190,9 +190,9 @@ func mayBeHouseNumber(row *calls.Row) bool {
 }
 
 // redactMessage names each field that a viewer gets, so that a new one is withheld until it is added here.
-func redactMessage(m calls.Message, contacts []string) calls.Message {
-	shown := calls.Message{Producer: m.Producer, CarriedFrom: m.CarriedFrom, Seq: m.Seq, Received: m.Received, Text: redact.Message(m.Text, contacts...), Kind: m.Kind}
-	shown.Name = redact.Message(m.Name, contacts...)
+func (s *server) redactMessage(m calls.Message, contacts []string) calls.Message {
+	shown := calls.Message{Producer: m.Producer, CarriedFrom: m.CarriedFrom, Seq: m.Seq, Received: m.Received, Text: s.redactWords(m.Text, contacts), Kind: m.Kind}
+	shown.Name = s.redactWords(m.Name, contacts)
 	if m.Location != nil {
 		shown.Location, shown.PrecisionM, shown.AtCloudlet = coarse(m.Location), redact.Radius(m.PrecisionM), m.AtCloudlet
 	}
@@ -206,7 +206,7 @@ func redactDecision(d *calls.Decision) *calls.Decision {
 	}
 	shown := &calls.Decision{State: d.State}
 	if shown.By, shown.At = redact.Text(d.By), d.At; d.Owner != nil {
-		shown.Owner = new(redact.Text(*d.Owner))
+		shown.Owner = new(redact.Owner(*d.Owner))
 	}
 	return shown
 }

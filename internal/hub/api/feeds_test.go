@@ -145,3 +145,14 @@ func TestRequestsAsProgramsWriteThem(t *testing.T) {
 		t.Errorf("the unpinned incidents are %s", list)
 	}
 }
+
+func TestAViewerReadsNoFullNameInACall(t *testing.T) {
+	h, plea := newHub(t), apitest.Attic(1)
+	plea.Text = "Ines Varga is trapped upstairs"
+	h.Call("p0", plea)
+	for _, path := range strings.Fields("calls calls/C-p0-1 calls.csv calls.kml") {
+		if seen := h.getAs(apitest.ViewerToken, "/v1/"+path); !strings.Contains(seen, "[name] is trapped upstairs") || strings.Contains(seen, "Varga") {
+			t.Errorf("%s gives %s", path, seen)
+		}
+	}
+}

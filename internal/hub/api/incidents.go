@@ -58,7 +58,7 @@ func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]
 		}
 		if redacted {
 			redactIncident(&in)
-			d, shown.Text = s.redactDescription(d), redact.Text(shown.Text)
+			d, shown.Text = s.redactDescription(d), s.redactWords(shown.Text, nil)
 		}
 		shown.Incident, shown.Title, shown.Kind, shown.Location = in, d.Title, d.Kind, d.Location
 		all = append(all, shown)
@@ -97,11 +97,11 @@ func (s *server) describeEvent(event string) (d ranking.Description, ok bool) {
 
 // redactIncident drops the notes, which often repeat a name or an address, and the tickets, which lead to them.
 func redactIncident(in *incident.Incident) {
-	in.Owner, in.Ticket = redact.Text(in.Owner), ""
+	in.Owner, in.Ticket = redact.Owner(in.Owner), ""
 	for i, step := range in.History {
 		in.History[i].Handling = incident.Handling{Events: step.Events, Status: step.Status, Pinned: step.Pinned, Verified: step.Verified, By: redact.Text(step.By), At: step.At}
 		if step.Owner != nil {
-			in.History[i].Owner = new(redact.Text(*step.Owner))
+			in.History[i].Owner = new(redact.Owner(*step.Owner))
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (s *server) getLate(r *http.Request) (any, error) {
 		s.narrowSamples(e.Samples, holderOf(r).Districts)
 		if redacted(r) {
 			e.Description = s.redactDescription(e.Description)
-			redactSamples(e.Samples)
+			s.redactSamples(e.Samples)
 		}
 		events = append(events, e)
 	}

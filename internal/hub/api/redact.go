@@ -76,17 +76,26 @@ func redactChanges(changes []ranking.Change) []ranking.Change {
 }
 
 // redactSamples also drops the senders, whose IDs are often phone numbers.
-func redactSamples(samples []gallery.Sample) {
-	for i, sample := range samples {
-		samples[i] = gallery.Sample{Text: redact.Message(sample.Text, sample.Contact), Received: sample.Received}
+func (s *server) redactSamples(samples []gallery.Sample) {
+	var contacts []string
+	for _, sample := range samples {
+		contacts = append(contacts, sample.Contact)
 	}
+	for i, sample := range samples {
+		samples[i] = gallery.Sample{Text: s.redactWords(sample.Text, contacts), Received: sample.Received}
+	}
+}
+
+// redactWords is for what a citizen or a responder wrote.
+func (s *server) redactWords(text string, contacts []string) string {
+	return redact.FullNames(redact.Message(text, contacts...), s.newestRules())
 }
 
 func (s *server) redactEvent(e *event) {
 	if e.Description != nil {
 		e.Description = new(s.redactDescription(*e.Description))
 	}
-	redactSamples(e.Samples)
+	s.redactSamples(e.Samples)
 	e.WhyNot.redact()
 	e.Lineage, e.HiddenPhotos = redactChanges(e.Lineage), []ranking.Photo{}
 }

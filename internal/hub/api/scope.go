@@ -144,7 +144,7 @@ func (s *server) narrowSamples(samples []gallery.Sample, own access.Districts) {
 	newest := s.newestRules()
 	for i, sample := range samples {
 		if site := newest.Site(sample.Cloudlet); site != nil && !own.Cover(newest.Districts.HomeOf(*site)) {
-			redactSamples(samples[i : i+1])
+			s.redactSamples(samples[i : i+1])
 		}
 	}
 }

@@ -97,7 +97,7 @@ func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 	in.fill(newest, in.fetch(ctx, newest[:min(len(newest), q.Limit)]))
 	slices.SortStableFunc(in.page.Places, func(a, b Place) int { return b.Reports - a.Reports })
 	for _, m := range d.ledger.Latest().Missing {
-		if i := slices.Index(in.page.Missing, Absent{m.ID, ranking.Unreachable}); i >= 0 && m.Reason == ranking.DataLost {
+		if i := slices.IndexFunc(in.page.Missing, func(a Absent) bool { return a.ID == m.ID }); i >= 0 && m.Reason == ranking.DataLost {
 			in.page.Missing[i].Reason = m.Reason
 		}
 	}

@@ -130,3 +130,16 @@ func FuzzText(f *testing.F) {
 		}
 	})
 }
+
+func TestAnOwnerKeepsItsCallSign(t *testing.T) {
+	for _, name := range []string{"Boat 3", "Swift Water 12", "Medic-7"} {
+		if got := Owner(name); got != name {
+			t.Errorf("%q became %q", name, got)
+		}
+	}
+	for _, name := range []string{"Calle Luna 12", "Elm Street 12", "Boat 5550112", "Ana at 12 Elm"} {
+		if got := Owner(name); strings.Contains(got, "12") {
+			t.Errorf("%q became %q", name, got)
+		}
+	}
+}

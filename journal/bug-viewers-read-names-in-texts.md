@@ -1,0 +1,13 @@
+# Viewers read people's names in texts, and could not read "Boat 3"
+
+**Found by.** The manual admitted the first. A model tester found the second on the board.
+
+**Cause.** A name was hidden only after words such as "my name is", and a sample was cleaned only of its own report's contact. An owner went through the rule for house numbers.
+
+**Fix.** Calls, samples and responders' reports lose each run of capitalized words that has an uncommon word, is no listed place and names no sort of place. A sample is cleaned of the contacts of all its event's samples. An owner keeps a short number after one or two words.
+
+**Tests.** `redact.TestATextLosesFullNamesAndKeepsPlacesAndPleas`, `api.TestAViewerReadsNoFullNameInACall`, `redact.TestAnOwnerKeepsItsCallSign`.
+
+**Cost.** A viewer also loses an unlisted town of two words.
+
+**Left.** A name in lower case, a name by itself, and one such as "Ines Lane": `viewers-read-some-names`. Hiding every unknown word would hide each misspelt or foreign plea, so that was not tried.

@@ -1,0 +1,26 @@
+package outage
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"crest/internal/base/knownbug"
+)
+
+func TestFewerButNewReportersReopenAClosedIncident(t *testing.T) {
+	r := start(t, plan{window: "8"})
+	r.tellAtOnce(near, market, 40)
+	closed := r.await("the fire is ranked", func(p published) bool { return p.at(market).Reporters == 40 })
+	path := "/v1/incidents/" + closed.at(market).ID
+	r.request(http.MethodPost, path, `{"status": "closed"}`)
+	for epoch := closed.Epoch; epoch < closed.Epoch+11; {
+		r.tell(near, market, 2)
+		epoch = r.await("another epoch is ranked", func(p published) bool { return p.Epoch > epoch }).Epoch
+	}
+	var wrong error
+	if got := get[struct{ Status string }](r, path); got.Status != "open" {
+		wrong = fmt.Errorf("with only new reporters it is %s", got.Status)
+	}
+	knownbug.Sometimes(t, "steady-reports-leave-incident-closed", wrong)
+}
