@@ -11,4 +11,4 @@
 
 **Cause,** from reading the code. The newest epoch is ranked first, and `incident.Sighting.And` takes the epochs that have no ranking yet for an absence.
 
-**Open.** It has no fix or Go test yet.
+**Fix, tests and cost** are in [the entry on closed incidents](bug-closed-incident-ignores-new-reports.md).

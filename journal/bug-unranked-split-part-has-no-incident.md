@@ -12,4 +12,8 @@
 
 **Cause,** from reading the code. `incident.Record.All` lists only events that were ranked or have a handling with `About`. An inherited pin gives neither.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A split makes its new part an incident, if someone had acted on the whole and it is not closed.
+
+**Test.** `api.TestAPartOfWorkInHandIsAnIncidentThoughItIsNotRanked`.
+
+**Cost.** Commanders have more incidents to close. Earlier splits get theirs at the upgrade.

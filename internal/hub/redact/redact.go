@@ -89,19 +89,6 @@ func Text(text string) string {
 	return shown
 }
 
-// callSign is one or two words and a short number. A house number with its street's sort is none.
-var callSign = regexp.MustCompile(`^\pL+(?: \pL+)?[ -]\d{1,3}$`)
-
-// Owner is Text for who has a call or an incident, and keeps a name such as "Boat 3".
-func Owner(name string) string {
-	lower := strings.ToLower(name)
-	isAddress := streetBehind.MatchString(lower+" ") || slices.ContainsFunc(strings.Fields(lower), func(word string) bool { return slices.Contains(ways, word) })
-	if callSign.MatchString(name) && !isAddress {
-		return name
-	}
-	return Text(name)
-}
-
 // lately has the last results of Text, since a page is made again whenever one of its rows changes.
 var lately, _ = lru.New[string, string](8192) // only a size below 1 fails
 
