@@ -19,7 +19,7 @@ type pleaSorter struct {
 }
 
 func (s *pleaSorter) isPlea(r *report.Report) bool {
-	mayBelongToACall := r.Contact != "" || r.IsCorrection() || s.pleaders[r.Reporter]
+	mayBelongToACall := r.IsCorrection() || s.pleaders[r.Reporter]
 	if !mayBelongToACall && !s.tellsOfDanger(r) {
 		return false
 	}
@@ -38,7 +38,8 @@ func (s *pleaSorter) tellsOfDanger(r *report.Report) (danger bool) {
 		if now := s.rules(); s.reader == nil || s.reader.Rules != now {
 			s.reader = tally.NewReader(now)
 		}
-		danger = r.Danger || s.reader.Read(nil, r).Danger
+		read := s.reader.Read(nil, r)
+		danger = r.Danger || read.Danger || read.Unread || s.reader.Extractor.MayBeForeign(r.Text)
 		return nil
 	})
 	return danger || err != nil

@@ -115,6 +115,7 @@ func (r *ranker) runRounds(ctx context.Context, asker *asker) error {
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
 		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.cutOff,
+		Returning: r.ledger.Returning,
 	}, r.clock.now())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()

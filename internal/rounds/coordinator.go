@@ -56,6 +56,8 @@ type Config struct {
 	// Background runs work that may take seconds, and then has Advance called. If it
 	// is nil, the work is done at once.
 	Background func(work func())
+	// Returning, if set, names the cloudlets that must not count yet, since carriers still count copies of their reports.
+	Returning func() []string
 	// Cores is how many the hub has.
 	Cores int
 	// Failed, if set, is told of each step that fails, and of what that costs.
@@ -77,6 +79,9 @@ type LinkState struct {
 
 // Coordinator is the hub's side of the rounds. It is not safe for concurrent use.
 type Coordinator struct {
+	// heldBack are the peers of which that is true.
+	heldBack []*peer
+
 	config      Config
 	settings    rules.Settings
 	computation computation
@@ -183,6 +188,7 @@ func (c *Coordinator) Disconnected(id string) { c.byID[id].link = nil }
 func (c *Coordinator) Advance(now time.Time) (*Proposal, error) {
 	c.forgiveStall(now)
 	c.now, c.wake = now, time.Time{}
+	c.holdBackReturning()
 	if proposal, err := c.advanceRegular(); proposal != nil || err != nil {
 		return proposal, err
 	}

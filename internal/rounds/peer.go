@@ -35,6 +35,8 @@ type peer struct {
 	markSaved bool
 	// lost means that its log no longer passes through the mark, or is cloned.
 	lost bool
+	// heldBack means that it has come back, and counts as away until its carried reports are its own again.
+	heldBack bool
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
@@ -145,6 +147,9 @@ func (p *peer) available(epoch int64, now time.Time) bool {
 func (p *peer) refusal(epoch int64) ranking.Reason {
 	if p.lost {
 		return ranking.DataLost
+	}
+	if p.heldBack {
+		return ranking.Unreachable
 	}
 	if k := p.epochs[epoch]; k != nil {
 		return k.refusal

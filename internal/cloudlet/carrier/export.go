@@ -107,8 +107,8 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 		newest, _ := log.Get(log.Head()) // Without a stamp, nothing has lapsed.
 		now = newest.Received
 	}
-	if s := r.Settings; s.Window != rules.WindowAll {
-		e.windowStart = now.Add(-time.Duration(s.Window+1) * s.Epoch())
+	if s := r.Settings; s.Window != rules.WindowAll && !now.IsZero() {
+		e.windowStart = s.End(s.EpochOf(now) - int64(s.Window))
 	}
 	return e
 }

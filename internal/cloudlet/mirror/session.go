@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -102,6 +103,7 @@ func (s *session) fetch(after uint64) (*store.Extract, error) {
 
 // pull passes keep the mirror's log after a seq, each part once its photos are in log.
 func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract) error) error {
+	var shed uint64
 	for {
 		extract, err := s.read(after)
 		if err != nil {
@@ -112,7 +114,12 @@ func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract)
 				return err
 			}
 		}
-		if err := keep(extract); err != nil {
+		for err = keep(extract); errors.Is(err, store.ErrDiskFull) && shed < log.Head(); err = keep(extract) {
+			if shed, err = s.shedPhotos(log, shed); err != nil {
+				return err
+			}
+		}
+		if err != nil {
 			return err
 		}
 		if _, last := extract.Completes(); last {
@@ -120,6 +127,26 @@ func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract)
 		}
 		after = extract.Through()
 	}
+}
+
+// shedPhotos makes room for reports. It finds the first after a seq with photos that both sides have
+// whole, leaves those to the mirror alone, and returns that report's seq.
+func (s *session) shedPhotos(log *store.Store, seq uint64) (uint64, error) {
+	for freed := false; !freed && seq < log.Head(); {
+		seq++
+		photos, _ := log.Digests(seq) // A damaged report keeps its photos.
+		for _, d := range photos {
+			if !log.HasPhoto(d) {
+				continue
+			}
+			data, err := s.call(getPhoto, d[:])
+			if err != nil {
+				return 0, err
+			}
+			freed = sha256.Sum256(data) == d && log.DropPhoto(d) == nil || freed
+		}
+	}
+	return seq, nil
 }
 
 // pullPhoto fetches a photo, unless log has it whole or the mirror has lost it. One

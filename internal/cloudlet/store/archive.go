@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -18,7 +19,7 @@ import (
 // may have open. It deletes each only once its copy is durable and has been read back.
 func ArchivePhotos(dir, archive string, before time.Time) (count int, size int64, err error) {
 	photos := filepath.Join(dir, photoDir)
-	if err := errors.Join(durable.MakeDir(archive), checkOutside(dir, archive)); err != nil {
+	if err := cmp.Or(durable.MakeDir(archive), checkOutside(dir, archive), checkOutside(photos, archive)); err != nil {
 		return 0, 0, err
 	}
 	err = eachFile(photos, func(info fs.FileInfo) error {
@@ -54,11 +55,19 @@ func moveChecked(from, to string) error {
 	if err != nil {
 		return err
 	}
+	if original, err := os.Stat(from); err == nil {
+		if there, err := os.Stat(to); err == nil && os.SameFile(original, there) {
+			return fmt.Errorf("%s is the photo itself, and no copy of it; name a folder on another disk", to)
+		}
+	}
 	// The archive may have a sound copy of one that is damaged here, from the log's twin.
 	if sum := sha256.Sum256(photo); hex.EncodeToString(sum[:]) != filepath.Base(from) {
 		to += ".damaged"
 	}
 	if err := durable.WriteFile(to, photo); err != nil {
+		return err
+	}
+	if err := durable.Uncache(to); err != nil {
 		return err
 	}
 	if copied, err := os.ReadFile(to); err != nil || !bytes.Equal(copied, photo) {

@@ -4,12 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"crest/internal/cloudlet/store/tape"
 )
 
 // copier fills a new file from one that may be damaged. It needs no index.
 type copier struct {
 	from *disk
 	to   *draft
+	// scanner reads the old file.
+	scanner tape.Scanner
 	// old is the state of the old file, and next that of the new one.
 	old, next state
 
@@ -65,7 +69,7 @@ func (c *copier) each(ctx context.Context, t table, left span, visit func(number
 		}
 		return err
 	}
-	for _, data := range c.from.tape.Scan(0) {
+	for _, data := range c.scanner.Scan(0) {
 		if left.count() == 0 {
 			break
 		}

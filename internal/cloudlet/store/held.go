@@ -71,32 +71,40 @@ func (s *Store) hold(reports []pending) {
 		fail(reports, err)
 		return
 	}
-	next, arrived := s.current.Load().state, map[retryKey][]byte{}
-	var fresh []arrival
-	for _, p := range reports {
-		known := Result{Err: ErrPaused} // Only a whole log can tell whether it has an origin.
-		if p.origin.IsZero() {
-			known = s.judgeHeld(p, arrived[p.key])
-		}
-		if known == (Result{}) {
-			var a arrival
-			a, known.Origin = s.arriving(&next, p.content)
-			fresh, arrived[p.key] = append(fresh, a), a.content
-		}
-		*p.result = Result{Origin: known.Origin, Held: known.Err == nil, Err: known.Err}
+	next := s.current.Load().state
+	fresh, dependent := s.arrivalsOf(&next, reports)
+	if len(fresh) > 0 && !s.space.fits(dependent) {
+		fresh, dependent = s.arrivalsOf(&next, s.onlyPleas(dependent))
 	}
 	if len(fresh) == 0 {
-		return
-	}
-	if !s.space.admits(reports) {
-		fail(reports, ErrDiskFull)
 		return
 	}
 	s.outer.expect(len(fresh), true, func(i int) token { return tokenOf(heldAs(fresh[i].content)) })
 	entries := next.Held.add(fresh...)
 	if err := s.commit(next, entries...); err != nil {
-		fail(reports, err)
+		fail(dependent, err)
 	}
+}
+
+// arrivalsOf gives every report its result, as if the fresh ones will be held. The dependent results rest on that.
+func (s *Store) arrivalsOf(next *state, reports []pending) (fresh []arrival, dependent []pending) {
+	arrived := map[retryKey][]byte{}
+	for _, p := range reports {
+		known := Result{Err: ErrPaused} // Only a whole log can tell whether it has an origin.
+		if p.origin.IsZero() {
+			known = s.judgeHeld(p, arrived[p.key])
+		}
+		if known == (Result{}) || p.key != (retryKey{}) && arrived[p.key] != nil {
+			dependent = append(dependent, p)
+		}
+		if known == (Result{}) {
+			var a arrival
+			a, known.Origin = s.arriving(next, p.content)
+			fresh, arrived[p.key] = append(fresh, a), a.content
+		}
+		*p.result = Result{Origin: known.Origin, Held: known.Err == nil, Err: known.Err}
+	}
+	return fresh, dependent
 }
 
 // judgeHeld is findOriginal for the held reports too, and for one that awaits the same commit.

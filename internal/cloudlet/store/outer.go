@@ -53,6 +53,9 @@ type outerWitness struct {
 	// in that wait was promised to nobody, so the witness goes no further than acknowledged.
 	mirrored bool
 
+	// writing times the writes that are part of no commit.
+	writing diskWait
+
 	mu   sync.Mutex
 	logs [keptLogs]progress
 	// durable is how far the log has come.
@@ -357,6 +360,7 @@ func (w *outerWitness) expect(count int, holding bool, tokenAt func(int) token) 
 	for i := range tokens {
 		tokens[i] = tokenAt(i)
 	}
+	defer w.writing.begin()()
 	_ = w.roll.write(w.taken, tokens) // Their places then stay owed.
 }
 
@@ -394,6 +398,7 @@ func (w *outerWitness) acknowledge(seq uint64) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	defer w.writing.begin()()
 	if through := min(seq, w.durable.reach); through > w.acknowledged {
 		w.count(through - max(w.acknowledged, min(w.counted, through)))
 		w.acknowledged = through

@@ -224,3 +224,13 @@ func (s *Store) KeepPhoto(data []byte) error {
 	defer u.Discard()
 	return s.keepPhotos([]*Upload{u})
 }
+
+// DropPhoto frees the space of a photo that the log's twin has whole.
+func (s *Store) DropPhoto(d Digest) error {
+	info, err := os.Stat(s.photoPath(d))
+	if err != nil {
+		return err
+	}
+	s.space.photos.add(-info.Size())
+	return os.Remove(s.photoPath(d))
+}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store/tape"
 )
 
 // RepairPause is the time between attempts at a repair that fails.
@@ -57,6 +58,9 @@ func (s *Store) Mend(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case photo := <-s.damage.photos:
+			_ = s.giveUpPhoto(ctx, photo) // It is noticed again when it is next read.
+			continue
 		case <-s.damage.log:
 		}
 		for s.Repair(ctx, nil) != nil && sleep.For(ctx, RepairPause) {
@@ -68,8 +72,9 @@ func (s *Store) Mend(ctx context.Context) {
 // lost report, and gives up those that fetch lacks, or all if it is nil.
 // Reports and cuts wait meanwhile. If it fails, nothing has changed.
 func (s *Store) Repair(ctx context.Context, fetch Fetch) error {
+	scanner := s.disk.waitOutReadErrors(ctx)
 	err := s.change(ctx, func(next state) error {
-		return s.rewrite(ctx, &copier{old: next, next: next, fetch: fetch}, next.Head)
+		return s.rewrite(ctx, &copier{old: next, next: next, fetch: fetch, scanner: scanner}, next.Head)
 	})
 	if err != nil {
 		slog.Error("cannot repair the report log yet", "dir", s.dir, "error", err)
@@ -77,6 +82,33 @@ func (s *Store) Repair(ctx context.Context, fetch Fetch) error {
 	}
 	slog.Info("the report log is repaired", "dir", s.dir)
 	return nil
+}
+
+// waitOutReadErrors reads the whole file, so that the wait for a bad sector holds up no report.
+func (d *disk) waitOutReadErrors(ctx context.Context) (scanner tape.Scanner) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.tape == nil {
+		return scanner
+	}
+	scanner = d.tape.Scanner()
+	scanner.Scan(0)(func(int64, []byte) bool { return ctx.Err() == nil })
+	return scanner
+}
+
+// giveUpPhoto counts a photo that fails its checksum as a loss, once. One that is missing may have been archived.
+func (s *Store) giveUpPhoto(ctx context.Context, d Digest) error {
+	if _, err := s.PhotoFile(d); !errors.Is(err, ErrCorrupt) {
+		return nil
+	}
+	return s.change(ctx, func(next state) error {
+		next.lose(1)
+		if err := s.commit(next); err != nil {
+			return err
+		}
+		s.beginTerm(s.term.Load().mode) // The hub hears the identity when a link begins.
+		return os.Rename(s.photoPath(d), s.photoPath(d)+".damaged")
+	})
 }
 
 // Rewind ends the log at keep, where it parted from its twin, which reaches to
@@ -120,7 +152,9 @@ func (s *Store) rewrite(ctx context.Context, c *copier, keep uint64) (err error)
 		return err
 	}
 	defer c.to.discard()
-	c.from = s.disk
+	if c.from = s.disk; c.scanner.Of != s.disk.tape {
+		c.scanner = s.disk.tape.Scanner()
+	}
 	if err := c.run(ctx, keep, s.role != copied); err != nil {
 		return err
 	}

@@ -69,12 +69,15 @@ func (s *Store) SaveAll(ctx context.Context, submissions []Submission) []Result 
 	if s.role != mirrored || !slices.ContainsFunc(results, func(r Result) bool { return r.Seq != 0 }) {
 		return results
 	}
-	defer s.outer.acknowledge(s.Head())
+	head := s.Head()
 	if s.awaitTwin() && rewinds == s.rewinds.Load() {
 		for i, r := range results {
 			photosWentAlong := !r.Repeated && missed == s.twin.missedPhotos.Load()
 			results[i].Mirrored = r.Seq != 0 && (photosWentAlong || s.awaitTwinPhotos(submissions[i].digests()))
 		}
+	}
+	if err := s.acknowledge(head); err != nil {
+		return slices.Repeat([]Result{{Err: err}}, len(submissions))
 	}
 	return results
 }

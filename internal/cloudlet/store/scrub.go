@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"crest/internal/base/durable"
 	"crest/internal/base/sleep"
 )
 
@@ -14,6 +15,7 @@ const firstScrub, scrubPause = 10 * time.Minute, 24 * time.Hour
 // noticed while the log's twin can still make it good.
 func (s *Store) Scrub(ctx context.Context) {
 	for pause := firstScrub; sleep.For(ctx, pause); pause = scrubPause {
+		_ = durable.Uncache(s.disk.path)                                // The scan says what is wrong with the file.
 		_ = s.Scan(0, s.Head(), func(Saved) error { return ctx.Err() }) // It asks for the repair itself.
 	}
 }

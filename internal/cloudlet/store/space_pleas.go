@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"crest/internal/model/report"
 )
 
@@ -22,22 +24,56 @@ func WithPleas(isPlea func(*report.Report) bool) Option {
 	return func(s *Store) { s.space.isPlea = isPlea }
 }
 
-// admits reports whether a commit of reports may be tried. A plea takes along those that share its commit.
-func (s *space) admits(reports []pending) bool {
-	size := sizeOf(reports)
-	if s.after(size) < cutsOnly {
-		return true
+// fits reports whether reports can do without the last of the disk.
+func (s *space) fits(reports []pending) bool { return s.after(sizeOf(reports)) < cutsOnly }
+
+// onlyPleas makes room for the pleas among reports, and returns them. It refuses the rest.
+func (s *Store) onlyPleas(reports []pending) (pleas []pending) {
+	for _, p := range reports {
+		if r := heldAs(p.content).Report; s.space.isPlea != nil && (s.space.isPlea(&r) || s.hasPleaded(r.Reporter)) {
+			pleas = append(pleas, p)
+		} else {
+			*p.result = Result{Err: ErrDiskFull}
+		}
 	}
-	if s.isPlea == nil || !slices.ContainsFunc(reports, s.pleads) {
-		return false
+	if len(pleas) > 0 {
+		s.space.release(int64(sizeOf(pleas)) + commitBytes)
 	}
-	s.release(int64(size) + commitBytes)
-	return true
+	return pleas
 }
 
-func (s *space) pleads(p pending) bool {
-	saved := heldAs(p.content)
-	return s.isPlea(&saved.Report)
+// recalledReports is how far back from a full disk's first refusal a sender's plea is looked for.
+const recalledReports = 1 << 17
+
+// senders lists the seqs of each sender's reports that have not been found to be no pleas.
+type senders struct {
+	through uint64
+	seqs    map[uint64][]uint64
+}
+
+// hasPleaded reports whether the log has a plea of a sender, whose next word may be its address.
+func (s *Store) hasPleaded(reporter string) bool {
+	if reporter == "" {
+		return false
+	}
+	known, key := &s.senders, xxhash.Sum64String(reporter)
+	if known.seqs == nil {
+		*known = senders{s.Head() - min(s.Head(), recalledReports), map[uint64][]uint64{}}
+	}
+	for ; known.through < s.Head(); known.through++ {
+		if saved, err := s.Get(known.through + 1); err == nil {
+			its := xxhash.Sum64String(saved.Report.Reporter)
+			known.seqs[its] = append(known.seqs[its], saved.Seq)
+		}
+	}
+	pleaded := slices.ContainsFunc(known.seqs[key], func(seq uint64) bool {
+		saved, err := s.Get(seq)
+		return err != nil || s.space.isPlea(&saved.Report)
+	})
+	if !pleaded {
+		delete(known.seqs, key)
+	}
+	return pleaded
 }
 
 // release gives up no more of the reserve than leaves some bytes free, since the other program may still be writing.

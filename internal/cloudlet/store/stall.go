@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/model/health"
@@ -14,10 +15,37 @@ const stallLimit = health.DiskPatience
 // ErrStalled means that the disk has stopped answering. A report may yet be saved when it wakes.
 var ErrStalled = errors.New("the cloudlet's disk does not answer; send the report again with the same id, and tell its operator")
 
-// Stalled reports whether a commit has been waiting for the disk for too long.
-func (s *Store) Stalled() bool {
-	since := s.committing.Load()
+// diskWait times one wait for a disk at a time.
+type diskWait struct{ since atomic.Pointer[time.Time] }
+
+func (w *diskWait) begin() (end func()) {
+	w.since.Store(new(time.Now()))
+	return func() { w.since.Store(nil) }
+}
+
+func (w *diskWait) tooLong() bool {
+	since := w.since.Load()
 	return since != nil && time.Since(*since) >= stallLimit
+}
+
+// Stalled reports whether a commit, or the witness, has been waiting for its disk for too long.
+func (s *Store) Stalled() bool {
+	return s.committing.tooLong() || s.outer != nil && s.outer.writing.tooLong()
+}
+
+// acknowledge tells the witness of the receipts that are about to be given, unless its disk hangs.
+func (s *Store) acknowledge(through uint64) error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		s.outer.acknowledge(through)
+	}()
+	select {
+	case <-done:
+		return nil
+	case <-time.After(stallLimit):
+		return ErrStalled
+	}
 }
 
 // failingFor keeps a cut that needs no new space from hiding at once that a report was refused.

@@ -33,7 +33,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -85,8 +84,8 @@ type Store struct {
 	current atomic.Pointer[snapshot]
 	term    atomic.Pointer[term]
 	counted atomic.Uint64
-	// committing is when the commit in progress began, or nil.
-	committing atomic.Pointer[time.Time]
+	// committing times the commit in progress.
+	committing diskWait
 	twin       twin
 	// rewinds counts the times that saved reports have had to give up their seqs.
 	rewinds atomic.Uint64
@@ -114,6 +113,7 @@ type Store struct {
 	families     *simplelru.LRU[string, *family.Log]
 	heldIndex    heldIndex
 	renamed      renamed
+	senders      senders
 	arrived      span // the places in the roll whose reports were found in this file
 	spareFailing atomic.Bool
 	unsettled    bool // a commit failed, so the disk may hold more than current says
@@ -257,7 +257,7 @@ func (s *Store) bringUpToDate(saved *state) (err error) {
 		_ = s.notice(fmt.Errorf("part of %s fails its checksums: %w", logFile, ErrCorrupt))
 	}
 	s.disk.found, s.disk.gaps = tape.Found{}, false
-	s.heldIndex, s.arrived, s.renamed = heldIndex{}, span{}, renamed{}
+	s.heldIndex, s.arrived, s.renamed, s.senders = heldIndex{}, span{}, renamed{}, senders{}
 	s.families.Purge()
 	s.witness(*saved, false)
 	return nil

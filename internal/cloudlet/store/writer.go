@@ -124,16 +124,14 @@ func (s *Store) saveGroup(first *request) {
 		return
 	}
 	n := s.number(reports)
-	fresh := n.fresh
-	if len(fresh) == 0 {
+	if len(n.fresh) > 0 && !s.space.fits(n.fresh) {
+		n = s.number(s.onlyPleas(n.dependent))
+	}
+	if len(n.fresh) == 0 {
 		return
 	}
-	err := ErrDiskFull
-	if s.space.admits(fresh) {
-		err = n.commit(s.current.Load().state)
-	}
-	if err != nil {
-		fail(slices.Concat(fresh, n.dependent), err)
+	if err := n.commit(s.current.Load().state); err != nil {
+		fail(slices.Concat(n.fresh, n.dependent), err)
 	}
 	s.welcomeAstray()
 }
@@ -199,8 +197,7 @@ func (s *Store) makeDurable(next *state, entries []entry) error {
 }
 
 func (s *Store) save(next *state, entries []entry) error {
-	s.committing.Store(new(time.Now()))
-	defer s.committing.Store(nil)
+	defer s.committing.begin()()
 	if s.role != copied {
 		next.Timeline.See(s.machine)
 	}

@@ -6,7 +6,7 @@
 //  1. Every link gets one question, which its cloudlet answers when it holds copies.
 //  2. The first cloudlet is asked whether it has those reports. It counts them if it has, and is in the rankings.
 //  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
-//  4. They go back as soon as the first cloudlet shows that it has them.
+//  4. They go back as soon as the first cloudlet shows that it has them. Rankings leave that cloudlet out until then.
 //
 // decide.go makes the choices, and does no I/O.
 package custody
@@ -120,7 +120,7 @@ func (d *Desk) Run(ctx context.Context) error {
 
 func (d *Desk) settle(ctx context.Context, latest *ranking.Ranking) error {
 	settled, open := d.ledger.Custody(d.now())
-	s := situation{d.survey(latest), latest.Epoch, open, d.ledger.FirstRules().Settings.Window}
+	s := situation{d.survey(latest, settled), latest.Epoch, open, d.ledger.FirstRules().Settings.Window}
 	next := s.decide(settled)
 	d.inquire(next, latest)
 	if !d.makeReady(ctx, next, open) {
@@ -146,8 +146,14 @@ func missingIn(latest *ranking.Ranking) map[string]ranking.Reason {
 }
 
 // survey describes the cloudlets that the next ranking must name.
-func (d *Desk) survey(latest *ranking.Ranking) map[string]cloudlet {
+func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[string]cloudlet {
 	fleet, reasons, marks := map[string]cloudlet{}, missingIn(latest), d.ledger.Marks()
+	heldBack := map[string]bool{}
+	for _, c := range settled {
+		if c.Home == ledger.HomeHasThem && c.From > latest.Epoch {
+			heldBack[c.First.Producer] = true
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, member := range d.ledger.Fleet() {
@@ -158,7 +164,7 @@ func (d *Desk) survey(latest *ranking.Ranking) map[string]cloudlet {
 		c := cloudlet{listed: member.Serves(latest.Epoch) && !missing}
 		c.caughtUp = c.listed && len(marks[member.ID].Gaps) == 0
 		if l := d.links[member.ID]; l != nil && !l.answered.IsZero() {
-			cameBack := reason == ranking.Unreachable && l.answered.After(latest.PublishedAt)
+			cameBack := reason == ranking.Unreachable && (l.answered.After(latest.PublishedAt) || heldBack[member.ID])
 			c.present, c.held, c.asked = !missing || cameBack, l.held, l.asked
 		}
 		fleet[member.ID] = c

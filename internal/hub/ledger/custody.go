@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -58,6 +59,25 @@ func (l *Ledger) Custody(at time.Time) (all []Custody, open int64) {
 func (l *Ledger) SetCustody(all []Custody, at time.Time) error {
 	_, err := l.submit(command{Custody: &custodyFact{All: all, At: at}})
 	return err
+}
+
+// Returning names the cloudlets that were out of reach, and may have reports which the next ranking counts at a carrier.
+func (l *Ledger) Returning() (ids []string) {
+	m := l.view()
+	if m.latest == nil {
+		return nil
+	}
+	for _, carried := range m.editions[m.editionFor(m.latest.Epoch+1)].rules.Carried {
+		home := carried.First.Producer
+		i, settled := slices.BinarySearchFunc(m.custody.all, carried.First, Custody.Locate)
+		if !settled || m.custody.all[i].Home == HomeLacksThem || slices.Contains(ids, home) {
+			continue
+		}
+		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool { return c.ID == home && c.Reason == ranking.Unreachable }) {
+			ids = append(ids, home)
+		}
+	}
+	return ids
 }
 
 func (m *memory) decideCustody(f custodyFact) (effect, error) {

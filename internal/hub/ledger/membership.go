@@ -241,7 +241,7 @@ func (m *Members) eventOf(item *Item, now *memory) (event uint64, counted bool) 
 	}
 	site := b.Rules.Site(item.Cloudlet)
 	vote, heard := m.voteOf(b, item)
-	if !heard {
+	if countedElsewhere := !item.Content.Origin.IsZero() && !b.Rules.Counts(item.Cloudlet, &item.Content); !heard || countedElsewhere {
 		return 0, false
 	}
 	window := tally.Window{Site: site, Cuts: m.Cuts(item.Cloudlet), Votes: []tally.Vote{vote}}

@@ -93,15 +93,27 @@ func (t *Tape) Read(place, ahead int64, visit func(entry []byte) bool) error {
 }
 
 // Scan gives every whole entry from a place on, and passes over damage. It waits for read errors to pass.
-func (t *Tape) Scan(place int64) iter.Seq2[int64, []byte] { return t.scan(t.newest.Load(), place) }
+func (t *Tape) Scan(place int64) iter.Seq2[int64, []byte] { return t.Scanner().Scan(place) }
+
+// Scanner makes scans that share one patience with read errors, so that a later one does not wait for them again.
+type Scanner struct {
+	Of   *Tape
+	file io.ReaderAt
+}
+
+// Scanner returns one whose patience is whole.
+func (t *Tape) Scanner() Scanner { return Scanner{t, durable.Patient(t.file)} }
+
+// Scan is that of its Tape.
+func (s Scanner) Scan(place int64) iter.Seq2[int64, []byte] { return s.scan(s.Of.newest.Load(), place) }
 
 // Beyond is Scan for what a file of some size has after the last commit: parts of commits that failed, or whose root is bad.
 // The first sequence is of the body, and the second of that root.
 func (t *Tape) Beyond(size int64) (inBody, inRoot iter.Seq2[int64, []byte]) {
 	last := t.newest.Load()
 	tail := slices.Concat(last.tail, t.tailBeyond(last))
-	return t.scan(&root{id: last.id, end: size - BodyAt}, last.end),
-		t.scan(&root{id: last.id, end: last.bodyEnd() + int64(len(tail)), tail: tail}, last.end)
+	return t.Scanner().scan(&root{id: last.id, end: size - BodyAt}, last.end),
+		t.Scanner().scan(&root{id: last.id, end: last.bodyEnd() + int64(len(tail)), tail: tail}, last.end)
 }
 
 // tailBeyond returns what the root after last may have added to its tail. If that root's head is damaged, the first new frame shows where.
@@ -119,9 +131,9 @@ func (t *Tape) tailBeyond(last *root) []byte {
 	return nil
 }
 
-func (t *Tape) scan(r *root, place int64) iter.Seq2[int64, []byte] {
+func (s Scanner) scan(r *root, place int64) iter.Seq2[int64, []byte] {
 	return func(yield func(int64, []byte) bool) {
-		for c := (cursor{root: r, file: pageByPage{durable.Patient(t.file)}, ahead: scanBytes}); place < c.end; {
+		for c := (cursor{root: r, file: pageByPage{s.file}, ahead: scanBytes}); place < c.end; {
 			if entry, err := c.entry(place); err != nil {
 				place++
 			} else if yield(place, entry) {
