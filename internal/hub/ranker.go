@@ -92,6 +92,7 @@ func (r *ranker) linkState(id string) rounds.LinkState {
 	usage := r.links.listener.Usage(id)
 	state := rounds.LinkState{OverBudget: r.links.listener.OverBudget(id), Sent: usage.SentEpoch, Received: usage.ReceivedEpoch}
 	state.DayHalfSpent = usage.DailyBytes > 0 && 2*(usage.SentDay+usage.Queued) >= usage.DailyBytes
+	state.DayCap, state.DaySpent = usage.DailyBytes, max(usage.SentDay+usage.Queued, usage.ReceivedDay)
 	if conn := r.conns[id]; conn != nil {
 		state.SilentFor, state.HandsRound = time.Since(conn.LastHeard()), conn.HandsRound()
 	}

@@ -73,6 +73,8 @@ type LinkState struct {
 	Sent, Received int64
 	// DayHalfSpent is true while half of a daily cap is. The rest is for calls and rankings.
 	DayHalfSpent bool
+	// DayCap is zero if there is none. DaySpent is what the busier direction has taken of it.
+	DayCap, DaySpent int64
 	// HandsRound is true while the cloudlet can get a Message's Common from its neighbours.
 	HandsRound bool
 }
