@@ -39,7 +39,8 @@ func (s *pleaSorter) tellsOfDanger(r *report.Report) (danger bool) {
 			s.reader = tally.NewReader(now)
 		}
 		read := s.reader.Read(nil, r)
-		danger = r.Danger || read.Danger || read.Unread || s.reader.Extractor.MayBeForeign(r.Text)
+		wantsOnlyAnAnswer := r.Contact != "" && read.Kind == 0
+		danger = r.Danger || read.Danger || wantsOnlyAnAnswer || read.Unread || s.reader.Extractor.MayBeForeign(r.Text)
 		return nil
 	})
 	return danger || err != nil

@@ -20,6 +20,8 @@ func TestTheLastOfADiskIsForPleasAndWhatMayBelongToOne(t *testing.T) {
 		{report.Report{Text: "Come", Danger: true}, true},
 		{report.Report{Text: "Pelican Bridge is down"}, false},
 		{report.Report{Text: "Ring me", Contact: "504 555 0100"}, true},
+		{report.Report{Text: "The power is out on our street", Contact: "504 555 0100"}, false},
+		{report.Report{Text: "快来人，孩子在水里"}, true},
 		{report.Report{Reporter: "b", Text: "It is number 14", CorrectsID: "1"}, true},
 	} {
 		if got := sorter.isPlea(&c.Report); got != c.want {

@@ -114,12 +114,7 @@ func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract)
 				return err
 			}
 		}
-		for err = keep(extract); errors.Is(err, store.ErrDiskFull) && shed < log.Head(); err = keep(extract) {
-			if shed, err = s.shedPhotos(log, shed); err != nil {
-				return err
-			}
-		}
-		if err != nil {
+		if err := s.makeRoomFor(extract, log, &shed, keep); err != nil {
 			return err
 		}
 		if _, last := extract.Completes(); last {
@@ -129,24 +124,31 @@ func (s *session) pull(log *store.Store, after uint64, keep func(*store.Extract)
 	}
 }
 
-// shedPhotos makes room for reports. It finds the first after a seq with photos that both sides have
-// whole, leaves those to the mirror alone, and returns that report's seq.
-func (s *session) shedPhotos(log *store.Store, seq uint64) (uint64, error) {
-	for freed := false; !freed && seq < log.Head(); {
-		seq++
-		photos, _ := log.Digests(seq) // A damaged report keeps its photos.
-		for _, d := range photos {
-			if !log.HasPhoto(d) {
-				continue
-			}
-			data, err := s.call(getPhoto, d[:])
-			if err != nil {
-				return 0, err
-			}
-			freed = sha256.Sum256(data) == d && log.DropPhoto(d) == nil || freed
+// makeRoomFor keeps an extract. For as long as the disk is too full, it leaves photos to the mirror
+// alone: those of the extract, and then the log's after the seq shed, which it moves on.
+func (s *session) makeRoomFor(extract *store.Extract, log *store.Store, shed *uint64, keep func(*store.Extract) error) error {
+	photos, err := extract.Photos(), keep(extract)
+	for errors.Is(err, store.ErrDiskFull) && (len(photos) > 0 || *shed < log.Head()) {
+		if len(photos) == 0 {
+			*shed++
+			photos, _ = log.Digests(*shed) // A damaged report keeps its photos.
+			continue
 		}
+		if s.leaveToMirror(log, photos[0]) {
+			err = keep(extract)
+		}
+		photos = photos[1:]
 	}
-	return seq, nil
+	return err
+}
+
+// leaveToMirror drops a photo from log if the mirror has it whole, and reports whether it did.
+func (s *session) leaveToMirror(log *store.Store, d store.Digest) bool {
+	if !log.HasPhoto(d) {
+		return false
+	}
+	data, err := s.call(getPhoto, d[:])
+	return err == nil && sha256.Sum256(data) == d && log.DropPhoto(d) == nil
 }
 
 // pullPhoto fetches a photo, unless log has it whole or the mirror has lost it. One

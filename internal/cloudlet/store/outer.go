@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -55,6 +56,8 @@ type outerWitness struct {
 
 	// writing times the writes that are part of no commit.
 	writing diskWait
+	// doubted is !vouched(), for those who must not wait for the disk.
+	doubted atomic.Bool
 
 	mu   sync.Mutex
 	logs [keptLogs]progress
@@ -104,6 +107,7 @@ func openOuterWitness(path string, owner uint64, mirrored bool, open func(string
 	if readOnly { // Nothing could end the doubt.
 		w.seal = w.odometer.Next(w.seal, 0)
 	}
+	w.doubted.Store(!w.vouched())
 	return w
 }
 
@@ -177,6 +181,7 @@ func (w *outerWitness) save() error {
 	out.Fixed64(w.seal.Disk)
 	out.Fixed64(w.started)
 	out.Fixed32(checksum(nil, out))
+	w.doubted.Store(!w.vouched())
 	err := w.write(out)
 	if err == nil && w.vouched() {
 		w.odometer.Show(w.seal)
@@ -201,6 +206,7 @@ func (w *outerWitness) catchUpWith(saved *state) {
 	missed, sameFiles := w.odometer.Behind(w.seal)
 	if hasThemAll := saved.LogID == known.logID && saved.Head >= known.offered+missed; sameFiles && hasThemAll {
 		w.seal = w.odometer.Next(w.seal, 0)
+		w.doubted.Store(!w.vouched())
 	}
 }
 
@@ -217,12 +223,7 @@ func (w *outerWitness) nextStart(last uint64) uint64 {
 }
 
 func (w *outerWitness) unvouched() bool {
-	if w == nil {
-		return false
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return !w.vouched()
+	return w != nil && w.doubted.Load()
 }
 
 // reachOf returns how far a log is known to have given receipts, and to have been durable.

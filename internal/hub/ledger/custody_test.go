@@ -1,0 +1,52 @@
+package ledger_test
+
+import (
+	"slices"
+	"testing"
+
+	"crest/internal/hub/ledger"
+	"crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+)
+
+var carriedRun = report.Run{First: report.OriginID{Producer: "p1", Boot: 7, Counter: 1}, Count: 3}
+
+func TestACloudletIsReturningUntilTheNextRankingCountsNoCopies(t *testing.T) {
+	for home, want := range map[ledger.Home][]bool{
+		ledger.HomeAway: {true, true}, ledger.HomeHasThem: {true, false}, ledger.HomeLacksThem: {false, false},
+	} {
+		l := ledgertest.Open(t, t.TempDir())
+		rankWithout := func(epoch int64) {
+			e := ledgertest.Next(l, epoch, "Fire")
+			e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p1", Reason: ranking.Unreachable}}
+			ledgertest.Commit(t, l, e)
+		}
+		c := ledger.Custody{Run: carriedRun, Carrier: "p0", Home: ledger.HomeAway}
+		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch)))
+		rankWithout(ledgertest.Epoch)
+		if c.Home = home; home == ledger.HomeHasThem {
+			c.Carrier = ""
+		}
+		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+2)))
+		before := len(l.Returning()) > 0
+		rankWithout(ledgertest.Epoch + 1)
+		if got := []bool{before, len(l.Returning()) > 0}; !slices.Equal(got, want) {
+			t.Errorf("a cloudlet that %s is held back: %v", home, got)
+		}
+	}
+}
+
+func TestACopyThatARankingDoesNotCountIsNotShown(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Carrier: "p0", Home: ledger.HomeAway}}, ledgertest.During(ledgertest.Epoch)))
+	carried, copied := publishFires(t, l, ledgertest.Epoch, 1, 0, 20), fireText("p0", 5, 1)
+	copied.Content.Origin.ID = carriedRun.First
+	must(0, l.AddItems([]*ledger.Item{copied}))
+	must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Home: ledger.HomeHasThem}}, ledgertest.During(ledgertest.Epoch+1)))
+	for r, want := range map[*ranking.Ranking]int{carried: 1, publishFires(t, l, ledgertest.Epoch+1, 1, 0, 20): 0} {
+		if got := len(must(l.Membership().Of(r)).Texts(1)); got != want {
+			t.Errorf("epoch %d shows %d copies", r.Epoch-ledgertest.Epoch, got)
+		}
+	}
+}
