@@ -277,7 +277,7 @@ func (r *reading) promise(c candidate) (promise int, place bool) {
 	}
 	first, before := &r.tokens[c.from], r.before(c.from)
 	afterNear := r.afterNear(c)
-	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear)) ||
+	noPlace := !has[facility] && c.from < r.inBox && (!afterNear && r.everyday(c) || r.namesSpeaker(c, afterNear) || r.isLabel(c, afterNear)) ||
 		c.from < r.inBox && (!afterNear || r.isReferredTo(c)) && r.mayBePerson(c) && r.namesPerson(c)
 	if r.namesStorm(c.from, c.to) || r.commonplace(c) || r.namesVehicle(c) || listed && !news || c.to-c.from == 1 && !has[unknown] && !has[number] && !first.nickname() || noPlace {
 		return 0, false

@@ -112,7 +112,13 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 	best := slices.MaxFunc(pins, func(a, b *item) int { return share(a) - share(b) })
 	home := filter(pins, func(it *item) bool { return it.Place.Distance(best.Place) <= catalog.AfarM })
 	senders, _ := votes(home)
-	agreed := senders > 1 && 3*own.around(quarterCell(best), anyKind) >= crowd.around(quarterCell(best), anyKind)
+	isHeardThere := slices.ContainsFunc(users, func(it *item) bool { return it.sentNear(best.Place) })
+	// Relatives live in ones and twos all over. If most pins are such, a few that agree may be theirs too.
+	outvoted := !isHeardThere && len(home) < count(pins, func(it *item) bool {
+		together := own.around(quarterCell(it), anyKind)
+		return it.Place.Distance(best.Place) > catalog.AfarM && together < solidPins && 3*together >= crowd.around(quarterCell(it), anyKind)
+	})
+	agreed := senders > 1 && !outvoted && 3*own.around(quarterCell(best), anyKind) >= crowd.around(quarterCell(best), anyKind)
 	switch at := measure(home); {
 	case s.places(home) == 1 && senders > 1: // It may be a store's name, which other towns have too.
 	case agreed:
@@ -122,7 +128,7 @@ func (s *sample) farFromTown(n *name, crowd census) []*item {
 			s.relatives[censusKey{quarterCell(it), anyKind}]++
 		}
 		return far
-	case len(users)-len(pins) >= solidPins && !slices.ContainsFunc(users, func(it *item) bool { return it.sentNear(best.Place) }):
+	case len(users)-len(pins) >= solidPins && !isHeardThere:
 		return pins
 	case s.amongRelatives(best, crowd):
 		return pins
