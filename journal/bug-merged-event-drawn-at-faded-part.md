@@ -1,14 +1,9 @@
-# A merged event was drawn where no report lay
+# A merged event was drawn where nobody reports it
 
-**Found by** a model tester, with `merged_event_drawn_at_faded_part`.
+**Found by** a model tester, with `merged_event_drawn_at_faded_part`. Two fires 9 km apart were merged by a ruling. Later only the lighter was reported, and the event lay at the other, in the wrong district.
 
-**Steps.** Use epochs of 3 s, a window of 4, and a southern and a northern district.
+**Cause.** A ruling keeps its parts live, and the place was always the survivor's.
 
-1. Save 60 reports of a fire in the south, and 10 of a fire 9 km away in the north. Merge the two by a ruling.
-2. Seven epochs later, save 30 new reports of the northern fire.
+**Fix.** A review notes a ruled part without reports as `Unreported`. The place and district then come from a part that has some. While the survivor has any report, it keeps them, so that the event does not jump about.
 
-**How it showed.** Three epochs later, the event was drawn at the southern fire, 9 km from all its pins, and its home was the southern district. Without the merge, both are right.
-
-**Cause.** Not traced. A ruled merge seems to keep its survivor's location, wherever the reports lie.
-
-**Open.** It has no fix or Go test yet.
+**Test.** `TestAMergedEventIsDrawnAtAPartThatIsStillReported`.

@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -99,7 +100,7 @@ func (r *run) had(id catalog.ID) uint64 {
 	return had
 }
 
-// sampledReports returns about how many reports the last review found an event to have.
+// sampledReports returns about how many reports the last review found an event to have. Without witnesses, it may have any number.
 func (r *run) sampledReports(id catalog.ID) uint64 {
 	var mass int64
 	for _, part := range r.overlay().Parts(id) {
@@ -108,6 +109,9 @@ func (r *run) sampledReports(id catalog.ID) uint64 {
 				mass += share
 			}
 		}
+	}
+	if mass == 0 {
+		return math.MaxUint64
 	}
 	return uint64(mass) / max(r.top.All.Mass/max(r.top.All.Reports, 1), 1)
 }

@@ -159,7 +159,7 @@ func without(c *catalog.Catalog, waiting map[catalog.ID]proposed) *catalog.Catal
 			next.Faded = append(next.Faded, *p.was)
 		default:
 			kept := *p.was
-			kept.Anchors, kept.Witnesses, kept.Parting = e.Anchors, e.Witnesses, e.Parting
+			kept.Anchors, kept.Witnesses, kept.Parting, kept.Unreported = e.Anchors, e.Witnesses, e.Parting, e.Unreported
 			next.Events = append(next.Events, kept)
 		}
 	}

@@ -104,6 +104,8 @@ type Event struct {
 	Witnesses map[string]int64 `json:"witnesses,omitempty"`
 	// LastHeard takes their place while it is faded, and only gives it a home.
 	LastHeard map[string]int64 `json:"last_heard,omitempty"`
+	// Unreported is true if the last review found none of its reports, and it is live only for a ruling's sake.
+	Unreported bool `json:"unreported,omitempty"`
 	// Placers is the most senders whose reports a review has seen in its shape, up to a few.
 	Placers int `json:"placers,omitempty"`
 	// Parting is true if the last review saw a part of it stand apart, and left the split to the next.

@@ -47,11 +47,14 @@ func (c *Catalog) Describer(r *rules.Rules) Describer {
 
 // Describe is Catalog.Describe.
 func (by Describer) Describe(id ID) (ranking.Description, bool) {
-	own, kinds := by.overlay.catalog.Lookup(id), by.kinds
+	own, kinds := by.overlay.seat(id), by.kinds
 	if own == nil {
 		return ranking.Description{}, false
 	}
 	e, ruledTitle := by.overlay.ruled(id)
+	if own.ID != id {
+		e.Shape, e.Called = union(own.Shape, e.Shape), own.Called
+	}
 	kind := kinds.Of(kinds.Number(e.Kind))
 	d := ranking.Description{Kind: kind.Name, FirstSeen: by.rules.Settings.End(e.Founded), Names: e.otherNames()}
 	d.Kinds = union([]string{kind.Name}, slices.DeleteFunc(slices.Clone(e.Main), func(name string) bool { return kinds.Number(name) == 0 }))
@@ -60,7 +63,7 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	}
 	var bearing string
 	if len(e.Shape) > 0 {
-		// Between events that a ruling merged there may be nothing, so the place is the survivor's.
+		// Between events that a ruling merged there may be nothing, so the place is one part's.
 		whole := around(Outline(e.Shape[:max(len(own.Shape), 1)]).Centre, e.Shape)
 		lat, lon := whole.Centre.Degrees()
 		d.Location, d.ExtentM = &ranking.Location{Lat: lat, Lon: lon}, whole.RadiusM
@@ -88,6 +91,20 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 	}
 	d.Title = cmp.Or(ruledTitle, d.Title)
 	return d, true
+}
+
+// seat returns the entry that gives an event its place: its own, unless only a part that a ruling merged into it is still reported.
+func (v Overlay) seat(id ID) *Event {
+	own := v.catalog.Lookup(id)
+	if own == nil || !own.Unreported {
+		return own
+	}
+	for _, part := range v.Parts(id) {
+		if e := v.catalog.Find(part); e != nil && !e.Unreported && e.FadedAt == 0 && len(e.Shape) > 0 {
+			return e
+		}
+	}
+	return own
 }
 
 func (by Describer) densest(e *Event) (cores []ranking.Core) {

@@ -77,12 +77,16 @@ func siteOf(r *rules.Rules, witness string) *geo.Point {
 
 // Home returns the district that an event's description gives.
 func (by Describer) Home(id ID) int {
-	own := by.overlay.catalog.Lookup(id)
+	own := by.overlay.seat(id)
 	if own == nil || by.rules.Districts == nil {
 		return NoHome
 	}
-	e, _ := by.overlay.ruled(id)
-	return HomeOf(by.rules, e.Shape[:min(max(len(own.Shape), 1), len(e.Shape))], own.heardBy())
+	shape := own.Shape
+	if len(shape) == 0 {
+		e, _ := by.overlay.ruled(id)
+		shape = e.Shape[:min(1, len(e.Shape))]
+	}
+	return HomeOf(by.rules, shape, own.heardBy())
 }
 
 // ForgetWitnesses is for an event that has faded. It waits for no cloudlet, but stays in its district.

@@ -159,6 +159,14 @@ func (d *draft) heaviestFirst(named []catalog.ID) []catalog.ID {
 			scores[overlay.Shown(e.ID)] += mass * int64(s.kinds.Of(s.kinds.Number(e.Kind)).Weight)
 		}
 	}
+	kinds := catalog.NewKinds(d.in.Rules)
+	for _, e := range d.Events {
+		for witness, mass := range e.Witnesses {
+			if _, wasAbsent := d.wasAbsent[witness]; wasAbsent { // so the latest ranking lacks its share
+				scores[overlay.Shown(e.ID)] += mass * int64(kinds.Of(kinds.Number(e.Kind)).Weight)
+			}
+		}
+	}
 	sortDown(named, func(id catalog.ID) int64 {
 		if overlay.Closed(id) {
 			return -1

@@ -51,6 +51,7 @@ func (d *draft) commit(s *sample, priors []*prior, bars *bars) {
 			if d.mayLose(p) {
 				e.Parting = p.parting && !p.splits
 			}
+			e.Unreported = len(taken[p]) == 0 && (p.Unreported || d.mayLose(p) && d.pinned(p.ID))
 			if d.mayLose(p) && !d.in.Reread {
 				e.Stale = false
 			}
