@@ -45,6 +45,23 @@ func (a anchor) holds(boot string, uptime time.Duration) bool {
 	return a.Boot == boot && a.Uptime <= uptime && a.Sum == newAnchor(boot, a.reading).Sum
 }
 
+func readAnchor(path, boot string, uptime time.Duration) (a anchor, holds bool) {
+	data, err := os.ReadFile(path)
+	holds = err == nil && json.Unmarshal(data, &a) == nil && a.holds(boot, uptime)
+	return a, holds
+}
+
+// checkAgainstAnchor returns an error if a stopped hub's wall clock has jumped since it last noted the fleet's.
+func checkAgainstAnchor(dir, boot string, wall reading) error {
+	path := filepath.Join(dir, anchorFile)
+	last, holds := readAnchor(path, boot, wall.Uptime)
+	off := wall.Time.Sub(last.by(wall.Uptime))
+	if !holds || off.Abs() <= 2*maxDrift+(wall.Uptime-last.Uptime)/slewDivisor {
+		return nil
+	}
+	return fmt.Errorf("the wall clock is %v off the fleet's, which would follow it for good; set it first, or delete %s if it is right", off.Round(time.Second), path)
+}
+
 // clockWatch reports jumps of the wall clock, carries out accepted corrections,
 // and keeps the anchor.
 type clockWatch struct {
@@ -57,8 +74,7 @@ type clockWatch struct {
 // newClockWatch resumes the clock, so that a crash does not make the hub follow a jump after all.
 func newClockWatch(c *clock, hubLedger *ledger.Ledger, dir, boot string) *clockWatch {
 	w := &clockWatch{clock: c, ledger: hubLedger, path: filepath.Join(dir, anchorFile), boot: boot}
-	var last anchor
-	if data, err := os.ReadFile(w.path); err == nil && json.Unmarshal(data, &last) == nil && last.holds(boot, c.uptime()) {
+	if last, holds := readAnchor(w.path, boot, c.uptime()); holds {
 		c.resume(last.reading)
 	}
 	return w

@@ -222,7 +222,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	if ranAlone && h.roster().Number == 0 {
 		return errResized
 	}
-	if err := h.saveRoster(h.roster()); err != nil { // One copy may have been lost.
+	if err := h.renewCopies(); err != nil {
 		return err
 	}
 	network, err := h.listenToPeers()

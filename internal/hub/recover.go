@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	machineclock "crest/internal/cloudlet/clock"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
@@ -54,6 +55,10 @@ func Recover(ctx context.Context, cfg *config.Hub, now time.Time) (_ *Recovery, 
 		return nil, errRemoved
 	case now.Before(firstPlausible):
 		return nil, fmt.Errorf("the wall clock reads %v, and new IDs must follow from the time; set it first", now.UTC())
+	}
+	machine := machineclock.Local()
+	if err := checkAgainstAnchor(cfg.Witness, machine.Boot, reading{now, machine.Uptime()}); err != nil {
+		return nil, err
 	}
 	if err := h.requireOthersSilent(ctx); err != nil {
 		return nil, err

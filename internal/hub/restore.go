@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -48,6 +49,11 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		}
 		defer os.RemoveAll(staging)
 	}
+	if h.witness = witnesses[0]; len(hubs) == 1 {
+		if err := h.requireNoLeader(); err != nil {
+			return nil, err
+		}
+	}
 	var kept ledger.Reach
 	if backup != nil {
 		if kept, err = h.stage(hubs, backup, first); err != nil {
@@ -81,6 +87,23 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		setAside = append(setAside, aside)
 	}
 	return setAside, nil
+}
+
+// requireNoLeader refuses to restore one hub of a cluster that runs, which it would then keep from having a leader.
+func (h *hub) requireNoLeader() error {
+	_ = h.takeStanding() // With damaged records it asks the hubs in its settings.
+	if len(h.roster().Hubs) == 1 {
+		return nil
+	}
+	network, err := h.listenToPeers()
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	if leaders := consensus.Leading(context.Background(), network); len(leaders) > 0 {
+		return fmt.Errorf("hub %s leads the cluster, so this hub needs no backup: start it, and it catches up. To go back to a backup, stop every hub first", leaders[0])
+	}
+	return nil
 }
 
 // stagingDir, in a hub's folder, holds what a restore is about to put there.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -28,6 +29,8 @@ var (
 // rosterKeeper has a hub's roster, and what is made from it.
 type rosterKeeper struct {
 	current atomic.Pointer[config.Roster]
+	// onlyInSettings means that the hub started with a changed roster of which it had no record of its own.
+	onlyInSettings bool
 	// joined is closed when a lone hub has been given another. joining admits one such change.
 	joined  chan struct{}
 	joining sync.Mutex
@@ -106,6 +109,9 @@ func (h *hub) addToLone(c api.HubChange) (config.Roster, error) {
 	if err != nil {
 		return next, &ledger.Refusal{Reason: err.Error()}
 	}
+	if err := h.checkCopies(); err != nil {
+		return next, &ledger.Refusal{Reason: fmt.Sprintf("this hub could give no other its ledger; run `crest backup`, which leaves out damaged past epochs, and restore that first (%v)", err)}
+	}
 	// The hub could not start again without that port.
 	port, err := new(net.ListenConfig).Listen(context.Background(), "tcp", config.ListenFor(c.OwnPeer))
 	if err != nil {
@@ -117,6 +123,15 @@ func (h *hub) addToLone(c api.HubChange) (config.Roster, error) {
 	}
 	defer close(h.hubs.joined)
 	return next, consensus.Found(h.witness)
+}
+
+// checkCopies returns an error if the ledger could not be made a snapshot, with which a lone hub's log begins.
+func (h *hub) checkCopies() error {
+	whole, err := h.ledger.Copy()
+	if err != nil {
+		return err
+	}
+	return whole.Write(io.Discard)
 }
 
 func (h *hub) stopOnceJoined(ctx context.Context) error {
@@ -140,6 +155,9 @@ func refound(cfg *config.Hub, w *witness.Witness) error {
 	}
 	if h.roster().Number == 0 {
 		return nil
+	}
+	if h.hubs.onlyInSettings { // Settings are written when a hub is added, and never say that it has come to vote.
+		return h.saveRoster(h.roster().AllJoined().Refounded())
 	}
 	return h.saveRoster(h.roster().Refounded())
 }

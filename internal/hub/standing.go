@@ -45,8 +45,10 @@ func (h *hub) takeStanding() error {
 		}
 		slog.Warn("one record of the hubs cannot be read, so this hub goes by its other", "error", err)
 	}
+	h.hubs.onlyInSettings = h.roster().Number > 0
 	for _, kept := range []*config.Roster{besideWitness, inFolder} {
-		if kept != nil && kept.Number > h.roster().Number {
+		if kept != nil && kept.Number >= max(h.roster().Number, 1) {
+			h.hubs.onlyInSettings = false
 			h.hubs.current.Store(new(h.cfg.Overlay(*kept)))
 		}
 	}
@@ -86,6 +88,14 @@ func (h *hub) loggedRoster() (*config.Roster, error) {
 		return nil, err
 	}
 	return &logged, nil
+}
+
+// renewCopies writes any copy of the roster that was lost. It does not let the settings' roster pass for one that the hub has seen in force.
+func (h *hub) renewCopies() error {
+	if h.hubs.onlyInSettings {
+		return nil
+	}
+	return h.saveRoster(h.roster())
 }
 
 // saveRoster makes a roster the hub's own, once both copies have it.

@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
 
+	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
+	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/hub/witness"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -59,4 +62,19 @@ func TestAHubGoesByTheNewestRosterThatIsLeft(t *testing.T) {
 			rt.Fatalf("it goes by roster %d, not %d, and says %v", h.roster().Number, newest, err)
 		}
 	})
+}
+
+func TestALoneHubThatCannotCopyItsLedgerStaysAlone(t *testing.T) {
+	cfg := &config.Hub{ID: "h0", Key: filepath.Join(t.TempDir(), "key"), Dir: t.TempDir(), Witness: t.TempDir()}
+	must(link.NewKey(cfg.Key))
+	h := must(newHub(cfg))
+	h.witness, h.ledger, h.clock = must(witness.Open(cfg.Witness)), lt.Open(t, cfg.Dir), steadyClock(lt.During(lt.Epoch))
+	defer h.witness.Close()
+	lt.Commit(t, h.ledger, lt.Next(h.ledger, lt.Epoch, "a"))
+	must(0, h.ledger.Close())
+	other := config.Member{ID: "h1", PublicKey: must(link.NewKey(cfg.Key + "1")), Peer: "h1:1", Link: "h1:2", URL: "http://h1"}
+	_, err := h.addToLone(api.HubChange{Add: &other, OwnPeer: "127.0.0.1:9459"})
+	if !strings.Contains(fmt.Sprint(err), "crest backup") || !h.isLone() {
+		t.Errorf("it has the hubs %v, and says %v", h.roster().Hubs, err)
+	}
 }

@@ -44,6 +44,11 @@ func (s *store) lastRoster() (roster config.Roster, _ error) {
 	if err != nil && !errors.Is(err, raft.ErrLogNotFound) {
 		return roster, err
 	}
+	return s.snapshotRoster()
+}
+
+// snapshotRoster checks all of the snapshot, if there is one.
+func (s *store) snapshotRoster() (roster config.Roster, _ error) {
 	snapshots, err := s.snapshots.List()
 	if len(snapshots) == 0 {
 		return roster, err
@@ -59,4 +64,17 @@ func (s *store) lastRoster() (roster config.Roster, _ error) {
 
 func holdsRoster(entry *raft.Log) bool {
 	return entry.Type == raft.LogCommand && len(entry.Data) > 0 && entry.Data[0] == rosterEntry
+}
+
+// checkAll reads the snapshot and every entry after it.
+func (s *store) checkAll() error {
+	_, damage := s.snapshotRoster()
+	base, baseErr := s.snapshotEnd()
+	last, err := s.LastIndex()
+	for index := base.Index + 1; err == nil && index <= last; index++ {
+		if err = s.GetLog(index, new(raft.Log)); errors.Is(err, raft.ErrLogNotFound) {
+			err = s.unreadable(err)
+		}
+	}
+	return errors.Join(damage, baseErr, err)
 }

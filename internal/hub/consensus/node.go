@@ -163,7 +163,9 @@ func PredatesRestore(dir string, w *witness.Witness) (bool, error) {
 		return err
 	})
 	const bootstrapTerm = 1 // every log begins with the same entry
-	return last.Term > bootstrapTerm && last.Term <= restoredIn, err
+	// A lone hub's first snapshot has a low term, but its witness was told of that after the restore.
+	justFounded := last.Term == pastTheFirst && w.Record().Last.Term == pastTheFirst
+	return last.Term > bootstrapTerm && last.Term <= restoredIn && !justFounded, err
 }
 
 func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (err error) {

@@ -3,12 +3,16 @@ package consensus
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
 	"github.com/hashicorp/raft"
 
 	"crest/internal/base/boltfile"
+	"crest/internal/base/durable"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
@@ -16,11 +20,20 @@ import (
 
 // Answering returns those of the other hubs that answer now.
 func Answering(ctx context.Context, network *peers.Network) []string {
+	return othersThat(ctx, network, func(peerState) bool { return true })
+}
+
+// Leading returns those of the other hubs that say that they lead now.
+func Leading(ctx context.Context, network *peers.Network) []string {
+	return othersThat(ctx, network, func(s peerState) bool { return s.Committed > 0 })
+}
+
+func othersThat(ctx context.Context, network *peers.Network, fits func(peerState) bool) []string {
 	hubs := slices.Clone(network.Others())
 	var asking sync.WaitGroup
 	for i, id := range hubs {
 		asking.Go(func() {
-			if _, err := rosterOf.Call(ctx, network, id, struct{}{}); err != nil {
+			if s, err := peerStateOf.Call(ctx, network, id, 0); err != nil || !fits(s) {
 				hubs[i] = ""
 			}
 		})
@@ -30,9 +43,13 @@ func Answering(ctx context.Context, network *peers.Network) []string {
 }
 
 // Recover makes a stopped hub the only one that votes. All of its log then counts as committed.
+// A damaged log is set aside, and the hub begins another from its ledger, as a lone hub does.
 func Recover(dir, self string, hubLedger *ledger.Ledger, w *witness.Witness) (err error) {
 	if !HasRun(dir) {
 		return nil
+	}
+	if err := inspect(dir, (*store).checkAll); errors.Is(err, errUnreadable) && !durable.IsPassing(err) && hubLedger.Facts() > 0 {
+		return setLogAside(dir, w, err)
 	}
 	config, m := raftConfig(self), newMachine(hubLedger)
 	disk := &store{dir: dir, witness: w, fail: m.fail}
@@ -44,6 +61,18 @@ func Recover(dir, self string, hubLedger *ledger.Ledger, w *witness.Witness) (er
 	return boltfile.Guard(func() error {
 		return raft.RecoverCluster(config, m, disk, disk, disk.snapshots, transport, votersOf([]string{self}))
 	})
+}
+
+func setLogAside(dir string, w *witness.Witness, damage error) error {
+	aside, err := os.MkdirTemp(dir, "replaced-log-")
+	if err == nil {
+		err = Found(w)
+	}
+	if err != nil {
+		return err
+	}
+	slog.Warn("the hubs' log is damaged, so this hub goes on from its ledger", "set_aside_in", aside, "error", damage)
+	return errors.Join(os.Rename(filepath.Join(dir, RaftDir), filepath.Join(aside, RaftDir)), durable.Sync(dir))
 }
 
 // pastTheFirst is the least term and index of a lone hub's first snapshot.

@@ -6,16 +6,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"crest/internal/base/sleep"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/witness"
+	"crest/internal/model/config"
 )
 
 // wholeWitness gives a hub's witness with the lists of its reach, which a peerState lacks.
 const wholeWitness peers.Method[struct{}, witness.Record] = "/witness"
 
 // seedWitness gives a hub without a witness, or with a copy of one, a witness that covers whatever
-// it may have promised. It promised that to some other hub, so it must hear from them all.
+// it may have promised. It promised that to some other hub, so it must hear from all that may ever have voted.
 //
 // A new or restored cluster then begins only once all are seeded. One that was seeded later could
 // not tell itself from a replacement, and would owe entries that it never had.
@@ -71,7 +74,7 @@ func (n *Node) withLists(ctx context.Context, all witness.Record) (_ witness.Rec
 	if all.Reach.Facts == 0 {
 		return all, nil
 	}
-	for _, id := range n.Network.Others() {
+	for _, id := range n.creditors() {
 		asking, cancel := context.WithTimeout(ctx, commitPatience)
 		theirs, err := wholeWitness.Await(asking, n.Network, id, struct{}{})
 		cancel()
@@ -85,12 +88,33 @@ func (n *Node) withLists(ctx context.Context, all witness.Record) (_ witness.Rec
 
 // othersRecords joins the other hubs' witnesses. unseeded includes the silent.
 func (n *Node) othersRecords() (all witness.Record, silent, unseeded []string) {
+	creditors := n.creditors()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, s := range n.heard {
 		all = all.Join(s.Witness)
 	}
-	silent = slices.DeleteFunc(slices.Clone(n.Network.Others()), func(id string) bool { _, ok := n.heard[id]; return ok })
-	unseeded = slices.DeleteFunc(slices.Clone(n.Network.Others()), func(id string) bool { return n.heard[id].Witness.Seeded })
+	silent = slices.DeleteFunc(slices.Clone(creditors), func(id string) bool { _, ok := n.heard[id]; return ok })
+	unseeded = slices.DeleteFunc(slices.Clone(creditors), func(id string) bool { return n.heard[id].Witness.Seeded })
 	return all, silent, unseeded
+}
+
+// creditors returns the other hubs to which this one may have promised something. Only a leader can say that a joining hub is
+// none of them: an old roster may call a hub joining that has long voted.
+func (n *Node) creditors() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	others := slices.Clone(n.Network.Others())
+	for _, s := range n.answers {
+		others = slices.DeleteFunc(others, func(id string) bool { return slices.Contains(s.Voteless, id) })
+	}
+	return others
+}
+
+// voteless is for a hub that leads.
+func (n *Node) voteless() []string {
+	servers := n.raft.Load().GetConfiguration().Configuration().Servers
+	return slices.DeleteFunc(n.Network.Roster().In(config.Joining), func(id string) bool {
+		return slices.ContainsFunc(servers, func(s raft.Server) bool { return string(s.ID) == id && s.Suffrage == raft.Voter })
+	})
 }

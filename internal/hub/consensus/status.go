@@ -49,6 +49,8 @@ type peerState struct {
 	// Roster is the number of its roster. Level means that it has lately held every committed entry.
 	Roster int64 `json:"roster,omitempty"`
 	Level  bool  `json:"level,omitempty"`
+	// Voteless is set by a hub that leads: the joining hubs to which Raft has yet to give a vote.
+	Voteless []string `json:"voteless,omitempty"`
 }
 
 const peerStateOf peers.Method[uint64, peerState] = "/standing"
@@ -60,7 +62,7 @@ func (n *Node) peerState(facts uint64) (peerState, error) {
 	s.Witness.Heard = s.Witness.Heard.Join(*n.machine.committed.Load())
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
 	if p, _ := n.machine.now(); n.leading.Load() && n.Leads() {
-		s.Committed = p.Applied
+		s.Committed, s.Voteless = p.Applied, n.voteless()
 	}
 	return s, nil
 }

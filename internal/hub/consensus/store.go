@@ -102,8 +102,11 @@ func (s *store) prepare(dir string, logger hclog.Logger) (err error) {
 	return nil
 }
 
+var errUnreadable = errors.New("reading the hubs' log")
+
 func (s *store) unreadable(err error) error {
-	return fmt.Errorf("reading the hubs' log in %s: %w; if it is damaged, empty %s and start this hub again", filepath.Join(s.dir, RaftDir), err, s.dir)
+	return fmt.Errorf("%w in %s: %w; if it is damaged, and another hub leads, move %s away and start this hub again. If this is the only hub, run `crest hubs recover`",
+		errUnreadable, filepath.Join(s.dir, RaftDir), err, s.dir)
 }
 
 // checksum is stored as an entry's Extensions, since neither Raft nor bbolt keeps one.

@@ -143,6 +143,17 @@ func (r Roster) Only(id string, now time.Time) Roster {
 	return r.With(id, Voting, now)
 }
 
+// AllJoined returns the roster as it would be once the Joining hubs vote. It keeps its Number, so that a hub which knows better outranks it.
+func (r Roster) AllJoined() Roster {
+	r.Hubs = slices.Clone(r.Hubs)
+	for i := range r.Hubs {
+		if r.Hubs[i].State == Joining {
+			r.Hubs[i].State = Voting
+		}
+	}
+	return r
+}
+
 // Refounded returns the roster of the Voting hubs as they all begin a new log. Each works out the same one.
 func (r Roster) Refounded() Roster {
 	for _, id := range r.In(Joining, Leaving) {
