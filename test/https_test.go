@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"testing"
 
 	"crest/internal/base/authority"
+	"crest/internal/base/ports"
 	"crest/internal/model/report"
 )
 
@@ -23,14 +23,13 @@ func TestACloudletTakesReportsOverTLSToo(t *testing.T) {
 	r.must(err)
 	chain, key, err := issuer.Issue("127.0.0.1")
 	r.must(err)
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := ports.Free(1)
 	r.must(err)
-	r.must(free.Close())
 
 	folder := filepath.Join(r.Dir, "config", "cloudlets")
 	settings, err := os.ReadFile(filepath.Join(folder, "p0.json"))
 	r.must(err)
-	https := fmt.Appendf(nil, `{"https": {"listen": %q, "cert": "form.crt", "key": "form.key"},`, free.Addr())
+	https := fmt.Appendf(nil, `{"https": {"listen": %q, "cert": "form.crt", "key": "form.key"},`, free[0])
 	for name, content := range map[string][]byte{"p0.json": bytes.Replace(settings, []byte("{"), https, 1), "form.crt": chain, "form.key": key} {
 		r.must(os.WriteFile(filepath.Join(folder, name), content, 0o600))
 	}
@@ -40,7 +39,7 @@ func TestACloudletTakesReportsOverTLSToo(t *testing.T) {
 	trusted := x509.NewCertPool()
 	trusted.AppendCertsFromPEM(issuer.PEM())
 	phone := http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}, ForceAttemptHTTP2: true}}
-	home := "https://" + free.Addr().String()
+	home := "https://" + free[0]
 	if form := r.text(phone.Get(home)); !strings.Contains(form, "What happened?") {
 		t.Errorf("the form is %s", form)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -61,9 +61,8 @@ func BenchmarkGrowth(b *testing.B) {
 func hubSettings(b *testing.B, count int) (hubs []*config.Hub) {
 	var all []config.Peer
 	for i := range count {
-		dir, port := b.TempDir(), must(net.Listen("tcp", "127.0.0.1:0"))
-		defer port.Close()
-		cfg := &config.Hub{ID: fmt.Sprint("h", i), Peer: port.Addr().String(), Dir: dir + "/state", Witness: dir + "/witness", Key: dir + "/key"}
+		dir := b.TempDir()
+		cfg := &config.Hub{ID: fmt.Sprint("h", i), Peer: must(ports.Free(1))[0], Dir: dir + "/state", Witness: dir + "/witness", Key: dir + "/key"}
 		hubs, all = append(hubs, cfg), append(all, config.Peer{ID: cfg.ID, Address: cfg.Peer, PublicKey: must(link.NewKey(cfg.Key))})
 	}
 	for _, cfg := range hubs {

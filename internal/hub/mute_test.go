@@ -3,11 +3,11 @@ package hub
 import (
 	"context"
 	"errors"
-	"net"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/access"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
@@ -17,13 +17,6 @@ import (
 	"crest/internal/model/config"
 )
 
-// unusedAddress is one on this machine that was free a moment ago.
-func unusedAddress() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
-}
-
 func TestAHubThatHeardCloudletsAndLinkedNoneClaimsNoneForAnHour(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
@@ -31,7 +24,7 @@ func TestAHubThatHeardCloudletsAndLinkedNoneClaimsNoneForAnHour(t *testing.T) {
 	dir := t.TempDir()
 	keyOf := func(id string) string { return filepath.Join(dir, id+".key") }
 
-	mute, other := &config.Hub{ID: "h0", Key: keyOf("h0"), Peer: "127.0.0.1:0"}, &config.Hub{ID: "h1", Key: keyOf("h1"), Peer: unusedAddress()}
+	mute, other := &config.Hub{ID: "h0", Key: keyOf("h0"), Peer: "127.0.0.1:0"}, &config.Hub{ID: "h1", Key: keyOf("h1"), Peer: must(ports.Free(1))[0]}
 	for _, h := range []*config.Hub{mute, other} {
 		mute.Hubs = append(mute.Hubs, config.Peer{ID: h.ID, Address: h.Peer, PublicKey: must(link.NewKey(h.Key))})
 	}

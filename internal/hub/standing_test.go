@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -73,7 +74,7 @@ func TestALoneHubThatCannotCopyItsLedgerStaysAlone(t *testing.T) {
 	lt.Commit(t, h.ledger, lt.Next(h.ledger, lt.Epoch, "a"))
 	must(0, h.ledger.Close())
 	other := config.Member{ID: "h1", PublicKey: must(link.NewKey(cfg.Key + "1")), Peer: "h1:1", Link: "h1:2", URL: "http://h1"}
-	_, err := h.addToLone(api.HubChange{Add: &other, OwnPeer: "127.0.0.1:9459"})
+	_, err := h.addToLone(api.HubChange{Add: &other, OwnPeer: must(ports.Free(1))[0]})
 	if !strings.Contains(fmt.Sprint(err), "crest backup") || !h.isLone() {
 		t.Errorf("it has the hubs %v, and says %v", h.roster().Hubs, err)
 	}

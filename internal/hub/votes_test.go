@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -21,7 +22,7 @@ func TestStoredVotesReachTheOtherHubs(t *testing.T) {
 	defer cancel()
 	hubs, all := []*config.Hub{{ID: "h0"}, {ID: "h1"}}, []config.Peer{}
 	for _, h := range hubs {
-		h.Dir, h.Peer = t.TempDir(), unusedAddress()
+		h.Dir, h.Peer = t.TempDir(), must(ports.Free(1))[0]
 		h.Key = filepath.Join(h.Dir, "key")
 		all = append(all, config.Peer{ID: h.ID, Address: h.Peer, PublicKey: must(link.NewKey(h.Key))})
 	}

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"crest/internal/base/ports"
 	"crest/internal/model/call"
-	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
 )
 
 func TestACloudletWithADeadUplinkIsCountedThroughItsNeighbour(t *testing.T) {
-	addresses, err := cluster.FreeAddresses(2)
+	addresses, err := ports.Free(2)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/ranking"
@@ -293,7 +294,7 @@ func TestCitizensCanNeitherOpenNorOverhearTheStaffsPage(t *testing.T) {
 }
 
 func TestAPostRanksItsMesh(t *testing.T) {
-	addresses, err := cluster.FreeAddresses(3)
+	addresses, err := ports.Free(3)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"crest/internal/base/ports"
 	"crest/internal/model/config"
-	"crest/internal/ops/cluster"
 )
 
 var ucs2 = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
@@ -27,7 +27,7 @@ var ucs2 = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
 func TestThroughKannel(t *testing.T) {
 	t.Parallel()
 	converse(start(t, func(cloudletURL string) gateway {
-		dir, free := t.TempDir(), must(cluster.FreeAddresses(4))
+		dir, free := t.TempDir(), must(ports.Free(4))
 		port := func(i int) string { return free[i][strings.LastIndex(free[i], ":")+1:] }
 		shipped, _, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "# The modem.")
 		settings := filepath.Join(dir, "kannel.conf")

@@ -1,4 +1,5 @@
-package cluster
+// Package ports finds loopback ports for servers that listen later, or that stop and start again.
+package ports
 
 import (
 	"fmt"
@@ -17,12 +18,12 @@ const (
 	highestPort = 65535
 )
 
-// FreeAddresses returns n loopback addresses that are free for TCP and UDP.
+// Free returns n loopback addresses that are free for TCP and UDP.
 //
 // They must still be free when the cluster starts, which may be much later. So
 // they lie outside the range from which the kernel gives ports to outgoing
 // connections, and each call starts where the user's last one stopped.
-func FreeAddresses(n int) ([]string, error) {
+func Free(n int) ([]string, error) {
 	ports := candidatePorts(n)
 	cursor := lockCursor()
 	defer cursor.unlock()
@@ -30,7 +31,7 @@ func FreeAddresses(n int) ([]string, error) {
 
 	var addresses []string
 	for _, port := range slices.Concat(ports[first:], ports[:first]) {
-		if address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)); isFree(address) {
+		if address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port)); IsFree(address) {
 			addresses = append(addresses, address)
 		}
 		if len(addresses) == n {
@@ -61,7 +62,8 @@ func candidatePorts(n int) []int {
 	return outside
 }
 
-func isFree(address string) bool {
+// IsFree reports whether TCP and UDP can both listen at an address now.
+func IsFree(address string) bool {
 	tcp, err := net.Listen("tcp4", address)
 	if err != nil {
 		return false

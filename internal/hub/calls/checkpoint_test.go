@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
@@ -66,10 +66,10 @@ func (d *desk) awaitHistory(t *testing.T) {
 
 func TestANewHubTakesTheRowsOfAnotherWithoutTheirEntries(t *testing.T) {
 	old, fresh, _ := withHistory(t, ranking.ErrFetching, func(old, fresh *Register) {
-		dir, subnet := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+		dir := t.TempDir()
 		var hubs []config.Peer
 		for _, id := range []string{"1", "2"} {
-			hubs = append(hubs, config.Peer{ID: "h" + id, Address: subnet + id + ":9450", PublicKey: check(link.NewKey(dir + "/h" + id))})
+			hubs = append(hubs, config.Peer{ID: "h" + id, Address: check(ports.Free(1))[0], PublicKey: check(link.NewKey(dir + "/h" + id))})
 		}
 		for i, r := range []*Register{old, fresh} {
 			network := check(peers.Listen(&config.Hub{ID: hubs[i].ID, Peer: hubs[i].Address, Key: dir + "/" + hubs[i].ID, Hubs: hubs}))

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/hub/peers"
@@ -29,12 +29,11 @@ func must[T any](v T, err error) T {
 }
 
 func settings(t testing.TB) (hubs []*config.Hub) {
-	// A port from the kernel could go to an outgoing connection while its hub is down.
-	dir, network := t.TempDir(), fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
+	dir, free := t.TempDir(), must(ports.Free(3))
 	var all []config.Peer
 	for i := range 3 {
 		id := fmt.Sprint("h", i)
-		cfg := &config.Hub{ID: id, Peer: fmt.Sprint(network, 1+i, ":9450"), Dir: filepath.Join(dir, id), Witness: filepath.Join(dir, id+".witness"), Key: filepath.Join(dir, id+".key")}
+		cfg := &config.Hub{ID: id, Peer: free[i], Dir: filepath.Join(dir, id), Witness: filepath.Join(dir, id+".witness"), Key: filepath.Join(dir, id+".key")}
 		hubs, all = append(hubs, cfg), append(all, config.Peer{ID: id, Address: cfg.Peer, PublicKey: must(link.NewKey(cfg.Key))})
 	}
 	for _, cfg := range hubs {

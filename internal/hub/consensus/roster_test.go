@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
+	"crest/internal/base/ports"
 	"crest/internal/link"
 	"crest/internal/model/config"
 )
@@ -43,7 +43,7 @@ func TestHubsThatComeAndGoWhileOthersFailLoseNothing(t *testing.T) {
 				if round%2 == 0 {
 					id, dir := fmt.Sprint("new", round), t.TempDir()
 					cfg := &config.Hub{ID: id, Dir: dir + "/state", Witness: dir + "/witness", Key: dir + "/key"}
-					address := strings.Replace(first[0].Peer, "9450", fmt.Sprint(9451+round), 1)
+					address := must(ports.Free(1))[0]
 					cfg.Enter(change(Change{Add: &config.Member{ID: id, PublicKey: must(link.NewKey(cfg.Key)), Peer: address, Link: address, URL: "http://" + address}}))
 					hubs[id], nodes[id] = cfg, start(t, cfg)
 				} else {

@@ -6,13 +6,13 @@ import (
 	"context"
 	"fmt"
 	"image/jpeg"
-	"net"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
@@ -95,10 +95,8 @@ func sharingGalleries(t *testing.T) (galleries []*hub) {
 	var all []config.Peer
 	hubLedger := ledgertest.Open(t, t.TempDir())
 	for _, id := range []string{"h0", "h1", "h2"} {
-		port := must(net.Listen("tcp", "127.0.0.1:0"))
-		cfg := &config.Hub{ID: id, Peer: port.Addr().String(), Key: filepath.Join(t.TempDir(), "key")}
+		cfg := &config.Hub{ID: id, Peer: must(ports.Free(1))[0], Key: filepath.Join(t.TempDir(), "key")}
 		hubs, all = append(hubs, cfg), append(all, config.Peer{ID: id, Address: cfg.Peer, PublicKey: must(link.NewKey(cfg.Key))})
-		port.Close()
 	}
 	for _, cfg := range hubs {
 		cfg.Hubs = all

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/base/sleep"
 	"crest/internal/model/fleet"
 	"crest/internal/ops/cluster"
@@ -58,16 +58,17 @@ func (h *host) moveNode(node cluster.Node, kind, setting string, n int) (_ clust
 	if err := cmp.Or(err, json.Unmarshal(text, &settings)); err != nil {
 		return node, "", "", err
 	}
-	free, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 1, byte(n / 250), byte(1 + n%250)}), 0)))
+	free, err := ports.Free(1)
 	if err != nil {
 		return node, "", "", err
 	}
-	was, now = fmt.Sprint(settings[setting]), free.Addr().String()
+	own := netip.AddrFrom4([4]byte{127, 1, byte(n / 250), byte(1 + n%250)})
+	was, now = fmt.Sprint(settings[setting]), netip.AddrPortFrom(own, netip.MustParseAddrPort(free[0]).Port()).String()
 	settings[setting] = now
 	text, _ = json.Marshal(settings) // it came from JSON
 	node.Config = filepath.Join(h.Dir, node.ID+".json")
 	node.Command = []string{h.Crest, kind, "--config", node.Config}
-	return node, was, now, errors.Join(free.Close(), os.WriteFile(node.Config, text, 0o600))
+	return node, was, now, os.WriteFile(node.Config, text, 0o600)
 }
 
 // partOf deals out a fleet, and returns one machine's part. The cloudlets behind a terminal stay together.

@@ -1,13 +1,13 @@
 package bench
 
 import (
-	"net"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/model/fleet"
 	"crest/internal/ops/cluster"
 	"crest/internal/ops/cluster/clustertest"
@@ -27,11 +27,10 @@ func TestHostsWithEmulatedLinesAndDistricts(t *testing.T) {
 	}))
 	in, err := readSetting(o)
 	must(t, err)
-	free, err := net.Listen("tcp4", "127.2.0.1:0")
+	free, err := ports.Free(2) // A hub also takes the port after its own.
 	must(t, err)
-	must(t, free.Close())
 	p := newProduct(o, in, t.TempDir())
-	_, err = p.command(t.Context(), append([]string{"init", "--dir", p.clusterDir(), "--hub-hosts", free.Addr().String()}, p.flags...)...)
+	_, err = p.command(t.Context(), append([]string{"init", "--dir", p.clusterDir(), "--hub-hosts", strings.Replace(free[0], "127.0.", "127.2.", 1)}, p.flags...)...)
 	must(t, err)
 
 	plan := Plan{Options: o, Start: rehearsal.EpochStart(time.Now().Add(10*time.Second), o.Epoch).Add(o.Epoch)}

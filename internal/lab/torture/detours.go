@@ -3,8 +3,8 @@ package torture
 import (
 	"context"
 
+	"crest/internal/base/ports"
 	"crest/internal/base/sleep"
-	"crest/internal/ops/cluster"
 	"crest/internal/ops/netem"
 )
 
@@ -19,7 +19,7 @@ func (g *rig) neighbours(spec Cluster) (pairs []map[string]string, _ error) {
 	if !spec.Detours {
 		return nil, nil
 	}
-	addresses, err := cluster.FreeAddresses(len(g.stations))
+	addresses, err := ports.Free(len(g.stations))
 	for i := 1; i < len(addresses); i += 2 {
 		pairs = append(pairs, map[string]string{g.stations[i-1].ID: addresses[i-1], g.stations[i].ID: addresses[i]})
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
 	"crest/internal/model/config"
@@ -214,10 +215,11 @@ func cloneCluster(s *station, i backup) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	address, err := freeAddress()
+	free, err := ports.Free(1)
 	if err != nil {
 		return nil, err
 	}
+	address := free[0]
 	node := cluster.Node{ID: s.ID, URL: "http://" + address, Config: fmt.Sprintf("%s.clone-%d", s.process.Config, i.Log), Command: slices.Clone(s.direct)}
 	node.Command[slices.Index(node.Command, s.process.Config)] = node.Config
 	settings["http"], settings["dir"] = address, i.dir
@@ -227,12 +229,4 @@ func cloneCluster(s *station, i backup) (*cluster.Cluster, error) {
 	delete(settings, "post") // Or that one.
 	c := &cluster.Cluster{Dir: i.dir + "-cluster", Cloudlets: []cluster.Node{node}}
 	return c, errors.Join(writeJSON(node.Config, settings), os.Mkdir(c.Dir, 0o700))
-}
-
-func freeAddress() (string, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
 }

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
 	"crest/internal/ops/cluster"
@@ -57,7 +58,7 @@ func (b *backbone) admit(ctx context.Context, hub cluster.Node, place int) error
 	if err != nil {
 		return err
 	}
-	moved, err := cluster.FreeAddresses(1)
+	moved, err := ports.Free(1)
 	if err != nil {
 		return err
 	}

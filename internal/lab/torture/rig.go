@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/ports"
 	"crest/internal/lab/history"
 	"crest/internal/model/fleet"
 	"crest/internal/ops/cluster"
@@ -186,7 +187,7 @@ func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
 
 func (g *rig) initialize(ctx context.Context, spec Cluster, shared []fleet.Terminal, districts bool) (*cluster.Cluster, error) {
 	if spec.Apart && len(g.mesh()) > 1 {
-		address, err := cluster.FreeAddresses(1)
+		address, err := ports.Free(1)
 		if err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"crest/internal/base/ports"
 	"crest/internal/model/config"
 	"crest/internal/model/fleet"
 	"crest/internal/model/geo"
@@ -123,7 +124,7 @@ func (c *Cluster) draftEnrolment(e *Enrolment) (*draft, config.Cloudlet, error) 
 		e.Dial = c.hubLinks()
 	}
 	if s.HTTP == "" && !c.Remote {
-		free, err := FreeAddresses(1)
+		free, err := ports.Free(1)
 		if err != nil {
 			return nil, s, err
 		}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"crest/internal/base/authority"
+	"crest/internal/base/ports"
 	"crest/internal/model/config"
 )
 
@@ -79,7 +80,7 @@ func (c *Cluster) draftFurtherHub(id string) (file hubFile, _ *hubDraft, _ error
 }
 
 func houseFurtherHub(d *hubDraft) (ownPeer string, _ error) {
-	free, err := FreeAddresses(4)
+	free, err := ports.Free(4)
 	if err != nil {
 		return "", err
 	}

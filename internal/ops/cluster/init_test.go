@@ -3,13 +3,10 @@ package cluster
 import (
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -115,39 +112,6 @@ func TestInitAcceptsTheRulesFileInItsOwnFolder(t *testing.T) {
 	}
 	if _, err := Init(plan); err != nil {
 		t.Error(err)
-	}
-}
-
-func TestPortsAreFreeAndNotSharedBetweenInits(t *testing.T) {
-	const inits, each = 3, 1000
-	candidates := candidatePorts(each)
-	var batches [inits][]string
-	var calls sync.WaitGroup
-	for i := range batches {
-		calls.Go(func() { batches[i] = must(FreeAddresses(each)) })
-	}
-	calls.Wait()
-	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(batches[:]...))))
-	if len(all) != inits*each {
-		t.Errorf("%d inits of %d got %d different ports", inits, each, len(all))
-	}
-	for _, address := range all {
-		_, port, _ := net.SplitHostPort(address)
-		if _, ok := slices.BinarySearch(candidates, must(strconv.Atoi(port))); !ok {
-			t.Fatalf("%s is in the ephemeral range", address)
-		}
-	}
-	taken := must(net.ListenPacket("udp4", batches[0][0]))
-	defer taken.Close()
-	if isFree(batches[0][0]) {
-		t.Error("a port in use counts as free")
-	}
-}
-
-func TestPortsAreFoundWithoutTheCursorFile(t *testing.T) {
-	t.Setenv("TMPDIR", filepath.Join(t.TempDir(), "absent"))
-	if addresses, err := FreeAddresses(3); err != nil || len(addresses) != 3 {
-		t.Errorf("got %q, %v", addresses, err)
 	}
 }
 

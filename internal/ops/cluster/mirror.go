@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"crest/internal/base/ports"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -111,7 +112,7 @@ func placeMirror(d *draft, s *config.Mirror, host string) error {
 }
 
 func houseMirror(d *draft, s *config.Mirror, cloudletDir string) error {
-	free, err := FreeAddresses(2)
+	free, err := ports.Free(2)
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"crest/internal/base/authority"
+	"crest/internal/base/ports"
 	"crest/internal/model/config"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
@@ -82,7 +84,7 @@ func (w *writer) draftHubs(c *Cluster, rules config.Packed) (hubs []*hubDraft, _
 	if c.Remote {
 		return hubs, w.placeOnHosts(c, hubs)
 	}
-	free, err := FreeAddresses(3 * len(hubs))
+	free, err := ports.Free(3 * len(hubs))
 	if err != nil {
 		return nil, err
 	}
@@ -156,7 +158,7 @@ func parseHost(text, defaultPort string) (host, error) {
 		return host{}, err
 	}
 	name, port, err := config.SplitAddress(text)
-	if port == highestPort {
+	if port == math.MaxUint16 {
 		err = fmt.Errorf("%s needs the next port too; choose a lower one", text)
 	}
 	return host{strings.TrimSuffix(name, "."), port}, err
@@ -177,7 +179,7 @@ func (w *writer) writeCloudlets(c *Cluster, rules config.Packed, epoch time.Dura
 	var free []string
 	var files []cloudletFile
 	if !c.Remote {
-		if free, err = FreeAddresses(len(producers)); err != nil {
+		if free, err = ports.Free(len(producers)); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"crest/internal/base/ports"
 	"crest/internal/model/config"
 )
 
@@ -62,7 +63,7 @@ func (c *Cluster) requireAlone() error {
 		return nil
 	}
 	for _, n := range c.nodes() {
-		if address := strings.TrimPrefix(n.URL, "http://"); !isFree(address) {
+		if address := strings.TrimPrefix(n.URL, "http://"); !ports.IsFree(address) {
 			return fmt.Errorf("%s came from %s, and the address of %s, %s, is in use; stop the original first", c.Dir, c.movedFrom, n.ID, address)
 		}
 	}

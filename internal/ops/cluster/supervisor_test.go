@@ -3,6 +3,7 @@ package cluster
 import (
 	"bufio"
 	"context"
+	"crest/internal/base/ports"
 	"fmt"
 	"io"
 	"log"
@@ -41,7 +42,7 @@ func TestMain(m *testing.M) {
 func standIns(t *testing.T) *Cluster {
 	t.Helper()
 	var nodes []Node
-	for i, address := range must(FreeAddresses(2)) {
+	for i, address := range must(ports.Free(2)) {
 		nodes = append(nodes, Node{ID: fmt.Sprint("n", i), URL: "http://" + address, Command: []string{os.Args[0], "node", address}})
 	}
 	c := &Cluster{Token: "secret", Hubs: nodes[:1], Cloudlets: nodes[1:], Dir: t.TempDir()}
@@ -160,7 +161,7 @@ func TestUpRestartsNodesAndNoneOutlivesIt(t *testing.T) {
 			if err := up.Wait(); ending == syscall.SIGTERM && err != nil {
 				t.Errorf("up ended with %v", err)
 			}
-			eventually(t, "the nodes have ended", func() bool { return isFree(c.Hubs[0].Command[2]) && isFree(c.Cloudlets[0].Command[2]) })
+			eventually(t, "the nodes have ended", func() bool { return ports.IsFree(c.Hubs[0].Command[2]) && ports.IsFree(c.Cloudlets[0].Command[2]) })
 		})
 	}
 }
