@@ -104,7 +104,13 @@ func (f *enrolFlags) run(cmd *cobra.Command, args []string, hub *client.Client) 
 
 // keepUnchanged gives p what a known cloudlet had, but for the flags that were given.
 func keepUnchanged(p *fleet.Producer, was client.Member, epoch time.Duration, given func(flag string) bool) {
-	if !given("lat") && was.Location != nil {
+	switch {
+	case given("lat"):
+	case was.Amended != nil && was.Amended.Site != nil: // The cloudlet has yet to hear of it.
+		p.Lat, p.Lon = was.Amended.Site.Degrees()
+	case was.Health != nil && was.Health.Position != nil: // The rules follow a truck only now and then.
+		p.Lat, p.Lon = was.Health.Position.Lat, was.Health.Position.Lon
+	case was.Location != nil:
 		p.Lat, p.Lon = was.Location.Lat, was.Location.Lon
 	}
 	if !given("name") {

@@ -72,6 +72,7 @@ func (h *health) report(waited time.Duration) vitals.Report {
 	note(log.Disk.Trouble())
 	note(vitals.CallsStuck, r.WaitingCalls > 0 && waited >= stuckAfter)
 	note(vitals.CallsWaiting, r.WaitingCalls > 0 && waited < stuckAfter)
+	note(vitals.MirrorBehind, h.keeper != nil && h.keeper.Behind())
 	note(vitals.ReportsHeld, mode == store.Holding)
 	note(vitals.MirrorDown, r.Mirror == "down")
 	note(vitals.Unwitnessed, log.Unwitnessed)

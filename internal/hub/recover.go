@@ -83,6 +83,9 @@ func (h *hub) requireOthersSilent(ctx context.Context) error {
 		return fmt.Errorf("these hubs still answer: %s. If they are a majority with this one, start it, and use `crest hubs remove` for the rest. "+
 			"Otherwise stop them all, and recover the one with the latest ranking", strings.Join(running, ", "))
 	}
+	if running := consensus.Refusing(ctx, network); len(running) > 0 {
+		return fmt.Errorf("these hubs still run, and have shut this one out: %s. Leave it off, or give its machine a new hub with `crest hubs add`", strings.Join(running, ", "))
+	}
 	sleep.For(ctx, strangersCallWithin)
 	if host := network.Stranger(); host != "" {
 		return fmt.Errorf("a hub that this one has not heard of runs at %s, so the hubs have changed; install this hub's current settings, and start it", host)

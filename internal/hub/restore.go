@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/build"
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/backup"
@@ -122,6 +123,11 @@ func (h *hub) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reac
 		staged := func(name string) string { return filepath.Join(cfg.Dir, stagingDir, name) }
 		if err := archive.Unpack(staged(consensus.BackupFile), staged(ledger.SealedDir), staged(calls.GivenDir)); err != nil {
 			return reach, fmt.Errorf("nothing was restored, since hub %s cannot take the backup: %w", cfg.ID, err)
+		}
+		if speaksAsTheFleet := archive.Dialect == build.Dialect(); speaksAsTheFleet {
+			if err := stage.Bequeath(cfg.Dir); err != nil {
+				slog.Warn("cannot leave this program for the hub, so install it there if the installed one is older", "hub", cfg.ID, "error", err)
+			}
 		}
 	}
 	return reach, nil

@@ -12,6 +12,9 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"crest/internal/base/durable"
+	"crest/internal/base/sealed"
+	"crest/internal/cloudlet/status"
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
@@ -109,8 +112,9 @@ func (h *hub) addToLone(c api.HubChange) (config.Roster, error) {
 	if err != nil {
 		return next, &ledger.Refusal{Reason: err.Error()}
 	}
-	if err := h.checkCopies(); err != nil {
-		return next, &ledger.Refusal{Reason: fmt.Sprintf("this hub could give no other its ledger; run `crest backup`, which leaves out damaged past epochs, and restore that first (%v)", err)}
+	free, total := durable.Space(h.cfg.Dir)
+	if err := h.checkCopies(roomOn(disk{free, total}, 0, 0, 0).free); err != nil {
+		return next, &ledger.Refusal{Reason: err.Error()}
 	}
 	// The hub could not start again without that port.
 	port, err := new(net.ListenConfig).Listen(context.Background(), "tcp", config.ListenFor(c.OwnPeer))
@@ -126,12 +130,19 @@ func (h *hub) addToLone(c api.HubChange) (config.Roster, error) {
 }
 
 // checkCopies returns an error if the ledger could not be made a snapshot, with which a lone hub's log begins.
-func (h *hub) checkCopies() error {
+func (h *hub) checkCopies(free int64) error {
+	var snapshot sealed.File
 	whole, err := h.ledger.Copy()
-	if err != nil {
-		return err
+	if err == nil {
+		snapshot, err = sealed.Measure(io.Discard, whole.Write)
 	}
-	return whole.Write(io.Discard)
+	if err != nil {
+		return fmt.Errorf("this hub could give no other its ledger; run `crest backup`, which leaves out damaged past epochs, and restore that first (%w)", err)
+	}
+	if needs := 2*snapshot.Size + reserveBytes; free < needs {
+		return fmt.Errorf("this hub needs %s free in %s to begin the hubs' log, and has %s; free space there first", status.Bytes(needs), h.cfg.Dir, status.Bytes(free))
+	}
+	return nil
 }
 
 func (h *hub) stopOnceJoined(ctx context.Context) error {

@@ -79,3 +79,11 @@ func TestALoneHubThatCannotCopyItsLedgerStaysAlone(t *testing.T) {
 		t.Errorf("it has the hubs %v, and says %v", h.roster().Hubs, err)
 	}
 }
+
+func TestALoneHubWithoutRoomForALogStaysAlone(t *testing.T) {
+	h := &hub{cfg: &config.Hub{}, ledger: lt.Open(t, t.TempDir())}
+	if err := h.checkCopies(reserveBytes); !strings.Contains(fmt.Sprint(err), "free space") {
+		t.Errorf("on its reserve it says %v", err)
+	}
+	must(0, h.checkCopies(2*reserveBytes))
+}

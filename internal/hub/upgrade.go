@@ -2,9 +2,12 @@ package hub
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"crest/internal/hub/api"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/rollout"
 	"crest/internal/model/config"
@@ -49,11 +52,20 @@ func (h *hub) upgrades() api.Upgrades {
 		return h.rollout.Progress(h.ledger.FleetIn(h.ledger.FirstRules().Settings.EpochOf(h.clock.now())))
 	}
 	atLeader := atLeader(h, progressAtLeader, time.Second, func(context.Context, *links, struct{}) (rollout.Progress, error) { return here(), nil })
-	return api.Upgrades{Store: h.rollout.Store, Begin: h.rollout.Begin, Move: h.rollout.Move, Progress: func(ctx context.Context) rollout.Progress {
+	return api.Upgrades{Store: h.rollout.Store, Begin: h.rollout.Begin, Move: h.moveUpgrade, Progress: func(ctx context.Context) rollout.Progress {
 		own := here()
 		if leaders, err := atLeader(ctx, struct{}{}); err == nil && leaders.Serial == own.Serial {
 			return leaders
 		}
 		return own
 	}}
+}
+
+// moveUpgrade goes on though the caller has gone, since each call to another hub has its own timeout.
+func (h *hub) moveUpgrade(to rollout.Phase, by string, at time.Time) error {
+	err := h.rollout.Move(context.Background(), to, by, at)
+	if errors.Is(err, rollout.ErrUnconfirmed) {
+		return fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+	}
+	return err
 }

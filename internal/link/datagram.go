@@ -36,6 +36,8 @@ const (
 	// kindChallenge asks a leader whose key the cloudlet does not trust for a kindIntroduction.
 	kindChallenge
 	kindIntroduction
+	// kindCap answers a kindSpent, under its session: the daily cap that the hubs have on record as a varint, and the hub's signature.
+	kindCap
 	// kindBrief is kindSealed with a header of two bytes: the start of the session
 	// ID, with this bit set. A hub tries the keys of each session that begins so.
 	kindBrief kind = 0x80

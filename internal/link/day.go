@@ -1,6 +1,7 @@
 package link
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -55,11 +56,63 @@ func (d *Dialer) watchDay() {
 }
 
 func (d *Dialer) sendNotice() {
-	notice := datagram{kind: kindSpent, session: newSessionID(d.self.public())}.signed(d.self.key)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.noticed == nil {
+		d.noticed = new(newSessionID(d.self.public()))
+	}
+	spent := datagram{kind: kindSpent, session: *d.noticed}.signed(d.self.key)
 	for _, t := range d.targets {
-		d.sendTo(budget.Control, notice, t)
+		d.sendTo(budget.Control, spent, t)
+	}
+}
+
+// takeCap raises a spent cap to the hubs', so that the cloudlet can link and be given its new settings.
+func (d *Dialer) takeCap(g datagram) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if answersNotice := d.noticed != nil && g.session == *d.noticed; !answersNotice {
+		return
+	}
+	for _, key := range d.hubKeys {
+		if bare, ok := (&signer{key: key}).verify(g); ok {
+			if limit, n := binary.Varint(bare.body); n > 0 && d.account.RaiseDay(limit) {
+				d.received.RaiseDay(limit)
+				d.noticed, d.search = nil, search{}
+				signal(d.wake)
+			}
+		}
+	}
+}
+
+// notice is where to answer a kindSpent.
+type notice struct {
+	session sessionID
+	from    route
+}
+
+// takeNotice needs the lock.
+func (m *member) takeNotice(n notice) {
+	if m.uplink.DailyBytes > 0 {
+		m.noticeAt.Store(new(time.Now()))
+	}
+	m.notice.Store(&n)
+	m.sayCap(n)
+}
+
+// answerEarlierNotice tells a resting cloudlet of its new cap at once, since its next notice may be hours away.
+func (m *member) answerEarlierNotice(old *member) {
+	if n := old.notice.Load(); n != nil && old.key.Equal(m.key) && !m.revoked.Load() {
+		m.notice.Store(n)
+		for range quickNotices {
+			m.sayCap(*n)
+		}
+	}
+}
+
+func (m *member) sayCap(n notice) {
+	if m.mayReply(n.from, challenged) {
+		_ = m.send(budget.Control, datagram{kindCap, n.session, binary.AppendVarint(nil, m.uplink.DailyBytes)}.signed(m.hub.port.self.key), n.from) // the next notice is answered too
 	}
 }
 

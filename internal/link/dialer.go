@@ -106,6 +106,8 @@ type Dialer struct {
 	home     wayHome
 	// wasOverTCP says how the last link began.
 	wasOverTCP bool
+	// noticed is the session of the notices of a spent day, until a hub raises the cap.
+	noticed *sessionID
 }
 
 // NewDialer prepares a link, and sends nothing to a hub yet.
@@ -197,6 +199,8 @@ func (d *Dialer) receive(g datagram, from route) {
 		d.takeInvitation(conn, g, from)
 	case g.kind == kindAlive && ours && conn.currentRoute().relayed() && d.isHub(from):
 		d.heardAtHome(conn, from)
+	case g.kind == kindCap:
+		d.takeCap(g)
 	case ours:
 		conn.receive(g, from)
 	case g.kind == kindWelcome || g.kind == kindUnknown || g.kind == kindIntroduction:

@@ -208,6 +208,7 @@ func (l *Listener) Enrol(e config.Enrolled) error {
 		old.shutOut(errReplaced)
 		old.flow.Leave()
 		l.fleet.remove(old)
+		m.answerEarlierNotice(old)
 	}
 	l.fleet.add(m)
 	return nil

@@ -25,6 +25,8 @@ type member struct {
 	limits [asks]struct{ home, away replyLimit }
 	// noticeAt is when it last said that its daily cap is spent, unless it has been heard since.
 	noticeAt atomic.Pointer[time.Time]
+	// notice is the last that it sent, under this enrolment or an earlier one.
+	notice atomic.Pointer[notice]
 	// current is the latest Conn, which may have ended.
 	current    atomic.Pointer[Conn]
 	lastRoute  atomic.Pointer[route]
@@ -67,8 +69,8 @@ func (m *member) receive(d datagram, from route) {
 	ours := conn != nil && conn.id == d.session
 	switch d.kind {
 	case kindSpent:
-		if _, ok := m.verify(d); ok && m.uplink.DailyBytes > 0 {
-			m.noticeAt.Store(new(time.Now()))
+		if _, ok := m.verify(d); ok {
+			m.takeNotice(notice{d.session, from})
 		}
 	case kindHello, kindVisit:
 		hello, ok := m.verify(d)

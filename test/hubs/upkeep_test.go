@@ -74,3 +74,19 @@ func TestARecoveryRefusesAWrongClockAndOutlastsADamagedSnapshot(t *testing.T) {
 	r.await(0, complete)
 	r.awaitTitle(0, "Old Bridge")
 }
+
+func TestAHubThatWasRemovedWhileDownIsNotRecoveredBesideTheOthers(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.await(2, complete)
+	r.kill(2)
+	r.await(0, complete)
+	settings, err := os.ReadFile(r.layout.Hubs[2].Config)
+	r.must(err)
+	r.mustCrest("hubs", "remove", "h2")
+	r.must(os.WriteFile(r.layout.Hubs[2].Config, settings, 0o600))
+	out, err := exec.CommandContext(t.Context(), r.program, "hubs", "recover", "--config", r.layout.Hubs[2].Config).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "these hubs still") {
+		t.Errorf("%v: %s", err, out)
+	}
+}

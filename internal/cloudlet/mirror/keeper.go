@@ -34,6 +34,7 @@ type Keeper struct {
 	address  string
 	tls      *tls.Config
 	instance uint64
+	behind   atomic.Bool
 
 	// started is when this process began to keep the log.
 	started time.Time

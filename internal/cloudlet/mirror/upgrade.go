@@ -39,12 +39,16 @@ func (k *Keeper) OfferReleases(ctx context.Context, s *stage.Stage) {
 		gap = min(2*gap, offerGap)
 		// A mirror that is out of reach is a trouble already.
 		if standing, err := k.offer(ctx, s, signed); err == nil && standing.Why != said {
-			if said = standing.Why; said != "" {
+			said = standing.Why
+			if k.behind.Store(said != ""); said != "" {
 				slog.Error("the mirror cannot run this release", "why", said)
 			}
 		}
 	}
 }
+
+// Behind reports whether the mirror cannot run the cloudlet's release.
+func (k *Keeper) Behind() bool { return k.behind.Load() }
 
 func (k *Keeper) offer(ctx context.Context, s *stage.Stage, signed release.Signed) (standing release.Standing, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, offerPatience)

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"crest/internal/base/durable"
@@ -29,8 +28,6 @@ type Upgrader struct {
 	room    func() int64
 	retryAt time.Time
 	due     chan release.Signed
-	// staged is the release that hubs of this dialect last had it stage.
-	staged atomic.Pointer[release.Signed]
 	// fetching is held by the link that fetches.
 	fetching sync.Mutex
 }
@@ -43,14 +40,8 @@ func NewUpgrader(s *stage.Stage, epoch time.Duration, room func() int64) *Upgrad
 // Due gives each release that the cloudlet is to switch to.
 func (u *Upgrader) Due() <-chan release.Signed { return u.due }
 
-// Take returns what answers dispatch.Offer on a link.
+// Take returns what answers dispatch.Offer on a link. Only a hub's order makes a release due, since one that is staged may have been cancelled.
 func (u *Upgrader) Take(conn *link.Conn) func(context.Context, release.Offer) (release.Standing, error) {
-	// The hubs have switched since, and waiting for their word would cost a few round trips.
-	if conn.Foreign() {
-		if signed := u.staged.Swap(nil); signed != nil {
-			u.makeDue(*signed)
-		}
-	}
 	return func(ctx context.Context, o release.Offer) (release.Standing, error) {
 		u.fetching.Lock()
 		defer u.fetching.Unlock()
@@ -63,8 +54,6 @@ func (u *Upgrader) Take(conn *link.Conn) func(context.Context, release.Offer) (r
 		}
 		if o.Run && standing.MaySwitch(u.retryAt) {
 			u.makeDue(o.Release)
-		} else if standing.State == release.Staged && !conn.Foreign() {
-			u.staged.Store(&o.Release)
 		}
 		return standing, nil
 	}

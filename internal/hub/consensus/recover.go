@@ -20,20 +20,25 @@ import (
 
 // Answering returns those of the other hubs that answer now.
 func Answering(ctx context.Context, network *peers.Network) []string {
-	return othersThat(ctx, network, func(peerState) bool { return true })
+	return othersThat(ctx, network, func(_ peerState, err error) bool { return err == nil })
+}
+
+// Refusing returns those of the other hubs that run, and turn this one's key away.
+func Refusing(ctx context.Context, network *peers.Network) []string {
+	return othersThat(ctx, network, func(_ peerState, err error) bool { return peers.IsRebuff(err) })
 }
 
 // Leading returns those of the other hubs that say that they lead now.
 func Leading(ctx context.Context, network *peers.Network) []string {
-	return othersThat(ctx, network, func(s peerState) bool { return s.Committed > 0 })
+	return othersThat(ctx, network, func(s peerState, err error) bool { return err == nil && s.Committed > 0 })
 }
 
-func othersThat(ctx context.Context, network *peers.Network, fits func(peerState) bool) []string {
+func othersThat(ctx context.Context, network *peers.Network, fits func(peerState, error) bool) []string {
 	hubs := slices.Clone(network.Others())
 	var asking sync.WaitGroup
 	for i, id := range hubs {
 		asking.Go(func() {
-			if s, err := peerStateOf.Call(ctx, network, id, 0); err != nil || !fits(s) {
+			if !fits(peerStateOf.Call(ctx, network, id, 0)) {
 				hubs[i] = ""
 			}
 		})

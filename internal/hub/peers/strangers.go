@@ -3,6 +3,7 @@ package peers
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"net"
 	"slices"
 
@@ -34,4 +35,10 @@ func (n *Network) Stranger() string {
 		return *host
 	}
 	return ""
+}
+
+// IsRebuff reports whether a call failed since the other end runs, and refused it with an alert of TLS.
+func IsRebuff(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "remote error"
 }

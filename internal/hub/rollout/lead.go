@@ -98,8 +98,7 @@ func (l *Lead) Run(ctx context.Context) {
 		}
 		allHaveIt := l.supply(ctx, plan, l.inForce()) && time.Now().After(gathered)
 		if (allHaveIt && plan.Phase == Staging || plan.Phase == Hurrying) && l.hubsHave(plan) && l.MaySwitch() {
-			plan.Phase = Switching
-			if err := l.adopt(plan); err != nil {
+			if err := l.beginSwitch(ctx, plan.manifest.Serial); err != nil {
 				slog.Warn("cannot begin the switch to a release", "error", err)
 			}
 		}
@@ -108,16 +107,10 @@ func (l *Lead) Run(ctx context.Context) {
 
 // hubsHave reports whether a majority of the hubs answer, and all that answer have staged a release.
 func (l *Lead) hubsHave(plan Plan) bool {
-	voters, staged := l.Voters(), 0
-	for _, w := range append(l.words(), l.word()) {
-		if !slices.Contains(voters, w.Hub) {
-			continue
-		}
-		if staged++; w.Plan.manifest.Serial != plan.manifest.Serial || w.Standing.State != release.Staged {
-			return false
-		}
-	}
-	return 2*staged > len(voters)
+	voters, words := l.Voters(), append(l.words(), l.word())
+	return l.isMajority(words) && !slices.ContainsFunc(words, func(w word) bool {
+		return slices.Contains(voters, w.Hub) && (w.Plan.manifest.Serial != plan.manifest.Serial || w.Standing.State != release.Staged)
+	})
 }
 
 // supply starts the errands that are due, and reports whether every cloudlet with a link has the plan's release.

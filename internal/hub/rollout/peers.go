@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"context"
-	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -54,20 +53,27 @@ func (r *Rollout) keepInTouch(ctx context.Context, hub string) {
 	}
 }
 
+// canvass exchanges words with the hubs in touch. It returns those that answer now, and this hub's own after that.
+func (r *Rollout) canvass(ctx context.Context) []word {
+	answers := r.words()
+	var asking sync.WaitGroup
+	for i, w := range answers {
+		answers[i] = word{}
+		asking.Go(func() {
+			if theirs, err := exchange.Call(ctx, r.Network, w.Hub, r.word()); err == nil {
+				answers[i] = r.hear(theirs)
+			}
+		})
+	}
+	asking.Wait()
+	return append(slices.DeleteFunc(answers, func(w word) bool { return w.Hub == "" }), r.word())
+}
+
 // tellAll has the other hubs switch at the same moment. One that misses this hears later.
 func (r *Rollout) tellAll(ctx context.Context) {
-	if r.Network == nil {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, touchGap)
 	defer cancel()
-	var telling sync.WaitGroup
-	for _, w := range r.words() {
-		if r.current().follows(w.Plan) {
-			telling.Go(func() { _, _ = exchange.Call(ctx, r.Network, w.Hub, r.word()) })
-		}
-	}
-	telling.Wait()
+	r.canvass(ctx)
 }
 
 // gather fetches the programs that this hub or its cloudlets may need, and keeps its standing up to date.
@@ -108,14 +114,7 @@ func (r *Rollout) fetch(ctx context.Context, f sealed.File) bool {
 		return true
 	}
 	if r.Stage.IsOwn(f) {
-		_, err := r.Stage.Write(f, func(w io.Writer) error {
-			own, err := r.Stage.OpenOwn()
-			if err == nil {
-				defer own.Close()
-				_, err = io.Copy(w, own)
-			}
-			return err
-		})
+		err := r.Stage.KeepOwn()
 		if err != nil {
 			slog.Warn("cannot keep a copy of this program, to make patches from", "error", err)
 			sleep.For(ctx, time.Minute)

@@ -64,6 +64,7 @@ type word struct {
 	Proven release.Signed `json:"proven,omitzero"`
 	// Displaced is as in the hub's stage.
 	Displaced int64 `json:"displaced,omitempty"`
+	Leads     bool  `json:"leads,omitempty"`
 
 	// proven is the manifest of Proven, once it has been checked.
 	proven release.Manifest

@@ -92,8 +92,10 @@ func (r *Rollout) Troubles() (troubles []health.Trouble) {
 	if lead == nil {
 		return troubles
 	}
-	remedy := "Run `crest upgrade` with the hubs' program."
-	if _, serial := r.Stage.InForce(); serial != 0 {
+	remedy, version := "Run `crest upgrade` with the hubs' program.", lead.forgottenRelease()
+	if version != "" {
+		remedy = "Run `crest upgrade` with the program of " + version + "."
+	} else if _, serial := r.Stage.InForce(); serial != 0 {
 		remedy = "It is being sent theirs."
 	}
 	for id, value := range lead.lines.Range {
@@ -103,7 +105,7 @@ func (r *Rollout) Troubles() (troubles []health.Trouble) {
 			}
 		}
 	}
-	if version := lead.forgottenRelease(); version != "" {
+	if version != "" {
 		troubles = append(troubles, health.OtherRelease.At(r.Hub, fmt.Sprintf(
 			"It runs %s, but the cloudlets were upgraded to %s, as happens after a restore. Run `crest upgrade` with the newer program.", build.Version(), version)))
 	}

@@ -95,6 +95,23 @@ func (r *Rollout) adopt(p Plan) (err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	return r.adoptLocked(p)
+}
+
+// beginSwitch switches to a release, unless a majority cannot be asked, or any of it has heard of a cancellation.
+func (r *Rollout) beginSwitch(ctx context.Context, serial int64) error {
+	answers := r.canvass(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p := r.plan
+	if isStillWanted := p.manifest.Serial == serial && p.isStaging(); !isStillWanted || !r.isMajority(answers) {
+		return nil
+	}
+	p.Phase = Switching
+	return r.adoptLocked(p)
+}
+
+func (r *Rollout) adoptLocked(p Plan) error {
 	if !p.follows(r.plan) {
 		return nil
 	}
@@ -160,18 +177,42 @@ func (r *Rollout) Begin(p Plan) (err error) {
 	return r.adopt(p)
 }
 
-// Move takes the upgrade that is staging to Hurrying or Cancelled.
-func (r *Rollout) Move(to Phase, by string, at time.Time) error {
+// ErrUnconfirmed means that too few hubs have heard of a cancellation for it to be sure.
+var ErrUnconfirmed = errors.New("the leader and a majority of the hubs have yet to hear of the cancellation, so the fleet may still switch; cancel again")
+
+// Move takes the upgrade that is staging to Hurrying or Cancelled. After a cancellation without error, neither this leader nor a later one switches.
+func (r *Rollout) Move(ctx context.Context, to Phase, by string, at time.Time) error {
 	p := r.current()
-	if !p.isStaging() {
+	if !p.isStaging() && p.Phase != to {
 		return Refusal{errors.New("no upgrade is waiting. To go back, upgrade to the earlier program")}
 	}
 	p.Phase, p.By, p.At = to, by, at
-	return r.adopt(p)
+	if err := r.adopt(p); err != nil || to != Cancelled {
+		return err
+	}
+	agreeing := slices.DeleteFunc(r.canvass(ctx), func(w word) bool { return p.follows(w.Plan) })
+	if r.current().follows(p) {
+		return Refusal{errors.New("the hubs have moved on meanwhile; see `crest upgrade --status`")}
+	}
+	leaderKnows := r.Network == nil || slices.ContainsFunc(agreeing, func(w word) bool { return w.Leads })
+	if !leaderKnows || !r.isMajority(agreeing) {
+		return ErrUnconfirmed
+	}
+	return nil
+}
+
+func (r *Rollout) isMajority(words []word) bool {
+	voters, count := r.Voters(), 0
+	for _, w := range words {
+		if slices.Contains(voters, w.Hub) {
+			count++
+		}
+	}
+	return 2*count > len(voters)
 }
 
 func (r *Rollout) word() word {
-	w := word{Hub: r.Hub, Version: build.Version(), Plan: r.current(), Displaced: r.Stage.Displaced(), Proven: r.Stage.Proven()}
+	w := word{Hub: r.Hub, Version: build.Version(), Plan: r.current(), Displaced: r.Stage.Displaced(), Proven: r.Stage.Proven(), Leads: r.lead.Load() != nil}
 	if w.Standing.State = release.Lacking; r.standing.Load().serial == w.Plan.manifest.Serial {
 		w.Standing = r.standing.Load().Standing
 	}

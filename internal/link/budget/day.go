@@ -56,3 +56,14 @@ func (a *Account) DaySpent() bool {
 	defer a.mu.Unlock()
 	return a.day.room(Ranking) == 0
 }
+
+// RaiseDay replaces a daily cap with a higher one, or with none for zero. It reports whether it did.
+func (a *Account) RaiseDay(limit int64) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	rises := a.day.limit != 0 && (limit == 0 || limit > a.day.limit)
+	if rises {
+		a.day.limit, a.day.spent = limit, false
+	}
+	return rises
+}

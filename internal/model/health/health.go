@@ -31,6 +31,7 @@ const (
 	DiskLow        Kind = "disk-low"
 	ReportsHeld    Kind = "reports-held"
 	MirrorDown     Kind = "mirror-down"
+	MirrorBehind   Kind = "mirror-behind"
 	Unwitnessed    Kind = "unwitnessed"
 	CallsLost      Kind = "calls-lost"
 	HistoryLacking Kind = "history-lacking"
@@ -75,6 +76,7 @@ var atCloudlet = map[Kind]string{
 	DiskLow:       "Its disk is filling up. Free space there before photos are refused.",
 	ReportsHeld:   "It holds new reports without ranking them. Start its mirror, or free space for the repair of its log.",
 	MirrorDown:    "Its mirror is down, so new reports are on one disk only. Check the mirror.",
+	MirrorBehind:  "Its mirror cannot take its release, and runs the one before. The cloudlet's log says why.",
 	DecisionLost:  "Its record of its staff's decisions is damaged, so the hubs may lack one. Compare its page of calls with this board.",
 	Unwitnessed:   "It cannot write its witness, so a loss of reports may go unnoticed. Check the witness's disk.",
 }

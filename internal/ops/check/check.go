@@ -55,7 +55,23 @@ func (c *checker) run(kind config.Kind) error {
 	if err := ofKind[kind](); err != nil {
 		return err
 	}
-	return errors.Join(c.problems...)
+	if len(c.problems) > 0 {
+		return errors.Join(c.problems...)
+	}
+	return c.load(kind)
+}
+
+// load reads the file as the node will, so that nothing passes which the node would refuse.
+func (c *checker) load(kind config.Kind) (err error) {
+	switch kind {
+	case config.HubKind:
+		_, err = config.LoadHub(c.Path)
+	case config.CloudletKind:
+		_, err = config.LoadCloudlet(c.Path)
+	case config.MirrorKind:
+		_, err = config.LoadMirror(c.Path)
+	}
+	return err
 }
 
 func (c *checker) fault(field, format string, args ...any) {

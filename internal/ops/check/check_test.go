@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -114,5 +115,19 @@ func TestAHubOfFormat1NeedsLeaveToServePlainHTTP(t *testing.T) {
 	}
 	if _, err := check.Start(save(t, strings.Replace(old, "{", `{"plain_http": true,`, 1), 0o600), config.HubKind); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestWhatACloudletRefusesDoesNotPass(t *testing.T) {
+	sound := files(t)[config.CloudletKind]
+	for field, value := range map[string]string{"sms": `{}`, "neighbours": `{"listen": "8090"}`, "witness": `"state/witness"`} {
+		var settings map[string]json.RawMessage
+		must(0, json.Unmarshal([]byte(sound), &settings))
+		settings["dir"], settings[field] = json.RawMessage(`"state"`), json.RawMessage(value)
+		path := save(t, string(must(json.Marshal(settings))), 0o600)
+		_, refusal := config.LoadCloudlet(path)
+		if _, err := check.File(path); refusal == nil || !strings.Contains(fmt.Sprint(err), field) {
+			t.Errorf("%s: the cloudlet says %v, and the check %v", field, refusal, err)
+		}
 	}
 }

@@ -45,7 +45,7 @@ func Begin(ctx context.Context, hub *client.Client, o Order) (int64, error) {
 		}
 		m.Programs[p.Platform] = p.File
 	}
-	if isUnderWay := last.Phase == rollout.Staging || last.Phase == rollout.Hurrying; isUnderWay && maps.Equal(last.Programs, m.Programs) && len(o.From) == 0 && failure(last) == nil {
+	if isStaging(last) && !lacksSource(last) && maps.Equal(last.Programs, m.Programs) && len(o.From) == 0 && failure(last) == nil {
 		return last.Serial, nil
 	}
 	order := rollout.Order{Release: new(release.Sign(m, o.Key)), By: o.By}
@@ -61,6 +61,15 @@ func Begin(ctx context.Context, hub *client.Client, o Order) (int64, error) {
 	return m.Serial, err
 }
 
+func isStaging(p *rollout.Progress) bool {
+	return p.Phase == rollout.Staging || p.Phase == rollout.Hurrying
+}
+
+// lacksSource reports whether no hub in reach has the programs that are being staged.
+func lacksSource(p *rollout.Progress) bool {
+	return isStaging(p) && !slices.ContainsFunc(p.Hubs, func(n rollout.Node) bool { return n.State != release.Lacking && n.State != rollout.Away })
+}
+
 const (
 	followGap = 500 * time.Millisecond
 	// relinking is how long after the switch a node that had the release is expected back.
@@ -71,12 +80,18 @@ const (
 // and passes over one that has yet to hear of the serial.
 func Follow(ctx context.Context, serial int64, hubs func(context.Context) (*client.Client, error), out io.Writer) error {
 	var said string
-	lastSeen := map[string]time.Time{}
+	lastSeen, hadSource := map[string]time.Time{}, time.Now()
 	for ok := true; ok; ok = sleep.For(ctx, followGap) {
 		p, err := ask(ctx, hubs)
 		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status < 500 {
 			return err
-		} else if err != nil || p.Serial < serial {
+		}
+		if err != nil || p.Serial >= serial && !lacksSource(p) {
+			hadSource = time.Now()
+		} else if time.Since(hadSource) > relinking {
+			return errors.New("no hub in reach has the release; run `crest upgrade` with it again")
+		}
+		if err != nil || p.Serial < serial {
 			continue
 		}
 		if now := Summary(p); now != said {

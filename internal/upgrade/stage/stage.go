@@ -37,6 +37,8 @@ type record struct {
 	// Floor is the highest serial that has proved itself. Displaced is one that a program installed by hand has ended.
 	Floor     int64 `json:"floor,omitempty"`
 	Displaced int64 `json:"displaced,omitempty"`
+	// Bequest waits for the next start of the installed program.
+	Bequest *bequest `json:"bequest,omitempty"`
 }
 
 type entry struct {
@@ -168,10 +170,13 @@ func (s *Stage) Standing(signed release.Signed) (_ release.Standing, wanted seal
 	return standing(release.Staged, ""), e.Program
 }
 
-// StandingWithin is Standing for a node that has so many bytes to spare. The program must fit beside its patch, and leave as much again.
+// roomInPrograms lets a program fit beside its patch, and leave as much again.
+const roomInPrograms = 3
+
+// StandingWithin is Standing for a node that has so many bytes to spare.
 func (s *Stage) StandingWithin(signed release.Signed, room int64) (release.Standing, sealed.File) {
 	standing, program := s.Standing(signed)
-	if needs := 3 * program.Size; standing.State == release.Lacking && room < needs {
+	if needs := roomInPrograms * program.Size; standing.State == release.Lacking && room < needs {
 		standing.State, standing.Why = release.Refused, fmt.Sprintf("its disk lacks the %d MB of room that a release needs", needs/1e6)
 	}
 	return standing, program

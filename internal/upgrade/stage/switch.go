@@ -95,6 +95,9 @@ func (s *Stage) Started() error {
 
 // launch is the installed program's part.
 func (s *Stage) launch() error {
+	if err := s.inherit(); err != nil {
+		return err
+	}
 	r := s.read()
 	if r.Running == nil && r.Trial == nil {
 		return nil
