@@ -120,7 +120,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} could not save reports. Check its disk and its log."
       - alert: CrestCloudletReportsLost
-        expr: delta(crest_cloudlet_lost_reports[1h]) > 0
+        expr: delta(crest_cloudlet_lost_reports[1h]) > 0 or crest_cloudlet_lost_reports > last_over_time(crest_cloudlet_lost_reports[15d] offset 1h)
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has lost saved reports. Check its disk and its mirror."

@@ -90,7 +90,7 @@ func (f *upgradeFlags) upgradeFleet(cmd *cobra.Command, args []string, hub *clie
 	if err := upgrader.Follow(cmd.Context(), serial, f.hub.client, cmd.OutOrStdout()); err != nil {
 		return err
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), "Every node in reach runs the release. Any other takes it when it returns.")
+	fmt.Fprintln(cmd.OutOrStdout(), "Every hub and cloudlet in reach runs the release. Any other takes it when it returns. Mirrors follow their cloudlets, and `crest status` names any that cannot.")
 	return nil
 }
 

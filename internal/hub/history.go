@@ -233,6 +233,7 @@ func (e *exchange) takeKnown(content []byte) error {
 		go e.listener.Revoke(e.conn.Peer())
 		return errOutdated
 	}
+	e.steward.HearPinned(e.conn.Peer(), known.Pinned)
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.known = known

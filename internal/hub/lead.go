@@ -98,6 +98,7 @@ func (h *hub) linkOptions() link.HubOptions {
 	options := link.HubOptions{
 		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, CopyDir: h.cfg.Dir, Epoch: h.ledger.FirstRules().Settings.Epoch(),
 		Now: h.clock.now, SharedTCP: h.sharedTCP, OutKbps: h.cfg.OutKbps,
+		Amending: func(id string) bool { m, _ := h.ledger.Member(id); return m.Amended != nil && m.Amended.Pending },
 	}
 	if h.node != nil {
 		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port

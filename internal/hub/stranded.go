@@ -31,8 +31,12 @@ func (h *hub) checkNoneStranded(next config.Roster) error {
 
 // findsAHub goes by the cloudlet's word to this leader. Without that, it goes by when the cloudlet was last surely told of the hubs.
 func (h *hub) findsAHub(c ledger.Member, next config.Roster) bool {
-	if known, hasSaid := h.links.Load().knownBy(c.ID); hasSaid {
-		return reachesAVoter(known, next)
+	known, hasSaid := h.links.Load().knownBy(c.ID)
+	if !mayDialAVoter(c.Pinned(), next) || !mayDialAVoter(known.Pinned, next) {
+		return false
+	}
+	if hasSaid {
+		return trustsAVoter(known, next)
 	}
 	told := h.lastTold(c)
 	return slices.ContainsFunc(next.Hubs, func(m config.Member) bool { return m.State == config.Voting && !m.Added.After(told) })
@@ -50,20 +54,25 @@ func (l *links) knownBy(cloudlet string) (_ link.Known, hasSaid bool) {
 	return e.(*exchange).knowledge(), true
 }
 
-func reachesAVoter(known link.Known, next config.Roster) bool {
-	var live, gone []string
-	trusts := false
-	for _, m := range slices.Concat(next.Hubs, next.Former) {
-		if m.State != config.Voting {
-			gone = append(gone, m.Link)
-			continue
-		}
+func trustsAVoter(known link.Known, next config.Roster) bool {
+	return slices.ContainsFunc(next.Hubs, func(m config.Member) bool {
 		isInAllSettings := m.Added.IsZero()
-		live, trusts = append(live, m.Link), trusts || isInAllSettings || known.Trusts(m.PublicKey)
+		return m.State == config.Voting && (isInAllSettings || known.Trusts(m.PublicKey))
+	})
+}
+
+func mayDialAVoter(pinned []string, next config.Roster) bool {
+	var live, gone []string
+	for _, m := range slices.Concat(next.Hubs, next.Former) {
+		if m.State == config.Voting {
+			live = append(live, m.Link)
+		} else {
+			gone = append(gone, m.Link)
+		}
 	}
 	// An address that no hub has had may be a relay's.
 	mayAnswer := func(address string) bool { return slices.Contains(live, address) || !slices.Contains(gone, address) }
-	return trusts && (len(known.Pinned) == 0 || slices.ContainsFunc(known.Pinned, mayAnswer))
+	return len(pinned) == 0 || slices.ContainsFunc(pinned, mayAnswer)
 }
 
 // lastTold returns a time after which a cloudlet surely got the list of hubs, or zero.

@@ -110,8 +110,9 @@ func (m *member) answerEarlierNotice(old *member) {
 	}
 }
 
+// sayCap speaks only for an operator, since a cap that is merely on record here must not outrank the cloudlet's own.
 func (m *member) sayCap(n notice) {
-	if m.mayReply(n.from, challenged) {
+	if isOrdered := m.hub.amending != nil && m.hub.amending(m.id); isOrdered && m.mayReply(n.from, challenged) {
 		_ = m.send(budget.Control, datagram{kindCap, n.session, binary.AppendVarint(nil, m.uplink.DailyBytes)}.signed(m.hub.port.self.key), n.from) // the next notice is answered too
 	}
 }

@@ -47,6 +47,8 @@ type HubOptions struct {
 	Leadership Leadership
 	// Introduce, if set, returns what Port.Introduce gives for a challenge at any other hub, or nil.
 	Introduce func(ctx context.Context, challenge []byte) []byte
+	// Amending, if set, reports whether an operator has changed settings of a cloudlet that it has yet to take. It must not block.
+	Amending func(cloudlet string) bool
 	// LedBefore says that the cluster has spoken to cloudlets, so that Leadership lacks budgets only if it has lost them.
 	LedBefore bool
 	// Spare, if set, keeps a copy of them that outlasts a restore.
@@ -73,6 +75,7 @@ type Listener struct {
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
 	copies     copies
 	errands    chan func()
+	amending   func(cloudlet string) bool
 	background sync.WaitGroup
 	ctx        context.Context
 	stop       context.CancelCauseFunc
@@ -86,7 +89,7 @@ type Listener struct {
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
-		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, port: o.Port, aside: o.Aside,
+		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, amending: o.Amending, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}

@@ -3,6 +3,7 @@ package link
 import (
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,19 +18,26 @@ func TestARaisedCapReachesACloudletThatHasSpentItsDay(t *testing.T) {
 				s.DailyBytes = config.MinDailyBytes
 				s.restart(hubPort)
 				r.startHub()
+				var ordered atomic.Bool
+				r.hub.amending = func(string) bool { return ordered.Load() }
 				s.chatter(false)
 				time.Sleep(daily)
 				s.dialer.mu.Lock()
 				forged := datagram{kindCap, *s.dialer.noticed, binary.AppendVarint(nil, 0)}.signed(s.dialer.self.key)
 				s.dialer.mu.Unlock()
-				s.toSite(forged)
-				if time.Sleep(time.Second); !s.dialer.account.DaySpent() {
+				if s.dialer.takeCap(forged); !s.dialer.account.DaySpent() {
 					t.Fatal("the cap is not spent, or a forged one has replaced it")
 				}
+				nextNotice := s.dialer.noticeGap() + time.Minute // Its NAT lets nothing in before that.
 				s.DailyBytes = raised
 				must(0, r.hub.Enrol(s.Enrolled))
-				if _, err := r.hub.Accept(r.within(10 * time.Second)); err != nil {
-					t.Error("the cloudlet rests on:", err)
+				if time.Sleep(nextNotice); !s.dialer.account.DaySpent() {
+					t.Fatal("a cap that no operator has ordered replaced the cloudlet's own")
+				}
+				ordered.Store(true)
+				began := time.Now()
+				if time.Sleep(nextNotice); s.up.since(began) < 10_000 {
+					t.Errorf("the cloudlet rests on: %+v", s.dialer.Usage())
 				}
 			})
 		})

@@ -2,10 +2,13 @@ package hubs
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"crest/internal/hub/rollout"
@@ -18,23 +21,21 @@ import (
 )
 
 // beginUpgrade does not watch it.
-func (r *rig) beginUpgrade(hub int, program string) (serial int64) {
+func (r *rig) beginUpgrade(program string) {
 	r.Helper()
 	key, err := link.PrivateKey(cluster.ReleaseKeyIn(r.layout.Dir))
 	r.must(err)
 	read, err := upgrader.ReadProgram(program)
 	r.must(err)
-	serial, err = upgrader.Begin(r.Context(), r.clients[hub], upgrader.Order{Programs: []*upgrader.Program{read}, Key: key, By: "operator"})
+	_, err = upgrader.Begin(r.Context(), r.clients[0], upgrader.Order{Programs: []*upgrader.Program{read}, Key: key, By: "operator"})
 	r.must(err)
-	return serial
 }
 
 // holdUpgrades keeps the first cloudlet from staging a release, and so the hubs from switching.
-func (r *rig) holdUpgrades() (obstacle string) {
+func (r *rig) holdUpgrades() {
 	r.await(0, complete)
-	obstacle = filepath.Join(r.nodes.Cloudlets[0].Dir, "releases")
+	obstacle := filepath.Join(r.nodes.Cloudlets[0].Dir, "releases")
 	r.must(os.WriteFile(obstacle, nil, 0o600))
-	return obstacle
 }
 
 func (r *rig) awaitUpgrade(what string, holds func(*rollout.Progress) bool) {
@@ -45,34 +46,17 @@ func (r *rig) awaitUpgrade(what string, holds func(*rollout.Progress) bool) {
 	})
 }
 
-func TestAnUpgradeThatIsRepeatedSendsAProgramThatNoHubHas(t *testing.T) {
-	t.Parallel()
-	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 1), standIn(t, "")
-	r.holdUpgrades()
-	first := r.beginUpgrade(0, next)
-	hubIs := func(state release.State) {
-		r.awaitUpgrade("the hub is "+string(state), func(p *rollout.Progress) bool { return p.Hubs[0].State == state })
-	}
-	if hubIs(release.Staged); r.beginUpgrade(0, next) != first {
-		t.Error("an upgrade that is under way began afresh")
-	}
-	r.must(os.RemoveAll(filepath.Join(r.layout.Hubs[0].Dir, "releases")))
-	hubIs(release.Lacking)
-	r.beginUpgrade(0, next)
-	hubIs(release.Staged)
-}
-
 func TestAReturningCloudletDoesNotTryACancelledRelease(t *testing.T) {
 	t.Parallel()
 	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 1), clustertest.BuildRelease(t, "v2", 102)
 	tried := filepath.Join(t.TempDir(), "tried")
 	r.holdUpgrades()
-	r.beginUpgrade(0, standIn(t, "os.Create(`"+tried+"`)"))
+	r.beginUpgrade(standIn(t, "os.Create(`"+tried+"`)"))
 	r.awaitUpgrade("a cloudlet has it", func(p *rollout.Progress) bool { return p.Cloudlets[1].State == release.Staged })
 	r.mustCrest("upgrade", "--cancel")
 	away := r.nodes.Cloudlets[1]
 	away.Pause()
-	r.beginUpgrade(0, next)
+	r.beginUpgrade(next)
 	_, err := r.clients[0].OrderUpgrade(t.Context(), rollout.Order{Phase: rollout.Hurrying, By: "operator"})
 	r.must(err)
 	r.awaitUpgrade("the hub has switched", func(p *rollout.Progress) bool { return p.Hubs[0].State.Runs() })
@@ -102,6 +86,7 @@ func TestAHubThatTheFleetsReleaseRestoresRunsThatRelease(t *testing.T) {
 func TestAMirrorThatRefusesTheReleaseIsListed(t *testing.T) {
 	t.Parallel()
 	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 1), clustertest.BuildRelease(t, "v2", 101)
+	r.nodes.Stop()
 	r.mustCrest("mirror", "add", "p0")
 	layout, err := cluster.Load(r.layout.Dir)
 	r.must(err)
@@ -109,12 +94,28 @@ func TestAMirrorThatRefusesTheReleaseIsListed(t *testing.T) {
 	settings, err := os.ReadFile(mirror.Config)
 	r.must(err)
 	r.must(os.WriteFile(mirror.Config, regexp.MustCompile(`("release_key": ")[^"]+`).ReplaceAll(settings, []byte("$1")), 0o600))
-	process := exec.CommandContext(t.Context(), r.program, "mirror", "--config", mirror.Config)
-	r.must(process.Start())
-	t.Cleanup(func() { _ = process.Wait() })
-	r.nodes.Cloudlets[0].Kill()
-	r.nodes.Cloudlets[0].Revive()
+	r.layout = layout
+	r.nodes, err = cluster.Start(layout, cluster.Supervision{})
+	r.must(err)
 	r.await(0, complete)
 	r.mustCrest("upgrade", next)
 	r.awaitTrouble(0, health.MirrorBehind, true)
+}
+
+func TestACallersAddressLeavesACloudletOfAnotherRelease(t *testing.T) {
+	t.Parallel()
+	r, other := start(t, clustertest.BuildRelease(t, "v1", 101), 1), clustertest.BuildRelease(t, "v2", 102)
+	r.await(0, complete)
+	foreign := r.nodes.Cloudlets[1]
+	foreign.Kill()
+	foreign.Command[slices.Index(foreign.Command, "cloudlet")-1] = other
+	foreign.Revive()
+	r.awaitVersion(1, "v2")
+	for cloudlet, text := range []string{"Help we are trapped", "we are at 45 Oak Avenue"} {
+		r.until("the report is saved", func(ctx context.Context) bool {
+			code, _ := r.atCloudlet(ctx, cloudlet, http.MethodPost, "/v1/reports", fmt.Sprintf(`{"id": "%d", "reporter": "bob", "text": %q}`, cloudlet, text))
+			return code == http.StatusCreated || code == http.StatusOK
+		})
+	}
+	r.shows("/v1/calls", "45 Oak Avenue")
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"crest/internal/model/config"
+	"crest/internal/ops/client"
 )
 
 func (r *rig) giveNewMachine(hubs ...int) {
@@ -89,4 +90,25 @@ func TestAHubThatWasRemovedWhileDownIsNotRecoveredBesideTheOthers(t *testing.T) 
 	if err == nil || !strings.Contains(string(out), "these hubs still") {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestALaterLeaderDoesNotRemoveTheOnlyHubThatACloudletDials(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.letCloudletsFollow()
+	r.await(0, complete)
+	added := r.addHub()
+	roster, err := r.clients[0].Hubs(t.Context())
+	r.must(err)
+	pinned := r.nodes.Cloudlets[1]
+	pinned.Kill()
+	pinned.Command = append(pinned.Command, "--hubs", roster.Hubs[0].Link)
+	pinned.Revive()
+	r.awaitMember(0, 1, "its pin is on record", func(m client.Member) bool { return len(m.Pinned()) > 0 })
+	r.await(0, complete)
+	pinned.Kill()
+	r.kill(0, added)
+	r.revive(0, added)
+	r.roles()
+	r.wantRefusal("p1", "hubs", "remove", "h0")
 }

@@ -1,6 +1,7 @@
 package remote
 
 import (
+	"cmp"
 	"context"
 
 	"crest/internal/model/call"
@@ -11,15 +12,15 @@ import (
 // PlainCalls has a cloudlet's own stream of calls speak the base protocol.
 func PlainCalls(own dispatch.Streamer) dispatch.Streamer {
 	return func(ctx context.Context, question []byte, link dispatch.Stream) error {
-		var cursor call.Cursor
-		if err := lifeline.Unpack(question, &cursor); err != nil {
+		var asked lifeline.Question
+		if err := lifeline.Unpack(question, &asked); err != nil {
 			return err
 		}
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
-		s := &plainStream{Stream: link, notes: make(chan []byte)}
+		s := &plainStream{Stream: link, notes: make(chan []byte), tellsCallers: asked.TellsCallers}
 		go s.translateNotes(ctx)
-		return own(ctx, cursor.Encode(), s)
+		return own(ctx, asked.Encode(), s)
 	}
 }
 
@@ -28,6 +29,8 @@ type plainStream struct {
 	notes  chan []byte
 	codec  call.Codec
 	frames uint64
+	// tellsCallers is as in the hub's question.
+	tellsCallers bool
 }
 
 func (s *plainStream) Notes() <-chan []byte { return s.notes }
@@ -37,7 +40,11 @@ func (s *plainStream) translateNotes(ctx context.Context) {
 		var news call.News
 		select {
 		case note := <-s.Stream.Notes():
-			_ = lifeline.Unpack(note, &news.Confirmed) // Then it confirms nothing.
+			var into any = &news.Confirmed
+			if s.tellsCallers {
+				into = (*lifeline.News)(&news)
+			}
+			_ = lifeline.Unpack(note, into) // Then it says nothing.
 		case <-ctx.Done():
 		}
 		select {
@@ -47,14 +54,17 @@ func (s *plainStream) translateNotes(ctx context.Context) {
 	}
 }
 
-// Send passes on only a frame's batch.
+// Send passes on as much of a frame as the hub takes.
 func (s *plainStream) Send(frame []byte) (int64, error) {
 	f, err := s.codec.Decode(frame)
-	if s.frames++; err != nil || f.Batch == nil {
+	if s.frames++; err != nil || f.Batch == nil && !s.tellsCallers {
 		return s.Delivered(), err
 	}
-	plain := lifeline.Calls{Number: s.frames, Batch: *f.Batch, Confirm: f.Confirm}
-	for _, c := range f.Batch.Calls {
+	plain := lifeline.Calls{Number: s.frames, Batch: *cmp.Or(f.Batch, &call.Batch{}), Confirm: f.Confirm, NoBatch: f.Batch == nil}
+	if s.tellsCallers {
+		plain.Standing, plain.Names = (*lifeline.Standing)(f.Standing), (*lifeline.Names)(f.Names)
+	}
+	for _, c := range plain.Batch.Calls {
 		plain.Waited = append(plain.Waited, c.Waited)
 	}
 	return s.Stream.Send(lifeline.Pack(plain))

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"slices"
 	"time"
 
 	"crest/internal/base/wire"
@@ -17,11 +18,19 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 	if err != nil || t.ended {
 		return err
 	}
+	t.follow((*call.Standing)(plain.Standing), (*call.Names)(plain.Names), func(news *call.News) { stream.Note(lifeline.Pack((*lifeline.News)(news))) })
+	if plain.NoBatch {
+		return nil
+	}
+	var confirmation any = plain.Number
+	if t.teller != nil {
+		confirmation = lifeline.News{Confirmed: plain.Number}
+	}
 	plain.Batch.Stamp(t.now())
 	committed := make(chan struct{})
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: plain.Batch}, time.Now(), func() {
 		if close(committed); plain.Confirm {
-			stream.Note(lifeline.Pack(plain.Number))
+			stream.Note(lifeline.Pack(confirmation))
 		}
 	}}
 	t.committed = committed
@@ -31,7 +40,7 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 
 // readPlain passes a batch through this release's own codec, so that it holds nothing which that would refuse.
 func readPlain(data []byte) (plain lifeline.Calls, _ error) {
-	if lifeline.Unpack(data, &plain) != nil || len(plain.Waited) != len(plain.Batch.Calls) {
+	if lifeline.Unpack(data, &plain) != nil || len(plain.Waited) != len(plain.Batch.Calls) || !canEncode(plain.Names) {
 		return plain, wire.ErrMalformed
 	}
 	for i := range plain.Batch.Calls {
@@ -40,10 +49,19 @@ func readPlain(data []byte) (plain lifeline.Calls, _ error) {
 			c.Says = call.Danger
 		}
 	}
-	f, err := new(call.Codec).Decode(new(call.Codec).Encode(&call.Frame{Batch: &plain.Batch}))
+	f, err := new(call.Codec).Decode(new(call.Codec).Encode(&call.Frame{Batch: &plain.Batch, Names: (*call.Names)(plain.Names)}))
 	if err != nil {
 		return plain, wire.ErrMalformed
 	}
-	plain.Batch = *f.Batch
+	plain.Batch, plain.Names = *f.Batch, (*lifeline.Names)(f.Names)
 	return plain, nil
+}
+
+func canEncode(n *lifeline.Names) bool {
+	const writerBits = 32
+	if n == nil {
+		return true
+	}
+	hasLength := n.Bits >= call.LeastBits && n.Bits <= writerBits && len(n.Writers) > 0
+	return hasLength && slices.IsSorted(n.Writers) && slices.Max(n.Writers)>>n.Bits == 0
 }

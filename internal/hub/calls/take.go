@@ -50,7 +50,7 @@ func (c *Collector) subscribe(ctx context.Context, cloudlet string, link *dispat
 		return
 	}
 	if link.Plain {
-		link.Subscribe(lifeline.Pack(cursor), t.takePlain, ended)
+		link.Subscribe(lifeline.Pack(lifeline.Question{Cursor: cursor, TellsCallers: true}), t.takePlain, ended)
 	} else {
 		link.Subscribe(cursor.Encode(), t.take, ended)
 	}
@@ -92,13 +92,8 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	}
 	if isFirst := t.frames == 1; isFirst != (f.Standing != nil) {
 		return wire.ErrMalformed
-	} else if isFirst {
-		t.teller = newTeller(t.cloudlet, *f.Standing, func(news *call.News) { stream.Note(news.Encode()) })
-		t.teller.gap, t.teller.bytes = call.Pace(t.Uplink(t.cloudlet))
 	}
-	if f.Standing != nil || f.Names != nil {
-		t.follower.post(t.teller, f.Names)
-	}
+	t.follow(f.Standing, f.Names, func(news *call.News) { stream.Note(news.Encode()) })
 	if f.Batch == nil {
 		return nil
 	}
@@ -115,6 +110,18 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	t.committed = committed
 	t.note(func() { t.batches = append(t.batches, o) })
 	return nil
+}
+
+// follow has the cloudlet told of the callers among its writers, from its first standing on.
+func (t *taker) follow(standing *call.Standing, names *call.Names, send func(*call.News)) {
+	begins := standing != nil && t.teller == nil
+	if begins {
+		t.teller = newTeller(t.cloudlet, *standing, send)
+		t.teller.gap, t.teller.bytes = call.Pace(t.Uplink(t.cloudlet))
+	}
+	if begins || names != nil && t.teller != nil {
+		t.follower.post(t.teller, names)
+	}
 }
 
 // end returns once all that has come is committed, so that the next cursor has it.

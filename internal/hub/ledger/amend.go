@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 	"time"
 
 	"crest/internal/hub/access"
@@ -30,6 +31,8 @@ type Amended struct {
 	FormerBudget int64      `json:"former_budget_bytes,omitempty"`
 	// Keyed is the Member's Changed without them, which is all that the cloudlets' memo knows.
 	Keyed int64 `json:"keyed,omitempty"`
+	// Pinned has the only addresses of hubs that the cloudlet dials, with commas between them.
+	Pinned string `json:"pinned,omitempty"`
 }
 
 // Settlement is a cloudlet's word that it has the settings with a serial, and stands at a site.
@@ -41,6 +44,8 @@ type Settlement struct {
 	// only a log that has moved gives its earlier reports their own site.
 	Site *geo.Point `json:"site,omitempty"`
 	At   time.Time  `json:"at"`
+	// Pinned is nil to leave that of Amended as it is.
+	Pinned *string `json:"pinned,omitempty"`
 }
 
 // Spends returns the most that the cloudlet may be spending of an epoch's bytes.
@@ -57,6 +62,11 @@ func (k KnownMember) KeyVersion() int64 {
 		return k.Version
 	}
 	return cmp.Or(k.Amended.Keyed, k.Version)
+}
+
+// Pinned returns the only addresses of hubs that the cloudlet dials, or none if it follows the hubs.
+func (m Member) Pinned() []string {
+	return strings.FieldsFunc(m.amended().Pinned, func(r rune) bool { return r == ',' })
 }
 
 func (m Member) amended() Amended { return *cmp.Or(m.Amended, &Amended{Keyed: m.Changed}) }
@@ -117,8 +127,12 @@ func (m *memory) decideSettlement(s Settlement) effect {
 	amended := member.amended()
 	isCurrent := member.PublicKey == s.PublicKey && !member.Revoked && s.Serial >= amended.Serial
 	moves := s.Site != nil && !samePoint(s.Site, member.Site)
-	if !isCurrent || !amended.Pending && !moves {
+	repins := s.Pinned != nil && *s.Pinned != amended.Pinned
+	if changes := amended.Pending || moves || repins; !isCurrent || !changes {
 		return effect{repeated: true}
+	}
+	if repins {
+		amended.Pinned = *s.Pinned
 	}
 	amended.Pending, amended.Site, amended.FormerBudget = false, nil, 0
 	if member.Amended = &amended; amended.By == "" {

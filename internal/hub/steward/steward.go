@@ -7,6 +7,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,6 +55,8 @@ type link struct {
 
 	mu   sync.Mutex
 	word Word
+	// pinned is nil until the cloudlet has said which addresses it dials.
+	pinned []string
 	// asked is the serial that was last sent, at askedAt. They belong to Run.
 	asked   int64
 	askedAt time.Time
@@ -76,6 +80,30 @@ func (s *Steward) Hear(cloudlet string, r health.Report) {
 		defer l.mu.Unlock()
 		l.word = Word{r, s.now().UTC()}
 	}
+}
+
+// HearPinned takes the only addresses of hubs that a cloudlet dials. They go into the ledger, for leaders that it never meets.
+func (s *Steward) HearPinned(cloudlet string, addresses []string) {
+	const most, longest = 16, 300
+	pinned := []string{}
+	for _, address := range addresses[:min(len(addresses), most)] {
+		pinned = append(pinned, health.Printable(address, longest))
+	}
+	if l := s.link(cloudlet); l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.pinned = pinned
+	}
+}
+
+// pinnedUnlike returns nil unless the cloudlet has given other addresses than those on record.
+func (l *link) pinnedUnlike(recorded []string) *string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pinned == nil || slices.Equal(l.pinned, recorded) {
+		return nil
+	}
+	return new(strings.Join(l.pinned, ","))
 }
 
 func (s *Steward) link(cloudlet string) *link {
@@ -133,12 +161,12 @@ func (s *Steward) attend(ctx context.Context, m ledger.Member, l *link, has heal
 		s.deliver(ctx, m, l, has)
 		return
 	}
-	word := ledger.Settlement{Cloudlet: m.ID, PublicKey: l.key, Serial: has.Settings, At: s.now().UTC()}
+	word := ledger.Settlement{Cloudlet: m.ID, PublicKey: l.key, Serial: has.Settings, At: s.now().UTC(), Pinned: l.pinnedUnlike(m.Pinned())}
 	isFar := has.Site != nil && (m.Site == nil || m.Site.Distance(*has.Site) > farM)
 	if due.Site != nil || isFar && mayFollow() {
 		word.Site = has.Site
 	}
-	if due.Pending || word.Site != nil {
+	if due.Pending || word.Site != nil || word.Pinned != nil {
 		if err := s.ledger.Settle(word); err != nil {
 			slog.Warn("cannot record a cloudlet's new settings or site", "cloudlet", m.ID, "error", err)
 		}

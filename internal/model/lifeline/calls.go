@@ -11,7 +11,38 @@ import (
 )
 
 // Between two dialects, dispatch.Calls speaks in the forms that the ledger stores, which every later release must read anyway.
-// The question is a call.Cursor, each answer is a Calls, and each note is the Number of one that the hubs have committed. All are packed.
+// The question is a Question, and each answer a Calls. Each note is the Number of one that the hubs have committed, or a News
+// if the first had a Standing. All are packed.
+
+// Question asks for the calls after a cursor.
+type Question struct {
+	call.Cursor
+	// TellsCallers means that the hub takes a Standing and Names.
+	TellsCallers bool `json:"tells_callers,omitempty"`
+}
+
+// Standing is a call.Standing.
+type Standing struct {
+	Through   uint64    `json:"through"`
+	DoneUntil time.Time `json:"done_until"`
+}
+
+// Names is a call.Names.
+type Names struct {
+	Writers []call.Writer `json:"writers"`
+	Bits    int           `json:"bits"`
+	Since   time.Time     `json:"since"`
+}
+
+// News is a call.News.
+type News struct {
+	Confirmed uint64        `json:"confirmed,omitempty"`
+	Found     []call.Caller `json:"found,omitempty"`
+	Late      []call.Caller `json:"late,omitempty"`
+	Through   uint64        `json:"through,omitempty"`
+	Done      uint64        `json:"done,omitempty"`
+	Bits      int           `json:"bits,omitempty"`
+}
 
 // Calls is a batch of life-safety calls.
 type Calls struct {
@@ -21,6 +52,10 @@ type Calls struct {
 	Waited []time.Duration `json:"waited_ns"`
 	// Confirm asks for a note.
 	Confirm bool `json:"confirm,omitempty"`
+	// The rest is only for a hub that TellsCallers. NoBatch means that the Batch is to be ignored.
+	Standing *Standing `json:"standing,omitempty"`
+	Names    *Names    `json:"names,omitempty"`
+	NoBatch  bool      `json:"no_batch,omitempty"`
 }
 
 // mostUnpacked is far more than a batch has.

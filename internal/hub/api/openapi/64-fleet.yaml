@@ -48,6 +48,7 @@
             site: {type: object, description: Where it is to move to., properties: {lat_e5: *integer, lon_e5: *integer}}
             former_budget_bytes: {type: integer, description: What it may be spending meanwhile.}
             keyed: *integer
+            pinned: {type: string, description: "The only addresses of hubs that it dials, with commas between them."}
         health:
           type: object
           description: What it last told the hub that leads now.

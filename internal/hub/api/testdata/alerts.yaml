@@ -37,3 +37,14 @@ tests:
           - exp_labels: {severity: warning, cloudlet: p1}
             exp_annotations: {summary: "p1 is missing, and its link's budget is spent. Give it a larger one."}
       - {eval_time: 2m, alertname: CrestLinkBudgetSpent, exp_alerts: *spent}
+  # A loss is found after an outage of over an hour.
+  - interval: 1m
+    input_series:
+      - {series: 'crest_cloudlet_lost_reports{instance="p1"}', values: 0 _x90 3x90}
+    alert_rule_test:
+      - eval_time: 95m
+        alertname: CrestCloudletReportsLost
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: p1}
+            exp_annotations: {summary: p1 has lost saved reports. Check its disk and its mirror.}
+      - {eval_time: 170m, alertname: CrestCloudletReportsLost, exp_alerts: []}
