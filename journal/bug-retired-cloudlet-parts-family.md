@@ -11,4 +11,6 @@
 
 **Cause,** from reading the code. The hubs seek only the report that a correction names. Its settled corrections are known only through the notes in that report's log.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A cloudlet that lacks a sought report answers with its own correction of that report.
+
+**Test.** `TestTwoCorrectionsMeetAfterTheirReportsCloudletHasGone`.

@@ -13,4 +13,6 @@
 
 **Cause,** from reading the code. `roaming.Board.Next` sends 24 searches at once, but only 8 verdicts. So a search overtakes the older verdict that settles the same claim. The cloudlet finds the claim open and posts nothing, then deletes it, and is never told of the search again. A trial build that held searches back while verdicts waited gave the right count.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A cloudlet is told of no search while older verdicts wait for it.
+
+**Test.** `TestNoSearchOvertakesAVerdict`.

@@ -6,8 +6,10 @@ import (
 )
 
 func (h *hub) newMatchmaker() *matchmaker.Matchmaker {
-	return matchmaker.New(h.ledger.FirstRules().Settings.Epoch(), h.clock.now, func(cloudlet string) config.Uplink {
+	m := matchmaker.New(h.ledger.FirstRules().Settings.Epoch(), h.clock.now, func(cloudlet string) config.Uplink {
 		member, _ := h.ledger.Member(cloudlet) // Only a member has a link.
 		return member.Uplink
 	})
+	m.Losses = func() int { return len(h.ledger.Losses()) }
+	return m
 }

@@ -123,6 +123,16 @@ func (s *Store) Supersede(ctx context.Context, target, by report.OriginID) (stan
 	return stands, err
 }
 
+// Relink has only the version that stands count for a saved report's family, as a repair may have brought others back.
+func (s *Store) Relink(ctx context.Context, r *report.Report) error {
+	return s.amend(ctx, func(n *numbering) error { return n.mendFamily(r) })
+}
+
+// correctsItself reports whether a new report has the id of the one that it corrects, which its first cloudlet would refuse.
+func correctsItself(r *report.Report) bool {
+	return r.Origin.IsZero() && r.ID != "" && r.ID == r.CorrectsID
+}
+
 // standingFor returns the version that stands for a saved report's family.
 func (n *numbering) standingFor(r *report.Report) (report.OriginID, error) {
 	log, err := n.familiesOf(r.Reporter)

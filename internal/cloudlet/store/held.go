@@ -94,6 +94,9 @@ func (s *Store) arrivalsOf(next *state, reports []pending) (fresh []arrival, dep
 		if p.origin.IsZero() {
 			known = s.judgeHeld(p, arrived[p.key])
 		}
+		if known == (Result{}) && correctsItself(new(heldAs(p.content).Report)) {
+			known.Err = ErrConflict
+		}
 		if known == (Result{}) || p.key != (retryKey{}) && arrived[p.key] != nil {
 			dependent = append(dependent, p)
 		}

@@ -18,6 +18,8 @@ type numbering struct {
 	freshKeys map[retryKey]uint64
 	logs      map[string]*family.Log
 	carries   bool
+	// repeats are the origins of held reports that turned out to be in the log already.
+	repeats []secondOrigin
 	// failure means that a family is only half linked, so nothing may be committed.
 	failure error
 }
@@ -40,7 +42,7 @@ func (s *Store) number(reports []pending) *numbering {
 // commit appends the fresh reports to next.
 func (n *numbering) commit(next state) error {
 	next.Carries = next.Carries || n.carries
-	err := n.failure
+	err := cmp.Or(n.failure, n.secondOrigins.add(n.dir, n.repeats))
 	if err == nil {
 		err = n.Store.append(next, n.fresh)
 	}
@@ -76,6 +78,12 @@ func (n *numbering) take(p pending) (Result, error) {
 	if acknowledged := !p.origin.IsZero(); acknowledged && errors.Is(known.Err, ErrConflict) {
 		p = p.alias()
 		r.ID, known = heldAs(p.content).Report.ID, n.judge(p)
+	}
+	if known == (Result{}) && stray && correctsItself(&r) {
+		known.Err = ErrConflict
+	}
+	if p.held != nil && known.Repeated && !p.origin.IsZero() {
+		n.repeats = append(n.repeats, secondOrigin{r.Origin.ID, known.Origin})
 	}
 	if err = known.Err; known == (Result{}) {
 		known, err = n.add(p, &r, photos)
@@ -244,6 +252,7 @@ func (n *numbering) byOrigin(id report.OriginID) (Saved, error) {
 	if id.IsZero() {
 		return Saved{}, nil
 	}
+	id = n.firstOrigin(id)
 	saved, err := n.get(id.Counter)
 	if err == nil && saved.Report.Origin.ID != id {
 		saved, err = n.byKey(originKey(id))

@@ -18,6 +18,7 @@
 //	reports.witness      a spare of its newest root
 //	index/               finds reports in the log, and is made again if it is lost
 //	reports.db.damaged   the log as it was before its last repair
+//	origins.json         the origins that retries got while they were held
 //	ballast              space that is given up when a full disk fails a write
 //	photos/              originals, each named by its SHA-256
 //	incoming/            uploads in progress, emptied at each start
@@ -88,8 +89,9 @@ type Store struct {
 	committing diskWait
 	twin       twin
 	// rewinds counts the times that saved reports have had to give up their seqs.
-	rewinds atomic.Uint64
-	damage  damage
+	rewinds       atomic.Uint64
+	damage        damage
+	secondOrigins secondOrigins
 	// producer is that of WithProducer, and boot is in every origin that this store gives.
 	producer string
 	boot     uint64
@@ -184,6 +186,7 @@ func (s *Store) load() (err error) {
 	if s.lock, err = lockDir(s.dir, s.role == reader); err != nil {
 		return err
 	}
+	s.secondOrigins.load(s.dir)
 	if s.role == reader {
 		s.disk = newDisk(s.dir, nil)
 		if err := s.migrate(); err != nil {

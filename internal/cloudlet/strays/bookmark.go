@@ -20,6 +20,9 @@ type bookmark struct {
 	Scanned uint64            `json:"scanned"`
 	Hash    uint64            `json:"hash"`
 	Open    []report.OriginID `json:"open"`
+	// SentAway are the corrections of reports that the log lacks. An earlier release kept none, and left this nil.
+	SentAway []report.OriginID `json:"sent_away"`
+	Losses   uint64            `json:"losses,omitempty"`
 }
 
 func (d *Desk) bookmarkFile() string { return filepath.Join(d.log.Dir(), "corrections.json") }
@@ -29,10 +32,19 @@ func (d *Desk) resume() {
 	if data, err := os.ReadFile(d.bookmarkFile()); err != nil || json.Unmarshal(data, &b) != nil {
 		return
 	}
-	if hash, err := d.log.Hash(b.Scanned); err != nil || hash != b.Hash {
+	if hash, err := d.log.Hash(b.Scanned); err != nil || hash != b.Hash || b.SentAway == nil {
 		return
 	}
-	d.scanned = b.Scanned
+	for _, id := range b.SentAway {
+		saved, err := d.log.FindOrigin(id)
+		if err != nil {
+			return
+		}
+		for _, name := range targetOf(&saved.Report).Names() {
+			d.sentAway[name] = id
+		}
+	}
+	d.scanned, d.losses = b.Scanned, b.Losses
 	for _, id := range b.Open {
 		d.claim(id)
 		d.grown[id] = true
@@ -47,7 +59,8 @@ func (d *Desk) keep() {
 	d.keptAt = time.Now()
 	hash, err := d.log.Hash(d.scanned)
 	if err == nil {
-		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.Collect(maps.Keys(d.open))}) // Its fields all have a text form.
+		sentAway := slices.AppendSeq([]report.OriginID{}, maps.Values(d.sentAway))
+		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.Collect(maps.Keys(d.open)), sentAway, d.losses}) // Its fields all have a text form.
 		err = durable.WriteFile(d.bookmarkFile(), data)
 	}
 	if err != nil {

@@ -47,9 +47,13 @@ func refOf(r *report.Report) roaming.Ref {
 	return roaming.Ref{Origin: r.Origin.ID, Key: roaming.Key(store.NameOf(r.Reporter, r.ID))}
 }
 
+func targetOf(v *report.Report) roaming.Ref {
+	return roaming.Ref{Origin: v.CorrectsOrigin, Key: roaming.Key(store.NameOf(v.Reporter, family.VersionOf(v).CorrectsID))}
+}
+
 // missingTarget returns the report that a version corrects, unless the log has it.
 func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
-	target := roaming.Ref{Origin: v.CorrectsOrigin, Key: roaming.Key(store.NameOf(v.Reporter, family.VersionOf(v).CorrectsID))}
+	target := targetOf(v)
 	if slices.ContainsFunc(target.Names(), func(name roaming.Name) bool { return f.names[name] != nil }) {
 		return roaming.Ref{}
 	}
@@ -73,4 +77,38 @@ func (f localFamily) claim(v *report.Report, grown bool) roaming.Claim {
 		Standing:    report.Origin{ID: f.standing.Origin.ID, Latest: f.standing.Origin.Latest},
 		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(), Displaced: f.displaces(v.Origin.ID), Seeks: grown,
 	}
+}
+
+// maxOutdated is how many of a long family's replaced versions the hubs hear of.
+const maxOutdated = 32
+
+// outdated returns a Claim's Outdated, the newest first.
+func (f localFamily) outdated() string {
+	var sent []family.Version
+	for _, v := range f.versions {
+		if v.ReplacedBy.IsZero() {
+			sent = append(sent, family.VersionOf(v))
+		}
+	}
+	var keys []byte
+	for i, standing := range slices.Backward(family.Standing(sent)) {
+		if id := sent[i].ID; id != "" && id != sent[standing].ID && id != f.standing.ID && len(keys) < maxOutdated*len(roaming.Key{}) {
+			key := store.NameOf(f.standing.Reporter, id)
+			keys = append(keys, key[:]...)
+		}
+	}
+	return string(keys)
+}
+
+// missedTarget reports whether a correction was saved without a link to its target, although that came first. The target was damaged then.
+func (f localFamily) missedTarget() bool {
+	for i, v := range f.versions {
+		if v.Corrects != 0 {
+			continue
+		}
+		if slices.ContainsFunc(targetOf(v).Names(), func(name roaming.Name) bool { return slices.Contains(f.versions[:i], f.names[name]) }) {
+			return true
+		}
+	}
+	return false
 }

@@ -47,12 +47,16 @@ type Desk struct {
 	told    roaming.Cursor
 	awaited *simplelru.LRU[roaming.Name, struct{}]
 	keptAt  time.Time
+	// sentAway gives, for each name of a report that the log lacks, a correction of that report.
+	sentAway map[roaming.Name]report.OriginID
+	// losses is the Cursor's Losses after which those were last claimed.
+	losses uint64
 }
 
 // New returns a Desk that goes on from the last one's bookmark.
 func New(log *store.Store) *Desk {
 	d := &Desk{log: log, due: make(chan struct{}, 1), open: map[report.OriginID]roaming.Claim{}, changed: map[report.OriginID]bool{}, keptAt: time.Now()}
-	d.grown = map[report.OriginID]bool{}
+	d.grown, d.sentAway = map[report.OriginID]bool{}, map[roaming.Name]report.OriginID{}
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
 	d.resume()
 	return d
@@ -117,22 +121,33 @@ func (d *Desk) enqueue(changed report.OriginID) error {
 		delete(d.grown, changed)
 		return nil
 	}
+	if err == nil && f.missedTarget() {
+		err = d.log.Relink(context.Background(), f.standing)
+	}
+	if err != nil {
+		return err
+	}
 	var claims []roaming.Claim
 	isNews, grown := false, slices.ContainsFunc(f.versions, func(v *report.Report) bool { return d.grown[v.Origin.ID] })
 	for _, v := range f.versions {
 		id := v.Origin.ID
 		delete(d.changed, id)
 		delete(d.grown, id)
+		for _, name := range f.missingTarget(v).Names() {
+			d.sentAway[name] = id
+		}
 		if last, open := d.open[id]; open || f.leadsAway(v) {
 			d.open[id], d.grown[id] = f.claim(v, grown), grown
 			claims, isNews = append(claims, d.open[id]), isNews || d.open[id] != last
 		}
 	}
 	for i := 0; isNews && i < len(claims); i++ {
-		claims[i].More = i < len(claims)-1
+		if claims[i].More = i < len(claims)-1; !claims[i].More {
+			claims[i].Outdated = f.outdated()
+		}
 		d.queue = append(d.queue, claims[i])
 	}
-	return err
+	return nil
 }
 
 // scan notes each new correction, and each new report that is awaited.
@@ -183,6 +198,13 @@ func (d *Desk) Hear(ctx context.Context, question []byte) ([]byte, error) {
 	for _, verdict := range news.Verdicts {
 		err = errors.Join(err, d.obey(ctx, verdict))
 	}
+	if news.Through.Losses != d.losses {
+		d.losses = news.Through.Losses
+		for _, id := range d.sentAway {
+			d.claim(id)
+			d.grown[id] = true
+		}
+	}
 	if news.After == d.told {
 		for _, name := range news.Sought {
 			err = errors.Join(err, d.seek(name))
@@ -198,6 +220,9 @@ func (d *Desk) seek(name roaming.Name) error {
 	saved, err := d.find(name)
 	if errors.Is(err, store.ErrNotFound) {
 		d.awaited.Add(name, struct{}{})
+		if sibling, found := d.sentAway[name]; found {
+			d.claim(sibling) // The report itself may be gone for good.
+		}
 		return nil
 	}
 	if err == nil {

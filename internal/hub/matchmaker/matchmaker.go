@@ -29,6 +29,9 @@ const (
 
 // Matchmaker serves one term of a leader. An idle link costs it no goroutine.
 type Matchmaker struct {
+	// Losses, if set before Run, counts the losses that operators have accepted.
+	Losses func() int
+
 	epoch   time.Duration
 	now     func() time.Time
 	uplinks func(cloudlet string) config.Uplink
@@ -136,6 +139,9 @@ func (m *Matchmaker) Run(ctx context.Context) {
 func (m *Matchmaker) tellAll(ctx context.Context) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.Losses != nil { // An acceptance ends its cloudlet's link, so the next Meet comes here.
+		m.board.SetLosses(m.Losses())
+	}
 	for _, l := range m.links {
 		if !l.telling {
 			m.tellNext(ctx, l)

@@ -167,7 +167,14 @@ func (b *Board) Next(to string, at Cursor) (_ News, ok bool) {
 	if at.Board != b.last.Board {
 		at = Cursor{Board: b.last.Board}
 	}
-	n.Through = at
+	n.Through = Cursor{at.Board, at.Through, b.last.Losses}
+	if c := b.cloudlets[to]; c != nil {
+		taken := min(len(c.verdicts), verdictsAtOnce)
+		n.Verdicts, c.verdicts = c.verdicts[:taken:taken], c.verdicts[taken:]
+		if len(c.verdicts) > 0 {
+			return n, true // No search may overtake a verdict, which would settle the claim that answers it.
+		}
+	}
 	for _, s := range b.searches[sort.Search(len(b.searches), func(i int) bool { return b.searches[i].number > at.Through }):] {
 		if len(n.Sought) == namesAtOnce {
 			break
@@ -176,9 +183,8 @@ func (b *Board) Next(to string, at Cursor) (_ News, ok bool) {
 			n.Sought = append(n.Sought, s.name)
 		}
 	}
-	if c := b.cloudlets[to]; c != nil {
-		taken := min(len(c.verdicts), verdictsAtOnce)
-		n.Verdicts, c.verdicts = c.verdicts[:taken:taken], c.verdicts[taken:]
-	}
-	return n, len(n.Sought)+len(n.Verdicts) > 0
+	return n, len(n.Sought)+len(n.Verdicts) > 0 || at.Losses != b.last.Losses
 }
+
+// SetLosses takes the number of losses that operators have accepted.
+func (b *Board) SetLosses(accepted int) { b.last.Losses = uint64(accepted) }

@@ -53,10 +53,14 @@ func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}}
 
 // beaten returns the names of the versions that the claim shows to have lost.
 func (c *Claim) beaten() []Name {
-	if c.Version.Origin == c.Standing.ID {
-		return c.Corrects.Names()
+	names := c.Corrects.Names()
+	for keys := []byte(c.Outdated); len(keys) >= len(Key{}); keys = keys[len(Key{}):] {
+		names = append(names, Name{Key: Key(keys)})
 	}
-	return append(c.Corrects.Names(), Name{Origin: c.Version.Origin})
+	if c.Version.Origin == c.Standing.ID {
+		return names
+	}
+	return append(names, Name{Origin: c.Version.Origin})
 }
 
 func (c *Claim) mentions() []Name {
@@ -132,6 +136,12 @@ func (f fleetFamily) lacking() (names []Name) {
 // have not yielded. It is zero if all have.
 func (f fleetFamily) winner(lost losers) report.OriginID {
 	beaten := f.collect((*Claim).beaten)
+	corrected := f.collect(func(c *Claim) []Name { return c.Corrects.Names() })
+	for _, p := range f {
+		if p.Version.Key != (Key{}) && corrected.has(p.Version) {
+			beaten[Name{Key: p.Version.Key}] = true
+		}
+	}
 	prevails := func(a, b *posted) bool {
 		if aIs, bIs := beaten.has(a.standing()), beaten.has(b.standing()); aIs != bIs {
 			return bIs

@@ -66,6 +66,9 @@ type Claim struct {
 	Seeks bool
 	// More means that more claims of this family follow. A part of them could pass for settled.
 	More bool
+	// Outdated, in a family's last claim, joins the Keys of the versions that their sender has replaced at this cloudlet.
+	// One of those cannot win by being sent again elsewhere.
+	Outdated string
 }
 
 func (c *Claim) standing() Ref { return Ref{c.Standing.ID, c.StandingKey} }
@@ -79,7 +82,11 @@ type Verdict struct {
 }
 
 // Cursor is how far a cloudlet has been told the names that one Board seeks.
-type Cursor struct{ Board, Through uint64 }
+type Cursor struct {
+	Board, Through uint64
+	// Losses counts the fleet's accepted losses. Each may have taken notes along, so settled corrections are claimed again.
+	Losses uint64
+}
 
 // News is what a hub tells a cloudlet. The answer is the cloudlet's Cursor.
 type News struct {

@@ -25,6 +25,7 @@ func EncodeClaims(claims []Claim) []byte {
 		w.Bool(c.Displaced)
 		w.Bool(c.Seeks)
 		w.Bool(c.More)
+		w.Bytes([]byte(c.Outdated))
 	}
 	return w
 }
@@ -33,7 +34,7 @@ func EncodeClaims(claims []Claim) []byte {
 func DecodeClaims(data []byte) (claims []Claim, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool()})
+		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), string(r.Bytes())})
 	}
 	return claims, r.End()
 }
@@ -71,6 +72,7 @@ func (c Cursor) Encode() []byte {
 	var w wire.Writer
 	w.Uint(c.Board)
 	w.Uint(c.Through)
+	w.Uint(c.Losses)
 	return w
 }
 
@@ -80,7 +82,7 @@ func DecodeCursor(data []byte) (Cursor, error) {
 	return readCursor(r), r.End()
 }
 
-func readCursor(r *wire.Reader) Cursor { return Cursor{r.Uint(), r.Uint()} }
+func readCursor(r *wire.Reader) Cursor { return Cursor{r.Uint(), r.Uint(), r.Uint()} }
 
 func (r Ref) write(w *wire.Writer) {
 	r.Origin.Write(w)
