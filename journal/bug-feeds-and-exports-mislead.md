@@ -4,7 +4,7 @@
 
 | Script | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| `viewer_reads_renamed_name` | Viewers read a person's name in a renamed title. | Only titles of crest's own shapes were checked. | Every word of a redacted title must be crest's own, or a part of what is surely a place. | `redact.TestNoWordingOfATitleShowsAName` |
+| `viewer_reads_renamed_name` | Viewers read a person's name in a renamed title. | Only titles of crest's own shapes were checked. | Every word of a redacted title must be crest's own, an everyday word in lower case, or a part of what is surely a place. A first version lacked the everyday words, and hid "Heron School collapsed". | `redact.TestNoWordingOfATitleShowsAName` |
 | `revision_changes_for_feeds` | One CAP message differed between hubs. | Redaction went by the newest gazetteer. | It goes by the revision's own. | `api.TestARedactedRevisionIsTheSameAfterAPlaceIsAdded` |
 | `timeline_loses_steps` | A call's earlier reopenings, and open unread rows, had no line. | Only the present state was read, by a query that leaves out unread rows. | Returns come from the row's whole history, and unread rows are listed too. | `api.TestTheTimelineKeepsEachReturnOfACallAndHasUnreadRows` |
 | `event_page_drops_long_reports` | A complete page lacked a long report. | The cloudlet sent an excerpt, which the hub read as being of no event. | An excerpt is marked, and the hub takes the cloudlet's word for it. | `outage.TestAReportThatIsTooLongForItsLinkComesShortened` |

@@ -96,7 +96,7 @@ func (a *attempt) admit(p *peer, k *knowledge, q *question) admission {
 	switch all := before.plus(own); {
 	case !c.clearFor(pullTime+all.downTime+all.upTime) && !c.cannotWait(a.job):
 		return notYet
-	case c.hasRoom(p, all.down, all.up):
+	case c.hasRoomForRequest(p, all.down, all.up):
 		p.queue(q, own, before)
 		k.requestsCost += own.down + own.up
 		return admitted
@@ -126,6 +126,13 @@ func (c *Coordinator) hasRoom(p *peer, down, up int) bool {
 	link, room := c.config.Link(p.ID), p.Budget-min(max(p.Budget/10, 2*jobBytes), p.Budget/3)
 	// A message takes up to half as much again, in headers and spare copies.
 	return !link.OverBudget && link.Sent+int64(down*3/2) <= room && link.Received+int64(up*3/2) <= room
+}
+
+// hasRoomForRequest also leaves half of a daily cap to calls and regular rankings.
+func (c *Coordinator) hasRoomForRequest(p *peer, down, up int) bool {
+	link := c.config.Link(p.ID)
+	sparesTheDay := link.DayCap == 0 || link.DaySpent+int64(max(down, up)*3/2) <= link.DayCap/2
+	return sparesTheDay && c.hasRoom(p, down, up)
 }
 
 // bring returns the shortest update to a request's scheme from one that a cloudlet holds for the regular rankings.

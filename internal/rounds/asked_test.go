@@ -57,3 +57,22 @@ func TestARequestIsAnsweredAfterAnyNumberOfNewPlaces(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestsLeaveHalfOfADailyCap(t *testing.T) {
+	const dayCap = 2_000_000
+	for spent, wantMissing := range map[int64]int{0: 0, dayCap/2 - 1: 1} {
+		f := newIdleFleet(t, 2)
+		f.config.Link = func(id string) LinkState { return map[string]LinkState{"p1": {DayCap: dayCap, DaySpent: spent}}[id] }
+		f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+		f.tell("p1", "Fire at Tern Bakery", 29.1, 50)
+		f.runUntil(12 * time.Second)
+		var got *ranking.Ranking
+		f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
+		if f.runUntil(17 * time.Second); got == nil || len(got.Missing) != wantMissing || wantMissing > 0 && got.Missing[0].Reason != ranking.Budget {
+			t.Errorf("with %d bytes spent, the answer is %+v", spent, got)
+		}
+		if f.runUntil(22 * time.Second); !f.ledger.Latest().Complete {
+			t.Errorf("the next ranking lacks %v", f.ledger.Latest().Missing)
+		}
+	}
+}

@@ -118,7 +118,7 @@ func (a *attempt) fetchVotes() (deferred map[*peer]bool) {
 		isCheaper := bytes <= k.requestsCost+(len(c.asked)-1)*requestBytes && p.crossing(bytes) <= longest
 		isInTime := all.takes() <= fetchTime && c.clearFor(patience+2*fetchTime) || !c.racing(c.settings.Lead()+pullTime+2*all.takes())
 		switch {
-		case k.window() > room || !isCheaper || !isInTime || !c.hasRoom(p, all.down, all.up):
+		case k.window() > room || !isCheaper || !isInTime || !c.hasRoomForRequest(p, all.down, all.up):
 		case busy[p.Terminal] > 0 && busy[p.Terminal]+p.crossingTerminal(bytes) > longest:
 			deferred[p] = true
 		default:

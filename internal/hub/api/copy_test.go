@@ -146,6 +146,7 @@ func TestAReaderCannotMakeTheHubKeepAReplyForEachEdition(t *testing.T) {
 	heapBytes := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
+		runtime.GC() // pools let go only at the second
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapAlloc)
 	}

@@ -141,6 +141,10 @@ func TestRequestsAsProgramsWriteThem(t *testing.T) {
 			t.Errorf("%s: %d %.200s", c.request, w.Code, w.Body)
 		}
 	}
+	etag := h.do(http.MethodGet, "/v1/local/ranking", "").Header().Get("ETag")
+	if w := h.do(http.MethodGet, "/v1/local/ranking", "", "If-None-Match", etag); w.Code != http.StatusNotModified {
+		t.Errorf("an unchanged local ranking gives %d", w.Code)
+	}
 	if list := h.get("/v1/incidents?pinned=false"); strings.Contains(list, "E-1") || !strings.Contains(list, "E-2") {
 		t.Errorf("the unpinned incidents are %s", list)
 	}

@@ -25,7 +25,11 @@ func (s *server) getLocalRanking(w http.ResponseWriter, r *http.Request) error {
 			shown.Events[i].Photos[n].URL = strings.Replace(photo.URL, "/v1/", "/v1/local/", 1)
 		}
 	}
-	return writeJSON(w, http.StatusOK, shown)
+	reply, err := bodyOf(shown, nil)
+	if err == nil {
+		reply.serve(w, r, jsonType)
+	}
+	return err
 }
 
 // locally returns a route's handler as a node that works by itself serves it.

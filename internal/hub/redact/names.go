@@ -112,10 +112,11 @@ func isTitleWord(written string, r *rules.Rules) bool {
 	written = strings.Trim(written, ",.:;!?()")
 	is := func(word string) bool { return strings.EqualFold(word, written) }
 	isOfKind := func(k rules.Kind) bool { return is(k.Name) || slices.ContainsFunc(strings.Fields(k.Label), is) }
-	return !strings.ContainsFunc(written, unicode.IsLetter) || slices.ContainsFunc(titleWords, is) || slices.ContainsFunc(r.Lexicon.Kinds, isOfKind)
+	isEveryday := written == strings.ToLower(written) && !isUncommon(written)
+	return !strings.ContainsFunc(written, unicode.IsLetter) || isEveryday || slices.ContainsFunc(titleWords, is) || slices.ContainsFunc(r.Lexicon.Kinds, isOfKind)
 }
 
-// namesOnlyPlaces reports whether each word of a title is one of crest's own, or a part of what is surely a place's name.
+// namesOnlyPlaces reports whether each word of a title is one of crest's own, an everyday word in lower case, or a part of what is surely a place's name.
 func namesOnlyPlaces(d ranking.Description, r *rules.Rules) bool {
 	words := strings.Fields(d.Title)
 	// explained[n] is true of the first n words.

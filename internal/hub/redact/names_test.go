@@ -84,13 +84,13 @@ func TestATitleStillSaysWhere(t *testing.T) {
 func TestNoWordingOfATitleShowsAName(t *testing.T) {
 	fillers := rapid.SliceOfN(rapid.SampledFrom(strings.Split("Fire|fire|at|near|around|house|down|incident|Tarpon Market|Heron School|,|12|of", "|")), 0, 4)
 	rapid.Check(t, func(t *rapid.T) {
-		title := strings.Join(slices.Concat(fillers.Draw(t, "before"), []string{"Ines Varga"}, fillers.Draw(t, "after")), " ")
+		title := strings.Join(slices.Concat(fillers.Draw(t, "before"), []string{rapid.SampledFrom([]string{"Ines Varga", "ines varga", "INES VARGA"}).Draw(t, "name")}, fillers.Draw(t, "after")), " ")
 		d := ranking.Description{Kind: "fire", Title: title, Place: rapid.SampledFrom([]string{"", "Garza"}).Draw(t, "place")}
-		if got := People(d, listing).Title; strings.Contains(got, "Ines") || strings.Contains(got, "Varga") {
+		if got := strings.ToLower(People(d, listing).Title); strings.Contains(got, "ines") || strings.Contains(got, "varga") {
 			t.Fatalf("%q gives %q", title, got)
 		}
 	})
-	for _, title := range []string{"Tarpon Market fire", "Fire 12 km NE of Tarpon Market", "Flooding, 9 km across, around Magnolia Street", "Heron School: fire"} {
+	for _, title := range []string{"Tarpon Market fire", "Fire 12 km NE of Tarpon Market", "Flooding, 9 km across, around Magnolia Street", "Heron School: fire", "Heron School roof collapsed"} {
 		if got := People(ranking.Description{Title: title}, listing).Title; got != title {
 			t.Errorf("%q gives %q", title, got)
 		}
