@@ -134,6 +134,7 @@ func TestAVersionOfAnotherHistoryGets410Once(t *testing.T) {
 
 func TestAReaderCannotMakeTheHubKeepAReplyForEachEdition(t *testing.T) {
 	h := newHub(t)
+	h.publish(0, 0, "a") // no page is kept before the first ranking
 	pleas := make([]call.Call, 200)
 	for i := range pleas {
 		pleas[i] = apitest.Attic(uint64(i + 1))

@@ -127,13 +127,14 @@ func (p *replay) planClosings() {
 	}
 }
 
-// closedBy returns the parts of a closing's event as its author knew it: by what had been announced, and by the rulings before theirs.
+// closedBy returns the parts of a closing's event as its author knew it: by the announcements that they had seen, and by the rulings before theirs.
 func (r *Record) closedBy(closing rules.Ruling) []string {
 	known := mergeTree{}
 	for _, c := range r.Changes {
 		wasOrdered := c.Ruling != 0 && c.Ruling < closing.Seq && c.Epoch <= closing.FromEpoch
 		wasAnnounced := c.Epoch < closing.FromEpoch && !c.At.After(closing.At)
-		if wasOrdered || wasAnnounced {
+		wasMissed := closing.LastChange != 0 && c.Seq > closing.LastChange
+		if wasOrdered || wasAnnounced && !wasMissed {
 			known.follow(c.Change)
 		}
 	}

@@ -155,3 +155,20 @@ func TestOnlyTheUndoOfASplitKeepsTheMoreAdvancedStatus(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingSparesAMergeThatItsAuthorHadNotSeen(t *testing.T) {
+	both, seen := []string{"E-1", "E-2"}, Sighting{}.And(1, endOf(1), 6)
+	for lastChange, want := range map[uint64]Status{1: Open, 2: Closed} {
+		r := Record{
+			Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, PresentID: func(id string) string { return id },
+			Changes: []Announcement{
+				announced(ranking.Change{Epoch: 2, Type: ranking.Merge, From: both, To: both[:1]}),
+				announced(ranking.Change{Epoch: 4, Type: ranking.Split, From: both[:1], To: both, Ruling: 1}),
+			},
+			Closings: []Closing{{Ruling: rules.Ruling{Seq: 1, Action: rules.MarkFalse, Events: both[1:], At: endOf(3), FromEpoch: 4, LastChange: lastChange}}},
+		}
+		if all := r.All(); all[0].Status != want || all[1].Status != Closed {
+			t.Errorf("with announcement %d seen, they are %s and %s", lastChange, all[0].Status, all[1].Status)
+		}
+	}
+}
