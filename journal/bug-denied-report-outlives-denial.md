@@ -13,3 +13,5 @@
 **Cause,** from reading the code. The tally orders a sender's messages by their first saves, but ages them by the log. So a denial fades before the older report that it ended.
 
 **Open.** It has no fix or Go test yet.
+
+**Open, and not attempted.** `TestACarriedReportStaysEndedOnceItsDenialHasFaded` is marked. A fix must let the count read denials from before the window, or age a carried report by its first save. Meanwhile the danger stands, which is the safer error.

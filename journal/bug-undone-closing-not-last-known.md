@@ -12,3 +12,5 @@
 **Cause,** from reading the code. `step.justSilenced` looks only at the events of the ranking before, which lacks the closed ones.
 
 **Open.** It has no fix or Go test yet.
+
+**Open, and not attempted.** `TestAnEventWhoseClosingIsUndoneWhileItsCloudletIsMissingIsLastKnown` is marked.

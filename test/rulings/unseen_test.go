@@ -40,6 +40,12 @@ var reshapings = map[string]func(s *story, first, second crowd) (reshape func())
 
 // The model is the board that the commander saw: the ruling closes that row's reports, and no other row's.
 func TestAClosingMeansTheEventThatItsAuthorSaw(t *testing.T) {
+	for _, before := range []rules.Action{"", rules.Rename, rules.Merge} {
+		t.Run("after "+string(before), func(t *testing.T) { checkClosingsAfter(t, before) })
+	}
+}
+
+func checkClosingsAfter(t *testing.T, before rules.Action) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		s := newStory(t, rapid.SampledFrom([]int{8, rules.WindowAll}).Draw(t, "window"))
@@ -57,7 +63,7 @@ func TestAClosingMeansTheEventThatItsAuthorSaw(t *testing.T) {
 			s.next()
 		}
 		ruled := slices.Clone(closed)
-		switch far := seen.id("Heron"); rapid.SampledFrom([]rules.Action{"", rules.Rename, rules.Merge}).Draw(t, "first") {
+		switch far := seen.id("Heron"); before {
 		case rules.Rename:
 			s.make(rules.Ruling{Action: rules.Rename, Events: closed[:1], Name: "Hoax"})
 		case rules.Merge:
@@ -96,4 +102,18 @@ func TestAClosingMeansTheEventThatItsAuthorSaw(t *testing.T) {
 			t.Fatalf("nothing was merged or split: %+v", s.said)
 		}
 	})
+}
+
+func TestAColleaguesOlderViewChangesNoOtherClosing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, 8)
+	merge := reshapings["pins link two names"](s, school.named("school", 100), crowd{name: "academy", people: 25, text: "Fire at Northgate Academy"})
+	first := s.tell(market).next()
+	merge()
+	s.next().want(rows{first.id("Cypress"): 155, first.id("Heron"): 10})
+	s.make(rules.Ruling{Action: rules.Rename, Events: []string{first.id("Cypress")}, Name: "School fire"})
+	stale := s.rule(rules.Resolve, first.id("Heron"))
+	s.rules.Rulings[stale-1].LastChange = 0
+	s.rule(rules.Resolve, first.id("Cypress"))
+	s.next().want(rows{})
 }

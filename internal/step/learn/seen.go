@@ -138,16 +138,37 @@ func (d *draft) takeBack(seen Seen, cause ranking.Change) {
 	d.putBack(seen.Former)
 }
 
-// prepareFor goes before a ruling that a closing follows in the same step. What that one's author had not
+// prepareFor goes before a ruling whose event is closed later in the same step. What the closing's author had not
 // seen, neither had the earlier one's. Its order would otherwise stay with an event that the closing then parts.
 func (d *draft) prepareFor(r rules.Ruling, later []rules.Ruling, cause ranking.Change) {
-	next := slices.IndexFunc(later, func(r rules.Ruling) bool { return r.Action.Closes() })
-	if next < 0 || r.Action.ClearsLate() {
+	closing := d.closingOf(r.Events, later)
+	if closing == nil || r.Action.ClearsLate() {
 		return
 	}
 	for _, event := range r.Events {
-		d.takeBack(d.seenBy(rules.Ruling{Events: []string{event}, LastChange: later[next].LastChange}), cause)
+		d.takeBack(d.seenBy(rules.Ruling{Events: []string{event}, LastChange: closing.LastChange}), cause)
 	}
+}
+
+// closingOf returns the first of some rulings that closes one of the events, or one that a merge among them has joined to those.
+func (d *draft) closingOf(events []string, rulings []rules.Ruling) *rules.Ruling {
+	shown := func(event string) catalog.ID {
+		id, _ := catalog.ParseID(event) // Its ruling is not carried out.
+		return d.shown(id)
+	}
+	isAmong := func(event string) bool {
+		return slices.ContainsFunc(events, func(other string) bool { return shown(other) == shown(event) })
+	}
+	for _, r := range rulings {
+		switch {
+		case !slices.ContainsFunc(r.Events, isAmong):
+		case r.Action.Closes():
+			return &r
+		case r.Action == rules.Merge:
+			events = slices.Concat(events, r.Events)
+		}
+	}
+	return nil
 }
 
 // close carries out a resolve or mark-false.
