@@ -68,6 +68,7 @@ type Conn struct {
 	pacer   pacer
 	streams streams
 	guests  [laneCount][][]byte // what waits to be carried for neighbours
+	guestAt time.Time           // when the last of that came
 	inboxes [laneCount]inbox
 	unread  int // the weight of all that waits to be read
 

@@ -40,9 +40,16 @@ func (c *Conn) carry(guest byte, data []byte) {
 	defer c.mu.Unlock()
 	if id := laneOf(data); c.Err() == nil && c.proven && len(data)+hostOverhead <= maxRelayed && len(c.guests[id]) < guestQueue {
 		c.lane(id)
+		c.guestAt = time.Now()
 		c.guests[id] = append(c.guests[id], append([]byte{guest}, data...))
 		c.pump()
 	}
+}
+
+// savesForGuests reports whether a host's own photos must wait, since little is left of the room that its guests' calls and rankings need.
+func (c *Conn) savesForGuests(now time.Time) bool {
+	const guestsShare = 8
+	return now.Sub(c.guestAt) < 2*c.epoch && int64(c.account.Room(budget.Photo)) < min(c.uplink.BudgetBytes/guestsShare, 4*maxRelayed)
 }
 
 // emitGuest takes a datagram off a lane's queue, if its turn has come. Guests have only what the host's photos

@@ -171,3 +171,27 @@ func TestAGuestFollowsItsHostToANewLeader(t *testing.T) {
 		r.pass(up, down, 500, 3*time.Second)
 	})
 }
+
+func TestAHostsPhotosLeaveRoomForItsGuestsCalls(t *testing.T) {
+	simulate(t, time.Minute, func(t *testing.T, r *rig) {
+		sites := r.street(60_000, 0)
+		sites[1].set(shape{cut: true})
+		r.startHub()
+		hostUp, hostDown := sites[0].connect(5 * time.Second)
+		up, down := sites[1].connect(15 * time.Second)
+		go servePhotos(hostUp)
+		fetched := make(chan error, 1)
+		go func() { fetched <- fetch(hostDown, 200_000, time.Hour) }()
+		for range 12 {
+			time.Sleep(17 * time.Second)
+			_ = up.SendDispatch(make([]byte, 600), false)
+			if _, err := down.ReceiveDispatch(r.within(5 * time.Second)); err != nil {
+				t.Error("the guest's call:", err)
+				break
+			}
+		}
+		if err := <-fetched; err != nil {
+			t.Error("the host's photo:", err)
+		}
+	})
+}

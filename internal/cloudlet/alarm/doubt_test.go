@@ -1,11 +1,14 @@
 package alarm
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -67,4 +70,44 @@ func TestTheWithdrawalOfAnUnreadTextTravels(t *testing.T) {
 	if d.settle(); !strings.HasSuffix(d.unreadRows(), "|2 clear") {
 		t.Error(d.unreadRows())
 	}
+}
+
+func TestDamageHoldsBackNoAddressOfAnUnreadText(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSmallFleet(t, 1, 1)
+		s := f.sites[0]
+		s.restart()
+		log := &damagedLog{Store: s.Log}
+		log.seq.Store(1)
+		s.alarm.reports = log
+		for _, r := range []report.Report{says("a", "hello", ""), says("b", inGerman, "555 0101"), says("b", "40 Oak Avenue", "555 0101")} {
+			_, _, err := s.Log.Save(t.Context(), &r, nil)
+			must(0, err)
+		}
+		f.link(s)
+		if time.Sleep(time.Minute); f.texts()["40 Oak Avenue"] != "b" {
+			t.Error("the hub has", f.texts())
+		}
+	})
+}
+
+func TestAPleaThatAnEarlierReaderPassedOverIsSent(t *testing.T) {
+	d := newBoard(newBench(t))
+	d.save(says("ana", "I need help", ""))
+	d.cursor.Marks[0] = shortMark(1, must(d.Log.Hash(1)))
+	var wrong error
+	if len(d.settle()) == 0 {
+		wrong = errors.New("it has no row")
+	}
+	knownbug.Always(t, "upgrade-leaves-plea-unsent", wrong)
+}
+
+func TestACloudletThatStartsWithoutALinkCountsItsWaitingCalls(t *testing.T) {
+	b := newBench(t)
+	b.save(says("ana", atElm, ""))
+	var wrong error
+	if New(b.Options).Waiting() == 0 {
+		wrong = errors.New("it counts none")
+	}
+	knownbug.Always(t, "unlinked-cloudlet-counts-no-calls", wrong)
 }

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
 	"crest/internal/model/scene"
@@ -230,4 +231,32 @@ func TestAReplyToALateClosingReopensItsRow(t *testing.T) {
 	if d.deliver(reply); d.read(1).State != call.Open {
 		t.Error("the board is", d.board())
 	}
+}
+
+func TestABusySendersDyingPersonIsNotListedLast(t *testing.T) {
+	d := newDesk(t)
+	for n := range 20 {
+		c := d.says("volunteer", call.Danger, "a household", fmt.Sprint(n, " elm"))
+		if c.Flood = true; n >= 10 {
+			c.Plight.Signs = plight.Dying
+		}
+		d.deliver(c)
+	}
+	if !d.read(10).Flood || d.read(11).Flood || !d.read(20).Flood {
+		t.Error("the board is", d.board())
+	}
+}
+
+func TestAPleaThatArrivesAfterTheClosingLeavesItsAddressInSight(t *testing.T) {
+	d, wrong := newDesk(t), errors.New("no open row has the address")
+	first, graver := d.says("ana", call.Danger, "we are trapped", "12 elm"), d.says("ana", call.Danger, "my father is not breathing", "")
+	d.deliver(first)
+	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ops"}, noon.Add(time.Minute)))
+	d.deliver(graver)
+	for _, row := range d.rows() {
+		if row.State == call.Open && row.Name == first.Place {
+			wrong = nil
+		}
+	}
+	knownbug.Always(t, "graver-plea-lacks-its-address", wrong)
 }

@@ -179,8 +179,7 @@ func (j *judge) checkQuarrels(r Reading[CallList]) {
 			isLater := func(p CallPast) bool {
 				return p.State != "" && p.Note != q.Reopening && !slices.Contains(q.Seen, p.Note)
 			}
-			closedAgain := slices.Contains(r.Value.Repeated, q.Closing) // by a retry, which may have seen more
-			if !has(q.Reopening) || !has(q.Closing) || closedAgain || slices.ContainsFunc(history, isLater) {
+			if !has(q.Reopening) || !has(q.Closing) || slices.ContainsFunc(history, isLater) {
 				continue
 			}
 			if j.verdict.Quarrels++; r.Value.States[id] != "open" {

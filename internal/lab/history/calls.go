@@ -85,6 +85,9 @@ func (j *judge) checkCalls() {
 				j.fail(Called, "%s lacks the confirmed decision %q", r.Hub, note)
 			}
 		}
+		for _, note := range r.Value.Repeated {
+			j.fail(Called, "%s has the decision %q twice in one row", r.Hub, note)
+		}
 		for way, rows := range r.Value.Views {
 			if whole := r.Value.Views[WholeList]; !maps.Equal(rows, whole) {
 				j.fail(Called, "%s gives %d rows of calls %s, which differ from the %d of its whole list", r.Hub, len(rows), way, len(whole))

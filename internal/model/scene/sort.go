@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/model/call"
+	"crest/internal/model/plight"
 )
 
 const (
@@ -49,6 +50,8 @@ type sorter struct {
 	doubt *draft
 	// uncalled are the words so far, while the sender has made no call.
 	uncalled []*version
+	// dying counts the rows that began with someone who may be dying. The first few are no flood's, however much else their sender writes.
+	dying int
 }
 
 // Sort returns the parts that one sender's messages make, in the order in which they began. The messages may be in any order,
@@ -186,6 +189,10 @@ func (v *version) replace() (corrected *version, wasCall bool) {
 func (s *sorter) begin(v *version, as call.Role) *draft {
 	d := &draft{first: v, head: v, placed: v, named: v}
 	d.Row, d.Flood = cmp.Or(v.Row, RowOf(call.Ref{Key: v.Key, As: as})), v.Flood
+	if v.Plight.Signs&plight.Dying != 0 {
+		s.dying++
+		d.Flood = d.Flood && (v.Legacy || s.dying > Recent)
+	}
 	if v.Crowd {
 		d.Row, d.Crowd, d.Event = v.crowdRow(), true, v.Event
 	}
