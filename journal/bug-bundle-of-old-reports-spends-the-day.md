@@ -4,7 +4,7 @@ A model tester found it, with the script `bundle_of_old_reports_spends_the_day`.
 
 **Cause.** "Pass on every line of a bundle" sent 20,000 lapsed reports first.
 
-**Fix.** A lapsed line is left out if all that its device wrote plainly tells of a trouble that is no danger, with no address or contact.
+**Fix.** A lapsed line is left out if all that its device wrote plainly tells of a trouble that is no danger. Devices with a new plea go first. A first fix also sent every lapsed address, and `bundle_of_old_addresses_spends_the_day` showed the bug again.
 
 **Test.** `outage.TestAHubLeavesOutABundlesLapsedReportsOfNoCaller`.
 

@@ -49,7 +49,7 @@ func (c *Conn) carry(guest byte, data []byte) {
 // savesForGuests reports whether a host's own photos must wait, since little is left of the room that its guests' calls and rankings need.
 func (c *Conn) savesForGuests(now time.Time) bool {
 	const guestsShare = 8
-	return now.Sub(c.guestAt) < 2*c.epoch && int64(c.account.Room(budget.Photo)) < min(c.uplink.BudgetBytes/guestsShare, 4*maxRelayed)
+	return now.Sub(c.guestAt) < 2*c.epoch && int64(c.account.Room(budget.Photo)) < min(c.uplink.BudgetBytes/guestsShare, int64(4*maxRelayed))
 }
 
 // emitGuest takes a datagram off a lane's queue, if its turn has come. Guests have only what the host's photos

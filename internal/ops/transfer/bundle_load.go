@@ -15,7 +15,6 @@ import (
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
-	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/ops/client"
 	"crest/internal/ops/importer"
@@ -55,11 +54,9 @@ func (b *Bundle) LoadAt(ctx context.Context, o importer.Options) (c importer.Cou
 // LoadAtHub gives a bundle to the hubs, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
 func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carrier.Tally, back *homeward.Signed[homeward.Question], _ error) {
 	visit := homeward.Visit{Node: b.Node, News: b.news}
-	mayHaveCalled, reader := map[string]bool{}, feature.NewExtractor(rules.Default())
+	needs, reader := map[string]need{}, feature.NewExtractor(rules.Default())
 	err := b.eachLine(func(line *carrier.Line) error {
-		if sender := senderOf(line); !mayHaveCalled[sender] && mayBelongToACall(reader, &line.Report) {
-			mayHaveCalled[sender] = true
-		}
+		needs[senderOf(line)] = max(needs[senderOf(line)], needOf(reader, line))
 		visit.Reports = append(visit.Reports, call.KeyOf(line.Origin.ID))
 		return nil
 	})
@@ -77,18 +74,23 @@ func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carri
 		}
 		return err
 	}
-	err = b.eachLine(func(line *carrier.Line) error {
-		if line.Lapsed && !mayHaveCalled[senderOf(line)] { // No ranking and no call needs it, and the carrier's link is thin.
-			total.Repeated++
+	for turn := newPlea; turn >= noCall && err == nil; turn-- {
+		err = b.eachLine(func(line *carrier.Line) error {
+			if needs[senderOf(line)] != turn {
+				return nil
+			}
+			if line.Lapsed && turn == noCall { // No ranking needs it either, and the carrier's link is thin.
+				total.Repeated++
+				return nil
+			}
+			line.Photos = nil
+			text, _ := json.Marshal(line) // It was read from JSON.
+			if lines = append(append(lines, text...), '\n'); len(lines) >= carriedAtOnce {
+				return flush()
+			}
 			return nil
-		}
-		line.Photos = nil
-		text, _ := json.Marshal(line) // It was read from JSON.
-		if lines = append(append(lines, text...), '\n'); len(lines) >= carriedAtOnce {
-			return flush()
-		}
-		return nil
-	})
+		})
+	}
 	if err == nil {
 		err = flush()
 	}
@@ -103,12 +105,29 @@ func senderOf(line *carrier.Line) string {
 	return line.Reporter
 }
 
-// mayBelongToACall is false only for a report that plainly tells of a trouble that is no danger, and gives no address or contact.
-func mayBelongToACall(reader *feature.Extractor, r *report.Report) bool {
-	f := reader.Extract(r, nil)
-	isUnderstood := f.Kinds != 0 && !f.Guessed && f.Stance == feature.Happening && !f.Unread && !reader.MayBeForeign(r.Text)
-	leadsToSomeone := r.Contact != "" || slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return p.Address })
-	return !isUnderstood || r.Danger || f.Danger || leadsToSomeone || r.IsCorrection()
+// need says how much the calls need a device's lines. The highest go first.
+type need int
+
+const (
+	noCall need = iota
+	mayFollowACall
+	lapsedPlea
+	newPlea
+)
+
+func needOf(reader *feature.Extractor, line *carrier.Line) need {
+	f := reader.Extract(&line.Report, nil)
+	mayBeAPlea := line.Danger || f.Danger || f.Unread || reader.MayBeForeign(line.Text)
+	isAPlainTrouble := f.Kinds != 0 && !f.Guessed && f.Stance == feature.Happening && !line.IsCorrection()
+	switch {
+	case mayBeAPlea && line.Lapsed:
+		return lapsedPlea
+	case mayBeAPlea:
+		return newPlea
+	case isAPlainTrouble:
+		return noCall
+	}
+	return mayFollowACall
 }
 
 // SendPreviews follows LoadAtHub, so that no call waits for a photo. It sends a preview of each photo to the reports' carrier, and counts them.
