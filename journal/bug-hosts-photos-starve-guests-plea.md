@@ -6,4 +6,4 @@ A model tester found it with `hosts_photos_starve_guests_plea`, on unchanged pro
 
 **Cause,** from reading the code. `emitGuest` in `link/relay.go` drops whatever does not fit the share for photos, and the host's own previews keep that share spent.
 
-**Fix and test.** None yet.
+**Fix and test.** While a host has guests, its own photos stop short of the last few kilobytes of their room. They wait a little longer for it. `link.TestAHostsPhotosLeaveRoomForItsGuestsCalls`.

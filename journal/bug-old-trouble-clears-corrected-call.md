@@ -6,4 +6,4 @@ A model tester found it with `old_trouble_clears_corrected_call`, on unchanged p
 
 **Cause,** from reading the code. The cloudlet keeps only versions that say danger as a caller's pleas. `outlasts` in `model/scene/sort.go` goes back to the replaced version's key, which the all-clear names.
 
-**Fix and test.** None yet.
+**Fix and test.** A correction that names another trouble is marked so, and no all-clear of the first trouble ends it. `alarm.TestGoodNewsEndsNothingUnreadOrTextedLater`.

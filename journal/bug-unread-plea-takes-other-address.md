@@ -6,4 +6,4 @@ A model tester found it with `unread_plea_takes_other_address`, on unchanged pro
 
 **Cause,** from reading the code. `isPlacedBy` in `model/scene/doubt.go` does not ask whether the sender has changed the subject.
 
-**Fix and test.** None yet.
+**Fix and test.** A bare address fills an unread row only if no report of another trouble came between. `alarm.TestAnAddressAfterAnotherSubjectFillsNoUnreadRow`.

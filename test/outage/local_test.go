@@ -233,6 +233,8 @@ func TestStaffWhoComeDuringACutLearnWhichCallsCommandersHaveSeen(t *testing.T) {
 	cut(r, far)
 	awaitAt(shelter, "/calls/"+taken, "that a commander has acted", func(row calls.Row) bool { return row.DecidedElsewhere && row.State == call.Open })
 	awaitAt(shelter, "/calls/"+waiting, "that nobody has", func(row calls.Row) bool { return !row.DecidedElsewhere })
+	r.call(household(0, "Nobody came"))
+	awaitAt(shelter, "/calls/"+taken, "that nobody has acted since", func(row calls.Row) bool { return len(row.History) == 2 && !row.DecidedElsewhere })
 	for _, format := range []string{"csv", "geojson", "kml"} {
 		if _, file := shelter.request(http.MethodGet, "/calls."+format, ""); !bytes.Contains(file, []byte("provisional")) {
 			t.Errorf("this could pass for the hubs':\n%s", file)

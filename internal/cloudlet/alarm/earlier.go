@@ -26,7 +26,7 @@ type written struct {
 // to none, since commanders may have closed that call without it.
 func leadTime(saved *store.Saved) time.Time {
 	if saved.Report.Origin.ID.Upgraded() {
-		return saved.Received.Add(-call.LeadIn)
+		return saved.Received.Add(-call.LeadIn - stampSlack - time.Second) // A Caller's time is rounded down.
 	}
 	return saved.Received
 }

@@ -127,7 +127,8 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 		}
 		row.Weigh(now)
 		row.Provisional = s.Provisional
-		row.DecidedElsewhere = s.WasSeen != nil && len(row.Decisions) == 0 && s.WasSeen(row.Producer, row.Seq)
+		isUnseen := func(p calls.Past) bool { return p.Message != nil && !s.WasSeen(p.Producer, p.Seq) }
+		row.DecidedElsewhere = s.WasSeen != nil && len(row.Decisions) == 0 && s.WasSeen(row.Producer, row.Seq) && !slices.ContainsFunc(row.History, isUnseen)
 	}
 }
 
