@@ -64,7 +64,7 @@ func TestRequestsLeaveHalfOfADailyCap(t *testing.T) {
 		f := newIdleFleet(t, 2)
 		f.config.Link = func(id string) LinkState { return map[string]LinkState{"p1": {DayCap: dayCap, DaySpent: spent}}[id] }
 		f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
-		f.tell("p1", "Fire at Tern Bakery", 29.1, 600)
+		f.tell("p1", "Fire at Tern Bakery", 29.1, 5000) // so many that a request needs the link
 		f.runUntil(12 * time.Second)
 		var got *ranking.Ranking
 		f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
