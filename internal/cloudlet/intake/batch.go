@@ -27,11 +27,11 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	outcomes := make([]outcome, len(lines))
 	var submissions []store.Submission
 	var places []int
-	noFix := make([]bool, len(lines))
+	omitted := make([]report.Omitted, len(lines))
 	from := h.Limiter.Sender(r)
 	for i, line := range lines {
-		parsed, zero, err := report.ParsePinned(line)
-		if noFix[i] = zero; err == nil {
+		parsed, left, err := report.ParseWithOmitted(line)
+		if omitted[i] = left; err == nil {
 			err = parsed.Validate(0)
 		}
 		if err != nil {
@@ -48,7 +48,7 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 	}
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
 		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
-			outcomes[places[i]].Warnings = h.warningsOf(submissions[i].Report, noFix[places[i]], result)
+			outcomes[places[i]].Warnings = h.warningsOf(submissions[i].Report, omitted[places[i]], result)
 		}
 	}
 	writeOutcomes(w, in, outcomes)

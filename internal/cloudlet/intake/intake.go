@@ -133,7 +133,7 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		Code     string          `json:"code,omitempty"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.noFix, result)...)})
+	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.omitted, result)...)})
 	return nil
 }
 

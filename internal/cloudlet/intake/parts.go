@@ -31,9 +31,8 @@ const (
 type posting struct {
 	report    report.Report
 	hasReport bool
-	// noFix means that the report came with a pin at 0, 0.
-	noFix  bool
-	photos uploads
+	omitted   report.Omitted
+	photos    uploads
 }
 
 func (p *posting) readReport(in *body, r io.Reader) error {
@@ -45,7 +44,7 @@ func (p *posting) readReport(in *body, r io.Reader) error {
 		return err
 	}
 	p.hasReport = true
-	if p.report, p.noFix, err = report.ParsePinned(data); err != nil {
+	if p.report, p.omitted, err = report.ParseWithOmitted(data); err != nil {
 		return invalid(err)
 	}
 	return nil

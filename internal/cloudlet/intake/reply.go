@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/store"
@@ -65,8 +66,11 @@ const strayWarning = "this cloudlet does not have the report that this corrects,
 	"it will once that report arrives, or the hubs find it at another cloudlet"
 
 // warningsOf returns what the sender of a saved report should know.
-func (h *handler) warningsOf(r *report.Report, noFix bool, result store.Result) []string {
-	warnings := h.pinWarnings(r, noFix)
+func (h *handler) warningsOf(r *report.Report, omitted report.Omitted, result store.Result) []string {
+	warnings := h.pinWarnings(r, omitted.NoFix)
+	if names := omitted.Fields; len(names) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the report is saved without the unknown fields %.200q; use those of docs/reports.md", strings.Join(names, ", ")))
+	}
 	if result.Stray {
 		warnings = append(warnings, strayWarning)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 )
@@ -66,4 +67,18 @@ func TestTwoCorrectionsMeetAfterTheirReportsCloudletHasGone(t *testing.T) {
 	if f.settle(); fmt.Sprint(f.counted()) != "[c]" {
 		t.Errorf("%v count", f.counted())
 	}
+}
+
+func TestACarriedCorrectionWithoutATimeUndoesNoLaterWithdrawal(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	old := version("b", "a")
+	f.send(f.sites[0], version("a", ""))
+	old.Origin.ID = f.send(f.sites[0], old)
+	f.send(f.sites[1], report.Report{ID: "w", Reporter: "ann", CorrectsID: "a", Withdraws: true})
+	f.send(f.sites[1], old) // as exported before its cloudlet had heard the time
+	var wrong error
+	if f.settle(); len(f.counted()) > 0 {
+		wrong = fmt.Errorf("%v count", f.counted())
+	}
+	knownbug.Always(t, "carried-old-correction-beats-withdrawal", wrong)
 }

@@ -18,24 +18,32 @@ import (
 // may be absent, null or empty, unknown fields are ignored, and time may be
 // anything. The result has yet to be validated.
 func Parse(data []byte) (Report, error) {
-	r, _, err := ParsePinned(data)
+	r, err := decode(data)
+	r.Normalize()
 	return r, err
 }
 
 // NoFix is the warning for a pin at 0, 0, or half a pin.
 const NoFix = "the position lacks lat or lon, or is 0, 0, as from a phone that has no fix, so it is not used; name the place, or give the position of the scene"
 
-// ParsePinned is Parse, and also tells whether a pin at 0, 0 was left out.
-func ParsePinned(data []byte) (r Report, noFix bool, err error) {
-	r, err = decode(data)
-	noFix = r.AtZero()
-	r.Normalize()
-	return r, noFix, err
-}
-
 // AtZero reports whether r has a pin at 0, 0, which Normalize removes.
 func (r *Report) AtZero() bool {
 	return r.Location != nil && r.Location.Lat == 0 && r.Location.Lon == 0
+}
+
+// members are those of a report's JSON that are read.
+type members struct {
+	ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
+	Danger, Contact, Corrects, Withdraws, Relayed                   json.RawMessage
+
+	PhotoLocation  json.RawMessage `json:"photo_location"`
+	CorrectsID     json.RawMessage `json:"corrects_id"`
+	CorrectsOrigin json.RawMessage `json:"corrects_origin"`
+	Row            json.RawMessage `json:"import_row"`
+	Marks          json.RawMessage `json:"import_marks"`
+	Remarks        json.RawMessage `json:"import_remarks"`
+	People         json.RawMessage
+	WaterCm        json.RawMessage `json:"water_cm"`
 }
 
 func decode(data []byte) (Report, error) {
@@ -47,19 +55,7 @@ func decode(data []byte) (Report, error) {
 	if len(data) == 0 {
 		return Report{}, nil
 	}
-	var in struct {
-		ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
-		Danger, Contact, Corrects, Withdraws, Relayed                   json.RawMessage
-
-		PhotoLocation  json.RawMessage `json:"photo_location"`
-		CorrectsID     json.RawMessage `json:"corrects_id"`
-		CorrectsOrigin json.RawMessage `json:"corrects_origin"`
-		Row            json.RawMessage `json:"import_row"`
-		Marks          json.RawMessage `json:"import_marks"`
-		Remarks        json.RawMessage `json:"import_remarks"`
-		People         json.RawMessage
-		WaterCm        json.RawMessage `json:"water_cm"`
-	}
+	var in members
 	if err := unmarshal(data, &in); err != nil {
 		cause := "it is not an object"
 		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
@@ -95,13 +91,17 @@ func decode(data []byte) (Report, error) {
 	return r, f.err
 }
 
+// maxFastDepth bounds the stack of the fast decoder, which has no limit of its own.
+const maxFastDepth = 256
+
 // unmarshal is a variable so that a test can compare it with the standard library's, which takes nearly twice as long.
 var unmarshal = func(data []byte, into any) error {
 	switch into.(type) {
 	case *uint64, *Key: // The fast one lets some overflow.
 		return json.Unmarshal(data, into)
 	}
-	if fastjson.Unmarshal(data, into) != nil {
+	mayNestDeeply := bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) > maxFastDepth
+	if mayNestDeeply || fastjson.Unmarshal(data, into) != nil {
 		return json.Unmarshal(data, into) // Its errors say where the fault is.
 	}
 	return nil

@@ -5,6 +5,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -114,11 +115,24 @@ func (e Export) namePhotos(line *carrier.Line, folder string, copyPhoto func(nam
 		if line.Seq == 0 {
 			name = fmt.Sprintf("held-%x", digest[:])
 		}
-		name = url.PathEscape(e.Producer) + "-" + name + "." + cmp.Or(format, "bin")
+		name, extension := url.PathEscape(e.Producer)+"-"+name, "."+cmp.Or(format, "bin")
+		if e.hasOtherPhoto(name+extension, data) {
+			name += fmt.Sprintf("-%x", digest[:8])
+		}
+		name += extension
 		if err := copyPhoto(name, digest, data); err != nil {
 			return err
 		}
 		line.Photos = append(line.Photos, folder+"/"+name)
 	}
 	return nil
+}
+
+// hasOtherPhoto reports whether an earlier export has used a name, as it has if a lost report's seq was given out again.
+func (e Export) hasOtherPhoto(name string, photo []byte) bool {
+	if e.PhotoDir == "" {
+		return false
+	}
+	there, err := os.ReadFile(filepath.Join(e.PhotoDir, name))
+	return err == nil && !bytes.Equal(there, photo)
 }

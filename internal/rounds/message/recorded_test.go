@@ -5,8 +5,8 @@ import (
 	"testing"
 )
 
-// These questions and answers are as version 5 of the link has them. Another
-// encoding is another version: raise it in link/handshake.go, and record them again.
+// These questions and answers are as dialect 2 has them. Once that is released, another
+// encoding is another dialect: raise it in base/build/build.go, and record them again.
 func TestRecordedMessagesAreReadAndWrittenAlike(t *testing.T) {
 	bytesOf := func(text string) []byte { data, _ := hex.DecodeString(text); return data }
 	for i, recorded := range []struct{ question, answer string }{
