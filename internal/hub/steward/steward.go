@@ -157,7 +157,8 @@ func (s *Steward) Run(ctx context.Context) {
 
 func (s *Steward) attend(ctx context.Context, m ledger.Member, l *link, has health.Report, mayFollow func() bool) {
 	due := cmp.Or(m.Amended, &ledger.Amended{})
-	if has.Settings < due.Serial {
+	forgotItsMoves := m.Amended != nil && mayHaveLostSettings(has) && m.Site != nil && s.ledger.FixedSites()(m.ID) == nil
+	if has.Settings < due.Serial || forgotItsMoves {
 		s.deliver(ctx, m, l, has)
 		return
 	}
@@ -173,13 +174,18 @@ func (s *Steward) attend(ctx context.Context, m ledger.Member, l *link, has heal
 	}
 }
 
+// firstSerial is for settings that no operator has changed. Each change has a higher one.
+const firstSerial = 1
+
+func mayHaveLostSettings(has health.Report) bool { return has.Settings == 0 && has.Site == nil }
+
 func (s *Steward) deliver(ctx context.Context, m ledger.Member, l *link, has health.Report) {
-	settings := lifeline.Settings{Serial: m.Amended.Serial, Uplink: m.Uplink, Site: m.Amended.Site}
+	settings := lifeline.Settings{Serial: max(m.Amended.Serial, firstSerial), Uplink: m.Uplink, Site: m.Amended.Site}
 	if l.asked == settings.Serial && time.Since(l.askedAt) < askAgain {
 		return
 	}
 	l.asked, l.askedAt = settings.Serial, time.Now()
-	if mayHaveLostThem := has.Settings == 0 && has.Site == nil; mayHaveLostThem {
+	if mayHaveLostSettings(has) {
 		settings.Site = cmp.Or(settings.Site, m.Site)
 	}
 	go func() {
