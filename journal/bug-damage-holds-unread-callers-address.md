@@ -8,4 +8,4 @@ A model tester found it with `damage_holds_unread_callers_address`, on unchanged
 
 **Fix.** The address has travelled since the fixes for unread texts, as one more run of the script showed. `crest bundle take` still fails.
 
-**Test.** The tester wrote none.
+**Test.** `alarm.TestDamageHoldsBackNoAddressOfAnUnreadText`. `bundle take` still refuses a damaged log, and says why.
