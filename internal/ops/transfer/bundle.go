@@ -77,7 +77,7 @@ func (e Export) WriteBundle(ctx context.Context, out io.Writer, cluster, keyFile
 	var photos []photoFile
 	err = cmp.Or(add(newsFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(parcels) }), add(reportsFile, func(w io.Writer) error {
 		return e.each(ctx, w, func(line *carrier.Line) error {
-			if c.Reports++; withPhotos && !line.Lapsed {
+			if c.Reports++; withPhotos {
 				return e.namePhotos(line, photosFolder, func(name string, digest store.Digest, _ []byte) error {
 					photos = append(photos, photoFile{photosFolder + "/" + name, digest})
 					return nil

@@ -133,6 +133,9 @@ func needOf(reader *feature.Extractor, line *carrier.Line) need {
 // SendPreviews follows LoadAtHub, so that no call waits for a photo. It sends a preview of each photo to the reports' carrier, and counts them.
 func (b *Bundle) SendPreviews(ctx context.Context, hub *client.Client) (sent int, _ error) {
 	err := b.eachLine(func(line *carrier.Line) error {
+		if line.Lapsed { // No ranking shows its photos.
+			return nil
+		}
 		names := line.Photos
 		line.Photos = nil
 		for _, name := range names {
