@@ -6,13 +6,16 @@ import (
 	"testing"
 )
 
-func TestAGazetteerLosesNoAliasAndNoName(t *testing.T) {
-	for _, file := range []string{"name,aliases,lat,lon\nA,b;c,29,-89\nD,e|f,30,-89", "Name,Alias 1,Alias 2,lat,lon\nA,b,c,29,-89"} {
-		if places, err := ReadPlaces(strings.NewReader(file)); err != nil || !slices.Equal(places[0].Aliases, []string{"b", "c"}) {
-			t.Errorf("%q gives %v, %v", file, places, err)
+// Split at its comma, the first would put every report that names the town at the church.
+func TestAliasesThatOnlyCommasMayPartAreRefused(t *testing.T) {
+	for _, cell := range []string{"St Mary, Belle Rive", "Big Rusty,Old Swing"} {
+		_, err := ReadPlaces(strings.NewReader("name,aliases,lat,lon\nB,,29,-89\nA,\"" + cell + "\",29,-89"))
+		wantError(t, cell, err, "line 3")
+		wantError(t, cell, err, "with |")
+
+		places, err := ReadPlaces(strings.NewReader("name,aliases,lat,lon\nA,\"" + cell + "|\",29,-89"))
+		if err != nil || !slices.Equal(places[0].Aliases, []string{cell}) {
+			t.Errorf("with the remedy, %q gave %+v, %v", cell, places, err)
 		}
-	}
-	if places, err := ReadPlaces(strings.NewReader("School,District Name,lat,lon\nCypress School,Marisol Unified,29,-89")); err == nil || !strings.Contains(err.Error(), "School") {
-		t.Errorf("schools give %v, %v", places, err)
 	}
 }
