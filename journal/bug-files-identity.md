@@ -13,3 +13,5 @@ The property test found that rows in the same words exchange their ids when sort
 **Tests.** `TestEachHouseholdIsSavedOnceHoweverItsSheetsAreNumberedAndSaved`, `TestATimeThatIsSavedAgainInAnotherWayMakesNoNewReport`, `TestTheLatestMappingStands`, `TestNoRowCountsTwiceThatTheFourthReleaseSaved`, `TestAnExportIsKnownHoweverAShellSavedIt`, `TestAnAgencysFileNeedsNoFlagsAndLosesNothing`.
 
 **Cost.** A second import downloads the rows that have marks. A call is saved again if a cell under an unknown name is overwritten.
+
+**Open.** Reports that 2a105fa saved have no marks. So another household's row can still be taken for one of them, and a row that it garbled stands beside the right reading. A note that is added later is not sent, since a correction would count anew. Each has a marked test, and no fix was tried.

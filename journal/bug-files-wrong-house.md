@@ -13,3 +13,5 @@
 **Tests.** `TestACallIsPutOnlyOnTheHouseWithEveryPartThatItGives`, `TestACallThatMayBeAtAnotherHouseStaysUnplaced`, `TestSeveralPositionsNeverPassForOneOfThem`, `TestAnAgencysFileNeedsNoFlagsAndLosesNothing`.
 
 **Cost.** More calls stay unplaced. A book must be made again before it places numbered county roads, or has the directions that it lost. The reader of reports looks for a second position in a text that has one.
+
+**Leads.** The position of a cell tower or an IP address passed for a pin, and "Acc 2400m" after a position was passed over. Both are fixed (`TestAnAccuracyAfterAPositionCounts`).

@@ -168,6 +168,9 @@ func (m *matcher) renames(h under, cells []string, first bool) bool {
 		return false
 	}
 	isLoneName := len(cells) == 1 && m.lacking(m.fieldsIn(cells, byName)) == nil
+	if first && h.isSpeltOutBy(cells) && m.keepsFields(h.names, cells) {
+		return true
+	}
 	return h.isRepeatedBy(cells) && m.keepsFields(h.names, cells) || m.onlyNames(cells) || isLoneName || m.interrupts(h.last, cells)
 }
 
@@ -207,6 +210,18 @@ func (h heading) isRepeatedBy(cells []string) bool {
 		}
 	}
 	return 2*len(repeated) > min(len(cells), len(h.names), sampleRows)
+}
+
+// isSpeltOutBy knows the second header of a survey's export, which has the questions below their codes, and "Start Date" below "StartDate".
+func (h heading) isSpeltOutBy(cells []string) bool {
+	const least = 3
+	respelt := 0
+	for i, name := range h.names {
+		if cell := cellAt(cells, i); len(cell) > len(name) && fold(cell) == fold(name) {
+			respelt++
+		}
+	}
+	return respelt >= least
 }
 
 // isSurelyHeader reports whether a row names more fields than any row of answers does.
@@ -249,10 +264,10 @@ func (u *under) take(m *matcher, cells []string, line, span int) bool {
 	return true
 }
 
-// holdsData is false for an empty row, a repeat of the header, a rule of dashes and a row of HXL hashtags.
+// holdsData is false for an empty row, a repeat of the header, a rule of dashes and a row of HXL hashtags or of a program's records.
 func (h heading) holdsData(cells []string, first bool) bool {
 	cells = withoutTail(cells)
-	hashtags := first && len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && cell[0] != '#' })
+	hashtags := first && len(cells) > 1 && !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" && cell[0] != '#' && !strings.HasPrefix(cell, `{"`) })
 	return !hashtags && !slices.Equal(cells, h.names) && slices.ContainsFunc(cells, func(cell string) bool { return strings.Trim(cell, "-=+:") != "" })
 }
 

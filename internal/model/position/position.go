@@ -4,6 +4,7 @@
 package position
 
 import (
+	"regexp"
 	"strings"
 
 	"crest/internal/model/geo"
@@ -41,6 +42,9 @@ func Find(text string, near *geo.Point) (Fix, bool) {
 	if !found || fix.View {
 		return fix, found
 	}
+	if stated := statedAfter.FindStringSubmatch(text[fix.To:]); stated != nil {
+		fix.PrecisionM = max(fix.PrecisionM, statedM(stated[1], 0))
+	}
 	corners, reachM := []geo.Point{fix.At}, int64(0)
 	for rest := text[fix.To:]; ; {
 		other, more := first(rest, near)
@@ -59,6 +63,9 @@ func Find(text string, near *geo.Point) (Fix, bool) {
 	all.From, all.PrecisionM = fix.From, int32(reachM)
 	return all, true
 }
+
+// statedAfter matches the accuracy in metres that a phone writes after its position.
+var statedAfter = regexp.MustCompile(`^(?i)[ ,;(]*(?:±|\+/-|acc(?:uracy)?)[:=. ]*(\d+)(?:\.\d+)? ?m\b`)
 
 // sameSceneM is how far apart two positions of one scene may be, beyond their errors.
 const sameSceneM = 100

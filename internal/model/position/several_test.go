@@ -16,3 +16,9 @@ func TestSeveralPositionsNeverPassForOneOfThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAccuracyAfterAPositionCounts(t *testing.T) {
+	if fix, _ := Find("Trapped at 29.31000, -89.94000 Acc 2400m", nil); fix.PrecisionM != 2400 {
+		t.Errorf("got %+v", fix)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 // answer is what a cell says to a question of yes or no.
@@ -106,9 +107,18 @@ func (b builder) pleads(answer string) bool {
 	return remark != "" && b.isCall("Nobody is hurt, "+remark)
 }
 
-// isStrayCall reports whether a cell that may be about anything is a call for help. A few words, such as "In House", must name the peril.
+// isStrayCall reports whether a cell that may be about anything is a call for help. The reader takes many a
+// few words, such as "Two adults", for one when nothing else is said. So those must name a peril, or a kind of trouble.
 func (b builder) isStrayCall(cell string) bool {
-	return hasLetters(cell) && (!isShort(cell) || namesPeril(cell)) && b.isCall(cell)
+	switch {
+	case !hasLetters(cell):
+		return false
+	case !isShort(cell), namesPeril(cell):
+		return b.isCall(cell)
+	}
+	alone := b.sense(&report.Report{Text: cell})
+	mayBeAMisspeltName := !strings.Contains(cell, " ") && !alone.Grave
+	return alone.Call && alone.HasKind && !mayBeAMisspeltName
 }
 
 func namesPeril(cell string) bool {

@@ -88,8 +88,8 @@ func (f *follower) read(in table.Row, clock string) reading {
 	d.readAnswers()
 	d.readStrayCalls()
 	saysNothing := !slices.ContainsFunc([]int{titleField, textField, tagsField, dangerField}, func(field int) bool { return d.cells[field].Filled() })
-	if departments := d.of(as(departmentField)); saysNothing && len(departments) > 0 {
-		d.take(departmentField, departments[0])
+	if saysNothing {
+		d.sayWhatIsLeft()
 	}
 	d.tellApart()
 	d.listTelling()

@@ -29,7 +29,8 @@ func (d *draft) readStrayCalls() {
 			continue
 		}
 		for _, words := range answersIn(e.Cell) {
-			if !d.isStrayCall(words) {
+			isAName := (e.rule.Names || e.rule.As == asName) && isCapitalised(words) && !namesPeril(words) && isShort(words)
+			if isAName || !d.isStrayCall(words) {
 				continue
 			}
 			if d.hasStrayCall = true; !d.sense(&report.Report{Text: d.cells[textField].Text}).Call {
@@ -56,6 +57,8 @@ func (d *draft) keepCall() {
 			return alone.Call || alone.Foreign && !whole().Foreign && (isSentence(words) || e.rule.As == as(textField))
 		case e.taken && (isMessage || !slices.Contains(questions, e.rule.As) && isSentence(words)):
 			return namesPeril(words) && d.isCall(words)
+		case e.rule.As == as(tagsField):
+			return d.Text != "" && d.isStrayCall(words) && d.sense(&report.Report{Tags: d.Tags}).Call
 		case !e.taken && isSentence(words):
 			return d.sense(&report.Report{Text: words}).Foreign && !whole().Foreign
 		}
@@ -64,6 +67,28 @@ func (d *draft) keepCall() {
 	d.Danger = (d.hasStrayCall || slices.ContainsFunc(d.entries, isLost)) && !whole().Call
 	if d.Danger {
 		d.caution("a cell may be a call for help, though the row as a whole reads as none, so it counts as a life in danger")
+	}
+}
+
+// answeredTag stands for a form in which nothing was written, and no answer tells of danger.
+const answeredTag = "answered"
+
+// sayWhatIsLeft keeps a row from being refused as empty, if it has unknown cells with words, or answers.
+func (d *draft) sayWhatIsLeft() {
+	if departments := d.of(as(departmentField)); len(departments) > 0 {
+		d.take(departmentField, departments[0])
+		return
+	}
+	if d.chosen["text"] != "" || d.cells[photosField].Filled() || d.cells[withdrawsField].Filled() || d.Reporter == "" && !d.cells[placeField].Filled() {
+		return
+	}
+	for _, e := range d.of(asDetail, asRemark) {
+		if !e.taken && hasLetters(e.Text) && !isTick(e.Text) && e.isWorthShowing() {
+			d.join(textField, ". ", e)
+		}
+	}
+	if !d.cells[textField].Filled() && len(d.of(append([]Role{asTick}, questions...)...)) > 0 {
+		d.cells[tagsField].List = []string{answeredTag}
 	}
 }
 

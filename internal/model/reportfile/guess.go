@@ -91,7 +91,7 @@ func (f *File) guess(ctx context.Context) (*guesser, error) {
 		g.complete(o.Mapping)
 	} else {
 		// Each step may overrule those before it.
-		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.dropSharedPhones, g.translateAnswers} {
+		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.guessNames, g.dropSharedPhones, g.translateAnswers} {
 			step()
 		}
 		g.list()
@@ -279,7 +279,7 @@ func (g *guesser) complete(given *Mapping) {
 			found.Columns = append(found.Columns, given.Columns[i])
 		}
 	}
-	if !found.saysSomething() {
+	if !found.saysSomething() || given.hasWords() && !found.hasWords() {
 		g.noText = "the mapping reads no column of the file as text, title, notes, tags or photos"
 	}
 	g.addVerdicts(true)

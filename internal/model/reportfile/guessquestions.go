@@ -120,7 +120,7 @@ func (g *guesser) guessOtherQuestions() {
 		switch {
 		case denied != "" && !ifYes && (ifNo || ofName().Wellbeing.MatchString(words)):
 			c.As = asSafe
-		case ifYes && !ifNo && (denied != "" || question == c.title):
+		case ifYes && (!ifNo || strings.HasPrefix(stated, "someone ")) && (denied != "" || question == c.title):
 			c.As = asUrgent
 		}
 	}

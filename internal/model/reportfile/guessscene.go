@@ -97,8 +97,9 @@ func (g *guesser) guessPlaces() {
 
 // isVictims reports whether a column's name says that help is needed there.
 func (c *candidate) isVictims() bool {
-	return c.named(ofName().Victims) && !c.named(ofName().Staff) && !c.named(ofName().CallersOwn) && !c.holdsPositions() &&
-		!c.named(ofName().Own) && (c.owner() == ofScene || c.named(ofName().Danger))
+	n := ofName()
+	isSomebodyElses := slices.ContainsFunc([]pattern{n.Staff, n.CallersOwn, n.Own, n.Informant}, c.named) || c.owner() != ofScene && !c.named(n.Danger)
+	return (c.named(n.Victims) || c.named(n.Another)) && !isSomebodyElses && !c.holdsPositions()
 }
 
 // findAddresses takes any column of street addresses for a place.
@@ -180,11 +181,14 @@ type source []*candidate
 func (g *guesser) guessPositions() (sources []source) {
 	columns := g.with(as(positionField), as(latField), as(lonField))
 	asksForAnothers := slices.ContainsFunc(g.filledWith(as(placeField)), func(c *candidate) bool { return c.isVictims() && c.named(ofName().Another) })
+	mayBeOfIP := slices.ContainsFunc(g.columns, func(c *candidate) bool { return c.named(ofName().OfNetwork) })
 	hasOther := g.has(as(placeField), asStreet) || slices.ContainsFunc(columns, func(c *candidate) bool { return c.filled > 0 && c.owner() != ofStaff })
 	for _, c := range columns {
 		c.Negative = c.As != as(positionField) && lacksMinus(c.words)
 		switch owner := c.owner(); {
 		case g.decided(c.As.field()):
+		case c.named(ofName().OfNetwork), mayBeOfIP && strings.HasPrefix(c.words, "location l"):
+			c.become(asDetail)
 		case owner == ofStaff && hasOther, c != g.with(c.As)[0] && c.share(isOfAGrid) == 1:
 			c.become(asIgnore)
 		case owner == ofStaff:

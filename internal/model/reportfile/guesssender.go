@@ -82,24 +82,38 @@ func (g *guesser) dropSharedPhones() {
 
 func isWrittenAsName(cell string) bool { return !hasDigits(cell) && cell != strings.ToLower(cell) }
 
-// guessCounts finds the columns of numbers that are a house's, since they stand before its street, or that only count the lines.
+// guessCounts finds the parts of an address by their standing beside its street, and the numbers that only count the lines.
 func (g *guesser) guessCounts() {
 	for i, c := range g.columns {
 		isStreet := func(at int) bool {
 			return at >= 0 && at < len(g.columns) && g.columns[at].As == asStreet && !g.columns[at].most(houseAddress.MatchString)
 		}
 		isBare := c.As == asDetail && table.Words(c.title) == "" || c.As == as(idField) && c.named(ofName().BareNumber) && !g.decided(idField)
-		besideStreet := isStreet(i+1) || isStreet(i-1) || g.verbatim && g.has(asStreet)
+		besideStreet := isStreet(i+1) || isStreet(i+2) && g.columns[i+1].holdsSides() || isStreet(i-1) || g.verbatim && g.has(asStreet)
 		switch {
 		case c.countsLines():
 			if c.As == asDetail && i == 0 && c.filled == g.profile.rows {
 				c.As = asStatus
 			}
+		case c.holdsSides() && (isStreet(i+1) || isStreet(i-1)) && !g.has(asStreetSide):
+			c.As = asStreetSide
+		case c.As == asDetail && isStreet(i-1) && c.most(isStreetType):
+			c.As = asStreetType
 		case (isBare && besideStreet || c.As == asDetail && isStreet(i+1) && c.named(houseWord)) && c.most(flatNumber.MatchString) && !g.has(asHouseNumber):
 			c.As = asHouseNumber
 		}
 	}
 }
+
+func (c *candidate) holdsSides() bool {
+	return (c.As == asDetail || c.As == asDirection || c.As == asStreetSide) && c.share(compassPoint.MatchString) == 1
+}
+
+func isStreetType(cell string) bool {
+	return !strings.Contains(cell, " ") && ofCell().Address.in("1 Main "+cell)
+}
+
+var compassPoint = regexp.MustCompile(`^(?i)([ns][ew]?|[ew]|north|south|east|west)\.?$`)
 
 var houseWord = pattern{regexp.MustCompile(`^(house|address|civic|door)\b`)}
 

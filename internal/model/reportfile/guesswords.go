@@ -134,12 +134,12 @@ func hasLetters(cell string) bool { return strings.ContainsFunc(cell, unicode.Is
 
 // guessTheRest makes sure that no column which is left over holds something that matters.
 func (g *guesser) guessTheRest() {
-	isShortCall := func(cell string) bool { return isShort(cell) && g.isStrayCall(cell) }
+	isShortCall := func(cell string) bool { return isShort(cell) && namesPeril(cell) && g.isCall(cell) }
 	placed, hasPhone := g.has(as(placeField), asStreet) || g.decided(placeField), g.has(as(phoneField)) || g.decided(phoneField)
 	foreign := g.isForeign()
 	for _, c := range g.filledWith(asDetail, asStatus) {
 		saysNothing := len(g.with(as(titleField), as(textField), as(notesField), as(tagsField), asTick)) == 0
-		if saysNothing && (placed || hasPhone) && !g.decided(textField) && c.any(g.isStrayCall) {
+		if saysNothing && (placed || hasPhone || c.heading.InList) && !g.decided(textField) && c.any(g.isStrayCall) {
 			c.As, c.heading.Fit = as(notesField), byCells
 		}
 	}
@@ -178,6 +178,18 @@ func (g *guesser) guessTheRest() {
 			c.As = remarkOr(c, asDetail)
 		}
 	}
+}
+
+// guessNames finds the unknown columns with more capitalised cells than a list of choices has.
+func (g *guesser) guessNames() {
+	const mostChoices = 20
+	for _, c := range g.with(asDetail, asRemark) {
+		c.Names = len(c.values) > mostChoices && c.most(isCapitalised)
+	}
+}
+
+func isCapitalised(cell string) bool {
+	return !slices.ContainsFunc(strings.Fields(cell), func(word string) bool { return word == strings.ToLower(word) || word == strings.ToUpper(word) })
 }
 
 // isGradeOfDanger knows a cell such as "Life threatening", which speaks of a danger and would be no call as a message.

@@ -49,6 +49,8 @@ type Column struct {
 	Exact bool `yaml:"exact,omitempty"`
 	// Accounts has a reporter such as "ann" stand for one person, as a user's name in some program does.
 	Accounts bool `yaml:"accounts,omitempty"`
+	// Names has a short cell such as "Mira Mesa" make a call only if it names a peril.
+	Names bool `yaml:"names,omitempty"`
 	// Negative gives a coordinate the minus that it lacks, and LonFirst turns a position round.
 	Negative bool `yaml:"negative,omitempty"`
 	LonFirst bool `yaml:"lon-first,omitempty"`
@@ -136,6 +138,7 @@ func (c Column) check() error {
 		{"fallback", c.Fallback, c.As.isOneOf(textField, notesField, placeField, positionField, latField, lonField, accuracyField)},
 		{"exact", c.Exact, c.As.isOneOf(reporterField)},
 		{"accounts", c.Accounts, c.As.isOneOf(reporterField) || c.As == asSender},
+		{"names", c.Names, c.As == asDetail || c.As == asRemark},
 		{"negative", c.Negative, c.As.isOneOf(latField, lonField)},
 		{"lon-first", c.LonFirst, c.As.isOneOf(placeField, positionField)},
 		{"unit", c.Unit != "", c.As.isOneOf(accuracyField)},
@@ -179,6 +182,10 @@ func (m *Mapping) Doubts() (doubts []string) {
 
 // saysSomething reports whether some column can give a report what it needs.
 func (m *Mapping) saysSomething() bool {
+	return m.hasWords() || slices.ContainsFunc(m.Columns, func(c Column) bool { return slices.Contains(questions, c.As) })
+}
+
+func (m *Mapping) hasWords() bool {
 	return slices.ContainsFunc(m.Columns, func(c Column) bool {
 		return c.As == asTick || c.As.isOneOf(textField, titleField, notesField, tagsField, photosField)
 	})

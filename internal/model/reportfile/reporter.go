@@ -16,6 +16,7 @@ import (
 var (
 	// phoneNumber matches a cell that is a number, with any scheme, label or extension.
 	phoneNumber = regexp.MustCompile(`^(?i)(?:[a-z]+: ?|'|=")?(\(?\+?[\d\p{Zs}\p{Pd}()./]{7,}?)(?:\.0)?"?(?:[ ,]*(?:x|ext\.?|#) ?\d+| ?\([\pL ]+\))?$`)
+	extension   = regexp.MustCompile(`(?i)(?:x|ext\.?|#) ?(\d+)$`)
 	// anyNumber finds a phone number among other words.
 	anyNumber = regexp.MustCompile(`\(?\+?\d[\d\p{Zs}\p{Pd}().]{5,}\d`)
 	// serviceNumber matches what stands for the phone of every call that an emergency line has passed on.
@@ -30,6 +31,9 @@ func reporterOfCells(named, phone, contact string) string {
 	trimmed := strings.TrimSpace(cmp.Or(named, phone, contact))
 	switch key := phoneKey(trimmed); {
 	case key != "":
+		if parts := extension.FindStringSubmatch(trimmed); parts != nil { // A switchboard's rooms are different senders.
+			return key + "x" + parts[1]
+		}
 		return key
 	case named != "" && !isNobody(trimmed):
 		return named

@@ -47,7 +47,8 @@ type Options struct {
 }
 
 // Sense is what a cloudlet makes of a report. Foreign means that it is in no language that the cloudlet knows.
-type Sense struct{ Call, AllClear, Foreign bool }
+// Grave means that it tells what harms somebody.
+type Sense struct{ Call, HasKind, Grave, Foreign bool }
 
 // Travels reports whether the report would reach a commander.
 func (s Sense) Travels() bool { return s.Call || s.Foreign }

@@ -139,7 +139,7 @@ func (b builder) count(r *Row, cell table.Cell) uint64 {
 // column, and must not cost the report.
 func (r *Row) setPhotos(names []string) {
 	for _, name := range names {
-		if strings.Contains(name, "://") || filepath.Ext(name) == "" {
+		if strings.Contains(name, "://") || len(filepath.Ext(name)) <= len(".a") {
 			r.caution("a photo is not the name of a file, and is left out")
 		} else {
 			r.Photos = append(r.Photos, name)

@@ -75,7 +75,7 @@ func isCall(r *report.Report) bool { return callReader().Extract(r, nil).Danger 
 // sense reads a report as a cloudlet would.
 func sense(r *report.Report) reportfile.Sense {
 	f := callReader().Extract(r, nil)
-	return reportfile.Sense{Call: f.Danger, AllClear: f.Stance == feature.Disputing, Foreign: f.Unread || callReader().MayBeForeign(r.Text)}
+	return reportfile.Sense{Call: f.Danger, HasKind: f.Kind != 0, Grave: f.Plight.Signs != 0, Foreign: f.Unread || callReader().MayBeForeign(r.Text)}
 }
 
 func (it *item) json() []byte { return encode(&it.Report) }

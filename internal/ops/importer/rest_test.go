@@ -126,6 +126,38 @@ func TestAPleaBelowAThousandCodesIsRead(t *testing.T) {
 	}
 }
 
+func TestAColumnOfNamesMakesNoCall(t *testing.T) {
+	rows := [][]string{{"Message", "Area"}, {"Pothole", "Mira Mesa"}}
+	for letter := 'a'; letter <= 'z'; letter++ {
+		rows = append(rows, []string{"Pothole", "Dunlo" + string(letter)})
+	}
+	if got, _, err := preview(t, csvOf(rows), Options{}); err != nil || isCall(&got[0]) {
+		t.Errorf("got %q, %v", inBrief(got), err)
+	}
+}
+
+func TestALaterNoteReachesItsCall(t *testing.T) {
+	s, file := newStation(t, "p0"), "Phone,Address,Message,Update\n504-555-0101,12 Elm St,We are trapped,"
+	expect(t, file, Options{}, Counts{Saved: 1}, s)
+	_, err := Import(t.Context(), strings.NewReader(file+"The gate code is 4471"), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+	must(t, err)
+	if held := standing(t, []*station{s}); len(held) != 1 || !strings.Contains(held[0].Remarks, "4471") {
+		err = fmt.Errorf("there stand %+v", held)
+	}
+	knownbug.Always(t, "later-note-is-not-imported", err)
+}
+
+func TestAHouseholdIsNotTakenForOneThatTheFourthReleaseSaved(t *testing.T) {
+	s := newStation(t, "p0")
+	s.save(t, report.Report{ID: "1", Text: "Needs rescue", Relayed: true, Row: report.RowKey([]string{"No.\n1", "Name\nAnn Lee", "Message\nNeeds rescue"})})
+	counts, err := Import(t.Context(), strings.NewReader("No.,Name,Message\n1,Cy Poe,Needs rescue"), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+	var wrong error
+	if err == nil && counts.Saved == 0 {
+		wrong = errors.New("the second household counts as saved before")
+	}
+	knownbug.Always(t, "household-taken-for-one-imported-earlier", wrong)
+}
+
 func TestNoSheetOrListKeepsAPleaUnread(t *testing.T) {
 	survey := sheet{"Survey", [][]any{{"Village", "Describe the damage", "_uuid", "_index"}, {"Dunlow", "Street under water", "0b1c", 1}}}
 	group := func(column, first, second string) sheet {

@@ -23,11 +23,11 @@ var (
 		"way": "way", "wy": "way", "place": "place", "pl": "place", "loop": "loop", "row": "row", "pike": "pike",
 		"cir": "circle", "ter": "terrace", "terr": "terrace", "trl": "trail", "blv": "boulevard", "pky": "parkway",
 		"carrera": "carrera", "cra": "carrera", "cr": "carrera", "kr": "carrera", "diagonal": "diagonal", "transversal": "transversal",
-		"privada": "privada", "cerrada": "cerrada", "calz": "causeway", "cl": "street",
+		"privada": "privada", "cerrada": "cerrada", "calz": "causeway", "cl": "street", "lari": "street", "duong": "street",
 	}
 	// leadingSorts stand only before a name, and eitherSorts before or after it.
 	leadingSorts = strings.Fields("calle cll cl jiron avenida avda camino bulevar callejon pasaje psje andador paseo sendero ruta carretera ctra carr " +
-		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout")
+		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout lari duong")
 	eitherSorts = strings.Fields("av ave blvd plaza")
 	// notRoutes stand between two numbers for other reasons.
 	notRoutes = strings.Fields("am pm to or of a o y de al no")
@@ -115,7 +115,7 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 		// Anything may be a name just before the sort: "K St", "W 3 St", "Pass Rd".
 		sole := t != nobody && t.class != link && r.next(i+1).closesStreet() && (len(t.raw) == 1 && isLetter(t.raw[0]) && (t.shape == caseless || len(r.before(i).raw) > 2 && r.before(i).own.class == number) ||
 			i == s.nameFrom && (s.direction != "" || t.shape == title && !t.initial) && t.own.sense.roles == 0 && !looksLikeVerb(t.own.text))
-		if !sole && !r.namesStreet(t) || t.opensStreet() || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
+		if !sole && !r.namesStreet(t) || t.opensStreet() && !sole || i > s.nameFrom && !sameCase(&r.tokens[s.nameFrom], t) {
 			break
 		}
 	}

@@ -68,7 +68,10 @@ names:
   # A place that is where help is needed, one that is not the sender's, and one that is only the sender's.
   victims: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio|rescue|help|assistance|need\w*|trapped|stranded|victim|patient|pickup)\b'
   another: '\b(persons?|people|those|someone|somebody)\b'
+  informant: '\b(report|call|submit|complet|fill|mak)\w*ing\b'
   own: '\b(your|home|mailing|billing|permanent|contact|${sender})\b'
+  # A position that only tells by which way a message came.
+  ofNetwork: '\b(tower|cell ?site|ip|ipaddress|geoip)\b'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'
   latFirst: '\blat\w* ?(and |y )?(lon|lng)|^geolocation$'

@@ -252,3 +252,83 @@ two columns of sentences:
     fire,the old mill is burning,we have sent two crews
   want:
     - "| the old mill is burning. we have sent two crews | fire | | | |"
+a question about anyone:
+  file: |
+    ID,Start time,Completion time,Email,Name,Who needs help?,Where are they?,Your location,Is anyone unable to leave?,Describe the situation
+    1,9/14/26 13:05:00,9/14/26 13:07:00,anonymous,,My mother,"Behind the Egret School, blue house",12 Elm St,Yes,Water in the house
+    2,9/14/26 13:15:00,9/14/26 13:17:00,anonymous,,Me,88 Oak St,88 Oak St,No,Fence down
+  want:
+    - "! | Water in the house | | Behind the Egret School, blue house | | anonymous | Your location: 12 Elm St; Completion time: 9/14/26 13:07:00; Who needs help?: My mother"
+    - "| Fence down | | 88 Oak St | | anonymous | Your location: 88 Oak St; Completion time: 9/14/26 13:17:00; Who needs help?: Me"
+a row with no text:
+  file: |
+    Submission Date,First Name,Last Name,Address - Street Address,Address - Street Address Line 2,Address - City,Address - State / Province,Address - Postal / Zip Code,What do you need?,Comments
+    "Sep 14, 2026",Ann,Lee,120 Main St,Apt 4,Ostend,LA,70060,"Rescue, Medicine",
+    "Sep 14, 2026",Bo,Ray,88 Oak St,,Dunlow,LA,70041,Food,Thanks
+  want:
+    - "! | Apt 4. Rescue, Medicine | | 120 Main St, Ostend 70060 | | |"
+    - "| Thanks | | 88 Oak St, Dunlow 70041 | | | What do you need?: Food"
+a plea in a tag:
+  file: |
+    Phone,Address,Need,Notes
+    504-555-0100,12 Elm St,Rescue,Neighbours are all safe
+    504-555-0101,14 Elm St,Food,ok
+  want:
+    - "! 5045550100 | Neighbours are all safe | Rescue | 12 Elm St | | 504-555-0100 |"
+    - "5045550101 | ok | Food | 14 Elm St | | 504-555-0101 |"
+a tower's position:
+  file: |
+    Time,From,Body,Tower Lat,Tower Lon
+    2026-09-14 13:05,+15045550101,We are trapped at 12 Elm St,29.61,-89.64
+  want:
+    - "! 5045550101 | We are trapped at 12 Elm St | | | | | Tower Lat: 29.61; Tower Lon: -89.64"
+questions below their codes:
+  file: |
+    StartDate,IPAddress,ResponseId,LocationLatitude,LocationLongitude,Q1,Q2
+    Start Date,IP Address,Response ID,Location Latitude,Location Longitude,What is your address?,Describe your emergency
+    "{""ImportId"":""startDate""}","{""ImportId"":""ipAddress""}","{""ImportId"":""_recordId""}","{""ImportId"":""locationLatitude""}","{""ImportId"":""locationLongitude""}","{""ImportId"":""QID1_TEXT""}","{""ImportId"":""QID2_TEXT""}"
+    2026-09-14 13:05:00,192.0.2.1,R_1abc,29.9546,-90.0751,12 Elm St,We are trapped in the attic
+  want:
+    - "! | We are trapped in the attic | | 12 Elm St | | | IP Address: 192.0.2.1; Location Latitude: 29.9546; Location Longitude: -90.0751"
+pleas of a few words:
+  file: |
+    Timestamp,Phone,Address,How are you?,Priority,Comments
+    9/14/2026 13:06,504-555-0102,14 Elm St,Safe,Low,Fine
+    9/14/2026 13:07,504-555-0103,16 Elm St,Heart attack,Low,Water here
+    9/14/2026 13:08,504-555-0104,18 Elm St,Can't breathe,Low,Water here
+    9/14/2026 13:09,504-555-0105,20 Elm St,On the roof,Low,Water here
+  want:
+    - "5045550102 | Fine | | 14 Elm St | | 504-555-0102 | How are you?: Safe"
+    - "! 5045550103 | Water here. Heart attack | | 16 Elm St | | 504-555-0103 |"
+    - "! 5045550104 | Water here. Can't breathe | | 18 Elm St | | 504-555-0104 |"
+    - "! 5045550105 | Water here. On the roof | | 20 Elm St | | 504-555-0105 |"
+a form of questions alone:
+  file: |
+    Timestamp,Name,Phone,Address,Are you safe?,Do you need rescue?
+    9/14/2026 13:05,Ann,504-555-0101,12 Elm St,No,Yes
+    9/14/2026 13:06,Bo,504-555-0102,14 Elm St,Yes,No
+  want:
+    - "! 5045550101 | | | 12 Elm St | | 504-555-0101 |"
+    - "5045550102 | | answered | 14 Elm St | | 504-555-0102 |"
+answers in a list:
+  file: |
+    {"items":[{"response_id":"a1","submitted_at":"2026-09-14T13:05:00Z","answers":[{"field":{"ref":"addr"},"type":"text","text":"12 Elm St"},{"field":{"ref":"msg"},"type":"text","text":"We are trapped in the attic"}]},{"response_id":"a2","submitted_at":"2026-09-14T13:06:00Z","answers":[{"field":{"ref":"addr"},"type":"text","text":"14 Elm St"},{"field":{"ref":"msg"},"type":"text","text":"A tree fell on the fence"}]}]}
+  want:
+    - "! | 12 Elm St, We are trapped in the attic | | | | | answers.field.ref: addr, msg; answers.type: text, text"
+    - "| 14 Elm St, A tree fell on the fence | | | | | answers.field.ref: addr, msg; answers.type: text, text"
+two extensions and no photo:
+  file: |
+    Phone,Address,Message,Photo
+    504-555-0100 x12,12 Elm St,We are trapped,N.A.
+    504-555-0100 x14,12 Elm St,We are safe,
+  want:
+    - "! 5045550100x12 | We are trapped | | 12 Elm St | | 504-555-0100 x12 |"
+    - "5045550100x14 | We are safe | | 12 Elm St | | 504-555-0100 x14 |"
+parts of an address under unknown names:
+  file: |
+    Phone,Num,Dir,Street Name,Sfx,City,Message
+    504-555-0100,120,S,Main,St,Dunlow,We are trapped
+    504-555-0101,340,N,Oak,Ave,Dunlow,We are trapped
+  want:
+    - "! 5045550100 | We are trapped | | 120 S Main St, Dunlow | | 504-555-0100 |"
+    - "! 5045550101 | We are trapped | | 340 N Oak Ave, Dunlow | | 504-555-0101 |"
