@@ -14,4 +14,6 @@ The property test found that rows in the same words exchange their ids when sort
 
 **Cost.** A second import downloads the rows that have marks. A call is saved again if a cell under an unknown name is overwritten.
 
-**Open.** Reports that 2a105fa saved have no marks. So another household's row can still be taken for one of them, and a row that it garbled stands beside the right reading. A note that is added later is not sent, since a correction would count anew. Each has a marked test, and no fix was tried.
+Reports that 2a105fa saved have no marks, so a call that may be another household's waits for `--twins` (`TestAHouseholdIsNotTakenForOneThatTheFourthReleaseSaved`).
+
+**Open.** A row that 2a105fa garbled stands beside the right reading. A note that is added later is not sent, since a correction would count anew. Each has a marked test, and no fix was tried.

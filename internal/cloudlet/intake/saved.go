@@ -47,6 +47,7 @@ func (h *handler) find(line []byte) report.Outcome {
 		err = store.ErrPaused // It is held, and about to get a seq.
 	}
 	answer := h.finding(saved.Seq, err)
+	answer.Unmarked = saved.Report.Marks == "" && saved.Report.Row != 0 && saved.Report.Row != asked.Row
 	if answer.Namesake = asked.Marks.Contradict(saved.Report.Marks); err == nil && (answer.Namesake || !sameWords) {
 		answer.Status, answer.Copy = http.StatusConflict, asked.IsCopyOf(&saved.Report)
 	}

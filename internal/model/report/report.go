@@ -177,4 +177,6 @@ type Outcome struct {
 	Copy bool `json:"copy,omitempty"`
 	// Namesake is set there instead if the two are of different households. See Marks.
 	Namesake bool `json:"namesake,omitempty"`
+	// Unmarked is set by /v1/reports/saved if the saved report was made of other cells, and has no Marks to say which.
+	Unmarked bool `json:"unmarked,omitempty"`
 }

@@ -118,7 +118,7 @@ func (b builder) isStrayCall(cell string) bool {
 	}
 	alone := b.sense(&report.Report{Text: cell})
 	mayBeAMisspeltName := !strings.Contains(cell, " ") && !alone.Grave
-	return alone.Call && alone.HasKind && !mayBeAMisspeltName
+	return alone.Call && alone.HasKind && !mayBeAMisspeltName && !ofCell().Address.in(cell)
 }
 
 func namesPeril(cell string) bool {

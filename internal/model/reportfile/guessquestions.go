@@ -116,7 +116,7 @@ func (g *guesser) guessOtherQuestions() {
 			continue
 		}
 		stated, denied := statementsOf(words)
-		ifYes, ifNo := g.isStrayCall(stated), g.isCall(denied)
+		ifYes, ifNo := (!isShort(stated) || namesPeril(stated)) && g.isCall(stated), g.isCall(denied)
 		switch {
 		case denied != "" && !ifYes && (ifNo || ofName().Wellbeing.MatchString(words)):
 			c.As = asSafe

@@ -48,6 +48,8 @@ type inquiry struct {
 	apart *item
 	// mayBeShifted is true if an earlier release may have saved the row with its time read otherwise.
 	mayBeShifted bool
+	// mayBeUnmarked is true if a report without marks may be the row, or another household's.
+	mayBeUnmarked bool
 	// restores is true if the row goes back to a reading that was corrected away, and so has a new id.
 	restores bool
 	// alike holds the reports that may be made of the row's cells, and copy, unless nil, is the question that stands for the one that is.
@@ -146,6 +148,20 @@ func (it *item) hasOrder() bool {
 	return it.Reporter != "" && !it.IsCorrection() && (it.said().dated() || it.WallClock != "")
 }
 
+// doubtUnmarked takes no report without marks for a call that only its marks tell from another household's.
+func (s *sender) doubtUnmarked(in *inquiry) {
+	hasClock := in.WallClock != "" && !in.DayOnly
+	if s.twins == TwinsSaved || !in.Marks.Any() || hasClock || in.isPinnedDown() {
+		return
+	}
+	for _, q := range in.questions {
+		if q.found() && q.answer.Unmarked && sense(&in.Report).Travels() {
+			q.answer.Status, q.answer.Namesake = http.StatusConflict, true
+			in.mayBeUnmarked, s.traces.copies.spent[receipt{q.to, q.answer.Seq}] = s.twins != TwinsNew, true
+		}
+	}
+}
+
 // askRenamed adds the questions for a row whose id is taken.
 func (in *inquiry) askRenamed() {
 	for _, q := range in.questions[in.checked:] {
@@ -166,7 +182,7 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
 	}
-	steps := []func(*inquiry){func(*inquiry) {}, (*inquiry).askRenamed, s.findStanding, s.findSameCells, s.findResaved, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
+	steps := []func(*inquiry){func(*inquiry) {}, s.doubtUnmarked, (*inquiry).askRenamed, s.findStanding, s.findSameCells, s.findResaved, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
 	for _, add := range steps {
 		var questions []*question
 		for _, in := range inquiries {
@@ -275,7 +291,10 @@ func (s *sender) skips(in *inquiry) bool {
 		if in.mayBeShifted {
 			s.progress.caution(in.At, "an earlier import saved a row in the same words, whose time may be this one's under another --zone or --dates: "+twinsRemedy)
 		}
-		if unknown || in.mayBeShifted || s.needsToken(in) || s.heldBack[in.Reporter] {
+		if in.mayBeUnmarked {
+			s.progress.caution(in.At, "an earlier release saved a call in the same words, from a row with other cells, so that may be another household's: "+twinsRemedy)
+		}
+		if unknown || in.mayBeShifted || in.mayBeUnmarked || s.needsToken(in) || s.heldBack[in.Reporter] {
 			s.heldBack[in.Reporter] = in.Reporter != ""
 			s.progress.add(Counts{Unsent: 1})
 			return true

@@ -150,12 +150,12 @@ func TestALaterNoteReachesItsCall(t *testing.T) {
 func TestAHouseholdIsNotTakenForOneThatTheFourthReleaseSaved(t *testing.T) {
 	s := newStation(t, "p0")
 	s.save(t, report.Report{ID: "1", Text: "Needs rescue", Relayed: true, Row: report.RowKey([]string{"No.\n1", "Name\nAnn Lee", "Message\nNeeds rescue"})})
-	counts, err := Import(t.Context(), strings.NewReader("No.,Name,Message\n1,Cy Poe,Needs rescue"), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
-	var wrong error
-	if err == nil && counts.Saved == 0 {
-		wrong = errors.New("the second household counts as saved before")
-	}
-	knownbug.Always(t, "household-taken-for-one-imported-earlier", wrong)
+	const first, second = "No.,Name,Message\n1,Ann Lee,Needs rescue", "No.,Name,Message\n1,Cy Poe,Needs rescue"
+	expect(t, first, Options{}, Counts{Repeated: 1}, s)
+	expect(t, second, Options{}, Counts{Unsent: 1}, s)
+	expect(t, second, Options{Twins: TwinsSaved}, Counts{Repeated: 1}, s)
+	expect(t, second, Options{Twins: TwinsNew}, Counts{Saved: 1}, s)
+	expect(t, second, Options{}, Counts{Repeated: 1}, s)
 }
 
 func TestNoSheetOrListKeepsAPleaUnread(t *testing.T) {

@@ -225,7 +225,7 @@ a sheet with no free text:
     Name,Phone,Address,Water level,Mobility,Needs boat
     Ann Lee,504-555-0101,12 Elm St,Chest high,Bedridden,Y
   want:
-    - "5045550101 | | needs boat | 12 Elm St | | 504-555-0101 | Water level: Chest high; Mobility: Bedridden"
+    - "5045550101 | Bedridden | needs boat | 12 Elm St | | 504-555-0101 | Water level: Chest high"
 a status that pleads:
   file: |
     Name,Phone,Address,Notes,Status
