@@ -2,11 +2,9 @@ package photoserver
 
 import (
 	"context"
-	"errors"
 	"io"
 
 	"crest/internal/cloudlet/store"
-	"crest/internal/model/report"
 	"crest/internal/photo"
 )
 
@@ -32,13 +30,12 @@ func (a *Server) sendLeaf(ctx context.Context, to io.Writer, asked photo.Album) 
 
 // withPresentPhotos returns the last version of a report that only added or removed photos, or else the report.
 func (a *Server) withPresentPhotos(saved store.Saved) (store.Saved, error) {
-	for {
-		next, err := a.reports.Find(saved.Report.Reporter, report.NextVersionID(saved.Report.ID))
-		if errors.Is(err, store.ErrNotFound) || err == nil && (!next.Report.PhotosOnly || next.Seq <= saved.Seq) {
-			return saved, nil
-		} else if err != nil {
-			return saved, err
+	versions, err := a.reports.Versions(saved)
+	for _, v := range versions {
+		sameWords := v.Report.Typed() == saved.Report.Typed() && !v.Report.Standing().Withdraws
+		if v.Seq > saved.Seq && sameWords && (v.Report.PhotosOnly || v.Photos > 0) {
+			saved = v
 		}
-		saved = next
 	}
+	return saved, err
 }

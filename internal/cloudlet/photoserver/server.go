@@ -23,7 +23,7 @@ import (
 type reports interface {
 	Head() uint64
 	Scan(after, through uint64, fn func(store.Saved) error) error
-	Find(reporter, id string) (store.Saved, error)
+	Versions(of store.Saved) ([]store.Saved, error)
 	Photo(seq uint64, n int) ([]byte, error)
 	Digests(seq uint64) ([]store.Digest, error)
 }

@@ -64,7 +64,7 @@ func (m *memory) Photo(seq uint64, n int) ([]byte, error) {
 	return m.photos[seq-1][n], nil
 }
 
-func (*memory) Find(string, string) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }
+func (*memory) Versions(of store.Saved) ([]store.Saved, error) { return []store.Saved{of}, nil }
 
 func (m *memory) Digests(seq uint64) (digests []store.Digest, _ error) {
 	m.mu.Lock()

@@ -21,8 +21,9 @@ func (r *Register) MayHavePhotos(id string) (messages []scene.Message, err error
 				break
 			}
 			m := x.storedMessage(it.Key).Message
-			// The form adds photos without a new message, and earlier releases did not say.
-			unknown := strings.HasPrefix(m.Reporter, report.FormPrefix) || m.Origin.IsZero()
+			// A sender adds photos without a new message, and earlier releases did not say.
+			mayHaveAdded := m.Reporter != "" && len(messages) < most/2 // The rest is room for those that are known to have some.
+			unknown := mayHaveAdded || strings.HasPrefix(m.Reporter, report.FormPrefix) || m.Origin.IsZero()
 			if (m.HasPhotos || unknown) && !it.Replaced && !slices.ContainsFunc(messages, func(other scene.Message) bool { return other.Key == m.Key }) {
 				messages = append(messages, m)
 			}

@@ -327,7 +327,7 @@ func (s *site) Photo(seq uint64, _ int) ([]byte, error) {
 	return rehearsal.SyntheticPhotos(1, s.number<<32+seq).Photos[0].Bytes(), nil
 }
 
-func (*site) Find(string, string) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }
+func (*site) Versions(of store.Saved) ([]store.Saved, error) { return []store.Saved{of}, nil }
 
 func (s *site) Digests(seq uint64) ([]store.Digest, error) {
 	var d store.Digest

@@ -244,7 +244,7 @@ function actions(board, c, earlier) {
       toast(`The answer to ${c.id} is recorded.`);
     });
   // The form adds photos to a call without a word to the hub.
-  const mayHavePhotos = c.has_photos || !!c.reporter?.startsWith("form-");
+  const mayHavePhotos = c.has_photos || !!c.reporter;
   return [
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
     c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
