@@ -113,8 +113,12 @@ const stagingDir = "restoring"
 // stage gives each hub a copy of the backup in its stagingDir, and returns how far that reaches.
 func (h *hub) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reach ledger.Reach, _ error) {
 	archive, err := backup.OpenFile(file)
+	var copied ledger.Summary
 	if err == nil {
 		reach, err = h.checkBackup(archive.Copy(), first)
+	}
+	if err == nil {
+		copied, err = ledger.Survey(archive.Copy())
 	}
 	if err != nil {
 		return reach, fmt.Errorf("%s: %w", file.Name(), err)
@@ -124,7 +128,7 @@ func (h *hub) stage(hubs []*config.Hub, file *os.File, first *rules.Rules) (reac
 		if err := archive.Unpack(staged(consensus.BackupFile), staged(ledger.SealedDir), staged(calls.GivenDir)); err != nil {
 			return reach, fmt.Errorf("nothing was restored, since hub %s cannot take the backup: %w", cfg.ID, err)
 		}
-		if speaksAsTheFleet := archive.Dialect == build.Dialect(); speaksAsTheFleet {
+		if speaksAsTheFleet := copied.Dialect == build.Dialect(); speaksAsTheFleet {
 			if err := stage.Bequeath(cfg.Dir); err != nil {
 				slog.Warn("cannot leave this program for the hub, so install it there if the installed one is older", "hub", cfg.ID, "error", err)
 			}

@@ -39,6 +39,7 @@ func TestDeployments(t *testing.T) {
 			scenario(newRig(t, program))
 		})
 	}
+	run("an event at a house from e62e221", (*rig).upgradeWithAHouse)
 	for _, hubs := range []int{3, 1} {
 		run(fmt.Sprint(hubs, " hubs across machines"), func(r *rig) {
 			d := deploy(r, hubs)

@@ -112,3 +112,17 @@ func TestALaterLeaderDoesNotRemoveTheOnlyHubThatACloudletDials(t *testing.T) {
 	r.roles()
 	r.wantRefusal("p1", "hubs", "remove", "h0")
 }
+
+func TestRestoredHubsLearnTheBudgetThatACloudletWasGivenSince(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.await(0, complete)
+	backup := r.backup()
+	r.mustCrest("fleet", "set", "p0", "--budget-bytes", "90000")
+	hasIt := func(m client.Member) bool { return m.BudgetBytes == 90_000 && m.Amended != nil && !m.Amended.Pending }
+	r.awaitMember(0, 0, "it has its budget", hasIt)
+	r.giveNewMachine(0)
+	r.restore(backup)
+	r.awaitRestore(0)
+	r.awaitMember(0, 0, "the hub knows its budget again", hasIt)
+}

@@ -62,7 +62,7 @@ func Amend(file *config.Cloudlet) *Amended {
 	for _, path := range a.files {
 		var found saved
 		data, _ := os.ReadFile(path) // The hubs send again what is lost or damaged.
-		if json.Unmarshal(data, &found) == nil && found.Over == over && found.Writes > a.saved.Writes && check(found.Settings) == nil {
+		if json.Unmarshal(data, &found) == nil && found.Over == over && found.Writes > a.saved.Writes && found.Check() == nil {
 			a.saved = found
 		}
 	}
@@ -74,26 +74,15 @@ func Amend(file *config.Cloudlet) *Amended {
 	return a
 }
 
-// check refuses what the cloudlet could not start with.
-func check(s lifeline.Settings) error {
-	switch u := s.Uplink; {
-	case !(u.Kbps > 0) || u.BudgetBytes < config.MinBytes || u.DailyBytes != 0 && u.DailyBytes < config.MinDailyBytes:
-		return fmt.Errorf("no link can run with %+v", u)
-	case s.Site != nil && !geo.OnEarth(s.Site.Degrees()):
-		return errors.New("the site is not on earth")
-	}
-	return nil
-}
-
 // Take answers dispatch.Amend.
-func (a *Amended) Take(ctx context.Context, s lifeline.Settings) (struct{}, error) {
+func (a *Amended) Take(ctx context.Context, s lifeline.Settings) (lifeline.Settings, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err := check(s); err != nil || s.Serial <= a.saved.Serial {
-		return struct{}{}, err
+	if err := s.Check(); err != nil || s.Serial <= a.saved.Serial {
+		return a.saved.Settings, err
 	}
 	if err := a.change(ctx, s); err != nil {
-		return struct{}{}, err
+		return a.saved.Settings, err
 	}
 	slog.Info("the hubs have changed this cloudlet's settings", "link", s.Uplink, "site", s.Site)
 	select {
@@ -105,7 +94,7 @@ func (a *Amended) Take(ctx context.Context, s lifeline.Settings) (struct{}, erro
 			close(a.outdated)
 		}
 	}
-	return struct{}{}, nil
+	return a.saved.Settings, nil
 }
 
 // change moves the log before it saves, since a site that is saved is told to the hubs. It needs the lock.

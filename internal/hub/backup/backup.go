@@ -19,7 +19,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"crest/internal/base/build"
 	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
 )
@@ -31,8 +30,6 @@ type manifest struct {
 	Ledger  sealed.File    `json:"ledger"`
 	Volumes []sealed.File  `json:"volumes"`
 	Calls   sealed.Listing `json:"calls,omitempty"`
-	// Dialect is that of the hub which gave the backup, or 0 if it did not say.
-	Dialect byte `json:"dialect,omitempty"`
 }
 
 // members returns the files that follow the manifest, in order.
@@ -125,7 +122,7 @@ type Draft struct {
 
 // New prepares a backup of a ledger, with the files of an earlier checkpoint of its calls, if there are any.
 func New(hubLedger *ledger.Ledger, callsDir string, calls sealed.Listing) (_ *Draft, err error) {
-	d := &Draft{manifest: manifest{Calls: calls, Dialect: build.Dialect()}, hubLedger: hubLedger, paths: map[sealed.File]string{}}
+	d := &Draft{manifest: manifest{Calls: calls}, hubLedger: hubLedger, paths: map[sealed.File]string{}}
 	if d.copied, err = hubLedger.Backup(); err != nil {
 		return nil, err
 	}

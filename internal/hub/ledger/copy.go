@@ -10,6 +10,8 @@ import (
 	"hash"
 	"io"
 	"slices"
+
+	"crest/internal/base/build"
 )
 
 // A copy of a ledger, which is the core of a snapshot and of a backup, is a gob stream:
@@ -19,8 +21,9 @@ type copyHeader struct {
 	Format         string
 	Facts, Applied uint64
 	Volumes        []Volume
-	// History is as in Summary.
+	// History and Dialect are as in Summary.
 	History string
+	Dialect byte
 }
 
 type copyRecord struct {
@@ -62,7 +65,7 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history(), build.Dialect()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket, photosBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -126,6 +129,8 @@ func CheckCopy(r io.Reader) error {
 type Summary struct {
 	// History names the cluster and its incarnation. An earlier release's copy has none.
 	History string
+	// Dialect is that of the hub which made the copy, or 0 if it did not say.
+	Dialect byte
 	Lineage
 	Volumes []Volume
 	// Lost counts the values that it and its volumes lack because they were damaged.
@@ -149,7 +154,7 @@ func Survey(r io.Reader) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
-	found := Summary{History: header.History, Lineage: Lineage{header.Facts, endOf(header.Volumes).Digest}, Volumes: header.Volumes}
+	found := Summary{History: header.History, Dialect: header.Dialect, Lineage: Lineage{header.Facts, endOf(header.Volumes).Digest}, Volumes: header.Volumes}
 	for _, v := range header.Volumes {
 		found.Lost += v.Lost
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/access"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/health"
@@ -162,6 +163,9 @@ func (s *Steward) attend(ctx context.Context, m ledger.Member, l *link, has heal
 		s.deliver(ctx, m, l, has)
 		return
 	}
+	if lostInARestore := has.Settings > max(due.Serial, firstSerial) && has.Settings < s.ledger.RebornAt().UnixMilli(); lostInARestore && l.mayAsk(has.Settings) {
+		go s.recall(ctx, m, l)
+	}
 	word := ledger.Settlement{Cloudlet: m.ID, PublicKey: l.key, Serial: has.Settings, At: s.now().UTC(), Pinned: l.pinnedUnlike(m.Pinned())}
 	isFar := has.Site != nil && (m.Site == nil || m.Site.Distance(*has.Site) > farM)
 	if due.Site != nil || isFar && mayFollow() {
@@ -181,10 +185,9 @@ func mayHaveLostSettings(has health.Report) bool { return has.Settings == 0 && h
 
 func (s *Steward) deliver(ctx context.Context, m ledger.Member, l *link, has health.Report) {
 	settings := lifeline.Settings{Serial: max(m.Amended.Serial, firstSerial), Uplink: m.Uplink, Site: m.Amended.Site}
-	if l.asked == settings.Serial && time.Since(l.askedAt) < askAgain {
+	if !l.mayAsk(settings.Serial) {
 		return
 	}
-	l.asked, l.askedAt = settings.Serial, time.Now()
 	if mayHaveLostSettings(has) {
 		settings.Site = cmp.Or(settings.Site, m.Site)
 	}
@@ -193,4 +196,26 @@ func (s *Steward) deliver(ctx context.Context, m ledger.Member, l *link, has hea
 			slog.Warn("a cloudlet refuses its new settings", "cloudlet", m.ID, "error", err)
 		}
 	}()
+}
+
+func (l *link) mayAsk(serial int64) bool {
+	if l.asked == serial && time.Since(l.askedAt) < askAgain {
+		return false
+	}
+	l.asked, l.askedAt = serial, time.Now()
+	return true
+}
+
+// recall records the link that a cloudlet was given before a restore. Settings without a serial change nothing there.
+func (s *Steward) recall(ctx context.Context, m ledger.Member, l *link) {
+	has, err := lifeline.Ask[lifeline.Settings](ctx, l.Asker, dispatch.Amend, lifeline.Settings{Uplink: m.Uplink})
+	now, _ := s.ledger.Member(m.ID)
+	if changedMeanwhile := now.Uplink != m.Uplink || now.PublicKey != m.PublicKey; err != nil || has.Check() != nil || changedMeanwhile {
+		return
+	}
+	has.Uplink.Terminal = m.Terminal
+	recalled := ledger.Amendment{Cloudlet: m.ID, Uplink: &has.Uplink, Act: access.Act{By: "the cloudlet's memory", At: s.now().UTC()}}
+	if _, err := s.ledger.Amend(recalled); err != nil {
+		slog.Warn("cannot record the link that a cloudlet was given before the restore", "cloudlet", m.ID, "error", err)
+	}
 }

@@ -9,6 +9,8 @@ package lifeline
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"time"
 
 	"crest/internal/base/recent"
@@ -17,7 +19,7 @@ import (
 	"crest/internal/model/geo"
 )
 
-// Settings is the question of dispatch.Amend. The answer is empty, and means that they are on the cloudlet's disk.
+// Settings is the question of dispatch.Amend. The answer means that they, or later ones, are on the cloudlet's disk. It gives those, or is empty.
 // Its health.Report has their Serial once they are in force.
 type Settings struct {
 	// Serial rises with each change.
@@ -25,6 +27,17 @@ type Settings struct {
 	Uplink config.Uplink `json:"link"`
 	// Site is nil if the cloudlet is to stay where it is.
 	Site *geo.Point `json:"site,omitempty"`
+}
+
+// Check refuses what a cloudlet could not start with.
+func (s Settings) Check() error {
+	switch u := s.Uplink; {
+	case !(u.Kbps > 0) || u.BudgetBytes < config.MinBytes || u.DailyBytes != 0 && u.DailyBytes < config.MinDailyBytes:
+		return fmt.Errorf("no link can run with %+v", u)
+	case s.Site != nil && !geo.OnEarth(s.Site.Degrees()):
+		return errors.New("the site is not on earth")
+	}
+	return nil
 }
 
 // Examination answers dispatch.Examine.

@@ -1,0 +1,8 @@
+# An upgrade from e62e221 gives an event at a house a new ID
+
+- **Found by** a model tester, with `upkeep/upgrade_revives_false_event`.
+- **It showed** so: 17 reports of "People trapped at 44 Oak Avenue", without pins, were ranked again although marked false.
+- **Cause:** That release called the event "People trapped at Oak Avenue". Today's reader keeps the number, and matches the reports to no event that goes only by the street.
+- **Fix:** None, and none was tried. To give such an event every house of its street would hide other households under the old ruling. A fix needs the event's own reports.
+- **Test:** `deploy.TestDeployments/an_event_at_a_house_from_e62e221`, marked `upgrade-revives-false-event`.
+- **Cost:** None.
