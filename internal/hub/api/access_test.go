@@ -16,6 +16,7 @@ import (
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
 )
@@ -155,10 +156,21 @@ func TestARowQuotesNothingOfAnotherDistrictsRow(t *testing.T) {
 	shop := apitest.Attic(1)
 	shop.Seq, shop.Key, shop.Says, shop.Received = 3, 3, call.FollowUp, shop.Received.Add(time.Minute)
 	shop.Text, shop.Contact, shop.Where = "theirs shop is flooded", "theirs phone", call.Where{At: geo.FromDegrees(30.6, -90), PrecisionM: 20}
-	h.Call("p0", shop)
+	shop.Plight.People = 17
+	own := h.later(4, call.FollowUp)
+	own.Where, own.Received, own.Plight.People = call.Where{}, shop.Received.Add(-time.Second), 5
+	h.Call("p0", own, shop)
 	ours, theirs := h.newToken(`{"name": "a", "role": "commander", "districts": ["ours"]}`), h.newToken(`{"name": "b", "role": "commander", "districts": ["theirs"]}`)
 	if !strings.Contains(h.get("/v1/calls/C-p0-1"), shop.Text) || !strings.Contains(h.getAs(theirs, "/v1/calls"), shop.Text) {
 		t.Fatal("the message is not in both rows")
+	}
+	if row := decode[struct{ People, Urgency int }](t, h.getAs(ours, "/v1/calls/C-p0-1")); row.People != 5 || row.Urgency <= plight.ForWait(h.Now().Sub(lt.During(lt.Epoch))) {
+		t.Errorf("its row has %+v", row)
+	}
+	for words, want := range map[string]bool{"shop": false, "trapped": true} {
+		if list := h.getAs(ours, "/v1/calls?q="+words); strings.Contains(list, `"id":"C-p0-1"`) != want {
+			t.Errorf("a search for %s gives %s", words, list)
+		}
 	}
 	for _, path := range strings.Fields("calls calls/C-p0-1 calls.csv calls.geojson calls.kml calls.cot timeline.csv calls/C-p0-1/photos?after=4") {
 		if seen := h.getAs(ours, "/v1/"+path); strings.Contains(seen, "theirs") || strings.Contains(seen, `"seq":3`) {

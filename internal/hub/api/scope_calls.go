@@ -29,6 +29,7 @@ func (s *server) narrowCall(row *calls.Row, own access.Districts) {
 		return
 	}
 	row.History = slices.DeleteFunc(row.History, func(p calls.Past) bool { return slices.ContainsFunc(foreign, isMessageOf(p)) })
+	s.Calls.SumUp(row, func(m *calls.Message) bool { return !slices.ContainsFunc(foreign, isMessageOf(calls.Past{Message: m})) })
 	row.LatestText, row.Contact = "", ""
 	for _, p := range slices.Backward(kept) {
 		if p.Replaced {
@@ -44,6 +45,19 @@ func (s *server) narrowCall(row *calls.Row, own access.Districts) {
 	if row.LatestText == row.Text {
 		row.LatestText = ""
 	}
+}
+
+// isFoundByForeignWords reports whether a row fits a search only through what narrowCall takes out.
+func (s *server) isFoundByForeignWords(row *calls.Row, sought calls.Search, own access.Districts) bool {
+	if len(sought) == 0 {
+		return false
+	}
+	foreign, kept := s.sortOutMessages(row, own)
+	texts := []string{row.ID, row.Owner, row.Ticket, row.Name}
+	for _, p := range kept {
+		texts = append(texts, p.Text, p.Contact)
+	}
+	return len(foreign) > 0 && !sought.FindsIn(texts...)
 }
 
 func isMessageOf(p calls.Past) func(calls.Past) bool {

@@ -13,7 +13,7 @@ import (
 type part struct {
 	// given is its status while no closing holds.
 	given Status
-	// closings are those since it was last given a status, by Seq.
+	// closings are those since it last came back, by Seq.
 	closings map[uint64]hold
 	// These are the steps that gave what it has now, or nil.
 	owner, ticket, pin *Step
@@ -65,7 +65,10 @@ func (p *part) begin(step *Step) {
 
 func (p *part) handle(step *Step) {
 	if step.Status != "" {
-		p.given, p.statusBy, p.closings, p.origin = step.Status, step, nil, origin{}
+		p.given, p.statusBy, p.origin = step.Status, step, origin{}
+		for seq, closing := range p.closings { // each closes it again if its undo is undone
+			p.closings[seq] = hold{fromEpoch: closing.fromEpoch}
+		}
 	}
 	if step.About != nil {
 		p.begin(step)

@@ -172,3 +172,19 @@ func TestAClosingSparesAMergeThatItsAuthorHadNotSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredResolveClosesWhatWasAssignedMeanwhile(t *testing.T) {
+	one := []string{"E-1"}
+	r := Record{
+		Sightings: map[string]Sighting{"E-1": Sighting{}.And(1, endOf(1), 6)}, PresentID: func(id string) string { return id },
+		Handlings: []Handling{{Events: one, Status: Assigned, At: endOf(5)}},
+	}
+	ruled := rules.Rules{Rulings: []rules.Ruling{{Seq: 1, Action: rules.Resolve, Events: one, At: endOf(2)}}}
+	for _, want := range []Status{Assigned, Closed, Assigned} {
+		last := uint64(len(ruled.Rulings))
+		ruled.Rulings = append(ruled.Rulings, rules.Ruling{Seq: last + 1, Action: rules.Undo, Undoes: last, At: endOf(2*int64(last) + 2)})
+		if r.Closings = ClosingsOf(&ruled); r.All()[0].Status != want {
+			t.Errorf("after %d undos it is %s", last, r.All()[0].Status)
+		}
+	}
+}
