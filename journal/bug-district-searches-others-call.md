@@ -6,4 +6,4 @@
 
 **Cause,** from reading the code. `narrowCall` in `api/scope_calls.go` runs after the search and the weighing, and removes only texts and contacts.
 
-**Open.** It has no test yet.
+**Fix, test and cost** are in [the entry on tokens for districts](bug-district-token-crosses-its-border.md).

@@ -6,4 +6,6 @@
 
 **Cause,** from reading the code. In `incident/part.go`, a new status drops the part's closings, and `obey` skips later turns of a closing that the part no longer has.
 
-**Open.** It has no test yet.
+**Fix.** A new status suspends the closings and keeps them, so an undone undo closes the incident again. It costs nothing.
+
+**Test.** `incident.TestARestoredResolveClosesWhatWasAssignedMeanwhile`.
