@@ -1,9 +1,9 @@
-# A mark-false hides a real fire while any cloudlet is missing
+# Any missing cloudlet kept a mark-false in force
 
-**Found by** a model tester, with `mark_false_outlasts_in_partial`. [The earlier fix](bug-mark-false-outlasts-its-reports.md) covers only complete rankings. 2a105fa shows it too.
+**Found by** a model tester, with `mark_false_outlasts_in_partial`. A real fire of 40 was hidden for four epochs, because a cloudlet that never had a report was down.
 
-**Steps.** Run three cloudlets with 4 s epochs and a window of 6. Send 50 reports of a fire to the first, and mark it false four epochs later. Once a complete ranking has no closed report, stop the third cloudlet, and send 40 reports of a fire there by other people to the first. Four rankings lack it, with nothing `unresolved`. With no cloudlet stopped, all have it.
+**Cause.** [The first fix](bug-mark-false-outlasts-its-reports.md) held only in complete rankings, which a large fleet seldom has.
 
-**Cause,** from reading the code. `earlierReporters` in `step/closing.go` uses the remembered count whenever a cloudlet is missing, and no complete ranking lowers that count.
+**Fix.** The earlier count stands in only while one of the event's own witnesses is missing.
 
-**Open.** It has no test yet.
+**Test.** `TestAMarkFalseHoldsBackNothingOnceItsReportsAreGone`, in its rounds with a cut.

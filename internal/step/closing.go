@@ -121,10 +121,19 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
 	isOfAnotherPart := func(id catalog.ID) bool { return r.overlay().Shown(id) != r.scheme.Events[e.Index].ID }
 	isPart := slices.ContainsFunc(standing, func(o catalog.Order) bool { return slices.ContainsFunc(o.Events, isOfAnotherPart) })
-	if hearsAll := len(r.Absent) == 0; hearsAll && (e.Closed == 0 || isPart) {
+	if (e.Closed == 0 || isPart) && !r.lacksWitnessOf(r.scheme.Events[e.Index].ID) {
 		return e.Closed
 	}
 	return max(e.Closed, r.recentlyClosed(standing))
+}
+
+// lacksWitnessOf reports whether a missing cloudlet may have reports of an event.
+func (r *run) lacksWitnessOf(id catalog.ID) bool {
+	isAbsent := func(witness string) bool { return slices.Contains(r.Absent, catalog.CloudletOf(witness)) }
+	return len(r.Absent) > 0 && slices.ContainsFunc(r.overlay().Parts(id), func(part catalog.ID) bool {
+		e := r.catalog.Find(part)
+		return e == nil || len(e.Witnesses) == 0 || slices.ContainsFunc(slices.Collect(maps.Keys(e.Witnesses)), isAbsent)
+	})
 }
 
 // recentlyClosed returns how many reporters some closings had, of those that were ruled within the window.

@@ -95,13 +95,14 @@ func TestARevisionIgnoresALaterSplit(t *testing.T) {
 
 func TestAMarkFalseHoldsBackNothingOnceItsReportsAreGone(t *testing.T) {
 	t.Parallel()
-	for delay := range 5 {
-		s := newStory(t, 6)
+	for n := range 10 {
+		s, delay := newStory(t, 6), n/2
 		for s.tell(school.named("hoax", 50)).next(); s.epoch < 6_000_006; s.next() {
 			if s.epoch == 6_000_001+int64(delay) {
 				s.rule(rules.MarkFalse, "E-1")
 			}
 		}
+		s.cut["p1"] = n%2 == 1
 		s.tell(school).next().want(rows{"E-1": 30})
 	}
 }

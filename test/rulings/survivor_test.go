@@ -36,3 +36,23 @@ func TestAMergedEventIsDrawnAtAPartThatIsStillReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAMergeThatAClosingTookBackReturnsWithItsUndo(t *testing.T) {
+	t.Parallel()
+	for _, closed := range []string{"Northgate", "Cypress"} {
+		s := newStory(t, 40)
+		s.rules.Sites = map[string]geo.Point{"p0": origin.Move(-3000, -3000)}
+		merge := reshapings["pins link two names"](s, school.named("school", 99), crowd{name: "academy", people: 24, text: "Fire at Northgate Academy"})
+		seen := s.next()
+		merge()
+		s.learn()
+		closing := s.rule(rules.MarkFalse, seen.id(closed))
+		whole := s.next().rows()
+		parted := s.next().rows()
+		undo := s.undo(closing)
+		s.next()
+		s.next().want(whole)
+		s.undo(undo)
+		s.next().want(parted)
+	}
+}

@@ -135,6 +135,8 @@ func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
 		switch o.Action {
 		case rules.Merge:
 			d.announceJoin(o, cause)
+		case rules.Resolve, rules.MarkFalse:
+			d.takeBack(Seen{Former: o.Parts}, cause)
 		case rules.Split:
 			d.partAgain(o)
 			if after := d.shownAll(o.Events); len(after) > len(before) {
@@ -147,10 +149,10 @@ func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
 }
 
 // holdsClosed reports whether the window may still have reports of the event shown as id that a ruling closed.
-// One that is undone counts too, since it may be restored.
+// One that is undone counts too, since it may be restored, unless it has the Parts to take a merge back again.
 func (d *draft) holdsClosed(id catalog.ID) bool {
 	overlay, window := d.Overlay(), int64(d.in.Rules.Settings.Window)
-	undone := filter(d.Undone, func(o catalog.Order) bool { return o.Closes() && slices.Contains(o.Events, id) })
+	undone := filter(d.Undone, func(o catalog.Order) bool { return o.Closes() && o.Parts == nil && slices.Contains(o.Events, id) })
 	return slices.ContainsFunc(slices.Concat(overlay.Closings(id), undone), func(o catalog.Order) bool {
 		return window == rules.WindowAll || d.in.Epoch < o.Epoch+window
 	})
