@@ -93,6 +93,9 @@ type Alarm struct {
 	scanning sync.Mutex
 	callers  callers
 	history  history
+	// overlooked lists what an earlier release should have sent, once hasLookedBack.
+	overlooked    []uint64
+	hasLookedBack bool
 	// passed is how far the scan has come. A report that is read again lies before it.
 	passed uint64
 	// recallErr is why the callers could not be recalled at recallFailed.

@@ -93,13 +93,14 @@ func TestDamageHoldsBackNoAddressOfAnUnreadText(t *testing.T) {
 
 func TestAPleaThatAnEarlierReaderPassedOverIsSent(t *testing.T) {
 	d := newBoard(newBench(t))
-	d.save(says("ana", "I need help", ""))
-	d.cursor.Marks[0] = shortMark(1, must(d.Log.Hash(1)))
-	var wrong error
-	if len(d.settle()) == 0 {
-		wrong = errors.New("it has no row")
+	d.save(says("ana", "I need help", ""), says("ana", "12 Elm Street", ""), says("bob", trapped, ""))
+	d.cursor.Marks[0], d.cursor.Earlier = shortMark(3, must(d.Log.Hash(3))), 3
+	for range 2 {
+		if got := summary(d.settle()); got != "ope|12 Elm Street||2" {
+			t.Error("the rows are", got)
+		}
+		d.restart()
 	}
-	knownbug.Always(t, "upgrade-leaves-plea-unsent", wrong)
 }
 
 func TestACloudletThatStartsWithoutALinkCountsItsWaitingCalls(t *testing.T) {

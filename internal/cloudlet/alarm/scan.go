@@ -19,7 +19,7 @@ const retryPause = store.RepairPause / 6
 func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
-	s.readAgain(slices.DeleteFunc(a.visitors.earlySeqs(), func(seq uint64) bool { return seq > from })...)
+	s.readAgain(slices.DeleteFunc(append(a.visitors.earlySeqs(), a.overlookedUpTo(s.cursor.Earlier)...), func(seq uint64) bool { return seq > from })...)
 	for ctx.Err() == nil {
 		a.passed = from
 		var retry <-chan time.Time

@@ -26,6 +26,7 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 	if t.teller != nil {
 		confirmation = lifeline.News{Confirmed: plain.Number}
 	}
+	plain.Batch.Plain = true
 	plain.Batch.Stamp(t.now())
 	committed := make(chan struct{})
 	o := offered{call.Delivery{Producer: t.cloudlet, Batch: plain.Batch}, time.Now(), func() {

@@ -82,7 +82,9 @@ func (s *sorter) take(e *call.Entry) {
 			cursor = s.cursor(d.Producer)
 			s.memo.cursors[d.Producer] = cursor
 		}
-		cursor.Advance(&d.Batch)
+		if cursor.Advance(&d.Batch); legacy || d.Plain {
+			cursor.Earlier = d.Through.Seq
+		}
 		s.setCursor(d.Producer, cursor, e)
 	}
 	s.settle()

@@ -253,6 +253,8 @@ type Batch struct {
 	Top  Mark     `json:"top,omitzero"`
 	// Parted means that the Cursor's Done were of another log.
 	Parted bool `json:"parted,omitempty"`
+	// Plain is set by the hub if the cloudlet runs another release.
+	Plain bool `json:"plain,omitempty"`
 }
 
 // Stamp gives a time to each call that was saved before its cloudlet knew the time. The batch has arrived now.
@@ -277,6 +279,8 @@ type Cursor struct {
 	OldBefore  time.Time `json:"old_before,omitzero"`
 	// Reread, unless zero, is how far format 4 had read the log. It stays until the last calls and words before it have come again.
 	Reread Mark `json:"reread,omitzero"`
+	// Earlier, unless 0, is the seq up to which an earlier release has read the log.
+	Earlier uint64 `json:"earlier,omitempty"`
 }
 
 const (

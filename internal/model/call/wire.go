@@ -64,7 +64,9 @@ func (c *Cursor) Encode() []byte {
 	writeMark(&w, c.Top)
 	w.Uint(c.OldThrough)
 	w.Int(milliOf(c.OldBefore))
-	writeMark(&w, c.Reread)
+	if writeMark(&w, c.Reread); c.Earlier != 0 {
+		w.Uint(c.Earlier)
+	}
 	return w
 }
 
@@ -75,7 +77,9 @@ func DecodeCursor(data []byte) (*Cursor, error) {
 		c.Marks[i] = readMark(r)
 	}
 	c.Done, c.Top, c.OldThrough, c.OldBefore = readRising(r), readMark(r), r.Uint(), timeAt(r, r.Int())
-	c.Reread = readMark(r)
+	if c.Reread = readMark(r); r.More() {
+		c.Earlier = r.Uint()
+	}
 	return c, r.End()
 }
 

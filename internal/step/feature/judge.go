@@ -66,7 +66,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		r.chooseKinds(f, &found, &v, own)
 	}
 	unexplained, ofAPeril := f.Kinds == 0 || f.Guessed, f.Kinds&r.sorts.perils != 0 && f.Stance == Happening
-	if (unexplained || ofAPeril) && !f.Danger && r.asksForHelp(inText, unexplained) {
+	if (unexplained || ofAPeril) && !f.Danger && !r.MissesCries && r.asksForHelp(inText, unexplained) {
 		f.Stance, f.Danger, f.Over = Happening, true, nil
 	}
 	if f.Stance == Disputing && f.Over == nil {
