@@ -29,10 +29,15 @@ func (r Readers) Of(producer string) string { return cmp.Or(r.Behind[producer], 
 // An announced change is kept for reshapedEpochs, and for at least reshapedFor.
 const reshapedEpochs, reshapedFor = 2, time.Minute
 
+// ReshapedKeptFrom returns the oldest epoch whose announced changes the steps of an epoch keep.
+func ReshapedKeptFrom(epoch int64, length time.Duration) int64 {
+	return epoch - max(reshapedEpochs, int64(reshapedFor/length))
+}
+
 // reshaped returns the next State.Reshaped, given a step's changes and the catalog that they start from.
 // Those that have a Seq are announced, and may include some that a Learn has noted.
 func (r *run) reshaped(changes []ranking.Change, before *catalog.Catalog) (next Reshaped) {
-	oldest := r.Epoch - max(reshapedEpochs, int64(reshapedFor/r.Rules.Settings.Epoch()))
+	oldest := ReshapedKeptFrom(r.Epoch, r.Rules.Settings.Epoch())
 	for _, c := range r.State.Reshaped.Changes {
 		if c.Change == 0 || c.Told >= oldest {
 			next.Changes = append(next.Changes, c)

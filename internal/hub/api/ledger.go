@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/gzhttp"
 
@@ -20,14 +21,22 @@ func (s *server) getChanges(r *http.Request) (any, error) {
 		changes = redactChanges(changes)
 	}
 	newest, _ := s.Ledger.NewestRules()
-	undoes := map[uint64]uint64{}
-	for _, ruling := range newest.Rulings {
-		undoes[ruling.Seq] = ruling.Undoes
-	}
-	list, isOwn := make([]announcement, 0, len(changes)), s.eventsOf(holderOf(r).Districts)
+	list, own, homeOf := make([]announcement, 0, len(changes)), holderOf(r).Districts, sync.OnceValue(s.Ledger.Homes)
 	for _, c := range changes {
-		if len(c.From)+len(c.To) == 0 || slices.ContainsFunc(c.From, isOwn) || slices.ContainsFunc(c.To, isOwn) {
-			list = append(list, announcement{c, undoes[c.Ruling]})
+		told, events := announcement{Change: c}, slices.Concat(c.From, c.To)
+		if c.Ruling > 0 && c.Ruling <= uint64(len(newest.Rulings)) {
+			cause := newest.Rulings[c.Ruling-1]
+			told.Undoes, events = cause.Undoes, append(events, newest.Original(cause).Events...)
+		}
+		if newest.Districts != nil {
+			for _, event := range events {
+				if home := homeOf()(event); own.Cover(home) && !slices.Contains(told.Districts, home) {
+					told.Districts = append(told.Districts, home)
+				}
+			}
+		}
+		if own.All() || len(events) == 0 || len(told.Districts) > 0 {
+			list = append(list, told)
 		}
 	}
 	return map[string][]announcement{"changes": list}, nil
@@ -37,6 +46,8 @@ type announcement struct {
 	ranking.Change
 	// Undoes is the ruling that this one's takes back.
 	Undoes uint64 `json:"undoes,omitempty"`
+	// Districts are the homes of its events, and of those of its ruling.
+	Districts []string `json:"districts,omitempty"`
 }
 
 // getSteps streams: a week of a large fleet's cuts is too much to hold in memory.

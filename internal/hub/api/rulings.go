@@ -42,6 +42,8 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		rules.Ruling
 		ledger.Conditions
+		// LastChange hides the ruling's, to tell 0 from none.
+		LastChange *uint64 `json:"last_change"`
 	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
@@ -53,6 +55,9 @@ func (s *server) postRuling(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusBadRequest, "a name or an alias is empty: fill it in or remove it")
 	}
 	asked.Expires = asked.Expires.UTC() // not every zone that can be read can be written
+	if asked.GivesLastChange = asked.LastChange != nil; asked.GivesLastChange {
+		asked.Ruling.LastChange = *asked.LastChange
+	}
 	key := r.Header.Get("Idempotency-Key")
 	if len(key) > maxKeyBytes || strings.ContainsFunc(key, func(r rune) bool { return r < ' ' || r > '~' }) {
 		return fail(http.StatusBadRequest, "an Idempotency-Key is at most %d printable ASCII characters", maxKeyBytes)

@@ -54,7 +54,7 @@ interface LateEvent extends RankedEvent, Lateness { samples: Sample[] }
 interface WhyNot { reason: string; into?: string; ruling?: number; action?: string; by?: string; cloudlets?: string[]; last_score?: number }
 interface ShiftEvent extends Description { id: string; first_epoch: number; last_epoch: number; best_rank: number; most_reporters: number; why_not?: WhyNot }
 
-interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; undoes?: number; note?: string }
+interface Change { seq: number; epoch: number; type: string; from?: string[]; to?: string[]; ruling?: number; action?: string; by?: string; undoes?: number; note?: string; districts?: string[] }
 interface Sample { text: string; cloudlet?: string; reporter?: string; received?: string }
 
 interface EventDetails extends Partial<Description>, Partial<Placement> {
@@ -187,6 +187,8 @@ interface Shown {
   silent?: string[];
   /** Whether the calls fill more than a page, so that new ones may come faster than anyone reads. */
   long?: boolean;
+  /** Gives the nodes for paper, if the screen has only a part of them. */
+  printed?: () => Node[];
   /** The event that the map goes to. */
   focus?: Description & { id: string };
   /** The calls that the map shows in place of the events. */

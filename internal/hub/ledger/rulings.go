@@ -41,8 +41,12 @@ func (l *Ledger) Rule(r rules.Ruling, key string, at time.Time) (_ rules.Ruling,
 // the first one again. Unmet conditions are a *Conflict.
 func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Conditions) (_ rules.Ruling, repeated bool, _ error) {
 	r.At = at.UTC()
-	if m := l.view(); r.Action.ClearsLate() && (r.LastChange == 0 || r.LastChange > m.lastChange()) {
-		r.LastChange = m.lastChange()
+	if r.Action.ClearsLate() {
+		seen, err := l.lastChangeSeen(r, key, conditions)
+		if err != nil {
+			return rules.Ruling{}, false, err
+		}
+		r.LastChange = seen
 	}
 	if err := l.checkRenumbered(r, key, conditions); err != nil {
 		return rules.Ruling{}, false, err

@@ -15,6 +15,8 @@ type Conditions struct {
 	Seen *uint64 `json:"seen,omitempty"`
 	// Expires is when the author stops waiting for the answer, by the hubs' clock.
 	Expires time.Time `json:"expires,omitzero"`
+	// GivesLastChange means that a LastChange of 0 is the author's own, who knew of no announcement.
+	GivesLastChange bool `json:"-"`
 }
 
 // Conflict is the error for a ruling whose Conditions are not met.

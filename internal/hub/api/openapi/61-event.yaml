@@ -82,4 +82,5 @@
         action: *string
         by: *string
         undoes: {type: integer, description: "In /v1/changes, the ruling that an undo takes back."}
+        districts: {<<: *strings, description: "In /v1/changes, the districts of the events that it or its ruling concerns."}
         note: {type: string, description: "Why a ruling was not carried out, no longer holds or holds again; or what a restore lost."}

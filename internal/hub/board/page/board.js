@@ -18,7 +18,7 @@ import { rulingsView } from "./rulings.js";
 import { statusView } from "./status.js";
 import { Steadiness } from "./steady.js";
 import { showTimeline } from "./timeline.js";
-import { learnNames, messageOf } from "./words.js";
+import { learnNames, messageOf, nameTheRegion } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
 const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, report: reportView, briefing: briefingView, rulings: rulingsView, status: statusView };
@@ -71,6 +71,8 @@ export class Board {
   incidents = { incidents: [], total: 0 };
   /** How many rulings this board has learnt of. */
   rulingsSeen = 0;
+  /** The last that was made here. */
+  lastOwnRuling = 0;
   /** How often its reader has asked for the newest data. */
   asks = 0;
   lost = false;
@@ -115,6 +117,8 @@ export class Board {
     byId("renew").onclick = () => this.show();
     byId("file-report").onclick = () => fileReport(this);
     leadApart.onchange = () => this.#renew();
+    onbeforeprint = () => this.#shown.printed && refill(byId("view"), this.#shown.printed());
+    onafterprint = () => this.#shown.printed && refill(byId("view"), this.#shown.nodes);
     setInterval(() => this.#again(), againMs);
     for (const button of byId("downloads").querySelectorAll("button")) button.onclick = () => this.#download(button.value);
     this.hub.follow({ status: (s) => this.#heard(s), ranking: (r) => this.#ranked(r), lost: () => (this.lost = true), refused });
@@ -188,6 +192,14 @@ export class Board {
     }
   }
 
+  /**
+   * @param {string} district
+   * @returns {Promise<Ranking>}
+   */
+  latestOf(district) {
+    return this.hub.get(`${rankingsOf(district)}/latest`);
+  }
+
   /** @param {number} seq */
   async changesAfter(seq) {
     /** @type {{changes: Change[]}} */
@@ -211,7 +223,7 @@ export class Board {
   /** @param {number} seq a ruling that is in the ledger, whether or not this board's hub has it yet */
   recorded(seq) {
     this.rulingsSeen = Math.max(this.rulingsSeen, seq);
-    this.#ownRuling = seq;
+    this.lastOwnRuling = this.#ownRuling = seq;
     this.#fetchContext();
   }
 
@@ -298,6 +310,7 @@ export class Board {
     this.#skewMs = Date.parse(status.now) - Date.now();
     this.lost = false;
     this.rulingsSeen = status.rulings;
+    nameTheRegion(!!this.home);
     byId("districts-link").hidden = !status.districts;
     byId("rulings-link").hidden = !this.mayRule;
     byId("file-report").hidden = status.holder.role !== "responder" && !this.mayRule;

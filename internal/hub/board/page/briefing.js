@@ -2,7 +2,7 @@
 
 import { changesOf, fetchDistricts, overview } from "./districts.js";
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
-import { incidentsBriefing } from "./incidents.js";
+import { chargeOf, fetchIncidents, incidentsBriefing } from "./incidents.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
 import { liveView, movement, waitingMarks } from "./ranking.js";
 import { nearest, publishedEpochs } from "./timeline.js";
@@ -25,8 +25,7 @@ export async function briefingView(board, argument) {
   const encoded = given || (board.home ?? "");
   const [{ status }, district] = [board, decodeURIComponent(encoded)];
   if (!board.latest || !status) return liveView(board);
-  /** @type {Ranking} */
-  const latest = district ? await board.hub.get(`/v1/districts/${encoded}/rankings/latest`) : board.latest;
+  const latest = district ? await board.latestOf(district) : board.latest;
   const name = district && ` for ${districtName(district)}`;
   const { districts } = status.districts ? await fetchDistricts(board) : { districts: [] };
   const ownCalls = districts.length > 1 ? districts.find((d) => d.id === district)?.open_calls : undefined;
@@ -39,10 +38,10 @@ export async function briefingView(board, argument) {
   // A late announcement names a past epoch, so it is placed by its number.
   const first = all.findIndex((c) => c.epoch > epoch);
   const ofShift = [...latest.events, ...events, ...lateEvents];
-  const changes = first < 0 ? [] : worthTelling(district ? changesOf(all.slice(first), ofShift) : all.slice(first), ofShift);
+  const changes = first < 0 ? [] : worthTelling(district ? changesOf(all.slice(first), district) : all.slice(first), ofShift);
   const listed = [...latest.events, ...(latest.last_known ?? []), ...lateEvents.filter((e) => !e.shown_live)];
   const gone = events.filter((e) => !listed.some((other) => other.id === e.id));
-  const incidents = await incidentsBriefing(board, district);
+  const [incidents, { incidents: closed }] = await Promise.all([incidentsBriefing(board, district), fetchIncidents(board, { district, ranked: "top", status: "closed" })]);
   const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
 
   const sheet = make("article", "card briefing",
@@ -56,7 +55,7 @@ export async function briefingView(board, argument) {
     ...late(board, lateEvents),
     lateEvents.some((e) => !e.shown_live) && make("h3", "", "The ranking"),
     latest.events.length === 0 ? make("p", "", "No events are ranked.")
-      : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest))),
+      : table(["#Rank", "Change", "Event", "Position", "#Reporters", `#Since ${since}`], latest.events.map((e) => row(board, e, then, latest, closed.find((i) => i.id === e.id)))),
     ...lastKnown(board, latest),
     ...(!district && districts.length > 0 ? [make("h3", "", `Districts (${districts.length})`), overview(districts)] : []),
     ...totals(latest),
@@ -66,7 +65,7 @@ export async function briefingView(board, argument) {
     make("h3", "", `Announcements (${changes.length})`),
     changes.length === 0 ? make("p", "", "None.") : make("ul", "lines", ...changeLines(board, changes, [...latest.events, ...events, ...board.late])),
   );
-  return { nodes: [sheet], timeline: { label: "Changes since", epochs, epoch, suffix: encoded && "=" + encoded } };
+  return { nodes: [sheet], ranking: district ? latest : undefined, timeline: { label: "Changes since", epochs, epoch, suffix: encoded && "=" + encoded } };
 }
 
 /**
@@ -140,13 +139,15 @@ function name(board, e) {
  * @param {RankedEvent} e
  * @param {Ranking} then
  * @param {Ranking} now
+ * @param {Incident} [closed] its incident, if that is closed
  */
-function row(board, e, then, now) {
+function row(board, e, then, now, closed) {
   const before = then.events.find((old) => old.id === e.id);
   // Counts from different cloudlets say nothing of growth.
   const alike = then.producers.map((p) => p.id).join() === now.producers.map((p) => p.id).join();
   return [
-    String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "was unranked"), name(board, e), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
+    String(e.rank), alike ? movement(e, then) : before?.rank !== e.rank && make("span", "moved", before ? `was ${before.rank}` : "was unranked"),
+    make("span", "", name(board, e), chargeOf(closed)), e.location ? position(e.location) : "unknown", e.reporters.toLocaleString(),
     before && (alike ? (e.reporters - before.reporters).toLocaleString([], { signDisplay: "exceptZero" }) : `was ${before.reporters.toLocaleString()}`),
   ];
 }

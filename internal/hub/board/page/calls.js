@@ -2,7 +2,7 @@
 
 import { showAlbum } from "./album.js";
 import { AreaTool } from "./area.js";
-import { fetchCalls } from "./callspage.js";
+import { fetchCalls, fetchForPaper } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
@@ -68,12 +68,27 @@ export async function callsView(board, argument) {
   return {
     calls: page.calls,
     long: !!page.next,
+    printed: page.next || asked.get("after") ? () => [heading, ...onPaper(board, query, page)] : undefined,
     nodes: present([
       heading,
       page.calls.length > 0 ? make("ol", "calls", ...page.calls.map((c) => row(board, c, leftOut(c)))) : make("p", "notice", page.next ? "There are none among these. Look further on." : "There are no such calls."),
       !!page.next && make("p", "", link(address({ after: page.next }), "More calls ›")),
     ]),
   };
+}
+
+/**
+ * Gives the rows of all a list's pages, or else those on show.
+ * @param {Board} board
+ * @param {Record<string, string>} query
+ * @param {CallsPage} page
+ */
+function onPaper(board, query, page) {
+  const { calls, isWhole } = fetchForPaper(board, query) ?? { calls: page.calls, isWhole: false };
+  return present([
+    !isWhole && make("p", "warning", `This print has only ${count(calls.length, "call")} of the list. Its CSV has them all.`),
+    make("ol", "calls", ...calls.map((c) => row(board, c, leftOut(c)))),
+  ]);
 }
 
 /**

@@ -6,6 +6,7 @@ const mostUrgent = "state=open%2Cacknowledged&order=urgent&after=";
 // Another page that had not changed is asked for again after quietMs, if any call has. Each is after a minute, for the sake of its waits.
 const quietMs = 4000;
 const longestMs = 60_000;
+const mostPrinted = 5000;
 
 /** @type {{query: string, setting: string, status?: Pulse, at: number, changed: boolean, page: CallsPage} | undefined} */
 let last;
@@ -29,4 +30,27 @@ export async function fetchCalls({ hub, status, latest, asks }, parameters) {
   const page = { ...reply, calls: reply.calls?.flatMap((c) => (typeof c === "string" ? had.filter(({ id }) => id === c) : c)) ?? had };
   if (!last || last.at <= at) last = { query, setting, status, at, changed: !!reply.calls, page };
   return page;
+}
+
+/**
+ * Fetches all of a list's pages before it returns. It gives nothing if the hub is away.
+ * @param {import("./board.js").Board} board
+ * @param {Record<string, string>} query
+ */
+export function fetchForPaper({ hub, lost }, query) {
+  if (lost) return undefined;
+  /** @type {Map<string, Call>} */
+  const calls = new Map();
+  let after = "";
+  try {
+    do {
+      /** @type {CallsPage} */
+      const page = hub.getAtOnce(`/v1/calls?${new URLSearchParams({ ...query, after })}&limit=${pageSize}`);
+      for (const call of page.calls) calls.set(call.id, call);
+      after = page.next ?? "";
+    } while (after && calls.size < mostPrinted);
+  } catch {
+    return undefined;
+  }
+  return { calls: [...calls.values()], isWhole: !after };
 }

@@ -33,7 +33,7 @@ export const fetchDistricts = (board) => board.hub.get("/v1/districts");
 export function overview(districts) {
   const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
     link(addressOf(d.id), isolated(d.name)), hearing(d), link("#/calls/district=" + encodeURIComponent(d.id), d.open_calls?.toLocaleString() ?? "uncounted"),
-    d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 ? "unknown" : "none",
+    d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 || isSilent(d) ? "unknown" : "none",
     present([d.events > 0 && `${d.events} ranked`, d.last_known > 0 && `${d.last_known} last known`]).join(", "),
   ]);
   return table(["District", "Its cloudlets", "#Open calls", "Top event", "Events"], rows);
@@ -61,7 +61,7 @@ export async function districtView(board, argument, streamed) {
   const id = decodeURIComponent(argument);
   /** @type {[Ranking, {districts: District[]}, Incidents]} */
   const [ranking, { districts }, { incidents, total }] = await Promise.all([
-    streamed ?? board.hub.get(`/v1/districts/${argument}/rankings/latest`), fetchDistricts(board), fetchNewest(board, id, 5 * mostUnranked),
+    streamed ?? board.latestOf(id), fetchDistricts(board), fetchNewest(board, id, 5 * mostUnranked),
   ]);
   const district = districts.find((d) => d.id === id);
   const previous = await board.rankingOf(ranking.epoch - 1, id);
@@ -74,7 +74,7 @@ export async function districtView(board, argument, streamed) {
   return {
     ranking,
     silent: districts.filter(isSilent).map((d) => d.id),
-    changes: changesOf(board.changes, incidents),
+    changes: changesOf(board.changes, id),
     nodes: present([
       heading, pinnedSection(board, incidents), lastKnownSection(board, ranking), events(board, ranking, previous, incidents),
       reaching.length > 0 && card("Other districts' events that reach into it", list(reaching, "")),
@@ -85,11 +85,20 @@ export async function districtView(board, argument, streamed) {
 }
 
 /**
- * Keeps the announcements that name one of some events, or none.
+ * Keeps the announcements that concern an event of a district, or no event.
  * @param {Change[]} changes
- * @param {{id: string}[]} own
+ * @param {string} district
  */
-export function changesOf(changes, own) {
-  const ids = new Set(own.map((e) => e.id));
-  return changes.filter(({ from = [], to = [] }) => from.length + to.length === 0 || [...from, ...to].some((id) => ids.has(id)));
+export const changesOf = (changes, district) => changes.filter((c) => c.districts?.includes(district) ?? true);
+
+/**
+ * Gives an event its rank in its district. The hub gives the region's if there is one.
+ * @template {{id: string}} Listed
+ * @param {Listed} event
+ * @param {Ranking} [ranking] the district's
+ * @returns {Listed}
+ */
+export function placedIn(event, ranking) {
+  const there = ranking?.district && ranking.events.find((e) => e.id === event.id);
+  return there ? { ...event, rank: there.rank, rank_in: ranking.district } : event;
 }

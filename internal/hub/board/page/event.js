@@ -1,6 +1,6 @@
 // One event's page.
 
-import { addressOf } from "./districts.js";
+import { addressOf, placedIn } from "./districts.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, table, toast } from "./dom.js";
 import { incidentCard } from "./incidents.js";
 import { changeLines } from "./panels.js";
@@ -14,6 +14,7 @@ import { clock, cloudletName, count, deed, disputes, duration, kindsOf, navigati
 
 /** @type {(keyof typeof import("./rule.js").forms)[]} */
 const actions = ["resolve", "mark-false", "merge", "split", "keep-apart", "rename", "add-alias"];
+const closings = ["resolve", "mark-false"];
 // Everyone who used a cloudlet's form past their address's limit shares this name, so it is no one sender.
 const crowd = "form-crowd";
 const chartedEpochs = 48;
@@ -26,26 +27,32 @@ const listedEpochs = 5;
  */
 export async function eventView(board, id) {
   const path = "/v1/events/" + encodeURIComponent(id);
+  const [rulingsBefore, changesBefore] = [board.rulingsSeen, board.status?.changes ?? 0];
   /** @type {[EventDetails, {history: HistoryPoint[]}, Ruling[], HTMLElement | undefined]} */
-  const [event, { history: points }, rulings, incident] = await Promise.all([
+  const [details, { history: points }, rulings, incident] = await Promise.all([
     board.hub.get(path), board.hub.get(`${path}/history?epochs=${chartedEpochs}`), board.mayRule ? fetchRulings(board) : [], incidentCard(board, id),
   ]);
-  if (event.merged_into) {
-    toast(`${id} was merged into ${event.merged_into}, which is shown here.`);
-    return { ...(await eventView(board, event.merged_into)), hash: "#/event/" + event.merged_into };
+  if (details.merged_into) {
+    toast(`${id} was merged into ${details.merged_into}, which is shown here.`);
+    return { ...(await eventView(board, details.merged_into)), hash: "#/event/" + details.merged_into };
   }
+  const district = details.ranked && (details.rank_in ?? (board.home && details.district));
+  const ranking = district ? await board.latestOf(district) : board.latest;
+  const event = placedIn(details, ranking);
+  // The page may stay on show while the board learns more, and a ruling means the event as it is drawn here.
+  const known = { seen: Math.max(rulingsBefore, rulings.at(-1)?.seq ?? 0), last_change: Math.max(changesBefore, event.lineage.at(-1)?.seq ?? 0) };
   const senders = event.samples.map((s) => s.reporter);
   const ruled = rulings.filter((r) => r.events?.includes(id) || (r.reporter && senders.includes(r.reporter)));
   return {
     focus: event.location ? /** @type {Description & {id: string}} */ (event) : undefined,
     nodes: present([
-      heading(board, event),
+      heading(board, event, known),
       ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
       incident,
       board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
-      card(event.ranked ? `Why it is ${rankOf(event)}` : "Why it is not ranked", ...explanation(board, event).map((line) => make("p", "", ...line))),
+      card(event.ranked ? `Why it is ${rankOf(event)}` : "Why it is not ranked", ...explanation(board, event, ranking).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
       moves(board, id),
       event.lineage.length > 0 && card("Lineage", list(changeLines(board, event.lineage), "")),
@@ -56,8 +63,9 @@ export async function eventView(board, id) {
 /**
  * @param {Board} board
  * @param {EventDetails} e
+ * @param {{seen: number, last_change: number}} known the newest ruling and announcement that the page follows
  */
-function heading(board, e) {
+function heading(board, e, known) {
   const facts = present([
     e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), navigation(board, e), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
     !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`, link("#/calls/event=" + e.id, "its calls"),
@@ -73,7 +81,8 @@ function heading(board, e) {
       board.mayRule && ruleButton(board, { action: "dismiss", events: [e.id], last_change: late.change }, { title: e.title })),
     make("p", "facts", ...waitingMarks(board, e.id), e.ranked && disputes(e), ...kindsOf(e), " ", ...joined(facts, " · ")),
     !!e.names?.length && make("p", "facts", "Also called: ", ...joined(e.names.map(isolated), ", ")),
-    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) => ruleButton(board, { action, events: [e.id] }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
+    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) =>
+      ruleButton(board, { action, events: [e.id], ...(closings.includes(action) ? known : { seen: known.seen }) }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
   );
 }
 
@@ -113,10 +122,11 @@ function sample(board, { text, cloudlet, reporter, received }) {
 /**
  * @param {Board} board
  * @param {EventDetails} e
+ * @param {Ranking} [latest] the one that its rank is of
  * @returns {(Node | string)[][]} a paragraph each
  */
-function explanation(board, e) {
-  const { latest, status } = board;
+function explanation(board, e, latest) {
+  const { status } = board;
   const { rank = 0, score = 0, reporters = 0, cloudlets = 0, weight = 1 } = e;
   const missing = latest?.missing.length ? [[`${count(latest.missing.length, "cloudlet")} did not count, so it may rank too low.`]] : [];
   if (!e.ranked) {
@@ -128,7 +138,7 @@ function explanation(board, e) {
   const span = window ? ` in the last ${duration(window * (status?.epoch_ms ?? 0))}` : "";
   const worth = window ? `${window} for a report in the newest epoch, down to 1 for the oldest` : "1";
   const average = (score / weight / Math.max(reporters, 1)).toLocaleString([], { maximumFractionDigits: 1 });
-  const gaps = e.rank_in ? [] : [latest?.events[rank - 2], latest?.events[rank]].flatMap((other) => (other ? [gap(score, rank, other)] : []));
+  const gaps = latest?.events[rank - 1]?.id !== e.id ? [] : [latest?.events[rank - 2], latest?.events[rank]].flatMap((other) => (other ? [gap(score, rank, other)] : []));
   return [
     [`${count(reporters, "reporter")} told of it through ${count(cloudlets, "cloudlet")}${span}. A reporter is one device at one cloudlet, and counts once however often it writes: ${worth}.`],
     [make("strong", "", `Score ${score.toLocaleString()}`), ` = ${reporters.toLocaleString()} × ${average} on average${weight === 1 ? "" : ` × ${weight} for its kind`}.`],

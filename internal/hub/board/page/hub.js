@@ -94,6 +94,21 @@ export class Hub {
   }
 
   /**
+   * Holds the page until the reply has come, since a browser that is about to print waits for nothing else.
+   * @template T
+   * @param {string} path
+   * @returns {T}
+   */
+  getAtOnce(path) {
+    const request = new XMLHttpRequest();
+    request.open("GET", this.#addresses[0] + path, false);
+    request.setRequestHeader("Authorization", "Bearer " + this.#token);
+    request.send();
+    if (request.status !== 200) throw new Refusal(request.status, `the hub answered ${request.status}`);
+    return JSON.parse(request.responseText);
+  }
+
+  /**
    * @template T
    * @param {string} path
    * @param {object} body

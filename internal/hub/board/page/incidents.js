@@ -1,6 +1,7 @@
 // Each event that was ranked, until somebody closes it.
 
 import { author } from "./decisions.js";
+import { placedIn } from "./districts.js";
 import { button, byId, card, eventLink, isolated, joined, keyed, link, list, make, present, refill, setText, table, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
@@ -18,7 +19,7 @@ const happenings = { ranked: "Ranked", returned: "Ranked again, with new reports
  * @param {Record<string, string>} query
  * @returns {Promise<Incidents>} one page if the query has a limit, and else all
  */
-async function fetchIncidents(board, query) {
+export async function fetchIncidents(board, query) {
   /** @type {Incidents} */
   const page = await board.hub.get(`/v1/incidents?${new URLSearchParams(query)}`);
   if (query.limit || !page.next) return page;
@@ -27,16 +28,31 @@ async function fetchIncidents(board, query) {
 }
 
 /**
- * Fetches the pinned and the ranked ones, and some that were ranked earlier.
+ * Gives each its rank in its district, if the list or the token is limited to districts.
+ * @param {Board} board
+ * @param {Incident[]} incidents
+ * @param {string} district or "" for all
+ */
+async function withOwnRanks(board, incidents, district) {
+  if (!district && !board.home) return incidents;
+  const homes = new Set(present(incidents.map((i) => !!i.rank && !i.rank_in && i.district)));
+  const rankings = await Promise.all([...homes].map((home) => board.latestOf(home).catch(() => undefined)));
+  return incidents.map((i) => placedIn(i, rankings.find((r) => r?.district === i.district)));
+}
+
+/**
+ * Fetches the ranked ones, even if closed, the open ones that are pinned, and some that were ranked earlier.
  * @param {Board} board
  * @returns {Promise<Incidents>}
  */
 export async function fetchNewest(board, district = "", earlier = shownBeside) {
   /** @type {Record<string, string>[]} */
-  const queries = [{ pinned: "" }, { ranked: "top" }, { ranked: "earlier", limit: String(earlier) }];
+  const queries = [{ pinned: "" }, { ranked: "top", status: "all" }, { ranked: "earlier", limit: String(earlier) }];
   const lists = await Promise.all(queries.map((query) => fetchIncidents(board, { ...query, district })));
   const incidents = [...new Map(lists.flatMap((l) => l.incidents).map((i) => [i.id, i])).values()];
-  return { incidents, total: lists.reduce((sum, l) => sum + l.total - l.incidents.length, incidents.length) };
+  const kept = incidents.flatMap((i) => (i.status !== "closed" ? i : i.rank ? { ...i, pinned: false } : []));
+  const placed = await withOwnRanks(board, kept.filter((i) => i.pinned), district);
+  return { incidents: [...placed, ...kept.filter((i) => !i.pinned)], total: lists.reduce((sum, l) => sum + l.total - l.incidents.length, kept.length) };
 }
 
 /**
@@ -51,7 +67,7 @@ export async function incidentsView(board, argument) {
   const tabs = [["", "Not closed"], ["closed", "Closed"]].map(([to, label]) => Object.assign(link(address({ status: to }), label), { ariaCurrent: status === to ? "true" : null }));
   const pages = present([!!after && link(address({}), "The newest incidents"), !!next && link(address({ after: next }), "Older incidents")]);
   const save = button("Save the timeline", () => board.save("/v1/timeline.csv?download", "crest-timeline.csv").catch((error) => toast(messageOf(error))));
-  const lines = incidents.toSorted((a, b) => placeInList(a) - placeInList(b)).map((i) => keyed(i.id, make("li", "",
+  const lines = (await withOwnRanks(board, incidents, district)).toSorted((a, b) => placeInList(a) - placeInList(b)).map((i) => keyed(i.id, make("li", "",
     make("div", "grow", make("h3", "", eventLink(i.id, isolated(i.text ?? i.title))), make("p", "facts", chargeOf(i), ...joined([i.id, ...standing(board, i)], " · "))),
     board.mayRule && make("div", "actions", ...actions(board, i)))));
   const title = `${total > incidents.length ? `${incidents.length} of ` : ""}${count(total, "incident")}${district && ` in ${districtName(district)}`}`;
@@ -62,7 +78,7 @@ export async function incidentsView(board, argument) {
  * Puts the pinned ones first, then the region's ranking, then the districts', and last those that are not ranked.
  * @param {Incident} i
  */
-function placeInList({ pinned, rank, rank_in: district }) {
+export function placeInList({ pinned, rank, rank_in: district }) {
   const beyondAnyRank = 10_000;
   return pinned ? 0 : !rank ? 2 * beyondAnyRank : district ? beyondAnyRank + rank : rank;
 }
@@ -99,7 +115,7 @@ export function showIncidents({ incidents: { incidents, total }, latest }) {
  * @param {string} district or "" for all
  */
 export async function incidentsBriefing(board, district) {
-  const { incidents } = await fetchIncidents(board, { district });
+  const incidents = await withOwnRanks(board, (await fetchIncidents(board, { district })).incidents, district);
   const rows = incidents.filter((i) => !i.rank || i.pinned || chargeOf(i)).map((i) => [eventLink(i.id, isolated(i.text ?? i.title)), standing(board, i)[0], present([i.status, i.pinned && "pinned", i.verified && "verified"]).join(", "), isolated(i.owner), isolated(i.ticket)]);
   return rows.length > 0 ? [make("h3", "", `Open incidents: pinned, taken up or no longer ranked (${rows.length})`), table(["Incident", "Ranking", "Status", "Owner", "Ticket"], rows)] : [];
 }
@@ -142,16 +158,20 @@ function actions(board, i) {
    * @returns {Promise<Incident>}
    */
   const post = (change) => board.hub.post("/v1/incidents/" + i.id, { by: author(board), seen: i.version, ...change }).finally(() => board.show());
-  const before = { status: i.status, owner: i.owner, ticket: i.ticket };
+  const charge = { status: i.status, owner: i.owner, ticket: i.ticket };
   /** @param {object} change */
   const record = async (change) => {
     const { status, version: seen } = await post(change);
-    toast(`Incident ${i.id} is ${status}. `, button("Undo", () => decide(board, "Undo", () => post({ ...before, seen }).then(() => toast(`Incident ${i.id} is as it was.`)))));
+    const before = Object.fromEntries(Object.entries(charge).filter(([name]) => name in change));
+    toast(`Incident ${i.id} is ${status}. `, Object.keys(before).length > 0 && button("Undo", () => decide(board, "Undo", () => post({ ...before, seen }).then(() => toast(`Incident ${i.id} is as it was.`)))));
   };
-  const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: before },
-    ({ status, owner = "", ticket = "", note }) => {
+  const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: charge },
+    async ({ status, owner = "", ticket = "", note }) => {
       const isTakenUp = status === "open" && i.status === "open" && !!owner && owner !== i.owner;
-      return record({ status: isTakenUp ? "assigned" : status, note, ...(owner !== i.owner && { owner }), ...(ticket !== i.ticket && { ticket }) });
+      // A status that is sent is the commander's own, and outlasts the ruling that had set it.
+      const change = { ...(status !== i.status && { status }), ...(isTakenUp && { status: "assigned" }), ...(owner !== i.owner && { owner }), ...(ticket !== i.ticket && { ticket }), ...(note && { note }) };
+      if (Object.keys(change).length === 0) return toast(`Nothing was changed for ${i.id}.`);
+      return record(change);
     });
   const close = () => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] }, { title: i.text ?? i.title },
     ({ note }) => record({ status: "closed", note }));

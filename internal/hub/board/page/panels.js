@@ -59,12 +59,12 @@ export function showPanels(board, { ranking = board.latest, changes: known = boa
 }
 
 /**
- * Leaves out the merges and splits that nobody ordered, of events that are not on show.
+ * Leaves out the merges and splits that nobody ordered, of events that are neither on show nor ruled on.
  * @param {Change[]} changes
  * @param {{id: string}[]} shown
  */
 export function worthTelling(changes, shown) {
-  const ids = new Set(shown.map((e) => e.id));
+  const ids = new Set([...shown.map((e) => e.id), ...changes.flatMap(({ ruling, from = [], to = [] }) => (ruling ? [...from, ...to] : []))]);
   return changes.filter(({ type, ruling, from = [], to = [] }) => !["merge", "split"].includes(type) || ruling || [...from, ...to].some((id) => ids.has(id)));
 }
 

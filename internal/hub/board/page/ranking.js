@@ -19,7 +19,8 @@ const trendMarks = { new: "● new", rising: "↗ rising", steady: "→ steady",
  * @returns {Promise<Shown>}
  */
 export async function liveView(board) {
-  if (board.home && board.latest) return { ...(await districtView(board, board.home, board.latest)), lead: lateSection(board), ranking: undefined };
+  // A district's page needs the hub. Without it, the last ranking is all there is.
+  if (board.home && board.latest && !board.lost) return { ...(await districtView(board, board.home, board.latest)), lead: lateSection(board), ranking: undefined };
   return { lead: lateSection(board), nodes: present([pinnedSection(board, board.incidents.incidents), lastKnownSection(board, board.latest), events(board, board.latest, board.previous)]) };
 }
 

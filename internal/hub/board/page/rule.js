@@ -2,8 +2,9 @@
 
 import { author, sendRuling, setAuthor, tokenIsShared } from "./decisions.js";
 import { button, byId, isolated, make, openDialog, toast } from "./dom.js";
+import { offerOthers } from "./others.js";
 import { pickPosition } from "./pick.js";
-import { clock, deed, messageOf } from "./words.js";
+import { clock, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 /** @typedef {{label: string, effect: string, fields?: string[]}} Form */
@@ -28,12 +29,17 @@ export const forms = {
 const labels = { text: "What you see, and where", other: "The other event", name: "Name", alias: "Other name", lat: "Latitude", lon: "Longitude", note: "Note", status: "Status", ticket: "Ticket in another system", owner: "Owner, such as a team or a boat", by: "Your name",
   answer: "Answer, in up to 300 characters", notice: "Notice, in up to 300 characters", sites: "Cloudlets, with commas between, or a district, or all", hours: "Hours for which it stands",
   es: "In Spanish", fr: "In French", ht: "In Haitian Creole", vi: "In Vietnamese" };
+// The fields that go to citizens, and how many characters each may have.
+const forCitizens = ["answer", "notice", "es", "fr", "ht", "vi"];
+const longestForCitizens = 300;
 const statuses = ["open", "assigned", "on-scene", "closed"];
 
 // An undo moves other buttons under the pointer, so a second click this soon after it is not meant.
 const secondClickMs = 1000;
 let undoingUntil = 0;
 const stepsAside = "for the map";
+/** @type {Map<string, Record<string, string>>} what was typed into each question that a conflict has closed, by its heading */
+const drafts = new Map();
 
 /**
  * Returns a button that asks for the rest of a ruling, and then makes it.
@@ -45,7 +51,7 @@ export function ruleButton(board, start, subject) {
   /** @type {Form} */
   const form = forms[start.action];
   return button(form.label, () => {
-    const seen = board.rulingsSeen;
+    const seen = Math.max(start.seen ?? board.rulingsSeen, Math.min(board.lastOwnRuling, board.rulingsSeen));
     ask(board, { ...form, fields: [...(form.fields ?? []), "note?"] }, { ...subject, event: start.events?.[0] }, ({ other, alias, lat, lon, ...rest }, cancelled) =>
       rule(board, {
         ...start, ...rest, seen,
@@ -132,12 +138,13 @@ export function decide(board, label, act) {
 export function ask(board, { label, effect, fields = [] }, { title, event, warning, details, values = {} }, act) {
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
+  const heading = String([label, title, event]);
   const form = make("form", "",
     Object.assign(make("h2", "", label, !!title && ": ", !!title && isolated(title)), { id: "question-title" }),
     make("p", "hint", effect),
     !!warning && make("p", "warning", warning),
     !!details && details,
-    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event, { by: author(board), ...values })),
+    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event, { by: author(board), ...values, ...drafts.get(heading) })),
     problem,
     make("div", "actions", confirm, button("Cancel", () => dialog.close())),
   );
@@ -155,6 +162,8 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     if (confirm.disabled) return;
     const filled = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
     const { by, ...answers } = Object.fromEntries(filled);
+    if ((problem.textContent = mistakeIn(form))) return;
+    drafts.delete(heading);
     if (tokenIsShared(board)) setAuthor(by ?? "");
     [confirm.disabled, confirm.textContent, problem.textContent] = [true, "Waiting for the hub…", ""];
     const error = await act(answers, closed.signal).catch((error) => error);
@@ -162,9 +171,26 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     if (closed.signal.aborted) return error && toast(messageOf(error));
     // After a conflict the commander must see the other ruling first, so the question closes too.
     if (error && error.status !== 409) return (problem.textContent = messageOf(error));
-    if (error) toast(messageOf(error));
+    if (error) {
+      const typed = [...form.querySelectorAll("input")].filter(({ name }) => answers[name] && answers[name] !== values[name]).map(({ name }) => [name, answers[name]]);
+      drafts.set(heading, Object.fromEntries(typed));
+      toast(messageOf(error), ...typed.flatMap(([, text], i) => [i === 0 ? ". Kept for your next try: " : ", ", make("q", "", isolated(text))]));
+    }
     dialog.close();
   };
+}
+
+/**
+ * Says what is wrong with the answers to a question, or gives "".
+ * @param {HTMLFormElement} form
+ */
+function mistakeIn(form) {
+  for (const { name, value, required } of form.querySelectorAll("input")) {
+    const [{ length }, label] = [[...value.trim()], labels[name]?.split(",")[0]];
+    if (required && length === 0) return `“${label}” has only spaces. Fill it in.`;
+    if (forCitizens.includes(name) && length > longestForCitizens) return `“${label}” has ${length} characters. Shorten it to ${longestForCitizens}.`;
+  }
+  return "";
 }
 
 /**
@@ -191,23 +217,11 @@ async function fillFromMap(board, dialog, form) {
  */
 function field(board, spec, event, values) {
   const name = spec.replace("?", "");
-  const choices = (name === "other" && [new Option("Choose…", ""), ...otherEvents(board, event)]) || (name === "status" && statuses.map((status) => new Option(status)));
+  const choices = (name === "other" && []) || (name === "status" && statuses.map((status) => new Option(status)));
   const control = choices
     ? make("select", "", ...choices)
     : Object.assign(make("input", ""), name === "lat" || name === "lon" ? { type: "number", step: "any" } : { dir: "auto" });
+  if (name === "other") offerOthers(board, /** @type {HTMLSelectElement} */ (control), event);
   Object.assign(control, { name, required: name === spec, value: values[name] ?? "" });
   return make("label", "", labels[name], name !== spec && " (optional)", control);
-}
-
-/**
- * @param {Board} board
- * @param {string} [event]
- */
-function otherEvents(board, event) {
-  const ranked = board.latest?.events ?? [];
-  const late = board.late.filter((e) => !ranked.some((other) => other.id === e.id));
-  return [...ranked, ...late].filter((e) => e.id !== event).map((e) => {
-    const ruled = board.waitingOn(e.id).map((r) => ` (just ${deed(r.action)})`).join("");
-    return new Option(`${"epoch" in e ? "Late" : e.rank}. ${e.id}: ${e.title}${ruled}`, e.id);
-  });
 }

@@ -2,7 +2,7 @@
 
 import { card, eventLink, isolated, joined, keyed, list, make } from "./dom.js";
 import { ruleButton, undoButton } from "./rule.js";
-import { clock, deed } from "./words.js";
+import { clock, cloudletName, deed } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
 
@@ -12,8 +12,10 @@ import { clock, deed } from "./words.js";
  */
 export async function rulingsView(board) {
   const lines = rulingLines(board, await fetchRulings(board));
+  const missing = board.latest?.missing.map((m) => cloudletName(m.id)) ?? [];
   return {
     nodes: [card("Rulings",
+      missing.length > 0 && make("p", "warning", `The latest ranking lacks ${missing.join(", ")}.`),
       make("p", "hint", "A ruling wins over evidence, from the next ranking on. To rule on an event or mute a sender, open the event."),
       board.mayRuleAll && make("div", "actions", ruleButton(board, { action: "add-place" })),
       list(lines, "No rulings have been made."),

@@ -22,6 +22,8 @@ export function showFilters(board, asked, calls, address) {
   /** @type {[string, string][]} */
   const districts = board.districts.map((d) => [d.id, d.name]);
   offer("sift-district", new Map(district ? [[district, district], ...districts] : districts));
+  // Guessed words would reveal what is hidden from a viewer.
+  byId("sift-words").hidden = inputById("sift-q").disabled = board.status?.holder.role === "viewer";
   byId("sift-districts").hidden = districts.length < 2;
   if (shown !== String(asked)) for (const name of ["q", "kind", "event", "district"]) inputById("sift-" + name).value = asked.get(name) ?? "";
   shown = String(asked);

@@ -88,7 +88,14 @@ export function arrears({ epochs, cloudlets }) {
 
 /** @param {{rank?: number | null, rank_in?: string}} event */
 export function rankOf({ rank, rank_in: district }) {
-  return `number ${rank}${district ? ` in ${districtName(district)}` : ""}`;
+  return `number ${rank}${district ? ` in ${districtName(district)}` : ofTheRegion}`;
+}
+
+let ofTheRegion = "";
+
+/** @param {boolean} isLimited whether the board shows a district's ranking, so that a bare rank would be taken for that one's */
+export function nameTheRegion(isLimited) {
+  ofTheRegion = isLimited ? " in the region" : "";
 }
 
 /** @param {Position} at */
