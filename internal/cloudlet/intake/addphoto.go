@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
@@ -44,7 +45,7 @@ func (h *handler) savedAt(path string) (ask page.AddPhoto, form, reporter string
 }
 
 // photoPage asks for more photos of a saved report, or adds them to its newest
-// version. It gives away neither the report's words nor its sender.
+// version. It gives no other browser the report's words or its sender.
 func (h *handler) photoPage(ctx context.Context, w http.ResponseWriter, r *http.Request, in *body) (int, page.Page) {
 	ask, form, reporter, err := h.savedAt(r.URL.Path)
 	if errors.Is(err, store.ErrNotFound) {
@@ -91,7 +92,16 @@ func (h *handler) photoPage(ctx context.Context, w http.ResponseWriter, r *http.
 	if h.judge(&past.newest, nil).Doubtful() && !h.isCall(&past.newest) {
 		f.note(page.MayGoUnseen)
 	}
-	return savedStatus(result), page.Receipt{
+	receipt := page.Receipt{
 		Fields: page.Fields{Photos: len(past.photos), Turn: turnOf(r)}, Cloudlet: h.Producer, Seq: past.newest.Seq, Notes: f.notes, PhotoPath: ask.Path,
 	}
+	switch from, here := h.book.read(form).Open, h.visitorOf(r, ""); {
+	case from != nil && here.is(from):
+		if receipt.ForOther = reporter == f.otherReporter(); reporter != cookieOf(r) && reporter != crowd {
+			receipt.As = reporter
+		}
+	case reporter != cmp.Or(cookieOf(r), h.senderAtDevice(r)):
+		receipt.InOtherBrowser = true
+	}
+	return savedStatus(result), receipt
 }

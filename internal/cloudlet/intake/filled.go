@@ -15,6 +15,7 @@ import (
 	"strings"
 
 	"crest/internal/cloudlet/page"
+	"crest/internal/model/geo"
 	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/photo"
@@ -169,8 +170,8 @@ func (f *filled) set(name, value string) {
 		f.Other = value != ""
 	case "drop":
 		f.Drop = value != ""
-	case "photo":
-		f.namedPhoto = value != ""
+	case "photo", "hadphoto":
+		f.namedPhoto = f.namedPhoto || value != ""
 	}
 }
 
@@ -183,6 +184,17 @@ func (f *filled) words() report.Report {
 	}
 	r.Normalize()
 	return r
+}
+
+// setWords is the opposite of words.
+func (f *filled) setWords(r *report.Report) {
+	f.Text, f.Where, f.Here, f.Danger, f.Contact, f.People, f.Water = r.Text, r.Place, r.Here, r.Danger, r.Contact, r.People, r.WaterCm
+	if len(r.Tags) > 0 {
+		f.Kind = r.Tags[0]
+	}
+	if m := r.Landmark; m != nil {
+		f.Landmark = page.LandmarkValue(geo.FromDegrees(m.Lat, m.Lon), m.Name)
+	}
 }
 
 // branch makes the form a report of its own, apart from any that it has saved. Its

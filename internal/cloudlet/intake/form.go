@@ -53,15 +53,19 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	case err != nil:
 		return h.again(&f, err)
 	case r.URL.Path == editPath:
-		return h.edit(&f)
+		return h.edit(&f, r.URL.Query().Get("do") == "saved")
 	}
 	return h.submit(ctx, r, f)
 }
 
-// edit shows a posted form with what is saved of it by now.
-func (h *handler) edit(f *filled) (int, page.Page) {
+// edit shows a posted form with what is saved of it by now. With asSaved that includes its words.
+func (h *handler) edit(f *filled, asSaved bool) (int, page.Page) {
 	_, past, err := h.savedBy(f)
 	if past.versions > 0 && f.Version > 0 {
+		if asSaved {
+			f.setWords(&past.newest.Report)
+			f.Version = past.versions
+		}
 		f.Photos = len(past.photos)
 		var seen sight
 		if seen, err = h.sightOf(&f.Fields, &past); seen.words {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"crest/internal/base/serve"
@@ -65,6 +66,7 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 	}
 	p.IsCall = p.IsCall || status.Seen || len(status.Answers) > 0
 	p.Left, p.Seen, p.Code = status.Left, status.Seen, h.codeOf(versions[0].Seq, versions[0].Report.Origin.ID)
+	p.Corrected, p.Withdrawn = newest != &versions[0], newest.Report.Withdraws
 	for _, answer := range status.Answers {
 		p.Answers = append(p.Answers, page.Answer{Text: answer.Text, At: answer.At, Age: h.ageOf(answer.At)})
 	}
@@ -126,7 +128,7 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 	for i := range reports {
 		p, readErr := h.progressOf(&reports[i])
 		if err = errors.Join(err, readErr); p.IsCall || f.code != "" && readErr == nil {
-			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p})
+			shown.Calls = append(shown.Calls, page.Checked{Seq: reports[i].Seq, Progress: p, Form: f.toCorrect(&reports[i].Report)})
 		}
 	}
 	switch {
@@ -136,6 +138,15 @@ func (h *handler) progressPage(w http.ResponseWriter, r *http.Request, in *body)
 		shown.Problem = page.CannotCheck
 	}
 	return http.StatusOK, shown
+}
+
+// toCorrect names the form of a report that is being checked. A code lets its holder only read.
+func (f *filled) toCorrect(r *report.Report) *page.Fields {
+	if f.code != "" || r.Withdraws {
+		return nil
+	}
+	id, _, _ := strings.Cut(r.ID, ".")
+	return &page.Fields{ID: id, Reporter: r.Reporter, Version: 1, Tag: f.Tag, Turn: f.Turn, Handed: f.Handed}
 }
 
 func (h *handler) reportsToCheck(r *http.Request, f *filled) (reports []store.Saved, _ error) {

@@ -79,7 +79,7 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
 	case madeUp(as) != "" && !h.isClosed(as):
 		f.Reporter = as
 	case as != "":
-		f.Reporter, f.Other = newName(), true
+		f.Reporter = newName()
 	case !h.Limiter.Sender(r).Exempt:
 		f.Cookieless = h.senderAtDevice(r)
 	}

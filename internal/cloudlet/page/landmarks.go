@@ -24,6 +24,11 @@ const (
 // name, so that a form outlives a change of the gazetteer.
 type Landmark struct{ Value, Label string }
 
+// LandmarkValue returns the Value for a place.
+func LandmarkValue(at geo.Point, name string) string {
+	return fmt.Sprintf("%d,%d %s", at.Lat, at.Lon, name)
+}
+
 // ParseLandmark returns the place that a Value stands for.
 func ParseLandmark(value string) (place rules.Place, ok bool) {
 	position, name, _ := strings.Cut(value, " ")
@@ -71,7 +76,7 @@ func nearest(g *rules.Gazetteer, site *geo.Point) (list []Landmark) {
 	size := 0
 	for _, n := range first {
 		p := g.Place(n)
-		m := Landmark{fmt.Sprintf("%d,%d %s", p.At.Lat, p.At.Lon, p.Name), p.Name}
+		m := Landmark{LandmarkValue(p.At, p.Name), p.Name}
 		if site != nil {
 			m.Label = fmt.Sprintf("\u2068%s\u2069 (%.1f km)", p.Name, float64(site.Distance(p.At))/1000)
 		}

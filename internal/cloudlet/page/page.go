@@ -101,6 +101,8 @@ type Receipt struct {
 	As string
 	// ForOther means that the report was for someone else, as the next will be unless its sender says otherwise.
 	ForOther bool
+	// InOtherBrowser means that a report from this browser would count as a second person's.
+	InOtherBrowser bool
 	// Probe is an address that the browser is to ask for again, if any.
 	Probe string
 }
@@ -175,12 +177,13 @@ const leaveIfFinished = `function check(ask){if(+(/` + TurnCookie + `=(\d+)/.exe
 	`check(event.persisted||performance.navigation.type==2);` +
 	`window.onfocus=document.onvisibilitychange=function(){if(!document.hidden)check(!document.getElementById('report'))};`
 
-// keepDraft lets a form outlast a reload, with its id, so that it is still one report. The draft lies in the window's
-// name, which needs no cookie. It goes back only into the same person's form, and the next page overwrites it.
-const keepDraft = `var f=document.forms[0],kept=window.name;window.name='';if(f){` +
+// keepDraft lets a form outlast a reload or a check for an answer, with its id, so that it is still one report. The draft lies in the
+// window's name, which needs no cookie. It goes back only into the same person's form. The page of answers marks it with "?", and any other overwrites it.
+const keepDraft = `var f=document.forms[0],aside=window.name[0]=='?',kept=window.name.slice(+aside);window.name='';` +
+	`if(document.querySelector('textarea#code'))window.name='?'+kept;else if(f){` +
 	`var seat=f.getAttribute('name')||f.elements.id.value,all=[].filter.call(f.elements,function(e){return e.name&&e.type!='file'}),` +
 	`of=function(e){return e.type=='checkbox'?'checked':'value'};` +
-	`if(performance.navigation.type==1&&kept.indexOf(seat)==0){var d=JSON.parse(kept.slice(seat.length));` +
+	`if((performance.navigation.type==1||aside&&f.name)&&kept.indexOf(seat)==0){var d=JSON.parse(kept.slice(seat.length));` +
 	`all.forEach(function(e){if(e.name in d)e[of(e)]=d[e.name]})}` +
 	`setTimeout(f.oninput=f.onchange=function(){var d={};all.forEach(function(e){d[e.name]=e[of(e)]});window.name=seat+JSON.stringify(d)})}`
 

@@ -70,7 +70,9 @@ func TestEveryPageStandsAloneInEachLanguage(t *testing.T) {
 		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
 		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{}, Closed{},
 		Receipt{Fields: Fields{ID: "a"}, Progress: Progress{IsCall: true, Code: "1-a"}}, Check{Problem: WrongCode, Notice: &call.Notice{Text: "x"}},
-		Check{Calls: []Checked{{Seq: 1}, {2, Progress{true, true, true, []Answer{{Text: "x", Age: 1}}, ""}}}},
+		Check{Calls: []Checked{{Seq: 1}, {Seq: 2, Progress: Progress{IsCall: true, Left: true, Seen: true, Answers: []Answer{{Text: "x", Age: 1}}}}}},
+		Check{Calls: []Checked{{Progress: Progress{IsCall: true, Corrected: true}, Form: &Fields{}}, {Progress: Progress{IsCall: true, Withdrawn: true}}}},
+		Receipt{InOtherBrowser: true},
 	} {
 		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`,
 			"fr": `\b(the|Report|Send)\b`, "ht": `\b(the|Report|Send|photos?)\b`, "vi": `\b(the|Report|Send|photos?)\b`} {

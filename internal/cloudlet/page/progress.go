@@ -15,6 +15,9 @@ type Progress struct {
 	Seen bool `json:"seen"`
 	// Answers has the newest first.
 	Answers []Answer `json:"answers"`
+	// Corrected and Withdrawn say what its sender has done since.
+	Corrected bool `json:"-"`
+	Withdrawn bool `json:"-"`
 	// Code lets its sender ask again.
 	Code string `json:"-"`
 }
@@ -49,6 +52,8 @@ type Check struct {
 type Checked struct {
 	Seq uint64
 	Progress
+	// Form names the form that can correct it, if that is this browser's.
+	Form *Fields
 }
 
 func (Check) name() string { return "check" }

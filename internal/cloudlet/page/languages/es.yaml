@@ -58,6 +58,7 @@ phrases:
   Correct it, or take it back: Corregirlo o retirarlo
   Add a photo: Añadir una foto
   "Stay on this Wi-Fi, and open this address in your usual browser:": "Siga en esta red Wi-Fi y abra esta dirección en su navegador habitual:"
+  "To send another report, go back to the page where you sent this one.": "Para enviar otro reporte, vuelva a la página desde la que envió este."
   Send another report: Enviar otro reporte
   Report for a different person: Reportar por otra persona
   Finish, and hide my report: Terminar y ocultar mi reporte
@@ -106,6 +107,7 @@ phrases:
   "Your call is not yet known to have left this station. The station keeps trying.": "Aún no se ha confirmado que su llamada haya salido de esta estación. La estación sigue intentándolo."
   "A responder has seen it. This does not mean that help is on its way.": "Alguien del equipo de respuesta la ha visto. Esto no significa que la ayuda esté en camino."
   "There is no word yet that anyone has seen it.": "Aún no hay noticia de que alguien la haya visto."
+  "There is no word yet that anyone has seen your correction.": "Aún no hay noticia de que alguien haya visto su corrección."
   "There is no answer yet.": "Aún no hay respuesta."
   "Answer from the responders:": "Respuesta para usted:"
   "Time since it was written:": "Se escribió hace:"

@@ -58,6 +58,7 @@ phrases:
   Correct it, or take it back: Le corriger ou le retirer
   Add a photo: Ajouter une photo
   "Stay on this Wi-Fi, and open this address in your usual browser:": "Restez sur ce réseau Wi-Fi et ouvrez cette adresse dans votre navigateur habituel :"
+  "To send another report, go back to the page where you sent this one.": "Pour envoyer un autre signalement, revenez à la page d'où vous avez envoyé celui-ci."
   Send another report: Envoyer un autre signalement
   Report for a different person: Signaler pour une autre personne
   Finish, and hide my report: Terminer et masquer mon signalement
@@ -106,6 +107,7 @@ phrases:
   "Your call is not yet known to have left this station. The station keeps trying.": "Il n'est pas encore confirmé que votre appel a quitté cette station. La station continue d'essayer."
   "A responder has seen it. This does not mean that help is on its way.": "Un secouriste l'a vu. Cela ne veut pas dire que les secours sont en route."
   "There is no word yet that anyone has seen it.": "Rien n'indique encore que quelqu'un l'a vu."
+  "There is no word yet that anyone has seen your correction.": "Rien n'indique encore que quelqu'un a vu votre correction."
   "There is no answer yet.": "Il n'y a pas encore de réponse."
   "Answer from the responders:": "Réponse des secours :"
   "Time since it was written:": "Écrite il y a :"

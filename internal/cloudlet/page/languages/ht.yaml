@@ -58,6 +58,7 @@ phrases:
   Correct it, or take it back: Korije l, oswa anile l
   Add a photo: Ajoute yon foto
   "Stay on this Wi-Fi, and open this address in your usual browser:": "Rete sou Wi-Fi sa a, epi louvri adrès sa a nan navigatè ou abitye sèvi a:"
+  "To send another report, go back to the page where you sent this one.": "Pou voye yon lòt rapò, tounen nan paj kote ou te voye sa a."
   Send another report: Voye yon lòt rapò
   Report for a different person: Fè rapò pou yon lòt moun
   Finish, and hide my report: Fini, epi kache rapò mwen an
@@ -106,6 +107,7 @@ phrases:
   "Your call is not yet known to have left this station. The station keeps trying.": "Nou poko gen konfimasyon ke apèl ou a kite estasyon sa a. Estasyon an ap kontinye eseye."
   "A responder has seen it. This does not mean that help is on its way.": "Yon sekouris wè li. Sa pa vle di sekou deja sou wout."
   "There is no word yet that anyone has seen it.": "Nou poko konnen si gen moun ki wè li."
+  "There is no word yet that anyone has seen your correction.": "Nou poko konnen si gen moun ki wè koreksyon ou an."
   "There is no answer yet.": "Poko gen repons."
   "Answer from the responders:": "Repons sekouris yo:"
   "Time since it was written:": "Tan ki pase depi yo ekri l:"

@@ -58,6 +58,7 @@ phrases:
   Correct it, or take it back: Sửa hoặc rút lại báo cáo
   Add a photo: Thêm ảnh
   "Stay on this Wi-Fi, and open this address in your usual browser:": "Hãy giữ kết nối Wi-Fi này, và mở địa chỉ sau bằng trình duyệt bạn thường dùng:"
+  "To send another report, go back to the page where you sent this one.": "Để gửi báo cáo khác, hãy quay lại trang mà bạn đã gửi báo cáo này."
   Send another report: Gửi báo cáo khác
   Report for a different person: Báo cáo cho một người khác
   Finish, and hide my report: Kết thúc và ẩn báo cáo của tôi
@@ -106,6 +107,7 @@ phrases:
   "Your call is not yet known to have left this station. The station keeps trying.": "Chưa có xác nhận lời kêu cứu của bạn đã được gửi đi từ trạm này. Trạm vẫn đang tiếp tục gửi."
   "A responder has seen it. This does not mean that help is on its way.": "Một nhân viên cứu hộ đã xem. Điều này không có nghĩa là cứu hộ đang đến."
   "There is no word yet that anyone has seen it.": "Chưa có tin cho biết đã có người xem."
+  "There is no word yet that anyone has seen your correction.": "Chưa có tin cho biết đã có người xem phần sửa của bạn."
   "There is no answer yet.": "Chưa có câu trả lời."
   "Answer from the responders:": "Trả lời của lực lượng cứu hộ:"
   "Time since it was written:": "Được viết cách đây:"
