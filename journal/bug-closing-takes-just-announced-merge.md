@@ -10,6 +10,12 @@
 
 **How it showed.** The ruling got 201, and the next complete ranking was empty. Sent two seconds earlier, the same request spares the top event.
 
-**Cause,** from reading the code. The board sends no `last_change` with a closing. `Ledger.RuleIf` takes none, or 0, for the newest announcement, even if the ruling names an ID that has been merged away.
+**Cause.** The board sent no `last_change` with a closing. `Ledger.RuleIf` took none, or 0, for the newest announcement, even if the ruling named an ID that had been merged away.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** An event's page notes the newest ruling and announcement as it is drawn, and its buttons send those. The hub tells 0 from none. It refuses a closing whose event was merged or split after the given announcement. Whoever names an ID that has just been merged away is taken not to know of that merge, so the step closes only that part.
+
+**A first attempt** let the step look past every recent change. `district_closes_split_part_elsewhere`, by another model tester, then closed an event of another district. A refusal also lets the commander weigh the news.
+
+**Tests.** `TestAClosingIsNotTakenToKnowOfAMergeThatItsAuthorMissed`, and in Chromium `TestAClosingSaysWhatThePageOnShowKnew`.
+
+**Cost.** A closing that crosses a merge or split must be made again. The board keeps its note.

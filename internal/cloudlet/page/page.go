@@ -179,13 +179,15 @@ const leaveIfFinished = `function check(ask){if(+(/` + TurnCookie + `=(\d+)/.exe
 
 // keepDraft lets a form outlast a reload or a check for an answer, with its id, so that it is still one report. The draft lies in the
 // window's name, which needs no cookie. It goes back only into the same person's form. The page of answers marks it with "?", and any other overwrites it.
+// A browser does not call it a reload after an error page, so an unsent draft also names its entry in the history.
 const keepDraft = `var f=document.forms[0],aside=window.name[0]=='?',kept=window.name.slice(+aside);window.name='';` +
 	`if(document.querySelector('textarea#code'))window.name='?'+kept;else if(f){` +
 	`var seat=f.getAttribute('name')||f.elements.id.value,all=[].filter.call(f.elements,function(e){return e.name&&e.type!='file'}),` +
 	`of=function(e){return e.type=='checkbox'?'checked':'value'};` +
-	`if((performance.navigation.type==1||aside&&f.name)&&kept.indexOf(seat)==0){var d=JSON.parse(kept.slice(seat.length));` +
-	`all.forEach(function(e){if(e.name in d)e[of(e)]=d[e.name]})}` +
-	`setTimeout(f.oninput=f.onchange=function(){var d={};all.forEach(function(e){d[e.name]=e[of(e)]});window.name=seat+JSON.stringify(d)})}`
+	`var entry=history.length+location.href,d=kept.indexOf(seat)==0?JSON.parse(kept.slice(seat.length)):{};` +
+	`if(performance.navigation.type==1||d.entry==entry||aside&&f.name)all.forEach(function(e){if(e.name in d)e[of(e)]=d[e.name]});` +
+	`setTimeout(f.oninput=f.onchange=f.onsubmit=function(by){var d={entry:by&&by.type=='submit'?'':entry};` +
+	`all.forEach(function(e){d[e.name]=e[of(e)]});window.name=seat+JSON.stringify(d)})}`
 
 const onShow = leaveIfFinished + keepDraft
 

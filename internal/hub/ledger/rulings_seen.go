@@ -9,8 +9,8 @@ import (
 	"crest/internal/step"
 )
 
-// lastChangeSeen returns the newest announcement that a ruling's author knew of. A step looks past the later merges
-// of a closing's event. The closing is refused if its event has changed in a way that the step could not look past.
+// lastChangeSeen returns the newest announcement that a ruling's author knew of, for a step looks past the later ones.
+// It refuses a closing whose event was merged or split after the announcement that its author names.
 func (l *Ledger) lastChangeSeen(r rules.Ruling, key string, c Conditions) (uint64, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
@@ -28,18 +28,15 @@ func (l *Ledger) lastChangeSeen(r rules.Ruling, key string, c Conditions) (uint6
 		if change.Type != ranking.Merge && change.Type != ranking.Split || !slices.Contains(change.From, event) {
 			continue
 		}
-		// A part that was split off may since have become another district's event, with other reporters.
-		canLookPast := change.Type == ranking.Merge && change.Ruling == 0 && change.Epoch >= keptFrom
 		// Seen covers what a ruling has brought.
-		isNews := change.Seq > claimed && (change.Ruling == 0 || c.Seen == nil)
-		// Whoever had seen the merge would have named the event that it left.
-		tookTheID := !slices.Contains(change.To, event)
-		switch {
-		case canLookPast && tookTheID:
-			seen = min(seen, change.Seq-1)
-		case !canLookPast && isNews:
+		if isNews := change.Seq > claimed && (change.Ruling == 0 || c.Seen == nil); isNews {
 			return 0, &Conflict{fmt.Sprintf("%s has changed since you looked (announcement %d, a %s), so your ruling was not recorded; look again, and repeat it if it is still right",
 				event, change.Seq, change.Type)}
+		}
+		// Whoever had seen the merge would have named the event that it left.
+		tookTheID := change.Type == ranking.Merge && !slices.Contains(change.To, event)
+		if canBeTakenBack := change.Ruling == 0 && change.Epoch >= keptFrom; tookTheID && canBeTakenBack {
+			seen = min(seen, change.Seq-1)
 		}
 	}
 	return seen, nil

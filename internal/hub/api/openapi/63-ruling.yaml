@@ -34,7 +34,7 @@
         lon: *number
         reporter: *string
         undoes: *integer
-        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of, or 0 for none. By default the hub's newest. A closing takes its event as it was then, or else is a 409."}
+        last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of, or 0 for none. By default the hub's newest. A later merge or split of its event makes a closing a 409."}
         seen: {type: integer, writeOnly: true, description: How many rulings the author knew of. A later one on the same subject makes this a 409.}
         expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
     RulesReceipt:
