@@ -1,6 +1,7 @@
 package board_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -28,9 +29,12 @@ func TestAClosingSaysWhatThePageOnShowKnew(t *testing.T) {
 		merge(uint64(known+1), step[1])
 		b.sees("#view", step[1])
 		b.click("#question button", step[0])
+		b.sees("#toast", fmt.Sprintf("E-1 has changed since you looked (announcement %d, a merge)", known+1))
+		b.click(".heading button", step[0])
+		b.click("#question button", step[0])
 		b.until("$('#toast').innerText.includes('Ruling %d is recorded')", known+1)
-		if newest, _ := h.Ledger.NewestRules(); newest.Rulings[known].LastChange != uint64(known) {
-			t.Errorf("its author knew of %d announcements: %+v", known, newest.Rulings[known])
+		if newest, _ := h.Ledger.NewestRules(); newest.Rulings[known].LastChange != uint64(known+1) {
+			t.Errorf("its author knew of %d announcements: %+v", known+1, newest.Rulings[known])
 		}
 	}
 }
