@@ -46,6 +46,7 @@ func TestOnARunningCluster(t *testing.T) {
 	t.Run("a viewer", func(t *testing.T) { viewer(startRig(t, program, "--window", "all")) })
 	t.Run("finding", func(t *testing.T) { finding(startRig(t, program, "--window", "all", "--k", "1")) })
 	t.Run("a shelter", func(t *testing.T) { aShelter(startRig(t, program, "--window", "all")) })
+	t.Run("a conflict across a cut", func(t *testing.T) { aConflictAcrossACut(startRig(t, program, "--window", "all")) })
 	t.Run("a hub in a minority", func(t *testing.T) { aHubInAMinority(startRig(t, program, "--window", "all", "--hubs", "3")) })
 	t.Run("a long cut", func(t *testing.T) { longCut(startRig(t, program, "--window", "3")) })
 }

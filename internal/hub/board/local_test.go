@@ -35,6 +35,25 @@ func aShelter(r *rig) {
 	commander.sees(".call.acknowledged", "shelter gym", "Nurse at north")
 }
 
+func aConflictAcrossACut(r *rig) {
+	r.says("gym", "Man not breathing in the shelter gym", true)
+	commander := r.open(0, "ana", "commander")
+	commander.click("nav a", "Calls")
+	commander.sees(".call.open", "shelter gym")
+	r.links[north].Set(netem.Shape{Cut: true})
+	staff := openAt(r.T, r.Cloudlets[north].URL+"/local", r.Cloudlets[north].Token)
+	staff.sees("#provisional", "PROVISIONAL")
+	staff.click("nav a", "Calls")
+	for i, b := range []*tab{staff, commander} {
+		b.click(".call button", "Assign")
+		b.until("($('#question [name=by]') ?? {}).value = 'Nurse', $('#question [name=owner]').value = 'Boat %d'", i+1)
+		b.click("#question button", "Assign")
+		b.sees("#toast", "is given to")
+	}
+	r.links[north].Set(netem.Shape{})
+	commander.sees(".call", "across a cut link conflict", "given to Boat 1", "given to Boat 2")
+}
+
 func aHubInAMinority(r *rig) {
 	r.twoEvents()
 	b := r.open(0, "ana", "commander")

@@ -126,7 +126,7 @@ func TestTheSavedSpreadsheetHasTheByteOrderMark(t *testing.T) {
 	e := h.Next(0, 1)
 	e.Ranking.Events[0].Title = "Inundación en Peñón"
 	h.Publish(e)
-	b := open(t, h, apitest.ViewerToken)
+	b := open(t, h, apitest.CommanderToken)
 	b.sees(".event", "Inundación")
 	folder := t.TempDir()
 	_, err := chromedp.CallBrowser(b.ctx, devtools.SetDownloadBehavior, devtools.SetDownloadBehaviorParams{
@@ -268,7 +268,7 @@ func TestABriefingLeavesNothingOut(t *testing.T) {
 		apitest.Enrich(&e.Ranking)
 		h.Publish(e)
 	}
-	b := open(t, h, apitest.ViewerToken)
+	b := open(t, h, apitest.CommanderToken)
 	b.visit("#/briefing")
 	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 Came and went", "Merged into E-13",
 		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "other groups, at most (score 9)", "flood 9,400 (3,300)", "37 dispute it")

@@ -90,6 +90,7 @@ interface Call extends CallMessage {
   all_clear: boolean;
   flood: boolean;
   decided_elsewhere?: boolean;
+  conflict?: boolean;
   urgency: number;
   reasons: string[];
   owner: string;

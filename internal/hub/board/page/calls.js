@@ -142,7 +142,7 @@ const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - 
  */
 function row(board, c, earlier) {
   const head = c.history.findLast((p) => headsRow(p, c));
-  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer);
+  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer || (c.conflict && p.decision));
   const facts = present([
     link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
@@ -154,6 +154,7 @@ function row(board, c, earlier) {
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
+      !!c.conflict && make("span", "mark silent", "Decisions made across a cut link conflict. Read them, and decide again."),
       !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
       !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
