@@ -6,4 +6,6 @@
 
 **Cause,** from reading the code. `closedBy` in `incident/replay.go` does not know of the parts that a closing takes from an unseen split.
 
-**Open.** It has no test yet.
+**Fix.** The offshoot of a split by evidence takes over each closing that was made before the split was announced and holds from a later epoch. An undo or a return reopens it. Each closing now looks at every part of its family.
+
+**Test.** `incident.TestAClosingTakesTheOffshootOfASplitThatItsAuthorHadNotSeen`.

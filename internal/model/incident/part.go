@@ -98,6 +98,13 @@ func (p *part) obey(closing rules.Ruling, turn Turn) {
 	}
 }
 
+// closingsAfter returns those that were made before a split by evidence was announced, and take effect after it. They close its offshoots too.
+func (p *part) closingsAfter(split ranking.Change) map[uint64]hold {
+	later := maps.Clone(p.closings)
+	maps.DeleteFunc(later, func(_ uint64, closing hold) bool { return split.Ruling != 0 || closing.fromEpoch <= split.Epoch })
+	return later
+}
+
 func (p *part) inherit(whole part, from origin) {
 	p.owner, p.ticket, p.pin, p.origin = whole.owner, whole.ticket, whole.pin, from
 }

@@ -118,9 +118,15 @@ func (p *replay) planClosings() {
 				h.Status = Closed
 			}
 			p.plan(turn.At, func() {
-				p.note(fmt.Sprint("ruling-", turn.Seq), string(turn.Action), h)
+				step := p.note(fmt.Sprint("ruling-", turn.Seq), string(turn.Action), h)
 				for _, event := range events {
 					p.part(event).obey(c.Ruling, turn)
+				}
+				for event, offshoot := range p.parts {
+					if _, bears := offshoot.closings[c.Seq]; bears && !slices.Contains(events, event) {
+						offshoot.obey(c.Ruling, turn)
+						p.historyOf(event)[step.ID] = step
+					}
 				}
 			})
 		}
@@ -213,7 +219,13 @@ func (p *replay) split(c Announcement) {
 			p.histories[event] = maps.Clone(p.historyOf(event))
 		case len(p.historyOf(event)) == 0:
 			p.part(event).inherit(whole, origin{events: events, wasClosed: c.Ruling != 0 && whole.given == Closed})
+			p.part(event).closings = p.part(c.From[0]).closingsAfter(c.Change)
 			handed := handedDown(steps)
+			for seq := range p.part(event).closings {
+				if id := fmt.Sprint("ruling-", seq); steps[id] != nil {
+					p.historyOf(event)[id] = steps[id]
+				}
+			}
 			if p.historyOf(event).include(handed); len(handed) > 0 && whole.given != Closed { // work in hand stays in sight, ranked or not
 				p.part(event).begin(p.noteChange(c, Parted, []string{event}))
 			}

@@ -188,3 +188,19 @@ func TestARestoredResolveClosesWhatWasAssignedMeanwhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAClosingTakesTheOffshootOfASplitThatItsAuthorHadNotSeen(t *testing.T) {
+	both := []string{"E-1", "E-2"}
+	ruled := rules.Rules{Rulings: []rules.Ruling{{Seq: 1, Action: rules.Resolve, Events: both[:1], At: endOf(2), FromEpoch: 4}}}
+	r := Record{
+		Sightings: map[string]Sighting{"E-1": Sighting{}.And(3, endOf(1), 6), "E-2": Sighting{}.And(3, endOf(3), 6)}, PresentID: func(id string) string { return id },
+		Changes: []Announcement{announced(ranking.Change{Epoch: 3, Type: ranking.Split, From: both[:1], To: both})},
+	}
+	for version, want := range []Status{Closed, Open} {
+		r.Closings = ClosingsOf(&ruled)
+		if got := r.All()[1]; got.Status != want || got.Version != version+2 {
+			t.Errorf("the offshoot is %+v", got)
+		}
+		ruled.Rulings = append(ruled.Rulings, rules.Ruling{Seq: 2, Action: rules.Undo, Undoes: 1, At: endOf(5)})
+	}
+}
