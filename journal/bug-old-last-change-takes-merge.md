@@ -6,4 +6,4 @@
 
 **Cause,** from reading the code. `step/reshaped.go` has forgotten the merge, and the ledger accepts a `last_change` of any age.
 
-**Open.** It has no test yet.
+**Fix.** The hub [refuses](bug-closing-takes-just-announced-merge.md) such a closing, however old the merge is. `TestAClosingIsNotTakenToKnowOfAMergeThatItsAuthorMissed` shows it.
