@@ -18,4 +18,6 @@
 
 **Tests.** `TestAClosingIsNotTakenToKnowOfAMergeThatItsAuthorMissed`, and in Chromium `TestAClosingSaysWhatThePageOnShowKnew`.
 
+If the merge is the very first announcement, the ruling records 0, which incidents took for an old record. `TestAClosingSparesAMergeThatWasTheFirstAnnouncement` shows that.
+
 **Cost.** A closing that crosses a merge or split must be made again. The board keeps its note.

@@ -139,7 +139,9 @@ func (r *Record) closedBy(closing rules.Ruling) []string {
 	for _, c := range r.Changes {
 		wasOrdered := c.Ruling != 0 && c.Ruling < closing.Seq && c.Epoch <= closing.FromEpoch
 		wasAnnounced := c.Epoch < closing.FromEpoch && !c.At.After(closing.At)
-		wasMissed := closing.LastChange != 0 && c.Seq > closing.LastChange
+		// A LastChange of 0 may only mean an old record, unless the very first announcement merged the named ID away.
+		firstTookTheID := c.Seq == 1 && c.Type == ranking.Merge && c.Ruling == 0 && slices.Contains(c.From, closing.Events[0]) && c.To[0] != closing.Events[0]
+		wasMissed := (closing.LastChange != 0 || firstTookTheID) && c.Seq > closing.LastChange
 		if wasOrdered || wasAnnounced && !wasMissed {
 			known.follow(c.Change)
 		}
