@@ -55,6 +55,42 @@ func (s *sample) findSettings() {
 			setting.district = true
 		}
 	}
+	for _, n := range s.names {
+		n.district = n.district || s.holdsScenes(n)
+	}
+}
+
+// holdsScenes reports whether n often follows the names of scenes that their pins show to lie apart. It is then their
+// town, however many give it alone, and whether or not the lexicon knows what sort of buildings they are.
+func (s *sample) holdsScenes(n *name) bool {
+	if n.class == plain || len(n.items) < 2*solidPins {
+		return false
+	}
+	users := thin(n.items)
+	following := filter(users, func(it *item) bool {
+		first := it.uses[0]
+		return first.class > plain && it.Kind != 0 && !s.floods(it.Kind) && slices.ContainsFunc(it.uses, func(u use) bool {
+			return u.name == n && u.whole && u.phrase != first.phrase && !s.isOwnPlace(u) && !u.isHashtag()
+		})
+	})
+	subjects := partition(following, func(it *item) *name { return it.uses[0].name })
+	sortDown(subjects, func(same []*item) int64 { return int64(len(same)) })
+	var commonest *geo.Point
+	elsewhere := 0
+	for _, same := range subjects {
+		pins := same[0].uses[0].name.pins
+		if len(same) < solidPins || len(pins) == 0 {
+			continue
+		}
+		switch at := measure(pins); {
+		case at.spreadM > s.sceneM:
+		case commonest == nil:
+			commonest = &at.centre
+		case commonest.Distance(at.centre) > neighbourScenes*s.sceneM:
+			elsewhere += len(same)
+		}
+	}
+	return often(elsewhere, len(users))
 }
 
 // findLandmarksAmongHouses marks each building that follows the addresses of different houses, as in "17 Oak St, near
