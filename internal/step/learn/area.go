@@ -139,7 +139,8 @@ func (a *area) covers(pins []*item) bool {
 // standsOn reports whether a group that an area covers is an event of its own: a building, or
 // a clear peak that has nicknames, is a good part of the whole or lies outside.
 func (s *sample) standsOn(a *area, g *group) bool {
-	peaked := 2*count(g.pins, inPeak) > len(g.pins)
+	// Chance makes many small peaks along a street, but a group that is strung from those is no peak itself.
+	peaked := 2*count(g.pins, inPeak) > len(g.pins) && s.risesAbove(a, g)
 	if g.named() && !s.wide(g) && s.isBuilding(g.top) && (peaked || g.top.class == landmark) {
 		return true
 	}
@@ -148,6 +149,20 @@ func (s *sample) standsOn(a *area, g *group) bool {
 	})
 	inside := count(g.pins, func(it *item) bool { return it.spot.area == a })
 	return peaked && len(g.pins) > neighbours && (2*nicknamed > len(g.pins) || 4*len(g.pins) >= len(a.spots) || 2*inside < len(g.pins))
+}
+
+// risesAbove reports whether g's kind is much denser in g's middle than on most of an area.
+func (s *sample) risesAbove(a *area, g *group) bool {
+	at := g.extent()
+	radiusM := max(at.spreadM, s.sceneM)
+	var ground []*item
+	for _, p := range a.spots {
+		if !p.peak {
+			ground = append(ground, p.pins[0])
+		}
+	}
+	usual := quantile(evenly(ground, mostJudged), 50, func(it *item) int64 { return s.massNear(g.kind, it.Place, radiusM) })
+	return s.massNear(g.kind, at.centre, radiusM) >= 3*usual
 }
 
 func inPeak(it *item) bool { return it.spot.peak }
