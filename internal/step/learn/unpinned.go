@@ -182,12 +182,20 @@ func (s *sample) homeOf(g *group) (home *group) {
 			if pins[0].loose() || h == g || common || len(pins) <= most || len(h.pins) < 2 || 8*len(pins) < len(h.pins) || !s.akin(h.kind, g.kind) || s.sheltered(h) {
 				continue
 			}
-			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) {
+			if evacuated := 3*len(h.pins) < h.size(); sheltered || evacuated && len(h.pins) > 2*len(g.pins) && !s.isOwnScene(g, h) {
 				home, most = h, len(pins)
 			}
 		}
 	}
 	return home
+}
+
+// isOwnScene reports whether several pins place g at one scene, and many of its reports give a proper name that h's pins never do.
+func (s *sample) isOwnScene(g, h *group) bool {
+	members := thin(g.members())
+	return len(g.pins) >= solidPins && !s.wide(g) && slices.ContainsFunc(tallyNames(members), func(t *tally) bool {
+		return t.name.class > plain && 4*t.whole >= len(members) && g.localNames[t.name] > 0 && h.localNames[t.name] == 0
+	})
 }
 
 // sheltered reports whether g has pins, and most lie by their own cloudlets.
