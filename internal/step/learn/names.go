@@ -320,7 +320,7 @@ func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
 	})
 	switch {
 	case len(unnamed) == 0:
-		return t.whole > 0 && t.name.class == landmark && 4*t.count >= g.size()
+		return t.whole > 0 && t.name.class > plain && 4*t.count >= g.size()
 	case s.small() || g.certain():
 		return true
 	case t.name.class == plain && !t.name.several():
