@@ -117,13 +117,16 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 	for i, p := range f.Phrases {
 		l := m.lookUp(p, known)
 		worded = worded || len(l.words) > 0
+		part := partName
 		for _, n := range l.names {
-			how := partName
+			how := part
 			if n.whole {
 				how = wholeName
 			}
 			if !add(n.exact, i, how) {
-				add(n.misspelt, i, partName)
+				add(n.misspelt, i, part)
+			} else if n.whole {
+				part.odds = 0 // Oak Nursing Home is not another event that goes by "nursing home"
 			}
 		}
 	}
