@@ -313,14 +313,14 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 	return names
 }
 
-// worthSending reports whether enough of t's users have none of the names in have.
+// worthSending reports whether enough of t's users have none of the names in have. Plain
+// words, such as "nursing home", do not stand in for a proper name: they neither title an event nor tell it from its like.
 func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
-	unnamed := filter(t.users, func(it *item) bool {
-		return !slices.ContainsFunc(it.uses, func(u use) bool { return have[u.name] })
-	})
+	standsIn := func(u use) bool { return have[u.name] && (u.name.class > plain || t.name.class == plain) }
+	unnamed := filter(t.users, func(it *item) bool { return !slices.ContainsFunc(it.uses, standsIn) })
 	switch {
 	case len(unnamed) == 0:
-		return t.whole > 0 && t.name.class > plain && 4*t.count >= g.size()
+		return t.whole > 0 && t.name.class == landmark && 4*t.count >= g.size()
 	case s.small() || g.certain():
 		return true
 	case t.name.class == plain && !t.name.several():
