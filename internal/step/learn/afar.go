@@ -50,11 +50,13 @@ func (s *sample) farFromCloudlets(n *name) []*item {
 	if 2*count(users, func(it *item) bool { return it.sentNear(home) || atHome(it) }) <= len(users) {
 		return nil
 	}
+	// Where few have a pin, a sample of all users may hold none from a scene.
+	witnesses := slices.Concat(users, thin(n.pins))
 	lone := filter(remote, func(it *item) bool {
 		bearsOut := func(other *item) bool {
 			return other.Reporter != it.Reporter && other.pinned && other.Place.Distance(it.Place) <= areaScenes*s.sceneM
 		}
-		return !atHome(it) && !slices.ContainsFunc(users, bearsOut)
+		return !atHome(it) && !slices.ContainsFunc(witnesses, bearsOut)
 	})
 	return filter(lone, func(it *item) bool {
 		contradicts := func(other *item) bool { return other.Reporter != it.Reporter && s.akin(it.Kind, other.Kind) }
