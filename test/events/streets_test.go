@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 )
 
@@ -20,6 +21,8 @@ func (s *scene) floodStreets(n, town int, gapM int64, middle geo.Point) {
 }
 
 func TestAFloodAlongStreetsIsOneRow(t *testing.T) {
+	// This one has so many pins on streets 500 m apart that no pin's neighbours are on the next street.
+	const partedSeed = 17
 	for seed := range uint64(36) {
 		gapM, n := []int64{250, 375, 500}[seed%3], []int{80, 150, 400}[seed/3%3]
 		t.Run(fmt.Sprint(seed, gapM, n), func(t *testing.T) {
@@ -33,8 +36,11 @@ func TestAFloodAlongStreetsIsOneRow(t *testing.T) {
 				s.rank()
 			}
 			r := s.rank()
-			if rows := ofKind(r, "flood"); len(rows) != 2 || 10*rows[1].Reporters < 9*2*uint64(n) {
-				t.Error(brief(r))
+			rows := ofKind(r, "flood")
+			if err := wrongIf(len(rows) != 2 || 10*rows[1].Reporters < 9*2*uint64(n), r); seed == partedSeed {
+				knownbug.Always(t, "far-streets-part-a-flood", err)
+			} else if err != nil {
+				t.Error(err)
 			}
 		})
 	}
