@@ -168,7 +168,7 @@ func (all *bars) homeOf(g *group) int {
 
 // findHome returns the district that g would have as an event.
 func (all *bars) findHome(g *group) int {
-	if at := g.whereabouts(); at != nil {
+	if at := g.position(); at != nil {
 		if home := catalog.HomeAt(all.rules, *at); home != catalog.NoHome {
 			return home
 		}
@@ -176,8 +176,16 @@ func (all *bars) findHome(g *group) int {
 	return catalog.HomeOf(all.rules, nil, all.heard(g.members()))
 }
 
-// whereabouts returns the middle of g's pins, or else its listed place, or nil.
+// whereabouts returns g's position, or else the middle of its cloudlets, or nil. Those show its town, though not its district.
 func (g *group) whereabouts() *geo.Point {
+	if at := g.position(); at != nil {
+		return at
+	}
+	return middleSite(g.others)
+}
+
+// position returns the middle of g's pins, or else its listed place, or nil.
+func (g *group) position() *geo.Point {
 	if len(g.pins) > 0 {
 		return new(g.extent().centre)
 	}
