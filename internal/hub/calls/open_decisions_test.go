@@ -1,0 +1,135 @@
+package calls
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/cloudlet/outbox"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/call"
+	"crest/internal/model/homeward"
+	"crest/internal/model/report"
+	"crest/internal/model/scene"
+)
+
+func wrongIf(wrong bool, format string, args ...any) error {
+	if wrong {
+		return fmt.Errorf(format, args...)
+	}
+	return nil
+}
+
+// journalled decides on the first row, and returns the decision as it travels.
+func (d *desk) journalled(asked call.Decision) call.Decision {
+	return *check(d.book.CallEntry(check(d.rule(1, asked)).Undo)).Decision
+}
+
+func TestARestoreRevivesNoClosingThatWasTakenBack(t *testing.T) {
+	lost, restored, box := newDesk(t), newDesk(t), check(outbox.Open(t.TempDir()))
+	lost.deliver(lost.from("ana", 0))
+	restored.deliver(restored.from("ana", 0))
+	must(box.Hear(homeward.Question{Decisions: []call.Decision{lost.journalled(call.Decision{State: call.Closed})}}))
+	lost.journalled(call.Decision{State: call.Open})
+
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if data, err := box.Answer(1<<20, 0)(ended, new(homeward.Question{Restored: 1}).Encode()); err == nil {
+		for _, it := range check(homeward.DecodeAnswer(data)).Items {
+			must(restored.Adopt(t.Context(), []call.Decision{*it.Decision}))
+		}
+	}
+	knownbug.Always(t, "restore-revives-undone-closing", wrongIf(restored.read(1).State == call.Closed, "the call is closed"))
+}
+
+func TestASecondTextedPleaKeepsItsAddress(t *testing.T) {
+	d := newDesk(t)
+	first, graver := d.says("sms-1", call.Danger, "we are trapped", "12 elm"), d.says("sms-1", call.Danger, "my father is not breathing", "")
+	first.Bare, first.Contact, graver.Contact = true, "+15045550142", "+15045550142"
+	d.deliver(first)
+	check(d.rule(1, call.Decision{State: call.Closed}))
+	address := d.read(1).Name
+	d.deliver(graver)
+	inSight := slices.ContainsFunc(d.rows(), func(r Row) bool { return r.State == call.Open && r.Name == address })
+	knownbug.Always(t, "sms-second-plea-loses-address", wrongIf(!inSight, "no open row is at %q", address))
+}
+
+func TestACorrectionLowersTheNumberOfPeople(t *testing.T) {
+	d := newDesk(t)
+	plea, corrected := d.says("ana", call.Danger, "we are here", "12 elm"), d.says("ana", call.Danger, "we are here", "12 elm")
+	plea.Plight.People, corrected.Plight.People, corrected.Corrects = 40, 4, plea.Key
+	d.deliver(plea, corrected)
+	people := d.read(1).People
+	knownbug.Always(t, "corrected-count-stays", wrongIf(people != 4, "the row has %d people", people))
+}
+
+func TestAClosingBeatsABareAcknowledgementOfARowWithAnOwner(t *testing.T) {
+	centre, shelter := newDesk(t), newDesk(t)
+	shelter.Site = "p1"
+	centre.deliver(centre.from("ana", 0))
+	shelter.deliver(shelter.from("ana", 0))
+	must(shelter.Adopt(t.Context(), []call.Decision{centre.journalled(call.Decision{Owner: new("boat 3")})}))
+	acknowledged := shelter.journalled(call.Decision{State: call.Acknowledged, Seen: shelter.read(1).Version})
+	centre.journalled(call.Decision{State: call.Closed, Seen: centre.read(1).Version})
+	must(centre.Adopt(t.Context(), []call.Decision{acknowledged}))
+	state := centre.read(1).State
+	knownbug.Always(t, "bare-acknowledgement-undoes-closing", wrongIf(state != call.Closed, "the row is %s", state))
+}
+
+func TestADecisionOnManyRowsSparesOneThatIsAssignedBeforeItCommits(t *testing.T) {
+	d := newDesk(t)
+	x := newDraftIndex(d.db)
+	for _, caller := range []string{"ana", "ben"} {
+		x.take(entryOf(scene.Message{Producer: "p1", Call: d.from(caller, 0)}))
+	}
+	one := &call.Decision{ID: "C-p1-2", State: call.Acknowledged, Seen: 1, Owner: new("boat 3")}
+	many := &call.Decision{ID: "C-p1-1", State: call.Acknowledged, Seen: 1, Owner: new("boat 7"), Also: []call.Sight{{ID: one.ID, Seen: 1}}}
+	one.Effect, _ = x.effectOf(one, 1, noon)
+	many.Effect, _ = x.effectOf(many, 2, noon)
+	for _, made := range []*call.Decision{one, many} {
+		x.take(&call.Entry{Format: call.Format, Decision: made})
+	}
+	owner := x.present(x.rowByID(hashOf(one.ID)), 0, 0).Owner
+	knownbug.Always(t, "bulk-assign-overwrites-colleague", wrongIf(owner != *one.Owner, "the owner is %q", owner))
+}
+
+func TestClosingAllOfASendersSparesARowThatAColleagueHasAssigned(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.says("ana", call.Danger, "we are trapped", "12 elm"), d.says("ana", call.Danger, "my mother", "7 oak"))
+	seen := d.read(2).Version
+	check(d.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")}))
+	check(d.rule(2, call.Decision{State: call.Closed, Sender: true, Seen: seen}))
+	knownbug.Always(t, "sender-closing-passes-colleague", wrongIf(d.read(1).State == call.Closed, "the assigned row is closed"))
+}
+
+// A link's first question may be its only one.
+func TestARestoreIsKnownBeforeTheNextCall(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.from("ana", 0))
+	must(d.book.Reincarnate(ledger.Reach{}, noon))
+	d.rows()
+	atFirst := d.Restored()
+	d.deliver(d.from("ben", 0))
+	if d.rows(); d.Restored() == 0 {
+		t.Fatal("the restore is never known")
+	}
+	knownbug.Always(t, "decisions-wait-after-restore", wrongIf(atFirst == 0, "a new link hears of no restore"))
+}
+
+func TestAHolderOfAnAnswerHearsThatAnotherHasTextedIt(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.from("sms-1", 0, func(c *call.Call) { c.Origin = report.OriginID{Producer: "home", Boot: 1, Counter: 1} }))
+	answer, post := d.journalled(call.Decision{Answer: &call.Answer{Text: "stay inside"}}).Key, new(call.Post)
+	tellCarrier := func(x index) error {
+		post = x.nextPost("p1", post.Held, 999, noon)
+		return nil
+	}
+	if must(d.viewWhole(t.Context(), tellCarrier)); !slices.ContainsFunc(post.Replies, func(r call.Reply) bool { return r.Key == answer }) {
+		t.Fatalf("the carrier gets %+v", post)
+	}
+	must(d.NoteTexted([]uint64{answer}, noon))
+	must(d.viewWhole(t.Context(), tellCarrier))
+	knownbug.Always(t, "carrier-texts-stale-answer-last", wrongIf(!slices.Contains(post.Texted, answer), "the carrier is not told"))
+}
