@@ -15,3 +15,5 @@ A first try marked a row whenever any cell of four words read as a call or as fo
 **Cost.** The log's format is 6. Wide 311 files take up to three times the bytes, and a first version read them about half as fast. 66 of 2,273 Haiti reports became calls.
 
 **Short cells.** "Heart attack" names no listed peril, and was still missed. Asking whether such a cell is also a call after everyday news failed: a neighbourhood's name made over 100 false calls in San Diego. A short cell now counts if the reader gives it a kind of trouble, unless its column holds names (`TestAColumnOfNamesMakesNoCall`).
+
+**Thirty unseen files.** A model tester found that the first version lost two pleas, misplaced one file's calls and refused six files. Counts of victims, scripts without spaces, towns under further names, and English questions that were taken for foreign ones were then fixed, so those files are no longer a blind test.

@@ -15,3 +15,5 @@
 **Cost.** More calls stay unplaced. A book must be made again before it places numbered county roads, or has the directions that it lost. The reader of reports looks for a second position in a text that has one.
 
 **Leads.** The position of a cell tower or an IP address passed for a pin, and "Acc 2400m" after a position was passed over. Both are fixed (`TestAnAccuracyAfterAPositionCounts`).
+
+**A regression.** A model tester found that the first version put "Dunlow Heights" in Dunlow, and "Bayou Rd Ext" on Bayou Rd. Any name beside the town now leaves a call unplaced. So does an unknown postcode, or a remark that tells of another house.

@@ -43,6 +43,9 @@ func hash(text string) uint64 {
 	return xxhash.Sum64String(text) | 1
 }
 
+// somePostcode counts as a town of any book that has postcodes.
+const somePostcode = "#postcode"
+
 func townKey(town uint32) uint64 { return uint64(town) << 1 }
 
 func recordOf(h feature.House, town string) record {

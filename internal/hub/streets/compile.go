@@ -128,15 +128,21 @@ func (c *Compiler) addRow(row table.Row) error {
 	}
 	if code := postcode.FindString(row.Cells[postcodeField].Text); code != "" {
 		towns = append(towns, code)
+		c.list(somePostcode)
 	}
 	for _, town := range towns {
 		r := recordOf(house, town)
 		r.at = geo.FromDegrees(lat, lon)
-		if c.records = append(c.records, r); town != "" && !c.listed[r.town] {
-			c.records, c.listed[r.town] = append(c.records, record{house: townKey(r.town)}), true
-		}
+		c.records = append(c.records, r)
+		c.list(town)
 	}
 	return nil
+}
+
+func (c *Compiler) list(town string) {
+	if key := uint32(hash(town)); key != 0 && !c.listed[key] {
+		c.records, c.listed[key] = append(c.records, record{house: townKey(key)}), true
+	}
 }
 
 // complete takes a direction or a sort that a house lacks from any column, whatever its name. A part that is taken by mistake only makes fewer calls fit.

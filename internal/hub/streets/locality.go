@@ -61,12 +61,13 @@ func (b *book) localityOf(c *call.Call, number string) (l locality) {
 			l.postcode = code
 		}
 	}
-	if l.towns != nil {
+	if l.towns != nil && !l.otherTown {
 		return l
 	}
 	if l.otherTown {
-		// The reader may know another spelling of that name.
-		if b.has(c.Area) && areaOf("100 Main St"+strings.Join(tailsOf(c), ", ")) == c.Area {
+		// The reader may know another spelling of that name. One that stands before the town may be the end of the street's.
+		standsAlone := l.towns == nil
+		if l.towns = nil; standsAlone && b.has(c.Area) && areaOf("100 Main St"+strings.Join(tailsOf(c), ", ")) == c.Area {
 			l.towns = []string{c.Area}
 		}
 		return l
@@ -89,7 +90,9 @@ func (b *book) readTail(tail string, l *locality) {
 		switch town := b.townAtStart(part); {
 		case table.Words(part) == "":
 		case town != "":
-			l.towns = append(l.towns, town)
+			written := word.FindAllString(part, -1)
+			rest := strings.Join(written[min(len(strings.Fields(town)), len(written)):], " ")
+			l.towns, l.otherTown = append(l.towns, town), l.otherTown || capitals.MatchString(rest) && !pleads(rest)
 			return
 		case capitals.MatchString(part) && !strings.HasPrefix(part, ".") && !pleads(part):
 			l.otherTown = true
@@ -124,6 +127,18 @@ func areaOf(address string) string {
 		return phrases[1].Names[0]
 	}
 	return ""
+}
+
+// tellsOfAnotherHouse reports whether a remark has an address among other words, as one that corrects the call's does.
+func tellsOfAnotherHouse(remarks string, c *call.Call) bool {
+	for remark := range strings.SplitSeq(remarks, "; ") {
+		_, words, _ := strings.Cut(remark, ": ")
+		noted := *c
+		if noted.Text = words; strings.IndexAny(words, "0123456789") > 0 && givesTwoHouses(&noted) {
+			return true
+		}
+	}
+	return false
 }
 
 // givesTwoHouses reports whether a call has another address, which its words do not disown.

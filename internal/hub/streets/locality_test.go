@@ -37,12 +37,14 @@ func TestACallIsPutOnlyOnTheHouseWithEveryPartThatItGives(t *testing.T) {
 }
 
 func TestACallThatMayBeAtAnotherHouseStaysUnplaced(t *testing.T) {
-	path := bookOf(t, t.TempDir(), "street_number,compass,street_name,street_type,city,lat,lon\n120,N,Main,ST,Dunlow,29,-90\n9,,Oak,ST,Ostend,30,-90\n")
+	path := bookOf(t, t.TempDir(), "street_number,compass,street_name,street_type,city,zip,lat,lon\n120,N,Main,ST,Dunlow,70041,29,-90\n9,,Oak,ST,Ostend,70060,30,-90\n")
 	home := geo.FromDegrees(29, -90)
 	for words, want := range map[[2]string]geo.Point{
 		{"120 N Main St"}: home, {"120 N Main St, PLEASE HELP"}: home, {"120 N Main St", "Your address: 9 Oak St; Area: Dunlow"}: home,
 		{"120 S Main St"}: {}, {"120 N Main St, Golden Meadow"}: {}, {"120 N Main St", "Area: Ostend"}: {},
-		{"120 N Main St or 9 Oak St"}: {}, {"120 N Main St and at 9 Oak St"}: {},
+		{"120 N Main St, Dunlow Heights"}: {}, {"120 N Main St Ext, Dunlow"}: {}, {"120 N Main St, Dunlow, TX 77001"}: {},
+		{"120 N Main St", "Update: Wrong address, they are at 9 Oak St"}: {},
+		{"120 N Main St or 9 Oak St"}:                                    {}, {"120 N Main St and at 9 Oak St"}: {},
 	} {
 		c := callOf("We are trapped at " + words[0])
 		c.Text += report.RemarksFollow + words[1]

@@ -54,7 +54,7 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	typed := *c
 	text, remarks, _ := strings.Cut(c.Text, report.RemarksFollow)
 	typed.Text = text
-	if disownsAddress(&typed, house.Number) || givesTwoHouses(&typed) {
+	if disownsAddress(&typed, house.Number) || givesTwoHouses(&typed) || tellsOfAnotherHouse(remarks, c) {
 		return geo.Point{}, false
 	}
 	given := recordOf(house, "")
@@ -113,7 +113,7 @@ func (b *book) townTests(c *call.Call, number string, site *geo.Point) (tests []
 	for _, town := range said.towns {
 		tests = append(tests, in(town))
 	}
-	if b.has(said.postcode) {
+	if b.has(said.postcode) || said.postcode != "" && b.has(somePostcode) {
 		tests = append(tests, in(said.postcode))
 	}
 	// The book may lack a town, and have its address in another.

@@ -129,5 +129,9 @@ func namesPeril(cell string) bool {
 // mayNotGoUnread is isStrayCall for a sheet that may be a legend or a list of choices, which have few words.
 func (b builder) mayNotGoUnread(cell string) bool {
 	const longestLabel = 5
-	return !isShort(cell) && (len(strings.Fields(cell)) > longestLabel || namesPeril(cell)) && b.isCall(cell)
+	if isShort(cell) {
+		return false
+	}
+	alone := b.sense(&report.Report{Text: cell})
+	return alone.Call && (len(strings.Fields(cell)) > longestLabel || namesPeril(cell) || alone.Hurt)
 }

@@ -93,7 +93,12 @@ func (d *draft) sayWhatIsLeft() {
 }
 
 // isSentence tells prose from a long name, whose words have capitals.
-func isSentence(cell string) bool { return isProse(cell) && hasSmallWords(cell) }
+func isSentence(cell string) bool {
+	return isProse(cell) && hasSmallWords(cell) || unspaced.MatchString(cell)
+}
+
+// unspaced matches more letters than a name has, in a script that puts no spaces between words.
+var unspaced = regexp.MustCompile(`[\p{Han}\p{Hiragana}\p{Katakana}\p{Thai}\p{Lao}\p{Khmer}\p{Myanmar}]{5}`)
 
 func hasSmallWords(cell string) bool {
 	words := strings.Fields(cell)
@@ -116,7 +121,7 @@ func (e *entry) isWorthShowing() bool {
 	case e.rule.As.isOneOf(positionField, latField, lonField, accuracyField), e.rule.As == asName:
 		return hasSmallWords(words) || !isShort(words) && hasLetters(words) || namesPeril(words) || houseAddress.MatchString(words)
 	case e.rule.As == asStatus, e.rule.As.isOneOf(idField, dateField, timeField, receivedField, zoneField, departmentField, producerField):
-		return hasLetters(words) && strings.Contains(words, " ")
+		return hasLetters(words) && strings.Contains(words, " ") || isSentence(words)
 	}
 	return true
 }

@@ -167,6 +167,9 @@ func roleOfName(name string, inList bool) Role {
 			return known.Role
 		}
 	}
+	if n.OfATown.MatchString(words) && !n.Somebody.MatchString(words) {
+		return asTown
+	}
 	if n.Response.MatchString(words) {
 		return cmp.Or(openingQuestion(name), asStatus)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 var (
@@ -17,8 +18,8 @@ var (
 	oneQuestion = regexp.MustCompile(`(?i)^¿?(is|are|do|does|has|have|anyone|anybody|someone|hay|alguien) [^?]*\?$`)
 	// goesOn splits a question from the request that follows it, as in "Are you trapped? If yes, give details".
 	goesOn = regexp.MustCompile(`(?i)^([^?]+?)(?:[?.,;:-]+ +(?:if (?:yes|so|not?)|please|por favor|si (?:es|s[ií]|oui))(?:\PL.*)?|\? +[^/]+|\?)$`)
-	// abbreviatedNumber matches the "No." of "No. injured".
-	abbreviatedNumber = regexp.MustCompile(`(?i)^no(\. |\.? ?of |_of_)`)
+	// abbreviatedNumber matches the "No." of "No. injured", and its French.
+	abbreviatedNumber = regexp.MustCompile(`(?i)^no(\. |\.? ?of |_of_)|^nombre[ _]de[ _]`)
 )
 
 // splitGroup parts a column's own question from its survey group.
@@ -112,6 +113,10 @@ func (g *guesser) guessOtherQuestions() {
 	for _, c := range g.filledWith(asDetail, asStatus) {
 		_, question := splitGroup(c.title)
 		words := table.NameWords(question)
+		if !g.decided(dangerField) && question == c.title && g.countsVictims(c) {
+			c.As = asHarm
+			continue
+		}
 		if g.decided(dangerField) || !c.most(isTick) || isNoQuestion(words) || ofName().NotOfPeople.MatchString(words) || ofName().ChoiceOfNone.MatchString(words) {
 			continue
 		}
@@ -124,6 +129,16 @@ func (g *guesser) guessOtherQuestions() {
 			c.As = asUrgent
 		}
 	}
+}
+
+// countsVictims knows a column of small numbers whose name, after a number, tells of a grave trouble.
+func (g *guesser) countsVictims(c *candidate) bool {
+	isCount := func(cell string) bool { return len(cell) <= 2 && strings.Trim(cell, "0123456789") == "" }
+	if c.As != asDetail || c.share(isCount) < 1 || c.named(ofName().NotOfPeople) {
+		return false
+	}
+	said := g.sense(&report.Report{Text: "2 " + strings.ReplaceAll(c.heading.Name, "_", " ")})
+	return said.Call && said.HasKind && said.Grave
 }
 
 var (

@@ -8,6 +8,7 @@ import (
 	"unicode"
 
 	"crest/internal/base/table"
+	"crest/internal/model/report"
 )
 
 // isProse knows a sentence.
@@ -156,7 +157,7 @@ func (g *guesser) guessTheRest() {
 	}
 	for _, c := range g.filledWith(asDetail) {
 		isCount := func(cell string) bool { return len(cell) <= 2 && hasDigits(cell) || isTick(cell) }
-		mayAsk := foreign || ofCell().Yes.in(c.title) && len(c.title) > 1 || c.any(func(cell string) bool { return inEnglish(cell) == "yes" && cell != "yes" })
+		mayAsk := foreign && !g.isEnglish() || ofCell().Yes.in(c.title) && len(c.title) > 1 || c.any(func(cell string) bool { return inEnglish(cell) == "yes" && cell != "yes" })
 		switch {
 		case c.heading.Name == "" && c.any(isProse):
 			c.As, c.heading.Fit = as(notesField), byCells
@@ -222,6 +223,18 @@ func (g *guesser) isForeign() bool {
 	}
 	textByCells := slices.ContainsFunc(g.with(as(textField)), func(c *candidate) bool { return c.heading.Fit == byCells })
 	return translated > 0 && 2*translated > known || textByCells && len(g.filledWith(asDetail)) >= known
+}
+
+// isEnglish reports whether no name was translated, and the reader knows most of their words.
+func (g *guesser) isEnglish() bool {
+	var names []string
+	for _, c := range g.columns {
+		if squashed(c.title) != squashed(c.heading.Name) {
+			return false
+		}
+		names = append(names, c.words)
+	}
+	return g.options.Read != nil && !g.sense(&report.Report{Text: strings.Join(names, " ")}).Foreign
 }
 
 func (g *guesser) checkForText() {

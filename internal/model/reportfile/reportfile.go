@@ -47,8 +47,8 @@ type Options struct {
 }
 
 // Sense is what a cloudlet makes of a report. Foreign means that it is in no language that the cloudlet knows.
-// Grave means that it tells what harms somebody.
-type Sense struct{ Call, HasKind, Grave, Foreign bool }
+// Grave means that it tells what threatens somebody, and Hurt that this is more than being trapped.
+type Sense struct{ Call, HasKind, Grave, Hurt, Foreign bool }
 
 // Travels reports whether the report would reach a commander.
 func (s Sense) Travels() bool { return s.Call || s.Foreign }

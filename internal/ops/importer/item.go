@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 	"crest/internal/model/reportfile"
 	"crest/internal/model/rules"
@@ -75,7 +76,10 @@ func isCall(r *report.Report) bool { return callReader().Extract(r, nil).Danger 
 // sense reads a report as a cloudlet would.
 func sense(r *report.Report) reportfile.Sense {
 	f := callReader().Extract(r, nil)
-	return reportfile.Sense{Call: f.Danger, HasKind: f.Kind != 0, Grave: f.Plight.Signs != 0, Foreign: f.Unread || callReader().MayBeForeign(r.Text)}
+	return reportfile.Sense{
+		Call: f.Danger, HasKind: f.Kind != 0, Grave: f.Plight.Signs != 0, Hurt: f.Plight.Signs&^plight.Trapped != 0,
+		Foreign: f.Unread || callReader().MayBeForeign(r.Text),
+	}
 }
 
 func (it *item) json() []byte { return encode(&it.Report) }

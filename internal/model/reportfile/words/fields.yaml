@@ -53,7 +53,7 @@ danger:
   names: lifeindanger lifethreatening
 place:
   names: address streetaddress fulladdress locationname locationdescription placename landmark location where direccion lugar ubicacion adresse lieu
-  like: '^(where|donde)\b|^(location|address) (of\b|\d$)|^(${incident}|${sender}|${staff}|home|patient|rescue|site|exact|current|pickup)( s)? (address|location)$|^(place|location|address) (of )?(the )?(${incident})$'
+  like: '^(where|donde)\b|\bwhere (is|are|should)\b|^(location|address) (of\b|\d$)|^(${incident}|${sender}|${staff}|home|patient|rescue|site|exact|current|pickup)( s)? (address|location)$|^(place|location|address) (of )?(the )?(${incident})$'
   unlike: '\b(user|author|profile|truth|from)\b'
 position:
   names: coordinates coords latlon latlng latlong geopoint geolocation gps geometry geom thegeom wkt point coordenadas

@@ -64,6 +64,7 @@ names:
   flat: '${ofScene}((apt|apartment|flat|suite|lot|room|apto|apartamento|depto)( (suite|number|no|num))*|numero interior)$'
   unit: '${ofScene}((apt|apartment|flat|suite) )?unit( (suite|number|no|num))*$'
   town: '${ofScene}(city( (or )?town)?|town( (or )?city)?|municipality|village|locality|hamlet|settlement|neighbou?rhood|ciudad|pueblo|localidad|ville)$'
+  ofATown: '^((in|which|what|name|of|the|address) )*(city|town|village|community|commune|suburb)( (name|and|or|state|province|zip|town|village|are|is|it|you|in))*$'
   postcode: '${ofScene}(zip( ?code)?|(zip )?post(al)?( zip)? ?code|(codigo|code) postal)$'
   # A place that is where help is needed, one that is not the sender's, and one that is only the sender's.
   victims: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio|rescue|help|assistance|need\w*|trapped|stranded|victim|patient|pickup)\b'

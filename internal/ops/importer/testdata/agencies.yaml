@@ -332,3 +332,13 @@ parts of an address under unknown names:
   want:
     - "! 5045550100 | We are trapped | | 120 S Main St, Dunlow | | 504-555-0100 |"
     - "! 5045550101 | We are trapped | | 340 N Oak Ave, Dunlow | | 504-555-0101 |"
+counts of victims, a town and an unspaced plea:
+  file: |
+    Address,"City, State",Nombre de blessés,Persons in water,Message,Update
+    10 Elm St,"Dunlow, LA",2,0,Fence fell,
+    12 Elm St,"Dunlow, LA",0,2,Fence fell,
+    14 Elm St,"Dunlow, LA",0,0,Fence fell,我们被困在屋顶上
+  want:
+    - "! | Fence fell. Nombre de blessés: 2 | | 10 Elm St, Dunlow, LA | | |"
+    - "! | Fence fell. Persons in water: 2 | | 12 Elm St, Dunlow, LA | | |"
+    - "! | Fence fell | | 14 Elm St, Dunlow, LA | | | Update: 我们被困在屋顶上"
