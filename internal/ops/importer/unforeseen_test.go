@@ -1,0 +1,65 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"crest/internal/base/knownbug"
+)
+
+// losesPlea is nil if the file is refused, or its first row reaches a commander.
+func losesPlea(t *testing.T, file string) error {
+	if got, _, err := previewWhole(t, file, Options{}); err == nil && !sense(&got[0]).Travels() {
+		return fmt.Errorf("%q makes no call", file)
+	}
+	return nil
+}
+
+func TestAShortPleaUnderAnUnknownNameMakesACall(t *testing.T) {
+	const row = "Address,Message,Update\n9 Fir St,Power is out,"
+	for _, plea := range []string{"Mom cannot breathe", "Au secours", "我们被困在屋顶上"} {
+		must(t, losesPlea(t, row+plea))
+	}
+	knownbug.Always(t, "one-word-plea-in-unknown-column", losesPlea(t, row+"Помогите"))
+}
+
+func TestACountOfVictimsUnderAnUnknownNameMakesACall(t *testing.T) {
+	const rest = ",Message\n77 Pecan Dr,2,Fence is down\n25 Bayou Rd,0,Power is out"
+	must(t, losesPlea(t, "Address,Nombre de blessés"+rest))
+	must(t, losesPlea(t, "Address,Persons in water"+rest))
+	knownbug.Always(t, "count-of-victims-unread", losesPlea(t, "Address,# inj"+rest))
+}
+
+func TestAShortPleaInASheetThatGivesNoRowsStopsTheImport(t *testing.T) {
+	file := workbook(nil, sheet{"Log", [][]any{{"Address", "Message"}, {"77 Pecan Dr", "We are trapped"}}},
+		sheet{"EMS", [][]any{{"Loc", "Chief complaint"}, {"25 Bayou Rd", "Man having a heart attack"}}})
+	var wrong error
+	if got, _, err := preview(t, file, Options{}); err == nil && len(got) < 2 {
+		wrong = fmt.Errorf("got only %q", inBrief(got))
+	}
+	must(t, wrong)
+}
+
+func TestATownUnderCityAndStateTellsHouseholdsApart(t *testing.T) {
+	s, wrong := newStation(t, "p0"), error(nil)
+	for _, town := range []string{"Dunlow, LA", "Ostend, LA"} {
+		file := csvOf([][]string{{"Address", "City, State", "Message"}, {"12 Elm St", town, "Family trapped"}})
+		counts, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: io.Discard})
+		if must(t, err); counts.Saved != 1 {
+			wrong = fmt.Errorf("%s gives %+v", town, counts)
+		}
+	}
+	must(t, wrong)
+}
+
+func TestAPositionFromANetworkAddressDoesNotBeatATypedAddress(t *testing.T) {
+	got, _, err := preview(t, "IPAddress,ResponseId,LocationLatitude,LocationLongitude,What is your address?,What is happening?\n"+
+		"192.0.2.4,R_1aB2cD3eF4gH5iJ,29.9546,-90.0751,25 Bayou Rd,We are trapped on the roof", Options{})
+	var wrong error
+	if err == nil && got[0].Location != nil {
+		wrong = fmt.Errorf("the report is at %+v", got[0].Location)
+	}
+	must(t, wrong)
+}
