@@ -140,6 +140,8 @@ Each cell gives 068a042, then 30b13b79, then the number of cases.
 
 Among the 157 texts that are no pleas, 068a042 made 9 calls, and 30b13b79 none. At 068a042, no Vietnamese conversation's trouble was in an event to begin with.
 
+A model that had not written them read the judge's changes later, and found them sound. It named one more loosening: a hub that replaces another may lag its predecessor (`history/ledger.go`), which is tested both ways.
+
 ## Wrong guesses
 
 - *The judge miscounts seed 94006.* The receipts agreed with the hub, until the carried copies were added, which have none.

@@ -36,7 +36,7 @@ var plants = []plant{
 			{`"log/slog"`, `"log/slog"; "sync"`},
 			{"var reports []pending\n", "var reports []pending; var early []func()\n"},
 			{"defer close(req.done)", "done := req.done; reply := sync.OnceFunc(func() { close(done) }); defer reply(); early = append(early, reply)"},
-			{"err = n.commit(", "for _, reply := range early { reply() }; time.Sleep(30 * time.Millisecond)\nerr = n.commit("},
+			{"if err := n.commit(", "for _, reply := range early { reply() }; time.Sleep(30 * time.Millisecond)\nif err := n.commit("},
 		},
 		faults: []string{"kill", "crash-loop", "fleet-restart"}, breaks: history.Saved,
 	},

@@ -1,0 +1,20 @@
+# What the fixes after 2a105fa cost
+
+2a105fa and a1517bcb ran alternately on an idle 32-core machine, three times each, with no violation:
+
+```sh
+crest-bench generate daily --duration 20m --seed 52301
+crest-bench run daily --crest bin/crest --epoch 15s --warmup 2 --photo-share 0
+```
+
+| What | 2a105fa | a1517bcb |
+|---|---|---|
+| Delay, median | 0.51, 0.54, 0.61 s | 0.52, 0.55, 0.51 s |
+| Delay, worst | 0.77, 0.90, 0.91 s | 0.85, 0.85, 0.88 s |
+| Bytes per cloudlet and epoch | 11.7, 11.5, 11.4 KB | 10.8, 10.8, 10.8 KB |
+| The hub's CPU an epoch | 13.5, 12.5, 12.3 s | 12.5, 12.5, 12.3 s |
+| The hub's memory | 740 to 782 MB | 593 to 599 MB |
+| A receipt, median | 100, 114, 95 ms | 119, 113, 95 ms |
+
+This is the sum of the fixes and of the speed work in 596c2c18, which may hide their cost. No fix was timed by itself.
+The case has no handled incident and no carried report, so the new work for those did not run. The later fixes to grouping are not in it.
