@@ -1,20 +1,15 @@
 package alarm
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestASecondPleaThatAnEarlierReaderPassedOverIsSent(t *testing.T) {
 	d := newBoard(newBench(t))
 	d.save(says("ana", "I need help", ""), says("ana", "Help, fire at 12 Elm Street", ""))
 	d.cursor.Marks[0], d.cursor.Earlier = shortMark(2, must(d.Log.Hash(2))), 2
-	var wrong error
 	if got := summary(d.settle()); !strings.Contains(got, "12 Elm Street") {
-		wrong = fmt.Errorf("the rows are %s", got)
+		t.Errorf("the rows are %s", got)
 	}
-	knownbug.Always(t, "upgrade-drops-second-plea", wrong)
 }

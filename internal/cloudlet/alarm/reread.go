@@ -24,8 +24,8 @@ func (a *Alarm) rereadFrom(through uint64) uint64 {
 	}))
 }
 
-// overlookedUpTo returns, of the last hours' reports up to a seq, the first plea and the other words of each sender in whom an earlier release
-// saw no caller. It leaves out every other call and every repeat: those may have travelled as a count, and would count twice.
+// overlookedUpTo returns, of the last hours' reports up to a seq, the pleas and the other words of each sender in whom an earlier release
+// saw no caller. It leaves out every other sender's calls: those may have travelled as a count, and would count twice.
 func (a *Alarm) overlookedUpTo(through uint64) []uint64 {
 	const mattersFor = 7 * 24 * time.Hour
 	if a.hasLookedBack || through == 0 || a.held != nil {
@@ -46,9 +46,7 @@ func (a *Alarm) overlookedUpTo(through uint64) []uint64 {
 		}
 		got, key := r.read(a.stamped(saved)), cmp.Or(call.SenderKey(saved.Report.Reporter), ^saved.Seq)
 		s := senders[key]
-		if isARepeat := got.Danger && s.pleads; !isARepeat {
-			s.seqs = append(s.seqs, saved.Seq)
-		}
+		s.seqs = append(s.seqs, saved.Seq)
 		s.wasHeard = s.wasHeard || got.Danger && (saved.Report.Danger || earlier.Extract(&saved.Report, nil).Danger)
 		s.pleads = s.pleads || got.Danger || r.mayHideAPlea(got) && !got.Unread
 		senders[key] = s
