@@ -1,10 +1,9 @@
 package cloudlet
 
 import (
-	"errors"
+	"strconv"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -12,9 +11,20 @@ import (
 // Its sender's plea is at another cloudlet, so only the contact suggests one.
 func TestTheLastOfADiskTakesTheNewAddressOfACallerFromElsewhere(t *testing.T) {
 	sorter := pleaSorter{rules: rules.Default}
-	var wrong error
 	if !sorter.isPlea(&report.Report{Reporter: "ana", Contact: "504-555-0142", Text: "We moved to 14 Oak Street, the street is flooded"}) {
-		wrong = errors.New("it is refused")
+		t.Error("it is refused")
 	}
-	knownbug.Always(t, "full-disk-refuses-visiting-caller", wrong)
+}
+
+func TestTheLastOfADiskTakesFewAddressesOfStrangersAndAllOfKnownCallers(t *testing.T) {
+	sorter := pleaSorter{rules: rules.Default, hasCalled: func(r *report.Report) bool { return r.Reporter == "ana" }}
+	told := report.Report{Contact: "504-555-0142", Text: "The power is out at 14 Oak Street"}
+	for i := range 2 * maxPossibleCallers {
+		if told.Reporter = strconv.Itoa(i); sorter.isPlea(&told) != (i < maxPossibleCallers) {
+			t.Errorf("stranger %d is misjudged", i)
+		}
+	}
+	if told.Reporter = "ana"; !sorter.isPlea(&told) {
+		t.Error("the caller is refused")
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 	"crest/internal/step/feature"
 )
 
@@ -324,6 +325,11 @@ func (v *visitors) wrote(sender uint64, at time.Time) bool {
 	defer v.mu.Unlock()
 	s, known := v.byKey[sender]
 	return known && !at.Before(s.from) && at.Before(s.until)
+}
+
+// KnowsSender reports whether a report that is not yet saved bears the device or the contact of a recent call. It reads nothing from the log.
+func (a *Alarm) KnowsSender(content *report.Report) bool {
+	return slices.ContainsFunc(namesOf(content), func(name uint64) bool { return a.visitors.wrote(name, a.now()) })
 }
 
 // add returns the earliest time from which the callers' reports follow their calls.
