@@ -230,7 +230,7 @@ func (b *Box) AnswersAfter(n uint64) (answers []Answer, next uint64, changed <-c
 	return slices.Clone(b.answers[min(n, next):]), next, b.changed
 }
 
-// WasTexted reports whether the hubs knew a gateway to have taken an answer when they sent it.
+// WasTexted reports whether the hubs have said that a gateway has taken an answer.
 func (b *Box) WasTexted(answer uint64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()

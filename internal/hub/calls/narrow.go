@@ -11,7 +11,7 @@ func (r *Register) SumUp(shown *Row, keeps func(*Message) bool) {
 			sum.Cleared, sum.Reporters = found.Cleared, found.Reporters
 			for it := range x.items(found, false) {
 				if m := &x.storedMessage(it.Key).Message; it.Weighs && keeps(messageOf(m)) {
-					sum.Plight, sum.Ticked, sum.HasPhotos = sum.Plight.With(m.Plight), sum.Ticked || m.Ticked, sum.HasPhotos || m.HasPhotos && !it.Replaced
+					sum.Plight, sum.Ticked, sum.HasPhotos = sum.Plight.With(it.Counted(m.Plight)), sum.Ticked || m.Ticked, sum.HasPhotos || m.HasPhotos && !it.Replaced
 				}
 			}
 		}

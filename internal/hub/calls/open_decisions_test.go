@@ -53,7 +53,9 @@ func TestASecondTextedPleaKeepsItsAddress(t *testing.T) {
 	address := d.read(1).Name
 	d.deliver(graver)
 	inSight := slices.ContainsFunc(d.rows(), func(r Row) bool { return r.State == call.Open && r.Name == address })
-	knownbug.Always(t, "sms-second-plea-loses-address", wrongIf(!inSight, "no open row is at %q", address))
+	if !inSight {
+		t.Errorf("no open row is at %q", address)
+	}
 }
 
 func TestACorrectionLowersTheNumberOfPeople(t *testing.T) {
@@ -62,7 +64,9 @@ func TestACorrectionLowersTheNumberOfPeople(t *testing.T) {
 	plea.Plight.People, corrected.Plight.People, corrected.Corrects = 40, 4, plea.Key
 	d.deliver(plea, corrected)
 	people := d.read(1).People
-	knownbug.Always(t, "corrected-count-stays", wrongIf(people != 4, "the row has %d people", people))
+	if people != 4 {
+		t.Errorf("the row has %d people", people)
+	}
 }
 
 func TestAClosingBeatsABareAcknowledgementOfARowWithAnOwner(t *testing.T) {
@@ -131,5 +135,7 @@ func TestAHolderOfAnAnswerHearsThatAnotherHasTextedIt(t *testing.T) {
 	}
 	must(d.NoteTexted([]uint64{answer}, noon))
 	must(d.viewWhole(t.Context(), tellCarrier))
-	knownbug.Always(t, "carrier-texts-stale-answer-last", wrongIf(!slices.Contains(post.Texted, answer), "the carrier is not told"))
+	if !slices.Contains(post.Texted, answer) {
+		t.Errorf("the carrier is not told")
+	}
 }

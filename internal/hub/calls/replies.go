@@ -67,17 +67,45 @@ func (s *sorter) reply(d *call.Decision) {
 	if d.Answer != nil {
 		for _, cloudlet := range slices.Sorted(maps.Keys(d.Answer.To)) {
 			s.listReply(cloudlet, call.Answers, call.Reply{To: d.Answer.To[cloudlet], Text: d.Answer.Text, Key: d.Key, At: d.At})
+			if mayBeTextedTwice := len(d.Answer.To) > 1; mayBeTextedTwice {
+				note := s.storedReply(call.Reply{To: d.Answer.To[cloudlet], At: d.At})
+				note.Fixed64(d.Key)
+				s.put(append(key(textedTable, d.Key), cloudlet...), note)
+			}
 		}
 	}
 }
 
+// noteTexted lists the note that waits for each of an answer's holders, since one whose gateway is down would text it again later.
+func (s *sorter) noteTexted(answer uint64) {
+	texted, notes := key(textedTable, answer), map[string][]byte{}
+	if s.get(texted) != nil {
+		return
+	}
+	for stored := range s.scan(texted, nil, false) {
+		notes[string(stored.Key()[len(texted):])] = slices.Clone(stored.Value())
+	}
+	for _, cloudlet := range slices.Sorted(maps.Keys(notes)) {
+		s.listStored(cloudlet, call.Answers, notes[cloudlet])
+	}
+	s.put(texted, []byte{1})
+}
+
 func (s *sorter) listReply(cloudlet string, list uint64, reply call.Reply) {
-	var w wire.Writer
+	s.listStored(cloudlet, list, s.storedReply(reply))
+}
+
+// storedReply is a reply as a list has it. If an answer's key follows, it is only a note that this was texted.
+func (s *sorter) storedReply(reply call.Reply) (w wire.Writer) {
 	w.Uint(milliOf(reply.At))
 	w.Uint(milliOf(s.head.Restored)) // after a restore, what came before it may differ
 	reply.Write(&w, report.OriginID{})
+	return w
+}
+
+func (s *sorter) listStored(cloudlet string, list uint64, stored []byte) {
 	s.notePost(cloudlet)
-	s.put(key(repliesTable, hashOf(cloudlet), list, s.head.Posts), w)
+	s.put(key(repliesTable, hashOf(cloudlet), list, s.head.Posts), stored)
 }
 
 func (s *sorter) notePost(cloudlet string) {
@@ -161,9 +189,15 @@ func (x index) nextPost(cloudlet string, held call.Held, bytes int, now time.Tim
 			}
 			r := wire.NewReader(stored.Value())
 			at, _, reply := timeOfMark(r.Uint()), r.Uint(), call.ReadReply(r, report.OriginID{})
+			isNote := r.More()
+			if isNote {
+				reply.Key = r.Fixed64()
+			}
 			if must(r.End()); now.Sub(at) < repliesKept {
-				p.Replies, size = append(p.Replies, reply), size+len(stored.Value())
-				if reply.Text != "" && x.get(key(textedTable, reply.Key)) != nil {
+				if size += len(stored.Value()); !isNote {
+					p.Replies = append(p.Replies, reply)
+				}
+				if reply.Key != 0 && x.get(key(textedTable, reply.Key)) != nil && !slices.Contains(p.Texted, reply.Key) {
 					p.Texted = append(p.Texted, reply.Key)
 				}
 			}

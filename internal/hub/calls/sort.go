@@ -55,7 +55,7 @@ func (s *sorter) take(e *call.Entry) {
 		add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true, Legacy: legacy})
 	}
 	for _, answer := range e.Texted {
-		s.put(key(textedTable, answer), []byte{1})
+		s.noteTexted(answer)
 	}
 	for _, q := range e.Quotes {
 		addQuote(q)

@@ -35,7 +35,7 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
 		if m := ed.reading(it.Key); it.Weighs {
-			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(m.Plight), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos && !it.Replaced
+			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(it.Counted(m.Plight)), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos && !it.Replaced
 			if texts = append(texts, m.Contact); it.Key != heading.Key {
 				texts = append(texts, m.Text)
 			}

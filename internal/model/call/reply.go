@@ -56,7 +56,7 @@ type Post struct {
 	Held
 	Replies []Reply
 	Notice  *Notice
-	// Texted has the Key of each of those answers that some gateway has taken.
+	// Texted has the Key of each answer, of this post or an earlier one, that some gateway has taken.
 	Texted []uint64
 }
 

@@ -86,6 +86,21 @@ func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
 	}
 }
 
+// showToSamePhone shows a texted call that has begun a row in each other row of its number that it may be about, and fills none.
+// "My father is not breathing" may be said at the address that was texted before, or of a man across town.
+func (s *sorter) showToSamePhone(v *version) {
+	if v.home.first != v || v.Fixed || v.previous != nil || v.home.Flood {
+		return
+	}
+	as := call.Mentioned
+	for _, h := range s.households(v) {
+		if d := h.draft; d != v.home && h.textsForAnother(v) && h.hasContactOf(v) && h.mayCallAgain(v) {
+			d.file(v, as, call.FollowUp)
+			as++
+		}
+	}
+}
+
 // alertOtherRows counts a message in each other row of its sender's that it may be about, so that none is decided on without it.
 func (s *sorter) alertOtherRows(v *version) {
 	tellsMore, namesItsPlace := v.Says == call.Danger || v.Says == call.FollowUp, v.House != "" || v.Name != ""

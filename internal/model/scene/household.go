@@ -106,9 +106,12 @@ func (h *household) placesAnother(v *version) bool {
 // matches reports whether a message of the same sender has a sure sign of this household. A pin is none: all who use a shelter's tablet have the same.
 func (h *household) matches(v *version) bool {
 	sameTown := v.Home() == h.draft.first.Home() || positioned(&h.Call) && positioned(&v.Call) // elsewhere compares the positions
-	// Words alone, such as "no phone" or "at the desk", can be any household's.
-	ownContact := strings.ContainsAny(v.Contact, "0123456789@") && sameContact(h.Contact, v.Contact)
-	return v.House != "" && v.House == h.House && sameTown || ownContact && !h.textsForAnother(v)
+	return v.House != "" && v.House == h.House && sameTown || h.hasContactOf(v) && !h.textsForAnother(v)
+}
+
+// hasContactOf is false for words alone, such as "no phone" or "at the desk", which can be any household's.
+func (h *household) hasContactOf(v *version) bool {
+	return strings.ContainsAny(v.Contact, "0123456789@") && sameContact(h.Contact, v.Contact)
 }
 
 // textsForAnother reports whether a call's contact is only the number that it was texted from, while it or the household's is about a third person.
@@ -158,10 +161,12 @@ func (s *sorter) rowOf(v, corrected *version) (d *draft, plain bool) {
 
 // callsAgain reports whether a call of the same sender is surely this household's.
 func (h *household) callsAgain(v *version) bool {
-	if h.draft.shared() || h.differs(v) || h.placesAnother(v) {
-		return false
-	}
-	return h.matches(v) || h.repeats(v) || h.pleadsAgain(v)
+	return h.mayCallAgain(v) && (h.matches(v) || h.repeats(v) || h.pleadsAgain(v))
+}
+
+// mayCallAgain reports whether a call of the same sender gives no place or contact that sets it apart from this household.
+func (h *household) mayCallAgain(v *version) bool {
+	return !h.draft.shared() && !h.differs(v) && !h.placesAnother(v)
 }
 
 // fixedRow is rowOf for a message that has a fixed Pin.

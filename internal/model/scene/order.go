@@ -51,6 +51,14 @@ func (v *version) weighs() bool {
 	return true
 }
 
+// correctedNumbers reports whether any later version of a message gives a number of people, and a depth of water.
+func (v *version) correctedNumbers() (people, water bool) {
+	for later := v.next; later != nil; later = later.next {
+		people, water = people || later.Plight.People > 0, water || later.Plight.WaterCm > 0
+	}
+	return people, water
+}
+
 // inOrder returns one sender's messages in the order in which they were written, as far as that can be told.
 func inOrder(messages []*Message) []*version {
 	versions := make([]*version, len(messages))

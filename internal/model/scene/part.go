@@ -9,6 +9,7 @@ import (
 
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
+	"crest/internal/model/plight"
 )
 
 // Part is what one sender gives a row. A household's row has one part, and a crowd's has one for each caller.
@@ -80,8 +81,21 @@ type Item struct {
 	Speaks bool
 	// Weighs means that its plight counts for the row.
 	Weighs bool
+	// Recounted and Remeasured mean that a correction has replaced its number of people, and its depth of water.
+	Recounted, Remeasured bool
 	// Words, unless 0, stands for the text of a call that is one of a crowd's.
 	Words uint64
+}
+
+// Counted returns what counts for the row of its message's plight, if it Weighs.
+func (it Item) Counted(p plight.Plight) plight.Plight {
+	if it.Recounted {
+		p.People = 0
+	}
+	if it.Remeasured {
+		p.WaterCm = 0
+	}
+	return p
 }
 
 // Compare is the order of a row's history.
@@ -174,7 +188,9 @@ func (d *draft) finish() Part {
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := v.standingMark(it.As, math.MaxUint64)
-		it.Weighs = v.weighs()
+		if it.Weighs = v.weighs(); it.Weighs {
+			it.Recounted, it.Remeasured = v.correctedNumbers()
+		}
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
 		for _, mark := range v.Marks {
 			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.

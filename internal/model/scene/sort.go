@@ -165,6 +165,7 @@ func (s *sorter) take(v *version) {
 	if says == call.Danger {
 		d.addCall(v, corrected)
 		s.noteCalled(d, v)
+		s.showToSamePhone(v)
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
 		s.showToEarlierCalls(v, d)
