@@ -87,8 +87,21 @@ func (b *Box) absorb(r record) {
 		isHome := func(it homeward.Item) bool { return slices.Contains(r.Home, it.Key()) }
 		b.waiting, b.again = slices.DeleteFunc(b.waiting, isHome), slices.DeleteFunc(b.again, isHome)
 	case r.Restored != 0:
-		b.restored, b.again = r.Restored, wholeDecisions(b.decisions)
+		b.restored, b.again = r.Restored, wholeDecisions(withoutClosings(b.decisions))
 	}
+}
+
+// withoutClosings leaves out whatever closes a call. A node hears only some decisions, so any closing,
+// even its own, may have been taken back by one that the hubs have lost too.
+func withoutClosings(decisions []call.Decision) (kept []call.Decision) {
+	for _, d := range decisions {
+		others := slices.DeleteFunc(slices.Clone(d.Covers), func(c call.Cover) bool { return c.State == call.Closed })
+		if onlyCloses := len(d.Covers) > 0 && len(others) == 0; !onlyCloses {
+			d.Covers = others
+			kept = append(kept, d)
+		}
+	}
+	return kept
 }
 
 // wholeDecisions joins the parts in which decisions were heard, and puts the newest first.

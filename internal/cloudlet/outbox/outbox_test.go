@@ -134,7 +134,9 @@ func TestDecisionsGoHomeWithinTheirShareAndAgainAfterARestore(t *testing.T) {
 		box, err := Open(t.TempDir())
 		dice, items := rand.New(rand.NewPCG(1, 2)), []homeward.Item{}
 		for range decisions {
-			items = append(items, homeward.Item{Decision: new(decision(dice.Uint64(), dice.Uint64()))})
+			d := decision(dice.Uint64(), dice.Uint64())
+			d.Covers[0].State = call.Acknowledged
+			items = append(items, homeward.Item{Decision: &d})
 		}
 		err = errors.Join(err, box.Put(items...))
 		began, spent := time.Now(), 0
@@ -161,4 +163,17 @@ func TestDecisionsGoHomeWithinTheirShareAndAgainAfterARestore(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAfterARestoreAClosingGoesHomeOnlyIfItNeverHas(t *testing.T) {
+	box, err := Open(t.TempDir())
+	taken, waiting, heard, mixed := decision(1, 7), decision(2, 8), decision(3, 9), decision(4, 10)
+	mixed.Add(call.Cover{State: call.Open}, call.Ref{Key: 11})
+	err = errors.Join(err, box.Put(homeward.Item{Decision: &taken}, homeward.Item{Decision: &waiting}),
+		box.Hear(homeward.Question{Taken: []uint64{taken.Key}, Decisions: []call.Decision{heard, mixed}}), box.Hear(homeward.Question{Restored: 1}))
+	reopening := mixed
+	reopening.Covers = mixed.Covers[1:]
+	if got, _ := box.news(1 << 20); err != nil || !reflect.DeepEqual(got.Items, []homeward.Item{{Decision: &waiting}, {Decision: &reopening}}) {
+		t.Errorf("%d items go home, after %v", len(got.Items), err)
+	}
 }
