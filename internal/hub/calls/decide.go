@@ -247,7 +247,7 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
 	like := call.Cover{State: cmp.Or(state, r.State())}
-	like.Engaged = like.State == call.Acknowledged && x.isEngaged(r, d, e.Undoes)
+	like.Engaged = like.State != call.Closed && x.promisesHelp(r, d, e.Undoes)
 	saw := func(earlier scene.Stamp, apart bool) {
 		e.After = max(e.After, earlier.Order)
 		if acrossACut := e.Site != "" || apart; acrossACut && !slices.Contains(e.Saw, earlier.Key) {

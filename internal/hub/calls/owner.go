@@ -39,11 +39,14 @@ func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
 	return k
 }
 
-// isEngaged reports whether a row has an owner or an answer, once a decision is made on it.
-func (x index) isEngaged(r *row, d *call.Decision, undoes uint64) bool {
-	all := append(x.decisionsOn(r), storedDecision{authored: authored{Owner: d.Owner}, Undoes: undoes})
+// promisesHelp reports whether a decision gives a row an owner or an answer, or is an undo that leaves it one.
+func (x index) promisesHelp(r *row, d *call.Decision, undoes uint64) bool {
+	if undoes == 0 {
+		return d.Owner != nil && *d.Owner != "" || d.Answer != nil
+	}
+	all := append(x.decisionsOn(r), storedDecision{Undoes: undoes})
 	owner, _ := chargeOf(all)
-	return owner != "" || d.Answer != nil || slices.ContainsFunc(all, func(d storedDecision) bool { return d.Answer != "" })
+	return owner != "" || slices.ContainsFunc(all, func(d storedDecision) bool { return d.Answer != "" })
 }
 
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.

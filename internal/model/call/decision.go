@@ -112,7 +112,7 @@ func (q *Quote) UnmarshalText(text []byte) error {
 type Cover struct {
 	State State `json:"state"`
 	Seen  Refs  `json:"seen"`
-	// Engaged means that their row is acknowledged, and has an owner or an answer: somebody expects help.
+	// Engaged means that the decision gives their row an owner or an answer, and does not close it: somebody expects help.
 	Engaged bool `json:"engaged,omitempty"`
 	// Incidental means that they neither began their row nor gave its address, and so may turn out to be another household's.
 	Incidental bool `json:"incidental,omitempty"`

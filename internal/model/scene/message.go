@@ -165,8 +165,8 @@ func (m *Message) Note(mark Mark) {
 
 // firmness says which of two decisions stands if the later one's maker did not see the earlier. A call that
 // someone has reopened, or promised help to, is not closed behind their back. A bare acknowledgement undoes no closing.
-func (m Mark) firmness() int {
-	if m.Engaged {
+func (m Mark) firmness(promised bool) int {
+	if promised && m.State == call.Acknowledged {
 		return 2*firmness[call.Closed] + 1
 	}
 	return 2 * firmness[m.State]
@@ -198,9 +198,14 @@ func (m *Message) Disputed(as call.Role, clash func(a, b uint64) bool) bool {
 // the firmest that no later one's maker saw. It is zero if there is none.
 func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
 	counts := func(mark Mark) bool { return mark.As == as && mark.Order < before }
+	promised := false // by a decision that no closing's maker saw
+	for i, mark := range m.Marks {
+		closesKnowingly := func(later Mark) bool { return counts(later) && later.State == call.Closed && later.saw(mark) }
+		promised = promised || mark.Engaged && counts(mark) && !slices.ContainsFunc(m.Marks[i+1:], closesKnowingly)
+	}
 	for i, mark := range m.Marks {
 		supersedes := func(later Mark) bool { return counts(later) && later.saw(mark) }
-		if counts(mark) && mark.firmness() >= standing.firmness() && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
+		if counts(mark) && mark.firmness(promised) >= standing.firmness(promised) && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
 			standing = mark
 		}
 	}

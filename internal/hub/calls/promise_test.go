@@ -1,0 +1,27 @@
+package calls
+
+import (
+	"testing"
+
+	"crest/internal/model/call"
+)
+
+func TestOnlyAnUnseenPromiseBeatsAClosing(t *testing.T) {
+	for _, promise := range []call.Decision{{Owner: new("boat 3")}, {State: call.Acknowledged, Owner: new("boat 3")}, {Answer: &call.Answer{Text: "a boat is coming"}}} {
+		for seen, want := range map[bool]call.State{true: call.Closed, false: call.Acknowledged} {
+			centre, shelter := newDesk(t), newDesk(t)
+			shelter.Site = "p1"
+			centre.deliver(centre.from("ana", 0))
+			shelter.deliver(shelter.from("ana", 0))
+			made := []call.Decision{shelter.journalled(promise), shelter.journalled(call.Decision{State: call.Acknowledged})}
+			if seen {
+				must(centre.Adopt(t.Context(), made[:1]))
+			}
+			centre.journalled(call.Decision{State: call.Closed})
+			must(centre.Adopt(t.Context(), made))
+			if got := centre.read(1).State; got != want {
+				t.Errorf("%+v, seen %v, leaves the row %s", promise, seen, got)
+			}
+		}
+	}
+}
