@@ -87,7 +87,9 @@ func (j *deskJournal) keep(d *call.Decision) error {
 	if admitted, err := j.desk.Calls.Admits(context.Background(), d); err != nil || !admitted {
 		return err
 	}
-	return j.desk.Outbox.Put(homeward.Item{Decision: d})
+	kept := *d
+	kept.Also = nil // Its versions mean nothing at the hubs.
+	return j.desk.Outbox.Put(homeward.Item{Decision: &kept})
 }
 
 // keepCalls puts a hub's new messages in the outbox, since their cloudlets may never reach the other hubs. Repeats are left to those cloudlets, which count them.

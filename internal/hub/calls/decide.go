@@ -69,7 +69,9 @@ func keyOf(d *call.Decision) uint64 {
 	if d.Attempt == "" {
 		return max(rand.Uint64(), 1)
 	}
-	request, _ := json.Marshal([]any{d, d.Also}) // These types always encode.
+	alone := *d
+	alone.Also = nil
+	request, _ := json.Marshal([]any{&alone, d.Also}) // These types always encode.
 	return max(hashOf(d.Attempt, string(request)), 1)
 }
 
@@ -189,6 +191,15 @@ func (x index) check(d *call.Decision) error {
 		return ErrMissed
 	}
 	return nil
+}
+
+// admits reports whether a prepared decision still holds: its row passes the check, and no colleague has overtaken it on another of its rows.
+func (x index) admits(d *call.Decision) bool {
+	return x.check(d) == nil && !slices.ContainsFunc(d.Also, func(seen call.Sight) bool {
+		r := x.rowByID(hashOf(seen.ID))
+		decidedSince := r != nil && seen.Seen < max(r.Noted, r.Ended)
+		return decidedSince && x.check(d.On(seen)) != nil
+	})
 }
 
 // isARemark reports whether a decision adds no more than a note to a row that nobody has charge of, or has decided on across a cut.
@@ -320,7 +331,7 @@ func (s *sorter) decide(e *call.Entry) {
 	case e.Format <= format6:
 		s.apply(d, !e.Again && s.checkInFormat6(d) != nil)
 	default:
-		s.apply(d, !e.Again && s.check(d) != nil)
+		s.apply(d, !e.Again && !s.admits(d))
 	}
 }
 

@@ -73,14 +73,12 @@ func (x index) coverage(d *call.Decision, rows []call.Sight) (covered, spared []
 	return covered, spared
 }
 
-// coverAlso adds a decision's further rows to its effect, and counts those that it leaves.
+// coverAlso adds a decision's further rows to its effect. It counts those that it leaves, and takes them out of the decision.
 func (x index) coverAlso(e *call.Effect, d *call.Decision) (left int) {
+	asked := len(d.Also)
+	d.Also = slices.DeleteFunc(slices.Clone(d.Also), func(seen call.Sight) bool { return x.check(d.On(seen)) != nil })
 	for _, seen := range d.Also {
-		if x.check(d.On(seen)) != nil {
-			left++
-		} else {
-			x.cover(e, d, x.rowByID(hashOf(seen.ID)), d.State)
-		}
+		x.cover(e, d, x.rowByID(hashOf(seen.ID)), d.State)
 	}
-	return left
+	return asked - len(d.Also)
 }

@@ -34,7 +34,7 @@ type Decision struct {
 	// Notice, unless nil, is all that the decision is, and it is on no row.
 	Notice *Notice `json:"notice,omitempty"`
 	// Also extends it to other rows, each unless it has news.
-	Also []Sight `json:"-"`
+	Also []Sight `json:"also,omitempty"`
 
 	// Attempt, unless "", is the same in each retry of one request.
 	Attempt string `json:"-"`
