@@ -288,7 +288,12 @@ func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left i
 		}
 		// One who saw this row saw the others as they stood at its last news, or later.
 		// After a restore it may have come again behind others, which then have the later times.
-		return d.Seen != 0 && (other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
+		seenAt := named.Raised
+		if d.Seen >= named.Noted {
+			seenAt = max(seenAt, named.NotedAt)
+		}
+		decidedSince := other.NotedAt > seenAt && !d.Blind
+		return d.Seen != 0 && (decidedSince || other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
 	}
 	for r := range x.ownRows(named) {
 		switch state := r.State(); {
