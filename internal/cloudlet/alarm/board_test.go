@@ -30,6 +30,8 @@ func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 	return uint64(len(j.entries)), nil
 }
 
+func (j *journal) RebornAt() time.Time { return time.Time{} }
+
 func (j *journal) CallEntries() uint64 {
 	j.mu.Lock()
 	defer j.mu.Unlock()

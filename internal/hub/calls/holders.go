@@ -76,10 +76,7 @@ func (s *sorter) tellHolders() {
 }
 
 // Restored returns the Unix millisecond at which the journal last went on from an earlier state, or 0.
-func (r *Register) Restored() uint64 {
-	at, _ := r.shown().position()
-	return milliOf(at.Restored)
-}
+func (r *Register) Restored() uint64 { return milliOf(r.journal.RebornAt()) }
 
 // Unheard returns about so many bytes of JSON of the decisions that a node lacks, the newest first, and what it has heard with them.
 func (r *Register) Unheard(watched []homeward.Watch, bytes int) (decisions []call.Decision, heard []homeward.Watch, _ error) {

@@ -44,6 +44,7 @@ type Journal interface {
 	CallEntries() uint64
 	CallEntry(n uint64) (*call.Entry, error)
 	Changed() <-chan struct{}
+	RebornAt() time.Time
 }
 
 // Counts sums up the calls. It is never changed.
