@@ -2,11 +2,9 @@ package calls
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
@@ -14,13 +12,6 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/scene"
 )
-
-func wrongIf(wrong bool, format string, args ...any) error {
-	if wrong {
-		return fmt.Errorf(format, args...)
-	}
-	return nil
-}
 
 // journalled decides on the first row, and returns the decision as it travels.
 func (d *desk) journalled(asked call.Decision) call.Decision {
@@ -41,7 +32,9 @@ func TestARestoreRevivesNoClosingThatWasTakenBack(t *testing.T) {
 			must(restored.Adopt(t.Context(), []call.Decision{*it.Decision}))
 		}
 	}
-	knownbug.Always(t, "restore-revives-undone-closing", wrongIf(restored.read(1).State == call.Closed, "the call is closed"))
+	if restored.read(1).State == call.Closed {
+		t.Error("the call is closed")
+	}
 }
 
 func TestASecondTextedPleaKeepsItsAddress(t *testing.T) {
@@ -79,7 +72,9 @@ func TestAClosingBeatsABareAcknowledgementOfARowWithAnOwner(t *testing.T) {
 	centre.journalled(call.Decision{State: call.Closed, Seen: centre.read(1).Version})
 	must(centre.Adopt(t.Context(), []call.Decision{acknowledged}))
 	state := centre.read(1).State
-	knownbug.Always(t, "bare-acknowledgement-undoes-closing", wrongIf(state != call.Closed, "the row is %s", state))
+	if state != call.Closed {
+		t.Errorf("the row is %s", state)
+	}
 }
 
 func TestADecisionOnManyRowsSparesOneThatIsAssignedBeforeItCommits(t *testing.T) {
@@ -96,7 +91,9 @@ func TestADecisionOnManyRowsSparesOneThatIsAssignedBeforeItCommits(t *testing.T)
 		x.take(&call.Entry{Format: call.Format, Decision: made})
 	}
 	owner := x.present(x.rowByID(hashOf(one.ID)), 0, 0).Owner
-	knownbug.Always(t, "bulk-assign-overwrites-colleague", wrongIf(owner != *one.Owner, "the owner is %q", owner))
+	if owner != *one.Owner {
+		t.Errorf("the owner is %q", owner)
+	}
 }
 
 func TestClosingAllOfASendersSparesARowThatAColleagueHasAssigned(t *testing.T) {
@@ -105,7 +102,9 @@ func TestClosingAllOfASendersSparesARowThatAColleagueHasAssigned(t *testing.T) {
 	seen := d.read(2).Version
 	check(d.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")}))
 	check(d.rule(2, call.Decision{State: call.Closed, Sender: true, Seen: seen}))
-	knownbug.Always(t, "sender-closing-passes-colleague", wrongIf(d.read(1).State == call.Closed, "the assigned row is closed"))
+	if d.read(1).State == call.Closed {
+		t.Error("the assigned row is closed")
+	}
 }
 
 // A link's first question may be its only one.
@@ -119,7 +118,9 @@ func TestARestoreIsKnownBeforeTheNextCall(t *testing.T) {
 	if d.rows(); d.Restored() == 0 {
 		t.Fatal("the restore is never known")
 	}
-	knownbug.Always(t, "decisions-wait-after-restore", wrongIf(atFirst == 0, "a new link hears of no restore"))
+	if atFirst == 0 {
+		t.Error("a new link hears of no restore")
+	}
 }
 
 func TestAHolderOfAnAnswerHearsThatAnotherHasTextedIt(t *testing.T) {
