@@ -173,7 +173,10 @@ func TestAfterARestoreAClosingGoesHomeOnlyIfItNeverHas(t *testing.T) {
 		box.Hear(homeward.Question{Taken: []uint64{taken.Key}, Decisions: []call.Decision{heard, mixed}}), box.Hear(homeward.Question{Restored: 1}))
 	reopening := mixed
 	reopening.Covers = mixed.Covers[1:]
-	if got, _ := box.news(1 << 20); err != nil || !reflect.DeepEqual(got.Items, []homeward.Item{{Decision: &waiting}, {Decision: &reopening}}) {
-		t.Errorf("%d items go home, after %v", len(got.Items), err)
+	for _, want := range []*call.Decision{&waiting, &reopening} {
+		if got, _ := box.news(1 << 20); err != nil || !reflect.DeepEqual(got.Items, []homeward.Item{{Decision: want}}) {
+			t.Fatalf("%d items go home in place of %+v, after %v", len(got.Items), want, err)
+		}
+		err = box.Hear(homeward.Question{Taken: []uint64{want.Key}})
 	}
 }
