@@ -292,8 +292,8 @@ func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left i
 		if d.Seen >= named.Noted {
 			seenAt = max(seenAt, named.NotedAt)
 		}
-		decidedSince := other.NotedAt > seenAt && !d.Blind
-		return d.Seen != 0 && (decidedSince || other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
+		takenUpSince := other.NotedAt > seenAt && !d.Blind && x.isTakenUp(other)
+		return d.Seen != 0 && (takenUpSince || other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
 	}
 	for r := range x.ownRows(named) {
 		switch state := r.State(); {

@@ -46,7 +46,18 @@ func (x index) promisesHelp(r *row, d *call.Decision, undoes uint64) bool {
 	}
 	all := append(x.decisionsOn(r), storedDecision{Undoes: undoes})
 	owner, _ := chargeOf(all)
-	return owner != "" || slices.ContainsFunc(all, func(d storedDecision) bool { return d.Answer != "" })
+	return owner != "" || hasAnswer(all)
+}
+
+// isTakenUp reports whether a row has an owner, a ticket or an answer.
+func (x index) isTakenUp(r *row) bool {
+	made := x.decisionsOn(r)
+	owner, ticket := chargeOf(made)
+	return owner+ticket != "" || hasAnswer(made)
+}
+
+func hasAnswer(decisions []storedDecision) bool {
+	return slices.ContainsFunc(decisions, func(d storedDecision) bool { return d.Answer != "" })
 }
 
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
