@@ -16,6 +16,9 @@ import (
 	"crest/internal/model/ranking"
 )
 
+// reportFrom starts the title of a responder's report, and its author ends it.
+const reportFrom = "Report from "
+
 // postFieldReport files a responder's report as a pinned incident of its own. It is in no score.
 func (s *server) postFieldReport(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
@@ -30,7 +33,7 @@ func (s *server) postFieldReport(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	holder, act := holderOf(r), s.act(r, asked.By, "")
-	about := &incident.Subject{Text: strings.TrimSpace(asked.Text), Description: ranking.Description{Title: "Report from " + act.By, FirstSeen: act.At}}
+	about := &incident.Subject{Text: strings.TrimSpace(asked.Text), Description: ranking.Description{Title: reportFrom + act.By, FirstSeen: act.At}}
 	if about.Text == "" || len(about.Text) > maxNoteBytes {
 		return fail(http.StatusBadRequest, `give a "text" of at most %d bytes`, maxNoteBytes)
 	}

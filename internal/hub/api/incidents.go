@@ -58,12 +58,23 @@ func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]
 		}
 		if redacted {
 			redactIncident(&in)
-			d, shown.Text = s.redactDescription(d), s.redactWords(shown.Text, nil)
+			d, shown.Text = s.redactSubject(in.ID, d), s.redactWords(shown.Text, nil)
 		}
 		shown.Incident, shown.Title, shown.Kind, shown.Location = in, d.Title, d.Kind, d.Location
 		all = append(all, shown)
 	}
 	return all, nil
+}
+
+// redactSubject spares the titles that crest itself gives an incident. It tells them by the ID, since a commander may word an event's alike.
+func (s *server) redactSubject(id string, d ranking.Description) ranking.Description {
+	shown := s.redactDescription(d)
+	if author, ok := strings.CutPrefix(d.Title, reportFrom); ok && incident.IsReport(id) {
+		shown.Title = reportFrom + redact.Author(author)
+	} else if d.Title == id {
+		shown.Title = id
+	}
+	return shown
 }
 
 func (s *server) lastRankingOf(in incident.Incident) (*ranking.Ranking, error) {

@@ -122,12 +122,18 @@ func TestNoPinCoversAnother(t *testing.T) {
 
 func TestTheSavedSpreadsheetHasTheByteOrderMark(t *testing.T) {
 	t.Parallel()
+	t.Run("commander", func(t *testing.T) { checkSavedSpreadsheet(t, apitest.CommanderToken, "Inundación en Peñón") })
+	t.Run("viewer", func(t *testing.T) { checkSavedSpreadsheet(t, apitest.ViewerToken, "Fire at Escuela Peñón") })
+}
+
+func checkSavedSpreadsheet(t *testing.T, token, title string) {
+	t.Parallel()
 	h := apitest.New(t, 3)
 	e := h.Next(0, 1)
-	e.Ranking.Events[0].Title = "Inundación en Peñón"
+	e.Ranking.Events[0].Title = title
 	h.Publish(e)
-	b := open(t, h, apitest.CommanderToken)
-	b.sees(".event", "Inundación")
+	b := open(t, h, token)
+	b.sees(".event", title)
 	folder := t.TempDir()
 	_, err := chromedp.CallBrowser(b.ctx, devtools.SetDownloadBehavior, devtools.SetDownloadBehaviorParams{
 		Behavior: "allow", DownloadPath: folder, BrowserContextID: chromedp.FromContext(b.ctx).BrowserContextID,
@@ -140,7 +146,7 @@ func TestTheSavedSpreadsheetHasTheByteOrderMark(t *testing.T) {
 	for deadline := time.Now().Add(patience); len(saved) == 0 && time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		saved, _ = os.ReadFile(filepath.Join(folder, "crest-5997144-r1.csv"))
 	}
-	if text := string(saved); !strings.HasPrefix(text, "\ufeffrank,") || !strings.Contains(text, "Inundación en Peñón") || !strings.Contains(text, ",false,2,1,p0,") {
+	if text := string(saved); !strings.HasPrefix(text, "\ufeffrank,") || !strings.Contains(text, title) || !strings.Contains(text, ",false,2,1,p0,") {
 		t.Errorf("saved %q", text)
 	}
 }
@@ -248,6 +254,12 @@ func TestAPhotoIsFetchedInFullAndHidden(t *testing.T) {
 
 func TestABriefingLeavesNothingOut(t *testing.T) {
 	t.Parallel()
+	t.Run("commander", func(t *testing.T) { checkBriefing(t, apitest.CommanderToken, "Came and went", "briefing.pdf") })
+	t.Run("viewer", func(t *testing.T) { checkBriefing(t, apitest.ViewerToken, "came and went", "briefing-viewer.pdf") })
+}
+
+func checkBriefing(t *testing.T, token, goneTitle, file string) {
+	t.Parallel()
 	h := apitest.New(t, 400)
 	for after, missing := range []int{0, 0, 300} {
 		e := h.Next(int64(after), missing)
@@ -255,7 +267,7 @@ func TestABriefingLeavesNothingOut(t *testing.T) {
 			event := &e.Ranking.Events[i]
 			event.Title += strings.Repeat(" and beyond", i%8)
 			if after == 1 && i >= 12 {
-				event.ID, event.Title = fmt.Sprint("E-", 100+i), "Came and went"
+				event.ID, event.Title = fmt.Sprint("E-", 100+i), goneTitle
 			}
 			if after == 2 {
 				e.Ranking.Changes = append(e.Ranking.Changes, ranking.Change{
@@ -268,11 +280,11 @@ func TestABriefingLeavesNothingOut(t *testing.T) {
 		apitest.Enrich(&e.Ranking)
 		h.Publish(e)
 	}
-	b := open(t, h, apitest.CommanderToken)
+	b := open(t, h, token)
 	b.visit("#/briefing")
-	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 Came and went", "Merged into E-13",
+	b.sees(".briefing", "Partial: 100 of 400", "300 cloudlets missing", "p299 (", "No longer ranked (13)", "E-124 "+goneTitle, "Merged into E-13",
 		"Announcements (25)", "E-200 merged", "E-224 merged", "was 1,200", "other groups, at most (score 9)", "flood 9,400 (3,300)", "37 dispute it")
-	b.keep("briefing.pdf", run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
+	b.keep(file, run(b, chromedp.PrintToPDF(chromedp.PDFPaper(chromedp.PaperA4))))
 }
 
 func TestTheBoardShowsLateEventsRestoresAndLimits(t *testing.T) {

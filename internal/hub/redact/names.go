@@ -54,6 +54,16 @@ func Name(name string, r *rules.Rules) string {
 	return Text(name)
 }
 
+// Author returns who filed a report, if that is too short for a full name, or a call sign of everyday words.
+func Author(by string) string {
+	words := strings.FieldsFunc(by, func(c rune) bool { return !unicode.In(c, unicode.L, unicode.M) })
+	isUnit := callSign.MatchString(by) && !slices.ContainsFunc(words, isUncommon)
+	if len(words) > 1 && !isUnit {
+		return hiddenName
+	}
+	return Owner(by)
+}
+
 var (
 	// namedTitle matches a title that ends in a name which reports gave, and topicTitle one that starts with their words.
 	namedTitle = regexp.MustCompile(`^(.*?) (at|around) (.*)$`)
