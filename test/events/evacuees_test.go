@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 )
@@ -53,6 +54,7 @@ func TestEachBuildingOfAnEvacuatedTownKeepsItsRow(t *testing.T) {
 				}
 			}
 			r := s.after(2)
+			countedOfSort, sentOfSort := map[string]uint64{}, map[string]uint64{}
 			for i := range buildings {
 				row := slices.IndexFunc(r.Events, func(e ranking.Event) bool {
 					there := e.Location != nil && geo.FromDegrees(e.Location.Lat, e.Location.Lon).Distance(place(i)) <= 200
@@ -68,6 +70,14 @@ func TestEachBuildingOfAnEvacuatedTownKeepsItsRow(t *testing.T) {
 					t.Fatalf("%d of %d name %s, but %s", named[i], sent[i], landmark(i), brief(r))
 				}
 				s.wantAt(r.Events[row], 200, place(i))
+				countedOfSort[sorts[i]] += r.Events[row].Reporters
+				sentOfSort[sorts[i]] += sent[i]
+				knownbug.Sometimes(t, "building-titled-by-its-town", wrongIf(!strings.Contains(r.Events[row].Title, landmark(i)), r))
+			}
+			for sort, counted := range countedOfSort {
+				if counted > sentOfSort[sort] {
+					t.Errorf("%d tell of a %s, but %s", sentOfSort[sort], sort, brief(r))
+				}
 			}
 		})
 	}

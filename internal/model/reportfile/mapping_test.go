@@ -156,6 +156,7 @@ func TestAFileIsReadAsItsMappingSaysWhateverItsNames(t *testing.T) {
 			rows[0][place(c)] = c.Name
 		}
 		var want []report.Report
+		var ignored []string
 		for range rapid.IntRange(1, 8).Draw(t, "rows") {
 			row, r := make([]string, len(header)), report.Report{}
 			if rows = append(rows, row); len(want) > 0 && rapid.IntRange(0, 5).Draw(t, "total") == 5 {
@@ -172,6 +173,9 @@ func TestAFileIsReadAsItsMappingSaysWhateverItsNames(t *testing.T) {
 				default:
 					n++
 					row[place(c)], above[i] = modelCell(t, c, n)
+					if c.As == "ignore" {
+						ignored = append(ignored, row[place(c)])
+					}
 				}
 				above[i](&r)
 			}
@@ -182,6 +186,9 @@ func TestAFileIsReadAsItsMappingSaysWhateverItsNames(t *testing.T) {
 		read, err := readAll(file.String(), Options{Mapping: m})
 		var got []report.Report
 		for _, row := range read {
+			if slices.ContainsFunc(ignored, func(cell string) bool { return strings.Contains(row.Remarks, cell) }) {
+				t.Fatalf("%s\n%s\nthe remarks %q hold an ignored cell", m, &file, row.Remarks)
+			}
 			row.Remarks = "" // The importer's tests check those.
 			got = append(got, row.Report)
 		}

@@ -187,7 +187,7 @@ func TestTimesAreConvertedOrKeptAsWritten(t *testing.T) {
 		"5.7.10 18:00", "05-07-2010, 6:00 PM", "July 5, 2010 6:00:00 PM", "5 Jul 2010 18:00", "1278352800", "1278352800000", "40364.75",
 		"2010-07-05T21:00:00.000+03", "2010/07/05 1:00:00 PM GMT-5", "2010-07-05 23:30 UTC+5:30", "Mon Jul 05 18:00:00 +0000 2010", "2010-07-05 13:00 America/Chicago",
 		"Mon, 5 Jul 2010 13:00:00 -0500 (CDT)", "2010-07-05 13:00:00 -0500 CDT", "5/7/2010 6:00 p. m.", "2010-07-05 18:00 UTC", "2010-07-05T18:00Z"} {
-		if got, _ := report.ParseTime(read(written, "")); got.UTC().Format(time.RFC3339Nano) != want {
+		if got, parsed := report.ParseTime(read(written, "")); !parsed || got.UTC().Format(time.RFC3339Nano) != want {
 			t.Errorf("%q is %q", written, got)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 type office struct {
 	File, Refused string
 	Want          []string
+	Calls         bool
 }
 
 func offices(t *testing.T) (all map[string]office) {
@@ -55,6 +56,9 @@ func TestAnOfficesFileIsReadAsMeantOrRefused(t *testing.T) {
 		got, log, err := preview(t, c.File, Options{})
 		if !slices.Equal(inBrief(got), c.Want) || (err != nil) != (c.Refused != "") || !strings.Contains(fmt.Sprint(log, err), c.Refused) {
 			t.Errorf("%s gives %q: %s%v", name, inBrief(got), log, err)
+		}
+		if c.Calls && slices.ContainsFunc(got, func(r report.Report) bool { return !isCall(&r) }) {
+			t.Errorf("%s gives a row that is no call: %q", name, inBrief(got))
 		}
 		again, _, errAgain := preview(t, c.File, printedMapping(t, c.File))
 		if !slices.Equal(inBrief(again), inBrief(got)) || (errAgain != nil) != (err != nil) {

@@ -1,5 +1,5 @@
 # Files as offices keep them, written by a model. Each is read as `want` says, or refused with the words in `refused`.
-# A report is written as: reporter | text | tags | place | pin, with ! after it for a danger.
+# A report is written as: reporter | text | tags | place | pin, with ! after it for a danger. With `calls`, each must be a call for help.
 
 call taker under a dated title:
   file: |
@@ -184,6 +184,7 @@ a status that may be a plea:
     phone,description,status
     504-555-0101,5 people,People trapped
   want: ["5045550101 | 5 people. People trapped | | |"]
+  calls: true
 a plea in a column for something else:
   file: |
     Phone,Message,Access
@@ -319,6 +320,7 @@ a grade of danger:
     text,Priority,Phone
     Flooded house,Life threatening,5045550101
   want: ["5045550101 | Flooded house. Life threatening | | |"]
+  calls: true
 a grade of danger that is no call by itself:
   file: |
     text,Priority,Phone
