@@ -1,0 +1,7 @@
+# The decisions of a removed hub never come home
+
+- **Found by** a model tester, with `pleas/removed_hubs_decisions_never_come_home`. It is open, and no fix was tried.
+- **It showed** so: A commander at a cut-off hub gave a call to Boat 3. The operator took that hub for dead, and removed it. When the line returned, the call stayed open at the others, with no owner.
+- **Cause,** from the code: `hub.standIn` sends decisions home only once the hub is in touch with the majority, which a removed hub never is. No command carries them by hand.
+- **Wrong guesses:** The test first waited for a provisional ranking, which a hub serves before it decides alone. It waits for a provisional row, as the script does.
+- **Test:** `outage.TestTheDecisionsOfARemovedHubComeHome`, marked `removed-hubs-decisions-lost`.
