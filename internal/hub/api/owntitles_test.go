@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"crest/internal/hub/api/apitest"
-	"crest/internal/model/incident"
+	"crest/internal/model/ranking"
 )
 
 func TestAViewerReadsCrestsOwnTitlesWithoutFullNames(t *testing.T) {
@@ -27,9 +27,10 @@ func TestAViewerReadsCrestsOwnTitlesWithoutFullNames(t *testing.T) {
 		filed := h.as(token, http.MethodPost, "/v1/incidents", `{"text": "Levee breach"}`)
 		wantTitle(decode[titled](t, filed.Body.String()).ID, "Report from "+shown)
 	}
-	// No ranking has had this event, and the catalog does not know it.
-	if err := h.Ledger.Handle(incident.Handling{Events: []string{"E-26"}, Pinned: new(true), By: "sector-4", At: h.Now()}, nil); err != nil {
-		t.Fatal(err)
-	}
+	// No ranking has had this part of a split, and the catalog does not know it.
+	h.do(http.MethodPost, "/v1/incidents/E-1", `{"owner": "Boat 3"}`)
+	e := h.Next(1, 0)
+	e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: e.Ranking.Epoch, Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-26"}}}
+	h.Publish(e)
 	wantTitle("E-26", "E-26")
 }
