@@ -126,7 +126,21 @@ func isTitleWord(written string, r *rules.Rules) bool {
 	return !strings.ContainsFunc(written, unicode.IsLetter) || isEveryday || slices.ContainsFunc(titleWords, is) || slices.ContainsFunc(r.Lexicon.Kinds, isOfKind)
 }
 
-// namesOnlyPlaces reports whether each word of a title is one of crest's own, an everyday word in lower case, or a part of what is surely a place's name.
+// standsAlone is true of a word that can be no part of a full name: it and its neighbours have a capital only to start a sentence,
+// and the neighbours are title words.
+func standsAlone(words []string, at int, r *rules.Rules) bool {
+	for i := max(at-1, 0); i < min(at+2, len(words)); i++ {
+		lower := strings.ToLower(words[i])
+		startsSentence := i == 0 || strings.TrimRight(words[i-1], ".!?") != words[i-1]
+		if words[i] != lower && !startsSentence || i != at && !isTitleWord(lower, r) {
+			return false
+		}
+	}
+	return true
+}
+
+// namesOnlyPlaces reports whether each word of a title is one of crest's own, an everyday word in lower case, one that stands alone,
+// or a part of what is surely a place's name.
 func namesOnlyPlaces(d ranking.Description, r *rules.Rules) bool {
 	words := strings.Fields(d.Title)
 	// explained[n] is true of the first n words.
@@ -135,7 +149,7 @@ func namesOnlyPlaces(d ranking.Description, r *rules.Rules) bool {
 		if !explained[from] {
 			continue
 		}
-		explained[from+1] = explained[from+1] || isTitleWord(words[from], r)
+		explained[from+1] = explained[from+1] || isTitleWord(words[from], r) || standsAlone(words, from, r)
 		for to := from + 1; to <= len(words); to++ {
 			name := strings.TrimRight(strings.Join(words[from:to], " "), ",:;")
 			explained[to] = explained[to] || strings.EqualFold(name, d.Place) || isPlace(name, r)
