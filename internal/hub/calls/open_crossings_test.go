@@ -1,0 +1,84 @@
+package calls
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/cloudlet/outbox"
+	"crest/internal/model/call"
+	"crest/internal/model/homeward"
+)
+
+func wrongWhen(isWrong bool, what string) error {
+	if isWrong {
+		return errors.New(what)
+	}
+	return nil
+}
+
+func desksWithOneCall(t *testing.T) (centre, shelter *desk) {
+	centre, shelter = newDesk(t), newDesk(t)
+	shelter.Site = "p1"
+	centre.deliver(centre.from("ana", 0))
+	shelter.deliver(shelter.from("ana", 0))
+	return centre, shelter
+}
+
+func TestATextedAddressPlacesAnEarlierPlea(t *testing.T) {
+	d := newDesk(t)
+	own, father := d.says("sms-1", call.Danger, "we are trapped", ""), d.says("sms-1", call.Danger, "my father is not breathing", "")
+	address := d.says("sms-1", call.FollowUp, "12 elm", "12 elm")
+	own.Bare = true
+	for _, c := range []call.Call{own, father, address} {
+		c.Contact = "+15045550142"
+		d.deliver(c)
+	}
+	knownbug.Always(t, "sms-address-places-neither-plea", wrongWhen(d.read(1).Name == "" && d.read(2).Name == "" && len(d.rows()) == 3, "the address has a row of its own"))
+}
+
+func TestAnAcknowledgedReopeningBeatsAClosingAcrossACut(t *testing.T) {
+	centre, shelter := desksWithOneCall(t)
+	closing := shelter.journalled(call.Decision{State: call.Closed})
+	for _, asked := range []call.Decision{{State: call.Acknowledged, Owner: new("boat 3")}, {State: call.Closed}, {State: call.Open}, {State: call.Acknowledged}} {
+		centre.journalled(asked)
+	}
+	must(centre.Adopt(t.Context(), []call.Decision{closing}))
+	knownbug.Always(t, "acknowledged-reopening-loses-to-closing", wrongWhen(centre.read(1).State == call.Closed, "the call is closed"))
+}
+
+func TestARestoreRevivesNoAssignmentThatWasUndone(t *testing.T) {
+	restored, shelter := desksWithOneCall(t)
+	must(shelter.Adopt(t.Context(), []call.Decision{restored.journalled(call.Decision{State: call.Closed})}))
+	entry := check(shelter.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")})).Undo
+	assigned, box := *check(shelter.book.CallEntry(entry)).Decision, check(outbox.Open(t.TempDir()))
+	must(box.Hear(homeward.Question{Decisions: []call.Decision{assigned, shelter.journalled(call.Decision{Undo: entry})}}))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if data, err := box.Answer(1<<20, 0)(ended, new(homeward.Question{Restored: 1}).Encode()); err == nil {
+		for _, it := range check(homeward.DecodeAnswer(data)).Items {
+			must(restored.Adopt(t.Context(), []call.Decision{*it.Decision}))
+		}
+	}
+	knownbug.Always(t, "restore-revives-undone-dispatch", wrongWhen(restored.read(1).Owner != "", "the call has an owner again"))
+}
+
+func TestClosingAllOfASendersAfterANoteSparesAColleaguesRow(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.says("ana", call.Danger, "we are trapped", "12 elm"), d.says("ana", call.Danger, "my mother", "7 oak"))
+	check(d.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")}))
+	check(d.rule(2, call.Decision{State: call.Acknowledged, Note: "rang her"}))
+	check(d.rule(2, call.Decision{State: call.Closed, Sender: true, Seen: d.read(2).Version}))
+	knownbug.Always(t, "own-note-lets-sender-closing-pass", wrongWhen(d.read(1).State == call.Closed, "the assigned row is closed"))
+}
+
+func TestAClosingBeatsAnUndoneAssignmentAcrossACut(t *testing.T) {
+	centre, shelter := desksWithOneCall(t)
+	must(shelter.Adopt(t.Context(), []call.Decision{centre.journalled(call.Decision{State: call.Acknowledged})}))
+	entry := check(shelter.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")})).Undo
+	assigned, undone := *check(shelter.book.CallEntry(entry)).Decision, shelter.journalled(call.Decision{Undo: entry})
+	centre.journalled(call.Decision{State: call.Closed})
+	must(centre.Adopt(t.Context(), []call.Decision{assigned, undone}))
+	knownbug.Always(t, "undone-assignment-beats-closing", wrongWhen(centre.read(1).State != call.Closed, "the call is no longer closed"))
+}
