@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
+	"crest/internal/model/report"
 )
 
 func wrongWhen(isWrong bool, what string) error {
@@ -81,4 +83,55 @@ func TestAClosingBeatsAnUndoneAssignmentAcrossACut(t *testing.T) {
 	centre.journalled(call.Decision{State: call.Closed})
 	must(centre.Adopt(t.Context(), []call.Decision{assigned, undone}))
 	knownbug.Always(t, "undone-assignment-beats-closing", wrongWhen(centre.read(1).State != call.Closed, "the call is no longer closed"))
+}
+
+func TestASiteAgreesWithARestoredHubThatAcknowledgesACall(t *testing.T) {
+	restored, shelter := desksWithOneCall(t)
+	lost, box := newDesk(t), check(outbox.Open(t.TempDir()))
+	lost.deliver(lost.from("ana", 0))
+	heard := []call.Decision{lost.journalled(call.Decision{State: call.Closed, Seen: lost.read(1).Version})}
+	must(shelter.Adopt(t.Context(), heard))
+	must(box.Hear(homeward.Question{Decisions: heard}))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if data, err := box.Answer(1<<20, 0)(ended, new(homeward.Question{Restored: 1}).Encode()); err == nil {
+		for _, it := range check(homeward.DecodeAnswer(data)).Items {
+			must(restored.Adopt(t.Context(), []call.Decision{*it.Decision}))
+		}
+	}
+	asked := call.Decision{ID: "C-p1-1", By: "ops", State: call.Acknowledged, Note: "please go", Seen: restored.read(1).Version}
+	entry := check(restored.Rule(t.Context(), asked, noon.Add(time.Minute))).Undo
+	must(shelter.Adopt(t.Context(), []call.Decision{*check(restored.book.CallEntry(entry)).Decision}))
+	knownbug.Always(t, "restore-leaves-call-closed-at-site", wrongWhen(shelter.read(1).State == call.Closed, "the site keeps the call closed"))
+}
+
+func TestALateTextAboutAnotherHouseReopensNoCall(t *testing.T) {
+	d := newDesk(t)
+	own, late := d.says("sms-1", call.Danger, "we are trapped", "12 elm"), d.says("sms-1", call.Danger, "my mother is trapped", "7 oak")
+	father := d.says("sms-1", call.Danger, "my father is not breathing", "")
+	own.Bare, own.Contact, late.Contact, father.Contact = true, "+15045550142", "+15045550142", "+15045550142"
+	d.deliver(own, father)
+	check(d.rule(1, call.Decision{State: call.Closed}))
+	check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{late}}}}}))
+	knownbug.Always(t, "late-text-moves-decision", wrongWhen(d.read(1).State != call.Closed, "the call is open again"))
+}
+
+func TestACorrectionThatSaysWeKeepsTheNumberOfPeople(t *testing.T) {
+	e := newExchange(t)
+	for _, r := range []*report.Report{
+		{Reporter: "ana", ID: "plea", Text: "40 residents are trapped at 12 Oak Street, the water is 5 feet deep"},
+		{Reporter: "ana", CorrectsID: "plea", Text: "We are in the blue house"},
+	} {
+		_, _, err := e.log.Save(t.Context(), r, nil)
+		must(err)
+	}
+	e.drain()
+	most := 0
+	for _, r := range e.rows() {
+		most = max(most, int(r.People))
+	}
+	if most != 2 && most != 40 {
+		t.Fatalf("the row has %d people", most)
+	}
+	knownbug.Always(t, "correction-we-shrinks-count", wrongWhen(most == 2, "40 people have become 2"))
 }
