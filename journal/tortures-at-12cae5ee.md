@@ -11,4 +11,6 @@ Six were stopped to make room (seeds 47001, 47003, 47005, 47007, 47009 and 47011
 `ruled` is no deadline, so load does not excuse it. Two epochs after a mark-false, a first ranking left out a closed event with 255 new reporters, which by the receipts outnumbered the earlier ones.
 `counted` says that some reports were in no ranking when the run ended. Seed 7 kept every promise at 2a105fa. All twelve need a run on a quiet machine.
 
+Two of the unfinished runs saved their records as they were stopped, and were judged afterwards. 47002 broke `asked`, `on-time`, `recovers`, `rejoins` and `revised`. Among 47008's violations is `saved`: at two cloudlets, 21 and 4 receipts' numbers belong to no report. Stopping it may explain that, or may not.
+
 Of the 185 scripts that show a bug at 2a105fa, 181 were right. Three show bugs that are marked as open. `upkeep/overlapping_backups_leave_none` gave no verdict within the runner's limit; run by itself on an earlier commit, it passed 600 pairs.
