@@ -1,6 +1,8 @@
 package hubs
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -110,7 +112,15 @@ func TestALaterLeaderDoesNotRemoveTheOnlyHubThatACloudletDials(t *testing.T) {
 	r.kill(0, added)
 	r.revive(0, added)
 	r.roles()
-	r.wantRefusal("p1", "hubs", "remove", "h0")
+	r.until("the refusal names the cloudlet", func(context.Context) bool {
+		out, err := r.crest("hubs", "remove", "h0")
+		said := fmt.Sprint(out, err)
+		isEarly := strings.Contains(said, "caught up") // A new leader has yet to hear how far the other hub is.
+		if err == nil || !isEarly && !strings.Contains(said, "p1") {
+			t.Fatalf("want a refusal that names p1, got %s", said)
+		}
+		return !isEarly
+	})
 }
 
 func TestRestoredHubsLearnTheBudgetThatACloudletWasGivenSince(t *testing.T) {
