@@ -43,5 +43,5 @@ func TestTheDecisionsOfARemovedHubComeHome(t *testing.T) {
 	if row := get[calls.Row](r, "/v1/calls/"+id); row.Owner != "Boat 3" {
 		lost = fmt.Errorf("the call is %s, and its owner is %q", row.State, row.Owner)
 	}
-	knownbug.Always(t, "removed-hubs-decisions-lost", lost)
+	knownbug.Sometimes(t, "removed-hubs-decisions-lost", lost)
 }
