@@ -76,6 +76,11 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
 	c.Late, c.Ends = w.late, w.ends
+	c.OfSender = w.says == call.FollowUp && w.bare && c.Place != "" && speaksOfSender(got)
+	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
+		stated := r.Extractor.StatedIn(&got.Report)
+		c.Vague, c.Uncounted = !stated.Danger, !stated.People && got.Report.People == 0
+	}
 	if c.Stray = w.stray; w.corrects == 0 {
 		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)
 	}

@@ -24,9 +24,13 @@ var witnessWords = strings.Fields(witnessText)
 
 // mayBeOfSender reports whether a message speaks of its sender, or gives a way to reach them.
 func mayBeOfSender(got *reading) bool {
-	isOwn := func(word string) bool { return slices.Contains(firstPerson, word) }
 	reachable := got.Report.Contact != "" || phoneNumber.MatchString(got.Report.Text)
-	return reachable || got.People.HasSender() || slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isOwn)
+	return reachable || speaksOfSender(got)
+}
+
+func speaksOfSender(got *reading) bool {
+	isOwn := func(word string) bool { return slices.Contains(firstPerson, word) }
+	return got.People.HasSender() || slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isOwn)
 }
 
 // anyoneCouldSay reports whether a call tells of several people in general, and has no word but its scene's own names and witnessWords.

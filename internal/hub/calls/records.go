@@ -301,7 +301,7 @@ func codeItem(c coder, it *scene.Item) {
 	numbers(c, &it.Milli, &it.N, &it.Words)
 	numbers(c, &it.Says)
 	texts(c, &it.State)
-	flags(c, &it.Replaced, &it.Speaks, &it.Weighs, &it.Recounted, &it.Remeasured)
+	flags(c, &it.Replaced, &it.Speaks, &it.Weighs, &it.Regraded, &it.Recounted, &it.Remeasured)
 }
 
 func codeDecided(c coder, d *scene.Decided) {

@@ -84,6 +84,11 @@ type Call struct {
 	// Reports means that a later word has a subject of its own, so that a stranger may begin with it.
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
+	// OfSender means that a bare place speaks of its sender: "We are at 12 Elm Street".
+	OfSender bool `json:"of_sender,omitempty"`
+	// Vague means that a correction names no danger, and Uncounted that it gives no number of people. Its Plight has guesses for those.
+	Vague     bool `json:"vague,omitempty"`
+	Uncounted bool `json:"uncounted,omitempty"`
 
 	// MayBeStale means that a call, a later word with good news, or an imported one that may be from before its call, may be much older than Received.
 	MayBeStale bool `json:"may_be_stale,omitempty"`

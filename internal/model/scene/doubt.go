@@ -25,7 +25,9 @@ func (h *household) lacks(v *version) bool {
 }
 
 // canBeFound reports whether a crew could go to a household by what its row shows.
-func (h *household) canBeFound() bool { return h.House != "" || h.Exact() }
+func (h *household) canBeFound() bool { return canBeFound(&h.Call) }
+
+func canBeFound(c *call.Call) bool { return c.House != "" || c.Exact() }
 
 func (h *household) lacksPosition(v *version) bool {
 	if !positioned(&v.Call) {
@@ -64,10 +66,10 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 	}
 }
 
-// showToEarlierCalls shows a bare place or contact in the rows of its sender's last calls that lack it, and fills none. A grave
-// second message heads a row of its own, since a stranger's would look the same, and the address that follows may be meant for both.
+// showToEarlierCalls shows a bare place or contact in the rows of its sender's last calls that lack it, and fills none.
+// It is what showToKin was before format 7, whose decisions name these roles.
 func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
-	if !v.Bare || v.Aside || v.Fixed || v.early || v.previous != nil {
+	if !v.Legacy || !v.Bare || v.Aside || v.Fixed || v.early || v.previous != nil {
 		return
 	}
 	as := call.Mentioned
@@ -81,21 +83,6 @@ func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
 			return
 		case h.lacks(v):
 			d.file(v, as, v.Says)
-			as++
-		}
-	}
-}
-
-// showToSamePhone shows a texted call that has begun a row in each other row of its number that it may be about, and fills none.
-// "My father is not breathing" may be said at the address that was texted before, or of a man across town.
-func (s *sorter) showToSamePhone(v *version) {
-	if v.home.first != v || v.Fixed || v.previous != nil || v.home.Flood {
-		return
-	}
-	as := call.Mentioned
-	for _, h := range s.households(v) {
-		if d := h.draft; d != v.home && h.textsForAnother(v) && h.hasContactOf(v) && h.mayCallAgain(v) {
-			d.file(v, as, call.FollowUp)
 			as++
 		}
 	}

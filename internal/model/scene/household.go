@@ -116,9 +116,11 @@ func (h *household) hasContactOf(v *version) bool {
 
 // textsForAnother reports whether a call's contact is only the number that it was texted from, while it or the household's is about a third person.
 func (h *household) textsForAnother(v *version) bool {
-	isTextedCall := v.Says == call.Danger && strings.HasPrefix(v.Reporter, call.TextPrefix)
+	isTextedCall := v.Says == call.Danger && isTexted(v)
 	return isTextedCall && !v.Legacy && (!h.Bare || !v.Bare)
 }
+
+func isTexted(v *version) bool { return strings.HasPrefix(v.Reporter, call.TextPrefix) }
 
 func (h *household) samePin(v *version) bool {
 	return h.Sharp() && v.Sharp() && !h.Indirect && !v.Indirect && h.At.Distance(v.At) <= samePinM
@@ -193,11 +195,15 @@ func rowOfWord(known []*household, v, corrected *version) (d *draft, plain bool)
 	pinned := slices.DeleteFunc(slices.Clone(fitting), func(h *household) bool { return !h.samePin(v) })
 	switch {
 	case len(sure) > 0:
-		return sure[0].draft, len(sure) == 1 && !v.Aside
+		h, plain := meant(sure, v)
+		return h.draft, plain && !v.Aside
 	case len(pinned) > 0:
 		return pinned[0].draft, len(pinned) == 1 && (len(known) == 1 || v.Says != call.FollowUp) && !mayBeAStrangers(pinned[0], v)
 	case len(fitting) > 0:
-		return fitting[0].draft, len(known) == 1 && !mayBeAStrangers(fitting[0], v)
+		if h, plain := meant(known, v); plain && !mayBeAStrangers(known[0], v) {
+			return h.draft, true
+		}
+		return fitting[0].draft, false
 	case len(known) > 0:
 		return known[0].draft, len(known) == 1 && hasLeft(known[0], v)
 	case corrected != nil:

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/call"
 	"crest/internal/model/family"
+	"crest/internal/model/plight"
 	"crest/internal/model/report"
 )
 
@@ -41,22 +42,36 @@ type version struct {
 
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
 
-// weighs reports whether a message stands, or has only been corrected by words that leave its danger and say nothing of how grave it is.
+// weighs reports whether a message stands, or has only been corrected by words that leave its danger.
+// The form sends the whole report again, so what a plea from there leaves out has been deleted.
 func (v *version) weighs() bool {
 	for later := v.next; later != nil; later = later.next {
-		if addsDetail := later.Says == call.FollowUp || later.Says == call.Danger && later.Plight.Signs == 0; !addsDetail {
+		rewritten := later.namedDangers() != 0 && fromForm(later)
+		if ended := later.Says != call.FollowUp && later.Says != call.Danger; ended || rewritten {
 			return false
 		}
 	}
 	return true
 }
 
-// correctedNumbers reports whether any later version of a message gives a number of people, and a depth of water.
-func (v *version) correctedNumbers() (people, water bool) {
+// corrected reports whether any later version of a message names another danger, counts the people, and gives a depth of water.
+// What a correction only leaves out, or what is only guessed from it, replaces nothing.
+func (v *version) corrected() (signs, people, water bool) {
 	for later := v.next; later != nil; later = later.next {
-		people, water = people || later.Plight.People > 0, water || later.Plight.WaterCm > 0
+		named := later.namedDangers()
+		signs = signs || named != 0 && named&v.Plight.Signs == 0
+		people = people || later.Plight.People > 0 && !later.Uncounted
+		water = water || later.Plight.WaterCm > 0
 	}
-	return people, water
+	return signs, people, water
+}
+
+// namedDangers are the signs of a call that its own words give, and that say what threatens, not whom.
+func (v *version) namedDangers() plight.Signs {
+	if v.Says != call.Danger || v.Vague {
+		return 0
+	}
+	return v.Plight.Signs &^ plight.Frail
 }
 
 // inOrder returns one sender's messages in the order in which they were written, as far as that can be told.

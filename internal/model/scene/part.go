@@ -81,14 +81,17 @@ type Item struct {
 	Speaks bool
 	// Weighs means that its plight counts for the row.
 	Weighs bool
-	// Recounted and Remeasured mean that a correction has replaced its number of people, and its depth of water.
-	Recounted, Remeasured bool
+	// These mean that a correction has replaced its signs, its number of people, and its depth of water.
+	Regraded, Recounted, Remeasured bool
 	// Words, unless 0, stands for the text of a call that is one of a crowd's.
 	Words uint64
 }
 
 // Counted returns what counts for the row of its message's plight, if it Weighs.
 func (it Item) Counted(p plight.Plight) plight.Plight {
+	if it.Regraded {
+		p.Signs = 0
+	}
 	if it.Recounted {
 		p.People = 0
 	}
@@ -188,8 +191,8 @@ func (d *draft) finish() Part {
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := v.standingMark(it.As, math.MaxUint64)
-		if it.Weighs = v.weighs(); it.Weighs {
-			it.Recounted, it.Remeasured = v.correctedNumbers()
+		if it.Weighs = v.weighs() && !d.onlyPlaces(v); it.Weighs {
+			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
 		}
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
 		for _, mark := range v.Marks {

@@ -25,6 +25,8 @@ type draft struct {
 	first, head, placed, named, contact *version
 	shown                               shown
 	showing                             *household
+	// kin are the other rows of its sender's that may be the same household's.
+	kin []*draft
 	// standing counts its calls that have not been ended by a correction.
 	standing int
 	// passed means that its device may have passed to someone else since the last message that was surely this household's.
@@ -84,6 +86,7 @@ func partsOf(sender uint64, messages []*Message) []Part {
 	for _, v := range s.uncalled {
 		s.take(v)
 	}
+	showToKin(ordered)
 	parts := make([]Part, len(s.drafts))
 	for i, d := range s.drafts {
 		parts[i] = d.finish()
@@ -131,7 +134,7 @@ func (s *sorter) take(v *version) {
 	corrected, replacesCall := v.replace()
 	d, plain := s.rowOf(v, corrected)
 	as, says := call.Filed, v.Says
-	if says == call.FollowUp && !plain && v.Text != "" {
+	if says == call.FollowUp && v.Text != "" && (!plain || len(d.kin) > 0 && !v.Legacy) {
 		s.unmark(v, d)
 	}
 	needsCall := says == call.AllClear || says == call.TakenBack || v.Stray
@@ -139,6 +142,7 @@ func (s *sorter) take(v *version) {
 	case d == nil && says == call.Danger:
 		s.unmark(v, nil)
 		d, plain = s.begin(v, as), true
+		s.findKin(d)
 	case d == nil && needsCall && len(v.Marks) == 0: // one that a commander has seen stays, with the decision
 		return
 	case d == nil:
@@ -165,7 +169,6 @@ func (s *sorter) take(v *version) {
 	if says == call.Danger {
 		d.addCall(v, corrected)
 		s.noteCalled(d, v)
-		s.showToSamePhone(v)
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
 		s.showToEarlierCalls(v, d)
@@ -218,11 +221,15 @@ func (s *sorter) crowdOf(v *version) *draft {
 
 // file adds a message to a row's history.
 func (d *draft) file(v *version, as call.Role, says call.Word) {
+	d.fileAt(len(d.Items), v, as, says)
+}
+
+func (d *draft) fileAt(i int, v *version, as call.Role, says call.Word) {
 	it := Item{Ref: call.Ref{Key: v.Key, As: as}, Moment: v.moment, Says: says}
 	if v.standsForCrowd() {
 		it.Words = nameOf(0, "said", v.Text)
 	}
-	d.Items, d.messages = append(d.Items, it), append(d.messages, v)
+	d.Items, d.messages = slices.Insert(d.Items, i, it), slices.Insert(d.messages, i, v)
 	v.shownIn, v.roles = append(v.shownIn, d), append(v.roles, as)
 }
 

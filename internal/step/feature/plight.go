@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/base/wire"
 	"crest/internal/model/plight"
+	"crest/internal/model/report"
 	trained "crest/internal/step/sense"
 )
 
@@ -17,13 +18,28 @@ var signsByTopic = map[string]plight.Signs{
 	"child": plight.Frail, "frail": plight.Frail,
 }
 
+// Stated says which parts of a Plight are in a report's own words. The rest are guesses, as two people are for "we".
+type Stated struct{ Danger, People bool }
+
+// StatedIn reads a report again.
+func (e *Extractor) StatedIn(rep *report.Report) (found Stated) {
+	e.readOrRaise(rep, Where{}, func(r *reading, f Features) {
+		if f.Plight != (plight.Plight{}) {
+			found = r.stated
+		}
+	})
+	return found
+}
+
 // readPlight returns how grave a report is in which lives are at stake.
 func (r *reading) readPlight(f *Features, inText int) plight.Plight {
-	p := plight.Plight{People: int32(min(r.headCount(f, inText), plight.MostPeople))}
+	people, isCounted := r.headCount(f, inText)
+	p := plight.Plight{People: int32(min(people, plight.MostPeople))}
+	r.stated = Stated{People: isCounted}
 	k, wet := &r.sorts, false
 	for sign, kinds := range map[plight.Signs]KindSet{plight.Fire: k.fire | k.leaks, plight.Water: k.flood, plight.Trapped: k.rescue, plight.Hurt: k.medical} {
 		if f.Kinds&kinds&^r.denied() != 0 {
-			p.Signs |= sign
+			p.Signs, r.stated.Danger = p.Signs|sign, r.stated.Danger || r.named&kinds != 0
 		}
 	}
 	for i := range inText {
@@ -34,10 +50,11 @@ func (r *reading) readPlight(f *Features, inText int) plight.Plight {
 		denied := r.anyCue(max(i-2, r.clauseStart(i)), i, cueNot|cueNone)
 		if !r.isName(i) && !denied {
 			p.Signs, wet = p.Signs|signsByTopic[topic], wet || topic == "water" || topic == "flood"
+			r.stated.Danger = r.stated.Danger || signsByTopic[topic]&^plight.Frail != 0
 		}
 	}
 	if f.Danger && r.dying {
-		p.Signs |= plight.Dying
+		p.Signs, r.stated.Danger = p.Signs|plight.Dying, true
 	}
 	if wet {
 		p.WaterCm = int32(min(r.waterCm(inText), plight.MostWaterCm))
@@ -109,11 +126,15 @@ func (r *reading) countAt(i int) int {
 	}
 }
 
-// headCount returns the fewest people that a report's trouble is of, or zero if it tells of nobody.
+// headCount returns the fewest people that a report's trouble is of, or zero if it tells of nobody, and whether it gives a number for any.
 // Those who have a noun of their own add up, and may be among a total: "five people, two of them children".
-func (r *reading) headCount(f *Features, inText int) int {
+func (r *reading) headCount(f *Features, inText int) (people int, isCounted bool) {
 	total, parts := 0, map[string]int{}
 	number, since := 0, 0
+	spend := func() (spent int) {
+		spent, number, isCounted = number, 0, isCounted || number > 0
+		return spent
+	}
 	for i := range inText {
 		const reach = 3
 		t, who := &r.tokens[i], r.person(i)
@@ -124,16 +145,16 @@ func (r *reading) headCount(f *Features, inText int) int {
 		switch n := r.countAt(i); {
 		case t.listed, symbol == "of", n > 0 && r.before(i).own.text == "at": // which is a house, even if its street is not read
 		case n > 0 && r.countsAll(i):
-			total = max(total, n)
+			total, isCounted = max(total, n), true
 		case n > 0:
 			number, since = n, 0
 		case who != 0 && (r.after(i) != nobody && r.person(i+1) != 0 || r.onlyTells(i)):
 		case who != 0 && trained.Anyone.Of(t.own.text) > 0:
-			total, number = max(total, cmp.Or(number, fewest(who))), 0
+			total = max(total, cmp.Or(spend(), fewest(who)))
 		case who != 0 && (number > 0 || who&somebody == 0 || len(parts) == 0): // not "my mom is disabled"
-			parts[t.own.text], number = max(parts[t.own.text], cmp.Or(number, fewest(who))), 0
+			parts[t.own.text] = max(parts[t.own.text], cmp.Or(spend(), fewest(who)))
 		case t.pronoun()&(party|several) != 0, topic == "trapped", topic == "hurt", topic == "missing":
-			total, number = max(total, number), 0 // "four of us", "3 trapped"
+			total = max(total, spend()) // "four of us", "3 trapped"
 		case t.as.sense.roles&(counted|near) != 0 || t.as.sense.kinds() != 0 || topic != "" || t.own.cue == cueAnd:
 			number = 0 // "two days", "80 year old"
 		}
@@ -145,7 +166,7 @@ func (r *reading) headCount(f *Features, inText int) int {
 	if f.People.surelySender() && slices.ContainsFunc(r.tokens[:inText], func(t token) bool { return t.pronoun().HasSender() }) {
 		sum = max(sum+1, fewest(f.People))
 	}
-	return max(total, sum)
+	return max(total, sum), isCounted
 }
 
 func fewest(who People) int {

@@ -77,7 +77,8 @@ type reading struct {
 	// explained is true if the lexicon knows what happened.
 	explained bool
 	// dying is true if the model takes a danger in the text to be a matter of minutes.
-	dying bool
+	dying  bool
+	stated Stated
 	// named are the kinds that the lexicon has any clue to in the text.
 	named KindSet
 	// glossed is the report's text. verbatim keeps any text from being glossed.
