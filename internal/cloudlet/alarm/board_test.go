@@ -108,9 +108,7 @@ func (d *board) rows() []calls.Row {
 	must(0, d.hub.CatchUp(context.Background(), time.Minute))
 	rows, _, err := d.hub.Page(calls.Query{States: []call.State{call.Open, call.Acknowledged, call.Closed}, Limit: math.MaxInt, History: math.MaxInt})
 	must(0, err)
-	slices.SortFunc(rows, func(a, b calls.Row) int {
-		return int(a.History[len(a.History)-1].Seq) - int(b.History[len(b.History)-1].Seq)
-	})
+	slices.SortStableFunc(rows, func(a, b calls.Row) int { return firstSeq(a) - firstSeq(b) })
 	return slices.DeleteFunc(rows, func(row calls.Row) bool { return strings.HasPrefix(row.Text, "sentinel") })
 }
 
@@ -126,4 +124,14 @@ func summary(rows []calls.Row) string {
 		lines = append(lines, fmt.Sprintf("%.3s|%s|%s|%d%s", row.State, row.Name, row.Contact, messages, map[bool]string{true: " clear"}[row.AllClear]))
 	}
 	return strings.Join(lines, ", ")
+}
+
+// firstSeq is that of a row's oldest message of its own.
+func firstSeq(row calls.Row) (seq int) {
+	for _, p := range row.History {
+		if p.Message != nil && !p.FiledElsewhere {
+			seq = int(p.Seq)
+		}
+	}
+	return seq
 }

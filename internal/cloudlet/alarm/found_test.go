@@ -38,7 +38,7 @@ func TestWhatFindsACallerIsOnARow(t *testing.T) {
 		"the water, with a pin":     {reports{ticks("a", trapped, ""), pinned(says("a", "The water is still rising", "1"), 0, 10)}, "|0|, |10|1"},
 		"the road, with a pin":      {reports{ticks("a", "My father is not breathing", ""), pinned(says("a", "The road is flooded so bring a boat", "1"), 0, 10)}, "|0|, |10|1"},
 		"trouble at an address":     {reports{ticks("a", trapped, ""), says("a", "a tree is down across the road at 14 Elm Street", "1")}, "|0|, 14 Elm Street|0|1"},
-		"a second plea":             {reports{ticks("a", trapped, ""), ticks("a", again, ""), pinned(says("a", "18 Cypress Lane", "1"), 0, 10)}, "|0|, |0|, 18 Cypress Lane|10|1"},
+		"a second plea":             {reports{ticks("a", trapped, ""), ticks("a", again, ""), pinned(says("a", "18 Cypress Lane", "1"), 0, 10)}, "|0|, 18 Cypress Lane|10|1"},
 		"a second plea that drifts": {reports{pinned(ticks("a", trapped, ""), 0, 10), pinned(ticks("a", again, ""), 17, 10), says("a", "18 Cypress Lane", "1")}, "|10|, |10|, 18 Cypress Lane|35|1"},
 		"a landmark":                {reports{ticks("a", elm, ""), pinned(says("a", "It is the blue house behind Grace Baptist Church", "1"), 0, 10)}, "12 Elm Street|0|, Grace Baptist Church|10|1"},
 		"one number, typed twice":   {reports{ticks("a", trapped, "504-555-0121"), pinned(says("a", "77 Magnolia Street", "+1 5045550121"), 0, 10)}, "77 Magnolia Street|10|504-555-0121"},

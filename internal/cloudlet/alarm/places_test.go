@@ -41,7 +41,7 @@ func TestOnlyItsSendersOwnSecondCallGivesARowItsPlace(t *testing.T) {
 		"their own":         {reports{ticks("a", trapped, phone), ticks("a", atElm, phone)}, "ope|12 Elm Street|555 0101|2"},
 		"and taken back":    {reports{ticks("a", trapped, phone), ticks("a", atElm, phone), correcting(2, report.Report{Reporter: "a", Withdraws: true})}, "ope||555 0101|3"},
 		"another's":         {reports{pinned(ticks("a", trapped, phone), 0, 10), ticks("a", mothers, phone)}, "ope||555 0101|1, ope|14 Elm Street|555 0101|1"},
-		"after another's":   {reports{ticks("a", "My mother is trapped", phone), ticks("a", atElm, phone)}, "ope||555 0101|1, ope|12 Elm Street|555 0101|1"},
+		"after another's":   {reports{ticks("a", "My mother is trapped", phone), ticks("a", atElm, phone)}, "ope||555 0101|2, ope|12 Elm Street|555 0101|2"},
 		"more, but nowhere": {reports{ticks("a", mothers, phone), ticks("a", "She is not breathing", phone)}, "ope|14 Elm Street|555 0101|2"},
 	} {
 		if got := summary(newBoard(newBench(t)).saveEach(c.sent...)); got != c.want {

@@ -341,8 +341,12 @@ func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 			if p.Message == nil {
 				continue
 			}
-			if row.Calls > 0 { // a row without a call quotes a word from another's history
+			if row.Calls > 0 && !p.FiledElsewhere { // a row without a call quotes a word from another's history
 				shown[p.Text]++
+			}
+			differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+			if p.FiledElsewhere && (p.Reporter != row.Reporter || differ(p.Name, row.Name) || differ(p.Contact, row.Contact)) {
+				t.Errorf("%s shows %q, which cannot be about it", row.ID, p.Text)
 			}
 			if row.State == call.Closed && row.Version-i > seenBy[row.ID] {
 				t.Errorf("%s is closed over %q", row.ID, p.Text)

@@ -137,6 +137,8 @@ type Past struct {
 	*Message
 	// Corrects means that a follow-up replaces an earlier message.
 	Corrects bool `json:"corrects,omitempty"`
+	// FiledElsewhere means that the message belongs to another row of its device, and may be about this household too.
+	FiledElsewhere bool `json:"filed_elsewhere,omitempty"`
 	// Replaced means that its sender has since corrected the message, or taken it back.
 	Replaced bool `json:"replaced,omitempty"`
 	// More counts the calls that travelled with the message only as a number.
@@ -260,7 +262,10 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 		}
 		if wanted() {
 			m := q.quote(it.Key)
-			history = append(history, Past{Says: it.Says.String(), Message: messageOf(m), Corrects: it.Says == call.FollowUp && m.Corrects != 0, Replaced: it.Replaced, More: m.More})
+			history = append(history, Past{
+				Says: it.Says.String(), Message: messageOf(m), Corrects: it.Says == call.FollowUp && m.Corrects != 0,
+				FiledElsewhere: it.As >= call.Mentioned, Replaced: it.Replaced, More: m.More,
+			})
 		}
 	}
 	return history

@@ -85,6 +85,7 @@
               <<: *message
               says: {type: string, enum: [danger, all-clear, taken-back, corrected, follow-up]}
               corrects: {type: boolean, description: This follow-up replaces an earlier message.}
+              filed_elsewhere: {type: boolean, description: "It belongs to another row of its device, and may be about this household too."}
               replaced: {type: boolean, description: "Its sender has since corrected it, or taken it back."}
               more: {type: integer, description: The calls that travelled with it only as a number.}
               decision: *callDecision

@@ -200,6 +200,7 @@ function past(board, p) {
   const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
   return make("li", "",
     make("span", "grow", p.says && p.says !== "danger" && make("span", "mark", p.corrects ? "Replaces an earlier message" : words[p.says]),
+      !!p.filed_elsewhere && make("span", "mark", "From another row of this device"),
       !!p.replaced && make("span", "mark", "Since corrected or taken back"), !!p.text && make("q", "", isolated(p.text)), " ", make("span", "hint", ...joined(source, " · "))),
     make("span", "when", clock(Date.parse(p.received), board.now)));
 }

@@ -1,0 +1,69 @@
+package alarm
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"crest/internal/model/report"
+)
+
+func texts(number, text string) report.Report {
+	return report.Report{Reporter: "sms-" + number, Contact: "+1504555" + number, Relayed: true, Text: text}
+}
+
+func TestTheRowWithTheAddressHasAllThatMayBeAboutIt(t *testing.T) {
+	const own, father, brother = "Help we are trapped", "My father is not breathing", "My brother is trapped on his roof"
+	for want, said := range map[string][]string{
+		"|37|2, 12 Elm Street|124|3":                {own, father, "12 Elm Street"},
+		"12 Elm Street|37|3, |25|2":                 {own, brother, "We are at 12 Elm Street"},
+		"12 Elm Street|124|3, |100|3":               {atElm, father, "The dog is with us"},
+		"|100|2, 12 Elm Street|124|2":               {father, atElm},
+		"12 Elm Street|37|1, 40 Oak Avenue|100|2":   {atElm, father, "40 Oak Avenue"},
+		"12 Elm Street|37|1, 18 Cypress Lane|100|1": {atElm, father + " at 18 Cypress Lane"},
+	} {
+		for way, write := range map[string]func(string) report.Report{
+			"SMS": func(text string) report.Report { return texts("0142", text) },
+			"API": func(text string) report.Report { return says("a", text, "") },
+		} {
+			d := newBoard(newBench(t))
+			for _, text := range said {
+				d.save(write(text))
+			}
+			var got []string
+			for _, row := range d.settle() {
+				row.Weigh(row.Received)
+				got = append(got, fmt.Sprintf("%s|%d|%d", row.Name, row.Urgency, len(row.History)))
+			}
+			if strings.Join(got, ", ") != want {
+				t.Errorf("by %s, %q gives %q", way, said, got)
+			}
+		}
+	}
+}
+
+func TestACorrectionReplacesOnlyWhatItStates(t *testing.T) {
+	const plea = "40 residents are trapped at 12 Oak Street and a man is not breathing, the water is 5 feet deep"
+	for correction, want := range map[string]string{
+		"We are in the blue house":               "40 150",
+		"Sorry, we are at 66 Elm Street":         "40 150",
+		"Sorry, we are trapped at 66 Elm Street": "40 150",
+		"My daughter is here too, please hurry":  "40 150",
+		"Perdón, estamos atrapados en el 66":     "40 150",
+		"Sorry, 4 residents are trapped":         "4 150",
+		"The water is 2 feet deep, we are stuck": "40 60",
+	} {
+		row := newBoard(newBench(t)).saveEach(says("a", plea, ""), correcting(1, says("a", correction, "")))[0]
+		if row.Weigh(row.Received); fmt.Sprint(row.People, row.WaterCm) != want || row.Reasons[0] != "may be dying" {
+			t.Errorf("%q leaves %q", correction, row.Reasons)
+		}
+	}
+}
+
+func TestALandmarkInALaterWordKeepsItFromNoRow(t *testing.T) {
+	const word = "The gate code is 4412"
+	rows := newBoard(newBench(t)).saveEach(texts("0142", atElm), texts("0142", "My father is not breathing"), texts("0142", word))
+	if rows[0].LatestText != word {
+		t.Error("the rows are", summary(rows))
+	}
+}

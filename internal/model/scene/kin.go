@@ -1,0 +1,124 @@
+package scene
+
+import (
+	"math"
+	"slices"
+
+	"crest/internal/model/call"
+)
+
+// "My father is not breathing" may be said at the address that its device gave before, or of a man across town.
+// So it heads a row of its own, and the two rows are kin: each is closed by itself, and shows what
+// a crew would need of the other if they were one household.
+
+// findKin ties a row that a call has just begun to the rows of its sender's that may be the same household's.
+// A phone is one person's. Any other device may pass from hand to hand, so only its last calls count.
+func (s *sorter) findKin(d *draft) {
+	v := d.first
+	if v.Fixed || d.Flood {
+		return
+	}
+	for _, h := range s.households(v) {
+		bothFound := h.canBeFound() && canBeFound(&v.Call)
+		placedApart := func(other *draft) bool { return !h.canBeFound() && other.household().elsewhere(v) }
+		apart := h.draft.shared() || h.draft.Flood || bothFound || h.differs(v)
+		if !apart && (isTexted(v) || !slices.ContainsFunc(h.draft.kin, placedApart)) {
+			d.kin, h.draft.kin = append(d.kin, h.draft), append(h.draft.kin, d)
+		}
+		if !isTexted(v) && (apart || h.canBeFound()) {
+			return
+		}
+	}
+}
+
+// meant returns the one of some households, the newest first, that a later word is about, and whether that is plain.
+// Among kin, a word goes on from the last call, or from its sender's own if it speaks of its sender.
+func meant(households []*household, v *version) (h *household, plain bool) {
+	h = households[0]
+	if len(households) == 1 || v.Says != call.FollowUp || v.Legacy {
+		return h, len(households) == 1
+	}
+	isApart := func(other *household) bool { return !slices.Contains(h.draft.kin, other.draft) }
+	if h.canBeFound() || slices.ContainsFunc(households[1:], isApart) {
+		return h, false
+	}
+	if own := slices.IndexFunc(households, func(other *household) bool { return other.Bare }); v.OfSender && own >= 0 {
+		h = households[own]
+	}
+	return h, !h.differs(v)
+}
+
+// showToKin adds a sender's messages to the rows that need them, once each has been filed. It fills no row.
+func showToKin(ordered []*version) {
+	mentions := map[*version][]*draft{}
+	for _, v := range ordered {
+		rows := slices.Clip(mentions[v.previous]) // a row that shows a message shows its correction
+		if i := slices.Index(v.roles, call.Filed); i >= 0 {
+			for _, d := range v.shownIn[i].kin {
+				if d.needs(v, v.shownIn[i]) {
+					rows = append(rows, d)
+				}
+			}
+		}
+		for _, d := range rows {
+			if !slices.Contains(v.shownIn, d) && len(v.roles) < mostRoles {
+				d.mention(v)
+				mentions[v] = append(mentions[v], d)
+			}
+		}
+	}
+}
+
+// needs reports whether a row shows a message that is filed in its kin: a later word, a plea
+// that only this row may lead to, or the place that this row lacks. Only a plea reopens it.
+func (d *draft) needs(v *version, kin *draft) bool {
+	h := d.household()
+	if v.Legacy && d.first.Legacy || d.standing == 0 || h.differs(withoutLandmark(v)) {
+		return false
+	}
+	placedApart := h.elsewhere(withoutLandmark(kin.named)) || h.elsewhere(withoutLandmark(kin.placed))
+	if lostPlea := v.Says == call.Danger && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
+		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.closedBefore(d.first)
+	}
+	laterWord := v.Says == call.FollowUp && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
+	givesPlace := v == kin.named && v.Place != "" || v == kin.placed && v.Exact()
+	return (laterWord || givesPlace && !h.canBeFound() && h.lacks(v)) && !d.closedBefore(v)
+}
+
+// withoutLandmark leaves out the name in a later word, which may only show the way: "use the Garden Gate".
+func withoutLandmark(v *version) *version {
+	if v.Says == call.FollowUp && v.Name != "" {
+		v = new(*v)
+		v.Name = ""
+	}
+	return v
+}
+
+// saysWhere reports whether a row has anything to go by, if only the name of a building.
+func (h *household) saysWhere() bool { return h.canBeFound() || h.Name != "" }
+
+// mostRoles is how many rows can show one message.
+const mostRoles = math.MaxUint8 - int(call.Mentioned)
+
+// mention puts a message in a row's history, by its time. Its role depends on the row, and not on which
+// other rows show it, so a decision keeps its meaning when a late call adds one.
+func (d *draft) mention(v *version) {
+	as := call.Filed
+	for n := d.Row; as == call.Filed || slices.Contains(v.roles, as); n++ {
+		as = call.Mentioned + call.Role(n%uint64(mostRoles))
+	}
+	i := len(d.Items)
+	for i > 0 && d.Items[i-1].Moment.Compare(v.moment) > 0 {
+		i--
+	}
+	says := call.FollowUp
+	if v.Says == call.TakenBack {
+		says = v.Says
+	}
+	d.fileAt(i, v, as, says)
+}
+
+// onlyPlaces reports whether a row shows another's call just for its place, so that it adds no urgency.
+func (d *draft) onlyPlaces(v *version) bool {
+	return v.Says == call.Danger && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
+}
