@@ -70,8 +70,9 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {
 		older, kept := held.vocabularies(own)
-		health.rules.Store(cmp.Or(kept, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
-		health.words.Store(cmp.Or(kept, own))
+		inUse := held.inUse(older, kept)
+		health.rules.Store(cmp.Or(inUse, health.inherited.Load(), own).With(&rules.Rules{Sites: withOwnSite(first.Sites, cfg.ID, log)}))
+		health.words.Store(cmp.Or(inUse, own))
 		return rounds.NewResponderWith(cfg.ID, rounds.NewLibrary(), frame, held.sets(), older, kept)
 	}
 	responder := newResponder()

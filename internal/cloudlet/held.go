@@ -42,9 +42,13 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 	return sets
 }
 
-func (f heldFiles) saveSets(sets rounds.Sets) {
-	path := filepath.Join(f.dir, setsFile)
-	err := os.WriteFile(path+".new", encodeHeld("", append(slices.Concat(sets.Frames[:], sets.Schemes[:]), sets.Committed)...), 0o600)
+// saveSets also notes which vocabulary is in use, unless that is nil.
+func (f heldFiles) saveSets(sets rounds.Sets, inUse *rounds.Vocabulary) {
+	path, label := filepath.Join(f.dir, setsFile), ""
+	if inUse != nil {
+		label = inUse.Version
+	}
+	err := os.WriteFile(path+".new", encodeHeld(label, append(slices.Concat(sets.Frames[:], sets.Schemes[:]), sets.Committed)...), 0o600)
 	if err == nil {
 		err = os.Rename(path+".new", path)
 	}
@@ -69,6 +73,14 @@ func (f heldFiles) vocabularies(first *rounds.Vocabulary) (older, newer *rounds.
 		f.saveVocabulary(first, older.Version)
 	}
 	return older, cmp.Or(newer, first)
+}
+
+// inUse returns the newer of two vocabularies, unless the hubs last read by the older, as they do after an undo.
+func (f heldFiles) inUse(older, newer *rounds.Vocabulary) *rounds.Vocabulary {
+	if version, _ := f.load(setsFile); newer != nil && version == older.Version {
+		return older
+	}
+	return newer
 }
 
 // labelOf returns the version in a vocabulary's file, or nothing.

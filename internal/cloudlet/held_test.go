@@ -65,3 +65,17 @@ func TestARestartKeepsTheLastTwoVocabularies(t *testing.T) {
 		t.Errorf("after v3 was undone it holds %s and %s", older.Version, newer.Version)
 	}
 }
+
+func TestARestartReadsByNoVocabularyThatWasUndone(t *testing.T) {
+	f, entries := heldFiles{t.TempDir()}, rules.Default().Vocabulary().Entries()
+	first, _ := rounds.ParseVocabulary("first", entries)
+	undone, _ := rounds.ParseVocabulary("undone", entries)
+	f.vocabularies(first)
+	f.saveVocabulary(undone, first.Version)
+	for _, used := range []*rounds.Vocabulary{undone, first, undone} {
+		f.saveSets(rounds.Sets{}, used)
+		if got := f.inUse(f.vocabularies(first)); got.Version != used.Version {
+			t.Errorf("it read by %s, and now reads by %s", used.Version, got.Version)
+		}
+	}
+}

@@ -96,6 +96,11 @@ func (u *uplink) abandon() {
 
 // run keeps a link open until ctx ends, or the uplink is abandoned.
 func (u *uplink) run(ctx context.Context, dialer *link.Dialer) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watch, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() { u.health.alarm.Load().Watch(watch) })
 	for !u.abandoned.Load() {
 		conn, err := dialer.Dial(ctx)
 		if err == nil {
@@ -145,8 +150,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		if err != nil {
 			return err
 		}
+		words := u.health.words.Load()
 		got, err := u.receive(conn, data)
-		if task := got.Task; task != nil && (task.ChangesSlots() || task.Committed != nil) {
+		if task := got.Task; task != nil && (task.ChangesSlots() || task.Committed != nil || u.health.words.Load() != words) {
 			tasks.Go(u.saveSets)
 		}
 		if got.Task != nil && u.log.Site() == nil {
@@ -220,7 +226,7 @@ func (u *uplink) saveSets() {
 	u.mu.Lock()
 	sets := u.responder.Sets()
 	u.mu.Unlock()
-	u.held.saveSets(sets)
+	u.held.saveSets(sets, u.health.words.Load())
 }
 
 // install builds a new vocabulary while the rounds go on by the old one.

@@ -1,6 +1,6 @@
 // Package alarm sends a cloudlet's life-safety calls to the hubs.
 //
-// It stores nothing. On each link the hub says which calls it has, in a call.Cursor,
+// It stores nothing that sending needs. On each link the hub says which calls it has, in a call.Cursor,
 // and the log is read from there. The cursor moves only in the hubs' ledger, so no crash
 // at either end can lose a call. Little waits on the link itself, so the order of calls
 // is chosen as late as it can be.
@@ -88,6 +88,8 @@ type Alarm struct {
 	departures departures
 	naming     naming
 	complaints rate.Sometimes
+	// unsent is the count that Watch keeps.
+	unsent atomic.Int64
 
 	// scanning is held by the one session that reads the log, and guards the rest.
 	scanning sync.Mutex
@@ -109,6 +111,7 @@ type session struct {
 	// ofLog is the hub's cursor, while held reports are read.
 	ofLog *call.Cursor
 	stop  context.CancelFunc
+	ended func() error
 	// found wakes the sender of batches, and again the reader of the log.
 	found, again chan struct{}
 
@@ -154,11 +157,11 @@ func (a *Alarm) reader() reader {
 	return reader{r, a.Producer, a.Scheme()}
 }
 
-// Waiting counts the calls that the hubs lack, if one has waited for longer than a link should take.
+// Waiting counts the calls that the hubs lack, if there is no link or one has waited for longer than a link should take.
 func (a *Alarm) Waiting() int {
 	s, now := a.session.Load(), time.Now()
-	if s == nil {
-		return 0
+	if !s.isLinked() {
+		return int(a.unsent.Load())
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -199,6 +202,7 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func()
 	}
 	s.offers = a.beginNaming(s.scanned)
 	ctx, s.stop = context.WithCancel(ctx)
+	s.ended = ctx.Err
 	if old := a.session.Swap(s); old != nil {
 		old.stop()
 	}

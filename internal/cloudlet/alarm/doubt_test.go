@@ -1,14 +1,12 @@
 package alarm
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -101,14 +99,4 @@ func TestAPleaThatAnEarlierReaderPassedOverIsSent(t *testing.T) {
 		}
 		d.restart()
 	}
-}
-
-func TestACloudletThatStartsWithoutALinkCountsItsWaitingCalls(t *testing.T) {
-	b := newBench(t)
-	b.save(says("ana", atElm, ""))
-	var wrong error
-	if New(b.Options).Waiting() == 0 {
-		wrong = errors.New("it counts none")
-	}
-	knownbug.Always(t, "unlinked-cloudlet-counts-no-calls", wrong)
 }

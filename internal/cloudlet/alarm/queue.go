@@ -87,7 +87,7 @@ type fold struct {
 	event uint64
 	// seqs are the repeats that travel only as a count. authors has theirs, and senders those of the authors that name a device.
 	seqs, authors, senders []uint64
-	// named and nameless have the origins of a crowd's calls, with that of the item.
+	// named and nameless have the origins of its calls, with that of the item.
 	named, nameless []report.OriginID
 }
 
@@ -281,7 +281,9 @@ func (q *queue) gather(t topic, newest *item, sender uint64) *item {
 
 func (f *fold) noteWitness(c *call.Call) {
 	switch {
-	case f.event == 0 || c.Origin.IsZero():
+	case c.Origin.IsZero():
+	case f.event == 0 && len(f.seqs) > mostSenders:
+		f.named = nil // a flood's names would not fit the least budget
 	case c.Sender() == "":
 		f.nameless = append(f.nameless, c.Origin)
 	default:

@@ -2,6 +2,7 @@ package photoserver
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"crest/internal/cloudlet/store"
@@ -10,7 +11,10 @@ import (
 
 func (a *Server) sendLeaf(ctx context.Context, to io.Writer, asked photo.Album) error {
 	saved, err := a.saved(asked.Seq)
-	if err != nil {
+	if carried := err == nil && !asked.Origin.IsZero() && !asked.Names(&saved.Report); carried { // the seq is another cloudlet's
+		saved, err = a.reports.FindOrigin(asked.Origin)
+	}
+	if err != nil && !errors.Is(err, store.ErrNotFound) {
 		return err
 	} else if !asked.Names(&saved.Report) {
 		return photo.WriteLeaf(to, photo.Leaf{})

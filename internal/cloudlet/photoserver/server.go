@@ -24,6 +24,7 @@ type reports interface {
 	Head() uint64
 	Scan(after, through uint64, fn func(store.Saved) error) error
 	Versions(of store.Saved) ([]store.Saved, error)
+	FindOrigin(report.OriginID) (store.Saved, error)
 	Photo(seq uint64, n int) ([]byte, error)
 	Digests(seq uint64) ([]store.Digest, error)
 }

@@ -294,3 +294,5 @@ func TestOnlyACountCanSayThatAReportIsWithdrawn(t *testing.T) {
 		t.Errorf("without one: %+v", answer)
 	}
 }
+
+func (*memory) FindOrigin(report.OriginID) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }

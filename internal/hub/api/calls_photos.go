@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -8,7 +9,6 @@ import (
 	"crest/internal/hub/calls"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/report"
-	"crest/internal/model/scene"
 	"crest/internal/photo"
 )
 
@@ -40,16 +40,14 @@ func (s *server) getCallPhotos(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	foreign, _ := s.sortOutMessages(&row, holderOf(r).Districts)
-	messages = slices.DeleteFunc(messages, func(m scene.Message) bool {
+	messages = slices.DeleteFunc(messages, func(m calls.Held) bool {
 		return slices.ContainsFunc(foreign, func(p calls.Past) bool { return p.Producer == m.Producer && p.Seq == m.Seq })
 	})
 	page, end := callPhotos{Photos: []callPhoto{}, Missing: []string{}}, uint64(len(messages))*report.MaxPhotos
 	for at < end && len(page.Photos)+len(page.Missing) == 0 {
 		m, index := &messages[at/report.MaxPhotos], int(at%report.MaxPhotos)
-		member, _ := s.Ledger.Member(m.Producer)
-		source := photo.Source{Seq: m.Seq, Index: index, Target: photo.TargetBytes(member.BudgetBytes)}
-		leaf, err := s.Album(r.Context(), m.Producer, photo.Album{Source: source, Origin: m.Origin, Reporter: m.Reporter})
-		if err != nil || !leaf.Known {
+		leaf := s.leafOf(r.Context(), m, index)
+		if !leaf.Known {
 			page.Missing = append(page.Missing, m.Producer)
 		} else if preview, err := photo.Parse(leaf.Preview); err == nil && !s.looksHidden(preview.Shot) {
 			page.Photos = append(page.Photos, callPhoto{m.Producer, m.Seq, preview.Data})
@@ -62,6 +60,23 @@ func (s *server) getCallPhotos(w http.ResponseWriter, r *http.Request) error {
 		page.Next = strconv.FormatUint(at, 10)
 	}
 	return writeJSON(w, http.StatusOK, page)
+}
+
+// leafOf asks each cloudlet that holds a message in turn, until one gives its photo. A carrier may have the report without it.
+func (s *server) leafOf(ctx context.Context, m *calls.Held, index int) (first photo.Leaf) {
+	for i, holder := range m.Holders {
+		member, _ := s.Ledger.Member(holder)
+		source := photo.Source{Seq: m.Seq, Index: index, Target: photo.TargetBytes(member.BudgetBytes)}
+		leaf, err := s.Album(ctx, holder, photo.Album{Source: source, Origin: m.Origin, Reporter: m.Reporter})
+		switch {
+		case err != nil || !leaf.Known:
+		case len(leaf.Preview) > 0 || i == 0 && index >= leaf.Photos:
+			return leaf
+		case i == 0:
+			first = leaf
+		}
+	}
+	return first
 }
 
 // looksHidden reports whether a commander has hidden a photo, at any size.

@@ -108,12 +108,12 @@ type Call struct {
 	Others int `json:"others,omitempty"`
 	// Senders has the SenderKey of each of those Others that names a device.
 	Senders []uint64 `json:"senders,omitempty"`
-	// Named and Nameless are the origins of a crowd's More, by whether they name a device. Another message may stand for some of them too.
+	// Named and Nameless are the origins of its More, by whether they name a device, but for a flood's. Another message may stand for some of them too.
 	Named    []report.OriginID `json:"named,omitempty"`
 	Nameless []report.OriginID `json:"nameless,omitempty"`
 }
 
-// Witnesses returns the origins of a crowd's calls that travelled only as a count.
+// Witnesses returns the origins of the calls that travelled only as a count.
 func (c *Call) Witnesses() []report.OriginID { return slices.Concat(c.Named, c.Nameless) }
 
 // All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it,

@@ -34,6 +34,8 @@ type version struct {
 	upholds bool
 	// early means that it was written before its sender's call.
 	early bool
+	// countedBy are its sender's later repeats of it that travelled with it as a count.
+	countedBy []*version
 	// home is where its correction belongs. shownIn has every row that has it, and roles its role in each.
 	home    *draft
 	shownIn []*draft
@@ -81,6 +83,7 @@ func inOrder(messages []*Message) []*version {
 		versions[i] = &version{Message: *m, moment: Moment{Milli: max(milliOf(m.Received), m.NotBefore)}}
 	}
 	findTargets(versions)
+	findCounts(versions)
 	byTime(versions)
 	ordered := targetsFirst(versions)
 	newest := map[*version]*version{}
@@ -91,6 +94,21 @@ func inOrder(messages []*Message) []*version {
 		v.previous, newest[v.final] = newest[v.final], v
 	}
 	return ordered
+}
+
+// findCounts notes the repeats that have come both as a count and by themselves, as after a carry or a restart.
+func findCounts(versions []*version) {
+	counts := map[report.OriginID][]*version{}
+	for _, v := range versions {
+		for _, origin := range v.Named {
+			if !v.Crowd {
+				counts[origin] = append(counts[origin], v)
+			}
+		}
+	}
+	for _, v := range versions {
+		v.countedBy = counts[v.Origin]
+	}
 }
 
 // findTargets completes each correction whose cloudlet lacked the report that it names. Two desks

@@ -34,7 +34,7 @@ type Part struct {
 	Likeness
 }
 
-// Witness is one call of a crowd's. A Nameless one is also a reporter of its own.
+// Witness is one call that may also have travelled as a count. A Nameless one is also a reporter of its own.
 type Witness struct {
 	Name     uint64
 	Nameless bool
@@ -42,7 +42,7 @@ type Witness struct {
 
 // witnessesOf returns a call's own, and those that it stands for.
 func witnessesOf(v *version) (all []Witness) {
-	if mayBeInCrowd := v.Crowd || EchoOf(&v.Call) != 0; !mayBeInCrowd || v.Origin.IsZero() {
+	if mayBeCounted := v.Crowd || EchoOf(&v.Call) != 0 || v.hasWitnesses() || v.countedBy != nil; !mayBeCounted || v.Origin.IsZero() {
 		return nil
 	}
 	for i, origin := range append(v.Witnesses(), v.Origin) {
@@ -195,6 +195,9 @@ func (d *draft) finish() Part {
 			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
 		}
 		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
+		for _, count := range v.countedBy { // whoever has seen the count has seen this repeat
+			it.State = cmp.Or(it.State, count.standingMark(it.As, math.MaxUint64).State)
+		}
 		for _, mark := range v.Marks {
 			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
 			if (mark.As == it.As || !slices.Contains(v.roles, mark.As)) && !d.isAnothers(mark) {

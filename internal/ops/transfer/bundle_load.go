@@ -54,9 +54,11 @@ func (b *Bundle) LoadAt(ctx context.Context, o importer.Options) (c importer.Cou
 // LoadAtHub gives a bundle to the hubs, and returns the return bundle. The decisions are taken even if no cloudlet can take the reports.
 func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carrier.Tally, back *homeward.Signed[homeward.Question], _ error) {
 	visit := homeward.Visit{Node: b.Node, News: b.news}
-	needs, reader := map[string]need{}, feature.NewExtractor(rules.Default())
-	err := b.eachLine(func(line *carrier.Line) error {
-		needs[senderOf(line)] = max(needs[senderOf(line)], needOf(reader, line))
+	needs, err := b.needs()
+	if err != nil {
+		return total, nil, err
+	}
+	err = b.eachLine(func(line *carrier.Line) error {
 		visit.Reports = append(visit.Reports, call.KeyOf(line.Origin.ID))
 		return nil
 	})
@@ -115,6 +117,15 @@ const (
 	newPlea
 )
 
+// needs gives each sender's highest.
+func (b *Bundle) needs() (map[string]need, error) {
+	needs, reader := map[string]need{}, feature.NewExtractor(rules.Default())
+	return needs, b.eachLine(func(line *carrier.Line) error {
+		needs[senderOf(line)] = max(needs[senderOf(line)], needOf(reader, line))
+		return nil
+	})
+}
+
 func needOf(reader *feature.Extractor, line *carrier.Line) need {
 	f := reader.Extract(&line.Report, nil)
 	mayBeAPlea := line.Danger || f.Danger || f.Unread || reader.MayBeForeign(line.Text)
@@ -132,8 +143,12 @@ func needOf(reader *feature.Extractor, line *carrier.Line) need {
 
 // SendPreviews follows LoadAtHub, so that no call waits for a photo. It sends a preview of each photo to the reports' carrier, and counts them.
 func (b *Bundle) SendPreviews(ctx context.Context, hub *client.Client) (sent int, _ error) {
-	err := b.eachLine(func(line *carrier.Line) error {
-		if line.Lapsed { // No ranking shows its photos.
+	needs, err := b.needs()
+	if err != nil {
+		return 0, err
+	}
+	err = b.eachLine(func(line *carrier.Line) error {
+		if line.Lapsed && needs[senderOf(line)] < lapsedPlea { // Neither a ranking nor a call shows its photos.
 			return nil
 		}
 		names := line.Photos

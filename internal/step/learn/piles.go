@@ -97,7 +97,7 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
-		if !desk && isOnePhonesFix(point) {
+		if !desk && isOneHouseholdsFix(point) {
 			continue
 		}
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
@@ -115,14 +115,15 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 	return atDesks
 }
 
-// isOnePhonesFix reports whether a pile is from one sender, who gives at most one address and no place that belies it.
-// A phone that stays at home repeats its own fix, whatever troubles it tells of.
-func isOnePhonesFix(pile []*item) bool {
-	if senders, _ := votes(pile); senders > 1 || slices.ContainsFunc(pile, (*item).Belied) {
-		return false
-	}
+// isOneHouseholdsFix reports whether a pile is from the few phones of one home, which repeat its fix whatever troubles they tell of.
+// A default gains a new sender or a new address with most reports, or has places that belie it.
+func isOneHouseholdsFix(pile []*item) bool {
+	const mostInAHome = 5
+	isFew := func(n int) bool { return n <= 1 || n <= mostInAHome && 2*n < len(pile) }
+	senders, _ := votes(pile)
 	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address })
-	return len(partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] })) <= 1
+	addresses := partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] })
+	return isFew(int(senders)) && isFew(len(addresses)) && !slices.ContainsFunc(pile, (*item).Belied)
 }
 
 // isLookedUp reports whether most of a pile give one unlisted address. A call centre has then looked up its point, which in a city is far from the middle.
