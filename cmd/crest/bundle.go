@@ -113,10 +113,10 @@ func loadAtNeighbour(cmd *cobra.Command, path, address, token string) error {
 }
 
 func loadAtHub(cmd *cobra.Command, path string, hub *client.Client, backPath string) error {
-	b, err := transfer.OpenBundle(path, func(node, _ string) (string, error) {
-		fleet, err := hub.Fleet(cmd.Context())
-		if i := slices.IndexFunc(fleet, func(m client.Member) bool { return m.ID == node && !m.Revoked }); i >= 0 {
-			return fleet[i].PublicKey, nil
+	b, err := transfer.OpenBundle(path, func(node, claimed string) (string, error) {
+		keys, err := hub.KeysOf(cmd.Context(), node)
+		if slices.Contains(keys, claimed) {
+			return claimed, nil
 		}
 		return "", err
 	})

@@ -20,7 +20,7 @@ func TestACacheOfAnotherFormatIsPassedOver(t *testing.T) {
 	}
 	var sets rounds.Sets
 	sets.Frames[1], sets.Schemes[3], sets.Committed = r.Frame(), entries.Set{"a"}, entries.Set{"b"}
-	f.saveSets(sets)
+	f.saveSets(sets, nil)
 	f.saveVocabulary(vocabulary, "")
 	if got := f.vocabulary(); !reflect.DeepEqual(f.sets(), sets) || got.Version != "v1" || got.Entries().Digest() != r.Vocabulary().Entries().Digest() {
 		t.Fatal("the rules did not come back")

@@ -39,3 +39,20 @@ func TestAHubLeavesOutABundlesLapsedReportsOfNoCaller(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+func TestABundleBringsAnOldCallsPhotoFromAMachineThatHasBeenReplaced(t *testing.T) {
+	r := start(t, plan{window: "2"})
+	r.settled()
+	r.send(far, scene{attic, depot.lat, depot.lon}, "ana", true)
+	id := r.callsUntil("the call has come", func(p callsPage) bool { return len(p.Calls) == 1 }).Calls[0].ID
+	counted := r.await("the plea counts", func(p published) bool { return len(p.Events) > 0 })
+	r.await("it has left the window", func(p published) bool { return p.Epoch > counted.Epoch+4 })
+	kill(r, far)
+	bundle := filepath.Join(t.TempDir(), "p2.zip")
+	r.crest("bundle", "take", bundle, "p2")
+	r.crest("enrol", "p2", "--replace")
+	r.crest("bundle", "load", bundle)
+	r.until("the call has its photo", func() bool {
+		return len(get[struct{ Photos []struct{} }](r, "/v1/calls/"+id+"/photos").Photos) == 1
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
+	"crest/internal/model/report"
 	"crest/internal/photo"
 )
 

@@ -295,4 +295,6 @@ func TestOnlyACountCanSayThatAReportIsWithdrawn(t *testing.T) {
 	}
 }
 
-func (*memory) FindOrigin(report.OriginID) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }
+func (*memory) FindOrigin(report.OriginID) (store.Saved, error) {
+	return store.Saved{}, store.ErrNotFound
+}

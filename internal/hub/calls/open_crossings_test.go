@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +11,13 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
 )
+
+func wrongWhen(isWrong bool, what string) error {
+	if isWrong {
+		return errors.New(what)
+	}
+	return nil
+}
 
 func desksWithOneCall(t *testing.T) (centre, shelter *desk) {
 	centre, shelter = newDesk(t), newDesk(t)
@@ -92,5 +100,7 @@ func TestALateTextAboutAnotherHouseReopensNoCall(t *testing.T) {
 	d.deliver(own, father)
 	check(d.rule(1, call.Decision{State: call.Closed}))
 	check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{late}}}}}))
-	knownbug.Always(t, "late-text-moves-decision", wrongWhen(d.read(1).State != call.Closed, "the call is open again"))
+	if d.read(1).State != call.Closed {
+		t.Error("the call is open again")
+	}
 }

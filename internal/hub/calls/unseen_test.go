@@ -9,7 +9,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
 	"crest/internal/model/scene"
@@ -258,5 +257,7 @@ func TestAPleaThatArrivesAfterTheClosingLeavesItsAddressInSight(t *testing.T) {
 			wrong = nil
 		}
 	}
-	knownbug.Always(t, "graver-plea-lacks-its-address", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

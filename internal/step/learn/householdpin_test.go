@@ -1,24 +1,26 @@
 package learn
 
 import (
-	"errors"
+	"fmt"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
-func TestTheFixOfAHouseholdWithTwoPhonesIsNoPlaceholder(t *testing.T) {
-	var crowds []crowd
-	for _, text := range []string{"The power is out", "Our street is flooded", "I smell gas", "A tree fell on the car", "We need drinking water", "The roof blew off", "We need food", "The road is blocked"} {
-		crowds = append(crowds, crowd{event: text, n: 1, text: text, at: at(137, 411)})
+func TestTheFixOfAHouseholdIsNoPlaceholder(t *testing.T) {
+	troubles := []string{"The power is out", "Our street is flooded", "I smell gas", "A tree fell on the car", "We need drinking water", "The roof blew off", "We need food", "The road is blocked"}
+	for _, c := range []struct{ phones, addresses, placeholders int }{{2, 0, 0}, {1, 2, 0}, {3, 3, 0}, {1, 8, 1}, {8, 2, 1}} {
+		var crowds []crowd
+		for n, text := range troubles {
+			if n < c.addresses {
+				text += fmt.Sprintf(" at %d Elm Street", 12+2*n)
+			}
+			crowds = append(crowds, crowd{event: text, n: 1, text: text, at: at(137, 411)})
+		}
+		w := newWorld(t, 1).tell(crowds...)
+		for i := range w.evidence {
+			w.evidence[i].Reporter = uint64(1 + i%c.phones)
+		}
+		if w.wantReview(); len(w.catalog.Placeholders) != c.placeholders {
+			t.Errorf("%+v makes the placeholders %v", c, w.catalog.Placeholders)
+		}
 	}
-	w := newWorld(t, 1).tell(crowds...)
-	for i := range w.evidence {
-		w.evidence[i].Reporter = uint64(1 + min(i, 1))
-	}
-	var wrong error
-	if w.wantReview(); len(w.catalog.Placeholders) > 0 {
-		wrong = errors.New("their next plea would lose its pin")
-	}
-	knownbug.Always(t, "two-addresses-drop-own-pin", wrong)
 }
