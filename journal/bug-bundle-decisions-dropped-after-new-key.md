@@ -8,4 +8,4 @@ A model tester found it, with the script `pleas/bundle_decisions_dropped_after_n
 
 **Test.** `ledger.TestACloudletsKeysGoBackToItsLastRevocation`.
 
-**Cost.** A stolen machine must be revoked, and not only replaced. `bundle load` at a hub still wants the present key, and says so.
+**Cost.** A stolen machine must be revoked, and not only replaced.

@@ -6,5 +6,5 @@
 - **Control,** which passes: No link is cut.
 - **At 2a105fa:** Right.
 - **Cause,** from the code: `showToSamePhone` numbers its roles by the order of the sender's rows. The late row takes the role that the closing named.
-- **Fix:** None yet, and none tried.
-- **Test:** None yet.
+- **Fix:** [The rule of kin](bug-graver-plea-lacks-its-address.md).
+- **Test:** `scene.TestALateMessageReopensOnlyTheRowsThatGainOne`.

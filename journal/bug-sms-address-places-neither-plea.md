@@ -6,5 +6,5 @@
 - **Control,** which passes: The second text is "We are drowning now".
 - **At 2a105fa:** Right, in both variants.
 - **Cause,** from the code: `textsForAnother` makes two households of one number. `rowOfWord` then finds two sure rows, picks the newest and fills neither. `showToSamePhone` shows only a call that begins a row, and no later word.
-- **Fix:** None yet, and none tried.
-- **Test:** None yet.
+- **Fix:** [The rule of kin](bug-graver-plea-lacks-its-address.md).
+- **Test:** `alarm.TestTheRowWithTheAddressHasAllThatMayBeAboutIt`.

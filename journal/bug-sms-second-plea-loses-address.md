@@ -7,3 +7,4 @@
 - **Fix:** The plea still heads its own row, and `showToSamePhone` also shows it in each row of that number which it may be about. That row reopens and gains its urgency. One row for both was rejected: nothing that is read tells a father in the room from a brother across town.
 - **Test:** `calls.TestASecondTextedPleaKeepsItsAddress`, and `TestClosingTheAddressedRowLeavesARelativesPleaOpen`.
 - **Cost:** A row too many if it is one household, and too much urgency for the first if they are two. The script looks only at the first row that has the words, so it can still object to the one without an address.
+- **Since then,** [the rule of kin](bug-graver-plea-lacks-its-address.md) has replaced this one, and the second row shows the text with the address.

@@ -6,4 +6,8 @@ A model tester found it with `two_addresses_drop_own_pin`, on unchanged programs
 
 **Cause,** from reading the code. `isOnePhonesFix` in `step/learn/piles.go` spares only one sender with one address, and a call on a default point loses its pin outright.
 
-**Fix and test.** None yet.
+**Fix.** A default gains a new sender or a new address with most reports. A point with at most five of each, and over twice as many reports, is a household's.
+
+**Test.** `learn.TestTheFixOfAHouseholdIsNoPlaceholder`.
+
+**Cost.** A desk of a few operators that gives its default point to calls keeps it until it has named six addresses, or one that belies it.

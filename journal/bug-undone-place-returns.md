@@ -6,4 +6,4 @@
 - **Fix:** They are ordered by when they were last in force. A transfer also stops if its gazetteer is taken back.
 - **Tests:** `rounds.TestAnUndonePlaceStaysUndoneWhileAGazetteerSpreads`.
 - **Cost:** None.
-- **Not covered:** a cloudlet caches the last vocabulary that it was sent. If it restarts before the next has come, it reads calls by that until the hub's first question.
+- **After a restart** (K22), a cloudlet read calls by the last vocabulary that it had been sent, even an undone one. Its cache now names the one in use. `cloudlet.TestARestartReadsByNoVocabularyThatWasUndone` shows it.

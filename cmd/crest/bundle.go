@@ -114,9 +114,12 @@ func loadAtNeighbour(cmd *cobra.Command, path, address, token string) error {
 
 func loadAtHub(cmd *cobra.Command, path string, hub *client.Client, backPath string) error {
 	b, err := transfer.OpenBundle(path, func(node, claimed string) (string, error) {
-		keys, err := hub.KeysOf(cmd.Context(), node)
-		if slices.Contains(keys, claimed) {
-			return claimed, nil
+		fleet, err := hub.Fleet(cmd.Context())
+		if i := slices.IndexFunc(fleet, func(m client.Member) bool { return m.ID == node && !m.Revoked }); i >= 0 {
+			if slices.Contains(fleet[i].ReplacedKeys, claimed) {
+				return claimed, nil
+			}
+			return fleet[i].PublicKey, nil
 		}
 		return "", err
 	})

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/steward"
@@ -17,8 +18,8 @@ import (
 type listedMember struct {
 	ledger.Member
 	Location *ranking.Location `json:"location"`
-	// Keys are those that it has had since it was last revoked. Any of them may have signed a bundle.
-	Keys []string `json:"keys,omitempty"`
+	// ReplacedKeys are the others that it has had since it was last revoked. Any of them may have signed a bundle.
+	ReplacedKeys []string `json:"replaced_keys,omitempty"`
 	// Mirrored means that it had a mirror when it was last counted.
 	Mirrored bool `json:"mirrored,omitempty"`
 	// Health is nil unless the leading hub has heard it.
@@ -34,12 +35,10 @@ func (s *server) getFleet(w http.ResponseWriter, r *http.Request) error {
 	if s.Cloudlets.Words != nil {
 		words = s.Cloudlets.Words(r.Context())
 	}
-	keysOf := r.URL.Query().Get("keys_of")
+	keys := s.Ledger.Keys()
 	for _, m := range s.Ledger.Fleet() {
 		listed := listMember(m)
-		if m.ID == keysOf {
-			listed.Keys = s.Ledger.KeysOf(m.ID)
-		}
+		listed.ReplacedKeys = slices.DeleteFunc(keys[m.ID], func(key string) bool { return key == m.PublicKey })
 		listed.Mirrored, listed.Health = marks[m.ID].Mirrored, healthOf(words[m.ID])
 		list = append(list, listed)
 	}

@@ -67,22 +67,24 @@ func (l *Ledger) Fleet() []Member { return l.view().fleet() }
 func (l *Ledger) Member(id string) (Member, bool) { return find(l.Fleet(), id) }
 
 // KeysOf returns the keys that a cloudlet has had since it was last revoked, the newest first.
-func (l *Ledger) KeysOf(id string) (keys []string) {
+func (l *Ledger) KeysOf(id string) []string { return l.Keys()[id] }
+
+// Keys is KeysOf for every cloudlet.
+func (l *Ledger) Keys() map[string][]string {
 	m := l.view()
 	var all []Member
 	for _, founder := range m.founders {
 		all = append(all, Member{Enrolled: founder})
 	}
+	keys, revoked := map[string][]string{}, map[string]bool{}
 	for _, member := range slices.Backward(append(all, m.members...)) {
-		if member.ID != id {
-			continue
+		id := member.ID
+		revoked[id] = revoked[id] || slices.ContainsFunc(m.revocations, func(r Revocation) bool { return r.covers(member) })
+		if !revoked[id] && !slices.Contains(keys[id], member.PublicKey) {
+			keys[id] = append(keys[id], member.PublicKey)
 		}
-		if slices.ContainsFunc(m.revocations, func(r Revocation) bool { return r.covers(member) }) {
-			break
-		}
-		keys = append(keys, member.PublicKey)
 	}
-	return slices.Compact(keys)
+	return keys
 }
 
 func find(fleet []Member, id string) (Member, bool) {

@@ -47,7 +47,8 @@ type Member struct {
 	ledger.Member
 	Location *ranking.Location `json:"location"`
 	Mirrored bool              `json:"mirrored,omitempty"`
-	Keys     []string          `json:"keys,omitempty"`
+	// ReplacedKeys still sign bundles.
+	ReplacedKeys []string `json:"replaced_keys,omitempty"`
 	// Health is nil unless the leading hub has heard it.
 	Health *struct {
 		At              time.Time
@@ -80,20 +81,6 @@ func (c *Client) Fleet(ctx context.Context) ([]Member, error) {
 		return nil, err
 	}
 	return reply.Cloudlets, nil
-}
-
-// KeysOf returns the keys that may sign a cloudlet's bundle.
-func (c *Client) KeysOf(ctx context.Context, id string) ([]string, error) {
-	reply, err := call[struct{ Cloudlets []Member }](ctx, c, get("/v1/fleet?keys_of="+url.QueryEscape(id)))
-	if err != nil {
-		return nil, err
-	}
-	for _, m := range reply.Cloudlets {
-		if m.ID == id && !m.Revoked {
-			return append(m.Keys, m.PublicKey), nil
-		}
-	}
-	return nil, nil
 }
 
 // Welcome is all that an enrolled cloudlet needs beside its own key.

@@ -2,7 +2,6 @@
     get:
       summary: Every cloudlet, retired ones too
       x-role: admin
-      parameters: [{name: keys_of, in: query, description: The cloudlet whose `keys` are listed., schema: {type: string}}]
       responses:
         "200":
           description: By ID.

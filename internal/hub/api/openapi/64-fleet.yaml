@@ -34,7 +34,7 @@
           type: object
           description: The terminal that it shares. Its own budget is a part of the terminal's.
           properties: {id: *string, kbps: *number, cloudlets: *integer, budget_bytes: *integer}
-        keys: {type: array, items: *string, description: "With `keys_of`, the keys that it has had since it was last revoked."}
+        replaced_keys: {type: array, items: *string, description: The others that it has had since it was last revoked. They still sign bundles.}
         location: *location
         terms: {type: array, items: {type: object, required: [from_epoch], properties: {from_epoch: *integer, until_epoch: *integer}}}
         enrolled: *anAct
