@@ -403,4 +403,6 @@ func (s *socket) ReadFrom(buf []byte) (int, net.Addr, error) {
 func (s *socket) LocalAddr() net.Addr { return s.addr }
 func (s *socket) Close() error        { s.close(); return nil }
 
-func (*site) FindOrigin(report.OriginID) (store.Saved, error) { return store.Saved{}, store.ErrNotFound }
+func (*site) FindOrigin(report.OriginID) (store.Saved, error) {
+	return store.Saved{}, store.ErrNotFound
+}
