@@ -8,8 +8,8 @@ import (
 	"crest/internal/model/report"
 )
 
-func texts(number, text string) report.Report {
-	return report.Report{Reporter: "sms-" + number, Contact: "+1504555" + number, Relayed: true, Text: text}
+func texts(text string) report.Report {
+	return report.Report{Reporter: "sms-1", Contact: "+15045550142", Relayed: true, Text: text}
 }
 
 func TestTheRowWithTheAddressHasAllThatMayBeAboutIt(t *testing.T) {
@@ -23,7 +23,7 @@ func TestTheRowWithTheAddressHasAllThatMayBeAboutIt(t *testing.T) {
 		"12 Elm Street|37|1, 18 Cypress Lane|100|1": {atElm, father + " at 18 Cypress Lane"},
 	} {
 		for way, write := range map[string]func(string) report.Report{
-			"SMS": func(text string) report.Report { return texts("0142", text) },
+			"SMS": texts,
 			"API": func(text string) report.Report { return says("a", text, "") },
 		} {
 			d := newBoard(newBench(t))
@@ -62,7 +62,7 @@ func TestACorrectionReplacesOnlyWhatItStates(t *testing.T) {
 
 func TestALandmarkInALaterWordKeepsItFromNoRow(t *testing.T) {
 	const word = "The gate code is 4412"
-	rows := newBoard(newBench(t)).saveEach(texts("0142", atElm), texts("0142", "My father is not breathing"), texts("0142", word))
+	rows := newBoard(newBench(t)).saveEach(texts(atElm), texts("My father is not breathing"), texts(word))
 	if rows[0].LatestText != word {
 		t.Error("the rows are", summary(rows))
 	}

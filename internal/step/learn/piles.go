@@ -123,7 +123,7 @@ func isOneHouseholdsFix(pile []*item) bool {
 	senders, _ := votes(pile)
 	addressed := filter(pile, func(it *item) bool { return len(it.Phrases) > 0 && it.Phrases[0].Address })
 	addresses := partition(addressed, func(it *item) string { return it.Phrases[0].Names[0] })
-	return isFew(int(senders)) && isFew(len(addresses)) && !slices.ContainsFunc(pile, (*item).Belied)
+	return isFew(senders) && isFew(len(addresses)) && !slices.ContainsFunc(pile, (*item).Belied)
 }
 
 // isLookedUp reports whether most of a pile give one unlisted address. A call centre has then looked up its point, which in a city is far from the middle.
