@@ -100,6 +100,11 @@ func restarting(dir string, run func() error) error {
 				return errors.Join(err, failure)
 			}
 			slog.Error("this hub's folder is set aside; it catches up, and then brings back the decisions that the others lack", "why", err, "to", aside)
+		case errors.Is(err, consensus.ErrNotRestored):
+			slog.Warn(consensus.ErrNotRestored.Error())
+			if err := dropBackup(dir); err != nil {
+				return err
+			}
 		case errors.Is(err, consensus.ErrContradicted):
 			slog.Warn("this hub has dropped a log that the leader's snapshot contradicts, and starts again")
 		case errors.Is(err, errNoLongerAlone):
@@ -131,7 +136,7 @@ func run(ctx context.Context, cfg *config.Hub, s *stage.Stage) (err error) {
 	}
 	defer func() { err = errors.Join(err, h.witness.Close()) }()
 
-	if err := h.takeStanding(); err != nil {
+	if err := h.takeStanding(nil); err != nil {
 		return err
 	}
 	if err := h.setAsideIfReplaced(); err != nil {
@@ -222,7 +227,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	if ranAlone && h.roster().Number == 0 {
 		return errResized
 	}
-	if err := h.renewCopies(); err != nil {
+	if err := h.saveRoster(h.roster()); err != nil { // A copy may have been lost.
 		return err
 	}
 	network, err := h.listenToPeers()

@@ -46,7 +46,7 @@ func Recover(ctx context.Context, cfg *config.Hub, now time.Time) (_ *Recovery, 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, h.witness.Close()) }()
-	switch err := h.takeStanding(); {
+	switch err := h.takeStanding(nil); {
 	case err != nil:
 		return nil, err
 	case h.isLone():
@@ -83,14 +83,21 @@ func (h *hub) requireOthersSilent(ctx context.Context) error {
 		return fmt.Errorf("these hubs still answer: %s. If they are a majority with this one, start it, and use `crest hubs remove` for the rest. "+
 			"Otherwise stop them all, and recover the one with the latest ranking", strings.Join(running, ", "))
 	}
-	if running := consensus.Refusing(ctx, network); len(running) > 0 {
-		return fmt.Errorf("these hubs still run, and have shut this one out: %s. Leave it off, or give its machine a new hub with `crest hubs add`", strings.Join(running, ", "))
+	if err := requireNotShutOut(ctx, network); err != nil {
+		return err
 	}
 	sleep.For(ctx, strangersCallWithin)
 	if host := network.Stranger(); host != "" {
 		return fmt.Errorf("a hub that this one has not heard of runs at %s, so the hubs have changed; install this hub's current settings, and start it", host)
 	}
 	return ctx.Err()
+}
+
+func requireNotShutOut(ctx context.Context, network *peers.Network) error {
+	if running := consensus.Refusing(ctx, network); len(running) > 0 {
+		return fmt.Errorf("these hubs still run, and have shut this one out: %s. Leave it off, or give its machine a new hub with `crest hubs add`", strings.Join(running, ", "))
+	}
+	return nil
 }
 
 func (h *hub) listenToPeers() (*peers.Network, error) {

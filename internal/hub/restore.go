@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"crest/internal/base/build"
@@ -50,8 +51,15 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		}
 		defer os.RemoveAll(staging)
 	}
-	if h.witness = witnesses[0]; len(hubs) == 1 {
-		if err := h.requireNoLeader(); err != nil {
+	inBackup := rosterIn(backup, h.cluster)
+	restored := make([]*hub, len(hubs))
+	for i, cfg := range hubs {
+		if restored[i], err = toRestore(cfg, witnesses[i], inBackup); err != nil {
+			return nil, err
+		}
+	}
+	if len(hubs) < len(restored[0].roster().Hubs) {
+		if err := restored[0].requireNoLeader(); err != nil {
 			return nil, err
 		}
 	}
@@ -75,7 +83,7 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 		reached = reached.Join(h.reachIn(cfg.Dir))
 		// The restore counts as a fact that the backup lacks, so that it is announced even if nothing else is lost.
 		reached.Facts = max(reached.Facts, kept.Facts) + 1
-		if err := refound(cfg, witnesses[i]); err != nil {
+		if err := restored[i].keepChangedRoster(); err != nil {
 			return setAside, err
 		}
 		if err := witnesses[i].Restore(reached, leastTerm); err != nil {
@@ -90,12 +98,8 @@ func Restore(hubs []*config.Hub, backup *os.File, now time.Time) (setAside []str
 	return setAside, nil
 }
 
-// requireNoLeader refuses to restore one hub of a cluster that runs, which it would then keep from having a leader.
+// requireNoLeader refuses to restore one hub of a cluster that runs.
 func (h *hub) requireNoLeader() error {
-	_ = h.takeStanding() // With damaged records it asks the hubs in its settings.
-	if len(h.roster().Hubs) == 1 {
-		return nil
-	}
 	network, err := h.listenToPeers()
 	if err != nil {
 		return err
@@ -104,7 +108,41 @@ func (h *hub) requireNoLeader() error {
 	if leaders := consensus.Leading(context.Background(), network); len(leaders) > 0 {
 		return fmt.Errorf("hub %s leads the cluster, so this hub needs no backup: start it, and it catches up. To go back to a backup, stop every hub first", leaders[0])
 	}
-	return nil
+	return requireNotShutOut(context.Background(), network)
+}
+
+// keepChangedRoster keeps none that `crest init` wrote, since the settings have that.
+func (h *hub) keepChangedRoster() error {
+	if h.roster().Number == 0 {
+		return nil
+	}
+	return h.saveRoster(h.roster())
+}
+
+// rosterIn returns the roster in a sound backup of the cluster, or nil. An earlier release's has none.
+func rosterIn(file *os.File, cluster string) *config.Roster {
+	if file == nil {
+		return nil
+	}
+	archive, err := backup.OpenFile(file)
+	if err != nil {
+		return nil
+	}
+	copied, err := ledger.Survey(archive.Copy())
+	if err != nil || !strings.HasPrefix(copied.History, cluster+" ") {
+		return nil
+	}
+	return copied.Hubs
+}
+
+// dropBackup sets aside what a restore left in a folder, if the hub has yet to load it.
+func dropBackup(dir string) error {
+	_, err := os.Stat(filepath.Join(dir, consensus.BackupFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	_, err = replaceContents(dir, time.Now())
+	return err
 }
 
 // stagingDir, in a hub's folder, holds what a restore is about to put there.

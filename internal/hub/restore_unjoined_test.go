@@ -1,11 +1,9 @@
 package hub
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/witness"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -17,15 +15,10 @@ func TestARestoreOnANewMachineGivesNoVoteToAHubThatNeverRan(t *testing.T) {
 		{ID: "h0", PublicKey: must(link.NewKey(cfg.Key)), State: config.Voting},
 		{ID: "h1", State: config.Joining},
 	}})
-	h := must(newHub(cfg))
-	h.witness = must(witness.Open(cfg.Witness))
-	defer h.witness.Close()
-	must(0, refound(cfg, h.witness))
-	must(0, h.takeStanding())
-
-	var wrong error
-	if voters := h.roster().In(config.Voting); len(voters) > 1 {
-		wrong = fmt.Errorf("the restored hub waits for all of %v", voters)
+	w := must(witness.Open(cfg.Witness))
+	defer w.Close()
+	roster := must(toRestore(cfg, w, nil)).roster()
+	if len(roster.In(config.Voting)) > 1 || roster.Find("h1").State != config.Joining {
+		t.Errorf("the restored hubs are %v", roster.Hubs)
 	}
-	knownbug.Always(t, "restore-waits-for-hub-that-never-ran", wrong)
 }

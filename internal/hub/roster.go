@@ -18,7 +18,6 @@ import (
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/ledger"
-	"crest/internal/hub/witness"
 	"crest/internal/link"
 	"crest/internal/model/config"
 )
@@ -32,8 +31,6 @@ var (
 // rosterKeeper has a hub's roster, and what is made from it.
 type rosterKeeper struct {
 	current atomic.Pointer[config.Roster]
-	// onlyInSettings means that the hub started with a changed roster of which it had no record of its own.
-	onlyInSettings bool
 	// joined is closed when a lone hub has been given another. joining admits one such change.
 	joined  chan struct{}
 	joining sync.Mutex
@@ -152,23 +149,4 @@ func (h *hub) stopOnceJoined(ctx context.Context) error {
 	case <-h.hubs.joined:
 		return errNoLongerAlone
 	}
-}
-
-// refound readies the roster of a hub that is being restored.
-func refound(cfg *config.Hub, w *witness.Witness) error {
-	h, err := newHub(cfg)
-	if err != nil {
-		return err
-	}
-	// A restore is the remedy for a damaged log, but must not make a second cluster of one hub.
-	if h.witness = w; h.takeStanding() != nil && h.isLone() {
-		return errResized
-	}
-	if h.roster().Number == 0 {
-		return nil
-	}
-	if h.hubs.onlyInSettings { // Settings are written when a hub is added, and never say that it has come to vote.
-		return h.saveRoster(h.roster().AllJoined().Refounded())
-	}
-	return h.saveRoster(h.roster().Refounded())
 }

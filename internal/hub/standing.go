@@ -2,6 +2,7 @@ package hub
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,14 +10,16 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"crest/internal/base/durable"
 	"crest/internal/hub/consensus"
+	"crest/internal/hub/witness"
 	"crest/internal/model/config"
 )
 
-// This file decides what a starting hub is: alone, or one of which hubs. Its settings, its witness and its state folder each
-// say so, and any of them may be old or lost. The newest roster wins. journal/bug-founder-runs-alone-again.md has the reasons.
+// This file decides what a starting hub is: alone, or one of which hubs. Its settings, its witness, its state folder and any backup
+// each say so, and any of them may be old or lost. The newest roster wins. journal/bug-founder-runs-alone-again.md has the reasons.
 
 // rosterFile has the newest roster that a hub knows. One copy lies with the witness, and one in the state folder.
 const rosterFile = "hubs.json"
@@ -32,7 +35,7 @@ type keptRoster struct {
 
 // takeStanding gives a hub whose witness is open the newest roster of which it has any record.
 // It fails if that would let a hub run alone which has had others.
-func (h *hub) takeStanding() error {
+func (h *hub) takeStanding(inBackup *config.Roster) error {
 	besideWitness, witnessErr := h.readRoster(h.cfg.Witness)
 	inFolder, folderErr := h.readRoster(h.cfg.Dir)
 	var logErr error
@@ -40,15 +43,13 @@ func (h *hub) takeStanding() error {
 		inFolder, logErr = h.loggedRoster()
 	}
 	if err := errors.Join(witnessErr, folderErr, logErr); err != nil {
-		if besideWitness == nil && inFolder == nil {
+		if cmp.Or(besideWitness, inFolder, inBackup) == nil {
 			return err
 		}
 		slog.Warn("one record of the hubs cannot be read, so this hub goes by its other", "error", err)
 	}
-	h.hubs.onlyInSettings = h.roster().Number > 0
-	for _, kept := range []*config.Roster{besideWitness, inFolder} {
+	for _, kept := range []*config.Roster{inBackup, besideWitness, inFolder} {
 		if kept != nil && kept.Number >= max(h.roster().Number, 1) {
-			h.hubs.onlyInSettings = false
 			h.hubs.current.Store(new(h.cfg.Overlay(*kept)))
 		}
 	}
@@ -90,12 +91,23 @@ func (h *hub) loggedRoster() (*config.Roster, error) {
 	return &logged, nil
 }
 
-// renewCopies writes any copy of the roster that was lost. It does not let the settings' roster pass for one that the hub has seen in force.
-func (h *hub) renewCopies() error {
-	if h.hubs.onlyInSettings {
-		return nil
+// toRestore returns a stopped hub with the roster that it would have after a restore.
+func toRestore(cfg *config.Hub, w *witness.Witness, inBackup *config.Roster) (*hub, error) {
+	h, err := newHub(cfg)
+	if err != nil {
+		return nil, err
 	}
-	return h.saveRoster(h.roster())
+	// A restore is the remedy for a damaged log, but must not make a second cluster of one hub.
+	if h.witness = w; h.takeStanding(inBackup) != nil && h.isLone() {
+		return nil, errResized
+	}
+	if h.roster().Number > 0 {
+		h.hubs.current.Store(new(h.roster().Refounded()))
+	}
+	if h.roster().Find(cfg.ID).ID == "" {
+		return nil, fmt.Errorf("hub %s was removed from the cluster; restore %s instead, with the current settings", cfg.ID, strings.Join(h.roster().Founders, ", "))
+	}
+	return h, nil
 }
 
 // saveRoster makes a roster the hub's own, once both copies have it.

@@ -58,7 +58,11 @@ func TestAHubGoesByTheNewestRosterThatIsLeft(t *testing.T) {
 			must(0, consensus.Found(h.witness))
 			hadOthers = true
 		}
-		err := h.takeStanding()
+		var inBackup *config.Roster
+		if number := rapid.Int64Range(0, 3).Draw(rt, "backup"); number > 0 {
+			inBackup, newest, sound = new(numbered(number)), max(newest, number), true
+		}
+		err := h.takeStanding(inBackup)
 		if mustRefuse := newest == 0 && hadOthers || damaged && !sound; mustRefuse != (err != nil) || h.roster().Number != newest {
 			rt.Fatalf("it goes by roster %d, not %d, and says %v", h.roster().Number, newest, err)
 		}

@@ -113,7 +113,7 @@ func (r *rig) inventPast(epochs int) past {
 			r.must(err)
 			defer checkpoint.Remove()
 		}
-		draft, err := backup.New(book, checkpoint.Dir, checkpoint.Files)
+		draft, err := backup.New(book, config.Roster{}, checkpoint.Dir, checkpoint.Files)
 		r.must(err)
 		sent, err := sealed.Measure(to, func(w io.Writer) error { return draft.Write(w, has) })
 		if r.must(err); withRows {

@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/hub/backup"
 	"crest/internal/hub/calls"
+	"crest/internal/model/config"
 )
 
 // maxHasBytes is room for the names of a year's files.
@@ -45,7 +46,11 @@ func (s *server) sendBackup(w http.ResponseWriter, r *http.Request, request back
 		defer made.Remove()
 		rows = *made
 	}
-	draft, err := backup.New(s.Ledger, rows.Dir, rows.Files)
+	var hubs config.Roster
+	if s.Hubs.Roster != nil {
+		hubs = s.Hubs.Roster()
+	}
+	draft, err := backup.New(s.Ledger, hubs, rows.Dir, rows.Files)
 	if err != nil {
 		return err
 	}

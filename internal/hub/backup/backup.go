@@ -21,6 +21,7 @@ import (
 
 	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
+	"crest/internal/model/config"
 )
 
 // maxManifest is room for a year's files.
@@ -121,9 +122,12 @@ type Draft struct {
 }
 
 // New prepares a backup of a ledger, with the files of an earlier checkpoint of its calls, if there are any.
-func New(hubLedger *ledger.Ledger, callsDir string, calls sealed.Listing) (_ *Draft, err error) {
+func New(hubLedger *ledger.Ledger, hubs config.Roster, callsDir string, calls sealed.Listing) (_ *Draft, err error) {
 	d := &Draft{manifest: manifest{Calls: calls}, hubLedger: hubLedger, paths: map[sealed.File]string{}}
 	if d.copied, err = hubLedger.Backup(); err != nil {
+		return nil, err
+	}
+	if err := d.copied.NameHubs(hubs); err != nil {
 		return nil, err
 	}
 	for _, v := range d.copied.Volumes() {

@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/base/sealed"
 	"crest/internal/hub/ledger"
+	"crest/internal/model/config"
 )
 
 func openFolder(path string) (*Archive, error) {
@@ -25,7 +26,7 @@ func (h *hub) backUpInto(dir string, share float64) (written int64, _ error) {
 		has = earlier.Sound()
 	}
 	var line bytes.Buffer
-	must(0, must(New(h.Ledger, "", nil)).Write(&line, has))
+	must(0, must(New(h.Ledger, config.Roster{}, "", nil)).Write(&line, has))
 	line.Truncate(int(share * float64(line.Len())))
 	members := func() (all []os.FileInfo) {
 		files, _ := os.ReadDir(filepath.Join(dir, ledger.SealedDir))

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -47,7 +48,8 @@ func (n *Node) checkNoBackup() error {
 	if holder := n.backupHolder(); holder != "" {
 		return fmt.Errorf("hub %s was given a backup, and this one was not", holder)
 	}
-	if _, silent, _ := n.othersRecords(); len(silent) > 0 && n.Witness.Record().Reach.Facts > 0 {
+	_, silent, _ := n.othersRecords()
+	if silent = slices.DeleteFunc(silent, func(id string) bool { return !n.votes(id) }); len(silent) > 0 && n.Witness.Record().Reach.Facts > 0 {
 		return fmt.Errorf("the ledger is empty, and hub %s may have been given a backup; start it", silent[0])
 	}
 	return nil
@@ -58,12 +60,12 @@ func (n *Node) hasBackup() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// backupHolder returns another hub that had a backup waiting when it was last heard, or "".
+// backupHolder returns another voting hub that had a backup waiting when it was last heard, or "".
 func (n *Node) backupHolder() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for id, s := range n.heard {
-		if s.Backup {
+		if s.Backup && n.votes(id) {
 			return id
 		}
 	}

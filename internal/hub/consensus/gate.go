@@ -111,6 +111,15 @@ func (g *gate) whyNot() error {
 	return errCatchingUp
 }
 
+// turnDown tells a candidate of a later term. Raft's leader stands down for a follower's term, but takes it only from an election.
+func (g *gate) turnDown(rpc raft.RPC) {
+	if request, ok := rpc.Command.(*raft.RequestPreVoteRequest); ok && request.Term < g.owed.Term {
+		rpc.Respond(&raft.RequestPreVoteResponse{Term: g.owed.Term}, nil)
+		return
+	}
+	rpc.Respond(nil, g.whyNot())
+}
+
 func (g *gate) filter() {
 	for {
 		select {
@@ -129,7 +138,7 @@ func (g *gate) filter() {
 // admit passes a request to Raft's main loop, unless the hub must refuse it.
 func (g *gate) admit(rpc raft.RPC) {
 	if g.refuses(rpc) {
-		rpc.Respond(nil, g.whyNot())
+		g.turnDown(rpc)
 		return
 	}
 	if request, ok := rpc.Command.(*raft.AppendEntriesRequest); ok {

@@ -1,12 +1,10 @@
 package consensus
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/hashicorp/raft"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/witness"
 )
 
@@ -26,9 +24,8 @@ func TestAHubThatDeposesLeadersTellsThemItsTerm(t *testing.T) {
 	g.admit(raft.RPC{Command: &raft.RequestPreVoteRequest{Term: 4}, RespChan: refusals})
 	close(refusals)
 
-	var wrong error
-	if refusal := <-refusals; deposes && refusal.Error != nil {
-		wrong = fmt.Errorf("a deposed leader gets no term, but only: %w", refusal.Error)
+	refusal := <-refusals
+	if reply, _ := refusal.Response.(*raft.RequestPreVoteResponse); deposes && (reply == nil || reply.Granted || reply.Term != restoredIn) {
+		t.Errorf("a deposed leader gets no term, but only %+v", refusal)
 	}
-	knownbug.Always(t, "hub-restored-in-outage-stops-all", wrong)
 }

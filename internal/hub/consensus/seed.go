@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -17,6 +19,9 @@ import (
 // wholeWitness gives a hub's witness with the lists of its reach, which a peerState lacks.
 const wholeWitness peers.Method[struct{}, witness.Record] = "/witness"
 
+// ErrNotRestored ends the Run of a restored hub whose witness has given up that restore. A new Node goes on, without the backup.
+var ErrNotRestored = errors.New("the other hubs have a leader, so this hub does without its backup, and catches up with them")
+
 // seedWitness gives a hub without a witness, or with a copy of one, a witness that covers whatever
 // it may have promised. It promised that to some other hub, so it must hear from all that may ever have voted.
 //
@@ -30,7 +35,15 @@ func (n *Node) seedWitness(ctx context.Context) error {
 		if seeded && (begun || len(unseeded) == 0) {
 			return nil
 		}
-		if !seeded {
+		// A restore begins a log only at hubs that vote, and only if none of them goes on with an older one.
+		mayBegin := all.Last.Index <= 1 && n.votes(n.Network.Self)
+		if !seeded && n.isRestored() && !mayBegin {
+			if awaited = silent; len(silent) == 0 && n.hearsLeader() {
+				if all, silent = n.withLists(ctx, all); len(silent) == 0 {
+					return cmp.Or(n.Witness.Rejoin(all), ErrNotRestored)
+				}
+			}
+		} else if !seeded {
 			if len(silent) == 0 {
 				all, silent = n.withLists(ctx, all)
 			}
@@ -53,7 +66,21 @@ func (n *Node) seedWitness(ctx context.Context) error {
 	}
 }
 
+// isRestored is true from a restore until the hub has a log again.
+func (n *Node) isRestored() bool {
+	own := n.Witness.Record()
+	return own.RestoredIn > 0 && own.Last.Index == 0
+}
+
+func (n *Node) hearsLeader() bool {
+	return slices.ContainsFunc(n.Network.Others(), func(id string) bool { return n.stateOf(id).Committed > 0 })
+}
+
 func (n *Node) explainWait(awaited []string) {
+	if len(awaited) == 0 {
+		slog.Warn("this hub was restored, and waits until the others are restored too, or have a leader")
+		return
+	}
 	if host := n.Network.Stranger(); host != "" {
 		slog.Warn("a hub that this one has not heard of is calling, so the hubs have changed; install this hub's current settings", "from", host, "waiting_for", awaited)
 		return
@@ -88,25 +115,39 @@ func (n *Node) withLists(ctx context.Context, all witness.Record) (_ witness.Rec
 
 // othersRecords joins the other hubs' witnesses. unseeded includes the silent.
 func (n *Node) othersRecords() (all witness.Record, silent, unseeded []string) {
-	creditors := n.creditors()
+	creditors, isRestored := n.creditors(), n.isRestored()
+	joinsLater := func(id string) bool { return isRestored && !n.votes(id) }
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, s := range n.heard {
+	for id, s := range n.heard {
+		if joinsLater(id) {
+			s.Witness = witness.Record{Term: s.Witness.Term, Reach: s.Witness.Reach}
+		}
 		all = all.Join(s.Witness)
 	}
 	silent = slices.DeleteFunc(slices.Clone(creditors), func(id string) bool { _, ok := n.heard[id]; return ok })
-	unseeded = slices.DeleteFunc(slices.Clone(creditors), func(id string) bool { return n.heard[id].Witness.Seeded })
+	unseeded = slices.DeleteFunc(slices.Clone(creditors), func(id string) bool { return n.heard[id].Witness.Seeded || joinsLater(id) })
 	return all, silent, unseeded
 }
 
 // creditors returns the other hubs to which this one may have promised something. Only a leader can say that a joining hub is
 // none of them: an old roster may call a hub joining that has long voted.
+//
+// A restored hub has given up its promises, so it does without the joining hubs that do not answer, unless those could be a cluster by themselves.
 func (n *Node) creditors() []string {
+	roster, isRestored := n.Network.Roster(), n.isRestored()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	others := slices.Clone(n.Network.Others())
 	for _, s := range n.answers {
 		others = slices.DeleteFunc(others, func(id string) bool { return slices.Contains(s.Voteless, id) })
+	}
+	absent := slices.DeleteFunc(roster.In(config.Joining), func(id string) bool {
+		s, asked := n.answers[id]
+		return !asked || s.Roster > 0
+	})
+	if isRestored && len(absent) <= len(roster.In(config.Voting)) {
+		others = slices.DeleteFunc(others, func(id string) bool { return slices.Contains(absent, id) })
 	}
 	return others
 }

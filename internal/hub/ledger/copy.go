@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"hash"
@@ -12,6 +13,7 @@ import (
 	"slices"
 
 	"crest/internal/base/build"
+	"crest/internal/model/config"
 )
 
 // A copy of a ledger, which is the core of a snapshot and of a backup, is a gob stream:
@@ -24,6 +26,8 @@ type copyHeader struct {
 	// History and Dialect are as in Summary.
 	History string
 	Dialect byte
+	// Hubs is a backup's roster, as JSON.
+	Hubs []byte
 }
 
 type copyRecord struct {
@@ -41,6 +45,7 @@ func newCopySum(header copyHeader) copySum {
 		fmt.Fprintf(sum, "%v", v)
 	}
 	fmt.Fprint(sum, header.History)
+	sum.Write(header.Hubs)
 	return sum
 }
 
@@ -65,7 +70,7 @@ type Copy struct {
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
-	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history(), build.Dialect()}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
+	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history(), build.Dialect(), nil}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
 	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket, photosBucket} {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
@@ -80,6 +85,12 @@ func (l *Ledger) Copy() (*Copy, error) {
 
 // Volumes returns those that the copy lists, and does not hold.
 func (c *Copy) Volumes() []Volume { return c.header.Volumes }
+
+// NameHubs has the copy say which hubs the cluster has.
+func (c *Copy) NameHubs(hubs config.Roster) (err error) {
+	c.header.Hubs, err = json.Marshal(hubs)
+	return err
+}
 
 // Write writes the copy in the form that Load reads. It fails at a value that Load would refuse.
 func (c *Copy) Write(w io.Writer) error {
@@ -131,6 +142,8 @@ type Summary struct {
 	History string
 	// Dialect is that of the hub which made the copy, or 0 if it did not say.
 	Dialect byte
+	// Hubs is nil if the copy does not name them.
+	Hubs *config.Roster
 	Lineage
 	Volumes []Volume
 	// Lost counts the values that it and its volumes lack because they were damaged.
@@ -168,6 +181,9 @@ func Survey(r io.Reader) (Summary, error) {
 		}
 		return r.check()
 	})
+	if err == nil && header.Hubs != nil {
+		err = json.Unmarshal(header.Hubs, &found.Hubs)
+	}
 	return found, err
 }
 

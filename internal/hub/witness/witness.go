@@ -210,6 +210,17 @@ func (w *Witness) Restore(reach ledger.Reach, least uint64) error {
 	})
 }
 
+// Rejoin is Seed for a hub that was restored while the others were not. It gives up the term that the restore took, and a reach that it guessed.
+func (w *Witness) Rejoin(others Record) error {
+	return w.change(func(was Record) Record {
+		w.seal, others.Seeded = w.odometer.Next(w.seal, 0), true
+		if was.Reach.Guessed <= others.Reach.Guessed {
+			others.Reach = others.Reach.Join(was.Reach)
+		}
+		return others
+	})
+}
+
 func (w *Witness) change(to func(Record) Record) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -143,20 +143,10 @@ func (r Roster) Only(id string, now time.Time) Roster {
 	return r.With(id, Voting, now)
 }
 
-// AllJoined returns the roster as it would be once the Joining hubs vote. It keeps its Number, so that a hub which knows better outranks it.
-func (r Roster) AllJoined() Roster {
-	r.Hubs = slices.Clone(r.Hubs)
-	for i := range r.Hubs {
-		if r.Hubs[i].State == Joining {
-			r.Hubs[i].State = Voting
-		}
-	}
-	return r
-}
-
 // Refounded returns the roster of the Voting hubs as they all begin a new log. Each works out the same one.
+// A Joining hub stays so, since it may have voted or never have run. It gets its vote from their leader.
 func (r Roster) Refounded() Roster {
-	for _, id := range r.In(Joining, Leaving) {
+	for _, id := range r.In(Leaving) {
 		r = r.With(id, "", time.UnixMilli(0))
 	}
 	if voters := r.In(Voting); !slices.Equal(voters, r.Founders) {
