@@ -54,6 +54,8 @@ type history struct {
 	recalled chan ledger.Reach
 	// heard holds, by ID, the last exchange of each cloudlet that remembers nothing beyond it.
 	heard sync.Map
+	// turnedAway holds the IDs of the cloudlets that know of later hubs.
+	turnedAway sync.Map
 	// steward keeps each health.Report, and waiting is told the number of waiting calls that comes with it.
 	steward *steward.Steward
 	waiting func(cloudlet string, calls int)
@@ -230,6 +232,7 @@ func (e *exchange) takeKnown(content []byte) error {
 	}
 	if e.isOutdatedBy(known) {
 		slog.Error(errOutdated.Error(), "cloudlet", e.conn.Peer())
+		e.turnedAway.Store(e.conn.Peer(), true)
 		go e.listener.Revoke(e.conn.Peer())
 		return errOutdated
 	}
@@ -243,7 +246,20 @@ func (e *exchange) takeKnown(content []byte) error {
 // isOutdatedBy reports whether this hub leads alone, although the hubs have changed since its roster, and since any restore.
 func (h *history) isOutdatedBy(known link.Known) bool {
 	hubs := h.directory()
-	return len(hubs.Keys) == 1 && known.Number > max(hubs.Number, h.ledger.Reach().Guessed)
+	return len(hubs.Keys) == 1 && !known.TrustsOnly(hubs.Keys[0]) && known.Number > max(hubs.Number, h.ledger.Reach().Guessed)
+}
+
+// isOutdated reports whether most of the fleet has told of later hubs. No few cloudlets can make it true.
+func (h *history) isOutdated() bool {
+	count := 0
+	for range h.turnedAway.Range {
+		count++
+	}
+	if count == 0 {
+		return false
+	}
+	_, all := h.unheard()
+	return 2*count > all
 }
 
 // takeDigest takes that of the cloudlet's link.Directory, which is all that one of another dialect says of the hubs.

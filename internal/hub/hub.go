@@ -90,6 +90,14 @@ func Run(ctx context.Context, cfg *config.Hub) error {
 	return s.Run(ctx, func(ctx context.Context) error { return restarting(cfg.Dir, func() error { return run(ctx, cfg, s) }) })
 }
 
+// afterSettingAside adds a step to a consensus.ErrParted.
+type afterSettingAside struct {
+	error
+	do func() error
+}
+
+func (a *afterSettingAside) Unwrap() error { return a.error }
+
 // restarting runs a hub again each time that it has had to give way to the others' history.
 func restarting(dir string, run func() error) error {
 	for {
@@ -98,6 +106,11 @@ func restarting(dir string, run func() error) error {
 			aside, failure := giveWay(dir, time.Now())
 			if failure != nil {
 				return errors.Join(err, failure)
+			}
+			if next, ok := errors.AsType[*afterSettingAside](err); ok {
+				if err := next.do(); err != nil {
+					return err
+				}
 			}
 			slog.Error("this hub's folder is set aside; it catches up, and then brings back the decisions that the others lack", "why", err, "to", aside)
 		case errors.Is(err, consensus.ErrNotRestored):
@@ -253,13 +266,18 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.calls.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
-		SaveRoster: h.takeRoster, Sorted: h.hasSortedCalls, CheckFleet: h.checkNoneStranded,
+		SaveRoster: h.takeRoster, Sorted: h.hasSortedCalls, CheckFleet: h.checkNoneStranded, HandOverFleet: h.handOverFleet,
 	})
 	h.reach = newReach(h.ledger, h.port, network, h.node)
 	askIntroduction.Serve(network, h.introduceLeader)
 	h.asker.share(network, func() string { return h.node.Status().Leader })
 	hubState := func() api.HubState { return api.HubState(h.node.Status()) }
-	return h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
+	signedRosterOf.Serve(network, h.signRoster)
+	err = h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
+	if lost, ok := errors.AsType[*consensus.Outweighed](err); ok {
+		return &afterSettingAside{err, func() error { return h.saveRoster(lost.Roster) }}
+	}
+	return err
 }
 
 // serve serves the API while work runs.
@@ -295,11 +313,14 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.stopOnceJoined(ctx) })
 	group.Go(func() error { h.standIn(ctx, options); return nil })
 	group.Go(func() error { return h.regain(ctx) })
+	group.Go(func() error { h.remindFounders(ctx); return nil })
 	group.Go(func() error { return h.rollout.Run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })
 	group.Go(func() error { return h.calls.Follow(ctx) })
-	group.Go(func() error { return serve.On(ctx, listener, h.certificate, h.withFront(options, h.handler(options))) })
+	group.Go(func() error {
+		return serve.On(ctx, listener, h.certificate, h.withReminder(h.withFront(options, h.handler(options))))
+	})
 	return group.Wait()
 }
 

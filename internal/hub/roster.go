@@ -11,9 +11,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"crest/internal/base/durable"
 	"crest/internal/base/sealed"
+	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/status"
 	"crest/internal/hub/api"
 	"crest/internal/hub/consensus"
@@ -31,6 +33,8 @@ var (
 // rosterKeeper has a hub's roster, and what is made from it.
 type rosterKeeper struct {
 	current atomic.Pointer[config.Roster]
+	// successors, if set, are the hubs that the cloudlets are to follow instead.
+	successors atomic.Pointer[config.Roster]
 	// joined is closed when a lone hub has been given another. joining admits one such change.
 	joined  chan struct{}
 	joining sync.Mutex
@@ -45,7 +49,7 @@ func (h *hub) takeRoster(next config.Roster) error {
 
 // directory returns the hubs that cloudlets should trust and call.
 func (h *hub) directory() link.Directory {
-	roster := h.roster()
+	roster := cmp.Or(h.hubs.successors.Load(), h.hubs.current.Load())
 	d := link.Directory{Number: roster.Number, Links: []string{}}
 	for _, m := range slices.Concat(roster.Hubs, roster.Former) {
 		if m.State != config.Joining && m.State != config.Voting {
@@ -56,6 +60,15 @@ func (h *hub) directory() link.Directory {
 	}
 	return d
 }
+
+func (h *hub) handOverFleet(ctx context.Context, to config.Roster) {
+	if h.hubs.successors.Store(&to); h.links.Load() != nil {
+		sleep.For(ctx, handOverTime)
+	}
+}
+
+// handOverTime lets a slow link carry a list of hubs.
+const handOverTime = 3 * time.Second
 
 // memoKeys returns every key that may have signed a cloudlet's memo.
 func (h *hub) memoKeys() []string { return slices.Concat(h.cfg.FormerKeys, h.roster().Keys()) }

@@ -28,6 +28,9 @@ func (h *hub) withheld() error {
 	if state := h.roster().Find(h.cfg.ID).State; state == config.Leaving || state == "" {
 		return errRemoved
 	}
+	if links := h.links.Load(); links != nil && links.history.isOutdated() {
+		return errOutdated
+	}
 	// Several hubs hold a restored backup for a moment before their leader can add what it lacks.
 	if owed := h.owed.Load(); owed > 0 && h.ledger.Facts() < owed {
 		return errBehind

@@ -31,6 +31,9 @@ func keySum(key string) uint32 { return crc32.ChecksumIEEE([]byte(key)) }
 // Trusts reports whether the cloudlet would take a link from the hub with that public key.
 func (k Known) Trusts(key string) bool { return slices.Contains(k.keys, keySum(key)) }
 
+// TrustsOnly reports whether it knows of no other hub.
+func (k Known) TrustsOnly(key string) bool { return len(k.keys) == 1 && k.Trusts(key) }
+
 func (k Known) encode() []byte {
 	var w wire.Writer
 	w.Int(k.Number)

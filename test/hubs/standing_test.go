@@ -72,9 +72,8 @@ func TestAFounderWithItsFirstSettingsNeverRunsAloneAgain(t *testing.T) {
 	r.awaitInLog(r.nodes.Hubs[0].Log, "knows of later hubs")
 	r.revive(1, 2)
 	r.await(1, complete)
-	if got, err := r.clients[0].Latest(t.Context()); !unavailable(err) {
-		t.Errorf("the founder answers with %+v, %v", got, err)
-	}
+	r.awaitStanding(0, 2, config.Voting)
+	r.awaitTitle(0, "Only the Log")
 }
 
 func TestAHubThatLosesItsWitnessFindsHubsThatItsSettingsLack(t *testing.T) {

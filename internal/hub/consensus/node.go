@@ -65,6 +65,8 @@ type Options struct {
 	Sorted func() bool
 	// CheckFleet, if set, is asked at the leader whether the cloudlets could follow a removal that gives this roster.
 	CheckFleet func(config.Roster) error
+	// HandOverFleet, if set, tells the cloudlets that have links to this hub to follow other hubs.
+	HandOverFleet func(context.Context, config.Roster)
 }
 
 // Node is one hub's part in the consensus. It is safe for concurrent use.
@@ -124,6 +126,7 @@ func New(o Options) *Node {
 	o.Ledger.MendFrom(n.othersValue)
 	valueAt.Serve(o.Network, n.ownValue)
 	n.shareVolumes()
+	n.answerRivals()
 	return n
 }
 
@@ -135,6 +138,7 @@ func (n *Node) Run(ctx context.Context, lead func(context.Context) error) error 
 	group.Go(func() error { n.Network.ForEach(ctx, n.follow); return nil })
 	group.Go(func() error { return n.machine.watch(ctx) })
 	group.Go(func() error { return n.giveWay(ctx) })
+	group.Go(func() error { return n.watchShutOut(ctx) })
 	group.Go(func() error {
 		if err := n.seedWitness(ctx); err != nil || ctx.Err() != nil {
 			return err

@@ -144,7 +144,7 @@ func (n *Node) creditors() []string {
 	}
 	absent := slices.DeleteFunc(roster.In(config.Joining), func(id string) bool {
 		s, asked := n.answers[id]
-		return !asked || s.Roster > 0
+		return !asked || s.answered
 	})
 	if isRestored && len(absent) <= len(roster.In(config.Voting)) {
 		others = slices.DeleteFunc(others, func(id string) bool { return slices.Contains(absent, id) })

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"time"
@@ -51,6 +52,8 @@ type peerState struct {
 	Level  bool  `json:"level,omitempty"`
 	// Voteless is set by a hub that leads: the joining hubs to which Raft has yet to give a vote.
 	Voteless []string `json:"voteless,omitempty"`
+
+	answered bool
 }
 
 const peerStateOf peers.Method[uint64, peerState] = "/standing"
@@ -107,9 +110,13 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	defer cancel()
 	asked := time.Now()
 	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
+	if removed, ok := errors.AsType[*peers.Removed](err); ok && n.isRemovedByMajority(removed.Roster) {
+		err = errors.Join(err, n.machine.fail(n.leave(removed.Roster)))
+	}
 	if err == nil && !n.Ledger.Contradicts(s.Lineage) {
 		err = n.machine.fail(n.Witness.Hear(s.Witness.Heard))
 	}
+	s.answered = err == nil
 	n.mu.Lock()
 	n.answers[id] = s
 	n.mu.Unlock()
@@ -165,3 +172,6 @@ func (n *Node) Status() Status {
 	s.CatchingUp = s.CatchingUp || !n.votes(n.Network.Self)
 	return s
 }
+
+// Hears reports whether another hub answered when it was last asked.
+func (n *Node) Hears(id string) bool { return n.stateOf(id).answered }

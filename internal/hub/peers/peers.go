@@ -4,6 +4,7 @@ package peers
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -12,6 +13,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,25 +46,27 @@ type Network struct {
 	adopting sync.Mutex
 	stranger atomic.Pointer[string]
 
-	mux         *http.ServeMux
-	listener    net.Listener
-	raft, calls *queue
-	server      *http.Server
-	client      *http.Client
+	// mux has the methods for members, and forFormer those that a former hub may call too.
+	mux, forFormer *http.ServeMux
+	listener       net.Listener
+	raft, calls    *queue
+	server         *http.Server
+	client         *http.Client
 }
 
 // Listen opens the hub's port for its peers.
 func Listen(cfg *config.Hub) (_ *Network, err error) {
-	n := &Network{Self: cfg.ID, mux: http.NewServeMux(), settings: cfg, raft: newQueue(cfg.ID), calls: newQueue(cfg.ID)}
+	n := &Network{Self: cfg.ID, mux: http.NewServeMux(), forFormer: http.NewServeMux(), settings: cfg, raft: newQueue(cfg.ID), calls: newQueue(cfg.ID)}
 	first, err := membersOf(cfg, cfg.FirstRoster(""))
 	if err != nil {
 		return nil, err
 	}
 	n.members.Store(first)
+	n.forFormer.HandleFunc("/", n.tellRemoved)
 	if n.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", cfg.Peer); err != nil {
 		return nil, fmt.Errorf("opening the port for other hubs: %w", err)
 	}
-	n.server = &http.Server{Handler: http.MaxBytesHandler(n.mux, maxBody), ReadHeaderTimeout: Timeout, IdleTimeout: time.Minute}
+	n.server = &http.Server{Handler: http.MaxBytesHandler(http.HandlerFunc(n.answer), maxBody), ConnContext: withCaller, ReadHeaderTimeout: Timeout, IdleTimeout: time.Minute}
 	n.client = &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute / 2,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
@@ -102,16 +106,18 @@ func (n *Network) admit(conn *tls.Conn) {
 	case conn.HandshakeContext(ctx) != nil:
 		n.noteStranger(conn)
 		conn.Close()
-	case conn.ConnectionState().NegotiatedProtocol == raftProtocol:
+	case conn.ConnectionState().NegotiatedProtocol != raftProtocol:
+		n.calls.offer(ctx, caller{conn, keyOf(conn)})
+	case n.isMember(keyOf(conn)):
 		n.raft.offer(ctx, conn)
 	default:
-		n.calls.offer(ctx, struct{ net.Conn }{conn}) // as a tls.Conn, net/http would refuse the protocol's name
+		conn.Close()
 	}
 }
 
 func (n *Network) dial(ctx context.Context, id, protocol string) (net.Conn, error) {
 	to, ok := n.members.Load().routes[id]
-	if !ok {
+	if !ok || protocol == raftProtocol && !slices.Contains(n.Others(), id) {
 		return nil, fmt.Errorf("hub %s: %w", id, ErrNoMember)
 	}
 	speaking := to.tls.Clone()
@@ -130,6 +136,10 @@ func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byt
 	}
 	defer response.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(response.Body, maxBody))
+	if err == nil && response.StatusCode == http.StatusGone {
+		removed := new(Removed)
+		return nil, cmp.Or[error](json.Unmarshal(reply, &removed.Roster), removed)
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("hub %s: %s", id, bytes.TrimSpace(reply))
 	}
@@ -144,7 +154,23 @@ type Raw []byte
 
 // Serve has this hub answer the method.
 func (m Method[Request, Reply]) Serve(n *Network, answer func(Request) (Reply, error)) {
-	n.mux.HandleFunc(string(m), func(w http.ResponseWriter, r *http.Request) {
+	n.mux.Handle(string(m), m.handler(answer))
+}
+
+// ServeFormerToo is Serve for a method that a former hub may call as well.
+func (m Method[Request, Reply]) ServeFormerToo(n *Network, answer func(Request) (Reply, error)) {
+	m.Serve(n, answer)
+	n.forFormer.Handle(string(m), m.handler(answer))
+}
+
+// ServeShutOutToo is ServeFormerToo for only the hubs that a recovery shut out, since no majority has judged those.
+func (m Method[Request, Reply]) ServeShutOutToo(n *Network, answer func(Request) (Reply, error)) {
+	m.Serve(n, answer)
+	n.forFormer.Handle(string(m), n.onlyShutOut(m.handler(answer)))
+}
+
+func (Method[Request, Reply]) handler(answer func(Request) (Reply, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request Request
 		var reply Reply
 		err := json.NewDecoder(r.Body).Decode(&request)

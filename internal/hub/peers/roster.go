@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -28,12 +29,13 @@ type members struct {
 type route struct {
 	address string
 	tls     *tls.Config
+	key     ed25519.PublicKey
 }
 
 func membersOf(cfg *config.Hub, roster config.Roster) (_ *members, err error) {
 	m := &members{roster: roster, routes: map[string]route{}, replaced: make(chan struct{})}
 	var keys []string
-	for _, hub := range roster.Hubs {
+	for _, hub := range slices.Concat(roster.Former, roster.Hubs) {
 		if hub.ID == cfg.ID {
 			continue
 		}
@@ -41,7 +43,11 @@ func membersOf(cfg *config.Hub, roster config.Roster) (_ *members, err error) {
 		if err != nil {
 			return nil, fmt.Errorf("hub %s: %w", hub.ID, err)
 		}
-		m.others, m.routes[hub.ID], keys = append(m.others, hub.ID), route{hub.Peer, pinned}, append(keys, hub.PublicKey)
+		key, _ := config.ParsePublicKey(hub.PublicKey) // PinnedTLS has checked it.
+		m.routes[hub.ID], keys = route{hub.Peer, pinned, key}, append(keys, hub.PublicKey)
+		if roster.Find(hub.ID).ID != "" {
+			m.others = append(m.others, hub.ID)
+		}
 	}
 	if m.accept, err = link.PinnedTLS(cfg.Key, keys...); err != nil {
 		return nil, err

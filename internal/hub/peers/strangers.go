@@ -37,8 +37,8 @@ func (n *Network) Stranger() string {
 	return ""
 }
 
-// IsRebuff reports whether a call failed since the other end runs, and refused it with an alert of TLS.
+// IsRebuff reports whether a call failed since the other end runs, and refuses this hub.
 func IsRebuff(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
-	return ok && failure.Op == "remote error"
+	return ok && failure.Op == "remote error" || errors.As(err, new(*Removed))
 }

@@ -33,6 +33,8 @@ type Member struct {
 	State Standing `json:"state,omitempty"`
 	// Added is zero for the first hubs.
 	Added time.Time `json:"added,omitzero"`
+	// ShutOut is when a recovery made the hub a former one. It is zero if a majority removed the hub.
+	ShutOut time.Time `json:"shut_out,omitzero"`
 }
 
 // Standing is how far a hub takes part.
@@ -49,9 +51,14 @@ const (
 const mostHubs = 7
 
 // Find returns the zero Member for an ID that is not among the hubs.
-func (r Roster) Find(id string) Member {
-	if i := slices.IndexFunc(r.Hubs, func(m Member) bool { return m.ID == id }); i >= 0 {
-		return r.Hubs[i]
+func (r Roster) Find(id string) Member { return find(r.Hubs, id) }
+
+// FindFormer is Find among the Former.
+func (r Roster) FindFormer(id string) Member { return find(r.Former, id) }
+
+func find(hubs []Member, id string) Member {
+	if i := slices.IndexFunc(hubs, func(m Member) bool { return m.ID == id }); i >= 0 {
+		return hubs[i]
 	}
 	return Member{}
 }
@@ -137,10 +144,24 @@ func (r Roster) Only(id string, now time.Time) Roster {
 	for _, m := range r.Hubs {
 		if m.ID != id {
 			r = r.With(m.ID, "", now)
+			r.Former[len(r.Former)-1].ShutOut = now.UTC()
 		}
 	}
 	r.Founders = []string{id}
 	return r.With(id, Voting, now)
+}
+
+// YieldingTo returns another cluster's roster, made to outrank this one. The hubs that only this one names are among its Former.
+func (r Roster) YieldingTo(other Roster) Roster {
+	if other.Number <= r.Number {
+		other.Number = r.Number + 1
+	}
+	for _, m := range r.Hubs {
+		if m.State = ""; other.Find(m.ID).ID == "" && other.FindFormer(m.ID).ID == "" {
+			other.Former = append(slices.Clip(other.Former), m)
+		}
+	}
+	return other
 }
 
 // Refounded returns the roster of the Voting hubs as they all begin a new log. Each works out the same one.

@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/peers"
+	"crest/internal/model/config"
+)
+
+// The hubs that a recovery shut out may return, or may never have stopped. Then there are two clusters until the two meet.
+// The one that has served the fleet more since the recovery goes on. Only the recovered side judges that, so that never both yield.
+// journal/bug-two-clusters.md has the reasons.
+
+const (
+	// claimOf asks a shut-out hub what it has done since a time.
+	claimOf peers.Method[time.Time, claim] = "/claim"
+	// dismissal gives a hub the roster of the cluster that goes on without it.
+	dismissal peers.Method[config.Roster, struct{}] = "/dismiss"
+
+	// rivalGap is short of the time that returning hubs need to elect a leader.
+	rivalGap = leaderTimeout / 2
+	// sampledEpochs bounds the rankings that are read to weigh a claim.
+	sampledEpochs = 64
+)
+
+type claim struct {
+	Roster config.Roster `json:"roster"`
+	// Service adds up the cloudlets that each ranking has counted.
+	Service int `json:"service"`
+}
+
+// Outweighed ends the Run of a recovered hub whose old cluster goes on, and still has a place for it.
+// Its folder must be set aside, and only then may it take the Roster: its log would let it lead them alone.
+type Outweighed struct{ Roster config.Roster }
+
+func (*Outweighed) Error() string {
+	return "the hubs that this one shut out have served the fleet more, so it gives up its recovery and joins them"
+}
+
+func (*Outweighed) Unwrap() error { return ErrParted }
+
+func (n *Node) answerRivals() {
+	claimOf.ServeShutOutToo(n.Network, func(since time.Time) (claim, error) {
+		if n.hasLeft() {
+			return claim{}, errLeaving
+		}
+		return claim{n.Network.Roster(), n.service(since)}, nil
+	})
+	dismissal.ServeShutOutToo(n.Network, func(winner config.Roster) (struct{}, error) {
+		if winner.Find(n.Network.Self).ID != "" {
+			return struct{}{}, nil
+		}
+		return struct{}{}, n.leaveTogether(context.Background(), winner)
+	})
+}
+
+func (n *Node) service(since time.Time) (sum int) {
+	epochs := n.Ledger.Epochs(n.Ledger.FirstRules().Settings.EpochOf(since))
+	for stretch := range slices.Chunk(epochs, len(epochs)/sampledEpochs+1) {
+		if sample, err := n.Ledger.Ranking(stretch[0].Epoch); err == nil {
+			sum += len(stretch) * len(sample.Producers)
+		}
+	}
+	return sum
+}
+
+func (n *Node) hasLeft() bool { return n.Network.Roster().Find(n.Network.Self).ID == "" }
+
+func (n *Node) isRemovedByMajority(theirs config.Roster) bool {
+	own := theirs.FindFormer(n.Network.Self)
+	return own.ID != "" && own.ShutOut.IsZero()
+}
+
+// leave takes the roster of a cluster that goes on without this hub.
+func (n *Node) leave(winner config.Roster) error {
+	if n.hasLeft() {
+		return nil
+	}
+	slog.Error("the other hubs go on without this one, so it serves nothing; turn it off", "hubs", winner.In(config.Voting))
+	return n.adopt(n.Network.Roster().YieldingTo(winner))
+}
+
+// leaveTogether also dismisses the hubs that the winner has never heard of, if this hub can speak for them.
+func (n *Node) leaveTogether(ctx context.Context, winner config.Roster) error {
+	others, speaksForThem := n.Network.Others(), n.isLevel() && !n.hasLeft()
+	if err := n.machine.fail(n.leave(winner)); err != nil || !speaksForThem {
+		return err
+	}
+	n.dismiss(ctx, others, winner)
+	return nil
+}
+
+func (n *Node) dismiss(ctx context.Context, hubs []string, winner config.Roster) {
+	var telling sync.WaitGroup
+	for _, id := range hubs {
+		if winner.Find(id).ID == "" {
+			telling.Go(func() { _, _ = dismissal.Call(ctx, n.Network, id, winner) }) // One that is off can be no majority.
+		}
+	}
+	telling.Wait()
+}
+
+// watchShutOut returns nil once ctx ends, or else an *Outweighed or a failure of the disk.
+func (n *Node) watchShutOut(ctx context.Context) error {
+	for ok := true; ok; ok = sleep.Tick(ctx, rivalGap) {
+		roster := n.Network.Roster()
+		if isOnlyVoter := slices.Equal(roster.In(config.Voting), []string{n.Network.Self}); !n.leading.Load() && (!isOnlyVoter || n.Ledger.Facts() == 0) {
+			continue
+		}
+		var weaker []string
+		for _, r := range n.askRivals(ctx, roster) {
+			// If each side has shut out the other, the later recovery judges.
+			switch theirRecovery := r.Roster.FindFormer(n.Network.Self).ShutOut; {
+			case theirRecovery.After(r.ShutOut):
+			case n.isRemovedByMajority(r.Roster) || r.Service > n.service(r.ShutOut):
+				return n.yield(ctx, r)
+			default:
+				weaker = append(weaker, r.ID)
+			}
+		}
+		n.dismiss(ctx, weaker, roster)
+	}
+	return nil
+}
+
+// rival is a shut-out hub that takes itself for a member of the cluster.
+type rival struct {
+	config.Member
+	claim
+}
+
+func (n *Node) askRivals(ctx context.Context, roster config.Roster) []rival {
+	rivals := make([]rival, len(roster.Former))
+	var asking sync.WaitGroup
+	for i, m := range roster.Former {
+		if m.ShutOut.IsZero() {
+			continue
+		}
+		asking.Go(func() {
+			theirs, err := claimOf.Call(ctx, n.Network, m.ID, m.ShutOut)
+			if removed, ok := errors.AsType[*peers.Removed](err); ok {
+				theirs, err = claim{Roster: removed.Roster}, nil
+			}
+			if err == nil && theirs.Roster.Find(m.ID).ID != "" {
+				rivals[i] = rival{m, theirs}
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(rivals, func(r rival) bool { return r.ID == "" })
+}
+
+func (n *Node) yield(ctx context.Context, to rival) error {
+	if n.HandOverFleet != nil {
+		n.HandOverFleet(ctx, n.Network.Roster().YieldingTo(to.Roster))
+	}
+	n.dismiss(ctx, n.Network.Others(), to.Roster)
+	if to.Roster.Find(n.Network.Self).ID == "" {
+		return n.leave(to.Roster)
+	}
+	// Their leader must announce what this hub has published. Until then, its witness keeps it from answering.
+	for _, id := range to.Roster.In(config.Voting) {
+		_, _ = recallReach.Call(ctx, n.Network, id, n.Witness.Record().Reach)
+	}
+	return &Outweighed{n.Network.Roster().YieldingTo(to.Roster)}
+}

@@ -1,0 +1,152 @@
+package hubs
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"crest/internal/model/config"
+	"crest/internal/model/ranking"
+)
+
+func (r *rig) awaitRemoved(hub int) {
+	r.Helper()
+	r.until(fmt.Sprint("hub ", hub, " knows that it is out"), func(ctx context.Context) bool {
+		_, err := r.clients[hub].Latest(ctx)
+		return unavailable(err) && strings.Contains(err.Error(), "removed")
+	})
+}
+
+// recoverAlone recovers a hub as at its own machine, so that no other's settings change.
+func (r *rig) recoverAlone(hub int) {
+	r.Helper()
+	if out, err := exec.CommandContext(r.Context(), r.program, "hubs", "recover", "--config", r.layout.Hubs[hub].Config).CombinedOutput(); err != nil {
+		r.Fatalf("crest hubs recover: %v: %s", err, out)
+	}
+}
+
+func titled(title string) func(*ranking.Ranking) bool {
+	return func(got *ranking.Ranking) bool {
+		return slices.ContainsFunc(got.Events, func(e ranking.Event) bool { return e.Title == title })
+	}
+}
+
+func (r *rig) renameAt(hub int, event ranking.Event, title string) {
+	r.Helper()
+	out, err := exec.CommandContext(r.Context(), r.program, "rule", "rename", event.ID, title, "--hub", r.layout.Hubs[hub].URL, "--token", r.layout.Token).CombinedOutput()
+	if err != nil {
+		r.Fatalf("crest rule: %v: %s", err, out)
+	}
+	r.await(hub, titled(title))
+}
+
+func TestShutOutHubsThatReturnAreDismissed(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.await(0, complete)
+	r.kill(0, 1, 2)
+	r.recoverAlone(0)
+	r.revive(0)
+	r.await(0, complete)
+	r.parted.Store(true)
+	r.revive(1, 2)
+	r.awaitRemoved(1)
+	r.awaitRemoved(2)
+	r.await(0, complete)
+}
+
+func TestAHubThatWasRecoveredAcrossACutRejoinsTheHubsThatKeptTheFleet(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	bridge := r.report(0, "Pelican Bridge is down")
+	r.parted.Store(true)
+	r.kill(0, 1, 2)
+	r.isolate(0, true)
+	r.revive(1, 2)
+	r.recoverAlone(0)
+	fire := r.report(1, "Fire at Harbor Market")
+	r.renameAt(1, fire, "By the Majority")
+	for _, p := range r.nodes.Cloudlets {
+		p.Kill()
+	}
+	r.revive(0)
+	r.await(0, func(*ranking.Ranking) bool { return true })
+	r.renameAt(0, bridge, "By the Recovered Hub")
+	r.isolate(0, false)
+	r.awaitStanding(0, 1, config.Voting)
+	r.forgetSeen()
+	for _, p := range r.nodes.Cloudlets {
+		p.Revive()
+	}
+	r.await(0, titled("By the Majority"))
+	r.await(2, titled("By the Recovered Hub"))
+	r.kill(1)
+	r.await(0, complete)
+}
+
+// forgetSeen is for after two clusters have published side by side.
+func (r *rig) forgetSeen() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.seen)
+}
+
+func TestAHubThatWasRemovedAndThenRecoveredGivesWay(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.letCloudletsFollow()
+	r.await(0, complete)
+	r.parted.Store(true)
+	installed := r.keepSettings(0)
+	r.kill(0, 1, 2)
+	r.isolate(0, true)
+	r.revive(1, 2)
+	r.await(1, complete)
+	r.removeHub(0, 1)
+	installed()
+	r.recoverAlone(0)
+	r.revive(0)
+	r.await(0, func(*ranking.Ranking) bool { return true })
+	r.isolate(0, false)
+	r.awaitRemoved(0)
+	r.forgetSeen()
+	r.await(1, complete)
+}
+
+func TestAHubThatWasRemovedWhileDownIsTold(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.await(2, complete)
+	installed := r.keepSettings(2)
+	r.kill(2)
+	r.removeHub(2, 0)
+	installed()
+	r.revive(2)
+	r.awaitRemoved(2)
+}
+
+func TestAFounderThatIsPutBackFromWhenItWasAloneRejoins(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.letCloudletsFollow()
+	bridge := r.report(0, "Pelican Bridge is down")
+	r.kill(0)
+	loneSettings, loneDisk := r.keepSettings(0), r.copyDisk(0)
+	r.revive(0)
+	r.await(0, complete)
+	r.addHub()
+	r.await(r.addHub(), complete)
+	r.parted.Store(true)
+	r.kill(0)
+	r.await(2, complete)
+	r.rename(2, bridge, "Among Three")
+	loneSettings()
+	r.replaceDisk(0, loneDisk)
+	r.deleteWitness(0)
+	r.revive(0)
+	r.awaitStanding(0, 2, config.Voting)
+	r.awaitTitle(0, "Among Three")
+}
