@@ -29,6 +29,6 @@ func listen(ctx context.Context, cfg *config.Cloudlet, handler http.Handler) err
 		group.Go(func() error { return serve.TLS(ctx, secure.Listen, certificate, handler) })
 	}
 	slog.Info("the staff's page is at /local/", "certificate_sha256", lan.Fingerprint(certificate))
-	group.Go(func() error { return serve.Both(ctx, cfg.HTTP, certificate, handler) })
+	group.Go(func() error { return serve.Both(ctx, cfg.HTTP, lan.ServerTLS(certificate, cfg.Token), handler) })
 	return group.Wait()
 }

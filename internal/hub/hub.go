@@ -86,6 +86,7 @@ func Run(ctx context.Context, cfg *config.Hub) error {
 	if err != nil {
 		return err
 	}
+	shedBallast(cfg.Dir)
 	s := stage.Open(cfg.Dir, release.Trust{Cluster: h.cluster, PublicKey: cfg.ReleaseKey})
 	return s.Run(ctx, func(ctx context.Context) error { return restarting(cfg.Dir, func() error { return run(ctx, cfg, s) }) })
 }

@@ -265,7 +265,7 @@ func replaceContents(dir string, now time.Time, keep ...string) (aside string, _
 	var names []string
 	for _, entry := range entries {
 		switch name := entry.Name(); {
-		case name == stagingDir, name == stage.Dir, name == "lost+found", name == outbox.File, name == outbox.Twin, name == rosterFile, slices.Contains(keep, name):
+		case name == stagingDir, name == stage.Dir, name == "lost+found", name == outbox.File, name == outbox.Twin, name == rosterFile, name == ballastFile, slices.Contains(keep, name):
 		case name == consensus.RaftDir:
 			names = append(names, name)
 		default:

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -23,7 +24,9 @@ const (
 	copiesMargin = 256 << 20
 	// The reserve holds some 50,000 calls. It is let go once the disk has less than a quarter of that left.
 	reserveBytes = 32 << 20
-	galleryDir   = "gallery"
+	// ballastFile outlasts the process, unlike the reserve, and gives a start the room that it needs.
+	ballastFile, ballastBytes = "ballast", 4 << 20
+	galleryDir                = "gallery"
 )
 
 // disk is the room that a hub has.
@@ -67,6 +70,7 @@ func (h *hub) keepRoom(ctx context.Context) {
 			_, reserve = reserve.Close(), nil
 		} else if reserve == nil && volume.free > 4*size {
 			reserve = occupy(h.cfg.Dir, size)
+			takeBallast(h.cfg.Dir, min(ballastBytes, size))
 		}
 		h.lookout.room.Store(h.troubleWith(room, reserve == nil && volume.free < size))
 		pause = max(min(probeGap, epoch), 100*time.Since(began))
@@ -80,6 +84,21 @@ func occupy(dir string, size int64) *os.File {
 		_ = durable.Allocate(file, size) // Some file systems cannot.
 	}
 	return file
+}
+
+func takeBallast(dir string, size int64) {
+	if file, err := os.OpenFile(filepath.Join(dir, ballastFile), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		_ = errors.Join(durable.Allocate(file, size), file.Close()) // Some file systems cannot.
+	}
+}
+
+// shedBallast frees half of it on a full disk. Whatever filled the disk may take that too, so the rest is for the next start.
+func shedBallast(dir string) {
+	path := filepath.Join(dir, ballastFile)
+	free, total := durable.Space(dir)
+	if info, err := os.Stat(path); err == nil && total > 0 && free < info.Size()/4 {
+		_ = os.Truncate(path, info.Size()/2) // The start then says what it cannot write.
+	}
 }
 
 // troubleWith returns nil while the disk has room.

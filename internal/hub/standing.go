@@ -104,7 +104,7 @@ func toRestore(cfg *config.Hub, w *witness.Witness, inBackup *config.Roster) (*h
 	if h.roster().Number > 0 {
 		h.hubs.current.Store(new(h.roster().Refounded()))
 	}
-	if h.roster().Find(cfg.ID).ID == "" {
+	if h.roster().FindFormer(cfg.ID).ID != "" {
 		return nil, fmt.Errorf("hub %s was removed from the cluster; restore %s instead, with the current settings", cfg.ID, strings.Join(h.roster().Founders, ", "))
 	}
 	return h, nil

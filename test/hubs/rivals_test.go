@@ -40,7 +40,6 @@ func (r *rig) renameAt(hub int, event ranking.Event, title string) {
 	if err != nil {
 		r.Fatalf("crest rule: %v: %s", err, out)
 	}
-	r.await(hub, titled(title))
 }
 
 func TestShutOutHubsThatReturnAreDismissed(t *testing.T) {

@@ -18,16 +18,19 @@ import (
 	"crest/internal/ops/cluster/clustertest"
 	"crest/internal/ops/upgrader"
 	"crest/internal/upgrade/release"
+	"crest/internal/upgrade/stage"
 )
 
 // beginUpgrade does not watch it.
-func (r *rig) beginUpgrade(program string) {
+func (r *rig) beginUpgrade(program string) { r.beginUpgradeAt(0, program) }
+
+func (r *rig) beginUpgradeAt(hub int, program string) {
 	r.Helper()
 	key, err := link.PrivateKey(cluster.ReleaseKeyIn(r.layout.Dir))
 	r.must(err)
 	read, err := upgrader.ReadProgram(program)
 	r.must(err)
-	_, err = upgrader.Begin(r.Context(), r.clients[0], upgrader.Order{Programs: []*upgrader.Program{read}, Key: key, By: "operator"})
+	_, err = upgrader.Begin(r.Context(), r.clients[hub], upgrader.Order{Programs: []*upgrader.Program{read}, Key: key, By: "operator"})
 	r.must(err)
 }
 
@@ -118,4 +121,29 @@ func TestACallersAddressLeavesACloudletOfAnotherRelease(t *testing.T) {
 		})
 	}
 	r.shows("/v1/calls", "45 Oak Avenue")
+}
+
+func TestARepeatedUpgradeGoesOnWithoutTheOnlyHubThatHadItsProgram(t *testing.T) {
+	t.Parallel()
+	r, next := start(t, clustertest.BuildRelease(t, "v1", 101), 3), standIn(t, "")
+	r.holdUpgrades()
+	r.beginUpgrade(next)
+	awaitOthers := func(want release.State) {
+		r.until(fmt.Sprint("the other hubs are ", want), func(ctx context.Context) bool {
+			p, err := r.clients[1].Upgrade(ctx)
+			return err == nil && len(p.Hubs) == 3 && p.Hubs[1].State == want && p.Hubs[2].State == want
+		})
+	}
+	awaitOthers(release.Staged)
+	r.kill(0, 1, 2)
+	program, err := upgrader.ReadProgram(next)
+	r.must(err)
+	for _, hub := range r.layout.Hubs[1:] { // They are left with the plan alone, as before their fetch.
+		r.must(os.Remove(stage.Open(hub.Dir, release.Trust{}).Files.Path(program.File)))
+	}
+	r.revive(1, 2)
+	awaitOthers(release.Lacking)
+	r.await(1, complete)
+	r.beginUpgradeAt(1, next)
+	awaitOthers(release.Staged)
 }

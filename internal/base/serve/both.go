@@ -11,12 +11,11 @@ import (
 )
 
 // Both is HTTP on a port that takes TLS as well.
-func Both(ctx context.Context, addr string, certificate *tls.Certificate, handler http.Handler) error {
+func Both(ctx context.Context, addr string, config *tls.Config, handler http.Handler) error {
 	listener, err := Listen(ctx, addr)
 	if err != nil {
 		return err
 	}
-	config := &tls.Config{Certificates: []tls.Certificate{*certificate}}
 	return run(ctx, listener, handler, func(server *http.Server, waiting *crowd) error {
 		s := &sorter{crowd: waiting, config: config, sorted: make(chan accepted), done: ctx.Done()}
 		go s.run()

@@ -1,23 +1,28 @@
 package lan
 
 import (
+	"bytes"
 	"cmp"
-	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
 	"net"
 	"net/http"
+	"strings"
+	"sync"
 )
 
 // Discreet returns a transport for calling cloudlets. What would take a token to another machine in the clear goes under TLS,
-// to the same port. A cloudlet's own certificate proves nothing, so that stops listeners and no impostor. An https address is verified as ever.
-func Discreet(plain *http.Transport) http.RoundTripper {
-	sealed := plain.Clone()
-	sealed.TLSClientConfig = &tls.Config{InsecureSkipVerify: true}
-	return discreet{plain, sealed}
+// to the same port. The node must first prove that it knows the token. An https address is verified as ever.
+func Discreet(plain *http.Transport) http.RoundTripper { return &discreet{plain: plain} }
+
+type discreet struct {
+	plain *http.Transport
+	// sealed has a transport for each token, so that no connection carries another than it has proved.
+	sealed sync.Map
 }
 
-type discreet struct{ plain, sealed *http.Transport }
-
-func (d discreet) RoundTrip(r *http.Request) (*http.Response, error) {
+func (d *discreet) RoundTrip(r *http.Request) (*http.Response, error) {
 	host := r.URL.Hostname()
 	staysHere := host == "localhost" || net.ParseIP(host).IsLoopback()
 	if r.URL.Scheme != "http" || r.Header.Get("Authorization") == "" || staysHere {
@@ -25,10 +30,34 @@ func (d discreet) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	r = r.Clone(r.Context())
 	r.URL.Scheme, r.URL.Host = "https", net.JoinHostPort(host, cmp.Or(r.URL.Port(), "80"))
-	return d.sealed.RoundTrip(r)
+	reply, err := d.sealedFor(tokenOf(r)).RoundTrip(r)
+	if errors.Is(err, errImpostor) { // Callers retry a failure, but not a refusal.
+		refusal, _ := json.Marshal(map[string]string{"error": errImpostor.Error()}) // It always encodes.
+		return &http.Response{StatusCode: http.StatusUnauthorized, Status: "401 Unauthorized", Header: http.Header{}, Body: io.NopCloser(bytes.NewReader(refusal)), Request: r}, nil
+	}
+	return reply, err
 }
 
-func (d discreet) CloseIdleConnections() {
+func tokenOf(r *http.Request) string {
+	if _, password, ok := r.BasicAuth(); ok {
+		return password
+	}
+	return strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+}
+
+func (d *discreet) sealedFor(token string) *http.Transport {
+	sealed, known := d.sealed.Load(token)
+	if !known {
+		made := d.plain.Clone()
+		made.TLSClientConfig = demandingProof(token)
+		sealed, _ = d.sealed.LoadOrStore(token, made)
+	}
+	return sealed.(*http.Transport)
+}
+
+func (d *discreet) CloseIdleConnections() {
 	d.plain.CloseIdleConnections()
-	d.sealed.CloseIdleConnections()
+	for _, sealed := range d.sealed.Range {
+		sealed.(*http.Transport).CloseIdleConnections()
+	}
 }

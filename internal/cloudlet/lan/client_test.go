@@ -9,9 +9,17 @@ import (
 )
 
 func TestATokenLeavesTheMachineOnlyUnderTLS(t *testing.T) {
-	plain, sealed := httptest.NewServer(http.NotFoundHandler()), httptest.NewTLSServer(http.NotFoundHandler())
+	plain, impostor := httptest.NewServer(http.NotFoundHandler()), httptest.NewTLSServer(http.NotFoundHandler())
 	defer plain.Close()
-	defer sealed.Close()
+	defer impostor.Close()
+	knowing := func(token string) *httptest.Server {
+		s := httptest.NewUnstartedServer(http.NotFoundHandler())
+		s.TLS = ServerTLS(nil, token)
+		s.StartTLS()
+		t.Cleanup(s.Close)
+		return s
+	}
+	sealed := knowing("secret")
 	for _, c := range []struct {
 		url, token, dials string
 		server            *httptest.Server
@@ -20,6 +28,8 @@ func TestATokenLeavesTheMachineOnlyUnderTLS(t *testing.T) {
 		{"http://cloudlet.test:8217", "secret", "cloudlet.test:8217", sealed, true},
 		{"http://cloudlet.test", "secret", "cloudlet.test:80", sealed, true},
 		{"http://cloudlet.test:8217", "secret", "cloudlet.test:8217", plain, false},
+		{"http://cloudlet.test:8217", "secret", "cloudlet.test:8217", impostor, false},
+		{"http://cloudlet.test:8217", "secret", "cloudlet.test:8217", knowing("another"), false},
 		{"https://cloudlet.test", "secret", "cloudlet.test:443", sealed, false},
 		{"http://cloudlet.test:8217", "", "cloudlet.test:8217", plain, true},
 		{"http://127.0.0.1:8217", "secret", "127.0.0.1:8217", plain, true},

@@ -55,7 +55,7 @@ func run(ctx context.Context, cfg *config.Mirror, releases *stage.Stage) (err er
 		return status.Mirror{Of: cfg.ID, Linked: server.Linked(), Log: status.Of(log)}
 	})
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serve.Both(ctx, cfg.HTTP, certificate, mux) })
+	group.Go(func() error { return serve.Both(ctx, cfg.HTTP, lan.ServerTLS(certificate, cfg.Token), mux) })
 	group.Go(func() error { return server.follower.follow(ctx, server.Linked) })
 	server.Serve(ctx, listener)
 	return group.Wait()

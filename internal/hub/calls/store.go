@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -38,7 +37,15 @@ type store struct {
 }
 
 // openStore returns a store that holds up to about 64 MB in memory. journal/calls-index.md has the figures.
-func openStore(path string) (store, error) { return openStoreOn(vfs.Default, path) }
+// On a disk that is too full to open it, an empty store in memory stands in, and the files stay as they are.
+func openStore(path string) (store, error) {
+	s, err := openStoreOn(vfs.Default, path)
+	if !durable.IsFull(err) {
+		return s, err
+	}
+	slog.Warn("the disk is full, so the calls are sorted again in memory; free some space, and restart this hub", "path", path)
+	return openStoreOn(vfs.NewMem(), path)
+}
 
 func openStoreOn(files vfs.FS, path string) (store, error) {
 	open, giveUp := context.WithCancel(context.Background())
@@ -57,7 +64,7 @@ func openStoreOn(files vfs.FS, path string) (store, error) {
 }
 
 func openPebble(disk *patientDisk, path string) (store, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := disk.MkdirAll(path, 0o700); err != nil {
 		return store{}, err
 	}
 	health, fail := context.WithCancelCause(context.Background())

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"crest/internal/base/contain"
 	"crest/internal/base/packed"
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
@@ -178,7 +179,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	if l.writeErr != nil {
 		return effect{}, l.writeErr
 	}
-	e, err := l.mem.decide(c)
+	e, err := l.mem.decideContained(c)
 	if err != nil || e.repeated {
 		return e, err
 	}
@@ -210,6 +211,15 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 func (l *Ledger) announce() {
 	close(l.changed)
 	l.changed = make(chan struct{})
+}
+
+// decideContained turns down a command that panics. It is in the log by then, and would otherwise end every hub at each start.
+func (m *memory) decideContained(c command) (e effect, err error) {
+	err = contain.Run(func() (err error) {
+		e, err = m.decide(c)
+		return err
+	})
+	return e, err
 }
 
 // decide depends on nothing but m and c, and changes neither.

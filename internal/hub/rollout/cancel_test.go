@@ -73,8 +73,9 @@ func TestNoLeaderSwitchesToAReleaseWhoseCancellationWasConfirmed(t *testing.T) {
 			} else {
 				must(0, leader.beginSwitch(t.Context(), serial))
 				if leader.current().Phase == Switching {
-					switched = true
-					leader.canvass(t.Context())
+					if switched = true; rapid.Bool().Draw(t, "lives to tell") {
+						leader.canvass(t.Context())
+					}
 				}
 			}
 			if confirmed && switched {

@@ -30,6 +30,9 @@ const mostBases = 6
 type Plan struct {
 	Release release.Signed `json:"release"`
 	Phase   Phase          `json:"phase"`
+	// Pledged means that this hub has agreed to the switch before it heard of any cancellation. A switch needs a majority
+	// that has, and a cancellation a majority that has not.
+	Pledged bool `json:"pledged,omitempty"`
 	// Bases are programs that cloudlets may be running.
 	Bases []sealed.File `json:"bases,omitempty"`
 	By    string        `json:"by"`
@@ -40,8 +43,18 @@ type Plan struct {
 }
 
 func (p Plan) follows(other Plan) bool {
-	return cmp.Or(cmp.Compare(p.manifest.Serial, other.manifest.Serial), slices.Index(phases, p.Phase)-slices.Index(phases, other.Phase)) > 0
+	return cmp.Or(cmp.Compare(p.manifest.Serial, other.manifest.Serial), p.rank()-other.rank()) > 0
 }
+
+func (p Plan) rank() int {
+	rank := 2 * slices.Index(phases, p.Phase)
+	if p.isPledged() {
+		rank++
+	}
+	return rank
+}
+
+func (p Plan) isPledged() bool { return p.Pledged && p.isStaging() }
 
 func (p Plan) isStaging() bool { return p.Phase == Staging || p.Phase == Hurrying }
 
@@ -64,7 +77,6 @@ type word struct {
 	Proven release.Signed `json:"proven,omitzero"`
 	// Displaced is as in the hub's stage.
 	Displaced int64 `json:"displaced,omitempty"`
-	Leads     bool  `json:"leads,omitempty"`
 
 	// proven is the manifest of Proven, once it has been checked.
 	proven release.Manifest

@@ -98,16 +98,27 @@ func (r *Rollout) adopt(p Plan) (err error) {
 	return r.adoptLocked(p)
 }
 
-// beginSwitch switches to a release, unless a majority cannot be asked, or any of it has heard of a cancellation.
+// beginSwitch switches to a release once a majority has pledged itself to that.
 func (r *Rollout) beginSwitch(ctx context.Context, serial int64) error {
-	answers := r.canvass(ctx)
+	if err := r.changeStaging(serial, func(p *Plan) { p.Pledged = true }); err != nil {
+		return err
+	}
+	pledged := slices.DeleteFunc(r.canvass(ctx), func(w word) bool { return w.Plan.manifest.Serial != serial || !w.Plan.isPledged() })
+	if !r.isMajority(pledged) {
+		return nil
+	}
+	return r.changeStaging(serial, func(p *Plan) { p.Phase = Switching })
+}
+
+// changeStaging does nothing unless that release is still staging.
+func (r *Rollout) changeStaging(serial int64, change func(*Plan)) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.plan
-	if isStillWanted := p.manifest.Serial == serial && p.isStaging(); !isStillWanted || !r.isMajority(answers) {
+	if p.manifest.Serial != serial || !p.isStaging() {
 		return nil
 	}
-	p.Phase = Switching
+	change(&p)
 	return r.adoptLocked(p)
 }
 
@@ -115,6 +126,8 @@ func (r *Rollout) adoptLocked(p Plan) error {
 	if !p.follows(r.plan) {
 		return nil
 	}
+	hadPledged := r.plan.Pledged && r.plan.manifest.Serial == p.manifest.Serial
+	p.Pledged = hadPledged || p.isPledged()
 	data, err := json.Marshal(p)
 	if err == nil {
 		err = cmp.Or(durable.MakeDir(r.Stage.Files.Dir), durable.WriteFile(r.planPath(), data))
@@ -178,9 +191,9 @@ func (r *Rollout) Begin(p Plan) (err error) {
 }
 
 // ErrUnconfirmed means that too few hubs have heard of a cancellation for it to be sure.
-var ErrUnconfirmed = errors.New("the leader and a majority of the hubs have yet to hear of the cancellation, so the fleet may still switch; cancel again")
+var ErrUnconfirmed = errors.New("too few hubs have heard of the cancellation in time, so the fleet may still switch; start the other hubs, and cancel again")
 
-// Move takes the upgrade that is staging to Hurrying or Cancelled. After a cancellation without error, neither this leader nor a later one switches.
+// Move takes the upgrade that is staging to Hurrying or Cancelled. After a cancellation without error, no leader switches.
 func (r *Rollout) Move(ctx context.Context, to Phase, by string, at time.Time) error {
 	p := r.current()
 	if !p.isStaging() && p.Phase != to {
@@ -194,25 +207,27 @@ func (r *Rollout) Move(ctx context.Context, to Phase, by string, at time.Time) e
 	if r.current().follows(p) {
 		return Refusal{errors.New("the hubs have moved on meanwhile; see `crest upgrade --status`")}
 	}
-	leaderKnows := r.Network == nil || slices.ContainsFunc(agreeing, func(w word) bool { return w.Leads })
-	if !leaderKnows || !r.isMajority(agreeing) {
+	allKnow := r.countVoters(agreeing) == len(r.Voters())
+	if unpledged := slices.DeleteFunc(agreeing, func(w word) bool { return w.Plan.Pledged }); !allKnow && !r.isMajority(unpledged) {
 		return ErrUnconfirmed
 	}
 	return nil
 }
 
-func (r *Rollout) isMajority(words []word) bool {
+func (r *Rollout) isMajority(words []word) bool { return 2*r.countVoters(words) > len(r.Voters()) }
+
+func (r *Rollout) countVoters(words []word) int {
 	voters, count := r.Voters(), 0
 	for _, w := range words {
 		if slices.Contains(voters, w.Hub) {
 			count++
 		}
 	}
-	return 2*count > len(voters)
+	return count
 }
 
 func (r *Rollout) word() word {
-	w := word{Hub: r.Hub, Version: build.Version(), Plan: r.current(), Displaced: r.Stage.Displaced(), Proven: r.Stage.Proven(), Leads: r.lead.Load() != nil}
+	w := word{Hub: r.Hub, Version: build.Version(), Plan: r.current(), Displaced: r.Stage.Displaced(), Proven: r.Stage.Proven()}
 	if w.Standing.State = release.Lacking; r.standing.Load().serial == w.Plan.manifest.Serial {
 		w.Standing = r.standing.Load().Standing
 	}

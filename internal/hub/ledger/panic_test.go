@@ -1,0 +1,34 @@
+package ledger_test
+
+import (
+	"errors"
+	"testing"
+
+	"crest/internal/base/contain"
+	"crest/internal/hub/ledger"
+	lt "crest/internal/hub/ledger/ledgertest"
+)
+
+// withoutState is a log that passes on each step without its state, as a hub with a bug might.
+type withoutState struct {
+	*ledger.Ledger
+	applied error
+}
+
+func (w *withoutState) Append(command []byte, _ bool) error {
+	w.applied = w.Apply(w.Applied()+1, ledger.DropState(command))
+	return nil
+}
+
+func TestACommandThatPanicsIsTurnedDown(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	log := &withoutState{Ledger: l}
+	l.Replicate(log)
+	err := l.Commit(lt.Next(l, lt.Epoch, "a"))
+	if !errors.As(err, new(*contain.Panic)) || log.applied != nil || l.Latest() != nil {
+		t.Errorf("its sender gets %v, and the hub %v", err, log.applied)
+	}
+	if _, err := l.Revoke(ledger.Revocation{Cloudlet: "p0", By: "ops"}); err != nil {
+		t.Errorf("the next command gets %v", err)
+	}
+}
