@@ -44,6 +44,11 @@ func (r *rig) alsoRun(more *cluster.Cluster) *cluster.Supervisor {
 func (r *rig) addHub() int {
 	r.Helper()
 	r.mustCrest("hubs", "add")
+	return r.startAdded()
+}
+
+func (r *rig) startAdded() int {
+	r.Helper()
 	now, err := cluster.Load(r.layout.Dir)
 	r.must(err)
 	added := now.Hubs[len(now.Hubs)-1]

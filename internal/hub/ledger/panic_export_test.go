@@ -1,10 +1,12 @@
 package ledger
 
-// DropState takes the state out of a packed command.
-func DropState(packed []byte) []byte {
+import "crest/internal/step"
+
+// DropCatalog takes the catalog out of a packed command.
+func DropCatalog(packed []byte) []byte {
 	var c command
 	if unpack(packed, &c) == nil && c.Publish != nil {
-		c.Publish.State = nil
+		c.Publish.State.Catalog, c.Publish.Snapshot = nil, &step.Snapshot{}
 		packed, _ = pack(c)
 	}
 	return packed

@@ -9,20 +9,20 @@ import (
 	lt "crest/internal/hub/ledger/ledgertest"
 )
 
-// withoutState is a log that passes on each step without its state, as a hub with a bug might.
-type withoutState struct {
+// withoutCatalog is a log that passes on each step without its catalog, as a hub with a bug might.
+type withoutCatalog struct {
 	*ledger.Ledger
 	applied error
 }
 
-func (w *withoutState) Append(command []byte, _ bool) error {
-	w.applied = w.Apply(w.Applied()+1, ledger.DropState(command))
+func (w *withoutCatalog) Append(command []byte, _ bool) error {
+	w.applied = w.Apply(w.Applied()+1, ledger.DropCatalog(command))
 	return nil
 }
 
 func TestACommandThatPanicsIsTurnedDown(t *testing.T) {
 	l := lt.Open(t, t.TempDir())
-	log := &withoutState{Ledger: l}
+	log := &withoutCatalog{Ledger: l}
 	l.Replicate(log)
 	err := l.Commit(lt.Next(l, lt.Epoch, "a"))
 	if !errors.As(err, new(*contain.Panic)) || log.applied != nil || l.Latest() != nil {
