@@ -6,4 +6,4 @@
 - **Fix:** A failed `Learn` is skipped, a failed `Rank` is repeated as `Count`, and an epoch that cannot be counted waits in the backlog. A step that the ledger refuses goes the same way. A panic elsewhere in the rounds starts them again after 10 s. A report that panics the reader becomes a call. Tests and fuzzers still see that panic, and the simulator fails on any failed step.
 - **Tests:** `rounds.TestAFailedStepCostsOnlyThatStep`, `TestEveryEpochThatCanBeCountedIsPublishedOnTime`; on real processes with a planted panic, `outage.TestAPanicInLearningStopsNeitherRankingsNorCalls`, `TestAPanicInTheRoundsStopsNoCall` and `TestAReportThatPanicsTheReaderBecomesACall`.
 - **Cost:** While steps fail, no event is founded and new rulings wait. Such an epoch is not revised afterwards. A step has one more field.
-- **Not covered:** a panic in matching a vote at a cloudlet, or in the ledger's `Apply`, still ends that process.
+- **Not covered:** a panic in matching a vote at a cloudlet, or after the ledger has accepted a command, still ends that process. A panic while the ledger judges a command only turns that command down (`ledger.TestACommandThatPanicsIsTurnedDown`).

@@ -5,4 +5,8 @@
 - **Cause:** One hub confirmed alone. The leader also decided from a copy of its plan, so it could overwrite a cancellation.
 - **Fix:** A cancellation is confirmed only once the leader and a majority have it on disk. A leader asks a majority just before it switches, and decides under the plan's lock.
 - **Test:** `rollout.TestNoLeaderSwitchesToAReleaseWhoseCancellationWasConfirmed`, a property test with changing leaders and cuts.
-- **Cost:** One round trip between hubs. Without a leader, `--cancel` fails and must be repeated. A leader that decides to switch and dies before it tells anyone can still override a later cancellation when it returns.
+- **Cost:** One round trip between hubs.
+
+**Later.** A leader that decided to switch, and died before it told anyone, still overrode a confirmed cancellation when it returned. The property test always let it tell.
+Now a switch needs a majority that has pledged itself on disk. A cancellation is confirmed by a majority that had not pledged, or by every hub, and needs no leader.
+If a pledged hub is down, `--cancel` says that the fleet may still switch. The test now lets leaders die silent.

@@ -1,7 +1,9 @@
-# A hub that is restored during an outage stops the others
+# A hub that was restored during an outage stopped the others
 
-- **Found by** a model tester, with `t-fix3/hub_restored_in_outage_stops_all`. 2a105fa shows it too.
-- **It showed** so: All three hubs were down, and one was restored alone on a new machine, against the manual. The other two elected a leader. Once the third started, no ranking or call got through for the minute of the run.
-- **Cause:** [The earlier fix](bug-one-restored-hub-stops-all.md) refuses such a restore only while another hub leads. The restored hub has the Unix time as its term, so each leader stands down. Its gate answers elections with an error, so nobody learns that term.
-- **Fix:** None yet, and none tried. The gate could refuse a vote with a reply that holds its term.
-- **Test:** `consensus.TestAHubThatDeposesLeadersTellsThemItsTerm`, marked `hub-restored-in-outage-stops-all`. It checks the gate alone.
+- **Found by** a model tester, with `hub_restored_in_outage_stops_all`.
+- **It showed** so: All three hubs were down, and one was restored alone on a new machine. Once it started, no ranking or call got through.
+- **Cause:** The restored hub had the Unix time as its term, so each leader stood down. Its gate answered elections with an error, so nobody learnt that term.
+- **Fix:** A restored hub that hears of an older log stays out of Raft. If the others are restored too, all begin together. If they elect a leader, it gives up its term and its guessed IDs, sets the backup aside, and catches up. The gate also tells a candidate of a later term.
+- **Tests:** `hubs.TestAHubThatAloneWasRestoredCatchesUpWithTheOthers`, `consensus.TestAHubThatDeposesLeadersTellsThemItsTerm`.
+- **Cost:** None.
+- **Rejected:** Telling the term, and no more. The restored hub would still owe the facts that it had guessed, and answer nothing.

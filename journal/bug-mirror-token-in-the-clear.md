@@ -6,4 +6,4 @@
 - **Fix:** A mirror's status port takes TLS as a cloudlet's does, and `crest status` uses it for any other machine.
 - **Test:** `test.TestAMirrorTakesItsTokenUnderTLS`, and `lan.TestATokenLeavesTheMachineOnlyUnderTLS` for the client.
 - **A wrong guess:** We expected the copied reports to be exposed too. They never were: that link is TLS between two pinned keys.
-- **Left:** The certificate is the mirror's own, so it stops listeners and no impostor.
+- **Later:** [The mirror proves that it knows the token](bug-impostor-gets-token.md).

@@ -6,4 +6,4 @@
 - **Fix:** `crest restore` asks the other hubs first, and refuses if one leads.
 - **Test:** `hubs.TestAHubOnANewMachineNeedsNeitherABackupNorAHubThatNeverRan`.
 - **Cost:** A restore takes up to 5 s longer if a hub does not answer.
-- **Not covered:** A hub that is restored alone while the others are down or out of reach.
+- **Later:** [A hub that is restored alone while the others are down](bug-hub-restored-in-outage-stops-all.md).

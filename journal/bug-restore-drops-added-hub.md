@@ -5,4 +5,4 @@
 - **Cause:** Settings files call that hub `joining` for ever, and a restore drops joining hubs.
 - **Fix:** A hub is dropped only if a hub's own record says that it is still joining. One that only the settings call so becomes a founder. If the restored hubs differ, the roster from a record has the higher number, and spreads before any log begins.
 - **Test:** `hubs.TestARestoreOnNewMachinesKeepsTheLastAddedHub`.
-- **Cost:** If every machine is lost while an added hub was never installed, the restored hubs wait for it. Backups do not hold the roster, which would settle that.
+- **Cost:** Restored hubs then waited for an added hub that was never installed. [A later fix](bug-restore-waits-for-hub-that-never-ran.md) replaces this one.

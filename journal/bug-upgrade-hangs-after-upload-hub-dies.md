@@ -5,5 +5,5 @@
 - **Cause:** It took an upgrade that was staging as proof that the hubs had the program.
 - **Fix:** It sends the program again unless a hub in reach has it. A command that is watching ends after a minute without such a hub, and says so.
 - **Wrong guesses:** A first test deleted the program under a running hub, which then never called itself lacking. That was not traced. A hub that is checking a program as it vanishes refuses the release, which would fit.
-- **Test:** `upgrader.TestARepeatedUpgradeSendsItsProgramOnlyIfNoHubInReachHasIt`. The minute has no test.
+- **Tests:** `hubs.TestARepeatedUpgradeGoesOnWithoutTheOnlyHubThatHadItsProgram`, on real processes, and `upgrader.TestARepeatedUpgradeSendsItsProgramOnlyIfNoHubInReachHasIt`. The minute has no test.
 - **Cost:** None.

@@ -38,8 +38,7 @@ In one run of each kind, one epoch's first revision was partial.
 
 ## What is left
 
-- Hubs that are shut out and come back as a majority of the old roster can serve a cloudlet that has not yet called the survivor.
-- A hub that is put back, witness and all, from a time when it was alone takes itself for the cluster, if it cannot tell that it is a copy. No cloudlet that knows of later hubs follows it.
+- [Two clusters](bug-two-clusters.md) can run for as long as neither hears the other.
 - A new hub cannot get a certificate from the cluster's authority, whose key is gone. Keeping that key would let whoever has the folder pose as any site to the browsers that trust it.
 - The torture has no fault that changes the hubs. `consensus.TestHubsThatComeAndGoWhileOthersFailLoseNothing` mixes changes with restarts and emptied disks.
 

@@ -14,6 +14,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
+	"crest/internal/step/tally"
 )
 
 // heldFiles keep the vocabulary, the frames and the schemes that came over the link,
@@ -37,9 +38,39 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 		held = held[copy(sets.Frames[:], held):]
 		if held = held[copy(sets.Schemes[:], held):]; len(held) > 0 {
 			sets.Committed = held[0]
+		} else {
+			sets.Committed = newestScheme(sets)
 		}
 	}
 	return sets
+}
+
+// newestFrame returns nil if there is none. Rulings only rise.
+func newestFrame(sets rounds.Sets) (frame *rules.Rules) {
+	for _, set := range sets.Frames {
+		if r, err := rules.FromEntries(set); err == nil && (frame == nil || lastRuling(r) >= lastRuling(frame)) {
+			frame = r
+		}
+	}
+	return frame
+}
+
+// newestScheme stands for the committed one in an earlier release's file, which does not say. IDs only rise.
+func newestScheme(sets rounds.Sets) (newest entries.Set) {
+	frame, lastID := newestFrame(sets), uint64(0)
+	if frame == nil {
+		return nil
+	}
+	for _, set := range sets.Schemes {
+		kept, err := tally.ParseScheme(frame, set)
+		if err != nil || kept.Filtered() || len(kept.Events) == 0 {
+			continue
+		}
+		if id := uint64(kept.Events[len(kept.Events)-1].ID); id >= lastID {
+			newest, lastID = set, id
+		}
+	}
+	return newest
 }
 
 // saveSets also notes which vocabulary is in use, unless that is nil.

@@ -58,15 +58,10 @@ func (s *Site) WasSeen(producer string, seq uint64) bool {
 	return err == nil && s.health.replies.StatusOf(saved.Report.Origin.ID, nil).Seen
 }
 
-// held returns the newest frame, and the committed scheme, that an earlier run has kept. Rulings only rise.
+// held returns the newest frame, and the committed scheme, that an earlier run has kept.
 func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
 	sets := heldFiles{s.Config.Dir}.sets()
-	for _, set := range sets.Frames {
-		if r, err := rules.FromEntries(set); err == nil && (frame == nil || lastRuling(r) >= lastRuling(frame)) {
-			frame = r
-		}
-	}
-	if frame == nil {
+	if frame = newestFrame(sets); frame == nil {
 		return s.health.rules.Load(), nil
 	}
 	if kept, err := tally.ParseScheme(frame, sets.Committed); err == nil && len(kept.Events) > 0 {

@@ -273,6 +273,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	askIntroduction.Serve(network, h.introduceLeader)
 	h.asker.share(network, func() string { return h.node.Status().Leader })
 	hubState := func() api.HubState { return api.HubState(h.node.Status()) }
+	signReturn.Serve(network, h.signHere)
 	signedRosterOf.Serve(network, h.signRoster)
 	err = h.serve(ctx, hubState, func(ctx context.Context) error { return h.node.Run(ctx, h.lead) })
 	if lost, ok := errors.AsType[*consensus.Outweighed](err); ok {

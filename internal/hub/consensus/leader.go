@@ -167,11 +167,28 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 
 // confirm asks a majority whether the hub still leads in the term.
 func (n *Node) confirm(r *raft.Raft, term uint64) bool {
-	if r.VerifyLeader().Error() != nil || r.CurrentTerm() != term {
+	if verifyLead(r) != nil || r.CurrentTerm() != term {
 		return false
 	}
 	n.freshAt.Store(new(n.followedAt(term)))
 	return true
+}
+
+// verifyLead asks again while it waits. Raft fixes a question's quorum as it is asked, and that may count a hub which is then removed.
+func verifyLead(r *raft.Raft) error {
+	for answer := make(chan error, 1); ; {
+		go func() {
+			select {
+			case answer <- r.VerifyLeader().Error():
+			default:
+			}
+		}()
+		select {
+		case err := <-answer:
+			return err
+		case <-time.After(leaderTimeout):
+		}
+	}
 }
 
 // followedAt returns the last moment at which a majority followed this hub in the term, or zero.

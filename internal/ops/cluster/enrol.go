@@ -54,6 +54,7 @@ func Enrol(ctx context.Context, hub *client.Client, e Enrolment) (Node, *client.
 		}
 		e.Out = c.settingsPath(config.CloudletKind, e.ID)
 	}
+	inheritsDial := len(e.Dial) == 0
 	d, settings, err := c.draftEnrolment(&e)
 	if err != nil {
 		return Node{}, nil, err
@@ -62,6 +63,11 @@ func Enrol(ctx context.Context, hub *client.Client, e Enrolment) (Node, *client.
 	welcome, err := hub.Enrol(ctx, e.Enrolment)
 	if err != nil {
 		return Node{}, nil, err
+	}
+	isNew := func(key string) bool { return !slices.Contains(settings.HubKeys, key) }
+	if hubsHaveChanged := settings.HubKeys != nil && slices.ContainsFunc(welcome.HubKeys, isNew); inheritsDial && hubsHaveChanged {
+		// The earlier addresses stay, since the hubs may not know what a NAT calls them.
+		e.Dial = slices.Concat(welcome.Dial, slices.DeleteFunc(e.Dial, func(address string) bool { return slices.Contains(welcome.Dial, address) }))
 	}
 	settings.Site = siteAt(welcome.Cloudlet.Location)
 	if was := siteAt(e.Was); was != nil && settings.Site != nil && *was != *settings.Site {

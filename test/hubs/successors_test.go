@@ -1,0 +1,42 @@
+package hubs
+
+import (
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"crest/internal/model/homeward"
+	"crest/internal/ops/cluster"
+)
+
+func TestAReplacedKeysFileDialsTheHubsThatThereAreNow(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.await(0, complete)
+	file := filepath.Join(t.TempDir(), "p9.json")
+	enrol := func(flags ...string) {
+		args := []string{"enrol", "p9", "--hub", r.layout.Hubs[0].URL, "--token", r.layout.Token, "--out", file}
+		if out, err := exec.CommandContext(t.Context(), r.program, append(args, flags...)...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	enrol("--kbps", "512")
+	added := r.addHub()
+	enrol("--replace")
+	if settings, _ := (cluster.Enrolment{Out: file}).Earlier(); !slices.Contains(settings.Dial, r.layout.Hubs[added].Link) {
+		t.Errorf("it dials %v", settings.Dial)
+	}
+}
+
+func TestANewHubsReturnBundleOpensWithTheKeysThatASiteHad(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 1)
+	r.await(0, complete)
+	before, err := r.clients[0].Hubs(t.Context())
+	r.must(err)
+	signed, err := r.clients[r.addHub()].Visit(t.Context(), homeward.Visit{Node: "p0"})
+	r.must(err)
+	_, err = signed.Open(before.Keys()...)
+	r.must(err)
+}
