@@ -1,13 +1,15 @@
 package hubs
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"crest/internal/model/homeward"
-	"crest/internal/ops/cluster"
 )
 
 func TestAReplacedKeysFileDialsTheHubsThatThereAreNow(t *testing.T) {
@@ -24,7 +26,10 @@ func TestAReplacedKeysFileDialsTheHubsThatThereAreNow(t *testing.T) {
 	enrol("--kbps", "512")
 	added := r.addHub()
 	enrol("--replace")
-	if settings, _ := (cluster.Enrolment{Out: file}).Earlier(); !slices.Contains(settings.Dial, r.layout.Hubs[added].Link) {
+	var settings struct{ Dial []string }
+	text, err := os.ReadFile(file)
+	r.must(errors.Join(err, json.Unmarshal(text, &settings)))
+	if !slices.Contains(settings.Dial, r.layout.Hubs[added].Link) {
 		t.Errorf("it dials %v", settings.Dial)
 	}
 }
