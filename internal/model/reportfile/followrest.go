@@ -59,7 +59,7 @@ func (d *draft) keepCall() {
 			return namesPeril(words) && d.isCall(words)
 		case e.rule.As == as(tagsField):
 			return d.Text != "" && d.isStrayCall(words) && d.sense(&report.Report{Tags: d.Tags}).Call
-		case !e.taken && isSentence(words):
+		case !e.taken && (isSentence(words) || e.mayHoldAnything()):
 			return d.sense(&report.Report{Text: words}).Foreign && !whole().Foreign
 		}
 		return false
@@ -68,6 +68,11 @@ func (d *draft) keepCall() {
 	if d.Danger {
 		d.caution("a cell may be a call for help, though the row as a whole reads as none, so it counts as a life in danger")
 	}
+}
+
+// mayHoldAnything reports whether nothing is known of an entry's column, so that even one word in it may be a plea.
+func (e *entry) mayHoldAnything() bool {
+	return slices.Contains([]Role{asDetail, asRemark, asStatus}, e.rule.As) && !e.rule.Names && !appsNote.MatchString(e.Column)
 }
 
 // answeredTag stands for a form in which nothing was written, and no answer tells of danger.
