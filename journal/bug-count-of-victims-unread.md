@@ -4,4 +4,8 @@
 
 **Cause.** A number is read for danger only if its column's name is on a list. "Close the gaps that thirty unseen files showed" fixed "Nombre de blessés" and "Persons in water".
 
-**Open.** `importer.TestACountOfVictimsUnderAnUnknownNameMakesACall` has the mark `count-of-victims-unread`.
+**Fix.** In a column of small counts, a word of the name counts if it is a word for victims cut short, or without its vowels (`isShortForVictims`). "Missing" and "dead" are left out, since "mis" and "dea" begin other words.
+
+**Test.** `importer.TestACountOfVictimsUnderAnUnknownNameMakesACall`.
+
+**Cost.** None that shows.

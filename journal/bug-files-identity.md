@@ -16,4 +16,4 @@ The property test found that rows in the same words exchange their ids when sort
 
 Reports that 2a105fa saved have no marks, so a call that may be another household's waits for `--twins` (`TestAHouseholdIsNotTakenForOneThatTheFourthReleaseSaved`).
 
-**Open.** A row that 2a105fa garbled stands beside the right reading. A note that is added later is not sent, since a correction would count anew. Each has a marked test, and no fix was tried.
+[Later notes](bug-later-note-is-not-imported.md) and [garbled rows](bug-garbled-import-stands-beside-its-rows.md) have their own entries.

@@ -4,4 +4,8 @@
 
 **Cause.** The cell becomes a remark. `remarksDisagree` stops the placing only for a town that the address book has. "CityName" and "Which town?" were fixed by reading those names as towns.
 
-**Open.** `streets.TestACallIsNotPutOnAHouseThatOnlyPartOfItNames` has the mark `town-in-unknown-column`.
+**Fix.** The column's name no longer matters. If the address names no town or postcode of the book's, any remark that is a bare name or a postcode leaves the call unplaced, unless another remark is the house's own town (`mayBeLocality`).
+
+**Tests.** `streets.TestACallIsNotPutOnAHouseThatOnlyPartOfItNames`, `TestARemarkThatCannotBeAnotherTownLeavesACallOnItsHouse`.
+
+**Cost.** An imported address without a town stays unplaced beside a cell such as "Crew: Alpha".

@@ -3,6 +3,7 @@ package intake
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
@@ -39,7 +40,7 @@ func (h *handler) find(line []byte) report.Outcome {
 		seq, err = h.Store.Compare(&asked)
 	}
 	sameWords := err == nil
-	if mayBeNamesake := sameWords && asked.Marks.Any(); !mayBeNamesake && !errors.Is(err, store.ErrConflict) {
+	if cellsMayDiffer := sameWords && (asked.Marks.Any() || asked.Remarks != ""); !cellsMayDiffer && !errors.Is(err, store.ErrConflict) {
 		return h.finding(seq, err)
 	}
 	saved, err := h.Store.Find(asked.Reporter, asked.ID)
@@ -50,6 +51,15 @@ func (h *handler) find(line []byte) report.Outcome {
 	answer.Unmarked = saved.Report.Marks == "" && saved.Report.Row != 0 && saved.Report.Row != asked.Row
 	if answer.Namesake = asked.Marks.Contradict(saved.Report.Marks); err == nil && (answer.Namesake || !sameWords) {
 		answer.Status, answer.Copy = http.StatusConflict, asked.IsCopyOf(&saved.Report)
+	}
+	isTheRow, hasOtherCells := answer.Status == http.StatusOK || answer.Copy, saved.Report.Row != 0 && saved.Report.Row != asked.Row
+	if isTheRow && hasOtherCells && asked.HasRemarksBeyond(&saved.Report) {
+		versions, err := h.Store.Versions(saved)
+		if err != nil {
+			return h.finding(0, err)
+		}
+		hasThem := func(v store.Saved) bool { return !asked.HasRemarksBeyond(&v.Report) }
+		answer.Unnoted = !versions[len(versions)-1].Report.Withdraws && !slices.ContainsFunc(versions, hasThem)
 	}
 	return answer
 }

@@ -99,8 +99,8 @@ func (c *Compiler) Add(file io.Reader) (s Summary, _ error) {
 	return s, rows.Err()
 }
 
-// numbered parts an address into its number, without a letter or a half, and its street, without a flat or a town.
-var numbered = regexp.MustCompile(`^0*([1-9]\d*(?:-\d+)?)(?:\.0+|-?[A-Za-z]| 1/2)? ([^,#]+)`)
+// numbered parts an address into its number, that number's fraction or letter, and its street, without a flat or a town.
+var numbered = regexp.MustCompile(`^0*([1-9]\d*(?:-\d+)??)(?:\.0+|(` + fraction + `|` + letter + `))? ([^,#]+)`)
 
 func (c *Compiler) addRow(row table.Row) error {
 	if row.Err != nil {
@@ -116,12 +116,11 @@ func (c *Compiler) addRow(row table.Row) error {
 	if parts == nil {
 		return fmt.Errorf("%.60q does not begin with a house's number", written)
 	}
-	house := c.readStreet(parts[2])
+	house := c.readStreet(parts[3])
 	if house.Number == "" {
 		return fmt.Errorf("%.60q would not be read as an address", written)
 	}
 	house = c.complete(house, row)
-	house.Number = parts[1]
 	towns := []string{""}
 	if town := row.Cells[townField]; town.Filled() {
 		towns = slices.Compact([]string{table.Words(town.Text), cmp.Or(c.readTown(town), table.Words(town.Text))})
@@ -131,9 +130,11 @@ func (c *Compiler) addRow(row table.Row) error {
 		c.list(somePostcode)
 	}
 	for _, town := range towns {
-		r := recordOf(house, town)
-		r.at = geo.FromDegrees(lat, lon)
-		c.records = append(c.records, r)
+		for _, house.Number = range listedNumbers(parts[1], cmp.Or(parts[2], fractionIn(row))) {
+			r := recordOf(house, town)
+			r.at = geo.FromDegrees(lat, lon)
+			c.records = append(c.records, r)
+		}
 		c.list(town)
 	}
 	return nil

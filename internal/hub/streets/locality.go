@@ -153,3 +153,13 @@ func givesTwoHouses(c *call.Call) bool {
 		return (other.Number != own.Number || other.Street != own.Street) && !disownsAddress(&there, other.Number)
 	})
 }
+
+// mayBeLocality reports whether a cell is a postcode, or a name and nothing else.
+func mayBeLocality(cell string) bool {
+	if code := postcode.FindString(cell); code != "" {
+		return strings.HasPrefix(cell, code)
+	}
+	words := strings.Fields(cell)
+	isAName := len(words) > 0 && len(words) <= mostTownWords && !strings.ContainsAny(cell, "0123456789") && capitals.MatchString(words[len(words)-1])
+	return isAName && areaOf("100 Main St, "+cell) != ""
+}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"unicode"
 
 	"crest/internal/base/table"
 	"crest/internal/model/call"
@@ -59,7 +60,7 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	}
 	given := recordOf(house, "")
 	differ := func(a, b uint16) bool { return a != 0 && b != 0 && a != b }
-	houses := slices.DeleteFunc(b.find(given.house), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
+	houses := slices.DeleteFunc(b.findNumbered(house, text), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
 	// A house has a record for each name of its town, and one for its postcode.
 	for _, fits := range b.townTests(&typed, house.Number, site) {
 		fitting := map[geo.Point]bool{}
@@ -71,21 +72,36 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	if len(houses) == 0 || slices.ContainsFunc(houses, func(r record) bool { return r.at.Distance(houses[0].at) > 2*precisionM }) {
 		return geo.Point{}, false
 	}
-	if b.remarksDisagree(remarks, houses) {
+	if b.remarksDisagree(remarks, houses, b.localityOf(&typed, house.Number)) {
 		return geo.Point{}, false
 	}
 	return houses[len(houses)/2].at, true
 }
 
-// remarksDisagree reports whether some cells that an import did not understand are towns or postcodes, and none is the house's.
-func (b *book) remarksDisagree(remarks string, house []record) (disagree bool) {
-	for remark := range strings.SplitSeq(remarks, "; ") {
-		if town := table.Words(remark[strings.LastIndex(remark, ": ")+1:]); b.has(town) {
-			if slices.ContainsFunc(house, in(town)) {
-				return false
-			}
-			disagree = true
+// findNumbered returns the records under the most exact of a house's numbers that the book has.
+func (b *book) findNumbered(house feature.House, text string) (found []record) {
+	number := strings.TrimRightFunc(house.Number, unicode.IsLetter)
+	for _, house.Number = range soughtNumbers(number, partAfter(number, text)) {
+		if found = b.find(recordOf(house, "").house); len(found) > 0 {
+			break
 		}
+	}
+	return found
+}
+
+// remarksDisagree reports whether some cells that an import did not understand may be towns or postcodes, and none is the house's.
+// If the address itself has neither, any name or postcode may be that of a town which the book lacks.
+func (b *book) remarksDisagree(remarks string, house []record, said locality) (disagree bool) {
+	townIsOpen := said.towns == nil && !b.has(said.postcode)
+	for remark := range strings.SplitSeq(remarks, "; ") {
+		named := strings.LastIndex(remark, ": ")
+		cell := strings.TrimSpace(remark[named+1:])
+		beforeState, _, _ := strings.Cut(cell, ",")
+		town := table.Words(beforeState)
+		if b.has(town) && slices.ContainsFunc(house, in(town)) {
+			return false
+		}
+		disagree = disagree || b.has(town) || townIsOpen && named >= 0 && mayBeLocality(beforeState)
 	}
 	return disagree
 }

@@ -23,6 +23,12 @@ func (r *Report) IsCopyOf(saved *Report) bool {
 		SameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)
 }
 
+// HasRemarksBeyond reports whether r has a remark that a saved report lacks.
+func (r *Report) HasRemarksBeyond(saved *Report) bool {
+	known := Gist(saved.Remarks)
+	return slices.ContainsFunc(strings.Split(r.Remarks, "; "), func(remark string) bool { return !strings.Contains(known, Gist(remark)) })
+}
+
 // number matches a whole number in a list, with what a spreadsheet drops from it or adds to it.
 var number = regexp.MustCompile(`(^|, )'?\+?0*(\d+)(?:\.0+)?($|,)`)
 

@@ -179,4 +179,6 @@ type Outcome struct {
 	Namesake bool `json:"namesake,omitempty"`
 	// Unmarked is set by /v1/reports/saved if the saved report was made of other cells, and has no Marks to say which.
 	Unmarked bool `json:"unmarked,omitempty"`
+	// Unnoted is set there if the saved report stands, and none of its versions has all the asked report's Remarks.
+	Unnoted bool `json:"unnoted,omitempty"`
 }

@@ -59,7 +59,7 @@ func (d *draft) keepCall() {
 			return namesPeril(words) && d.isCall(words)
 		case e.rule.As == as(tagsField):
 			return d.Text != "" && d.isStrayCall(words) && d.sense(&report.Report{Tags: d.Tags}).Call
-		case !e.taken && (isSentence(words) || e.mayHoldAnything()):
+		case !e.taken && (isSentence(words) || e.mayHoldAnything() && otherScript.MatchString(words) && !otherScript.MatchString(e.Column)):
 			return d.sense(&report.Report{Text: words}).Foreign && !whole().Foreign
 		}
 		return false
@@ -74,6 +74,9 @@ func (d *draft) keepCall() {
 func (e *entry) mayHoldAnything() bool {
 	return slices.Contains([]Role{asDetail, asRemark, asStatus}, e.rule.As) && !e.rule.Names && !appsNote.MatchString(e.Column)
 }
+
+// otherScript matches a word that is not in Latin letters. A lone unknown word in those is nearly always a name.
+var otherScript = regexp.MustCompile(`[^\PL\p{Latin}]{2}`)
 
 // answeredTag stands for a form in which nothing was written, and no answer tells of danger.
 const answeredTag = "answered"

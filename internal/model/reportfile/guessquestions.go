@@ -137,8 +137,24 @@ func (g *guesser) countsVictims(c *candidate) bool {
 	if c.As != asDetail || c.share(isCount) < 1 || c.named(ofName().NotOfPeople) {
 		return false
 	}
+	if slices.ContainsFunc(strings.Fields(c.words), isShortForVictims) {
+		return true
+	}
 	said := g.sense(&report.Report{Text: "2 " + strings.ReplaceAll(c.heading.Name, "_", " ")})
 	return said.Call && said.HasKind && said.Grave
+}
+
+// isShortForVictims knows the two ways in which people shorten a word: by its end, and by its vowels.
+func isShortForVictims(word string) bool {
+	const fewestLetters = 3
+	return len(word) >= fewestLetters && slices.ContainsFunc(strings.Split(patternParts()["shortened"], "|"), func(whole string) bool {
+		return strings.HasPrefix(whole, word) || strings.HasPrefix(consonantsOf(whole), word)
+	})
+}
+
+// consonantsOf keeps the first letter too, and writes a double consonant once.
+func consonantsOf(word string) string {
+	return word[:1] + string(slices.Compact(slices.DeleteFunc([]rune(word[1:]), func(r rune) bool { return strings.ContainsRune("aeiou", r) })))
 }
 
 var (

@@ -25,6 +25,8 @@ type copies struct {
 	byToken map[string][]*alike
 	// bySaying has those with a Report.Row by their SayingKey and minute.
 	bySaying map[saying][]trace
+	// severalLines has, by reporter, those others whose text has several lines.
+	severalLines map[string][]trace
 	// replaced gives the later reading that has corrected a report.
 	replaced map[claim]trace
 	// spent holds the reports that stand for some row already.
@@ -38,7 +40,10 @@ type alike struct {
 }
 
 func newCopies() copies {
-	return copies{byRow: map[report.Key][]trace{}, alike: map[string]*alike{}, bySaying: map[saying][]trace{}, replaced: map[claim]trace{}, spent: map[receipt]bool{}}
+	return copies{
+		byRow: map[report.Key][]trace{}, alike: map[string]*alike{}, bySaying: map[saying][]trace{},
+		severalLines: map[string][]trace{}, replaced: map[claim]trace{}, spent: map[receipt]bool{},
+	}
 }
 
 // add takes isARow for a report whose id some row has, as that is read now.
@@ -52,6 +57,9 @@ func (c *copies) add(saved trace, isARow bool) {
 	}
 	if isARow || saved.Report.Marks != "" {
 		return
+	}
+	if r := saved.Report; r.Reporter != "" && strings.Contains(r.Text, "\n") {
+		c.severalLines[r.Reporter] = append(c.severalLines[r.Reporter], saved)
 	}
 	tokens := tokensOf(saved.Report)
 	key, stamp := strings.Join(tokens, " "), stampOf(saved.Report.Time)
@@ -288,7 +296,7 @@ func (s *sender) judgeCopy(in *inquiry) verdict {
 	callGains := isCall(row) && !covers(saved, &report.Report{Text: row.Text, Place: row.Place, Contact: row.Contact})
 	remapped := sameCells && (!covers(saved, row) || !covers(row, saved))
 	switch raises := raisesCall(row, saved); {
-	case canCorrect && (remapped || raises || callGains):
+	case canCorrect && (remapped || raises || callGains || in.beginsSwollen(saved)):
 		return correctCopy
 	case raises:
 		return sendBeside

@@ -50,11 +50,13 @@ type inquiry struct {
 	mayBeShifted bool
 	// mayBeUnmarked is true if a report without marks may be the row, or another household's.
 	mayBeUnmarked bool
-	// restores is true if the row goes back to a reading that was corrected away, and so has a new id.
+	// restores is true if the row goes back to a reading that was corrected away, or adds notes, and so has a new id.
 	restores bool
 	// alike holds the reports that may be made of the row's cells, and copy, unless nil, is the question that stands for the one that is.
 	alike []*alike
 	copy  *question
+	// noted, unless nil, asks whether the saved row has this one's notes.
+	noted *question
 }
 
 func (in *inquiry) ask(form *item, to int, former bool) *question {
@@ -182,7 +184,7 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 	for i, it := range items {
 		inquiries[i] = s.inquire(it)
 	}
-	steps := []func(*inquiry){func(*inquiry) {}, s.doubtUnmarked, (*inquiry).askRenamed, s.findStanding, s.findSameCells, s.findResaved, s.findCopy, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
+	steps := []func(*inquiry){func(*inquiry) {}, s.doubtUnmarked, (*inquiry).askRenamed, s.findStanding, s.findSameCells, s.findResaved, s.findCopy, s.findSwollen, s.findShifted, s.followSender, (*inquiry).askRenamed, s.setApart}
 	for _, add := range steps {
 		var questions []*question
 		for _, in := range inquiries {
@@ -191,6 +193,13 @@ func (s *sender) lookUp(ctx context.Context, items []*item) []*inquiry {
 		}
 		s.askAll(ctx, questions)
 	}
+	var noted []*question
+	for _, in := range inquiries {
+		if in.askNoted(); in.noted != nil {
+			noted = append(noted, in.noted)
+		}
+	}
+	s.askAll(ctx, noted)
 	return inquiries
 }
 
@@ -300,6 +309,20 @@ func (s *sender) skips(in *inquiry) bool {
 			return true
 		}
 		return false
+	}
+	if in.noted != nil && in.noted.answer.Status == 0 {
+		s.progress.add(Counts{Unsent: 1})
+		return true
+	}
+	if in.hasNewNotes() && in.canAddNotes() {
+		in.addNotes()
+		s.progress.caution(in.At, "the call has gained a note since it was imported, so it is saved as a correction of that report")
+		return false
+	} else if in.hasNewNotes() {
+		s.progress.caution(in.At, "the call has gained a note since it was imported, but has no sender who could correct it: "+
+			"move the note to the call's row on the board, or add it to the row's text, which sends the row as a second call")
+		s.progress.add(Counts{Unsent: 1})
+		return true
 	}
 	q := in.questions[i]
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})

@@ -71,7 +71,7 @@ func TestNoRowCountsTwiceThatTheFourthReleaseSaved(t *testing.T) {
 			held := standing(t, []*station{s})
 			// Only a row or a call that was lost may be added.
 			doubled := len(held) > len(old)+max(len(rows)-len(old), calls(rows)-calls(old), 0)
-			if wasGarbled := name == "two stray quotes" || name == "ticks that repeat their labels"; wasGarbled && doubled {
+			if wasGarbled := name == "ticks that repeat their labels"; wasGarbled && doubled {
 				garbled, doubled = fmt.Errorf("after %s there stand %q", name, inBrief(held)), false
 			}
 			if err != nil || doubled || calls(held) < calls(rows) {
@@ -136,15 +136,48 @@ func TestAColumnOfNamesMakesNoCall(t *testing.T) {
 	}
 }
 
+// The model is a log of notes that only grows. Its copies come in any order, and a spreadsheet may have saved them again.
 func TestALaterNoteReachesItsCall(t *testing.T) {
+	notes := []string{"The gate code is 4471.", "Use the back lane.", "They have a dog."}
+	s, houses := newStation(t, "p0"), 0
+	rapid.Check(t, func(r *rapid.T) {
+		houses++
+		place, most := fmt.Sprint(houses, " Elm St"), -1
+		phone := fmt.Sprintf("504-555-%04d", houses)
+		for _, n := range rapid.SliceOfN(rapid.IntRange(0, len(notes)), 2, 4).Draw(r, "copies") {
+			day := rapid.SampledFrom([]string{"9/14", "14-Sep"}).Draw(r, "day")
+			file := csvOf([][]string{{"Ticket ID", "Phone", "Address", "Message", "Update", "Misc"},
+				{fmt.Sprint("T-", houses), phone, place, "We are trapped", strings.Join(notes[:n], " "), day}})
+			counts, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+			if err != nil || (counts.Saved == 1) != (n > most) {
+				r.Fatalf("%q gives %+v after %d notes: %v", file, counts, most, err)
+			}
+			most = max(most, n)
+		}
+		held := slices.DeleteFunc(s.reports(t), func(saved report.Report) bool { return saved.Place != place })
+		countsAgain := func(later report.Report) bool { return later.CorrectsID != held[0].ID }
+		if slices.ContainsFunc(held[1:], countsAgain) || !strings.Contains(held[len(held)-1].Remarks, strings.Join(notes[:most], " ")) {
+			r.Fatalf("the cloudlet has %+v", held)
+		}
+	})
+}
+
+func TestALaterNoteReachesACallWithoutAnID(t *testing.T) {
 	s, file := newStation(t, "p0"), "Phone,Address,Message,Update\n504-555-0101,12 Elm St,We are trapped,"
 	expect(t, file, Options{}, Counts{Saved: 1}, s)
-	_, err := Import(t.Context(), strings.NewReader(file+"The gate code is 4471"), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
-	must(t, err)
+	expect(t, file+"The gate code is 4471", Options{}, Counts{Saved: 1}, s)
+	expect(t, file+"The gate code is 4471", Options{}, Counts{Repeated: 1}, s)
+	expect(t, file, Options{}, Counts{Repeated: 1}, s)
 	if held := standing(t, []*station{s}); len(held) != 1 || !strings.Contains(held[0].Remarks, "4471") {
-		err = fmt.Errorf("there stand %+v", held)
+		t.Errorf("there stand %+v", held)
 	}
-	knownbug.Always(t, "later-note-is-not-imported", err)
+}
+
+func TestANoteThatCannotReachItsCallStopsTheImport(t *testing.T) {
+	s, file := newStation(t, "p0"), "Address,Message,Update\n12 Elm St,We are trapped,"
+	expect(t, file, Options{}, Counts{Saved: 1}, s)
+	expect(t, file+"The gate code is 4471", Options{}, Counts{Unsent: 1}, s)
+	expect(t, file, Options{}, Counts{Repeated: 1}, s)
 }
 
 func TestAHouseholdIsNotTakenForOneThatTheFourthReleaseSaved(t *testing.T) {

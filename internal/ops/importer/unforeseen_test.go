@@ -5,8 +5,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 // losesPlea is nil if the file is refused, or its first row reaches a commander.
@@ -19,17 +17,16 @@ func losesPlea(t *testing.T, file string) error {
 
 func TestAShortPleaUnderAnUnknownNameMakesACall(t *testing.T) {
 	const row = "Address,Message,Update\n9 Fir St,Power is out,"
-	for _, plea := range []string{"Mom cannot breathe", "Au secours", "我们被困在屋顶上"} {
+	for _, plea := range []string{"Mom cannot breathe", "Au secours", "我们被困在屋顶上", "Помогите", "النجدة", "救命"} {
 		must(t, losesPlea(t, row+plea))
 	}
-	knownbug.Always(t, "one-word-plea-in-unknown-column", losesPlea(t, row+"Помогите"))
 }
 
 func TestACountOfVictimsUnderAnUnknownNameMakesACall(t *testing.T) {
 	const rest = ",Message\n77 Pecan Dr,2,Fence is down\n25 Bayou Rd,0,Power is out"
-	must(t, losesPlea(t, "Address,Nombre de blessés"+rest))
-	must(t, losesPlea(t, "Address,Persons in water"+rest))
-	knownbug.Always(t, "count-of-victims-unread", losesPlea(t, "Address,# inj"+rest))
+	for _, name := range []string{"Nombre de blessés", "Persons in water", "# inj", "No. trpd", "num_cas", "Fatal."} {
+		must(t, losesPlea(t, "Address,"+name+rest))
+	}
 }
 
 func TestAShortPleaInASheetThatGivesNoRowsStopsTheImport(t *testing.T) {

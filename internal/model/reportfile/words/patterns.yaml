@@ -9,6 +9,8 @@ parts:
   incident: incident|emergency|event|scene|problem|damage|hazard|incidente|emergencia
   accuracy: accuracy|precision|uncertainty
   notTheReport: \b(status|resolution|closed?|action|response|agency|department|location|address|place|photo|image|url|name|type|category|code|contact|user|author|profile|truth|supply)\b
+  # What a column of counts may abbreviate. No other common word may begin one of these.
+  shortened: injured|injuries|wounded|trapped|casualties|fatalities|unconscious|heridos|atrapados|blesses
   harmed: hurt|injured|injury|injuries|wounded|casualty|casualties|bleeding|unconscious|unresponsive|drowning|stranded|herid[oa]s?|lesionad[oa]s?|inconscientes?|blessee?s?|feridos?
   people: (you|we|they|anyone|anybody|someone|somebody|everyone|everybody|all|people|persons?|patient|victim|family|household|alguien|todos|personas?)
   ofScene: ^((incident|emergency|scene|location|address) )?

@@ -1,0 +1,50 @@
+package importer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Staff add notes to a row after it was imported. If the row is a call, it is saved again as a correction of itself.
+// So the notes reach whoever reads the call, and the row still counts once.
+
+// rewritable matches a cell that a spreadsheet may write in another way: a number, a date, a time or a truth value.
+var rewritable = regexp.MustCompile(`(?i)^(true|false|(\PL*\d\PL*\pL{0,3}|\pL{3}-\d)+\PL*)$`)
+
+// notes returns the row's remarks, without the cells that may change when the file is saved again.
+func (it *item) notes() string {
+	remarks := strings.Split(it.Remarks, "; ")
+	for i, remark := range remarks {
+		if column, cell, named := strings.Cut(remark, ": "); named && rewritable.MatchString(cell) {
+			remarks[i] = column + ":"
+		}
+	}
+	return strings.Join(remarks, "; ")
+}
+
+// askNoted asks whether the report that is a call's row has the row's notes.
+func (in *inquiry) askNoted() {
+	i := slices.IndexFunc(in.questions, (*question).found)
+	if i < 0 || in.Remarks == "" || len(in.Cells) == 0 || in.IsCorrection() || !sense(&in.Report).Travels() {
+		return
+	}
+	found := in.questions[i]
+	in.noted = &question{to: found.to, Report: found.Report, form: found.form, former: true}
+	in.noted.Remarks, in.noted.Row = in.notes(), in.Report.Row
+}
+
+// hasNewNotes leaves out a row that cannot be corrected if an earlier release saved it, since that kept no notes to compare.
+func (in *inquiry) hasNewNotes() bool {
+	return in.noted != nil && in.noted.answer.Unnoted && (in.canAddNotes() || !in.noted.answer.Unmarked)
+}
+
+func (in *inquiry) canAddNotes() bool { return in.Reporter != "" && in.noted.Reporter == in.Reporter }
+
+// addNotes makes a saved row a correction of itself.
+func (in *inquiry) addNotes() {
+	in.CorrectsID, in.ID, in.restores = in.noted.ID, withSuffix(in.ID, digestOf([]byte(in.Remarks))), true
+	in.to = in.noted.to
+	in.askAt(in.to)
+	in.asked(in.to).answer.Producer = in.noted.answer.Producer
+}
