@@ -142,7 +142,7 @@ const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - 
  */
 function row(board, c, earlier) {
   const head = c.history.findLast((p) => headsRow(p, c));
-  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer || (c.conflict && p.decision));
+  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer || p.decision?.note || (c.conflict && p.decision));
   const facts = present([
     link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
@@ -154,7 +154,7 @@ function row(board, c, earlier) {
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
-      !!c.conflict && make("span", "mark silent", "Decisions made across a cut link conflict. Read them, and decide again."),
+      !!c.conflict && make("span", "mark silent", "Decisions made across a cut link conflict, or date from before a restore. Read them, and decide again."),
       !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
       !!c.ticket && make("span", "mark ruled", "Ticket: ", isolated(c.ticket)),
       c.cleared > 0 && make("span", "mark", c.all_clear ? "The sender says that the danger is over" : `${c.cleared} of ${c.reporters} say that it is over`),
@@ -193,7 +193,7 @@ function whereOf(m) {
 function past(board, p) {
   if (p.decision) {
     const { state, by, note, at, owner, answer, site } = p.decision;
-    if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer))), make("span", "when", clock(Date.parse(at), board.now)));
+    if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer)), !!note && " Note: ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
     const deed = owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
     return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!site && ` at ${site}`, !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
   }

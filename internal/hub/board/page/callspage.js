@@ -21,7 +21,8 @@ export async function fetchCalls({ hub, status, latest, asks }, parameters) {
   const setting = String([asks, status?.hub, latest?.epoch, latest?.revision, !!status?.calls.waiting, status?.calls.partial]);
   if (status && kept?.query === query && kept.setting === setting && at - kept.at < longestMs) {
     const [now, then, isDue] = [status.calls, kept.status?.calls, kept.changed || at - kept.at > quietMs];
-    const mayDiffer = query === mostUrgent ? status.urgent !== kept.status?.urgent : isDue && now.version !== then?.version;
+    const isDigested = query === mostUrgent && !status.holder.districts?.length; // the digest is of the whole region's first page
+    const mayDiffer = isDigested ? status.urgent !== kept.status?.urgent : isDue && now.version !== then?.version;
     if (!mayDiffer && !(isDue && now.waiting !== then?.waiting)) return now.version > kept.page.counts.version ? { ...kept.page, counts: now } : kept.page;
   }
   /** @type {Omit<CallsPage, "calls"> & {calls: (Call | string)[] | null}} */

@@ -1,6 +1,6 @@
 // Sending a commander's decisions, so that each is recorded once or not at all, and the commander learns which.
 
-import { isFinal } from "./hub.js";
+import { isFinal, onceOnly } from "./hub.js";
 import { session } from "./session.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -38,8 +38,7 @@ export function setAuthor(name) {
 export async function sendRuling(board, request, cancelled) {
   const expires = board.now + expiryMs;
   const body = JSON.stringify({ ...request, by: author(board), expires: new Date(expires) });
-  // crypto.randomUUID is missing over plain HTTP.
-  const headers = { "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") };
+  const headers = onceOnly();
   for (;;) {
     try {
       const response = await board.hub.fetch("/v1/rulings", { method: "POST", body, headers, deadlineMs: tryMs });

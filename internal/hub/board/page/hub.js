@@ -33,6 +33,9 @@ export function isFinal(error) {
   return error instanceof Refusal && error.status < 500;
 }
 
+/** Returns the header that makes a request count once, even if the browser repeats it unasked. crypto.randomUUID is missing over plain HTTP. */
+export const onceOnly = () => ({ "Idempotency-Key": crypto.getRandomValues(new Uint32Array(4)).join("-") });
+
 export class Hub {
   #token;
   /** The hubs' addresses, the one in use first. The page's own is relative, so that it works under a proxy's prefix. */
@@ -116,7 +119,7 @@ export class Hub {
    */
   async post(path, body) {
     try {
-      return await this.get(path, { method: "POST", body: JSON.stringify(body) });
+      return await this.get(path, { method: "POST", body: JSON.stringify(body), headers: onceOnly() });
     } catch (error) {
       if (isFinal(error)) throw error;
       throw new Error(`It may or may not have been recorded: look before you repeat it. (${messageOf(error)})`);

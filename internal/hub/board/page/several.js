@@ -62,9 +62,12 @@ function askAbout(board, listed, state) {
  */
 function household(c, box) {
   const later = c.history.filter((p) => p.text && p.text !== c.text).toReversed();
+  const said = c.history.flatMap(({ decision: d }) => [d?.note, d?.answer].flatMap((words) => (words ? [`${d?.by}: ${words}`] : []))).toReversed();
+  const decided = [c.owner && `Owner: ${c.owner}`, c.ticket && `Ticket: ${c.ticket}`, c.conflict && "Its decisions conflict", ...said];
   return make("li", "", make("label", "", box, make("span", "",
     make("strong", "", c.id), c.reporters > 1 && ` (${count(c.reporters, "sender")})`, " ", isolated(c.text), ...later.flatMap((p) => [" ", make("q", "", isolated(p.text))]),
     " ", make("span", "hint", isolated([c.place, c.contact, ...c.reasons].filter(Boolean).join(" · "))),
+    ...decided.map((words) => !!words && make("span", "mark ruled", isolated(words))),
     box.disabled && make("span", "mark", "It has more than is shown here. Close it by itself."))));
 }
 
