@@ -87,7 +87,7 @@ func chooseCarrier(fleet []ledger.Member, links map[string]api.LinkState, settle
 
 // takeVisit commits a bundle's decisions, and returns the return bundle.
 func (h *hub) takeVisit(ctx context.Context, visit homeward.Visit) (*homeward.Signed[homeward.Question], error) {
-	var reply homeward.Question
+	reply := homeward.Question{Restored: h.calls.Restored()}
 	for _, signed := range visit.News {
 		taken, err := h.hall().TakeSigned(ctx, signed)
 		if err != nil {

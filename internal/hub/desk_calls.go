@@ -88,7 +88,7 @@ func (j *deskJournal) keep(d *call.Decision) error {
 		return err
 	}
 	kept := *d
-	kept.Also = nil // Its versions mean nothing at the hubs.
+	kept.Also, kept.Through = nil, 0 // They mean nothing at the hubs.
 	return j.desk.Outbox.Put(homeward.Item{Decision: &kept})
 }
 

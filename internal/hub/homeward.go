@@ -23,7 +23,10 @@ func (h *hub) hall() homecoming.Hall {
 
 // sendOwnDecisionsHome commits what the hub has decided and shown while it was in a minority.
 func (h *hub) sendOwnDecisionsHome(ctx context.Context) error {
-	items := h.outbox.Waiting()
+	if err := h.outbox.Hear(homeward.Question{Restored: h.calls.Restored()}); err != nil {
+		return err
+	}
+	items := h.outbox.Owed()
 	if len(items) == 0 {
 		return nil
 	}

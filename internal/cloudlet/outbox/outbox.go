@@ -33,11 +33,12 @@ type Box struct {
 	files   *files
 	known   map[uint64]bool
 	waiting []homeward.Item
-	// again has the decisions that go home once more, since the hubs were restored at restored.
+	// again has what goes home once more, since the hubs were restored at restored.
 	again     []homeward.Item
 	restored  uint64
 	decisions []call.Decision
 	events    []homeward.Event
+	texted    []homeward.Item
 	// heard goes by cloudlet, and watched has those to ask about next.
 	heard   map[string]homeward.Watch
 	watched []string
@@ -73,6 +74,8 @@ func (b *Box) absorb(r record) {
 		b.known[it.Key()], b.waiting = true, append(b.waiting, *it)
 		if r.Heard = it.Decision; it.Event != nil {
 			b.events = append(b.events, *it.Event)
+		} else if it.Texted != 0 {
+			b.texted = append(b.texted, *it)
 		}
 	}
 	switch {
@@ -87,35 +90,27 @@ func (b *Box) absorb(r record) {
 		isHome := func(it homeward.Item) bool { return slices.Contains(r.Home, it.Key()) }
 		b.waiting, b.again = slices.DeleteFunc(b.waiting, isHome), slices.DeleteFunc(b.again, isHome)
 	case r.Restored != 0:
-		b.restored, b.again = r.Restored, wholeDecisions(withoutClosings(b.decisions))
+		b.restored, b.again = r.Restored, b.onceHome()
 	}
 }
 
-// withoutClosings leaves out whatever closes a call. A node hears only some decisions, so any closing,
-// even its own, may have been taken back by one that the hubs have lost too.
-func withoutClosings(decisions []call.Decision) (kept []call.Decision) {
-	for _, d := range decisions {
-		others := slices.DeleteFunc(slices.Clone(d.Covers), func(c call.Cover) bool { return c.State == call.Closed })
-		if onlyCloses := len(d.Covers) > 0 && len(others) == 0; !onlyCloses {
-			d.Covers = others
-			kept = append(kept, d)
-		}
+// onceHome returns what the hubs have had: which answers were texted, and then the decisions, whole and the newest first.
+func (b *Box) onceHome() (items []homeward.Item) {
+	byKey, waits := map[uint64]*call.Decision{}, map[uint64]bool{}
+	for _, it := range b.waiting {
+		waits[it.Key()] = true
 	}
-	return kept
-}
-
-// wholeDecisions joins the parts in which decisions were heard, and puts the newest first.
-func wholeDecisions(parts []call.Decision) (items []homeward.Item) {
-	byKey := map[uint64]*call.Decision{}
-	for _, d := range parts {
+	for _, d := range b.decisions {
 		if whole := byKey[d.Key]; whole != nil {
 			whole.Covers = slices.Concat(whole.Covers, d.Covers)
 		} else {
+			d.Resent = true
 			byKey[d.Key], items = &d, append(items, homeward.Item{Decision: &d})
 		}
 	}
+	items = append(items, b.texted...)
 	slices.Reverse(items)
-	return items
+	return slices.DeleteFunc(items, func(it homeward.Item) bool { return waits[it.Key()] })
 }
 
 // write makes some records durable, and then visible. The caller holds b.mu.
@@ -181,7 +176,7 @@ func (b *Box) Hear(q homeward.Question) error {
 func coversAll(kept, d call.Decision) bool {
 	return kept.Key == d.Key && !slices.ContainsFunc(d.Covers, func(c call.Cover) bool {
 		return slices.ContainsFunc(c.Seen, func(ref call.Ref) bool {
-			return !slices.ContainsFunc(kept.Covers, func(k call.Cover) bool { return slices.Contains(k.Seen, ref) })
+			return !slices.ContainsFunc(kept.Covers, func(k call.Cover) bool { return (k.Lapsed || !c.Lapsed) && slices.Contains(k.Seen, ref) })
 		})
 	})
 }
@@ -193,7 +188,14 @@ func (b *Box) Waiting() []homeward.Item {
 	return slices.Clone(b.waiting)
 }
 
-// WaitingDecisions counts the node's own decisions among them.
+// Owed returns those, and then the items that the hubs may have lost in a restore.
+func (b *Box) Owed() []homeward.Item {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Concat(b.waiting, b.again)
+}
+
+// WaitingDecisions counts the node's own decisions that are Waiting.
 func (b *Box) WaitingDecisions() int {
 	return len(slices.DeleteFunc(b.Waiting(), func(it homeward.Item) bool { return it.Decision == nil }))
 }

@@ -165,18 +165,18 @@ func TestDecisionsGoHomeWithinTheirShareAndAgainAfterARestore(t *testing.T) {
 	})
 }
 
-func TestAfterARestoreAClosingGoesHomeOnlyIfItNeverHas(t *testing.T) {
+func TestAfterARestoreAllThatWasHomeGoesAgainAndSaysSo(t *testing.T) {
 	box, err := Open(t.TempDir())
-	taken, waiting, heard, mixed := decision(1, 7), decision(2, 8), decision(3, 9), decision(4, 10)
-	mixed.Add(call.Cover{State: call.Open}, call.Ref{Key: 11})
-	err = errors.Join(err, box.Put(homeward.Item{Decision: &taken}, homeward.Item{Decision: &waiting}),
-		box.Hear(homeward.Question{Taken: []uint64{taken.Key}, Decisions: []call.Decision{heard, mixed}}), box.Hear(homeward.Question{Restored: 1}))
-	reopening := mixed
-	reopening.Covers = mixed.Covers[1:]
-	for _, want := range []*call.Decision{&waiting, &reopening} {
-		if got, _ := box.news(1 << 20); err != nil || !reflect.DeepEqual(got.Items, []homeward.Item{{Decision: want}}) {
-			t.Fatalf("%d items go home in place of %+v, after %v", len(got.Items), want, err)
+	taken, waiting, heard, texted := decision(1, 7), decision(2, 8), decision(3, 9), homeward.Item{Texted: 4}
+	err = errors.Join(err, box.Put(homeward.Item{Decision: &taken}, homeward.Item{Decision: &waiting}, texted),
+		box.Hear(homeward.Question{Taken: []uint64{taken.Key, texted.Key()}, Decisions: []call.Decision{heard}}), box.Hear(homeward.Question{Restored: 1}))
+	taken.Resent, heard.Resent = true, true
+	for _, want := range [][]homeward.Item{{{Decision: &waiting}}, {texted, {Decision: &heard}, {Decision: &taken}}, nil} {
+		if got, _ := box.news(1 << 20); err != nil || !reflect.DeepEqual(got.Items, want) {
+			t.Fatalf("%+v go home in place of %+v, after %v", got.Items, want, err)
 		}
-		err = box.Hear(homeward.Question{Taken: []uint64{want.Key}})
+		for _, it := range want {
+			err = errors.Join(err, box.Hear(homeward.Question{Taken: []uint64{it.Key()}}))
+		}
 	}
 }

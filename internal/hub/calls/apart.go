@@ -32,6 +32,9 @@ func (r *Register) Admits(ctx context.Context, d *call.Decision) (admits bool, _
 func (r *Register) Adopt(ctx context.Context, decisions []call.Decision) error {
 	for i := range decisions {
 		d, known := &decisions[i], false
+		if d.Resent && r.viewWhole(ctx, func(x index) error { d = x.lapsedPart(&decisions[i]); return nil }) != nil {
+			return ErrBehind
+		}
 		if err := r.view(func(x index) error { known = x.hasNoted(&d.Effect); return nil }); err != nil || ctx.Err() != nil {
 			return ErrBehind
 		}
@@ -45,10 +48,24 @@ func (r *Register) Adopt(ctx context.Context, decisions []call.Decision) error {
 	return nil
 }
 
+// lapsedPart returns what a restore has lost of a decision. The node that sends it again has
+// heard only some decisions, so nobody can tell whether one of the lost ones took it back.
+func (x index) lapsedPart(whole *call.Decision) *call.Decision {
+	part := *whole
+	part.Covers, part.Resent = nil, false
+	for messageKey, mark := range scene.Marks(&whole.Effect) {
+		if !x.storedMessage(messageKey).Has(mark) {
+			mark.Lapsed = true
+			part.Add(mark.Cover(), call.Ref{Key: messageKey, As: mark.As})
+		}
+	}
+	return &part
+}
+
 // hasNoted reports whether each message that an effect names has its mark.
 func (x index) hasNoted(e *call.Effect) bool {
-	for messageKey := range scene.Marks(e) {
-		if !slices.ContainsFunc(x.storedMessage(messageKey).Marks, func(m scene.Mark) bool { return m.Key == e.Key }) {
+	for messageKey, mark := range scene.Marks(e) {
+		if !x.storedMessage(messageKey).Has(mark) {
 			return false
 		}
 	}

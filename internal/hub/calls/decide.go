@@ -83,7 +83,7 @@ func (x index) entryOf(decisionKey uint64) (n uint64) {
 
 // ruleOnce takes a decision that has its Key.
 func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
-	d.Site = r.Site
+	d.Site, d.Restored = r.Site, r.Restored()
 	left, err := r.prepare(ctx, &d, at)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
 		if err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
@@ -195,11 +195,28 @@ func (x index) check(d *call.Decision) error {
 
 // admits reports whether a prepared decision still holds: its row passes the check, and no colleague has overtaken it on another of its rows.
 func (x index) admits(d *call.Decision) bool {
-	return x.check(d) == nil && !slices.ContainsFunc(d.Also, func(seen call.Sight) bool {
-		r := x.rowByID(hashOf(seen.ID))
-		decidedSince := r != nil && seen.Seen < max(r.Noted, r.Ended)
-		return decidedSince && x.check(d.On(seen)) != nil
-	})
+	if x.check(d) != nil {
+		return false
+	} else if d.Through == 0 {
+		return true
+	}
+	overtaking := map[uint64]storedDecision{}
+	for stored := range x.scan(key(outcomesTable), key(outcomesTable, d.Through+1), false) {
+		var v verdict
+		x.getJSON(stored.Key(), &v)
+		overtaking[v.Key] = x.storedDecision(v.Key)
+	}
+	for messageKey, own := range scene.Marks(&d.Effect) {
+		stops := func(other scene.Mark) bool {
+			made, overtakes := overtaking[other.Key]
+			closesOrOpens := other.State != own.State && other.State != call.Acknowledged
+			return overtakes && other.As == own.As && (closesOrOpens || made.bearsOnOthers() && !d.Blind)
+		}
+		if len(overtaking) > 0 && slices.ContainsFunc(x.storedMessage(messageKey).Marks, stops) {
+			return false
+		}
+	}
+	return true
 }
 
 // isARemark reports whether a decision adds no more than a note to a row that nobody has charge of, or has decided on across a cut.
@@ -234,7 +251,7 @@ func (x index) checkInFormat6(d *call.Decision) error {
 
 // effectOf returns what a decision that has passed its check does to the messages that the index has, and counts the rows that it leaves.
 func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e call.Effect, left int) {
-	e = call.Effect{Key: decisionKey, At: at.UTC(), Site: d.Site}
+	e = call.Effect{Key: decisionKey, At: at.UTC(), Site: d.Site, Restored: d.Restored}
 	named := x.rowByID(hashOf(d.ID))
 	if d.Site != "" {
 		head := x.storedMessage(named.Head)
@@ -249,6 +266,11 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 		x.cover(&e, d, named, d.State)
 		left = x.coverAlso(&e, d)
 	}
+	if onSeveral := d.Sender || len(d.Also) > 0; onSeveral && d.Seen != 0 || d.Undo != 0 {
+		var now head
+		x.getJSON(key(headTable), &now)
+		d.Through = now.Entries
+	}
 	if e.Order = max(milliOf(at), e.After+1); d.Seen == 0 && d.Undo == 0 {
 		e.After = e.Order // its maker means it, whatever was decided before
 	}
@@ -258,15 +280,16 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
 	like := call.Cover{State: cmp.Or(state, r.State())}
-	like.Engaged = like.State != call.Closed && x.promisesHelp(r, d, e.Undoes)
-	saw := func(earlier scene.Stamp, apart bool) {
+	like.Intent = intentOf(d, r.State(), like.State)
+	saw := func(earlier scene.Stamp) {
 		e.After = max(e.After, earlier.Order)
-		if acrossACut := e.Site != "" || apart; acrossACut && !slices.Contains(e.Saw, earlier.Key) {
+		other := x.storedDecision(earlier.Key)
+		if parted := e.Site+other.Site != "" || e.Restored != other.Restored; parted && !slices.Contains(e.Saw, earlier.Key) {
 			e.Saw = append(e.Saw, earlier.Key)
 		}
 	}
 	for _, earlier := range r.Decisions {
-		saw(earlier.Stamp, x.decision(earlier).Site != "")
+		saw(earlier.Stamp)
 	}
 	for it := range x.items(r, false) {
 		like.Incidental = !r.Shared() && it.Key != r.First && it.Key != r.Named
@@ -275,31 +298,29 @@ func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State)
 		}
 		for _, mark := range x.storedMessage(it.Key).Marks {
 			if mayBeAnothers := mark.Incidental && mark.As == it.As; mayBeAnothers { // The row does not list it, and it must not hold the row open.
-				saw(mark.Stamp, mark.Apart)
+				saw(mark.Stamp)
 			}
 		}
 	}
 }
 
 func (x index) coverSender(e *call.Effect, d *call.Decision, named *row) (left int) {
+	arrival := x.lastArrival(named)
+	givesCharge := cmp.Or(d.Owner, d.Ticket) != nil && !d.Blind
 	hasNews := func(other *row) bool {
 		if d.SeenAll != 0 {
 			return other.Raised > d.SeenAll || other.NotedAt > d.SeenAll && !d.Blind
 		}
-		// One who saw this row saw the others as they stood at its last news, or later.
-		// After a restore it may have come again behind others, which then have the later times.
-		seenAt := named.Raised
-		if d.Seen >= named.Noted {
-			seenAt = max(seenAt, named.NotedAt)
-		}
-		takenUpSince := other.NotedAt > seenAt && !d.Blind && x.isTakenUp(other)
-		return d.Seen != 0 && (takenUpSince || other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000)
+		// A row's version shows nothing of what colleagues have said on another row, and covers only the sender's earlier messages.
+		// After a restore the row may have come again behind others, which then have the later times.
+		hasLaterMessage := other.Raised > named.Raised || other.Updated/1000 > named.Updated/1000
+		return d.Seen != 0 && (hasLaterMessage || !d.Blind && x.goesBeyond(other, named, arrival))
 	}
 	for r := range x.ownRows(named) {
 		switch state := r.State(); {
 		case r == named:
 			x.cover(e, d, r, d.State)
-		case state == d.State, state == call.Closed && d.State == call.Acknowledged:
+		case state == d.State && !givesCharge, state == call.Closed && d.State != call.Open:
 		case d.State != call.Open && hasNews(r):
 			left++
 		default:
@@ -344,7 +365,8 @@ func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID, Key: d.Key}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
 		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site}
-		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes})
+		lapsed := slices.ContainsFunc(d.Covers, func(c call.Cover) bool { return c.Lapsed })
+		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes, Restored: d.Restored, Lapsed: lapsed})
 		s.store(key(attemptsTable, d.Key), func(c coder) { numbers(c, &s.head.Entries) })
 		if v.Missed = refused; !refused {
 			s.reply(d)

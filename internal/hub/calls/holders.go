@@ -39,12 +39,13 @@ func (x index) toldTo(cloudlet string) (n uint64) {
 // tell lists a message's decisions that one holder lacks, and reports whether it had none.
 func (s *sorter) tell(cloudlet string, m *message) (first bool) {
 	holder := hashOf(cloudlet)
-	isTold := func(mark scene.Mark) bool { return slices.Contains(m.Told, holder^mark.Key) }
+	telling := func(mark scene.Mark) uint64 { return holder ^ mark.Key ^ uint64(oneIf(mark.Lapsed))<<63 }
+	isTold := func(mark scene.Mark) bool { return slices.Contains(m.Told, telling(mark)) }
 	first = !slices.ContainsFunc(m.Marks, isTold)
 	for _, mark := range m.Marks {
 		if !isTold(mark) {
 			n := s.toldTo(cloudlet) + 1
-			m.Told = append(m.Told, holder^mark.Key)
+			m.Told = append(m.Told, telling(mark))
 			s.store(key(toldTable, holder), func(c coder) { numbers(c, &n) })
 			s.store(key(toldTable, holder, n), (&told{m.Key, mark.Key}).code)
 		}
@@ -146,7 +147,7 @@ func (e *excerpt) add(messageKey uint64, wanted func(decisionKey uint64) bool) {
 			text, _ := json.Marshal(e.byKey[mark.Key]) // That type always encodes.
 			e.bytes += len(text)
 		}
-		e.byKey[mark.Key].Add(call.Cover{State: mark.State, Engaged: mark.Engaged, Incidental: mark.Incidental}, call.Ref{Key: messageKey, As: mark.As})
+		e.byKey[mark.Key].Add(mark.Cover(), call.Ref{Key: messageKey, As: mark.As})
 	}
 }
 
@@ -167,6 +168,6 @@ func (x index) decisionOf(mark scene.Mark) *call.Decision {
 	}
 	return &call.Decision{
 		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer,
-		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
+		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Restored: mark.Restored, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
 	}
 }

@@ -34,7 +34,9 @@ func TestAnAcknowledgedReopeningBeatsAClosingAcrossACut(t *testing.T) {
 		centre.journalled(asked)
 	}
 	must(centre.Adopt(t.Context(), []call.Decision{closing}))
-	knownbug.Always(t, "acknowledged-reopening-loses-to-closing", wrongWhen(centre.read(1).State == call.Closed, "the call is closed"))
+	if centre.read(1).State == call.Closed {
+		t.Error("the call is closed")
+	}
 }
 
 func TestARestoreRevivesNoAssignmentThatWasUndone(t *testing.T) {
@@ -50,7 +52,9 @@ func TestARestoreRevivesNoAssignmentThatWasUndone(t *testing.T) {
 			must(restored.Adopt(t.Context(), []call.Decision{*it.Decision}))
 		}
 	}
-	knownbug.Always(t, "restore-revives-undone-dispatch", wrongWhen(restored.read(1).Owner != "", "the call has an owner again"))
+	if restored.read(1).Owner != "" {
+		t.Error("the call has an owner again")
+	}
 }
 
 func TestClosingAllOfASendersAfterANoteSparesAColleaguesRow(t *testing.T) {
@@ -59,7 +63,9 @@ func TestClosingAllOfASendersAfterANoteSparesAColleaguesRow(t *testing.T) {
 	check(d.rule(1, call.Decision{State: call.Acknowledged, Owner: new("boat 3")}))
 	check(d.rule(2, call.Decision{State: call.Acknowledged, Note: "rang her"}))
 	check(d.rule(2, call.Decision{State: call.Closed, Sender: true, Seen: d.read(2).Version}))
-	knownbug.Always(t, "own-note-lets-sender-closing-pass", wrongWhen(d.read(1).State == call.Closed, "the assigned row is closed"))
+	if d.read(1).State == call.Closed {
+		t.Error("the assigned row is closed")
+	}
 }
 
 func TestAClosingBeatsAnUndoneAssignmentAcrossACut(t *testing.T) {
@@ -69,7 +75,9 @@ func TestAClosingBeatsAnUndoneAssignmentAcrossACut(t *testing.T) {
 	assigned, undone := *check(shelter.book.CallEntry(entry)).Decision, shelter.journalled(call.Decision{Undo: entry})
 	centre.journalled(call.Decision{State: call.Closed})
 	must(centre.Adopt(t.Context(), []call.Decision{assigned, undone}))
-	knownbug.Always(t, "undone-assignment-beats-closing", wrongWhen(centre.read(1).State != call.Closed, "the call is no longer closed"))
+	if centre.read(1).State != call.Closed {
+		t.Error("the call is no longer closed")
+	}
 }
 
 func TestASiteAgreesWithARestoredHubThatAcknowledgesACall(t *testing.T) {
@@ -89,7 +97,9 @@ func TestASiteAgreesWithARestoredHubThatAcknowledgesACall(t *testing.T) {
 	asked := call.Decision{ID: "C-p1-1", By: "ops", State: call.Acknowledged, Note: "please go", Seen: restored.read(1).Version}
 	entry := check(restored.Rule(t.Context(), asked, noon.Add(time.Minute))).Undo
 	must(shelter.Adopt(t.Context(), []call.Decision{*check(restored.book.CallEntry(entry)).Decision}))
-	knownbug.Always(t, "restore-leaves-call-closed-at-site", wrongWhen(shelter.read(1).State == call.Closed, "the site keeps the call closed"))
+	if shelter.read(1).State == call.Closed {
+		t.Error("the site keeps the call closed")
+	}
 }
 
 func TestALateTextAboutAnotherHouseReopensNoCall(t *testing.T) {

@@ -23,15 +23,19 @@ type authored struct {
 // storedDecision is what the index keeps under a decision's key.
 type storedDecision struct {
 	authored
-	Undoes uint64 `json:"undoes,omitempty"`
-	key    uint64
+	Undoes   uint64 `json:"undoes,omitempty"`
+	Restored uint64 `json:"restored,omitempty"`
+	Lapsed   bool   `json:"lapsed,omitempty"`
+	key      uint64
 }
 
-// bearsOnOthers reports whether nobody may decide on a row without having seen this. That holds too of any from across a cut,
+// bearsOnOthers reports whether nobody may decide on a row without having seen this. That holds too of any from across a cut or a restore,
 // since a version that was read there counts it in another place.
 func (d storedDecision) bearsOnOthers() bool {
-	return d.Owner != nil || d.Ticket != nil || d.Undoes != 0 || cmp.Or(d.Note, d.Answer, d.Site) != ""
+	return d.saysMore() || d.Undoes != 0 || d.Site != "" || d.Lapsed
 }
+
+func (a authored) saysMore() bool { return cmp.Or(a.Owner, a.Ticket) != nil || a.Note+a.Answer != "" }
 
 func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
 	x.getJSON(key(decisionsTable, decisionKey), &k)
@@ -39,25 +43,40 @@ func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
 	return k
 }
 
-// promisesHelp reports whether a decision gives a row an owner or an answer, or is an undo that leaves it one.
-func (x index) promisesHelp(r *row, d *call.Decision, undoes uint64) bool {
-	if undoes == 0 {
-		return d.Owner != nil && *d.Owner != "" || d.Answer != nil
+// intentOf returns that of a decision which takes a row from one state to another.
+func intentOf(d *call.Decision, was, state call.State) (intent call.Intent) {
+	if d.Undo != 0 || d.State == "" && state == call.Closed {
+		intent = call.Passive
 	}
-	all := append(x.decisionsOn(r), storedDecision{Undoes: undoes})
-	owner, _ := chargeOf(all)
-	return owner != "" || hasAnswer(all)
+	if state == call.Closed {
+		return intent
+	}
+	if reopens := was == call.Closed || d.State == call.Open; reopens || d.Answer != nil {
+		intent |= call.Insists
+	}
+	switch {
+	case d.Owner == nil:
+		return intent
+	case *d.Owner == "":
+		return intent | call.Releases
+	}
+	return intent | call.Assigns
 }
 
-// isTakenUp reports whether a row has an owner, a ticket or an answer.
-func (x index) isTakenUp(r *row) bool {
-	made := x.decisionsOn(r)
-	owner, ticket := chargeOf(made)
-	return owner+ticket != "" || hasAnswer(made)
+// goesBeyond reports whether a row has something that no version of another row vouches for:
+// a message that arrived after all of that one's, or its own reopening, owner, ticket, answer or note.
+func (x index) goesBeyond(r, other *row, othersArrival uint64) bool {
+	last := r.Decision()
+	reopened := last.State == call.Open && !other.has(last.Key)
+	hasOwnWord := slices.ContainsFunc(x.decisionsOn(r), func(d storedDecision) bool { return d.saysMore() && !other.has(d.key) })
+	return reopened || hasOwnWord || x.lastArrival(r) > othersArrival
 }
 
-func hasAnswer(decisions []storedDecision) bool {
-	return slices.ContainsFunc(decisions, func(d storedDecision) bool { return d.Answer != "" })
+func (x index) lastArrival(r *row) (last uint64) {
+	for it := range x.items(r, false) {
+		last = max(last, x.storedMessage(it.Key).Arrival)
+	}
+	return last
 }
 
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.

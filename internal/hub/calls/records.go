@@ -346,10 +346,11 @@ func (m *message) code(c coder) {
 	list(c, &m.Told, codeHash)
 	list(c, &m.Carriers, func(c coder, id *string) { texts(c, id) })
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
-		numbers(c, &mark.Order, &mark.Key, &mark.After)
+		numbers(c, &mark.Order, &mark.Key, &mark.After, &mark.Restored, &mark.Undoes)
 		numbers(c, &mark.As)
 		texts(c, &mark.State)
-		flags(c, &mark.Apart, &mark.Engaged, &mark.Incidental)
+		numbers(c, &mark.Intent)
+		flags(c, &mark.Apart, &mark.Lapsed, &mark.Incidental)
 		list(c, &mark.Saw, codeHash)
 	})
 	list(c, &m.Bears, func(c coder, b *borneID) {

@@ -34,8 +34,12 @@ type Decision struct {
 	// Notice, unless nil, is all that the decision is, and it is on no row.
 	Notice *Notice `json:"notice,omitempty"`
 	// Also extends it to other rows, each unless it has news.
-	Also []Sight `json:"also,omitempty"`
+	Also []Sight `json:"-"`
+	// Through, in a decision on several rows, is the last entry that its Effect was worked out from. It is refused if a colleague's comes in between.
+	Through uint64 `json:"through,omitempty"`
 
+	// Resent means that the hubs had it before a restore. No entry has that.
+	Resent bool `json:"resent,omitempty"`
 	// Attempt, unless "", is the same in each retry of one request.
 	Attempt string `json:"-"`
 	Effect
@@ -63,8 +67,10 @@ type Effect struct {
 	Order uint64 `json:"order,omitempty"`
 	// After is the Order up to which its maker saw the decisions on those messages.
 	After uint64 `json:"after,omitempty"`
-	// Site is the cut-off node at which it was made, or "" for the hubs. No Order tells what was seen across a cut,
-	// so Saw has the Key of each decision on those rows that its maker had, where either of the two has a Site.
+	// Restored, unless 0, is the Unix millisecond of the hubs' last restore before it.
+	Restored uint64 `json:"restored,omitempty"`
+	// Site is the cut-off node at which it was made, or "" for the hubs. No Order tells what was seen across a cut or a restore,
+	// so Saw has the Key of each decision on those rows that its maker had, where either has a Site or the two differ in Restored.
 	Site   string   `json:"site,omitempty"`
 	Saw    []uint64 `json:"saw,omitempty"`
 	Covers []Cover  `json:"covers,omitempty"`
@@ -112,16 +118,32 @@ func (q *Quote) UnmarshalText(text []byte) error {
 type Cover struct {
 	State State `json:"state"`
 	Seen  Refs  `json:"seen"`
-	// Engaged means that the decision gives their row an owner or an answer, and does not close it: somebody expects help.
-	Engaged bool `json:"engaged,omitempty"`
+	// Intent is 0 before format 7.
+	Intent Intent `json:"intent,omitempty"`
+	// Lapsed means that the hubs lost the decision in a restore, and have it back from a node. They may have lost a later one that took it back.
+	Lapsed bool `json:"lapsed,omitempty"`
 	// Incidental means that they neither began their row nor gave its address, and so may turn out to be another household's.
 	Incidental bool `json:"incidental,omitempty"`
 }
 
+// Intent is what a decision means beside its state. It matters only against decisions that its maker could not see.
+type Intent uint8
+
+const (
+	// Insists means that it reopens the row, or answers the caller and leaves the row listed.
+	Insists Intent = 1 << iota
+	// Assigns means that it gives the row an owner, and leaves it listed.
+	Assigns
+	// Releases means that it takes the owner away.
+	Releases
+	// Passive means that its state only follows from other decisions. It is an undo, or leaves a closed row so.
+	Passive
+)
+
 // Add puts a message in the Cover that is like one, but for its Seen.
 func (e *Effect) Add(like Cover, seen Ref) {
 	i := slices.IndexFunc(e.Covers, func(c Cover) bool {
-		return c.State == like.State && c.Engaged == like.Engaged && c.Incidental == like.Incidental
+		return c.State == like.State && c.Intent == like.Intent && c.Lapsed == like.Lapsed && c.Incidental == like.Incidental
 	})
 	if i < 0 {
 		i, e.Covers = len(e.Covers), append(e.Covers, like)

@@ -16,7 +16,7 @@ const mostUnpacked = 32 << 20
 // usualText primes the compression of a list. It is part of the dialect.
 const usualText = `{"event":{"id":"P-","title":"","kind":"","cloudlet":"","epoch":[{"texted":[{"of":"p","list":,"runs":[[1,` +
 	`[{"decision":{"id":"C-p","state":"closed","by":"settings","note":"","seen":1,"owner":"","ticket":"","answer":{"text":"","to":{"p":["p"]}},` +
-	`"key":1,"at":"20Z","order":1,"after":1,"site":"p","saw":[1],"covers":[{"state":"acknowledged","seen":"","engaged":true,"incidental":true}],"quote":"`
+	`"key":1,"at":"20Z","order":1,"after":1,"site":"p","saw":[1],"covers":[{"state":"acknowledged","seen":"","intent":1,"incidental":true}],"quote":"`
 
 // Encode takes five bytes for the question that every new link gets.
 func (q Question) Encode() []byte {

@@ -3,10 +3,18 @@ package scene
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
 	"crest/internal/model/call"
 )
+
+// A message's state is a function of the set of decisions on it, each of which says what its maker had seen:
+//
+//  1. A decision and its undo cancel out.
+//  2. A decision replaces those that its maker saw. Of the rest, open beats closed, which beats acknowledged.
+//  3. A reopening, an assignment or an answer is an objection to closing. It stands until a closing's maker has seen it.
+//  4. A decision that has lapsed in a restore can open a call, and can neither acknowledge nor close it.
 
 // Stamp names a decision, and orders it among others.
 type Stamp struct{ Order, Key uint64 }
@@ -19,30 +27,24 @@ func (s Stamp) Compare(other Stamp) int {
 // Mark is a decision, as it bears on one message in one row.
 type Mark struct {
 	Stamp
-	After uint64
-	As    call.Role
-	State call.State
+	As call.Role
 	// Apart means that the decision has a Site.
 	Apart bool
-	Saw   []uint64
+	// These are those of its call.Effect.
+	After, Restored, Undoes uint64
+	Saw                     []uint64
 	// These are those of its call.Cover.
-	Engaged, Incidental bool
-}
-
-// saw reports whether a decision's maker knew of an earlier one.
-func (m Mark) saw(earlier Mark) bool {
-	if m.Apart || earlier.Apart {
-		return slices.Contains(m.Saw, earlier.Key)
-	}
-	return earlier.Order <= m.After
+	State              call.State
+	Intent             call.Intent
+	Incidental, Lapsed bool
 }
 
 // Marks goes through the keys of the messages that a decision names, with its mark on each.
 func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 	return func(yield func(uint64, Mark) bool) {
-		for _, cover := range e.Covers {
-			for _, ref := range cover.Seen {
-				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, e.After, ref.As, cover.State, e.Site != "", e.Saw, cover.Engaged, cover.Incidental}) {
+		for _, c := range e.Covers {
+			for _, ref := range c.Seen {
+				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, ref.As, e.Site != "", e.After, e.Restored, e.Undoes, e.Saw, c.State, c.Intent, c.Incidental, c.Lapsed}) {
 					return
 				}
 			}
@@ -50,59 +52,145 @@ func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 	}
 }
 
-// Note adds a mark, unless the message has it.
+// Cover returns the one that a mark has come from, but for its messages.
+func (m Mark) Cover() call.Cover {
+	return call.Cover{State: m.State, Intent: m.Intent, Incidental: m.Incidental, Lapsed: m.Lapsed}
+}
+
+func (m *Message) find(mark Mark) (int, bool) {
+	return slices.BinarySearchFunc(m.Marks, mark, func(a, b Mark) int { return cmp.Or(a.Compare(b.Stamp), cmp.Compare(a.As, b.As)) })
+}
+
+// Has reports whether Note would change nothing.
+func (m *Message) Has(mark Mark) bool {
+	i, there := m.find(mark)
+	return there && (m.Marks[i].Lapsed || !mark.Lapsed)
+}
+
+// Note adds a mark. One that has lapsed replaces its earlier self.
 func (m *Message) Note(mark Mark) {
-	i, there := slices.BinarySearchFunc(m.Marks, mark, func(a, b Mark) int { return cmp.Or(a.Compare(b.Stamp), cmp.Compare(a.As, b.As)) })
-	if !there {
-		m.Marks = slices.Insert(slices.Clone(m.Marks), i, mark)
+	if i, there := m.find(mark); !m.Has(mark) {
+		m.Marks = slices.Concat(m.Marks[:i], []Mark{mark}, m.Marks[i+oneIf(there):])
 	}
 }
 
-// firmness says which of two decisions stands if the later one's maker did not see the earlier. A call that
-// someone has reopened, or promised help to, is not closed behind their back. A bare acknowledgement undoes no closing.
-func (m Mark) firmness(promised bool) int {
-	if promised && m.State == call.Acknowledged {
-		return 2*firmness[call.Closed] + 1
-	}
-	return 2 * firmness[m.State]
+// isPartedFrom reports whether two decisions may have been made in different histories.
+func (m *Mark) isPartedFrom(other *Mark) bool {
+	return m.Apart || other.Apart || m.Restored != other.Restored
 }
 
-var firmness = map[call.State]int{call.Acknowledged: 1, call.Closed: 2, call.Open: 3}
+// saw reports whether a decision's maker knew of an earlier one.
+func (m *Mark) saw(earlier *Mark) bool {
+	if m.isPartedFrom(earlier) {
+		return slices.Contains(m.Saw, earlier.Key)
+	}
+	return earlier.Order <= m.After
+}
 
-// Disputed reports whether two decisions on a message were made across a cut, are at odds, and have not both been seen by a later one's maker.
-// They are at odds if they leave different states, or if clash says so of their keys.
+func (m *Mark) is(intent call.Intent) bool { return m.Intent&intent != 0 }
+
+func (m *Mark) closes() bool { return m.State == call.Closed && !m.is(call.Passive) }
+
+// hearing is the decisions on one message in one row, the oldest first.
+type hearing []heard
+
+type heard struct {
+	*Mark
+	undone bool
+}
+
+// hearingOf leaves out the decisions from a Unix millisecond on.
+func (m *Message) hearingOf(as call.Role, before uint64) (h hearing) {
+	for i, mark := range m.Marks {
+		if mark.As == as && mark.Order < before {
+			h = append(h, heard{Mark: &m.Marks[i]})
+		}
+	}
+	for i := range slices.Backward(h) {
+		h[i].undone = h.isOverruled(i, func(later *Mark) bool { return later.is(call.Passive) && later.Undoes == h[i].Key })
+	}
+	return h
+}
+
+// isOverruled reports whether the ith decision was seen by one of some kind that counts against it.
+func (h hearing) isOverruled(i int, by func(later *Mark) bool) bool {
+	return slices.ContainsFunc(h[i+1:], func(later heard) bool {
+		counts := !later.undone && (h[i].Lapsed || !later.Lapsed)
+		return counts && by(later.Mark) && later.saw(h[i].Mark)
+	})
+}
+
+// objects reports whether the ith decision keeps its call from being closed.
+func (h hearing) objects(i int) bool {
+	m := h[i]
+	promises := m.is(call.Assigns) && !h.isOverruled(i, func(later *Mark) bool { return later.is(call.Assigns | call.Releases) })
+	insists := m.is(call.Insists) || m.Lapsed && m.State == call.Open
+	return (promises || insists) && !m.undone && !h.isOverruled(i, (*Mark).closes)
+}
+
+var byFirmness = []call.State{"", call.Acknowledged, call.Closed, call.Open}
+
+// state is "" if no decision gives one.
+func (h hearing) state() (state call.State) {
+	settles := func(m *Mark) bool { return !m.Lapsed && !m.is(call.Passive) }
+	var objection, acknowledged call.State
+	for i, m := range h {
+		if objects := h.objects(i); objects && m.Lapsed {
+			if !h.isOverruled(i, settles) {
+				return call.Open
+			}
+			objection = call.Open
+		} else if objects {
+			objection = m.State
+		}
+		if m.undone || !settles(m.Mark) || h.isOverruled(i, settles) {
+			continue
+		}
+		if m.State == call.Acknowledged {
+			acknowledged = m.State
+		}
+		state = byFirmness[max(slices.Index(byFirmness, state), slices.Index(byFirmness, m.State))]
+	}
+	if objection != "" && cmp.Or(state, call.Closed) == call.Closed {
+		return cmp.Or(acknowledged, objection)
+	}
+	return state
+}
+
+// standingMark returns the last decision that gave a message its state, of those made before a Unix millisecond. It is zero if there is none.
+func (m *Message) standingMark(as call.Role, before uint64) Mark {
+	h := m.hearingOf(as, before)
+	state := cmp.Or(h.state(), call.Open)
+	for _, last := range slices.Backward(h) {
+		if last.State == state {
+			return *last.Mark
+		}
+	}
+	return Mark{}
+}
+
+// Disputed reports whether someone must look at the decisions on a message, because nobody has decided since they were at odds across a cut, or
+// lapsed in a restore. Two are at odds if they leave different states, or if clash says so of their keys.
 func (m *Message) Disputed(as call.Role, clash func(a, b uint64) bool) bool {
-	marks := slices.DeleteFunc(slices.Clone(m.Marks), func(mark Mark) bool { return mark.As != as })
-	wereSeen := func(a, b Mark) bool {
-		return slices.ContainsFunc(marks, func(later Mark) bool { return later.Compare(b.Stamp) > 0 && later.saw(a) && later.saw(b) })
+	h := m.hearingOf(as, math.MaxUint64)
+	wereSeen := func(i, j int) bool {
+		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.saw(h[i].Mark) && later.saw(h[j].Mark) })
 	}
-	for i, a := range marks {
-		for _, b := range marks[i+1:] {
-			if acrossACut := (a.Apart || b.Apart) && !b.saw(a); !acrossACut || wereSeen(a, b) {
+	for i, a := range h {
+		isLast := !wereSeen(i, i)
+		if isLast && (a.Lapsed || a.closes()) && h.state() != call.Closed {
+			return true
+		}
+		for j := i + 1; j < len(h); j++ {
+			b := h[j]
+			if acrossACut := b.isPartedFrom(a.Mark) && !b.saw(a.Mark); !acrossACut || wereSeen(i, j) {
 				continue
 			}
-			if bothStand := !wereSeen(a, a) && !wereSeen(b, b); bothStand && a.State != b.State || clash(a.Key, b.Key) {
+			leaveOtherStates := isLast && !wereSeen(j, j) && a.State != b.State
+			if bothCount := !a.undone && !b.undone; leaveOtherStates || bothCount && clash(a.Key, b.Key) {
 				return true
 			}
 		}
 	}
 	return false
-}
-
-// standingMark returns the decision that stands on a message, of those made before a Unix millisecond:
-// the firmest that no later one's maker saw. It is zero if there is none.
-func (m *Message) standingMark(as call.Role, before uint64) (standing Mark) {
-	counts := func(mark Mark) bool { return mark.As == as && mark.Order < before }
-	promised := false // by a decision that no closing's maker saw
-	for i, mark := range m.Marks {
-		closesKnowingly := func(later Mark) bool { return counts(later) && later.State == call.Closed && later.saw(mark) }
-		promised = promised || mark.Engaged && counts(mark) && !slices.ContainsFunc(m.Marks[i+1:], closesKnowingly)
-	}
-	for i, mark := range m.Marks {
-		supersedes := func(later Mark) bool { return counts(later) && later.saw(mark) }
-		if counts(mark) && mark.firmness(promised) >= standing.firmness(promised) && !slices.ContainsFunc(m.Marks[i+1:], supersedes) {
-			standing = mark
-		}
-	}
-	return standing
 }

@@ -69,7 +69,7 @@ func (e Export) WriteBundle(ctx context.Context, out io.Writer, cluster, keyFile
 		return c, err
 	}
 	var parcels news
-	for items := box.Waiting(); len(items) > 0; {
+	for items := box.Owed(); len(items) > 0; {
 		some := homeward.Fitting(items, parcelBytes)
 		parcels, items = append(parcels, homeward.Sign(e.Producer, some, key)), items[len(some):]
 	}
