@@ -143,6 +143,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	group.Go(func() error { return health.proveRelease(ctx) })
 	if cfg.Mirror != nil {
 		group.Go(func() error { health.keeper.OfferReleases(ctx, releases); return nil })
+		group.Go(func() error { health.keeper.KeepOutbox(ctx, health.outbox); return nil })
 	}
 	group.Go(func() error { health.tellHub(ctx); return nil })
 	group.Go(func() error {

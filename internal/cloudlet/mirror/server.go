@@ -18,6 +18,7 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 )
@@ -41,12 +42,17 @@ type Server struct {
 	heard    time.Time
 	// contested is when another process last asked while the owner was alive.
 	contested time.Time
+	outbox    *outbox.Box
 }
 
 // NewServer serves log, which was opened as a copy, to the holder of cloudletKey.
 func NewServer(log *store.Store, keyFile, cloudletKey string) (*Server, error) {
 	config, err := link.PairTLS(keyFile, cloudletKey, protocol)
-	return &Server{log: log, tls: config, watch: newWatch(log.Dir(), clock.Local(), log.Head)}, err
+	if err != nil {
+		return nil, err
+	}
+	config.NextProtos = append(config.NextProtos, outboxProtocol)
+	return &Server{log: log, tls: config, watch: newWatch(log.Dir(), clock.Local(), log.Head)}, nil
 }
 
 // Serve answers the cloudlet until ctx ends, and closes the listener.
@@ -72,6 +78,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 				if err := s.follower.take(conn); err != nil {
 					slog.Warn("cannot take a release from the cloudlet", "error", err)
 				}
+				return
+			}
+			if conn.ConnectionState().NegotiatedProtocol == outboxProtocol {
+				s.keepOutbox(conn)
 				return
 			}
 			err := s.converse(ctx, raw, conn)

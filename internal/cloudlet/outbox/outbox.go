@@ -46,6 +46,8 @@ type Box struct {
 	// inquiries holds the cloudlet that each channel awaits the fate of.
 	inquiries map[chan bool]string
 	pace      pace
+	// copied, while there is a mirror, is closed once that has all that waits now.
+	copied chan struct{}
 	// lostAt is set only by Open.
 	lostAt time.Time
 }
@@ -133,8 +135,19 @@ func (b *Box) announce() {
 	b.changed = make(chan struct{})
 }
 
-// Put keeps items for the hubs, but for those that it has had before.
+// Put keeps items for the hubs, but for those that it has had before. A mirror that is in step has each decision when it returns.
 func (b *Box) Put(items ...homeward.Item) error {
+	copied, err := b.put(items)
+	if copied != nil && slices.ContainsFunc(items, func(it homeward.Item) bool { return it.Decision != nil || it.Carried != nil }) {
+		select {
+		case <-copied:
+		case <-time.After(copyPatience):
+		}
+	}
+	return err
+}
+
+func (b *Box) put(items []homeward.Item) (copied <-chan struct{}, _ error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var records []record
@@ -143,7 +156,10 @@ func (b *Box) Put(items ...homeward.Item) error {
 			records = append(records, record{Put: &it})
 		}
 	}
-	return b.write(records)
+	if err := b.write(records); err != nil || len(records) == 0 {
+		return nil, err
+	}
+	return b.copied, nil
 }
 
 // NoteTexted tells the hubs that a gateway has taken an answer.
