@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/base/sleep"
 	"crest/internal/hub/calls"
@@ -49,7 +52,11 @@ func (d *Desk) openCalls() (j *deskJournal, err error) {
 	if d.Calls, err = calls.Open(d.callsDir(), j); err != nil {
 		return nil, errors.Join(err, j.Ledger.Close())
 	}
-	d.Calls.Site = d.API.Hub
+	journalID := xxhash.Sum64String(d.API.Hub)
+	if beginsAnew := d.Trunk != nil; beginsAnew {
+		journalID = rand.Uint64()
+	}
+	d.Calls.Site, d.Calls.Offset = d.API.Hub, 1<<52+journalID>>14 // JavaScript can hold that.
 	return j, nil
 }
 

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"crest/internal/base/durable"
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 )
 
 const (
@@ -25,9 +27,10 @@ const (
 	firstRetry   = time.Second
 	slowestRetry = time.Minute
 	sendPatience = 15 * time.Second
-	// An answer that a gateway has refused for giveUpAfter is stale.
+	// An answer that a working gateway has refused for giveUpAfter is left to any other cloudlet that holds it.
 	giveUpAfter = 24 * time.Hour
-	// overtakenNote begins an answer that comes after a newer one has been texted.
+	// overtakenNote begins an answer that comes after a newer one has been texted, or has failed for lateAfter.
+	lateAfter     = time.Hour
 	overtakenNote = "Earlier message / Mensaje anterior: "
 )
 
@@ -80,8 +83,9 @@ func (d *Desk) Run(ctx context.Context) {
 func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Time) (finished bool) {
 	slices.SortStableFunc(answers, func(a, b call.Reply) int { return a.At.Compare(b.At) })
 	newestDone, held, refused := map[string]time.Time{}, map[string]bool{}, map[string][]uint64{}
+	t.findPhones(answers)
 	for _, answer := range answers {
-		if t.findPhone(answer); t.isDone(answer) {
+		if t.isDone(answer) {
 			newestDone[t.phones[answer.Key]] = answer.At
 		}
 	}
@@ -90,14 +94,15 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 		if phone == "" || held[phone] || t.isDone(answer) {
 			continue
 		}
-		if since, fails := t.failing[answer.Key]; fails && now.Sub(since) >= giveUpAfter {
-			t.giveUp(answer.Key)
-			continue
-		}
-		if answer.At.Before(newestDone[phone]) {
+		failedFor := now.Sub(cmp.Or(t.failing[answer.Key], now))
+		if answer.At.Before(newestDone[phone]) || failedFor >= lateAfter {
 			answer.Text = overtakenNote + answer.Text
 		}
-		if err := t.send(ctx, phone, answer.Text); err != nil {
+		if err := t.send(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {
+			t.done[answer.Key] = true
+			slog.Error("the gateway has refused an answer for a day, so it is not texted from here", "answer", answer.Key, "error", t.keep(answer.Key))
+			continue
+		} else if err != nil {
 			slog.Warn("an answer could not be texted yet", "error", err)
 			t.failing[answer.Key] = cmp.Or(t.failing[answer.Key], now)
 			held[phone], refused[phone] = !errors.Is(err, errRefused), append(refused[phone], answer.Key)
@@ -117,18 +122,34 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 
 func (t *texter) isDone(answer call.Reply) bool { return t.done[answer.Key] || t.WasTexted(answer.Key) }
 
-// findPhone finds nothing while the answer's reports are held, or on their way back from a mirror.
-func (t *texter) findPhone(answer call.Reply) {
-	if _, found := t.phones[answer.Key]; found {
-		return
-	}
-	for _, origin := range answer.To {
-		if saved, err := t.log.FindOrigin(origin); err == nil {
-			if t.phones[answer.Key] = ""; Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
-				t.phones[answer.Key] = saved.Report.Contact
-				return
+// findPhones finds nothing for reports that are on their way back from a mirror.
+func (t *texter) findPhones(answers []call.Reply) {
+	sought := map[report.OriginID][]uint64{}
+	for _, answer := range answers {
+		for _, origin := range answer.To {
+			if _, found := t.phones[answer.Key]; !found {
+				sought[origin] = append(sought[origin], answer.Key)
 			}
 		}
+	}
+	note := func(saved store.Saved) error {
+		var phone string
+		if Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
+			phone = saved.Report.Contact
+		}
+		for _, answer := range sought[saved.Report.Origin.ID] {
+			t.phones[answer] = cmp.Or(t.phones[answer], phone)
+		}
+		return nil
+	}
+	for origin := range sought {
+		if saved, err := t.log.FindOrigin(origin); err == nil {
+			_ = note(saved)
+		}
+	}
+	if mode, _ := t.log.Mode(); mode == store.Holding && len(sought) > 0 { // The log has no index then. What cannot be read is sought again.
+		_ = t.log.EachHeld(func(saved store.Saved, _ []store.Digest) error { return note(saved) })
+		_ = t.log.Scan(0, t.log.Head(), note)
 	}
 }
 

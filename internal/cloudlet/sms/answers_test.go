@@ -1,6 +1,7 @@
 package sms
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	_ "crest/internal/base/seeded"
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
@@ -69,4 +71,59 @@ func TestAPhoneGetsEachAnswerOnceAndInOrder(t *testing.T) {
 			t.Fatalf("the phone got %q, and not %q", got, want)
 		}
 	})
+}
+
+// answering has one answer for a phone that has just texted. Its gateway gives the status, and reports each text that it takes.
+func answering(t *testing.T, mode store.Mode, status *atomic.Int64) (d *Desk, answers []call.Reply, taken chan string) {
+	taken = make(chan string, 9)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.WriteHeader(int(status.Load())); status.Load() == http.StatusOK {
+			taken <- r.URL.Query().Get("text")
+		}
+	}))
+	t.Cleanup(server.Close)
+	d, log := newDesk(t, "kannel")
+	note := func(saved store.Saved) error {
+		answers = append(answers, call.Reply{To: []report.OriginID{saved.Report.Origin.ID}, Text: "stay there", Key: 1})
+		return nil
+	}
+	var err error
+	if mode != store.Numbering {
+		err = log.Suspend(t.Context(), mode)
+	}
+	fromKannel(d, "password="+secret+"&from=%2B15045550156&id=1&text=help")
+	err = errors.Join(err, log.Scan(0, log.Head(), note), log.ScanHeld(0, func(_ uint64, saved store.Saved) error { return note(saved) }))
+	if err != nil || len(answers) != 1 {
+		t.Fatalf("%d texts are saved, after %v", len(answers), err)
+	}
+	d.gateway, d.WasTexted, d.NoteTexted = kannel{SendURL: server.URL}, func(uint64) bool { return false }, func(uint64) error { return nil }
+	return d, answers, taken
+}
+
+func TestACallerWhoseTextIsHeldGetsTheAnswer(t *testing.T) {
+	var status atomic.Int64
+	status.Store(http.StatusOK)
+	d, answers, taken := answering(t, store.Holding, &status)
+	if !d.newTexter().textAll(t.Context(), answers, time.Now()) || len(taken) != 1 {
+		t.Errorf("%d texts have gone", len(taken))
+	}
+}
+
+func TestOnlyARefusedAnswerIsGivenUpAndOnlyHere(t *testing.T) {
+	for failure, want := range map[int64]int{http.StatusServiceUnavailable: 1, http.StatusBadRequest: 0} {
+		var status atomic.Int64
+		status.Store(failure)
+		d, answers, taken := answering(t, store.Numbering, &status)
+		noted, texter := 0, d.newTexter()
+		d.NoteTexted = func(uint64) error { noted++; return nil }
+		for day := range time.Duration(3) {
+			if day == 2 {
+				status.Store(http.StatusOK)
+			}
+			texter.textAll(t.Context(), answers, time.Now().Add(day*giveUpAfter))
+		}
+		if len(taken) != want || noted != want || want == 1 && <-taken != overtakenNote+answers[0].Text {
+			t.Errorf("after a day of %d, the hubs hear of %d texts", failure, noted)
+		}
+	}
 }

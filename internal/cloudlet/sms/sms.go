@@ -46,6 +46,9 @@ type Log interface {
 	Find(reporter, id string) (store.Saved, error)
 	Head() uint64
 	Dir() string
+	Mode() (store.Mode, <-chan struct{})
+	Scan(after, through uint64, fn func(store.Saved) error) error
+	EachHeld(func(store.Saved, []store.Digest) error) error
 }
 
 // Answers gives all but the first n answers to this cloudlet's callers, and a channel that is closed when there are more.

@@ -126,7 +126,9 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 			s.redactCall(row)
 		}
 		row.Weigh(now)
-		row.Provisional = s.Provisional
+		if row.Provisional = s.Provisional; row.SenderCalls != nil {
+			row.SenderCalls.SeenAll += s.Calls.Offset
+		}
 		isUnseen := func(p calls.Past) bool { return p.Message != nil && !s.WasSeen(p.Producer, p.Seq) }
 		row.DecidedElsewhere = s.WasSeen != nil && len(row.Decisions) == 0 && s.WasSeen(row.Producer, row.Seq) && !slices.ContainsFunc(row.History, isUnseen)
 	}

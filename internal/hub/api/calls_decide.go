@@ -71,14 +71,18 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if d.Undo = s.entryOfUndo(asked.Undo); d.Undo == 0 && asked.Undo != 0 {
+		return calls.ErrNoUndo
+	}
 	if d.Answer, err = answerOf(asked.Answer, asked.Sender); err != nil {
 		return err
 	}
-	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, asked.SeenAll
+	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, s.indexSeenAll(asked.SeenAll)
 	outcome, err := s.Calls.Rule(r.Context(), d, at)
 	if err != nil {
 		return err
 	}
+	outcome.Undo += s.undoOffset()
 	row, err := s.oneCall(r)
 	if err != nil {
 		return err
@@ -115,5 +119,6 @@ func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	coverage.Undo += s.undoOffset()
 	return writeJSON(w, http.StatusOK, coverage)
 }

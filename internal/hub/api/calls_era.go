@@ -59,3 +59,24 @@ func (s *server) awaitVersion(ctx context.Context, since uint64) error {
 	}
 	return s.Calls.CatchUp(ctx, calls.Patience)
 }
+
+// undoOffset makes an "undo" of an entry's number, which a restore or a node that works by itself gives to another decision.
+func (s *server) undoOffset() uint64 { return s.Calls.Offset + s.era().floor }
+
+// entryOfUndo returns 0 for an "undo" of another history.
+func (s *server) entryOfUndo(undo uint64) uint64 {
+	if entry := undo - s.undoOffset(); entry < versionsPerEra {
+		return entry
+	}
+	return 0
+}
+
+// indexSeenAll takes a list's version too. One of another history stays beyond the index, which refuses it.
+func (s *server) indexSeenAll(seenAll uint64) uint64 {
+	if counts, _ := s.Calls.Counts(); seenAll-s.Calls.Offset <= counts.Version {
+		return seenAll - s.Calls.Offset
+	} else if version, err := s.indexVersion(s.era(), seenAll); err == nil && version != 0 {
+		return version
+	}
+	return seenAll
+}

@@ -1,13 +1,11 @@
 package api_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/api/apitest"
 )
 
@@ -35,9 +33,7 @@ func TestSinceGivesARowWhoseSenderHasCalledElsewhere(t *testing.T) {
 		t.Fatalf("the first row leads to no other: %+v", now)
 	}
 
-	var wrong error
 	if !slices.ContainsFunc(list(fmt.Sprint("?since=", before)).Calls, isLinked) {
-		wrong = errors.New("a copy never gets the first row's new same_sender")
+		t.Error("a copy never gets the first row's new same_sender")
 	}
-	knownbug.Always(t, "since-misses-same-sender", wrong)
 }

@@ -192,7 +192,7 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 	if err := peekJSON(r, &asked); err != nil {
 		return err
 	}
-	isOwn := !asked.Sender && (asked.Undo == 0 || s.isDecisionBy(holderOf(r).Name, asked.Undo))
+	isOwn := !asked.Sender && (asked.Undo == 0 || s.isDecisionBy(holderOf(r).Name, s.entryOfUndo(asked.Undo)))
 	if id := r.PathValue("id"); id != "" {
 		asked.Calls = append(asked.Calls, call.Sight{ID: id})
 	}

@@ -75,6 +75,11 @@ func keyOf(d *call.Decision) uint64 {
 	return max(hashOf(d.Attempt, string(request)), 1)
 }
 
+func (x index) storedHead() (at head) {
+	x.getJSON(key(headTable), &at)
+	return at
+}
+
 // entryOf returns the entry that has a decision, or 0.
 func (x index) entryOf(decisionKey uint64) (n uint64) {
 	x.load(key(attemptsTable, decisionKey), func(c coder) { numbers(c, &n) })
@@ -133,7 +138,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 			return ErrNotFound
 		case r.mayBeOfLostHistory(named, d):
 			return ErrMissed
-		case d.Seen > named.Version || d.Undo > r.journal.CallEntries():
+		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
 		}
 		if err := x.check(d); err != nil {
@@ -267,9 +272,7 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 		left = x.coverAlso(&e, d)
 	}
 	if onSeveral := d.Sender || len(d.Also) > 0; onSeveral && d.Seen != 0 || d.Undo != 0 {
-		var now head
-		x.getJSON(key(headTable), &now)
-		d.Through = now.Entries
+		d.Through = x.storedHead().Entries
 	}
 	if e.Order = max(milliOf(at), e.After+1); d.Seen == 0 && d.Undo == 0 {
 		e.After = e.Order // its maker means it, whatever was decided before

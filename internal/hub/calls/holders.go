@@ -42,7 +42,7 @@ func (s *sorter) tell(cloudlet string, m *message) (first bool) {
 	telling := func(mark scene.Mark) uint64 { return holder ^ mark.Key ^ uint64(oneIf(mark.Lapsed))<<63 }
 	isTold := func(mark scene.Mark) bool { return slices.Contains(m.Told, telling(mark)) }
 	first = !slices.ContainsFunc(m.Marks, isTold)
-	for _, mark := range m.Marks {
+	for _, mark := range m.ownMarks() {
 		if !isTold(mark) {
 			n := s.toldTo(cloudlet) + 1
 			m.Told = append(m.Told, telling(mark))
@@ -58,7 +58,7 @@ func (s *sorter) tellHolders() {
 	seen, newest := map[string][]report.OriginID{}, uint64(0)
 	for _, messageKey := range slices.Sorted(maps.Keys(s.unsaved)) {
 		m := s.message(messageKey)
-		if !m.hasCome() || len(m.Marks) == 0 {
+		if !m.hasCome() || len(m.ownMarks()) == 0 {
 			continue
 		}
 		newest = max(newest, m.Marks[len(m.Marks)-1].Order)
@@ -138,7 +138,7 @@ func newExcerpt(x index) *excerpt { return &excerpt{index: x, byKey: map[uint64]
 func (e *excerpt) add(messageKey uint64, wanted func(decisionKey uint64) bool) {
 	const refBytes = 9 * homeward.Packing // A key does not pack.
 	e.bytes += refBytes
-	for _, mark := range e.storedMessage(messageKey).Marks {
+	for _, mark := range e.storedMessage(messageKey).ownMarks() {
 		if !wanted(mark.Key) {
 			continue
 		}

@@ -22,6 +22,7 @@ const (
 
 	messagesTable  = 'm' // a message's key: the message, the decisions that name it, and the row of that number
 	decisionsTable = 'D' // a decision's key: who made it
+	countedTable   = 'W' // a witness's key: the message that counts it
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	callersTable   = 'r' // a log by mark: a sender who has called
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"

@@ -276,8 +276,9 @@ func (x index) decision(d scene.Decided) *Decision {
 }
 
 // sameSender returns the IDs of a device's other newest rows, and of those that follow this one.
-func (x index) sameSender(r *row) (ids []string) {
-	for _, number := range slices.Concat(x.sender(r.Sender).Recent, r.Followers) {
+func (x index) sameSender(r *row) []string {
+	ids := slices.Clone(r.SameSender)
+	for _, number := range r.Followers {
 		if other := x.row(number); other != nil && other.ID != r.ID && !slices.Contains(ids, other.ID) {
 			ids = append(ids, other.ID)
 		}

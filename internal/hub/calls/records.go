@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 // message is what the index keeps under a message's key. Its Producer is empty while only decisions have named it.
 type message struct {
 	scene.Message
+	counting
 	// Arrival counts the messages up to it.
 	Arrival uint64
 	Threads []uint64
@@ -53,6 +55,8 @@ type row struct {
 	Bearer call.Ref
 	// Sender is that of its first message.
 	Sender uint64
+	// SameSender has the IDs of some other rows of that sender's.
+	SameSender []string
 	// Turn is when it last came to need attention. Raised is the Counts.Version of its last news.
 	Turn, Raised uint64
 	// Version rises with each message and decision. Alarmed is that of the last news, which a decision
@@ -162,6 +166,7 @@ func (x index) rowByID(hash uint64) *row {
 // rowWith returns the row that has an item, or else one that has its message, or nil.
 func (x index) rowWith(item call.Ref) *row {
 	var number uint64
+	item.Key = cmp.Or(x.storedMessage(item.Key).CountedIn, item.Key)
 	for _, id := range x.storedMessage(item.Key).Threads {
 		for _, p := range x.storedThread(id).Parts {
 			for _, it := range p.Items {
@@ -344,6 +349,8 @@ func (m *message) code(c coder) {
 	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted, &m.Legacy)
 	list(c, &m.Threads, codeHash)
 	list(c, &m.Told, codeHash)
+	hashes(c, &m.CountedIn)
+	list(c, &m.Counts, codeHash)
 	list(c, &m.Carriers, func(c coder, id *string) { texts(c, id) })
 	list(c, &m.Marks, func(c coder, mark *scene.Mark) {
 		numbers(c, &mark.Order, &mark.Key, &mark.After, &mark.Restored, &mark.Undoes)
@@ -375,6 +382,7 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Open, &r.Acknowledged, &r.Closed, &r.Repeats, &r.NewWords, &r.Version, &r.Alarmed, &r.Ended, &r.Noted)
 	list(c, &r.Decisions, codeDecided)
 	numbers(c, &r.Changed)
+	list(c, &r.SameSender, func(c coder, id *string) { texts(c, id) })
 	numbers(c, &r.Plight.Signs)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
 	flags(c, &r.Ticked, &r.HasPhotos)

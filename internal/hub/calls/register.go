@@ -90,6 +90,8 @@ type head struct {
 type Register struct {
 	// Site, if it is set before any decision, names the cut-off node whose own index this is.
 	Site string
+	// Offset, at such a node, sets the numbers that it hands out apart from those of any other journal.
+	Offset uint64
 
 	journal Journal
 	path    string

@@ -14,8 +14,6 @@ import (
 type sender struct {
 	// Full counts its threads before the one that takes its new messages.
 	Full int
-	// Recent are the rows that it has last begun, the newest first.
-	Recent []uint64
 	// Told is the Unix time of its last call that other cloudlets hear of.
 	Told int64
 	// First and Last are the Unix times of its calls since it last made none for a call.LongestCut.
@@ -25,7 +23,6 @@ type sender struct {
 func (s *sender) code(c coder) {
 	numbers(c, &s.Full)
 	numbers(c, &s.Told, &s.First, &s.Last)
-	list(c, &s.Recent, codeHash)
 }
 
 // read takes a sender from the start of their first thread.
@@ -56,14 +53,35 @@ func threadOf(sender uint64, n int) uint64 {
 	return notFirst | hashOf("sender", strconv.FormatUint(sender, 36), strconv.Itoa(n))
 }
 
-// noteRecent follows the sorting of one of a sender's threads.
-func (known *sender) noteRecent(id uint64, t *thread) {
-	if id != threadOf(t.Sender, known.Full) {
-		return
+// link leads each of a thread's rows to the newest few, or an older row to the next few. The links are stored, so that each change of them is logged.
+func (ed *editor) link(t *thread) {
+	rowOf := func(p scene.Part) *row {
+		if e := ed.edits[p.Row]; e != nil {
+			return e.row
+		}
+		return decodeRow(ed.message(p.Row).storedRow)
 	}
-	known.Recent = nil
-	for _, p := range slices.Backward(t.Parts[max(len(t.Parts)-scene.Recent, 0):]) {
-		known.Recent = append(known.Recent, p.Row)
+	newest := max(len(t.Parts)-scene.Recent, 0)
+	for i, p := range t.Parts {
+		edited := ed.edits[p.Row] != nil
+		if t.Sender == 0 || i < newest && !edited {
+			continue
+		}
+		r, first := rowOf(p), min(i, newest)
+		var ids []string
+		for _, other := range slices.Backward(t.Parts[first:min(first+scene.Recent, len(t.Parts))]) {
+			if id := rowOf(other).ID; id != r.ID && !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
+		}
+		if r.Shared() || slices.Equal(ids, r.SameSender) {
+			continue
+		}
+		if r.SameSender = ids; !edited {
+			ed.head.Counts.Version++
+			ed.noteChange(&edit{row: r})
+		}
+		lend(r.code, func(encoded []byte) { ed.message(p.Row).storedRow, ed.unsaved[p.Row] = string(encoded), true })
 	}
 }
 

@@ -228,7 +228,7 @@ func (s *sorter) messagesOf(t *thread) (messages []*scene.Message) {
 		if len(t.Keys) >= busyThread && !s.unsaved[messageKey] {
 			s.memo.messages.Add(messageKey, m)
 		}
-		if len(m.Threads) == 1 || m.IsOf(t.Sender) {
+		if m.CountedIn == 0 && (len(m.Threads) == 1 || m.IsOf(t.Sender)) {
 			messages = append(messages, &m.Message)
 		}
 	}
@@ -237,6 +237,7 @@ func (s *sorter) messagesOf(t *thread) (messages []*scene.Message) {
 
 // settle sorts the threads that have changed, brings their rows up to date, and returns what became of each.
 func (s *sorter) settle() []*edit {
+	s.matchCounts()
 	sorted, signs := map[uint64][]scene.Part{}, newSigns(s.index)
 	sort := func(id uint64) { sorted[id] = scene.Sort(s.thread(id).Sender, s.messagesOf(s.thread(id))) }
 	for id := range s.unsorted {
@@ -254,11 +255,11 @@ func (s *sorter) settle() []*edit {
 		signs.follow(sorted[id])
 		rows.replace(t.Parts, sorted[id])
 		t.Parts, s.touched[id] = sorted[id], true
-		if t.Sender != 0 {
-			s.known(t.Sender).noteRecent(id, t)
-		}
 	}
 	edits := rows.finish()
+	for _, id := range slices.Sorted(maps.Keys(sorted)) {
+		rows.link(s.thread(id))
+	}
 	s.tellHolders()
 	for messageKey := range s.unsaved {
 		s.store(key(messagesTable, messageKey), s.message(messageKey).code)

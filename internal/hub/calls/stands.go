@@ -3,7 +3,7 @@ package calls
 import "slices"
 
 // Stands reports whether Page would still give the rows that it gave for a query at a Counts.Version or later, with that next.
-// It reads only the rows that have changed since, so it misses one thing: a row's SameSender gaining a crowd's row.
+// It reads only the rows that have changed since.
 func (r *Register) Stands(q Query, version uint64, rows []Row, next string) (stands bool) {
 	return r.view(func(x index) error { stands = x.stands(q, version, rows, next); return nil }) == nil && stands
 }

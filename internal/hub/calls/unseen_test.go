@@ -37,9 +37,8 @@ func TestNoDecisionPassesOverAColleagueOrCountsTwice(t *testing.T) {
 		caller := fmt.Sprint("caller ", d.seq)
 		d.deliver(d.from(caller, 0))
 		id, version, mustSee, owner := int(d.seq), 2, 2, ""
-		check(d.rule(id, call.Decision{Ticket: new("CAD-0")}))
-		var made []call.Decision
-		var outcomes []Outcome
+		made := []call.Decision{{Ticket: new("CAD-0"), Attempt: "0"}}
+		outcomes := []Outcome{check(d.rule(id, made[0]))}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": func(*rapid.T) {
 				d.deliver(d.says(caller, call.FollowUp, "hurry", ""))
@@ -74,9 +73,6 @@ func TestNoDecisionPassesOverAColleagueOrCountsTwice(t *testing.T) {
 				}
 			},
 			"retry": func(t *rapid.T) {
-				if len(made) == 0 {
-					t.Skip()
-				}
 				i := rapid.IntRange(0, len(made)-1).Draw(t, "which")
 				if outcome, err := d.rule(id, made[i]); err != nil || outcome != outcomes[i] {
 					t.Fatalf("a retry gave %+v and %v, after %+v", outcome, err, outcomes[i])

@@ -194,3 +194,8 @@ func (m *Message) Disputed(as call.Role, clash func(a, b uint64) bool) bool {
 	}
 	return false
 }
+
+// IsClosedApart reports whether a call is closed, and only cut-off nodes have decided on it.
+func (m *Message) IsClosedApart() bool {
+	return m.hearingOf(call.Filed, math.MaxUint64).state() == call.Closed && !slices.ContainsFunc(m.Marks, func(mark Mark) bool { return !mark.Apart })
+}
