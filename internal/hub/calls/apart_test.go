@@ -29,7 +29,7 @@ func TestADecisionThatWasMadeApartIsInARowWhateverComesOfItsCall(t *testing.T) {
 			plea := d.from("ana", 0, onlooker)
 			return plea, []call.Call{plea}
 		}},
-		"a crowd's count": {open: 1, closed: 1, calls: func(d *desk) (call.Call, []call.Call) {
+		"a crowd's count": {open: 1, hasEvent: true, calls: func(d *desk) (call.Call, []call.Call) {
 			counter, witness := d.from("ana", 0, onlooker), d.from("", 0, onlooker)
 			counter.More, counter.Others, counter.Nameless = 1, 1, []report.OriginID{witness.Origin}
 			return witness, []call.Call{counter}
