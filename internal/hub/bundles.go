@@ -95,13 +95,10 @@ func (h *hub) takeVisit(ctx context.Context, visit homeward.Visit) (*homeward.Si
 		}
 		reply.Taken = append(reply.Taken, taken...)
 	}
-	key, err := link.PrivateKey(h.cfg.Key)
-	if err == nil {
-		reply.Decisions, err = h.calls.DecisionsOn(visit.Reports)
-	}
+	decisions, err := h.calls.DecisionsOn(visit.Reports)
 	if err != nil {
 		return nil, err
 	}
-	reply.Decisions = homeward.Fitting(reply.Decisions, carrier.MaxReturnBytes/2)
-	return homeward.Sign(visit.Node, reply, key), nil
+	reply.Decisions = homeward.Fitting(decisions, carrier.MaxReturnBytes/2)
+	return h.signByEldest(ctx, unsignedReturn{visit.Node, reply})
 }

@@ -1,6 +1,8 @@
 package hub
 
 import (
+	"context"
+
 	"crest/internal/hub/peers"
 	"crest/internal/link"
 	"crest/internal/model/homeward"
@@ -21,4 +23,17 @@ func (h *hub) signHere(r unsignedReturn) (*homeward.Signed[homeward.Question], e
 		return nil, err
 	}
 	return homeward.Sign(r.Node, r.Reply, key), nil
+}
+
+// signByEldest has the eldest hub that answers sign a return bundle.
+func (h *hub) signByEldest(ctx context.Context, r unsignedReturn) (*homeward.Signed[homeward.Question], error) {
+	for _, m := range h.roster().Hubs {
+		if !m.Added.Before(h.roster().Find(h.cfg.ID).Added) {
+			break
+		}
+		if signed, err := signReturn.Call(ctx, h.network, m.ID, r); err == nil {
+			return signed, nil
+		}
+	}
+	return h.signHere(r)
 }
