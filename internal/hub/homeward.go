@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"crest/internal/hub/homecoming"
+	"crest/internal/hub/peers"
+	"crest/internal/model/call"
 	"crest/internal/model/homeward"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds"
@@ -35,6 +37,41 @@ func (h *hub) sendOwnDecisionsHome(ctx context.Context) error {
 		return err
 	}
 	return h.outbox.Hear(homeward.Question{Taken: taken})
+}
+
+// bequeath is how a hub that was removed while it was cut off hands over what it took and decided by itself.
+var bequeath = peers.Method[[]homeward.Item, []uint64]("/bequeath")
+
+// takeBequest takes such decisions as lapsed: they show in their rows and can open them, but a removed hub's key closes no call and answers no caller.
+func (h *hub) takeBequest(ctx context.Context, items []homeward.Item) (taken []uint64, _ error) {
+	if err := h.withheld(); err != nil {
+		return nil, err
+	}
+	var kept []homeward.Item
+	for _, it := range items {
+		if taken = append(taken, it.Key()); it.Decision != nil {
+			it.Decision.Resent, it.Decision.Notice = true, nil
+			cmp.Or(it.Decision.Answer, &call.Answer{}).To = nil
+		}
+		if it.Decision != nil || it.Call != nil {
+			kept = append(kept, homeward.Item{Decision: it.Decision, Call: it.Call})
+		}
+	}
+	_, err := h.hall().Take(ctx, "a removed hub", kept)
+	return taken, err
+}
+
+// leaveBequest offers some of what waits to each hub in turn.
+func (h *hub) leaveBequest(ctx context.Context) (err error) {
+	const someBytes = 16 << 10
+	items := homeward.Fitting(h.outbox.Waiting(), someBytes)
+	for _, heir := range h.roster().Hubs {
+		var taken []uint64
+		if taken, err = bequeath.Call(ctx, h.network, heir.ID, items); err == nil {
+			return h.outbox.Hear(homeward.Question{Taken: taken})
+		}
+	}
+	return err
 }
 
 // announceProvisional adds to a ranking the provisional IDs that lead to its events. It tries

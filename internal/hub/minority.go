@@ -3,6 +3,7 @@ package hub
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 	"crest/internal/cloudlet"
 	"crest/internal/hub/api"
 	"crest/internal/hub/ledger"
+	"crest/internal/model/homeward"
 	"crest/internal/step"
 )
 
@@ -77,8 +79,16 @@ func (h *hub) mayWorkAlone() bool { return h.withheld() == nil && !h.node.Status
 // standIn opens a Desk for as long as the hub is in a minority, and sends the decisions that were made there home afterwards.
 func (h *hub) standIn(ctx context.Context, options api.Options) {
 	dir, patience := filepath.Join(h.cfg.Dir, cloudlet.LocalDir), cloudlet.CutOffAfter(h.ledger.FirstRules().Settings.Epoch())
+	if h.network != nil {
+		bequeath.ServeFormerToo(h.network, func(items []homeward.Item) ([]uint64, error) { return h.takeBequest(ctx, items) })
+	}
 	for hasWorkedAlone := true; h.node != nil && sleep.Tick(ctx, touchCheck); {
 		switch apart := h.outOfTouch(); {
+		case errors.Is(h.withheld(), errRemoved) && len(h.outbox.Waiting()) > 0:
+			if err := h.leaveBequest(ctx); err != nil {
+				slog.Warn("this hub is removed, but leave it running until the others have the decisions that were made here", "error", err)
+				sleep.For(ctx, time.Second)
+			}
 		case h.isInTouch():
 			if hasWorkedAlone {
 				ForgetOwnEvents(dir)

@@ -1,11 +1,10 @@
 package outage
 
 import (
-	"fmt"
+	"net/http"
 	"os"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 )
 
@@ -35,13 +34,13 @@ func TestTheDecisionsOfARemovedHubComeHome(t *testing.T) {
 	r.crest("hubs", "remove", alone.node.ID)
 	r.must(os.WriteFile(alone.node.Config, settings, 0o600))
 	r.nodes.Hubs[2].Revive()
+	r.until("the removed hub answers", func() bool {
+		status, _ := alone.request(http.MethodGet, "/calls/"+id, "")
+		return status != 0
+	})
 	r.tell(far, library, 9)
 	r.ranked(library)
 	r.settled()
 
-	var lost error
-	if row := get[calls.Row](r, "/v1/calls/"+id); row.Owner != "Boat 3" {
-		lost = fmt.Errorf("the call is %s, and its owner is %q", row.State, row.Owner)
-	}
-	knownbug.Sometimes(t, "removed-hubs-decisions-lost", lost)
+	r.until("the others have its decision", func() bool { return get[calls.Row](r, "/v1/calls/"+id).Owner == "Boat 3" })
 }

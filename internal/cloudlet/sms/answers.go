@@ -132,7 +132,7 @@ func (t *texter) findPhones(answers []call.Reply) {
 			}
 		}
 	}
-	note := func(saved store.Saved) error {
+	note := func(saved store.Saved) {
 		var phone string
 		if Brought(&saved.Report) && phoneNumber.MatchString(saved.Report.Contact) {
 			phone = saved.Report.Contact
@@ -140,16 +140,15 @@ func (t *texter) findPhones(answers []call.Reply) {
 		for _, answer := range sought[saved.Report.Origin.ID] {
 			t.phones[answer] = cmp.Or(t.phones[answer], phone)
 		}
-		return nil
 	}
 	for origin := range sought {
 		if saved, err := t.log.FindOrigin(origin); err == nil {
-			_ = note(saved)
+			note(saved)
 		}
 	}
 	if mode, _ := t.log.Mode(); mode == store.Holding && len(sought) > 0 { // The log has no index then. What cannot be read is sought again.
-		_ = t.log.EachHeld(func(saved store.Saved, _ []store.Digest) error { return note(saved) })
-		_ = t.log.Scan(0, t.log.Head(), note)
+		_ = t.log.EachHeld(func(saved store.Saved, _ []store.Digest) error { note(saved); return nil })
+		_ = t.log.Scan(0, t.log.Head(), func(saved store.Saved) error { note(saved); return nil })
 	}
 }
 

@@ -83,16 +83,16 @@ func answering(t *testing.T, mode store.Mode, status *atomic.Int64) (d *Desk, an
 	}))
 	t.Cleanup(server.Close)
 	d, log := newDesk(t, "kannel")
-	note := func(saved store.Saved) error {
+	note := func(saved store.Saved) {
 		answers = append(answers, call.Reply{To: []report.OriginID{saved.Report.Origin.ID}, Text: "stay there", Key: 1})
-		return nil
 	}
 	var err error
 	if mode != store.Numbering {
 		err = log.Suspend(t.Context(), mode)
 	}
 	fromKannel(d, "password="+secret+"&from=%2B15045550156&id=1&text=help")
-	err = errors.Join(err, log.Scan(0, log.Head(), note), log.ScanHeld(0, func(_ uint64, saved store.Saved) error { return note(saved) }))
+	err = errors.Join(err, log.Scan(0, log.Head(), func(saved store.Saved) error { note(saved); return nil }),
+		log.ScanHeld(0, func(_ uint64, saved store.Saved) error { note(saved); return nil }))
 	if err != nil || len(answers) != 1 {
 		t.Fatalf("%d texts are saved, after %v", len(answers), err)
 	}

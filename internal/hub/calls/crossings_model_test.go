@@ -361,7 +361,7 @@ func TestDecisionsAcrossCutsAndRestoresAreThoseOfAPlainModel(t *testing.T) {
 			},
 			"retry": func(t *rapid.T) {
 				for _, d := range c.deeds {
-					if d.era == d.at.reborn && check(d.at.Rule(t.Context(), d.asked, c.now)).Undo != d.outcome.Undo {
+					if d.era.Equal(d.at.reborn) && check(d.at.Rule(t.Context(), d.asked, c.now)).Undo != d.outcome.Undo {
 						t.Fatalf("%+v is decided twice", d.asked)
 					}
 				}

@@ -2,7 +2,6 @@ package calls
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -10,13 +9,6 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/homeward"
 )
-
-func wrongWhen(isWrong bool, what string) error {
-	if isWrong {
-		return errors.New(what)
-	}
-	return nil
-}
 
 func desksWithOneCall(t *testing.T) (centre, shelter *desk) {
 	centre, shelter = newDesk(t), newDesk(t)
