@@ -122,6 +122,9 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 		f.branch()
 		past, result = h.saveForm(ctx, r, words, &f)
 	}
+	if corrected := result.Err == nil && past.versions > 1; corrected {
+		result.Err = h.withdrawBranch(ctx, f, past.newest.Report.Reporter)
+	}
 	switch {
 	case result.Err == nil:
 		return savedStatus(result), h.receipt(r, &f, &past)
@@ -131,6 +134,17 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 		return h.askIfCorrection(&f, &past)
 	}
 	return h.again(&asPosted, result.Err)
+}
+
+// withdrawBranch takes back the report that a correction's words made when they first broke off, if any. Its sender has no receipt for it.
+func (h *handler) withdrawBranch(ctx context.Context, f filled, reporter string) error {
+	f.photos, f.notes = nil, nil
+	f.branch()
+	past, err := h.historyOf(reporter, f.ID)
+	if err != nil || past.versions != 1 {
+		return err
+	}
+	return h.saveVersion(ctx, reporter, report.Report{Withdraws: true}, &f, &past).Err
 }
 
 // saveForm gives store.ErrConflict for a form that was sent before with other words or for another person,

@@ -85,3 +85,16 @@ func TestAVolunteersOwnReportIsNotTheLastFamilys(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNextPersonIsOneReporterOnAllTheirForms(t *testing.T) {
+	for _, cookies := range []bool{true, false} {
+		p := start(t).phone("192.0.2.1")
+		if !cookies {
+			p.cookies = nil
+		}
+		first := p.send(p.open("/"), "text", "Tree down")
+		p.send(p.open(first.link("Report for a different person")), "text", "We are trapped")
+		p.send(p.open("/"), "text", "We are at 12 Elm Street")
+		p.holds(t, 3, 2)
+	}
+}

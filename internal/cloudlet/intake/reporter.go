@@ -78,7 +78,7 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
 	switch as := query.Get("as"); {
 	case madeUp(as) != "" && !h.isClosed(as):
 		f.Reporter = as
-	case as != "":
+	case as != "" && !query.Has("done"): // A browser that has just been handed on has a new name already, which its later forms will bear.
 		f.Reporter = newName()
 	case !h.Limiter.Sender(r).Exempt:
 		f.Cookieless = h.senderAtDevice(r)

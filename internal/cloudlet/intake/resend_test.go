@@ -21,3 +21,24 @@ func TestAFormThatBreaksOffAgainAndAgainIsCompletedByItsResend(t *testing.T) {
 	// It has come whole, so more words may be the next person's.
 	expectPage(t, p.send(form, append(fields, "here", "on")...), 409)
 }
+
+func TestACorrectionThatFirstBrokeOffLeavesNoSecondReport(t *testing.T) {
+	p := start(t).phone("192.0.2.1")
+	form := p.open("/")
+	p.send(form, "text", "Fire at 12 Elm Street")
+	body := form.filledWith("text", "Fire at 21 Elm Street", "photo@", picture())
+	p.do("POST", sendPath, formType, body[:len(body)-100])
+	asked := p.do("POST", sendPath, formType, body)
+	expectPage(t, p.send(asked, "text", "Fire at 21 Elm Street"), 201)
+	standing := 0
+	for _, saved := range p.saved(t) {
+		if saved.Report.Withdraws {
+			standing--
+		} else if !saved.Report.IsCorrection() {
+			standing++
+		}
+	}
+	if standing != 1 {
+		t.Errorf("%d reports stand", standing)
+	}
+}
