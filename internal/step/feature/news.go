@@ -73,6 +73,9 @@ func (r *reading) readNews(f *Features, v *trained.Verdict, inText int) *News {
 		if !r.partOfName(i) {
 			n.People |= r.tokens[i].pronoun() | r.person(i)
 		}
+		if r.isSpanishHe(i) {
+			n.People |= somebody
+		}
 	}
 	n.People = r.withSex(n.People, inText)
 	return n

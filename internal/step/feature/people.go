@@ -122,20 +122,31 @@ func personOf(text string) (who People) {
 	return who | nounBit(noun)
 }
 
-// withSex adds to some people the sex that a text shows, if they have just one third person. A gloss says "he" for anyone.
+// withSex adds to some people the sex that a text shows, if they have just one third person. Most glosses say "he" for anyone.
 func (r *reading) withSex(p People, inText int) People {
-	if p&others == 0 || p&several != 0 || bits.OnesCount32(uint32(p.nouns())) > 1 || r.glossed.language != nil {
+	justOne := p&others != 0 && p&several == 0 && bits.OnesCount32(uint32(p.nouns())) <= 1
+	if language := r.glossed.language; !justOne || language != nil && !language.Sexed {
 		return p
 	}
 	var shown People
 	for i := range inText {
-		shown |= sexes[trained.Respell(r.tokens[i].own.text)]
+		if shown |= sexes[trained.Respell(r.tokens[i].own.text)]; r.isSpanishHe(i) {
+			shown |= male
+		}
 	}
 	if shown == male|female {
 		return p
 	}
 	return p | shown
 }
+
+// isSpanishHe tells "él" from "el" where the accent is left out, by a next word that no article has.
+func (r *reading) isSpanishHe(i int) bool {
+	t := &r.tokens[i]
+	return t.own.text == "el" && (strings.EqualFold(t.raw, "él") || slices.Contains(afterASubject, r.after(i).own.text))
+}
+
+var afterASubject = strings.Fields("ya no se si me nos es esta fue sigue")
 
 func nounBit(noun string) People { return firstNoun << (xxhash.Sum64String(noun) % nounBits) }
 

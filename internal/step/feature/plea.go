@@ -3,10 +3,6 @@ package feature
 import (
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"crest/internal/step/gloss"
 )
 
 // A need of help that does not say what for is as grave as a bare "help". Glossed languages come here in English.
@@ -62,30 +58,4 @@ func isNeeded(clause []token, help int, orSent bool) bool {
 		}
 	}
 	return false
-}
-
-// MayBeForeign reports whether at least half of a text's words, as they were typed, are unknown. The reader
-// makes names, typos and run-ons of such words where it can, and so may not see that it has understood nothing.
-func (e *Extractor) MayBeForeign(text string) bool {
-	text = text[:min(len(text), maxTextBytes)]
-	known, strange, surelyNoNames := 0, 0, 0
-	for _, typed := range strings.FieldsFunc(text, func(c rune) bool { return unicode.IsSpace(c) || c == ',' }) {
-		words := gloss.Split(typed).Words()
-		if len(words) != 1 || strings.ContainsAny(typed, "#@/0123456789") {
-			continue
-		}
-		if w := e.lookupWord([]byte(words[0])); w.class != unknown || w.listed || w.learnt(e.model).Familiar() {
-			known++
-			continue
-		}
-		strange++
-		if initial, _ := utf8.DecodeRuneInString(typed); !unicode.IsUpper(initial) || text == strings.ToUpper(text) {
-			surelyNoNames++
-		}
-	}
-	if strange < max(known, 2) || surelyNoNames == 0 {
-		return false
-	}
-	language, _ := e.Gloss(text)
-	return language == ""
 }

@@ -1,10 +1,8 @@
 package feature_test
 
 import (
-	"errors"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -48,12 +46,16 @@ func TestAForeignTextIsNoticedDespiteCapitalsAndFalseFriends(t *testing.T) {
 }
 
 func TestAForeignPleaInWordsThatEnglishHasTooIsNoticed(t *testing.T) {
-	const plea = "Mein Kind ist im Wasser"
-	e, wrong := feature.NewExtractor(rules.Default()), errors.New("it is neither a call nor unread")
-	if f := e.Extract(&report.Report{Text: plea}, nil); f.Danger || f.Unread || e.MayBeForeign(plea) {
-		wrong = nil
+	e := feature.NewExtractor(rules.Default())
+	for _, plea := range []string{
+		"Mein Kind ist im Wasser", "Mein Mann hat Fieber", "Mama ist unter dem Auto", "Das Baby ist im Keller", "Wir sind in der Garage", "Mijn kind is in het water",
+		"De baby ligt in het water", "Mijn man is onder de auto", "Min man är under bilen", "Min far er i fare", "Mia madre non respira", "Il bambino non si muove", "Meu pai caiu na água",
+		"Minha casa está em chamas", "Mama nu mai respira", "Nasa bubong kami", "Anak saya di dalam air", "Moja mama je pod autom", "Mama jest pod gruzami", "A baba nem kap levegőt",
+	} {
+		if f := e.Extract(&report.Report{Text: plea}, nil); !f.Danger && !f.Unread && !e.MayBeForeign(plea) {
+			t.Errorf("%q is neither a call nor unread", plea)
+		}
 	}
-	knownbug.Always(t, "foreign-plea-in-no-row", wrong)
 }
 
 func TestACryBesideAPerilOrInARunOnTextIsAPlea(t *testing.T) {

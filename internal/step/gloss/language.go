@@ -38,6 +38,8 @@ func Lists(folded string) bool {
 type Language struct {
 	// Code is its file's name, such as "fr", and Source the text of its files.
 	Code, Source string
+	// Sexed is true if it has two words for "he" and "she".
+	Sexed bool
 
 	// tones is true if an accent makes another word.
 	tones                                bool
@@ -113,6 +115,8 @@ func clip(phrase string) string {
 func (l *Language) set(line string) error {
 	key, value, _ := strings.Cut(line, ":")
 	switch values := strings.Fields(value); {
+	case key == "sexed":
+		l.Sexed = true
 	case key == "tones":
 		l.tones = true
 	case key == "endings":
