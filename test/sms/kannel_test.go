@@ -84,3 +84,10 @@ func dial(t *testing.T, address string) net.Conn {
 		}
 	}
 }
+
+// Kannel joins the parts of a long text only if they come from an SMSC with an ID.
+func TestTheShippedModemHasAnID(t *testing.T) {
+	if _, modem, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "\ngroup = smsc\n"); !strings.Contains(modem, "\nsmsc-id = ") {
+		t.Error("a long text would come in parts")
+	}
+}

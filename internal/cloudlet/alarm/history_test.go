@@ -206,3 +206,20 @@ func TestADamagedReportHoldsUpNoCallAndFollowsOnceMended(t *testing.T) {
 		}
 	})
 }
+
+func TestACloudletWithANewDiskEndsNoPleaThatItHasLost(t *testing.T) {
+	for _, later := range [][]string{{elmBurns, fireIsOut}, {"Joe Smith is missing from 12 Elm Street", "Joe Smith was found"}, {elmBurns, "False alarm"}, {rescued}} {
+		lost := newBoard(newBench(t))
+		lost.setClock(0)
+		lost.saveEach(says("a", motherTrapped, ""))
+		d := &board{bench: newBench(t), journal: lost.journal, hub: lost.hub}
+		d.cursor = lost.cursor
+		d.setClock(time.Minute)
+		for _, text := range later {
+			d.save(says("a", text, ""))
+		}
+		if rows := d.settle(); slices.ContainsFunc(rowsWith(rows, "a", motherTrapped), isMarked) {
+			t.Errorf("after %q the rows are %s", later, summary(rows))
+		}
+	}
+}

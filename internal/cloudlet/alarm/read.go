@@ -60,6 +60,11 @@ func (r reader) read(saved store.Saved) *reading {
 		vote.Features = r.Read(site, &saved.Report)
 	}
 	vote.Features = vote.ForPresentSite()
+	if saved.Report.CarriedTo(r.producer) { // A pin at its first cloudlet still says only where its sender has fled to.
+		if atHome := r.Read(site, &saved.Report); atHome.Source == feature.Site {
+			vote.Features = atHome
+		}
+	}
 	if r.scheme != nil {
 		vote.Features = *r.scheme.InRegion(&vote.Features)
 	}

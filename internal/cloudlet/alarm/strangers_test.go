@@ -1,11 +1,13 @@
 package alarm
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/report"
 )
@@ -106,4 +108,13 @@ func TestALaterWordThatIsTakenBackLeavesItsRow(t *testing.T) {
 	if got := whereabouts(d.settle()); filled != "18 Cypress Lane|10|1" || got != "|0|" {
 		t.Errorf("the rows were %s, and are %s", filled, got)
 	}
+}
+
+// A caller's own address and that of the next person at her kiosk are the same bytes, so no rule gets both right.
+func TestAStrangersBareAddressFillsNoRow(t *testing.T) {
+	var wrong error
+	if rows := newBoard(newBench(t)).saveEach(ticks("kiosk", trapped, ""), says("kiosk", "5 Oak Street", "")); rows[0].Name != "" {
+		wrong = errors.New("the plea is shown at the stranger's address")
+	}
+	knownbug.Always(t, "bare-address-after-a-stranger", wrong)
 }

@@ -14,7 +14,7 @@ func (s *server) callsOf(own access.Districts) func(calls.Row) bool {
 	newest := s.newestRules()
 	places, site := s.gazetteerOf(newest), s.Ledger.FixedSites()
 	return func(row calls.Row) bool {
-		at := site(row.Home())
+		at := site(row.BeganAt)
 		if row.Relocate(places); row.Location != nil {
 			at = new(geo.FromDegrees(row.Location.Lat, row.Location.Lon))
 		}

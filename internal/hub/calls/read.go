@@ -30,6 +30,8 @@ type Row struct {
 	ID    string     `json:"id"`
 	State call.State `json:"state"`
 	Message
+	// BeganAt is the cloudlet of its first message. A row without a position belongs to that one's district.
+	BeganAt string `json:"-"`
 	// Event is null for a scene that matches none.
 	Event *string `json:"event"`
 	// Crowd means that these are the calls about the event's own scene.
@@ -204,7 +206,7 @@ func (x index) present(r *row, through, limit int) Row {
 	q := &quoter{index: x, read: map[uint64]*message{}}
 	heading := r.Shown(q.quote)
 	shown := Row{
-		ID: r.ID, State: r.State(), Message: *messageOf(&heading), Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
+		ID: r.ID, State: r.State(), Message: *messageOf(&heading), BeganAt: r.listing.Producer, Crowd: r.Crowds > 0, Reporters: r.Reporters, Calls: r.Calls,
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,

@@ -25,15 +25,17 @@ func mustParse[T any](t *testing.T, parse func(string) ([]T, error), files ...st
 // Each sort of misreading is a known bug while one is left, and a failure once it is commoner than its limit.
 func TestIndirectWordsThatTrainingNeverSaw(t *testing.T) {
 	judge := NewJudge(sense.Builtin())
-	messages := judge.Score(mustParse(t, Parse, "indirect/messages.txt", "typed/hard.txt"))
-	talks := judge.ScoreTalks(mustParse(t, ParsePairs, "indirect/pairs.txt", "typed/pairs.txt"))
+	messages := judge.Score(mustParse(t, Parse, "indirect/messages.txt", "typed/hard.txt", "later/messages.txt"))
+	talks := judge.ScoreTalks(mustParse(t, ParsePairs, "indirect/pairs.txt", "typed/pairs.txt", "later/pairs.txt"))
+	if talks.Ended.Had > 0 {
+		t.Errorf("remarks end %v standing troubles", talks.Ended)
+	}
 	rest := func(s Share) Share { return Share{s.Of, s.Of - s.Had} }
 	for bug, c := range map[string]struct {
 		wrong Share
 		limit float64
 	}{
 		"indirect-plea-is-no-call":   {rest(messages.DangerRecall), 0.05},
-		"remark-ends-trouble":        {talks.Ended, 0.01},
 		"indirect-all-clear-unheard": {rest(talks.Heard), 0.2},
 		"harmless-remark-votes":      {messages.FalseCounts, 0.1},
 	} {
