@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"crest/internal/cloudlet/page"
@@ -70,12 +71,13 @@ func (h *handler) photoPage(ctx context.Context, w http.ResponseWriter, r *http.
 	}
 	h.renewCookie(w, r)
 	f.Fields = page.Fields{ID: form}
+	f.photosAfter, _ = strconv.Atoi(r.URL.Query().Get("after")) // Without it the page knew of none.
 
 	turn := h.turns.of(form)
 	turn.Lock()
 	defer turn.Unlock()
 	past, err := h.historyOf(reporter, form)
-	switch ask.Closed = h.over(&past.newest); {
+	switch ask.Closed, ask.Version = h.over(&past.newest), past.versions; {
 	case err != nil || past.versions == 0:
 		return refuse(http.StatusServiceUnavailable, page.TryAgain)
 	case ask.Closed:

@@ -32,6 +32,8 @@ type filled struct {
 	// namedPhoto means that the form came with only the name of a photo, and
 	// interrupted that it broke off.
 	namedPhoto, interrupted bool
+	// photosAfter is the newest version that a page which takes only photos knew of.
+	photosAfter int
 	// code is that of a receipt, as it was typed.
 	code string
 }

@@ -27,6 +27,23 @@ type history struct {
 	// newest is the last of them, and photos are its.
 	newest store.Saved
 	photos []store.Digest
+	// lastWith gives the last version that had each photo.
+	lastWith map[store.Digest]int
+}
+
+func (p *history) add(version int, saved store.Saved, photos []store.Digest) {
+	if p.versions, p.newest, p.photos = version, saved, photos; p.lastWith == nil {
+		p.lastWith = map[store.Digest]int{}
+	}
+	for _, photo := range photos {
+		p.lastWith[photo] = version
+	}
+}
+
+// removedSince reports whether a version later than the one that a page showed has taken a photo off.
+func (p *history) removedSince(shown int, photo store.Digest) bool {
+	last, had := p.lastWith[photo]
+	return had && last < p.versions && last >= shown
 }
 
 func (h *handler) historyOf(reporter, form string) (past history, err error) {
@@ -37,7 +54,7 @@ func (h *handler) historyOf(reporter, form string) (past history, err error) {
 		} else if err != nil {
 			return history{}, err
 		}
-		past = history{past.versions + 1, next, photos}
+		past.add(past.versions+1, next, photos)
 	}
 }
 
@@ -156,7 +173,7 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 	if keepsPhotos && len(next.Kept) > 0 {
 		next.Report.PhotoLocation = past.newest.Report.PhotoLocation
 	}
-	photos := f.attach(&next)
+	photos := f.attach(&next, past)
 	// unchanged is true if the version would only add or remove photos.
 	unchanged := past.says(words)
 	// A photo that comes later may have been taken anywhere, and moves no report that has a place.
@@ -209,18 +226,19 @@ func (h *handler) saveVersion(ctx context.Context, reporter string, words report
 		return h.saveVersion(ctx, reporter, words, f, past)
 	}
 	if result.Err == nil {
-		*past = history{before + 1, store.Saved{Seq: result.Seq, Report: *next.Report}, photos}
+		past.add(before+1, store.Saved{Seq: result.Seq, Report: *next.Report}, photos)
 		past.newest.Report.Origin.ID = result.Origin
 	}
 	return result
 }
 
 // attach adds those of f's photos that are new and that fit, and returns all that s then has.
-func (f *filled) attach(s *store.Submission) []store.Digest {
+func (f *filled) attach(s *store.Submission, past *history) []store.Digest {
 	all := slices.Clone(s.Kept)
 	for i, upload := range f.photos {
 		switch {
 		case s.Report.Withdraws || slices.Contains(all, upload.Digest()):
+		case past.removedSince(max(f.Version, f.photosAfter), upload.Digest()): // a reload has sent it again
 		case len(all) == report.MaxPhotos:
 			f.note(page.PhotoTooLarge)
 		default:

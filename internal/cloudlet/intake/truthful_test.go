@@ -178,3 +178,19 @@ func takenFarAway() string {
 	segment := append(binary.BigEndian.AppendUint16([]byte("\xFF\xE1"), uint16(len(tiff)+2)), tiff...)
 	return string(slices.Insert(phototest.JPEG(3, 64, 48), 2, segment...))
 }
+
+func TestAReloadBringsBackNoPhotoThatWasRemoved(t *testing.T) {
+	p := start(t).phone("192.0.2.1")
+	form := p.open("/")
+	receipt := p.send(form, "text", "Roof gone", "photo@", picture())
+	p.send(p.press(editPath, receipt), "text", "Roof gone", "drop", "on")
+	p.send(form, "text", "Roof gone", "photo@", picture())
+	if p.addPhoto(receipt, picture()); p.newest(t).Photos != 0 || p.store.Head() != 2 {
+		t.Fatalf("the newest is %+v", p.newest(t))
+	}
+	address, _, _ := strings.Cut(receipt.link("example.com"), "?")
+	expectPage(t, p.open(address), 200, "after=2")
+	if p.do("POST", address+"?after=2", formType, parts("photo@", picture())); p.newest(t).Photos != 1 {
+		t.Error("a new page cannot add it again")
+	}
+}

@@ -145,6 +145,8 @@ type AddPhoto struct {
 	Seq     uint64
 	Path    string
 	Problem Message
+	// Version is the report's newest.
+	Version int
 	// Closed means that the report takes no more photos.
 	Closed bool
 }
