@@ -53,7 +53,7 @@ const (
 	// troubleBar is what a trouble must lead an aside by, with its credit.
 	troubleBar = Unit / 2
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
-	dangerBar, personBar = -4 * Unit, -5 * Unit
+	dangerBar, personBar = -3 * Unit / 2, -9 * Unit / 4
 	kindBar              = Unit / 2
 	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
 	statedBar, uncluedBar = -2 * Unit, 2 * Unit
