@@ -10,6 +10,6 @@ A model tester found it with `pleas/foreign_plea_in_no_row`. Four of twenty vani
 
 **Cost.** More unread rows, and their bytes. Not measured.
 
-**Second fix.** "Mein Kind ist im Wasser" still vanished, since English has most of its words. `feature/unglossed.txt` now lists the commonest words of 23 languages. A text is listed if a third of its words are one language's, and some are unlike ours. Of the 20 model-written pleas in `TestAForeignPleaInWordsThatEnglishHasTooIsNoticed`, 11 were missed before. The rule's first form missed one, and was widened.
+**Second fix.** "Mein Kind ist im Wasser" still vanished, since English has most of its words. `feature/unglossed.txt` now lists the commonest words of 23 languages. A text is listed if over a third of its words are one language's, and some are unlike ours. Of the 20 model-written pleas in `TestAForeignPleaInWordsThatEnglishHasTooIsNoticed`, 11 were missed before. The rule's first form missed one, and was widened.
 
-**Its cost.** Of 55,289 real messages, 501 were taken for foreign before, and at most 533 are now.
+**Its cost.** Of 55,289 real messages, 501 were taken for foreign before, and at most 520 are now.

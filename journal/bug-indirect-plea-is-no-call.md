@@ -22,3 +22,15 @@
   `TestLastWordsAreACall` shows it. Of 65 hard pleas that it was written from, calls rose from 37 to 48, and of 22 more last words by the same model from 8 to 19. 26 look-alikes gave 3 calls before and after, and 21,071 real messages one more.
 - **Still open:** "Grandpa is very quiet and cold" and "goodbye everyone" score as small talk does. A bar low enough for them makes a call of most of that, which would bury the true calls.
 - **Tried and failed:** Training again with 28 last words and 8 farewells, in place of that rule. It made calls of 51 of the 65 and 14 of the 22, but let chatter hide a plea, and made calls of three harmless texts of the tests.
+
+## With the network
+
+Three of 124 model-written pleas are still no call, such as "the only stairs are full of smoke". [Training again](bug-indirect-all-clear-unheard.md) failed.
+So did "Lower the bar for a call until no test's plea is missed", which was reverted: it takes three and a half times as many calls, and those would bury the true ones.
+
+| Bars, for any text and one about somebody | Pleas missed | Calls among 55,289 real messages |
+|---|---|---|
+| -1.5 and -2.25, as now | 3 | 2,446 |
+| -2 and -3 | 2 | 3,273 |
+| -3 and -4 | 1 | 5,208 |
+| -4 and -5 | 0 | 8,449 |

@@ -53,13 +53,17 @@ func (h *handler) citizenPage(w http.ResponseWriter, r *http.Request, in *body) 
 	case err != nil:
 		return h.again(&f, err)
 	case r.URL.Path == editPath:
-		return h.edit(&f, r.URL.Query().Get("do") == "saved")
+		status, form := h.edit(&f, r.URL.Query().Get("do") == "saved")
+		if unsent := f.Version == 0; unsent {
+			form.Seat = h.seatOf(r, f.Turn)
+		}
+		return status, form
 	}
 	return h.submit(ctx, r, f)
 }
 
 // edit shows a posted form with what is saved of it by now. With asSaved that includes its words.
-func (h *handler) edit(f *filled, asSaved bool) (int, page.Page) {
+func (h *handler) edit(f *filled, asSaved bool) (int, page.Form) {
 	_, past, err := h.savedBy(f)
 	if past.versions > 0 && f.Version > 0 {
 		if asSaved {

@@ -57,7 +57,7 @@ func (h *handler) progressOfVersions(versions []store.Saved) (p page.Progress) {
 		if addedByLog := r.Again || !r.ReplacedBy.IsZero(); !addedByLog && !(&history{versions: 1, newest: *newest}).says(wordsOf(*r)) {
 			newest = &versions[i]
 		}
-		p.IsCall = p.IsCall || !r.Withdraws && reader.Extract(r, reader.where.Site).Danger
+		p.IsCall = p.IsCall || !r.Withdraws && reader.getsARow(r)
 	}
 	status := h.Replies.StatusOf(newest.Report.Origin.ID, origins)
 	if p.IsCall && !status.Left && h.Replies.HasLeft(newest.Seq) {

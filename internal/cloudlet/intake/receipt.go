@@ -113,5 +113,11 @@ func (h *handler) judge(saved *store.Saved, notes []page.Message) page.Receipt {
 // isCall reports whether commanders can fetch a report's photos although it is in no event.
 func (h *handler) isCall(saved *store.Saved) bool {
 	reader := h.currentReader()
-	return saved.Seq != 0 && reader.Extract(&saved.Report, reader.where.Site).Danger
+	return saved.Seq != 0 && reader.getsARow(&saved.Report)
+}
+
+// getsARow reports whether a report is a call, or is listed because nobody here can read it.
+func (r *reader) getsARow(content *report.Report) bool {
+	read := r.Extract(content, r.where.Site)
+	return read.Danger || read.Unread || r.MayBeForeign(content.Text)
 }

@@ -84,8 +84,12 @@ func (h *handler) blankForm(w http.ResponseWriter, r *http.Request) page.Form {
 		f.Cookieless = h.senderAtDevice(r)
 	}
 	form := h.form(f)
-	form.Seat = nameFrom("seat", strconv.Itoa(int(f.Turn)), h.book.read(h.deviceOf(r)).Successor)
+	form.Seat = h.seatOf(r, f.Turn)
 	return form
+}
+
+func (h *handler) seatOf(r *http.Request, turn uint32) string {
+	return nameFrom("seat", strconv.Itoa(int(turn)), h.book.read(h.deviceOf(r)).Successor)
 }
 
 // reporterOf returns the name to save a form under, and the versions that it has

@@ -47,11 +47,11 @@ func (e *Extractor) MayBeForeign(text string) bool {
 
 func (c *wordCount) isHalfUnknown() bool { return c.strange >= max(c.known, 2) && c.surelyNoNames > 0 }
 
-// hasForeignGrammar reports whether a third of the words are among the commonest of one language.
+// hasForeignGrammar reports whether over a third of the words are among the commonest of one language.
 func (c *wordCount) hasForeignGrammar() bool {
 	for n, common := range c.common {
 		unlikeOurs := c.strange > 0 && c.telling[n] > 0 || c.surelyNoNames >= 2 && common > c.strange
-		if unlikeOurs && common >= 2 && 3*common >= c.known+c.strange {
+		if unlikeOurs && common >= 2 && 3*common > c.known+c.strange {
 			return true
 		}
 	}
