@@ -6,6 +6,6 @@
 - **Control,** which passes: The same words are a later message.
 - **At 2a105fa:** Wrong too: it dropped all points, and in `street` gives the same result.
 - **Cause,** from the code: `correctedNumbers` takes the 2 that the reader guesses from "we" for a stated number. In `street` the correction is read as a plea with a sign of its own, so `weighs` drops the whole earlier plight.
-- **Fix:** A cloudlet says which parts of a correction's plight are guesses. Signs, people and water are each replaced by themselves, and only by what is stated. A correction that repeats one of several dangers keeps the others, unless it is from the form, which sends the whole text.
+- **Fix:** A cloudlet says which parts of a correction's plight are guesses. Signs, people and water are each replaced by themselves, and only by what is stated. "One person is diabetic" only adds: words replace a danger or a count only if they mostly repeat the call, or have a word such as "sorry". A correction that repeats one of several dangers keeps the others, unless it is from the form, which sends the whole text.
 - **Test:** `alarm.TestACorrectionReplacesOnlyWhatItStates`.
 - **Cost:** Two bits, and a second reading, for each correction of a plea. "Only my mother is trapped" gives no number, and leaves 40 people.

@@ -50,6 +50,9 @@ func TestACorrectionReplacesOnlyWhatItStates(t *testing.T) {
 		"Sorry, we are trapped at 66 Elm Street": "40 150",
 		"My daughter is here too, please hurry":  "40 150",
 		"Perdón, estamos atrapados en el 66":     "40 150",
+		"One person is diabetic":                 "40 150",
+		"Please call my daughter":                "40 150",
+		"4 residents are trapped":                "4 150",
 		"Sorry, 4 residents are trapped":         "4 150",
 		"The water is 2 feet deep, we are stuck": "40 60",
 	} {

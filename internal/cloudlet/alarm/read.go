@@ -84,7 +84,7 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	c.OfSender = w.says == call.FollowUp && w.bare && c.Place != "" && speaksOfSender(got)
 	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
 		stated := r.Extractor.StatedIn(&got.Report)
-		c.Vague, c.Uncounted = !stated.Danger, !stated.People && got.Report.People == 0
+		c.Vague, c.Uncounted = w.adds || !stated.Danger, (w.adds || !stated.People) && got.Report.People == 0
 	}
 	if c.Stray = w.stray; w.corrects == 0 {
 		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)

@@ -18,6 +18,8 @@ type word struct {
 	// These are those of a call.Call.
 	aside, unrelated, bare, reports, stray, late bool
 	ends                                         []uint64
+	// adds means that a correction only adds to its call.
+	adds bool
 	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.
 	offSubject bool
 	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
@@ -38,7 +40,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &word{says: call.FollowUp, corrects: replaced.key}
+	w := &word{says: call.FollowUp, corrects: replaced.key, adds: got.Report.IsCorrection() && !rewrites(got, replaced.call)}
 	// "Please call us" adds to a call, if there is one. On a form, which tablets share, it may be the next household's.
 	readAsPlea := got.Danger && !got.Report.Danger && !got.Report.IsCorrection()
 	if readAsPlea && !fromForm(got) && isBare(got) {
