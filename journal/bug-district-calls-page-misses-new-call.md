@@ -12,4 +12,6 @@
 
 **Cause,** from reading the code. `fetchCalls` in `callspage.js` keeps the first page while `status.urgent` is unchanged. That is a digest of the region's 200 most urgent calls, whatever the token.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A district's page goes by the list's version, as a filtered page does.
+
+**Test.** `board.TestADistrictsListHasEachCallThatItCounts`.

@@ -8,4 +8,6 @@
 
 **Cause,** from reading the code. `row` in `calls.js` lists a decision only if it has an answer or the row has a conflict. The board still sends that version as `seen`.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A row shows each note. The question about many rows shows their notes, answers, owners and tickets.
+
+**Test.** `board.TestACloserIsShownAColleaguesNote`.

@@ -8,4 +8,6 @@
 
 **Cause,** from reading the code. `Hub.post` in `hub.js` sends no `Idempotency-Key`, so the second request conflicts with the first.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** Every request that the board posts has a key of its own.
+
+**Test.** `board.TestAnAnswerThatTheBrowserSendsTwiceIsConfirmed`.

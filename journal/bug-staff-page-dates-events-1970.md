@@ -8,4 +8,6 @@
 
 **Cause,** from reading the code. `View.Catalog` gives its events no `Founded`, and `FirstSeen` is the end of that epoch.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** `first_seen` is left out where it is not known. Sending it would cost every link bytes for each event.
+
+**Test.** `outage.TestTheStaffsPageInventsNoFirstSighting`.

@@ -28,7 +28,7 @@ func TestACarriedCallWithoutAPositionStaysAtTheCloudletThatTookIt(t *testing.T) 
 	if point, _, _ := strings.Cut(rest, ">"); strings.Count(rest, point) != 2 {
 		t.Errorf("the two calls are not on one point: %s", rest)
 	}
-	for path, want := range map[string]string{"/v1/calls/C-p1-2": `"carried_from":"p0"`, "/v1/calls.geojson": `"carried_from":"p0"`, "/v1/calls.csv": ",p0\n"} {
+	for path, want := range map[string]string{"/v1/calls/C-p1-2": `"carried_from":"p0"`, "/v1/calls.geojson": `"carried_from":"p0"`, "/v1/calls.csv": ",p0,"} {
 		if got := h.getAs(apitest.ViewerToken, path); !strings.Contains(got, want) {
 			t.Errorf("%s does not say where the call was made: %s", path, got)
 		}

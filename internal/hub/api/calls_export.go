@@ -17,12 +17,16 @@ type callsFormat struct {
 	name, contentType   string
 	head, between, tail string
 	row                 func(*calls.Row) ([]byte, error)
+	// history, unless zero, is how much of a row's history it needs.
+	history int
 }
 
-const callColumns = "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from"
+const callColumns = "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from,history"
 
 func (s *server) callsCSV() callsFormat {
-	return s.csvFormat("crest-calls.csv", callColumns, callLine)
+	f := s.csvFormat("crest-calls.csv", callColumns, callLine)
+	f.history = longHistory
+	return f
 }
 
 func (s *server) csvFormat(name, columns string, linesOf func(*calls.Row) [][]string) callsFormat {
@@ -65,7 +69,7 @@ func (s *server) export(w http.ResponseWriter, r *http.Request, f callsFormat, q
 	var sink io.WriteCloser
 	for between := ""; len(queries) > 0; {
 		q := &queries[0]
-		q.Limit = mostCalls
+		q.Limit, q.History = mostCalls, max(q.History, f.history)
 		_, err := s.inTurn(r, func() (*body, error) {
 			if counts, _ := s.countCalls(); counts.Partial { // a file has no way to say so
 				return nil, calls.ErrBehind
@@ -122,9 +126,27 @@ func callLine(row *calls.Row) [][]string {
 		strconv.Itoa(row.Reporters), strconv.Itoa(row.Calls), strconv.FormatBool(row.AllClear), event, inert(row.Producer), strconv.FormatUint(row.Seq, 10),
 		inert(row.LatestText), inert(by), at, inert(note), row.Follows,
 		strconv.Itoa(row.Urgency), strings.Join(row.Reasons, "; "), unlessZero(row.People), unlessZero(row.WaterCm), inert(row.Owner), inert(row.Ticket),
-		inert(row.CarriedFrom),
+		inert(row.CarriedFrom), inert(historyCell(row)),
 	}
 	return [][]string{line}
+}
+
+// historyCell has a line for each message, note and answer, newest first. It says so if a spreadsheet's cell has no room for all.
+func historyCell(row *calls.Row) string {
+	const mostBytes = 32_000
+	var lines []string
+	for _, p := range row.History {
+		if p.Message != nil {
+			lines = append(lines, p.Text)
+		} else if said := strings.TrimSpace(p.Decision.Answer + " " + p.Decision.Note); said != "" {
+			lines = append(lines, p.Decision.By+": "+said)
+		}
+	}
+	cell := strings.Join(lines, "\n")
+	if len(cell) > mostBytes || len(row.History) == longHistory && row.Version-row.Moved > longHistory {
+		return strings.ToValidUTF8(cell[:min(len(cell), mostBytes)], "") + "\n[the call's own page has more]"
+	}
+	return cell
 }
 
 func unlessZero(n int32) string {

@@ -93,6 +93,13 @@ func (s Search) finds(words wordSet) bool {
 	return !slices.ContainsFunc(s, func(sought string) bool { return !strings.Contains(string(words), sought) })
 }
 
+// NamesAnotherTeam reports whether a search is an owner's name with another number, as "Boat 3" is beside "Boat 4".
+func (s Search) NamesAnotherTeam(owner string) bool {
+	team, last := NewSearch(owner), len(s)-1
+	isNumbered := func(name Search) bool { return isNumber(strings.TrimSpace(name[last])) }
+	return last > 0 && len(team) == len(s) && slices.Equal(team[:last], s[:last]) && isNumbered(s) && isNumbered(team) && team[last] != s[last]
+}
+
 // stemsOf returns what stands for a word in a filter. Each word that a sought one finds has the sought one's long stem as one of its two.
 func stemsOf(word string) (short, long string) {
 	short, long = word, word

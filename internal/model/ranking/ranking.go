@@ -121,8 +121,8 @@ type Description struct {
 	Area []Circle `json:"area,omitempty"`
 	// Densest are the parts of a very wide event that have the most reports, the heaviest first.
 	Densest []Core `json:"densest,omitempty"`
-	// FirstSeen is the end of the epoch in which the event was founded.
-	FirstSeen time.Time `json:"first_seen"`
+	// FirstSeen is the end of the epoch in which the event was founded. A cloudlet does not know that of the hubs' events.
+	FirstSeen time.Time `json:"first_seen,omitzero"`
 	// Names are the other names that the event goes by.
 	Names []string `json:"names,omitempty"`
 }

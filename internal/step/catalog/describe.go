@@ -56,7 +56,10 @@ func (by Describer) Describe(id ID) (ranking.Description, bool) {
 		e.Shape, e.Called = union(own.Shape, e.Shape), own.Called
 	}
 	kind := kinds.Of(kinds.Number(e.Kind))
-	d := ranking.Description{Kind: kind.Name, FirstSeen: by.rules.Settings.End(e.Founded), Names: e.otherNames()}
+	d := ranking.Description{Kind: kind.Name, Names: e.otherNames()}
+	if isKnown := e.Founded != 0; isKnown {
+		d.FirstSeen = by.rules.Settings.End(e.Founded)
+	}
 	d.Kinds = union([]string{kind.Name}, slices.DeleteFunc(slices.Clone(e.Main), func(name string) bool { return kinds.Number(name) == 0 }))
 	if home := by.Home(id); home != NoHome {
 		d.District = by.rules.Districts.All()[home].ID

@@ -55,7 +55,7 @@
       properties: {lat: &number {type: number}, lon: *number}
     Event:
       type: object
-      required: [rank, id, score, reporters, disputed, cloudlets, trend, kind, title, location, extent_m, first_seen, photos]
+      required: [rank, id, score, reporters, disputed, cloudlets, trend, kind, title, location, extent_m, photos]
       properties: &event
         rank: *integer
         id: {type: string, example: E-142}
@@ -80,7 +80,7 @@
             type: array
             description: Where the reports of an event over 10 km across are densest, the heaviest part first. percent is its estimated share of the pinned reports.
             items: {type: object, required: [lat, lon, radius_m, percent], properties: {lat: *number, lon: *number, radius_m: *integer, percent: *integer, place: *string}}
-          first_seen: *time
+          first_seen: {type: string, format: date-time, description: "A hub always gives it. A cloudlet leaves it out for an event that the hubs founded."}
           names: &strings {type: array, items: *string}
         photos: &photos {type: array, items: {type: object, required: [url], properties: {url: *string}}}
     District:

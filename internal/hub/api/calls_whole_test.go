@@ -1,0 +1,42 @@
+package api_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/call"
+)
+
+func TestTheFileOfCallsHasEveryMessageAndNote(t *testing.T) {
+	h := twoDistricts(t)
+	said := []string{"the gate code is 4471", "use the back lane", "we have a dog", "the roof is red", "a sheet hangs out", "still here"}
+	if reply := h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "ops", "note": "bring a ladder"}`); reply.Code != http.StatusOK {
+		t.Fatal(reply.Body)
+	}
+	for i, text := range said {
+		word := h.later(uint64(3+i), call.FollowUp)
+		word.Text = text
+		h.Call("p0", word)
+	}
+	file := h.get("/v1/calls.csv")
+	for _, text := range append(said, "bring a ladder") {
+		if !strings.Contains(file, text) {
+			t.Errorf("the file lacks %q", text)
+		}
+	}
+	if file := h.getAs(apitest.ViewerToken, "/v1/calls.csv"); strings.Contains(file, "555-0156") || strings.Contains(file, "4512") {
+		t.Errorf("a viewer reads %s", file)
+	}
+}
+
+func TestASearchForATeamGivesNoOtherTeamsCall(t *testing.T) {
+	h := twoDistricts(t)
+	h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "ops", "owner": "Boat 7"}`)
+	for sought, want := range map[string]bool{"boat+7": true, "boat": true, "boat+4": false, "attic+4": true} {
+		if found := strings.Contains(h.get("/v1/calls?q="+sought), `"id":"C-p0-1"`); found != want {
+			t.Errorf("%s finds it: %t", sought, found)
+		}
+	}
+}
