@@ -14,17 +14,6 @@ var capitalized = regexp.MustCompile(`\p{Lu}['’]?\pL?\p{Ll}[\pL\pM-]*(?: \p{Lu
 // FullNames hides each run of capitalized words in a text that may be a person's full name. A run stays if it is a listed place,
 // names a sort of place, or has only everyday words, as a plea in title case does.
 func FullNames(text string, r *rules.Rules) string {
-	return anyWord.ReplaceAllStringFunc(fullNames(text, r), func(word string) string {
-		if word[0] == '[' || playsAPart(word) || !isUncommon(word) || namesASort(strings.ToLower(word), r) || isListed(word, r) {
-			return word
-		}
-		return hiddenName
-	})
-}
-
-var anyWord = regexp.MustCompile(`\[?[\pL\pM]{3,}`)
-
-func fullNames(text string, r *rules.Rules) string {
 	return capitalized.ReplaceAllStringFunc(text, func(run string) string {
 		words := strings.Fields(run)
 		from, to := 0, len(words)
