@@ -10,4 +10,7 @@
 
 **Cost.** A viewer also loses an unlisted town of two words.
 
-**Left.** A name in lower case, a name by itself, and one such as "Ines Lane": `viewers-read-some-names`. Hiding every unknown word would hide each misspelt or foreign plea, so that was not tried.
+**Left.** A name in lower case, a name by itself, and one such as "Ines Lane": `viewers-read-some-names`.
+
+**Failed attempt.** "Try hiding every uncommon word from viewers" hid all three. It also made "we are at [name] School" and "fire at Puente [name]", so viewers lost where a call is, and it was reverted.
+Spelling cannot settle this: "Ines Lane" is a person in one text and a street in another, and "rose is trapped" has only everyday words.

@@ -33,6 +33,9 @@ func TestTheFileOfCallsHasEveryMessageAndNote(t *testing.T) {
 
 func TestASearchForATeamGivesNoOtherTeamsCall(t *testing.T) {
 	h := twoDistricts(t)
+	word := h.later(3, call.FollowUp)
+	word.Text = "4 of us are in the attic"
+	h.Call("p0", word)
 	h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "ops", "owner": "Boat 7"}`)
 	for sought, want := range map[string]bool{"boat+7": true, "boat": true, "boat+4": false, "attic+4": true} {
 		if found := strings.Contains(h.get("/v1/calls?q="+sought), `"id":"C-p0-1"`); found != want {
