@@ -149,3 +149,42 @@ func TestAFounderThatIsPutBackFromWhenItWasAloneRejoins(t *testing.T) {
 	r.awaitStanding(0, 2, config.Voting)
 	r.awaitTitle(0, "Among Three")
 }
+
+func TestARecoveredHubYieldsToNoHubsThatCannotLead(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.await(0, complete)
+	r.parted.Store(true)
+	r.kill(0, 1, 2)
+	r.recoverAlone(0)
+	r.revive(1, 2)
+	r.await(1, complete)
+	r.kill(2)
+	r.until("the hub that is left has no leader", func(ctx context.Context) bool {
+		status, err := r.clients[1].Status(ctx)
+		return err == nil && !status.Fresh
+	})
+	r.revive(0)
+	r.await(0, complete)
+	r.awaitRemoved(1)
+}
+
+func TestARecoveredHubDismissesTheShutOutAsAFollowerToo(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.letCloudletsFollow()
+	r.await(0, complete)
+	r.parted.Store(true)
+	r.kill(0, 1, 2)
+	r.mustCrest("hubs", "recover", "h0")
+	r.revive(0)
+	r.await(0, complete)
+	r.addHub()
+	r.await(r.addHub(), complete)
+	r.kill(0)
+	r.await(4, complete)
+	r.revive(0, 1, 2)
+	r.awaitRemoved(1)
+	r.awaitRemoved(2)
+	r.await(0, complete)
+}

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// extractFormat is the earliest whose records need no change. A twin of that format refuses only a report that it cannot read.
+	extractFormat = originsSince
 	// extractBytes is how many bytes of records fill an Extract.
 	extractBytes = 2 << 20
 	// MaxExtractBytes allows for one more record, and the state.
@@ -96,7 +98,9 @@ func (e *Extract) Encode() []byte {
 	var w wire.Writer
 	w.Uint(e.after)
 	w.Fixed64(e.base)
-	w.Bytes(e.source.encode())
+	source := e.source
+	source.Version = extractFormat
+	w.Bytes(source.encode())
 	w.Len(len(e.records))
 	for _, r := range e.records {
 		w.Bytes(r.encode())

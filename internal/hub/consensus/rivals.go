@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -33,6 +32,8 @@ type claim struct {
 	Roster config.Roster `json:"roster"`
 	// Service adds up the cloudlets that each ranking has counted.
 	Service int `json:"service"`
+	// HasLeader means that its side works now.
+	HasLeader bool `json:"has_leader"`
 }
 
 // Outweighed ends the Run of a recovered hub whose old cluster goes on, and still has a place for it.
@@ -46,11 +47,11 @@ func (*Outweighed) Error() string {
 func (*Outweighed) Unwrap() error { return ErrParted }
 
 func (n *Node) answerRivals() {
-	claimOf.ServeShutOutToo(n.Network, func(since time.Time) (claim, error) {
+	claimOf.ServeFormerToo(n.Network, func(since time.Time) (claim, error) {
 		if n.hasLeft() {
 			return claim{}, errLeaving
 		}
-		return claim{n.Network.Roster(), n.service(since)}, nil
+		return claim{n.Network.Roster(), n.service(since), n.isLevel()}, nil
 	})
 	dismissal.ServeShutOutToo(n.Network, func(winner config.Roster) (struct{}, error) {
 		if winner.Find(n.Network.Self).ID != "" {
@@ -89,6 +90,7 @@ func (n *Node) leave(winner config.Roster) error {
 // leaveTogether also dismisses the hubs that the winner has never heard of, if this hub can speak for them.
 func (n *Node) leaveTogether(ctx context.Context, winner config.Roster) error {
 	others, speaksForThem := n.Network.Others(), n.isLevel() && !n.hasLeft()
+	n.handOverFleet(ctx, winner)
 	if err := n.machine.fail(n.leave(winner)); err != nil || !speaksForThem {
 		return err
 	}
@@ -110,7 +112,8 @@ func (n *Node) dismiss(ctx context.Context, hubs []string, winner config.Roster)
 func (n *Node) watchShutOut(ctx context.Context) error {
 	for ok := true; ok; ok = sleep.Tick(ctx, rivalGap) {
 		roster := n.Network.Roster()
-		if isOnlyVoter := slices.Equal(roster.In(config.Voting), []string{n.Network.Self}); !n.leading.Load() && (!isOnlyVoter || n.Ledger.Facts() == 0) {
+		// The rivals know the key of no hub that was added since, so the recovered hub judges, also as a follower.
+		if isOnlyVoter := slices.Equal(roster.In(config.Voting), []string{n.Network.Self}); !n.isLevel() && (!isOnlyVoter || n.Ledger.Facts() == 0) {
 			continue
 		}
 		var weaker []string
@@ -119,7 +122,9 @@ func (n *Node) watchShutOut(ctx context.Context) error {
 			switch theirRecovery := r.Roster.FindFormer(n.Network.Self).ShutOut; {
 			case theirRecovery.After(r.ShutOut):
 			case n.isRemovedByMajority(r.Roster) || r.Service > n.service(r.ShutOut):
-				return n.yield(ctx, r)
+				if r.HasLeader {
+					return n.yield(ctx, r)
+				}
 			default:
 				weaker = append(weaker, r.ID)
 			}
@@ -144,9 +149,6 @@ func (n *Node) askRivals(ctx context.Context, roster config.Roster) []rival {
 		}
 		asking.Go(func() {
 			theirs, err := claimOf.Call(ctx, n.Network, m.ID, m.ShutOut)
-			if removed, ok := errors.AsType[*peers.Removed](err); ok {
-				theirs, err = claim{Roster: removed.Roster}, nil
-			}
 			if err == nil && theirs.Roster.Find(m.ID).ID != "" {
 				rivals[i] = rival{m, theirs}
 			}
@@ -156,10 +158,14 @@ func (n *Node) askRivals(ctx context.Context, roster config.Roster) []rival {
 	return slices.DeleteFunc(rivals, func(r rival) bool { return r.ID == "" })
 }
 
-func (n *Node) yield(ctx context.Context, to rival) error {
+func (n *Node) handOverFleet(ctx context.Context, winner config.Roster) {
 	if n.HandOverFleet != nil {
-		n.HandOverFleet(ctx, n.Network.Roster().YieldingTo(to.Roster))
+		n.HandOverFleet(ctx, n.Network.Roster().YieldingTo(winner))
 	}
+}
+
+func (n *Node) yield(ctx context.Context, to rival) error {
+	n.handOverFleet(ctx, to.Roster)
 	n.dismiss(ctx, n.Network.Others(), to.Roster)
 	if to.Roster.Find(n.Network.Self).ID == "" {
 		return n.leave(to.Roster)

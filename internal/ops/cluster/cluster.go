@@ -17,6 +17,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -140,17 +141,22 @@ func (c *Cluster) nodes() iter.Seq2[config.Kind, *Node] {
 	}
 }
 
-// loadToEdit is Load for a cluster that is to gain a node.
-func loadToEdit(dir string) (*Cluster, error) {
+// loadToEdit is Load for a cluster that is to be saved again. Other commands wait until the lock is released.
+func loadToEdit(dir string) (*Cluster, lock, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
-		return nil, err
+		return nil, lock{}, err
 	}
+	held, lockErr := lockSettings(dir)
 	c, err := Load(dir)
-	if err == nil && !c.Remote {
+	if err := cmp.Or(err, lockErr); err != nil {
+		held.release()
+		return nil, lock{}, err
+	}
+	if !c.Remote {
 		c.program = c.Hubs[0].Command[0]
 	}
-	return c, err
+	return c, held, nil
 }
 
 func (c *Cluster) save() error { return replaceJSON(filepath.Join(c.Dir, File), c) }

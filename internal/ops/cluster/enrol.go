@@ -44,14 +44,12 @@ func Enrol(ctx context.Context, hub *client.Client, e Enrolment) (Node, *client.
 	}
 	c := &Cluster{Remote: true}
 	if e.Dir != "" {
-		held, err := lockSettings(e.Dir)
+		loaded, editing, err := loadToEdit(e.Dir)
 		if err != nil {
 			return Node{}, nil, err
 		}
-		defer held.release()
-		if c, err = loadToEdit(e.Dir); err != nil {
-			return Node{}, nil, err
-		}
+		defer editing.release()
+		c = loaded
 		e.Out = c.settingsPath(config.CloudletKind, e.ID)
 	}
 	inheritsDial := len(e.Dial) == 0

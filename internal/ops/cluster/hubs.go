@@ -23,13 +23,15 @@ type NewHub struct {
 // AddHub writes the settings of a further hub into the cluster in dir, whose hubs have the roster now.
 // admit asks them to take it, and is told where a lone hub is to listen for it.
 func AddHub(dir string, now config.Roster, wanted NewHub, admit func(_ config.Member, ownPeer string) (*config.Roster, error)) (*Cluster, error) {
-	c, err := loadToEdit(dir)
+	c, editing, err := loadToEdit(dir)
 	if err != nil {
 		return nil, err
 	}
+	defer editing.release()
 	if c.Remote != (wanted.Host != "") {
 		return nil, errors.New("give --host, with the new hub's address, for a cluster across machines and for no other")
 	}
+	now = c.newestRoster(now)
 	file, d, err := c.draftFurtherHub(fmt.Sprint("h", len(now.Hubs)+len(now.Former)))
 	if err != nil {
 		return nil, err
@@ -127,11 +129,21 @@ func (c *Cluster) Trusting(token string) string {
 
 // FollowRoster brings the cluster in dir up to a change of its hubs.
 func FollowRoster(dir string, roster config.Roster) error {
-	c, err := loadToEdit(dir)
+	c, editing, err := loadToEdit(dir)
 	if err != nil {
 		return err
 	}
-	return c.follow(roster)
+	defer editing.release()
+	return c.follow(c.newestRoster(roster))
+}
+
+// newestRoster returns the folder's, if another command has written a later one meanwhile.
+func (c *Cluster) newestRoster(heard config.Roster) config.Roster {
+	var file hubFile
+	if readSettings(c.Hubs[0].Config, config.HubKind, &file) == nil && file.Roster != nil && file.Roster.Number > heard.Number {
+		return *file.Roster
+	}
+	return heard
 }
 
 // follow rewrites every node's settings, so that any of them can be installed on an empty machine.

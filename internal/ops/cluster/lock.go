@@ -24,7 +24,7 @@ func (c *Cluster) lockRunning() (lock, error) {
 	return lock{folder}, nil
 }
 
-// lockSettings makes enrolments take turns with cluster.json.
+// lockSettings makes commands take turns with cluster.json.
 func lockSettings(dir string) (lock, error) {
 	folder, err := os.Open(filepath.Join(dir, configDir))
 	if err != nil {

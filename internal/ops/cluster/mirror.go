@@ -52,10 +52,11 @@ func hasID(id string) func(Node) bool { return func(n Node) bool { return n.ID =
 
 // editMirror saves what change does to the cluster and to the cloudlet's settings.
 func editMirror(dir, id string, change func(*Cluster, Node, *cloudletFile) error) error {
-	c, err := loadToEdit(dir)
+	c, editing, err := loadToEdit(dir)
 	if err != nil {
 		return err
 	}
+	defer editing.release()
 	held, err := c.lockRunning()
 	if err != nil {
 		return err

@@ -17,10 +17,11 @@ import (
 // certificates, so only a new authority shuts one out. The hubs in stolen get new
 // keys too, which changes the cloudlets' files. If it fails halfway, run it again.
 func Reissue(dir string, stolen []string) (*Cluster, error) {
-	c, err := loadToEdit(dir)
+	c, editing, err := loadToEdit(dir)
 	if err != nil {
 		return nil, err
 	}
+	defer editing.release()
 	for _, id := range stolen {
 		if !slices.ContainsFunc(c.Hubs, hasID(id)) {
 			return nil, fmt.Errorf("the cluster has no hub %q; use an ID from %s", id, filepath.Join(dir, File))

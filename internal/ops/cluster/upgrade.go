@@ -15,10 +15,11 @@ import (
 // Upgrade brings the folder of a stopped cluster that an earlier release wrote up
 // to this one, or makes a copy of a folder fit to run. It touches no node's dir. It may be run again at any time.
 func Upgrade(dir string) error {
-	c, err := loadToEdit(dir)
+	c, editing, err := loadToEdit(dir)
 	if err != nil {
 		return err
 	}
+	defer editing.release()
 	return c.whileStopped(c.upgrade)
 }
 
