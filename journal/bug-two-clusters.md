@@ -16,6 +16,6 @@
 - **The first version had two bugs,** which a model tester's `recovered_cluster_yields` led to. It yielded to a single hub that could not lead. And only the leader judged, whose key the shut-out hubs may not know (`TestARecoveredHubYieldsToNoHubsThatCannotLead`, `TestARecoveredHubDismissesTheShutOutAsAFollowerToo`).
 - **Rejected: the recovery always wins.** A hub that is recovered at a cut-off site would stop the hubs that had served everyone else, as the cut ended.
 - **Rejected: each side compares for itself.** Both counts grow, so both sides could yield.
-- **Cost:** A recovered cluster's leader dials each shut-out address twice a second, for good. It trusts what a shut-out hub's key says, so a thief with that key could make it yield. A hub that a majority removed is not trusted.
+- **Cost:** A recovered cluster's leader dials each shut-out address twice a second, for good. It trusts what a shut-out hub's key says, so a thief with that key could make it yield. `crest hubs remove` of that hub ends both (`TestARecoveryIsFinalOnceTheLostHubsAreRemoved`).
 - **What no fix can remove:** Let B and C run with some cloudlets, and hear nothing of A. They get the same messages whether A is dead or was recovered. They must serve in the first case, so they do in the second. Likewise, a founder from an image that hears no later hub or cloudlet is, bit for bit, a lone hub after a power cut.
 - **Left:** Once the recovered hub is itself removed, no hub can dismiss the shut-out ones. What dismissed hubs had decided stays in their folders. A cloudlet that followed the recovered hub, and is off while that hub yields and leaves, needs its file again.

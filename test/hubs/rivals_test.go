@@ -188,3 +188,25 @@ func TestARecoveredHubDismissesTheShutOutAsAFollowerToo(t *testing.T) {
 	r.awaitRemoved(2)
 	r.await(0, complete)
 }
+
+func TestARecoveryIsFinalOnceTheLostHubsAreRemoved(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	r.await(0, complete)
+	r.parted.Store(true)
+	r.kill(0, 1, 2)
+	r.recoverAlone(0)
+	r.revive(1, 2)
+	r.await(1, complete)
+	r.kill(1, 2)
+	for _, p := range r.nodes.Cloudlets { // So the recovered hub serves the fleet less.
+		p.Kill()
+	}
+	r.revive(0)
+	r.await(0, func(*ranking.Ranking) bool { return true })
+	r.mustCrest("hubs", "remove", "h1")
+	r.mustCrest("hubs", "remove", "h2")
+	r.revive(1, 2)
+	r.awaitRemoved(1)
+	r.awaitRemoved(2)
+}

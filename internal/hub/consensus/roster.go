@@ -84,8 +84,8 @@ func (n *Node) changedBy(was config.Roster, c Change) (config.Roster, error) {
 		return was.Adding(*c.Add, n.Clocks().Now())
 	}
 	if was.Find(c.Remove).ID == "" {
-		if slices.ContainsFunc(was.Former, func(m config.Member) bool { return m.ID == c.Remove }) {
-			return was, nil
+		if was.FindFormer(c.Remove).ID != "" {
+			return was.Disowning(c.Remove, n.Clocks().Now()), nil
 		}
 		return was, fmt.Errorf("there is no hub %q; `crest hubs` lists them", c.Remove)
 	}

@@ -151,6 +151,15 @@ func (r Roster) Only(id string, now time.Time) Roster {
 	return r.With(id, Voting, now)
 }
 
+// Disowning returns the roster in which a former hub counts as removed, and no longer as only shut out.
+func (r Roster) Disowning(id string, now time.Time) Roster {
+	if i := slices.IndexFunc(r.Former, func(m Member) bool { return m.ID == id && !m.ShutOut.IsZero() }); i >= 0 {
+		r = r.next(now)
+		r.Former[i].ShutOut = time.Time{}
+	}
+	return r
+}
+
 // YieldingTo returns another cluster's roster, made to outrank this one. The hubs that only this one names are among its Former.
 func (r Roster) YieldingTo(other Roster) Roster {
 	if other.Number <= r.Number {
