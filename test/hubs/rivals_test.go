@@ -20,10 +20,10 @@ func (r *rig) awaitRemoved(hub int) {
 	})
 }
 
-// recoverAlone recovers a hub as at its own machine, so that no other's settings change.
-func (r *rig) recoverAlone(hub int) {
+// recoverFirst recovers h0 as at its own machine, so that no other's settings change.
+func (r *rig) recoverFirst() {
 	r.Helper()
-	if out, err := exec.CommandContext(r.Context(), r.program, "hubs", "recover", "--config", r.layout.Hubs[hub].Config).CombinedOutput(); err != nil {
+	if out, err := exec.CommandContext(r.Context(), r.program, "hubs", "recover", "--config", r.layout.Hubs[0].Config).CombinedOutput(); err != nil {
 		r.Fatalf("crest hubs recover: %v: %s", err, out)
 	}
 }
@@ -47,7 +47,7 @@ func TestShutOutHubsThatReturnAreDismissed(t *testing.T) {
 	r := start(t, buildSettable(t), 3)
 	r.await(0, complete)
 	r.kill(0, 1, 2)
-	r.recoverAlone(0)
+	r.recoverFirst()
 	r.revive(0)
 	r.await(0, complete)
 	r.parted.Store(true)
@@ -65,7 +65,7 @@ func TestAHubThatWasRecoveredAcrossACutRejoinsTheHubsThatKeptTheFleet(t *testing
 	r.kill(0, 1, 2)
 	r.isolate(0, true)
 	r.revive(1, 2)
-	r.recoverAlone(0)
+	r.recoverFirst()
 	fire := r.report(1, "Fire at Harbor Market")
 	r.renameAt(1, fire, "By the Majority")
 	for _, p := range r.nodes.Cloudlets {
@@ -106,7 +106,7 @@ func TestAHubThatWasRemovedAndThenRecoveredGivesWay(t *testing.T) {
 	r.await(1, complete)
 	r.removeHub(0, 1)
 	installed()
-	r.recoverAlone(0)
+	r.recoverFirst()
 	r.revive(0)
 	r.await(0, func(*ranking.Ranking) bool { return true })
 	r.isolate(0, false)
@@ -156,7 +156,7 @@ func TestARecoveredHubYieldsToNoHubsThatCannotLead(t *testing.T) {
 	r.await(0, complete)
 	r.parted.Store(true)
 	r.kill(0, 1, 2)
-	r.recoverAlone(0)
+	r.recoverFirst()
 	r.revive(1, 2)
 	r.await(1, complete)
 	r.kill(2)
@@ -195,7 +195,7 @@ func TestARecoveryIsFinalOnceTheLostHubsAreRemoved(t *testing.T) {
 	r.await(0, complete)
 	r.parted.Store(true)
 	r.kill(0, 1, 2)
-	r.recoverAlone(0)
+	r.recoverFirst()
 	r.revive(1, 2)
 	r.await(1, complete)
 	r.kill(1, 2)
