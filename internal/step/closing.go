@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,7 +34,7 @@ func (r *run) closings() map[uint64]Closing {
 		closing, known := closings[o.Seq]
 		if !known && o.Action == rules.MarkFalse {
 			for id, reporters := range r.State.Reporters {
-				if now, _ := overlay.Closing(id); now.Seq == o.Seq {
+				if now, _ := overlay.Closing(id); now.Seq == o.Seq && !r.countHasFaded(id, r.Epoch-1) {
 					closing.Earlier += reporters
 				}
 			}
@@ -121,10 +122,15 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
 	isOfAnotherPart := func(id catalog.ID) bool { return r.overlay().Shown(id) != r.scheme.Events[e.Index].ID }
 	isPart := slices.ContainsFunc(standing, func(o catalog.Order) bool { return slices.ContainsFunc(o.Events, isOfAnotherPart) })
-	if (e.Closed == 0 || isPart) && !r.lacksWitnessOf(r.scheme.Events[e.Index].ID) {
+	lacksSome := r.lacksWitnessOf(r.scheme.Events[e.Index].ID)
+	if (e.Closed == 0 || isPart) && !lacksSome {
 		return e.Closed
 	}
-	return max(e.Closed, r.recentlyClosed(standing))
+	counted, known := r.recentlyClosed(standing)
+	if lacksSome {
+		return max(e.Closed, known)
+	}
+	return max(e.Closed, counted)
 }
 
 // lacksWitnessOf reports whether a missing cloudlet may have reports of an event.
@@ -136,28 +142,39 @@ func (r *run) lacksWitnessOf(id catalog.ID) bool {
 	})
 }
 
-// recentlyClosed returns how many reporters some closings had, of those that were ruled within the window.
-func (r *run) recentlyClosed(orders []catalog.Order) (reporters uint64) {
+// recentlyClosed returns how many reporters some closings had, of those that were ruled within the window:
+// as the producers have counted them, and with what stands in for the missing cloudlets.
+func (r *run) recentlyClosed(orders []catalog.Order) (counted, known uint64) {
 	for seq := range r.Rules.ClosedAt(r.Epoch) {
 		if slices.ContainsFunc(orders, func(o catalog.Order) bool { return o.Seq == seq }) {
-			reporters += max(r.State.Closings[seq].Earlier, r.earlier[seq])
+			counted, known = counted+r.earlier[seq], known+max(r.State.Closings[seq].Earlier, r.earlier[seq])
 		}
 	}
-	return reporters
+	return counted, known
 }
 
-// reporters returns the next State.Reporters. A partial ranking lowers none.
-func (r *run) reporters() map[catalog.ID]uint64 {
-	reporters := map[catalog.ID]uint64{}
+// reporters returns the next State.Reporters and State.ReportersAsOf. A partial ranking lowers only a count that has faded.
+func (r *run) reporters() (reporters map[catalog.ID]uint64, asOf map[catalog.ID]int64) {
+	reporters, asOf = map[catalog.ID]uint64{}, map[catalog.ID]int64{}
 	for _, e := range r.scheme.Events {
 		if before := r.State.Reporters[e.ID]; before > 0 {
-			reporters[e.ID] = before
+			reporters[e.ID], asOf[e.ID] = before, r.State.countedIn(e.ID)
 		}
 	}
 	for _, scored := range r.shown {
-		if id := r.scheme.Events[scored.Index].ID; len(r.Absent) == 0 || scored.Reporters > reporters[id] {
+		if id := r.scheme.Events[scored.Index].ID; len(r.Absent) == 0 || scored.Reporters >= reporters[id] || r.countHasFaded(id, r.Epoch) {
 			reporters[id] = scored.Reporters
+			delete(asOf, id)
 		}
 	}
-	return reporters
+	return reporters, asOf
+}
+
+// countedIn returns the epoch of an event's entry in Reporters.
+func (s *State) countedIn(id catalog.ID) int64 { return cmp.Or(s.ReportersAsOf[id], s.Epoch) }
+
+// countHasFaded reports whether an epoch's window has none of the reports behind an event's entry in State.Reporters.
+func (r *run) countHasFaded(id catalog.ID, epoch int64) bool {
+	window := r.Rules.Settings.Window
+	return window != rules.WindowAll && r.State.countedIn(id) <= epoch-int64(window)
 }

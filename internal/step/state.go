@@ -45,8 +45,9 @@ type State struct {
 	// Leads are those of the announcements of the window, in order.
 	Leads []Lead `json:"leads,omitempty"`
 
-	// Reporters gives each live event's reporters when it was last ranked.
-	Reporters map[catalog.ID]uint64 `json:"reporters,omitempty"`
+	// Reporters gives each live event's reporters when it was last ranked, and ReportersAsOf the epoch of each count that the latest ranking did not make.
+	Reporters     map[catalog.ID]uint64 `json:"reporters,omitempty"`
+	ReportersAsOf map[catalog.ID]int64  `json:"reporters_as_of,omitempty"`
 	// Closings is by the Seq of each resolve and mark-false that was carried out.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
 	// Scopes are those that no ranking's snapshot holds yet.
