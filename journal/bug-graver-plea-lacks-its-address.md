@@ -7,5 +7,5 @@
 - **Rejected:** One row for both, and drawing the second plea at the first one's address. A father in the room and a father across town give the same bytes.
 - **Tried first:** "Refuse decisions that pass over a colleague, and show a plea in two rows" showed the plea unmarked, so a reader took it for the row's own. Such messages now have `filed_elsewhere`.
 - **Tests:** `scene.TestAPleaIsInAnOpenRowWithItsDevicesAddress` and `TestALateMessageReopensOnlyTheRowsThatGainOne` are seeded. `alarm.TestTheRowWithTheAddressHasAllThatMayBeAboutIt` has the texts.
-- **Changed test:** `alarm.TestNoWordIsLostMixedOrClosedUnseen` wanted each text in one call's history, which is this bug. It now wants each filed once, and shown elsewhere only in its own device's rows, with no other address or contact.
+- **Changed tests:** `alarm.TestNoWordIsLostMixedOrClosedUnseen` wanted each text in one call's history, which is this bug. It now wants each filed once, and shown elsewhere only in its own device's rows, with no other address or contact. The board's "a call that goes on" wanted one open call after "help", which was the row without an address. It now wants both. That showed that a later word reopened only the row without one.
 - **Cost:** If the rows are two households, the first gets too much urgency, and may be reopened. `sms_second_plea_loses_address` looks only at the first row with the words, and so still objects to the father's own.

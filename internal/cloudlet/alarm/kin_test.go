@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
@@ -68,5 +70,19 @@ func TestALandmarkInALaterWordKeepsItFromNoRow(t *testing.T) {
 	rows := newBoard(newBench(t)).saveEach(texts(atElm), texts("My father is not breathing"), texts(word))
 	if rows[0].LatestText != word {
 		t.Error("the rows are", summary(rows))
+	}
+}
+
+func TestAWordAfterBothRowsWereClosedReopensTheOneWithTheAddress(t *testing.T) {
+	for closed, want := range map[int]call.State{1: call.Closed, 2: call.Open} {
+		d := newBoard(newBench(t))
+		d.setClock(0)
+		for _, row := range d.saveEach(texts(atElm), texts("My father is not breathing"))[:closed] {
+			must(0, d.decide(row, call.Closed))
+		}
+		d.setClock(time.Minute)
+		if rows := d.saveEach(texts("The dog is with us"), texts("Is anybody coming?")); rows[0].State != want {
+			t.Errorf("with %d closed, the rows are %s", closed, summary(rows))
+		}
 	}
 }

@@ -26,22 +26,18 @@ func callGoesOn(r *rig) {
 	b := r.open(0, "ana", "commander")
 	b.click("nav a", "Calls")
 	r.says("elm", "We are trapped at 12 Elm Street", true)
-	// A plea has a row of its own too, which is closed here. The row with the address opens each time.
-	for _, sent := range []struct {
-		text   string
-		isPlea bool
-	}{{"help", true}, {"still waiting", false}, {"Please come back, you missed us", false}, {"Where is the boat?? 3 kids here", true}} {
+	// The first of these heads a row of its own, which is closed here. The row with the address must open each time too.
+	for _, plea := range []string{"help", "still waiting", "Please come back, you missed us", "Where is the boat?? 3 kids here"} {
 		b.click(".call.open button", "Close")
 		b.click("#question button", "Close")
 		b.sees("#view", "There are no such calls")
-		if r.says("elm", sent.text, false); sent.isPlea {
-			b.sees("#calls-count", "2 open calls")
-			b.until(`((n) => (n?.click(), n))([...document.querySelectorAll(".call.open button")].find((n) => n.innerText == "Close" && !n.closest(".call").innerText.includes("since it was closed")))`)
-			b.click("#question button", "Close")
-		}
+		r.says("elm", plea, false)
+		b.sees("#calls-count", "2 open calls")
+		b.until(`((n) => (n?.click(), n))([...document.querySelectorAll(".call.open button")].find((n) => n.innerText == "Close" && !n.closest(".call").innerText.includes("C-north-1 ·")))`)
+		b.click("#question button", "Close")
 		b.sees("#calls-count", "1 open call")
-		b.sees(".call.open", sent.text)
-		b.sees(".call.open", "12 Elm Street, no position")
+		b.sees(".call.open", plea)
+		b.sees(".call.open", "C-north-1 · 12 Elm Street")
 	}
 
 	b.click(".call.open button", "Close")

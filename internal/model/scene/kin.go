@@ -70,7 +70,8 @@ func showToKin(ordered []*version) {
 }
 
 // needs reports whether a row shows a message that is filed in its kin: a later word, a plea
-// that only this row may lead to, or the place that this row lacks. Only a plea reopens it.
+// that only this row may lead to, or the place that this row lacks. It is reopened only
+// by a message that would else open no row with a place.
 func (d *draft) needs(v *version, kin *draft) bool {
 	h := d.household()
 	if v.Legacy && d.first.Legacy || d.standing == 0 || h.differs(withoutLandmark(v)) {
@@ -78,11 +79,14 @@ func (d *draft) needs(v *version, kin *draft) bool {
 	}
 	placedApart := h.elsewhere(withoutLandmark(kin.named)) || h.elsewhere(withoutLandmark(kin.placed))
 	if lostPlea := v.Says == call.Danger && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
-		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.closedBefore(d.first)
+		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.wasClosedAt(d.first)
 	}
 	laterWord := v.Says == call.FollowUp && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
+	if reopensLostRow := laterWord && !kin.household().canBeFound() && kin.wasClosedAt(v); reopensLostRow && h.saysWhere() && !placedApart {
+		return true
+	}
 	givesPlace := v == kin.named && v.Place != "" || v == kin.placed && v.Exact()
-	return (laterWord || givesPlace && !h.canBeFound() && h.lacks(v)) && !d.closedBefore(v)
+	return (laterWord || givesPlace && !h.canBeFound() && h.lacks(v)) && !d.wasClosedAt(v)
 }
 
 // withoutLandmark leaves out the name in a later word, which may only show the way: "use the Garden Gate".
@@ -121,4 +125,17 @@ func (d *draft) mention(v *version) {
 // onlyPlaces reports whether a row shows another's call just for its place, so that it adds no urgency.
 func (d *draft) onlyPlaces(v *version) bool {
 	return v.Says == call.Danger && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
+}
+
+// wasClosedAt is closedBefore for a row that has its later messages already.
+func (d *draft) wasClosedAt(v *version) (closed bool) {
+	for i, it := range d.Items {
+		if it.Moment.Compare(v.moment) >= 0 {
+			continue
+		}
+		if closed = d.messages[i].standingMark(it.As, v.moment.Milli).State == call.Closed; !closed {
+			break
+		}
+	}
+	return closed
 }
