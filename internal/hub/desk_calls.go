@@ -96,7 +96,17 @@ func (j *deskJournal) keep(d *call.Decision) error {
 	}
 	kept := *d
 	kept.Also, kept.Through = nil, 0 // They mean nothing at the hubs.
-	return j.desk.Outbox.Put(homeward.Item{Decision: &kept})
+	items := []homeward.Item{{Decision: &kept}}
+	if onSeveralAtAPost := j.desk.Trunk == nil && (d.Sender || len(d.Also) > 0); onSeveralAtAPost { // A hub has kept each call already.
+		heads, err := j.desk.Calls.OtherHeads(d)
+		if err != nil {
+			return err
+		}
+		for _, head := range heads {
+			items = append(items, homeward.Item{Call: head})
+		}
+	}
+	return j.desk.Outbox.Put(items...)
 }
 
 // keepCalls puts a hub's new messages in the outbox, since their cloudlets may never reach the other hubs. Repeats are left to those cloudlets, which count them.

@@ -29,6 +29,10 @@ const (
 
 // withFront adds the addresses under which the hub shows what it can tell by itself.
 func (h *hub) withFront(options api.Options, committed http.Handler) http.Handler {
+	if h.network != nil {
+		isHome.Serve(h.network, h.isHome)
+		committed = doubtingHearsay(committed, h.calls, h.allAreHome)
+	}
 	committed = h.onceHome(committed)
 	h.front.Opens = func(r *http.Request) bool {
 		_, known := options.Tokens.Identify(api.TokenOf(r))
@@ -84,7 +88,7 @@ func (h *hub) standIn(ctx context.Context, options api.Options) {
 	}
 	for hasWorkedAlone := true; h.node != nil && sleep.Tick(ctx, touchCheck); {
 		switch apart := h.outOfTouch(); {
-		case errors.Is(h.withheld(), errRemoved) && len(h.outbox.Waiting()) > 0:
+		case h.isRemoved() && len(h.outbox.Waiting()) > 0:
 			if err := h.leaveBequest(ctx); err != nil {
 				slog.Warn("this hub is removed, but leave it running until the others have the decisions that were made here", "error", err)
 				sleep.For(ctx, time.Second)
@@ -108,6 +112,8 @@ func (h *hub) standIn(ctx context.Context, options api.Options) {
 	}
 }
 
+func (h *hub) isRemoved() bool { return errors.Is(h.withheld(), errRemoved) }
+
 func (h *hub) isInTouch() bool {
 	return !h.node.Status().FreshAt.IsZero() && h.outOfTouch() < outOfTouchAfter
 }
@@ -117,7 +123,7 @@ func (h *hub) workAlone(ctx context.Context, dir string, options api.Options) er
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for sleep.For(ctx, touchCheck) && !h.isInTouch() {
+		for sleep.For(ctx, touchCheck) && !h.isInTouch() && !h.isRemoved() {
 		}
 		stop()
 	}()

@@ -28,6 +28,24 @@ func (r *Register) Admits(ctx context.Context, d *call.Decision) (admits bool, _
 	return admits, err
 }
 
+// OtherHeads returns the message that heads each of a decision's further rows, if that is of another node, whose disk may be lost.
+func (r *Register) OtherHeads(d *call.Decision) (heads []*call.Quote, _ error) {
+	err := r.view(func(x index) error {
+		heads = nil
+		quoted := map[uint64]bool{d.Head.Key: true}
+		for messageKey, mark := range scene.Marks(&d.Effect) {
+			if row := x.rowWith(call.Ref{Key: messageKey, As: mark.As}); row != nil && !quoted[row.Head] && !row.Flood() {
+				quoted[row.Head] = true
+				if head := x.storedMessage(row.Head); head.Producer != r.Site {
+					heads = append(heads, call.QuoteOf(head.Producer, head.Call))
+				}
+			}
+		}
+		return nil
+	})
+	return heads, err
+}
+
 // Adopt commits those of some decisions, made at another node, that the journal lacks. Committing one twice does no harm.
 func (r *Register) Adopt(ctx context.Context, decisions []call.Decision) error {
 	for i := range decisions {

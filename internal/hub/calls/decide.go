@@ -136,7 +136,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 			return errRepeated
 		case named == nil:
 			return ErrNotFound
-		case r.mayBeOfLostHistory(named, d):
+		case r.mayBeOfLostHistory(named, d), isDoubted(ctx, named, d):
 			return ErrMissed
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
@@ -157,6 +157,19 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 		return nil
 	})
 	return left, err
+}
+
+type doubtKey struct{}
+
+// Doubting has a decision refused if doubts says that its version of a row may be another history's. news is the Counts.Version that its maker must have seen.
+func Doubting(ctx context.Context, doubts func(id string, news uint64) bool) context.Context {
+	return context.WithValue(ctx, doubtKey{}, doubts)
+}
+
+func isDoubted(ctx context.Context, named *row, d *call.Decision) bool {
+	doubts, _ := ctx.Value(doubtKey{}).(func(string, uint64) bool)
+	hasHadNews := max(named.Alarmed, named.Noted) > 1 // Its first version is the same everywhere.
+	return doubts != nil && d.Seen != 0 && d.Undo == 0 && hasHadNews && doubts(named.ID, max(named.Raised, named.NotedAt))
 }
 
 // mayBeOfLostHistory is true of each author's first decision on a row that has had news since a restore. The version that they

@@ -31,8 +31,8 @@ func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.S
 			return nil
 		}
 		unchanged = slices.DeleteFunc(slices.Clone(rows), func(seen call.Sight) bool {
-			one := d.On(seen)
-			return x.check(one) != nil || r.mayBeOfLostHistory(x.rowByID(hashOf(seen.ID)), one)
+			one, named := d.On(seen), x.rowByID(hashOf(seen.ID))
+			return x.check(one) != nil || r.mayBeOfLostHistory(named, one) || isDoubted(ctx, named, one)
 		})
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -50,6 +51,7 @@ type post struct {
 	dir  string
 	// owedUntil keeps the desk open after a start, since only it passes its staff's answers on to their callers.
 	owedUntil time.Time
+	older     olderCalls
 }
 
 // New returns a cloudlet's desk.
@@ -72,6 +74,9 @@ func (p *post) Run(ctx context.Context) {
 	if slices.ContainsFunc(p.site.Outbox.Waiting(), hasAnswer) {
 		p.owedUntil = time.Now().Add(keptOpen)
 	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() { p.readOlderCalls(ctx) })
 	for ctx.Err() == nil {
 		if asked := p.Asked(); !p.isWanted() {
 			var recheck <-chan time.Time
@@ -157,6 +162,8 @@ func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
 			return
 		}
 		p.site.Outbox.Watch(p.watched())
+		known, _ := p.site.Outbox.Decisions()
+		_ = d.Calls.Hold(p.older.worthShowing(known, p.site.WasSeen), d.API.Now()) // The next turn tries again.
 	}
 }
 

@@ -1,0 +1,74 @@
+package hub
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"crest/internal/hub/api"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/peers"
+	"crest/internal/model/config"
+)
+
+// A hub that works by itself gives a row the versions that the others give it too, with other words in it. So while any hub may have
+// something that the ledger lacks, a version counts only from a token that has read the row, or a list, at this hub since the row's last news.
+
+var isHome = peers.Method[struct{}, bool]("/home")
+
+func (h *hub) isHome(struct{}) (bool, error) {
+	desk, _ := h.front.current()
+	return desk == nil && len(h.outbox.Waiting()) == 0, nil
+}
+
+// allAreHome is false if another hub may have shown calls or decisions that the ledger lacks.
+func (h *hub) allAreHome(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for _, other := range h.roster().Hubs {
+		if other.ID == h.cfg.ID || other.State == config.Joining {
+			continue
+		}
+		if home, _ := isHome.Call(ctx, h.network, other.ID, struct{}{}); !home {
+			return false
+		}
+	}
+	return true
+}
+
+func doubtingHearsay(next http.Handler, register *calls.Register, allAreHome func(context.Context) bool) http.Handler {
+	// A look's row is "" for a list. One that is forgotten costs a 409 at most.
+	type look struct{ token, row string }
+	looks, _ := lru.New[look, uint64](1 << 16) // That size is valid.
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		const longest = 500
+		rest, ofCalls := strings.CutPrefix(r.URL.Path, "/v1/calls")
+		_, row, _ := strings.Cut(rest, "/")
+		token, doubted := api.TokenOf(r), false
+		if !ofCalls || len(token)+len(row) > longest {
+			next.ServeHTTP(w, r)
+			return
+		}
+		isOneHistory := sync.OnceValue(func() bool { return allAreHome(r.Context()) })
+		noteLook := func() {
+			if counts, _ := register.Counts(); !doubted {
+				looks.Add(look{token, row}, counts.Version)
+			}
+		}
+		if r.Method == http.MethodGet { // A long reply can be answered before its handler returns.
+			noteLook()
+		}
+		defer noteLook()
+		next.ServeHTTP(w, r.WithContext(calls.Doubting(r.Context(), func(id string, news uint64) bool {
+			ofList, _ := looks.Get(look{token, ""})
+			ofRow, _ := looks.Get(look{token, id})
+			isHearsay := max(ofList, ofRow) < news && !isOneHistory()
+			doubted = doubted || isHearsay
+			return isHearsay
+		})))
+	})
+}
