@@ -27,8 +27,8 @@ func init() {
 func judgeRecord(record *history.Record, path string, out io.Writer) error {
 	verdict := history.Judge(record)
 	verdict.Print(out, record)
-	if n := len(verdict.Violations); n > 0 {
-		return fmt.Errorf("%d violations; the record is %s", n, path)
+	if err := verdict.Err(record); err != nil {
+		return fmt.Errorf("%w; the record is %s", err, path)
 	}
 	return nil
 }

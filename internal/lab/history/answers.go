@@ -47,13 +47,17 @@ type Ranking struct {
 	Moved        []Move           `json:"moved,omitzero"`
 	MovedWithout []string         `json:"moved_without,omitempty"`
 	Totals       map[string]Total `json:"totals,omitempty"`
-	Unresolved   []struct {
-		Guard string `json:"guard"`
-		Score uint64 `json:"score"`
-	} `json:"unresolved,omitempty"`
+	Unresolved   []Unresolved     `json:"unresolved,omitempty"`
 	// District is that of a district's ranking. The recorder puts those of the same revision in Districts.
 	District  string    `json:"district,omitempty"`
 	Districts []Ranking `json:"recorded_districts,omitempty"`
+}
+
+// Unresolved is a guard that a ranking could not prove lighter than its last event.
+type Unresolved struct {
+	Guard string `json:"guard"`
+	Score uint64 `json:"score"`
+	Name  string `json:"name,omitempty"`
 }
 
 // Counts reports whether the ranking lists the cloudlet among its producers.

@@ -22,6 +22,8 @@ type CallList struct {
 	Version int
 	// Views has the rows of one moment by their IDs, as each way of asking gave them.
 	Views map[string]map[string]CallStanding
+	// Failure says why there are no Views, unless the rows only kept changing.
+	Failure string `json:",omitempty"`
 }
 
 // WholeList names the view that the others must equal.
@@ -88,6 +90,10 @@ func (j *judge) checkCalls() {
 		for _, note := range r.Value.Repeated {
 			j.fail(Called, "%s has the decision %q twice in one row", r.Hub, note)
 		}
+		if r.Value.Failure != "" {
+			j.fail(Called, "%s cannot list its calls: %s", r.Hub, r.Value.Failure)
+		}
+		j.verdict.Views += len(r.Value.Views)
 		for way, rows := range r.Value.Views {
 			if whole := r.Value.Views[WholeList]; !maps.Equal(rows, whole) {
 				j.fail(Called, "%s gives %d rows of calls %s, which differ from the %d of its whole list", r.Hub, len(rows), way, len(whole))

@@ -41,7 +41,10 @@ func (j *judge) uncounted() map[*log][]uint64 {
 			counted := j.countedIn(l)
 			for seq, s := range l.saved {
 				retired, _ := j.banned(Retired, id, s.confirmed.Add(j.Settings.Epoch()+j.epsilon()), j.Calm)
-				if !counted[seq] && s.replacedBy == 0 && seq > l.Shared && s.confirmed.Before(j.Calm) && !retired {
+				if s.replacedBy != 0 || seq <= l.Shared || !s.confirmed.Before(j.Calm) || retired {
+					continue
+				}
+				if j.verdict.Owed++; !counted[seq] {
 					missed[l] = append(missed[l], seq)
 				}
 			}

@@ -75,6 +75,17 @@ type Verdict struct {
 	Provisional, ProvisionalOfSeveral, ProvisionalRecounted, ProvisionalUnchecked, Led int
 	// Quarrels counts, at each hub, the calls that ended with two conflicting decisions.
 	Quarrels int
+	// Cuts counts the producers whose cuts were placed, Owed the reports that some ranking had to count, and Named the ranked IDs.
+	Cuts, Owed, Named int
+	// Forks counts the replaced logs and Clones after which a ranking was read. Clones counts only those that the hubs had to notice.
+	Forks, Clones int
+	// Rulings counts those that were confirmed, and Epochs those that had to be published.
+	Rulings, Epochs, Links, Nodes int
+	// Timed counts the epochs whose deadline fell within the run, Present the cloudlets that an epoch
+	// had to count, and Stragglers the partial rankings that were owed a revision.
+	Timed, Present, Stragglers int
+	// Movers counts the producers that had no excuse for lacking their moves, and Views the ways of listing calls that were compared.
+	Movers, Views int
 	// Delays, in rising order, are from an epoch's end to the first reading of it,
 	// for the epochs that had to be on time.
 	Delays []time.Duration
@@ -120,6 +131,7 @@ func Judge(r *Record) Verdict {
 	j.checkPhotosStay()
 	j.checkOriginals()
 	j.checkCalls()
+	j.checkRejections()
 	j.checkLists()
 	j.checkAnswers()
 	j.checkProvisional()
@@ -130,10 +142,12 @@ func Judge(r *Record) Verdict {
 	j.checkRecovery()
 	if !r.Attached {
 		j.checkTimeliness()
+		j.verdict.Nodes = len(j.Hubs) + len(j.Cloudlets)
 	}
 	for _, words := range r.Crashes {
 		j.fail(Alive, "%s", words)
 	}
+	j.verdict.Named, j.verdict.Rulings, j.verdict.Links = len(j.named), len(j.Rulings), len(j.Traffic)
 	return j.verdict
 }
 

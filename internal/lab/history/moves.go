@@ -30,13 +30,15 @@ type label struct {
 // labels follows the ledger, a ranking at a time.
 type labels struct {
 	last map[member]label
-	// remembersFrom is by cloudlet, as its steps have said.
-	remembersFrom map[string]int
+	// remembersFrom is by cloudlet, as its steps have said, and forgettings counts how often it rose.
+	remembersFrom, forgettings map[string]int
 	// unknownThrough is, by cloudlet, the highest cut of a ranking that could not be recomputed.
 	unknownThrough map[string]uint64
 }
 
-func newLabels() labels { return labels{map[member]label{}, map[string]int{}, map[string]uint64{}} }
+func newLabels() labels {
+	return labels{map[member]label{}, map[string]int{}, map[string]int{}, map[string]uint64{}}
+}
 
 // checkMoves checks a ranking's moves, and then labels its reports.
 func (j *judge) checkMoves(l labels, e entry, c comparison) {
@@ -89,23 +91,44 @@ func (j *judge) checkMoves(l labels, e entry, c comparison) {
 
 // checkMemory checks that only a fault keeps a cloudlet's moves out of a ranking.
 func (j *judge) checkMemory(l labels, e entry, p Producer) {
-	if slices.Contains(e.MovedWithout, p.ID) && !j.mayBeUnreachable(p.ID, e) {
-		j.fail(IDs, "%v lacks the moves of %s, which no fault kept away", e.Edition, p.ID)
+	if !j.mayBeUnreachable(p.ID, e) {
+		if j.verdict.Movers++; slices.Contains(e.MovedWithout, p.ID) {
+			j.fail(IDs, "%v lacks the moves of %s, which no fault kept away", e.Edition, p.ID)
+		}
 	}
 	if p.RemembersFrom == 0 {
 		return
 	}
-	forked := slices.ContainsFunc(j.Forks, func(f Fork) bool { return f.Cloudlet == p.ID && f.At.Before(e.seen) })
-	_, retired := j.banned(Retired, p.ID, time.Time{}, e.seen)
-	// A mirror brings back the log, and nothing beside it.
-	restored := slices.ContainsFunc(j.Faults, func(f Fault) bool {
-		return strings.HasPrefix(f.Kind, "mirrored-") && slices.Contains(f.Nodes, p.ID) && f.From.Before(e.seen)
-	})
-	mayForget := forked || restored || retired || j.restoredBetween(time.Time{}, e.seen)
-	if before := l.remembersFrom[p.ID]; before != 0 && p.RemembersFrom > before && !mayForget {
-		j.fail(IDs, "%v says that %s has forgotten the rankings before step %d, and nobody had touched its folder", e.Edition, p.ID, p.RemembersFrom)
+	if before := l.remembersFrom[p.ID]; before != 0 && p.RemembersFrom > before {
+		if l.forgettings[p.ID]++; l.forgettings[p.ID] > j.lossesOfMemory(p.ID, e.seen) {
+			j.fail(IDs, "%v says that %s has forgotten the rankings before step %d, and nobody had touched its folder", e.Edition, p.ID, p.RemembersFrom)
+		}
 	}
 	l.remembersFrom[p.ID] = p.RemembersFrom
+}
+
+// lossesOfMemory counts what may have made a cloudlet forget the rankings so far. Each excuses that once.
+func (j *judge) lossesOfMemory(id string, until time.Time) (n int) {
+	note := func(its bool, at time.Time) {
+		if its && at.Before(until) {
+			n++
+		}
+	}
+	for _, f := range j.Forks {
+		note(f.Cloudlet == id, f.At)
+		note(f.Cloudlet == id && f.Clone, f.At) // The hubs may go from one process to the other, and back.
+	}
+	for _, b := range j.Bans {
+		note(b.Kind == Retired && b.Subject == id, b.Begins.Sent)
+	}
+	for _, f := range j.Faults {
+		// A mirror brings back the log, and nothing beside it.
+		note(strings.HasPrefix(f.Kind, "mirrored-") && slices.Contains(f.Nodes, id), f.From)
+	}
+	for _, r := range j.Restores {
+		note(true, r.At)
+	}
+	return n
 }
 
 // mayBeUnreachable reports whether anything kept a cloudlet from the hubs when a ranking was published, or shortly before.

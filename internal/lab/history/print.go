@@ -41,15 +41,31 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 	} else {
 		fmt.Fprintf(out, "fullest link: %.0f%% of its budget\n", 100*v.FullestLink)
 	}
+	fmt.Fprintf(out, "clones: %d had to be noticed; moves: %d producers had to tell them; lists of calls: %d compared\n", v.Clones, v.Movers, v.Views)
+	fmt.Fprintln(out, "cases judged, by promise:", v.Judged())
 	count := map[Promise]int{}
 	for _, violation := range v.Violations {
 		if count[violation.Promise]++; count[violation.Promise] <= shownPerPromise {
 			fmt.Fprintf(out, "BROKEN %s: %s\n", violation.Promise, violation.Detail)
 		}
 	}
-	if len(count) == 0 {
-		fmt.Fprintln(out, "Every promise was kept.")
-	} else {
+	if len(count) > 0 {
 		fmt.Fprintln(out, "violations by promise:", count)
 	}
+	if v.Err(r) == nil {
+		fmt.Fprintln(out, "Every promise was kept.")
+	}
+}
+
+// Err is nil if the run shows that every promise within its reach was kept.
+func (v Verdict) Err(r *Record) error {
+	switch idle := v.Unjudged(r); {
+	case r.Void() != "":
+		return fmt.Errorf("there is no verdict, since %s", r.Void())
+	case len(v.Violations) > 0:
+		return fmt.Errorf("%d violations", len(v.Violations))
+	case len(idle) > 0:
+		return fmt.Errorf("nothing in the run could have broken %v", idle)
+	}
+	return nil
 }

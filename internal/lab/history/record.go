@@ -24,6 +24,9 @@ type Record struct {
 	Skew, Slack time.Duration
 	// Stall is the longest that the recorder woke late, which shows an overloaded machine.
 	Stall time.Duration
+	// Jump is how far this machine's wall clock moved against its uptime. The fleet ignores that, so its times no longer match the recorder's.
+	Jump        time.Duration `json:",omitempty"`
+	Interrupted bool          `json:",omitempty"`
 	// Faults had stopped by Calm, and the load and the reading by Ended.
 	Began, Calm, Ended time.Time
 	// Watched is when the hubs were last polled. The reading after that can take seconds.
@@ -70,7 +73,7 @@ type Record struct {
 	Handlings []Handling
 
 	// CallLists are each hub's calls at the end, and CallDecisions the notes of the decisions on them that
-	// were confirmed. ShutOut are the cloudlets that were retired or revoked by then, and so may keep some.
+	// were confirmed. ShutOut are the cloudlets that someone else had retired or revoked by then, and so may keep some.
 	CallLists              []Reading[CallList]
 	CallDecisions, ShutOut []string
 
@@ -85,7 +88,8 @@ type Record struct {
 	Answers []Reading[Answer]
 	Natures []Nature
 	// Refusals are the queries that got no answer.
-	Refusals []Reading[Refusal]
+	Refusals   []Reading[Refusal]
+	Rejections []Reading[Rejection]
 	// Gazetteers give places to the scenes that have no pins.
 	Gazetteers []Gazetteer
 
@@ -95,6 +99,8 @@ type Record struct {
 	Forks    []Fork
 	Restores []Restore
 	Traffic  []Traffic
+	// Leaders has an entry whenever the hubs name another leader.
+	Leaders []Reading[string]
 	// Crashes are the last words of nodes that ended unasked.
 	Crashes      []string
 	Verification *Verification
@@ -185,6 +191,8 @@ type Fault struct {
 	LosesDisk bool `json:",omitempty"`
 	// Unhealed means that the run gave up waiting for its end.
 	Unhealed bool `json:",omitempty"`
+	// Failure is what went wrong while it was inflicted or undone, such as an operator's command.
+	Failure string `json:",omitempty"`
 }
 
 // Isolate ends the Kind of each fault that cuts a hub off from the other hubs.

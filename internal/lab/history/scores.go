@@ -106,6 +106,7 @@ func (c *comparison) fail(p Promise, format string, args ...any) {
 
 func (j *judge) tally(e entry, c comparison) {
 	j.verdict.Violations = append(j.verdict.Violations, c.violations...)
+	j.verdict.Cuts += len(e.step.Producers)
 	if c.recomputed {
 		j.verdict.Recomputed++
 	}
@@ -198,16 +199,12 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, r
 	if len(e.Events) >= j.Settings.K {
 		last = e.Events[len(e.Events)-1]
 	}
-	var excused uint64
-	for _, u := range e.Unresolved {
-		excused = max(excused, u.Score)
-	}
 	for _, scene := range slices.Sorted(maps.Keys(totals)) {
 		t, promise := totals[scene].open, Exact
 		if closing, closed := rules.closed[scene]; closed && !j.backForGood(closing, e) {
 			t = totals[scene].fresh // Only new people bring an event back.
 		}
-		if t.score < last.Score || t.score <= excused || t.reporters < fewestReporters {
+		if t.score < last.Score || j.ownsUpTo(e, scene, t.score, totals) || t.reporters < fewestReporters {
 			continue
 		}
 		if closing, closed := rules.closed[scene]; closed {
@@ -220,6 +217,17 @@ func (j *judge) compareUnranked(c *comparison, e entry, totals map[int]*total, r
 			c.fail(promise, "%v leaves out %s with %+v, and ends with %s at %d", e.Edition, j.Scenes[scene].Name, t, last.ID, last.Score)
 		}
 	}
+}
+
+// ownsUpTo reports whether a ranking says that it could not resolve something as heavy, which may be a scene.
+// A guard can hold many scenes. One that is named after another, which is left out too, has only the rest to spare.
+func (j *judge) ownsUpTo(e entry, scene int, score uint64, unranked map[int]*total) bool {
+	return slices.ContainsFunc(e.Unresolved, func(u Unresolved) bool {
+		if named := sceneIn(j.Scenes, u.Name); unranked[named] != nil && j.Scenes[named].Name != j.Scenes[scene].Name {
+			return u.Score >= score+unranked[named].open.score
+		}
+		return u.Score >= score
+	})
 }
 
 // olderThan reports whether the scene is known to have had an ID before id was given.

@@ -33,7 +33,11 @@ func (j *judge) checkRecovery() {
 	newest := j.newestRevisions()
 	latest := slices.MaxFunc(j.ledger, func(a, b entry) int { return a.compare(b.Edition) })
 	for epoch := j.ledger[0].Epoch; epoch < latest.Epoch; epoch++ {
-		if _, ok := newest[epoch]; !ok && !j.Lost(epoch) {
+		if j.Lost(epoch) {
+			continue
+		}
+		j.verdict.Epochs++
+		if _, ok := newest[epoch]; !ok {
 			j.fail(Recovers, "epoch %d was never published", epoch)
 			break
 		}
@@ -45,6 +49,9 @@ func (j *judge) checkRecovery() {
 	for _, f := range j.Faults {
 		if f.Unhealed {
 			j.fail(Recovers, "%v had not recovered by %s from the %s at %s", f.Nodes, clock(f.To), f.Kind, clock(f.From))
+		}
+		if f.Failure != "" {
+			j.fail(Recovers, "the %s at %v, from %s, failed: %s", f.Kind, f.Nodes, clock(f.From), f.Failure)
 		}
 	}
 	for _, hub := range j.Hubs {
@@ -106,10 +113,10 @@ type Refusal struct {
 
 func (j *judge) checkDelay(first entry) {
 	limit := due
-	switch faulty := j.faulty(j.Hubs, first.EndsAt.Add(-j.Rejoin()), first.EndsAt.Add(Failover)); {
-	case 2*faulty >= len(j.Hubs):
+	switch from, to := first.EndsAt.Add(-j.Rejoin()), first.EndsAt.Add(Failover); {
+	case j.lackedMajority(from, to):
 		return
-	case faulty > 0:
+	case j.faulty(j.Hubs, from, to) > 0:
 		limit = Failover
 	}
 	delay := first.seen.Sub(first.EndsAt)
@@ -118,6 +125,9 @@ func (j *judge) checkDelay(first entry) {
 		delay = max(j.Watched.Sub(first.EndsAt), first.PublishedAt.Sub(first.EndsAt))
 	}
 	j.verdict.Delays = append(j.verdict.Delays, delay)
+	if first.EndsAt.Add(limit + j.Slack).Before(j.Ended) {
+		j.verdict.Timed++
+	}
 	if delay > limit+j.Slack {
 		j.fail(OnTime, "epoch %d, which ended at %s, was first read %v later", first.Epoch, clock(first.EndsAt), delay.Round(time.Millisecond))
 	}
@@ -125,9 +135,10 @@ func (j *judge) checkDelay(first entry) {
 
 func (j *judge) checkCounted(first, last entry) {
 	from, to := first.EndsAt.Add(-j.Rejoin()), first.seen.Add(due+j.Slack)
-	if from.Before(j.Began) || to.After(j.Ended) || j.faulty(j.Hubs, from, to) > 0 {
+	if from.Before(j.Began) || to.After(j.Ended) || j.leadWasShaken(from, to) {
 		return
 	}
+	j.verdict.Present += len(j.Cloudlets) - j.faulty(j.Cloudlets, from, to)
 	for _, m := range last.Missing {
 		counted := slices.ContainsFunc(j.ledger, func(e entry) bool { return e.Epoch == last.Epoch && e.Counts(m.ID) })
 		givenUpSince := counted && j.givenUp(m.ID, last)
@@ -137,29 +148,22 @@ func (j *judge) checkCounted(first, last entry) {
 	}
 }
 
-// checkRevised expects a revision only while the whole cluster is well, since
+// checkRevised expects a revision only while the leader and all cloudlets are well, since
 // it needs every cloudlet that was counted before. A cloudlet whose loss has been
 // accepted since can no longer answer for the epoch.
 func (j *judge) checkRevised(first, last entry) {
 	from, to := j.RevisionWindow(first.seen)
-	givenUp := slices.ContainsFunc(j.Accepts, func(a Accept) bool { return a.At.After(first.EndsAt) && a.At.Before(to) })
-	if last.Revisable() && !givenUp && to.Before(j.Ended) && j.faulty(slices.Concat(j.Hubs, j.Cloudlets), from, to) == 0 &&
-		j.faulty(j.Hubs, first.seen, from) == 0 {
+	givenUp := slices.ContainsFunc(j.Accepts, func(a Accept) bool {
+		return a.At.After(first.EndsAt) && a.At.Before(to) && last.Reason(a.Cloudlet) != DataLost
+	})
+	if !first.Revisable() && !last.Revisable() || givenUp || j.faulty(j.Cloudlets, from, to) > 0 || j.leadWasShaken(first.seen, to) {
+		return
+	}
+	// The run waits for a revision that is owed, unless the slack outlasts it.
+	if from.Add(j.Slack).Before(j.Ended) || j.Slack == 0 {
+		j.verdict.Stragglers++
+	}
+	if last.Revisable() && to.Before(j.Ended) {
 		j.fail(Revised, "%v, first read at %s, still lacks %v, with no fault from %s to %s", last.Edition, clock(first.seen), last.Missing, clock(from), clock(to))
 	}
-}
-
-// faulty counts the nodes that had a fault at some time between from and to.
-func (j *judge) faulty(nodes []string, from, to time.Time) (n int) {
-	for _, id := range nodes {
-		if slices.ContainsFunc(j.Faults, func(f Fault) bool { return f.strikes(id, from, to) }) {
-			n++
-		}
-	}
-	return n
-}
-
-// strikes reports whether the node had this fault at some time between from and to.
-func (f Fault) strikes(id string, from, to time.Time) bool {
-	return f.From.Before(to) && f.To.After(from) && slices.Contains(f.Nodes, id)
 }

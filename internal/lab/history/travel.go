@@ -125,5 +125,11 @@ func (j *judge) checkTravels() {
 		if slices.ContainsFunc(e.step.Carried, func(c Carried) bool { return e.Counts(c.CountedBy) }) {
 			j.verdict.Carried++
 		}
+		for _, c := range e.step.Carried {
+			holds := func(l Line) bool { return l.Cloudlet == c.CountedBy && c.has(l.Origin.ID) }
+			if !j.Attached && !slices.ContainsFunc(j.Lines, holds) {
+				j.fail(Saved, "%v has %s count the reports from %s, which nobody carried there", e.Edition, c.CountedBy, c.First)
+			}
+		}
 	}
 }

@@ -139,16 +139,8 @@ func (r *run) readCalls(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.timeForCalls(ctx))
 	defer cancel()
 	r.awaitCallLines(ctx)
-	for _, reader := range r.readers {
-		var fleet struct {
-			Cloudlets []struct{ ID, State string } `json:"cloudlets"`
-		}
-		_ = reader.get(context.WithoutCancel(ctx), "/v1/status", &fleet) // without it, every cloudlet owes its calls
-		for _, c := range fleet.Cloudlets {
-			if (c.State == "retired" || c.State == "revoked") && !slices.Contains(r.record.ShutOut, c.ID) {
-				r.record.ShutOut = append(r.record.ShutOut, c.ID)
-			}
-		}
+	if r.record.Attached { // The torture's own faults end with every cloudlet in the fleet.
+		r.readShutOut(context.WithoutCancel(ctx))
 	}
 	r.awaitLaterWords(ctx)
 	// A crowd's last calls wait for an epoch.
@@ -165,8 +157,24 @@ func (r *run) readCalls(ctx context.Context) {
 			r.say.Print("cannot list the calls: ", err)
 			continue
 		}
-		list.Views = reader.callViews(context.WithoutCancel(ctx))
+		if list.Views, err = reader.callViews(context.WithoutCancel(ctx)); err != nil {
+			list.Failure = err.Error()
+		}
 		note(r, &r.record.CallLists, history.Reading[history.CallList]{Hub: reader.hub.ID, At: time.Now(), Value: list})
+	}
+}
+
+func (r *run) readShutOut(ctx context.Context) {
+	for _, reader := range r.readers {
+		var fleet struct {
+			Cloudlets []struct{ ID, State string } `json:"cloudlets"`
+		}
+		_ = reader.get(ctx, "/v1/status", &fleet) // without it, every cloudlet owes its calls
+		for _, c := range fleet.Cloudlets {
+			if (c.State == "retired" || c.State == "revoked") && !slices.Contains(r.record.ShutOut, c.ID) {
+				r.record.ShutOut = append(r.record.ShutOut, c.ID)
+			}
+		}
 	}
 }
 

@@ -149,6 +149,8 @@ func (r *run) request(ctx context.Context, method, path, key string, request, an
 		}
 		if status >= http.StatusBadRequest && status < http.StatusInternalServerError {
 			r.say.Printf("%s refused %s %s with %d: %s", hub.hub.ID, path, data, status, body)
+			refused := history.Rejection{Path: path, Said: string(bytes.TrimSpace(body)), Status: status, Retried: i > len(key)}
+			note(r, &r.record.Rejections, history.Reading[history.Rejection]{Hub: hub.hub.ID, At: time.Now(), Value: refused})
 			return false
 		}
 		if !sleep.For(ctx, retryWait) {

@@ -203,9 +203,7 @@ func (g *rig) runClone(ctx context.Context, s *station, i backup, b blow) error 
 	s.desk.clone.Store(d)
 	sleep.For(ctx, b.length/2+history.NoticeClone)
 	s.desk.clone.Store(nil)
-	d.gate.Lock()
-	defer d.gate.Unlock()
-	d.closed = true
+	d.close(ctx)
 	return nil
 }
 

@@ -77,6 +77,15 @@ func pause(p part) inflicter {
 	}
 }
 
+// straggle is the last fault of a run whose deadlines count. A cloudlet sleeps through a cut, so that a revision is owed whatever the seed.
+func (g *rig) straggle(ctx context.Context) {
+	const nap = 4 * time.Second
+	if g.Slack == 0 {
+		k := kind{name: "straggle", part: cloudlet, inflict: pause(cloudlet)}
+		g.strike(ctx, k, blow{length: nap}, g.lanes[cloudlet], g.startOf(time.Since(g.record.Began)+poll, true))
+	}
+}
+
 func cut(s *netem.Shape) { s.Cut = true }
 
 func shaped(change func(*netem.Shape)) inflicter {

@@ -155,17 +155,27 @@ func (g *rig) isolateMeanwhile(ctx context.Context, b blow) {
 	note(g.run, &g.record.Faults, fault)
 }
 
-// leader returns the hub that some hub takes for the leader, or else the first.
+// leader returns the place of the hub that some hub takes for the leader, or -1.
 func (g *rig) leader(ctx context.Context) int {
 	for _, reader := range g.readers {
 		var status struct {
 			Leader string `json:"leader"`
 		}
 		if reader.get(ctx, "/v1/status", &status) == nil && status.Leader != "" {
-			return max(0, g.placeOf(status.Leader))
+			return g.placeOf(status.Leader)
 		}
 	}
-	return 0
+	return -1
+}
+
+// watchLeaders records each change of leader until ctx ends.
+func (g *rig) watchLeaders(ctx context.Context) {
+	for last := -1; sleep.For(ctx, sweepEvery); {
+		if place := g.leader(ctx); place >= 0 && place != last {
+			note(g.run, &g.record.Leaders, history.Reading[string]{At: time.Now(), Value: g.record.Hubs[place]})
+			last = place
+		}
+	}
 }
 
 // hubDisk empties a hub's folder or rolls it back, and waits for the hub to catch up.

@@ -37,11 +37,13 @@ func (g *rig) welcome(ctx context.Context) {
 	if err == nil {
 		err = g.startNewcomer(ctx)
 	}
+	fault := history.Fault{Kind: "enrol", Nodes: []string{n.ID}, From: ban.Ends.Sent, To: time.Now()}
 	if err != nil {
 		g.say.Printf("%s could not join: %v", n.ID, err)
+		fault.Failure = err.Error()
 	}
 	note(g.run, &g.record.Bans, ban)
-	note(g.run, &g.record.Faults, history.Fault{Kind: "enrol", Nodes: []string{n.ID}, From: ban.Ends.Sent, To: time.Now()})
+	note(g.run, &g.record.Faults, fault)
 }
 
 func (g *rig) startNewcomer(ctx context.Context) error {

@@ -247,7 +247,7 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 		defer g.decisions.RUnlock()
 	}
 	if k.aim == leaderAtCut {
-		b.node = g.leader(ctx)
+		b.node = max(0, g.leader(ctx))
 	}
 	lanes[b.node].busy.Lock()
 	defer lanes[b.node].busy.Unlock()
@@ -261,6 +261,7 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	}
 	if err := k.inflict(g, ctx, b); err != nil {
 		g.say.Printf("%s at %s could not be carried out: %v", k.name, id, err)
+		fault.Failure = err.Error()
 	}
 	fault.To, fault.Unhealed = time.Now(), ctx.Err() != nil
 	note(g.run, &g.record.Faults, fault)

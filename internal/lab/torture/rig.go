@@ -116,7 +116,15 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 		g.readers[i].hub.URL = "http://" + p.http
 	}
 	g.travels = slices.ContainsFunc(kinds, func(k kind) bool { return k.travels })
-	record, err := g.play(ctx, func(ctx context.Context) { g.disturb(ctx, kinds, spec.addedKinds(), spec.Once) })
+	watching, stopWatching := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { g.watchLeaders(watching) })
+	record, err := g.play(ctx, func(ctx context.Context) {
+		g.disturb(ctx, kinds, spec.addedKinds(), spec.Once)
+		g.straggle(ctx)
+	})
+	stopWatching()
+	watcher.Wait()
 	g.readTravels(ctx)
 	g.recomputeProvisional(ctx)
 	g.stop()
@@ -130,6 +138,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 		said = fmt.Appendf(nil, "%v\n%s", failure, said)
 	}
 	record.Verification = &history.Verification{Passed: failure == nil, Said: string(said)}
+	record.Interrupted = ctx.Err() != nil
 	return record, err
 }
 

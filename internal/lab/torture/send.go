@@ -34,6 +34,8 @@ type desk struct {
 	token string
 	// clone, while there is one, takes every other report.
 	clone atomic.Pointer[desk]
+	// abandoned ends the retries at a clone that does not answer.
+	abandoned atomic.Bool
 
 	// gate is held for reading while a report lacks its receipt. Whoever holds it
 	// for writing knows exactly what the log holds.
@@ -42,6 +44,14 @@ type desk struct {
 	closed bool
 	// head is the log's highest seq. Senders raise it under the run's mu.
 	head uint64
+}
+
+// close takes no more reports, once each has its receipt or ctx has ended.
+func (d *desk) close(ctx context.Context) {
+	defer context.AfterFunc(ctx, func() { d.abandoned.Store(true) })()
+	d.gate.Lock()
+	defer d.gate.Unlock()
+	d.closed = true
 }
 
 // load sends new reports until ctx ends, and retries them until finish does.
@@ -128,7 +138,7 @@ func (r *run) deliver(ctx context.Context, d *desk, report *history.Report, mann
 // insist retries until the cloudlet gives an answer that is final.
 func (r *run) insist(ctx context.Context, d *desk, report *history.Report) (acknowledged bool) {
 	for {
-		if a := r.attempt(ctx, d, report, false); !a.Open() || !sleep.For(ctx, retryWait) {
+		if a := r.attempt(ctx, d, report, false); !a.Open() || d.abandoned.Load() || !sleep.For(ctx, retryWait) {
 			return a.Status == http.StatusOK || a.Status == http.StatusCreated
 		}
 	}

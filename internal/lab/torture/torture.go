@@ -187,10 +187,14 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	stopWatching()
 	watchers.Wait()
 	r.record.Watched = time.Now()
+	r.record.Jump = (r.record.Watched.Round(0).Sub(r.record.Began) - r.record.Watched.Sub(r.record.Began)).Abs()
 	r.readAllAgain(ctx)
 	r.readLists(ctx)
 	r.readOriginals(ctx)
-	r.readCalls(ctx)
+	if ctx.Err() == nil {
+		r.readCalls(ctx)
+	}
+	r.record.Interrupted = ctx.Err() != nil
 	return r.record, ctx.Err()
 }
 

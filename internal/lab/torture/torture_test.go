@@ -18,13 +18,9 @@ func TestShortRun(t *testing.T) {
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 3, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "empty", "hub-kill"},
 	}
-	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 8 * time.Second, Rate: 60, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	verdict := judgeSaved(t, record)
-	if len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Partial == 0 || verdict.Calls == 0 || verdict.Answers == 0 || len(record.Faults) < 3 {
-		t.Error("want no violation, in a run with faults and partial rankings")
+	record, verdict := mustKeep(t, spec, Load{Seed: 1, For: 8 * time.Second, Rate: 60, Skew: 2 * time.Second, Slack: 5 * time.Minute})
+	if verdict.Recomputed < 8 || verdict.Partial == 0 || verdict.Calls == 0 || verdict.Answers == 0 || len(record.Faults) < 3 {
+		t.Error("want a run with faults and partial rankings")
 	}
 }
 
@@ -37,22 +33,15 @@ func TestEveryKindOfFault(t *testing.T) {
 	if err := wallclock.Build(t.Context(), "crest/cmd/crest", spec.Crest); err != nil {
 		t.Fatal(err)
 	}
-	load := Load{Seed: 1, For: 30 * time.Second, Rate: 40, Denials: 0.04, Splits: true, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()}
-	record, err := Run(t.Context(), spec, load)
-	if err != nil {
-		t.Fatal(err)
-	}
-	verdict := judgeSaved(t, record)
-	for _, v := range verdict.Violations {
-		t.Errorf("%s: %s", v.Promise, v.Detail)
-	}
+	load := Load{Seed: 1, For: 30 * time.Second, Rate: 40, Denials: 0.04, Splits: true, Skew: 2 * time.Second, Slack: 5 * time.Minute}
+	record, verdict := mustKeep(t, spec, load)
 	for _, kind := range FaultKinds() {
 		if !slices.ContainsFunc(record.Faults, func(f history.Fault) bool { return f.Kind == kind }) {
 			t.Errorf("the fault %s did not come up", kind)
 		}
 	}
-	if verdict.Recomputed < 30 || verdict.Revisions == 0 || verdict.Splits == 0 || verdict.Moved == 0 || verdict.Answers == 0 || verdict.Corrections == 0 || len(record.Restores) == 0 {
-		t.Error("want a run with revisions, splits, moves, corrections, rankings on demand and a restore")
+	if verdict.Recomputed < 30 || verdict.Revisions == 0 || verdict.Splits == 0 || verdict.Moved == 0 || verdict.Answers == 0 || verdict.Corrections == 0 || verdict.LaterWords == 0 || verdict.Views == 0 || len(record.Restores) == 0 {
+		t.Error("want a run with revisions, splits, moves, corrections, callers' later words, lists of calls, rankings on demand and a restore")
 	}
 }
 
@@ -62,14 +51,32 @@ func TestDistrictsUnderFaults(t *testing.T) {
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "hub-kill", "cut-and-load"}, Once: true,
 	}
-	load := Load{Seed: 1, For: 12 * time.Second, Rate: 40, Denials: 0.04, Districts: true, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()}
+	load := Load{Seed: 1, For: 12 * time.Second, Rate: 40, Denials: 0.04, Districts: true, Skew: 2 * time.Second, Slack: 5 * time.Minute}
+	_, verdict := mustKeep(t, spec, load)
+	if verdict.Recomputed < 8 || verdict.Districts < 32 {
+		t.Error("want a run with districts' rankings")
+	}
+}
+
+// mustKeep runs a torture, and requires that each promise within its reach was both tested and kept.
+func mustKeep(t *testing.T, spec Cluster, load Load) (*history.Record, history.Verdict) {
+	t.Helper()
+	load.Progress = t.Output()
 	record, err := Run(t.Context(), spec, load)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if verdict := judgeSaved(t, record); len(verdict.Violations) > 0 || verdict.Recomputed < 8 || verdict.Districts < 32 {
-		t.Error("want no violation, in a run with districts' rankings")
+	verdict := judgeSaved(t, record)
+	if why := record.Void(); why != "" {
+		t.Skip(why)
 	}
+	if err := verdict.Err(record); err != nil {
+		t.Error(err)
+	}
+	if 10*verdict.Recomputed < 9*verdict.Rankings {
+		t.Errorf("only %d of %d rankings were recomputed", verdict.Recomputed, verdict.Rankings)
+	}
+	return record, verdict
 }
 
 // judgeSaved judges a record as it comes back from a file.

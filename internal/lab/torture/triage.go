@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"crest/internal/base/sleep"
 	"crest/internal/lab/history"
@@ -15,10 +16,16 @@ import (
 type callCopy struct {
 	rows    map[string]history.CallStanding
 	version int
+	// patient waits for each page as long as the context allows.
+	patient bool
 }
 
 // read adds all pages of a list to a copy, and returns the last status. After a failure, the same changes are asked for again.
 func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
+	send := r.roundTrip
+	if c.patient {
+		send = r.awaitReply
+	}
 	for after, version := "", -1; ; {
 		var page struct {
 			Calls []struct {
@@ -30,7 +37,8 @@ func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
 			Next    string
 			Version int
 		}
-		status, body, _ := r.exchange(ctx, http.MethodGet, r.hub.URL+"/v1/calls?limit=1000&"+query+"&after="+after, bearer(r.cluster.Token), http.NoBody)
+		reply, body, _ := send(ctx, http.MethodGet, r.hub.URL+"/v1/calls?limit=1000&"+query+"&after="+after, bearer(r.cluster.Token), http.NoBody)
+		status := reply.StatusCode
 		if status != http.StatusOK {
 			return status
 		} else if json.Unmarshal(body, &page) != nil {
@@ -58,13 +66,13 @@ func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
 	}
 }
 
-func (c *callCopy) follow(ctx context.Context, r *reader) bool {
+func (c *callCopy) follow(ctx context.Context, r *reader) int {
 	status := c.read(ctx, r, fmt.Sprint("since=", c.version))
 	if status == http.StatusGone {
 		*c = callCopy{}
 		status = c.read(ctx, r, "since=0")
 	}
-	return status == http.StatusOK
+	return status
 }
 
 // triageCalls follows each hub's changes, and gives the most urgent calls an owner in one decision, until ctx ends.
@@ -89,12 +97,19 @@ func (r *run) triageCalls(ctx context.Context) {
 }
 
 // callViews returns a hub's rows as each way of asking gives them, or nothing if they changed meanwhile.
-func (r *reader) callViews(ctx context.Context) map[string]map[string]history.CallStanding {
-	var whole, urgent callCopy
-	if whole.read(ctx, r, "state=all") != http.StatusOK || urgent.read(ctx, r, "state=all&order=urgent") != http.StatusOK ||
-		!r.calls.follow(ctx, r) || r.calls.version != whole.version {
-		r.say.Printf("the calls at %s did not stand still, so their orders and changes are not compared", r.hub.ID)
-		return nil
+func (r *reader) callViews(ctx context.Context) (map[string]map[string]history.CallStanding, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience+r.Slack)
+	defer cancel()
+	whole, urgent := callCopy{patient: true}, callCopy{patient: true}
+	r.calls.patient = true
+	statuses := []int{whole.read(ctx, r, "state=all"), urgent.read(ctx, r, "state=all&order=urgent"), r.calls.follow(ctx, r)}
+	if slices.ContainsFunc(statuses, func(status int) bool { return status != http.StatusOK }) {
+		return nil, fmt.Errorf("the whole list, that by urgency and the changes ended with the statuses %v", statuses)
 	}
-	return map[string]map[string]history.CallStanding{history.WholeList: whole.rows, "by urgency": urgent.rows, "by changes": r.calls.rows}
+	views := map[string]map[string]history.CallStanding{history.WholeList: whole.rows, "by urgency": urgent.rows, "by changes": r.calls.rows}
+	if r.calls.version != whole.version {
+		r.say.Printf("the calls at %s did not stand still, so their orders and changes are not compared", r.hub.ID)
+		clear(views)
+	}
+	return views, nil
 }

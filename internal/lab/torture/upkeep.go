@@ -26,14 +26,14 @@ import (
 	"crest/internal/upgrade/stage"
 )
 
-// upkeepKinds are what an operator does in a long response. One that cannot be carried out counts as a crash.
+// upkeepKinds are what an operator does in a long response.
 var upkeepKinds = []kind{
-	{name: "hub-replace", part: hub, aim: everyOne, replicated: true, epochs: 1, inflict: surely((*rig).replaceHub)},
+	{name: "hub-replace", part: hub, aim: everyOne, replicated: true, epochs: 1, inflict: (*rig).replaceHub},
 	// These take a link's lane, so that any node may be killed meanwhile.
-	{name: history.Upgrade, part: uplink, epochs: 1, inflict: surely((*rig).upgrade)},
-	{name: "amend", part: uplink, epochs: 4, inflict: surely((*rig).amend)},
-	{name: "audit", part: uplink, epochs: 1, inflict: surely((*rig).auditLatest)},
-	{name: "sealed-damage", part: hub, replicated: true, epochs: 1, inflict: surely((*rig).damageSealed)},
+	{name: history.Upgrade, part: uplink, epochs: 1, inflict: (*rig).upgrade},
+	{name: "amend", part: uplink, epochs: 4, inflict: (*rig).amend},
+	{name: "audit", part: uplink, epochs: 1, inflict: (*rig).auditLatest},
+	{name: "sealed-damage", part: hub, replicated: true, epochs: 1, inflict: (*rig).damageSealed},
 }
 
 // upkeep is the state of those faults.
@@ -45,18 +45,6 @@ type upkeep struct {
 	upgrading sync.Mutex
 	// added is guarded by backbone.minority.
 	added []*cluster.Supervisor
-}
-
-func surely(inflict inflicter) inflicter {
-	return func(g *rig, ctx context.Context, b blow) error {
-		err := inflict(g, ctx, b)
-		if err != nil {
-			g.crashMu.Lock()
-			defer g.crashMu.Unlock()
-			g.crashes = append(g.crashes, err.Error())
-		}
-		return err
-	}
 }
 
 func (g *rig) onFolder(ctx context.Context, args ...string) (string, error) {

@@ -14,14 +14,7 @@ func TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad(t *testing.T) {
 		Hubs: 3, Cloudlets: 4, Mirrors: 1, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "loss", "hub-kill"}, Once: true,
 	}
-	record, err := Run(t.Context(), spec, Load{Seed: 1, For: 20 * time.Second, Rate: 30, Skew: 2 * time.Second, Slack: 5 * time.Minute, Progress: t.Output()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	verdict := judgeSaved(t, record)
-	for _, v := range verdict.Violations {
-		t.Errorf("%s: %s", v.Promise, v.Detail)
-	}
+	record, verdict := mustKeep(t, spec, Load{Seed: 1, For: 20 * time.Second, Rate: 30, Skew: 2 * time.Second, Slack: 5 * time.Minute})
 	done := map[string]int{}
 	for _, f := range record.Faults {
 		done[f.Kind]++

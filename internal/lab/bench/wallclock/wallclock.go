@@ -19,6 +19,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -54,8 +55,8 @@ func init() {
 }
 `
 
-// Build compiles a main package to the file out, with a clock that can be set.
-func Build(ctx context.Context, pkg, out string) error {
+// Build compiles a main package to the file out, with a clock that can be set. It is stripped, as a release is.
+func Build(ctx context.Context, pkg, out string, linkerFlags ...string) error {
 	root, err := exec.CommandContext(ctx, "go", "env", "GOROOT").Output()
 	if err != nil {
 		return fmt.Errorf("go env: %w; install Go", err)
@@ -85,7 +86,8 @@ func Build(ctx context.Context, pkg, out string) error {
 	if err := errors.Join(err, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o600)); err != nil {
 		return err
 	}
-	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", tag, "-overlay", filepath.Join(dir, "overlay.json"), "-o", out, pkg)
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-tags", tag, "-ldflags", "-s -w "+strings.Join(linkerFlags, " "),
+		"-overlay", filepath.Join(dir, "overlay.json"), "-o", out, pkg)
 	if messages, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("go build: %w: %s; run this in crest's source folder", err, bytes.TrimSpace(messages))
 	}
