@@ -136,6 +136,7 @@ func (r *run) timeForCalls(ctx context.Context) time.Duration {
 
 // readCalls records each hub's calls, once no more are coming.
 func (r *run) readCalls(ctx context.Context) {
+	r.requestTimeout = patience // Nothing else is asking any more, and a page of calls is long.
 	ctx, cancel := context.WithTimeout(ctx, r.timeForCalls(ctx))
 	defer cancel()
 	r.awaitCallLines(ctx)
@@ -151,17 +152,24 @@ func (r *run) readCalls(ctx context.Context) {
 			version, since = page.Counts.Version, time.Now()
 		}
 	}
+	r.say.Print("reading every call at every hub")
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	for _, reader := range r.readers {
-		list, err := reader.listCalls(context.WithoutCancel(ctx))
-		if err != nil {
-			r.say.Print("cannot list the calls: ", err)
-			continue
-		}
-		if list.Views, err = reader.callViews(context.WithoutCancel(ctx)); err != nil {
-			list.Failure = err.Error()
-		}
-		note(r, &r.record.CallLists, history.Reading[history.CallList]{Hub: reader.hub.ID, At: time.Now(), Value: list})
+		readers.Go(func() { reader.recordCalls(context.WithoutCancel(ctx)) })
 	}
+}
+
+func (r *reader) recordCalls(ctx context.Context) {
+	list, err := r.listCalls(ctx)
+	if err != nil {
+		r.say.Print("cannot list the calls: ", err)
+		return
+	}
+	if list.Views, err = r.callViews(ctx); err != nil {
+		list.Failure = err.Error()
+	}
+	note(r.run, &r.record.CallLists, history.Reading[history.CallList]{Hub: r.hub.ID, At: time.Now(), Value: list})
 }
 
 func (r *run) readShutOut(ctx context.Context) {
@@ -189,7 +197,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 	list := history.CallList{States: map[string]string{}, Histories: map[string][]history.CallPast{}}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page callsPage
-		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
+		if err := r.get(ctx, "/v1/calls?state=all&limit=1000&after="+after, &page); err != nil {
 			return list, err
 		}
 		if first {

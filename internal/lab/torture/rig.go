@@ -133,6 +133,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-patience), spec.Epoch))
 	}
 	record.Traffic = append(record.Traffic, g.terminalTraffic(record.Traffic)...)
+	g.say.Print("verifying every ranking")
 	said, failure := exec.CommandContext(ctx, g.crest, "verify", "--dir", g.dir).CombinedOutput()
 	if failure != nil {
 		said = fmt.Appendf(nil, "%v\n%s", failure, said)

@@ -59,6 +59,8 @@ type run struct {
 	readers []*reader
 	// travels means that some fault has travellers.
 	travels bool
+	// requestTimeout replaces the usual one, if it is longer.
+	requestTimeout time.Duration
 
 	// decisions is held for reading by whatever changes the ledger, and for
 	// writing from a backup until its restore.
@@ -264,7 +266,7 @@ type reply struct {
 }
 
 func (r *run) roundTrip(ctx context.Context, method, url string, header http.Header, body io.Reader) (reply, []byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(requestTimeout, r.requestTimeout))
 	defer cancel()
 	return r.awaitReply(ctx, method, url, header, body)
 }

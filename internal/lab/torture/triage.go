@@ -16,16 +16,10 @@ import (
 type callCopy struct {
 	rows    map[string]history.CallStanding
 	version int
-	// patient waits for each page as long as the context allows.
-	patient bool
 }
 
 // read adds all pages of a list to a copy, and returns the last status. After a failure, the same changes are asked for again.
 func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
-	send := r.roundTrip
-	if c.patient {
-		send = r.awaitReply
-	}
 	for after, version := "", -1; ; {
 		var page struct {
 			Calls []struct {
@@ -37,8 +31,7 @@ func (c *callCopy) read(ctx context.Context, r *reader, query string) int {
 			Next    string
 			Version int
 		}
-		reply, body, _ := send(ctx, http.MethodGet, r.hub.URL+"/v1/calls?limit=1000&"+query+"&after="+after, bearer(r.cluster.Token), http.NoBody)
-		status := reply.StatusCode
+		status, body, _ := r.exchange(ctx, http.MethodGet, r.hub.URL+"/v1/calls?limit=1000&"+query+"&after="+after, bearer(r.cluster.Token), http.NoBody)
 		if status != http.StatusOK {
 			return status
 		} else if json.Unmarshal(body, &page) != nil {
@@ -98,10 +91,7 @@ func (r *run) triageCalls(ctx context.Context) {
 
 // callViews returns a hub's rows as each way of asking gives them, or nothing if they changed meanwhile.
 func (r *reader) callViews(ctx context.Context) (map[string]map[string]history.CallStanding, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+r.Slack)
-	defer cancel()
-	whole, urgent := callCopy{patient: true}, callCopy{patient: true}
-	r.calls.patient = true
+	var whole, urgent callCopy
 	statuses := []int{whole.read(ctx, r, "state=all"), urgent.read(ctx, r, "state=all&order=urgent"), r.calls.follow(ctx, r)}
 	if slices.ContainsFunc(statuses, func(status int) bool { return status != http.StatusOK }) {
 		return nil, fmt.Errorf("the whole list, that by urgency and the changes ended with the statuses %v", statuses)
