@@ -194,3 +194,24 @@ func floodAmongHouseholds(t *testing.T, seed uint64) *scene {
 	}
 	return s
 }
+
+// The review sees a ninth of the flood, so its edge is news after the learning cut.
+func TestAFloodsEdgeIsNoEventOfItsOwn(t *testing.T) {
+	t.Parallel()
+	square := func(sideM int64, p geo.Point) pins {
+		return func(r *rand.Rand) *geo.Point { return new(p.Move(r.Int64N(sideM)-sideM/2, r.Int64N(sideM)-sideM/2)) }
+	}
+	for seed := range uint64(16) {
+		s := newScene(t, 1)
+		s.random = rand.New(rand.NewPCG(seed, 3))
+		for i, n := range []int{1, 8} {
+			s.late = i > 0
+			s.say(165*n, "our street is flooded", square(3000, at(6000, 5000)))
+			s.say(8*n, "fire at Cypress School", square(80, at(6400, 5300)))
+			s.say(330*n, "we have no power|our roof collapsed|we need food|a tree fell on our car|we smell a gas leak|we need insulin", square(20_000, origin))
+		}
+		if r := s.rank(); len(ofKind(r, "flood")) != 1 {
+			t.Errorf("with seed %d, %s", seed, brief(r))
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package events
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -119,13 +118,15 @@ func TestAWideOutageIsNotHiddenFromASampleThatHasAnotherCounty(t *testing.T) {
 
 func TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden(t *testing.T) {
 	t.Parallel()
-	var hidden error
 	for seed := range uint64(12) {
 		s := newScene(t, 2)
 		s.random = rand.New(rand.NewPCG(seed, 7))
-		hidden = cmp.Or(hidden, hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out"))
+		if hidden := hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out"); slices.Contains([]uint64{1, 2, 3, 5, 9}, seed) {
+			knownbug.Always(t, "thin-event-among-households", hidden)
+		} else if hidden != nil {
+			t.Errorf("with seed %d, %v", seed, hidden)
+		}
 	}
-	knownbug.Always(t, "thin-event-among-households", hidden)
 }
 
 // amongHouseholds has 40 events, of which the last 15 are far too light for the guards.

@@ -44,7 +44,7 @@ func TestEventsAreRight(t *testing.T) {
 	for _, floor := range []struct {
 		world         string
 		shownOnce, f1 float64
-		// changes are those that learning makes, and moves the splits that only tell of a move.
+		// changes counts all, and moves those of them that are splits which only tell of a move.
 		changes, moves int
 	}{
 		{"gulf", 21.5, 0.905, 8, 0},
@@ -58,7 +58,7 @@ func TestEventsAreRight(t *testing.T) {
 			r, moves := newStorm(t, floor.world, 7, 60, 60_000).score(t)
 			shownOnce, changes := float64(r.ShownOnce)/float64(r.Epochs), r.IDChanges+r.Merges+r.Splits
 			t.Logf("%.2f shown once, F1 %.3f, %d needless changes, %d announced moves", shownOnce, r.F1(), changes, moves)
-			if shownOnce < floor.shownOnce || r.F1() < floor.f1 || changes > floor.changes || moves > floor.moves || r.Top3Absent > 0 {
+			if shownOnce < floor.shownOnce || r.F1() < floor.f1 || changes+moves > floor.changes || moves > floor.moves || r.Top3Absent > 0 {
 				t.Errorf("want %+v and every top-3 event, got\n%v", floor, r)
 			}
 		})
@@ -69,8 +69,13 @@ func TestEventsAreRight(t *testing.T) {
 func TestALightLoadKeepsItsIDs(t *testing.T) {
 	r, _ := newStorm(t, "gulf", 7, 5, 1500).score(t)
 	var wrong error
-	if changes, hours := r.IDChanges+r.Merges+r.Splits, (time.Duration(r.Epochs) * epoch).Hours(); float64(changes) > math.Ceil(hours) {
+	const worstKnown = 10
+	changes, hours := r.IDChanges+r.Merges+r.Splits, (time.Duration(r.Epochs) * epoch).Hours()
+	if float64(changes) > math.Ceil(hours) {
 		wrong = fmt.Errorf("%d needless changes in %.1f hours", changes, hours)
+	}
+	if changes > worstKnown {
+		t.Error(wrong)
 	}
 	knownbug.Always(t, "needless-merges-and-splits", wrong)
 }

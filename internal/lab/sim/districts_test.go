@@ -92,7 +92,7 @@ func TestTheFirstRankingWithDistrictsIsNotLateBehindAThinLine(t *testing.T) {
 	o.Districts, o.HubLine = 20, fleet.HubLine{InKbps: 2000, OutKbps: 40}
 	s := withDistricts(t, o)
 	result := mustRun(t, s)
-	if delays, _ := result.Delays(&s); delays[len(delays)-1] > 4*time.Second {
+	if delays := everyDelay(t, &s, result); delays[len(delays)-1] > 4*time.Second {
 		t.Errorf("the rankings were complete after %v", delays)
 	}
 	if ranked := inEpoch(s, result, 0)[0].Districts; slices.ContainsFunc(ranked, func(d ranking.District) bool { return len(d.Events) == 0 }) || len(ranked) != o.Districts {
@@ -125,7 +125,7 @@ func TestDistrictsFitTheSmallestBudgetAtThePeak(t *testing.T) {
 	for i := range s.Fleet.Producers {
 		s.Fleet.Producers[i].BudgetBytes = 12_000
 	}
-	if delays, _ := mustRun(t, s).Delays(&s); len(delays) < 2 || delays[1] > 12*time.Second {
+	if delays := everyDelay(t, &s, mustRun(t, s)); delays[len(delays)-1] > 12*time.Second {
 		t.Errorf("the rankings were complete after %v", delays)
 	}
 }

@@ -10,12 +10,22 @@ import (
 	"crest/internal/workload/generate"
 )
 
+// everyDelay returns the Delays, and requires one for each epoch.
+func everyDelay(t *testing.T, s *Scenario, result *Result) []time.Duration {
+	t.Helper()
+	delays, _ := result.Delays(s)
+	if first, last := s.span(); int64(len(delays)) != last-first+1 {
+		t.Fatalf("%d of %d epochs came to count every healthy cloudlet", len(delays), last-first+1)
+	}
+	return delays
+}
+
 func TestRankingsAreRightAndLaterOnSharedLines(t *testing.T) {
 	t.Parallel()
 	worst := func(change func(*fleet.Fleet)) time.Duration {
 		s := generated(t, generate.Ordinary, 2)
 		change(s.Fleet)
-		delays, _ := mustRun(t, s).Delays(&s)
+		delays := everyDelay(t, &s, mustRun(t, s))
 		return delays[len(delays)-1]
 	}
 	apart := worst(func(*fleet.Fleet) {})

@@ -67,7 +67,7 @@ func TestNewEventsBehindAnUndeclaredTerminalDelayNoRanking(t *testing.T) {
 	t.Parallel()
 	for seed, before := range []time.Duration{time.Second, 9 * time.Second} {
 		s := churningMesh(t, uint64(seed), before)
-		if delays, _ := mustRun(t, s).Delays(&s); delays[len(delays)-1] > 4*time.Second {
+		if delays := everyDelay(t, &s, mustRun(t, s)); delays[len(delays)-1] > 4*time.Second {
 			t.Errorf("with new events %v before each end, the rankings were complete after %v", before, delays)
 		}
 	}

@@ -51,7 +51,7 @@ func TestShortEpochsHoldNoRankingForFiveSecondsWhicheverPacketsAreLost(t *testin
 
 // Each epoch brings a top event of its own, so one that is late after the failover can take more round trips than it is long.
 func lateAmongNewEvents(t *testing.T, seed uint64) (wrong error) {
-	const epoch = 2 * time.Second
+	const epoch, worstKnown = 2 * time.Second, 40 * time.Second
 	s, err := storm(seed, epoch, 600)
 	if err != nil {
 		t.Fatal(err)
@@ -74,6 +74,9 @@ func lateAmongNewEvents(t *testing.T, seed uint64) (wrong error) {
 	for _, p := range mustRun(t, s).Published {
 		if p.Revision == 1 && p.EndsAt.After(settled) && delay(p) > 5*time.Second {
 			wrong = fmt.Errorf("a ranking came after %v: %s", delay(p), p.Effort.Timeline())
+			if delay(p) > worstKnown {
+				t.Error(wrong)
+			}
 		}
 	}
 	return wrong
