@@ -43,6 +43,8 @@ type Record struct {
 	// Lines are what the logs held, at the end, of the reporters whose reports were carried or corrected.
 	Lines   []Line `json:",omitempty"`
 	Rulings []Ruling
+	// Confirmed has the time at which each ruling was, by its note.
+	Confirmed map[string]time.Time
 	// Accepts are the moments at which `accept-loss` was first sent.
 	Accepts []Accept
 	Bans    []Ban

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -52,7 +53,7 @@ func (r *Record) surviving() *Record {
 	kept.Streamed, kept.Formats = ofEditions(r, r.Streamed, editions), ofEditions(r, r.Formats, editions)
 	kept.Showings, kept.Quotes = ofEditions(r, r.Showings, editions), ofEditions(r, r.Quotes, editions)
 	kept.Rulings = slices.DeleteFunc(slices.Clone(r.Rulings), func(ruling Ruling) bool {
-		_, doubtful := r.takenBack(ruling.At)
+		_, doubtful := r.takenBack(cmp.Or(r.Confirmed[ruling.Note], ruling.At))
 		return doubtful && !slices.ContainsFunc(kept.Steps, func(s Reading[Step]) bool {
 			return slices.ContainsFunc(s.Value.Rulings, func(held Ruling) bool { return held.Note == ruling.Note })
 		})

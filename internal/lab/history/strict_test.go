@@ -117,3 +117,14 @@ func TestAnUnfinishedOrSuspendedRunHasNoVerdict(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreMayTakeOnlyARulingThatWasConfirmedAfterTheBackupBegan(t *testing.T) {
+	for confirmed, owed := range map[float64]int{81.95: 1, 82.3: 0} {
+		r := sound()
+		r.Restores = []Restore{{Backup: at(82), At: at(83)}}
+		r.Rulings, r.Confirmed = []Ruling{{Seq: 1, Note: "first", At: at(81.9)}}, map[string]time.Time{"first": at(confirmed)}
+		if kept := r.surviving().Rulings; len(kept) != owed {
+			t.Errorf("confirmed at second %v, the rulings that must hold are %v", confirmed, kept)
+		}
+	}
+}

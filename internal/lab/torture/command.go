@@ -124,7 +124,9 @@ func (r *run) rule(ctx context.Context, ruling history.Ruling) (history.Ruling, 
 	}
 	ruling.Seq, ruling.At, ruling.FromEpoch = confirmed.Seq, confirmed.At, confirmed.FromEpoch
 	r.say.Printf("ruling %d: %s %v %d", ruling.Seq, ruling.Action, ruling.Events, ruling.Undoes)
-	note(r, &r.record.Rulings, ruling)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Rulings, r.record.Confirmed[ruling.Note] = append(r.record.Rulings, ruling), time.Now()
 	return ruling, true
 }
 

@@ -98,7 +98,7 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 		Load: load, cluster: c, say: log.New(load.Progress, "", log.Ltime|log.Lmicroseconds|log.LUTC),
 		ruled: map[string]bool{}, quiet: map[int]bool{},
 		client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
-		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes(), Natures: natures()},
+		record: &history.Record{Seed: load.Seed, Skew: load.Skew, Slack: load.Slack, Scenes: scenes(), Natures: natures(), Confirmed: map[string]time.Time{}},
 	}
 	if load.Splits {
 		addWideScene(r.record)
