@@ -84,8 +84,8 @@ func (c *Coordinator) queueGaps() (wanted map[int64]bool, err error) {
 			}
 			j, err := c.jobFor(gap.Epoch)
 			if err == nil {
-				wanted[gap.Epoch] = true
 				err = c.settleCounted(j, p, gap)
+				wanted[gap.Epoch] = wanted[gap.Epoch] || p.hasGapIn(gap.Epoch)
 			}
 			if err != nil && !errors.Is(err, ranking.ErrUnreadable) { // That epoch cannot be revised, so its gap stays.
 				return nil, err
@@ -99,6 +99,15 @@ func (c *Coordinator) jobFor(epoch int64) (*job, error) {
 	if at, found := c.find(epoch); found {
 		return c.queue[at], nil
 	}
+	j, err := c.newJob(epoch)
+	if err == nil {
+		c.enqueue(j)
+	}
+	return j, err
+}
+
+// newJob returns a job that follows the epoch's newest revision, if it has one.
+func (c *Coordinator) newJob(epoch int64) (*job, error) {
 	j := &job{epoch: epoch}
 	published, err := c.config.Ledger.Revisable(epoch)
 	if err != nil {
@@ -107,7 +116,6 @@ func (c *Coordinator) jobFor(epoch int64) (*job, error) {
 	if published != nil {
 		c.follow(j, published)
 	}
-	c.enqueue(j)
 	return j, nil
 }
 
@@ -116,9 +124,9 @@ func (c *Coordinator) jobFor(epoch int64) (*job, error) {
 func (c *Coordinator) settleCounted(j *job, p *peer, gap ranking.Gap) error {
 	cut, counted := j.counted[p]
 	if !counted {
-		return nil
+		return c.settleCountedLater(j, p, gap)
 	}
-	if gap.Through <= min(cut, max(p.link.inherited, p.mark.Shared)) { // it is what is left of the log that was counted
+	if gap.Through <= min(cut, p.sharedWithFormer()) { // it is what is left of the log that was counted
 		p.strikeOff(gap.Epoch)
 		return nil
 	}
@@ -129,6 +137,36 @@ func (c *Coordinator) settleCounted(j *job, p *peer, gap ranking.Gap) error {
 	j.doubted[p] = was
 	delete(j.counted, p)
 	j.abandon()
+	return nil
+}
+
+// sharedWithFormer returns the seq up to which a cloudlet's log is the one whose loss was accepted.
+func (p *peer) sharedWithFormer() uint64 { return max(p.link.inherited, p.mark.Shared) }
+
+// settleCountedLater strikes off a gap whose own epoch lacks the cloudlet, if a later epoch's ranking gave the gap's last report its weight before the loss.
+func (c *Coordinator) settleCountedLater(j *job, p *peer, gap ranking.Gap) error {
+	if gap.Through > p.sharedWithFormer() || slices.Contains(j.owedTo, p) {
+		return nil
+	}
+	last := min(j.epoch+int64(c.config.Ledger.RulesFor(j.epoch).Settings.Window-1)/2, c.state.Epoch)
+	for epoch := j.epoch + 1; epoch <= last; epoch++ {
+		later, err := c.newJob(epoch)
+		if err != nil {
+			return err
+		}
+		if !later.counts(p) {
+			continue
+		}
+		was, err := c.formerly(later, p)
+		if err != nil {
+			return err
+		}
+		if was.Weak() < gap.Through && gap.Through <= was.Cut {
+			p.strikeOff(j.epoch)
+			return nil
+		}
+	}
+	j.owedTo = append(j.owedTo, p)
 	return nil
 }
 

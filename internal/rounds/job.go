@@ -47,6 +47,8 @@ type job struct {
 	withoutSamples bool
 	// doubted are the producers of that revision for which a clone may have answered. They are not in counted.
 	doubted map[*peer]ranking.StepProducer
+	// owedTo are the cloudlets whose gaps here no later ranking had filled before their loss.
+	owedTo []*peer
 	// former holds the producers of its step, once they have been needed.
 	former []ranking.StepProducer
 	// stored holds their votes likewise, as far as those were kept.
