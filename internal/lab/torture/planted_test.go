@@ -126,8 +126,8 @@ var plants = []plant{
 		apart: true, breaks: history.IDs,
 	},
 	{
-		name: "a closing beats a reopening that it never saw", file: "model/scene/message.go",
-		edits: [][2]string{{"call.Closed: 2, call.Open: 3", "call.Closed: 3, call.Open: 2"}},
+		name: "a closing beats a reopening that it never saw", file: "model/scene/mark.go",
+		edits: [][2]string{{"call.Closed, call.Open}", "call.Open, call.Closed}"}, {"(promises || insists) &&", "promises && insists &&"}},
 		apart: true, breaks: history.Called,
 	},
 	{

@@ -262,8 +262,11 @@ func (r *reader) owes() (n int) {
 	if !r.latest.Complete {
 		n++
 	}
-	first, newest := r.latest.Epoch, map[int64]*history.Ranking{}
+	first, newest, firstOut := r.latest.Epoch, map[int64]*history.Ranking{}, map[int64]time.Time{}
 	for edition, ranking := range r.read {
+		if before, known := firstOut[edition.Epoch]; !known || ranking.PublishedAt.Before(before) {
+			firstOut[edition.Epoch] = ranking.PublishedAt
+		}
 		if before := newest[edition.Epoch]; before == nil || before.Revision < edition.Revision {
 			newest[edition.Epoch] = ranking
 		}
@@ -275,7 +278,7 @@ func (r *reader) owes() (n int) {
 			continue
 		} else if ranking == nil {
 			n++
-		} else if from, to := r.record.RevisionWindow(ranking.PublishedAt); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
+		} else if from, to := r.record.RevisionWindow(firstOut[epoch]); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
 			n++
 		}
 	}
