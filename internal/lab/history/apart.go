@@ -27,6 +27,8 @@ type Provisional struct {
 type DecisionApart struct {
 	Node, Note string
 	At         time.Time
+	// Call is its row's ID, if a commander then decided on that row too.
+	Call string `json:",omitempty"`
 }
 
 // Quarrel is a call that staff kept open at a cut-off node, and that a commander then closed without having seen that.

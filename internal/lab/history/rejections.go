@@ -19,8 +19,7 @@ func (j *judge) checkRejections() {
 	for _, r := range j.Rejections {
 		refused := r.Value
 		about := func(list string) bool { return strings.HasPrefix(refused.Path, "/v1/"+list) }
-		mayNotKnow := refused.Status == http.StatusNotFound &&
-			(j.restoredBetween(time.Time{}, r.At) || j.faulty([]string{r.Hub}, r.At.Add(-j.Rejoin()), r.At) > 0)
+		mayNotKnow := refused.Status == http.StatusNotFound && j.mayNotKnow(r)
 		promise, allowed := Ruled, false
 		switch {
 		case about("calls"):
@@ -36,4 +35,13 @@ func (j *judge) checkRejections() {
 			j.fail(promise, "%s refused %s at %s with %d: %s", r.Hub, refused.Path, clock(r.At), refused.Status, refused.Said)
 		}
 	}
+}
+
+// mayNotKnow reports whether a hub may lack something that the client has read elsewhere, or earlier.
+func (j *judge) mayNotKnow(r Reading[Rejection]) bool {
+	mayLag := j.faulty([]string{r.Hub}, r.At.Add(-j.Rejoin()), r.At) > 0 || j.Slack > 0 && len(j.Hubs) > 1
+	call, isCall := strings.CutPrefix(r.Value.Path, "/v1/calls/")
+	readApart := slices.ContainsFunc(j.DecisionsApart, func(d DecisionApart) bool { return d.Call == call })
+	rowIsGone := slices.ContainsFunc(j.CallLists, func(list Reading[CallList]) bool { return list.Value.States[call] == "" })
+	return mayLag || j.restoredBetween(time.Time{}, r.At) || isCall && (readApart || rowIsGone)
 }

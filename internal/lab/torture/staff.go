@@ -100,7 +100,7 @@ func (s *staff) quarrelOver(ctx context.Context, id string) {
 	if !s.ask(ctx, http.MethodPost, "/calls/"+id, map[string]string{"state": "open", "by": author, "note": q.Reopening}, new(any)) {
 		return
 	}
-	note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: q.Reopening, At: time.Now()})
+	note(s.run, &s.record.DecisionsApart, history.DecisionApart{Node: s.node.ID, Note: q.Reopening, At: time.Now(), Call: id})
 	var row callRow
 	if !s.post(ctx, "/v1/calls/"+id, q.Closing, map[string]string{"state": "closed", "by": author, "note": q.Closing}, &row) {
 		return
