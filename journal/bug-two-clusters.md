@@ -7,7 +7,7 @@
 | Case | Fix | Test, in `hubs` |
 |---|---|---|
 | A majority removed the hub | Its calls are answered with the roster, and it stops serving. Each call is checked, also on an old connection | `TestAHubThatWasRemovedWhileDownIsTold`, `TestAHubThatWasRemovedAndThenRecoveredGivesWay` |
-| A recovery shut hubs out | The recovered side asks them twice a second how many cloudlets their rankings have counted since. It dismisses them, unless that is more than its own count | `TestShutOutHubsThatReturnAreDismissed` |
+| A recovery shut hubs out | The recovered side asks them twice a second how many cloudlets their rankings have counted since. It dismisses them, unless that is more than its own count. It then copies their ledgers, and submits their decisions again | `TestShutOutHubsThatReturnAreDismissed`, `TestTheDecisionsOfDismissedHubsComeBack` |
 | The shut-out hubs kept the fleet | The recovered hub gives its cloudlets their list, sets its folder aside, rejoins, and submits its decisions again | `TestAHubThatWasRecoveredAcrossACutRejoinsTheHubsThatKeptTheFleet` |
 | A founder is alone again | The others keep a roster that it signed, and post that to its API. It also serves nothing once most cloudlets have told it of later hubs | `TestAFounderThatIsPutBackFromWhenItWasAloneRejoins` |
 
@@ -18,4 +18,4 @@
 - **Rejected: each side compares for itself.** Both counts grow, so both sides could yield.
 - **Cost:** A recovered cluster's leader dials each shut-out address twice a second, for good. It trusts what a shut-out hub's key says, so a thief with that key could make it yield. `crest hubs remove` of that hub ends both (`TestARecoveryIsFinalOnceTheLostHubsAreRemoved`).
 - **What no fix can remove:** Let B and C run with some cloudlets, and hear nothing of A. They get the same messages whether A is dead or was recovered. They must serve in the first case, so they do in the second. Likewise, a founder from an image that hears no later hub or cloudlet is, bit for bit, a lone hub after a power cut.
-- **Left:** Once the recovered hub is itself removed, no hub can dismiss the shut-out ones. What dismissed hubs had decided stays in their folders. A cloudlet that followed the recovered hub, and is off while that hub yields and leaves, needs its file again.
+- **Left:** Once the recovered hub is itself removed, no hub can dismiss the shut-out ones. The decisions of a hub that was removed, and then recovered, stay in its folder. A cloudlet that followed the recovered hub, and is off while that hub yields and leaves, needs its file again.

@@ -56,13 +56,6 @@ func (h *hub) openRoster(signed []byte, publicKey string) (roster config.Roster,
 	return roster, ok
 }
 
-// remindFounders returns once ctx ends.
-func (h *hub) remindFounders(ctx context.Context) {
-	if h.network != nil {
-		h.network.ForEach(ctx, h.remindFounder)
-	}
-}
-
 func (h *hub) remindFounder(ctx context.Context, id string) {
 	path := filepath.Join(h.cfg.Witness, "roster-of-"+id)
 	signed, _ := os.ReadFile(path) // The founder gives it again.

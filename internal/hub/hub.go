@@ -315,7 +315,10 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	group.Go(func() error { return h.stopOnceJoined(ctx) })
 	group.Go(func() error { h.standIn(ctx, options); return nil })
 	group.Go(func() error { return h.regain(ctx) })
-	group.Go(func() error { h.remindFounders(ctx); return nil })
+	if h.network != nil {
+		group.Go(func() error { h.network.ForEach(ctx, h.remindFounder); return nil })
+		group.Go(func() error { h.inheritDecisions(ctx); return nil })
+	}
 	group.Go(func() error { return h.rollout.Run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })
 	group.Go(func() error { return h.stopAfterFailedWrite(ctx) })

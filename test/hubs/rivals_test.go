@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"crest/internal/hub/access"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 )
@@ -209,4 +210,30 @@ func TestARecoveryIsFinalOnceTheLostHubsAreRemoved(t *testing.T) {
 	r.revive(1, 2)
 	r.awaitRemoved(1)
 	r.awaitRemoved(2)
+}
+
+func TestTheDecisionsOfDismissedHubsComeBack(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	bridge := r.report(0, "Pelican Bridge is down")
+	r.mustCrest("token", "create", "Ana")
+	r.await(0, complete)
+	r.parted.Store(true)
+	r.kill(0, 1, 2)
+	r.recoverFirst()
+	r.revive(1, 2)
+	r.await(1, complete)
+	r.renameAt(1, bridge, "By the Shut Out")
+	_, err := r.clients[1].RevokeToken(t.Context(), "Ana", "operator", "")
+	r.must(err)
+	r.await(1, titled("By the Shut Out"))
+	r.awaitVolume(1)
+	r.kill(1, 2)
+	r.forgetSeen()
+	r.revive(0, 1)
+	r.await(0, titled("By the Shut Out"))
+	r.until("the revocation is back", func(ctx context.Context) bool {
+		tokens, _ := r.clients[0].Tokens(ctx)
+		return slices.ContainsFunc(tokens, func(t access.Token) bool { return t.Name == "Ana" && t.Revoked != nil })
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/model/config"
 )
@@ -171,8 +172,19 @@ func (n *Node) yield(ctx context.Context, to rival) error {
 		return n.leave(to.Roster)
 	}
 	// Their leader must announce what this hub has published. Until then, its witness keeps it from answering.
-	for _, id := range to.Roster.In(config.Voting) {
-		_, _ = recallReach.Call(ctx, n.Network, id, n.Witness.Record().Reach)
-	}
+	n.tellReach(ctx, to.Roster.In(config.Voting), n.Witness.Record().Reach)
 	return &Outweighed{n.Network.Roster().YieldingTo(to.Roster)}
+}
+
+// Recall has the cluster take over the revocations, enrolments and IDs of a ledger that it went on without.
+func (n *Node) Recall(ctx context.Context, reach ledger.Reach) error {
+	n.tellReach(ctx, n.Network.Others(), reach)
+	_, err := n.recall(reach)
+	return err
+}
+
+func (n *Node) tellReach(ctx context.Context, hubs []string, reach ledger.Reach) {
+	for _, id := range hubs {
+		_, _ = recallReach.Call(ctx, n.Network, id, reach) // Only the leader must hear it.
+	}
 }

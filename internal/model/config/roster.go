@@ -179,6 +179,9 @@ func (r Roster) Refounded() Roster {
 	for _, id := range r.In(Leaving) {
 		r = r.With(id, "", time.UnixMilli(0))
 	}
+	for _, m := range r.Former { // What a shut-out hub holds must not undo a restore.
+		r = r.Disowning(m.ID, time.UnixMilli(0))
+	}
 	if voters := r.In(Voting); !slices.Equal(voters, r.Founders) {
 		r.Number, r.Founders = r.Number+1, voters
 	}
