@@ -12,4 +12,8 @@
 
 **Cause,** from reading the code. `step.Ask` clears `Absent`, so `lacksWitnessOf` is false, and the new reporters have nobody to outnumber.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A ranking on demand knows which cloudlets are missing or cannot answer, and judges closed events as the regular ranking does.
+
+**Test.** `rulings.TestOnlyALargerCrowdLiftsAMarkFalse`.
+
+**Cost.** None.

@@ -11,4 +11,8 @@
 
 **Cause,** from reading the code. `silencedIn` keeps each event under the district whose ranking it left.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** Each ranking first gives the events that it remembers their homes under the borders in force. A new district, or the first districts of all, take theirs from the region's list too.
+
+**Test.** `rulings.TestALastKnownEventFollowsBordersAndUndos`, which mixes borders, outages, closings and undos.
+
+**Cost.** A partial ranking looks up one home for each event of the ranking before.

@@ -11,6 +11,10 @@
 
 **Cause,** from reading the code. `step.justSilenced` looks only at the events of the ranking before, which lacks the closed ones.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** For a window, snapshots keep the last row and the shares of each event that a closing took out. If a holder goes missing meanwhile, the event is remembered like a ranked one, and shown once the closing is undone.
 
-**Open, and not attempted.** `TestAnEventWhoseClosingIsUndoneWhileItsCloudletIsMissingIsLastKnown` is marked.
+**Wrong guess.** That only ranked events need keeping. The property test closed a last known event, and had its cloudlet return and leave again.
+
+**Tests.** `rulings.TestAnEventWhoseClosingIsUndoneWhileItsCloudletIsMissingIsLastKnown`, `TestALastKnownEventFollowsBordersAndUndos`.
+
+**Cost.** Up to 100 such rows in each snapshot, for a window after their closings.

@@ -12,4 +12,10 @@
 
 **Cause,** from reading the code. A corrected ballot is not in `Sum.Closed`, and `earlierReporters` takes a sum of zero to mean that the earlier reports have faded.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A report that stood at the ruling counts among the earlier ones for as long as it is in the window, whatever its sender says later.
+
+**Also found** by the property test: an event forgets a cloudlet whose reports have all ended. If that cloudlet then went missing, nothing stood in for its reporters. A mark-false now keeps its event's witnesses for a window.
+
+**Tests.** `rulings.TestOnlyALargerCrowdLiftsAMarkFalse`, and `TestNobodyMustOutnumberThoseWhoWithdrewBeforeTheMarkFalse` for the other side.
+
+**Cost.** One map entry for each correction in a count, and up to 12 cloudlets' IDs for each part of a recent mark-false.

@@ -43,7 +43,6 @@ func CheckQuery(q ranking.Query, r *rules.Rules) (ranking.Query, error) {
 func Ask(in Input, q ranking.Query, source Source) (*Result, error) {
 	from := in.From
 	in.State = &State{Version: Version, Epoch: in.Epoch, Catalog: from.Catalog, Closings: from.Closings, Ranked: from.Plan.Scores}
-	in.Absent = nil
 	r := newRun(in, source)
 	r.districts = nil
 	r.k, r.filter = q.K, filterOf(q, in.Rules)

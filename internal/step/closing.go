@@ -18,6 +18,8 @@ type Closing struct {
 	// Earlier is the most reporters that an event which is marked false is known to have had. It
 	// stands in for those of them whose cloudlets are missing.
 	Earlier uint64 `json:"earlier,omitempty"`
+	// Witnesses are the cloudlets that reported it then. They are kept while the ruling is in the window.
+	Witnesses []string `json:"witnesses,omitempty"`
 	// Return is that of the whole event. Parts takes its place for a part that has come back without the others.
 	Return
 	Parts map[catalog.ID]Return `json:"parts,omitempty"`
@@ -36,8 +38,13 @@ func (r *run) closings() map[uint64]Closing {
 			for id, reporters := range r.State.Reporters {
 				if now, _ := overlay.Closing(id); now.Seq == o.Seq && !r.countHasFaded(id, r.Epoch-1) {
 					closing.Earlier += reporters
+					closing.Witnesses = append(closing.Witnesses, witnessesOf(r.State.Catalog, overlay.Parts(id))...)
 				}
 			}
+			slices.Sort(closing.Witnesses)
+			closing.Witnesses = slices.Compact(closing.Witnesses)
+		} else if !r.sharesReportsWith(o.Epoch) {
+			closing.Witnesses = nil
 		}
 		closings[o.Seq] = r.withNewParts(closing)
 	}
@@ -122,7 +129,7 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
 	isOfAnotherPart := func(id catalog.ID) bool { return r.overlay().Shown(id) != r.scheme.Events[e.Index].ID }
 	isPart := slices.ContainsFunc(standing, func(o catalog.Order) bool { return slices.ContainsFunc(o.Events, isOfAnotherPart) })
-	lacksSome := r.lacksWitnessOf(r.scheme.Events[e.Index].ID)
+	lacksSome := r.lacksWitnessOf(r.scheme.Events[e.Index].ID, standing)
 	if (e.Closed == 0 || isPart) && !lacksSome {
 		return e.Closed
 	}
@@ -133,13 +140,29 @@ func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
 	return max(e.Closed, counted)
 }
 
-// lacksWitnessOf reports whether a missing cloudlet may have reports of an event.
-func (r *run) lacksWitnessOf(id catalog.ID) bool {
-	isAbsent := func(witness string) bool { return slices.Contains(r.Absent, catalog.CloudletOf(witness)) }
-	return len(r.Absent) > 0 && slices.ContainsFunc(r.overlay().Parts(id), func(part catalog.ID) bool {
-		e := r.catalog.Find(part)
-		return e == nil || len(e.Witnesses) == 0 || slices.ContainsFunc(slices.Collect(maps.Keys(e.Witnesses)), isAbsent)
-	})
+// lacksWitnessOf reports whether a missing cloudlet may have reports of a closed event, even ones that were taken back.
+func (r *run) lacksWitnessOf(id catalog.ID, standing []catalog.Order) bool {
+	if len(r.Absent) == 0 {
+		return false
+	}
+	parts := r.overlay().Parts(id)
+	witnesses := witnessesOf(r.catalog, parts)
+	for _, o := range standing {
+		witnesses = append(witnesses, r.State.Closings[o.Seq].Witnesses...)
+	}
+	isUnwitnessed := func(part catalog.ID) bool { return witnessesOf(r.catalog, []catalog.ID{part}) == nil }
+	return slices.ContainsFunc(parts, isUnwitnessed) || slices.ContainsFunc(witnesses, func(id string) bool { return slices.Contains(r.Absent, id) })
+}
+
+func witnessesOf(c *catalog.Catalog, parts []catalog.ID) (cloudlets []string) {
+	for _, part := range parts {
+		if e := c.Find(part); e != nil {
+			for witness := range e.Witnesses {
+				cloudlets = append(cloudlets, catalog.CloudletOf(witness))
+			}
+		}
+	}
+	return cloudlets
 }
 
 // recentlyClosed returns how many reporters some closings had, of those that were ruled within the window:

@@ -174,7 +174,8 @@ func (s *Snapshot) of(district string, k int) *Snapshot {
 			part.Events, part.Plan.Scores[e.ID] = append(part.Events, e), s.Plan.Scores[e.ID]
 		}
 	}
-	part.Silenced = slices.DeleteFunc(slices.Clone(s.Silenced), func(e Silenced) bool { return e.District != district })
+	isOfAnother := func(e Silenced) bool { return e.District != district }
+	part.Silenced, part.Shelved = slices.DeleteFunc(slices.Clone(s.Silenced), isOfAnother), slices.DeleteFunc(slices.Clone(s.Shelved), isOfAnother)
 	return &part
 }
 

@@ -2,6 +2,7 @@ package step
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"math/bits"
 	"slices"
@@ -36,13 +37,92 @@ func (r *run) silenced(now *Snapshot) []Silenced {
 	if r.Before == nil || len(r.Absent) == 0 {
 		return nil
 	}
-	describer := r.Before.Catalog.Describer(r.Rules)
-	all := r.silencedIn("", describer, r.Before.of("", r.k), now.of("", r.k), r.threshold())
-	for _, d := range r.districts.All() {
-		k := r.Rules.DistrictK
-		all = append(all, r.silencedIn(d.ID, describer, r.Before.of(d.ID, k), now, now.of(d.ID, k).threshold(k))...)
+	before, describer := r.rehomed(r.Before), r.Before.Catalog.Describer(r.Rules)
+	var all []Silenced
+	for district, k := range r.rankings() {
+		own, ranked := now.of(district, k), now
+		if district == "" {
+			ranked = own
+		}
+		all = append(all, r.silencedIn(district, describer, before.of(district, k), ranked, own.threshold(k))...)
 	}
 	return all
+}
+
+// rankings yields the district and the length of each of a step's rankings. The whole region's has no district.
+func (r *run) rankings() iter.Seq2[string, int] {
+	return func(yield func(string, int) bool) {
+		more := yield("", r.k)
+		for _, d := range r.districts.All() {
+			more = more && yield(d.ID, r.Rules.DistrictK)
+		}
+	}
+}
+
+// rehomed returns a snapshot as if the borders in force had always held.
+func (r *run) rehomed(s *Snapshot) *Snapshot {
+	moved, describer := *s, r.catalog.Describer(r.Rules)
+	homeOf := func(id catalog.ID, former string) string {
+		if r.districts == nil {
+			return ""
+		} else if home := describer.Home(r.overlay().Shown(id)); home != catalog.NoHome {
+			return r.districts.All()[home].ID
+		}
+		return former
+	}
+	move := func(events []Silenced) (all []Silenced) {
+		for _, e := range events {
+			home := homeOf(e.ID, cmp.Or(e.District, e.Row.District))
+			isTwin := func(other Silenced) bool { return other.District != "" && other.ID == e.ID && other.Epoch == e.Epoch }
+			gainsHome := home != "" && home != e.Row.District && !slices.ContainsFunc(events, isTwin)
+			if e.Row.District = home; e.District == "" {
+				all = append(all, e)
+			}
+			if e.District != "" && home != "" || gainsHome {
+				e.District = home
+				all = append(all, e)
+			}
+		}
+		return all
+	}
+	moved.Events, moved.Silenced, moved.Shelved = slices.Clone(s.Events), move(s.Silenced), move(s.Shelved)
+	for i, e := range moved.Events {
+		moved.Events[i].District = homeOf(e.ID, e.District)
+	}
+	return &moved
+}
+
+// shelved returns the step's Snapshot.Shelved.
+func (r *run) shelved() (all []Silenced) {
+	isClosed := func(e Shares) bool { return r.isClosedSince(e.ID, e.ClosedBy) }
+	if r.Before == nil || len(r.Before.Shelved)+len(r.Before.Silenced) == 0 && !slices.ContainsFunc(r.Before.Events, isClosed) {
+		return nil
+	}
+	whole, describer := r.rehomed(r.Before), r.Before.Catalog.Describer(r.Rules)
+	for district, k := range r.rankings() {
+		before := whole.of(district, k)
+		for i, e := range before.Events {
+			if isClosed(e) {
+				all = append(all, r.remember(describer, before, i))
+				all[len(all)-1].District = district
+			}
+		}
+	}
+	for _, e := range slices.Concat(whole.Shelved, whole.Silenced) {
+		isSame := func(other Silenced) bool {
+			return other.ID == e.ID && other.Epoch == e.Epoch && other.District == e.District
+		}
+		if r.isClosedSince(e.ID, e.ClosedBy) && r.sharesReportsWith(e.Epoch) && !slices.ContainsFunc(all, isSame) {
+			all = append(all, e)
+		}
+	}
+	return all[:min(len(all), maxLastKnown)]
+}
+
+// isClosedSince reports whether an event has a later closing than the one that it had come back from.
+func (r *run) isClosedSince(id catalog.ID, closedBy uint64) bool {
+	closing, closed := r.overlay().Closing(id)
+	return closed && closing.Seq > closedBy
 }
 
 func (r *run) silencedIn(district string, describer catalog.Describer, before, now *Snapshot, bar uint64) (kept []Silenced) {
@@ -58,27 +138,40 @@ func (r *run) silencedIn(district string, describer catalog.Describer, before, n
 	return kept[:min(len(kept), maxLastKnown)]
 }
 
-// justSilenced returns the events of the ranking before that have lost a holder, with the shares of those holders.
+// justSilenced returns the events of the ranking before, ranked or shelved, that have lost a holder, with the shares of those holders.
 func (r *run) justSilenced(describer catalog.Describer, before *Snapshot, bar uint64) (left []Silenced) {
-	absent := func(holder int) bool { return slices.Contains(r.Absent, before.Producers[holder]) }
-	gone := slices.DeleteFunc(slices.Clone(before.Events), func(e Shares) bool { return !slices.ContainsFunc(e.Holders, absent) })
-	for _, e := range gone {
-		row := ranking.Event{
-			Rank: 1 + slices.IndexFunc(before.Events, func(other Shares) bool { return other.ID == e.ID }),
-			ID:   e.ID.String(), Score: e.total(), Cloudlets: len(e.Holders), Trend: ranking.Unknown, Photos: []ranking.Photo{},
-			// The snapshots of earlier releases have no reporters.
-			Reporters: cmp.Or(e.Reporters, r.State.Reporters[e.ID]), Disputed: e.Disputed,
+	hasLeft := map[string]bool{}
+	for _, id := range r.Absent {
+		_, hasLeft[id] = slices.BinarySearch(before.Producers, id)
+	}
+	events := slices.Clone(before.Shelved)
+	for i, e := range before.Events {
+		if slices.ContainsFunc(e.Holders, func(holder int) bool { return hasLeft[before.Producers[holder]] }) {
+			events = append(events, r.remember(describer, before, i))
 		}
-		row.Description, _ = describer.Describe(e.ID)
-		shares := map[string]uint64{}
-		for i, holder := range e.Holders {
-			if absent(holder) {
-				shares[before.Producers[holder]] = e.Scores[i]
-			}
+	}
+	for _, e := range events {
+		e.Bar, e.Silent = bar, maps.Clone(e.Silent)
+		if maps.DeleteFunc(e.Silent, func(id string, _ uint64) bool { return !hasLeft[id] }); len(e.Silent) > 0 {
+			left = append(left, e)
 		}
-		left = append(left, Silenced{ID: e.ID, Row: row, Epoch: before.Epoch, ClosedBy: e.ClosedBy, Silent: shares, Bar: bar})
 	}
 	return left
+}
+
+// remember returns the event in some place of a ranking, with all its shares.
+func (r *run) remember(describer catalog.Describer, ranked *Snapshot, place int) Silenced {
+	e, shares := ranked.Events[place], map[string]uint64{}
+	row := ranking.Event{
+		Rank: place + 1, ID: e.ID.String(), Score: e.total(), Cloudlets: len(e.Holders), Trend: ranking.Unknown, Photos: []ranking.Photo{},
+		// The snapshots of earlier releases have no reporters.
+		Reporters: cmp.Or(e.Reporters, r.State.Reporters[e.ID]), Disputed: e.Disputed,
+	}
+	row.Description, _ = describer.Describe(e.ID)
+	for i, holder := range e.Holders {
+		shares[ranked.Producers[holder]] = e.Scores[i]
+	}
+	return Silenced{ID: e.ID, Row: row, Epoch: ranked.Epoch, ClosedBy: e.ClosedBy, Silent: shares}
 }
 
 // presumedScore is what e would score in an epoch if nothing had changed at its silent cloudlets. Their
@@ -103,8 +196,7 @@ func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.La
 		if e.District != district || e.Ranked {
 			continue
 		}
-		heir := r.overlay().Shown(e.ID)
-		if closing, closed := r.overlay().Closing(e.ID); !listed[heir] && (!closed || closing.Seq <= e.ClosedBy) {
+		if heir := r.overlay().Shown(e.ID); !listed[heir] && !r.isClosedSince(e.ID, e.ClosedBy) {
 			listed[heir] = true
 			list = append(list, ranking.LastKnown{
 				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),

@@ -61,7 +61,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	snapshot := r.snapshot(changes)
 	result := r.counted()
 	setTrends(result.Events, r.trends(snapshot, "", r.k))
-	snapshot.Silenced = r.silenced(snapshot)
+	snapshot.Silenced, snapshot.Shelved = r.silenced(snapshot), r.shelved()
 	result.Snapshot, result.Moved, result.LastKnown = snapshot, r.moved, r.lastKnown(snapshot.Silenced, "")
 
 	next, ranked := *r.State, result.Snapshot.Plan.Scores

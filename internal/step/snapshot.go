@@ -33,6 +33,8 @@ type Snapshot struct {
 	Reshaped []string `json:"reshaped,omitempty"`
 	// Silenced are the events that it lacks because cloudlets are missing.
 	Silenced []Silenced `json:"silenced,omitempty"`
+	// Shelved are the events that closings have taken out of the window's rankings, each with all its shares. An undo may need them.
+	Shelved []Silenced `json:"shelved,omitempty"`
 }
 
 // Shares is a ranked event's score, by producer.

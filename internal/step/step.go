@@ -329,6 +329,9 @@ func (r *run) learnInput() learn.Input {
 		Ranked: r.State.Ranked, Reread: r.rereads(), Mixed: r.readsMixed(), Lent: r.lent,
 		Held: r.held, Trail: r.trailToLearnBy(), Told: r.untold, Uncounted: func(item *learn.Evidence) bool { return !r.wasCounted(item) },
 	}
+	if isOnDemand := r.filter != nil; isOnDemand { // What it learns is of one moment, and waits for no cloudlet.
+		in.Absent = nil
+	}
 	if r.districts != r.Rules.Districts {
 		whole := *r.Rules
 		in.Rules, whole.Districts = &whole, nil

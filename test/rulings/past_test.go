@@ -1,13 +1,11 @@
 package rulings
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -129,11 +127,9 @@ func TestAnEventWhoseClosingIsUndoneWhileItsCloudletIsMissingIsLastKnown(t *test
 	s.cut["p0"] = true
 	s.next()
 	s.undo(closing)
-	var wrong error
 	if b := s.next(); len(b.Ranking.LastKnown) != 1 {
-		wrong = fmt.Errorf("it is not last known: %v", b)
+		t.Errorf("it is not last known: %v", b)
 	}
-	knownbug.Always(t, "undone-closing-not-last-known", wrong)
 }
 
 func TestAFadedEventWithoutAPinStaysInItsDistrict(t *testing.T) {

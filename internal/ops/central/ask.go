@@ -30,6 +30,9 @@ func (o *Outcome) Ask(q ranking.Query, without []string) (*Outcome, error) {
 			some.readers, some.answers = append(some.readers, o.source.readers[i]), append(some.answers, &answers{samples: map[sampleKey][]tally.Drawn{}})
 		}
 	}
+	for _, missing := range slices.Concat(o.Ranking.Missing, leftOut) {
+		in.Absent = append(in.Absent, missing.ID)
+	}
 	some.in, some.windows = in, asked.Windows
 	result, err := step.Ask(in, q, some)
 	if err != nil {

@@ -78,6 +78,8 @@ type judge struct {
 	disputes []dispute
 	// spent holds the closings that closed a report of this turn's reporter, who has no further say under them.
 	spent []uint64
+	// successors gives, by the first seq of each family, its oldest correction of those that were in hand.
+	successors map[uint64]uint64
 }
 
 // verdict holds the last turn in which each thing was true of an event.
@@ -111,7 +113,8 @@ func (j *judge) decide(ballots []ballot) {
 	j.disputes = j.disputes[:0]
 	for i := range ballots {
 		b := &ballots[i]
-		if b.event < 0 || b.corrected {
+		replacedBy := j.successorOf(b)
+		if b.event < 0 {
 			continue
 		}
 		v := &j.verdicts[b.event]
@@ -119,6 +122,11 @@ func (j *judge) decide(ballots []ballot) {
 			b.tellsOfClosed, v.ruled = true, j.turn
 		}
 		switch {
+		case b.corrected:
+			stoodAtTheRuling := b.closed && b.stance == feature.Happening && replacedBy > j.window.Cuts.Closed[b.closing]
+			if stoodAtTheRuling && v.ruled != j.turn && !b.repeated && !j.ended(b) {
+				b.tellsOfClosed, v.ruled = true, j.turn
+			}
 		case b.stance == feature.Disputing:
 			j.disputes = append(j.disputes, dispute{b, j.deniesEvent(b)})
 		case b.closed:
@@ -142,6 +150,17 @@ func (j *judge) decide(ballots []ballot) {
 			d.role, v.disputed = disputing, j.turn
 		}
 	}
+}
+
+// successorOf returns the seq of the correction that took a ballot's place, or zero. It is given each ballot in turn, newest first.
+func (j *judge) successorOf(b *ballot) (seq uint64) {
+	if b.corrected {
+		seq = j.successors[cmp.Or(b.corrects, b.seq)]
+	}
+	if b.corrects != 0 {
+		j.successors[b.corrects] = b.seq
+	}
+	return seq
 }
 
 // maxDisputes is how many of a reporter's later disputes are tried on each of their reports, the nearest first.

@@ -13,7 +13,7 @@ import (
 type Sum struct {
 	// Disputed counts the people whose newest word denies the event or says that it is over.
 	Score, Reporters, Disputed uint64
-	// Closed counts the people whose report a ruling closed, and of whom the window has that or a later one.
+	// Closed counts the people whose report a ruling closed, and of whom the window has that or a later one, even if they took it back.
 	Closed uint64
 	// Repeaters are those of Reporters who had reported it before a closing that still stands. RepeatScore is their part of Score.
 	Repeaters, RepeatScore uint64
