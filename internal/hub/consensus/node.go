@@ -32,7 +32,7 @@ import (
 const (
 	// leaderTimeout is the silence after which followers elect another leader,
 	// and a leader without a majority stands down.
-	leaderTimeout = 2 * time.Second
+	leaderTimeout = time.Second
 	// commitNotice bounds how long a follower takes to hear of a commit.
 	commitNotice = 20 * time.Millisecond
 	// The log is compacted to keptEntries once it has snapshotEntries more.
