@@ -4,4 +4,4 @@
 - **That line is no fault.** The run had emptied p002. The judge excuses such skips if verify ends by saying that the other rankings are equal, as it did in an earlier run of the same faults. Here that closing line never came, nor any error.
 - **Likely cause:** verify was killed from outside. `crest` prints every error, also after SIGINT or SIGTERM, and a panic prints its stack. The two runs wrote their records within 2 s of each other, about 45 s after their clusters had stopped. What sent the signal is not known.
 - **The judge was right** to refuse an unfinished check. Its own count agreed with all 160 and all 172 rankings that it had read. The clusters' folders were not kept, so verify cannot be run on them again.
-- **Open, in the harness:** it records verify's output and drops its exit status, which would have named the signal.
+- **Since then** the harness records verify's exit status, which would name the signal.
