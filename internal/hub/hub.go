@@ -286,7 +286,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func(context.Context) error) error {
 	h.rollout = h.newRollout()
 	tokens := access.NewKeyring(h.cfg.Token, h.ledger)
-	tokens.Unchecked = h.outOfTouch
+	tokens.Unchecked = h.uncheckedFor
 	options := api.Options{
 		Ledger: h.ledger, Gallery: h.gallery, Tokens: tokens, Hubs: api.Hubs{Roster: h.roster, Change: h.changeHubs},
 		Now: h.clock.now, Withheld: h.withheld, Unready: h.unready(time.Now()), HubState: hubState, Links: func() map[string]api.LinkState { return h.links.Load().states(h.ledger.Fleet()) },
