@@ -185,21 +185,26 @@ func TestSixtyFourCommandersAskAtOnce(t *testing.T) {
 	r.settled()
 }
 
-// How soon requests spend a budget depends on the machine, so the simulator's test of this makes sure that they do.
 func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 	r := start(t, plan{epoch: "6s", slowBudget: 12_000})
 	r.busyRegion()
+	r.settled()
+	// Its votes are then too many to send, so it must answer each request.
+	for i := range 100 {
+		r.tellAtOnce(far, regionalFire(i), 40)
+	}
 	before := r.settled()
 	var asking sync.WaitGroup
 	const readers = 4
-	var answered atomic.Bool
+	var answered, ranShort atomic.Bool
 	stop := make(chan struct{})
 	for reader := range readers {
 		asking.Go(func() {
 			for k := 200 + reader; ; k += readers {
 				// Each box is another, so that no answer serves twice.
-				status, _ := r.request(http.MethodGet, fmt.Sprintf("/v1/rankings/latest?bbox=-91,28,%g,31", -90.4+float64(k%97)/200), "")
+				status, body := r.request(http.MethodGet, fmt.Sprintf("/v1/rankings/latest?bbox=-91,28,%g,31", -90.4+float64(k%97)/200), "")
 				answered.CompareAndSwap(false, status == http.StatusOK)
+				ranShort.CompareAndSwap(false, bytes.Contains(body, []byte(`"reason":"budget"`)))
 				select {
 				case <-stop:
 					return
@@ -208,7 +213,7 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 			}
 		})
 	}
-	for range 2 {
+	for epochs := 0; epochs < 2 || epochs < 20 && !ranShort.Load(); epochs++ {
 		r.settled()
 	}
 	close(stop)
@@ -218,8 +223,8 @@ func TestRankingsOnDemandLeaveASmallBudgetToTheRegularOnes(t *testing.T) {
 			t.Errorf("%v lacks %v", p, p.Missing)
 		}
 	}
-	if !answered.Load() {
-		t.Error("no request was answered, so this tests nothing")
+	if !answered.Load() || !ranShort.Load() {
+		t.Error("no request was answered, or the budget never ran short, so this tests nothing")
 	}
 }
 
