@@ -196,7 +196,8 @@ func (j *judge) checkProvisionalID(p Provisional, e Event, sceneOfID map[string]
 	earlier, shown := sceneOfID[e.ID]
 	switch {
 	case scene < 0:
-	case !IsProvisional(e.ID) && j.standsForAnother(e.ID, scene), shown && earlier != scene:
+	// A node that is cut off has not heard that a restore took a merge back.
+	case !IsProvisional(e.ID) && j.standsForAnother(e.ID, scene) && !j.everMerged(e.ID), shown && earlier != scene:
 		j.fail(IDs, "%v of %s gives %s the ID %s, which stands for another event", p.Edition, p.Node, j.Scenes[scene].Name, e.ID)
 	case IsProvisional(e.ID):
 		sceneOfID[e.ID] = scene

@@ -130,3 +130,16 @@ func TestADecisionMayBeLostOnlyWithADiskOrARestoreBeforeItCouldComeHome(t *testi
 		}
 	}
 }
+
+func TestACutOffNodeMayKeepAMergeThatARestoreTookBack(t *testing.T) {
+	for _, merged := range [][]string{{"E-1", "E-2"}, {"E-1", "E-3"}} {
+		r := ledHome()
+		r.Provisionals[0].Events[0].ID = "E-2"
+		r.Restores, r.Rulings = []Restore{{Backup: at(12), At: at(14)}}, []Ruling{{Seq: 1, At: at(13), Action: Merge, Events: merged}}
+		j := rebuild(r)
+		j.checkIDs()
+		if j.checkProvisional(); (len(j.verdict.Violations) == 0) != slices.Contains(merged, "E-2") {
+			t.Errorf("after a lost merge of %v: %v", merged, j.verdict.Violations)
+		}
+	}
+}

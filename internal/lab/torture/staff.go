@@ -167,9 +167,15 @@ func (b *branch) counted() (cloudlets map[string]bool, first int64) {
 
 // export takes the branch's reports at once, since a later fault may empty a disk.
 func (s *staff) export(b *branch) {
+	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+	defer cancel()
 	cloudlets, _ := b.counted()
 	for id := range cloudlets {
-		exported, _ := exec.Command(s.crest, "export", id, "--dir", s.dir).Output() // A ranking that counts it then differs.
+		exported, err := exec.CommandContext(ctx, s.crest, "export", id, "--dir", s.dir).Output()
+		// Another fault may have it down. If it stays so, a ranking that counts it differs.
+		for err != nil && sleep.For(ctx, retryWait) {
+			exported, err = exec.CommandContext(ctx, s.crest, "export", id, "--dir", s.dir).Output()
+		}
 		b.reports = append(b.reports, exported...)
 	}
 	b.exported = time.Now()
