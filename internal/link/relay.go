@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"crest/internal/link/budget"
-	"crest/internal/link/lane"
 )
 
 // A cloudlet whose uplink is dead is the guest of a neighbour, its host. The guest's datagrams stay sealed under its own
@@ -26,10 +25,10 @@ const (
 
 // laneOf returns the lane on which a datagram should wait, which its nonce shows. Those without data go first.
 func laneOf(data []byte) laneID {
-	d, ok := parseDatagram(data)
-	if !ok || d.kind != kindBrief && d.kind != kindSealed || len(data) <= lane.MaxBare+sealOverhead {
+	if !hasData(data) {
 		return rankingLane
 	}
+	d, _ := parseDatagram(data)
 	nonce, _ := binary.Uvarint(d.body)
 	return laneID(nonce % uint64(laneCount))
 }
@@ -60,7 +59,7 @@ func (c *Conn) emitGuest(now time.Time, id laneID) bool {
 	}
 	relayed := c.guests[id][0]
 	c.guests[id] = c.guests[id][1:]
-	if len(relayed)+c.overhead() < c.account.Room(budget.Photo) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
+	if c.crowding.admits(now, c.epoch, placeOf(id, relayed), c.account.Room(budget.Photo)-len(relayed)-c.overhead()) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
 		p := c.lanes[id].Aside()
 		p.Relayed, p.Held = relayed, c.held
 		c.pacer.sent(now, c.transmit(id, budget.Photo, p), id, true)
