@@ -1,10 +1,6 @@
 package link
 
-import (
-	"time"
-
-	"crest/internal/link/lane"
-)
+import "time"
 
 // Guests resend whatever their host drops. If they shared too small a room as their datagrams came, no message would ever be whole.
 // So once a datagram has lacked room, those that come after it in a fixed order leave room for it: calls first, and then one guest's rankings after another's.
@@ -13,8 +9,8 @@ import (
 type place int
 
 const (
-	// barePlace is that of acknowledgements and handshakes, without which nothing else moves.
-	barePlace place = iota
+	// linkPlace is that of handshakes and keys, without which nothing else moves.
+	linkPlace place = iota
 	callsPlace
 	firstRankingsPlace
 	photosPlace = firstRankingsPlace + 256
@@ -26,22 +22,16 @@ const (
 	crowdedEpochs = 4
 )
 
-func placeOf(id laneID, relayed []byte) place {
-	switch guest, data := relayed[0], relayed[1:]; {
-	case id == controlLane, !hasData(data):
-		return barePlace
+func placeOf(relayed []byte) place {
+	switch id, sealed := sealedLane(relayed[1:]); {
+	case !sealed, id == controlLane:
+		return linkPlace
 	case id == dispatchLane:
 		return callsPlace
 	case id == photoLane:
 		return photosPlace
-	default:
-		return firstRankingsPlace + place(guest)
 	}
-}
-
-func hasData(data []byte) bool {
-	d, ok := parseDatagram(data)
-	return ok && (d.kind == kindBrief || d.kind == kindSealed) && len(data) > lane.MaxBare+sealOverhead
+	return firstRankingsPlace + place(relayed[0])
 }
 
 // crowding has, for each place, when a datagram last lacked room.
@@ -58,10 +48,10 @@ func (c *crowding) admits(now time.Time, epoch time.Duration, own place, left in
 	}
 	for earlier, at := range *c {
 		owed := roomForRankings
-		if earlier <= callsPlace {
+		if earlier == callsPlace {
 			owed = roomForCalls
 		}
-		if earlier < own && own > callsPlace && now.Sub(at) < crowdedEpochs*epoch && left < owed {
+		if linkPlace < earlier && earlier < own && now.Sub(at) < crowdedEpochs*epoch && left < owed {
 			return false
 		}
 	}
