@@ -10,3 +10,6 @@ Binding every number to the word before it was considered, and dropped: "Elm Str
 **Tests.** `api.TestTheFileOfCallsHasEveryMessageAndNote`, `TestASearchForATeamGivesNoOtherTeamsCall`.
 
 **Cost.** The file has each call's first text twice, and reads up to 100 items of a row, not 4.
+
+**Two regressions,** found by a model tester. With `search_hides_row_of_namesake_team`, "unit 7" missed a call from unit 7 that Unit 4 owned; a row now stays if a message may have the phrase.
+With `csv_history_unmarked`, withdrawn messages and another row's stood unmarked in `history`; they now have labels. `TestASearchFindsAFlatThatIsNamedLikeATeam` and `TestTheFileOfCallsMarksAMessageThatWasTakenBack` show them.

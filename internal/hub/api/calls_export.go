@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"crest/internal/hub/calls"
+	"crest/internal/model/call"
 )
 
 // callsFormat writes an export piece by piece, since it may hold a week's calls.
@@ -137,7 +138,7 @@ func historyCell(row *calls.Row) string {
 	var lines []string
 	for _, p := range row.History {
 		if p.Message != nil {
-			lines = append(lines, p.Text)
+			lines = append(lines, labelOf(p)+p.Text)
 		} else if said := strings.TrimSpace(p.Decision.Answer + " " + p.Decision.Note); said != "" {
 			lines = append(lines, p.Decision.By+": "+said)
 		}
@@ -147,6 +148,20 @@ func historyCell(row *calls.Row) string {
 		return strings.ToValidUTF8(cell[:min(len(cell), mostBytes)], "") + "\n[the call's own page has more]"
 	}
 	return cell
+}
+
+// labelOf marks a message that does not stand as the row's own.
+func labelOf(p calls.Past) (label string) {
+	if p.Replaced {
+		label += "[since corrected or taken back] "
+	}
+	if p.FiledElsewhere {
+		label += "[of another row from this device] "
+	}
+	if p.Says == call.TakenBack.String() {
+		label += "[taken back] "
+	}
+	return label
 }
 
 func unlessZero(n int32) string {

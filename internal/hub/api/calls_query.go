@@ -138,7 +138,7 @@ func (s *server) findCalls(r *http.Request, q callsQuery) (found calls.Changes, 
 		found.Rows, found.Next, err = s.Calls.Page(q.Query)
 	}
 	found.Rows = slices.DeleteFunc(found.Rows, func(row calls.Row) bool {
-		isLeftOut := q.Search.NamesAnotherTeam(row.Owner) || s.isFoundByForeignWords(&row, q.Search, holderOf(r).Districts)
+		isLeftOut := q.Search.NamesAnotherTeam(&row) || s.isFoundByForeignWords(&row, q.Search, holderOf(r).Districts)
 		if isLeftOut && q.since != nil {
 			found.Gone = append(found.Gone, row.ID)
 		}

@@ -93,8 +93,17 @@ func (s Search) finds(words wordSet) bool {
 	return !slices.ContainsFunc(s, func(sought string) bool { return !strings.Contains(string(words), sought) })
 }
 
-// NamesAnotherTeam reports whether a search is an owner's name with another number, as "Boat 3" is beside "Boat 4".
-func (s Search) NamesAnotherTeam(owner string) bool {
+// NamesAnotherTeam reports whether a search is an owner's name with another number, as "Boat 3" is beside "Boat 4",
+// and none of the row's messages can have those words side by side.
+func (s Search) NamesAnotherTeam(row *Row) bool {
+	hasPhrase := func(text string) bool {
+		return strings.Contains(strings.Join(NewSearch(text), ""), strings.Join(s, ""))
+	}
+	showsAll := len(row.History) >= row.Version-row.Moved
+	return s.differsByNumber(row.Owner) && showsAll && !slices.ContainsFunc(row.History, func(p Past) bool { return p.Message != nil && hasPhrase(p.Text) })
+}
+
+func (s Search) differsByNumber(owner string) bool {
 	team, last := NewSearch(owner), len(s)-1
 	isNumbered := func(name Search) bool { return isNumber(strings.TrimSpace(name[last])) }
 	return last > 0 && len(team) == len(s) && slices.Equal(team[:last], s[:last]) && isNumbered(s) && isNumbered(team) && team[last] != s[last]
