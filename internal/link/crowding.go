@@ -1,6 +1,10 @@
 package link
 
-import "time"
+import (
+	"time"
+
+	"crest/internal/link/lane"
+)
 
 // Guests resend whatever their host drops. If they shared too small a room as their datagrams came, no message would ever be whole.
 // So once a datagram has lacked room, those that come after it in a fixed order leave room for it: calls first, and then one guest's rankings after another's.
@@ -9,8 +13,8 @@ import "time"
 type place int
 
 const (
-	// linkPlace is that of handshakes and keys, without which nothing else moves.
-	linkPlace place = iota
+	// barePlace is that of acknowledgements and handshakes, without which nothing else moves.
+	barePlace place = iota
 	callsPlace
 	firstRankingsPlace
 	photosPlace = firstRankingsPlace + 256
@@ -22,16 +26,22 @@ const (
 	crowdedEpochs = 4
 )
 
-func placeOf(relayed []byte) place {
-	switch id, sealed := sealedLane(relayed[1:]); {
-	case !sealed, id == controlLane:
-		return linkPlace
+func placeOf(id laneID, relayed []byte) place {
+	switch guest, data := relayed[0], relayed[1:]; {
+	case id == controlLane, !hasData(data):
+		return barePlace
 	case id == dispatchLane:
 		return callsPlace
 	case id == photoLane:
 		return photosPlace
+	default:
+		return firstRankingsPlace + place(guest)
 	}
-	return firstRankingsPlace + place(relayed[0])
+}
+
+func hasData(data []byte) bool {
+	d, ok := parseDatagram(data)
+	return ok && (d.kind == kindBrief || d.kind == kindSealed) && len(data) > lane.MaxBare+sealOverhead
 }
 
 // crowding has, for each place, when a datagram last lacked room.
@@ -48,10 +58,10 @@ func (c *crowding) admits(now time.Time, epoch time.Duration, own place, left in
 	}
 	for earlier, at := range *c {
 		owed := roomForRankings
-		if earlier == callsPlace {
+		if earlier <= callsPlace {
 			owed = roomForCalls
 		}
-		if linkPlace < earlier && earlier < own && now.Sub(at) < crowdedEpochs*epoch && left < owed {
+		if earlier < own && own > callsPlace && now.Sub(at) < crowdedEpochs*epoch && left < owed {
 			return false
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"crest/internal/link/budget"
-	"crest/internal/link/lane"
 )
 
 // A cloudlet whose uplink is dead is the guest of a neighbour, its host. The guest's datagrams stay sealed under its own
@@ -26,16 +25,12 @@ const (
 
 // laneOf returns the lane on which a datagram should wait, which its nonce shows. Those without data go first.
 func laneOf(data []byte) laneID {
-	if id, sealed := sealedLane(data); sealed && len(data) > lane.MaxBare+sealOverhead {
-		return id
+	if !hasData(data) {
+		return rankingLane
 	}
-	return rankingLane
-}
-
-func sealedLane(data []byte) (_ laneID, sealed bool) {
-	d, ok := parseDatagram(data)
+	d, _ := parseDatagram(data)
 	nonce, _ := binary.Uvarint(d.body)
-	return laneID(nonce % uint64(laneCount)), ok && (d.kind == kindBrief || d.kind == kindSealed)
+	return laneID(nonce % uint64(laneCount))
 }
 
 // carry queues a guest's datagram at either end of its host's link, or loses it.
@@ -64,7 +59,7 @@ func (c *Conn) emitGuest(now time.Time, id laneID) bool {
 	}
 	relayed := c.guests[id][0]
 	c.guests[id] = c.guests[id][1:]
-	if c.crowding.admits(now, c.epoch, placeOf(relayed), c.account.Room(budget.Photo)-len(relayed)-c.overhead()) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
+	if c.crowding.admits(now, c.epoch, placeOf(id, relayed), c.account.Room(budget.Photo)-len(relayed)-c.overhead()) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
 		p := c.lanes[id].Aside()
 		p.Relayed, p.Held = relayed, c.held
 		c.pacer.sent(now, c.transmit(id, budget.Photo, p), id, true)
