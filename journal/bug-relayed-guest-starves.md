@@ -9,6 +9,13 @@
 
 **How it showed.** In three runs of three, both guests were missing from every later ranking. In two runs, one guest's pleas stalled too, once for 90 s, until the run ended. One guest alone counts in every ranking, as do two behind a large budget.
 
-**Cause,** from reading the code. Probably `emitGuest`, which drops whatever exceeds the host's room for photos. The guests' resent ranking messages then use that room up, and none is kept for calls. This is not traced.
+**Cause.** `emitGuest` drops whatever exceeds the host's room for photos, which was about 2,000 bytes here. A trace showed resent rankings and bare acknowledgements taking each byte as it came back, so no larger datagram ever fitted.
 
-**Open.** It has no fix or Go test yet.
+**Fix for calls.** For two epochs after a guest's call is dropped, guests' rankings and photos leave room for one whole datagram. `link.TestAGuestsCallsPassRankingsThatOverfillItsHost` shows it.
+
+**Failed attempts for rankings.**
+
+- "Try an order among guests' data when their host is short of room" had the second guest give way to the first. Both stayed out in four runs of four, since acknowledgements alone filled the room.
+- "Put guests' acknowledgements in that order too" left both out again, and held up two of six pleas in both runs.
+
+**Open,** as `two-guests-starve-each-other`. A guest takes each drop for a loss, and sends more. The host would have to tell the guest how much room it has, which is a new message.

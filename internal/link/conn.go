@@ -59,19 +59,20 @@ type Conn struct {
 
 	mu sync.Mutex
 	// changed is broadcast when something has arrived or left, or the Conn has ended.
-	changed  sync.Cond
-	timer    *time.Timer
-	dueAt    time.Time // of the timer
-	route    route
-	keys     keyring
-	lanes    [laneCount]*lane.Lane // nil until used
-	pacer    pacer
-	streams  streams
-	guests   [laneCount][][]byte // what waits to be carried for neighbours
-	guestAt  time.Time           // when the last of that came
-	crowding crowding
-	inboxes  [laneCount]inbox
-	unread   int // the weight of all that waits to be read
+	changed sync.Cond
+	timer   *time.Timer
+	dueAt   time.Time // of the timer
+	route   route
+	keys    keyring
+	lanes   [laneCount]*lane.Lane // nil until used
+	pacer   pacer
+	streams streams
+	guests  [laneCount][][]byte // what waits to be carried for neighbours
+	guestAt time.Time           // when the last of that came
+	// callLackedRoomAt is when a guest's call was last dropped.
+	callLackedRoomAt time.Time
+	inboxes          [laneCount]inbox
+	unread           int // the weight of all that waits to be read
 
 	proven    bool
 	lastHeard time.Time

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/link/budget"
+	"crest/internal/link/lane"
 )
 
 // A cloudlet whose uplink is dead is the guest of a neighbour, its host. The guest's datagrams stay sealed under its own
@@ -25,10 +26,10 @@ const (
 
 // laneOf returns the lane on which a datagram should wait, which its nonce shows. Those without data go first.
 func laneOf(data []byte) laneID {
-	if !hasData(data) {
+	d, ok := parseDatagram(data)
+	if !ok || d.kind != kindBrief && d.kind != kindSealed || len(data) <= lane.MaxBare+sealOverhead {
 		return rankingLane
 	}
-	d, _ := parseDatagram(data)
 	nonce, _ := binary.Uvarint(d.body)
 	return laneID(nonce % uint64(laneCount))
 }
@@ -59,12 +60,26 @@ func (c *Conn) emitGuest(now time.Time, id laneID) bool {
 	}
 	relayed := c.guests[id][0]
 	c.guests[id] = c.guests[id][1:]
-	if c.crowding.admits(now, c.epoch, placeOf(id, relayed), c.account.Room(budget.Photo)-len(relayed)-c.overhead()) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
+	if c.hasRoomForGuest(now, id, len(relayed)+c.overhead()) && (id != photoLane || c.account.Left() > c.uplink.BudgetBytes/2) {
 		p := c.lanes[id].Aside()
 		p.Relayed, p.Held = relayed, c.held
 		c.pacer.sent(now, c.transmit(id, budget.Photo, p), id, true)
 	}
 	return true
+}
+
+// hasRoomForGuest keeps room for a call that has lately been dropped, since resent rankings would take each byte as it came back.
+func (c *Conn) hasRoomForGuest(now time.Time, id laneID, size int) bool {
+	const keptEpochs = 2
+	left := c.account.Room(budget.Photo) - size
+	if id == dispatchLane && left <= 0 {
+		c.callLackedRoomAt = now
+	}
+	isBare := size <= lane.MaxBare+sealOverhead+1+c.overhead()
+	if givesWay := (id == rankingLane || id == photoLane) && !isBare; givesWay && now.Sub(c.callLackedRoomAt) < keptEpochs*c.epoch {
+		left -= maxRelayed + c.overhead()
+	}
+	return left > 0
 }
 
 // host is a hub's socket for the guests of one cloudlet. A route's port names the guest.
