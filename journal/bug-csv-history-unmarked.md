@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `historyCell` ignores `Replaced` and `FiledElsewhere`.
 
-**Open.** `api.TestTheFileOfCallsMarksAMessageThatWasTakenBack` is marked `csv-history-unmarked`.
+**Fix and test.** See [the entry on the file and the search](bug-calls-file-and-search.md).

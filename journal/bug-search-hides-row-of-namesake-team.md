@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `NamesAnotherTeam` drops the row, even if its caller wrote those very words.
 
-**Open.** `api.TestASearchFindsAFlatThatIsNamedLikeATeam` is marked `search-hides-row-of-namesake-team`.
+**Fix and test.** See [the entry on the file and the search](bug-calls-file-and-search.md).

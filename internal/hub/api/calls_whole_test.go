@@ -43,24 +43,3 @@ func TestASearchForATeamGivesNoOtherTeamsCall(t *testing.T) {
 		}
 	}
 }
-
-func TestASearchFindsAFlatThatIsNamedLikeATeam(t *testing.T) {
-	h := twoDistricts(t)
-	word := h.later(3, call.FollowUp)
-	word.Text = "We are in unit 7"
-	h.Call("p0", word)
-	h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"by": "ops", "owner": "Unit 4"}`)
-	if found := h.get("/v1/calls?q=unit+7"); !strings.Contains(found, `"id":"C-p0-1"`) {
-		t.Errorf("found %s", found)
-	}
-}
-
-func TestTheFileOfCallsMarksAMessageThatWasTakenBack(t *testing.T) {
-	h := twoDistricts(t)
-	word, back := h.later(3, call.FollowUp), h.later(4, call.TakenBack)
-	word.Text, back.Text, back.Corrects = "use the back lane", "", word.Key
-	h.Call("p0", word, back)
-	if file := h.get("/v1/calls.csv"); !strings.Contains(file, "taken back] "+word.Text) {
-		t.Errorf("the file is %s", file)
-	}
-}

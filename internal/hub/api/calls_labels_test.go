@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 )
 
@@ -20,7 +19,9 @@ func TestASearchFindsAFlatThatIsNamedLikeATeam(t *testing.T) {
 	if !strings.Contains(h.get("/v1/calls?q=unit+7"), `"id":"C-p0-1"`) {
 		wrong = errors.New("it is not found")
 	}
-	knownbug.Always(t, "search-hides-row-of-namesake-team", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }
 
 func TestTheFileOfCallsMarksAMessageThatWasTakenBack(t *testing.T) {
@@ -37,5 +38,7 @@ func TestTheFileOfCallsMarksAMessageThatWasTakenBack(t *testing.T) {
 	if strings.Contains(h.get("/v1/calls.csv"), "\n"+word.Text+"\n") {
 		wrong = errors.New("it has no mark")
 	}
-	knownbug.Always(t, "csv-history-unmarked", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }
