@@ -13,5 +13,6 @@ done
 until curl -s --oauth2-bearer "$(field '["token"]')" "$(field '["hubs"][0]["url"]')/v1/rankings/latest" | grep -q '"reporters":17'; do sleep 1; done
 kill $! && wait
 grep -rlI "$top" "$folder" | xargs sed -i "s|$folder|/srv/marisol|g; s|$crest|/usr/local/bin/crest|g"
+python3 "$(dirname "$0")/forget_boot.py" "$folder/state/cloudlets/p0/reports.db"
 tar -I 'zstd -19' --exclude=logs --owner=0 --group=0 -cf "$2" -C "$top" house
 rm -r "$top"
