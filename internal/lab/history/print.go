@@ -33,8 +33,8 @@ func (v Verdict) Print(out io.Writer, r *Record) {
 		fmt.Fprintln(out, "verify:", said[len(said)-1])
 	}
 	if n := len(v.Delays); n > 0 {
-		fmt.Fprintf(out, "delay: median %v, worst %v, of %d epochs; the recorder itself stalled for up to %v\n",
-			v.Delays[n/2].Round(time.Millisecond), v.Delays[n-1].Round(time.Millisecond), n, r.Stall.Round(time.Millisecond))
+		fmt.Fprintf(out, "delay: median %v, worst %v, of %d epochs; the recorder itself stalled for up to %v, and its disk for %v\n",
+			v.Delays[n/2].Round(time.Millisecond), v.Delays[n-1].Round(time.Millisecond), n, r.Stall.Round(time.Millisecond), r.DiskStall.Round(time.Millisecond))
 	}
 	if r.Attached {
 		fmt.Fprintln(out, "not checked: budgets, delays and rejoining, which need the links and the list of faults")

@@ -22,8 +22,8 @@ type Record struct {
 	// Skew is how far the recorder's clock may be from the hubs'. Slack is added to
 	// every deadline, for an overloaded machine or very short epochs.
 	Skew, Slack time.Duration
-	// Stall is the longest that the recorder woke late, which shows an overloaded machine.
-	Stall time.Duration
+	// Stall is the longest that the recorder woke late, and DiskStall that it waited for the cluster's disk. They show an overloaded machine.
+	Stall, DiskStall time.Duration
 	// Jump is how far this machine's wall clock moved against its uptime. The fleet ignores that, so its times no longer match the recorder's.
 	Jump        time.Duration `json:",omitempty"`
 	Interrupted bool          `json:",omitempty"`

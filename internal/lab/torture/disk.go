@@ -35,6 +35,23 @@ func whileDown(ctx context.Context, p *cluster.Process, change func() error) err
 	return ctx.Err()
 }
 
+// watchDisk times small writes to the cluster's disk until ctx ends.
+func (g *rig) watchDisk(ctx context.Context) {
+	file, err := os.OpenFile(filepath.Join(g.dir, "disk-probe"), os.O_CREATE|os.O_WRONLY|os.O_SYNC, 0o600)
+	if err != nil {
+		return // No node can write there either.
+	}
+	defer file.Close()
+	for sleep.For(ctx, sweepEvery/2) {
+		began := time.Now()
+		_, _ = file.WriteString(".") // Only the time matters.
+		took := time.Since(began)
+		g.mu.Lock()
+		g.record.DiskStall = max(g.record.DiskStall, took)
+		g.mu.Unlock()
+	}
+}
+
 // replaceFolder moves the folder from to dir. Without from, it leaves dir empty.
 func replaceFolder(dir, from string) error {
 	if err := os.RemoveAll(dir); err != nil {

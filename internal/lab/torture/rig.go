@@ -119,6 +119,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	watching, stopWatching := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { g.watchLeaders(watching) })
+	watcher.Go(func() { g.watchDisk(watching) })
 	record, err := g.play(ctx, func(ctx context.Context) {
 		g.disturb(ctx, kinds, spec.addedKinds(), spec.Once)
 		g.straggle(ctx)
