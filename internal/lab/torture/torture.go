@@ -177,6 +177,9 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	r.record.Calm = time.Now()
 	r.mu.Unlock()
 	r.say.Print("the faults have stopped")
+	if r.Slack == 0 { // Some epoch is then far enough from the faults to owe every cloudlet.
+		sleep.For(whole, r.record.Rejoin()+2*r.epoch())
+	}
 	r.awaitRecovery(whole)
 	r.askEveryHub(whole)
 	r.record.Ended = time.Now()
