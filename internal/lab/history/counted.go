@@ -120,7 +120,7 @@ func (j *judge) checkBelated() {
 				brought = e.before != nil && !e.before.ranks(event.ID) || !ranked[event.ID]
 				ranked[event.ID] = true
 			}
-			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e.followsOn(), e) {
+			if e.past && brought && !slices.Contains(announced, event.ID) && !shownIn(lost, event.ID, e.followsOn(), e) && !j.lostUnreadDistricts(lost, e) {
 				j.fail(Counted, "%v brings %s into a past ranking, and does not announce it as late", e.Edition, event.ID)
 			}
 		}
@@ -140,6 +140,16 @@ func shownIn(lost []Reading[Ranking], id string, epoch int64, e entry) bool {
 	return slices.ContainsFunc(lost, func(r Reading[Ranking]) bool {
 		shown := r.Value
 		return shown.PublishedAt.Before(e.PublishedAt) && shown.Epoch >= epoch && shown.lists(id) && !slices.Contains(shown.announcedLate(), id)
+	})
+}
+
+// lostUnreadDistricts reports whether the hubs were stopped for a restore before anyone had read the districts of a ranking that e follows on.
+func (j *judge) lostUnreadDistricts(lost []Reading[Ranking], e entry) bool {
+	return len(j.Districts) > 0 && slices.ContainsFunc(lost, func(r Reading[Ranking]) bool {
+		hasThem := func(other Reading[Ranking]) bool {
+			return other.Value.Edition == r.Value.Edition && len(other.Value.Districts) > 0
+		}
+		return r.Value.PublishedAt.Before(e.PublishedAt) && r.Value.Epoch >= e.followsOn() && !slices.ContainsFunc(lost, hasThem)
 	})
 }
 

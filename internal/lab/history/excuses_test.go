@@ -35,14 +35,19 @@ func TestWhatALostRankingShowedIsNotLate(t *testing.T) {
 		wrong  bool
 		doctor func(*Record)
 	}{
-		"shown, and not announced":   {false, func(r *Record) { bringBackBeta(r) }},
-		"shown, and announced":       {true, func(r *Record) { bringBackBeta(r, late) }},
-		"shown at the last moment":   {false, func(r *Record) { bringBackBeta(r, late).At = at(73) }},
-		"shown in an earlier epoch":  {true, func(r *Record) { bringBackBeta(r).Value.Epoch-- }},
-		"not shown":                  {true, func(r *Record) { bringBackBeta(r).Value.Events = nil }},
-		"a kept revision has it too": {false, func(r *Record) { bringBackBeta(r, late).Value.Epoch++ }},
-		"late, and not announced":    {true, func(r *Record) { bringBackBeta(r).Value.Changes = []Change{late} }},
-		"late, and announced afresh": {false, func(r *Record) { bringBackBeta(r, late).Value.Changes = []Change{late} }},
+		"shown, and not announced":  {false, func(r *Record) { bringBackBeta(r) }},
+		"shown, and announced":      {true, func(r *Record) { bringBackBeta(r, late) }},
+		"shown at the last moment":  {false, func(r *Record) { bringBackBeta(r, late).At = at(73) }},
+		"shown in an earlier epoch": {true, func(r *Record) { bringBackBeta(r).Value.Epoch-- }},
+		"not shown":                 {true, func(r *Record) { bringBackBeta(r).Value.Events = nil }},
+		"shown in no district": {true, func(r *Record) {
+			lost := &bringBackBeta(r).Value
+			r.Districts, lost.Events, lost.Districts = []District{{}}, nil, []Ranking{{}}
+		}},
+		"its districts were not read": {false, func(r *Record) { r.Districts, bringBackBeta(r).Value.Events = []District{{}}, nil }},
+		"a kept revision has it too":  {false, func(r *Record) { bringBackBeta(r, late).Value.Epoch++ }},
+		"late, and not announced":     {true, func(r *Record) { bringBackBeta(r).Value.Changes = []Change{late} }},
+		"late, and announced afresh":  {false, func(r *Record) { bringBackBeta(r, late).Value.Changes = []Change{late} }},
 	} {
 		r := sound()
 		c.doctor(r)
