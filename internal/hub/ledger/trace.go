@@ -116,8 +116,13 @@ func (m *memory) marksAfter(t *Trace) map[string]Mark {
 		if later.Accepted || !sameLog || later.Cut < kept.Cut {
 			continue // The loss must be accepted again.
 		}
-		if later.Gaps = kept.Gaps; later.Cut > kept.Cut {
-			later.Gaps = append(slices.Clip(kept.Gaps), ranking.Gap{After: kept.Cut, Through: later.Cut, Epoch: t.Epoch})
+		later.Gaps, later.Former = kept.Gaps, kept.Former
+		accounted := kept.Cut
+		if acceptedSince := later.Shared != kept.Shared; acceptedSince {
+			accounted = min(accounted, later.Shared)
+		}
+		if later.Cut > accounted {
+			later.Gaps = append(slices.Clip(kept.Gaps), ranking.Gap{After: accounted, Through: later.Cut, Epoch: t.Epoch})
 		}
 		marks[id] = later
 	}
