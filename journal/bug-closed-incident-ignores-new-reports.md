@@ -11,7 +11,8 @@ Missed epochs count as time out of the ranking only once they are ranked and lac
 
 **Tried and failed.** "Keep incidents' pages in order, and reopen a closed one that stays ranked for a window" reopened whatever was ranked a window after its closing. That undid a commander's word although nobody new had reported, which is the tester's complaint.
 
-**Left.** A ranking gives no reporters' names, so new people who only replace earlier ones reopen nothing: `steady-reports-leave-incident-closed`.
+**New people who only replace earlier ones** raise no count, and at first reopened nothing. Each cloudlet now says whether an event has a reporter who is new in the epoch, and snapshots carry the last such epoch.
+An incident reopens if its event is still ranked a window after the closing, and somebody new has reported it meanwhile. That costs one bit for each event in an answer. `outage.TestFewerButNewReportersReopenAClosedIncident` shows it.
 
 **Tests.** `api.TestOnlyNewReportersReopenAnIncidentThatStaysRanked`, `api.TestAnOutageOfTheHubsIsNoAbsenceOfAnEvent`.
 

@@ -12,4 +12,8 @@
 
 **Cause,** from reading the code. `Ledger.grownIn` looks only at the latest epoch, and `announceLate` only at events that are new to a ranking.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** Every ranking can reopen an incident, also a revision or that of a missed epoch. For an epoch before the closing, the event must also have over twice the reporters that rankings had shown for that time, since it may have dwindled before it was closed.
+
+**Test.** `api.TestAPastEpochThatRevealsACrowdReopensAnIncident`.
+
+**Cost.** Such a revision may read one earlier ranking from disk.

@@ -111,7 +111,8 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		if markedFalse(standing) {
 			outnumber = r.earlierReporters(e, standing)
 		}
-		newcomers, score, ahead := e.Reporters-e.Repeaters, e.Score-e.RepeatScore, len(kept)
+		newcomers, score := e.Newcomers()
+		ahead := len(kept)
 		for _, other := range top[i+1:] {
 			if other.Score > score && closed[other.Index] == nil {
 				ahead++

@@ -55,3 +55,37 @@ func TestNobodyMustOutnumberThoseWhoWithdrewBeforeTheMarkFalse(t *testing.T) {
 	s.rule(rules.MarkFalse, "E-1")
 	s.tell(school.named("new", 2)).next().want(rows{"E-1": 2})
 }
+
+// The model counts people, wherever they correct their reports.
+func TestACorrectionElsewhereMakesNobodyNew(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		s, earlier, later := newStory(t, 5), rapid.IntRange(3, 5).Draw(t, "earlier"), rapid.IntRange(0, 6).Draw(t, "later")
+		action := rapid.SampledFrom([]rules.Action{rules.Resolve, rules.MarkFalse}).Draw(t, "action")
+		s.tell(school.named("first", earlier)).next()
+		s.rule(action, "E-1")
+		s.next()
+		s.tell(school.named("new", later))
+		var notes []report.Report
+		for i, first := range s.logs["p0"] {
+			if i < earlier || rapid.Bool().Draw(t, "moves") {
+				first.CorrectsID = "first"
+				s.save("p1", first.Report)
+				notes = append(notes, report.Report{Reporter: first.Reporter, Corrects: uint64(i + 1), Withdraws: true, ReplacedBy: report.OriginID{Producer: "p1", Counter: 1}})
+			}
+		}
+		if rapid.Bool().Draw(t, "the epoch ends before p0 hears") {
+			s.next()
+		}
+		for _, note := range notes {
+			s.save("p0", note)
+		}
+		s.next()
+		returns := later > earlier || action == rules.Resolve && later > 0
+		for range 3 {
+			if b := s.next(); len(b.rows()) > 0 != returns {
+				t.Fatalf("got %v", b)
+			}
+		}
+	})
+}

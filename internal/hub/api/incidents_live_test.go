@@ -112,3 +112,33 @@ func TestAPartOfWorkInHandIsAnIncidentThoughItIsNotRanked(t *testing.T) {
 		}
 	}
 }
+
+func TestAPastEpochThatRevealsACrowdReopensAnIncident(t *testing.T) {
+	for _, c := range []struct {
+		epoch     int64
+		reporters uint64
+		want      string
+	}{
+		{-4, 101, "closed"}, {-3, 101, "closed"}, {-4, 201, "open"}, {-1, 6, "closed"}, {-1, 7, "open"},
+		{2, 6, "closed"}, {2, 7, "open"}, {3, 6, "closed"}, {3, 7, "open"},
+	} {
+		h := newHub(t)
+		publish := func(epoch int64, reporters uint64) {
+			e := lt.Next(h.ledger, lt.Epoch+4+epoch, "Fire")
+			if e.Ranking.Events[0].Reporters = reporters; e.Ranking.PublishedAt.Before(h.Now()) {
+				e.Ranking.PublishedAt = h.Now()
+			}
+			h.Publish(e)
+		}
+		publish(-4, 100)
+		publish(-1, 3)
+		publish(0, 3)
+		h.do(http.MethodPost, "/v1/incidents/E-1", `{"status": "closed"}`)
+		publish(2, 3)
+		publish(4, 3)
+		publish(c.epoch, c.reporters)
+		if got := decode[struct{ Status string }](t, h.get("/v1/incidents/E-1")).Status; got != c.want {
+			t.Errorf("%+v is %s", c, got)
+		}
+	}
+}

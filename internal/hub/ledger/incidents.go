@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"crest/internal/base/packed"
@@ -50,12 +51,31 @@ func (l *Ledger) Incident(event string) (incident.Incident, bool) {
 	return m.incidents.book.Find(l.story(&m), event)
 }
 
-func (l *Ledger) grownIn(r *ranking.Ranking) []string {
-	m := l.view()
-	if isLatest := m.latest != nil && r.Epoch >= m.latest.Epoch; !isLatest || m.incidents.handlings.Len() == 0 {
+// grownIn returns the events whose closed incidents a step's ranking reopens, whatever its epoch.
+func (l *Ledger) grownIn(e *Entry) []string {
+	m, epoch := l.view(), e.Ranking.Epoch
+	if e.Step.Type == ranking.Learn || m.latest == nil || m.incidents.handlings.Len() == 0 {
 		return nil
 	}
-	return m.incidents.book.Grown(l.story(&m), r.Epoch, r.Listed())
+	earlier := sync.OnceValue(func() (r *ranking.Ranking) {
+		if after, _ := slices.BinarySearch(m.epochs, epoch+1); after > 0 {
+			r, _ = l.Ranking(m.epochs[after-1]) // One that cannot be read has shown nothing.
+		}
+		return cmp.Or(r, &ranking.Ranking{})
+	})
+	joined := map[catalog.ID]int64{}
+	for _, shown := range cmp.Or(e.Snapshot, &step.Snapshot{}).Events {
+		joined[shown.ID] = shown.Joined
+	}
+	var counts []incident.Count
+	for _, event := range e.Ranking.Listed() {
+		id := event.ID
+		counts = append(counts, incident.Count{Event: id, Reporters: event.Reporters, Joined: joined[numberOf(id)], Shown: func() uint64 {
+			was, _ := earlier().Find(id)
+			return cmp.Or(was, &ranking.Event{}).Reporters
+		}})
+	}
+	return m.incidents.book.Grown(l.story(&m), epoch, counts)
 }
 
 // storyKey changes with all of a story but its handlings.

@@ -80,7 +80,7 @@ type stepNote struct {
 // its rules are still RulesFor that epoch.
 func (l *Ledger) Commit(e Entry) error {
 	e.Step.Rules = l.Version(e.Rules)
-	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e.Ranking)}
+	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e)}
 	if e.Snapshot != nil && e.State != nil && e.Step.Epoch >= max(e.State.Epoch, e.State.Learned) {
 		bare := *e.Snapshot
 		bare.Catalog, c.Snapshot = nil, &bare

@@ -179,7 +179,7 @@ const perReporter = 8
 
 // encodeEvents gives the events that were not asked for, the reporters of all, the
 // few that are disputed or closed, and for each with reporters how far its score is from what
-// they would make on average, its reports by kind, and the part of its repeaters.
+// they would make on average, its reports by kind, the parts of its repeaters and visitors, and whether it has arrivals.
 func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	var unasked []uint64
 	var total tally.Sum
@@ -191,23 +191,28 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	}
 	w.Rising(unasked, 1)
 	listed := slices.Sorted(slices.Values(append(column(asked, func(index int) int { return index }), unasked...)))
-	reporters, disputed, closed := make([]uint64, len(listed)), make([]uint64, len(listed)), make([]uint64, len(listed))
+	n := len(listed)
+	reporters, others := make([]uint64, n), make([]uint64, 3*n)
 	var scoring []bounds.EventSum
 	for _, e := range events {
 		i, _ := slices.BinarySearch(listed, uint64(e.Index))
-		if reporters[i], disputed[i], closed[i] = e.Reporters, e.Disputed, e.Closed; e.Reporters > 0 {
+		if reporters[i], others[i], others[n+i], others[2*n+i] = e.Reporters, e.Disputed, e.Closed, e.Departed; e.Reporters > 0 {
 			scoring = append(scoring, e)
 		}
 	}
 	w.Column(reporters)
-	encodeSparse(w, slices.Concat(disputed, closed))
+	encodeSparse(w, others)
 	mean := min(total.Score*perReporter/max(total.Reporters, 1), maxCount)
 	w.Number(mean)
 	w.Column(column(scoring, func(e bounds.EventSum) uint64 { return zigzag(e.Score, expected(e.Reporters, mean)) }))
 	encodeMembers(w, scoring)
 	encodeSparse(w, slices.Concat(
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
+		column(scoring, func(e bounds.EventSum) uint64 { return e.Visitors }), column(scoring, func(e bounds.EventSum) uint64 { return e.VisitScore }),
 	))
+	for _, e := range scoring {
+		w.Bool(e.Arrivals > 0)
+	}
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -217,9 +222,9 @@ func expected(reporters, mean uint64) uint64 {
 func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	listed := append(column(asked, func(index int) int { return index }), r.Rising(1, maxEvents, maxEvents)...)
 	slices.Sort(listed)
-	reporters, others := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, 2*len(listed))
+	reporters, others := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, 3*len(listed))
 	for i, index := range listed {
-		if sum := (tally.Sum{Reporters: reporters[i], Disputed: others[i], Closed: others[len(listed)+i]}); sum != (tally.Sum{}) {
+		if sum := (tally.Sum{Reporters: reporters[i], Disputed: others[i], Closed: others[len(listed)+i], Departed: others[2*len(listed)+i]}); sum != (tally.Sum{}) {
 			events = append(events, bounds.EventSum{Index: int(index), Sum: sum})
 		}
 	}
@@ -234,9 +239,13 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 		scoring[i].Score = r.UpTo(unzigzag(difference, expected(scoring[i].Reporters, mean)), bounds.MaxValue)
 	}
 	decodeMembers(r, scoring)
-	repeats := decodeSparse(r, 2*len(scoring))
+	repeats := decodeSparse(r, 4*len(scoring))
 	for i, e := range scoring {
 		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
+		e.Visitors, e.VisitScore = r.UpTo(repeats[2*len(scoring)+i], e.Reporters-e.Repeaters), r.UpTo(repeats[3*len(scoring)+i], e.Score-e.RepeatScore)
+		if r.Bool() {
+			e.Arrivals = 1
+		}
 	}
 	return events
 }

@@ -17,6 +17,11 @@ type Sum struct {
 	Closed uint64
 	// Repeaters are those of Reporters who had reported it before a closing that still stands. RepeatScore is their part of Score.
 	Repeaters, RepeatScore uint64
+	// Visitors are the other Reporters of such an event who came to correct a report at another cloudlet, and VisitScore is theirs.
+	// Departed counts the people who had reported it before the closing, and have corrected a report at another cloudlet.
+	Visitors, VisitScore, Departed uint64
+	// Arrivals are those of Reporters who are new to the event in this epoch. A hub learns only whether a cloudlet has any.
+	Arrivals uint64
 }
 
 // Add adds another sum to s.
@@ -27,6 +32,10 @@ func (s *Sum) Add(other Sum) {
 	s.Closed += other.Closed
 	s.Repeaters += other.Repeaters
 	s.RepeatScore += other.RepeatScore
+	s.Visitors += other.Visitors
+	s.VisitScore += other.VisitScore
+	s.Departed += other.Departed
+	s.Arrivals += other.Arrivals
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.
@@ -174,8 +183,9 @@ func (w *Window) Latest(s *Scheme) func(stride uint64, districts Strides, limit 
 
 // count adds the ballots of some reporters to sums, times one or minus one.
 func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64, member func(Member)) {
-	guards := GuardSums{Scores: sums.Guards}
+	guards, closed := GuardSums{Scores: sums.Guards}, w.closedUnder(s)
 	for ballots := range (poll{window: w, scheme: s, only: only, keyed: true}).byReporter() {
+		closed.addDeparted(sums.Events, ballots, times)
 		for _, b := range ballots {
 			load := Load{times, times * uint64(b.value)}
 			sums.All.Add(load)
@@ -191,11 +201,7 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 			}
 			switch {
 			case b.role == scoring:
-				vote := Sum{Score: worth * s.Events[b.event].Weight, Reporters: times}
-				if b.earlier {
-					vote.Repeaters, vote.RepeatScore = vote.Reporters, vote.Score
-				}
-				sums.Events[b.event].Add(vote)
+				sums.Events[b.event].Add(w.sumOf(&b, worth*s.Events[b.event].Weight, times))
 				fallthrough
 			case b.role == backing:
 				sums.Members[b.event].add(b.trouble.Kind, times)

@@ -123,7 +123,7 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 	for vote, value := range run.newest(Final, 0, wanted) {
 		b := ballot{
 			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, over: vote.Over, value: uint32(value), worth: uint32(value),
-			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq], saved: vote.firstSave(),
+			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq], saved: vote.firstSave(), roaming: vote.Roaming,
 		}
 		if b.trouble.Kind = vote.Kind; len(run.Older) == 0 {
 			b.lasting = vote
@@ -134,7 +134,7 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 			held = p.closed.appendHeld(held[:0], vote)
 			placed := p.scheme.Place(&vote.Features, run.Site, held)
 			b.event, b.closing, b.closed = int32(placed.Event), placed.Closing, placed.Closed
-			b.earlier = p.closed.reportedBefore(b.event, vote)
+			b.keptOut, b.earlier = p.closed.earlier[b.event] != nil, p.closed.reportedBefore(b.event, vote)
 		}
 		b.outside = b.stance == feature.Happening && !p.scheme.admits(&vote.Features, run.Site, int(b.event))
 		b.unmatched = b.event < 0 && !b.outside && !b.closed && guard.Guarded(&vote.Features)

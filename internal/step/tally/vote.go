@@ -32,23 +32,27 @@ type Vote struct {
 	CameMs int64
 	// Precedes is as in report.Report.
 	Precedes uint64
+	Roaming  Roaming
 	feature.Features
 }
 
 // HasExtras reports whether the vote has any of the fields that most lack.
-func (v *Vote) HasExtras() bool { return v.Corrects|v.Forward|v.Precedes != 0 || v.CameMs != 0 }
+func (v *Vote) HasExtras() bool {
+	return v.Corrects|v.Forward|v.Precedes != 0 || v.CameMs != 0 || v.Roaming != 0
+}
 
 // WriteExtras appends those fields.
 func (v *Vote) WriteExtras(w *wire.Writer) {
 	w.Uint(v.Corrects)
 	w.Fixed64(v.Forward)
 	w.Int(v.CameMs)
-	w.Uint(v.Precedes)
+	w.Uint(v.Precedes<<roamingBits | uint64(v.Roaming))
 }
 
 // ReadExtras reads what WriteExtras wrote.
 func (v *Vote) ReadExtras(r *wire.Reader) {
 	v.Corrects, v.Forward, v.CameMs, v.Precedes = r.Uint(), r.Fixed64(), r.Int(), r.Uint()
+	v.Precedes, v.Roaming = v.Precedes>>roamingBits, Roaming(v.Precedes%(1<<roamingBits))
 }
 
 // CameBefore reports whether a report that entered the log late was surely first saved before a time.
@@ -101,6 +105,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Precedes: rep.Precedes, Features: r.Read(site, rep)}
+	vote.Roaming = roamingOf(rep)
 	if vote.FormerSite != nil && rep.CarriedTo(producer) {
 		vote.Features = vote.AsCarried()
 	}

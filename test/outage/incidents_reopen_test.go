@@ -1,11 +1,8 @@
 package outage
 
 import (
-	"fmt"
 	"net/http"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestFewerButNewReportersReopenAClosedIncident(t *testing.T) {
@@ -18,9 +15,7 @@ func TestFewerButNewReportersReopenAClosedIncident(t *testing.T) {
 		r.tell(near, market, 2)
 		epoch = r.await("another epoch is ranked", func(p published) bool { return p.Epoch > epoch }).Epoch
 	}
-	var wrong error
 	if got := get[struct{ Status string }](r, path); got.Status != "open" {
-		wrong = fmt.Errorf("with only new reporters it is %s", got.Status)
+		t.Errorf("with only new reporters it is %s", got.Status)
 	}
-	knownbug.Sometimes(t, "steady-reports-leave-incident-closed", wrong)
 }

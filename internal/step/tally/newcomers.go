@@ -1,0 +1,96 @@
+package tally
+
+import (
+	"slices"
+
+	"crest/internal/model/report"
+)
+
+// A device that corrects its report at another cloudlet is a stranger there. Neither cloudlet can tell alone that
+// it is no new reporter. So one counts its Visitors, the other its Departed, and the step sets them against each other.
+
+// Roaming says how a vote is tied to a report at another cloudlet, if it is.
+type Roaming uint8
+
+const (
+	// Visits is true of a correction of a report that its log lacked.
+	Visits Roaming = iota + 1
+	// Departs is true of a cloudlet's note that a report was corrected elsewhere.
+	Departs
+
+	roamingBits = 2
+)
+
+func roamingOf(r *report.Report) Roaming {
+	switch {
+	case !r.ReplacedBy.IsZero():
+		return Departs
+	case r.IsCorrection() && r.Corrects == 0:
+		return Visits
+	}
+	return 0
+}
+
+// sumOf returns what a scoring ballot adds to its event, given its score.
+func (w *Window) sumOf(b *ballot, score, times uint64) Sum {
+	sum := Sum{Score: score, Reporters: times}
+	// Until the other cloudlet has heard, the report that a visitor corrects still counts there, unless it is closed.
+	switch otherMayNotKnow := b.visit > w.lastEpochsCut(); {
+	case b.earlier || b.keptOut && otherMayNotKnow:
+		sum.Repeaters, sum.RepeatScore = times, score
+	case b.keptOut && b.visit != 0:
+		sum.Visitors, sum.VisitScore = times, score
+	}
+	if !b.known && b.visit == 0 {
+		sum.Arrivals = times
+	}
+	return sum
+}
+
+// lastEpochsCut returns the cut of the epoch before, or the learning cut if nothing fades.
+func (w *Window) lastEpochsCut() uint64 {
+	if len(w.Cuts.Earlier) == 0 {
+		return w.Cuts.LearnCut
+	}
+	return w.Cuts.Earlier[0]
+}
+
+// addDeparted counts a reporter, given their ballots, for each closed event that they had reported before they left.
+func (c closedIn) addDeparted(events []Sum, ballots []ballot, times uint64) {
+	if len(c.earlier) == 0 || !slices.ContainsFunc(ballots, func(b ballot) bool { return b.roaming == Departs }) {
+		return
+	}
+	for event := range c.earlier {
+		if c.reportedBefore(event, &Vote{Reporter: ballots[0].reporter}) {
+			events[event].Departed += times
+		}
+	}
+}
+
+// noteHistory tells each of a reporter's scoring ballots what their other ballots say of them.
+func (j *judge) noteHistory(ballots []ballot) {
+	var visit uint64
+	for i := range slices.Backward(ballots) {
+		b := &ballots[i]
+		if b.roaming == Visits && visit == 0 {
+			visit = b.seq
+		}
+		if b.event < 0 || b.outside {
+			continue
+		}
+		v := &j.verdicts[b.event]
+		if b.seq <= j.window.lastEpochsCut() || b.corrects != 0 && b.corrects <= Start(j.window.Cuts) {
+			v.known = j.turn
+		}
+		b.visit, b.known = visit, v.known == j.turn
+	}
+}
+
+// Newcomers returns the reporters of a closed event who had not reported it before, and their score.
+func (s Sum) Newcomers() (reporters, score uint64) {
+	reporters, score = s.Reporters-s.Repeaters, s.Score-s.RepeatScore
+	if s.Departed >= s.Visitors {
+		return reporters - s.Visitors, score - s.VisitScore
+	}
+	return reporters - s.Departed, score - s.VisitScore/s.Visitors*s.Departed
+}
