@@ -107,11 +107,11 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		if slices.ContainsFunc(standing, lacksScope) {
 			continue // Until the first Learn after an upgrade, nobody can tell who is new.
 		}
-		var outnumber uint64
-		if markedFalse(standing) {
-			outnumber = r.earlierReporters(e, standing)
-		}
 		newcomers, score := e.Newcomers()
+		var outnumber uint64
+		if stillReport := e.Reporters - newcomers; markedFalse(standing) {
+			outnumber = max(r.earlierReporters(e, standing), stillReport)
+		}
 		ahead := len(kept)
 		for _, other := range top[i+1:] {
 			if other.Score > score && closed[other.Index] == nil {
