@@ -262,9 +262,10 @@ func (c *Coordinator) isOpen(j *job) bool {
 }
 
 // keepOpen notes that a cloudlet has returned in time for a job, and waits only for room on its link.
+// The job stays open although that cloudlet goes again before it has room.
 func (c *Coordinator) keepOpen(j *job) {
 	if c.isOpen(j) {
-		j.keptUntil = earlier(c.now.Add(recent), j.openUntil.Add(c.longestWait()))
+		j.keptUntil = earlier(c.now, j.openUntil.Add(c.longestWait())).Add(c.longestWait())
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
@@ -342,11 +341,9 @@ func TestACloudletThatIsBackBrieflyOnAFullLinkIsRevisedIn(t *testing.T) {
 	if partial := partialEpochs(LinkState{}); partial != nil {
 		t.Fatalf("on an idle link, the epochs %v stay partial", partial)
 	}
-	var wrong error
 	if partial := partialEpochs(LinkState{Received: 58_000}); partial != nil {
-		wrong = fmt.Errorf("the epochs %v stay partial", partial)
+		t.Errorf("the epochs %v stay partial", partial)
 	}
-	knownbug.Always(t, "full-link-misses-a-revision", wrong)
 }
 
 // p1 answers late, and by then p2's answers have gone with its link.

@@ -172,6 +172,7 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := cmp.Or(r.loadTrail(), r.takeUniformSample()); err != nil {
 		return nil, err
 	}
+	r.followRenamings()
 	naming, err := r.takeNamingSample()
 	if err != nil {
 		return nil, err
@@ -244,7 +245,7 @@ func (r *run) settleFrom(divided map[guard.Key]int64) error {
 	if err := r.firstScheme(divided); err != nil {
 		return err
 	}
-	if r.Prepares {
+	if r.Prepares || slices.ContainsFunc(r.Producers, r.readsByUnlearntWords) {
 		if err := r.recall(); err != nil {
 			return err
 		}
@@ -274,6 +275,7 @@ func (r *run) recall() error {
 	if !r.current() && !r.Prepares {
 		r.catalog = r.catalog.WithHindsight(r.State.Catalog)
 	}
+	r.followRenamings()
 	if r.learnt = r.State.Learned == r.Epoch && !r.hasOneThatLearnLacked() && !r.rereads(); r.learnt || r.Prepares {
 		return r.rebuildScheme()
 	}

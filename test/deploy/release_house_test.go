@@ -1,10 +1,8 @@
 package deploy
 
 import (
-	"crest/internal/base/knownbug"
 	"crest/internal/ops/client"
 	"crest/internal/ops/cluster"
-	"fmt"
 )
 
 // upgradeWithAHouse runs what testdata/record_house.sh made. A ruling holds only as long as its event keeps the ID.
@@ -13,9 +11,7 @@ func (r *rig) upgradeWithAHouse() {
 	r.crest("upgrade", "--dir", "house")
 	c := must(cluster.Load(r.path("house")))
 	r.start(c)
-	var wrong error
 	if top := r.await(client.New(c.Hubs[0].URL, c.Token), "[p0] [] 17").Events[0]; top.ID != "E-1" {
-		wrong = fmt.Errorf("E-1 has become %s", top.ID)
+		r.Errorf("E-1 has become %s", top.ID)
 	}
-	knownbug.Always(r.T, "upgrade-revives-false-event", wrong)
 }

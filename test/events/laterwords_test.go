@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -69,9 +68,7 @@ func TestARevisionCountsEveryReportThatIsReadByAWithdrawnGazetteer(t *testing.T)
 	if len(fires) != 2 || fires[1].Reporters < 300 {
 		t.Fatalf("even pinned reports are lost: %s", brief(&outcome.Ranking))
 	}
-	var wrong error
 	if fires[1].Reporters != 306 {
-		wrong = fmt.Errorf("the fire has %d of its 306 reporters", fires[1].Reporters)
+		t.Errorf("the fire has %d of its 306 reporters", fires[1].Reporters)
 	}
-	knownbug.Always(t, "revision-by-unlearnt-gazetteer", wrong)
 }

@@ -142,3 +142,17 @@ func TestAPastEpochThatRevealsACrowdReopensAnIncident(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIncidentWithoutAPositionFollowsItsCloudletsOutOfADistrictThatIsGone(t *testing.T) {
+	h := twoDistricts(t)
+	e := lt.Next(h.ledger, lt.Epoch+3, "Fire at ours School")
+	e.Ranking.Events[0].District, e.Ranking.Events[0].Location = "ours", nil
+	h.Publish(e)
+	h.do(http.MethodPut, "/v1/rules/districts", `{"type": "FeatureCollection", "features": [
+		{"type": "Feature", "id": "inland", "geometry": {"type": "Polygon", "coordinates": [[[-91, 30], [-89, 30], [-89, 31], [-91, 31]]]}},
+		{"type": "Feature", "id": "shore", "geometry": {"type": "Polygon", "coordinates": [[[-91, 28], [-89, 28], [-89, 30], [-91, 30]]]}}]}`)
+	h.Publish(lt.Next(h.ledger, lt.Epoch+9))
+	if list := h.get("/v1/incidents?district=shore"); !strings.Contains(list, `"E-1"`) {
+		t.Errorf("the new district has %s", list)
+	}
+}

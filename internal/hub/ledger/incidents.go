@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -107,18 +108,41 @@ func (l *Ledger) tell(m *memory) incident.Story {
 	}
 	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
 	s.RankedAt = l.rankedAt
+	editions := m.editions
+	heirs := sync.OnceValue(func() map[string]string { return heirsOfDistricts(editions) })
+	heirOf := func(district string) string { return cmp.Or(heirs()[district], district) }
 	s.HomeOf = func(in incident.Incident) string {
 		switch d, _ := describer.Describe(numberOf(in.ID)); {
 		case d.District != "":
 			return d.District
-		case in.About == nil: // the catalog forgets who heard of an event once it fades
-			return in.District
+		case in.About == nil: // Earlier releases forgot who had heard of a faded event.
+			return heirOf(in.District)
 		case in.About.Location == nil, incident.IsReport(in.ID) && in.About.District != "":
-			return in.About.District
+			return heirOf(in.About.District)
 		}
 		return newest.Districts.HomeOf(geo.FromDegrees(in.About.Location.Lat, in.About.Location.Lon))
 	}
 	return s
+}
+
+// heirsOfDistricts gives each district that is gone the present one that has most of its cloudlets.
+func heirsOfDistricts(editions []*edition) map[string]string {
+	now, heirs := editions[len(editions)-1].rules.Districts, map[string]string{}
+	for i, e := range editions[:len(editions)-1] {
+		if then := e.rules.Districts; then != nil && now != nil && then != editions[i+1].rules.Districts {
+			moved := map[[2]string]int{}
+			for _, cloudlet := range slices.Sorted(maps.Keys(e.rules.Sites)) {
+				from, to := then.HomeOf(e.rules.Sites[cloudlet]), now.HomeOf(e.rules.Sites[cloudlet])
+				if _, stays := now.Find(from); stays || from == "" || to == "" {
+					continue
+				}
+				if moved[[2]string{from, to}]++; moved[[2]string{from, to}] > moved[[2]string{from, heirs[from]}] {
+					heirs[from] = to
+				}
+			}
+		}
+	}
+	return heirs
 }
 
 func (l *Ledger) rankedAt(step uint64) map[string]int64 {

@@ -1,6 +1,7 @@
 package district
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -16,6 +17,8 @@ type Grid struct {
 	side          int64
 	columns, rows int64
 	cells         []int16
+	// slivers gives, by the south-west one of four cells, the districts that pass between their centres and hold none.
+	slivers map[int64][]int16
 }
 
 // gridCells is the most cells along a side.
@@ -45,7 +48,37 @@ func (m *Map) drawGrid() *Grid {
 		}
 	}
 	g.spread()
+	for _, e := range m.edges {
+		g.noteSliver(e)
+	}
 	return g
+}
+
+// noteSliver follows an edge in steps of under a cell, and adds its district wherever Around lacks it.
+func (g *Grid) noteSliver(e edge) {
+	north, east := int64(e.b.Lat)-int64(e.a.Lat), int64(e.b.Lon)-int64(e.a.Lon)
+	from, steps := e.a, 4*max(north, -north, east, -east)/g.side+1
+	for step := int64(1); step <= steps; step++ {
+		to := geo.Point{Lat: e.a.Lat + int32(north*step/steps), Lon: e.a.Lon + int32(east*step/steps)}
+		for _, p := range []geo.Point{from, to, {Lat: from.Lat, Lon: to.Lon}, {Lat: to.Lat, Lon: from.Lon}} {
+			if around := g.Around(p); !slices.Contains(around[:], int(e.district)) {
+				g.addSliver(g.cell(g.southWestOf(p)), int16(e.district))
+			}
+		}
+		from = to
+	}
+}
+
+// mostSlivers is how many a place keeps.
+const mostSlivers = 4
+
+func (g *Grid) addSliver(cell int64, district int16) {
+	if g.slivers == nil {
+		g.slivers = map[int64][]int16{}
+	}
+	if len(g.slivers[cell]) < mostSlivers {
+		g.slivers[cell] = append(g.slivers[cell], district)
+	}
 }
 
 // findInland tells which of the grid's cells lie wholly in their district.
@@ -105,16 +138,26 @@ func (g *Grid) cellOf(p geo.Point) int64 {
 // At returns the district of a point.
 func (g *Grid) At(p geo.Point) int { return int(g.cells[g.cellOf(p)]) }
 
-// Around returns the districts of the four cells whose centres surround a point. The one that truly holds it is among them, unless it is a sliver there.
-func (g *Grid) Around(p geo.Point) (districts [4]int) {
-	row, column := (int64(p.Lat)-int64(g.southWest.Lat)-g.side/2)/g.side, (int64(p.Lon)-int64(g.southWest.Lon)-g.side/2)/g.side
+// Around returns the districts of the four cells whose centres surround a point, and the slivers between them. Some come more than once.
+func (g *Grid) Around(p geo.Point) (districts Around) {
+	row, column := g.southWestOf(p)
 	for i := range int64(len(districts)) {
-		districts[i] = int(g.cells[g.cell(row+i/2, column+i%2)])
+		districts[i] = int(g.cells[g.cell(row+i/2%2, column+i%2)])
+	}
+	for i, d := range g.slivers[g.cell(row, column)] {
+		districts[len(districts)-1-i] = int(d)
 	}
 	return districts
 }
 
-// Encode returns the fields in order, with the cells as runs: a district, and a length.
+// Around is the districts that may hold a point.
+type Around [4 + mostSlivers]int
+
+func (g *Grid) southWestOf(p geo.Point) (row, column int64) {
+	return (int64(p.Lat) - int64(g.southWest.Lat) - g.side/2) / g.side, (int64(p.Lon) - int64(g.southWest.Lon) - g.side/2) / g.side
+}
+
+// Encode returns the fields in order, with the cells as runs: a district, and a length. Each sliver is the gap to its cell, and its district.
 func (g *Grid) Encode() []byte {
 	var w wire.Writer
 	w.Int(int64(g.southWest.Lat))
@@ -129,6 +172,14 @@ func (g *Grid) Encode() []byte {
 			from = to
 		}
 	}
+	var last int64
+	for _, cell := range slices.Sorted(maps.Keys(g.slivers)) {
+		for _, d := range g.slivers[cell] {
+			w.Uint(uint64(cell - last))
+			w.Uint(uint64(d))
+			last = cell
+		}
+	}
 	return w
 }
 
@@ -141,6 +192,10 @@ func ParseGrid(data []byte) (*Grid, error) {
 	for left := g.columns * g.rows; left > 0 && r.Err() == nil; {
 		d, run := int16(r.UintUpTo(MaxDistricts-1)), positive(left)
 		g.cells, left = append(g.cells, slices.Repeat([]int16{d}, int(run))...), left-run
+	}
+	for cell := int64(0); r.More() && r.Err() == nil; {
+		cell += int64(r.UintUpTo(uint64(g.columns*g.rows - 1 - cell)))
+		g.addSliver(cell, int16(r.UintUpTo(MaxDistricts-1)))
 	}
 	return g, r.End()
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"crest/internal/model/district"
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
@@ -46,11 +47,14 @@ func (s *Scheme) Whereabouts(f *feature.Features, site *geo.Point) (_ geo.Point,
 }
 
 // SampledFor returns the districts that an unmatched report may lie in, for all that a cloudlet knows. It repeats some, and has -1 for none.
-func (s *Scheme) SampledFor(f *feature.Features, site *geo.Point) [4]int {
+func (s *Scheme) SampledFor(f *feature.Features, site *geo.Point) (none district.Around) {
 	if at, known := s.Whereabouts(f, site); known && s.grid != nil {
 		return s.grid.Around(at)
 	}
-	return [4]int{-1, -1, -1, -1}
+	for i := range none {
+		none[i] = -1
+	}
+	return none
 }
 
 // districtOf returns the one of SampledFor with the shortest stride, or -1 if the query has no Districts.
