@@ -14,5 +14,7 @@
 - **Cost:** On 30 minutes of the state case at 500,000 reports an hour (seed 7003), districts showed 90.3% of their true leaders once, as before. The top 25 showed 24.3 against 24.5, which is one row in six rankings.
   A first version of the ceilings listed about 170 groups in 64 districts, against 100. Nearly every district listed something before too, mostly households of one kind or a giant event's fringe.
 - **Floors are rare,** so one cloudlet's counts for every district. At 5 million reports an hour only two cloudlets had one, in the first epoch. [Small budgets](districts.md#a-quiet-district-on-a-full-link) have them often.
-- **Still a limit:** Three deviations leave about one chance in 700 for a group at the threshold. A part of a district that is thinner than a cell can be drawn at its neighbour's stride.
+- **Still a limit:** Three deviations leave about one chance in 700 for a group at the threshold. No bound from a sample is certain: a fleet with such a group and one without can send the very same sample.
+- **Thin strips** of a district were drawn at their neighbour's stride. The grid now also lists up to four districts that pass between the centres of any four cells, at two or three bytes each.
+  `district.TestTheGridKnowsAStripThatIsThinnerThanACell` shows it.
 - **A default pin** gathered strays from the whole state in one district, which listed seven false groups at that point. Such a report now goes with its cloudlet. That took 78 of 1,017 groups out of six rankings, and changed no score.

@@ -2,5 +2,6 @@
 
 - **Found by** [the torture](the-last-check.md), in both runs of seed 94027: a cloudlet with no fault was in no revision of one epoch.
 - **Cause,** of the run that was traced: A recent ranking stays open while a returned cloudlet waits for room on its link, and for 30 s more. That cloudlet crashed before it had room. The other run, on a budget of 12,000 bytes, is not traced.
-- **Test:** `rounds.TestACloudletThatIsBackBrieflyOnAFullLinkIsRevisedIn` shows that sequence, and is marked. On an idle link it leaves no epoch partial.
-- **Not tried:** Keeping such a ranking open for all 24 epochs. That is one line in `keepOpen`, but every cloudlet that returned meanwhile would then bring a revision, on links that are already full. It needs the torture at its default rate.
+- **Fix:** Such a ranking stays open for 24 epochs after a cloudlet last waited for room. A new leader also takes over the partial rankings of the last 30 s that lack a cloudlet which left within the minute. It used to take only the latest.
+- **Tests:** `rounds.TestACloudletThatIsBackBrieflyOnAFullLinkIsRevisedIn`, `TestANewLeaderRevisesTheRecentRankingsThatTheOldOneWouldHave`.
+- **Cost:** Any cloudlet that returns meanwhile brings a revision too, as budgets allow. With epochs of 30 s or less, a new leader reads those rankings first.

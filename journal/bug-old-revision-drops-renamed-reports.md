@@ -6,6 +6,6 @@
 
 **Fix.** The same loan.
 
-**Not fixed.** If the difference is too large to lend, the cloudlet still reads by later words. `revision-by-unlearnt-gazetteer` marks that case.
+If the difference is too large to lend, the cloudlet still reads by later words, and [the revision learns those](bug-revision-by-later-gazetteer.md).
 
 **Test.** the property test in `internal/lab/sim/loans_test.go`.

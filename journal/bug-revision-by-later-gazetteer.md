@@ -10,9 +10,9 @@
 - **Cost:** Such a revision has a new scheme, so every producer counts again, and it [may wait for a dead one](bug-revision-lacks-dead-producer.md).
 - **Wrong guess:** That the restore had lost the snapshot, so that today's catalog met the old words. The replay showed the reverse. A missed epoch with the later catalog and old readers counted right in the test.
 
-## Still open
+## A gazetteer that no catalog has learnt
 
-`revision-by-unlearnt-gazetteer`: only the names of today's catalog can be lent. The same scene gives 300 of 306 if the readers' gazetteer has since been withdrawn or replaced, or if no Learn has used it yet.
-`TestARevisionCountsEveryReportThatIsReadByAWithdrawnGazetteer` is marked for that. An event that has since been merged away or moved to the register gets no later names either; that was read, not seen.
+Only the names of today's catalog can be lent. The same scene gave 300 of 306 if the readers' gazetteer had since been withdrawn or replaced, or if no Learn had used it yet.
 
-A whole fix would reread the epoch's names by each producer's vocabulary, of which a step has only the version. Matching a listed phrase by its aliases might do too, but changes every ranking. Neither was tried.
+Such a revision now takes its sample before it counts. A listed place in the sample carries its aliases, so an event that went by one of those gains the new name (`step/renamed.go`).
+That costs one more exchange, and only for these revisions. A name that no sampled report uses is not learnt. `TestARevisionCountsEveryReportThatIsReadByAWithdrawnGazetteer` shows it.

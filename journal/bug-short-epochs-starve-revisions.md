@@ -62,5 +62,5 @@ If it kept the state that it began from, it would found a twin of each event tha
 
 With a budget of 12,000 bytes, a returning cloudlet catches up with about one epoch in each, the newest first. A job closed 30 s after its ranking, whether or not its turn had come.
 After a cut of 20 s among 5 s epochs, three of four seeds left one epoch partial for good. A job now stays open while a cloudlet that returned in time waits for room, for up to 24 epochs (`TestARecentRankingWaitsForRoomOnAFullLink`).
-A new leader still reopens only the latest ranking, and those that owe reports, so with a failover during that cut one epoch stays partial. Its reports count in the next.
+A new leader reopened only the latest ranking, and those that owe reports, so with a failover during that cut one epoch stayed partial. [That is fixed](bug-full-link-misses-a-revision.md).
 The torture's `revised` violation of seed 92003 fits that. Its `rejoins` of seed 92500 was not reproduced.

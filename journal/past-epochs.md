@@ -39,7 +39,7 @@ No ID changed. These are single runs, polled every 3 s.
 
 ## Still open
 
-- A split needs evidence, so a missed epoch that follows one takes the later catalog, with any later split or undo.
+- No longer: a missed epoch after a split took later splits and undos. `rulings.TestThePartsOfASplitLieAtTheirOwnPlacesInEveryEpoch` shows that it does not.
 - If a clone answered for an epoch with a cut as high as the kept log's, that log's reports there count only in later windows.
 - An unpublished event that a review drops as redundant has no redirect, so a revision might still publish it. This was read, not seen.
 

@@ -65,6 +65,22 @@ func (c *Coordinator) startBacklog() {
 	}
 	if latest := c.config.Ledger.Latest(); latest != nil && c.config.Ledger.LeastRevision(latest.Epoch) == 1 {
 		c.reopen(&job{epoch: latest.Epoch}, latest)
+		c.reopenBefore(latest)
+	}
+}
+
+// reopenBefore takes over the partial rankings that the last leader still held open when it published one.
+// A cloudlet that has been away for long is revised in only where it has reports.
+func (c *Coordinator) reopenBefore(latest *ranking.Ranking) {
+	if c.config.CutOff || c.now.Sub(latest.PublishedAt) > recent {
+		return
+	}
+	isExpectedBack := func(m ranking.Missing) bool { return c.now.Sub(m.Since) < awaitedAtLeast }
+	for epoch := latest.Epoch - int64(recent/c.settings.Epoch()); epoch < latest.Epoch; epoch++ {
+		r, _ := c.config.Ledger.Revisable(epoch) // One that cannot be read stays as it is.
+		if r != nil && slices.ContainsFunc(r.Missing, isExpectedBack) && c.config.Ledger.LeastRevision(epoch) == 1 {
+			c.reopen(&job{epoch: epoch}, r)
+		}
 	}
 }
 

@@ -362,3 +362,20 @@ func TestARevisionIsNotGivenUpWhileALateAnswerWaitsForIt(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(4))
 	}
 }
+
+func TestANewLeaderRevisesTheRecentRankingsThatTheOldOneWouldHave(t *testing.T) {
+	f := newIdleFleet(t, 3, epochsOf(5*time.Second))
+	f.runUntil(11 * time.Second)
+	f.hangUp("p1")
+	f.runUntil(31 * time.Second)
+	f.succeed(32 * time.Second)
+	for _, id := range []string{"p0", "p1", "p2"} {
+		f.call(id)
+	}
+	f.runUntil(time.Minute)
+	for n := int64(2); n < 6; n++ {
+		if !f.newest(n).Complete {
+			t.Errorf("the revisions of epoch %d have %v producers and missing", n, f.sizes(n))
+		}
+	}
+}
