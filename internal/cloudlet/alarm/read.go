@@ -130,7 +130,8 @@ func textOf(content *report.Report) string {
 	const leastForRemarks = maxTextBytes / 3
 	tags := strings.Join(content.Tags, ", ")
 	typed, remarks := cmp.Or(content.Typed(), tags), content.Remarks
-	if imported := content.Marks != ""; imported && tags != "" && tags != typed {
+	onlyTagsTell := content.Text == "" && !content.Origin.ID.Upgraded() // An upgraded report's key depends on its text.
+	if imported := content.Marks != ""; (imported || onlyTagsTell) && tags != "" && tags != typed {
 		remarks = strings.TrimSuffix(tags+"; "+remarks, "; ")
 	}
 	if remarks == "" {

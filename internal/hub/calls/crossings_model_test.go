@@ -107,7 +107,18 @@ var houses = []string{"12 elm", "7 oak"}
 
 func (c *crossings) hubs() *node { return c.nodes[0] }
 
-func (c *crossings) anyNode(t *rapid.T) *node { return c.nodes[rapid.IntRange(0, 2).Draw(t, "node")] }
+func (c *crossings) anyNode(t *rapid.T) *node { return c.nodes[oneOf(t, "node", 0, 0, 1, 2)] }
+
+// oneOf draws evenly, where rapid prefers the first.
+func oneOf[T any](t *rapid.T, what string, choices ...T) T {
+	return rapid.Custom(func(t *rapid.T) T {
+		n := 0
+		for range 8 {
+			n = 2*n + oneIf(rapid.Bool().Draw(t, "bit"))
+		}
+		return choices[n%len(choices)]
+	}).Draw(t, what)
+}
 
 func (c *crossings) folder() string { return check(os.MkdirTemp(c.dir, "")) }
 
@@ -154,9 +165,9 @@ var verdicts = map[string]call.Decision{
 }
 
 func drawDecision(t *rapid.T, on Row) call.Decision {
-	d := verdicts[rapid.SampledFrom(slices.Sorted(maps.Keys(verdicts))).Draw(t, "verdict")]
+	d := verdicts[oneOf(t, "verdict", append(slices.Sorted(maps.Keys(verdicts)), "close", "close")...)]
 	d.ID, d.Seen = on.ID, on.Version
-	switch reach := rapid.SampledFrom([]string{"row", "row", "row", "sender", "sender, seen_all"}).Draw(t, "reach"); {
+	switch reach := oneOf(t, "reach", "row", "row", "sender", "sender, seen_all"); {
 	case reach == "row" || d.Answer != nil:
 	case reach == "sender":
 		d.Sender = true
@@ -345,9 +356,10 @@ func TestDecisionsAcrossCutsAndRestoresAreThoseOfAPlainModel(t *testing.T) {
 			c.deliver(n, c.messages...)
 		}
 		c.backUp(t)
+		c.check(t)
 		decide := func(t *rapid.T) { c.decide(t, c.anyNode(t)) }
-		t.Repeat(map[string]func(*rapid.T){
-			"decide": decide, "decide too": decide, "decide late": c.decideLate, "back up": c.backUp, "restore": c.restore, "": c.check,
+		actions := map[string]func(*rapid.T){
+			"decide": decide, "decide late": c.decideLate, "back up": c.backUp, "restore": c.restore,
 			"write": func(t *rapid.T) {
 				if rapid.Bool().Draw(t, "is new") {
 					c.write(rapid.SampledFrom(houses).Draw(t, "house"))
@@ -366,7 +378,12 @@ func TestDecisionsAcrossCutsAndRestoresAreThoseOfAPlainModel(t *testing.T) {
 					}
 				}
 			},
-		})
+		}
+		mix := slices.Concat(slices.Sorted(maps.Keys(actions)), slices.Repeat([]string{"decide", "decide", "decide late", "link"}, 2))
+		for range rapid.IntRange(0, 10).Draw(t, "more steps") + 20 {
+			actions[oneOf(t, "action", mix...)](t)
+			c.check(t)
+		}
 		for _, n := range c.nodes {
 			c.deliver(n, c.messages...)
 		}

@@ -213,7 +213,14 @@ func (x index) check(d *call.Decision) error {
 
 // admits reports whether a prepared decision still holds: its row passes the check, and no colleague has overtaken it on another of its rows.
 func (x index) admits(d *call.Decision) bool {
+	seemsToHaveSeenIt := func(other scene.Mark) bool { // Another hub's clock can be ahead.
+		return !other.Apart && d.Site == "" && other.Restored == d.Restored && d.Order <= other.After && other.After < other.Order
+	}
 	if x.check(d) != nil {
+		return false
+	}
+	bearer := x.rowByID(hashOf(d.ID)).Bearer
+	if slices.ContainsFunc(x.storedMessage(bearer.Key).Marks, func(m scene.Mark) bool { return m.As == bearer.As && !m.Incidental && seemsToHaveSeenIt(m) }) {
 		return false
 	} else if d.Through == 0 {
 		return true
@@ -228,7 +235,7 @@ func (x index) admits(d *call.Decision) bool {
 		stops := func(other scene.Mark) bool {
 			made, overtakes := overtaking[other.Key]
 			closesOrOpens := other.State != own.State && other.State != call.Acknowledged
-			return overtakes && other.As == own.As && (closesOrOpens || made.bearsOnOthers() && !d.Blind)
+			return overtakes && other.As == own.As && (closesOrOpens || seemsToHaveSeenIt(other) || made.bearsOnOthers() && !d.Blind)
 		}
 		if len(overtaking) > 0 && slices.ContainsFunc(x.storedMessage(messageKey).Marks, stops) {
 			return false
