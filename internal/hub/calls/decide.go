@@ -218,12 +218,9 @@ func (x index) admits(d *call.Decision) bool {
 	}
 	if x.check(d) != nil {
 		return false
-	}
-	bearer := x.rowByID(hashOf(d.ID)).Bearer
-	if slices.ContainsFunc(x.storedMessage(bearer.Key).Marks, func(m scene.Mark) bool { return m.As == bearer.As && !m.Incidental && seemsToHaveSeenIt(m) }) {
-		return false
-	} else if d.Through == 0 {
-		return true
+	} else if onOneRow := d.Through == 0; onOneRow {
+		bearer := x.rowByID(hashOf(d.ID)).Bearer
+		return !slices.ContainsFunc(x.storedMessage(bearer.Key).Marks, func(m scene.Mark) bool { return m.As == bearer.As && !m.Incidental && seemsToHaveSeenIt(m) })
 	}
 	overtaking := map[uint64]storedDecision{}
 	for stored := range x.scan(key(outcomesTable), key(outcomesTable, d.Through+1), false) {
