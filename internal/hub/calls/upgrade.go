@@ -298,7 +298,7 @@ func (u upgrade) decide(e *call.Entry) {
 		d.Seen = min(d.Seen, named.Version) // format 5 showed a few corrections in more rows
 	}
 	if d.SeenAll != 0 {
-		d.SeenAll = u.versionAt(max(d.SeenAll, 3) - 2) // The old count can be two off, and a row in doubt stays listed.
+		d.SeenAll = u.versionAt(d.SeenAll)
 	}
 	switch {
 	case u.format == format4:
