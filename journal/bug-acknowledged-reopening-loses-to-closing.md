@@ -6,5 +6,5 @@
 - **Control,** which passes: The call is not acknowledged after it is reopened.
 - **At 2a105fa:** Shows it too.
 - **Cause,** from the code: In `standingMark` the acknowledgement supersedes the reopening without taking on its firmness. The hub's own closing cancels the promise, although it was taken back.
-- **Fix:** None yet, and none tried.
 - **Test:** None yet.
+- **Fix:** [One rule for all decisions](decisions-as-a-set.md). A reopening stands until a closing has seen it.

@@ -7,3 +7,4 @@
 - **Fix:** Only the decision that gives an owner or an answer counts as a promise of help. An acknowledgement beats a closing while there is a promise that no closing's maker saw. So a note or an acknowledgement after an unseen assignment does not weaken the assignment.
 - **Test:** `calls.TestAClosingBeatsABareAcknowledgementOfARowWithAnOwner`, `calls.TestOnlyAnUnseenPromiseBeatsAClosing`.
 - **Cost:** One more pass over a message's decisions.
+- **Since replaced** by [one rule for all decisions](decisions-as-a-set.md).

@@ -7,3 +7,4 @@
 - **Fix:** The entry keeps each further row's ID and version. If a colleague's decision on any of those rows commits first, the whole decision gets 409 and changes nothing.
 - **Test:** `calls.TestADecisionOnManyRowsSparesOneThatIsAssignedBeforeItCommits`.
 - **Cost:** About 30 bytes in the entry for each further row. A decision that is overtaken in that moment must be made again.
+- **Since replaced** by [one rule for all decisions](decisions-as-a-set.md).

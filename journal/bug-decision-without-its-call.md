@@ -30,3 +30,8 @@ In exchange, a repeat that comes both ways counts twice in its flood's `calls`, 
 
 Joining the two pleas was rejected: at a shared device, the address would then be pinned on a stranger's call. The address is now shown in each of the device's last rows that lack one, back to the first
 that has a place, is closed or is over. It opens them, and fills none. Test: `alarm.TestAnAddressAfterAGraveSecondMessageIsShownInBothRows`.
+
+# The two deleted tests
+
+That change also deleted the two tests of decisions on counted calls. Put back unchanged, both failed: the crowd's row lacked the decision, and a flood's went to the wrong row.
+A quote that staff have closed, and that a count stands for, now makes no row. Its decisions show beside the count, and set no state there. That costs a write for each counted witness. The tests are in `calls/counted_test.go`.

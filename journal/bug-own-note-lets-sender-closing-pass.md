@@ -6,5 +6,5 @@
 - **Control,** which passes: The acknowledgement has no note.
 - **At 2a105fa:** Shows it too.
 - **Cause,** from the code: `coverSender` takes the named row's `NotedAt` for the moment at which the other rows were seen.
-- **Fix:** None yet, and none tried.
 - **Test:** None yet.
+- **Fix:** [One rule for all decisions](decisions-as-a-set.md). No time of the named row stands for having seen a decision on another.

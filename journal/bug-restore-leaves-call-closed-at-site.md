@@ -6,5 +6,5 @@
 - **Control,** which passes: The hub is only restarted.
 - **At 2a105fa:** The site keeps it closed too, and does not hear the acknowledgement.
 - **Cause,** from the code: The outbox sends no closing home after a restore, but the site still applies it. The hub never sees that closing, so its acknowledgement cannot supersede it.
-- **Fix:** None yet, and none tried.
 - **Test:** None yet.
+- **Fix:** [One rule for all decisions](decisions-as-a-set.md). The closing goes home, lapses there, and the site hears that.

@@ -6,5 +6,6 @@
 - **Cause,** from the code: After a restore, the outbox sends home every decision that it has heard. It has heard only some, so a closing returns without the reopening that followed it.
 - **Wrong guesses:** The first runs sent no call after the restore, so nothing came home. That is [another bug](bug-decisions-wait-after-restore.md).
 - **Fix:** After a restore, the outbox sends no closing again, whether it was heard or made there. A closing that the hubs never confirmed still goes home.
-- **Test:** `calls.TestARestoreRevivesNoClosingThatWasTakenBack`, `outbox.TestAfterARestoreAClosingGoesHomeOnlyIfItNeverHas`.
+- **Test:** `calls.TestARestoreRevivesNoClosingThatWasTakenBack`.
 - **Cost:** A call that was rightly closed after the backup must be closed again, as at 2a105fa. An assignment can still return without a later one that replaced it, and its call stays in the list.
+- **Since replaced** by [one rule for all decisions](decisions-as-a-set.md).

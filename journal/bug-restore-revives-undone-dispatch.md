@@ -6,5 +6,5 @@
 - **Control,** which passes: The hub is only restarted.
 - **At 2a105fa:** The hub is right. The script prints BUG there only because the site keeps the undone owner.
 - **Cause,** from the code: `withoutClosings` drops an undo that leaves its row closed, but keeps the decision that it undoes.
-- **Fix:** None yet, and none tried.
 - **Test:** None yet.
+- **Fix:** [One rule for all decisions](decisions-as-a-set.md). The undo goes home too, and cancels the assignment.

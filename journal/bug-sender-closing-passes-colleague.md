@@ -8,3 +8,4 @@
 - **Wrong guesses:** "Spare a colleague's row when a sender's calls are closed without seen_all" also spared a row with no more than an undo, which `TestClosingAllOfASendersCountsSparesNewsAndIsUndone` caught.
 - **Test:** `calls.TestClosingAllOfASendersSparesARowThatAColleagueHasAssigned`.
 - **Cost:** Such a row is spared even if the program has read it, until the program sends `seen_all` or names that row. The sender's other rows are not checked again at the commit, so an assignment in the same moment can still be passed over.
+- **Since replaced** by [one rule for all decisions](decisions-as-a-set.md).

@@ -6,5 +6,5 @@
 - **Control,** which passes: The staff only acknowledge the call.
 - **At 2a105fa:** The call stays closed.
 - **Cause,** from the code: `standingMark` counts the undone assignment as a promise, which makes the undo's bare acknowledgement firmer than the closing.
-- **Fix:** None yet, and none tried.
 - **Test:** None yet.
+- **Fix:** [One rule for all decisions](decisions-as-a-set.md). An undo, or the removal of the owner, ends the objection.

@@ -9,3 +9,5 @@ Only the old sorter itself could make that exact. What is left matters only if a
 **A word stood for a call in the wrong row.** A correction of a crowd's call that gives an address moves to a row of its own. Taking it back lowered that row's count of standing calls to -1, so the next correction began another row. That was a fault of today's `scene`, and not only of the upgrade.
 
 One difference stays. 068a042 showed a correction also in a row that lacked the word which it corrects. It is now only in its own row, and the test names that one message.
+
+**A failed attempt** (K24), "Try a margin on the list versions of format 5", took each old `seen_all` as two lower, so that a row in doubt stays listed. Two rows of the fixtures then lost a closing that was confirmed, while without the margin all match. It was reverted.

@@ -140,3 +140,14 @@ func TestAHolderOfAnAnswerHearsThatAnotherHasTextedIt(t *testing.T) {
 		t.Errorf("the carrier is not told")
 	}
 }
+
+func TestAssigningAllOfASendersCoversEachThatIsListed(t *testing.T) {
+	d := newDesk(t)
+	d.deliver(d.from("ana", 0), d.from("ana", 900), d.from("ana", 1800))
+	check(d.rule(1, call.Decision{State: call.Closed}))
+	check(d.rule(2, call.Decision{State: call.Acknowledged}))
+	check(d.rule(3, call.Decision{State: call.Acknowledged, Owner: new("boat 3"), Sender: true, Seen: 1}))
+	if got := []string{d.read(1).Owner, d.read(2).Owner, d.read(3).Owner}; !slices.Equal(got, []string{"", "boat 3", "boat 3"}) {
+		t.Errorf("the owners are %q", got)
+	}
+}
