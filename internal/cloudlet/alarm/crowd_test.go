@@ -88,6 +88,7 @@ func TestAPleaThatSaysMoreThanAnyWitnessCouldKeepsItsRowAtTheScene(t *testing.T)
 		"People trapped in a van two blocks from Pelican School", "People who fled Pelican School are trapped in the laundromat",
 		"Two people trapped on the 7th floor of Pelican School", "Personas atrapadas en la casa frente a Pelican School",
 		"Nou bloke anba dekonm nan Pelican School", "trapped, send help", "badly hurt, need an ambulance",
+		"2 people trapped in building 7", "30 people trapped in building 7 at Pelican School",
 	} {
 		if r.call(r.read(store.Saved{Report: at("a", text, 0)}), call.Danger).Crowd {
 			t.Errorf("%q is taken for a witness's", text)

@@ -3,6 +3,7 @@ package alarm
 import (
 	_ "embed"
 	"slices"
+	"strconv"
 	"strings"
 
 	"crest/internal/model/call"
@@ -41,9 +42,14 @@ func anyoneCouldSay(names []catalog.Name, got *reading) bool {
 			ofScene = append(ofScene, wordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
 		}
 	}
+	uncounted := int(got.Plight.People)
 	saysMore := func(word string) bool {
-		isCount := strings.Trim(word, "0123456789") == ""
-		return !isCount && !slices.Contains(ofScene, word) && !slices.Contains(witnessWords, word)
+		if slices.Contains(ofScene, word) || slices.Contains(witnessWords, word) {
+			return false
+		}
+		n, err := strconv.Atoi(word) // A number that counts nobody may be a building's or a floor's.
+		uncounted -= n
+		return err != nil || uncounted < 0
 	}
 	return got.People.AreSeveralOthers() && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text+" "+got.Report.Place)), saysMore)
 }
