@@ -2,6 +2,6 @@
 
 - **Found by** a model tester, as a lead without a script: "2 people trapped in building 7".
 - **Cause:** Any number passed for a count of people, which any bystander may give.
-- **Fix:** A call's numbers must add up to no more than the people that it tells of. Otherwise it gets its own row.
+- **Fix:** A number after a word for a building gives the call its own row. Counting only numbers of people was tried first, and gave a row to each "911 is busy".
 - **Test:** `alarm.TestAPleaThatSaysMoreThanAnyWitnessCouldKeepsItsRowAtTheScene`.
-- **Cost:** A bystander who gives a total and a part of it can get a row too.
+- **Cost:** A row for each bystander who gives the building's number.

@@ -2,6 +2,7 @@ package alarm
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,13 +22,18 @@ func TestTheRowWithTheAddressHasAllThatMayBeAboutIt(t *testing.T) {
 		"12 Elm Street|37|3, |25|2":                 {own, brother, "We are at 12 Elm Street"},
 		"12 Elm Street|124|3, |100|3":               {atElm, father, "The dog is with us"},
 		"|100|2, 12 Elm Street|124|2":               {father, atElm},
-		"12 Elm Street|37|1, 40 Oak Avenue|100|2":   {atElm, father, "40 Oak Avenue"},
+		"12 Elm Street|37|1, 40 Oak Avenue|100|2":   {atElm, father, "He is at 40 Oak Avenue"},
+		"40 Oak Avenue|25|2, 12 Elm Street|37|2":    {brother, own, "He is at 40 Oak Avenue", "We are at 12 Elm Street"},
+		"Elm Street|124|2, |100|2":                  {"We are trapped on Elm Street", father},
 		"12 Elm Street|37|1, 18 Cypress Lane|100|1": {atElm, father + " at 18 Cypress Lane"},
 	} {
 		for way, write := range map[string]func(string) report.Report{
 			"SMS": texts,
 			"API": func(text string) report.Report { return says("a", text, "") },
 		} {
+			if mayBeAStrangers := way == "API" && slices.Contains(said, "He is at 40 Oak Avenue"); mayBeAStrangers {
+				continue
+			}
 			d := newBoard(newBench(t))
 			for _, text := range said {
 				d.save(write(text))
@@ -55,6 +61,7 @@ func TestACorrectionReplacesOnlyWhatItStates(t *testing.T) {
 		"One person is diabetic":                 "40 150",
 		"Please call my daughter":                "40 150",
 		"4 residents are trapped":                "4 150",
+		"Only one of us can swim":                "40 150",
 		"Sorry, 4 residents are trapped":         "4 150",
 		"The water is 2 feet deep, we are stuck": "40 60",
 	} {
@@ -84,5 +91,24 @@ func TestAWordAfterBothRowsWereClosedReopensTheOneWithTheAddress(t *testing.T) {
 		if rows := d.saveEach(texts("The dog is with us"), texts("Is anybody coming?")); rows[0].State != want {
 			t.Errorf("with %d closed, the rows are %s", closed, summary(rows))
 		}
+	}
+}
+
+func TestAWordBetweenAClosingAndAReopeningShowsInThatRow(t *testing.T) {
+	const word = "The dog is with us"
+	d := newBoard(newBench(t))
+	d.setClock(0)
+	must(0, d.decide(d.saveEach(texts(atElm), texts("My father is not breathing"))[0], call.Closed))
+	d.setClock(time.Minute)
+	reopening := call.Decision{ID: d.saveEach(texts(word))[0].ID, State: call.Open, By: "ops"}
+	if must(0, d.hub.Decide(t.Context(), reopening, time.Now().Add(2*time.Minute))); d.rows()[0].LatestText != word {
+		t.Error("the rows are", summary(d.rows()))
+	}
+}
+
+func TestASharedDevicesPleaShowsOnlyAtItsLastAddress(t *testing.T) {
+	rows := newBoard(newBench(t)).saveEach(says("a", atElm, ""), says("a", "We are trapped at 40 Oak Avenue", ""), says("a", "My father is not breathing", ""))
+	if got := summary(rows); got != "ope|12 Elm Street||1, ope|40 Oak Avenue||2, ope|||2" {
+		t.Error("the rows are", got)
 	}
 }

@@ -81,7 +81,10 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
 	c.Late, c.Ends = w.late, w.ends
-	c.OfSender = w.says == call.FollowUp && w.bare && c.Place != "" && speaksOfSender(got)
+	if w.says == call.FollowUp && c.Place != "" {
+		c.OfOther = r.Extractor.SpeaksOfOthers(&got.Report)
+		c.OfSender = !c.OfOther && speaksOfSender(got)
+	}
 	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
 		stated := r.Extractor.StatedIn(&got.Report)
 		c.Vague, c.Uncounted = w.adds || !stated.Danger, (w.adds || !stated.People) && got.Report.People == 0

@@ -6,7 +6,7 @@ import (
 )
 
 // takingBack are the words by which a sender says that they had told of too much.
-var takingBack = strings.Fields("actually correction instead just meant mistake only sorry wrong corrección corrijo equivoqué error perdón perdon solo sólo solamente")
+var takingBack = strings.Fields("actually correction instead meant mistake sorry wrong corrección corrijo equivoqué error perdón perdon")
 
 // rewrites reports whether a correction tells its call anew, as "Sorry, 4 are trapped" does and "One of us is diabetic" does not. The call may be nil.
 func rewrites(got, corrected *reading) bool {

@@ -3,7 +3,6 @@ package alarm
 import (
 	_ "embed"
 	"slices"
-	"strconv"
 	"strings"
 
 	"crest/internal/model/call"
@@ -42,17 +41,18 @@ func anyoneCouldSay(names []catalog.Name, got *reading) bool {
 			ofScene = append(ofScene, wordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
 		}
 	}
-	uncounted := int(got.Plight.People)
-	saysMore := func(word string) bool {
-		if slices.Contains(ofScene, word) || slices.Contains(witnessWords, word) {
+	words := wordsOf(strings.ToLower(got.Report.Text + " " + got.Report.Place))
+	for i, word := range words {
+		isCount := strings.Trim(word, "0123456789") == "" && (i == 0 || !slices.Contains(buildingWords, words[i-1]))
+		if !isCount && !slices.Contains(ofScene, word) && !slices.Contains(witnessWords, word) {
 			return false
 		}
-		n, err := strconv.Atoi(word) // A number that counts nobody may be a building's or a floor's.
-		uncounted -= n
-		return err != nil || uncounted < 0
 	}
-	return got.People.AreSeveralOthers() && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text+" "+got.Report.Place)), saysMore)
+	return got.People.AreSeveralOthers()
 }
+
+// buildingWords are the witnessWords after which a number says which building.
+var buildingWords = strings.Fields("building edificio bâtiment immeuble")
 
 // namesTheScene reports whether a call's only place is an event's own building.
 func namesTheScene(e *catalog.ViewEvent, got *reading, c *call.Call) bool {

@@ -336,7 +336,7 @@ func householdWrites(dice *rand.Rand, house, n int, lastCall uint64) report.Repo
 func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 	shown := map[string]int{}
 	for _, row := range rows {
-		house := owners[row.Text]
+		house, inRow := owners[row.Text], map[string]int{}
 		for i, p := range row.History {
 			if p.Message == nil {
 				continue
@@ -344,8 +344,12 @@ func checkRows(t *testing.T, rows []calls.Row, owners, seenBy map[string]int) {
 			if row.Calls > 0 && !p.FiledElsewhere { // a row without a call quotes a word from another's history
 				shown[p.Text]++
 			}
+			if inRow[p.Text]++; inRow[p.Text] > 1 {
+				t.Errorf("%s shows %q twice", row.ID, p.Text)
+			}
+			otherPin := p.Location != nil && row.Location != nil && !p.AtCloudlet && !row.AtCloudlet && *p.Location != *row.Location
 			differ := func(a, b string) bool { return a != "" && b != "" && a != b }
-			if p.FiledElsewhere && (p.Reporter != row.Reporter || differ(p.Name, row.Name) || differ(p.Contact, row.Contact)) {
+			if p.FiledElsewhere && (p.Reporter != row.Reporter || otherPin || differ(p.Name, row.Name) || differ(p.Contact, row.Contact)) {
 				t.Errorf("%s shows %q, which cannot be about it", row.ID, p.Text)
 			}
 			if row.State == call.Closed && row.Version-i > seenBy[row.ID] {

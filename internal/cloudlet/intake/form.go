@@ -144,6 +144,9 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 func (h *handler) withdrawBranch(ctx context.Context, f filled, reporter string) error {
 	f.photos, f.notes = nil, nil
 	f.branch()
+	if !h.brokenOff.Contains(f.ID) {
+		return nil
+	}
 	past, err := h.historyOf(reporter, f.ID)
 	if err != nil || past.versions != 1 {
 		return err

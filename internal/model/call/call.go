@@ -84,8 +84,9 @@ type Call struct {
 	// Reports means that a later word has a subject of its own, so that a stranger may begin with it.
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
-	// OfSender means that a bare place speaks of its sender: "We are at 12 Elm Street".
+	// OfSender means that a later word with a place speaks only of its sender, and OfOther that it speaks of someone else: "He is at 40 Oak Avenue".
 	OfSender bool `json:"of_sender,omitempty"`
+	OfOther  bool `json:"of_other,omitempty"`
 	// Vague means that a correction names no danger, and Uncounted that it gives no number of people. Its Plight has guesses for those.
 	Vague     bool `json:"vague,omitempty"`
 	Uncounted bool `json:"uncounted,omitempty"`

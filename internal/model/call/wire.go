@@ -49,6 +49,7 @@ const (
 	ofSenderBit
 	vagueBit
 	uncountedBit
+	ofOtherBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -155,7 +156,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
-		c.Late, len(c.Ends) > 0, c.OfSender, c.Vague, c.Uncounted,
+		c.Late, len(c.Ends) > 0, c.OfSender, c.Vague, c.Uncounted, c.OfOther,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -217,7 +218,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*uncountedBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*ofOtherBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
@@ -266,7 +267,8 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if flags&eventBit != 0 {
 		c.Event = choice(f, eventField, 0)
 	}
-	c.OfSender, c.Vague, c.Uncounted = flags&ofSenderBit != 0, flags&vagueBit != 0, flags&uncountedBit != 0
+	c.OfSender, c.OfOther = flags&ofSenderBit != 0, flags&ofOtherBit != 0
+	c.Vague, c.Uncounted = flags&vagueBit != 0, flags&uncountedBit != 0
 	if c.Late = flags&lateBit != 0; flags&endsBit != 0 {
 		for range r.Len() {
 			c.Ends = append(c.Ends, r.Fixed64())

@@ -32,20 +32,25 @@ func (s *sorter) findKin(d *draft) {
 }
 
 // meant returns the one of some households, the newest first, that a later word is about, and whether that is plain.
-// Among kin, a word goes on from the last call, or from its sender's own if it speaks of its sender.
+// Among kin, a word goes on from the last call, unless it says whom it is about.
 func meant(households []*household, v *version) (h *household, plain bool) {
 	h = households[0]
-	if len(households) == 1 || v.Says != call.FollowUp || v.Legacy {
+	if len(h.draft.kin) == 0 || v.Says != call.FollowUp || v.Legacy {
 		return h, len(households) == 1
 	}
 	isApart := func(other *household) bool { return !slices.Contains(h.draft.kin, other.draft) }
-	if h.canBeFound() || slices.ContainsFunc(households[1:], isApart) {
+	if slices.ContainsFunc(households[1:], isApart) {
 		return h, false
 	}
-	if own := slices.IndexFunc(households, func(other *household) bool { return other.Bare }); v.OfSender && own >= 0 {
-		h = households[own]
+	isSubject := func(d *draft) bool { return v.OfSender && d.head.Bare || v.OfOther && !d.head.Bare }
+	subjects := slices.DeleteFunc(slices.Clone(households), func(other *household) bool { return !isSubject(other.draft) })
+	switch {
+	case len(subjects) == 1 || len(subjects) > 1 && v.OfSender:
+		return subjects[0], !subjects[0].differs(v)
+	case len(subjects) > 1 || slices.ContainsFunc(h.draft.kin, isSubject):
+		return h, false
 	}
-	return h, !h.differs(v)
+	return h, len(households) == 1 || !h.canBeFound() && !h.differs(v)
 }
 
 // showToKin adds a sender's messages to the rows that need them, once each has been filed. It fills no row.
@@ -77,7 +82,7 @@ func (d *draft) needs(v *version, kin *draft) bool {
 	if v.Legacy && d.first.Legacy || d.standing == 0 || h.differs(withoutLandmark(v)) {
 		return false
 	}
-	placedApart := h.elsewhere(withoutLandmark(kin.named)) || h.elsewhere(withoutLandmark(kin.placed))
+	placedApart := h.isSurelyAwayFrom(kin.named) || h.isSurelyAwayFrom(kin.placed)
 	if lostPlea := v.Says == call.Danger && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
 		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.wasClosedAt(d.first)
 	}
@@ -85,8 +90,21 @@ func (d *draft) needs(v *version, kin *draft) bool {
 	if reopensLostRow := laterWord && !kin.household().canBeFound() && kin.wasClosedAt(v); reopensLostRow && h.saysWhere() && !placedApart {
 		return true
 	}
-	givesPlace := v == kin.named && v.Place != "" || v == kin.placed && v.Exact()
-	return (laterWord || givesPlace && !h.canBeFound() && h.lacks(v)) && !d.wasClosedAt(v)
+	givesPlace := v == kin.named && v.Place != "" || v == kin.placed && v.Exact() || v.early && v.House != ""
+	lacksIt := !h.canBeFound() && (h.Place == "" || h.lacks(v))
+	return (laterWord || givesPlace && lacksIt) && (!d.wasClosedAt(v) || d.isReopenedAfter(v))
+}
+
+// isSurelyAwayFrom is false for a later word that does not say whose place it gives: "next to 14 Elm Street".
+func (h *household) isSurelyAwayFrom(v *version) bool {
+	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.OfSender || v.OfOther)
+}
+
+// isReopenedAfter reports whether a decision since a message has left a row anything but closed.
+func (d *draft) isReopenedAfter(v *version) bool {
+	return slices.ContainsFunc(d.first.Marks, func(m Mark) bool {
+		return m.As == call.Filed && m.Order >= v.moment.Milli && m.State != call.Closed
+	})
 }
 
 // withoutLandmark leaves out the name in a later word, which may only show the way: "use the Garden Gate".
@@ -98,8 +116,8 @@ func withoutLandmark(v *version) *version {
 	return v
 }
 
-// saysWhere reports whether a row has anything to go by, if only the name of a building.
-func (h *household) saysWhere() bool { return h.canBeFound() || h.Name != "" }
+// saysWhere reports whether a row has anything to go by, if only the name of a street.
+func (h *household) saysWhere() bool { return h.canBeFound() || h.Place != "" }
 
 // mostRoles is how many rows can show one message.
 const mostRoles = math.MaxUint8 - int(call.Mentioned)

@@ -72,3 +72,23 @@ func TestALateMessageReopensOnlyTheRowsThatGainOne(t *testing.T) {
 		}
 	})
 }
+
+// Commanders decide on every row. Then more messages come, which may set the rows apart.
+func TestADecisionStaysWithTheCallThatItWasMadeOn(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		sent := drawTexts(t)
+		sent[0] = at("12 elm", sent[0])
+		var made []call.Effect
+		madeOn := map[uint64]uint64{}
+		for i, row := range scene.Rows(sent, nil) {
+			made, madeOn[uint64(i+1)] = append(made, decide(uint64(i+1), 0, row, call.Acknowledged)), row.First
+		}
+		word := at("9 fir", from(sent[0].Reporter, len(sent)+1, call.FollowUp, "he is at 9 fir"))
+		word.Contact, word.Bare, word.OfOther = sent[0].Contact, true, true
+		for _, row := range scene.Rows(append(sent, word), made) {
+			if slices.ContainsFunc(row.Decisions, func(d scene.Decided) bool { return madeOn[d.Key] != row.First }) {
+				t.Fatalf("%+v has another row's decision", row)
+			}
+		}
+	})
+}

@@ -200,13 +200,18 @@ func (d *draft) finish() Part {
 		}
 		for _, mark := range v.Marks {
 			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
-			if (mark.As == it.As || !slices.Contains(v.roles, mark.As)) && !d.isAnothers(mark) {
+			if (mark.As == it.As || v.hasMoved(mark.As, it.As)) && !d.isAnothers(mark) {
 				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark.Stamp == standing.Stamp && mark.As == standing.As)})
 			}
 		}
 	}
 	slices.SortFunc(p.Items, Item.Compare)
 	return p
+}
+
+// hasMoved reports whether a message has lost one role, and has another in its place. A row that only showed it keeps its own decisions.
+func (v *version) hasMoved(from, to call.Role) bool {
+	return !slices.Contains(v.roles, from) && (v.Legacy || max(from, to) < call.Mentioned)
 }
 
 // isAnothers reports whether a decision was made on another household's row, which has since lost the marked message to this one.

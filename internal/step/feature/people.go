@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"crest/internal/model/position"
+	"crest/internal/model/report"
 	trained "crest/internal/step/sense"
 )
 
@@ -207,4 +209,14 @@ func (r *reading) onlyWitness(inText int) bool {
 		}
 	}
 	return true
+}
+
+// SpeaksOfOthers reports whether a report's text has a word for a third person.
+func (e *Extractor) SpeaksOfOthers(rep *report.Report) (speaks bool) {
+	e.skim(rep, Where{}, func(r *reading, _ position.Fix) {
+		for i := range r.inBox {
+			speaks = speaks || !r.partOfName(i) && (r.isSpanishHe(i) || (r.tokens[i].pronoun()|r.person(i))&others != 0)
+		}
+	})
+	return speaks
 }
