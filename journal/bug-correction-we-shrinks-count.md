@@ -9,3 +9,4 @@
 - **Fix:** A cloudlet says which parts of a correction's plight are guesses. Signs, people and water are each replaced by themselves, and only by what is stated. "One person is diabetic" only adds: words replace a danger or a count only if they mostly repeat the call, or have a word such as "sorry". A correction that repeats one of several dangers keeps the others, unless it is from the form, which sends the whole text.
 - **Test:** `alarm.TestACorrectionReplacesOnlyWhatItStates`.
 - **Cost:** Two bits, and a second reading, for each correction of a plea. "Only my mother is trapped" gives no number, and leaves 40 people.
+- **A wrong guess:** "Only" and "just" counted as taking something back, so "Only one of us can swim" left 2 people (`only_shrinks_count`).

@@ -9,3 +9,16 @@
 - **Tests:** `scene.TestAPleaIsInAnOpenRowWithItsDevicesAddress` and `TestALateMessageReopensOnlyTheRowsThatGainOne` are seeded. `alarm.TestTheRowWithTheAddressHasAllThatMayBeAboutIt` has the texts.
 - **Changed tests:** `alarm.TestNoWordIsLostMixedOrClosedUnseen` wanted each text in one call's history, which is this bug. It now wants each filed once, and shown elsewhere only in its own device's rows, with no other address or contact. The board's "a call that goes on" wanted one open call after "help", which was the row without an address. It now wants both. That showed that a later word reopened only the row without one.
 - **Cost:** If the rows are two households, the first gets too much urgency, and may be reopened. `sms_second_plea_loses_address` looks only at the first row with the words, and so still objects to the father's own.
+
+## What the first form of the rule broke
+
+A model tester found these, and each is fixed.
+
+| Script | What went wrong | Fix | Test |
+|---|---|---|---|
+| `owner_leaks_to_former_kin` | Once an address parted two rows, one's owner passed to the other. | A decision never follows a message that its row only showed. | `scene.TestADecisionStaysWithTheCallThatItWasMadeOn` |
+| `his_address_fills_senders_row` | "He is at 40 Oak Avenue" filled the sender's own row, as the newest. | A word says whether it speaks of its sender or of another. In doubt it fills no row. | `alarm.TestTheRowWithTheAddressHasAllThatMayBeAboutIt` |
+| `street_row_misses_second_plea` | A row with only a street lacked the plea. So did one whose kin got a neighbour's number. | Any place will do, and only a word that says whose address it gives parts two rows. | The same |
+| `gate_code_becomes_place` | A guessed name filled the row without a place. | Among kin it heads a row that follows. | `alarm.TestALandmarkInALaterWordKeepsItFromNoRow` |
+| `undone_closing_misses_word` | A word sent while a row was closed stayed out of it after the undo. | A row that has been reopened shows it. | `alarm.TestAWordBetweenAClosingAndAReopeningShowsInThatRow` |
+| `answer_reaches_next_households_receipt` | An answer went to the receipts of both rows. | It goes only to a row's own messages. | `calls.TestAnAnswerGoesToNoMessageOfARowsKin` |

@@ -75,7 +75,7 @@ func TestACorrectionReplacesOnlyWhatItStates(t *testing.T) {
 func TestALandmarkInALaterWordKeepsItFromNoRow(t *testing.T) {
 	const word = "The gate code is 4412"
 	rows := newBoard(newBench(t)).saveEach(texts(atElm), texts("My father is not breathing"), texts(word))
-	if rows[0].LatestText != word {
+	if rows[0].LatestText != word || rows[1].Name != "" {
 		t.Error("the rows are", summary(rows))
 	}
 }

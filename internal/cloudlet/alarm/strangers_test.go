@@ -95,7 +95,7 @@ func TestAnAddressAfterAGraveSecondMessageIsShownInBothRows(t *testing.T) {
 	for _, row := range d.settle() {
 		got = append(got, row.Name+"|"+row.LatestText)
 	}
-	if want := []string{"9 Elm Street|" + trapped, "|18 Cypress Lane", "18 Cypress Lane|18 Cypress Lane"}; !slices.Equal(got, want) {
+	if want := []string{"9 Elm Street|My mother cannot breathe", "|18 Cypress Lane", "18 Cypress Lane|18 Cypress Lane"}; !slices.Equal(got, want) {
 		t.Errorf("the rows are %q", got)
 	}
 }
