@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `address` takes each message that the row shows, even one that is filed elsewhere.
 
-**Open.** `alarm.TestAnAnswerGoesToNoReceiptOfItsRowsKin` is marked `answer-reaches-kins-receipt`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `calls.TestAnAnswerGoesToNoMessageOfARowsKin` shows it.

@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. The reader takes such a noun for a name, and `givesName` accepts it.
 
-**Open.** `alarm.TestAGateCodeIsNoPlace` is marked `gate-code-becomes-place`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `alarm.TestAGateCodeIsNoPlace` shows it.

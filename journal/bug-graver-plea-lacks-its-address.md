@@ -19,6 +19,6 @@ A model tester found these, and each is fixed.
 | `owner_leaks_to_former_kin` | Once an address parted two rows, one's owner passed to the other. | A decision never follows a message that its row only showed. | `scene.TestADecisionStaysWithTheCallThatItWasMadeOn` |
 | `his_address_fills_senders_row` | "He is at 40 Oak Avenue" filled the sender's own row, as the newest. | A word says whether it speaks of its sender or of another. In doubt it fills no row. | `alarm.TestTheRowWithTheAddressHasAllThatMayBeAboutIt` |
 | `street_row_misses_second_plea` | A row with only a street lacked the plea. So did one whose kin got a neighbour's number. | Any place will do, and only a word that says whose address it gives parts two rows. | The same |
-| `gate_code_becomes_place` | A guessed name filled the row without a place. | Among kin it heads a row that follows. | `alarm.TestALandmarkInALaterWordKeepsItFromNoRow` |
+| `gate_code_becomes_place` | A guessed name filled the row without a place. | In a later word or a correction, a guessed name in lower case is no place, unless it stands alone or follows a word such as "at". | `alarm.TestALandmarkInALaterWordKeepsItFromNoRow` |
 | `undone_closing_misses_word` | A word sent while a row was closed stayed out of it after the undo. | A row that has been reopened shows it. | `alarm.TestAWordBetweenAClosingAndAReopeningShowsInThatRow` |
 | `answer_reaches_next_households_receipt` | An answer went to the receipts of both rows. | It goes only to a row's own messages. | `calls.TestAnAnswerGoesToNoMessageOfARowsKin` |

@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `meant` gives a bare place to the newest row, even if the place is a third person's.
 
-**Open.** `alarm.TestARelativesAddressDoesNotFillTheSendersRow` is marked `his-address-fills-senders-row`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `alarm.TestARelativesAddressDoesNotFillTheSendersRow` shows it.

@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `rewrites` takes any "only" to mean that the call is told anew.
 
-**Open.** `alarm.TestACorrectionAboutOnlyOneOfThemKeepsTheCount` is marked `only-shrinks-count`.
+**Fixed,** as [this entry](bug-correction-we-shrinks-count.md) tells. `alarm.TestACorrectionAboutOnlyOneOfThemKeepsTheCount` shows it.

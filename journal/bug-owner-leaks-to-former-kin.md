@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. Once the rows are apart, neither shows the other's message. `finish` keeps a mark whose role has gone, and `isAnothers` lets it pass because it is on the row's first message.
 
-**Open.** `alarm.TestAnOwnerStaysWithItsRowWhenKinAreSetApart` is marked `owner-leaks-to-former-kin`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `alarm.TestAnOwnerStaysWithItsRowWhenKinAreSetApart` shows it.

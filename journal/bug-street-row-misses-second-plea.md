@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `saysWhere` wants a house, a good pin or a name, and a street is none of these. A neighbour's address sets the rows apart.
 
-**Open.** `alarm.TestARowWithOnlyAStreetShowsTheSecondPlea` is marked `street-row-misses-second-plea`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `alarm.TestARowWithOnlyAStreetShowsTheSecondPlea` shows it.

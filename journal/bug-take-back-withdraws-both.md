@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `withdrawBranch` cannot tell a report that broke off from one that was sent as new, since both have one ID.
 
-**Open.** `intake.TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew` is marked `take-back-withdraws-both`.
+**Fixed,** as [this entry](bug-broken-resend-outlives-withdrawal.md) tells. `intake.TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew` shows it.

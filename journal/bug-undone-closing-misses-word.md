@@ -8,4 +8,4 @@
 
 **Cause,** from reading the code. `wasClosedAt` leaves out an undo that is later than the message.
 
-**Open.** `alarm.TestARowWhoseClosingIsUndoneShowsWhatWasWrittenMeanwhile` is marked `undone-closing-misses-word`.
+**Fixed,** as [this entry](bug-graver-plea-lacks-its-address.md) tells. `alarm.TestARowWhoseClosingIsUndoneShowsWhatWasWrittenMeanwhile` shows it.

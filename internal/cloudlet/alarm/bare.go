@@ -43,3 +43,19 @@ func textBesideNames(got *reading) string {
 	}
 	return rest
 }
+
+// locatingWords come before a place, but for an article.
+var locatingWords = strings.Fields("across at behind beside by from in inside near off on opposite to a al cerca de del en junto")
+
+// isStrayNoun reports whether the reader has only guessed a name from words in lower case that nothing points to, as in "the gate code is 4412".
+func isStrayNoun(got *reading, place string) bool {
+	i := slices.IndexFunc(got.Phrases, func(p *feature.Phrase) bool { return p.Text == place })
+	if i < 0 || got.Phrases[i].Address || got.Phrases[i].Listed || slices.ContainsFunc(wordsOf(place), feature.IsStreetSort) {
+		return false
+	}
+	before, after, inText := strings.Cut(got.Report.Text, place)
+	leading := wordsOf(strings.ToLower(before))
+	isPointedTo := slices.ContainsFunc(leading[max(len(leading)-2, 0):], func(word string) bool { return slices.Contains(locatingWords, word) })
+	standsAlone := len(leading) <= 1 && len(wordsOf(after)) == 0
+	return inText && place == strings.ToLower(place) && !isPointedTo && !standsAlone
+}

@@ -81,6 +81,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
 	c.Late, c.Ends = w.late, w.ends
+	if amends := w.says == call.FollowUp || w.corrects != 0; amends && isStrayNoun(got, c.Place) {
+		c.Place, c.Name = "", ""
+	}
 	if w.says == call.FollowUp && c.Place != "" {
 		c.OfOther = r.Extractor.SpeaksOfOthers(&got.Report)
 		c.OfSender = !c.OfOther && speaksOfSender(got)

@@ -42,13 +42,3 @@ func TestACorrectionThatFirstBrokeOffLeavesNoSecondReport(t *testing.T) {
 		t.Errorf("%d reports stand", standing)
 	}
 }
-
-func TestTakingBackAReportSparesTheNewOneThatItsFormMade(t *testing.T) {
-	const plea = "We are trapped at 14 Oak Street"
-	p := start(t).phone("192.0.2.1")
-	form := p.press(editPath, p.send(p.open("/"), "text", "A tree is down"))
-	p.press(sendPath+"?do=new", form, "text", plea)
-	if p.press(sendPath+"?do=withdraw", form, "text", plea); p.store.Head() != 3 {
-		t.Errorf("the newest is %+v", p.newest(t))
-	}
-}

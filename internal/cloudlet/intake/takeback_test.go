@@ -3,8 +3,6 @@ package intake
 import (
 	"errors"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew(t *testing.T) {
@@ -19,5 +17,7 @@ func TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew(t *testing.T) {
 			wrong = errors.New("the plea is taken back too")
 		}
 	}
-	knownbug.Always(t, "take-back-withdraws-both", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

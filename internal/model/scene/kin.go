@@ -50,8 +50,7 @@ func meant(households []*household, v *version) (h *household, plain bool) {
 	case len(subjects) > 1 || slices.ContainsFunc(h.draft.kin, isSubject):
 		return h, false
 	}
-	mayBeNoPlace := v.Place != "" && !v.Bare && !canBeFound(&v.Call) && !v.OfSender && !v.OfOther // "the gate code"
-	return h, !mayBeNoPlace && (len(households) == 1 || !h.canBeFound() && !h.differs(v))
+	return h, len(households) == 1 || !h.canBeFound() && !h.differs(v)
 }
 
 // showToKin adds a sender's messages to the rows that need them, once each has been filed. It fills no row.
