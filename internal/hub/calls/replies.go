@@ -43,7 +43,7 @@ func (x index) address(answer *call.Answer, r *row) error {
 	for it := range x.items(r, true) {
 		m := x.storedMessage(it.Key)
 		for _, cloudlet := range holdersOf(&m.Message) {
-			if m.Reporter == sender && len(answer.To[cloudlet]) < mostAddressed {
+			if isItsOwn := m.Reporter == sender && it.As < call.Mentioned; isItsOwn && len(answer.To[cloudlet]) < mostAddressed {
 				answer.To[cloudlet] = append(answer.To[cloudlet], m.Origin)
 			}
 		}
