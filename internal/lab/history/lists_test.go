@@ -5,7 +5,7 @@ import "testing"
 func TestAnIncidentThatDiffersOrLosesANoteIsCaught(t *testing.T) {
 	r := sound()
 	r.Handlings = []Handling{{"E-1", "boat 1"}}
-	list := List{Path: "/v1/incidents/E-1", Body: `{"note": "boat 1"}`, Steps: epochs}
+	list := List{Path: "/v1/incidents/E-1", Body: `{"note": "boat 1"}`, Facts: epochs}
 	r.Lists = []Reading[List]{{"h0", at(86), list}, {"h1", at(86), list}}
 	if found := Judge(r).Violations; len(found) > 0 {
 		t.Fatal(found)

@@ -9,6 +9,7 @@ import (
 
 // TestNodesThatWorkApart has the slack of TestShortRun.
 func TestNodesThatWorkApart(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 3, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "crash-loop", "hub-kill"}, Apart: true, Once: true,
@@ -21,7 +22,7 @@ func TestNodesThatWorkApart(t *testing.T) {
 
 // TestDistrictsAtNodesThatWorkApart has that slack too, and loses disks.
 func TestDistrictsAtNodesThatWorkApart(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 3, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "empty", "hub-empty", "restore"}, Apart: true, Once: true,

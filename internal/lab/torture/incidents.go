@@ -63,18 +63,18 @@ func withoutGallery(body []byte) []byte {
 	return bare
 }
 
-// readList records a list, unless a step came meanwhile.
+// readList records a list, unless the ledger changed meanwhile.
 func (r *reader) readList(ctx context.Context, path string) bool {
-	var before, after struct{ Steps []struct{} }
-	failure := r.get(ctx, "/v1/steps", &before)
+	var before, after struct{ Facts int }
+	failure := r.get(ctx, "/v1/status", &before)
 	body, err := r.fetch(ctx, path)
 	isAnswer := err == nil || errors.Is(err, errNotFound)
-	if failure != nil || !isAnswer || r.get(ctx, "/v1/steps", &after) != nil || len(before.Steps) != len(after.Steps) {
+	if failure != nil || !isAnswer || r.get(ctx, "/v1/status", &after) != nil || before != after {
 		return false
 	}
 	if path == latePath {
 		body = withoutGallery(body)
 	}
-	hear(r, &r.record.Lists, history.List{Path: path, Body: string(body), Steps: len(after.Steps)})
+	hear(r, &r.record.Lists, history.List{Path: path, Body: string(body), Facts: after.Facts})
 	return true
 }

@@ -8,6 +8,7 @@ import (
 )
 
 func TestSharedLines(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill"}, Once: true, Shared: true,
@@ -19,7 +20,7 @@ func TestSharedLines(t *testing.T) {
 }
 
 func TestDetours(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 3, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "long-cut", "leader-kill"}, Once: true, Detours: true,

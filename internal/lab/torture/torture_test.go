@@ -14,6 +14,7 @@ import (
 // A short run, with so much slack that only a wrong answer or a failure to
 // recover can fail it, however busy the machine is.
 func TestShortRun(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 3, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "empty", "hub-kill"},
@@ -26,6 +27,7 @@ func TestShortRun(t *testing.T) {
 
 // TestEveryKindOfFault has the same slack, three hubs, mirrors and splits.
 func TestEveryKindOfFault(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: filepath.Join(t.TempDir(), "crest"), Dir: t.TempDir(), Hubs: 3, Cloudlets: 5, Mirrors: 2, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: FaultKinds(), Once: true,
@@ -47,6 +49,7 @@ func TestEveryKindOfFault(t *testing.T) {
 
 // TestDistrictsUnderFaults has the same slack.
 func TestDistrictsUnderFaults(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.Build(t), Dir: t.TempDir(), Hubs: 1, Cloudlets: 4, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
 		Faults: []string{"kill", "cut", "pause", "hub-kill", "cut-and-load"}, Once: true,
@@ -56,6 +59,15 @@ func TestDistrictsUnderFaults(t *testing.T) {
 	if verdict.Recomputed < 8 || verdict.Districts < 32 {
 		t.Error("want a run with districts' rankings")
 	}
+}
+
+// turns lets two clusters run at a time. More would fall behind their epochs on a package's share of the cores.
+var turns = make(chan struct{}, 2)
+
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
 }
 
 // mustKeep runs a torture, and requires that each promise within its reach was both tested and kept.

@@ -9,6 +9,7 @@ import (
 
 // TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad has the slack of TestShortRun. The two builds have no protocol in common but the base.
 func TestEveryHubIsReplacedAndTheFleetUpgradedUnderLoad(t *testing.T) {
+	takeTurn(t)
 	spec := Cluster{
 		Crest: clustertest.BuildRelease(t, "v1", 101), Next: clustertest.BuildRelease(t, "v2", 102), Dir: t.TempDir(),
 		Hubs: 3, Cloudlets: 4, Mirrors: 1, Epoch: time.Second, RoundTrip: 20 * time.Millisecond, Window: "4", K: 5,
