@@ -25,7 +25,10 @@ const (
 	pieceOverhead = 150
 )
 
-var errNoRoom = errors.New("its budget has no room just now")
+var (
+	errNoRoom       = errors.New("its budget has no room just now")
+	errOtherRelease = errors.New("it runs another release than the hub; finish the upgrade")
+)
 
 const excerptAtLeader peers.Method[excerptRequest, excerptReply] = "/excerpt"
 
@@ -59,6 +62,8 @@ func (h *hub) excerpts() func(context.Context, string, excerpt.Question) (excerp
 		answer, err := l.ask(ctx, m.ID, dispatch.RawReports, r.Encode(size))
 		if errors.As(err, &reply.Refusal) {
 			return reply, nil
+		} else if errors.Is(err, errOtherRelease) {
+			return reply, err
 		} else if ctx.Err() != nil {
 			return reply, errNoRoom
 		} else if err != nil {

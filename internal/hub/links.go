@@ -70,12 +70,18 @@ func (l *links) accept(ctx context.Context, connected func(*link.Conn, *dispatch
 
 // ask puts a question to a cloudlet, behind the ranking's messages. A hub that does not lead has no links.
 func (l *links) ask(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
-	if l != nil {
-		if asker, ok := l.askers.Load(cloudlet); ok {
-			return asker.(*dispatch.Asker).Ask(ctx, topic, question)
-		}
+	if l == nil {
+		return nil, net.ErrClosed
 	}
-	return nil, net.ErrClosed
+	found, _ := l.askers.Load(cloudlet)
+	switch asker, linked := found.(*dispatch.Asker); {
+	case !linked:
+		return nil, net.ErrClosed
+	case asker.Plain && topic < dispatch.Amend: // It knows only the base protocol's topics.
+		return nil, errOtherRelease
+	default:
+		return asker.Ask(ctx, topic, question)
+	}
 }
 
 func (l *links) post(ctx context.Context, event linkEvent) {

@@ -77,12 +77,22 @@ func pause(p part) inflicter {
 	}
 }
 
-// straggle is the last fault of a run whose deadlines count. A cloudlet sleeps through a cut, so that a revision is owed whatever the seed.
+// straggle is the last fault of a run whose deadlines count. A cloudlet sleeps from a cut until its ranking, so that a revision is owed whatever the seed.
 func (g *rig) straggle(ctx context.Context) {
-	const nap = 4 * time.Second
+	oversleep := func(g *rig, ctx context.Context, b blow) error {
+		p, began := g.process(cloudlet, b.node), time.Now()
+		p.Pause()
+		defer p.Resume()
+		for time.Since(began) < b.length && sleep.For(ctx, poll) {
+			if latest := g.newest(); latest != nil && latest.EndsAt.After(began) {
+				break
+			}
+		}
+		return nil
+	}
 	if g.Slack == 0 {
-		k := kind{name: "straggle", part: cloudlet, inflict: pause(cloudlet)}
-		g.strike(ctx, k, blow{length: nap}, g.lanes[cloudlet], g.startOf(time.Since(g.record.Began)+poll, true))
+		k, b := kind{name: "straggle", part: cloudlet, inflict: oversleep}, blow{length: g.epoch() + history.Failover}
+		g.strike(ctx, k, b, g.lanes[cloudlet], g.startOf(time.Since(g.record.Began)+poll, true))
 	}
 }
 
