@@ -32,6 +32,8 @@ type Line struct {
 	HereAt *report.Site `json:"here_at,omitempty"`
 	// Lapsed means that a ranking has counted it, and that it has left the window.
 	Lapsed bool `json:"lapsed,omitempty"`
+	// LapsesAt is when it leaves the window, if a ranking has counted it. That may be while the export is on its way.
+	LapsesAt time.Time `json:"lapses_at,omitzero"`
 }
 
 // Export calls each with the log's reports, and then the held ones. The rules, unless nil, give the window,
@@ -94,6 +96,7 @@ type exporter struct {
 	// ranked holds the reports that are known to have counted. Those from before windowStart have surely left the window.
 	ranked      ranked.Runs
 	windowStart time.Time
+	settings    rules.Settings
 }
 
 func newExporter(log *store.Store, r *rules.Rules) *exporter {
@@ -101,7 +104,7 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 	if r == nil {
 		return e
 	}
-	e.site, e.reader = (*report.Site)(r.Site(e.producer)), feature.NewExtractor(r)
+	e.site, e.reader, e.settings = (*report.Site)(r.Site(e.producer)), feature.NewExtractor(r), r.Settings
 	now, known := log.Now()
 	if !known {
 		newest, _ := log.Get(log.Head()) // Without a stamp, nothing has lapsed.
@@ -111,6 +114,10 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 		e.windowStart = s.End(s.EpochOf(now) - int64(s.Window))
 	}
 	return e
+}
+
+func (e *exporter) hasFaded(saved store.Saved) bool {
+	return !saved.Received.IsZero() && saved.Received.Before(e.windowStart)
 }
 
 func (e *exporter) line(saved exported) *Line {
@@ -124,7 +131,9 @@ func (e *exporter) line(saved exported) *Line {
 	// That a cut has passed over a copy does not show that it has counted.
 	if !line.CarriedTo(e.producer) {
 		line.Origin.Site = cmp.Or(line.Origin.Site, e.site)
-		line.Lapsed = e.ranked.Has(saved.Seq) && !saved.Received.IsZero() && saved.Received.Before(e.windowStart)
+		if s := e.settings; e.ranked.Has(saved.Seq) && !saved.Received.IsZero() && !e.windowStart.IsZero() {
+			line.Lapsed, line.LapsesAt = e.hasFaded(saved.Saved), s.End(s.EpochOf(saved.Received)+int64(s.Window)-1).UTC()
+		}
 	}
 	if site := (*geo.Point)(line.Origin.Site); site != nil && e.reader != nil {
 		if f := e.reader.Extract(&line.Report, site); f.Meant && f.Place == *site {

@@ -42,9 +42,12 @@ func (h *Holdings) Answer(ctx context.Context, question []byte) ([]byte, error) 
 		return nil, err
 	}
 	var answer holding.Answer
-	if len(q.Ready) > 0 {
+	switch {
+	case len(q.Send.Copies) > 0:
+		answer.Parcel, answer.Through, err = h.parcel(ctx, q.Send)
+	case len(q.Ready) > 0:
 		answer.Until, err = h.makeReady(ctx, q.Ready, q.Epoch)
-	} else {
+	default:
 		answer.Held, err = h.await(ctx, q)
 	}
 	return answer.Encode(), err

@@ -67,12 +67,14 @@ func (l *Line) submissionTo(log *store.Store) store.Submission {
 	if l.Origin.ID.NamesNoLog() && !r.CarriedTo(log.Producer()) {
 		l.recogniseIn(log)
 	}
-	if now, known := log.Now(); known && r.Origin.Latest.After(now) {
+	now, known := log.Now()
+	if known && r.Origin.Latest.After(now) {
 		r.Origin.Earliest, r.Origin.Latest = time.Time{}, now
 	}
 	// Without a site of its own it would be read as from this cloudlet's.
 	r.Relayed = r.Relayed || r.Origin.Site == nil && r.CarriedTo(log.Producer())
-	r.CountedElsewhere = r.CountedElsewhere || l.Lapsed
+	lapsedOnTheWay := known && !l.LapsesAt.IsZero() && !now.Before(l.LapsesAt)
+	r.CountedElsewhere = r.CountedElsewhere || l.Lapsed || lapsedOnTheWay
 	return store.Submission{Report: r, Kept: l.Digests}
 }
 

@@ -1,11 +1,11 @@
-// Package ranked keeps, beside a cloudlet's log, which of its reports it has counted for a hub's ranking.
+// Package ranked keeps, beside a cloudlet's log, which of its reports a hub's ranking has counted.
 //
-// A cut passes over reports that left the window while the link was down, and they count only in a
-// revision that may never come. So only those that were still in the window when a cut reached them
-// are noted. The file is not synced: without it, reports are merely not known to have counted.
+// Only the hub's word of a committed ranking shows that, since an answer may be lost. The file is
+// not synced: without it, reports are merely not known to have counted.
 package ranked
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -13,7 +13,6 @@ import (
 	"sort"
 
 	"crest/internal/cloudlet/store"
-	"crest/internal/model/rules"
 )
 
 const file = "ranked.json"
@@ -49,34 +48,27 @@ func Load(dir string, log *store.Store) (runs Runs) {
 	return nil
 }
 
-// Note records that a hub has been given the sums of an epoch that ends at cut.
-func Note(dir string, log *store.Store, settings rules.Settings, cut uint64) error {
-	now, known := log.Now()
-	runs := Load(dir, log)
-	next := run{Through: cut}
-	if len(runs) > 0 {
-		next.After = runs[len(runs)-1].Through
-	}
-	if !known || cut <= next.After {
+// Note records that a committed ranking has counted the reports after one seq, up to its cut.
+func Note(dir string, log *store.Store, after, cut uint64) error {
+	known := Load(dir, log)
+	if cut <= after || slices.ContainsFunc(known, func(r run) bool { return r.After <= after && cut <= r.Through }) {
 		return nil
 	}
-	// That epoch has ended, so its window began no later than this.
-	firstEpoch := settings.EpochOf(now) - int64(settings.Window)
-	next.After += uint64(sort.Search(int(cut-next.After), func(i int) bool {
-		saved, err := log.Get(next.After + 1 + uint64(i))
-		return err == nil && !saved.Received.IsZero() && (settings.Window == rules.WindowAll || settings.EpochOf(saved.Received) >= firstEpoch)
-	}))
-	if next.After == cut {
-		return nil
-	}
-	var err error
-	if next.Hash, err = log.Hash(cut); err != nil {
+	hash, err := log.Hash(cut)
+	if err != nil {
 		return err
 	}
-	if last := len(runs) - 1; last >= 0 && runs[last].Through == next.After {
-		next.After, runs = runs[last].After, runs[:last]
+	known = append(known, run{after, cut, hash})
+	slices.SortFunc(known, func(a, b run) int { return cmp.Compare(a.After, b.After) })
+	runs := Runs{known[0]}
+	for _, next := range known[1:] {
+		if last := &runs[len(runs)-1]; next.After > last.Through {
+			runs = append(runs, next)
+		} else if next.Through > last.Through {
+			last.Through, last.Hash = next.Through, next.Hash
+		}
 	}
-	data, _ := json.Marshal(append(runs, next)) // Integers always encode.
+	data, _ := json.Marshal(runs) // Integers always encode.
 	path := filepath.Join(dir, file)
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
 		return err

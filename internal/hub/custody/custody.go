@@ -7,8 +7,10 @@
 //  2. The first cloudlet is asked whether it has those reports. It counts them if it has, and is in the rankings.
 //  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
 //  4. They go back as soon as the first cloudlet shows that it has them. Rankings leave that cloudlet out until then.
+//  5. A sender's messages count as one only within one log. So the hub passes copies on to the first cloudlet if
+//     that has lost them, and else to the carrier that counts its other reports.
 //
-// decide.go makes the choices, and does no I/O.
+// decide.go makes the choices, and does no I/O. gather.go passes copies on.
 package custody
 
 import (
@@ -48,6 +50,9 @@ type line struct {
 	// held is the last answer, to a question about asked. answered is when it came, or zero.
 	held, asked report.Runs
 	answered    time.Time
+	// busy means that an errand is using the link. brought is as in cloudlet.
+	busy    bool
+	brought report.Runs
 }
 
 // New returns a Desk that reads the hubs' clock with now.
@@ -123,6 +128,7 @@ func (d *Desk) settle(ctx context.Context, latest *ranking.Ranking) error {
 	s := situation{d.survey(latest, settled), latest.Epoch, open, d.ledger.FirstRules().Settings.Window}
 	next := s.decide(settled)
 	d.inquire(next, latest)
+	d.gather(ctx, s.errands(next))
 	if !d.makeReady(ctx, next, open) {
 		return nil
 	}
@@ -165,7 +171,7 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 		c.caughtUp = c.listed && len(marks[member.ID].Gaps) == 0
 		if l := d.links[member.ID]; l != nil && !l.answered.IsZero() {
 			cameBack := reason == ranking.Unreachable && (l.answered.After(latest.PublishedAt) || heldBack[member.ID])
-			c.present, c.held, c.asked = !missing || cameBack, l.held, l.asked
+			c.present, c.held, c.asked, c.brought = !missing || cameBack, l.held, l.asked, l.brought
 		}
 		fleet[member.ID] = c
 	}

@@ -18,6 +18,8 @@ type cloudlet struct {
 	present bool
 	// held is its answer, and asked those of its own reports that the answer is about.
 	held, asked report.Runs
+	// brought are the copies that this link has been passed, as far as they were wanted.
+	brought report.Runs
 }
 
 // situation is all that a decision rests on.
@@ -32,14 +34,14 @@ type situation struct {
 // of zero must first be made ready there, which gives its Until.
 func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
 	var before []ledger.Custody
-	carriers := slices.DeleteFunc(slices.Sorted(maps.Keys(s.fleet)), func(id string) bool { return len(s.fleet[id].held) == 0 })
+	carriers := s.carriers()
 	for _, run := range s.pieces(settled) {
 		c := ledger.Custody{Home: ledger.HomeAway}
 		i, known := slices.BinarySearchFunc(settled, run.First, ledger.Custody.Locate)
 		if known {
 			c = settled[i]
 		}
-		holders := slices.DeleteFunc(slices.Clone(carriers), func(id string) bool { return id == run.First.Producer || !s.holds(id, run) })
+		holders := s.holders(carriers, run)
 		if c.Run = run; known || len(holders) > 0 {
 			c.Counted = c.Counted || s.counted(c)
 			before, next = append(before, c), append(next, s.assign(c, holders))
@@ -52,6 +54,21 @@ func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
 	return next
 }
 
+// carriers returns the cloudlets that hold any carried reports.
+func (s situation) carriers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.fleet)), func(id string) bool { return len(s.fleet[id].held) == 0 })
+}
+
+// holders returns those of the carriers that have copies of a piece.
+func (s situation) holders(carriers []string, piece report.Run) []string {
+	return slices.DeleteFunc(slices.Clone(carriers), func(id string) bool { return id == piece.First.Producer || !s.holds(id, piece) })
+}
+
+// spent reports whether a run has counted, and has left the window since.
+func (s situation) spent(c ledger.Custody) bool {
+	return c.Counted && s.window != rules.WindowAll && s.open > c.Until+int64(s.window)
+}
+
 // pieces cuts at both ends of every run, so that each cloudlet holds a piece whole or not at all.
 func (s situation) pieces(settled []ledger.Custody) (pieces []report.Run) {
 	var ends []report.OriginID
@@ -59,7 +76,7 @@ func (s situation) pieces(settled []ledger.Custody) (pieces []report.Run) {
 		ends = append(ends, c.First, c.End())
 	}
 	for _, c := range s.fleet {
-		for _, run := range slices.Concat(c.held, c.asked) {
+		for _, run := range slices.Concat(c.held, c.asked, c.brought) {
 			ends = append(ends, run.First, run.End())
 		}
 	}
@@ -119,9 +136,8 @@ func (s situation) restart(c *ledger.Custody, was ledger.Custody) {
 }
 
 func (s situation) carrierOf(c ledger.Custody, holders []string) string {
-	faded := s.window != rules.WindowAll && s.open > c.Until+int64(s.window)
 	switch now := s.fleet[c.Carrier]; {
-	case c.Home == ledger.HomeHasThem || c.Counted && faded || s.mayBeTwin(c):
+	case c.Home == ledger.HomeHasThem || s.spent(c) || s.mayBeTwin(c):
 		return ""
 	case s.holds(c.Carrier, c.Run) && s.open > c.Until, now.listed && !now.present:
 		return c.Carrier // Another's newer copies would bring faded reports back.
@@ -142,7 +158,7 @@ func (s situation) mayBeTwin(c ledger.Custody) bool {
 }
 
 // keepOneCarrierEach leaves each producer's reports with one carrier, since a device whose reports
-// count at two cloudlets is two reporters. The runs that this carrier lacks wait for their turn.
+// count at two cloudlets is two reporters. The runs that this carrier lacks wait until an errand brings them, or their turn comes.
 func (s situation) keepOneCarrierEach(all []ledger.Custody) {
 	for len(all) > 0 {
 		n := 1

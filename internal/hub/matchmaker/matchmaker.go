@@ -17,10 +17,8 @@ import (
 )
 
 const (
-	// budgetParts makes its share of each link's budget, and of a daily cap, a sixteenth.
-	budgetParts = 16
-	// packetBytes is about what a message's packet and acknowledgement add.
-	packetBytes = 150
+	// Its share is a quarter of each link's budget, which is less than rankings leave, and a sixteenth of a daily cap.
+	budgetParts, dayParts = 4, 16
 	// gatherFor lets names that are sought at about one time share a packet.
 	gatherFor = 250 * time.Millisecond
 	// retryAfter is the pause after a cloudlet has refused, as when its disk fails.
@@ -107,16 +105,10 @@ func (l *link) refused(err error) bool {
 	return ok
 }
 
-// pause returns how long a link's share of its budget takes to pay for a message.
-func (m *Matchmaker) pause(l *link, bytes int) (longest time.Duration) {
-	pay := func(budget int64, period time.Duration) {
-		if budget > 0 {
-			longest = max(longest, time.Duration(float64(period)*float64(budgetParts*(bytes+packetBytes))/float64(budget)))
-		}
-	}
-	pay(l.uplink().BudgetBytes, m.epoch)
-	pay(l.uplink().DailyBytes, 24*time.Hour)
-	return longest
+// pause returns how long a link's shares take to pay for a message.
+func (m *Matchmaker) pause(l *link, bytes int) time.Duration {
+	day := config.Uplink{DailyBytes: l.uplink().DailyBytes}
+	return max(l.uplink().TimeToPay(bytes, budgetParts, m.epoch), day.TimeToPay(bytes, dayParts, m.epoch))
 }
 
 // Run tells the cloudlets the board's news until ctx ends.

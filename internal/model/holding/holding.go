@@ -17,6 +17,17 @@ type Question struct {
 	// Ready, unless it is empty, are copies that must be in the window of Epoch when it answers.
 	Ready report.Runs
 	Epoch int64
+	// Send, unless its Copies are empty, asks for a Parcel.
+	Send Order
+}
+
+// Order asks for the next of some copies, which the hub will pass on to another cloudlet.
+type Order struct {
+	Copies report.Runs
+	// After is the last answer's Through, and Room about how many bytes a parcel may have.
+	After, Room uint64
+	// Unfaded leaves out the copies that have left the window. Previews asks for those with photos, each with a preview.
+	Unfaded, Previews bool
 }
 
 // Answer is what a cloudlet holds.
@@ -24,6 +35,9 @@ type Answer struct {
 	Held report.Runs
 	// Until is the last epoch whose window has all of the question's Ready.
 	Until int64
+	// Parcel is a question for dispatch.Carry, with ordered copies up to the seq Through. It is empty after the last.
+	Parcel  []byte
+	Through uint64
 }
 
 // Digest names some holdings, and is never zero.
@@ -41,13 +55,24 @@ func (q Question) Encode() []byte {
 	w.Uint(q.Known)
 	writeRuns(&w, q.Ready)
 	w.Int(q.Epoch)
+	if order := q.Send; len(order.Copies) > 0 {
+		writeRuns(&w, order.Copies)
+		w.Uint(order.After)
+		w.Uint(order.Room)
+		w.Bool(order.Unfaded)
+		w.Bool(order.Previews)
+	}
 	return w
 }
 
 // DecodeQuestion is the reverse of Encode.
 func DecodeQuestion(data []byte) (Question, error) {
 	in := wire.NewReader(data)
-	return Question{readRuns(in), in.Uint(), readRuns(in), in.Int()}, in.End()
+	q := Question{Own: readRuns(in), Known: in.Uint(), Ready: readRuns(in), Epoch: in.Int()}
+	if in.More() {
+		q.Send = Order{readRuns(in), in.Uint(), in.Uint(), in.Bool(), in.Bool()}
+	}
+	return q, in.End()
 }
 
 // Encode takes about 17 bytes a run.
@@ -55,13 +80,21 @@ func (a Answer) Encode() []byte {
 	var w wire.Writer
 	writeRuns(&w, a.Held)
 	w.Int(a.Until)
+	if len(a.Parcel) > 0 {
+		w.Bytes(a.Parcel)
+		w.Uint(a.Through)
+	}
 	return w
 }
 
 // DecodeAnswer is the reverse of Encode.
 func DecodeAnswer(data []byte) (Answer, error) {
 	in := wire.NewReader(data)
-	return Answer{readRuns(in), in.Int()}, in.End()
+	a := Answer{Held: readRuns(in), Until: in.Int()}
+	if in.More() {
+		a.Parcel, a.Through = in.Bytes(), in.Uint()
+	}
+	return a, in.End()
 }
 
 func writeRuns(w *wire.Writer, runs report.Runs) {

@@ -89,3 +89,17 @@ func (runs Runs) Within(bounds Run) (part Runs) {
 	}
 	return part
 }
+
+// Union returns a new set with the identities of both.
+func (runs Runs) Union(other Runs) (both Runs) {
+	all := slices.Concat(runs, other)
+	slices.SortFunc(all, func(a, b Run) int { return CompareByBoot(a.First, b.First) })
+	for _, run := range all {
+		if n := len(both) - 1; n >= 0 && CompareByBoot(run.First, both[n].End()) <= 0 {
+			both[n].Count = max(both[n].Count, run.End().Counter-both[n].First.Counter)
+		} else {
+			both = append(both, run)
+		}
+	}
+	return both
+}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"time"
 
 	"crest/internal/base/table"
 	"crest/internal/cloudlet/carrier"
@@ -103,8 +104,11 @@ func (t *transfer) take(ctx context.Context, number int, text []byte) {
 		t.fault(number, err)
 		return
 	}
-	if line.Lapsed = line.Lapsed && !slices.Contains(t.Columns, "lapsed="); line.Lapsed {
-		t.note("some reports were counted at their own cloudlet and have left the window, so they are saved but do not count again; --column lapsed= has them count")
+	if slices.Contains(t.Columns, "lapsed=") {
+		line.Lapsed, line.LapsesAt = false, time.Time{}
+	}
+	if line.Lapsed {
+		t.note("some reports were counted at their own cloudlet and have left the window, so they are saved but do not count again; --column lapsed= has them count at a cloudlet that lacks them")
 	}
 	t.add(ctx, t.route(line), number, line)
 }
