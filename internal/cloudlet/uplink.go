@@ -155,6 +155,9 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		if task := got.Task; task != nil && (task.ChangesSlots() || task.Committed != nil || u.health.words.Load() != words) {
 			tasks.Go(u.saveSets)
 		}
+		if got.Task != nil {
+			u.noteRanked(got.Task.Notes)
+		}
 		if got.Task != nil && u.log.Site() == nil {
 			u.learnSite(ctx, got.Task)
 		}
@@ -459,9 +462,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
 	}
-	if u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) }) {
-		u.noteRanked(task, cuts.Cut)
-	}
+	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
 	return nil
 }
 

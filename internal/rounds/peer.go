@@ -35,8 +35,9 @@ type peer struct {
 	markSaved bool
 	// lost means that its log no longer passes through the mark, or is cloned.
 	lost bool
-	// heldBack means that it has come back, and counts as away until its carried reports are its own again.
-	heldBack bool
+	// heldBack, unless empty, is why it counts as missing until its carried reports are its own again. awayAt is when it last could not have said that it has them.
+	heldBack ranking.Reason
+	awayAt   time.Time
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
@@ -148,8 +149,8 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 	if p.lost {
 		return ranking.DataLost
 	}
-	if p.heldBack {
-		return ranking.Unreachable
+	if p.heldBack != "" {
+		return p.heldBack
 	}
 	if k := p.epochs[epoch]; k != nil {
 		return k.refusal

@@ -1,5 +1,12 @@
 package rounds
 
+import (
+	"slices"
+	"time"
+
+	"crest/internal/model/ranking"
+)
+
 // holdBackReturning leaves a cloudlet that has just come back out of each step until its carried reports are its own
 // again. A phone would otherwise count twice: by a copy at the carrier, and by a later report at home.
 // It waits no longer than the hubs should take to settle that.
@@ -7,13 +14,27 @@ func (c *Coordinator) holdBackReturning() {
 	if c.config.Returning == nil {
 		return
 	}
+	returning := c.config.Returning()
 	for _, p := range c.heldBack {
-		p.heldBack = false
+		if p.heldBack = ""; !slices.Contains(returning, p.ID) {
+			p.awayAt = time.Time{}
+		}
 	}
 	c.heldBack = c.heldBack[:0]
-	for _, id := range c.config.Returning() {
-		if p := c.byID[id]; p != nil && !c.reached(c.calledAt[p].Add(recent+2*c.settings.Epoch())) {
-			p.heldBack, c.heldBack = true, append(c.heldBack, p)
+	for _, id := range returning {
+		p := c.byID[id]
+		if p == nil {
+			continue
+		}
+		c.heldBack = append(c.heldBack, p)
+		link := c.config.Link(id)
+		if link.OverBudget || link.SilentFor > c.settings.Epoch() || p.awayAt.IsZero() || c.calledAt[p].After(p.awayAt) {
+			p.awayAt = c.now
+		}
+		if link.OverBudget {
+			p.heldBack = ranking.Budget
+		} else if !c.reached(p.awayAt.Add(recent + 2*c.settings.Epoch())) {
+			p.heldBack = ranking.Unreachable
 		}
 	}
 }

@@ -26,3 +26,13 @@ func TestAReturningCloudletCountsOnlyOnceItsCarriedReportsAreItsOwn(t *testing.T
 		}
 	}
 }
+
+func TestACloudletThatNeverLostItsLinkIsHeldBackToo(t *testing.T) {
+	f, returning := newIdleFleet(t, 2), []string(nil)
+	f.config.Returning = func() []string { return returning }
+	f.runUntil(198 * time.Second)
+	returning = []string{"p1"}
+	if f.runUntil(205 * time.Second); counts(f.newest(19), "p1") {
+		t.Error("it counts beside the copies of its reports")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"crest/internal/base/serve"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/homeward"
+	"crest/internal/model/rules"
 )
 
 // The addresses that take a bundle's decisions at a neighbour, and a return bundle at its own cloudlet.
@@ -87,13 +88,14 @@ func Pack(lines []byte) []byte {
 }
 
 // Carry returns the dispatch.Handler that saves the lines which a hub has got by hand. Its answer counts them as a Tally does.
-func Carry(log *store.Store, isGone func(context.Context, string) bool) func(context.Context, []byte) ([]byte, error) {
+func Carry(log *store.Store, r func() *rules.Rules, isGone func(context.Context, string) bool) func(context.Context, []byte) ([]byte, error) {
+	denials := newDenials(log, r)
 	return func(ctx context.Context, question []byte) ([]byte, error) {
 		lines, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(question)), MaxTransferBytes))
 		if err != nil {
 			return nil, err
 		}
-		outcomes, err := saveLines(ctx, log, isGone, lines)
+		outcomes, err := saveLines(ctx, log, denials, isGone, lines)
 		if err != nil {
 			return nil, err
 		}

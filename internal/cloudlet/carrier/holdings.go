@@ -129,5 +129,18 @@ func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int6
 		until = min(until, e.last)
 	}
 	slices.Sort(faded)
-	return until, h.log.Renew(ctx, faded)
+	return until, h.renew(ctx, faded)
+}
+
+// renew saves some copies again, and then the denials that end them.
+func (h *Holdings) renew(ctx context.Context, seqs []uint64) error {
+	before := h.log.Head()
+	if err := h.log.Renew(ctx, seqs); err != nil {
+		return err
+	}
+	var renewed []uint64
+	for seq := h.log.Head(); seq > before; seq-- {
+		renewed = append(renewed, seq)
+	}
+	return newDenials(h.log, h.rules).follow(ctx, renewed)
 }

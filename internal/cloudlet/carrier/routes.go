@@ -52,6 +52,8 @@ type Options struct {
 	Cluster string
 	HubKeys func() []string
 	Outbox  *outbox.Box
+
+	denials *denials
 }
 
 // Receipts answer a transfer, with an outcome for each line.
@@ -63,6 +65,7 @@ type Receipts struct {
 
 // Routes adds the operator's addresses for an export and for a transfer.
 func Routes(mux *http.ServeMux, o Options) {
+	o.denials = newDenials(o.Log, o.Rules)
 	// An export shows what people wrote, so it needs the token even on the cloudlet's own machine.
 	mux.Handle("GET "+ExportPath, only(o.HasToken, o.export))
 	isOperator := func(r *http.Request) bool { return o.HasToken(r) || fromLocalProgram(r) }
@@ -124,7 +127,7 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 		refuse(w, http.StatusRequestEntityTooLarge, fmt.Errorf("nothing was saved; send at most %d lines at a time", MaxTransferLines))
 		return
 	}
-	outcomes, err := saveLines(r.Context(), o.Log, o.IsGone, body)
+	outcomes, err := saveLines(r.Context(), o.Log, o.denials, o.IsGone, body)
 	if err != nil {
 		refuse(w, http.StatusServiceUnavailable, err)
 		return
@@ -132,7 +135,7 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
 }
 
-func saveLines(ctx context.Context, log *store.Store, isGone func(context.Context, string) bool, body []byte) ([]report.Outcome, error) {
+func saveLines(ctx context.Context, log *store.Store, denials *denials, isGone func(context.Context, string) bool, body []byte) ([]report.Outcome, error) {
 	asking, stop := context.WithTimeout(ctx, hubPatience)
 	defer stop()
 	fates := map[string]bool{}
@@ -160,14 +163,16 @@ func saveLines(ctx context.Context, log *store.Store, isGone func(context.Contex
 		copies, places = append(copies, line.submissionTo(log)), append(places, len(outcomes))
 		outcomes = append(outcomes, report.Outcome{Status: http.StatusCreated, Producer: log.Producer()})
 	}
+	var seqs []uint64
 	for i, result := range log.SaveAll(ctx, copies) {
 		if result.Err != nil { // No copy is refused for what it says.
 			return nil, result.Err
 		}
 		outcome := &outcomes[places[i]]
+		seqs = append(seqs, result.Seq)
 		if outcome.Seq, outcome.Origin = result.Seq, result.Origin; result.Repeated {
 			outcome.Status = http.StatusOK
 		}
 	}
-	return outcomes, nil
+	return outcomes, denials.follow(ctx, seqs)
 }

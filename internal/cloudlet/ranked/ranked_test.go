@@ -6,10 +6,9 @@ import (
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
-	"crest/internal/model/rules"
 )
 
-func TestOnlyReportsThatACutReachedInTheWindowAreRanked(t *testing.T) {
+func TestOnlyReportsInTheWindowOfACommittedRankingAreRanked(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -22,7 +21,7 @@ func TestOnlyReportsThatACutReachedInTheWindowAreRanked(t *testing.T) {
 		t.Cleanup(func() { log.Close() })
 		return log
 	}
-	dir, log, settings, start := t.TempDir(), open(), rules.Default().Settings, time.Now()
+	dir, log, start := t.TempDir(), open(), time.Now()
 	// Each day has two reports. The hub is away on the second, and the last one has no cut yet.
 	for day, marked := range []bool{true, false, true, true, false} {
 		must(log.SetClock(start.AddDate(0, 0, day), time.Now(), 0))
@@ -31,7 +30,7 @@ func TestOnlyReportsThatACutReachedInTheWindowAreRanked(t *testing.T) {
 			must(err)
 		}
 		if marked {
-			must(Note(dir, log, settings, log.Head()))
+			must(Note(dir, log, log.Head()-2, log.Head()))
 		}
 	}
 	runs := Load(dir, log)
@@ -42,5 +41,9 @@ func TestOnlyReportsThatACutReachedInTheWindowAreRanked(t *testing.T) {
 	}
 	if len(runs) != 2 || Load(dir, open()) != nil || Load(t.TempDir(), log) != nil {
 		t.Errorf("the runs are %v, and another log's %v", runs, Load(dir, open()))
+	}
+	must(Note(dir, log, 1, 4)) // A revision fills the gap.
+	if runs := Load(dir, log); len(runs) != 1 || runs[0].Through != 8 {
+		t.Errorf("the runs are %v", runs)
 	}
 }

@@ -170,7 +170,11 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 		c := cloudlet{listed: member.Serves(latest.Epoch) && !missing}
 		c.caughtUp = c.listed && len(marks[member.ID].Gaps) == 0
 		if l := d.links[member.ID]; l != nil && !l.answered.IsZero() {
-			cameBack := reason == ranking.Unreachable && (l.answered.After(latest.PublishedAt) || heldBack[member.ID])
+			awayUntil := latest.PublishedAt
+			if reason != ranking.Unreachable { // One that answers in every epoch keeps its reports, and revisions count it.
+				awayUntil = awayUntil.Add(-d.ledger.FirstRules().Settings.Epoch())
+			}
+			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
 			c.present, c.held, c.asked, c.brought = !missing || cameBack, l.held, l.asked, l.brought
 		}
 		fleet[member.ID] = c
@@ -186,7 +190,7 @@ func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
 	defer d.mu.Unlock()
 	for id, l := range d.links {
 		q := holding.Question{Own: own[id], Known: holding.Digest(l.held)}
-		outdated := l.answered.IsZero() || reasons[id] == ranking.Unreachable && l.answered.Before(latest.PublishedAt)
+		outdated := l.answered.IsZero() || ledger.MayComeBack(reasons[id]) && l.answered.Before(latest.PublishedAt)
 		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || !slices.Equal(q.Own, l.asked) {
 			q.Known = 0
 		}

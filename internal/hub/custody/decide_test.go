@@ -29,6 +29,8 @@ type world struct {
 	settled    []ledger.Custody
 	// counted has the epochs in which each report has counted.
 	counted map[report.OriginID][]int64
+	// gathers is false while every errand fails.
+	gathers bool
 }
 
 // decide runs the leader until it has heard all that it asks.
@@ -45,6 +47,11 @@ func (w *world) decide() {
 			s.fleet[id] = c
 		}
 		w.settled = s.decide(w.settled)
+		for way, runs := range s.errands(w.settled) {
+			if w.gathers {
+				w.run(way, runs)
+			}
+		}
 		for i := range w.settled {
 			w.complete(&w.settled[i])
 		}
@@ -108,7 +115,8 @@ func TestEveryReportCountsSomewhereAndThenFades(t *testing.T) {
 					t.Fatalf("a device can count at two carriers: %+v", w.settled)
 				}
 			},
-			"link": func(t *rapid.T) { w.up[anyCloudlet(t)] = rapid.Bool().Draw(t, "up") },
+			"errands": func(t *rapid.T) { w.gathers = rapid.Bool().Draw(t, "succeed") },
+			"link":    func(t *rapid.T) { w.up[anyCloudlet(t)] = rapid.Bool().Draw(t, "up") },
 			"lose": func(t *rapid.T) {
 				kept := rapid.Uint64Range(0, reports).Draw(t, "kept")
 				maps.DeleteFunc(w.logs[anyCloudlet(t)], func(id report.OriginID, _ int64) bool { return id.Counter > kept })
@@ -127,6 +135,7 @@ func TestEveryReportCountsSomewhereAndThenFades(t *testing.T) {
 		for w.epoch < quietFrom+w.window {
 			w.decide()
 			w.rank()
+			w.checkOnePlace(t)
 		}
 		for _, id := range fleet {
 			for origin := range w.logs[id] {

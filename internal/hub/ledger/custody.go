@@ -61,7 +61,12 @@ func (l *Ledger) SetCustody(all []Custody, at time.Time) error {
 	return err
 }
 
-// Returning names the cloudlets that were out of reach, and may have reports which the next ranking counts at a carrier.
+// MayComeBack reports whether a cloudlet that is missing for a reason counts again as soon as its link lets it.
+func MayComeBack(reason ranking.Reason) bool {
+	return reason == ranking.Unreachable || reason == ranking.Late || reason == ranking.Budget
+}
+
+// Returning names the cloudlets that may come back at any moment, and may have reports which the next ranking counts at a carrier.
 func (l *Ledger) Returning() (ids []string) {
 	m := l.view()
 	if m.latest == nil {
@@ -73,7 +78,7 @@ func (l *Ledger) Returning() (ids []string) {
 		if !settled || m.custody.all[i].Home == HomeLacksThem || slices.Contains(ids, home) {
 			continue
 		}
-		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool { return c.ID == home && c.Reason == ranking.Unreachable }) {
+		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool { return c.ID == home && MayComeBack(c.Reason) }) {
 			ids = append(ids, home)
 		}
 	}

@@ -13,13 +13,19 @@ import (
 var carriedRun = report.Run{First: report.OriginID{Producer: "p1", Boot: 7, Counter: 1}, Count: 3}
 
 func TestACloudletIsReturningUntilTheNextRankingCountsNoCopies(t *testing.T) {
+	for _, reason := range []ranking.Reason{ranking.Unreachable, ranking.Late, ranking.Budget} {
+		t.Run(string(reason), func(t *testing.T) { checkReturning(t, reason) })
+	}
+}
+
+func checkReturning(t *testing.T, reason ranking.Reason) {
 	for home, want := range map[ledger.Home][]bool{
 		ledger.HomeAway: {true, true}, ledger.HomeHasThem: {true, false}, ledger.HomeLacksThem: {false, false},
 	} {
 		l := ledgertest.Open(t, t.TempDir())
 		rankWithout := func(epoch int64) {
 			e := ledgertest.Next(l, epoch, "Fire")
-			e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p1", Reason: ranking.Unreachable}}
+			e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p1", Reason: reason}}
 			ledgertest.Commit(t, l, e)
 		}
 		c := ledger.Custody{Run: carriedRun, Carrier: "p0", Home: ledger.HomeAway}

@@ -17,7 +17,7 @@ func TestABundleHasThePhotosOfReportsThatLeftTheWindow(t *testing.T) {
 	must(t, err)
 	must(t, s.log.SetClock(time.Now(), time.Now(), 0))
 	s.save(t, [][]byte{[]byte("roof")}, report.Report{Text: "We are trapped"})
-	must(t, ranked.Note(s.log.Dir(), s.log, s.rules.Settings, 1))
+	must(t, ranked.Note(s.log.Dir(), s.log, 0, 1))
 	must(t, s.log.SetClock(time.Now().Add(24*time.Hour), time.Now(), 0))
 	if got, err := s.exporting("").WriteBundle(t.Context(), io.Discard, "cluster", key, true); got.Photos != 1 {
 		t.Errorf("it has %+v, %v", got, err)

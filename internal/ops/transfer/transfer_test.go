@@ -217,11 +217,11 @@ func TestMovedReportsKeepTheirPlaceAndOldOnesAreNoNews(t *testing.T) {
 	from.rules.Sites = map[string]geo.Point{"p1": site}
 	must(t, from.log.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
 	from.save(t, nil, report.Report{Text: "counted"}, report.Report{Text: "never counted"})
-	must(t, ranked.Note(from.log.Dir(), from.log, from.rules.Settings, 1))
+	must(t, ranked.Note(from.log.Dir(), from.log, 0, 1))
 	must(t, from.log.SetClock(time.Now(), time.Now(), 0))
 	from.save(t, nil, report.Report{ID: "a", Text: "Fire", Here: true})
 	// The hub's mark passes over the second report, which is owed to a revision.
-	must(t, ranked.Note(from.log.Dir(), from.log, from.rules.Settings, 3))
+	must(t, ranked.Note(from.log.Dir(), from.log, 2, 3))
 	file := from.export(t, "")
 	for _, id := range []string{"p0", "p1"} { // a neighbour, and its own cloudlet on a new disk at a new site
 		to := newStation(t, id)

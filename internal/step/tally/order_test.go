@@ -1,14 +1,12 @@
 package tally
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )
@@ -51,21 +49,4 @@ func TestDenialsEndWhatWasSaidBeforeThemWheneverTheyArrive(t *testing.T) {
 			t.Fatalf("%v stand; want %v", got, want)
 		}
 	})
-}
-
-func TestACarriedReportStaysEndedOnceItsDenialHasFaded(t *testing.T) {
-	scheme, told, denial := twoEvents(t), spot(0), spot(0)
-	told.Reporter, told.Origin.Latest, told.Precedes = "ann", time.Unix(1, 0), 1
-	denial.Reporter, denial.Origin.Latest, denial.Text = "ann", time.Unix(2, 0), "There is no "+told.Text
-	first, _ := reader.Vote("p", nil, 1, &denial)
-	second, _ := reader.Vote("p", nil, 2, &told)
-	w := &Window{Cuts: ranking.Cuts{Cut: 2}, Votes: []Vote{first, second}}
-	if standing := w.Members(scheme); len(standing) > 0 {
-		t.Fatalf("%v stand beside the denial", standing)
-	}
-	var wrong error
-	if w.Votes = w.Votes[1:]; len(w.Members(scheme)) > 0 {
-		wrong = errors.New("the report stands again")
-	}
-	knownbug.Always(t, "denied-report-outlives-denial", wrong)
 }

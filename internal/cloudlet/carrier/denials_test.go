@@ -1,0 +1,78 @@
+package carrier
+
+import (
+	"encoding/json"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	_ "crest/internal/base/seeded"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/holding"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+const told, denied = "Fire at Cypress School", "There is no fire at Cypress School"
+
+// Reports fade in the log's order. So in whatever order they are carried, each denial must come after all that it ends.
+func TestACarriedReportFadesNoLaterThanItsDenial(t *testing.T) {
+	log, senders := openLog(t), 0
+	must(t, log.SetClock(time.Now(), time.Now(), 0))
+	take := Carry(log, sync.OnceValue(rules.Default), nil)
+	rapid.Check(t, func(r *rapid.T) {
+		senders++
+		texts, before := rapid.SliceOfN(rapid.SampledFrom([]string{told, denied}), 4, 4).Draw(r, "texts"), log.Head()
+		send := func(i int) {
+			var line Line
+			line.Reporter, line.Text = fmt.Sprint(senders), texts[i]
+			line.Origin = report.Origin{ID: fromP0(uint64(4*senders + i)), Latest: time.Unix(int64(1+i), 0)}
+			data, _ := json.Marshal(line)
+			_, err := take(t.Context(), Pack(data))
+			must(t, err)
+		}
+		order := rapid.Permutation([]int{0, 1, 2, 3}).Draw(r, "order")
+		for _, i := range order {
+			send(i)
+		}
+		head, last := log.Head(), [4]uint64{}
+		if send(order[3]); log.Head() != head {
+			r.Fatal("a second import adds to the log")
+		}
+		must(t, log.Scan(before, head, func(saved store.Saved) error { last[saved.Report.Origin.ID.Counter%4] = saved.Seq; return nil }))
+		for later := range texts {
+			for earlier := range later {
+				if texts[earlier] == told && texts[later] == denied && last[later] < last[earlier] {
+					r.Fatalf("report %d outlives denial %d: their seqs are %v", earlier, later, last)
+				}
+			}
+		}
+	})
+}
+
+func TestParcelsHoldEachOrderedCopyOnce(t *testing.T) {
+	from, to, r := openLog(t), openLog(t), rules.Default()
+	must(t, from.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
+	carry(t, from, 1, report.Report{Text: told})
+	must(t, from.SetClock(time.Now(), time.Now(), 0))
+	for n := range uint64(30) {
+		carry(t, from, 2+n, report.Report{Text: told})
+	}
+	h, take := NewHoldings(from, func() *rules.Rules { return r }), Carry(to, rules.Default, nil)
+	order, parcels := holding.Order{Copies: report.Runs{{First: fromP0(1), Count: 21}}, Room: 300, Unfaded: true}, 0
+	for ; ; parcels++ {
+		answer, err := ask(t.Context(), h, holding.Question{Send: order})
+		if must(t, err); len(answer.Parcel) == 0 {
+			break
+		}
+		_, err = take(t.Context(), answer.Parcel)
+		must(t, err)
+		order.After = answer.Through
+	}
+	if _, err := to.FindOrigin(fromP0(1)); err == nil || to.Head() != 20 || parcels < 2 {
+		t.Errorf("%d parcels brought %d reports, and of the faded one: %v", parcels, to.Head(), err)
+	}
+}
