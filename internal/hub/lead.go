@@ -13,6 +13,7 @@ import (
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/custody"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/matchmaker"
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
@@ -120,7 +121,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
 	collector.Uplink, collector.Locate = h.uplinkOf, h.locateCalls
 	postman := calls.NewPostman(h.calls, h.clock.now, h.uplinkOf)
-	corrections := h.newMatchmaker()
+	corrections := matchmaker.New(h.ledger, h.clock.now)
 	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener, h.clock.now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.now)
 	links := newLinks(listener, remembered)

@@ -17,7 +17,9 @@ type localFamily struct {
 	mixed    bool
 	versions []*report.Report
 	standing *report.Report
-	names    map[roaming.Name]*report.Report
+	// rival is as in roaming.Claim.
+	rival report.Origin
+	names map[roaming.Name]*report.Report
 }
 
 func (d *Desk) familyOf(id report.OriginID) (f localFamily, _ error) {
@@ -40,6 +42,13 @@ func (d *Desk) familyOf(id report.OriginID) (f localFamily, _ error) {
 		}
 	}
 	f.standing = f.versions[family.Standing(versions)[0]]
+	for _, i := range family.Uncorrected(versions) {
+		v := f.versions[i]
+		isOwn, mayBeNewer := !v.CarriedTo(f.cloudlet) && !versions[i].Note, !v.Origin.SurelyBefore(f.standing.Origin)
+		if isOwn && mayBeNewer && f.standing.CarriedTo(f.cloudlet) {
+			f.rival = report.Origin{ID: v.Origin.ID, Latest: v.Origin.Latest}
+		}
+	}
 	return f, nil
 }
 
@@ -60,9 +69,9 @@ func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
 	return target
 }
 
-// displaces reports whether a version is a copy that has lost here, and whose original may still stand.
+// displaces reports whether a version is a copy that has lost here or is in doubt, and whose original may still stand.
 func (f localFamily) displaces(id report.OriginID) bool {
-	return f.mixed && id.Producer != f.cloudlet && id != f.standing.Origin.ID
+	return f.mixed && id.Producer != f.cloudlet && (id != f.standing.Origin.ID || !f.rival.IsZero())
 }
 
 // leadsAway reports whether a version is, or names, one that may stand at another cloudlet.
@@ -75,7 +84,7 @@ func (f localFamily) claim(v *report.Report, grown bool) roaming.Claim {
 	return roaming.Claim{
 		Sender: binary.BigEndian.Uint64(sender[:]), Version: refOf(v), Corrects: f.missingTarget(v), ReplacedBy: v.ReplacedBy,
 		Standing:    report.Origin{ID: f.standing.Origin.ID, Latest: f.standing.Origin.Latest},
-		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(), Displaced: f.displaces(v.Origin.ID), Seeks: grown,
+		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(), Displaced: f.displaces(v.Origin.ID), Seeks: grown, Rival: f.rival,
 	}
 }
 

@@ -193,6 +193,8 @@ func (f *fleet) churn(t *rapid.T) {
 			s.desk.keptAt = time.Time{}
 		case what == 36:
 			f.settle()
+		case what == 35:
+			f.spread(s)
 		case what%2 == 0:
 			f.up(s)
 		default:

@@ -1,15 +1,16 @@
 package strays
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 func version(id, corrects string) report.Report {
@@ -76,9 +77,49 @@ func TestACarriedCorrectionWithoutATimeUndoesNoLaterWithdrawal(t *testing.T) {
 	old.Origin.ID = f.send(f.sites[0], old)
 	f.send(f.sites[1], report.Report{ID: "w", Reporter: "ann", CorrectsID: "a", Withdraws: true})
 	f.send(f.sites[1], old) // as exported before its cloudlet had heard the time
-	var wrong error
-	if f.settle(); len(f.counted()) > 0 {
-		wrong = fmt.Errorf("%v count", f.counted())
+	f.want(0)
+}
+
+// Two corrections of one report are sent to two cloudlets, and either is carried to the other without its time.
+func TestTheNewerCorrectionWinsThoughACopyLacksItsTime(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFleet(t, dir, t.Cleanup, 3)
+		f.send(f.sites[rapid.IntRange(0, 2).Draw(t, "first")], version("a", ""))
+		sent := []report.Report{version("b", "a"), version("c", "a")}
+		for i := range sent {
+			sent[i].Origin.ID = f.send(f.sites[i], sent[i])
+		}
+		f.churn(t)
+		carried := rapid.IntRange(0, 1).Draw(t, "carried")
+		f.send(f.sites[1-carried], sent[carried])
+		f.churn(t)
+		f.want(0, "c")
+	})
+}
+
+// spread has every cloudlet hear of the reports that one has seen replaced.
+func (f *fleet) spread(from *site) {
+	found, err := from.desk.endingsAfter(0)
+	f.must(err)
+	for _, s := range f.sites {
+		if len(found.List) > 0 && s != from {
+			_, err := s.desk.Endings(rules.Settings{})(context.Background(), found.Encode())
+			f.must(err)
+		}
 	}
-	knownbug.Always(t, "carried-old-correction-beats-withdrawal", wrong)
+}
+
+func TestACorrectionEndsItsReportWhereverThatWasSentOrCarried(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 4)
+	f.send(f.sites[0], version("a", ""))
+	original := f.send(f.sites[1], version("a", ""))
+	f.carry(f.sites[1], f.sites[2])
+	f.send(f.sites[3], report.Report{ID: "a", Reporter: "ann", Text: "another device's flood"})
+	f.send(f.sites[1], version("b", "a"))
+	f.spread(f.sites[1])
+	f.want(0, "a", "b")
+	if copies, err := f.sites[2].desk.familyOf(original); err != nil || !copies.standing.Withdraws || f.sites[3].desk.log.Head() != 1 {
+		t.Errorf("the copy stands, or the flood does not: %v", err)
+	}
 }

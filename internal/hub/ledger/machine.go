@@ -49,6 +49,7 @@ type command struct {
 	Photos      *photoCommand      `json:"photos,omitempty"`
 	Cluster     *clusterCommand    `json:"cluster,omitempty"`
 	Custody     *custodyFact       `json:"custody,omitempty"`
+	Claims      *claimsFact        `json:"claims,omitempty"`
 	Handle      *handleCommand     `json:"handle,omitempty"`
 	Provisional *provisionalFact   `json:"provisional,omitempty"`
 	Calls       *call.Entry        `json:"calls,omitempty"`
@@ -77,6 +78,7 @@ type fact struct {
 	Photos      *photoCommand      `json:"photos,omitempty"`
 	Cluster     *clusterCommand    `json:"cluster,omitempty"`
 	Custody     *custodyFact       `json:"custody,omitempty"`
+	Claims      *claimsFact        `json:"claims,omitempty"`
 	Handled     *incident.Handling `json:"handled,omitempty"`
 	Provisional *provisionalFact   `json:"provisional,omitempty"`
 	// Expired is the idempotency key of a ruling that came too late, and is refused for good.
@@ -145,6 +147,7 @@ type memory struct {
 	// callsStart is the last of the callEntries at which an index can begin.
 	callEntries, callsStart uint64
 	custody                 custodyMemory
+	lastClaims              map[string][]byte
 	decisions               decisionMemory
 	incidents               incidentMemory
 
@@ -261,6 +264,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decidePhotos(c.Photos)
 	case c.Cluster != nil:
 		return m.decideCluster(c.Cluster)
+	case c.Claims != nil:
+		return effect{fact: fact{Claims: c.Claims}}, nil
 	case c.Custody != nil:
 		return m.decideCustody(*c.Custody)
 	case c.Provisional != nil:
@@ -318,6 +323,8 @@ func (m *memory) take(e effect) {
 		m.photos.absorb(f.Photos)
 	case f.Cluster != nil:
 		m.cluster.absorb(f.Cluster)
+	case f.Claims != nil:
+		m.absorbClaims(f.Claims)
 	case f.Custody != nil:
 		m.absorbCustody(f.Custody)
 	case f.Provisional != nil:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/roaming"
@@ -27,17 +28,17 @@ const (
 
 // Matchmaker serves one term of a leader. An idle link costs it no goroutine.
 type Matchmaker struct {
-	// Losses, if set before Run, counts the losses that operators have accepted.
-	Losses func() int
-
+	ledger  *ledger.Ledger
 	epoch   time.Duration
 	now     func() time.Time
-	uplinks func(cloudlet string) config.Uplink
 	changed chan struct{}
+	// retired has the cloudlets whose last claims are in the ledger.
+	retired map[string]bool
 
-	mu    sync.Mutex
-	board *roaming.Board
-	links map[string]*link
+	mu       sync.Mutex
+	board    *roaming.Board
+	bulletin bulletin
+	links    map[string]*link
 }
 
 type link struct {
@@ -45,26 +46,36 @@ type link struct {
 	asker    *dispatch.Asker
 	uplink   func() config.Uplink
 	// These are guarded by the Matchmaker's mutex.
-	cursor  roaming.Cursor
-	telling bool
+	cursor             roaming.Cursor
+	reader             *reader
+	telling, spreading bool
 }
 
 // New returns a Matchmaker that tells nothing until it runs.
-func New(epoch time.Duration, now func() time.Time, uplinks func(cloudlet string) config.Uplink) *Matchmaker {
-	return &Matchmaker{
-		epoch: epoch, now: now, uplinks: uplinks, changed: make(chan struct{}, 1),
+func New(l *ledger.Ledger, now func() time.Time) *Matchmaker {
+	m := &Matchmaker{
+		ledger: l, epoch: l.FirstRules().Settings.Epoch(), now: now, changed: make(chan struct{}, 1), retired: map[string]bool{},
 		board: roaming.NewBoard(1 + rand.Uint64N(1<<41)), links: map[string]*link{},
 	}
+	m.inherit()
+	return m
 }
 
 // Meet takes a cloudlet's new link.
 func (m *Matchmaker) Meet(cloudlet string, asker *dispatch.Asker) {
-	l := &link{cloudlet: cloudlet, asker: asker, uplink: sync.OnceValue(func() config.Uplink { return m.uplinks(cloudlet) })}
+	l := &link{cloudlet: cloudlet, asker: asker, reader: new(reader), uplink: sync.OnceValue(func() config.Uplink {
+		member, _ := m.ledger.Member(cloudlet) // Only a member has a link.
+		return member.Uplink
+	})}
 	m.change(func() {
+		if last := m.links[cloudlet]; last != nil {
+			l.reader = last.reader
+		}
 		m.links[cloudlet] = l
 		m.board.Reconnect(cloudlet)
 	})
 	m.collect(l, []byte(roaming.FromTheStart))
+	m.collectEndings(l)
 }
 
 func (m *Matchmaker) change(fn func()) {
@@ -116,7 +127,10 @@ func (m *Matchmaker) Run(ctx context.Context) {
 	expiry := time.NewTicker(time.Minute)
 	defer expiry.Stop()
 	for {
+		committed := m.ledger.Changed()
+		m.bequeath()
 		select {
+		case <-committed:
 		case <-expiry.C:
 			m.change(func() { m.board.Expire(m.now()) })
 		case <-m.changed:
@@ -131,12 +145,13 @@ func (m *Matchmaker) Run(ctx context.Context) {
 func (m *Matchmaker) tellAll(ctx context.Context) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Losses != nil { // An acceptance ends its cloudlet's link, so the next Meet comes here.
-		m.board.SetLosses(m.Losses())
-	}
+	m.board.SetLosses(len(m.ledger.Losses())) // An acceptance ends its cloudlet's link, so the next Meet comes here.
 	for _, l := range m.links {
 		if !l.telling {
 			m.tellNext(ctx, l)
+		}
+		if !l.spreading {
+			m.spreadEndings(ctx, l)
 		}
 	}
 }

@@ -41,11 +41,13 @@ const (
 	Replies
 	// RawReports asks for a stretch of a log, for an audit. See package excerpt.
 	RawReports
+	// Endings asks or tells which reports have been replaced. See package roaming.
+	Endings
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

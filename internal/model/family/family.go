@@ -51,6 +51,20 @@ func Standing(versions []Version) []int {
 	return standing
 }
 
+// Uncorrected returns the indexes of the versions that no other corrects.
+func Uncorrected(versions []Version) (indexes []int) {
+	all, members := set{}, make([]*member, len(versions))
+	for i, v := range versions {
+		members[i] = all.add(v, 0)
+	}
+	for i, m := range members {
+		if !m.corrected() {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
 // name is an origin or an ID.
 type name struct {
 	origin report.OriginID

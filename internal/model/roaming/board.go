@@ -108,6 +108,17 @@ func (b *Board) Post(from string, claims []Claim, now time.Time) {
 	}
 }
 
+// OpenAt returns a cloudlet's claims that are not settled.
+func (b *Board) OpenAt(id string) (claims []Claim) {
+	for _, p := range cmp.Or(b.cloudlets[id], new(cloudlet)).claims {
+		if claim := p.Claim; !p.dropped {
+			claim.More = false // They will be posted at once.
+			claims = append(claims, claim)
+		}
+	}
+	return claims
+}
+
 func held(claims []*posted) []*posted {
 	return slices.DeleteFunc(claims, func(p *posted) bool { return p.dropped })
 }

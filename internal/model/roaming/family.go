@@ -157,5 +157,19 @@ func (f fleetFamily) winner(lost losers) report.OriginID {
 	if best == nil {
 		return report.OriginID{}
 	}
+	for _, p := range f {
+		rival := Ref{Origin: p.Rival.ID}
+		if canWin := !rival.Origin.IsZero() && lost[rival.Origin].IsZero() && !corrected.has(rival); canWin && p.Standing.ID == best.Standing.ID && f.outdoes(p) {
+			return rival.Origin
+		}
+	}
 	return best.Standing.ID
+}
+
+// outdoes reports whether the first cloudlet of a claim's standing copy shows it to be older than the claim's rival, or has yielded to that.
+func (f fleetFamily) outdoes(doubt *posted) bool {
+	return slices.ContainsFunc(f, func(p *posted) bool {
+		isOlder := p.Standing.ID == doubt.Standing.ID && p.Standing.Compare(doubt.Rival) < 0
+		return p.at.id == doubt.Standing.ID.Producer && (isOlder || p.ReplacedBy == doubt.Rival.ID)
+	})
 }

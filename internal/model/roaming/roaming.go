@@ -69,6 +69,9 @@ type Claim struct {
 	// Outdated, in a family's last claim, joins the Keys of the versions that their sender has replaced at this cloudlet.
 	// One of those cannot win by being sent again elsewhere.
 	Outdated string
+	// Rival, unless zero, is the cloudlet's own version that has lost to Standing, although that is a copy which may be older.
+	// Only the copy's first cloudlet can tell.
+	Rival report.Origin
 }
 
 func (c *Claim) standing() Ref { return Ref{c.Standing.ID, c.StandingKey} }

@@ -26,6 +26,7 @@ func EncodeClaims(claims []Claim) []byte {
 		w.Bool(c.Seeks)
 		w.Bool(c.More)
 		w.Bytes([]byte(c.Outdated))
+		c.Rival.Write(&w)
 	}
 	return w
 }
@@ -34,7 +35,7 @@ func EncodeClaims(claims []Claim) []byte {
 func DecodeClaims(data []byte) (claims []Claim, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), string(r.Bytes())})
+		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), string(r.Bytes()), report.ReadOrigin(r)})
 	}
 	return claims, r.End()
 }

@@ -1,0 +1,115 @@
+package strays
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"sort"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
+	"crest/internal/model/roaming"
+	"crest/internal/model/rules"
+)
+
+// Endings returns the handler of dispatch.Endings.
+func (d *Desk) Endings(settings rules.Settings) func(context.Context, []byte) ([]byte, error) {
+	return func(ctx context.Context, question []byte) ([]byte, error) {
+		q, err := roaming.DecodeEndings(question)
+		if err == nil && len(q.List) == 0 {
+			q, err = d.awaitEndings(ctx, d.resumeAt(q, settings))
+			return q.Encode(), err
+		}
+		for _, ending := range q.List {
+			err = errors.Join(err, d.end(ctx, ending))
+		}
+		return nil, err
+	}
+}
+
+// resumeAt returns where the hub has got to in this log. A new leader begins two windows back, since a carried copy may count for so long.
+func (d *Desk) resumeAt(q roaming.Endings, settings rules.Settings) uint64 {
+	if hash, err := d.log.Hash(q.Seq); q.Seq > 0 && err == nil && hash == q.Hash {
+		return q.Seq
+	}
+	now, known := d.log.Now()
+	if !known || settings.Window == rules.WindowAll {
+		return 0
+	}
+	since := now.Add(-2 * time.Duration(settings.Window) * settings.Epoch())
+	return uint64(sort.Search(int(d.log.Head()), func(i int) bool {
+		saved, _ := d.log.Get(uint64(i) + 1) // In doubt it begins earlier.
+		return saved.Received.IsZero() || saved.Received.After(since)
+	}))
+}
+
+func (d *Desk) awaitEndings(ctx context.Context, after uint64) (found roaming.Endings, err error) {
+	for found.Seq = after; len(found.List) == 0 && err == nil; {
+		if _, moved := d.log.Position(); found.Seq >= d.log.Head() {
+			select {
+			case <-moved:
+				sleep.For(ctx, scanGap)
+			case <-ctx.Done():
+			}
+		}
+		if err = ctx.Err(); err == nil {
+			found, err = d.endingsAfter(found.Seq)
+		}
+	}
+	return found, err
+}
+
+// endingsAfter reads a stretch of the log for the reports that this cloudlet's own records have replaced.
+func (d *Desk) endingsAfter(seq uint64) (found roaming.Endings, err error) {
+	found.Seq = max(seq, min(d.log.Head(), seq+scanChunk))
+	var corrections []store.Saved
+	err = d.log.Scan(seq, found.Seq, func(saved store.Saved) error {
+		r := &saved.Report
+		if isOwn := !r.Again && !r.CarriedTo(d.log.Producer()); isOwn && r.Corrects != 0 && !r.PhotosOnly {
+			corrections = append(corrections, saved)
+		}
+		return nil
+	})
+	if err != nil {
+		return found, err
+	}
+	if len(corrections) > roaming.EndingsAtOnce {
+		corrections, found.Seq = corrections[:roaming.EndingsAtOnce], corrections[roaming.EndingsAtOnce].Seq-1
+	}
+	for _, correction := range corrections {
+		target, err := d.log.FindOrigin(correction.Report.CorrectsOrigin)
+		if err == nil && target.Report.Reporter == correction.Report.Reporter {
+			found.List = append(found.List, endingOf(&target.Report, &correction.Report))
+		} else if err != nil && !errors.Is(err, store.ErrNotFound) {
+			return found, err
+		}
+	}
+	found.Hash, err = d.log.Hash(found.Seq)
+	return found, err
+}
+
+func endingOf(target, by *report.Report) roaming.Ending {
+	e := roaming.Ending{Report: roaming.Name{Origin: target.Origin.ID}, Words: wordsOf(target), By: by.Origin.ID}
+	if isNote := !by.ReplacedBy.IsZero(); isNote {
+		e.By = by.ReplacedBy // The winner may have the target's key.
+	} else if key := refOf(target).Key; key != (roaming.Key{}) {
+		e.Report = roaming.Name{Key: key}
+	}
+	return e
+}
+
+func wordsOf(r *report.Report) uint32 { return crc32.ChecksumIEEE([]byte(r.Text + "\n" + r.Place)) }
+
+// end withdraws this log's copy of a report that was replaced elsewhere. The note of that is then claimed like any other.
+func (d *Desk) end(ctx context.Context, e roaming.Ending) error {
+	saved, err := d.find(e.Report)
+	if err == nil && wordsOf(&saved.Report) == e.Words {
+		_, err = d.log.Supersede(ctx, saved.Report.Origin.ID, e.By)
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		return nil
+	}
+	return err
+}

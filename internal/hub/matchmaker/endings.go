@@ -1,0 +1,97 @@
+package matchmaker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/model/dispatch"
+	"crest/internal/model/roaming"
+)
+
+const (
+	// keptEndings is how many a leader holds for the cloudlets that have yet to hear them.
+	keptEndings = 1024
+	// endingParts makes their share of a link a sixteenth.
+	endingParts = 16
+)
+
+// bulletin is the fleet's latest endings, the oldest first. dropped counts those before them.
+type bulletin struct {
+	endings []heard
+	dropped int
+}
+
+type heard struct {
+	roaming.Ending
+	from string
+}
+
+// reader is how far a cloudlet has told its own endings, and been told the bulletin's. It outlasts a link.
+type reader struct {
+	asked roaming.Endings
+	told  int
+}
+
+func (b *bulletin) add(from string, endings []roaming.Ending) {
+	for _, e := range endings {
+		if !slices.ContainsFunc(b.endings, func(known heard) bool { return known.Ending == e }) {
+			b.endings = append(b.endings, heard{e, from})
+		}
+	}
+	excess := max(len(b.endings)-keptEndings, 0)
+	b.endings, b.dropped = b.endings[excess:], b.dropped+excess
+}
+
+// after returns some of the others' endings for a cloudlet that has been told so many, and how many it has been told then.
+func (b *bulletin) after(told int, to string) (endings []roaming.Ending, through int) {
+	for through = max(told, b.dropped); through < b.dropped+len(b.endings) && len(endings) < roaming.EndingsAtOnce; through++ {
+		if e := b.endings[through-b.dropped]; e.from != to {
+			endings = append(endings, e.Ending)
+		}
+	}
+	return endings, through
+}
+
+// endingsGap is the pause after a message of endings. Most concern no other cloudlet, so a link carries one in an epoch at most.
+func (m *Matchmaker) endingsGap(l *link, bytes int) time.Duration {
+	return max(m.epoch, l.uplink().TimeToPay(bytes, endingParts, m.epoch))
+}
+
+// collectEndings keeps one question for endings open on a link.
+func (m *Matchmaker) collectEndings(l *link) {
+	m.mu.Lock()
+	question := l.reader.asked.Encode()
+	m.mu.Unlock()
+	l.asker.Pose(dispatch.Endings, question, func(data []byte, err error) {
+		if answer, malformed := roaming.DecodeEndings(data); err == nil && malformed == nil {
+			m.change(func() {
+				m.bulletin.add(l.cloudlet, answer.List)
+				l.reader.asked = roaming.Endings{Seq: answer.Seq, Hash: answer.Hash}
+			})
+		} else if !l.refused(err) {
+			return
+		}
+		time.AfterFunc(m.endingsGap(l, len(data)), func() { m.collectEndings(l) })
+	})
+}
+
+// spreadEndings needs the mutex. A link that has ended stays marked as spreading.
+func (m *Matchmaker) spreadEndings(ctx context.Context, l *link) {
+	endings, through := m.bulletin.after(l.reader.told, l.cloudlet)
+	if l.spreading = len(endings) > 0; !l.spreading {
+		l.reader.told = through
+		return
+	}
+	go func() {
+		question := roaming.Endings{List: endings}.Encode()
+		_, err := l.asker.Ask(ctx, dispatch.Endings, question)
+		if err == nil {
+			m.change(func() { l.reader.told = through })
+		}
+		if (err == nil || l.refused(err)) && sleep.For(ctx, m.endingsGap(l, len(question))) {
+			m.change(func() { l.spreading = false })
+		}
+	}()
+}

@@ -1,0 +1,50 @@
+package roaming
+
+import (
+	"crest/internal/base/wire"
+	"crest/internal/model/report"
+)
+
+// A report may also be at a cloudlet that its correction's cloudlet knows nothing of: it was sent
+// there too, or carried there. So the hub passes word of each replaced report to the whole fleet.
+
+// EndingsAtOnce is how many a link carries in an epoch, each way.
+const EndingsAtOnce = 48
+
+// Ending says that a report has been replaced in a log that has it. It takes about 40 bytes.
+type Ending struct {
+	Report Name
+	// Words is a hash of what the report says, since two devices may have chosen one reporter and one ID.
+	Words uint32
+	By    report.OriginID
+}
+
+// Endings is a question or an answer of dispatch.Endings. A question that has none asks for those
+// after a seq of the cloudlet's log, which has Hash there. The answer gives the seq to ask from next.
+type Endings struct {
+	Seq, Hash uint64
+	List      []Ending
+}
+
+// Encode takes 2 bytes for a link's first question.
+func (e Endings) Encode() []byte {
+	var w wire.Writer
+	w.Uint(e.Seq)
+	w.Uint(e.Hash)
+	for _, ending := range e.List {
+		Ref(ending.Report).write(&w)
+		w.Uint(uint64(ending.Words))
+		ending.By.Write(&w)
+	}
+	return w
+}
+
+// DecodeEndings is the reverse of Encode.
+func DecodeEndings(data []byte) (Endings, error) {
+	r := wire.NewReader(data)
+	e := Endings{Seq: r.Uint(), Hash: r.Uint()}
+	for r.More() && r.Err() == nil {
+		e.List = append(e.List, Ending{Name(readRef(r)), uint32(r.Uint()), report.ReadOriginID(r)})
+	}
+	return e, r.End()
+}
