@@ -4,6 +4,9 @@
 
 **Cause.** The copy has no time, so the carrier orders it by its import. Nothing judges the family again once the first cloudlet learns the time.
 
-**Open.** No fix was tried. To put such a copy first would instead let an old withdrawal end a newer correction.
+**Fix.** A carrier whose own version has lost to a copy that may be older names that version as the copy's `Rival`, and the family stays open. The first cloudlet's claim brings the true time, and the hub then has both yield if the rival is newer.
+To put such a copy first would instead let an old withdrawal end a newer correction.
 
-**Test.** `TestACarriedCorrectionWithoutATimeUndoesNoLaterWithdrawal`, marked as a known bug.
+**Tests.** `strays.TestACarriedCorrectionWithoutATimeUndoesNoLaterWithdrawal` and `TestTheNewerCorrectionWinsThoughACopyLacksItsTime`.
+
+**Cost.** A few bytes in each claim. The copy stands until its first cloudlet has a link.

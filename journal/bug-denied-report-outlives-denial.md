@@ -12,6 +12,9 @@
 
 **Cause,** from reading the code. The tally orders a sender's messages by their first saves, but ages them by the log. So a denial fades before the older report that it ended.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** When a report is imported or renewed behind its sender's later denial, the cloudlet saves that denial again. The count is unchanged, and each log still explains it.
 
-**Open, and not attempted.** `TestACarriedReportStaysEndedOnceItsDenialHasFaded` is marked. A fix must let the count read denials from before the window, or age a carried report by its first save. Meanwhile the danger stands, which is the safer error.
+**Test.** `carrier.TestACarriedReportFadesNoLaterThanItsDenial` carries reports and denials in any order. It replaces a marked test of the tally, whose log an import no longer leaves.
+
+**Cost.** An import reads the log once from where its oldest report belongs. The denial counts as `disputed` for longer.
+A bare "false alarm" takes its meaning from the message before it, and was not tried.

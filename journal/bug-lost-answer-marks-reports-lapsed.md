@@ -2,14 +2,12 @@
 
 **Found by** a model tester, with `lost_answer_marks_reports_lapsed`.
 
-**Steps.** Use three cloudlets, epochs of 6 s, a window of 2 and k = 3.
+**How it showed.** A link was cut in an epoch's last seconds. That epoch's 2,000 reports were carried to a neighbour, and counted nowhere.
 
-1. Save 6,000 reports of four events, so that the hub asks for sums and not for every vote.
-2. In the next epoch, save 2,000 reports of a fire at p0, and cut its link 0.3 s before the epoch ends.
-3. A window later, import p0's export at p1, and retire p0.
+**Cause.** The cloudlet noted reports as counted when it sent its answer, which was lost.
 
-**How it showed.** No ranking had the fire, because every line was marked `lapsed`. A second import with `--column lapsed=` saved nothing. If the link is cut before the hub's question comes, the fire counts.
+**Fix.** It notes them when the hub tells it of a committed ranking, as the next question already did. Revisions now count too.
 
-**Cause,** from reading the code. `noteRanked` marks reports when the cloudlet sends its sums, although no hub may get them. The second import finds each origin saved already.
+**Test.** `cloudlet.TestOnlyTheHubsWordOfARankingMarksReportsAsCounted`.
 
-**Open.** It has no fix or Go test yet.
+**Cost.** If the link fails between an answer and the next question, that epoch's reports count once more when they are carried.

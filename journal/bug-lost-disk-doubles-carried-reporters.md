@@ -12,4 +12,6 @@
 
 **Cause,** from reading the code. Under `HomeLacksThem`, the carrier and the first cloudlet both count the same devices, for as long as the copies are in the window.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** The hub [passes the copies back](bug-second-carrier-drops-first.md) to their first cloudlet. A phone can still count twice until they have arrived.
+
+**Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`.

@@ -12,4 +12,10 @@
 
 **Cause,** from reading the code. Only one carrier counts a cloudlet's reports. Once each has counted once, `custody.whoseTurn` stays with the one that has the most.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** Sums add up only if each sender is in one of them, so the hub now brings a cloudlet's reports together. It fetches the copies that the counting cloudlet lacks from one that holds them, and passes them on as it does a bundle's.
+They go to the first cloudlet if that has lost them, and else to its one carrier. Copies that have counted and faded stay behind. An errand that fails is started again after the next ranking, and meanwhile carriers take turns as before.
+
+**Tests.** `custody.TestTwoCarriersOfDifferentReportsBothCount`, the model in `TestEveryReportCountsSomewhereAndThenFades`, and `carrier.TestParcelsHoldEachOrderedCopyOnce`.
+
+**Cost.** An eighth of both links while copies move, so thousands of copies take several epochs on a thin link, and the old fault lasts until then. A copy that has moved has the age of its arrival, like any import.
+Only one preview of each report follows it, and none on a budget under 48,000 bytes.

@@ -16,6 +16,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
+	"crest/internal/model/ranking"
 )
 
 // A hub keeps no reports, so it passes those of a bundle on to a cloudlet, which carries them as if they had been loaded there.
@@ -51,38 +52,47 @@ func (h *hub) carry(ctx context.Context, lines []byte) (tally carrier.Tally, _ e
 	if len(lines) == 0 {
 		return tally, nil
 	}
-	links := h.links.Load()
-	chosen := chooseCarrier(h.ledger.Fleet(), links.states(h.ledger.Fleet()), settled, from)
-	if chosen == "" {
-		return tally, errNoCarrier
-	}
+	links, err := h.links.Load(), errNoCarrier
 	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
-	answer, err := links.ask(ctx, chosen, dispatch.Carry, carrier.Pack(lines))
-	var carried carrier.Tally
-	if err == nil {
-		err = json.Unmarshal(answer, &carried)
-	}
-	return carried, err
-}
-
-// chooseCarrier prefers the cloudlet that carries the others of those reports, and then the one with the largest budget.
-func chooseCarrier(fleet []ledger.Member, links map[string]api.LinkState, settled []ledger.Custody, from string) string {
-	fit := slices.DeleteFunc(slices.Clone(fleet), func(m ledger.Member) bool {
-		return m.ID == from || m.Retired != nil || !links[m.ID].Up || links[m.ID].SilentFor > link.SearchGap
-	})
-	for _, m := range fit {
-		if slices.ContainsFunc(settled, func(c ledger.Custody) bool { return c.First.Producer == from && c.Carrier == m.ID }) {
-			return m.ID
+	for _, id := range carriersFor(from, h.ledger.Fleet(), links.states(h.ledger.Fleet()), settled, h.ledger.Latest()) {
+		var answer []byte
+		if answer, err = links.ask(ctx, id, dispatch.Carry, carrier.Pack(lines)); err == nil {
+			err = json.Unmarshal(answer, &tally)
+		}
+		if _, refused := errors.AsType[dispatch.Refusal](err); !refused {
+			break
 		}
 	}
-	if len(fit) == 0 {
-		return ""
+	return tally, err
+}
+
+// carriersFor lists the cloudlets that could carry another's reports, the best first: one that rankings count,
+// then the one that carries the others of those reports, and then the one with the largest budget.
+func carriersFor(from string, fleet []ledger.Member, links map[string]api.LinkState, settled []ledger.Custody, latest *ranking.Ranking) (ids []string) {
+	linked := slices.DeleteFunc(slices.Clone(fleet), func(m ledger.Member) bool {
+		return m.ID == from || m.Retired != nil || !links[m.ID].Up || links[m.ID].SilentFor > link.SearchGap
+	})
+	const soonCounted, uncounted = -1, -2
+	standing, carries := map[string]int64{}, map[string]int64{}
+	for _, missing := range cmp.Or(latest, new(ranking.Ranking)).Missing {
+		if standing[missing.ID] = uncounted; ledger.MayComeBack(missing.Reason) {
+			standing[missing.ID] = soonCounted
+		}
 	}
-	dailyCap := func(m ledger.Member) int64 { return cmp.Or(m.DailyBytes, math.MaxInt64) }
-	return slices.MaxFunc(fit, func(a, b ledger.Member) int {
-		return cmp.Or(cmp.Compare(dailyCap(a), dailyCap(b)), cmp.Compare(a.BudgetBytes, b.BudgetBytes))
-	}).ID
+	for _, c := range settled {
+		if c.First.Producer == from {
+			carries[c.Carrier] = 1
+		}
+	}
+	merits := func(m ledger.Member) []int64 {
+		return []int64{standing[m.ID], carries[m.ID], cmp.Or(m.DailyBytes, math.MaxInt64), m.BudgetBytes}
+	}
+	slices.SortStableFunc(linked, func(a, b ledger.Member) int { return slices.Compare(merits(b), merits(a)) })
+	for _, m := range linked {
+		ids = append(ids, m.ID)
+	}
+	return ids
 }
 
 // takeVisit commits a bundle's decisions, and returns the return bundle.
