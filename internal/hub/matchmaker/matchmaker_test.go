@@ -21,7 +21,7 @@ func TestTheNextLeaderSeeksARetiredCloudletsCorrections(t *testing.T) {
 	withdrawal := report.OriginID{Producer: "p1", Boot: 7, Counter: 1}
 	first.board.Post("p1", []roaming.Claim{{Version: roaming.Ref{Origin: withdrawal}, Corrects: target, Standing: report.Origin{ID: withdrawal}, Seeks: true}}, now())
 	retirement := ledger.Retirement{Cloudlet: "p1"}
-	retirement.By, retirement.At = "ops", ledgertest.During(ledgertest.Epoch + 1)
+	retirement.By, retirement.At = "ops", ledgertest.During(ledgertest.Epoch+1)
 	if _, err := l.Retire(retirement); err != nil {
 		t.Fatal(err)
 	}
