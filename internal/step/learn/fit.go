@@ -18,7 +18,7 @@ func (s *sample) groupPins(cluster method) []*group {
 	claims := s.findLocalNames()
 	areas := s.findAreas()
 	groups := cluster(s, seeds, claims)
-	groups = s.thinAreas(s.fillAreas(areas, groups))
+	groups = s.partAtValleys(s.thinAreas(s.fillAreas(areas, groups)))
 	// A single pin may be an event where every report is evidence, or place one that many name.
 	for _, it := range filter(s.pins, inCrowd) {
 		if it.certain() && s.quiet(it) || s.unpinnedUses(it.lead, it.Kind, 1) > fewestSampled {
