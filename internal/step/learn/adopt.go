@@ -170,7 +170,7 @@ func (w *wording) few(home *wording) bool { return w.reports <= max(solidPins, h
 
 // belonging returns the odds that w's reports tell of home, and not of an event of their own.
 func (s *adoption) belonging(home, w *wording) odds {
-	if s.inTwoTowns(home.group, w.group) {
+	if s.inTwoTowns(home.group, w.group) || s.wouldHideCasualties(home.group, w.group) {
 		return never
 	}
 	naming := s.namingOf(home, w)

@@ -90,7 +90,7 @@ func (s fringes) of(g *group) (home *group) {
 
 // fringeOdds returns the odds that h would have a fringe like g, against g's being an event.
 func (s fringes) fringeOdds(h, g *group) odds {
-	if s.inTwoTowns(h, g) || s.areNamesakes(h, g) || s.givesOtherPlace(g, h) {
+	if s.inTwoTowns(h, g) || s.areNamesakes(h, g) || s.givesOtherPlace(g, h) || s.wouldHideCasualties(h, g) {
 		return never
 	}
 	total := lnRatio(h.mass, g.mass)

@@ -92,5 +92,23 @@ func (d *draft) partHazards(s *sample, priors []*prior) {
 // isLoneLack reports whether w tells of a lack, of water or the like, at a hazard where nobody tells of another need.
 func (s *sample) isLoneLack(home, w *wording) bool {
 	otherNeed := func(it *item) bool { return s.isNeed(it.Kind) && !s.akin(it.Kind, w.kind) }
-	return s.isNeed(w.kind) && !s.ofPeople(w.kind) && home.kind != 0 && !s.isNeed(home.kind) && !slices.ContainsFunc(thin(home.members()), otherNeed)
+	return s.isLack(w.kind) && home.kind != 0 && !s.isNeed(home.kind) && !slices.ContainsFunc(thin(home.members()), otherNeed)
+}
+
+// isLack reports whether a kind is a lack, of water or the like.
+func (s *sample) isLack(kind feature.Kind) bool { return s.isNeed(kind) && !s.ofPeople(kind) }
+
+// isCasualty reports whether it surely tells of people who are hurt, trapped or dead.
+func (s *sample) isCasualty(it *item) bool {
+	name := s.kinds.Of(it.Kind).Name
+	return !it.Guessed && (name == "death" || name == "rescue" || name == "medical" && it.TellsOfInjury())
+}
+
+// wouldHideCasualties reports whether g tells of casualties, and home of a lack. A lack hurts nobody so, and its row would send the wrong help.
+func (s *sample) wouldHideCasualties(home, g *group) bool {
+	if !s.isLack(home.kind) || !s.ofPeople(g.kind) {
+		return false
+	}
+	members := thin(g.members())
+	return 2*count(members, func(it *item) bool { return s.isCasualty(it) && !it.Kinds.Has(home.kind) }) > len(members)
 }

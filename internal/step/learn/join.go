@@ -55,7 +55,7 @@ func (s *sample) together(large, small *group) odds {
 	}
 	names, rest := s.oneness(large, small)
 	switch {
-	case rest < -decisive && names+rest < -decisive || s.twoHouses(large, small):
+	case rest < -decisive && names+rest < -decisive || s.twoHouses(large, small), s.wouldHideCasualties(large, small), s.wouldHideCasualties(small, large):
 		return never
 	case large.kind == small.kind:
 		return names + rest
