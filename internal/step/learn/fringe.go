@@ -12,9 +12,8 @@ import (
 // fringes holds the groups that lighter ones may be fringes of, by their names and by their scenes.
 type fringes struct {
 	*sample
-	named    map[*name][]*group
-	placed   *grid[*group]
-	fromAfar bool
+	named  map[*name][]*group
+	placed *grid[*group]
 }
 
 // A fringe is at least so many times lighter than its event, if it has its kind, a doubtful one or another.
@@ -23,7 +22,8 @@ const akinFringe, doubtfulFringe, otherFringe, strayFringe = 2, 4, 12, 2
 
 // takeFringes gives each fringe to its event.
 func (s *sample) takeFringes() {
-	homes := fringes{s, map[*name][]*group{}, newGrid[*group](areaScenes * s.sceneM), s.tellsFromAfar()}
+	s.fromAfar = s.tellsFromAfar()
+	homes := fringes{s, map[*name][]*group{}, newGrid[*group](areaScenes * s.sceneM)}
 	for _, g := range remaining(s.groups) {
 		if home := homes.of(g); home != nil {
 			for _, it := range g.members() {

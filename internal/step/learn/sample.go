@@ -29,6 +29,8 @@ type sample struct {
 	sceneM, noiseM int64
 	// precisionM is the error that the usual pin states.
 	precisionM int64
+	// fromAfar is true if this crowd often tells of events at the cloudlets of other towns.
+	fromAfar bool
 	// wrongPins is the odds that a pin is not at its scene.
 	wrongPins  odds
 	facilities catalog.Facilities
