@@ -23,10 +23,10 @@ func (v valley) depth(pins []*item) odds {
 		return int64(count(pins, func(it *item) bool { return v.inStrip(it.Place, sixth) }))
 	}
 	a, between, b := strip(-3), strip(0), strip(3)
-	if 2*between > min(a, b) {
+	sides := min(a+b, 3*min(a, b)) // a heavy side does not show that the light one is a peak
+	if 4*between > sides {
 		return never
 	}
-	sides := min(a+b, 3*min(a, b)) // a heavy side does not show that the light one is a peak
 	return between*lnRatio(3*between, between+sides) + sides*lnRatio(3*sides, 2*(between+sides))
 }
 
