@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 )
@@ -56,10 +55,7 @@ func TestEachBuildingOfAnEvacuatedTownKeepsItsRow(t *testing.T) {
 			r := s.after(2)
 			countedOfSort, sentOfSort := map[string]uint64{}, map[string]uint64{}
 			for i := range buildings {
-				row := slices.IndexFunc(r.Events, func(e ranking.Event) bool {
-					there := e.Location != nil && geo.FromDegrees(e.Location.Lat, e.Location.Lon).Distance(place(i)) <= 200
-					return strings.Contains(e.Title, landmark(i)) || there && strings.HasSuffix(e.Title, " at "+town)
-				})
+				row := slices.IndexFunc(r.Events, func(e ranking.Event) bool { return strings.Contains(e.Title, landmark(i)) })
 				most := named[i] // "the nursing home" may be either of them
 				for j := range buildings {
 					if sorts[j] == sorts[i] {
@@ -72,7 +68,6 @@ func TestEachBuildingOfAnEvacuatedTownKeepsItsRow(t *testing.T) {
 				s.wantAt(r.Events[row], 200, place(i))
 				countedOfSort[sorts[i]] += r.Events[row].Reporters
 				sentOfSort[sorts[i]] += sent[i]
-				knownbug.Sometimes(t, "building-titled-by-its-town", wrongIf(!strings.Contains(r.Events[row].Title, landmark(i)), r))
 			}
 			for sort, counted := range countedOfSort {
 				if counted > sentOfSort[sort] {

@@ -1,7 +1,6 @@
 package learn
 
 import (
-	"cmp"
 	"math/bits"
 	"slices"
 
@@ -56,7 +55,7 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		}
 	}
 	if may > extend || e.Called == "" {
-		e.Called = cmp.Or(s.areaName(g, own), s.chooseCalled(&e, own))
+		e.Called = s.titleOf(&e, g, own)
 		if e.Kind == catalog.Other && e.Topic == "" {
 			e.Topic = s.topicOf(g)
 		}
