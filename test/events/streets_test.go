@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 )
 
@@ -21,10 +20,11 @@ func (s *scene) floodStreets(n, town int, gapM int64, middle geo.Point) {
 }
 
 func TestAFloodAlongStreetsIsOneRow(t *testing.T) {
-	// This one has so many pins on streets 500 m apart that no pin's neighbours are on the next street.
-	const partedSeed = 17
-	for seed := range uint64(36) {
+	for seed := range uint64(48) {
 		gapM, n := []int64{250, 375, 500}[seed%3], []int{80, 150, 400}[seed/3%3]
+		if seed >= 36 { // No pin's neighbours are on the next street.
+			gapM, n = []int64{500, 650, 800}[seed%3], []int{400, 1000}[seed%2]
+		}
 		t.Run(fmt.Sprint(seed, gapM, n), func(t *testing.T) {
 			t.Parallel()
 			s := newScene(t, 2)
@@ -37,9 +37,7 @@ func TestAFloodAlongStreetsIsOneRow(t *testing.T) {
 			}
 			r := s.rank()
 			rows := ofKind(r, "flood")
-			if err := wrongIf(len(rows) != 2 || 10*rows[1].Reporters < 9*2*uint64(n), r); seed == partedSeed {
-				knownbug.Always(t, "far-streets-part-a-flood", err)
-			} else if err != nil {
+			if err := wrongIf(len(rows) != 2 || 10*rows[1].Reporters < 9*2*uint64(n), r); err != nil {
 				t.Error(err)
 			}
 		})

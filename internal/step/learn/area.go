@@ -1,5 +1,10 @@
 package learn
 
+import (
+	"maps"
+	"slices"
+)
+
 // area is connected ground on which one kind is far denser than usual, such as a
 // flooded town. It may have any size and form.
 type area struct {
@@ -18,6 +23,7 @@ const (
 // findAreas returns the areas, and makes each the crowd on its ground, so that
 // only what stands out from it forms a group of its own.
 func (s *sample) findAreas() (found []*area) {
+	var grounds [][]*spot
 	tried := map[*spot]bool{}
 	dense := func(p *spot) bool {
 		return !s.oneKind && !tried[p] && p.area == nil && p.kind != 0 && p.near.seen-p.near.usual >= nat && !s.kinds.Of(p.kind).Person()
@@ -37,11 +43,59 @@ func (s *sample) findAreas() (found []*area) {
 				}
 			})
 		}
+		if len(spots) > neighbours {
+			grounds = append(grounds, spots)
+		}
+	}
+	for _, spots := range s.joinAlongside(grounds) {
 		if a := s.areaOf(spots); a != nil {
 			found = append(found, a)
 		}
 	}
 	return found
+}
+
+// joinAlongside joins the connected grounds that run side by side. The more pins a street has, the nearer
+// are each one's neighbours, until none of those is on the next street.
+func (s *sample) joinAlongside(grounds [][]*spot) [][]*spot {
+	groundOf := map[*spot]int{}
+	for i, spots := range grounds {
+		for _, p := range spots {
+			groundOf[p] = i
+		}
+	}
+	for i := range grounds {
+		if j, found := s.alongside(grounds[i], groundOf); found {
+			for _, p := range grounds[i] {
+				groundOf[p] = j
+			}
+			grounds[i], grounds[j] = nil, append(grounds[j], grounds[i]...)
+		}
+	}
+	return grounds
+}
+
+// alongside returns another ground that a fifth of some spots face, along a front that is several times as long as the gap is wide.
+func (s *sample) alongside(spots []*spot, groundOf map[*spot]int) (ground int, found bool) {
+	var pins []*item
+	for _, p := range spots {
+		pins = append(pins, p.pins[0])
+	}
+	pins = evenly(pins, 4*mostJudged)
+	own, gapM, fronts := groundOf[spots[0]], areaScenes*s.sceneM, map[int][]*item{}
+	for _, it := range pins {
+		s.spotsOfKind[it.Kind].near(it.Place, gapM, func(q *spot, _ int64) {
+			if other, known := groundOf[q]; known && other != own && !slices.Contains(fronts[other], it) {
+				fronts[other] = append(fronts[other], it)
+			}
+		})
+	}
+	for _, other := range slices.Sorted(maps.Keys(fronts)) {
+		if front := fronts[other]; 5*len(front) >= len(pins) && 3*measure(front).spreadM >= 2*gapM {
+			return other, true
+		}
+	}
+	return 0, false
 }
 
 // areaOf returns the area that connected spots make, or nil if chance would make as much.
