@@ -1,13 +1,10 @@
 package events
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
-	"crest/internal/base/knownbug"
-	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )
@@ -25,7 +22,7 @@ func farNamesakes(s *scene, few uint64) (many uint64, _ *ranking.Ranking) {
 }
 
 func TestUnpinnedNamesakesAtFarCloudletsAreTwoRows(t *testing.T) {
-	for few := uint64(7); few < 25; few++ {
+	for few := uint64(3); few < 25; few++ {
 		eachSeed(t, fmt.Sprint(few), 2, nil, func(s *scene) {
 			many, r := farNamesakes(s, few)
 			s.want(r, "fire", many, few)
@@ -33,30 +30,60 @@ func TestUnpinnedNamesakesAtFarCloudletsAreTwoRows(t *testing.T) {
 	}
 }
 
-func TestFiveOrSixUnpinnedFarFromANamesakeHaveTheirRow(t *testing.T) {
-	for _, few := range []uint64{5, 6} {
-		eachSeed(t, fmt.Sprint(few), 2, nil, func(s *scene) {
-			many, r := farNamesakes(s, few)
-			rows := ofKind(r, "fire")
-			areApart := len(rows) == 2 && rows[0].Reporters == many && rows[1].Reporters == few
-			knownbug.Always(t, "few-unpinned-join-a-namesake", wrongIf(!areApart, r))
+func TestNamedFloodsWhoseEdgesTouchHaveARowEach(t *testing.T) {
+	for seed := range uint64(32) {
+		floods, n := []int{2, 2, 2, 3}[seed/8], []int{50, 120, 400, 120}[seed/8]
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newScene(t, 2)
+			s.random = rand.New(rand.NewPCG(seed, 53))
+			for i := range floods {
+				s.say(n, fmt.Sprintf("Flooding in %s|Homes are flooded|The water is rising", landmark(i)), around(650, at(0, int64(2700*i))))
+			}
+			r := s.after(2)
+			if rows := ofKind(r, "flood"); len(rows) < floods || 4*rows[floods-1].Reporters < 3*uint64(n) {
+				t.Error(brief(r))
+			}
 		})
 	}
 }
 
-func TestTwoNamedFloodsWhoseEdgesTouchAreTwoRows(t *testing.T) {
-	t.Parallel()
-	var fused error
-	for seed := range uint64(8) {
-		s := newScene(t, 2)
-		s.random = rand.New(rand.NewPCG(seed, 53))
-		for i := range 2 {
-			s.say(50, fmt.Sprintf("Flooding in %s|Homes are flooded|The water is rising", landmark(i)), func(r *rand.Rand) *geo.Point {
-				return new(at(int64(650*r.NormFloat64()), int64(2700*i)+int64(650*r.NormFloat64())))
+func TestOneFloodWithNamedQuartersIsOneRow(t *testing.T) {
+	for seed := range uint64(32) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newScene(t, 2)
+			s.random = rand.New(rand.NewPCG(seed, 53))
+			for i := range int64(2 + 2*(seed%2)) {
+				text := fmt.Sprintf("Flooding in %s|Homes are flooded|The water is rising", landmark(int(i)))
+				s.say([]int{50, 200}[seed/16], text, within(1000, at(i%2*2000, i/2*2000)))
+			}
+			if r := s.after(2); len(ofKind(r, "flood")) != 1 {
+				t.Error(brief(r))
+			}
+		})
+	}
+}
+
+func TestCasualtiesAreInNoRowThatALackTitles(t *testing.T) {
+	casualties := map[string]string{"medical": "People are injured and bleeding", "rescue": "People are trapped", "death": "Dead bodies"}
+	for kind, text := range casualties {
+		for seed := range uint64(16) {
+			t.Run(fmt.Sprint(kind, seed), func(t *testing.T) {
+				t.Parallel()
+				s := newScene(t, 2)
+				s.random = rand.New(rand.NewPCG(seed, 53))
+				where := []pins{within(40, origin), unpinned}[seed%2]
+				for _, lack := range []string{"No drinking water", "We need food", "The power is out"}[:1+seed%3] {
+					s.say(40+s.random.IntN(40), lack+" at Heron Church", where)
+				}
+				n := 3 + s.random.IntN(30)
+				s.say(n, text+" at Heron Church", where)
+				r := s.after(2)
+				if rows := ofKind(r, kind); len(rows) != 1 || rows[0].Reporters < uint64(n) {
+					t.Error(brief(r))
+				}
 			})
 		}
-		r := s.after(2)
-		fused = cmp.Or(fused, wrongIf(len(ofKind(r, "flood")) < 2, r))
 	}
-	knownbug.Always(t, "touching-floods-fuse", fused)
 }

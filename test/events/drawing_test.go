@@ -1,13 +1,12 @@
 package events
 
 import (
-	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -175,12 +174,14 @@ func TestAThinFirstSampleMakesNoEventOfAFloodsEdgeOrOfHouseholds(t *testing.T) {
 }
 
 func TestScatteredHomesWithoutPowerAreNoWideOutage(t *testing.T) {
-	t.Parallel()
-	var wrong error
-	if r := floodAmongHouseholds(t, 8).rank(); r.Events[1].Kind != "fire" || r.Events[2].Reporters > 5 {
-		wrong = errors.New(brief(r))
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if r := floodAmongHouseholds(t, seed).rank(); r.Events[1].Kind != "fire" || len(r.Events) > 2 && r.Events[2].Reporters > 5 {
+				t.Error(brief(r))
+			}
+		})
 	}
-	knownbug.Always(t, "households-make-an-outage", wrong)
 }
 
 func floodAmongHouseholds(t *testing.T, seed uint64) *scene {

@@ -69,8 +69,18 @@ func (s *sample) ownsGround(pins, scattered []*item, all, cells int) bool {
 	own, there := count(pins, amid), count(scattered, amid)
 	commonElsewhere := 2*count(scattered, func(it *item) bool { return it.Kind == pins[0].Kind }) > 3*len(pins)
 	rareThere := 3*own < there || commonElsewhere && 5*own < 2*there
-	byChance := rareThere && 5*(len(pins)-cells) < 2*(all-cells)
+	byChance := (rareThere || isOneOfMany(pins, scattered)) && 5*(len(pins)-cells) < 2*(all-cells)
 	return 4*len(pins) >= 3*all || 5*count(pins, unplaced) >= 2*all && !byChance || 2*patches > len(pins)
+}
+
+// isOneOfMany reports whether the kind of some pins is about as common as two others, on all the ground that they span.
+func isOneOfMany(pins, scattered []*item) bool {
+	centre := measure(pins).centre
+	away := func(it *item) int64 { return centre.Distance(it.Place) }
+	radiusM := quantile(pins, 90, away)
+	there := filter(scattered, func(it *item) bool { return away(it) <= radiusM })
+	own := count(there, func(it *item) bool { return it.Kind == pins[0].Kind })
+	return count(partition(there, kindOf), func(same []*item) bool { return 3*len(same) >= 2*own }) > 2
 }
 
 // standsAlone reports whether g is a scene, or ground that its pins show, and not a patch of scattered pins.
