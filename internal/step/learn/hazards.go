@@ -104,9 +104,10 @@ func (s *sample) isCasualty(it *item) bool {
 	return !it.Guessed && (name == "death" || name == "rescue" || name == "medical" && it.TellsOfInjury())
 }
 
-// wouldHideCasualties reports whether g tells of casualties, and home of a lack. A lack hurts nobody so, and its row would send the wrong help.
+// wouldHideCasualties reports whether g tells of casualties, and home of a lack, with no hazard behind either.
+// A row for the lack would send the wrong help.
 func (s *sample) wouldHideCasualties(home, g *group) bool {
-	if !s.isLack(home.kind) || !s.ofPeople(g.kind) {
+	if !s.isLack(home.kind) || !s.ofPeople(g.kind) || s.shownKind(home) != home.kind || s.shownKind(g) != g.kind {
 		return false
 	}
 	members := thin(g.members())

@@ -11,9 +11,9 @@ import (
 // titleOf returns the name for the title of e, which has g's reports. A town does not title a building, however many add it.
 func (s *sample) titleOf(e *catalog.Event, g *group, own []*tally) string {
 	places := filter(own, func(t *tally) bool {
-		return t.name.class > plain && t.whole > 0 && !t.name.district && t.name != g.district
+		return t.name.class > plain && !t.name.district && t.name != g.district && t.text() != ""
 	})
-	isBuilding := len(places) > 0 && s.isBuilding(places[0].name) && places[0].name.class == landmark && often(places[0].whole, g.size())
+	isBuilding := len(places) > 0 && s.isBuilding(places[0].name) && often(places[0].whole, g.size())
 	if isBuilding && !s.wideShape(e.Shape) && (len(g.pins) > 0 || !s.befallsMany(g.kind)) && g.onPointOf == nil {
 		return cmp.Or(s.chooseCalled(e, places), s.areaName(g, own))
 	}
