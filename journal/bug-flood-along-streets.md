@@ -6,5 +6,5 @@
 - **Fix:** Such a group must also be three times as dense as the area's usual ground, measured with the same disc (`risesAbove`).
 - **Test:** `TestAFloodAlongStreetsIsOneRow`, in `test/events`. Of its 36 scenes, 22 failed before and one does now.
 - **Cost:** No score of 44 generated storms moved.
-- **Still open:** `far-streets-part-a-flood` is that one. With 800 pins, a pin's surroundings shrink to 450 m, so streets 500 m apart can make two areas.
+- That one had [another cause](bug-far-streets-part-a-flood.md).
   A longer link was not tried, since neighbouring floods [already fuse too readily](bug-unpinned-groups-lost-their-town.md).

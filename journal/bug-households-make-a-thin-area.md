@@ -24,3 +24,11 @@ The same town was drawn with 800 seeds and ten timings, in which learning first 
   The kind needs a third of that disc, or two fifths if it is common elsewhere. Asking for half left 1 of 800, but hid a true outage in `TestNoOutageOfATownIsHidden`. As it is, none of 500 such outages is hidden.
 - **Test:** `events.TestAThinFirstSampleMakesNoEventOfAFloodsEdgeOrOfHouseholds`, which fails without either change.
 - **Left:** Those three chains are as dense as the thinnest true outages. The row of 18 itself was not seen again: 200 timings of the process test's own reports passed with and without the change for edges.
+
+## The third fix
+
+Those chains were marked `households-make-an-outage`. A chain is dense only where it was chosen to be. On all the ground that it spans, its kind is no commoner than the others.
+
+- **Fix:** `isOneOfMany` counts the disc that holds nine tenths of the chain. If two other kinds have two thirds as many pins there, the chain may be chance.
+- **Test:** `events.TestScatteredHomesWithoutPowerAreNoWideOutage`, whose seed 8 failed. It passed on 300 seeds, and keeps 16. No test of a true outage changed, nor any of [the storms](grouping-scores.md).
+- `TestAFloodsEdgeIsNoEventOfItsOwn`, which was deleted with the fitted joins, is back as it was. It passes on all 16 seeds.

@@ -6,7 +6,7 @@
   But fringes and pieces used the same function to tell towns apart.
 - **Fix:** Districts use `position`, and the others `whereabouts`, as it was.
 - **Wrong guesses:** The new reader, and the changes to learning in "Take up the fixes, tests, journal and manual of 4b8de7cf". Taking out either fused more.
-- **Test:** `TestUnpinnedNamesakesAtFarCloudletsAreTwoRows`, in `test/events`. Five or six such reports, beside forty or more in another town, still join those. That was not traced.
+- **Test:** `TestUnpinnedNamesakesAtFarCloudletsAreTwoRows`, in `test/events`. Five or six such reports had [another cause](bug-few-unpinned-join-a-namesake.md).
 - **Scores**, with the fixes for [evacuees](bug-evacuees-fuse-a-towns-events.md) and [streets](bug-flood-along-streets.md). They are of 11 worlds, each with seeds 53201 to 53204, 20 cloudlets, 20 minutes, and 3,000 or 15,000 reports an hour.
 
   | | 2a105fa | Before | Those two fixes | All three |
@@ -19,6 +19,4 @@
 
   The worst seed is `evacuated` 53201, with 11.75 shown once, against 12.00 for 2a105fa and 10.50 before. The greatest loss against 2a105fa is 0.75, in `nicknames` 53201 and `reserve` 53204.
   Against the code before, it is 0.50, in `template` 53203.
-- **Still open:** On two other seeds a top-3 event lacks its own row in two epochs, and under 2a105fa in one.
-  - In `highlands` 52103, two floods 2.7 km apart make one area, since nothing looks for the thin ground between them. `TestTwoNamedFloodsWhoseEdgesTouchAreTwoRows` is marked `touching-floods-fuse`. No fix was tried.
-  - In `reserve` 52104, casualties and a burst main at one church are one row. The second epoch goes away with the old reader. It has no test.
+- Two other seeds lacked a top-3 event, through [touching floods](bug-touching-floods-fuse.md) and [casualties beside a lack](bug-casualties-titled-by-a-lack.md).
