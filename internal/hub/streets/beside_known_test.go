@@ -1,0 +1,34 @@
+package streets
+
+import (
+	"fmt"
+	"testing"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
+)
+
+// drawnDespite is nil if the remarks keep a call off the book's only house, 77 Pecan Dr in Dunlow.
+func drawnDespite(t *testing.T, remarks string) error {
+	path := bookOf(t, t.TempDir(), "number,street,city,zip,lat,lon\n77,Pecan Dr,Dunlow,70041,29,-90\n")
+	c := callOf("We are trapped at 77 Pecan Dr")
+	c.Text += report.RemarksFollow + remarks
+	if at := located(t, path, c, new(geo.FromDegrees(29, -90))); at != (geo.Point{}) {
+		return fmt.Errorf("%q is at %v", c.Text, at)
+	}
+	return nil
+}
+
+func TestAnotherTownInAnyFormKeepsACallOffTheHouse(t *testing.T) {
+	if err := drawnDespite(t, "Muni: Pellam"); err != nil {
+		t.Error(err)
+	}
+	for _, remarks := range []string{"Muni: pellam", "Muni: Pellam LA", "CSZ: Pellam LA 70091", "Muni: Pellam; Station: Dunlow"} {
+		knownbug.Always(t, "town-beside-address-unread", drawnDespite(t, remarks))
+	}
+}
+
+func TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber(t *testing.T) {
+	knownbug.Always(t, "fraction-in-own-column", drawnDespite(t, "Fraction: 1/2"))
+}

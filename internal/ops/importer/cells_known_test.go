@@ -1,0 +1,31 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"crest/internal/base/knownbug"
+)
+
+func TestACountOfVictimsMakesACallWhateverOtherRowsHave(t *testing.T) {
+	const file = "Address,Message,# inj\n77 Pecan Dr,Fence is down,2\n25 Bayou Rd,Power is out,"
+	must(t, losesPlea(t, file+"0"))
+	knownbug.Always(t, "one-odd-cell-hides-victims", losesPlea(t, file+"unk"))
+}
+
+func TestAOneWordPleaInLatinLettersMakesACall(t *testing.T) {
+	knownbug.Always(t, "one-word-plea-in-unknown-column", losesPlea(t, "Address,Message,Extra\n9 Fir St,Roof damage,Hilfe"))
+}
+
+func TestAChangedNumberReachesItsCallOrStopsTheImport(t *testing.T) {
+	s := newStation(t, "p0")
+	const file = "Ticket,Time,Phone,Address,Message,People\nT-4411,2020-01-09T09:00:00Z,504-555-0101,12 Elm St,We are trapped,"
+	expect(t, file+"2", Options{}, Counts{Saved: 1}, s)
+	var wrong error
+	counts, err := Import(t.Context(), strings.NewReader(file+"9"), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+	if err == nil && counts.Repeated == 1 {
+		wrong = fmt.Errorf("a change from 2 people to 9 gives %+v", counts)
+	}
+	knownbug.Always(t, "changed-note-not-imported", wrong)
+}
