@@ -1,6 +1,6 @@
 # An audit gave up at an upgrade's switch
 
-**Found by** `torture.TestTimedUpgrade`, in two of its first six runs.
+**Found by** `torture.TestTimedUpgrade`, in three of its first seven runs.
 
 **Cause.** For some seconds of a switch, a hub and a cloudlet run different releases, and share only the base protocol. The cloudlet refused the question for reports as unknown, and an audit takes a refusal as final.
 

@@ -1,7 +1,7 @@
 # The tortures and scripts at 12cae5ee
 
 Twelve tortures of two minutes were started at once, beside the tests and the bug scripts. That was a mistake: the load on 32 cores passed 400, so their deadlines say little.
-Six were stopped to make room (seeds 47001, 47003, 47005, 47007, 47009 and 47011). Four had no verdict after 26 minutes (47002, 47004, 47008 and 47010). **Neither of the other two kept every promise,** and nothing is traced.
+Six were stopped to make room (seeds 47001, 47003, 47005, 47007, 47009 and 47011). Four had no verdict after 26 minutes (47002, 47004, 47008 and 47010). **Neither of the other two kept every promise.** [A later entry](tortures-after-the-fixes.md) traces them.
 
 | Seed | Flags | Violations |
 |---|---|---|

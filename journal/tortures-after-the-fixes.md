@@ -1,0 +1,45 @@
+# The tortures after the round's fixes
+
+Every run is listed, in order. Each had `--for 2m`, on nine cores. One run needs about three, also while its calls drain. Running more than three was a mistake, made here again.
+The judge grew [stricter](checks-that-can-fail.md) meanwhile.
+
+| Seed | Flags | Result | Traced to |
+|---|---|---|---|
+| 7, 47006, 47010 | as below | Stopped | The machine was suspended for 96 s. 47010's upgrade needed a 7.7 MB patch, since the builds were unstripped |
+| 7 | `--hubs 3 --mirrors 2` | `moment` 386, `asked` 147, `ruled` 1, `on-time` 14 | The wall clock gained 0.5 to 0.8 s on three clusters at once. For `ruled`, the judge compared a hub's time with its own |
+| 47006 | `--hubs 3 --shared --detours` | `moment` 520, `asked` 87, `fixed` 1, `ids` 1, `on-time` 15 | That clock. `fixed` was [crest](bug-accepted-loss-revises-in-vain.md) |
+| 47008 | `--hubs 3 --apart --districts --mirrors 2` | `moment` 602, `asked` 141, `ids` 3, `revised` 1, `on-time` 1 | That clock, and delays |
+| 47007 | `--hubs 3 --shared --detours` | `on-time` 4, up to 12.8 s | Delays: half the fleet was in rain just after a failover |
+| 47002 | none | `on-time` 1, of 7.4 s | Delays: the fleet restarted just after its only hub |
+| 47009 | `--hubs 3 --apart --districts --mirrors 2` | `counted` 6, `recovers` 1, `ids` 1, and 74 of `on-time`, `rejoins`, `revised` and `asked` | Eleven clusters shared the cores. The hubs never caught up |
+| 47004 | `--hubs 3 --districts` | `counted` 3, `recovers` 1, and 82 of those four | The same |
+| 47010 | `--hubs 3 --apart --next` | `recovers` 4, `exact` 3, `called` 1 | See below. For `exact`, the torture exported from a cloudlet that it was restarting |
+| 47006 | as above | `on-time` 5, up to 21 s, `ids` 1 | Delays |
+| 7 | as above | **Every promise kept** | |
+| 47008 | as above | RESULT | |
+
+47001, 47003, 47005 and 47011 were not run. The rest had `--rate 40`, which fills no link for long, and takes about five minutes.
+
+| Seed | Flags | Result |
+|---|---|---|
+| 54001 | `--hubs 3 --apart --districts --mirrors 2` | Every promise kept |
+| 54002 | `--hubs 3 --shared --detours --mirrors 2` | Every promise kept |
+| 54003 | `--hubs 3 --mirrors 2` | Every promise kept |
+| 54004 | `--hubs 3 --apart --mirrors 2` | `on-time` 11, `asked` 1. The machine's disk stalled for about a minute, in this run and the next two |
+| 54005 | `--districts` | `on-time` 5 |
+| 54006 | `--hubs 3 --apart --districts` | `on-time` 3. `counted` 1 was [crest](bug-restore-forgets-owed-reports.md) |
+| 54006 | the same, after that fix | Every promise kept |
+| 54007 | `--hubs 3 --apart --districts --mirrors 2` | `called` 3: staff at a cut-off cloudlet closed a call, and the caller's word at another cloudlet, which they had not seen, left it closed |
+
+## The runs at 12cae5ee
+
+- Seed 7's `ruled` was [crest](bug-faded-crowd-holds-back-a-return.md).
+- 47008's `saved` came from stopping it. The record had none of the lines that explain carried reports.
+- `counted` did not come again with seeds 7 and 47006. It came in 47004 and 47009, also on overloaded cores. The torture stops waiting once the epochs that are owed have not grown fewer for two minutes.
+  Both old runs had a restore and accepted losses, so [that bug](bug-restore-forgets-owed-reports.md) is not ruled out.
+
+## What remains
+
+- **Delays.** With 5 s epochs and full links, each cloudlet that leaves a step costs another exchange, and a cloudlet can be too late with its moves, which breaks `ids`. That is `short-epochs-fall-behind`. No fix was tried.
+- **47010 cannot pass with these builds.** Stripped, their patch is 229 kB. A link of 12,000 bytes has 4,000 an epoch for it, so it needs five minutes, and the torture allows four. Calls go first, so it took 14, and the audit did not end either.
+  The switch then fell into the last reading of the calls, which broke `called`. `TestTimedUpgrade` upgrades over such links, with builds that differ less.
