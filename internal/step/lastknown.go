@@ -144,7 +144,8 @@ func (r *run) justSilenced(describer catalog.Describer, before *Snapshot, bar ui
 	for _, id := range r.Absent {
 		_, hasLeft[id] = slices.BinarySearch(before.Producers, id)
 	}
-	events := slices.Clone(before.Shelved)
+	isBack := func(e Silenced) bool { return before.ranks(e.ID) }
+	events := slices.DeleteFunc(slices.Clone(before.Shelved), isBack)
 	for i, e := range before.Events {
 		if slices.ContainsFunc(e.Holders, func(holder int) bool { return hasLeft[before.Producers[holder]] }) {
 			events = append(events, r.remember(describer, before, i))
