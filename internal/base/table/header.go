@@ -149,7 +149,7 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 		if isPair := len(cells) == 2 && len(h.names) > 2; isRowlike && !isPair {
 			rowlike++
 		}
-		touches = countFilled(cells) >= countFilled(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0)
+		touches = countFilled(cells) >= countFilled(h.names) && (isRowlike || len(cells) == 1 && len(titles) > 0) && !h.isCompletedBy(cells)
 		if len(cells) > 0 {
 			titles = append(titles, strings.Join(cells, " "))
 		}
@@ -158,6 +158,17 @@ func (m *matcher) titles(h heading, above [][]string) (titles []string, err erro
 		return nil, errNoHeader
 	}
 	return titles, nil
+}
+
+// isCompletedBy reports whether the row above is the upper half of the header: it has the codes that the heading spells out, or the names for its gaps.
+func (h heading) isCompletedBy(upper []string) bool {
+	filledGaps := 0
+	for i, name := range h.names {
+		if name == "" && cellAt(upper, i) != "" {
+			filledGaps++
+		}
+	}
+	return !slices.ContainsFunc(upper, startsWithNumber) && (filledGaps > 1 || heading{names: upper}.isSpeltOutBy(h.names))
 }
 
 // renames reports whether a row below the heading is another header, as where two files were joined.

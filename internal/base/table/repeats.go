@@ -13,6 +13,8 @@ import (
 type Repeats struct {
 	// Locates and Tells report whether a name says where, and what has happened there. They get its fields' names.
 	Locates, Tells func(name string, fields []string) bool
+	// Sends and Writes report whether a name is that of a message's sender, and of its text. A member with both is a row too.
+	Sends, Writes func(name string, fields []string) bool
 	// Inherits reports whether a member takes a cell of its submission's, unless it has one for the same field.
 	Inherits func(name string, fields []string) bool
 }
@@ -69,7 +71,7 @@ func (m *matcher) withMembers(yield func(record) bool) func(record) bool {
 			for _, member := range list {
 				maps.Copy(names, member)
 			}
-			if !m.areRows(slices.Collect(maps.Keys(names))) {
+			if !m.areRows(slices.Collect(maps.Keys(names))) && !m.areMessages(rec, list) {
 				continue
 			}
 			for _, member := range list {
@@ -80,6 +82,23 @@ func (m *matcher) withMembers(yield func(record) bool) func(record) bool {
 		}
 		return m.yieldFamily(rec, members, yield)
 	}
+}
+
+// areMessages reports whether the members of a list have texts from different senders, however deep those lie.
+func (m *matcher) areMessages(parent record, list []map[string]json.RawMessage) bool {
+	senders := map[string]bool{}
+	for _, member := range list {
+		cells, _ := newDecoder(m).members(record{at: parent.at, object: objectOf(member)}) // The parent's reading reports any error.
+		under := func(test func(string, []string) bool) int {
+			return slices.IndexFunc(cells, func(cell Cell) bool { return cell.Filled() && m.any([]string{cell.column.name}, test) })
+		}
+		if i := under(m.schema.Repeats.Sends); i >= 0 && under(m.schema.Repeats.Writes) >= 0 {
+			if senders[fmt.Sprint(cells[i].Text, cells[i].List)] = true; len(senders) > 1 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func objectOf(members map[string]json.RawMessage) string {

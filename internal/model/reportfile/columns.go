@@ -118,6 +118,8 @@ func (o Options) leavesOutPhotos() bool {
 var repeats = &table.Repeats{
 	Locates:  hasRole(as(placeField), as(positionField), as(latField), asStreet, asHouseNumber),
 	Tells:    hasRole(append([]Role{as(titleField), as(textField), as(notesField)}, questions...)...),
+	Sends:    hasRole(as(reporterField), asSender),
+	Writes:   hasRole(as(textField)),
 	Inherits: hasRole(as(dateField), as(timeField), as(zoneField), as(titleField), as(textField), as(tagsField), asStreet, asTown, asPostcode),
 }
 

@@ -60,3 +60,26 @@ func TestAPositionFromANetworkAddressDoesNotBeatATypedAddress(t *testing.T) {
 	}
 	must(t, wrong)
 }
+
+func TestEachHouseholdOfASurveyOrABatchHasItsOwnCall(t *testing.T) {
+	const change = `{"field": "messages", "value": {"messages": [{"from": "1504555027%d", "id": "m%[1]d", "text": {"body": "We are trapped at %[1]d4 Oak St"}}]}}`
+	for _, file := range []string{
+		"StartDate,EndDate,IPAddress,ResponseId,Q1,Q2\nStart Date,End Date,IP Address,Response ID,What help do you need?,Your address\n" +
+			"2027-01-08 19:01:00,2027-01-08 19:03:00,192.0.2.4,R_1,We are trapped,14 Oak St\n2027-01-08 19:11:00,2027-01-08 19:13:00,192.0.2.9,R_2,Dad is not breathing,24 Oak St",
+		"Respondent ID,Collector ID,Start Date,End Date,IP Address,Contact information,,,What do you need?,,Tell us more\n,,,,,Name,Address,City/Town,Food,Rescue,Open-Ended Response\n" +
+			"11801,4401,2027-01-08 20:01,2027-01-08 20:04,192.0.2.1,Jo Kerr,14 Oak St,Ostend,,Rescue,We are trapped\n" +
+			"11802,4401,2027-01-08 20:11,2027-01-08 20:14,192.0.2.2,Li Moss,24 Oak St,Pellam,Food,,Dad is not breathing",
+		`{"entry": [{"id": "1022", "changes": [` + fmt.Sprintf(change, 1) + ", " + fmt.Sprintf(change, 2) + `]}]}`,
+	} {
+		got, log, err := previewWhole(t, file, Options{})
+		if err != nil || len(got) != 2 {
+			t.Errorf("%q gives %q: %s%v", file, inBrief(got), log, err)
+			continue
+		}
+		for i, r := range got {
+			if !isCall(&r) || !strings.Contains(r.Typed(), fmt.Sprint(i+1, "4 Oak St")) {
+				t.Errorf("%q gives %q", file, inBrief(got))
+			}
+		}
+	}
+}
