@@ -84,7 +84,7 @@ func (m *matcher) withMembers(yield func(record) bool) func(record) bool {
 	}
 }
 
-// areMessages reports whether the members of a list have texts from different senders, however deep those lie.
+// areMessages reports whether the members of a list have texts from different numbers, however deep those lie.
 func (m *matcher) areMessages(parent record, list []map[string]json.RawMessage) bool {
 	senders := map[string]bool{}
 	for _, member := range list {
@@ -92,7 +92,7 @@ func (m *matcher) areMessages(parent record, list []map[string]json.RawMessage) 
 		under := func(test func(string, []string) bool) int {
 			return slices.IndexFunc(cells, func(cell Cell) bool { return cell.Filled() && m.any([]string{cell.column.name}, test) })
 		}
-		if i := under(m.schema.Repeats.Sends); i >= 0 && under(m.schema.Repeats.Writes) >= 0 {
+		if i := under(m.schema.Repeats.Sends); i >= 0 && isValue(cells[i].Text+strings.Join(cells[i].List, "")) && under(m.schema.Repeats.Writes) >= 0 {
 			if senders[fmt.Sprint(cells[i].Text, cells[i].List)] = true; len(senders) > 1 {
 				return true
 			}
