@@ -1,6 +1,6 @@
 # A changed note does not reach its call
 
-Open. A model tester found it with `notes.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
+A model tester found it with `notes.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
 
 ## Steps
 
@@ -15,3 +15,7 @@ A note is also lost if it goes back to earlier words: `still waiting for boat`, 
 ## Test
 
 `TestAChangedNumberReachesItsCallOrStopsTheImport`. Notes that go back or are shortened have no test.
+
+**Fix.** Short whole numbers and measures are compared too, word by word and without leading zeros.
+
+**No fix** for a note that goes back to earlier words: that file is the same as an older copy, which must change nothing.

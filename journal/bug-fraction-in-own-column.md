@@ -1,6 +1,6 @@
 # A fraction in its own column is ignored
 
-Open. A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
+A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
 
 ## Steps
 
@@ -15,3 +15,5 @@ Give the hubs a book with 14, 14 1/2, 22 and 22B Oak St. Import a plea with `14,
 ## Test
 
 `TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber`. The letter and the spaces have no test.
+
+**Fix.** A remark that is only a fraction, or a letter up to D, is part of the number. Any white space may stand before a fraction.

@@ -1,6 +1,6 @@
 # One odd cell hides a column of victims
 
-Open. A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
+A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
 
 ## Steps
 
@@ -13,3 +13,5 @@ Import three rows about damage, with `2`, `unk` and `0` under `# inj`. No row is
 ## Test
 
 `TestACountOfVictimsMakesACallWhateverOtherRowsHave`.
+
+**Fix.** Half of the cells must be small counts, and none a large number.

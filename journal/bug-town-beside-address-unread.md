@@ -1,6 +1,6 @@
 # An imported call is drawn in another town
 
-Open. A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
+A model tester found it with `probe.py`, on a real cluster. It showed in two runs of two, and each import exited with 0.
 
 ## Steps
 
@@ -15,3 +15,7 @@ The call is also drawn in Dunlow if its town is only the name of its sheet, or i
 ## Test
 
 `TestAnotherTownInAnyFormKeepsACallOffTheHouse`. The sheet and the blank cell have no test.
+
+**Fix.** A state and a postcode are taken off first, a lone word may be in lower case, and one cell that may be another town outweighs any that agree. Where several sheets give rows, a row's sheet is one of its remarks (`TestATownThatNamesItsSheetReachesTheCall`).
+
+**Cost.** "q7: Dunlow; Crew: Alpha" is no longer placed, since it reads like "Station: Dunlow; Muni: Pellam".

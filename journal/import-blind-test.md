@@ -34,3 +34,8 @@ The calls of the two partly saved files were not checked in this run.
 
 - The 23 accepted files held 51 pleas, of which 41 gave a house in the book. 21 were drawn on that house, and 20 had no position. Most of the 20 had their town or the parts of their address under a name that crest does not know, such as `Area`, `MUNI` or `St_Name`.
 - A WhatsApp batch with two senders' pleas became one call, with both texts and no position. It counts as passed above, since both pleas could be read there.
+
+## Fixes made with sight of those files
+
+A row above the header is no longer taken for data if the header spells out its codes, or has gaps that it fills (`isCompletedBy`). A JSON list whose members have texts from different numbers gives a row for each (`areMessages`).
+The first version took any sender's column, and parted a survey's answers, which `TestAnAgencysFileNeedsNoFlagsAndLosesNothing` caught. `TestEachHouseholdOfASurveyOrABatchHasItsOwnCall` has all three files.

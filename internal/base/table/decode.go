@@ -67,7 +67,7 @@ func (d *decoder) row(rec record) Row {
 		members[i].Column = members[i].column.label
 	}
 	if d.matcher.schema.Whole && !d.matcher.own {
-		return Row{At: rec.at, All: members, Object: rec.object}
+		return Row{At: rec.at, Sheet: rec.sheet, All: members, Object: rec.object}
 	}
 	clear(d.cells)
 	for _, cell := range members {
@@ -80,7 +80,7 @@ func (d *decoder) row(rec record) Row {
 		slices.SortStableFunc(d.cells[field].Rivals, byFit)
 		d.cells[field].use(field)
 	}
-	return Row{At: rec.at, Cells: d.cells, All: members, Object: rec.object}
+	return Row{At: rec.at, Sheet: rec.sheet, Cells: d.cells, All: members, Object: rec.object}
 }
 
 // offer keeps the better of two cells, and the other among its rivals.

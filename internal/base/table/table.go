@@ -93,6 +93,8 @@ func (a At) String() string { return fmt.Sprint(a.Unit, " ", a.N) }
 // Row is one record of a file.
 type Row struct {
 	At At
+	// Sheet is empty unless several sheets give rows.
+	Sheet string
 	// Cells has one cell for each field of the Schema, in order. Under Schema.Whole, only a file in the caller's own format has them.
 	Cells []Cell
 	// All holds the cells of every column, under Schema.Whole.
@@ -106,6 +108,7 @@ type Row struct {
 // record is a row as its format found it: a JSON object, or values under a header.
 type record struct {
 	at     At
+	sheet  string
 	object string
 	header []*column
 	values []string

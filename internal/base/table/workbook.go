@@ -203,12 +203,16 @@ func (w *workbook) sample() (records []record) {
 }
 
 func (w *workbook) each(yield func(record) bool) error {
+	several := len(w.sheets) > 1
 	for ; len(w.sheets) > 0; w.sheets = w.sheets[1:] {
 		s := w.sheets[0]
-		unit := fmt.Sprintf("sheet %q, row", s.name)
+		unit, among := fmt.Sprintf("sheet %q, row", s.name), ""
+		if several {
+			among = s.name
+		}
 		err := w.rows(s.name, func(line int, cells []string, unknown map[int]error) bool {
 			if line > s.line && (unknown != nil || s.take(w.matcher, cells, line, 1)) {
-				w.records = append(w.records, record{at: At{unit, line}, header: s.header, values: cells, unknown: unknown})
+				w.records = append(w.records, record{at: At{unit, line}, sheet: among, header: s.header, values: cells, unknown: unknown})
 			}
 			return true
 		})

@@ -7,6 +7,9 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+
 	"crest/internal/base/table"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -158,6 +161,9 @@ func givesTwoHouses(c *call.Call) bool {
 func mayBeLocality(cell string) bool {
 	if code := postcode.FindString(cell); code != "" {
 		return strings.HasPrefix(cell, code)
+	}
+	if !strings.Contains(cell, " ") {
+		cell = cases.Title(language.Und).String(cell)
 	}
 	words := strings.Fields(cell)
 	isAName := len(words) > 0 && len(words) <= mostTownWords && !strings.ContainsAny(cell, "0123456789") && capitals.MatchString(words[len(words)-1])

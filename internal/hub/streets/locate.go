@@ -1,8 +1,10 @@
 package streets
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -60,7 +62,7 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	}
 	given := recordOf(house, "")
 	differ := func(a, b uint16) bool { return a != 0 && b != 0 && a != b }
-	houses := slices.DeleteFunc(b.findNumbered(house, text), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
+	houses := slices.DeleteFunc(b.findNumbered(house, text, remarks), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
 	// A house has a record for each name of its town, and one for its postcode.
 	for _, fits := range b.townTests(&typed, house.Number, site) {
 		fitting := map[geo.Point]bool{}
@@ -79,9 +81,9 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 }
 
 // findNumbered returns the records under the most exact of a house's numbers that the book has.
-func (b *book) findNumbered(house feature.House, text string) (found []record) {
+func (b *book) findNumbered(house feature.House, text, remarks string) (found []record) {
 	number := strings.TrimRightFunc(house.Number, unicode.IsLetter)
-	for _, house.Number = range soughtNumbers(number, partAfter(number, text)) {
+	for _, house.Number = range soughtNumbers(number, cmp.Or(partAfter(number, text), partAmong(cellsOf(remarks)))) {
 		if found = b.find(recordOf(house, "").house); len(found) > 0 {
 			break
 		}
@@ -89,21 +91,26 @@ func (b *book) findNumbered(house feature.House, text string) (found []record) {
 	return found
 }
 
-// remarksDisagree reports whether some cells that an import did not understand may be towns or postcodes, and none is the house's.
+// remarksDisagree reports whether a cell that an import did not understand may be another town or postcode than the house's.
 // If the address itself has neither, any name or postcode may be that of a town which the book lacks.
-func (b *book) remarksDisagree(remarks string, house []record, said locality) (disagree bool) {
+func (b *book) remarksDisagree(remarks string, house []record, said locality) bool {
 	townIsOpen := said.towns == nil && !b.has(said.postcode)
+	return slices.ContainsFunc(cellsOf(remarks), func(cell string) bool {
+		name, code := stateAndPostcode.ReplaceAllString(cell, "$1"), postcode.FindString(cell)
+		isAnothers := func(town string) bool { return !slices.ContainsFunc(house, in(town)) }
+		town := table.Words(name)
+		return isAnothers(town) && (b.has(town) || townIsOpen && mayBeLocality(name)) || b.has(code) && isAnothers(code)
+	})
+}
+
+// stateAndPostcode matches what follows a town's name.
+var stateAndPostcode = regexp.MustCompile(`(\pL)(,.*|( \pL\pL)? \d{5}(-\d{4})?| \pL\pL)$`)
+
+func cellsOf(remarks string) (cells []string) {
 	for remark := range strings.SplitSeq(remarks, "; ") {
-		named := strings.LastIndex(remark, ": ")
-		cell := strings.TrimSpace(remark[named+1:])
-		beforeState, _, _ := strings.Cut(cell, ",")
-		town := table.Words(beforeState)
-		if b.has(town) && slices.ContainsFunc(house, in(town)) {
-			return false
-		}
-		disagree = disagree || b.has(town) || townIsOpen && named >= 0 && mayBeLocality(beforeState)
+		cells = append(cells, strings.TrimSpace(remark[strings.LastIndex(remark, ": ")+1:]))
 	}
-	return disagree
+	return cells
 }
 
 type test func(record) bool

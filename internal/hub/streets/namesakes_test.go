@@ -39,7 +39,7 @@ func TestACallIsNotPutOnAHouseThatOnlyPartOfItNames(t *testing.T) {
 func TestARemarkThatCannotBeAnotherTownLeavesACallOnItsHouse(t *testing.T) {
 	path := bookOf(t, t.TempDir(), "number,street,city,zip,lat,lon\n77,Pecan Dr,Dunlow,70041,29,-90\n")
 	for remarks, town := range map[string]string{
-		"Crew: Alpha": ", Dunlow", "q7: Dunlow, LA; Crew: Alpha": "", "Gate code: 4471; Update: the dog is friendly": "", "Priority: High; Needs: Water": "",
+		"Crew: Alpha": ", Dunlow", "q7: Dunlow LA 70041": "", "Gate code: 4471; Update: the dog is friendly": "", "Priority: High; Needs: Water": "",
 	} {
 		c := callOf("We are trapped at 77 Pecan Dr" + town)
 		c.Text += report.RemarksFollow + remarks

@@ -49,9 +49,21 @@ func soughtNumbers(number, part string) []string {
 
 // partAfter returns the fraction or letter that a text gives a number, or nothing.
 func partAfter(number, text string) string {
-	for _, parts := range numberAndPart.FindAllStringSubmatch(text, -1) {
+	for _, parts := range numberAndPart.FindAllStringSubmatch(strings.Join(strings.Fields(text), " "), -1) {
 		if parts[1] == number {
 			return parts[2]
+		}
+	}
+	return ""
+}
+
+// partAmong returns the cell that may be a number's fraction or letter, or nothing.
+func partAmong(cells []string) string {
+	for _, cell := range cells {
+		if isFraction.MatchString(" " + cell) {
+			return " " + cell
+		} else if len(cell) == 1 && "A" <= cell && cell <= "D" {
+			return cell
 		}
 	}
 	return ""

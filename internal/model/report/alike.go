@@ -25,8 +25,15 @@ func (r *Report) IsCopyOf(saved *Report) bool {
 
 // HasRemarksBeyond reports whether r has a remark that a saved report lacks.
 func (r *Report) HasRemarksBeyond(saved *Report) bool {
-	known := Gist(saved.Remarks)
-	return slices.ContainsFunc(strings.Split(r.Remarks, "; "), func(remark string) bool { return !strings.Contains(known, Gist(remark)) })
+	known := wordsIn(saved.Remarks)
+	return slices.ContainsFunc(strings.Split(r.Remarks, "; "), func(remark string) bool { return !strings.Contains(known, wordsIn(remark)) })
+}
+
+// betweenWords takes a number's leading zeros along.
+var betweenWords = regexp.MustCompile(`[^\pL\pM\d]+0*`)
+
+func wordsIn(text string) string {
+	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
 }
 
 // number matches a whole number in a list, with what a spreadsheet drops from it or adds to it.

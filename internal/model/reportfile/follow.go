@@ -93,7 +93,7 @@ func (f *follower) read(in table.Row, clock string) reading {
 	}
 	d.tellApart()
 	d.listTelling()
-	d.keepRemarks()
+	d.keepRemarks(in.Sheet)
 	d.account()
 	d.fail(readTicks(d.cells))
 	d.build(d.Row, d.cells)

@@ -134,8 +134,11 @@ func (e *entry) isWorthShowing() bool {
 	return true
 }
 
+// SheetRemark begins the remark that names a row's sheet, which may be its town.
+const SheetRemark = "Sheet: "
+
 // keepRemarks puts addresses and sentences first, since a long call is cut short.
-func (d *draft) keepRemarks() {
+func (d *draft) keepRemarks(sheet string) {
 	shown := slices.DeleteFunc(d.leftOver(), func(e *entry) bool { return !e.isWorthShowing() })
 	weight := func(e *entry) int {
 		if e.rule.As == as(placeField) {
@@ -150,6 +153,9 @@ func (d *draft) keepRemarks() {
 		if isPlainAnswer := slices.Contains(questions, e.rule.As) && said != unclear && remark == ""; !isPlainAnswer {
 			remarks = append(remarks, e.Column+": "+written(e.Cell))
 		}
+	}
+	if sheet != "" {
+		remarks = append(remarks, SheetRemark+sheet)
 	}
 	if d.Remarks = strings.Join(slices.Compact(remarks), "; "); len(d.Remarks) > report.MaxTextBytes {
 		d.Remarks = strings.ToValidUTF8(d.Remarks[:report.MaxTextBytes], "")

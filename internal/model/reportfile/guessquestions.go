@@ -134,7 +134,8 @@ func (g *guesser) guessOtherQuestions() {
 // countsVictims knows a column of small numbers whose name, after a number, tells of a grave trouble.
 func (g *guesser) countsVictims(c *candidate) bool {
 	isCount := func(cell string) bool { return len(cell) <= 2 && strings.Trim(cell, "0123456789") == "" }
-	if c.As != asDetail || c.share(isCount) < 1 || c.named(ofName().NotOfPeople) {
+	isLarger := func(cell string) bool { n, _ := table.Number(cell); return n >= 100 }
+	if c.As != asDetail || 2*c.share(isCount) < 1 || c.any(isLarger) || c.named(ofName().NotOfPeople) {
 		return false
 	}
 	if slices.ContainsFunc(strings.Fields(c.words), isShortForVictims) {

@@ -11,7 +11,7 @@ import (
 func TestACountOfVictimsMakesACallWhateverOtherRowsHave(t *testing.T) {
 	const file = "Address,Message,# inj\n77 Pecan Dr,Fence is down,2\n25 Bayou Rd,Power is out,"
 	must(t, losesPlea(t, file+"0"))
-	knownbug.Always(t, "one-odd-cell-hides-victims", losesPlea(t, file+"unk"))
+	must(t, losesPlea(t, file+"unk"))
 }
 
 func TestAOneWordPleaInLatinLettersMakesACall(t *testing.T) {
@@ -27,5 +27,15 @@ func TestAChangedNumberReachesItsCallOrStopsTheImport(t *testing.T) {
 	if err == nil && counts.Repeated == 1 {
 		wrong = fmt.Errorf("a change from 2 people to 9 gives %+v", counts)
 	}
-	knownbug.Always(t, "changed-note-not-imported", wrong)
+	must(t, wrong)
+}
+
+func TestATownThatNamesItsSheetReachesTheCall(t *testing.T) {
+	rows := [][]any{{"Address", "Message"}, {"77 Pecan Dr", "We are trapped"}}
+	got, _, err := previewWhole(t, workbook(nil, sheet{"Pellam", rows}, sheet{"Dunlow", rows}), Options{})
+	var wrong error
+	if err == nil && !strings.Contains(got[0].Typed()+got[0].Remarks, "Pellam") {
+		wrong = fmt.Errorf("the rows are %q", inBrief(got))
+	}
+	must(t, wrong)
 }

@@ -4,17 +4,19 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"crest/internal/model/reportfile"
 )
 
 // Staff add notes to a row after it was imported. If the row is a call, it is saved again as a correction of itself.
 // So the notes reach whoever reads the call, and the row still counts once.
 
-// rewritable matches a cell that a spreadsheet may write in another way: a number, a date, a time or a truth value.
-var rewritable = regexp.MustCompile(`(?i)^(true|false|(\PL*\d\PL*\pL{0,3}|\pL{3}-\d)+\PL*)$`)
+// rewritable matches a cell that a spreadsheet may write in another way: a truth value, a date, a time, or a number that is long or not whole.
+var rewritable = regexp.MustCompile(`(?i)^(true|false|[+$]?\d{5,}|\pL{3}-\d+|\PL*\d[-/:.,%](\PL*\pL{0,3}\PL)*\pL{0,3})$`)
 
 // notes returns the row's remarks, without the cells that may change when the file is saved again.
 func (it *item) notes() string {
-	remarks := strings.Split(it.Remarks, "; ")
+	remarks := slices.DeleteFunc(strings.Split(it.Remarks, "; "), func(remark string) bool { return strings.HasPrefix(remark, reportfile.SheetRemark) })
 	for i, remark := range remarks {
 		if column, cell, named := strings.Cut(remark, ": "); named && rewritable.MatchString(cell) {
 			remarks[i] = column + ":"

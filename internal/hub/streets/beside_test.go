@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 )
@@ -25,10 +24,14 @@ func TestAnotherTownInAnyFormKeepsACallOffTheHouse(t *testing.T) {
 		t.Error(err)
 	}
 	for _, remarks := range []string{"Muni: pellam", "Muni: Pellam LA", "CSZ: Pellam LA 70091", "Muni: Pellam; Station: Dunlow"} {
-		knownbug.Always(t, "town-beside-address-unread", drawnDespite(t, remarks))
+		if err := drawnDespite(t, remarks); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber(t *testing.T) {
-	knownbug.Always(t, "fraction-in-own-column", drawnDespite(t, "Fraction: 1/2"))
+	if err := drawnDespite(t, "Fraction: 1/2"); err != nil {
+		t.Error(err)
+	}
 }
