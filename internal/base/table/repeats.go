@@ -86,6 +86,8 @@ func (m *matcher) withMembers(yield func(record) bool) func(record) bool {
 
 // areMessages reports whether the members of a list have texts from different numbers, however deep those lie.
 func (m *matcher) areMessages(parent record, list []map[string]json.RawMessage) bool {
+	// The members' names must not become the file's columns yet.
+	m = &matcher{schema: m.schema, synonyms: m.synonyms, named: map[string]*column{}}
 	senders := map[string]bool{}
 	for _, member := range list {
 		cells, _ := newDecoder(m).members(record{at: parent.at, object: objectOf(member)}) // The parent's reading reports any error.
