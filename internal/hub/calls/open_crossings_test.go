@@ -105,3 +105,21 @@ func TestALateTextAboutAnotherHouseReopensNoCall(t *testing.T) {
 		t.Error("the call is open again")
 	}
 }
+
+func TestAWordThatWasClosedInAnotherHouseholdsRowReopensItsOwn(t *testing.T) {
+	centre, shelter := newDesk(t), newDesk(t)
+	shelter.Site = "p1"
+	elm, oak := centre.says("ana", call.Danger, "my parents", "12 elm"), centre.says("ana", call.Danger, "three children", "40 oak")
+	word := centre.says("ana", call.FollowUp, "the gate is open", "")
+	centre.deliver(elm, word)
+	centre.journalled(call.Decision{State: call.Closed})
+	shelter.deliver(oak)
+	closing := check(shelter.book.CallEntry(check(shelter.rule(2, call.Decision{State: call.Closed})).Undo)).Decision
+	must(centre.Adopt(t.Context(), []call.Decision{*closing}))
+	if row := centre.read(2); row.LatestText != word.Text || row.State != call.Open || centre.read(1).State != call.Closed {
+		t.Errorf("the board is %s", centre.board())
+	}
+	if check(centre.rule(2, call.Decision{State: call.Closed, Seen: centre.read(2).Version})); centre.read(2).State != call.Closed {
+		t.Error("it cannot be closed")
+	}
+}

@@ -151,7 +151,7 @@ func (d *draft) wasClosedAt(v *version) (closed bool) {
 		if it.Moment.Compare(v.moment) >= 0 {
 			continue
 		}
-		if closed = d.messages[i].standingMark(it.As, v.moment.Milli).State == call.Closed; !closed {
+		if closed = d.markOn(i, v.moment.Milli).State == call.Closed; !closed {
 			break
 		}
 	}

@@ -190,7 +190,7 @@ func (d *draft) finish() Part {
 	p.Standing = d.standing > 0
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
-		standing := v.standingMark(it.As, math.MaxUint64)
+		standing := d.markOn(i, math.MaxUint64)
 		if it.Weighs = v.weighs() && !d.onlyPlaces(v); it.Weighs {
 			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
 		}
@@ -207,6 +207,15 @@ func (d *draft) finish() Part {
 	}
 	slices.SortFunc(p.Items, Item.Compare)
 	return p
+}
+
+// markOn is standingMark for a row's ith item. A decision on another household's row settles nothing here.
+func (d *draft) markOn(i int, before uint64) Mark {
+	m := &d.messages[i].Message
+	if slices.ContainsFunc(m.Marks, d.isAnothers) {
+		m = &Message{Marks: slices.DeleteFunc(slices.Clone(m.Marks), d.isAnothers)}
+	}
+	return m.standingMark(d.Items[i].As, before)
 }
 
 // hasMoved reports whether a message has lost one role, and has another in its place. A row that only showed it keeps its own decisions.

@@ -359,8 +359,8 @@ func (d *draft) longOver(v *version) bool {
 
 // closedBefore reports whether a row was closed when a message was written. A decision that is made later moves no message.
 func (d *draft) closedBefore(v *version) bool {
-	for i, it := range slices.Backward(d.Items) {
-		if d.messages[i].standingMark(it.As, v.moment.Milli).State != call.Closed {
+	for i := range slices.Backward(d.Items) {
+		if d.markOn(i, v.moment.Milli).State != call.Closed {
 			return false
 		}
 	}
