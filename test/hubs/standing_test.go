@@ -70,6 +70,9 @@ func TestAFounderWithItsFirstSettingsNeverRunsAloneAgain(t *testing.T) {
 	r.replaceDisk(0, t.TempDir())
 	r.revive(0)
 	r.awaitInLog(r.nodes.Hubs[0].Log, "knows of later hubs")
+	if got, err := r.clients[0].Latest(t.Context()); !unavailable(err) {
+		t.Errorf("the founder answers with %+v, %v", got, err)
+	}
 	r.revive(1, 2)
 	r.await(1, complete)
 	r.awaitStanding(0, 2, config.Voting)

@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"encoding/csv"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,10 +30,17 @@ func TestACarriedCallWithoutAPositionStaysAtTheCloudletThatTookIt(t *testing.T) 
 	if point, _, _ := strings.Cut(rest, ">"); strings.Count(rest, point) != 2 {
 		t.Errorf("the two calls are not on one point: %s", rest)
 	}
-	for path, want := range map[string]string{"/v1/calls/C-p1-2": `"carried_from":"p0"`, "/v1/calls.geojson": `"carried_from":"p0"`, "/v1/calls.csv": ",p0,"} {
+	for path, want := range map[string]string{"/v1/calls/C-p1-2": `"carried_from":"p0"`, "/v1/calls.geojson": `"carried_from":"p0"`} {
 		if got := h.getAs(apitest.ViewerToken, path); !strings.Contains(got, want) {
 			t.Errorf("%s does not say where the call was made: %s", path, got)
 		}
+	}
+	file, err := csv.NewReader(strings.NewReader(h.getAs(apitest.ViewerToken, "/v1/calls.csv"))).ReadAll()
+	isCarried := func(row []string) bool {
+		return row[0] == "C-p1-2" && row[slices.Index(file[0], "carried_from")] == "p0"
+	}
+	if err != nil || !slices.ContainsFunc(file, isCarried) {
+		t.Errorf("the file does not say where the call was made: %q, %v", file, err)
 	}
 	for cloudlet, want := range map[string]int{"p0": http.StatusOK, "p1": http.StatusForbidden} {
 		token := h.newToken(fmt.Sprintf(`{"name": %q, "role": "commander", "districts": ["at-%[1]s"]}`, cloudlet))

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"reflect"
@@ -197,11 +198,23 @@ func (j *judge) checkProvisionalID(p Provisional, e Event, sceneOfID map[string]
 	switch {
 	case scene < 0:
 	// A node that is cut off has not heard that a restore took a merge back.
-	case !IsProvisional(e.ID) && j.standsForAnother(e.ID, scene) && !j.everMerged(e.ID), shown && earlier != scene:
+	case !IsProvisional(e.ID) && j.standsForAnother(e.ID, scene) && !j.mayHaveLostMerge(e.ID, scene), shown && earlier != scene:
 		j.fail(IDs, "%v of %s gives %s the ID %s, which stands for another event", p.Edition, p.Node, j.Scenes[scene].Name, e.ID)
 	case IsProvisional(e.ID):
 		sceneOfID[e.ID] = scene
 	}
+}
+
+// mayHaveLostMerge reports whether a restore may have taken back a merge of an ID with a scene's event.
+func (j *judge) mayHaveLostMerge(id string, scene int) bool {
+	mayBeAtScene := func(other string) bool {
+		own, ranked := j.named[other]
+		return !ranked || own == scene
+	}
+	return slices.ContainsFunc(j.whole.Rulings, func(r Ruling) bool {
+		_, doubtful := j.whole.takenBack(cmp.Or(j.whole.Confirmed[r.Note], r.At))
+		return doubtful && r.Action == Merge && slices.Contains(r.Events, id) && slices.ContainsFunc(r.Events, mayBeAtScene)
+	})
 }
 
 // standsForAnother reports whether the hubs have ranked an ID at another scene, and never merged or split it.

@@ -143,3 +143,12 @@ func TestACutOffNodeMayKeepAMergeThatARestoreTookBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALostMergeExcusesACutOffNode(t *testing.T) {
+	r := ledHome()
+	r.Rulings = []Ruling{{Seq: 1, At: at(13), Action: Merge, Events: []string{"E-1", "E-2"}}}
+	j := rebuild(r)
+	if j.checkIDs(); j.mayHaveLostMerge("E-2", j.named["E-1"]) {
+		t.Error("a merge is lost without a restore")
+	}
+}

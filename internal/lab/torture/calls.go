@@ -136,7 +136,6 @@ func (r *run) timeForCalls(ctx context.Context) time.Duration {
 
 // readCalls records each hub's calls, once no more are coming.
 func (r *run) readCalls(ctx context.Context) {
-	r.requestTimeout = patience // Nothing else is asking any more, and a page of calls is long.
 	ctx, cancel := context.WithTimeout(ctx, r.timeForCalls(ctx))
 	defer cancel()
 	r.awaitCallLines(ctx)
@@ -153,19 +152,24 @@ func (r *run) readCalls(ctx context.Context) {
 		}
 	}
 	r.say.Print("reading every call at every hub")
+	lists := map[*reader]history.CallList{}
+	for _, reader := range r.readers {
+		if list, err := reader.listCalls(context.WithoutCancel(ctx)); err != nil {
+			r.say.Print("cannot list the calls: ", err)
+		} else {
+			lists[reader] = list
+		}
+	}
+	r.requestTimeout = patience // Nothing else is asking any more, and the views' pages are long.
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for _, reader := range r.readers {
-		readers.Go(func() { reader.recordCalls(context.WithoutCancel(ctx)) })
+	for reader, list := range lists {
+		readers.Go(func() { reader.recordCalls(context.WithoutCancel(ctx), list) })
 	}
 }
 
-func (r *reader) recordCalls(ctx context.Context) {
-	list, err := r.listCalls(ctx)
-	if err != nil {
-		r.say.Print("cannot list the calls: ", err)
-		return
-	}
+func (r *reader) recordCalls(ctx context.Context, list history.CallList) {
+	var err error
 	if list.Views, err = r.callViews(ctx); err != nil {
 		list.Failure = err.Error()
 	}
@@ -197,7 +201,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 	list := history.CallList{States: map[string]string{}, Histories: map[string][]history.CallPast{}}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page callsPage
-		if err := r.get(ctx, "/v1/calls?state=all&limit=1000&after="+after, &page); err != nil {
+		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
 			return list, err
 		}
 		if first {

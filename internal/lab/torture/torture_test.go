@@ -80,7 +80,8 @@ func mustKeep(t *testing.T, spec Cluster, load Load) (*history.Record, history.V
 	}
 	verdict := judgeSaved(t, record)
 	if why := record.Void(); why != "" {
-		t.Skip(why)
+		t.Log(why)
+		record.Jump = 0 // It may explain a failure, but excuses none.
 	}
 	if err := verdict.Err(record); err != nil {
 		t.Error(err)

@@ -24,9 +24,17 @@ func mustParse[T any](t *testing.T, parse func(string) ([]T, error), files ...st
 
 // Each sort of misreading is a known bug while one is left, and a failure once it is commoner than its limit.
 func TestIndirectWordsThatTrainingNeverSaw(t *testing.T) {
+	messages, pairs := []string{"indirect/messages.txt", "typed/hard.txt"}, []string{"indirect/pairs.txt", "typed/pairs.txt"}
+	t.Run("the first sets", func(t *testing.T) { checkMisreadings(t, messages, pairs) })
+	t.Run("with the later ones", func(t *testing.T) {
+		checkMisreadings(t, append(messages, "later/messages.txt"), append(pairs, "later/pairs.txt"))
+	})
+}
+
+func checkMisreadings(t *testing.T, messageFiles, pairFiles []string) {
 	judge := NewJudge(sense.Builtin())
-	messages := judge.Score(mustParse(t, Parse, "indirect/messages.txt", "typed/hard.txt", "later/messages.txt"))
-	talks := judge.ScoreTalks(mustParse(t, ParsePairs, "indirect/pairs.txt", "typed/pairs.txt", "later/pairs.txt"))
+	messages := judge.Score(mustParse(t, Parse, messageFiles...))
+	talks := judge.ScoreTalks(mustParse(t, ParsePairs, pairFiles...))
 	if talks.Ended.Had > 0 {
 		t.Errorf("remarks end %v standing troubles", talks.Ended)
 	}

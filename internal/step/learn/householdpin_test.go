@@ -7,7 +7,7 @@ import (
 
 func TestTheFixOfAHouseholdIsNoPlaceholder(t *testing.T) {
 	troubles := []string{"The power is out", "Our street is flooded", "I smell gas", "A tree fell on the car", "We need drinking water", "The roof blew off", "We need food", "The road is blocked"}
-	for _, c := range []struct{ phones, addresses, placeholders int }{{2, 0, 0}, {1, 2, 0}, {3, 3, 0}, {1, 8, 1}, {8, 2, 1}} {
+	for _, c := range []struct{ phones, turns, addresses, placeholders int }{{2, 1, 0, 0}, {2, 7, 0, 0}, {1, 0, 2, 0}, {3, 7, 3, 0}, {1, 0, 8, 1}, {8, 7, 2, 1}} {
 		var crowds []crowd
 		for n, text := range troubles {
 			if n < c.addresses {
@@ -17,7 +17,7 @@ func TestTheFixOfAHouseholdIsNoPlaceholder(t *testing.T) {
 		}
 		w := newWorld(t, 1).tell(crowds...)
 		for i := range w.evidence {
-			w.evidence[i].Reporter = uint64(1 + i%c.phones)
+			w.evidence[i].Reporter = uint64(1 + min(i, c.turns)%c.phones)
 		}
 		if w.wantReview(); len(w.catalog.Placeholders) != c.placeholders {
 			t.Errorf("%+v makes the placeholders %v", c, w.catalog.Placeholders)
