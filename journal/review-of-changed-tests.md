@@ -1,0 +1,40 @@
+# A review of the tests that changed after d2f32024
+
+A model that wrote none of the changes read each change to an existing test or to the judge. It asked whether the test is as strict as before, and whether each mark went with a whole fix.
+
+## Weaker, and made strict again
+
+| Test | What had changed | Now |
+|---|---|---|
+| Every torture in CI | It was skipped if the machine's clock had jumped, whatever the violations | The jump is logged, and excuses nothing |
+| The torture's last list of calls | A page had 2 minutes in place of 2 s | 2 s and the old page size. Only the views, whose timeouts used to pass in silence, have 2 minutes |
+| The judge, on a cut-off node's IDs | Any ID that had ever been merged was excused at any scene | Only a merge with that scene's event, which a restore may have lost |
+| `api.TestACarriedCallWithoutAPosition…` | `p0` could be in any column of any row. The other call's `producer` is `p0`, so it could not fail | That call's `carried_from` |
+| `train.TestIndirectWordsThatTrainingNeverSaw` | New sentences were pooled with the old, so the limits allowed more misses | The old sets must also pass alone |
+| `hubs.TestAFounderWithItsFirstSettings…` | The founder now rejoins, and nothing checked that it is silent until then | It must be unavailable while alone |
+| `learn.TestTheFixOfAHouseholdIsNoPlaceholder` | The marked case, with one report and seven, was gone | It is back |
+| `calls.TestATextedAddressPlacesAnEarlierPlea` | It was deleted with its mark | It is back, without the mark |
+
+## Marks that went with part of a fix
+
+- `second-carrier-drops-first` and `lost-disk-doubles-carried-reporters`: the new tests move the copies at once. Until the copies have moved, the old tests still fail. **Both marks are back** for that time.
+- `one-word-plea-in-unknown-column` was fixed only for other scripts, and has been marked again.
+- `count-of-victims-unread`, `town-in-unknown-column`, `half-number-ignored` and `later-note-is-not-imported` each had a variant left, which has since been fixed. A note to a call without a sender is not sent, but the import says so and fails.
+- `sms-address-places-neither-plea`: the marked case is fixed. A relative's plea still has a second row, without a place.
+- `denied-report-outlives-denial`: the fix is in the import, so the tally's test went. A bare "false alarm" was not tried.
+- `foreign-plea-in-no-row` rests on lists of words, so it is fixed only for their languages.
+
+## Changed, and accepted
+
+- `alarm.TestNoWordIsLostMixedOrClosedUnseen`: each message must still be filed exactly once. A further showing must have the row's sender, and no other pin, place or contact. Closing over it unseen still fails.
+- The board's "a call that goes on" is stricter: the open row must have both the plea and the address. It accepts a second open row, as do three tests of `alarm`, since that is the rule of kin.
+- `importer.TestALaterNoteReachesItsCall` is now a property test. The old case lives on, stricter, as `TestALaterNoteReachesACallWithoutAnID`.
+- The outbox's test expects closings to go home after a restore. The hub's unchanged test still requires that they close nothing. A decision on a counted witness must show in the crowd's open row.
+- A recorded answer and the reader's hash changed within a step version that is not released. The house fixture was not opened; its script only zeroes a boot ID.
+- The judge places a ruling against a backup by its confirmation, which is what a backup promises. It compares lists after equal facts in place of equal steps, and now requires each hub's list.
+- The judge excuses an unannounced late event if nobody had read a lost ranking's districts. That is looser, but the record cannot tell right from wrong there. Reading the districts before a restore would end the excuse.
+- Timed tortures gain a last fault and calm epochs, and `outage/ask_test.go` a heavier load. Each lets a check fail that could not.
+- The other changes add cases, turn marks into plain checks, or follow signatures.
+
+The only new skip left is that of the timed tortures without `-timed`. CI leaves out `TestTimedUpgrade`, which is new and comes too near its deadlines.
+The new ceiling on `needless-merges-and-splits` is 10, where 2a105fa made 4: it records a regression.
