@@ -35,7 +35,8 @@ func importCommand() *cobra.Command {
 		Long: `Send the reports in a CSV, JSON, GeoJSON or xlsx file, or - for standard input, to
 running cloudlets. crest guesses what each column is, and refuses a file that leaves a doubt.
 --print-mapping shows the guess, which you can save, edit and give back with --mapping.
-A bad row is named and the rest are saved. Importing a file again adds nothing.`,
+A bad row is named and the rest are saved. Importing a file again adds nothing.
+For an export, --column lapsed= counts again the reports that had left the window.`,
 		Example: `  crest import calls.csv --dry-run
   crest import calls.csv --to http://127.0.0.1:8217 --column text=Remarks
   crest import calls.csv --print-mapping > calls.yaml
