@@ -50,7 +50,7 @@ var locatingWords = strings.Fields("across at behind beside by from in inside ne
 // isStrayNoun reports whether the reader has only guessed a name from words in lower case that nothing points to, as in "the gate code is 4412".
 func isStrayNoun(got *reading, place string) bool {
 	i := slices.IndexFunc(got.Phrases, func(p *feature.Phrase) bool { return p.Text == place })
-	if i < 0 || got.Phrases[i].Address || got.Phrases[i].Listed || slices.ContainsFunc(wordsOf(place), feature.IsStreetSort) {
+	if i < 0 || got.Phrases[i].Address || got.Phrases[i].Listed || namesASort(got.Phrases[i]) || slices.ContainsFunc(wordsOf(place), feature.IsStreetSort) {
 		return false
 	}
 	before, after, inText := strings.Cut(got.Report.Text, place)
@@ -58,4 +58,14 @@ func isStrayNoun(got *reading, place string) bool {
 	isPointedTo := slices.ContainsFunc(leading[max(len(leading)-2, 0):], func(word string) bool { return slices.Contains(locatingWords, word) })
 	standsAlone := len(leading) <= 1 && len(wordsOf(after)) == 0
 	return inText && place == strings.ToLower(place) && !isPointedTo && !standsAlone
+}
+
+// namesASort reports whether a phrase ends with a sort of place, as "lincoln school" does, or begins with a foreign one, as "iglesia san jose".
+// Its last name leaves the sort out, and its first has that in English.
+func namesASort(p *feature.Phrase) bool {
+	words := wordsOf(strings.ToLower(p.Text))
+	lacks := func(name, word string) bool {
+		return !slices.ContainsFunc(strings.Fields(name), func(stem string) bool { return strings.HasPrefix(word, stem) })
+	}
+	return len(words) > 1 && (lacks(p.Names[len(p.Names)-1], words[len(words)-1]) || lacks(p.Names[0], words[0]))
 }

@@ -85,8 +85,8 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 		c.Place, c.Name = "", ""
 	}
 	if w.says == call.FollowUp && c.Place != "" {
-		c.OfOther = r.Extractor.SpeaksOfOthers(&got.Report)
-		c.OfSender = !c.OfOther && speaksOfSender(got)
+		of := r.Extractor.SubjectsOf(&got.Report)
+		c.OfOther, c.OfSender = of.Others, of.Sender || of == feature.Subjects{} && speaksOfSender(got)
 	}
 	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
 		stated := r.Extractor.StatedIn(&got.Report)

@@ -84,7 +84,7 @@ type Call struct {
 	// Reports means that a later word has a subject of its own, so that a stranger may begin with it.
 	Bare    bool `json:"bare,omitempty"`
 	Reports bool `json:"reports,omitempty"`
-	// OfSender means that a later word with a place speaks only of its sender, and OfOther that it speaks of someone else: "He is at 40 Oak Avenue".
+	// OfSender means that a later word with a place speaks of its sender, and OfOther of someone else: "He is at 40 Oak Avenue". With both, the place may be either's.
 	OfSender bool `json:"of_sender,omitempty"`
 	OfOther  bool `json:"of_other,omitempty"`
 	// Vague means that a correction names no danger, and Uncounted that it gives no number of people. Its Plight has guesses for those.

@@ -39,7 +39,7 @@ func meant(households []*household, v *version) (h *household, plain bool) {
 		return h, len(households) == 1
 	}
 	isApart := func(other *household) bool { return !slices.Contains(h.draft.kin, other.draft) }
-	if slices.ContainsFunc(households[1:], isApart) {
+	if mayBeEithers := v.OfSender && v.OfOther; mayBeEithers || slices.ContainsFunc(households[1:], isApart) {
 		return h, false
 	}
 	isSubject := func(d *draft) bool { return v.OfSender && d.head.Bare || v.OfOther && !d.head.Bare }
@@ -97,7 +97,7 @@ func (d *draft) needs(v *version, kin *draft) bool {
 
 // isSurelyAwayFrom is false for a later word that does not say whose place it gives: "next to 14 Elm Street".
 func (h *household) isSurelyAwayFrom(v *version) bool {
-	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.OfSender || v.OfOther)
+	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.OfSender != v.OfOther)
 }
 
 // isReopenedAfter reports whether a decision since a message has left a row anything but closed.

@@ -211,12 +211,22 @@ func (r *reading) onlyWitness(inText int) bool {
 	return true
 }
 
-// SpeaksOfOthers reports whether a report's text has a word for a third person.
-func (e *Extractor) SpeaksOfOthers(rep *report.Report) (speaks bool) {
+// Subjects says whom a text may be about. Witness means that its sender only tells of something, as in "I think".
+type Subjects struct{ Sender, Others, Witness bool }
+
+// SubjectsOf reads a report's text. "Them" may be the rescuers, and so leaves the subject open.
+func (e *Extractor) SubjectsOf(rep *report.Report) (s Subjects) {
 	e.skim(rep, Where{}, func(r *reading, _ position.Fix) {
 		for i := range r.inBox {
-			speaks = speaks || !r.partOfName(i) && (r.isSpanishHe(i) || (r.tokens[i].pronoun()|r.person(i))&others != 0)
+			if r.partOfName(i) {
+				continue
+			}
+			who := r.tokens[i].pronoun() | r.person(i)
+			tells := who.HasSender() && i+1 < r.inBox && slices.Contains(witnessing, r.tokens[i+1].own.text)
+			s.Others = s.Others || r.isSpanishHe(i) || who&others != 0
+			s.Sender = s.Sender || who.HasSender() && !tells || r.tokens[i].own.text == "them"
+			s.Witness = s.Witness || tells
 		}
 	})
-	return speaks
+	return s
 }
