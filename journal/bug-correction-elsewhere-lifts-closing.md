@@ -16,7 +16,7 @@ A visitor is not new in the epoch of the correction, since the other cloudlet ma
 
 **Not chosen.** To count no visitor as new. Someone who reports a new fire at a cut-off cloudlet, and corrects that at the next, would then bring nothing back.
 
-**What stays.** If the first cloudlet has not heard by the end of the next epoch, as when it is cut off, the visitor is new. The reachable logs are then the same whether the first report came before the closing or after it, so the danger stands.
+**What stays.** If the first cloudlet has not heard by the end of the next epoch, as when it is cut off, the visitor is new. The reachable logs are then the same whether the first report came before the closing or after it, so the danger stands. That is marked `cut-off-correction-lifts-closing`.
 
 **Test.** `rulings.TestACorrectionElsewhereMakesNobodyNew`.
 

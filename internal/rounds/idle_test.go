@@ -27,8 +27,8 @@ type idleFleet struct {
 	// reply makes a cloudlet's answer from its votes, which are none unless set.
 	reply func(id string, t *Task, window *tally.Window) []byte
 	votes map[string][]tally.Vote
-	// commitTakes is how long the ledger takes to save a ranking.
-	commitTakes time.Duration
+	// commitTakes is how long the ledger takes to save a ranking, and learnTakes a Learn.
+	commitTakes, learnTakes time.Duration
 	// common holds the common parts of the messages to each cloudlet.
 	common map[string][]string
 	// steps follows published.
@@ -112,6 +112,8 @@ func (f *idleFleet) turn() {
 		if f.Committed(p); p.Step.Type == ranking.Rank {
 			f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
 			f.steps = append(f.steps, p.Step)
+		} else {
+			f.clock = f.clock.Add(f.learnTakes)
 		}
 	}
 	for _, m := range f.Outbox(f.clock) {

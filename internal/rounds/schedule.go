@@ -57,9 +57,17 @@ func (c *Coordinator) nextRegular() *job {
 	c.eventful = c.eventful && ended
 	// So does one of a large fleet that has lost much of its lead, as to a new leader, since its Learn would end after the cut.
 	tooLateToLearn := c.settings.End(epoch).Sub(c.now) < min(c.settings.FleetLead, c.settings.Lead())*2/3
-	makesDo := (ended || tooLateToLearn) && !c.eventful && c.state.Learned == epoch-1 &&
+	makesDo := (ended || tooLateToLearn) && !c.eventful && (c.state.Learned == epoch-1 || c.sparesLearn(epoch)) &&
 		c.config.Ledger.RulesFor(epoch) == c.rules && c.state.Version == step.Version
 	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
+}
+
+// sparesLearn reports whether a late hub leaves an epoch's Learn out for the sake of held-up reports.
+// With short epochs and a slow disk, their revisions would otherwise never get to commit.
+func (c *Coordinator) sparesLearn(epoch int64) bool {
+	catalogIsFresh := c.settings.End(epoch).Sub(c.settings.End(c.state.Learned)) < catchUpWithin
+	isOwed := func(p *peer) bool { return p.linked() && p.mark != nil && len(p.mark.Gaps) > 0 }
+	return catalogIsFresh && slices.ContainsFunc(c.peers, isOwed)
 }
 
 func (c *Coordinator) advanceRegular() (*Proposal, error) {

@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -88,4 +89,21 @@ func TestACorrectionElsewhereMakesNobodyNew(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACorrectionElsewhereLiftsNoClosingWhileItsCloudletIsCutOff(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, 12)
+	s.tell(school).next()
+	s.rule(rules.Resolve, "E-1")
+	s.next()
+	correction := s.logs["p0"][0].Report
+	correction.CorrectsID, s.cut["p0"] = "first", true
+	s.save("p1", correction)
+	s.next()
+	var wrong error
+	if b := s.next(); len(b.rows()) > 0 {
+		wrong = fmt.Errorf("it is back: %v", b)
+	}
+	knownbug.Always(t, "cut-off-correction-lifts-closing", wrong)
 }
