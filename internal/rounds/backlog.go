@@ -158,7 +158,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	return c.advanceQueued(c.turn)
 }
 
-// byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, the oldest first, since a
+// byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, and then the oldest epoch, since a
 // full link always has a newer revision waiting. A job that has had turns in vain holds up no other.
 func byNeed(a, b *job) int {
 	owedSince := func(j *job) int64 {
@@ -167,7 +167,7 @@ func byNeed(a, b *job) int {
 		}
 		return math.MaxInt64
 	}
-	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)))
+	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)), cmp.Compare(a.epoch, b.epoch))
 }
 
 // draftSpreads is true while a large fleet gets Learn's draft of the catalog. A revision would change
