@@ -141,7 +141,7 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 		return nil, err
 	}
 	c.crowdedOut, c.turn = nil, nil
-	for _, j := range c.queue {
+	for _, j := range c.inTurn() {
 		if yields && j.revision > 0 {
 			continue
 		}
@@ -158,11 +158,30 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	return c.advanceQueued(c.turn)
 }
 
+// inTurn returns the queue, with the revisions that only wait for room on a link last, and the oldest of those first.
+func (c *Coordinator) inTurn() []*job {
+	var first, waiting []*job
+	for _, j := range c.queue {
+		if j.keptUntil.IsZero() || j.revision == 0 || j.holdsUpReports() {
+			first = append(first, j)
+		} else {
+			waiting = append(waiting, j)
+		}
+	}
+	slices.Reverse(waiting)
+	return append(first, waiting...)
+}
+
+// holdsUpReports reports whether a job has found no room on the link of a cloudlet whose reports no ranking has counted.
+func (j *job) holdsUpReports() bool {
+	return slices.ContainsFunc(j.full, func(p *peer) bool { return p.hasGapIn(j.epoch) })
+}
+
 // byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, and then the oldest epoch, since a
 // full link always has a newer revision waiting. A job that has had turns in vain holds up no other.
 func byNeed(a, b *job) int {
 	owedSince := func(j *job) int64 {
-		if slices.ContainsFunc(j.full, func(p *peer) bool { return p.hasGapIn(j.epoch) }) {
+		if j.holdsUpReports() {
 			return j.epoch
 		}
 		return math.MaxInt64
