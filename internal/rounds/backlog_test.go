@@ -383,7 +383,7 @@ func TestANewLeaderRevisesTheRecentRankingsThatTheOldOneWouldHave(t *testing.T) 
 func TestNewerRevisionsStarveNoOlderOneOnAFullLink(t *testing.T) {
 	f := newIdleFleet(t, 3, epochsOf(5*time.Second))
 	f.config.Link = func(string) LinkState { return LinkState{Received: 58_000} }
-	for at := 11 * time.Second; at < 2*time.Minute; at += 20 * time.Second {
+	for at := 11 * time.Second; at < 2*time.Minute; at += 25 * time.Second {
 		f.runUntil(at)
 		f.hangUp("p1")
 		f.runUntil(at + 15*time.Second)

@@ -62,12 +62,12 @@ func (c *Coordinator) nextRegular() *job {
 	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
 }
 
-// sparesLearn reports whether a late hub leaves an epoch's Learn out for the sake of held-up reports.
+// sparesLearn reports whether a late hub leaves an epoch's Learn out for the sake of a long backlog of held-up reports.
 // With short epochs and a slow disk, their revisions would otherwise never get to commit.
 func (c *Coordinator) sparesLearn(epoch int64) bool {
 	catalogIsFresh := c.settings.End(epoch).Sub(c.settings.End(c.state.Learned)) < catchUpWithin
 	isOwed := func(p *peer) bool { return p.linked() && p.mark != nil && len(p.mark.Gaps) > 0 }
-	return catalogIsFresh && slices.ContainsFunc(c.peers, isOwed)
+	return catalogIsFresh && len(c.queue) > maxRunning && slices.ContainsFunc(c.peers, isOwed)
 }
 
 func (c *Coordinator) advanceRegular() (*Proposal, error) {
