@@ -153,12 +153,12 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if len(c.crowdedOut) == 0 || c.running() > 0 || c.regular.epoch < c.turnIn+starvedEpochs {
 		return nil, nil
 	}
-	c.turn, c.turnIn = slices.MinFunc(c.crowdedOut, byNeed), c.regular.epoch
+	c.turn, c.turnIn = slices.MinFunc(c.crowdedOut, c.byNeed), c.regular.epoch
 	c.turn.turns++
 	return c.advanceQueued(c.turn)
 }
 
-// inTurn returns the queue, with the revisions that only wait for room on a link last, and the oldest of those first.
+// inTurn returns the queue, with the revisions that only wait for room on a link last.
 func (c *Coordinator) inTurn() []*job {
 	var first, waiting []*job
 	for _, j := range c.queue {
@@ -168,7 +168,7 @@ func (c *Coordinator) inTurn() []*job {
 			waiting = append(waiting, j)
 		}
 	}
-	slices.Reverse(waiting)
+	slices.SortStableFunc(waiting, c.overdueFirst)
 	return append(first, waiting...)
 }
 
@@ -177,16 +177,27 @@ func (j *job) holdsUpReports() bool {
 	return slices.ContainsFunc(j.full, func(p *peer) bool { return p.hasGapIn(j.epoch) })
 }
 
-// byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, and then the oldest epoch, since a
+// byNeed orders the jobs that want the turn. Reports that no ranking has counted go first, and then overdue revisions, since a
 // full link always has a newer revision waiting. A job that has had turns in vain holds up no other.
-func byNeed(a, b *job) int {
+func (c *Coordinator) byNeed(a, b *job) int {
 	owedSince := func(j *job) int64 {
 		if j.holdsUpReports() {
 			return j.epoch
 		}
 		return math.MaxInt64
 	}
-	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)), cmp.Compare(a.epoch, b.epoch))
+	return cmp.Or(cmp.Compare(a.turns, b.turns), cmp.Compare(owedSince(a), owedSince(b)), c.overdueFirst(a, b))
+}
+
+// overdueFirst puts the revisions that are no longer recent before the others, the oldest first.
+func (c *Coordinator) overdueFirst(a, b *job) int {
+	overdueSince := func(j *job) int64 {
+		if j.revision == 0 || c.now.Before(j.openUntil) {
+			return math.MaxInt64
+		}
+		return j.epoch
+	}
+	return cmp.Compare(overdueSince(a), overdueSince(b))
 }
 
 // draftSpreads is true while a large fleet gets Learn's draft of the catalog. A revision would change
