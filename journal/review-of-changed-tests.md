@@ -38,3 +38,5 @@ A model that wrote none of the changes read each change to an existing test or t
 
 The only new skip left is that of the timed tortures without `-timed`. CI leaves out `TestTimedUpgrade`, which is new and comes too near its deadlines.
 The new ceiling on `needless-merges-and-splits` is 10, where 2a105fa made 4: it records a regression.
+
+The review ends at "Correct a line on exactness". One new case was dropped on the way: a call with the book's town beside an unknown name no longer has to be on its house. That errs toward no position.
