@@ -40,3 +40,5 @@ The only new skip left is that of the timed tortures without `-timed`. CI leaves
 The new ceiling on `needless-merges-and-splits` is 10, where 2a105fa made 4: it records a regression.
 
 The review ends at "Correct a line on exactness". One new case was dropped on the way: a call with the book's town beside an unknown name no longer has to be on its house. That errs toward no position.
+
+"Judge a plea that is marked as filed elsewhere by the rule for kin" was read too, and accepted. A call must still be filed exactly once. The judge now allows what the alarm's test allows: one marked showing in each row of the same device, with no other place or second pin.
