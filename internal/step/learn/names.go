@@ -65,7 +65,19 @@ func (t *tally) commonest(least catalog.NameClass) string {
 
 // ownNames returns the names that mean g, commonest first.
 func (s *sample) ownNames(g *group) []*tally {
-	return filter(tallyNames(g.members()), func(t *tally) bool { return t.name == g.district || s.attested(g, t) && s.specific(g, t) })
+	return filter(tallyNames(g.members()), func(t *tally) bool {
+		return t.name == g.district || s.isListedAt(g, t) || s.attested(g, t) && s.specific(g, t)
+	})
+}
+
+// isListedAt reports whether a pin of g names a building that the gazetteer has at g's scene.
+func (s *sample) isListedAt(g *group, t *tally) bool {
+	if t.pinned == 0 || len(g.pins) < solidPins || s.wide(g) || !s.isBuilding(t.name) {
+		return false
+	}
+	return slices.ContainsFunc(t.users[0].uses, func(u use) bool {
+		return u.name == t.name && u.whole && !u.mention && u.phrase.ExtentM > 0 && !catalog.IsTown(u.phrase) && u.phrase.At.Distance(g.extent().centre) <= s.sceneM
+	})
 }
 
 // attested reports whether g's members use a name too often for it to be a stray word.
