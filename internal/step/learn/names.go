@@ -326,9 +326,11 @@ func (s *sample) updateNames(old []catalog.Name, g *group, own []*tally, mayDrop
 }
 
 // worthSending reports whether enough of t's users have none of the names in have. Plain
-// words, such as "nursing home", do not stand in for a proper name: they neither title an event nor tell it from its like.
+// words, such as "nursing home", do not stand in for a proper name that several use: they neither title an event nor tell it from its like.
 func (s *sample) worthSending(t *tally, g *group, have map[*name]bool) bool {
-	standsIn := func(u use) bool { return have[u.name] && (u.name.class > plain || t.name.class == plain) }
+	standsIn := func(u use) bool {
+		return have[u.name] && (u.name.class > plain || t.name.class == plain || t.count == 1)
+	}
 	unnamed := filter(t.users, func(it *item) bool { return !slices.ContainsFunc(it.uses, standsIn) })
 	switch {
 	case len(unnamed) == 0:
