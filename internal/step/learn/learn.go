@@ -103,6 +103,9 @@ type Input struct {
 	Lent []catalog.Disc
 	// Heavy, unless empty, holds the only guards under which Grow need look.
 	Heavy []guard.Key
+
+	// placeholders are those of the previous catalog.
+	placeholders []geo.Point
 }
 
 // Review returns the catalog that follows prev, given a uniform sample of the
@@ -114,7 +117,7 @@ func Review(prev *catalog.Catalog, in Input) (*catalog.Catalog, []ranking.Change
 	if d.hearRulings(); d.in.Reread {
 		d.rereadOrders()
 	}
-	in.Evidence = d.levelled()
+	in.Evidence, in.placeholders = d.levelled(), d.Placeholders
 	d.reconcile(findGroups(in, fitMixture))
 	d.retire()
 	return d.finish(), d.changes
@@ -128,7 +131,7 @@ func Grow(prev *catalog.Catalog, in Input) *catalog.Catalog {
 	d.growOnly = true
 	in.Rules = new(*in.Rules) // the draft keeps the real ones, whose vocabulary is indexed
 	in.Rules.Settings.K = cmp.Or(in.K, in.Rules.Settings.K)
-	in.Evidence = d.levelled()
+	in.Evidence, in.placeholders = d.levelled(), d.Placeholders
 	if len(in.Heavy) == 0 || len(in.Evidence) <= quickItems {
 		d.reconcile(findGroups(in, fitMixture))
 		return d.finish()

@@ -93,7 +93,7 @@ func (s *sample) atShelter(pile []*item) bool {
 
 // dropPlaceholders unpins the items on an exact point that many unrelated things
 // share, or that is not where they say, such as the middle of a town that a form fills in. It returns those at a call centre's desk.
-func (s *sample) dropPlaceholders() (atDesks []*item) {
+func (s *sample) dropPlaceholders(known []geo.Point) (atDesks []*item) {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
@@ -102,7 +102,8 @@ func (s *sample) dropPlaceholders() (atDesks []*item) {
 		}
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
 		mixed := len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) || s.isSharedByStrangers(point)
-		if desk || belied || mixed || s.isSentFromAllOver(point) {
+		stillKnown := len(point) < fewest && slices.Contains(known, point[0].Place) // the reports that showed it may have left the window
+		if desk || stillKnown || belied || mixed || s.isSentFromAllOver(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()

@@ -160,7 +160,7 @@ func newSample(in Input) *sample {
 	s.trustDistantPins()
 	s.doubtShelterPins()
 	s.trustPiles()
-	atDesks := s.dropPlaceholders()
+	atDesks := s.dropPlaceholders(in.placeholders)
 	s.readings = newReadings(in, s.items)
 	s.standIn = s.readings.standIns()
 	s.readNames()
