@@ -103,7 +103,7 @@ func (s *sample) dropPlaceholders(known []geo.Point) (atDesks []*item) {
 		belied := len(point) >= solidPins && 2*count(point, (*item).Belied) > len(point) && !isLookedUp(point)
 		mixed := len(point) >= fewest && s.unrelatedKinds(point) && !s.atOneBuilding(point) || s.isSharedByStrangers(point)
 		stillKnown := len(point) < fewest && slices.Contains(known, point[0].Place) // the reports that showed it may have left the window
-		if desk || stillKnown || belied || mixed || s.isSentFromAllOver(point) || s.givesSeveralPlaces(point) {
+		if desk || stillKnown || belied || mixed || s.isSentFromAllOver(point) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()
@@ -151,21 +151,6 @@ func (s *sample) isSharedByStrangers(pile []*item) bool {
 			return a.Producer != b.Producer && !s.akin(a.Kind, b.Kind) && !namedAlike([]*item{a}, []*item{b}) && !namedAlike([]*item{b}, []*item{a})
 		})
 	})
-}
-
-// givesSeveralPlaces reports whether a small pile's senders, at different cloudlets, mostly each name a house or a building of their own.
-func (s *sample) givesSeveralPlaces(pile []*item) bool {
-	if len(pile) > sureItems {
-		return false
-	}
-	var different []*item
-	for _, it := range pile {
-		if len(it.Phrases) > 0 && (it.Phrases[0].Address || s.facilities.IsLandmark(it.Phrases[0])) && !namedAlike([]*item{it}, different) {
-			different = append(different, it)
-		}
-	}
-	senders, _ := votes(different)
-	return senders > 1 && (2*senders >= len(pile) || senders >= solidPins)
 }
 
 // isSentFromAllOver reports whether a pile came to the cloudlets of several other towns, and tells of unrelated troubles.
