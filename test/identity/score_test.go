@@ -69,7 +69,7 @@ func TestEventsAreRight(t *testing.T) {
 func TestALightLoadKeepsItsIDs(t *testing.T) {
 	r, _ := newStorm(t, "gulf", 7, 5, 1500).score(t)
 	var wrong error
-	const worstKnown = 10
+	const worstKnown = 6
 	changes, hours := r.IDChanges+r.Merges+r.Splits, (time.Duration(r.Epochs) * epoch).Hours()
 	if float64(changes) > math.Ceil(hours) {
 		wrong = fmt.Errorf("%d needless changes in %.1f hours", changes, hours)
