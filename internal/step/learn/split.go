@@ -29,8 +29,10 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	// With a witness missing, these may be the reports of one part alone, and a place divides any crowd.
 	lacksWitness := slices.ContainsFunc(slices.Collect(maps.Keys(whole.Witnesses)), func(id string) bool { return d.lacks(id) && whole.Witnesses[id] > 0 })
 	// So may a few that came after those which the commander saw.
-	fewAndNew := len(members) < pinsForALateBorder && d.outwaited(r)
-	if (d.unheard(whole) || (lacksWitness || fewAndNew) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
+	// At one scene so may any number, since its parts would show as two crowds.
+	atOneScene := r.Lat != nil && !s.wideShape(whole.Shape) && slices.ContainsFunc(members, isPinned)
+	mayBeOnePart := (len(members) < pinsForALateBorder || atOneScene) && d.outwaited(r)
+	if (d.unheard(whole) || (lacksWitness || mayBeOnePart) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
 		return nil, errWaiting
 	}
 	if empty {

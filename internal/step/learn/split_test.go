@@ -6,7 +6,7 @@ import (
 	"crest/internal/model/rules"
 )
 
-// A split that has waited out the window may find only a few new reports, all of one part.
+// A split that has waited out the window may find only new reports, all of one part.
 // A border through those would divide both crowds at random, for ever.
 func TestALateSplitDrawsNoBorderFromAFewReports(t *testing.T) {
 	halves := func(west, east int) []crowd {
@@ -17,7 +17,7 @@ func TestALateSplitDrawsNoBorderFromAFewReports(t *testing.T) {
 	}
 	lat, lon := at(60, 0).Degrees()
 	for seed := range uint64(8) {
-		for few := 1; few < pinsForALateBorder; few++ {
+		for _, few := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 20, 60} {
 			f := newFleet(t, seed, halves(30, 20)...)
 			f.homes = []int{0, 0}
 			f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon, FromEpoch: f.epoch + 1})
