@@ -87,3 +87,24 @@ func TestCasualtiesAreInNoRowThatALackTitles(t *testing.T) {
 		}
 	}
 }
+
+func TestNamesakesInTwoUnlistedTownsAreTwoRows(t *testing.T) {
+	eachSeed(t, "", 1, nil, func(s *scene) {
+		many, few := 20+s.random.IntN(20), 5+s.random.IntN(10)
+		s.say(many, "Fire at First Baptist Church in Marisol", unpinned)
+		s.say(few, "Fire at First Baptist Church in Egret Hollow", unpinned)
+		s.want(s.after(2), "fire", uint64(many), uint64(few))
+	})
+}
+
+func TestWhatFollowsABuildingsNameDoesNotPartIt(t *testing.T) {
+	for _, text := range []string{
+		"Fire at First Baptist Church, Old Smokey|Fire at First Baptist Church, Big Steeple|Fire at First Baptist Church",
+		"Fire at First Baptist Church in Marisol|Fire at First Baptist Church near Walmart|Fire at First Baptist Church",
+		"Fire at First Baptist Church in Marisol|Fire at First Baptist Church in Eastside|Fire at First Baptist Church in Eastside, Marisol",
+	} {
+		s := newScene(t, 1)
+		s.say(30, text, unpinned)
+		s.want(s.after(2), "fire", 30)
+	}
+}

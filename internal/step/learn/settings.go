@@ -125,8 +125,9 @@ func (s *sample) bySetting(items []*item) [][]*item {
 		if n == nil || n.amongHouses || s.isRoad(n) || s.kinds.Of(it.Kind).Person() {
 			return nil
 		}
-		// What follows a building with a name of its own may be a nickname, unless it is a listed town.
-		if it.Phrases[0].Address || s.everyTownHas(subject) || s.isTownOf(it, n) || n.agreed != nil {
+		// What follows a building with a name of its own may be a nickname, unless it is a known town or several give it.
+		isCommon := len(n.items) >= solidPins && !s.namesOneScene(n.key)
+		if it.Phrases[0].Address || s.everyTownHas(subject) || s.isTownOf(it, n) || n.agreed != nil || isCommon {
 			return n
 		}
 		return nil
