@@ -135,8 +135,9 @@ func (s sieve) standingOf(g *leftover, all *grouping) standing {
 		return households
 	}
 	usual, known := all.usualShare(g)
+	mayHideInChance := s.few && g.excess(usual) > s.threshold // a small load proves no excess
 	switch {
-	case isCounty && (!known || s.exceeds(g, usual, doubtfulDeviations)):
+	case isCounty && (!known || s.exceeds(g, usual, doubtfulDeviations) || mayHideInChance):
 		return inDoubt
 	case isCounty:
 	case known && 2*g.share() > 3*usual && s.exceeds(g, usual, sureDeviations):

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )
@@ -107,4 +108,11 @@ func TestWhatFollowsABuildingsNameDoesNotPartIt(t *testing.T) {
 		s.say(30, text, unpinned)
 		s.want(s.after(2), "fire", 30)
 	}
+}
+
+func TestNamesakesInUnlistedTownsStayApartIfSomeGiveNoTown(t *testing.T) {
+	s := newScene(t, 1)
+	s.say(30, "Fire at First Baptist Church in Marisol|Fire at First Baptist Church in Egret Hollow|Fire at First Baptist Church", unpinned)
+	r := s.after(2)
+	knownbug.Always(t, "namesakes-in-unlisted-towns", wrongIf(len(ofKind(r, "fire")) != 2, r))
 }

@@ -118,15 +118,17 @@ func TestAWideOutageIsNotHiddenFromASampleThatHasAnotherCounty(t *testing.T) {
 
 func TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	hides := func(seed uint64) error {
 		s := newScene(t, 2)
 		s.random = rand.New(rand.NewPCG(seed, 7))
-		if hidden := hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out"); slices.Contains([]uint64{1, 2, 3, 5, 9}, seed) {
-			knownbug.Always(t, "thin-event-among-households", hidden)
-		} else if hidden != nil {
-			t.Errorf("with seed %d, %v", seed, hidden)
+		return hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out")
+	}
+	for seed := range uint64(12) {
+		if err := hides(seed); err != nil {
+			t.Errorf("with seed %d, %v", seed, err)
 		}
 	}
+	knownbug.Always(t, "thin-event-among-households", hides(61))
 }
 
 // amongHouseholds has 40 events, of which the last 15 are far too light for the guards.
