@@ -25,6 +25,9 @@ That has the torture's signature, but without the record it cannot be proved to 
 | Wait until the two parts plainly lie apart | A flood's parts never do |
 | **Once half the window has passed, wait for 12 reports,** unless the parts plainly lie apart | Chosen. The wait is announced, ends when the event fades, and a new ruling is carried out at once |
 
-**Limit.** If only one part is still reported, 12 reports of it are divided.
+**A second fix.** If only one part was still reported, 12 reports of it were divided. A late split of one scene by place now waits until its parts lie apart, however many report.
+The test failed with 12 reports without that. The cost is that a late split of two overlapping crowds waits until it is ruled anew.
+
+**Limit.** A wide event's parts never lie apart, so 12 reports of one part are still divided. No fix for that was tried, and it has no test.
 
 **Test.** `learn.TestALateSplitDrawsNoBorderFromAFewReports`. The judge now lets a split wait in that case too (`mayWait`), by its own count of the receipts.

@@ -24,8 +24,11 @@
   **That figure was luck.** Where reports are sampled, a county was passed over as a guard that is not divided. Once it was weighed, `more` stood in 22 of the 48.
   Asking a sample for another county and five deviations gave 3 of 48, but found nothing in 24 scenes that the towns' windows had missed. So counties count only where every report is known.
   At a heavy load, an outage across the only county that reports can still be hidden.
-- **Still open:** The four are 30 km wide, across towns whose homes also lose power, so that the excess is within chance. `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden` is marked as a known bug.
-  Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart.
+- **The fourth fix.** Those four were 30 km wide, across towns whose homes also lose power. At a small load, a county's group is now in doubt whenever its excess would rank.
+  Of 96 such scenes, 33 hid the outage before, and one does now. Doubt at one deviation, at any load, left the same one. Doubt at none failed `TestALongAnswerLeavesNothingUnexamined` again.
+  `more` will stand in more rankings of small loads; that was not counted.
+- **Still open:** That one scene is marked in `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden`. So is, without a test, a sampled outage across the only county that reports.
+  Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart. Where that shows no excess, or does not report, nothing can.
 - **Tried and failed:** Listing every such kind that outweighs the last row put two to six groups of households in every ranking of every large storm, and failed `proof.TestNoShapeHidesAHeavyGroup`.
   One `more` for them all stood in every ranking too, above most events, and so said nothing.
   So it did in five of seven storms when half of a region's reports in one town were enough for doubt. Doubting a region's excess too failed `central.TestALongAnswerLeavesNothingUnexamined`.
