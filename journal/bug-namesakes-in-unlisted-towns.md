@@ -6,5 +6,3 @@
 - **Fix:** `bySetting` also parts by a name that three reports give, and that is no building's.
 - **Tests**, in `test/events`: `TestNamesakesInTwoUnlistedTownsAreTwoRows`, which failed without the fix, and `TestWhatFollowsABuildingsNameDoesNotPartIt`.
 - **Cost:** One fire can get two rows if some give its quarter and all others its town. Of [the storms](grouping-scores.md), one lost 0.0002 of F1.
-- **Still open,** as `namesakes-in-unlisted-towns`: if a third give no town, there is one row. Without positions, that scene is worded like one church in a quarter of a town, which needs one row.
-  Likewise "Garza is flooded" reads the same from an evacuee and from an unlisted neighbourhood named Garza. No fix for that was tried.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"crest/internal/base/knownbug"
+	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )
@@ -113,6 +114,15 @@ func TestWhatFollowsABuildingsNameDoesNotPartIt(t *testing.T) {
 func TestNamesakesInUnlistedTownsStayApartIfSomeGiveNoTown(t *testing.T) {
 	s := newScene(t, 1)
 	s.say(30, "Fire at First Baptist Church in Marisol|Fire at First Baptist Church in Egret Hollow|Fire at First Baptist Church", unpinned)
+	s.want(s.after(2), "fire", 20, 10)
+}
+
+// Evacuees from the listed town would send the same reports.
+func TestANeighbourhoodsFloodStaysAwayFromItsListedNamesake(t *testing.T) {
+	s := newScene(t, 1, listed("Garza", at(80_000, 0)))
+	s.say(12, "Garza is flooded", unpinned)
 	r := s.after(2)
-	knownbug.Always(t, "namesakes-in-unlisted-towns", wrongIf(len(ofKind(r, "fire")) != 2, r))
+	drawn := s.want(r, "flood", 12)[0].Location
+	isFar := drawn != nil && geo.FromDegrees(drawn.Lat, drawn.Lon).Distance(origin) > 2000
+	knownbug.Always(t, "neighbourhood-moves-to-its-namesake", wrongIf(isFar, r))
 }

@@ -1,8 +1,10 @@
 package learn
 
 import (
+	"fmt"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 )
 
@@ -31,4 +33,27 @@ func TestALateSplitDrawsNoBorderFromAFewReports(t *testing.T) {
 			f.want("split[E-1] [E-1 E-2]").want().wantIDs(ids{"a": 1, "b": 2})
 		}
 	}
+}
+
+func TestALateSplitDrawsNoBorderThroughOnePartOfAFlood(t *testing.T) {
+	halves := func(west, east int) []crowd {
+		return []crowd{
+			{event: "a", n: west, text: "flooding in Marisol", at: at(0, 0), squareM: 800},
+			{event: "b", n: east, text: "flooding in Marisol", at: at(800, 0), squareM: 800},
+		}
+	}
+	lat, lon := at(800, 0).Degrees()
+	f := newFleet(t, 0, halves(60, 40)...)
+	f.homes = []int{0, 0}
+	f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon, FromEpoch: f.epoch + 1})
+	f.cut[0] = true
+	for range f.rules.Settings.Window {
+		f.want()
+	}
+	f.cut[0], f.crowds = false, halves(0, 40)
+	var wrong error
+	if said := f.next(); len(said) > 0 {
+		wrong = fmt.Errorf("only the east is reported, but it announced %q", said)
+	}
+	knownbug.Always(t, "late-split-of-a-wide-event", wrong)
 }
