@@ -8,8 +8,10 @@ import (
 
 // CallList is what a hub held of the calls at the end, closed ones too.
 type CallList struct {
-	// Contacts has an entry for each message with a contact, which is its report's id.
+	// Contacts has an entry for each message with a contact, which is its report's id, but for the Mentions.
 	Contacts []string
+	// Mentions has one for each that a row marks as filed elsewhere.
+	Mentions []CallMention `json:",omitempty"`
 	// Notes are those of all decisions.
 	Notes []string
 	// Repeated are the notes that one row has more than once.
@@ -101,6 +103,7 @@ func (j *judge) checkCalls() {
 		}
 		first := j.whole.CallLists[0]
 		j.checkHistories(r, first)
+		j.checkMentions(r)
 		j.checkLaterWords(r, owed)
 		for id, state := range r.Value.States {
 			if other, both := first.Value.States[id]; both && other != state {

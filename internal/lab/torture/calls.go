@@ -19,7 +19,20 @@ const callEvery = 47
 // A call takes about callBytes of its link, and even a flood is promised one part in callShare of its budget.
 const callBytes, callShare = 80, 12
 
+// callSource is who sent a message or a row's call, and from where.
+type callSource struct {
+	Reporter   string            `json:"reporter"`
+	Place      string            `json:"place"`
+	Location   *history.Location `json:"location"`
+	AtCloudlet bool              `json:"at_cloudlet"`
+}
+
+func (s callSource) recorded() history.CallSource {
+	return history.CallSource{Reporter: s.Reporter, Place: s.Place, Pinned: s.Location != nil && !s.AtCloudlet}
+}
+
 type callRow struct {
+	callSource
 	ID       string `json:"id"`
 	State    string `json:"state"`
 	Version  int    `json:"version"`
@@ -27,6 +40,9 @@ type callRow struct {
 		Note string `json:"note"`
 	} `json:"decision"`
 	History []struct {
+		callSource
+		FiledElsewhere bool `json:"filed_elsewhere"`
+
 		Producer string `json:"producer"`
 		Seq      uint64 `json:"seq"`
 		Contact  string `json:"contact"`
@@ -221,9 +237,12 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 				}
 				for _, past := range row.History {
 					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, Note: past.Decision.Note})
-					if past.Contact != "" {
+					switch {
+					case past.Contact != "" && past.FiledElsewhere:
+						list.Mentions = append(list.Mentions, history.CallMention{Row: row.ID, Contact: past.Contact, Plea: past.recorded(), Heading: row.recorded()})
+					case past.Contact != "":
 						list.Contacts = append(list.Contacts, past.Contact)
-					} else if past.Decision.Note != "" {
+					case past.Decision.Note != "":
 						if slices.Contains(list.Notes[firstNote:], past.Decision.Note) {
 							list.Repeated = append(list.Repeated, past.Decision.Note)
 						}
