@@ -6,3 +6,4 @@
 - **Test:** `post.TestAnOlderCallIsShownUnlessSomebodyHasActedOnItInSomeUnknownWay`. No test lets a day pass in a real cluster.
 - **Cost:** One reading of the whole log after each start, once the page is used.
 - **What is left:** An old call that a commander has acted on stays out until the decision is heard, since a month of closed calls would otherwise head the list as open. A post lacks its neighbours' old calls.
+- **Test of what is left:** `post.TestAnOlderCallThatIsOnlyAcknowledgedIsShown`, marked as open. No test covers the neighbours' calls.

@@ -7,3 +7,4 @@
 - **Cost:** After a failover, a client that has not read again can get a needless 409, after up to 1 s.
 - **What is left:** If that token has read a list at this hub too, its request is the same as that of a client who saw the new message. People who share a token are so protected less.
 - **Rejected:** Versions that jump while a hub is alone. Programs page through a history by them.
+- **Test of what is left:** `hub.TestAColleaguesListLetsNoVersionOfACutOffHubCloseAnUnseenMessage`, marked as open. In its control, the colleague has another token.
