@@ -428,9 +428,12 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 	if j.revision == 0 {
 		return c.mostOfFleet(j.epoch, peers)
 	}
+	dropsDoubted := false
 	for p := range j.doubted {
-		if !slices.Contains(peers, p) && !c.givenUp(p, j.epoch) {
-			return false
+		if !slices.Contains(peers, p) {
+			if dropsDoubted = true; !c.givenUp(p, j.epoch) {
+				return false
+			}
 		}
 	}
 	kept, fillsGap, hasWaited := 0, false, false
@@ -441,7 +444,7 @@ func (c *Coordinator) improves(j *job, peers []*peer) bool {
 			fillsGap, hasWaited = true, hasWaited || p.heldUpFor > c.longestWait()
 		}
 	}
-	if kept == len(j.counted) {
+	if kept == len(j.counted) && !dropsDoubted {
 		return len(peers) > kept
 	}
 	awaited := func(p *peer) bool { return j.counts(p) && !c.givenUp(p, j.epoch) && !c.longGone(p) }
