@@ -8,4 +8,8 @@
 
 **Cause,** from reading the code. Only the calls go by a text's time. Votes go by the order of arrival.
 
-**Open.** It has no fix or Go test yet.
+**Fix.** A texted vote carries its network time, and a denial ends no report that was sent after it. An older plea that comes after a newer all-clear still stands.
+
+**Test.** `tally.TestATextedDenialEndsNoReportThatWasSentAfterIt`.
+
+**Cost.** About 16 bytes for each texted vote in a sample, and 8 bytes of memory for every vote.

@@ -19,6 +19,10 @@ type Unheard struct {
 	Booted Stamp `json:"booted_ns,omitempty"`
 }
 
+// maxUnheard keeps a machine that restarts again and again from outgrowing its saved state. The reports
+// of the boots before those are dated, like any whose boot is unknown, at the start of the next that is known.
+const maxUnheard = 256
+
 // Waiting reports whether a log that ends at head has reports without a stamp.
 func (t *Timeline) Waiting(head uint64) bool { return t.Anchor == nil && t.Stamped < head }
 
@@ -31,6 +35,7 @@ func (t *Timeline) endBoot(head uint64) {
 	if first := max(t.Stamped, t.Inherited); t.Waiting(head) && first < head && t.Seen != 0 {
 		t.Unheard = append(t.Unheard, Unheard{After: first, Through: head, Opened: t.Opened, Seen: t.Seen, Booted: t.Battery.Booted})
 	}
+	t.Unheard = t.Unheard[max(len(t.Unheard)-maxUnheard, 0):]
 	t.Battery = t.Battery.afterBoot()
 }
 

@@ -178,7 +178,9 @@ const maxDisputes = 256
 // Only one from before the ruling ends a closed report.
 func (j *judge) ended(b *ballot) (ended bool) {
 	for i := max(len(j.disputes)-maxDisputes, 0); i < len(j.disputes); i++ {
-		if d := &j.disputes[i]; d.event == b.event && (d.closed || !b.closed) && (d.leansOn == nil || b.saidBefore(d.leansOn)) && d.over.Ends(b.trouble) {
+		d := &j.disputes[i]
+		isLater := !d.overtaken(b) && (d.leansOn == nil || b.saidBefore(d.leansOn))
+		if d.event == b.event && (d.closed || !b.closed) && isLater && d.over.Ends(b.trouble) {
 			d.heard, ended = true, true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/model/call"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 )
@@ -49,4 +50,19 @@ func TestDenialsEndWhatWasSaidBeforeThemWheneverTheyArrive(t *testing.T) {
 			t.Fatalf("%v stand; want %v", got, want)
 		}
 	})
+}
+
+func TestATextedDenialEndsNoReportThatWasSentAfterIt(t *testing.T) {
+	told := spot(0)
+	told.Reporter, told.Relayed, told.Time = call.TextPrefix+"ann", true, "2027-01-09T10:10:00Z"
+	for sent, stands := range map[string]bool{"2027-01-09T10:00:00Z": true, "2027-01-09T10:20:00Z": false, "": false} {
+		denial := told
+		denial.Time, denial.Text = sent, "There is no "+told.Text
+		first, _ := reader.Vote("p", nil, 1, &told)
+		second, _ := reader.Vote("p", nil, 2, &denial)
+		w := &Window{Cuts: ranking.Cuts{Cut: 2}, Older: []*Block{reader.Pack([]Vote{first}, nil)}, Votes: []Vote{second}}
+		if got := len(w.Members(twoEvents(t))) > 0; got != stands {
+			t.Errorf("after a denial of %q, the report stands: %t", sent, got)
+		}
+	}
 }

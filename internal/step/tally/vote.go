@@ -7,9 +7,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
+	"strings"
 	"time"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/call"
 	"crest/internal/model/geo"
 	"crest/internal/model/plight"
 	"crest/internal/model/report"
@@ -33,12 +35,14 @@ type Vote struct {
 	// Precedes is as in report.Report.
 	Precedes uint64
 	Roaming  Roaming
+	// TextedAt, unless zero, is the Unix time at which the phone network took a text message.
+	TextedAt uint64
 	feature.Features
 }
 
 // HasExtras reports whether the vote has any of the fields that most lack.
 func (v *Vote) HasExtras() bool {
-	return v.Corrects|v.Forward|v.Precedes != 0 || v.CameMs != 0 || v.Roaming != 0
+	return v.Corrects|v.Forward|v.Precedes|v.TextedAt != 0 || v.CameMs != 0 || v.Roaming != 0
 }
 
 // WriteExtras appends those fields.
@@ -46,13 +50,20 @@ func (v *Vote) WriteExtras(w *wire.Writer) {
 	w.Uint(v.Corrects)
 	w.Fixed64(v.Forward)
 	w.Int(v.CameMs)
-	w.Uint(v.Precedes<<roamingBits | uint64(v.Roaming))
+	w.Uint((v.Precedes<<1|min(v.TextedAt, 1))<<roamingBits | uint64(v.Roaming))
+	if v.TextedAt != 0 {
+		w.Uint(v.TextedAt)
+	}
 }
 
 // ReadExtras reads what WriteExtras wrote.
 func (v *Vote) ReadExtras(r *wire.Reader) {
-	v.Corrects, v.Forward, v.CameMs, v.Precedes = r.Uint(), r.Fixed64(), r.Int(), r.Uint()
-	v.Precedes, v.Roaming = v.Precedes>>roamingBits, Roaming(v.Precedes%(1<<roamingBits))
+	v.Corrects, v.Forward, v.CameMs, v.TextedAt = r.Uint(), r.Fixed64(), r.Int(), 0
+	packed := r.Uint()
+	v.Precedes, v.Roaming = packed>>roamingBits>>1, Roaming(packed%(1<<roamingBits))
+	if isText := packed>>roamingBits&1 != 0; isText {
+		v.TextedAt = r.Uint()
+	}
 }
 
 // CameBefore reports whether a report that entered the log late was surely first saved before a time.
@@ -111,6 +122,10 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	if enteredLate := rep.Precedes != 0; enteredLate && !rep.Origin.Latest.IsZero() {
 		vote.CameMs = rep.Origin.Latest.UnixMilli()
+	}
+	if strings.HasPrefix(rep.Reporter, call.TextPrefix) {
+		sent, _ := time.Parse(time.RFC3339, rep.Time)
+		vote.TextedAt = uint64(max(sent.Unix(), 0))
 	}
 	if rep.CorrectsID != "" && rep.Corrects == 0 && vote.Over.Sweeps() {
 		vote.Stance, vote.Over = feature.Aside, nil // It is of a report that has not come.
