@@ -1,9 +1,11 @@
 package hub
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/district/districttest"
 	"crest/internal/model/geo"
@@ -53,4 +55,17 @@ func TestARevisionLeadsAProvisionalIDToTheIDThatItsEventHasNow(t *testing.T) {
 	if to := leadsTo(&merged); to != other {
 		t.Errorf("it leads to %s, and %s has been merged into %s", to, own, other)
 	}
+
+	// A Learn has undone that merge, and no ranking has said so yet.
+	split := ranking.Change{Type: ranking.Split, From: []string{other.String()}, To: []string{other.String(), own.String()}}
+	p := &rounds.Proposal{
+		Step:  ranking.Step{Epoch: epoch, Revision: 2, Producers: []ranking.StepProducer{{ID: "p0"}}},
+		State: &step.State{Epoch: epoch + 5, Catalog: then, Pending: []ranking.Change{split}}, Snapshot: &step.Snapshot{Epoch: epoch, Catalog: then}, Rules: r,
+	}
+	(&ranker{ledger: l}).announceProvisional(p)
+	var wrong error
+	if said := p.Ranking.Changes; len(said) > 0 && slices.Equal(said[0].To, []string{own.String()}) {
+		wrong = fmt.Errorf("it leads to %s before the split that brings that back", own)
+	}
+	knownbug.Always(t, "lead-before-split", wrong)
 }
