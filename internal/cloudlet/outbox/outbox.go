@@ -96,7 +96,7 @@ func (b *Box) absorb(r record) {
 	}
 }
 
-// onceHome returns what the hubs have had: which answers were texted, and then the decisions, whole and the newest first.
+// onceHome returns what the hubs have had: which answers were texted, then the decisions, whole, and then the provisional events, each the newest first.
 func (b *Box) onceHome() (items []homeward.Item) {
 	byKey, waits := map[uint64]*call.Decision{}, map[uint64]bool{}
 	for _, it := range b.waiting {
@@ -112,6 +112,9 @@ func (b *Box) onceHome() (items []homeward.Item) {
 	}
 	items = append(items, b.texted...)
 	slices.Reverse(items)
+	for _, e := range slices.Backward(b.events) {
+		items = append(items, homeward.Item{Event: &e})
+	}
 	return slices.DeleteFunc(items, func(it homeward.Item) bool { return waits[it.Key()] })
 }
 
