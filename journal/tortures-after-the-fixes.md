@@ -16,7 +16,7 @@ The judge grew [stricter](checks-that-can-fail.md) meanwhile.
 | 47010 | `--hubs 3 --apart --next` | `recovers` 4, `exact` 3, `called` 1 | See below. For `exact`, the torture exported from a cloudlet that it was restarting |
 | 47006 | as above | `on-time` 5, up to 21 s, `ids` 1 | Delays |
 | 7 | as above | **Every promise kept** | |
-| 47008 | as above | `called` 24, `counted` 4, `on-time` 24, `rejoins` 4, `revised` 2 | Eight calls were each in two rows of their phone, which is not traced further. The hubs' log shows the uncounted epoch complete two minutes after the run had stopped waiting, 12.5 minutes late. Five lighter clusters ran beside it |
+| 47008 | as above | `called` 24, `counted` 4, `on-time` 24, `rejoins` 4, `revised` 2 | Eight calls were each in two rows of their phone, which was [the judge](bug-judge-counts-a-plea-that-kin-show.md). The hubs' log shows the uncounted epoch complete two minutes after the run had stopped waiting, 12.5 minutes late. Five lighter clusters ran beside it |
 
 47001, 47003, 47005 and 47011 were not run. The rest had `--rate 40`, which fills no link for long, and takes about five minutes.
 
