@@ -18,3 +18,17 @@ crest-bench run daily --crest bin/crest --epoch 15s --warmup 2 --photo-share 0
 
 This is the sum of the fixes and of the speed work in 596c2c18, which may hide their cost. No fix was timed by itself.
 The case has no handled incident and no carried report, so the new work for those did not run. The later fixes to grouping are not in it.
+
+## At 2c4be35a
+
+The same method, with seed 53301 and no violation. Each run times two epochs.
+
+| What | 2a105fa | 2c4be35a |
+|---|---|---|
+| Delay of the quiet epoch | 0.89, 0.52, 0.58 s | 0.56, 0.48, 0.49 s |
+| Delay of the epoch under load | 1.10, 0.95, 0.80 s | 1.60, 2.38, 2.40 s |
+| Bytes per cloudlet and epoch | 11.5, 11.3, 11.2 KB | 10.8, 11.7, 11.6 KB |
+| The hub's CPU an epoch | 13.0, 12.5, 12.0 s | 13.5, 13.1, 12.7 s |
+| A receipt, median | 101, 103, 89 ms | 146, 117, 109 ms |
+
+The loaded epoch took a second exchange in all three runs, and in none at 2a105fa. That is not traced to a fix.

@@ -43,3 +43,18 @@ The judge grew [stricter](checks-that-can-fail.md) meanwhile.
 - **Delays.** With 5 s epochs and full links, each cloudlet that leaves a step costs another exchange, and a cloudlet can be too late with its moves, which breaks `ids`. That is `short-epochs-fall-behind`. No fix was tried.
 - **47010 cannot pass with these builds.** Stripped, their patch is 229 kB. A link of 12,000 bytes has 4,000 an epoch for it, so it needs five minutes, and the torture allows four. Calls go first, so it took 14, and the audit did not end either.
   The switch then fell into the last reading of the calls, which broke `called`. `TestTimedUpgrade` upgrades over such links, with builds that differ less.
+
+## At e8c464b0
+
+Three ran at a time on nine cores, while the tests loaded the other cores and the disk.
+
+| Seed | Flags | Result |
+|---|---|---|
+| 47001 | `--hubs 3 --mirrors 2` | `on-time` 2, `asked` 1 |
+| 47003 | none | `on-time` 1, `asked` 5 |
+| 47004 | `--hubs 3 --districts` | `on-time` 2, up to 5.4 s. `called` 30, which fit the judge's mistake about rows of one device, since mended. `exact` 1: a district left out an event that tied with its last row. Neither is traced |
+| 47005 | `--hubs 3 --districts` | **Every promise kept** |
+| 47011 | `--hubs 3 --apart --districts --mirrors 2` | `revised` 1 |
+| 54007 | the same, at `--rate 40` | `fixed` 1: a revision dropped a cloned cloudlet. That is fixed, and the seed was not run again |
+
+At 2c4be35a, 184 of the 185 scripts that show a bug at 2a105fa were right. `upkeep/away_cloudlet_runs_cancelled_release` could not run, since its staging took over 70 s on the loaded machine.

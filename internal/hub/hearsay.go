@@ -54,16 +54,14 @@ func doubtingHearsay(next http.Handler, register *calls.Register, allAreHome fun
 			return
 		}
 		isOneHistory := sync.OnceValue(func() bool { return allAreHome(r.Context()) })
-		noteLook := func() {
+		// A long reply can be answered before its handler returns, so the look is noted with the first bytes.
+		reply := &showing{ResponseWriter: w, shows: func() {
 			if counts, _ := register.Counts(); !doubted {
 				looks.Add(look{token, row}, counts.Version)
 			}
-		}
-		if r.Method == http.MethodGet { // A long reply can be answered before its handler returns.
-			noteLook()
-		}
-		defer noteLook()
-		next.ServeHTTP(w, r.WithContext(calls.Doubting(r.Context(), func(id string, news uint64) bool {
+		}}
+		defer reply.show()
+		next.ServeHTTP(reply, r.WithContext(calls.Doubting(r.Context(), func(id string, news uint64) bool {
 			ofList, _ := looks.Get(look{token, ""})
 			ofRow, _ := looks.Get(look{token, id})
 			isHearsay := max(ofList, ofRow) < news && !isOneHistory()
@@ -72,3 +70,29 @@ func doubtingHearsay(next http.Handler, register *calls.Register, allAreHome fun
 		})))
 	})
 }
+
+// showing calls shows before each part of a reply that is no refusal.
+type showing struct {
+	http.ResponseWriter
+	shows   func()
+	refuses bool
+}
+
+func (s *showing) show() {
+	if !s.refuses {
+		s.shows()
+	}
+}
+
+func (s *showing) WriteHeader(status int) {
+	s.refuses = status >= http.StatusBadRequest
+	s.show()
+	s.ResponseWriter.WriteHeader(status)
+}
+
+func (s *showing) Write(data []byte) (int, error) {
+	s.show()
+	return s.ResponseWriter.Write(data)
+}
+
+func (s *showing) Unwrap() http.ResponseWriter { return s.ResponseWriter }

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/model/call"
 )
@@ -38,5 +37,7 @@ func TestARefusedRequestCountsAsNoLook(t *testing.T) {
 	if ask(http.MethodPost, "/v1/calls/"+anasCall) == http.StatusOK {
 		wrong = errors.New("the call is closed by somebody who has not seen its second message")
 	}
-	knownbug.Always(t, "refused-request-counts-as-a-look", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 )
 
@@ -26,7 +25,9 @@ func TestALapsedClosingClosesNoReopenedCall(t *testing.T) {
 	if adoptResent(t, restored, shelter.journalled(call.Decision{State: call.Closed})); restored.read(1).State == call.Closed {
 		wrong = errors.New("the call is closed")
 	}
-	knownbug.Always(t, "lapsed-closing-closes-reopened-call", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }
 
 func TestARowWhoseOnlyDecisionHasLapsedHasAConflict(t *testing.T) {
@@ -38,5 +39,7 @@ func TestARowWhoseOnlyDecisionHasLapsedHasAConflict(t *testing.T) {
 	} else if !row.Conflict {
 		wrong = errors.New("the row has no conflict")
 	}
-	knownbug.Always(t, "lone-lapsed-decision-has-no-conflict", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

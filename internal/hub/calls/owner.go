@@ -82,7 +82,7 @@ func (x index) lastArrival(r *row) (last uint64) {
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
 func (q *quoter) isDisputed(r *row) bool {
 	differ := func(a, b *string) bool { return a != nil && b != nil && *a != *b }
-	return len(r.Decisions) > 1 && q.storedMessage(r.Bearer.Key).Disputed(r.Bearer.As, func(one, other uint64) bool {
+	return len(r.Decisions) > 0 && q.storedMessage(r.Bearer.Key).Disputed(r.Bearer.As, func(one, other uint64) bool {
 		a, b := q.storedDecision(one), q.storedDecision(other)
 		return differ(a.Owner, b.Owner) || differ(a.Ticket, b.Ticket)
 	})

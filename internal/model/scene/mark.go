@@ -125,7 +125,8 @@ func (h hearing) objects(i int) bool {
 	m := h[i]
 	promises := m.is(call.Assigns) && !h.isOverruled(i, func(later *Mark) bool { return later.is(call.Assigns | call.Releases) })
 	insists := m.is(call.Insists) || m.Lapsed && m.State == call.Open
-	return (promises || insists) && !m.undone && !h.isOverruled(i, (*Mark).closes)
+	surelyCloses := func(later *Mark) bool { return later.closes() && !later.Lapsed }
+	return (promises || insists) && !m.undone && !h.isOverruled(i, surelyCloses)
 }
 
 var byFirmness = []call.State{"", call.Acknowledged, call.Closed, call.Open}
