@@ -1,6 +1,6 @@
 # A phone could count twice if its cloudlet was late or over budget
 
-**Found by** a model helper, from reading the code. It was not shown on real processes.
+**Found by** reading the code. It was not shown on real processes.
 
 **Cause.** Rankings held a cloudlet back until its carried reports were its own again only if it had been `unreachable`, and only for a while after a new link.
 

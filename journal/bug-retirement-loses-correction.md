@@ -1,6 +1,6 @@
 # A correction was lost with its retired cloudlet
 
-**Found by** a model helper, from reading the code after a run of the recorder.
+**Found by** reading the code after a run of the recorder.
 
 **Cause.** Only the leader's memory had a cloudlet's unsettled claims, and a retired cloudlet posts none to the next leader.
 
