@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,7 @@ import (
 
 // addFileFlags adds the flags of every command that reads a file of reports.
 func addFileFlags(cmd *cobra.Command, o *reportfile.Options) {
+	o.Now = time.Now()
 	f := cmd.Flags()
 	f.Func("mapping", "read the file as this `YAML` says, and guess nothing; crest import --print-mapping makes one", func(path string) error {
 		data, err := os.ReadFile(path)

@@ -61,6 +61,8 @@ type Receipts struct {
 	Outcomes []report.Outcome `json:"outcomes"`
 	// Linked means that a hub answers the cloudlet, and has not retired it.
 	Linked bool `json:"linked"`
+	// Lapsed lists, by their places among the outcomes, the lines that were saved before as reports that do not count here.
+	Lapsed []int `json:"lapsed,omitempty"`
 }
 
 // Routes adds the operator's addresses for an export and for a transfer.
@@ -132,7 +134,17 @@ func (o Options) transfer(w http.ResponseWriter, r *http.Request, body []byte) {
 		refuse(w, http.StatusServiceUnavailable, err)
 		return
 	}
-	serve.JSON(w, http.StatusOK, Receipts{outcomes, o.Linked()})
+	receipts := Receipts{Outcomes: outcomes, Linked: o.Linked()}
+	for i, outcome := range outcomes {
+		if outcome.Status != http.StatusOK {
+			continue
+		}
+		// A report that is held has no seq to be read by.
+		if saved, err := o.Log.Get(outcome.Seq); err == nil && saved.Report.CountedElsewhere {
+			receipts.Lapsed = append(receipts.Lapsed, i)
+		}
+	}
+	serve.JSON(w, http.StatusOK, receipts)
 }
 
 func saveLines(ctx context.Context, log *store.Store, denials *denials, isGone func(context.Context, string) bool, body []byte) ([]report.Outcome, error) {

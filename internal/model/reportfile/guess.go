@@ -372,7 +372,7 @@ func (g *guesser) settleDates() {
 			dates.add(g.profile.column(c.Name).dates)
 		}
 	}
-	if m.Dates, g.unsettled = dates.order(); g.unsettled != nil {
+	if m.Dates, g.unsettled = dates.order(g.options.Now); g.unsettled != nil {
 		m.Dates = Undecided
 	}
 }

@@ -34,6 +34,8 @@ type Options struct {
 	Sheet string
 	// Dates is DayFirst or MonthFirst, or empty to learn that from the file.
 	Dates string
+	// Now, unless zero, rules out an order of day and month that puts recent reports in the future.
+	Now time.Time
 	// Order is OldestFirst or NewestFirst, or empty to learn that from the file.
 	Order string
 	// Incoming is the code that marks a citizen's message where the direction is given as one, or AnyIncoming.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"pgregory.net/rapid"
@@ -80,6 +81,25 @@ func TestDayAndMonthAreNeverGuessed(t *testing.T) {
 	} {
 		got, _, err := preview(t, "text,date\na,05/07/2010\nb,"+c.others, Options{Options: reportfile.Options{Dates: c.flag}})
 		if c.want == "" && (len(got) > 0 || !says(err, "line 2", "05/07/2010", "--dates")) || c.want != "" && (err != nil || got[0].Time != c.want) {
+			t.Errorf("%+v: %+v, %v", c, got, err)
+		}
+	}
+}
+
+func TestAFileOfRecentReportsIsNotReadAsFromTheFuture(t *testing.T) {
+	for _, c := range []struct{ today, other, want string }{
+		{"2010-05-08", "05/06/10", "2010-05-07T00:00:00Z"},
+		{"2010-05-06", "05/06/2010", "2010-05-07T00:00:00Z"}, // It is the 7th further east.
+		{"2010-07-06", "05/07/2010", ""},                     // Both readings are past.
+		{"2010-07-04", "05/07/2010", ""},
+		{"2010-06-20", "05/07/2010", ""}, // Neither is recent, so the clock may be what is wrong.
+		{"1970-01-01", "05/07/2010", ""},
+		{"2010-05-08", "07/05/2010", ""}, // The file mixes both orders.
+		{"2010-05-08", "13/04/2010\nc,04/13/2010", ""},
+	} {
+		now, _ := time.Parse(time.DateOnly, c.today)
+		got, _, err := preview(t, "text,date\na,05/07/2010\nb,"+c.other, Options{Options: reportfile.Options{Now: now}})
+		if c.want == "" && (len(got) > 0 || !says(err, "--dates")) || c.want != "" && (err != nil || got[0].Time != c.want) {
 			t.Errorf("%+v: %+v, %v", c, got, err)
 		}
 	}

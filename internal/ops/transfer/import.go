@@ -59,7 +59,7 @@ func IsExport(file io.ReaderAt) bool {
 // Import sends the lines of an export. It takes To, Folder, Patience and Log of the options. It
 // saves every line that it can, and then returns an error if anything of the file was left behind.
 func Import(ctx context.Context, file io.ReaderAt, o importer.Options) (importer.Counts, error) {
-	t := &transfer{Options: o, noted: map[string]bool{}}
+	t := &transfer{Options: o, noted: map[string]bool{}, revived: map[int]bool{}}
 	for _, cloudlet := range o.To {
 		if !cloudlet.Retired {
 			t.batches = append(t.batches, &batch{to: cloudlet})
@@ -95,6 +95,8 @@ type transfer struct {
 	counts  importer.Counts
 	faults  int
 	noted   map[string]bool
+	// revived has the numbers of the lines that the user wants to count although they may have lapsed.
+	revived map[int]bool
 }
 
 func (t *transfer) take(ctx context.Context, number int, text []byte) {
@@ -106,6 +108,7 @@ func (t *transfer) take(ctx context.Context, number int, text []byte) {
 	}
 	if slices.Contains(t.Columns, "lapsed=") {
 		line.Lapsed, line.LapsesAt = false, time.Time{}
+		t.revived[number] = !line.CountedElsewhere
 	}
 	if line.Lapsed {
 		t.note("some reports were counted at their own cloudlet and have left the window, so they are saved but do not count again; --column lapsed= has them count at a cloudlet that lacks them")

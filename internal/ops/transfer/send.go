@@ -91,10 +91,13 @@ func (t *transfer) flush(ctx context.Context, b *batch) {
 		return
 	}
 	for i, outcome := range receipts.Outcomes {
-		switch outcome.Status {
-		case http.StatusCreated:
+		switch {
+		case outcome.Status == http.StatusCreated:
 			t.counts.Saved++
-		case http.StatusOK:
+		case t.revived[numbers[i]] && slices.Contains(receipts.Lapsed, i):
+			t.counts.Bad++
+			t.fault(numbers[i], fmt.Errorf("cloudlet %s already has it as lapsed, so it cannot count there; import the file at a cloudlet that lacks it", b.to.ID))
+		case outcome.Status == http.StatusOK:
 			t.counts.Repeated++
 		default:
 			t.counts.Bad++

@@ -346,3 +346,23 @@ func TestALongExportGoesInBatches(t *testing.T) {
 	}
 	expect(t, file.String(), plain, reports, 0, newStation(t, "p1"))
 }
+
+func TestCountingLapsedReportsAgainIsRefusedWhereTheyAreSavedAsLapsed(t *testing.T) {
+	from := newStation(t, "p1")
+	must(t, from.log.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
+	from.save(t, nil, report.Report{Text: "counted"})
+	must(t, from.log.SetClock(time.Now(), time.Now(), 0))
+	from.save(t, nil, report.Report{Text: "Fire"})
+	must(t, ranked.Note(from.log.Dir(), from.log, 0, 2))
+	file, again := from.export(t, ""), plain
+	again.Columns = []string{"lapsed="}
+
+	has, lacks := newStation(t, "p0"), newStation(t, "p2")
+	expect(t, file, plain, 2, 0, has)
+	got, log, err := send(t, file, again, has)
+	if want := (importer.Counts{Rows: 2, Repeated: 1, Bad: 1}); got != want || err == nil || !strings.Contains(log, "line 1: cloudlet p0 already has it as lapsed") {
+		t.Errorf("got %+v and %v, want %+v, after:\n%s", got, err, want, log)
+	}
+	expect(t, file, again, 2, 0, lacks)
+	expect(t, file, again, 0, 2, lacks)
+}
