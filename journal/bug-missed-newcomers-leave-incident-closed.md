@@ -1,6 +1,6 @@
 # New reporters can leave an incident closed
 
-**Found by** a model tester, with `new_reporters_leave_incident_closed`. It is open.
+**Found by** a model tester, with `new_reporters_leave_incident_closed`.
 
 **Steps.** With a window of 10, have 10 people report a fire, and close its incident. Have 8 others report it in every epoch. Let them begin while their cloudlet is cut off for four epochs, or in the closing's own epoch. Or push the fire out of the ranking for three epochs after they begin.
 
@@ -8,4 +8,15 @@
 
 **Cause,** from reading the code. A person is new for one epoch. `Shares.Joined` passes only from one ranking's events to the next's, so a later revision or an epoch out of the ranking loses it. `Review.reopens` also ignores all who joined in the closing's epoch.
 
-**Test:** `outage.TestNewReportersAtACutOffCloudletReopenAnIncident`, for the cut.
+**Fix.** Rankings no longer say who is new, since a window cannot tell. Once a closed incident's event has stayed ranked for a window, the leader asks the cloudlets that hold its reports (`inquiry.Canvasser`).
+Each searches its log for a sender who has reported the event since the closing, and never before (`reporters.Search`). The next ranking reopens the incident.
+The answer depends only on the log, so a cut, a revision or a new leader only delays it.
+
+**In doubt it reopens:** for a report without a `reporter`, for a newcomer who has since withdrawn, and after three epochs that count a cloudlet which does not answer.
+The opposite case is [an earlier reporter who was silent](bug-old-reporter-reopens-incident.md).
+
+**Tests.** `outage.TestNewReportersAtACutOffCloudletReopenAnIncident` was the marked one. `TestOneReportJustAfterTheClosingReopensAnIncidentThatStaysRanked` has the closing's own epoch.
+`reporters.TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent` compares the search with a plain model. The script is right in all four of its ways.
+
+**Cost.** Sums lose a bit for each event. Such an incident costs each of its cloudlets one short question an epoch, and a second reading of that epoch's reports. The first question reads a window.
+A newcomer after that window reopens it one epoch later than before. A cut-off node's own board reopens an incident only by its count of reporters.

@@ -220,11 +220,7 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 		}
 	}
 	reader := tally.NewReader(withSenders(r.rules(), q.Basis.Senders))
-	set, err := entries.Patch(nil, q.Basis.Scheme)
-	if err != nil {
-		return nil, err
-	}
-	scheme, err := tally.ParseScheme(reader.Rules, set)
+	scheme, err := r.schemeOf(q, reader.Rules)
 	if err != nil {
 		return nil, err
 	}

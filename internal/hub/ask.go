@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"crest/internal/base/sleep"
+	"crest/internal/hub/inquiry"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/model/ranking"
@@ -49,6 +50,9 @@ type askInbox struct {
 
 // asker gets rankings on demand from whichever hub leads. Readers who ask alike share one.
 type asker struct {
+	// inquiries is set before the hub leads.
+	inquiries *inquiry.Service
+
 	ledger *ledger.Ledger
 	// inbox is nil while the hub does not lead.
 	inbox atomic.Pointer[askInbox]

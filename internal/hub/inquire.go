@@ -27,6 +27,7 @@ func newInquirer(h *hub) inquirer {
 	in := inquirer{h, inquiry.New(h.ledger, func(ctx context.Context, cloudlet string, topic dispatch.Topic, question []byte) ([]byte, error) {
 		return h.links.Load().inquire(ctx, cloudlet, topic, question)
 	})}
+	h.asker.inquiries = in.service
 	if network := h.asker.network; network != nil {
 		inquireLeader.Serve(network, func(q inquiry.Query) (*inquiry.Page, error) { return in.here(context.Background(), q) })
 	}

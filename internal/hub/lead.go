@@ -161,7 +161,10 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
-		return newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures).run(ctx, h.asker)
+		ranker := newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
+		ranker.canvasser = h.asker.inquiries.Canvasser()
+		group.Go(func() error { ranker.canvasser.Run(ctx); return nil })
+		return ranker.run(ctx, h.asker)
 	})
 	return group.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"crest/internal/base/contain"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/gallery"
+	"crest/internal/hub/inquiry"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -49,8 +50,9 @@ type ranker struct {
 	worked   chan struct{}
 	failures *failures
 	stages   stages
-	// cutOff is true at a Desk.
-	cutOff bool
+	// cutOff is true at a Desk, which has no canvasser.
+	cutOff    bool
+	canvasser *inquiry.Canvasser
 }
 
 func newRanker(hubLedger *ledger.Ledger, votes *voteStore, photos *gallery.Gallery, links *links, clock *clock, failures *failures) *ranker {
@@ -232,7 +234,8 @@ func (r *ranker) advance() (behind bool, err error) {
 			p.Ranking.PublishedAt, p.Ranking.Districts = r.stages.computed.UTC(), p.Districts
 			r.announceProvisional(p)
 		}
-		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks})
+		found := r.canvasser.Found()
+		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks, Found: found})
 		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
 			continue // a ruling or an enrolment came in at the last moment
 		}
@@ -253,6 +256,8 @@ func (r *ranker) advance() (behind bool, err error) {
 			continue
 		}
 		r.wantPhotos(p)
+		r.canvasser.Taken(found)
+		r.canvasser.Note(&p.Ranking, p.Snapshot)
 		what := "published"
 		if r.cutOff {
 			what = "ranked provisionally"

@@ -44,8 +44,6 @@ type Shares struct {
 	Reporters uint64     `json:"reporters,omitempty"`
 	Disputed  uint64     `json:"disputed,omitempty"`
 	District  string     `json:"district,omitempty"`
-	// Joined is the last epoch in which rankings have seen a new person report it, or 0.
-	Joined int64 `json:"joined,omitempty"`
 	// Holders are positions in Snapshot.Producers, and Scores follows them.
 	Holders []int    `json:"holders"`
 	Scores  []uint64 `json:"scores"`
@@ -109,13 +107,9 @@ func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 	for _, p := range r.Producers {
 		s.Producers = append(s.Producers, p.ID)
 	}
-	joined := r.joinedBefore()
 	for _, scored := range r.shown {
 		e := r.scheme.Events[scored.Index]
 		shares := Shares{ID: e.ID, ClosedBy: e.ClosedBy, Reporters: scored.Reporters, Disputed: scored.Disputed, District: r.homeID(scored.Index)}
-		if shares.Joined = joined[e.ID]; scored.Arrivals > 0 {
-			shares.Joined = r.Epoch
-		}
 		shares.Holders, shares.Scores = scored.Holders, scored.Shares
 		s.Events, s.Plan.Scores[e.ID] = append(s.Events, shares), scored.Score
 	}
@@ -129,18 +123,6 @@ func (r *run) snapshot(changes []ranking.Change) *Snapshot {
 		}
 	}
 	return s
-}
-
-// joinedBefore gives each event the latest Shares.Joined that any of its parts had in the ranking before.
-func (r *run) joinedBefore() map[catalog.ID]int64 {
-	joined := map[catalog.ID]int64{}
-	if r.Before != nil {
-		for _, e := range r.Before.Events {
-			heir := r.overlay().Shown(e.ID)
-			joined[heir] = max(joined[heir], e.Joined)
-		}
-	}
-	return joined
 }
 
 // ranks reports whether the ranking has an event. A nil snapshot has none.

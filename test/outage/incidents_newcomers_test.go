@@ -1,11 +1,8 @@
 package outage
 
 import (
-	"errors"
 	"net/http"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func (r *rig) closeMarketIncident() (path string, reporters []string) {
@@ -26,11 +23,11 @@ func (r *rig) repeatMarket(cloudlet int, reporters []string, epochs int64) {
 	}
 }
 
-func (r *rig) unlessIncidentIs(path, status string) error {
+func (r *rig) incidentMustBe(path, status string) {
+	r.Helper()
 	if got := get[struct{ Status string }](r, path); got.Status != status {
-		return errors.New("it is " + got.Status)
+		r.Errorf("the incident is %s", got.Status)
 	}
-	return nil
 }
 
 func TestNewReportersAtACutOffCloudletReopenAnIncident(t *testing.T) {
@@ -43,7 +40,7 @@ func TestNewReportersAtACutOffCloudletReopenAnIncident(t *testing.T) {
 	}
 	heal()
 	r.repeatMarket(far, newcomers, 9)
-	knownbug.Sometimes(t, "missed-newcomers-leave-incident-closed", r.unlessIncidentIs(path, "open"))
+	r.incidentMustBe(path, "open")
 }
 
 func TestAReporterWhoWasSilentForAWindowReopensNoIncident(t *testing.T) {
@@ -51,5 +48,13 @@ func TestAReporterWhoWasSilentForAWindowReopensNoIncident(t *testing.T) {
 	path, earlier := r.closeMarketIncident()
 	r.repeatMarket(near, earlier[1:], 8)
 	r.repeatMarket(near, earlier, 2)
-	knownbug.Sometimes(t, "old-reporter-reopens-incident", r.unlessIncidentIs(path, "closed"))
+	r.incidentMustBe(path, "closed")
+}
+
+func TestOneReportJustAfterTheClosingReopensAnIncidentThatStaysRanked(t *testing.T) {
+	r := start(t, plan{window: "8"})
+	path, earlier := r.closeMarketIncident()
+	r.tell(far, market, 1)
+	r.repeatMarket(near, earlier[2:], 12)
+	r.incidentMustBe(path, "open")
 }

@@ -1,5 +1,5 @@
 // Package inquiry fetches the reports behind an event from the cloudlets, a page at a
-// time, when a commander asks. The hubs keep none of them.
+// time, when a commander asks. The hubs keep none of them. canvass.go asks whether an event has a new reporter.
 package inquiry
 
 import (

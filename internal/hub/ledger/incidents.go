@@ -64,19 +64,28 @@ func (l *Ledger) grownIn(e *Entry) []string {
 		}
 		return cmp.Or(r, &ranking.Ranking{})
 	})
-	joined := map[catalog.ID]int64{}
-	for _, shown := range cmp.Or(e.Snapshot, &step.Snapshot{}).Events {
-		joined[shown.ID] = shown.Joined
-	}
 	var counts []incident.Count
 	for _, event := range e.Ranking.Listed() {
 		id := event.ID
-		counts = append(counts, incident.Count{Event: id, Reporters: event.Reporters, Joined: joined[numberOf(id)], Shown: func() uint64 {
+		counts = append(counts, incident.Count{Event: id, Reporters: event.Reporters, Shown: func() uint64 {
 			was, _ := earlier().Find(id)
 			return cmp.Or(was, &ranking.Event{}).Reporters
 		}})
 	}
-	return m.incidents.book.Grown(l.story(&m), epoch, counts)
+	return m.incidents.book.Grown(l.story(&m), epoch, counts, e.Found)
+}
+
+// DueIn returns the closings of a ranking's incidents that one new reporter would end.
+func (l *Ledger) DueIn(r *ranking.Ranking) []incident.Due {
+	m := l.view()
+	if m.incidents.handlings.Len() == 0 {
+		return nil
+	}
+	var events []string
+	for _, e := range r.Listed() {
+		events = append(events, e.ID)
+	}
+	return m.incidents.book.DueIn(l.story(&m), r.Epoch, events)
 }
 
 // storyKey changes with all of a story but its handlings.

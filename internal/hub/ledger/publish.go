@@ -29,6 +29,8 @@ type Entry struct {
 	Rules *rules.Rules
 	// Marks are the marks of the cloudlets that the step heard from.
 	Marks map[string]Mark
+	// Found may reopen incidents.
+	Found []incident.Finding
 }
 
 // Published sums up one revision of an epoch.

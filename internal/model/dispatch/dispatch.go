@@ -43,11 +43,13 @@ const (
 	RawReports
 	// Endings asks or tells which reports have been replaced. See package roaming.
 	Endings
+	// Canvass asks whether an event has a new reporter. See photo.Canvass.
+	Canvass
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings, Canvass}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

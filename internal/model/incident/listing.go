@@ -71,9 +71,6 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 		if isBack := len(seen.returns) > len(b.Returns[now.N]); isBack && e.lastEpoch == b.LatestEpoch {
 			seen.returns[len(seen.returns)-1].Unwatched, b.Gaps = true, append(b.Gaps, gap{now.N, e.lastEpoch, epoch, window, nil})
 		}
-		if len(l.Grown) > 0 && slices.Contains(l.Grown, b.idOf(now.N)) {
-			seen.returns = append(slices.Clip(seen.returns), comeback{Epoch: epoch, At: nanos(published)})
-		}
 		if e.span = seen.span; seen.returns != nil {
 			b.Returns[now.N] = seen.returns
 		}
@@ -82,6 +79,10 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 		} else {
 			b.Stale[now.N] = true
 		}
+	}
+	for _, id := range l.Grown {
+		n := b.number(id)
+		b.Returns[n], b.Stale[n] = append(slices.Clip(b.Returns[n]), comeback{Epoch: epoch, At: nanos(published)}), true
 	}
 	b.fillGaps(epoch, published)
 	if b.LastStep = step; epoch >= b.LatestEpoch {

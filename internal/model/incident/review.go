@@ -1,7 +1,10 @@
 package incident
 
 import (
+	"cmp"
 	"math"
+	"slices"
+	"time"
 
 	"crest/internal/model/rules"
 )
@@ -14,14 +17,35 @@ type Review struct {
 	Epoch int64 `json:"epoch"`
 	// ClosedIn is the closing's own epoch.
 	ClosedIn int64 `json:"closed_in,omitempty"`
+	// at is the time of the first handling of a sum, in Unix nanoseconds.
+	at int64
+}
+
+// Shut names a closing of an event's incident that has a Review.
+type Shut struct {
+	Event string
+	at    int64
+}
+
+// At returns its time. Of merged incidents, it is that of the one that was closed first.
+func (s Shut) At() time.Time { return timeOf(s.at) }
+
+// Due is a closing that one new reporter would end, now or in the next epoch.
+type Due struct {
+	Shut
+	FirstRanked time.Time
+}
+
+// Finding says that an event of an epoch's ranking has had a new reporter since a closing, or may have.
+type Finding struct {
+	Shut
+	RankedIn int64
 }
 
 // Count is what a ranking says of an event's reporters.
 type Count struct {
 	Event     string
 	Reporters uint64
-	// Joined is the last epoch in which a new person reported it.
-	Joined int64
 	// Shown returns how many reporters the event had in that epoch by the earlier rankings.
 	Shown func() uint64
 }
@@ -29,9 +53,9 @@ type Count struct {
 // NewReview returns that of a closing in an epoch.
 func NewReview(reporters uint64, epoch int64, window int) *Review {
 	if window == rules.WindowAll {
-		return &Review{reporters, math.MaxInt64, epoch}
+		return &Review{Reporters: reporters, Epoch: math.MaxInt64, ClosedIn: epoch}
 	}
-	return &Review{reporters, epoch + int64(window), epoch}
+	return &Review{Reporters: reporters, Epoch: epoch + int64(window), ClosedIn: epoch}
 }
 
 func (r *Review) reopens(epoch int64, c Count) bool {
@@ -42,7 +66,7 @@ func (r *Review) reopens(epoch int64, c Count) bool {
 	case epoch < r.Epoch:
 		return newOutnumberOld
 	}
-	return c.Reporters > r.Reporters || c.Joined > r.ClosedIn
+	return c.Reporters > r.Reporters
 }
 
 // reviewOf sums up those of the handlings that closed some parts. It is nil if there are none, or if a ruling has closed any part.
@@ -55,7 +79,7 @@ func (p *replay) reviewOf(events []string) *Review {
 		}
 		if by := own.statusBy; by != nil && by.Review != nil && !counted[by] {
 			counted[by], sum.Reporters, sum.Epoch = true, sum.Reporters+by.Review.Reporters, max(sum.Epoch, by.Review.Epoch)
-			sum.ClosedIn = max(sum.ClosedIn, by.Review.ClosedIn)
+			sum.ClosedIn, sum.at = max(sum.ClosedIn, by.Review.ClosedIn), min(cmp.Or(sum.at, math.MaxInt64), nanos(by.At))
 		}
 	}
 	if len(counted) == 0 {
@@ -64,16 +88,47 @@ func (p *replay) reviewOf(events []string) *Review {
 	return sum
 }
 
-// Grown returns the events of an epoch's ranking whose incidents their Reviews reopen.
-func (b *Book) Grown(s *Story, epoch int64, counts []Count) (grown []string) {
+// underReview returns an event's incident, if handlings keep that closed.
+func (b *Book) underReview(event string) (Incident, bool) {
+	if n, known := b.lookUp(event); !known || b.events[n].status != codeOf(Closed) {
+		return Incident{}, false
+	}
+	in, _ := b.find(event, workings{})
+	return in, in.review != nil
+}
+
+// DueIn returns those of the events of an epoch's ranking. Each is due an epoch early, so that a Finding comes in time.
+func (b *Book) DueIn(s *Story, epoch int64, events []string) (due []Due) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.follow(s)
+	for _, event := range events {
+		if in, is := b.underReview(event); is && epoch+1 >= in.review.Epoch {
+			due = append(due, Due{Shut{event, in.review.at}, in.FirstRanked})
+		}
+	}
+	return due
+}
+
+// Grown returns the events whose incidents their Reviews reopen, given the counts of an epoch's ranking, and findings on earlier rankings.
+func (b *Book) Grown(s *Story, epoch int64, counts []Count, found []Finding) (grown []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.follow(s)
+	rankedIn := map[string]int64{}
 	for _, c := range counts {
-		if n, known := b.lookUp(c.Event); known && b.events[n].status == codeOf(Closed) {
-			if in, _ := b.find(c.Event, workings{}); in.review != nil && in.review.reopens(epoch, c) {
-				grown = append(grown, c.Event)
-			}
+		if in, is := b.underReview(c.Event); is && in.review.reopens(epoch, c) {
+			grown = append(grown, c.Event)
+		}
+		rankedIn[c.Event] = epoch
+	}
+	for _, f := range found {
+		in, is := b.underReview(f.Event)
+		if isOfThisClosing := is && in.review.at == f.at; !isOfThisClosing || slices.Contains(grown, f.Event) {
+			continue
+		}
+		if max(f.RankedIn, rankedIn[f.Event]) >= in.review.Epoch {
+			grown = append(grown, f.Event)
 		}
 	}
 	return grown

@@ -78,7 +78,6 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 		switch {
 		case sum == tally.Sum{}:
 		case sum.Score > eventFloor || wanted || eventFloor == 0:
-			sum.Arrivals = min(sum.Arrivals, 1)
 			reply.Events = append(reply.Events, EventSum{i, sum, sums.Members[i]})
 		case reply.Summary != nil:
 			// A floor of zero would say that nobody here disputes the event.

@@ -210,9 +210,6 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Visitors }), column(scoring, func(e bounds.EventSum) uint64 { return e.VisitScore }),
 	))
-	for _, e := range scoring {
-		w.Bool(e.Arrivals > 0)
-	}
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -243,9 +240,6 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	for i, e := range scoring {
 		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
 		e.Visitors, e.VisitScore = r.UpTo(repeats[2*len(scoring)+i], e.Reporters-e.Repeaters), r.UpTo(repeats[3*len(scoring)+i], e.Score-e.RepeatScore)
-		if r.Bool() {
-			e.Arrivals = 1
-		}
 	}
 	return events
 }

@@ -50,8 +50,8 @@ type ballot struct {
 	role          role
 
 	roaming Roaming
-	// keptOut is true if a closing keeps its event out. known is true if its sender spoke of the event in an earlier epoch of the window.
-	keptOut, known bool
+	// keptOut is true if a closing keeps its event out.
+	keptOut bool
 	// visit is the seq of its sender's first vote that Visits, if that is no newer than itself.
 	visit uint64
 }
@@ -91,8 +91,8 @@ type judge struct {
 // verdict holds the last turn in which each thing was true of an event.
 type verdict struct {
 	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
-	// ruled: they count in Sum.Closed. disputed: they have a disputing one. known: as in ballot.
-	scored, stands, ruled, disputed, known int
+	// ruled: they count in Sum.Closed. disputed: they have a disputing one.
+	scored, stands, ruled, disputed int
 }
 
 type dispute struct {
@@ -104,7 +104,7 @@ type dispute struct {
 // decide takes one reporter's ballots, newest first.
 func (j *judge) decide(ballots []ballot) {
 	j.turn++
-	j.noteHistory(ballots)
+	noteVisits(ballots)
 	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.stance == feature.Disputing }) {
 		for i := range ballots {
 			if b := &ballots[i]; b.lasting != nil {

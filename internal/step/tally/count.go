@@ -20,8 +20,6 @@ type Sum struct {
 	// Visitors are the other Reporters of such an event who came to correct a report at another cloudlet, and VisitScore is theirs.
 	// Departed counts the people who had reported it before the closing, and have corrected a report at another cloudlet.
 	Visitors, VisitScore, Departed uint64
-	// Arrivals are those of Reporters who are new to the event in this epoch. A hub learns only whether a cloudlet has any.
-	Arrivals uint64
 }
 
 // Add adds another sum to s.
@@ -35,7 +33,6 @@ func (s *Sum) Add(other Sum) {
 	s.Visitors += other.Visitors
 	s.VisitScore += other.VisitScore
 	s.Departed += other.Departed
-	s.Arrivals += other.Arrivals
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.

@@ -41,9 +41,6 @@ func (w *Window) sumOf(b *ballot, score, times uint64) Sum {
 	case b.keptOut && b.visit != 0:
 		sum.Visitors, sum.VisitScore = times, score
 	}
-	if !b.known && b.visit == 0 {
-		sum.Arrivals = times
-	}
 	return sum
 }
 
@@ -67,22 +64,15 @@ func (c closedIn) addDeparted(events []Sum, ballots []ballot, times uint64) {
 	}
 }
 
-// noteHistory tells each of a reporter's scoring ballots what their other ballots say of them.
-func (j *judge) noteHistory(ballots []ballot) {
+// noteVisits gives each of a reporter's ballots its visit.
+func noteVisits(ballots []ballot) {
 	var visit uint64
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
 		if b.roaming == Visits && visit == 0 {
 			visit = b.seq
 		}
-		if b.event < 0 || b.outside {
-			continue
-		}
-		v := &j.verdicts[b.event]
-		if b.seq <= j.window.lastEpochsCut() || b.corrects != 0 && b.corrects <= Start(j.window.Cuts) {
-			v.known = j.turn
-		}
-		b.visit, b.known = visit, v.known == j.turn
+		b.visit = visit
 	}
 }
 

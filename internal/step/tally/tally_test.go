@@ -204,12 +204,6 @@ func TestCountFollowsTheContract(t *testing.T) {
 				own := slices.DeleteFunc(sinceDispute(votes), func(v Vote) bool { return !counts(v) })
 				if len(own) > 0 {
 					want.Events[p.event].Add(Sum{Score: worth[own[len(own)-1].Seq], Reporters: 1})
-					if !slices.ContainsFunc(After(w.Votes, Start(w.Cuts)), func(v Vote) bool {
-						isOld := v.Seq <= w.lastEpochsCut() || v.Corrects != 0 && v.Corrects <= Start(w.Cuts)
-						return isOld && v.Seq <= own[len(own)-1].Seq && v.Reporter == p.reporter && v.Stance != feature.Aside && scheme.Match(&v.Features, nil) == p.event
-					}) {
-						want.Events[p.event].Arrivals++
-					}
 				}
 				for _, v := range own {
 					members = append(members, v.Seq)
@@ -247,7 +241,7 @@ func TestAnAllClearThatNamesNothingTakesBackTheLastReport(t *testing.T) {
 	scheme := twoEvents(t)
 	sums := w.Count(scheme)
 	first, last := scheme.Match(&w.Votes[0].Features, nil), scheme.Match(&w.Votes[1].Features, nil)
-	if sums.Events[first] != (Sum{Score: 1, Reporters: 1, Arrivals: 1}) || sums.Events[last] != (Sum{Disputed: 1}) {
+	if sums.Events[first] != (Sum{Score: 1, Reporters: 1}) || sums.Events[last] != (Sum{Disputed: 1}) {
 		t.Errorf("the sums are %+v", sums.Events)
 	}
 }
