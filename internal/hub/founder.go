@@ -33,33 +33,37 @@ const (
 	maxReminder = 1 << 20
 )
 
-// signRoster returns a signature, and then the roster as JSON.
-func (h *hub) signRoster(struct{}) (peers.Raw, error) {
+func (h *hub) signRoster(struct{}) (peers.Raw, error) { return h.signRosterAs(rosterContext) }
+
+// signRosterAs returns a signature, and then the roster as JSON.
+func (h *hub) signRosterAs(purpose string) ([]byte, error) {
 	key, err := link.PrivateKey(h.cfg.Key)
 	if err != nil {
 		return nil, err
 	}
 	text, err := json.Marshal(h.roster())
-	return append(ed25519.Sign(key, h.asSigned(text)), text...), err
+	return append(ed25519.Sign(key, h.asSigned(purpose, text)), text...), err
 }
 
-func (h *hub) asSigned(text []byte) []byte { return append([]byte(rosterContext+h.cluster), text...) }
+func (h *hub) asSigned(purpose string, text []byte) []byte {
+	return append([]byte(purpose+h.cluster), text...)
+}
 
 // openRoster reports whether the hub with that public key signed the roster.
-func (h *hub) openRoster(signed []byte, publicKey string) (roster config.Roster, ok bool) {
+func (h *hub) openRoster(purpose string, signed []byte, publicKey string) (roster config.Roster, ok bool) {
 	key, err := config.ParsePublicKey(publicKey)
 	if err != nil || len(signed) < ed25519.SignatureSize {
 		return roster, false
 	}
 	signature, text := signed[:ed25519.SignatureSize], signed[ed25519.SignatureSize:]
-	ok = ed25519.Verify(key, h.asSigned(text), signature) && json.Unmarshal(text, &roster) == nil
+	ok = ed25519.Verify(key, h.asSigned(purpose, text), signature) && json.Unmarshal(text, &roster) == nil
 	return roster, ok
 }
 
 func (h *hub) remindFounder(ctx context.Context, id string) {
 	path := filepath.Join(h.cfg.Witness, "roster-of-"+id)
 	signed, _ := os.ReadFile(path) // The founder gives it again.
-	kept, _ := h.openRoster(signed, h.roster().Find(id).PublicKey)
+	kept, _ := h.openRoster(rosterContext, signed, h.roster().Find(id).PublicKey)
 	for ok := true; ok; ok = sleep.Tick(ctx, reminderGap) {
 		roster := h.roster()
 		switch founder := roster.Find(id); {
@@ -68,7 +72,7 @@ func (h *hub) remindFounder(ctx context.Context, id string) {
 			sendReminder(ctx, founder.URL, signed)
 		case h.node.Hears(id) && kept.Number < roster.Number:
 			given, _ := signedRosterOf.Call(ctx, h.network, id, struct{}{}) // It is asked again.
-			if newer, ok := h.openRoster(given, founder.PublicKey); ok && newer.Number > kept.Number && durable.WriteFile(path, given) == nil {
+			if newer, ok := h.openRoster(rosterContext, given, founder.PublicKey); ok && newer.Number > kept.Number && durable.WriteFile(path, given) == nil {
 				signed, kept = given, newer
 			}
 		}
@@ -98,9 +102,10 @@ func (h *hub) withReminder(next http.Handler) http.Handler {
 			return
 		}
 		signed, _ := io.ReadAll(io.LimitReader(r.Body, maxReminder)) // A part fails its signature.
+		h.heedVerdict(signed)
 		h.hubs.joining.Lock()
 		defer h.hubs.joining.Unlock()
-		roster, isOwn := h.openRoster(signed, h.roster().Find(h.cfg.ID).PublicKey)
+		roster, isOwn := h.openRoster(rosterContext, signed, h.roster().Find(h.cfg.ID).PublicKey)
 		if isOwn && roster.Number > 0 && h.isLone() && h.saveRoster(roster) == nil {
 			slog.Error("this hub was put back from when it was alone, and now rejoins the others")
 			close(h.hubs.joined)

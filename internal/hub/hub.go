@@ -267,7 +267,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.calls.Share(network)
 	h.node = consensus.New(consensus.Options{
 		Dir: h.cfg.Dir, Network: network, Ledger: h.ledger, Witness: h.witness, OnClocks: h.clock.hear, Clocks: h.clock.tell,
-		SaveRoster: h.takeRoster, Sorted: h.hasSortedCalls, CheckFleet: h.checkNoneStranded, HandOverFleet: h.handOverFleet,
+		SaveRoster: h.takeRoster, Sorted: h.hasSortedCalls, CheckFleet: h.checkNoneStranded, HandOverFleet: h.handOverFleet, IsFinal: h.recoveryIsFinal,
 	})
 	h.reach = newReach(h.ledger, h.port, network, h.node)
 	askIntroduction.Serve(network, h.introduceLeader)
@@ -318,6 +318,8 @@ func (h *hub) serve(ctx context.Context, hubState func() api.HubState, work func
 	if h.network != nil {
 		group.Go(func() error { h.network.ForEach(ctx, h.remindFounder); return nil })
 		group.Go(func() error { h.inheritDecisions(ctx); return nil })
+		group.Go(func() error { h.offerDecisions(ctx); return nil })
+		group.Go(func() error { h.keepVerdict(ctx); return nil })
 	}
 	group.Go(func() error { return h.rollout.Run(ctx) })
 	group.Go(func() error { return h.keepTrace(ctx) })

@@ -42,7 +42,7 @@ func (h *hub) regain(ctx context.Context) error {
 				return nil
 			}
 			if h.isLevel() {
-				err = h.regainFrom(dir)
+				err = h.regainFrom(dir, ledger.Trust{})
 			}
 		}
 		if err == nil {
@@ -56,13 +56,13 @@ func (h *hub) regain(ctx context.Context) error {
 	return nil
 }
 
-func (h *hub) regainFrom(dir string) error {
+func (h *hub) regainFrom(dir string, trust ledger.Trust) error {
 	parted, err := ledger.OpenReadOnly(dir)
 	if err != nil {
 		return err
 	}
 	defer parted.Close()
-	decisions, err := h.ledger.Regain(parted)
+	decisions, err := h.ledger.RegainWith(parted, trust)
 	if err == nil {
 		slog.Info("the decisions that the other hubs went on without are submitted again; `crest status` names any that could not stand", "decisions", decisions)
 	}
@@ -80,7 +80,7 @@ func (h *hub) lostDecisions() (troubles []health.Trouble) {
 	for _, d := range h.ledger.Dropped() {
 		if d.Epoch >= since {
 			troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, fmt.Sprintf(
-				"The %s by %s at %s was lost when a hub was put back, and has not come back: %s. Make it again if it is still right.",
+				"The %s by %s at %s was lost when a hub was put back or left out, and has not come back: %s. Make it again if it is still right.",
 				d.What, d.By, d.At.UTC().Format("Jan 2 15:04 UTC"), d.Why)))
 		}
 	}

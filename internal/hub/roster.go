@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	errRemoved = errors.New("this hub has been removed from the cluster; turn it off, and ask another")
+	errRemoved = errors.New("this hub has been removed from the cluster; ask another, and turn it off once its log says so")
 	// errNoLongerAlone ends the run of a lone hub to which another was added.
 	errNoLongerAlone = errors.New("this hub starts again, as one of several")
 )

@@ -32,6 +32,8 @@ type lookout struct {
 	heard sync.Map
 	// unregained means that a ledger in partedDir could not be read.
 	unregained atomic.Bool
+	// uninherited has the IDs of the former hubs whose ledgers are on offer, and cannot be read.
+	uninherited sync.Map
 	// room is nil while the state's disk has enough.
 	room atomic.Pointer[health.Trouble]
 }
@@ -105,6 +107,15 @@ func (h *hub) firstHandTroubles() []health.Trouble {
 	troubles := h.ownTroubles()
 	if h.lookout.unregained.Load() {
 		troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, "It cannot bring back the decisions that the other hubs went on without. Read its log."))
+	}
+	for id := range h.lookout.uninherited.Range {
+		troubles = append(troubles, health.DecisionLost.At(h.cfg.ID, fmt.Sprintf("It cannot yet fetch the decisions of the former hub %s. Keep that hub running, and read this one's log.", id)))
+	}
+	if h.node != nil {
+		for _, id := range h.node.Rivals() {
+			troubles = append(troubles, health.SecondCluster.At(h.cfg.ID, fmt.Sprintf(
+				"Hub %s, which a recovery shut out, serves in a second cluster, with its own rankings and decisions. Turn off the side that you do not want.", id)))
+		}
 	}
 	if short := h.lookout.room.Load(); short != nil {
 		troubles = append(troubles, *short)

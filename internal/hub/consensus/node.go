@@ -67,6 +67,8 @@ type Options struct {
 	CheckFleet func(config.Roster) error
 	// HandOverFleet, if set, tells the cloudlets that have links to this hub to follow other hubs.
 	HandOverFleet func(context.Context, config.Roster)
+	// IsFinal, if set, reports whether the last recovery can no longer be undone.
+	IsFinal func() bool
 }
 
 // Node is one hub's part in the consensus. It is safe for concurrent use.
@@ -90,6 +92,9 @@ type Node struct {
 	invitedIn atomic.Uint64
 	// wasCopied means that the hub started with a copy of its witness.
 	wasCopied bool
+
+	// rivals are the shut-out hubs that last answered.
+	rivals atomic.Pointer[[]rival]
 
 	// changing admits one change of the roster at a time.
 	changing sync.Mutex

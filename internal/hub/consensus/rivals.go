@@ -15,6 +15,7 @@ import (
 
 // The hubs that a recovery shut out may return, or may never have stopped. Then there are two clusters until the two meet.
 // The one that has served the fleet more since the recovery goes on. Only the recovered side judges that, so that never both yield.
+// A shut-out hub's key may be stolen, so it can dismiss nobody, and its claim counts only beside those of others.
 // journal/bug-two-clusters.md has the reasons.
 
 const (
@@ -54,11 +55,8 @@ func (n *Node) answerRivals() {
 		}
 		return claim{n.Network.Roster(), n.service(since), n.isLevel()}, nil
 	})
-	dismissal.ServeShutOutToo(n.Network, func(winner config.Roster) (struct{}, error) {
-		if winner.Find(n.Network.Self).ID != "" {
-			return struct{}{}, nil
-		}
-		return struct{}{}, n.leaveTogether(context.Background(), winner)
+	dismissal.Serve(n.Network, func(winner config.Roster) (struct{}, error) {
+		return struct{}{}, n.GiveWay(context.Background(), winner)
 	})
 }
 
@@ -74,8 +72,8 @@ func (n *Node) service(since time.Time) (sum int) {
 
 func (n *Node) hasLeft() bool { return n.Network.Roster().Find(n.Network.Self).ID == "" }
 
-func (n *Node) isRemovedByMajority(theirs config.Roster) bool {
-	own := theirs.FindFormer(n.Network.Self)
+func removedByMajority(id string, theirs config.Roster) bool {
+	own := theirs.FindFormer(id)
 	return own.ID != "" && own.ShutOut.IsZero()
 }
 
@@ -84,12 +82,15 @@ func (n *Node) leave(winner config.Roster) error {
 	if n.hasLeft() {
 		return nil
 	}
-	slog.Error("the other hubs go on without this one, so it serves nothing; turn it off", "hubs", winner.In(config.Voting))
+	slog.Error("the other hubs go on without this one, so it serves nothing", "hubs", winner.In(config.Voting))
 	return n.adopt(n.Network.Roster().YieldingTo(winner))
 }
 
-// leaveTogether also dismisses the hubs that the winner has never heard of, if this hub can speak for them.
-func (n *Node) leaveTogether(ctx context.Context, winner config.Roster) error {
+// GiveWay stops a hub that the winner goes on without. It also dismisses the hubs that the winner has never heard of, if this hub can speak for them.
+func (n *Node) GiveWay(ctx context.Context, winner config.Roster) error {
+	if winner.Find(n.Network.Self).ID != "" {
+		return nil
+	}
 	others, speaksForThem := n.Network.Others(), n.isLevel() && !n.hasLeft()
 	n.handOverFleet(ctx, winner)
 	if err := n.machine.fail(n.leave(winner)); err != nil || !speaksForThem {
@@ -117,22 +118,62 @@ func (n *Node) watchShutOut(ctx context.Context) error {
 		if isOnlyVoter := slices.Equal(roster.In(config.Voting), []string{n.Network.Self}); !n.isLevel() && (!isOnlyVoter || n.Ledger.Facts() == 0) {
 			continue
 		}
-		var weaker []string
-		for _, r := range n.askRivals(ctx, roster) {
-			// If each side has shut out the other, the later recovery judges.
-			switch theirRecovery := r.Roster.FindFormer(n.Network.Self).ShutOut; {
-			case theirRecovery.After(r.ShutOut):
-			case n.isRemovedByMajority(r.Roster) || r.Service > n.service(r.ShutOut):
-				if r.HasLeader {
-					return n.yield(ctx, r)
-				}
-			default:
-				weaker = append(weaker, r.ID)
-			}
+		rivals := n.askRivals(ctx, roster)
+		stronger, weaker := contest{n.Network.Self, roster, n.IsFinal != nil && n.IsFinal(), n.service}.judge(rivals)
+		if stronger != nil {
+			return n.yield(ctx, *stronger)
 		}
+		n.rivals.Store(&rivals)
 		n.dismiss(ctx, weaker, roster)
 	}
 	return nil
+}
+
+// Rivals returns the shut-out hubs that work as a second cluster.
+func (n *Node) Rivals() (ids []string) {
+	if rivals := n.rivals.Load(); rivals != nil {
+		for _, r := range *rivals {
+			if r.HasLeader {
+				ids = append(ids, r.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// contest is what the recovered side knows at first hand.
+type contest struct {
+	self    string
+	roster  config.Roster
+	isFinal bool
+	service func(since time.Time) int
+}
+
+// judge returns a rival to yield to, or else those to dismiss. One that is neither may yet be borne out by others.
+func (c contest) judge(rivals []rival) (stronger *rival, weaker []string) {
+	agreeing := map[int64]int{} // by recovery
+	for _, r := range rivals {
+		switch isAhead := removedByMajority(c.self, r.Roster) || r.Service > c.service(r.ShutOut); {
+		case c.isFinal || !isAhead:
+			weaker = append(weaker, r.ID)
+		case r.HasLeader && r.Roster.FindFormer(c.self).ShutOut.IsZero(): // One that was recovered too speaks for no other.
+			if agreeing[r.ShutOut.UnixNano()]++; agreeing[r.ShutOut.UnixNano()] >= c.keysToUndo(r.ShutOut) {
+				return &r, nil
+			}
+		}
+	}
+	return nil, weaker
+}
+
+// keysToUndo returns half of the hubs that there were at a recovery, of which one may have had no vote. One key is never enough.
+func (c contest) keysToUndo(recovery time.Time) int {
+	hubs := 1
+	for _, m := range c.roster.Former {
+		if m.ShutOut.Equal(recovery) {
+			hubs++
+		}
+	}
+	return max((hubs+1)/2, 2)
 }
 
 // rival is a shut-out hub that takes itself for a member of the cluster.

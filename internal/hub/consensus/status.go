@@ -110,7 +110,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	defer cancel()
 	asked := time.Now()
 	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
-	if removed, ok := errors.AsType[*peers.Removed](err); ok && n.isRemovedByMajority(removed.Roster) {
+	if removed, ok := errors.AsType[*peers.Removed](err); ok && removedByMajority(n.Network.Self, removed.Roster) {
 		err = errors.Join(err, n.machine.fail(n.leave(removed.Roster)))
 	}
 	if err == nil && !n.Ledger.Contradicts(s.Lineage) {

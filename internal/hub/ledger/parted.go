@@ -49,6 +49,11 @@ func linkAll(from, to string) error {
 // Regain submits again each decision that a ledger recorded after it parted from this one, and returns how many there are.
 // It can be repeated, at any hub, since none is taken twice. Revocations, enrolments and retirements come back with the Reach.
 func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
+	return l.RegainWith(parted, Trust{})
+}
+
+// RegainWith is Regain for a ledger that may be in other hands.
+func (l *Ledger) RegainWith(parted *Ledger, trust Trust) (decisions int, _ error) {
 	p := &parting{lost: parted, kept: l, twins: map[string]string{}, rulingIDs: map[uint64]uint64{}}
 	shared, err := p.findFork()
 	if err != nil {
@@ -56,6 +61,9 @@ func (l *Ledger) Regain(parted *Ledger) (decisions int, _ error) {
 	}
 	err = parted.disk.eachFact(shared, parted.view().facts, func(_ uint64, f fact) error {
 		d, err := p.decisionOf(f)
+		if err == nil {
+			d, err = trust.limit(d, f)
+		}
 		if err == nil && d != nil {
 			decisions++
 			_, err = l.submit(command{Regain: d})

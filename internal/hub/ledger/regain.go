@@ -30,6 +30,7 @@ type lostDecision struct {
 	Hide       *Hiding        `json:"hide,omitempty"`
 	Handle     *handleCommand `json:"handle,omitempty"`
 	Calls      *call.Entry    `json:"calls,omitempty"`
+	Refused    *Dropped       `json:"refused,omitempty"`
 }
 
 func (d lostDecision) command() command {
@@ -50,6 +51,7 @@ type Dropped struct {
 var (
 	errOverridden = errors.New("a later decision on the same thing stands")
 	errUnmatched  = errors.New("the hubs now have no event that is surely the same, and that ID may be another's")
+	errFormerHub  = errors.New("only a former hub has it, whose key may be in other hands")
 	errUnfit      = errors.New("it no longer fits what the hubs hold")
 )
 
@@ -119,7 +121,7 @@ func (m *memory) decideRegained(d lostDecision) effect {
 	}
 	e, err := m.decideInItsTime(d)
 	if err != nil {
-		dropped := d.command().describe()
+		dropped := *cmp.Or(d.Refused, new(d.command().describe()))
 		dropped.Why, dropped.Epoch = err.Error(), m.firstOpenEpoch()
 		e = effect{fact: fact{Dropped: &dropped}}
 	} else if e.repeated {
@@ -132,6 +134,8 @@ func (m *memory) decideRegained(d lostDecision) effect {
 func (m *memory) decideInItsTime(d lostDecision) (effect, error) {
 	c, needed, err := d.command(), true, error(nil)
 	switch {
+	case d.Refused != nil:
+		err = errFormerHub
 	case c.Rule != nil:
 		c.Rule, err = m.standingRuling(d)
 		needed = c.Rule != nil

@@ -58,16 +58,6 @@ func (n *Network) answer(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (n *Network) onlyShutOut(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.Roster().FindFormer(n.holderOf(r.Context().Value(callerKey{}))).ShutOut.IsZero() {
-			n.tellRemoved(w, r)
-		} else {
-			next.ServeHTTP(w, r)
-		}
-	})
-}
-
 func (n *Network) tellRemoved(w http.ResponseWriter, _ *http.Request) {
 	w.WriteHeader(http.StatusGone)
 	_ = json.NewEncoder(w).Encode(n.Roster()) // It asks again.

@@ -163,12 +163,6 @@ func (m Method[Request, Reply]) ServeFormerToo(n *Network, answer func(Request) 
 	n.forFormer.Handle(string(m), m.handler(answer))
 }
 
-// ServeShutOutToo is ServeFormerToo for only the hubs that a recovery shut out, since no majority has judged those.
-func (m Method[Request, Reply]) ServeShutOutToo(n *Network, answer func(Request) (Reply, error)) {
-	m.Serve(n, answer)
-	n.forFormer.Handle(string(m), n.onlyShutOut(m.handler(answer)))
-}
-
 func (Method[Request, Reply]) handler(answer func(Request) (Reply, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request Request

@@ -151,6 +151,16 @@ func (r Roster) Only(id string, now time.Time) Roster {
 	return r.With(id, Voting, now)
 }
 
+// Recovered returns the time of the last recovery whose shut-out hubs are not all removed, or zero.
+func (r Roster) Recovered() (last time.Time) {
+	for _, m := range r.Former {
+		if m.ShutOut.After(last) {
+			last = m.ShutOut
+		}
+	}
+	return last
+}
+
 // Disowning returns the roster in which a former hub counts as removed, and no longer as only shut out.
 func (r Roster) Disowning(id string, now time.Time) Roster {
 	if i := slices.IndexFunc(r.Former, func(m Member) bool { return m.ID == id && !m.ShutOut.IsZero() }); i >= 0 {

@@ -36,6 +36,7 @@ const (
 	CallsLost      Kind = "calls-lost"
 	HistoryLacking Kind = "history-lacking"
 	DecisionLost   Kind = "decision-lost"
+	SecondCluster  Kind = "second-cluster"
 	UpgradeFailed  Kind = "upgrade-failed"
 	OtherRelease   Kind = "other-release"
 )
