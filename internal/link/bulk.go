@@ -48,6 +48,8 @@ type streams struct {
 	sending      []*Bulk // those with a frame to send
 	unaccepted   []*Bulk
 	ours, theirs uint64 // the highest ID that each end has used
+	// urged is a stream whose request has yet to be acknowledged, or nil.
+	urged *Bulk
 }
 
 // Bulk is a two-way stream on the photo lane. One goroutine may read while
@@ -71,6 +73,36 @@ func (c *Conn) OpenBulk(ctx context.Context) (*Bulk, error) {
 		return nil, err
 	}
 	return &Bulk{conn: c}, nil
+}
+
+// RequestBulk opens a stream with a request of a few bytes, for data that comes the other way.
+// The request is sent even while calls leave photos none of this end's budget.
+func (c *Conn) RequestBulk(ctx context.Context, request []byte) (*Bulk, error) {
+	b, err := c.OpenBulk(ctx)
+	if err == nil {
+		c.locked(func() {
+			b.unsent, c.streams.urged = slices.Clone(request), b
+			b.schedule()
+			c.pump()
+		})
+	}
+	return b, err
+}
+
+// isUrging reports whether the photo lane serves only a request, and the frames that were ahead of it.
+func (c *Conn) isUrging() bool {
+	s := &c.streams
+	if s.urged != nil && !slices.Contains(s.sending, s.urged) && c.lane(photoLane).Pending() == 0 {
+		s.urged = nil
+	}
+	return s.urged != nil
+}
+
+func (c *Conn) classOf(id laneID) budget.Class {
+	if id == photoLane && c.isUrging() {
+		return budget.Request
+	}
+	return classOf[id]
 }
 
 // AcceptBulk returns the next stream that the peer has opened.
@@ -218,6 +250,11 @@ func (c *Conn) feedPhotos() {
 		return
 	}
 	b := slices.MinFunc(c.streams.sending, func(a, b *Bulk) int { return len(a.unsent) - len(b.unsent) })
+	if c.isUrging() {
+		if b = c.streams.urged; !slices.Contains(c.streams.sending, b) {
+			return
+		}
+	}
 	l, frame := c.lanes[photoLane], b.nextFrame()
 	alone := l.Pending() == 0 && len(c.streams.sending) == 0
 	_ = l.Queue(frame, alone && !c.route.overTCP() && c.account.Room(budget.Photo) > codeAbove) // one frame always fits

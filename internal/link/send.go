@@ -97,7 +97,7 @@ func (c *Conn) sendOne(now time.Time) (retry time.Time, sent bool) {
 			from = later(c.pacer.idleAt, c.end.photosFrom(c, now))
 		}
 		mayGo := !paced || c.proven && !behind && !now.Before(from)
-		if id == photoLane && len(c.streams.sending) > 0 && c.savesForGuests(now) {
+		if id == photoLane && len(c.streams.sending) > 0 && c.savesForGuests(now) && !c.isUrging() {
 			retry = lane.Earlier(retry, now.Add(recheckAfter))
 		} else if id == photoLane && mayGo && (len(c.guests[id]) == 0 || rand.IntN(2) == 0) { // a host's photos share the lane with its guests'
 			c.feedPhotos()
@@ -134,7 +134,7 @@ func (c *Conn) budgetWait(now time.Time, id laneID) time.Duration {
 	if size == 0 && id != rankingLane {
 		return 0
 	}
-	wait, capped := c.account.Wait(classOf[id], size+c.overhead())
+	wait, capped := c.account.Wait(c.classOf(id), size+c.overhead())
 	if id == rankingLane {
 		c.setHeld(now, capped || (c.held && size > 0))
 	}
@@ -160,7 +160,7 @@ func (c *Conn) excuse(now time.Time) {
 func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	l, room := c.lanes[id], 0
 	if withData && l.Pending() > 0 {
-		room = max(min(min(c.account.Room(classOf[id]), c.route.room())-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
+		room = max(min(min(c.account.Room(c.classOf(id)), c.route.room())-c.overhead(), lane.MaxPacket-c.end.extra(c)), 1)
 	}
 	p, answers := c.flow.Emit(now, l, rankOf[id], room)
 	if p == nil {
@@ -171,7 +171,7 @@ func (c *Conn) emit(now time.Time, id laneID, withData bool) bool {
 	}
 	class := budget.Control
 	if p.Piece != nil {
-		class = classOf[id]
+		class = c.classOf(id)
 	}
 	// If another sender has just taken the room, this is a lost packet like any other.
 	size := c.transmit(id, class, p)

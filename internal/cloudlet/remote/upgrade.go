@@ -100,16 +100,13 @@ func receive(ctx context.Context, conn *link.Conn, part *os.File, size int64) er
 	if err != nil {
 		return err
 	}
-	stream, err := conn.OpenBulk(ctx)
+	has = min(has, size)
+	stream, err := conn.RequestBulk(ctx, binary.AppendUvarint(nil, uint64(has)))
 	if err != nil {
 		return err
 	}
 	defer stream.Abort()
 	defer context.AfterFunc(ctx, stream.Abort)()
-	has = min(has, size)
-	if _, err := stream.Write(binary.AppendUvarint(nil, uint64(has))); err != nil {
-		return err
-	}
 	_, err = io.CopyN(part, stream, size-has)
 	return err
 }

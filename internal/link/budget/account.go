@@ -26,6 +26,8 @@ const (
 	Dispatch
 	// Photo packets never touch the ranking reserve.
 	Photo
+	// Request packets may go one packet beyond the dispatches' share, so that calls which fill it do not shut them out.
+	Request
 )
 
 const (
@@ -241,6 +243,8 @@ func (a *Account) windowRoom(class Class) int64 {
 		spare := min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
 		least := min(a.windowRoom(Ranking), a.epoch.limit/leastDispatchShare-a.epoch.photo)
 		return max(spare, least)
+	case Request:
+		return min(a.windowRoom(Dispatch)+largestPacket, a.windowRoom(Ranking))
 	case Photo:
 		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
 	}

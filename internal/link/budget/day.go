@@ -37,7 +37,7 @@ func (d *dayMeter) room(class Class) int64 {
 		return 0
 	case class == Dispatch:
 		return ranking - d.limit/32
-	case class == Photo:
+	case class == Photo || class == Request:
 		return left - d.limit/2
 	}
 	return ranking
