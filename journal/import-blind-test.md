@@ -39,3 +39,8 @@ The calls of the two partly saved files were not checked in this run.
 
 A row above the header is no longer taken for data if the header spells out its codes, or has gaps that it fills (`isCompletedBy`). A JSON list whose members have texts from different numbers gives a row for each (`areMessages`).
 The first version took any sender's column, and parted a survey's answers, which `TestAnAgencysFileNeedsNoFlagsAndLosesNothing` caught. `TestEachHouseholdOfASurveyOrABatchHasItsOwnCall` has all three files.
+
+## The second test
+
+Another model tester wrote 30 more files in the same way, and ran them once at 537fd44b. None lost a plea or misplaced a call. **Seven were refused again:** four for [their dates](bug-recent-dates-are-refused.md), one for a `type` of 1, one in Windows-1252, and one in XML.
+In ten accepted files no call had a position, seven of them [needlessly](bug-unknown-name-unplaces-a-call.md). Gammu's `Default_No_Compression` was read as a plea and made one false call, which is `harmless-remark-votes`.

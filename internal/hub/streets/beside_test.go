@@ -1,9 +1,11 @@
 package streets
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/report"
 )
@@ -34,4 +36,18 @@ func TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber(t *testing.T) {
 	if err := drawnDespite(t, "Fraction: 1/2"); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestACellThatIsNoTownLeavesACallOnItsHouse(t *testing.T) {
+	if drawnDespite(t, "Completion time: 46396.49096877315") == nil {
+		t.Error("a spreadsheet's time passes for a postcode")
+	}
+	if err := drawnDespite(t, "Code: 70091.0"); err != nil {
+		t.Error(err)
+	}
+	var wrong error
+	if drawnDespite(t, "Channel: Android") == nil {
+		wrong = errors.New("a phone's make keeps the call off its house")
+	}
+	knownbug.Always(t, "unknown-name-unplaces-a-call", wrong)
 }

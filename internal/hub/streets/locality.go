@@ -36,6 +36,8 @@ var (
 	capitals = regexp.MustCompile(`^\W*(\p{Lu}\pL{2,}|\p{Lu}\p{Ll}\.? \p{Lu})`)
 	// afterIn matches what may be a town anywhere in a text.
 	afterIn = regexp.MustCompile(`(?i)\b(?:in|en) `)
+	// decimal matches a number that is not whole.
+	decimal = regexp.MustCompile(`^\d+\.\d*[1-9]\d*$`)
 	// orAnother matches the start of a second address.
 	orAnother = regexp.MustCompile(`^\W*or \d`)
 
@@ -160,7 +162,7 @@ func givesTwoHouses(c *call.Call) bool {
 // mayBeLocality reports whether a cell is a postcode, or a name and nothing else.
 func mayBeLocality(cell string) bool {
 	if code := postcode.FindString(cell); code != "" {
-		return strings.HasPrefix(cell, code)
+		return strings.HasPrefix(cell, code) && !decimal.MatchString(cell)
 	}
 	if !strings.Contains(cell, " ") {
 		cell = cases.Title(language.Und).String(cell)

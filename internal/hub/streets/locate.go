@@ -57,7 +57,7 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	typed := *c
 	text, remarks, _ := strings.Cut(c.Text, report.RemarksFollow)
 	typed.Text = text
-	if disownsAddress(&typed, house.Number) || givesTwoHouses(&typed) || tellsOfAnotherHouse(remarks, c) {
+	if disownsAddress(&typed, house.Number) || mayBeAwayFromHome(text, house.Number) || givesTwoHouses(&typed) || tellsOfAnotherHouse(remarks, c) {
 		return geo.Point{}, false
 	}
 	given := recordOf(house, "")

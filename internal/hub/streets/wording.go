@@ -21,6 +21,17 @@ var (
 	// displacing words make what follows a place that was left or is still to be reached, or else make its number a count or a flat's.
 	displacing = strings.Fields("left leaving fled evacuated not longer from to toward towards of apt apartment unit room lot " +
 		"no de desde hacia dejamos pas quitté kite")
+	// numberedThing matches the end of words after which a number is that thing's. "The trailer" is not known by a number.
+	numberedThing = regexp.MustCompile(`(?i)(\b(?:the|an?|our|my|his|her|their) )?\b(?:mile|marker|milepost|mm|km|exit|ramp|gate|pier|dock|slip|berth|trailer|cabin|camp|site|space|` +
+		`building|bldg|block|suite|station|stop|bus|route|pole|pump|salida|kil[oó]metro|edificio|lote)[ #]*$`)
+
+	// notPresent matches the end of words that give an address as a home or as an earlier place, where nobody need be now.
+	notPresent = regexp.MustCompile(`(?i)\b(liv(e[sd]?|ing)|resides?|address|home|was|were|viv(o|e|en|imos)|direcci[oó]n|estaba|est[aá]bamos|habite|adresse|rete)( (is|was|at|in|on|en|es|est|au|à|nan))*[: ]*$`)
+	// placed matches words that put somebody at a certain place. After "in" or "on", that needs a word such as "the".
+	placed = regexp.MustCompile(`(?i)\b(at|across|(in|on|inside|under|near|of|(?:went|gone|moved|fled|ran|swam) to) (the|my|our|his|her|their)|en (el|la|su)|dans (le|la|sa)|chez) [\pL'’]+( [\pL]+)?`)
+	// ofThatHouse matches those of such words that cannot mean another place than a house that has been named.
+	ofThatHouse = regexp.MustCompile(`(?i)\b(attic|roof|rooftop|floor|stairs|porch|balcony|ceiling|basement|garage|kitchen|\w*room|closet|door|windows?|bed|yard|rubble|debris|water|dark|techo|[aá]tico|toit)\b|` +
+		`^(at (home|least|once|risk)|\w+ (the|my|our|la) (house|home|casa|maison))\b`)
 )
 
 type wording []string
@@ -43,7 +54,32 @@ func disownsAddress(c *call.Call, number string) bool {
 	i := slices.Index(text, number)
 	summons := slices.ContainsFunc(text[:max(i, 0)], func(word string) bool { return word == "send" || word == "come" })
 	lead := text.before(i, wordsOf(c.Place), placing, articles)
-	return slices.Contains(displacing, lead) && (lead != "to" || !summons)
+	thing := numberedThing.FindStringSubmatch(leadUpTo(c.Text, number))
+	return slices.Contains(displacing, lead) && (lead != "to" || !summons) || thing != nil && thing[1] == ""
+}
+
+// leadUpTo returns what stands before a word in a text, or nothing.
+func leadUpTo(text, sought string) string {
+	for _, span := range word.FindAllStringIndex(text, -1) {
+		if strings.EqualFold(text[span[0]:span[1]], sought) {
+			return text[:span[0]]
+		}
+	}
+	return ""
+}
+
+// mayBeAwayFromHome reports whether a text gives its address only as a home or an earlier place, and puts somebody at what need not be that house.
+func mayBeAwayFromHome(text, number string) bool {
+	if !notPresent.MatchString(leadUpTo(text, number)) {
+		return false
+	}
+	for span := placed.FindStringSubmatchIndex(text); span != nil; span = placed.FindStringSubmatchIndex(text) {
+		if !ofThatHouse.MatchString(text[span[0]:span[1]]) {
+			return true
+		}
+		text = text[span[3]:]
+	}
+	return false
 }
 
 // mayGiveAnotherPlace reports whether the name beside a call's address may be its town, or where its trouble really is.
