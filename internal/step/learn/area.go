@@ -38,7 +38,7 @@ func (s *sample) findAreas() (found []*area) {
 		for i := 0; i < len(spots); i++ {
 			p := spots[i]
 			s.spotsOfKind[p.kind].near(p.at, p.near.radiusM, func(q *spot, squared int64) {
-				if dense(q) && squared <= square(q.near.radiusM) {
+				if dense(q) && squared <= square(q.near.radiusM) && !s.areOnFarStreets(p, q) {
 					tried[q], spots = true, append(spots, q)
 				}
 			})
@@ -55,6 +55,19 @@ func (s *sample) findAreas() (found []*area) {
 	return found
 }
 
+// areOnFarStreets reports whether two spots of a trouble that does not spread lie well apart, on different streets that many name.
+func (s *sample) areOnFarStreets(p, q *spot) bool {
+	if p.at.Distance(q.at) <= neighbourScenes*s.sceneM || s.kinds.Of(p.kind).Spreads() {
+		return false
+	}
+	hasOwnStreet := func(it, other *item) bool {
+		return slices.ContainsFunc(it.uses, func(u use) bool {
+			return u.whole && len(u.name.pins) > neighbours && !other.has(u.name) && s.isRoad(u.name)
+		})
+	}
+	return hasOwnStreet(p.pins[0], q.pins[0]) && hasOwnStreet(q.pins[0], p.pins[0])
+}
+
 // joinAlongside joins the connected grounds that run side by side. The more pins a street has, the nearer
 // are each one's neighbours, until none of those is on the next street.
 func (s *sample) joinAlongside(grounds [][]*spot) [][]*spot {
@@ -65,7 +78,7 @@ func (s *sample) joinAlongside(grounds [][]*spot) [][]*spot {
 		}
 	}
 	for i := range grounds {
-		if j, found := s.alongside(grounds[i], groundOf); found {
+		if j, found := s.alongside(i, grounds, groundOf); found {
 			for _, p := range grounds[i] {
 				groundOf[p] = j
 			}
@@ -75,14 +88,9 @@ func (s *sample) joinAlongside(grounds [][]*spot) [][]*spot {
 	return grounds
 }
 
-// alongside returns another ground that a fifth of some spots face, along a front that is several times as long as the gap is wide.
-func (s *sample) alongside(spots []*spot, groundOf map[*spot]int) (ground int, found bool) {
-	var pins []*item
-	for _, p := range spots {
-		pins = append(pins, p.pins[0])
-	}
-	pins = evenly(pins, 4*mostJudged)
-	own, gapM, fronts := groundOf[spots[0]], areaScenes*s.sceneM, map[int][]*item{}
+// alongside returns another ground that a fifth of one's spots face, along a front that is several times as long as the gap is wide.
+func (s *sample) alongside(own int, grounds [][]*spot, groundOf map[*spot]int) (ground int, found bool) {
+	pins, gapM, fronts := somePins(grounds[own]), areaScenes*s.sceneM, map[int][]*item{}
 	for _, it := range pins {
 		s.spotsOfKind[it.Kind].near(it.Place, gapM, func(q *spot, _ int64) {
 			if other, known := groundOf[q]; known && other != own && !slices.Contains(fronts[other], it) {
@@ -91,11 +99,30 @@ func (s *sample) alongside(spots []*spot, groundOf map[*spot]int) (ground int, f
 		})
 	}
 	for _, other := range slices.Sorted(maps.Keys(fronts)) {
-		if front := fronts[other]; 5*len(front) >= len(pins) && 3*measure(front).spreadM >= 2*gapM {
+		faces := 5*len(fronts[other]) >= len(pins) && 3*measure(fronts[other]).spreadM >= 2*gapM
+		if faces && s.mayCrossGap(pins, somePins(grounds[other])) {
 			return other, true
 		}
 	}
 	return 0, false
+}
+
+// somePins returns enough pins to stand for some spots.
+func somePins(spots []*spot) (pins []*item) {
+	for _, p := range spots {
+		pins = append(pins, p.pins[0])
+	}
+	return evenly(pins, 4*mostJudged)
+}
+
+// mayCrossGap reports whether one event may cover two grounds and the silent one between them. A flood or an outage
+// does, whatever the streets are called. Any other trouble is two, if each ground goes by names of its own.
+func (s *sample) mayCrossGap(a, b []*item) bool {
+	goesByOwn := func(pins, others []*item) bool {
+		own, shared := countNaming(pins, others)
+		return 3*own >= len(pins) && 2*own > shared
+	}
+	return s.kinds.Of(a[0].Kind).Spreads() || !goesByOwn(a, b) || !goesByOwn(b, a)
 }
 
 // areaOf returns the area that connected spots make, or nil if chance would make as much.
@@ -120,7 +147,7 @@ func (s *sample) areaOf(all []*spot) *area {
 		closeM := max(s.spotsOfKind[kind].reach(p.at, solidPins+1, p.near.radiusM), s.sceneM)
 		if p.peak || perArea(s.massNear(kind, p.at, closeM)*3/4, closeM)-p.near.usual >= min(lift-ln(2), 2*nat) {
 			p.area, p.crowd, a.spots = a, max(p.crowd, p.near.seen), append(a.spots, p)
-			s.spotsOfKind[kind].near(p.at, p.near.radiusM, func(q *spot, _ int64) { a.near[q] = true })
+			s.spotsOfKind[kind].near(p.at, p.near.radiusM, func(q *spot, _ int64) { a.near[q] = a.near[q] || !s.areOnFarStreets(p, q) })
 		}
 	}
 	return a

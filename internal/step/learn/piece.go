@@ -35,6 +35,13 @@ const mostJudged = 24
 // whole returns the odds of p as one event.
 func (p *piece) whole() odds { return p.rivals + sizing(int64(len(p.items))) + p.odds }
 
+func (p *piece) members() (all []*item) {
+	for _, g := range p.groups {
+		all = append(all, g.members()...)
+	}
+	return all
+}
+
 func (p *piece) root() *piece {
 	for p.into != nil {
 		p = p.into
@@ -238,9 +245,12 @@ func (s *sample) heldApart(a, b *piece) bool {
 }
 
 // areToldInTwoTowns reports whether only their cloudlets place two pieces, and several tell of each in a town of its own.
-// One or two may be relatives, and so may more in a crowd that is seen to tell from afar.
+// One or two may be relatives, and so may more in a crowd that is seen to tell from afar, or who say which town they mean.
 func (s *sample) areToldInTwoTowns(a, b *piece) bool {
 	if min(a.reports, b.reports) < solidPins || s.fromAfar || slices.ContainsFunc(slices.Concat(a.items, b.items), showsPlace) {
+		return false
+	}
+	if given := s.givenTown(b.items); given != nil && given == s.givenTown(a.members()) {
 		return false
 	}
 	town := middleSite(b.items)

@@ -68,10 +68,7 @@ func (s *sample) holdsScenes(n *name) bool {
 	}
 	users := thin(n.items)
 	following := filter(users, func(it *item) bool {
-		first := it.uses[0]
-		return first.class > plain && it.Kind != 0 && !s.floods(it.Kind) && slices.ContainsFunc(it.uses, func(u use) bool {
-			return u.name == n && u.whole && u.phrase != first.phrase && !s.isOwnPlace(u) && !u.isHashtag()
-		})
+		return it.Kind != 0 && !s.floods(it.Kind) && slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n && s.mayBeTown(it, u) })
 	})
 	subjects := partition(following, func(it *item) *name { return it.uses[0].name })
 	sortDown(subjects, func(same []*item) int64 { return int64(len(same)) })
@@ -91,6 +88,28 @@ func (s *sample) holdsScenes(n *name) bool {
 		}
 	}
 	return often(elsewhere, len(users))
+}
+
+// mayBeTown reports whether u follows the proper name that it begins with, and is of no house or building.
+func (s *sample) mayBeTown(it *item, u use) bool {
+	return it.uses[0].class > plain && u.whole && u.phrase != it.uses[0].phrase && !s.isOwnPlace(u) && !u.isHashtag()
+}
+
+// givenTown returns what a quarter of items give for their town, and most of those that give any. Many towns have a road of one name.
+func (s *sample) givenTown(items []*item) *name {
+	town := func(it *item) *name {
+		if i := slices.IndexFunc(it.uses, func(u use) bool { return u.class > plain && s.mayBeTown(it, u) && !s.isRoad(u.name) }); i >= 0 {
+			return it.uses[i].name
+		}
+		return nil
+	}
+	giving := filter(items, func(it *item) bool { return town(it) != nil })
+	for _, same := range partition(giving, town) {
+		if 2*len(same) > len(giving) && 4*len(same) >= len(items) {
+			return town(same[0])
+		}
+	}
+	return nil
 }
 
 // findLandmarksAmongHouses marks each building that follows the addresses of different houses, as in "17 Oak St, near

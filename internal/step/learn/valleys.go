@@ -1,6 +1,10 @@
 package learn
 
-import "crest/internal/model/geo"
+import (
+	"slices"
+
+	"crest/internal/model/geo"
+)
 
 // An area is connected ground, so two floods whose edges touch make one. But each then has a middle with a name
 // of its own, and the ground between those is thin. The quarters of one flood have names too, but no such valley.
@@ -28,6 +32,32 @@ func (v valley) depth(pins []*item) odds {
 		return never
 	}
 	return between*lnRatio(3*between, between+sides) + sides*lnRatio(3*sides, 2*(between+sides))
+}
+
+// liesInOnePlace reports whether both sides of v mostly go by a name that they share. Their own names are then only landmarks.
+func (v valley) liesInOnePlace(pins []*item) bool {
+	a := filter(pins, func(it *item) bool { return v.nearerA(it.Place) })
+	b := filter(pins, func(it *item) bool { return !v.nearerA(it.Place) })
+	goesByShared := func(side, other []*item) bool {
+		own, shared := countNaming(side, other)
+		return shared > 2*own
+	}
+	return goesByShared(a, b) && goesByShared(b, a)
+}
+
+// countNaming counts the pins that give a proper name which is rare among others, and those that give one which is not.
+func countNaming(pins, others []*item) (own, shared int) {
+	isOwn := map[*name]bool{}
+	for _, t := range tallyNames(pins) {
+		elsewhere := count(others, func(it *item) bool { return it.has(t.name) })
+		isOwn[t.name] = t.count*len(others) > 4*elsewhere*len(pins)
+	}
+	giving := func(own bool) int {
+		return count(pins, func(it *item) bool {
+			return slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.name.class > plain && isOwn[u.name] == own })
+		})
+	}
+	return giving(true), giving(false)
 }
 
 // partAtValleys divides each area along its valleys.
@@ -61,7 +91,7 @@ func (s *sample) deepestValley(g *group) (deepest valley, found bool) {
 				continue
 			}
 			v := valley{middleAround(pins, own.centre, apartM/2), middleAround(pins, other.centre, apartM/2)}
-			if depth := v.depth(pins); depth > least {
+			if depth := v.depth(pins); depth > least && !v.liesInOnePlace(pins) {
 				deepest, least, found = v, depth, true
 			}
 		}
