@@ -96,12 +96,17 @@ func TestHaitiAndHoustonThroughARealCluster(t *testing.T) {
 		}
 	}
 	published := awaitRanking(t, c, haitiRows+houstonReports)
-	for kind, north := range map[string]bool{"flood": true, "food": false} {
-		if !slices.ContainsFunc(published.Events, func(e ranking.Event) bool {
-			return e.Kind == kind && e.Location != nil && e.Location.Lat > 25 == north
-		}) {
-			t.Errorf("no %s event in its country among %+v", kind, published.Events)
-		}
+	if !slices.ContainsFunc(inCountry(published, true), func(e ranking.Event) bool { return e.Kind == "flood" }) {
+		t.Errorf("no flood in Texas among %+v", published.Events)
+	}
+	// Most of Haiti's rows lack both food and water. Which of those titles a row depends on where the epochs cut the import.
+	if hungry := slices.DeleteFunc(inCountry(published, false), func(e ranking.Event) bool { return !slices.Contains(e.Kinds, "food") }); len(hungry) < 8 {
+		t.Errorf("only %d of Haiti's rows lack food, among %+v", len(hungry), published.Events)
+	}
+	var uncut ranking.Ranking
+	must(t, json.Unmarshal([]byte(crest("rank", realFile(t, haiti), "--places", places)), &uncut))
+	if !slices.ContainsFunc(inCountry(uncut, false), func(e ranking.Event) bool { return e.Kind == "food" }) {
+		t.Errorf("no food event in Haiti among %+v", uncut.Events)
 	}
 	steps := write("steps.json", string(get(t, c, "/v1/steps")))
 	stop()
@@ -120,6 +125,11 @@ func TestHaitiAndHoustonThroughARealCluster(t *testing.T) {
 	if !slices.EqualFunc(published.Events, again.Events, func(a, b ranking.Event) bool { return a.ID == b.ID && a.Score == b.Score }) {
 		t.Errorf("the cluster published %+v, and its exports rank as %+v", published.Events, again.Events)
 	}
+}
+
+// inCountry returns the events that lie in Texas, or else those in Haiti.
+func inCountry(r ranking.Ranking, texas bool) []ranking.Event {
+	return slices.DeleteFunc(slices.Clone(r.Events), func(e ranking.Event) bool { return e.Location == nil || e.Location.Lat > 25 != texas })
 }
 
 // awaitRanking returns the first ranking seen that counts all the reports.
