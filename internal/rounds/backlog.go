@@ -107,7 +107,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 	if at, found := c.find(j.epoch); found {
 		c.queue = slices.Delete(c.queue, at, at+1)
 	}
-	if r.Complete {
+	if len(r.Missing) == 0 {
 		return
 	}
 	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent)), script: j.script}

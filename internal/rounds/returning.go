@@ -28,7 +28,7 @@ func (c *Coordinator) holdBackReturning() {
 		}
 		c.heldBack = append(c.heldBack, p)
 		link := c.config.Link(id)
-		if link.OverBudget || link.SilentFor > c.settings.Epoch() || p.awayAt.IsZero() || c.calledAt[p].After(p.awayAt) {
+		if p.lost || link.OverBudget || link.SilentFor > c.settings.Epoch() || p.awayAt.IsZero() || c.calledAt[p].After(p.awayAt) {
 			p.awayAt = c.now
 		}
 		if link.OverBudget {

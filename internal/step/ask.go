@@ -235,6 +235,6 @@ func (r *Result) Answer(q ranking.Query, of *ranking.Ranking, leftOut []ranking.
 	answer.Producers = slices.DeleteFunc(slices.Clone(of.Producers), func(p ranking.Producer) bool {
 		return slices.ContainsFunc(leftOut, func(m ranking.Missing) bool { return m.ID == p.ID })
 	})
-	answer.Complete = len(answer.Missing) == 0
+	answer.Complete = answer.LacksNothing()
 	return &answer
 }

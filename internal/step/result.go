@@ -135,10 +135,11 @@ func (r *run) lostNeighbourRanks(id catalog.ID) bool {
 func (r *Result) Publish(record *ranking.Step, in Input) ranking.Ranking {
 	published := ranking.Ranking{
 		Epoch: record.Epoch, Revision: record.Revision, EndsAt: in.Rules.Settings.End(record.Epoch),
-		Complete: len(record.Missing) == 0, Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
+		Producers: []ranking.Producer{}, Missing: append([]ranking.Missing{}, record.Missing...),
 		Events: r.Events, LastKnown: r.LastKnown, Changes: append([]ranking.Change{}, r.Changes...), Totals: r.Totals, Unresolved: r.Unresolved,
-		Moved: r.Moved.into(r.Events), MovedWithout: r.Moved.Without,
+		Moved: r.Moved.into(r.Events), MovedWithout: r.Moved.Without, InTransit: in.Rules.Moving.Count(),
 	}
+	published.Complete = published.LacksNothing()
 	for _, p := range record.Producers {
 		published.Producers = append(published.Producers, ranking.Producer{ID: p.ID, Cut: p.Cut})
 	}

@@ -149,6 +149,6 @@ func (r *run) readsMixed() bool {
 // versionWithoutRulings leaves the rulings out, since they are announced one by one.
 func versionWithoutRulings(r *rules.Rules) string {
 	base := *r
-	base.Rulings, base.Carried = nil, nil
+	base.Rulings, base.Carried, base.Moving = nil, nil, nil
 	return base.Version()
 }

@@ -122,7 +122,7 @@ func (s *server) capReferences(r *ranking.Ranking, sender string, life time.Dura
 }
 
 func capMissing(r *ranking.Ranking) string {
-	if r.Complete {
+	if len(r.Missing) == 0 {
 		return ""
 	}
 	named := make([]string, len(r.Missing))

@@ -147,7 +147,11 @@ func coverage(r *ranking.Ranking) string {
 	} else if r.Provisional {
 		word = "provisional"
 	}
-	return fmt.Sprintf("%s: %d of %d cloudlets", word, len(r.Producers), len(r.Producers)+len(r.Missing))
+	text := fmt.Sprintf("%s: %d of %d cloudlets", word, len(r.Producers), len(r.Producers)+len(r.Missing))
+	if r.InTransit > 0 {
+		text += fmt.Sprintf("; carried reports in transit: %d", r.InTransit)
+	}
+	return text
 }
 
 // missingIDs names the missing cloudlets. No ID holds a space.

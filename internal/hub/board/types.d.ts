@@ -36,6 +36,7 @@ interface Ranking {
   missing: Missing[];
   events: RankedEvent[];
   last_known?: LastKnown[];
+  in_transit?: number;
   district?: string;
   reaching?: Pointer[];
   unresolved?: Unresolved[];

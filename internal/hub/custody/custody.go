@@ -8,7 +8,7 @@
 //  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
 //  4. They go back as soon as the first cloudlet shows that it has them. Rankings leave that cloudlet out until then.
 //  5. A sender's messages count as one only within one log. So the hub passes copies on to the first cloudlet if
-//     that has lost them, and else to the carrier that counts its other reports.
+//     that has lost them, and else to the carrier that counts its other reports. No ranking is complete meanwhile.
 //
 // decide.go makes the choices, and does no I/O. gather.go passes copies on.
 package custody
@@ -50,9 +50,11 @@ type line struct {
 	// held is the last answer, to a question about asked. answered is when it came, or zero.
 	held, asked report.Runs
 	answered    time.Time
-	// busy means that an errand is using the link. brought is as in cloudlet.
-	busy    bool
-	brought report.Runs
+	// busy means that an errand is using the link. failed and brought are as in cloudlet.
+	busy, failed bool
+	brought      report.Runs
+	// delivered become brought with the first answer to a question that was asked after their errand.
+	delivered report.Runs
 }
 
 // New returns a Desk that reads the hubs' clock with now.
@@ -84,6 +86,7 @@ func (d *Desk) pose(l *line, q holding.Question) {
 		l.withdraw(context.Canceled)
 	}
 	l.open = &q
+	delivered := l.delivered
 	l.withdraw = l.asker.Pose(dispatch.Holdings, q.Encode(), func(data []byte, err error) {
 		answer, malformed := holding.DecodeAnswer(data)
 		d.mu.Lock()
@@ -93,7 +96,7 @@ func (d *Desk) pose(l *line, q holding.Question) {
 		}
 		// After a failure it is asked again with the next ranking.
 		if l.open, l.answered = nil, (time.Time{}); err == nil && malformed == nil {
-			l.held, l.asked, l.answered = answer.Held, q.Own, d.now()
+			l.held, l.asked, l.brought, l.answered = answer.Held, q.Own, delivered, d.now()
 			select {
 			case d.wake <- struct{}{}:
 			default:
@@ -156,7 +159,7 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 	fleet, reasons, marks := map[string]cloudlet{}, missingIn(latest), d.ledger.Marks()
 	heldBack := map[string]bool{}
 	for _, c := range settled {
-		if c.Home == ledger.HomeHasThem && c.From > latest.Epoch {
+		if c.LeftToHome() && c.From > latest.Epoch {
 			heldBack[c.First.Producer] = true
 		}
 	}
@@ -175,7 +178,7 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 				awayUntil = awayUntil.Add(-d.ledger.FirstRules().Settings.Epoch())
 			}
 			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
-			c.present, c.held, c.asked, c.brought = !missing || cameBack, l.held, l.asked, l.brought
+			c.present, c.held, c.asked, c.brought, c.failed = !missing || cameBack, l.held, l.asked, l.brought, l.failed
 		}
 		fleet[member.ID] = c
 	}
@@ -191,7 +194,8 @@ func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
 	for id, l := range d.links {
 		q := holding.Question{Own: own[id], Known: holding.Digest(l.held)}
 		outdated := l.answered.IsZero() || ledger.MayComeBack(reasons[id]) && l.answered.Before(latest.PublishedAt)
-		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || !slices.Equal(q.Own, l.asked) {
+		isNew := !slices.Equal(q.Own, l.asked) || !slices.Equal(l.delivered, l.brought)
+		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || isNew {
 			q.Known = 0
 		}
 		if l.open == nil || l.open.Known != q.Known || !slices.Equal(l.open.Own, q.Own) {

@@ -20,6 +20,8 @@ type cloudlet struct {
 	held, asked report.Runs
 	// brought are the copies that this link has been passed, as far as they were wanted.
 	brought report.Runs
+	// failed means that the last errand to it did not end.
+	failed bool
 }
 
 // situation is all that a decision rests on.
@@ -46,6 +48,9 @@ func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
 			c.Counted = c.Counted || s.counted(c)
 			before, next = append(before, c), append(next, s.assign(c, holders))
 		}
+	}
+	for i := range next {
+		s.sendHome(&next[i])
 	}
 	s.keepOneCarrierEach(next)
 	for i := range next {
@@ -121,9 +126,24 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 	default:
 		c.Home = ledger.HomeAway
 	}
-	c.Carrier = s.carrierOf(c, holders)
+	c.Carrier, c.Moving = s.carrierOf(c, holders), false
 	return c
 }
+
+// sendHome keeps copies from counting beside a first cloudlet that lacks them, where their senders may have reported again.
+// If they cannot be passed to it, they count where they are, since a danger must not stay out of the rankings.
+func (s situation) sendHome(c *ledger.Custody) {
+	if c.Home != ledger.HomeLacksThem || !s.holds(c.Carrier, c.Run) {
+		return
+	}
+	home := s.fleet[c.First.Producer]
+	if c.Moving = !home.declined(*c); !home.failed || !c.Moving {
+		c.Carrier = ""
+	}
+}
+
+// declined reports whether a cloudlet lacks copies though their errand has ended: they had faded, or it has them under other origins.
+func (c cloudlet) declined(run ledger.Custody) bool { return c.brought.Has(run.First) }
 
 // restart has a run begin anew where it has changed hands, or must be made ready again.
 func (s situation) restart(c *ledger.Custody, was ledger.Custody) {
@@ -172,6 +192,8 @@ func (s situation) keepOneCarrierEach(all []ledger.Custody) {
 			}
 			if all[i].Carrier = ""; s.holds(turn, c.Run) {
 				all[i].Carrier = turn
+			} else if s.holds(c.Carrier, c.Run) && !s.fleet[turn].declined(c) {
+				all[i].Moving = true
 			}
 		}
 		all = all[n:]

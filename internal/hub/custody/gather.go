@@ -62,7 +62,7 @@ func (d *Desk) gather(ctx context.Context, errands map[route]report.Runs) {
 	defer d.mu.Unlock()
 	for way, runs := range errands {
 		from, to := d.links[way.from], d.links[way.to]
-		if from.busy || to.busy {
+		if yetToAnswer := !slices.Equal(to.delivered, to.brought); from.busy || to.busy || yetToAnswer {
 			continue
 		}
 		from.busy, to.busy = true, true
@@ -70,11 +70,12 @@ func (d *Desk) gather(ctx context.Context, errands map[route]report.Runs) {
 			err := d.pass(ctx, way, runs, from.asker, to.asker)
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			if from.busy, to.busy = false, false; err != nil {
+			if from.busy, to.busy, to.failed = false, false, err != nil; to.failed {
 				slog.Warn("carried reports have yet to join the others of their cloudlet", "from", way.from, "to", way.to, "error", err)
 				return
 			}
-			to.brought = to.brought.Union(runs)
+			to.delivered = to.delivered.Union(runs)
+			d.pose(to, holding.Question{Own: to.asked})
 		}()
 	}
 }

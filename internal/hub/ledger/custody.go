@@ -22,6 +22,13 @@ type Custody struct {
 	Until int64 `json:"until_epoch"`
 	// Counted means that some ranking has counted them.
 	Counted bool `json:"counted,omitempty"`
+	// Moving means that copies have yet to reach the cloudlet that counts their first cloudlet's other reports.
+	Moving bool `json:"moving,omitempty"`
+}
+
+// LeftToHome reports whether only the first cloudlet may count the run: it has the reports, or they are on their way there.
+func (c Custody) LeftToHome() bool {
+	return c.Home == HomeHasThem || c.Home == HomeLacksThem && c.Moving && c.Carrier == ""
 }
 
 // Home is the state of a run's first cloudlet.
@@ -75,10 +82,15 @@ func (l *Ledger) Returning() (ids []string) {
 	for _, carried := range m.editions[m.editionFor(m.latest.Epoch+1)].rules.Carried {
 		home := carried.First.Producer
 		i, settled := slices.BinarySearchFunc(m.custody.all, carried.First, Custody.Locate)
-		if !settled || m.custody.all[i].Home == HomeLacksThem || slices.Contains(ids, home) {
+		if !settled || slices.Contains(ids, home) {
 			continue
 		}
-		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool { return c.ID == home && MayComeBack(c.Reason) }) {
+		if c := m.custody.all[i]; c.Home == HomeLacksThem && !c.LeftToHome() {
+			continue
+		}
+		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool {
+			return c.ID == home && (MayComeBack(c.Reason) || c.Reason == ranking.DataLost)
+		}) {
 			ids = append(ids, home)
 		}
 	}
@@ -99,12 +111,8 @@ func (m *memory) decideCustody(f custodyFact) (effect, error) {
 }
 
 func (m *memory) absorbCustody(f *custodyFact) {
-	var home report.Runs
-	for _, c := range f.All {
-		if c.Home == HomeHasThem {
-			home.AddRun(c.Run)
-		}
-	}
+	home := runsOf(f.All, Custody.LeftToHome)
+	arrived := runsOf(f.All, func(c Custody) bool { return c.Home == HomeHasThem })
 	before, newest, revised := len(m.editions), m.newest(), map[int]int{}
 	maps.Copy(revised, m.custody.revised)
 	for i, e := range m.editions {
@@ -113,22 +121,37 @@ func (m *memory) absorbCustody(f *custodyFact) {
 			continue
 		}
 		was := m.editions[m.revisedEdition(i)]
-		if left := notAtHome(was.rules.Carried, home); !slices.Equal(left, was.rules.Carried) {
+		moving := slices.DeleteFunc(slices.Clone(was.rules.Moving), func(r report.Run) bool { return arrived.Within(r).Count() == r.Count })
+		if left := notAtHome(was.rules.Carried, home); !was.carries(left, moving) {
 			revised[i] = len(m.editions)
-			m.editions = append(m.editions, was.withCarried(left, f.FromEpoch))
+			m.editions = append(m.editions, was.withCarried(left, moving, f.FromEpoch))
 		}
 	}
-	if carried := carriedBy(f.All); len(m.editions) > before || !slices.Equal(carried, newest.rules.Carried) {
-		m.editions = append(m.editions, newest.withCarried(carried, f.FromEpoch))
+	moving := runsOf(f.All, func(c Custody) bool { return c.Moving })
+	if carried := carriedBy(f.All); len(m.editions) > before || !newest.carries(carried, moving) {
+		m.editions = append(m.editions, newest.withCarried(carried, moving, f.FromEpoch))
 	}
 	m.custody = custodyMemory{f.All, revised}
 }
 
 func (m *memory) revisedEdition(i int) int { return max(i, m.custody.revised[i]) }
 
-func (e *edition) withCarried(carried []rules.Carried, from int64) *edition {
+func runsOf(all []Custody, wanted func(Custody) bool) (runs report.Runs) {
+	for _, c := range all {
+		if wanted(c) {
+			runs.AddRun(c.Run)
+		}
+	}
+	return runs
+}
+
+func (e *edition) carries(carried []rules.Carried, moving report.Runs) bool {
+	return slices.Equal(carried, e.rules.Carried) && slices.Equal(moving, e.rules.Moving)
+}
+
+func (e *edition) withCarried(carried []rules.Carried, moving report.Runs, from int64) *edition {
 	r := *e.rules
-	r.Carried = carried
+	r.Carried, r.Moving = carried, moving
 	return newEdition(&r, from, e.file)
 }
 

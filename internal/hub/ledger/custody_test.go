@@ -13,7 +13,7 @@ import (
 var carriedRun = report.Run{First: report.OriginID{Producer: "p1", Boot: 7, Counter: 1}, Count: 3}
 
 func TestACloudletIsReturningUntilTheNextRankingCountsNoCopies(t *testing.T) {
-	for _, reason := range []ranking.Reason{ranking.Unreachable, ranking.Late, ranking.Budget} {
+	for _, reason := range []ranking.Reason{ranking.Unreachable, ranking.Late, ranking.Budget, ranking.DataLost} {
 		t.Run(string(reason), func(t *testing.T) { checkReturning(t, reason) })
 	}
 }
@@ -54,5 +54,21 @@ func TestACopyThatARankingDoesNotCountIsNotShown(t *testing.T) {
 		if got := len(must(l.Membership().Of(r)).Texts(1)); got != want {
 			t.Errorf("epoch %d shows %d copies", r.Epoch-ledgertest.Epoch, got)
 		}
+	}
+}
+
+func TestNoRevisionCountsCopiesBesideTheCloudletThatLostThem(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	for i, c := range []ledger.Custody{{Carrier: "p0", Home: ledger.HomeAway}, {Home: ledger.HomeLacksThem, Moving: true}} {
+		c.Run = carriedRun
+		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+int64(i))))
+		ledgertest.Commit(t, l, ledgertest.Next(l, ledgertest.Epoch+int64(i), "Fire"))
+	}
+	if before, during := l.RulesFor(ledgertest.Epoch), l.RulesFor(ledgertest.Epoch+1); len(before.Carried) > 0 || during.Moving.Count() != 3 {
+		t.Errorf("a revision would count %v, and then %v are on their way", before.Carried, during.Moving)
+	}
+	must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Home: ledger.HomeHasThem}}, ledgertest.During(ledgertest.Epoch+2)))
+	if moving := l.RulesFor(ledgertest.Epoch + 2).Moving; len(moving) > 0 {
+		t.Errorf("%v are still on their way", moving)
 	}
 }

@@ -214,7 +214,7 @@ func (m *memory) checkPromises(c *publishCommand) error {
 		return nil
 	case r.Epoch != s.Epoch || r.Revision != s.Revision:
 		return refuse("step %d and its ranking name different epochs or revisions", s.Index)
-	case r.Complete != (len(r.Missing) == 0):
+	case r.Complete != r.LacksNothing():
 		return refuse("step %d has complete=%t with %d cloudlets missing", s.Index, r.Complete, len(r.Missing))
 	}
 	for i, change := range r.Changes {

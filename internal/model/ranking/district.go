@@ -37,7 +37,7 @@ func (r *Ranking) Of(d District) *Ranking {
 	return &Ranking{
 		District: d.ID, Epoch: r.Epoch, Revision: r.Revision, EndsAt: r.EndsAt, PublishedAt: r.PublishedAt,
 		Complete: r.Complete, Provisional: r.Provisional, Producers: r.Producers, Missing: append(own, others...), MovedWithout: r.MovedWithout,
-		Events: d.Events, LastKnown: d.LastKnown, Changes: d.Changes, Moved: d.Moved, Reaching: d.Reaching, Unresolved: d.Unresolved,
+		InTransit: r.InTransit, Events: d.Events, LastKnown: d.LastKnown, Changes: d.Changes, Moved: d.Moved, Reaching: d.Reaching, Unresolved: d.Unresolved,
 	}
 }
 

@@ -14,6 +14,8 @@ type Ranking struct {
 	Missing     []Missing  `json:"missing"`
 	Events      []Event    `json:"events"`
 	Changes     []Change   `json:"changes"`
+	// InTransit counts the carried reports that it may lack, or whose senders it may count twice, while the hub passes them on.
+	InTransit uint64 `json:"in_transit,omitempty"`
 	// Provisional means that one node has worked it out from what it could reach, and that the hubs never publish it.
 	Provisional bool `json:"provisional,omitempty"`
 	// Moved gives the reports that it counts for another event than the last ranking that counted them did, the largest move first.
@@ -35,6 +37,9 @@ type Ranking struct {
 	// Query is set in a ranking on demand, which is about this epoch and revision but is never committed.
 	Query *Query `json:"query,omitempty"`
 }
+
+// LacksNothing is what Complete must say in a ranking that the hubs publish.
+func (r *Ranking) LacksNothing() bool { return len(r.Missing) == 0 && r.InTransit == 0 }
 
 // Move is a number of reports that have changed events.
 type Move struct {

@@ -56,6 +56,14 @@ func (runs Runs) Has(id OriginID) bool {
 	return found
 }
 
+// Count returns how many identities the set has.
+func (runs Runs) Count() (n uint64) {
+	for _, run := range runs {
+		n += run.Count
+	}
+	return n
+}
+
 // Add puts an identity in the set.
 func (runs *Runs) Add(id OriginID) {
 	if !runs.Has(id) {

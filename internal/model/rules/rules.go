@@ -10,6 +10,7 @@ import (
 
 	"crest/internal/model/district"
 	"crest/internal/model/geo"
+	"crest/internal/model/report"
 )
 
 // Rules is one version of the rules. It is never changed once in use, and its
@@ -26,6 +27,8 @@ type Rules struct {
 	Rulings []Ruling `json:"rulings,omitempty"`
 	// Carried is in the order of report.CompareByBoot. Any other report counts at the cloudlet that saved it first.
 	Carried []Carried `json:"carried,omitempty"`
+	// Moving are carried reports that have yet to join the others of their cloudlet, so that no ranking is complete.
+	Moving report.Runs `json:"moving,omitempty"`
 	// Districts, unless nil, each have a ranking of DistrictK events.
 	Districts *district.Map `json:"districts,omitempty"`
 	DistrictK int           `json:"district_k,omitempty"`
@@ -57,7 +60,7 @@ func decode(from io.Reader) (*Rules, error) {
 	in.DisallowUnknownFields()
 	fields := map[json.Token]any{
 		"settings": &r.Settings, "lexicon": &r.Lexicon, "sites": &r.Sites, "rulings": &r.Rulings, "carried": &r.Carried,
-		"districts": &r.Districts, "district_k": &r.DistrictK, "hub_kbps": &r.HubKbps,
+		"districts": &r.Districts, "district_k": &r.DistrictK, "hub_kbps": &r.HubKbps, "moving": &r.Moving,
 	}
 	err := within(in, '{', func() error {
 		key, err := in.Token()

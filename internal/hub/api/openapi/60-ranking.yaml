@@ -6,7 +6,8 @@
         revision: *integer
         ends_at: &time {type: string, format: date-time}
         published_at: *time
-        complete: {type: boolean, description: True only if missing is empty.}
+        complete: {type: boolean, description: True only if missing is empty and nothing is in transit.}
+        in_transit: {type: integer, description: "Carried reports that it may lack, while the hub passes them to the cloudlet that will count them."}
         provisional: {type: boolean, description: "One node has worked it out by itself, and it is never complete."}
         producers:
           type: array

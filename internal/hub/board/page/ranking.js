@@ -46,7 +46,7 @@ export async function pastView(board, wanted) {
 export function events(board, ranking, previous, incidents = board.isLive(ranking) && board.incidents.incidents) {
   if (!ranking) return make("p", "notice", "Waiting for the first ranking. It comes at the end of an epoch.");
   if (ranking.events.length === 0) {
-    const partial = "No events are ranked, but cloudlets are missing. This does not mean that all is quiet.";
+    const partial = `No events are ranked, but ${ranking.missing.length > 0 ? "cloudlets" : "reports"} are missing. This does not mean that all is quiet.`;
     if (ranking.unresolved?.length) return make("p", "notice", "No events are ranked, but heavy groups of reports could not be told apart. All is not quiet.");
     return make("p", "notice", ranking.complete ? `No events ${ranking.query ? "fit" : "are ranked"}.` : partial);
   }

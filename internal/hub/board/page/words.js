@@ -70,7 +70,8 @@ export function messageOf(error) {
 
 /** @param {Ranking} r */
 export function coverage(r) {
-  return `${r.provisional ? "Provisional" : r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets`;
+  return `${r.provisional ? "Provisional" : r.complete ? "Complete" : "Partial"}: ${r.producers.length} of ${r.producers.length + r.missing.length} cloudlets` +
+    (r.in_transit ? `, with ${count(r.in_transit, "carried report")} in transit` : "");
 }
 
 /**
