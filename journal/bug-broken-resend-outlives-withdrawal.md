@@ -5,4 +5,4 @@
 - **Fix:** A correction takes back the report that the same form and words have made.
 - **Test:** `intake.TestACorrectionThatFirstBrokeOffLeavesNoSecondReport`.
 - **Cost:** One look-up for each correction. If the words are changed again before the resend, the copy stays, since it may still be another's plea.
-- **The first fix went too far:** it also took back a report that was sent "as a new report" (`take_back_withdraws_both`). Now only one that is known to have broken off is, which a restart forgets. `TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew` shows it.
+- **The first fix went too far:** it also took back a report that was sent "as a new report" (`take_back_withdraws_both`). Now only one that is known to have broken off is. `TestTakingBackTheEarlierReportLeavesTheOneThatWasSentAsNew` shows it.

@@ -6,4 +6,4 @@
 - **Fix:** Extracts name format 5.
 - **Test:** `store.TestAnExtractNamesAFormatThatTheLastReleaseReads`.
 - **Cost:** None.
-- **Left:** 2a105fa cannot read a row that this release imported with marks or remarks. If the log has one, install the new program at that cloudlet.
+- **A second cause:** 2a105fa refused a row with marks or remarks, which followed its last field. Later fields are now stored in the place of `time`, which 2a105fa keeps byte for byte. `report.TestAnEarlierReleaseKeepsLaterFieldsAsATime` shows it. Until it is upgraded, 2a105fa answers 409 to a retry of such a report.

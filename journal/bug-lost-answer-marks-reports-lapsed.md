@@ -10,4 +10,4 @@
 
 **Test.** `cloudlet.TestOnlyTheHubsWordOfARankingMarksReportsAsCounted`.
 
-**Cost.** If the link fails between an answer and the next question, that epoch's reports count once more when they are carried.
+**Cost.** If the link failed between an answer and the next question, that epoch's reports [counted once more](bug-counted-copies-count-again.md) when they were carried.

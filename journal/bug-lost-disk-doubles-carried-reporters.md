@@ -12,6 +12,12 @@
 
 **Cause,** from reading the code. Under `HomeLacksThem`, the carrier and the first cloudlet both count the same devices, for as long as the copies are in the window.
 
-**Fix.** The hub [passes the copies back](bug-second-carrier-drops-first.md) to their first cloudlet. A phone can still count twice until they have arrived.
+**Fix.** The hub [passes the copies back](bug-second-carrier-drops-first.md) to their first cloudlet. Until they arrive they count nowhere, and rankings are partial.
+The first cloudlet stays missing until its copies have stopped counting elsewhere, and revisions drop them too.
+If they cannot be passed back, as to a full disk, they count at the carrier in a partial ranking, since a danger must not stay out.
 
-**Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`.
+**Not chosen.** To leave the first cloudlet out until its copies are back. On 20 kbit/s, 3,000 copies would hide its fresh reports for an estimated 25 minutes.
+
+**Cost.** A cloudlet whose reports are carried counts an epoch or two later after `accept-loss`.
+
+**Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`, `TestOneCloudletsReportsCountInOnePlaceWhileCopiesMove` and `ledger.TestNoRevisionCountsCopiesBesideTheCloudletThatLostThem`.

@@ -19,3 +19,9 @@ They go to the first cloudlet if that has lost them, and else to its one carrier
 
 **Cost.** An eighth of both links while copies move, so thousands of copies take several epochs on a thin link, and the old fault lasts until then. A copy that has moved has the age of its arrival, like any import.
 Only one preview of each report follows it, and none on a budget under 48,000 bytes.
+
+**While copies move.** A model's review found that rankings lacked one carrier's reports meanwhile, and still called themselves complete.
+No ranking can be exact then. To count each sender once, the two carriers must find which senders they share, and to tell whether two sets of n meet takes about n bits, whatever the budget.
+So the ledger marks the runs that wait, and each ranking that lacks them is partial and has `in_transit`.
+`custody.TestACompleteRankingCountsEveryReportAndAllInOneLog` checks that against the model. Copies that an errand leaves behind, since they have faded, keep no ranking partial.
+The cost is that `complete` can be false with nothing in `missing`, and that no revision completes such an epoch.

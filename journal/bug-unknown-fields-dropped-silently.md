@@ -4,8 +4,9 @@
 
 **Cause.** A field such as `phone` or `lat` was ignored, and the receipt did not say so.
 
-**Fix.** The receipt's warnings name those fields. They are still not saved. A refusal would lose the plea too.
+**Fix.** The receipt's warnings name those fields. The log keeps them, up to 32 KiB, and exports show them. A refusal would lose the plea too.
+They are not in a call's text, since a field such as a timestamp would make each repeat of a plea a new message. A retry may differ in them.
 
-**Test.** `TestUnknownFieldsWithValuesAreNamed`.
+**Test.** `TestUnknownFieldsWithValuesAreNamed` and `TestAnUnknownFieldsValueIsSaved`.
 
 **Cost.** Each report is parsed twice.

@@ -3,6 +3,11 @@ package rounds
 import (
 	"testing"
 	"time"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+	"crest/internal/step"
 )
 
 func TestAReturningCloudletCountsOnlyOnceItsCarriedReportsAreItsOwn(t *testing.T) {
@@ -34,5 +39,13 @@ func TestACloudletThatNeverLostItsLinkIsHeldBackToo(t *testing.T) {
 	returning = []string{"p1"}
 	if f.runUntil(205 * time.Second); counts(f.newest(19), "p1") {
 		t.Error("it counts beside the copies of its reports")
+	}
+}
+
+func TestNoRankingIsCompleteWhileCarriedReportsAreInTransit(t *testing.T) {
+	r := *rules.Default()
+	r.Moving = report.Runs{{First: report.OriginID{Producer: "p0", Counter: 1}, Count: 3}}
+	if got := new(step.Result).Publish(&ranking.Step{}, step.Input{Rules: &r}); got.Complete || got.InTransit != 3 {
+		t.Errorf("got %+v", got)
 	}
 }

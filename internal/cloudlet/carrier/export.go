@@ -5,6 +5,7 @@ package carrier
 import (
 	"cmp"
 	"context"
+	"io"
 	"strings"
 	"time"
 
@@ -32,8 +33,6 @@ type Line struct {
 	HereAt *report.Site `json:"here_at,omitempty"`
 	// Lapsed means that a ranking has counted it, and that it has left the window.
 	Lapsed bool `json:"lapsed,omitempty"`
-	// LapsesAt is when it leaves the window, if a ranking has counted it. That may be while the export is on its way.
-	LapsesAt time.Time `json:"lapses_at,omitzero"`
 }
 
 // Export calls each with the log's reports, and then the held ones. The rules, unless nil, give the window,
@@ -97,6 +96,8 @@ type exporter struct {
 	ranked      ranked.Runs
 	windowStart time.Time
 	settings    rules.Settings
+	// unconfirmed gives the log's hash at the cuts of the epochs that a ranking may have counted unheard.
+	unconfirmed map[int64]uint64
 }
 
 func newExporter(log *store.Store, r *rules.Rules) *exporter {
@@ -112,8 +113,28 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 	}
 	if s := r.Settings; s.Window != rules.WindowAll && !now.IsZero() {
 		e.windowStart = s.End(s.EpochOf(now) - int64(s.Window))
+		e.findUnconfirmed(log)
 	}
 	return e
+}
+
+// unconfirmedEpochs is how many epochs with reports a cloudlet may answer for before it hears that the first was ranked.
+const unconfirmedEpochs = 3
+
+func (e *exporter) findUnconfirmed(log *store.Store) {
+	e.unconfirmed = map[int64]uint64{}
+	cuts := map[int64]uint64{}
+	_ = log.Scan(e.ranked.Last(), log.Head(), func(saved store.Saved) error { // A wrong cut has a hash that no ranking has.
+		epoch := e.settings.EpochOf(saved.Received)
+		if saved.Received.IsZero() || cuts[epoch] == 0 && len(cuts) == unconfirmedEpochs {
+			return io.EOF
+		}
+		cuts[epoch] = saved.Seq
+		return nil
+	})
+	for epoch, cut := range cuts {
+		e.unconfirmed[epoch], _ = log.Hash(cut) // Without a hash, the epoch's reports count again.
+	}
 }
 
 func (e *exporter) hasFaded(saved store.Saved) bool {
@@ -131,8 +152,13 @@ func (e *exporter) line(saved exported) *Line {
 	// That a cut has passed over a copy does not show that it has counted.
 	if !line.CarriedTo(e.producer) {
 		line.Origin.Site = cmp.Or(line.Origin.Site, e.site)
-		if s := e.settings; e.ranked.Has(saved.Seq) && !saved.Received.IsZero() && !e.windowStart.IsZero() {
-			line.Lapsed, line.LapsesAt = e.hasFaded(saved.Saved), s.End(s.EpochOf(saved.Received)+int64(s.Window)-1).UTC()
+		if s := e.settings; !saved.Received.IsZero() && !e.windowStart.IsZero() {
+			epoch := s.EpochOf(saved.Received)
+			if lapsesAt := s.End(epoch + int64(s.Window) - 1).UTC(); e.ranked.Has(saved.Seq) {
+				line.Lapsed, line.LapsesAt, line.LapsesIf = e.hasFaded(saved.Saved), lapsesAt, 0
+			} else if hash := e.unconfirmed[epoch]; hash != 0 {
+				line.LapsesAt, line.LapsesIf = lapsesAt, hash
+			}
 		}
 	}
 	if site := (*geo.Point)(line.Origin.Site); site != nil && e.reader != nil {

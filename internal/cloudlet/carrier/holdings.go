@@ -28,11 +28,12 @@ type Holdings struct {
 	// copies and own are the origins in the log up to through. It is read only once there is a reason.
 	copies, own report.Runs
 	through     uint64
+	lapses      lapses
 }
 
 // NewHoldings takes the window and the epoch from the rules.
 func NewHoldings(log *store.Store, r func() *rules.Rules) *Holdings {
-	return &Holdings{log: log, rules: r}
+	return &Holdings{log: log, rules: r, lapses: lapses{coming: map[lapse]report.Runs{}}}
 }
 
 // Answer is a dispatch.Handler.
@@ -48,32 +49,34 @@ func (h *Holdings) Answer(ctx context.Context, question []byte) ([]byte, error) 
 	case len(q.Ready) > 0:
 		answer.Until, err = h.makeReady(ctx, q.Ready, q.Epoch)
 	default:
-		answer.Held, err = h.await(ctx, q)
+		answer, err = h.await(ctx, q)
 	}
 	return answer.Encode(), err
 }
 
 // await returns what the log holds, once that is news to the hub.
-func (h *Holdings) await(ctx context.Context, q holding.Question) (report.Runs, error) {
+func (h *Holdings) await(ctx context.Context, q holding.Question) (holding.Answer, error) {
 	for {
 		_, moved := h.log.Position()
-		if held, err := h.held(q.Own); err != nil || holding.Digest(held) != q.Known {
-			return held, err
+		answer, mayLapse, err := h.held(q.Own)
+		if err != nil || holding.Digest(answer.Held, answer.Doubts...) != q.Known {
+			return answer, err
 		}
 		select {
+		case <-mayLapse:
 		case <-moved:
 		case <-ctx.Done():
 		}
 		if !sleep.For(ctx, lookPause) {
-			return nil, ctx.Err()
+			return holding.Answer{}, ctx.Err()
 		}
 	}
 }
 
 // held returns all the copies that could count here, and those of the log's own reports that were asked for.
-func (h *Holdings) held(asked report.Runs) (report.Runs, error) {
+func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan time.Time, _ error) {
 	if len(asked) == 0 && !h.log.Carries() {
-		return nil, nil
+		return holding.Answer{}, nil, nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -82,17 +85,22 @@ func (h *Holdings) held(asked report.Runs) (report.Runs, error) {
 			h.own.Add(r.Origin.ID)
 		} else if !r.CountedElsewhere {
 			h.copies.Add(r.Origin.ID)
+			h.lapses.add(r)
 		}
 		h.through = saved.Seq
 		return nil
 	})
-	held := slices.Clone(h.copies)
+	now, known := h.log.Now()
+	if known {
+		h.lapses.advance(now, h.rules(), h.log.Producer())
+	}
+	held := h.copies.Without(h.lapses.past)
 	for _, bounds := range asked {
 		for _, run := range h.own.Within(bounds) {
 			held.AddRun(run)
 		}
 	}
-	return held, err
+	return holding.Answer{Held: held, Doubts: h.lapses.doubts}, h.lapses.next(now, h.rules().Settings), err
 }
 
 // makeReady saves again the copies that have left an epoch's window without counting. It returns the last epoch whose window has them all.

@@ -1,11 +1,13 @@
 package carrier
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
 	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/holding"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 )
@@ -43,5 +45,52 @@ func TestACountedReportLapsesWhileItsExportIsOnTheWay(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+// The first report is known to have counted, the next three may have, and the last cannot have.
+func TestACopyLapsesWithItsOriginalAfterAnyNumberOfImports(t *testing.T) {
+	const first = 5_000_000
+	r := rules.Default()
+	open := func(id string) *store.Store {
+		log, err := store.Open(t.TempDir(), store.WithProducer(id))
+		must(t, err)
+		t.Cleanup(func() { log.Close() })
+		return log
+	}
+	enter := func(log *store.Store, epoch int64) {
+		must(t, log.SetClock(r.Settings.End(epoch-1).Add(time.Second), time.Now(), 0))
+	}
+	home := open("p0")
+	for epoch := range int64(5) {
+		enter(home, first+epoch)
+		_, _, err := home.Save(t.Context(), &report.Report{Text: "Fire"}, nil)
+		must(t, err)
+	}
+	must(t, ranked.Note(home.Dir(), home, 0, 1))
+	from, carriers := home, []*store.Store{open("p1"), open("p2")}
+	for _, to := range carriers {
+		enter(to, first+4)
+		must(t, Export(t.Context(), from, r, func(line *Line) error {
+			text, _ := json.Marshal(line)
+			line, err := ParseLine(text)
+			must(t, err)
+			return to.SaveAll(t.Context(), []store.Submission{line.submissionTo(to)})[0].Err
+		}))
+		from = to
+	}
+	hash, _ := home.Hash(2)
+	for _, log := range carriers {
+		idle, counting := NewHoldings(log, rules.Default), *r
+		before, _ := ask(t.Context(), idle, holding.Question{})
+		counting.Carried = []rules.Carried{{Run: before.Held[0], CountedBy: log.Producer()}}
+		enter(log, first+int64(r.Settings.Window)+1)
+		got, err := ask(t.Context(), idle, holding.Question{})
+		if before.Held.Count() != 5 || got.Held.Count() != 4 || len(got.Doubts) != 1 || got.Doubts[0].Epoch != first+1 || got.Doubts[0].Hash != hash {
+			t.Errorf("%s tells of %+v, and then of %+v: %v", log.Producer(), before, got, err)
+		}
+		if got, _ := ask(t.Context(), NewHoldings(log, func() *rules.Rules { return &counting }), holding.Question{}); got.Held.Count() != 5 {
+			t.Errorf("%s gives up copies while it counts them: %+v", log.Producer(), got)
+		}
 	}
 }

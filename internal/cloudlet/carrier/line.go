@@ -32,7 +32,7 @@ func ParseLine(text []byte) (*Line, error) {
 	if origin.ID.Producer == "" || origin.ID.Counter >= 1<<63 {
 		return nil, errors.New(`it does not say which cloudlet saved it; keep "crest_origin" as the export wrote it`)
 	}
-	for _, t := range []time.Time{origin.Earliest, origin.Latest} {
+	for _, t := range []time.Time{origin.Earliest, origin.Latest, line.LapsesAt} {
 		if !t.IsZero() && (t.Unix() < 0 || t.Year() > lastYear) {
 			return nil, fmt.Errorf(`no cloudlet saved a report at %v; keep "crest_origin" as the export wrote it`, t)
 		}
@@ -73,7 +73,7 @@ func (l *Line) submissionTo(log *store.Store) store.Submission {
 	}
 	// Without a site of its own it would be read as from this cloudlet's.
 	r.Relayed = r.Relayed || r.Origin.Site == nil && r.CarriedTo(log.Producer())
-	lapsedOnTheWay := known && !l.LapsesAt.IsZero() && !now.Before(l.LapsesAt)
+	lapsedOnTheWay := known && !l.LapsesAt.IsZero() && l.LapsesIf == 0 && !now.Before(l.LapsesAt)
 	r.CountedElsewhere = r.CountedElsewhere || l.Lapsed || lapsedOnTheWay
 	return store.Submission{Report: r, Kept: l.Digests}
 }

@@ -101,6 +101,7 @@ func pack(log *store.Store, after, through uint64) ([]byte, error) {
 	var w wire.Writer
 	err := log.Scan(after, through, func(saved store.Saved) error {
 		w.Uint(saved.Seq - after)
+		saved.Report.Unknown = "" // No ranking reads it.
 		w.Bytes(report.AppendSaved[[sha256.Size]byte](nil, &saved.Report, nil))
 		after = saved.Seq
 		return nil

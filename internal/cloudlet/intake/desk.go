@@ -3,22 +3,23 @@ package intake
 import (
 	"path/filepath"
 	"slices"
-
-	lru "github.com/hashicorp/golang-lru/v2"
+	"strings"
 )
 
 // desk knows which saved forms are still open to their senders. A form opens as it is first
 // saved, and closes when someone finishes at a browser that it may have come from.
 type desk struct {
 	book *notebook
-	// brokenOff holds the ids of forms that have been saved only from posts that broke off.
-	brokenOff *lru.Cache[string, struct{}]
 }
 
 // note is what the desk knows of a name: a form's, a sender's, a device's or a tag's.
 type note struct {
 	// Open is where a form came from, until it is closed.
 	Open *visitor `json:"open,omitempty"`
+	// BrokeOff means that this form has been saved only from posts that broke off.
+	BrokeOff bool `json:"broke_off,omitempty"`
+	// Branches has the ids, between spaces, of the forms that this one's changed words became when their posts broke off.
+	Branches string `json:"branches,omitempty"`
 	// Closed means that nobody can act as this form or this sender again.
 	Closed bool `json:"closed,omitempty"`
 	// Left means that someone has finished on this form's page. Back and Forward may load that link again.
@@ -41,8 +42,7 @@ type visitor struct {
 }
 
 func newDesk(dir string) *desk {
-	brokenOff, _ := lru.New[string, struct{}](maxNotes) // It fails only for a size below 1.
-	return &desk{openNotebook(filepath.Join(dir, notebookFile)), brokenOff}
+	return &desk{openNotebook(filepath.Join(dir, notebookFile))}
 }
 
 func (d *desk) isClosed(name string) bool { return d.book.read(name).Closed }
@@ -68,6 +68,28 @@ func (d *desk) openForm(id string, from visitor) (open bool) {
 		return map[string]note{id: {Open: &from}}
 	})
 	return open
+}
+
+// amend changes the note of a form that is open.
+func (d *desk) amend(id string, change func(*note)) {
+	d.book.change(func() map[string]note {
+		known := d.book.peek(id)
+		if change(&known); known.Open == nil || known == d.book.peek(id) {
+			return nil
+		}
+		return map[string]note{id: known}
+	})
+}
+
+// maxBranches is how many of a form's latest Branches are noted.
+const maxBranches = 8
+
+func (d *desk) noteBranch(id, branch string) {
+	d.amend(id, func(n *note) {
+		if all := strings.Fields(n.Branches); !slices.Contains(all, branch) {
+			n.Branches = strings.Join(append(all[max(len(all)+1-maxBranches, 0):], branch), " ")
+		}
+	})
 }
 
 func (d *desk) noteReturned(tag string) {

@@ -123,11 +123,13 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	past, result := h.saveForm(ctx, r, words, &f)
 	if errors.Is(result.Err, store.ErrConflict) && f.interrupted {
 		// Nobody is there to say whether it is a correction.
+		trunk := f.ID
 		f.branch()
+		h.noteBranch(trunk, f.ID)
 		past, result = h.saveForm(ctx, r, words, &f)
 	}
 	if corrected := result.Err == nil && past.versions > 1; corrected {
-		result.Err = h.withdrawBranch(ctx, f, past.newest.Report.Reporter)
+		result.Err = h.withdrawBranches(ctx, f, past.newest.Report.Reporter)
 	}
 	switch {
 	case result.Err == nil:
@@ -140,18 +142,20 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	return h.again(&asPosted, result.Err)
 }
 
-// withdrawBranch takes back the report that a correction's words made when they first broke off, if any. Its sender has no receipt for it.
-func (h *handler) withdrawBranch(ctx context.Context, f filled, reporter string) error {
-	f.photos, f.notes = nil, nil
-	f.branch()
-	if !h.brokenOff.Contains(f.ID) {
-		return nil
+// withdrawBranches takes back the reports that a correction's words made when they broke off. Their sender has no
+// receipt for them. One that says anything more or else than the correction stays, since it may be another person's.
+func (h *handler) withdrawBranches(ctx context.Context, f filled, reporter string) error {
+	f.photos, f.notes, f.Version, f.Photos = nil, nil, 0, 0
+	for _, f.ID = range strings.Fields(h.book.read(f.ID).Branches) {
+		past, err := h.historyOf(reporter, f.ID)
+		if err == nil && past.versions == 1 && h.book.read(f.ID).BrokeOff && isDraftOf(wordsOf(past.newest.Report), f.words()) {
+			err = h.saveVersion(ctx, reporter, report.Report{Withdraws: true}, &f, &past).Err
+		}
+		if err != nil {
+			return err
+		}
 	}
-	past, err := h.historyOf(reporter, f.ID)
-	if err != nil || past.versions != 1 {
-		return err
-	}
-	return h.saveVersion(ctx, reporter, report.Report{Withdraws: true}, &f, &past).Err
+	return nil
 }
 
 // saveForm gives store.ErrConflict for a form that was sent before with other words or for another person,
@@ -169,9 +173,9 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 		words = saved
 	}
 	// A form that broke off has saved a part, which its resend completes. Any other may be the next person's, so it asks.
-	completes := past.versions > 0 && h.brokenOff.Contains(f.ID) && isPartOf(saved, words)
+	completes := past.versions > 0 && h.book.read(f.ID).BrokeOff && isPartOf(saved, words)
 	if f.interrupted && past.versions == 0 {
-		h.brokenOff.Add(f.ID, struct{}{})
+		h.amend(f.ID, func(n *note) { n.BrokeOff = true })
 	}
 	if err == nil && past.versions > 0 && (!past.says(words) && !completes || f.changesPerson(reporter)) {
 		var seen sight
@@ -184,7 +188,7 @@ func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Re
 	}
 	result := h.saveVersion(ctx, reporter, words, f, &past)
 	if result.Err == nil && !f.interrupted {
-		h.brokenOff.Remove(f.ID)
+		h.amend(f.ID, func(n *note) { n.BrokeOff = false })
 	}
 	return past, result
 }

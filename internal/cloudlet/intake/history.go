@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
+	"unicode"
 
 	"crest/internal/cloudlet/page"
 	"crest/internal/cloudlet/store"
@@ -75,6 +77,17 @@ func isPartOf(part, whole report.Report) bool {
 	part.Landmark, part.Here, part.Danger = cmp.Or(part.Landmark, whole.Landmark), part.Here || whole.Here, part.Danger || whole.Danger
 	part.People, part.WaterCm = cmp.Or(part.People, whole.People), cmp.Or(part.WaterCm, whole.WaterCm)
 	return part.Text != "" && reflect.DeepEqual(part, whole)
+}
+
+// isDraftOf is isPartOf, but whole may have more words before and after the draft's text.
+func isDraftOf(draft, whole report.Report) bool {
+	spaced := func(text string) string {
+		return " " + strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsPunct(r) }), " ") + " "
+	}
+	if strings.Contains(spaced(whole.Text), spaced(draft.Text)) {
+		draft.Text = whole.Text
+	}
+	return isPartOf(draft, whole) || !draft.Empty() && reflect.DeepEqual(draft, whole)
 }
 
 // repeated is the result of saving the newest version again.

@@ -69,7 +69,10 @@ const strayWarning = "this cloudlet does not have the report that this corrects,
 func (h *handler) warningsOf(r *report.Report, omitted report.Omitted, result store.Result) []string {
 	warnings := h.pinWarnings(r, omitted.NoFix)
 	if names := omitted.Fields; len(names) > 0 {
-		warnings = append(warnings, fmt.Sprintf("the report is saved without the unknown fields %.200q; use those of docs/reports.md", strings.Join(names, ", ")))
+		warnings = append(warnings, fmt.Sprintf("the unknown fields %.200q are not read, and only exports show them; use those of docs/reports.md", strings.Join(names, ", ")))
+	}
+	if names := omitted.Dropped; len(names) > 0 {
+		warnings = append(warnings, fmt.Sprintf("the report is saved without %.200q, since unknown fields may have %d bytes in all", strings.Join(names, ", "), report.MaxTextBytes))
 	}
 	if result.Stray {
 		warnings = append(warnings, strayWarning)

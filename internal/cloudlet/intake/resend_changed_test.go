@@ -22,11 +22,14 @@ func TestACorrectionThatBrokeOffAndChangedAgainLeavesNoSecondReport(t *testing.T
 		saved := p.saved(t)
 		return !saved[1].Report.IsCorrection() && !slices.ContainsFunc(saved, func(s store.Saved) bool { return s.Report.Corrects == saved[1].Seq })
 	}
-	if copyStands("Fire at 21 Elm Street") {
-		t.Fatal("the copy stands after a resend of the same words")
+	for _, resent := range []string{"Fire at 21 Elm Street", "Fire at 21 Elm Street, upstairs", "Help! Fire at 21 Elm Street."} {
+		if copyStands(resent) {
+			t.Errorf("the copy stands beside %q", resent)
+		}
 	}
+	// The same posts come from two people at one browser, of whom the second tells of number 21.
 	var wrong error
-	if copyStands("Fire at 21 Elm Street, upstairs") {
+	if copyStands("Fire at 210 Elm Street") {
 		wrong = errors.New("the copy that broke off stands")
 	}
 	knownbug.Always(t, "changed-resend-keeps-broken-copy", wrong)

@@ -3,8 +3,6 @@ package intake
 import (
 	"errors"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestACorrectionThatBrokeOffBeforeARestartLeavesNoSecondReport(t *testing.T) {
@@ -22,5 +20,7 @@ func TestACorrectionThatBrokeOffBeforeARestartLeavesNoSecondReport(t *testing.T)
 			wrong = nil
 		}
 	}
-	knownbug.Always(t, "restart-keeps-broken-copy", wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }

@@ -71,7 +71,7 @@ func (h *handler) search(keys map[report.Key]bool, end *report.SearchEnd, write 
 		switch other := (askerKnowsIt || mayBeOfAnEarlierImport(r, keys)) && !keys[r.ReadingKey()]; {
 		case other && (askerKnowsIt || end.Senders):
 			shown := *r
-			shown.Remarks = "" // which the asker may not know
+			shown.Remarks, shown.Unknown = "", "" // which the asker may not know
 			if err := write(report.Trace{Seq: saved.Seq, Report: &shown}); err != nil {
 				return err
 			}

@@ -33,6 +33,14 @@ func (r Runs) Has(seq uint64) bool {
 	return i < len(r) && r[i].After < seq
 }
 
+// Last returns the highest seq that is known to have counted, or 0.
+func (r Runs) Last() uint64 {
+	if len(r) == 0 {
+		return 0
+	}
+	return r[len(r)-1].Through
+}
+
 // Load returns the runs in dir that are of this log.
 func Load(dir string, log *store.Store) (runs Runs) {
 	data, _ := os.ReadFile(filepath.Join(dir, file))

@@ -39,6 +39,8 @@ type Desk struct {
 
 	mu    sync.Mutex
 	links map[string]*line
+	// cuts has the producers of the epochs that doubts have named, as of some revision.
+	cuts map[int64][]ranking.StepProducer
 }
 
 // line is a cloudlet's newest link.
@@ -47,8 +49,9 @@ type line struct {
 	// open is the question that awaits its answer, or nil.
 	open     *holding.Question
 	withdraw func(error)
-	// held is the last answer, to a question about asked. answered is when it came, or zero.
+	// held and doubts are the last answer, to a question about asked. answered is when it came, or zero.
 	held, asked report.Runs
+	doubts      []holding.Doubt
 	answered    time.Time
 	// busy means that an errand is using the link. failed and brought are as in cloudlet.
 	busy, failed bool
@@ -59,7 +62,7 @@ type line struct {
 
 // New returns a Desk that reads the hubs' clock with now.
 func New(l *ledger.Ledger, now func() time.Time) *Desk {
-	return &Desk{ledger: l, now: now, wake: make(chan struct{}, 1), links: map[string]*line{}}
+	return &Desk{ledger: l, now: now, wake: make(chan struct{}, 1), links: map[string]*line{}, cuts: map[int64][]ranking.StepProducer{}}
 }
 
 // Meet takes a cloudlet's new link.
@@ -96,7 +99,7 @@ func (d *Desk) pose(l *line, q holding.Question) {
 		}
 		// After a failure it is asked again with the next ranking.
 		if l.open, l.answered = nil, (time.Time{}); err == nil && malformed == nil {
-			l.held, l.asked, l.brought, l.answered = answer.Held, q.Own, delivered, d.now()
+			l.held, l.doubts, l.asked, l.brought, l.answered = answer.Held, answer.Doubts, q.Own, delivered, d.now()
 			select {
 			case d.wake <- struct{}{}:
 			default:
@@ -178,11 +181,29 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 				awayUntil = awayUntil.Add(-d.ledger.FirstRules().Settings.Epoch())
 			}
 			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
-			c.present, c.held, c.asked, c.brought, c.failed = !missing || cameBack, l.held, l.asked, l.brought, l.failed
+			c.present, c.held, c.asked, c.brought, c.failed = !missing || cameBack, l.held.Without(d.lapsedOf(l.doubts)), l.asked, l.brought, l.failed
 		}
 		fleet[member.ID] = c
 	}
 	return fleet
+}
+
+// lapsedOf returns the copies in doubt that a ranking did count. The caller holds d.mu.
+func (d *Desk) lapsedOf(doubts []holding.Doubt) (lapsed report.Runs) {
+	for _, doubt := range doubts {
+		if _, known := d.cuts[doubt.Epoch]; !known {
+			if step, err := d.ledger.LastStep(doubt.Epoch); err == nil {
+				d.cuts[doubt.Epoch] = step.Producers
+			}
+		}
+		for _, run := range doubt.Copies {
+			counted := func(p ranking.StepProducer) bool { return p.ID == run.First.Producer && p.Hash == doubt.Hash }
+			if slices.ContainsFunc(d.cuts[doubt.Epoch], counted) {
+				lapsed = lapsed.Union(report.Runs{run})
+			}
+		}
+	}
+	return lapsed
 }
 
 // inquire sees to it that every line has the right question open. A cloudlet that is
@@ -192,7 +213,7 @@ func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for id, l := range d.links {
-		q := holding.Question{Own: own[id], Known: holding.Digest(l.held)}
+		q := holding.Question{Own: own[id], Known: holding.Digest(l.held, l.doubts...)}
 		outdated := l.answered.IsZero() || ledger.MayComeBack(reasons[id]) && l.answered.Before(latest.PublishedAt)
 		isNew := !slices.Equal(q.Own, l.asked) || !slices.Equal(l.delivered, l.brought)
 		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || isNew {

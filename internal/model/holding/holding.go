@@ -38,14 +38,24 @@ type Answer struct {
 	// Parcel is a question for dispatch.Carry, with ordered copies up to the seq Through. It is empty after the last.
 	Parcel  []byte
 	Through uint64
+	// Doubts are about some of Held.
+	Doubts []Doubt
+}
+
+// Doubt names copies whose originals have left the window. They must not count again if
+// the ranking of Epoch counted their first cloudlet up to a cut with Hash.
+type Doubt struct {
+	Copies report.Runs
+	Epoch  int64
+	Hash   uint64
 }
 
 // Digest names some holdings, and is never zero.
-func Digest(held report.Runs) uint64 {
+func Digest(held report.Runs, doubts ...Doubt) uint64 {
 	if len(held) == 0 {
 		return 1 // Most cloudlets never hold a copy, and this takes one byte.
 	}
-	return max(xxhash.Sum64(Answer{Held: held}.Encode()), 2)
+	return max(xxhash.Sum64(Answer{Held: held, Doubts: doubts}.Encode()), 2)
 }
 
 // Encode takes 4 bytes for the question that every new link gets.
@@ -80,9 +90,14 @@ func (a Answer) Encode() []byte {
 	var w wire.Writer
 	writeRuns(&w, a.Held)
 	w.Int(a.Until)
-	if len(a.Parcel) > 0 {
+	if len(a.Parcel)+len(a.Doubts) > 0 {
 		w.Bytes(a.Parcel)
 		w.Uint(a.Through)
+	}
+	for _, doubt := range a.Doubts {
+		writeRuns(&w, doubt.Copies)
+		w.Int(doubt.Epoch)
+		w.Fixed64(doubt.Hash)
 	}
 	return w
 }
@@ -93,6 +108,9 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	a := Answer{Held: readRuns(in), Until: in.Int()}
 	if in.More() {
 		a.Parcel, a.Through = in.Bytes(), in.Uint()
+	}
+	for in.More() && in.Err() == nil {
+		a.Doubts = append(a.Doubts, Doubt{readRuns(in), in.Int(), in.Fixed64()})
 	}
 	return a, in.End()
 }

@@ -16,7 +16,7 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w := wire.Writer(to)
 	w.Text(r.ID)
 	w.Text(r.Reporter)
-	w.Text(r.Time)
+	w.Text(annexOf(r))
 	w.Text(r.Text)
 	w.Len(len(r.Tags))
 	for _, tag := range r.Tags {
@@ -41,8 +41,8 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	w.Uint(r.Corrects)
 	w.Text(r.CorrectsID)
 	w.Bool(r.Withdraws)
-	hasAmounts, hasCells := r.People != 0 || r.WaterCm != 0, r.Marks != "" || r.Remarks != ""
-	flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil, !r.CorrectsOrigin.IsZero(), hasAmounts, hasCells}
+	hasAmounts := r.People != 0 || r.WaterCm != 0
+	flags := []bool{r.Replaced, r.Relayed, r.PhotosOnly, r.FormerSite != nil, !r.CorrectsOrigin.IsZero(), hasAmounts}
 	writeFlags := func(n int) {
 		for ; n > 0 && slices.Contains(flags, true); n, flags = n-1, flags[1:] {
 			w.Bool(flags[0])
@@ -58,10 +58,6 @@ func Append[Digest ~[sha256.Size]byte](to []byte, r *Report, photos []Digest) []
 	if writeFlags(1); hasAmounts {
 		w.Int(int64(r.People))
 		w.Int(int64(r.WaterCm))
-	}
-	if writeFlags(1); hasCells {
-		w.Text(string(r.Marks))
-		w.Text(r.Remarks)
 	}
 	for _, b := range w[first:] {
 		if b != 0 {
@@ -101,6 +97,7 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		r.Row, r.ReplacedBy = Key(in.Uint()), ReadOriginID(in)
 	}
 	r.ID, r.Reporter, r.Time, r.Text = in.Text(), in.Text(), in.Text(), in.Text()
+	r.openAnnex()
 	if n := in.Len(); n > 0 {
 		r.Tags = make([]string, n)
 		for i := range r.Tags {
@@ -130,9 +127,6 @@ func Decode[Digest ~[sha256.Size]byte](content []byte) (r Report, photos []Diges
 		}
 		if in.More() && in.Bool() {
 			r.People, r.WaterCm = int32(in.Int()), int32(in.Int())
-		}
-		if in.More() && in.Bool() {
-			r.Marks, r.Remarks = Marks(in.Text()), in.Text()
 		}
 	}
 	return r, photos, in.End()

@@ -4,6 +4,7 @@ package report
 import (
 	"reflect"
 	"strings"
+	"time"
 )
 
 // Crowd is the one reporter of all who use the form past their address's limit. Their reports are saved, and share a vote.
@@ -50,6 +51,8 @@ type Report struct {
 	Marks Marks `json:"import_marks,omitempty"`
 	// Remarks are its other cells with words, under their columns' names. They reach whoever reads a call, and never the rules.
 	Remarks string `json:"import_remarks,omitempty"`
+	// Unknown is a JSON object of the fields that were sent and that crest does not read. Only exports show it.
+	Unknown string `json:"unknown_fields,omitempty"`
 
 	// Corrects, unless zero, is the seq that this cloudlet gave an earlier report of the same reporter,
 	// which this one replaces. In a saved report it may be another version than the sender named: see family.Log.
@@ -77,6 +80,10 @@ type Report struct {
 	Precedes uint64 `json:"precedes,omitempty"`
 	// CountedElsewhere marks a copy that never counts in this log. It still replaces the report that it corrects.
 	CountedElsewhere bool `json:"counted_elsewhere,omitempty"`
+	// LapsesAt is set on a copy of a report that a ranking has counted. It is when the original leaves the window.
+	LapsesAt time.Time `json:"lapses_at,omitzero"`
+	// LapsesIf, unless zero, means that the first cloudlet never heard of that ranking. It is the hash that the ranking's cut must have.
+	LapsesIf uint64 `json:"lapses_if,omitempty,string"`
 	// Again is set by a cloudlet on a report that its log has at an earlier seq too, where it has stopped counting.
 	Again bool `json:"again,omitempty"`
 	// Format is set by a migration, to the earlier format of the log that saved the report first.

@@ -111,3 +111,17 @@ func (runs Runs) Union(other Runs) (both Runs) {
 	}
 	return both
 }
+
+// Without returns a new set with the identities that other lacks.
+func (runs Runs) Without(other Runs) (left Runs) {
+	for _, run := range runs {
+		next := run.First
+		for _, gap := range append(other.Within(run), Run{First: run.End()}) {
+			if gap.First != next {
+				left = append(left, Run{next, gap.First.Counter - next.Counter})
+			}
+			next = gap.End()
+		}
+	}
+	return left
+}

@@ -71,6 +71,7 @@ func (r *Report) Validate(photos int) error {
 	}{
 		{"text", "bytes", len(r.Text), MaxTextBytes},
 		{"import_remarks", "bytes", len(r.Remarks), MaxTextBytes},
+		{"unknown_fields", "bytes", len(r.Unknown), MaxTextBytes},
 		{"import_marks", "bytes", len(r.Marks), MaxLineBytes},
 		{"id", "bytes", len(r.ID), MaxIDBytes},
 		{"reporter", "bytes", len(r.Reporter), MaxIDBytes},

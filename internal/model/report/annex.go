@@ -1,0 +1,46 @@
+package report
+
+import (
+	"strings"
+	"time"
+
+	"crest/internal/base/wire"
+)
+
+// A cloudlet with a new disk runs its installed release until it has restored its log, and that release refuses
+// a record with bytes after its last field. So later fields are stored in an annex, in the place of Time, which it keeps unread.
+
+// annexMark begins an annex. It is no UTF-8.
+const annexMark = "\xff\xfe"
+
+func annexOf(r *Report) string {
+	isPlain := r.Marks == "" && r.Remarks == "" && r.Unknown == "" && r.LapsesAt.IsZero() && r.LapsesIf == 0
+	if isPlain && !strings.HasPrefix(r.Time, annexMark) {
+		return r.Time
+	}
+	w := wire.Writer(annexMark)
+	for _, text := range []string{r.Time, string(r.Marks), r.Remarks, r.Unknown} {
+		w.Text(text)
+	}
+	if w.Bool(!r.LapsesAt.IsZero()); !r.LapsesAt.IsZero() {
+		w.Int(r.LapsesAt.UnixMilli())
+	}
+	w.Uint(r.LapsesIf)
+	return string(w)
+}
+
+// openAnnex moves the fields of an annex in Time to their places.
+func (r *Report) openAnnex() {
+	content, isAnnex := strings.CutPrefix(r.Time, annexMark)
+	if !isAnnex {
+		return
+	}
+	in, whole := wire.NewReader([]byte(content)), *r
+	whole.Time, whole.Marks, whole.Remarks, whole.Unknown = in.Text(), Marks(in.Text()), in.Text(), in.Text()
+	if in.Bool() {
+		whole.LapsesAt = time.UnixMilli(in.Int()).UTC()
+	}
+	if whole.LapsesIf = in.Uint(); in.End() == nil {
+		*r = whole
+	}
+}
