@@ -2,6 +2,7 @@ package store
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -38,6 +39,8 @@ const (
 func TestContentKeepsItsBytes(t *testing.T) {
 	e, imported := everything, withOrigins(everything)
 	imported.Marks, imported.Remarks = "m", "Pets: 2"
+	imported.Unknown, imported.LapsesAt, imported.LapsesIf = "{}", time.UnixMilli(3).UTC(), 7
+	annexed := strings.Replace(firstPart, "\x01t", "\x14\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07", 1)
 	for field, value := range reflect.ValueOf(imported).Fields() {
 		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The origin has that.
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
@@ -54,8 +57,8 @@ func TestContentKeepsItsBytes(t *testing.T) {
 		firstPart + secondPart + "\x01":         replaced,
 		firstPart + secondPart + "\x00\x01":     relayed,
 		originPart + firstPart + secondPart + "\x01\x01\x00\x00\x01\x01" + boot + "\x01\x08\x64": withOrigins(e),
-		firstPart + secondPart + "\x01\x01": e,
-		originPart + firstPart + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64\x01\x01m\x07Pets: 2": imported,
+		firstPart + secondPart + "\x01\x01":                                                    e,
+		originPart + annexed + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64": imported,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))

@@ -60,7 +60,7 @@ func (d *Desk) keep() {
 	hash, err := d.log.Hash(d.scanned)
 	if err == nil {
 		sentAway := slices.AppendSeq([]report.OriginID{}, maps.Values(d.sentAway))
-		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.Collect(maps.Keys(d.open)), sentAway, d.losses}) // Its fields all have a text form.
+		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.AppendSeq(d.givenUp.Keys(), maps.Keys(d.open)), sentAway, d.losses}) // Its fields all have a text form.
 		err = durable.WriteFile(d.bookmarkFile(), data)
 	}
 	if err != nil {

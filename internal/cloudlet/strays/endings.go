@@ -1,6 +1,7 @@
 package strays
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -22,6 +23,9 @@ func (d *Desk) Endings(settings rules.Settings) func(context.Context, []byte) ([
 			q, err = d.awaitEndings(ctx, d.resumeAt(q, settings))
 			return q.Encode(), err
 		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		defer d.early.save()
 		for _, ending := range q.List {
 			err = errors.Join(err, d.end(ctx, ending))
 		}
@@ -61,40 +65,61 @@ func (d *Desk) awaitEndings(ctx context.Context, after uint64) (found roaming.En
 	return found, err
 }
 
-// endingsAfter reads a stretch of the log for the reports that this cloudlet's own records have replaced.
+// endingsAfter reads a stretch of the log for the reports that were replaced there.
 func (d *Desk) endingsAfter(seq uint64) (found roaming.Endings, err error) {
 	found.Seq = max(seq, min(d.log.Head(), seq+scanChunk))
-	var corrections []store.Saved
+	var linked []store.Saved
 	err = d.log.Scan(seq, found.Seq, func(saved store.Saved) error {
-		r := &saved.Report
-		if isOwn := !r.Again && !r.CarriedTo(d.log.Producer()); isOwn && r.Corrects != 0 && !r.PhotosOnly {
-			corrections = append(corrections, saved)
+		if r := &saved.Report; (r.Corrects != 0 || r.Replaced) && !r.Again && !r.PhotosOnly {
+			linked = append(linked, saved)
 		}
 		return nil
 	})
 	if err != nil {
 		return found, err
 	}
-	if len(corrections) > roaming.EndingsAtOnce {
-		corrections, found.Seq = corrections[:roaming.EndingsAtOnce], corrections[roaming.EndingsAtOnce].Seq-1
-	}
-	for _, correction := range corrections {
-		target, err := d.log.FindOrigin(correction.Report.CorrectsOrigin)
-		if err == nil && target.Report.Reporter == correction.Report.Reporter {
-			found.List = append(found.List, endingOf(&target.Report, &correction.Report))
-		} else if err != nil && !errors.Is(err, store.ErrNotFound) {
+	for _, saved := range linked {
+		if len(found.List) >= roaming.EndingsAtOnce {
+			found.Seq = saved.Seq - 1
+			break
+		}
+		f, err := d.familyOf(saved.Report.Origin.ID)
+		if err != nil {
 			return found, err
 		}
+		found.List = append(found.List, f.endingsAt(&saved.Report)...)
 	}
 	found.Hash, err = d.log.Hash(found.Seq)
 	return found, err
 }
 
+// endingsAt returns what a version's arrival has ended: its target, and the version itself if its correction came first.
+func (f localFamily) endingsAt(v *report.Report) (endings []roaming.Ending) {
+	add := func(target, by *report.Report) {
+		if target == nil || by == nil || target.Origin.ID == by.Origin.ID {
+			return
+		}
+		if toldByTheirOwn := by.CarriedTo(f.cloudlet) && by.Origin.ID.Producer == target.Origin.ID.Producer; !toldByTheirOwn {
+			endings = append(endings, endingOf(target, by))
+		}
+	}
+	if names := targetOf(v).Names(); len(names) > 0 {
+		add(cmp.Or(f.names[names[0]], f.names[names[len(names)-1]]), v)
+	}
+	if v.Replaced {
+		add(v, f.correctionOf(v))
+	}
+	return endings
+}
+
 func endingOf(target, by *report.Report) roaming.Ending {
 	e := roaming.Ending{Report: roaming.Name{Origin: target.Origin.ID}, Words: wordsOf(target), By: by.Origin.ID}
-	if isNote := !by.ReplacedBy.IsZero(); isNote {
-		e.By = by.ReplacedBy // The winner may have the target's key.
-	} else if key := refOf(target).Key; key != (roaming.Key{}) {
+	isNote := !by.ReplacedBy.IsZero()
+	if isNote {
+		e.By = by.ReplacedBy
+	}
+	mayHaveLostToItsResend := isNote && (target.CorrectsID != "" || !target.CorrectsOrigin.IsZero())
+	if key := refOf(target).Key; key != (roaming.Key{}) && !mayHaveLostToItsResend {
 		e.Report = roaming.Name{Key: key}
 	}
 	return e
@@ -102,13 +127,14 @@ func endingOf(target, by *report.Report) roaming.Ending {
 
 func wordsOf(r *report.Report) uint32 { return crc32.ChecksumIEEE([]byte(r.Text + "\n" + r.Place)) }
 
-// end withdraws this log's copy of a report that was replaced elsewhere. The note of that is then claimed like any other.
+// end withdraws this log's copy of a report that was replaced elsewhere. The note of that is then claimed like any other. It needs the mutex.
 func (d *Desk) end(ctx context.Context, e roaming.Ending) error {
 	saved, err := d.find(e.Report)
-	if err == nil && wordsOf(&saved.Report) == e.Words {
+	if fits := e.Words == 0 || wordsOf(&saved.Report) == e.Words; err == nil && fits && saved.Report.Origin.ID != e.By {
 		_, err = d.log.Supersede(ctx, saved.Report.Origin.ID, e.By)
 	}
 	if errors.Is(err, store.ErrNotFound) {
+		d.early.add(e)
 		return nil
 	}
 	return err

@@ -69,6 +69,17 @@ func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
 	return target
 }
 
+// correctionOf returns a version that names another as its target, or nil.
+func (f localFamily) correctionOf(target *report.Report) *report.Report {
+	isItsName := func(name roaming.Name) bool { return slices.Contains(refOf(target).Names(), name) }
+	for _, v := range f.versions {
+		if v.Origin.ID != target.Origin.ID && slices.ContainsFunc(targetOf(v).Names(), isItsName) {
+			return v
+		}
+	}
+	return nil
+}
+
 // displaces reports whether a version is a copy that has lost here or is in doubt, and whose original may still stand.
 func (f localFamily) displaces(id report.OriginID) bool {
 	return f.mixed && id.Producer != f.cloudlet && (id != f.standing.Origin.ID || !f.rival.IsZero())

@@ -51,6 +51,10 @@ type Desk struct {
 	sentAway map[roaming.Name]report.OriginID
 	// losses is the Cursor's Losses after which those were last claimed.
 	losses uint64
+	// givenUp are the latest claims that the board has given up. The next board gets them again.
+	givenUp *simplelru.LRU[report.OriginID, struct{}]
+	board   string
+	early   *early
 }
 
 // New returns a Desk that goes on from the last one's bookmark.
@@ -58,13 +62,16 @@ func New(log *store.Store) *Desk {
 	d := &Desk{log: log, due: make(chan struct{}, 1), open: map[report.OriginID]roaming.Claim{}, changed: map[report.OriginID]bool{}, keptAt: time.Now()}
 	d.grown, d.sentAway = map[report.OriginID]bool{}, map[roaming.Name]report.OriginID{}
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
+	d.givenUp, _ = simplelru.NewLRU[report.OriginID, struct{}](maxAwaited, nil)
+	d.early = openEarly(log.Dir())
 	d.resume()
 	return d
 }
 
 // Claims is the handler of dispatch.Claims. It waits until there is a claim to post.
 func (d *Desk) Claims(ctx context.Context, question []byte) ([]byte, error) {
-	for again := string(question) == roaming.FromTheStart; ctx.Err() == nil; again = false {
+	d.meet(string(question))
+	for again := len(question) > 0; ctx.Err() == nil; again = false {
 		_, moved := d.log.Position()
 		claims, more, err := d.next(again)
 		if len(claims) > 0 || err != nil {
@@ -80,6 +87,21 @@ func (d *Desk) Claims(ctx context.Context, question []byte) ([]byte, error) {
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// meet takes the name of the board that asks, if it gives one.
+func (d *Desk) meet(board string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if board == "" || board == d.board {
+		return
+	}
+	for _, id := range d.givenUp.Keys() {
+		d.claim(id)
+		d.grown[id] = true
+	}
+	d.givenUp.Purge()
+	d.board = board
 }
 
 // next reads on in the log, and takes some unposted claims. more means that there is more to read.
@@ -157,8 +179,10 @@ func (d *Desk) scan() (more bool, err error) {
 		return through > d.scanned, nil
 	}
 	d.keep()
+	var due []roaming.Ending
 	err = d.log.Scan(d.scanned, through, func(saved store.Saved) error {
 		r := &saved.Report
+		due = append(due, d.early.endingsOf(r)...)
 		if d.awaited.Len() > 0 && slices.ContainsFunc(refOf(r).Names(), d.awaited.Contains) {
 			d.claim(r.Origin.ID)
 		} else if r.IsCorrection() {
@@ -169,6 +193,9 @@ func (d *Desk) scan() (more bool, err error) {
 		}
 		return nil
 	})
+	for _, ending := range due {
+		err = errors.Join(err, d.end(context.Background(), ending))
+	}
 	if err == nil {
 		d.scanned = through
 	}
@@ -245,6 +272,9 @@ func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
 		if err == nil && d.open[v.Version].Standing.ID == v.Standing {
 			delete(d.open, v.Version)
 			delete(d.grown, v.Version)
+			if d.givenUp.Remove(v.Version); v.GivenUp {
+				d.givenUp.Add(v.Version, struct{}{})
+			}
 		}
 		return err
 	}

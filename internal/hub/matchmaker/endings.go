@@ -2,7 +2,6 @@ package matchmaker
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -12,7 +11,7 @@ import (
 
 const (
 	// keptEndings is how many a leader holds for the cloudlets that have yet to hear them.
-	keptEndings = 1024
+	keptEndings = 1 << 16
 	// endingParts makes their share of a link a sixteenth.
 	endingParts = 16
 )
@@ -21,6 +20,7 @@ const (
 type bulletin struct {
 	endings []heard
 	dropped int
+	known   map[roaming.Ending]bool
 }
 
 type heard struct {
@@ -35,12 +35,18 @@ type reader struct {
 }
 
 func (b *bulletin) add(from string, endings []roaming.Ending) {
+	if b.known == nil {
+		b.known = map[roaming.Ending]bool{}
+	}
 	for _, e := range endings {
-		if !slices.ContainsFunc(b.endings, func(known heard) bool { return known.Ending == e }) {
-			b.endings = append(b.endings, heard{e, from})
+		if !b.known[e] {
+			b.endings, b.known[e] = append(b.endings, heard{e, from}), true
 		}
 	}
 	excess := max(len(b.endings)-keptEndings, 0)
+	for _, e := range b.endings[:excess] {
+		delete(b.known, e.Ending)
+	}
 	b.endings, b.dropped = b.endings[excess:], b.dropped+excess
 }
 
@@ -54,9 +60,13 @@ func (b *bulletin) after(told int, to string) (endings []roaming.Ending, through
 	return endings, through
 }
 
-// endingsGap is the pause after a message of endings. Most concern no other cloudlet, so a link carries one in an epoch at most.
-func (m *Matchmaker) endingsGap(l *link, bytes int) time.Duration {
-	return max(m.epoch, l.uplink().TimeToPay(bytes, endingParts, m.epoch))
+// endingsGap is the pause after a message of endings. Most concern no other cloudlet, so the next waits an epoch unless this one was full.
+func (m *Matchmaker) endingsGap(l *link, endings, bytes int) time.Duration {
+	gap := l.uplink().TimeToPay(bytes, endingParts, m.epoch)
+	if endings < roaming.EndingsAtOnce {
+		return max(m.epoch, gap)
+	}
+	return gap
 }
 
 // collectEndings keeps one question for endings open on a link.
@@ -65,7 +75,8 @@ func (m *Matchmaker) collectEndings(l *link) {
 	question := l.reader.asked.Encode()
 	m.mu.Unlock()
 	l.asker.Pose(dispatch.Endings, question, func(data []byte, err error) {
-		if answer, malformed := roaming.DecodeEndings(data); err == nil && malformed == nil {
+		answer, malformed := roaming.DecodeEndings(data)
+		if err == nil && malformed == nil {
 			m.change(func() {
 				m.bulletin.add(l.cloudlet, answer.List)
 				l.reader.asked = roaming.Endings{Seq: answer.Seq, Hash: answer.Hash}
@@ -73,7 +84,7 @@ func (m *Matchmaker) collectEndings(l *link) {
 		} else if !l.refused(err) {
 			return
 		}
-		time.AfterFunc(m.endingsGap(l, len(data)), func() { m.collectEndings(l) })
+		time.AfterFunc(m.endingsGap(l, len(answer.List), len(data)), func() { m.collectEndings(l) })
 	})
 }
 
@@ -90,7 +101,7 @@ func (m *Matchmaker) spreadEndings(ctx context.Context, l *link) {
 		if err == nil {
 			m.change(func() { l.reader.told = through })
 		}
-		if (err == nil || l.refused(err)) && sleep.For(ctx, m.endingsGap(l, len(question))) {
+		if (err == nil || l.refused(err)) && sleep.For(ctx, m.endingsGap(l, len(endings), len(question))) {
 			m.change(func() { l.spreading = false })
 		}
 	}()

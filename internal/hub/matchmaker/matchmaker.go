@@ -74,7 +74,7 @@ func (m *Matchmaker) Meet(cloudlet string, asker *dispatch.Asker) {
 		m.links[cloudlet] = l
 		m.board.Reconnect(cloudlet)
 	})
-	m.collect(l, []byte(roaming.FromTheStart))
+	m.collect(l, m.board.FromTheStart())
 	m.collectEndings(l)
 }
 
@@ -82,6 +82,7 @@ func (m *Matchmaker) change(fn func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fn()
+	m.bulletin.add("", m.board.TakeUnfound())
 	select {
 	case m.changed <- struct{}{}:
 	default:
@@ -103,7 +104,7 @@ func (m *Matchmaker) collect(l *link, question []byte) {
 			})
 			time.AfterFunc(m.pause(l, len(answer)), func() { m.collect(l, nil) })
 		} else if l.refused(err) {
-			time.AfterFunc(max(retryAfter, m.pause(l, 0)), func() { m.collect(l, []byte(roaming.FromTheStart)) })
+			time.AfterFunc(max(retryAfter, m.pause(l, 0)), func() { m.collect(l, m.board.FromTheStart()) })
 		}
 	})
 }

@@ -55,3 +55,10 @@ func TestTheSmallestBudgetCarriesSeveralPacketsOfClaimsInAnEpoch(t *testing.T) {
 		t.Errorf("it carries %d", packets)
 	}
 }
+
+func TestOnlyTheBudgetHoldsUpABacklogOfEndings(t *testing.T) {
+	m, l := &Matchmaker{epoch: time.Minute}, &link{uplink: func() config.Uplink { return config.Uplink{BudgetBytes: 1 << 20} }}
+	if full, last := m.endingsGap(l, roaming.EndingsAtOnce, 2000), m.endingsGap(l, 1, 40); full > 3*time.Second || last != time.Minute {
+		t.Errorf("a full message is followed after %v, and the last after %v", full, last)
+	}
+}

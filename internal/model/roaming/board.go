@@ -27,6 +27,7 @@ type Board struct {
 	cloudlets map[string]*cloudlet
 	// searches are by rising number. Those that have ended are dropped by Expire.
 	searches []*search
+	unfound  []Ending
 }
 
 type sender struct {
@@ -49,12 +50,12 @@ type posted struct {
 	at    *cloudlet
 	since time.Time
 	// told is what it was last told that it loses to.
-	told    report.OriginID
-	dropped bool
+	told             report.OriginID
+	dropped, givenUp bool
 }
 
 func (p *posted) tell(losesTo report.OriginID) {
-	p.told, p.at.verdicts = losesTo, append(p.at.verdicts, Verdict{p.Version.Origin, p.Standing.ID, losesTo})
+	p.told, p.at.verdicts = losesTo, append(p.at.verdicts, Verdict{p.Version.Origin, p.Standing.ID, losesTo, p.givenUp})
 }
 
 type search struct {
@@ -144,11 +145,24 @@ func (b *Board) Expire(now time.Time) {
 // giveUp settles a claim's whole family, whose other claims would only seek it again.
 func (b *Board) giveUp(p *posted) {
 	for _, f := range familiesOf(held(slices.Clone(b.senders[p.Sender].claims))) {
-		if slices.Contains(f, p) {
-			f.settle()
+		if !slices.Contains(f, p) {
+			continue
 		}
+		for _, kin := range f {
+			kin.givenUp = true
+			for _, name := range kin.corrected() {
+				b.unfound = append(b.unfound, Ending{Report: name, By: kin.Version.Origin})
+			}
+		}
+		f.settle()
 	}
 	b.judge(p.Sender)
+}
+
+// TakeUnfound returns, once, an Ending for each report whose search was given up. Its cloudlet may only be away.
+func (b *Board) TakeUnfound() (endings []Ending) {
+	endings, b.unfound = b.unfound, nil
+	return endings
 }
 
 // judge pronounces on each of a sender's families, and seeks what they lack.

@@ -14,7 +14,7 @@ const EndingsAtOnce = 48
 // Ending says that a report has been replaced in a log that has it. It takes about 40 bytes.
 type Ending struct {
 	Report Name
-	// Words is a hash of what the report says, since two devices may have chosen one reporter and one ID.
+	// Words is a hash of what the report says, since two devices may have chosen one reporter and one ID. Zero fits any words.
 	Words uint32
 	By    report.OriginID
 }

@@ -51,6 +51,14 @@ func (c *Claim) bears() []Name { return append(c.Version.Names(), c.standing().N
 // needs returns the reports at other cloudlets that the claim names.
 func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}} }
 
+// corrected returns the names of a report that the sender has corrected. A note ends only one copy of a version.
+func (c *Claim) corrected() []Name {
+	if !c.ReplacedBy.IsZero() {
+		return nil
+	}
+	return c.Corrects.Names()
+}
+
 // beaten returns the names of the versions that the claim shows to have lost.
 func (c *Claim) beaten() []Name {
 	names := c.Corrects.Names()
@@ -136,7 +144,7 @@ func (f fleetFamily) lacking() (names []Name) {
 // have not yielded. It is zero if all have.
 func (f fleetFamily) winner(lost losers) report.OriginID {
 	beaten := f.collect((*Claim).beaten)
-	corrected := f.collect(func(c *Claim) []Name { return c.Corrects.Names() })
+	corrected := f.collect((*Claim).corrected)
 	for _, p := range f {
 		if p.Version.Key != (Key{}) && corrected.has(p.Version) {
 			beaten[Name{Key: p.Version.Key}] = true

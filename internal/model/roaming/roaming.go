@@ -82,6 +82,8 @@ type Verdict struct {
 	// LosesTo, unless zero, is the version at another cloudlet that replaces Standing.
 	// If it is zero, the claim is settled for as long as Standing stands.
 	LosesTo report.OriginID
+	// GivenUp means that it is settled only for this Board, which has not found its target.
+	GivenUp bool
 }
 
 // Cursor is how far a cloudlet has been told the names that one Board seeks.

@@ -8,8 +8,12 @@ import (
 // Messages hold their fields in the order of the code below. A Claim takes about 130 bytes,
 // a Verdict 50 and a Name 18.
 
-// FromTheStart is the first question for claims on a link. Each later one is empty.
-const FromTheStart = "\x01"
+// FromTheStart is the first question for claims on a link, and names the Board. Each later one is empty.
+func (b *Board) FromTheStart() []byte {
+	var w wire.Writer
+	w.Uint(b.last.Board)
+	return w
+}
 
 // EncodeClaims returns a cloudlet's answer.
 func EncodeClaims(claims []Claim) []byte {
@@ -51,6 +55,7 @@ func (n News) Encode() []byte {
 		v.Version.Write(&w)
 		v.Standing.Write(&w)
 		v.LosesTo.Write(&w)
+		w.Bool(v.GivenUp)
 	}
 	return w
 }
@@ -63,7 +68,7 @@ func DecodeNews(data []byte) (News, error) {
 		n.Sought = append(n.Sought, Name(readRef(r)))
 	}
 	for r.More() && r.Err() == nil {
-		n.Verdicts = append(n.Verdicts, Verdict{report.ReadOriginID(r), report.ReadOriginID(r), report.ReadOriginID(r)})
+		n.Verdicts = append(n.Verdicts, Verdict{report.ReadOriginID(r), report.ReadOriginID(r), report.ReadOriginID(r), r.Bool()})
 	}
 	return n, r.End()
 }

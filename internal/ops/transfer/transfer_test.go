@@ -132,6 +132,9 @@ func TestAnExportIsAWorkloadAndImportsUnchanged(t *testing.T) {
 	expect(t, file, importer.Options{Folder: folder}, 0, 2, to) // The photo follows its report.
 	for i := range sent {
 		sent[i].FormerSite, sent[i].Precedes = sent[i].Origin.Site, 1
+		s := rules.Default().Settings
+		sent[i].LapsesAt = s.End(s.EpochOf(sent[i].Origin.Latest) + int64(s.Window) - 1)
+		sent[i].LapsesIf, _ = from.log.Hash(2)
 	}
 	photo, err := to.log.Photo(2, 0)
 	if diff := cmp.Diff(sent, to.reports(t)); diff != "" || string(photo) != "roof" || lines != 2 {

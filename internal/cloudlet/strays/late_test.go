@@ -1,0 +1,99 @@
+package strays
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/report"
+	"crest/internal/model/roaming"
+	"crest/internal/model/rules"
+)
+
+// finish works the links and passes endings on, until those have led to no more.
+func (f *fleet) finish() {
+	for range 3 {
+		f.settle()
+		for _, s := range f.sites {
+			f.spread(s)
+		}
+	}
+	f.settle()
+}
+
+func TestACopyThatComesAfterItsEndingIsWithdrawn(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 3)
+	f.must(os.WriteFile(f.sites[1].desk.early.path, []byte{40, 0}, 0o600)) // a write that a power cut ended
+	f.restart(f.sites[1])
+	f.send(f.sites[0], version("a", ""))
+	f.send(f.sites[0], version("b", "a"))
+	f.finish()
+	f.restart(f.sites[1])
+	f.send(f.sites[1], version("a", ""))
+	f.want(0, "b")
+	f.send(f.sites[2], report.Report{ID: "a", Reporter: "ann", Text: "another device's flood"})
+	f.want(0, "a", "b")
+}
+
+func TestAWithdrawalByOriginEndsResentCopiesAndSparesANamesake(t *testing.T) {
+	for _, at := range []int{1, 2, 3} {
+		f := newFleet(t, t.TempDir(), t.Cleanup, 4)
+		origin := f.send(f.sites[0], version("a", ""))
+		f.send(f.sites[1], version("a", ""))
+		flood := f.send(f.sites[2], report.Report{ID: "a", Reporter: "ann", Text: "another device's flood"})
+		f.send(f.sites[at], report.Report{Reporter: "ann", CorrectsOrigin: origin, Withdraws: true})
+		f.finish()
+		f.want(0, "a")
+		if others, err := f.sites[2].desk.familyOf(flood); err != nil || others.standing.Withdraws {
+			t.Errorf("the flood is withdrawn: %v", err)
+		}
+	}
+}
+
+func TestACorrectionThatWasGivenUpStillFindsACloudletThatReturns(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+		here, away := f.sites[0], f.sites[1]
+		f.send(away, version("a", ""))
+		f.send(here, version("b", "a"))
+		f.sites = f.sites[:1]
+		f.settle()
+		f.board.Expire(time.Now().AddDate(0, 0, 8))
+		f.want(0, "b")
+		if f.sites = append(f.sites, away); newLeader {
+			f.changeLeader()
+			here.desk.meet(string(f.board.FromTheStart()))
+		} else {
+			_, err := away.desk.Endings(rules.Settings{})(t.Context(), roaming.Endings{List: f.board.TakeUnfound()[:1]}.Encode())
+			f.must(err)
+		}
+		f.want(0, "b")
+	}
+}
+
+// Each version corrects the one before. They are sent in any order, some more than once, among carrying and faults.
+// Only the last may count, and like any report it may do so at each cloudlet that it was sent to.
+func TestOneVersionCountsAlthoughSomeAreSentAgainAndCarried(t *testing.T) {
+	dir := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		f, ids := newFleet(t, dir, t.Cleanup, 3), []string{"", "a", "b", "c", "d", "e"}[:rapid.IntRange(3, 6).Draw(t, "versions")]
+		sends := append(rapid.SliceOfN(rapid.SampledFrom(ids[1:]), 0, 3).Draw(t, "again"), ids[1:]...)
+		var story []string
+		for _, id := range rapid.Permutation(sends).Draw(t, "order") {
+			way := rapid.Permutation([]int{0, 1, 2}).Draw(t, "way")
+			f.send(f.sites[way[0]], version(id, ids[slices.Index(ids, id)-1]))
+			story = append(story, fmt.Sprint(id, " at ", way[0]))
+			if f.churn(t); rapid.Bool().Draw(t, "carry") {
+				f.carry(f.sites[way[0]], f.sites[way[1]])
+				story = append(story, fmt.Sprint("carried to ", way[1]))
+			}
+		}
+		if f.finish(); !slices.Equal(slices.Compact(f.counted()), ids[len(ids)-1:]) {
+			t.Fatalf("%v count after %q", f.counted(), story)
+		}
+	})
+}
