@@ -91,6 +91,7 @@ interface Call extends CallMessage {
   all_clear: boolean;
   flood: boolean;
   decided_elsewhere?: boolean;
+  version_of?: number;
   conflict?: boolean;
   urgency: number;
   reasons: string[];
@@ -104,7 +105,7 @@ interface Call extends CallMessage {
   same_sender?: string[];
   follows?: string;
   sender_calls?: { not_closed: number; seen_all: number };
-  outcome?: { changed: number; left: number; undo: number };
+  outcome?: { changed: number; left: number; undo: number; mirrored?: boolean };
 }
 
 interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; pinned?: boolean; verified?: boolean; note?: string; by?: string; at: string }
