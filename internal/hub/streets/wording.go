@@ -25,6 +25,9 @@ var (
 	numberedThing = regexp.MustCompile(`(?i)(\b(?:the|an?|our|my|his|her|their) )?\b(?:mile|marker|milepost|mm|km|exit|ramp|gate|pier|dock|slip|berth|trailer|cabin|camp|site|space|` +
 		`building|bldg|block|suite|station|stop|bus|route|pole|pump|salida|kil[oó]metro|edificio|lote)[ #]*$`)
 
+	// atADistance matches the end of words such as "two miles past".
+	atADistance = regexp.MustCompile(`(?i)\b(miles?|km|blocks?|yards|met(er|re)s|houses|doors) \pL+ $`)
+
 	// notPresent matches the end of words that give an address as a home or as an earlier place, where nobody need be now.
 	notPresent = regexp.MustCompile(`(?i)\b(liv(e[sd]?|ing)|resides?|address|home|was|were|viv(o|e|en|imos)|direcci[oó]n|estaba|est[aá]bamos|habite|adresse|rete)( (is|was|at|in|on|en|es|est|au|à|nan))*[: ]*$`)
 	// placed matches words that put somebody at a certain place. After "in" or "on", that needs a word such as "the".
@@ -54,8 +57,9 @@ func disownsAddress(c *call.Call, number string) bool {
 	i := slices.Index(text, number)
 	summons := slices.ContainsFunc(text[:max(i, 0)], func(word string) bool { return word == "send" || word == "come" })
 	lead := text.before(i, wordsOf(c.Place), placing, articles)
-	thing := numberedThing.FindStringSubmatch(leadUpTo(c.Text, number))
-	return slices.Contains(displacing, lead) && (lead != "to" || !summons) || thing != nil && thing[1] == ""
+	leadUp := leadUpTo(c.Text, number)
+	thing := numberedThing.FindStringSubmatch(leadUp)
+	return slices.Contains(displacing, lead) && (lead != "to" || !summons) || thing != nil && thing[1] == "" || atADistance.MatchString(leadUp)
 }
 
 // leadUpTo returns what stands before a word in a text, or nothing.

@@ -37,7 +37,7 @@ func TestAHomeOrAnEarlierPlaceIsNotDrawnForATroubleElsewhere(t *testing.T) {
 func TestTheNumberOfAnotherThingIsNoHouse(t *testing.T) {
 	path, house := bookOf(t, t.TempDir(), "address,lat,lon\n12 Levee Rd,29,-90\n"), geo.FromDegrees(29, -90)
 	for lead, want := range map[string]bool{
-		"at mile marker": false, "at exit": false, "in trailer": false, "at pier #": false,
+		"at mile marker": false, "at exit": false, "in trailer": false, "at pier #": false, "two miles past": false,
 		"in our trailer at": true, "in the trailer": true, "in trailer,": true, "please help": true,
 	} {
 		if text := "We are trapped " + lead + " 12 Levee Road"; (located(t, path, callOf(text), &house) == house) != want {

@@ -23,19 +23,6 @@ func (r *Report) IsCopyOf(saved *Report) bool {
 		SameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)
 }
 
-// HasRemarksBeyond reports whether r has a remark that a saved report lacks.
-func (r *Report) HasRemarksBeyond(saved *Report) bool {
-	known := wordsIn(saved.Remarks)
-	return slices.ContainsFunc(strings.Split(r.Remarks, "; "), func(remark string) bool { return !strings.Contains(known, wordsIn(remark)) })
-}
-
-// betweenWords takes a number's leading zeros along.
-var betweenWords = regexp.MustCompile(`[^\pL\pM\d]+0*`)
-
-func wordsIn(text string) string {
-	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
-}
-
 // number matches a whole number in a list, with what a spreadsheet drops from it or adds to it.
 var number = regexp.MustCompile(`(^|, )'?\+?0*(\d+)(?:\.0+)?($|,)`)
 

@@ -2,6 +2,7 @@ package reportfile
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -126,7 +127,7 @@ func (e *entry) isWorthShowing() bool {
 	switch {
 	case programsOwn.MatchString(words), appsNote.MatchString(e.Column) && !isProse(words):
 		return false
-	case e.rule.As.isOneOf(positionField, latField, lonField, accuracyField), e.rule.As == asName:
+	case e.rule.As.isOneOf(positionField, latField, lonField, accuracyField), e.rule.As == asName, e.rule.As == asCaller && !mayBeADevice(words):
 		return hasSmallWords(words) || !isShort(words) && hasLetters(words) || namesPeril(words) || houseAddress.MatchString(words)
 	case e.rule.As == asStatus, e.rule.As.isOneOf(idField, dateField, timeField, receivedField, zoneField, departmentField, producerField):
 		return hasLetters(words) && strings.Contains(words, " ") || isSentence(words)
@@ -174,13 +175,28 @@ func (d *draft) listTelling() {
 	for _, e := range d.leftOver() {
 		words, isSure := written(e.Cell), slices.Contains(sure, e.rule.As)
 		isUnknown := (e.rule.As == asDetail || e.rule.As == asRemark) && e.List == nil && !appsNote.MatchString(e.Column)
-		if !isNobody(words) && (isSure && !rounded.MatchString(words) || isUnknown && (isLasting(words) || isCode(words)) && table.Words(e.Column) != "") {
+		if minute := d.minuteIn(words); isUnknown && minute != "" {
+			d.Telling = append(d.Telling, Telling{e.Column, minute, false})
+		} else if !isNobody(words) && (isSure && !rounded.MatchString(words) || isUnknown && (isLasting(words) || isCode(words)) && table.Words(e.Column) != "") {
 			d.Telling = append(d.Telling, Telling{e.Column, words, isSure})
 		}
 	}
 	for _, e := range d.of(as(photosField)) {
 		d.Telling = append(d.Telling, Telling{e.Column, strings.Join(slices.DeleteFunc(slices.Concat(e.List, splitList(e.Text)), isLink), " "), true})
 	}
+}
+
+// minuteIn returns what a spreadsheet keeps of a cell that may be the time of a row which has no other, or nothing. That lacks the order of day and month.
+func (d *draft) minuteIn(cell string) string {
+	isTimed := d.cells[dateField].Filled() || d.cells[timeField].Filled()
+	if _, isNumber := table.Number(cell); isTimed || !hasDigits(cell) || isCode(cell) || isNumber && !serialDate.MatchString(cell) {
+		return ""
+	}
+	t, isTime := calendar{from1904: d.from1904}.parse(cell)
+	if !isTime {
+		return ""
+	}
+	return fmt.Sprint(min(t.Day(), int(t.Month())), max(t.Day(), int(t.Month())), t.Hour(), t.Minute())
 }
 
 // isLink knows a photo's address, which may be signed anew in each export.

@@ -160,12 +160,14 @@ func consonantsOf(word string) string {
 
 var (
 	asksYesOrNo = regexp.MustCompile(`^(are|is|can|do|does|have|has) (you all|you|they|everyone|everybody|anyone|anybody|there|(?:the|your|all) \w+) (.+)$`)
+	isNeeded    = regexp.MustCompile(`^(?:is |are )?(.+) (?:needed|required|requested)$`)
 	ownVoice    = strings.NewReplacer(" you ", " we ", " your ", " our ", " anyone ", " someone ", " anybody ", " someone ")
 )
 
-// statementsOf turns "can you get out" into "we can get out" and "we can not get out". Other words are their own statement, and have no denial.
+// statementsOf turns "can you get out" into "we can get out" and "we can not get out", and reads "boat needed" as such a question.
+// Other words are their own statement, and have no denial.
 func statementsOf(words string) (stated, denied string) {
-	parts := asksYesOrNo.FindStringSubmatch(words)
+	parts := asksYesOrNo.FindStringSubmatch(isNeeded.ReplaceAllString(words, "do you need $1"))
 	if parts == nil {
 		return words, ""
 	}

@@ -182,19 +182,20 @@ func (g *guesser) guessPositions() (sources []source) {
 	columns := g.with(as(positionField), as(latField), as(lonField))
 	asksForAnothers := slices.ContainsFunc(g.filledWith(as(placeField)), func(c *candidate) bool { return c.isVictims() && c.named(ofName().Another) })
 	mayBeOfIP := slices.ContainsFunc(g.columns, func(c *candidate) bool { return c.named(ofName().OfNetwork) })
-	hasOther := g.has(as(placeField), asStreet) || slices.ContainsFunc(columns, func(c *candidate) bool { return c.filled > 0 && c.owner() != ofStaff })
+	hasAddress := g.has(as(placeField), asStreet)
+	hasOther := hasAddress || slices.ContainsFunc(columns, func(c *candidate) bool { return c.filled > 0 && c.owner() != ofStaff })
 	for _, c := range columns {
 		c.Negative = c.As != as(positionField) && lacksMinus(c.words)
 		switch owner := c.owner(); {
 		case g.decided(c.As.field()):
-		case c.named(ofName().OfNetwork), mayBeOfIP && strings.HasPrefix(c.words, "location l"):
+		case c.named(ofName().OfNetwork), hasAddress && c.named(ofName().OfARegion), mayBeOfIP && strings.HasPrefix(c.words, "location l"):
 			c.become(asDetail)
 		case owner == ofStaff && hasOther, c != g.with(c.As)[0] && c.share(isOfAGrid) == 1:
 			c.become(asIgnore)
 		case owner == ofStaff:
 			c.doubtf("%.80q may not be the scene's position, and no other column gives one: take it with --column %[2]s=%.80[1]q, or none with --column %[2]s=", c.Name, c.As)
 		default:
-			c.Fallback = owner != ofScene || asksForAnothers && !c.named(ofName().Victims)
+			c.Fallback = owner != ofScene || asksForAnothers && !c.named(ofName().Victims) || hasAddress && g.isOfUnknownThing(c)
 		}
 	}
 	lons := g.filledWith(as(lonField))
@@ -212,6 +213,12 @@ func (g *guesser) guessPositions() (sources []source) {
 	}
 	g.doubtOtherDegrees(sources)
 	return sources
+}
+
+// isOfUnknownThing reports whether a coordinate's name says whose it is, and not that it is the scene's. A survey names each after its question.
+func (g *guesser) isOfUnknownThing(c *candidate) bool {
+	whose := strings.TrimSpace(ofName().Coordinate.ReplaceAllString(c.words, ""))
+	return !g.survey && c.As != as(positionField) && whose != "" && whose != c.words && !c.named(ofName().MayBePin)
 }
 
 // isOfAGrid knows a coordinate that is too large for degrees.

@@ -80,6 +80,16 @@ func (g *guesser) dropSharedPhones() {
 	}
 }
 
+// hasLostItsPlus knows a column of phone numbers that a spreadsheet has left as bare digits, by its having done so to the senders' too.
+func (g *guesser) hasLostItsPlus(c *candidate) bool {
+	isBare := func(c *candidate) bool {
+		return c.most(func(cell string) bool { return bareInternational.MatchString(cell) && mayBePhone(cell) })
+	}
+	return isBare(c) && slices.ContainsFunc(g.filledWith(asSender, asCaller, as(reporterField)), isBare)
+}
+
+var bareInternational = regexp.MustCompile(`^\d{11,13}$`)
+
 func isWrittenAsName(cell string) bool { return !hasDigits(cell) && cell != strings.ToLower(cell) }
 
 // guessCounts finds the parts of an address by their standing beside its street, and the numbers that only count the lines.

@@ -165,7 +165,7 @@ func (g *guesser) guessTheRest() {
 			c.doubtf("%.80q holds answers, and may ask about danger: if so, add --column danger=%.80[1]q; otherwise read it as %s in the mapping", c.Name, asDetail)
 		case isOthers(c.words):
 			c.As = remarkOr(c, asDetail)
-		case !hasPhone && c.most(isSurelyPhone):
+		case !hasPhone && (c.most(isSurelyPhone) || g.hasLostItsPlus(c)):
 			c.As = asOtherTel
 		case c.most(isShort) && !g.decided(tagsField) && !c.any(isProse) && c.any(isShortCall):
 			c.As, c.heading.Fit = as(tagsField), byCells

@@ -38,13 +38,13 @@ func (p pattern) in(text string) bool { return p.MatchString(table.Words(text)) 
 
 // namePatterns and cellPatterns are described in words/patterns.yaml.
 type namePatterns struct {
-	Somebody, SomebodyElse, Staff, OnlyStaff, CallersOwn, Home, FormsOwn, OfIncident, NotTheReport, Response, Translation                                                pattern
-	BareNumber, NotAnID, CallersPhone, PhoneClause, Taker, Surveyor, Person, PersonsName, ForOthers, Account                                                             pattern
-	SurveyApp, Section, NoSubject, WholeQuestion, OpenQuestion, ChoiceOfNone, Need                                                                                       pattern
-	Scene, Postal, FurtherLine, Describes, HouseNumber, Street, StreetSide, StreetType, Flat, Unit, Town, Postcode, OfATown, Victims, Another, Informant, OfNetwork, Own pattern
-	WestOrSouth, EitherSide, LatFirst, LonFirst, Accuracy                                                                                                                pattern
-	HalfOfDay, Direction, CodedDirection, MessageType, TicksIncoming, TicksOutgoing                                                                                      pattern
-	Danger, Harm, Urgency, Safety, Wellbeing, NoQuestion, AnyKind, Reversed, NotOfPeople                                                                                 pattern
+	Somebody, SomebodyElse, Staff, OnlyStaff, CallersOwn, Home, FormsOwn, OfIncident, NotTheReport, Response, Translation                                                                                 pattern
+	BareNumber, NotAnID, CallersPhone, PhoneClause, Taker, Surveyor, Person, PersonsName, ForOthers, Account                                                                                              pattern
+	SurveyApp, Section, NoSubject, WholeQuestion, OpenQuestion, ChoiceOfNone, Need                                                                                                                        pattern
+	Scene, Postal, FurtherLine, Describes, HouseNumber, Street, StreetSide, StreetType, Flat, Unit, Town, Postcode, OfATown, Victims, Another, Informant, OfNetwork, OfARegion, Coordinate, MayBePin, Own pattern
+	WestOrSouth, EitherSide, LatFirst, LonFirst, Accuracy                                                                                                                                                 pattern
+	HalfOfDay, Direction, CodedDirection, MessageType, TicksIncoming, TicksOutgoing                                                                                                                       pattern
+	Danger, Harm, Urgency, Safety, Wellbeing, NoQuestion, AnyKind, Reversed, NotOfPeople                                                                                                                  pattern
 }
 
 type cellPatterns struct {

@@ -1,28 +1,20 @@
 package importer
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"crest/internal/model/reportfile"
+	"crest/internal/step/feature"
 )
 
 // Staff add notes to a row after it was imported. If the row is a call, it is saved again as a correction of itself.
 // So the notes reach whoever reads the call, and the row still counts once.
 
-// rewritable matches a cell that a spreadsheet may write in another way: a truth value, a date, a time, or a number that is long or not whole.
-var rewritable = regexp.MustCompile(`(?i)^(true|false|[+$]?\d{5,}|\pL{3}-\d+|\PL*\d[-/:.,%](\PL*\pL{0,3}\PL)*\pL{0,3})$`)
-
-// notes returns the row's remarks, without the cells that may change when the file is saved again.
+// notes returns the row's remarks, without the name of its sheet.
 func (it *item) notes() string {
-	remarks := slices.DeleteFunc(strings.Split(it.Remarks, "; "), func(remark string) bool { return strings.HasPrefix(remark, reportfile.SheetRemark) })
-	for i, remark := range remarks {
-		if column, cell, named := strings.Cut(remark, ": "); named && rewritable.MatchString(cell) {
-			remarks[i] = column + ":"
-		}
-	}
-	return strings.Join(remarks, "; ")
+	namesSheet := func(remark string) bool { return strings.HasPrefix(remark, reportfile.SheetRemark) }
+	return strings.Join(slices.DeleteFunc(strings.Split(it.Remarks, "; "), namesSheet), "; ")
 }
 
 // askNoted asks whether the report that is a call's row has the row's notes.
@@ -43,10 +35,17 @@ func (in *inquiry) hasNewNotes() bool {
 
 func (in *inquiry) canAddNotes() bool { return in.Reporter != "" && in.noted.Reporter == in.Reporter }
 
-// addNotes makes a saved row a correction of itself.
-func (in *inquiry) addNotes() {
-	in.CorrectsID, in.ID, in.restores = in.noted.ID, withSuffix(in.ID, digestOf([]byte(in.Remarks))), true
-	in.to = in.noted.to
+// restate makes a saved row a correction of itself, on account of some notes.
+func (in *inquiry) restate(saved *question, notes string) {
+	in.CorrectsID, in.ID, in.restores = saved.ID, withSuffix(in.ID, digestOf([]byte(notes))), true
+	in.to = saved.to
 	in.askAt(in.to)
-	in.asked(in.to).answer.Producer = in.noted.answer.Producer
+	in.asked(in.to).answer.Producer = saved.answer.Producer
+}
+
+// mustStayLastWord reports whether a saved row is an all-clear whose plea has just been restated, and whose sender has told of no trouble since.
+func (s *sender) mustStayLastWord(in *inquiry, saved *question) bool {
+	knowsTheirTroubles := s.traces.ends[saved.to].Senders
+	return s.noted[in.Reporter] != "" && saved.Reporter == in.Reporter && in.stance() == feature.Disputing &&
+		in.hasOrder() && knowsTheirTroubles && !in.mayBeOutdated
 }

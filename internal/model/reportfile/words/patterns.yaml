@@ -75,6 +75,10 @@ names:
   own: '\b(your|home|mailing|billing|permanent|contact|${sender})\b'
   # A position that only tells by which way a message came.
   ofNetwork: '\b(tower|cell ?site|ip|ipaddress|geoip)\b'
+  ofARegion: '\b(centroid|zip|zipcode|postcode|postal|county|parish|city|state|country|tract)\b'
+  # The words of a position's name that say nothing of whose it is, and those that let it be the scene's.
+  coordinate: '\b(lat\w*|lon\w*|lng|x|y|\d+|dd|dms|deg\w*|decimal|wgs\w*|[nsew]|north|south|east|west|oeste|ouest|norte|sur|sud|in|of|de)\b'
+  mayBePin: 'gps|geo|coord|loca|posi|ubica|\b(${incident}|${sender}|point|pin|map|fix|where|donde|here|place|site|address|addr|house|building|property|report|call|request|case|rescue|pickup|patient|attributes|properties|fields|data)\b'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'
   latFirst: '\blat\w* ?(and |y )?(lon|lng)|^geolocation$'
@@ -95,7 +99,7 @@ names:
   # Questions. A yes answers `danger`; a yes, a count or a description `harm`; only a yes `urgency`; and a no `safety`.
   danger:
     - '\b(danger|endangered|peligro|perigo|danje|peril|life or death|vida o muerte|life (threat\w*|safety)|(life|lives|vidas?|vies?) (\w+ ){0,2}(risk|stake|threatened|riesgo|jeu))\b'
-    - '\b((risk|threat) (to|of) (life|lives|death)|riesgo (de|para la) (vida|muerte)|(riesgo|urgence) vitale?|trapped|atrapad[oa]s?|piegee?s?|sos)\b'
+    - '\b((risk|threat) (to|of) (life|lives|death)|riesgo (de|para la) (vida|muerte)|(riesgo|urgence) vitale?|trapped|entrap\w+|atrapad[oa]s?|piegee?s?|sos)\b'
     - '\b((needs?|requires?|awaiting|necesitan?|requieren?) (\w+ |to be )?(rescued?|rescuing|rescate|rescatad[oa]s?)|rescue (needed|required|requested))\b'
   harm:
     - '\b(${harmed}|not breathing|medical emergency|emergencia medica|urgence medicale)\b'

@@ -1,0 +1,63 @@
+package report
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+var (
+	// rewritable matches a cell that a spreadsheet may write in another way: a truth value, a date, a time, or a number that is long or not whole.
+	rewritable = regexp.MustCompile(`(?i)^(true|false|[+$]?\d{5,}|\pL{3}-\d+|\PL*\d[-/:.,%](\PL*\pL{0,3}\PL)*\pL{0,3})$`)
+	// dayAndClock matches what a spreadsheet makes of a program's time, which was no remark as the program wrote it.
+	dayAndClock = regexp.MustCompile(`^\d+[-/.]\d+[-/.]\d+,? \d+:\d\d|^[345]\d{4}\.\d+$`)
+	// betweenWords takes a number's leading zeros along.
+	betweenWords = regexp.MustCompile(`[^\pL\pM\d]+0*`)
+	// figure matches a truth value, or some digits with the point before them.
+	figure = regexp.MustCompile(`true|false|[.,]?\d+`)
+)
+
+// HasRemarksBeyond reports whether r has a remark that a saved report lacks, and that is not one of its remarks written in another way.
+func (r *Report) HasRemarksBeyond(saved *Report) bool {
+	known := wordsIn(saved.Remarks)
+	return slices.ContainsFunc(strings.Split(r.Remarks, "; "), func(remark string) bool {
+		column, cell, named := strings.Cut(remark, ": ")
+		if !named || !rewritable.MatchString(cell) {
+			return !strings.Contains(known, wordsIn(remark))
+		}
+		_, former, _ := strings.Cut("; "+saved.Remarks, "; "+column+": ")
+		former, _, _ = strings.Cut(former, "; ")
+		return !strings.Contains(known, wordsIn(column)) && !dayAndClock.MatchString(cell) || isCorrected(former, cell)
+	})
+}
+
+func wordsIn(text string) string {
+	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
+}
+
+// isCorrected reports whether two cells are written in one way, and yet have other figures. A day and a month may change places.
+func isCorrected(former, cell string) bool {
+	formerShape, formerFigures := shapeOf(former)
+	shape, figures := shapeOf(cell)
+	return shape == formerShape && !slices.Equal(figures, formerFigures)
+}
+
+// shapeOf returns a cell with the length of each figure in its place, and the figures sorted.
+func shapeOf(cell string) (shape string, figures []string) {
+	const digitsKept = 15 // by a spreadsheet
+	shape = figure.ReplaceAllStringFunc(strings.ToLower(cell), func(f string) string {
+		figures = append(figures, strings.TrimLeft(f[:min(len(f), digitsKept)], ".,0"))
+		switch f[0] {
+		case 't', 'f':
+			return "?"
+		case '.', ',':
+			return f[:1] + strconv.Itoa(len(f))
+		}
+		return strconv.Itoa(max(len(f), len("12")))
+	})
+	slices.Sort(figures)
+	return shape, figures
+}

@@ -1,0 +1,99 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestAPleaAtAnotherTimeIsNewWhateverTheTimesColumnIsCalled(t *testing.T) {
+	s, phones := newStation(t, "p0"), 0
+	start := time.Date(2020, 9, 4, 10, 5, 30, 0, time.UTC)
+	times := rapid.SampledFrom([]time.Time{start, start.Add(time.Minute), start.Add(12 * time.Hour), start.AddDate(0, 0, 1), start.AddDate(0, 0, 10)})
+	layouts := rapid.SampledFrom([]string{time.DateTime, time.RFC3339, "1/2/2006 15:04", "02/01/2006 15:04", "1/2/06 3:04 PM"})
+	rapid.Check(t, func(r *rapid.T) {
+		phones++
+		column, seen := rapid.SampledFrom([]string{"Recorded Date", "ReceivingDateTime", "Logged"}).Draw(r, "column"), map[time.Time]bool{}
+		for _, at := range rapid.SliceOfN(times, 2, 3).Draw(r, "times") {
+			file := fmt.Sprintf("%s,Phone,Address,Message\n%s,504-555-%04d,12 Elm St,Need rescue", column, at.Format(layouts.Draw(r, "layout")), phones)
+			counts, err := Import(t.Context(), strings.NewReader(file), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
+			if err != nil || (counts.Repeated == 1) != seen[at] {
+				r.Fatalf("%q gives %+v and %v after %v", file, counts, err, seen)
+			}
+			seen[at] = true
+		}
+	})
+}
+
+func TestACorrectedNumberIsSentAndARewrittenOneIsNot(t *testing.T) {
+	s := newStation(t, "p0")
+	for i, c := range []struct {
+		first, second string
+		corrected     bool
+	}{
+		{"504-555-0142", "504-555-0999", true}, {"44711", "99822", true}, {"9:30", "14:45", true}, {"9/14", "9/15", true}, {"1.5", "2.5", true}, {"false", "TRUE", true},
+		{"04471", "4471", false}, {"+15045550142", "15045550142", false}, {"14:45", "2:45 PM", false}, {"09/14/2026", "14/9/2026", false},
+		{"9/14/2026", "46279", false}, {"9/14/2026", "9/14/26", false}, {"1.50", "1.5", false}, {"true", "TRUE", false}, {"1234567890123456789", "1234567890123450000", false},
+	} {
+		file, want := fmt.Sprintf("Time,Phone,Address,Message,Misc\n2020-01-09 10:00,504-555-%04d,12 Elm St,We are trapped,", i), Counts{Repeated: 1}
+		if c.corrected {
+			want = Counts{Saved: 1}
+		}
+		t.Run(c.first+" to "+c.second, func(t *testing.T) {
+			expect(t, file+c.first, Options{}, Counts{Saved: 1}, s)
+			expect(t, file+c.second, Options{}, want, s)
+		})
+	}
+}
+
+func TestAGatewaysLogIsTheSameWithoutItsPlusSigns(t *testing.T) {
+	const file = "From,To,Body,SentDate\n+15045551001,+15045550100,We are trapped,2020-01-09T10:42:59Z\n+15045551002,+15045550100,Power is out,2020-01-09T10:46:59Z"
+	s := newStation(t, "p0")
+	expect(t, file, Options{}, Counts{Saved: 2}, s)
+	expect(t, strings.ReplaceAll(file, "+", ""), Options{}, Counts{Repeated: 2}, s)
+}
+
+func TestANoteOnAPleaLeavesTheLaterAllClearAsTheLastWord(t *testing.T) {
+	const file = "Time,Phone,Address,Message,Action\n2020-01-09 10:00,504-555-0111,12 Elm St,We are trapped,%s\n2020-01-09 10:30,504-555-0111,12 Elm St,We are safe now,\n"
+	const later = "Time,Phone,Address,Message\n2020-01-09 11:00,504-555-0111,12 Elm St,We are trapped again"
+	s := newStation(t, "p0")
+	expect(t, fmt.Sprintf(file, ""), Options{}, Counts{Saved: 2}, s)
+	expect(t, fmt.Sprintf(file, "Passed to ops"), Options{}, Counts{Saved: 2}, s)
+	expect(t, fmt.Sprintf(file, "Passed to ops"), Options{}, Counts{Repeated: 2}, s)
+	if held := standing(t, []*station{s}); len(held) != 2 || s.reports(t)[3].Text != "We are safe now" {
+		t.Errorf("there stand %+v", held)
+	}
+	expect(t, later, Options{}, Counts{Saved: 1}, s)
+	expect(t, fmt.Sprintf(file, "Passed to the boats"), Options{}, Counts{Saved: 1, Repeated: 1}, s)
+}
+
+func TestAPositionOfSomethingElseIsNoPin(t *testing.T) {
+	for whose, isPin := range map[string]bool{
+		"Zip Centroid": false, "County": false, "Destination": false, "Vehicle": false,
+		"": true, "Incident": true, "GPS": true, "Location": true, "Geocoded": true,
+	} {
+		got, log, err := preview(t, fmt.Sprintf("Address,Message,%[1]s Latitude,%[1]s Longitude\n12 Elm St,We are trapped,29.321234,-89.861234", whose), Options{})
+		if err != nil || (got[0].Location != nil) != isPin {
+			t.Errorf("%s: got %+v: %s%v", whose, got, log, err)
+		}
+	}
+}
+
+func TestAYesUnderANeedIsReadAsThatNeed(t *testing.T) {
+	for column, want := range map[string]bool{"Entrapment": true, "Boat needed": true, "Evacuation required": true, "Inspection required": false, "Follow-up needed": false} {
+		got, log, err := preview(t, "Address,Notes,"+column+"\n12 Elm St,Water in house,Yes\n14 Elm St,Fence down,No", Options{})
+		if err != nil || isCall(&got[0]) != want || isCall(&got[1]) {
+			t.Errorf("%s: got %+v: %s%v", column, got, log, err)
+		}
+	}
+}
+
+func TestACallersNameIsLeftOutAsAnyNameIs(t *testing.T) {
+	got, log, err := previewWhole(t, "Caller,Phone,Message\nANN ORVEL,504-555-0111,We are trapped\n\"Orvel, Cy\",504-555-0112,We are trapped\nthe lady next door,504-555-0113,We are trapped", Options{})
+	if err != nil || got[0].Remarks+got[1].Remarks != "" || got[2].Remarks == "" {
+		t.Errorf("got %+v: %s%v", got, log, err)
+	}
+}
