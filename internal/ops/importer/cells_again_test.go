@@ -63,8 +63,8 @@ func TestANoteOnAPleaLeavesTheLaterAllClearAsTheLastWord(t *testing.T) {
 	expect(t, fmt.Sprintf(file, ""), Options{}, Counts{Saved: 2}, s)
 	expect(t, fmt.Sprintf(file, "Passed to ops"), Options{}, Counts{Saved: 2}, s)
 	expect(t, fmt.Sprintf(file, "Passed to ops"), Options{}, Counts{Repeated: 2}, s)
-	if held := standing(t, []*station{s}); len(held) != 2 || s.reports(t)[3].Text != "We are safe now" {
-		t.Errorf("there stand %+v", held)
+	if last := s.reports(t)[3]; last.Text != "We are safe now" || last.IsCorrection() {
+		t.Errorf("the last word is %+v", last)
 	}
 	expect(t, later, Options{}, Counts{Saved: 1}, s)
 	expect(t, fmt.Sprintf(file, "Passed to the boats"), Options{}, Counts{Saved: 1, Repeated: 1}, s)

@@ -330,6 +330,7 @@ func (s *sender) skips(in *inquiry) bool {
 	q := in.questions[i]
 	if s.mustStayLastWord(in, q) {
 		in.restate(q, s.noted[in.Reporter])
+		in.CorrectsID = "" // The correction of an all-clear ends no call.
 		return false
 	}
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
