@@ -108,6 +108,9 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 			continue // Until the first Learn after an upgrade, nobody can tell who is new.
 		}
 		newcomers, score := e.Newcomers()
+		if e.Visitors > 0 && r.doubtsVisitorsOf(r.scheme.Events[e.Index].ID) {
+			newcomers, score = e.Locals()
+		}
 		var outnumber uint64
 		if stillReport := e.Reporters - newcomers; markedFalse(standing) {
 			outnumber = max(r.earlierReporters(e, standing), stillReport)

@@ -156,6 +156,7 @@ func (t *Timeline) Observe(sample Anchor, uptime time.Duration, head uint64) {
 		t.noteSetBack(opened)
 		t.stampBy(head, sample, sample.At(uptime))
 	}
+	t.fold()
 }
 
 // StampOf returns the stamp of report seq, which must be at most Stamped.

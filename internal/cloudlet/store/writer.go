@@ -211,7 +211,7 @@ func (s *Store) save(next *state, entries []entry) error {
 }
 
 func (s *state) onlyAddsReportsTo(last *state) bool {
-	sameStanding := s.Astray == last.Astray && s.Carries == last.Carries && len(s.Timeline.Gaps) == len(last.Timeline.Gaps)
+	sameStanding := s.Astray == last.Astray && s.Carries == last.Carries && slices.Equal(s.Timeline.Gaps, last.Timeline.Gaps)
 	return s.Head > last.Head && s.Held == last.Held && sameStanding
 }
 

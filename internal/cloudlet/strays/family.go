@@ -90,10 +90,10 @@ func (f localFamily) leadsAway(v *report.Report) bool {
 	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero() || f.displaces(v.Origin.ID)
 }
 
-func (f localFamily) claim(v *report.Report, grown bool) roaming.Claim {
+func (f localFamily) claim(v *report.Report, grown bool, alias report.OriginID) roaming.Claim {
 	sender := store.NameOf("", v.Reporter)
 	return roaming.Claim{
-		Sender: binary.BigEndian.Uint64(sender[:]), Version: refOf(v), Corrects: f.missingTarget(v), ReplacedBy: v.ReplacedBy,
+		Sender: binary.BigEndian.Uint64(sender[:]), Version: refOf(v), Corrects: f.missingTarget(v), ReplacedBy: v.ReplacedBy, Alias: alias,
 		Standing:    report.Origin{ID: f.standing.Origin.ID, Latest: f.standing.Origin.Latest},
 		StandingKey: refOf(f.standing).Key, Yielded: !f.standing.ReplacedBy.IsZero(), Displaced: f.displaces(v.Origin.ID), Seeks: grown, Rival: f.rival,
 	}

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/report"
 	"crest/internal/model/roaming"
 	"crest/internal/model/rules"
@@ -96,4 +97,18 @@ func TestOneVersionCountsAlthoughSomeAreSentAgainAndCarried(t *testing.T) {
 			t.Fatalf("%v count after %q", f.counted(), story)
 		}
 	})
+}
+
+func TestTheOriginOfAHeldRetryNamesItsReportAtAnotherCloudlet(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	home, second := f.sites[0], report.OriginID{Producer: "p0", Boot: 9, Counter: 1}
+	first, dir := f.send(home, version("a", "")), home.desk.log.Dir()
+	f.must(home.desk.log.Close())
+	f.must(os.WriteFile(dir+"/origins.json", fmt.Appendf(nil, "{%q: %q}", second, first), 0o600))
+	log, err := store.Open(dir, store.WithProducer("p0"))
+	f.must(err)
+	defer log.Close()
+	home.desk = New(log)
+	f.send(f.sites[1], report.Report{Reporter: "ann", CorrectsOrigin: second, Withdraws: true})
+	f.want(0)
 }

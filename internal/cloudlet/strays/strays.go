@@ -49,6 +49,8 @@ type Desk struct {
 	keptAt  time.Time
 	// sentAway gives, for each name of a report that the log lacks, a correction of that report.
 	sentAway map[roaming.Name]report.OriginID
+	// aliases gives the second origin by which a version was last sought.
+	aliases map[report.OriginID]report.OriginID
 	// losses is the Cursor's Losses after which those were last claimed.
 	losses uint64
 	// givenUp are the latest claims that the board has given up. The next board gets them again.
@@ -63,7 +65,7 @@ func New(log *store.Store) *Desk {
 	d.grown, d.sentAway = map[report.OriginID]bool{}, map[roaming.Name]report.OriginID{}
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
 	d.givenUp, _ = simplelru.NewLRU[report.OriginID, struct{}](maxAwaited, nil)
-	d.early = openEarly(log.Dir())
+	d.early, d.aliases = openEarly(log.Dir()), map[report.OriginID]report.OriginID{}
 	d.resume()
 	return d
 }
@@ -159,7 +161,7 @@ func (d *Desk) enqueue(changed report.OriginID) error {
 			d.sentAway[name] = id
 		}
 		if last, open := d.open[id]; open || f.leadsAway(v) {
-			d.open[id], d.grown[id] = f.claim(v, grown), grown
+			d.open[id], d.grown[id] = f.claim(v, grown, d.aliases[id]), grown
 			claims, isNews = append(claims, d.open[id]), isNews || d.open[id] != last
 		}
 	}
@@ -252,8 +254,10 @@ func (d *Desk) seek(name roaming.Name) error {
 		}
 		return nil
 	}
-	if err == nil {
-		d.claim(saved.Report.Origin.ID)
+	if id := saved.Report.Origin.ID; err == nil {
+		if d.claim(id); !name.Origin.IsZero() && name.Origin != id {
+			d.aliases[id] = name.Origin
+		}
 	}
 	return err
 }

@@ -46,7 +46,9 @@ func (f fleetFamily) settle() {
 }
 
 // bears returns the names of reports that the claim's cloudlet has.
-func (c *Claim) bears() []Name { return append(c.Version.Names(), c.standing().Names()...) }
+func (c *Claim) bears() []Name {
+	return slices.Concat(c.Version.Names(), c.standing().Names(), Ref{Origin: c.Alias}.Names())
+}
 
 // needs returns the reports at other cloudlets that the claim names.
 func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}} }

@@ -72,6 +72,8 @@ type Claim struct {
 	// Rival, unless zero, is the cloudlet's own version that has lost to Standing, although that is a copy which may be older.
 	// Only the copy's first cloudlet can tell.
 	Rival report.Origin
+	// Alias, unless zero, is another origin by which Version was sought. A held retry gets one.
+	Alias report.OriginID
 }
 
 func (c *Claim) standing() Ref { return Ref{c.Standing.ID, c.StandingKey} }

@@ -31,6 +31,7 @@ func EncodeClaims(claims []Claim) []byte {
 		w.Bool(c.More)
 		w.Bytes([]byte(c.Outdated))
 		c.Rival.Write(&w)
+		c.Alias.Write(&w)
 	}
 	return w
 }
@@ -39,7 +40,7 @@ func EncodeClaims(claims []Claim) []byte {
 func DecodeClaims(data []byte) (claims []Claim, _ error) {
 	r := wire.NewReader(data)
 	for r.More() && r.Err() == nil {
-		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), string(r.Bytes()), report.ReadOrigin(r)})
+		claims = append(claims, Claim{r.Fixed64(), readRef(r), readRef(r), report.ReadOriginID(r), report.ReadOrigin(r), readKey(r), r.Bool(), r.Bool(), r.Bool(), r.Bool(), string(r.Bytes()), report.ReadOrigin(r), report.ReadOriginID(r)})
 	}
 	return claims, r.End()
 }

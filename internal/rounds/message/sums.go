@@ -210,6 +210,23 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Visitors }), column(scoring, func(e bounds.EventSum) uint64 { return e.VisitScore }),
 	))
+	for i := range events {
+		for _, badges := range badgesOf(&events[i].Sum) {
+			w.Number(uint64(*badges >> 32))
+			w.Number(uint64(*badges & math.MaxUint32))
+		}
+	}
+}
+
+// badgesOf returns those of a sum's sets that can have any.
+func badgesOf(sum *tally.Sum) (sets []*tally.Badges) {
+	if sum.Visitors > 0 {
+		sets = append(sets, &sum.VisitorBadges)
+	}
+	if sum.Departed > 0 {
+		sets = append(sets, &sum.DepartedBadges)
+	}
+	return sets
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -240,6 +257,11 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	for i, e := range scoring {
 		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
 		e.Visitors, e.VisitScore = r.UpTo(repeats[2*len(scoring)+i], e.Reporters-e.Repeaters), r.UpTo(repeats[3*len(scoring)+i], e.Score-e.RepeatScore)
+	}
+	for i := range events {
+		for _, badges := range badgesOf(&events[i].Sum) {
+			*badges = tally.Badges(r.Number(math.MaxUint32)<<32 | r.Number(math.MaxUint32))
+		}
 	}
 	return events
 }

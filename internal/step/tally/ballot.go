@@ -49,7 +49,8 @@ type ballot struct {
 	tellsOfClosed bool
 	role          role
 
-	roaming Roaming
+	// visitor is the roaming of its visit.
+	roaming, visitor Roaming
 	// keptOut is true if a closing keeps its event out.
 	keptOut bool
 	// visit is the seq of its sender's first vote that Visits, if that is no newer than itself.

@@ -20,6 +20,7 @@ type Sum struct {
 	// Visitors are the other Reporters of such an event who came to correct a report at another cloudlet, and VisitScore is theirs.
 	// Departed counts the people who had reported it before the closing, and have corrected a report at another cloudlet.
 	Visitors, VisitScore, Departed uint64
+	VisitorBadges, DepartedBadges  Badges
 }
 
 // Add adds another sum to s.
@@ -33,6 +34,8 @@ func (s *Sum) Add(other Sum) {
 	s.Visitors += other.Visitors
 	s.VisitScore += other.VisitScore
 	s.Departed += other.Departed
+	s.VisitorBadges |= other.VisitorBadges
+	s.DepartedBadges |= other.DepartedBadges
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.
@@ -124,7 +127,7 @@ func (w *Window) CountWith(s *Scheme, member func(Member)) *Sums {
 func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	affected, forwarders := map[uint64]bool{}, map[uint64]bool{}
 	w.skim(Final, func(vote *Vote, _ uint64) {
-		if vote.Seq > through {
+		if hasBadge := vote.Roaming != 0 && len(s.closings) > 0; vote.Seq > through || hasBadge {
 			affected[vote.Reporter] = true
 		}
 		if vote.Forward != 0 {
@@ -140,6 +143,9 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	earlier.Cuts.Cut = through
 	const minusOne = math.MaxUint64
 	earlier.count(s, sums, affected, minusOne, nil)
+	for i := range sums.Events { // Badges cannot be subtracted, so all who have one are counted again.
+		sums.Events[i].VisitorBadges, sums.Events[i].DepartedBadges = 0, 0
+	}
 	some.count(s, sums, affected, 1, nil)
 	sums.Latest = w.Latest(s)
 }

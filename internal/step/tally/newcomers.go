@@ -1,7 +1,10 @@
 package tally
 
 import (
+	"math/bits"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/report"
 )
@@ -9,7 +12,7 @@ import (
 // A device that corrects its report at another cloudlet is a stranger there. Neither cloudlet can tell alone that
 // it is no new reporter. So one counts its Visitors, the other its Departed, and the step sets them against each other.
 
-// Roaming says how a vote is tied to a report at another cloudlet, if it is.
+// Roaming says how a vote is tied to a report at another cloudlet, if it is. Its upper bits are then a hash of the device, alike at all cloudlets.
 type Roaming uint8
 
 const (
@@ -18,15 +21,23 @@ const (
 	// Departs is true of a cloudlet's note that a report was corrected elsewhere.
 	Departs
 
-	roamingBits = 2
+	wayBits, roamingBits = 2, 8
 )
 
+func (r Roaming) way() Roaming { return r % (1 << wayBits) }
+
+// Badges is a set of those hashes. Two people whose badges differ are not the same.
+type Badges uint64
+
+func (r Roaming) badge() Badges { return 1 << (r >> wayBits) }
+
 func roamingOf(r *report.Report) Roaming {
+	device := Roaming(xxhash.Sum64String(r.Reporter)) << wayBits
 	switch {
 	case !r.ReplacedBy.IsZero():
-		return Departs
+		return device | Departs
 	case r.IsCorrection() && r.Corrects == 0:
-		return Visits
+		return device | Visits
 	}
 	return 0
 }
@@ -39,7 +50,7 @@ func (w *Window) sumOf(b *ballot, score, times uint64) Sum {
 	case b.earlier || b.keptOut && otherMayNotKnow:
 		sum.Repeaters, sum.RepeatScore = times, score
 	case b.keptOut && b.visit != 0:
-		sum.Visitors, sum.VisitScore = times, score
+		sum.Visitors, sum.VisitScore, sum.VisitorBadges = times, score, b.visitor.badge()
 	}
 	return sum
 }
@@ -54,12 +65,17 @@ func (w *Window) lastEpochsCut() uint64 {
 
 // addDeparted counts a reporter, given their ballots, for each closed event that they had reported before they left.
 func (c closedIn) addDeparted(events []Sum, ballots []ballot, times uint64) {
-	if len(c.earlier) == 0 || !slices.ContainsFunc(ballots, func(b ballot) bool { return b.roaming == Departs }) {
+	if len(c.earlier) == 0 {
+		return
+	}
+	note := slices.IndexFunc(ballots, func(b ballot) bool { return b.roaming.way() == Departs })
+	if note < 0 {
 		return
 	}
 	for event := range c.earlier {
 		if c.reportedBefore(event, &Vote{Reporter: ballots[0].reporter}) {
 			events[event].Departed += times
+			events[event].DepartedBadges |= ballots[note].roaming.badge()
 		}
 	}
 }
@@ -67,20 +83,28 @@ func (c closedIn) addDeparted(events []Sum, ballots []ballot, times uint64) {
 // noteVisits gives each of a reporter's ballots its visit.
 func noteVisits(ballots []ballot) {
 	var visit uint64
+	var visitor Roaming
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
-		if b.roaming == Visits && visit == 0 {
-			visit = b.seq
+		if b.roaming.way() == Visits && visit == 0 {
+			visit, visitor = b.seq, b.roaming
 		}
-		b.visit = visit
+		b.visit, b.visitor = visit, visitor
 	}
 }
 
 // Newcomers returns the reporters of a closed event who had not reported it before, and their score.
 func (s Sum) Newcomers() (reporters, score uint64) {
 	reporters, score = s.Reporters-s.Repeaters, s.Score-s.RepeatScore
-	if s.Departed >= s.Visitors {
+	surelyOthers := min(uint64(bits.OnesCount64(uint64(s.VisitorBadges&^s.DepartedBadges))), s.Visitors)
+	earlier := min(s.Departed, s.Visitors-surelyOthers)
+	if earlier == s.Visitors {
 		return reporters - s.Visitors, score - s.VisitScore
 	}
-	return reporters - s.Departed, score - s.VisitScore/s.Visitors*s.Departed
+	return reporters - earlier, score - s.VisitScore/s.Visitors*earlier
+}
+
+// Locals is Newcomers without any of the Visitors.
+func (s Sum) Locals() (reporters, score uint64) {
+	return s.Reporters - s.Repeaters - s.Visitors, s.Score - s.RepeatScore - s.VisitScore
 }
