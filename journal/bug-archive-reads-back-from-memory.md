@@ -6,6 +6,6 @@
 
 **Fix.** Both drop the file from the kernel's cache first, on Linux.
 
-**Test.** Only the script, which needs a faulty disk.
+**Test.** `store.TestAnArchiveIsReadBackFromItsDisk` counts the blocks that the archive reads. The script needs a faulty disk.
 
 **Cost.** None.

@@ -8,4 +8,5 @@
 
 **Test.** `clock.TestThousandsOfBootsWithoutAHubTakeLittleRoomAndDateNothingEarly`.
 
-**What is left.** Separate outages still add up over a log's life. Folding their entries would move cuts that rankings have used.
+**Separate outages** still added up over a log's life. Past 2,048 spans or gaps, the oldest are now folded into one. Their reports get the latest of their stamps, and the cuts among them are refused, not moved.
+So an epoch from before that many boots can no longer be revised with this cloudlet. `clock.TestThousandsOfOutagesFitARootAndMoveNoCutThatIsGiven` shows it.

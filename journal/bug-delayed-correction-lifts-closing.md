@@ -1,11 +1,18 @@
 # A delayed correction lifts a closing
 
-**Found by** a model tester, with `correction_at_cut_off_site_lifts_closing`. It is open.
+**Found by** a model tester, with `correction_at_cut_off_site_lifts_closing`.
 
 **Steps.** 30 people report a fire at p0. Resolve it. Cut p2 off, or stop the hub, for four epochs. Meanwhile one of the 30 corrects their report at p2.
 
 **How it showed.** After the outage, complete rankings had the fire with one reporter, and its incident was open. Without an outage, or after a mark-false, it stayed closed.
 
 **Cause,** from reading the code. `tally.sumOf` gives the first cloudlet one epoch to hear of a correction. The later cuts of an outage have a visitor and nobody who has departed, and a return in a complete ranking is final.
+
+**Fix.** The step notes the epoch in which the hubs or a cloudlet came back. No visitor is new in that epoch, the next, or a revision of an earlier one.
+A new person whose first report was of the event still brings it back then, since that report counts until its cloudlet hears.
+
+**Cost.** A new person who comes only by a correction brings the event back up to two epochs later.
+
+**Limit.** A backlog of corrections that takes over two epochs, or a second outage within three, can still lift the closing. Without that bound a fleet whose links always flap would never count a visitor.
 
 **Test:** `rulings.TestACorrectionElsewhereLiftsNoClosingThoughItIsHeardLate`.

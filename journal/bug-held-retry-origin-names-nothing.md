@@ -8,4 +8,7 @@
 
 **Test.** `TestTheOriginOfAHeldRetryNamesItsReport`.
 
-**Cost.** The file is neither mirrored nor exported, so that origin works only at this cloudlet, and on this disk.
+**Later.** A model tester's `held_origin_fails_elsewhere` showed that it worked only on that disk. A claim now names the origin by which it was sought, and extracts carry the file's entries to and from the mirror.
+`strays.TestTheOriginOfAHeldRetryNamesItsReportAtAnotherCloudlet` and `mirror.TestTheOriginOfAHeldRetryOutlastsAnotherDisk` show it.
+
+**Limits.** An extract carries 8,192 entries, and an export none.

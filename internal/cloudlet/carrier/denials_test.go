@@ -76,3 +76,14 @@ func TestParcelsHoldEachOrderedCopyOnce(t *testing.T) {
 		t.Errorf("%d parcels brought %d reports, and of the faded one: %v", parcels, to.Head(), err)
 	}
 }
+
+func TestAParcelHasTheNoteThatEndedItsCopy(t *testing.T) {
+	log := openLog(t)
+	carry(t, log, 1, report.Report{Reporter: "ann", Text: "Fire"})
+	_, err := log.Supersede(t.Context(), fromP0(1), fromP0(2))
+	must(t, err)
+	order := holding.Order{Copies: report.Runs{{First: fromP0(1), Count: 1}}, Room: 16 << 10}
+	if _, through, err := NewHoldings(log, rules.Default).parcel(t.Context(), order); through != 2 {
+		t.Errorf("it ends at %d: %v", through, err)
+	}
+}

@@ -26,7 +26,7 @@ func (h *Holdings) parcel(ctx context.Context, order holding.Order) (packed []by
 	e := newExporter(h.log, h.rules())
 	err := h.log.Scan(order.After, h.log.Head(), func(saved store.Saved) error {
 		unwanted := order.Unfaded && e.hasFaded(saved) || order.Previews && saved.Photos == 0
-		if unwanted || !order.Copies.Has(saved.Report.Origin.ID) {
+		if isOrEndsOne := order.Copies.Has(saved.Report.Origin.ID) || order.Copies.Has(saved.Report.CorrectsOrigin); unwanted || !isOrEndsOne {
 			return ctx.Err()
 		}
 		digests, err := h.log.Digests(saved.Seq)

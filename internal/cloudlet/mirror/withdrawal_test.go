@@ -16,6 +16,14 @@ func (n *node) send(r report.Report) store.Result {
 }
 
 func TestTheOriginOfAHeldRetryNamesItsReport(t *testing.T) {
+	checkHeldRetry(t, func(s *site) { s.cloudlet.stop() })
+}
+
+func TestTheOriginOfAHeldRetryOutlastsAnotherDisk(t *testing.T) {
+	checkHeldRetry(t, func(s *site) { s.loseDisk("") })
+}
+
+func checkHeldRetry(t *testing.T, stop func(*site)) {
 	s, fire := newSite(t), report.Report{ID: "a", Reporter: "ann", Text: "fire"}
 	c := s.cloudlet
 	c.send(fire)
@@ -26,7 +34,7 @@ func TestTheOriginOfAHeldRetryNamesItsReport(t *testing.T) {
 	retry := c.send(fire)
 	s.startMirror()
 	s.awaitStep()
-	c.stop()
+	stop(s)
 	s.startCloudlet()
 	s.awaitStep()
 	saved, err := c.Get(c.send(report.Report{Reporter: "ann", CorrectsOrigin: retry.Origin, Withdraws: true}).Seq)

@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/report"
 )
 
 const (
@@ -54,6 +56,13 @@ type Extract struct {
 	after, base uint64
 	records     []record
 	source      state
+	extras
+}
+
+// extras travel as more fields of an Extract's state, which an earlier release passes over.
+type extras struct {
+	// SecondOrigins are those of secondOrigins.
+	SecondOrigins map[report.OriginID]report.OriginID `json:"second_origins,omitempty"`
 }
 
 // Export returns the next records after a seq, which are none at the head.
@@ -62,6 +71,9 @@ func (s *Store) Export(after uint64) (*Extract, error) {
 	var err error
 	if e.base, err = s.Hash(after); err == nil && after < e.source.Head {
 		e.records, err = s.disk.records(after, e.source.Head, extractBytes)
+	}
+	if isOneOfMany := after > 0 && len(e.records) > 0; !isOneOfMany {
+		e.SecondOrigins = s.secondOrigins.some()
 	}
 	return e, s.notice(err)
 }
@@ -100,7 +112,11 @@ func (e *Extract) Encode() []byte {
 	w.Fixed64(e.base)
 	source := e.source
 	source.Version = extractFormat
-	w.Bytes(source.encode())
+	text, _ := json.Marshal(struct { // Integers and strings always encode.
+		state
+		extras
+	}{source, e.extras})
+	w.Bytes(text)
 	w.Len(len(e.records))
 	for _, r := range e.records {
 		w.Bytes(r.encode())
@@ -112,8 +128,9 @@ func (e *Extract) Encode() []byte {
 func DecodeExtract(data []byte) (e *Extract, err error) {
 	in := wire.NewReader(data)
 	e = &Extract{after: in.Uint(), base: in.Fixed64()}
-	source, err := decodeEarlierState(in.Bytes()) // The twin may not have been upgraded yet.
-	if err != nil {
+	text := in.Bytes()
+	source, err := decodeEarlierState(text) // The twin may not have been upgraded yet.
+	if err = cmp.Or(err, json.Unmarshal(text, &e.extras)); err != nil {
 		return nil, fmt.Errorf("%w: %s", wire.ErrMalformed, err.Error()) // It is not damage to a disk here.
 	}
 	for range in.Len() {
@@ -146,6 +163,9 @@ func (s *Store) Adopt(ctx context.Context, e *Extract) error {
 		}
 		if len(e.records) > 0 && s.space.after(0) == cutsOnly {
 			return ErrDiskFull
+		}
+		if err := s.secondOrigins.add(s.dir, e.SecondOrigins); err != nil {
+			return err
 		}
 		next := e.source
 		next.Head, next.Hash, next.Reach, next.Held = own.Head, e.base, max(next.Reach, own.Reach), own.Held

@@ -18,15 +18,15 @@ type numbering struct {
 	freshKeys map[retryKey]uint64
 	logs      map[string]*family.Log
 	carries   bool
-	// repeats are the origins of held reports that turned out to be in the log already.
-	repeats []secondOrigin
+	// repeats gives the first origins of held reports that turned out to be in the log already.
+	repeats map[report.OriginID]report.OriginID
 	// failure means that a family is only half linked, so nothing may be committed.
 	failure error
 }
 
 // number gives every report its result, as if the commit will succeed.
 func (s *Store) number(reports []pending) *numbering {
-	n := &numbering{Store: s, freshKeys: map[retryKey]uint64{}, logs: map[string]*family.Log{}}
+	n := &numbering{Store: s, freshKeys: map[retryKey]uint64{}, logs: map[string]*family.Log{}, repeats: map[report.OriginID]report.OriginID{}}
 	for _, p := range reports {
 		result, err := n.take(p)
 		if err != nil {
@@ -83,7 +83,7 @@ func (n *numbering) take(p pending) (Result, error) {
 		known.Err = ErrConflict
 	}
 	if p.held != nil && known.Repeated && !p.origin.IsZero() {
-		n.repeats = append(n.repeats, secondOrigin{r.Origin.ID, known.Origin})
+		n.repeats[r.Origin.ID] = known.Origin
 	}
 	if err = known.Err; known == (Result{}) {
 		known, err = n.add(p, &r, photos)

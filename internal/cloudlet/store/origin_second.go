@@ -14,10 +14,7 @@ import (
 
 const secondOriginsFile = "origins.json"
 
-// secondOrigin is on the receipt of a retry that was held while the log could not tell that it had the report.
-type secondOrigin struct{ second, first report.OriginID }
-
-// secondOrigins lets each of those go on naming its report.
+// secondOrigins leads from the origin on a retry's receipt to its report's. A retry gets one of its own if it is held while the log cannot tell that it has the report.
 type secondOrigins struct {
 	mu    sync.Mutex
 	first map[report.OriginID]report.OriginID
@@ -29,14 +26,14 @@ func (o *secondOrigins) load(dir string) {
 }
 
 // add belongs to the writer.
-func (o *secondOrigins) add(dir string, more []secondOrigin) error {
+func (o *secondOrigins) add(dir string, more map[report.OriginID]report.OriginID) error {
 	if len(more) == 0 {
 		return nil
 	}
 	all := map[report.OriginID]report.OriginID{}
 	maps.Copy(all, o.first)
-	for _, pair := range more {
-		all[pair.second] = pair.first
+	if maps.Copy(all, more); maps.Equal(all, o.first) {
+		return nil
 	}
 	data, _ := json.Marshal(all) // An origin has a text form.
 	if err := durable.WriteFile(filepath.Join(dir, secondOriginsFile), data); err != nil {
@@ -48,14 +45,18 @@ func (o *secondOrigins) add(dir string, more []secondOrigin) error {
 	return nil
 }
 
+// some returns as many as fit an Extract.
+func (o *secondOrigins) some() map[report.OriginID]report.OriginID {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	some, room := maps.Clone(o.first), 1<<13
+	maps.DeleteFunc(some, func(_, _ report.OriginID) bool { room--; return room < 0 })
+	return some
+}
+
 // firstOrigin returns the origin under which the log has the report that id names.
 func (n *numbering) firstOrigin(id report.OriginID) report.OriginID {
-	for _, pair := range n.repeats {
-		if pair.second == id {
-			return pair.first
-		}
-	}
 	n.secondOrigins.mu.Lock()
 	defer n.secondOrigins.mu.Unlock()
-	return cmp.Or(n.secondOrigins.first[id], id)
+	return cmp.Or(n.repeats[id], n.secondOrigins.first[id], id)
 }
