@@ -10,6 +10,8 @@
 
 **Cost.** A viewer also loses an unlisted town of two words.
 
+**Later.** A model tester's `viewer_reads_names_in_capitals` found "DENISE ARCENEAUX", "Arceneaux, Denise" and "Denise M. Arceneaux" in an imported column. Those forms are now hidden anywhere, and so is any imported cell of up to four words that may be just a name (`redact.TestATextLosesNamesAsOfficesWriteThem`). A viewer also loses an unlisted town in such a cell.
+
 **Left.** A name in lower case, a name by itself, and one such as "Ines Lane": `viewers-read-some-names`.
 
 **Failed attempt.** "Try hiding every uncommon word from viewers" hid all three. It also made "we are at [name] School" and "fire at Puente [name]", so viewers lost where a call is, and it was reverted.

@@ -32,3 +32,28 @@ func TestATextLosesEveryName(t *testing.T) {
 	}
 	knownbug.Always(t, "viewers-read-some-names", wrong)
 }
+
+func TestATextLosesNamesAsOfficesWriteThem(t *testing.T) {
+	for _, name := range []string{"DENISE ARCENEAUX", "Arceneaux, Denise", "ARCENEAUX,DENISE", "Denise M. Arceneaux", "DENISE M. ARCENEAUX", "Denise A Arceneaux", "Denise ARCENEAUX", "Arceneaux, Denise Marie"} {
+		for _, sentence := range []string{"%s is trapped on Elm Street", "PLEASE HELP %s IS TRAPPED ON ELM STREET", "Trapped — Elm St ‖ Caller: %s; Pets: two dogs"} {
+			if got, want := FullNames(fmt.Sprintf(sentence, name), listing), fmt.Sprintf(sentence, hiddenName); got != want {
+				t.Errorf("%q gives %q, want %q", name, got, want)
+			}
+		}
+	}
+	for text, want := range map[string]string{
+		"Trapped ‖ RP: denise arceneaux; Surname: Arceneaux": "Trapped ‖ RP: [name]; Surname: [name]",
+		"Maria Lopez, Elm Street":                            "[name], Elm Street", "on Avenue B. Maria Lopez is hurt": "on Avenue B. [name] is hurt",
+		"Maria Lopez, Denise Arceneaux": "[name]", "Juan C. Lopez Quintero": "[name]",
+	} {
+		if got := FullNames(text, listing); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	for _, text := range []string{"ROOF CAVING IN WATER RISING FAST", "WE ARE AT CORVINA SCHOOL", "NECESITAMOS AYUDA URGENTE", "TRAPPED ON MAGNOLIA ST", "Help I Am Trapped",
+		"Fire, Smoke Everywhere", "Trapped ‖ Priority: High; Needs: oxygen; Cross street: Magnolia St"} {
+		if got := FullNames(text, listing); got != text {
+			t.Errorf("%q became %q", text, got)
+		}
+	}
+}
