@@ -22,3 +22,12 @@ func TestNamedTokensExpireWhileNoRevocationCanCome(t *testing.T) {
 		}
 	}
 }
+
+func TestANewSettingsTokenOpensAHubWhoseTokensHaveAllLapsed(t *testing.T) {
+	k := NewKeyring("second", register{Hash("first"): {Holder: Holder{Name: SettingsName, Role: Admin}, Revoked: &Act{}}})
+	k.Unchecked = func() time.Duration { return TrustedFor }
+	_, revoked := k.Identify("first")
+	if holder, _ := k.Identify("second"); revoked || holder.Role != Admin {
+		t.Errorf("the revoked token opens: %v, and the new one is %v", revoked, holder)
+	}
+}

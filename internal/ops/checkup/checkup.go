@@ -80,6 +80,7 @@ func (n Node) ask(ctx context.Context) (Result, error) {
 		return Result{Lines: m.Lines()}, cmp.Or(err, n.is(m.Of))
 	}
 	h, err := Fetch[hub](ctx, n.URL, n.Token)
+	h.speaksForFleet = n.SpeaksForFleet
 	lines := h.lines()
 	if n.SpeaksForFleet && h.Leader == h.Hub {
 		lines = append(lines, h.fleetLine())

@@ -41,6 +41,8 @@ type hub struct {
 	Backlog   ranking.Backlog
 	Troubles  []health.Trouble
 	Cloudlets []hubCloudlet
+	// speaksForFleet means that the cloudlets themselves are not asked.
+	speaksForFleet bool
 }
 
 type hubCloudlet struct {
@@ -100,6 +102,9 @@ func (h hub) lines() []status.Line {
 	return lines
 }
 
+// faultsAtCloudlet are not grave, but fail a cloudlet that is asked itself.
+var faultsAtCloudlet = []health.Kind{health.ReportsHeld, health.PhotosRefused, health.MirrorDown, health.Unwitnessed}
+
 // troubleLines has a line for each text, with the nodes of which it is said.
 func (h hub) troubleLines() (lines []status.Line) {
 	for rest := h.Troubles; len(rest) > 0; {
@@ -109,7 +114,7 @@ func (h hub) troubleLines() (lines []status.Line) {
 			nodes = append(nodes, rest[0].Node)
 		}
 		line := status.NewLine("trouble", status.Warning, "%s: %s", listOf(nodes), first.Text)
-		if first.Grave {
+		if first.Grave || h.speaksForFleet && slices.Contains(faultsAtCloudlet, first.Kind) {
 			line.Level = status.Fault
 		}
 		lines = append(lines, line)
