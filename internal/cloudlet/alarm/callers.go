@@ -86,6 +86,8 @@ type caller struct {
 	late bool
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
+	// calledFor has the third persons of its pleas. It is known only where a message gives a place.
+	calledFor []feature.Subjects
 }
 
 // called is what is kept of a caller. There may be very many, so their pleas are read again when a message may end them.
@@ -187,6 +189,9 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 	if called && isLater {
 		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed), lastClaimed: time.UnixMicro(kept.lastClaimed)}
 		known.late = !visits && got.Received.Sub(time.UnixMicro(kept.last)) >= call.FollowFor
+		if len(got.Phrases) > 0 {
+			known.calledFor = a.calledFor(r, kept.pleas)
+		}
 		var err error
 		if got.Over != nil && doubt == nil && !a.history.leavesDoubt(got, time.UnixMicro(kept.firstAt)) {
 			known.pleas, err = a.readPleas(r, kept.pleas, got.Received)

@@ -85,8 +85,7 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 		c.Place, c.Name = "", ""
 	}
 	if w.says == call.FollowUp && c.Place != "" {
-		of := r.Extractor.SubjectsOf(&got.Report)
-		c.OfOther, c.OfSender = of.Others, of.Sender || of == feature.Subjects{} && speaksOfSender(got)
+		c.OfSender, c.OfOther = r.whosePlace(got, c.Place, w.calledFor)
 	}
 	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
 		stated := r.Extractor.StatedIn(&got.Report)

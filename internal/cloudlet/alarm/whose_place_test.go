@@ -3,6 +3,7 @@ package alarm
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"crest/internal/hub/calls"
@@ -28,5 +29,30 @@ func TestABuildingInLowerCaseIsAPlace(t *testing.T) {
 	} {
 		rows := newBoard(newBench(t)).saveEach(says("a", "we are trapped at lincoln school", ""), correcting(1, says("a", fmt.Sprintf(words, name), "")))
 		failIf(t, !slices.ContainsFunc(rows, func(r calls.Row) bool { return r.Name == name }), rows)
+	}
+}
+
+// Each word is tried after every relative's plea, in both orders. It fills the row of whom it plainly places, and no other.
+func TestAnAddressFillsOnlyTheRowOfWhomItPlaces(t *testing.T) {
+	const address, own = "12 Elm Street", "Help we are trapped"
+	const nobody, sender, relative = "nobody", "sender", "relative"
+	for words, places := range map[string]string{
+		"ADDRESS, my kids are here too": nobody, "My kids are at ADDRESS": nobody, "My house is ADDRESS, my baby is sick": nobody,
+		"ADDRESS, please get my KIN too": nobody, "Bring my KIN to ADDRESS": nobody, "My KIN left ADDRESS": nobody, "He is not at ADDRESS": nobody,
+		"She is at ADDRESS": nobody, "I forgot the address, ADDRESS": nobody, "My family is at ADDRESS": nobody, "Mis hijos están en ADDRESS": nobody,
+		"My KIN lives at ADDRESS": relative, "He lives at ADDRESS": relative, "His house is at ADDRESS": relative, "Sorry, he's at ADDRESS": relative,
+		"Él está en ADDRESS": relative,
+		"ADDRESS, the dog is here too": sender, "I am at ADDRESS": sender, "I live at ADDRESS": sender, "ADDRESS, we are upstairs": sender,
+	} {
+		for _, kin := range []string{"brother", "father", "uncle"} {
+			his, word := "My "+kin+" is trapped on his roof", strings.NewReplacer("ADDRESS", address, "KIN", kin).Replace(words)
+			for _, pleas := range [][2]string{{own, his}, {his, own}} {
+				rows := newBoard(newBench(t)).saveEach(texts(pleas[0]), texts(pleas[1]), texts(word))
+				filled := slices.DeleteFunc(slices.Clone(rows), func(r calls.Row) bool { return r.Name != address })
+				if want := map[string]string{nobody: word, sender: own, relative: his}[places]; len(filled) != 1 || filled[0].Text != want {
+					t.Errorf("%q places %s, but the rows are %s", word, places, summary(rows))
+				}
+			}
+		}
 	}
 }

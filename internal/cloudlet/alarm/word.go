@@ -18,6 +18,8 @@ type word struct {
 	// These are those of a call.Call.
 	aside, unrelated, bare, reports, stray, late bool
 	ends                                         []uint64
+	// calledFor is that of its sender.
+	calledFor []feature.Subjects
 	// adds means that a correction only adds to its call.
 	adds bool
 	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.
@@ -118,6 +120,7 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	trouble := r.trouble(got)
 	aboutAnotherReport := got.Report.IsCorrection() && !corrects
 	w.predates = got.Report.Relayed && got.claimed().Before(known.claimed)
+	w.calledFor = known.calledFor
 	keys, ended := known.endedBy(got)
 	switch {
 	case got.Report.Withdraws:

@@ -8,8 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"crest/internal/model/position"
-	"crest/internal/model/report"
 	trained "crest/internal/step/sense"
 )
 
@@ -209,24 +207,4 @@ func (r *reading) onlyWitness(inText int) bool {
 		}
 	}
 	return true
-}
-
-// Subjects says whom a text may be about. Witness means that its sender only tells of something, as in "I think".
-type Subjects struct{ Sender, Others, Witness bool }
-
-// SubjectsOf reads a report's text. "Them" may be the rescuers, and so leaves the subject open.
-func (e *Extractor) SubjectsOf(rep *report.Report) (s Subjects) {
-	e.skim(rep, Where{}, func(r *reading, _ position.Fix) {
-		for i := range r.inBox {
-			if r.partOfName(i) {
-				continue
-			}
-			who := r.tokens[i].pronoun() | r.person(i)
-			tells := who.HasSender() && i+1 < r.inBox && slices.Contains(witnessing, r.tokens[i+1].own.text)
-			s.Others = s.Others || r.isSpanishHe(i) || who&others != 0
-			s.Sender = s.Sender || who.HasSender() && !tells || r.tokens[i].own.text == "them"
-			s.Witness = s.Witness || tells
-		}
-	})
-	return s
 }

@@ -1,0 +1,80 @@
+package feature
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"crest/internal/model/position"
+	"crest/internal/model/report"
+	trained "crest/internal/step/sense"
+)
+
+// Subjects says whom a text may be about.
+type Subjects struct {
+	// Witness means that the sender only tells of something, as in "I think".
+	Sender, Others, Witness bool
+	// PlacesOther means that the text plainly puts a third person at its place: "He is at 40 Oak Avenue".
+	PlacesOther bool
+
+	// nouns are its words for third persons, and sex what it shows of theirs.
+	nouns []string
+	sex   People
+}
+
+var (
+	othersPossessives = strings.Fields("his their su sus")
+	// placingWords may stand before a place where somebody is. Any other word leaves that in doubt: "He left 12 Elm Street".
+	placingWords = strings.Fields(`a address am and are at home house in inside is it its live lives located location m my now of on our over re roof s still stuck that the trapped
+		casa de direccion el en es esta estan la mi mis nuestra nuestro que vive viven`)
+)
+
+// SubjectsOf reads a report's text, which gives a place.
+func (e *Extractor) SubjectsOf(rep *report.Report, place string) (s Subjects) {
+	placeWords := strings.Fields(strings.ToLower(place))
+	e.skim(rep, Where{}, func(r *reading, _ position.Fix) {
+		var otherLeads, onlyPlaces, placed bool // The first two are of the clause so far.
+		for i := range r.inBox {
+			t := &r.tokens[i]
+			if i == 0 || t.gap >= comma {
+				otherLeads, onlyPlaces = false, true
+			}
+			if !placed && (r.inHouse(i) || slices.Contains(placeWords, strings.ToLower(t.raw))) {
+				placed, s.PlacesOther = true, otherLeads && onlyPlaces
+			}
+			if !r.partOfName(i) {
+				isOther := s.note(r, i)
+				isPlacing := t.pronoun() != 0 || slices.Contains(placingWords, t.own.text) || slices.Contains(witnessing, t.own.text)
+				otherLeads, onlyPlaces = otherLeads || isOther, onlyPlaces && (isOther || isPlacing)
+			}
+		}
+	})
+	return s
+}
+
+// note takes in token i, and reports whether it stands for a third person.
+func (s *Subjects) note(r *reading, i int) (isOther bool) {
+	text, next := r.tokens[i].own.text, r.after(i).own.text
+	who := r.tokens[i].pronoun() | r.person(i)
+	tells := who.HasSender() && slices.Contains(witnessing, next)
+	// "Them" may be the rescuers, and "I forgot" or "I cannot reach" may lead to anybody's place.
+	mayBeEither := text == "them" || text == "i" && !tells && !slices.Contains(placingWords, next)
+	isOther = r.isSpanishHe(i) || who&others != 0 || slices.Contains(othersPossessives, text)
+
+	s.Others = s.Others || isOther || mayBeEither
+	s.Sender = s.Sender || who.HasSender() && !tells || mayBeEither || slices.Contains(hereWords, text)
+	s.Witness = s.Witness || tells
+	s.sex |= sexes[trained.Respell(text)]
+	if noun := trained.Respell(text); r.person(i) != 0 {
+		singular := strings.TrimSuffix(noun, "s")
+		s.nouns = append(s.nouns, cmp.Or(sameNoun[noun], sameNoun[singular], singular))
+	}
+	return isOther
+}
+
+// AreAmong reports whether all third persons of s may be those of an earlier text.
+func (s Subjects) AreAmong(earlier Subjects) bool {
+	isNew := func(noun string) bool { return !slices.Contains(earlier.nouns, noun) }
+	otherSex := earlier.sex != 0 && s.sex&^earlier.sex != 0
+	return !otherSex && !slices.ContainsFunc(s.nouns, isNew)
+}
