@@ -40,3 +40,18 @@ func TestAMirrorKeepsWhatStaffDecideWhileCutOff(t *testing.T) {
 	hub.Revive()
 	m.awaitReply(http.MethodGet, hub.URL+"/v1/calls/C-p0-1", m.Token, "", "Boat 3")
 }
+
+func TestADecisionSaysWhetherTheMirrorHasIt(t *testing.T) {
+	m := startMirrored(t)
+	m.await("complete", complete)
+	m.Supervisor.Hubs[0].Kill()
+	m.send(0, &report.Report{ID: "plea", Reporter: "ana", Text: "We are trapped at 12 Elm Street"})
+	decide := func(owner, want string) {
+		m.awaitReply(http.MethodPost, m.cloudlet.URL+"/v1/local/calls/C-p0-1", m.cloudlet.Token, `{"by": "Ana", "owner": "`+owner+`"}`, want)
+	}
+	decide("Boat 3", `"mirrored":true`)
+	m.mirror.Kill()
+	decide("Boat 4", `"mirrored":false`)
+	m.mirror.Revive()
+	decide("Boat 5", `"mirrored":true`)
+}

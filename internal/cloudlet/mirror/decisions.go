@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"crest/internal/base/dial"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/outbox"
@@ -17,13 +19,34 @@ import (
 // The cloudlet sends an outbox.Change, and gets a list of items, both as JSON. The mirror hangs up if it fails.
 const outboxProtocol = "crest-outbox/1"
 
+// owedPause is the longest between calls while a mirror that is up lacks a decision, which waits a second for it.
+const owedPause = 200 * time.Millisecond
+
 // KeepOutbox has the mirror hold what the hubs have yet to get, until ctx ends.
 func (k *Keeper) KeepOutbox(ctx context.Context, box *outbox.Box) {
+	k.outbox.Store(box)
+	box.ExpectCopy(k.isLinked)
+	isOwed := func() bool { return k.isLinked() && !box.AreAllMirrored() }
+	seldom := rate.Sometimes{Interval: time.Minute}
 	for pause := shortestPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
-		// A mirror that is out of reach is a trouble already.
-		slog.Debug("the mirror does not get the staff's decisions", "cause", k.copyOutbox(ctx, box))
-		sleep.For(ctx, pause)
+		if err := k.copyOutbox(ctx, box); isOwed() && ctx.Err() == nil { // A mirror that is out of reach is a trouble already.
+			seldom.Do(func() { slog.Warn("the mirror does not get the staff's decisions", "error", err) })
+		}
+		for began := time.Now(); sleep.For(ctx, min(pause, owedPause)) && time.Since(began) < pause && !isOwed(); {
+		}
 	}
+}
+
+func (k *Keeper) isLinked() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.linked
+}
+
+// hasAllDecisions is true before KeepOutbox.
+func (k *Keeper) hasAllDecisions() bool {
+	box := k.outbox.Load()
+	return box == nil || box.AreAllMirrored()
 }
 
 func (k *Keeper) copyOutbox(ctx context.Context, box *outbox.Box) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/cloudlet/outbox"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
 )
@@ -48,6 +49,7 @@ type Keeper struct {
 	claimed atomic.Pointer[time.Time]
 
 	tookRules atomic.Bool
+	outbox    atomic.Pointer[outbox.Box]
 
 	// alone is when the store stops waiting for a mirror that does not answer.
 	alone time.Time

@@ -25,7 +25,7 @@ func (k *Keeper) Status() status.Copy {
 		known.State = "down"
 	case mode != store.Numbering:
 		known.State = "restoring"
-	case k.safeToStop():
+	case k.safeToStop() && k.hasAllDecisions():
 		known.State = "in-step"
 	}
 	return known

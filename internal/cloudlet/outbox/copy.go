@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,13 +40,13 @@ func (b *Box) Follow(c Change) ([]homeward.Item, error) {
 
 // CopyTo takes back what a mirror holds, and then keeps that in step until ask fails or ctx ends. Meanwhile Put waits for the mirror.
 func (b *Box) CopyTo(ctx context.Context, ask func(Change) ([]homeward.Item, error)) error {
-	b.setCopied(make(chan struct{}))
-	defer func() { close(b.setCopied(nil)) }()
 	there := map[uint64]bool{}
+	b.noteCopied(there)
+	defer b.noteCopied(nil)
 	for {
 		items, err := ask(Change{Known: len(there)})
 		if err == nil {
-			_, err = b.put(items)
+			err = b.put(items)
 		}
 		if err != nil {
 			return err
@@ -58,11 +59,10 @@ func (b *Box) CopyTo(ctx context.Context, ask func(Change) ([]homeward.Item, err
 	}
 	for ctx.Err() == nil {
 		_, changed := b.Decisions()
-		copied := b.setCopied(make(chan struct{}))
-		err := b.updateCopy(there, ask)
-		if close(copied); err != nil {
+		if err := b.updateCopy(there, ask); err != nil {
 			return err
 		}
+		b.noteCopied(there)
 		select {
 		case <-changed:
 		case <-time.After(copyBeat):
@@ -72,11 +72,68 @@ func (b *Box) CopyTo(ctx context.Context, ask func(Change) ([]homeward.Item, err
 	return nil
 }
 
-func (b *Box) setCopied(next chan struct{}) (last chan struct{}) {
+// copyState is what a cloudlet knows of its mirror's outbox.
+type copyState struct {
+	// held has the keys that the mirror has confirmed. It is nil unless CopyTo runs.
+	held map[uint64]bool
+	// moved is closed when held changes.
+	moved chan struct{}
+	// isUp is nil without a mirror.
+	isUp func() bool
+}
+
+func isDecided(it homeward.Item) bool { return it.Decision != nil || it.Carried != nil }
+
+// ExpectCopy has decisions wait whenever the mirror is up, even if CopyTo has yet to begin.
+func (b *Box) ExpectCopy(isUp func() bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	last, b.copied = b.copied, next
-	return last
+	b.copy.isUp = isUp
+}
+
+func (b *Box) noteCopied(held map[uint64]bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	close(b.copy.moved)
+	b.copy.held, b.copy.moved = maps.Clone(held), make(chan struct{})
+}
+
+// onlyHere returns the items that neither the hubs nor the mirror are known to have.
+func (b *Box) onlyHere() ([]homeward.Item, copyState) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(b.waiting), func(it homeward.Item) bool { return b.copy.held[it.Key()] }), b.copy
+}
+
+// IsMirrored reports whether a decision would outlast this disk.
+func (b *Box) IsMirrored(decision uint64) bool {
+	lacking, _ := b.onlyHere()
+	return !hasKey(lacking, decision)
+}
+
+// AreAllMirrored reports whether every decision would.
+func (b *Box) AreAllMirrored() bool {
+	lacking, _ := b.onlyHere()
+	return !slices.ContainsFunc(lacking, isDecided)
+}
+
+func hasKey(items []homeward.Item, key uint64) bool {
+	return slices.ContainsFunc(items, func(it homeward.Item) bool { return it.Key() == key })
+}
+
+func (b *Box) awaitCopy(items []homeward.Item) {
+	for impatient := time.After(copyPatience); ; {
+		lacking, mirror := b.onlyHere()
+		isUp := mirror.held != nil || mirror.isUp != nil && mirror.isUp()
+		if !isUp || !slices.ContainsFunc(items, func(it homeward.Item) bool { return hasKey(lacking, it.Key()) }) {
+			return
+		}
+		select {
+		case <-mirror.moved:
+		case <-impatient:
+			return
+		}
+	}
 }
 
 // updateCopy makes the items that wait there the same as here.

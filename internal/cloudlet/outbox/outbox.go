@@ -46,8 +46,7 @@ type Box struct {
 	// inquiries holds the cloudlet that each channel awaits the fate of.
 	inquiries map[chan bool]string
 	pace      pace
-	// copied, while there is a mirror, is closed once that has all that waits now.
-	copied chan struct{}
+	copy      copyState
 	// lostAt is set only by Open.
 	lostAt time.Time
 }
@@ -59,6 +58,7 @@ func Open(dir string) (*Box, error) {
 		return nil, err
 	}
 	b := &Box{files: files, known: map[uint64]bool{}, heard: map[string]homeward.Watch{}, changed: make(chan struct{}), inquiries: map[chan bool]string{}}
+	b.copy.moved = make(chan struct{})
 	for _, r := range records {
 		b.absorb(r)
 	}
@@ -138,19 +138,16 @@ func (b *Box) announce() {
 	b.changed = make(chan struct{})
 }
 
-// Put keeps items for the hubs, but for those that it has had before. A mirror that is in step has each decision when it returns.
+// Put keeps items for the hubs, but for those that it has had before. A decision waits a while for a mirror that is up.
 func (b *Box) Put(items ...homeward.Item) error {
-	copied, err := b.put(items)
-	if copied != nil && slices.ContainsFunc(items, func(it homeward.Item) bool { return it.Decision != nil || it.Carried != nil }) {
-		select {
-		case <-copied:
-		case <-time.After(copyPatience):
-		}
+	err := b.put(items)
+	if err == nil && slices.ContainsFunc(items, isDecided) {
+		b.awaitCopy(items)
 	}
 	return err
 }
 
-func (b *Box) put(items []homeward.Item) (copied <-chan struct{}, _ error) {
+func (b *Box) put(items []homeward.Item) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var records []record
@@ -159,10 +156,7 @@ func (b *Box) put(items []homeward.Item) (copied <-chan struct{}, _ error) {
 			records = append(records, record{Put: &it})
 		}
 	}
-	if err := b.write(records); err != nil || len(records) == 0 {
-		return nil, err
-	}
-	return b.copied, nil
+	return b.write(records)
 }
 
 // NoteTexted tells the hubs that a gateway has taken an answer.
