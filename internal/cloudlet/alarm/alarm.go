@@ -178,7 +178,7 @@ func (a *Alarm) Waiting() int {
 // begin reads the log from the last of the cursor's marks that it has.
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
 	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
-	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, queue: newQueue(a.Rules().Settings.Epoch())}
+	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, queue: newQueue(a.Producer, a.Rules().Settings.Epoch())}
 	if s.flow = newFlow(a.batchBytes, delivered); a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)

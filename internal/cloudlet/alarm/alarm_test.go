@@ -178,7 +178,7 @@ func TestALoneCallOvertakesAFloodAndACrowd(t *testing.T) {
 }
 
 func TestAnEndlessFloodDoesNotLengthenTheLine(t *testing.T) {
-	q, now := newQueue(time.Minute), time.Now()
+	q, now := newQueue("", time.Minute), time.Now()
 	for seq := range uint64(2 * longestLine) {
 		q.add(&call.Call{Seq: seq + 1, Reporter: "flooder", Text: fmt.Sprint(seq), Received: now.Add(time.Duration(seq) * time.Millisecond)}, newVoice, 0, now)
 	}

@@ -202,7 +202,7 @@ func BenchmarkCrowd(b *testing.B) {
 	const crowd = 2000
 	r := rules.Default()
 	reader := reader{tally.NewReader(r), "p1", must(tally.NewScheme(r, &catalog.Catalog{Events: []catalog.Event{namedSchool}, LastID: 9}, nil))}
-	a, q, log, now := &Alarm{}, newQueue(5*time.Minute), &inMemory{}, time.Now()
+	a, q, log, now := &Alarm{}, newQueue("", 5*time.Minute), &inMemory{}, time.Now()
 	a.reports = log
 	var codec call.Codec
 	var bytes, messages int

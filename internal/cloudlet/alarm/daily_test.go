@@ -102,7 +102,7 @@ func BenchmarkDaily(b *testing.B) {
 		seq, reports = seq+1, reports+1
 		reader := reader{words, report.Producer, schemes[epoch]}
 		if queues[report.Producer] == nil {
-			queues[report.Producer] = newQueue(options.Epoch)
+			queues[report.Producer] = newQueue(report.Producer, options.Epoch)
 		}
 		if alarms[report.Producer] == nil {
 			alarms[report.Producer] = New(Options{Producer: report.Producer, Log: empty, Rules: func() *rules.Rules { return r }})

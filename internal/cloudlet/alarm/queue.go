@@ -42,7 +42,9 @@ type topic struct {
 	says                            call.Word
 	at                              geo.Point
 	later, witnesses                bool
-	event, boot                     uint64
+	// carried repeats are always named, since their own cloudlet may have counted any part of them.
+	carried     bool
+	event, boot uint64
 }
 
 // key stands for a topic in the tables, which then hold no texts.
@@ -94,7 +96,8 @@ type fold struct {
 // queue puts calls in a fair order: every sender's and every scene's first call before anyone's
 // second, and the oldest first among equals. A later word never overtakes its sender's earlier messages. It does no I/O.
 type queue struct {
-	runs *simplelru.LRU[uint64, run]
+	producer string
+	runs     *simplelru.LRU[uint64, run]
 	// A fold gathers for linger.
 	linger time.Duration
 
@@ -113,8 +116,8 @@ type queue struct {
 	trailing map[uint64]int
 }
 
-func newQueue(epoch time.Duration) *queue {
-	q := &queue{linger: min(epoch, longestLinger), folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}, trailing: map[uint64]int{}}
+func newQueue(producer string, epoch time.Duration) *queue {
+	q := &queue{producer: producer, linger: min(epoch, longestLinger), folds: map[uint64]*item{}, last: map[uint64]*item{}, done: map[uint64]bool{}, trailing: map[uint64]int{}}
 	q.runs, _ = simplelru.NewLRU[uint64, run](remembered, nil) // fails only for a size below one
 	return q
 }
@@ -166,7 +169,7 @@ func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
 // foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a witness's that adds nothing to a crowd's.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
 func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) {
-	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House, boot: c.Origin.Boot}
+	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House, boot: c.Origin.Boot, carried: c.Origin.Producer != q.producer}
 	floods := c.Sender() != "" && before >= usualRun
 	switch {
 	case floods && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine:
@@ -258,7 +261,7 @@ func (q *queue) turnOf(c *call.Call, before int) int {
 // gather makes a call the one that travels for its topic, in place of the last, and returns their item.
 func (q *queue) gather(t topic, newest *item, sender uint64) *item {
 	it := q.folds[t.key()]
-	if it != nil && len(it.fold.authors) >= mostSenders {
+	if it != nil && (len(it.fold.authors) >= mostSenders || t.carried && len(it.fold.named) >= mostSenders) {
 		q.release(it)
 		it = nil
 	}

@@ -41,7 +41,7 @@ func TestAnAddressFillsOnlyTheRowOfWhomItPlaces(t *testing.T) {
 		"ADDRESS, please get my KIN too": nobody, "Bring my KIN to ADDRESS": nobody, "My KIN left ADDRESS": nobody, "He is not at ADDRESS": nobody,
 		"She is at ADDRESS": nobody, "I forgot the address, ADDRESS": nobody, "My family is at ADDRESS": nobody, "Mis hijos están en ADDRESS": nobody,
 		"My KIN lives at ADDRESS": relative, "He lives at ADDRESS": relative, "His house is at ADDRESS": relative, "Sorry, he's at ADDRESS": relative,
-		"Él está en ADDRESS": relative,
+		"Él está en ADDRESS":           relative,
 		"ADDRESS, the dog is here too": sender, "I am at ADDRESS": sender, "I live at ADDRESS": sender, "ADDRESS, we are upstairs": sender,
 	} {
 		for _, kin := range []string{"brother", "father", "uncle"} {

@@ -393,7 +393,7 @@ func checkFound(t *testing.T, rows []calls.Row) {
 }
 
 func TestOnAFullLinkACallPassesOthersLaterWordsAndItsSendersOwn(t *testing.T) {
-	q, now := newQueue(time.Minute), time.Now()
+	q, now := newQueue("", time.Minute), time.Now()
 	var seq uint64
 	add := func(c call.Call) {
 		seq++

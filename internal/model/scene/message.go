@@ -47,7 +47,7 @@ func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 // carried to another cloudlet, and after a lost answer. A quote always loses. A plea beats any other word, and then the reader that knew more wins.
 func (m *Message) Beats(other *Message) bool {
 	merits := func(m *Message) []bool {
-		return []bool{!m.Quoted, m.Says == call.Danger, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
+		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome() && !m.Legacy, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
 	}
 	encoded := func(m *Message) (w wire.Writer) {
 		w.Text(m.Producer)

@@ -36,6 +36,8 @@ type version struct {
 	early bool
 	// countedBy are its sender's later repeats of it that travelled with it as a count.
 	countedBy []*version
+	// countedThrough, unless 0, is the counter up to which its own cloudlet has counted such repeats.
+	countedThrough uint64
 	// home is where its correction belongs. shownIn has every row that has it, and roles its role in each.
 	home    *draft
 	shownIn []*draft
@@ -84,6 +86,7 @@ func inOrder(messages []*Message) []*version {
 	}
 	findTargets(versions)
 	findCounts(versions)
+	findCarriedRepeats(versions)
 	byTime(versions)
 	ordered := targetsFirst(versions)
 	newest := map[*version]*version{}

@@ -46,6 +46,9 @@ func witnessesOf(v *version) (all []Witness) {
 		return nil
 	}
 	for i, origin := range append(v.Witnesses(), v.Origin) {
+		if v.isCountedAtHome(origin) {
+			continue
+		}
 		nameless := i >= len(v.Named) && (origin != v.Origin || v.Sender() == "")
 		all = append(all, Witness{nameOf(origin.Boot, "witness", origin.Producer, strconv.FormatUint(origin.Counter, 36)), nameless})
 	}

@@ -305,7 +305,7 @@ func (d *draft) saysOver(v, corrected *version) bool {
 }
 
 func (d *draft) addCall(v, corrected *version) {
-	d.Calls += 1 + v.More
+	d.Calls = max(d.Calls+v.newCalls(), 1)
 	d.Others += v.Others
 	d.Witnesses = append(d.Witnesses, witnessesOf(v)...)
 	if v.standsForCrowd() {
