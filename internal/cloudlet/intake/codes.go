@@ -20,9 +20,9 @@ func (h *handler) lettersOf(text string) string {
 	return typable.EncodeToString(mac.Sum(nil)[:7])
 }
 
-// codeOf is a seq and 50 bits, such as 4182-k7xq2-m9f3a. Its middle part depends on the origin alone. It is empty for a report that is held without a seq.
+// codeOf is a seq and 50 bits, such as 4182-k7xq2-m9f3a. Its middle part depends on the origin alone. A held report has the seq 0.
 func (h *handler) codeOf(seq uint64, origin report.OriginID) string {
-	if seq == 0 || origin.IsZero() || h.Replies == nil {
+	if origin.IsZero() || h.Replies == nil {
 		return ""
 	}
 	return fmt.Sprintf("%d-%.5s-%.5s", seq, h.lettersOf(origin.String()), h.lettersOf(fmt.Sprint(origin, " at ", seq)))
@@ -38,7 +38,7 @@ func (h *handler) earlierCodeOf(saved *store.Saved) string {
 func (h *handler) savedUnder(typed string) (store.Saved, error) {
 	code := strings.Join(strings.FieldsFunc(asTypable(typed), func(c rune) bool { return c == ' ' || c == '-' }), "-")
 	var given uint64
-	if _, err := fmt.Sscanf(code, "%d-", &given); err != nil || given == 0 || h.Replies == nil {
+	if _, err := fmt.Sscanf(code, "%d-", &given); err != nil || h.Replies == nil {
 		return store.Saved{}, store.ErrNotFound
 	}
 	is := func(other string) bool { return hmac.Equal([]byte(code), []byte(other)) }
@@ -49,7 +49,11 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 		}
 		return saved, err
 	}
-	if saved, err := at(given); !errors.Is(err, store.ErrNotFound) {
+	find := at
+	if given == 0 {
+		find = func(uint64) (store.Saved, error) { return h.heldUnder(is) }
+	}
+	if saved, err := find(given); !errors.Is(err, store.ErrNotFound) {
 		return saved, err
 	}
 	moved, err := h.seqsLike(code)
@@ -61,7 +65,21 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 	return store.Saved{}, cmp.Or(err, store.ErrNotFound)
 }
 
-// codeIndex finds a report that has got another seq than its code says, by an import or a mirror's merge.
+// heldUnder returns the report that is still held, and whose code passes a test.
+func (h *handler) heldUnder(is func(code string) bool) (found store.Saved, _ error) {
+	err := h.Store.EachHeld(func(saved store.Saved, _ []store.Digest) error {
+		if is(h.codeOf(0, saved.Report.Origin.ID)) {
+			found = saved
+		}
+		return nil
+	})
+	if found.Report.Origin.ID.IsZero() {
+		return found, cmp.Or(err, store.ErrNotFound)
+	}
+	return found, nil
+}
+
+// codeIndex finds a report that has got another seq than its code says, by the end of a hold, an import or a mirror's merge.
 // It is built at the first such code, and takes four bytes for each report.
 type codeIndex struct {
 	mu sync.Mutex
