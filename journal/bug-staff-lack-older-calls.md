@@ -1,9 +1,8 @@
 # The staff's page lacked calls of over a day ago
 
 - **Found by** a review of limits that were added after a failing run (K61).
-- **Cause:** The page skipped them, so that the newest would not wait.
-- **Fix:** The cloudlet reads them beside the newer ones. It shows each that nobody has acted on, and each whose decision it knows.
-- **Test:** `post.TestAnOlderCallIsShownUnlessSomebodyHasActedOnItInSomeUnknownWay`. No test lets a day pass in a real cluster.
-- **Cost:** One reading of the whole log after each start, once the page is used.
-- **What is left:** An old call that a commander has acted on stays out until the decision is heard, since a month of closed calls would otherwise head the list as open. A post lacks its neighbours' old calls.
-- **Test of what is left:** `post.TestAnOlderCallThatIsOnlyAcknowledgedIsShown`, marked as open. No test covers the neighbours' calls.
+- **Cause:** The page skipped them, so that the newest would not wait. A first fix still left out those that a commander had acted on, since a month of closed calls would head the list as open.
+- **Fix:** The cloudlet reads them all beside the newer ones, and adds them a hundred at a time. Those with a decision that it has yet to hear have a line of their own, after all other rows. A new message or a decision takes a row out of that line.
+- **Test:** `post.TestEveryOlderCallIsShownAndNoneThatMayBeClosedBuriesAnother`.
+- **Cost:** One reading of the whole log after each start, once the page is used. The page counts such calls as open until it hears more.
+- **By design:** A post lists its neighbours' calls of the last day. Their older ones are on their own pages.

@@ -39,6 +39,8 @@ type Desk struct {
 	Trunk *Trunk
 	// HasOwnCalls, if set, reports whether a cloudlet has sent its own desk the calls that it had when that opened.
 	HasOwnCalls func() bool
+	// HasMirror means that a mirror keeps a copy of the Outbox.
+	HasMirror bool
 	// API needs only Hub, Tokens, Now, Cluster, Basemap and WasSeen.
 	API     api.Options
 	OutKbps float64
@@ -112,6 +114,10 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	o.Links = func() map[string]api.LinkState { return links.states(d.Ledger.Fleet()) }
 	o.Troubles, o.LoadingCalls = d.troubles, func() bool { return !d.loaded.Load() }
 	d.handler, d.ctx, d.openedAt = api.New(o), ctx, time.Now()
+	if d.Trunk != nil { // The other hubs take the same tokens.
+		shared, _ := d.Calls.Counts()
+		d.handler = doubtingHearsay(d.handler, d.Calls, shared.Version, func(context.Context) bool { return false })
+	}
 	group.Go(func() error {
 		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			photos.Connected(conn)

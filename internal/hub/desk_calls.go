@@ -57,6 +57,9 @@ func (d *Desk) openCalls() (j *deskJournal, err error) {
 		journalID = rand.Uint64()
 	}
 	d.Calls.Site, d.Calls.Offset = d.API.Hub, 1<<52+journalID>>14 // JavaScript can hold that.
+	if d.HasMirror {
+		d.Calls.IsMirrored = d.Outbox.IsMirrored
+	}
 	return j, nil
 }
 

@@ -2,6 +2,7 @@ package hub
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -16,7 +17,8 @@ import (
 )
 
 // A hub that works by itself gives a row the versions that the others give it too, with other words in it. So while any hub may have
-// something that the ledger lacks, a version counts only from a token that has read the row, or a list, at this hub since the row's last news.
+// something that the ledger lacks, a version without "seen_of" counts only from a token and a machine that have read
+// the row, or a list, at this hub since the row's last news.
 
 var isHome = peers.Method[struct{}, bool]("/home")
 
@@ -40,9 +42,10 @@ func (h *hub) allAreHome(ctx context.Context) bool {
 	return true
 }
 
-func doubtingHearsay(next http.Handler, register *calls.Register, allAreHome func(context.Context) bool) http.Handler {
+// doubtingHearsay doubts no news up to the Counts.Version that every hub shares.
+func doubtingHearsay(next http.Handler, register *calls.Register, shared uint64, allAreHome func(context.Context) bool) http.Handler {
 	// A look's row is "" for a list. One that is forgotten costs a 409 at most.
-	type look struct{ token, row string }
+	type look struct{ token, host, row string }
 	looks, _ := lru.New[look, uint64](1 << 16) // That size is valid.
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		const longest = 500
@@ -53,18 +56,19 @@ func doubtingHearsay(next http.Handler, register *calls.Register, allAreHome fun
 			next.ServeHTTP(w, r)
 			return
 		}
+		host, _, _ := net.SplitHostPort(r.RemoteAddr) // The server has set it.
 		isOneHistory := sync.OnceValue(func() bool { return allAreHome(r.Context()) })
 		// A long reply can be answered before its handler returns, so the look is noted with the first bytes.
 		reply := &showing{ResponseWriter: w, shows: func() {
 			if counts, _ := register.Counts(); !doubted {
-				looks.Add(look{token, row}, counts.Version)
+				looks.Add(look{token, host, row}, counts.Version)
 			}
 		}}
 		defer reply.show()
 		next.ServeHTTP(reply, r.WithContext(calls.Doubting(r.Context(), func(id string, news uint64) bool {
-			ofList, _ := looks.Get(look{token, ""})
-			ofRow, _ := looks.Get(look{token, id})
-			isHearsay := max(ofList, ofRow) < news && !isOneHistory()
+			ofList, _ := looks.Get(look{token, host, ""})
+			ofRow, _ := looks.Get(look{token, host, id})
+			isHearsay := max(ofList, ofRow, shared) < news && !isOneHistory()
 			doubted = doubted || isHearsay
 			return isHearsay
 		})))

@@ -39,11 +39,15 @@ func hearAna(t *testing.T, j *deskJournal, seq uint64, text string) {
 }
 
 func TestAColleaguesListLetsNoVersionOfACutOffHubCloseAnUnseenMessage(t *testing.T) {
-	closes := func(colleaguesToken string) bool {
+	closes := func(colleaguesToken, colleaguesHost string, saysWhere bool) bool {
 		alone := journalWithAnasCall(t, "h2", must(outbox.Open(t.TempDir()))).desk.Calls
 		must(alone.Rule(t.Context(), call.Decision{ID: anasCall, By: "ops", State: call.Acknowledged}, time.Now()))
 		seen := must(alone.Row(anasCall, 0, 0)).Version
 
+		var seenOf *uint64
+		if saysWhere {
+			seenOf = &alone.Offset
+		}
 		others := journalWithAnasCall(t, "h0", must(outbox.Open(t.TempDir())))
 		hearAna(t, others, 2, "The baby is cold")
 		register := others.desk.Calls
@@ -52,25 +56,28 @@ func TestAColleaguesListLetsNoVersionOfACutOffHubCloseAnUnseenMessage(t *testing
 		}
 		handler := doubtingHearsay(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost {
-				_, err := register.Rule(r.Context(), call.Decision{ID: anasCall, By: "ops", State: call.Closed, Seen: seen}, time.Now())
+				_, err := register.Rule(r.Context(), call.Decision{ID: anasCall, By: "ops", State: call.Closed, Seen: seen, SeenOf: seenOf}, time.Now())
 				t.Logf("after a list for %q, the closing gets: %v", colleaguesToken, err)
 			}
-		}), register, func(context.Context) bool { return false })
-		ask := func(token, method, path string) {
+		}), register, 0, func(context.Context) bool { return false })
+		ask := func(token, host, method, path string) {
 			r := httptest.NewRequestWithContext(t.Context(), method, path, nil)
+			r.RemoteAddr = host + ":4000"
 			r.Header.Set("Authorization", "Bearer "+token)
 			handler.ServeHTTP(httptest.NewRecorder(), r)
 		}
-		ask(colleaguesToken, http.MethodGet, "/v1/calls")
-		ask("ours", http.MethodPost, "/v1/calls/"+anasCall)
+		ask(colleaguesToken, colleaguesHost, http.MethodGet, "/v1/calls")
+		ask("ours", "192.0.2.1", http.MethodPost, "/v1/calls/"+anasCall)
 		return must(register.Row(anasCall, 0, 0)).State == call.Closed
 	}
-	if closes("theirs") {
-		t.Fatal("a token that has read nothing at this hub closed the call")
+	if closes("theirs", "192.0.2.1", false) || closes("ours", "192.0.2.2", false) {
+		t.Fatal("a token or a machine that has read nothing at this hub closed the call")
+	} else if closes("ours", "192.0.2.1", true) {
+		t.Fatal("a version that is said to be of another hub closed the call")
 	}
 	var wrong error
-	if closes("ours") {
+	if closes("ours", "192.0.2.1", false) {
 		wrong = errors.New("the call is closed by somebody who has not seen its second message")
 	}
-	knownbug.Always(t, "version-of-a-cut-off-hub", wrong)
+	knownbug.Always(t, "version-without-seen-of", wrong)
 }

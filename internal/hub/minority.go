@@ -31,7 +31,7 @@ const (
 func (h *hub) withFront(options api.Options, committed http.Handler) http.Handler {
 	if h.network != nil {
 		isHome.Serve(h.network, h.isHome)
-		committed = doubtingHearsay(committed, h.calls, h.allAreHome)
+		committed = doubtingHearsay(committed, h.calls, 0, h.allAreHome)
 	}
 	committed = h.onceHome(committed)
 	h.front.Opens = func(r *http.Request) bool {

@@ -126,7 +126,7 @@ func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 			s.redactCall(row)
 		}
 		row.Weigh(now)
-		if row.Provisional = s.Provisional; row.SenderCalls != nil {
+		if row.Provisional, row.VersionOf = s.Provisional, s.Calls.Offset; row.SenderCalls != nil {
 			row.SenderCalls.SeenAll += s.Calls.Offset
 		}
 		isUnseen := func(p calls.Past) bool { return p.Message != nil && !s.WasSeen(p.Producer, p.Seq) }

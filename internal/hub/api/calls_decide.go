@@ -58,6 +58,7 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		callVerdict
 		Seen    int     `json:"seen"`
+		SeenOf  *uint64 `json:"seen_of"`
 		Sender  bool    `json:"sender"`
 		SeenAll uint64  `json:"seen_all"`
 		Undo    uint64  `json:"undo"`
@@ -78,6 +79,7 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	d.ID, d.Seen, d.Sender, d.SeenAll = r.PathValue("id"), asked.Seen, asked.Sender, s.indexSeenAll(asked.SeenAll)
+	d.SeenOf = asked.SeenOf
 	outcome, err := s.Calls.Rule(r.Context(), d, at)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -82,6 +83,7 @@ func (s *server) postNotice(w http.ResponseWriter, r *http.Request) error {
 		District     string            `json:"district"`
 		All          bool              `json:"all"`
 		By           string            `json:"by"`
+		Replaces     time.Time         `json:"replaces"`
 	}
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
@@ -107,7 +109,9 @@ func (s *server) postNotice(w http.ResponseWriter, r *http.Request) error {
 	if err := checkNotice(&n, asked.Hours); err != nil {
 		return err
 	}
-	if err := s.Calls.Post(r.Context(), n, act.By, act.At); err != nil {
+	if err := s.Calls.Replace(r.Context(), asked.Replaces, n, act.By, act.At); errors.Is(err, calls.ErrMissed) {
+		return fail(http.StatusConflict, "a colleague has posted another notice there since, so nothing was changed; read the notices again")
+	} else if err != nil {
 		return err
 	}
 	return writeJSON(w, http.StatusOK, calls.Notice{Notice: n, Act: act})

@@ -2,6 +2,7 @@ package board_test
 
 import (
 	"testing"
+	"time"
 
 	"crest/internal/hub/api/apitest"
 	"crest/internal/model/call"
@@ -45,4 +46,18 @@ func TestACallsHistoryMarksTheVersionThatWasReplaced(t *testing.T) {
 	b.sees(".call h3", "cellar")
 	b.sees(".call li", "Since corrected or taken back")
 	b.until("$('.call').innerText.split('Since corrected').length === 2")
+}
+
+func TestARowCountsAWordFromBeforeItsCall(t *testing.T) {
+	t.Parallel()
+	h, plea := storm(t, 2), apitest.Attic(2)
+	word := func(seq uint64, after time.Duration, text string) call.Call {
+		return call.Call{Seq: seq, Key: 100 + seq, Received: plea.Received.Add(after), Reporter: plea.Reporter, Says: call.FollowUp, Text: text}
+	}
+	h.Call("p0", word(1, -time.Minute, "The key is in the shed"), plea, word(3, time.Second, "hello?"), word(4, time.Second, "ok"), word(5, time.Second, "waiting"))
+	b := open(t, h, apitest.CommanderToken)
+	b.click("a", "1 open call")
+	b.sees(".call", "1 earlier message")
+	b.click(".call button", "Close")
+	b.sees("#question", "The key is in the shed")
 }

@@ -36,6 +36,8 @@ type Outcome struct {
 	Left    int `json:"left"`
 	// Undo names the decision, for one that takes it back.
 	Undo uint64 `json:"undo"`
+	// Mirrored, at a cloudlet that has a mirror, says whether the decision would outlast the cloudlet's disk.
+	Mirrored *bool `json:"mirrored,omitempty"`
 }
 
 // verdict is what the index keeps of an entry's decision.
@@ -114,7 +116,11 @@ func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) 
 	if err == nil && v.Missed {
 		err = ErrMissed
 	}
-	return Outcome{v.Changed, left, n}, err
+	outcome := Outcome{Changed: v.Changed, Left: left, Undo: n}
+	if r.IsMirrored != nil {
+		outcome.Mirrored = new(r.IsMirrored(d.Key))
+	}
+	return outcome, err
 }
 
 // commit returns once the index has an entry.
@@ -136,7 +142,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 			return errRepeated
 		case named == nil:
 			return ErrNotFound
-		case r.mayBeOfLostHistory(named, d), isDoubted(ctx, named, d):
+		case r.mayBeOfLostHistory(named, d), r.isDoubted(ctx, named, d):
 			return ErrMissed
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
@@ -166,10 +172,15 @@ func Doubting(ctx context.Context, doubts func(id string, news uint64) bool) con
 	return context.WithValue(ctx, doubtKey{}, doubts)
 }
 
-func isDoubted(ctx context.Context, named *row, d *call.Decision) bool {
-	doubts, _ := ctx.Value(doubtKey{}).(func(string, uint64) bool)
+func (r *Register) isDoubted(ctx context.Context, named *row, d *call.Decision) bool {
 	hasHadNews := max(named.Alarmed, named.Noted) > 1 // Its first version is the same everywhere.
-	return doubts != nil && d.Seen != 0 && d.Undo == 0 && hasHadNews && doubts(named.ID, max(named.Raised, named.NotedAt))
+	if d.Seen == 0 || d.Undo != 0 {
+		return false
+	} else if d.SeenOf != nil {
+		return *d.SeenOf != r.Offset && (hasHadNews || named.Ended != 0)
+	}
+	doubts, _ := ctx.Value(doubtKey{}).(func(string, uint64) bool)
+	return doubts != nil && hasHadNews && doubts(named.ID, max(named.Raised, named.NotedAt))
 }
 
 // mayBeOfLostHistory is true of each author's first decision on a row that has had news since a restore. The version that they

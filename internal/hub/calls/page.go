@@ -28,11 +28,13 @@ const (
 	floodLine
 	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that nobody has decided on. Only a query for their kind lists them.
 	unreadLine
+	// handledLine has the open rows of earlier days at a cloudlet that has yet to hear what was decided on them. Most are closed by now.
+	handledLine
 	closedLine
 )
 
 // lineStates gives the state of each line's rows.
-var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Open, call.Closed}
+var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Open, call.Open, call.Closed}
 
 var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
@@ -44,6 +46,8 @@ func (r *row) line() uint64 {
 		return acknowledgedLine
 	case r.listing.Kind == call.UnreadKind && r.Calls == 0 && r.Follows == 0 && len(r.Decisions) == 0:
 		return unreadLine
+	case r.Handled && len(r.Decisions) == 0:
+		return handledLine
 	case r.Flood():
 		return floodLine
 	}

@@ -78,6 +78,8 @@ type Row struct {
 	// a late message has taken them there, or they may be about this household too.
 	Version int `json:"version"`
 	Moved   int `json:"moved,omitempty"`
+	// VersionOf, at a node that works by itself, names the journal that Version counts in. The hubs' is 0.
+	VersionOf uint64 `json:"version_of,omitempty"`
 	// History holds some of the rest, newest first.
 	History []Past `json:"history"`
 

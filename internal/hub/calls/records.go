@@ -72,7 +72,9 @@ type row struct {
 	// These sum up the messages that stand.
 	Plight            plight.Plight
 	Ticked, HasPhotos bool
-	listing           listing
+	// Handled means that all its messages are.
+	Handled bool
+	listing listing
 	// Sole, in a row that is as it began, may have its one item. The historyTable then has none. Most rows stay so.
 	Sole []scene.Item
 }
@@ -385,7 +387,7 @@ func (r *row) code(c coder) {
 	list(c, &r.SameSender, func(c coder, id *string) { texts(c, id) })
 	numbers(c, &r.Plight.Signs)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
-	flags(c, &r.Ticked, &r.HasPhotos)
+	flags(c, &r.Ticked, &r.HasPhotos, &r.Handled)
 	r.listing.code(c)
 	list(c, &r.Sole, codeItem)
 }

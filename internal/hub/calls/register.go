@@ -92,6 +92,8 @@ type Register struct {
 	Site string
 	// Offset, at such a node, sets the numbers that it hands out apart from those of any other journal.
 	Offset uint64
+	// IsMirrored is set likewise at a cloudlet that has a mirror. It takes a decision's key.
+	IsMirrored func(uint64) bool
 
 	journal Journal
 	path    string

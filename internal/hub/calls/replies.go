@@ -145,10 +145,22 @@ func (s *sorter) post(d *call.Decision) {
 
 // Post puts a notice on the form of its sites, in place of any that they have.
 func (r *Register) Post(ctx context.Context, n call.Notice, by string, at time.Time) error {
+	return r.Replace(ctx, time.Time{}, n, by, at)
+}
+
+// Replace is Post in place of the notice that was posted at a time. The error is ErrMissed if a site has another.
+func (r *Register) Replace(ctx context.Context, seen time.Time, n call.Notice, by string, at time.Time) error {
 	d := &call.Decision{By: by, Notice: &n, Effect: call.Effect{Key: max(rand.Uint64(), 1), At: at.UTC(), Order: milliOf(at), Site: r.Site}}
+	if !seen.IsZero() {
+		d.Order = 0 // It follows that notice at once, and so loses to any that this hub has yet to see.
+	}
 	err := r.viewWhole(ctx, func(x index) error {
 		for _, site := range n.Sites {
-			d.Order = max(d.Order, x.notice(site).Stamp.Order+1)
+			standing := x.notice(site)
+			if !seen.IsZero() && !standing.At.Equal(seen) {
+				return ErrMissed
+			}
+			d.Order = max(d.Order, standing.Stamp.Order+1)
 		}
 		return nil
 	})

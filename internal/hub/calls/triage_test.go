@@ -193,7 +193,7 @@ func TestADecisionOnSeveralRowsSparesThoseWithNews(t *testing.T) {
 	seen := []call.Sight{{ID: "C-p1-1", Seen: 1}, {ID: "C-p1-2", Seen: 1}, {ID: "C-p1-3", Seen: 1}, {ID: "C-p1-9", Seen: 1}}
 	d.deliver(d.from("a", 0, func(c *call.Call) { c.Says, c.Text = call.FollowUp, "you missed us" }), d.from("newcomer", 0))
 	got := check(d.RuleOnAll(t.Context(), call.Decision{State: call.Closed, By: "ops"}, seen, noon))
-	if want := (Coverage{Outcome{2, 2, got.Undo}, []string{"C-p1-2", "C-p1-3"}, []string{"C-p1-1", "C-p1-9"}}); !reflect.DeepEqual(got, want) {
+	if want := (Coverage{Outcome{Changed: 2, Left: 2, Undo: got.Undo}, []string{"C-p1-2", "C-p1-3"}, []string{"C-p1-1", "C-p1-9"}}); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}
 	if board := d.board(); board != "5 ope 1/1, 1 ope 1/1, 3 clo 1/1, 2 clo 1/1" {

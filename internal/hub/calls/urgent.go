@@ -27,14 +27,15 @@ const (
 func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene.Item]) {
 	l, items := &e.listing, slices.Values(e.fresh)
 	if e.Items <= fewItems {
-		e.Plight, e.Ticked, e.HasPhotos, items = plight.Plight{}, false, false, history
+		e.Plight, e.Ticked, e.HasPhotos, e.Handled, items = plight.Plight{}, false, false, e.Items > 0, history
 	} else if e.was != nil {
 		l.Words = e.was.listing.Words
 	}
 	owner, ticket := chargeOf(ed.decisionsOn(e.row))
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
-		if m := ed.reading(it.Key); it.Weighs {
+		m := ed.reading(it.Key)
+		if e.Handled = e.Handled && m.Handled; it.Weighs {
 			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(it.Counted(m.Plight)), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos && !it.Replaced
 			if texts = append(texts, m.Contact); it.Key != heading.Key {
 				texts = append(texts, m.Text)

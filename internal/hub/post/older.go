@@ -5,11 +5,12 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/alarm"
+	"crest/internal/hub/calls"
 	"crest/internal/model/call"
-	"crest/internal/model/scene"
 )
 
 // olderCalls has those that a cloudlet's link to its desk leaves out, so that the newest need not wait for them.
@@ -43,15 +44,23 @@ func (o *olderCalls) readOn(ctx context.Context, of alarm.Options, through uint6
 	return nil
 }
 
-// worthShowing leaves out each that somebody has acted on, unless the node knows how. Most are closed, and would bury the others if they showed as open.
-func (o *olderCalls) worthShowing(known []call.Decision, wasSeen func(producer string, seq uint64) bool) []*call.Quote {
-	decided := map[uint64]bool{}
-	for i := range known {
-		for messageKey := range scene.Marks(&known[i].Effect) {
-			decided[messageKey] = true
+// showAt gives a desk those after the first so many, and returns how many it then has. Each that somebody
+// has acted on is listed last, and they go a few at a time, so that they neither bury nor delay a new call.
+func (o *olderCalls) showAt(ctx context.Context, register *calls.Register, shown int, wasSeen func(producer string, seq uint64) bool, now time.Time) int {
+	const few = 100
+	byHandled := map[bool][]*call.Quote{}
+	all := o.all()
+	for _, q := range all[shown:] {
+		q = new(*q)
+		q.Handled = wasSeen(q.Producer, q.Seq)
+		byHandled[q.Handled] = append(byHandled[q.Handled], q)
+	}
+	for some := range slices.Chunk(slices.Concat(byHandled[false], byHandled[true]), few) {
+		if register.Hold(some, now) != nil || register.CatchUp(ctx, calls.Patience) != nil || ctx.Err() != nil {
+			return shown // The next turn tries again.
 		}
 	}
-	return slices.DeleteFunc(o.all(), func(q *call.Quote) bool { return !decided[q.Key] && wasSeen(q.Producer, q.Seq) })
+	return len(all)
 }
 
 // readOlderCalls outlasts each desk, since a long log takes minutes.

@@ -133,7 +133,7 @@ func (p *post) work(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	d := &hub.Desk{Dir: p.dir, Outbox: p.site.Outbox, Port: port.Aside(), API: api.Options{
+	d := &hub.Desk{Dir: p.dir, Outbox: p.site.Outbox, HasMirror: cfg.Mirror != nil, Port: port.Aside(), API: api.Options{
 		Hub: cfg.ID, Now: clock.Now, WasSeen: p.site.WasSeen, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
 		Cluster: func() api.Identity { return api.Identity{ID: config.ClusterID(cfg.Cluster, cfg.HubKeys)} },
 	}}
@@ -148,6 +148,7 @@ func (p *post) work(ctx context.Context) (err error) {
 		return d.Run(ctx, func() {
 			p.Show(d)
 			group.Go(func() error { return p.site.LinkToOwnDesk(ctx, address, self) })
+			group.Go(func() error { p.showOlderCalls(ctx, d); return nil })
 			group.Go(func() error { p.attend(ctx, d, known); stop(); return nil })
 		})
 	})
@@ -162,8 +163,12 @@ func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
 			return
 		}
 		p.site.Outbox.Watch(p.watched())
-		known, _ := p.site.Outbox.Decisions()
-		_ = d.Calls.Hold(p.older.worthShowing(known, p.site.WasSeen), d.API.Now()) // The next turn tries again.
+	}
+}
+
+func (p *post) showOlderCalls(ctx context.Context, d *hub.Desk) {
+	for shown := 0; sleep.For(ctx, 2*time.Second); {
+		shown = p.older.showAt(ctx, d.Calls, shown, p.site.WasSeen, d.API.Now())
 	}
 }
 

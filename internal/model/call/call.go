@@ -91,6 +91,9 @@ type Call struct {
 	Vague     bool `json:"vague,omitempty"`
 	Uncounted bool `json:"uncounted,omitempty"`
 
+	// Handled, only on a cloudlet's own page, means that somebody elsewhere has acted on a call of an earlier day.
+	Handled bool `json:"handled,omitempty"`
+
 	// MayBeStale means that a call, a later word with good news, or an imported one that may be from before its call, may be much older than Received.
 	MayBeStale bool `json:"may_be_stale,omitempty"`
 

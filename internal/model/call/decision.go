@@ -42,6 +42,8 @@ type Decision struct {
 	Resent bool `json:"resent,omitempty"`
 	// Attempt, unless "", is the same in each retry of one request.
 	Attempt string `json:"-"`
+	// SeenOf, unless nil, names the journal that Seen counts in.
+	SeenOf *uint64 `json:"-"`
 	Effect
 }
 
@@ -49,11 +51,13 @@ type Decision struct {
 type Sight struct {
 	ID   string `json:"id"`
 	Seen int    `json:"seen"`
+	// SeenOf is that of a Decision.
+	SeenOf *uint64 `json:"seen_of,omitempty"`
 }
 
 // On returns the same decision on another row.
 func (d Decision) On(row Sight) *Decision {
-	d.ID, d.Seen = row.ID, row.Seen
+	d.ID, d.Seen, d.SeenOf = row.ID, row.Seen, row.SeenOf
 	return &d
 }
 

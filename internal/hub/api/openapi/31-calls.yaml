@@ -30,7 +30,7 @@
               type: object
               required: [calls]
               properties:
-                calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}}}}
+                calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}, seen_of: &seenOf {type: integer, description: "The row's `version_of`, or 0 if it had none."}}}}
                 state: &callState {type: string, enum: [open, acknowledged, closed]}
                 owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
                 ticket: &ticket {type: string, description: "Its number in another system, in at most 100 bytes. Never for a viewer."}
@@ -39,7 +39,7 @@
       responses:
         "200":
           description: The IDs of the rows that it `covered`, and of those that it `spared`. Send its `undo` to the first that it covered.
-          content: {application/json: {schema: {type: object, required: [covered, spared, changed, left, undo], properties: {covered: {type: array, items: *string}, spared: {type: array, items: *string}, changed: *integer, left: *integer, undo: *integer}}}}
+          content: {application/json: {schema: {type: object, required: [covered, spared, changed, left, undo], properties: {covered: {type: array, items: *string}, spared: {type: array, items: *string}, changed: *integer, left: *integer, undo: *integer, mirrored: &decisionMirrored {type: boolean, description: "At a cloudlet that has a mirror, whether the decision would outlast its disk."}}}}}
         default: *error
   /v1/calls/{id}/photos:
     parameters: *id
@@ -96,6 +96,7 @@
                 by: *by
                 note: *string
                 seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
+                seen_of: *seenOf
                 sender: {type: boolean, description: Do the same to every scene that only this device has called about.}
                 seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Scenes with later news are left. With only `seen`, so are those with later news than this one."}
                 undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
@@ -146,6 +147,7 @@
                 sites: {type: array, items: *string}
                 district: *string
                 all: {type: boolean}
+                replaces: {type: string, format: date-time, description: "The `at` of the notice that the commander saw. It is a 409 if any of the sites has another."}
                 by: *by
       responses:
         "200": {description: The notice., content: {application/json: {schema: *notice}}}

@@ -73,9 +73,10 @@
           type: object
           description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
           required: [changed, left, undo]
-          properties: {changed: *integer, left: *integer, undo: *integer}
+          properties: {changed: *integer, left: *integer, undo: *integer, mirrored: *decisionMirrored}
         decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, answer: *callAnswer, site: {type: string, description: The node at which it was made while that worked by itself.}}}
         version: {type: integer, description: The length of its history.}
+        version_of: {type: integer, description: "At a node that works by itself, the history that `version` counts in."}
         history:
           type: array
           description: Its newest messages and decisions, newest first.

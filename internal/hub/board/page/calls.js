@@ -8,7 +8,7 @@ import { button, card, eventLink, isolated, joined, keyed, link, list, make, pre
 import { Refusal } from "./hub.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
-import { decideOnAll, sparedWords, undoOfCalls } from "./several.js";
+import { decideOnAll, sightOf, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
 import { showFilters } from "./sift.js";
 import { clock, cloudletName, count, districtName, duration, messageOf, navigation, position } from "./words.js";
 
@@ -130,10 +130,10 @@ function unheard(board, waiting) {
 }
 
 /**
- * Counts the messages and decisions that a list leaves out. The oldest is the call itself, which heads the row.
+ * Counts the messages and decisions that a list leaves out. The call that heads the row is shown either way, and need not be the oldest.
  * @param {Call} c
  */
-const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - 1, 0);
+const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - (c.history.some((p) => isHead(p, c)) ? 0 : 1), 0);
 
 /**
  * @param {Board} board
@@ -174,11 +174,18 @@ function row(board, c, earlier) {
 }
 
 /**
- * Reports whether a row's heading says all that a message does. A seq cannot tell alone: held messages have none, and a lost log's are used again.
+ * Reports whether a message heads a row. A seq cannot tell alone: held messages have none, and a lost log's are used again.
  * @param {CallPast} p
  * @param {Call} c
  */
-const headsRow = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.seq && p.text === c.text && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place);
+const isHead = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.seq && p.text === c.text;
+
+/**
+ * Reports whether a row's heading says all that a message does.
+ * @param {CallPast} p
+ * @param {Call} c
+ */
+const headsRow = (p, c) => isHead(p, c) && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place);
 
 /** @param {CallMessage} m */
 function whereOf(m) {
@@ -221,8 +228,8 @@ function actions(board, c, earlier) {
    * @param {{note?: string, sender?: boolean, seen_all?: number}} [more]
    */
   const set = async (state, more) => {
-    const { changed = 0, left = 0, undo = 0 } = (await post({ state, seen: c.version, ...more })).outcome ?? {};
-    toast(more?.sender ? `${count(changed, "call")} ${state}. ${sparedWords(left)}` : `${c.id} is ${state}. `, changed > 0 && undoOfCalls(board, c.id, undo));
+    const { changed = 0, left = 0, undo = 0, mirrored } = (await post({ state, ...sightOf(c), ...more })).outcome ?? {};
+    toast(more?.sender ? `${count(changed, "call")} ${state}. ${sparedWords(left)}` : `${c.id} is ${state}. `, unmirroredWords(mirrored), changed > 0 && undoOfCalls(board, c.id, undo));
   };
   /**
    * @param {string} label
@@ -236,8 +243,8 @@ function actions(board, c, earlier) {
   const askToCloseOne = async () => {
     if (earlier === 0) return askToClose("Close the call", { title: c.id, warning });
     /** @type {Call} */
-    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${earlier + 1 + (c.moved ?? 0)}`);
-    const older = earlier + 1 - history.length;
+    const { history } = await board.hub.get(`/v1/calls/${c.id}?through=${c.version - c.history.length}`);
+    const older = c.version - c.history.length - (c.moved ?? 0) - history.length;
     const details = make("div", "", make("p", "", make("strong", "", "Earlier in this call:")), list(history.map((p) => past(board, p)), ""),
       older > 0 && make("p", "warning", `${count(older, "older message")} can be read on the call's own page.`));
     askToClose("Close the call", { title: c.id, warning, details });
@@ -251,14 +258,14 @@ function actions(board, c, earlier) {
   const assign = () =>
     ask(board, { label: "Assign", effect: "The owner stays with the call, even if the caller writes again. Leave it empty for nobody.", fields: ["owner?", "ticket?", "note?"] },
       { title: c.id, values: { owner: c.owner, ticket: c.ticket ?? "" } }, async ({ owner = "", ticket = "", note }) => {
-      await post({ owner, ticket, note, seen: c.version, ...(owner && c.state === "open" && { state: "acknowledged" }) });
-      toast(`${c.id} is given to `, isolated(owner || "nobody"), ".");
+      const { outcome } = await post({ owner, ticket, note, ...sightOf(c), ...(owner && c.state === "open" && { state: "acknowledged" }) });
+      toast(`${c.id} is given to `, isolated(owner || "nobody"), ". ", unmirroredWords(outcome?.mirrored));
     });
   const answer = () =>
     ask(board, { label: "Answer", effect: "Only this caller can read it, on their receipt, once it has reached their cloudlet. It cannot be taken back. Write in the caller's language.", fields: ["answer"] },
       { title: c.id }, async ({ answer }) => {
-      await post({ answer, seen: c.version, ...(c.state === "open" && { state: "acknowledged" }) });
-      toast(`The answer to ${c.id} is recorded.`);
+      const { outcome } = await post({ answer, ...sightOf(c), ...(c.state === "open" && { state: "acknowledged" }) });
+      toast(`The answer to ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });
   // The form adds photos to a call without a word to the hub.
   const mayHavePhotos = c.has_photos || !!c.reporter;

@@ -6,7 +6,7 @@ import { ask, decide } from "./rule.js";
 import { clock, count } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
-/** @typedef {{text: string, translations?: Record<string, string>, until: string, sites: string[], by: string}} Notice */
+/** @typedef {{text: string, translations?: Record<string, string>, until: string, sites: string[], by: string, at: string}} Notice */
 
 const mostNamed = 20;
 
@@ -36,12 +36,12 @@ const post = (board, notice) => board.hub.post("/v1/notices", { by: author(board
  * @param {Board} board
  * @param {Notice} notice
  */
-function row(board, { text, translations = {}, until, sites, by }) {
+function row(board, { text, translations = {}, until, sites, by, at }) {
   const where = sites.length > mostNamed ? count(sites.length, "cloudlet") : sites.join(", ");
   return make("li", "",
     make("span", "grow", ...[text, ...Object.values(translations)].map((words) => make("p", "", make("q", "", isolated(words)))),
       make("span", "hint", `At ${where}, until ${clock(Date.parse(until), board.now)}, by `, isolated(by))),
-    button("Take down", () => decide(board, "Take down", () => post(board, { text: "", sites }).then(() => toast("The notice is taken down.")))));
+    button("Take down", () => decide(board, "Take down", () => post(board, { text: "", sites, replaces: at }).then(() => toast("The notice is taken down.")))));
 }
 
 /** @param {Board} board */

@@ -48,10 +48,10 @@ function askAbout(board, listed, state) {
   const form = state === "closed" ? { label: "Close the calls", effect, fields: ["note?"] } : { label: "Acknowledge", effect, fields: ["owner?", "note?"] };
   ask(board, form, { details }, async ({ owner, note }) => {
     if (chosen().length === 0) throw new Error("Tick at least one call.");
-    /** @type {{covered: string[], spared: string[], undo: number}} */
-    const { covered, spared, undo } = await board.hub
-      .post("/v1/calls", { by: author(board), state, owner, note, calls: chosen().map((c) => ({ id: c.id, seen: c.version })) }).finally(() => board.show());
-    toast(`${count(covered.length, "call")} ${state}. `, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `, undoOfCalls(board, covered[0] ?? "", undo));
+    /** @type {{covered: string[], spared: string[], undo: number, mirrored?: boolean}} */
+    const { covered, spared, undo, mirrored } = await board.hub
+      .post("/v1/calls", { by: author(board), state, owner, note, calls: chosen().map((c) => ({ id: c.id, ...sightOf(c) })) }).finally(() => board.show());
+    toast(`${count(covered.length, "call")} ${state}. `, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `, unmirroredWords(mirrored), undoOfCalls(board, covered[0] ?? "", undo));
   });
   recount();
 }
@@ -85,3 +85,12 @@ export function undoOfCalls(board, id, undo) {
 }
 
 export const sparedWords = (left = 0) => (left > 0 ? `${count(left, "call")} had news, and stayed as before. ` : "");
+
+/**
+ * Says what the author of a decision has seen of a call, and where.
+ * @param {Call} c
+ */
+export const sightOf = (c) => ({ seen: c.version, seen_of: c.version_of ?? 0 });
+
+/** @param {boolean | undefined} mirrored */
+export const unmirroredWords = (mirrored) => mirrored === false && "The mirror lacks this decision, so it is on one disk only. ";
