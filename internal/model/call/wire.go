@@ -219,7 +219,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*ofOtherBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*handledBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
