@@ -41,6 +41,12 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 		} else {
 			sets.Committed = newestScheme(sets)
 		}
+	} else if _, held := f.loadAs(setsFile, earlierVocabulary); len(held) == len(sets.Frames)+len(sets.Schemes) {
+		earlier := rounds.Sets{}
+		for i, set := range held[copy(earlier.Frames[:], held):] {
+			earlier.Schemes[i] = schemeOf068a042(withClosings(set))
+		}
+		sets.Frames, sets.Committed = earlier.Frames, newestScheme(earlier)
 	}
 	return sets
 }
@@ -55,19 +61,27 @@ func newestFrame(sets rounds.Sets) (frame *rules.Rules) {
 	return frame
 }
 
-// newestScheme stands for the committed one in an earlier release's file, which does not say. IDs only rise.
+// newestScheme stands for the committed one in an earlier release's file, which does not say. IDs and rulings only rise.
 func newestScheme(sets rounds.Sets) (newest entries.Set) {
-	frame, lastID := newestFrame(sets), uint64(0)
+	frame, lastID, lastClosing := newestFrame(sets), uint64(0), uint64(0)
 	if frame == nil {
 		return nil
 	}
 	for _, set := range sets.Schemes {
 		kept, err := tally.ParseScheme(frame, set)
+		if err != nil {
+			set = schemeOf068a042(set)
+			kept, err = tally.ParseScheme(frame, set)
+		}
 		if err != nil || kept.Filtered() || len(kept.Events) == 0 {
 			continue
 		}
-		if id := uint64(kept.Events[len(kept.Events)-1].ID); id >= lastID {
-			newest, lastID = set, id
+		id, closing := uint64(kept.Events[len(kept.Events)-1].ID), uint64(0)
+		for _, c := range kept.View().Closings {
+			closing = max(closing, c.Ruling)
+		}
+		if cmp.Or(cmp.Compare(id, lastID), cmp.Compare(closing, lastClosing)) >= 0 {
+			newest, lastID, lastClosing = set, id, closing
 		}
 	}
 	return newest
@@ -167,9 +181,16 @@ func (f heldFiles) saveVocabulary(v *rounds.Vocabulary, beside string) {
 
 // load returns no sets unless the file is sound.
 func (f heldFiles) load(name string) (label string, sets []entries.Set) {
+	if name == setsFile {
+		return f.loadAs(name, heldFormat)
+	}
+	return f.loadAs(name, heldFormat, earlierVocabulary)
+}
+
+func (f heldFiles) loadAs(name string, formats ...string) (label string, sets []entries.Set) {
 	data, _ := os.ReadFile(filepath.Join(f.dir, name))
 	r := wire.NewReader(data)
-	if format := r.Text(); format != heldFormat && (format != earlierVocabulary || name == setsFile) {
+	if !slices.Contains(formats, r.Text()) {
 		return "", nil
 	}
 	label = r.Text()

@@ -86,8 +86,8 @@ type caller struct {
 	late bool
 	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
 	wroteSince bool
-	// calledFor has the third persons of its pleas. It is known only where a message gives a place.
-	calledFor []feature.Subjects
+	// calledFor has the subjects of its pleas. It is known only where a message gives a place.
+	calledFor []subjects
 }
 
 // called is what is kept of a caller. There may be very many, so their pleas are read again when a message may end them.

@@ -85,7 +85,10 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 		c.Place, c.Name = "", ""
 	}
 	if w.says == call.FollowUp && c.Place != "" {
-		c.OfSender, c.OfOther = r.whosePlace(got, c.Place, w.calledFor)
+		r.sayWhosePlace(&c, got, w)
+	} else if c.Bare && c.Place != "" {
+		of := r.Extractor.SubjectsOf(&got.Report, c.Place)
+		c.Bare = !of.Destination && !of.LeadsFromOther
 	}
 	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
 		stated := r.Extractor.StatedIn(&got.Report)

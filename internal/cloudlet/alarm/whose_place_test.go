@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"crest/internal/hub/calls"
+	"crest/internal/model/report"
 )
 
 func TestAnAddressFillsNoRowOfKinWhoseItMayNotBe(t *testing.T) {
@@ -53,6 +54,37 @@ func TestAnAddressFillsOnlyTheRowOfWhomItPlaces(t *testing.T) {
 					t.Errorf("%q places %s, but the rows are %s", word, places, summary(rows))
 				}
 			}
+		}
+	}
+}
+
+func TestAnothersAddressOrADestinationFillsNoSoleRow(t *testing.T) {
+	const ours, hers, withHer = "Five of us are trapped, water rising", "My mother is trapped", "I am trapped with my mom"
+	check := func(plea string, fills bool, words ...string) {
+		for _, word := range words {
+			rows := newBoard(newBench(t)).saveEach(texts(plea), texts(strings.Replace(word, "@", "500 Heron Drive", 1)))
+			if isShown := rows[len(rows)-1].Name != ""; (rows[0].Name != "") != fills || !isShown {
+				t.Errorf("after %q and %q, the rows are %s", plea, word, summary(rows))
+			}
+		}
+	}
+	check(ours, false, "my mom lives at @", "my sister is waiting for us at @", "can you take us to @", "please tell my son at @", "we were going to @",
+		"she lives at @", "our daughter works at @", "we want to get to @", "my mom and dad live at @", "mi hermana vive en @")
+	check(ours, true, "@", "come to @", "tell them to come to @", "we moved to @", "we are next to @", "@, my kids are here too", "we are at @ with my mom",
+		"me and my kids are at @", "my wife and I are at @", "call my son, we are at @", "I forgot the address, @", "our house is @")
+	check(hers, true, "my mom lives at @", "she lives at @")
+	check(hers, false, "my son lives at @")
+	check(withHer, true, "my mom lives at @")
+}
+
+func TestASendersPinPlacesNoRelativeWhoHasAnAddress(t *testing.T) {
+	for _, plea := range []string{"My mother is trapped at 12 Elm Street", atElm} {
+		for _, words := range []string{"call 504-555-5707", plea} {
+			later := says("a", words, "")
+			later.Location = &report.Location{Lat: 29.4285, Lon: -89.85, AccuracyM: 10}
+			rows := newBoard(newBench(t)).saveEach(says("a", plea, ""), later)
+			isOwn := plea == atElm
+			failIf(t, (len(rows) == 1) != isOwn || (rows[0].Location != nil) != isOwn, rows)
 		}
 	}
 }

@@ -19,7 +19,7 @@ type word struct {
 	aside, unrelated, bare, reports, stray, late bool
 	ends                                         []uint64
 	// calledFor is that of its sender.
-	calledFor []feature.Subjects
+	calledFor []subjects
 	// adds means that a correction only adds to its call.
 	adds bool
 	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.

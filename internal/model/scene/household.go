@@ -74,7 +74,7 @@ func (h *household) elsewhere(v *version) bool {
 		errorM *= roughFixSlack
 	}
 	switch {
-	case bothPositioned && h.At.Distance(v.At) > call.SpotM+errorM+int64(v.PrecisionM), bothDiffer(h.Unit, v.Unit):
+	case bothPositioned && h.At.Distance(v.At) > call.SpotM+errorM+int64(v.PrecisionM), bothDiffer(h.Unit, v.Unit), h.mayBeFarFrom(v):
 		return true
 	case v.House != "":
 		return bothDiffer(h.House, v.House) || bothDiffer(h.Area, v.Area)
@@ -83,6 +83,12 @@ func (h *household) elsewhere(v *version) bool {
 		return v.Name != "" && !landmark || v.Indirect && !bothPositioned
 	}
 	return bothDiffer(h.Name, v.Name)
+}
+
+// mayBeFarFrom reports whether a message brings its sender's pin to a third person's address, which only a hub with a street file can compare.
+func (h *household) mayBeFarFrom(v *version) bool {
+	bringsOwnPin := positioned(&v.Call) && !v.Indirect && v.Corrects == 0 && v.Says != call.AllClear
+	return bringsOwnPin && !v.Legacy && h.House != "" && !h.Bare && !positioned(&h.Call)
 }
 
 // differs reports whether a message gives another place or another contact.

@@ -16,6 +16,10 @@ type Subjects struct {
 	Sender, Others, Witness bool
 	// PlacesOther means that the text plainly puts a third person at its place: "He is at 40 Oak Avenue".
 	PlacesOther bool
+	// LeadsFromOther means that a particular third person, and not the sender, leads up to its place in any way: "Tell my son at 40 Oak Avenue".
+	LeadsFromOther bool
+	// Destination means that nobody need be at its place yet: "Take us to 40 Oak Avenue".
+	Destination bool
 
 	// nouns are its words for third persons, and sex what it shows of theirs.
 	nouns []string
@@ -34,13 +38,15 @@ func (e *Extractor) SubjectsOf(rep *report.Report, place string) (s Subjects) {
 	placeWords := strings.Fields(strings.ToLower(place))
 	e.skim(rep, Where{}, func(r *reading, _ position.Fix) {
 		var otherLeads, onlyPlaces, placed bool // The first two are of the clause so far.
+		clause := 0
 		for i := range r.inBox {
 			t := &r.tokens[i]
 			if i == 0 || t.gap >= comma {
-				otherLeads, onlyPlaces = false, true
+				clause, otherLeads, onlyPlaces = i, false, true
 			}
 			if !placed && (r.inHouse(i) || slices.Contains(placeWords, strings.ToLower(t.raw))) {
 				placed, s.PlacesOther = true, otherLeads && onlyPlaces
+				s.LeadsFromOther, s.Destination = r.leadsFromOther(clause, i), r.leadsToDestination(clause, i)
 			}
 			if !r.partOfName(i) {
 				isOther := s.note(r, i)
@@ -50,6 +56,27 @@ func (e *Extractor) SubjectsOf(rep *report.Report, place string) (s Subjects) {
 		}
 	})
 	return s
+}
+
+var (
+	ownPossessives = strings.Fields("my our mi mis nuestro nuestra nuestros nuestras")
+	// accompanying words put the sender beside somebody, and arriving ones put help or the sender at a place.
+	accompanying = strings.Fields("and with w y con")
+	arriving     = strings.Fields("come send hurry help boat boats next close moved went made got climbed swam")
+	heading      = strings.Fields("to toward towards hacia")
+)
+
+func (r *reading) leadsFromOther(clause, place int) (leads bool) {
+	for i := clause; i < place; i++ {
+		isKin := r.person(i) != 0 && r.anyWord(clause, i, ownPossessives)
+		leads = leads || isKin || r.tokens[i].pronoun() == somebody || r.isSpanishHe(i)
+	}
+	together := r.anyWord(clause, place, accompanying) && (r.anyOwn(clause, place) || !slices.Contains(ownPossessives, r.tokens[clause].own.text))
+	return leads && !together && !r.anyWord(clause, place, hereWords)
+}
+
+func (r *reading) leadsToDestination(clause, place int) bool {
+	return r.anyWord(max(clause, place-1), place, heading) && !r.anyWord(clause, place, arriving)
 }
 
 // note takes in token i, and reports whether it stands for a third person.
