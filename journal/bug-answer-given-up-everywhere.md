@@ -9,3 +9,4 @@
 
 A cloudlet that crashes just before its request reaches the gateway has the same disk as one that crashes just after. A cut-off cloudlet sees the same whether or not a carrier has texted the answer.
 In both cases it must risk either a repeat or silence, and it repeats. A text that has failed for an hour begins with "Earlier message".
+The mark is `answer-texted-twice`.

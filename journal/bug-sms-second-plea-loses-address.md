@@ -8,3 +8,7 @@
 - **Test:** `calls.TestASecondTextedPleaKeepsItsAddress`, and `TestClosingTheAddressedRowLeavesARelativesPleaOpen`.
 - **Cost:** A row too many if it is one household, and too much urgency for the first if they are two. The script looks only at the first row that has the words, so it can still object to the one without an address.
 - **Since then,** [the rule of kin](bug-graver-plea-lacks-its-address.md) has replaced this one, and the second row shows the text with the address.
+
+## What cannot be told apart
+
+`relatives-row-lacks-place`: One sender's father is in the room, and another's across town. Both send these two texts, and a text has no position. Any rule that gives the first father's row the address sends the second's crew to the wrong house, and lets it close his row there. So the row stays unplaced, and the row with the address shows the plea, with its urgency.

@@ -5,4 +5,5 @@
 - **Cause:** The page had come to need a scheme that is marked as committed, and 2a105fa's `held.cache` marks none.
 - **Fix:** In such a file the newest scheme counts as committed, as it did in 2a105fa.
 - **Tests:** `cloudlet.TestASiteThatIsUpgradedWhileCutOffKeepsTheHubsEvents`, with a file of 2a105fa.
-- **Cost:** None. The caches of 62bce8a and 068a042 are still passed over, so such a site has provisional IDs until its first link.
+- **Cost:** None.
+- **Earlier releases** wrote closings and names in other entries, so their caches were passed over. They are now rewritten as they are read. `cloudlet.TestASiteThatIsUpgradedWhileCutOffKeepsTheClosings` has their files.

@@ -41,14 +41,9 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 		} else {
 			sets.Committed = newestScheme(sets)
 		}
-	} else if _, held := f.loadAs(setsFile, earlierVocabulary); len(held) == len(sets.Frames)+len(sets.Schemes) {
-		earlier := rounds.Sets{}
-		for i, set := range held[copy(earlier.Frames[:], held):] {
-			earlier.Schemes[i] = schemeOf068a042(withClosings(set))
-		}
-		sets.Frames, sets.Committed = earlier.Frames, newestScheme(earlier)
+		return sets
 	}
-	return sets
+	return f.earlierSets()
 }
 
 // newestFrame returns nil if there is none. Rulings only rise.
@@ -61,9 +56,9 @@ func newestFrame(sets rounds.Sets) (frame *rules.Rules) {
 	return frame
 }
 
-// newestScheme stands for the committed one in an earlier release's file, which does not say. IDs and rulings only rise.
+// newestScheme stands for the committed one in an earlier release's file, which does not say. IDs only rise.
 func newestScheme(sets rounds.Sets) (newest entries.Set) {
-	frame, lastID, lastClosing := newestFrame(sets), uint64(0), uint64(0)
+	frame, lastID := newestFrame(sets), uint64(0)
 	if frame == nil {
 		return nil
 	}
@@ -76,12 +71,8 @@ func newestScheme(sets rounds.Sets) (newest entries.Set) {
 		if err != nil || kept.Filtered() || len(kept.Events) == 0 {
 			continue
 		}
-		id, closing := uint64(kept.Events[len(kept.Events)-1].ID), uint64(0)
-		for _, c := range kept.View().Closings {
-			closing = max(closing, c.Ruling)
-		}
-		if cmp.Or(cmp.Compare(id, lastID), cmp.Compare(closing, lastClosing)) >= 0 {
-			newest, lastID, lastClosing = set, id, closing
+		if id := uint64(kept.Events[len(kept.Events)-1].ID); id >= lastID {
+			newest, lastID = set, id
 		}
 	}
 	return newest
@@ -145,10 +136,9 @@ func (f heldFiles) vocabularyIn(name string) (v *rounds.Vocabulary) {
 // inherited returns the first vocabulary with the places in a cache of format 2, or nil. No
 // hub knows it, so it serves only for calls and the form, until the hub's has come.
 func (f heldFiles) inherited(first *rules.Rules) *rounds.Vocabulary {
-	const format, placeEntry = "crest-held/2", 5
 	data, _ := os.ReadFile(filepath.Join(f.dir, setsFile))
 	r := wire.NewReader(data)
-	if r.Text() != format {
+	if r.Text() != firstFormat {
 		return nil
 	}
 	set, _ := entries.Patch(nil, r.Bytes()) // A torn one has no entries.

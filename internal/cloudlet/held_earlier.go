@@ -1,11 +1,14 @@
 package cloudlet
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
+	"crest/internal/rounds"
 )
 
 // These begin an entry of the catalog, or end the number that does.
@@ -14,6 +17,68 @@ const (
 	closingEntry, thenEntry = 1, 3
 	headerEntry, nameEntry  = 0, 2
 )
+
+// A frame of e62e221 has places, whose entries come before those of sites and mutes, and no closings.
+const (
+	firstFormat              = "crest-held/2"
+	placeEntry, frameClosing = 5, 7
+)
+
+// earlierSets reads the file of 62bce8a or e62e221.
+func (f heldFiles) earlierSets() (sets rounds.Sets) {
+	_, held := f.loadAs(setsFile, earlierVocabulary)
+	data, _ := os.ReadFile(filepath.Join(f.dir, setsFile))
+	if r := wire.NewReader(data); r.Text() == firstFormat {
+		frame, _ := entries.Patch(nil, r.Bytes()) // A torn one has no entries.
+		held = make([]entries.Set, len(sets.Frames))
+		for held[0] = frameOfE62e221(frame); r.More(); {
+			scheme, _ := entries.Patch(nil, r.Bytes())
+			held = append(held, schemeOfE62e221(scheme))
+		}
+	}
+	var earlier rounds.Sets
+	copy(earlier.Schemes[:], held[copy(earlier.Frames[:], held):])
+	for i, scheme := range earlier.Schemes {
+		earlier.Schemes[i] = schemeOf068a042(withClosings(scheme))
+	}
+	return rounds.Sets{Frames: earlier.Frames, Committed: newestScheme(earlier)}
+}
+
+// frameOfE62e221 adds one closing, which stands for all.
+func frameOfE62e221(earlier entries.Set) (set entries.Set) {
+	for _, entry := range earlier {
+		if sort := wire.NewReader([]byte(entry)).Byte(); sort == 0 {
+			set = append(set, entry)
+		} else if sort > placeEntry {
+			set = append(set, string([]byte{sort - 1})+entry[1:])
+		}
+	}
+	return append(set, string([]byte{frameClosing, 1, 0}))
+}
+
+// schemeOfE62e221 makes a scheme whose closed events weigh nothing one of 62bce8a.
+func schemeOfE62e221(earlier entries.Set) (set entries.Set) {
+	for _, entry := range earlier {
+		rest, isOfCatalog := strings.CutPrefix(entry, ofCatalog)
+		r, w := wire.NewReader([]byte(rest)), wire.Writer(ofCatalog)
+		start := r.Uint()
+		switch w.Uint(start); {
+		case !isOfCatalog || start>>2 == 0:
+			continue
+		case start&3 == headerEntry:
+			scoreAndKind, weight, km, kinds := r.Uint(), r.Uint(), r.Uint(), r.Uint()
+			for _, n := range []uint64{scoreAndKind, max(weight, 1), km, km, kinds, 1 - min(weight, 1), 0} {
+				w.Uint(n)
+			}
+		case start&3 == nameEntry:
+			w = append(append(w, 0), entry[len(w):]...)
+		default:
+			w = wire.Writer(entry)
+		}
+		set = append(set, string(w))
+	}
+	return set
+}
 
 // withClosings makes a scheme of 62bce8a, whose events name their own closings, one of 068a042.
 func withClosings(earlier entries.Set) entries.Set {

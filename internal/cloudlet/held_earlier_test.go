@@ -8,7 +8,7 @@ import (
 
 // In each fixture E-1 was marked false, and E-2 stands.
 func TestASiteThatIsUpgradedWhileCutOffKeepsTheClosings(t *testing.T) {
-	for _, release := range []string{"068a042", "62bce8a"} {
+	for _, release := range []string{"068a042", "62bce8a", "e62e221/closed"} {
 		frame, scheme := (&Site{Config: &config.Cloudlet{Dir: "testdata/" + release}, health: &health{}}).held()
 		if scheme == nil || len(scheme.Events) != 2 {
 			t.Errorf("from %s it has the scheme %+v", release, scheme)
