@@ -41,9 +41,8 @@ func (f heldFiles) sets() (sets rounds.Sets) {
 		} else {
 			sets.Committed = newestScheme(sets)
 		}
-		return sets
 	}
-	return f.earlierSets()
+	return sets
 }
 
 // newestFrame returns nil if there is none. Rulings only rise.

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
@@ -24,14 +25,20 @@ const (
 	placeEntry, frameClosing = 5, 7
 )
 
-// earlierSets reads the file of 62bce8a or e62e221.
-func (f heldFiles) earlierSets() (sets rounds.Sets) {
+// setsForStaff also reads the file of 62bce8a or e62e221, whose sets no hub knows.
+func (f heldFiles) setsForStaff() rounds.Sets {
+	sets := f.sets()
+	if newestFrame(sets) != nil {
+		return sets
+	}
 	_, held := f.loadAs(setsFile, earlierVocabulary)
-	data, _ := os.ReadFile(filepath.Join(f.dir, setsFile))
-	if r := wire.NewReader(data); r.Text() == firstFormat {
+	path := filepath.Join(f.dir, setsFile)
+	data, _ := os.ReadFile(path)
+	file, err := os.Stat(path)
+	if r := wire.NewReader(data); err == nil && r.Text() == firstFormat {
 		frame, _ := entries.Patch(nil, r.Bytes()) // A torn one has no entries.
 		held = make([]entries.Set, len(sets.Frames))
-		for held[0] = frameOfE62e221(frame); r.More(); {
+		for held[0] = frameOfE62e221(frame, file.ModTime()); r.More(); {
 			scheme, _ := entries.Patch(nil, r.Bytes())
 			held = append(held, schemeOfE62e221(scheme))
 		}
@@ -44,8 +51,8 @@ func (f heldFiles) earlierSets() (sets rounds.Sets) {
 	return rounds.Sets{Frames: earlier.Frames, Committed: newestScheme(earlier)}
 }
 
-// frameOfE62e221 adds one closing, which stands for all.
-func frameOfE62e221(earlier entries.Set) (set entries.Set) {
+// frameOfE62e221 adds one closing, which stands for all, with the time at which they were last known to stand.
+func frameOfE62e221(earlier entries.Set, at time.Time) (set entries.Set) {
 	for _, entry := range earlier {
 		if sort := wire.NewReader([]byte(entry)).Byte(); sort == 0 {
 			set = append(set, entry)
@@ -53,7 +60,9 @@ func frameOfE62e221(earlier entries.Set) (set entries.Set) {
 			set = append(set, string([]byte{sort - 1})+entry[1:])
 		}
 	}
-	return append(set, string([]byte{frameClosing, 1, 0}))
+	closing := wire.Writer{frameClosing, 1}
+	closing.Int(at.UnixMilli())
+	return append(set, string(closing))
 }
 
 // schemeOfE62e221 makes a scheme whose closed events weigh nothing one of 62bce8a.

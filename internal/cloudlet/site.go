@@ -60,7 +60,7 @@ func (s *Site) WasSeen(producer string, seq uint64) bool {
 
 // held returns the newest frame, and the committed scheme, that an earlier run has kept.
 func (s *Site) held() (frame *rules.Rules, scheme *tally.Scheme) {
-	sets := heldFiles{s.Config.Dir}.sets()
+	sets := heldFiles{s.Config.Dir}.setsForStaff()
 	if frame = newestFrame(sets); frame == nil {
 		return s.health.rules.Load(), nil
 	}
