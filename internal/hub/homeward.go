@@ -74,10 +74,17 @@ func (h *hub) leaveBequest(ctx context.Context) (err error) {
 	return err
 }
 
-// announceProvisional adds to a ranking the provisional IDs that lead to its events. It tries
-// an ID only once the step has learnt from a cloudlet that holds the event's reports.
+// announceProvisional adds to a ranking the provisional IDs that lead to its events.
 func (r *ranker) announceProvisional(p *rounds.Proposal) {
-	waiting := slices.DeleteFunc(r.ledger.Unplaced(p.Step.Epoch), func(e homeward.Event) bool { return !hasTaught(p, e.Cloudlet) })
+	r.findProvisional(p)
+	result := step.Result{State: p.State, Snapshot: p.Snapshot, Changes: p.Ranking.Changes, Districts: p.Ranking.Districts}
+	result.Join(p.Rules, p.Step.Joined)
+	p.State, p.Snapshot, p.Ranking.Changes, p.Ranking.Districts = result.State, result.Snapshot, result.Changes, result.Districts
+}
+
+// findProvisional fills in the step's Joined. It tries an ID only once the step has learnt from a cloudlet that holds the event's reports.
+func (r *ranker) findProvisional(p *rounds.Proposal) {
+	waiting := slices.DeleteFunc(r.ledger.Unplaced(p.Step.Epoch), func(e homeward.Event) bool { return !hasTaught(p, e.Cloudlet) || p.State.Joins(e.ID) })
 	if len(waiting) == 0 {
 		return
 	}
@@ -98,9 +105,6 @@ func (r *ranker) announceProvisional(p *rounds.Proposal) {
 			p.Step.Joined = append(p.Step.Joined, homecoming.Announcement(e.ID, to))
 		}
 	}
-	result := step.Result{State: p.State, Snapshot: p.Snapshot, Changes: p.Ranking.Changes, Districts: p.Ranking.Districts}
-	result.Join(p.Rules, p.Step.Joined)
-	p.State, p.Snapshot, p.Ranking.Changes, p.Ranking.Districts = result.State, result.Snapshot, result.Changes, result.Districts
 }
 
 // sought returns the events that a step looks for. Those of its own window go first, since one

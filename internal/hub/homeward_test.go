@@ -1,11 +1,9 @@
 package hub
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/district/districttest"
 	"crest/internal/model/geo"
@@ -63,9 +61,19 @@ func TestARevisionLeadsAProvisionalIDToTheIDThatItsEventHasNow(t *testing.T) {
 		State: &step.State{Epoch: epoch + 5, Catalog: then, Pending: []ranking.Change{split}}, Snapshot: &step.Snapshot{Epoch: epoch, Catalog: then}, Rules: r,
 	}
 	(&ranker{ledger: l}).announceProvisional(p)
-	var wrong error
-	if said := p.Ranking.Changes; len(said) > 0 && slices.Equal(said[0].To, []string{own.String()}) {
-		wrong = fmt.Errorf("it leads to %s before the split that brings that back", own)
+	if len(p.Ranking.Changes) > 0 {
+		t.Fatalf("it says %+v before the split that brings %s back", p.Ranking.Changes, own)
 	}
-	knownbug.Always(t, "lead-before-split", wrong)
+	for now, want := range map[*catalog.Catalog]catalog.ID{then: own, &merged: other} {
+		next := &rounds.Proposal{Step: ranking.Step{Epoch: epoch + 600}, State: new(*p.State), Snapshot: &step.Snapshot{Catalog: now}, Rules: r}
+		next.State.Pending, next.State.Catalog, next.Ranking.Changes = nil, now, []ranking.Change{split}
+		(&ranker{ledger: l}).announceProvisional(next)
+		if said := next.Ranking.Changes; len(said) != 2 || !slices.Equal(said[1].From, []string{shown.ID, want.String()}) || next.State.Joins(shown.ID) {
+			t.Errorf("the ranking with the split says %+v", said)
+		}
+	}
+	p.Step.Joined = nil
+	if (&ranker{ledger: l}).announceProvisional(p); len(p.State.Joining) != 1 {
+		t.Errorf("after another revision, these wait: %+v", p.State.Joining)
+	}
 }

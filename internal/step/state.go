@@ -59,6 +59,8 @@ type State struct {
 	// wait for the first ranking that they are true of.
 	LastChange uint64           `json:"last_change"`
 	Pending    []ranking.Change `json:"pending,omitempty"`
+	// Joining say where provisional IDs lead, and wait for some of those.
+	Joining []ranking.Change `json:"joining,omitempty"`
 
 	Reshaped Reshaped `json:"reshaped,omitzero"`
 

@@ -71,7 +71,7 @@ func takeTurn(t *testing.T) {
 }
 
 // mustKeep runs a torture, and requires that each promise within its reach was both tested and kept.
-func mustKeep(t *testing.T, spec Cluster, load Load, open ...openBug) (*history.Record, history.Verdict) {
+func mustKeep(t *testing.T, spec Cluster, load Load) (*history.Record, history.Verdict) {
 	t.Helper()
 	load.Progress = t.Output()
 	record, err := Run(t.Context(), spec, load)
@@ -82,9 +82,6 @@ func mustKeep(t *testing.T, spec Cluster, load Load, open ...openBug) (*history.
 	if why := record.Void(); why != "" {
 		t.Log(why)
 		record.Jump = 0 // It may explain a failure, but excuses none.
-	}
-	for _, bug := range open {
-		verdict.Violations = bug.mark(t, record, verdict.Violations)
 	}
 	if err := verdict.Err(record); err != nil {
 		t.Error(err)

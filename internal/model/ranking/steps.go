@@ -53,7 +53,7 @@ type Step struct {
 	Teaching *Teaching `json:"teaching,omitempty"`
 	// Start, on the first step of a node that is cut off, is the step.State that it began with.
 	Start json.RawMessage `json:"start,omitempty"`
-	// Joined are the announcements of provisional IDs that its ranking has after its own.
+	// Joined are the announcements of provisional IDs that its ranking has after its own, unless they must wait for a later one.
 	Joined []Change `json:"joined,omitempty"`
 	// Incarnation is set on the first step after the hubs lost part of their ledger.
 	Incarnation *Incarnation `json:"incarnation,omitempty"`
