@@ -1,7 +1,6 @@
 package cloudlet
 
 import (
-	"cmp"
 	"context"
 
 	"crest/internal/base/contain"
@@ -24,9 +23,12 @@ func (u *uplink) canvass(ctx context.Context, question []byte) ([]byte, error) {
 	if scheme == nil {
 		return []byte{byte(photo.SchemeUnknown)}, err
 	}
-	from, err := u.time.AgeCutAt(ctx, q.From, today.Settings.Epoch())
-	since, failure := u.time.AgeCutAt(ctx, q.Since, today.Settings.Epoch())
-	if err := cmp.Or(err, failure); err != nil {
+	var from uint64
+	since, err := u.time.AgeCutAt(ctx, q.Since, today.Settings.Epoch())
+	if err == nil && !q.From.IsZero() {
+		from, err = u.time.AgeCutAt(ctx, q.From, today.Settings.Epoch())
+	}
+	if err != nil {
 		return nil, err
 	}
 	search := reporters.Search{

@@ -20,6 +20,9 @@ type Closing struct {
 	Earlier uint64 `json:"earlier,omitempty"`
 	// Witnesses are the cloudlets that reported it then. They are kept while the ruling is in the window.
 	Witnesses []string `json:"witnesses,omitempty"`
+	// ReportedIn is the epoch of its newest sampled report then, and Had is how many reporters it had. Both are kept as long.
+	ReportedIn int64  `json:"reported_in,omitempty"`
+	Had        uint64 `json:"had,omitempty"`
 	// Return is that of the whole event. Parts takes its place for a part that has come back without the others.
 	Return
 	Parts map[catalog.ID]Return `json:"parts,omitempty"`
@@ -39,16 +42,27 @@ func (r *run) closings() map[uint64]Closing {
 				if now, _ := overlay.Closing(id); now.Seq == o.Seq && !r.countHasFaded(id, r.Epoch-1) {
 					closing.Earlier += reporters
 					closing.Witnesses = append(closing.Witnesses, witnessesOf(r.State.Catalog, overlay.Parts(id))...)
+					closing.ReportedIn = max(closing.ReportedIn, r.lastReported(id))
 				}
 			}
 			slices.Sort(closing.Witnesses)
 			closing.Witnesses = slices.Compact(closing.Witnesses)
 		} else if !r.sharesReportsWith(o.Epoch) {
-			closing.Witnesses = nil
+			closing.Witnesses, closing.ReportedIn, closing.Had = nil, 0, 0
 		}
 		closings[o.Seq] = r.withNewParts(closing)
 	}
 	return closings
+}
+
+// lastReported returns the epoch of an event's newest report in the trail, or 0.
+func (r *run) lastReported(id catalog.ID) (epoch int64) {
+	for i := range r.trail {
+		if r.trail[i].Event == id {
+			epoch = max(epoch, r.trail[i].From)
+		}
+	}
+	return epoch
 }
 
 // countedClosings returns the state's closings, with the reporters that the count has shown each mark-false to have had.
@@ -57,6 +71,12 @@ func (r *run) countedClosings() map[uint64]Closing {
 	for seq, reporters := range r.earlier {
 		if closing, known := closings[seq]; known && reporters > closing.Earlier && r.ruling(seq).Action == rules.MarkFalse {
 			closing.Earlier = reporters
+			closings[seq] = closing
+		}
+	}
+	for seq, closing := range closings {
+		if closing.ReportedIn != 0 {
+			closing.Had = r.hadAtTheRuling(seq, closing)
 			closings[seq] = closing
 		}
 	}
@@ -134,14 +154,48 @@ func (r *run) earlierReporters(e Scored, standing []catalog.Order) uint64 {
 	isOfAnotherPart := func(id catalog.ID) bool { return r.overlay().Shown(id) != r.scheme.Events[e.Index].ID }
 	isPart := slices.ContainsFunc(standing, func(o catalog.Order) bool { return slices.ContainsFunc(o.Events, isOfAnotherPart) })
 	lacksSome := r.lacksWitnessOf(r.scheme.Events[e.Index].ID, standing)
+	least := e.Closed
+	if !isPart {
+		least = max(least, r.remembered(standing))
+	}
 	if (e.Closed == 0 || isPart) && !lacksSome {
-		return e.Closed
+		return least
 	}
 	counted, known := r.recentlyClosed(standing)
 	if lacksSome {
-		return max(e.Closed, known)
+		return max(least, known)
 	}
-	return max(e.Closed, counted)
+	return max(least, counted)
+}
+
+// remembered returns the reporters that some closings had, of those that the window would still have a report of. It may lack them
+// since they are muted, or their cloudlet is retired or has lost its disk.
+func (r *run) remembered(orders []catalog.Order) (reporters uint64) {
+	for _, o := range orders {
+		if c := r.State.Closings[o.Seq]; c.ReportedIn != 0 && r.sharesReportsWith(c.ReportedIn) {
+			reporters += r.hadAtTheRuling(o.Seq, c)
+		}
+	}
+	return reporters
+}
+
+// hadAtTheRuling returns the next Closing.Had. It follows a count.
+func (r *run) hadAtTheRuling(seq uint64, c Closing) uint64 {
+	cuts := r.source.Cuts()
+	isGone := func(witness string) bool {
+		if i := slices.IndexFunc(r.Producers, func(p Producer) bool { return p.ID == witness }); i >= 0 {
+			return r.live() && cuts[i] < r.State.Counted.Cuts[witness]
+		}
+		return !slices.Contains(r.Absent, witness)
+	}
+	from := r.ruling(seq).FromEpoch
+	mutesAtOnce := func(later rules.Ruling) bool {
+		return later.Action == rules.Mute && later.Seq > seq && later.FromEpoch == from
+	}
+	if censusesMayLackSome := slices.ContainsFunc(c.Witnesses, isGone) || slices.ContainsFunc(r.Rules.Rulings, mutesAtOnce); censusesMayLackSome {
+		return max(c.Earlier, r.earlier[seq])
+	}
+	return max(c.Had, r.earlier[seq])
 }
 
 // lacksWitnessOf reports whether a missing cloudlet may have reports of a closed event, even ones that were taken back.

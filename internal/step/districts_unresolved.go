@@ -126,7 +126,10 @@ func (r *run) homeOf(stray *learn.Evidence) int {
 func (r *run) unresolvedIn(d int, strays []*learn.Evidence, g gap) (list []ranking.Unresolved) {
 	bar := g.bar(r.thresholdIn(d))
 	s := sieve{rules: r.Rules, threshold: bar, least: max(r.thresholdIn(d), bar, lightestGuard(r.Rules)), few: loadOf(strays...).Reports <= smallLoad}
-	leftovers, doubted := s.sift(group(r.Rules, strays, bar))
+	if s.winsTie = r.tieBreak(nil); g == 0 { // An estimate makes no tie.
+		s.winsTie = r.tieBreak(r.leaders[d])
+	}
+	leftovers, doubted := s.sift(s.groupsOf(strays))
 	for _, leftover := range leftovers {
 		u := leftover.unresolved(r.Rules)
 		u.Score = g.ceiling(u.Score)

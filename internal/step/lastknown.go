@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
@@ -189,16 +190,19 @@ func (e Silenced) presumedScore(epoch, window int64, bar uint64) (score uint64) 
 	return score + min(heard, bar)
 }
 
-// lastKnown gives each unranked event once, at its heaviest, and leaves out those that have been closed since.
+// lastKnown gives each unranked event once, at its heaviest and with its present title, and leaves out those that have been closed since.
 // The snapshot keeps those, for an undo.
 func (r *run) lastKnown(silenced []Silenced, district string) (list []ranking.LastKnown) {
-	listed := map[catalog.ID]bool{}
+	listed, describer := map[catalog.ID]bool{}, sync.OnceValue(func() catalog.Describer { return r.catalog.Describer(r.Rules) })
 	for _, e := range silenced {
 		if e.District != district || e.Ranked {
 			continue
 		}
 		if heir := r.overlay().Shown(e.ID); !listed[heir] && !r.isClosedSince(e.ID, e.ClosedBy) {
 			listed[heir] = true
+			if now, known := describer().Describe(e.ID); known && heir == e.ID {
+				e.Row.Title = cmp.Or(now.Title, e.Row.Title)
+			}
 			list = append(list, ranking.LastKnown{
 				Event: e.Row, Epoch: e.Epoch, EndsAt: r.Rules.Settings.End(e.Epoch), Missing: slices.Sorted(maps.Keys(e.Silent)),
 			})

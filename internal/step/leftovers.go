@@ -8,6 +8,7 @@ import (
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 	"crest/internal/step/guard"
 	"crest/internal/step/learn"
 )
@@ -56,15 +57,44 @@ type sieve struct {
 	sampled, few bool
 	// divided, unless it is nil, holds the only guards that have not been weighed exactly.
 	divided guard.Divided
+	// winsTie reports whether a group would go before the last ranked event at the same score.
+	winsTie func([]*learn.Evidence) bool
+}
+
+// groupsOf returns those of some strays that may pass the sieve.
+func (s sieve) groupsOf(strays []*learn.Evidence) *grouping {
+	return group(s.rules, strays, max(s.threshold, 1)-1)
+}
+
+// tieBreak returns sieve.winsTie for a ranking. A tie goes to the older event, and a group may be one that has faded.
+func (r *run) tieBreak(ranked []Scored) func([]*learn.Evidence) bool {
+	return func(items []*learn.Evidence) bool {
+		if len(ranked) == 0 {
+			return false
+		}
+		last := r.scheme.Events[ranked[len(ranked)-1].Index].ID
+		return slices.ContainsFunc(r.catalog.Faded, func(e catalog.Event) bool {
+			return e.ID < last && slices.ContainsFunc(items, func(item *learn.Evidence) bool { return r.mayRevive(item, &e) })
+		})
+	}
+}
+
+// mayRevive reports whether a report is at a faded event's scene, or uses one of its names.
+func (r *run) mayRevive(item *learn.Evidence, e *catalog.Event) bool {
+	isThere := func(d catalog.Disc) bool { return onMap(item) && d.Holds(item.Place, r.Rules.Settings.SceneM) }
+	isUsed := func(n catalog.Name) bool {
+		return slices.ContainsFunc(item.Phrases, func(p *feature.Phrase) bool { return slices.Contains(p.Names, n.Key) })
+	}
+	return slices.ContainsFunc(e.Shape, isThere) || slices.ContainsFunc(e.Names, isUsed)
 }
 
 // leftovers is sift for the whole region's ranking.
 func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted uint64) {
-	s := sieve{rules: r.Rules, threshold: r.threshold(), least: r.least(), sampled: !r.seenAll(), few: r.top.Unmatched.Reports <= smallLoad}
+	s := sieve{rules: r.Rules, threshold: r.threshold(), least: r.least(), sampled: !r.seenAll(), few: r.top.Unmatched.Reports <= smallLoad, winsTie: r.tieBreak(r.top.Events)}
 	if s.sampled {
 		s.divided = r.divided
 	}
-	return s.sift(group(r.Rules, strays, s.threshold))
+	return s.sift(s.groupsOf(strays))
 }
 
 // sift returns the groups that would be ranked if they were events, heaviest first. A group shares a name or
@@ -72,7 +102,7 @@ func (r *run) leftovers(strays []*learn.Evidence) (heavy []*leftover, doubted ui
 func (s sieve) sift(all *grouping) (heavy []*leftover, doubted uint64) {
 	var groups, doubts []*leftover
 	for _, g := range all.groups {
-		if g.score <= s.threshold || s.wasWeighed(g) || !s.wouldRank(g, g.items, g.score) {
+		if g.score < s.threshold || s.wasWeighed(g) || !s.wouldRank(g, g.items, g.score) {
 			continue
 		}
 		switch s.standingOf(g, all) {
@@ -222,7 +252,7 @@ func (s sieve) wouldRank(g *leftover, items []*learn.Evidence, score uint64) boo
 	case s.sampled, g.kind == 0 && !slices.ContainsFunc(items, func(item *learn.Evidence) bool { return item.Danger }):
 		return score > s.least
 	}
-	return score > s.threshold
+	return score > s.threshold || score == s.threshold && s.winsTie(items)
 }
 
 // precedence puts first the groups that say most: a crowd under a name or at a scene, then one on wider ground, and then a few reports.

@@ -247,5 +247,9 @@ func (s *server) reviewOf(closing incident.Handling) *incident.Review {
 		reporters = eventIn(last, closing.Events[0]).Reporters
 	}
 	settings := s.newestRules().Settings
-	return incident.NewReview(reporters, settings.EpochOf(closing.At), settings.Window)
+	review := incident.NewReview(reporters, settings.EpochOf(closing.At), settings.Window)
+	if row, _ := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}).Find(closing.Events[0]); row == nil {
+		return review.Uncounted()
+	}
+	return review
 }

@@ -1,14 +1,13 @@
 package api_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/step"
 )
 
 func TestAnIncidentWithoutAPositionFollowsItsCloudletsOutOfADistrictThatShrinks(t *testing.T) {
@@ -30,9 +29,27 @@ func TestAnIncidentWithoutAPositionFollowsItsCloudletsOutOfADistrictThatShrinks(
 	if !follows("inland") {
 		t.Fatal("the incident stays in a district that is gone")
 	}
-	var wrong error
 	if !follows("ours") {
-		wrong = errors.New("the district that has all its cloudlets lacks the incident")
+		t.Error("the district that has all its cloudlets lacks the incident")
 	}
-	knownbug.Always(t, "incident-stays-in-shrunk-district", wrong)
+}
+
+func TestAnIncidentWithoutAPositionGoesWithTheCloudletThatHadMostOfIt(t *testing.T) {
+	for most, home := range []string{"shore", "ours"} {
+		h := twoDistricts(t)
+		e, scores := lt.Next(h.ledger, lt.Epoch+3, "Fire at ours School"), []uint64{1, 1}
+		e.Ranking.Events[0].District, e.Ranking.Events[0].Location, scores[most] = "ours", nil, 9
+		e.Snapshot = &step.Snapshot{Epoch: e.Step.Epoch, Producers: []string{"p0", "p1"}, Events: []step.Shares{{ID: 1, Holders: []int{0, 1}, Scores: scores}}}
+		h.Publish(e)
+		around := func(id, cloudlet string) string {
+			lat, lon := h.ledger.FirstRules().Sites[cloudlet].Degrees()
+			return fmt.Sprintf(`{"type": "Feature", "id": %q, "geometry": {"type": "Polygon", "coordinates": [[[%[2]f, %[4]f], [%[3]f, %[4]f], [%[3]f, %[5]f], [%[2]f, %[5]f]]]}}`,
+				id, lon-0.002, lon+0.002, lat-0.002, lat+0.002)
+		}
+		h.do(http.MethodPut, "/v1/rules/districts", `{"type": "FeatureCollection", "features": [`+around("shore", "p0")+","+around("ours", "p1")+"]}")
+		h.Publish(lt.Next(h.ledger, lt.Epoch+9))
+		if got := decode[struct{ District string }](t, h.get("/v1/incidents/E-1")).District; got != home {
+			t.Errorf("that of p%d is in %q", most, got)
+		}
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"crest/internal/model/dispatch"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/photo"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
@@ -25,7 +26,7 @@ const (
 	keptCanvasses = 4096
 )
 
-// Canvasser asks the cloudlets whether anyone new has reported an event that is still ranked a window after its incident was closed.
+// Canvasser asks the cloudlets whether anyone new has reported a ranked event whose closed incident that would reopen.
 // They answer from their logs, so no outage, revision or change of leader can hide a new reporter. It is safe for concurrent use, and a nil one finds nobody.
 type Canvasser struct {
 	*Service
@@ -138,9 +139,10 @@ func (c *Canvasser) hasNewcomer(ctx context.Context, l listed, due incident.Due)
 		return true
 	}
 	settings, since := c.ledger.RulesFor(l.Epoch).Settings, map[string]time.Time{}
+	neverFades := settings.Window == rules.WindowAll
 	for _, p := range l.Producers {
 		through := max(known.clearThrough[p.ID], settings.EpochOf(due.At())-1)
-		switch windowHasTheRest := l.Epoch-through <= int64(settings.Window); {
+		switch windowHasTheRest := neverFades || l.Epoch-through <= int64(settings.Window); {
 		case l.Epoch <= through:
 		case windowHasTheRest && !slices.Contains(l.holders[due.Event], p.ID):
 			known.clearThrough[p.ID] = l.Epoch
@@ -150,6 +152,9 @@ func (c *Canvasser) hasNewcomer(ctx context.Context, l listed, due incident.Due)
 	}
 	id, _ := catalog.ParseID(due.Event) // A ranking wrote it.
 	from := settings.End(settings.EpochOf(due.FirstRanked) - 2 - int64(settings.Window))
+	if neverFades {
+		from = time.Time{}
+	}
 	answers := c.canvass(ctx, l.Ranking, photo.Canvass{Question: photo.Question{Epoch: l.Epoch, Event: uint64(id)}, From: from, ClosedAt: due.At()}, since)
 	for cloudlet := range since {
 		switch silent := known.silentIn[cloudlet]; {

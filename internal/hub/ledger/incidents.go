@@ -12,6 +12,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
 )
@@ -118,14 +119,23 @@ func (l *Ledger) tell(m *memory) incident.Story {
 	s.PresentID = func(event string) string { return overlay.Shown(numberOf(event)).String() }
 	s.RankedAt = l.rankedAt
 	editions := m.editions
-	heirs := sync.OnceValue(func() map[string]string { return heirsOfDistricts(editions) })
+	heirs := sync.OnceValue(func() map[string]string {
+		return heirsOfDistricts(editions, func(id string) bool { _, stays := newest.Districts.Find(id); return stays })
+	})
+	vacated := sync.OnceValue(func() map[string]string {
+		hasCloudlets := map[string]bool{}
+		for _, site := range newest.Sites {
+			hasCloudlets[newest.Districts.HomeOf(site)] = true
+		}
+		return heirsOfDistricts(editions, func(id string) bool { return hasCloudlets[id] })
+	})
 	heirOf := func(district string) string { return cmp.Or(heirs()[district], district) }
 	s.HomeOf = func(in incident.Incident) string {
 		switch d, _ := describer.Describe(numberOf(in.ID)); {
 		case d.District != "":
 			return d.District
 		case in.About == nil: // Earlier releases forgot who had heard of a faded event.
-			return heirOf(in.District)
+			return cmp.Or(l.homeByHolders(in, newest, s.BordersFrom), vacated()[in.District], in.District)
 		case in.About.Location == nil, incident.IsReport(in.ID) && in.About.District != "":
 			return heirOf(in.About.District)
 		}
@@ -134,15 +144,41 @@ func (l *Ledger) tell(m *memory) incident.Story {
 	return s
 }
 
-// heirsOfDistricts gives each district that is gone the present one that has most of its cloudlets.
-func heirsOfDistricts(editions []*edition) map[string]string {
+// homeByHolders returns the district whose cloudlets had most of an incident's score when it was last ranked, or "".
+// That takes a read of the disk, so it is done only for those that a person has in hand, or that were ranked shortly before the borders changed.
+func (l *Ledger) homeByHolders(in incident.Incident, r *rules.Rules, bordersFrom int64) string {
+	const recentEpochs = 48
+	isInHand := in.Status != incident.Closed && slices.ContainsFunc(in.History, func(s incident.Step) bool { return s.What == incident.Handled })
+	if r.Districts == nil || in.LastStep == 0 || !isInHand && in.LastEpoch < bordersFrom-recentEpochs {
+		return ""
+	}
+	last, err := l.Snapshot(in.LastStep) // The book is locked, so this must not lock the ledger.
+	if err != nil || last == nil {
+		return ""
+	}
+	heard := map[string]int64{}
+	for _, e := range last.Events {
+		if e.ID.String() == in.Events[0] {
+			for i, holder := range e.Holders {
+				heard[last.Producers[holder]] = int64(e.Scores[i])
+			}
+		}
+	}
+	if home := catalog.HomeOf(r, nil, heard); home != catalog.NoHome {
+		return r.Districts.All()[home].ID
+	}
+	return ""
+}
+
+// heirsOfDistricts gives each district that does not stay the present one that has most of its cloudlets.
+func heirsOfDistricts(editions []*edition, stays func(district string) bool) map[string]string {
 	now, heirs := editions[len(editions)-1].rules.Districts, map[string]string{}
 	for i, e := range editions[:len(editions)-1] {
 		if then := e.rules.Districts; then != nil && now != nil && then != editions[i+1].rules.Districts {
 			moved := map[[2]string]int{}
 			for _, cloudlet := range slices.Sorted(maps.Keys(e.rules.Sites)) {
 				from, to := then.HomeOf(e.rules.Sites[cloudlet]), now.HomeOf(e.rules.Sites[cloudlet])
-				if _, stays := now.Find(from); stays || from == "" || to == "" {
+				if stays(from) || from == "" || to == "" {
 					continue
 				}
 				if moved[[2]string{from, to}]++; moved[[2]string{from, to}] > moved[[2]string{from, heirs[from]}] {

@@ -165,7 +165,7 @@ func (b *Book) rework(family []int32) {
 			b.Unranked[n] = true
 		}
 		if b.Unranked[n] || in.LastEpoch < b.BordersFrom {
-			in.District = b.Homes.List[b.events[n].home]
+			in.District, in.LastStep = b.Homes.List[b.events[n].home], uint64(b.events[n].step)
 			b.events[n].home = uint16(b.Homes.add(b.told.HomeOf(in)))
 		}
 	}

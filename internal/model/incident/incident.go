@@ -177,6 +177,8 @@ type Incident struct {
 	About       *Subject  `json:"-"`
 	// District is its home among the districts in force. Only a Book gives it.
 	District string `json:"district,omitempty"`
+	// LastStep is that of its last ranking, or 0. Only Story.HomeOf is given it.
+	LastStep uint64 `json:"-"`
 	// Events are its parts, the last ranked first.
 	Events []string `json:"events"`
 	// Version is the length of its History, which has the oldest step first.

@@ -13,7 +13,7 @@ import (
 type Review struct {
 	// Reporters is how many the event had.
 	Reporters uint64 `json:"reporters"`
-	// Epoch is the first whose window has no report from before the closing.
+	// Epoch is the first in which one new reporter is enough: that whose window has no report from before the closing.
 	Epoch int64 `json:"epoch"`
 	// ClosedIn is the closing's own epoch.
 	ClosedIn int64 `json:"closed_in,omitempty"`
@@ -58,6 +58,11 @@ func NewReview(reporters uint64, epoch int64, window int) *Review {
 	return &Review{Reporters: reporters, Epoch: epoch + int64(window), ClosedIn: epoch}
 }
 
+// Uncounted returns r for an event whose reporters at the closing are unknown. One new reporter is then enough at once.
+func (r *Review) Uncounted() *Review {
+	return &Review{Reporters: r.Reporters, Epoch: r.ClosedIn, ClosedIn: r.ClosedIn}
+}
+
 func (r *Review) reopens(epoch int64, c Count) bool {
 	newOutnumberOld := c.Reporters > 2*r.Reporters
 	switch {
@@ -69,16 +74,20 @@ func (r *Review) reopens(epoch int64, c Count) bool {
 	return c.Reporters > r.Reporters
 }
 
-// reviewOf sums up those of the handlings that closed some parts. It is nil if there are none, or if a ruling has closed any part.
+// reviewOf sums up those of the handlings that closed some parts. It leaves out the parts that a ruling has closed, and is nil if none is left.
 func (p *replay) reviewOf(events []string) *Review {
 	sum, counted := &Review{}, map[*Step]bool{}
 	for _, event := range events {
 		own := p.part(event)
 		if own.isRuledClosed() {
-			return nil
+			continue
 		}
 		if by := own.statusBy; by != nil && by.Review != nil && !counted[by] {
-			counted[by], sum.Reporters, sum.Epoch = true, sum.Reporters+by.Review.Reporters, max(sum.Epoch, by.Review.Epoch)
+			review := by.Review
+			if hasParted := slices.ContainsFunc(by.Events, func(part string) bool { return !slices.Contains(events, part) }); hasParted {
+				review = review.Uncounted()
+			}
+			counted[by], sum.Reporters, sum.Epoch = true, sum.Reporters+review.Reporters, max(sum.Epoch, review.Epoch)
 			sum.ClosedIn, sum.at = max(sum.ClosedIn, by.Review.ClosedIn), min(cmp.Or(sum.at, math.MaxInt64), nanos(by.At))
 		}
 	}

@@ -18,13 +18,13 @@ import (
 // report, and who sent those that it closed. It is taken once, and never changed.
 type Census struct {
 	ranking.Census
-	// Reporters is how many people sent a closed report.
+	// Reporters is how many people had a closed report that they had not corrected or ended by then.
 	Reporters uint64
 
 	// labels gives each report of the span its index in holders, plus one, or zero if no entry had it.
 	labels  []uint16
 	holders []catalog.Held
-	// devices are those of the Reporters, rising.
+	// devices are those of all who sent a closed report, rising.
 	devices []uint32
 }
 
@@ -57,6 +57,7 @@ func SpansOf(r *rules.Rules, cutAt func(time.Time) uint64) (spans []ranking.Cens
 func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Window) *Census {
 	c := &Census{Census: span, labels: make([]uint16, span.Through-span.After)}
 	labelOf, devices := map[catalog.Held]uint16{{Ruling: span.Ruling}: 0}, map[uint32]bool{}
+	senders := map[uint64]uint32{}
 	each := func(w *Window, judge func(*Vote) catalog.Held) {
 		for vote := range w.newest(Final, 0, func(head, uint64) bool { return true }) {
 			if vote.Stance == feature.Aside {
@@ -69,7 +70,7 @@ func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Wind
 			}
 			c.labels[vote.Seq-span.After-1] = labelOf[held]
 			if held.Closed && vote.Stance == feature.Happening {
-				devices[vote.Device()] = true
+				devices[vote.Device()], senders[vote.Reporter] = true, vote.Device()
 			}
 		}
 	}
@@ -79,8 +80,28 @@ func TakeCensus(span ranking.Census, j Judgement, seen uint64, asSeen, now *Wind
 	each(now, func(v *Vote) catalog.Held {
 		return j.settle(c.held(span.Ruling, v.Seq), &Judged{Features: &v.Features, Site: now.Site}, v.Seq <= seen)
 	})
-	c.devices, c.Reporters = slices.Sorted(maps.Keys(devices)), uint64(len(devices))
+	c.devices, c.Reporters = slices.Sorted(maps.Keys(devices)), c.standing(senders, j.after, now)
 	return c
+}
+
+// standing counts the devices of those senders who still had a closed report at the ruling.
+func (c *Census) standing(senders map[uint64]uint32, s *Scheme, w *Window) uint64 {
+	if len(senders) == 0 {
+		return 0
+	}
+	only, devices := map[uint64]bool{}, map[uint32]bool{}
+	for sender := range senders {
+		only[sender] = true
+	}
+	for ballots := range (poll{window: w, scheme: s, only: only}).byReporter() {
+		for _, b := range ballots {
+			hadEnded := b.event >= 0 && b.role == 0 && !b.closed && !b.spent
+			if b.counts() && !hadEnded && c.held(c.Ruling, b.seq).Closed {
+				devices[senders[b.reporter]] = true
+			}
+		}
+	}
+	return uint64(len(devices))
 }
 
 // held names no entry for a report that the census lacks. The census may be nil.
@@ -108,7 +129,14 @@ func (c *Census) Whole() bool { return c != nil && uint64(len(c.labels)) == c.Th
 // Size is at least about the length of what Write appends.
 func (c *Census) Size() int { return len(c.labels) + 3*len(c.holders) + 4*len(c.devices) }
 
-// Write appends the outline's fields and whether the census is whole. If it is, the holders, labels and devices follow.
+// How much of a census is written. The last form also says how many devices are not those of Reporters.
+const (
+	asOutline = iota
+	asWhole
+	withFormerReporters
+)
+
+// Write appends the outline's fields and its form. If the census is whole, the holders, labels and devices follow.
 func (c *Census) Write(w *wire.Writer) {
 	for _, n := range []uint64{c.Ruling, c.After, c.Through - c.After} {
 		w.Uint(n)
@@ -120,8 +148,15 @@ func (c *Census) Write(w *wire.Writer) {
 	w.Text(c.Vocabulary)
 	w.Text(c.SeenBy)
 	w.Uint(c.Reporters)
-	if w.Bool(c.Whole()); !c.Whole() {
+	switch former := uint64(len(c.devices)) - c.Reporters; {
+	case !c.Whole():
+		w.Uint(asOutline)
 		return
+	case former == 0:
+		w.Uint(asWhole)
+	default:
+		w.Uint(withFormerReporters)
+		w.Uint(former)
 	}
 	w.Len(len(c.holders))
 	for _, h := range c.holders {
@@ -147,8 +182,12 @@ func ReadCensus(r *wire.Reader) *Census {
 		return c
 	}
 	c.Frame, c.Vocabulary, c.SeenBy, c.Reporters = r.Fixed64(), r.Text(), r.Text(), r.UintUpTo(reports)
-	if !r.Bool() {
+	devices := c.Reporters
+	switch r.UintUpTo(withFormerReporters) {
+	case asOutline:
 		return c
+	case withFormerReporters:
+		devices += r.UintUpTo(reports - devices)
 	}
 	for range min(r.Len(), math.MaxUint16) {
 		c.holders = append(c.holders, catalog.Held{Ruling: c.Ruling, Entry: catalog.ID(r.Uint()), Closed: r.Bool()})
@@ -156,7 +195,7 @@ func ReadCensus(r *wire.Reader) *Census {
 	for n := reports; n > 0 && r.Err() == nil; n-- {
 		c.labels = append(c.labels, uint16(r.UintUpTo(uint64(len(c.holders)))))
 	}
-	for n := c.Reporters; n > 0 && r.Err() == nil; n-- {
+	for n := devices; n > 0 && r.Err() == nil; n-- {
 		c.devices = append(c.devices, r.Fixed32())
 	}
 	return c
