@@ -4,6 +4,6 @@
 - **It showed** so: after new borders, such an incident was in no district's list.
 - **Cause:** Earlier releases forgot which cloudlets had heard of a faded event, and a responder's report may have only a district. Nothing placed those anew.
 - **Fix:** If its district is gone, the incident goes to the one that has most of that district's cloudlets.
-- **What stays:** If the district only shrinks, the incident stays in it. The record of a responder's report is the same on either side of the new border. An old event's last snapshot would tell, but reading thousands of those would hold up a ranking.
+- **If the district only shrinks,** a responder's report stays in it, since its record is the same on either side of the new border. [An event's incident moves](bug-incident-stays-in-shrunk-district.md).
 - **Test:** `api.TestAnIncidentWithoutAPositionFollowsItsCloudletsOutOfADistrictThatIsGone`.
 - **Cost:** One pass over the fleet for each earlier set of borders, when such an incident is placed.

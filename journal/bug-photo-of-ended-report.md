@@ -6,4 +6,4 @@
 - **Fix:** it keeps each word of the cloudlet with its cut, and a hash of the event's merges and closed reports. A word holds from its cut on, under those rulings. Without one, an item shows only if it is no forward, its event has no closed reports in the window, and nothing puts it in doubt. Otherwise its cloudlet is asked.
 - **Tests:** `gallery.TestALaterConfirmationShowsNoPhotoInARankingThatHadEndedItsReport`, `TestAMergeOrAClosingHoldsBackWhatItMayUncountUntilItsCloudletAnswers`.
 - **Cost:** 24 bytes of memory for each confirmation, up to 512 for a report. An event that has come back after a closing waits a round trip for its photos after each ranking, while closed reports may be in the window. A past ranking that is no longer searched gains no photo of a report that it has in doubt.
-- **Left:** if an event's shape grows to take in a sender's all-clear while that cloudlet's cut stands still, the photo stays until the cut moves.
+- **Growth:** An event could also grow over a sender's all-clear while that cloudlet's cut stood still. Where a cloudlet names reports in doubt, the hash now covers the event's ground and names, so those reports are confirmed again. `ledger.TestAnEventsGrowthVoidsItsCloudletsWordOnlyIfASenderHasSpokenAgainstAReport` shows it.

@@ -52,7 +52,7 @@ Three ran at a time on nine cores, while the tests loaded the other cores and th
 |---|---|---|
 | 47001 | `--hubs 3 --mirrors 2` | `on-time` 2, `asked` 1 |
 | 47003 | none | `on-time` 1, `asked` 5 |
-| 47004 | `--hubs 3 --districts` | `on-time` 2, up to 5.4 s. `called` 30, which fit the judge's mistake about rows of one device, since mended. `exact` 1: a district left out an event that tied with its last row. Neither is traced |
+| 47004 | `--hubs 3 --districts` | `on-time` 2, up to 5.4 s. `called` 30, which fit the judge's mistake about rows of one device, since mended. `exact` 1: a district left out an event that [tied with its last row](bug-faded-event-loses-a-tie.md) |
 | 47005 | `--hubs 3 --districts` | **Every promise kept** |
 | 47011 | `--hubs 3 --apart --districts --mirrors 2` | `revised` 1 |
 | 54007 | the same, at `--rate 40` | `fixed` 1: a revision dropped a cloned cloudlet. That is fixed, and the seed was not run again |

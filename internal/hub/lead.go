@@ -161,6 +161,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
+		group.Go(func() error { h.tellHidden(ctx, links); return nil })
 		ranker := newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
 		ranker.canvasser = h.asker.inquiries.Canvasser()
 		group.Go(func() error { ranker.canvasser.Run(ctx); return nil })

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
+	"crest/internal/photo"
 )
 
 func (s *server) sortOutHidden(ids []string) (shown, hidden []string) {
@@ -32,10 +34,17 @@ func photoLinks(ids []string) []ranking.Photo {
 // shownPhoto returns the ID in a request's path, unless that photo is hidden.
 func (s *server) shownPhoto(r *http.Request) (string, error) {
 	id := r.PathValue("id")
-	if s.Ledger.Hidden(id) {
+	if s.Ledger.Hidden(id) || s.Provisional && s.hasHiddenLook(id) {
 		return "", fail(http.StatusNotFound, "a commander has hidden this photo; one can show it again from the event's page")
 	}
 	return id, nil
+}
+
+// hasHiddenLook serves a node that makes its own previews, which have other IDs than the hubs'.
+func (s *server) hasHiddenLook(preview string) bool {
+	var id photo.ID
+	looksHidden := func(item *ledger.Item) bool { return s.looksHidden(item.Photo.Shot) }
+	return id.UnmarshalText([]byte(preview)) == nil && slices.ContainsFunc(s.Ledger.ItemsOf(id), looksHidden)
 }
 
 func photoFailure(err error) error {

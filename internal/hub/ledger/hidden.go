@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"crest/internal/photo"
+	"crest/internal/photo/hidden"
 )
 
 const maxPhotoIDBytes = 200
@@ -65,6 +66,39 @@ func (l *Ledger) HiddenShot(id photo.ID) (photo.Shot, bool) {
 		return shots[i], true
 	}
 	return photo.Shot{}, false
+}
+
+// HiddenList returns the Hidings of the photos whose looks are known.
+func (l *Ledger) HiddenList() (list hidden.List) {
+	m, shots := l.view(), map[string]photo.Shot{}
+	for _, shot := range m.hiddenShots {
+		shots[shot.ID.String()] = shot
+	}
+	for _, h := range m.hidings {
+		if shot, known := shots[h.Photo]; known {
+			list = append(list, hidden.Entry{Shot: shot, Hidden: h.Hidden})
+		}
+	}
+	return list
+}
+
+// HideAsIn has a Branch hide just the photos that a list of the hubs' does.
+func (l *Ledger) HideAsIn(list hidden.List) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	m, last := &l.mem, map[photo.Shot]bool{}
+	for _, shot := range m.hiddenShots {
+		last[shot] = false
+	}
+	for _, e := range list {
+		last[e.Shot] = e.Hidden
+	}
+	for shot, isHidden := range last {
+		if id := shot.ID.String(); m.hidden[id] != isHidden {
+			m.absorbHiding(Hiding{Photo: id, Hidden: isHidden})
+			m.hiddenShots = union(m.hiddenShots, []photo.Shot{shot}, shotKey)
+		}
+	}
 }
 
 // shotOf returns the shot of the preview with an ID, or none.

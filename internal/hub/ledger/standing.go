@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -91,7 +92,7 @@ func (l *Ledger) Said(item *Item, cut, rulings uint64) Said {
 
 // Setting is what, besides later reports, can keep a cloudlet's reports from counting for an event.
 type Setting struct {
-	// Rulings is a hash of the event's merges and of the closed reports in the window, or zero without either.
+	// Rulings is a hash of the event's merges, of the closed reports in the window, and of its ground and names if those may matter. It is zero without any.
 	Rulings uint64
 	// Closed means that the window may hold closed reports, whose senders have no further say.
 	Closed bool
@@ -117,6 +118,14 @@ func (m *Members) Setting(producer string, event uint64) (s Setting) {
 		if cuts.Closed[ruling] > tally.Start(cuts) {
 			s.Closed = true
 			facts = binary.AppendUvarint(binary.AppendUvarint(append(facts, 0), ruling), tally.Start(cuts))
+		}
+	}
+	// An event can grow over a sender's all-clear. Where all reports are in doubt, a cut that moves has them confirmed again anyway.
+	doubts, cutStands := m.Doubts(producer), len(cuts.Earlier) == 0 || cuts.Earlier[0] == cuts.Cut
+	if len(doubts.Seqs) > 0 && (doubts.Through == 0 || cutStands) {
+		facts = fmt.Append(facts, e.Kinds, e.Shape)
+		for _, name := range e.Names {
+			facts = append(facts, name.Key...)
 		}
 	}
 	if len(facts) > 0 {

@@ -45,11 +45,13 @@ const (
 	Endings
 	// Canvass asks whether an event has a new reporter. See photo.Canvass.
 	Canvass
+	// Hidden tells which photos are. See package hidden.
+	Hidden
 )
 
 // urgent is false for calls and corrections, which never stop coming: a resend for the odd lost packet costs far less than spares for all.
 func (t Topic) urgent() bool {
-	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings, Canvass}, t)
+	return !slices.Contains([]Topic{Calls, Note, Claims, Verdicts, Homeward, Carry, Replies, RawReports, Endings, Canvass, Hidden}, t)
 }
 
 // Lane is the part of a link.Conn that carries dispatches.

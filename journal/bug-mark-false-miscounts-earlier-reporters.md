@@ -1,0 +1,19 @@
+# A mark-false miscounted the reporters whom new ones must outnumber
+
+A model tester found four ways, with the scripts below. All are right now.
+
+| Script | It showed | Cause |
+|---|---|---|
+| `mark_false_counts_former_reporters` | 50 new people could not bring back a row of 3 | The census counted 97 who had taken their reports back before the ruling |
+| `mark_false_counts_every_forward` | 30 witnesses could not bring back a row of 1 | It counted each of 100 forwards |
+| `retirement_lifts_mark_false` | 2 people beat 30 | The 30 went with their cloudlet or its disk, which passed for their having faded |
+| `muting_hoaxers_lifts_mark_false` | 1 person beat them | So did muting them |
+
+**Fix.** A census counts as the ranking does: only senders whose closed report still stood. The state remembers that number (`Closing.Had`) for as long as the event's newest sampled report would be in the window.
+If the censuses may have been taken too late, after a mute in the same epoch or a loss, the row's last count stands in.
+
+**A wrong guess.** The first fix took any census under the row's count for a loss. Two older tests failed: people who withdraw just before the ruling, or whose reports fade, lower it too.
+
+**Tests,** in `test/rulings`: `TestThoseWhoHadTakenTheirReportsBackAreNoEarlierReporters` and `TestAMarkFalseHoldsAsLongAfterItsReportsAreLostOrMuted`. The second compares every ranking with that of a twin which loses nothing.
+
+**Cost.** Each closing costs a cloudlet one more pass over its window, which matches only the closed senders' reports. A census with former reporters has a third form, one number longer. The other two read as before.
