@@ -59,7 +59,9 @@ func (c *Coordinator) nextRegular() *job {
 	tooLateToLearn := c.settings.End(epoch).Sub(c.now) < min(c.settings.FleetLead, c.settings.Lead())*2/3
 	makesDo := (ended || tooLateToLearn) && !c.eventful && (c.state.Learned == epoch-1 || c.sparesLearn(epoch)) &&
 		c.config.Ledger.RulesFor(epoch) == c.rules && c.state.Version == step.Version
-	return &job{epoch: epoch, learns: c.state.Learned < epoch && !makesDo}
+	// A node that begins to rank by itself may hold rulings that no Learn of its seed has carried out.
+	isSeed := c.config.CutOff && c.steps == 0
+	return &job{epoch: epoch, learns: c.state.Learned < epoch && (!makesDo || isSeed)}
 }
 
 // sparesLearn reports whether a late hub leaves an epoch's Learn out for the sake of a long backlog of held-up reports.

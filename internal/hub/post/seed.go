@@ -19,6 +19,8 @@ type knowledge struct {
 	rules   *rules.Rules
 	scheme  *tally.Scheme
 	catalog *catalog.Catalog
+	// lapsed are those of the rulings that still close reports, though their events are back.
+	lapsed []uint64
 }
 
 func (p *post) know() (k *knowledge, err error) {
@@ -29,13 +31,18 @@ func (p *post) know() (k *knowledge, err error) {
 		}
 	}
 	view, r := scheme.View(), *held
-	r.Rulings = view.Rulings(held.Rulings)
-	return &knowledge{&r, scheme, view.Catalog(&r)}, nil
+	k = &knowledge{rules: &r, scheme: scheme, catalog: view.Catalog(&r)}
+	r.Rulings, k.lapsed = view.Rulings(held.Rulings)
+	return k, nil
 }
 
 // start returns the state that a desk in dir begins with. Of the events that earlier ones have shown, each that the hubs now know takes their ID.
 func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *step.State {
 	state := hub.StartState(step.Start(), k.rules.Settings.EpochOf(now))
+	state.Closings = map[uint64]step.Closing{}
+	for _, ruling := range k.lapsed {
+		state.Closings[ruling] = step.Closing{Return: step.Return{ReturnedIn: state.Epoch}}
+	}
 	c := hub.WithOwnEvents(k.catalog, dir)
 	state.Catalog, c.Merged = c, map[catalog.ID]catalog.ID{}
 	finder := homecoming.NewFinder(k.rules, k.scheme)

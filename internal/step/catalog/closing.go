@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/base/entries"
 	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 	"crest/internal/step/feature"
 )
 
@@ -18,6 +19,8 @@ type Closing struct {
 	LastID ID
 	// Stands is true while the ruling keeps the event out of the ranking.
 	Stands bool
+	// False is true of a mark-false that stands. Only a node that ranks by itself needs that.
+	False bool
 	// Only, unless it is zero, holds the kinds that the event still takes new reports of.
 	// Another trouble at its place is then another event. It is zero once the event is back.
 	Only feature.KindSet
@@ -131,7 +134,11 @@ func (v Overlay) viewClosings(kinds *Kinds, has func(ID) bool) (closings []Closi
 		}
 		only, closed := v.Only(id, kinds), v.Closed(id)
 		for _, o := range orders {
-			closings = append(closings, Closing{Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id), Stands: closed && !o.lapsedFor(id), Only: only})
+			stands := closed && !o.lapsedFor(id)
+			closings = append(closings, Closing{
+				Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id),
+				Stands: stands, False: stands && o.Action == rules.MarkFalse, Only: only,
+			})
 		}
 	}
 	slices.SortFunc(closings, compareClosings)

@@ -61,8 +61,8 @@ func (v *View) Catalog(r *rules.Rules) *Catalog {
 }
 
 // Rulings returns rulings that make the view of its Catalog again. Of those that a cloudlet
-// holds, the mutes are kept, and the closings give their times.
-func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling) {
+// holds, the mutes are kept, and the closings give their times. lapsed has the Seq of each whose event is back.
+func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling, lapsed []uint64) {
 	add := func(r rules.Ruling, events ...ID) {
 		r.Seq, r.By, r.Events = uint64(len(rulings)+1), "the hubs", nil
 		for _, id := range events {
@@ -79,8 +79,14 @@ func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling) {
 			add(r)
 		}
 		for _, c := range v.Closings {
-			if r.Action.Closes() && c.Ruling == r.Seq {
-				add(r, c.Event)
+			if !r.Action.Closes() || c.Ruling != r.Seq {
+				continue
+			}
+			if c.False {
+				r.Action = rules.MarkFalse
+			}
+			if add(r, c.Event); !c.Stands {
+				lapsed = append(lapsed, uint64(len(rulings)))
 			}
 		}
 	}
@@ -89,7 +95,7 @@ func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling) {
 			add(rules.Ruling{Action: rules.Merge}, e.ID, part.ID)
 		}
 	}
-	return rulings
+	return rulings, lapsed
 }
 
 // SeriesAfter returns the ID before the first of the series that comes so many after a provisional ID's.

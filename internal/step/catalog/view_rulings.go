@@ -31,6 +31,23 @@ func (v Overlay) Lay(view *View, kinds *Kinds) {
 	view.Borders = slices.DeleteFunc(v.Borders(), func(b Border) bool { return !has[b.Sides[0].Event] || !has[b.Sides[1].Event] })
 }
 
+// The force of a Closing, as its entry gives it.
+const (
+	hasLapsed = iota
+	standsAsResolved
+	standsAsFalse
+)
+
+func (c Closing) force() uint64 {
+	switch {
+	case c.False:
+		return standsAsFalse
+	case c.Stands:
+		return standsAsResolved
+	}
+	return hasLapsed
+}
+
 func (v *View) appendRulings(entries []string) []string {
 	for _, c := range v.Closings {
 		w := startEntry(closingEntry, nil)
@@ -39,7 +56,7 @@ func (v *View) appendRulings(entries []string) []string {
 		}
 		w.Fixed64(uint64(c.Scope.Digest))
 		w.Uint(uint64(c.LastID))
-		w.Bool(c.Stands)
+		w.Uint(c.force())
 		w.Uint(uint64(c.Only))
 		entries = append(entries, string(w))
 	}
@@ -88,7 +105,10 @@ type parsedRulings struct {
 // read adds an entry. r stands after its start.
 func (p *parsedRulings) read(r *wire.Reader, start uint64) {
 	if start == closingEntry {
-		p.closings = append(p.closings, Closing{ID(r.Uint()), r.Uint(), ScopeID{int64(r.Uint()), entries.Digest(r.Fixed64())}, ID(r.Uint()), r.Bool(), feature.KindSet(r.Uint())})
+		c := Closing{Event: ID(r.Uint()), Ruling: r.Uint(), Scope: ScopeID{int64(r.Uint()), entries.Digest(r.Fixed64())}, LastID: ID(r.Uint())}
+		force := r.UintUpTo(standsAsFalse)
+		c.Stands, c.False, c.Only = force != hasLapsed, force == standsAsFalse, feature.KindSet(r.Uint())
+		p.closings = append(p.closings, c)
 		return
 	}
 	if p.borders == nil {
