@@ -28,6 +28,6 @@ That has the torture's signature, but without the record it cannot be proved to 
 **A second fix.** If only one part was still reported, 12 reports of it were divided. A late split of one scene by place now waits until its parts lie apart, however many report.
 The test failed with 12 reports without that. The cost is that a late split of two overlapping crowds waits until it is ruled anew.
 
-**Limit.** A wide event's parts never lie apart, so 12 reports of one part are still divided. That is marked `late-split-of-a-wide-event`, and no fix for it was tried.
+**A wide event's** parts never lie apart, so it has [its own fix](bug-late-split-of-a-wide-event.md).
 
 **Test.** `learn.TestALateSplitDrawsNoBorderFromAFewReports`. The judge now lets a split wait in that case too (`mayWait`), by its own count of the receipts.

@@ -52,6 +52,8 @@ type Catalog struct {
 	Heard []uint64 `json:"heard,omitempty"`
 	// Waiting holds the Seq of each split that waits for a missing cloudlet's reports.
 	Waiting []uint64 `json:"waiting,omitempty"`
+	// Awaited gives each of those the outline that its event had when it began to wait.
+	Awaited map[uint64]Disc `json:"awaited,omitempty"`
 	// Orders are the rulings on events that are in force, by rising Seq, and Undone those that were.
 	Orders []Order `json:"orders,omitempty"`
 	Undone []Order `json:"undone,omitempty"`

@@ -54,7 +54,7 @@ func newDraft(prev *catalog.Catalog, in Input) *draft {
 			Events: slices.Clone(prev.Events), Faded: slices.Clone(prev.Faded), Placeholders: prev.Placeholders, LastID: prev.LastID,
 			Merged: maps.Clone(prev.Merged), Heard: slices.Clone(prev.Heard), Orders: slices.Clone(prev.Orders),
 			Undone: slices.Clone(prev.Undone), Returned: prev.Returned,
-			Waiting: slices.Clone(prev.Waiting), AbsentSince: prev.AbsentSince, Register: prev.Register,
+			Waiting: slices.Clone(prev.Waiting), Awaited: maps.Clone(prev.Awaited), AbsentSince: prev.AbsentSince, Register: prev.Register,
 		}
 	}
 	d.wasAbsent = d.AbsentSince

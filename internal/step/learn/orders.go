@@ -78,10 +78,27 @@ func (d *draft) hasOrders(seq uint64) bool {
 	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
 }
 
-// announceJoin announces a merge that is about to be enacted.
+// announceJoin announces a merge that is about to be enacted. One that is restored comes before later merges, which then choose the survivor.
 func (d *draft) announceJoin(o catalog.Order, cause ranking.Change) {
-	if ids := d.shownAll(o.Events); len(ids) > 1 {
-		d.announce(as(ranking.Merge, cause), ids, ids[:1])
+	joined := d.Catalog
+	joined.Orders = slices.SortedStableFunc(slices.Values(append(slices.Clip(d.Orders), o)), catalog.BySeq)
+	ids, survivor := d.shownAll(o.Events), joined.Overlay().Shown(o.Events[0])
+	if whole := d.shown(survivor); whole != survivor {
+		d.announce(as(ranking.Split, cause), []catalog.ID{whole}, []catalog.ID{whole, survivor})
+	}
+	if others := filter(ids, func(id catalog.ID) bool { return id != survivor }); len(others) > 0 {
+		d.announce(as(ranking.Merge, cause), append([]catalog.ID{survivor}, others...), []catalog.ID{survivor})
+	}
+}
+
+// announceParting announces what a whole has become, now that a merge is retracted. Other merges may give its own part another survivor.
+func (d *draft) announceParting(whole catalog.ID, parts []catalog.ID, cause ranking.Change) {
+	others := filter(d.shownAll(append([]catalog.ID{whole}, parts...)), func(id catalog.ID) bool { return id != whole })
+	if len(others) > 0 {
+		d.announce(as(ranking.Split, cause), []catalog.ID{whole}, append([]catalog.ID{whole}, others...))
+	}
+	if survivor := d.shown(whole); survivor != whole {
+		d.announce(as(ranking.Merge, cause), []catalog.ID{survivor, whole}, []catalog.ID{survivor})
 	}
 }
 
@@ -100,8 +117,8 @@ func (d *draft) retract(seq uint64, cause ranking.Change) {
 		d.setOrders(slices.Delete(d.Orders, i, i+1))
 		d.Undone = append(d.Undone, o)
 		switch after := d.shownAll(o.Events); {
-		case o.Action == rules.Merge && len(after) > 1:
-			d.announce(as(ranking.Split, cause), before, d.shownAll(slices.Concat(before, after)))
+		case o.Action == rules.Merge:
+			d.announceParting(before[0], after, cause)
 		case o.Action == rules.AddAlias:
 			// The event may have learnt the alias from the reports that it brought in.
 			if e := d.Find(d.Heir(o.Events[0])); e != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"crest/internal/model/ranking"
@@ -68,6 +69,7 @@ func (d *draft) try(r rules.Ruling, cause ranking.Change) (note string) {
 func (d *draft) retryWaiting() {
 	waiting := d.Waiting
 	d.Waiting = nil
+	maps.DeleteFunc(d.Awaited, func(seq uint64, _ catalog.Disc) bool { return !slices.Contains(waiting, seq) })
 	for _, r := range d.in.Rules.InForce() {
 		if !slices.Contains(waiting, r.Seq) {
 			continue

@@ -31,8 +31,9 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	// So may a few that came after those which the commander saw.
 	// At one scene so may any number, since its parts would show as two crowds.
 	atOneScene := r.Lat != nil && !s.wideShape(whole.Shape) && slices.ContainsFunc(members, isPinned)
-	mayBeOnePart := (len(members) < pinsForALateBorder || atOneScene) && d.outwaited(r)
+	mayBeOnePart := (len(members) < pinsForALateBorder || atOneScene || d.lacksGround(r, s, members)) && d.outwaited(r)
 	if (d.unheard(whole) || (lacksWitness || mayBeOnePart) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
+		d.await(r, whole)
 		return nil, errWaiting
 	}
 	if empty {
@@ -56,6 +57,29 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	*whole = parts[0]
 	d.Events = append(d.Events, smaller)
 	return []catalog.ID{id, smaller.ID}, nil
+}
+
+// await notes the ground of an event whose split begins to wait.
+func (d *draft) await(r rules.Ruling, whole *catalog.Event) {
+	if _, noted := d.Awaited[r.Seq]; noted || r.Lat == nil || len(whole.Shape) == 0 {
+		return
+	}
+	if d.Awaited == nil {
+		d.Awaited = map[uint64]catalog.Disc{}
+	}
+	d.Awaited[r.Seq] = catalog.Outline(whole.Shape)
+}
+
+// lacksGround reports whether the middle of an event's pins has moved, since its split began to wait, as if one part had gone.
+func (d *draft) lacksGround(r rules.Ruling, s *sample, members []*item) bool {
+	then, noted := d.Awaited[r.Seq]
+	pins := filter(members, isPinned)
+	if !noted || len(pins) == 0 {
+		return false
+	}
+	const chanceShare = 8
+	movedM := catalog.Outline(s.pave(pins)).Centre.Distance(then.Centre)
+	return movedM > max(then.Centre.Distance(geo.FromDegrees(*r.Lat, *r.Lon))/3, then.RadiusM/chanceShare)
 }
 
 // pinsForALateBorder is how many reports make it unlikely that all are of one part.

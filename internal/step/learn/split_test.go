@@ -1,10 +1,9 @@
 package learn
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 )
 
@@ -43,17 +42,23 @@ func TestALateSplitDrawsNoBorderThroughOnePartOfAFlood(t *testing.T) {
 		}
 	}
 	lat, lon := at(800, 0).Degrees()
-	f := newFleet(t, 0, halves(60, 40)...)
-	f.homes = []int{0, 0}
-	f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon, FromEpoch: f.epoch + 1})
-	f.cut[0] = true
-	for range f.rules.Settings.Window {
-		f.want()
+	for seed := range uint64(8) {
+		for _, meanwhile := range [][]crowd{halves(0, 40), halves(60, 0), nil} {
+			f := newFleet(t, seed, halves(60, 40)...)
+			f.homes = []int{0, 0}
+			f.want().rule(rules.Ruling{Action: rules.Split, Events: []string{"E-1"}, Lat: &lat, Lon: &lon, FromEpoch: f.epoch + 1})
+			f.cut[0] = true
+			for range f.rules.Settings.Window {
+				f.want()
+			}
+			if f.cut[0] = false; meanwhile != nil {
+				f.crowds = meanwhile
+				f.want().want().want()
+			}
+			f.crowds = halves(60, 40)
+			if said := slices.Concat(f.next(), f.next()); !slices.Equal(said, []string{"split[E-1] [E-1 E-2]"}) {
+				t.Errorf("seed %d: both parts are reported again, and it announced %q", seed, said)
+			}
+		}
 	}
-	f.cut[0], f.crowds = false, halves(0, 40)
-	var wrong error
-	if said := f.next(); len(said) > 0 {
-		wrong = fmt.Errorf("only the east is reported, but it announced %q", said)
-	}
-	knownbug.Always(t, "late-split-of-a-wide-event", wrong)
 }

@@ -1,0 +1,54 @@
+package rulings
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+)
+
+func TestWhoeverFollowsTheAnnouncementsHasTheRankedIDsThroughMergesAndUndos(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		s, ids, inUse := newStory(t, 20), []string{"E-1", "E-2", "E-3"}, map[string]bool{}
+		for i, id := range ids {
+			s.tell(crowd{name: id, people: 3 + i, text: "A house is on fire", eastM: 5000 * int64(i), spreadM: 10})
+			inUse[id] = true
+		}
+		s.next()
+		// newest holds each merge, or the last undo in its chain.
+		var newest []uint64
+		for range 4 {
+			for range 3 {
+				if i := rapid.IntRange(0, 2).Draw(t, "merge"); i < len(newest) {
+					newest[i] = s.undo(newest[i])
+				} else {
+					newest = append(newest, s.rule(rules.Merge, rapid.Permutation(ids).Draw(t, "events")[:2]...))
+				}
+			}
+			b := s.next()
+			for _, c := range b.Ranking.Changes {
+				if c.Type != ranking.Merge && c.Type != ranking.Split {
+					continue
+				}
+				for _, id := range c.From {
+					if !inUse[id] {
+						t.Fatalf("%+v takes an ID that is not in use", c)
+					}
+					delete(inUse, id)
+				}
+				for _, id := range c.To {
+					inUse[id] = true
+				}
+			}
+			if want := fmt.Sprint(slices.Sorted(maps.Keys(inUse))); fmt.Sprint(slices.Sorted(maps.Keys(b.rows()))) != want {
+				t.Fatalf("the announcements leave %s: %v", want, b)
+			}
+		}
+	})
+}
