@@ -121,6 +121,9 @@ func (v Overlay) Shown(id ID) ID {
 	return id
 }
 
+// Into returns the event that an order has merged id into, or zero.
+func (v Overlay) Into(id ID) ID { return v.into[id] }
+
 // Parts returns the events that are shown as one with id, the survivor first.
 func (v Overlay) Parts(id ID) []ID {
 	id = v.Shown(id)

@@ -78,27 +78,51 @@ func (d *draft) hasOrders(seq uint64) bool {
 	return slices.ContainsFunc(d.Orders, func(o catalog.Order) bool { return o.Seq == seq })
 }
 
-// announceJoin announces a merge that is about to be enacted. One that is restored comes before later merges, which then choose the survivor.
+// announceJoin announces a merge that is about to be enacted.
 func (d *draft) announceJoin(o catalog.Order, cause ranking.Change) {
 	joined := d.Catalog
 	joined.Orders = slices.SortedStableFunc(slices.Values(append(slices.Clip(d.Orders), o)), catalog.BySeq)
-	ids, survivor := d.shownAll(o.Events), joined.Overlay().Shown(o.Events[0])
-	if whole := d.shown(survivor); whole != survivor {
-		d.announce(as(ranking.Split, cause), []catalog.ID{whole}, []catalog.ID{whole, survivor})
-	}
-	if others := filter(ids, func(id catalog.ID) bool { return id != survivor }); len(others) > 0 {
-		d.announce(as(ranking.Merge, cause), append([]catalog.ID{survivor}, others...), []catalog.ID{survivor})
-	}
+	d.announceRegrouping(o.Events, d.Overlay(), joined.Overlay(), cause)
 }
 
-// announceParting announces what a whole has become, now that a merge is retracted. Other merges may give its own part another survivor.
-func (d *draft) announceParting(whole catalog.ID, parts []catalog.ID, cause ranking.Change) {
-	others := filter(d.shownAll(append([]catalog.ID{whole}, parts...)), func(id catalog.ID) bool { return id != whole })
-	if len(others) > 0 {
-		d.announce(as(ranking.Split, cause), []catalog.ID{whole}, append([]catalog.ID{whole}, others...))
+// announceRegrouping announces how the orders have come to merge some events otherwise. They apply in the order of
+// their rulings, so one that is undone or restored can change what later ones merge into what.
+func (d *draft) announceRegrouping(events []catalog.ID, before, after catalog.Overlay, cause ranking.Change) {
+	var all []catalog.ID
+	for _, id := range events {
+		all = append(all, before.Shown(id), after.Shown(id))
 	}
-	if survivor := d.shown(whole); survivor != whole {
-		d.announce(as(ranking.Merge, cause), []catalog.ID{survivor, whole}, []catalog.ID{survivor})
+	for _, id := range events {
+		all = append(all, before.Parts(id)...)
+	}
+	seen := map[catalog.ID]bool{}
+	all = filter(all, func(id catalog.ID) (isFirst bool) { isFirst, seen[id] = !seen[id], true; return isFirst })
+	// An ID is split off if it goes elsewhere, and so is each that must be in use to take it in.
+	loose := map[catalog.ID]bool{}
+	for _, id := range all {
+		for up := id; up != 0 && before.Into(id) != after.Into(id); up = after.Into(up) {
+			loose[up] = true
+		}
+	}
+	for _, whole := range all {
+		if parts := filter(all, func(id catalog.ID) bool { return loose[id] && id != whole && before.Shown(id) == whole }); len(parts) > 0 {
+			d.announce(as(ranking.Split, cause), []catalog.ID{whole}, append([]catalog.ID{whole}, parts...))
+		}
+	}
+	var gather func(catalog.ID)
+	gather = func(survivor catalog.ID) {
+		parts := filter(all, func(id catalog.ID) bool { return loose[id] && after.Into(id) == survivor })
+		for _, part := range parts {
+			gather(part)
+		}
+		if len(parts) > 0 {
+			d.announce(as(ranking.Merge, cause), append([]catalog.ID{survivor}, parts...), []catalog.ID{survivor})
+		}
+	}
+	for _, id := range all {
+		if after.Into(id) == 0 {
+			gather(id)
+		}
 	}
 }
 
@@ -107,18 +131,18 @@ func (d *draft) retract(seq uint64, cause ranking.Change) {
 	d.Waiting = filter(d.Waiting, func(waits uint64) bool { return waits != seq })
 	inForce := func(o catalog.Order) bool { return o.Seq == seq && !o.Rejoined }
 	for i := slices.IndexFunc(d.Orders, inForce); i >= 0; i = slices.IndexFunc(d.Orders, inForce) {
-		o, before := d.Orders[i], d.shownAll(d.Orders[i].Events)
-		if o.Action == rules.Split && len(before) > 1 && d.closedApart(o) {
+		o, before := d.Orders[i], d.Overlay()
+		if o.Action == rules.Split && len(d.shownAll(o.Events)) > 1 && d.closedApart(o) {
 			d.Orders[i].Rejoined = true
 			d.setOrders(d.Orders)
-			d.announce(as(ranking.Merge, cause), before, before[:1])
+			d.announceRegrouping(o.Events, before, d.Overlay(), cause)
 			continue
 		}
 		d.setOrders(slices.Delete(d.Orders, i, i+1))
 		d.Undone = append(d.Undone, o)
 		switch after := d.shownAll(o.Events); {
 		case o.Action == rules.Merge:
-			d.announceParting(before[0], after, cause)
+			d.announceRegrouping(o.Events, before, d.Overlay(), cause)
 		case o.Action == rules.AddAlias:
 			// The event may have learnt the alias from the reports that it brought in.
 			if e := d.Find(d.Heir(o.Events[0])); e != nil {
@@ -146,8 +170,10 @@ func (d *draft) restore(seq uint64, cause ranking.Change) (restored bool) {
 	orders := slices.Concat(filter(d.Undone, ruled), filter(d.Orders, rejoined))
 	d.Undone = slices.DeleteFunc(d.Undone, ruled)
 	for _, o := range orders {
-		before := d.shownAll(o.Events)
+		asOne := d.Overlay()
 		d.setOrders(slices.DeleteFunc(d.Orders, rejoined))
+		d.announceRegrouping(o.Events, asOne, d.Overlay(), cause)
+		before := d.shownAll(o.Events)
 		o.Rejoined = false
 		switch o.Action {
 		case rules.Merge:

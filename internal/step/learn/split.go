@@ -31,9 +31,12 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	// So may a few that came after those which the commander saw.
 	// At one scene so may any number, since its parts would show as two crowds.
 	atOneScene := r.Lat != nil && !s.wideShape(whole.Shape) && slices.ContainsFunc(members, isPinned)
-	mayBeOnePart := (len(members) < pinsForALateBorder || atOneScene || d.lacksGround(r, s, members)) && d.outwaited(r)
-	if (d.unheard(whole) || (lacksWitness || mayBeOnePart) && (empty || r.Lat != nil)) && !s.lieApart(part, rest) {
-		d.await(r, whole)
+	mayBeOnePart := (len(members) < pinsForALateBorder || atOneScene) && d.outwaited(r)
+	inDoubt := d.unheard(whole) || (lacksWitness || mayBeOnePart) && (empty || r.Lat != nil)
+	if inDoubt && !s.lieApart(part, rest) || d.outwaited(r) && d.lacksGround(r, s, members) {
+		if r.Lat != nil && s.wideShape(whole.Shape) {
+			d.await(r, whole)
+		}
 		return nil, errWaiting
 	}
 	if empty {
@@ -59,9 +62,9 @@ func (d *draft) split(id catalog.ID, r rules.Ruling) ([]catalog.ID, error) {
 	return []catalog.ID{id, smaller.ID}, nil
 }
 
-// await notes the ground of an event whose split begins to wait.
+// await notes the ground of a wide event whose split begins to wait.
 func (d *draft) await(r rules.Ruling, whole *catalog.Event) {
-	if _, noted := d.Awaited[r.Seq]; noted || r.Lat == nil || len(whole.Shape) == 0 {
+	if _, noted := d.Awaited[r.Seq]; noted {
 		return
 	}
 	if d.Awaited == nil {
