@@ -254,13 +254,32 @@ func TestNestedMergesComeUndoneInAnyOrder(t *testing.T) {
 		f.next()
 		// undoes holds, for each merge, the ruling to undo in order to switch it.
 		undoes, holds := []uint64{1, 2, 3}, []bool{true, true, true}
+		into := map[string]string{"E-2": "E-1", "E-3": "E-1", "E-4": "E-3"}
 		for range 8 {
 			i := random.IntN(3)
 			f.undo(undoes[i])
 			undoes[i], holds[i] = uint64(len(f.rules.Rulings)), !holds[i]
 			said, v := f.next(), f.catalog.Overlay()
+			before := maps.Clone(into)
+			for _, change := range said {
+				from, to, _ := strings.Cut(strings.Trim(change, "abcdefghijklmnopqrstuvwxyz[]"), "] [")
+				for id := range strings.FieldsSeq(from) {
+					into[id] = strings.Fields(to)[0]
+				}
+				for id := range strings.FieldsSeq(to) {
+					delete(into, id)
+				}
+			}
+			// One announcement does, unless a merged ID goes into another event than before.
+			isTrue, isRerouted := true, false
+			for id := catalog.ID(1); id <= 4; id++ {
+				was, now := before[id.String()], into[id.String()]
+				isTrue = isTrue && (now == v.Into(id).String() || now == "" && v.Into(id) == 0)
+				isRerouted = isRerouted || was != "" && now != "" && was != now
+			}
+			isTold := isTrue && (len(said) == 1 || isRerouted)
 			got := []bool{v.Shown(1) == v.Shown(2), v.Shown(3) == v.Shown(4), v.Shown(2) == v.Shown(4)}
-			if !slices.Equal(got, holds) || len(said) != 1 || f.catalog.LastID != 4 {
+			if !slices.Equal(got, holds) || !isTold || f.catalog.LastID != 4 {
 				t.Fatalf("seed %d: the merges hold %v, want %v; announced %q", seed, got, holds, said)
 			}
 		}
