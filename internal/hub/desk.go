@@ -22,7 +22,6 @@ import (
 	"crest/internal/model/dispatch"
 	"crest/internal/model/homeward"
 	"crest/internal/model/ranking"
-	"crest/internal/photo/hidden"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
 )
@@ -139,10 +138,6 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 		r.cutOff = true
 		return r.run(ctx, h.asker)
 	})
-	if isAtACloudlet := d.Seed.Of == nil; isAtACloudlet {
-		d.Ledger.HideAsIn(hidden.Load(d.Dir))
-		group.Go(func() error { d.followHidden(ctx); return nil })
-	}
 	opened()
 	return group.Wait()
 }

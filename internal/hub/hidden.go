@@ -9,7 +9,7 @@ import (
 	"crest/internal/photo/hidden"
 )
 
-// hiddenCheck is how often a node looks for news of hidden photos.
+// hiddenCheck is how often the leader looks for news of hidden photos.
 const hiddenCheck = 500 * time.Millisecond
 
 // tellHidden keeps each cloudlet's list of hidden photos up to date, until ctx ends.
@@ -59,12 +59,5 @@ func (h *hub) tellHidden(ctx context.Context, l *links) {
 				tell(cloudlet, all[cloudlet])
 			}
 		}
-	}
-}
-
-// followHidden hides at a cloudlet's Desk what the hubs have told it of, until ctx ends.
-func (d *Desk) followHidden(ctx context.Context) {
-	for sleep.For(ctx, hiddenCheck) {
-		d.Ledger.HideAsIn(hidden.Load(d.Dir))
 	}
 }

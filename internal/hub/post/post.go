@@ -31,6 +31,7 @@ import (
 	"crest/internal/link"
 	"crest/internal/model/config"
 	"crest/internal/model/homeward"
+	"crest/internal/photo/hidden"
 )
 
 const (
@@ -146,6 +147,8 @@ func (p *post) work(ctx context.Context) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return d.Run(ctx, func() {
+			d.Ledger.HideAsIn(hidden.Load(p.dir))
+			group.Go(func() error { p.followHidden(ctx, d); return nil })
 			p.Show(d)
 			group.Go(func() error { return p.site.LinkToOwnDesk(ctx, address, self) })
 			group.Go(func() error { p.showOlderCalls(ctx, d); return nil })
@@ -153,6 +156,13 @@ func (p *post) work(ctx context.Context) (err error) {
 		})
 	})
 	return group.Wait()
+}
+
+// followHidden hides at the desk what the hubs have told the cloudlet of, until ctx ends.
+func (p *post) followHidden(ctx context.Context, d *hub.Desk) {
+	for sleep.For(ctx, cutOffCheck) {
+		d.Ledger.HideAsIn(hidden.Load(p.dir))
+	}
 }
 
 // attend returns once the desk is no longer wanted, or should begin again from what the hubs have sent since.
