@@ -10,6 +10,7 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/rounds"
+	"crest/internal/step/feature"
 )
 
 // These begin an entry of the catalog, or end the number that does.
@@ -91,13 +92,14 @@ func schemeOfE62e221(earlier entries.Set) (set entries.Set) {
 
 // withClosings makes a scheme of 62bce8a, whose events name their own closings, one of 068a042.
 func withClosings(earlier entries.Set) entries.Set {
+	const everyKind = uint64(^feature.KindSet(0)) // A closing without kinds would have lapsed.
 	set := slices.Clone(earlier)
 	for _, entry := range earlier {
 		rest, isOfCatalog := strings.CutPrefix(entry, ofCatalog)
 		r, w := wire.NewReader([]byte(rest)), wire.Writer(ofCatalog)
 		start, _, _, _, _, _, closedBy := r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 		if id := start >> 2; isOfCatalog && id != 0 && start&3 == headerEntry && closedBy != 0 {
-			for _, n := range []uint64{closingEntry, id, closedBy, id, 0} {
+			for _, n := range []uint64{closingEntry, id, closedBy, id, everyKind} {
 				w.Uint(n)
 			}
 			set = append(set, string(w))
