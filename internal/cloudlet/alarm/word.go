@@ -87,6 +87,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		return nil, nil
 	}
 	w.visiting, w.late = known.first == 0, known.late && !r.mayHideAPlea(got) && !a.history.followsUnread(got)
+	w.foreign = w.visiting && r.mayHideAPlea(got) // It may have travelled before its sender was known to have called.
 	return r.wordOnCall(w, got, known, false), nil
 }
 

@@ -130,7 +130,11 @@ func (s *sorter) changed(messageKey uint64) {
 
 // add takes a reading of a message, unless the index has one as good.
 func (s *sorter) add(reading *scene.Message) {
-	if m := s.message(reading.Key); !m.hasCome() {
+	m := s.message(reading.Key)
+	if m.Legacy && !reading.Legacy && m.Says == call.FollowUp && m.Place == reading.Place {
+		reading.Name = m.Name // An earlier release made a row of the name that it guessed in a foreign text, and that may have decisions.
+	}
+	if !m.hasCome() {
 		s.keep(reading)
 	} else if best, differs := m.With(reading); differs {
 		s.keep(best)

@@ -66,28 +66,6 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 	}
 }
 
-// showToEarlierCalls shows a bare place or contact in the rows of its sender's last calls that lack it, and fills none.
-// It is what showToKin was before format 7, whose decisions name these roles.
-func (s *sorter) showToEarlierCalls(v *version, filedIn *draft) {
-	if !v.Legacy || !v.Bare || v.Aside || v.Fixed || v.early || v.previous != nil {
-		return
-	}
-	as := call.Mentioned
-	for _, h := range s.households(v) {
-		switch d := h.draft; {
-		case d == filedIn:
-			if h.canBeFound() || h.differs(v) {
-				return
-			}
-		case d.shared() || d.Flood || d.standing == 0 || d.Cleared || h.canBeFound() || h.differs(v) || d.closedBefore(v):
-			return
-		case h.lacks(v):
-			d.file(v, as, v.Says)
-			as++
-		}
-	}
-}
-
 // alertOtherRows counts a message in each other row of its sender's that it may be about, so that none is decided on without it.
 func (s *sorter) alertOtherRows(v *version) {
 	tellsMore, namesItsPlace := v.Says == call.Danger || v.Says == call.FollowUp, v.House != "" || v.Name != ""
@@ -123,8 +101,8 @@ func (s *sorter) rowWithoutCall(v *version) *draft {
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
 func (h *household) isPlacedBy(v *version) bool {
 	sameHands := !fromForm(v) && (h.Kind == call.UnreadKind || sameContact(h.Contact, v.Contact))
-	changedSubject := !v.Legacy && slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return earlier.Reports })
-	return v.Bare && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
+	changedSubject := slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return earlier.Reports })
+	return v.Bare && !v.Legacy && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
 }
 
 func (d *draft) noteFollower(follower *draft) {

@@ -171,7 +171,6 @@ func (s *sorter) take(v *version) {
 		s.noteCalled(d, v)
 	} else if says == call.FollowUp && as == call.Filed {
 		s.showInDoubt(v, plain)
-		s.showToEarlierCalls(v, d)
 	}
 	s.alertOtherRows(v)
 }
