@@ -37,11 +37,11 @@ Three real cloudlets had 1 s epochs and a window of 6. One was cut for 295 epoch
 1.1 s after the cut healed, and every report had been counted after 4 s, or 16 s on a budget of 12 KB. With the hub down instead, it took 7 s.
 No ID changed. These are single runs, polled every 3 s.
 
-## Still open
+## Three doubts, since settled
 
-- No longer: a missed epoch after a split took later splits and undos. `rulings.TestThePartsOfASplitLieAtTheirOwnPlacesInEveryEpoch` shows that it does not.
-- If a clone answered for an epoch with a cut as high as the kept log's, that log's reports there count only in later windows.
-- An unpublished event that a review drops as redundant has no redirect, so a revision might still publish it. This was read, not seen.
+- A missed epoch after a split takes no later splits and undos: `rulings.TestThePartsOfASplitLieAtTheirOwnPlacesInEveryEpoch`.
+- Steps now keep each log's hash, so an epoch that a clone answered for is revised whatever its cut: `rounds.TestTheLogThatIsKeptCountsWhateverACloneAnswered`.
+- A revision can publish an event that a review has since dropped. The next ranking then announces where its reports went: `rulings.TestAnEventThatARevisionPublishesAfterItWasDroppedLeadsToItsHeir`.
 
 ## Wrong guesses
 

@@ -190,7 +190,8 @@ func (l *Ledger) Lapsed() map[uint64]bool {
 func (m *memory) lapsed(known *catalog.Catalog) map[uint64]bool {
 	lapsed, noted, overlay := map[uint64]bool{}, m.noted(), known.Overlay()
 	for _, r := range m.headRules().InForce() {
-		if returned := r.Action.Closes() && noted[r.Seq] && !m.state.Closings[r.Seq].HoldsInPart(); returned || overlay.Fruitless(r) {
+		placeIsGone := r.Action == rules.AddAlias && r.Name != "" && !m.headRules().Gazetteer().Has(r.Name)
+		if returned := r.Action.Closes() && noted[r.Seq] && !m.state.Closings[r.Seq].HoldsInPart(); returned || placeIsGone || overlay.Fruitless(r) {
 			lapsed[r.Seq] = true
 		}
 	}
