@@ -128,7 +128,11 @@ func (r *run) least() uint64 {
 	if r.top.All.Reports == 0 {
 		return f.Least(f.Threshold, f.Unmatched)
 	}
-	return f.Least(r.threshold(), r.top.Unmatched)
+	lowest := r.threshold()
+	for d := range r.leaders {
+		lowest = min(lowest, r.thresholdIn(d))
+	}
+	return f.Least(lowest, r.top.Unmatched)
 }
 
 // seenAll reports whether the evidence holds every unmatched report. Its own are among those of the count.
