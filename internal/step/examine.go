@@ -128,11 +128,7 @@ func (r *run) least() uint64 {
 	if r.top.All.Reports == 0 {
 		return f.Least(f.Threshold, f.Unmatched)
 	}
-	lowest := r.threshold()
-	for d := range r.leaders {
-		lowest = min(lowest, r.thresholdIn(d))
-	}
-	return f.Least(lowest, r.top.Unmatched)
+	return f.Least(r.threshold(), r.top.Unmatched)
 }
 
 // seenAll reports whether the evidence holds every unmatched report. Its own are among those of the count.
