@@ -16,7 +16,7 @@ The answer depends only on the log, so a cut, a revision or a new leader only de
 The opposite case is [an earlier reporter who was silent](bug-old-reporter-reopens-incident.md).
 
 **Tests.** `outage.TestNewReportersAtACutOffCloudletReopenAnIncident` was the marked one. `TestOneReportJustAfterTheClosingReopensAnIncidentThatStaysRanked` has the closing's own epoch.
-`reporters.TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent` compares the search with a plain model. The script is right in all four of its ways.
+`reporters.TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent` compares the search with a plain model. `inquiry.TestAnIncidentReopensForANewReporterOrInDoubt` has the hub's side. The script is right in all four of its ways.
 
 **Cost.** Sums lose a bit for each event. Such an incident costs each of its cloudlets one short question an epoch, and a second reading of that epoch's reports. The first question reads a window.
 A newcomer after that window reopens it one epoch later than before. A cut-off node's own board reopens an incident only by its count of reporters.

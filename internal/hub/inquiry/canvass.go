@@ -112,18 +112,22 @@ func (c *Canvasser) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-c.noted:
+			c.canvassNoted(ctx)
 		}
-		c.mu.Lock()
-		waiting := c.waiting
-		c.waiting = nil
-		c.mu.Unlock()
-		for _, l := range waiting {
-			for _, due := range l.due {
-				if c.hasNewcomer(ctx, l, due) {
-					c.mu.Lock()
-					c.found = append(c.found, incident.Finding{Shut: due.Shut, RankedIn: l.Epoch})
-					c.mu.Unlock()
-				}
+	}
+}
+
+func (c *Canvasser) canvassNoted(ctx context.Context) {
+	c.mu.Lock()
+	waiting := c.waiting
+	c.waiting = nil
+	c.mu.Unlock()
+	for _, l := range waiting {
+		for _, due := range l.due {
+			if c.hasNewcomer(ctx, l, due) {
+				c.mu.Lock()
+				c.found = append(c.found, incident.Finding{Shut: due.Shut, RankedIn: l.Epoch})
+				c.mu.Unlock()
 			}
 		}
 	}
