@@ -3,6 +3,8 @@ package hub
 import (
 	"log/slog"
 	"reflect"
+	"slices"
+	"time"
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
@@ -23,6 +25,14 @@ func admitted(fleet []ledger.Member, latest *ranking.Ranking) (keyed []config.En
 		}
 	}
 	return keyed, shutOut
+}
+
+// stillShutOut leaves out the retired cloudlets from which a restore must fetch calls again.
+func stillShutOut(l *ledger.Ledger, ids []string, now time.Time) []string {
+	return slices.DeleteFunc(ids, func(id string) bool {
+		m, _ := l.Member(id)
+		return l.OwesCalls(m, now)
+	})
 }
 
 // isShutOut is false of a retired cloudlet until its last epoch has been published.
@@ -66,7 +76,7 @@ func (r *ranker) followFleet() (changed bool) {
 		}
 		r.enrolled[e.ID] = e
 	}
-	for _, id := range shutOut {
+	for _, id := range stillShutOut(r.ledger, shutOut, r.clock.now()) {
 		if r.links.listener.Revoke(id); r.conns[id] != nil {
 			r.hangUp(id)
 		}

@@ -107,6 +107,7 @@ func (h *hub) linkOptions() link.HubOptions {
 		options.Introduce = h.fetchIntroduction
 	}
 	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
+	options.Revoked = stillShutOut(h.ledger, options.Revoked, h.clock.now())
 	return options
 }
 

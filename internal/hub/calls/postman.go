@@ -135,18 +135,19 @@ func (p *Postman) deliver(ctx context.Context, r *route, link *dispatch.Asker) (
 		r.held = call.Held{}
 	}
 	var post *call.Post
-	var restored bool
+	restoredAt := p.register.Restored()
 	err := p.register.viewWhole(ctx, func(x index) error {
-		var at head
-		x.getJSON(key(headTable), &at)
-		post, restored = x.nextPost(r.cloudlet, r.held, min(share/2, mostPostBytes), p.now()), !at.Restored.IsZero()
+		post = x.nextPost(r.cloudlet, r.held, min(share/2, mostPostBytes), p.now())
+		if mayBeReplaced := r.held.Notice != 0 && milliOf(x.notice(r.cloudlet).At) < restoredAt; post.Notice != nil && mayBeReplaced {
+			post.Notice = new(call.Notice)
+		}
 		return nil
 	})
 	if err != nil {
 		return false, err
 	}
 	var question []byte
-	switch mayHoldALostNotice := restored && r.heldOn != link; {
+	switch mayHoldALostNotice := restoredAt != 0 && r.heldOn != link; {
 	case post.Held == r.held && !mayHoldALostNotice:
 		return false, nil
 	case r.heldOn != link: // an empty question asks what it holds

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"crest/internal/hub/access"
@@ -128,7 +129,9 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 		return
 	}
 	member := known.Member
-	member.Changed = known.Version
+	if member.Changed = known.Version; member.Retired != nil {
+		m.recalledRetirements = append(m.recalledRetirements, recalledRetirement{member.ID, member.Changed, f.At})
+	}
 	if member.PublicKey == "" { // It is missing until it is enrolled again or retired.
 		member.Name, member.Uplink = kept.Name, kept.Uplink
 	}
@@ -136,4 +139,19 @@ func (m *memory) regain(known KnownMember, f *reincarnation) {
 		m.moveSite(member.ID, &move{known.Location, f.SitesFrom})
 	}
 	m.members = append(m.members, member)
+}
+
+// recalledRetirement is one that a restore brought back, since the ledger lacked it.
+type recalledRetirement struct {
+	cloudlet string
+	changed  int64
+	at       time.Time
+}
+
+// OwesCalls reports whether a restore has lately gone back to before a cloudlet's retirement, so that only it may have some calls.
+func (l *Ledger) OwesCalls(m Member, now time.Time) bool {
+	const heardFor = 7 * 24 * time.Hour
+	return !m.Revoked && slices.ContainsFunc(l.view().recalledRetirements, func(r recalledRetirement) bool {
+		return r.cloudlet == m.ID && r.changed == m.Changed && now.Before(r.at.Add(heardFor))
+	})
 }

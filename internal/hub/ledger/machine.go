@@ -159,10 +159,11 @@ type memory struct {
 
 	// past is what lost steps may have used, and lostFacts how many facts went
 	// with them. reborn means that no step has said so yet.
-	past      ranking.Incarnation
-	lostFacts uint64
-	reborn    bool
-	rebornAt  time.Time
+	past                ranking.Incarnation
+	lostFacts           uint64
+	reborn              bool
+	rebornAt            time.Time
+	recalledRetirements []recalledRetirement
 	// rebornAfter is the count of facts, lost ones too, with which the incarnation began.
 	rebornAfter uint64
 	// remembered is what that step must also say.
