@@ -19,7 +19,7 @@ func TestUnpackReadsWhatTheStandardDecoderReads(t *testing.T) {
 	t.Parallel()
 	for _, v := range []any{command{}, fact{}, step.State{}, step.Snapshot{}, ranking.Ranking{}, ranking.Step{}, rules.Rules{}, map[string]Mark{}} {
 		kind, compared := reflect.TypeOf(v), 0
-		for seed := range uint64(400) {
+		for seed := uint64(0); seed < 400 || compared < 10 && seed < 4000; seed++ {
 			written, want, got := reflect.New(kind), reflect.New(kind).Interface(), reflect.New(kind).Interface()
 			fillAtRandom(rand.New(rand.NewPCG(seed, 0)), written.Elem(), 0)
 			data, err := json.Marshal(written.Interface())
