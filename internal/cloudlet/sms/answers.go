@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"crest/internal/base/durable"
@@ -58,8 +59,13 @@ func (d *Desk) newTexter() *texter {
 	return t
 }
 
-// Run texts each answer to a sender of SMS, until ctx ends.
+// Run texts each answer to a sender of SMS, and fetches the messages that Twilio has given up, until ctx ends.
 func (d *Desk) Run(ctx context.Context) {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	if gateway, keepsALog := d.gateway.(twilio); keepsALog {
+		fetching.Go(func() { d.fetchMissed(ctx, gateway) })
+	}
 	t := d.newTexter()
 	for wait := firstRetry; ctx.Err() == nil; {
 		answers, _, changed := d.answers(0)

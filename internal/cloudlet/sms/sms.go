@@ -110,9 +110,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil && (m.id == "" || m.from == "") {
 		err = errors.New("the message lacks its ID or its sender; set the gateway up as in docs/sms.md")
 	}
-	told := &report.Report{ID: m.id, Reporter: d.reporterOf(m.from), Text: strings.ToValidUTF8(m.text, "\uFFFD"), Contact: m.from, Relayed: true}
-	told.Time = d.backlog.timeOf(m)
-	isEmpty := strings.TrimSpace(m.text) == ""
+	told, isEmpty := d.reportOf(m), m.isEmpty()
 	if err == nil && !isEmpty {
 		err = told.Validate(0)
 	}
@@ -131,6 +129,12 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		d.reply(w, d.unlessLately(m, savedReply))
 	}
+}
+
+func (m message) isEmpty() bool { return strings.TrimSpace(m.text) == "" }
+
+func (d *Desk) reportOf(m message) *report.Report {
+	return &report.Report{ID: m.id, Reporter: d.reporterOf(m.from), Text: strings.ToValidUTF8(m.text, "\uFFFD"), Contact: m.from, Relayed: true, Time: d.backlog.timeOf(m)}
 }
 
 // refuse also logs, since no person reads a gateway's reply.
