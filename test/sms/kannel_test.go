@@ -4,8 +4,11 @@ package sms
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -17,6 +20,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/base/ports"
 	"crest/internal/model/config"
 )
@@ -26,13 +30,40 @@ var ucs2 = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
 // It runs the settings that crest ships, with Kannel's fake SMSC in place of the modem.
 func TestThroughKannel(t *testing.T) {
 	t.Parallel()
-	converse(start(t, func(cloudletURL string) gateway {
+	converse(start(t, kannelWith(t, t.TempDir())))
+}
+
+func TestKannelKeepsOnDiskATextThatItIsRetrying(t *testing.T) {
+	t.Parallel()
+	tries, spool := make(chan bool, 999), t.TempDir()
+	cloudlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		tries <- true
+	}))
+	t.Cleanup(cloudlet.Close)
+	kannelWith(t, spool)(cloudlet.URL).text("+15045550156", "We are trapped")
+	for range 2 {
+		select {
+		case <-tries:
+		case <-time.After(patience):
+			t.Fatal("Kannel does not retry")
+		}
+	}
+	var wrong error
+	if len(must(filepath.Glob(spool+"/*/*"))) == 0 {
+		wrong = errors.New("only the smsbox's memory has the text")
+	}
+	knownbug.Sometimes(t, "kannel-restart-loses-retries", wrong)
+}
+
+func kannelWith(t *testing.T, spool string) func(cloudletURL string) gateway {
+	return func(cloudletURL string) gateway {
 		dir, free := t.TempDir(), must(ports.Free(4))
 		port := func(i int) string { return free[i][strings.LastIndex(free[i], ":")+1:] }
 		shipped, _, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "# The modem.")
 		settings := filepath.Join(dir, "kannel.conf")
 		must(0, os.WriteFile(settings, []byte(strings.NewReplacer(
-			"SECRET", secret, "13000", port(0), "13001", port(1), "13013", port(2), "http://127.0.0.1:8080", cloudletURL, "/var/spool/kannel", t.TempDir(), "delay = 5", "delay = 1",
+			"SECRET", secret, "13000", port(0), "13001", port(1), "13013", port(2), "http://127.0.0.1:8080", cloudletURL, "/var/spool/kannel", spool, "delay = 5", "delay = 1",
 		).Replace(shipped)+"group = smsc\nsmsc = fake\nconnect-allow-ip = 127.0.0.1\nport = "+port(3)+"\n"), 0o600))
 
 		run := func(program string, listensAt string) {
@@ -72,7 +103,7 @@ func TestThroughKannel(t *testing.T) {
 				}
 			},
 		}
-	}))
+	}
 }
 
 func dial(t *testing.T, address string) net.Conn {
