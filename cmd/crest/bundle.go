@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/durable"
+	"crest/internal/cloudlet/carrier"
 	"crest/internal/model/config"
 	"crest/internal/ops/client"
 	"crest/internal/ops/importer"
@@ -53,6 +54,9 @@ func bundleTakeCommand() *cobra.Command {
 				return fmt.Errorf("cloudlet %s: %w", settings.ID, err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%s has %d reports, %d photos and %d decisions of %s\n", args[0], c.Reports, c.Photos, c.Decisions, settings.ID)
+			if c.Damaged {
+				return fmt.Errorf("%s can be loaded, but %w", args[0], carrier.ErrDamaged)
+			}
 			return nil
 		},
 	}

@@ -34,26 +34,6 @@ type writer struct {
 	texted   uint64
 }
 
-// scanPastDamage is Scan, but passes the seq of each damaged report to skip, and goes on.
-func scanPastDamage(reports source, after, through uint64, each func(store.Saved) error, skip func(seq uint64)) error {
-	err := reports.Scan(after, through, func(saved store.Saved) error {
-		after = saved.Seq
-		return each(saved)
-	})
-	if !errors.Is(err, store.ErrCorrupt) {
-		return err
-	}
-	if through-after <= 1 {
-		skip(through)
-		return nil
-	}
-	middle := after + (through-after)/2
-	if err := scanPastDamage(reports, after, middle, each, skip); err != nil {
-		return err
-	}
-	return scanPastDamage(reports, middle, through, each, skip)
-}
-
 // reach takes in the log up to a seq at least. It begins again once a damaged report has been mended.
 func (h *history) reach(reports source, seq uint64) error {
 	if time.Since(h.checked) >= retryPause {
@@ -67,7 +47,7 @@ func (h *history) reach(reports source, seq uint64) error {
 		return nil
 	}
 	through := min(reports.Head(), seq+scanChunk)
-	return scanPastDamage(reports, uint64(len(h.gaps)), through, h.add, func(seq uint64) {
+	return store.ScanPastDamage(reports, uint64(len(h.gaps)), through, h.add, func(seq uint64) {
 		h.growTo(seq)
 		h.damaged = append(h.damaged, seq)
 	})

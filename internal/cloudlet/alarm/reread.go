@@ -40,7 +40,7 @@ func (a *Alarm) overlookedUpTo(through uint64) []uint64 {
 	}
 	r, earlier, senders := a.reader(), feature.NewExtractor(a.Rules()), map[uint64]sender{}
 	earlier.MissesCries = true
-	err := scanPastDamage(a.reports, a.rereadFrom(through), through, func(saved store.Saved) error {
+	err := store.ScanPastDamage(a.reports, a.rereadFrom(through), through, func(saved store.Saved) error {
 		if !isMessage(&saved) {
 			return nil
 		}

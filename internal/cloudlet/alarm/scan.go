@@ -38,7 +38,7 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 			continue
 		}
 		through, r := min(position.Head, from+scanChunk), a.reader()
-		err := scanPastDamage(a.reports, from, through, func(saved store.Saved) error {
+		err := store.ScanPastDamage(a.reports, from, through, func(saved store.Saved) error {
 			if a.consider(s, r, saved) != nil {
 				s.readAgain(saved.Seq) // the calls behind it do not wait
 			}

@@ -83,7 +83,7 @@ func (w *watcher) readOn() {
 	if through <= w.now.Seq {
 		return
 	}
-	err := scanPastDamage(w.reports, w.now.Seq, through, func(saved store.Saved) error {
+	err := store.ScanPastDamage(w.reports, w.now.Seq, through, func(saved store.Saved) error {
 		if w.now.Seq = saved.Seq; isMessage(&saved) && r.read(saved).Danger {
 			w.now.Calls++
 		}

@@ -5,6 +5,7 @@ package carrier
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"time"
@@ -35,6 +36,9 @@ type Line struct {
 	Lapsed bool `json:"lapsed,omitempty"`
 }
 
+// ErrDamaged ends an export that has all but some damaged reports.
+var ErrDamaged = errors.New("some reports are damaged, and only those are left out; check the disk")
+
 // Export calls each with the log's reports, and then the held ones. The rules, unless nil, give the window,
 // and the cloudlet's site if its log lacks that. It fails if the log is rewritten meanwhile.
 func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Line) error) error {
@@ -54,7 +58,8 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 		}
 		return nil
 	}
-	err := log.Scan(0, log.Head(), func(saved store.Saved) (err error) {
+	var damage error
+	err := store.ScanPastDamage(log, 0, log.Head(), func(saved store.Saved) (err error) {
 		var photos []store.Digest
 		if saved.Photos > 0 {
 			photos, err = log.Digests(saved.Seq)
@@ -66,7 +71,7 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 			err, waiting = write(waiting), waiting[:0]
 		}
 		return err
-	})
+	}, func(uint64) { damage = ErrDamaged })
 	if err = cmp.Or(write(waiting), err); err == nil {
 		err = write(held)
 	}
@@ -74,7 +79,7 @@ func Export(ctx context.Context, log *store.Store, r *rules.Rules, each func(*Li
 	case <-rewritten:
 		return errRewritten
 	default:
-		return cmp.Or(err, heldErr)
+		return cmp.Or(err, heldErr, damage)
 	}
 }
 

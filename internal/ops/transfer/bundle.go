@@ -37,7 +37,11 @@ const (
 type news = []*homeward.Signed[[]homeward.Item]
 
 // Contents counts what a bundle holds.
-type Contents struct{ Reports, Photos, Decisions int }
+type Contents struct {
+	Reports, Photos, Decisions int
+	// Damaged means that it lacks some reports that could not be read.
+	Damaged bool
+}
 
 // WriteBundle writes a cloudlet's bundle, and signs it with the key in a file.
 func (e Export) WriteBundle(ctx context.Context, out io.Writer, cluster, keyFile string, withPhotos bool) (c Contents, _ error) {
@@ -86,6 +90,9 @@ func (e Export) WriteBundle(ctx context.Context, out io.Writer, cluster, keyFile
 			return nil
 		})
 	}))
+	if c.Damaged = errors.Is(err, carrier.ErrDamaged); c.Damaged {
+		err = nil
+	}
 	for ; err == nil && c.Photos < len(photos); c.Photos++ {
 		err = add(photos[c.Photos].name, func(w io.Writer) error {
 			data, err := store.PhotoIn(e.Dir, photos[c.Photos].digest)

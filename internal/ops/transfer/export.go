@@ -70,7 +70,7 @@ func (e Export) each(ctx context.Context, out io.Writer, prepare func(*carrier.L
 		defer log.Close()
 		err = carrier.Export(ctx, log, e.Rules, write)
 	case errors.Is(err, store.ErrInUse):
-		if err = e.ask(ctx, write); err != nil {
+		if err = e.ask(ctx, write); err != nil && !errors.Is(err, carrier.ErrDamaged) {
 			err = fmt.Errorf("it is running, and did not give all its reports: %w; try again, or stop it first", err)
 		}
 	}
@@ -93,7 +93,9 @@ func (e Export) ask(ctx context.Context, each func(*carrier.Line) error) error {
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	if failure := response.Trailer.Get(carrier.ErrorTrailer); failure != "" {
+	if failure := response.Trailer.Get(carrier.ErrorTrailer); failure == carrier.ErrDamaged.Error() {
+		return carrier.ErrDamaged
+	} else if failure != "" {
 		return errors.New(failure)
 	}
 	return nil
