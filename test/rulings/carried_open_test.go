@@ -57,3 +57,17 @@ func TestEarlierReportersAreNotNewAtACarrier(t *testing.T) {
 	}
 	knownbug.Always(t, "carry-lifts-resolve", wrong)
 }
+
+func TestLapsedCopiesTeachNothing(t *testing.T) {
+	t.Parallel()
+	s := newStory(t, 3).tell(market.named("long ago", 3000)).carry()
+	for i := range s.logs["p1"] {
+		lapsed := &s.logs["p1"][i].Report
+		lapsed.CountedElsewhere = true
+		*lapsed = *cmp.Or(s.rules.Standing("p1", lapsed), &report.Report{PhotosOnly: true, Corrects: 1}) // which is no vote
+	}
+	s.next()
+	if state := s.fold.State(); state.Mass > 0 || len(state.Catalog.Events) > 0 {
+		t.Errorf("they weigh %d, make the stride %d, and have founded %d events", state.Mass, state.Stride, len(state.Catalog.Events))
+	}
+}
