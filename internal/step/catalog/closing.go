@@ -188,7 +188,7 @@ func (m *Matcher) Rulings(event int) (rulings []uint64) {
 // passesOver reports whether rulings keep a report from an entry, whatever else it says.
 func (m *Matcher) passesOver(entry int32, f *feature.Features) bool {
 	if m.lastID != 0 {
-		return m.events[entry].ID > m.lastID || len(m.closings[entry]) == 0
+		return m.events[entry].ID > m.lastID
 	}
 	return m.only != nil && (OfOtherTrouble(f, m.only[entry]) || m.closedBy(int(entry), m.spared))
 }
