@@ -32,8 +32,6 @@ func (r *Rules) Standing(producer string, saved *report.Report) *report.Report {
 	switch {
 	case r.Counts(producer, saved):
 		return saved.Standing()
-	case saved.CountedElsewhere && saved.Corrects == 0:
-		return saved.Standing()
 	case saved.Corrects == 0 || saved.PhotosOnly:
 		return nil
 	}

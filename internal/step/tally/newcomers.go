@@ -20,8 +20,6 @@ const (
 	Visits Roaming = iota + 1
 	// Departs is true of a cloudlet's note that a report was corrected elsewhere.
 	Departs
-	// Lapsed is true of a copy that only shows what its sender had reported.
-	Lapsed
 
 	wayBits, roamingBits = 2, 8
 )
@@ -36,8 +34,6 @@ func (r Roaming) badge() Badges { return 1 << (r >> wayBits) }
 func roamingOf(r *report.Report) Roaming {
 	device := Roaming(xxhash.Sum64String(r.Reporter)) << wayBits
 	switch {
-	case r.CountedElsewhere:
-		return Lapsed
 	case !r.ReplacedBy.IsZero():
 		return device | Departs
 	case r.IsCorrection() && r.Corrects == 0:

@@ -12,7 +12,7 @@ func (w *Window) replacements() (corrected, forwarders map[uint64]bool) {
 	corrected, forwarders = map[uint64]bool{}, map[uint64]bool{}
 	w.skim(Final, func(vote *Vote, _ uint64) {
 		first := member{vote.Reporter, cmp.Or(vote.Corrects, vote.Seq)}
-		if replaced[first] || vote.Roaming == Lapsed {
+		if replaced[first] {
 			corrected[vote.Seq] = true
 		}
 		if vote.Corrects != 0 {
