@@ -47,7 +47,7 @@ func (w *Window) sumOf(b *ballot, score, times uint64) Sum {
 	sum := Sum{Score: score, Reporters: times}
 	// Until the other cloudlet has heard, the report that a visitor corrects still counts there, unless it is closed.
 	switch otherMayNotKnow := b.visit > w.lastEpochsCut(); {
-	case b.earlier || b.keptOut && (otherMayNotKnow || b.corrects != 0 && b.corrects <= Start(w.Cuts)):
+	case b.earlier || b.keptOut && otherMayNotKnow:
 		sum.Repeaters, sum.RepeatScore = times, score
 	case b.keptOut && b.visit != 0:
 		sum.Visitors, sum.VisitScore, sum.VisitorBadges = times, score, b.visitor.badge()
