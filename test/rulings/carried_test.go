@@ -47,3 +47,13 @@ func TestCarriedReportsFromAfterARulingAreNew(t *testing.T) {
 	s.next().want(rows{})
 	s.tell(school.named("later", 12)).carry().next().want(rows{id: 12})
 }
+
+func TestAClosingTakesNoneOfItsNeighboursCarriedReports(t *testing.T) {
+	t.Parallel()
+	s, other := withNeighbour(t, downBridge, 5000, downBridge.text)
+	s.tell(other.named("more", 100)).next()
+	s.next().want(rows{"E-1": 30, "E-2": 118})
+	s.rule(rules.Resolve, "E-1")
+	s.next().want(rows{"E-2": 118})
+	s.carryWithSite().next().want(rows{"E-2": 118})
+}

@@ -111,7 +111,7 @@ func TestCopiesThatFadedUncountedAreSavedAgain(t *testing.T) {
 	for _, c := range []struct {
 		epoch, until int64
 		head         uint64
-	}{{first, first + 5, 3}, {first + 5, first + 5, 3}, {later, later + 5, 5}, {later + 1, later + 5, 5}} {
+	}{{first, first + 5, 3}, {first + 2, first + 5, 3}, {later, later + 5, 5}, {later + 1, later + 5, 5}} {
 		must(t, log.SetClock(settings.End(c.epoch-1).Add(time.Second), time.Now(), 0))
 		carry(t, log, 1, report.Report{ID: "a", Reporter: "ana", Text: "Smoke"})
 		carry(t, log, 2, report.Report{ID: "b", Reporter: "ana", Text: "Fire", CorrectsID: "a"})
@@ -168,5 +168,18 @@ func TestAWithdrawalEndsACopyThatWasSavedAgain(t *testing.T) {
 	}))
 	if log.Head() < 3 || slices.Contains(slices.Collect(maps.Values(stands)), true) {
 		t.Errorf("of %d reports, these chains stand: %v", log.Head(), stands)
+	}
+}
+
+func TestCopiesThatHaveLostHalfTheirValueUncountedAreSavedAgain(t *testing.T) {
+	log, settings := openLog(t), rules.Default().Settings
+	const first = 5_000_000
+	must(t, log.SetClock(settings.End(first-1).Add(time.Second), time.Now(), 0))
+	carry(t, log, 1, report.Report{Text: "Counted at home", LapsesAt: settings.End(first + 5)})
+	carry(t, log, 2, report.Report{Text: "Fire"})
+	must(t, log.SetClock(settings.End(first+2).Add(time.Second), time.Now(), 0))
+	_, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{{First: fromP0(1), Count: 2}}, Epoch: first + 3})
+	if again, _ := log.Get(3); log.Head() != 3 || again.Report.Text != "Fire" {
+		t.Errorf("the log has %d reports: %v", log.Head(), err)
 	}
 }

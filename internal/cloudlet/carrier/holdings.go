@@ -103,7 +103,7 @@ func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan ti
 	return holding.Answer{Held: held, Doubts: h.lapses.doubts}, h.lapses.next(now, h.rules().Settings), err
 }
 
-// makeReady saves again the copies that have left an epoch's window without counting. It returns the last epoch whose window has them all.
+// makeReady saves again the copies that no ranking has counted, if an epoch gives them half their value or less. It returns the last epoch whose window has them all.
 func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int64) (until int64, err error) {
 	settings, until := h.rules().Settings, int64(math.MaxInt64/2)
 	now, known := h.log.Now()
@@ -117,12 +117,18 @@ func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int6
 	type entry struct {
 		seq  uint64
 		last int64
+		// spare is how many more epochs it must have in the window.
+		spare int64
 	}
 	lastEpochOf := func(received time.Time) int64 { return settings.EpochOf(received) + int64(settings.Window) - 1 }
 	newest := map[report.OriginID]entry{}
 	err = h.log.Scan(0, h.log.Head(), func(saved store.Saved) error {
 		if id := saved.Report.Origin.ID; copies.Has(id) && !saved.Report.Replaced {
-			newest[id] = entry{saved.Seq, lastEpochOf(cmp.Or(saved.Received, now))}
+			e := entry{saved.Seq, lastEpochOf(cmp.Or(saved.Received, now)), int64(settings.Window / 2)}
+			if countedAtHome := !saved.Report.LapsesAt.IsZero() && saved.Report.LapsesIf == 0; countedAtHome {
+				e.spare = 0
+			}
+			newest[id] = e
 		}
 		return ctx.Err()
 	})
@@ -131,7 +137,7 @@ func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int6
 	}
 	var faded []uint64
 	for e := range maps.Values(newest) {
-		if e.last < min(epoch, lastEpochOf(now)) {
+		if e.last-e.spare < min(epoch, lastEpochOf(now)) {
 			faded, e.last = append(faded, e.seq), lastEpochOf(now)
 		}
 		until = min(until, e.last)

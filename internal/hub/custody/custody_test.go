@@ -6,7 +6,9 @@ import (
 
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/holding"
+	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 func TestOnlyARankingOfTheVeryCutMakesCopiesInDoubtLapse(t *testing.T) {
@@ -22,5 +24,14 @@ func TestOnlyARankingOfTheVeryCutMakesCopiesInDoubtLapse(t *testing.T) {
 	}))
 	if left.Count() != 2 || left.Has(nth(2)) {
 		t.Errorf("%v would count", left)
+	}
+}
+
+func TestABranchCountsCopiesOnlyWhileItLacksTheirCloudlet(t *testing.T) {
+	carried := []rules.Carried{{Run: report.Run{First: nth(1), Count: 3}, CountedBy: "p1"}}
+	for producer, want := range map[string]string{home: "", "p1": "p1"} {
+		if got := inBranch(carried, &ranking.Ranking{Producers: []ranking.Producer{{ID: producer}}}); got[0].Carrier != want {
+			t.Errorf("beside %s it is settled as %+v", producer, got)
+		}
 	}
 }

@@ -1,0 +1,12 @@
+# A neighbour that grows takes closed reports that were carried
+
+**Found by** [the design of closings](closings-at-the-cloudlets.md). It is open.
+
+**Steps.** Resolve a bridge of 45 reporters, 15 of them unpinned. Its namesake then grows from 3 to 103. Carry the reports to another cloudlet, and the namesake has 118.
+
+**Cause.** The carrier's census lacks the copies, so they go by today's entries, in which the namesake is the larger.
+
+**Failed attempt.** "Try matching reports without a census against closed entries alone" gave 103. But if the namesake already had those 15 at the ruling, it closed them too, which hides live reports.
+`rulings.TestAClosingTakesNoneOfItsNeighboursCarriedReports` shows that. Only the entries of the ruling's time tell the two apart, and a census is taken once, before the copies come.
+
+**Test:** `rulings.TestCarriedClosedReportsCountForNoNeighbourThatGrows`, marked as open.
