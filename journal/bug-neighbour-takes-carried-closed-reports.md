@@ -6,7 +6,8 @@
 
 **Cause.** The carrier's census lacks the copies, so they go by today's entries, in which the namesake is the larger.
 
-**Failed attempt.** "Try matching reports without a census against closed entries alone" gave 103. But if the namesake already had those 15 at the ruling, it closed them too, which hides live reports.
+**Failed attempt.** "Try matching reports without a census against closed entries alone" gave 103. But it also closed a live gas leak 250 m from a resolved one.
+In 512 made-up cases, carrying raised some row in 19 and lowered one in 10. With the attempt, those were 2 and 60.
 `rulings.TestAClosingTakesNoneOfItsNeighboursCarriedReports` shows that. Only the entries of the ruling's time tell the two apart, and a census is taken once, before the copies come.
 
 **Test:** `rulings.TestCarriedClosedReportsCountForNoNeighbourThatGrows`, marked as open.

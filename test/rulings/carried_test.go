@@ -50,10 +50,11 @@ func TestCarriedReportsFromAfterARulingAreNew(t *testing.T) {
 
 func TestAClosingTakesNoneOfItsNeighboursCarriedReports(t *testing.T) {
 	t.Parallel()
-	s, other := withNeighbour(t, downBridge, 5000, downBridge.text)
-	s.tell(other.named("more", 100)).next()
-	s.next().want(rows{"E-1": 30, "E-2": 118})
+	s, other := newStory(t, 12), gasLeak.named("other", 20)
+	other.eastM = 250
+	s.tell(gasLeak, other).next()
+	s.next().want(rows{"E-1": 30, "E-2": 20})
 	s.rule(rules.Resolve, "E-1")
-	s.next().want(rows{"E-2": 118})
-	s.carryWithSite().next().want(rows{"E-2": 118})
+	s.next().want(rows{"E-2": 20})
+	s.carry().next().want(rows{"E-2": 20})
 }
