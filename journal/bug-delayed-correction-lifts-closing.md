@@ -8,11 +8,13 @@
 
 **Cause,** from reading the code. `tally.sumOf` gives the first cloudlet one epoch to hear of a correction. The later cuts of an outage have a visitor and nobody who has departed, and a return in a complete ranking is final.
 
-**Fix.** The step notes the epoch in which the hubs or a cloudlet came back. No visitor is new in that epoch, the next, or a revision of an earlier one.
+**Fix.** The step notes the epoch in which the hubs or a cloudlet came back. No visitor is new in that epoch, the next, the 10 s after those, or a revision of an earlier one.
 A new person whose first report was of the event still brings it back then, since that report counts until its cloudlet hears.
 
-**Cost.** A new person who comes only by a correction brings the event back up to two epochs later.
+**Cost.** A new person who comes only by a correction brings the event back two epochs later, or six while outages go on.
 
-**Limit.** A backlog of corrections that takes over two epochs, or a second outage within three, can still lift the closing. Without that bound a fleet whose links always flap would never count a visitor.
+**Wrong guess.** Two epochs from the first return were not enough for the script with a stopped hub and epochs of 2 s.
+
+**Limit.** A longer backlog of corrections, or an outage that ends just after a run of others, can still lift the closing. Without that bound a fleet whose links always flap would never count a visitor.
 
 **Test:** `rulings.TestACorrectionElsewhereLiftsNoClosingThoughItIsHeardLate`.

@@ -50,8 +50,7 @@ type State struct {
 	ReportersAsOf map[catalog.ID]int64  `json:"reporters_as_of,omitempty"`
 	// Closings is by the Seq of each resolve and mark-false that was carried out.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
-	// RejoinedIn is an epoch in which the hubs or a cloudlet came back while a closing stood.
-	RejoinedIn int64 `json:"rejoined_in,omitempty"`
+	Rejoined Rejoined           `json:"rejoined,omitzero"`
 	// Scopes are those that no ranking's snapshot holds yet.
 	Scopes []Scopes `json:"scopes,omitempty"`
 
@@ -103,7 +102,7 @@ func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, sco
 	if next.Version != Version {
 		next.Version, next.VersionFrom = Version, r.Epoch
 	}
-	next.RejoinedIn = r.rejoinedIn()
+	next.Rejoined = r.rejoined()
 	next.Closings, next.Scopes, next.Counted = closings, scopes, r.packCounted()
 
 	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)

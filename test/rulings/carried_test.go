@@ -52,9 +52,11 @@ func TestAClosingTakesNoneOfItsNeighboursCarriedReports(t *testing.T) {
 	t.Parallel()
 	s, other := newStory(t, 12), gasLeak.named("other", 20)
 	other.eastM = 250
-	s.tell(gasLeak, other).next()
-	s.next().want(rows{"E-1": 30, "E-2": 20})
-	s.rule(rules.Resolve, "E-1")
+	id := s.tell(gasLeak).next().id("Solmamer")
+	s.tell(other).splitAt(0, other.eastM)
+	s.next()
+	s.next().want(rows{id: 30, "E-2": 20})
+	s.rule(rules.Resolve, id)
 	s.next().want(rows{"E-2": 20})
 	s.carry().next().want(rows{"E-2": 20})
 }
