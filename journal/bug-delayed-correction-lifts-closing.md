@@ -13,7 +13,7 @@ A new person whose first report was of the event still brings it back then, sinc
 
 **Cost.** A new person who comes only by a correction brings the event back two epochs later, or six while outages go on.
 
-**Wrong guess.** Two epochs from the first return were not enough for the script with a stopped hub and epochs of 2 s.
+**Wrong guess.** A gap in the epochs does not show every outage. The script with a stopped hub still failed, since a hub catches up on a few seconds in order. Such a step now records that it is `overdue`.
 
 **Limit.** A longer backlog of corrections, or an outage that ends just after a run of others, can still lift the closing. Without that bound a fleet whose links always flap would never count a visitor.
 

@@ -16,6 +16,7 @@ import (
 	"crest/internal/cloudlet/outbox"
 	"crest/internal/hub/api"
 	"crest/internal/hub/calls"
+	"crest/internal/hub/custody"
 	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
@@ -133,6 +134,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	group.Go(func() error { postman.Run(ctx, func() bool { return false }); return nil })
 	group.Go(func() error { return photos.Lead(ctx) })
 	group.Go(func() error { return d.noteEvents(ctx) })
+	group.Go(func() error { return custody.FollowBranch(ctx, d.Ledger, h.clock.now) })
 	group.Go(func() error {
 		r := newRanker(d.Ledger, h.votes, photos, links, h.clock, &h.failures)
 		r.cutOff = true

@@ -24,7 +24,7 @@ func (r *run) hearingEpochs() int64 {
 // rejoined returns State.Rejoined as of this step. A run ends even if outages go on, or no visitor would ever be new.
 func (r *run) rejoined() Rejoined {
 	s, hearing := r.State, r.hearingEpochs()
-	hubsWereOut := r.Epoch > s.Epoch+1
+	hubsWereOut := r.Epoch > s.Epoch+1 || r.Overdue
 	cloudletIsBack := slices.ContainsFunc(s.Absent, func(id string) bool { return !slices.Contains(r.Absent, id) })
 	switch was := s.Rejoined; {
 	case len(s.Closings) == 0 || !hubsWereOut && !cloudletIsBack:

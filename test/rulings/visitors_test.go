@@ -105,3 +105,16 @@ func TestASecondCorrectionElsewhereLiftsNoClosing(t *testing.T) {
 	}
 	knownbug.Always(t, "second-correction-lifts-closing", wrong)
 }
+
+func TestEpochsThatTheHubsCatchUpOnLiftNoClosing(t *testing.T) {
+	t.Parallel()
+	s := resolvedSchool(t, 12)
+	s.visit(1)
+	for range 3 {
+		record := s.record(s.miss())
+		record.Overdue = true
+		if outcome, err := s.fold.Next(record); err != nil || len(outcome.Ranking.Events) > 0 {
+			t.Fatalf("it is back in epoch %d: %v", record.Epoch, err)
+		}
+	}
+}

@@ -87,20 +87,20 @@ func (d *Desk) endingsAfter(seq uint64) (found roaming.Endings, err error) {
 		if err != nil {
 			return found, err
 		}
-		found.List = append(found.List, f.endingsAt(&saved.Report)...)
+		found.List = append(found.List, d.endingsAt(f, &saved.Report)...)
 	}
 	found.Hash, err = d.log.Hash(found.Seq)
 	return found, err
 }
 
 // endingsAt returns what a version's arrival has ended: its target, and the version itself if its correction came first.
-func (f localFamily) endingsAt(v *report.Report) (endings []roaming.Ending) {
+func (d *Desk) endingsAt(f localFamily, v *report.Report) (endings []roaming.Ending) {
 	add := func(target, by *report.Report) {
 		if target == nil || by == nil || target.Origin.ID == by.Origin.ID {
 			return
 		}
 		if toldByTheirOwn := by.CarriedTo(f.cloudlet) && by.Origin.ID.Producer == target.Origin.ID.Producer; !toldByTheirOwn {
-			endings = append(endings, endingOf(target, by))
+			endings = append(endings, d.endingOf(target, by))
 		}
 	}
 	if names := targetOf(v).Names(); len(names) > 0 {
@@ -112,13 +112,13 @@ func (f localFamily) endingsAt(v *report.Report) (endings []roaming.Ending) {
 	return endings
 }
 
-func endingOf(target, by *report.Report) roaming.Ending {
+func (d *Desk) endingOf(target, by *report.Report) roaming.Ending {
 	e := roaming.Ending{Report: roaming.Name{Origin: target.Origin.ID}, Words: wordsOf(target), By: by.Origin.ID}
 	isNote := !by.ReplacedBy.IsZero()
 	if isNote {
 		e.By = by.ReplacedBy
 	}
-	mayHaveLostToItsResend := isNote && (target.CorrectsID != "" || !target.CorrectsOrigin.IsZero())
+	mayHaveLostToItsResend := isNote && targetOf(target) != roaming.Ref{} && !d.corrected.Contains(target.Origin.ID)
 	if key := refOf(target).Key; key != (roaming.Key{}) && !mayHaveLostToItsResend {
 		e.Report = roaming.Name{Key: key}
 	}

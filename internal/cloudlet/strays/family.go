@@ -87,7 +87,13 @@ func (f localFamily) displaces(id report.OriginID) bool {
 
 // leadsAway reports whether a version is, or names, one that may stand at another cloudlet.
 func (f localFamily) leadsAway(v *report.Report) bool {
-	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero() || f.displaces(v.Origin.ID)
+	return f.missingTarget(v) != roaming.Ref{} || !v.ReplacedBy.IsZero() || f.displaces(v.Origin.ID) || f.isYieldedCorrection(v)
+}
+
+// isYieldedCorrection reports whether a note has ended a correction. Only its claim ties its ID, which a resend has too, to the origin that the winner names.
+func (f localFamily) isYieldedCorrection(v *report.Report) bool {
+	isItsNote := func(note *report.Report) bool { return !note.ReplacedBy.IsZero() && note.CorrectsOrigin == v.Origin.ID }
+	return v.ID != "" && targetOf(v) != roaming.Ref{} && slices.ContainsFunc(f.versions, isItsNote)
 }
 
 func (f localFamily) claim(v *report.Report, grown bool, alias report.OriginID) roaming.Claim {

@@ -84,10 +84,18 @@ func TestOneVersionCountsAlthoughSomeAreSentAgainAndCarried(t *testing.T) {
 		f, ids := newFleet(t, dir, t.Cleanup, 3), []string{"", "a", "b", "c", "d", "e"}[:rapid.IntRange(3, 6).Draw(t, "versions")]
 		sends := append(rapid.SliceOfN(rapid.SampledFrom(ids[1:]), 0, 3).Draw(t, "again"), ids[1:]...)
 		var story []string
+		sent, receipts := map[string]report.Report{}, map[string]report.OriginID{}
 		for _, id := range rapid.Permutation(sends).Draw(t, "order") {
 			way := rapid.Permutation([]int{0, 1, 2}).Draw(t, "way")
-			f.send(f.sites[way[0]], version(id, ids[slices.Index(ids, id)-1]))
-			story = append(story, fmt.Sprint(id, " at ", way[0]))
+			if _, isRetry := sent[id]; !isRetry {
+				r := version(id, ids[slices.Index(ids, id)-1])
+				if receipt, has := receipts[r.CorrectsID]; has && rapid.Bool().Draw(t, "by origin") {
+					r.CorrectsID, r.CorrectsOrigin = "", receipt
+				}
+				sent[id] = r
+			}
+			receipts[id] = f.send(f.sites[way[0]], sent[id])
+			story = append(story, fmt.Sprint(id, sent[id].CorrectsOrigin.Producer, " at ", way[0]))
 			if f.churn(t); rapid.Bool().Draw(t, "carry") {
 				f.carry(f.sites[way[0]], f.sites[way[1]])
 				story = append(story, fmt.Sprint("carried to ", way[1]))
@@ -111,4 +119,16 @@ func TestTheOriginOfAHeldRetryNamesItsReportAtAnotherCloudlet(t *testing.T) {
 	home.desk = New(log)
 	f.send(f.sites[1], report.Report{Reporter: "ann", CorrectsOrigin: second, Withdraws: true})
 	f.want(0)
+}
+
+func TestAResentCorrectionUndoesNoLaterOneThatNamedItByOrigin(t *testing.T) {
+	for _, at := range []int{0, 2} {
+		f, b, c := newFleet(t, t.TempDir(), t.Cleanup, 3), version("b", ""), version("c", "")
+		b.CorrectsOrigin = f.send(f.sites[1], version("a", ""))
+		c.CorrectsOrigin = f.send(f.sites[1], b)
+		f.send(f.sites[0], c)
+		f.want(0, "c")
+		f.send(f.sites[at], b)
+		f.want(0, "c")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"crest/internal/base/sleep"
@@ -33,6 +34,8 @@ type Desk struct {
 	log *store.Store
 	// due is signalled when changed may have grown.
 	due chan struct{}
+	// corrected has the latest versions that verdicts have said that of.
+	corrected *lru.Cache[report.OriginID, struct{}]
 
 	mu sync.Mutex
 	// scanned is how far the log has been read.
@@ -66,6 +69,7 @@ func New(log *store.Store) *Desk {
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
 	d.givenUp, _ = simplelru.NewLRU[report.OriginID, struct{}](maxAwaited, nil)
 	d.early, d.aliases = openEarly(log.Dir()), map[report.OriginID]report.OriginID{}
+	d.corrected, _ = lru.New[report.OriginID, struct{}](maxAwaited)
 	d.resume()
 	return d
 }
@@ -282,7 +286,9 @@ func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
 		}
 		return err
 	}
-	d.claim(v.Version)
+	if d.claim(v.Version); v.Corrected {
+		d.corrected.Add(v.Standing, struct{}{})
+	}
 	if _, err := d.log.Supersede(ctx, v.Standing, v.LosesTo); !errors.Is(err, store.ErrNotFound) {
 		return err
 	}

@@ -50,12 +50,12 @@ type posted struct {
 	at    *cloudlet
 	since time.Time
 	// told is what it was last told that it loses to.
-	told             report.OriginID
-	dropped, givenUp bool
+	told                          report.OriginID
+	dropped, givenUp, isCorrected bool
 }
 
 func (p *posted) tell(losesTo report.OriginID) {
-	p.told, p.at.verdicts = losesTo, append(p.at.verdicts, Verdict{p.Version.Origin, p.Standing.ID, losesTo, p.givenUp})
+	p.told, p.at.verdicts = losesTo, append(p.at.verdicts, Verdict{p.Version.Origin, p.Standing.ID, losesTo, p.givenUp, p.isCorrected})
 }
 
 type search struct {

@@ -26,6 +26,7 @@ func (f fleetFamily) judge(lost losers) (sought []Name) {
 			lost[p.Standing.ID] = winner
 		}
 		if p.told.IsZero() {
+			p.isCorrected = f.collect((*Claim).corrected).has(p.standing())
 			p.tell(lost[p.Standing.ID])
 		}
 	}

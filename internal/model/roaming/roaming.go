@@ -86,6 +86,8 @@ type Verdict struct {
 	LosesTo report.OriginID
 	// GivenUp means that it is settled only for this Board, which has not found its target.
 	GivenUp bool
+	// Corrected means that Standing loses because its sender has corrected it, and not to a resend of itself.
+	Corrected bool
 }
 
 // Cursor is how far a cloudlet has been told the names that one Board seeks.

@@ -57,6 +57,7 @@ func (n News) Encode() []byte {
 		v.Standing.Write(&w)
 		v.LosesTo.Write(&w)
 		w.Bool(v.GivenUp)
+		w.Bool(v.Corrected)
 	}
 	return w
 }
@@ -69,7 +70,7 @@ func DecodeNews(data []byte) (News, error) {
 		n.Sought = append(n.Sought, Name(readRef(r)))
 	}
 	for r.More() && r.Err() == nil {
-		n.Verdicts = append(n.Verdicts, Verdict{report.ReadOriginID(r), report.ReadOriginID(r), report.ReadOriginID(r), r.Bool()})
+		n.Verdicts = append(n.Verdicts, Verdict{report.ReadOriginID(r), report.ReadOriginID(r), report.ReadOriginID(r), r.Bool(), r.Bool()})
 	}
 	return n, r.End()
 }

@@ -34,7 +34,7 @@ func FuzzClaims(f *testing.F) {
 }
 
 func FuzzNews(f *testing.F) {
-	f.Add(News{Cursor{5, 1, 2}, Cursor{5, 3, 2}, []Name{{Origin: first}, {Key: Key{1}}}, []Verdict{{first, first, second, true}}}.Encode())
+	f.Add(News{Cursor{5, 1, 2}, Cursor{5, 3, 2}, []Name{{Origin: first}, {Key: Key{1}}}, []Verdict{{first, first, second, true, true}}}.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		news, err := DecodeNews(data)
 		if err != nil {
