@@ -13,6 +13,7 @@
 | Beyond 48 corrections an epoch, endings fell behind and were dropped. | A link carried one message an epoch, and the hub kept 1,024. | Only the budget holds up a full message, and the hub keeps 65,536. |
 | `lost_disk_revives_withdrawn_copy`, a later find: withdrawn copies counted once they were passed home. | A parcel lacked the carrier's notes. | It has whatever replaces its copies. |
 | `resent_correction_beats_later_one`, a later find: a resent correction replaced the one that had corrected it by origin. | No claim tied that origin to its `id`. | A correction that has yielded is claimed with its note. |
+| `restored_cloudlet_forgets_withdrawals`, a later find: a late copy counted at a cloudlet with a new disk. | The hub took its endings as told. | A new folder asks for them again. |
 
 The 240 families' records were not kept, so it is unknown whether these were their causes.
 

@@ -12,12 +12,14 @@
 
 **Cause,** from reading the code. Under `HomeLacksThem`, the carrier and the first cloudlet both count the same devices, for as long as the copies are in the window.
 
-**Fix.** The hub [passes the copies back](bug-second-carrier-drops-first.md) to their first cloudlet. Until they arrive they count nowhere, and rankings are partial.
-The first cloudlet stays missing until its copies have stopped counting elsewhere, and revisions drop them too.
-If they cannot be passed back, as to a full disk, they count at the carrier in a partial ranking, since a danger must not stay out.
+**Fix.** The hub [passes the copies back](bug-second-carrier-drops-first.md) to their first cloudlet. Until they arrive a phone can still count twice, but only in a partial ranking that has `in_transit`.
+The first cloudlet stays missing until the rules say so, and revisions of earlier epochs drop the copies. Copies that it takes for retries stop counting, which also fixes `resend_after_lost_disk_doubles_copy`.
+
+**Failed attempt.** "Call no ranking complete while carried reports are in transit" counted the copies nowhere until they arrived. A model tester's `event_in_transit_vanishes` then lost a fire of 500 reporters for 11 epochs, which is worse, so that part was undone.
+No ranking [can be exact meanwhile](bug-second-carrier-drops-first.md), so that time stays marked.
 
 **Not chosen.** To leave the first cloudlet out until its copies are back. On 20 kbit/s, 3,000 copies would hide its fresh reports for an estimated 25 minutes.
 
 **Cost.** A cloudlet whose reports are carried counts an epoch or two later after `accept-loss`.
 
-**Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`, `TestOneCloudletsReportsCountInOnePlaceWhileCopiesMove` and `ledger.TestNoRevisionCountsCopiesBesideTheCloudletThatLostThem`.
+**Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`, `TestOneCloudletsReportsCountInOnePlaceWhileCopiesMove` and `ledger.TestNoCompleteRevisionCountsCopiesBesideTheCloudletThatLostThem`.

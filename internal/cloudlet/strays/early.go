@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"crest/internal/base/durable"
 	"crest/internal/base/wire"
@@ -24,12 +25,25 @@ type early struct {
 	// older and newer give the By of each file's endings, by a hash of the rest.
 	older, newer map[uint64]report.OriginID
 	unsaved      []roaming.Ending
+	// isNew is true in a folder without a file, until a hub is told.
+	isNew atomic.Bool
 }
 
 func openEarly(dir string) *early {
 	e := &early{path: filepath.Join(dir, "endings"), seed: maphash.MakeSeed()}
 	e.older, e.newer = e.load(e.path+".old"), e.load(e.path)
+	_, err := os.Stat(e.path)
+	e.isNew.Store(err != nil && len(e.older) == 0)
 	return e
+}
+
+// begin reports, once, whether the folder is new. It needs no mutex.
+func (e *early) begin() bool {
+	isNew := e.isNew.Swap(false)
+	if isNew {
+		_ = appendTo(e.path, nil) // Without a file, the next start is new too.
+	}
+	return isNew
 }
 
 // load reads a file, and cuts off what a crash or a full disk has left unfinished.

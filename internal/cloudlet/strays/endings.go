@@ -20,6 +20,9 @@ func (d *Desk) Endings(settings rules.Settings) func(context.Context, []byte) ([
 	return func(ctx context.Context, question []byte) ([]byte, error) {
 		q, err := roaming.DecodeEndings(question)
 		if err == nil && len(q.List) == 0 {
+			if d.early.begin() {
+				return q.Encode(), nil
+			}
 			q, err = d.awaitEndings(ctx, d.resumeAt(q, settings))
 			return q.Encode(), err
 		}

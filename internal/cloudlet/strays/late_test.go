@@ -132,3 +132,15 @@ func TestAResentCorrectionUndoesNoLaterOneThatNamedItByOrigin(t *testing.T) {
 		f.want(0, "c")
 	}
 }
+
+func TestANewFolderAsksOnceForAllEndings(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 1)
+	f.send(f.sites[0], version("a", ""))
+	f.send(f.sites[0], version("b", "a"))
+	for start := range 2 {
+		data, err := New(f.sites[0].desk.log).Endings(rules.Default().Settings)(t.Context(), roaming.Endings{}.Encode())
+		if answer, _ := roaming.DecodeEndings(data); err != nil || len(answer.List) != start {
+			t.Errorf("at start %d it answers %+v, %v", start, answer, err)
+		}
+	}
+}

@@ -53,9 +53,9 @@ type line struct {
 	held, asked report.Runs
 	doubts      []holding.Doubt
 	answered    time.Time
-	// busy means that an errand is using the link. failed and brought are as in cloudlet.
-	busy, failed bool
-	brought      report.Runs
+	// busy means that an errand is using the link. brought is as in cloudlet.
+	busy    bool
+	brought report.Runs
 	// delivered become brought with the first answer to a question that was asked after their errand.
 	delivered report.Runs
 }
@@ -181,7 +181,7 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 				awayUntil = awayUntil.Add(-d.ledger.FirstRules().Settings.Epoch())
 			}
 			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
-			c.present, c.held, c.asked, c.brought, c.failed = !missing || cameBack, l.held.Without(d.lapsedOf(l.doubts)), l.asked, l.brought, l.failed
+			c.present, c.held, c.asked, c.brought = !missing || cameBack, l.held.Without(d.lapsedOf(l.doubts)), l.asked, l.brought
 		}
 		fleet[member.ID] = c
 	}

@@ -20,8 +20,6 @@ type cloudlet struct {
 	held, asked report.Runs
 	// brought are the copies that this link has been passed, as far as they were wanted.
 	brought report.Runs
-	// failed means that the last errand to it did not end.
-	failed bool
 }
 
 // situation is all that a decision rests on.
@@ -130,14 +128,13 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 	return c
 }
 
-// sendHome keeps copies from counting beside a first cloudlet that lacks them, where their senders may have reported again.
-// If they cannot be passed to it, they count where they are, since a danger must not stay out of the rankings.
+// sendHome marks the copies that are on their way to a first cloudlet that lacks them. Their
+// senders may count there too, but they go on counting, since a danger must not leave the rankings.
 func (s situation) sendHome(c *ledger.Custody) {
 	if c.Home != ledger.HomeLacksThem || !s.holds(c.Carrier, c.Run) {
 		return
 	}
-	home := s.fleet[c.First.Producer]
-	if c.Moving = !home.declined(*c); !home.failed || !c.Moving {
+	if c.Moving = !s.fleet[c.First.Producer].declined(*c); !c.Moving {
 		c.Carrier = ""
 	}
 }

@@ -29,8 +29,8 @@ type world struct {
 	settled    []ledger.Custody
 	// counted has the epochs in which each report has counted.
 	counted map[report.OriginID][]int64
-	// gathers is false while every errand fails, or with slow, is still under way.
-	gathers, slow bool
+	// gathers is false while every errand fails.
+	gathers bool
 }
 
 // decide runs the leader until it has heard all that it asks.
@@ -38,7 +38,7 @@ func (w *world) decide() {
 	for range 3 {
 		s, asked := situation{map[string]cloudlet{}, w.epoch - 1, w.epoch, int(w.window)}, runsBy(w.settled, func(ledger.Custody) string { return home })
 		for id, log := range w.logs {
-			c := cloudlet{listed: w.listed[id], caughtUp: w.listed[id], present: w.up[id], asked: asked[id], failed: !w.gathers && !w.slow}
+			c := cloudlet{listed: w.listed[id], caughtUp: w.listed[id], present: w.up[id], asked: asked[id]}
 			for origin := range log {
 				if w.up[id] && (id != home || c.asked.Has(origin)) {
 					c.held.Add(origin)

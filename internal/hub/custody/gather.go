@@ -70,7 +70,7 @@ func (d *Desk) gather(ctx context.Context, errands map[route]report.Runs) {
 			err := d.pass(ctx, way, runs, from.asker, to.asker)
 			d.mu.Lock()
 			defer d.mu.Unlock()
-			if from.busy, to.busy, to.failed = false, false, err != nil; to.failed {
+			if from.busy, to.busy = false, false; err != nil {
 				slog.Warn("carried reports have yet to join the others of their cloudlet", "from", way.from, "to", way.to, "error", err)
 				return
 			}

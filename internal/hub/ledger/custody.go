@@ -26,9 +26,9 @@ type Custody struct {
 	Moving bool `json:"moving,omitempty"`
 }
 
-// LeftToHome reports whether only the first cloudlet may count the run: it has the reports, or they are on their way there.
+// LeftToHome reports whether the first cloudlet has the reports, or they are on their way there.
 func (c Custody) LeftToHome() bool {
-	return c.Home == HomeHasThem || c.Home == HomeLacksThem && c.Moving && c.Carrier == ""
+	return c.Home == HomeHasThem || c.Home == HomeLacksThem && c.Moving
 }
 
 // Home is the state of a run's first cloudlet.
@@ -79,13 +79,14 @@ func (l *Ledger) Returning() (ids []string) {
 	if m.latest == nil {
 		return nil
 	}
-	for _, carried := range m.editions[m.editionFor(m.latest.Epoch+1)].rules.Carried {
+	next := m.editions[m.editionFor(m.latest.Epoch+1)].rules
+	for _, carried := range next.Carried {
 		home := carried.First.Producer
 		i, settled := slices.BinarySearchFunc(m.custody.all, carried.First, Custody.Locate)
 		if !settled || slices.Contains(ids, home) {
 			continue
 		}
-		if c := m.custody.all[i]; c.Home == HomeLacksThem && !c.LeftToHome() {
+		if c := m.custody.all[i]; c.Home == HomeLacksThem && !c.Moving || next.Moving.Has(carried.First) {
 			continue
 		}
 		if slices.ContainsFunc(m.latest.Missing, func(c ranking.Missing) bool {
@@ -122,7 +123,8 @@ func (m *memory) absorbCustody(f *custodyFact) {
 		}
 		was := m.editions[m.revisedEdition(i)]
 		moving := slices.DeleteFunc(slices.Clone(was.rules.Moving), func(r report.Run) bool { return arrived.Within(r).Count() == r.Count })
-		if left := notAtHome(was.rules.Carried, home); !was.carries(left, moving) {
+		// Copies that are still on their way count beside their cloudlet only in rankings that say so.
+		if left := notAtHome(was.rules.Carried, home.Without(moving)); !was.carries(left, moving) {
 			revised[i] = len(m.editions)
 			m.editions = append(m.editions, was.withCarried(left, moving, f.FromEpoch))
 		}

@@ -57,14 +57,14 @@ func TestACopyThatARankingDoesNotCountIsNotShown(t *testing.T) {
 	}
 }
 
-func TestNoRevisionCountsCopiesBesideTheCloudletThatLostThem(t *testing.T) {
+func TestNoCompleteRevisionCountsCopiesBesideTheCloudletThatLostThem(t *testing.T) {
 	l := ledgertest.Open(t, t.TempDir())
-	for i, c := range []ledger.Custody{{Carrier: "p0", Home: ledger.HomeAway}, {Home: ledger.HomeLacksThem, Moving: true}} {
+	for i, c := range []ledger.Custody{{Carrier: "p0", Home: ledger.HomeAway}, {Carrier: "p0", Home: ledger.HomeLacksThem, Moving: true}} {
 		c.Run = carriedRun
 		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+int64(i))))
 		ledgertest.Commit(t, l, ledgertest.Next(l, ledgertest.Epoch+int64(i), "Fire"))
 	}
-	if before, during := l.RulesFor(ledgertest.Epoch), l.RulesFor(ledgertest.Epoch+1); len(before.Carried) > 0 || during.Moving.Count() != 3 {
+	if before, during := l.RulesFor(ledgertest.Epoch), l.RulesFor(ledgertest.Epoch+1); len(before.Carried) > 0 || len(during.Carried) == 0 || during.Moving.Count() != 3 {
 		t.Errorf("a revision would count %v, and then %v are on their way", before.Carried, during.Moving)
 	}
 	must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Home: ledger.HomeHasThem}}, ledgertest.During(ledgertest.Epoch+2)))

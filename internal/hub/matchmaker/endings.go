@@ -76,6 +76,11 @@ func (m *Matchmaker) collectEndings(l *link) {
 	m.mu.Unlock()
 	l.asker.Pose(dispatch.Endings, question, func(data []byte, err error) {
 		answer, malformed := roaming.DecodeEndings(data)
+		if hasNewFolder := err == nil && malformed == nil && len(answer.List) == 0; hasNewFolder {
+			m.change(func() { l.reader.told = 0 })
+			time.AfterFunc(m.pause(l, len(data)), func() { m.collectEndings(l) })
+			return
+		}
 		if err == nil && malformed == nil {
 			m.change(func() {
 				m.bulletin.add(l.cloudlet, answer.List)
@@ -90,7 +95,8 @@ func (m *Matchmaker) collectEndings(l *link) {
 
 // spreadEndings needs the mutex. A link that has ended stays marked as spreading.
 func (m *Matchmaker) spreadEndings(ctx context.Context, l *link) {
-	endings, through := m.bulletin.after(l.reader.told, l.cloudlet)
+	told := l.reader.told
+	endings, through := m.bulletin.after(told, l.cloudlet)
 	if l.spreading = len(endings) > 0; !l.spreading {
 		l.reader.told = through
 		return
@@ -99,7 +105,11 @@ func (m *Matchmaker) spreadEndings(ctx context.Context, l *link) {
 		question := roaming.Endings{List: endings}.Encode()
 		_, err := l.asker.Ask(ctx, dispatch.Endings, question)
 		if err == nil {
-			m.change(func() { l.reader.told = through })
+			m.change(func() {
+				if beginsAgain := l.reader.told != told; !beginsAgain {
+					l.reader.told = through
+				}
+			})
 		}
 		if (err == nil || l.refused(err)) && sleep.For(ctx, m.endingsGap(l, len(endings), len(question))) {
 			m.change(func() { l.spreading = false })

@@ -21,6 +21,7 @@ type Ending struct {
 
 // Endings is a question or an answer of dispatch.Endings. A question that has none asks for those
 // after a seq of the cloudlet's log, which has Hash there. The answer gives the seq to ask from next.
+// An answer that has none says that the cloudlet has a new folder, and so must be told all endings again.
 type Endings struct {
 	Seq, Hash uint64
 	List      []Ending

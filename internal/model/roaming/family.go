@@ -149,8 +149,10 @@ func (f fleetFamily) winner(lost losers) report.OriginID {
 	beaten := f.collect((*Claim).beaten)
 	corrected := f.collect((*Claim).corrected)
 	for _, p := range f {
-		if p.Version.Key != (Key{}) && corrected.has(p.Version) {
-			beaten[Name{Key: p.Version.Key}] = true
+		for _, held := range []Ref{p.Version, p.standing()} {
+			if held.Key != (Key{}) && corrected.has(held) {
+				beaten[Name{Key: held.Key}] = true
+			}
 		}
 	}
 	prevails := func(a, b *posted) bool {

@@ -7,7 +7,7 @@
         ends_at: &time {type: string, format: date-time}
         published_at: *time
         complete: {type: boolean, description: True only if missing is empty and nothing is in transit.}
-        in_transit: {type: integer, description: "Carried reports that it may lack, while the hub passes them to the cloudlet that will count them."}
+        in_transit: {type: integer, description: "Carried reports that it may lack, or whose senders it may count twice, while the hub passes them to the cloudlet that will count them."}
         provisional: {type: boolean, description: "One node has worked it out by itself, and it is never complete."}
         producers:
           type: array
