@@ -43,6 +43,7 @@ type Ranking struct {
 	Events      []Event     `json:"events"`
 	LastKnown   []LastKnown `json:"last_known,omitempty"`
 	Changes     []Change    `json:"changes"`
+	InTransit   uint64      `json:"in_transit,omitempty"`
 	// Moved is nil in a release that gave none.
 	Moved        []Move           `json:"moved,omitzero"`
 	MovedWithout []string         `json:"moved_without,omitempty"`
@@ -162,9 +163,10 @@ type Step struct {
 	Edition
 	Rules     string     `json:"rules"`
 	Producers []Producer `json:"producers"`
-	// Rulings and Carried are those of its version of the rules.
+	// Rulings, Carried and Moving are those of its version of the rules.
 	Rulings []Ruling  `json:"rulings,omitempty"`
 	Carried []Carried `json:"carried,omitempty"`
+	Moving  []Carried `json:"moving,omitempty"`
 }
 
 // Ranks reports whether the step gives a ranking.

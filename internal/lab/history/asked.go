@@ -61,7 +61,7 @@ func (j *judge) judgeAnswer(a Answer, of entry) []Violation {
 	if !slices.EqualFunc(a.Producers, e.step.Producers, func(a, b Producer) bool { return a.ID == b.ID && a.Cut == b.Cut }) {
 		sub.fail(Moment, "%v counts %v, and its ranking %v", a.Edition, a.Producers, of.Producers)
 	}
-	if got, want := a.listed(), of.listed(); !slices.Equal(got, want) || a.Complete != (len(a.Missing) == 0) {
+	if got, want := a.listed(), of.listed(); !slices.Equal(got, want) || a.Complete != (len(a.Missing) == 0 && of.InTransit == 0) {
 		sub.fail(Partial, "%v lists %v as producers or missing, of %v, and says complete: %t", a.Edition, got, want, a.Complete)
 	}
 	sub.ledger = slices.DeleteFunc(slices.Clone(j.ledger), func(later entry) bool { return later.step.Index > of.step.Index })

@@ -188,7 +188,14 @@ func (j *judge) checkCoverage() {
 		for _, p := range e.Producers {
 			listed = append(listed, p.ID)
 		}
-		if e.Complete != (len(listed) == len(fleet)) {
+		var moving uint64
+		for _, run := range e.step.Moving {
+			moving += run.Count
+		}
+		if e.InTransit != moving {
+			j.fail(Partial, "%v has %d reports in transit, and its rules %d", e.Edition, e.InTransit, moving)
+		}
+		if e.Complete != (len(listed) == len(fleet) && moving == 0) {
 			j.fail(Partial, "%v counts %d of %d cloudlets, and says complete: %t", e.Edition, len(listed), len(fleet), e.Complete)
 		}
 		for _, m := range e.Missing {
@@ -224,7 +231,7 @@ func (j *judge) checkFormats() {
 		}
 		e := j.ledger[i]
 		absent := slices.DeleteFunc(j.fleetOf(e), e.Counts)
-		if f.Complete != (len(absent) == 0) || !slices.Equal(slices.Sorted(slices.Values(f.Missing)), absent) {
+		if f.Complete != (len(absent) == 0 && e.InTransit == 0) || !slices.Equal(slices.Sorted(slices.Values(f.Missing)), absent) {
 			j.fail(Partial, "the %s of %v says complete: %t and names %v as missing, and it lacks %v", f.Name, f.Edition, f.Complete, f.Missing, absent)
 		}
 		if !slices.EqualFunc(f.Events, e.Events, func(listed string, e Event) bool { return listed == fmt.Sprint(e.ID, " ", e.Score) }) {

@@ -43,12 +43,13 @@ type stepList struct {
 		Settings history.Settings  `json:"settings"`
 		Rulings  []history.Ruling  `json:"rulings"`
 		Carried  []history.Carried `json:"carried"`
+		Moving   []history.Carried `json:"moving"`
 	} `json:"rules"`
 	Steps []history.Step `json:"steps"`
 }
 
 func (l stepList) withRules(step history.Step) history.Step {
-	step.Rulings, step.Carried = l.Rules[step.Rules].Rulings, l.Rules[step.Rules].Carried
+	step.Rulings, step.Carried, step.Moving = l.Rules[step.Rules].Rulings, l.Rules[step.Rules].Carried, l.Rules[step.Rules].Moving
 	return step
 }
 
