@@ -25,6 +25,9 @@ const (
 // paceLimit returns the most bytes of a catalog's update that districts may take. They take none from a Rank
 // whose cloudlets would have to count again, unless it is of a past epoch.
 func (r *run) paceLimit() int64 {
+	if fleetWaits := !r.learning && r.current() && r.forecast().Guards; fleetWaits {
+		return 0
+	}
 	limit := r.Rules.CatalogRoom()
 	if isFirst := len(r.State.Catalog.Events) == 0; isFirst {
 		limit -= min(rules.RegionBytes, limit)

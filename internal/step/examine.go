@@ -57,11 +57,6 @@ func (r *run) settle() error {
 	case len(heavy) > 0:
 		heavy, err = r.examine(heavy)
 	}
-	if err == nil && r.districts != nil && r.evidence.taken && !r.seenAll() {
-		if err = r.addLatest(); err == nil {
-			heavy, err = r.relearn()
-		}
-	}
 	if err == nil {
 		r.listUnresolved(heavy)
 	}
