@@ -11,4 +11,4 @@ A model tester found three ways. Their scripts are right now.
 **Tests:** `outage.TestACloudletsOwnBoardObeysTheHubsRulingsFromItsFirstRanking` and `post.TestADeskBeginsWithTheHubsLapsedClosingsLapsed`.
 
 **Cost:** A desk's first ranking waits for one Learn. The entry is no longer than before, and stored ones read as they did.
-A desk counts only the earlier reporters whom it can reach, so it shows a false event sooner than the hubs would.
+A desk holds a false event to [the hubs' count](bug-mark-false-miscounts-earlier-reporters.md) until the ruling leaves the window, which can be later than its reports do.

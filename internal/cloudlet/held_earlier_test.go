@@ -12,7 +12,7 @@ func TestASiteThatIsUpgradedWhileCutOffKeepsTheClosings(t *testing.T) {
 		frame, scheme := (&Site{Config: &config.Cloudlet{Dir: "testdata/" + release}, health: &health{}}).held()
 		if scheme == nil || len(scheme.Events) != 2 {
 			t.Errorf("from %s it has the scheme %+v", release, scheme)
-		} else if ruled, lapsed := scheme.View().Rulings(frame.Rulings); len(lapsed) > 0 || len(ruled) != 1 || !ruled[0].Action.Closes() || ruled[0].Events[0] != "E-1" {
+		} else if ruled, closings := scheme.View().Rulings(frame.Rulings); !closings[1].Stands || len(ruled) != 1 || !ruled[0].Action.Closes() || ruled[0].Events[0] != "E-1" {
 			t.Errorf("from %s it has the rulings %+v", release, ruled)
 		}
 	}

@@ -111,6 +111,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 		return
 	}
 	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent)), script: j.script}
+	next.keptUntil = j.keptUntil // It may have gone ahead without a cloudlet that still waits for room.
 	if r.Revision > 1 {
 		next.pausedUntil, next.notBefore = c.now.Add(reviseEvery), c.now.Add(min(time.Duration(r.Revision-2)*stragglerGap, retryAfter))
 	}
@@ -407,9 +408,9 @@ func (c *Coordinator) admit(j *job, peers []*peer) []*peer {
 		return append([]*peer{}, peers...)
 	}
 	peers = without(peers, j.full)
+	c.keepOpen(j)
 	if slices.ContainsFunc(j.full, j.counts) || !c.improves(j, peers) {
 		c.crowdedOut = append(c.crowdedOut, j)
-		c.keepOpen(j)
 		return nil
 	}
 	return peers

@@ -188,14 +188,35 @@ func (r *run) hadAtTheRuling(seq uint64, c Closing) uint64 {
 		}
 		return !slices.Contains(r.Absent, witness)
 	}
-	from := r.ruling(seq).FromEpoch
-	mutesAtOnce := func(later rules.Ruling) bool {
-		return later.Action == rules.Mute && later.Seq > seq && later.FromEpoch == from
-	}
-	if censusesMayLackSome := slices.ContainsFunc(c.Witnesses, isGone) || slices.ContainsFunc(r.Rules.Rulings, mutesAtOnce); censusesMayLackSome {
+	if slices.ContainsFunc(c.Witnesses, isGone) {
 		return max(c.Earlier, r.earlier[seq])
 	}
-	return max(c.Had, r.earlier[seq])
+	// A census lacks a sender who was muted later in the ruling's own epoch.
+	from, most := r.ruling(seq).FromEpoch, r.earlier[seq]
+	for _, later := range r.Rules.Rulings {
+		if later.Action == rules.Mute && later.Seq > seq && later.FromEpoch == from {
+			most += uint64(max(len(c.Witnesses), 1))
+		}
+	}
+	return max(c.Had, r.earlier[seq], min(most, c.Earlier))
+}
+
+// withBars returns a catalog whose mark-falses say how many reporters new ones must outnumber, for a cloudlet that comes to be cut off.
+func (r *run) withBars(closings map[uint64]Closing) *catalog.Catalog {
+	if len(closings) == 0 {
+		return r.catalog
+	}
+	return r.catalog.WithClosings(func(o *catalog.Order) {
+		c := closings[o.Seq]
+		switch _, wasCounted := r.State.Closings[o.Seq]; {
+		case c.ReportedIn == 0 || !r.sharesReportsWith(c.ReportedIn):
+			o.Bar = 0
+		case !wasCounted && r.State.Ranked[o.Events[0]] > 0:
+			o.Bar = c.Earlier
+		default:
+			o.Bar = c.Had
+		}
+	})
 }
 
 // lacksWitnessOf reports whether a missing cloudlet may have reports of a closed event, even ones that were taken back.

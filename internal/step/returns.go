@@ -97,8 +97,14 @@ func (r *run) announceReturns(closings map[uint64]Closing) []ranking.Change {
 	j, ranked := &returning{run: r, overlay: r.catalog.Overlay(), closings: closings}, map[catalog.ID]bool{}
 	for _, scored := range r.shown {
 		id := r.scheme.Events[scored.Index].ID
-		if ranked[id] = true; j.overlay.Standing(id, r.lapsed) != nil {
-			for _, o := range j.overlay.Closings(id) {
+		standing := j.overlay.Standing(id, r.lapsed)
+		if ranked[id] = true; standing == nil {
+			continue
+		}
+		for _, o := range j.overlay.Closings(id) {
+			// A false part that only comes along with a resolved one has not been outnumbered. It is out again if they part.
+			stands := slices.ContainsFunc(standing, func(other catalog.Order) bool { return other.Seq == o.Seq })
+			if comesAlong := stands && o.Action == rules.MarkFalse && !markedFalse(standing); !comesAlong {
 				j.bringBack(o, id)
 			}
 		}

@@ -205,7 +205,7 @@ func Learn(in Input, source Source) (*State, error) {
 		return nil, err
 	}
 	closings := r.closings()
-	r.catalog = withReturns(r.catalog, closings, r.Epoch)
+	r.catalog = withReturns(r.withBars(closings), closings, r.Epoch)
 	scopes, err := r.fixScopes()
 	if err != nil {
 		return nil, err

@@ -19,8 +19,8 @@ type knowledge struct {
 	rules   *rules.Rules
 	scheme  *tally.Scheme
 	catalog *catalog.Catalog
-	// lapsed are those of the rulings that still close reports, though their events are back.
-	lapsed []uint64
+	// closings are what the hubs have said of those among the rulings.
+	closings map[uint64]catalog.Closing
 }
 
 func (p *post) know() (k *knowledge, err error) {
@@ -32,7 +32,7 @@ func (p *post) know() (k *knowledge, err error) {
 	}
 	view, r := scheme.View(), *held
 	k = &knowledge{rules: &r, scheme: scheme, catalog: view.Catalog(&r)}
-	r.Rulings, k.lapsed = view.Rulings(held.Rulings)
+	r.Rulings, k.closings = view.Rulings(held.Rulings)
 	return k, nil
 }
 
@@ -40,8 +40,12 @@ func (p *post) know() (k *knowledge, err error) {
 func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *step.State {
 	state := hub.StartState(step.Start(), k.rules.Settings.EpochOf(now))
 	state.Closings = map[uint64]step.Closing{}
-	for _, ruling := range k.lapsed {
-		state.Closings[ruling] = step.Closing{Return: step.Return{ReturnedIn: state.Epoch}}
+	for ruling, closing := range k.closings {
+		if !closing.Stands {
+			state.Closings[ruling] = step.Closing{Return: step.Return{ReturnedIn: state.Epoch}}
+		} else if closing.Bar > 0 { // Its reports are no newer than the ruling.
+			state.Closings[ruling] = step.Closing{Had: closing.Bar, ReportedIn: k.rules.Settings.EpochOf(k.rules.Rulings[ruling-1].At)}
+		}
 	}
 	c := hub.WithOwnEvents(k.catalog, dir)
 	state.Catalog, c.Merged = c, map[catalog.ID]catalog.ID{}

@@ -15,7 +15,7 @@ func TestADeskBeginsWithTheHubsLapsedClosingsLapsed(t *testing.T) {
 		{Seq: 4, Action: rules.Resolve, Events: []catalog.ID{1}, Lapsed: true}, {Seq: 9, Action: rules.MarkFalse, Events: []catalog.ID{2}},
 	}}).View(r)
 	k := &knowledge{rules: r, catalog: view.Catalog(r)}
-	r.Rulings, k.lapsed = view.Rulings(held)
+	r.Rulings, k.closings = view.Rulings(held)
 	closings := k.start(t.TempDir(), time.Unix(2e9, 0), nil).Closings
 	if closings[1].ReturnedIn == 0 || closings[2].ReturnedIn != 0 || r.Rulings[1].Action != rules.MarkFalse {
 		t.Errorf("it has %+v for %+v", closings, r.Rulings)

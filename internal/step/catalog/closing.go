@@ -19,8 +19,9 @@ type Closing struct {
 	LastID ID
 	// Stands is true while the ruling keeps the event out of the ranking.
 	Stands bool
-	// False is true of a mark-false that stands. Only a node that ranks by itself needs that.
+	// False is true of a mark-false that stands, and Bar is then its Order.Bar. Only a node that ranks by itself needs them.
 	False bool
+	Bar   uint64
 	// Only, unless it is zero, holds the kinds that the event still takes new reports of.
 	// Another trouble at its place is then another event. It is zero once the event is back.
 	Only feature.KindSet
@@ -135,10 +136,11 @@ func (v Overlay) viewClosings(kinds *Kinds, has func(ID) bool) (closings []Closi
 		only, closed := v.Only(id, kinds), v.Closed(id)
 		for _, o := range orders {
 			stands := closed && !o.lapsedFor(id)
-			closings = append(closings, Closing{
-				Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id),
-				Stands: stands, False: stands && o.Action == rules.MarkFalse, Only: only,
-			})
+			c := Closing{Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id), Stands: stands, Only: only}
+			if stands && o.Action == rules.MarkFalse {
+				c.False, c.Bar = true, o.Bar
+			}
+			closings = append(closings, c)
 		}
 	}
 	slices.SortFunc(closings, compareClosings)

@@ -30,6 +30,8 @@ type Order struct {
 	// Returned holds the parts of a closed event that have been ranked again. Lapsed is true once all have.
 	Returned []ID `json:"returned,omitempty"`
 	Lapsed   bool `json:"lapsed,omitempty"`
+	// Bar is how many reporters a false event had, while the window has a report of theirs.
+	Bar uint64 `json:"bar,omitempty"`
 	// Border is that of a split or a keep-apart, and Parts are a split's entries as it made them.
 	// A closing has Parts if it took back a merge that its author had not seen.
 	Border *Border `json:"border,omitempty"`

@@ -61,8 +61,9 @@ func (v *View) Catalog(r *rules.Rules) *Catalog {
 }
 
 // Rulings returns rulings that make the view of its Catalog again. Of those that a cloudlet
-// holds, the mutes are kept, and the closings give their times. lapsed has the Seq of each whose event is back.
-func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling, lapsed []uint64) {
+// holds, the mutes are kept, and the closings give their times. closings gives each of those by its new Seq.
+func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling, closings map[uint64]Closing) {
+	closings = map[uint64]Closing{}
 	add := func(r rules.Ruling, events ...ID) {
 		r.Seq, r.By, r.Events = uint64(len(rulings)+1), "the hubs", nil
 		for _, id := range events {
@@ -85,9 +86,8 @@ func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling, lapsed []ui
 			if c.False {
 				r.Action = rules.MarkFalse
 			}
-			if add(r, c.Event); !c.Stands {
-				lapsed = append(lapsed, uint64(len(rulings)))
-			}
+			add(r, c.Event)
+			closings[uint64(len(rulings))] = c
 		}
 	}
 	for _, e := range v.Events {
@@ -95,7 +95,7 @@ func (v *View) Rulings(held []rules.Ruling) (rulings []rules.Ruling, lapsed []ui
 			add(rules.Ruling{Action: rules.Merge}, e.ID, part.ID)
 		}
 	}
-	return rulings, lapsed
+	return rulings, closings
 }
 
 // SeriesAfter returns the ID before the first of the series that comes so many after a provisional ID's.

@@ -31,7 +31,7 @@ func (v Overlay) Lay(view *View, kinds *Kinds) {
 	view.Borders = slices.DeleteFunc(v.Borders(), func(b Border) bool { return !has[b.Sides[0].Event] || !has[b.Sides[1].Event] })
 }
 
-// The force of a Closing, as its entry gives it.
+// The force of a Closing, as its entry gives it. The last has the Bar added.
 const (
 	hasLapsed = iota
 	standsAsResolved
@@ -41,7 +41,7 @@ const (
 func (c Closing) force() uint64 {
 	switch {
 	case c.False:
-		return standsAsFalse
+		return standsAsFalse + c.Bar
 	case c.Stands:
 		return standsAsResolved
 	}
@@ -106,8 +106,9 @@ type parsedRulings struct {
 func (p *parsedRulings) read(r *wire.Reader, start uint64) {
 	if start == closingEntry {
 		c := Closing{Event: ID(r.Uint()), Ruling: r.Uint(), Scope: ScopeID{int64(r.Uint()), entries.Digest(r.Fixed64())}, LastID: ID(r.Uint())}
-		force := r.UintUpTo(standsAsFalse)
-		c.Stands, c.False, c.Only = force != hasLapsed, force == standsAsFalse, feature.KindSet(r.Uint())
+		force := r.Uint()
+		c.Stands, c.False, c.Only = force != hasLapsed, force >= standsAsFalse, feature.KindSet(r.Uint())
+		c.Bar = force - min(force, standsAsFalse)
 		p.closings = append(p.closings, c)
 		return
 	}
