@@ -27,3 +27,6 @@ The same tester wrote their scripts, which are right now, and their tests.
 | `any_mute_revives_former_count` | Any mute in the ruling's epoch had the row's last count stand in | Each such mute adds at most one reporter at each cloudlet that had the event | `rulings.TestAStrangersMuteAddsNoEarlierReportersToAFalseEvent` |
 | `undone_merge_leaves_false_event_lifted` | A false part lapsed with the resolved part that it was merged with | It only comes along, and its ruling stands | `rulings.TestAFalseEventStaysOutAfterItsMergeWithAResolvedOneIsUndone` |
 | `other_sites_board_shows_false_event` | A cut-off cloudlet knew only its own earlier reporters | The closing's entry has their number. It is sent again, at about 25 bytes, when that changes or ends | `outage.TestACloudletsOwnBoardKeepsOutAFalseEventThatOthersHadHeard` |
+
+The first fix also made a ranking on demand panic, and answer 503, while a false event had new reports. It asked for the producers' cuts, which only a regular step's source gives.
+Three tortures showed it, and so does `rounds.TestARequestKeepsOutAFalseEventThatIsReportedAgain`.

@@ -76,3 +76,24 @@ func TestRequestsLeaveHalfOfADailyCap(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestKeepsOutAFalseEventThatIsReportedAgain(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.tell("p0", "Fire at Tern Bakery", 29.1, 5)
+	f.runUntil(12 * time.Second)
+	ruledAt := f.clock
+	f.amend(rule(rules.Ruling{Action: rules.MarkFalse, Events: []string{"E-1"}, At: ruledAt}))
+	f.tell("p1", "Fire at Tern Bakery", 29.1, 2)
+	f.cutAt = func(id string, at time.Time) uint64 {
+		if !at.After(benchStart) || id == "p1" && !at.After(ruledAt) {
+			return 0
+		}
+		return uint64(len(f.votes[id]))
+	}
+	f.runUntil(32 * time.Second)
+	var got *ranking.Ranking
+	f.Ask(ranking.Query{Kind: "fire", K: 3}, func(r *ranking.Ranking, err error) { got = r; f.must(err) })
+	if f.runUntil(37 * time.Second); got == nil || len(got.Events) > 0 || got.Totals["fire"] != (ranking.Total{Reports: 7, Closed: 5}) {
+		t.Errorf("it gives %+v", got)
+	}
+}

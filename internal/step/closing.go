@@ -181,6 +181,9 @@ func (r *run) remembered(orders []catalog.Order) (reporters uint64) {
 
 // hadAtTheRuling returns the next Closing.Had. It follows a count.
 func (r *run) hadAtTheRuling(seq uint64, c Closing) uint64 {
+	if isOnDemand := r.filter != nil; isOnDemand { // The ranking that it follows has settled that.
+		return c.Had
+	}
 	cuts := r.source.Cuts()
 	isGone := func(witness string) bool {
 		if i := slices.IndexFunc(r.Producers, func(p Producer) bool { return p.ID == witness }); i >= 0 {
