@@ -38,11 +38,12 @@ func wordsIn(text string) string {
 	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
 }
 
-// isCorrected reports whether two cells are written in one way, and yet have other figures. A day and a month may change places.
+// isCorrected reports whether a figure has replaced words, or two cells are written in one way and yet have other figures. A day and a month may change places.
 func isCorrected(former, cell string) bool {
 	formerShape, formerFigures := shapeOf(former)
 	shape, figures := shapeOf(cell)
-	return shape == formerShape && !slices.Equal(figures, formerFigures)
+	wasWords := former != "" && len(formerFigures) == 0
+	return wasWords || shape == formerShape && !slices.Equal(figures, formerFigures)
 }
 
 // shapeOf returns a cell with the length of each figure in its place, and the figures sorted.

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 // importEdited imports a file of one row, and then the file with another last cell.
@@ -23,7 +21,7 @@ func TestANumberInPlaceOfWordsReachesItsCall(t *testing.T) {
 	if err == nil && counts.Saved == 0 {
 		wrong = fmt.Errorf("a new phone number gives %+v", counts)
 	}
-	knownbug.Always(t, "number-after-word-dropped", wrong)
+	must(t, wrong)
 }
 
 func TestTheTimeOfAnExportMakesNoNewCall(t *testing.T) {
@@ -34,5 +32,5 @@ func TestTheTimeOfAnExportMakesNoNewCall(t *testing.T) {
 	if counts.Saved > 0 {
 		wrong = fmt.Errorf("a second export gives %+v", counts)
 	}
-	knownbug.Always(t, "export-time-doubles-calls", wrong)
+	must(t, wrong)
 }

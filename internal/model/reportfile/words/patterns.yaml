@@ -28,7 +28,7 @@ names:
   ofIncident: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio)\b'
   notTheReport: '${notTheReport}'
   translation: '^(original|translation|translated)( (text|message))?$'
-  response: '\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row|truth)\b'
+  response: '\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row|truth|export(ed)?|printed|generated|download(ed)?|extracted|refreshed|synced|as of)\b'
 
   # The sender.
   bareNumber: '^(number|no|num|numero)$'
