@@ -33,7 +33,8 @@ type record struct {
 	// Running is nil if the installed program is the last that proved itself.
 	Running *entry `json:"running,omitempty"`
 	Trial   *entry `json:"trial,omitempty"`
-	Failed  *entry `json:"failed,omitempty"`
+	// Failed has no Why if its rehearsal has only begun.
+	Failed *entry `json:"failed,omitempty"`
 	// Floor is the highest serial that has proved itself. Displaced is one that a program installed by hand has ended.
 	Floor     int64 `json:"floor,omitempty"`
 	Displaced int64 `json:"displaced,omitempty"`
@@ -158,7 +159,7 @@ func (s *Stage) Standing(signed release.Signed) (_ release.Standing, wanted seal
 	case e.Program == own:
 	case !s.Files.Has(e.Program):
 		return standing(release.Lacking, ""), e.Program
-	case r.Failed.is(e.Serial):
+	case r.Failed.is(e.Serial) && r.Failed.Why != "":
 		return standing(release.Failed, r.Failed.Why), e.Program
 	default:
 		if err := s.check(e.Program); errors.Is(err, sealed.ErrDamaged) {

@@ -18,7 +18,7 @@ import (
 
 func TestWhichProgramANodeRuns(t *testing.T) {
 	programs, dir := t.TempDir(), t.TempDir()
-	for _, name := range []string{"v1", "v2", "v3", "crashes", "idles"} {
+	for _, name := range []string{"v1", "v2", "v3", "crashes", "idles", "converts"} {
 		if out, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -X main.name="+name, "-o", filepath.Join(programs, name), "./testdata/node").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
@@ -40,6 +40,11 @@ func TestWhichProgramANodeRuns(t *testing.T) {
 		}
 	}
 	nothing := func() error { return nil }
+	rehearseUnnoted := func() error { // as 2a105fa does
+		node := exec.Command(filepath.Join(programs, "converts"), dir, public)
+		node.Env = append(os.Environ(), roleVariable+"="+rehearsing)
+		return node.Run()
+	}
 	for _, start := range []struct {
 		why             string
 		before          func() error
@@ -57,6 +62,11 @@ func TestWhichProgramANodeRuns(t *testing.T) {
 		{"a damaged one gives way to the installed", func() error { return errors.Join(os.Remove(staged), os.WriteFile(staged, []byte("part"), 0o600)) }, "v1", "v1"},
 		{"and can be sent again", offer("v3", 5), "v1", "v1 v3"},
 		{"a program that is installed by hand wins", nothing, "v2", "v2"},
+		{"a rehearsal that is not on record converts nothing", rehearseUnnoted, "v2", "v2"},
+		{"the node crashes in a rehearsal", func() error {
+			return errors.Join(offer("converts", 6)(), os.WriteFile(filepath.Join(dir, "crash"), nil, 0o600))
+		}, "v2", "v2"},
+		{"and goes on with the release that has converted its folder", nothing, "v2", "converts"},
 	} {
 		if err := start.before(); err != nil {
 			t.Fatal(err)

@@ -57,6 +57,9 @@ func (s *Stage) Run(ctx context.Context, node func(context.Context) error) error
 			return err
 		}
 	}
+	if s.role == rehearsing && !s.isOnRecord() { // It may bring the folder to a later format only where the next start would find it.
+		node = func(context.Context) error { return errRehearsed }
+	}
 	for ctx.Err() == nil {
 		err := node(ctx)
 		to, switches := errors.AsType[switching](err)
@@ -83,6 +86,19 @@ func (s *Stage) Run(ctx context.Context, node func(context.Context) error) error
 		}
 	}
 	return nil
+}
+
+// isOnRecord is false in a rehearsal that 2a105fa has started.
+func (s *Stage) isOnRecord() bool {
+	noted := s.read().Failed
+	return noted != nil && s.IsOwn(noted.Program)
+}
+
+// noteRehearsal comes first, so that after a crash an earlier program that cannot open the folder tries the release again.
+func (s *Stage) noteRehearsal(e *entry) error {
+	cutShort := *e
+	cutShort.Why = ""
+	return cmp.Or(s.noteInstalled(), s.change(func(r *record) { r.Failed = &cutShort }))
 }
 
 // Started says that the node has opened all that it keeps, and is about to serve. It must return the error.
@@ -201,6 +217,9 @@ func (s *Stage) try(ctx context.Context, e *entry) error {
 	var said string
 	err := s.check(e.Program) // One that has failed may have been sent again.
 	if err == nil {
+		err = s.noteRehearsal(e)
+	}
+	if err == nil {
 		said, err = s.output(ctx, rehearsalPatience, e.Program, os.Args[1:], roleVariable+"="+rehearsing)
 	}
 	if err == nil && !strings.Contains(said, rehearsalSucceeded) {
@@ -210,7 +229,7 @@ func (s *Stage) try(ctx context.Context, e *entry) error {
 		return nil //nolint:nilerr // The node is being stopped, which is no fault of the release.
 	}
 	if err == nil {
-		err = cmp.Or(s.noteInstalled(), s.change(func(r *record) { r.Trial, r.Failed = e, nil }))
+		err = s.change(func(r *record) { r.Trial, r.Failed = e, nil })
 	}
 	if err == nil {
 		return s.enter()
