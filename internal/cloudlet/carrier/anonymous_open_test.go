@@ -1,0 +1,27 @@
+package carrier
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/holding"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
+)
+
+func TestACopyWithoutAReporterIsNeverTwiceInTheWindow(t *testing.T) {
+	log, settings := openLog(t), rules.Default().Settings
+	const first = 5_000_000
+	must(t, log.SetClock(settings.End(first-1).Add(time.Second), time.Now(), 0))
+	carry(t, log, 1, report.Report{Text: "Fire"})
+	must(t, log.SetClock(settings.End(first+2).Add(time.Second), time.Now(), 0))
+	_, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{{First: fromP0(1), Count: 1}}, Epoch: first + 3})
+	must(t, err)
+	var wrong error
+	if log.Head() != 1 { // Each entry without a reporter counts by itself.
+		wrong = fmt.Errorf("the window has it %d times", log.Head())
+	}
+	knownbug.Always(t, "renewed-anonymous-copies-count-twice", wrong)
+}
