@@ -1,0 +1,54 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"crest/internal/base/knownbug"
+	"crest/internal/model/config"
+)
+
+func TestACloudletOnTCPLinksThroughAFollowerWithinItsBudget(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	const epoch, limit = 4 * time.Second, 12_000
+	clean := shape{kbps: 2000, delay: 30 * time.Millisecond}
+	wire, uplink, keys := newPath(1, clean), config.Uplink{Kbps: 2000, BudgetBytes: limit}, t.TempDir()
+	tcpOnly(t, wire)
+	hubKey, key := filepath.Join(keys, "hub.key"), filepath.Join(keys, "p.key")
+	hubKeys, fleet := []string{must(NewKey(hubKey))}, []config.Enrolled{{ID: "p", PublicKey: must(NewKey(key)), Uplink: uplink}}
+	open := func(port int) *Port {
+		p := must(OpenPort(fmt.Sprint(":", port), hubKey, func() []config.Enrolled { return fleet }))
+		t.Cleanup(func() { p.Close() })
+		return p
+	}
+	follower, leader := open(hubPort), open(hubPort+1)
+	follower.ListenTCP(nil)
+	l := must(Listen(HubOptions{Port: leader, Dir: t.TempDir(), Epoch: epoch, Now: time.Now, Cloudlets: fleet}))
+	defer l.Close()
+	near, far := net.Pipe()
+	go follower.ForwardTo(t.Context(), near)
+	go leader.TakeForwarded(far)
+	d := must(NewDialer(CloudletOptions{Hubs: []string{fmt.Sprint("10.0.0.2:", hubPort)}, HubKeys: hubKeys, Epoch: epoch, Uplink: uplink, Dir: t.TempDir(), KeyFile: key}))
+	defer d.Close()
+
+	r := &rig{t: t}
+	up, wrong := d.Dial(r.within(30 * time.Second))
+	if wrong == nil {
+		must(0, up.Send([]byte{1}))
+		down := must(l.Accept(r.within(10 * time.Second)))
+		for range 400 { // Each short message costs more over TCP than the leader can see.
+			must(0, errors.Join(down.Send(junk(1, 20)), up.Send(junk(2, 20))))
+			time.Sleep(epoch / 200)
+		}
+		if got := wire.down.busiest(epoch); got > limit {
+			wrong = fmt.Errorf("%d bytes came down in an epoch, on a budget of %d", got, limit)
+		}
+	}
+	knownbug.Always(t, "tcp-is-not-forwarded", wrong)
+}
