@@ -42,8 +42,6 @@ type tunnel struct {
 	frames chan []byte
 	// spoken holds, by briefID, when the leader last sent a datagram through a follower, and heard when its cloudlet did.
 	spoken, heard sync.Map
-	// callers holds the *tcpSocket of each address that is forwarded from TCP.
-	callers sync.Map
 }
 
 func newTunnel() *tunnel { return &tunnel{began: time.Now(), frames: make(chan []byte, tunnelQueue)} }
@@ -134,11 +132,7 @@ func (p *Port) ForwardTo(ctx context.Context, leader net.Conn) {
 	t.run(ctx, leader, func(data []byte, to route) {
 		if d, ok := parseDatagram(data); ok {
 			t.spoken.Store(d.session.brief(), time.Now())
-			by := p.replyBy
-			if s, onTCP := t.callers.Load(to.remote); onTCP {
-				by = s.(*tcpSocket)
-			}
-			_ = by.write(data, to) // a lost packet like any other
+			_ = p.replyBy.write(data, to) // a lost packet like any other
 		}
 	})
 }
@@ -160,25 +154,13 @@ func (p *Port) Context() context.Context { return p.ctx }
 // forward passes a datagram on if its cloudlet is stranded, or has a link through this hub.
 func (p *Port) forward(d datagram, from route, stranded bool) {
 	t := p.toLeader.Load()
-	if t == nil {
-		from.endTCP()
+	if t == nil || from.overTCP() {
 		return
 	}
 	at, spoken := t.spoken.Load(d.session.brief())
 	linked := spoken && time.Since(at.(time.Time)) < forwardFor && d.kind != kindHello && d.kind != kindVisit
 	if linked {
 		t.heard.Store(d.session.brief(), time.Now())
-	}
-	if s, onTCP := from.socket.(*tcpSocket); onTCP && !stranded && !linked {
-		s.end()
-	} else if onTCP {
-		if _, known := t.callers.LoadOrStore(from.remote, s); !known {
-			s.mu.Lock()
-			s.margin = leastTCPBudget / 4 // The kernel holds one packet, which bounds its resends.
-			s.mu.Unlock()
-			close(s.metered)
-			context.AfterFunc(s.ctx, func() { t.callers.Delete(from.remote) })
-		}
 	}
 	if stranded || linked {
 		_ = t.write(d.bytes(), from) // never fails

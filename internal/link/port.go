@@ -141,7 +141,7 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
 	}
-	return len(v.heard.hellos) >= forwardFrom || from.overTCP() && d.kind == kindHello
+	return len(v.heard.hellos) >= forwardFrom
 }
 
 // visitor returns nil for a key that is not enrolled.

@@ -58,7 +58,11 @@ func (p *Port) serveTCP(conn net.Conn) {
 	if l := p.listener.Load(); l != nil {
 		ctx = l.ctx
 	}
-	s := newTCPSocket(ctx, conn, p.receive)
+	s := newTCPSocket(ctx, conn, func(d datagram, from route) {
+		if p.receive(d, from); p.listener.Load() == nil {
+			from.endTCP()
+		}
+	})
 	select {
 	case <-s.metered:
 	case <-s.ctx.Done():
