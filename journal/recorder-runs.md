@@ -14,13 +14,19 @@ A model tester's recorder runs real processes under load and faults, and checks 
 | The same | 4831, 200 s, three hubs, districts, mirrors | A8 36, C3 1 |
 | The same | 4832, the same | A8 1, C19 2, C3 2, C4 1 |
 | The same | 4833, the same | A8 34, C19 1, C3 3 |
+| With reports in transit, lapses at carriers and kept endings | 4841, 200 s, one hub, districts | A8 4, C19 2 |
+| The same | 4842, the same | A8 1, C19 3 |
+| The same | 4843, the same | A8 2, C19 3, U14 1 |
+| The same | 4851, 200 s, three hubs, districts, mirrors | A8 8, C19 2, C3 1 |
+| The same | 4852, the same | A8 4, C19 1, C3 1 |
+| The same | 4853, the same | A8 1, C19 2, C3 3, C9 1 |
 
-No run passed the checker as it is. The last six broke no promise on saving, carrying, corrections or scores.
+No run passed the checker as it is. The traces below are of the runs up to 4833. The last twelve broke no promise on saving, carrying, corrections or scores.
 
 | Breach | Trace |
 |---|---|
 | A8 | `/v1/changes` now gives each announcement its events' present `districts`, which new borders change. A copy of the checker that ignores that field finds no breach. |
 | C19 | An undo now takes the owner back. A copy that leaves out undone decisions finds no breach. |
-| C3, C4 | That copy still finds 10 in the last six runs. Four were read. In two, an assignment beat a closing that was made elsewhere without seeing it. In the others, a caller had rows at two cloudlets, and the row stayed listed. Whether those are right was not settled, and the other six were not traced. |
+| C3, C4 | That copy still finds 10 in runs 4821 to 4833. Four were read. In two, an assignment beat a closing that was made elsewhere without seeing it. In the others, a caller had rows at two cloudlets, and the row stayed listed. Whether those are right was not settled, and the other six were not traced. |
 | U14 | An undone `mark-false` gave an incident its earlier status back, which the checker does not model. |
 | R8 | The checker marks it as known. It was not traced, and neither was C9. |

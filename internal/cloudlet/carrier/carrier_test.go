@@ -175,11 +175,12 @@ func TestCopiesThatHaveLostHalfTheirValueUncountedAreSavedAgain(t *testing.T) {
 	log, settings := openLog(t), rules.Default().Settings
 	const first = 5_000_000
 	must(t, log.SetClock(settings.End(first-1).Add(time.Second), time.Now(), 0))
-	carry(t, log, 1, report.Report{Text: "Counted at home", LapsesAt: settings.End(first + 5)})
-	carry(t, log, 2, report.Report{Text: "Fire"})
+	carry(t, log, 1, report.Report{Reporter: "ana", Text: "Counted at home", LapsesAt: settings.End(first + 5)})
+	carry(t, log, 2, report.Report{Reporter: "bob", Text: "Fire"})
+	carry(t, log, 3, report.Report{Text: "Each entry of this is a reporter"})
 	must(t, log.SetClock(settings.End(first+2).Add(time.Second), time.Now(), 0))
-	_, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{{First: fromP0(1), Count: 2}}, Epoch: first + 3})
-	if again, _ := log.Get(3); log.Head() != 3 || again.Report.Text != "Fire" {
+	_, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{{First: fromP0(1), Count: 3}}, Epoch: first + 3})
+	if again, _ := log.Get(4); log.Head() != 4 || again.Report.Text != "Fire" {
 		t.Errorf("the log has %d reports: %v", log.Head(), err)
 	}
 }
