@@ -11,4 +11,4 @@
 **Cost.** Such copies take their room in the log twice.
 
 **The first fix went too far.** A report without a `reporter` is its own reporter at each seq, so renewing it within the window counted it twice (`renewed_anonymous_copies_count_twice`).
-Those are again renewed only once they have left the window, and so can still count only faded.
+Those are again renewed only once they have left the window, and so can still count only faded. That is marked `anonymous-copies-count-only-faded`, and its failed attempt is "Renew half-faded copies, and record three attempts on closings".

@@ -4,5 +4,5 @@
 - **Steps:** Use a window of 12 epochs, and cut p0 and p1 off. Save nine reports without a `reporter` at p0, and import its export at p1. Give p1 its link back seven epochs later.
 - **It showed** so: The fire had 18 reporters for five epochs. With reporters, or before that change, it had nine.
 - **Cause:** `makeReady` saves a half-faded copy again while its first entry is still in the window. The new entry replaces the first only if they have a reporter.
-- **Fix:** None, and none was tried. The bug is open. Renewing such copies only once they have faded should end it, though they could then count at under half their value.
-- **Test:** `carrier.TestACopyWithoutAReporterIsNeverTwiceInTheWindow`, marked `renewed-anonymous-copies-count-twice`.
+- **Test:** `carrier.TestACopyWithoutAReporterIsNeverTwiceInTheWindow`.
+- **Fix:** Such a copy is renewed only once it has left the window.
