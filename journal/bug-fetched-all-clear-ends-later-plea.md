@@ -1,11 +1,7 @@
-# An all-clear from Twilio's log ends a later plea's vote
+# A fetched all-clear ended a later plea
 
-**Found by** a model tester, with `fetched_all_clear_ends_later_plea` and a stand-in for Twilio. It is open.
-
-**Steps.** Text "We are trapped at 12 Elm Street", "We are safe now" and "We are trapped again at 12 Elm Street". Lose the second message's webhook, and wait three minutes for the cloudlet to fetch it.
-
-**How it showed.** The event left the ranking, and the row's `latest_text` was the all-clear. The row kept its urgency, and was not marked `all_clear`. With no webhook lost, the event stays.
-
-**Cause,** from reading the code. A text from the webhook has no time. The tally compares texts' times only if the plea has one, and otherwise goes by their arrival.
-
-**Test:** `tally.TestAFetchedDenialEndsNoReportThatWasSavedAfterItWasSent`. A fix that gives the webhook's texts a time needs a test in `sms` instead.
+- **Found by** a model tester, with `fetched_all_clear_ends_later_plea.py`, in [the fix for missed texts](bug-twilio-gives-up-texts.md).
+- **It showed** so: A missed "We are safe now" was saved after the plea that followed it. The event left the ranking, and those words became the row's `latest_text`.
+- **Cause:** The count compares the times of two texts, and Twilio's webhook gave none.
+- **Fix:** Such a text has the time of its arrival. A fetched text is dated before its sender's later ones, whatever the two clocks say. Good news that a plea has overtaken is in the row's history, but is not its latest text.
+- **Tests:** `sms.TestAMissedMessageIsDatedBeforeItsSendersNext`, and `alarm.TestGoodNewsThatAPleaOvertookIsNotItsRowsLatestText`.

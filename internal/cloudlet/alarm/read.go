@@ -80,7 +80,7 @@ func (r reader) read(saved store.Saved) *reading {
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
 	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
-	c.Late, c.Ends = w.late, w.ends
+	c.Late, c.Ends, c.Overtaken = w.late, w.ends, w.overtaken
 	if amends := w.says == call.FollowUp || w.corrects != 0; amends && isStrayNoun(got, c.Place) {
 		c.Place, c.Name = "", ""
 	}

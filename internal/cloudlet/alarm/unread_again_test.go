@@ -16,5 +16,5 @@ func TestAForeignTextThatTravelsAgainMakesNoSecondRow(t *testing.T) {
 	d.hearOf("ana", time.Now())
 	d.settle()
 	rows = d.settle()
-	failIf(t, len(rows) != 1 || rows[0].State != call.Closed, rows)
+	failIf(t, len(rows) != 1 || rows[0].State != call.Closed || rows[0].History[2].Kind != call.UnreadKind, rows)
 }

@@ -3,6 +3,7 @@ package alarm
 import (
 	"errors"
 	"reflect"
+	"time"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
@@ -16,8 +17,8 @@ type word struct {
 	// corrects is the key of the message that it replaces, or 0.
 	corrects uint64
 	// These are those of a call.Call.
-	aside, unrelated, bare, reports, stray, late bool
-	ends                                         []uint64
+	aside, unrelated, bare, reports, stray, late, overtaken bool
+	ends                                                    []uint64
 	// calledFor is that of its sender.
 	calledFor []subjects
 	// adds means that a correction only adds to its call.
@@ -122,6 +123,7 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	aboutAnotherReport := got.Report.IsCorrection() && !corrects
 	w.predates = got.Report.Relayed && got.claimed().Before(known.claimed)
 	w.calledFor = known.calledFor
+	w.overtaken = got.Over != nil && got.Report.Relayed && got.claimed().Before(known.lastClaimed.Truncate(time.Second))
 	keys, ended := known.endedBy(got)
 	switch {
 	case got.Report.Withdraws:

@@ -16,6 +16,7 @@ import (
 	"crest/internal/base/durable"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/report"
 )
 
 // Twilio gives a message up after five tries, but keeps it in its log. The cloudlet takes what it has missed from there.
@@ -53,6 +54,7 @@ func (d *Desk) checkLog(ctx context.Context, t twilio, now time.Time) error {
 		if err != nil {
 			return err
 		}
+		d.keepOrder(listed)
 		for _, m := range slices.Backward(listed) {
 			if isGivenUp := now.Sub(m.sent) >= retriesEndIn; isGivenUp {
 				if err := d.saveMissed(ctx, m); err != nil {
@@ -66,6 +68,20 @@ func (d *Desk) checkLog(ctx context.Context, t twilio, now time.Time) error {
 	}
 	text, _ := json.Marshal(next) // That type always encodes.
 	return durable.WriteFile(path, text)
+}
+
+// keepOrder dates each message before its sender's later ones that are saved, whose times are by this machine's clock.
+func (d *Desk) keepOrder(newestFirst []message) {
+	next := map[string]time.Time{}
+	for i, m := range newestFirst {
+		if later, hasOne := next[m.from]; hasOne && !m.sent.Before(later) {
+			newestFirst[i].sent = later.Add(-time.Second)
+		}
+		saved, _ := d.log.Find(d.reporterOf(m.from), m.id) // One that is not saved has no time.
+		if at, isSaved := report.ParseTime(saved.Report.Time); isSaved {
+			next[m.from] = at
+		}
+	}
 }
 
 func (d *Desk) saveMissed(ctx context.Context, m message) error {

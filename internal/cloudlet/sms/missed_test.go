@@ -2,6 +2,7 @@ package sms
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -66,5 +67,24 @@ func TestEachMessageThatTwilioGaveUpIsSavedOnce(t *testing.T) {
 	slices.Sort(got)
 	if slices.Sort(want); err != nil || !slices.Equal(got, want) {
 		t.Errorf("the cloudlet has %q, after %v", got, err)
+	}
+}
+
+func TestAMissedMessageIsDatedBeforeItsSendersNext(t *testing.T) {
+	for _, twilioIsAhead := range []time.Duration{0, time.Hour} {
+		d, log := newDesk(t, "twilio")
+		now := time.Now().Add(twilioIsAhead - time.Minute)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			same := fmt.Sprintf(`"from": "+15045550142", "body": "words", "direction": "inbound", "date_sent": %q`, now.Format(time.RFC1123Z))
+			fmt.Fprintf(w, `{"messages": [{"sid": "later", %s}, {"sid": "missed", %[1]s}]}`, same)
+		}))
+		t.Cleanup(server.Close)
+		gateway := twilio{SendURL: server.URL}
+		err := errors.Join(d.checkLog(t.Context(), gateway, now), d.save(t.Context(), d.reportOf(message{id: "later", from: "+15045550142", text: "words"})),
+			d.checkLog(t.Context(), gateway, now.Add(time.Hour)))
+		later, _ := log.Get(1)
+		if missed, _ := log.Get(2); err != nil || missed.Report.ID != "missed" || missed.Report.Time >= later.Report.Time {
+			t.Errorf("the missed message is of %q, and the later one of %q, after %v", missed.Report.Time, later.Report.Time, err)
+		}
 	}
 }

@@ -134,7 +134,11 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (m message) isEmpty() bool { return strings.TrimSpace(m.text) == "" }
 
 func (d *Desk) reportOf(m message) *report.Report {
-	return &report.Report{ID: m.id, Reporter: d.reporterOf(m.from), Text: strings.ToValidUTF8(m.text, "\uFFFD"), Contact: m.from, Relayed: true, Time: d.backlog.timeOf(m)}
+	told := &report.Report{ID: m.id, Reporter: d.reporterOf(m.from), Text: strings.ToValidUTF8(m.text, "\uFFFD"), Contact: m.from, Relayed: true, Time: d.backlog.timeOf(m)}
+	if _, fetchesLate := d.gateway.(twilio); fetchesLate && told.Time == "" {
+		told.Time = time.Now().UTC().Format(time.RFC3339)
+	}
+	return told
 }
 
 // refuse also logs, since no person reads a gateway's reply.

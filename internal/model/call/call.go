@@ -91,6 +91,8 @@ type Call struct {
 	Vague     bool `json:"vague,omitempty"`
 	Uncounted bool `json:"uncounted,omitempty"`
 
+	// Overtaken means that good news was sent before a call that came sooner.
+	Overtaken bool `json:"overtaken,omitempty"`
 	// Handled, only on a cloudlet's own page, means that somebody elsewhere has acted on a call of an earlier day.
 	Handled bool `json:"handled,omitempty"`
 

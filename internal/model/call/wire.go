@@ -50,6 +50,7 @@ const (
 	vagueBit
 	uncountedBit
 	ofOtherBit
+	overtakenBit
 	handledBit
 )
 
@@ -157,7 +158,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
-		c.Late, len(c.Ends) > 0, c.OfSender, c.Vague, c.Uncounted, c.OfOther, c.Handled,
+		c.Late, len(c.Ends) > 0, c.OfSender, c.Vague, c.Uncounted, c.OfOther, c.Overtaken, c.Handled,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -268,7 +269,7 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if flags&eventBit != 0 {
 		c.Event = choice(f, eventField, 0)
 	}
-	c.OfSender, c.OfOther = flags&ofSenderBit != 0, flags&ofOtherBit != 0
+	c.OfSender, c.OfOther, c.Overtaken = flags&ofSenderBit != 0, flags&ofOtherBit != 0, flags&overtakenBit != 0
 	c.Vague, c.Uncounted, c.Handled = flags&vagueBit != 0, flags&uncountedBit != 0, flags&handledBit != 0
 	if c.Late = flags&lateBit != 0; flags&endsBit != 0 {
 		for range r.Len() {

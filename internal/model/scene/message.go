@@ -46,8 +46,10 @@ func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 // Beats reports whether m is the better of two readings of one report. A report is read again when a hold ends, when it is
 // carried to another cloudlet, and after a lost answer. A quote always loses. A plea beats any other word, and then the reader that knew more wins.
 func (m *Message) Beats(other *Message) bool {
+	bothLegacy := m.Legacy && other.Legacy
 	merits := func(m *Message) []bool {
-		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome() && !m.Legacy, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home()}
+		cameFirst := m.Kind == call.UnreadKind && !bothLegacy // It is a caller's only when it is read again.
+		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome() && !m.Legacy, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home(), cameFirst}
 	}
 	encoded := func(m *Message) (w wire.Writer) {
 		w.Text(m.Producer)

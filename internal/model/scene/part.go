@@ -197,7 +197,7 @@ func (d *draft) finish() Part {
 		if it.Weighs = v.weighs() && !d.onlyPlaces(v); it.Weighs {
 			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
 		}
-		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands()
+		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands() && !v.Overtaken
 		for _, count := range v.countedBy { // whoever has seen the count has seen this repeat
 			it.State = cmp.Or(it.State, count.standingMark(it.As, math.MaxUint64).State)
 		}
@@ -266,7 +266,7 @@ func (d *draft) latest() *version {
 		if endsAll := v.Says == call.TakenBack && v.Corrects != 0 && d.standing == 0; endsAll {
 			return nil
 		}
-		if v.Text != "" && v.stands() && !v.early && !d.givesWay(v) {
+		if v.Text != "" && v.stands() && !v.Overtaken && !v.early && !d.givesWay(v) {
 			return v
 		}
 	}
