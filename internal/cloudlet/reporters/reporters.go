@@ -37,7 +37,7 @@ func (s Search) FindsAnyone(ctx context.Context, log Log) (bool, error) {
 		vote, reports := s.voteOf(saved)
 		switch sender := saved.Report.Reporter; {
 		case !reports || known[sender]:
-		case vote.Roaming != tally.Visits && !vote.CameBefore(s.ClosedAt): // A visitor is judged where their first report is.
+		case !vote.Roaming.IsVisit() && !vote.CameBefore(s.ClosedAt): // A visitor is judged where their first report is.
 			strangers[sender] = true
 		case sender != "":
 			known[sender] = true

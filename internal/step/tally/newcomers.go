@@ -31,6 +31,9 @@ type Badges uint64
 
 func (r Roaming) badge() Badges { return 1 << (r >> wayBits) }
 
+// IsVisit reports whether it Visits, whatever its device.
+func (r Roaming) IsVisit() bool { return r.way() == Visits }
+
 func roamingOf(r *report.Report) Roaming {
 	device := Roaming(xxhash.Sum64String(r.Reporter)) << wayBits
 	switch {
