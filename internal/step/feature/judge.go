@@ -66,9 +66,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 		r.chooseKinds(f, &found, &v, own)
 	}
 	unexplained, ofAPeril := f.Kinds == 0 || f.Guessed, f.Kinds&r.sorts.perils != 0 && f.Stance == Happening
-	// A trouble of no known kind may be in no row, so only a call is sure to have it read.
-	mayBeAPlea := unexplained && v.Worrying && f.Stance == Happening
-	if (unexplained || ofAPeril) && !f.Danger && !r.MissesCries && (mayBeAPlea || r.asksForHelp(inText, unexplained)) {
+	if (unexplained || ofAPeril) && !f.Danger && !r.MissesCries && r.asksForHelp(inText, unexplained) {
 		f.Stance, f.Danger, f.Over = Happening, true, nil
 	}
 	if f.Stance == Disputing && f.Over == nil {

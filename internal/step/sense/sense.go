@@ -55,8 +55,6 @@ const (
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
 	dangerBar, personBar = -3 * Unit / 2, -9 * Unit / 4
 	kindBar              = Unit / 2
-	// unexplainedBar is enough for a doubt of danger, if somebody's trouble is told in at most pleaTokens.
-	unexplainedBar, pleaTokens = -4 * Unit, 20
 	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
 	statedBar, uncluedBar = -2 * Unit, 2 * Unit
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
@@ -77,8 +75,6 @@ type Verdict struct {
 	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
 	// which excludes Dispute.
 	Trouble, Dispute, Danger bool
-	// Worrying is true for a short text about somebody's trouble, in which a danger is not ruled out.
-	Worrying bool
 	// Foreign is true for a text that is mostly in words the model was not taught,
 	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
@@ -125,7 +121,6 @@ func (m *Model) Read(t *Text) Verdict {
 	}
 	danger += min(lead, 0) / 2
 	v.Danger = danger > dangerBar || danger > personBar && t.tellsOfAnyone()
-	v.Worrying = !v.Foreign && lead > 0 && danger > unexplainedBar && len(t.Tokens) <= pleaTokens && t.tellsOfAnyone()
 	v.Trouble = v.Foreign || v.Danger || lead > 0
 	v.Dispute = !v.Trouble && disputes
 	if !v.Foreign {
