@@ -25,7 +25,7 @@ func KeepFewWords() { wordSlots, phraseSlots, handoverRoom = 1<<13, 1<<13, 1<<13
 // Extractor reads reports by one version of the rules. It is safe for
 // concurrent use, and its results depend on nothing that it read before.
 type Extractor struct {
-	// MissesCries, if it is set before any use, leaves out the rule on cries for help, as earlier releases did.
+	// MissesCries, if it is set before any use, leaves out the rules on cries for help and casualties, as earlier releases did.
 	MissesCries bool
 
 	siteM      int64

@@ -40,3 +40,10 @@ func TestNoChatterHidesAPlea(t *testing.T) {
 		}
 	}
 }
+
+func TestAHurtOrTrappedSenderIsACallHoweverCalmTheWords(t *testing.T) {
+	checkCalls(t, true, "I stepped on glass and the floor is all red now", "my stitches opened and things are coming out",
+		"I got bit and my vision is going double", "I rolled the tractor and it is on me")
+	checkCalls(t, false, "we are safe now", "we got out", "I am at the shelter", "I am not injured", "we are not trapped", "we were rescued", "I am with the firemen",
+		"my son is fine now", "I can offer first aid", "where can I get my prescription?", "we are in the boat now", "nobody is hurt at my house")
+}

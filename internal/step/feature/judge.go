@@ -46,7 +46,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}
 	}
-	if !v.Danger && r.buriesAPlea(inText) {
+	if !v.Danger && (v.Casualty && !r.MissesCries || r.buriesAPlea(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
 	switch {

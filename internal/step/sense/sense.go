@@ -22,6 +22,9 @@ var Kinds = [...]string{
 
 var rescue = SetOf("rescue")
 
+// bodily are the kinds that befall a person's body.
+var bodily = SetOf("rescue", "medical")
+
 // causes gives, for a kind that says only what came of something, the kinds that say what that was.
 var causes = map[Set]Set{
 	SetOf("collapse"): SetOf("building"),
@@ -55,6 +58,8 @@ const (
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
 	dangerBar, personBar = -3 * Unit / 2, -9 * Unit / 4
 	kindBar              = Unit / 2
+	// casualtyDoubt is how far a trouble may trail, if a text of at most pleaTokens surely tells of somebody who is hurt or trapped.
+	casualtyDoubt, pleaTokens = 3 * Unit / 2, 20
 	// statedBar is enough for a kind that the lexicon is sure of. In a long text, a second kind that it has no clue to needs uncluedBar.
 	statedBar, uncluedBar = -2 * Unit, 2 * Unit
 	// guessBar is enough for the best kind of a short trouble, if no kind reaches its bar, and longGuessBar for that of a long one.
@@ -75,6 +80,8 @@ type Verdict struct {
 	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
 	// which excludes Dispute.
 	Trouble, Dispute, Danger bool
+	// Casualty is true for a short text in which its sender, or somebody of theirs, is hurt or trapped, however slight the danger seems.
+	Casualty bool
 	// Foreign is true for a text that is mostly in words the model was not taught,
 	// or only names a place. It is then a Trouble, of no kinds.
 	Foreign bool
@@ -115,18 +122,24 @@ func (m *Model) Read(t *Text) Verdict {
 	lead := v.Scores[Trouble] - max(dispute, aside+troubleBar)
 	danger := v.Scores[Danger]
 	if plain := t.plainlyStated(); plain != 0 {
-		if lead += credit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOfAnyone() {
+		if lead += credit; plain&rescue != 0 && len(t.Tags) == 0 && t.tellsOf(anyone) {
 			danger += trappedCredit
 		}
 	}
 	danger += min(lead, 0) / 2
-	v.Danger = danger > dangerBar || danger > personBar && t.tellsOfAnyone()
+	v.Danger = danger > dangerBar || danger > personBar && t.tellsOf(anyone)
 	v.Trouble = v.Foreign || v.Danger || lead > 0
 	v.Dispute = !v.Trouble && disputes
 	if !v.Foreign {
 		v.readKinds(t, strange)
+		v.Casualty = !v.Dispute && lead > -casualtyDoubt && len(t.Tokens) <= pleaTokens && len(t.Tags) == 0 && v.isSureOf(bodily) && t.tellsOf(ownPeople)
 	}
 	return v
+}
+
+// isSureOf reports whether one of some kinds passes its bar.
+func (v *Verdict) isSureOf(kinds Set) bool {
+	return v.Scores[bits.TrailingZeros64(uint64(v.Main(kinds)))] > kindBar
 }
 
 // readKinds chooses v's kinds. For a text with a strange word, it guesses only what the lexicon has a clue to.
@@ -145,11 +158,14 @@ func (v *Verdict) readKinds(t *Text, strange int32) {
 	}
 }
 
-func (t *Text) tellsOfAnyone() bool {
-	return slices.ContainsFunc(t.Tokens, func(token Token) bool { return slices.Contains(personal[:], token.Word.symbol) })
+func (t *Text) tellsOf(people []Feature) bool {
+	return slices.ContainsFunc(t.Tokens, func(token Token) bool { return slices.Contains(people, token.Word.symbol) })
 }
 
-var personal = [...]Feature{named("=person"), named("=we"), named("=our"), named("=they")}
+var (
+	ownPeople = []Feature{named("=we"), named("=our")}
+	anyone    = append([]Feature{named("=person"), named("=they")}, ownPeople...)
+)
 
 // plainlyStated returns the kinds that the lexicon is sure of, unless a word of the text may turn them into something else.
 func (t *Text) plainlyStated() (kinds Set) {
