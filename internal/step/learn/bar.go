@@ -59,7 +59,8 @@ func (b *bar) admits(g *group, place int) bool {
 	if !g.certain() {
 		return reporters >= fewestSampled && (EnterBelow*g.score >= b.last || risingBelow*g.score >= b.last && b.rising(g))
 	}
-	if reporters == 1 { // Later reports often show whose it is, and an ID that is given must then be merged.
+	// Later reports often show whose these are, and an ID that is given must then be merged.
+	if showsNoScene := reporters == 1 || reporters <= fewestSampled && len(g.pins) < 2; showsNoScene {
 		return place < b.k
 	}
 	return EnterBelow*g.score >= b.last && (place < enterRanks*b.k || 10*g.score >= 9*b.last)
