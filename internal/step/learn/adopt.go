@@ -340,11 +340,6 @@ func (s *sample) placingOf(home, w *wording) odds {
 
 // inArea reports whether w goes by a listed town or by a street, and home is only one scene there.
 func (s *sample) inArea(home, w *wording) bool {
-	for n, uses := range w.uses {
-		if sharesSubject := n != w.top && n.class == proper && s.isBuilding(n) && uses == w.reports && 2*home.uses[n] > home.reports; sharesSubject {
-			return false
-		}
-	}
 	return w.top != nil && len(home.pins) > 0 && !s.wide(home.group) && s.namesArea(w.top, home.extent().centre)
 }
 
