@@ -167,3 +167,9 @@ func TestALongRankingSaysWhatItsLinksCouldNotCarry(t *testing.T) {
 	}
 	knownbug.Always(t, "long-ranking-unexamined", wrongIf(unproved, r))
 }
+
+// So many homes that each lose power would send the same reports.
+func TestASampledOutageAcrossTheOnlyCountyIsNotHidden(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, "thin-event-among-households", hidesOutageWithin(15_000, newScene(t, 2), 100, 6000, 0, homeTroubles))
+}

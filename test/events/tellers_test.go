@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"crest/internal/base/knownbug"
+	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -37,6 +39,31 @@ func TestABuildingWhoseNameEndsInHomeIsNoHouse(t *testing.T) {
 			s.say(15, text, within(20, at(500, 500)))
 			s.tellFromHomes(10, text)
 			if r := s.after(3); len(r.Events) != 1 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
+// witnessesAndLonePins has fifteen people pin a text at one scene, and ten more all over its town.
+func (s *scene) witnessesAndLonePins(text string) *ranking.Ranking {
+	s.say(15, text, within(20, at(500, 500)))
+	s.tellFromHomes(10, text)
+	return s.after(3)
+}
+
+// Only a knowledge of these names tells them from those of the next test.
+func TestAFireThatIsToldOfFromHomeIsOneRow(t *testing.T) {
+	for _, text := range []string{"House on fire in Heron Trailer Park", "The Waffle House in Belle Rive is on fire", "Court house on fire in Belle Rive"} {
+		r := newScene(t, 4, listed("Belle Rive", origin)).witnessesAndLonePins(text)
+		knownbug.Always(t, "tellers-get-own-rows", wrongIf(len(r.Events) != 1, r))
+	}
+}
+
+func TestLoneFiresInOneQuarterKeepTheirRows(t *testing.T) {
+	for _, text := range []string{"House on fire in Oak Park", "House on fire in Zabriski, Belle Rive", "Fire in Zabriski Knolls in Belle Rive"} {
+		eachSeed(t, text, 4, []rules.Place{listed("Belle Rive", origin)}, func(s *scene) {
+			if r := s.witnessesAndLonePins(text); len(r.Events) != 11 {
 				s.t.Fatalf("%s", brief(r))
 			}
 		})
