@@ -161,15 +161,13 @@ func (s sieve) standingOf(g *leftover, all *grouping) standing {
 		return standsOut
 	case !s.rules.Lexicon.Kinds[g.kind-1].Spreads():
 		return households
+	case isCounty && s.sampled: // At such a load, nearly every county would be in doubt.
+		return households
 	}
 	usual, known := all.usualShare(g)
-	deviations := int64(doubtfulDeviations)
-	if s.sampled { // At such a load, nearly every county has some excess.
-		deviations = sureDeviations
-	}
-	provesNoExcess := !known || s.few
+	mayHideInChance := s.few && g.excess(usual) > s.threshold // a small load proves no excess
 	switch {
-	case isCounty && (provesNoExcess || s.exceeds(g, usual, deviations)):
+	case isCounty && (!known || s.exceeds(g, usual, doubtfulDeviations) || mayHideInChance):
 		return inDoubt
 	case isCounty:
 	case known && 2*g.share() > 3*usual && s.exceeds(g, usual, sureDeviations):
