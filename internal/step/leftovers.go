@@ -165,7 +165,7 @@ func (s sieve) standingOf(g *leftover, all *grouping) standing {
 		return households
 	}
 	usual, known := all.usualShare(g)
-	mayHideInChance := s.few && g.excess(usual) > s.threshold // a small load proves no excess
+	mayHideInChance := s.few // a small load neither proves an excess nor rules one out
 	switch {
 	case isCounty && (!known || s.exceeds(g, usual, doubtfulDeviations) || mayHideInChance):
 		return inDoubt

@@ -123,12 +123,11 @@ func TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden(t *testing.T) {
 		s.random = rand.New(rand.NewPCG(seed, 7))
 		return hidesOutageWithin(15_000, s, 12, 48, 8, homeTroubles+"|The power is out")
 	}
-	for seed := range uint64(12) {
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 61} {
 		if err := hides(seed); err != nil {
 			t.Errorf("with seed %d, %v", seed, err)
 		}
 	}
-	knownbug.Always(t, "thin-event-among-households", hides(61))
 }
 
 // amongHouseholds has 40 events, of which the last 15 are far too light for the guards.
