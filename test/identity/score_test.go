@@ -69,7 +69,7 @@ func TestEventsAreRight(t *testing.T) {
 func TestALightLoadKeepsItsIDs(t *testing.T) {
 	r, _ := newStorm(t, "gulf", 7, 5, 1500).score(t)
 	var wrong error
-	const worstKnown = 6
+	const worstKnown = 5
 	changes, hours := r.IDChanges+r.Merges+r.Splits, (time.Duration(r.Epochs) * epoch).Hours()
 	if float64(changes) > math.Ceil(hours) {
 		wrong = fmt.Errorf("%d needless changes in %.1f hours", changes, hours)
@@ -78,4 +78,13 @@ func TestALightLoadKeepsItsIDs(t *testing.T) {
 		t.Error(wrong)
 	}
 	knownbug.Always(t, "needless-merges-and-splits", wrong)
+}
+
+func TestALightLoadShowsEachEventInOneRow(t *testing.T) {
+	r, _ := newStorm(t, "gulf", 7, 5, 1500).score(t)
+	var wrong error
+	if r.Fragments > r.Found {
+		wrong = fmt.Errorf("%d rows show %d events", r.Fragments, r.Found)
+	}
+	knownbug.Always(t, "light-event-in-two-rows", wrong)
 }

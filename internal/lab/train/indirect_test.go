@@ -56,3 +56,17 @@ func checkMisreadings(t *testing.T, messageFiles, pairFiles []string) {
 		}
 	}
 }
+
+// These were written to avoid every word of danger.
+func TestPleasThatOnlyDescribeTheirDanger(t *testing.T) {
+	const worstKnown = 29
+	pleas := mustParse(t, Parse, "unseen/tuned.txt", "unseen/judged.txt", "unseen/more.txt", "unseen/last.txt")
+	calls := NewJudge(sense.Builtin()).Score(pleas).DangerRecall
+	var wrong error
+	if calls.Had < calls.Of {
+		wrong = fmt.Errorf("%d of %d pleas are no call", calls.Of-calls.Had, calls.Of)
+	}
+	if knownbug.Always(t, "indirect-plea-is-no-call", wrong); calls.Of-calls.Had > worstKnown {
+		t.Error(wrong)
+	}
+}
