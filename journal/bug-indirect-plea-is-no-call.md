@@ -34,3 +34,21 @@ So did "Lower the bar for a call until no test's plea is missed", which was reve
 | -2 and -3 | 2 | 3,273 |
 | -3 and -4 | 1 | 5,208 |
 | -4 and -5 | 0 | 8,449 |
+
+## Two rules beside the network
+
+A model wrote 240 more pleas that only describe their danger, and 140 harmless twins, in `train/testdata/unseen`. It labelled them too. The reader missed 37 of those pleas, which is far more than the older sets show.
+Each rule was chosen on some of them, and judged on others whose misses had not been read.
+
+| Rule | Unread pleas that are calls | Harmless twins that are calls | Calls among 50,049 real tweets | |
+|---|---|---|---|---|
+| Somebody's trouble that no kind explains | 111 to 113 of 130 | 11 to 14 of 50 | 1,460 to 1,666 | Reverted |
+| A sender, or somebody of theirs, who is hurt or trapped | 49 to 52 of 60 | 6 to 12 of 40 | 1,460 to 1,530 | **Kept** |
+
+- **The first** is "Make a call of somebody's trouble that no kind explains". It also failed `alarm.TestAnAddressFillsNoRowOfKinWhoseItMayNotBe`, which guards against sending help to the wrong house.
+- **The second** trusts the network's kinds where it sees no danger, as in "I got bit and my vision is going double". `feature.TestAHurtOrTrappedSenderIsACallHoweverCalmTheWords` shows it.
+  Its twins are mostly minor ailments, and more of those are now calls. The daily workload's calls did not change.
+- Reading every start and end of a text alone, or hiding each word in turn, gained at most 3 of 10 misses, for up to 958 more calls. Neither was built.
+
+**Still open:** 29 of the 240, such as "I have maybe an hour of air". `train.TestPleasThatOnlyDescribeTheirDanger` marks them. They score as small talk does.
+Making a call of every short text in the first person would catch most, but takes twelve times as many calls.

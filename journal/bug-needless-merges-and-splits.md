@@ -20,3 +20,12 @@ Six light hours went from 11.2 changes to 10.0, against 10.2 for 2a105fa. [The o
 - "Take a point whose senders name different places for a placeholder" left 6, and was reverted.
 - Merging only into an event that has most of its reports in the group changed nothing. Nor did making a leader with under three pins wait to split. Neither was committed.
 - Without `holdsScenes` the hour has 4. But there it rightly finds a town, evacuated towns need it, and the mean of six hours stays 10.0.
+
+## From 6 to 5
+
+Two of the six were merges of a small event that no ranking had shown. Up to four reports with under two pins now get an ID only once they would rank, as one report did already.
+The test's ceiling is 5. Eight light hours, on which this was chosen, have 73 changes in place of 78, against 75 for 2a105fa. Four new ones have 28, against 30.
+
+**Tried and failed:** "Give no pair an ID before it ranks" reached 4, and 71 in the eight hours. But it fused 2.56 of the top 25 in place of 2.44. It was reverted, since a fused event is the worse fault.
+
+One of the five left is a true namesake's split from a motel. Two come from a bridge's road and its casualties, which lie on one spot.

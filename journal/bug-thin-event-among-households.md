@@ -27,8 +27,11 @@
 - **The fourth fix.** Those four were 30 km wide, across towns whose homes also lose power. At a small load, a county's group is now in doubt whenever its excess would rank.
   Of 96 such scenes, 33 hid the outage before, and one does now. Doubt at one deviation, at any load, left the same one. Doubt at none failed `TestALongAnswerLeavesNothingUnexamined` again.
   `more` will stand in more rankings of small loads; that was not counted.
-- **Still open:** That one scene is marked in `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden`. So is, without a test, a sampled outage across the only county that reports.
+- **The fifth fix.** In that one scene, chance hid the excess. At a small load, `more` now covers every county's group that would rank. The scene is a plain check in `TestAnOutageAcrossTownsWhoseHomesAlsoLosePowerIsNotHidden`.
+  Thirteen light storms had `more` in none of 76 rankings, before or after. Another 40 rankings had it once, and never before.
+- **Still open:** Above 1,000 unmatched reports, an outage across a county can be hidden. `TestASampledOutageAcrossTheOnlyCountyIsNotHidden` marks it.
   Households that each lose power and an outage among them send the same reports, so only other ground can tell them apart. Where that shows no excess, or does not report, nothing can.
 - **Tried and failed:** Listing every such kind that outweighs the last row put two to six groups of households in every ranking of every large storm, and failed `proof.TestNoShapeHidesAHeavyGroup`.
   One `more` for them all stood in every ranking too, above most events, and so said nothing.
   So it did in five of seven storms when half of a region's reports in one town were enough for doubt. Doubting a region's excess too failed `central.TestALongAnswerLeavesNothingUnexamined`.
+  "Doubt a county's outage in a sample too" passed the marked test, and was reverted. In six storms of 60,000 to 200,000 reports an hour it raised `more` in 22 of 24 rankings, against 6, at four to eight times the last score.
