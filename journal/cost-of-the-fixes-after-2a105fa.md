@@ -31,4 +31,9 @@ The same method, with seed 53301 and no violation. Each run times two epochs.
 | The hub's CPU an epoch | 13.0, 12.5, 12.0 s | 13.5, 13.1, 12.7 s |
 | A receipt, median | 101, 103, 89 ms | 146, 117, 109 ms |
 
-The loaded epoch took a second exchange in all three runs, and in none at 2a105fa. That is not traced to a fix.
+The loaded epoch took a second exchange in all three runs, and in none at 2a105fa. The cause is the reader that was trained again in 596c2c18.
+
+The simulator repeats it, with the workload's times divided by 20. A bisection found that commit, and 2a105fa with only that reader takes the exchange too.
+An event at a crane rises after the learning cut. Its unmatched votes weigh 80% of the threshold by the old reader, and 96% by the new one. From seven eighths on, the step founds the event and counts again, which is right.
+
+Five more seeds had further exchanges in 3 of 20 epochs, and in 3 at 2a105fa. A 15 s epoch leaves 120 s of the workload after the learning cut. With five-minute epochs, seed 53301 takes no second exchange.
