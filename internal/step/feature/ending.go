@@ -44,7 +44,7 @@ type Ending struct {
 func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
 
 // How sure the model must be that a trouble is over. A life at stake raises that. A retraction is of whatever it follows.
-const endBar, forALife, retractionBar = 3 * trained.Unit / 2, trained.Unit, 0
+const endBar, forALife, retractionBar = 3 * trained.Unit / 2, trained.Unit / 2, 0
 
 // Ends is Features.Ends. A nil Ending ends nothing.
 func (e *Ending) Ends(t Trouble) bool {
