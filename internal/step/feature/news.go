@@ -77,8 +77,44 @@ func (r *reading) readNews(f *Features, v *trained.Verdict, inText int) *News {
 			n.People |= somebody
 		}
 	}
-	n.People = r.withSex(n.People, inText)
+	if n.People = r.withSex(n.People, inText); n.People != 0 {
+		r.doubtUnknownWords(n)
+	}
 	return n
+}
+
+// doubtUnknownWords reads a text again without the words that the model was not taught, and leaves n as the reading
+// that is less sure to end a plea. The model guesses at such words by their letters, and a guess must show nobody as safe.
+func (r *reading) doubtUnknownWords(n *News) {
+	known := r.knownWords()
+	if isGloss := len(r.text.Own) > 0; isGloss || len(known.Tokens) == len(r.text.Tokens) {
+		return
+	}
+	scores, careful := r.model.Score(known), *n
+	careful.Gist, careful.Closes = r.model.Gist(known), n.Closes && scores[trained.Closes] > 0
+	careful.Recants = n.Recants && careful.Closes
+	if plea := (Trouble{Danger: true}); (&Ending{News: &careful}).Sureness(plea) < (&Ending{News: n}).Sureness(plea) {
+		*n = careful
+	}
+}
+
+// knownWords returns the text without the words that neither the model nor the lexicon knows. That holds until the next call.
+func (r *reading) knownWords() *trained.Text {
+	known := &r.part
+	known.Reset()
+	for i, token := range r.text.Tokens {
+		if token.Class == trained.Other && !token.Word.Familiar() {
+			continue
+		}
+		for _, clue := range r.text.Clues {
+			if clue.Token == i {
+				clue.Token = len(known.Tokens)
+				known.Clues = append(known.Clues, clue)
+			}
+		}
+		known.Tokens = append(known.Tokens, token)
+	}
+	return known
 }
 
 // termsByPlace returns the term at each of the model's places, or zero. Names have none, since they are compared as places.
