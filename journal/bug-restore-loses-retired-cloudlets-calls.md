@@ -6,3 +6,4 @@
 - **Fix:** If the ledger lacked a retirement, that cloudlet may link for a week after the restore. It counts in no ranking. A revoked key stays shut out.
 - **Test:** `hubs.TestARestoreGetsBackTheCallsOfACloudletThatWasRetiredSince`.
 - **Cost:** That key can make calls for a week, unless it is revoked.
+- **What no fix can remove:** A revoked key may be a thief's, so that cloudlet's later calls come back only if its disk is exported by hand.
