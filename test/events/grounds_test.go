@@ -44,6 +44,34 @@ func TestAFloodOrANamelessTroubleCrossesTheGapBetweenStreets(t *testing.T) {
 	}
 }
 
+func TestATroubleThatIsBoundToNoStreetIsOneRowAcrossNamedRoads(t *testing.T) {
+	for _, trouble := range []string{"Wildfire", "Flooding", "The power is out"} {
+		eachSeed(t, trouble, 2, nil, func(s *scene) {
+			for i := range int64(160) {
+				s.say(1, fmt.Sprintf("%s on %s Road", trouble, landmark(int(i%4))), within(25, at(i%4*700, s.random.Int64N(2500))))
+			}
+			if r := s.after(2); r.Events[0].Reporters < 140 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
+func TestATagOrACountyThatAllAddFusesNoFloods(t *testing.T) {
+	for _, tail := range []string{" #Marisol", " in Tremont Parish", ", Louisiana"} {
+		eachSeed(t, tail, 2, nil, func(s *scene) {
+			for i, town := range []string{"Belleville", "Oakdale"} {
+				naming, where := 35+s.random.IntN(30), around(600, at(0, int64(3000*i)))
+				s.say(naming, "Flooding in "+town+tail, where)
+				s.say(150-naming, "Our street is flooded"+tail, where)
+			}
+			if r := s.after(2); r.Events[0].Reporters > 220 {
+				s.t.Fatalf("%s", brief(r))
+			}
+		})
+	}
+}
+
 func TestTwoLandmarksPartNoFloodThatAllNameAlike(t *testing.T) {
 	for _, naming := range []int{0, 3, 10, 40} {
 		eachSeed(t, fmt.Sprint(naming), 2, nil, func(s *scene) {

@@ -3,6 +3,8 @@ package learn
 import (
 	"maps"
 	"slices"
+
+	"crest/internal/step/feature"
 )
 
 // area is connected ground on which one kind is far denser than usual, such as a
@@ -55,9 +57,14 @@ func (s *sample) findAreas() (found []*area) {
 	return found
 }
 
-// areOnFarStreets reports whether two spots of a trouble that does not spread lie well apart, on different streets that many name.
+// followsAStreet reports whether a kind is a trouble of a roadway, or of the mains under it.
+func (s *sample) followsAStreet(kind feature.Kind) bool {
+	return slices.Contains([]string{"road", "gas", "sewage"}, s.kinds.Of(kind).Name)
+}
+
+// areOnFarStreets reports whether two spots of a trouble that follows a street lie well apart, on different streets that many name.
 func (s *sample) areOnFarStreets(p, q *spot) bool {
-	if p.at.Distance(q.at) <= neighbourScenes*s.sceneM || s.kinds.Of(p.kind).Spreads() {
+	if p.at.Distance(q.at) <= neighbourScenes*s.sceneM || !s.followsAStreet(p.kind) {
 		return false
 	}
 	hasOwnStreet := func(it, other *item) bool {
@@ -115,14 +122,14 @@ func somePins(spots []*spot) (pins []*item) {
 	return evenly(pins, 4*mostJudged)
 }
 
-// mayCrossGap reports whether one event may cover two grounds and the silent one between them. A flood or an outage
-// does, whatever the streets are called. Any other trouble is two, if each ground goes by names of its own.
+// mayCrossGap reports whether one event may cover two grounds and the silent one between them. A flood or a fire
+// does, whatever the streets are called. A trouble that follows a street is two, if each ground goes by names of its own.
 func (s *sample) mayCrossGap(a, b []*item) bool {
 	goesByOwn := func(pins, others []*item) bool {
-		own, shared := countNaming(pins, others)
-		return 3*own >= len(pins) && 2*own > shared
+		n := s.countNaming(pins, others)
+		return 3*n.own >= len(pins) && 2*n.own > n.shared
 	}
-	return s.kinds.Of(a[0].Kind).Spreads() || !goesByOwn(a, b) || !goesByOwn(b, a)
+	return !s.followsAStreet(a[0].Kind) || !goesByOwn(a, b) || !goesByOwn(b, a)
 }
 
 // areaOf returns the area that connected spots make, or nil if chance would make as much.
