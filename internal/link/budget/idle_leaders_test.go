@@ -1,0 +1,35 @@
+package budget
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"crest/internal/base/knownbug"
+)
+
+func TestAFourthLeaderCanGreetOnAnIdleLinkWithNoDailyCap(t *testing.T) {
+	silenced := func(leaders int) (wrong error) {
+		synctest.Test(t, func(t *testing.T) {
+			hubs := &hubsLog{nil, [][]byte{nil}, []time.Time{time.Now()}}
+			for leader := range leaders {
+				book, err := OpenShared(hubs, epoch, map[string]Limits{"a": Limits{Epoch: 100_000}.Leading()}, false, nil)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if synctest.Wait(); !book.Account("a").Spend(Control, 200) {
+					wrong = fmt.Errorf("leader %d cannot send its first packet", leader+1)
+				}
+				synctest.Wait()
+				_ = book.Close()
+				time.Sleep(epoch / 10)
+			}
+		})
+		return wrong
+	}
+	if err := silenced(mostLeaders); err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Always(t, "fourth-leader-hears-no-plea", silenced(mostLeaders+1))
+}

@@ -1,0 +1,7 @@
+# The decisions of a second recovered hub never come home
+
+- **Found by** a model tester, with `twice_recovered_loses_decision`.
+- **Steps:** Stop three hubs. Recover h0, let it rank the fleet, and stop it. Recover h1, assign a call there, and start h0.
+- **It showed** so: Both lead, and h0 never gets the owner. Each lists `second-cluster`, but `crest status` exits 0. Its advice, to turn one side off, does not say that this loses decisions. Before "Let no shut-out key undo a recovery, and bring home a removed hub's decisions", h0 stopped serving instead.
+- **Cause:** Neither hub may dismiss the other, and only a dismissed hub offers its ledger.
+- **Test:** None.
