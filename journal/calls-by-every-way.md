@@ -7,3 +7,5 @@ One difference is allowed. By SMS, a relative's plea also has a row without an a
 `alarm.TestConversationsEndAlikeByLinkRestartCutAndCarrier` adds gaps of up to 30 hours, which real programs cannot wait for.
 
 The rule of kin costs the link one flag on a bare address that says "we", and two on a correction. A repeat that travels as a count costs about a byte more.
+
+`alarm.BenchmarkDaily` gives the cost in bytes, before a link's coding. At 2a105fa, half an hour sent 227,770 messages of 139.1 bytes each. With these fixes it sent 198,501 of 138.0, since the reader makes fewer calls. A crowd's witness takes 8.4 bytes in both.

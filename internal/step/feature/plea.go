@@ -14,6 +14,7 @@ var (
 	purposeWords = strings.Fields("with con")
 	waiverWords  = strings.Fields("no not t dont doesnt never nobody if who whoever anyone anybody you si quien nadie")
 	fillerWords  = strings.Fields("longer really still urgently do does may might is are in ever se")
+	beingWords   = strings.Fields("am are im estoy estamos")
 	// A clause of helpWords and cryWords alone is a cry.
 	cryWords = strings.Fields("please pls plz us me someone somebody por favor")
 )
@@ -23,15 +24,25 @@ func among(words []string) func(token) bool {
 }
 
 // asksForHelp reports whether a clause cries for help, or says that some is needed and not what with.
-// Bystanders say "send help" too, so that counts only where no trouble explains it.
+// Bystanders say "send help" too, so that counts only where no trouble explains it, or its sender says that they are there.
 func (r *reading) asksForHelp(inText int, unexplained bool) bool {
 	for from, to := 0, 0; from < inText; from = to {
 		to = r.clauseEnd(from, inText)
 		clause := r.tokens[from:to]
 		for help, t := range clause {
-			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help, unexplained)) {
+			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help, unexplained || r.senderIsThere(0, inText))) {
 				return true
 			}
+		}
+	}
+	return false
+}
+
+// senderIsThere reports whether some tokens have "we are", "I am" or the like.
+func (r *reading) senderIsThere(from, to int) bool {
+	for i := from; i < to; i++ {
+		if t := &r.tokens[i]; t.pronoun().HasSender() && (t.contractsWe() || among(beingWords)(*t) || slices.Contains(beingWords, r.after(i).own.text)) {
+			return true
 		}
 	}
 	return false

@@ -63,6 +63,7 @@ func TestACryBesideAPerilOrInARunOnTextIsAPlea(t *testing.T) {
 	for _, text := range []string{
 		"Send help", "Help! The kitchen is on fire", "Our street is flooded, please help us", "Ayuda, mi casa se quema", "police not answering need help at 4 Oak Road",
 		"if anybody sees this we need help", "Need help building 9", "I need help to get downstairs", "Necesito ayuda para salir",
+		"We are at 1775 block of Cotton Avenue and flooded. send help", "we are at st. joseph lane & galvez & fire. send help",
 	} {
 		if !e.Extract(&report.Report{Text: text}, nil).Danger {
 			t.Errorf("%q is no plea", text)

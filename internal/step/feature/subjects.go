@@ -62,21 +62,25 @@ var (
 	ownPossessives = strings.Fields("my our mi mis nuestro nuestra nuestros nuestras")
 	// accompanying words put the sender beside somebody, and arriving ones put help or the sender at a place.
 	accompanying = strings.Fields("and with w y con")
-	arriving     = strings.Fields("come send hurry help boat boats next close moved went made got climbed swam")
+	locating     = strings.Fields("at in inside on en")
+	arriving     = strings.Fields("come coming send hurry help boat boats next close moved went made got climbed swam")
+	travelling   = strings.Fields("going heading headed trying")
 	heading      = strings.Fields("to toward towards hacia")
 )
 
 func (r *reading) leadsFromOther(clause, place int) (leads bool) {
 	for i := clause; i < place; i++ {
-		isKin := r.person(i) != 0 && r.anyWord(clause, i, ownPossessives)
+		isKin := r.person(i).nouns() != 0 && r.anyWord(clause, i, ownPossessives)
 		leads = leads || isKin || r.tokens[i].pronoun() == somebody || r.isSpanishHe(i)
 	}
+	isTheirGuest := r.senderIsThere(clause, place) && r.anyWord(clause, min(clause+4, place), locating)
 	together := r.anyWord(clause, place, accompanying) && (r.anyOwn(clause, place) || !slices.Contains(ownPossessives, r.tokens[clause].own.text))
-	return leads && !together && !r.anyWord(clause, place, hereWords)
+	return leads && !together && !isTheirGuest && !r.anyWord(clause, place, hereWords)
 }
 
 func (r *reading) leadsToDestination(clause, place int) bool {
-	return r.anyWord(max(clause, place-1), place, heading) && !r.anyWord(clause, place, arriving)
+	senderTravels := r.anyOwn(clause, place) || slices.Contains(travelling, r.tokens[clause].own.text)
+	return senderTravels && r.anyWord(max(clause, place-1), place, heading) && !r.anyWord(clause, place, arriving)
 }
 
 // note takes in token i, and reports whether it stands for a third person.
