@@ -2,6 +2,7 @@
 
 - **Found by** a model tester, as a case that it had not tried.
 - **Cause:** Browsers remember what is typed in a one-line box, and the form did not tell them not to.
-- **Fix:** The box has `autocomplete="off"`.
-- **Test:** `page.TestNoBoxOffersWhatTheLastPersonTyped`. It reads the page, since a test cannot see a browser's own list.
+- **Fix:** The box has `autocomplete="one-time-code"`. Chromium then keeps the address out of its profile. Other browsers were not tried.
+- **A first fix,** `autocomplete="off"`, also lost the typed address on Back, as `intake.TestInABrowserNothingTypedIsLost` showed.
+- **Test:** `page.TestNoBoxOffersWhatTheLastPersonTyped`. It reads the page.
 - **Cost:** A phone no longer offers its owner's address.

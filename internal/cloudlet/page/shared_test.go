@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A browser offers what was typed in a text box to whoever uses it next.
+// A browser offers what was typed in a text box to whoever uses it next. With "off", it would also forget the words on Back.
 func TestNoBoxOffersWhatTheLastPersonTyped(t *testing.T) {
 	for _, p := range []Page{Form{}, Receipt{Fields: Fields{ID: "a"}, AskWhere: true}} {
 		w, boxes := httptest.NewRecorder(), 0
@@ -17,7 +17,7 @@ func TestNoBoxOffersWhatTheLastPersonTyped(t *testing.T) {
 			if strings.Contains(input, "type=") {
 				continue
 			}
-			if boxes++; !strings.Contains(input, `autocomplete="off"`) {
+			if boxes++; !strings.Contains(input, `autocomplete="one-time-code"`) {
 				t.Errorf("%T has %s", p, input)
 			}
 		}
