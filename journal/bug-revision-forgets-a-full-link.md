@@ -5,3 +5,5 @@
 - **Fix:** Going ahead keeps the job open too, and the next job inherits that.
 - **Test:** `rounds.TestARevisionThatGoesAheadWithoutAFullLinkStaysOpenForIt`, which failed first.
 - **Cost:** Such an epoch's answers stay in the leader's memory for up to 48 epochs, if another cloudlet is dead.
+
+Seed 47009 at the full rate, before the fix, left two epochs so. Its `counted` violations were only a delay: the torture read its last ranking 3.5 minutes after the faults had stopped, and the hubs' logs show revisions of those epochs until 6.5 minutes.
