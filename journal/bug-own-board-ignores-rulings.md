@@ -11,4 +11,4 @@ A model tester found three ways. Their scripts are right now.
 **Tests:** `outage.TestACloudletsOwnBoardObeysTheHubsRulingsFromItsFirstRanking` and `post.TestADeskBeginsWithTheHubsLapsedClosingsLapsed`.
 
 **Cost:** A desk's first ranking waits for one Learn. The entry is no longer than before, and stored ones read as they did.
-A desk holds a false event to [the hubs' count](bug-mark-false-miscounts-earlier-reporters.md) until the ruling leaves the window, which can be later than its reports do.
+A desk holds a false event to [the hubs' count](bug-mark-false-miscounts-earlier-reporters.md) for as long as the hubs would. At first it did so for a window from the ruling, which hid a real event: a model tester's `own_board_hides_real_event_after_false_one`, which is right now.

@@ -147,11 +147,8 @@ func (a *attempt) hurries(lagging []*peer, q *question) bool {
 	if a.tentative(q) && slices.ContainsFunc(c.peers, func(p *peer) bool { return p.lateAt.After(c.cutOf(a.job)) }) {
 		quiet = 2 * lagAfter
 	}
-	// One that owes only its moves is counted without them, and no revision brings them. So it has until it is overdue.
+	// One that owes only its moves could be counted at once, so it gets the time to repeat a lost packet.
 	if a.moved != nil {
-		if !c.reached(c.publishBy(a.job)) {
-			return false
-		}
 		quiet = max(quiet, 2*lagAfter)
 	}
 	start := slices.MaxFunc([]time.Time{q.due, q.sent}, time.Time.Compare)

@@ -76,7 +76,7 @@ func (p *peer) canTellMoves(k *knowledge) bool {
 // forgotBook reports whether the cloudlet's book could not be made again, and no ranking has begun a new one.
 func (p *peer) forgotBook() bool { return p.mark.LastStep == 0 && p.mark.RemembersFrom != 0 }
 
-// awaitsMoves reports whether a job of the backlog waits for the moves of a producer that is linked, but overdue
+// awaitsMoves reports whether a job waits for the moves of a producer that is linked, but overdue
 // with some answer. It does so for a limited time, so that one which never answers holds no report up.
 func (a *attempt) awaitsMoves() bool {
 	j, limit := a.job, recent
@@ -84,9 +84,13 @@ func (a *attempt) awaitsMoves() bool {
 		limit = patience // commanders are looking at that ranking
 	}
 	for i, p := range a.peers {
-		if j != a.c.regular && a.moved[i] == nil && p.canTellMoves(a.known[i]) {
+		switch {
+		case a.moved[i] != nil || !p.canTellMoves(a.known[i]):
+		case j != a.c.regular:
 			j.movesBy = cmp.Or(j.movesBy, a.c.now.Add(limit))
 			return !a.c.reached(j.movesBy)
+		case a.c.config.Link(p.ID).SilentFor < lagAfter:
+			return !a.c.reached(a.c.publishBy(j))
 		}
 	}
 	return false

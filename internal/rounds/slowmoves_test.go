@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestARankingWaitsForSlowMovesUntilTheyAreOverdue(t *testing.T) {
+func TestARankingWaitsForSlowMovesWhileTheirLinkIsHeard(t *testing.T) {
 	for takes, without := range map[time.Duration]int{2 * time.Second: 0, time.Minute: 1} {
 		const cut = 20 * time.Second
 		f := newIdleFleet(t, 3)
@@ -15,7 +15,11 @@ func TestARankingWaitsForSlowMovesUntilTheyAreOverdue(t *testing.T) {
 		f.tasks["p0"] = slices.DeleteFunc(f.tasks["p0"], func(push *Task) bool { return f.answer("p0", push) })
 		clear(f.byID["p0"].epochs[f.epoch(1)].moved) // as if a revision had overtaken the push
 		f.deaf = func(id string, _ int64) bool { return id == "p0" && f.clock.Before(benchStart.Add(cut+takes)) }
-		f.runUntil(cut + publishBy)
+		f.runUntil(cut + 200*time.Millisecond)
+		for _, q := range f.byID["p0"].link.asked {
+			q.deadline = f.clock // as if it stood behind an overdue answer for a past epoch
+		}
+		f.runUntil(cut + publishBy + 200*time.Millisecond)
 		if r := f.newest(1); len(r.MovedWithout) != without || !r.Complete {
 			t.Errorf("if they take %v, it lacks %v, and the moves of %v", takes, r.Missing, r.MovedWithout)
 		}

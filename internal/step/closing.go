@@ -219,6 +219,9 @@ func (r *run) withBars(closings map[uint64]Closing) *catalog.Catalog {
 		default:
 			o.Bar = c.Had
 		}
+		if o.ReportedIn = 0; o.Bar > 0 {
+			o.ReportedIn = c.ReportedIn
+		}
 	})
 }
 

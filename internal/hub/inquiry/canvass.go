@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// In doubt an incident reopens: once this many epochs have counted a cloudlet that would not say whether it has a new reporter.
+	// In doubt an incident reopens: once this many epochs have counted a cloudlet that would not say whether it has a new reporter, or at once if the event has grown.
 	mostSilences = 3
 	// keptCanvasses is far more than a ranking has events. One that is forgotten starts again.
 	keptCanvasses = 4096
@@ -150,6 +150,7 @@ func (c *Canvasser) hasNewcomer(ctx context.Context, l listed, due incident.Due)
 		case l.Epoch <= through:
 		case windowHasTheRest && !slices.Contains(l.holders[due.Event], p.ID):
 			known.clearThrough[p.ID] = l.Epoch
+		case due.Early && !c.hasHalfItsShare(p.ID): // The rest is for commanders.
 		default:
 			since[p.ID] = slices.MaxFunc([]time.Time{due.At(), settings.End(through)}, time.Time.Compare)
 		}
@@ -167,12 +168,19 @@ func (c *Canvasser) hasNewcomer(ctx context.Context, l listed, due incident.Due)
 		case answers[cloudlet] == photo.NobodyNew:
 			known.clearThrough[cloudlet] = l.Epoch
 			delete(known.silentIn, cloudlet)
-		case c.isCountedNow(cloudlet) && !slices.Contains(silent, c.ledger.Latest().Epoch):
+		case due.Grew:
+			known.hasNewcomer = true
+		case !due.Early && c.isCountedNow(cloudlet) && !slices.Contains(silent, c.ledger.Latest().Epoch):
 			known.silentIn[cloudlet] = append(silent, c.ledger.Latest().Epoch)
 			known.hasNewcomer = known.hasNewcomer || len(silent)+1 >= mostSilences
 		}
 	}
 	return known.hasNewcomer
+}
+
+func (c *Canvasser) hasHalfItsShare(cloudlet string) bool {
+	share := c.share(cloudlet)
+	return 2*share.Tokens() >= float64(share.Burst())
 }
 
 func (c *Canvasser) isCountedNow(cloudlet string) bool {

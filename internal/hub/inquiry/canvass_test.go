@@ -3,6 +3,7 @@ package inquiry
 import (
 	"context"
 	"net"
+	"slices"
 	"testing"
 
 	lt "crest/internal/hub/ledger/ledgertest"
@@ -16,22 +17,28 @@ import (
 func TestAnIncidentReopensForANewReporterOrInDoubt(t *testing.T) {
 	const window, never, silence = 3, 99, photo.Canvassed(9)
 	for name, c := range map[string]struct {
+		// answers are by epoch, from the closing's on.
 		answers []photo.Canvassed
 		opensIn int64
 	}{
-		"nobody is new":            {[]photo.Canvassed{photo.NobodyNew}, never},
-		"someone is":               {[]photo.Canvassed{photo.SchemeUnknown, photo.SomeoneNew}, window},
-		"someone is later":         {[]photo.Canvassed{photo.NobodyNew, photo.NobodyNew, photo.SomeoneNew}, window + 2},
-		"it never answers":         {[]photo.Canvassed{silence}, window + 2},
-		"it answers now and again": {[]photo.Canvassed{silence, silence, photo.NobodyNew}, never},
+		"nobody is new":                          {[]photo.Canvassed{photo.NobodyNew}, never},
+		"someone is, by a scheme that it lacked": {[]photo.Canvassed{photo.SchemeUnknown}, window},
+		"someone is later":                       {[]photo.Canvassed{photo.NobodyNew, photo.NobodyNew, photo.NobodyNew, photo.NobodyNew, photo.SomeoneNew}, window + 2},
+		"it then loses its disk":                 {append([]photo.Canvassed{photo.SomeoneNew}, slices.Repeat([]photo.Canvassed{photo.NobodyNew}, 20)...), window},
+		"it never answers":                       {[]photo.Canvassed{silence}, window + 2},
+		"it answers now and again":               {[]photo.Canvassed{silence, silence, photo.NobodyNew}, never},
 	} {
-		l, asked := lt.Open(t, t.TempDir()), 0
+		l := lt.Open(t, t.TempDir())
 		if err := l.Adopt([]config.Enrolled{{ID: "p0", Uplink: config.Uplink{Kbps: 64, BudgetBytes: 1 << 20}}}); err != nil {
 			t.Fatal(err)
 		}
-		canvasser := New(l, func(context.Context, string, dispatch.Topic, []byte) ([]byte, error) {
-			answer := c.answers[asked%len(c.answers)]
-			if asked++; answer == silence {
+		canvasser := New(l, func(_ context.Context, _ string, _ dispatch.Topic, question []byte) ([]byte, error) {
+			q, _ := photo.DecodeCanvass(question)
+			answer := c.answers[int(q.Epoch-lt.Epoch)%len(c.answers)]
+			if q.Basis != nil {
+				answer = photo.SomeoneNew
+			}
+			if answer == silence {
 				return nil, net.ErrClosed
 			}
 			return []byte{byte(answer)}, nil

@@ -82,11 +82,11 @@ func (l *Ledger) DueIn(r *ranking.Ranking) []incident.Due {
 	if m.incidents.handlings.Len() == 0 {
 		return nil
 	}
-	var events []string
+	var counts []incident.Count
 	for _, e := range r.Listed() {
-		events = append(events, e.ID)
+		counts = append(counts, incident.Count{Event: e.ID, Reporters: e.Reporters})
 	}
-	return m.incidents.book.DueIn(l.story(&m), r.Epoch, events)
+	return m.incidents.book.DueIn(l.story(&m), r.Epoch, counts)
 }
 
 // storyKey changes with all of a story but its handlings.

@@ -43,8 +43,8 @@ func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *st
 	for ruling, closing := range k.closings {
 		if !closing.Stands {
 			state.Closings[ruling] = step.Closing{Return: step.Return{ReturnedIn: state.Epoch}}
-		} else if closing.Bar > 0 { // Its reports are no newer than the ruling.
-			state.Closings[ruling] = step.Closing{Had: closing.Bar, ReportedIn: k.rules.Settings.EpochOf(k.rules.Rulings[ruling-1].At)}
+		} else if closing.Bar > 0 {
+			state.Closings[ruling] = step.Closing{Had: closing.Bar, ReportedIn: closing.ReportedIn}
 		}
 	}
 	c := hub.WithOwnEvents(k.catalog, dir)

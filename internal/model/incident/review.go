@@ -30,10 +30,12 @@ type Shut struct {
 // At returns its time. Of merged incidents, it is that of the one that was closed first.
 func (s Shut) At() time.Time { return timeOf(s.at) }
 
-// Due is a closing that one new reporter would end, now or in the next epoch.
+// Due is a closing that one new reporter would end, if its event stays ranked.
 type Due struct {
 	Shut
 	FirstRanked time.Time
+	// Early means that it would not by the next epoch. Grew means that the event has more reporters than at the closing.
+	Early, Grew bool
 }
 
 // Finding says that an event of an epoch's ranking has had a new reporter since a closing, or may have.
@@ -106,14 +108,14 @@ func (b *Book) underReview(event string) (Incident, bool) {
 	return in, in.review != nil
 }
 
-// DueIn returns those of the events of an epoch's ranking. Each is due an epoch early, so that a Finding comes in time.
-func (b *Book) DueIn(s *Story, epoch int64, events []string) (due []Due) {
+// DueIn returns those of the events of an epoch's ranking. Each is due from its closing on, since a new reporter's cloudlet may be gone by the time that one is enough.
+func (b *Book) DueIn(s *Story, epoch int64, counts []Count) (due []Due) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.follow(s)
-	for _, event := range events {
-		if in, is := b.underReview(event); is && epoch+1 >= in.review.Epoch {
-			due = append(due, Due{Shut{event, in.review.at}, in.FirstRanked})
+	for _, c := range counts {
+		if in, is := b.underReview(c.Event); is && epoch >= in.review.ClosedIn && in.review.Epoch != math.MaxInt64 {
+			due = append(due, Due{Shut{c.Event, in.review.at}, in.FirstRanked, epoch+1 < in.review.Epoch, c.Reporters > in.review.Reporters})
 		}
 	}
 	return due

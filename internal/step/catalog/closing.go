@@ -19,9 +19,10 @@ type Closing struct {
 	LastID ID
 	// Stands is true while the ruling keeps the event out of the ranking.
 	Stands bool
-	// False is true of a mark-false that stands, and Bar is then its Order.Bar. Only a node that ranks by itself needs them.
-	False bool
-	Bar   uint64
+	// False is true of a mark-false that stands, and Bar and ReportedIn are then as in its Order. Only a node that ranks by itself needs them.
+	False      bool
+	Bar        uint64
+	ReportedIn int64
 	// Only, unless it is zero, holds the kinds that the event still takes new reports of.
 	// Another trouble at its place is then another event. It is zero once the event is back.
 	Only feature.KindSet
@@ -138,7 +139,7 @@ func (v Overlay) viewClosings(kinds *Kinds, has func(ID) bool) (closings []Closi
 			stands := closed && !o.lapsedFor(id)
 			c := Closing{Event: id, Ruling: o.Seq, Scope: o.Scope, LastID: max(cmp.Or(o.LastID, v.catalog.LastID), id), Stands: stands, Only: only}
 			if stands && o.Action == rules.MarkFalse {
-				c.False, c.Bar = true, o.Bar
+				c.False, c.Bar, c.ReportedIn = true, o.Bar, o.ReportedIn
 			}
 			closings = append(closings, c)
 		}

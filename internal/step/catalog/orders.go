@@ -32,6 +32,8 @@ type Order struct {
 	Lapsed   bool `json:"lapsed,omitempty"`
 	// Bar is how many reporters a false event had, while the window has a report of theirs.
 	Bar uint64 `json:"bar,omitempty"`
+	// ReportedIn is the epoch of their newest.
+	ReportedIn int64 `json:"reported_in,omitempty"`
 	// Border is that of a split or a keep-apart, and Parts are a split's entries as it made them.
 	// A closing has Parts if it took back a merge that its author had not seen.
 	Border *Border `json:"border,omitempty"`

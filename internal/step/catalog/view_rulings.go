@@ -57,7 +57,9 @@ func (v *View) appendRulings(entries []string) []string {
 		w.Fixed64(uint64(c.Scope.Digest))
 		w.Uint(uint64(c.LastID))
 		w.Uint(c.force())
-		w.Uint(uint64(c.Only))
+		if w.Uint(uint64(c.Only)); c.Bar > 0 {
+			w.Int(c.Scope.Epoch - c.ReportedIn)
+		}
 		entries = append(entries, string(w))
 	}
 	for i, b := range v.Borders {
@@ -108,7 +110,9 @@ func (p *parsedRulings) read(r *wire.Reader, start uint64) {
 		c := Closing{Event: ID(r.Uint()), Ruling: r.Uint(), Scope: ScopeID{int64(r.Uint()), entries.Digest(r.Fixed64())}, LastID: ID(r.Uint())}
 		force := r.Uint()
 		c.Stands, c.False, c.Only = force != hasLapsed, force >= standsAsFalse, feature.KindSet(r.Uint())
-		c.Bar = force - min(force, standsAsFalse)
+		if c.Bar = force - min(force, standsAsFalse); c.Bar > 0 {
+			c.ReportedIn = c.Scope.Epoch - r.Int()
+		}
 		p.closings = append(p.closings, c)
 		return
 	}
