@@ -12,7 +12,7 @@
 Each searches its log for a sender who has reported the event since the closing, and never before (`reporters.Search`). Once a window has passed, the next ranking reopens the incident.
 The answer depends only on the log, so a cut, a revision or a new leader only delays it.
 
-**In doubt it reopens:** for a report without a `reporter`, for a newcomer who has since withdrawn, and after three epochs that count a cloudlet which does not answer.
+**In doubt it reopens:** for a report without a `reporter`, for a newcomer who withdraws in a later epoch, and after three epochs that count a cloudlet which does not answer.
 The opposite case is [an earlier reporter who was silent](bug-old-reporter-reopens-incident.md).
 
 **Tests.** `outage.TestNewReportersAtACutOffCloudletReopenAnIncident` was the marked one. `TestOneReportJustAfterTheClosingReopensAnIncidentThatStaysRanked` has the closing's own epoch.
@@ -23,3 +23,4 @@ A newcomer after that window reopens it one epoch later than before. A cut-off n
 
 **A regression.** At first the leader asked only when the window was over. A model tester's `newcomers_cloudlet_dies_incident_stays_closed` had the newcomers' cloudlet die before then. That script is right now.
 The finding is in the leader's memory, so it is still lost if the leader changes and that cloudlet's log is gone too.
+The search also took a report that was withdrawn at once, or another copy of a forward, for a new reporter (`withdrawn_report_reopens_incident`, right now).

@@ -3,6 +3,7 @@ package reporters
 
 import (
 	"context"
+	"maps"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -30,34 +31,65 @@ type Search struct {
 // lookBack is how many reports are searched at a time, newest first. Those who repeat themselves are found at once.
 const lookBack = 256
 
+// voice is who stands behind a report. Its sender is empty if unknown, and its forward zero unless it passes a text on.
+type voice struct {
+	sender  string
+	forward uint64
+}
+
+// known holds the senders and the forwarded texts that are not new, each as a voice of its own.
+type known map[voice]bool
+
+func (k known) add(v voice) {
+	k[voice{sender: v.sender}], k[voice{forward: v.forward}], k[voice{}] = true, true, false
+}
+
+func (k known) has(v voice) bool { return k[voice{sender: v.sender}] || k[voice{forward: v.forward}] }
+
+func voiceOf(saved store.Saved) voice {
+	v := voice{sender: saved.Report.Reporter}
+	if text, is := feature.Forward(saved.Report.Text); is {
+		v.forward = max(text, 1)
+	}
+	return v
+}
+
 // FindsAnyone runs the search.
 func (s Search) FindsAnyone(ctx context.Context, log Log) (bool, error) {
-	strangers, known := map[string]bool{}, map[string]bool{}
+	// strangers are by the seqs of their reports that stand.
+	strangers, old, sought := map[uint64]voice{}, known{}, known{}
 	err := log.Scan(min(s.Since, s.Through), s.Through, func(saved store.Saved) error {
 		vote, reports := s.voteOf(saved)
-		switch sender := saved.Report.Reporter; {
-		case !reports || known[sender]:
-		case !vote.Roaming.IsVisit() && !vote.CameBefore(s.ClosedAt): // A visitor is judged where their first report is.
-			strangers[sender] = true
-		case sender != "":
-			known[sender] = true
-			delete(strangers, sender)
+		if wasCorrectedHere := saved.Report.ReplacedBy.IsZero(); wasCorrectedHere {
+			delete(strangers, vote.Corrects)
+		}
+		switch {
+		case !reports:
+		case vote.Roaming.IsVisit() || vote.CameBefore(s.ClosedAt): // A visitor is judged where their first report is.
+			old.add(voiceOf(saved))
+		default:
+			strangers[saved.Seq] = voiceOf(saved)
+			sought.add(strangers[saved.Seq])
 		}
 		return ctx.Err()
 	})
-	for through := s.Since; err == nil && through > s.From && len(strangers) > 0 && !strangers[""]; {
-		after := through - min(lookBack, through-s.From)
+	anyLeft := func() bool {
+		maps.DeleteFunc(strangers, func(_ uint64, v voice) bool { return old.has(v) })
+		return len(strangers) > 0
+	}
+	for through := s.Since; err == nil && through > s.From && anyLeft(); {
+		after := through - min(max(lookBack, uint64(len(strangers))), through-s.From)
 		err = log.Scan(after, through, func(saved store.Saved) error {
-			if sender := saved.Report.Reporter; strangers[sender] {
+			if v := voiceOf(saved); sought.has(v) {
 				if _, reports := s.voteOf(saved); reports {
-					delete(strangers, sender)
+					old.add(v)
 				}
 			}
 			return ctx.Err()
 		})
 		through = after
 	}
-	return len(strangers) > 0, err
+	return anyLeft(), err
 }
 
 // voteOf also tells whether it is a report of trouble on the event.

@@ -52,15 +52,18 @@ func TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent(t *testing.T) {
 		slices.Sort(bounds)
 		s := Search{Producer: "p0", Reader: reader, Scheme: scheme, Event: event, From: bounds[0] * apart, Since: bounds[1] * apart, Through: bounds[2] * apart, ClosedAt: closedAt}
 		var log sparseLog
-		var recent, earlier []string
-		for seq := uint64(apart); seq <= 14*apart; seq += apart {
-			sort := rapid.SampledFrom([]string{"plain", "plain", "elsewhere", "denial", "visit", "carried"}).Draw(t, "sort")
+		var recent [][]string
+		var earlier []string
+		for seq := uint64(apart - 1); seq <= 14*apart; seq += apart {
+			sort := rapid.SampledFrom([]string{"plain", "plain", "elsewhere", "denial", "visit", "carried", "withdrawn", "forward"}).Draw(t, "sort")
 			said := fire(0)
 			switch sort {
 			case "elsewhere":
 				said = fire(1)
 			case "denial":
 				said.Text = "The fire is out"
+			case "forward":
+				said.Text = "Fwd: " + said.Text
 			case "visit":
 				said.CorrectsID = "at another cloudlet"
 			case "carried":
@@ -68,15 +71,23 @@ func TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent(t *testing.T) {
 			}
 			said.Reporter = rapid.SampledFrom([]string{"a", "b", "c", "muted", ""}).Draw(t, "sender")
 			log = append(log, store.Saved{Seq: seq, Report: said})
+			voices := slices.DeleteFunc([]string{said.Reporter, sort}, func(v string) bool { return len(v) != 1 && v != "forward" })
 			switch {
+			case sort == "withdrawn":
+				log = append(log, store.Saved{Seq: seq + 1, Report: report.Report{Reporter: said.Reporter, Corrects: seq, Withdraws: true}})
+				if said.Reporter != "muted" && s.From < seq && seq <= s.Since {
+					earlier = append(earlier, voices...)
+				}
 			case sort == "elsewhere", sort == "denial", said.Reporter == "muted", seq <= s.From, seq > s.Through:
-			case sort == "plain" && seq > s.Since:
-				recent = append(recent, said.Reporter)
+			case (sort == "plain" || sort == "forward") && seq > s.Since:
+				recent = append(recent, voices)
 			default:
-				earlier = append(earlier, said.Reporter)
+				earlier = append(earlier, voices...)
 			}
 		}
-		want := slices.ContainsFunc(recent, func(sender string) bool { return sender == "" || !slices.Contains(earlier, sender) })
+		want := slices.ContainsFunc(recent, func(voices []string) bool {
+			return !slices.ContainsFunc(voices, func(v string) bool { return slices.Contains(earlier, v) })
+		})
 		if got, err := s.FindsAnyone(t.Context(), log); got != want || err != nil {
 			t.Fatalf("it gives %t and %v for %q after %q", got, err, recent, earlier)
 		}
