@@ -4,5 +4,5 @@
 - **Steps:** Use a window of 14 epochs. 30 people report a fire at p0. Mark it false nine epochs later, and then cut p1 off. In epoch 15, 20 new people report the fire at p1.
 - **It showed** so: In epoch 20, p1's own board was empty. The hubs' revision of the same epoch ranked the fire. If the ruling comes at once, both rank it.
 - **Cause,** from reading the code: A cloudlet hears how many reporters the false event had, but not when their reports fade. It takes the time of the ruling for theirs.
-- **Fix:** None, and none was tried. The bug is open.
-- **Test:** `rulings.TestCloudletsHearWhenAFalseEventsReportsFade`, marked `own-board-outlasts-false-event`. It checks what the cloudlets hear, so a fix needs a check of the board too.
+- **Fix:** The closing's entry also gives the epoch of the event's newest report, in one more byte. `post.TestADeskBeginsWithTheHubsLapsedClosingsLapsed` shows that the desk takes it. The script is right now.
+- **Test:** `rulings.TestCloudletsHearWhenAFalseEventsReportsFade`, which was marked.

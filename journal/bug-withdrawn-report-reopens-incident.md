@@ -4,5 +4,5 @@
 - **Steps:** Ten people report a fire at p0. Close its incident. A new person sends a report and its withdrawal to p0, in one batch. Three of the ten report again in each epoch.
 - **It showed** so: A window later the incident was open, though no ranking had counted the new person. Without that person it stays closed.
 - **Cause,** from reading the code: `reporters.Search` reads each report by itself, and follows no correction.
-- **Fix:** None, and none was tried. The bug is open.
-- **Test:** `reporters.TestAReportThatIsWithdrawnAtOnceMakesNoNewReporter`, marked `withdrawn-report-reopens-incident`.
+- **Fix:** The search drops a report that was corrected within the stretch that it reads, and takes the copies of a forward for one voice. The script is right now.
+- **Test:** `reporters.TestAReportThatIsWithdrawnAtOnceMakesNoNewReporter`, which was marked.

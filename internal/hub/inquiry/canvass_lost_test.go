@@ -2,10 +2,8 @@ package inquiry
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	lt "crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
@@ -47,9 +45,7 @@ func TestANewReporterReopensAnIncidentThoughTheirReportIsLostLater(t *testing.T)
 	if statusIfLostIn(2*window) != incident.Open {
 		t.Fatal("a new reporter does not reopen it")
 	}
-	var wrong error
 	if status := statusIfLostIn(window / 2); status != incident.Open {
-		wrong = fmt.Errorf("it is %s", status)
+		t.Errorf("it is %s", status)
 	}
-	knownbug.Always(t, "lost-newcomers-leave-incident-closed", wrong)
 }

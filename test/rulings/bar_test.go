@@ -1,11 +1,9 @@
 package rulings
 
 import (
-	"errors"
 	"reflect"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
@@ -34,9 +32,7 @@ func TestCloudletsHearWhenAFalseEventsReportsFade(t *testing.T) {
 		}
 		return told
 	}
-	var wrong error
 	if reflect.DeepEqual(toldIfReportedIn(0), toldIfReportedIn(6)) {
-		wrong = errors.New("they hear the same of reports that fade six epochs apart")
+		t.Error("they hear the same of reports that fade six epochs apart")
 	}
-	knownbug.Always(t, "own-board-outlasts-false-event", wrong)
 }

@@ -1,10 +1,8 @@
 package reporters
 
 import (
-	"errors"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
@@ -29,9 +27,7 @@ func TestAReportThatIsWithdrawnAtOnceMakesNoNewReporter(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var wrong error
 	if found {
-		wrong = errors.New("its sender is a new reporter")
+		t.Error("its sender is a new reporter")
 	}
-	knownbug.Always(t, "withdrawn-report-reopens-incident", wrong)
 }
