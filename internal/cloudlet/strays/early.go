@@ -97,9 +97,10 @@ func (e *early) endingsOf(r *report.Report) (due []roaming.Ending) {
 	if len(e.older)+len(e.newer) == 0 || r.Reporter == "" {
 		return nil
 	}
+	words := wordsOf(r)
 	for _, name := range refOf(r).Names() {
-		for _, words := range []uint32{wordsOf(r), 0} {
-			ending := roaming.Ending{Report: name, Words: words}
+		for _, ending := range []roaming.Ending{{Words: words, Withdrawn: true}, {Words: words}, {}} {
+			ending.Report = name
 			key := e.keyOf(ending)
 			if ending.By = cmp.Or(e.newer[key], e.older[key]); !ending.By.IsZero() {
 				due = append(due, ending)

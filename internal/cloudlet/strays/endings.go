@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"sort"
 	"time"
@@ -118,7 +119,7 @@ func (d *Desk) endingsAt(f localFamily, v *report.Report) (endings []roaming.End
 func (d *Desk) endingOf(target, by *report.Report) roaming.Ending {
 	e := roaming.Ending{Report: roaming.Name{Origin: target.Origin.ID}, Words: wordsOf(target), By: by.Origin.ID}
 	isNote := !by.ReplacedBy.IsZero()
-	if isNote {
+	if e.Withdrawn = by.Withdraws && !isNote; isNote {
 		e.By = by.ReplacedBy
 	}
 	mayHaveLostToItsResend := isNote && targetOf(target) != roaming.Ref{} && !d.corrected.Contains(target.Origin.ID)
@@ -128,7 +129,13 @@ func (d *Desk) endingOf(target, by *report.Report) roaming.Ending {
 	return e
 }
 
-func wordsOf(r *report.Report) uint32 { return crc32.ChecksumIEEE([]byte(r.Text + "\n" + r.Place)) }
+func wordsOf(r *report.Report) uint32 {
+	said := fmt.Appendf(nil, "%s\n%s\n%q", r.Text, r.Place, r.Tags)
+	if pin := r.Location; pin != nil {
+		said = fmt.Appendf(said, "%.5f %.5f", pin.Lat, pin.Lon)
+	}
+	return crc32.ChecksumIEEE(said)
+}
 
 // end withdraws this log's copy of a report that was replaced elsewhere. The note of that is then claimed like any other. It needs the mutex.
 func (d *Desk) end(ctx context.Context, e roaming.Ending) error {

@@ -144,3 +144,35 @@ func TestANewFolderAsksOnceForAllEndings(t *testing.T) {
 		}
 	}
 }
+
+func TestALateCopyYieldsOnlyToACorrectionThatIsStillThere(t *testing.T) {
+	for _, withdraws := range []bool{false, true} {
+		f, b := newFleet(t, t.TempDir(), t.Cleanup, 2), version("b", "a")
+		home, other := f.sites[0], f.sites[1]
+		b.Withdraws = withdraws
+		f.send(home, version("a", ""))
+		f.send(home, b)
+		f.finish()
+		f.sites = []*site{other}
+		f.restart(other)
+		if f.send(other, version("a", "")); withdraws {
+			f.want(0)
+			continue
+		}
+		f.want(1, "a")
+		f.restart(other)
+		f.sites = append(f.sites, home)
+		f.want(0, "b")
+	}
+}
+
+func TestAnEndingSparesANamesakeWithAnotherPinOrTag(t *testing.T) {
+	f, pinned, tagged := newFleet(t, t.TempDir(), t.Cleanup, 3), version("a", ""), version("a", "")
+	pinned.Location, tagged.Tags = &report.Location{Lat: 29, Lon: -90}, []string{"gas"}
+	f.send(f.sites[0], version("a", ""))
+	f.send(f.sites[0], report.Report{Reporter: "ann", CorrectsID: "a", Withdraws: true})
+	f.finish()
+	f.send(f.sites[1], pinned)
+	f.send(f.sites[2], tagged)
+	f.want(0, "a", "a")
+}

@@ -165,7 +165,7 @@ func (d *Desk) enqueue(changed report.OriginID) error {
 			d.sentAway[name] = id
 		}
 		if last, open := d.open[id]; open || f.leadsAway(v) {
-			d.open[id], d.grown[id] = f.claim(v, grown, d.aliases[id]), grown
+			d.open[id], d.grown[id] = d.claimOf(f, v, grown), grown
 			claims, isNews = append(claims, d.open[id]), isNews || d.open[id] != last
 		}
 	}
@@ -178,6 +178,19 @@ func (d *Desk) enqueue(changed report.OriginID) error {
 	return nil
 }
 
+// claimOf returns a version's claim. That of a copy which came after its ending seeks the correction.
+func (d *Desk) claimOf(f localFamily, v *report.Report, grown bool) roaming.Claim {
+	c := f.claim(v, grown, d.aliases[v.Origin.ID])
+	if stands := c.Standing.ID == v.Origin.ID && !c.Yielded; stands {
+		for _, ending := range d.early.endingsOf(v) {
+			if f.names[roaming.Name{Origin: ending.By}] == nil {
+				c.ReplacedBy = ending.By
+			}
+		}
+	}
+	return c
+}
+
 // scan notes each new correction, and each new report that is awaited.
 func (d *Desk) scan() (more bool, err error) {
 	through := min(d.log.Head(), d.scanned+scanChunk)
@@ -188,7 +201,13 @@ func (d *Desk) scan() (more bool, err error) {
 	var due []roaming.Ending
 	err = d.log.Scan(d.scanned, through, func(saved store.Saved) error {
 		r := &saved.Report
-		due = append(due, d.early.endingsOf(r)...)
+		for _, ending := range d.early.endingsOf(r) {
+			if ending.Withdrawn {
+				due = append(due, ending)
+			} else {
+				d.claim(r.Origin.ID) // Its correction may be lost by now, so it waits for a verdict.
+			}
+		}
 		if d.awaited.Len() > 0 && slices.ContainsFunc(refOf(r).Names(), d.awaited.Contains) {
 			d.claim(r.Origin.ID)
 		} else if r.IsCorrection() {

@@ -17,6 +17,8 @@ type Ending struct {
 	// Words is a hash of what the report says, since two devices may have chosen one reporter and one ID. Zero fits any words.
 	Words uint32
 	By    report.OriginID
+	// Withdrawn means that By is known to be the sender's withdrawal, so that nothing need count in the report's place.
+	Withdrawn bool
 }
 
 // Endings is a question or an answer of dispatch.Endings. A question that has none asks for those
@@ -36,6 +38,7 @@ func (e Endings) Encode() []byte {
 		Ref(ending.Report).write(&w)
 		w.Uint(uint64(ending.Words))
 		ending.By.Write(&w)
+		w.Bool(ending.Withdrawn)
 	}
 	return w
 }
@@ -45,7 +48,7 @@ func DecodeEndings(data []byte) (Endings, error) {
 	r := wire.NewReader(data)
 	e := Endings{Seq: r.Uint(), Hash: r.Uint()}
 	for r.More() && r.Err() == nil {
-		e.List = append(e.List, Ending{Name(readRef(r)), uint32(r.Uint()), report.ReadOriginID(r)})
+		e.List = append(e.List, Ending{Name(readRef(r)), uint32(r.Uint()), report.ReadOriginID(r), r.Bool()})
 	}
 	return e, r.End()
 }

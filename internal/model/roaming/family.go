@@ -54,9 +54,14 @@ func (c *Claim) bears() []Name {
 // needs returns the reports at other cloudlets that the claim names.
 func (c *Claim) needs() []Ref { return []Ref{c.Corrects, {Origin: c.ReplacedBy}} }
 
+// awaitsSuccessor reports whether the version is a late copy, which stands only until what replaced it is found.
+func (c *Claim) awaitsSuccessor() bool {
+	return !c.ReplacedBy.IsZero() && !c.Yielded && c.Version.Origin == c.Standing.ID
+}
+
 // corrected returns the names of a report that the sender has corrected. A note ends only one copy of a version.
 func (c *Claim) corrected() []Name {
-	if !c.ReplacedBy.IsZero() {
+	if !c.ReplacedBy.IsZero() && !c.awaitsSuccessor() {
 		return nil
 	}
 	return c.Corrects.Names()
@@ -68,7 +73,7 @@ func (c *Claim) beaten() []Name {
 	for keys := []byte(c.Outdated); len(keys) >= len(Key{}); keys = keys[len(Key{}):] {
 		names = append(names, Name{Key: Key(keys)})
 	}
-	if c.Version.Origin == c.Standing.ID {
+	if c.Version.Origin == c.Standing.ID && !c.awaitsSuccessor() {
 		return names
 	}
 	return append(names, Name{Origin: c.Version.Origin})

@@ -51,7 +51,7 @@ type Claim struct {
 	Version Ref
 	// Corrects is the version's target, if this cloudlet lacks it.
 	Corrects Ref
-	// ReplacedBy is set if the version is the note of an earlier Verdict.
+	// ReplacedBy is set if the version is the note of an earlier Verdict, or if it still stands although an Ending names it.
 	ReplacedBy report.OriginID
 
 	// Standing is the version that stands for the family at this cloudlet.
