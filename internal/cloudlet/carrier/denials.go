@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/geo"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/step/feature"
@@ -31,6 +32,18 @@ type denials struct {
 type denial struct {
 	seq    uint64
 	origin report.Origin
+	// leans means that it may take its meaning from its sender's last message.
+	leans bool
+	// pin is its own, if it says what is over.
+	pin *report.Location
+}
+
+// sameSpotM is how far apart two pins of one spot may lie.
+const sameSpotM = 100
+
+// isAt reports whether the denial's pin alone makes it speak of a report's spot.
+func (no denial) isAt(r *report.Report) bool {
+	return no.pin != nil && r.Location != nil && geo.FromDegrees(no.pin.Lat, no.pin.Lon).Distance(geo.FromDegrees(r.Location.Lat, r.Location.Lon)) <= sameSpotM
 }
 
 // newDenials reads reports by the rules.
@@ -60,19 +73,50 @@ func (d *denials) follow(ctx context.Context, seqs []uint64) error {
 		return err
 	}
 	var overtaken []uint64
+	said := sync.OnceValues(func() (map[string][]report.Report, error) { return d.saidBy(ctx, late, from) })
 	for _, saved := range late {
 		r, theirs := &saved.Report, d.bySender[saved.Report.Reporter]
 		if _, isDenial := theirs[r.Origin.ID]; isDenial {
 			continue
 		}
 		for _, no := range theirs {
-			if saidLater := no.origin.Latest.IsZero() || no.origin.Compare(r.Origin) > 0; saidLater && no.seq < saved.Seq {
-				overtaken = append(overtaken, no.seq)
+			if saidLater := no.origin.Latest.IsZero() || no.origin.Compare(r.Origin) > 0; !saidLater || no.seq > saved.Seq {
+				continue
 			}
+			if no.leans && !no.isAt(r) {
+				others, err := said()
+				if err != nil {
+					return err
+				}
+				if slices.ContainsFunc(others[r.Reporter], func(other report.Report) bool { return d.mayBeMeant(&other, r, no) }) {
+					continue // It would outlast that message, and then end this report in its place.
+				}
+			}
+			overtaken = append(overtaken, no.seq)
 		}
 	}
 	slices.Sort(overtaken)
 	return d.log.Renew(ctx, slices.Compact(overtaken))
+}
+
+// mayBeMeant reports whether a denial may speak of another report, which its sender made after the late one.
+func (d *denials) mayBeMeant(other, late *report.Report, no denial) bool {
+	isBetween := other.Origin.Compare(late.Origin) > 0 && other.Origin.Compare(no.origin) < 0
+	return isBetween && d.reader.Extract(other, nil).Stance == feature.Happening
+}
+
+// saidBy returns the messages after a seq of the senders of some reports.
+func (d *denials) saidBy(ctx context.Context, some []store.Saved, after uint64) (map[string][]report.Report, error) {
+	said := map[string][]report.Report{}
+	for _, saved := range some {
+		said[saved.Report.Reporter] = nil
+	}
+	return said, d.log.Scan(after, d.log.Head(), func(saved store.Saved) error {
+		if theirs, wanted := said[saved.Report.Reporter]; wanted {
+			said[saved.Report.Reporter] = append(theirs, saved.Report)
+		}
+		return ctx.Err()
+	})
 }
 
 // readFrom has bySender cover the log from a seq on.
@@ -103,21 +147,26 @@ func (d *denials) read(ctx context.Context, after, through uint64) error {
 		if err != nil {
 			return err
 		}
-		denies := parallel.Map(some, func(saved store.Saved) bool { return d.reader.Extract(&saved.Report, nil).Stance == feature.Disputing })
+		read := parallel.Map(some, func(saved store.Saved) feature.Features { return d.reader.Extract(&saved.Report, nil) })
 		for i, saved := range some {
-			if denies[i] {
-				d.note(saved)
+			if read[i].Stance == feature.Disputing {
+				d.note(saved, &read[i])
 			}
 		}
 	}
 	return nil
 }
 
-func (d *denials) note(saved store.Saved) {
+func (d *denials) note(saved store.Saved, f *feature.Features) {
 	r := &saved.Report
 	if d.bySender[r.Reporter] == nil {
 		d.bySender[r.Reporter] = map[report.OriginID]denial{}
 	}
 	theirs := d.bySender[r.Reporter]
-	theirs[r.Origin.ID] = denial{max(saved.Seq, theirs[r.Origin.ID].seq), r.Origin}
+	namesItsTarget := r.CorrectsID != "" || !r.CorrectsOrigin.IsZero()
+	no := denial{seq: max(saved.Seq, theirs[r.Origin.ID].seq), origin: r.Origin, leans: !namesItsTarget && (len(f.Phrases) == 0 || f.Over.Sweeps())}
+	if !f.Over.Sweeps() {
+		no.pin = r.Location
+	}
+	theirs[r.Origin.ID] = no
 }

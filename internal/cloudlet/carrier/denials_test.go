@@ -87,3 +87,26 @@ func TestAParcelHasTheNoteThatEndedItsCopy(t *testing.T) {
 		t.Errorf("it ends at %d: %v", through, err)
 	}
 }
+
+func TestAnAllClearOfALaterMessageIsNotRenewedBehindAnEarlierOne(t *testing.T) {
+	for _, between := range []bool{false, true} {
+		log := openLog(t)
+		must(t, log.SetClock(time.Now(), time.Now(), 0))
+		texts := []string{"The fire is out"}
+		if between {
+			texts = []string{"Fire at Heron Market", texts[0]}
+		}
+		for _, text := range texts {
+			_, _, err := log.Save(t.Context(), &report.Report{Reporter: "ann", Text: text}, nil)
+			must(t, err)
+		}
+		var line Line
+		line.Reporter, line.Text, line.Origin = "ann", told, report.Origin{ID: fromP0(1), Latest: time.Unix(1, 0)}
+		data, _ := json.Marshal(line)
+		_, err := Carry(log, rules.Default, nil)(t.Context(), Pack(data))
+		must(t, err)
+		if last, _ := log.Get(log.Head()); last.Report.Again == between {
+			t.Errorf("with a message between (%t), the log ends in %q", between, last.Report.Text)
+		}
+	}
+}

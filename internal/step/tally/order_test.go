@@ -66,3 +66,45 @@ func TestATextedDenialEndsNoReportThatWasSentAfterIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARenewedAllClearEndsWhatItsFirstEntryDid(t *testing.T) {
+	afar := *spot(0).Location
+	afar.Lat += 0.2
+	for name, c := range map[string]struct {
+		clear         report.Report
+		faded, stands bool
+	}{
+		"bare":                       {clear: report.Report{Text: "False alarm"}},
+		"bare and faded":             {clear: report.Report{Text: "False alarm"}, faded: true},
+		"pinned elsewhere":           {clear: report.Report{Text: "False alarm", Location: &afar}},
+		"pinned elsewhere and faded": {clear: report.Report{Text: "False alarm", Location: &afar}, faded: true},
+		"of another report":          {clear: report.Report{Text: "False alarm", CorrectsID: "other"}, faded: true, stands: true},
+	} {
+		log := []report.Report{spot(0), c.clear}
+		for i, r := range log {
+			r.Again, r.Corrects, r.Precedes = true, uint64(i+1), uint64(i+1)
+			log = append(log, r)
+		}
+		var votes []Vote
+		for i, r := range log {
+			r.Reporter = "ann"
+			if vote, _ := reader.Vote("p", nil, uint64(i+1), &r); r.Again || !c.faded {
+				votes = append(votes, vote)
+			}
+		}
+		for _, w := range []*Window{{Votes: votes}, {Older: []*Block{reader.Pack(votes, nil)}}} {
+			if w.Cuts.Cut = 4; (len(w.Members(twoEvents(t))) > 0) != c.stands {
+				t.Errorf("%s: the report stands: %t", name, !c.stands)
+			}
+		}
+	}
+}
+
+func TestAPackedVoteTakesNoExtrasFromItsNeighbour(t *testing.T) {
+	w := &Window{Cuts: ranking.Cuts{Cut: 2}, Older: []*Block{reader.Pack([]Vote{{Seq: 1}, {Seq: 2, TextedAt: 7}}, nil)}}
+	for vote := range w.Newest(Final) {
+		if vote.HasExtras() != (vote.Seq == 2) {
+			t.Errorf("it unpacks as %+v", vote)
+		}
+	}
+}

@@ -125,6 +125,9 @@ func (p poll) cast(into *box, run *Window, wanted func(head, uint64) bool) {
 			seq: vote.Seq, reporter: vote.Reporter, corrects: vote.Corrects, over: vote.Over, value: uint32(value), worth: uint32(value),
 			event: -1, stance: vote.Stance, named: len(vote.Phrases) > 0, corrected: p.corrected[vote.Seq], saved: vote.firstSave(), roaming: vote.Roaming,
 		}
+		if vote.Renewed {
+			b.corrects = 0 // It speaks of what its sender said before it, as its first entry did.
+		}
 		if b.trouble.Kind = vote.Kind; len(run.Older) == 0 {
 			b.lasting = vote
 		} else {

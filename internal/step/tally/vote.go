@@ -35,6 +35,8 @@ type Vote struct {
 	// Precedes is as in report.Report.
 	Precedes uint64
 	Roaming  Roaming
+	// Renewed means that it is a dispute which was saved again, and that Corrects is only its own first entry.
+	Renewed bool
 	// TextedAt, unless zero, is the Unix time at which the phone network took a text message.
 	TextedAt uint64
 	feature.Features
@@ -48,6 +50,9 @@ func (v *Vote) HasExtras() bool {
 // WriteExtras appends those fields.
 func (v *Vote) WriteExtras(w *wire.Writer) {
 	w.Uint(v.Corrects)
+	if v.Corrects != 0 {
+		w.Bool(v.Renewed)
+	}
 	w.Fixed64(v.Forward)
 	w.Int(v.CameMs)
 	w.Uint((v.Precedes<<1|min(v.TextedAt, 1))<<roamingBits | uint64(v.Roaming))
@@ -58,7 +63,9 @@ func (v *Vote) WriteExtras(w *wire.Writer) {
 
 // ReadExtras reads what WriteExtras wrote.
 func (v *Vote) ReadExtras(r *wire.Reader) {
-	v.Corrects, v.Forward, v.CameMs, v.TextedAt = r.Uint(), r.Fixed64(), r.Int(), 0
+	v.Corrects = r.Uint()
+	v.Renewed = v.Corrects != 0 && r.Bool()
+	v.Forward, v.CameMs, v.TextedAt = r.Fixed64(), r.Int(), 0
 	packed := r.Uint()
 	v.Precedes, v.Roaming = packed>>roamingBits>>1, Roaming(packed%(1<<roamingBits))
 	if isText := packed>>roamingBits&1 != 0; isText {
@@ -117,6 +124,9 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Precedes: rep.Precedes, Features: r.Read(site, rep)}
 	vote.Roaming = roamingOf(rep)
+	if rep.Again && rep.Corrects != 0 && vote.Stance == feature.Disputing {
+		vote.Renewed = rep.CorrectsID == "" && rep.CorrectsOrigin.IsZero()
+	}
 	if vote.FormerSite != nil && rep.CarriedTo(producer) {
 		vote.Features = vote.AsCarried()
 	}
