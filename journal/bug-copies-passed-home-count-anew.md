@@ -1,8 +1,9 @@
-# Reports that go back to a replaced disk count for a new window
+# Reports that went back to a replaced disk counted for a new window
 
 - **Found by** a model tester, with `copies_passed_home_count_anew`.
-- **Steps:** Use a window of 14 epochs. Save nine reports at p0, and import its export at p1 two epochs later. After epoch 5, empty p0's folder, start it, and run `crest accept-loss p0`.
-- **It showed** so: Complete rankings of epochs 14 to 18 still had the fire with nine reporters. If p0 keeps its disk, the fire fades after epoch 13.
-- **Cause,** from reading the code: The hub passes the copies home, where they age from their new save. Only a carrier follows `LapsesAt` once a copy is saved.
-- **Fix:** None, and none was tried. The bug is open.
-- **Test:** `carrier.TestACountedReportThatComesBackToANewDiskKeepsItsAge`, marked `copies-passed-home-count-anew`. It checks the saved report's age, and no ranking, so a fix in the count or at the hub needs another check.
+- **It showed** so: Nine reports of p0 were imported at p1, and p0's disk was replaced five epochs later. Their fire stayed in complete rankings for five epochs too long.
+- **Cause:** The hub passes the copies home, where they age from their new save. Only a carrier followed `LapsesAt`.
+- **Fix:** The first cloudlet tells the hub when such reports lapse. The rules then give their run to nobody, until it has left that cloudlet's window.
+- **Tests:** `carrier.TestANewDiskTellsWhenAReportThatCameBackHasLapsed`, `custody.TestReportsThatCameHomeStopCountingWhenTheirFirstWindowEnds` and `ledger_test.TestFadedReportsCountNowhereAndHoldNoCloudletBack`.
+- **Cost:** After a lost disk, the rules change in each epoch in which such reports lapse, and again a window later. Every cloudlet then reads its window again.
+- **Still open,** as `copies-passed-home-count-anew`: Until they lapse, the reports have the value of new ones. If they are imported at their own cloudlet and no carrier ever had them, the hub does not ask about them, and they count for a whole window. `carrier.TestACountedReportThatComesBackToANewDiskKeepsItsAge` has the mark. A vote's age is its place in the log, so a late entry cannot be given an earlier age.

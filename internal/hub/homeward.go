@@ -119,7 +119,7 @@ func sought(waiting []homeward.Event, s ranking.Step, window int) []homeward.Eve
 
 func hasTaught(p *rounds.Proposal, cloudlet string) bool {
 	for _, carried := range p.Rules.Carried {
-		if carried.First.Producer == cloudlet {
+		if carried.First.Producer == cloudlet && carried.CountedBy != "" {
 			cloudlet = carried.CountedBy
 			break
 		}

@@ -157,7 +157,8 @@ func (e *exporter) line(saved exported) *Line {
 	// That a cut has passed over a copy does not show that it has counted.
 	if !line.CarriedTo(e.producer) {
 		line.Origin.Site = cmp.Or(line.Origin.Site, e.site)
-		if s := e.settings; !saved.Received.IsZero() && !e.windowStart.IsZero() {
+		cameBack := !line.LapsesAt.IsZero() && line.LapsesIf == 0
+		if s := e.settings; !cameBack && !saved.Received.IsZero() && !e.windowStart.IsZero() {
 			epoch := s.EpochOf(saved.Received)
 			if lapsesAt := s.End(epoch + int64(s.Window) - 1).UTC(); e.ranked.Has(saved.Seq) {
 				line.Lapsed, line.LapsesAt, line.LapsesIf = e.hasFaded(saved.Saved), lapsesAt, 0

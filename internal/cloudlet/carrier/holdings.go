@@ -85,8 +85,8 @@ func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan ti
 			h.own.Add(r.Origin.ID)
 		} else if !r.CountedElsewhere {
 			h.copies.Add(r.Origin.ID)
-			h.lapses.add(r)
 		}
+		h.lapses.add(&saved.Report, h.log.Producer())
 		h.through = saved.Seq
 		return nil
 	})

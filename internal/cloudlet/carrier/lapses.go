@@ -15,6 +15,8 @@ import (
 type lapse struct {
 	at   int64
 	hash uint64
+	// cameHome means that this is its first cloudlet, which counts it unless the hub says otherwise.
+	cameHome bool
 }
 
 // lapses follows the copies whose originals leave the window after they were imported.
@@ -25,11 +27,11 @@ type lapses struct {
 	doubts []holding.Doubt
 }
 
-func (l *lapses) add(copied *report.Report) {
-	if copied.LapsesAt.IsZero() {
+func (l *lapses) add(copied *report.Report, here string) {
+	if copied.LapsesAt.IsZero() || copied.CountedElsewhere {
 		return
 	}
-	when := lapse{copied.LapsesAt.UnixMilli(), copied.LapsesIf}
+	when := lapse{copied.LapsesAt.UnixMilli(), copied.LapsesIf, !copied.CarriedTo(here)}
 	runs := l.coming[when]
 	runs.Add(copied.Origin.ID)
 	l.coming[when] = runs
@@ -45,7 +47,7 @@ func (l *lapses) advance(now time.Time, r *rules.Rules, here string) {
 		if now.UnixMilli() < when.at || countHere {
 			continue
 		}
-		if delete(l.coming, when); when.hash == 0 {
+		if delete(l.coming, when); when.hash == 0 && !when.cameHome {
 			l.past = l.past.Union(runs)
 		} else {
 			savedIn := r.Settings.EpochOf(time.UnixMilli(when.at)) - int64(r.Settings.Window)

@@ -33,7 +33,9 @@ func FollowBranch(ctx context.Context, branch *ledger.Ledger, now func() time.Ti
 func inBranch(carried []rules.Carried, latest *ranking.Ranking) (all []ledger.Custody) {
 	for _, c := range carried {
 		isHome := func(p ranking.Producer) bool { return p.ID == c.First.Producer }
-		if latest != nil && slices.ContainsFunc(latest.Producers, isHome) {
+		if c.CountedBy == "" {
+			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeHasThem, Faded: true})
+		} else if latest != nil && slices.ContainsFunc(latest.Producers, isHome) {
 			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeHasThem})
 		} else {
 			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeAway, Carrier: c.CountedBy})

@@ -181,11 +181,26 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 				awayUntil = awayUntil.Add(-d.ledger.FirstRules().Settings.Epoch())
 			}
 			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
-			c.present, c.held, c.asked, c.brought = !missing || cameBack, l.held.Without(d.lapsedOf(l.doubts)), l.asked, l.brought
+			c.present, c.asked, c.brought = !missing || cameBack, l.asked, l.brought
+			c.held, c.faded = d.sift(member.ID, l, latest.Epoch)
 		}
 		fleet[member.ID] = c
 	}
 	return fleet
+}
+
+// sift returns what a cloudlet holds but for the copies that have lapsed, and its own lapsed reports that its window may still have.
+func (d *Desk) sift(id string, l *line, epoch int64) (held, faded report.Runs) {
+	var own, others []holding.Doubt
+	window := int64(d.ledger.FirstRules().Settings.Window)
+	for _, doubt := range l.doubts {
+		if isOwn := len(doubt.Copies) > 0 && doubt.Copies[0].First.Producer == id; !isOwn {
+			others = append(others, doubt)
+		} else if epoch < doubt.Epoch+2*window {
+			own = append(own, doubt)
+		}
+	}
+	return l.held.Without(d.lapsedOf(others)), d.lapsedOf(own)
 }
 
 // lapsedOf returns the copies in doubt that a ranking did count. The caller holds d.mu.
@@ -198,7 +213,7 @@ func (d *Desk) lapsedOf(doubts []holding.Doubt) (lapsed report.Runs) {
 		}
 		for _, run := range doubt.Copies {
 			counted := func(p ranking.StepProducer) bool { return p.ID == run.First.Producer && p.Hash == doubt.Hash }
-			if slices.ContainsFunc(d.cuts[doubt.Epoch], counted) {
+			if doubt.Hash == 0 || slices.ContainsFunc(d.cuts[doubt.Epoch], counted) {
 				lapsed = lapsed.Union(report.Runs{run})
 			}
 		}

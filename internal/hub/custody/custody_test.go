@@ -35,3 +35,28 @@ func TestABranchCountsCopiesOnlyWhileItLacksTheirCloudlet(t *testing.T) {
 		}
 	}
 }
+
+func TestReportsThatCameHomeStopCountingWhenTheirFirstWindowEnds(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	d, window, all := New(l, time.Now), int64(l.FirstRules().Settings.Window), report.Runs{{First: nth(1), Count: 3}}
+	s := situation{map[string]cloudlet{home: {present: true, asked: all}, "p1": {present: true, held: all}}, 100, 101, int(window)}
+	settled := s.decide(nil)
+	answer := &line{held: all, doubts: []holding.Doubt{
+		{Copies: report.Runs{{First: nth(1), Count: 1}}, Epoch: 100},
+		{Copies: report.Runs{{First: nth(2), Count: 1}}, Epoch: 100, Hash: 7}, // No ranking has counted it.
+	}}
+	for _, epoch := range []int64{100 + window, 100 + 2*window} {
+		c := cloudlet{present: true, asked: all}
+		c.held, c.faded = d.sift(home, answer, epoch)
+		s.fleet[home], s.latest, s.open = c, epoch, epoch+1
+		settled = s.decide(settled)
+		for _, got := range settled {
+			if fades := got.First == nth(1) && epoch == 100+window; got.Faded != fades || got.Faded && got.Count != 1 || got.BackIn != 101+window {
+				t.Errorf("in epoch %d it is settled as %+v", epoch, got)
+			}
+		}
+	}
+	if got := inBranch([]rules.Carried{{Run: all[0]}}, &ranking.Ranking{Producers: []ranking.Producer{{ID: home}}}); !got[0].Faded {
+		t.Error("a branch counts them")
+	}
+}

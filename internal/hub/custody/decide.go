@@ -20,6 +20,8 @@ type cloudlet struct {
 	held, asked report.Runs
 	// brought are the copies that this link has been passed, as far as they were wanted.
 	brought report.Runs
+	// faded are its own reports that came back to it as copies, and whose first window has ended.
+	faded report.Runs
 }
 
 // situation is all that a decision rests on.
@@ -79,7 +81,7 @@ func (s situation) pieces(settled []ledger.Custody) (pieces []report.Run) {
 		ends = append(ends, c.First, c.End())
 	}
 	for _, c := range s.fleet {
-		for _, run := range slices.Concat(c.held, c.asked, c.brought) {
+		for _, run := range slices.Concat(c.held, c.asked, c.brought, c.faded) {
 			ends = append(ends, run.First, run.End())
 		}
 	}
@@ -116,9 +118,9 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 	}
 	switch answered := home.present && home.asked.Has(c.First); {
 	case s.holds(c.First.Producer, c.Run):
-		c.Home = ledger.HomeHasThem
+		c.Home, c.Faded, c.BackIn = ledger.HomeHasThem, home.faded.Has(c.First), min(c.BackIn, s.open)
 	case answered:
-		c.Home = ledger.HomeLacksThem
+		c.Home, c.Faded = ledger.HomeLacksThem, false
 	case home.listed && !s.mayBeTwin(c):
 		return c // It is about to answer, or the next ranking will miss it.
 	default:
@@ -134,7 +136,9 @@ func (s situation) sendHome(c *ledger.Custody) {
 	if c.Home != ledger.HomeLacksThem || !s.holds(c.Carrier, c.Run) {
 		return
 	}
-	if c.Moving = !s.fleet[c.First.Producer].declined(*c); !c.Moving {
+	if c.Moving = !s.fleet[c.First.Producer].declined(*c); c.Moving {
+		c.BackIn = ledger.NotBack
+	} else {
 		c.Carrier = ""
 	}
 }

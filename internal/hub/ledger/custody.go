@@ -24,7 +24,14 @@ type Custody struct {
 	Counted bool `json:"counted,omitempty"`
 	// Moving means that copies have yet to reach the cloudlet that counts their first cloudlet's other reports.
 	Moving bool `json:"moving,omitempty"`
+	// Faded means that they have counted for a whole window, and must not count at a first cloudlet that has saved them anew.
+	Faded bool `json:"faded,omitempty"`
+	// BackIn, unless zero, is the epoch from which a first cloudlet that had lost them has them again. It is NotBack until then.
+	BackIn int64 `json:"back_in_epoch,omitempty"`
 }
+
+// NotBack is later than any epoch.
+const NotBack = 1 << 52
 
 // LeftToHome reports whether the first cloudlet has the reports, or they are on their way there.
 func (c Custody) LeftToHome() bool {
@@ -62,7 +69,8 @@ func (l *Ledger) Custody(at time.Time) (all []Custody, open int64) {
 }
 
 // SetCustody replaces what is settled, from the running epoch on. Reports that have gone back
-// to their first cloudlet count there in every later revision too, as if they had never been carried.
+// to their first cloudlet count there in every later revision too, as if they had never been carried,
+// unless that cloudlet lacked them at the time.
 func (l *Ledger) SetCustody(all []Custody, at time.Time) error {
 	_, err := l.submit(command{Custody: &custodyFact{All: all, At: at}})
 	return err
@@ -83,7 +91,7 @@ func (l *Ledger) Returning() (ids []string) {
 	for _, carried := range next.Carried {
 		home := carried.First.Producer
 		i, settled := slices.BinarySearchFunc(m.custody.all, carried.First, Custody.Locate)
-		if !settled || slices.Contains(ids, home) {
+		if !settled || carried.CountedBy == "" || slices.Contains(ids, home) {
 			continue
 		}
 		if c := m.custody.all[i]; c.Home == HomeLacksThem && !c.Moving || next.Moving.Has(carried.First) {
@@ -123,6 +131,13 @@ func (m *memory) absorbCustody(f *custodyFact) {
 		}
 		was := m.editions[m.revisedEdition(i)]
 		moving := slices.DeleteFunc(slices.Clone(was.rules.Moving), func(r report.Run) bool { return arrived.Within(r).Count() == r.Count })
+		// Copies that came home later lie beyond the cuts of this edition's epochs.
+		lackedThen := runsOf(f.All, func(c Custody) bool { return e.from < c.BackIn })
+		for _, c := range was.rules.Carried {
+			if c.CountedBy != "" && len(lackedThen.Within(c.Run)) > 0 {
+				moving = moving.Union(report.Runs{c.Run})
+			}
+		}
 		// Copies that are still on their way count beside their cloudlet only in rankings that say so.
 		if left := notAtHome(was.rules.Carried, home.Without(moving)); !was.carries(left, moving) {
 			revised[i] = len(m.editions)
@@ -162,7 +177,7 @@ func (e *edition) withCarried(carried []rules.Carried, moving report.Runs, from 
 func carriedBy(all []Custody) (carried []rules.Carried) {
 	for i, c := range all {
 		switch {
-		case c.Carrier == "":
+		case c.Carrier == "" && !c.Faded:
 		case i > 0 && all[i-1].leadsTo(c):
 			last := &carried[len(carried)-1]
 			last.Count = c.End().Counter - last.First.Counter
@@ -175,14 +190,14 @@ func carriedBy(all []Custody) (carried []rules.Carried) {
 
 func (c Custody) leadsTo(next Custody) bool {
 	sameBoot := c.First.Producer == next.First.Producer && c.First.Boot == next.First.Boot
-	nothingBetween := c.End() == next.First || c.Home == HomeAway
-	return sameBoot && nothingBetween && c.Carrier == next.Carrier
+	nothingBetween := c.End() == next.First || c.Home == HomeAway && !c.Faded
+	return sameBoot && nothingBetween && c.Carrier == next.Carrier && c.Faded == next.Faded
 }
 
-// notAtHome returns the entries that have none of those reports.
+// notAtHome returns the entries that give none of those reports to a carrier.
 func notAtHome(carried []rules.Carried, home report.Runs) (left []rules.Carried) {
 	for _, c := range carried {
-		if len(home.Within(c.Run)) == 0 {
+		if c.CountedBy == "" || len(home.Within(c.Run)) == 0 {
 			left = append(left, c)
 		}
 	}

@@ -72,3 +72,41 @@ func TestNoCompleteRevisionCountsCopiesBesideTheCloudletThatLostThem(t *testing.
 		t.Errorf("%v are still on their way", moving)
 	}
 }
+
+func TestRevisionsKeepCountingCopiesThatCameHomeLater(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	for i, c := range []ledger.Custody{
+		{Carrier: "p0", Home: ledger.HomeAway}, {Carrier: "p0", Home: ledger.HomeLacksThem, Moving: true, BackIn: ledger.NotBack},
+		{Home: ledger.HomeHasThem, BackIn: ledgertest.Epoch + 2},
+		{Carrier: "p0", Home: ledger.HomeAway, BackIn: ledgertest.Epoch + 2}, {Home: ledger.HomeHasThem, BackIn: ledgertest.Epoch + 2},
+	} {
+		c.Run = carriedRun
+		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+int64(i))))
+		ledgertest.Commit(t, l, ledgertest.Next(l, ledgertest.Epoch+int64(i), "Fire"))
+	}
+	for i := range int64(5) {
+		if r, lacked := l.RulesFor(ledgertest.Epoch+i), i < 2; (len(r.Carried) > 0) != lacked || (len(r.Moving) > 0) != lacked {
+			t.Errorf("a revision of epoch %d has %v carried and %v on their way", i, r.Carried, r.Moving)
+		}
+	}
+}
+
+func TestFadedReportsCountNowhereAndHoldNoCloudletBack(t *testing.T) {
+	l, later := ledgertest.Open(t, t.TempDir()), carriedRun
+	later.First.Counter = 9
+	for i, home := range []ledger.Home{ledger.HomeHasThem, ledger.HomeAway, ledger.HomeHasThem} {
+		epoch := ledgertest.Epoch + int64(i)
+		must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Home: home, Faded: true}, {Run: later, Home: home, Faded: true}}, ledgertest.During(epoch)))
+		e := ledgertest.Next(l, epoch, "Fire")
+		e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p1", Reason: ranking.Unreachable}}
+		if ledgertest.Commit(t, l, e); len(l.Returning()) > 0 {
+			t.Errorf("a cloudlet that %s is held back", home)
+		}
+	}
+	faded, between := &report.Report{Origin: report.Origin{ID: later.First}}, &report.Report{Origin: report.Origin{ID: carriedRun.End()}}
+	for i := range int64(3) {
+		if r := l.RulesFor(ledgertest.Epoch + i); r.Counts("p1", faded) || r.Counts("p0", faded) || !r.Counts("p1", between) {
+			t.Errorf("epoch %d follows %v", i, r.Carried)
+		}
+	}
+}

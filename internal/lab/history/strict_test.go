@@ -67,6 +67,9 @@ func TestOnlyAFaultThatMattersExcuses(t *testing.T) {
 		"one lost disk, and a second forgetting": {IDs, "has forgotten", forgets(2)},
 		"a fault's own check fails":              {Recovers, "is counted", func(r *Record) { r.Faults[0].Failure = "b is counted" }},
 		"a list of calls fails":                  {Called, "cannot list", func(r *Record) { r.CallLists = []Reading[CallList]{{"h0", at(90), CallList{Failure: "500"}}} }},
+		"reports count nowhere": {Saved, "not all faded", func(r *Record) {
+			r.Steps[partialAt].Value.Carried = []Carried{{First: "b:1:1", Count: 1}}
+		}},
 		"reports count where nobody carried them": {Saved, "nobody carried", func(r *Record) {
 			r.Steps[partialAt].Value.Carried = []Carried{{First: "b:1:1", Count: 1, CountedBy: "a"}}
 		}},

@@ -15,7 +15,8 @@ type Line struct {
 	ID       string `json:"id"`
 	Reporter string `json:"reporter"`
 	Origin   struct {
-		ID string `json:"id"`
+		ID     string    `json:"id"`
+		Latest time.Time `json:"latest,omitzero"`
 	} `json:"crest_origin"`
 	Corrects   string `json:"corrects_id,omitempty"`
 	ReplacedBy string `json:"replaced_by,omitempty"`
@@ -126,10 +127,28 @@ func (j *judge) checkTravels() {
 			j.verdict.Carried++
 		}
 		for _, c := range e.step.Carried {
+			if c.CountedBy == "" {
+				j.checkFaded(e, c)
+				continue
+			}
 			holds := func(l Line) bool { return l.Cloudlet == c.CountedBy && c.has(l.Origin.ID) }
 			if !j.Attached && !slices.ContainsFunc(j.Lines, holds) {
 				j.fail(Saved, "%v has %s count the reports from %s, which nobody carried there", e.Edition, c.CountedBy, c.First)
 			}
 		}
+	}
+}
+
+// checkFaded lets a run count nowhere only if each of its reports was carried, and was first saved a whole window ago.
+func (j *judge) checkFaded(e entry, c Carried) {
+	faded := map[string]bool{}
+	for _, l := range j.Lines {
+		isCopy, age := !strings.HasPrefix(l.Origin.ID, l.Cloudlet+":"), e.Epoch-l.Origin.Latest.UnixMilli()/j.Settings.EpochMs
+		if hasFaded := !l.Origin.Latest.IsZero() && j.Settings.Window > 0 && age >= int64(j.Settings.Window); hasFaded && isCopy && c.has(l.Origin.ID) {
+			faded[l.Origin.ID] = true
+		}
+	}
+	if !j.Attached && uint64(len(faded)) != c.Count {
+		j.fail(Saved, "%v has nobody count the reports from %s, which are not all faded copies", e.Edition, c.First)
 	}
 }

@@ -12,6 +12,7 @@ import (
 // The cloudlet that saved them first leaves them out meanwhile.
 type Carried struct {
 	report.Run
+	// CountedBy is empty if none counts them: they have faded, but their first cloudlet has saved them anew.
 	CountedBy string `json:"counted_by"`
 }
 
