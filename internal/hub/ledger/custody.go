@@ -132,7 +132,7 @@ func (m *memory) absorbCustody(f *custodyFact) {
 		was := m.editions[m.revisedEdition(i)]
 		moving := slices.DeleteFunc(slices.Clone(was.rules.Moving), func(r report.Run) bool { return arrived.Within(r).Count() == r.Count })
 		// Copies that came home later lie beyond the cuts of this edition's epochs.
-		lackedThen := runsOf(f.All, func(c Custody) bool { return e.from < c.BackIn })
+		lackedThen := runsOf(f.All, func(c Custody) bool { return e.from < c.BackIn || c.Home == HomeLacksThem && c.Moving })
 		for _, c := range was.rules.Carried {
 			if c.CountedBy != "" && len(lackedThen.Within(c.Run)) > 0 {
 				moving = moving.Union(report.Runs{c.Run})

@@ -64,7 +64,7 @@ func TestNoCompleteRevisionCountsCopiesBesideTheCloudletThatLostThem(t *testing.
 		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+int64(i))))
 		ledgertest.Commit(t, l, ledgertest.Next(l, ledgertest.Epoch+int64(i), "Fire"))
 	}
-	if before, during := l.RulesFor(ledgertest.Epoch), l.RulesFor(ledgertest.Epoch+1); len(before.Carried) > 0 || len(during.Carried) == 0 || during.Moving.Count() != 3 {
+	if before, during := l.RulesFor(ledgertest.Epoch), l.RulesFor(ledgertest.Epoch+1); before.Moving.Count() != 3 || len(during.Carried) == 0 || during.Moving.Count() != 3 {
 		t.Errorf("a revision would count %v, and then %v are on their way", before.Carried, during.Moving)
 	}
 	must(0, l.SetCustody([]ledger.Custody{{Run: carriedRun, Home: ledger.HomeHasThem}}, ledgertest.During(ledgertest.Epoch+2)))
@@ -108,5 +108,17 @@ func TestFadedReportsCountNowhereAndHoldNoCloudletBack(t *testing.T) {
 		if r := l.RulesFor(ledgertest.Epoch + i); r.Counts("p1", faded) || r.Counts("p0", faded) || !r.Counts("p1", between) {
 			t.Errorf("epoch %d follows %v", i, r.Carried)
 		}
+	}
+}
+
+func TestARevisionCountsCopiesOnTheirWayHomeOrIsPartial(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	for i, c := range []ledger.Custody{{Home: ledger.HomeAway}, {Home: ledger.HomeLacksThem, Moving: true}} {
+		c.Run, c.Carrier = carriedRun, "p0"
+		must(0, l.SetCustody([]ledger.Custody{c}, ledgertest.During(ledgertest.Epoch+int64(i))))
+		ledgertest.Commit(t, l, ledgertest.Next(l, ledgertest.Epoch+int64(i), "Fire"))
+	}
+	if revised := l.RulesFor(ledgertest.Epoch); len(revised.Carried)+len(revised.Moving) == 0 {
+		t.Error("the copies neither count nor are in transit")
 	}
 }
