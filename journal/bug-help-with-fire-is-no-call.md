@@ -10,4 +10,4 @@ A model tester found it, with the script `help_with_fire_is_no_call`. "Send help
 
 **Cost.** More vague requests become calls.
 
-**A later comparison** of 40,000 generated reports with 2a105fa showed that "We are at 1775 block of Cotton Avenue and flooded. send help" had stopped being a call. "Send help" now counts beside a peril if its sender says "we are" or "I am". Of those reports, 1,714 had ceased to be calls, and 873 had become calls.
+**A later comparison** of 40,000 generated reports with 2a105fa showed that "We are at 1775 block of Cotton Avenue and flooded. send help" had stopped being a call. "Send help", or "911 not answering", now counts beside a peril if its sender says "we are" or "I am". Of those reports, 1,714 had ceased to be calls, and 873 had become calls.

@@ -6,4 +6,4 @@
 - **Fix:** A sender's pin joins no row of a third person that has an address and no position.
 - **Test:** `alarm.TestASendersPinPlacesNoRelativeWhoHasAnAddress`.
 - **Cost:** A row too many if she is in her mother's house.
-- **What is left:** A site cannot tell whether a pin is at its sender's own address, and joins them. Both messages are then the same person's.
+- **What is left,** as `own-pin-joins-far-address`: Without a street file, a node cannot tell whether a pin is at its sender's own address, and joins them. Both messages are then the same person's.

@@ -109,7 +109,7 @@ func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
 	ours := plea.Trouble()
 	ours.People = feature.We
 	switch {
-	case got.Ends(ours) && !got.Elsewhere(&plea.Features) && !r.Extractor.EndsByAGuess(&got.Report):
+	case got.Ends(ours) && !got.Elsewhere(&plea.Features):
 		w.says = call.AllClear
 	case plea.Report.Danger && saySame(got.Report, unticked):
 		w.says = call.Corrected
@@ -128,7 +128,7 @@ func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *
 	switch {
 	case got.Report.Withdraws:
 		w.says = call.TakenBack
-	case !aboutAnotherReport && ended && !known.mayPrecedeACall(got) && !r.Extractor.EndsByAGuess(&got.Report):
+	case !aboutAnotherReport && ended && !known.mayPrecedeACall(got):
 		w.says, w.ends = call.AllClear, keys
 	case corrects:
 		w.reports = trouble&^known.kinds != 0

@@ -11,10 +11,11 @@ var (
 	helpWords = strings.Fields("help assistance ayuda auxilio socorro asistencia")
 	sendWords = strings.Fields("send manden mande envien envie")
 	// A purposeWord after the help says what it is for. A waiverWord says that nobody has asked for any, if only fillerWords part it from the need.
-	purposeWords = strings.Fields("with con")
-	waiverWords  = strings.Fields("no not t dont doesnt never nobody if who whoever anyone anybody you si quien nadie")
-	fillerWords  = strings.Fields("longer really still urgently do does may might is are in ever se")
-	beingWords   = strings.Fields("am are im estoy estamos")
+	purposeWords     = strings.Fields("with con")
+	waiverWords      = strings.Fields("no not t dont doesnt never nobody if who whoever anyone anybody you si quien nadie")
+	fillerWords      = strings.Fields("longer really still urgently do does may might is are in ever se")
+	beingWords       = strings.Fields("am are im estoy estamos")
+	emergencyNumbers = strings.Fields("911 112 999")
 	// A clause of helpWords and cryWords alone is a cry.
 	cryWords = strings.Fields("please pls plz us me someone somebody por favor")
 )
@@ -30,6 +31,9 @@ func (r *reading) asksForHelp(inText int, unexplained bool) bool {
 		to = r.clauseEnd(from, inText)
 		clause := r.tokens[from:to]
 		for help, t := range clause {
+			if triedToCall := among(emergencyNumbers)(t) && !r.inHouse(from+help) && r.anyCue(from, to, cueNot|cueCannot|cueNone); triedToCall && r.senderIsThere(0, inText) {
+				return true
+			}
 			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help, unexplained || r.senderIsThere(0, inText))) {
 				return true
 			}

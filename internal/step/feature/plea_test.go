@@ -17,7 +17,7 @@ func TestANeedOfHelpIsAPleaUnlessItSaysWhatFor(t *testing.T) {
 		},
 		false: {
 			"Do you need help?", "We don't need help", "We no longer need help", "I need help with my insurance form", "Need help finding a shelter",
-			"If you need help call 211", "Ya no necesito ayuda",
+			"If you need help call 211", "Ya no necesito ayuda", "We are at 911 Elm Street and the road is closed",
 		},
 	} {
 		for _, text := range texts {
@@ -64,6 +64,7 @@ func TestACryBesideAPerilOrInARunOnTextIsAPlea(t *testing.T) {
 		"Send help", "Help! The kitchen is on fire", "Our street is flooded, please help us", "Ayuda, mi casa se quema", "police not answering need help at 4 Oak Road",
 		"if anybody sees this we need help", "Need help building 9", "I need help to get downstairs", "Necesito ayuda para salir",
 		"We are at 1775 block of Cotton Avenue and flooded. send help", "we are at st. joseph lane & galvez & fire. send help",
+		"We are at Poydras Trailer Park & going up in flames. 911 not answering",
 	} {
 		if !e.Extract(&report.Report{Text: text}, nil).Danger {
 			t.Errorf("%q is no plea", text)
