@@ -6,6 +6,13 @@ import (
 	"crest/internal/model/config"
 )
 
+func TestASiteThatIsUpgradedWhileCutOffKeepsTheHubsEvents(t *testing.T) {
+	site := &Site{Config: &config.Cloudlet{Dir: "testdata/2a105fa"}}
+	if _, scheme := site.held(); scheme == nil || len(scheme.Events) != 2 {
+		t.Errorf("it has the scheme %+v", scheme)
+	}
+}
+
 // In each fixture E-1 was marked false, and E-2 stands.
 func TestASiteThatIsUpgradedWhileCutOffKeepsTheClosings(t *testing.T) {
 	for _, release := range []string{"068a042", "62bce8a", "e62e221/closed"} {

@@ -29,6 +29,15 @@ func (w *world) isComplete() bool {
 	return !slices.ContainsFunc(w.settled, func(c ledger.Custody) bool { return c.Moving })
 }
 
+func TestTwoCarriersBothCountWhileCopiesMove(t *testing.T) {
+	w := whileCopiesMove(map[string]map[report.OriginID]int64{"p1": {nth(1): 100}, "p2": {nth(2): 100, nth(3): 100}})
+	var wrong error
+	if !slices.Contains(w.counted[nth(1)], 103) || !slices.Contains(w.counted[nth(2)], 103) {
+		wrong = errors.New("one carrier's reports have stopped counting")
+	}
+	knownbug.Always(t, "second-carrier-drops-first", wrong)
+}
+
 func TestNoRankingIsCompleteUntilBothCarriersReportsCount(t *testing.T) {
 	w := whileCopiesMove(map[string]map[report.OriginID]int64{"p1": {nth(1): 100}, "p2": {nth(2): 100, nth(3): 100}})
 	if w.isComplete() {

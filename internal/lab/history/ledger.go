@@ -191,6 +191,10 @@ func (j *judge) checkCoverage() {
 		var moving uint64
 		for _, run := range e.step.Moving {
 			moving += run.Count
+			isCopy := func(l Line) bool { return run.has(l.Origin.ID) && !strings.HasPrefix(l.Origin.ID, l.Cloudlet+":") }
+			if !j.Attached && !slices.ContainsFunc(j.Lines, isCopy) {
+				j.fail(Partial, "%v has the reports from %s in transit, which nobody carried", e.Edition, run.First)
+			}
 		}
 		if e.InTransit != moving {
 			j.fail(Partial, "%v has %d reports in transit, and its rules %d", e.Edition, e.InTransit, moving)

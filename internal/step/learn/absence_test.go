@@ -262,6 +262,7 @@ func TestNestedMergesComeUndoneInAnyOrder(t *testing.T) {
 			said, v := f.next(), f.catalog.Overlay()
 			before := maps.Clone(into)
 			for _, change := range said {
+				untold := maps.Clone(into)
 				from, to, _ := strings.Cut(strings.Trim(change, "abcdefghijklmnopqrstuvwxyz[]"), "] [")
 				for id := range strings.FieldsSeq(from) {
 					into[id] = strings.Fields(to)[0]
@@ -269,15 +270,20 @@ func TestNestedMergesComeUndoneInAnyOrder(t *testing.T) {
 				for id := range strings.FieldsSeq(to) {
 					delete(into, id)
 				}
+				if maps.Equal(into, untold) {
+					t.Fatalf("seed %d: of %q, %q tells nothing", seed, said, change)
+				}
 			}
-			// One announcement does, unless a merged ID goes into another event than before.
-			isTrue, isRerouted := true, false
+			// One announcement does. A merged ID that goes into another event than before may take a split and a merge more.
+			isTrue, most := true, 1
 			for id := catalog.ID(1); id <= 4; id++ {
 				was, now := before[id.String()], into[id.String()]
 				isTrue = isTrue && (now == v.Into(id).String() || now == "" && v.Into(id) == 0)
-				isRerouted = isRerouted || was != "" && now != "" && was != now
+				if was != "" && now != "" && was != now {
+					most += 2
+				}
 			}
-			isTold := isTrue && (len(said) == 1 || isRerouted)
+			isTold := isTrue && len(said) > 0 && len(said) <= most
 			got := []bool{v.Shown(1) == v.Shown(2), v.Shown(3) == v.Shown(4), v.Shown(2) == v.Shown(4)}
 			if !slices.Equal(got, holds) || !isTold || f.catalog.LastID != 4 {
 				t.Fatalf("seed %d: the merges hold %v, want %v; announced %q", seed, got, holds, said)

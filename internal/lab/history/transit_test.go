@@ -1,0 +1,34 @@
+package history
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestOnlyCarriedReportsInTransitMakeAFullFleetsRankingPartial(t *testing.T) {
+	for name, c := range map[string]struct {
+		holder          string
+		moving, shown   uint64
+		complete, wrong bool
+	}{
+		"in transit":       {"b", 2, 2, false, false},
+		"called complete":  {"b", 2, 2, true, true},
+		"miscounted":       {"b", 2, 1, false, true},
+		"not in the rules": {"b", 0, 2, false, true},
+		"for no reason":    {"b", 0, 0, false, true},
+		"never carried":    {"a", 2, 2, false, true},
+	} {
+		r, line := sound(), Line{Cloudlet: c.holder}
+		line.Origin.ID = "a:7:1"
+		r.Lines = []Line{line}
+		r.Rankings[0].Value.InTransit, r.Rankings[0].Value.Complete = c.shown, c.complete
+		for i := range r.Steps {
+			if step := &r.Steps[i].Value; step.Edition == r.Rankings[0].Value.Edition && c.moving > 0 {
+				step.Moving = []Carried{{First: line.Origin.ID, Count: c.moving}}
+			}
+		}
+		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Partial }) != c.wrong {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
