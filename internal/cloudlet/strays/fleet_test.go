@@ -22,6 +22,8 @@ type fleet struct {
 	board  *roaming.Board
 	boards uint64
 	sites  []*site
+	// lostClaim means that a cloudlet has restarted with an open claim.
+	lostClaim bool
 }
 
 type site struct {
@@ -71,6 +73,7 @@ func (f *fleet) reconnect(s *site) {
 }
 
 func (f *fleet) restart(s *site) {
+	f.lostClaim = f.lostClaim || len(s.desk.open) > 0
 	s.desk = New(s.desk.log)
 	f.reconnect(s)
 }
@@ -121,6 +124,25 @@ func (f *fleet) settle() {
 		}
 	}
 	f.t.Fatal("the links never fall silent")
+}
+
+// conclude settles, and then does those of a hub's periodic chores that the run has given cause for.
+func (f *fleet) conclude() {
+	if f.settle(); f.lostClaim {
+		f.board.Expire(time.Now())
+		f.settle()
+	}
+	for _, s := range f.sites {
+		cameReplaced := false
+		f.must(s.desk.log.Scan(0, s.desk.log.Head(), func(saved store.Saved) error {
+			cameReplaced = cameReplaced || saved.Report.Replaced && saved.Report.CarriedTo(s.id)
+			return nil
+		}))
+		if cameReplaced {
+			f.spread(s)
+			f.settle()
+		}
+	}
 }
 
 func (f *fleet) send(s *site, r report.Report) report.OriginID {
@@ -242,7 +264,7 @@ func checkFamilies(t *testing.T, carried bool) {
 				f.churn(t)
 			}
 		}
-		f.settle()
+		f.conclude()
 		counted := f.counted()
 		for _, id := range counted {
 			family := root[id[0]-'0']
@@ -255,6 +277,36 @@ func checkFamilies(t *testing.T, carried bool) {
 			t.Fatalf("%v count and %d claims are open, of versions that correct %v and came as %v", counted, f.openClaims(), target, order)
 		}
 	})
+}
+
+func TestASearchIsRepeatedIfARestartLosesItsAnswer(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	home, away := f.sites[0], f.sites[1]
+	f.send(home, version("a", ""))
+	f.send(away, version("b", "a"))
+	for len(f.board.OpenAt(home.id)) == 0 {
+		f.up(away)
+		f.down(home)
+		f.up(home)
+	}
+	f.restart(home)
+	f.conclude()
+	f.want(0, "b")
+}
+
+func TestACopyThatAnswersASearchLeavesNoOriginalStanding(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	f.send(f.sites[0], version("b", "a"))
+	f.up(f.sites[0])
+	f.up(f.sites[0])
+	f.restart(f.sites[0])
+	f.send(f.sites[1], version("a", ""))
+	f.down(f.sites[0])
+	f.carry(f.sites[1], f.sites[0])
+	f.down(f.sites[0])
+	f.up(f.sites[0])
+	f.conclude()
+	f.want(0, "b")
 }
 
 func TestAWithdrawalOfACopyReachesTheOriginal(t *testing.T) {
