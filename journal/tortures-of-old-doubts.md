@@ -11,5 +11,6 @@ That rate is a fifth of the first runs', and the torture has changed since, so a
 | 92014 | the same | The same | Every promise kept |
 | 47004 | `--districts` | [A lost tie](bug-faded-event-loses-a-tie.md) | Every promise kept |
 | 92001 | as above, after that fix | | Every promise kept |
+| 47006 | `--shared --detours` | [Moves that were given up](bug-slow-moves-are-given-up.md) | Every promise kept |
 
 The simulator also cut one link of twelve at each quarter second of a 5 s epoch. No ranking took over 0.9 s.
