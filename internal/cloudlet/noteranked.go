@@ -20,3 +20,15 @@ func (u *uplink) noteRanked(notes []message.Note) {
 		}
 	}
 }
+
+// noteOffer remembers an answer's cut, in case the hub's word never comes. The caller holds u.mu.
+func (u *uplink) noteOffer(o ranked.Offer) {
+	isAside, addsNothing := u.censuses != nil, o.Cut == u.offered.Cut && o.Epoch >= u.offered.Epoch
+	if isAside || addsNothing {
+		return
+	}
+	u.offered = o
+	if err := ranked.NoteOffer(u.log.Dir(), o); err != nil {
+		slog.Debug("cannot note which reports may be ranked", "error", err)
+	}
+}

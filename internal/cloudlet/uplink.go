@@ -16,6 +16,7 @@ import (
 	"crest/internal/cloudlet/alarm"
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/photoserver"
+	"crest/internal/cloudlet/ranked"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/strays"
 	"crest/internal/cloudlet/votes"
@@ -62,6 +63,8 @@ type uplink struct {
 	// is the highest to have had an answer.
 	newest   *rounds.Task
 	answered int64
+	// offered is the last that was noted.
+	offered ranked.Offer
 	// votes serves the latest epochs. pastVotes, which is dropped when an epoch has
 	// passed without its use, spares it the earlier ones.
 	votes, pastVotes *votes.Cache
@@ -463,6 +466,9 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 		u.recent.add(task.Epoch, task.Under, window)
 	}
 	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
+	if task.At() == tally.Final {
+		u.noteOffer(ranked.Offer{Epoch: task.Epoch, Cut: cuts.Cut, Hash: hash})
+	}
 	return nil
 }
 

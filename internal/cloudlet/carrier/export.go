@@ -103,6 +103,7 @@ type exporter struct {
 	settings    rules.Settings
 	// unconfirmed gives the log's hash at the cuts of the epochs that a ranking may have counted unheard.
 	unconfirmed map[int64]uint64
+	offers      []ranked.Offer
 }
 
 func newExporter(log *store.Store, r *rules.Rules) *exporter {
@@ -127,7 +128,7 @@ func newExporter(log *store.Store, r *rules.Rules) *exporter {
 const unconfirmedEpochs = 3
 
 func (e *exporter) findUnconfirmed(log *store.Store) {
-	e.unconfirmed = map[int64]uint64{}
+	e.unconfirmed, e.offers = map[int64]uint64{}, ranked.Offers(log.Dir(), log)
 	cuts := map[int64]uint64{}
 	_ = log.Scan(e.ranked.Last(), log.Head(), func(saved store.Saved) error { // A wrong cut has a hash that no ranking has.
 		epoch := e.settings.EpochOf(saved.Received)
@@ -140,6 +141,16 @@ func (e *exporter) findUnconfirmed(log *store.Store) {
 	for epoch, cut := range cuts {
 		e.unconfirmed[epoch], _ = log.Hash(cut) // Without a hash, the epoch's reports count again.
 	}
+}
+
+// cutThatMayCount returns the hash of a cut at which a ranking may have counted a report of an epoch, or zero.
+func (e *exporter) cutThatMayCount(seq uint64, epoch int64) uint64 {
+	for _, o := range e.offers {
+		if age := o.Epoch - epoch; seq <= o.Cut && age >= 0 && age <= int64(e.settings.Window/2) {
+			return o.Hash
+		}
+	}
+	return e.unconfirmed[epoch]
 }
 
 func (e *exporter) hasFaded(saved store.Saved) bool {
@@ -162,7 +173,7 @@ func (e *exporter) line(saved exported) *Line {
 			epoch := s.EpochOf(saved.Received)
 			if lapsesAt := s.End(epoch + int64(s.Window) - 1).UTC(); e.ranked.Has(saved.Seq) {
 				line.Lapsed, line.LapsesAt, line.LapsesIf = e.hasFaded(saved.Saved), lapsesAt, 0
-			} else if hash := e.unconfirmed[epoch]; hash != 0 {
+			} else if hash := e.cutThatMayCount(saved.Seq, epoch); hash != 0 {
 				line.LapsesAt, line.LapsesIf = lapsesAt, hash
 			}
 		}

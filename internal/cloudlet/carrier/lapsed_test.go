@@ -94,3 +94,23 @@ func TestACopyLapsesWithItsOriginalAfterAnyNumberOfImports(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportNamesTheCutOfARevisionThatMayHaveCountedItsReports(t *testing.T) {
+	const first = 5_000_000
+	log, r := openLog(t), rules.Default()
+	r.Settings.Window = 4
+	for epoch := range int64(9) {
+		must(t, log.SetClock(r.Settings.End(first+epoch-1).Add(time.Second), time.Now(), 0))
+		_, _, err := log.Save(t.Context(), &report.Report{Text: "Fire"}, nil)
+		must(t, err)
+	}
+	hash, _ := log.Hash(8)
+	must(t, ranked.NoteOffer(log.Dir(), ranked.Offer{Epoch: first + 8, Cut: 9, Hash: hash})) // of another log
+	must(t, ranked.NoteOffer(log.Dir(), ranked.Offer{Epoch: first + 7, Cut: 8, Hash: hash}))
+	must(t, Export(t.Context(), log, r, func(line *Line) error {
+		if hadHalfItsValue := line.Seq >= 6 && line.Seq <= 8; (line.LapsesIf == hash) != hadHalfItsValue {
+			t.Errorf("report %d lapses if a ranking has %d, and the revision has %d", line.Seq, line.LapsesIf, hash)
+		}
+		return nil
+	}))
+}

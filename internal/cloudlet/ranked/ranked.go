@@ -76,8 +76,11 @@ func Note(dir string, log *store.Store, after, cut uint64) error {
 			last.Through, last.Hash = next.Through, next.Hash
 		}
 	}
-	data, _ := json.Marshal(runs) // Integers always encode.
-	path := filepath.Join(dir, file)
+	return save(filepath.Join(dir, file), runs)
+}
+
+func save(path string, list any) error {
+	data, _ := json.Marshal(list) // Integers always encode.
 	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Desk struct {
 	links map[string]*line
 	// cuts has the producers of the epochs that doubts have named, as of some revision.
 	cuts map[int64][]ranking.StepProducer
+	// missing is as in the last survey. Revisions may outdate the cuts when it changes.
+	missing map[string]ranking.Reason
 }
 
 // line is a cloudlet's newest link.
@@ -168,6 +170,10 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if !maps.Equal(reasons, d.missing) {
+		d.missing = reasons
+		clear(d.cuts)
+	}
 	for _, member := range d.ledger.Fleet() {
 		if !member.Serves(latest.Epoch + 1) {
 			continue
@@ -206,19 +212,29 @@ func (d *Desk) sift(id string, l *line, epoch int64) (held, faded report.Runs) {
 // lapsedOf returns the copies in doubt that a ranking did count. The caller holds d.mu.
 func (d *Desk) lapsedOf(doubts []holding.Doubt) (lapsed report.Runs) {
 	for _, doubt := range doubts {
-		if _, known := d.cuts[doubt.Epoch]; !known {
-			if step, err := d.ledger.LastStep(doubt.Epoch); err == nil {
-				d.cuts[doubt.Epoch] = step.Producers
-			}
-		}
 		for _, run := range doubt.Copies {
-			counted := func(p ranking.StepProducer) bool { return p.ID == run.First.Producer && p.Hash == doubt.Hash }
-			if doubt.Hash == 0 || slices.ContainsFunc(d.cuts[doubt.Epoch], counted) {
+			if doubt.Hash == 0 || d.hasCounted(run.First.Producer, doubt) {
 				lapsed = lapsed.Union(report.Runs{run})
 			}
 		}
 	}
 	return lapsed
+}
+
+// hasCounted reports whether a ranking has given a doubt's reports half their value or more.
+func (d *Desk) hasCounted(producer string, doubt holding.Doubt) bool {
+	last := doubt.Epoch + int64(d.ledger.FirstRules().Settings.Window/2)
+	for epoch := doubt.Epoch; epoch <= last; epoch++ {
+		if _, known := d.cuts[epoch]; !known {
+			if step, err := d.ledger.LastStep(epoch); err == nil {
+				d.cuts[epoch] = step.Producers
+			}
+		}
+		if slices.ContainsFunc(d.cuts[epoch], func(p ranking.StepProducer) bool { return p.ID == producer && p.Hash == doubt.Hash }) {
+			return true
+		}
+	}
+	return false
 }
 
 // inquire sees to it that every line has the right question open. A cloudlet that is

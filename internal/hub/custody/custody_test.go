@@ -60,3 +60,23 @@ func TestReportsThatCameHomeStopCountingWhenTheirFirstWindowEnds(t *testing.T) {
 		t.Error("a branch counts them")
 	}
 }
+
+func TestALaterEpochMakesCopiesLapseIfItGaveThemHalfTheirValue(t *testing.T) {
+	l := ledgertest.Open(t, t.TempDir())
+	d, half := New(l, time.Now), int64(l.FirstRules().Settings.Window/2)
+	doubts := []holding.Doubt{
+		{Copies: report.Runs{{First: nth(1), Count: 1}}, Epoch: ledgertest.Epoch - half - 1, Hash: 77},
+		{Copies: report.Runs{{First: nth(2), Count: 1}}, Epoch: ledgertest.Epoch - half, Hash: 77},
+	}
+	for revised := range uint64(2) {
+		e := ledgertest.Next(l, ledgertest.Epoch, "Fire")
+		if e.Step.Producers[0].Hash = 76 + revised; revised == 0 {
+			e.Ranking.Complete, e.Ranking.Missing = false, []ranking.Missing{{ID: "p1", Reason: ranking.Unreachable}}
+		}
+		ledgertest.Commit(t, l, e)
+		d.survey(l.Latest(), nil)
+		if lapsed := d.lapsedOf(doubts); lapsed.Count() != revised || lapsed.Has(nth(1)) {
+			t.Errorf("after %d revisions %v have lapsed", revised, lapsed)
+		}
+	}
+}

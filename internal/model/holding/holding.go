@@ -43,7 +43,8 @@ type Answer struct {
 }
 
 // Doubt names copies whose originals have left the window. They must not count again if
-// the ranking of Epoch counted their first cloudlet up to a cut with Hash. A Hash of zero means that they surely counted.
+// a ranking of Epoch, or of up to half a window later, counted their first cloudlet up to a cut with Hash.
+// A Hash of zero means that they surely counted.
 type Doubt struct {
 	Copies report.Runs
 	Epoch  int64
