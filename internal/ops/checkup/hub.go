@@ -114,7 +114,7 @@ func (h hub) troubleLines() (lines []status.Line) {
 			nodes = append(nodes, rest[0].Node)
 		}
 		line := status.NewLine("trouble", status.Warning, "%s: %s", listOf(nodes), first.Text)
-		if first.Grave || h.speaksForFleet && slices.Contains(faultsAtCloudlet, first.Kind) {
+		if first.Grave || first.Kind == health.SecondCluster || h.speaksForFleet && slices.Contains(faultsAtCloudlet, first.Kind) {
 			line.Level = status.Fault
 		}
 		lines = append(lines, line)

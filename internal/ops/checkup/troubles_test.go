@@ -19,3 +19,10 @@ func TestACloudletsFaultFailsTheHubThatSpeaksForIt(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondClusterIsAFault(t *testing.T) {
+	h := hub{Troubles: []health.Trouble{health.SecondCluster.At("h0", "Text.")}}
+	if got := h.troubleLines()[0].Level; got != status.Fault {
+		t.Errorf("it has the level %v", got)
+	}
+}
