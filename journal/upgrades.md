@@ -61,4 +61,4 @@ Three more faults showed only in tests:
   The rest is some 30 places that read a missing field in replicated or sealed history. Rewriting that would change the files' names, and every hub would have to do it at the same entry.
 - A mirror gets its cloudlet's own program, so one of another platform is upgraded by hand.
 - Going back does not undo a migration of stored data. If the old release refuses the data, the node tries the new one again.
-- The two builds of the tests differ only in their names and dialects. No test yet spans a real change of format, since no earlier release can be upgraded this way.
+- The two builds of the tests differ only in their names and dialects. [An upgrade from 2a105fa](upgrade-from-2a105fa.md) was run by script.
