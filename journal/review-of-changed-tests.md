@@ -42,3 +42,28 @@ The new ceiling on `needless-merges-and-splits` is 10, where 2a105fa made 4: it 
 The review ends at "Correct a line on exactness". One new case was dropped on the way: a call with the book's town beside an unknown name no longer has to be on its house. That errs toward no position.
 
 "Judge a plea that is marked as filed elsewhere by the rule for kin" was read too, and accepted. A call must still be filed exactly once. The judge now allows what the alarm's test allows: one marked showing in each row of the same device, with no other place or second pin.
+
+## A second review, from "Correct a line on exactness"
+
+Another model, which wrote none of the changes, read each changed or removed test and mark. It also ran eight replaced tests against the new code.
+
+| Test | Verdict | Now |
+|---|---|---|
+| The judge, on reports in transit | Right, but it took the hub's word that a ranking may be partial | Some other cloudlet must hold a copy. The rule has a test |
+| The judge, on runs that count nowhere | Weaker: it excused an old copy that had never counted | Some ranking must have been able to count it. The rule has a test |
+| `custody.TestTwoCarriersBothCountWhileCopiesMove` | The old test was right, and still fails. A partial ranking only says so | It is back, with the mark `second-carrier-drops-first` |
+| `learn.TestNestedMergesComeUndoneInAnyOrder` | One announcement cannot reroute an ID, but the new test allowed any number | Two more for each such ID, and each must tell something |
+| `cloudlet.TestASiteThatIsUpgradedWhileCutOff…` | The case of 2a105fa was gone | It is back, and passes |
+| `rounds.TestARankingWaitsForSlowMoves…` | Its limit grew by 200 ms | The ranking must come by 4 s, where it had to come before |
+| `importer.TestHaitiAndHoustonThroughARealCluster` | The old check depended on the clock. It is still made, in one epoch | Accepted |
+| `ranked.TestOnlyReportsThatACutReached…` | Renamed, with the same expectations and one more | Accepted |
+| `tally.TestACarriedReportStaysEnded…` | Its successor shows that an import leaves no such log | Accepted. A log from an earlier release keeps the fault |
+| The first review's changes to the judge and the torture | Each removes an excuse or shortens a timeout | Accepted |
+| `report.TestAnUnknownFieldsValueIsSaved` | The old test still fails, but intake does not save by that path | Accepted |
+
+Every other mark that went left its check, as a plain one or under a narrower mark.
+The judge still sets no deadline for reports in transit, beyond one complete ranking after the faults.
+
+**The families' property tests** in `strays` failed at the seeds 652326, 702628 and 3359340. The tests were wrong: they left out a hub's expiry, which repeats a search within a minute, and its passing on of endings.
+They now expire only after a restart has lost a claim, and pass on endings only where a copy came after its correction. Each case has a small test, which fails without that chore.
+The seed 6600036 then showed [a real bug](bug-carried-versions-end-each-other.md).

@@ -19,7 +19,7 @@ func TestARankingWaitsForSlowMovesWhileTheirLinkIsHeard(t *testing.T) {
 		for _, q := range f.byID["p0"].link.asked {
 			q.deadline = f.clock // as if it stood behind an overdue answer for a past epoch
 		}
-		f.runUntil(cut + publishBy + 200*time.Millisecond)
+		f.runUntil(cut + publishBy + time.Millisecond)
 		if r := f.newest(1); len(r.MovedWithout) != without || !r.Complete {
 			t.Errorf("if they take %v, it lacks %v, and the moves of %v", takes, r.Missing, r.MovedWithout)
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -28,6 +29,27 @@ func TestOnlyCarriedReportsInTransitMakeAFullFleetsRankingPartial(t *testing.T) 
 			}
 		}
 		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Partial }) != c.wrong {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
+
+func TestOnlyAnOldCopyThatHasCountedMayCountNowhere(t *testing.T) {
+	for name, c := range map[string]struct {
+		origin string
+		saved  float64
+		wrong  bool
+	}{
+		"faded":         {"a:7:1", 2, false},
+		"in the window": {"a:7:1", 10*epochs - 5, true},
+		"never carried": {"b:7:1", 2, true},
+		"never counted": {"gone:7:1", 2, true},
+	} {
+		r, line := sound(), Line{Cloudlet: "b"}
+		line.Origin.ID, line.Origin.Latest = c.origin, at(c.saved)
+		r.Lines = []Line{line}
+		r.Steps[len(r.Steps)-1].Value.Carried = []Carried{{First: c.origin, Count: 1}}
+		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return strings.Contains(v.Detail, "nobody count") }) != c.wrong {
 			t.Errorf("%s: %v", name, found)
 		}
 	}

@@ -139,16 +139,28 @@ func (j *judge) checkTravels() {
 	}
 }
 
-// checkFaded lets a run count nowhere only if each of its reports was carried, and was first saved a whole window ago.
+// checkFaded lets a run count nowhere only if each of its reports was carried, may have counted, and was first saved a whole window ago.
 func (j *judge) checkFaded(e entry, c Carried) {
 	faded := map[string]bool{}
 	for _, l := range j.Lines {
 		isCopy, age := !strings.HasPrefix(l.Origin.ID, l.Cloudlet+":"), e.Epoch-l.Origin.Latest.UnixMilli()/j.Settings.EpochMs
-		if hasFaded := !l.Origin.Latest.IsZero() && j.Settings.Window > 0 && age >= int64(j.Settings.Window); hasFaded && isCopy && c.has(l.Origin.ID) {
+		if hasFaded := !l.Origin.Latest.IsZero() && j.Settings.Window > 0 && age >= int64(j.Settings.Window); hasFaded && isCopy && c.has(l.Origin.ID) && j.mayHaveCounted(l) {
 			faded[l.Origin.ID] = true
 		}
 	}
 	if !j.Attached && uint64(len(faded)) != c.Count {
 		j.fail(Saved, "%v has nobody count the reports from %s, which are not all faded copies", e.Edition, c.First)
 	}
+}
+
+// mayHaveCounted reports whether a ranking has counted a copy's carrier for it, or its first cloudlet while it was in that one's window.
+func (j *judge) mayHaveCounted(l Line) bool {
+	return slices.ContainsFunc(j.whole.Steps, func(r Reading[Step]) bool {
+		age := r.Value.Epoch - l.Origin.Latest.UnixMilli()/j.Settings.EpochMs
+		inWindow := age >= -1 && age < int64(j.Settings.Window) // Latest may lie just past the report's cut.
+		return r.Value.Ranks() && slices.ContainsFunc(r.Value.Producers, func(p Producer) bool {
+			return inWindow && strings.HasPrefix(l.Origin.ID, p.ID+":") ||
+				slices.ContainsFunc(r.Value.Carried, func(c Carried) bool { return c.CountedBy == p.ID && c.has(l.Origin.ID) })
+		})
+	})
 }
