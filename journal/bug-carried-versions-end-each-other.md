@@ -8,4 +8,8 @@
 
 **Cause,** from the logs of that seed. The board has d yield to b, which is newer. An ending from p2 then withdraws b for c, which d has replaced.
 
+**Fix.** Only a sender's withdrawal, or a search that was given up, ends a copy at once. After any other ending the copy [seeks its correction](bug-remembered-correction-ends-last-copy.md), and yields only to a version that stands.
+
+**Cost.** The copy counts until that search is answered.
+
 **Test.** `strays.TestOneVersionCountsIfALateOneJoinsTwoCarriedLogs`.

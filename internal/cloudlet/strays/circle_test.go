@@ -1,10 +1,7 @@
 package strays
 
 import (
-	"fmt"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 // Only c, which comes last and is replaced at once, ties b to d.
@@ -17,9 +14,7 @@ func TestOneVersionCountsIfALateOneJoinsTwoCarriedLogs(t *testing.T) {
 	f.carry(f.sites[1], f.sites[2])
 	f.send(f.sites[2], version("c", "b"))
 	f.finish()
-	var wrong error
 	if counted := f.counted(); len(counted) != 1 {
-		wrong = fmt.Errorf("%v count", counted)
+		t.Errorf("%v count", counted)
 	}
-	knownbug.Always(t, "carried-versions-end-each-other", wrong)
 }

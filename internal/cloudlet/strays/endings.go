@@ -141,11 +141,26 @@ func wordsOf(r *report.Report) uint32 {
 func (d *Desk) end(ctx context.Context, e roaming.Ending) error {
 	saved, err := d.find(e.Report)
 	if fits := e.Words == 0 || wordsOf(&saved.Report) == e.Words; err == nil && fits && saved.Report.Origin.ID != e.By {
+		if searchWasGivenUp := e.Words == 0; !e.Withdrawn && !searchWasGivenUp {
+			return d.seekSuccessor(saved.Report.Origin.ID, e)
+		}
 		_, err = d.log.Supersede(ctx, saved.Report.Origin.ID, e.By)
 	}
 	if errors.Is(err, store.ErrNotFound) {
 		d.early.add(e)
 		return nil
+	}
+	return err
+}
+
+// seekSuccessor has a copy wait for a verdict, since its correction may have been lost, or have yielded to it.
+func (d *Desk) seekSuccessor(id report.OriginID, e roaming.Ending) error {
+	f, err := d.familyOf(id)
+	if err == nil && f.standing.Origin.ID == id {
+		d.early.add(e)
+		d.claim(id)
+		d.grown[id] = true
+		d.wake()
 	}
 	return err
 }

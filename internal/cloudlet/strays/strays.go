@@ -243,10 +243,7 @@ func (d *Desk) Hear(ctx context.Context, question []byte) ([]byte, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	select {
-	case d.due <- struct{}{}:
-	default:
-	}
+	d.wake()
 	for _, verdict := range news.Verdicts {
 		err = errors.Join(err, d.obey(ctx, verdict))
 	}
@@ -266,6 +263,13 @@ func (d *Desk) Hear(ctx context.Context, question []byte) ([]byte, error) {
 		}
 	}
 	return d.told.Encode(), err
+}
+
+func (d *Desk) wake() {
+	select {
+	case d.due <- struct{}{}:
+	default:
+	}
 }
 
 func (d *Desk) seek(name roaming.Name) error {
