@@ -129,7 +129,7 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		}
 		newcomers, score := e.Newcomers()
 		if e.Visitors > 0 && r.doubtsVisitorsOf(r.scheme.Events[e.Index].ID) {
-			newcomers, score = e.Locals()
+			newcomers, score = e.NewcomersBeyond(max(e.Closed, r.mostClosedBy(standing)))
 		}
 		var outnumber uint64
 		if stillReport := e.Reporters - newcomers; markedFalse(standing) {
@@ -147,6 +147,15 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		}
 	}
 	return kept
+}
+
+// mostClosedBy returns the most reporters that some closings are known to have had.
+func (r *run) mostClosedBy(orders []catalog.Order) (reporters uint64) {
+	for _, o := range orders {
+		c := r.State.Closings[o.Seq]
+		reporters += max(c.Earlier, c.Had, r.earlier[o.Seq])
+	}
+	return reporters
 }
 
 // earlierReporters returns how many the new reporters of an event that is marked false must outnumber.

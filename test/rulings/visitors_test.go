@@ -118,3 +118,38 @@ func TestEpochsThatTheHubsCatchUpOnLiftNoClosing(t *testing.T) {
 		}
 	}
 }
+
+func TestMoreVisitorsThanAClosingHadReportersBringItBackAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	isBack := func(outage bool) bool {
+		s := resolvedSchool(t, 12)
+		s.cut["p1"] = outage
+		s.next()
+		s.cut["p1"] = false
+		for i := range 60 {
+			s.strangerVisits(fmt.Sprint("stranger", i))
+		}
+		s.next()
+		return len(s.next().rows()) > 0
+	}
+	if !isBack(false) {
+		t.Fatal("new reporters do not bring it back")
+	}
+	if !isBack(true) {
+		t.Error("an outage from before their corrections keeps it out")
+	}
+}
+
+func TestAllEarlierReportersTogetherLiftNoClosingAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	s := resolvedSchool(t, 12)
+	for seq := range len(s.logs["p0"]) {
+		s.visit(seq + 1)
+	}
+	s.cut["p1"] = true
+	s.next()
+	s.next()
+	if s.cut["p1"] = false; len(s.next().rows()) > 0 {
+		t.Error("it is back")
+	}
+}

@@ -107,7 +107,8 @@ func (s Sum) Newcomers() (reporters, score uint64) {
 	return reporters - earlier, score - s.VisitScore/s.Visitors*earlier
 }
 
-// Locals is Newcomers without any of the Visitors.
-func (s Sum) Locals() (reporters, score uint64) {
-	return s.Reporters - s.Repeaters - s.Visitors, s.Score - s.RepeatScore - s.VisitScore
+// NewcomersBeyond is Newcomers if as many Visitors as possible are among some number of earlier reporters.
+func (s Sum) NewcomersBeyond(earlier uint64) (reporters, score uint64) {
+	s.Departed, s.VisitorBadges = max(s.Departed, earlier), 0
+	return s.Newcomers()
 }
