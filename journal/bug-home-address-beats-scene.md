@@ -7,3 +7,4 @@
 - **Wrong turns:** Asking that of every address would unplace "We are at 120 Magnolia St, dad is in the car". The first version took any "to my" for a place, and so "up to my chest".
 - **Tests:** `streets.TestAHomeOrAnEarlierPlaceIsNotDrawnForATroubleElsewhere` and `TestTheNumberOfAnotherThingIsNoHouse`. Both fail without the fix.
 - **Cost:** "I live at 120 Magnolia St, we are stuck in the car" now has no position. The words are mostly English, and the numbered things are a list, which another noun can miss.
+- **The first version** also unplaced "in my apartment", "out of her oxygen" and "collapsed building 100 Magnolia Street". Another model tester found that, with `home_address_unplaced`.

@@ -5,4 +5,5 @@
 - **Cause:** A position was the scene's unless its name was on a list of other owners.
 - **Fix:** Beside an address the list now runs the other way: a position that names an owner is the pin only if that may be the scene (`isOfUnknownThing`).
 - **Test:** `importer.TestAPositionOfSomethingElseIsNoPin`, which fails without the fix.
-- **Cost:** A true pin under an unusual name is used only in rows without an address.
+- **Cost:** A true pin under an unusual name is only shown as a remark, if the file has addresses.
+- **The first version** dropped such a position unseen, and knew neither `Verified` nor `Survivor`. Another model tester found that, with `named_position_dropped`.

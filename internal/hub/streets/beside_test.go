@@ -39,14 +39,16 @@ func TestAFractionInItsOwnColumnKeepsACallOffTheWholeNumber(t *testing.T) {
 }
 
 func TestACellThatIsNoTownLeavesACallOnItsHouse(t *testing.T) {
-	if drawnDespite(t, "Completion time: 46396.49096877315") == nil {
-		t.Error("a spreadsheet's time passes for a postcode")
+	for _, remarks := range []string{"Completion time: 46396.49096877315", "Channel: Android", "PriceUnit: USD; to: 22384", "Reported By: Tom Orvel; Finished: True"} {
+		if drawnDespite(t, remarks) == nil {
+			t.Errorf("%q passes for a town or a postcode", remarks)
+		}
 	}
 	if err := drawnDespite(t, "Code: 70091.0"); err != nil {
 		t.Error(err)
 	}
 	var wrong error
-	if drawnDespite(t, "Channel: Android") == nil {
+	if drawnDespite(t, "Handset: Android") == nil {
 		wrong = errors.New("a phone's make keeps the call off its house")
 	}
 	knownbug.Always(t, "unknown-name-unplaces-a-call", wrong)

@@ -95,13 +95,23 @@ func (b *book) findNumbered(house feature.House, text, remarks string) (found []
 // If the address itself has neither, any name or postcode may be that of a town which the book lacks.
 func (b *book) remarksDisagree(remarks string, house []record, said locality) bool {
 	townIsOpen := said.towns == nil && !b.has(said.postcode)
-	return slices.ContainsFunc(cellsOf(remarks), func(cell string) bool {
+	return slices.ContainsFunc(strings.Split(remarks, "; "), func(remark string) bool {
+		cell := cellsOf(remark)[0]
+		if namesNoPlace.MatchString(table.NameWords(strings.TrimSuffix(remark, cell))) || isTruthValue.MatchString(cell) {
+			return false
+		}
 		name, code := stateAndPostcode.ReplaceAllString(cell, "$1"), postcode.FindString(cell)
 		isAnothers := func(town string) bool { return !slices.ContainsFunc(house, in(town)) }
 		town := table.Words(name)
 		return isAnothers(town) && (b.has(town) || townIsOpen && mayBeLocality(name)) || b.has(code) && isAnothers(code)
 	})
 }
+
+var (
+	// namesNoPlace matches the name of a column that holds a person or a program's setting. Any other may hold a town.
+	namesNoPlace = regexp.MustCompile(`\b(\w+ed by|taker|person|(contact|caller|sender|user|first|last|full|fields) name|currency|price unit|channel|flow|language|type|scheme|coding|version)$|^to$`)
+	isTruthValue = regexp.MustCompile(`(?i)^(true|false|yes|no)$`)
+)
 
 // stateAndPostcode matches what follows a town's name.
 var stateAndPostcode = regexp.MustCompile(`(\pL)(,.*|( \pL\pL)? \d{5}(-\d{4})?| \pL\pL)$`)

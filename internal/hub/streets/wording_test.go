@@ -22,6 +22,7 @@ func TestAHomeOrAnEarlierPlaceIsNotDrawnForATroubleElsewhere(t *testing.T) {
 		{"we are trapped", true}, {"we are trapped in the attic", true}, {"my dad is stuck on the second floor", true}, {"he is in a wheelchair", true},
 		{"the water is in our house", true}, {"she is in pain", true}, {"my son is stuck in the back bedroom", true},
 		{"we are trapped at the church", false}, {"my mom is trapped in her house across town", false}, {"now we are trapped on the bridge", false},
+		{"I am trapped in my apartment", true}, {"she ran out of her oxygen", true}, {"we are trapped at the moment", true},
 		{"water is up to my chest", true}, {"we swam to the levee", false}, {"I am stuck at work", false}, {"we are on the roof of the school", false}, {"we are trapped at my sister's house", false},
 	}
 	rapid.Check(t, func(t *rapid.T) {
@@ -38,7 +39,7 @@ func TestTheNumberOfAnotherThingIsNoHouse(t *testing.T) {
 	path, house := bookOf(t, t.TempDir(), "address,lat,lon\n12 Levee Rd,29,-90\n"), geo.FromDegrees(29, -90)
 	for lead, want := range map[string]bool{
 		"at mile marker": false, "at exit": false, "in trailer": false, "at pier #": false, "two miles past": false,
-		"in our trailer at": true, "in the trailer": true, "in trailer,": true, "please help": true,
+		"in our trailer at": true, "in the trailer": true, "in collapsed building": true, "in trailer,": true, "please help": true,
 	} {
 		if text := "We are trapped " + lead + " 12 Levee Road"; (located(t, path, callOf(text), &house) == house) != want {
 			t.Errorf("%q is on the house: %t", text, !want)

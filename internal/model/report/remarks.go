@@ -12,7 +12,7 @@ import (
 var (
 	// rewritable matches a cell that a spreadsheet may write in another way: a truth value, a date, a time, or a number that is long or not whole.
 	rewritable = regexp.MustCompile(`(?i)^(true|false|[+$]?\d{5,}|\pL{3}-\d+|\PL*\d[-/:.,%](\PL*\pL{0,3}\PL)*\pL{0,3})$`)
-	// dayAndClock matches what a spreadsheet makes of a program's time, which was no remark as the program wrote it.
+	// dayAndClock matches a program's time, which may change at each export, and is nobody's note.
 	dayAndClock = regexp.MustCompile(`^\d+[-/.]\d+[-/.]\d+,? \d+:\d\d|^[345]\d{4}\.\d+$`)
 	// betweenWords takes a number's leading zeros along.
 	betweenWords = regexp.MustCompile(`[^\pL\pM\d]+0*`)
@@ -30,7 +30,7 @@ func (r *Report) HasRemarksBeyond(saved *Report) bool {
 		}
 		_, former, _ := strings.Cut("; "+saved.Remarks, "; "+column+": ")
 		former, _, _ = strings.Cut(former, "; ")
-		return !strings.Contains(known, wordsIn(column)) && !dayAndClock.MatchString(cell) || isCorrected(former, cell)
+		return !dayAndClock.MatchString(cell) && (!strings.Contains(known, wordsIn(column)) || isCorrected(former, cell))
 	})
 }
 

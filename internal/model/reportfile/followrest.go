@@ -189,7 +189,7 @@ func (d *draft) listTelling() {
 // minuteIn returns what a spreadsheet keeps of a cell that may be the time of a row which has no other, or nothing. That lacks the order of day and month.
 func (d *draft) minuteIn(cell string) string {
 	isTimed := d.cells[dateField].Filled() || d.cells[timeField].Filled()
-	if _, isNumber := table.Number(cell); isTimed || !hasDigits(cell) || isCode(cell) || isNumber && !serialDate.MatchString(cell) {
+	if _, isNumber := table.Number(cell); isTimed || !hasDigits(cell) || isCode(cell) && !hasDate.MatchString(cell) || isNumber && !serialDate.MatchString(cell) {
 		return ""
 	}
 	t, isTime := calendar{from1904: d.from1904}.parse(cell)

@@ -188,14 +188,14 @@ func (g *guesser) guessPositions() (sources []source) {
 		c.Negative = c.As != as(positionField) && lacksMinus(c.words)
 		switch owner := c.owner(); {
 		case g.decided(c.As.field()):
-		case c.named(ofName().OfNetwork), hasAddress && c.named(ofName().OfARegion), mayBeOfIP && strings.HasPrefix(c.words, "location l"):
+		case c.named(ofName().OfNetwork), hasAddress && (c.named(ofName().OfARegion) || g.isOfUnknownThing(c) && owner == ofScene), mayBeOfIP && strings.HasPrefix(c.words, "location l"):
 			c.become(asDetail)
 		case owner == ofStaff && hasOther, c != g.with(c.As)[0] && c.share(isOfAGrid) == 1:
 			c.become(asIgnore)
 		case owner == ofStaff:
 			c.doubtf("%.80q may not be the scene's position, and no other column gives one: take it with --column %[2]s=%.80[1]q, or none with --column %[2]s=", c.Name, c.As)
 		default:
-			c.Fallback = owner != ofScene || asksForAnothers && !c.named(ofName().Victims) || hasAddress && g.isOfUnknownThing(c)
+			c.Fallback = owner != ofScene || asksForAnothers && !c.named(ofName().Victims)
 		}
 	}
 	lons := g.filledWith(as(lonField))

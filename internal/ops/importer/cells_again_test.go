@@ -73,10 +73,10 @@ func TestANoteOnAPleaLeavesTheLaterAllClearAsTheLastWord(t *testing.T) {
 func TestAPositionOfSomethingElseIsNoPin(t *testing.T) {
 	for whose, isPin := range map[string]bool{
 		"Zip Centroid": false, "County": false, "Destination": false, "Vehicle": false,
-		"": true, "Incident": true, "GPS": true, "Location": true, "Geocoded": true,
+		"": true, "Incident": true, "GPS": true, "Location": true, "Geocoded": true, "Verified": true, "Survivor": true,
 	} {
-		got, log, err := preview(t, fmt.Sprintf("Address,Message,%[1]s Latitude,%[1]s Longitude\n12 Elm St,We are trapped,29.321234,-89.861234", whose), Options{})
-		if err != nil || (got[0].Location != nil) != isPin {
+		got, log, err := previewWhole(t, fmt.Sprintf("Address,Message,%[1]s Latitude,%[1]s Longitude\n12 Elm St,We are trapped,29.321234,-89.861234", whose), Options{})
+		if err != nil || (got[0].Location != nil) != isPin || !isPin && !strings.Contains(got[0].Remarks, "29.321234") {
 			t.Errorf("%s: got %+v: %s%v", whose, got, log, err)
 		}
 	}
@@ -95,5 +95,17 @@ func TestACallersNameIsLeftOutAsAnyNameIs(t *testing.T) {
 	got, log, err := previewWhole(t, "Caller,Phone,Message\nANN ORVEL,504-555-0111,We are trapped\n\"Orvel, Cy\",504-555-0112,We are trapped\nthe lady next door,504-555-0113,We are trapped", Options{})
 	if err != nil || got[0].Remarks+got[1].Remarks != "" || got[2].Remarks == "" {
 		t.Errorf("got %+v: %s%v", got, log, err)
+	}
+}
+
+func TestAProgramsTimesAndARewrittenBirthdayMakeNoNewCall(t *testing.T) {
+	for file, cells := range map[string][2]string{
+		"Time,Phone,Message,Touched\n2020-01-09 10:00,504-555-0111,We are trapped,": {"1/9/2020 10:05", "1/9/2020 11:40"},
+		"Time,Phone,Message,Elapsed\n2020-01-09 10:00,504-555-0111,We are trapped,": {"0:05:10", "1:35:20"},
+		"Phone,Message,DOB\n504-555-0111,We are trapped,":                           {"1941-03-05", "3/5/1941"},
+	} {
+		if counts, err := importEdited(t, file, cells[0], cells[1]); err != nil || counts.Repeated != 1 {
+			t.Errorf("%q gives %+v and %v", cells, counts, err)
+		}
 	}
 }

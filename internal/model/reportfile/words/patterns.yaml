@@ -28,7 +28,7 @@ names:
   ofIncident: '\b(${incident}|happen\w*|occur\w*|paso|ocurrio)\b'
   notTheReport: '${notTheReport}'
   translation: '^(original|translation|translated)( (text|message))?$'
-  response: '\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row|truth|export(ed)?|printed|generated|download(ed)?|extracted|refreshed|synced|as of)\b'
+  response: '\b(status|state|estado|statut|resol\w+|closed?|action|response|assigned|crew|team|priority|updated?|modified|verified|approved|index|row|truth|export(ed)?|printed|generated|download(ed)?|extracted|refreshed|synced|as of|edit(ed)?|elapsed)\b'
 
   # The sender.
   bareNumber: '^(number|no|num|numero)$'
@@ -78,7 +78,7 @@ names:
   ofARegion: '\b(centroid|zip|zipcode|postcode|postal|county|parish|city|state|country|tract)\b'
   # The words of a position's name that say nothing of whose it is, and those that let it be the scene's.
   coordinate: '\b(lat\w*|lon\w*|lng|x|y|\d+|dd|dms|deg\w*|decimal|wgs\w*|[nsew]|north|south|east|west|oeste|ouest|norte|sur|sud|in|of|de)\b'
-  mayBePin: 'gps|geo|coord|loca|posi|ubica|\b(${incident}|${sender}|point|pin|map|fix|where|donde|here|place|site|address|addr|house|building|property|report|call|request|case|rescue|pickup|patient|attributes|properties|fields|data)\b'
+  mayBePin: 'gps|geo|coord|loca|posi|ubica|\b(${incident}|${sender}|${people}|\w+ed|actual|final|survivor|structure|point|pin|map|fix|where|donde|here|place|site|address|addr|house|building|property|report|call|request|case|rescue|pickup|patient|attributes|properties|fields|data)\b'
   westOrSouth: '\b(w|west|oeste|ouest|s|south|sur|sud)$'
   eitherSide: '\b(e|east|n|north)\b'
   latFirst: '\blat\w* ?(and |y )?(lon|lng)|^geolocation$'
