@@ -1,6 +1,6 @@
 # A harmless phrase takes a plea off its home
 
-**Found by** a model tester, with `home_address_unplaced`. It is open.
+**Found by** a model tester, with `home_address_unplaced`.
 
 **Steps.** Load a street file. Send "I live at 100 Magnolia Street and I am trapped in my apartment". "Two of my kids", "out of her oxygen" and "at the moment" do the same.
 
@@ -9,3 +9,5 @@
 **Cause,** from reading the code. The new `mayBeAwayFromHome` takes any unlisted word after "at", "in my" or "of my" for another place.
 
 **Test:** `streets.TestAPleaFromHomeIsDrawnDespiteWordsThatNameNoOtherPlace`.
+
+**Fix.** The [rule](bug-home-address-beats-scene.md) was narrowed. It costs nothing.

@@ -1,6 +1,6 @@
 # An old all-clear is shown after a later plea
 
-**Found by** a model tester, with `restated_all_clear_overtakes`. It is open.
+**Found by** a model tester, with `restated_all_clear_overtakes`.
 
 **Steps.** Import a plea and its all-clear. Import the same phone's later plea at another cloudlet. Add a note to the first plea, and import the first file again.
 
@@ -9,3 +9,5 @@
 **Cause,** from reading the code. `mustStayLastWord` sends the all-clear as a new report, having asked only the import's own cloudlet for later troubles.
 
 **Test:** `importer.TestAnOldAllClearIsNotSentAfterAPleaAtAnotherCloudlet`.
+
+**Fix.** The restating was undone, which brings back [the lesser bug](bug-note-undoes-all-clear.md).

@@ -1,6 +1,6 @@
 # A yes under "Boat needed" makes no call among other answers
 
-**Found by** a model tester, with `yes_among_other_answers`. It is open.
+**Found by** a model tester, with `yes_among_other_answers`.
 
 **Steps.** Import four rows of "House is flooded", with Yes, No, 2 and Urgent under `Boat needed`.
 
@@ -9,3 +9,5 @@
 **Cause,** not traced. The column seems to count as a question only if most cells are yes or no.
 
 **Test:** `importer.TestAYesAmongOtherAnswersIsACall`.
+
+**Fix.** One yes or no in a column is enough to read its name as a statement that a yes makes. It costs nothing.

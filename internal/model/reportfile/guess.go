@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -91,7 +92,7 @@ func (f *File) guess(ctx context.Context) (*guesser, error) {
 		g.complete(o.Mapping)
 	} else {
 		// Each step may overrule those before it.
-		for _, step := range []func(){g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.guessNames, g.dropSharedPhones, g.translateAnswers} {
+		for _, step := range []func(){g.checkHeader, g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.guessNames, g.dropSharedPhones, g.translateAnswers} {
 			step()
 		}
 		g.list()
@@ -123,6 +124,17 @@ func (g *guesser) candidate(h table.Heading, cells *contents) *candidate {
 	c.words = table.AllWords(c.title)
 	g.survey = g.survey || c.named(ofName().SurveyApp) && (strings.HasPrefix(h.Name, "_") || !strings.ContainsAny(h.Name, " _") && c.words != "uuid")
 	return c
+}
+
+var beginsWithDate = regexp.MustCompile(`^\W*\d{1,4}[/.-]\d{1,2}[/.-]\d{2,4}\b`)
+
+// checkHeader doubts a first line that is dated as the others are.
+func (g *guesser) checkHeader() {
+	for _, c := range g.columns {
+		if beginsWithDate.MatchString(c.Name) && c.most(beginsWithDate.MatchString) {
+			c.doubtf("%.80q is like the cells below it, so the first line may be a report: add a line above it that names the columns", c.Name)
+		}
+	}
 }
 
 // bearsOutItsName guards against a word of another language that is an English one too, as "Data" and "Local" are.

@@ -117,13 +117,13 @@ func (g *guesser) guessOtherQuestions() {
 			c.As = asHarm
 			continue
 		}
-		if g.decided(dangerField) || !c.most(isTick) || isNoQuestion(words) || ofName().NotOfPeople.MatchString(words) || ofName().ChoiceOfNone.MatchString(words) {
+		if g.decided(dangerField) || !c.any(isTick) || isNoQuestion(words) || ofName().NotOfPeople.MatchString(words) || ofName().ChoiceOfNone.MatchString(words) {
 			continue
 		}
 		stated, denied := statementsOf(words)
 		ifYes, ifNo := (!isShort(stated) || namesPeril(stated)) && g.isCall(stated), g.isCall(denied)
 		switch {
-		case denied != "" && !ifYes && (ifNo || ofName().Wellbeing.MatchString(words)):
+		case denied != "" && c.most(isTick) && !ifYes && (ifNo || ofName().Wellbeing.MatchString(words)):
 			c.As = asSafe
 		case ifYes && (!ifNo || strings.HasPrefix(stated, "someone ")) && (denied != "" || question == c.title):
 			c.As = asUrgent

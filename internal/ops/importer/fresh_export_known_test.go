@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestACellThatAProgramChangesMakesNoNewCall(t *testing.T) {
@@ -23,7 +21,7 @@ func TestACellThatAProgramChangesMakesNoNewCall(t *testing.T) {
 			if counts.Saved > 0 {
 				wrong = fmt.Errorf("a second export gives %+v", counts)
 			}
-			knownbug.Always(t, mark, wrong)
+			must(t, wrong)
 		})
 	}
 }
@@ -35,7 +33,7 @@ func TestASurvivorsPositionIsAPin(t *testing.T) {
 	if got[0].Location == nil {
 		wrong = errors.New("the row's only position is dropped")
 	}
-	knownbug.Always(t, "named-position-dropped", wrong)
+	must(t, wrong)
 }
 
 func TestAYesAmongOtherAnswersIsACall(t *testing.T) {
@@ -45,7 +43,7 @@ func TestAYesAmongOtherAnswersIsACall(t *testing.T) {
 	if !isCall(&got[0]) {
 		wrong = errors.New("the row that needs a boat is no call")
 	}
-	knownbug.Always(t, "yes-among-other-answers", wrong)
+	must(t, wrong)
 }
 
 func TestAnOldAllClearIsNotSentAfterAPleaAtAnotherCloudlet(t *testing.T) {
@@ -59,5 +57,5 @@ func TestAnOldAllClearIsNotSentAfterAPleaAtAnotherCloudlet(t *testing.T) {
 	if saved := here.reports(t); len(saved) > 2 && saved[len(saved)-1].Text == "We are safe now" {
 		wrong = errors.New("the old all-clear is sent again after the later plea")
 	}
-	knownbug.Always(t, "restated-all-clear-overtakes", wrong)
+	must(t, wrong)
 }

@@ -44,8 +44,6 @@ type inquiry struct {
 	questions []*question
 	// put and checked count the questions that have been asked, and those that askRenamed has seen.
 	put, checked int
-	// mayBeOutdated is true if its sender may have told of a trouble since.
-	mayBeOutdated bool
 	// apart, unless nil, is the form in which an outdated row is sent.
 	apart *item
 	// mayBeShifted is true if an earlier release may have saved the row with its time read otherwise.
@@ -136,7 +134,7 @@ func (s *sender) setApart(in *inquiry) {
 			found, s.traces.passed[receipt{q.to, q.answer.Seq}] = true, true
 		}
 	}
-	if in.mayBeOutdated = in.hasOrder() && s.traces.outdated(in.item); found || !in.mayBeOutdated {
+	if found || !in.hasOrder() || !s.traces.outdated(in.item) {
 		return
 	}
 	in.apart = in.clone()
@@ -317,8 +315,7 @@ func (s *sender) skips(in *inquiry) bool {
 		return true
 	}
 	if in.hasNewNotes() && in.canAddNotes() {
-		in.restate(in.noted, in.Remarks)
-		s.noted[in.Reporter] += in.Remarks
+		in.addNotes()
 		s.progress.caution(in.At, "the call has gained a note since it was imported, so it is saved as a correction of that report")
 		return false
 	} else if in.hasNewNotes() {
@@ -328,11 +325,6 @@ func (s *sender) skips(in *inquiry) bool {
 		return true
 	}
 	q := in.questions[i]
-	if s.mustStayLastWord(in, q) {
-		in.restate(q, s.noted[in.Reporter])
-		in.CorrectsID = "" // The correction of an all-clear ends no call.
-		return false
-	}
 	in.settle(fate{true, q.to, q.ID, q.answer.Seq})
 	s.used[q.to] = true
 	// Only sending compares the photos, and mends any that the cloudlet has lost.

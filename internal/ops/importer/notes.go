@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"crest/internal/model/reportfile"
-	"crest/internal/step/feature"
 )
 
 // Staff add notes to a row after it was imported. If the row is a call, it is saved again as a correction of itself.
@@ -35,17 +34,10 @@ func (in *inquiry) hasNewNotes() bool {
 
 func (in *inquiry) canAddNotes() bool { return in.Reporter != "" && in.noted.Reporter == in.Reporter }
 
-// restate makes a saved row a correction of itself, on account of some notes.
-func (in *inquiry) restate(saved *question, notes string) {
-	in.CorrectsID, in.ID, in.restores = saved.ID, withSuffix(in.ID, digestOf([]byte(notes))), true
-	in.to = saved.to
+// addNotes makes a saved row a correction of itself.
+func (in *inquiry) addNotes() {
+	in.CorrectsID, in.ID, in.restores = in.noted.ID, withSuffix(in.ID, digestOf([]byte(in.Remarks))), true
+	in.to = in.noted.to
 	in.askAt(in.to)
-	in.asked(in.to).answer.Producer = saved.answer.Producer
-}
-
-// mustStayLastWord reports whether a saved row is an all-clear whose plea has just been restated, and whose sender has told of no trouble since.
-func (s *sender) mustStayLastWord(in *inquiry, saved *question) bool {
-	knowsTheirTroubles := s.traces.ends[saved.to].Senders
-	return s.noted[in.Reporter] != "" && saved.Reporter == in.Reporter && in.stance() == feature.Disputing &&
-		in.hasOrder() && knowsTheirTroubles && !in.mayBeOutdated
+	in.asked(in.to).answer.Producer = in.noted.answer.Producer
 }

@@ -50,8 +50,6 @@ type sender struct {
 	strays   strays
 	// lastAt holds the cloudlet of each reporter's latest row so far.
 	lastAt map[string]int
-	// noted has, by reporter, the notes that this import has added to saved calls.
-	noted map[string]string
 }
 
 func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
@@ -59,7 +57,7 @@ func newSender(o Options, p *progress, from *source) (_ *sender, err error) {
 	transport.MaxIdleConns = 0
 	s := &sender{
 		router: newRouter(o.To), client: &http.Client{Transport: lan.Discreet(transport)}, folder: o.Folder, patience: o.Patience, progress: p, twins: o.Twins,
-		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{}, noted: map[string]string{},
+		lost: make([]bool, len(o.To)), used: make([]bool, len(o.To)), heldBack: map[string]bool{}, lastAt: map[string]int{},
 		searches: searchBodies(from.keys), traces: newTraces(from, len(o.To)),
 	}
 	s.sending.SetLimit(1)
