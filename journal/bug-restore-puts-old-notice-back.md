@@ -3,6 +3,6 @@
 - **Found by** a model tester, with `restore_puts_old_notice_back`.
 - **It showed** so: "Leave by Highway 23" came back in place of "Highway 23 is under water".
 - **Cause:** The hubs sent their notice to any cloudlet that held another.
-- **Fix:** A notice from before a restore replaces no other. That site shows none until a commander posts again.
+- **Fix:** A notice from before a restore replaces none that the ledger has lost. That site shows none until a commander posts again.
 - **Test:** `hubs.TestARestorePutsNoReplacedNoticeBack`.
-- **Cost:** A site that was away, with a still older notice, also shows none. The hubs list the backup's notice until it is replaced.
+- **Cost:** The hubs list the backup's notice until it is replaced.

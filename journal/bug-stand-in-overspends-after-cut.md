@@ -21,7 +21,7 @@ Of 12,000 bytes, 3,150 are free, 1,200 are the grace of each of three leaders, a
 **Cost.** A link beyond its free part pays about 110 bytes a minute for claims, and its stand-in starts up to an epoch and a fifth after the cut. A stand-in has 7/16 of the budget, not half.
 A new leader of a 12,000-byte link can send only 900 bytes of data in its first round trip.
 
-**Later.** [A fourth leader](bug-fourth-leader-exceeds-budget.md) in one window is held back.
+**What is left.** The grace is not in the shared record. A fourth leader in one window, each having lost its whole grace into the cut, could overspend by that grace.
 
 **What went wrong.** A refused second link aside shortened the refusal of claims for the first, which was still open. `TestALeaderThatReturnsLeavesAStandInItsHalf` caught that.
 

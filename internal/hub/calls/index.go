@@ -41,6 +41,7 @@ const (
 
 	repliesTable = 'a' // hash of a cloudlet, list, post: a reply to some of its messages
 	noticesTable = 'N' // a cloudlet's ID: its notice
+	postedTable  = 'J' // a notice's key: nothing
 	textedTable  = 'T' // an answer's key: nothing, once a gateway has taken it; with a cloudlet's ID: the note that will tell it so
 	toldTable    = 'f' // hash of a cloudlet, n: the nth decision on one of its messages
 	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice

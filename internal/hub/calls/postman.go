@@ -138,7 +138,8 @@ func (p *Postman) deliver(ctx context.Context, r *route, link *dispatch.Asker) (
 	restoredAt := p.register.Restored()
 	err := p.register.viewWhole(ctx, func(x index) error {
 		post = x.nextPost(r.cloudlet, r.held, min(share/2, mostPostBytes), p.now())
-		if mayBeReplaced := r.held.Notice != 0 && milliOf(x.notice(r.cloudlet).At) < restoredAt; post.Notice != nil && mayBeReplaced {
+		holdsLostNotice := r.held.Notice != 0 && x.get(key(postedTable, r.held.Notice)) == nil
+		if mayBeReplaced := holdsLostNotice && milliOf(x.notice(r.cloudlet).At) < restoredAt; post.Notice != nil && mayBeReplaced {
 			post.Notice = new(call.Notice)
 		}
 		return nil

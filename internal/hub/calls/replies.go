@@ -134,6 +134,7 @@ func (x index) notice(site string) (p posted) {
 
 // post takes a decision that is a notice.
 func (s *sorter) post(d *call.Decision) {
+	s.put(key(postedTable, d.Key), []byte{1})
 	for _, site := range d.Notice.Sites {
 		p := posted{Notice{*d.Notice, access.Act{By: d.By, At: d.At}}, scene.Stamp{Order: d.Order, Key: d.Key}}
 		if p.Sites = nil; p.Stamp.Compare(s.notice(site).Stamp) > 0 {

@@ -27,8 +27,6 @@ type Book struct {
 	unknownUntil time.Time
 	// lossEnds is the same for the accounts that have a standby.
 	lossEnds time.Time
-	// crowdedUntil is that of each claim.
-	crowdedUntil time.Time
 
 	mu sync.Mutex
 	// accounts includes those that only the record knew. They have no limit and no
@@ -148,7 +146,6 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	defer a.mu.Unlock()
 	a.epoch.limit, a.day.limit = limits.Epoch-limits.standby, limits.Day
 	a.standby, a.lossEnds, a.claim.unasked = limits.standby, b.lossEnds, limits.unasked
-	a.claim.crowdedUntil = b.crowdedUntil
 	b.chargeUnknown(a)
 	return a, nil
 }

@@ -12,8 +12,6 @@ import (
 const (
 	// mostLeaders may follow one another in a window, and each spend its grace.
 	mostLeaders = 3
-	// takeoversID names the account that is charged one byte for each change of leader. It is no cloudlet's ID.
-	takeoversID = "?takeovers"
 	// largestPacket is an upper bound, in IP bytes.
 	largestPacket = 1100
 )
@@ -51,8 +49,6 @@ type claim struct {
 	until     time.Time
 	// refused means that a stand-in may be spending its part.
 	refused bool
-	// Until crowdedUntil, earlier leaders may have spent all the graces that the budget allows for.
-	crowdedUntil time.Time
 }
 
 func (c *claim) holds() bool { return c.grace == 0 || isAhead(c.until) }
@@ -71,26 +67,10 @@ func (a *Account) claimRoom(class Class) int64 {
 		return math.MaxInt64
 	}
 	room := a.freeLeft() + a.claim.grace - a.claim.graceUsed.used()
-	if isAhead(a.claim.crowdedUntil) {
-		room = min(room, a.claim.free+mostLeaders*a.claim.grace-a.epoch.used()-a.margin)
-	}
 	if class == Control {
 		return room
 	}
 	return room - a.claim.grace/4
-}
-
-// followTakeovers tells the accounts for how long the window holds more than mostLeaders.
-func (b *Book) followTakeovers() {
-	takeovers := &b.recorded(takeoversID).epoch
-	for _, c := range takeovers.charges {
-		if takeovers.lasting(c.expires).total >= mostLeaders {
-			b.crowdedUntil = c.expires
-		}
-	}
-	for _, a := range b.accounts {
-		a.claim.crowdedUntil = b.crowdedUntil
-	}
 }
 
 func (a *Account) countGrace(n int64) {

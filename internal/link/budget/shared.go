@@ -50,7 +50,6 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 		}
 	}
 	b.followLoss()
-	b.followTakeovers()
 	if leased {
 		spare.keep(b, true)
 		for _, a := range b.accounts {
@@ -95,21 +94,11 @@ func (b *Book) replay(log Log) error {
 			entries[id] = latest{e, saved.Age, len(takeovers)}
 		}
 	}
-	b.recorded(takeoversID)
-	if len(log.Whole.Record) == 0 && len(takeovers) > 0 { // The first leader took over from none.
-		entries[takeoversID] = latest{takeovers: 1}
-	}
 	for id, a := range b.accounts {
 		e := entries[id]
 		a.restore(entry{epoch: e.epoch, day: e.day}, e.age)
 		if id == lossID {
 			continue // it has no lease to forfeit
-		}
-		if id == takeoversID {
-			for _, age := range takeovers[e.takeovers:] {
-				a.epoch.restore([]savedCharge{{left: a.epoch.window, total: 1}}, age)
-			}
-			continue
 		}
 		lease := e.lease
 		for _, age := range takeovers[e.takeovers:] {
