@@ -4,4 +4,6 @@
 - **Steps:** Stop three hubs. Recover h0, let it rank the fleet, and stop it. Recover h1, assign a call there, and start h0.
 - **It showed** so: Both lead, and h0 never gets the owner. Each lists `second-cluster`, but `crest status` exits 0. Its advice, to turn one side off, does not say that this loses decisions. Before "Let no shut-out key undo a recovery, and bring home a removed hub's decisions", h0 stopped serving instead.
 - **Cause:** Neither hub may dismiss the other, and only a dismissed hub offers its ledger.
-- **Test:** None.
+- **Test:** `hubs.TestTheDecisionsOfASecondRecoveredHubComeHome`, marked `twice-recovered-loses-decision`.
+- **Since then** `crest status` exits with 1, and the manual says to make those decisions again.
+- **Why the hubs cannot settle it:** To each, the other is bit for bit a stolen hub that a thief has recovered, which must get no ledger and stop nobody. A command by which an operator chooses was not tried.

@@ -2,13 +2,11 @@ package hubs
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/ops/cluster/clustertest"
 )
 
@@ -40,9 +38,7 @@ func TestASiteThatWasOffGetsTheNewestNoticeAfterARestore(t *testing.T) {
 	post(newest)
 	r.restore(r.backup())
 	r.nodes.Cloudlets[1].Revive()
-	var wrong error
 	if !strings.Contains(awaitOlder(false), newest) {
-		wrong = errors.New("the form shows no notice")
+		t.Error("the form shows no notice")
 	}
-	knownbug.Always(t, "recovery-blanks-newest-notice", wrong)
 }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestAFourthLeaderCanGreetOnAnIdleLinkWithNoDailyCap(t *testing.T) {
@@ -31,5 +29,7 @@ func TestAFourthLeaderCanGreetOnAnIdleLinkWithNoDailyCap(t *testing.T) {
 	if err := silenced(mostLeaders); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Always(t, "fourth-leader-hears-no-plea", silenced(mostLeaders+1))
+	if err := silenced(mostLeaders + 1); err != nil {
+		t.Error(err)
+	}
 }
