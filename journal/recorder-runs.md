@@ -30,3 +30,8 @@ No run passed the checker as it is. The traces below are of the runs up to 4833.
 | C3, C4 | That copy still finds 10 in runs 4821 to 4833. Four were read. In two, an assignment beat a closing that was made elsewhere without seeing it. In the others, a caller had rows at two cloudlets, and the row stayed listed. Whether those are right was not settled, and the other six were not traced. |
 | U14 | An undone `mark-false` gave an incident its earlier status back, which the checker does not model. |
 | R8 | The checker marks it as known. It was not traced, and neither was C9. |
+
+## The breaches of C3, settled
+
+Seeds 4901 to 4903 ran at 537fd44b, and broke A8, C19 and five times C3. Each of the five rows had an owner, answer or reopening that no closer across a cut had seen. It stayed in sight with `conflict`, as the manual says. The checker has the older rule, by which a closing wins.
+A copy of the checker with today's three rules passes those runs. Its first version also passed three records that a model reviewer had doctored, so the reviewer tightened it until it failed them.

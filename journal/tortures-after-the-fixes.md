@@ -58,3 +58,15 @@ Three ran at a time on nine cores, while the tests loaded the other cores and th
 | 54007 | the same, at `--rate 40` | `fixed` 1: a revision dropped a cloned cloudlet. That is fixed, and the seed was not run again |
 
 At 2c4be35a, 184 of the 185 scripts that show a bug at 2a105fa were right. `upkeep/away_cloudlet_runs_cancelled_release` could not run, since its staging took over 70 s on the loaded machine.
+That script's stripped build fits the disk that is meant to be too small. It passes with an unstripped one.
+
+## At 537fd44b and 97e4557e
+
+The judge caught all 22 planted bugs at 537fd44b. These ran at 97e4557e, three at a time on nine cores of a loaded machine.
+
+| Seed | Result |
+|---|---|
+| 47006 | `ids` 1: the hub gave up on a cloudlet's moves. It now waits longer; that cause is inferred |
+| 47008 | `ids` 2, `on-time` 1, `revised` 1. Not traced |
+| 47009 | `counted` 5, `ids` 1, `on-time` 3, `rejoins` 7, `revised` 3. The hubs revised the uncounted epochs three minutes after the run's last ranking. A restore had lost the book with the moves, which is not fixed |
+| 54007, at `--rate 40` | **Every promise kept** |
