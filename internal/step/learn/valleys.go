@@ -21,18 +21,13 @@ func (v valley) inStrip(p geo.Point, sixth int64) bool {
 
 func (v valley) nearerA(p geo.Point) bool { return v.a.DistanceSquared(p) <= v.b.DistanceSquared(p) }
 
-// census counts the pins along v, and those across its two middles together.
-func (v valley) census(pins []*item) (between, sides int64) {
+// depth returns the odds that pins are thinner along v than across both middles, or never unless they are at most half as many.
+func (v valley) depth(pins []*item) odds {
 	strip := func(sixth int64) int64 {
 		return int64(count(pins, func(it *item) bool { return v.inStrip(it.Place, sixth) }))
 	}
-	a, b := strip(-3), strip(3)
-	return strip(0), min(a+b, 3*min(a, b)) // a heavy side does not show that the light one is a peak
-}
-
-// depth returns the odds that pins are thinner along v than across both middles, or never unless they are at most half as many.
-func (v valley) depth(pins []*item) odds {
-	between, sides := v.census(pins)
+	a, between, b := strip(-3), strip(0), strip(3)
+	sides := min(a+b, 3*min(a, b)) // a heavy side does not show that the light one is a peak
 	if 4*between > sides {
 		return never
 	}
@@ -40,14 +35,8 @@ func (v valley) depth(pins []*item) odds {
 }
 
 // liesInOnePlace reports whether both sides of v mostly go by a name that they share, and their own names are only
-// landmarks. Where they are towns, the shared one is their county or the like. A city holds many floods, so its name
-// joins only sides that are near, with at least a quarter as many pins between them.
+// landmarks. Where they are towns, the shared one is their county or the like.
 func (s *sample) liesInOnePlace(v valley, pins []*item) bool {
-	between, sides := v.census(pins)
-	isDry, isWide := 8*between < sides, v.a.Distance(v.b) > widestGroupScenes*s.sceneM
-	if isDry || isWide {
-		return false
-	}
 	a := filter(pins, func(it *item) bool { return v.nearerA(it.Place) })
 	b := filter(pins, func(it *item) bool { return !v.nearerA(it.Place) })
 	goesByShared := func(side, other []*item) bool {
