@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -72,21 +73,22 @@ func TestATagOrACountyThatAllAddFusesNoFloods(t *testing.T) {
 	}
 }
 
-func TestTwoLandmarksPartNoFloodThatAllNameAlike(t *testing.T) {
-	for _, naming := range []int{0, 3, 10, 40} {
-		eachSeed(t, fmt.Sprint(naming), 2, nil, func(s *scene) {
-			for i, building := range []string{"Lincoln School", "Grace Church"} {
-				quarter := around(260, at(0, int64(1300*i)))
-				s.say(120-naming, "Flooding in Belleville", quarter)
-				s.say(naming, "Flooding near "+building+" in Belleville", quarter)
-			}
-			for range 60 {
-				s.say(1, "Flooding in Belleville", within(260, at(0, s.random.Int64N(1300))))
-			}
-			if r := s.after(2); len(r.Events) != 1 {
-				s.t.Fatalf("%s", brief(r))
-			}
-		})
+func TestACitysNameFusesNoFloodsThatLieFarApart(t *testing.T) {
+	floods := func(city string) error {
+		s := newScene(t, 2)
+		s.random = rand.New(rand.NewPCG(1, 53))
+		for i, building := range []string{"Lincoln School", "Grace Church"} {
+			quarter := around(800, at(0, int64(4000*i)))
+			s.say(60, "Flooding near "+building+city, quarter)
+			s.say(90, "Flooding"+city, quarter)
+		}
+		r := s.after(2)
+		return wrongIf(r.Events[0].Reporters > 220, r)
+	}
+	for _, city := range []string{"", " in Houston"} {
+		if err := floods(city); err != nil {
+			t.Errorf("with %q, %v", city, err)
+		}
 	}
 }
 

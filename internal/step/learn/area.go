@@ -126,10 +126,26 @@ func somePins(spots []*spot) (pins []*item) {
 // does, whatever the streets are called. A trouble that follows a street is two, if each ground goes by names of its own.
 func (s *sample) mayCrossGap(a, b []*item) bool {
 	goesByOwn := func(pins, others []*item) bool {
-		n := s.countNaming(pins, others)
-		return 3*n.own >= len(pins) && 2*n.own > n.shared
+		own, shared := s.countNaming(pins, others)
+		return 3*own >= len(pins) && 2*own > shared
 	}
 	return !s.followsAStreet(a[0].Kind) || !goesByOwn(a, b) || !goesByOwn(b, a)
+}
+
+// countNaming counts the pins that give a proper name which is rare among others, and those that give one which is not.
+// A hashtag that both use is the storm's, and no place.
+func (s *sample) countNaming(pins, others []*item) (own, shared int) {
+	isOwn := map[*name]bool{}
+	for _, t := range tallyNames(pins) {
+		elsewhere := count(others, func(it *item) bool { return it.has(t.name) })
+		isOwn[t.name] = t.count*len(others) > 4*elsewhere*len(pins)
+	}
+	giving := func(suits func(use) bool) int {
+		return count(pins, func(it *item) bool {
+			return slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.name.class > plain && suits(u) })
+		})
+	}
+	return giving(func(u use) bool { return isOwn[u.name] }), giving(func(u use) bool { return !isOwn[u.name] && !u.isHashtag() })
 }
 
 // areaOf returns the area that connected spots make, or nil if chance would make as much.

@@ -1,10 +1,6 @@
 package learn
 
-import (
-	"slices"
-
-	"crest/internal/model/geo"
-)
+import "crest/internal/model/geo"
 
 // An area is connected ground, so two floods whose edges touch make one. But each then has a middle with a name
 // of its own, and the ground between those is thin. The quarters of one flood have names too, but no such valley.
@@ -32,40 +28,6 @@ func (v valley) depth(pins []*item) odds {
 		return never
 	}
 	return between*lnRatio(3*between, between+sides) + sides*lnRatio(3*sides, 2*(between+sides))
-}
-
-// liesInOnePlace reports whether both sides of v mostly go by a name that they share, and their own names are only
-// landmarks. Where they are towns, the shared one is their county or the like.
-func (s *sample) liesInOnePlace(v valley, pins []*item) bool {
-	a := filter(pins, func(it *item) bool { return v.nearerA(it.Place) })
-	b := filter(pins, func(it *item) bool { return !v.nearerA(it.Place) })
-	goesByShared := func(side, other []*item) bool {
-		n := s.countNaming(side, other)
-		return n.shared > 2*n.own && n.shared > 10*n.ownTown
-	}
-	return goesByShared(a, b) && goesByShared(b, a)
-}
-
-// nameCounts counts the pins that give a proper name which is rare among some others, and those that give one which is not.
-// ownTown leaves out the buildings and roads. A hashtag that both use is the storm's, and no place.
-type nameCounts struct{ own, ownTown, shared int }
-
-func (s *sample) countNaming(pins, others []*item) nameCounts {
-	isOwn := map[*name]bool{}
-	for _, t := range tallyNames(pins) {
-		elsewhere := count(others, func(it *item) bool { return it.has(t.name) })
-		isOwn[t.name] = t.count*len(others) > 4*elsewhere*len(pins)
-	}
-	giving := func(suits func(use) bool) int {
-		return count(pins, func(it *item) bool {
-			return slices.ContainsFunc(it.uses, func(u use) bool { return u.whole && u.name.class > plain && suits(u) })
-		})
-	}
-	return nameCounts{
-		own:     giving(func(u use) bool { return isOwn[u.name] }),
-		ownTown: giving(func(u use) bool { return isOwn[u.name] && !s.isOwnPlace(u) && !s.isRoad(u.name) }),
-		shared:  giving(func(u use) bool { return !isOwn[u.name] && !u.isHashtag() }),
-	}
 }
 
 // partAtValleys divides each area along its valleys.
@@ -99,7 +61,7 @@ func (s *sample) deepestValley(g *group) (deepest valley, found bool) {
 				continue
 			}
 			v := valley{middleAround(pins, own.centre, apartM/2), middleAround(pins, other.centre, apartM/2)}
-			if depth := v.depth(pins); depth > least && !s.liesInOnePlace(v, pins) {
+			if depth := v.depth(pins); depth > least {
 				deepest, least, found = v, depth, true
 			}
 		}
