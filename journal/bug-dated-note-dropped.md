@@ -5,3 +5,5 @@
 - **Cause:** `HasRemarksBeyond` takes a cell that matches `dayAndClock` for a time that a program wrote, whatever it replaces.
 - **Fix:** None.
 - **Test:** `report.TestADayAndTimeThatReplaceWordsAreANewNote`, marked `dated-note-dropped`.
+
+**Fix.** Such a cell is a note if it was empty or had words, unless the row's marks show that it was there. The mark is gone. A time that replaces another time is still not sent.

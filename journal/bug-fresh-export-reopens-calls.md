@@ -10,4 +10,4 @@
 
 **Test:** `importer.TestACellThatAProgramChangesMakesNoNewCall`.
 
-**Fix.** A date with a clock is never a note, an `Elapsed` is a status, and an ISO date no longer passes for a phone number. A changed deadline with a date and a clock is therefore not sent.
+**Fix.** A date with a clock that replaces another is no note, an `Elapsed` is a status, and an ISO date no longer passes for a phone number. A changed deadline with a date and a clock is therefore not sent.

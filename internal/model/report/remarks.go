@@ -12,7 +12,7 @@ import (
 var (
 	// rewritable matches a cell that a spreadsheet may write in another way: a truth value, a date, a time, or a number that is long or not whole.
 	rewritable = regexp.MustCompile(`(?i)^(true|false|[+$]?\d{5,}|\pL{3}-\d+|\PL*\d[-/:.,%](\PL*\pL{0,3}\PL)*\pL{0,3})$`)
-	// dayAndClock matches a program's time, which may change at each export, and is nobody's note.
+	// dayAndClock matches what may be a program's time, which can change at each export.
 	dayAndClock = regexp.MustCompile(`^\d+[-/.]\d+[-/.]\d+,? \d+:\d\d|^[345]\d{4}\.\d+$`)
 	// betweenWords takes a number's leading zeros along.
 	betweenWords = regexp.MustCompile(`[^\pL\pM\d]+0*`)
@@ -30,7 +30,12 @@ func (r *Report) HasRemarksBeyond(saved *Report) bool {
 		}
 		_, former, _ := strings.Cut("; "+saved.Remarks, "; "+column+": ")
 		former, _, _ = strings.Cut(former, "; ")
-		return !dayAndClock.MatchString(cell) && (!strings.Contains(known, wordsIn(column)) || isCorrected(former, cell))
+		wasEmpty, wasWords := !strings.Contains(known, wordsIn(column)), former != "" && !figure.MatchString(strings.ToLower(former))
+		if dayAndClock.MatchString(cell) {
+			marksHaveIt := r.Time == "" && r.Marks.Any() && r.Marks == saved.Marks
+			return wasWords || wasEmpty && !marksHaveIt
+		}
+		return wasEmpty || wasWords || isCorrected(former, cell)
 	})
 }
 
@@ -38,12 +43,11 @@ func wordsIn(text string) string {
 	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
 }
 
-// isCorrected reports whether a figure has replaced words, or two cells are written in one way and yet have other figures. A day and a month may change places.
+// isCorrected reports whether two cells are written in one way and yet have other figures. A day and a month may change places.
 func isCorrected(former, cell string) bool {
 	formerShape, formerFigures := shapeOf(former)
 	shape, figures := shapeOf(cell)
-	wasWords := former != "" && len(formerFigures) == 0
-	return wasWords || shape == formerShape && !slices.Equal(figures, formerFigures)
+	return shape == formerShape && !slices.Equal(figures, formerFigures)
 }
 
 // shapeOf returns a cell with the length of each figure in its place, and the figures sorted.
