@@ -4,4 +4,5 @@
 - **It shows** so: Load a street file, and send "We are trapped in our car just past exit 100 Magnolia Street". The call is drawn on house 100. With "at exit" it gets no position. 537fd44b also draws it on the house.
 - **Cause:** Since "Mend what the import's fixes broke: named pins, programs' times and homes", `numberedThing` matches only after a few prepositions and signs.
 - **Fix:** None.
-- **Test:** `streets.TestAPleaFromAnExitOrAnotherBuildingIsNotDrawnOnTheHouse`, marked `exit-number-drawn-as-house`.
+- **Test:** `streets.TestAPleaFromAnExitOrAnotherBuildingIsNotDrawnOnTheHouse`, which fails without the fix.
+- **Fix:** A numbered thing may follow any end of a sentence, or a word such as "past". It costs nothing.

@@ -9,7 +9,7 @@ Each had `--for 2m --rate 40`. None of these seeds ran at the full rate.
 | Flags | Seeds | Result |
 |---|---|---|
 | `--hubs 3 --apart --districts --mirrors 2` | 55001, 55005 | Every promise kept |
-| | 55009 | No verdict yet when this was written |
+| | 55009 | `shut-out` 2: a hub answered 404 to a request for a photo, and to hiding it. Not traced |
 | `--hubs 3 --shared --detours` | 55002, 55006, 55010 | Every promise kept |
 | `--hubs 3 --mirrors 2` | 55003, 55011 | Every promise kept |
 | | 55007 | `ids` 7: revisions say that cloudlets forgot earlier rankings, though nobody touched their folders. Not traced |
@@ -17,14 +17,14 @@ Each had `--for 2m --rate 40`. None of these seeds ran at the full rate.
 
 ## The recorder
 
-Each had 200 s, districts, carrying and corrections, and [the reviewed checker](recorder-runs.md). None lost a report or had a wrong score, but only one kept every promise. No breach is traced.
+Each had 200 s, districts, carrying and corrections, and [the reviewed checker](recorder-runs.md). None lost a report or had a wrong score, but only one kept every promise. No cause is traced.
 
 | Hubs | Seed | Breaches |
 |---|---|---|
 | 1 | 4911 | A call is acknowledged and not closed. Another lacks `conflict` |
 | 1 | 4912 | None |
 | 1 | 4913 | A call is acknowledged and not open |
-| 3 | 4921 | A call is closed over a decision that the checker takes for an unseen promise |
+| 3 | 4921 | Staff assigned a closed call at a site that had only its caller's withdrawal. The hubs' row has that decision, and stayed closed |
 | 3 | 4922 | One row of `last_known` |
 | 3 | 4923 | The cluster had not settled when the run stopped waiting |
 

@@ -1,10 +1,7 @@
 package alarm
 
 import (
-	"errors"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestAnAllClearThatNeedsNo911MarksItsRow(t *testing.T) {
@@ -15,9 +12,7 @@ func TestAnAllClearThatNeedsNo911MarksItsRow(t *testing.T) {
 	if !isMarkedBy("We are safe now") {
 		t.Fatal("a plain all-clear marks no row")
 	}
-	var wrong error
 	if !isMarkedBy("We are safe now, no need for 911") {
-		wrong = errors.New("the row is not marked")
+		t.Error("the row is not marked")
 	}
-	knownbug.Always(t, "no-need-for-911-is-a-plea", wrong)
 }

@@ -1,10 +1,8 @@
 package streets
 
 import (
-	"fmt"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 )
 
@@ -21,13 +19,11 @@ func TestAPleaFromAnExitOrAnotherBuildingIsNotDrawnOnTheHouse(t *testing.T) {
 		},
 	} {
 		t.Run(mark, func(t *testing.T) {
-			var wrong error
 			for _, text := range texts {
 				if located(t, path, callOf(text), &house) == house {
-					wrong = fmt.Errorf("%q is drawn on the house", text)
+					t.Errorf("%q is drawn on the house", text)
 				}
 			}
-			knownbug.Always(t, mark, wrong)
 		})
 	}
 }

@@ -22,7 +22,7 @@ var (
 	displacing = strings.Fields("left leaving fled evacuated not longer from to toward towards of apt apartment unit room lot " +
 		"no de desde hacia dejamos pas quitté kite")
 	// numberedThing matches the end of words after which a number is that thing's. "The trailer" is not known by a number.
-	numberedThing = regexp.MustCompile(`(?i)(?:^|[,.—] |\b(?:at|in|on|by|near|en|mile) )(?:mile|marker|milepost|mm|km|exit|ramp|gate|pier|dock|slip|berth|trailer|cabin|camp|site|space|` +
+	numberedThing = regexp.MustCompile(`(?i)(?:^|[,.;!?—] |\b(?:at|in|on|by|near|past|off|before|after|en|mile) )(?:mile|marker|milepost|mm|km|exit|ramp|gate|pier|dock|slip|berth|trailer|cabin|camp|site|space|` +
 		`building|bldg|block|suite|station|stop|bus|route|pole|pump|salida|kil[oó]metro|edificio|lote)[ #]*$`)
 
 	// atADistance matches the end of words such as "two miles past".
@@ -32,6 +32,8 @@ var (
 	notPresent = regexp.MustCompile(`(?i)\b(liv(e[sd]?|ing)|resides?|address|home|was|were|viv(o|e|en|imos)|direcci[oó]n|estaba|est[aá]bamos|habite|adresse|rete)( (is|was|at|in|on|en|es|est|au|à|nan))*[: ]*$`)
 	// placed matches words that put somebody at a certain place. After "in" or "on", that needs a word such as "the".
 	placed = regexp.MustCompile(`(?i)\b(at|across|(in|on|inside|under|near|(?:roof|top|floor|attic) of|(?:went|gone|moved|fled|ran|swam) to) (the|my|our|his|her|their)|en (el|la|su)|dans (le|la|sa)|chez) [\pL'’]+( [\pL]+)?`)
+	// anotherHouse matches a house that needs more words to be found.
+	anotherHouse = regexp.MustCompile(`(?i)\b(house|apartment|trailer|building) (where|next|behind|near|beside|opposite|down the)\b`)
 	// ofThatHouse matches those of such words that cannot mean another place than a house that has been named.
 	ofThatHouse = regexp.MustCompile(`(?i). (attic|roof|rooftop|floor|stairs|porch|balcony|ceiling|basement|garage|kitchen|\w*room|closet|door|windows?|bed|yard|rubble|debris|water|dark|techo|[aá]tico|toit)\b|` +
 		`^(at (home|least|once|risk|all|night|(the|this) (moment|time))|[\w ]+ (the|my|our|la) (house|home|apartment|apt|flat|trailer|building|casa|maison))\b`)
@@ -75,6 +77,9 @@ func leadUpTo(text, sought string) string {
 func mayBeAwayFromHome(text, number string) bool {
 	if !notPresent.MatchString(leadUpTo(text, number)) {
 		return false
+	}
+	if anotherHouse.MatchString(text) {
+		return true
 	}
 	for span := placed.FindStringSubmatchIndex(text); span != nil; span = placed.FindStringSubmatchIndex(text) {
 		if !ofThatHouse.MatchString(text[span[0]:span[1]]) {

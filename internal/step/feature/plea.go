@@ -31,7 +31,8 @@ func (r *reading) asksForHelp(inText int, unexplained bool) bool {
 		to = r.clauseEnd(from, inText)
 		clause := r.tokens[from:to]
 		for help, t := range clause {
-			if triedToCall := among(emergencyNumbers)(t) && !r.inHouse(from+help) && r.anyCue(from, to, cueNot|cueCannot|cueNone); triedToCall && r.senderIsThere(0, inText) {
+			triedToCall := among(emergencyNumbers)(t) && !r.inHouse(from+help) && r.anyCue(from, to, cueNot|cueCannot|cueNone)
+			if triedToCall && r.senderIsThere(0, inText) && !waivesANeed(clause) {
 				return true
 			}
 			if among(helpWords)(t) && !t.asks && (isCry(clause) || isNeeded(clause, help, unexplained || r.senderIsThere(0, inText))) {
@@ -40,6 +41,12 @@ func (r *reading) asksForHelp(inText int, unexplained bool) bool {
 		}
 	}
 	return false
+}
+
+// waivesANeed reports whether a clause has "no need", "don't need" or the like.
+func waivesANeed(clause []token) bool {
+	need := slices.IndexFunc(clause, among(needWords))
+	return need > 0 && among(waiverWords)(clause[need-1])
 }
 
 // senderIsThere reports whether some tokens have "we are", "I am" or the like.
