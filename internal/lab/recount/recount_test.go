@@ -68,6 +68,10 @@ func rankState(t *testing.T) (r run) {
 			line.Reporter = ""
 		case 2:
 			line.Text = "Fwd: " + r.Lines[len(r.Lines)/20%2].Text
+		case 3: // The forwarder says the same in their own words.
+			forward := r.Lines[len(r.Lines)-1]
+			line.Producer, line.Report = forward.Producer, forward.Report
+			line.ID, line.Text = line.ID+"-own", strings.TrimPrefix(line.Text, "Fwd: ")
 		}
 		received[line.Producer] = append(received[line.Producer], line.Received)
 		line.Seq = uint64(len(received[line.Producer]))

@@ -66,9 +66,9 @@ func (b *ballot) counts() bool {
 type role uint8
 
 const (
-	// scoring is a reporter's newest report of trouble on the event that they have not ended.
+	// scoring is the one that is worth most of a reporter's reports of trouble on the event that they have not ended.
 	scoring role = iota + 1
-	// backing is an earlier one.
+	// backing is any other of those.
 	backing
 	// disputing is the newest statement that denies the event or ends it, of a reporter who has no vote there.
 	disputing
@@ -94,6 +94,8 @@ type verdict struct {
 	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
 	// ruled: they count in Sum.Closed. disputed: they have a disputing one.
 	scored, stands, ruled, disputed int
+	// best is the index of the scoring ballot.
+	best int
 }
 
 type dispute struct {
@@ -106,6 +108,7 @@ type dispute struct {
 func (j *judge) decide(ballots []ballot) {
 	j.turn++
 	noteVisits(ballots)
+	defer j.chooseScoring(ballots)
 	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.stance == feature.Disputing }) {
 		for i := range ballots {
 			if b := &ballots[i]; b.lasting != nil {
@@ -114,7 +117,7 @@ func (j *judge) decide(ballots []ballot) {
 		}
 		if !slices.IsSortedFunc(ballots, lastSaidFirst) {
 			slices.SortFunc(ballots, lastSaidFirst)
-			defer backToLogOrder(ballots)
+			defer slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(b.seq, a.seq) })
 		}
 	}
 	j.follow(ballots)
@@ -146,10 +149,8 @@ func (j *judge) decide(ballots []ballot) {
 		case j.ended(b):
 		case b.outside || b.repeated:
 			v.stands = j.turn
-		case v.scored == j.turn:
-			b.role = backing
 		default:
-			b.role, v.scored, v.stands = scoring, j.turn, j.turn
+			b.role, v.stands = backing, j.turn
 		}
 	}
 	for _, d := range j.disputes {
@@ -157,6 +158,25 @@ func (j *judge) decide(ballots []ballot) {
 		if d.heard && hasSay && v.stands != j.turn && v.disputed != j.turn {
 			d.role, v.disputed = disputing, j.turn
 		}
+	}
+}
+
+// chooseScoring picks one of a reporter's standing ballots for each event. That is the newest,
+// unless someone else's later copy has made an older forward worth more.
+func (j *judge) chooseScoring(ballots []ballot) {
+	for i := range ballots {
+		b := &ballots[i]
+		if b.role != backing {
+			continue
+		}
+		v := &j.verdicts[b.event]
+		if v.scored == j.turn {
+			if b.worth <= ballots[v.best].worth {
+				continue
+			}
+			ballots[v.best].role = backing
+		}
+		b.role, v.scored, v.best = scoring, j.turn, i
 	}
 }
 

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -111,7 +112,7 @@ func (s *Sums) Clone() *Sums {
 }
 
 // Count sums the window under a scheme. Under each key a reporter counts once,
-// with the value of their newest report there.
+// with the most that a report of theirs is worth there.
 func (w *Window) Count(s *Scheme) *Sums { return w.CountWith(s, nil) }
 
 // CountWith is Count, and also tells each member, as EachMember would in a pass of its own.
@@ -186,7 +187,7 @@ func (w *Window) Latest(s *Scheme) func(stride uint64, districts Strides, limit 
 
 // count adds the ballots of some reporters to sums, times one or minus one.
 func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64, member func(Member)) {
-	guards, closed := GuardSums{Scores: sums.Guards}, w.closedUnder(s)
+	guards, closed := guardSums{scores: sums.Guards, times: times}, w.closedUnder(s)
 	for ballots := range (poll{window: w, scheme: s, only: only, keyed: true}).byReporter() {
 		closed.addDeparted(sums.Events, ballots, times)
 		for _, b := range ballots {
@@ -216,33 +217,42 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 				sums.Events[b.event].Disputed += times
 			case b.unmatched:
 				sums.Unmatched.Add(load)
-				guards.Add(b.keys, b.reporter, worth*s.guardWeight)
+				guards.add(b.keys, b.reporter, uint64(b.worth)*s.guardWeight)
 			}
 		}
 	}
 }
 
-// GuardSums adds votes up by guard.
-type GuardSums struct {
-	Scores map[guard.Key]uint64
+// guardSums adds votes to the scores of their guards, times one or minus one.
+type guardSums struct {
+	scores map[guard.Key]uint64
+	times  uint64
 
 	reporter uint64
-	// counted holds the keys that the current reporter has been counted under.
-	counted []guard.Key
+	// counted holds what the current reporter has added so far, by rising key.
+	counted []keyWorth
 }
 
-// Add counts a vote under its keys. A reporter's votes must come one after
-// another, the most valuable first.
-func (g *GuardSums) Add(keys []guard.Key, reporter, value uint64) {
+type keyWorth struct {
+	key   guard.Key
+	worth uint64
+}
+
+// add counts a vote under its keys. A reporter's votes must come one after another.
+func (g *guardSums) add(keys []guard.Key, reporter, worth uint64) {
 	if reporter != g.reporter {
 		g.reporter, g.counted = reporter, g.counted[:0]
 	}
 	for _, key := range keys {
-		if at, found := slices.BinarySearch(g.counted, key); !found {
-			g.counted = slices.Insert(g.counted, at, key)
-			if g.Scores[key] += value; int64(value) <= 0 && g.Scores[key] == 0 {
-				delete(g.Scores, key)
+		at, found := slices.BinarySearchFunc(g.counted, key, func(k keyWorth, key guard.Key) int { return cmp.Compare(k.key, key) })
+		if !found {
+			g.counted = slices.Insert(g.counted, at, keyWorth{key: key})
+		}
+		if added := &g.counted[at].worth; worth > *added {
+			if g.scores[key] += g.times * (worth - *added); g.times != 1 && g.scores[key] == 0 {
+				delete(g.scores, key)
 			}
+			*added = worth
 		}
 	}
 }

@@ -1,9 +1,6 @@
 package tally
 
-import (
-	"cmp"
-	"slices"
-)
+import "cmp"
 
 // A sender's messages end each other in the order of their first saves. That is not the
 // log's order if some came late, as by hand. Their ages still go by the log.
@@ -32,18 +29,3 @@ func (b *ballot) overtaken(by *ballot) bool {
 
 // faded stands in the order for a vote that has left the window.
 func faded(seq uint64) *ballot { return &ballot{seq: seq, saved: (&Vote{Seq: seq}).firstSave()} }
-
-// backToLogOrder sorts one reporter's judged ballots by falling seq, and has the first that stands for each event score.
-func backToLogOrder(ballots []ballot) {
-	slices.SortFunc(ballots, func(a, b ballot) int { return cmp.Compare(b.seq, a.seq) })
-	scored := map[int32]bool{}
-	for i := range ballots {
-		switch b := &ballots[i]; {
-		case b.role != scoring && b.role != backing:
-		case scored[b.event]:
-			b.role = backing
-		default:
-			b.role, scored[b.event] = scoring, true
-		}
-	}
-}

@@ -161,6 +161,12 @@ func TestCountFollowsTheContract(t *testing.T) {
 		statements := map[pair][]Vote{}
 		votes, worth := standing(w, scheme)
 		counts := func(v Vote) bool { return v.Stance == feature.Happening && worth[v.Seq] > 0 }
+		mostWorth := func(votes []Vote) (most uint64) {
+			for _, v := range votes {
+				most = max(most, worth[v.Seq])
+			}
+			return most
+		}
 		for _, vote := range votes {
 			if counts(vote) {
 				want.Totals.Add(ByKind{{vote.Kind, 1}})
@@ -170,7 +176,8 @@ func TestCountFollowsTheContract(t *testing.T) {
 				statements[p] = append(statements[p], vote)
 			} else if counts(vote) {
 				for _, key := range scheme.divided.Keys(nil, &vote.Features) {
-					statements[pair{-1, key, vote.Reporter}] = []Vote{vote}
+					p := pair{-1, key, vote.Reporter}
+					statements[p] = append(statements[p], vote)
 				}
 			}
 		}
@@ -192,7 +199,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			}
 			switch {
 			case p.event < 0:
-				want.Guards[p.key] += worth[newest.Seq]
+				want.Guards[p.key] += mostWorth(votes)
 			case slices.ContainsFunc(votes, closed):
 				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; slices.ContainsFunc(sinceDispute(ruled), counts) {
 					want.Events[p.event].Closed++
@@ -203,7 +210,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			default:
 				own := slices.DeleteFunc(sinceDispute(votes), func(v Vote) bool { return !counts(v) })
 				if len(own) > 0 {
-					want.Events[p.event].Add(Sum{Score: worth[own[len(own)-1].Seq], Reporters: 1})
+					want.Events[p.event].Add(Sum{Score: mostWorth(own), Reporters: 1})
 				}
 				for _, v := range own {
 					members = append(members, v.Seq)
