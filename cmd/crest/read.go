@@ -126,6 +126,8 @@ type reading struct {
 	Why     []string `json:"why,omitempty"`
 	People  int32    `json:"people,omitempty"`
 	Unread  bool     `json:"unread,omitempty"`
+	// PleaChance is above 0 for a text that makes no call and may be a plea.
+	PleaChance uint8 `json:"plea_chance,omitempty"`
 }
 
 type readPlace struct {
@@ -140,7 +142,7 @@ func readingOf(s sentReport, f feature.Features, r *rules.Rules) reading {
 	out := reading{
 		ID: s.ID, Producer: s.Producer, Text: s.Text, Tags: s.Tags,
 		Kinds: f.KindNames(&r.Lexicon), Stance: f.Stance.String(), Danger: f.Danger, Names: []string{},
-		Urgency: f.Plight.Urgency(), Why: f.Plight.Reasons(), People: f.Plight.People, Unread: f.Unread,
+		Urgency: f.Plight.Urgency(), Why: f.Plight.Reasons(), People: f.Plight.People, Unread: f.Unread, PleaChance: f.PleaChance,
 	}
 	if len(out.Kinds) > 0 {
 		out.Kind = out.Kinds[0]

@@ -137,6 +137,9 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
 	r.hearTags(&f, inText)
+	if f.Danger {
+		f.PleaChance = 0
+	}
 	if r.LivesAtStake(&f) {
 		f.People = r.withSex(r.peopleAtStake(&f, inText), inText)
 		f.Plight = r.readPlight(&f, inText)

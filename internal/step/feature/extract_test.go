@@ -73,6 +73,7 @@ func madeUp(n int) string {
 func checkRoundTrip(t *testing.T, sender, receiver *Extractor, r *report.Report, site *geo.Point) {
 	t.Helper()
 	f := sender.Extract(r, site)
+	f.PleaChance = 0 // It does not travel.
 	var w wire.Writer
 	sender.Encode(&w, &f, site)
 	in := wire.NewReader(w)

@@ -66,6 +66,9 @@ type Features struct {
 	// Unread is true for a text that is mostly in words of no language that the reader knows. It
 	// votes, and may be a plea that only a person can hear.
 	Unread bool
+	// PleaChance says how likely a text that makes no call is to be a plea after all, from 0 for plainly
+	// none to MostPleaChance. It is 0 if Danger is true. No ranking depends on it, so Encode and Keep leave it out.
+	PleaChance uint8
 	// Terms are what a report of trouble speaks of. They are zero in any other.
 	Terms Terms
 	// Over is what a Disputing report says is over or untrue, and nil in any other.

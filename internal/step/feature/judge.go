@@ -76,6 +76,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	}
 	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
+	f.PleaChance = r.pleaChance(&v, text)
 	return told
 }
 

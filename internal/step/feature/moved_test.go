@@ -15,7 +15,7 @@ func TestAFormerSiteTravelsWithItsReport(t *testing.T) {
 	for _, pin := range []*report.Location{nil, {Lat: 29.5, Lon: -90.5, AccuracyM: 10}, {Lat: 29.5123, Lon: -90.5123, AccuracyM: 10}} {
 		for _, site := range []*geo.Point{&present, &former, nil} {
 			f := e.Extract(&report.Report{Text: "Fire at Heron Market", Location: pin}, &former)
-			f.FormerSite = &former
+			f.FormerSite, f.PleaChance = &former, 0
 			var w wire.Writer
 			e.Encode(&w, &f, site)
 			r := wire.NewReader(w)
