@@ -108,7 +108,14 @@ func (s *server) describeEvent(event string) (d ranking.Description, ok bool) {
 
 // redactIncident drops the notes, which often repeat a name or an address, and the tickets, which lead to them.
 func redactIncident(in *incident.Incident) {
-	in.Owner, in.Ticket = redact.Owner(in.Owner), ""
+	var owners incident.Charges
+	for _, c := range in.Charges {
+		owners = append(owners, incident.Charge{Owner: redact.Owner(c.Owner)})
+	}
+	if owners == nil {
+		owners = incident.Charges{{Owner: redact.Owner(in.Owner)}}
+	}
+	in.SetCharges(owners)
 	for i, step := range in.History {
 		in.History[i].Handling = incident.Handling{Events: step.Events, Status: step.Status, Pinned: step.Pinned, Verified: step.Verified, By: redact.Text(step.By), At: step.At}
 		if step.Owner != nil {

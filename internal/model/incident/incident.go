@@ -166,8 +166,10 @@ type Record struct {
 type Incident struct {
 	ID     string `json:"id"`
 	Status Status `json:"status"`
-	Owner  string `json:"owner"`
-	Ticket string `json:"ticket"`
+	// If a merge has left it several owners, Owner and Ticket name them all, and Charges says which belong together.
+	Owner   string  `json:"owner"`
+	Ticket  string  `json:"ticket"`
+	Charges Charges `json:"charges,omitempty"`
 	// Pinned keeps it above the ranking, and Verified means that a commander vouches for it.
 	Pinned   bool `json:"pinned"`
 	Verified bool `json:"verified"`
@@ -188,6 +190,16 @@ type Incident struct {
 	pinnedAt time.Time
 	// review is nil unless handlings keep it closed.
 	review *Review
+}
+
+// HandledSince returns the last word of a person that someone who read an earlier Version has not seen, or nil.
+func (in *Incident) HandledSince(version int) *Step {
+	for i := len(in.History) - 1; i >= max(version, 0); i-- {
+		if in.History[i].What == Handled {
+			return &in.History[i]
+		}
+	}
+	return nil
 }
 
 // All returns the incidents, the pinned ones first, and then the last ranked.
@@ -224,12 +236,7 @@ func compareIDs(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cm
 func (in *Incident) sumUp(events []string, p *replay) {
 	sum, steps, wholes := p.sumOf(events), history{}, map[string]bool{}
 	in.Events, in.Status, in.Verified, in.About, in.FirstRanked = events, sum.given, sum.verified, sum.about, sum.first.At
-	if sum.owner != nil {
-		in.Owner = *sum.owner.Owner
-	}
-	if sum.ticket != nil {
-		in.Ticket = *sum.ticket.Ticket
-	}
+	in.SetCharges(sum.charges)
 	if in.Status == Closed {
 		in.review = p.reviewOf(events)
 	}

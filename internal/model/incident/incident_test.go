@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 	type card struct {
 		status   Status
-		owner    int64
+		owners   []string
 		events   []string
 		verified bool
 	}
@@ -43,36 +44,36 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			}
 			switch c := cards[id]; {
 			case deed == "rank":
-				cards[fresh], r.Sightings[fresh] = &card{Open, 0, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				cards[fresh], r.Sightings[fresh] = &card{Open, nil, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 			case deed == "status":
 				c.status = rapid.SampledFrom(Statuses).Draw(t, "status")
 				r.Handlings = append(r.Handlings, Handling{Events: c.events, Status: c.status, At: at})
 			case deed == "owner":
-				c.owner, r.Handlings = epoch, append(r.Handlings, Handling{Events: c.events, Owner: new(fmt.Sprint(epoch)), At: at})
+				c.owners, r.Handlings = []string{fmt.Sprint(epoch)}, append(r.Handlings, Handling{Events: c.events, Owner: new(fmt.Sprint(epoch)), At: at})
 			case deed == "verify":
 				c.verified, r.Handlings = !c.verified, append(r.Handlings, Handling{Events: c.events, Verified: new(!c.verified), At: at})
 			case deed == "pin": // of an event that was never ranked
-				cards[fresh] = &card{Open, 0, []string{fresh}, false}
+				cards[fresh] = &card{Open, nil, []string{fresh}, false}
 				r.Handlings = append(r.Handlings, Handling{Events: []string{fresh}, Pinned: new(true), About: &Subject{}, At: at})
 			case deed == "resolve":
 				c.status = Closed
 				r.Closings = append(r.Closings, Closing{Ruling: rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1}})
 			case deed == "split":
-				cards[fresh], r.Sightings[fresh] = &card{Open, c.owner, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
+				cards[fresh], r.Sightings[fresh] = &card{Open, c.owners, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}}))
 			case id != other:
 				c.status = Statuses[min(slices.Index(Statuses, c.status), slices.Index(Statuses, cards[other].status))]
-				c.owner, c.events = max(c.owner, cards[other].owner), slices.Concat(c.events, cards[other].events)
+				c.owners, c.events = slices.Concat(c.owners, cards[other].owners), slices.Concat(c.events, cards[other].events)
 				c.verified = c.verified || cards[other].verified
 				delete(cards, other)
 				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Merge, From: []string{id, other}, To: []string{id}}))
 			}
 			got, want := map[string]string{}, map[string]string{}
 			for _, in := range r.All() {
-				got[in.ID] = fmt.Sprintf("%s %02s %d %t", in.Status, in.Owner, len(in.Events), in.Verified)
+				got[in.ID] = fmt.Sprintf("%s %s %d %t", in.Status, setOf(strings.Split(in.Owner, " + ")...), len(in.Events), in.Verified)
 			}
 			for id, c := range cards {
-				want[id] = fmt.Sprintf("%s %02d %d %t", c.status, c.owner, len(c.events), c.verified)
+				want[id] = fmt.Sprintf("%s %s %d %t", c.status, setOf(c.owners...), len(c.events), c.verified)
 			}
 			if !maps.Equal(got, want) {
 				t.Fatalf("got %v, want %v", got, want)
@@ -98,6 +99,11 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 			checkBook(t, &book, r, 40+epoch)
 		}
 	})
+}
+
+// setOf returns the different names, in order.
+func setOf(names ...string) string {
+	return strings.Trim(strings.Join(slices.Compact(slices.Sorted(slices.Values(names))), " + "), " +")
 }
 
 var endOf = rules.Default().Settings.End

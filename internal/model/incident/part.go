@@ -15,9 +15,11 @@ type part struct {
 	given Status
 	// closings are those since it last came back, by Seq.
 	closings map[uint64]hold
-	// These are the steps that gave what it has now, or nil.
-	owner, ticket, pin *Step
-	verified           bool
+	// charges has several only if it was split from a merged incident.
+	charges Charges
+	// pin is the step that pinned it, or nil.
+	pin      *Step
+	verified bool
 	// statusBy is the last step that gave it one.
 	statusBy *Step
 	// first made it an incident.
@@ -73,20 +75,13 @@ func (p *part) handle(step *Step) {
 	if step.About != nil {
 		p.begin(step)
 	}
-	p.owner, p.ticket, p.pin = giver(p.owner, step, step.Owner), giver(p.ticket, step, step.Ticket), giver(p.pin, step, step.Pinned)
-	p.verified, p.about = *cmp.Or(step.Verified, &p.verified), cmp.Or(p.about, step.About)
-}
-
-// giver returns the step behind a field, after another that has left it alone, cleared it or set it.
-func giver[T comparable](before, step *Step, value *T) *Step {
-	var cleared T
-	switch {
-	case value == nil:
-		return before
-	case *value == cleared:
-		return nil
+	if step.Pinned != nil {
+		if p.pin = nil; *step.Pinned {
+			p.pin = step
+		}
 	}
-	return step
+	p.charges = p.charges.after(step.Handling)
+	p.verified, p.about = *cmp.Or(step.Verified, &p.verified), cmp.Or(p.about, step.About)
 }
 
 func (p *part) obey(closing rules.Ruling, turn Turn) {
@@ -106,7 +101,7 @@ func (p *part) closingsAfter(split ranking.Change) map[uint64]hold {
 }
 
 func (p *part) inherit(whole part, from origin) {
-	p.owner, p.ticket, p.pin, p.origin = whole.owner, whole.ticket, whole.pin, from
+	p.charges, p.pin, p.origin = whole.charges, whole.pin, from
 }
 
 // comeBack reopens a closed part that a ranking of an epoch has listed. It joins any work that the whole incident has in hand.

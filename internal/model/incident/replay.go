@@ -284,13 +284,13 @@ func (p *replay) comeBack(event string, epoch int64, at time.Time) {
 	}
 }
 
-// sumOf gives an incident the status of its least advanced part, and the last owner and ticket that any still has. It is pinned or verified if any part is.
+// sumOf gives an incident the status of its least advanced part, and every owner and ticket that any has. It is pinned or verified if any part is.
 func (p *replay) sumOf(events []string) part {
 	sum := part{given: Closed}
 	isThere := func(event string) bool { return slices.Contains(events, event) && p.part(event).first != nil }
-	for _, event := range events {
+	for _, event := range slices.SortedFunc(slices.Values(events), compareIDs) {
 		own := p.part(event)
-		sum.owner, sum.ticket, sum.pin = later(sum.owner, own.owner), later(sum.ticket, own.ticket), later(sum.pin, own.pin)
+		sum.charges, sum.pin = sum.charges.and(own.charges...), later(sum.pin, own.pin)
 		sum.verified, sum.about = sum.verified || own.verified, cmp.Or(sum.about, own.about)
 		if own.first == nil {
 			continue

@@ -3,6 +3,7 @@ package incident
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -80,7 +81,7 @@ func TestNoMergeMoveUndoOrReturnErasesADecisionOrAStep(t *testing.T) {
 				}
 			}
 			for _, in := range r.All() {
-				if want := max(owners[in.Events[0]], owners[in.Events[len(in.Events)-1]]); in.Owner != want || in.Status != statusOf(in.ID) {
+				if want := setOf(owners[in.Events[0]], owners[in.Events[len(in.Events)-1]]); setOf(strings.Split(in.Owner, " + ")...) != want || in.Status != statusOf(in.ID) {
 					t.Fatalf("%s is %s with %q, want %s with %q", in.ID, in.Status, in.Owner, statusOf(in.ID), want)
 				}
 				for _, event := range in.Events {

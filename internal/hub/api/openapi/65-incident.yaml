@@ -13,8 +13,9 @@
         rank: {type: integer, description: "In the latest ranking, or in that of the district `rank_in`."}
         rank_in: *string
         status: *incidentStatus
-        owner: *string
+        owner: {type: string, description: "After a merge it can name several, as in `Engine 4 + Boat 2`."}
         ticket: *ticket
+        charges: {type: array, description: "Each owner with its own ticket, if there are several owners.", items: {type: object, required: [owner, ticket], properties: {owner: *string, ticket: *ticket}}}
         first_ranked: {<<: *time, description: "Or when it was pinned or filed, if that was earlier."}
         last_epoch: {type: integer, description: 0 if it was never ranked.}
         events: {type: array, items: *string, description: The ranked events that have been merged into it.}
