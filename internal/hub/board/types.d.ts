@@ -109,7 +109,7 @@ interface Call extends CallMessage {
 }
 
 interface IncidentStep { what: string; events: string[]; status?: string; owner?: string; ticket?: string; pinned?: boolean; verified?: boolean; note?: string; by?: string; at: string }
-interface Incident { id: string; title: string; text?: string; kind: string; location: Position | null; district?: string; pinned: boolean; verified: boolean; status: string; owner: string; ticket: string; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
+interface Incident { id: string; title: string; text?: string; kind: string; location: Position | null; district?: string; pinned: boolean; verified: boolean; status: string; owner: string; ticket: string; charges?: { owner: string; ticket: string }[]; rank?: number; rank_in?: string; first_ranked: string; last_epoch: number; version: number; history?: IncidentStep[] }
 interface Incidents { incidents: Incident[]; total: number; next?: string }
 
 interface ReportsPage {
@@ -124,7 +124,7 @@ interface ReportsPage {
 interface HistoryPoint { epoch: number; complete: boolean; rank: number | null; rank_in?: string; score: number | null; reporters: number | null }
 interface FullPhoto { state: string; received: number; size: number; reason?: string }
 
-interface RulingRequest { action: string; events?: string[]; name?: string; aliases?: string[]; lat?: number; lon?: number; reporter?: string; undoes?: number; note?: string; last_change?: number; seen?: number }
+interface RulingRequest { action: string; events?: string[]; name?: string; aliases?: string[]; lat?: number; lon?: number; reporter?: string; undoes?: number; note?: string; last_change?: number; seen?: number; seen_incident?: number }
 interface Ruling extends RulingRequest { seq: number; at: string; from_epoch: number; by: string; undone?: boolean; lapsed?: boolean }
 
 interface Pulse {

@@ -241,13 +241,25 @@ func (m *memory) bordersFrom() int64 {
 	return 0
 }
 
-func (m *memory) decideHandling(c handleCommand) (effect, error) {
-	if handlings := m.incidents.handlings; c.Known != nil {
-		for _, later := range handlings.From(min(*c.Known, handlings.Len())) {
-			if slices.ContainsFunc(later.Events, func(event string) bool { return slices.Contains(c.Events, event) }) {
-				return effect{}, ErrHandledSince
-			}
+// handlingsRead says that someone had read the first Count handlings, as far as they concern some events.
+type handlingsRead struct {
+	Events []string `json:"events"`
+	Count  int      `json:"count"`
+}
+
+func (m *memory) handledSince(read handlingsRead) bool {
+	handlings := m.incidents.handlings
+	for _, later := range handlings.From(min(read.Count, handlings.Len())) {
+		if slices.ContainsFunc(later.Events, func(event string) bool { return slices.Contains(read.Events, event) }) {
+			return true
 		}
+	}
+	return false
+}
+
+func (m *memory) decideHandling(c handleCommand) (effect, error) {
+	if c.Known != nil && m.handledSince(handlingsRead{c.Events, *c.Known}) {
+		return effect{}, ErrHandledSince
 	}
 	return effect{fact: fact{Handled: &c.Handling}}, checkAuthor(c.By)
 }

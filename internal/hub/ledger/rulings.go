@@ -29,6 +29,8 @@ type ruleCommand struct {
 	// ExpiresForGood is true if a refusal for lateness is recorded. A frozen hub may yet submit
 	// a copy that it received in time. Entries of format 3 lack it too.
 	ExpiresForGood bool `json:"expires_for_good,omitempty"`
+	// Read is set if a later handling of its incident refuses it.
+	Read *handlingsRead `json:"read,omitempty"`
 }
 
 // Rule is RuleIf without conditions.
@@ -51,7 +53,11 @@ func (l *Ledger) RuleIf(r rules.Ruling, key string, at time.Time, conditions Con
 	if err := l.checkRenumbered(r, key, conditions); err != nil {
 		return rules.Ruling{}, false, err
 	}
-	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes(), key != ""}})
+	read, err := l.checkIncident(r, key, conditions)
+	if err != nil {
+		return rules.Ruling{}, false, err
+	}
+	e, err := l.submit(command{Rule: &ruleCommand{r, key, &conditions, r.Action.Closes(), key != "", read}})
 	if err == nil && e.fact.Expired != "" {
 		err = errExpired
 	}
@@ -87,6 +93,9 @@ func (m *memory) decideRuling(c ruleCommand) (effect, error) {
 		if err := m.checkConditions(*r, *c.If); err != nil {
 			return effect{}, err
 		}
+	}
+	if c.Read != nil && m.handledSince(*c.Read) {
+		return effect{}, ErrHandledSince
 	}
 	if err := m.checkEvents(r.Action, ids); err != nil {
 		return effect{}, err

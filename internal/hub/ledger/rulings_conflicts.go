@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ type Conditions struct {
 	Seen *uint64 `json:"seen,omitempty"`
 	// Expires is when the author stops waiting for the answer, by the hubs' clock.
 	Expires time.Time `json:"expires,omitzero"`
+	// SeenIncident is the version of a closed event's incident that the author read, or 0 for none. A later handling refuses the closing.
+	SeenIncident *int `json:"seen_incident,omitempty"`
 	// GivesLastChange means that a LastChange of 0 is the author's own, who knew of no announcement.
 	GivesLastChange bool `json:"-"`
 }
@@ -43,6 +46,28 @@ func (m *memory) checkConditions(r rules.Ruling, c Conditions) error {
 		}
 	}
 	return nil
+}
+
+// checkIncident refuses a closing whose author has not read all that people have said of its incident.
+// Otherwise it returns what this hub has read of that, so that a handling which it lacks refuses the closing too.
+func (l *Ledger) checkIncident(r rules.Ruling, key string, c Conditions) (*handlingsRead, error) {
+	if c.SeenIncident == nil || !r.Action.Closes() || len(r.Events) != 1 {
+		return nil, nil
+	}
+	read := &handlingsRead{r.Events, l.Handlings()}
+	in, found := l.Incident(r.Events[0])
+	if !found {
+		return read, nil
+	}
+	l.mu.RLock()
+	isRetry := l.mem.keys[key] != nil
+	l.mu.RUnlock()
+	if unseen := in.HandledSince(*c.SeenIncident); unseen != nil && !isRetry {
+		return nil, &Conflict{fmt.Sprintf("%s has updated this incident since you read it, so your ruling was not recorded; read it again, and repeat the ruling if it is still right",
+			cmp.Or(unseen.By, "someone"))}
+	}
+	read.Events = in.Events
+	return read, nil
 }
 
 // checkRenumbered refuses an author once after a restore, if Seen covers another's later ruling on the same subject.

@@ -36,6 +36,7 @@
         undoes: *integer
         last_change: {type: integer, description: "For dismiss, resolve and mark-false, the newest announcement that the author knew of, or 0 for none. By default the hub's newest. A later merge or split of its event makes a closing a 409."}
         seen: {type: integer, writeOnly: true, description: How many rulings the author knew of. A later one on the same subject makes this a 409.}
+        seen_incident: {type: integer, writeOnly: true, description: "For resolve and mark-false, the `version` of the event's incident that the author read, or 0 if it had none. A later update by a person makes this a 409."}
         expires: {<<: *time, writeOnly: true, description: "By the fleet's clock. A ruling that arrives later is a 409."}
     RulesReceipt:
       type: object

@@ -2,7 +2,7 @@
 
 import { addressOf, placedIn } from "./districts.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, table, toast } from "./dom.js";
-import { incidentCard } from "./incidents.js";
+import { beforeClosing, fetchIncident, incidentCard } from "./incidents.js";
 import { changeLines } from "./panels.js";
 import { trendOf, waitingMarks } from "./ranking.js";
 import { reportsCard } from "./reports.js";
@@ -28,9 +28,9 @@ const listedEpochs = 5;
 export async function eventView(board, id) {
   const path = "/v1/events/" + encodeURIComponent(id);
   const [rulingsBefore, changesBefore] = [board.rulingsSeen, board.status?.changes ?? 0];
-  /** @type {[EventDetails, {history: HistoryPoint[]}, Ruling[], HTMLElement | undefined]} */
+  /** @type {[EventDetails, {history: HistoryPoint[]}, Ruling[], Incident | undefined]} */
   const [details, { history: points }, rulings, incident] = await Promise.all([
-    board.hub.get(path), board.hub.get(`${path}/history?epochs=${chartedEpochs}`), board.mayRule ? fetchRulings(board) : [], incidentCard(board, id),
+    board.hub.get(path), board.hub.get(`${path}/history?epochs=${chartedEpochs}`), board.mayRule ? fetchRulings(board) : [], fetchIncident(board, id),
   ]);
   if (details.merged_into) {
     toast(`${id} was merged into ${details.merged_into}, which is shown here.`);
@@ -40,17 +40,17 @@ export async function eventView(board, id) {
   const ranking = district ? await board.latestOf(district) : board.latest;
   const event = placedIn(details, ranking);
   // The page may stay on show while the board learns more, and a ruling means the event as it is drawn here.
-  const known = { seen: Math.max(rulingsBefore, rulings.at(-1)?.seq ?? 0), last_change: Math.max(changesBefore, event.lineage.at(-1)?.seq ?? 0) };
+  const known = { seen: Math.max(rulingsBefore, rulings.at(-1)?.seq ?? 0), last_change: Math.max(changesBefore, event.lineage.at(-1)?.seq ?? 0), seen_incident: incident?.version ?? 0 };
   const senders = event.samples.map((s) => s.reporter);
   const ruled = rulings.filter((r) => r.events?.includes(id) || (r.reporter && senders.includes(r.reporter)));
   return {
     focus: event.location ? /** @type {Description & {id: string}} */ (event) : undefined,
     nodes: present([
-      heading(board, event, known),
+      heading(board, event, known, incident),
       ruled.length > 0 && card("Rulings", list(rulingLines(board, ruled), "")),
       photos(board, event),
       card("What people say", list(event.samples.map((s) => sample(board, s)), "No sample texts have arrived.")),
-      incident,
+      incidentCard(board, id, incident),
       board.mayRule && reportsCard(board, id, rulings.filter((r) => r.action === "mute" && !r.undone).map((r) => r.reporter ?? "")),
       card(event.ranked ? `Why it is ${rankOf(event)}` : "Why it is not ranked", ...explanation(board, event, ranking).map((line) => make("p", "", ...line))),
       points.length > 0 && card("History", chart(board, points), recent(board, points)),
@@ -63,9 +63,10 @@ export async function eventView(board, id) {
 /**
  * @param {Board} board
  * @param {EventDetails} e
- * @param {{seen: number, last_change: number}} known the newest ruling and announcement that the page follows
+ * @param {{seen: number, last_change: number, seen_incident: number}} known the newest ruling, announcement and version of the incident that the page follows
+ * @param {Incident} [incident]
  */
-function heading(board, e, known) {
+function heading(board, e, known, incident) {
   const facts = present([
     e.id, whereabouts(e), !!e.place && !!e.location && position(e.location), navigation(board, e), !!e.extent_m && `within ${e.extent_m.toLocaleString()} m`,
     !!e.first_seen && `first seen ${clock(Date.parse(e.first_seen), board.now)}`, link("#/calls/event=" + e.id, "its calls"),
@@ -81,8 +82,9 @@ function heading(board, e, known) {
       board.mayRule && ruleButton(board, { action: "dismiss", events: [e.id], last_change: late.change }, { title: e.title })),
     make("p", "facts", ...waitingMarks(board, e.id), e.ranked && disputes(e), ...kindsOf(e), " ", ...joined(facts, " · ")),
     !!e.names?.length && make("p", "facts", "Also called: ", ...joined(e.names.map(isolated), ", ")),
-    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) =>
-      ruleButton(board, { action, events: [e.id], ...(closings.includes(action) ? known : { seen: known.seen }) }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
+    board.mayRule && keyed(e.id, make("div", "actions", ...actions.map((action) => closings.includes(action)
+      ? ruleButton(board, { action, events: [e.id], ...known }, { title: e.title, details: beforeClosing(board, incident) })
+      : ruleButton(board, { action, events: [e.id], seen: known.seen }, { title: e.title, warning: (action === "merge" && closed) || undefined })))),
   );
 }
 

@@ -97,7 +97,8 @@ function standing(board, i) {
  * @param {Incident} [i]
  */
 export function chargeOf(i) {
-  const parts = present([i?.verified && "verified", i?.status !== "open" && i?.status, i?.owner, i?.ticket && `ticket ${i.ticket}`]);
+  const teams = i?.charges?.map(({ owner, ticket }) => `${owner || "nobody"}${ticket && ` (ticket ${ticket})`}`).join(" + ");
+  const parts = present([i?.verified && "verified", i?.status !== "open" && i?.status, ...(teams ? [`several owners: ${teams}`] : [i?.owner, i?.ticket && `ticket ${i.ticket}`])]);
   return parts.length > 0 && make("span", "mark ruled", ...joined(parts.map(isolated), " · "));
 }
 
@@ -123,12 +124,32 @@ export async function incidentsBriefing(board, district) {
 /**
  * @param {Board} board
  * @param {string} event
+ * @returns {Promise<Incident | undefined>} with its history, unless the event was never ranked or pinned
  */
-export async function incidentCard(board, event) {
-  /** @type {Incident | undefined} */
-  const i = await board.hub.get("/v1/incidents/" + encodeURIComponent(event)).catch((error) => {
+export function fetchIncident(board, event) {
+  return board.hub.get("/v1/incidents/" + encodeURIComponent(event)).catch((error) => {
     if (!(error instanceof Refusal && error.status === 404)) throw error;
   });
+}
+
+/**
+ * Shows whoever is about to close an incident who has it, and every note. Their decision says that they have read those.
+ * @param {Board} board
+ * @param {Incident} [i] with its history
+ */
+export function beforeClosing(board, i) {
+  const charge = chargeOf(i);
+  const notes = (i?.history ?? []).filter((step) => step.what === "handled" && step.note).toReversed();
+  if (!charge && notes.length === 0) return undefined;
+  return make("div", "", make("p", "", make("strong", "", "Its incident: "), charge), notes.length > 0 && list(notes.map((step) => past(board, step)), ""));
+}
+
+/**
+ * @param {Board} board
+ * @param {string} event
+ * @param {Incident} [i]
+ */
+export function incidentCard(board, event, i) {
   const pin = () => decide(board, "Pin", () => board.hub.post("/v1/incidents/" + event, { by: author(board), pinned: true }).then(() => toast(`${event} is pinned.`)).finally(() => board.show()));
   if (!i) return board.mayRule ? card("Incident", make("p", "hint", "It has never been ranked. Pin it to keep it in sight."), keyed("incident " + event, make("div", "actions", button("Pin", pin)))) : undefined;
   return card("Incident", make("p", "", chargeOf(i) || "Open, and nobody has it."), list((i.history ?? []).toReversed().map((step) => past(board, step)), ""),
@@ -160,9 +181,9 @@ function actions(board, i) {
   const post = (change) => board.hub.post("/v1/incidents/" + i.id, { by: author(board), seen: i.version, ...change }).finally(() => board.show());
   const charge = { status: i.status, owner: i.owner, ticket: i.ticket };
   /** @param {object} change */
-  const record = async (change) => {
+  const record = async (change, read = i) => {
     const { status, version: seen } = await post(change);
-    const before = Object.fromEntries(Object.entries(charge).filter(([name]) => name in change));
+    const before = Object.fromEntries(Object.entries({ status: read.status, owner: read.owner, ticket: read.ticket }).filter(([name]) => name in change));
     toast(`Incident ${i.id} is ${status}. `, Object.keys(before).length > 0 && button("Undo", () => decide(board, "Undo", () => post({ ...before, seen }).then(() => toast(`Incident ${i.id} is as it was.`)))));
   };
   const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: charge },
@@ -173,8 +194,10 @@ function actions(board, i) {
       if (Object.keys(change).length === 0) return toast(`Nothing was changed for ${i.id}.`);
       return record(change);
     });
-  const close = () => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] }, { title: i.text ?? i.title },
-    ({ note }) => record({ status: "closed", note }));
+  /** @param {Incident} read with its history */
+  const askToClose = (read) => ask(board, { label: "Close incident", effect: "It leaves the open incidents. To take it out of the ranking too, resolve its event.", fields: ["note?"] },
+    { title: i.text ?? i.title, details: beforeClosing(board, read) }, ({ note }) => record({ status: "closed", note, seen: read.version }, read));
+  const close = () => (i.history ? askToClose(i) : board.hub.get("/v1/incidents/" + i.id).then(askToClose, (error) => toast(messageOf(error))));
   /**
    * @param {string} label
    * @param {object} change

@@ -36,7 +36,7 @@ function summary(board, i) {
 export async function reportView(board, id) {
   /** @type {Incident} */
   const i = await board.hub.get("/v1/incidents/" + encodeURIComponent(id));
-  return { focus: i.location ? onMap(i) : undefined, nodes: present([make("section", "card", summary(board, i)), await incidentCard(board, id)]) };
+  return { focus: i.location ? onMap(i) : undefined, nodes: present([make("section", "card", summary(board, i)), incidentCard(board, id, i)]) };
 }
 
 /** @param {Incident} i */

@@ -1,0 +1,49 @@
+package api_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+
+	"crest/internal/hub/api/apitest"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+)
+
+func TestAClosingIsRefusedAfterANoteThatItsAuthorHasNotRead(t *testing.T) {
+	h := serveHub(t, apitest.New(t, 2))
+	h.Publish(h.Next(0, 0))
+	h.as(apitest.CommanderToken, http.MethodPost, "/v1/incidents/E-1", `{"note": "live wire still down"}`)
+	for _, action := range []string{"resolve", "mark-false"} {
+		wantRefusal(t, h.do(http.MethodPost, "/v1/rulings", `{"action": "`+action+`", "events": ["E-1"], "seen_incident": 1}`), http.StatusConflict, "sector-4 has updated")
+	}
+	for _, body := range []string{`"events": ["E-1"], "seen_incident": 2`, `"events": ["E-2"], "seen_incident": 0`} {
+		if w := h.do(http.MethodPost, "/v1/rulings", `{"action": "resolve", `+body+`}`); w.Code != http.StatusCreated {
+			t.Errorf("with %s: %d %s", body, w.Code, w.Body)
+		}
+	}
+}
+
+func TestAMergeKeepsEachOwnerWithItsTicket(t *testing.T) {
+	h := serveHub(t, apitest.New(t, 2))
+	h.Publish(h.Next(0, 0))
+	h.do(http.MethodPost, "/v1/incidents/E-1", `{"owner": "Engine 4", "ticket": "CAD-77"}`)
+	h.do(http.MethodPost, "/v1/incidents/E-25", `{"owner": "Boat 2"}`)
+	e := h.Next(4, 0)
+	e.Ranking.Events, e.State.Catalog.Events = e.Ranking.Events[:24], e.State.Catalog.Events[:24]
+	e.State.Catalog.Orders = append(e.State.Catalog.Orders, catalog.Order{Seq: 1, Action: rules.Merge, Events: []catalog.ID{1, 25}})
+	e.Ranking.Changes = []ranking.Change{{Seq: 1, Epoch: e.Ranking.Epoch, Type: ranking.Merge, From: []string{"E-1", "E-25"}, To: []string{"E-1"}}}
+	h.Publish(e)
+	want := `"owner":"Engine 4 + Boat 2","ticket":"CAD-77","charges":[{"owner":"Engine 4","ticket":"CAD-77"},{"owner":"Boat 2","ticket":""}]`
+	if got := h.get("/v1/incidents/E-1"); !strings.Contains(got, want) {
+		t.Errorf("got %s", got)
+	}
+	if seen := h.getAs(apitest.ViewerToken, "/v1/incidents/E-1"); strings.Contains(seen, "CAD-77") || !strings.Contains(seen, "Engine 4 + Boat 2") {
+		t.Errorf("a viewer gets %s", seen)
+	}
+	h.do(http.MethodPost, "/v1/incidents/E-1", `{"owner": "Boat 2"}`)
+	if got := h.get("/v1/incidents/E-1"); !strings.Contains(got, `"owner":"Boat 2","ticket":"CAD-77","pinned"`) {
+		t.Errorf("with one owner chosen it is %s", got)
+	}
+}
