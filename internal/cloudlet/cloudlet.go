@@ -128,7 +128,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	mux.Handle("/", health.local.Only(reports, token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	if cfg.SMS != nil {
-		texts := sms.New(*cfg.SMS, log, health.replies.AnswersAfter)
+		texts := sms.New(*cfg.SMS, log, health.rules.Load, health.replies.AnswersAfter)
 		texts.WasTexted, texts.NoteTexted = health.replies.WasTexted, health.outbox.NoteTexted
 		mux.Handle(sms.Path, texts)
 		group.Go(func() error { texts.Run(ctx); return nil })

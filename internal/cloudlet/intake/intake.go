@@ -66,11 +66,15 @@ func New(o Options) http.Handler {
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in := newBody(w, r, h.arriving)
 	defer in.release()
+	drill := h.Rules().Settings.Drill
+	if drill {
+		w.Header().Set("Crest-Exercise", "true")
+	}
 	if r.URL.Path == page.CoverPath && r.Method == http.MethodGet {
 		h.cover(w, r)
 	} else if forCitizens(r) {
 		status, p := h.citizenPage(w, r, in)
-		answerEarly(w, in, func() { page.Write(w, r, status, p) })
+		answerEarly(w, in, func() { page.Write(w, r, status, p, drill) })
 	} else if err := h.route(w, r, in); err != nil {
 		refuse(w, in, err)
 	}

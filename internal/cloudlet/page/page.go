@@ -239,12 +239,13 @@ type view struct {
 	// Switch means that a link can lead to this page in another language. A form
 	// has buttons instead, which take its text along.
 	Switch bool
+	Drill  bool
 }
 
-// Write sends a page in the language of the request.
-func Write(w http.ResponseWriter, r *http.Request, status int, p Page) {
+// Write sends a page in the language of the request. In a drill, every page says so at its top.
+func Write(w http.ResponseWriter, r *http.Request, status int, p Page, drill bool) {
 	_, isForm := p.(Form)
-	v := view{LanguageOf(r), p, r.Host, r.Method == http.MethodGet && !isForm}
+	v := view{LanguageOf(r), p, r.Host, r.Method == http.MethodGet && !isForm, drill}
 	var html bytes.Buffer
 	if err := templates.ExecuteTemplate(&html, p.name(), v); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

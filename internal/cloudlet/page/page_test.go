@@ -37,7 +37,7 @@ func TestTheFormStaysUnder30KBWithTheNearestPlacesFirst(t *testing.T) {
 		}
 		for _, l := range languages() {
 			w := httptest.NewRecorder()
-			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+string(l), nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{Landmarks: list, Kinds: rules.Default().Lexicon.Kinds, HasSite: true}})
+			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+string(l), nil), 200, Form{Fields: Fields{Version: 1, Photos: 1, Kind: "fire"}, Choices: Choices{Landmarks: list, Kinds: rules.Default().Lexicon.Kinds, HasSite: true}}, true)
 			if t.Logf("%d places in %d bytes", len(list), w.Body.Len()); w.Body.Len() > 29_000 || len(list) < 5 || len(name) < 20 && len(list) != maxLandmarks {
 				t.Errorf("that is wrong for names like %.20q", name)
 			}
@@ -77,8 +77,11 @@ func TestEveryPageStandsAloneInEachLanguage(t *testing.T) {
 		for lang, foreign := range map[string]string{"en": `\b(de|la|una)\b`, "es": `\b(the|Report|Send|photos?)\b`,
 			"fr": `\b(the|Report|Send)\b`, "ht": `\b(the|Report|Send|photos?)\b`, "vi": `\b(the|Report|Send|photos?)\b`} {
 			w := httptest.NewRecorder()
-			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+lang, nil), 200, p)
+			Write(w, httptest.NewRequest(http.MethodGet, "/?lang="+lang, nil), 200, p, true)
 			_, body, _ := strings.Cut(w.Body.String(), "</head>")
+			if !strings.Contains(body, `id="drill"`) {
+				t.Errorf("%T in %s does not say that it is a drill", p, lang)
+			}
 			words := regexp.MustCompile(`<[^>]*>`).ReplaceAllString(body, " ")
 			if found := regexp.MustCompile(foreign).FindString(words); found != "" || !strings.HasSuffix(body, "</html>\n") ||
 				regexp.MustCompile(`<script|src=|://|\son[a-z]+=`).MatchString(strings.Replace(w.Body.String(), " onpageshow=", " ", 1)) {

@@ -12,7 +12,7 @@ import (
 func TestNoBoxOffersWhatTheLastPersonTyped(t *testing.T) {
 	for _, p := range []Page{Form{}, Receipt{Fields: Fields{ID: "a"}, AskWhere: true}} {
 		w, boxes := httptest.NewRecorder(), 0
-		Write(w, httptest.NewRequest(http.MethodGet, "/", nil), http.StatusOK, p)
+		Write(w, httptest.NewRequest(http.MethodGet, "/", nil), http.StatusOK, p, false)
 		for _, input := range regexp.MustCompile(`<input[^>]*>`).FindAllString(w.Body.String(), -1) {
 			if strings.Contains(input, "type=") {
 				continue

@@ -104,6 +104,9 @@ func (t *texter) textAll(ctx context.Context, answers []call.Reply, now time.Tim
 		if answer.At.Before(newestDone[phone]) || failedFor >= lateAfter {
 			answer.Text = overtakenNote + answer.Text
 		}
+		if t.rules().Settings.Drill {
+			answer.Text = drillNote + answer.Text
+		}
 		if err := t.send(ctx, phone, answer.Text); errors.Is(err, errRefused) && failedFor >= giveUpAfter {
 			t.done[answer.Key] = true
 			slog.Error("the gateway has refused an answer for a day, so it is not texted from here", "answer", answer.Key, "error", t.keep(answer.Key))

@@ -22,6 +22,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 // Path is where a cloudlet takes its gateway's requests.
@@ -31,6 +32,9 @@ const (
 	// Each reply fits one message in GSM's alphabet.
 	savedReply = "Saved, but help is not promised. If you have not said where, text the address. / Guardado, sin promesa de ayuda. Si falta, escriba la direccion."
 	emptyReply = "No words came, and pictures are not taken. Text what is wrong and where. / No llego texto. Escriba que pasa y donde."
+	// In a drill, drillReply replaces both, and drillNote begins each answer.
+	drillReply = "EXERCISE: no help is sent. In a real emergency, call emergency services. / SIMULACRO: no se envia ayuda. En una emergencia real, llame a emergencias."
+	drillNote  = "EXERCISE / SIMULACRO: "
 	// replyGap keeps a machine that answers every message from talking to the cloudlet for ever.
 	replyGap    = 10 * time.Minute
 	keptSenders = 1 << 14
@@ -80,6 +84,7 @@ type Desk struct {
 	gateway
 	secret  string
 	log     Log
+	rules   func() *rules.Rules
 	answers Answers
 	backlog backlog
 	// replied has the last message of each sender that was replied to.
@@ -92,8 +97,8 @@ type lastReply struct {
 }
 
 // New returns a desk for checked settings.
-func New(settings config.SMS, log Log, answers Answers) *Desk {
-	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, answers: answers}
+func New(settings config.SMS, log Log, current func() *rules.Rules, answers Answers) *Desk {
+	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers}
 	if settings.Gateway == config.Twilio {
 		d.gateway = twilio(settings)
 	}
@@ -175,6 +180,9 @@ func (d *Desk) reporterOf(number string) string {
 
 // unlessLately gives a retry its reply again, since the first cannot have arrived.
 func (d *Desk) unlessLately(m message, text string) string {
+	if d.rules().Settings.Drill {
+		text = drillReply
+	}
 	last, _ := d.replied.Get(m.from)
 	if toldLately := last.text == text && time.Since(last.at) < replyGap; toldLately && last.id != m.id || !phoneNumber.MatchString(m.from) {
 		return ""

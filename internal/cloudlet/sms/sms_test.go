@@ -5,13 +5,20 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"crest/internal/cloudlet/store"
+	"crest/internal/model/call"
 	"crest/internal/model/config"
+	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 const secret = "0123456789abcdef"
+
+var builtIn = sync.OnceValue(rules.Default)
 
 func newDesk(t testing.TB, gateway string) (*Desk, *store.Store) {
 	log, err := store.Open(t.TempDir())
@@ -19,7 +26,7 @@ func newDesk(t testing.TB, gateway string) (*Desk, *store.Store) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { log.Close() })
-	return New(config.SMS{Gateway: gateway, Secret: secret, WebhookURL: "https://sms.example.org/v1/sms"}, log, nil), log
+	return New(config.SMS{Gateway: gateway, Secret: secret, WebhookURL: "https://sms.example.org/v1/sms"}, log, builtIn, nil), log
 }
 
 func fromKannel(d *Desk, query string) *httptest.ResponseRecorder {
@@ -92,4 +99,23 @@ func FuzzKannelsQuery(f *testing.F) {
 			t.Errorf("%d %s", w.Code, w.Body)
 		}
 	})
+}
+
+func TestInADrillEveryTextSaysSo(t *testing.T) {
+	taken := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { taken <- r.URL.Query().Get("text") }))
+	defer server.Close()
+	d, log := newDesk(t, config.Kannel)
+	drill := rules.Default()
+	drill.Settings.Drill = true
+	d.rules, d.gateway = func() *rules.Rules { return drill }, kannel{Secret: secret, SendURL: server.URL}
+	d.WasTexted, d.NoteTexted = func(uint64) bool { return false }, func(uint64) error { return nil }
+	receipt := fromKannel(d, "password="+secret+"&from=%2B15045550156&id=1&text=help").Body.String()
+	plea, _ := log.Get(1)
+	d.newTexter().textAll(t.Context(), []call.Reply{{To: []report.OriginID{plea.Report.Origin.ID}, Text: "A boat is coming", Key: 1}}, time.Now())
+	for _, text := range []string{receipt, <-taken} {
+		if !strings.HasPrefix(text, "EXERCISE") || len(text) > 160 {
+			t.Errorf("a phone got %q", text)
+		}
+	}
 }

@@ -187,7 +187,10 @@ func (s *server) newestRules() *rules.Rules {
 	return newest
 }
 
-func (s *server) isDrill() bool { return s.Cluster != nil && s.Cluster().Drill }
+// isDrill goes by the rules. A hub's own settings count too, since it may serve before a leader has put them there.
+func (s *server) isDrill() bool {
+	return s.newestRules().Settings.Drill || s.Cluster != nil && s.Cluster().Drill
+}
 
 // titled marks the title of what a drill publishes.
 func (s *server) titled(title string) string {
@@ -205,5 +208,6 @@ func (s *server) identity() (id Identity) {
 	if id.ID == "" {
 		id.ID = s.Ledger.Version(s.Ledger.FirstRules())
 	}
+	id.Drill = s.isDrill()
 	return id
 }

@@ -32,6 +32,7 @@ func (s *server) getRulesFile(w http.ResponseWriter, _ *http.Request) error {
 func rulesFileOf(r *rules.Rules) ([]byte, error) {
 	builtIn := rules.Default()
 	builtIn.Settings.EpochMs, builtIn.Settings.Window, builtIn.Settings.K = r.Settings.EpochMs, r.Settings.Window, r.Settings.K
+	builtIn.Settings.Drill = r.Settings.Drill
 	if builtIn.Version() == (&rules.Rules{Settings: r.Settings, Lexicon: r.Lexicon}).Version() {
 		return rules.DefaultFile(), nil
 	}

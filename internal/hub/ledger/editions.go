@@ -45,6 +45,7 @@ func (e *edition) withChange(f *rulesFact) *edition {
 	if f.File != nil {
 		r.Settings, r.Lexicon, file = f.File.Settings, f.File.Lexicon, f.File.Text
 	}
+	r.Settings.Drill = e.rules.Settings.Drill || f.Drill
 	if f.Weights != nil {
 		r.Lexicon, file = r.Lexicon.Weighted(*f.Weights), nil
 	}

@@ -21,6 +21,9 @@ type RulesChange struct {
 
 	Districts *district.Map `json:"districts,omitempty"`
 	DistrictK int           `json:"district_k,omitempty"`
+
+	// Drill makes the cluster an exercise for good.
+	Drill bool `json:"drill,omitempty"`
 }
 
 // RulesFile is a rules file and what it says. The epoch, the window and k are
@@ -72,6 +75,15 @@ func (l *Ledger) RenewLexicon(at time.Time) (bool, error) {
 	}
 	_, err := l.SetRules(RulesChange{By: "the upgrade", At: at, File: &RulesFile{Settings: now.Settings, Lexicon: lexicon}})
 	return err == nil, err
+}
+
+// MarkDrill makes the cluster an exercise, unless it is one.
+func (l *Ledger) MarkDrill(at time.Time) error {
+	if now, _ := l.NewestRules(); now.Settings.Drill {
+		return nil
+	}
+	_, err := l.SetRules(RulesChange{By: "the settings", At: at, Drill: true})
+	return err
 }
 
 func (m *memory) decideRules(change RulesChange) (effect, error) {

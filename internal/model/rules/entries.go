@@ -15,7 +15,7 @@ import (
 // An entry is one of these bytes and then its fields. They rise in the order
 // in which FromEntries needs them. A point is two zigzag varints.
 const (
-	entrySettings   = iota // epoch, window, k, evidence per event, scene, site, and any lead for the fleet
+	entrySettings   = iota // epoch, window, k, evidence per event, scene, site, and any lead for the fleet and mark of a drill
 	entryKind              // position, name, weight, label
 	entryKindWord          // the list's number, the kind's name, word
 	entrySynonym           // the list's number, name, extent, word (empty for the name itself)
@@ -86,8 +86,11 @@ func settingsEntry(s Settings) wire.Writer {
 	for _, n := range []int64{s.EpochMs, int64(s.Window), int64(s.K), int64(s.EvidencePerEvent), s.SceneM, s.SiteM} {
 		w.Int(n)
 	}
-	if s.FleetLead != 0 {
+	if s.FleetLead != 0 || s.Drill {
 		w.Uint(uint64(s.FleetLead.Milliseconds()))
+	}
+	if s.Drill {
+		w.Bool(true)
 	}
 	return w
 }
@@ -141,10 +144,11 @@ func (r *Rules) addEntry(in *wire.Reader) {
 		if r.Settings != (Settings{}) {
 			in.Fail()
 		}
-		r.Settings = Settings{in.Int(), int(in.Int()), int(in.Int()), uint64(in.Int()), in.Int(), in.Int(), 0}
+		r.Settings = Settings{in.Int(), int(in.Int()), int(in.Int()), uint64(in.Int()), in.Int(), in.Int(), false, 0}
 		if in.More() {
 			r.Settings.FleetLead = time.Duration(in.UintUpTo(uint64(MaxEpoch.Milliseconds()))) * time.Millisecond
 		}
+		r.Settings.Drill = in.More() && in.Bool()
 	case entryKind:
 		if int(in.Byte()) != len(l.Kinds) {
 			in.Fail()

@@ -39,6 +39,9 @@ type Settings struct {
 	// position at the shelter, and not the event's.
 	SiteM int64 `json:"site_m" yaml:"site_m"`
 
+	// Drill marks everything as an exercise. It is never unset, since actors' reports and calls stay in the cluster.
+	Drill bool `json:"drill,omitempty" yaml:"-"`
+
 	// FleetLead is set only by Rules.Timing.
 	FleetLead time.Duration `json:"-" yaml:"-"`
 }

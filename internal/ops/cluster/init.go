@@ -51,6 +51,7 @@ func Init(plan Plan) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	first.Settings.Drill = plan.Drill
 	editable := rules.DefaultFile()
 	if plan.Sources.RulesFile != "" {
 		if editable, err = os.ReadFile(plan.Sources.RulesFile); err != nil {

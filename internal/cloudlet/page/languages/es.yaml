@@ -1,6 +1,8 @@
 # Written by a model, and checked by no native speaker.
 name: Español
 phrases:
+  This is an exercise. No help is sent.: Esto es un simulacro. No se envía ayuda.
+  In a real emergency, tell the staff here or call emergency services.: En una emergencia real, avise al personal de aquí o llame a emergencias.
   That report is closed.: Ese reporte está cerrado.
   Report an event: Reportar un suceso
   Report station: Estación de reportes

@@ -1,6 +1,8 @@
 # Written by a model, and checked by no native speaker.
 name: Français
 phrases:
+  This is an exercise. No help is sent.: Ceci est un exercice. Aucun secours n'est envoyé.
+  In a real emergency, tell the staff here or call emergency services.: En cas de véritable urgence, prévenez le personnel sur place ou appelez les secours.
   That report is closed.: Ce signalement est fermé.
   Report an event: Signaler un événement
   Report station: Poste de signalement

@@ -1,6 +1,8 @@
 # Written by a model, and checked by no native speaker.
 name: Kreyòl
 phrases:
+  This is an exercise. No help is sent.: Sa a se yon egzèsis. Yo p ap voye sekou.
+  In a real emergency, tell the staff here or call emergency services.: Si se yon vrè ijans, di moun k ap travay isit la, oswa rele sèvis ijans.
   That report is closed.: Rapò sa a fèmen.
   Report an event: Rapòte yon pwoblèm
   Report station: Estasyon rapò

@@ -1,6 +1,8 @@
 # Written by a model, and checked by no native speaker.
 name: Tiếng Việt
 phrases:
+  This is an exercise. No help is sent.: Đây là diễn tập. Sẽ không có cứu hộ.
+  In a real emergency, tell the staff here or call emergency services.: Nếu khẩn cấp thật, hãy báo cho nhân viên ở đây hoặc gọi số khẩn cấp.
   That report is closed.: Báo cáo đó đã đóng.
   Report an event: Báo cáo sự việc
   Report station: Trạm báo cáo
