@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,6 +26,7 @@ func init() {
 		Short: "Write a seeded workload folder with ground truth",
 		Example: `  crest-bench generate daily
   crest-bench generate peak --case state
+  crest-bench generate lull --case region --phase lull --duration 3h
   crest-bench generate small --cloudlets 5 --reports-per-hour 2000 --world highlands --shape split
   crest-bench generate city --world hostile --shape city
   crest-bench generate mixed --shape surge --reports-per-hour 1400000 --with city=400000,wide=200000`,
@@ -46,7 +48,8 @@ func init() {
 
 // addWorkloadFlags returns what completes o once the flags have been parsed.
 func addWorkloadFlags(flags *pflag.FlagSet, o *generate.Options) func() error {
-	named := flags.String("case", "daily", "what the other flags start from: daily, state, or the state's night")
+	named := flags.String("case", "daily", "what the other flags start from: daily, state, the state's night, or region")
+	flags.StringVar(&o.Phase, "phase", "", "of the region case: an hour of its peak (the default) or of a lull, or a whole day")
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "the same seed and flags give the same files")
 	flags.StringVar(&o.World, "world", o.World, "words, geography and noise: gulf, highlands, hostile, or a stranger's: "+strings.Join(stranger.Styles(), ", "))
 	flags.StringVar(&o.Shape, "shape", o.Shape, "the events' scores: ordinary, flat, split or surge; in the hostile world: "+strings.Join(hostile.Shapes(), ", "))
@@ -67,14 +70,21 @@ func addWorkloadFlags(flags *pflag.FlagSet, o *generate.Options) func() error {
 	flags.Float64Var(&o.Relatives, "relatives", 0, "fraction of an event's reporters whose pin is 15 to 150 km away")
 	flags.Float64Var(&o.WildFixes, "wild-fixes", 0, "fraction of pins with an accuracy of 20 to 120 km")
 	flags.Float64Var(&o.Chatter, "chatter", 0, "fraction of reports that are chatter, beside the usual share of the rest")
+	flags.Float64Var(&o.Dark, "dark", 0, "fraction of cloudlets that go dark by whole districts, for 1 to 72 hours or for ever")
+	flags.Float64Var(&o.Pleas, "pleas", 0, "fraction of the region case's reports that are pleas for life")
 	return func() error { return startFrom(*named, o, flags) }
 }
 
 // startFrom makes o the named case, but for the flags that were given.
 func startFrom(name string, o *generate.Options, flags *pflag.FlagSet) (err error) {
-	named, ok := map[string]generate.Options{"daily": generate.Daily(), "state": generate.State(), "night": generate.Night()}[name]
+	named, ok := map[string]generate.Options{
+		"daily": generate.Daily(), "state": generate.State(), "night": generate.Night(), "region": generate.Region(cmp.Or(o.Phase, generate.Peak)),
+	}[name]
 	if !ok {
-		return fmt.Errorf("unknown case %q: use daily, state or night", name)
+		return fmt.Errorf("unknown case %q: use daily, state, night or region", name)
+	}
+	if o.Phase != "" && name != "region" {
+		return errors.New("--phase is for the region case: add --case region")
 	}
 	given := map[pflag.Value]string{}
 	flags.Visit(func(f *pflag.Flag) {

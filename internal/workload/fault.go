@@ -20,8 +20,8 @@ const (
 	Stall = "stall"      // the link holds what its queue takes, and delivers it afterwards
 )
 
-// maxFaultS keeps the end of a fault within a time.Duration.
-const maxFaultS = 1e9
+// ForeverS is the length of a fault that never ends. It keeps every end within a time.Duration.
+const ForeverS = 1e9
 
 // Fault is one entry of faults.json.
 type Fault struct {
@@ -69,8 +69,8 @@ func (f Fault) check() error {
 		return fmt.Errorf("unknown fault %q: use %s, %s, %s, %s or %s", f.Fault, Cut, Slow, Stall, Kill, Pause)
 	case f.Producer == "":
 		return errors.New(`no "producer": give the id of a cloudlet`)
-	case min(f.AtS, f.ForS) < 0 || max(f.AtS, f.ForS) > maxFaultS:
-		return fmt.Errorf(`"at_s" and "for_s" must be from 0 to %.0f seconds`, maxFaultS)
+	case min(f.AtS, f.ForS) < 0 || max(f.AtS, f.ForS) > ForeverS:
+		return fmt.Errorf(`"at_s" and "for_s" must be from 0 to %.0f seconds`, ForeverS)
 	}
 	return nil
 }

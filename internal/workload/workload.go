@@ -9,12 +9,13 @@ import (
 	"crest/internal/model/report"
 )
 
-// The files of a workload folder. The last three are optional.
+// The files of a workload folder. All but the first two are optional.
 const (
 	ReportsFile   = "reports.jsonl"
 	FleetFile     = "fleet.json"
 	PlacesFile    = "places.csv"
 	FaultsFile    = "faults.json"
+	FactsFile     = "facts.jsonl"
 	DistrictsFile = "districts.geojson"
 )
 

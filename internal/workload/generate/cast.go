@@ -42,14 +42,18 @@ func (b *builder) addEvents(count int) {
 		e.regulars = 1 + int(b.reportsIn(b.Epoch)*e.weight/30)
 	}
 	b.events = append(b.events, ranked...)
+	b.addFalseAlarms(2)
+	for i, e := range slices.Concat(b.events, b.level) {
+		e.index = uint64(i)
+	}
+}
+
+func (b *builder) addFalseAlarms(rumours int) {
 	b.spam = b.minor()
-	for len(b.rumours) < 2 {
+	for len(b.rumours) < rumours {
 		if e := b.minor(); !e.kind.Novel {
 			b.rumours = append(b.rumours, e)
 		}
-	}
-	for i, e := range slices.Concat(b.events, b.level) {
-		e.index = uint64(i)
 	}
 }
 
@@ -95,7 +99,7 @@ func (b *builder) newEvent(role string, k *kind, t *town, p *place, s scene) *ev
 
 // majorAnywhere makes a major event at a new landmark, clear of its kin.
 func (b *builder) majorAnywhere(role string, k *kind, s scene) *event {
-	t := b.towns.draw(b.dice)
+	t := b.drawTown()
 	p := b.landmark(k.Forms[s.form], b.clearSpot(t, s.radius, k.Family), b.Geography.Listed)
 	return b.major(role, k, t, p, s)
 }
@@ -118,11 +122,16 @@ func (b *builder) novel() *event {
 
 // spread is a wide, long or moving event, with several landmarks on its ground.
 func (b *builder) spread(f form) *event {
-	const marks = 4
-	s := scene{form: f, radius: b.between(800, 1800), scatter: 40}
+	radius := b.between(800, 1800)
 	if f == wide {
-		s.radius = b.between(500, 1300)
+		radius = b.between(500, 1300)
 	}
+	return b.spreadOver(f, radius)
+}
+
+func (b *builder) spreadOver(f form, radius float64) *event {
+	const marks = 4
+	s := scene{form: f, radius: radius, scatter: 40}
 	s.axis = b.heading(s.radius)
 	e := b.majorAnywhere(string(f), b.commonKind(f), s)
 	e.markShare = 0.3
@@ -138,7 +147,7 @@ func (b *builder) spread(f form) *event {
 
 // neighbours are separate events of one kind in a row, a few hundred metres apart.
 func (b *builder) neighbours(count int) (events []*event) {
-	k, t := b.commonKind(point), b.towns.draw(b.dice)
+	k, t := b.commonKind(point), b.drawTown()
 	gap := b.between(280, 500)
 	step, middle := b.heading(gap), b.clearSpot(t, gap*float64(count)/2, k.Family)
 	for i := range count {
@@ -151,7 +160,7 @@ func (b *builder) neighbours(count int) (events []*event) {
 
 // strangers are unrelated events at one landmark.
 func (b *builder) strangers() []*event {
-	names, t := pick(b.dice, b.Strangers), b.towns.draw(b.dice)
+	names, t := pick(b.dice, b.Strangers), b.drawTown()
 	first, second := b.kind(names[0]), b.kind(names[1])
 	p := b.landmark(first.Forms[point], b.clearSpot(t, 100, first.Family, second.Family), b.Geography.Listed)
 	events := []*event{b.major("samespot", first, t, p, b.pointScene()), b.major("samespot", second, t, p, b.pointScene())}
@@ -164,18 +173,22 @@ func (b *builder) namesakes() []*event {
 	first := b.plain("namesake")
 	t := first.town
 	for t == first.town {
-		t = b.towns.draw(b.dice)
+		t = b.drawTown()
 	}
-	p := &place{name: first.name, word: first.word, at: b.clearSpot(t, 100, first.kind.Family), listed: b.IntN(2)}
-	b.landmarks = append(b.landmarks, p)
-	second := b.major("namesake", first.kind, t, p, b.pointScene())
+	second := b.namesakeOf(first, t)
 	first.sharesName, second.sharesName = true, true
 	return []*event{first, second}
 }
 
+func (b *builder) namesakeOf(first *event, t *town) *event {
+	p := &place{name: first.name, word: first.word, at: b.clearSpot(t, 100, first.kind.Family), listed: b.IntN(2)}
+	b.landmarks = append(b.landmarks, p)
+	return b.major("namesake", first.kind, t, p, b.pointScene())
+}
+
 // minor is an event of the long tail, which only the nearest cloudlets hear of.
 func (b *builder) minor() *event {
-	k, t := b.commonKind(point), b.towns.draw(b.dice)
+	k, t := b.commonKind(point), b.drawTown()
 	at := b.clearSpot(t, 0, k.Family)
 	p := b.corner(at)
 	if b.chance(0.2) {

@@ -11,6 +11,7 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 	if a.chance(e.markShare) {
 		spot = e.nearestMark(where)
 	}
+	spot = spot.knownAt(a.epochs(a.at))
 	v := slots{what: a.wording(k, p), town: e.town.name}
 	tags = a.tags(p, k)
 
@@ -19,6 +20,7 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 	pattern := "unnamed"
 	if named && (!hashtag || a.chance(0.6)) {
 		pattern, v.place = "named", a.mention(spot, p, atScene)
+		a.linkName(spot, v.place)
 		if !e.sharesSpot && a.chance(0.04) {
 			pattern = "vague"
 		}
@@ -28,7 +30,9 @@ func (a *author) describe(e *event, p *person, where xy, atScene bool) (text str
 		text += " " + s.say(a.dice, "intown", &v)
 	}
 	if hashtag {
-		if tag := a.favourite(spot.hashtags, p.cloudlet, spot); a.chance(0.5) {
+		tag := a.favourite(spot.hashtags, p.cloudlet, spot)
+		a.linkName(spot, spot.nameIn(tag))
+		if a.chance(0.5) {
 			tags = append(tags, tag)
 		} else {
 			text += " " + tag
@@ -54,7 +58,7 @@ func (a *author) namesTown(e *event, p *person) bool {
 // uses the bare word, which many places share.
 func (a *author) mention(spot *place, p *person, atScene bool) string {
 	switch u := a.Float64(); {
-	case u < 0.3 && spot.nicknames != nil:
+	case u < 0.3 && len(spot.nicknames) > 0:
 		return a.favourite(spot.nicknames, p.cloudlet, spot)
 	case u > 0.94 && atScene:
 		return spot.word[p.language]

@@ -15,7 +15,7 @@ type dice struct {
 
 // The first key of each family of streams.
 const (
-	keyRegion uint64 = iota
+	keyLand uint64 = iota
 	keyFleet
 	keyGazetteer
 	keySlice
@@ -27,6 +27,8 @@ const (
 	keyPerson
 	keyLines
 	keyRelative
+	keyDarkness
+	keyPlea
 )
 
 func newDice(keys ...uint64) dice {

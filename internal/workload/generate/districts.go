@@ -11,10 +11,8 @@ import (
 const loadRatio = 100
 
 // addDistrictTowns gives each district one town, on a square grid, with sizes spread evenly over loadRatio.
-func (b *builder) addDistrictTowns() {
+func (b *builder) addDistrictTowns(names choices) {
 	b.Geography.Rows = int(math.Ceil(math.Sqrt(float64(b.Districts))))
-	names := b.townNames()
-	shuffle(b.dice, names)
 	for i, rank := range b.Perm(b.Districts) {
 		b.addTown(names[i], math.Pow(loadRatio, -float64(rank)/float64(b.Districts-1)))
 	}
@@ -29,10 +27,10 @@ func (b *builder) outsideShare() float64 {
 	return b.between(0.1, 0.34)
 }
 
-// districts returns each town's cell of the grid, with winding borders that neighbours share exactly.
-func (r *region) districts() (all geom.GeoJSONFeatureCollection) {
+// districts returns each district's cell of the grid, with winding borders that neighbours share exactly.
+func (r *land) districts() (all geom.GeoJSONFeatureCollection) {
 	const steps = 24 // along one side
-	for i, t := range r.towns.items {
+	for i, t := range r.seats() {
 		x, y := steps*(i/r.Geography.Rows), steps*(i%r.Geography.Rows)
 		var ring []float64
 		for n := range 4*steps + 1 {

@@ -35,6 +35,8 @@ type event struct {
 	// reports, which come from anywhere.
 	audience lottery[*cloudlet]
 	farShare float64
+	// shelters, unless nil, are the cloudlets that most of that share comes from.
+	shelters *lottery[*cloudlet]
 	// regulars is how many people report it again and again.
 	regulars int
 
@@ -53,6 +55,16 @@ type scene struct {
 	axis   xy
 	// scatter is the deviation of the witnesses' distance from the trouble.
 	scatter float64
+	// A scene that spreads reaches its radius spreadEpochs after the epoch spreadFrom.
+	spreadFrom, spreadEpochs float64
+}
+
+// reach returns the part of its radius that a scene has, t epochs into the workload.
+func (s *scene) reach(t float64) float64 {
+	if s.spreadEpochs == 0 {
+		return 1
+	}
+	return min(max((t-s.spreadFrom)/s.spreadEpochs, 0.15), 1)
 }
 
 // witness returns where someone who sees the event stands, t epochs into the workload.
@@ -61,9 +73,9 @@ func (e *event) witness(d dice, t float64) xy {
 	p := e.at.plus(d.scatter(e.scatter))
 	switch e.form {
 	case wide:
-		return p.plus(d.inDisc(e.radius))
+		return p.plus(d.inDisc(e.radius * e.reach(t)))
 	case long:
-		return p.plus(e.axis.times(d.between(-1, 1)))
+		return p.plus(e.axis.times(d.between(-1, 1) * e.reach(t)))
 	case moving:
 		return p.plus(e.axis.times(1 - 2*math.Abs(math.Mod(t/epochsToCross, 2)-1)))
 	}

@@ -9,7 +9,7 @@ import (
 
 // fleet gives each cloudlet a link whose rate has nothing to do with its load.
 // One in twenty has a clock that is wrong by up to a day.
-func (r *region) fleet(d dice) *fleet.Fleet {
+func (r *land) fleet(d dice) *fleet.Fleet {
 	f := new(fleet.Fleet)
 	for _, c := range r.cloudlets.items {
 		p := fleet.Producer{
@@ -30,7 +30,7 @@ func (r *region) fleet(d dice) *fleet.Fleet {
 
 // faults gives each faulty cloudlet one fault in every six epochs, of up to two
 // epochs. Half begin just before an epoch's end, where they hurt most.
-func (r *region) faults(d dice) []workload.Fault {
+func (r *land) faults(d dice) []workload.Fault {
 	const spacing = 6
 	kinds := []string{workload.Cut, workload.Slow, workload.Kill, workload.Pause}
 	first, ends := r.epochEnds()

@@ -20,13 +20,15 @@ type Report struct {
 	workload.Line
 	// Truth names the real event, and is empty for chatter, spam, and talk that reports nothing.
 	Truth string `json:"truth"`
+	// Facts are nil but for the reports of real events in the region case.
+	Facts *workload.Facts `json:"-"`
 }
 
 // Workload is a planned workload. Its reports are made as they are asked for.
 type Workload struct {
 	Fleet  *fleet.Fleet
 	Faults []workload.Fault
-	region *region
+	land   *land
 }
 
 // New plans a workload.
@@ -36,15 +38,18 @@ func New(o Options) (*Workload, error) {
 		return nil, err
 	}
 	world, err := loadWorld(o.World)
+	if err == nil && o.Phase != "" {
+		err = world.addSpeech("region")
+	}
 	if err != nil {
 		return nil, err
 	}
-	if most := len(world.townNames()); o.Districts > most {
+	if most := len(world.townNames()); o.Districts > most && o.Phase == "" {
 		return nil, fmt.Errorf("%d districts: the world %s has names for %d", o.Districts, o.World, most)
 	}
-	r, d := buildRegion(o, world), newDice(keyFleet, o.Seed)
-	w := &Workload{Fleet: r.fleet(d), Faults: r.faults(d), region: r}
-	w.Faults = append(w.Faults, r.lines(w.Fleet)...)
+	r, d := buildLand(o, world), newDice(keyFleet, o.Seed)
+	w := &Workload{Fleet: r.fleet(d), Faults: r.faults(d), land: r}
+	w.Faults = append(append(w.Faults, r.lines(w.Fleet)...), r.darkness()...)
 	slices.SortStableFunc(w.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.AtS, b.AtS) })
 	return w, nil
 }
@@ -52,8 +57,8 @@ func New(o Options) (*Workload, error) {
 // Reports returns the reports in order of arrival, the same ones each time.
 func (w *Workload) Reports() iter.Seq[Report] {
 	return func(yield func(Report) bool) {
-		for i := range w.region.sliceCount() {
-			for _, r := range w.region.slice(i) {
+		for i := range w.land.sliceCount() {
+			for _, r := range w.land.slice(i) {
 				if !yield(r) {
 					return
 				}

@@ -102,8 +102,8 @@ func TestFolderHoldsTheStream(t *testing.T) {
 	if err != nil || !slices.Equal(faults, w.Faults) || len(faults) != 4 {
 		t.Errorf("want two faults for each of two cloudlets, got %v, error %v", faults, err)
 	}
-	if places, err := rules.ReadPlaces(open(workload.PlacesFile)); err != nil || len(places) == 0 || len(places) >= len(w.region.landmarks) {
-		t.Errorf("%d places of %d landmarks, error %v", len(places), len(w.region.landmarks), err)
+	if places, err := rules.ReadPlaces(open(workload.PlacesFile)); err != nil || len(places) == 0 || len(places) >= len(w.land.landmarks) {
+		t.Errorf("%d places of %d landmarks, error %v", len(places), len(w.land.landmarks), err)
 	}
 	o.Seed++
 	if other := slices.Collect(plan(t, o).Reports()); other[0].Text == read[0].Text {
@@ -261,7 +261,7 @@ func BenchmarkReports(b *testing.B) {
 	w := plan(b, Daily())
 	reports := 0
 	for i := 0; b.Loop(); i++ {
-		reports += len(w.region.slice(i % w.region.sliceCount()))
+		reports += len(w.land.slice(i % w.land.sliceCount()))
 	}
 	b.ReportMetric(float64(reports)/b.Elapsed().Seconds(), "reports/s")
 }

@@ -23,7 +23,7 @@ const (
 
 // lines puts some of a fleet into meshes, on slow links, and on links that are seldom up.
 // It returns their stalls and silences.
-func (r *region) lines(f *fleet.Fleet) (faults []workload.Fault) {
+func (r *land) lines(f *fleet.Fleet) (faults []workload.Fault) {
 	d := newDice(keyLines, r.Seed)
 	if r.HubLine != (fleet.HubLine{}) {
 		f.HubLine = &r.HubLine
@@ -47,10 +47,10 @@ func (r *region) lines(f *fleet.Fleet) (faults []workload.Fault) {
 
 func (o Options) cloudletsIn(share float64) int { return int(math.Round(share * float64(o.Cloudlets))) }
 
-// addMeshes joins cloudlets of one town behind terminals that queue for up to 8 s.
-func (r *region) addMeshes(d dice, f *fleet.Fleet) {
+// addMeshes joins cloudlets of one district behind terminals that queue for up to 8 s.
+func (r *land) addMeshes(d dice, f *fleet.Fleet) {
 	var meshes [][]*cloudlet
-	for _, t := range r.towns.items {
+	for _, t := range r.seats() {
 		for left := t.cloudlets; len(left) > 0; {
 			size := min(len(left), pick(d, []int{4, 8, 12, 16, largestMesh, largestMesh}))
 			meshes, left = append(meshes, left[:size]), left[size:]
@@ -71,7 +71,7 @@ func (r *region) addMeshes(d dice, f *fleet.Fleet) {
 }
 
 // stalls are mostly short, and seldom near longestStall.
-func (r *region) stalls(d dice, producer string) (faults []workload.Fault) {
+func (r *land) stalls(d dice, producer string) (faults []workload.Fault) {
 	gap := func() float64 { return math.Ceil(d.ExpFloat64() * meanStallGap.Seconds()) }
 	for at := gap(); at < r.Duration.Seconds(); at += gap() {
 		length := math.Ceil(math.Pow(longestStall.Seconds(), d.Float64()))
@@ -82,7 +82,7 @@ func (r *region) stalls(d dice, producer string) (faults []workload.Fault) {
 }
 
 // silences leave a link up for fitfulUp in each fitfulPeriod.
-func (r *region) silences(d dice, producer string) (faults []workload.Fault) {
+func (r *land) silences(d dice, producer string) (faults []workload.Fault) {
 	period, down := fitfulPeriod.Seconds(), (fitfulPeriod - fitfulUp).Seconds()
 	for at := -math.Floor(d.between(0, down)); at < r.Duration.Seconds(); at += period {
 		faults = append(faults, workload.Fault{AtS: max(at, 0), ForS: down + min(at, 0), Producer: producer, Fault: workload.Cut})

@@ -65,6 +65,13 @@ type Hardships struct {
 	WildFixes float64
 	// Chatter is the share of the reports that are chatter, beside the usual eighth of the rest.
 	Chatter float64
+
+	// Phase, unless empty, makes the land and events those of the region case, at that part of a storm.
+	Phase string
+	// Dark is the share of the cloudlets that go dark by whole districts.
+	Dark float64
+	// Pleas is the share of the reports, added chatter aside, from people whose life is in danger. It needs a Phase.
+	Pleas float64
 }
 
 // Daily returns the options for an hour of the case that crest is built for.
@@ -99,6 +106,20 @@ func Night() Options {
 	return o
 }
 
+// Region returns the options for a phase of the region case: an hour of its peak or of a lull, or a whole day.
+func Region(phase string) Options {
+	o := State()
+	o.Phase, o.Cloudlets, o.ReportsPerHour, o.Districts = phase, 2000, 200_000, 300
+	o.Dark, o.Pleas, o.Relatives, o.WildFixes = 0.4, 0.005, 0.03, 0.01
+	switch phase {
+	case Lull:
+		o.ReportsPerHour, o.Chatter = o.ReportsPerHour/peakToLull, Night().Chatter
+	case WholeDay:
+		o.Duration, o.Chatter = hoursPerDay*time.Hour, Night().Chatter
+	}
+	return o
+}
+
 func (o Options) withDefaults() Options {
 	daily := Daily()
 	o.World = cmp.Or(o.World, daily.World)
@@ -115,7 +136,16 @@ func (o Options) withDefaults() Options {
 }
 
 func (o Options) check() error {
+	_, isRegion := phaseHour[o.Phase]
 	switch {
+	case o.Phase != "" && !isRegion:
+		return fmt.Errorf("unknown phase %q: use %s, %s or %s", o.Phase, Peak, Lull, WholeDay)
+	case isRegion && (o.World != Gulf || o.Shape != Ordinary || o.Districts == 0):
+		return fmt.Errorf("the region case needs districts, the world %s and the shape %s", Gulf, Ordinary)
+	case !isRegion && o.Pleas != 0:
+		return errors.New("only the region case has pleas: give it a phase")
+	case o.Districts == 0 && o.Dark != 0:
+		return errors.New("cloudlets go dark by districts: give a number of districts")
 	case o.World != Gulf && o.World != Highlands:
 		return fmt.Errorf("unknown world %q: use %s or %s", o.World, Gulf, Highlands)
 	case o.Shape != Ordinary && o.Shape != Flat && o.Shape != Split && o.Shape != Surge:
@@ -145,7 +175,7 @@ func (o Options) check() error {
 	}{
 		{"faulty", o.Faulty}, {"meshed", o.Meshed}, {"slow", o.Slow}, {"fitful", o.Fitful},
 		{"meshed, slow and fitful", o.Meshed + o.Slow + o.Fitful},
-		{"relatives'", o.Relatives}, {"wild fixes'", o.WildFixes}, {"chatter", o.Chatter},
+		{"relatives'", o.Relatives}, {"wild fixes'", o.WildFixes}, {"chatter", o.Chatter}, {"dark", o.Dark}, {"pleas'", o.Pleas},
 	} {
 		if !(share.value >= 0 && share.value <= 1) {
 			return fmt.Errorf("a %s share of %v: give a fraction, such as 0.1", share.name, share.value)

@@ -2,6 +2,7 @@ package generate
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -13,8 +14,26 @@ type place struct {
 	at   xy
 	// Each cloudlet's users favour one of the nicknames and one of the hashtags.
 	nicknames, hashtags []string
+	// coined holds the epoch from which each nickname is in use, in order. It is nil if all always are.
+	coined []float64
 	// listed is how many of its names the gazetteer has.
 	listed int
+}
+
+// knownAt returns the place without the nicknames, and their hashtags, that are coined after epoch t.
+func (p *place) knownAt(t float64) *place {
+	count, _ := slices.BinarySearch(p.coined, t)
+	if count == len(p.coined) {
+		return p
+	}
+	known := *p
+	known.nicknames, known.hashtags = p.nicknames[:count], p.hashtags[:len(p.name)+count]
+	return &known
+}
+
+// nameIn returns the name of which one of the place's hashtags is made.
+func (p *place) nameIn(hashtag string) string {
+	return append(p.name[:], p.nicknames...)[slices.Index(p.hashtags, hashtag)]
 }
 
 // unique calls coin until it gives a name that nothing else has. The suffix
@@ -25,12 +44,18 @@ func (b *builder) unique(coin func(suffix string) string) string {
 		if try >= 30 {
 			suffix = fmt.Sprint(" ", try/10)
 		}
-		name := coin(suffix)
-		if key := strings.ToLower(squash(name)); !b.taken[key] {
-			b.taken[key] = true
+		if name := coin(suffix); b.take(name) {
 			return name
 		}
 	}
+}
+
+// take reserves a name, and reports whether it was free.
+func (b *builder) take(name string) bool {
+	key := nameKey(name)
+	free := !b.taken[key]
+	b.taken[key] = true
+	return free
 }
 
 // landmark makes a landmark of one of the given sorts. Its word is shared with

@@ -63,7 +63,7 @@ func know(e *event) knownEvent {
 }
 
 // fit is 0 unless the report names the event or is pinned on its ground.
-func (k knownEvent) fit(r *region, report Report, from *town, text map[string]bool) (fit float64) {
+func (k knownEvent) fit(r *land, report Report, from *town, text map[string]bool) (fit float64) {
 	if name := bestMatch(k.names, text); name >= 0.55 {
 		fit += 3 * name
 	}
@@ -86,11 +86,11 @@ func TestTruthIsRecoverable(t *testing.T) {
 	for _, world := range worlds {
 		w := plan(t, Options{Seed: 1, World: world, Duration: time.Minute})
 		var known []knownEvent
-		for _, e := range w.region.events[:decks*deckSize] {
+		for _, e := range w.land.events[:decks*deckSize] {
 			known = append(known, know(e))
 		}
 		towns := map[string]*town{}
-		for _, c := range w.region.cloudlets.items {
+		for _, c := range w.land.cloudlets.items {
 			towns[c.id] = c.town
 		}
 		var asked, right float64
@@ -104,7 +104,7 @@ func TestTruthIsRecoverable(t *testing.T) {
 			}
 			answer, best := "", 0.0
 			for _, k := range known {
-				if fit := k.fit(w.region, r, towns[r.Producer], text); fit > best {
+				if fit := k.fit(w.land, r, towns[r.Producer], text); fit > best {
 					answer, best = k.truth, fit
 				}
 			}

@@ -3,152 +3,172 @@ package generate
 import (
 	"fmt"
 	"math"
-
-	"crest/internal/model/geo"
+	"slices"
+	"strings"
 )
 
-// region is everything that holds for the whole workload: where things are and
-// what happens. It does not change once built, so slices can read it in parallel.
-type region struct {
-	Options
-	*world
-	towns     lottery[*town]
-	cloudlets lottery[*cloudlet]
-	landmarks []*place
-	// events are drawn by weight, and level events in turn.
-	events, level  []*event
-	surges         []surge
-	householdKinds []*kind
-	spam           *event
-	// rumours never happen, but draw enough questions and denials to rank if those counted.
-	rumours []*event
-}
+// The region case's land. Each district has its own names, so far places often share one.
+const (
+	districtAreaM2 = 1000e6
+	// sameTownNameM is the least distance between two towns of one name.
+	sameTownNameM = 60_000
+	// Evacuees go to districts that are this far from home.
+	nearestShelterM, farthestShelterM = 40_000, 250_000
+)
 
-type town struct {
-	name      string
-	centre    xy
-	radius    float64
-	cloudlets []*cloudlet
-	// major are the events heavy enough to be ranked.
-	major []*event
-}
-
-type cloudlet struct {
-	index uint64
-	id    string
-	at    xy
-	town  *town
-	load  float64
-	// secondLanguage is the share of its users who write in that language.
-	secondLanguage float64
-}
-
-// builder makes a region.
-type builder struct {
-	*region
-	dice
-	taken map[string]bool // names, folded
-}
-
-func buildRegion(o Options, w *world) *region {
-	b := &builder{
-		region: &region{Options: o, world: w},
-		dice:   newDice(keyRegion, o.Seed),
-		taken:  map[string]bool{},
-	}
-	events := min(max(o.ReportsPerHour/250, 2*deckSize), 8000)
-	if o.Districts > 0 {
-		b.addDistrictTowns()
-	} else {
-		b.addTowns(min(max(o.Cloudlets/25, events/500, 2), len(w.Towns)))
-	}
+// buildRegionCase lays out the region case, in place of the towns and events of the others.
+func (b *builder) buildRegionCase() {
+	b.Geography.TownGapM, b.Geography.Listed = math.Sqrt(districtAreaM2), 0.4
+	b.addDistrictTowns(make(choices, b.Districts))
+	b.addVillages()
+	b.nameTowns()
+	b.favourSomeWords()
 	b.addCloudlets()
-	b.addEvents(events)
-	b.addQuietLandmarks(events / 20)
-	b.householdKinds = w.kindsWhere(func(k *kind) bool { return k.Household })
-	return b.region
+	for i, seat := range b.seats() {
+		b.within(seat).addDistrictEvents(fmt.Sprintf("d%02d-", i), seat)
+	}
+	total := 0.0
+	for _, e := range b.events {
+		total += e.weight
+	}
+	for i, e := range b.events {
+		e.index, e.regulars = uint64(i), 1+int(b.reportsIn(b.Epoch)*e.weight/total/4)
+	}
+	b.addFalseAlarms(2 + b.Districts/8)
 }
 
-func (b *builder) addTowns(count int) {
-	shuffle(b.dice, b.Towns)
-	for _, name := range b.Towns[:count] {
-		b.addTown(name, math.Pow(float64(1+b.IntN(count)), -0.6))
+// addVillages gives each district up to three more towns, some of them on its border.
+func (b *builder) addVillages() {
+	for _, seat := range b.seats() {
+		count, angle := b.IntN(4), b.between(0, 2*math.Pi)
+		for i := range count {
+			size := seat.size * b.between(0.1, 0.4)
+			offset := polar(b.between(9000, 13_000), angle+2*math.Pi*float64(i)/float64(count))
+			b.towns.add(&town{district: seat.district, centre: seat.centre.plus(offset), radius: b.between(800, 2000), size: size, unlisted: b.chance(0.25)}, size)
+		}
 	}
 }
 
-// addTown puts a town in the next cell of the grid. The largest size is 1.
-func (b *builder) addTown(name string, size float64) {
-	g, i := b.Geography, len(b.towns.items)
-	cell := xy{float64(i / g.Rows), float64(i % g.Rows)}.plus(b.inDisc(0.15))
-	b.towns.add(&town{
-		name:   name,
-		centre: g.turn(cell.times(g.TownGapM)),
-		radius: g.TownRadiusM * (0.5 + 0.5*size),
-	}, size)
-}
-
-// turn maps an offset along and across the bearing to east and north.
-func (g geography) turn(p xy) xy {
-	bearing := g.BearingDeg * math.Pi / 180
-	return polar(p.x, bearing).plus(polar(p.y, bearing+math.Pi/2))
-}
-
-// somewhere returns a point of the town, or of its outskirts when spread is over 1.
-func (b *builder) somewhere(t *town, spread float64) xy {
-	p := b.inDisc(t.radius * spread)
-	p.x *= b.Geography.Stretch
-	return t.centre.plus(b.Geography.turn(p))
-}
-
-func (b *builder) addCloudlets() {
-	digits := max(len(fmt.Sprint(b.Cloudlets-1)), 3)
-	for i := range b.Cloudlets {
-		t := b.towns.draw(b.dice)
-		if i < len(b.towns.items) {
-			t = b.towns.items[i]
+// nameTowns draws half of the names from a short list, and makes the others of the words that streets have too.
+func (b *builder) nameTowns() {
+	common := b.townNames()
+	for _, t := range b.towns.items {
+		clashes := func(other *town) bool {
+			return other != t && other.name == t.name && other.centre.distance(t.centre) < sameTownNameM
 		}
-		c := &cloudlet{
-			index:          uint64(i),
-			id:             fmt.Sprintf("p%0*d", digits, i),
-			at:             b.somewhere(t, 0.9),
-			town:           t,
-			load:           b.logNormal(1.1),
-			secondLanguage: math.Pow(b.Float64(), 1/b.Noise.SecondLanguage-1),
-		}
-		t.cloudlets = append(t.cloudlets, c)
-		b.cloudlets.add(c, c.load)
-	}
-}
-
-func (r *region) degrees(p xy) (lat, lon float64) {
-	return geo.FromDegrees(r.Geography.Lat, r.Geography.Lon).Move(int64(p.x), int64(p.y)).Degrees()
-}
-
-// clear reports whether a reader could tell a scene of the given family and
-// radius at p from every major event of the town.
-func (t *town) clear(p xy, radius float64, family string) bool {
-	const kinGapM, strangerGapM = 450, 120
-	for _, e := range t.major {
-		gap := float64(strangerGapM)
-		if e.kind.Family == family {
-			gap = kinGapM + radius + e.radius
-		}
-		if p.distance(e.at) < gap {
-			return false
-		}
-	}
-	return true
-}
-
-// clearSpot searches ever farther out, so it ends even in a crowded town.
-func (b *builder) clearSpot(t *town, radius float64, families ...string) xy {
-	for spread := 1.0; ; spread += 0.02 {
-		p, clear := b.somewhere(t, spread), true
-		for _, family := range families {
-			clear = clear && t.clear(p, radius, family)
-		}
-		if clear {
-			return p
+		for t.name == "" || slices.ContainsFunc(b.towns.items, clashes) {
+			if t.name = pick(b.dice, common); b.chance(0.5) {
+				t.name = b.Speech[0].say(b.dice, "town", &slots{word: pair(pick(b.dice, b.Words))[0]})
+			}
 		}
 	}
 }
+
+// favourSomeWords makes a few words as common in names as Main and Oak are.
+func (b *builder) favourSomeWords() {
+	shuffle(b.dice, b.Words)
+	for rank, word := range b.Words[:20] {
+		b.Words = append(b.Words, slices.Repeat(choices{word}, 20/(rank+1))...)
+	}
+}
+
+// within returns a builder that keeps to one district, and knows only its names.
+func (b *builder) within(seat *town) *builder {
+	local := &builder{land: b.land, dice: b.dice, taken: map[string]bool{}, among: new(lottery[*town])}
+	for _, t := range b.towns.items {
+		if t.district == seat.district {
+			local.among.add(t, t.size)
+		}
+	}
+	return local
+}
+
+// addDistrictEvents adds a district's events, whose truths begin with the prefix, and its quiet landmarks.
+func (b *builder) addDistrictEvents(prefix string, seat *town) {
+	firstLandmark := len(b.landmarks)
+	var events []*event
+	for len(events) < 4+int(16*math.Sqrt(seat.size)) {
+		events = append(events, b.localMajors()...)
+	}
+	shuffle(b.dice, events)
+	for range 3 + int(30*seat.size) {
+		events = append(events, b.minor())
+	}
+	shelters := b.sheltersOf(seat)
+	for rank, e := range events {
+		e.truth = prefix + e.truth
+		e.weight = seat.size * zipf(rank+1) * b.logNormal(0.6)
+		e.farShare, e.shelters = b.outsideShare(), shelters
+		if rank == 0 && b.chance(0.02) { // the whole region talks of it, in ten ways
+			e.weight, e.farShare, e.shelters = 4*e.weight, 0.5, nil
+			e.hashtags = nil
+			b.makeFamous(e.place, 8-len(e.nicknames))
+		}
+		b.giveStormLife(e)
+	}
+	b.events = append(b.events, events...)
+	for range 8 {
+		b.landmark(anySite, b.somewhere(b.drawTown(), 1), 1)
+	}
+	seat.landmarks = slices.Clone(b.landmarks[firstLandmark:])
+}
+
+// localMajors draws one of the hard cases of a deck, or one that only a region has.
+func (b *builder) localMajors() []*event {
+	switch u := b.Float64(); {
+	case u < 0.04:
+		return b.neighbours(2 + b.IntN(2))
+	case u < 0.08:
+		return b.strangers()
+	case u < 0.14:
+		return []*event{b.farNamesake()}
+	case u < 0.15:
+		return []*event{b.spreadOver(long, b.between(3000, 7000))}
+	case u < 0.35:
+		return []*event{b.spread(pick(b.dice, []form{wide, wide, long, moving}))}
+	case u < 0.47:
+		return []*event{b.twoKinds()}
+	case u < 0.53:
+		return []*event{b.novel()}
+	}
+	return []*event{b.plain("plain")}
+}
+
+// farNamesake has the kind and the name of an event in another district, often the next.
+// Nobody who reports either knows of the other.
+func (b *builder) farNamesake() *event {
+	const nearbyEvents = 60
+	others := b.events
+	if b.chance(0.5) {
+		others = others[max(len(others)-nearbyEvents, 0):]
+	}
+	if len(others) > 0 {
+		if first := pick(b.dice, others); first.form == point && first.hashtags != nil && b.take(first.name[0]) {
+			return b.namesakeOf(first, b.drawTown())
+		}
+	}
+	return b.plain("plain")
+}
+
+// sheltersOf returns the cloudlets of up to three districts that take in a district's evacuees.
+func (b *builder) sheltersOf(home *town) *lottery[*cloudlet] {
+	var hosts lottery[*town]
+	for _, t := range b.seats() {
+		if way := t.centre.distance(home.centre); way > nearestShelterM && way < farthestShelterM {
+			hosts.add(t, t.size/way)
+		}
+	}
+	if hosts.total() == 0 {
+		return nil
+	}
+	shelters := new(lottery[*cloudlet])
+	for range 3 {
+		for _, c := range hosts.draw(b.dice).cloudlets {
+			shelters.add(c, c.load)
+		}
+	}
+	return shelters
+}
+
+// nameKey is equal for a name, its hashtag and its spelling without accents.
+func nameKey(name string) string { return strings.ToLower(squash(name)) }

@@ -22,12 +22,12 @@ const (
 
 // sliceLength returns the length of a slice: the time that is generated in one
 // piece, with its own dice, and over which the events' weights are fixed.
-func (r *region) sliceLength() time.Duration {
+func (r *land) sliceLength() time.Duration {
 	const reportsPerSlice = 8192
 	return r.Epoch / time.Duration(max(10, r.reportsIn(r.Epoch)/reportsPerSlice))
 }
 
-func (r *region) sliceCount() int {
+func (r *land) sliceCount() int {
 	return int((r.Duration + r.sliceLength() - 1) / r.sliceLength())
 }
 
@@ -38,7 +38,7 @@ type arrival struct {
 }
 
 // slice returns the reports of the i-th slice, in order of arrival.
-func (r *region) slice(i int) []Report {
+func (r *land) slice(i int) []Report {
 	from := time.Duration(i) * r.sliceLength()
 	a := newAuthor(r, uint64(i))
 	arrivals := r.arrivals(a.dice, from, min(from+r.sliceLength(), r.Duration))
@@ -55,8 +55,10 @@ func (r *region) slice(i int) []Report {
 		switch u := a.Float64(); {
 		case next.event != nil:
 			reports[n] = a.eventReport(next.event)
-		case a.optional(r.Chatter):
+		case a.optional(r.chatterAt(from)):
 			reports[n] = a.chatterReport()
+		case a.optional(r.Pleas):
+			reports[n] = a.pleaReport()
 		case u < eventShare && active.total() > 0:
 			reports[n] = a.eventReport(active.draw(a.dice))
 		case u < eventShare+householdShare:
@@ -74,11 +76,11 @@ func (r *region) slice(i int) []Report {
 	return reports
 }
 
-func (r *region) arrivals(d dice, from, to time.Duration) (arrivals []arrival) {
+func (r *land) arrivals(d dice, from, to time.Duration) (arrivals []arrival) {
 	add := func(e *event, from, to time.Duration) {
 		arrivals = append(arrivals, arrival{from + time.Duration(d.Int64N(int64(to-from))), e})
 	}
-	for serial := math.Round(r.reportsIn(from)); serial < math.Round(r.reportsIn(to)); serial++ {
+	for serial := math.Round(r.reportsBy(from)); serial < math.Round(r.reportsBy(to)); serial++ {
 		add(r.levelEvent(serial), from, to)
 	}
 	for _, s := range r.surges {
@@ -94,7 +96,7 @@ func (r *region) arrivals(d dice, from, to time.Duration) (arrivals []arrival) {
 // levelEvent returns the level event that the workload's serial-th report is
 // about, if any. They take turns, as drawing lots would spread them by over 3%,
 // and each sits out the share of its turns that its weight is short of 1.
-func (r *region) levelEvent(serial float64) *event {
+func (r *land) levelEvent(serial float64) *event {
 	turn, ok := nth(serial, levelShare)
 	if !ok || len(r.level) == 0 {
 		return nil

@@ -72,7 +72,7 @@ func TestTheStatesFolderHasItsLinesAndDistricts(t *testing.T) {
 				homes = append(homes, d.Properties["name"])
 			}
 		}
-		if town := w.region.cloudlets.items[i].town.name; len(homes) != 1 || homes[0] != town {
+		if town := w.land.cloudlets.items[i].town.name; len(homes) != 1 || homes[0] != town {
 			t.Fatalf("%s of %s lies in %v", p.ID, town, homes)
 		}
 	}
@@ -81,7 +81,7 @@ func TestTheStatesFolderHasItsLinesAndDistricts(t *testing.T) {
 // eventsByTruth returns the events that are no household's.
 func eventsByTruth(w *Workload) map[string]*event {
 	events := map[string]*event{}
-	for _, e := range w.region.events {
+	for _, e := range w.land.events {
 		events[e.truth] = e
 	}
 	return events
@@ -92,7 +92,7 @@ func TestDistrictsDifferAndHearOfEachOther(t *testing.T) {
 	o.Duration = time.Minute
 	w := plan(t, o)
 	events, towns := eventsByTruth(w), map[string]*town{}
-	for _, c := range w.region.cloudlets.items {
+	for _, c := range w.land.cloudlets.items {
 		towns[c.id] = c.town
 	}
 	loads, all, outside := map[*town]int{}, map[*event]float64{}, map[*event]float64{}
@@ -134,7 +134,7 @@ func TestRelativesWildFixesAndChatterHaveTheirShares(t *testing.T) {
 		case r.Location == nil || r.Location.AccuracyM == 0:
 		case r.Location.AccuracyM >= 20_000:
 			wild++
-		case geo.FromDegrees(r.Location.Lat, r.Location.Lon).Distance(geo.FromDegrees(w.region.degrees(e.at))) > 40_000:
+		case geo.FromDegrees(r.Location.Lat, r.Location.Lon).Distance(geo.FromDegrees(w.land.degrees(e.at))) > 40_000:
 			if far++; strings.Contains(strings.ToLower(r.Text), strings.ToLower(e.town.name)) {
 				namingTown++
 			}

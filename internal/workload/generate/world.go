@@ -113,17 +113,33 @@ func pair(s string) [2]string {
 }
 
 func loadWorld(name string) (*world, error) {
+	w := new(world)
+	return w, decodeWorldFile(name, w)
+}
+
+// addSpeech adds the patterns of another file of worlds/.
+func (w *world) addSpeech(name string) error {
+	var more [2]speech
+	err := decodeWorldFile(name, &more)
+	for language, s := range more {
+		for name, patterns := range s {
+			w.Speech[language][name] = append(w.Speech[language][name], patterns...)
+		}
+	}
+	return err
+}
+
+func decodeWorldFile(name string, value any) error {
 	data, err := worldFiles.ReadFile("worlds/" + name + ".yaml")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
-	w := new(world)
-	if err := decoder.Decode(w); err != nil {
-		return nil, fmt.Errorf("world %s: %w", name, err)
+	if err := decoder.Decode(value); err != nil {
+		return fmt.Errorf("world %s: %w", name, err)
 	}
-	return w, nil
+	return nil
 }
 
 func (w *world) townNames() choices { return slices.Concat(w.Towns, w.MoreTowns) }

@@ -22,7 +22,13 @@ func Write(dir string, o Options) error {
 	if err := w.WriteSetting(dir); err != nil {
 		return err
 	}
-	return writeFile(filepath.Join(dir, workload.ReportsFile), w.writeReports)
+	return writeFile(filepath.Join(dir, workload.ReportsFile), func(reports io.Writer) error {
+		path := filepath.Join(dir, workload.FactsFile)
+		if o.Phase == "" {
+			return errors.Join(os.RemoveAll(path), w.writeReports(reports, io.Discard))
+		}
+		return writeFile(path, func(facts io.Writer) error { return w.writeReports(reports, facts) })
+	})
 }
 
 // WriteSetting writes every file of the folder but the reports, for a caller
@@ -40,10 +46,10 @@ func (w *Workload) WriteSetting(dir string) error {
 }
 
 func (w *Workload) writeDistricts(path string) error {
-	if w.region.Districts == 0 {
+	if w.land.Districts == 0 {
 		return os.RemoveAll(path)
 	}
-	return writeFile(path, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.region.districts()) })
+	return writeFile(path, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.land.districts()) })
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
@@ -62,36 +68,42 @@ func indented(value any) func(io.Writer) error {
 	}
 }
 
-func (w *Workload) writeReports(out io.Writer) error {
+func (w *Workload) writeReports(out, facts io.Writer) error {
 	type encoded struct {
-		lines bytes.Buffer
-		err   error
+		lines, facts bytes.Buffer
+		err          error
 	}
 	encode := func(i int) *encoded {
-		reports, e := w.region.slice(i), new(encoded)
+		reports, e := w.land.slice(i), new(encoded)
 		e.lines.Grow(320 * len(reports))
-		encoder := json.NewEncoder(&e.lines)
+		encoder, factsEncoder := json.NewEncoder(&e.lines), json.NewEncoder(&e.facts)
 		encoder.SetEscapeHTML(false)
 		for n := 0; n < len(reports) && e.err == nil; n++ {
 			e.err = encoder.Encode(&reports[n])
+			if reports[n].Facts != nil {
+				e.err = errors.Join(e.err, factsEncoder.Encode(reports[n].Facts))
+			}
 		}
 		return e
 	}
-	for e := range inOrder(w.region.sliceCount(), encode) {
+	for e := range inOrder(w.land.sliceCount(), encode) {
 		if e.err != nil {
 			return e.err
 		}
 		if _, err := e.lines.WriteTo(out); err != nil {
 			return err
 		}
+		if _, err := e.facts.WriteTo(facts); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// writePlaces lists every town and some landmarks, a little off their true
+// writePlaces lists most towns and some landmarks, a little off their true
 // positions, and never by a nickname.
 func (w *Workload) writePlaces(out io.Writer) error {
-	r := w.region
+	r := w.land
 	d := newDice(keyGazetteer, r.Seed)
 	rows := [][]string{{"name", "aliases", "lat", "lon"}}
 	add := func(name, alias string, at xy) {
@@ -99,7 +111,9 @@ func (w *Workload) writePlaces(out io.Writer) error {
 		rows = append(rows, []string{name, alias, strconv.FormatFloat(lat, 'f', -1, 64), strconv.FormatFloat(lon, 'f', -1, 64)})
 	}
 	for _, t := range r.towns.items {
-		add(t.name, "", t.centre)
+		if !t.unlisted {
+			add(t.name, "", t.centre)
+		}
 	}
 	// The order of the landmarks would give away the order of the events.
 	for _, i := range d.Perm(len(r.landmarks)) {
