@@ -23,7 +23,7 @@ type scoreFlags struct {
 	window           string
 	crest, rules     string
 	rankings, labels string
-	verbose          bool
+	verbose, byEpoch bool
 }
 
 func init() {
@@ -46,6 +46,7 @@ func init() {
 	flags.IntVar(&f.K, "k", 25, "events in a ranking")
 	flags.IntVar(&f.DistrictK, "district-k", 10, "events in the ranking of each district of the workload, or 0 to leave those out")
 	flags.BoolVarP(&f.verbose, "verbose", "v", false, "first explain each miss, with sample reports")
+	flags.BoolVar(&f.byEpoch, "by-epoch", false, "first print the main measures of each epoch")
 	cmd.MarkFlagsOneRequired("crest", "rankings")
 	cmd.MarkFlagsMutuallyExclusive("crest", "rankings")
 	cmd.MarkFlagsMutuallyExclusive("rules", "rankings")
@@ -117,6 +118,13 @@ func (f scoreFlags) print(w io.Writer, dir string) error {
 		defer file.Close()
 		files = append(files, file)
 	}
+	switch facts, err := os.Open(filepath.Join(dir, workload.FactsFile)); {
+	case err == nil:
+		defer facts.Close()
+		f.Facts = facts
+	case !errors.Is(err, os.ErrNotExist):
+		return err
+	}
 	reports := files[0]
 	result, err := score.Score(reports, files[1], files[2], f.Options)
 	if err != nil {
@@ -127,6 +135,11 @@ func (f scoreFlags) print(w io.Writer, dir string) error {
 			return err
 		}
 		if err := result.Explain(w, reports); err != nil {
+			return err
+		}
+	}
+	if f.byEpoch {
+		if err := result.WriteEpochs(w); err != nil {
 			return err
 		}
 	}

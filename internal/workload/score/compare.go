@@ -249,6 +249,10 @@ func (r *Result) addRanked(c *comparison, ranked *rankedEvent) {
 	if chatter := ranked.parts[noEvent]; chatter != nil && chatter.atLeast(purePercent, &ranked.share) {
 		r.ChatterRows++
 	}
+	if c.joinsFarScenes(ranked) {
+		r.FarRows++
+		r.noteRanked(c, ranked, "joins far scenes")
+	}
 	switch e := ranked.shows; {
 	case e == nil:
 		r.Phantoms++

@@ -4,34 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
-	"crest/internal/model/report"
 )
-
-// mostPins is how many of a true event's first pins decide its district.
-const mostPins = 200
-
-// notePin counts a pin of a true event for the district that holds it.
-func (t *truth) notePin(event int32, pin *report.Location) {
-	if t.Districts == nil || pin == nil || event == noEvent || len(t.pins[event]) == mostPins {
-		return
-	}
-	if d, inside := t.Districts.At(geo.FromDegrees(pin.Lat, pin.Lon)); inside {
-		t.pins[event] = append(t.pins[event], int16(d))
-	}
-}
-
-// homeOf returns the ID of the district that has most of a true event's pins, or nothing.
-func (t *truth) homeOf(event int32) (id string) {
-	counts, most := map[int16]int{}, 0
-	for _, d := range t.pins[event] {
-		if counts[d]++; counts[d] > most {
-			id, most = t.Districts.All()[d].ID, counts[d]
-		}
-	}
-	return id
-}
 
 // addDistrict adds a district's ranking to its epoch's.
 func (out *output) addDistrict(r *ranking.Ranking) {
@@ -52,7 +26,7 @@ func (r *Result) addDistricts(whole *comparison, histories map[string]*history) 
 	own := map[string][]*trueEvent{}
 	for _, e := range whole.events[noEvent+1:] {
 		if e != nil && e.phones >= fewestPhones {
-			home := whole.homeOf(e.index)
+			home := whole.sites[e.index].home
 			own[home] = append(own[home], e)
 		}
 	}

@@ -24,6 +24,10 @@ type output struct {
 	places map[string]int
 }
 
+func newOutput() *output {
+	return &output{districts: map[string]*ranking.Ranking{}, places: map[string]int{}}
+}
+
 // label puts a report in the ranked event at an index of shown.
 type label struct{ report, ranked int32 }
 
@@ -32,7 +36,7 @@ func readRankings(r io.Reader, o Options) (map[int64]*output, error) {
 	outputs := map[int64]*output{}
 	decoder := json.NewDecoder(r)
 	for n := 1; ; n++ {
-		out := &output{districts: map[string]*ranking.Ranking{}, places: map[string]int{}}
+		out := newOutput()
 		err := decoder.Decode(&out.Ranking)
 		out.epoch = o.epochOf(out.EndsAt) - 1
 		switch {

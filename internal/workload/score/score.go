@@ -13,6 +13,7 @@ import (
 
 	"crest/internal/model/district"
 	"crest/internal/model/ranking"
+	"crest/internal/workload"
 )
 
 // Options are the settings that the reports were ranked with.
@@ -24,6 +25,8 @@ type Options struct {
 	// Districts may be nil.
 	Districts *district.Map
 	DistrictK int
+	// Facts, unless nil, is the workload's facts.jsonl. It gives the true scenes and the linked ceiling.
+	Facts io.Reader
 }
 
 func (o Options) check() error {
@@ -57,8 +60,7 @@ func (o Options) value(age int64) int64 {
 type Result struct {
 	Epochs int
 	Hours  float64
-	// Wanted counts the places in the true top k, and ShownOnce those filled well.
-	Wanted, ShownOnce int
+	Counts
 	// WorstShownOnce is the count in the epoch with the most misses.
 	WorstShownOnce, worstMisses int
 	Top3Absent                  int
@@ -67,16 +69,19 @@ type Result struct {
 	Fused, Phantoms  int
 	// Witnessed counts the wanted events of five phones or more, and WitnessedOnce those shown once.
 	Witnessed, WitnessedOnce int
-	// ChatterRows counts the Rows that are nearly all chatter.
-	Rows, ChatterRows int
+	// FollowedIDs counts the IDs that have stood for a true event.
+	FollowedIDs int
 	// Of the Labelled reports, Right are in the ranked event that best shows their
 	// true event. Relevant are the reports that should have been.
 	Labelled, Relevant, Right int
-	IDChanges, Merges, Splits int
 
 	// Districts, unless nil, holds the same measures summed over the districts too.
 	Districts *Result
+	// Linked, unless nil, holds the measures of the true events as far as a pin or a name links their reports.
+	Linked *Result
 
+	// upTo holds the Counts after each epoch.
+	upTo  []Counts
 	notes []note
 	// byDistrict holds each one's ShownOnce and Wanted.
 	byDistrict map[string][2]int
@@ -91,6 +96,12 @@ func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reports: %w", err)
 	}
+	if o.Facts != nil {
+		if err := workload.ReadFacts(o.Facts, t.noteFacts); err != nil {
+			return nil, fmt.Errorf("facts: %w", err)
+		}
+	}
+	t.locate()
 	outputs, err := readRankings(rankings, o)
 	if err != nil {
 		return nil, fmt.Errorf("rankings: %w", err)
@@ -105,8 +116,17 @@ func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
 	for _, number := range slices.Sorted(maps.Keys(outputs)) {
 		byEpoch[outputs[number].epoch] = outputs[number]
 	}
+	r, err := t.judge(byEpoch)
+	if err == nil && o.Facts != nil {
+		r.Linked, err = t.judge(t.linkedOutputs(slices.Sorted(maps.Keys(byEpoch))))
+	}
+	return r, err
+}
+
+func (t *truth) judge(byEpoch map[int64]*output) (*Result, error) {
 	r, ids, districts := new(Result), newHistory(), map[string]*history{}
-	for _, d := range o.Districts.All() {
+	topMeanings, allMeanings := meanings{}, meanings{}
+	for _, d := range t.Districts.All() {
 		r.Districts, districts[d.ID] = &Result{byDistrict: map[string][2]int{}}, newHistory()
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
@@ -115,14 +135,19 @@ func Score(reports, rankings, labels io.Reader, o Options) (*Result, error) {
 			return nil, fmt.Errorf("labels: %w", err)
 		}
 		r.add(c)
-		if ids.follow(c, r); r.Districts != nil {
-			r.Districts.addDistricts(c, districts)
+		ids.follow(c, r)
+		topMeanings.follow(c, c.ranked, r)
+		r.upTo = append(r.upTo, r.Counts)
+		if d := r.Districts; d != nil {
+			allMeanings.follow(c, c.shown, d)
+			d.addDistricts(c, districts)
+			d.upTo = append(d.upTo, d.Counts)
 		}
 	}
 	if r.Districts != nil {
 		r.notes = append(r.notes, r.Districts.notes...)
 	}
-	r.Hours = float64(r.Epochs) * o.Epoch.Hours()
+	r.Hours = float64(r.Epochs) * t.Epoch.Hours()
 	return r, nil
 }
 
@@ -145,30 +170,48 @@ func (r *Result) String() string {
 	line("true_events_mean", 2, ratio(r.Wanted, r.Epochs))
 	line("shown_once_mean", 2, ratio(r.ShownOnce, r.Epochs))
 	line("shown_once_worst", 0, float64(r.WorstShownOnce))
+	line("shown_once_first", 0, float64(r.inEpoch(0).ShownOnce))
 	line("top3_absent", 0, float64(r.Top3Absent))
 	line("fragments_per_event", 3, ratio(r.Fragments, r.Found))
 	line("fused_mean", 2, ratio(r.Fused, r.Epochs))
 	line("phantoms_mean", 2, ratio(r.Phantoms, r.Epochs))
 	line("five_phones_shown_once", 3, ratio(r.WitnessedOnce, r.Witnessed))
 	line("chatter_rows", 3, ratio(r.ChatterRows, r.Rows))
+	line("far_rows", 0, float64(r.FarRows))
+	line("turned_ids", 0, float64(r.TurnedIDs))
+	line("followed_ids", 0, float64(r.FollowedIDs))
 	line("precision", 4, r.Precision())
 	line("recall", 4, r.Recall())
 	line("f1", 4, r.F1())
 	line("id_changes_per_hour", 2, float64(r.IDChanges)/r.Hours)
 	line("merges_per_hour", 2, float64(r.Merges)/r.Hours)
 	line("splits_per_hour", 2, float64(r.Splits)/r.Hours)
-	line("needless_changes_per_hour", 2, float64(r.IDChanges+r.Merges+r.Splits)/r.Hours)
+	line("needless_changes_per_hour", 2, float64(r.needless())/r.Hours)
+	if l := r.Linked; l != nil {
+		line("linked_shown_once_mean", 2, ratio(l.ShownOnce, l.Epochs))
+		line("linked_shown_once_first", 0, float64(l.inEpoch(0).ShownOnce))
+	}
 	if d := r.Districts; d != nil && d.Wanted > 0 {
 		const goal = 0.9
 		shares := d.Shares()
 		below, _ := slices.BinarySearch(shares, goal)
 		line("district_leaders", 0, float64(d.Wanted))
 		line("district_shown_once", 4, ratio(d.ShownOnce, d.Wanted))
+		line("district_shown_once_first", 4, ratio(d.inEpoch(0).ShownOnce, d.inEpoch(0).Wanted))
 		line("district_shown_once_worst", 4, shares[0])
 		line("districts_under_90_percent", 0, float64(below))
 		line("district_chatter_rows", 3, ratio(d.ChatterRows, d.Rows))
+		line("district_rows", 0, float64(d.Rows))
+		line("district_far_rows", 0, float64(d.FarRows))
+		line("district_turned_ids", 0, float64(d.TurnedIDs))
+		line("district_followed_ids", 0, float64(d.FollowedIDs))
 		line("district_f1", 4, d.F1())
-		line("district_needless_changes_per_hour", 2, float64(d.IDChanges+d.Merges+d.Splits)/r.Hours/float64(len(d.byDistrict)))
+		line("district_needless_changes_per_hour", 2, float64(d.needless())/r.Hours/float64(len(d.byDistrict)))
+		if r.Linked != nil {
+			l := r.Linked.Districts
+			line("linked_district_shown_once", 4, ratio(l.ShownOnce, l.Wanted))
+			line("linked_district_shown_once_first", 4, ratio(l.inEpoch(0).ShownOnce, l.inEpoch(0).Wanted))
+		}
 	}
 	return b.String()
 }

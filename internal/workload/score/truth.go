@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"crest/internal/model/geo"
 	"crest/internal/workload"
 )
 
@@ -29,8 +30,11 @@ type truth struct {
 	// keys share a 64-bit hash in about one run of 100,000.
 	byID map[uint64]int32
 	seed maphash.Seed
-	// pins holds the districts of each true event's pins.
-	pins map[int32][]int16
+	// pins holds each true event's first pins, or its scene by the facts, until sites is made of them.
+	pins  map[int32][]geo.Point
+	sites map[int32]site
+	// links holds each report's links by the facts.
+	links map[int32][]string
 }
 
 type trueReport struct {
@@ -56,7 +60,7 @@ func (t *truth) vote(report int32, epoch int64) int64 {
 
 func readTruth(reports io.Reader, o Options) (*truth, error) {
 	t := &truth{Options: o, names: []string{noEvent: "no event"}, byEpoch: map[int64][]int32{}, byID: map[uint64]int32{}, seed: maphash.MakeSeed()}
-	t.pins = map[int32][]int16{}
+	t.pins, t.links = map[int32][]geo.Point{}, map[int32][]string{}
 	events := map[string]int32{"": noEvent}
 	err := workload.ReadTruth(reports, func(l workload.Line, name string) error {
 		event, known := events[name]
