@@ -35,6 +35,7 @@ func (h *handler) earlierCodeOf(saved *store.Saved) string {
 }
 
 // savedUnder returns the report whose code someone has typed, or store.ErrNotFound.
+// While the log waits for its mirror, which may have that report, the error is store.ErrPaused instead.
 func (h *handler) savedUnder(typed string) (store.Saved, error) {
 	code := strings.Join(strings.FieldsFunc(asTypable(typed), func(c rune) bool { return c == ' ' || c == '-' }), "-")
 	var given uint64
@@ -49,6 +50,7 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 		}
 		return saved, err
 	}
+	_, term := h.Store.Mode()
 	find := at
 	if given == 0 {
 		find = func(uint64) (store.Saved, error) { return h.heldUnder(is) }
@@ -61,6 +63,9 @@ func (h *handler) savedUnder(typed string) (store.Saved, error) {
 		if saved, err := at(seq); !errors.Is(err, store.ErrNotFound) {
 			return saved, err
 		}
+	}
+	if mode, termNow := h.Store.Mode(); mode != store.Numbering || termNow != term {
+		return store.Saved{}, store.ErrPaused
 	}
 	return store.Saved{}, cmp.Or(err, store.ErrNotFound)
 }

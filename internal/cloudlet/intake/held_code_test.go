@@ -36,8 +36,17 @@ func TestAHeldCallersCodeReadsTheAnswerDuringAndAfterTheHold(t *testing.T) {
 				t.Errorf("in mode %v, receipt %d gets %d %s", mode, i, status, reply)
 			}
 		}
-		if status, _ := c.call(t, http.MethodGet, receiptsPath+"0-k7xq2-m9f3a", "", ""); status != http.StatusNotFound {
-			t.Errorf("in mode %v, a guess gets %d", mode, status)
+	}
+}
+
+func TestAnUnknownCodeIsDeniedOnlyByAWholeLog(t *testing.T) {
+	c := start(t)
+	for mode, want := range map[store.Mode]int{store.Holding: 503, store.Paused: 503, store.Numbering: 404} {
+		c.switchTo(t, mode)
+		for _, code := range []string{"0-k7xq2-m9f3a", "7-k7xq2-m9f3a"} {
+			if status, reply := c.call(t, http.MethodGet, receiptsPath+code, "", ""); status != want {
+				t.Errorf("in mode %v, %s gets %d %s", mode, code, status, reply)
+			}
 		}
 	}
 }
