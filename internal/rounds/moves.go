@@ -119,8 +119,12 @@ func (p *peer) movesUnder(k *knowledge, s *tally.Scheme) *message.Moved {
 
 // hasBookFor reports whether the hub can label an epoch's reports by itself.
 func (p *peer) hasBookFor(k *knowledge, s *tally.Scheme) bool {
-	current := p.book != nil && p.book.Last.Step == p.mark.LastStep
-	return current && k.whole != nil && p.book.After <= tally.Start(k.cuts) && p.canCount(s, k.cuts)
+	return p.hasCurrentBook() && k.whole != nil && p.book.After <= tally.Start(k.cuts) && p.canCount(s, k.cuts)
+}
+
+// hasCurrentBook reports whether the hub's copy of the book has the last ranking, and none that a step has said the cloudlet forgot.
+func (p *peer) hasCurrentBook() bool {
+	return p.book != nil && p.book.Last.Step == p.mark.LastStep && p.book.From >= p.mark.RemembersFrom
 }
 
 // takeMoves takes in what an answer says of the cloudlet's book.
@@ -234,7 +238,7 @@ func (a *attempt) noteLabels(now *counting) {
 // wantBook has a question for all of a cloudlet's votes ask for its book too, unless the hub has a copy.
 func (p *peer) wantBook(q *question) {
 	forAllVotes := q.Sample != nil && q.At() == tally.Final && q.Sample.Stride == 1 && !q.Sample.Unmatched && q.Track == 0
-	if lacks := p.book == nil || p.book.Last.Step != p.mark.LastStep; forAllVotes && lacks && p.mark.LastStep != 0 {
+	if forAllVotes && !p.hasCurrentBook() && p.mark.LastStep != 0 {
 		q.BookLabels = int(min(p.Budget/bookShare, mostLabels/2))
 	}
 }

@@ -69,3 +69,27 @@ func TestALeaderThatIsStillFetchingItsHistoryCostsNoBook(t *testing.T) {
 		t.Errorf("its book began at step %d, and now at %d; the ranking after the fetch lacks the moves of %v", from, now, f.newest(3).MovedWithout)
 	}
 }
+
+// The hub counts p0's few votes by itself, with a copy of the book. A revision, which p1 brings, goes by p0's own word.
+func TestALostBookIsAnnouncedOnce(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.keepBooks()
+	f.cutAt = func(id string, at time.Time) uint64 {
+		return uint64(min(len(f.votes[id]), max(0, int(at.Sub(benchStart)/time.Second))))
+	}
+	f.deaf = func(id string, epoch int64) bool {
+		return id == "p1" && epoch%3 == 0 && f.clock.Before(f.settings.End(epoch).Add(6*time.Second))
+	}
+	f.runUntil(141 * time.Second)
+	f.call("p0")
+	f.runUntil(241 * time.Second)
+	var said []uint64
+	for _, step := range f.steps {
+		if from := step.Producers[0].RemembersFrom; from != 0 {
+			said = append(said, from)
+		}
+	}
+	if len(said) != 2 || said[0] >= said[1] {
+		t.Errorf("the steps say that it remembers from %v, want its first step and one later", said)
+	}
+}
