@@ -1,7 +1,6 @@
 package strays
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -98,6 +97,7 @@ func (d *Desk) endingsAfter(seq uint64) (found roaming.Endings, err error) {
 }
 
 // endingsAt returns what a version's arrival has ended: its target, and the version itself if its correction came first.
+// If it completes a chain of corrections that ends in a withdrawal, the whole chain is withdrawn.
 func (d *Desk) endingsAt(f localFamily, v *report.Report) (endings []roaming.Ending) {
 	add := func(target, by *report.Report) {
 		if target == nil || by == nil || target.Origin.ID == by.Origin.ID {
@@ -107,11 +107,12 @@ func (d *Desk) endingsAt(f localFamily, v *report.Report) (endings []roaming.End
 			endings = append(endings, d.endingOf(target, by))
 		}
 	}
-	if names := targetOf(v).Names(); len(names) > 0 {
-		add(cmp.Or(f.names[names[0]], f.names[names[len(names)-1]]), v)
-	}
+	add(f.target(v), v)
 	if v.Replaced {
 		add(v, f.correctionOf(v))
+	}
+	for _, earlier := range f.withdrawnThrough(v) {
+		add(earlier, f.standing)
 	}
 	return endings
 }

@@ -69,6 +69,38 @@ func (f localFamily) missingTarget(v *report.Report) roaming.Ref {
 	return target
 }
 
+// target returns the version that v corrects, or nil if the log lacks it.
+func (f localFamily) target(v *report.Report) *report.Report {
+	for _, name := range targetOf(v).Names() {
+		if found := f.names[name]; found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// withdrawnThrough returns the versions that the sender's withdrawal ends by way of later corrections.
+// It returns them only for the version of that chain which entered the log last, so that they are told once.
+func (f localFamily) withdrawnThrough(v *report.Report) []*report.Report {
+	if !f.standing.Withdraws || !f.standing.ReplacedBy.IsZero() {
+		return nil
+	}
+	var chain []*report.Report
+	for next := f.standing; next != nil && len(chain) < maxOutdated && !slices.Contains(chain, next); next = f.target(next) {
+		chain = append(chain, next)
+	}
+	var last *report.Report
+	for _, version := range f.versions {
+		if !version.Again && slices.ContainsFunc(chain, func(link *report.Report) bool { return link.Origin.ID == version.Origin.ID }) {
+			last = version
+		}
+	}
+	if last == nil || last.Origin.ID != v.Origin.ID {
+		return nil
+	}
+	return chain[min(2, len(chain)):]
+}
+
 // correctionOf returns a version that names another as its target, or nil.
 func (f localFamily) correctionOf(target *report.Report) *report.Report {
 	isItsName := func(name roaming.Name) bool { return slices.Contains(refOf(target).Names(), name) }
