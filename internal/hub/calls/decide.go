@@ -312,26 +312,16 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
 	like := call.Cover{State: cmp.Or(state, r.State())}
 	like.Intent = intentOf(d, r.State(), like.State)
-	saw := func(earlier scene.Stamp) {
+	for _, earlier := range r.Decisions {
 		e.After = max(e.After, earlier.Order)
 		other := x.storedDecision(earlier.Key)
 		if parted := e.Site+other.Site != "" || e.Restored != other.Restored; parted && !slices.Contains(e.Saw, earlier.Key) {
 			e.Saw = append(e.Saw, earlier.Key)
 		}
 	}
-	for _, earlier := range r.Decisions {
-		saw(earlier.Stamp)
-	}
 	for it := range x.items(r, false) {
 		like.Incidental = !r.Shared() && it.Key != r.First && it.Key != r.Named
-		if e.Add(like, it.Ref); it.Key == r.First || it.Words != 0 {
-			continue
-		}
-		for _, mark := range x.storedMessage(it.Key).Marks {
-			if mayBeAnothers := mark.Incidental && mark.As == it.As; mayBeAnothers { // The row does not list it, and it must not hold the row open.
-				saw(mark.Stamp)
-			}
-		}
+		e.Add(like, it.Ref)
 	}
 }
 

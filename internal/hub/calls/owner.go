@@ -6,6 +6,7 @@ import (
 
 	"crest/internal/hub/access"
 	"crest/internal/model/call"
+	"crest/internal/model/scene"
 )
 
 // authored is what a decision's maker said.
@@ -82,10 +83,29 @@ func (x index) lastArrival(r *row) (last uint64) {
 // isDisputed reports whether a row has decisions from both sides of a cut that someone must look at.
 func (q *quoter) isDisputed(r *row) bool {
 	differ := func(a, b *string) bool { return a != nil && b != nil && *a != *b }
-	return len(r.Decisions) > 0 && q.storedMessage(r.Bearer.Key).Disputed(r.Bearer.As, func(one, other uint64) bool {
+	return scene.Disputed(q.marksOn(r), func(one, other uint64) bool {
 		a, b := q.storedDecision(one), q.storedDecision(other)
 		return differ(a.Owner, b.Owner) || differ(a.Ticket, b.Ticket)
 	})
+}
+
+// marksOn returns one mark of each decision on a row. Most rows have them all on their first message.
+func (x index) marksOn(r *row) (marks []scene.Mark) {
+	if len(r.Decisions) == 0 {
+		return nil
+	}
+	sought := slices.Clone(r.Decisions)
+	for it := range x.items(r, false) {
+		for _, mark := range x.storedMessage(it.Key).Marks {
+			if i := slices.IndexFunc(sought, func(d scene.Decided) bool { return d.Stamp == mark.Stamp && d.State == mark.State }); i >= 0 {
+				marks, sought = append(marks, mark), slices.Delete(sought, i, i+1)
+			}
+		}
+		if len(sought) == 0 {
+			break
+		}
+	}
+	return marks
 }
 
 // decisionsOn returns all of a row's, the oldest first.

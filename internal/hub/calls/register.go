@@ -32,7 +32,7 @@ import (
 const (
 	indexName = "calls-index"
 	// format changes with the store's layout and with the rules for sorting calls. Any other is derived again.
-	format = 11
+	format = 12
 )
 
 // ErrBehind means that the index is still being derived.

@@ -15,6 +15,8 @@ import (
 //  2. A decision replaces those that its maker saw. Of the rest, open beats closed, which beats acknowledged.
 //  3. A reopening, an assignment or an answer is an objection to closing. It stands until a closing's maker has seen it.
 //  4. A decision that has lapsed in a restore can open a call, and can neither acknowledge nor close it.
+//  5. A node that lacks some of a sender's messages may show one in another role than the hubs do. An objection
+//     follows its message into the new role. A closing does not, since its maker never saw the call that the message belongs to.
 
 // Stamp names a decision, and orders it among others.
 type Stamp struct{ Order, Key uint64 }
@@ -170,10 +172,26 @@ func (m *Message) standingMark(as call.Role, before uint64) Mark {
 	return Mark{}
 }
 
-// Disputed reports whether someone must look at the decisions on a message, because nobody has decided since they were at odds across a cut, or
-// lapsed in a restore. Two are at odds if they leave different states, or if clash says so of their keys.
-func (m *Message) Disputed(as call.Role, clash func(a, b uint64) bool) bool {
-	h := m.hearingOf(as, math.MaxUint64)
+// objections returns the marks in one role that keep a call from being closed, of those made before a Unix millisecond.
+func (m *Message) objections(as call.Role, before uint64) (marks []Mark) {
+	h := m.hearingOf(as, before)
+	for i := range h {
+		if h.objects(i) {
+			marks = append(marks, *h[i].Mark)
+		}
+	}
+	return marks
+}
+
+// Disputed reports whether someone must look at a row's decisions, because nobody has decided since they were at odds across a cut, or
+// lapsed in a restore. It takes one mark of each, on any of the row's messages. Two are at odds if they leave different states, or if clash says so of their keys.
+func Disputed(marks []Mark, clash func(a, b uint64) bool) bool {
+	var row Message
+	for _, mark := range marks {
+		mark.As = call.Filed
+		row.Note(mark)
+	}
+	h := row.hearingOf(call.Filed, math.MaxUint64)
 	wereSeen := func(i, j int) bool {
 		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.saw(h[i].Mark) && later.saw(h[j].Mark) })
 	}

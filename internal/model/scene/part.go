@@ -202,9 +202,9 @@ func (d *draft) finish() Part {
 			it.State = cmp.Or(it.State, count.standingMark(it.As, math.MaxUint64).State)
 		}
 		for _, mark := range v.Marks {
-			// A decision on a row that the message has left sets no state here, but its note and its owner must not vanish.
+			// A decision on a row that the message has left may set no state here, but its note and its owner must not vanish.
 			if (mark.As == it.As || v.hasMoved(mark.As, it.As)) && !d.isAnothers(mark) {
-				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark.Stamp == standing.Stamp && mark.As == standing.As)})
+				p.Decisions = addDecided(p.Decisions, Decided{mark.Stamp, mark.State, 1, oneIf(mark.Stamp == standing.Stamp && mark.State == standing.State)})
 			}
 		}
 	}
@@ -214,11 +214,21 @@ func (d *draft) finish() Part {
 
 // markOn is standingMark for a row's ith item. A decision on another household's row settles nothing here.
 func (d *draft) markOn(i int, before uint64) Mark {
-	m := &d.messages[i].Message
-	if slices.ContainsFunc(m.Marks, d.isAnothers) {
-		m = &Message{Marks: slices.DeleteFunc(slices.Clone(m.Marks), d.isAnothers)}
+	v, as := d.messages[i], d.Items[i].As
+	if !slices.ContainsFunc(v.Marks, func(m Mark) bool { return m.As != as || d.isAnothers(m) }) {
+		return v.standingMark(as, before)
 	}
-	return m.standingMark(d.Items[i].As, before)
+	own := &Message{Marks: slices.DeleteFunc(slices.Clone(v.Marks), d.isAnothers)}
+	for _, from := range []call.Role{call.Filed, call.Apart} {
+		if from == as || !v.hasMoved(from, as) {
+			continue
+		}
+		for _, objection := range own.objections(from, before) {
+			objection.As = as
+			own.Note(objection)
+		}
+	}
+	return own.standingMark(as, before)
 }
 
 // hasMoved reports whether a message has lost one role, and has another in its place. A row that only showed it keeps its own decisions.
