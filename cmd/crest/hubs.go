@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"crest/internal/hub"
+	"crest/internal/hub/recovery"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
 	"crest/internal/ops/client"
@@ -148,7 +148,7 @@ had are lost, and the next ranking announces that. Then start it, and add new hu
 			if err != nil {
 				return err
 			}
-			done, err := hub.Recover(cmd.Context(), cfg, time.Now())
+			done, err := recovery.Recover(cmd.Context(), cfg, time.Now())
 			if err != nil {
 				return err
 			}

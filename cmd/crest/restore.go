@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"crest/internal/hub"
+	"crest/internal/hub/recovery"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
 	"crest/internal/ops/cluster"
@@ -76,7 +76,7 @@ func restore(out io.Writer, backup *os.File, dir, settings string) error {
 			return err
 		}
 	}
-	setAside, err := hub.Restore(hubs, backup, time.Now())
+	setAside, err := recovery.Restore(hubs, backup, time.Now())
 	for i, path := range setAside {
 		if path == "" {
 			fmt.Fprintf(out, "Restored %s into %s, which was empty. This takes effect only if the hub is started with %s.\n", hubs[i].ID, hubs[i].Dir, paths[i])

@@ -12,38 +12,48 @@ import (
 	"crest/internal/hub/calls"
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/custody"
+	"crest/internal/hub/edge"
+	"crest/internal/hub/fleetclock"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/matchmaker"
+	"crest/internal/hub/memo"
+	"crest/internal/hub/ranker"
+	"crest/internal/hub/recovery"
+	"crest/internal/hub/streets"
 	"crest/internal/link"
+	"crest/internal/model/config"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 )
 
 // lead takes the cloudlets' links and publishes, until ctx ends or the other
 // hubs stop following. It starts from the ledger alone.
 func (h *hub) lead(ctx context.Context) error {
-	if h.clock.doubting() {
-		if err := h.checkWallClocks(ctx); err != nil {
+	if h.clock.Doubting() {
+		voters := func() int { return len(h.members.Roster().In(config.Voting)) }
+		poll := fleetclock.Poll{Clock: h.clock, Ledger: h.ledger, Witness: h.members.Witness, Links: h.linkOptions, Voters: voters}
+		if err := poll.Run(ctx); err != nil {
 			return err
 		}
 	}
-	for h.clock.tell().Fleet.IsZero() {
+	for h.clock.Tell().Fleet.IsZero() {
 		if !sleep.For(ctx, 10*time.Millisecond) {
 			return nil
 		}
 	}
-	err := h.takeStock(ctx)
+	err := h.recovery.PrepareLedger(ctx)
 	for err == nil && ctx.Err() == nil {
 		if h.ledger.Integrity() == ledger.Lost {
-			slog.Error(errLost.Error())
+			slog.Error(recovery.ErrLost.Error())
 			sleep.For(ctx, time.Minute)
 			continue
 		}
-		h.clock.notBefore(h.passed())
+		h.clock.NotBefore(fleetclock.Passed(h.ledger, h.members.Witness))
 		err = h.rank(ctx)
-		if more, ok := errors.AsType[*recall](err); ok {
-			err = h.takeBack(more.reach)
-		} else if errors.Is(err, errClockStepped) {
+		if more, ok := errors.AsType[*memo.Recall](err); ok {
+			err = h.recovery.TakeBack(more.Reach)
+		} else if errors.Is(err, fleetclock.ErrStepped) {
 			err = nil
 		}
 	}
@@ -51,63 +61,27 @@ func (h *hub) lead(ctx context.Context) error {
 		return &consensus.Handover{Why: "a ranking needs history that this hub is still fetching"}
 	}
 	// A step that was in doubt may have been committed since, which makes the next one stale.
-	if errors.Is(err, ledger.ErrUnavailable) || h.node != nil && errors.Is(err, ledger.ErrStale) {
+	if errors.Is(err, ledger.ErrUnavailable) || h.members.Node != nil && errors.Is(err, ledger.ErrStale) {
 		slog.Warn("standing down", "error", err)
 		return nil
 	}
 	return err
 }
 
-// takeStock readies the ledger for this hub's steps.
-func (h *hub) takeStock(ctx context.Context) error {
-	if err := h.reincarnateIfBehind(ctx); err != nil {
-		return err
-	}
-	if err := h.ledger.Claim(h.cluster); err != nil {
-		return err
-	}
-	if integrity := h.ledger.Integrity(); integrity == ledger.Whole || integrity == ledger.Unconfirmed && h.firstStart && h.ledger.Reach().Guessed == 0 {
-		if err := h.ledger.Confirm(h.clock.now()); err != nil {
-			return err
-		}
-	}
-	if renewed, err := h.ledger.RenewLexicon(h.clock.now()); err != nil {
-		return err
-	} else if renewed {
-		slog.Info("the lexicon was an earlier release's built-in one, so this release's takes its place")
-	}
-	return h.ledger.Adopt(h.cfg.Cloudlets)
-}
-
-// reincarnateIfBehind deals with a ledger that no other hub can bring up to its witness.
-func (h *hub) reincarnateIfBehind(ctx context.Context) error {
-	record := h.witness.Record()
-	reached := record.Reach
-	if record.Heard.Facts > max(reached.Facts, h.ledger.Facts()) { // No witness knows what those facts gave out.
-		reached = reached.Join(reachBy(h.clock.latest(), h.ledger.FirstRules().Settings)).Join(ledger.Reach{Facts: record.Heard.Facts})
-	}
-	if h.ledger.Reach().Covers(reached) {
-		return nil
-	}
-	slog.Warn("the ledger is empty or older than it was, so a new incarnation begins; make any lost rulings, rules and tokens again",
-		"after_epoch", reached.Epoch, "after_event", reached.LastID)
-	return h.ledger.Resume(reached, h.newestTrace(ctx), h.clock.latest())
-}
-
 func (h *hub) linkOptions() link.HubOptions {
 	// A lone hub keeps its budgets with the witness, so that losing its disk does not refill them.
 	options := link.HubOptions{
 		Addr: h.cfg.Link, KeyFile: h.cfg.Key, Dir: h.cfg.Witness, CopyDir: h.cfg.Dir, Epoch: h.ledger.FirstRules().Settings.Epoch(),
-		Now: h.clock.now, SharedTCP: h.sharedTCP, OutKbps: h.cfg.OutKbps,
+		Now: h.clock.Now, SharedTCP: h.sharedTCP, OutKbps: h.cfg.OutKbps,
 		Amending: func(id string) bool { m, _ := h.ledger.Member(id); return m.Amended != nil && m.Amended.Pending },
 	}
-	if h.node != nil {
-		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.node, h.port
+	if h.members.Node != nil {
+		options.Dir, options.Leadership, options.Port = h.cfg.Dir, h.members.Node, h.members.Port
 		options.LedBefore, options.Spare = h.ledger.Latest() != nil, h.spare
-		options.Introduce = h.fetchIntroduction
+		options.Introduce = h.members.FetchIntroduction
 	}
-	options.Cloudlets, options.Revoked = admitted(h.ledger.Fleet(), h.ledger.Latest())
-	options.Revoked = stillShutOut(h.ledger, options.Revoked, h.clock.now())
+	options.Cloudlets, options.Revoked = edge.Admitted(h.ledger.Fleet(), h.ledger.Latest())
+	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now())
 	return options
 }
 
@@ -118,39 +92,39 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	began := time.Now()
-	collector := calls.NewCollector(h.calls, h.clock.now, func() bool { return h.rankingDue(began) })
-	collector.Uplink, collector.Locate = h.uplinkOf, h.locateCalls
-	postman := calls.NewPostman(h.calls, h.clock.now, h.uplinkOf)
-	corrections := matchmaker.New(h.ledger, h.clock.now)
-	remembered := newHistory(h.ledger, h.memoKeys, h.directory, listener, h.clock.now, collector.Waiting)
-	carried := custody.New(h.ledger, h.clock.now)
-	links := newLinks(listener, remembered)
+	began, uplinks := time.Now(), edge.Uplinks(h.ledger)
+	collector := calls.NewCollector(h.calls, h.clock.Now, func() bool { return h.rankingDue(began) })
+	collector.Uplink, collector.Locate = uplinks, streets.Locator(h.cfg.AddressBook, h.currentRules)
+	postman := calls.NewPostman(h.calls, h.clock.Now, uplinks)
+	corrections := matchmaker.New(h.ledger, h.clock.Now)
+	memos := memo.NewKeeper(h.ledger, h.members.MemoKeys, h.members.Directory, listener, h.clock.Now, collector.Waiting)
+	carried := custody.New(h.ledger, h.clock.Now)
+	links := edge.NewLinks(listener, memos)
 	releases := h.leadRollout(links)
-	h.links.Store(links)
-	defer h.links.Store(nil)
+	h.router.SetLinks(links)
+	defer h.router.SetLinks(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return links.accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
+		return links.Accept(ctx, func(conn *link.Conn, asker *dispatch.Asker) {
 			releases.Meet(conn, asker)
 			if collector.Meet(ctx, conn.Peer(), asker); conn.Foreign() {
 				return
 			}
 			h.gallery.Connected(conn)
 			carried.Meet(conn.Peer(), asker)
-			h.hall().Meet(ctx, conn.Peer(), asker)
+			h.minority.Hall().Meet(ctx, conn.Peer(), asker)
 			postman.Meet(conn.Peer(), asker)
 			corrections.Meet(conn.Peer(), asker)
 		})
 	})
-	group.Go(func() error { return remembered.run(ctx) })
+	group.Go(func() error { return memos.Run(ctx) })
 	group.Go(func() error { releases.Run(ctx); return nil })
-	group.Go(func() error { return h.clock.awaitStep(ctx) })
-	if h.reach != nil {
-		group.Go(func() error { return h.reach.watch(ctx, links, listener.Silenced) })
+	group.Go(func() error { return h.clock.AwaitStep(ctx) })
+	if h.placement != nil {
+		group.Go(func() error { return h.placement.Watch(ctx, links, listener.Silenced) })
 	}
 	group.Go(func() error {
-		if err := h.confirm(ctx, remembered, listener.Silenced); err != nil || ctx.Err() != nil {
+		if err := h.recovery.Confirm(ctx, memos, listener.Silenced); err != nil || ctx.Err() != nil {
 			return err
 		}
 		if err := collector.Begin(h.ledger.Marks(), h.ledger.Latest()); err != nil {
@@ -158,15 +132,15 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		}
 		group.Go(func() error { return collector.Run(ctx) })
 		group.Go(func() error { postman.Run(ctx, func() bool { return h.rankingDue(began) }); return nil })
-		group.Go(func() error { remembered.steward.Run(ctx); return nil })
+		group.Go(func() error { memos.Steward.Run(ctx); return nil })
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { return h.gallery.Lead(ctx) })
-		group.Go(func() error { h.tellHidden(ctx, links); return nil })
-		ranker := newRanker(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
-		ranker.canvasser = h.asker.inquiries.Canvasser()
-		group.Go(func() error { ranker.canvasser.Run(ctx); return nil })
-		return ranker.run(ctx, h.asker)
+		group.Go(func() error { links.TellHidden(ctx, h.ledger); return nil })
+		r := ranker.New(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
+		r.Canvasser = h.reports.Service.Canvasser()
+		group.Go(func() error { r.Canvasser.Run(ctx); return nil })
+		return r.Run(ctx, h.asker)
 	})
 	return group.Wait()
 }
@@ -174,7 +148,11 @@ func (h *hub) rank(ctx context.Context) (err error) {
 // rankingDue is true from just before an epoch's end until its ranking is committed, but for no longer than
 // that usually takes: from the end, or from when this hub began to take links.
 func (h *hub) rankingDue(began time.Time) bool {
-	now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
+	now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
 	ended := settings.EpochOf(now.Add(min(time.Second, settings.Epoch()/20))) - 1
 	return latest != nil && latest.Epoch < ended && min(now.Sub(settings.End(ended)), time.Since(began)) < min(2*time.Second, settings.Epoch()/8)
+}
+
+func (h *hub) currentRules() *rules.Rules {
+	return h.ledger.RulesFor(h.ledger.FirstRules().Settings.EpochOf(h.clock.Now()))
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"crest/internal/hub/api"
+	"crest/internal/hub/edge"
 	"crest/internal/hub/ledger"
+	"crest/internal/hub/monitor"
 	"crest/internal/hub/peers"
 	"crest/internal/hub/rollout"
 	"crest/internal/model/config"
@@ -20,27 +22,27 @@ const progressAtLeader peers.Method[struct{}, rollout.Progress] = "/upgrade-prog
 func (h *hub) newRollout() *rollout.Rollout {
 	epoch, began := h.ledger.FirstRules().Settings.Epoch(), h.ledger.Latest()
 	return rollout.New(rollout.Options{
-		Hub: h.cfg.ID, Stage: h.releases, Network: h.network, Epoch: epoch, Voters: func() []string { return h.roster().In(config.Voting) },
+		Hub: h.cfg.ID, Stage: h.releases, Network: h.members.Network, Epoch: epoch, Voters: func() []string { return h.members.Roster().In(config.Voting) },
 		Works: func() bool {
 			hasRanked := h.ledger.Latest() != began || epoch > release.TrialPeriod(epoch)
-			return hasRanked && h.withheld() == nil && len(h.ownTroubles()) == 0 && (h.node == nil || h.isLevel())
+			return hasRanked && h.recovery.Withheld() == nil && len(h.monitor.OwnTroubles()) == 0 && (h.members.Node == nil || h.recovery.IsLevel())
 		},
 	})
 }
 
-func (h *hub) leadRollout(l *links) *rollout.Lead {
+func (h *hub) leadRollout(l *edge.Links) *rollout.Lead {
 	return h.rollout.NewLead(rollout.Fleet{
-		Usage: l.listener.Usage,
+		Usage: l.Listener.Usage,
 		Release: func(cloudlet string) (int64, bool) {
-			word := l.history.steward.Word(cloudlet)
+			word := l.Memos.Steward.Word(cloudlet)
 			return word.Release, !word.At.IsZero()
 		},
-		Version: func(cloudlet string) string { return l.history.steward.Word(cloudlet).Version },
+		Version: func(cloudlet string) string { return l.Memos.Steward.Word(cloudlet).Version },
 		MaySwitch: func() bool {
-			now, settings, latest := h.clock.now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
+			now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
 			sinceCut := now.Sub(settings.End(settings.EpochOf(now) - 1))
 			// The release may be the cure for rankings that do not come.
-			awaitsRanking := latest != nil && latest.Epoch == settings.EpochOf(now)-2 && sinceCut < RankingPatience
+			awaitsRanking := latest != nil && latest.Epoch == settings.EpochOf(now)-2 && sinceCut < monitor.RankingPatience
 			leavesTime := settings.Epoch()-sinceCut >= min(settings.Epoch()/2, 3*time.Minute)
 			return lifeline.BetweenCuts(now, settings.Epoch()) && leavesTime && !awaitsRanking
 		},
@@ -49,9 +51,9 @@ func (h *hub) leadRollout(l *links) *rollout.Lead {
 
 func (h *hub) upgrades() api.Upgrades {
 	here := func() rollout.Progress {
-		return h.rollout.Progress(h.ledger.FleetIn(h.ledger.FirstRules().Settings.EpochOf(h.clock.now())))
+		return h.rollout.Progress(h.ledger.FleetIn(h.ledger.FirstRules().Settings.EpochOf(h.clock.Now())))
 	}
-	atLeader := atLeader(h, progressAtLeader, time.Second, func(context.Context, *links, struct{}) (rollout.Progress, error) { return here(), nil })
+	atLeader := edge.AtLeader(&h.router, progressAtLeader, time.Second, func(context.Context, *edge.Links, struct{}) (rollout.Progress, error) { return here(), nil })
 	return api.Upgrades{Store: h.rollout.Store, Begin: h.rollout.Begin, Move: h.moveUpgrade, Progress: func(ctx context.Context) rollout.Progress {
 		own := here()
 		if leaders, err := atLeader(ctx, struct{}{}); err == nil && leaders.Serial == own.Serial {

@@ -1,4 +1,4 @@
-// Package post gives a cloudlet a hub.Desk: for its own staff, and for its whole mesh if it is that mesh's post.
+// Package post gives a cloudlet a desk.Desk: for its own staff, and for its whole mesh if it is that mesh's post.
 //
 // The desk is open only while it is used, or while a post is cut off. The cloudlet links to it as it would to any other.
 package post
@@ -24,9 +24,9 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet"
 	"crest/internal/cloudlet/status"
-	"crest/internal/hub"
 	"crest/internal/hub/access"
 	"crest/internal/hub/api"
+	"crest/internal/hub/desk"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/model/config"
@@ -47,7 +47,7 @@ const (
 var ownUplink = config.Uplink{Kbps: 50_000, BudgetBytes: 1 << 34}
 
 type post struct {
-	hub.Front
+	desk.Front
 	site *cloudlet.Site
 	dir  string
 	// owedUntil keeps the desk open after a start, since only it passes its staff's answers on to their callers.
@@ -134,7 +134,7 @@ func (p *post) work(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	d := &hub.Desk{Dir: p.dir, Outbox: p.site.Outbox, HasMirror: cfg.Mirror != nil, Port: port.Aside(), API: api.Options{
+	d := &desk.Desk{Dir: p.dir, Outbox: p.site.Outbox, HasMirror: cfg.Mirror != nil, Port: port.Aside(), API: api.Options{
 		Hub: cfg.ID, Now: clock.Now, WasSeen: p.site.WasSeen, Tokens: access.NewKeyring(cfg.Token, noTokens{}),
 		Cluster: func() api.Identity { return api.Identity{ID: config.ClusterID(cfg.Cluster, cfg.HubKeys)} },
 	}}
@@ -159,14 +159,14 @@ func (p *post) work(ctx context.Context) (err error) {
 }
 
 // followHidden hides at the desk what the hubs have told the cloudlet of, until ctx ends.
-func (p *post) followHidden(ctx context.Context, d *hub.Desk) {
+func (p *post) followHidden(ctx context.Context, d *desk.Desk) {
 	for sleep.For(ctx, cutOffCheck) {
 		d.Ledger.HideAsIn(hidden.Load(p.dir))
 	}
 }
 
 // attend returns once the desk is no longer wanted, or should begin again from what the hubs have sent since.
-func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
+func (p *post) attend(ctx context.Context, d *desk.Desk, seeded *knowledge) {
 	gap := min(seeded.rules.Settings.Epoch(), 30*time.Second)
 	for wait, began := min(gap, 2*time.Second), time.Now(); sleep.For(ctx, wait) && p.isWanted(); wait = gap {
 		if known, err := p.know(); err == nil && time.Since(began) >= gap && known.outdates(seeded, d) {
@@ -176,7 +176,7 @@ func (p *post) attend(ctx context.Context, d *hub.Desk, seeded *knowledge) {
 	}
 }
 
-func (p *post) showOlderCalls(ctx context.Context, d *hub.Desk) {
+func (p *post) showOlderCalls(ctx context.Context, d *desk.Desk) {
 	for shown := 0; sleep.For(ctx, 2*time.Second); {
 		shown = p.older.showAt(ctx, d.Calls, shown, p.site.WasSeen, d.API.Now())
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/hub"
+	"crest/internal/hub/desk"
 	"crest/internal/hub/homecoming"
 	"crest/internal/model/homeward"
 	"crest/internal/model/ranking"
@@ -38,7 +38,7 @@ func (p *post) know() (k *knowledge, err error) {
 
 // start returns the state that a desk in dir begins with. Of the events that earlier ones have shown, each that the hubs now know takes their ID.
 func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *step.State {
-	state := hub.StartState(step.Start(), k.rules.Settings.EpochOf(now))
+	state := desk.StartState(step.Start(), k.rules.Settings.EpochOf(now))
 	state.Closings = map[uint64]step.Closing{}
 	for ruling, closing := range k.closings {
 		if !closing.Stands {
@@ -47,7 +47,7 @@ func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *st
 			state.Closings[ruling] = step.Closing{Had: closing.Bar, ReportedIn: closing.ReportedIn}
 		}
 	}
-	c := hub.WithOwnEvents(k.catalog, dir)
+	c := desk.WithOwnEvents(k.catalog, dir)
 	state.Catalog, c.Merged = c, map[catalog.ID]catalog.ID{}
 	finder := homecoming.NewFinder(k.rules, k.scheme)
 	for _, e := range shown {
@@ -64,7 +64,7 @@ func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *st
 }
 
 // outdates reports whether a desk would show anything else, had it begun from k.
-func (k *knowledge) outdates(seeded *knowledge, d *hub.Desk) bool {
+func (k *knowledge) outdates(seeded *knowledge, d *desk.Desk) bool {
 	latest := d.Ledger.Latest()
 	if k.rules.Version() != seeded.rules.Version() {
 		return true

@@ -8,7 +8,7 @@ import (
 
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
-	hubnode "crest/internal/hub"
+	"crest/internal/hub/monitor"
 	"crest/internal/link"
 	"crest/internal/model/health"
 	"crest/internal/model/ranking"
@@ -201,7 +201,7 @@ func (h hub) rankingLine() status.Line {
 	settings := rules.Settings{EpochMs: h.EpochMs}
 	age := h.Now.Sub(settings.End(h.Latest.Epoch))
 	line := status.NewLine("ranking", status.OK, "epoch %d ended %s ago; %s", h.Latest.Epoch, status.Span(age.Seconds()), h.Latest.Coverage)
-	if age > settings.Epoch()+hubnode.RankingPatience {
+	if age > settings.Epoch()+monitor.RankingPatience {
 		line.Level, line.Text = status.Fault, line.Text+"; the next is overdue, so read the leading hub's log"
 	} else if !h.Latest.Complete {
 		line.Level = status.Warning
