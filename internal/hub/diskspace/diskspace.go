@@ -33,7 +33,7 @@ const (
 	ReserveBytes = 32 << 20
 	// BallastFile outlasts the process, unlike the reserve, and gives a start the room that it needs.
 	BallastFile, ballastBytes = "ballast", 4 << 20
-	// GalleryDir, in a hub's folder, has the photos.
+	// GalleryDir has the photos, in a hub's folder.
 	GalleryDir = "gallery"
 )
 

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// Dir, in a hub's folder, has a file for each epoch of a Store. The oldest go first.
+	// Dir has a file for each epoch of a Store, in a hub's folder. The oldest go first.
 	Dir                            = "votes"
 	mostVoteBytes, mostVotesEpochs = 256 << 20, 20_000
 	// A record crosses to another hub in pieces, on a fifth of the slowest link between hubs.
