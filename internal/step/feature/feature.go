@@ -141,6 +141,8 @@ type Phrase struct {
 	// At and ExtentM are those of a listed place, if no other has its name.
 	At      geo.Point
 	ExtentM int32
+	// Namesakes holds, if several listed places have its name, the phrase as it would be with each of them alone.
+	Namesakes []*Phrase
 	// Alone, for a house that also goes by its street's name, is the phrase without that.
 	Alone *Phrase
 }

@@ -37,6 +37,12 @@ func (e *Extractor) newListedPhrase(text string) *Phrase {
 	// A link carries only a listed name, which does not tell namesakes apart.
 	if len(places) == 1 {
 		p.At, p.ExtentM = e.gazetteer.At(places[0]), e.gazetteer.extent(places[0])
+		return p
+	}
+	alone := *p
+	for _, place := range places {
+		alone.At, alone.ExtentM = e.gazetteer.At(place), e.gazetteer.extent(place)
+		p.Namesakes = append(p.Namesakes, new(alone))
 	}
 	return p
 }
