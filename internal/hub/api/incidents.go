@@ -32,16 +32,24 @@ type shownIncident struct {
 // A page of incidents has so many, unless it asks for a number up to the most.
 const usualIncidents, mostIncidents = 2000, 10_000
 
-// showIncidents describes each as the latest ranking does, or else as the catalog does.
+// showIncidents describes each as the latest ranking does while its event is at its height, and else as it was then.
+// One that only an earlier release has ranked, or none, is as the catalog has it.
 func (s *server) showIncidents(incidents []incident.Incident, redacted bool) ([]shownIncident, error) {
 	known, inForce := s.Ledger.Catalog()
 	latest, describer, all := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{}), known.Describer(inForce), []shownIncident{}
+	heights := s.heights()
 	for _, in := range incidents {
 		var shown shownIncident
 		var d ranking.Description
 		id, _ := catalog.ParseID(in.ID) // no event has the ID 0
-		if now, rankIn := latest.Find(in.ID); now != nil {
-			d, shown.Rank, shown.RankIn = now.Description, now.Rank, rankIn
+		now, rankIn := latest.Find(in.ID)
+		if now != nil {
+			shown.Rank, shown.RankIn = now.Rank, rankIn
+		}
+		if then, isPast := heights.describe(&in, now); isPast {
+			d = then
+		} else if now != nil {
+			d = now.Description
 		} else if described, isKnown := describer.Describe(id); isKnown {
 			d = described
 		} else if in.About != nil {

@@ -70,8 +70,9 @@ func (s *server) getEvents(r *http.Request) (any, error) {
 			e.LastEpoch, e.BestRank, e.MostReporters = p.Epoch, min(e.BestRank, placed.rank), max(e.MostReporters, placed.reporters)
 		}
 	}
+	heights := s.heights()
 	for _, e := range events {
-		if err := s.describeShiftEvent(e, latest, redacted(r)); err != nil {
+		if err := s.describeShiftEvent(e, heights, latest, redacted(r)); err != nil {
 			return nil, err
 		}
 	}
@@ -100,12 +101,19 @@ func (s *server) placingsOf(p ledger.Published) ([]placing, error) {
 	return placings, nil
 }
 
-func (s *server) describeShiftEvent(e *shiftEvent, latest *ranking.Ranking, redacted bool) error {
+func (s *server) describeShiftEvent(e *shiftEvent, heights heights, latest *ranking.Ranking, redacted bool) error {
 	last, err := s.Ledger.LastRanking(e.ID)
 	if err != nil {
 		return err
 	}
-	e.Description = eventIn(last, e.ID).Description
+	row := eventIn(last, e.ID)
+	e.Description = row.Description
+	if in, _ := s.Ledger.Incident(e.ID); in.ID == e.ID {
+		if then, isPast := heights.describe(&in, row); isPast {
+			then.District, then.FirstSeen = row.District, row.FirstSeen
+			e.Description = then
+		}
+	}
 	now, rankIn := latest.Find(e.ID)
 	if id, err := catalog.ParseID(e.ID); err == nil && (now == nil || rankIn != "") {
 		e.WhyNot = s.absenceOf(id, latest)

@@ -50,6 +50,8 @@ type publishCommand struct {
 	Snapshot *step.Snapshot `json:"snapshot,omitempty"`
 	// Grown are the events whose closed incidents it reopens.
 	Grown []string `json:"grown,omitempty"`
+	// Heights come with the command, so that an earlier release's command gives the same fact at every hub.
+	Heights map[string]incident.Height `json:"heights,omitempty"`
 }
 
 // publishedFact is the trace of a step. That of a Learn has revision zero.
@@ -82,7 +84,7 @@ type stepNote struct {
 // its rules are still RulesFor that epoch.
 func (l *Ledger) Commit(e Entry) error {
 	e.Step.Rules = l.Version(e.Rules)
-	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e)}
+	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e), l.view().incidents.book.HeightsIn(&e.Ranking)}
 	if e.Snapshot != nil && e.State != nil && e.Step.Epoch >= max(e.State.Epoch, e.State.Learned) {
 		bare := *e.Snapshot
 		bare.Catalog, c.Snapshot = nil, &bare
@@ -125,7 +127,7 @@ func (m *memory) decidePublish(c *publishCommand) (effect, error) {
 	}
 	if s.Type != ranking.Learn {
 		f.Listing = m.incidents.book.ListingOf(r.Listed())
-		f.Grown = c.Grown
+		f.Grown, f.Heights = c.Grown, c.Heights
 	}
 	if past := m.past; m.reborn {
 		s.Incarnation = &past

@@ -235,7 +235,9 @@ func TestANewLedgerGoesOnBeforeItHasItsVolumes(t *testing.T) {
 	// This one stands for a hub whose release packs the same values in another way.
 	other, dir := lt.Open(t, t.TempDir()), t.TempDir()
 	for epoch := range int64(50) {
-		lt.Commit(t, other, lt.Next(other, epoch+1, "A", "B"))
+		e := lt.Next(other, epoch+1, "a", "b")
+		e.Ranking.Events[0].Place = "A"
+		lt.Commit(t, other, e)
 	}
 	l := lt.Open(t, dir)
 	l.BorrowFrom(lenderOf(other))
@@ -249,7 +251,7 @@ func TestANewLedgerGoesOnBeforeItHasItsVolumes(t *testing.T) {
 	}
 	fetchAll(t, l, other)
 	l.Close()
-	if got := must(lt.Open(t, dir).Ranking(3)); got.Events[0].Title != "A" {
+	if got := must(lt.Open(t, dir).Ranking(3)); got.Events[0].Place != "A" {
 		t.Errorf("then it is %+v", got)
 	}
 }

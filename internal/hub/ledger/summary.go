@@ -29,7 +29,7 @@ const (
 	SummaryDir  = "summary"
 	summaryName = "now"
 	// summaryLayout must change with any type that a summary holds.
-	summaryLayout = "2"
+	summaryLayout = "3"
 	// With less room than this, the disk is left to the record.
 	roomForSummary = 256 << 20
 )

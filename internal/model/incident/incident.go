@@ -179,6 +179,8 @@ type Incident struct {
 	About       *Subject  `json:"-"`
 	// District is its home among the districts in force. Only a Book gives it.
 	District string `json:"district,omitempty"`
+	// Height is the greatest of its parts'. Only a Book gives it, and only of what this release has ranked.
+	Height Height `json:"-"`
 	// LastStep is that of its last ranking, or 0. Only Story.HomeOf is given it.
 	LastStep uint64 `json:"-"`
 	// Events are its parts, the last ranked first.

@@ -16,8 +16,9 @@ type Listing struct {
 	// Continues means that all of the one before are listed too, but for those that have Left or are among the Events.
 	Continues bool     `json:"continues,omitempty"`
 	Left      []string `json:"left,omitempty"`
-	// Grown is what Book.Grown gave the ranking's hub.
-	Grown []string `json:"grown,omitempty"`
+	// Grown and Heights are what Book.Grown and Book.HeightsIn gave the ranking's hub.
+	Grown   []string          `json:"grown,omitempty"`
+	Heights map[string]Height `json:"heights,omitempty"`
 }
 
 type listed struct {
@@ -79,6 +80,9 @@ func (b *Book) Sight(step uint64, epoch int64, published time.Time, window int, 
 		} else {
 			b.Stale[now.N] = true
 		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.Heights)) {
+		b.setHeight(b.number(id), l.Heights[id])
 	}
 	for _, id := range l.Grown {
 		n := b.number(id)

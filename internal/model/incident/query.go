@@ -170,6 +170,7 @@ func (b *Book) find(id string, worked workings) (Incident, bool) {
 	if n, known := b.lookUp(id); known && worked[id] == nil {
 		for _, in := range b.incidentsOf(b.familyOf(n)) {
 			in.District = b.Homes.List[b.events[b.number(in.Events[0])].home]
+			in.Height = b.greatestHeight(in.Events)
 			for _, name := range append([]string{in.ID}, in.Events...) {
 				worked[name] = &in
 			}

@@ -18,6 +18,8 @@ type table struct {
 	byName []int32
 	// These have a link for each item of the story's lists that the book has followed.
 	handlings, changes chains
+	// briefs holds encoded Briefs, one after another.
+	briefs []byte
 }
 
 type event struct {
@@ -28,6 +30,8 @@ type event struct {
 	toHead, next int32
 	// Each handling and change is in a chain of the first event that it names.
 	lastHandling, lastChange int32
+	// peak is its Height's Reporters, and brief is 1 more than the place of that Brief in the table's, or else 0.
+	peak, brief uint32
 	// These are of its last ranking.
 	step uint32
 	home uint16
@@ -161,7 +165,7 @@ func (b *Book) Save(s *Story) (parts [][]byte, _ error) {
 	b.follow(s)
 	var small bytes.Buffer
 	err := gob.NewEncoder(&small).Encode(b.notes)
-	for _, part := range [][]byte{small.Bytes(), mapping.Bytes(b.events), mapping.Bytes(b.byName), mapping.Bytes(b.handlings), mapping.Bytes(b.changes)} {
+	for _, part := range [][]byte{small.Bytes(), mapping.Bytes(b.events), mapping.Bytes(b.byName), mapping.Bytes(b.handlings), mapping.Bytes(b.changes), b.briefs} {
 		parts = append(parts, bytes.Clone(part))
 	}
 	return parts, err
@@ -171,7 +175,7 @@ func (b *Book) Save(s *Story) (parts [][]byte, _ error) {
 func Load(parts [][]byte) (*Book, error) {
 	numbers := func(i int) []int32 { return slices.Clone(mapping.As[int32](parts[i])) }
 	b := &Book{
-		table: table{slices.Clone(mapping.As[event](parts[1])), numbers(2), numbers(3), numbers(4)},
+		table: table{slices.Clone(mapping.As[event](parts[1])), numbers(2), numbers(3), numbers(4), slices.Clone(parts[5])},
 		notes: notes{Stale: map[int32]bool{}, Pins: map[int32]int64{}, Unranked: map[int32]bool{}, Returns: map[int32][]comeback{}},
 	}
 	return b, gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&b.notes)
