@@ -236,7 +236,7 @@ func TestANewLedgerGoesOnBeforeItHasItsVolumes(t *testing.T) {
 	other, dir := lt.Open(t, t.TempDir()), t.TempDir()
 	for epoch := range int64(50) {
 		e := lt.Next(other, epoch+1, "a", "b")
-		e.Ranking.Events[0].Place = "A"
+		e.Ranking.Events[0].ExtentM = 77
 		lt.Commit(t, other, e)
 	}
 	l := lt.Open(t, dir)
@@ -251,7 +251,7 @@ func TestANewLedgerGoesOnBeforeItHasItsVolumes(t *testing.T) {
 	}
 	fetchAll(t, l, other)
 	l.Close()
-	if got := must(lt.Open(t, dir).Ranking(3)); got.Events[0].Place != "A" {
+	if got := must(lt.Open(t, dir).Ranking(3)); got.Events[0].ExtentM != 77 {
 		t.Errorf("then it is %+v", got)
 	}
 }
