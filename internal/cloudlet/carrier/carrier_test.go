@@ -177,10 +177,10 @@ func TestCopiesThatHaveLostHalfTheirValueUncountedAreSavedAgain(t *testing.T) {
 	must(t, log.SetClock(settings.End(first-1).Add(time.Second), time.Now(), 0))
 	carry(t, log, 1, report.Report{Reporter: "ana", Text: "Counted at home", LapsesAt: settings.End(first + 5)})
 	carry(t, log, 2, report.Report{Reporter: "bob", Text: "Fire"})
-	carry(t, log, 3, report.Report{Text: "Each entry of this is a reporter"})
+	carry(t, log, 3, report.Report{Text: "Flood"})
 	must(t, log.SetClock(settings.End(first+2).Add(time.Second), time.Now(), 0))
 	_, err := ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{{First: fromP0(1), Count: 3}}, Epoch: first + 3})
-	if again, _ := log.Get(4); log.Head() != 4 || again.Report.Text != "Fire" {
+	if again, _ := log.Get(4); log.Head() != 5 || again.Report.Text != "Fire" {
 		t.Errorf("the log has %d reports: %v", log.Head(), err)
 	}
 }

@@ -125,8 +125,7 @@ func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int6
 	err = h.log.Scan(0, h.log.Head(), func(saved store.Saved) error {
 		if id := saved.Report.Origin.ID; copies.Has(id) && !saved.Report.Replaced {
 			e := entry{saved.Seq, lastEpochOf(cmp.Or(saved.Received, now)), int64(settings.Window / 2)}
-			countedAtHome := !saved.Report.LapsesAt.IsZero() && saved.Report.LapsesIf == 0
-			if wouldCountTwice := saved.Report.Reporter == ""; countedAtHome || wouldCountTwice {
+			if countedAtHome := !saved.Report.LapsesAt.IsZero() && saved.Report.LapsesIf == 0; countedAtHome {
 				e.spare = 0
 			}
 			newest[id] = e

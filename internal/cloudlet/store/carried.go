@@ -34,10 +34,8 @@ func (n *numbering) renew(seqs []uint64) error {
 		} else if stands != r.Origin.ID {
 			continue
 		}
-		again := family.Repeat{Of: seq, Link: family.Link{Corrects: r.Corrects}}
-		if r.Reporter != "" {
-			again.Corrects = cmp.Or(r.Corrects, seq) // A later correction ends the first copy's chain, and no other.
-		}
+		// The new entry replaces the first, and a later correction ends that one chain.
+		again := family.Repeat{Of: seq, Link: family.Link{Corrects: cmp.Or(r.Corrects, seq)}}
 		if log := n.logs[r.Reporter]; log != nil {
 			noteVersion(log, saved)
 			log.Note(family.VersionOf(r), family.Place{Seq: n.nextSeq()}, again.Link)

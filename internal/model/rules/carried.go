@@ -14,6 +14,19 @@ type Carried struct {
 	report.Run
 	// CountedBy is empty if none counts them: they have faded, but their first cloudlet has saved them anew.
 	CountedBy string `json:"counted_by"`
+	// Aged is how many epochs of their window had passed when their first cloudlet saved them anew. CountedBy is then that cloudlet.
+	Aged uint64 `json:"aged,omitempty"`
+}
+
+// IsAway reports whether a carrier counts the run.
+func (c Carried) IsAway() bool { return c.CountedBy != "" && c.CountedBy != c.First.Producer }
+
+// Aged returns the Aged of a report's run, or zero.
+func (r *Rules) Aged(id report.OriginID) uint64 {
+	if i, carried := slices.BinarySearchFunc(r.Carried, id, Carried.Locate); carried {
+		return r.Carried[i].Aged
+	}
+	return 0
 }
 
 // Counts reports whether producer is the one cloudlet that counts a report of its log.
@@ -45,13 +58,19 @@ func (r *Rules) CarriedEntries() []string {
 	for _, c := range r.Carried {
 		w := wire.Writer{entryCarried}
 		c.Write(&w)
-		entries = append(entries, string(named(w, c.CountedBy)))
+		if w.Text(c.CountedBy); c.Aged > 0 {
+			w.Uint(c.Aged)
+		}
+		entries = append(entries, string(w))
 	}
 	return set(entries)
 }
 
 func (r *Rules) addCarried(in *wire.Reader) {
-	c := Carried{report.ReadRun(in), in.Text()}
+	c := Carried{Run: report.ReadRun(in), CountedBy: in.Text()}
+	if in.More() {
+		c.Aged = in.Uint()
+	}
 	at, _ := slices.BinarySearchFunc(r.Carried, c.First, Carried.Locate)
 	r.Carried = slices.Insert(r.Carried, at, c)
 }

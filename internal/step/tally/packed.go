@@ -98,7 +98,7 @@ func (b *Block) heads() iter.Seq[head] {
 		for range b.votes {
 			gap := r.Uint()
 			h.Seq, h.Reporter, h.packedLot = h.Seq-gap>>1, r.Fixed64(), r.Fixed32()
-			h.Corrects, h.Forward, h.CameMs, h.Precedes, h.Roaming, h.TextedAt, h.Renewed = 0, 0, 0, 0, 0, 0, false
+			h.Corrects, h.Forward, h.CameMs, h.Precedes, h.Aged, h.Roaming, h.TextedAt, h.Renewed = 0, 0, 0, 0, 0, 0, 0, false
 			if gap&1 == 1 {
 				h.ReadExtras(r)
 			}

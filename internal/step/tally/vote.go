@@ -34,6 +34,8 @@ type Vote struct {
 	CameMs int64
 	// Precedes is as in report.Report.
 	Precedes uint64
+	// Aged, if Precedes is set, is how many epochs of its window had passed when it entered this log. Its value is that much lower.
+	Aged uint64
 	Roaming  Roaming
 	// Renewed means that it is a dispute which was saved again, and that Corrects is only its own first entry.
 	Renewed bool
@@ -59,6 +61,9 @@ func (v *Vote) WriteExtras(w *wire.Writer) {
 	if v.TextedAt != 0 {
 		w.Uint(v.TextedAt)
 	}
+	if v.Precedes != 0 {
+		w.Uint(v.Aged)
+	}
 }
 
 // ReadExtras reads what WriteExtras wrote.
@@ -70,6 +75,9 @@ func (v *Vote) ReadExtras(r *wire.Reader) {
 	v.Precedes, v.Roaming = packed>>roamingBits>>1, Roaming(packed%(1<<roamingBits))
 	if isText := packed>>roamingBits&1 != 0; isText {
 		v.TextedAt = r.Uint()
+	}
+	if v.Aged = 0; v.Precedes != 0 {
+		v.Aged = r.Uint()
 	}
 }
 
@@ -118,7 +126,11 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	identity := make(wire.Writer, 0, 96)
 	identity.Text(producer)
 	identity.Text(rep.Reporter)
-	if rep.Reporter == "" {
+	switch {
+	case rep.Reporter != "":
+	case rep.Again && rep.Corrects != 0: // It was saved again, and replaces its own first entry.
+		identity.Uint(rep.Corrects)
+	default:
 		identity.Uint(seq)
 	}
 	hash := sha256.Sum256(identity)
@@ -131,7 +143,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		vote.Features = vote.AsCarried()
 	}
 	if enteredLate := rep.Precedes != 0; enteredLate && !rep.Origin.Latest.IsZero() {
-		vote.CameMs = rep.Origin.Latest.UnixMilli()
+		vote.CameMs, vote.Aged = rep.Origin.Latest.UnixMilli(), r.Rules.Aged(rep.Origin.ID)
 	}
 	if strings.HasPrefix(rep.Reporter, call.TextPrefix) {
 		sent, _ := time.Parse(time.RFC3339, rep.Time)

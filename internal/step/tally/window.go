@@ -69,7 +69,7 @@ func After(votes []Vote, seq uint64) []Vote {
 }
 
 // Newest yields each vote that counts at the moment, newest first, with its
-// value: the window's length less the vote's age, or 1 if nothing fades.
+// value: the window's length less the vote's age, but at least 1, and 1 if nothing fades.
 func (w *Window) Newest(at Moment) iter.Seq2[*Vote, uint64] {
 	return func(yield func(*Vote, uint64) bool) {
 		for vote, value := range w.newest(at, 0, func(head, uint64) bool { return true }) {
@@ -99,7 +99,8 @@ func (w *Window) newest(at Moment, after uint64, wanted func(head, uint64) bool)
 			for len(earlier) > 0 && vote.Seq <= earlier[0] {
 				earlier = earlier[1:]
 			}
-			return uint64(max(len(earlier), 1))
+			byPlace := uint64(max(len(earlier), 1))
+			return byPlace - min(vote.Aged, byPlace-1)
 		}
 		votes := After(w.Votes, after)
 		for i := len(votes) - len(After(votes, stop)) - 1; i >= 0; i-- {
