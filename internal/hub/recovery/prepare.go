@@ -31,6 +31,11 @@ func (s *Service) PrepareLedger(ctx context.Context) error {
 	} else if renewed {
 		slog.Info("the lexicon was an earlier release's built-in one, so this release's takes its place")
 	}
+	if s.Config.Drill {
+		if err := s.Ledger.MarkDrill(s.Clock.Now()); err != nil {
+			return err
+		}
+	}
 	return s.Ledger.Adopt(s.Config.Cloudlets)
 }
 
