@@ -132,6 +132,7 @@ type session struct {
 	batched []uint64
 	schedule
 	flow
+	doubtful
 	offers offers
 	codec  call.Codec
 }
@@ -258,7 +259,7 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, s
 	if i, _ := slices.BinarySearch(s.unsure, s.told+1); i < len(s.unsure) {
 		through = min(through, s.unsure[i]-1)
 	}
-	if len(b.Calls) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
+	if b.Stubs, through = s.takeStubs(&size, through); len(b.Calls)+len(b.Stubs) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
 		return nil, size, nil
 	}
 	s.batched = slices.Clone(b.Done)

@@ -27,8 +27,8 @@ type history struct {
 type writer struct {
 	// last is the seq of its newest message. Its calls up to the seq noted are among the callers.
 	last, noted uint64
-	// unreadAt is the Unix second of its last text that may hide a plea, or 0.
-	unreadAt int64
+	// unreadAt is the Unix second of its last text that may hide a plea, or 0, and doubtAt that of its last doubtful one.
+	unreadAt, doubtAt int64
 	// textedAt is the latest Unix second that any of its texts by SMS gives, and texted the seq of one that gives it.
 	textedAt int64
 	texted   uint64
@@ -107,6 +107,8 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 			a.callers.note(message)
 		} else if r.mayHideAPlea(message) {
 			w.unreadAt = max(w.unreadAt, message.Received.Unix())
+		} else if message.pleaChance() > 0 {
+			w.doubtAt = max(w.doubtAt, message.Received.Unix())
 		}
 	}
 	var failed error

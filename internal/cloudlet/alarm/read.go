@@ -109,6 +109,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if w.unread {
 		c.Kind = call.UnreadKind
 	}
+	if w.doubtful {
+		c.Kind, c.PleaChance = call.DoubtfulKind, got.pleaChance()
+	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
 		c.Key = keyOf(&c)

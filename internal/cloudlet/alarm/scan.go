@@ -146,7 +146,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
 	if w == nil {
-		return err
+		return errors.Join(err, a.considerDoubt(s, r, got))
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
 	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.unread {

@@ -74,7 +74,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	}
 	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0 || a.mustAsk(s)
+	s.due = s.due || a.Near && waiting > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
 	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {
@@ -124,6 +124,7 @@ func (a *Alarm) hear(s *session, note []byte) error {
 		signal(s.again)
 	}
 	a.noteProgress(s, news)
+	a.hearWanted(s, news.Wanted)
 	return nil
 }
 

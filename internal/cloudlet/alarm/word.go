@@ -29,6 +29,8 @@ type word struct {
 	visiting bool
 	// unread means that it travels only because the reader does not know its language.
 	unread bool
+	// doubtful means that it travels only because it, or another message of its sender's, may be a plea.
+	doubtful bool
 	// foreign means that it is such a text itself, and not only beside one.
 	foreign bool
 	// predates means that it was imported, with an earlier time than its sender's calls.

@@ -51,6 +51,8 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		if err != nil {
 			return err
 		}
+		q.Limit = mostCalls
+		s.fetchDoubtful(r.Context(), q)
 		return s.export(w, r, format(), q)
 	}
 }

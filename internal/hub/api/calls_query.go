@@ -54,7 +54,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		return q, fail(http.StatusBadRequest, "there is no order %q; use urgent, newest or oldest", asked.Get("order"))
 	case text != "" && len(q.Search) == 0:
 		return q, fail(http.StatusBadRequest, "give a word or a number to search for, in at most %d bytes", maxSearchBytes)
-	case q.Kind != "" && q.Kind != call.UnreadKind && !slices.Contains(kindNames(newest), q.Kind):
+	case q.Kind != "" && !call.IsDoubt(q.Kind) && !slices.Contains(kindNames(newest), q.Kind):
 		return q, fail(http.StatusBadRequest, "there is no kind %q; use one of %s", q.Kind, strings.Join(kindNames(newest), ", "))
 	}
 	if q.Districts, err = s.districtsAskedFor(r); err != nil {
@@ -63,6 +63,9 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		s.callsByDistrict() // the count also finds each small district's rows
 	}
 	states := "open,acknowledged"
+	if q.Kind == call.DoubtfulKind { // the likeliest are in the first lines, and a text that is fetched later must come later in its line
+		states, q.Order = "open", calls.Oldest
+	}
 	if asked.Get("since") != "" { // a closing is a change too
 		states, q.since = "all", new(uint64)
 		if *q.since, err = s.indexVersion(q.era, since); err != nil {

@@ -72,6 +72,8 @@ func (c collector) collectCalls(g gauges) {
 	scenes(float64(counts.Open), "open")
 	scenes(float64(counts.Acknowledged), "acknowledged")
 	scenes(float64(counts.Closed), "closed")
+	scenes(float64(counts.Unread), "unread")
+	scenes(float64(counts.Doubtful), "doubtful")
 	g.set("call_reports", "The reports behind those scenes.", float64(counts.Calls))
 	queued := g.family("cloudlet_waiting_calls", "The calls that wait at a cloudlet for its link.", "cloudlet")
 	queues := map[string]int{}

@@ -16,9 +16,10 @@ func (s *server) countCallsIn(own access.Districts) (counts callCounts, waiting 
 	for district, n := range of {
 		if district == "" || own.Cover(district) {
 			counts.Open, counts.Acknowledged, counts.Closed = counts.Open+n.Open, counts.Acknowledged+n.Acknowledged, counts.Closed+n.Closed
-			counts.Flood, counts.Unread = counts.Flood+n.Flood, counts.Unread+n.Unread
+			counts.Flood, counts.Unread, counts.Doubtful = counts.Flood+n.Flood, counts.Unread+n.Unread, counts.Doubtful+n.Doubtful
 		}
 	}
+	s.countUnfetched(&counts, own)
 	for _, queue := range queues {
 		if site := newest.Site(queue.Producer); site == nil || own.Cover(newest.Districts.HomeOf(*site)) {
 			waiting, counts.Waiting = append(waiting, queue), counts.Waiting+queue.Count

@@ -25,19 +25,20 @@ func (s *server) getTimeline(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	all.States, all.Order = []call.State{call.Open, call.Acknowledged, call.Closed}, calls.Oldest
-	// No other query lists the open rows that nobody could read. They come first, since a decision moves one to the others.
-	unread, listed := all, map[string]bool{}
+	// No other query lists the open rows that are no calls. They come first, since a decision moves one to the others.
+	unread, doubtful, listed := all, all, map[string]bool{}
+	doubtful.States, doubtful.Kind = []call.State{call.Open}, call.DoubtfulKind
 	unread.States, unread.Kind = []call.State{call.Open}, call.UnreadKind
 	f := s.csvFormat("crest-timeline.csv", "at,subject,id,title,what,status,owner,ticket,by,note,minutes_after_start", func(row *calls.Row) [][]string {
 		if listed[row.ID] {
 			return nil
-		} else if row.Kind == call.UnreadKind {
+		} else if call.IsDoubt(row.Kind) {
 			listed[row.ID] = true
 		}
 		return timelineOfCall(row, s.returnsOf(row))
 	})
 	f.head += string(incidents.plain)
-	return s.export(w, r, f, unread, all)
+	return s.export(w, r, f, unread, doubtful, all)
 }
 
 func (s *server) timelineOfIncidents(own access.Districts) (*body, error) {

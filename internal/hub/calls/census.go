@@ -42,7 +42,7 @@ type tract struct {
 }
 
 func (t *tract) deservesRoll() bool {
-	return t.roll == nil && t.Open+t.Acknowledged+t.Unread < mostRolled/2
+	return t.roll == nil && t.Open+t.Acknowledged+t.Unread+t.Doubtful < mostRolled/2
 }
 
 // shift is a row's taking a place if by is 1, or its leaving one if by is -1.

@@ -30,22 +30,29 @@ const (
 	unreadLine
 	// handledLine has the open rows of earlier days at a cloudlet that has yet to hear what was decided on them. Most are closed by now.
 	handledLine
-	closedLine
+	// The doubtful rows are listed as the unread ones are. They have a line for each PleaChance, the highest first.
+	likeliestLine
+	closedLine = likeliestLine + call.MostPleaChance + 1
 )
 
 // lineStates gives the state of each line's rows.
-var lineStates = []call.State{call.Open, call.Acknowledged, call.Open, call.Open, call.Open, call.Closed}
+var lineStates = slices.Concat([]call.State{call.Open, call.Acknowledged}, slices.Repeat([]call.State{call.Open}, closedLine-floodLine), []call.State{call.Closed})
+
+func isDoubtfulLine(line uint64) bool { return likeliestLine <= line && line < closedLine }
 
 var lineKeyBytes, linePart = len(key(linesTable, 0, 0, 0)), len(key(linesTable, 0))
 
 func (r *row) line() uint64 {
+	isUntouched := r.Calls == 0 && r.Follows == 0 && len(r.Decisions) == 0
 	switch state := r.State(); {
 	case state == call.Closed:
 		return closedLine
 	case state == call.Acknowledged:
 		return acknowledgedLine
-	case r.listing.Kind == call.UnreadKind && r.Calls == 0 && r.Follows == 0 && len(r.Decisions) == 0:
+	case r.listing.Kind == call.UnreadKind && isUntouched:
 		return unreadLine
+	case r.listing.Kind == call.DoubtfulKind && isUntouched:
+		return closedLine - 1 - uint64(r.PleaChance)
 	case r.Handled && len(r.Decisions) == 0:
 		return handledLine
 	case r.Flood():
@@ -103,7 +110,7 @@ type Query struct {
 // lists reports whether a key is in one of the query's lines.
 func (q *Query) lists(lineKey []byte) bool {
 	line := binary.BigEndian.Uint64(lineKey[1:])
-	if line == unreadLine && q.Kind != call.UnreadKind {
+	if line == unreadLine && q.Kind != call.UnreadKind || isDoubtfulLine(line) && q.Kind != call.DoubtfulKind {
 		return false
 	}
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])

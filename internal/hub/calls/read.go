@@ -46,6 +46,8 @@ type Row struct {
 	// Urgency orders the rows for triage, and Reasons say what makes it so high. Weigh sets them.
 	Urgency int      `json:"urgency"`
 	Reasons []string `json:"reasons"`
+	// PleaChance, from 1 to call.MostPleaChance, says how likely a doubtful message is to be a plea.
+	PleaChance uint8 `json:"plea_chance,omitempty"`
 	// People and WaterCm are the most that any of its messages gives.
 	People  int32 `json:"people,omitempty"`
 	WaterCm int32 `json:"water_cm,omitempty"`
@@ -212,6 +214,9 @@ func (x index) present(r *row, through, limit int) Row {
 		Updated: time.Unix(int64(r.Updated/1000), 0).UTC(), Cleared: r.Cleared, AllClear: r.allClear(), Flood: r.Flood(),
 		Version: r.Version, Moved: r.Version - r.length(), History: q.history(r, r.Version-min(through, r.Version), limit), listed: heading.Listed,
 		People: r.Plight.People, WaterCm: r.Plight.WaterCm, HasPhotos: r.HasPhotos, points: r.listing.Points, signs: r.Plight.Signs, ticked: r.Ticked, sender: r.Sender,
+	}
+	if r.Calls == 0 {
+		shown.PleaChance = r.PleaChance
 	}
 	made := x.decisionsOn(r)
 	for i, d := range made {

@@ -72,6 +72,7 @@ type row struct {
 	// These sum up the messages that stand.
 	Plight            plight.Plight
 	Ticked, HasPhotos bool
+	PleaChance        uint8
 	// Handled means that all its messages are.
 	Handled bool
 	listing listing
@@ -386,6 +387,7 @@ func (r *row) code(c coder) {
 	numbers(c, &r.Changed)
 	list(c, &r.SameSender, func(c coder, id *string) { texts(c, id) })
 	numbers(c, &r.Plight.Signs)
+	numbers(c, &r.PleaChance)
 	numbers(c, &r.Plight.People, &r.Plight.WaterCm)
 	flags(c, &r.Ticked, &r.HasPhotos, &r.Handled)
 	r.listing.code(c)

@@ -56,6 +56,8 @@ type Counts struct {
 	Closed       int `json:"closed"`
 	// Unread counts the other open rows, which are only texts in a language that crest cannot read.
 	Unread int `json:"unread,omitempty"`
+	// Doubtful counts the open rows that are no calls, and may be pleas.
+	Doubtful int `json:"doubtful,omitempty"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
 	// Version rises whenever any row changes. After a restore it goes on from the microsecond of that, above any of the history that was lost.
@@ -82,6 +84,7 @@ type head struct {
 	Restored time.Time
 	// Upgraded means that the journal began in an earlier format.
 	Upgraded bool
+	Doubts   doubts
 	Counts   Counts
 	Waiting  map[string]int
 }
@@ -114,6 +117,8 @@ type Register struct {
 	takingSince atomic.Pointer[time.Time]
 	// census is nil until somebody asks for the counts of districts.
 	census atomic.Pointer[census]
+	// unfetched keeps the last answer of Unfetched.
+	unfetched atomic.Pointer[unfetched]
 	// leader is set while this hub collects the calls.
 	leader atomic.Pointer[Collector]
 
@@ -152,6 +157,7 @@ func (r *Register) open() (err error) {
 	}
 	r.memo = newMemo()
 	r.census.Store(nil)
+	r.unfetched.Store(nil)
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more

@@ -307,6 +307,10 @@ func (ed *editor) count(r *row, by int) {
 }
 
 func (c *Counts) addToLine(line uint64, by int) {
+	if isDoubtfulLine(line) {
+		c.Doubtful += by
+		return
+	}
 	switch line {
 	case closedLine:
 		c.Closed += by

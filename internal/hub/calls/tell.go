@@ -103,6 +103,8 @@ type teller struct {
 	// linked is the last mark before the stream began. The cloudlet may have lost its earlier calls with its disk.
 	linked uint64
 	open   []*offer
+	// asked is the last want that the cloudlet has been told of.
+	asked uint64
 	// news is yet to be sent, and told is the last that was.
 	news, told   call.News
 	toldAt, late time.Time
@@ -160,7 +162,10 @@ func (f *follower) turn(x index, now time.Time) {
 		}
 		return ended
 	})
+	var at head
+	x.getJSON(key(headTable), &at)
 	for _, t := range f.tellers {
+		t.addWanted(x, at.Doubts.Wants)
 		if t.Through < lastLate && now.Sub(t.late) >= t.gap {
 			t.addLate(x, now)
 		}
@@ -252,9 +257,9 @@ func (t *teller) tell(now time.Time, bits int) {
 	t.news.Through, t.news.Bits = t.Through, bits
 	hasCallers, hasChanged := len(t.news.Found)+len(t.news.Late) > 0, t.news.Done != t.told.Done || bits != t.told.Bits
 	namesAreFarOff := len(t.open) > 0 && (t.told.Bits == 0 || bits > t.told.Bits+1)
-	if hasCallers || namesAreFarOff || hasChanged && now.Sub(t.toldAt) >= doneGap {
+	if hasCallers || len(t.news.Wanted) > 0 || namesAreFarOff || hasChanged && now.Sub(t.toldAt) >= doneGap {
 		t.send(&t.news)
-		t.news.Found, t.news.Late = nil, nil
+		t.news.Found, t.news.Late, t.news.Wanted = nil, nil, nil
 		t.told, t.toldAt = t.news, now
 	}
 }

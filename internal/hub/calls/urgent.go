@@ -28,6 +28,7 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	l, items := &e.listing, slices.Values(e.fresh)
 	if e.Items <= fewItems {
 		e.Plight, e.Ticked, e.HasPhotos, e.Handled, items = plight.Plight{}, false, false, e.Items > 0, history
+		e.PleaChance = 0
 	} else if e.was != nil {
 		l.Words = e.was.listing.Words
 	}
@@ -35,6 +36,9 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
 		m := ed.reading(it.Key)
+		if !it.Replaced {
+			e.PleaChance = max(e.PleaChance, m.PleaChance)
+		}
 		if e.Handled = e.Handled && m.Handled; it.Weighs {
 			e.Plight, e.Ticked, e.HasPhotos = e.Plight.With(it.Counted(m.Plight)), e.Ticked || m.Ticked, e.HasPhotos || m.HasPhotos && !it.Replaced
 			if texts = append(texts, m.Contact); it.Key != heading.Key {

@@ -68,6 +68,8 @@ type Call struct {
 	Kind     string `json:"kind,omitempty"`
 	// Plight is how grave its words and its answers on the form are.
 	Plight plight.Plight `json:"plight,omitzero"`
+	// PleaChance, in a message of DoubtfulKind, says how likely it is to be a plea.
+	PleaChance uint8 `json:"plea_chance,omitempty"`
 	// HasPhotos means that it came with some. They stay at its cloudlet until a commander asks.
 	HasPhotos bool `json:"has_photos,omitempty"`
 	Where
@@ -257,6 +259,7 @@ type Mark struct {
 // Batch is some calls, and what they do to their cloudlet's Cursor.
 type Batch struct {
 	Calls []Call `json:"calls,omitempty"`
+	Stubs Stubs  `json:"stubs,omitempty"`
 	// Through is where no call waits any longer, once this batch is committed.
 	Through Mark `json:"through"`
 	// Done lists, rising, the batch's reports after Through. They belong to the log that has Top.

@@ -189,7 +189,9 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		choice(f, peopleField, uint64(c.Plight.People))
 		choice(f, waterField, uint64(c.Plight.WaterCm))
 	}
-	c.writeTexts(f)
+	if c.writeTexts(f); c.Kind == DoubtfulKind {
+		w.Uint(uint64(c.PleaChance))
+	}
 	if c.PrecisionM > 0 {
 		choice(f, precisionField, uint64(c.PrecisionM-1))
 		step(f, placeField, int64(c.At.Lat-last.At.Lat))
@@ -259,7 +261,10 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if c.HasPhotos = flags&photosBit != 0; flags&plightBit != 0 {
 		c.Plight = readPlight(f)
 	}
-	if c.readTexts(f); flags&placedBit != 0 {
+	if c.readTexts(f); c.Kind == DoubtfulKind {
+		c.PleaChance = uint8(r.UintUpTo(MostPleaChance))
+	}
+	if flags&placedBit != 0 {
 		c.PrecisionM = 1 + int32(min(choice(f, precisionField, 0), math.MaxInt32-1))
 		if c.At = (geo.Point{Lat: last.At.Lat + int32(step(f, placeField, 0)), Lon: last.At.Lon + int32(step(f, placeField, 0))}); !geo.OnEarth(c.At.Degrees()) {
 			r.Fail()

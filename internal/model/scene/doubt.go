@@ -81,7 +81,7 @@ func (s *sorter) alertOtherRows(v *version) {
 
 // restates reports whether the sender's newest row without a call shows all that a word gives, and was not closed.
 func (s *sorter) restates(v *version) bool {
-	if s.sender == 0 || s.doubt == nil || s.doubt.head.Kind == call.UnreadKind {
+	if s.sender == 0 || s.doubt == nil || call.IsDoubt(s.doubt.head.Kind) {
 		return false
 	}
 	return !s.doubt.household().lacks(v) && !s.doubt.closedBefore(v)
@@ -90,7 +90,7 @@ func (s *sorter) restates(v *version) bool {
 // rowWithoutCall returns the row for a word whose sender has made no call.
 func (s *sorter) rowWithoutCall(v *version) *draft {
 	fits := func(h *household) bool {
-		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && (h.Kind != call.UnreadKind || v.Kind == h.Kind)
+		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && (!call.IsDoubt(h.Kind) || v.Kind == h.Kind)
 	}
 	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
 		s.doubt = s.begin(v, call.Apart)
@@ -100,7 +100,7 @@ func (s *sorter) rowWithoutCall(v *version) *draft {
 
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
 func (h *household) isPlacedBy(v *version) bool {
-	sameHands := !fromForm(v) && (h.Kind == call.UnreadKind || sameContact(h.Contact, v.Contact))
+	sameHands := !fromForm(v) && (call.IsDoubt(h.Kind) || sameContact(h.Contact, v.Contact))
 	changedSubject := slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return earlier.Reports })
 	return v.Bare && !v.Legacy && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
 }

@@ -48,7 +48,7 @@ func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 func (m *Message) Beats(other *Message) bool {
 	bothLegacy := m.Legacy && other.Legacy
 	merits := func(m *Message) []bool {
-		cameFirst := m.Kind == call.UnreadKind && !bothLegacy // It is a caller's only when it is read again.
+		cameFirst := call.IsDoubt(m.Kind) && !bothLegacy // It is a caller's only when it is read again.
 		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome() && !m.Legacy, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home(), cameFirst}
 	}
 	encoded := func(m *Message) (w wire.Writer) {

@@ -6,7 +6,7 @@
       parameters:
         - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
         - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones.", schema: *string}
-        - &callKind {name: kind, in: query, schema: *string}
+        - &callKind {name: kind, in: query, description: "A kind of the rules, or `unread`, or `doubtful`. The last lists open messages that are no call and may be pleas, the likeliest first. It fetches their texts from the cloudlets, and waits up to 6 s for them.", schema: *string}
         - &callEvent {name: event, in: query, description: "An event's ID. A page may then be short, and still have a `next`.", schema: *string}
         - &callDistrict {name: district, in: query, description: "Only those in that district, or nearest to it. One without a position lies at its cloudlet.", schema: *string}
         - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}

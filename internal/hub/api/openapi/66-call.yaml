@@ -14,6 +14,8 @@
             open: *integer
             flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
             unread: {type: integer, description: "Further open rows, of texts in a language that crest cannot read. Only `kind=unread` lists them."}
+            doubtful: {type: integer, description: "Messages that are no call and may be pleas. Only `kind=doubtful` lists them."}
+            unfetched: {type: integer, description: "Those of them whose texts are still at their cloudlets."}
             acknowledged: *integer
             closed: *integer
             calls: {type: integer, description: The reports behind all scenes.}
@@ -57,6 +59,7 @@
         reasons: {type: array, items: *string, description: What those points are for.}
         people: *integer
         water_cm: *integer
+        plea_chance: {type: integer, description: "From 1 to 9: how likely a doubtful message is to be a plea."}
         has_photos: {type: boolean, description: A message came with photos. The form can also add some later.}
         owner: *callOwner
         ticket: *ticket

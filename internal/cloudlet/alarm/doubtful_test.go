@@ -1,0 +1,159 @@
+package alarm
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/report"
+	"crest/internal/step/feature/featuretest"
+)
+
+func (s *site) saveOne(r report.Report) uint64 {
+	seq, _, err := s.Log.Save(context.Background(), &r, nil)
+	return must(seq, err)
+}
+
+// readDoubtful reads a page of the list as the API does.
+func (f *smallFleet) readDoubtful(after string, limit int) (rows []calls.Row, next string) {
+	q := calls.Query{
+		States: []call.State{call.Open}, Kind: call.DoubtfulKind, Order: calls.Oldest, After: after, Limit: limit, History: 99,
+		Now: time.Now(), Site: func(string) *geo.Point { return nil },
+	}
+	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Minute)
+	defer cancel()
+	must(0, f.hub.FetchDoubtful(ctx, q, func(string) bool { return true }))
+	rows, next, err := f.hub.Page(q)
+	return rows, must(next, err)
+}
+
+func (f *smallFleet) unfetched() (n int) {
+	for count := range maps.Values(f.hub.Unfetched()) {
+		n += count
+	}
+	return n
+}
+
+var address = regexp.MustCompile(`\d+ Oak Street`)
+
+// The model is the set of senders whose doubtful message stands, with the address that each has given since.
+func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			f, texts := newSmallFleet(t, seed, 3), featuretest.Doubtful()
+			readsMeanwhile := seed%2 == 1
+			standing, saidYes := map[string]string{}, map[string]bool{}
+			var reading sync.WaitGroup
+			pause := func() {
+				if f.dice.IntN(3) == 0 {
+					f.upset()
+				}
+				if readsMeanwhile && f.dice.IntN(6) == 0 {
+					reading.Go(func() { f.readDoubtful("", 2) })
+				}
+				time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond)
+			}
+			for n := range 30 {
+				s, sender, text := f.sites[f.dice.IntN(len(f.sites))], fmt.Sprint("phone-", n), texts[f.dice.IntN(len(texts))]
+				s.saveOne(says(fmt.Sprint("bystander-", n), "A tree is down on Elm Street", ""))
+				seq := s.saveOne(says(sender, text, ""))
+				switch pause(); f.dice.IntN(5) {
+				case 0:
+					s.saveOne(report.Report{Reporter: sender, Corrects: seq, Text: text, Danger: true})
+					saidYes[sender] = true
+				case 1:
+					s.saveOne(report.Report{Reporter: sender, Corrects: seq, Withdraws: true})
+				case 2:
+					standing[sender] = fmt.Sprint(n+1, " Oak Street")
+					s.saveOne(says(sender, standing[sender], ""))
+				default:
+					standing[sender] = ""
+				}
+				pause()
+			}
+			f.heal()
+			time.Sleep(10 * time.Minute)
+			reading.Wait()
+
+			counts, _ := f.hub.Counts()
+			if counts.Open != len(saidYes) || !readsMeanwhile && (counts.Doubtful != 0 || f.unfetched() != len(standing)) {
+				t.Fatalf("seed %d: %d said yes and %d stand, but the hub has %+v and lacks %d", seed, len(saidYes), len(standing), counts, f.unfetched())
+			}
+			var listed []calls.Row
+			for after, more := "", true; more; more = after != "" {
+				var rows []calls.Row
+				rows, after = f.readDoubtful(after, 1+f.dice.IntN(6))
+				listed = append(listed, rows...)
+			}
+			if !slices.IsSortedFunc(listed, func(a, b calls.Row) int { return int(b.PleaChance) - int(a.PleaChance) }) {
+				t.Errorf("seed %d: the likeliest are not first", seed)
+			}
+			time.Sleep(10 * time.Minute)
+			got := map[string]string{}
+			for _, row := range listed {
+				if _, twice := got[row.Reporter]; twice {
+					t.Errorf("seed %d: %s is listed twice", seed, row.Reporter)
+				} else if takenBack := row.AllClear; !takenBack {
+					got[row.Reporter] = address.FindString(must(f.hub.Row(row.ID, 99, 0)).Name)
+				}
+			}
+			if !maps.Equal(got, standing) || f.unfetched() != 0 {
+				t.Errorf("seed %d: the list has\n%v, not\n%v, and lacks %d", seed, got, standing, f.unfetched())
+			}
+		})
+	}
+}
+
+func TestReadingAPageFetchesLittleMoreThanThatPage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
+		for n := range 300 {
+			f.sites[0].saveOne(says(fmt.Sprint("phone-", n), texts[len(texts)-1-n%len(texts)], ""))
+		}
+		time.Sleep(10 * time.Minute)
+		for range 3 {
+			rows, next := f.readDoubtful("", 5)
+			if len(rows) != 5 || next == "" || f.unfetched() != 300-6 {
+				t.Fatalf("%d rows, and %d are unfetched", len(rows), f.unfetched())
+			}
+		}
+	})
+}
+
+func TestASendersFloodOfDoubtsDoesNotFollowTheirFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]
+		f.sites[0].saveOne(says("ana", text, ""))
+		time.Sleep(time.Minute)
+		f.readDoubtful("", 5)
+		for range 100 {
+			f.sites[0].saveOne(says("ana", text, ""))
+		}
+		if time.Sleep(10 * time.Minute); f.unfetched() < 80 || f.unfetched() == 100 {
+			t.Error(f.unfetched(), "of 100 are unfetched")
+		}
+	})
+}
+
+func TestADoubtfulMessageThatIsLostWithItsDiskStopsBeingCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSmallFleet(t, 1, 1)
+		gone := call.Stub{Origin: report.OriginID{Producer: "p0", Boot: 7, Counter: 1}, PleaChance: 3}
+		must(f.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p0", Batch: call.Batch{Stubs: call.Stubs{gone}}}}}))
+		if time.Sleep(time.Minute); f.unfetched() != 1 {
+			t.Fatal(f.unfetched())
+		}
+		if rows, _ := f.readDoubtful("", 5); len(rows) != 0 || f.unfetched() != 0 {
+			t.Error(rows, f.unfetched())
+		}
+	})
+}
