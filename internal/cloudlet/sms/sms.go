@@ -33,7 +33,7 @@ const (
 	savedReply = "Saved, but help is not promised. If you have not said where, text the address. / Guardado, sin promesa de ayuda. Si falta, escriba la direccion."
 	emptyReply = "No words came, and pictures are not taken. Text what is wrong and where. / No llego texto. Escriba que pasa y donde."
 	// In a drill, drillReply replaces both, and drillNote begins each answer.
-	drillReply = "EXERCISE: no help is sent. In a real emergency, call emergency services. / SIMULACRO: no se envia ayuda. En una emergencia real, llame a emergencias."
+	drillReply = "EXERCISE: no help is sent. In a real emergency, call emergency services. / SIMULACRO: no se envia ayuda. En una emergencia real, llame a emergencias." //nolint:misspell // It is Spanish.
 	drillNote  = "EXERCISE / SIMULACRO: "
 	// replyGap keeps a machine that answers every message from talking to the cloudlet for ever.
 	replyGap    = 10 * time.Minute
