@@ -20,7 +20,7 @@ func (h *health) sendHeldCalls(ctx context.Context, cfg *config.Cloudlet) error 
 	if calls == nil {
 		return nil
 	}
-	calls.DayLow = h.dialer.DayLow
+	calls.DayLow, calls.Room = h.dialer.DayLow, h.dialer.CallRoom
 	h.alarm.Store(calls)
 	var watching sync.WaitGroup
 	defer watching.Wait()

@@ -84,7 +84,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	u.photos = photoserver.New(carrier.WithPreviews{Store: log}, &u.recent)
 	u.strays = strays.New(log)
 	calls := alarm.New(alarm.Options{Producer: cfg.ID, Log: log, Uplink: cfg.Uplink, Rules: health.rules.Load, Scheme: u.recent.newestScheme})
-	calls.DayLow = health.dialer.DayLow
+	calls.DayLow, calls.Room = health.dialer.DayLow, health.dialer.CallRoom
 	health.alarm.Store(calls)
 	return u
 }

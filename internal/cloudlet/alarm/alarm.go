@@ -73,6 +73,8 @@ type Alarm struct {
 	Options
 	// DayLow, if it is set before Answer, reports whether most of a daily cap is spent.
 	DayLow func() bool
+	// Room, if it is set then, is the link's CallRoom.
+	Room func(wanted int) int
 	// Near, if it is set then, means that packets cost nothing, so no message waits for others, and no backlog is paced.
 	Near bool
 
@@ -87,6 +89,7 @@ type Alarm struct {
 	authors    authors
 	departures departures
 	naming     naming
+	spotted    spotted
 	complaints rate.Sometimes
 	// unsent is the count that Watch keeps.
 	unsent atomic.Int64
@@ -128,6 +131,11 @@ type session struct {
 	stuckSince time.Time
 	// queued has a bit for each report that has been put in the queue.
 	queued seqSet
+	// ahead has the calls that the lookout has put in line, until the scan gets there. reached is the last report that it has got to.
+	ahead   map[uint64]*item
+	reached uint64
+	// heldSince has, for each gravity, the time since which the budget has held its batches back, or zero.
+	heldSince [call.Ordinary + 1]time.Time
 	// batched has the reports of the last batch.
 	batched []uint64
 	schedule
@@ -179,7 +187,7 @@ func (a *Alarm) Waiting() int {
 // begin reads the log from the last of the cursor's marks that it has.
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
 	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
-	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, queue: newQueue(a.Producer, a.Rules().Settings.Epoch())}
+	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, ahead: map[uint64]*item{}, queue: newQueue(a.Producer, a.Rules().Settings.Epoch())}
 	if s.flow = newFlow(a.batchBytes, delivered); a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
@@ -226,8 +234,8 @@ func shortMark(seq, hash uint64) call.Mark { return call.Mark{Seq: seq, Hash: ui
 // batchSize counts bytes before compression.
 type batchSize struct{ room, all, longRuns int }
 
-// nextBatch returns nil if there is nothing to tell yet. It needs the session's lock.
-func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, size batchSize, _ error) {
+// nextBatch has messages of some gravity, and graver ones. It returns nil if there is nothing to tell yet. It needs the session's lock.
+func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, now time.Time) (_ *call.Batch, size batchSize, _ error) {
 	a.paceLongRuns(now)
 	b := &call.Batch{Parted: s.parted}
 	size.room = a.batchBytes
@@ -238,7 +246,11 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, s
 	// Long runs fill a batch and pay for it afterwards. One call at a time would spend most of their share on headers.
 	longRunsMayGo := !quiet && a.longRuns.TokensAt(now) > batchOverhead
 	for size.all < size.room {
-		it, longRun := s.queue.take(longRunsMayGo && size.longRuns < a.longRuns.Burst())
+		last := lastTurnOf(least)
+		if !longRunsMayGo || size.longRuns >= a.longRuns.Burst() {
+			last = min(last, chatTurn)
+		}
+		it, longRun := s.queue.take(last)
 		if it == nil {
 			break
 		}
@@ -259,7 +271,7 @@ func (a *Alarm) nextBatch(s *session, r reader, now time.Time) (_ *call.Batch, s
 	if i, _ := slices.BinarySearch(s.unsure, s.told+1); i < len(s.unsure) {
 		through = min(through, s.unsure[i]-1)
 	}
-	if b.Stubs, through = s.takeStubs(&size, through); len(b.Calls)+len(b.Stubs) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
+	if b.Stubs, through = s.takeStubs(&size, least, through); len(b.Calls)+len(b.Stubs) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
 		return nil, size, nil
 	}
 	s.batched = slices.Clone(b.Done)

@@ -216,7 +216,7 @@ func BenchmarkCrowd(b *testing.B) {
 		}
 		var batch call.Batch
 		for range 2 { // a fold waits for its line to empty
-			for it, _ := q.take(true); it != nil; it, _ = q.take(true) {
+			for it, _ := q.take(lastTurn); it != nil; it, _ = q.take(lastTurn) {
 				c, _, err := a.callOf(reader, it)
 				batch.Calls = append(batch.Calls, must(c, err))
 			}

@@ -69,7 +69,7 @@ func BenchmarkDaily(b *testing.B) {
 	var reports, crowd, hauled, bytes, rows int
 	send := func(producer string, now time.Time) {
 		for queues[producer].ripen(now); ; {
-			it, _ := queues[producer].take(true)
+			it, _ := queues[producer].take(lastTurn)
 			if it == nil {
 				return
 			}

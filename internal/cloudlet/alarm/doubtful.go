@@ -151,9 +151,9 @@ func (d *doubtful) stubsAreDue(now time.Time, epoch time.Duration) bool {
 	return len(d.stubs) > 0 && now.Sub(d.stubsSince) >= epoch/stubWaitShare
 }
 
-// takeStubs fills the room that the calls have left in a batch. It lowers through, so that the cursor passes no stub that still waits.
-func (s *session) takeStubs(size *batchSize, through uint64) (taken call.Stubs, _ uint64) {
-	for ; len(s.stubs) > 0 && size.all < size.room; s.stubs = s.stubs[1:] {
+// takeStubs fills the room that the calls have left in a batch, unless that is only for grave ones. It lowers through, so that the cursor passes no stub that still waits.
+func (s *session) takeStubs(size *batchSize, least call.Gravity, through uint64) (taken call.Stubs, _ uint64) {
+	for ; len(s.stubs) > 0 && least == call.Ordinary && size.all < size.room; s.stubs = s.stubs[1:] {
 		taken, size.all = append(taken, s.stubs[0].Stub), size.all+call.StubBytes
 	}
 	if i := s.firstStubAfter(s.told); i < len(s.stubs) {

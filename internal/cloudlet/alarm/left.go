@@ -38,7 +38,7 @@ func (a *Alarm) HasLeft(seq uint64) bool {
 func (a *Alarm) chase(s *session, seqs ...uint64) {
 	s.mu.Lock()
 	seqs = slices.DeleteFunc(seqs, func(seq uint64) bool {
-		_, done := slices.BinarySearch(s.cursor.Done, seq)
+		done := s.hubsHave(seq)
 		if done {
 			a.departures.confirm([]uint64{seq})
 		}

@@ -21,11 +21,13 @@ const (
 	crowdRun   = 2
 	runDrain   = time.Minute
 	crowdDrain = 30 * time.Minute
-	// Later words that help to find nobody go in chatTurn, behind every call that is not of a long run. Those begin
-	// at longRunTurn, and from lastTurn on share one line.
-	chatTurn    = usualRun
+	// The turns before firstTurn are those of the grave calls, by their call.Gravity. Later words that help to find nobody go in
+	// chatTurn, behind every call that is not of a long run. Those begin at longRunTurn, and from lastTurn on share one line.
+	firstTurn   = int(call.Ordinary)
+	chatTurn    = firstTurn + usualRun
 	longRunTurn = chatTurn + 1
-	lastTurn    = 4 * usualRun
+	longestRun  = 4 * usualRun
+	lastTurn    = firstTurn + longestRun
 	// Once that line is longestLine long, which is hours of a slow link, a device that floods is folded whatever its words and pin.
 	longestLine = 50_000
 	// A fold names at most mostSenders, so that it fits the least budget.
@@ -45,6 +47,9 @@ type topic struct {
 	// carried repeats are always named, since their own cloudlet may have counted any part of them.
 	carried     bool
 	event, boot uint64
+	// A sender has a run for each gravity, and one of the calls that the lookout has found.
+	grave, ahead bool
+	gravity      call.Gravity
 }
 
 // key stands for a topic in the tables, which then hold no texts.
@@ -63,7 +68,7 @@ type run struct {
 // add counts one more call, and returns how many came before it.
 func (r *run) add(at time.Time, drain time.Duration) int {
 	before := max(r.calls-float64(max(at.Sub(r.at), 0))/float64(drain), 0)
-	r.calls, r.at = min(before+1, lastTurn), at
+	r.calls, r.at = min(before+1, longestRun), at
 	return int(before + 0.5)
 }
 
@@ -80,6 +85,9 @@ type item struct {
 	fold *fold
 	// trails is the seq of the call that an earlier word follows, or 0.
 	trails uint64
+	// follows is its sender's last item before it, or nil. gone means that it has left the queue.
+	follows *item
+	gone    bool
 }
 
 // fold is what an item stands for beside itself.
@@ -93,7 +101,7 @@ type fold struct {
 	named, nameless []report.OriginID
 }
 
-// queue puts calls in a fair order: every sender's and every scene's first call before anyone's
+// queue puts the grave calls first, and the rest in a fair order: every sender's and every scene's first call before anyone's
 // second, and the oldest first among equals. A later word never overtakes its sender's earlier messages. It does no I/O.
 type queue struct {
 	producer string
@@ -105,6 +113,8 @@ type queue struct {
 	inOrder bool
 
 	turns [lastTurn + 1][]*item
+	// streak counts the grave calls that have gone since the oldest message last did.
+	streak int
 	// folds are still gathering, by topic.
 	folds map[uint64]*item
 	// last has each author's item that will be the last to go.
@@ -168,9 +178,9 @@ func (q *queue) addsNothing(crowd topic, c *call.Call) bool {
 
 // foldOf returns the topic under which a call may travel as a count. Only a repeat may, or a flood, or a witness's that adds nothing to a crowd's.
 // A contact or an address that is new to the topic never does, since it is part of the topic.
-func (q *queue) foldOf(c *call.Call, v voice, before int) (t topic, folds bool) {
+func (q *queue) foldOf(c *call.Call, v voice, before int, g call.Gravity) (t topic, folds bool) {
 	t = topic{reporter: c.Reporter, says: c.Says, contact: c.Contact, place: c.House, boot: c.Origin.Boot, carried: c.Origin.Producer != q.producer}
-	floods := c.Sender() != "" && before >= usualRun
+	floods := c.Sender() != "" && before >= usualRun && g == call.Ordinary
 	switch {
 	case floods && len(q.turns[lastTurn-1])+len(q.turns[lastTurn]) >= longestLine:
 		return t, true
@@ -195,16 +205,27 @@ func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 	if sender != 0 { // its calls have one run, and its later words another
 		before = q.count(topic{reporter: c.Reporter, later: c.Says != call.Danger}, c.Received)
 	}
-	it.flood, it.turn = v == mutedVoice || before >= usualRun, max(q.turnOf(c, before), notBefore)
-	t, folds := q.foldOf(c, v, before)
+	g := q.gravityOf(c, before)
+	if v == mutedVoice && g != call.Dying {
+		g = call.Ordinary
+	}
+	t, folds := q.foldOf(c, v, before, g)
+	if it.turn = q.turnOf(c, before); g != call.Ordinary && !folds {
+		it.turn = int(g)
+	}
+	it.flood, it.turn = v == mutedVoice || before >= usualRun, max(it.turn, notBefore)
 	earlier := q.last[cmp.Or(sender, c.Corrects)]
 	if earlier != nil && earlier.fold != nil && (!folds || earlier.fold.topic != t.key()) {
 		q.release(earlier)
 	}
 	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds && !q.inOrder
 	if earlier != nil && !mayOvertake {
+		if it.turn < firstTurn && earlier.turn < longRunTurn {
+			q.promote(earlier, it.turn, now)
+		}
 		it.turn = max(it.turn, earlier.turn)
 	}
+	it.follows = earlier
 	author := it.author
 	if folds {
 		it = q.gather(t, it, sender)
@@ -223,6 +244,7 @@ func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 func (q *queue) precede(it *item, words []*item) {
 	for _, word := range words {
 		word.flood, word.turn = it.flood, it.turn
+		word.follows, it.follows = it.follows, word
 	}
 	line := q.turns[it.turn]
 	at := len(line)
@@ -243,16 +265,16 @@ func (q *queue) trail(seq uint64, words []*item) {
 
 // turnOf returns the line for a message that has so many before it in its sender's run.
 func (q *queue) turnOf(c *call.Call, before int) int {
-	turn := before
+	turn := firstTurn + before
 	if scene, placed := sceneOf(c); placed && c.Says == call.Danger {
-		turn = max(turn, min(q.count(scene, c.Received), usualRun-1))
+		turn = max(turn, firstTurn+min(q.count(scene, c.Received), usualRun-1))
 	}
 	switch {
 	case before >= usualRun:
-		return max(before, longRunTurn)
+		return max(turn, longRunTurn)
 	case c.Says == call.Danger:
 		return turn
-	case c.House != "" || c.Contact != "" || c.Corrects != 0:
+	case c.HelpsToFind():
 		return turn + 1
 	}
 	return chatTurn
@@ -317,29 +339,28 @@ func (q *queue) ripen(now time.Time) bool {
 	return len(due) > 0
 }
 
-// take removes the next call, unless that is of a long run and those must wait.
-func (q *queue) take(longRuns bool) (it *item, longRun bool) {
-	for turn, line := range q.turns {
-		longRun = turn >= longRunTurn
-		if len(line) == 0 || longRun && !longRuns {
-			continue
-		}
-		it, line[0], q.turns[turn] = line[0], nil, line[1:]
-		if q.trailing[it.trails]--; q.trailing[it.trails] <= 0 {
-			delete(q.trailing, it.trails)
-		}
-		authors := []uint64{it.author}
-		if it.fold != nil {
-			authors = it.fold.authors
-		}
-		for _, author := range authors {
-			if q.last[author] == it {
-				delete(q.last, author)
-			}
-		}
-		return it, longRun
+// take removes the next call, of those up to a turn. It returns nil if there is none.
+func (q *queue) take(last int) (it *item, longRun bool) {
+	turn := q.nextTurn(last)
+	if turn < 0 {
+		return nil, false
 	}
-	return nil, false
+	line := q.turns[turn]
+	it, line[0], q.turns[turn] = line[0], nil, line[1:]
+	it.gone, it.follows = true, nil
+	if q.trailing[it.trails]--; q.trailing[it.trails] <= 0 {
+		delete(q.trailing, it.trails)
+	}
+	authors := []uint64{it.author}
+	if it.fold != nil {
+		authors = it.fold.authors
+	}
+	for _, author := range authors {
+		if q.last[author] == it {
+			delete(q.last, author)
+		}
+	}
+	return it, turn >= longRunTurn
 }
 
 // await keeps the cursor from passing a report until it has been settled.

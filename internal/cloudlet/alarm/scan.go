@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -17,8 +18,13 @@ const retryPause = store.RepairPause / 6
 
 // scan reads the log from a seq on, until ctx ends.
 func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
+	var lookout sync.WaitGroup
+	if a.held == nil {
+		lookout.Go(func() { a.lookOut(ctx, s) })
+	}
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
+	defer lookout.Wait()
 	s.readAgain(slices.DeleteFunc(append(a.visitors.earlySeqs(), a.overlookedUpTo(s.cursor.Earlier)...), func(seq uint64) bool { return seq > from })...)
 	for ctx.Err() == nil {
 		a.passed = from
@@ -129,10 +135,10 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if got.Danger {
 		a.noteCall(r, got)
 	}
-	if saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore) {
+	if s.isFromBeforeCalls(&saved) {
 		return nil
 	}
-	if _, done := slices.BinarySearch(s.cursor.Done, saved.Seq); done {
+	if s.takeOver(saved.Seq) || s.hubsHave(saved.Seq) {
 		if got.Danger { // the words that trail it may not have come
 			earlier := a.wordsBefore(r, got, &word{says: call.Danger})
 			s.mu.Lock()
@@ -152,7 +158,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.unread {
 		notBefore = chatTurn
 	}
-	if a.dayIsLow() && (c.Bytes() > shortCallBytes || w.unread) {
+	if a.dayIsLow() && c.Gravity() != call.Dying && (c.Bytes() > shortCallBytes || w.unread) {
 		notBefore = longRunTurn
 	}
 	s.mu.Lock()
@@ -167,6 +173,17 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	s.queueEarlier(c.Seq, it, earlier)
 	return nil
+}
+
+// isFromBeforeCalls reports whether a release without calls has ranked a report, over an hour before its upgrade.
+func (s *session) isFromBeforeCalls(saved *store.Saved) bool {
+	return saved.Seq <= s.cursor.OldThrough && saved.Received.Before(s.cursor.OldBefore)
+}
+
+// hubsHave reports whether the cursor that began a session names a report beyond its marks.
+func (s *session) hubsHave(seq uint64) bool {
+	_, done := slices.BinarySearch(s.cursor.Done, seq)
+	return done
 }
 
 func (a *Alarm) voiceOf(got *reading) voice {

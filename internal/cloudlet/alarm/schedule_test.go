@@ -68,7 +68,7 @@ func TestALinkThatDeliversNothingTakesLittleAndItsCallsCountAsWaiting(t *testing
 	for full := false; !full; time.Sleep(time.Millisecond) {
 		must(b.alarm.sendIfDue(s, send, true))
 		s.mu.Lock()
-		full = s.scanned == pleas && s.isFull(time.Now().Add(time.Hour))
+		full = s.scanned == pleas && s.isFull(call.Ordinary, time.Now().Add(time.Hour))
 		s.mu.Unlock()
 	}
 	s.unconfirmed[0].at = time.Now().Add(-overdueAfter)

@@ -74,24 +74,33 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	}
 	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
+	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
-	switch readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; {
-	case readsBacklog, !s.due && !namesDue && s.offers.standing == nil:
+	if readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; readsBacklog || !s.due && !namesDue && s.offers.standing == nil {
 		return min(poll, slotLeft), nil
-	case s.isFull(now):
-		return min(scanGap, slotLeft), nil
+	}
+	least, hasRoom := a.admitted(s, now)
+	if !hasRoom || least != call.Ordinary && !s.mustPass(least, now) && !a.mustAsk(s) {
+		if s.isFull(call.Ordinary, now) {
+			return min(scanGap, slotLeft), nil
+		}
+		return min(poll, slotLeft), nil
 	}
 
-	batch, size, err := a.nextBatch(s, r, now)
+	batch, size, err := a.nextBatch(s, r, least, now)
 	if err != nil {
 		return 0, err
 	}
 	f := &call.Frame{Standing: s.offers.standing, Batch: batch}
-	if size.all < size.room {
+	switch s.heldSince[least] = (time.Time{}); {
+	case size.all >= size.room:
+	case least == call.Ordinary:
 		s.rest(f.Batch != nil)
+	case f.Batch != nil:
+		s.restUntil = s.slotEnd
 	}
+	mayName, namesDue = mayName && least == call.Ordinary, namesDue && least == call.Ordinary
 	if ridesAlong := mayName && f.Batch != nil && now.Sub(s.offers.lastAt) >= namesGap*2/3; namesDue || ridesAlong {
 		f.Names = a.nameWriters(s, now, namesBytes)
 	}
@@ -106,6 +115,11 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	s.noteSent(f, s.batched, len(data), end, now)
 	s.offers.standing = nil
 	return 0, err
+}
+
+// mustPass reports whether a frame should go while ordinary calls wait for room. Ticks gather as they do on any busy link.
+func (s *session) mustPass(least call.Gravity, now time.Time) bool {
+	return s.offers.standing != nil || s.queue.waitingAs(call.Dying) > 0 || s.queue.waitingAs(least) > 0 && !now.Before(s.restUntil)
 }
 
 // hear takes a hub's news.
@@ -180,15 +194,25 @@ func (f *flow) confirm(frames uint64) (seqs []uint64) {
 	return seqs
 }
 
-// isFull reports whether the next frame must wait for the link, or for a confirmation that has been asked for.
-func (f *flow) isFull(now time.Time) bool {
-	delivered, onLink, all, asked := f.delivered(), 0, 0, false
+// isFull reports whether a frame of some gravity must wait for the link, or for a confirmation that has been asked for.
+// Each gravity may go half a batch beyond the limits of the next lesser.
+func (f *flow) isFull(g call.Gravity, now time.Time) bool {
+	all, asked, credit := 0, false, int(call.Ordinary-g)*f.batchBytes/2
 	for _, sent := range f.unconfirmed {
-		if all, asked = all+sent.bytes, asked || sent.asks; sent.end > delivered {
-			onLink += sent.bytes
+		all, asked = all+sent.bytes, asked || sent.asks
+	}
+	return f.pace.TokensAt(now) <= -float64(credit) || f.onLink() >= f.batchBytes/2+credit || asked && all >= f.window()+credit
+}
+
+// onLink counts the bytes of the batches that the link has yet to deliver.
+func (f *flow) onLink() (bytes int) {
+	delivered := f.delivered()
+	for _, sent := range f.unconfirmed {
+		if sent.end > delivered {
+			bytes += sent.bytes
 		}
 	}
-	return f.pace.TokensAt(now) <= 0 || onLink >= f.batchBytes/2 || asked && all >= f.window()
+	return bytes
 }
 
 // onTheirWay counts the calls that the link has yet to deliver, and gives the time since which it has had the first.

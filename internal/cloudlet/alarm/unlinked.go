@@ -84,9 +84,14 @@ func (w *watcher) readOn() {
 		return
 	}
 	err := store.ScanPastDamage(w.reports, w.now.Seq, through, func(saved store.Saved) error {
-		if w.now.Seq = saved.Seq; isMessage(&saved) && r.read(saved).Danger {
-			w.now.Calls++
+		gravity := call.Ordinary
+		if isMessage(&saved) {
+			if got := r.read(saved); got.Danger {
+				w.now.Calls, gravity = w.now.Calls+1, got.gravity()
+			}
 		}
+		w.spotted.note(w.now.Seq, saved.Seq, gravity)
+		w.now.Seq = saved.Seq
 		return nil
 	}, func(uint64) {})
 	if err == nil {

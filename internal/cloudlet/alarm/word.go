@@ -62,7 +62,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		}
 		return nil, nil
 	case got.Danger:
-		w.says, w.bare = call.Danger, got.People&^feature.We == 0
+		w.says, w.bare = call.Danger, wordOfCall(got).bare
 		return w, nil
 	case replaced.call != nil:
 		return r.wordOnCorrected(w, got, replaced.call), nil
@@ -92,6 +92,10 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	w.visiting, w.late = known.first == 0, known.late && !r.mayHideAPlea(got) && !a.history.followsUnread(got)
 	w.foreign = w.visiting && r.mayHideAPlea(got) // It may have travelled before its sender was known to have called.
 	return r.wordOnCall(w, got, known, false), nil
+}
+
+func wordOfCall(got *reading) *word {
+	return &word{says: call.Danger, bare: got.People&^feature.We == 0}
 }
 
 // mayHideAPlea reports whether the reader lacks a text's language. A word or two that it knows, such as "gas", say nothing of the rest.

@@ -407,7 +407,7 @@ func TestOnAFullLinkACallPassesOthersLaterWordsAndItsSendersOwn(t *testing.T) {
 	add(call.Call{Reporter: "ana"})
 	add(call.Call{Reporter: "ana", Says: call.FollowUp, Contact: "2"})
 	var order []uint64
-	for it, _ := q.take(true); it != nil; it, _ = q.take(true) {
+	for it, _ := q.take(lastTurn); it != nil; it, _ = q.take(lastTurn) {
 		order = append(order, it.seq)
 		if it.seq == 12 && it.flood {
 			t.Error("her one call counts as a flood")

@@ -21,8 +21,10 @@ const (
 	gatherFor = 100 * time.Millisecond
 	// An entry takes batches until it has so many calls, so that no ranking waits long behind it.
 	callsPerEntry = 1000
-	retryPause    = 200 * time.Millisecond
-	refusalPause  = 5 * time.Second
+	// Grave calls that pass a backlog leave a quarter of each entry to it.
+	mostGrave    = callsPerEntry * 3 / 4
+	retryPause   = 200 * time.Millisecond
+	refusalPause = 5 * time.Second
 	// overdueAfter is when a call that the hub cannot commit counts as waiting.
 	overdueAfter = 5 * time.Second
 )
@@ -56,6 +58,9 @@ type offered struct {
 	call.Delivery
 	at        time.Time
 	committed func()
+	// before is a batch that leaves the cursor as it is before this one. gravities is that of gravitiesOf.
+	before    call.Batch
+	gravities []call.Gravity
 }
 
 // NewCollector returns a Collector that asks nobody until Run. It commits nothing while rankingDue, which must soon end.
@@ -97,13 +102,16 @@ func (c *Collector) Run(ctx context.Context) error {
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { c.followCallers(ctx) })
+	var last, beforeLast uint64
 	for sinceCursors := 0; ; {
+		// The index takes entries in order, so a backlog must wait here, where a grave call can pass it. One that is stuck only slows the commits.
+		_ = c.register.catchUpTo(ctx, beforeLast, Patience)
 		var cursors map[string]call.Cursor
 		if sinceCursors >= cursorsEvery {
 			cursors = c.register.cursors(ctx)
 		}
 		c.awaitRanking(ctx)
-		entry := c.gather()
+		entry, batches := c.gather()
 		if entry == nil {
 			select {
 			case <-c.wake:
@@ -119,8 +127,9 @@ func (c *Collector) Run(ctx context.Context) error {
 		sinceCursors++
 		// One that is in doubt is committed again, which does no harm.
 		for c.committing.Store(&entry.At); ; {
-			_, err := c.register.journal.AddCalls(entry)
+			n, err := c.register.journal.AddCalls(entry)
 			if err == nil {
+				last, beforeLast = n, last
 				break
 			}
 			if slog.Warn("cannot commit calls", "error", err); !sleep.For(ctx, retryPause) {
@@ -128,7 +137,11 @@ func (c *Collector) Run(ctx context.Context) error {
 			}
 		}
 		c.committing.Store(nil)
-		calls := c.confirm(len(entry.Deliveries))
+		c.confirm(batches)
+		calls := 0
+		for _, d := range entry.Deliveries {
+			calls += len(d.Calls)
+		}
 		// After a full entry the next follows at once, or finds nothing and waits.
 		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) {
 			return nil
@@ -141,34 +154,38 @@ func (c *Collector) awaitRanking(ctx context.Context) {
 	}
 }
 
-// gather returns nil if there is nothing to commit.
-func (c *Collector) gather() *call.Entry {
+// gather returns the next entry, and how many of the waiting batches it has. It is nil if there is nothing to commit.
+func (c *Collector) gather() (_ *call.Entry, batches int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	maps.DeleteFunc(c.waiting, func(cloudlet string, calls int) bool { return calls == c.told[cloudlet] })
 	maps.Copy(c.told, c.waiting)
 	if len(c.batches) == 0 && len(c.waiting) == 0 {
-		return nil
+		return nil, 0
 	}
-	entry, n := &call.Entry{At: c.now().UTC(), Waiting: maps.Clone(c.waiting)}, 0
-	for calls := 0; n < len(c.batches) && calls < callsPerEntry; n++ {
-		entry.Deliveries, calls = append(entry.Deliveries, c.batches[n].Delivery), calls+len(c.batches[n].Calls)
+	entry, backlog, calls := &call.Entry{At: c.now().UTC(), Waiting: maps.Clone(c.waiting)}, 0, 0
+	for _, o := range c.batches {
+		backlog += len(o.Calls)
+	}
+	if backlog >= callsPerEntry {
+		entry.Deliveries, calls = c.takeGrave(mostGrave)
+	}
+	for ; batches < len(c.batches) && calls < callsPerEntry; batches++ {
+		entry.Deliveries, calls = append(entry.Deliveries, c.batches[batches].Delivery), calls+len(c.batches[batches].Calls)
 	}
 	clear(c.waiting)
-	return entry
+	return entry, batches
 }
 
-// confirm follows the commit of the first batches, and counts their calls.
-func (c *Collector) confirm(batches int) (calls int) {
+// confirm follows the commit of the first batches.
+func (c *Collector) confirm(batches int) {
 	c.mu.Lock()
 	taken := c.batches[:batches]
 	c.batches = slices.Clone(c.batches[batches:])
 	c.mu.Unlock()
 	for _, o := range taken {
-		calls += len(o.Calls)
 		o.committed()
 	}
-	return calls
 }
 
 func (c *Collector) note(news func()) {

@@ -2,7 +2,6 @@ package calls
 
 import (
 	"slices"
-	"time"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/call"
@@ -28,14 +27,11 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 	}
 	plain.Batch.Plain = true
 	plain.Batch.Stamp(t.now())
-	committed := make(chan struct{})
-	o := offered{call.Delivery{Producer: t.cloudlet, Batch: plain.Batch}, time.Now(), func() {
-		if close(committed); plain.Confirm {
+	t.offer(&plain.Batch, func() {
+		if plain.Confirm {
 			stream.Note(lifeline.Pack(confirmation))
 		}
-	}}
-	t.committed = committed
-	t.note(func() { t.batches = append(t.batches, o) })
+	})
 	return nil
 }
 

@@ -49,6 +49,7 @@ func (c *Collector) subscribe(ctx context.Context, cloudlet string, link *dispat
 		ended(err)
 		return
 	}
+	t.before = call.Batch{Through: cursor.Marks[0], Top: cursor.Top}
 	if link.Plain {
 		link.Subscribe(lifeline.Pack(lifeline.Question{Cursor: cursor, TellsCallers: true}), t.takePlain, ended)
 	} else {
@@ -81,6 +82,9 @@ type taker struct {
 	teller *teller
 	// committed, unless nil, is closed once the last batch is.
 	committed chan struct{}
+	// before leaves the cursor as the batches so far do. grave has the last senders of grave calls.
+	before call.Batch
+	grave  []graveCaller
 }
 
 func (t *taker) take(stream dispatch.Subscription, data []byte) error {
@@ -101,15 +105,21 @@ func (t *taker) take(stream dispatch.Subscription, data []byte) error {
 	if t.Locate != nil {
 		t.Locate(t.cloudlet, f.Batch.Calls)
 	}
-	committed, number := make(chan struct{}), t.frames
-	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *f.Batch}, time.Now(), func() {
-		if close(committed); f.Confirm {
+	number := t.frames
+	t.offer(f.Batch, func() {
+		if f.Confirm {
 			stream.Note((&call.News{Confirmed: number}).Encode())
 		}
-	}}
-	t.committed = committed
-	t.note(func() { t.batches = append(t.batches, o) })
+	})
 	return nil
+}
+
+// offer has a batch committed, and then calls confirm.
+func (t *taker) offer(b *call.Batch, confirm func()) {
+	committed := make(chan struct{})
+	o := offered{call.Delivery{Producer: t.cloudlet, Batch: *b}, time.Now(), func() { close(committed); confirm() }, t.before, t.gravitiesOf(b.Calls)}
+	t.committed, t.before = committed, call.Batch{Through: b.Through, Top: b.Top}
+	t.note(func() { t.batches = append(t.batches, o) })
 }
 
 // follow has the cloudlet told of the callers among its writers, from its first standing on.

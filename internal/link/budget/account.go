@@ -81,6 +81,9 @@ type Account struct {
 	// margin is left to those sockets. It does not shrink while one is open, since its kernel may hold half as much.
 	margin int64
 
+	// photosYieldUntil is set by CallRoom.
+	photosYieldUntil time.Time
+
 	epochIn, dayIn meter // what the other end has sent
 }
 
@@ -246,6 +249,9 @@ func (a *Account) windowRoom(class Class) int64 {
 	case Request:
 		return min(a.windowRoom(Dispatch)+largestPacket, a.windowRoom(Ranking))
 	case Photo:
+		if time.Now().Before(a.photosYieldUntil) {
+			return 0
+		}
 		return min(room-a.reserve()/2, a.epoch.limit-a.reserve()-a.epoch.photo)
 	}
 	return room

@@ -1,0 +1,124 @@
+package alarm
+
+import (
+	"slices"
+	"time"
+
+	"crest/internal/link/budget"
+	"crest/internal/model/call"
+)
+
+// A call about someone who may be dying goes first, then one with a tick, and then all others. Each of those finds room at once,
+// because the lesser ones leave some of every limit unused: of the link's pace, of the bytes in flight, and of the epoch's budget.
+
+const (
+	// Each gravity leaves one part in reserveShare of the budget to the next graver, and at most largestReserve bytes.
+	reserveShare   = 24
+	largestReserve = 2000
+	// usualCallBytes is about what a call adds to a packed batch.
+	usualCallBytes = 60
+	// After so many grave calls in a row the oldest message goes, so that none waits for ever.
+	longestStreak = 7
+	// For graveFor after a grave call, what helps to find its sender goes as soon as that did.
+	graveFor = 30 * time.Minute
+)
+
+// gravityOf counts a message among its sender's, and returns the gravity with which it travels.
+// A device has a usualRun of each, whatever else it writes, so a call centre's dying patient goes first and a flood of ticks does not.
+func (q *queue) gravityOf(c *call.Call, before int) call.Gravity {
+	own := c.Gravity()
+	if c.Sender() == "" {
+		return own
+	}
+	runOf := func(g call.Gravity) topic { return topic{reporter: c.Reporter, grave: true, gravity: g} }
+	if own != call.Ordinary && q.count(runOf(own), c.Received) < usualRun {
+		return own
+	}
+	if before >= usualRun || !c.HelpsToFind() {
+		return call.Ordinary
+	}
+	for g := range call.Ordinary {
+		if r, called := q.runs.Get(runOf(g).key()); called && c.Received.Sub(r.at) < graveFor {
+			return g
+		}
+	}
+	return call.Ordinary
+}
+
+// promote moves a waiting item to an earlier turn, behind those of its sender's that it must not overtake.
+func (q *queue) promote(it *item, turn int, now time.Time) {
+	if it == nil || it.gone || it.turn <= turn {
+		return
+	}
+	q.promote(it.follows, turn, now)
+	q.remove(it)
+	it.turn, it.due = turn, now
+	q.turns[turn] = append(q.turns[turn], it)
+}
+
+func (q *queue) remove(it *item) {
+	q.turns[it.turn] = slices.DeleteFunc(q.turns[it.turn], func(other *item) bool { return other == it })
+}
+
+// nextTurn returns the line that the next item comes from, or -1. Only the oldest message goes from a line after the last.
+func (q *queue) nextTurn(last int) int {
+	first := slices.IndexFunc(q.turns[:last+1], func(line []*item) bool { return len(line) > 0 })
+	if first < 0 || first >= firstTurn {
+		return first
+	}
+	if q.streak++; q.streak <= longestStreak {
+		return first
+	}
+	q.streak = 0
+	oldest := first
+	for turn, line := range q.turns[:longRunTurn] {
+		if len(line) > 0 && line[0].due.Before(q.turns[oldest][0].due) {
+			oldest = turn
+		}
+	}
+	return oldest
+}
+
+// waitingAs counts the items in line that have a gravity, or a graver one.
+func (q *queue) waitingAs(g call.Gravity) (items int) {
+	for _, line := range q.turns[:lastTurnOf(g)+1] {
+		items += len(line)
+	}
+	return items
+}
+
+func lastTurnOf(g call.Gravity) int {
+	if g == call.Ordinary {
+		return lastTurn
+	}
+	return int(g)
+}
+
+// admitted returns the least grave kind of message for which the link has room now, or false if it has none for any.
+// It needs the session's lock.
+func (a *Alarm) admitted(s *session, now time.Time) (call.Gravity, bool) {
+	for g := call.Ordinary; g >= call.Dying; g-- {
+		if !s.isFull(g, now) && a.budgetAdmits(s, g, now) {
+			return g, true
+		}
+	}
+	return 0, false
+}
+
+// budgetAdmits reports whether a batch of some gravity would leave the reserves of the graver ones.
+// If the ranking leaves too little for that, one batch goes in each window of the budget all the same.
+func (a *Alarm) budgetAdmits(s *session, g call.Gravity, now time.Time) bool {
+	if a.Room == nil || g == call.Dying {
+		return true
+	}
+	reserve := int(min(a.Uplink.BudgetBytes/reserveShare, largestReserve))
+	batch := batchOverhead + min(s.queue.waitingAs(g)*usualCallBytes, a.batchBytes/2)
+	if wanted := int(g)*reserve + s.onLink() + batch; a.Room(wanted) >= wanted {
+		s.heldSince[g] = time.Time{}
+		return true
+	}
+	if s.heldSince[g].IsZero() {
+		s.heldSince[g] = now
+	}
+	return now.Sub(s.heldSince[g]) > budget.Window(a.Rules().Settings.Epoch())
+}

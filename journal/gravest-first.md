@@ -1,0 +1,32 @@
+# The gravest plea goes first
+
+## The problem
+
+A ticked plea about a baby who was not breathing reached the board 20 s after a cut ended, and up to 106 s late on full links. The cloudlet ordered calls only by fairness, and the hub by arrival.
+The obvious fix is a priority in those two queues. Following one call from the log to the board showed six places where it can wait, and a priority in the queues removes two.
+
+| Where it waits | For how long | What was done | Test that fails without it |
+|---|---|---|---|
+| The log is read in order | 27 to 690 µs a report: 70 s for 100,000 on arm64 | A lookout reads from the newest end while the scan is behind. The reader that counts waiting calls during a cut also notes the grave ones | `TestAGraveCallDoesNotWaitForTheLogBeforeItToBeRead` |
+| The cloudlet's queue | 20 s behind 2,500 calls on 64 kbps | Two lines ahead of the fair ones: someone dying, and ticks | `TestTheGravestCallGoesFirstAndNoneStarves` |
+| The pace, the bytes in flight and the hub's window | 2 s, or as long as the hub's backlog | Each gravity may go half a batch beyond the next lesser | |
+| The epoch's budget | Up to an epoch: a backlog spends the calls' 6,000 of 12,000 bytes in 12 s | Lesser calls leave a reserve | `TestAGraveCallFindsRoomInABudgetThatABacklogFills` |
+| The hub's batches | 8 KB for each link | Grave calls leave their batch, and are committed in one that moves no cursor | `TestGraveCallsPassABacklogAndMoveNoCursor` |
+| Between the journal and the index | 265 µs for each call that was committed before | The collector commits at most two entries ahead of the index | `TestAGraveCallWaitsBehindNoBacklogOfTheIndex` |
+
+Each test was run with only its own change taken out. On real processes, the plea behind 2,500 calls now comes with the first batch: 0 s after the first call, against 20 s. The 106 s on full links was not run again on real processes.
+
+## Choices
+
+- **Two classes, and not the urgency's points.** Within a class the oldest goes first, so a wait has a bound. With points, a plea that is read badly could wait behind every later one.
+- **Nothing starves.** After seven grave messages the oldest one goes. The hub gives grave calls at most three quarters of an entry. A device has eight calls of each class, so a tick on every message of a flood buys nothing. The runs are apart from the device's ordinary one, so a call centre's dying patient still goes first.
+- **An address goes as soon as its plea did.** A plea at the head of the board with its address 2,500 calls behind is no help.
+- **The hub splits batches.** Committing a whole cloudlet's batches early was simpler, but with a grave call at every cloudlet it is the old order again. A new field for calls that move no cursor would have needed a format, and a batch that repeats the last marks does the same.
+- **The reserve is asked of the link.** A meter in the alarm cannot see a busy ranking. A reserve alone would have let photos take all the room that ordinary calls wait for, so photos yield while calls ask in vain. Letting grave calls use the ranking's part was rejected: that can leave a cloudlet out of a ranking.
+
+## Costs and limits
+
+- On 12,000 bytes, a backlog of ordinary calls drains with 5,000 bytes an epoch in place of 6,000. The reserve stops growing at 4,000 bytes, which is 2% of a 64 kbps link's budget or less.
+- A plea about someone dying no longer waits for the 3.5 s slot, which costs a packet of about 150 bytes on a busy link.
+- The reserve holds about two lone calls of each class in an epoch of the least budget. A third waits for the window to move on.
+- After a restart that finds its link at once, a grave call in the middle of the backlog waits for half of it to be read.
