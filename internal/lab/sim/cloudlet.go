@@ -61,6 +61,10 @@ func (w *world) addCloudlets() error {
 func (c *cloudlet) plan(fault workload.Fault) {
 	w := c.world
 	end := w.now.Add(fault.At() + fault.For())
+	if fault.ForS == workload.ForeverS {
+		// A run ends only once every report has counted, so this one heals after the last report's epoch.
+		end = later(w.settings.End(w.settings.EpochOf(w.logs.last)+1), w.now.Add(fault.At()))
+	}
 	w.calmFrom = later(w.calmFrom, end)
 	w.after(fault.At(), func() {
 		switch fault.Fault {
