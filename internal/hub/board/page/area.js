@@ -6,6 +6,21 @@ const color = "#b45309";
 // A shorter drag is a slip of the hand.
 const leastPixels = 8;
 
+// The longitude that the map is drawn around.
+let middleLon = 0;
+
+/** @param {Position[]} points which are to lie side by side on the map */
+export function centreMapOn(points) {
+  const sum = (/** @type {(angle: number) => number} */ part) => points.reduce((total, { lon }) => total + part((lon * Math.PI) / 180), 0);
+  if (points.length > 0) middleLon = (Math.atan2(sum(Math.sin), sum(Math.cos)) * 180) / Math.PI;
+}
+
+/**
+ * Gives a longitude as it is drawn. Across the date line, -179 lies beside 179 as 181.
+ * @param {number} lon
+ */
+export const onMapLon = (lon) => lon + 360 * Math.round((middleLon - lon) / 360);
+
 export class AreaTool {
   #map;
   #outline = L.rectangle([[0, 0], [0, 0]], { color, weight: 2, dashArray: "6 4", fillOpacity: 0.05, interactive: false });
@@ -70,7 +85,9 @@ export class AreaTool {
 /** @param {number[]} [box] */
 export function boundsOf([west = NaN, south = NaN, east = NaN, north = NaN] = []) {
   if (![west, south, east, north].every(Number.isFinite)) return undefined;
-  return L.latLngBounds([south, west], [north, east < west ? east + 360 : east]);
+  const halfWidth = ((east < west ? east + 360 : east) - west) / 2;
+  const middle = onMapLon(west + halfWidth);
+  return L.latLngBounds([south, middle - halfWidth], [north, middle + halfWidth]);
 }
 
 /** @param {L.LatLngBounds} bounds which may reach past the edges of the earth */

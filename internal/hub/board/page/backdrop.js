@@ -68,7 +68,7 @@ export function drawGraticule(map, layer) {
     marker(from, "degrees", make("span", "", text), { interactive: false, keyboard: false, zIndexOffset: -2000 }).addTo(layer);
   };
   for (let lat = Math.ceil(south / step) * step; lat < north; lat += step) line(L.latLng(lat, west), L.latLng(lat, east), lat, "NS");
-  for (let lon = Math.ceil(west / step) * step; lon < east; lon += step) line(L.latLng(south, lon), L.latLng(north, lon), lon, "EW");
+  for (let lon = Math.ceil(west / step) * step; lon < east; lon += step) line(L.latLng(south, lon), L.latLng(north, lon), L.latLng(0, lon).wrap().lng, "EW");
 }
 
 /** @param {L.Map} map */

@@ -1,6 +1,6 @@
 // The map of events and cloudlets.
 
-import { boundsOf } from "./area.js";
+import { boundsOf, centreMapOn, onMapLon } from "./area.js";
 import { addBasemap, controlBoxes, drawGraticule, Labels, marker } from "./backdrop.js";
 import { byId, eventLink, isolated, link, make, setText } from "./dom.js";
 import { byUrgency, silence } from "./panels.js";
@@ -78,9 +78,10 @@ export class EventMap {
   show(board, { ranking = board.latest, focus, calls, silent = [] }) {
     const { cloudlets, basemap } = (this.#geography = board.geography);
     if (basemap && !this.#basemapAsked) this.#addBasemap();
+    centreMapOn(cloudlets.length > 0 ? cloudlets : [...(ranking?.events ?? []), ...(calls ?? [])].flatMap((each) => each.location ?? []));
     this.#borders.clearLayers();
     for (const { id, border = [] } of board.districts) {
-      L.polygon(border, { color: "#8795a5", weight: id === ranking?.district ? 3 : 1.5, fill: silent.includes(id), fillColor: "#ffc233", fillOpacity: 0.25, interactive: false }).addTo(this.#borders);
+      L.polygon(border.map((ring) => ring.map(([lat, lon]) => latLng({ lat, lon }))), { color: "#8795a5", weight: id === ranking?.district ? 3 : 1.5, fill: silent.includes(id), fillColor: "#ffc233", fillOpacity: 0.25, interactive: false }).addTo(this.#borders);
     }
     this.#marks.clearLayers();
     this.#pins.clear();
@@ -249,12 +250,13 @@ export class EventMap {
 
 /** @param {Position} at */
 function latLng({ lat, lon }) {
-  return L.latLng(lat, lon);
+  return L.latLng(lat, onMapLon(lon));
 }
 
 /** @param {Position & {radius_m: number}} circle */
-function ring({ lat, lon, radius_m: radius }) {
-  const box = L.latLng(lat, lon).toBounds(2 * radius);
+function ring(circle) {
+  const { lat, lng: lon } = latLng(circle);
+  const box = L.latLng(lat, lon).toBounds(2 * circle.radius_m);
   return Array.from({ length: circleCorners }, (_, corner) => {
     const angle = (2 * Math.PI * corner) / circleCorners;
     return L.latLng(lat + (box.getNorth() - lat) * Math.sin(angle), lon + (box.getEast() - lon) * Math.cos(angle));
