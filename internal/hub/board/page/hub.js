@@ -44,6 +44,8 @@ export class Hub {
   heardAt = 0;
   /** @type {Set<AbortController>} the requests that may be under way, which end when the board leaves their hub */
   #pending = new Set();
+  /** @type {{request: string, headers: Record<string, string>} | undefined} the last post, if no hub has said what became of it */
+  #unanswered;
 
   /** @param {string} token */
   constructor(token) {
@@ -112,16 +114,21 @@ export class Hub {
   }
 
   /**
+   * A retry of a post that got no answer goes under the same key, so the hubs say what became of the first.
    * @template T
    * @param {string} path
    * @param {object} body
    * @returns {Promise<T>}
    */
   async post(path, body) {
+    const request = JSON.stringify([path, body]);
+    const headers = this.#unanswered?.request === request ? this.#unanswered.headers : onceOnly();
+    this.#unanswered = undefined;
     try {
-      return await this.get(path, { method: "POST", body: JSON.stringify(body), headers: onceOnly() });
+      return await this.get(path, { method: "POST", body: JSON.stringify(body), headers });
     } catch (error) {
       if (isFinal(error)) throw error;
+      this.#unanswered = { request, headers };
       throw new Error(`It may or may not have been recorded: look before you repeat it. (${messageOf(error)})`);
     }
   }

@@ -38,7 +38,7 @@ const statuses = ["open", "assigned", "on-scene", "closed"];
 const secondClickMs = 1000;
 let undoingUntil = 0;
 const stepsAside = "for the map";
-/** @type {Map<string, Record<string, string>>} what was typed into each question that a conflict has closed, by its heading */
+/** @type {Map<string, {name: string, text: string, was: string}[]>} what was typed into each question that a conflict has closed, by its heading, and what each field began with */
 const drafts = new Map();
 
 /**
@@ -139,12 +139,19 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
   const problem = Object.assign(make("p", "error"), { role: "alert" });
   const confirm = make("button", "primary", label);
   const heading = String([label, title, event]);
+  // A draft serves only the next try, and never takes the place of what a colleague has put in a field since.
+  const draft = drafts.get(heading) ?? [];
+  const overtaken = draft.filter(({ name, was }) => was !== (values[name] ?? ""));
+  const kept = draft.filter((typed) => !overtaken.includes(typed));
+  drafts.delete(heading);
+  const shown = { by: author(board), ...values, ...Object.fromEntries(kept.map(({ name, text }) => [name, text])) };
   const form = make("form", "",
     Object.assign(make("h2", "", label, !!title && ": ", !!title && isolated(title)), { id: "question-title" }),
     make("p", "hint", effect),
     !!warning && make("p", "warning", warning),
+    ...overtaken.map(({ name, text }) => make("p", "warning", `“${labels[name]?.split(",")[0]}” has changed since you tried `, make("q", "", isolated(text)), ".")),
     !!details && details,
-    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event, { by: author(board), ...values, ...drafts.get(heading) })),
+    ...[...fields, ...(tokenIsShared(board) ? ["by"] : [])].map((name) => field(board, name, event, shown)),
     problem,
     make("div", "actions", confirm, button("Cancel", () => dialog.close())),
   );
@@ -163,7 +170,6 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     const filled = [...new FormData(form)].map(([name, value]) => [name, String(value).trim()]).filter(([, value]) => value);
     const { by, ...answers } = Object.fromEntries(filled);
     if ((problem.textContent = mistakeIn(form))) return;
-    drafts.delete(heading);
     if (tokenIsShared(board)) setAuthor(by ?? "");
     [confirm.disabled, confirm.textContent, problem.textContent] = [true, "Waiting for the hub…", ""];
     const error = await act(answers, closed.signal).catch((error) => error);
@@ -172,9 +178,10 @@ export function ask(board, { label, effect, fields = [] }, { title, event, warni
     // After a conflict the commander must see the other ruling first, so the question closes too.
     if (error && error.status !== 409) return (problem.textContent = messageOf(error));
     if (error) {
-      const typed = [...form.querySelectorAll("input")].filter(({ name }) => answers[name] && answers[name] !== values[name]).map(({ name }) => [name, answers[name]]);
-      drafts.set(heading, Object.fromEntries(typed));
-      toast(messageOf(error), ...typed.flatMap(([, text], i) => [i === 0 ? ". Kept for your next try: " : ", ", make("q", "", isolated(text))]));
+      const typed = [...form.querySelectorAll("input")].filter(({ name }) => answers[name] && answers[name] !== values[name])
+        .map(({ name }) => ({ name, text: answers[name], was: values[name] ?? "" }));
+      drafts.set(heading, typed);
+      toast(messageOf(error), ...typed.flatMap(({ text }, i) => [i === 0 ? ". Kept for your next try: " : ", ", make("q", "", isolated(text))]));
     }
     dialog.close();
   };
