@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -10,8 +11,16 @@ import (
 	"crest/internal/model/call"
 )
 
-// fetchPatience is how long a page of doubtful messages waits for their texts.
-const fetchPatience = 6 * time.Second
+// A page of doubtful messages waits usualWaitS for their texts, or as long as its reader asks, up to longestWaitS.
+const usualWaitS, longestWaitS = 6, 60
+
+func textsWait(r *http.Request) (time.Duration, error) {
+	seconds, err := queryNumber(r, "wait")
+	if r.URL.Query().Get("wait") == "" {
+		seconds = usualWaitS
+	}
+	return time.Duration(min(seconds, longestWaitS)) * time.Second, err
+}
 
 // fetchDoubtful gets the texts for a page of doubtful messages. The page is served in any case, and counts those that it lacks.
 func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
@@ -26,7 +35,7 @@ func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
 		away[id] = true
 	}
 	isReachable := func(producer string) bool { return !away[producer] }
-	ctx, cancel := context.WithTimeout(ctx, fetchPatience)
+	ctx, cancel := context.WithTimeout(ctx, q.wait)
 	defer cancel()
 	if err := s.Calls.FetchDoubtful(ctx, q.Query, isReachable); err != nil {
 		slog.Warn("cannot ask for the texts of doubtful messages", "error", err)
@@ -35,17 +44,30 @@ func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
 
 // countUnfetched adds the doubtful messages that are still at the cloudlets of some districts.
 func (s *server) countUnfetched(counts *callCounts, own access.Districts) {
-	unfetched := s.Calls.Unfetched()
-	if len(unfetched) == 0 {
-		return
-	}
-	newest, retired := s.newestRules(), s.retiredCloudlets()
-	for producer, n := range unfetched {
-		isOwn := own.All() || newest.Site(producer) == nil || own.Cover(newest.Districts.HomeOf(*newest.Site(producer)))
-		if isOwn && !retired[producer] {
+	for district, n := range s.unfetchedByDistrict() {
+		if district == "" || own.Cover(district) {
 			counts.Unfetched, counts.Doubtful = counts.Unfetched+n, counts.Doubtful+n
 		}
 	}
+}
+
+// unfetchedByDistrict has under "" those at cloudlets that may be anywhere.
+func (s *server) unfetchedByDistrict() map[string]int {
+	unfetched, in := s.Calls.Unfetched(), map[string]int{}
+	if len(unfetched) == 0 {
+		return in
+	}
+	newest, retired := s.newestRules(), s.retiredCloudlets()
+	for producer, n := range unfetched {
+		var district string
+		if site := newest.Site(producer); site != nil {
+			district = newest.Districts.HomeOf(*site)
+		}
+		if !retired[producer] {
+			in[district] += n
+		}
+	}
+	return in
 }
 
 func (s *server) retiredCloudlets() map[string]bool {

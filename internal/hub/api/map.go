@@ -26,11 +26,13 @@ type site struct {
 	Name string  `json:"name"`
 	Lat  float64 `json:"lat"`
 	Lon  float64 `json:"lon"`
+	// District is a cloudlet's, if the cluster has any.
+	District string `json:"district,omitempty"`
 }
 
 func siteAt(name string, at geo.Point) site {
 	lat, lon := at.Degrees()
-	return site{name, lat, lon}
+	return site{Name: name, Lat: lat, Lon: lon}
 }
 
 // mapKey tells one geography from another: the rules hold the positions, and the fleet only grows.
@@ -69,14 +71,16 @@ func (s *server) geography(key mapKey) geography {
 			g.Names[member.ID] = member.Name
 		}
 		if member.Site != nil {
-			g.Cloudlets = append(g.Cloudlets, siteAt(member.ID, *member.Site))
+			cloudlet := siteAt(member.ID, *member.Site)
+			cloudlet.District = key.rules.Districts.HomeOf(*member.Site)
+			g.Cloudlets = append(g.Cloudlets, cloudlet)
 		}
 	}
 	places := key.rules.Gazetteer()
 	for _, n := range thinned(places) {
 		shown := siteAt(places.Name(n), places.At(n))
 		if key.redacted { // a commander may have added somebody's house
-			shown = site{redact.Text(shown.Name), redact.Degrees(shown.Lat), redact.Degrees(shown.Lon)}
+			shown = site{Name: redact.Text(shown.Name), Lat: redact.Degrees(shown.Lat), Lon: redact.Degrees(shown.Lon)}
 		}
 		g.Places = append(g.Places, shown)
 	}

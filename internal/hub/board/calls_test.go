@@ -72,7 +72,7 @@ func TestACallShowsOnEveryPageUntilItIsClosed(t *testing.T) {
 	b.sees("#view", "acknowledged by sector-4")
 	b.click(".call button", "Close")
 	b.click("#question button", "Close")
-	b.sees("#calls-count", "No open calls · 1 acknowledged · 41 waiting")
+	b.sees("#calls-count", "1 acknowledged · 41 waiting")
 	b.sees("#toast", "is closed")
 	b.click("#toast button", "Undo")
 	b.sees("#calls-count", "1 open call")

@@ -16,7 +16,7 @@ interface Description {
   names?: string[];
 }
 
-interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; open_calls?: number; border?: [number, number][][]; top?: Pointer }
+interface District { id: string; name: string; cloudlets: number; missing: string[]; events: number; reporters: number; last_known: number; open_calls?: number; possible_pleas?: number; border?: [number, number][][]; top?: Pointer }
 interface Pointer { id: string; title: string; score: number }
 interface Placement { rank: number; rank_in?: string; score: number; reporters: number; disputed: number; cloudlets: number; trend: string }
 interface RankedEvent extends Description, Placement { id: string; photos: Photo[] }
@@ -72,7 +72,7 @@ interface EventDetails extends Partial<Description>, Partial<Placement> {
   lineage: Change[];
 }
 
-interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; unread?: number; partial?: boolean }
+interface CallCounts { open: number; flood: number; acknowledged: number; closed: number; waiting: number; version: number; unread?: number; doubtful?: number; unfetched?: number; partial?: boolean }
 interface CallDecision { state: Call["state"]; by: string; site?: string; note?: string; at: string; owner?: string; answer?: string }
 interface CallPhotos { photos: { jpeg: string }[]; missing: string[]; next?: string }
 interface Told { producer: string; seq: number; received: string; text: string; location: Position | null; precision_m?: number; at_cloudlet?: boolean; reporter?: string }
@@ -85,6 +85,7 @@ interface Call extends CallMessage {
   state: "open" | "acknowledged" | "closed";
   event: string | null;
   crowd: boolean;
+  plea_chance?: number;
   reporters: number;
   calls: number;
   cleared: number;
@@ -173,7 +174,7 @@ interface HubStatus extends Pulse {
   cloudlets: CloudletStatus[];
 }
 
-interface Site extends Position { name: string }
+interface Site extends Position { name: string; district?: string }
 interface Geography { cloudlets: Site[]; places: Site[]; names: Record<string, string>; basemap: boolean }
 
 /** What a view of the board gives to show. */

@@ -2,6 +2,7 @@ package calls
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	sendersCredit = 16
 	// One note asks for at most mostAsked messages.
 	mostAsked = 200
+	// For comingFor after a message is wanted, no other is fetched in its place.
+	comingFor = time.Minute
 )
 
 type stubState uint8
@@ -39,6 +42,8 @@ type stub struct {
 	// Sender is the message's own key if it names no device. Number counts the stubs up to it, and Want the wanted ones.
 	Sender, Number, Want uint64
 	PleaChance           uint8
+	// WantedAt is a Unix millisecond.
+	WantedAt uint64
 }
 
 func (st *stub) code(c coder) {
@@ -51,7 +56,7 @@ func (st *stub) code(c coder) {
 		st.Origin.Write(c.w)
 	}
 	texts(c, &st.Producer)
-	numbers(c, &st.Sender, &st.Number, &st.Want)
+	numbers(c, &st.Sender, &st.Number, &st.Want, &st.WantedAt)
 	numbers(c, &st.PleaChance)
 }
 
@@ -209,7 +214,7 @@ func (s *sorter) want(messageKey uint64) {
 	if was, _ := s.stub(messageKey); was.State == stubWaiting {
 		s.head.Doubts.Wants++
 		next := was
-		next.State, next.Want = stubWanted, s.head.Doubts.Wants
+		next.State, next.Want, next.WantedAt = stubWanted, s.head.Doubts.Wants, s.head.Mark
 		s.setStub(messageKey, was, next)
 	}
 }
@@ -286,44 +291,65 @@ func (r *Register) Unfetched() map[string]int {
 // FetchDoubtful gets the texts that belong on a page of doubtful messages, from the cloudlets that can be reached.
 // It returns once they have come, or ctx has ended. Those that come later show as changes of the list.
 func (r *Register) FetchDoubtful(ctx context.Context, q Query, isReachable func(producer string) bool) error {
-	for ctx.Err() == nil {
-		var wanted []uint64
-		if err := r.view(func(x index) (err error) { wanted, err = x.lackedBy(q, isReachable); return err }); err != nil || len(wanted) == 0 {
+	for {
+		var coming, wanted []uint64
+		err := r.view(func(x index) (err error) { coming, wanted, err = x.lackedBy(q, isReachable); return err })
+		if err == nil && len(wanted) > 0 {
+			_, err = r.journal.AddCalls(&call.Entry{At: q.Now.UTC(), Wanted: wanted})
+		}
+		if coming = append(coming, wanted...); err != nil || len(coming) == 0 {
 			return err
 		}
-		if _, err := r.journal.AddCalls(&call.Entry{At: q.Now.UTC(), Wanted: wanted}); err != nil {
-			return err
-		}
-		for !r.haveCome(wanted) && sleep.For(ctx, 20*time.Millisecond) {
+		for !r.haveCome(coming) {
+			if !sleep.For(ctx, 20*time.Millisecond) {
+				return nil
+			}
 		}
 	}
-	return nil
 }
 
-// lackedBy returns the keys of the likeliest waiting stubs that would come before the row that follows a page.
-// Of two equally likely messages, the one that is fetched later is listed later.
-func (x index) lackedBy(q Query, isReachable func(producer string) bool) (keys []uint64, _ error) {
+// lackedBy returns the keys of the likeliest stubs that would come before the row that follows a page: those that are on
+// their way, and those that wait. Of two equally likely messages, the one that is fetched later is listed later.
+func (x index) lackedBy(q Query, isReachable func(producer string) bool) (coming, waiting []uint64, _ error) {
 	q.Limit++
 	rows, _, err := x.page(&q)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	least, most := uint8(0), q.Limit-len(rows)
 	if len(rows) == q.Limit {
 		least, most = rows[len(rows)-1].PleaChance, q.Limit
 	}
-	where, work := Query{Box: q.Box, Site: q.Site, Districts: q.Districts, Rules: q.Rules}, 0
-	for stored := range x.scan(key(likeliestTable), nil, false) {
-		var st stub
-		decode(stored.Value(), st.code)
-		if work++; st.PleaChance <= least || len(keys) == most || work > mostScanned {
-			break
-		}
-		if where.keeps(&listing{Producer: st.Producer}) && isReachable(st.Producer) {
-			keys = append(keys, call.KeyOf(st.Origin))
+	where := Query{Box: q.Box, Site: q.Site, Districts: q.Districts, Rules: q.Rules}
+	belongs := func(st *stub) bool {
+		return st.PleaChance > least && where.keeps(&listing{Producer: st.Producer}) && isReachable(st.Producer)
+	}
+	for st := range x.stubsIn(wantedTable) {
+		if len(coming) < most && q.Now.Sub(timeOfMark(st.WantedAt)) < comingFor && belongs(st) {
+			coming = append(coming, call.KeyOf(st.Origin))
 		}
 	}
-	return keys, nil
+	for st := range x.stubsIn(likeliestTable) {
+		if st.PleaChance <= least || len(coming)+len(waiting) == most {
+			break
+		} else if belongs(st) {
+			waiting = append(waiting, call.KeyOf(st.Origin))
+		}
+	}
+	return coming, waiting, nil
+}
+
+// stubsIn goes through the first mostScanned stubs of a table.
+func (x index) stubsIn(table byte) iter.Seq[*stub] {
+	return func(yield func(*stub) bool) {
+		st, work := &stub{}, 0
+		for stored := range x.scan(key(table), nil, false) {
+			decode(stored.Value(), st.code)
+			if work++; work > mostScanned || !yield(st) {
+				return
+			}
+		}
+	}
 }
 
 func (r *Register) haveCome(messageKeys []uint64) (all bool) {

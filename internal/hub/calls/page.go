@@ -26,7 +26,7 @@ const (
 	openLine = iota
 	acknowledgedLine
 	floodLine
-	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that nobody has decided on. Only a query for their kind lists them.
+	// unreadLine has the open rows that are no calls as far as any cloudlet could read, and that nobody has decided on. Only a search, or a query for their kind, lists them.
 	unreadLine
 	// handledLine has the open rows of earlier days at a cloudlet that has yet to hear what was decided on them. Most are closed by now.
 	handledLine
@@ -110,7 +110,8 @@ type Query struct {
 // lists reports whether a key is in one of the query's lines.
 func (q *Query) lists(lineKey []byte) bool {
 	line := binary.BigEndian.Uint64(lineKey[1:])
-	if line == unreadLine && q.Kind != call.UnreadKind || isDoubtfulLine(line) && q.Kind != call.DoubtfulKind {
+	isAskedFor := func(kind string) bool { return q.Kind == kind || q.Kind == "" && len(q.Search) > 0 }
+	if line == unreadLine && !isAskedFor(call.UnreadKind) || isDoubtfulLine(line) && !isAskedFor(call.DoubtfulKind) {
 		return false
 	}
 	return line < uint64(len(lineStates)) && slices.Contains(q.States, lineStates[line])

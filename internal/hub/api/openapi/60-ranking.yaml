@@ -96,6 +96,7 @@
         reporters: {type: integer, description: The sum over its ranked events.}
         last_known: *integer
         open_calls: {type: integer, description: "Absent until the hub has counted them."}
+        possible_pleas: {type: integer, description: Its doubtful and unread messages.}
         border: {type: array, description: Rough rings of latitude and longitude., items: {type: array, items: {type: array, items: {type: number}}}}
         top: {type: object, required: [id, title, score], properties: {id: *string, title: *string, score: *integer, district: *string}}
     LastKnown:

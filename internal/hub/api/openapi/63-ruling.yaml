@@ -10,7 +10,7 @@
       type: object
       required: [cloudlets, places, basemap]
       properties:
-        cloudlets: &sites {type: array, items: {type: object, required: [name, lat, lon], properties: {name: *string, lat: *number, lon: *number}}}
+        cloudlets: &sites {type: array, items: {type: object, required: [name, lat, lon], properties: {name: *string, lat: *number, lon: *number, district: *string}}}
         places: *sites
         names: {type: object, description: "The names of the cloudlets that have one, by ID.", additionalProperties: *string}
         basemap: *boolean

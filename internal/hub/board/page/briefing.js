@@ -1,6 +1,6 @@
 // A briefing to print: the ranking, the late events, and all that has happened since a chosen time.
 
-import { changesOf, fetchDistricts, overview } from "./districts.js";
+import { callsOf, changesOf, fetchDistricts, overview } from "./districts.js";
 import { eventLink, isolated, joined, make, present, table } from "./dom.js";
 import { chargeOf, fetchIncidents, incidentsBriefing } from "./incidents.js";
 import { byUrgency, changeLines, groupName, silence, totalsByWeight, unplaced, worthTelling } from "./panels.js";
@@ -28,7 +28,7 @@ export async function briefingView(board, argument) {
   const latest = district ? await board.latestOf(district) : board.latest;
   const name = district && ` for ${districtName(district)}`;
   const { districts } = status.districts ? await fetchDistricts(board) : { districts: [] };
-  const ownCalls = districts.length > 1 ? districts.find((d) => d.id === district)?.open_calls : undefined;
+  const own = districts.length > 1 && districts.find((d) => d.id === district);
   const lateEvents = board.late.filter((e) => !district || e.district === district);
   const epochs = (await publishedEpochs(board)).slice(-mostEpochs);
   const epoch = nearest(epochs, wanted ? Number(wanted) : latest.epoch - Math.ceil(shiftMs / status.epoch_ms)) ?? latest.epoch;
@@ -49,7 +49,7 @@ export async function briefingView(board, argument) {
     make("p", "hint", `${weightsInWords(status)}. Changes are since ${since} (${coverage(then).toLowerCase()}). `,
       `Times are in ${zone}. These are reports from the public, and unverified unless marked.`),
     // The header keeps this count current.
-    make("p", "warning", make("strong", "", "Life-safety calls: "), ownCalls !== undefined && `${ownCalls.toLocaleString()} open in ${districtName(district)}. `,
+    make("p", "warning", make("strong", "", "Life-safety calls: "), !!own && callsOf(own, ` in ${districtName(district)}`) + ". ",
       !!district && districts.length > 1 && "In all districts: ", Object.assign(make("span", ""), { id: "briefing-calls" }), "."),
     ...warnings(board, latest, changes),
     ...late(board, lateEvents),

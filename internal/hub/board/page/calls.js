@@ -10,6 +10,7 @@ import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { decideOnAll, sightOf, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
 import { showFilters } from "./sift.js";
+import { cloudletsAway, pleasWarning, possiblePleas } from "./tally.js";
 import { clock, cloudletName, count, districtName, duration, messageOf, navigation, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -30,7 +31,8 @@ export async function callsView(board, argument) {
   const asked = new URLSearchParams(argument);
   const filters = Object.fromEntries([...asked].filter(([name]) => filterNames.includes(name)));
   const [{ bbox }, isNarrowed] = [filters, Object.keys(filters).length > 0];
-  const query = { state: asked.get("state") || "open,acknowledged", ...filters, order: asked.get("order") || "urgent" };
+  const ofDoubts = filters.kind === "doubtful";
+  const query = { state: asked.get("state") || (ofDoubts ? "open" : "open,acknowledged"), ...filters, order: asked.get("order") || "urgent" };
   /** @param {Record<string, string>} change */
   const address = (change) => `#/calls/${new URLSearchParams(Object.entries({ ...Object.fromEntries(asked), after: "", ...change }).filter(([, value]) => value))}`;
   /**
@@ -46,21 +48,23 @@ export async function callsView(board, argument) {
     throw error;
   });
   showFilters(board, asked, page.calls, address);
-  const { open, flood, acknowledged, closed } = page.counts;
+  const { open, flood, acknowledged, closed, unfetched = 0 } = page.counts;
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
-  const heading = card("Life-safety calls",
-    make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to))),
-    make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
+  const heading = card(ofDoubts ? "Possible pleas" : "Life-safety calls",
+    ofDoubts && make("p", "hint", "These messages made no call, and their senders have not said whether a life is in danger. The likeliest pleas are first. One that you acknowledge, assign or answer moves to the calls."),
+    !ofDoubts && make("p", "tabs", ...tabs.map(([to, label]) => tab(label, "state", to))),
+    !ofDoubts && make("p", "tabs", tab("Most urgent first", "order", ""), tab("Newest first", "order", "newest"), tab("Longest waiting first", "order", "oldest"),
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
-    isNarrowed && make("p", "", `${count(page.calls.length, "call")} found${filters.district ? ` in ${districtName(filters.district)}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
+    isNarrowed && make("p", "", `${count(page.calls.length, ofDoubts ? "message" : "call")} found${filters.district ? ` in ${districtName(filters.district)}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
     isNarrowed && board.mayRule && decideOnAll(board, page.calls.map((call) => ({ call, unseen: leftOut(call) }))),
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", board.provisional ? "Some calls are not here yet, since this node is still reading them." : "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
-    !!page.counts.unread && filters.kind !== "unread" &&
-      make("p", "warning", link("#/calls/kind=unread", `${count(page.counts.unread, "text")} that crest cannot read`), ". Any may be a plea, so have someone read them."),
+    pleasWarning(page.counts, filters.kind),
+    unfetched > 0 && ofDoubts && make("p", "hint", `Still at the cloudlets: ${possiblePleas(unfetched)}. The texts come as you work through this list, once their cloudlets can be reached.`),
+    unfetched > 0 && !ofDoubts && !!filters.q && make("p", "warning", `This search leaves out the texts that are still at the cloudlets: ${possiblePleas(unfetched)}. `, link(address({ kind: "doubtful" }), "Fetch and search them")),
     ...unheard(board, page.waiting),
   );
   heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"),
@@ -119,12 +123,11 @@ async function oneCall(board, argument) {
 function unheard(board, waiting) {
   /** @param {string[]} names */
   const some = (names) => names.slice(0, mostNamed).join(", ") + (names.length > mostNamed ? `, and ${names.length - mostNamed} more` : "");
-  const unreachable = board.latest?.missing.filter((m) => m.reason === "unreachable").map((m) => m.id) ?? [];
-  const away = [...new Set([...(board.unlinked ?? unreachable), ...board.silences.map((s) => s.id)])];
+  const away = cloudletsAway(board);
   return [
     waiting.length > 0 && make("p", "warning", make("strong", "", `${count(waiting.reduce((sum, w) => sum + w.count, 0), "call")} waiting for a full link: `),
       some(waiting.map((w) => `${w.count.toLocaleString()} at ${cloudletName(w.producer)}`)), ". Each sender's first call goes first."),
-    away.length > 0 && !board.provisional && make("p", "warning", `Calls cannot arrive from ${some(away.map(cloudletName))}. They will once the link is back.`,
+    away.length > 0 && make("p", "warning", `Calls cannot arrive from ${some(away.map(cloudletName))}. They will once the link is back.`,
       !board.unlinked && " This may be out of date: the leading hub has not said how the links stand."),
   ];
 }
@@ -151,6 +154,7 @@ function row(board, c, earlier) {
   ]);
   const node = make("li", `card call ${c.state}`,
     make("h3", "", make("span", "state", labels[c.state]), isolated(c.text || "No text: the sender ticked that a life is in danger.")),
+    c.state !== "closed" && !!c.plea_chance && make("p", "why", `Chance of a plea: ${c.plea_chance} of 9`),
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),

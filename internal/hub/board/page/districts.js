@@ -5,6 +5,7 @@ import { chargeOf, fetchNewest } from "./incidents.js";
 import { lastKnownSection } from "./lastknown.js";
 import { pinnedSection } from "./pinned.js";
 import { events } from "./ranking.js";
+import { possiblePleas } from "./tally.js";
 import { clock, count } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -32,11 +33,23 @@ export const fetchDistricts = (board) => board.hub.get("/v1/districts");
 /** @param {District[]} districts */
 export function overview(districts) {
   const rows = districts.toSorted((a, b) => Number(isSilent(b)) - Number(isSilent(a)) || b.reporters - a.reporters).map((d) => [
-    link(addressOf(d.id), isolated(d.name)), hearing(d), link("#/calls/district=" + encodeURIComponent(d.id), d.open_calls?.toLocaleString() ?? "uncounted"),
+    link(addressOf(d.id), isolated(d.name)), hearing(d), link("#/calls/district=" + encodeURIComponent(d.id), callsOf(d)),
     d.top ? eventLink(d.top.id, isolated(d.top.title)) : d.missing.length > 0 || isSilent(d) ? "unknown" : "none",
     present([d.events > 0 && `${d.events} ranked`, d.last_known > 0 && `${d.last_known} last known`]).join(", "),
   ]);
   return table(["District", "Its cloudlets", "#Open calls", "Top event", "Events"], rows);
+}
+
+/**
+ * Counts a district's open calls. Nobody can tell how many a silent one has.
+ * @param {District} d
+ * @param {string} [where] follows the count
+ */
+export function callsOf(d, where = "") {
+  if (d.open_calls === undefined) return "uncounted" + where;
+  const isUnheard = isSilent(d) && d.cloudlets > 0;
+  const open = d.open_calls.toLocaleString() + (where && " open");
+  return present([(isUnheard ? (d.open_calls > 0 ? `at least ${open}` : "unknown") : open) + where, !!d.possible_pleas && possiblePleas(d.possible_pleas)]).join(", and ");
 }
 
 /** @param {string} id */

@@ -1,9 +1,10 @@
 // Beyond the live ranking: a search of the known events, and a ranking on demand for a kind, an area or more events.
 
 import { AreaTool } from "./area.js";
-import { button, byId, card, eventLink, inputById, isolated, joined, list, make, offer, present } from "./dom.js";
+import { button, byId, card, eventLink, inputById, isolated, joined, link, list, make, offer, present } from "./dom.js";
 import { Refusal, longDeadlineMs } from "./hub.js";
 import { events } from "./ranking.js";
+import { pleasWarning } from "./tally.js";
 import { clock, count, coverage, deed, kindsOf, messageOf, namesItsPlace, whereabouts } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -31,7 +32,7 @@ export async function findView(board, asked) {
   const isNew = last?.asked !== asked;
   if (isNew) last = { asked };
   if (!asked) return notice("status", board.mayRuleAll ? "Search the known events, or ask for the top events of a kind or an area." : "Search the known events by name or place.");
-  if (parameters.has("q")) return found(board, await board.hub.get("/v1/search?" + parameters));
+  if (parameters.has("q")) return found(board, await board.hub.get("/v1/search?" + parameters), parameters.get("q") ?? "");
   if (isNew && last) ask(board, last);
   if (last?.error) return notice("alert", `The last request failed: ${messageOf(last.error)} Press Rank to try again.`);
   return last?.ranking ? answer(board, last.ranking) : notice("status", "Asking the cloudlets…");
@@ -88,9 +89,10 @@ function answer(board, ranking) {
 /**
  * @param {Board} board
  * @param {{events: Found[], total: number}} reply
+ * @param {string} words what was sought
  * @returns {Shown}
  */
-function found(board, { events: some, total }) {
+function found(board, { events: some, total }, words) {
   const lines = some.map((e) => {
     const unranked = deed(e.closed) || (e.live ? "not ranked" : "faded");
     const standing = e.rank ? `number ${e.rank}` : unranked;
@@ -99,7 +101,9 @@ function found(board, { events: some, total }) {
   });
   const asOf = board.latest && make("p", "hint", `As of ${clock(Date.parse(board.latest.ends_at), board.now)}.`);
   const title = total > some.length ? `The first ${some.length} of ${count(total, "known event")}` : count(total, "known event");
-  return { nodes: [card(title, asOf, list(lines, "The hubs know only the larger events. A ranking of the area also finds small ones."))] };
+  const maySearchCalls = board.status?.holder.role !== "viewer";
+  return { nodes: [card(title, asOf, list(lines, "The hubs know only the larger events. A ranking of the area also finds small ones."),
+    maySearchCalls && make("p", "", "These are only events. ", link("#/calls/" + new URLSearchParams({ q: words }), "Search the calls for these words")), pleasWarning(board.status?.calls))] };
 }
 
 /**

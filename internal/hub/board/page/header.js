@@ -3,6 +3,7 @@
 import { author, tokenIsShared } from "./decisions.js";
 import { byId, setText } from "./dom.js";
 import { showLocal } from "./local.js";
+import { callsInWords } from "./tally.js";
 import { showWeights } from "./weights.js";
 import { clock, count, coverage, duration } from "./words.js";
 
@@ -34,7 +35,7 @@ export function showHeader(board, past) {
   setText("holder", status ? `${status.holder.name} (${status.holder.role}${board.home ? ` of ${status.holder.districts?.join(", ")}` : ""})${as}` : "");
   const grave = status?.troubles.filter((t) => t.grave) ?? [];
   showTroubles(grave);
-  showCalls(status?.calls, grave.length > 0);
+  showCalls(board, grave.length > 0);
   setText("alarm", alarm);
   byId("drill").hidden = !status?.drill;
   byId("alarm").hidden = !alarm;
@@ -54,25 +55,18 @@ function showTroubles(grave) {
 }
 
 /**
- * @param {CallCounts | undefined} calls
- * @param {boolean} doubtful whether a fault may keep calls from the board
+ * @param {import("./board.js").Board} board
+ * @param {boolean} troubled whether a fault may keep calls from the board
  */
-function showCalls(calls, doubtful) {
+function showCalls(board, troubled) {
+  const calls = board.status?.calls;
   byId("calls-count").hidden = !calls;
   if (!calls) return;
-  setText("calls-count", callsInWords(calls, doubtful));
-  if (document.getElementById("briefing-calls")) setText("briefing-calls", callsInWords(calls, doubtful));
+  const words = callsInWords(board, calls, troubled);
+  setText("calls-count", words);
+  if (document.getElementById("briefing-calls")) setText("briefing-calls", words);
   byId("calls-count").classList.toggle("urgent", calls.open + calls.waiting > 0);
-}
-
-/**
- * @param {CallCounts} calls
- * @param {boolean} doubtful
- */
-function callsInWords({ open, acknowledged, waiting, partial }, doubtful) {
-  const none = doubtful ? "Open calls unknown" : "No open calls";
-  const rest = [acknowledged && `${acknowledged.toLocaleString()} acknowledged`, waiting && `${waiting.toLocaleString()} waiting`, partial && "some not yet shown"];
-  return [open ? count(open, "open call") : none, ...rest].filter(Boolean).join(" · ");
+  byId("calls-count").classList.toggle("unsure", !words.startsWith("No open calls"));
 }
 
 /**
