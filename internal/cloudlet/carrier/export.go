@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -143,14 +144,20 @@ func (e *exporter) findUnconfirmed(log *store.Store) {
 	}
 }
 
-// cutThatMayCount returns the hash of a cut at which a ranking may have counted a report of an epoch, or zero.
-func (e *exporter) cutThatMayCount(seq uint64, epoch int64) uint64 {
-	for _, o := range e.offers {
-		if age := o.Epoch - epoch; seq <= o.Cut && age >= 0 && age <= int64(e.settings.Window/2) {
-			return o.Hash
+// cutsThatMayCount returns the hashes of the cuts at which a ranking may have given a report of an epoch half its value.
+func (e *exporter) cutsThatMayCount(seq uint64, epoch int64) (hashes report.Hashes) {
+	add := func(hash uint64) {
+		if hash != 0 && !slices.Contains(hashes, hash) {
+			hashes = append(hashes, hash)
 		}
 	}
-	return e.unconfirmed[epoch]
+	for _, o := range e.offers {
+		if age := o.Epoch - epoch; seq <= o.Cut && age >= 0 && age <= int64(e.settings.Window/2) {
+			add(o.Hash)
+		}
+	}
+	add(e.unconfirmed[epoch])
+	return hashes
 }
 
 func (e *exporter) hasFaded(saved store.Saved) bool {
@@ -172,9 +179,9 @@ func (e *exporter) line(saved exported) *Line {
 		if s := e.settings; !cameBack && !saved.Received.IsZero() && !e.windowStart.IsZero() {
 			epoch := s.EpochOf(saved.Received)
 			if lapsesAt := s.End(epoch + int64(s.Window) - 1).UTC(); e.ranked.Has(saved.Seq) {
-				line.Lapsed, line.LapsesAt, line.LapsesIf = e.hasFaded(saved.Saved), lapsesAt, 0
-			} else if hash := e.cutThatMayCount(saved.Seq, epoch); hash != 0 {
-				line.LapsesAt, line.LapsesIf = lapsesAt, hash
+				line.Lapsed, line.LapsesAt, line.LapsesIf, line.LapsesIfLater = e.hasFaded(saved.Saved), lapsesAt, 0, nil
+			} else if hashes := e.cutsThatMayCount(saved.Seq, epoch); len(hashes) > 0 {
+				line.LapsesAt, line.LapsesIf, line.LapsesIfLater = lapsesAt, hashes[0], hashes[1:]
 			}
 		}
 	}

@@ -39,8 +39,8 @@ const (
 func TestContentKeepsItsBytes(t *testing.T) {
 	e, imported := everything, withOrigins(everything)
 	imported.Marks, imported.Remarks = "m", "Pets: 2"
-	imported.Unknown, imported.LapsesAt, imported.LapsesIf = "{}", time.UnixMilli(3).UTC(), 7
-	annexed := strings.Replace(firstPart, "\x01t", "\x14\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07", 1)
+	imported.Unknown, imported.LapsesAt, imported.LapsesIf, imported.LapsesIfLater = "{}", time.UnixMilli(3).UTC(), 7, report.Hashes{8}
+	annexed := strings.Replace(firstPart, "\x01t", "\x1c\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07\x00\x00\x00\x00\x00\x00\x00\x08", 1)
 	for field, value := range reflect.ValueOf(imported).Fields() {
 		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The origin has that.
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)

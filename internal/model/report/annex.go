@@ -26,6 +26,9 @@ func annexOf(r *Report) string {
 		w.Int(r.LapsesAt.UnixMilli())
 	}
 	w.Uint(r.LapsesIf)
+	for _, hash := range r.LapsesIfAny()[1:] {
+		w.Fixed64(hash)
+	}
 	return string(w)
 }
 
@@ -40,7 +43,10 @@ func (r *Report) openAnnex() {
 	if in.Bool() {
 		whole.LapsesAt = time.UnixMilli(in.Int()).UTC()
 	}
-	if whole.LapsesIf = in.Uint(); in.End() == nil {
+	for whole.LapsesIf = in.Uint(); whole.LapsesIf != 0 && in.More() && in.Err() == nil; {
+		whole.LapsesIfLater = append(whole.LapsesIfLater, in.Fixed64())
+	}
+	if in.End() == nil {
 		*r = whole
 	}
 }

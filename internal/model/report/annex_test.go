@@ -37,6 +37,9 @@ func TestAnEarlierReleaseKeepsLaterFieldsAsATime(t *testing.T) {
 		if rapid.Bool().Draw(t, "lapses") {
 			r.LapsesAt = time.UnixMilli(1_800_000_000_000).UTC()
 		}
+		for range rapid.IntRange(0, int(min(r.LapsesIf, 3))).Draw(t, "later") {
+			r.LapsesIfLater = append(r.LapsesIfLater, rapid.Uint64().Draw(t, "later hash"))
+		}
 		content := Append[[sha256.Size]byte](nil, &r, nil)
 		// Its last fields are those of the first release: the text, and no tags, location or photos.
 		if !bytes.HasSuffix(content, []byte("Fire\x00\x00\x00")) {

@@ -84,6 +84,8 @@ type Report struct {
 	LapsesAt time.Time `json:"lapses_at,omitzero"`
 	// LapsesIf, unless zero, means that the first cloudlet never heard of that ranking. It is the hash that the ranking's cut must have.
 	LapsesIf uint64 `json:"lapses_if,omitempty,string"`
+	// LapsesIfLater has the hashes of the later cuts that may have counted it unheard, if that first one did not.
+	LapsesIfLater Hashes `json:"lapses_if_later,omitempty"`
 	// Again is set by a cloudlet on a report that its log has at an earlier seq too, where it has stopped counting.
 	Again bool `json:"again,omitempty"`
 	// Format is set by a migration, to the earlier format of the log that saved the report first.
