@@ -89,7 +89,7 @@ func TestTheHubHearsOfCopiesAndOfTheOwnReportsThatItAsksFor(t *testing.T) {
 	own := log.SaveAll(t.Context(), slices.Repeat([]store.Submission{{Report: &fire}}, 3))
 	waited := make(chan holding.Answer)
 	go func() {
-		answer, _ := ask(t.Context(), h, holding.Question{Known: holding.Digest(nil)})
+		answer, _ := ask(t.Context(), h, holding.Question{Known: holding.Answer{}.Digest()})
 		waited <- answer
 	}()
 	carry(t, log, 1, report.Report{Text: "Lapsed", CountedElsewhere: true})

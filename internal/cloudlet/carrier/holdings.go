@@ -29,11 +29,12 @@ type Holdings struct {
 	copies, own report.Runs
 	through     uint64
 	lapses      lapses
+	returns     returns
 }
 
 // NewHoldings takes the window and the epoch from the rules.
 func NewHoldings(log *store.Store, r func() *rules.Rules) *Holdings {
-	return &Holdings{log: log, rules: r, lapses: lapses{coming: map[lapse]report.Runs{}}}
+	return &Holdings{log: log, rules: r, lapses: lapses{coming: map[lapse]report.Runs{}}, returns: returns{}}
 }
 
 // Answer is a dispatch.Handler.
@@ -59,7 +60,7 @@ func (h *Holdings) await(ctx context.Context, q holding.Question) (holding.Answe
 	for {
 		_, moved := h.log.Position()
 		answer, mayLapse, err := h.held(q.Own)
-		if err != nil || holding.Digest(answer.Held, answer.Doubts...) != q.Known {
+		if err != nil || answer.Digest() != q.Known {
 			return answer, err
 		}
 		select {
@@ -73,34 +74,43 @@ func (h *Holdings) await(ctx context.Context, q holding.Question) (holding.Answe
 	}
 }
 
-// held returns all the copies that could count here, and those of the log's own reports that were asked for.
+// held returns all the copies that could count here, and those of the log's own reports that were asked for or may have counted before they came back.
 func (h *Holdings) held(asked report.Runs) (_ holding.Answer, mayLapse <-chan time.Time, _ error) {
 	if len(asked) == 0 && !h.log.Carries() {
 		return holding.Answer{}, nil, nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	settings := h.rules().Settings
+	now, known := h.log.Now()
 	err := h.log.Scan(h.through, h.log.Head(), func(saved store.Saved) error {
-		if r := &saved.Report; !r.CarriedTo(h.log.Producer()) {
-			h.own.Add(r.Origin.ID)
-		} else if !r.CountedElsewhere {
+		switch r := &saved.Report; {
+		case !r.CarriedTo(h.log.Producer()):
+			if h.own.Add(r.Origin.ID); r.Precedes != 0 && !r.Again && !r.CountedElsewhere {
+				h.returns.add(r, settings.EpochOf(cmp.Or(saved.Received, now)))
+			}
+		case !r.CountedElsewhere:
 			h.copies.Add(r.Origin.ID)
+			h.lapses.add(r)
 		}
-		h.lapses.add(&saved.Report, h.log.Producer())
 		h.through = saved.Seq
 		return nil
 	})
-	now, known := h.log.Now()
 	if known {
 		h.lapses.advance(now, h.rules(), h.log.Producer())
 	}
-	held := h.copies.Without(h.lapses.past)
+	answer := holding.Answer{Held: h.copies.Without(h.lapses.past), Doubts: h.lapses.doubts, Returns: h.returns.inWindow(settings.EpochOf(now), settings)}
 	for _, bounds := range asked {
 		for _, run := range h.own.Within(bounds) {
-			held.AddRun(run)
+			answer.Held.AddRun(run)
 		}
 	}
-	return holding.Answer{Held: held, Doubts: h.lapses.doubts}, h.lapses.next(now, h.rules().Settings), err
+	for _, r := range answer.Returns {
+		if r.Epoch != 0 {
+			answer.Held = answer.Held.Union(r.Copies)
+		}
+	}
+	return answer, h.lapses.next(now, settings), err
 }
 
 // makeReady saves again the copies that no ranking has counted, if an epoch gives them half their value or less. It returns the last epoch whose window has them all.

@@ -11,12 +11,29 @@ import (
 	"crest/internal/model/rules"
 )
 
-// lapse is a report's LapsesAt, in Unix milliseconds, and its LapsesIf.
+// lapse is a report's LapsesAt, in Unix milliseconds, and one hash of its LapsesIfAny.
 type lapse struct {
 	at   int64
 	hash uint64
-	// cameHome means that this is its first cloudlet, which counts it unless the hub says otherwise.
-	cameHome bool
+}
+
+// lapsesOf returns none for a report that no ranking is thought to have counted.
+func lapsesOf(r *report.Report) (all []lapse) {
+	if r.LapsesAt.IsZero() {
+		return nil
+	}
+	for _, hash := range r.LapsesIfAny() {
+		all = append(all, lapse{r.LapsesAt.UnixMilli(), hash})
+	}
+	return all
+}
+
+func (l lapse) compare(other lapse) int {
+	return cmp.Or(cmp.Compare(l.at, other.at), cmp.Compare(l.hash, other.hash))
+}
+
+func (l lapse) doubtOf(copies report.Runs, s rules.Settings) holding.Doubt {
+	return holding.Doubt{Copies: copies, Epoch: s.EpochOf(time.UnixMilli(l.at)) - int64(s.Window), Hash: l.hash}
 }
 
 // lapses follows the copies whose originals leave the window after they were imported.
@@ -27,31 +44,27 @@ type lapses struct {
 	doubts []holding.Doubt
 }
 
-func (l *lapses) add(copied *report.Report, here string) {
-	if copied.LapsesAt.IsZero() || copied.CountedElsewhere {
-		return
+func (l *lapses) add(copied *report.Report) {
+	for _, when := range lapsesOf(copied) {
+		runs := l.coming[when]
+		runs.Add(copied.Origin.ID)
+		l.coming[when] = runs
 	}
-	when := lapse{copied.LapsesAt.UnixMilli(), copied.LapsesIf, !copied.CarriedTo(here)}
-	runs := l.coming[when]
-	runs.Add(copied.Origin.ID)
-	l.coming[when] = runs
 }
 
 // advance takes note of the time. Copies that count here by now stay until they are taken
 // away, since to end them epoch by epoch would give the whole fleet new rules each time.
 func (l *lapses) advance(now time.Time, r *rules.Rules, here string) {
-	byTime := func(a, b lapse) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.hash, b.hash)) }
-	for _, when := range slices.SortedFunc(maps.Keys(l.coming), byTime) {
+	for _, when := range slices.SortedFunc(maps.Keys(l.coming), lapse.compare) {
 		runs := l.coming[when]
 		countHere := slices.ContainsFunc(r.Carried, func(c rules.Carried) bool { return c.CountedBy == here && len(runs.Within(c.Run)) > 0 })
 		if now.UnixMilli() < when.at || countHere {
 			continue
 		}
-		if delete(l.coming, when); when.hash == 0 && !when.cameHome {
+		if delete(l.coming, when); when.hash == 0 {
 			l.past = l.past.Union(runs)
 		} else {
-			savedIn := r.Settings.EpochOf(time.UnixMilli(when.at)) - int64(r.Settings.Window)
-			l.doubts = append(l.doubts, holding.Doubt{Copies: runs, Epoch: savedIn, Hash: when.hash})
+			l.doubts = append(l.doubts, when.doubtOf(runs, r.Settings))
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"crest/internal/model/family"
 )
 
-// Carries reports whether the log has ever taken a report that another cloudlet saved first.
+// Carries reports whether the log has ever taken a report that another cloudlet saved first, or one that may have counted before.
 func (s *Store) Carries() bool { return s.current.Load().Carries }
 
 // Renew saves again those of some reports that still stand, so that they are in the window once more.

@@ -217,7 +217,7 @@ func (n *numbering) append(p pending, r *report.Report, photos []Digest) {
 		n.freshKeys[key] = n.nextSeq()
 	}
 	p.content = encodeContent(r, photos)
-	n.fresh, n.carries = append(n.fresh, p), n.carries || r.CarriedTo(n.Producer())
+	n.fresh, n.carries = append(n.fresh, p), n.carries || r.CarriedTo(n.Producer()) || !r.LapsesAt.IsZero()
 }
 
 func (n *numbering) record(seq uint64) (record, error) {

@@ -33,8 +33,8 @@ func FollowBranch(ctx context.Context, branch *ledger.Ledger, now func() time.Ti
 func inBranch(carried []rules.Carried, latest *ranking.Ranking) (all []ledger.Custody) {
 	for _, c := range carried {
 		isHome := func(p ranking.Producer) bool { return p.ID == c.First.Producer }
-		if c.CountedBy == "" {
-			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeHasThem, Faded: true})
+		if !c.IsAway() {
+			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeHasThem, Faded: c.CountedBy == "", Aged: c.Aged})
 		} else if latest != nil && slices.ContainsFunc(latest.Producers, isHome) {
 			all = append(all, ledger.Custody{Run: c.Run, Home: ledger.HomeHasThem})
 		} else {

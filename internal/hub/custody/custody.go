@@ -8,7 +8,9 @@
 //  3. Otherwise a carrier is told to have them in its window, and the ledger gives them to it.
 //  4. They go back as soon as the first cloudlet shows that it has them. Rankings leave that cloudlet out until then.
 //  5. A sender's messages count as one only within one log. So the hub passes copies on to the first cloudlet if
-//     that has lost them, and else to the carrier that counts its other reports. No ranking is complete meanwhile.
+//     that has lost them, and else to the carrier that has the most. Whoever counts them goes on until they have
+//     arrived, and no ranking is complete meanwhile.
+//  6. Reports that have counted keep their age when they come back to a cloudlet that had lost them.
 //
 // decide.go makes the choices, and does no I/O. gather.go passes copies on.
 package custody
@@ -51,10 +53,10 @@ type line struct {
 	// open is the question that awaits its answer, or nil.
 	open     *holding.Question
 	withdraw func(error)
-	// held and doubts are the last answer, to a question about asked. answered is when it came, or zero.
-	held, asked report.Runs
-	doubts      []holding.Doubt
-	answered    time.Time
+	// answer is the last, to a question about asked. answered is when it came, or zero.
+	answer   holding.Answer
+	asked    report.Runs
+	answered time.Time
 	// busy means that an errand is using the link. brought is as in cloudlet.
 	busy    bool
 	brought report.Runs
@@ -70,7 +72,7 @@ func New(l *ledger.Ledger, now func() time.Time) *Desk {
 // Meet takes a cloudlet's new link.
 func (d *Desk) Meet(id string, asker *dispatch.Asker) {
 	settled, _ := d.ledger.Custody(d.now())
-	q := holding.Question{Known: holding.Digest(nil)}
+	q := holding.Question{Known: holding.Answer{}.Digest()}
 	for _, c := range settled {
 		if c.First.Producer == id {
 			q.Own.AddRun(c.Run)
@@ -101,7 +103,7 @@ func (d *Desk) pose(l *line, q holding.Question) {
 		}
 		// After a failure it is asked again with the next ranking.
 		if l.open, l.answered = nil, (time.Time{}); err == nil && malformed == nil {
-			l.held, l.doubts, l.asked, l.brought, l.answered = answer.Held, answer.Doubts, q.Own, delivered, d.now()
+			l.answer, l.asked, l.brought, l.answered = answer, q.Own, delivered, d.now()
 			select {
 			case d.wake <- struct{}{}:
 			default:
@@ -188,37 +190,31 @@ func (d *Desk) survey(latest *ranking.Ranking, settled []ledger.Custody) map[str
 			}
 			cameBack := ledger.MayComeBack(reason) && (l.answered.After(awayUntil) || heldBack[member.ID])
 			c.present, c.asked, c.brought = !missing || cameBack, l.asked, l.brought
-			c.held, c.faded = d.sift(member.ID, l, latest.Epoch)
+			c.held, c.returned = d.sift(l.answer)
 		}
 		fleet[member.ID] = c
 	}
 	return fleet
 }
 
-// sift returns what a cloudlet holds but for the copies that have lapsed, and its own lapsed reports that its window may still have.
-func (d *Desk) sift(id string, l *line, epoch int64) (held, faded report.Runs) {
-	var own, others []holding.Doubt
-	window := int64(d.ledger.FirstRules().Settings.Window)
-	for _, doubt := range l.doubts {
-		if isOwn := len(doubt.Copies) > 0 && doubt.Copies[0].First.Producer == id; !isOwn {
-			others = append(others, doubt)
-		} else if epoch < doubt.Epoch+2*window {
-			own = append(own, doubt)
+// sift returns what a cloudlet holds but for the copies that have lapsed, and its own reports that have come back.
+func (d *Desk) sift(answer holding.Answer) (held report.Runs, back []returned) {
+	held, window := answer.Held, int64(d.ledger.FirstRules().Settings.Window)
+	for _, doubt := range answer.Doubts {
+		held = held.Without(d.countedOf(doubt))
+	}
+	for _, r := range answer.Returns {
+		back = append(back, returned{reports: r.Copies, savedIn: r.SavedIn})
+		if r.Epoch != 0 && len(d.countedOf(r.Doubt)) > 0 {
+			back[len(back)-1].lastEpoch = r.Epoch + window - 1
 		}
 	}
-	return l.held.Without(d.lapsedOf(others)), d.lapsedOf(own)
+	return held, back
 }
 
-// lapsedOf returns the copies in doubt that a ranking did count. The caller holds d.mu.
-func (d *Desk) lapsedOf(doubts []holding.Doubt) (lapsed report.Runs) {
-	for _, doubt := range doubts {
-		for _, run := range doubt.Copies {
-			if doubt.Hash == 0 || d.hasCounted(run.First.Producer, doubt) {
-				lapsed = lapsed.Union(report.Runs{run})
-			}
-		}
-	}
-	return lapsed
+// countedOf returns the copies in doubt that a ranking did count. The caller holds d.mu.
+func (d *Desk) countedOf(doubt holding.Doubt) report.Runs {
+	return slices.DeleteFunc(slices.Clone(doubt.Copies), func(run report.Run) bool { return doubt.Hash != 0 && !d.hasCounted(run.First.Producer, doubt) })
 }
 
 // hasCounted reports whether a ranking has given a doubt's reports half their value or more.
@@ -244,10 +240,10 @@ func (d *Desk) inquire(all []ledger.Custody, latest *ranking.Ranking) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for id, l := range d.links {
-		q := holding.Question{Own: own[id], Known: holding.Digest(l.held, l.doubts...)}
+		q := holding.Question{Own: own[id], Known: l.answer.Digest()}
 		outdated := l.answered.IsZero() || ledger.MayComeBack(reasons[id]) && l.answered.Before(latest.PublishedAt)
 		isNew := !slices.Equal(q.Own, l.asked) || !slices.Equal(l.delivered, l.brought)
-		if matters := len(q.Own)+len(l.held) > 0; matters && outdated || isNew {
+		if matters := len(q.Own)+len(l.answer.Held) > 0; matters && outdated || isNew {
 			q.Known = 0
 		}
 		if l.open == nil || l.open.Known != q.Known || !slices.Equal(l.open.Own, q.Own) {

@@ -1,9 +1,12 @@
 package custody
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
+	"crest/internal/hub/ledger"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/holding"
 	"crest/internal/model/ranking"
@@ -17,11 +20,11 @@ func TestOnlyARankingOfTheVeryCutMakesCopiesInDoubtLapse(t *testing.T) {
 	e.Step.Producers[0].Hash = 77
 	ledgertest.Commit(t, l, e)
 	held := report.Runs{{First: nth(1), Count: 3}}
-	left := held.Without(New(l, time.Now).lapsedOf([]holding.Doubt{
+	left, _ := New(l, time.Now).sift(holding.Answer{Held: held, Doubts: []holding.Doubt{
 		{Copies: report.Runs{{First: nth(1), Count: 1}}, Epoch: ledgertest.Epoch, Hash: 78},
 		{Copies: report.Runs{{First: nth(2), Count: 1}}, Epoch: ledgertest.Epoch, Hash: 77},
 		{Copies: report.Runs{{First: nth(3), Count: 1}}, Epoch: ledgertest.Epoch + 1, Hash: 77},
-	}))
+	}})
 	if left.Count() != 2 || left.Has(nth(2)) {
 		t.Errorf("%v would count", left)
 	}
@@ -36,29 +39,41 @@ func TestABranchCountsCopiesOnlyWhileItLacksTheirCloudlet(t *testing.T) {
 	}
 }
 
-func TestReportsThatCameHomeStopCountingWhenTheirFirstWindowEnds(t *testing.T) {
+// Three reports of epoch 100 are imported at their own cloudlet in epoch 102. No carrier ever had them.
+func TestReportsThatCameHomeFadeWithTheirFirstWindow(t *testing.T) {
 	l := ledgertest.Open(t, t.TempDir())
 	d, window, all := New(l, time.Now), int64(l.FirstRules().Settings.Window), report.Runs{{First: nth(1), Count: 3}}
-	s := situation{map[string]cloudlet{home: {present: true, asked: all}, "p1": {present: true, held: all}}, 100, 101, int(window)}
-	settled := s.decide(nil)
-	answer := &line{held: all, doubts: []holding.Doubt{
-		{Copies: report.Runs{{First: nth(1), Count: 1}}, Epoch: 100},
-		{Copies: report.Runs{{First: nth(2), Count: 1}}, Epoch: 100, Hash: 7}, // No ranking has counted it.
-	}}
-	for _, epoch := range []int64{100 + window, 100 + 2*window} {
-		c := cloudlet{present: true, asked: all}
-		c.held, c.faded = d.sift(home, answer, epoch)
-		s.fleet[home], s.latest, s.open = c, epoch, epoch+1
-		settled = s.decide(settled)
-		for _, got := range settled {
-			if fades := got.First == nth(1) && epoch == 100+window; got.Faded != fades || got.Faded && got.Count != 1 || got.BackIn != 101+window {
-				t.Errorf("in epoch %d it is settled as %+v", epoch, got)
-			}
+	one := func(n int) report.Runs { return report.Runs{{First: nth(n), Count: 1}} }
+	c := cloudlet{present: true, asked: all}
+	c.held, c.returned = d.sift(holding.Answer{Held: all, Returns: []holding.Return{
+		{Doubt: holding.Doubt{Copies: one(1), Epoch: 100}, SavedIn: 102},
+		{Doubt: holding.Doubt{Copies: one(2), Epoch: 100, Hash: 7}, SavedIn: 102}, // No ranking has counted it.
+		{Doubt: holding.Doubt{Copies: one(3)}, SavedIn: 102},
+	}})
+	var settled []ledger.Custody
+	for open := int64(102); open < 100+2*window; open++ {
+		settled = situation{map[string]cloudlet{home: c}, open - 1, open, int(window)}.decide(settled)
+		var want []rules.Carried
+		switch {
+		case open < 100+window:
+			want = []rules.Carried{{Run: one(1)[0], CountedBy: home, Aged: 2}}
+		case open < 102+window:
+			want = []rules.Carried{{Run: one(1)[0]}}
+		}
+		if got := rulesAfter(t, l, settled); !slices.Equal(got, want) {
+			t.Errorf("in epoch %d the rules have %+v, want %+v", open, got, want)
+		}
+		if got := rulesAfter(t, l, inBranch(want, &ranking.Ranking{Producers: []ranking.Producer{{ID: home}}})); !slices.Equal(got, want) {
+			t.Errorf("in epoch %d a branch has %+v, want %+v", open, got, want)
 		}
 	}
-	if got := inBranch([]rules.Carried{{Run: all[0]}}, &ranking.Ranking{Producers: []ranking.Producer{{ID: home}}}); !got[0].Faded {
-		t.Error("a branch counts them")
+}
+
+func rulesAfter(t *testing.T, l *ledger.Ledger, settled []ledger.Custody) []rules.Carried {
+	if err := l.SetCustody(settled, time.Now()); err != nil {
+		t.Fatal(err)
 	}
+	return l.RulesFor(math.MaxInt32).Carried
 }
 
 func TestALaterEpochMakesCopiesLapseIfItGaveThemHalfTheirValue(t *testing.T) {
@@ -75,7 +90,7 @@ func TestALaterEpochMakesCopiesLapseIfItGaveThemHalfTheirValue(t *testing.T) {
 		}
 		ledgertest.Commit(t, l, e)
 		d.survey(l.Latest(), nil)
-		if lapsed := d.lapsedOf(doubts); lapsed.Count() != revised || lapsed.Has(nth(1)) {
+		if lapsed := d.countedOf(doubts[0]).Union(d.countedOf(doubts[1])); lapsed.Count() != revised || lapsed.Has(nth(1)) {
 			t.Errorf("after %d revisions %v have lapsed", revised, lapsed)
 		}
 	}

@@ -19,9 +19,15 @@ type cloudlet struct {
 	// held is its answer, and asked those of its own reports that the answer is about.
 	held, asked report.Runs
 	// brought are the copies that this link has been passed, as far as they were wanted.
-	brought report.Runs
-	// faded are its own reports that came back to it as copies, and whose first window has ended.
-	faded report.Runs
+	brought  report.Runs
+	returned []returned
+}
+
+// returned are a cloudlet's own reports that came back to it in the epoch savedIn.
+type returned struct {
+	reports report.Runs
+	// lastEpoch is the end of the window in which their first log had them counted, or zero if it never did.
+	savedIn, lastEpoch int64
 }
 
 // situation is all that a decision rests on.
@@ -44,15 +50,19 @@ func (s situation) decide(settled []ledger.Custody) (next []ledger.Custody) {
 			c = settled[i]
 		}
 		holders := s.holders(carriers, run)
-		if c.Run = run; known || len(holders) > 0 {
-			c.Counted = c.Counted || s.counted(c)
+		if c.Run = run; known || len(holders) > 0 || s.holds(run.First.Producer, run) {
+			if !c.Counted && s.counted(c) {
+				if c.Counted = true; c.Carrier != "" {
+					c.LastEpoch = c.Until
+				}
+			}
 			before, next = append(before, c), append(next, s.assign(c, holders))
 		}
 	}
 	for i := range next {
 		s.sendHome(&next[i])
 	}
-	s.keepOneCarrierEach(next)
+	s.keepOneCarrierEach(next, before, carriers)
 	for i := range next {
 		s.restart(&next[i], before[i])
 	}
@@ -81,7 +91,11 @@ func (s situation) pieces(settled []ledger.Custody) (pieces []report.Run) {
 		ends = append(ends, c.First, c.End())
 	}
 	for _, c := range s.fleet {
-		for _, run := range slices.Concat(c.held, c.asked, c.brought, c.faded) {
+		runs := slices.Concat(c.held, c.asked, c.brought)
+		for _, r := range c.returned {
+			runs = append(runs, r.reports...)
+		}
+		for _, run := range runs {
 			ends = append(ends, run.First, run.End())
 		}
 	}
@@ -118,9 +132,10 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 	}
 	switch answered := home.present && home.asked.Has(c.First); {
 	case s.holds(c.First.Producer, c.Run):
-		c.Home, c.Faded, c.BackIn = ledger.HomeHasThem, home.faded.Has(c.First), min(c.BackIn, s.open)
+		c.Home, c.BackIn = ledger.HomeHasThem, min(c.BackIn, s.open)
+		s.keepAge(&c, home.returned)
 	case answered:
-		c.Home, c.Faded = ledger.HomeLacksThem, false
+		c.Home, c.Aged, c.Faded = ledger.HomeLacksThem, 0, false
 	case home.listed && !s.mayBeTwin(c):
 		return c // It is about to answer, or the next ranking will miss it.
 	default:
@@ -128,6 +143,26 @@ func (s situation) assign(c ledger.Custody, holders []string) ledger.Custody {
 	}
 	c.Carrier, c.Moving = s.carrierOf(c, holders), false
 	return c
+}
+
+// keepAge has a run that was saved anew at its first cloudlet fade as it would have where it first counted.
+func (s situation) keepAge(c *ledger.Custody, all []returned) {
+	var leavesAfter int64
+	for _, r := range all {
+		if !r.reports.Has(c.First) {
+			continue
+		}
+		if leavesAfter = r.savedIn + int64(s.window) - 1; r.lastEpoch != 0 {
+			c.LastEpoch = min(cmp.Or(c.LastEpoch, r.lastEpoch), r.lastEpoch)
+		}
+	}
+	switch c.Aged, c.Faded = 0, false; {
+	case c.LastEpoch == 0 || c.LastEpoch >= leavesAfter || s.open > leavesAfter:
+	case s.open > c.LastEpoch:
+		c.Faded = true
+	default:
+		c.Aged = uint64(leavesAfter - c.LastEpoch)
+	}
 }
 
 // sendHome marks the copies that are on their way to a first cloudlet that lacks them. Their
@@ -151,21 +186,21 @@ func (s situation) restart(c *ledger.Custody, was ledger.Custody) {
 	if c.Carrier != was.Carrier || c.Home != was.Home && c.Carrier == "" {
 		c.From = 0
 	}
-	if unready := c.From == 0 || s.open > c.Until; unready && !c.Counted && s.holds(c.Carrier, c.Run) {
+	isOwed := !c.Counted || s.open <= c.LastEpoch // The next carrier's copies may have faded already.
+	if unready := c.From == 0 || s.open > c.Until; unready && isOwed && s.holds(c.Carrier, c.Run) {
 		c.From, c.Until = 0, 0
 	}
 }
 
+// carrierOf returns a cloudlet that could count a run, or "" if no carrier should. keepOneCarrierEach has the last word.
 func (s situation) carrierOf(c ledger.Custody, holders []string) string {
 	switch now := s.fleet[c.Carrier]; {
 	case c.Home == ledger.HomeHasThem || s.spent(c) || s.mayBeTwin(c):
 		return ""
-	case s.holds(c.Carrier, c.Run) && s.open > c.Until, now.listed && !now.present:
-		return c.Carrier // Another's newer copies would bring faded reports back.
-	case s.holds(c.Carrier, c.Run):
-		return s.fullest(c.First.Producer, append([]string{c.Carrier}, holders...))
+	case s.holds(c.Carrier, c.Run), now.listed && !now.present:
+		return c.Carrier
 	case len(holders) > 0:
-		return s.fullest(c.First.Producer, holders)
+		return holders[0]
 	case now.present:
 		return "" // It has lost them.
 	}
@@ -179,14 +214,14 @@ func (s situation) mayBeTwin(c ledger.Custody) bool {
 }
 
 // keepOneCarrierEach leaves each producer's reports with one carrier, since a device whose reports
-// count at two cloudlets is two reporters. The runs that this carrier lacks wait until an errand brings them, or their turn comes.
-func (s situation) keepOneCarrierEach(all []ledger.Custody) {
+// count at two cloudlets is two reporters. The runs that this carrier lacks wait until an errand has brought them together, or their turn comes.
+func (s situation) keepOneCarrierEach(all, before []ledger.Custody, carriers []string) {
 	for len(all) > 0 {
 		n := 1
 		for n < len(all) && all[n].First.Producer == all[0].First.Producer {
 			n++
 		}
-		turn := s.whoseTurn(all[:n])
+		turn := s.whoseTurn(all[:n], before[:n], carriers)
 		for i, c := range all[:n] {
 			if c.Carrier == "" || c.Carrier == turn {
 				continue
@@ -197,45 +232,45 @@ func (s situation) keepOneCarrierEach(all []ledger.Custody) {
 				all[i].Moving = true
 			}
 		}
-		all = all[n:]
+		all, before = all[n:], before[n:]
 	}
 }
 
-// whoseTurn chooses among the carriers of one producer's runs: one that is in reach, then
-// one with reports that have yet to count, and then the one with the most reports.
-func (s situation) whoseTurn(runs []ledger.Custody) (turn string) {
-	const inReach, owed, copies = 0, 1, 2
-	var best [3]uint64
-	for _, id := range slices.Sorted(maps.Keys(runsBy(runs, func(c ledger.Custody) string { return c.Carrier }))) {
-		var claim [3]uint64
+// whoseTurn chooses among the carriers of one producer's runs: one that is in reach, then the one that would go on counting
+// the most of what counts now, then one with reports that have yet to count, then the one with the most, and then the present one.
+func (s situation) whoseTurn(runs, before []ledger.Custody, carriers []string) (turn string) {
+	const inReach, kept, owed, copies, present = 0, 1, 2, 3, 4
+	candidates := slices.DeleteFunc(slices.Clone(carriers), func(id string) bool { return id == runs[0].First.Producer })
+	for _, c := range runs {
+		if c.Carrier != "" && !slices.Contains(candidates, c.Carrier) {
+			candidates = append(candidates, c.Carrier)
+		}
+	}
+	var best [5]uint64
+	for _, id := range candidates {
+		var claim [5]uint64
 		if s.fleet[id].present || s.fleet[id].listed {
 			claim[inReach] = 1
 		}
-		for _, c := range runs {
-			if canCount := c.Carrier == id || c.Carrier != "" && s.holds(id, c.Run); canCount {
+		for i, c := range runs {
+			canCount := c.Carrier == id || c.Carrier != "" && s.holds(id, c.Run)
+			if canCount {
 				if claim[copies] += c.Count; !c.Counted {
 					claim[owed] = 1
 				}
 			}
+			if countsNow := before[i].Carrier != "" && s.open <= before[i].Until; countsNow && (canCount || s.fleet[id].declined(c)) {
+				claim[kept] += c.Count
+			}
+			if before[i].Carrier == id {
+				claim[present] = 1
+			}
 		}
-		if id != "" && slices.Compare(claim[:], best[:]) > 0 {
+		if claim[copies] > 0 && slices.Compare(claim[:], best[:]) > 0 {
 			turn, best = id, claim
 		}
 	}
 	return turn
-}
-
-// fullest returns the first of the holders with the most of a producer's reports.
-func (s situation) fullest(producer string, holders []string) string {
-	copies := func(id string) (n uint64) {
-		for _, run := range s.fleet[id].held {
-			if run.First.Producer == producer {
-				n += run.Count
-			}
-		}
-		return n
-	}
-	return slices.MaxFunc(holders, func(a, b string) int { return cmp.Compare(copies(a), copies(b)) })
 }
 
 // joined returns the same with the fewest runs.

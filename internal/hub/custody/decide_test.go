@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -31,6 +32,15 @@ type world struct {
 	counted map[report.OriginID][]int64
 	// gathers is false while every errand fails.
 	gathers bool
+	// cameBack has the reports that the first cloudlet has saved anew. Each has the last epoch of the window in which its first log counted it, or zero.
+	cameBack map[report.OriginID]int64
+	// latest has each report's part in the latest ranking.
+	latest map[report.OriginID]share
+}
+
+type share struct {
+	counter string
+	value   int64
 }
 
 // decide runs the leader until it has heard all that it asks.
@@ -42,6 +52,11 @@ func (w *world) decide() {
 			for origin := range log {
 				if w.up[id] && (id != home || c.asked.Has(origin)) {
 					c.held.Add(origin)
+				}
+				if last, cameBack := w.cameBack[origin]; w.up[id] && id == home && cameBack {
+					if c.returned = append(c.returned, returned{report.Runs{{First: origin, Count: 1}}, log[origin], last}); last != 0 {
+						c.held.Add(origin)
+					}
 				}
 			}
 			s.fleet[id] = c
@@ -78,16 +93,21 @@ func (w *world) complete(c *ledger.Custody) {
 
 // rank ends an epoch. The first cloudlet's faded reports count in revisions, and a carrier's do not.
 func (w *world) rank() {
-	w.listed = maps.Clone(w.up)
+	w.listed, w.latest = maps.Clone(w.up), map[report.OriginID]share{}
 	for n := 1; n <= reports; n++ {
-		counter := home
-		if i, known := slices.BinarySearchFunc(w.settled, nth(n), ledger.Custody.Locate); known && w.settled[i].Carrier != "" {
-			counter = w.settled[i].Carrier
+		var c ledger.Custody
+		if i, known := slices.BinarySearchFunc(w.settled, nth(n), ledger.Custody.Locate); known {
+			c = w.settled[i]
+		}
+		counter := cmp.Or(c.Carrier, home)
+		if counter != home {
+			c.Aged, c.Faded = 0, false
 		}
 		switch saved, held := w.logs[counter][nth(n)]; {
-		case !held || !w.up[counter]:
+		case !held || !w.up[counter] || c.Faded:
 		case w.epoch < saved+w.window:
 			w.counted[nth(n)] = append(w.counted[nth(n)], w.epoch)
+			w.latest[nth(n)] = share{counter, max(saved+w.window-w.epoch-int64(c.Aged), 1)}
 		case counter == home:
 			w.counted[nth(n)] = append(w.counted[nth(n)], saved)
 		}

@@ -20,7 +20,7 @@ const (
 	largestParcel = 16 << 10
 )
 
-// route leads from a holder of copies to the cloudlet that counts the other reports of their producer.
+// route leads from a holder of copies to the cloudlet that is to count all the reports of their producer.
 type route struct {
 	from, to string
 	// counted means that a ranking has had the copies, so those that have faded since stay behind.
@@ -29,21 +29,18 @@ type route struct {
 
 // errands returns the copies that must move for each producer's reports to count in one place.
 func (s situation) errands(all []ledger.Custody) map[route]report.Runs {
-	carrierOf, errands := map[string]string{}, map[route]report.Runs{}
+	all = slices.DeleteFunc(slices.Clone(all), func(c ledger.Custody) bool {
+		return c.Home == ledger.HomeHasThem || s.spent(c) || s.mayBeTwin(c)
+	})
+	carriers, errands := s.carriers(), map[route]report.Runs{}
+	meetAt := s.meetingPlaces(all, carriers)
 	for _, c := range all {
-		if c.Carrier != "" {
-			carrierOf[c.First.Producer] = c.Carrier
-		}
-	}
-	carriers := s.carriers()
-	for _, c := range all {
-		to := carrierOf[c.First.Producer]
+		to := meetAt[c.First.Producer]
 		if c.Home == ledger.HomeLacksThem {
 			to = c.First.Producer
 		}
-		unwanted := c.Home == ledger.HomeHasThem || s.spent(c) || s.mayBeTwin(c)
 		isThere := s.holds(to, c.Run) || s.fleet[to].brought.Has(c.First)
-		if holders := s.holders(carriers, c.Run); len(holders) > 0 && s.fleet[to].present && !unwanted && !isThere {
+		if holders := s.holders(carriers, c.Run); len(holders) > 0 && s.fleet[to].present && !isThere {
 			way := route{holders[0], to, c.Counted}
 			if slices.Contains(holders, c.Carrier) {
 				way.from = c.Carrier
@@ -54,6 +51,25 @@ func (s situation) errands(all []ledger.Custody) map[route]report.Runs {
 		}
 	}
 	return errands
+}
+
+// meetingPlaces gives each producer the carrier that has the most of some runs, so that the fewest copies move. Of equals it is the one that counts.
+func (s situation) meetingPlaces(all []ledger.Custody, carriers []string) map[string]string {
+	places, most := map[string]string{}, map[string]uint64{}
+	for _, id := range carriers {
+		held, counts := map[string]uint64{}, map[string]bool{}
+		for _, c := range all {
+			if home := c.First.Producer; id != home && s.holds(id, c.Run) {
+				held[home], counts[home] = held[home]+c.Count, counts[home] || c.Carrier == id
+			}
+		}
+		for home, n := range held {
+			if n > most[home] || n == most[home] && counts[home] {
+				places[home], most[home] = id, n
+			}
+		}
+	}
+	return places
 }
 
 // gather starts the errands whose links have no other. One that fails is started again after the next ranking.

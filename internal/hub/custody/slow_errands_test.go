@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"testing"
@@ -29,13 +30,92 @@ func (w *world) isComplete() bool {
 	return !slices.ContainsFunc(w.settled, func(c ledger.Custody) bool { return c.Moving })
 }
 
-func TestTwoCarriersBothCountWhileCopiesMove(t *testing.T) {
-	w := whileCopiesMove(map[string]map[report.OriginID]int64{"p1": {nth(1): 100}, "p2": {nth(2): 100, nth(3): 100}})
-	var wrong error
-	if !slices.Contains(w.counted[nth(1)], 103) || !slices.Contains(w.counted[nth(2)], 103) {
-		wrong = errors.New("one carrier's reports have stopped counting")
+// Exports with any gaps reach three carriers at any time, and errands may take any time. The first cloudlet is gone.
+func TestNoCopyStopsCountingBeforeItHasFaded(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		carriers := []string{"p1", "p2", "p3"}
+		w := whileCopiesMove(map[string]map[report.OriginID]int64{"p1": {}, "p2": {}, "p3": {}})
+		w.window = rapid.Int64Range(2, 12).Draw(t, "window")
+		fadesAfter := map[report.OriginID]int64{}
+		for range 12 {
+			log := w.logs[rapid.SampledFrom(carriers).Draw(t, "carrier")]
+			for _, n := range rapid.SliceOfN(rapid.IntRange(1, reports), 0, 3).Draw(t, "export") {
+				log[nth(n)] = cmp.Or(log[nth(n)], w.epoch)
+			}
+			w.gathers = rapid.IntRange(0, 3).Draw(t, "errands") == 3
+			w.decide()
+			for _, c := range w.settled {
+				for id := c.First; c.Carrier != "" && id != c.End(); id.Counter++ {
+					fadesAfter[id] = min(cmp.Or(fadesAfter[id], c.Until), c.Until)
+				}
+			}
+			w.rank()
+			for id, last := range fadesAfter {
+				if _, counts := w.latest[id]; !counts && w.epoch-1 <= last {
+					t.Fatalf("%s has dropped out in epoch %d, and fades after %d: %+v", id, w.epoch-1, last, w.settled)
+				}
+			}
+		}
+	})
+}
+
+func TestASmallCarrierCountsUntilALargeOneHasItsCopies(t *testing.T) {
+	w := whileCopiesMove(map[string]map[report.OriginID]int64{"p1": {nth(1): 100}, "p2": {}})
+	w.logs["p2"] = map[report.OriginID]int64{nth(2): w.epoch, nth(3): w.epoch}
+	w.decide()
+	if w.rank(); w.latest[nth(1)].counter != "p1" || w.isComplete() {
+		t.Errorf("before the errand the ranking has %v: %+v", w.latest, w.settled)
 	}
-	knownbug.Always(t, "second-carrier-drops-first", wrong)
+	w.gathers = true
+	w.decide()
+	if w.rank(); len(w.latest) != 3 || w.latest[nth(1)].counter != "p2" || len(w.logs["p1"]) != 1 || !w.isComplete() {
+		t.Errorf("after the errand the ranking has %v, and the logs %v", w.latest, w.logs)
+	}
+}
+
+// A cloudlet loses its disk. Its reports come back at any time, by an errand or by an import there.
+func TestAReportThatHasCountedNeverGainsValueByComingHome(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w := whileCopiesMove(map[string]map[report.OriginID]int64{home: {}, "p1": {}})
+		w.window, w.cameBack = rapid.Int64Range(2, 8).Draw(t, "window"), map[report.OriginID]int64{}
+		// lastEpoch ends the window in which a report first counted.
+		lastEpoch, countedAtHome := map[report.OriginID]int64{}, map[report.OriginID]int64{}
+		for n := 1; n <= reports; n++ {
+			if rapid.Bool().Draw(t, "counted before the loss") {
+				countedAtHome[nth(n)] = w.epoch + rapid.Int64Range(0, w.window-1).Draw(t, "left")
+				lastEpoch[nth(n)] = countedAtHome[nth(n)]
+			}
+		}
+		w.up[home] = false
+		for range 3 * w.window {
+			w.up[home] = w.up[home] || rapid.IntRange(0, 2).Draw(t, "new disk") == 0
+			log := w.logs[rapid.SampledFrom([]string{home, "p1"}).Draw(t, "cloudlet")]
+			for _, n := range rapid.SliceOfN(rapid.IntRange(1, reports), 0, 2).Draw(t, "export") {
+				log[nth(n)] = cmp.Or(log[nth(n)], w.epoch)
+			}
+			w.gathers = rapid.Bool().Draw(t, "errands")
+			for range 2 {
+				for id := range w.logs[home] {
+					w.cameBack[id] = countedAtHome[id]
+				}
+				w.decide()
+			}
+			w.rank()
+			for id, got := range w.latest {
+				left := lastEpoch[id] - w.epoch + 2
+				if lastEpoch[id] == 0 {
+					lastEpoch[id] = w.epoch - 2 + got.value
+				} else if got.counter == home && got.value > left {
+					t.Fatalf("%s has the value %d in epoch %d, and its window ends with %d: %+v", id, got.value, w.epoch-1, lastEpoch[id], w.settled)
+				}
+			}
+		}
+		for id := range w.logs[home] {
+			if w.up[home] && lastEpoch[id] == 0 && len(w.counted[id]) == 0 {
+				t.Fatalf("%s has never counted: %+v", id, w.settled)
+			}
+		}
+	})
 }
 
 func TestNoRankingIsCompleteUntilBothCarriersReportsCount(t *testing.T) {

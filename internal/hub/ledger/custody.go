@@ -24,8 +24,11 @@ type Custody struct {
 	Counted bool `json:"counted,omitempty"`
 	// Moving means that copies have yet to reach the cloudlet that counts their first cloudlet's other reports.
 	Moving bool `json:"moving,omitempty"`
-	// Faded means that they have counted for a whole window, and must not count at a first cloudlet that has saved them anew.
-	Faded bool `json:"faded,omitempty"`
+	// LastEpoch, unless zero, ends the window in which they first counted.
+	LastEpoch int64 `json:"last_epoch,omitempty"`
+	// Aged is how much of that window had passed when their first cloudlet saved them anew. Faded takes its place once the window has ended.
+	Aged  uint64 `json:"aged,omitempty"`
+	Faded bool   `json:"faded,omitempty"`
 	// BackIn, unless zero, is the epoch from which a first cloudlet that had lost them has them again. It is NotBack until then.
 	BackIn int64 `json:"back_in_epoch,omitempty"`
 }
@@ -91,7 +94,7 @@ func (l *Ledger) Returning() (ids []string) {
 	for _, carried := range next.Carried {
 		home := carried.First.Producer
 		i, settled := slices.BinarySearchFunc(m.custody.all, carried.First, Custody.Locate)
-		if !settled || carried.CountedBy == "" || slices.Contains(ids, home) {
+		if !settled || !carried.IsAway() || slices.Contains(ids, home) {
 			continue
 		}
 		if c := m.custody.all[i]; c.Home == HomeLacksThem && !c.Moving || next.Moving.Has(carried.First) {
@@ -134,7 +137,7 @@ func (m *memory) absorbCustody(f *custodyFact) {
 		// Copies that came home later lie beyond the cuts of this edition's epochs.
 		lackedThen := runsOf(f.All, func(c Custody) bool { return e.from < c.BackIn || c.Home == HomeLacksThem && c.Moving })
 		for _, c := range was.rules.Carried {
-			if c.CountedBy != "" && len(lackedThen.Within(c.Run)) > 0 {
+			if c.IsAway() && len(lackedThen.Within(c.Run)) > 0 {
 				moving = moving.Union(report.Runs{c.Run})
 			}
 		}
@@ -177,10 +180,12 @@ func (e *edition) withCarried(carried []rules.Carried, moving report.Runs, from 
 func carriedBy(all []Custody) (carried []rules.Carried) {
 	for i, c := range all {
 		switch {
-		case c.Carrier == "" && !c.Faded:
+		case c.Carrier == "" && !c.Faded && c.Aged == 0:
 		case i > 0 && all[i-1].leadsTo(c):
 			last := &carried[len(carried)-1]
 			last.Count = c.End().Counter - last.First.Counter
+		case c.Carrier == "" && c.Aged > 0:
+			carried = append(carried, rules.Carried{Run: c.Run, CountedBy: c.First.Producer, Aged: c.Aged})
 		default:
 			carried = append(carried, rules.Carried{Run: c.Run, CountedBy: c.Carrier})
 		}
@@ -190,14 +195,14 @@ func carriedBy(all []Custody) (carried []rules.Carried) {
 
 func (c Custody) leadsTo(next Custody) bool {
 	sameBoot := c.First.Producer == next.First.Producer && c.First.Boot == next.First.Boot
-	nothingBetween := c.End() == next.First || c.Home == HomeAway && !c.Faded
-	return sameBoot && nothingBetween && c.Carrier == next.Carrier && c.Faded == next.Faded
+	nothingBetween := c.End() == next.First || c.Home == HomeAway && !c.Faded && (c.Carrier != "" || c.Aged == 0)
+	return sameBoot && nothingBetween && c.Carrier == next.Carrier && c.Faded == next.Faded && c.Aged == next.Aged
 }
 
 // notAtHome returns the entries that give none of those reports to a carrier.
 func notAtHome(carried []rules.Carried, home report.Runs) (left []rules.Carried) {
 	for _, c := range carried {
-		if c.CountedBy == "" || len(home.Within(c.Run)) == 0 {
+		if !c.IsAway() || len(home.Within(c.Run)) == 0 {
 			left = append(left, c)
 		}
 	}

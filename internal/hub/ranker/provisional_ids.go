@@ -61,7 +61,7 @@ func sought(waiting []homeward.Event, s ranking.Step, window int) []homeward.Eve
 
 func hasTaught(p *rounds.Proposal, cloudlet string) bool {
 	for _, carried := range p.Rules.Carried {
-		if carried.First.Producer == cloudlet && carried.CountedBy != "" {
+		if carried.First.Producer == cloudlet && carried.IsAway() {
 			cloudlet = carried.CountedBy
 			break
 		}

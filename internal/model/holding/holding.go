@@ -40,9 +40,18 @@ type Answer struct {
 	Through uint64
 	// Doubts are about some of Held.
 	Doubts []Doubt
+	// Returns are those of its own reports that entered its window late.
+	Returns []Return
 }
 
-// Doubt names copies whose originals have left the window. They must not count again if
+// Return names reports that came back to their first cloudlet in the epoch SavedIn. The
+// Doubt says whether they had counted before. Its Epoch is zero if their export did not tell.
+type Return struct {
+	Doubt
+	SavedIn int64
+}
+
+// Doubt names copies whose originals were saved in Epoch. Those have counted if
 // a ranking of Epoch, or of up to half a window later, counted their first cloudlet up to a cut with Hash.
 // A Hash of zero means that they surely counted.
 type Doubt struct {
@@ -51,12 +60,12 @@ type Doubt struct {
 	Hash   uint64
 }
 
-// Digest names some holdings, and is never zero.
-func Digest(held report.Runs, doubts ...Doubt) uint64 {
-	if len(held) == 0 {
+// Digest names the holdings in an answer, and is never zero.
+func (a Answer) Digest() uint64 {
+	if len(a.Held) == 0 {
 		return 1 // Most cloudlets never hold a copy, and this takes one byte.
 	}
-	return max(xxhash.Sum64(Answer{Held: held, Doubts: doubts}.Encode()), 2)
+	return max(xxhash.Sum64(a.Encode()), 2)
 }
 
 // Encode takes 4 bytes for the question that every new link gets.
@@ -91,14 +100,18 @@ func (a Answer) Encode() []byte {
 	var w wire.Writer
 	writeRuns(&w, a.Held)
 	w.Int(a.Until)
-	if len(a.Parcel)+len(a.Doubts) > 0 {
-		w.Bytes(a.Parcel)
-		w.Uint(a.Through)
+	if len(a.Parcel)+len(a.Doubts)+len(a.Returns) == 0 {
+		return w
 	}
+	w.Bytes(a.Parcel)
+	w.Uint(a.Through)
+	w.Len(len(a.Doubts))
 	for _, doubt := range a.Doubts {
-		writeRuns(&w, doubt.Copies)
-		w.Int(doubt.Epoch)
-		w.Fixed64(doubt.Hash)
+		doubt.write(&w)
+	}
+	for _, r := range a.Returns {
+		r.write(&w)
+		w.Int(r.SavedIn)
 	}
 	return w
 }
@@ -109,12 +122,23 @@ func DecodeAnswer(data []byte) (Answer, error) {
 	a := Answer{Held: readRuns(in), Until: in.Int()}
 	if in.More() {
 		a.Parcel, a.Through = in.Bytes(), in.Uint()
+		for range in.Len() {
+			a.Doubts = append(a.Doubts, readDoubt(in))
+		}
 	}
 	for in.More() && in.Err() == nil {
-		a.Doubts = append(a.Doubts, Doubt{readRuns(in), in.Int(), in.Fixed64()})
+		a.Returns = append(a.Returns, Return{readDoubt(in), in.Int()})
 	}
 	return a, in.End()
 }
+
+func (d Doubt) write(w *wire.Writer) {
+	writeRuns(w, d.Copies)
+	w.Int(d.Epoch)
+	w.Fixed64(d.Hash)
+}
+
+func readDoubt(in *wire.Reader) Doubt { return Doubt{readRuns(in), in.Int(), in.Fixed64()} }
 
 func writeRuns(w *wire.Writer, runs report.Runs) {
 	w.Len(len(runs))
