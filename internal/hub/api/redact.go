@@ -88,7 +88,7 @@ func (s *server) redactSamples(samples []gallery.Sample) {
 
 // redactWords is for what a citizen or a responder wrote.
 func (s *server) redactWords(text string, contacts []string) string {
-	return redact.FullNames(redact.Message(text, contacts...), s.newestRules())
+	return redact.Names(redact.Message(text, contacts...), s.newestRules())
 }
 
 func (s *server) redactEvent(e *event) {

@@ -31,9 +31,14 @@ const upper = `\p{Lu}['’]?[\p{Lu}\pM-]+`
 
 var shouted = regexp.MustCompile(`(?:` + titled + ` )?` + upper + `(?: ` + capital + `)*`)
 
-// FullNames hides each run of capitalized words in a text that may be a person's full name. A run stays if it is a listed place,
+// Names hides the words of a text that may be a person's name.
+func Names(text string, r *rules.Rules) string {
+	return withoutUnknownWords(withoutFullNames(text, r), r)
+}
+
+// withoutFullNames hides each run of capitalized words in a text that may be a person's full name. A run stays if it is a listed place,
 // names a sort of place, or has only everyday words, as a plea in title case does.
-func FullNames(text string, r *rules.Rules) string {
+func withoutFullNames(text string, r *rules.Rules) string {
 	text = withoutNamedRemarks(text, r)
 	for _, form := range nameForms {
 		text = form.ReplaceAllStringFunc(text, func(run string) string { return withoutName(run, form.leastUncommon, r) })
