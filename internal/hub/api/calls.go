@@ -120,12 +120,13 @@ func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
 	rules, _ := s.Ledger.NewestRules()
-	places, now := s.gazetteerOf(rules), s.Now()
+	places, now, muted := s.gazetteerOf(rules), s.Now(), rules.Muted()
 	for i := range rows {
 		row := &rows[i]
 		row.Relocate(places)
 		s.narrowCall(row, holderOf(r).Districts)
 		if row.Event = s.presentEvent(row); redacted(r) {
+			s.withholdUnmeant(row, muted)
 			s.redactCall(row)
 		}
 		row.Weigh(now)

@@ -119,6 +119,12 @@ func (s *server) getFullPhoto(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// hasPreview is true also of a photo that is not served, because its sender is muted or its bytes have yet to come.
+func (s *server) hasPreview(preview string) bool {
+	var id photo.ID
+	return id.UnmarshalText([]byte(preview)) == nil && len(s.Ledger.ItemsOf(id)) > 0
+}
+
 func (s *server) hidePhoto(hidden bool) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		var asked struct {
@@ -128,7 +134,7 @@ func (s *server) hidePhoto(hidden bool) handler {
 			return err
 		}
 		id := r.PathValue("id")
-		if !s.Ledger.Hidden(id) {
+		if !s.Ledger.Hidden(id) && !s.hasPreview(id) {
 			if _, _, err := s.Gallery.Preview(id); err != nil {
 				return photoFailure(err)
 			}
