@@ -128,7 +128,6 @@ func (a *attempt) superseded() bool {
 
 func (c *Coordinator) restart(j *job, r *rules.Rules, peers []*peer) (err error) {
 	in := step.Input{Rules: r, State: c.state, Archive: c.archive, Epoch: j.epoch, Prepares: j.prepares}
-	in.Overdue = in.Regular() && len(c.state.Closings) > 0 && c.now.After(c.settings.End(j.epoch+1))
 	// Where unmatched reports have no guards, a ranking is sure to need the samples.
 	if plan := c.state.Plan; j == c.regular && !j.learns && !j.countsOnly && !plan.Guards && plan.Unmatched.Reports > 0 {
 		in.Prepares = true

@@ -65,7 +65,7 @@ func (c *Coordinator) record(j *job) ranking.Step {
 	record := ranking.Step{
 		Index: c.steps + 1, Type: ranking.Rank, Epoch: j.epoch, Rules: c.config.Ledger.Version(a.in.Rules),
 		Revision:  max(j.revision+1, c.config.Ledger.LeastRevision(j.epoch)),
-		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: a.in.Prepares, Overdue: a.in.Overdue, CountsOnly: j.countsOnly,
+		Producers: []ranking.StepProducer{}, Missing: []ranking.Missing{}, Prepares: a.in.Prepares, CountsOnly: j.countsOnly,
 	}
 	if j.learns {
 		record.Type, record.Revision, record.Second = ranking.Learn, 0, j.second

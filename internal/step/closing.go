@@ -128,9 +128,6 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 			continue // Until the first Learn after an upgrade, nobody can tell who is new.
 		}
 		newcomers, score := e.Newcomers()
-		if e.Visitors > 0 && r.doubtsVisitorsOf(r.scheme.Events[e.Index].ID) {
-			newcomers, score = e.NewcomersBeyond(max(e.Closed, r.mostClosedBy(standing)))
-		}
 		var outnumber uint64
 		if stillReport := e.Reporters - newcomers; markedFalse(standing) {
 			outnumber = max(r.earlierReporters(e, standing), stillReport)
@@ -147,15 +144,6 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		}
 	}
 	return kept
-}
-
-// mostClosedBy returns the most reporters that some closings are known to have had.
-func (r *run) mostClosedBy(orders []catalog.Order) (reporters uint64) {
-	for _, o := range orders {
-		c := r.State.Closings[o.Seq]
-		reporters += max(c.Earlier, c.Had, r.earlier[o.Seq])
-	}
-	return reporters
 }
 
 // earlierReporters returns how many the new reporters of an event that is marked false must outnumber.

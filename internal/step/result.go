@@ -67,7 +67,7 @@ func (r *run) result(began *catalog.Catalog) (*Result, error) {
 	next, ranked := *r.State, result.Snapshot.Plan.Scores
 	if r.current() {
 		next.Epoch, next.Catalog, next.Divided = r.Epoch, r.catalog.Publish(result.Snapshot.ranks), r.crowdedIn
-		next.Plan, next.Ranked, next.Rejoined = result.Snapshot.Plan, ranked, r.rejoined()
+		next.Plan, next.Ranked = result.Snapshot.Plan, ranked
 		next.Reporters, next.ReportersAsOf = r.reporters()
 		next.Mass, next.Stride = r.top.All.Mass, r.nextStride()
 	} else {

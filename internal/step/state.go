@@ -50,7 +50,6 @@ type State struct {
 	ReportersAsOf map[catalog.ID]int64  `json:"reporters_as_of,omitempty"`
 	// Closings is by the Seq of each resolve and mark-false that was carried out.
 	Closings map[uint64]Closing `json:"closings,omitempty"`
-	Rejoined Rejoined           `json:"rejoined,omitzero"`
 	// Scopes are those that no ranking's snapshot holds yet.
 	Scopes []Scopes `json:"scopes,omitempty"`
 
@@ -102,7 +101,6 @@ func (r *run) learned(changes []ranking.Change, closings map[uint64]Closing, sco
 	if next.Version != Version {
 		next.Version, next.VersionFrom = Version, r.Epoch
 	}
-	next.Rejoined = r.rejoined()
 	next.Closings, next.Scopes, next.Counted = closings, scopes, r.packCounted()
 
 	next.Rules, next.Rulings = versionWithoutRulings(r.Rules), len(r.Rules.Rulings)

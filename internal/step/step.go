@@ -30,8 +30,6 @@ type Input struct {
 	// Archive may be nil unless the rules close an event.
 	Archive *Archive
 	Epoch   int64
-	// Overdue is as in ranking.Step.
-	Overdue bool
 	// Outset may be nil.
 	Outset *Outset
 	// Producers are by rising ID. Absent is the rest of the fleet.

@@ -6,7 +6,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -100,10 +99,6 @@ func TestACorrectionElsewhereLiftsNoClosingWhileItsCloudletIsCutOff(t *testing.T
 	correction := s.logs["p0"][0].Report
 	correction.CorrectsID, s.cut["p0"] = "first", true
 	s.save("p1", correction)
-	s.next()
-	var wrong error
-	if b := s.next(); len(b.rows()) > 0 {
-		wrong = fmt.Errorf("it is back: %v", b)
-	}
-	knownbug.Always(t, "cut-off-correction-lifts-closing", wrong)
+	s.next().want(rows{})
+	s.next().want(rows{})
 }

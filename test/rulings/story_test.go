@@ -70,7 +70,7 @@ func (s *story) Windows(reader *tally.Reader, producers []ranking.StepProducer) 
 		families := tally.Families{}
 		for seq := uint64(1); seq <= p.Cut; seq++ {
 			r := &s.logs[p.ID][seq-1].Report
-			if seq <= tally.Start(p.Cuts) && r.Corrects == 0 {
+			if seq <= tally.Start(p.Cuts) && !r.IsCorrection() {
 				continue
 			}
 			if vote, counts := reader.Vote(p.ID, w.Site, seq, r); counts {

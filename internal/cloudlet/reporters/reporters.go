@@ -65,7 +65,7 @@ func (s Search) FindsAnyone(ctx context.Context, log Log) (bool, error) {
 		}
 		switch {
 		case !reports:
-		case vote.Roaming.IsVisit() || vote.CameBefore(s.ClosedAt): // A visitor is judged where their first report is.
+		case vote.Roaming&tally.CorrectsElsewhere != 0 || vote.CameBefore(s.ClosedAt): // The cloudlet that has their first report judges them.
 			old.add(voiceOf(saved))
 		default:
 			strangers[saved.Seq] = voiceOf(saved)

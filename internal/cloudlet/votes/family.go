@@ -15,7 +15,13 @@ func (c *Cache) join(vote *tally.Vote, reporter string) error {
 		if err != nil && !errors.Is(err, store.ErrNotFound) {
 			return err
 		}
-		if earlier.Report.Reporter != reporter || earlier.Report.Corrects == 0 || earlier.Report.Corrects >= earlier.Seq {
+		if earlier.Seq == 0 || earlier.Report.Reporter != reporter {
+			break
+		}
+		if first := c.reader.Rules.Standing(c.producer, &earlier.Report); first != nil {
+			vote.Roaming |= tally.RoamingOf(first) & tally.CorrectsElsewhere
+		}
+		if earlier.Report.Corrects == 0 || earlier.Report.Corrects >= earlier.Seq {
 			break
 		}
 		vote.Corrects = earlier.Report.Corrects

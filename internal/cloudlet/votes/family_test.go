@@ -24,6 +24,8 @@ func TestOnlyAFamilysNewestStandsInAnyWindow(t *testing.T) {
 			if i > 0 && random.IntN(5) > 0 {
 				target := random.IntN(i)
 				r.Reporter, r.CorrectsID, own = reports[target].Reporter, reports[target].ID, family[target]
+			} else if random.IntN(2) == 0 {
+				r.CorrectsID = "elsewhere-" + r.ID
 			}
 			reports, family = append(reports, r), append(family, own)
 		}
@@ -34,6 +36,11 @@ func TestOnlyAFamilysNewestStandsInAnyWindow(t *testing.T) {
 			window, err := cache.Window(reader, ranking.Cuts{Cut: uint64(cut), Earlier: []uint64{uint64(start)}}, tally.Final)
 			if err != nil {
 				t.Fatal(err)
+			}
+			for vote := range window.Newest(tally.Final) {
+				if beganElsewhere := reports[family[vote.Seq-1]].CorrectsID != ""; beganElsewhere != (vote.Roaming == tally.CorrectsElsewhere) {
+					t.Fatalf("seed %d, after %d: the family of vote %d began elsewhere (%t), and it has %v", seed, start, vote.Seq, beganElsewhere, vote.Roaming)
+				}
 			}
 			want, later := map[uint64]bool{}, map[int]bool{}
 			for i := cut - 1; i >= start; i-- {

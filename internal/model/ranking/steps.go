@@ -47,8 +47,6 @@ type Step struct {
 	Second bool `json:"second,omitempty"`
 	// Prepares is true of a Rank step that took Learn's samples before it counted.
 	Prepares bool `json:"prepares,omitempty"`
-	// Overdue is true of a step of the newest epoch that began only once the next had ended, while a closing stood.
-	Overdue bool `json:"overdue,omitempty"`
 	// CountsOnly is true of a Rank step that learnt nothing, since learning had failed.
 	CountsOnly bool `json:"counts_only,omitempty"`
 	// Teaching is set on a Rank step that lost a cloudlet while the fleet counted again, and kept what it had learnt.

@@ -177,7 +177,7 @@ func (f *Fold) teach(record *ranking.Step, around step.Around) (*step.Lesson, er
 }
 
 func (f *Fold) sourceFor(record *ranking.Step) (_ *source, err error) {
-	in := step.Input{State: f.state, Archive: f.closings.archive, Epoch: record.Epoch, Prepares: record.Prepares, Overdue: record.Overdue}
+	in := step.Input{State: f.state, Archive: f.closings.archive, Epoch: record.Epoch, Prepares: record.Prepares}
 	if in.Rules, err = f.version(record.Rules); err != nil {
 		return nil, err
 	}

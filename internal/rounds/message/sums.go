@@ -178,8 +178,8 @@ func decodeGuards(r *wire.BitReader, buckets []guard.Bucket) (guards []guard.Sum
 const perReporter = 8
 
 // encodeEvents gives the events that were not asked for, the reporters of all, the
-// few that are disputed or closed, and for each with reporters how far its score is from what
-// they would make on average, its reports by kind, the parts of its repeaters and visitors, and whether it has arrivals.
+// few that are disputed, closed or moved, and for each with reporters how far its score is from what
+// they would make on average, its reports by kind, and its repeaters.
 func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	var unasked []uint64
 	var total tally.Sum
@@ -196,7 +196,7 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	var scoring []bounds.EventSum
 	for _, e := range events {
 		i, _ := slices.BinarySearch(listed, uint64(e.Index))
-		if reporters[i], others[i], others[n+i], others[2*n+i] = e.Reporters, e.Disputed, e.Closed, e.Departed; e.Reporters > 0 {
+		if reporters[i], others[i], others[n+i], others[2*n+i] = e.Reporters, e.Disputed, e.Closed, e.Moved; e.Reporters > 0 {
 			scoring = append(scoring, e)
 		}
 	}
@@ -208,25 +208,7 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	encodeMembers(w, scoring)
 	encodeSparse(w, slices.Concat(
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
-		column(scoring, func(e bounds.EventSum) uint64 { return e.Visitors }), column(scoring, func(e bounds.EventSum) uint64 { return e.VisitScore }),
 	))
-	for i := range events {
-		for _, badges := range badgesOf(&events[i].Sum) {
-			w.Number(uint64(*badges >> 32))
-			w.Number(uint64(*badges & math.MaxUint32))
-		}
-	}
-}
-
-// badgesOf returns those of a sum's sets that can have any.
-func badgesOf(sum *tally.Sum) (sets []*tally.Badges) {
-	if sum.Visitors > 0 {
-		sets = append(sets, &sum.VisitorBadges)
-	}
-	if sum.Departed > 0 {
-		sets = append(sets, &sum.DepartedBadges)
-	}
-	return sets
 }
 
 func expected(reporters, mean uint64) uint64 {
@@ -238,7 +220,7 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 	slices.Sort(listed)
 	reporters, others := r.Column(len(listed), bounds.MaxValue), decodeSparse(r, 3*len(listed))
 	for i, index := range listed {
-		if sum := (tally.Sum{Reporters: reporters[i], Disputed: others[i], Closed: others[len(listed)+i], Departed: others[2*len(listed)+i]}); sum != (tally.Sum{}) {
+		if sum := (tally.Sum{Reporters: reporters[i], Disputed: others[i], Closed: others[len(listed)+i], Moved: others[2*len(listed)+i]}); sum != (tally.Sum{}) {
 			events = append(events, bounds.EventSum{Index: int(index), Sum: sum})
 		}
 	}
@@ -253,15 +235,9 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 		scoring[i].Score = r.UpTo(unzigzag(difference, expected(scoring[i].Reporters, mean)), bounds.MaxValue)
 	}
 	decodeMembers(r, scoring)
-	repeats := decodeSparse(r, 4*len(scoring))
+	repeats := decodeSparse(r, 2*len(scoring))
 	for i, e := range scoring {
 		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
-		e.Visitors, e.VisitScore = r.UpTo(repeats[2*len(scoring)+i], e.Reporters-e.Repeaters), r.UpTo(repeats[3*len(scoring)+i], e.Score-e.RepeatScore)
-	}
-	for i := range events {
-		for _, badges := range badgesOf(&events[i].Sum) {
-			*badges = tally.Badges(r.Number(math.MaxUint32)<<32 | r.Number(math.MaxUint32))
-		}
 	}
 	return events
 }

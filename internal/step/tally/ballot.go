@@ -49,12 +49,11 @@ type ballot struct {
 	tellsOfClosed bool
 	role          role
 
-	// visitor is the roaming of its visit.
-	roaming, visitor Roaming
+	roaming Roaming
 	// keptOut is true if a closing keeps its event out.
 	keptOut bool
-	// visit is the seq of its sender's first vote that Visits, if that is no newer than itself.
-	visit uint64
+	// repeater is true of a scoring ballot whose sender counts in Sum.Repeaters, and moved of one ballot for each person in Sum.Moved.
+	repeater, moved bool
 }
 
 // counts reports whether b is a report of trouble that belongs in the totals.
@@ -86,14 +85,21 @@ type judge struct {
 	// spent holds the closings that closed a report of this turn's reporter, who has no further say under them.
 	spent []uint64
 	// successors gives, by the first seq of each family, its oldest correction of those that were in hand.
-	successors map[uint64]uint64
+	successors map[uint64]successor
+}
+
+// successor is the correction that took a vote's place. isElsewhere means that it is only the note of one at another cloudlet.
+type successor struct {
+	seq         uint64
+	isElsewhere bool
 }
 
 // verdict holds the last turn in which each thing was true of an event.
 type verdict struct {
 	// scored: the reporter has a scoring ballot. stands: they have any report of trouble that they have not ended.
 	// ruled: they count in Sum.Closed. disputed: they have a disputing one.
-	scored, stands, ruled, disputed int
+	// roams: they have a report of it that corrects one elsewhere, or was corrected elsewhere. moved: they count in Sum.Moved.
+	scored, stands, ruled, disputed, roams, moved int
 	// best is the index of the scoring ballot.
 	best int
 }
@@ -107,7 +113,6 @@ type dispute struct {
 // decide takes one reporter's ballots, newest first.
 func (j *judge) decide(ballots []ballot) {
 	j.turn++
-	noteVisits(ballots)
 	defer j.chooseScoring(ballots)
 	if slices.ContainsFunc(ballots, func(b ballot) bool { return b.stance == feature.Disputing }) {
 		for i := range ballots {
@@ -132,9 +137,12 @@ func (j *judge) decide(ballots []ballot) {
 		if repeats := b.earlier && !b.closed && b.stance == feature.Happening; repeats && v.ruled != j.turn {
 			b.tellsOfClosed, v.ruled = true, j.turn
 		}
+		if b.keptOut && b.stance == feature.Happening {
+			j.noteRoaming(b, replacedBy)
+		}
 		switch {
 		case b.corrected:
-			stoodAtTheRuling := b.closed && b.stance == feature.Happening && replacedBy > j.window.Cuts.Closed[b.closing]
+			stoodAtTheRuling := b.closed && b.stance == feature.Happening && replacedBy.seq > j.window.Cuts.Closed[b.closing]
 			if stoodAtTheRuling && v.ruled != j.turn && !b.repeated && !j.ended(b) {
 				b.tellsOfClosed, v.ruled = true, j.turn
 			}
@@ -144,7 +152,7 @@ func (j *judge) decide(ballots []ballot) {
 			if v.ruled != j.turn && !b.repeated && !j.ended(b) {
 				b.tellsOfClosed, v.ruled = true, j.turn
 			}
-		case slices.Contains(j.spent, b.closing):
+		case j.isSpent(b):
 			b.spent = true
 		case j.ended(b):
 		case b.outside || b.repeated:
@@ -154,7 +162,7 @@ func (j *judge) decide(ballots []ballot) {
 		}
 	}
 	for _, d := range j.disputes {
-		v, hasSay := &j.verdicts[d.event], !d.closed && !slices.Contains(j.spent, d.closing)
+		v, hasSay := &j.verdicts[d.event], !d.closed && !j.isSpent(d.ballot)
 		if d.heard && hasSay && v.stands != j.turn && v.disputed != j.turn {
 			d.role, v.disputed = disputing, j.turn
 		}
@@ -176,19 +184,21 @@ func (j *judge) chooseScoring(ballots []ballot) {
 			}
 			ballots[v.best].role = backing
 		}
-		b.role, v.scored, v.best = scoring, j.turn, i
+		b.role, b.repeater, v.scored, v.best = scoring, b.earlier || v.roams == j.turn, j.turn, i
 	}
 }
 
-// successorOf returns the seq of the correction that took a ballot's place, or zero. It is given each ballot in turn, newest first.
-func (j *judge) successorOf(b *ballot) (seq uint64) {
+func (j *judge) isSpent(b *ballot) bool { return slices.Contains(j.spent, b.closing) }
+
+// successorOf returns that of a ballot, which is zero if it has none. It is given each ballot in turn, newest first.
+func (j *judge) successorOf(b *ballot) (next successor) {
 	if b.corrected {
-		seq = j.successors[cmp.Or(b.corrects, b.seq)]
+		next = j.successors[cmp.Or(b.corrects, b.seq)]
 	}
 	if b.corrects != 0 {
-		j.successors[b.corrects] = b.seq
+		j.successors[b.corrects] = successor{b.seq, b.roaming&ReplacedElsewhere != 0 && !b.corrected}
 	}
-	return seq
+	return next
 }
 
 // maxDisputes is how many of a reporter's later disputes are tried on each of their reports, the nearest first.
@@ -243,7 +253,7 @@ func (j *judge) follow(ballots []ballot) {
 	j.spent = j.spent[:0]
 	for i := range slices.Backward(ballots) {
 		b := &ballots[i]
-		if spends := b.closed && b.closing != 0 && b.stance == feature.Happening; spends && !slices.Contains(j.spent, b.closing) {
+		if spends := b.closed && b.closing != 0 && b.stance == feature.Happening; spends && !j.isSpent(b) {
 			j.spent = append(j.spent, b.closing)
 		}
 		switch {

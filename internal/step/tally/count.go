@@ -16,12 +16,11 @@ type Sum struct {
 	Score, Reporters, Disputed uint64
 	// Closed counts the people whose report a ruling closed, and of whom the window has that or a later one, even if they took it back.
 	Closed uint64
-	// Repeaters are those of Reporters who had reported it before a closing that still stands. RepeatScore is their part of Score.
+	// Repeaters are those of Reporters who had reported it before a closing that still stands, or whose reports
+	// of it span two cloudlets. RepeatScore is their part of Score.
 	Repeaters, RepeatScore uint64
-	// Visitors are the other Reporters of such an event who came to correct a report at another cloudlet, and VisitScore is theirs.
-	// Departed counts the people who had reported it before the closing, and have corrected a report at another cloudlet.
-	Visitors, VisitScore, Departed uint64
-	VisitorBadges, DepartedBadges  Badges
+	// Moved counts the new reporters of such an event whose reports a correction at another cloudlet has replaced.
+	Moved uint64
 }
 
 // Add adds another sum to s.
@@ -32,11 +31,7 @@ func (s *Sum) Add(other Sum) {
 	s.Closed += other.Closed
 	s.Repeaters += other.Repeaters
 	s.RepeatScore += other.RepeatScore
-	s.Visitors += other.Visitors
-	s.VisitScore += other.VisitScore
-	s.Departed += other.Departed
-	s.VisitorBadges |= other.VisitorBadges
-	s.DepartedBadges |= other.DepartedBadges
+	s.Moved += other.Moved
 }
 
 // KindCount is a number of reports of trouble whose main kind is Kind.
@@ -128,7 +123,7 @@ func (w *Window) CountWith(s *Scheme, member func(Member)) *Sums {
 func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	affected, forwarders := map[uint64]bool{}, map[uint64]bool{}
 	w.skim(Final, func(vote *Vote, _ uint64) {
-		if hasBadge := vote.Roaming != 0 && len(s.closings) > 0; vote.Seq > through || hasBadge {
+		if vote.Seq > through {
 			affected[vote.Reporter] = true
 		}
 		if vote.Forward != 0 {
@@ -144,9 +139,6 @@ func (w *Window) CountOn(s *Scheme, sums *Sums, through uint64) {
 	earlier.Cuts.Cut = through
 	const minusOne = math.MaxUint64
 	earlier.count(s, sums, affected, minusOne, nil)
-	for i := range sums.Events { // Badges cannot be subtracted, so all who have one are counted again.
-		sums.Events[i].VisitorBadges, sums.Events[i].DepartedBadges = 0, 0
-	}
 	some.count(s, sums, affected, 1, nil)
 	sums.Latest = w.Latest(s)
 }
@@ -187,13 +179,11 @@ func (w *Window) Latest(s *Scheme) func(stride uint64, districts Strides, limit 
 
 // count adds the ballots of some reporters to sums, times one or minus one.
 func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64, member func(Member)) {
-	guards, closed := guardSums{scores: sums.Guards, times: times}, w.closedUnder(s)
+	guards := guardSums{scores: sums.Guards, times: times}
 	for ballots := range (poll{window: w, scheme: s, only: only, keyed: true}).byReporter() {
-		closed.addDeparted(sums.Events, ballots, times)
 		for _, b := range ballots {
 			load := Load{times, times * uint64(b.value)}
 			sums.All.Add(load)
-			worth := times * uint64(b.worth)
 			if b.counts() {
 				sums.Totals.add(b.trouble.Kind, times)
 				if b.closed || b.spent {
@@ -203,9 +193,16 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 			if b.tellsOfClosed {
 				sums.Events[b.event].Closed += times
 			}
+			if b.moved {
+				sums.Events[b.event].Moved += times
+			}
 			switch {
 			case b.role == scoring:
-				sums.Events[b.event].Add(w.sumOf(&b, worth*s.Events[b.event].Weight, times))
+				own := Sum{Score: times * uint64(b.worth) * s.Events[b.event].Weight, Reporters: times}
+				if b.repeater {
+					own.Repeaters, own.RepeatScore = own.Reporters, own.Score
+				}
+				sums.Events[b.event].Add(own)
 				fallthrough
 			case b.role == backing:
 				sums.Members[b.event].add(b.trouble.Kind, times)

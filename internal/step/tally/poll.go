@@ -61,7 +61,7 @@ func (w *Window) Forwards(s *Scheme) map[uint64]uint32 {
 func (p poll) judged() iter.Seq[[]ballot] {
 	p.closed = p.window.closedUnder(p.scheme)
 	return func(yield func([]ballot) bool) {
-		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events)), successors: map[uint64]uint64{}}
+		judge := judge{window: p.window, scheme: p.scheme, verdicts: make([]verdict, len(p.scheme.Events)), successors: map[uint64]successor{}}
 		parts := 1 + uint64(len(p.window.Older)/blocksAtOnce)
 		runs := p.window.runs(int(parts))
 		boxes, groups := make([]*box, len(runs)), spareGroups.Get().(*groups)

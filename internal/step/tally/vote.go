@@ -135,7 +135,7 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 	}
 	hash := sha256.Sum256(identity)
 	vote := Vote{Seq: seq, Reporter: binary.BigEndian.Uint64(hash[:]), Corrects: rep.Corrects, Precedes: rep.Precedes, Features: r.Read(site, rep)}
-	vote.Roaming = roamingOf(rep)
+	vote.Roaming = RoamingOf(rep)
 	if rep.Again && rep.Corrects != 0 && vote.Stance == feature.Disputing {
 		vote.Renewed = rep.CorrectsID == "" && rep.CorrectsOrigin.IsZero()
 	}

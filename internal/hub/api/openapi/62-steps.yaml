@@ -49,7 +49,6 @@
               missing: *missing
               remembered: {type: object, description: "With an incarnation, the events of lost steps that a witness remembered."}
               prepares: {type: boolean, description: True of a rank step that took the learn step's samples before it counted.}
-              overdue: {type: boolean, description: "The step began only once the next epoch had ended, while a closing stood."}
               second: {type: boolean, description: True of an epoch's second learn step.}
               counts_only: {type: boolean, description: "True of a step that learnt nothing, since learning had failed or a producer had gone."}
               teaching:
