@@ -69,7 +69,7 @@ func TestRuleSaveAndLoad(t *testing.T) {
 func TestALapsedRulingIsNotListedAsInForce(t *testing.T) {
 	l, run := ruledHub(t)
 	run(ruleCommand(), "resolve|E-1")
-	for i, c := range [][2]string{{"", "in force"}, {"no longer holds", "lapsed"}, {ranking.HoldsAgain, "in force"}} {
+	for i, c := range [][2]string{{"", "in force"}, {"no longer holds", "lapsed"}, {ranking.HoldsAgain.Note(), "in force"}} {
 		e := lt.Next(l, int64(11+i))
 		e.Ranking.Changes = []ranking.Change{{Seq: uint64(i + 1), Type: ranking.Ruling, Ruling: 1, Note: c[0]}}
 		lt.Commit(t, l, e)

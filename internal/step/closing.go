@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/closing"
 )
 
 // A resolve or mark-false closes the reports that its event had, and the count leaves those out. The event
@@ -23,9 +24,7 @@ type Closing struct {
 	// ReportedIn is the epoch of its newest sampled report then, and Had is how many reporters it had. Both are kept as long.
 	ReportedIn int64  `json:"reported_in,omitempty"`
 	Had        uint64 `json:"had,omitempty"`
-	// Return is that of the whole event. Parts takes its place for a part that has come back without the others.
-	Return
-	Parts map[catalog.ID]Return `json:"parts,omitempty"`
+	closing.Course
 }
 
 // closings adds the closing rulings that Learn has just carried out to the state's.
@@ -36,21 +35,26 @@ func (r *run) closings() map[uint64]Closing {
 		if !o.Closes() {
 			continue
 		}
-		closing, known := closings[o.Seq]
+		c, known := closings[o.Seq]
 		if !known && o.Action == rules.MarkFalse {
 			for id, reporters := range r.State.Reporters {
 				if now, _ := overlay.Closing(id); now.Seq == o.Seq && !r.countHasFaded(id, r.Epoch-1) {
-					closing.Earlier += reporters
-					closing.Witnesses = append(closing.Witnesses, witnessesOf(r.State.Catalog, overlay.Parts(id))...)
-					closing.ReportedIn = max(closing.ReportedIn, r.lastReported(id))
+					c.Earlier += reporters
+					c.Witnesses = append(c.Witnesses, witnessesOf(r.State.Catalog, overlay.Parts(id))...)
+					c.ReportedIn = max(c.ReportedIn, r.lastReported(id))
 				}
 			}
-			slices.Sort(closing.Witnesses)
-			closing.Witnesses = slices.Compact(closing.Witnesses)
+			slices.Sort(c.Witnesses)
+			c.Witnesses = slices.Compact(c.Witnesses)
 		} else if !r.sharesReportsWith(o.Epoch) {
-			closing.Witnesses, closing.ReportedIn, closing.Had = nil, 0, 0
+			c.Witnesses, c.ReportedIn, c.Had = nil, 0, 0
 		}
-		closings[o.Seq] = r.withNewParts(closing)
+		for _, split := range r.catalog.Orders {
+			if split.Action == rules.Split && split.Epoch == r.Epoch {
+				c.Course = c.Split(split.Events[0], split.Events[1])
+			}
+		}
+		closings[o.Seq] = c
 	}
 	return closings
 }
@@ -69,15 +73,15 @@ func (r *run) lastReported(id catalog.ID) (epoch int64) {
 func (r *run) countedClosings() map[uint64]Closing {
 	closings := maps.Clone(r.State.Closings)
 	for seq, reporters := range r.earlier {
-		if closing, known := closings[seq]; known && reporters > closing.Earlier && r.ruling(seq).Action == rules.MarkFalse {
-			closing.Earlier = reporters
-			closings[seq] = closing
+		if c, known := closings[seq]; known && reporters > c.Earlier && r.ruling(seq).Action == rules.MarkFalse {
+			c.Earlier = reporters
+			closings[seq] = c
 		}
 	}
-	for seq, closing := range closings {
-		if closing.ReportedIn != 0 {
-			closing.Had = r.hadAtTheRuling(seq, closing)
-			closings[seq] = closing
+	for seq, c := range closings {
+		if c.ReportedIn != 0 {
+			c.Had = r.hadAtTheRuling(seq, c)
+			closings[seq] = c
 		}
 	}
 	return closings

@@ -1,74 +1,17 @@
 package step
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
+	"crest/internal/step/closing"
 )
 
-// A partial ranking may have a closed event only because the earlier reporters or the heavier events are at
-// missing cloudlets. So its return is for good only once a complete ranking has it, or provingEpochs of partial ones.
-const provingEpochs = 24
-
-const returnedNote = "no longer holds: the event is reported again by new people, so it is ranked again"
-
-// Return says how far a closed event, or a part of it, has come back.
-type Return struct {
-	// ShownIn is the epoch since which partial rankings have had it, or 0. Each judges its return anew.
-	ShownIn int64 `json:"shown_in,omitempty"`
-	// ReturnedIn is the epoch from which it is back for good, or 0.
-	ReturnedIn int64 `json:"returned_in,omitempty"`
-}
-
-// by reports whether it had returned by an epoch. Revisions of earlier ones still obey the ruling.
-func (r Return) by(epoch int64) bool { return r.ReturnedIn != 0 && r.ReturnedIn <= epoch }
-
-func (c Closing) of(part catalog.ID) Return {
-	if own, apart := c.Parts[part]; apart {
-		return own
-	}
-	return c.Return
-}
-
-// with returns c with another Return for one of its parts. The ruling lapses as a whole once all of them are back.
-func (c Closing) with(part catalog.ID, r Return, parts []catalog.ID) Closing {
-	each := map[catalog.ID]Return{}
-	for _, id := range parts {
-		each[id] = c.of(id)
-	}
-	each[part] = r
-	var whole Return
-	switch all := slices.Collect(maps.Values(each)); {
-	case len(slices.Compact(slices.Clone(all))) == 1:
-		whole = r
-	case !slices.ContainsFunc(all, func(r Return) bool { return r.ReturnedIn == 0 }):
-		whole = slices.MaxFunc(all, func(a, b Return) int { return cmp.Compare(a.ReturnedIn, b.ReturnedIn) })
-	}
-	maps.DeleteFunc(each, func(_ catalog.ID, r Return) bool { return r == whole })
-	c.Return, c.Parts = whole, each
-	return c
-}
-
-// HoldsInPart reports whether the ruling still keeps out a part of its event, although another is back.
-func (c Closing) HoldsInPart() bool { return c.Return == Return{} && len(c.Parts) > 0 }
-
-// withNewParts has the parts that this step has split off from one that is back be back too.
-func (r *run) withNewParts(c Closing) Closing {
-	for _, o := range r.catalog.Orders {
-		if back, apart := c.Parts[o.Events[0]]; apart && o.Action == rules.Split && o.Epoch == r.Epoch {
-			c.Parts = maps.Clone(c.Parts)
-			c.Parts[o.Events[1]] = back
-		}
-	}
-	return c
-}
-
 func (r *run) lapsed(o catalog.Order, part catalog.ID) bool {
-	return r.State.Closings[o.Seq].of(part).by(r.Epoch)
+	return r.State.Closings[o.Seq].Of(part).BackBy(r.Epoch)
 }
 
 // withReturns returns a catalog whose closings know which of their parts had returned by an epoch.
@@ -77,96 +20,63 @@ func withReturns(c *catalog.Catalog, closings map[uint64]Closing, epoch int64) *
 		return c
 	}
 	return c.WithClosings(func(o *catalog.Order) {
-		closing := closings[o.Seq]
-		o.Lapsed = closing.by(epoch)
-		o.Returned = slices.DeleteFunc(slices.Sorted(maps.Keys(closing.Parts)), func(part catalog.ID) bool { return !closing.of(part).by(epoch) })
+		course := closings[o.Seq].Course
+		o.Lapsed = course.BackBy(epoch)
+		o.Returned = slices.DeleteFunc(slices.Sorted(maps.Keys(course.Parts)), func(part catalog.ID) bool { return !course.Of(part).BackBy(epoch) })
 	})
 }
 
-// returning is the judging of returns in one ranking.
-type returning struct {
-	*run
-	overlay  catalog.Overlay
-	closings map[uint64]Closing
-	changes  []ranking.Change
-}
-
-// announceReturns announces the closed events that this ranking brings back, and those that were
-// not back for good and that it lacks. It notes them in closings.
-func (r *run) announceReturns(closings map[uint64]Closing) []ranking.Change {
-	j, ranked := &returning{run: r, overlay: r.catalog.Overlay(), closings: closings}, map[catalog.ID]bool{}
-	for _, scored := range r.shown {
-		id := r.scheme.Events[scored.Index].ID
-		standing := j.overlay.Standing(id, r.lapsed)
-		if ranked[id] = true; standing == nil {
-			continue
-		}
-		for _, o := range j.overlay.Closings(id) {
-			// A false part that only comes along with a resolved one has not been outnumbered. It is out again if they part.
-			stands := slices.ContainsFunc(standing, func(other catalog.Order) bool { return other.Seq == o.Seq })
-			if comesAlong := stands && o.Action == rules.MarkFalse && !markedFalse(standing); !comesAlong {
-				j.bringBack(o, id)
+// nameOffshoots completes the announcements of the closings that Learn has just carried out.
+// Each also closes what has been split from its event unseen by its author.
+func (r *run) nameOffshoots(changes []ranking.Change) {
+	for _, c := range r.fresh {
+		i := slices.IndexFunc(changes, func(said ranking.Change) bool {
+			return said.Ruling == c.order.Seq && said.Outcome() == ranking.CarriedOut
+		})
+		for _, id := range c.order.Events {
+			if i >= 0 && r.overlay().Shown(id) == id && id != r.overlay().Shown(c.order.Events[0]) {
+				changes[i].To = append(changes[i].To, id.String())
 			}
 		}
 	}
-	// Later rankings have judged a past epoch's trials since, and the rulings may have been undone.
-	if r.current() {
-		for _, o := range r.catalog.Orders {
-			j.endTrials(o, ranked)
-		}
-	}
-	return j.changes
 }
 
-// partsOf returns the entries that a closing bears on and that are not merged away. It has none for another order.
-func (j *returning) partsOf(o catalog.Order) []catalog.ID {
-	if _, known := j.closings[o.Seq]; !known {
-		return nil
+// announceReturns moves each of closings on by what this ranking shows, and returns the announcements of that.
+func (r *run) announceReturns(closings map[uint64]Closing) (changes []ranking.Change) {
+	overlay, ranked := r.overlay(), map[catalog.ID]bool{}
+	for _, scored := range r.shown {
+		ranked[r.scheme.Events[scored.Index].ID] = true
 	}
-	return slices.DeleteFunc(slices.Clone(j.overlay.ClosedBy(o)), func(id catalog.ID) bool { return j.catalog.Heir(id) != id })
-}
-
-// bringBack notes the return of those parts of a closing that the ranking shows as id.
-func (j *returning) bringBack(o catalog.Order, id catalog.ID) {
-	// A partial revision that shows what its epoch had shown reopens no trial that a later epoch has ended.
-	repeats := !j.live() && len(j.Absent) > 0 && j.From.ranks(id) && j.From.Epoch == j.Epoch
-	parts := j.partsOf(o)
-	for _, part := range parts {
-		back := j.closings[o.Seq].of(part)
-		if j.overlay.Shown(part) != id || back.ReturnedIn != 0 || back.ShownIn == 0 && repeats {
+	for _, o := range r.catalog.Orders {
+		c, known := closings[o.Seq]
+		if !known {
 			continue
 		}
-		if back.ShownIn == 0 {
-			j.announce(o, id, returnedNote)
+		parts := slices.DeleteFunc(slices.Clone(overlay.ClosedBy(o)), func(id catalog.ID) bool { return r.catalog.Heir(id) != id })
+		for _, part := range parts {
+			id := overlay.Shown(part)
+			// An event that is merged with a live one is not judged. Nor is a false part that only
+			// comes along with a resolved one: it has not been outnumbered, and is out again if they part.
+			standing := overlay.Standing(id, r.lapsed)
+			stands := slices.ContainsFunc(standing, func(other catalog.Order) bool { return other.Seq == o.Seq })
+			if comesAlong := ranked[id] && stands && o.Action == rules.MarkFalse && !markedFalse(standing); comesAlong || standing == nil {
+				continue
+			}
+			var outcome ranking.Outcome
+			c.Course, outcome = c.Next(part, parts, closing.Sight{
+				Epoch: r.Epoch, Ranked: ranked[id], Complete: len(r.Absent) == 0, Past: !r.current(),
+				Repeats: !r.live() && r.From.ranks(id) && r.From.Epoch == r.Epoch,
+			})
+			isSaid := func(said ranking.Change) bool { return said.Ruling == o.Seq && said.From[0] == id.String() }
+			if outcome != ranking.NoOutcome && !slices.ContainsFunc(changes, isSaid) {
+				changes = append(changes, ranking.Change{
+					Type: ranking.Ruling, Ruling: o.Seq, Action: string(o.Action), By: r.ruling(o.Seq).By, From: []string{id.String()}, Note: outcome.Note(),
+				})
+			}
 		}
-		back.ShownIn = min(cmp.Or(back.ShownIn, j.Epoch), j.Epoch)
-		if len(j.Absent) == 0 || j.Epoch >= back.ShownIn+provingEpochs {
-			back = Return{ReturnedIn: back.ShownIn}
-		}
-		j.closings[o.Seq] = j.closings[o.Seq].with(part, back, parts)
+		closings[o.Seq] = c
 	}
-}
-
-// endTrials closes again those parts of a closing that only partial rankings had brought back, and that this one lacks.
-func (j *returning) endTrials(o catalog.Order, ranked map[catalog.ID]bool) {
-	parts := j.partsOf(o)
-	for _, part := range parts {
-		since, id := j.closings[o.Seq].of(part).ShownIn, j.overlay.Shown(part)
-		if onTrial := since != 0 && since <= j.Epoch; onTrial && !ranked[id] && j.overlay.Standing(id, j.lapsed) != nil {
-			j.announce(o, id, ranking.HoldsAgain)
-			j.closings[o.Seq] = j.closings[o.Seq].with(part, Return{}, parts)
-		}
-	}
-}
-
-// announce says each thing once, however many parts the event has.
-func (j *returning) announce(o catalog.Order, id catalog.ID, note string) {
-	said := func(c ranking.Change) bool { return c.Ruling == o.Seq && c.From[0] == id.String() }
-	if !slices.ContainsFunc(j.changes, said) {
-		j.changes = append(j.changes, ranking.Change{
-			Type: ranking.Ruling, Ruling: o.Seq, Action: string(o.Action), By: j.ruling(o.Seq).By, From: []string{id.String()}, Note: note,
-		})
-	}
+	return changes
 }
 
 // ruling returns the one with a Seq, which is empty if the rules lack it.

@@ -202,6 +202,7 @@ func Learn(in Input, source Source) (*State, error) {
 	if err := r.pace(changes, spareBytes, r.paceLimit()); err != nil {
 		return nil, err
 	}
+	r.nameOffshoots(changes)
 	closings := r.closings()
 	r.catalog = withReturns(r.withBars(closings), closings, r.Epoch)
 	scopes, err := r.fixScopes()

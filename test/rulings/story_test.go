@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -43,6 +44,7 @@ type story struct {
 	said []ranking.Change
 	// counted holds the event that a ranking last counted each report for.
 	counted map[position]string
+	seen    incident.Record
 }
 
 type saved struct {
@@ -206,6 +208,8 @@ func (s *story) rank(epoch int64) board {
 		s.t.Fatalf("epoch %d: %v", epoch, err)
 	}
 	s.said = append(s.said, outcome.Ranking.Changes...)
+	s.sight(&outcome.Ranking)
+	s.checkIncidents(board{s.t, outcome})
 	return s.checkMoves(board{s.t, outcome})
 }
 

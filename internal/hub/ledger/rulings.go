@@ -211,8 +211,8 @@ func (m *memory) lapsed(known *catalog.Catalog) map[uint64]bool {
 func (m *memory) noted() map[uint64]bool {
 	noted := map[uint64]bool{}
 	for _, change := range m.notices {
-		if change.Type == ranking.Ruling {
-			noted[change.Ruling] = change.Note != "" && change.Note != ranking.HoldsAgain
+		if outcome := change.Outcome(); outcome != ranking.NoOutcome {
+			noted[change.Ruling] = outcome == ranking.NotCarriedOut || outcome == ranking.Lapses
 		}
 	}
 	return noted

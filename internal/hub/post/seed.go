@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/step"
 	"crest/internal/step/catalog"
+	"crest/internal/step/closing"
 	"crest/internal/step/tally"
 )
 
@@ -40,11 +41,11 @@ func (p *post) know() (k *knowledge, err error) {
 func (k *knowledge) start(dir string, now time.Time, shown []homeward.Event) *step.State {
 	state := desk.StartState(step.Start(), k.rules.Settings.EpochOf(now))
 	state.Closings = map[uint64]step.Closing{}
-	for ruling, closing := range k.closings {
-		if !closing.Stands {
-			state.Closings[ruling] = step.Closing{Return: step.Return{ReturnedIn: state.Epoch}}
-		} else if closing.Bar > 0 {
-			state.Closings[ruling] = step.Closing{Had: closing.Bar, ReportedIn: closing.ReportedIn}
+	for ruling, c := range k.closings {
+		if !c.Stands {
+			state.Closings[ruling] = step.Closing{Course: closing.Course{Return: closing.Return{ReturnedIn: state.Epoch}}}
+		} else if c.Bar > 0 {
+			state.Closings[ruling] = step.Closing{Had: c.Bar, ReportedIn: c.ReportedIn}
 		}
 	}
 	c := desk.WithOwnEvents(k.catalog, dir)

@@ -102,7 +102,7 @@ func (b *Book) follow(s *Story) {
 		}
 		for _, c := range s.Changes.From(len(b.changes)) {
 			var related []string
-			if c.Type == ranking.Merge || divides(c) || endsClosing(c) {
+			if c.Type == ranking.Merge || divides(c) || isOfClosing(c) {
 				related = slices.Concat(c.From, c.To)
 			}
 			b.changes.add(&b.join(related...).lastChange)

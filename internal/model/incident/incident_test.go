@@ -57,7 +57,7 @@ func TestIncidentsFollowWhatHappensToTheirEvents(t *testing.T) {
 				r.Handlings = append(r.Handlings, Handling{Events: []string{fresh}, Pinned: new(true), About: &Subject{}, At: at})
 			case deed == "resolve":
 				c.status = Closed
-				r.Closings = append(r.Closings, Closing{Ruling: rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1}})
+				r.Closings = append(r.Closings, Closing{Ruling: rules.Ruling{Seq: uint64(epoch), Action: rules.Resolve, Events: []string{id}, At: at, FromEpoch: epoch + 1, LastChange: uint64(epoch)}})
 			case deed == "split":
 				cards[fresh], r.Sightings[fresh] = &card{Open, c.owners, []string{fresh}, false}, Sighting{}.And(epoch, at, 6)
 				r.Changes = append(r.Changes, announced(ranking.Change{Epoch: epoch, Type: ranking.Split, From: []string{id}, To: []string{id, fresh}}))

@@ -85,19 +85,9 @@ func (p *part) handle(step *Step) {
 }
 
 func (p *part) obey(closing rules.Ruling, turn Turn) {
-	if p.closings == nil {
-		p.closings = map[uint64]hold{}
-	}
 	if _, bears := p.closings[closing.Seq]; bears || turn.Seq == closing.Seq {
 		p.closings[closing.Seq] = hold{closing.FromEpoch, turn.InForce}
 	}
-}
-
-// closingsAfter returns those that were made before a split by evidence was announced, and take effect after it. They close its offshoots too.
-func (p *part) closingsAfter(split ranking.Change) map[uint64]hold {
-	later := maps.Clone(p.closings)
-	maps.DeleteFunc(later, func(_ uint64, closing hold) bool { return split.Ruling != 0 || closing.fromEpoch <= split.Epoch })
-	return later
 }
 
 func (p *part) inherit(whole part, from origin) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"crest/internal/model/ranking"
@@ -56,7 +55,7 @@ func (p *replay) plan(at time.Time, apply func()) { p.agenda = append(p.agenda, 
 
 func (p *replay) part(event string) *part {
 	if p.parts[event] == nil {
-		p.parts[event] = &part{given: Open}
+		p.parts[event] = &part{given: Open, closings: map[uint64]hold{}}
 	}
 	return p.parts[event]
 }
@@ -133,16 +132,15 @@ func (p *replay) planClosings() {
 	}
 }
 
-// closedBy returns the parts of a closing's event as its author knew it: by the announcements that they had seen, and by the rulings before theirs.
+// closedBy returns the parts of a closing's event. The step that carries it out decides those: they are what is one event at
+// its announcement, once it has taken back the merges that its author had not seen. Until then they are as its author saw them.
 func (r *Record) closedBy(closing rules.Ruling) []string {
-	known := mergeTree{}
+	through, known := closing.LastChange, mergeTree{}
+	if i := slices.IndexFunc(r.Changes, func(c Announcement) bool { return c.Ruling == closing.Seq }); i >= 0 {
+		through = r.Changes[i].Seq
+	}
 	for _, c := range r.Changes {
-		wasOrdered := c.Ruling != 0 && c.Ruling < closing.Seq && c.Epoch <= closing.FromEpoch
-		wasAnnounced := c.Epoch < closing.FromEpoch && !c.At.After(closing.At)
-		// A LastChange of 0 may only mean an old record, unless the very first announcement merged the named ID away.
-		firstTookTheID := c.Seq == 1 && c.Type == ranking.Merge && c.Ruling == 0 && slices.Contains(c.From, closing.Events[0]) && c.To[0] != closing.Events[0]
-		wasMissed := (closing.LastChange != 0 || firstTookTheID) && c.Seq > closing.LastChange
-		if wasOrdered || wasAnnounced && !wasMissed {
+		if c.Seq <= through || c.Ruling == closing.Seq {
 			known.follow(c.Change)
 		}
 	}
@@ -156,8 +154,17 @@ func (p *replay) planChanges() {
 			p.plan(c.At, func() { p.merge(c) })
 		case divides(c.Change):
 			p.plan(c.At, func() { p.split(c) })
-		case endsClosing(c.Change):
-			p.plan(c.At, func() { p.lapse(c) })
+		case !isOfClosing(c.Change):
+		case c.Outcome() == ranking.CarriedOut:
+			p.plan(c.At, func() {
+				for _, offshoot := range c.To {
+					p.shareClosing(c.Ruling, c.From[0], offshoot)
+				}
+			})
+		case c.Outcome() == ranking.Lapses: // That it holds again closes nothing: only a person does.
+			p.plan(c.At, func() { p.comeBack(c.From[0], c.Epoch, c.At) })
+		case c.Outcome() == ranking.NotCarriedOut:
+			p.plan(c.At, func() { p.dropClosing(c) })
 		}
 	}
 }
@@ -168,10 +175,9 @@ func divides(c ranking.Change) bool {
 	return c.Type == ranking.Split && !isMove
 }
 
-// endsClosing is true if a closing no longer holds, or could not be carried out. That one holds again closes nothing: only a person does.
-func endsClosing(c ranking.Change) bool {
-	isOfClosing := c.Type == ranking.Ruling && rules.Action(c.Action).Closes() && len(c.From) > 0
-	return isOfClosing && c.Note != "" && c.Note != ranking.HoldsAgain
+// isOfClosing is true of what a step says has become of a resolve or mark-false.
+func isOfClosing(c ranking.Change) bool {
+	return c.Type == ranking.Ruling && rules.Action(c.Action).Closes() && len(c.From) > 0
 }
 
 func (p *replay) noteChange(c Announcement, what string, events []string) *Step {
@@ -221,13 +227,12 @@ func (p *replay) split(c Announcement) {
 			p.histories[event] = maps.Clone(p.historyOf(event))
 		case len(p.historyOf(event)) == 0:
 			p.part(event).inherit(whole, origin{events: events, wasClosed: c.Ruling != 0 && whole.given == Closed})
-			p.part(event).closings = p.part(c.From[0]).closingsAfter(c.Change)
-			handed := handedDown(steps)
-			for seq := range p.part(event).closings {
-				if id := fmt.Sprint("ruling-", seq); steps[id] != nil {
-					p.historyOf(event)[id] = steps[id]
+			for seq, closing := range p.part(c.From[0]).closings {
+				if willCloseIt := c.Ruling == 0 && closing.fromEpoch > c.Epoch; willCloseIt {
+					p.shareClosing(seq, c.From[0], event)
 				}
 			}
+			handed := handedDown(steps)
 			if p.historyOf(event).include(handed); len(handed) > 0 && whole.given != Closed { // work in hand stays in sight, ranked or not
 				p.part(event).begin(p.noteChange(c, Parted, []string{event}))
 			}
@@ -239,6 +244,18 @@ func (p *replay) split(c Announcement) {
 	}
 	if len(former) > 1 && len(steps) > 0 {
 		p.noteChange(c, Parted, former)
+	}
+}
+
+// shareClosing has a closing of an event bear on an offshoot that its author had not seen, unless it does already.
+func (p *replay) shareClosing(seq uint64, event, offshoot string) {
+	closing, bears := p.part(event).closings[seq]
+	if _, known := p.part(offshoot).closings[seq]; !bears || known {
+		return
+	}
+	p.part(offshoot).closings[seq] = closing
+	if step := p.historyOf(event)[fmt.Sprint("ruling-", seq)]; step != nil {
+		p.historyOf(offshoot)[step.ID] = step
 	}
 }
 
@@ -255,11 +272,7 @@ func handedDown(whole history) history {
 	return handed
 }
 
-func (p *replay) lapse(c Announcement) {
-	if strings.HasPrefix(c.Note, "no longer holds") {
-		p.comeBack(c.From[0], c.Epoch, c.At)
-		return
-	}
+func (p *replay) dropClosing(c Announcement) {
 	events := p.merges.partsOf(c.From[0])
 	for _, event := range events {
 		delete(p.part(event).closings, c.Ruling)

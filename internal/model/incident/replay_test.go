@@ -44,7 +44,7 @@ func TestNoMergeMoveUndoOrReturnErasesADecisionOrAStep(t *testing.T) {
 				r.Closings = ClosingsOf(&ruled)
 				return ruling.Seq
 			}
-			resolve := rules.Ruling{Action: rules.Resolve, Events: parts[len(parts)-1:]}
+			resolve := rules.Ruling{Action: rules.Resolve, Events: parts[len(parts)-1:], LastChange: uint64(epoch)}
 			switch rapid.SampledFrom([]string{"status", "owner", "resolve", "undone", "return", "holds", "move", "regroup"}).Draw(t, "deed") {
 			case "status":
 				status = rapid.SampledFrom(Statuses).Draw(t, "status")
@@ -63,7 +63,7 @@ func TestNoMergeMoveUndoOrReturnErasesADecisionOrAStep(t *testing.T) {
 					announce(ranking.Change{Type: ranking.Ruling, Action: "resolve", From: parts[:1], Note: "no longer holds: it is back"})
 				}
 			case "holds":
-				announce(ranking.Change{Type: ranking.Ruling, Action: "resolve", From: parts[:1], Note: ranking.HoldsAgain})
+				announce(ranking.Change{Type: ranking.Ruling, Action: "resolve", From: parts[:1], Note: ranking.HoldsAgain.Note()})
 			case "move":
 				announce(ranking.Change{Type: ranking.Split, From: both[:1], To: both, Note: "some reports moved"})
 			case "regroup":
@@ -105,25 +105,37 @@ func checkGrowth(t *rapid.T, was, now Incident, mostSteps int) {
 	}
 }
 
-func TestAClosingTakesThePartsThatEarlierRulingsOfItsEpochLeave(t *testing.T) {
+func TestAClosingTakesWhatIsOneEventWhenAStepCarriesItOut(t *testing.T) {
 	both, seen := []string{"E-1", "E-2"}, Sighting{}.And(1, endOf(1), 6)
-	merge := func(epoch int64, ruling uint64) Announcement {
-		return announced(ranking.Change{Epoch: epoch, Type: ranking.Merge, From: both, To: both[:1], Ruling: ruling})
+	merge := func(ruling uint64) ranking.Change {
+		return ranking.Change{Type: ranking.Merge, From: both, To: both[:1], Ruling: ruling}
 	}
-	undo := announced(ranking.Change{Epoch: 5, Type: ranking.Split, From: both[:1], To: both, Ruling: 2})
+	split := func(ruling uint64) ranking.Change {
+		return ranking.Change{Type: ranking.Split, From: both[:1], To: both, Ruling: ruling}
+	}
+	closes := ranking.Change{Type: ranking.Ruling, Action: "resolve", From: both[:1], Ruling: 3}
 	for name, c := range map[string]struct {
-		changes []Announcement
-		want    Status
+		changes    []ranking.Change
+		lastChange uint64
+		want       Status
 	}{
-		"merged before": {[]Announcement{merge(5, 2)}, Closed}, "merged after": {[]Announcement{merge(5, 4)}, Open},
-		"merged unseen": {[]Announcement{merge(4, 0)}, Open}, "parted before": {[]Announcement{merge(2, 1), undo}, Open},
+		"merged before":                 {[]ranking.Change{merge(2), closes}, 0, Closed},
+		"merged after":                  {[]ranking.Change{closes, merge(4)}, 0, Open},
+		"parted before":                 {[]ranking.Change{merge(1), split(2), closes}, 1, Open},
+		"merged unseen, and taken back": {[]ranking.Change{merge(0), closes, split(3)}, 0, Open},
+		"merged unseen, before a step":  {[]ranking.Change{merge(0)}, 0, Open},
+		"merged in sight, before one":   {[]ranking.Change{merge(0)}, 1, Closed},
 	} {
 		r := Record{
-			Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, Changes: c.changes, PresentID: func(id string) string { return id },
-			Closings: []Closing{{Ruling: rules.Ruling{Seq: 3, Action: rules.Resolve, Events: both[:1], At: endOf(3), FromEpoch: 5}}},
+			Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, PresentID: func(id string) string { return id },
+			Closings: []Closing{{Ruling: rules.Ruling{Seq: 3, Action: rules.Resolve, Events: both[:1], At: endOf(3), FromEpoch: 5, LastChange: c.lastChange}}},
 		}
-		if got := r.All()[1].Status; got != c.want {
-			t.Errorf("%s: the other part is %s", name, got)
+		for i, change := range c.changes {
+			change.Seq, change.Epoch = uint64(i+1), 5
+			r.Changes = append(r.Changes, Announcement{change, endOf(5)})
+		}
+		if all := r.All(); all[0].Status != Closed || all[1].Status != c.want {
+			t.Errorf("%s: it is %s, and the other part %s", name, all[0].Status, all[1].Status)
 		}
 	}
 }
@@ -153,23 +165,6 @@ func TestOnlyTheUndoOfASplitKeepsTheMoreAdvancedStatus(t *testing.T) {
 		}
 		if got := r.All()[0].Status; got != want {
 			t.Errorf("after a merge by %q it is %s", action, got)
-		}
-	}
-}
-
-func TestAClosingSparesAMergeThatItsAuthorHadNotSeen(t *testing.T) {
-	both, seen := []string{"E-1", "E-2"}, Sighting{}.And(1, endOf(1), 6)
-	for lastChange, want := range map[uint64]Status{1: Open, 2: Closed} {
-		r := Record{
-			Sightings: map[string]Sighting{"E-1": seen, "E-2": seen}, PresentID: func(id string) string { return id },
-			Changes: []Announcement{
-				announced(ranking.Change{Epoch: 2, Type: ranking.Merge, From: both, To: both[:1]}),
-				announced(ranking.Change{Epoch: 4, Type: ranking.Split, From: both[:1], To: both, Ruling: 1}),
-			},
-			Closings: []Closing{{Ruling: rules.Ruling{Seq: 1, Action: rules.MarkFalse, Events: both[1:], At: endOf(3), FromEpoch: 4, LastChange: lastChange}}},
-		}
-		if all := r.All(); all[0].Status != want || all[1].Status != Closed {
-			t.Errorf("with announcement %d seen, they are %s and %s", lastChange, all[0].Status, all[1].Status)
 		}
 	}
 }

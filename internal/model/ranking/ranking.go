@@ -186,12 +186,9 @@ type Change struct {
 	Ruling uint64 `json:"ruling,omitempty"`
 	Action string `json:"action,omitempty"`
 	By     string `json:"by,omitempty"`
-	// Note says why a ruling could not be carried out or no longer holds, or is HoldsAgain.
+	// Note says why a ruling could not be carried out, no longer holds or holds again. Outcome tells which.
 	Note string `json:"note,omitempty"`
 }
-
-// HoldsAgain is the Note on a closing whose event only partial rankings had brought back.
-const HoldsAgain = "holds again: only partial rankings had brought the event back"
 
 // Unresolved is a guard that was not proved lighter than the last ranked event.
 type Unresolved struct {

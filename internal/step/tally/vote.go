@@ -35,8 +35,8 @@ type Vote struct {
 	// Precedes is as in report.Report.
 	Precedes uint64
 	// Aged, if Precedes is set, is how many epochs of its window had passed when it entered this log. Its value is that much lower.
-	Aged uint64
-	Roaming  Roaming
+	Aged    uint64
+	Roaming Roaming
 	// Renewed means that it is a dispute which was saved again, and that Corrects is only its own first entry.
 	Renewed bool
 	// TextedAt, unless zero, is the Unix time at which the phone network took a text message.
