@@ -39,10 +39,13 @@ type Vote struct {
 	Roaming Roaming
 	// Renewed means that it is a dispute which was saved again, and that Corrects is only its own first entry.
 	Renewed bool
-	// TextedAt, unless zero, is the Unix time at which the phone network took a text message.
+	// TextedAt, unless zero, is the Unix time at which the phone network took a text message, or else textedWhenever.
 	TextedAt uint64
 	feature.Features
 }
+
+// textedWhenever is the time of a text that has none. It is later than any other, so no all-clear that may have been sent before it ends it.
+const textedWhenever = 1<<35 - 1
 
 // HasExtras reports whether the vote has any of the fields that most lack.
 func (v *Vote) HasExtras() bool {
@@ -146,8 +149,10 @@ func (r *Reader) Vote(producer string, site *geo.Point, seq uint64, rep *report.
 		vote.CameMs, vote.Aged = rep.Origin.Latest.UnixMilli(), r.Rules.Aged(rep.Origin.ID)
 	}
 	if strings.HasPrefix(rep.Reporter, call.TextPrefix) {
-		sent, _ := time.Parse(time.RFC3339, rep.Time)
-		vote.TextedAt = uint64(max(sent.Unix(), 0))
+		vote.TextedAt = textedWhenever
+		if sent, err := time.Parse(time.RFC3339, rep.Time); err == nil && sent.Unix() > 0 {
+			vote.TextedAt = uint64(sent.Unix())
+		}
 	}
 	if rep.CorrectsID != "" && rep.Corrects == 0 && vote.Over.Sweeps() {
 		vote.Stance, vote.Over = feature.Aside, nil // It is of a report that has not come.

@@ -1,16 +1,14 @@
 package tally
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/call"
 	"crest/internal/model/ranking"
 )
 
-// A text from Twilio's webhook has no time, and one from its log has.
+// Earlier releases gave no time to a text from Twilio's webhook, and one from its log has one.
 func TestAFetchedDenialEndsNoReportThatWasSavedAfterItWasSent(t *testing.T) {
 	sent := time.Date(2027, 1, 9, 10, 0, 0, 0, time.UTC)
 	told := spot(0)
@@ -20,9 +18,11 @@ func TestAFetchedDenialEndsNoReportThatWasSavedAfterItWasSent(t *testing.T) {
 	first, _ := reader.Vote("p", nil, 1, &told)
 	second, _ := reader.Vote("p", nil, 2, &denial)
 	w := &Window{Cuts: ranking.Cuts{Cut: 2}, Votes: []Vote{first, second}}
-	var wrong error
 	if len(w.Members(twoEvents(t))) == 0 {
-		wrong = errors.New("the older denial ends the report")
+		t.Error("the older denial ends the report")
 	}
-	knownbug.Always(t, "fetched-all-clear-ends-later-plea", wrong)
+	denial.Time = ""
+	if w.Votes[1], _ = reader.Vote("p", nil, 2, &denial); len(w.Members(twoEvents(t))) > 0 {
+		t.Error("texts without times do not count in the order of their arrival")
+	}
 }
