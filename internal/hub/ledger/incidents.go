@@ -130,26 +130,39 @@ func (l *Ledger) tell(m *memory) incident.Story {
 		return heirsOfDistricts(editions, func(id string) bool { return hasCloudlets[id] })
 	})
 	heirOf := func(district string) string { return cmp.Or(heirs()[district], district) }
-	s.HomeOf = func(in incident.Incident) string {
+	readSteps := map[uint64]bool{} // The book is locked while it asks.
+	s.HomeOf = func(in incident.Incident) (string, bool) {
 		switch d, _ := describer.Describe(numberOf(in.ID)); {
 		case d.District != "":
-			return d.District
+			return d.District, false
 		case in.About == nil: // Earlier releases forgot who had heard of a faded event.
-			return cmp.Or(l.homeByHolders(in, newest, s.BordersFrom), vacated()[in.District], in.District)
+			guess := cmp.Or(vacated()[in.District], in.District)
+			if !readSteps[in.LastStep] && len(readSteps) >= snapshotsPerEdition && !isUrgent(in, s.BordersFrom) {
+				return guess, true
+			}
+			readSteps[in.LastStep] = true
+			return cmp.Or(l.homeByHolders(in, newest), guess), false
 		case in.About.Location == nil, incident.IsReport(in.ID) && in.About.District != "":
-			return heirOf(in.About.District)
+			return heirOf(in.About.District), false
 		}
-		return newest.Districts.HomeOf(geo.FromDegrees(in.About.Location.Lat, in.About.Location.Lon))
+		return newest.Districts.HomeOf(geo.FromDegrees(in.About.Location.Lat, in.About.Location.Lon)), false
 	}
 	return s
 }
 
-// homeByHolders returns the district whose cloudlets had most of an incident's score when it was last ranked, or "".
-// That takes a read of the disk, so it is done only for those that a person has in hand, or that were ranked shortly before the borders changed.
-func (l *Ledger) homeByHolders(in incident.Incident, r *rules.Rules, bordersFrom int64) string {
+// snapshotsPerEdition is how many snapshots may be read after each step to place old incidents. A month's would hold up a ranking.
+const snapshotsPerEdition = 32
+
+// isUrgent is true of an incident that a person has in hand, or that was ranked shortly before the borders changed. It is placed at once.
+func isUrgent(in incident.Incident, bordersFrom int64) bool {
 	const recentEpochs = 48
 	isInHand := in.Status != incident.Closed && slices.ContainsFunc(in.History, func(s incident.Step) bool { return s.What == incident.Handled })
-	if r.Districts == nil || in.LastStep == 0 || !isInHand && in.LastEpoch < bordersFrom-recentEpochs {
+	return isInHand || in.LastEpoch >= bordersFrom-recentEpochs
+}
+
+// homeByHolders returns the district whose cloudlets had most of an incident's score when it was last ranked, or "". It reads the disk.
+func (l *Ledger) homeByHolders(in incident.Incident, r *rules.Rules) string {
+	if r.Districts == nil || in.LastStep == 0 {
 		return ""
 	}
 	last, err := l.Snapshot(in.LastStep) // The book is locked, so this must not lock the ledger.

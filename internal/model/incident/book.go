@@ -39,6 +39,8 @@ type notes struct {
 	Pins map[int32]int64
 	// Unranked are the events that only a handling has made incidents.
 	Unranked map[int32]bool
+	// Unplaced are those whose homes Story.HomeOf has put off.
+	Unplaced map[int32]bool
 	Returns  map[int32][]comeback
 	Gaps     []gap
 	// LastRuling is the Seq of the last closing, or undo of one, that has been followed.
@@ -59,8 +61,8 @@ type Story struct {
 	Edition uint64
 	// BordersFrom is the first epoch of the districts in force.
 	BordersFrom int64
-	// HomeOf gives the district of an incident that has not been ranked since then.
-	HomeOf func(Incident) string
+	// HomeOf gives the district of an incident that has not been ranked since then. If that is only a guess for now, it is asked again in the next Edition.
+	HomeOf func(Incident) (district string, isGuess bool)
 	// RankedAt returns the events of a step's ranking, each with its epoch, or nil if that cannot be read.
 	RankedAt func(step uint64) map[string]int64
 }
@@ -148,6 +150,7 @@ func (b *Book) followEdition() {
 		}
 	}
 	maps.Copy(b.Stale, b.Unranked)
+	maps.Copy(b.Stale, b.Unplaced)
 }
 
 func (b *Book) rework(family []int32) {
@@ -155,6 +158,7 @@ func (b *Book) rework(family []int32) {
 		b.events[n].status, b.events[n].pinned = 0, false
 		delete(b.Pins, n)
 		delete(b.Unranked, n)
+		delete(b.Unplaced, n)
 	}
 	for _, in := range b.incidentsOf(family) {
 		n := b.number(in.Events[0])
@@ -166,7 +170,10 @@ func (b *Book) rework(family []int32) {
 		}
 		if b.Unranked[n] || in.LastEpoch < b.BordersFrom {
 			in.District, in.LastStep = b.Homes.List[b.events[n].home], uint64(b.events[n].step)
-			b.events[n].home = uint16(b.Homes.add(b.told.HomeOf(in)))
+			home, isGuess := b.told.HomeOf(in)
+			if b.events[n].home = uint16(b.Homes.add(home)); isGuess {
+				b.Unplaced[n] = true
+			}
 		}
 	}
 }

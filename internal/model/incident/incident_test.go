@@ -143,7 +143,7 @@ func TestListingsThatContinueSayAsMuchAsWholeOnes(t *testing.T) {
 
 // checkBook reads some query's incidents page by page, and each by every ID that it has.
 func checkBook(t *rapid.T, book *Book, r *Record, epoch int64) {
-	s := &Story{Closings: r.Closings, AnnouncedAt: func(i int) time.Time { return r.Changes[i].At }, PresentID: r.PresentID, Edition: uint64(epoch + 1), HomeOf: func(in Incident) string { return homeOf(in.Events[0]) }}
+	s := &Story{Closings: r.Closings, AnnouncedAt: func(i int) time.Time { return r.Changes[i].At }, PresentID: r.PresentID, Edition: uint64(epoch + 1), HomeOf: func(in Incident) (string, bool) { return homeOf(in.Events[0]), false }}
 	s.Handlings = s.Handlings.Append(r.Handlings...)
 	for _, c := range r.Changes {
 		s.Changes = s.Changes.Append(c.Change)

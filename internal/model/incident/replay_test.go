@@ -143,7 +143,7 @@ func TestAClosingTakesWhatIsOneEventWhenAStepCarriesItOut(t *testing.T) {
 func TestAFadedIncidentFollowsNewBorders(t *testing.T) {
 	var book Book
 	book.Sight(1, 1, endOf(1), 6, Listing{Events: []string{"E-1"}, Homes: []string{"west"}})
-	s := &Story{Edition: 1, PresentID: func(id string) string { return id }, HomeOf: func(Incident) string { return "east" }}
+	s := &Story{Edition: 1, PresentID: func(id string) string { return id }, HomeOf: func(Incident) (string, bool) { return "east", false }}
 	for _, home := range []string{"west", "east"} {
 		if page := book.List(s, Query{Districts: []string{home}, Limit: 1}); page.Total != 1 {
 			t.Errorf("the %s lacks it", home)

@@ -109,7 +109,7 @@ func (b *Book) lookUp(id string) (n int32, known bool) {
 func (b *Book) number(id string) int32 {
 	if len(b.events) == 0 {
 		b.Stale, b.Pins, b.Unranked = map[int32]bool{}, map[int32]int64{}, map[int32]bool{}
-		b.Returns = map[int32][]comeback{}
+		b.Unplaced, b.Returns = map[int32]bool{}, map[int32][]comeback{}
 		b.Homes.add("")
 	}
 	name := usualName(id)
@@ -176,7 +176,7 @@ func Load(parts [][]byte) (*Book, error) {
 	numbers := func(i int) []int32 { return slices.Clone(mapping.As[int32](parts[i])) }
 	b := &Book{
 		table: table{slices.Clone(mapping.As[event](parts[1])), numbers(2), numbers(3), numbers(4), slices.Clone(parts[5])},
-		notes: notes{Stale: map[int32]bool{}, Pins: map[int32]int64{}, Unranked: map[int32]bool{}, Returns: map[int32][]comeback{}},
+		notes: notes{Stale: map[int32]bool{}, Pins: map[int32]int64{}, Unranked: map[int32]bool{}, Unplaced: map[int32]bool{}, Returns: map[int32][]comeback{}},
 	}
 	return b, gob.NewDecoder(bytes.NewReader(parts[0])).Decode(&b.notes)
 }
