@@ -311,9 +311,6 @@ func (a *Alarm) callOf(r reader, it *item) (call.Call, []uint64, error) {
 	}
 	c := r.callWith(r.read(saved), &it.word)
 	c.Flood = it.flood
-	if nameIsAGuess := it.foreign && c.Listed == ""; nameIsAGuess { // It must not part the text from its address.
-		c.Name = ""
-	}
 	f := it.fold
 	if f == nil {
 		return c, []uint64{it.seq}, nil

@@ -216,9 +216,9 @@ func TestWhatACallerAddsFollowsTheCall(t *testing.T) {
 		report.Report{Reporter: "ben", Text: "22 Oak Street", Corrects: 2})
 	var got []string
 	for _, c := range b.drain() {
-		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", c.Place, map[bool]string{true: ", aside"}[c.Aside]))
+		got = append(got, fmt.Sprint(c.Seq, " ", c.Says, " ", c.Place, map[bool]string{true: ", a hazard"}[c.Hazards != 0]))
 	}
-	if slices.Sort(got); !slices.Equal(got, []string{"3 follow-up 18 Example Lane", "5 follow-up 14 Elm Street, aside", "6 follow-up ", "7 follow-up 22 Oak Street"}) {
+	if slices.Sort(got); !slices.Equal(got, []string{"3 follow-up 18 Example Lane", "5 follow-up 14 Elm Street, a hazard", "6 follow-up ", "7 follow-up 22 Oak Street"}) {
 		t.Errorf("got %q", got)
 	}
 }

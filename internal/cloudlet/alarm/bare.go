@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"crest/internal/model/call"
 	"crest/internal/step/feature"
 )
 
@@ -24,16 +25,16 @@ func isBare(got *reading) bool {
 	}
 	allowed := slices.Clone(pointingWords)
 	for _, p := range got.Phrases { // a phrase's text may be spelt otherwise than it was written
-		allowed = append(allowed, wordsOf(strings.ToLower(p.Text))...)
+		allowed = append(allowed, call.WordsOf(strings.ToLower(p.Text))...)
 	}
 	isSubject := func(word string) bool { return !isNumber(word) && !slices.Contains(allowed, word) }
-	return !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isSubject) && !strings.ContainsAny(got.Report.Text, "?¿")
+	return !slices.ContainsFunc(call.WordsOf(strings.ToLower(got.Report.Text)), isSubject) && !strings.ContainsAny(got.Report.Text, "?¿")
 }
 
 // changesSubject reports whether a message neither tells of trouble nor denies anything, as "there is no boat" does.
 func (r reader) changesSubject(got *reading) bool {
 	denies := func(word string) bool { return slices.Contains(r.Rules.Lexicon.Negations, word) }
-	return got.Stance == feature.Aside && !slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), denies)
+	return got.Stance == feature.Aside && !slices.ContainsFunc(call.WordsOf(strings.ToLower(got.Report.Text)), denies)
 }
 
 func textBesideNames(got *reading) string {
@@ -50,20 +51,20 @@ var locatingWords = strings.Fields("across at behind beside by from in inside ne
 // isStrayNoun reports whether the reader has only guessed a name from words in lower case that nothing points to, as in "the gate code is 4412".
 func isStrayNoun(got *reading, place string) bool {
 	i := slices.IndexFunc(got.Phrases, func(p *feature.Phrase) bool { return p.Text == place })
-	if i < 0 || got.Phrases[i].Address || got.Phrases[i].Listed || namesASort(got.Phrases[i]) || slices.ContainsFunc(wordsOf(place), feature.IsStreetSort) {
+	if i < 0 || got.Phrases[i].Address || got.Phrases[i].Listed || namesASort(got.Phrases[i]) || slices.ContainsFunc(call.WordsOf(place), feature.IsStreetSort) {
 		return false
 	}
 	before, after, inText := strings.Cut(got.Report.Text, place)
-	leading := wordsOf(strings.ToLower(before))
+	leading := call.WordsOf(strings.ToLower(before))
 	isPointedTo := slices.ContainsFunc(leading[max(len(leading)-2, 0):], func(word string) bool { return slices.Contains(locatingWords, word) })
-	standsAlone := len(leading) <= 1 && len(wordsOf(after)) == 0
+	standsAlone := len(leading) <= 1 && len(call.WordsOf(after)) == 0
 	return inText && place == strings.ToLower(place) && !isPointedTo && !standsAlone
 }
 
 // namesASort reports whether a phrase ends with a sort of place, as "lincoln school" does, or begins with a foreign one, as "iglesia san jose".
 // Its last name leaves the sort out, and its first has that in English.
 func namesASort(p *feature.Phrase) bool {
-	words := wordsOf(strings.ToLower(p.Text))
+	words := call.WordsOf(strings.ToLower(p.Text))
 	lacks := func(name, word string) bool {
 		return !slices.ContainsFunc(strings.Fields(name), func(stem string) bool { return strings.HasPrefix(word, stem) })
 	}

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
@@ -25,78 +24,42 @@ const (
 	keptFor = 2 * call.FollowFor
 )
 
-// No message ends the calls of a device that has more different pleas, or a call that repeats one more often.
+// An all-clear is read beside a device's first mostPleas different calls, and names each at most mostRepeats times. It ends no others.
 const mostPleas, mostRepeats = 8, 16
 
 // plea is what it takes to tell whether a message ends a call.
 type plea struct {
 	trouble feature.Trouble
 	places  []*feature.Phrase
-	// keys are those of the calls that make it, and old means that the last was over call.FollowFor ago.
+	// keys are those of the calls that make it.
 	keys []uint64
-	old  bool
-}
-
-func callerOfOne(got *reading) caller {
-	return caller{kinds: got.Kinds, pleas: []plea{{trouble: got.Trouble(), places: got.Phrases}}, first: got.Seq}
-}
-
-// endedBy reports whether a message plainly ends every one of a device's recent calls that it may be about.
-// It returns the keys of all that it ends. Only the hubs know which calls share a row, and which are still open.
-func (c *caller) endedBy(got *reading) (keys []uint64, ended bool) {
-	recent := 0
-	for _, p := range c.pleas {
-		switch {
-		case got.Elsewhere(&feature.Features{Phrases: p.places}):
-		case p.old && got.Over.Retracts() && len(c.pleas) > 1:
-		case got.Ends(p.trouble):
-			keys, ended = append(keys, p.keys...), true
-		case !p.old:
-			return nil, false
-		}
-		if !p.old {
-			recent++
-		}
-	}
-	if got.Over.Retracts() && (recent > 1 || c.wroteSince) {
-		return nil, false // "Sorry, my mistake" may be of the last message alone.
-	}
-	slices.Sort(keys)
-	return keys, ended && len(c.pleas) <= mostPleas
-}
-
-// mayPrecedeACall reports whether a message that came after a device's calls may have been written before one of them.
-func (c *caller) mayPrecedeACall(got *reading) bool {
-	if sms.Brought(&got.Report) && got.Report.Time != "" {
-		return !got.claimed().After(c.lastClaimed)
-	}
-	return got.Report.Relayed && got.claimed().Before(c.lastClaimed)
 }
 
 // caller is a device that has called.
 type caller struct {
-	kinds feature.KindSet
-	// pleas are its different calls. Past mostPleas it is a desk or a flood, and no message ends them.
+	// pleas are its different calls in this log. They are read only for good news.
 	pleas []plea
-	// first is the seq of its first call.
+	// first is the seq of its first call, or 0 if it has called only at other cloudlets.
 	first uint64
-	// claimed is the earliest time that any of its calls gives, or else has, and lastClaimed the latest.
-	claimed, lastClaimed time.Time
-	// late means that its last call was over call.FollowFor ago.
-	late bool
-	// wroteSince is true if its last message is no call, or may be none. It is known only where a retraction needs it.
-	wroteSince bool
-	// calledFor has the subjects of its pleas. It is known only where a message gives a place.
-	calledFor []subjects
+}
+
+// endedBy returns the keys of the calls whose trouble a message says is over. Each is read beside it alone.
+func (c *caller) endedBy(got *reading) (keys []uint64) {
+	for _, p := range c.pleas {
+		if !got.Elsewhere(&feature.Features{Phrases: p.places}) && got.Ends(p.trouble) {
+			keys = append(keys, p.keys...)
+		}
+	}
+	slices.Sort(keys)
+	return keys
 }
 
 // called is what is kept of a caller. There may be very many, so their pleas are read again when a message may end them.
 type called struct {
-	kinds feature.KindSet
 	first uint64
-	// These are in Unix microseconds: the times of its first and last call, and as in caller.
-	firstAt, last, claimed, lastClaimed int64
-	pleas                               []loggedPlea
+	// These are the times of its first and last call, in Unix microseconds.
+	firstAt, last int64
+	pleas         []loggedPlea
 }
 
 // loggedPlea is where the log has a plea, and a hash that tells it from the caller's others.
@@ -110,7 +73,7 @@ func (c *called) addPlea(got *reading) {
 	sum := sumOf(got)
 	i := slices.IndexFunc(c.pleas, func(p loggedPlea) bool { return p.sum == sum })
 	if i < 0 {
-		if i = len(c.pleas); i > mostPleas {
+		if i = len(c.pleas); i >= mostPleas {
 			return
 		}
 		c.pleas = append(c.pleas, loggedPlea{sum: sum})
@@ -145,15 +108,13 @@ func (c *callers) note(got *reading) {
 	if sender == 0 {
 		return
 	}
-	at, claimed := got.Received.UnixMicro(), got.claimed().UnixMicro()
+	at := got.Received.UnixMicro()
 	known, there := c.byKey[sender]
 	if !there {
-		known = called{first: got.Seq, firstAt: at, last: at, claimed: claimed}
+		known = called{first: got.Seq, firstAt: at, last: at}
 	}
-	known.first, known.firstAt = min(known.first, got.Seq), min(known.firstAt, at)
-	known.last, known.claimed = max(known.last, at), min(known.claimed, claimed)
+	known.first, known.firstAt, known.last = min(known.first, got.Seq), min(known.firstAt, at), max(known.last, at)
 	known.addPlea(got)
-	known.kinds, known.lastClaimed = known.kinds|got.Kinds, max(known.lastClaimed, claimed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.byKey[sender] = known
@@ -187,17 +148,9 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 		isLater = isLater && got.Received.UnixMicro() >= kept.firstAt
 	}
 	if called && isLater {
-		known = caller{kinds: kept.kinds, first: kept.first, claimed: time.UnixMicro(kept.claimed), lastClaimed: time.UnixMicro(kept.lastClaimed)}
-		known.late = !visits && got.Received.Sub(time.UnixMicro(kept.last)) >= call.FollowFor
-		if len(got.Phrases) > 0 {
-			known.calledFor = a.calledFor(r, kept.pleas)
-		}
 		var err error
-		if got.Over != nil && doubt == nil && !a.history.leavesDoubt(got, time.UnixMicro(kept.firstAt)) {
-			known.pleas, err = a.readPleas(r, kept.pleas, got.Received)
-		}
-		if err == nil && got.Over.Retracts() {
-			known.wroteSince, err = a.wroteSinceCalling(r, got, known.first)
+		if known.first = kept.first; got.Over != nil && doubt == nil {
+			known.pleas, err = a.readPleas(r, kept.pleas)
 		}
 		return known, true, err
 	}
@@ -208,7 +161,7 @@ func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ e
 }
 
 // readPleas returns none if one is damaged or lost. The message then travels at once, and ends nothing.
-func (a *Alarm) readPleas(r reader, kept []loggedPlea, now time.Time) (pleas []plea, _ error) {
+func (a *Alarm) readPleas(r reader, kept []loggedPlea) (pleas []plea, _ error) {
 	for _, p := range kept {
 		saved, err := a.reports.Get(p.seq)
 		if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrCorrupt) {
@@ -218,31 +171,9 @@ func (a *Alarm) readPleas(r reader, kept []loggedPlea, now time.Time) (pleas []p
 		}
 		got := r.read(a.stamped(saved))
 		got.Danger = true // It was a call, whatever newer rules make of it.
-		pleas = append(pleas, plea{got.Trouble(), got.Phrases, p.keys, now.Sub(got.Received) >= call.FollowFor})
+		pleas = append(pleas, plea{got.Trouble(), got.Phrases, p.keys})
 	}
 	return pleas, nil
-}
-
-// wroteSinceCalling reports whether a sender's last message before got, but for other all-clears of a call, is no call. first is the seq of a call of theirs.
-func (a *Alarm) wroteSinceCalling(r reader, got *reading, first uint64) (wrote bool, _ error) {
-	const chunk = 200
-	for through, found := got.Seq-1, false; through >= first && !found; through -= min(through, chunk) {
-		err := a.reports.Scan(through-min(through, chunk), through, func(saved store.Saved) error {
-			if saved.Report.Reporter != got.Report.Reporter || !isMessage(&saved) {
-				return nil
-			}
-			earlier := r.read(a.stamped(saved))
-			replaced, err := a.replacedBy(r, earlier)
-			if aboutAnotherReport := saved.Report.IsCorrection() && replaced.call == nil; aboutAnotherReport || earlier.Stance != feature.Disputing {
-				wrote, found = !earlier.Danger, true
-			}
-			return err
-		})
-		if err != nil {
-			return true, err
-		}
-	}
-	return wrote, nil
 }
 
 // recall notes the calls that a report may follow, unless it has. After a failure it tries again only once in a retryPause.

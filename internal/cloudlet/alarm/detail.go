@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"crest/internal/model/call"
 	"crest/internal/step/feature"
 )
 
@@ -13,21 +14,17 @@ var ordinals = strings.Fields(`
 	ground first second third fourth fifth sixth seventh eighth ninth tenth top basement front rear
 	baja primer primero primera segundo segunda tercer tercero tercera cuarto cuarta quinto quinta sexto sexta sótano`)
 
-func wordsOf(text string) []string {
-	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
-}
-
 // detailOf returns all that may tell a report's household from another at the same house: the other words of its
 // place, and the numbers and lone capitals of its text. Most of them tell nothing, which costs only a row.
 func detailOf(got *reading, house string) string {
-	ofHouse := wordsOf(house)
+	ofHouse := call.WordsOf(house)
 	for _, p := range got.Phrases {
 		if p.Address {
-			ofHouse = append(ofHouse, slices.DeleteFunc(wordsOf(strings.ToLower(p.Text)), isNumber)...)
+			ofHouse = append(ofHouse, slices.DeleteFunc(call.WordsOf(strings.ToLower(p.Text)), isNumber)...)
 		}
 	}
 	detail := placeDetail(got)
-	for i, word := range wordsOf(phoneNumber.ReplaceAllString(got.Report.Text, " ")) {
+	for i, word := range call.WordsOf(phoneNumber.ReplaceAllString(got.Report.Text, " ")) {
 		lower := strings.ToLower(word)
 		if loneCapital := i > 0 && len(word) == 1 && word != lower && word != "I"; loneCapital || isNumber(word) || slices.Contains(ordinals, lower) {
 			detail = append(detail, lower)
@@ -40,7 +37,7 @@ func detailOf(got *reading, house string) string {
 
 // placeDetail returns the words of the place box that do more than point.
 func placeDetail(got *reading) (detail []string) {
-	for _, word := range wordsOf(got.Report.Place) {
+	for _, word := range call.WordsOf(got.Report.Place) {
 		if lower := strings.ToLower(word); len(word) == 1 || !slices.Contains(pointingWords, lower) && !feature.IsStreetSort(lower) {
 			detail = append(detail, lower)
 		}

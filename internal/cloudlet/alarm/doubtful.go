@@ -74,13 +74,7 @@ func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64) 
 	if got.pleaChance() > 0 && call.SenderKey(got.Report.Reporter) != 0 {
 		leadIn, err = a.leadIn(r, got)
 	}
-	it := &item{seq: got.Seq, turn: chatTurn, due: time.Now(), word: word{says: call.FollowUp, corrects: corrects, doubtful: true}}
-	if got.pleaChance() == 0 {
-		it.bare, it.reports = isBare(got), r.trouble(got) != 0
-	}
-	if got.Report.Withdraws {
-		it.says = call.TakenBack
-	}
+	it := &item{seq: got.Seq, turn: chatTurn, due: time.Now(), word: word{says: saysByItself(got), corrects: corrects, doubtful: true}}
 	if a.dayIsLow() {
 		it.turn = longRunTurn
 	}

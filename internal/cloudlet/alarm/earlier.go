@@ -43,7 +43,7 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 		earlier := r.read(a.stamped(saved))
 		said, readErr := a.wordOf(r, earlier)
 		if said == nil && readErr == nil {
-			said, readErr = a.leadingWord(r, earlier, got)
+			said, readErr = a.leadingWord(r, earlier)
 		}
 		if err = errors.Join(err, readErr); said != nil {
 			words = append(words, &item{word: *said, seq: seq, due: time.Now()})
@@ -120,11 +120,10 @@ func (s *session) queueEarlier(seq uint64, it *item, words []*item) {
 }
 
 // leadingWord returns what a report says that was written just before its sender's call. It is nil for one that only changes photos.
-func (a *Alarm) leadingWord(r reader, got, plea *reading) (*word, error) {
+func (a *Alarm) leadingWord(r reader, got *reading) (*word, error) {
 	replaced, err := a.replacedBy(r, got)
 	if err != nil || replaced.samePlea {
 		return nil, err
 	}
-	w := &word{says: call.FollowUp, corrects: replaced.key}
-	return r.wordOnCall(w, got, caller{kinds: plea.Kinds}, false), nil
+	return &word{says: saysByItself(got), corrects: replaced.key}, nil
 }

@@ -17,7 +17,7 @@ const neighbours = "My neighbour is trapped on her roof"
 
 func TestAWordThatACallOvertookGoesToTheRowBeforeIt(t *testing.T) {
 	address := from(2, call.FollowUp, "14 Elm Street")
-	address.Place, address.House, address.Bare = address.Text, address.Text, true
+	address.Place, address.House, address.OnlyPlaceOrContact = address.Text, address.Text, true
 	for _, word := range []call.Call{address, from(2, call.AllClear, rescued), from(2, call.FollowUp, "hurry")} {
 		first, second := from(1, call.Danger, trapped), from(3, call.Danger, neighbours)
 		overtaken, inOrder := newBoard(newBench(t)), newBoard(newBench(t))

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 )
@@ -29,9 +28,6 @@ type writer struct {
 	last, noted uint64
 	// unreadAt is the Unix second of its last text that may hide a plea, or 0, and doubtAt that of its last doubtful one.
 	unreadAt, doubtAt int64
-	// textedAt is the latest Unix second that any of its texts by SMS gives, and texted the seq of one that gives it.
-	textedAt int64
-	texted   uint64
 }
 
 // reach takes in the log up to a seq at least. It begins again once a damaged report has been mended.
@@ -100,9 +96,6 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 	}
 	w := a.history.writers[sender]
 	note := func(message *reading) {
-		if sms.Brought(&message.Report) && message.Report.Time != "" && message.claimed().Unix() > w.textedAt {
-			w.textedAt, w.texted = message.claimed().Unix(), message.Seq
-		}
 		if message.Danger {
 			a.callers.note(message)
 		} else if r.mayHideAPlea(message) {
@@ -133,12 +126,4 @@ func (a *Alarm) recallSender(r reader, got *reading) error {
 func (h *history) followsUnread(got *reading) bool {
 	at := h.writers[call.SenderKey(got.Report.Reporter)].unreadAt
 	return at != 0 && got.Received.Sub(time.Unix(at, 0)) < call.FollowFor
-}
-
-// leavesDoubt reports whether good news cannot end all that a caller has said: some of that could not be read, or may have been texted later.
-// It must follow recallSender.
-func (h *history) leavesDoubt(got *reading, firstCall time.Time) bool {
-	w := h.writers[call.SenderKey(got.Report.Reporter)]
-	wasOvertaken := got.Report.Time != "" && w.texted != got.Seq && w.textedAt >= got.claimed().Unix()
-	return wasOvertaken || w.unreadAt >= firstCall.Add(-call.LeadIn).Unix()
 }

@@ -107,7 +107,7 @@ func (a *Alarm) sendAhead(s *session, saved store.Saved) {
 	if got.muted || got.gravity() == call.Ordinary {
 		return
 	}
-	w := wordOfCall(got)
+	w := &word{says: call.Danger}
 	c := r.callWith(got, w)
 	s.mu.Lock()
 	defer s.mu.Unlock()

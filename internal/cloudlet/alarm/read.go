@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"crest/internal/base/contain"
 	"crest/internal/cloudlet/store"
@@ -35,14 +34,6 @@ type reading struct {
 	store.Saved
 	feature.Features
 	muted bool
-}
-
-// claimed is the time that a report gives, or else that of its arrival.
-func (got *reading) claimed() time.Time {
-	if at, ok := report.ParseTime(got.Report.Time); ok {
-		return at
-	}
-	return got.Received
 }
 
 // reader reads one cloudlet's reports by the rules and the catalog of one moment.
@@ -79,30 +70,10 @@ func (r reader) read(saved store.Saved) *reading {
 // callWith is call, with all of a word.
 func (r reader) callWith(got *reading, w *word) call.Call {
 	c := r.call(got, w.says)
-	c.Corrects, c.Aside, c.Unrelated, c.Bare, c.Reports = w.corrects, w.aside, w.unrelated, w.bare, w.reports
-	c.Late, c.Ends, c.Overtaken = w.late, w.ends, w.overtaken
-	if amends := w.says == call.FollowUp || w.corrects != 0; amends && isStrayNoun(got, c.Place) {
-		c.Place, c.Name = "", ""
-	}
-	if w.says == call.FollowUp && c.Place != "" {
-		r.sayWhosePlace(&c, got, w)
-	} else if c.Bare && c.Place != "" {
-		of := r.Extractor.SubjectsOf(&got.Report, c.Place)
-		c.Bare = !of.Destination && !of.LeadsFromOther
-	}
-	if got.Report.IsCorrection() && c.Plight != (plight.Plight{}) {
-		stated := r.Extractor.StatedIn(&got.Report)
-		c.Vague, c.Uncounted = w.adds || !stated.Danger, (w.adds || !stated.People) && got.Report.People == 0
-	}
-	if c.Stray = w.stray; w.corrects == 0 {
+	if c.Corrects, c.Ends, c.Stray = w.corrects, w.ends, w.stray; w.corrects == 0 {
 		c.CorrectsID = call.ShortIDOf(got.Report.CorrectsID)
 	}
-	if site := r.Rules.Site(r.producer); w.visiting && got.Report.Here && site != nil && c.At == *site {
-		c.AtSite = true
-	}
-	if w.predates || w.visiting && got.Report.Relayed { // it has the time of its import, and may be from before the call
-		c.MayBeStale, c.Aside = true, true
-	}
+	r.addFacts(&c, got)
 	if w.corrects != 0 && w.says == call.Danger && c.Place == "" && !got.Meant { // "the blue house" replaces a wrong address too
 		c.Place = clip(got.Report.Place, maxContactBytes)
 	}

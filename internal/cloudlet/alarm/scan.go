@@ -169,7 +169,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
-		s.expect(hasteOf(got, &c, w), time.Now())
+		s.expect(r.hasteOf(got, &c), time.Now())
 	}
 	s.queueEarlier(c.Seq, it, earlier)
 	return nil

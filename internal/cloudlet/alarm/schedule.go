@@ -26,7 +26,7 @@ const longestLinger = 20 * time.Second
 
 func lingerIn(epoch time.Duration) time.Duration { return min(longestLinger, epoch/15) }
 
-func hasteOf(got *reading, c *call.Call, w *word) haste {
+func (r reader) hasteOf(got *reading, c *call.Call) haste {
 	switch {
 	case c.Ticked, c.Plight.Signs&plight.Dying != 0:
 		return atOnce
@@ -34,7 +34,7 @@ func hasteOf(got *reading, c *call.Call, w *word) haste {
 		return nextSlot
 	case c.Says == call.Danger && (got.People.MayBeSender() || mayBeOfSender(got) || c.House != ""):
 		return nextSlot
-	case c.Says != call.Danger && !w.offSubject:
+	case c.Says != call.Danger && !r.isOffSubject(got, c):
 		return nextSlot
 	}
 	return withinLinger

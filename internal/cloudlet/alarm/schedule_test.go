@@ -47,7 +47,7 @@ func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
 func TestWhatMayBeASendersOwnPleaNeverLingers(t *testing.T) {
 	r := newBench(t).alarm.reader()
 	for _, text := range []string{trapped, "Help! need an ambulance", "Our home: need a doctor", "injured and bleeding", "my mom is stranded on the roof", "a man is not breathing", "Estamos atrapados", "Family of 2, people trapped at 234 Navarro Lane"} {
-		if got := r.read(store.Saved{Report: says("a", text, "")}); hasteOf(got, new(r.call(got, call.Danger)), &word{}) == withinLinger {
+		if got := r.read(store.Saved{Report: says("a", text, "")}); r.hasteOf(got, new(r.call(got, call.Danger))) == withinLinger {
 			t.Errorf("%q may linger", text)
 		}
 	}

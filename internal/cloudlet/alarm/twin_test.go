@@ -78,9 +78,9 @@ func TestWordsThatComeBeforeTheirCallEndAsIfTheyHadFollowedIt(t *testing.T) {
 			c := from(10*n+2+i, call.FollowUp, fmt.Sprint("word ", i))
 			switch dice.IntN(5) {
 			case 0:
-				c.Place, c.House, c.Bare = c.Text, c.Text, true
+				c.Place, c.House, c.OnlyPlaceOrContact = c.Text, c.Text, true
 			case 1:
-				c.Contact, c.Bare = fmt.Sprint("555 010", i), dice.IntN(2) == 0
+				c.Contact, c.OnlyPlaceOrContact = fmt.Sprint("555 010", i), dice.IntN(2) == 0
 			case 2:
 				c.Says, c.Text = call.TakenBack, ""
 			}

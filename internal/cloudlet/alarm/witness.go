@@ -30,7 +30,7 @@ func mayBeOfSender(got *reading) bool {
 
 func speaksOfSender(got *reading) bool {
 	isOwn := func(word string) bool { return slices.Contains(firstPerson, word) }
-	return got.People.HasSender() || slices.ContainsFunc(wordsOf(strings.ToLower(got.Report.Text)), isOwn)
+	return got.People.HasSender() || slices.ContainsFunc(call.WordsOf(strings.ToLower(got.Report.Text)), isOwn)
 }
 
 // anyoneCouldSay reports whether a call tells of several people in general, and has no word but its scene's own names and witnessWords.
@@ -38,10 +38,10 @@ func anyoneCouldSay(names []catalog.Name, got *reading) bool {
 	var ofScene []string
 	for _, p := range got.Phrases {
 		if slices.ContainsFunc(names, func(n catalog.Name) bool { return n.Key == p.Names[0] }) {
-			ofScene = append(ofScene, wordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
+			ofScene = append(ofScene, call.WordsOf(strings.ToLower(p.Text+" "+strings.Join(p.Aliases, " ")))...)
 		}
 	}
-	words := wordsOf(strings.ToLower(got.Report.Text + " " + got.Report.Place))
+	words := call.WordsOf(strings.ToLower(got.Report.Text + " " + got.Report.Place))
 	for i, word := range words {
 		isCount := strings.Trim(word, "0123456789") == "" && (i == 0 || !slices.Contains(buildingWords, words[i-1]))
 		if !isCount && !slices.Contains(ofScene, word) && !slices.Contains(witnessWords, word) {

@@ -3,7 +3,6 @@ package alarm
 import (
 	"errors"
 	"reflect"
-	"time"
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
@@ -11,49 +10,29 @@ import (
 	"crest/internal/step/feature"
 )
 
-// word is what a report says to the commanders.
+// word is why a report travels, and which other reports it names. How it bears on those is for package scene to work out.
 type word struct {
 	says call.Word
 	// corrects is the key of the message that it replaces, or 0.
 	corrects uint64
 	// These are those of a call.Call.
-	aside, unrelated, bare, reports, stray, late, overtaken bool
-	ends                                                    []uint64
-	// calledFor is that of its sender.
-	calledFor []subjects
-	// adds means that a correction only adds to its call.
-	adds bool
-	// offSubject means that it is plainly not about its sender's danger, and so need not hurry.
-	offSubject bool
-	// visiting means that its sender called at another cloudlet, so "here" is only where they are now.
-	visiting bool
-	// unread means that it travels only because the reader does not know its language.
+	ends  []uint64
+	stray bool
+	// unread means that it travels only because the reader does not know its language, or that of another message of its sender's.
 	unread bool
 	// doubtful means that it travels only because it, or another message of its sender's, may be a plea.
 	doubtful bool
-	// foreign means that it is such a text itself, and not only beside one.
-	foreign bool
-	// predates means that it was imported, with an earlier time than its sender's calls.
-	predates bool
 	// positionOnly means that it repeats the words of that message, and adds a photo's position.
 	positionOnly bool
 }
 
-// wordOf returns nil for a report that is no call, and no later word of a caller. An error means that it cannot tell.
+// wordOf returns nil for a report that need not travel: it is no call, and no later word of a caller. An error means that it cannot tell.
 func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	replaced, err := a.replacedBy(r, got)
 	if err != nil {
 		return nil, err
 	}
-	w := &word{says: call.FollowUp, corrects: replaced.key, adds: got.Report.IsCorrection() && !rewrites(got, replaced.call)}
-	// "Please call us" adds to a call, if there is one. On a form, which tablets share, it may be the next household's.
-	readAsPlea := got.Danger && !got.Report.Danger && !got.Report.IsCorrection()
-	if readAsPlea && !fromForm(got) && isBare(got) {
-		if known, called, err := a.callerOf(r, got); err == nil && called && !known.late {
-			w.visiting = known.first == 0
-			return r.wordOnCall(w, got, known, false), nil
-		}
-	}
+	w := &word{says: call.FollowUp, corrects: replaced.key}
 	switch {
 	case replaced.samePlea:
 		w.positionOnly = true
@@ -62,40 +41,39 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 		}
 		return nil, nil
 	case got.Danger:
-		w.says, w.bare = call.Danger, wordOfCall(got).bare
+		w.says = call.Danger
 		return w, nil
 	case replaced.call != nil:
-		return r.wordOnCorrected(w, got, replaced.call), nil
-	}
-	known, called, err := a.callerOf(r, got)
-	if err != nil && !r.mayHideAPlea(got) && !a.history.followsUnread(got) {
-		return nil, err
-	}
-	w.stray = !called && !a.returnsUnderNewName(r, got)
-	if w.stray && (a.history.followsUnread(got) && !got.Report.Withdraws || r.mayHideAPlea(got)) {
-		w = &word{says: call.FollowUp, corrects: w.corrects, unread: got.Report.Contact == ""} // with a contact it is listed among the calls
-		if w.foreign = r.mayHideAPlea(got); !w.foreign {
-			w.bare, w.reports = isBare(got), r.trouble(got) != 0
-		}
+		w.says = saysOfCorrected(got, replaced.call)
 		return w, nil
 	}
-	if w.stray && got.Report.Withdraws && replaced.last != nil && (r.mayHideAPlea(replaced.last) || a.history.followsUnread(got)) {
-		return &word{says: call.TakenBack, corrects: w.corrects, unread: true}, nil
+	known, called, err := a.callerOf(r, got)
+	mayBeAPlea := r.mayHideAPlea(got) || a.history.followsUnread(got)
+	if err != nil && !mayBeAPlea {
+		return nil, err
 	}
-	if w.stray && !replaced.elsewhere {
+	w.says, w.stray = saysByItself(got), !called && !a.returnsUnderNewName(r, got)
+	switch withdraws := got.Report.Withdraws; {
+	case w.stray && mayBeAPlea && !withdraws:
+		w.stray, w.unread = false, got.Report.Contact == "" // with a contact it is listed among the calls
+	case w.stray && withdraws && replaced.last != nil && (mayBeAPlea || r.mayHideAPlea(replaced.last)):
+		w.stray, w.unread = false, true
+	case w.stray && !replaced.elsewhere, withdraws && replaced.last != nil && replaced.last.Seq < known.first:
 		return nil, nil
+	case !got.Report.IsCorrection():
+		if w.ends = known.endedBy(got); len(w.ends) > 0 {
+			w.says = call.AllClear
+		}
 	}
-	takesBackOther := got.Report.Withdraws && replaced.last != nil && replaced.last.Seq < known.first
-	if takesBackOther {
-		return nil, nil
-	}
-	w.visiting, w.late = known.first == 0, known.late && !r.mayHideAPlea(got) && !a.history.followsUnread(got)
-	w.foreign = w.visiting && r.mayHideAPlea(got) // It may have travelled before its sender was known to have called.
-	return r.wordOnCall(w, got, known, false), nil
+	return w, nil
 }
 
-func wordOfCall(got *reading) *word {
-	return &word{says: call.Danger, bare: got.People&^feature.We == 0}
+// saysByItself is what a report that is no call says, if it ends none.
+func saysByItself(got *reading) call.Word {
+	if got.Report.Withdraws {
+		return call.TakenBack
+	}
+	return call.FollowUp
 }
 
 // mayHideAPlea reports whether the reader lacks a text's language. A word or two that it knows, such as "gas", say nothing of the rest.
@@ -103,52 +81,22 @@ func (r reader) mayHideAPlea(got *reading) bool {
 	return !got.muted && (got.Unread || r.Extractor.MayBeForeign(got.Report.Text))
 }
 
-// wordOnCorrected completes the word of a report that is no call itself, and corrects one.
-func (r reader) wordOnCorrected(w *word, got, plea *reading) *word {
-	r.wordOnCall(w, got, callerOfOne(plea), true)
-	if w.says != call.FollowUp {
-		return w
-	}
+// saysOfCorrected is what a report that is no call itself says of the call that it corrects.
+func saysOfCorrected(got, plea *reading) call.Word {
 	unticked := plea.Report
 	unticked.Danger = false
 	// In place of the call itself, "we" takes in whoever the call was about.
 	ours := plea.Trouble()
 	ours.People = feature.We
 	switch {
-	case got.Ends(ours) && !got.Elsewhere(&plea.Features):
-		w.says = call.AllClear
-	case plea.Report.Danger && saySame(got.Report, unticked):
-		w.says = call.Corrected
-	}
-	return w
-}
-
-// wordOnCall completes the word of a report that is no call itself, and follows or corrects a device's calls.
-func (r reader) wordOnCall(w *word, got *reading, known caller, corrects bool) *word {
-	trouble := r.trouble(got)
-	aboutAnotherReport := got.Report.IsCorrection() && !corrects
-	w.predates = got.Report.Relayed && got.claimed().Before(known.claimed)
-	w.calledFor = known.calledFor
-	w.overtaken = got.Over != nil && got.Report.Relayed && got.claimed().Before(known.lastClaimed.Truncate(time.Second))
-	keys, ended := known.endedBy(got)
-	switch {
 	case got.Report.Withdraws:
-		w.says = call.TakenBack
-	case !aboutAnotherReport && ended && !known.mayPrecedeACall(got):
-		w.says, w.ends = call.AllClear, keys
-	case corrects:
-		w.reports = trouble&^known.kinds != 0
-	default:
-		// "A tree is down at 14 Elm Street" does not say where its sender is trapped.
-		w.aside = trouble&^known.kinds != 0 && len(got.Phrases) > 0
-		otherTrouble := trouble != 0 && known.kinds != 0 && trouble&known.kinds == 0
-		w.unrelated = otherTrouble && !got.Danger && !mayBeOfSender(got) && r.addressKey(got) == 0
-		w.bare = isBare(got)
-		w.offSubject = trouble != 0 || !w.bare && r.changesSubject(got)
-		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
-		w.reports = w.offSubject || !w.bare && !speaksOfDanger
+		return call.TakenBack
+	case (got.Ends(plea.Trouble()) || got.Ends(ours)) && !got.Elsewhere(&plea.Features):
+		return call.AllClear
+	case plea.Report.Danger && saySame(got.Report, unticked):
+		return call.Corrected
 	}
-	return w
+	return call.FollowUp
 }
 
 // trouble returns the hazards that a report plainly tells of outside its names: "18 Example Lane" is no blocked road.

@@ -94,7 +94,7 @@ func TestARedactedRevisionIsTheSameAfterAPlaceIsAdded(t *testing.T) {
 
 func TestTheTimelineKeepsEachReturnOfACallAndHasUnreadRows(t *testing.T) {
 	h, unread := newHub(t), apitest.Attic(9)
-	unread.Kind, unread.Says, unread.Aside = call.UnreadKind, call.FollowUp, true
+	unread.Kind, unread.Says, unread.PlacesNobody = call.UnreadKind, call.FollowUp, true
 	h.Call("p0", apitest.Attic(1), unread)
 	for seq := range uint64(3) {
 		if h.do(http.MethodPost, "/v1/calls/C-p0-1", `{"state": "closed"}`); seq < 2 {

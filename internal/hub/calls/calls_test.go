@@ -84,7 +84,7 @@ func TestCallsAreSortedIntoScenes(t *testing.T) {
 	house := func(name string) func(*call.Call) { return func(c *call.Call) { c.House, c.Place = name, name } }
 	contact := func(number string) func(*call.Call) { return func(c *call.Call) { c.Contact = number } }
 	rough, school := func(c *call.Call) { c.PrecisionM = 120 }, func(c *call.Call) { c.Name = "lincoln school" }
-	followUp, bare := func(c *call.Call) { c.Says = call.FollowUp }, func(c *call.Call) { c.Bare = true }
+	followUp, bare := func(c *call.Call) { c.Says = call.FollowUp }, func(c *call.Call) { c.OnlyPlaceOrContact = true }
 	nowhere, atSite := func(c *call.Call) { c.PrecisionM = 0 }, func(c *call.Call) { c.AtSite = true }
 	crowd, flood := func(c *call.Call) { c.Event, c.Crowd = 7, true }, func(c *call.Call) { c.Flood = true }
 	safe := func(c *call.Call) { c.Says = call.AllClear }

@@ -212,7 +212,7 @@ func (r *Register) viewWhole(ctx context.Context, read func(index) error) error 
 
 // check says why a decision must be refused.
 func (x index) check(d *call.Decision) error {
-	if err := x.checkInFormat6(d); err != nil {
+	if err := x.checkState(d); err != nil {
 		return err
 	}
 	named := x.rowByID(hashOf(d.ID))
@@ -260,8 +260,8 @@ func (x index) isARemark(d *call.Decision, r *row) bool {
 	return changesNothing && owner+ticket == "" && !slices.ContainsFunc(made, func(other storedDecision) bool { return other.Site != "" })
 }
 
-// checkInFormat6 minds no colleague's decision but a closing or a reopening.
-func (x index) checkInFormat6(d *call.Decision) error {
+// checkState minds a row's messages, and no colleague's decision but a closing or a reopening.
+func (x index) checkState(d *call.Decision) error {
 	named := x.rowByID(hashOf(d.ID))
 	var undone verdict
 	switch {
@@ -375,8 +375,6 @@ func (s *sorter) decide(e *call.Entry) {
 		s.post(d)
 	case e.Again && s.get(key(decisionsTable, d.Key)) != nil: // a cut-off node may get one in parts
 		s.putJSON(key(outcomesTable, s.head.Entries), verdict{ID: d.ID, Key: d.Key, Changed: s.mark(d)})
-	case e.Format <= format6:
-		s.apply(d, !e.Again && s.checkInFormat6(d) != nil)
 	default:
 		s.apply(d, !e.Again && !s.admits(d))
 	}

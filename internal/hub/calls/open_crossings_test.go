@@ -97,7 +97,7 @@ func TestALateTextAboutAnotherHouseReopensNoCall(t *testing.T) {
 	d := newDesk(t)
 	own, late := d.says("sms-1", call.Danger, "we are trapped", "12 elm"), d.says("sms-1", call.Danger, "my mother is trapped", "7 oak")
 	father := d.says("sms-1", call.Danger, "my father is not breathing", "")
-	own.Bare, own.Contact, late.Contact, father.Contact = true, "+15045550142", "+15045550142", "+15045550142"
+	own.AboutSenderOnly, own.Contact, late.Contact, father.Contact = true, "+15045550142", "+15045550142", "+15045550142"
 	d.deliver(own, father)
 	check(d.rule(1, call.Decision{State: call.Closed}))
 	check(d.book.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p2", Batch: call.Batch{Calls: []call.Call{late}}}}}))

@@ -40,7 +40,7 @@ func TestARestoreRevivesNoClosingThatWasTakenBack(t *testing.T) {
 func TestASecondTextedPleaKeepsItsAddress(t *testing.T) {
 	d := newDesk(t)
 	first, graver := d.says("sms-1", call.Danger, "we are trapped", "12 elm"), d.says("sms-1", call.Danger, "my father is not breathing", "")
-	first.Bare, first.Contact, graver.Contact = true, "+15045550142", "+15045550142"
+	first.AboutSenderOnly, first.Contact, graver.Contact = true, "+15045550142", "+15045550142"
 	d.deliver(first)
 	check(d.rule(1, call.Decision{State: call.Closed}))
 	address := d.read(1).Name

@@ -270,9 +270,10 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 			decisions = slices.Delete(decisions, i, i+1)
 		}
 		if wanted() {
-			m := q.quote(it.Key)
+			m := *q.quote(it.Key)
+			m.AtSite = it.AtSite
 			history = append(history, Past{
-				Says: it.Says.String(), Message: messageOf(m), Corrects: it.Says == call.FollowUp && m.Corrects != 0,
+				Says: it.Says.String(), Message: messageOf(&m), Corrects: it.Says == call.FollowUp && m.Corrects != 0,
 				FiledElsewhere: it.As >= call.Mentioned, Replaced: it.Replaced, More: m.More,
 			})
 		}

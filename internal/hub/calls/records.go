@@ -309,7 +309,7 @@ func codeItem(c coder, it *scene.Item) {
 	numbers(c, &it.Milli, &it.N, &it.Words)
 	numbers(c, &it.Says)
 	texts(c, &it.State)
-	flags(c, &it.Replaced, &it.Speaks, &it.Weighs, &it.Regraded, &it.Recounted, &it.Remeasured)
+	flags(c, &it.Replaced, &it.AtSite, &it.Speaks, &it.Weighs, &it.Regraded, &it.Recounted, &it.Remeasured)
 }
 
 func codeDecided(c coder, d *scene.Decided) {
@@ -321,7 +321,7 @@ func codeDecided(c coder, d *scene.Decided) {
 func codeFace(c coder, f *scene.Face) {
 	hashes(c, &f.First, &f.Head, &f.Placed, &f.Named, &f.Contact, &f.Latest, &f.Follows)
 	numbers(c, &f.Event)
-	flags(c, &f.Near)
+	flags(c, &f.Near, &f.AtSite)
 	list(c, &f.Followers, codeHash)
 }
 
@@ -349,7 +349,7 @@ func (m *message) code(c coder) {
 	}
 	texts(c, &m.Producer)
 	numbers(c, &m.Arrival, &m.Row, &m.NotBefore)
-	flags(c, &m.Fixed, &m.Shared, &m.Awaited, &m.Quoted, &m.Legacy)
+	flags(c, &m.Fixed, &m.Lone, &m.PinPlacesAnyone, &m.Shared, &m.Awaited, &m.Quoted)
 	list(c, &m.Threads, codeHash)
 	list(c, &m.Told, codeHash)
 	hashes(c, &m.CountedIn)

@@ -45,14 +45,10 @@ func (s *sorter) take(e *call.Entry) {
 	}
 	s.head.Restored, s.memo.shifts = e.Restored, nil
 	s.learnThreads()
-	add, decide := s.add, s.decide
-	if s.head.Upgraded = s.head.Upgraded || e.Format < format6; s.head.Upgraded {
-		add, decide = upgrade{s, e.Format}.add, upgrade{s, e.Format}.decide
-	}
-	legacy := e.Format <= format6
+	add, decide := s.readersOf(e)
 	addQuote := func(q *call.Quote) {
 		s.expect(&q.Call)
-		add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true, Legacy: legacy})
+		add(&scene.Message{Producer: q.Producer, Call: q.Call, Quoted: true})
 	}
 	for _, answer := range e.Texted {
 		s.noteTexted(answer)
@@ -75,14 +71,14 @@ func (s *sorter) take(e *call.Entry) {
 		d := &e.Deliveries[i]
 		for _, c := range d.Calls {
 			s.expect(&c)
-			add(&scene.Message{Producer: d.Producer, Call: c, Legacy: legacy})
+			add(&scene.Message{Producer: d.Producer, Call: c})
 		}
 		cursor := s.memo.cursors[d.Producer]
 		if cursor == nil {
 			cursor = s.cursor(d.Producer)
 			s.memo.cursors[d.Producer] = cursor
 		}
-		if cursor.Advance(&d.Batch); legacy || d.Plain {
+		if cursor.Advance(&d.Batch); e.Format <= format6 || d.Plain {
 			cursor.Earlier = d.Through.Seq
 		}
 		s.setCursor(d.Producer, cursor, e)
@@ -132,9 +128,6 @@ func (s *sorter) changed(messageKey uint64) {
 // add takes a reading of a message, unless the index has one as good.
 func (s *sorter) add(reading *scene.Message) {
 	m := s.message(reading.Key)
-	if m.Legacy && !reading.Legacy && m.Says == call.FollowUp && m.Place == reading.Place {
-		reading.Name = m.Name // An earlier release made a row of the name that it guessed in a foreign text, and that may have decisions.
-	}
 	if !m.hasCome() {
 		s.keep(reading)
 	} else if best, differs := m.With(reading); differs {
@@ -153,7 +146,7 @@ func (s *sorter) keep(reading *scene.Message) {
 		s.head.Arrivals++
 		s.head.Awaited -= oneIf(m.Awaited)
 		m.Awaited = false
-		m.Arrival, m.Pin, m.Legacy = s.head.Arrivals, reading.Pin, reading.Legacy
+		m.Arrival, m.Pin = s.head.Arrivals, reading.Pin
 	}
 	m.Producer, m.Call, m.Quoted = reading.Producer, reading.Call, reading.Quoted
 	m.noteCarrier(reading)

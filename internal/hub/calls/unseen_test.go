@@ -153,7 +153,7 @@ func TestAPhonesOwnNumberJoinsOnlyItsOwnPleas(t *testing.T) {
 	for forItself, want := range map[bool]int{true: 1, false: 2} {
 		d := newDesk(t)
 		for _, c := range []call.Call{d.says("sms-1", call.Danger, "trapped", "12 elm"), d.says("sms-1", call.Danger, "on a roof", "")} {
-			c.Contact, c.Bare = "+15045550142", forItself
+			c.Contact, c.AboutSenderOnly = "+15045550142", forItself
 			d.deliver(c)
 		}
 		if len(d.rows()) != want {
@@ -168,7 +168,7 @@ func TestOnlyACorrectionThatTellsOfLessLowersUrgency(t *testing.T) {
 		signs, want plight.Signs
 	}{{call.FollowUp, 0, plight.Dying}, {call.Danger, 0, plight.Dying}, {call.Danger, plight.Hurt, plight.Hurt}, {call.TakenBack, 0, 0}} {
 		d := newDesk(t)
-		plea, first, second := d.says("ana", call.Danger, "not breathing", "60 elm"), d.says("ana", call.FollowUp, "it is 65", ""), d.says("ana", c.says, "it is 66", "")
+		plea, first, second := d.says("ana", call.Danger, "not breathing", "60 elm"), d.says("ana", call.FollowUp, "it is 65", ""), d.says("ana", c.says, "sorry, it is 66", "")
 		plea.Plight.Signs, first.Corrects, second.Corrects, second.Plight.Signs = plight.Dying, plea.Key, first.Key, c.signs
 		if d.deliver(plea, first, second); d.read(1).signs != c.want {
 			t.Errorf("%+v leaves %+v", c, d.read(1))
@@ -222,7 +222,7 @@ func TestAReplyToALateClosingReopensItsRow(t *testing.T) {
 	closedAt := noon.Add(4 * time.Hour)
 	must(d.Decide(t.Context(), call.Decision{ID: "C-p1-1", State: call.Closed, By: "ops"}, closedAt))
 	reply := d.says("ana", call.FollowUp, "wrong house", "")
-	reply.Late, reply.Received = true, closedAt.Add(time.Minute)
+	reply.Language, reply.Received = call.Familiar, closedAt.Add(time.Minute)
 	if d.deliver(reply); d.read(1).State != call.Open {
 		t.Error("the board is", d.board())
 	}

@@ -31,6 +31,7 @@ const (
 	oldCells           // map cell, row: nothing
 	oldFolds           // hash of producer, seq: a call of format 4 that stood for others
 	oldStates          // a message's key: its oldState
+	oldTimes           // an entry's Unix millisecond: the number of messages that had come before the first such entry
 	oldVersions        // the list's version as an earlier release counted it: the Counts.Version then
 )
 
@@ -205,7 +206,7 @@ func (u upgrade) excuse(m *scene.Message) {
 	last := home.Decision()
 	decidedSince := last.Stamp == u.oldRow(home.number()).Decision.Stamp && written < last.Order
 	if fromBeforeCall || decidedSince && !helps {
-		m.Pin = scene.Pin{Row: home.number(), Fixed: true}
+		m.Row, m.Fixed, m.Shared, m.NotBefore = home.number(), true, false, 0
 		if home.State() != call.Open {
 			u.message(m.Key).Note(scene.Mark{Stamp: last.Stamp, State: last.State})
 		}
@@ -220,7 +221,8 @@ func (u upgrade) preview(m *scene.Message) (home *row, helps bool) {
 		}
 		helps = helps || slices.Contains([]uint64{p.Placed, p.Named, p.Contact}, m.Key)
 	}
-	return home, helps && !m.Aside
+	placesAHazard := m.Hazards != 0 && m.Place != "" && !m.MentionsSender
+	return home, helps && !m.PlacesNobody && !placesAHazard
 }
 
 // pinOrder keeps a message of format 5 behind those of its sender's from other cloudlets that came first, as that format sorted it.
@@ -281,7 +283,8 @@ func (u upgrade) echoedRow(m *scene.Message, echo uint64) uint64 {
 	if saidMore || shown.Text != m.Text || !m.OnSpot(shown.At) {
 		return 0
 	}
-	m.Shared, u.message(r.First).Pin = true, scene.Pin{Row: r.number(), Fixed: u.message(r.First).Fixed, Shared: true}
+	first := u.message(r.First)
+	m.Shared, first.Row, first.Shared, first.NotBefore = true, r.number(), true, 0
 	u.changed(r.First)
 	return r.number()
 }
@@ -289,8 +292,8 @@ func (u upgrade) echoedRow(m *scene.Message, echo uint64) uint64 {
 // decide is sorter.decide. An old decision names the messages that its row had then.
 func (u upgrade) decide(e *call.Entry) {
 	d := *e.Decision
-	if d.Key != 0 {
-		u.sorter.decide(e)
+	if d.Key != 0 || u.format >= format6 {
+		u.decideByEffect(e)
 		return
 	}
 	d.Key, d.Blind = nameOf("decision", u.head.Entries, e.At.UnixNano()), true
@@ -303,7 +306,7 @@ func (u upgrade) decide(e *call.Entry) {
 	switch {
 	case u.format == format4:
 		u.decideInFormat4(&d, e.At)
-	case u.checkInFormat6(&d) != nil:
+	case u.checkState(&d) != nil:
 		u.apply(&d, true)
 	default:
 		d.Effect, _ = u.effectOf(&d, d.Key, e.At)
@@ -466,9 +469,9 @@ func (u upgrade) addOfFormat4(m *scene.Message) {
 		u.putJSON(key(upgradeTable, oldFolds, hashOf(m.Producer), m.Seq), m.Call)
 	}
 	if wasAGuess := m.Says == call.AllClear || m.Says == call.Corrected; wasAGuess {
-		m.Says, m.Aside = call.FollowUp, true
+		m.Says, m.PlacesNobody = call.FollowUp, true
 	}
-	m.Pin = scene.Pin{Row: r.Number, Fixed: true}
+	m.Row, m.Fixed = r.Number, true
 	u.keep(m)
 }
 

@@ -16,6 +16,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/model/call"
 	"crest/internal/model/rules"
+	"crest/internal/model/scene"
 )
 
 // upgraded is a ledger whose first entries are an earlier release's.
@@ -112,6 +113,68 @@ func TestTheRowsAndDecisionsOfFormat5Stand(t *testing.T) {
 	shared.History = slices.DeleteFunc(shared.History, func(p Past) bool { return p.Message != nil && p.Seq == 650 })
 	if err := d.differences(was); err != nil {
 		t.Error(err)
+	}
+}
+
+// The fixtures are of commits 2a105fa and 2664c3bb: random conversations of 120 phones, forms and SMS senders at two cloudlets, with random decisions.
+func TestTheRowsAndDecisionsOfFormats6And7Stand(t *testing.T) {
+	for _, name := range []string{"format6", "format7"} {
+		d, was := upgradedDesk(t, name)
+		if err := d.differences(was); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		for _, want := range was.Rows {
+			got := check(d.Row(want.ID, math.MaxInt, math.MaxInt))
+			if got.Name != want.Name || got.Owner != want.Owner || got.AllClear != want.AllClear || got.Version != want.Version || got.LatestText != want.LatestText {
+				t.Errorf("%s: got %+v, want %+v", name, got, want)
+			}
+		}
+	}
+}
+
+// A hub that lags may store an old entry only after its upgrade, and must still seal the same files as the others.
+func TestAnOldEntryIsStoredAgainInTheSameBytes(t *testing.T) {
+	file := check(os.Open("testdata/format7.json.gz"))
+	defer file.Close()
+	var stored struct{ Journal []json.RawMessage }
+	must(json.NewDecoder(check(gzip.NewReader(file))).Decode(&stored))
+	for _, text := range stored.Journal {
+		var e call.Entry
+		if must(json.Unmarshal(text, &e)); string(check(json.Marshal(&e))) != string(text) {
+			t.Fatalf("%s comes back as %s", text, check(json.Marshal(&e)))
+		}
+	}
+}
+
+func TestAnOldDecisionIsRefusedOnlyIfItWasOvertaken(t *testing.T) {
+	const format7 = 7
+	for name, c := range map[string]struct {
+		message, colleague bool
+		refused            bool
+	}{"nothing comes between": {}, "a message does": {message: true, refused: true}, "a colleague does": {colleague: true, refused: true}} {
+		d := newDesk(t)
+		x, made := newDraftIndex(d.db), noon.Add(time.Hour)
+		deliver := func(text string, at time.Time) {
+			e := entryOf(scene.Message{Producer: "p1", Call: d.says("ana", call.Danger, text, "12 elm")})
+			e.Format, e.At = format7, at
+			x.take(e)
+		}
+		deliver("we are trapped", noon)
+		deliver("hurry", noon)
+		// Its release had given the row a lower version than today's rules do.
+		ours := &call.Decision{ID: "C-p1-1", State: call.Acknowledged, Seen: 1, Owner: new("boat 3")}
+		ours.Effect, _ = x.effectOf(ours, 1, made)
+		if c.message {
+			deliver("the roof is going", made)
+		}
+		if c.colleague {
+			theirs := &call.Decision{ID: "C-p1-1", State: call.Acknowledged, Seen: 2, Owner: new("boat 7")}
+			theirs.Effect, _ = x.effectOf(theirs, 2, made)
+			x.take(&call.Entry{Format: format7, Decision: theirs})
+		}
+		if x.take(&call.Entry{Format: format7, Decision: ours}); x.rows()[0].has(1) == c.refused {
+			t.Errorf("if %s, the row is %+v", name, x.rows()[0])
+		}
 	}
 }
 

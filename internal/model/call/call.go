@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"crest/internal/base/wire"
 	"crest/internal/model/geo"
@@ -20,6 +21,7 @@ type Word byte
 // The words. All but Danger follow an earlier call of the same sender.
 const (
 	Danger Word = iota
+	// AllClear says that the trouble of a call is over: of those in Ends, or of the one that it corrects.
 	AllClear
 	TakenBack
 	// Corrected replaces a call with a report that tells of no danger.
@@ -52,14 +54,12 @@ type Call struct {
 	CorrectsID ShortID `json:"corrects_id,omitempty"`
 	// Stray means that it travels only because the report that it corrects may be a call at another cloudlet.
 	Stray bool `json:"stray,omitempty"`
-	// Late means that a later word came over FollowFor after its sender's last call. It matters only while a row of theirs is open.
-	Late bool `json:"late,omitempty"`
-	// Ends has the Key of each call that its cloudlet found an all-clear to end. A correction has none, nor has an earlier release's all-clear.
+	// WasLate is one of the OldJudgements.
+	WasLate bool `json:"late,omitempty"`
+	// Ends has the Key of each of its sender's calls whose trouble an all-clear says is over. Only the reader can tell that, from two texts side by side,
+	// so a call that the cloudlet lacks is not among them. Package scene decides whether that ends any row. Without Ends, an all-clear is of any call.
 	Ends []uint64 `json:"ends,omitempty"`
-	// Only the entries of format 5 have these. Formerly is the key that the corrected call had in format 4, and
-	// Likeness is a hash of the report's content, by which an imported copy was known.
-	Formerly uint64 `json:"formerly,omitempty"`
-	Likeness uint64 `json:"origin,omitempty"`
+	Format5
 	// Relayed means that the report was imported, and its sender was not at the cloudlet.
 	Relayed  bool   `json:"relayed,omitempty"`
 	Reporter string `json:"reporter,omitempty"`
@@ -78,23 +78,9 @@ type Call struct {
 	// Listed names the place of the gazetteer that the position is that of, if any. Area is another name that goes with an address, such as its town.
 	Listed string `json:"listed,omitempty"`
 	Area   string `json:"area,omitempty"`
-	// Aside means that a later word names a place of other trouble than its sender's calls, so its place and contact may be someone else's.
-	Aside bool `json:"aside,omitempty"`
-	// Unrelated means that a later word tells of other trouble than its sender's calls, and has no address, no contact and no word of its sender.
-	Unrelated bool `json:"unrelated,omitempty"`
-	// Bare means that a later word gives nothing but a place or a contact, or that a call speaks of no third person.
-	// Reports means that a later word has a subject of its own, so that a stranger may begin with it.
-	Bare    bool `json:"bare,omitempty"`
-	Reports bool `json:"reports,omitempty"`
-	// OfSender means that a later word with a place speaks of its sender, and OfOther of someone else: "He is at 40 Oak Avenue". With both, the place may be either's.
-	OfSender bool `json:"of_sender,omitempty"`
-	OfOther  bool `json:"of_other,omitempty"`
-	// Vague means that a correction names no danger, and Uncounted that it gives no number of people. Its Plight has guesses for those.
-	Vague     bool `json:"vague,omitempty"`
-	Uncounted bool `json:"uncounted,omitempty"`
+	Facts
+	OldJudgements
 
-	// Overtaken means that good news was sent before a call that came sooner.
-	Overtaken bool `json:"overtaken,omitempty"`
 	// Handled, only on a cloudlet's own page, means that somebody elsewhere has acted on a call of an earlier day.
 	Handled bool `json:"handled,omitempty"`
 
@@ -169,6 +155,11 @@ func (c *Call) OldKey(producer string, seq uint64) uint64 {
 func digest(w wire.Writer) uint64 {
 	sum := sha256.Sum256(w)
 	return max(binary.BigEndian.Uint64(sum[:]), 1)
+}
+
+// WordsOf returns the runs of letters and digits in a text.
+func WordsOf(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 // SenderKey stands for a reporter in 48 bits, at every cloudlet. It is 0 unless the reporter names one device.

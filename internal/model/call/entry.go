@@ -24,9 +24,9 @@ func (s *State) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Format is that of new entries. A rule that changes rows or versions holds only for the entries of the format that brought it,
-// since a decision that was once confirmed could otherwise be refused when the journal is read again.
-const Format = 7
+// Format is that of new entries. It must rise with any rule that changes rows or versions: a decision names the version that its maker
+// saw, and one of an earlier format is not held to that, since it could otherwise be refused when the journal is read again.
+const Format = 8
 
 // Entry is one addition to the ledger's journal of calls.
 type Entry struct {

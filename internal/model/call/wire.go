@@ -134,6 +134,10 @@ const (
 	waterField
 	countField
 	markField
+	factsField
+	hazardsField
+	nounField
+	writtenField
 )
 
 // choice codes a number that often has the very same value, and step one of which only the size is alike.
@@ -154,11 +158,11 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 	newBoot := c.Origin.Producer != last.Origin.Producer || c.Origin.Boot != last.Origin.Boot || c.Origin.IsZero() != last.Origin.IsZero()
 	skipped := c.Origin.Counter - last.Origin.Counter - (c.Seq - last.Seq) // an origin's counter mostly keeps step with the seq
 	flags := uint64(c.Says) | plightBit*bitsOf(
-		c.Plight != plight.Plight{}, c.PrecisionM > 0, c.Bare, c.Event != 0,
-		c.AtSite, c.Indirect, c.Crowd, c.Aside, c.Reports, c.Unrelated, c.HasPhotos,
+		c.Plight != plight.Plight{}, c.PrecisionM > 0, c.WasBare, c.Event != 0,
+		c.AtSite, c.Indirect, c.Crowd, c.WasAside, c.WasReport, c.WasUnrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
-		c.Late, len(c.Ends) > 0, c.OfSender, c.Vague, c.Uncounted, c.OfOther, c.Overtaken, c.Handled,
+		c.WasLate, len(c.Ends) > 0, c.WasOfSender, c.WasVague, c.WasUncounted, c.WasOfOther, c.WasOvertaken, c.Handled,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -227,7 +231,7 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
 	c.Crowd, c.Ticked, c.Flood, c.AtSite = flags&crowdBit != 0, flags&tickedBit != 0, flags&floodBit != 0, flags&atSiteBit != 0
-	c.Indirect, c.Aside, c.Bare, c.Reports = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
+	c.Indirect, c.WasAside, c.WasBare, c.WasReport = flags&indirectBit != 0, flags&asideBit != 0, flags&bareBit != 0, flags&reportsBit != 0
 	c.Origin, c.Relayed, c.MayBeStale = last.Origin, flags&relayedBit != 0, flags&staleBit != 0
 	if c.Personal = flags&personalBit != 0; flags&newBootBit != 0 {
 		c.Origin = report.ReadOriginID(r)
@@ -252,7 +256,7 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if flags&correctsBit != 0 {
 		c.Corrects = r.Fixed64()
 	}
-	if c.Stray, c.Unrelated = flags&strayBit != 0, flags&unrelatedBit != 0; flags&noIDBit == 0 {
+	if c.Stray, c.WasUnrelated = flags&strayBit != 0, flags&unrelatedBit != 0; flags&noIDBit == 0 {
 		c.ID = ShortID(r.Fixed32())
 	}
 	if flags&correctsIDBit != 0 {
@@ -274,9 +278,9 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if flags&eventBit != 0 {
 		c.Event = choice(f, eventField, 0)
 	}
-	c.OfSender, c.OfOther, c.Overtaken = flags&ofSenderBit != 0, flags&ofOtherBit != 0, flags&overtakenBit != 0
-	c.Vague, c.Uncounted, c.Handled = flags&vagueBit != 0, flags&uncountedBit != 0, flags&handledBit != 0
-	if c.Late = flags&lateBit != 0; flags&endsBit != 0 {
+	c.WasOfSender, c.WasOfOther, c.WasOvertaken = flags&ofSenderBit != 0, flags&ofOtherBit != 0, flags&overtakenBit != 0
+	c.WasVague, c.WasUncounted, c.Handled = flags&vagueBit != 0, flags&uncountedBit != 0, flags&handledBit != 0
+	if c.WasLate = flags&lateBit != 0; flags&endsBit != 0 {
 		for range r.Len() {
 			c.Ends = append(c.Ends, r.Fixed64())
 		}
@@ -292,9 +296,12 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	return c
 }
 
-// writeTexts says which are not empty, and gives those.
+// factsBit follows those of the texts.
+const factsBit = 1 << 11
+
+// writeTexts says which are not empty and whether there are Facts, and gives those.
 func (c *Call) writeTexts(f fields) {
-	var present uint64
+	present := factsBit * bitsOf(c.bits() != 0)
 	for i, text := range c.texts() {
 		present |= bitsOf(*text != "") << i
 	}
@@ -304,6 +311,9 @@ func (c *Call) writeTexts(f fields) {
 			f.Text(squeeze.Field(i), *text)
 		}
 	}
+	if present&factsBit != 0 {
+		c.Facts.write(f, c.Received)
+	}
 }
 
 func (c *Call) readTexts(f fields) {
@@ -312,6 +322,9 @@ func (c *Call) readTexts(f fields) {
 		if present>>i&1 == 1 {
 			*text = f.Text(squeeze.Field(i), "")
 		}
+	}
+	if present&factsBit != 0 {
+		c.Facts = readFacts(f, c.Received)
 	}
 }
 

@@ -132,7 +132,7 @@ func (d *draft) forget(gone *version) {
 
 // restatedBy reports whether a later word gives nothing but what a household shows.
 func (h *household) restatedBy(v *version) bool {
-	if v.Says != call.FollowUp || v.Aside || v.early {
+	if v.Says != call.FollowUp || v.aside || v.early {
 		return false
 	}
 	return !h.lacks(v) && !h.differs(v) && (v.Place == "" || v.Place == h.Place)

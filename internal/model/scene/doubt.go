@@ -40,14 +40,14 @@ func (h *household) lacksPosition(v *version) bool {
 // showInDoubt gives a word that has just been filed a row of its own, if its row does not show all that it gives.
 func (s *sorter) showInDoubt(v *version, plain bool) {
 	filedIn := v.home
-	if h := filedIn.household(); v.Fixed || v.replaced || !h.lacks(v) || v.Unrelated && h.canBeFound() {
+	if h := filedIn.household(); v.Fixed || v.replaced || !h.lacks(v) || v.unrelated && h.canBeFound() {
 		return
 	}
 	d := s.doubt
 	switch {
 	case !s.restates(v):
 		d = s.begin(v, call.Apart)
-		if known := s.households(v); !positioned(&v.Call) && !v.Aside && onOneSpot(known, v) {
+		if known := s.households(v); !positioned(&v.Call) && !v.aside && onOneSpot(known, v) {
 			d.placed, d.Near = known[0].draft.placed, true
 		}
 		d.Follows, s.doubt = filedIn.Row, d
@@ -69,7 +69,7 @@ func (s *sorter) showInDoubt(v *version, plain bool) {
 // alertOtherRows counts a message in each other row of its sender's that it may be about, so that none is decided on without it.
 func (s *sorter) alertOtherRows(v *version) {
 	tellsMore, namesItsPlace := v.Says == call.Danger || v.Says == call.FollowUp, v.House != "" || v.Name != ""
-	if !tellsMore || namesItsPlace || v.previous != nil || v.Legacy || v.Flood || v.early {
+	if !tellsMore || namesItsPlace || v.previous != nil || v.Lone || v.Flood || v.early {
 		return
 	}
 	for _, h := range s.households(v) {
@@ -101,8 +101,10 @@ func (s *sorter) rowWithoutCall(v *version) *draft {
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.
 func (h *household) isPlacedBy(v *version) bool {
 	sameHands := !fromForm(v) && (call.IsDoubt(h.Kind) || sameContact(h.Contact, v.Contact))
-	changedSubject := slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return earlier.Reports })
-	return v.Bare && !v.Legacy && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
+	changedSubject := slices.ContainsFunc(h.draft.messages, func(earlier *version) bool {
+		return earlier.NewSubject && earlier.Language != call.Foreign && earlier.PleaChance == 0
+	})
+	return v.OnlyPlaceOrContact && sameHands && !changedSubject && h.House == "" && h.draft.Follows == 0
 }
 
 func (d *draft) noteFollower(follower *draft) {

@@ -88,7 +88,7 @@ func (h *household) elsewhere(v *version) bool {
 // mayBeFarFrom reports whether a message brings its sender's pin to a third person's address, which only a hub with a street file can compare.
 func (h *household) mayBeFarFrom(v *version) bool {
 	bringsOwnPin := positioned(&v.Call) && !v.Indirect && v.Corrects == 0 && v.Says != call.AllClear
-	return bringsOwnPin && !v.Legacy && h.House != "" && !h.Bare && !positioned(&h.Call)
+	return bringsOwnPin && !v.PinPlacesAnyone && h.House != "" && !h.AboutSenderOnly && !positioned(&h.Call)
 }
 
 // differs reports whether a message gives another place or another contact.
@@ -106,7 +106,7 @@ func placeWords(c *call.Call) string { return cmp.Or(c.Place, c.Detail) }
 
 // placesAnother reports whether a call gives the first place, while it or the household's is about a third person, who may be anywhere.
 func (h *household) placesAnother(v *version) bool {
-	return placeWords(&h.Call) == "" && placeWords(&v.Call) != "" && (!h.Bare || !v.Bare)
+	return placeWords(&h.Call) == "" && placeWords(&v.Call) != "" && (!h.AboutSenderOnly || !v.AboutSenderOnly)
 }
 
 // matches reports whether a message of the same sender has a sure sign of this household. A pin is none: all who use a shelter's tablet have the same.
@@ -123,7 +123,7 @@ func (h *household) hasContactOf(v *version) bool {
 // textsForAnother reports whether a call's contact is only the number that it was texted from, while it or the household's is about a third person.
 func (h *household) textsForAnother(v *version) bool {
 	isTextedCall := v.Says == call.Danger && isTexted(v)
-	return isTextedCall && !v.Legacy && (!h.Bare || !v.Bare)
+	return isTextedCall && (!h.AboutSenderOnly || !v.AboutSenderOnly)
 }
 
 func isTexted(v *version) bool { return strings.HasPrefix(v.Reporter, call.TextPrefix) }
@@ -139,8 +139,8 @@ func (h *household) repeats(v *version) bool {
 
 // pleadsAgain reports whether a call tells of the household's trouble from its pin, and brings no person, place or contact.
 func (h *household) pleadsAgain(v *version) bool {
-	sameTrouble := v.Kind == "" || v.Kind == h.Kind || h.Bare // or any, of those who called for themselves
-	bringsNothing := v.Bare && v.Place == "" && v.Contact == ""
+	sameTrouble := v.Kind == "" || v.Kind == h.Kind || h.AboutSenderOnly // or any, of those who called for themselves
+	bringsNothing := v.AboutSenderOnly && v.Place == "" && v.Contact == ""
 	sameHands := !fromForm(v) && !h.draft.passed
 	return h.samePin(v) && sameTrouble && bringsNothing && sameHands
 }
@@ -189,7 +189,7 @@ func (s *sorter) fixedRow(v, corrected *version) (d *draft, plain bool) {
 	case v.Says == call.Danger, corrected != nil && corrected.home == d:
 		return d, true
 	case v.Says == call.FollowUp:
-		return d, !v.Aside && !d.household().elsewhere(v)
+		return d, !v.aside && !d.household().elsewhere(v)
 	}
 	return rowOfWord([]*household{d.household()}, v, nil)
 }
@@ -202,7 +202,7 @@ func rowOfWord(known []*household, v, corrected *version) (d *draft, plain bool)
 	switch {
 	case len(sure) > 0:
 		h, plain := meant(sure, v)
-		return h.draft, plain && !v.Aside
+		return h.draft, plain && !v.aside
 	case len(pinned) > 0:
 		return pinned[0].draft, len(pinned) == 1 && (len(known) == 1 || v.Says != call.FollowUp) && !mayBeAStrangers(pinned[0], v)
 	case len(fitting) > 0:
@@ -227,7 +227,7 @@ func mayBeAStrangers(h *household, v *version) bool {
 		brings := v.Contact != "" && !sameContact(h.Contact, v.Contact) || v.House != "" && v.House != h.House || v.Name != "" && v.Name != h.Name
 		return brings || fromForm(v)
 	case call.FollowUp:
-		return !v.Bare || v.Aside || h.draft.passed
+		return !v.OnlyPlaceOrContact || v.aside || h.draft.passed
 	}
 	return false
 }
@@ -236,7 +236,7 @@ func fromForm(v *version) bool { return strings.HasPrefix(v.Reporter, report.For
 
 // mayBeginAnother reports whether a later word that is not plainly a household's looks like the start of someone else's report.
 func (h *household) mayBeginAnother(v *version) bool {
-	return fromForm(v) || v.Reports || h.lacks(v) || h.differs(v) || v.Place != "" && v.Place != h.Place
+	return fromForm(v) || v.NewSubject || h.lacks(v) || h.differs(v) || v.Place != "" && v.Place != h.Place
 }
 
 // hasLeft reports whether an all-clear differs from a household only by its pin, as that of someone who was rescued does.

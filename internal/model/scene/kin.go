@@ -15,7 +15,7 @@ import (
 // A phone is one person's. Any other device may pass from hand to hand, so only its last calls count.
 func (s *sorter) findKin(d *draft) {
 	v := d.first
-	if v.Fixed || d.Flood {
+	if v.Fixed || v.Lone || d.Flood {
 		return
 	}
 	for _, h := range s.households(v) {
@@ -35,17 +35,19 @@ func (s *sorter) findKin(d *draft) {
 // Among kin, a word goes on from the last call, unless it says whom it is about.
 func meant(households []*household, v *version) (h *household, plain bool) {
 	h = households[0]
-	if len(h.draft.kin) == 0 || v.Says != call.FollowUp || v.Legacy {
+	if len(h.draft.kin) == 0 || v.Says != call.FollowUp {
 		return h, len(households) == 1
 	}
 	isApart := func(other *household) bool { return !slices.Contains(h.draft.kin, other.draft) }
-	if mayBeEithers := v.OfSender && v.OfOther; mayBeEithers || slices.ContainsFunc(households[1:], isApart) {
+	if mayBeEithers := v.ofSender && v.ofOther; mayBeEithers || slices.ContainsFunc(households[1:], isApart) {
 		return h, false
 	}
-	isSubject := func(d *draft) bool { return v.OfSender && d.head.Bare || v.OfOther && !d.head.Bare }
+	isSubject := func(d *draft) bool {
+		return v.ofSender && d.head.AboutSenderOnly || v.ofOther && !d.head.AboutSenderOnly
+	}
 	subjects := slices.DeleteFunc(slices.Clone(households), func(other *household) bool { return !isSubject(other.draft) })
 	switch {
-	case len(subjects) == 1 || len(subjects) > 1 && v.OfSender:
+	case len(subjects) == 1 || len(subjects) > 1 && v.ofSender:
 		return subjects[0], !subjects[0].differs(v)
 	case len(subjects) > 1 || slices.ContainsFunc(h.draft.kin, isSubject):
 		return h, false
@@ -79,7 +81,7 @@ func showToKin(ordered []*version) {
 // by a message that would else open no row with a place.
 func (d *draft) needs(v *version, kin *draft) bool {
 	h := d.household()
-	if v.Legacy && d.first.Legacy || d.standing == 0 || h.differs(withoutLandmark(v)) {
+	if d.standing == 0 || h.differs(withoutLandmark(v)) {
 		return false
 	}
 	placedApart := h.isSurelyAwayFrom(kin.named) || h.isSurelyAwayFrom(kin.placed)
@@ -97,7 +99,7 @@ func (d *draft) needs(v *version, kin *draft) bool {
 
 // isSurelyAwayFrom is false for a later word that does not say whose place it gives: "next to 14 Elm Street".
 func (h *household) isSurelyAwayFrom(v *version) bool {
-	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.OfSender != v.OfOther)
+	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.ofSender != v.ofOther)
 }
 
 // isReopenedAfter reports whether a decision since a message has left a row anything but closed.

@@ -19,7 +19,8 @@ func drawTexts(t *rapid.T) (sent []scene.Message) {
 		if n > 0 && rapid.Bool().Draw(t, "a word") {
 			m.Says = call.FollowUp
 		}
-		if m.Bare = rapid.Bool().Draw(t, "bare"); device == "sms-1" {
+		m.AboutSenderOnly = rapid.Bool().Draw(t, "bare")
+		if m.OnlyPlaceOrContact = m.AboutSenderOnly && m.Says != call.Danger; device == "sms-1" {
 			m.Contact = "+15045550142"
 		}
 		sent = append(sent, at(rapid.SampledFrom([]string{"", "", "12 elm", "7 oak"}).Draw(t, "house"), m))
@@ -84,7 +85,7 @@ func TestADecisionStaysWithTheCallThatItWasMadeOn(t *testing.T) {
 			made, madeOn[uint64(i+1)] = append(made, decide(uint64(i+1), 0, row, call.Acknowledged)), row.First
 		}
 		word := at("9 fir", from(sent[0].Reporter, len(sent)+1, call.FollowUp, "he is at 9 fir"))
-		word.Contact, word.Bare, word.OfOther = sent[0].Contact, true, true
+		word.Contact, word.OnlyPlaceOrContact, word.Whose = sent[0].Contact, true, call.Anothers
 		for _, row := range scene.Rows(append(sent, word), made) {
 			if slices.ContainsFunc(row.Decisions, func(d scene.Decided) bool { return madeOn[d.Key] != row.First }) {
 				t.Fatalf("%+v has another row's decision", row)

@@ -81,8 +81,8 @@ func (m *Mark) isPartedFrom(other *Mark) bool {
 	return m.Apart || other.Apart || m.Restored != other.Restored
 }
 
-// saw reports whether a decision's maker knew of an earlier one.
-func (m *Mark) saw(earlier *Mark) bool {
+// Knows reports whether a decision's maker knew of an earlier one.
+func (m *Mark) Knows(earlier *Mark) bool {
 	if m.isPartedFrom(earlier) {
 		return slices.Contains(m.Saw, earlier.Key)
 	}
@@ -118,7 +118,7 @@ func (m *Message) hearingOf(as call.Role, before uint64) (h hearing) {
 func (h hearing) isOverruled(i int, by func(later *Mark) bool) bool {
 	return slices.ContainsFunc(h[i+1:], func(later heard) bool {
 		counts := !later.undone && (h[i].Lapsed || !later.Lapsed)
-		return counts && by(later.Mark) && later.saw(h[i].Mark)
+		return counts && by(later.Mark) && later.Knows(h[i].Mark)
 	})
 }
 
@@ -193,7 +193,7 @@ func Disputed(marks []Mark, clash func(a, b uint64) bool) bool {
 	}
 	h := row.hearingOf(call.Filed, math.MaxUint64)
 	wereSeen := func(i, j int) bool {
-		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.saw(h[i].Mark) && later.saw(h[j].Mark) })
+		return slices.ContainsFunc(h[j+1:], func(later heard) bool { return later.Knows(h[i].Mark) && later.Knows(h[j].Mark) })
 	}
 	for i, a := range h {
 		isLast := !wereSeen(i, i)
@@ -202,7 +202,7 @@ func Disputed(marks []Mark, clash func(a, b uint64) bool) bool {
 		}
 		for j := i + 1; j < len(h); j++ {
 			b := h[j]
-			if acrossACut := b.isPartedFrom(a.Mark) && !b.saw(a.Mark); !acrossACut || wereSeen(i, j) {
+			if acrossACut := b.isPartedFrom(a.Mark) && !b.Knows(a.Mark); !acrossACut || wereSeen(i, j) {
 				continue
 			}
 			leaveOtherStates := isLast && !wereSeen(j, j) && a.State != b.State

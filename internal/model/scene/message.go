@@ -21,8 +21,6 @@ type Message struct {
 	call.Call
 	// Quoted means that it came with a decision, and not from its cloudlet.
 	Quoted bool
-	// Legacy means that it first came in an entry before format 7, and is sorted by the rules of that time.
-	Legacy bool
 	// Marks are sorted by their Stamp.
 	Marks []Mark
 	Pin
@@ -36,9 +34,15 @@ type Pin struct {
 	Fixed bool
 	// Shared means that strangers are in that row too.
 	Shared bool
+	// Lone means that the message ties its row to no other of its sender's, and alerts none.
+	Lone bool
+	// PinPlacesAnyone means that its sender's own position may fill the row of a relative who has an address.
+	PinPlacesAnyone bool
 	// NotBefore is the earliest Unix millisecond at which it is sorted.
 	NotBefore uint64
 }
+
+func (p Pin) isPinned() bool { return p.Row != 0 || p.Fixed || p.Shared || p.NotBefore != 0 }
 
 // Home returns the cloudlet at which the message was written.
 func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
@@ -46,10 +50,9 @@ func (m *Message) Home() string { return cmp.Or(m.Origin.Producer, m.Producer) }
 // Beats reports whether m is the better of two readings of one report. A report is read again when a hold ends, when it is
 // carried to another cloudlet, and after a lost answer. A quote always loses. A plea beats any other word, and then the reader that knew more wins.
 func (m *Message) Beats(other *Message) bool {
-	bothLegacy := m.Legacy && other.Legacy
 	merits := func(m *Message) []bool {
-		cameFirst := call.IsDoubt(m.Kind) && !bothLegacy // It is a caller's only when it is read again.
-		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome() && !m.Legacy, m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home(), cameFirst}
+		cameFirst := call.IsDoubt(m.Kind) // It is a caller's only when it is read again.
+		return []bool{!m.Quoted, m.Says == call.Danger, m.isBareCount() && m.isFromHome(), m.hasWitnesses(), m.Corrects != 0, m.Seq != 0, m.Producer == m.Home(), cameFirst}
 	}
 	encoded := func(m *Message) (w wire.Writer) {
 		w.Text(m.Producer)

@@ -22,6 +22,7 @@ func (m Moment) Compare(other Moment) int {
 // version is a message while its sender's are being sorted.
 type version struct {
 	Message
+	relation
 	moment Moment
 	// final is the version that stands for its family in the end, and previous the one that it replaces, or nil.
 	final, previous *version

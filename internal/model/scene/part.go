@@ -63,6 +63,8 @@ type Face struct {
 	Placed, Named, Contact uint64
 	// Near means that Placed is of another row of its sender's, and so is good only to a building.
 	Near bool
+	// AtSite means that the position of Placed is only where its sender has fled to.
+	AtSite bool
 	// Latest has its newest words.
 	Latest uint64
 	Event  uint64
@@ -80,6 +82,8 @@ type Item struct {
 	// State is that of the decision which stands on it. It is empty if nobody has decided on it.
 	State    call.State
 	Replaced bool
+	// AtSite is as in a Face.
+	AtSite bool
 	// Speaks means that it has words, and stands.
 	Speaks bool
 	// Weighs means that its plight counts for the row.
@@ -190,14 +194,14 @@ func (d *draft) finish() Part {
 	p := d.Part
 	p.First, p.Head, p.Placed, p.Named = d.first.Key, d.head.Key, d.placed.Key, d.named.Key
 	p.Contact, p.Latest, p.Likeness = keyOf(d.contact), keyOf(d.latest()), d.likeness()
-	p.Standing = d.standing > 0
+	p.Standing, p.AtSite = d.standing > 0, d.placed.AtSite
 	for i := range p.Items {
 		it, v := &p.Items[i], d.messages[i]
 		standing := d.markOn(i, math.MaxUint64)
 		if it.Weighs = v.weighs() && !d.onlyPlaces(v); it.Weighs {
 			it.Regraded, it.Recounted, it.Remeasured = v.corrected()
 		}
-		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands() && !v.Overtaken
+		it.State, it.Replaced, it.Speaks = standing.State, v.replaced, v.Text != "" && v.stands() && !v.overtaken
 		for _, count := range v.countedBy { // whoever has seen the count has seen this repeat
 			it.State = cmp.Or(it.State, count.standingMark(it.As, math.MaxUint64).State)
 		}
@@ -233,7 +237,7 @@ func (d *draft) markOn(i int, before uint64) Mark {
 
 // hasMoved reports whether a message has lost one role, and has another in its place. A row that only showed it keeps its own decisions.
 func (v *version) hasMoved(from, to call.Role) bool {
-	return !slices.Contains(v.roles, from) && (v.Legacy || max(from, to) < call.Mentioned)
+	return !slices.Contains(v.roles, from) && max(from, to) < call.Mentioned
 }
 
 // isAnothers reports whether a decision was made on another household's row, which has since lost the marked message to this one.
@@ -257,7 +261,7 @@ func (d *draft) likeness() Likeness {
 	if counted := d.first.home != d; counted || d.Follows != 0 {
 		return Likeness{}
 	}
-	first, free := d.first, d.first.Pin == Pin{} && len(d.Followers) == 0
+	first, free := d.first, !d.first.isPinned() && len(d.Followers) == 0
 	saysMore := func(v *version) bool {
 		return v.Says != call.Danger || EchoOf(&v.Call) != EchoOf(&first.Call) || v.Corrects != 0
 	}
@@ -276,7 +280,7 @@ func (d *draft) latest() *version {
 		if endsAll := v.Says == call.TakenBack && v.Corrects != 0 && d.standing == 0; endsAll {
 			return nil
 		}
-		if v.Text != "" && v.stands() && !v.Overtaken && !v.early && !d.givesWay(v) {
+		if v.Text != "" && v.stands() && !v.overtaken && !v.early && !d.givesWay(v) {
 			return v
 		}
 	}
@@ -292,7 +296,7 @@ func (d *draft) givesWay(v *version) bool {
 		switch {
 		case other == v || other.Text == "" || !other.stands():
 			return false
-		case v.MayBeStale && v.Relayed && v.Aside: // it has only the time of its import
+		case v.MayBeStale && v.Relayed && v.aside: // it has only the time of its import
 			return true
 		case other.Home() == v.Home():
 			return false
@@ -311,6 +315,7 @@ func (f *Face) Shown(message func(key uint64) *Message) Message {
 		contact = message(f.Contact)
 	}
 	shown := compose(message(f.Head), message(f.Placed), message(f.Named), contact, f.Near)
+	shown.AtSite = f.AtSite
 	shown.Received = slices.MinFunc([]time.Time{shown.Received, message(f.First).Received}, time.Time.Compare)
 	return shown
 }

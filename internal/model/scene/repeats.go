@@ -47,7 +47,7 @@ func matchWithHome(run []*version) {
 	for _, v := range run {
 		if v.isFromHome() {
 			next = v
-		} else if last >= 0 && (!v.Legacy || !run[last].Legacy) {
+		} else if last >= 0 {
 			if v.countedThrough = run[last].Origin.Counter; next != nil && next.isBareCount() && next.Where == v.Where {
 				v.countedBy = append(slices.Clip(v.countedBy), next)
 			}

@@ -43,6 +43,7 @@ func (d *draft) shared() bool { return d.Crowd || d.first.Shared }
 // sorter goes through one sender's messages in the order in which they were written.
 type sorter struct {
 	sender uint64
+	past
 	drafts []*draft
 	// called has the rows that the sender has last called about, the newest first.
 	called  []*draft
@@ -72,6 +73,7 @@ func partsOf(sender uint64, messages []*Message) []Part {
 	s := &sorter{sender: sender, byHouse: map[string]*draft{}, byRow: map[uint64]*draft{}}
 	ordered := inOrder(withoutIdleCounts(sender, messages))
 	for i, v := range ordered {
+		s.hear(v)
 		v.Crowd = v.Crowd && v.Says == call.Danger
 		switch {
 		case v.Says == call.Danger:
@@ -132,9 +134,12 @@ func (s *sorter) takeCall(v *version) {
 // take files a message in one row, and shows it in any others that need it.
 func (s *sorter) take(v *version) {
 	corrected, replacesCall := v.replace()
+	if v.Says != call.Danger {
+		s.relate(v)
+	}
 	d, plain := s.rowOf(v, corrected)
 	as, says := call.Filed, v.Says
-	if says == call.FollowUp && v.Text != "" && (!plain || len(d.kin) > 0 && !v.Legacy) {
+	if says == call.FollowUp && v.Text != "" && (!plain || len(d.kin) > 0) {
 		s.unmark(v, d)
 	}
 	needsCall := says == call.AllClear || says == call.TakenBack || v.Stray
@@ -194,7 +199,7 @@ func (s *sorter) begin(v *version, as call.Role) *draft {
 	d.Row, d.Flood = cmp.Or(v.Row, RowOf(call.Ref{Key: v.Key, As: as})), v.Flood
 	if v.Plight.Signs&plight.Dying != 0 {
 		s.dying++
-		d.Flood = d.Flood && (v.Legacy || s.dying > Recent)
+		d.Flood = d.Flood && s.dying > Recent
 	}
 	if v.Crowd {
 		d.Row, d.Crowd, d.Event = v.crowdRow(), true, v.Event
@@ -224,7 +229,7 @@ func (d *draft) file(v *version, as call.Role, says call.Word) {
 }
 
 func (d *draft) fileAt(i int, v *version, as call.Role, says call.Word) {
-	it := Item{Ref: call.Ref{Key: v.Key, As: as}, Moment: v.moment, Says: says}
+	it := Item{Ref: call.Ref{Key: v.Key, As: as}, Moment: v.moment, Says: says, AtSite: v.AtSite}
 	if v.standsForCrowd() {
 		it.Words = nameOf(0, "said", v.Text)
 	}
@@ -268,7 +273,7 @@ func (d *draft) outlasts(allClear *version) bool {
 			return false
 		}
 		for ; v.Says != call.Danger; v = v.previous {
-			if v.Reports { // The call has been corrected to another trouble.
+			if v.NewSubject { // The call has been corrected to another trouble.
 				return true
 			}
 		}
@@ -279,7 +284,7 @@ func (d *draft) outlasts(allClear *version) bool {
 // isIdle reports whether a word comes long after all of its sender's rows were closed, and leads up to no call among those that follow it.
 func (s *sorter) isIdle(v *version, following []*version) bool {
 	correctsShown := v.previous != nil && v.previous.home != nil
-	if !v.Late || correctsShown || len(v.Marks) > 0 || len(s.called) == 0 {
+	if !s.isLate(v) || correctsShown || len(v.Marks) > 0 || len(s.called) == 0 {
 		return false
 	}
 	for _, next := range following {
@@ -321,6 +326,7 @@ func (d *draft) addCall(v, corrected *version) {
 
 // noteCalled makes a row the newest that its sender has called about.
 func (s *sorter) noteCalled(d *draft, v *version) {
+	s.noteCall(v)
 	if v.House != "" {
 		s.byHouse[v.House] = d
 	}
@@ -350,7 +356,7 @@ func (d *draft) longOver(v *version) bool {
 	if len(d.messages) > 0 {
 		last = d.messages[len(d.messages)-1]
 	}
-	repliesToADecision := !v.Legacy && slices.ContainsFunc(last.Marks, func(m Mark) bool {
+	repliesToADecision := slices.ContainsFunc(last.Marks, func(m Mark) bool {
 		return m.Order < v.moment.Milli && v.moment.Milli-m.Order <= uint64(call.FollowFor.Milliseconds())
 	})
 	return v.Received.Sub(last.Received) > call.FollowFor && d.closedBefore(v) && !repliesToADecision

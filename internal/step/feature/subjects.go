@@ -102,10 +102,3 @@ func (s *Subjects) note(r *reading, i int) (isOther bool) {
 	}
 	return isOther
 }
-
-// AreAmong reports whether all third persons of s may be those of an earlier text.
-func (s Subjects) AreAmong(earlier Subjects) bool {
-	isNew := func(noun string) bool { return !slices.Contains(earlier.nouns, noun) }
-	otherSex := earlier.sex != 0 && s.sex&^earlier.sex != 0
-	return !otherSex && !slices.ContainsFunc(s.nouns, isNew)
-}

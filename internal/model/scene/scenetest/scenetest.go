@@ -50,8 +50,10 @@ func message(t *rapid.T, n, count uint64) scene.Message {
 		Received: Noon.Add(rapid.SampledFrom([]time.Duration{time.Second, 0, time.Hour}).Draw(t, "pace") * time.Duration(n)),
 		Says:     call.Word(max(rapid.IntRange(-2, int(call.FollowUp)+2).Draw(t, "says"), 0)),
 		Reporter: text("reporter", "a", "b", "form-c", ""), Text: text("text", "help", "hurry", ""), Contact: text("contact", "", "", "555 0101", "555 0102"),
-		Flood: rarely(t, "flood"), Aside: rarely(t, "aside"), Indirect: rarely(t, "indirect"), Bare: !rarely(t, "not bare"), MayBeStale: rarely(t, "stale"),
+		Flood: rarely(t, "flood"), Indirect: rarely(t, "indirect"), MayBeStale: rarely(t, "stale"),
 	}
+	m.PlacesNobody, m.AboutSenderOnly = rarely(t, "places nobody"), !rarely(t, "of others")
+	m.OnlyPlaceOrContact = m.AboutSenderOnly && m.Says != call.Danger
 	m.Says, m.House = min(m.Says, call.FollowUp), text("house", "", "", "#1 oak", "#2 oak")
 	m.Place, m.PrecisionM = m.House, rapid.SampledFrom([]int32{10, 0, 200}).Draw(t, "precision")
 	if rapid.IntRange(0, 2).Draw(t, "an onlooker") == 2 {

@@ -1,0 +1,82 @@
+package alarm
+
+import (
+	"crest/internal/cloudlet/sms"
+	"crest/internal/model/call"
+	"crest/internal/model/plight"
+	"crest/internal/model/report"
+	"crest/internal/step/feature"
+)
+
+// addFacts gives a message what its own report says. It looks at no other report, so any cloudlet gives the same.
+func (r reader) addFacts(c *call.Call, got *reading) {
+	content, isCall := &got.Report, c.Says == call.Danger
+	if at, given := report.ParseTime(content.Time); given && (content.Relayed || sms.Brought(content)) {
+		c.Written = at.UTC()
+	}
+	c.OnlyPlaceOrContact = isBare(got) && (!isCall || !c.Ticked)
+	if amends := !isCall || c.OnlyPlaceOrContact || content.IsCorrection(); amends && isStrayNoun(got, c.Place) {
+		c.Place, c.Name = "", ""
+	}
+	if content.IsCorrection() && c.Plight != (plight.Plight{}) {
+		stated := r.Extractor.StatedIn(content)
+		c.Vague, c.Uncounted, c.PeopleInField = !stated.Danger, !stated.People && content.People == 0, content.People > 0
+	}
+	var of feature.Subjects
+	if isCall || c.Place != "" {
+		of = r.Extractor.SubjectsOf(content, c.Place)
+		c.Persons = of.Persons()
+	}
+	if isCall {
+		c.Hazards = uint64(got.Kinds &^ r.kindsOfSafety())
+		c.AboutSenderOnly = got.People&^feature.We == 0 && !of.Destination && !of.LeadsFromOther
+	}
+	if !isCall || c.OnlyPlaceOrContact { // Such a plea may only add to a call.
+		r.addLaterFacts(c, got, of)
+	}
+}
+
+// addLaterFacts adds those that matter only after a call. of are the report's subjects, if it has a place.
+func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
+	if c.Says != call.Danger {
+		c.Hazards = uint64(r.trouble(got))
+		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got)
+		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
+		c.NewSubject = r.isOffSubject(got, c) || !c.OnlyPlaceOrContact && !speaksOfDanger
+	}
+	if c.Place != "" {
+		c.Whose = whosePlace(got, of)
+		c.LeadsFromOther, c.PlacesNobody = of.LeadsFromOther && !got.Report.IsCorrection(), of.Destination && !got.Report.IsCorrection()
+	}
+	site := r.Rules.Site(r.producer)
+	c.Here = got.Report.Here && site != nil && c.At == *site
+	switch {
+	case got.Over.Retracts():
+		c.Relief = call.Retraction
+	case got.Over != nil:
+		c.Relief = call.Over
+	}
+	if c.Language = call.Familiar; !got.Danger && r.mayHideAPlea(got) {
+		c.Language = call.Foreign
+	}
+	if nameIsAGuess := c.Language == call.Foreign && c.Listed == ""; nameIsAGuess { // It must not part the text from its address.
+		c.Name = ""
+	}
+}
+
+// isOffSubject reports whether a message that is no call is plainly not about its sender's danger.
+func (r reader) isOffSubject(got *reading, c *call.Call) bool {
+	return c.Says != call.AllClear && (c.Hazards != 0 || !c.OnlyPlaceOrContact && r.changesSubject(got))
+}
+
+func whosePlace(got *reading, of feature.Subjects) call.Whose {
+	switch {
+	case of.Others && of.PlacesOther && !of.Sender:
+		return call.Anothers
+	case of.Others:
+		return call.Eithers
+	case of.Sender, !of.Witness && speaksOfSender(got):
+		return call.Senders
+	}
+	return call.Unsaid
+}
