@@ -69,10 +69,11 @@ func TestAnothersAddressOrADestinationFillsNoSoleRow(t *testing.T) {
 		}
 	}
 	check(ours, false, "my mom lives at @", "my sister is waiting for us at @", "can you take us to @", "please tell my son at @", "we were going to @",
-		"she lives at @", "our daughter works at @", "we want to get to @", "my mom and dad live at @", "mi hermana vive en @")
+		"she lives at @", "our daughter works at @", "we want to get to @", "my mom and dad live at @", "mi hermana vive en @",
+		"We are on the roof my mom lives at @", "Mom was taken to @", "I am on the roof and my brother lives at @", "they took grandpa to @", "Estamos en el techo mi mama vive en @")
 	check(ours, true, "@", "come to @", "tell them to come to @", "we moved to @", "we are next to @", "@, my kids are here too", "we are at @ with my mom",
 		"my wife and I are at @", "I forgot the address, @", "our house is @",
-		"We are at my mom's house at @", "My family is at @", "are you coming to @", "Please go to @")
+		"We are at my mom's house at @", "My family is at @", "are you coming to @", "Please go to @", "we are at grandma's at @", "me and dad are at @")
 	check(hers, true, "my mom lives at @", "she lives at @")
 	check(hers, false, "my son lives at @")
 	check(withHer, true, "my mom lives at @")

@@ -64,18 +64,31 @@ var (
 	accompanying = strings.Fields("and with w y con")
 	locating     = strings.Fields("at in inside on en")
 	arriving     = strings.Fields("come coming send hurry help boat boats next close moved went made got climbed swam")
-	travelling   = strings.Fields("going heading headed trying")
-	heading      = strings.Fields("to toward towards hacia")
+	// dwellings follow a person whose home is meant: "my mom's house".
+	dwellings  = strings.Fields("s house home place apartment apt flat trailer casa")
+	travelling = strings.Fields("going heading headed trying")
+	heading    = strings.Fields("to toward towards hacia")
 )
 
-func (r *reading) leadsFromOther(clause, place int) (leads bool) {
+// leadsFromOther goes by the last third person before a place. A clause may run on without a comma, so an earlier "we are on the roof" makes nobody their guest.
+func (r *reading) leadsFromOther(clause, place int) bool {
+	last := -1
 	for i := clause; i < place; i++ {
-		isKin := r.person(i).nouns() != 0 && r.anyWord(clause, i, ownPossessives)
-		leads = leads || isKin || r.tokens[i].pronoun() == somebody || r.isSpanishHe(i)
+		isParticular := r.anyWord(clause, i, ownPossessives) || sexes[trained.Respell(r.tokens[i].own.text)] != 0
+		if r.person(i).nouns() != 0 && isParticular || r.tokens[i].pronoun() == somebody || r.isSpanishHe(i) {
+			last = i
+		}
 	}
-	isTheirGuest := r.senderIsThere(clause, place) && r.anyWord(clause, min(clause+4, place), locating)
+	if last < 0 {
+		return false
+	}
+	hasOwnVerb := last+1 < place && !r.anyWord(last+1, last+2, locating) && !r.anyWord(last+1, last+2, dwellings)
+	isTheirGuest := r.senderIsThere(clause, place) && r.anyWord(clause, min(clause+4, place), locating) && !hasOwnVerb
+	if hasOwnVerb && r.senderIsThere(clause, last) {
+		clause = last // "I am on the roof and my brother lives at"
+	}
 	together := r.anyWord(clause, place, accompanying) && (r.anyOwn(clause, place) || !slices.Contains(ownPossessives, r.tokens[clause].own.text))
-	return leads && !together && !isTheirGuest && !r.anyWord(clause, place, hereWords)
+	return !together && !isTheirGuest && !r.anyWord(clause, place, hereWords)
 }
 
 func (r *reading) leadsToDestination(clause, place int) bool {
