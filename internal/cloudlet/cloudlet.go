@@ -33,6 +33,7 @@ import (
 	"crest/internal/model/config"
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
+	"crest/internal/photo/hidden"
 	"crest/internal/rounds"
 	"crest/internal/upgrade/stage"
 )
@@ -66,6 +67,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	amended.MoveTo = log.MoveTo
 	maintain := log.Mend
 	health.log, health.local = log, lan.New(cfg.Local, cfg.Gateways, cfg.Dir)
+	health.takeHidden = hidden.Take(filepath.Join(log.Dir(), LocalDir))
 	held := heldFiles{cfg.Dir}
 	health.inherited.Store(held.inherited(first))
 	newResponder := func() *rounds.Responder {

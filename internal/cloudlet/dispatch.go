@@ -2,12 +2,10 @@ package cloudlet
 
 import (
 	"context"
-	"path/filepath"
 
 	"crest/internal/cloudlet/carrier"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/dispatch"
-	"crest/internal/photo/hidden"
 	"crest/internal/step/tally"
 )
 
@@ -17,7 +15,7 @@ func (u *uplink) handlers() map[dispatch.Topic]dispatch.Handler {
 		return map[dispatch.Topic]dispatch.Handler{dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick, dispatch.Replies: u.health.replies.Guest()}
 	}
 	return map[dispatch.Topic]dispatch.Handler{
-		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick, dispatch.Canvass: u.canvass, dispatch.Hidden: hidden.Take(filepath.Join(u.log.Dir(), LocalDir)),
+		dispatch.ReportTimes: u.photos.List, dispatch.Reports: u.photos.Pick, dispatch.Canvass: u.canvass, dispatch.Hidden: u.health.takeHidden,
 		dispatch.Homeward: u.health.outbox.Answer(u.link.Budget, u.health.rules.Load().Settings.Epoch()), dispatch.Carry: carrier.Carry(u.log, u.health.rules.Load, u.health.outbox.IsGone),
 		dispatch.Claims: u.strays.Claims, dispatch.Verdicts: u.strays.Hear, dispatch.Replies: u.health.replies.Take,
 		dispatch.Endings: u.strays.Endings(u.health.rules.Load().Settings),

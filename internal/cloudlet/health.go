@@ -16,6 +16,7 @@ import (
 	"crest/internal/cloudlet/status"
 	"crest/internal/cloudlet/store"
 	"crest/internal/link"
+	"crest/internal/model/dispatch"
 	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/step/tally"
@@ -39,6 +40,8 @@ type health struct {
 	local    *lan.Guard
 	outbox   *outbox.Box
 	replies  *replies.Box
+	// takeHidden saves the list of hidden photos.
+	takeHidden dispatch.Handler
 
 	conn  atomic.Pointer[link.Conn] // the latest link
 	rules atomic.Pointer[rules.Rules]

@@ -73,12 +73,11 @@ func Load(dir string) List {
 	return nil
 }
 
-// writing keeps an old link's last question apart from a new link's first.
-var writing sync.Mutex
-
-// Take returns the handler of dispatch.Hidden, which keeps the list in a folder.
+// Take returns the handler of dispatch.Hidden, which keeps the list in a folder. All links share one handler.
 // A question is a digest and the entries that follow it, and the answer is the digest of what the cloudlet then holds.
 func Take(dir string) func(context.Context, []byte) ([]byte, error) {
+	// writing keeps an old link's last question apart from a new link's first.
+	var writing sync.Mutex
 	return func(_ context.Context, question []byte) ([]byte, error) {
 		writing.Lock()
 		defer writing.Unlock()
