@@ -32,7 +32,7 @@ func Main(root *cobra.Command) {
 		log.SetOutput(logs) // The first handler writes through package log, which SetDefault has just turned back to it.
 		log.SetFlags(log.LstdFlags)
 	} else {
-		slog.SetDefault(slog.New(slog.NewMultiHandler(jsonLogger(logs).Handler(), recent.Process)))
+		slog.SetDefault(slog.New(slog.NewMultiHandler(JSONLogger(logs).Handler(), recent.Process)))
 	}
 	root.SilenceUsage, root.SilenceErrors = true, true
 	began := noteBeginning(root)
@@ -76,8 +76,8 @@ func hint(cmd *cobra.Command) string {
 	return fmt.Sprintf("Usage: %s\n`%s --help` has the rest.", cmd.UseLine(), cmd.CommandPath())
 }
 
-// jsonLogger writes an object a line, with durations in seconds.
-func jsonLogger(w io.Writer) *slog.Logger {
+// JSONLogger writes an object a line, with durations in seconds.
+func JSONLogger(w io.Writer) *slog.Logger {
 	return slog.New(slog.NewJSONHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 		if a.Value.Kind() == slog.KindDuration {
 			return slog.Float64(a.Key, float64(a.Value.Duration())/float64(time.Second))

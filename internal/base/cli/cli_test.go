@@ -11,7 +11,7 @@ import (
 
 func TestALogEntryIsOneLineOfJSON(t *testing.T) {
 	var out strings.Builder
-	jsonLogger(&out).Warn("late", "delay", 1500*time.Millisecond, "error", errors.New("two\nlines"))
+	JSONLogger(&out).Warn("late", "delay", 1500*time.Millisecond, "error", errors.New("two\nlines"))
 	if want := `"level":"WARN","msg":"late","delay":1.5,"error":"two\nlines"}` + "\n"; !strings.HasSuffix(out.String(), want) {
 		t.Errorf("got %s", &out)
 	}

@@ -27,7 +27,7 @@ func TestACallersLostWordIsCaught(t *testing.T) {
 		r := sound()
 		plea, word := r.Reports[0], r.Reports[slices.IndexFunc(r.Reports[1:], func(r *Report) bool { return r.Scene == 0 })+1]
 		plea.Call, plea.Reporter, word.Reporter = true, "ana", "ana"
-		history := []CallPast{{Producer: "a", Seq: plea.seq()}, {Producer: "a", Seq: word.seq()}}
+		history := []CallPast{{Producer: "a", Seq: plea.Seq()}, {Producer: "a", Seq: word.Seq()}}
 		r.CallLists = []Reading[CallList]{{"h0", at(200), CallList{Contacts: []string{plea.ID}, Histories: map[string][]CallPast{"C-a-1": history[:messages]}}}}
 		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == Called }) != broken {
 			t.Errorf("with %d messages: %v", messages, found)

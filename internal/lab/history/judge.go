@@ -75,6 +75,8 @@ type Verdict struct {
 	Provisional, ProvisionalOfSeveral, ProvisionalRecounted, ProvisionalUnchecked, Led int
 	// Quarrels counts, at each hub, the calls that ended with two conflicting decisions.
 	Quarrels int
+	// Rescues counts those that nobody else decided on.
+	Rescues int
 	// Cuts counts the producers whose cuts were placed, Owed the reports that some ranking had to count, and Named the ranked IDs.
 	Cuts, Owed, Named int
 	// Forks counts the replaced logs and Clones after which a ranking was read. Clones counts only those that the hubs had to notice.
@@ -131,6 +133,7 @@ func Judge(r *Record) Verdict {
 	j.checkPhotosStay()
 	j.checkOriginals()
 	j.checkCalls()
+	j.checkRescues()
 	j.checkRejections()
 	j.checkLists()
 	j.checkAnswers()

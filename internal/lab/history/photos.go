@@ -56,7 +56,7 @@ func (j *judge) reportsByID() map[string]*Report {
 
 // holds reports whether a report is in the step's window, and came after the ruling that closed its event, if any did.
 func (s Step) holds(r *Report, closedBy uint64) bool {
-	seq := r.seq()
+	seq := r.Seq()
 	return slices.ContainsFunc(s.Producers, func(p Producer) bool {
 		return p.ID == r.Cloudlet && (seq == 0 || seq <= p.Cut && p.value(seq) > 0 && seq > p.Closed[closedBy])
 	})
@@ -118,7 +118,7 @@ func (j *judge) withdrawn(from *Report) bool {
 	}
 	mutes := func(r Ruling) bool { return r.Action == Mute && r.Reporter == from.Reporter && !j.undone(r) }
 	denies := func(r *Report) bool {
-		later := r.seq() == 0 || r.seq() > from.seq()
+		later := r.Seq() == 0 || r.Seq() > from.Seq()
 		return r.Denies && r.Reporter == from.Reporter && r.Scene == from.Scene && r.Cloudlet == from.Cloudlet && later
 	}
 	return slices.ContainsFunc(j.Rulings, mutes) || slices.ContainsFunc(j.Reports, denies)

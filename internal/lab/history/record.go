@@ -83,6 +83,8 @@ type Record struct {
 	Provisionals   []Provisional   `json:",omitempty"`
 	DecisionsApart []DecisionApart `json:",omitempty"`
 	Quarrels       []Quarrel       `json:",omitempty"`
+	// Rescues are the rows on which both a commander and a site have decided.
+	Rescues []Reading[Rescue] `json:",omitempty"`
 	// Homecomings are the notes of the decisions that the hubs showed during the run.
 	Homecomings []Reading[string] `json:",omitempty"`
 	// Answers are those that came to the Queries for rankings on demand. Natures has an entry for each scene.
@@ -135,6 +137,8 @@ type Report struct {
 	Denies bool `json:",omitempty"`
 	// Call means that it ticks that a life is in danger.
 	Call bool `json:",omitempty"`
+	// Insists means that it ticks that again, without a contact.
+	Insists bool `json:",omitempty"`
 	// Corrects is the ID of a report at another cloudlet. Withdraws means that nothing takes that one's place.
 	Corrects  string `json:",omitempty"`
 	Withdraws bool   `json:",omitempty"`
@@ -143,8 +147,8 @@ type Report struct {
 	Attempts    []Attempt
 }
 
-// seq is 0 if no receipt came.
-func (r *Report) seq() (seq uint64) {
+// Seq is 0 if no receipt came.
+func (r *Report) Seq() (seq uint64) {
 	for _, a := range r.Attempts {
 		seq = max(seq, a.Seq)
 	}
@@ -186,6 +190,8 @@ type Holding struct{ Steps, Changes int }
 
 // Fault is something done to nodes or to their links.
 type Fault struct {
+	// Number counts the faults of the plan from 1. It is 0 for those that every run has, and for parts of others.
+	Number   int `json:",omitempty"`
 	Kind     string
 	Nodes    []string
 	From, To time.Time

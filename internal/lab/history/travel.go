@@ -48,13 +48,13 @@ func (c Carried) has(origin string) bool {
 func (r *Record) Unreplaced() (corrections []*Report) {
 	homes := map[string]string{}
 	for _, report := range r.Reports {
-		if report.seq() != 0 {
+		if report.Seq() != 0 {
 			homes[report.ID] = report.Cloudlet
 		}
 	}
 	for _, c := range r.Reports {
 		notes := func(l Line) bool { return l.isNote() && l.Corrects == c.Corrects && l.Cloudlet == homes[c.Corrects] }
-		if home := homes[c.Corrects]; home != "" && c.seq() != 0 && !slices.ContainsFunc(r.Lines, notes) &&
+		if home := homes[c.Corrects]; home != "" && c.Seq() != 0 && !slices.ContainsFunc(r.Lines, notes) &&
 			!slices.Contains(r.ShutOut, home) && !slices.Contains(r.ShutOut, c.Cloudlet) {
 			corrections = append(corrections, c)
 		}
@@ -118,7 +118,7 @@ func (j *judge) checkTravels() {
 		j.fail(Replaced, "%s acknowledged %s, and the cloudlet that has %s never withdrew that", c.Cloudlet, c.ID, c.Corrects)
 	}
 	for _, r := range j.Reports {
-		if r.Corrects != "" && r.seq() != 0 {
+		if r.Corrects != "" && r.Seq() != 0 {
 			j.verdict.Corrections++
 		}
 	}

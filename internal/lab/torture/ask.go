@@ -36,7 +36,7 @@ func (r *run) askAtRandom(ctx context.Context) {
 func (r *run) askInBursts(ctx context.Context) {
 	const gap, fewest, most = 20 * time.Second, 20, 64
 	dice := r.dice(forBursts)
-	for sleep.For(ctx, gap/2+time.Duration(dice.Int64N(int64(gap)))) {
+	for sleep.For(ctx, r.paced(gap/2+time.Duration(dice.Int64N(int64(gap))))) {
 		var asking sync.WaitGroup
 		var last history.Query
 		for n := range fewest + dice.IntN(most-fewest+1) {

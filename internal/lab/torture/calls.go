@@ -36,6 +36,7 @@ type callRow struct {
 	ID       string `json:"id"`
 	State    string `json:"state"`
 	Version  int    `json:"version"`
+	Conflict bool   `json:"conflict"`
 	Decision struct {
 		Note string `json:"note"`
 	} `json:"decision"`
@@ -74,10 +75,10 @@ func (r *run) answerCalls(ctx context.Context) {
 	defer triage.Wait()
 	triage.Go(func() { r.triageCalls(ctx) })
 	dice := r.dice(forCalls)
-	for n := 0; sleep.For(ctx, sweepEvery/2); n++ {
+	for n := 0; sleep.For(ctx, r.sweepEvery()/2); n++ {
 		r.decisions.RLock()
 		var page callsPage
-		if r.readers[n%len(r.readers)].get(ctx, "/v1/calls?state=all&limit=50", &page) == nil && len(page.Calls) > 0 {
+		if r.readers[n%len(r.readers)].get(ctx, "/v1/calls?state=all&limit=50", &page) == nil && page.dropRescues() > 0 {
 			var row callRow
 			state := []string{"open", "acknowledged", "closed"}[dice.IntN(3)]
 			words := fmt.Sprint(state, " ", n)
@@ -93,7 +94,7 @@ func (r *run) answerCalls(ctx context.Context) {
 // awaitCallLines waits until no call waits for its link, their lines stop shrinking, or ctx ends.
 func (r *run) awaitCallLines(ctx context.Context) {
 	stalled := 2*r.epoch() + 10*time.Second
-	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < stalled && sleep.For(ctx, sweepEvery/2); {
+	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < stalled && sleep.For(ctx, r.sweepEvery()/2); {
 		var page callsPage
 		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) == nil && page.Counts.Waiting < least && r.linksAreBusy(ctx, page) {
 			least, shrank = page.Counts.Waiting, time.Now()
@@ -136,7 +137,7 @@ func (r *run) linksAreBusy(ctx context.Context, page callsPage) bool {
 func (r *run) timeForCalls(ctx context.Context) time.Duration {
 	var page callsPage
 	_ = r.readers[0].get(ctx, "/v1/calls?limit=1", &page) // without it, no line gets more time
-	sent, links, most := map[string]int64{}, r.links(ctx), patience
+	sent, links, most := map[string]int64{}, r.links(ctx), r.patience()
 	for _, report := range r.record.Reports {
 		sent[report.Cloudlet]++
 	}
@@ -161,7 +162,7 @@ func (r *run) readCalls(ctx context.Context) {
 	r.awaitLaterWords(ctx)
 	// A crowd's last calls wait for an epoch.
 	quiet := r.epoch() + 5*time.Second + min(r.Slack, 5*time.Second)
-	for version, since := -1, time.Now(); time.Since(since) < quiet && sleep.For(ctx, sweepEvery/2); {
+	for version, since := -1, time.Now(); time.Since(since) < quiet && sleep.For(ctx, r.sweepEvery()/2); {
 		var page callsPage
 		if r.readers[0].get(ctx, "/v1/calls?limit=1", &page) != nil || page.Counts.Version != version {
 			version, since = page.Counts.Version, time.Now()
@@ -176,7 +177,7 @@ func (r *run) readCalls(ctx context.Context) {
 			lists[reader] = list
 		}
 	}
-	r.requestTimeout = patience // Nothing else is asking any more, and the views' pages are long.
+	r.requestTimeout = r.patience() // Nothing else is asking any more, and the views' pages are long.
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for reader, list := range lists {
@@ -207,7 +208,7 @@ func (r *run) readShutOut(ctx context.Context) {
 }
 
 func (r *run) awaitLaterWords(ctx context.Context) {
-	for awaited := true; awaited && sleep.For(ctx, sweepEvery); {
+	for awaited := true; awaited && sleep.For(ctx, r.sweepEvery()); {
 		list, err := r.readers[0].listCalls(ctx)
 		awaited = err != nil || r.record.AwaitsWords(history.Reading[history.CallList]{At: time.Now(), Value: list})
 	}

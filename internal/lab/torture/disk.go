@@ -42,7 +42,7 @@ func (g *rig) watchDisk(ctx context.Context) {
 		return // No node can write there either.
 	}
 	defer file.Close()
-	for sleep.For(ctx, sweepEvery/2) {
+	for sleep.For(ctx, g.sweepEvery()/2) {
 		began := time.Now()
 		_, _ = file.WriteString(".") // Only the time matters.
 		took := time.Since(began)

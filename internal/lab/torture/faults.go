@@ -34,6 +34,8 @@ var kinds = []kind{
 	{name: "close-and-cut", part: uplink, epochs: 4, inflict: (*rig).closeAndCut},
 	{name: "carry", part: uplink, aim: mirrored, travels: true, epochs: 8, inflict: (*rig).carry},
 	{name: "roam", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: (*rig).roam},
+	{name: "boat-after-closing", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: rescuing(rescue.afterClosing)},
+	{name: "two-boats", part: uplink, aim: mirrored, travels: true, epochs: 2, inflict: rescuing(rescue.acrossCut)},
 	{name: "deaf", part: uplink, epochs: 3, inflict: (*rig).deafen},
 	{name: "flap", part: uplink, epochs: 4, inflict: repeated(shaped(cut))},
 	{name: "slow", part: uplink, epochs: 4, inflict: shaped(func(s *netem.Shape) { s.Kbps = 20 })},
@@ -55,6 +57,18 @@ var kinds = []kind{
 	{name: "hub-empty", part: hub, replicated: true, losesDisk: true, epochs: 2, inflict: hubDisk(false)},
 	{name: "hub-rollback", part: hub, replicated: true, losesDisk: true, epochs: 4, inflict: hubDisk(true)},
 	{name: "restore", part: hub, alone: true, epochs: 4, inflict: (*rig).restoreHubs},
+
+	{name: "power-cut", part: cloudlet, simulated: true, epochs: 2, inflict: cutPower(cloudlet)},
+	{name: "power-flicker", part: cloudlet, simulated: true, epochs: 2, inflict: repeated(cutPower(cloudlet))},
+	{name: "site-power-cut", part: cloudlet, aim: mirrored, simulated: true, epochs: 2, inflict: (*rig).cutSitePower},
+	{name: "slow-disk", part: cloudlet, simulated: true, epochs: 3, inflict: slowDisk(cloudlet)},
+	{name: "full-disk", part: cloudlet, simulated: true, epochs: 3, inflict: fillDisk(cloudlet)},
+	{name: "hub-power-cut", part: hub, simulated: true, epochs: 2, inflict: cutPower(hub)},
+	{name: "hub-power-flicker", part: hub, simulated: true, epochs: 2, inflict: repeated(cutPower(hub))},
+	{name: "leader-power-cut", part: hub, aim: leaderAtCut, simulated: true, epochs: 2, inflict: cutPower(hub)},
+	{name: "hubs-power-cut", part: hub, aim: everyOne, replicated: true, simulated: true, epochs: 1, inflict: cutPower(hub)},
+	{name: "hub-slow-disk", part: hub, simulated: true, epochs: 3, inflict: slowDisk(hub)},
+	{name: "hub-full-disk", part: hub, simulated: true, epochs: 3, inflict: fillDisk(hub)},
 }
 
 type inflicter = func(*rig, context.Context, blow) error
@@ -92,7 +106,7 @@ func (g *rig) straggle(ctx context.Context) {
 	}
 	if g.Slack == 0 {
 		k, b := kind{name: "straggle", part: cloudlet, inflict: oversleep}, blow{length: g.epoch() + history.Failover}
-		g.strike(ctx, k, b, g.lanes[cloudlet], g.startOf(time.Since(g.record.Began)+poll, true))
+		g.strike(ctx, 0, k, b, g.startOf(time.Since(g.record.Began)+poll, true))
 	}
 }
 
@@ -122,15 +136,19 @@ func (g *rig) deafen(ctx context.Context, b blow) error {
 }
 
 // repeated inflicts a fault for up to a second, again and again, with gaps about
-// as long as a handshake.
+// as long as a handshake. In long epochs it rests after every few times.
 func repeated(inflict inflicter) inflicter {
 	return func(g *rig, ctx context.Context, b blow) error {
 		upTo := func(d time.Duration) time.Duration { return time.Duration(b.dice.Int64N(int64(d))) }
-		for end := time.Now().Add(b.length); ; {
+		for n, end := 1, time.Now().Add(b.length); ; n++ {
 			if err := inflict(g, ctx, blow{b.node, upTo(time.Second), b.dice}); err != nil {
 				return err
 			}
-			if gap := upTo(3 * time.Second); time.Until(end) < gap || !sleep.For(ctx, gap) {
+			gap := upTo(3 * time.Second)
+			if n%4 == 0 {
+				gap = g.paced(gap)
+			}
+			if time.Until(end) < gap || !sleep.For(ctx, gap) {
 				return nil
 			}
 		}

@@ -20,7 +20,9 @@ import (
 // backbone relays the hubs' connections to one another, so that one can be cut off.
 type backbone struct {
 	// isolated counts, for each place, the faults that cut it off.
-	isolated  []atomic.Int32
+	isolated []atomic.Int32
+	// healed is closed and replaced at the end of each such fault.
+	healed    atomic.Pointer[chan struct{}]
 	listeners []net.Listener
 	// minority lets only one hub at a time be without its data, or the right time.
 	minority sync.Mutex
@@ -36,6 +38,7 @@ type end struct {
 // interpose points each hub's settings at relays to the others, which run until ctx ends.
 func (b *backbone) interpose(ctx context.Context, hubs []cluster.Node) error {
 	b.isolated, b.ends = make([]atomic.Int32, len(hubs)), map[string]end{}
+	b.healed.Store(new(make(chan struct{})))
 	for place, hub := range hubs {
 		settings, err := readSettings(hub.Config)
 		if err != nil {
@@ -94,7 +97,14 @@ func (b *backbone) open(ctx context.Context, at string, to end, callers ...end) 
 	}
 	b.listeners = append(b.listeners, listener)
 	isCutOff := func(e end) bool { return b.isolated[e.place].Load() > 0 }
-	go relay(ctx, listener, func() string { return to.address }, func() bool { return isCutOff(to) || slices.ContainsFunc(callers, isCutOff) })
+	go relay(listener, func() string { return to.address }, func() {
+		for healed := b.healed.Load(); ctx.Err() == nil && (isCutOff(to) || slices.ContainsFunc(callers, isCutOff)); healed = b.healed.Load() {
+			select {
+			case <-*healed:
+			case <-ctx.Done():
+			}
+		}
+	})
 	return listener.Addr().String(), nil
 }
 
@@ -104,7 +114,7 @@ func (b *backbone) close() {
 	}
 }
 
-func relay(ctx context.Context, listener net.Listener, address func() string, isCut func() bool) {
+func relay(listener net.Listener, address func() string, awaitWay func()) {
 	for {
 		near, err := listener.Accept()
 		if err != nil {
@@ -115,18 +125,17 @@ func relay(ctx context.Context, listener net.Listener, address func() string, is
 			near.Close()
 			continue
 		}
-		go forward(ctx, near, far, isCut)
-		go forward(ctx, far, near, isCut)
+		go forward(near, far, awaitWay)
+		go forward(far, near, awaitWay)
 	}
 }
 
 // forward holds bytes back during a cut, as TCP would, and tells neither end.
-func forward(ctx context.Context, from, to net.Conn, isCut func() bool) {
+func forward(from, to net.Conn, awaitWay func()) {
 	defer to.Close()
-	for buffer := make([]byte, 32<<10); ; {
+	for buffer := make([]byte, 4<<10); ; {
 		n, readErr := from.Read(buffer)
-		for isCut() && sleep.For(ctx, poll) {
-		}
+		awaitWay()
 		if _, err := to.Write(buffer[:n]); err != nil || readErr != nil {
 			return
 		}
@@ -138,6 +147,7 @@ func (g *rig) isolate(ctx context.Context, b blow) error {
 	g.backbone.isolated[b.node].Add(1)
 	sleep.For(ctx, b.length)
 	g.backbone.isolated[b.node].Add(-1)
+	close(*g.backbone.healed.Swap(new(make(chan struct{}))))
 	for i, p := range g.upkeep.places {
 		if p.admitted.Load() {
 			uncalled.Nodes, uncalled.To = []string{g.record.Hubs[i]}, time.Now()
@@ -170,7 +180,7 @@ func (g *rig) leader(ctx context.Context) int {
 
 // watchLeaders records each change of leader until ctx ends.
 func (g *rig) watchLeaders(ctx context.Context) {
-	for last := -1; sleep.For(ctx, sweepEvery); {
+	for last := -1; sleep.For(ctx, g.sweepEvery()); {
 		if place := g.leader(ctx); place >= 0 && place != last {
 			note(g.run, &g.record.Leaders, history.Reading[string]{At: time.Now(), Value: g.record.Hubs[place]})
 			last = place

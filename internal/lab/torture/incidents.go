@@ -15,7 +15,7 @@ import (
 // handleIncidents gives ranked events a status and a note, until ctx ends.
 func (r *run) handleIncidents(ctx context.Context) {
 	dice := r.dice(forIncidents)
-	for n := 0; sleep.For(ctx, 2*sweepEvery); n++ {
+	for n := 0; sleep.For(ctx, 2*r.sweepEvery()); n++ {
 		r.decisions.RLock()
 		if latest := r.newest(); latest != nil && len(latest.Events) > 0 {
 			h := history.Handling{Event: latest.Events[dice.IntN(len(latest.Events))].ID, Note: fmt.Sprint("handling ", n)}
@@ -30,7 +30,7 @@ func (r *run) handleIncidents(ctx context.Context) {
 
 // readLists asks the hubs for each list at nearly one moment, so that most answers can be compared.
 func (r *run) readLists(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
 	paths := map[string]bool{"/v1/incidents?status=all": true, latePath: true, "/v1/rulings": true}
 	for _, h := range r.record.Handlings {

@@ -47,6 +47,8 @@ type kind struct {
 	aim  aim
 	// replicated means that it needs several hubs, and clock a binary from package wallclock.
 	replicated, clock bool
+	// simulated means that it needs a Machine.
+	simulated bool
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
 	// losesDisk is as in history.Fault.
@@ -77,10 +79,17 @@ type blow struct {
 	dice   *rand.Rand
 }
 
-// FaultKinds lists the names of the faults.
-func FaultKinds() (names []string) {
+// FaultKinds lists the names of the faults that real processes can be given.
+func FaultKinds() []string { return kindNames(false) }
+
+// SimulatedFaultKinds adds those that need a Machine.
+func SimulatedFaultKinds() []string { return kindNames(true) }
+
+func kindNames(simulated bool) (names []string) {
 	for _, k := range kinds {
-		names = append(names, k.name)
+		if simulated || !k.simulated {
+			names = append(names, k.name)
+		}
 	}
 	return names
 }
@@ -89,9 +98,9 @@ func (c Cluster) kinds() (chosen []kind, err error) {
 	for _, name := range c.Faults {
 		i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultKinds(), ","))
+			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(kindNames(c.Machines != nil), ","))
 		}
-		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && c.Mirrors >= k.mirrors() && (!k.clock || wallclock.Settable(c.Crest)) {
+		if k := kinds[i]; (!k.replicated || c.Hubs > 1) && c.Mirrors >= k.mirrors() && (c.Machines != nil || !k.simulated && (!k.clock || wallclock.Settable(c.Crest))) {
 			chosen = append(chosen, k)
 		}
 	}
@@ -135,8 +144,12 @@ func (g *rig) disturb(ctx context.Context, chosen, added []kind, once bool) {
 	faults.Go(func() { sleep.For(ctx, g.For) })
 	faults.Go(func() { g.welcome(ctx) })
 	g.lanes = lanes{uplink: make([]lane, len(g.stations)), cloudlet: make([]lane, len(g.stations)), hub: make([]lane, len(g.readers))}
+	planned := 0
 	launch := func(k kind, b blow, start time.Time) {
-		faults.Go(func() { g.strike(ctx, k, b, g.lanes[k.part], start) })
+		planned++
+		if number := planned; g.only == nil || slices.Contains(g.only, number) {
+			faults.Go(func() { g.strike(ctx, number, k, b, start) })
+		}
 	}
 	if once {
 		g.dealOnce(slices.Concat(chosen, added), launch)
@@ -152,7 +165,7 @@ func (g *rig) disturb(ctx context.Context, chosen, added []kind, once bool) {
 func (g *rig) span(epochs float64) time.Duration { return time.Duration(epochs * float64(g.epoch())) }
 
 func (g *rig) lengthOf(k kind, dice *rand.Rand) time.Duration {
-	return g.span(k.epochs * (0.2 + 0.8*dice.Float64()))
+	return time.Duration(float64(min(g.span(k.epochs), g.longestFault)) * (0.2 + 0.8*dice.Float64()))
 }
 
 // dealOnce spreads the kinds evenly, in a random order. One whose lane is taken waits for it.
@@ -235,7 +248,8 @@ func (g *rig) startOf(at time.Duration, atCut bool) time.Time {
 	return start
 }
 
-func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start time.Time) {
+func (g *rig) strike(ctx context.Context, number int, k kind, b blow, start time.Time) {
+	lanes := g.lanes[k.part]
 	if !sleep.Until(ctx, start) {
 		return
 	}
@@ -252,8 +266,8 @@ func (g *rig) strike(ctx context.Context, k kind, b blow, lanes []lane, start ti
 	lanes[b.node].busy.Lock()
 	defer lanes[b.node].busy.Unlock()
 	id := g.process(k.part, b.node).ID
-	g.say.Printf("%s at %s for %v", k.name, id, b.length.Round(100*time.Millisecond))
-	fault := history.Fault{Kind: k.name, Nodes: []string{id}, From: time.Now(), LosesDisk: k.losesDisk}
+	g.say.Printf("fault %d: %s at %s for %v", number, k.name, id, b.length.Round(100*time.Millisecond))
+	fault := history.Fault{Number: number, Kind: k.name, Nodes: []string{id}, From: time.Now(), LosesDisk: k.losesDisk}
 	if k.alone {
 		fault.Nodes = g.record.Hubs
 	} else if k.aim == meshed {

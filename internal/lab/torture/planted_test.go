@@ -1,36 +1,30 @@
-package torture
+package torture_test
 
 import (
-	"errors"
 	"flag"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"crest/internal/lab/history"
+	"crest/internal/lab/whole"
+	"crest/internal/lab/whole/overlay"
 )
 
-var planted = flag.Bool("planted", false, "torture a build of crest for each planted bug; it takes minutes")
+var planted = flag.Bool("planted", false, "simulate a build of crest for each planted bug; it takes minutes")
 
 // plant is a bug, as replacements in one source file under internal/.
 type plant struct {
 	name, file string
 	edits      [][2]string
 	faults     []string
-	mirrors    int
-	splits     bool
-	districts  bool
-	apart      bool
+	with       []string
 	breaks     history.Promise
 }
 
 var plants = []plant{
 	{
-		// Killing a process does not lose unsynced writes, so this stands for a skipped fsync.
 		name: "acknowledging before saving", file: "cloudlet/store/writer.go",
 		edits: [][2]string{
 			{`"log/slog"`, `"log/slog"; "sync"`},
@@ -52,13 +46,13 @@ var plants = []plant{
 	},
 	{
 		name: "a book keeps a report's first event", file: "step/tally/book.go",
-		edits:  [][2]string{{"id != 0 && id != b.label(seq)", "id != 0 && b.label(seq) == 0"}},
-		splits: true, breaks: history.IDs,
+		edits: [][2]string{{"id != 0 && id != b.label(seq)", "id != 0 && b.label(seq) == 0"}},
+		with:  []string{"splits"}, breaks: history.IDs,
 	},
 	{
 		name: "a district lacks its last event", file: "step/districts.go",
-		edits:     [][2]string{{"all = append(all, own)", "own.Events = own.Events[:min(len(own.Events), r.Rules.DistrictK-1)]\nall = append(all, own)"}},
-		districts: true, breaks: history.Exact,
+		edits: [][2]string{{"all = append(all, own)", "own.Events = own.Events[:min(len(own.Events), r.Rules.DistrictK-1)]\nall = append(all, own)"}},
+		with:  []string{"districts"}, breaks: history.Exact,
 	},
 	{
 		name: "a false complete", file: "rounds/proposal.go",
@@ -68,12 +62,12 @@ var plants = []plant{
 	{
 		name: "a copy counts beside its original", file: "model/rules/carried.go",
 		edits:  [][2]string{{"return !saved.CarriedTo(producer)", "return true"}},
-		faults: []string{"carry"}, mirrors: 2, breaks: history.Exact,
+		faults: []string{"carry"}, breaks: history.Exact,
 	},
 	{
 		name: "a copy answers for its original", file: "model/roaming/family.go",
 		edits:  [][2]string{{"p.Displaced &&", "false &&"}},
-		faults: []string{"carry"}, mirrors: 2, breaks: history.Replaced,
+		faults: []string{"carry"}, breaks: history.Replaced,
 	},
 	{
 		name: "a reused ID", file: "step/result.go",
@@ -123,17 +117,17 @@ var plants = []plant{
 	{
 		name: "no provisional ID is led home", file: "hub/homeward.go",
 		edits: [][2]string{{"len(waiting) == 0", "len(waiting) >= 0"}},
-		apart: true, breaks: history.IDs,
+		with:  []string{"apart"}, breaks: history.IDs,
 	},
 	{
 		name: "a closing beats a reopening that it never saw", file: "model/scene/mark.go",
 		edits: [][2]string{{"call.Closed, call.Open}", "call.Open, call.Closed}"}, {"(promises || insists) &&", "promises && insists &&"}},
-		apart: true, breaks: history.Called,
+		with:  []string{"apart"}, breaks: history.Called,
 	},
 	{
 		name: "a cut-off node's decisions are dropped", file: "hub/homecoming/homecoming.go",
 		edits: [][2]string{{"[]call.Decision{*it.Decision}", "[]call.Decision{}"}},
-		apart: true, breaks: history.Called,
+		with:  []string{"apart"}, breaks: history.Called,
 	},
 	{
 		name: "a caller's words at another cloudlet stay there", file: "hub/calls/tell.go",
@@ -145,39 +139,39 @@ var plants = []plant{
 		edits:  [][2]string{{"result.Answer(d.query,", "result.Answer(c.asked[0].demand.query,"}},
 		breaks: history.OnDemand,
 	},
+	{
+		name: "a log is not synced", file: "base/durable/data_linux.go",
+		edits:  [][2]string{{"func (d Data) Sync() error {", "func (d Data) Sync() error { return nil }; func (d Data) _() error {"}},
+		faults: []string{"power-cut", "power-flicker"}, breaks: history.Saved,
+	},
+	{
+		name: "a site's assignment leaves a call closed", file: "model/scene/part.go",
+		edits:  [][2]string{{"if from == as || !v.hasMoved(from, as) {", "if true {"}},
+		faults: []string{"boat-after-closing"}, breaks: history.Called,
+	},
+	{
+		name: "only decisions on a row's first message conflict", file: "hub/calls/owner.go",
+		edits:  [][2]string{{"if len(sought) == 0 {", "if true {"}},
+		faults: []string{"two-boats"}, breaks: history.Called,
+	},
 }
 
-// overlay returns the file for `go build -overlay` that plants the bug.
-func (p plant) overlay(t *testing.T) string {
-	t.Helper()
-	original, err := filepath.Abs(filepath.Join("..", "..", p.file))
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, err := os.ReadFile(original)
-	if err != nil {
-		t.Fatal(err)
-	}
-	source := string(data)
+func (p plant) changes() (changes []whole.Change) {
 	for _, edit := range p.edits {
-		if n := strings.Count(source, edit[0]); n != 1 {
-			t.Fatalf("%s has %q %d times; move the planted bug to where that code is now", p.file, edit[0], n)
-		}
-		source = strings.Replace(source, edit[0], edit[1], 1)
+		changes = append(changes, whole.Change{File: filepath.Join("internal", p.file), Old: edit[0], New: edit[1]})
 	}
-	dir := t.TempDir()
-	changed, overlay := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	err = errors.Join(os.WriteFile(changed, []byte(source), 0o600), writeJSON(overlay, map[string]any{"Replace": map[string]string{original: changed}}))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return overlay
+	return changes
 }
 
 // The long test is seldom run, and the code moves on.
 func TestEachPlantedBugStillFitsTheCode(t *testing.T) {
 	for _, p := range plants {
-		t.Run(p.name, func(t *testing.T) { p.overlay(t) })
+		files := overlay.Files{}
+		for _, c := range p.changes() {
+			if err := files.Replace(filepath.Join("..", "..", "..", c.File), c.Old, c.New); err != nil {
+				t.Errorf("%s: %v", p.name, err)
+			}
+		}
 	}
 }
 
@@ -188,18 +182,16 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
-			crest := filepath.Join(t.TempDir(), "crest")
-			build := exec.Command("go", "build", "-buildvcs=false", "-overlay", p.overlay(t), "-o", crest, "crest/cmd/crest")
-			if out, err := build.CombinedOutput(); err != nil {
-				t.Fatalf("build: %v\n%s", err, out)
-			}
-			spec := Cluster{Crest: crest, Dir: t.TempDir(), Hubs: 1, Cloudlets: 8, Mirrors: p.mirrors, Window: "4", K: 15, Faults: p.faults, Apart: p.apart,
-				Epoch: 3 * time.Second, RoundTrip: 100 * time.Millisecond}
-			record, err := Run(t.Context(), spec, Load{Seed: 1, For: 45 * time.Second, Rate: 200, Splits: p.splits, Districts: p.districts, Progress: t.Output()})
+			simulator, err := whole.Build(t.Context(), t.TempDir(), p.changes()...)
 			if err != nil {
 				t.Fatal(err)
 			}
-			if !slices.ContainsFunc(judgeSaved(t, record).Violations, func(v history.Violation) bool { return v.Promise == p.breaks }) {
+			// Short epochs make many rankings, and a high rate many reports in flight.
+			s := whole.Choices{Hubs: 1, Cloudlets: 8, Epoch: 3 * time.Second, Epochs: 15, Reports: 600, Faults: append([]string{}, p.faults...), With: p.with}.Draw(1)
+			s.Cluster.K, s.Cluster.RoundTrip, s.Cluster.LongestFault = 15, 100*time.Millisecond, 0
+			outcome := simulator.Run(t.Context(), s, nil)
+			t.Log(outcome.Failure, outcome.Summary)
+			if !slices.ContainsFunc(outcome.Unexplained(), func(v history.Violation) bool { return v.Promise == p.breaks }) {
 				t.Errorf("the judge found no violation of %q", p.breaks)
 			}
 		})

@@ -16,8 +16,6 @@ import (
 	"crest/internal/ops/cluster"
 )
 
-const sweepEvery = time.Second
-
 var errNotFound = errors.New("not found")
 
 // reader records what one hub says.
@@ -98,7 +96,7 @@ func hear[T any](r *reader, list *[]history.Reading[T], value T) {
 
 // inspect reads photos and repeats the probes until ctx ends, apart from watch, which it would delay.
 func (r *reader) inspect(ctx context.Context) {
-	for sleep.For(ctx, sweepEvery/2) {
+	for sleep.For(ctx, r.sweepEvery()/2) {
 		_ = r.readPhotos(ctx, "latest", false) // it is asked again
 		r.readTexts(ctx)
 		r.repeatProbes(ctx)
@@ -107,13 +105,24 @@ func (r *reader) inspect(ctx context.Context) {
 
 // watch reads until ctx ends. A hub that does not answer is simply asked again.
 func (r *reader) watch(ctx context.Context) {
-	for swept := (time.Time{}); sleep.For(ctx, poll); {
+	for swept := (time.Time{}); sleep.For(ctx, r.untilNextLook()); {
 		r.readLatest(ctx)
-		if time.Since(swept) > sweepEvery {
+		if time.Since(swept) > r.sweepEvery() {
 			_, _ = r.sweep(ctx, false)
 			swept = time.Now()
 		}
 	}
+}
+
+// untilNextLook is short for as long as a ranking may be on time, since its delay is that of its first reading.
+func (r *reader) untilNextLook() time.Duration {
+	sinceCut := time.Duration(time.Now().UnixNano()) % r.epoch()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sinceCut < history.Failover+r.Slack && (r.latest == nil || time.Since(r.latest.EndsAt) >= r.epoch()) {
+		return poll
+	}
+	return min(r.paced(poll), r.epoch()-sinceCut+poll)
 }
 
 func (r *reader) readLatest(ctx context.Context) {
@@ -203,7 +212,7 @@ func (r *reader) hasRead(e history.Edition) bool {
 // readAllAgain asks each hub for its whole history, and then, since more may
 // have been published meanwhile, for every ID.
 func (r *run) readAllAgain(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
 	for _, reader := range r.readers {
 		held, err := reader.sweep(ctx, true)
@@ -279,7 +288,7 @@ func (r *reader) owes() (n int) {
 			continue
 		} else if ranking == nil {
 			n++
-		} else if from, to := r.record.RevisionWindow(firstOut[epoch]); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(sweepEvery)) {
+		} else if from, to := r.record.RevisionWindow(firstOut[epoch]); ranking.Revisable() && from.After(r.record.Calm) && time.Now().Before(to.Add(r.sweepEvery())) {
 			n++
 		}
 	}

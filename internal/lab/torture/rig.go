@@ -1,10 +1,12 @@
 package torture
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -45,18 +47,27 @@ type Cluster struct {
 	Apart bool
 	// Next is a second build. It adds upgrades to that and back, hubs that are replaced, and the rest of upkeepKinds.
 	Next string
+	// LongestFault, unless it is 0, bounds the length that a fault is planned with.
+	LongestFault time.Duration
+	// Only, unless it is nil, lists the planned faults that are inflicted, by their history.Fault.Number.
+	Only []int
+	// Machines, in a simulation, returns the machine of the node that has a settings file.
+	Machines func(settings string) Machine `json:"-"`
 }
 
 // rig is a running cluster whose cloudlets reach the hubs through emulated links.
 type rig struct {
 	*run
-	crest, dir string
-	supervisor *cluster.Supervisor
-	stations   []*station
-	newcomer   newcomer
-	backbone   backbone
-	upkeep     upkeep
-	lanes      lanes
+	crest, dir   string
+	longestFault time.Duration
+	only         []int
+	machines     func(settings string) Machine
+	supervisor   *cluster.Supervisor
+	stations     []*station
+	newcomer     newcomer
+	backbone     backbone
+	upkeep       upkeep
+	lanes        lanes
 	// branches are guarded by the run's lock.
 	branches []*branch
 	lines    *rehearsal.SharedLines
@@ -100,12 +111,13 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 		return nil, err
 	}
 	stations := newStations(spec, load.Seed)
-	g := &rig{crest: spec.Crest, dir: spec.Dir, stations: stations[:len(stations)-1], newcomer: newcomer{station: stations[len(stations)-1]}}
+	g := &rig{crest: spec.Crest, dir: spec.Dir, longestFault: cmp.Or(spec.LongestFault, math.MaxInt64), only: spec.Only, machines: spec.Machines, stations: stations[:len(stations)-1], newcomer: newcomer{station: stations[len(stations)-1]}}
 	defer g.stop()
 	c, err := g.start(ctx, spec, load)
 	if err != nil {
 		return nil, err
 	}
+	load.firstRanking = 2 * spec.Epoch
 	if g.run, err = newRun(ctx, c, load); err != nil {
 		return nil, err
 	}
@@ -131,7 +143,7 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	g.stop()
 	record.Crashes = g.crashes
 	for _, s := range stations {
-		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-patience), spec.Epoch))
+		record.Traffic = append(record.Traffic, s.traffic(record.Began.Add(-startPatience-2*spec.Epoch), spec.Epoch))
 	}
 	record.Traffic = append(record.Traffic, g.terminalTraffic(record.Traffic)...)
 	g.say.Print("verifying every ranking")
@@ -167,10 +179,10 @@ func (g *rig) start(ctx context.Context, spec Cluster, load Load) (*cluster.Clus
 		return nil, err
 	}
 	for i, hub := range c.Hubs {
-		c.Hubs[i].Command = g.clockOf(hub.ID).Wrap(hub.Command)
+		c.Hubs[i].Command = g.withOwnClock(hub)
 	}
 	for i, s := range g.stations {
-		s.direct = g.clockOf(s.ID).Wrap(c.Cloudlets[i].Command)
+		s.direct = g.withOwnClock(c.Cloudlets[i])
 		if c.Cloudlets[i].Command, s.links, err = g.lines.Interpose(s.direct, s.Terminal, s.shape, load.Seed<<32+uint64(i)<<8); err != nil {
 			return nil, err
 		}
@@ -183,7 +195,7 @@ func (g *rig) start(ctx context.Context, spec Cluster, load Load) (*cluster.Clus
 			s.mirror = g.supervisor.Mirrors[i]
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, startPatience+spec.Epoch)
 	defer cancel()
 	return c, g.supervisor.WaitReady(ctx)
 }

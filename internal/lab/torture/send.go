@@ -196,7 +196,7 @@ func encode(fields map[string]string, photo []byte) (body *bytes.Buffer, content
 // audit sends again every report that a cloudlet should still hold, so that the
 // judge sees one that was lost after its receipt.
 func (r *run) audit(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, r.patience())
 	defer cancel()
 	var senders errgroup.Group
 	senders.SetLimit(32)

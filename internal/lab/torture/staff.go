@@ -64,7 +64,7 @@ func (s *staff) ask(ctx context.Context, method, path string, body, into any) bo
 
 func (s *staff) work(ctx context.Context) {
 	branches := map[string]*branch{}
-	for sleep.For(ctx, sweepEvery/2) {
+	for sleep.For(ctx, s.sweepEvery()/2) {
 		var page callsPage
 		if s.ask(ctx, http.MethodGet, "/calls?state=all&limit=50", nil, &page) && len(page.Calls) > 0 {
 			state := []string{"open", "acknowledged", "closed"}[s.dice.IntN(3)]
@@ -83,7 +83,7 @@ func (s *staff) work(ctx context.Context) {
 
 // quarrel keeps old, quiet calls open, and has a commander close each a moment later.
 func (s *staff) quarrel(ctx context.Context) {
-	for sleep.For(ctx, 2*sweepEvery) {
+	for sleep.For(ctx, 2*s.sweepEvery()) {
 		var page callsPage
 		s.ask(ctx, http.MethodGet, "/calls?order=oldest&limit=200", nil, &page)
 		// A fault of a hub holds the lock already, so waiting for it behind a restore would never end.
@@ -167,7 +167,7 @@ func (b *branch) counted() (cloudlets map[string]bool, first int64) {
 
 // export takes the branch's reports at once, since a later fault may empty a disk.
 func (s *staff) export(b *branch) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience/2)
+	ctx, cancel := context.WithTimeout(context.Background(), s.patience()/2)
 	defer cancel()
 	cloudlets, _ := b.counted()
 	for id := range cloudlets {
@@ -192,7 +192,7 @@ func (g *rig) logIsGone(b *branch) bool {
 
 // recomputeProvisional records each ranking that staff have read, with that of `crest rank`.
 func (g *rig) recomputeProvisional(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*g.patience())
 	defer cancel()
 	reports, steps := filepath.Join(g.dir, "exports.jsonl"), filepath.Join(g.dir, "local-steps.json")
 	for _, b := range g.branches {

@@ -2,8 +2,9 @@
 // cluster with reports and rulings, reads everything that its hubs publish,
 // and, if it runs the cluster itself, injects seeded faults.
 //
-// A seed fixes the workload and the plan of faults. The processes' timing is
-// real, so a failure may need a few runs to show again.
+// A seed fixes the workload and the plan of faults. On real processes the timing
+// is real, so a failure may need a few runs to show again. Package whole runs
+// the same torture in virtual time, where a seed fixes everything.
 package torture
 
 import (
@@ -25,8 +26,10 @@ import (
 )
 
 const (
-	// patience bounds every wait for a cluster that should be recovering.
-	patience       = 2 * time.Minute
+	// startPatience bounds the wait for a new cluster.
+	startPatience = 2 * time.Minute
+	// The clients' habits are given for epochs up to shortEpoch, and slow down with longer ones.
+	shortEpoch     = 5 * time.Second
 	poll           = 100 * time.Millisecond
 	requestTimeout = 2 * time.Second
 )
@@ -47,7 +50,10 @@ type Load struct {
 	// Skew and Slack are as in history.Record.
 	Skew, Slack time.Duration
 	// Progress is told of each fault and phase.
-	Progress io.Writer
+	Progress io.Writer `json:"-"`
+
+	// firstRanking is how long a new cluster may take to publish, if that is known.
+	firstRanking time.Duration
 }
 
 // run is a recording in progress.
@@ -122,7 +128,7 @@ func newRun(ctx context.Context, c *cluster.Cluster, load Load) (*run, error) {
 
 // learnSettings asks a hub for the epoch, the window and k.
 func (r *run) learnSettings(ctx context.Context) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, startPatience+r.firstRanking)
 	defer cancel()
 	for i := 0; ; i++ {
 		var steps stepList
@@ -136,7 +142,7 @@ func (r *run) learnSettings(ctx context.Context) (err error) {
 			r.record.Settings = rules.Settings
 			return nil
 		}
-		if !sleep.For(ctx, poll) {
+		if !sleep.For(ctx, max(poll, r.firstRanking/100)) {
 			return fmt.Errorf("no hub has published a ranking; check that the cluster runs, with a short --epoch: %w", errors.Join(err, ctx.Err()))
 		}
 	}
@@ -160,7 +166,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 		clients.Go(func() { reader.inspect(loading) })
 	}
 
-	disturbing, stop := context.WithTimeout(whole, r.For+patience)
+	disturbing, stop := context.WithTimeout(whole, r.For+r.patience())
 	// Rulings stop with the faults, so that no ID changes while the hubs are read at the end.
 	clients.Go(func() { r.command(disturbing) })
 	if r.Splits {
@@ -184,7 +190,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	r.askEveryHub(whole)
 	r.record.Ended = time.Now()
 	stopLoad()
-	defer time.AfterFunc(patience, cancel).Stop()
+	defer time.AfterFunc(r.patience(), cancel).Stop()
 	clients.Wait()
 
 	r.say.Print("sending every report again, and reading every hub again")
@@ -207,12 +213,12 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 // for as long as that keeps shrinking.
 func (r *run) awaitRecovery(ctx context.Context) {
 	fewest := math.MaxInt
-	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < patience && sleep.For(ctx, poll); {
+	for least, shrank := math.MaxInt, time.Now(); least > 0 && time.Since(shrank) < r.patience() && sleep.For(ctx, poll); {
 		owed := 0
 		for _, reader := range r.readers {
 			owed += reader.owes()
 		}
-		if owed == 0 && sleep.For(ctx, sweepEvery) {
+		if owed == 0 && sleep.For(ctx, r.sweepEvery()) {
 			r.mu.Lock()
 			uncounted := r.record.Uncounted()
 			r.mu.Unlock()
@@ -228,6 +234,15 @@ func (r *run) awaitRecovery(ctx context.Context) {
 }
 
 func (r *run) epoch() time.Duration { return r.record.Settings.Epoch() }
+
+// paced stretches a client's wait, so that it acts as often in a long epoch as in a short one.
+func (r *run) paced(d time.Duration) time.Duration { return d * max(1, r.epoch()/shortEpoch) }
+
+// sweepEvery is how often a hub's whole history is read.
+func (r *run) sweepEvery() time.Duration { return r.paced(time.Second) }
+
+// patience bounds every wait for a cluster that should be recovering.
+func (r *run) patience() time.Duration { return r.paced(2 * time.Minute) }
 
 // dice returns the seed's stream of random numbers for one purpose.
 func (r *run) dice(purpose uint64) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, purpose)) }

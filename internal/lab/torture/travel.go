@@ -28,11 +28,16 @@ type journey struct {
 	party           string
 }
 
-func (g *rig) setOut(ctx context.Context, b blow) journey {
+func (g *rig) newJourney(b blow) journey {
 	j := journey{g, g.stations[b.node], g.stations[0], fmt.Sprintf("%s%08x-", traveller, b.dice.Uint32())}
 	if b.node == 0 {
 		j.neighbour = g.stations[1]
 	}
+	return j
+}
+
+func (g *rig) setOut(ctx context.Context, b blow) journey {
+	j := g.newJourney(b)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	for i := range travellers {
@@ -104,9 +109,9 @@ func (g *rig) export(ctx context.Context, s *station, prefix string) (file []byt
 
 // readTravels records what the logs hold of the travellers, once every correction has reached its report.
 func (g *rig) readTravels(ctx context.Context) {
-	waiting, cancel := context.WithTimeout(ctx, patience)
+	waiting, cancel := context.WithTimeout(ctx, g.patience())
 	defer cancel()
-	reading, cancel := context.WithTimeout(ctx, 2*patience)
+	reading, cancel := context.WithTimeout(ctx, 2*g.patience())
 	defer cancel()
 	for g.travels {
 		g.record.Lines = nil
@@ -116,7 +121,7 @@ func (g *rig) readTravels(ctx context.Context) {
 				g.record.Lines = append(g.record.Lines, lines...)
 			}
 		}
-		if len(g.record.Unreplaced()) == 0 || !sleep.For(waiting, sweepEvery) {
+		if len(g.record.Unreplaced()) == 0 || !sleep.For(waiting, g.sweepEvery()) {
 			return
 		}
 	}

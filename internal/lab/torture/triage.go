@@ -70,12 +70,12 @@ func (c *callCopy) follow(ctx context.Context, r *reader) int {
 
 // triageCalls follows each hub's changes, and gives the most urgent calls an owner in one decision, until ctx ends.
 func (r *run) triageCalls(ctx context.Context) {
-	for n := 0; sleep.For(ctx, sweepEvery); n++ {
+	for n := 0; sleep.For(ctx, r.sweepEvery()); n++ {
 		reader := r.readers[n%len(r.readers)]
 		reader.calls.follow(ctx, reader)
 		r.decisions.RLock()
 		var page callsPage
-		if reader.get(ctx, "/v1/calls?order=urgent&limit=3", &page) == nil && len(page.Calls) > 0 {
+		if reader.get(ctx, "/v1/calls?order=urgent&limit=3", &page) == nil && page.dropRescues() > 0 {
 			var seen []call.Sight
 			for _, row := range page.Calls {
 				seen = append(seen, call.Sight{ID: row.ID, Seen: row.Version})

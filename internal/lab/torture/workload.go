@@ -154,6 +154,7 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	if r.Call {
 		c.Danger, c.Contact = true, r.ID
 	}
+	c.Danger = c.Danger || r.Insists
 	if dice.IntN(50) == 0 && !strings.HasPrefix(r.ID, traveller) {
 		var number int
 		_, _ = fmt.Sscanf(r.ID, reportID, &number) // load made the id
