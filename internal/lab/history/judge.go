@@ -148,7 +148,9 @@ func Judge(r *Record) Verdict {
 		j.verdict.Nodes = len(j.Hubs) + len(j.Cloudlets)
 	}
 	for _, words := range r.Crashes {
-		j.fail(Alive, "%s", words)
+		if !j.stoppedForRoom(words) {
+			j.fail(Alive, "%s", words)
+		}
 	}
 	j.verdict.Named, j.verdict.Rulings, j.verdict.Links = len(j.named), len(j.Rulings), len(j.Traffic)
 	return j.verdict

@@ -197,6 +197,8 @@ type Fault struct {
 	From, To time.Time
 	// LosesDisk means that the node started on an empty folder or an older one.
 	LosesDisk bool `json:",omitempty"`
+	// Reboots means that its machine lost power, and FillsDisk that its disk had no room.
+	Reboots, FillsDisk bool `json:",omitempty"`
 	// Unhealed means that the run gave up waiting for its end.
 	Unhealed bool `json:",omitempty"`
 	// Failure is what went wrong while it was inflicted or undone, such as an operator's command.

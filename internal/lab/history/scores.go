@@ -140,7 +140,7 @@ func (j *judge) compareCuts(c *comparison, e entry, p Producer, l *log) {
 	}
 	for age, cut := range p.cuts() {
 		end := e.EndsAt.Add(-time.Duration(age) * j.Settings.Epoch())
-		if seq, by := l.misplaced(cut, end); by > j.epsilon() {
+		if seq, by := l.misplaced(cut, end); by > j.epsilon() && !j.isLastPlaced(l, cut, end) {
 			c.fail(Moment, "%v cuts %s at %d for %s, which puts seq %d on the wrong side by %v",
 				e.Edition, p.ID, cut, clock(end), seq, by.Round(time.Millisecond))
 		}

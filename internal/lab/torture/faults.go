@@ -58,17 +58,17 @@ var kinds = []kind{
 	{name: "hub-rollback", part: hub, replicated: true, losesDisk: true, epochs: 4, inflict: hubDisk(true)},
 	{name: "restore", part: hub, alone: true, epochs: 4, inflict: (*rig).restoreHubs},
 
-	{name: "power-cut", part: cloudlet, simulated: true, epochs: 2, inflict: cutPower(cloudlet)},
-	{name: "power-flicker", part: cloudlet, simulated: true, epochs: 2, inflict: repeated(cutPower(cloudlet))},
-	{name: "site-power-cut", part: cloudlet, aim: mirrored, simulated: true, epochs: 2, inflict: (*rig).cutSitePower},
+	{name: "power-cut", part: cloudlet, simulated: true, reboots: true, epochs: 2, inflict: cutPower(cloudlet)},
+	{name: "power-flicker", part: cloudlet, simulated: true, reboots: true, epochs: 2, inflict: repeated(cutPower(cloudlet))},
+	{name: "site-power-cut", part: cloudlet, aim: mirrored, simulated: true, reboots: true, epochs: 2, inflict: (*rig).cutSitePower},
 	{name: "slow-disk", part: cloudlet, simulated: true, epochs: 3, inflict: slowDisk(cloudlet)},
-	{name: "full-disk", part: cloudlet, simulated: true, epochs: 3, inflict: fillDisk(cloudlet)},
-	{name: "hub-power-cut", part: hub, simulated: true, epochs: 2, inflict: cutPower(hub)},
-	{name: "hub-power-flicker", part: hub, simulated: true, epochs: 2, inflict: repeated(cutPower(hub))},
-	{name: "leader-power-cut", part: hub, aim: leaderAtCut, simulated: true, epochs: 2, inflict: cutPower(hub)},
-	{name: "hubs-power-cut", part: hub, aim: everyOne, replicated: true, simulated: true, epochs: 1, inflict: cutPower(hub)},
+	{name: "full-disk", part: cloudlet, simulated: true, fillsDisk: true, epochs: 3, inflict: fillDisk(cloudlet)},
+	{name: "hub-power-cut", part: hub, simulated: true, reboots: true, epochs: 2, inflict: cutPower(hub)},
+	{name: "hub-power-flicker", part: hub, simulated: true, reboots: true, epochs: 2, inflict: repeated(cutPower(hub))},
+	{name: "leader-power-cut", part: hub, aim: leaderAtCut, simulated: true, reboots: true, epochs: 2, inflict: cutPower(hub)},
+	{name: "hubs-power-cut", part: hub, aim: everyOne, replicated: true, simulated: true, reboots: true, epochs: 1, inflict: cutPower(hub)},
 	{name: "hub-slow-disk", part: hub, simulated: true, epochs: 3, inflict: slowDisk(hub)},
-	{name: "hub-full-disk", part: hub, simulated: true, epochs: 3, inflict: fillDisk(hub)},
+	{name: "hub-full-disk", part: hub, simulated: true, fillsDisk: true, epochs: 3, inflict: fillDisk(hub)},
 }
 
 type inflicter = func(*rig, context.Context, blow) error

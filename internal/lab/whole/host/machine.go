@@ -25,6 +25,8 @@ type Machine struct {
 	boots      int
 	bootedAt   time.Time
 	clockAhead int64
+	// hasBattery is true of about half of the machines. They have a clock that runs on while they are off.
+	hasBattery bool
 
 	syncTime time.Duration
 	syncs    news
@@ -53,7 +55,7 @@ type entry struct {
 // Machine returns the machine of that name. It is made at the first use.
 func (w *World) Machine(name string) *Machine {
 	if w.machines[name] == nil {
-		w.machines[name] = &Machine{world: w, name: name, boots: len(w.machines) << 20, bootedAt: time.Now(), syncTime: syncTime, free: diskBytes}
+		w.machines[name] = &Machine{world: w, name: name, boots: len(w.machines) << 20, bootedAt: time.Now(), hasBattery: w.dice.IntN(2) == 0, syncTime: syncTime, free: diskBytes}
 	}
 	return w.machines[name]
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,10 +14,11 @@ import (
 )
 
 const (
-	ownProgram = "/proc/self/exe"
-	bootID     = "/proc/sys/kernel/random/boot_id"
-	nullDevice = "/dev/null"
-	folderMode = unix.S_IFDIR | 0o755
+	ownProgram   = "/proc/self/exe"
+	bootID       = "/proc/sys/kernel/random/boot_id"
+	batteryClock = "/sys/class/rtc/rtc0/since_epoch"
+	nullDevice   = "/dev/null"
+	folderMode   = unix.S_IFDIR | 0o755
 )
 
 func (w *World) installFiles() {
@@ -51,6 +53,8 @@ func (c call) find(i int) (e entry, _ errno) {
 		text = c.program
 	case text == bootID:
 		return entry{file: c.world.newFile(c.machine.bootID())}, 0
+	case text == batteryClock && c.machine.hasBattery:
+		return entry{file: c.world.newFile(strconv.FormatInt(time.Now().Unix(), 10))}, 0
 	case text == nullDevice:
 		return entry{file: c.world.newFile("")}, 0
 	case !path.IsAbs(text) && c.int(i) != unix.AT_FDCWD:
