@@ -115,7 +115,7 @@ var plants = []plant{
 		breaks: history.Fixed,
 	},
 	{
-		name: "no provisional ID is led home", file: "hub/homeward.go",
+		name: "no provisional ID is led home", file: "hub/ranker/provisional_ids.go",
 		edits: [][2]string{{"len(waiting) == 0", "len(waiting) >= 0"}},
 		with:  []string{"apart"}, breaks: history.IDs,
 	},
