@@ -168,6 +168,8 @@ func (f *filled) set(name, value string) {
 		f.Here = value != ""
 	case "danger":
 		f.Danger = value != ""
+	case "nodanger":
+		f.NoDanger = value != ""
 	case "other":
 		f.Other = value != ""
 	case "drop":
@@ -179,7 +181,7 @@ func (f *filled) set(name, value string) {
 
 // words returns what the sender says, without who says it.
 func (f *filled) words() report.Report {
-	r := report.Report{Text: f.Text, Tags: []string{f.Kind}, Place: f.Where, Here: f.Here, Danger: f.Danger, Contact: f.Contact, People: f.People, WaterCm: f.Water}
+	r := report.Report{Text: f.Text, Tags: []string{f.Kind}, Place: f.Where, Here: f.Here, Danger: f.Danger, NoDanger: f.NoDanger, Contact: f.Contact, People: f.People, WaterCm: f.Water}
 	if place, ok := page.ParseLandmark(f.Landmark); ok {
 		lat, lon := place.At.Degrees()
 		r.Landmark = &report.Landmark{Name: place.Name, Lat: lat, Lon: lon}
@@ -191,7 +193,7 @@ func (f *filled) words() report.Report {
 // setWords is the opposite of words.
 func (f *filled) setWords(r *report.Report) {
 	f.Text, f.Where, f.Here, f.Danger, f.Contact, f.People, f.Water = r.Text, r.Place, r.Here, r.Danger, r.Contact, r.People, r.WaterCm
-	if len(r.Tags) > 0 {
+	if f.NoDanger = r.NoDanger; len(r.Tags) > 0 {
 		f.Kind = r.Tags[0]
 	}
 	if m := r.Landmark; m != nil {

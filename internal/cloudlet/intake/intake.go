@@ -137,7 +137,8 @@ func (h *handler) saveOne(w http.ResponseWriter, r *http.Request, in *body) erro
 		Code     string          `json:"code,omitempty"`
 		safety
 		Warnings []string `json:"warnings,omitempty"`
-	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.omitted, result)...)})
+		Ask      string   `json:"ask,omitempty"`
+	}{h.Producer, result.Seq, result.Origin, h.codeOf(result.Seq, result.Origin), h.safetyOf(result), append(warnings, h.warningsOf(&p.report, p.omitted, result)...), h.questionOn(r, &p.report)})
 	return nil
 }
 

@@ -43,6 +43,14 @@ func (h *handler) pinWarnings(r *report.Report, noFix bool) []string {
 	return nil
 }
 
+// questionOn returns what a program should ask the sender of a report, in their language, or "".
+func (h *handler) questionOn(r *http.Request, saved *report.Report) string {
+	if reader := h.currentReader(); saved.Withdraws || reader.Extract(saved, reader.where.Site).PleaChance == 0 {
+		return ""
+	}
+	return page.LanguageOf(r).T(page.DangerQuestion)
+}
+
 // isPlaced reports whether responders could find a report's place. A name that no gazetteer
 // lists may be a room or a car, and does not do.
 func (h *handler) isPlaced(r *report.Report) bool {
@@ -96,6 +104,7 @@ func (h *handler) judge(saved *store.Saved, notes []page.Message) page.Receipt {
 	}
 	reader := h.currentReader()
 	read := reader.Extract(r, reader.where.Site)
+	receipt.AskDanger = read.PleaChance > 0
 	if reader.Placing(r, reader.where).Doubt != position.None {
 		receipt.Notes = append(receipt.Notes, page.DoubtfulPosition)
 	}

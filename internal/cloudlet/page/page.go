@@ -52,6 +52,8 @@ type Fields struct {
 	// Landmark is the Value of a Landmark, and Kind the name of a kind.
 	Landmark, Kind string
 	Here, Danger   bool
+	// NoDanger is the answer no to a receipt's question.
+	NoDanger bool
 	// People counts those who need help, and Water is its depth in centimetres.
 	People, Water int32
 }
@@ -91,7 +93,9 @@ type Receipt struct {
 	Seq uint64
 	// AskWhere and AskKind mean that responders may not see it until they are answered.
 	AskWhere, AskKind bool
-	Withdrawn         bool
+	// AskDanger means that it is no call, and may be a plea.
+	AskDanger bool
+	Withdrawn bool
 	// Notes say what became of the photos, and how the words were read.
 	Notes    []Message
 	Progress Progress
@@ -128,7 +132,7 @@ func (r Receipt) Another(l Language) string {
 }
 
 // Doubtful reports whether the sender should read on.
-func (r Receipt) Doubtful() bool { return r.AskWhere || r.AskKind || len(r.Notes) > 0 }
+func (r Receipt) Doubtful() bool { return r.AskDanger || r.AskWhere || r.AskKind || len(r.Notes) > 0 }
 
 // Elsewhere reports whether the report that this one replaces is not at this cloudlet.
 func (r Receipt) Elsewhere() bool { return slices.Contains(r.Notes, EarlierIsElsewhere) }

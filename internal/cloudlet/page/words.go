@@ -3,6 +3,9 @@ package page
 // Message is something to tell a sender, in English.
 type Message string
 
+// DangerQuestion is asked of the sender of a report that is no call, and may be a plea.
+const DangerQuestion Message = "Is a life in danger now?"
+
 // Why a report was not saved.
 const (
 	Empty           Message = "Not saved yet. Please write what happened."

@@ -17,7 +17,7 @@ func (r *Report) IsCopyOf(saved *Report) bool {
 	sameWords := Gist(r.Text) == Gist(saved.Text) && Gist(r.Place) == Gist(saved.Place) && Gist(r.Contact) == Gist(saved.Contact) &&
 		slices.EqualFunc(r.Tags, saved.Tags, func(a, b string) bool { return Gist(a) == Gist(b) })
 	sameLandmark := r.Landmark == saved.Landmark || r.Landmark != nil && saved.Landmark != nil && *r.Landmark == *saved.Landmark
-	sameAnswers := r.Here == saved.Here && r.Danger == saved.Danger && r.Withdraws == saved.Withdraws && r.IsCorrection() == saved.IsCorrection()
+	sameAnswers := r.Here == saved.Here && r.Danger == saved.Danger && r.NoDanger == saved.NoDanger && r.Withdraws == saved.Withdraws && r.IsCorrection() == saved.IsCorrection()
 	sameHousehold := r.Reporter == saved.Reporter && !r.Marks.Contradict(saved.Marks)
 	return sameHousehold && sameWords && sameLandmark && sameAnswers && (r.Relayed || !saved.Relayed) &&
 		SameTime(r.Time, saved.Time) && r.Location.Matches(saved.Location)

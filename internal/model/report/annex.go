@@ -13,8 +13,11 @@ import (
 // annexMark begins an annex. It is no UTF-8.
 const annexMark = "\xff\xfe"
 
+// The bits of the number that follows an annex's texts.
+const annexLapses, annexNoDanger = 1, 2
+
 func annexOf(r *Report) string {
-	isPlain := r.Marks == "" && r.Remarks == "" && r.Unknown == "" && r.LapsesAt.IsZero() && r.LapsesIf == 0
+	isPlain := r.Marks == "" && r.Remarks == "" && r.Unknown == "" && !r.NoDanger && r.LapsesAt.IsZero() && r.LapsesIf == 0
 	if isPlain && !strings.HasPrefix(r.Time, annexMark) {
 		return r.Time
 	}
@@ -22,7 +25,14 @@ func annexOf(r *Report) string {
 	for _, text := range []string{r.Time, string(r.Marks), r.Remarks, r.Unknown} {
 		w.Text(text)
 	}
-	if w.Bool(!r.LapsesAt.IsZero()); !r.LapsesAt.IsZero() {
+	var flags uint64
+	if r.NoDanger {
+		flags = annexNoDanger
+	}
+	if r.LapsesAt.IsZero() {
+		w.Uint(flags)
+	} else {
+		w.Uint(flags | annexLapses)
 		w.Int(r.LapsesAt.UnixMilli())
 	}
 	w.Uint(r.LapsesIf)
@@ -40,7 +50,8 @@ func (r *Report) openAnnex() {
 	}
 	in, whole := wire.NewReader([]byte(content)), *r
 	whole.Time, whole.Marks, whole.Remarks, whole.Unknown = in.Text(), Marks(in.Text()), in.Text(), in.Text()
-	if in.Bool() {
+	flags := in.UintUpTo(annexLapses | annexNoDanger)
+	if whole.NoDanger = flags&annexNoDanger != 0; flags&annexLapses != 0 {
 		whole.LapsesAt = time.UnixMilli(in.Int()).UTC()
 	}
 	for whole.LapsesIf = in.Uint(); whole.LapsesIf != 0 && in.More() && in.Err() == nil; {

@@ -34,6 +34,7 @@ func TestAnEarlierReleaseKeepsLaterFieldsAsATime(t *testing.T) {
 			return rapid.SampledFrom([]string{"", "a", annexMark, annexOf(&Report{Remarks: "b"})}).Draw(t, "text")
 		}
 		r := Report{Text: "Fire", Time: text(), Marks: Marks(text()), Remarks: text(), Unknown: text(), LapsesIf: rapid.Uint64().Draw(t, "hash")}
+		r.NoDanger = rapid.Bool().Draw(t, "no danger")
 		if rapid.Bool().Draw(t, "lapses") {
 			r.LapsesAt = time.UnixMilli(1_800_000_000_000).UTC()
 		}

@@ -36,6 +36,7 @@ type members struct {
 	ID, Reporter, Time, Text, Tags, Location, Place, Landmark, Here json.RawMessage
 	Danger, Contact, Corrects, Withdraws, Relayed                   json.RawMessage
 
+	NoDanger       json.RawMessage `json:"no_danger"`
 	PhotoLocation  json.RawMessage `json:"photo_location"`
 	CorrectsID     json.RawMessage `json:"corrects_id"`
 	CorrectsOrigin json.RawMessage `json:"corrects_origin"`
@@ -76,6 +77,7 @@ func decode(data []byte) (Report, error) {
 	f.read(in.Relayed, &r.Relayed, "relayed", "true")
 	r.PhotoLocation = f.location(in.PhotoLocation, "photo_location")
 	f.read(in.Danger, &r.Danger, "danger", "true")
+	f.read(in.NoDanger, &r.NoDanger, "no_danger", "true")
 	f.read(in.Contact, &r.Contact, "contact", "a string")
 	f.read(in.Corrects, &r.Corrects, "corrects", "the seq of a receipt")
 	f.read(in.CorrectsID, &r.CorrectsID, "corrects_id", "a string")

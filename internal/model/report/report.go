@@ -39,6 +39,8 @@ type Report struct {
 
 	// Danger is the sender's own word that a life is in danger now.
 	Danger bool `json:"danger,omitempty"`
+	// NoDanger is the sender's own word that none is. It keeps a report off the list of possible pleas, and unmakes no call.
+	NoDanger bool `json:"no_danger,omitempty"`
 	// Contact is how responders can reach the sender. It must never reach a viewer.
 	Contact string `json:"contact,omitempty"`
 	// People is how many need help, and WaterCm how deep the water is there, as the sender answered. 0 is no answer.
@@ -116,7 +118,7 @@ func (r *Report) Words() Report {
 	return Report{
 		Reporter: r.Reporter, Time: r.Time, Text: r.Text, Tags: r.Tags, Danger: r.Danger, Contact: r.Contact, Withdraws: r.Withdraws,
 		Location: r.Location, Place: r.Place, Landmark: r.Landmark, Here: r.Here, Relayed: r.Relayed, PhotoLocation: r.PhotoLocation,
-		People: r.People, WaterCm: r.WaterCm,
+		People: r.People, WaterCm: r.WaterCm, NoDanger: r.NoDanger,
 	}
 }
 

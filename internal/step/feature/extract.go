@@ -137,7 +137,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 		f.Danger, f.Stance, f.Over = true, Happening, nil
 	}
 	r.hearTags(&f, inText)
-	if f.Danger {
+	if f.Danger || rep.NoDanger {
 		f.PleaChance = 0
 	}
 	if r.LivesAtStake(&f) {

@@ -20,6 +20,10 @@ phrases:
   "Saved before:": "Guardado antes:"
   I am reporting for someone else: Reporto por otra persona
   What happened?: ¿Qué pasó?
+  Is a life in danger now?: ¿Hay una vida en peligro ahora?
+  We could not tell from your words. If you answer yes, your report goes to the responders as a call for help.: No pudimos saberlo por sus palabras. Si responde que sí, su reporte va a los equipos de respuesta como llamada de auxilio.
+  Yes, a life is in danger: Sí, hay una vida en peligro
+  No, nobody is in danger: No, nadie está en peligro
   A life is in danger now: Una vida corre peligro ahora
   Phone or other contact (optional): Teléfono u otro contacto (opcional)
   It is for responders only, and is not made public.: Es solo para los equipos de respuesta, y no se hace público.

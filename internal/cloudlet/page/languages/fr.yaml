@@ -20,6 +20,10 @@ phrases:
   "Saved before:": "Enregistré auparavant :"
   I am reporting for someone else: Je signale pour quelqu'un d'autre
   What happened?: Que s'est-il passé ?
+  Is a life in danger now?: Une vie est-elle en danger maintenant ?
+  We could not tell from your words. If you answer yes, your report goes to the responders as a call for help.: Vos mots ne nous permettent pas de le savoir. Si vous répondez oui, votre signalement part aux secours comme un appel à l'aide.
+  Yes, a life is in danger: Oui, une vie est en danger
+  No, nobody is in danger: Non, personne n'est en danger
   A life is in danger now: Une vie est en danger en ce moment
   Phone or other contact (optional): Téléphone ou autre contact (facultatif)
   It is for responders only, and is not made public.: Il est réservé aux secours et n'est pas rendu public.

@@ -20,6 +20,10 @@ phrases:
   "Saved before:": "Sa ki te anrejistre anvan:"
   I am reporting for someone else: M ap fè rapò pou yon lòt moun
   What happened?: Kisa ki pase?
+  Is a life in danger now?: Èske lavi yon moun an danje kounye a?
+  We could not tell from your words. If you answer yes, your report goes to the responders as a call for help.: Nou pa rive konnen sa nan sa ou ekri a. Si ou reponn wi, rapò ou a ap ale jwenn sekouris yo kòm yon apèl sekou.
+  Yes, a life is in danger: Wi, lavi yon moun an danje
+  No, nobody is in danger: Non, pèsonn pa an danje
   A life is in danger now: Lavi yon moun an danje kounye a
   Phone or other contact (optional): Telefòn oswa lòt kontak (si ou vle)
   It is for responders only, and is not made public.: Se pou ekip sekou yo sèlman. Piblik la p ap wè li.

@@ -20,6 +20,10 @@ phrases:
   "Saved before:": "Đã lưu trước đó:"
   I am reporting for someone else: Tôi báo cáo giúp người khác
   What happened?: Chuyện gì đã xảy ra?
+  Is a life in danger now?: Hiện có ai đang nguy hiểm đến tính mạng không?
+  We could not tell from your words. If you answer yes, your report goes to the responders as a call for help.: Chúng tôi chưa rõ điều đó qua lời của bạn. Nếu bạn trả lời có, báo cáo sẽ được chuyển đến đội cứu hộ như một lời kêu cứu.
+  Yes, a life is in danger: Có, có người nguy hiểm đến tính mạng
+  No, nobody is in danger: Không, không ai gặp nguy hiểm
   A life is in danger now: Đang có người nguy hiểm đến tính mạng
   Phone or other contact (optional): Số điện thoại hoặc cách liên lạc khác (không bắt buộc)
   It is for responders only, and is not made public.: Chỉ dành cho đội cứu hộ, và không được công khai.
