@@ -17,11 +17,15 @@ import (
 	"crest/internal/model/config"
 )
 
-// The gateway here does what Twilio's documentation says. No test reaches Twilio itself.
 func TestThroughASignedWebhook(t *testing.T) {
 	t.Parallel()
+	converse(start(t, twilioWith(t)))
+}
+
+// twilioWith does what Twilio's documentation says. No test reaches Twilio itself.
+func twilioWith(t *testing.T) func(cloudletURL string) gateway {
 	const public = "https://sms.example.org/v1/sms"
-	converse(start(t, func(cloudletURL string) gateway {
+	return func(cloudletURL string) gateway {
 		texted := make(chan string, 9)
 		api := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if account, token, _ := r.BasicAuth(); account != "AC1" || token != secret || r.PostFormValue("From") != "+15045550100" {
@@ -44,7 +48,7 @@ func TestThroughASignedWebhook(t *testing.T) {
 			}
 			defer response.Body.Close()
 			var reply struct{ Message string }
-			if done = response.StatusCode == http.StatusOK && xml.NewDecoder(response.Body).Decode(&reply) == nil; done {
+			if done = response.StatusCode == http.StatusOK && xml.NewDecoder(response.Body).Decode(&reply) == nil; reply.Message != "" {
 				texted <- from + " " + reply.Message
 			}
 			return done
@@ -59,5 +63,5 @@ func TestThroughASignedWebhook(t *testing.T) {
 				}(rand.Text())
 			},
 		}
-	}))
+	}
 }

@@ -92,7 +92,8 @@ func (d *Desk) saveMissed(ctx context.Context, m message) error {
 	if _, err := d.log.Find(told.Reporter, told.ID); !errors.Is(err, store.ErrNotFound) {
 		return err
 	}
-	return d.saveOnce(ctx, *told)
+	_, err := d.saveOnce(ctx, *told)
+	return err
 }
 
 // since returns the messages to the cloudlet's number from a time on, the newest first.

@@ -54,7 +54,7 @@ func TestEachMessageThatTwilioGaveUpIsSavedOnce(t *testing.T) {
 		catchUp()
 		for n := range 30 {
 			m := text(fmt.Sprint(d.secret, n))
-			if want = append(want, m.text); dice.IntN(2) == 0 && d.save(t.Context(), d.reportOf(m)) != nil {
+			if want = append(want, m.text); dice.IntN(2) == 0 && d.takes(t, m) != nil {
 				t.Fatal("a message was not saved")
 			}
 			if dice.IntN(3) == 0 {
@@ -80,11 +80,16 @@ func TestAMissedMessageIsDatedBeforeItsSendersNext(t *testing.T) {
 		}))
 		t.Cleanup(server.Close)
 		gateway := twilio{SendURL: server.URL}
-		err := errors.Join(d.checkLog(t.Context(), gateway, now), d.save(t.Context(), d.reportOf(message{id: "later", from: "+15045550142", text: "words"})),
+		err := errors.Join(d.checkLog(t.Context(), gateway, now), d.takes(t, message{id: "later", from: "+15045550142", text: "words"}),
 			d.checkLog(t.Context(), gateway, now.Add(time.Hour)))
 		later, _ := log.Get(1)
 		if missed, _ := log.Get(2); err != nil || missed.Report.ID != "missed" || missed.Report.Time >= later.Report.Time {
 			t.Errorf("the missed message is of %q, and the later one of %q, after %v", missed.Report.Time, later.Report.Time, err)
 		}
 	}
+}
+
+func (d *Desk) takes(t testing.TB, m message) error {
+	_, err := d.take(t.Context(), m)
+	return err
 }

@@ -2,6 +2,7 @@
 //
 // A gateway gets its reply only once the report is durable, and sends a message again until it has one.
 // The gateway's ID of the message is the report's, so a retry counts once.
+// question.go asks whether a life is in danger, and pace.go keeps two machines from texting each other for ever.
 package sms
 
 import (
@@ -16,8 +17,6 @@ import (
 	"strings"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/config"
@@ -27,18 +26,6 @@ import (
 
 // Path is where a cloudlet takes its gateway's requests.
 const Path = "/v1/sms"
-
-const (
-	// Each reply fits one message in GSM's alphabet.
-	savedReply = "Saved, but help is not promised. If you have not said where, text the address. / Guardado, sin promesa de ayuda. Si falta, escriba la direccion."
-	emptyReply = "No words came, and pictures are not taken. Text what is wrong and where. / No llego texto. Escriba que pasa y donde."
-	// In a drill, drillReply replaces both, and drillNote begins each answer.
-	drillReply = "EXERCISE: no help is sent. In a real emergency, call emergency services. / SIMULACRO: no se envia ayuda. En una emergencia real, llame a emergencias." //nolint:misspell // It is Spanish.
-	drillNote  = "EXERCISE / SIMULACRO: "
-	// replyGap keeps a machine that answers every message from talking to the cloudlet for ever.
-	replyGap    = 10 * time.Minute
-	keptSenders = 1 << 14
-)
 
 // phoneNumber is a sender who can be written to, unlike a short code or a brand's name.
 var phoneNumber = regexp.MustCompile(`^\+?\d{7,15}$`)
@@ -87,53 +74,65 @@ type Desk struct {
 	rules   func() *rules.Rules
 	answers Answers
 	backlog backlog
-	// replied has the last message of each sender that was replied to.
-	replied *lru.Cache[string, lastReply]
-}
-
-type lastReply struct {
-	id, text string
-	at       time.Time
+	pacer   *pacer
 }
 
 // New returns a desk for checked settings.
 func New(settings config.SMS, log Log, current func() *rules.Rules, answers Answers) *Desk {
-	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers}
+	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers, pacer: newPacer()}
 	if settings.Gateway == config.Twilio {
 		d.gateway = twilio(settings)
 	}
-	d.replied, _ = lru.New[string, lastReply](keptSenders) // only a size below 1 fails
 	if hasRunBefore := log.Head() > 0; hasRunBefore {
 		d.backlog.interrupt()
 	}
 	return d
 }
 
+// errNotSaved wraps an error after which the gateway should try again.
+var errNotSaved = errors.New("it cannot be saved now")
+
 func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	r.Body = http.MaxBytesReader(w, r.Body, report.MaxJSONBytes)
 	m, err := d.read(r)
-	if err == nil && (m.id == "" || m.from == "") {
-		err = errors.New("the message lacks its ID or its sender; set the gateway up as in docs/sms.md")
-	}
-	told, isEmpty := d.reportOf(m), m.isEmpty()
-	if err == nil && !isEmpty {
-		err = told.Validate(0)
+	var reply string
+	if err == nil {
+		reply, err = d.take(r.Context(), m)
 	}
 	switch {
 	case errors.Is(err, errForged):
 		refuse(w, http.StatusForbidden, err)
+	case errors.Is(err, errNotSaved):
+		refuse(w, http.StatusServiceUnavailable, err)
 	case err != nil:
 		refuse(w, http.StatusBadRequest, err)
-	case isEmpty:
-		d.reply(w, d.unlessLately(m, emptyReply))
 	default:
-		if err := d.save(r.Context(), told); err != nil {
-			d.backlog.interrupt()
-			refuse(w, http.StatusServiceUnavailable, err)
-			return
-		}
-		d.reply(w, d.unlessLately(m, savedReply))
+		d.reply(w, reply)
 	}
+}
+
+// take saves a message, and returns what to text back, or "".
+func (d *Desk) take(ctx context.Context, m message) (reply string, _ error) {
+	if m.id == "" || m.from == "" {
+		return "", errors.New("the message lacks its ID or its sender; set the gateway up as in docs/sms.md")
+	}
+	sort, language := noWords, ""
+	if !m.isEmpty() {
+		told := d.reportOf(m)
+		if err := told.Validate(0); err != nil {
+			return "", err
+		}
+		saved, err := d.save(ctx, *told)
+		if err != nil {
+			d.backlog.interrupt()
+			return "", fmt.Errorf("%w: %w", errNotSaved, err)
+		}
+		sort, language = d.replyTo(&saved)
+	}
+	if sort == noReply || !phoneNumber.MatchString(m.from) || !d.pacer.allows(m, sort, time.Now()) {
+		return "", nil
+	}
+	return textOf(sort, language, d.rules().Settings.Drill), nil
 }
 
 func (m message) isEmpty() bool { return strings.TrimSpace(m.text) == "" }
@@ -152,23 +151,29 @@ func refuse(w http.ResponseWriter, status int, err error) {
 	http.Error(w, err.Error(), status)
 }
 
-// save keeps both messages if a gateway has given two the same ID.
-func (d *Desk) save(ctx context.Context, told *report.Report) error {
-	err := d.saveOnce(ctx, *told)
+// save returns a message's report as it is saved. It keeps both messages if a gateway has given two the same ID.
+func (d *Desk) save(ctx context.Context, told report.Report) (report.Report, error) {
+	saved, err := d.saveOnce(ctx, told)
 	if errors.Is(err, store.ErrConflict) {
 		told.ID = fmt.Sprintf("%x", sha256.Sum256([]byte(told.ID+"\n"+told.Text)))
-		err = d.saveOnce(ctx, *told)
+		return d.saveOnce(ctx, told)
 	}
-	return err
+	return saved, err
 }
 
-// saveOnce gives a retry the time with which it was first saved.
-func (d *Desk) saveOnce(ctx context.Context, told report.Report) error {
-	if first, err := d.log.Find(told.Reporter, told.ID); err == nil {
-		told.Time = first.Report.Time
+// saveOnce makes of a retry just what it made of the first try.
+func (d *Desk) saveOnce(ctx context.Context, told report.Report) (_ report.Report, err error) {
+	if first, unknown := d.log.Find(told.Reporter, told.ID); unknown != nil {
+		told, err = d.asAnswer(told)
+	} else if was := &first.Report; isAnswerIn(was, told.Text) {
+		told.Time, told.Text, told.Remarks, told.Danger, told.NoDanger, told.CorrectsID = was.Time, was.Text, was.Remarks, was.Danger, was.NoDanger, was.CorrectsID
+	} else {
+		told.Time = was.Time
 	}
-	_, _, err := d.log.Save(ctx, &told, nil)
-	return err
+	if err == nil {
+		_, _, err = d.log.Save(ctx, new(told), nil)
+	}
+	return told, err
 }
 
 // reporterOf cannot be worked out from the number, or anybody could send another's all-clear, or read their answers.
@@ -176,17 +181,4 @@ func (d *Desk) reporterOf(number string) string {
 	name := hmac.New(sha256.New, []byte(d.secret))
 	name.Write([]byte(number))
 	return fmt.Sprintf("%s%x", call.TextPrefix, name.Sum(nil)[:12])
-}
-
-// unlessLately gives a retry its reply again, since the first cannot have arrived.
-func (d *Desk) unlessLately(m message, text string) string {
-	if d.rules().Settings.Drill {
-		text = drillReply
-	}
-	last, _ := d.replied.Get(m.from)
-	if toldLately := last.text == text && time.Since(last.at) < replyGap; toldLately && last.id != m.id || !phoneNumber.MatchString(m.from) {
-		return ""
-	}
-	d.replied.Add(m.from, lastReply{m.id, text, time.Now()})
-	return text
 }

@@ -61,8 +61,8 @@ func TestWhatIsSavedAndWhatIsRepliedTo(t *testing.T) {
 			t.Errorf("%s: %d %q, with %d saved", c.query, w.Code, got, log.Head())
 		}
 	}
-	if log.Close(); fromKannel(d, ana+"&id=5&text=fire").Code != http.StatusServiceUnavailable || max(len(savedReply), len(emptyReply)) > 160 {
-		t.Error("a message that was not saved is not to be sent again, or a reply takes two messages")
+	if log.Close(); fromKannel(d, ana+"&id=5&text=fire").Code != http.StatusServiceUnavailable {
+		t.Error("a message that was not saved is not to be sent again")
 	}
 }
 
