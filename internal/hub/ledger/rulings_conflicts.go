@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
@@ -54,20 +55,43 @@ func (l *Ledger) checkIncident(r rules.Ruling, key string, c Conditions) (*handl
 	if c.SeenIncident == nil || !r.Action.Closes() || len(r.Events) != 1 {
 		return nil, nil
 	}
-	read := &handlingsRead{r.Events, l.Handlings()}
-	in, found := l.Incident(r.Events[0])
-	if !found {
-		return read, nil
-	}
 	l.mu.RLock()
-	isRetry := l.mem.keys[key] != nil
+	isRetry, read := l.mem.keys[key] != nil, &handlingsRead{l.mem.withWaitingMerges(r.Events[0]), l.mem.incidents.handlings.Len()}
 	l.mu.RUnlock()
-	if unseen := in.HandledSince(*c.SeenIncident); unseen != nil && !isRetry {
+	if isRetry {
+		return nil, nil
+	}
+	own, _ := l.Incident(r.Events[0])
+	for _, event := range slices.Clone(read.Events) {
+		in, _ := l.Incident(event)
+		read.Events = append(read.Events, in.Events...)
+		if in.ID != own.ID && in.Status != incident.Closed && in.HandledSince(0) != nil {
+			return nil, &Conflict{fmt.Sprintf("%s is about to be merged with it, and someone has that incident in hand, so your ruling was not recorded; "+
+				"read and close that incident first, or wait for the next ranking", in.ID)}
+		}
+	}
+	if unseen := own.HandledSince(*c.SeenIncident); unseen != nil {
 		return nil, &Conflict{fmt.Sprintf("%s has updated this incident since you read it, so your ruling was not recorded; read it again, and repeat the ruling if it is still right",
 			cmp.Or(unseen.By, "someone"))}
 	}
-	read.Events = in.Events
 	return read, nil
+}
+
+// withWaitingMerges returns an event, and those that rulings join to it which no ranking follows yet.
+func (m *memory) withWaitingMerges(event string) []string {
+	overlay, events := m.catalog().Overlay(), []string{event}
+	merges := slices.DeleteFunc(slices.Clone(m.newest().rules.InForce()), func(r rules.Ruling) bool {
+		return r.Action != rules.Merge || m.latest != nil && r.FromEpoch <= m.latest.Epoch
+	})
+	for i := 0; i < len(events); i++ {
+		isIt := func(other string) bool { return overlay.Shown(numberOf(other)) == overlay.Shown(numberOf(events[i])) }
+		for j, r := range merges {
+			if slices.ContainsFunc(r.Events, isIt) {
+				events, merges[j].Events = append(events, r.Events...), nil
+			}
+		}
+	}
+	return events
 }
 
 // checkRenumbered refuses an author once after a restore, if Seen covers another's later ruling on the same subject.

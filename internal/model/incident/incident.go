@@ -194,11 +194,16 @@ type Incident struct {
 	review *Review
 }
 
-// HandledSince returns the last word of a person that someone who read an earlier Version has not seen, or nil.
+// HandledSince returns the last word of a person that someone who read an earlier Version may not have seen, or nil.
+// A merge since then may have brought in any.
 func (in *Incident) HandledSince(version int) *Step {
-	for i := len(in.History) - 1; i >= max(version, 0); i-- {
-		if in.History[i].What == Handled {
-			return &in.History[i]
+	unseen := in.History[min(max(version, 0), len(in.History)):]
+	if slices.ContainsFunc(unseen, func(s Step) bool { return s.What == Merged }) {
+		unseen = in.History
+	}
+	for i := range slices.Backward(unseen) {
+		if unseen[i].What == Handled {
+			return &unseen[i]
 		}
 	}
 	return nil
