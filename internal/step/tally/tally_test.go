@@ -148,6 +148,24 @@ func sinceDispute(votes []Vote) []Vote {
 	return votes
 }
 
+// closedReporters counts those who had a report of the second event at its closing, even if they have corrected it since. It takes what standing returns.
+func closedReporters(w *Window, s *Scheme, uncorrected []Vote, worth map[uint64]uint64) uint64 {
+	cut, people := w.Cuts.Closed[closing], map[uint64]bool{}
+	isOfIt := func(v Vote) bool { return v.Seq <= cut && value(w.Cuts, v.Seq) > 0 && s.Match(&v.Features, nil) == 1 }
+	for _, v := range w.Votes {
+		wasReplaced := slices.ContainsFunc(w.Votes, func(o Vote) bool {
+			return o.Seq > v.Seq && o.Seq <= cut && o.Reporter == v.Reporter && o.family() == v.family()
+		})
+		wasEnded := slices.ContainsFunc(uncorrected, func(o Vote) bool {
+			return o.Seq > v.Seq && o.Reporter == v.Reporter && o.Stance == feature.Disputing && isOfIt(o)
+		})
+		if isOfIt(v) && v.Stance == feature.Happening && !wasReplaced && !wasEnded && (v.Forward == 0 || worth[v.Seq] > 0) {
+			people[v.Reporter] = true
+		}
+	}
+	return uint64(len(people))
+}
+
 func TestCountFollowsTheContract(t *testing.T) {
 	scheme := twoEvents(t)
 	rapid.Check(t, func(t *rapid.T) {
@@ -181,6 +199,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 				}
 			}
 		}
+		want.Events[1].Closed = closedReporters(w, scheme, votes, worth)
 		var members []uint64
 		var latest []Drawn
 		for p, votes := range statements {
@@ -200,11 +219,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			switch {
 			case p.event < 0:
 				want.Guards[p.key] += mostWorth(votes)
-			case slices.ContainsFunc(votes, closed):
-				if ruled := votes[:len(votes)-len(After(votes, w.Cuts.Closed[closing]))]; slices.ContainsFunc(sinceDispute(ruled), counts) {
-					want.Events[p.event].Closed++
-				}
-			case earlier:
+			case earlier || slices.ContainsFunc(votes, closed):
 			case newest.Stance == feature.Disputing:
 				want.Events[p.event].Disputed++
 			default:
