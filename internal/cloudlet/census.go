@@ -41,7 +41,7 @@ func (f censusFiles) KeepCensus(scope entries.Digest, census *tally.Census) {
 }
 
 func (f censusFiles) write(scope entries.Digest, census *tally.Census) error {
-	file, err := bound(f.log, census.Through, census.Write)
+	file, err := bound(f.log, max(census.Through, census.Late.Through), census.Write)
 	if err != nil {
 		return err
 	}
@@ -55,9 +55,11 @@ func (f censusFiles) write(scope entries.Digest, census *tally.Census) error {
 func (f censusFiles) closed(window *tally.Window, scheme *tally.Scheme) (*tally.Window, bool) {
 	closed := *window
 	closed.Censuses = tally.Censuses{}
-	for _, closing := range scheme.Needs(window.Cuts) {
-		// A closing from before the window bears on who is new, and not on which reports count.
-		if _, inWindow := window.Cuts.Closed[closing.Ruling]; !inWindow {
+	needs := scheme.Needs(window.Cuts)
+	hasLate := len(needs) > 0 && window.LastLate() != 0
+	for _, closing := range needs {
+		// A closing from before the window bears on which reports count only if some were carried in.
+		if _, inWindow := window.Cuts.Closed[closing.Ruling]; !inWindow && !hasLate {
 			continue
 		}
 		census := window.Censuses[closing.Scope.Digest]

@@ -334,7 +334,9 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	if err == nil && task.At() == tally.Final {
 		earlier := cuts
 		preparing.Go(func() { u.prepare(ctx, conn, task, earlier) })
-		cuts.Cut, err = u.time.CutAt(ctx, task.Rules.Settings.End(task.Epoch))
+		if cuts.Cut, err = u.time.CutAt(ctx, task.Rules.Settings.End(task.Epoch)); err == nil {
+			err = u.takeCensuses(ctx, conn, task, cuts) // Reports may have been carried in since the learning cut.
+		}
 	}
 	if err != nil {
 		return err

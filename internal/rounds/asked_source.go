@@ -144,7 +144,7 @@ func (s demandSource) foreseeSamples(q tally.Query) {
 func (s demandSource) Top(scheme *tally.Scheme, k int, f step.Forecast) (step.Top, error) {
 	s.answerHeld(scheme, nil, func(p *peer, k *knowledge, window *tally.Window) func() func() {
 		held := s.a.votesOf(k)
-		if held.sums[scheme.Digest] != nil || !p.canCount(scheme, k.cuts) {
+		if held.sums[scheme.Digest] != nil || !p.canCount(scheme, k) {
 			return nil
 		}
 		return func() func() {

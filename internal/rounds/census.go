@@ -50,7 +50,7 @@ func (c *closed) receive(t *Task) error {
 		c.epoch, c.censuses = max(c.epoch, t.Epoch), [2]tally.Censuses{{}, c.censuses[0]}
 	}
 	scopes, err := t.Scopes.Open(t.Under.Entries)
-	if err == nil {
+	if t.scopes = maps.Clone(scopes); err == nil {
 		maps.Copy(scopes, c.scopes)
 		c.scopes = scopes
 	}
@@ -58,7 +58,7 @@ func (c *closed) receive(t *Task) error {
 }
 
 // TakeCensuses gives a current task the censuses that it is counted by, and must come before Prepare and Answer.
-// It needs the cuts before the epoch's own. If it returns a message, that is the answer: it asks the hub for scopes.
+// It needs the cuts before the epoch's own, and must come again once that is known. If it returns a message, that is the answer: it asks the hub for scopes.
 func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, error) {
 	if !t.Counts() {
 		return nil, nil
@@ -72,10 +72,19 @@ func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, e
 
 // findCensuses gives a task its censuses, but for those whose scopes it lacks.
 func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []entries.Digest, _ error) {
-	censuses, schemes := tally.Censuses{}, tally.NewSchemes(t.Rules)
-	for _, closing := range t.Under.Needs(cuts) {
+	needs, schemes := t.Under.Needs(cuts), tally.NewSchemes(t.Rules)
+	late, err := lateOf(t, needs, cuts, log)
+	if err != nil {
+		return nil, err
+	}
+	censuses := tally.Censuses{}
+	for _, closing := range needs {
 		digest := closing.Scope.Digest
 		census, err := r.census(t, closing, cuts, schemes, log)
+		if err == nil && census != nil {
+			r.closed.censuses[0][digest] = census
+			census, err = r.withLate(census, t, closing, late, schemes, log)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -92,7 +101,7 @@ func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []e
 }
 
 // census returns nil if it has yet to be taken, and the scope has not come.
-func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, log Log) (_ *tally.Census, err error) {
+func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, schemes tally.Schemes, log Log) (*tally.Census, error) {
 	digest := closing.Scope.Digest
 	if census := cmp.Or(r.closed.censuses[0][digest], r.closed.censuses[1][digest]); census != nil {
 		return census, nil
@@ -100,12 +109,7 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 	if census := log.Census(digest); census != nil {
 		return census, nil
 	}
-	span := tally.SpanOf(t.Rules.Settings, closing.Ruling, closing.At, func(at time.Time) (cut uint64) {
-		if err == nil {
-			cut, err = log.CutAt(at)
-		}
-		return cut
-	})
+	span, err := spanOf(t, closing, log)
 	scope, known := r.closed.scopes[digest]
 	switch {
 	case err != nil:
@@ -136,6 +140,16 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 	census := tally.TakeCensus(span, judgement, scope.Seen, asSeen, now)
 	log.KeepCensus(digest, census)
 	return census, nil
+}
+
+func spanOf(t *Task, closing tally.Closing, log Log) (span ranking.Census, err error) {
+	span = tally.SpanOf(t.Rules.Settings, closing.Ruling, closing.At, func(at time.Time) (cut uint64) {
+		if err == nil {
+			cut, err = log.CutAt(at)
+		}
+		return cut
+	})
+	return span, err
 }
 
 // untold returns those of a task's censuses that the hub has yet to hear of. They are whole as far as the task has room for that.

@@ -49,7 +49,7 @@ func (a *attempt) askMovesAhead(s *tally.Scheme) {
 	}
 	for i, p := range a.peers {
 		k := a.known[i]
-		if k.whole != nil && p.available(k.epoch, a.c.now) && p.canTellMoves(k) && p.canCount(s, k.cuts) && p.asking(k.epoch, message.OfCut) == nil && p.movesUnder(k, s) == nil {
+		if k.whole != nil && p.available(k.epoch, a.c.now) && p.canTellMoves(k) && p.canCount(s, k) && p.asking(k.epoch, message.OfCut) == nil && p.movesUnder(k, s) == nil {
 			a.c.outbox.post(p, k, sumsQuestion(s, &bounds.Request{}), a.c.now)
 		}
 	}
@@ -119,7 +119,7 @@ func (p *peer) movesUnder(k *knowledge, s *tally.Scheme) *message.Moved {
 
 // hasBookFor reports whether the hub can label an epoch's reports by itself.
 func (p *peer) hasBookFor(k *knowledge, s *tally.Scheme) bool {
-	return p.hasCurrentBook() && k.whole != nil && p.book.After <= tally.Start(k.cuts) && p.canCount(s, k.cuts)
+	return p.hasCurrentBook() && k.whole != nil && p.book.After <= tally.Start(k.cuts) && p.canCount(s, k)
 }
 
 // hasCurrentBook reports whether the hub's copy of the book has the last ranking, and none that a step has said the cloudlet forgot.
@@ -189,7 +189,7 @@ func (a *attempt) labels(i int, now *counting) bool {
 
 // labelsBy returns the labels that a ranking gives an epoch's reports, or nil unless the hub can count those by itself.
 func (p *peer) labelsBy(k *knowledge, ranked *counting) *tally.Book {
-	if k.whole == nil || !p.canCount(ranked.scheme, k.cuts) {
+	if k.whole == nil || !p.canCount(ranked.scheme, k) {
 		return nil
 	}
 	k.whole.window.Censuses = p.censuses

@@ -119,7 +119,7 @@ const (
 func (c *Coordinator) pushQuestion(p *peer, k *knowledge, s *tally.Scheme, push *bounds.Request) *question {
 	censusBytes := int(min(p.Budget/censusShare, math.MaxInt32))
 	if q := c.wholeQuestion(p, k); q != nil {
-		if !p.canCount(s, k.cuts) {
+		if !p.canCount(s, k) {
 			q.under, q.Sample.ToCount, q.CensusBytes = s, true, censusBytes
 		}
 		return q

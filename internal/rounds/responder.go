@@ -65,6 +65,8 @@ type counted struct {
 	sums *tally.Sums
 	cuts ranking.Cuts
 	page tally.Page
+	// censuses were the task's then.
+	censuses tally.Censuses
 }
 
 // keptCounts allows for every job that a hub runs at once.
@@ -87,6 +89,8 @@ type Task struct {
 	frame     entries.Digest
 	drafts    drafts
 	earlyLook time.Duration
+	// scopes came with the question. Reports that are carried in before its answer may need them again.
+	scopes map[entries.Digest]tally.Scope
 }
 
 // Received is what a message from the hub leads to. Exactly one field is set.
@@ -301,6 +305,7 @@ func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
 
 func (r *Responder) finish(t *Task, answer *message.Answer) []byte {
 	delete(r.tasks, t.key())
+	t.scopes = nil
 	data := r.codec(t).Encode(t.Question, answer)
 	if answer.Sums != nil && answer.Sums.Summary != nil && !t.Under.Filtered() {
 		if r.pushed[t.ID] = answer.Sums.Summary; len(r.pushed) > keptCounts {
@@ -361,7 +366,7 @@ func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 	if len(window.Older) > 0 {
 		kept = 2 // a long window's sums take megabytes
 	}
-	r.counted = append(slices.Delete(r.counted, 0, max(len(r.counted)-kept+1, 0)), counted{t, sums, window.Cuts, r.book.Page})
+	r.counted = append(slices.Delete(r.counted, 0, max(len(r.counted)-kept+1, 0)), counted{t, sums, window.Cuts, r.book.Page, t.Censuses})
 	return sums
 }
 
@@ -369,5 +374,5 @@ func (r *Responder) count(t *Task, window *tally.Window) (sums *tally.Sums) {
 // nothing fades, another epoch's will do, which spares a count of the whole log.
 func (c counted) leadsTo(t *Task, cuts ranking.Cuts) bool {
 	alike := c.task.Epoch == t.Epoch || t.Rules.Settings.Window == rules.WindowAll && maps.Equal(c.cuts.Closed, cuts.Closed)
-	return alike && c.task.Under == t.Under && c.task.Reader == t.Reader && c.cuts.Cut <= cuts.Cut
+	return alike && c.task.Under == t.Under && c.task.Reader == t.Reader && maps.Equal(c.censuses, t.Censuses) && c.cuts.Cut <= cuts.Cut
 }

@@ -82,9 +82,17 @@ func (p *peer) takeCensuses(told tally.Censuses) {
 	maps.Copy(p.censuses, told)
 }
 
-// canCount reports whether the hub has the censuses to count a peer's votes by itself.
-func (p *peer) canCount(s *tally.Scheme, cuts ranking.Cuts) bool {
-	return !slices.ContainsFunc(s.Needs(cuts), func(c tally.Closing) bool { return !p.censuses[c.Scope.Digest].Whole() })
+// canCount reports whether the hub has the censuses to count a peer's votes by itself, as far as it has those votes.
+func (p *peer) canCount(s *tally.Scheme, k *knowledge) bool {
+	needs := s.Needs(k.cuts)
+	var late uint64
+	if held := cmp.Or(k.whole, k.fetched); held != nil && len(needs) > 0 {
+		late = held.window.LastLate()
+	}
+	return !slices.ContainsFunc(needs, func(c tally.Closing) bool {
+		census := p.censuses[c.Scope.Digest]
+		return !census.Whole() || census.Late.Through < late
+	})
 }
 
 // unrecorded returns the censuses that a step has counted a peer by, and that this hub has not put in the ledger yet.

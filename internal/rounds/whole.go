@@ -50,7 +50,7 @@ func (k *knowledge) answer(p *peer, held *whole, q *question) {
 	}
 	sums := held.sums[q.under.Digest]
 	if sums == nil {
-		if window.Censuses = p.censuses; len(window.Votes) > 0 && !p.canCount(q.under, k.cuts) {
+		if window.Censuses = p.censuses; len(window.Votes) > 0 && !p.canCount(q.under, k) {
 			return
 		}
 		sums = window.Count(q.under)

@@ -52,3 +52,25 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
+	r := start(t, plan{window: "4"})
+	id, reporters := r.closeChapel("resolve")
+	closedIn := r.settled().Epoch
+	r.await("the closed reports have faded", func(p published) bool { return p.Epoch > closedIn+4 })
+	home := r.layout.Cloudlets[far].ID
+	r.crest("retire", home)
+	for _, reporter := range reporters {
+		r.send(far, chapel, reporter, false)
+	}
+	kill(r, far)
+	export, err := exec.Command(program, "export", "--dir", r.layout.Dir, home).Output()
+	r.must(err)
+	r.must(exec.Command(program, "import", r.write("moved.jsonl", string(export)), "--to", r.layout.Cloudlets[near].URL).Run())
+	counted := r.await("the copies count", func(p published) bool { return len(p.Totals) > 0 })
+	for _, p := range []published{counted, r.settled()} {
+		if event := p.at(chapel); event.ID != "" {
+			t.Errorf("%s was resolved, and its earlier reporters have it ranked as %s", id, event.ID)
+		}
+	}
+}

@@ -31,7 +31,7 @@ type story struct {
 	t     tester
 	rules rules.Rules
 	fold  *central.Fold
-	// versions holds the rules by how many rulings they have.
+	// versions holds the rules by how many rulings and carried runs they have.
 	versions map[string]*rules.Rules
 	logs     map[string][]saved
 	// cut holds the cloudlets that steps go without.
@@ -73,6 +73,9 @@ func (s *story) Windows(reader *tally.Reader, producers []ranking.StepProducer) 
 		for seq := uint64(1); seq <= p.Cut; seq++ {
 			r := &s.logs[p.ID][seq-1].Report
 			if seq <= tally.Start(p.Cuts) && !r.IsCorrection() {
+				continue
+			}
+			if r = reader.Standing(p.ID, r); r == nil {
 				continue
 			}
 			if vote, counts := reader.Vote(p.ID, w.Site, seq, r); counts {
@@ -176,7 +179,7 @@ func (s *story) learn() {
 func (s *story) record(epoch int64) *ranking.Step {
 	then := s.rules
 	then.Rulings = slices.DeleteFunc(slices.Clone(then.Rulings), func(r rules.Ruling) bool { return r.FromEpoch > epoch })
-	record := &ranking.Step{Epoch: epoch, Revision: 1, Rules: fmt.Sprint(len(then.Rulings))}
+	record := &ranking.Step{Epoch: epoch, Revision: 1, Rules: fmt.Sprint(len(then.Rulings), len(then.Carried))}
 	if s.versions[record.Rules] == nil {
 		s.versions[record.Rules] = &then
 	}
@@ -189,9 +192,13 @@ func (s *story) record(epoch int64) *ranking.Step {
 		cutAt := func(t time.Time) uint64 {
 			return uint64(sort.Search(len(log), func(i int) bool { return !log[i].at.Before(t) }))
 		}
-		record.Producers = append(record.Producers, ranking.StepProducer{
-			ID: id, BudgetBytes: s.budget, Cuts: tally.CutsOf(&then, epoch, cutAt), Censuses: tally.SpansOf(&then, cutAt),
-		})
+		producer := ranking.StepProducer{ID: id, BudgetBytes: s.budget, Cuts: tally.CutsOf(&then, epoch, cutAt), Censuses: tally.SpansOf(&then, cutAt)}
+		if slices.ContainsFunc(log, func(r saved) bool { return r.Precedes != 0 }) {
+			for i := range producer.Censuses {
+				producer.Censuses[i].Late = ranking.LateCensus{Through: producer.Cut, Vocabulary: s.versions[record.Rules].Vocabulary().Version}
+			}
+		}
+		record.Producers = append(record.Producers, producer)
 	}
 	return record
 }

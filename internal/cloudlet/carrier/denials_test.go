@@ -3,6 +3,7 @@ package carrier
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -74,6 +75,30 @@ func TestParcelsHoldEachOrderedCopyOnce(t *testing.T) {
 	}
 	if _, err := to.FindOrigin(fromP0(1)); err == nil || to.Head() != 20 || parcels < 2 {
 		t.Errorf("%d parcels brought %d reports, and of the faded one: %v", parcels, to.Head(), err)
+	}
+}
+
+func TestParcelsBringTheLapsedReportsOfTheirSenders(t *testing.T) {
+	from, to := openLog(t), openLog(t)
+	must(t, from.SetClock(time.Now().Add(-24*time.Hour), time.Now(), 0))
+	carry(t, from, 1, report.Report{Reporter: "ann", Text: "Lapsed at home", CountedElsewhere: true})
+	carry(t, from, 2, report.Report{Reporter: "ann", Text: "Faded here"})
+	carry(t, from, 3, report.Report{Reporter: "bob", Text: "Lapsed at home", CountedElsewhere: true})
+	carry(t, from, 4, report.Report{Reporter: "bob", Text: "Faded here"})
+	must(t, from.SetClock(time.Now(), time.Now(), 0))
+	carry(t, from, 5, report.Report{Reporter: "ann", Text: told})
+	order := holding.Order{Copies: report.Runs{{First: fromP0(2), Count: 1}, {First: fromP0(4), Count: 2}}, Room: 16 << 10, Unfaded: true}
+	parcel, _, err := NewHoldings(from, rules.Default).parcel(t.Context(), order)
+	must(t, err)
+	_, err = Carry(to, rules.Default, nil)(t.Context(), parcel)
+	must(t, err)
+	var got []string
+	must(t, to.Scan(0, to.Head(), func(saved store.Saved) error {
+		got = append(got, fmt.Sprint(saved.Report.Origin.ID.Counter, " ", saved.Report.CountedElsewhere))
+		return nil
+	}))
+	if want := []string{"1 true", "2 true", "5 false"}; !slices.Equal(got, want) {
+		t.Errorf("the parcel brings %q, want %q", got, want)
 	}
 }
 

@@ -30,6 +30,8 @@ type Holdings struct {
 	through     uint64
 	lapses      lapses
 	returns     returns
+	// ordered are the senders of the latest order's copies.
+	ordered map[sender]bool
 }
 
 // NewHoldings takes the window and the epoch from the rules.

@@ -8,6 +8,7 @@ import (
 
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/holding"
+	"crest/internal/model/report"
 	"crest/internal/photo"
 )
 
@@ -24,9 +25,20 @@ func (h *Holdings) parcel(ctx context.Context, order holding.Order) (packed []by
 	}
 	var lines bytes.Buffer
 	e := newExporter(h.log, h.rules())
-	err := h.log.Scan(order.After, h.log.Head(), func(saved store.Saved) error {
-		unwanted := order.Unfaded && e.hasFaded(saved) || order.Previews && saved.Photos == 0
-		if isOrEndsOne := order.Copies.Has(saved.Report.Origin.ID) || order.Copies.Has(saved.Report.CorrectsOrigin); unwanted || !isOrEndsOne {
+	isOrdered := func(saved *store.Saved) bool {
+		isOrEndsOne := order.Copies.Has(saved.Report.Origin.ID) || order.Copies.Has(saved.Report.CorrectsOrigin)
+		return isOrEndsOne && (!order.Unfaded || !e.hasFaded(*saved))
+	}
+	senders, err := h.sendersOf(order, isOrdered)
+	if err != nil {
+		return nil, 0, err
+	}
+	err = h.log.Scan(order.After, h.log.Head(), func(saved store.Saved) error {
+		// A sender's lapsed reports go along, since they show whether a closed event is news to that sender.
+		r := &saved.Report
+		hasLapsed := r.CountedElsewhere || order.Copies.Has(r.Origin.ID) && !isOrdered(&saved)
+		goesAlong := hasLapsed && !order.Previews && senders[senderOf(r)]
+		if !goesAlong && !isOrdered(&saved) || order.Previews && saved.Photos == 0 {
 			return ctx.Err()
 		}
 		digests, err := h.log.Digests(saved.Seq)
@@ -34,7 +46,7 @@ func (h *Holdings) parcel(ctx context.Context, order holding.Order) (packed []by
 			return err
 		}
 		line := e.line(exported{saved, digests})
-		if order.Previews {
+		if line.Lapsed = line.Lapsed || goesAlong; order.Previews {
 			line.Previews = WithPreviews{h.log}.firstPreview(ctx, saved, previewBytes)
 		}
 		if err := json.NewEncoder(&lines).Encode(line); err != nil {
@@ -52,6 +64,27 @@ func (h *Holdings) parcel(ctx context.Context, order holding.Order) (packed []by
 		return nil, 0, err
 	}
 	return Pack(lines.Bytes()), through, nil
+}
+
+// sender is a reporter at the cloudlet that they wrote to.
+type sender struct{ cloudlet, reporter string }
+
+func senderOf(r *report.Report) sender { return sender{r.Origin.ID.Producer, r.Reporter} }
+
+// sendersOf returns those of an order's copies. It reads the log once for all of the order's parcels.
+func (h *Holdings) sendersOf(order holding.Order, isOrdered func(*store.Saved) bool) (map[sender]bool, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if order.After > 0 && h.ordered != nil {
+		return h.ordered, nil
+	}
+	h.ordered = map[sender]bool{}
+	return h.ordered, h.log.Scan(0, h.log.Head(), func(saved store.Saved) error {
+		if saved.Report.Reporter != "" && isOrdered(&saved) {
+			h.ordered[senderOf(&saved.Report)] = true
+		}
+		return nil
+	})
 }
 
 // firstPreview returns, for a Line, that of a report's first photo that can be read.

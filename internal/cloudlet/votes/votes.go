@@ -120,7 +120,7 @@ func (c *Cache) readThrough(stop uint64) error {
 		}
 		votes := make([]tally.Vote, len(reports))
 		parallel.Each(len(reports), func(i int) {
-			if standing := c.reader.Rules.Standing(c.producer, &reports[i].Report); standing != nil {
+			if standing := c.reader.Standing(c.producer, &reports[i].Report); standing != nil {
 				votes[i], _ = c.reader.Vote(c.producer, site, reports[i].Seq, standing)
 			}
 		})

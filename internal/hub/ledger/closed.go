@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
 	"crest/internal/step"
 	"crest/internal/step/tally"
@@ -9,16 +8,15 @@ import (
 
 // scoped is a closing of a ranking's window, with all that it takes to judge one report as its cloudlet did.
 type scoped struct {
-	ruling    uint64
-	digest    entries.Digest
+	tally.Closing
 	scope     *step.Scope
 	judgement tally.Judgement
 	// asSeen reads as the ranking before the closing did, and then as the closing's own epoch did.
 	asSeen, then *tally.Reader
 }
 
-// closingsOf returns the closings that were made within a ranking's window.
-func (s *Membership) closingsOf(b *step.Basis) (all []scoped, _ error) {
+// closingsOf returns the closings that were made within a ranking's window. For reports that were carried in, it adds the earlier ones that stand.
+func (s *Membership) closingsOf(b *step.Basis, forLate bool) (all []scoped, _ error) {
 	recent, schemes := b.Rules.ClosedAt(b.Step.Epoch), tally.NewSchemes(b.Rules)
 	readers := map[int64]*tally.Reader{}
 	readerIn := func(epoch int64) *tally.Reader {
@@ -29,7 +27,7 @@ func (s *Membership) closingsOf(b *step.Basis) (all []scoped, _ error) {
 	}
 	for _, closing := range b.Scheme.Closings() {
 		id := closing.Scope
-		if _, inWindow := recent[closing.Ruling]; !inWindow || id.Digest == 0 {
+		if _, inWindow := recent[closing.Ruling]; !inWindow && (!forLate || !closing.Stands) || id.Digest == 0 {
 			continue
 		}
 		scope, err := s.archive.Find(id, nil)
@@ -40,7 +38,7 @@ func (s *Membership) closingsOf(b *step.Basis) (all []scoped, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, scoped{closing.Ruling, id.Digest, scope, judgement, readerIn(id.Epoch - 1), readerIn(id.Epoch)})
+		all = append(all, scoped{closing, scope, judgement, readerIn(id.Epoch - 1), readerIn(id.Epoch)})
 	}
 	return all, nil
 }
@@ -48,17 +46,24 @@ func (s *Membership) closingsOf(b *step.Basis) (all []scoped, _ error) {
 // censusesOf returns the part of its cloudlet's censuses that covers an item's report, which has a seq.
 func (m *Members) censusesOf(item *Item, seq uint64) (tally.Censuses, error) {
 	cuts, censuses := m.Cuts(item.Cloudlet), tally.Censuses{}
-	if len(cuts.Closed) == 0 {
+	closingsOf, isLate := m.closings, item.Content.Precedes != 0
+	if isLate {
+		closingsOf = m.closingsForLate
+	} else if len(cuts.Closed) == 0 {
 		return censuses, nil
 	}
-	closings, err := m.closings()
+	closings, err := closingsOf()
 	for _, c := range closings {
-		if seq > cuts.Closed[c.ruling] {
-			continue
+		span, census := ranking.Census{Ruling: c.Ruling, After: seq - 1, Through: seq}, new(tally.Census)
+		if seq <= cuts.Closed[c.Ruling] {
+			census = tally.TakeCensus(span, c.judgement, c.scope.For(item.Cloudlet).Seen,
+				windowOf(item, c.asSeen, span.Cuts()), windowOf(item, c.then, span.Cuts()))
 		}
-		span := ranking.Census{Ruling: c.ruling, After: seq - 1, Through: seq}
-		censuses[c.digest] = tally.TakeCensus(span, c.judgement, c.scope.For(item.Cloudlet).Seen,
-			windowOf(item, c.asSeen, span.Cuts()), windowOf(item, c.then, span.Cuts()))
+		if isLate {
+			late := windowOf(item, c.then, span.Cuts())
+			census = census.WithLate(ranking.LateCensus{Through: seq}, c.judgement, late, late.SavedBefore(c.Closing, c.then.Rules.Settings))
+		}
+		censuses[c.Scope.Digest] = census
 	}
 	return censuses, err
 }

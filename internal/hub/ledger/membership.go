@@ -58,8 +58,8 @@ type Members struct {
 	// catalogEpoch is what pins go by.
 	catalogEpoch int64
 	// basis and closings are worked out only once an item lies within the cuts.
-	basis    func() (*step.Basis, error)
-	closings func() ([]scoped, error)
+	basis                     func() (*step.Basis, error)
+	closings, closingsForLate func() ([]scoped, error)
 	// places gives each event's index in the scheme. It follows a basis that did not fail.
 	places func() map[uint64]int
 
@@ -111,13 +111,16 @@ func (s *Membership) Of(r *ranking.Ranking) (*Members, error) {
 		}
 		return places
 	})
-	m.closings = sync.OnceValues(func() ([]scoped, error) {
-		b, err := m.basis()
-		if err != nil {
-			return nil, err
-		}
-		return s.closingsOf(b)
-	})
+	closings := func(forLate bool) func() ([]scoped, error) {
+		return sync.OnceValues(func() ([]scoped, error) {
+			b, err := m.basis()
+			if err != nil {
+				return nil, err
+			}
+			return s.closingsOf(b, forLate)
+		})
+	}
+	m.closings, m.closingsForLate = closings(false), closings(true)
 	if len(s.ledger.disk.shelf.lacks()) > 0 { // Members would remember a failure that is about to pass.
 		if _, err := m.closings(); errors.Is(err, ranking.ErrFetching) {
 			return nil, err

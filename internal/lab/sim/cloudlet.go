@@ -156,7 +156,12 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 	learnt := c.disk.until(task.Rules.Settings.LearnAt(task.Epoch)) <= 0
 	if learnt && task.Counts() {
 		c.disk.seal(task.Rules.Settings.LearnAt(task.Epoch))
-		lacks, err := c.responder.TakeCensuses(task, tally.EarlyCuts(task.Rules, task.Epoch, c.disk.cutAt), c.disk)
+		cuts := tally.EarlyCuts(task.Rules, task.Epoch, c.disk.cutAt)
+		if task.At() == tally.Final && c.disk.until(due) <= 0 {
+			c.disk.seal(due)
+			cuts.Cut = c.disk.cutAt(due)
+		}
+		lacks, err := c.responder.TakeCensuses(task, cuts, c.disk)
 		if w.fail(err); lacks != nil {
 			c.send(l, task, lacks, task.Urgent)
 			return

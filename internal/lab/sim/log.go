@@ -39,6 +39,9 @@ func (l *log) window(reader *tally.Reader, cuts ranking.Cuts) *tally.Window {
 func (l *log) read(reader *tally.Reader, families tally.Families) {
 	site, first := reader.Rules.Site(l.id), len(l.received)-len(l.reports)+1
 	for i, r := range l.reports {
+		if r = reader.Standing(l.id, r); r == nil {
+			continue
+		}
 		if vote, counts := reader.Vote(l.id, site, uint64(first+i), r); counts {
 			families.Join(&vote)
 			l.votes = append(l.votes, vote)

@@ -129,6 +129,8 @@ type Census struct {
 	Vocabulary string `json:"vocabulary,omitempty"`
 	// SeenBy, if set, is the vocabulary by which it found where rankings had counted them.
 	SeenBy string `json:"seen_by,omitempty"`
+	// Late covers the reports that entered the log late.
+	Late LateCensus `json:"late,omitzero"`
 }
 
 // Cuts returns those of a window that holds just the census's reports.

@@ -52,7 +52,7 @@ func (c *closings) note(record *ranking.Step) {
 
 // giveCensuses gives each of a source's windows those that it needs under a scheme.
 func (f *Fold) giveCensuses(s *source, scheme *tally.Scheme) error {
-	schemes := map[*rules.Rules]tally.Schemes{}
+	schemes := parsedSchemes{}
 	for i, w := range s.windows {
 		if w.Censuses == nil {
 			w.Censuses = tally.Censuses{}
@@ -61,6 +61,9 @@ func (f *Fold) giveCensuses(s *source, scheme *tally.Scheme) error {
 			key, digest := censusKey{s.in.Producers[i].ID, closing.Ruling}, closing.Scope.Digest
 			if f.closings.taken[key].scope != digest {
 				census, err := f.takeCensus(s, i, closing, schemes)
+				if err == nil {
+					census, err = f.withLate(census, s, i, closing, schemes)
+				}
 				if err != nil {
 					return err
 				}
@@ -73,7 +76,7 @@ func (f *Fold) giveCensuses(s *source, scheme *tally.Scheme) error {
 }
 
 // takeCensus takes that of a source's producer. If no step has named its span, that is the part of the window before the ruling.
-func (f *Fold) takeCensus(s *source, producer int, closing tally.Closing, schemes map[*rules.Rules]tally.Schemes) (*tally.Census, error) {
+func (f *Fold) takeCensus(s *source, producer int, closing tally.Closing, schemes parsedSchemes) (*tally.Census, error) {
 	id, cuts := s.in.Producers[producer].ID, s.windows[producer].Cuts
 	span, named := f.closings.named[censusKey{id, closing.Ruling}]
 	if through := cuts.Closed[closing.Ruling]; !named {
@@ -98,14 +101,44 @@ func (f *Fold) takeCensus(s *source, producer int, closing tally.Closing, scheme
 		}
 		windows[i] = some[0]
 	}
-	if _, parsed := schemes[frame]; !parsed {
-		schemes[frame] = tally.NewSchemes(frame)
-	}
-	judgement, err := schemes[frame].Judgement(closing.Ruling, scope)
+	judgement, err := schemes.judgement(frame, closing.Ruling, scope)
 	if err != nil {
 		return nil, err
 	}
 	return tally.TakeCensus(span, judgement, scope.Seen, windows[0], windows[1]), nil
+}
+
+// withLate gives a census the reports that entered the log late, as far as the steps have said that it has them.
+func (f *Fold) withLate(census *tally.Census, s *source, producer int, closing tally.Closing, schemes parsedSchemes) (*tally.Census, error) {
+	id := s.in.Producers[producer].ID
+	named := f.closings.named[censusKey{id, closing.Ruling}]
+	if named.Late.Vocabulary == "" {
+		return census, nil
+	}
+	scope, err := s.in.Archive.Find(closing.Scope, f.state.Scopes)
+	if err != nil {
+		return nil, err
+	}
+	frame, span := f.rulesWith(named.Late.Frame, s.in.Rules), ranking.Census{After: min(named.After, named.Late.Through), Through: named.Late.Through}
+	windows, err := f.reports.Windows(f.readerBy(frame, named.Late.Vocabulary, s.readers[producer]).OfLate(), []ranking.StepProducer{{ID: id, Cuts: span.Cuts()}})
+	if err != nil {
+		return nil, err
+	}
+	judgement, err := schemes.judgement(frame, closing.Ruling, scope.For(id))
+	if err != nil {
+		return nil, err
+	}
+	return census.WithLate(named.Late, judgement, windows[0], windows[0].SavedBefore(closing, frame.Settings)), nil
+}
+
+// parsedSchemes are by the rules that they were parsed under.
+type parsedSchemes map[*rules.Rules]tally.Schemes
+
+func (all parsedSchemes) judgement(frame *rules.Rules, ruling uint64, scope tally.Scope) (tally.Judgement, error) {
+	if _, parsed := all[frame]; !parsed {
+		all[frame] = tally.NewSchemes(frame)
+	}
+	return all[frame].Judgement(ruling, scope)
 }
 
 // rulesWith returns a version of the rules whose frame has a digest: the likely one, unless only another's has.

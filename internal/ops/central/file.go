@@ -102,7 +102,7 @@ func (f *File) readingBy(reader *tally.Reader) *reading {
 		return f.readings[n-1]
 	}
 	rules := reader.Rules
-	r := &reading{fmt.Sprintf("%s %d %q %v %v", reader.Vocabulary, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites, rules.Carried), reader, map[*fileLog]*readLog{}}
+	r := &reading{fmt.Sprintf("%s %t %d %q %v %v", reader.Vocabulary, reader.OnlyLate, len(rules.Lexicon.Kinds), rules.Muted(), rules.Sites, rules.Carried), reader, map[*fileLog]*readLog{}}
 	if i := slices.IndexFunc(f.readings, func(old *reading) bool { return old.key == r.key }); i >= 0 {
 		r.logs = f.readings[i].logs
 		f.readings = slices.Delete(f.readings, i, i+1)
@@ -134,7 +134,7 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 				for i, row := range batch {
 					rep = f.saved(log, row)
 					votes[i] = tally.Vote{}
-					if standing := r.reader.Rules.Standing(log.producer, &rep); standing != nil {
+					if standing := r.reader.Standing(log.producer, &rep); standing != nil {
 						votes[i], _ = r.reader.Vote(log.producer, site, row.seq, standing)
 					}
 				}

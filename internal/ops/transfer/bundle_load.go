@@ -76,12 +76,13 @@ func (b *Bundle) LoadAtHub(ctx context.Context, hub *client.Client) (total carri
 		}
 		return err
 	}
-	for turn := newPlea; turn >= noCall && err == nil; turn-- {
+	for turn := newPlea; turn >= allLapsed && err == nil; turn-- {
 		err = b.eachLine(func(line *carrier.Line) error {
 			if needs[senderOf(line)] != turn {
 				return nil
 			}
-			if line.Lapsed && turn == noCall { // No ranking needs it either, and the carrier's link is thin.
+			// The carrier's link is thin. It gets a lapsed report only if that may show its sender's later one to be no news.
+			if turn == allLapsed {
 				total.Repeated++
 				return nil
 			}
@@ -111,7 +112,9 @@ func senderOf(line *carrier.Line) string {
 type need int
 
 const (
-	noCall need = iota
+	// allLapsed is that of a sender whose plain reports have all counted and faded.
+	allLapsed need = iota
+	noCall
 	mayFollowACall
 	lapsedPlea
 	newPlea
@@ -135,6 +138,8 @@ func needOf(reader *feature.Extractor, line *carrier.Line) need {
 		return lapsedPlea
 	case mayBeAPlea:
 		return newPlea
+	case isAPlainTrouble && line.Lapsed:
+		return allLapsed
 	case isAPlainTrouble:
 		return noCall
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // Census is what a resolve or mark-false did at one cloudlet: which entry had each
-// report, and who sent those that it closed. It is taken once, and never changed.
+// report, and who sent those that it closed. It is taken once, and then gains only reports that are carried in.
 type Census struct {
 	ranking.Census
 	// Reporters is how many people had a closed report that they had not corrected or ended by then.
@@ -26,6 +26,7 @@ type Census struct {
 	holders []catalog.Held
 	// devices are those of all who sent a closed report, rising.
 	devices []uint32
+	late    lateReports
 }
 
 // Censuses are one cloudlet's, by the digests of their scopes.
@@ -36,7 +37,7 @@ type Censuses map[entries.Digest]*Census
 func SpanOf(s rules.Settings, ruling uint64, made time.Time, cutAt func(time.Time) uint64) ranking.Census {
 	span := ranking.Census{Ruling: ruling}
 	if s.Window != rules.WindowAll {
-		span.After = cutAt(s.End(s.EpochOf(made) - 1 - int64(s.Window)))
+		span.After = cutAt(spanStart(s, made))
 	}
 	span.Through = max(cutAt(made), span.After)
 	return span
@@ -114,20 +115,37 @@ func (c *Census) held(ruling, seq uint64) catalog.Held {
 	return catalog.Held{Ruling: ruling}
 }
 
-// has reports whether a device sent a closed report.
-func (c *Census) has(device uint32) bool {
-	_, found := slices.BinarySearch(c.devices, device)
-	return found
+// heldLate is held for a report that entered the log late, and was first saved before the ruling.
+func (c *Census) heldLate(ruling, seq uint64) catalog.Held {
+	held := c.held(ruling, seq)
+	if c != nil && held.Entry == 0 {
+		if late, found := c.late.find(seq); found {
+			return late
+		}
+	}
+	return held
+}
+
+// has reports whether a vote's device sent a closed report.
+func (c *Census) has(vote *Vote) bool {
+	_, found := slices.BinarySearch(c.devices, vote.Device())
+	return found || c.late.closedBefore(vote)
 }
 
 // Outline returns the census without its reports and reporters, which is all that a hub usually needs.
-func (c *Census) Outline() *Census { return &Census{Census: c.Census, Reporters: c.Reporters} }
+func (c *Census) Outline() *Census {
+	return &Census{Census: c.Census, Reporters: c.Reporters, late: lateReports{leftOut: len(c.late.list) > 0}}
+}
 
 // Whole reports whether votes can be counted by the census. An outline will do only for an empty span.
-func (c *Census) Whole() bool { return c != nil && uint64(len(c.labels)) == c.Through-c.After }
+func (c *Census) Whole() bool { return c != nil && c.hasLabels() && !c.late.leftOut }
+
+func (c *Census) hasLabels() bool { return uint64(len(c.labels)) == c.Through-c.After }
 
 // Size is at least about the length of what Write appends.
-func (c *Census) Size() int { return len(c.labels) + 3*len(c.holders) + 4*len(c.devices) }
+func (c *Census) Size() int {
+	return len(c.labels) + 3*len(c.holders) + 4*len(c.devices) + 8*len(c.late.list)
+}
 
 // How much of a census is written. The last form also says how many devices are not those of Reporters.
 const (
@@ -137,10 +155,16 @@ const (
 )
 
 // Write appends the outline's fields and its form. If the census is whole, the holders, labels and devices follow.
+// One with a late part begins with a zero, its ruling and that part.
 func (c *Census) Write(w *wire.Writer) {
-	for _, n := range []uint64{c.Ruling, c.After, c.Through - c.After} {
-		w.Uint(n)
+	if c.Late.Through != 0 {
+		w.Uint(0)
 	}
+	if w.Uint(c.Ruling); c.Late.Through != 0 {
+		c.writeLate(w)
+	}
+	w.Uint(c.After)
+	w.Uint(c.Through - c.After)
 	if c.Through == c.After {
 		return
 	}
@@ -149,7 +173,7 @@ func (c *Census) Write(w *wire.Writer) {
 	w.Text(c.SeenBy)
 	w.Uint(c.Reporters)
 	switch former := uint64(len(c.devices)) - c.Reporters; {
-	case !c.Whole():
+	case !c.hasLabels():
 		w.Uint(asOutline)
 		return
 	case former == 0:
@@ -176,7 +200,12 @@ const longestLog = 1 << 40
 
 // ReadCensus reads what Write wrote.
 func ReadCensus(r *wire.Reader) *Census {
-	c := &Census{Census: ranking.Census{Ruling: r.Uint(), After: r.UintUpTo(longestLog)}}
+	c := &Census{Census: ranking.Census{Ruling: r.Uint()}}
+	if c.Ruling == 0 {
+		c.Ruling = r.Uint()
+		c.readLate(r)
+	}
+	c.After = r.UintUpTo(longestLog)
 	reports := r.UintUpTo(longestLog)
 	if c.Through = c.After + reports; reports == 0 {
 		return c
@@ -217,8 +246,12 @@ type closingCut struct {
 }
 
 func (w *Window) closedUnder(s *Scheme) (c closedIn) {
+	needed := s.Needs(w.Cuts)
 	for _, closing := range s.closings {
-		census := w.Censuses[closing.Scope.Digest]
+		var census *Census
+		if len(needed) > 0 && needed[0].Ruling == closing.Ruling { // One node may hold a census that another has dropped.
+			census, needed = w.Censuses[closing.Scope.Digest], needed[1:]
+		}
 		cut, inWindow := w.Cuts.Closed[closing.Ruling]
 		if c.all = append(c.all, closingCut{closing.Ruling, cut, closing.At, census}); inWindow {
 			c.recent = append(c.recent, c.all[len(c.all)-1])
@@ -243,7 +276,9 @@ func (c closedIn) appendHeld(held []catalog.Held, vote *Vote) []catalog.Held {
 		closings = c.all
 	}
 	for _, closing := range closings {
-		if vote.Seq <= closing.cut || vote.CameBefore(closing.made) {
+		if vote.CameBefore(closing.made) {
+			held = append(held, closing.census.heldLate(closing.ruling, vote.Seq))
+		} else if vote.Seq <= closing.cut {
 			held = append(held, closing.census.held(closing.ruling, vote.Seq))
 		}
 	}
@@ -252,7 +287,7 @@ func (c closedIn) appendHeld(held []catalog.Held, vote *Vote) []catalog.Held {
 
 // reportedBefore reports whether a vote's sender had reported an event before it was closed.
 func (c closedIn) reportedBefore(event int32, vote *Vote) bool {
-	return slices.ContainsFunc(c.earlier[event], func(census *Census) bool { return census.has(vote.Device()) })
+	return slices.ContainsFunc(c.earlier[event], func(census *Census) bool { return census.has(vote) })
 }
 
 // AddEarlier adds to counts, by ruling, the Reporters of the censuses of the closings whose cuts lie in a window.

@@ -18,6 +18,8 @@ type Block struct {
 	Last  uint64
 	votes int
 
+	// lastLate is the last of them that entered the log late, or zero.
+	lastLate  uint64
 	extractor *feature.Extractor
 	// data has the newest vote first: its distance from the one before, doubled and
 	// plus one if its extras follow the reporter and the lot, and then its features.
@@ -42,6 +44,9 @@ func pack(extractor *feature.Extractor, votes []Vote, site *geo.Point) *Block {
 	var w, features wire.Writer
 	seq := b.Last
 	for _, vote := range slices.Backward(votes) {
+		if vote.Precedes != 0 {
+			b.lastLate = max(b.lastLate, vote.Seq)
+		}
 		gap := (seq - vote.Seq) << 1
 		if vote.HasExtras() {
 			gap++

@@ -94,7 +94,9 @@ type Reader struct {
 	Extractor *feature.Extractor
 	// Vocabulary is the version of the one that the Extractor reads by.
 	Vocabulary string
-	muted      map[string]bool
+	// OnlyLate is set by OfLate.
+	OnlyLate bool
+	muted    map[string]bool
 	// fleet is a hash of the rules' sites.
 	fleet uint64
 }

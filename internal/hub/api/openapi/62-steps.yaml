@@ -32,7 +32,17 @@
                     censuses:
                       type: array
                       description: Which reports it judged under each resolve or mark-false, and how it read them, unless an earlier step has said.
-                      items: {type: object, required: [ruling], properties: {ruling: *integer, after: *integer, through: *integer, frame: *string, vocabulary: *string, seen_by: *string}}
+                      items:
+                        type: object
+                        required: [ruling]
+                        properties:
+                          ruling: *integer
+                          after: *integer
+                          through: *integer
+                          frame: *string
+                          vocabulary: *string
+                          seen_by: *string
+                          late: {type: object, description: "How far it has also judged reports that were carried in, and how it read those.", properties: {through: *integer, frame: *string, vocabulary: *string}}
                     last_step: {type: integer, description: The last rank step that counted it.}
                     remembers_from: {type: integer, description: "The first step whose labels it still knows, if it has forgotten earlier ones."}
                     moves_unknown: {type: boolean, description: True if it could not say which reports moved.}
