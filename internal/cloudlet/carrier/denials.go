@@ -36,6 +36,8 @@ type denial struct {
 	leans bool
 	// pin is its own, if it says what is over.
 	pin *report.Location
+	// over is what it ends, if it names no place.
+	over *feature.Ending
 }
 
 // sameSpotM is how far apart two pins of one spot may lie.
@@ -73,7 +75,7 @@ func (d *denials) follow(ctx context.Context, seqs []uint64) error {
 		return err
 	}
 	var overtaken []uint64
-	said := sync.OnceValues(func() (map[string][]report.Report, error) { return d.saidBy(ctx, late, from) })
+	said := sync.OnceValues(func() (map[string][]store.Saved, error) { return d.saidBy(ctx, late, from) })
 	for _, saved := range late {
 		r, theirs := &saved.Report, d.bySender[saved.Report.Reporter]
 		if _, isDenial := theirs[r.Origin.ID]; isDenial {
@@ -88,8 +90,11 @@ func (d *denials) follow(ctx context.Context, seqs []uint64) error {
 				if err != nil {
 					return err
 				}
-				if slices.ContainsFunc(others[r.Reporter], func(other report.Report) bool { return d.mayBeMeant(&other, r, no) }) {
-					continue // It would outlast that message, and then end this report in its place.
+				// Without the message that it speaks of, it would end this report in that one's place.
+				if meant, ends := d.lastBetween(others[r.Reporter], r, no); ends {
+					overtaken = append(overtaken, meant)
+				} else if meant != 0 {
+					continue
 				}
 			}
 			overtaken = append(overtaken, no.seq)
@@ -99,21 +104,32 @@ func (d *denials) follow(ctx context.Context, seqs []uint64) error {
 	return d.log.Renew(ctx, slices.Compact(overtaken))
 }
 
-// mayBeMeant reports whether a denial may speak of another report, which its sender made after the late one.
-func (d *denials) mayBeMeant(other, late *report.Report, no denial) bool {
-	isBetween := other.Origin.Compare(late.Origin) > 0 && other.Origin.Compare(no.origin) < 0
-	return isBetween && d.reader.Extract(other, nil).Stance == feature.Happening
+// lastBetween returns the seq of the sender's last report of trouble between a late one and a denial, or zero.
+// ends is true if the denial surely ends that report, which can then be saved again without counting.
+func (d *denials) lastBetween(said []store.Saved, late *report.Report, no denial) (seq uint64, ends bool) {
+	last := late.Origin
+	for _, saved := range said {
+		other := &saved.Report
+		if other.Origin.ID == late.Origin.ID || other.Origin.Compare(last) < 0 || other.Origin.Compare(no.origin) >= 0 {
+			continue
+		}
+		if f := d.reader.Extract(other, nil); f.Stance == feature.Happening {
+			seq, last = saved.Seq, other.Origin
+			ends = no.over != nil && no.over.Ends(f.Trouble()) && (no.pin == nil || no.isAt(other))
+		}
+	}
+	return seq, ends
 }
 
 // saidBy returns the messages after a seq of the senders of some reports.
-func (d *denials) saidBy(ctx context.Context, some []store.Saved, after uint64) (map[string][]report.Report, error) {
-	said := map[string][]report.Report{}
+func (d *denials) saidBy(ctx context.Context, some []store.Saved, after uint64) (map[string][]store.Saved, error) {
+	said := map[string][]store.Saved{}
 	for _, saved := range some {
 		said[saved.Report.Reporter] = nil
 	}
 	return said, d.log.Scan(after, d.log.Head(), func(saved store.Saved) error {
 		if theirs, wanted := said[saved.Report.Reporter]; wanted {
-			said[saved.Report.Reporter] = append(theirs, saved.Report)
+			said[saved.Report.Reporter] = append(theirs, saved)
 		}
 		return ctx.Err()
 	})
@@ -167,6 +183,9 @@ func (d *denials) note(saved store.Saved, f *feature.Features) {
 	no := denial{seq: max(saved.Seq, theirs[r.Origin.ID].seq), origin: r.Origin, leans: !namesItsTarget && (len(f.Phrases) == 0 || f.Over.Sweeps())}
 	if !f.Over.Sweeps() {
 		no.pin = r.Location
+	}
+	if len(f.Phrases) == 0 {
+		no.over = f.Over
 	}
 	theirs[r.Origin.ID] = no
 }

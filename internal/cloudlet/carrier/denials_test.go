@@ -12,9 +12,13 @@ import (
 
 	_ "crest/internal/base/seeded"
 	"crest/internal/cloudlet/store"
+	"crest/internal/cloudlet/votes"
 	"crest/internal/model/holding"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
+	"crest/internal/step/catalog"
+	"crest/internal/step/learn"
+	"crest/internal/step/tally"
 )
 
 const told, denied = "Fire at Cypress School", "There is no fire at Cypress School"
@@ -113,25 +117,68 @@ func TestAParcelHasTheNoteThatEndedItsCopy(t *testing.T) {
 	}
 }
 
-func TestAnAllClearOfALaterMessageIsNotRenewedBehindAnEarlierOne(t *testing.T) {
-	for _, between := range []bool{false, true} {
-		log := openLog(t)
-		must(t, log.SetClock(time.Now(), time.Now(), 0))
-		texts := []string{"The fire is out"}
-		if between {
-			texts = []string{"Fire at Heron Market", texts[0]}
-		}
-		for _, text := range texts {
-			_, _, err := log.Save(t.Context(), &report.Report{Reporter: "ann", Text: text}, nil)
+// Ann's first report is carried in three epochs after her later messages. It must count in no epoch, or else in each of its window.
+func TestALateReportStandsOnlyIfItWouldBesideItsSendersLaterMessages(t *testing.T) {
+	const first, elsewhere, allClear = 5_000_000, "Fire at Heron Market", "The fire is out"
+	r := rules.Default()
+	r.Carried = []rules.Carried{{Run: report.Run{First: fromP0(1), Count: 1}, CountedBy: "p1"}}
+	s, reader := r.Settings, tally.NewReader(r)
+	in := learn.Input{Rules: r, Epoch: 1}
+	for i := range 20 {
+		said := report.Report{Text: []string{told, elsewhere}[i%2]}
+		in.Evidence = append(in.Evidence, learn.Evidence{Features: reader.Extractor.Extract(&said, nil), Reporter: uint64(i), Value: 1, Weight: 1})
+	}
+	known, _ := learn.Review(&catalog.Catalog{}, in)
+	scheme, err := tally.NewScheme(r, known, nil)
+	must(t, err)
+	for _, c := range []struct {
+		later  []string
+		stands bool
+	}{
+		{[]string{allClear}, false},
+		{[]string{told, allClear}, false},
+		{[]string{told, "False alarm"}, false},
+		{[]string{elsewhere, told, denied}, false},
+		{[]string{elsewhere, allClear}, true},
+		{[]string{"The power is out", allClear}, true},
+	} {
+		for _, byEarlierRelease := range []bool{false, true} {
+			log := openLog(t)
+			must(t, log.SetClock(s.End(first-1).Add(time.Second), time.Now(), 0))
+			for _, text := range c.later {
+				_, _, err := log.Save(t.Context(), &report.Report{Reporter: "ann", Text: text}, nil)
+				must(t, err)
+			}
+			must(t, log.SetClock(s.End(first+2).Add(time.Second), time.Now(), 0))
+			var line Line
+			line.Reporter, line.Text, line.Origin = "ann", told, report.Origin{ID: fromP0(1), Latest: time.Unix(1, 0)}
+			data, _ := json.Marshal(line)
+			if byEarlierRelease {
+				_, _, err = log.Save(t.Context(), &line.Report, nil)
+			} else {
+				_, err = Carry(log, rules.Default, nil)(t.Context(), Pack(data))
+			}
 			must(t, err)
-		}
-		var line Line
-		line.Reporter, line.Text, line.Origin = "ann", told, report.Origin{ID: fromP0(1), Latest: time.Unix(1, 0)}
-		data, _ := json.Marshal(line)
-		_, err := Carry(log, rules.Default, nil)(t.Context(), Pack(data))
-		must(t, err)
-		if last, _ := log.Get(log.Head()); last.Report.Again == between {
-			t.Errorf("with a message between (%t), the log ends in %q", between, last.Report.Text)
+			late := uint64(len(c.later) + 1)
+			for range 2 {
+				_, err = ask(t.Context(), NewHoldings(log, rules.Default), holding.Question{Ready: report.Runs{r.Carried[0].Run}, Epoch: first + 3})
+				must(t, err)
+			}
+			must(t, log.SetClock(s.End(first+20), time.Now(), 0))
+			for epoch := int64(first + 3); epoch < first+3+int64(s.Window); epoch++ {
+				cuts := tally.CutsOf(r, epoch, func(at time.Time) uint64 {
+					cut, err := log.CutAt(t.Context(), at)
+					must(t, err)
+					return cut
+				})
+				window, err := votes.New(log, "p1", nil).Window(reader, cuts, tally.Final)
+				must(t, err)
+				members := window.Members(scheme)
+				stands := slices.ContainsFunc(members, func(m tally.Member) bool { return m.Seq == late })
+				if revived := slices.ContainsFunc(members, func(m tally.Member) bool { return m.Seq > late }); stands != c.stands || revived || log.Head() > late+2 {
+					t.Errorf("before %q, imported by an earlier release (%t): in epoch %d, %v count of %d", c.later, byEarlierRelease, epoch-first, members, log.Head())
+				}
+			}
 		}
 	}
 }

@@ -147,26 +147,27 @@ func (h *Holdings) makeReady(ctx context.Context, copies report.Runs, epoch int6
 	if err != nil {
 		return 0, err
 	}
-	var faded []uint64
+	var faded, kept []uint64
 	for e := range maps.Values(newest) {
 		if e.last-e.spare < min(epoch, lastEpochOf(now)) {
 			faded, e.last = append(faded, e.seq), lastEpochOf(now)
+		} else {
+			kept = append(kept, e.seq)
 		}
 		until = min(until, e.last)
 	}
 	slices.Sort(faded)
-	return until, h.renew(ctx, faded)
+	return until, h.renew(ctx, faded, kept)
 }
 
-// renew saves some copies again, and then the denials that end them.
-func (h *Holdings) renew(ctx context.Context, seqs []uint64) error {
+// renew saves the faded copies again, and then the denials that end any copies. An earlier release may have imported the kept ones without that.
+func (h *Holdings) renew(ctx context.Context, faded, kept []uint64) error {
 	before := h.log.Head()
-	if err := h.log.Renew(ctx, seqs); err != nil {
+	if err := h.log.Renew(ctx, faded); err != nil {
 		return err
 	}
-	var renewed []uint64
 	for seq := h.log.Head(); seq > before; seq-- {
-		renewed = append(renewed, seq)
+		kept = append(kept, seq)
 	}
-	return newDenials(h.log, h.rules).follow(ctx, renewed)
+	return newDenials(h.log, h.rules).follow(ctx, kept)
 }
