@@ -4,11 +4,9 @@ package sms
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"os/exec"
@@ -20,89 +18,136 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/base/ports"
+	"crest/internal/hub/calls"
 	"crest/internal/model/config"
 )
 
 var ucs2 = unicode.UTF16(unicode.BigEndian, unicode.IgnoreBOM)
 
 // It runs the settings that crest ships, with Kannel's fake SMSC in place of the modem.
-func TestThroughKannel(t *testing.T) {
+func TestThroughKannelsBearerbox(t *testing.T) {
 	t.Parallel()
-	converse(start(t, kannelWith(t, t.TempDir())))
+	converse(start(t, newKannel(t).connect))
 }
 
-func TestKannelKeepsOnDiskATextThatItIsRetrying(t *testing.T) {
+func TestThroughKannelsSmsbox(t *testing.T) {
 	t.Parallel()
-	tries, spool := make(chan bool, 999), t.TempDir()
-	cloudlet := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusServiceUnavailable)
-		tries <- true
-	}))
-	t.Cleanup(cloudlet.Close)
-	kannelWith(t, spool)(cloudlet.URL).text("+15045550156", "We are trapped")
-	for range 2 {
-		select {
-		case <-tries:
-		case <-time.After(patience):
-			t.Fatal("Kannel does not retry")
-		}
-	}
-	var wrong error
-	if len(must(filepath.Glob(spool+"/*/*"))) == 0 {
-		wrong = errors.New("only the smsbox's memory has the text")
-	}
-	knownbug.Sometimes(t, "kannel-restart-loses-retries", wrong)
+	k := newKannel(t)
+	k.withSmsbox = true
+	converse(start(t, k.connect))
 }
 
-func kannelWith(t *testing.T, spool string) func(cloudletURL string) gateway {
-	return func(cloudletURL string) gateway {
-		dir, free := t.TempDir(), must(ports.Free(4))
-		port := func(i int) string { return free[i][strings.LastIndex(free[i], ":")+1:] }
-		shipped, _, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "# The modem.")
-		settings := filepath.Join(dir, "kannel.conf")
-		must(0, os.WriteFile(settings, []byte(strings.NewReplacer(
-			"SECRET", secret, "13000", port(0), "13001", port(1), "13013", port(2), "http://127.0.0.1:8080", cloudletURL, "/var/spool/kannel", spool, "delay = 5", "delay = 1",
-		).Replace(shipped)+"group = smsc\nsmsc = fake\nconnect-allow-ip = 127.0.0.1\nport = "+port(3)+"\n"), 0o600))
-
-		run := func(program string, listensAt string) {
-			log := must(os.Create(filepath.Join(dir, program+".log")))
-			box := exec.Command(program, settings)
-			box.Stdout, box.Stderr = log, log
-			must(0, box.Start())
-			t.Cleanup(func() {
-				_, _ = box.Process.Kill(), box.Wait()
-				if log.Close() == nil && t.Failed() {
-					t.Logf("%s", must(os.ReadFile(log.Name())))
-				}
-			})
-			dial(t, listensAt).Close()
+func TestATextOutlastsACrashOfKannelWhileTheCloudletIsDown(t *testing.T) {
+	t.Parallel()
+	const ana, plea = "+15045550156", "We are trapped at 12 Elm Street"
+	k := newKannel(t)
+	r := start(t, k.connect)
+	r.Cloudlets[0].Kill()
+	r.text(ana, plea)
+	for deadline := time.Now().Add(patience); len(must(filepath.Glob(k.spool+"/*/*"))) == 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the text is not on Kannel's disk")
 		}
-		run("bearerbox", free[1])
-		run("smsbox", free[2])
-		network, texted := dial(t, free[3]), make(chan string, 9)
-		t.Cleanup(func() { network.Close() })
-		go func() {
-			for lines := bufio.NewScanner(network); lines.Scan(); {
-				parts := append(strings.SplitN(lines.Text(), " ", 4), "", "", "") // from, to, coding, words
-				if parts[2] == "ucs-2" {
-					parts[3] = must(ucs2.NewDecoder().String(must(url.QueryUnescape(parts[3]))))
-				}
-				texted <- parts[1] + " " + parts[3]
+	}
+	k.kill()
+	k.start()
+	r.Cloudlets[0].Revive()
+	r.wantTexted(ana + " Saved")
+	var page struct{ Calls []calls.Row }
+	r.ask(http.MethodGet, "/v1/calls", "", &page, func() bool { return len(page.Calls) == 1 && page.Calls[0].Text == plea })
+
+	for deadline := time.Now().Add(patience); len(must(filepath.Glob(k.spool+"/*/*"))) > 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("Kannel keeps a text that is saved")
+		}
+	}
+
+	// Kannel splits an answer that one message cannot hold.
+	r.answer(page.Calls[0].ID, strings.Repeat("Stay up. ", 30)+"Boat 3")
+	r.wantTexted(ana + " ")
+	if rest := <-r.texted; !strings.HasSuffix(must(url.QueryUnescape(rest)), "Boat 3") {
+		t.Errorf("the second part is %q", rest)
+	}
+}
+
+// kannel runs its boxes, with a phone network that the test plays.
+type kannel struct {
+	*testing.T
+	withSmsbox      bool
+	spool, settings string
+	// The addresses are those of its admin, its boxes, sendsms and the network.
+	addresses []string
+	boxes     []*exec.Cmd
+	network   net.Conn
+	texted    chan string
+}
+
+func newKannel(t *testing.T) *kannel {
+	k := &kannel{T: t, spool: t.TempDir(), settings: filepath.Join(t.TempDir(), "kannel.conf"), addresses: must(ports.Free(4)), texted: make(chan string, 9)}
+	t.Cleanup(k.kill)
+	return k
+}
+
+func (k *kannel) connect(cloudletURL string) gateway {
+	port := func(i int) string { return k.addresses[i][strings.LastIndex(k.addresses[i], ":")+1:] }
+	shipped, _, _ := strings.Cut(string(must(os.ReadFile("../../deploy/kannel.conf"))), "\n# The modem.")
+	settings := config.SMS{Gateway: config.Kannel, Secret: secret, Number: "+15045550100", Bearerbox: k.addresses[1]}
+	if k.withSmsbox {
+		shipped += string(must(os.ReadFile("testdata/smsbox.conf")))
+		settings.Bearerbox, settings.Account, settings.SendURL = "", "crest", "http://"+k.addresses[2]+"/cgi-bin/sendsms"
+	}
+	must(0, os.WriteFile(k.settings, []byte(strings.NewReplacer(
+		"SECRET", secret, "13000", port(0), "13001", port(1), "13013", port(2), "http://127.0.0.1:8080", cloudletURL, "/var/spool/kannel", k.spool, "delay = 5", "delay = 1",
+	).Replace(shipped)+"\ngroup = smsc\nsmsc = fake\nconnect-allow-ip = 127.0.0.1\nport = "+port(3)+"\n"), 0o600))
+	k.start()
+	return gateway{settings: settings, texted: k.texted, text: func(from, words string) {
+		if utf8.RuneCountInString(words) == len(words) {
+			must(fmt.Fprintln(k.network, from, "+15045550100 text", words))
+		} else {
+			must(fmt.Fprintln(k.network, from, "+15045550100 ucs2", url.QueryEscape(must(ucs2.NewEncoder().String(words)))))
+		}
+	}}
+}
+
+func (k *kannel) start() {
+	k.run("bearerbox", k.addresses[1])
+	if k.withSmsbox {
+		k.run("smsbox", k.addresses[2])
+	}
+	k.network = dial(k.T, k.addresses[3])
+	lines := bufio.NewScanner(k.network)
+	go func() {
+		for lines.Scan() {
+			parts := append(strings.SplitN(lines.Text(), " ", 4), "", "", "") // from, to, coding, words
+			if parts[2] == "ucs-2" {
+				parts[3] = must(ucs2.NewDecoder().String(must(url.QueryUnescape(parts[3]))))
 			}
-		}()
-		return gateway{
-			settings: config.SMS{Gateway: config.Kannel, Secret: secret, Account: "crest", Number: "+15045550100", SendURL: "http://" + free[2] + "/cgi-bin/sendsms"},
-			texted:   texted,
-			text: func(from, words string) {
-				if utf8.RuneCountInString(words) == len(words) {
-					must(fmt.Fprintln(network, from, "+15045550100 text", words))
-				} else {
-					must(fmt.Fprintln(network, from, "+15045550100 ucs2", url.QueryEscape(must(ucs2.NewEncoder().String(words)))))
-				}
-			},
+			k.texted <- parts[1] + " " + parts[3]
 		}
+	}()
+}
+
+func (k *kannel) run(program, listensAt string) {
+	log := must(os.Create(filepath.Join(k.TempDir(), program+".log")))
+	box := exec.Command(program, k.settings)
+	box.Stdout, box.Stderr = log, log
+	must(0, box.Start())
+	k.boxes = append(k.boxes, box)
+	k.Cleanup(func() {
+		if log.Close() == nil && k.Failed() {
+			k.Logf("%s", must(os.ReadFile(log.Name())))
+		}
+	})
+	dial(k.T, listensAt).Close()
+}
+
+func (k *kannel) kill() {
+	for _, box := range k.boxes {
+		_, _ = box.Process.Kill(), box.Wait()
+	}
+	if k.boxes = nil; k.network != nil {
+		k.network.Close()
 	}
 }
 

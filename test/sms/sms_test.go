@@ -86,7 +86,9 @@ func start(t *testing.T, connect func(cloudletURL string) gateway) *rig {
 		}
 	}))
 	t.Cleanup(failing.Close)
-	r.settings.SendURL = failing.URL + gatewayAt.Path
+	if r.settings.SendURL != "" {
+		r.settings.SendURL = failing.URL + gatewayAt.Path
+	}
 
 	path, settings := node.Command[slices.Index(node.Command, "--config")+1], map[string]any{}
 	must(0, json.Unmarshal(must(os.ReadFile(path)), &settings))

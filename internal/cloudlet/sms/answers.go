@@ -59,12 +59,15 @@ func (d *Desk) newTexter() *texter {
 	return t
 }
 
-// Run texts each answer to a sender of SMS, and fetches the messages that Twilio has given up, until ctx ends.
+// Run texts each answer to a sender of SMS, and fetches the messages of a bearerbox, or those that Twilio has given up, until ctx ends.
 func (d *Desk) Run(ctx context.Context) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	if gateway, keepsALog := d.gateway.(twilio); keepsALog {
 		fetching.Go(func() { d.fetchMissed(ctx, gateway) })
+	}
+	if d.box != nil {
+		fetching.Go(func() { d.serveBox(ctx) })
 	}
 	t := d.newTexter()
 	for wait := firstRetry; ctx.Err() == nil; {
@@ -184,6 +187,9 @@ func (t *texter) keep(answer uint64) error {
 func (d *Desk) send(ctx context.Context, to, text string) error {
 	ctx, cancel := context.WithTimeout(ctx, sendPatience)
 	defer cancel()
+	if d.box != nil {
+		return d.box.send(ctx, to, text)
+	}
 	request, err := d.request(ctx, to, text)
 	if err != nil {
 		return err

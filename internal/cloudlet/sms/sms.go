@@ -69,6 +69,8 @@ type Desk struct {
 	NoteTexted func(answer uint64) error
 
 	gateway
+	// box, unless nil, brings the texts and takes the answers.
+	box     *bearerbox
 	secret  string
 	log     Log
 	rules   func() *rules.Rules
@@ -82,6 +84,9 @@ func New(settings config.SMS, log Log, current func() *rules.Rules, answers Answ
 	d := &Desk{gateway: kannel(settings), secret: settings.Secret, log: log, rules: current, answers: answers, pacer: newPacer()}
 	if settings.Gateway == config.Twilio {
 		d.gateway = twilio(settings)
+	}
+	if settings.Bearerbox != "" {
+		d.box = &bearerbox{address: settings.Bearerbox, number: settings.Number}
 	}
 	if hasRunBefore := log.Head() > 0; hasRunBefore {
 		d.backlog.interrupt()

@@ -17,7 +17,7 @@ const shortestSecret = 16
 // SMS is the gateway through which a cloudlet takes text messages, and answers them.
 type SMS struct {
 	Gateway string `json:"gateway"`
-	// Secret is Twilio's auth token, or what Kannel gives and takes as its password.
+	// Secret is Twilio's auth token, or what Kannel's smsbox gives and takes as its password. Senders' names are made with it.
 	Secret string `json:"secret"`
 	// Account is Twilio's account SID, or Kannel's sendsms user.
 	Account string `json:"account"`
@@ -25,6 +25,8 @@ type SMS struct {
 	Number string `json:"number"`
 	// SendURL is where the gateway takes a message to send.
 	SendURL string `json:"send_url"`
+	// Bearerbox is the address of Kannel's smsbox-port. With it, the cloudlet takes the place of the smsbox, and needs no Account or SendURL.
+	Bearerbox string `json:"bearerbox,omitempty"`
 	// WebhookURL is the public address that Twilio was given, which it signs.
 	WebhookURL string `json:"webhook_url,omitempty"`
 }
@@ -41,6 +43,9 @@ func (s *SMS) Check() error {
 		return errors.New(`"gateway" must be twilio or kannel`)
 	case len(s.Secret) < shortestSecret:
 		return errors.New(`give a "secret" of at least 16 characters`)
+	case s.Bearerbox != "" && (s.Gateway != Kannel || s.Number == "" || CheckDial(s.Bearerbox) != nil):
+		return errors.New(`"bearerbox" is for kannel, and needs a "number"; give it as 127.0.0.1:13001`)
+	case s.Bearerbox != "":
 	case s.Account == "" || s.Number == "" || !isURL(s.SendURL):
 		return errors.New(`give an "account", a "number" and a "send_url", or no answer could be sent`)
 	case s.Gateway == Twilio && !isURL(s.WebhookURL):
