@@ -73,7 +73,7 @@ type Account struct {
 	claim    claim
 
 	spent  int64 // since the book was opened
-	leased int64 // what spent may reach, by the record on disk
+	leased int64 // what drawn may reach, by the record on disk
 	// onRecord is the sum of the epoch's charges in that record.
 	onRecord int64
 	// unmetered counts the open sockets whose kernel sends packets of its own.
@@ -158,7 +158,10 @@ func (a *Account) count(class Class, n int64) {
 	}
 }
 
-func (a *Account) leaseIsLow() bool { return a.leased-a.spent < a.lease()*3/4 }
+func (a *Account) leaseIsLow() bool { return a.leased-a.drawn() < a.lease()*3/4 }
+
+// drawn is how much the leases have paid for, since the book was opened.
+func (a *Account) drawn() int64 { return a.spent + a.claim.surcharged }
 
 // LeastMargin is the least margin that holds a packet with data.
 const LeastMargin = 1500
@@ -261,7 +264,7 @@ func (a *Account) windowRoom(class Class) int64 {
 // makes its messages wait for the disk.
 func (a *Account) leaseRoom(class Class) int64 {
 	if class >= Dispatch {
-		return a.leased - a.spent - a.lease()/4
+		return a.affords(a.leased - a.drawn() - a.lease()/4)
 	}
-	return a.leased - a.spent
+	return a.affords(a.leased - a.drawn())
 }

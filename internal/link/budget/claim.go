@@ -8,16 +8,22 @@ import (
 // Nodes that cannot confer may send down one link: a leader into a cut, a stand-in, or a hub that has lost its
 // record. None knows what the others have lost on the way. So each sends only a small part of the budget unasked. For
 // more it needs a claim, which the cloudlet has acknowledged. A cloudlet that has seen no claim can thus bound what was sent.
+//
+// Each new leader has a grace of its own. So that any number of them leave the stand-in its part, the record counts each byte of a grace
+// that no claim has followed gracePrice times. The budget then runs out before the earlier graces exceed the part that is kept for them.
 
 const (
-	// mostLeaders may follow one another in a window, and each spend its grace.
-	mostLeaders = 3
+	gracePrice = 4
 	// largestPacket is an upper bound, in IP bytes.
 	largestPacket = 1100
 )
 
 // unasked is what a node may send without a claim: until the window holds free bytes, and then grace more, to make its claim with.
-type unasked struct{ free, grace int64 }
+type unasked struct {
+	free, grace int64
+	// earlier is kept for the graces of earlier leaders. It is zero at any other node.
+	earlier int64
+}
 
 func graceOf(budget int64) int64 { return min(max(budget/10, 360), 16<<10) }
 
@@ -26,13 +32,14 @@ func standInPart(budget int64) int64 { return budget * 7 / 16 }
 // Leading returns the limits of the leading hub, which unasked leaves a stand-in its part.
 func (l Limits) Leading() Limits {
 	grace := graceOf(l.Epoch)
-	l.unasked = unasked{l.Epoch - standInPart(l.Epoch) - mostLeaders*grace, grace}
+	earlier := max(2*grace, (standInPart(l.Epoch)+grace)/(gracePrice-1)+1)
+	l.unasked = unasked{l.Epoch - standInPart(l.Epoch) - earlier - grace, grace, earlier}
 	return l.WithStandby()
 }
 
 // Aside returns the limits of a node that stands in for the leader.
 func (l Limits) Aside() Limits {
-	l.standby, l.unasked = l.Epoch-standInPart(l.Epoch), unasked{l.Epoch / 8, graceOf(l.Epoch)}
+	l.standby, l.unasked = l.Epoch-standInPart(l.Epoch), unasked{free: l.Epoch / 8, grace: graceOf(l.Epoch)}
 	return l
 }
 
@@ -46,6 +53,8 @@ func ClaimTime(epoch time.Duration) time.Duration { return max(epoch/5, 4*time.S
 type claim struct {
 	unasked
 	graceUsed meter
+	// surcharged is what grace has taken from the leases beyond its own bytes, since the book was opened.
+	surcharged int64
 	until     time.Time
 	// refused means that a stand-in may be spending its part.
 	refused bool
@@ -76,7 +85,34 @@ func (a *Account) claimRoom(class Class) int64 {
 func (a *Account) countGrace(n int64) {
 	if beyond := n - a.freeLeft(); beyond > 0 && !a.claim.holds() {
 		a.claim.graceUsed.count(beyond, 0)
+		a.claim.surcharged += a.claim.surcharge(beyond)
 	}
+}
+
+func (c *claim) surcharge(graceBytes int64) int64 {
+	if c.earlier == 0 {
+		return 0
+	}
+	return graceBytes * (gracePrice - 1)
+}
+
+// surcharges returns what a record must add to the window's charges.
+func (c *claim) surcharges() (charges []charge) {
+	for _, used := range c.graceUsed.charges {
+		if more := c.surcharge(used.total); more > 0 {
+			charges = append(charges, charge{expires: used.expires, total: more})
+		}
+	}
+	return charges
+}
+
+// affords returns how many bytes the rest of a lease pays for.
+func (a *Account) affords(lease int64) int64 {
+	if surelyFree := a.epoch.total+a.margin+lease <= a.claim.free && !a.earning(); surelyFree || a.claim.earlier == 0 || a.claim.holds() {
+		return lease
+	}
+	free := min(a.freeLeft(), lease)
+	return free + (lease-free)/gracePrice
 }
 
 func (a *Account) claims() bool {
@@ -123,7 +159,7 @@ func (a *Account) GraceIsLow() bool {
 func (a *Account) Vouch() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	most := a.claim.free + (mostLeaders-1)*a.claim.grace
+	most := a.claim.free + a.claim.earlier
 	if a.standby == 0 && isAhead(a.lossEnds) && a.spent == 0 && a.epoch.used() > most {
 		a.epoch = meter{limit: a.epoch.limit, window: a.epoch.window}
 		a.epoch.count(most, 0)

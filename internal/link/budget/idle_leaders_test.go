@@ -26,10 +26,10 @@ func TestAFourthLeaderCanGreetOnAnIdleLinkWithNoDailyCap(t *testing.T) {
 		})
 		return wrong
 	}
-	if err := silenced(mostLeaders); err != nil {
+	if err := silenced(3); err != nil {
 		t.Fatal(err)
 	}
-	if err := silenced(mostLeaders + 1); err != nil {
+	if err := silenced(4); err != nil {
 		t.Error(err)
 	}
 }

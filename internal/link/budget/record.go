@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -39,20 +40,20 @@ type savedCharge struct {
 // savedSlots is how finely a record divides a window.
 const savedSlots = 8
 
-// snapshot returns the account's entry, and what spent may reach once that is durable.
+// snapshot returns the account's entry, and what drawn may reach once that is durable.
 func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	e.epoch = a.epoch.saved()
+	e.epoch = a.epoch.saved(a.claim.surcharges()...)
 	if a.day.limit > 0 {
 		e.day = a.day.saved()
 	}
 	if withLease && a.epoch.limit > 0 {
 		e.lease = a.lease()
 	} else {
-		a.leased = a.spent
+		a.leased = a.drawn()
 	}
-	return e, a.spent + e.lease
+	return e, a.drawn() + e.lease
 }
 
 func (a *Account) needsLease() bool {
@@ -80,9 +81,15 @@ func (a *Account) maySpeak() bool {
 	return a.epoch.limit > 0 && a.windowRoom(Ranking) > 0
 }
 
-func (m *meter) saved() (charges []savedCharge) {
+// saved returns the meter's charges for a record, with some more.
+func (m *meter) saved(more ...charge) (charges []savedCharge) {
+	all := m.charges
+	if len(more) > 0 {
+		all = slices.Concat(all, more)
+		slices.SortFunc(all, func(a, b charge) int { return a.expires.Compare(b.expires) })
+	}
 	now, slot := time.Now(), m.window/savedSlots
-	for _, c := range m.charges {
+	for _, c := range all {
 		left := c.expires.Sub(now)
 		if left <= 0 {
 			continue

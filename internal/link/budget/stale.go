@@ -12,7 +12,7 @@ func (b *Book) staleGap() time.Duration { return max(Window(b.epoch)/savedSlots,
 func (a *Account) isOverstated() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.epoch.limit > 0 && a.onRecord-a.epoch.used() > a.lease()/2
+	return a.epoch.limit > 0 && a.onRecord-a.epoch.used()-a.claim.surcharge(a.claim.graceUsed.used()) > a.lease()/2
 }
 
 // hasLapsed reports whether the record still names an account that is not in use, such as a loss, and has no charge left.
