@@ -12,6 +12,9 @@ import (
 // A UDP payload is a kind, a session ID and a body, unless it is brief.
 type kind byte
 
+// kindOverTCP is only in a tunnel between hubs, before a tcpNote.
+const kindOverTCP kind = 1
+
 const (
 	// kindSealed is a lane's packet: a varint of its number and its lane, then its ciphertext.
 	kindSealed kind = iota + 3

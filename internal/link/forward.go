@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/wire"
@@ -38,17 +39,30 @@ const (
 
 // tunnel is one end of that stream. At the leader it is the socket of the cloudlets behind it.
 type tunnel struct {
+	// ctx ends with the stream.
+	ctx    context.Context
+	end    context.CancelFunc
 	began  time.Time
 	frames chan []byte
 	// spoken holds, by briefID, when the leader last sent a datagram through a follower, and heard when its cloudlet did.
 	spoken, heard sync.Map
+	// overTCP holds, by ID, each *keptTCP at a follower, and each *remoteTCP at the leader.
+	overTCP sync.Map
+	lastID  atomic.Uint64
 }
 
-func newTunnel() *tunnel { return &tunnel{began: time.Now(), frames: make(chan []byte, tunnelQueue)} }
+func newTunnel(ctx context.Context) *tunnel {
+	t := &tunnel{began: time.Now(), frames: make(chan []byte, tunnelQueue)}
+	t.ctx, t.end = context.WithCancel(ctx)
+	return t
+}
 
 func (r route) forwarded() bool {
-	_, is := r.socket.(*tunnel)
-	return is
+	switch r.socket.(type) {
+	case *tunnel, *remoteTCP:
+		return true
+	}
+	return false
 }
 
 // write loses the datagram if too many wait.
@@ -77,12 +91,11 @@ func parseFrame(frame []byte) (sent time.Duration, r route, data []byte, err err
 	return sent, r, data, in.End()
 }
 
-// run serves the stream until it or ctx ends, and closes it.
-func (t *tunnel) run(ctx context.Context, stream net.Conn, take func(data []byte, r route)) {
-	ctx, end := context.WithCancel(ctx)
-	defer end()
-	context.AfterFunc(ctx, func() { stream.Close() })
-	go t.send(ctx, stream)
+// run serves the stream until it or the tunnel ends, and closes it.
+func (t *tunnel) run(stream net.Conn, take func(data []byte, r route)) {
+	defer t.end()
+	context.AfterFunc(t.ctx, func() { stream.Close() })
+	go t.send(t.ctx, stream)
 	// quickest is the shortest delay of a frame, plus the difference between the two ends' beginnings. It rises slowly, since clocks drift.
 	quickest, lastAt := time.Duration(1<<62), time.Now()
 	for in, buf := bufio.NewReader(stream), make([]byte, maxFrameSize); stream.SetReadDeadline(time.Now().Add(tunnelPatience)) == nil; {
@@ -126,23 +139,37 @@ func (t *tunnel) send(ctx context.Context, stream net.Conn) {
 // ForwardTo has a hub that does not lead forward over a stream to the leader, until that or ctx ends.
 // The leader gives its end to TakeForwarded. Both must know that the other is a hub.
 func (p *Port) ForwardTo(ctx context.Context, leader net.Conn) {
-	t := newTunnel()
+	t := newTunnel(ctx)
 	p.toLeader.Store(t)
 	defer p.toLeader.CompareAndSwap(t, nil)
-	t.run(ctx, leader, func(data []byte, to route) {
-		if d, ok := parseDatagram(data); ok {
+	t.run(leader, func(data []byte, to route) {
+		note, inside, overTCP := parseTCPNote(data)
+		if overTCP {
+			data = inside
+		}
+		d, isDatagram := parseDatagram(data)
+		if isDatagram {
 			t.spoken.Store(d.session.brief(), time.Now())
+		}
+		if !overTCP && isDatagram {
 			_ = p.replyBy.write(data, to) // a lost packet like any other
+		} else if kept, found := t.overTCP.Load(note.id); found {
+			kept.(*keptTCP).hear(note, data)
 		}
 	})
 }
 
 // TakeForwarded is the leader's side of ForwardTo. It returns when the stream or the Port has closed.
 func (p *Port) TakeForwarded(follower net.Conn) {
-	t := newTunnel()
-	t.run(p.ctx, follower, func(data []byte, from route) {
+	t := newTunnel(p.ctx)
+	t.run(follower, func(data []byte, from route) {
+		from.socket = t
+		if note, inside, overTCP := parseTCPNote(data); overTCP {
+			s := t.remoteTCP(note.id, from.remote)
+			s.hear(note)
+			from.socket, data = s, inside
+		}
 		if l := p.listener.Load(); l != nil {
-			from.socket = t
 			handler(l.receive).take(data, from)
 		}
 	})
@@ -154,7 +181,8 @@ func (p *Port) Context() context.Context { return p.ctx }
 // forward passes a datagram on if its cloudlet is stranded, or has a link through this hub.
 func (p *Port) forward(d datagram, from route, stranded bool) {
 	t := p.toLeader.Load()
-	if t == nil || from.overTCP() {
+	if t == nil {
+		from.endTCP()
 		return
 	}
 	at, spoken := t.spoken.Load(d.session.brief())
@@ -162,7 +190,12 @@ func (p *Port) forward(d datagram, from route, stranded bool) {
 	if linked {
 		t.heard.Store(d.session.brief(), time.Now())
 	}
-	if stranded || linked {
+	switch s, overTCP := from.socket.(*tcpSocket); {
+	case overTCP && (stranded && d.kind == kindHello || s.kept.Load() != nil):
+		t.keep(s).forward(d.bytes())
+	case overTCP:
+		s.end()
+	case stranded || linked:
 		_ = t.write(d.bytes(), from) // never fails
 	}
 }

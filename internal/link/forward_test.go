@@ -62,8 +62,8 @@ func TestAFrameThatWasHeldUpIsDropped(t *testing.T) {
 	simulate(t, daily, func(t *testing.T, r *rig) {
 		r.startHub()
 		near, far := net.Pipe()
-		sender, taken := newTunnel(), make(chan string, 3)
-		go newTunnel().run(t.Context(), far, func(data []byte, _ route) { taken <- string(data) })
+		sender, taken := newTunnel(t.Context()), make(chan string, 3)
+		go newTunnel(t.Context()).run(far, func(data []byte, _ route) { taken <- string(data) })
 		for i, text := range []string{"first", "stale", "fresh"} {
 			_ = sender.write([]byte(text), route{})
 			time.Sleep(time.Duration(i%2) * 2 * staleAfter)
@@ -76,7 +76,7 @@ func TestAFrameThatWasHeldUpIsDropped(t *testing.T) {
 }
 
 func FuzzFrame(f *testing.F) {
-	t := newTunnel()
+	t := newTunnel(f.Context())
 	_ = t.write([]byte("data"), route{remote: netip.MustParseAddrPort("[2001:db8::1]:7"), local: netip.MustParseAddr("192.0.2.1")})
 	f.Add((<-t.frames)[1:])
 	f.Fuzz(func(t *testing.T, frame []byte) {

@@ -55,3 +55,9 @@ func (p *Port) Hearings() map[string]Hearing {
 	}
 	return all
 }
+
+// hasGoneRound reports whether a cloudlet on TCP, which calls the hubs one by one, has tried them all since it last called this one.
+func (h *hearing) hasGoneRound() bool {
+	n := len(h.hellos)
+	return n > 1 && h.hellos[n-1].Sub(h.hellos[n-2]) < forwardFor
+}

@@ -54,10 +54,10 @@ func (e *hubEnd) takeRoute(c *Conn, to route) {
 	c.route = to
 	e.member.lastRoute.Store(&to)
 	signal(e.member.hub.moved)
-	if s, ok := to.socket.(*tcpSocket); ok {
-		s.meter(c.account, 0)
+	if s, ok := to.socket.(tcpEnd); ok {
+		s.chargeTo(c.account)
 		// The pause lets a farewell out.
-		context.AfterFunc(c.ctx, func() { time.AfterFunc(meterGap, s.end) })
+		context.AfterFunc(c.ctx, func() { time.AfterFunc(meterGap, s.hangUp) })
 	}
 }
 

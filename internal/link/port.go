@@ -106,6 +106,7 @@ func (p *Port) Close() (err error) {
 func (p *Port) receive(d datagram, from route) {
 	if d.kind == kindAside {
 		p.receiveAside(d, from)
+		from.endTCP()
 		return
 	}
 	l, stranded := p.listener.Load(), false
@@ -140,6 +141,9 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 	v.heard.note(d.kind, time.Now())
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
+	}
+	if from.overTCP() {
+		return v.heard.hasGoneRound()
 	}
 	return len(v.heard.hellos) >= forwardFrom
 }

@@ -59,8 +59,10 @@ type search struct {
 	helloAt, portAt time.Time
 	tcpAt           time.Time
 	tcpRounds       int
-	toldUnknown     bool
-	visitAt         time.Time
+	// tcpAnswered is set once a round by TCP has reached some hub.
+	tcpAnswered bool
+	toldUnknown bool
+	visitAt     time.Time
 	// sparingAt is when a search that is short of budget may send its next hello, of which it has sent so many.
 	sparingAt     time.Time
 	sparingHellos int

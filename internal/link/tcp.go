@@ -8,7 +8,9 @@ import (
 	"io"
 	"math"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -42,6 +44,23 @@ const (
 	leastTCPBudget = 12_000
 )
 
+// tcpEnd is a socket that is a TCP connection, at this node or at a follower.
+type tcpEnd interface {
+	socket
+	// room returns the most that a packet with data may cost now. It leaves some for those without.
+	room() int
+	// chargeTo has an account pay for what the kernel sends unasked, until the connection ends.
+	chargeTo(*budget.Account)
+	hangUp()
+}
+
+// tcpAccount is the part of a budget.Account that pays for that.
+type tcpAccount interface {
+	KeepMargin() (release func())
+	Margin() int
+	Charge(size int) bool
+}
+
 // tcpSocket is one TCP connection.
 type tcpSocket struct {
 	conn  *net.TCPConn
@@ -50,9 +69,11 @@ type tcpSocket struct {
 	end   context.CancelFunc
 	// metered is closed once the socket has an account.
 	metered chan struct{}
+	// kept is set if a follower forwards the connection.
+	kept atomic.Pointer[keptTCP]
 
 	mu      sync.Mutex
-	account *budget.Account
+	account tcpAccount
 	// settled is the IP bytes that the kernel had sent at the last look, and prepaid those of the frame since.
 	settled, prepaid int
 	margin           int
@@ -104,7 +125,7 @@ func (s *tcpSocket) write(data []byte, _ route) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	frame := append(binary.BigEndian.AppendUint16(nil, uint16(len(data))), data...)
-	if s.settle(); s.ctx.Err() != nil || s.unacknowledged()+s.onWire(len(frame)) > s.margin/2 {
+	if s.settle(); s.ctx.Err() != nil || s.unacknowledged()+onWire(len(frame), s.route.remote) > s.margin/2 {
 		return nil
 	}
 	s.prepaid = len(frame) + s.header()
@@ -116,16 +137,21 @@ func (s *tcpSocket) write(data []byte, _ route) error {
 	return nil
 }
 
-// room returns the most that a packet with data may cost now. It leaves some for those without.
 func (s *tcpSocket) room() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.margin*2/5 - s.unacknowledged() - 2*s.header()
+	return roomInMargin(s.margin, s.unacknowledged(), s.route.remote)
+}
+
+func roomInMargin(margin, held int, to netip.AddrPort) int {
+	return margin*2/5 - held - 2*(ipHeader(to)+tcpHeader)
 }
 
 func (s *tcpSocket) header() int { return ipHeader(s.route.remote) + tcpHeader }
 
-func (s *tcpSocket) onWire(size int) int { return size + (size/segmentSize+1)*s.header() }
+func onWire(size int, to netip.AddrPort) int {
+	return size + (size/segmentSize+1)*(ipHeader(to)+tcpHeader)
+}
 
 // unacknowledged returns the IP bytes that it would take to send all that the kernel holds.
 func (s *tcpSocket) unacknowledged() int {
@@ -163,6 +189,9 @@ func (s *tcpSocket) settle() {
 	if s.settled, s.prepaid = sent, 0; owed > 0 && !s.account.Charge(owed) {
 		s.end()
 	}
+	if k := s.kept.Load(); k != nil {
+		k.forward(nil)
+	}
 	if held > 0 {
 		s.meterIn(busyGap)
 	} else {
@@ -183,7 +212,7 @@ func (s *tcpSocket) meterIn(wait time.Duration) {
 }
 
 // meter charges an account with what the kernel sends unasked beyond what has been paid, until the socket ends.
-func (s *tcpSocket) meter(account *budget.Account, paid int) {
+func (s *tcpSocket) meter(account tcpAccount, paid int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.account != nil {
@@ -195,9 +224,12 @@ func (s *tcpSocket) meter(account *budget.Account, paid int) {
 	context.AfterFunc(s.ctx, func() { time.AfterFunc(meterGap, release) })
 }
 
+func (s *tcpSocket) chargeTo(account *budget.Account) { s.meter(account, 0) }
+func (s *tcpSocket) hangUp()                          { s.end() }
+
 // room returns the most that a packet with data may cost, as far as the socket is concerned.
 func (r route) room() int {
-	if s, ok := r.socket.(*tcpSocket); ok {
+	if s, ok := r.socket.(tcpEnd); ok {
 		return s.room()
 	}
 	return math.MaxInt32
@@ -205,7 +237,7 @@ func (r route) room() int {
 
 // endTCP closes a route's connection, if it has one.
 func (r route) endTCP() {
-	if s, ok := r.socket.(*tcpSocket); ok {
-		s.end()
+	if s, ok := r.socket.(tcpEnd); ok {
+		s.hangUp()
 	}
 }

@@ -7,11 +7,13 @@ import (
 
 	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
+	"crest/internal/link/lane"
 )
 
 // dialTCP tries each address in turn, and holds a connection for as long as a Conn uses it.
 func (d *Dialer) dialTCP(targets []*target) {
 	defer d.dialingTCP.Store(false)
+	reached := false
 	for _, t := range targets {
 		if !d.searching() {
 			return
@@ -20,7 +22,20 @@ func (d *Dialer) dialTCP(targets []*target) {
 		if s := d.callByTCP(t, kindHello); s != nil {
 			go d.holdTCP(s, t.name)
 			sleep.For(s.ctx, 2*time.Since(began)+meterGap) // a welcome spares the other calls
+			reached = true
 		}
+	}
+	if reached {
+		d.callAgainSoon()
+	}
+}
+
+// callAgainSoon brings the second round by TCP forward, since a follower forwards only a cloudlet that has tried every hub.
+func (d *Dialer) callAgainSoon() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s := &d.search; !s.since.IsZero() && !s.tcpAnswered {
+		s.tcpAnswered, s.tcpAt = true, lane.Earlier(s.tcpAt, time.Now().Add(quickRounds*quickGap))
 	}
 }
 

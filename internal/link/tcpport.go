@@ -19,7 +19,7 @@ const (
 	firstBytePatience = 30 * time.Second
 )
 
-// ListenTCP has the port take calls by TCP as well, from shared if that is not nil. A hub that does not lead only hears them out.
+// ListenTCP has the port take calls by TCP as well, from shared if that is not nil.
 func (p *Port) ListenTCP(shared *SharedTCP) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -58,11 +58,7 @@ func (p *Port) serveTCP(conn net.Conn) {
 	if l := p.listener.Load(); l != nil {
 		ctx = l.ctx
 	}
-	s := newTCPSocket(ctx, conn, func(d datagram, from route) {
-		if p.receive(d, from); p.listener.Load() == nil {
-			from.endTCP()
-		}
-	})
+	s := newTCPSocket(ctx, conn, p.receive)
 	select {
 	case <-s.metered:
 	case <-s.ctx.Done():

@@ -29,7 +29,7 @@ type route struct {
 }
 
 func (r route) overTCP() bool {
-	_, is := r.socket.(*tcpSocket)
+	_, is := r.socket.(tcpEnd)
 	return is
 }
 

@@ -210,7 +210,18 @@ func (a *Account) Charge(size int) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.count(Control, int64(size))
-	return min(a.dayRoom(Control), a.windowRoom(Control), a.claimRoom(Control)) >= -a.margin/3
+	return a.credit() >= 0
+}
+
+// Credit returns how much may be charged before Charge reports false, however much else is spent meanwhile.
+func (a *Account) Credit() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return int(max(a.credit(), 0))
+}
+
+func (a *Account) credit() int64 {
+	return min(a.dayRoom(Control), a.windowRoom(Control), a.claimRoom(Control), 0) + a.margin/3
 }
 
 func (a *Account) dayRoom(class Class) int64 { return a.day.room(class) - a.margin }
