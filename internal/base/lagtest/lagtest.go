@@ -10,17 +10,17 @@ import (
 func Pipe(oneWay time.Duration) (near, far net.Conn) {
 	near, a := net.Pipe()
 	far, b := net.Pipe()
-	Join(a, b, func() time.Duration { return oneWay })
+	Join(a, b, oneWay)
 	return near, far
 }
 
 // Join passes what each connection reads to the other after a delay, and closes both when one ends.
-func Join(a, b net.Conn, oneWay func() time.Duration) {
+func Join(a, b net.Conn, oneWay time.Duration) {
 	go pass(a, b, oneWay)
 	go pass(b, a, oneWay)
 }
 
-func pass(from, to net.Conn, delay func() time.Duration) {
+func pass(from, to net.Conn, delay time.Duration) {
 	type chunk struct {
 		data []byte
 		due  time.Time
@@ -42,6 +42,6 @@ func pass(from, to net.Conn, delay func() time.Duration) {
 		if err != nil {
 			return
 		}
-		queue <- chunk{data[:n], time.Now().Add(delay())}
+		queue <- chunk{data[:n], time.Now().Add(delay)}
 	}
 }

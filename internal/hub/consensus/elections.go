@@ -31,16 +31,17 @@ func (n *Node) timeElections(ctx context.Context, r *raft.Raft) {
 		if leader != "" {
 			ledIn = r.CurrentTerm()
 		}
-		election := leaderTimeout << min(r.CurrentTerm()-ledIn, maxDoublings)
+		timeout := n.distance.adjust()
+		election := min(timeout<<min(r.CurrentTerm()-ledIn, maxDoublings), leaderTimeout<<maxDoublings)
 		if leader != "" && r.State() == raft.Follower {
 			if left := n.patience(leader) - time.Since(r.LastContact()); left > 0 {
 				wait = min(wait, left)
 			} else {
 				// Raft looks whenever its timeout is shortened, and offers no other means.
-				setTimeouts(r, leaderTimeout+1, election+1)
+				n.setTimeouts(r, timeout+1, election+1)
 			}
 		}
-		setTimeouts(r, leaderTimeout, election)
+		n.setTimeouts(r, timeout, election)
 	}
 }
 
@@ -48,10 +49,12 @@ func (n *Node) timeElections(ctx context.Context, r *raft.Raft) {
 func (n *Node) patience(leader raft.ServerID) time.Duration {
 	followers := slices.DeleteFunc(n.members().Servers, func(s raft.Server) bool { return s.ID == leader })
 	turn := slices.IndexFunc(followers, func(s raft.Server) bool { return string(s.ID) == n.Network.Self })
-	return leaderTimeout + time.Duration(turn)*standGap
+	return n.distance.timeout() + time.Duration(turn)*standGap
 }
 
-func setTimeouts(r *raft.Raft, heartbeat, election time.Duration) {
+func (n *Node) setTimeouts(r *raft.Raft, heartbeat, election time.Duration) {
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
 	config := r.ReloadableConfig()
 	if config.HeartbeatTimeout != heartbeat || config.ElectionTimeout != election {
 		config.HeartbeatTimeout, config.ElectionTimeout = heartbeat, election

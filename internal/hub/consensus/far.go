@@ -32,8 +32,39 @@ func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request ra
 	}
 }
 
-// firstBid is how long a hub that stands turns down those whose turn comes after its own. It covers a pre-vote and a vote.
-const firstBid = 2 * leaderTimeout
+type termStart struct {
+	term uint64
+	at   time.Time
+}
+
+// beatFromAfar sends a heartbeat whose answer may take longer than Raft would wait. Raft stands down after leaderTimeout without one,
+// and that cannot be changed while it runs. So it is told of success while the hub has answered within the true timeout, and then sends
+// the next heartbeat meanwhile. Leads goes by true answers alone.
+func (g *gate) beatFromAfar(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse, timeout time.Duration) error {
+	began := g.beating.Load()
+	if began == nil || began.term < request.Term {
+		began = &termStart{request.Term, time.Now()}
+		g.beating.Store(began)
+	}
+	var answer raft.AppendEntriesResponse
+	answered := make(chan error, 1)
+	go func() { answered <- g.appendOnce(id, to, &request, &answer) }()
+	for {
+		select {
+		case err := <-answered:
+			*reply = answer
+			return err
+		case <-time.After(leaderTimeout / 4):
+		}
+		if min(time.Since(began.at), time.Since(g.lease.of(id, request.Term))) < timeout {
+			*reply = raft.AppendEntriesResponse{Term: request.Term, Success: true}
+			return nil
+		}
+	}
+}
+
+// firstBid is for how many timeouts a hub that stands turns down those whose turn comes after its own. It covers a pre-vote and a vote.
+const firstBid = 2
 
 // bid is a hub's first request for a pre-vote since it last heard a leader.
 type bid struct {
@@ -51,7 +82,7 @@ func (g *gate) noteBid(request *raft.RequestPreVoteRequest) {
 // other, so both would win their pre-votes, and then split the vote. If this hub cannot win, the next try is left to the other.
 func (g *gate) outbids(request *raft.RequestPreVoteRequest) bool {
 	own := g.bid.Load()
-	return own != nil && time.Since(own.at) < firstBid && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
+	return own != nil && time.Since(own.at) < firstBid*g.node.distance.timeout() && g.node.Network.Self < string(request.ID) && !own.log.Before(endOfLog(request))
 }
 
 // pooledConns is how many idle connections Raft keeps to a hub. It finds that one has been closed only by using it.

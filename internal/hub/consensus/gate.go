@@ -34,7 +34,10 @@ type gate struct {
 	caughtUp atomic.Bool
 	admitted chan raft.RPC
 	done     <-chan struct{}
-	lease    lease
+	// lease has when each follower last followed, and leaseEnds until when it supports no other leader.
+	lease, leaseEnds lease
+	// beating has when the heartbeats of a term began.
+	beating atomic.Pointer[termStart]
 	// begun holds, by hub, the last term in which it was offered entries.
 	begun sync.Map
 	bid   atomic.Pointer[bid]
@@ -60,7 +63,7 @@ func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s 
 	}
 	g := &gate{NetworkTransport: transport, node: n, store: s, owed: owed, admitted: make(chan raft.RPC), done: ctx.Done()}
 	if owed.Term > 1 { // the first term has no leader
-		g.mutedTo = time.Now().Add(leaderTimeout)
+		g.mutedTo = time.Now().Add(n.distance.timeout())
 	}
 	if !g.mayVote() {
 		slog.Warn("this hub's disk is empty or older than it was; it neither votes nor answers until a leader has caught it up. "+
@@ -179,7 +182,7 @@ func (g *gate) expects(heartbeat *raft.AppendEntriesRequest) bool {
 	}
 	_, leader := r.LeaderWithID()
 	return leader == raft.ServerID(heartbeat.ID) && r.CurrentTerm() == heartbeat.Term &&
-		r.State() == raft.Follower && time.Since(r.LastContact()) < leaderTimeout
+		r.State() == raft.Follower && time.Since(r.LastContact()) < g.node.distance.timeout()
 }
 
 // RequestPreVote comes before any candidacy, so a hub that fails here never stands.
@@ -236,6 +239,9 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 		if !isHeartbeat(request) {
 			return g.store.lull.pace(id, request, reply, send)
 		}
+		if timeout := g.node.distance.timeout(); timeout > leaderTimeout {
+			return g.beatFromAfar(id, to, *request, reply, timeout)
+		}
 		defer g.beatMeanwhile(id, to, *request)()
 		return send()
 	})
@@ -252,6 +258,7 @@ func (g *gate) appendOnce(id raft.ServerID, to raft.ServerAddress, request *raft
 	err := g.NetworkTransport.AppendEntries(id, to, request, reply)
 	if err == nil && reply.Success && g.node.votes(string(id)) {
 		g.lease.followed(id, request.Term, sent)
+		g.leaseEnds.followed(id, request.Term, sent.Add(g.node.distance.promisedBy(string(id))))
 	}
 	return err
 }

@@ -69,7 +69,7 @@ func (g *gate) TimeoutNow(id raft.ServerID, to raft.ServerAddress, request *raft
 	if r.State() != raft.Leader {
 		return errNoLeader
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), leaderTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), g.node.distance.timeout())
 	defer cancel()
 	if _, err := invitation.Call(ctx, g.node.Network, string(id), term); err != nil {
 		return err

@@ -145,7 +145,7 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	defer confirming.Wait()
 	defer end()
 	// The no-op has shown that a majority follows. To ask again would take another round trip.
-	if at := n.followedAt(term); time.Since(at) < leaderTimeout && r.CurrentTerm() == term {
+	if at := n.followedAt(term); n.holdsLease(term) && r.CurrentTerm() == term {
 		n.freshAt.Store(&at)
 	} else if !n.confirm(r, term) {
 		return nil
@@ -208,5 +208,10 @@ func (n *Node) followedAt(term uint64) time.Time {
 // stood down. A leader that wakes from a pause learns here first.
 func (n *Node) Leads() bool {
 	r, term := n.raft.Load(), n.ledTerm.Load()
-	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term && time.Since(n.followedAt(term)) < leaderTimeout
+	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term && n.holdsLease(term)
+}
+
+func (n *Node) holdsLease(term uint64) bool {
+	voters := n.Network.Roster().In(config.Voting)
+	return slices.Contains(voters, n.Network.Self) && (len(voters) == 1 || time.Now().Before(n.gate.Load().leaseEnds.since(term, len(voters)/2)))
 }

@@ -39,3 +39,13 @@ func (l *lease) since(term uint64, followers int) time.Time {
 	}
 	return slices.SortedFunc(maps.Values(l.sent), time.Time.Compare)[len(l.sent)-followers]
 }
+
+// of returns one follower's time, or zero.
+func (l *lease) of(id raft.ServerID, term uint64) time.Time {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if term != l.term {
+		return time.Time{}
+	}
+	return l.sent[id]
+}

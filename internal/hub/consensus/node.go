@@ -31,7 +31,7 @@ import (
 
 const (
 	// leaderTimeout is the silence after which followers elect another leader,
-	// and a leader without a majority stands down.
+	// and a leader without a majority stands down. Hubs that are far apart take longer: see distance.
 	leaderTimeout = time.Second
 	// commitNotice bounds how long a follower takes to hear of a commit.
 	commitNotice = 20 * time.Millisecond
@@ -93,6 +93,10 @@ type Node struct {
 	// wasCopied means that the hub started with a copy of its witness.
 	wasCopied bool
 
+	distance distance
+	// reloading keeps one change of Raft's settings from undoing another.
+	reloading sync.Mutex
+
 	// rivals are the shut-out hubs that last answered.
 	rivals atomic.Pointer[[]rival]
 
@@ -120,6 +124,7 @@ func New(o Options) *Node {
 	rosterOf.Serve(o.Network, func(struct{}) (config.Roster, error) { return o.Network.Roster(), nil })
 	holdingsOf.Serve(o.Network, func(struct{}) (holdings, error) { return n.holdings(), nil })
 	changeRoster.Serve(o.Network, n.change)
+	n.distance.open(o.Dir)
 	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
@@ -179,6 +184,7 @@ func PredatesRestore(dir string, w *witness.Witness) (bool, error) {
 
 func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (err error) {
 	config := raftConfig(n.Network.Self)
+	config.HeartbeatTimeout, config.ElectionTimeout = n.distance.timeout(), n.distance.timeout()
 	disk := &store{dir: n.Dir, witness: n.Witness, fail: n.machine.fail}
 	if err := disk.open(config.Logger); err != nil {
 		return err
@@ -236,6 +242,8 @@ func (n *Node) spaceSnapshots(copied int64) error {
 	if r == nil {
 		return nil
 	}
+	n.reloading.Lock()
+	defer n.reloading.Unlock()
 	c := r.ReloadableConfig()
 	c.SnapshotThreshold = max(snapshotEntries, uint64(copied/copiedPerEntry))
 	return r.ReloadConfig(c)

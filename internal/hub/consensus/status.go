@@ -52,6 +52,8 @@ type peerState struct {
 	Level  bool  `json:"level,omitempty"`
 	// Voteless is set by a hub that leads: the joining hubs to which Raft has yet to give a vote.
 	Voteless []string `json:"voteless,omitempty"`
+	// Timeout is the silence before which it promises not to give up on a leader, for promisedFor.
+	Timeout time.Duration `json:"timeout,omitempty"`
 
 	answered bool
 }
@@ -61,6 +63,9 @@ const peerStateOf peers.Method[uint64, peerState] = "/standing"
 func (n *Node) peerState(facts uint64) (peerState, error) {
 	s := peerState{Clocks: n.Clocks(), Witness: n.Witness.Record(), Backup: n.hasBackup(), Offer: n.offer(), Lineage: n.Ledger.Lineage(facts)}
 	s.Roster, s.Level = n.Network.Roster().Number, n.isLevel()
+	if r := n.raft.Load(); r != nil {
+		s.Timeout = n.distance.promise(r.ReloadableConfig().HeartbeatTimeout)
+	}
 	s.Copied = n.wasCopied && n.freshAt.Load() == nil
 	s.Witness.Heard = s.Witness.Heard.Join(*n.machine.committed.Load())
 	s.Witness.Reach = ledger.Reach{Facts: s.Witness.Reach.Facts} // the rest would fill a slow link
@@ -76,6 +81,7 @@ func (n *Node) follow(ctx context.Context, id string) {
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		delete(n.answers, id)
+		n.distance.forget(id)
 	}()
 	for reached := true; ; {
 		err := n.poll(ctx, id)
@@ -106,10 +112,13 @@ func (n *Node) awaitPoll(ctx context.Context, id string, reached bool) bool {
 }
 
 func (n *Node) poll(ctx context.Context, id string) error {
-	ctx, cancel := context.WithTimeout(ctx, 3*leaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, 2*leaderTimeout+n.distance.timeout())
 	defer cancel()
 	asked := time.Now()
 	s, err := peerStateOf.Call(ctx, n.Network, id, n.Ledger.Lineage(math.MaxUint64).Facts)
+	if err == nil {
+		n.distance.hear(id, asked, s.Timeout)
+	}
 	if removed, ok := errors.AsType[*peers.Removed](err); ok && removedByMajority(n.Network.Self, removed.Roster) {
 		err = errors.Join(err, n.machine.fail(n.leave(removed.Roster)))
 	}
@@ -148,7 +157,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 // isLevel reports whether the hub has just held every committed entry, and may vote.
 func (n *Node) isLevel() bool {
 	at, g := n.freshAt.Load(), n.gate.Load()
-	return at != nil && time.Since(*at) < 2*leaderTimeout && g != nil && g.mayVote()
+	return at != nil && time.Since(*at) < 2*n.distance.timeout() && g != nil && g.mayVote()
 }
 
 // Status is how a hub stands.
