@@ -13,7 +13,7 @@ import (
 // that no claim has followed gracePrice times. The budget then runs out before the earlier graces exceed the part that is kept for them.
 
 const (
-	gracePrice = 4
+	gracePrice = 3
 	// largestPacket is an upper bound, in IP bytes.
 	largestPacket = 1100
 )
