@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -156,7 +157,7 @@ func (h *hub) startClock(roster *membership.Keeper) {
 	machine := machineclock.Local()
 	h.clock = fleetclock.New(len(roster.Roster().In(config.Voting)), fleetclock.Passed(h.ledger, roster.Witness), machine.Uptime)
 	// One of several hubs may lack a history that the others have, so it leaves the question to the leader.
-	if fleetclock.HasHistory(h.ledger, roster.Witness) || !roster.IsLone() {
+	if fleetclock.HasHistory(h.ledger, roster.Witness) || !roster.IsLone() || fleetclock.IsFarAhead(time.Now()) {
 		h.clock.Doubt()
 	}
 	h.watch = fleetclock.NewWatch(h.clock, h.ledger, h.cfg.Witness, machine.Boot)

@@ -32,7 +32,7 @@ import (
 func (h *hub) lead(ctx context.Context) error {
 	if h.clock.Doubting() {
 		voters := func() int { return len(h.members.Roster().In(config.Voting)) }
-		poll := fleetclock.Poll{Clock: h.clock, Ledger: h.ledger, Witness: h.members.Witness, Links: h.linkOptions, Voters: voters}
+		poll := fleetclock.Poll{Clock: h.clock, Ledger: h.ledger, Witness: h.members.Witness, Links: h.pollOptions, Voters: voters}
 		if err := poll.Run(ctx); err != nil {
 			return err
 		}
@@ -82,6 +82,15 @@ func (h *hub) linkOptions() link.HubOptions {
 	}
 	options.Cloudlets, options.Revoked = edge.Admitted(h.ledger.Fleet(), h.ledger.Latest())
 	options.Revoked = edge.StillShutOut(h.ledger, options.Revoked, h.clock.Now())
+	return options
+}
+
+// pollOptions also take the cloudlets of a new cluster, which the ledger has yet to enrol.
+func (h *hub) pollOptions() link.HubOptions {
+	options := h.linkOptions()
+	if !fleetclock.HasHistory(h.ledger, h.members.Witness) && len(h.ledger.Fleet()) == 0 {
+		options.Cloudlets = h.cfg.Cloudlets
+	}
 	return options
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/binary"
 	"math/rand/v2"
 	"time"
 
@@ -151,6 +152,8 @@ func (e *cloudletEnd) control(c *Conn, msg []byte) error {
 	case msg[0] == controlCommon && c.handRound != nil:
 		c.handRound.keep(msg[1:])
 		return nil
+	case msg[0] == controlDate:
+		return c.lane(controlLane).Queue(binary.AppendVarint([]byte{controlDate}, e.dialer.date().Unix()), false)
 	case msg[0] == controlVisit:
 		go e.dialer.visitByTCP(c.peer)
 		return nil
@@ -308,4 +311,14 @@ func viewOf(c *Conn) (s connView) {
 	e := c.end.(*cloudletEnd)
 	c.locked(func() { s = connView{e.doubted, e.unknown, c.proven, c.route, e.best, e.hubKey, unanswered(c)} })
 	return s
+}
+
+// date is the time that the cloudlet has kept, or else its own wall clock's.
+func (d *Dialer) date() time.Time {
+	if d.now != nil {
+		if kept, known := d.now(); known {
+			return kept
+		}
+	}
+	return time.Now()
 }

@@ -32,6 +32,8 @@ const (
 	controlNeighbours
 	controlCommon
 	controlWindow
+	// controlDate asks a cloudlet for the date, and answers with it in Unix seconds.
+	controlDate
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

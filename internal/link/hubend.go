@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -29,6 +30,7 @@ type hubEnd struct {
 	withheld    withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
+	askedDate   bool
 	claiming
 }
 
@@ -38,6 +40,9 @@ func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, fr
 		if p.Piece != nil { // Only a packet without data has room for the time.
 			c.lanes[rankingLane].Ask()
 		}
+	}
+	if e.member.hub.onDate != nil && !e.askedDate && !c.foreign {
+		e.askedDate = c.lane(controlLane).Queue([]byte{controlDate}, false) == nil
 	}
 	e.welcome, e.copies = nil, 0
 	e.member.noticeAt.Store(nil)
@@ -97,6 +102,10 @@ func (e *hubEnd) control(c *Conn, msg []byte) error {
 		return e.takeRequest(c, msg[1:])
 	case msg[0] == controlWindow:
 		return e.takeWindow(c, msg[1:])
+	case msg[0] == controlDate && e.askedDate:
+		seconds, _ := binary.Varint(msg[1:]) // A broken one is 1970, which no hub believes.
+		e.member.hub.onDate(e.member.id, time.Unix(seconds, 0))
+		return nil
 	case msg[0] == controlTally:
 		return c.account.Heed(msg[1:], e.spentBefore)
 	}

@@ -43,6 +43,8 @@ type HubOptions struct {
 	// OnClock, if set, is told of each packet's reading of that clock, which is zero in most. Cloudlets
 	// that have kept the time tell it for as long as Now gives zero. It must not block.
 	OnClock func(cloudlet string, theirs time.Time)
+	// OnDate, if set, has each cloudlet asked for the date, which may be by its own wall clock.
+	OnDate func(cloudlet string, theirs time.Time)
 	// Leadership is set where several hubs take turns. It then keeps the budgets, in place of Dir.
 	Leadership Leadership
 	// Introduce, if set, returns what Port.Introduce gives for a challenge at any other hub, or nil.
@@ -62,6 +64,7 @@ type HubOptions struct {
 // Listener is the hub's end of all its links.
 type Listener struct {
 	now        func() time.Time
+	onDate     func(string, time.Time)
 	onClock    func(string, time.Time)
 	epoch      time.Duration
 	leadership Leadership
@@ -89,7 +92,7 @@ type Listener struct {
 // Listen starts taking calls from the enrolled cloudlets.
 func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
-		now: o.Now, onClock: o.OnClock, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, amending: o.Amending, port: o.Port, aside: o.Aside,
+		now: o.Now, onClock: o.OnClock, onDate: o.OnDate, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, amending: o.Amending, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}

@@ -48,6 +48,11 @@ type rig struct {
 }
 
 func start(t testing.TB, program string, hubs int, flags ...string) *rig {
+	return startAhead(t, program, hubs, 0, flags...)
+}
+
+// startAhead first sets the hubs' wall clock forward, which takes a program from buildSettable.
+func startAhead(t testing.TB, program string, hubs int, ahead time.Duration, flags ...string) *rig {
 	r := &rig{TB: t, program: program, relays: map[[2]int]*relay{}, seen: map[[2]int64]string{}}
 	dir := t.TempDir()
 	fleet := filepath.Join(dir, "fleet.json")
@@ -59,6 +64,9 @@ func start(t testing.TB, program string, hubs int, flags ...string) *rig {
 	}
 	r.layout, err = cluster.Load(dir)
 	r.must(err)
+	if ahead > 0 {
+		r.must(r.wallClock().Set(ahead))
+	}
 	for i, hub := range r.layout.Hubs {
 		r.interpose(i, hub.Config)
 		r.layout.Hubs[i].Command = r.wallClock().Wrap(hub.Command)

@@ -157,7 +157,7 @@ func New(o Options) http.Handler {
 	byPath, guards := map[string]methods{}, s.guards()
 	for _, r := range s.routes() {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])
-		r.handle = s.locally(r)
+		r.handle = s.denyingOnlyIfLevel(s.locally(r))
 		if byPath[r.path] == nil {
 			byPath[r.path] = methods{}
 		}

@@ -59,7 +59,7 @@ func (s *server) earlierAnswer(r *http.Request, q ranking.Query) (*ranking.Ranki
 	}
 	answer, ok := s.answers.Get(answerKey{q.String(), published.UnixNano(), redacted(r)})
 	if !ok {
-		return nil, fail(http.StatusNotFound, "this hub does not have that ranking on demand any more; ask for a new one")
+		return nil, surelyNotFound("this hub does not have that ranking on demand any more; ask for a new one")
 	}
 	return answer, nil
 }

@@ -32,7 +32,7 @@ func (s *server) acceptClock(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if s.AcceptClock == nil {
-		return fail(http.StatusNotFound, "this hub's clock cannot be set")
+		return surelyNotFound("this hub's clock cannot be set")
 	}
 	step, err := s.AcceptClock(s.act(r, asked.By, asked.Note))
 	if err != nil {

@@ -54,10 +54,10 @@ type placement struct {
 // resolve returns the ID in a request's path, and the one that its event goes by now.
 func (s *server) resolve(r *http.Request) (asked, current catalog.ID, err error) {
 	if strings.HasPrefix(r.PathValue("id"), "Q-") {
-		return 0, 0, fail(http.StatusNotFound, "an ID that starts with Q- lasts only as long as its ranking on demand, which says all that is known of the event")
+		return 0, 0, surelyNotFound("an ID that starts with Q- lasts only as long as its ranking on demand, which says all that is known of the event")
 	}
 	if asked, err = catalog.ParseID(r.PathValue("id")); err != nil {
-		return 0, 0, fail(http.StatusNotFound, "%v", err)
+		return 0, 0, surelyNotFound("%v", err)
 	}
 	known, _ := s.Ledger.Catalog()
 	current, ok := known.Resolve(s.Ledger.Placed(asked))

@@ -53,7 +53,7 @@ func (s *server) refuseUnlessLocal(r *http.Request, asked route) error {
 	fetchesPhoto := strings.HasSuffix(asked.path, "/full")
 	switch {
 	case strings.HasSuffix(r.URL.Path, ".cap") || strings.HasSuffix(r.URL.Path, ".atom"):
-		return fail(http.StatusNotFound, "a provisional ranking gives no alerts; ask for it as JSON, CSV or GeoJSON")
+		return surelyNotFound("a provisional ranking gives no alerts; ask for it as JSON, CSV or GeoJSON")
 	case asked.least == access.Admin, asked.method != http.MethodGet && !decidesCalls && !fetchesPhoto:
 		return fail(http.StatusConflict, "%s works by itself here, and takes only decisions on calls; do this at a hub that is in touch with the others", s.Hub)
 	}

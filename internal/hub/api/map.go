@@ -113,7 +113,7 @@ func thinned(g *rules.Gazetteer) []int {
 // getBasemap serves the PMTiles file, of which a board asks for the ranges that it needs.
 func (s *server) getBasemap(w http.ResponseWriter, r *http.Request) error {
 	if s.Basemap == "" {
-		return fail(http.StatusNotFound, `this hub has no basemap; name a PMTiles file as "basemap" in its settings`)
+		return surelyNotFound(`this hub has no basemap; name a PMTiles file as "basemap" in its settings`)
 	}
 	file, err := os.Open(s.Basemap)
 	if err != nil {

@@ -35,7 +35,7 @@ func photoLinks(ids []string) []ranking.Photo {
 func (s *server) shownPhoto(r *http.Request) (string, error) {
 	id := r.PathValue("id")
 	if s.Ledger.Hidden(id) || s.Provisional && s.hasHiddenLook(id) {
-		return "", fail(http.StatusNotFound, "a commander has hidden this photo; one can show it again from the event's page")
+		return "", surelyNotFound("a commander has hidden this photo; one can show it again from the event's page")
 	}
 	return id, nil
 }

@@ -38,7 +38,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	}
 	f, ok := formats[ending]
 	if !ok {
-		return fail(http.StatusNotFound, "there is no format %q; use .json, .csv, .geojson, .cap, .kml or .cot", ending)
+		return surelyNotFound("there is no format %q; use .json, .csv, .geojson, .cap, .kml or .cot", ending)
 	}
 	var found *ranking.Ranking
 	download := r.URL.Query().Has("download")
@@ -98,7 +98,7 @@ func (s *server) findRanking(name string, r *http.Request) (*ranking.Ranking, er
 		if latest := s.Ledger.Latest(); latest != nil {
 			return latest, nil
 		}
-		return nil, fail(http.StatusNotFound, "no ranking has been published yet; the first comes at the end of an epoch")
+		return nil, surelyNotFound("no ranking has been published yet; the first comes at the end of an epoch")
 	}
 	epoch, err := strconv.ParseInt(name, 10, 64)
 	if err != nil {

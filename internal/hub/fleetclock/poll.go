@@ -61,6 +61,9 @@ func (t *cloudletTimes) sorted() (leads []time.Duration, called int) {
 // outage, and a step forward cannot be undone. Cloudlets that stayed up know better, so they are asked before they are told.
 func (p Poll) Run(ctx context.Context) (err error) {
 	if !HasHistory(p.Ledger, p.Witness) {
+		if IsFarAhead(p.Clock.Latest()) {
+			return p.askForDate(ctx)
+		}
 		p.Clock.trustWalls()
 		return nil
 	}

@@ -96,3 +96,21 @@ func TestOnlyAStepOfTheClockEndsTheLinks(t *testing.T) {
 		}
 	})
 }
+
+func TestANewFleetOverrulesOnlyAWallClockThatIsYearsAhead(t *testing.T) {
+	imaged := today.AddDate(0, -9, 0)
+	for name, c := range map[string]struct {
+		wall time.Time
+		told []time.Time
+		want time.Time
+	}{
+		"the cloudlets know the date":  {in2037, []time.Time{today, in1970, today}, today},
+		"they have no clocks":          {in2037, []time.Time{in1970, in1970}, in2037},
+		"their cards are months old":   {today, []time.Time{imaged, imaged}, today},
+		"one of three is years behind": {in2037, []time.Time{in2037, today, in2037}, in2037},
+	} {
+		if got, overruled := earlierDate(c.wall, c.told); overruled != (c.want != c.wall) || overruled && got != c.want {
+			t.Errorf("%s: it starts from %v (%t)", name, got, overruled)
+		}
+	}
+}

@@ -59,8 +59,11 @@ func (s *Service) PrepareAlone(ctx context.Context) error {
 	if err := s.loadBackup(); err != nil {
 		return err
 	}
-	if err := s.PrepareLedger(ctx); err != nil {
-		return err
+	// A new ledger is withheld until it is prepared, and must not bear a wrong date.
+	if awaitsDate := s.Clock.Doubting() && !fleetclock.HasHistory(s.Ledger, s.Witness); !awaitsDate {
+		if err := s.PrepareLedger(ctx); err != nil {
+			return err
+		}
 	}
 	return s.doubtIfCopied()
 }
