@@ -107,6 +107,8 @@ func (s *Site) linkAside(ctx context.Context, name string, o link.CloudletOption
 func (s *Site) note(calls *alarm.Alarm, o link.CloudletOptions) {
 	if calls.Near = o.Beside == nil; calls.Near {
 		s.ownCalls.Store(calls)
+	} else {
+		calls.SendOlder(&s.older, func(seq uint64) bool { return s.WasSeen(s.Config.ID, seq) })
 	}
 }
 
@@ -116,12 +118,12 @@ func (s *Site) HasSentOwnCalls(through uint64) bool {
 	return calls != nil && calls.HasSent(through)
 }
 
-// OlderCalls returns how to read the calls that a link aside leaves out, and up to which seq.
+// OlderCalls returns how to read the calls that the link to its own desk leaves out, and up to which seq.
 func (s *Site) OlderCalls(uplink config.Uplink) (_ alarm.Options, through uint64) {
 	return alarm.Options{Producer: s.Config.ID, Log: s.Log, Uplink: uplink, Rules: s.health.rules.Load, Scheme: func() *tally.Scheme { return nil }}, longAtTheHubs(s.Log)
 }
 
-// longAtTheHubs returns the last report that came a day before the last one that the hubs have counted. A link aside has only the calls after it,
+// longAtTheHubs returns the last report that came a day before the last one that the hubs have counted. A link aside begins with the calls after it,
 // since a month's would keep the newest waiting for minutes, and most are closed.
 func longAtTheHubs(log *store.Store) uint64 {
 	position, _ := log.Position()

@@ -35,6 +35,8 @@ type Site struct {
 	frame entries.Set
 	// ownCalls is the alarm that serves its own desk, or nil.
 	ownCalls atomic.Pointer[alarm.Alarm]
+	// older is what its links to other nodes' desks have skipped.
+	older alarm.Older
 }
 
 // Known returns the rules, and the committed scheme, that the hubs have last sent. The scheme is nil before any.

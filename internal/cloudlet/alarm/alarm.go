@@ -91,6 +91,11 @@ type Alarm struct {
 	naming     naming
 	spotted    spotted
 	complaints rate.Sometimes
+	// older and wasSeen are set by SendOlder.
+	older   *Older
+	wasSeen func(seq uint64) bool
+	// readsOnlyInOrder means that it has no lookout.
+	readsOnlyInOrder bool
 	// unsent is the count that Watch keeps.
 	unsent atomic.Int64
 

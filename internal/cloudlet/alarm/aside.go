@@ -17,6 +17,9 @@ func (a *Alarm) Skipping(question []byte, through uint64) []byte {
 	if err != nil { // Stream refuses it.
 		return question
 	}
+	if had := cursor.Marks[0].Seq; a.older != nil && had < through {
+		a.older.set(stretch{had, through})
+	}
 	cursor.Marks[len(cursor.Marks)-1] = a.mark(through)
 	return cursor.Encode()
 }
@@ -37,7 +40,7 @@ func (a *Alarm) HasSent(through uint64) bool {
 // CallsBetween returns the messages among a log's reports after one seq and up to another.
 func CallsBetween(ctx context.Context, o Options, after, through uint64) ([]call.Call, error) {
 	a := New(o)
-	a.Near = true
+	a.Near, a.readsOnlyInOrder = true, true
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {

@@ -18,13 +18,16 @@ const retryPause = store.RepairPause / 6
 
 // scan reads the log from a seq on, until ctx ends.
 func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
-	var lookout sync.WaitGroup
-	if a.held == nil {
-		lookout.Go(func() { a.lookOut(ctx, s) })
+	var beside sync.WaitGroup
+	if a.held == nil && !a.readsOnlyInOrder {
+		beside.Go(func() { a.lookOut(ctx, s) })
+	}
+	if a.held == nil && a.older != nil {
+		beside.Go(func() { a.followWithOlder(ctx, s) })
 	}
 	a.scanning.Lock()
 	defer a.scanning.Unlock()
-	defer lookout.Wait()
+	defer beside.Wait()
 	s.readAgain(slices.DeleteFunc(append(a.visitors.earlySeqs(), a.overlookedUpTo(s.cursor.Earlier)...), func(seq uint64) bool { return seq > from })...)
 	for ctx.Err() == nil {
 		a.passed = from
