@@ -14,7 +14,19 @@ The obvious fix is a priority in those two queues. Following one call from the l
 | The hub's batches | 8 KB for each link | Grave calls leave their batch, and are committed in one that moves no cursor | `TestGraveCallsPassABacklogAndMoveNoCursor` |
 | Between the journal and the index | 265 µs for each call that was committed before | The collector commits at most two entries ahead of the index | `TestAGraveCallWaitsBehindNoBacklogOfTheIndex` |
 
-Each test was run with only its own change taken out. On real processes, the plea behind 2,500 calls now comes with the first batch: 0 s after the first call, against 20 s. The 106 s on full links was not run again on real processes.
+Each test was run with only its own change taken out. On real processes, the plea behind 2,500 calls now comes with the first batch: 0 s after the first call, against 20 s.
+
+A second run had a link of 12,000 bytes, a 600 ms round trip and 2% loss. Behind a cut waited 40 calls, 40 decisions of the site's staff, 40 corrections of calls at another cloudlet, and 800 more calls. A plea about a baby came while they drained. Each figure is of one run.
+
+| | 2664c3bb | Calls leave a reserve | Decisions and claims leave it too |
+|---|---|---|---|
+| The plea, with epochs of 10 s | 29 s | 3.9 s | not run |
+| Two pleas, with epochs of 30 s | over 60 s, and 0.6 s | not run | 0.6 s and 0.5 s |
+| Epochs until all 40 decisions are home | 4.0 | 4.5 | 4.1 |
+| Epochs until the backlog has gone | 4.5 | 6.5 | 6.4 |
+
+The first version forgot that decisions and the claims of corrections share the calls' lane, and they spent the reserve.
+This also answers two fault runs that had ended with decisions and corrections still waiting on such a link. All arrived, in every run. Decisions get a sixth of the budget, which is about twelve an epoch.
 
 ## Choices
 
@@ -26,7 +38,7 @@ Each test was run with only its own change taken out. On real processes, the ple
 
 ## Costs and limits
 
-- On 12,000 bytes, a backlog of ordinary calls drains with 5,000 bytes an epoch in place of 6,000. The reserve stops growing at 4,000 bytes, which is 2% of a 64 kbps link's budget or less.
+- On 12,000 bytes, a backlog of ordinary calls takes about 40% longer. The reserve alone would explain 20%. The rest was not traced, and may be smaller batches and the room that each must find. The reserve stops growing at 4,000 bytes, which is 2% of a 64 kbps link's budget or less.
 - A plea about someone dying no longer waits for the 3.5 s slot, which costs a packet of about 150 bytes on a busy link.
 - The reserve holds about two lone calls of each class in an epoch of the least budget. A third waits for the window to move on.
 - After a restart that finds its link at once, a grave call in the middle of the backlog waits for half of it to be read.

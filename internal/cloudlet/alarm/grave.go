@@ -1,11 +1,14 @@
 package alarm
 
 import (
+	"context"
 	"slices"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/link/budget"
 	"crest/internal/model/call"
+	"crest/internal/model/dispatch"
 )
 
 // A call about someone who may be dying goes first, then one with a tick, and then all others. Each of those finds room at once,
@@ -105,15 +108,28 @@ func (a *Alarm) admitted(s *session, now time.Time) (call.Gravity, bool) {
 	return 0, false
 }
 
+func (a *Alarm) reserve() int { return int(min(a.Uplink.BudgetBytes/reserveShare, largestReserve)) }
+
+// Yielding holds back the answers of a handler that shares the calls' lane and may send without pause, while they would take
+// the reserves of the grave calls. They need less room than a batch of ordinary calls, and so go first. None waits for over a window of the budget.
+func (a *Alarm) Yielding(answer dispatch.Handler) dispatch.Handler {
+	return func(ctx context.Context, question []byte) ([]byte, error) {
+		data, err := answer(ctx, question)
+		wanted, giveUp := int(call.Ordinary)*a.reserve()+min(len(data), a.batchBytes/2), time.Now().Add(budget.Window(a.Rules().Settings.Epoch()))
+		for a.Room != nil && a.Room(wanted) < wanted && time.Now().Before(giveUp) && sleep.For(ctx, poll) {
+		}
+		return data, err
+	}
+}
+
 // budgetAdmits reports whether a batch of some gravity would leave the reserves of the graver ones.
 // If the ranking leaves too little for that, one batch goes in each window of the budget all the same.
 func (a *Alarm) budgetAdmits(s *session, g call.Gravity, now time.Time) bool {
 	if a.Room == nil || g == call.Dying {
 		return true
 	}
-	reserve := int(min(a.Uplink.BudgetBytes/reserveShare, largestReserve))
 	batch := batchOverhead + min(s.queue.waitingAs(g)*usualCallBytes, a.batchBytes/2)
-	if wanted := int(g)*reserve + s.onLink() + batch; a.Room(wanted) >= wanted {
+	if wanted := int(g)*a.reserve() + s.onLink() + batch; a.Room(wanted) >= wanted {
 		s.heldSince[g] = time.Time{}
 		return true
 	}

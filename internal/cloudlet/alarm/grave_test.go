@@ -245,3 +245,24 @@ func TestAGraveCallDoesNotWaitForTheLogBeforeItToBeRead(t *testing.T) {
 		})
 	}
 }
+
+func TestOtherAnswersLeaveTheGraveCallsTheirRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.Uplink.BudgetBytes, b.Rules().Settings.EpochMs = 12_000, 300_000
+		b.restart()
+		answer := b.alarm.Yielding(func(context.Context, []byte) ([]byte, error) { return make([]byte, 1000), nil })
+		for roomAfter, want := range map[time.Duration]time.Duration{0: 0, time.Minute: time.Minute, time.Hour: budget.Window(5 * time.Minute)} {
+			began := time.Now()
+			b.alarm.Room = func(int) int {
+				if time.Since(began) >= roomAfter {
+					return 1500
+				}
+				return 1200
+			}
+			if data := must(answer(t.Context(), nil)); len(data) != 1000 || time.Since(began) != want {
+				t.Errorf("with room after %v, the answer goes after %v", roomAfter, time.Since(began))
+			}
+		}
+	})
+}
