@@ -6,6 +6,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -154,6 +155,46 @@ func TestADoubtfulMessageThatIsLostWithItsDiskStopsBeingCounted(t *testing.T) {
 		}
 		if rows, _ := f.readDoubtful("", 5); len(rows) != 0 || f.unfetched() != 0 {
 			t.Error(rows, f.unfetched())
+		}
+	})
+}
+
+func TestADoubtfulMessageHoursAfterItsSendersCallWasClosedIsShown(t *testing.T) {
+	for text, want := range map[string]call.State{"A tree is down": call.Closed, featuretest.Doubtful()[0]: call.Open} {
+		d := newBoard(newBench(t))
+		d.setClock(0)
+		d.save(says("ana", trapped, ""))
+		must(0, d.decide(d.settle()[0], call.Closed))
+		d.setClock(2 * call.FollowFor)
+		d.save(says("ana", text, ""))
+		if rows := d.settle(); len(rows) != 1 || rows[0].State != want {
+			t.Errorf("%q leaves %s", text, summary(rows))
+		}
+	}
+}
+
+func TestADoubtfulCorrectionOfAReportElsewhereIsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSmallFleet(t, 1, 1)
+		f.sites[0].saveOne(report.Report{Reporter: "ana", CorrectsID: "at another cloudlet", Text: featuretest.Doubtful()[0]})
+		time.Sleep(time.Minute)
+		if rows, _ := f.readDoubtful("", 5); len(rows) != 1 {
+			t.Error("the list has", rows)
+		}
+	})
+}
+
+func TestANoThatFollowsTheReadingSendsItsRowToTheEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
+		f.sites[0].saveOne(says("ana", texts[0], ""))
+		f.sites[0].saveOne(says("ben", texts[2], ""))
+		time.Sleep(time.Minute)
+		f.readDoubtful("", 5)
+		f.sites[0].saveOne(report.Report{Reporter: "ana", Corrects: 1, Text: texts[0], NoDanger: true})
+		time.Sleep(time.Minute)
+		if rows, _ := f.readDoubtful("", 5); len(rows) != 2 || rows[1].Reporter != "ana" || !strings.HasSuffix(rows[1].History[0].Text, "danger: no") {
+			t.Errorf("the list has %+v", rows)
 		}
 	})
 }

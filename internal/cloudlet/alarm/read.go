@@ -80,8 +80,9 @@ func (r reader) callWith(got *reading, w *word) call.Call {
 	if w.unread {
 		c.Kind = call.UnreadKind
 	}
-	if w.doubtful {
-		c.Kind, c.PleaChance = call.DoubtfulKind, got.pleaChance()
+	// A stray that may be a plea needs a row, whether or not it turns out to correct a call.
+	if c.PleaChance = got.pleaChance(); w.doubtful || w.stray && c.PleaChance > 0 {
+		c.Kind, c.Stray = call.DoubtfulKind, false
 	}
 	if w.positionOnly {
 		c.Text, c.Contact = "", ""
@@ -112,6 +113,9 @@ func textOf(content *report.Report) string {
 	const leastForRemarks = maxTextBytes / 3
 	tags := strings.Join(content.Tags, ", ")
 	typed, remarks := cmp.Or(content.Typed(), tags), content.Remarks
+	if content.NoDanger {
+		remarks = cmp.Or(remarks, "Is a life in danger: no")
+	}
 	onlyTagsTell := content.Text == "" && !content.Origin.ID.Upgraded() // An upgraded report's key depends on its text.
 	if imported := content.Marks != ""; (imported || onlyTagsTell) && tags != "" && tags != typed {
 		remarks = strings.TrimSuffix(tags+"; "+remarks, "; ")

@@ -68,7 +68,7 @@ type Call struct {
 	Kind     string `json:"kind,omitempty"`
 	// Plight is how grave its words and its answers on the form are.
 	Plight plight.Plight `json:"plight,omitzero"`
-	// PleaChance, in a message of DoubtfulKind, says how likely it is to be a plea.
+	// PleaChance, in a message that is no call, says how likely it is to be a plea.
 	PleaChance uint8 `json:"plea_chance,omitempty"`
 	// HasPhotos means that it came with some. They stay at its cloudlet until a commander asks.
 	HasPhotos bool `json:"has_photos,omitempty"`

@@ -52,6 +52,7 @@ const (
 	ofOtherBit
 	overtakenBit
 	handledBit
+	pleaChanceBit
 )
 
 // lastMilli is in the year 6429. JSON takes no time after 9999.
@@ -162,7 +163,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		c.AtSite, c.Indirect, c.Crowd, c.WasAside, c.WasReport, c.WasUnrelated, c.HasPhotos,
 		c.Ticked, c.Flood, c.Corrects != 0, c.More+c.Others+len(c.Senders) > 0, c.ID == 0, newBoot, !newBoot && !c.Origin.IsZero() && skipped != 0,
 		c.Relayed, c.Waited > 0, c.MayBeStale, c.Slack > 0, c.Key != KeyOf(c.Origin), c.Stray, c.CorrectsID != 0, c.Personal,
-		c.WasLate, len(c.Ends) > 0, c.WasOfSender, c.WasVague, c.WasUncounted, c.WasOfOther, c.WasOvertaken, c.Handled,
+		c.WasLate, len(c.Ends) > 0, c.WasOfSender, c.WasVague, c.WasUncounted, c.WasOfOther, c.WasOvertaken, c.Handled, c.PleaChance > 0,
 	)
 	choice(f, flagsField, flags)
 	step(f, seqField, int64(c.Seq-last.Seq))
@@ -193,7 +194,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 		choice(f, peopleField, uint64(c.Plight.People))
 		choice(f, waterField, uint64(c.Plight.WaterCm))
 	}
-	if c.writeTexts(f); c.Kind == DoubtfulKind {
+	if c.writeTexts(f); c.PleaChance > 0 {
 		w.Uint(uint64(c.PleaChance))
 	}
 	if c.PrecisionM > 0 {
@@ -226,7 +227,7 @@ func (c *Call) write(w *wire.Writer, f fields, last *Call) {
 
 func readCall(r *wire.Reader, f fields, last *Call) Call {
 	flags := choice(f, flagsField, 0)
-	if Word(flags&wordMask) > FollowUp || flags >= 2*handledBit {
+	if Word(flags&wordMask) > FollowUp || flags >= 2*pleaChanceBit {
 		r.Fail()
 	}
 	c := Call{Says: Word(flags & wordMask), Seq: last.Seq + uint64(step(f, seqField, 0)), Received: timeAt(r, milliOf(last.Received)+step(f, timeField, 0))}
@@ -265,7 +266,7 @@ func readCall(r *wire.Reader, f fields, last *Call) Call {
 	if c.HasPhotos = flags&photosBit != 0; flags&plightBit != 0 {
 		c.Plight = readPlight(f)
 	}
-	if c.readTexts(f); c.Kind == DoubtfulKind {
+	if c.readTexts(f); flags&pleaChanceBit != 0 {
 		c.PleaChance = uint8(r.UintUpTo(MostPleaChance))
 	}
 	if flags&placedBit != 0 {

@@ -109,7 +109,7 @@ func (p *past) onlyAddsTo(v *version) bool {
 
 // isLate reports whether a message comes long after its sender's last call, and surely is no plea.
 func (p *past) isLate(v *version) bool {
-	return v.Language == call.Familiar && !p.hasCalledLately(v) && !isRecent(p.foreign, v)
+	return v.Language == call.Familiar && v.PleaChance == 0 && !p.hasCalledLately(v) && !isRecent(p.foreign, v)
 }
 
 // isEndedBy reports whether an all-clear surely comes after all that its sender has said, and ends every recent call that it may be about.
