@@ -38,7 +38,7 @@ func (f *smallFleet) readDoubtful(after string, limit int) (rows []calls.Row, ne
 }
 
 func (f *smallFleet) unfetched() (n int) {
-	for count := range maps.Values(f.hub.Unfetched()) {
+	for count := range maps.Values(f.hub.Unfetched().At) {
 		n += count
 	}
 	return n

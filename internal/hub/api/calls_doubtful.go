@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"crest/internal/hub/access"
+	"crest/internal/hub/calls"
 	"crest/internal/model/call"
+	"crest/internal/model/rules"
 )
 
 // A page of doubtful messages waits usualWaitS for their texts, or as long as its reader asks, up to longestWaitS.
@@ -24,7 +26,7 @@ func textsWait(r *http.Request) (time.Duration, error) {
 
 // fetchDoubtful gets the texts for a page of doubtful messages. The page is served in any case, and counts those that it lacks.
 func (s *server) fetchDoubtful(ctx context.Context, q callsQuery) {
-	if q.Kind != call.DoubtfulKind || !slices.Contains(q.States, call.Open) || len(s.Calls.Unfetched()) == 0 {
+	if q.Kind != call.DoubtfulKind || !slices.Contains(q.States, call.Open) || len(s.Calls.Unfetched().At) == 0 {
 		return
 	}
 	if q.since != nil { // whoever follows the changes gets those of the first page
@@ -51,23 +53,34 @@ func (s *server) countUnfetched(counts *callCounts, own access.Districts) {
 	}
 }
 
-// unfetchedByDistrict has under "" those at cloudlets that may be anywhere.
+// unfetchedSums are kept, since every board asks for them every second. A cloudlet retires only as an epoch begins.
+type unfetchedSums struct {
+	of    *calls.Unfetched
+	rules *rules.Rules
+	epoch int64
+	in    map[string]int
+}
+
+// unfetchedByDistrict has under "" those at cloudlets that may be anywhere. The map must not be changed.
 func (s *server) unfetchedByDistrict() map[string]int {
-	unfetched, in := s.Calls.Unfetched(), map[string]int{}
-	if len(unfetched) == 0 {
-		return in
+	newest := s.newestRules()
+	sums := &unfetchedSums{of: s.Calls.Unfetched(), rules: newest, epoch: newest.Settings.EpochOf(s.Now())}
+	if last := s.unfetched.Load(); last != nil && last.of == sums.of && last.rules == newest && last.epoch == sums.epoch {
+		return last.in
 	}
-	newest, retired := s.newestRules(), s.retiredCloudlets()
-	for producer, n := range unfetched {
+	sums.in = map[string]int{}
+	retired := s.retiredCloudlets()
+	for producer, n := range sums.of.At {
 		var district string
 		if site := newest.Site(producer); site != nil {
 			district = newest.Districts.HomeOf(*site)
 		}
 		if !retired[producer] {
-			in[district] += n
+			sums.in[district] += n
 		}
 	}
-	return in
+	s.unfetched.Store(sums)
+	return sums.in
 }
 
 func (s *server) retiredCloudlets() map[string]bool {

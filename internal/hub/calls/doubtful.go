@@ -258,26 +258,26 @@ func (t *teller) addWanted(x index, wants uint64) {
 	t.asked = wants
 }
 
-// unfetched is the answer of Unfetched, as it was after so many changes of an index.
-type unfetched struct {
+// Unfetched counts the doubtful messages whose texts are still at each cloudlet. It is never changed.
+type Unfetched struct {
+	At      map[string]int
 	changes uint64
-	at      map[string]int
 }
 
-// Unfetched counts the doubtful messages whose texts are still at each cloudlet. The map must not be changed.
-func (r *Register) Unfetched() map[string]int {
+// Unfetched returns the same pointer until a count changes.
+func (r *Register) Unfetched() *Unfetched {
 	shown := r.shown()
 	at, _ := shown.position()
 	if last := shown.unfetched.Load(); last != nil && last.changes == at.Doubts.Changes {
-		return last.at
+		return last
 	}
-	now := &unfetched{at: map[string]int{}}
+	now := &Unfetched{At: map[string]int{}}
 	err := r.viewOnce(func(x index) error {
 		x.getJSON(key(headTable), &at)
 		for stored := range x.scan(key(unfetchedTable), nil, false) {
 			var n int
 			if decode(stored.Value(), func(c coder) { numbers(c, &n) }); n > 0 {
-				now.at[string(stored.Key()[1:])] = n
+				now.At[string(stored.Key()[1:])] = n
 			}
 		}
 		return nil
@@ -285,7 +285,7 @@ func (r *Register) Unfetched() map[string]int {
 	if now.changes = at.Doubts.Changes; err == nil { // Otherwise the Counts are Partial.
 		shown.unfetched.Store(now)
 	}
-	return now.at
+	return now
 }
 
 // FetchDoubtful gets the texts that belong on a page of doubtful messages, from the cloudlets that can be reached.

@@ -118,7 +118,7 @@ type Register struct {
 	// census is nil until somebody asks for the counts of districts.
 	census atomic.Pointer[census]
 	// unfetched keeps the last answer of Unfetched.
-	unfetched atomic.Pointer[unfetched]
+	unfetched atomic.Pointer[Unfetched]
 	// leader is set while this hub collects the calls.
 	leader atomic.Pointer[Collector]
 
