@@ -27,3 +27,16 @@ Neighbours are listed, not discovered. A cloudlet that answered any broadcast wo
 ## What is left
 
 A cloudlet on TCP is not forwarded. A guest whose own uplink comes back to a follower alone stays a guest. A guest for which its host has no budget is listed as late or unreachable, not as `budget`.
+
+## TCP through a follower
+
+A follower's kernel sends acknowledgements and resends that the leader's budget cannot see. Plain forwarding (e0e34817) brought 15,830 bytes down on a budget of 12,000.
+
+| Option | Outcome |
+|---|---|
+| Charge a fixed extra for each frame | Not built. No constant bounds resends, or the acknowledgements of a photo on its way up. |
+| Have the follower report its kernel's bytes | Not enough alone: if the hubs are cut apart, the follower goes on sending. |
+| Report them, and send only on credit from the leader's margin | Chosen. The follower resets the connection when a third of the margin is unconfirmed. |
+
+All counts in a note run from the connection's start, so the tunnel may drop any note. If the last never comes, the leader charges all the credit.
+A cloudlet on TCP calls the hubs one by one. Forwarding its first hello would link it through a follower two times in three though it can reach the leader, and nothing would move it. So a follower waits for the second, and a cloudlet that has reached any hub calls again after 2.4 s, where it used to wait 11 s or more. The link is up after about 13 s.

@@ -6,3 +6,4 @@
 - **Test:** `budget.TestAFourthLeaderInOneEpochKeepsToTheBudget`, marked as open. Its control has three leaders. It counts what the accounts allow, and sends no packets.
 - **Small budgets:** Four from 6,000 to 200,000 bytes were kept, since forfeited leases silenced the fourth leader. With a daily cap, a leader hands its lease back, and 32,950 bytes were allowed of 30,000.
 - **Failed attempt:** "Keep a fourth leader in one epoch within the budget" counted the changes of leader, and stopped a fourth where the record showed all three graces as possibly spent. The budget was kept with up to nine leaders. But the record cannot tell a forfeited lease from a spent one, so [idle links heard no plea for an epoch](bug-fourth-leader-hears-no-plea.md). That is worse, so it was reverted.
+- **Fixed since:** see [the design](link-budget.md#any-number-of-leaders).

@@ -6,3 +6,4 @@
 - **Failed attempt:** "Try forwarding links that come by TCP" kept the connection at the follower, and let its kernel hold one packet. The cloudlet linked, and long messages kept to the budget, also under loss. Short ones brought 15,830 bytes down in an epoch, on a budget of 12,000, so it was reverted.
 - **Not tried:** having the follower report its kernel's bytes to the leader.
 - **Test:** `link.TestACloudletOnTCPLinksThroughAFollowerWithinItsBudget`, marked `tcp-is-not-forwarded`.
+- **Fixed since:** see [the design](any-way-home.md#tcp-through-a-follower).

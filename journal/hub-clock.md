@@ -45,3 +45,16 @@ ledger: a step forward would spread by itself, but a slowing must be made by all
 A lone hub that boots a day ahead looks like one that was off for a day. Cloudlets that stayed up know better,
 but the hub gives them the time before it could ask. A paused virtual machine whose uptime stood still sees a jump
 when it resumes, and needs the operator.
+
+## A first start in the future
+
+A new cluster has no time of its own, and one that began in 2042 stayed there.
+
+| Option | Why not |
+|---|---|
+| Always start from the cloudlets' wall clocks | Boards without a battery boot at the date of their card's image, and agree with each other. The commonest fleet would start months behind a hub that is right. |
+| Believe only cloudlets whose kernel says that it is synchronised | Most have no time service, and one that is right by its battery would not count. |
+| Let `accept-clock` step back years | Epochs would be published twice. |
+| Ask only if the wall clock is over a year past the build, and overrule it only by over a year | Chosen. An ordinary first start asks nobody, and the step that may be wrong is the one that `accept-clock` can undo. |
+
+A hub that is ahead by less than a year looks just like a fleet of old cards, so that stays with the operator.

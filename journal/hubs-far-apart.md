@@ -33,4 +33,20 @@ The first cause holds for near hubs too. The change that uncovered the second ha
 ## What is left
 
 An entry waits for one that is under way. Raft's pipeline would end that, but it bypasses the checks for a hung disk and a resigned leader.
-Hubs take each other's clocks as they arrive, so the fleet's clock runs behind by about one way. Beyond a round trip of about 700 ms the lease lapses again, and at 1 s no leader lasts: the timeout would have to follow the distance at all hubs at once.
+Hubs take each other's clocks as they arrive, so the fleet's clock runs behind by about one way.
+
+## Over a second apart
+
+Beyond a round trip of about 700 ms the lease lapsed, and at 1 s no leader lasted. The guess was that the timeout must change at all hubs at once. It need not: a lease rests only on each follower's own timeout.
+
+| Option | Outcome |
+|---|---|
+| A timeout of 2 s everywhere | Tried earlier. Every failover took 2.1 s in place of 1.1. |
+| A setting | Not built. Nobody knows the distance until the storm has moved a hub. |
+| Restart Raft when the distance changes | Not built. A slow minute would cost an election. |
+| Each hub follows the distance that it measures, and promises its timeout for 10 s in each poll | Chosen. Up to 700 ms nothing changes. Beyond, the timeout is two round trips, and at most 3 s. |
+
+The distance is the shortest of eight polls, so load does not count. A file outlasts a restart while a promise may hold.
+Raft's own limit on a silent majority cannot be changed while it runs. So the gate tells Raft that a slow heartbeat has succeeded while that hub has answered within the true timeout. The lease counts only true answers.
+With three real nodes 1.2 s apart, the first leader came after 9 s, kept its term for a minute, and a successor led 7 s after it stopped. With the threshold out of reach, no ranking was committed in a minute. The old test of two bare Rafts could not see the gate, and was replaced by this one.
+Past about 1.4 s a follower counts as stale between two polls.

@@ -206,7 +206,7 @@ func (h *hub) serve(ctx context.Context, work func(context.Context) error) error
 	h.rollout, h.votes = h.newRollout(), votestore.New(h.cfg.Dir, h.members.Network)
 	space := &diskspace.Keeper{Config: h.cfg, Ledger: h.ledger, Gallery: h.gallery, Votes: h.votes}
 	h.monitor = &monitor.Monitor{
-		Config: h.cfg, Ledger: h.ledger, Calls: h.calls, Clock: h.clock, Network: h.members.Network, Node: h.members.Node,
+		Config: h.cfg, Ledger: h.ledger, Calls: h.calls, Gallery: h.gallery, Clock: h.clock, Network: h.members.Network, Node: h.members.Node,
 		Sources: []func() []health.Trouble{h.recovery.Troubles, space.Troubles, h.rollout.Troubles, h.router.Troubles}, Shared: h.recovery.LostDecisions,
 	}
 	options := h.apiOptions(ctx)

@@ -1,11 +1,8 @@
 package hubs
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/health"
 	"crest/internal/model/ranking"
 )
@@ -29,12 +26,12 @@ func TestTheDecisionsOfASecondRecoveredHubComeHome(t *testing.T) {
 	r.revive(0)
 	r.awaitTrouble(0, health.SecondCluster, true)
 	r.forgetSeen()
-	wrong := errors.New("the hub that has the fleet neither takes nor lists the other's ruling")
-	for range 4 {
-		status, _ := r.clients[0].Get(t.Context(), "/v1/status")
-		if titled("By the Second")(r.await(0, complete)) || strings.Contains(string(status), "rename "+bridge.ID) {
-			wrong = nil
-		}
+	r.awaitTrouble(1, health.SecondCluster, true)
+	if titled("By the Second")(r.await(0, complete)) {
+		t.Fatal("a hub that may be stolen has made a ruling at the other, with no operator's word")
 	}
-	knownbug.Always(t, "twice-recovered-loses-decision", wrong)
+	_, err := r.clients[1].RemoveHub(t.Context(), "h1", false)
+	r.must(err)
+	r.awaitTitle(0, "By the Second")
+	r.awaitTrouble(0, health.SecondCluster, false)
 }

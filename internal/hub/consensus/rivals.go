@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -139,6 +140,21 @@ func (n *Node) Rivals() (ids []string) {
 		}
 	}
 	return ids
+}
+
+// onlyRival returns the roster of a second cluster that has shut this hub out too. Neither side can tell the other from a thief,
+// so only an operator can choose, by removing the last hub of one side.
+func (n *Node) onlyRival() (winner config.Roster, found bool) {
+	for _, r := range *cmp.Or(n.rivals.Load(), new([]rival)) {
+		if !r.HasLeader || r.Roster.FindFormer(n.Network.Self).ID == "" {
+			continue
+		}
+		if found && !winner.Recovered().Equal(r.Roster.Recovered()) {
+			return winner, false
+		}
+		winner, found = r.Roster, true
+	}
+	return winner, found
 }
 
 // contest is what the recovered side knows at first hand.

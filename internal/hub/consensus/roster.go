@@ -69,6 +69,10 @@ func (n *Node) change(c Change) (changed, error) {
 		return changed{}, err
 	}
 	was := n.Network.Roster()
+	if winner, found := n.onlyRival(); found && slices.Equal(was.In(config.Voting), []string{c.Remove}) {
+		err := n.GiveWay(context.Background(), winner)
+		return changed{Roster: n.Network.Roster()}, err
+	}
 	next, refusal := n.changedBy(was, c)
 	switch {
 	case refusal != nil:

@@ -140,7 +140,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	group.Go(func() error { entries.awaitLoad(ctx, collector); return nil })
 	group.Go(func() error { return collector.Run(ctx) })
 	group.Go(func() error { postman.Run(ctx, func() bool { return false }); return nil })
-	group.Go(func() error { return photos.Lead(ctx) })
+	group.Go(func() error { photos.Lead(ctx); return nil })
 	group.Go(func() error { return d.noteEvents(ctx) })
 	group.Go(func() error { return custody.FollowBranch(ctx, d.Ledger, clock.Now) })
 	group.Go(func() error {

@@ -86,7 +86,7 @@ func (g *Gallery) dispatchBackfills() {
 			c := g.connections[h]
 			ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
 			g.backfills[h] = stop
-			g.workers.Go(func() {
+			g.work(func() {
 				defer stop()
 				g.runBackfill(ctx, c, h, e, room)
 			})

@@ -50,7 +50,7 @@ func (g *Gallery) connected(linked context.Context, peer string, open func(conte
 		g.connections[h] = c
 		g.plan.setOnline(h, true)
 		watch := photo.Watch{Most: h.mostListed()}
-		g.workers.Go(func() { g.watchStock(h, c, watch) })
+		g.work(func() { g.watchStock(h, c, watch) })
 		context.AfterFunc(linked, func() { g.disconnected(h, c) })
 	})
 }
@@ -85,7 +85,7 @@ func (g *Gallery) watchStock(h *holder, c *connection, watch photo.Watch) {
 				}
 			})
 			if following && reply.Buffered() == 0 {
-				s.AfterReadable(read)
+				s.AfterReadable(func() { g.contained(read) })
 				return
 			}
 		}
@@ -94,7 +94,7 @@ func (g *Gallery) watchStock(h *holder, c *connection, watch photo.Watch) {
 	if err != nil {
 		read()
 	} else {
-		s.AfterReadable(read)
+		s.AfterReadable(func() { g.contained(read) })
 	}
 }
 

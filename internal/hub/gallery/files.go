@@ -1,6 +1,7 @@
 package gallery
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -35,21 +36,25 @@ type files struct {
 	sizes   map[photo.ID]int
 	// removals counts the files that have been deleted.
 	removals atomic.Uint64
+	failed   failure
 }
 
-func openFiles(dir string) (*files, error) {
+// openFiles begins with none if the folder cannot be read. Photos are copies, and are fetched again.
+func openFiles(dir string) *files {
 	f := &files{dir: filepath.Join(dir, "photos"), sizes: map[photo.ID]int{}}
-	if err := durable.MakeDir(f.dir); err != nil {
-		return nil, err
-	}
+	f.failed.logging.Interval = time.Minute
+	made := durable.MakeDir(f.dir)
 	entries, err := os.ReadDir(f.dir)
+	if err = cmp.Or(made, err); err != nil {
+		f.failed.note(err)
+	}
 	for _, entry := range entries {
 		var id photo.ID
 		if info, err := entry.Info(); err == nil && id.UnmarshalText([]byte(entry.Name())) == nil {
 			f.sizes[id] = int(info.Size())
 		}
 	}
-	return f, err
+	return f
 }
 
 func (f *files) path(id photo.ID) string { return filepath.Join(f.dir, id.String()) }
@@ -127,6 +132,8 @@ func (f *files) write(id photo.ID, offset int, data []byte) error {
 	}
 	file, err := os.OpenFile(f.path(id), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
+		f.failed.note(err)
+		_ = durable.MakeDir(f.dir) // It may be back for the next try.
 		return err
 	}
 	_, err = file.WriteAt(data[size-offset:], int64(size))

@@ -82,10 +82,7 @@ type Gallery struct {
 
 // Open opens or creates the gallery in dir.
 func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*Gallery, error) {
-	f, err := openFiles(dir)
-	if err != nil {
-		return nil, fmt.Errorf("opening the photo gallery: %w", err)
-	}
+	f := openFiles(dir)
 	old, err := readOld(dir, f, hubLedger)
 	if err != nil {
 		return nil, fmt.Errorf("opening the photo gallery: %w", err)
@@ -100,7 +97,7 @@ func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*G
 	}
 	g.old.Store(old)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.workers.Go(func() { repeat(g.ctx, sweepGap, nil, func() { g.sweep(time.Now()) }) })
+	g.work(func() { g.repeat(g.ctx, sweepGap, nil, func() { g.sweep(time.Now()) }) })
 	return g, nil
 }
 
@@ -146,7 +143,7 @@ func (g *Gallery) sweep(now time.Time) {
 func (g *Gallery) tell(news func(now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	news(time.Now())
+	g.contained(func() { news(time.Now()) })
 	if nudge(g.wakePlan); len(g.plan.batch) > 0 {
 		nudge(g.wakeLeader)
 	}
@@ -160,9 +157,9 @@ func nudge(wake chan<- struct{}) {
 }
 
 // repeat runs job after each gap and at each signal, until ctx ends.
-func repeat(ctx context.Context, gap time.Duration, signal <-chan struct{}, job func()) {
+func (g *Gallery) repeat(ctx context.Context, gap time.Duration, signal <-chan struct{}, job func()) {
 	for wait(ctx, gap, signal, nil) {
-		job()
+		g.contained(job)
 	}
 }
 

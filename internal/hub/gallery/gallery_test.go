@@ -121,7 +121,7 @@ func follower(t testing.TB, dir string, hubLedger *ledger.Ledger, fleet []config
 
 func (h *hub) lead() *hub {
 	var leading sync.WaitGroup
-	leading.Go(func() { _ = h.Lead(h.ctx) })
+	leading.Go(func() { h.Lead(h.ctx) })
 	h.stop = func() { h.cancel(); leading.Wait(); h.Close() }
 	return h
 }

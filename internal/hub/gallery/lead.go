@@ -57,13 +57,26 @@ func (g *Gallery) Pause(wait, epoch time.Duration) {
 }
 
 // Lead fetches from the cloudlets and writes to the ledger, until ctx ends. Only the leading hub calls it.
-func (g *Gallery) Lead(ctx context.Context) error {
+func (g *Gallery) Lead(ctx context.Context) {
+	for ok := true; ok; ok = sleep.For(ctx, leadPause) {
+		g.contained(func() { g.lead(ctx) })
+		g.tell(func(time.Time) { g.plan.standDown(); g.published, g.likely = nil, nil })
+	}
+}
+
+// leadPause follows a panic.
+const leadPause = 5 * time.Second
+
+func (g *Gallery) lead(ctx context.Context) {
 	g.recall()
 	var loops sync.WaitGroup
-	loops.Go(func() { repeat(ctx, tick, g.wakePlan, func() { sleep.For(ctx, g.dispatch()) }) })
+	defer loops.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	loops.Go(func() { g.repeat(ctx, tick, g.wakePlan, func() { sleep.For(ctx, g.dispatch()) }) })
 	g.importOld()
 	g.dispatchBackfills()
-	loops.Go(func() { repeat(ctx, tick, g.wakeBackfills, g.dispatchBackfills) })
+	loops.Go(func() { g.repeat(ctx, tick, g.wakeBackfills, g.dispatchBackfills) })
 	g.follow(nil)
 	g.resume()
 	var committed time.Time
@@ -90,9 +103,6 @@ func (g *Gallery) Lead(ctx context.Context) error {
 		g.takePublished()
 		g.takeLikely()
 	}
-	loops.Wait()
-	g.tell(func(time.Time) { g.plan.standDown(); g.published, g.likely = nil, nil })
-	return nil
 }
 
 // place is how far the ledger has come. It is zero if that changed while it was read.
@@ -136,9 +146,11 @@ func (g *Gallery) follow(batch []*ledger.Item) {
 		_, known := g.shotOf(h.Photo)
 		return !known && g.ledger.Hidden(h.Photo)
 	})
-	g.mu.Lock()
-	searches := g.plan.searches()
-	g.mu.Unlock()
+	searches := func() []*search {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.plan.searches()
+	}()
 	shown := make([]showing, len(searches))
 	for i, s := range searches {
 		shown[i] = g.showing(s.members, s.event) // only this goroutine changes either
@@ -271,14 +283,14 @@ func (g *Gallery) dispatch() time.Duration {
 	orders := g.plan.next(time.Now())
 	for _, a := range orders.asks {
 		c := g.connections[a.holder]
-		g.workers.Go(func() { g.ask(c, a) })
+		g.work(func() { g.ask(c, a) })
 	}
 	for _, t := range orders.starts {
 		c := g.connections[t.holder]
 		ctx, stop := context.WithTimeout(c.ctx, giveUpAfter)
 		g.stops[t] = stop
 		wanted := t.Offer
-		g.workers.Go(func() {
+		g.work(func() {
 			defer stop()
 			g.fetch(ctx, c, t, wanted)
 		})

@@ -32,7 +32,7 @@ type part struct {
 func (g *Gallery) Share(network *peers.Network) {
 	g.shared = true
 	getParts.Serve(network, func(parts []part) ([][]byte, error) { return g.tails(parts), nil })
-	g.workers.Go(func() {
+	g.work(func() {
 		network.ForEach(g.ctx, func(ctx context.Context, hub string) {
 			for changed := g.ledger.Changed(); wait(ctx, tick, changed, nil); {
 				changed = g.ledger.Changed()

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -67,7 +68,7 @@ type oldRequest struct {
 // readOld returns nil if there is no such file.
 func readOld(dir string, f *files, hubLedger *ledger.Ledger) (*oldGallery, error) {
 	old := &oldGallery{path: filepath.Join(dir, "gallery.db")}
-	if _, err := os.Stat(old.path); errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(old.path); errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, nil
 	}
 	old.last.Steps, _ = hubLedger.StepsHeader()

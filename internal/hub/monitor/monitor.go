@@ -16,6 +16,7 @@ import (
 	"crest/internal/hub/consensus"
 	"crest/internal/hub/diskspace"
 	"crest/internal/hub/fleetclock"
+	"crest/internal/hub/gallery"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/model/config"
@@ -34,10 +35,11 @@ const troublesOf peers.Method[struct{}, []health.Trouble] = "/troubles"
 
 // Monitor is what a hub keeps to know what is wrong. Reading it waits for no disk and no peer.
 type Monitor struct {
-	Config *config.Hub
-	Ledger *ledger.Ledger
-	Calls  *calls.Register
-	Clock  *fleetclock.Clock
+	Config  *config.Hub
+	Ledger  *ledger.Ledger
+	Calls   *calls.Register
+	Gallery *gallery.Gallery
+	Clock   *fleetclock.Clock
 	// Network and Node are nil at a lone hub.
 	Network *peers.Network
 	Node    *consensus.Node
@@ -110,12 +112,15 @@ func (m *Monitor) firstHandTroubles() []health.Trouble {
 	if m.Node != nil {
 		for _, id := range m.Node.Rivals() {
 			troubles = append(troubles, health.SecondCluster.At(m.Config.ID, fmt.Sprintf(
-				"Hub %s, which a recovery shut out, serves in a second cluster, with its own rankings and decisions. Turn off the side that you do not want.", id)))
+				"Hub %s, which a recovery shut out, serves in a second cluster, with its own rankings and decisions. At the side that you do not want, run `crest hubs remove` for each of its hubs: the last one hands over its decisions.", id)))
 		}
 	}
 	if m.Calls != nil && m.Calls.Lost() > 0 {
 		troubles = append(troubles, health.CallsLost.At(m.Config.ID,
 			"Some earlier calls are missing, since the part of the ledger that held them is damaged. Put that file back from a backup that has it. The cloudlets still have the reports."))
+	}
+	if m.Gallery != nil && m.Gallery.Failing() {
+		troubles = append(troubles, health.PhotosFailing.At(m.Config.ID, "It may lack some photos, since its gallery has failed. Rankings and calls go on. Read its log."))
 	}
 	if past := m.Ledger.History(); past.LackingFiles > 0 && m.Ledger.Damage() != nil {
 		troubles = append(troubles, health.HistoryLacking.At(m.Config.ID, "A file of its history is damaged or gone, and no hub has it. `crest status` says how to put it back from a backup."))

@@ -55,7 +55,7 @@ type claim struct {
 	graceUsed meter
 	// surcharged is what grace has taken from the leases beyond its own bytes, since the book was opened.
 	surcharged int64
-	until     time.Time
+	until      time.Time
 	// refused means that a stand-in may be spending its part.
 	refused bool
 }

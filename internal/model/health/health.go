@@ -35,6 +35,7 @@ const (
 	Unwitnessed    Kind = "unwitnessed"
 	CallsLost      Kind = "calls-lost"
 	HistoryLacking Kind = "history-lacking"
+	PhotosFailing  Kind = "photos-failing"
 	DecisionLost   Kind = "decision-lost"
 	SecondCluster  Kind = "second-cluster"
 	UpgradeFailed  Kind = "upgrade-failed"
