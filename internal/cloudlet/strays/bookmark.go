@@ -23,6 +23,8 @@ type bookmark struct {
 	// SentAway are the corrections of reports that the log lacks. An earlier release kept none, and left this nil.
 	SentAway []report.OriginID `json:"sent_away"`
 	Losses   uint64            `json:"losses,omitempty"`
+	// GivenUp are the claims that wait for another board.
+	GivenUp []report.OriginID `json:"given_up,omitempty"`
 }
 
 func (d *Desk) bookmarkFile() string { return filepath.Join(d.log.Dir(), "corrections.json") }
@@ -44,7 +46,7 @@ func (d *Desk) resume() {
 			d.sentAway[name] = id
 		}
 	}
-	d.scanned, d.losses = b.Scanned, b.Losses
+	d.scanned, d.losses, d.retries = b.Scanned, b.Losses, b.GivenUp
 	for _, id := range b.Open {
 		d.claim(id)
 		d.grown[id] = true
@@ -60,7 +62,8 @@ func (d *Desk) keep() {
 	hash, err := d.log.Hash(d.scanned)
 	if err == nil {
 		sentAway := slices.AppendSeq([]report.OriginID{}, maps.Values(d.sentAway))
-		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.AppendSeq(d.givenUp.Keys(), maps.Keys(d.open)), sentAway, d.losses}) // Its fields all have a text form.
+		givenUp := slices.AppendSeq(slices.Clone(d.retries), maps.Keys(d.givenUp))
+		data, _ := json.Marshal(bookmark{d.scanned, hash, slices.Collect(maps.Keys(d.open)), sentAway, d.losses, givenUp}) // Its fields all have a text form.
 		err = durable.WriteFile(d.bookmarkFile(), data)
 	}
 	if err != nil {

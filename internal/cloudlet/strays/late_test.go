@@ -176,3 +176,50 @@ func TestAnEndingSparesANamesakeWithAnotherPinOrTag(t *testing.T) {
 	f.send(f.sites[2], tagged)
 	f.want(0, "a", "a")
 }
+
+// Until its export is imported, a correction on a retired disk is as unknown as any report there.
+func TestARetiredCloudletsUnheardCorrectionTakesEffectWithItsExport(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 3)
+	retired := f.sites[2]
+	f.sites = f.sites[:2]
+	f.send(f.sites[0], version("a", ""))
+	f.send(retired, report.Report{Reporter: "ann", CorrectsID: "a", Withdraws: true})
+	f.want(0, "a")
+	f.carry(retired, f.sites[1])
+	f.want(0)
+}
+
+// The first report's cloudlet is away while a flood pushes its correction off the board, and returns under another leader.
+func TestACorrectionThatWasGivenUpOutlastsAFloodAndHoldsUpNoNewOne(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	here, away := f.sites[0], f.sites[1]
+	f.send(away, version("a", ""))
+	f.send(away, version("b", ""))
+	f.sites = f.sites[:1]
+	f.send(here, report.Report{Reporter: "ann", CorrectsID: "a", Withdraws: true})
+	var flood []store.Submission
+	for i := range maxAwaited + 1 {
+		flood = append(flood, store.Submission{Report: &report.Report{Reporter: fmt.Sprint("bot", i), CorrectsID: "x", Withdraws: true}})
+	}
+	here.desk.log.SaveAll(t.Context(), flood)
+	work := func() {
+		for f.up(here) || f.down(here) {
+		}
+	}
+	work()
+	f.board.Expire(time.Now().AddDate(0, 0, 8))
+	work()
+
+	f.changeLeader()
+	here.desk.meet(string(f.board.FromTheStart()))
+	fresh := f.send(here, report.Report{Reporter: "ann", CorrectsID: "b", Withdraws: true})
+	claims, _, err := here.desk.next(true)
+	if f.must(err); len(claims) == 0 || claims[0].Version.Origin != fresh {
+		t.Errorf("a new correction waits behind %+v", claims)
+	}
+	work()
+	f.sites = append(f.sites, away)
+	_, err = away.desk.Endings(rules.Settings{})(t.Context(), roaming.Endings{List: f.board.TakeUnfound()}.Encode())
+	f.must(err)
+	f.want(roaming.MaxClaims - 1)
+}

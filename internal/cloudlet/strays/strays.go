@@ -56,8 +56,9 @@ type Desk struct {
 	aliases map[report.OriginID]report.OriginID
 	// losses is the Cursor's Losses after which those were last claimed.
 	losses uint64
-	// givenUp are the latest claims that the board has given up. The next board gets them again.
-	givenUp *simplelru.LRU[report.OriginID, struct{}]
+	// givenUp are the claims that the board has given up. The next board gets them again, from retries, when no other claim waits.
+	givenUp map[report.OriginID]bool
+	retries []report.OriginID
 	board   string
 	early   *early
 }
@@ -67,7 +68,7 @@ func New(log *store.Store) *Desk {
 	d := &Desk{log: log, due: make(chan struct{}, 1), open: map[report.OriginID]roaming.Claim{}, changed: map[report.OriginID]bool{}, keptAt: time.Now()}
 	d.grown, d.sentAway = map[report.OriginID]bool{}, map[roaming.Name]report.OriginID{}
 	d.awaited, _ = simplelru.NewLRU[roaming.Name, struct{}](maxAwaited, nil) // It fails only for a size below 1.
-	d.givenUp, _ = simplelru.NewLRU[report.OriginID, struct{}](maxAwaited, nil)
+	d.givenUp = map[report.OriginID]bool{}
 	d.early, d.aliases = openEarly(log.Dir()), map[report.OriginID]report.OriginID{}
 	d.corrected, _ = lru.New[report.OriginID, struct{}](maxAwaited)
 	d.resume()
@@ -102,11 +103,8 @@ func (d *Desk) meet(board string) {
 	if board == "" || board == d.board {
 		return
 	}
-	for _, id := range d.givenUp.Keys() {
-		d.claim(id)
-		d.grown[id] = true
-	}
-	d.givenUp.Purge()
+	d.retries = append(d.retries, slices.SortedFunc(maps.Keys(d.givenUp), report.OriginID.Compare)...)
+	clear(d.givenUp)
 	d.board = board
 }
 
@@ -122,6 +120,14 @@ func (d *Desk) next(fromTheStart bool) (claims []roaming.Claim, more bool, err e
 	}
 	if more, err = d.scan(); err != nil {
 		return nil, false, err
+	}
+	if isIdle := !more && len(d.changed)+len(d.queue) == 0; isIdle && len(d.retries) > 0 {
+		older := max(len(d.retries)-claimsAtOnce, 0)
+		for _, id := range d.retries[older:] {
+			d.claim(id)
+			d.grown[id] = true
+		}
+		d.retries, more = d.retries[:older], true
 	}
 	for _, id := range slices.SortedFunc(maps.Keys(d.changed), report.OriginID.Compare) {
 		if len(d.queue) >= claimsAtOnce {
@@ -303,8 +309,8 @@ func (d *Desk) obey(ctx context.Context, v roaming.Verdict) error {
 		if err == nil && d.open[v.Version].Standing.ID == v.Standing {
 			delete(d.open, v.Version)
 			delete(d.grown, v.Version)
-			if d.givenUp.Remove(v.Version); v.GivenUp {
-				d.givenUp.Add(v.Version, struct{}{})
+			if delete(d.givenUp, v.Version); v.GivenUp {
+				d.givenUp[v.Version] = true
 			}
 		}
 		return err
