@@ -1,6 +1,6 @@
 # Earlier reporters are new at a carrier
 
-**Found by** a model tester, with `carry_lifts_resolve`. It is open.
+**Found by** a model tester, with `carry_lifts_resolve`.
 
 **Steps.** Resolve a fire. A window later its reporters report it again, and it stays out. Carry their cloudlet's export to another, and the fire is back.
 
@@ -10,3 +10,5 @@
 To leave them out of the samples would not do either: a hub counts a small cloudlet from its whole sample, and would then differ from the cloudlet.
 
 **Test:** `rulings.TestEarlierReportersAreNotNewAtACarrier`, marked as open.
+
+**Later.** A census now gains the reports that are carried in. See [census-of-carried-reports.md](census-of-carried-reports.md).

@@ -7,3 +7,5 @@
 - **Tests:** `carrier.TestANewDiskTellsWhenAReportThatCameBackHasLapsed`, `custody.TestReportsThatCameHomeStopCountingWhenTheirFirstWindowEnds` and `ledger_test.TestFadedReportsCountNowhereAndHoldNoCloudletBack`.
 - **Cost:** After a lost disk, the rules change in each epoch in which such reports lapse, and again a window later. Every cloudlet then reads its window again.
 - **Still open,** as `copies-passed-home-count-anew`: Until they lapse, the reports have the value of new ones. If they are imported at their own cloudlet and no carrier ever had them, the hub does not ask about them, and they count for a whole window. `carrier.TestACountedReportThatComesBackToANewDiskKeepsItsAge` has the mark. A vote's age is its place in the log, so a late entry cannot be given an earlier age.
+
+**Later.** The rules now give such reports their age, also after an import at their own cloudlet. See [carried-replica.md](carried-replica.md).

@@ -5,3 +5,5 @@
 - **Cause:** The ending of the first version is not `Withdrawn`, so its copy waits for a correction that only the dead cloudlet has. `endingsOf` does not follow it to the ending of the correction.
 - **Fix:** None.
 - **Test:** `strays.TestALateCopyOfAReportThatWasCorrectedAndThenWithdrawnDoesNotCount`, marked `late-copy-outlives-withdrawn-correction`.
+
+**Later.** A cloudlet that has a chain of corrections ending in a withdrawal announces each of its versions as withdrawn (`strays.TestNoLateCopyOfACorrectedAndThenWithdrawnReportCounts`). That costs about 40 bytes a version on each link.

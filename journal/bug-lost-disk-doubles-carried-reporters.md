@@ -23,3 +23,5 @@ No ranking [can be exact meanwhile](bug-second-carrier-drops-first.md), so that 
 **Cost.** A cloudlet whose reports are carried counts an epoch or two later after `accept-loss`.
 
 **Test.** `custody.TestOneCloudletsReportsCountInOnePlaceAfterItsDiskIsLost`, `TestOneCloudletsReportsCountInOnePlaceWhileCopiesMove` and `ledger.TestNoCompleteRevisionCountsCopiesBesideTheCloudletThatLostThem`.
+
+**Second failed attempt.** A replica of the lost log counts the phone twice as well. See [carried-replica.md](carried-replica.md).

@@ -25,3 +25,5 @@ No ranking can be exact then. To count each sender once, the two carriers must f
 So the ledger marks the runs that wait, and each ranking that lacks them is partial and has `in_transit`.
 `custody.TestACompleteRankingCountsEveryReportAndAllInOneLog` checks that against the model. Copies that an errand leaves behind, since they have faded, keep no ranking partial.
 The cost is that `complete` can be false with nothing in `missing`, and that no revision completes such an epoch.
+
+**Later.** The carrier that counts now keeps its turn until another has all that it counts, so nothing drops out. See [carried-replica.md](carried-replica.md).

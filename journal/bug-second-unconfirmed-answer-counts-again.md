@@ -5,3 +5,5 @@
 - **Cause:** An exported report has the hash of only one cut.
 - **Fix:** None. "Let carried reports lapse if an unconfirmed revision counted them" covers only the first answer. A list of hashes in each copy was not tried.
 - **Test:** `carrier.TestAnExportNamesEachAnswerThatMayHaveCountedAReport`, marked `second-unconfirmed-answer-counts-again`.
+
+**Later.** A copy now has the hash of every answer that may have counted it (`carrier.TestACarrierNamesEachAnswerThatMayHaveCountedAReport`). See [carried-replica.md](carried-replica.md).
