@@ -17,7 +17,7 @@ The proposal was to keep the copies apart, as a read-only replica that answers t
 
 ## The replica
 
-"Try answering the rounds from a replica of a producer's votes" (HASH) has package `rounds/replica`: 177 lines, without I/O. It holds votes by the producer's seq, with gaps, and answers up to a time that its holder has affirmed.
+"Try answering the rounds from a replica of a producer's votes" (a9483ec6) has package `rounds/replica`: 177 lines, without I/O. It holds votes by the producer's seq, with gaps, and answers up to a time that its holder has affirmed.
 Under the real coordinator, 100 random sets of overlapping exports in any order gave just the scores of their union. Its other three tests show why it did not replace custody:
 
 | Case | With a replica | In the carrier's log |
