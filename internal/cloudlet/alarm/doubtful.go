@@ -23,6 +23,8 @@ type doubtful struct {
 	// stubs wait for a frame, by rising seq, and have done so since stubsSince.
 	stubs      []queuedStub
 	stubsSince time.Time
+	// stubsMayLead means that the next batch may have stubs and no calls: they are due, or a frame goes anyway.
+	stubsMayLead bool
 	// wanted has the reports that the hub has asked for.
 	wanted map[uint64]bool
 }
@@ -147,7 +149,8 @@ func (d *doubtful) stubsAreDue(now time.Time, epoch time.Duration) bool {
 
 // takeStubs fills the room that the calls have left in a batch, unless that is only for grave ones. It lowers through, so that the cursor passes no stub that still waits.
 func (s *session) takeStubs(size *batchSize, least call.Gravity, through uint64) (taken call.Stubs, _ uint64) {
-	for ; len(s.stubs) > 0 && least == call.Ordinary && size.all < size.room; s.stubs = s.stubs[1:] {
+	mayGo := least == call.Ordinary && (size.all > 0 || s.stubsMayLead)
+	for ; len(s.stubs) > 0 && mayGo && size.all < size.room; s.stubs = s.stubs[1:] {
 		taken, size.all = append(taken, s.stubs[0].Stub), size.all+call.StubBytes
 	}
 	if i := s.firstStubAfter(s.told); i < len(s.stubs) {

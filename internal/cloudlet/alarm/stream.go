@@ -88,6 +88,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 		return min(poll, slotLeft), nil
 	}
 
+	s.stubsMayLead = namesDue || s.stubsAreDue(now, epoch)
 	batch, size, err := a.nextBatch(s, r, least, now)
 	if err != nil {
 		return 0, err
