@@ -76,7 +76,7 @@ It builds the simulator from the source in the current folder. docs/simulator.md
 	f.IntVar(&w.jobs, "jobs", runtime.NumCPU(), "how many seeds run at once")
 	f.BoolVar(&w.twice, "twice", false, "run each seed twice, and fail unless the two runs are the same")
 	f.BoolVar(&w.shrink, "shrink", true, "look for the fewest faults with which the first seed that fails still does")
-	f.StringVar(&w.keep, "keep", "", "a folder that gets each seed's record, logs and files")
+	f.StringVar(&w.keep, "keep", "", "a folder that gets the seed's record, logs and files; of several seeds, those that break a promise")
 	root.AddCommand(cmd)
 }
 
@@ -133,9 +133,12 @@ func (w *wholeFlags) playSeeds(ctx context.Context, progress io.Writer) []whole.
 func (w *wholeFlags) play(ctx context.Context, seed uint64, progress io.Writer) whole.Outcome {
 	s := w.choices.Draw(seed)
 	if w.keep != "" {
-		s.Keep = filepath.Join(w.keep, fmt.Sprint(seed))
+		s.Keep = filepath.Join(w.keep, fmt.Sprint("seed-", seed))
 	}
 	o := w.simulator.Run(ctx, s, progress)
+	if w.keep != "" && w.seeds > 1 && o.Failure == "" && len(o.Violations) == 0 {
+		_ = os.RemoveAll(s.Keep) // It only takes room.
+	}
 	if s.Keep = ""; w.twice {
 		if again := w.simulator.Run(ctx, s, nil); again.Digest != o.Digest {
 			o.Failure = cmp.Or(o.Failure, again.Failure, "a second run had the digest "+again.Digest)
