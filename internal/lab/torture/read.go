@@ -106,8 +106,8 @@ func (r *reader) inspect(ctx context.Context) {
 // watch reads until ctx ends. A hub that does not answer is simply asked again.
 func (r *reader) watch(ctx context.Context) {
 	for swept := (time.Time{}); sleep.For(ctx, r.untilNextLook()); {
-		r.readLatest(ctx)
-		if time.Since(swept) > r.sweepEvery() {
+		// A new edition may have overtaken others, which only a sweep finds.
+		if r.readLatest(ctx) || time.Since(swept) > r.sweepEvery() {
 			_, _ = r.sweep(ctx, false)
 			swept = time.Now()
 		}
@@ -125,15 +125,16 @@ func (r *reader) untilNextLook() time.Duration {
 	return min(r.paced(poll), r.epoch()-sinceCut+poll)
 }
 
-func (r *reader) readLatest(ctx context.Context) {
+func (r *reader) readLatest(ctx context.Context) (changed bool) {
 	latest := new(history.Ranking)
 	body, server, err := r.fetchNamed(ctx, "/v1/rankings/latest")
 	if err != nil || json.Unmarshal(body, latest) != nil || r.takeRanking(ctx, latest, false) != nil {
-		return
+		return false
 	}
-	if r.noteLatest(latest, server) {
+	if changed = r.noteLatest(latest, server); changed {
 		r.readFormats(ctx)
 	}
+	return changed
 }
 
 // noteLatest records an answer if its edition or its hub is new, and reports whether the edition is.
