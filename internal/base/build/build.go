@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"strconv"
+	"sync"
 )
 
 // version is set by the release script.
@@ -19,10 +20,12 @@ var dialect = "3"
 const Platform = runtime.GOOS + "/" + runtime.GOARCH
 
 // Version returns the release's name, or else the version that Go derives from git.
-func Version() string {
+func Version() string { return findVersion() }
+
+var findVersion = sync.OnceValue(func() string {
 	info, _ := debug.ReadBuildInfo()
 	return cmp.Or(version, cmp.Or(info, &debug.BuildInfo{}).Main.Version, "(devel)")
-}
+})
 
 // Dialect names all that nodes say to each other beyond the base protocol.
 func Dialect() byte {
