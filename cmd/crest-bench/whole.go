@@ -45,6 +45,7 @@ func init() {
 	scenario.DurationVar(&w.choices.Epoch, "epoch", whole.TrueEpoch, "length of an epoch")
 	scenario.IntVar(&w.choices.Epochs, "epochs", whole.UsualEpochs, "for how many epochs faults begin")
 	scenario.IntVar(&w.choices.Reports, "reports", whole.UsualReports, "reports in each epoch")
+	scenario.IntVar(&w.choices.Stretch, "stretch", 1, "make faults, rulings and reading so many times rarer, for a run of days")
 	scenario.StringSliceVar(&w.choices.Faults, "faults", nil, "the kinds of faults to draw from (default: all)")
 	scenario.StringSliceVar(&w.choices.With, "with", nil, "some of "+strings.Join(whole.Features, ",")+", as in torture (default: by the seed; none with --faults)")
 	cmd := &cobra.Command{

@@ -27,7 +27,7 @@ func natures() (all []history.Nature) {
 // askAtRandom asks the hubs in turn for rankings on demand, until ctx ends.
 func (r *run) askAtRandom(ctx context.Context) {
 	dice := r.dice(forQueries)
-	for n := 0; sleep.For(ctx, time.Duration(dice.Int64N(int64(r.epoch())))); n++ {
+	for n := 0; sleep.For(ctx, time.Duration(dice.Int64N(int64(r.stretched(r.epoch()))))); n++ {
 		r.readers[n%len(r.readers)].ask(ctx, r.randomQuery(dice))
 	}
 }

@@ -20,6 +20,9 @@ type probe struct {
 	sign string
 }
 
+// recentProbes is how many are repeated each time. Only a run of over 80 epochs has more.
+const recentProbes = 120
+
 // administer plays an admin, who hands out a viewer's token and hides a photo,
 // and later revokes the one and shows the other.
 func (r *run) administer(ctx context.Context) {
@@ -108,6 +111,10 @@ func (r *reader) repeatProbes(ctx context.Context) {
 	r.mu.Lock()
 	probes := r.probes
 	r.mu.Unlock()
+	if old := len(probes) - recentProbes; old > 0 { // The older ones take turns.
+		r.oldProbe++
+		probes = append([]probe{probes[r.oldProbe%old]}, probes[old:]...)
+	}
 	for _, p := range probes {
 		sent := time.Now()
 		reply, body, err := r.roundTrip(ctx, http.MethodGet, r.hub.URL+p.Path, bearer(p.token), nil)

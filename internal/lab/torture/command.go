@@ -41,7 +41,7 @@ func (r *run) command(ctx context.Context) {
 
 // pause waits for one to three epochs.
 func (r *run) pause(ctx context.Context, dice *rand.Rand) bool {
-	return sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.epoch())))
+	return sleep.For(ctx, time.Duration((1+2*dice.Float64())*float64(r.stretched(r.epoch()))))
 }
 
 // order chooses a ruling under the lock, so that it names no event that a restore has taken back.

@@ -185,7 +185,7 @@ func (g *rig) dealOnce(kinds []kind, launch func(kind, blow, time.Time)) {
 func (g *rig) dealRounds(kinds []kind, launch func(kind, blow, time.Time)) {
 	dice := g.dice(forFaults)
 	var deck []kind
-	for at := g.epoch(); at < g.For && len(kinds) > 0; at += g.span(2 * dice.Float64()) {
+	for at := g.epoch(); at < g.For && len(kinds) > 0; at += g.stretched(g.span(2 * dice.Float64())) {
 		if len(deck) == 0 {
 			deck = slices.Clone(kinds)
 			dice.Shuffle(len(deck), func(a, b int) { deck[a], deck[b] = deck[b], deck[a] })

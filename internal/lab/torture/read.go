@@ -27,6 +27,8 @@ type reader struct {
 	pictured map[string]string
 	// asOf is the latest time at which it is known to have held everything committed.
 	asOf time.Time
+	// oldProbe counts the turns of those that are not recent.
+	oldProbe int
 
 	// These are guarded by run.mu.
 	said   map[string]bool
@@ -106,8 +108,7 @@ func (r *reader) inspect(ctx context.Context) {
 // watch reads until ctx ends. A hub that does not answer is simply asked again.
 func (r *reader) watch(ctx context.Context) {
 	for swept := (time.Time{}); sleep.For(ctx, r.untilNextLook()); {
-		// A new edition may have overtaken others, which only a sweep finds.
-		if r.readLatest(ctx) || time.Since(swept) > r.sweepEvery() {
+		if r.readLatest(ctx); r.hasSkipped() || time.Since(swept) > r.sweepEvery() {
 			_, _ = r.sweep(ctx, false)
 			swept = time.Now()
 		}
@@ -125,16 +126,22 @@ func (r *reader) untilNextLook() time.Duration {
 	return min(r.paced(poll), r.epoch()-sinceCut+poll)
 }
 
-func (r *reader) readLatest(ctx context.Context) (changed bool) {
+func (r *reader) readLatest(ctx context.Context) {
 	latest := new(history.Ranking)
 	body, server, err := r.fetchNamed(ctx, "/v1/rankings/latest")
 	if err != nil || json.Unmarshal(body, latest) != nil || r.takeRanking(ctx, latest, false) != nil {
-		return false
+		return
 	}
-	if changed = r.noteLatest(latest, server); changed {
+	if r.noteLatest(latest, server) {
 		r.readFormats(ctx)
 	}
-	return changed
+}
+
+// hasSkipped reports whether the latest epoch's first revision was overtaken before it was read. Only a sweep finds it.
+func (r *reader) hasSkipped() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest != nil && r.read[history.Edition{Epoch: r.latest.Epoch, Revision: 1}] == nil
 }
 
 // noteLatest records an answer if its edition or its hub is new, and reports whether the edition is.

@@ -41,6 +41,8 @@ type Load struct {
 	For time.Duration
 	// Rate is in reports a second.
 	Rate float64
+	// Stretch, if it is above 1, makes faults, rulings and reading so many times rarer, for a run of days.
+	Stretch int
 	// Denials is the share of reports that deny their scene's trouble.
 	Denials float64
 	// Splits adds a scene with two halves, which a commander splits and joins by turns.
@@ -236,7 +238,11 @@ func (r *run) awaitRecovery(ctx context.Context) {
 func (r *run) epoch() time.Duration { return r.record.Settings.Epoch() }
 
 // paced stretches a client's wait, so that it acts as often in a long epoch as in a short one.
-func (r *run) paced(d time.Duration) time.Duration { return d * max(1, r.epoch()/shortEpoch) }
+func (r *run) paced(d time.Duration) time.Duration {
+	return r.stretched(d) * max(1, r.epoch()/shortEpoch)
+}
+
+func (r *run) stretched(d time.Duration) time.Duration { return d * time.Duration(max(1, r.Stretch)) }
 
 // sweepEvery is how often a hub's whole history is read.
 func (r *run) sweepEvery() time.Duration { return r.paced(time.Second) }

@@ -17,7 +17,7 @@ import (
 const (
 	// TrueEpoch is the length of an epoch in the field.
 	TrueEpoch    = 5 * time.Minute
-	UsualEpochs  = 8
+	UsualEpochs  = 7
 	UsualReports = 100
 )
 
@@ -35,6 +35,8 @@ type Choices struct {
 	Epoch           time.Duration
 	// Epochs is how long the faults last, and Reports how many are sent in each epoch.
 	Epochs, Reports int
+	// Stretch is as in torture.Load.
+	Stretch int
 	// Faults are the kinds to draw from. They leave out the features that bring faults of their own, unless With names those.
 	Faults []string
 	// With lists some of Features.
@@ -53,7 +55,7 @@ func (c Choices) Check() error {
 			return fmt.Errorf("there is no feature %q; choose from %s", feature, strings.Join(Features, ","))
 		}
 	}
-	if min(c.Hubs, c.Cloudlets, c.Epochs, c.Reports) < 0 || c.Epoch < 0 || c.Cloudlets == 1 {
+	if min(c.Hubs, c.Cloudlets, c.Epochs, c.Reports, c.Stretch) < 0 || c.Epoch < 0 || c.Cloudlets == 1 {
 		return errors.New("a scenario needs at least two cloudlets, and no number below 0")
 	}
 	return nil
@@ -73,13 +75,13 @@ func (c Choices) Draw(seed uint64) Scenario {
 	length := time.Duration(cmp.Or(c.Epochs, UsualEpochs)) * epoch
 	s := Scenario{
 		Cluster: torture.Cluster{
-			Hubs: cmp.Or(c.Hubs, []int{1, 3, 3, 3}[dice.IntN(4)]), Cloudlets: cmp.Or(c.Cloudlets, 4+dice.IntN(2)), Mirrors: 2,
+			Hubs: cmp.Or(c.Hubs, []int{1, 3, 3}[dice.IntN(3)]), Cloudlets: cmp.Or(c.Cloudlets, 4+dice.IntN(2)), Mirrors: 2,
 			Epoch: epoch, RoundTrip: 600 * time.Millisecond, Window: "4", K: 5 + 5*dice.IntN(3),
 			Faults: c.Faults, LongestFault: length / 3, Only: c.Only, Apart: has["apart"], Shared: has["shared"], Detours: has["detours"],
 		},
 		Load: torture.Load{
 			Seed: seed, For: length, Rate: float64(cmp.Or(c.Reports, UsualReports)) / epoch.Seconds(),
-			Denials: 0.04, Splits: has["splits"], Districts: has["districts"],
+			Stretch: c.Stretch, Denials: 0.04, Splits: has["splits"], Districts: has["districts"],
 		},
 	}
 	if c.Faults == nil {

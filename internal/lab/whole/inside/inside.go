@@ -45,6 +45,8 @@ type Runtime interface {
 	Run(seed uint64, main func())
 	// Install has a world answer the system calls of its processes.
 	Install(*host.World)
+	// Collect collects garbage, at an instant at which only the caller runs.
+	Collect()
 }
 
 // Main reads a whole.Scenario from standard input, and writes its whole.Outcome to standard output.
@@ -103,9 +105,10 @@ func play(rt Runtime, w *host.World, s whole.Scenario) (o whole.Outcome) {
 	// The cluster starts late in an epoch, since nothing can be done before its first ranking.
 	time.Sleep(max(0, s.Cluster.Epoch-startBeforeCut))
 	began := time.Now()
+	memory := watchMemory(rt, s.Load.For)
 	record, err := torture.Run(context.Background(), s.Cluster, s.Load)
 	if o.Lasted = time.Since(began); err == nil {
-		err = judge(record, w, &o)
+		err = errors.Join(judge(record, w, &o), memory.checkLevel())
 	}
 	if s.Keep != "" {
 		err = errors.Join(err, keep(rt, s.Keep))
