@@ -4,6 +4,7 @@ import (
 	"flag"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -191,7 +192,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			s.Cluster.K, s.Cluster.RoundTrip, s.Cluster.LongestFault = 15, 100*time.Millisecond, 0
 			outcome := simulator.Run(t.Context(), s, nil)
 			t.Log(outcome.Failure, outcome.Summary)
-			if !slices.ContainsFunc(outcome.Unexplained(), func(v history.Violation) bool { return v.Promise == p.breaks }) {
+			// At this rate the thinnest links cannot answer every request in time, with or without the bug.
+			shows := func(v history.Violation) bool {
+				return v.Promise == p.breaks && !strings.Contains(v.Detail, "gave no answer")
+			}
+			if !slices.ContainsFunc(outcome.Unexplained(), shows) {
 				t.Errorf("the judge found no violation of %q", p.breaks)
 			}
 		})

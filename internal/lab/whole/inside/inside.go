@@ -45,7 +45,7 @@ type Runtime interface {
 	Run(seed uint64, main func())
 	// Install has a world answer the system calls of its processes.
 	Install(*host.World)
-	// Collect collects garbage, at an instant at which only the caller runs.
+	// Collect collects garbage.
 	Collect()
 }
 
@@ -105,7 +105,7 @@ func play(rt Runtime, w *host.World, s whole.Scenario) (o whole.Outcome) {
 	// The cluster starts late in an epoch, since nothing can be done before its first ranking.
 	time.Sleep(max(0, s.Cluster.Epoch-startBeforeCut))
 	began := time.Now()
-	memory := watchMemory(rt, s.Load.For)
+	memory := watchMemory(rt, s.Load.For, s.Keep)
 	record, err := torture.Run(context.Background(), s.Cluster, s.Load)
 	if o.Lasted = time.Since(began); err == nil {
 		err = errors.Join(judge(record, w, &o), memory.checkLevel())

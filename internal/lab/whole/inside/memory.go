@@ -3,10 +3,13 @@
 package inside
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +27,8 @@ const (
 // memory holds the bytes in the nodes' heaps, at even steps through a run.
 type memory struct{ bytes []int64 }
 
-func watchMemory(rt Runtime, length time.Duration) *memory {
+// watchMemory saves the latest profile of the heap in the real folder keep, unless that is empty.
+func watchMemory(rt Runtime, length time.Duration, keep string) *memory {
 	m := new(memory)
 	if length < leastWatched {
 		return m
@@ -32,10 +36,15 @@ func watchMemory(rt Runtime, length time.Duration) *memory {
 	runtime.MemProfileRate = sampleBytes
 	go func() {
 		for began := time.Now(); len(m.bytes) < weighings; {
-			time.Sleep(length/weighings + 1) // Nothing else wakes at such an odd time.
+			time.Sleep(length / weighings)
 			rt.Collect()
 			var bytes int64
-			rt.Outside(func() { bytes = nodesHeap() })
+			rt.Outside(func() {
+				if bytes = nodesHeap(); keep != "" {
+					var profile strings.Builder
+					check(errors.Join(pprof.WriteHeapProfile(&profile), os.MkdirAll(keep, 0o700), os.WriteFile(filepath.Join(keep, "heap.pprof"), []byte(profile.String()), 0o600)))
+				}
+			})
 			m.bytes = append(m.bytes, bytes)
 			fmt.Fprintf(os.Stderr, "after %.2f days the nodes hold %.1f MB, and there are %d goroutines\n", time.Since(began).Hours()/24, float64(bytes)/1e6, runtime.NumGoroutine())
 		}
@@ -70,7 +79,10 @@ func nodesHeap() (bytes int64) {
 	return bytes
 }
 
+// notNodes names the functions whose allocations are the simulator's. The last are for pools, which a simulation never empties.
+var notNodes = []string{"lab/torture.", "lab/history.", "ops/netem.", "host.(*World).Call", "inside.watchMemory", "sync.(*Pool).Get", "http.newBufio", "runtime.malg"}
+
 func isSimulators(pc uintptr) bool {
 	name := runtime.FuncForPC(pc).Name()
-	return slices.ContainsFunc([]string{"lab/torture.", "lab/history.", "ops/netem.", "host.(*World).Call", "inside.nodesHeap"}, func(part string) bool { return strings.Contains(name, part) })
+	return slices.ContainsFunc(notNodes, func(part string) bool { return strings.Contains(name, part) })
 }

@@ -32,8 +32,8 @@ var scheduling = []edit{
 	after("runtime/proc.go", "func LockOSThread() {", "if getg().bubble != nil { return }"),
 	after("runtime/proc.go", "func runqput(pp *p, gp *g, next bool) {", "if gp.bubble != nil { simPut(gp, next); return }"),
 	after("runtime/proc.go", "func globrunqput(gp *g) {", "if gp.bubble != nil { simPut(gp, false); return }"),
-	after("runtime/proc.go", "func runqempty(pp *p) bool {", "if !simQueue.empty() { return false }"),
-	replace("runtime/proc.go", "	// Poll network.\n", "for !simQueue.empty() { if gp := simQueue.pop(); !simWithhold(gp) { return gp, false, false } }\n"),
+	after("runtime/proc.go", "func runqempty(pp *p) bool {", "if simHasWork() { return false }"),
+	replace("runtime/proc.go", "	// Poll network.\n", "for simHasWork() { if gp := simQueue.pop(); !simWithhold(gp) { return gp, false, false } }\n"),
 	replace("internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1e18"),
 	replace("runtime/panic.go", "	preprintpanics(&p)\n", "if gp.simProcess != nil { runningPanicDefers.Add(-1); SimPanic(e) }\npreprintpanics(&p)\n"),
 }
@@ -67,10 +67,10 @@ func hashWithoutAddresses(file string) edit {
 	return edit{file: "internal/runtime/maps/" + file, old: "typ.Hasher(", new: "simHasher(typ, ", everywhere: true}
 }
 
-// collector runs only between two instants, and leaves no trace.
+// collector runs while all else stands still, and leaves no trace.
 var collector = []edit{
-	after("runtime/mgc.go", "func (t gcTrigger) test() bool {", "if t.kind != gcTriggerCycle { simCheckHeap(); return false }"),
-	replace("runtime/synctest.go", "		bubble.now = next\n", "bubble.now = next\nunlock(&bubble.mu)\nsimCollect()\nlock(&bubble.mu)\n"),
+	after("runtime/mgc.go", "func (t gcTrigger) test() bool {", "if t.kind == gcTriggerHeap { simCollect() }; if t.kind != gcTriggerCycle { return false }"),
+	instead("runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "return"),
 	instead("sync/pool.go", "func poolCleanup() {", "return"),
 	instead("runtime/mfinal.go", "func SetFinalizer(obj any, finalizer any) {", "return"),
 	instead("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "return Cleanup{}"),
