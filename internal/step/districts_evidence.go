@@ -14,7 +14,8 @@ const (
 	// A district's last ranked event gives one part in districtThinning of the usual evidence.
 	districtThinning = 2
 	// All districts together give about mostStrays unmatched votes, and one alone at most mostOwnStrays.
-	mostStrays, mostOwnStrays = 40_000, 4000
+	// Each may give leastOwnStrays, so that more districts do not thin its sample further.
+	mostStrays, mostOwnStrays, leastOwnStrays = 40_000, 4000, 625
 )
 
 // districtStrides returns the strides for the unmatched votes, given the likely scores of the scheme's events. It
@@ -24,7 +25,7 @@ func (r *run) districtStrides(scores []uint64) tally.Strides {
 		return ""
 	}
 	q := r.quota()
-	strides, most := q.Thresholds(scores), uint64(min(mostStrays/q.Districts, mostOwnStrays))
+	strides, most := q.Thresholds(scores), uint64(min(max(mostStrays/q.Districts, leastOwnStrays), mostOwnStrays))
 	for d, load := range r.strayLoads() {
 		strides[d] = r.strideFor(strides[d] * districtThinning)
 		if load.Reports > most {

@@ -167,6 +167,8 @@ type Name struct {
 	// Around is true if it names only the town or district that the event is in. It then
 	// brings just those reports of the event's own trouble that give no other place.
 	Around bool `json:"around,omitempty"`
+	// Shared is true if other neighbourhoods use the name too. It then brings no report from afar, unless that gives the event's town.
+	Shared bool `json:"shared,omitempty"`
 	// Rarity is roughly the logarithm to base 2 of the event's reports for each that uses
 	// the name, from 0 to MaxRarity. It tells the event that has a name from one that mentions it.
 	Rarity int64 `json:"rarity,omitempty"`

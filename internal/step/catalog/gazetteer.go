@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/model/geo"
 	"crest/internal/model/rules"
+	"crest/internal/step/feature"
 )
 
 // Gazetteer looks up the places of one vocabulary without a scan.
@@ -75,4 +76,12 @@ func (g *Gazetteer) nearest(p geo.Point, withinM int64) (rules.Place, int64) {
 		return rules.Place{}, least
 	}
 	return g.places.Place(best), least
+}
+
+// Listed returns p as each of the listed places that it may mean.
+func Listed(p *feature.Phrase) []*feature.Phrase {
+	if p.ExtentM > 0 {
+		return []*feature.Phrase{p}
+	}
+	return p.Namesakes
 }

@@ -55,6 +55,7 @@ type bearer struct {
 	event  int32
 	recurs bool
 	around bool
+	shared bool
 	rarity int64
 }
 
@@ -109,7 +110,7 @@ func NewMatcher(v *View, r *rules.Rules) *Matcher {
 			if m.named[n.Key] == nil {
 				m.spellings.Add(n.Key)
 			}
-			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Around, n.Rarity})
+			m.named[n.Key] = append(m.named[n.Key], bearer{int32(i), n.Recurs, n.Around, n.Shared, n.Rarity})
 		}
 	}
 	m.indexWords()
@@ -178,6 +179,14 @@ type hit struct {
 	first, last int
 }
 
+// onlyPhrase returns the phrase that names the event, or else the first if several do.
+func (h hit) onlyPhrase() int {
+	if h.first != h.last {
+		return 0
+	}
+	return h.first
+}
+
 // Match returns the index in the view of the event that a report received at
 // site belongs to, or -1. site may be nil.
 func (m *Matcher) Match(f *feature.Features, site *geo.Point) int { return m.index(m.entry(f, site)) }
@@ -185,11 +194,8 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int { return m.ind
 // entry is Match, but tells the parts of a merged event apart.
 func (m *Matcher) entry(f *feature.Features, site *geo.Point) int {
 	var room [16]hit
-	return m.choose(f, site, m.nameHits(room[:0], f))
+	return m.choose(f, site, m.nameHits(room[:0], f, f.SentFrom(site)))
 }
-
-// MatchByPlace is a quicker Match for a report that is known to name no event.
-func (m *Matcher) MatchByPlace(f *feature.Features) int { return m.index(m.choose(f, nil, nil)) }
 
 func (m *Matcher) index(event int) int {
 	if event < 0 {
@@ -239,7 +245,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 	}
 	e := &m.events[h.event]
 	place, there := m.placeClue(h.event, f, h.grounds > 0)
-	if place == pinElsewhere && (AtShelter(f, site, m.sceneM) || writesHome(e, f, site)) {
+	if place == pinElsewhere && (AtShelter(f, site, m.sceneM) || writesHome(e, f, site) || writesFromAfar(e, f)) {
 		place = roughlyElsewhere
 	}
 	elsewhereInTown := f.InTown && place == pinElsewhere && !(m.public | m.spreading).Has(f.Kind)
@@ -250,7 +256,7 @@ func (m *Matcher) weigh(best *choice, h hit, f *feature.Features, site *geo.Poin
 		h.grounds -= aboutAnother
 	}
 	if sum := kind.grounds + place.grounds + h.grounds; sum >= enough {
-		if from := m.siteClue(e, f, site, there, h.grounds <= recurring); sum+from.grounds >= enough {
+		if from := m.siteClue(e, f, site, there, h); sum+from.grounds >= enough {
 			best.consider(h.event, bit*e.LogScore+kind.odds+place.odds+h.odds+from.odds)
 		}
 	}

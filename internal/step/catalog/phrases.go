@@ -86,7 +86,7 @@ func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
 }
 
 // nameHits appends the events of a compatible kind that f names.
-func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
+func (m *Matcher) nameHits(hits []hit, f *feature.Features, site *geo.Point) []hit {
 	if len(f.Phrases) == 0 {
 		return hits
 	}
@@ -96,6 +96,9 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features) []hit {
 	add := func(bearers []bearer, phrase int, how clue) (found bool) {
 		for _, b := range bearers {
 			if m.kindClue(b.event, f) == against || b.around && !m.givesOnlyTown(b.event, f, phrase) {
+				continue
+			}
+			if recursFarOff := b.shared || f.Phrases[phrase].Namesakes != nil; recursFarOff && !isOfNeighbourhood(&m.events[b.event], f, site, phrase) {
 				continue
 			}
 			found = true

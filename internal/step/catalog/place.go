@@ -87,7 +87,7 @@ func (m *Matcher) bell(squared, spread int64, discs int) int64 {
 }
 
 // siteClue returns what f's cloudlet says of e: it tells a name's two towns apart.
-func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, there, weakName bool) clue {
+func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, there bool, h hit) clue {
 	if site == nil && f.Source == feature.Pin {
 		site = &f.Place // then only a pin can tell one town from another
 	}
@@ -96,9 +96,11 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	}
 	const anyKm = 100
 	away, reach := distanceTo(e, *site), 1000*cmp.Or(e.Reach.Km, anyKm)
-	toTown, namesTown := distanceToNamedTown(e, f)
+	toTown, namesTown := distanceToNamedTown(e, f, h.onlyPhrase())
+	weakName := h.grounds > 0 && h.grounds <= recurring
 	outOfReach := e.Reach.Km > 0 && away > reach || e.Reach.Local && weakName && away > AfarM
-	if !there && outOfReach && (!namesTown || toTown > AfarM) {
+	ofThirdTown := namesTown && toTown > nearbyM && !namesTownAt(f, *site)
+	if !there && (ofThirdTown || outOfReach && (!namesTown || toTown > AfarM)) {
 		return against
 	}
 	if namesTown {
@@ -107,17 +109,6 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	// Most reports come from the nearest quarter of the reach, and those beyond thin out by the fourth power.
 	usual := reach / 4
 	return clue{odds: min(lg(usual*usual)+lg(1500*1500)-2*lg(usual*usual+away*away), 0)}
-}
-
-// distanceToNamedTown returns the metres from e to the nearest listed town that f gives after its first name.
-func distanceToNamedTown(e *ViewEvent, f *feature.Features) (least int64, found bool) {
-	least = math.MaxInt64
-	for _, p := range f.Phrases[min(len(f.Phrases), 1):] {
-		if IsTown(p) {
-			least, found = min(least, distanceTo(e, p.At)), true
-		}
-	}
-	return least, found
 }
 
 // distanceTo returns the metres from p to e's nearest centre, or zero if e has none.
@@ -196,7 +187,7 @@ func (m *Matcher) talkOfTown(f *feature.Features, site *geo.Point) int {
 		e := &m.events[event]
 		placed := f.Source == feature.Pin || f.Source == feature.Gazetteer
 		if !m.passesOver(event, f) && distanceTo(e, *site) < 1000*e.Reach.NearKm && (!placed || distanceTo(e, f.Place) <= 3*int64(f.PrecisionM)) {
-			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false, false).odds)
+			best.consider(event, bit*e.LogScore+m.siteClue(e, f, site, false, hit{}).odds)
 		}
 	}
 	return int(best.event)

@@ -103,11 +103,11 @@ const placeholderEntry = 0
 const (
 	headerEntry = iota // logScore*kindCodes + kind, weight, both reaches in km, the other kinds as a bit set, the closing ruling, and the event that it is a part of
 	discEntry          // latitude, longitude, radius in metres
-	nameEntry          // rarity*4 + 2 if it is of the town around + 1 if it recurs, then the key to the end of the entry
+	nameEntry          // sharedFlag if it is shared + rarity*4 + 2 if it is of the town around + 1 if it recurs, then the key to the end of the entry
 	fromEntry          // latitude, longitude
 )
 
-const kindCodes = rules.MaxKinds + 1
+const kindCodes, sharedFlag = rules.MaxKinds + 1, 4 * (MaxRarity + 1)
 
 // The limits of an entry, which keep the arithmetic of matching in range.
 const (
@@ -166,6 +166,9 @@ func (e *ViewEvent) appendEntries(entries []string, whole ID) []string {
 		}
 		if n.Around {
 			flags += 2
+		}
+		if n.Shared {
+			flags += sharedFlag
 		}
 		w.Uint(flags)
 		entries = append(entries, string(w)+n.Key)
@@ -246,13 +249,13 @@ func (e *parsedEvent) read(r *wire.Reader, start uint64, entry string) error {
 		e.Reach.From = new(readPoint(r))
 	case nameEntry:
 		var prefix wire.Writer
-		flags := r.UintUpTo(4*MaxRarity + 3)
+		flags := r.UintUpTo(2*sharedFlag - 1)
 		if r.Err() != nil {
 			return r.Err()
 		}
 		prefix.Uint(start)
 		prefix.Uint(flags)
-		e.Names = append(e.Names, Name{Key: entry[len(prefix):], Recurs: flags&1 == 1, Around: flags&2 == 2, Rarity: int64(flags >> 2)})
+		e.Names = append(e.Names, Name{Key: entry[len(prefix):], Recurs: flags&1 == 1, Around: flags&2 == 2, Shared: flags >= sharedFlag, Rarity: int64(flags % sharedFlag >> 2)})
 		return nil
 	}
 	return r.End()

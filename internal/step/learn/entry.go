@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -158,6 +159,9 @@ func (s *sample) updateShape(old, fresh []catalog.Disc, g *group, may latitude) 
 func updateReach(e *catalog.Event, g *group, may latitude) catalog.Reach {
 	old, members := e.Reach, g.members()
 	fresh := reachOf(members, e.Home())
+	if home := cmp.Or(e.Home(), fresh.From); home != nil && fresh.Km > 0 {
+		fresh.Km = reachOf(asSent(members), home).Km
+	}
 	if len(e.Shape) > 0 {
 		old.From = nil
 	} else if fresh.From == nil {
@@ -216,7 +220,7 @@ func (d *draft) addNearby(s *sample, next []*prior) {
 			continue
 		}
 		e, kind := *p.next, s.kinds.Number(p.next.Kind)
-		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= s.talkItems(p.heir.kind) {
+		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= s.around(p.heir).talkItems(p.heir.kind) {
 			var within [rings + 1]talk // The last is of no ring.
 			ring := func(site geo.Point) *talk {
 				return &within[min(bits.Len64(uint64(e.Home().Distance(site)/1000)), rings)]
@@ -230,7 +234,7 @@ func (d *draft) addNearby(s *sample, next []*prior) {
 					ring(*it.Site).own++
 				}
 			}
-			e.Reach.NearKm = s.nearKm(&e, p.Reach.NearKm, within[:rings])
+			e.Reach.NearKm = s.around(p.heir).nearKm(&e, p.Reach.NearKm, within[:rings])
 		}
 		p.next = &e
 	}

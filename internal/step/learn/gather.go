@@ -21,7 +21,24 @@ func (s *sample) mostEvents() int {
 
 // findGroups divides the evidence into would-be events.
 func findGroups(in Input, cluster method) *sample {
-	s := newSample(in)
+	s := newFleetSample(in)
+	s.eachNeighbourhood(func(own *sample) { own.foundGroups(cluster) })
+	for _, region := range s.regions() {
+		wrongPins := measureWrongPins(region)
+		for _, own := range region {
+			own.wrongPins = wrongPins
+		}
+	}
+	s.eachNeighbourhood((*sample).settleGroups)
+	for _, own := range s.neighbourhoods {
+		s.groups = append(s.groups, own.groups...)
+	}
+	sortDown(s.groups, func(g *group) int64 { return g.score })
+	return s
+}
+
+// foundGroups makes a neighbourhood's groups of pins, and then those of names and rough places.
+func (s *sample) foundGroups(cluster method) {
 	groups := s.partFarFlung(s.groupPins(cluster))
 	s.findNamesakes(groups)
 	s.admit(filter(groups, func(g *group) bool { return (len(g.pins) >= solidPins || s.mayBeNamesake(g)) && s.isEvent(g) }))
@@ -31,6 +48,10 @@ func findGroups(in Input, cluster method) *sample {
 	}))
 	s.admit(s.groupByName())
 	s.admit(s.roughGroups())
+}
+
+// settleGroups joins the small groups that are parts of others, and parts those that are neighbours.
+func (s *sample) settleGroups() {
 	s.pieceTogether()
 	s.takeEdges()
 	s.joinTownPoints()
@@ -40,9 +61,9 @@ func findGroups(in Input, cluster method) *sample {
 	s.admit(s.groupByDistrict())
 	s.takeFringes()
 	s.partNeighbours()
+	s.dropStrays()
 	s.keepTowns()
 	s.scoreGroups()
-	return s
 }
 
 // partFarFlung divides into its scenes each wide group that only a phrase holds together, such as "the nursing
@@ -215,22 +236,18 @@ func (s *sample) match(events []catalog.Event, items []*item) [][]*item {
 		return nil
 	}
 	view := &catalog.View{Placeholders: s.placeholders}
-	known := make([]bool, len(s.names))
 	for i := range events {
 		view.Events = append(view.Events, events[i].Viewed(s.kinds))
-		for _, n := range events[i].Names {
-			if n := s.byText[n.Key]; n != nil {
-				known[n.index] = true
-			}
-		}
 	}
 	s.ruled.Lay(view, s.kinds)
 	m := catalog.NewMatcher(view, s.rules)
 	matches := parallel.Map(items, func(it *item) int {
-		if !it.pinned || it.Before != 0 || slices.ContainsFunc(it.uses, func(u use) bool { return known[u.name.index] }) {
-			return m.Place(&it.Features, it.Site, it.Before, it.Held...).Event
+		// An entry must take a report as it was sent. Within a neighbourhood, its own outline has no reach yet.
+		e := it.Evidence
+		if it.asSent != nil && it.in != s {
+			e = it.asSent
 		}
-		return m.MatchByPlace(&it.Features)
+		return m.Place(&e.Features, e.Site, e.Before, e.Held...).Event
 	})
 	taken := make([][]*item, len(events))
 	for i, event := range matches {

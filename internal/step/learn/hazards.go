@@ -64,7 +64,7 @@ func (d *draft) learnsItsCause(s *sample, p *prior) bool {
 func (d *draft) partHazards(s *sample, priors []*prior) {
 	for _, p := range priors {
 		need := s.kinds.Number(p.Kind)
-		if !p.live || p.heir == nil || !s.isNeed(need) || s.wide(p.heir) || d.learnsItsCause(s, p) {
+		if !p.live || p.heir == nil || !s.isNeed(need) || s.around(p.heir).wide(p.heir) || d.learnsItsCause(s.around(p.heir), p) {
 			continue
 		}
 		g := p.heir

@@ -1,7 +1,9 @@
 // Package learn keeps the catalog true to the evidence: it founds, extends,
 // merges, splits and fades events, and carries out commanders' rulings.
 //
-// Each call groups the evidence afresh, without regard to the catalog:
+// Each call groups the evidence afresh, without regard to the catalog. Names are unique
+// only locally, so each report is first given to a neighbourhood (atlas.go, locate.go).
+// The neighbourhoods are then grouped in parallel, each by itself:
 //
 //  1. Names that are used in one area and little elsewhere become local names (localnames.go).
 //  2. Precise pins are explained as a mixture of events and a crowd (crowd.go). One

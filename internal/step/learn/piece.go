@@ -53,7 +53,6 @@ func (p *piece) root() *piece {
 // of a wide event's reports may show it, so it joins on past the point of doubt, and then keeps the best division.
 func (s *sample) pieceTogether() {
 	const mostDoubt = -3 * nat
-	s.measureWrongPins()
 	s.fromAfar = s.tellsFromAfar()
 	pieces := s.findPieces()
 	offersTo := func(p *piece) (offers []*piece) {

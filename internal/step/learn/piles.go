@@ -92,8 +92,8 @@ func (s *sample) atShelter(pile []*item) bool {
 }
 
 // dropPlaceholders unpins the items on an exact point that many unrelated things
-// share, or that is not where they say, such as the middle of a town that a form fills in. It returns those at a call centre's desk.
-func (s *sample) dropPlaceholders(known []geo.Point) (atDesks []*item) {
+// share, or that is not where they say, such as the middle of a town that a form fills in.
+func (s *sample) dropPlaceholders(known []geo.Point) {
 	const fewest = 8
 	for _, point := range piles(filter(s.items, func(it *item) bool { return it.pinned && !it.Meant })) {
 		desk := isDesk(point, s.items)
@@ -107,13 +107,10 @@ func (s *sample) dropPlaceholders(known []geo.Point) (atDesks []*item) {
 			s.placeholders = append(s.placeholders, point[0].Place)
 			for _, it := range point {
 				it.unpin()
+				it.atDesk = desk
 			}
 		}
-		if desk {
-			atDesks = append(atDesks, point...)
-		}
 	}
-	return atDesks
 }
 
 // isOneHouseholdsFix reports whether a pile is from the few phones of one home, which repeat its fix whatever troubles they tell of.

@@ -42,6 +42,9 @@ func (d *draft) findPriors(s *sample) []*prior {
 	var priors []*prior
 	overlay := d.Overlay()
 	s.ruled = overlay
+	for _, own := range s.neighbourhoods {
+		own.ruled = overlay
+	}
 	for round, events := range [][]catalog.Event{d.Events, d.Faded} {
 		first, entries := len(priors), slices.Clone(events)
 		for i, e := range events {
@@ -102,7 +105,7 @@ func (p *prior) findHeir(s *sample) {
 		g, mass := share[0].group, massOf(share)
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
-		enough := !p.unheard && (len(share) >= solidPins || (s.small() || len(p.Shape) == 0 || s.takesIn(g, share)) && share[0].certain())
+		enough := !p.unheard && (len(share) >= solidPins || (s.around(g).small() || len(p.Shape) == 0 || s.takesIn(g, share)) && share[0].certain())
 		// Nor does a namesake, while the reports that it was ranked with are still at its place.
 		keeps := atHome && share[0].certain() && 2*count(p.counted, func(it *item) bool { return it.group == g }) > len(p.counted)
 		if keeps || !stays && mass > most && (atHome || 5*mass >= g.mass || 2*len(share) > len(p.items) && enough) {
@@ -156,5 +159,5 @@ func (s *sample) hollow(p *prior) bool {
 
 // calls reports whether it uses one of names.
 func (s *sample) calls(it *item, names []catalog.Name) bool {
-	return slices.ContainsFunc(names, func(n catalog.Name) bool { return it.has(s.byText[n.Key]) })
+	return slices.ContainsFunc(names, func(n catalog.Name) bool { return it.has(it.nameOf(n.Key)) })
 }

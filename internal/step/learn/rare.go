@@ -18,7 +18,7 @@ const (
 func (d *draft) addRareNames(s *sample, next []*prior, bars *bars) {
 	dense, all := s, massOf(s.items)
 	if len(d.in.Naming) > 0 {
-		dense = newSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming, ReadBy: d.in.ReadBy})
+		dense = newFleetSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming, ReadBy: d.in.ReadBy})
 	}
 	entries := d.entriesOf(next)
 	taken := dense.match(entries, dense.items)
@@ -30,9 +30,10 @@ func (d *draft) addRareNames(s *sample, next []*prior, bars *bars) {
 		}
 		vouchers := filter(taken[i], func(it *item) bool { return it.pinned || dense.calls(it, entries[i].Names) })
 		for _, t := range tallyNames(vouchers) {
-			if len(e.Names) >= maxNames || len(t.name.items) < t.count+2 || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) {
+			if len(e.Names) >= maxNames || len(t.name.items) < t.count+2 || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) || hasKey(e.Names, t.name.key) {
 				continue
 			}
+			s := s.around(p.heir)
 			seen := s.byText[t.name.key]
 			if n, ok := dense.vouched(p, t, eventOf, all); ok && (seen == nil || !s.contradicted(p.heir, seen)) {
 				e.Names = append(slices.Clip(e.Names), n)

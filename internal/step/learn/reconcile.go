@@ -24,7 +24,7 @@ func (d *draft) reconcile(s *sample) {
 	for _, rivals := range partition(filter(priors, func(p *prior) bool { return p.heir != nil }), func(p *prior) *group { return p.heir }) {
 		sortDown(rivals, (*prior).claim)
 		if rivalsFor[rivals[0].heir] = rivals; rivals[0].live {
-			d.settle(s, rivals, bars)
+			d.settle(s.around(rivals[0].heir), rivals, bars)
 		}
 	}
 	var newcomers []*prior
@@ -32,22 +32,22 @@ func (d *draft) reconcile(s *sample) {
 	for _, g := range s.groups {
 		place := bars.of(g).nextPlace(g)
 		switch rivals := rivalsFor[g]; {
-		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s, g, bars, place):
+		case len(newcomers) == room || rivals != nil && rivals[0].live || !d.isNew(s.around(g), g, bars, place):
 		case rivals == nil:
 			newcomers = append(newcomers, &prior{heir: g})
 		default:
-			d.settle(s, rivals, bars)
+			d.settle(s.around(rivals[0].heir), rivals, bars)
 			newcomers = append(newcomers, rivals[0])
 		}
 	}
 	d.knowAgain(s, priors, newcomers)
 	for _, p := range priors {
 		if (p.live || p.returns) && !p.merged && d.stays(s, p, bars) {
-			p.next = new(d.revised(s, p, bars))
+			p.next = new(d.revised(s.around(p.heir), p, bars))
 		}
 	}
 	for _, p := range newcomers {
-		if p.next = new(d.revised(s, p, bars)); p.ID == 0 {
+		if p.next = new(d.revised(s.around(p.heir), p, bars)); p.ID == 0 {
 			priors = append(priors, p)
 		}
 	}
@@ -56,6 +56,7 @@ func (d *draft) reconcile(s *sample) {
 		d.addRareNames(s, next, bars)
 		d.addNearby(s, next)
 	}
+	d.noteShared(s, next)
 	for _, p := range priors {
 		if d.in.Mixed && p.next != nil && !p.fixed {
 			p.next = new(d.readyForAnyReader(s, s.readings.inEveryReading(*p.next)))

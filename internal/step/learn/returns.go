@@ -119,7 +119,7 @@ func (s *sample) namesOneScene(key string) bool {
 // callsWhole is calls, for a name that is all of a phrase.
 func (s *sample) callsWhole(it *item, names []catalog.Name) bool {
 	return slices.ContainsFunc(it.uses, func(u use) bool {
-		return u.whole && slices.ContainsFunc(names, func(n catalog.Name) bool { return s.byText[n.Key] == u.name })
+		return u.whole && slices.ContainsFunc(names, func(n catalog.Name) bool { return it.nameOf(n.Key) == u.name })
 	})
 }
 

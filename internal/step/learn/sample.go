@@ -13,7 +13,7 @@ import (
 	"crest/internal/step/parallel"
 )
 
-// sample is the evidence of one call, indexed.
+// sample is the evidence of one call, or that of one neighbourhood, indexed.
 type sample struct {
 	// oneKind is as in Input.
 	oneKind bool
@@ -64,12 +64,26 @@ type sample struct {
 
 	// groups are the would-be events, heaviest first.
 	groups []*group
+	// neighbourhoods, unless nil, are the samples that it is divided into. Only those have names, pins and spots then.
+	neighbourhoods []*sample
+	// at is a point in its neighbourhood, and regionItems the number of items in that one's region.
+	at          geo.Point
+	regionItems int
 }
 
 // item is one piece of evidence.
 type item struct {
 	*Evidence
+	// in is the sample of its neighbourhood. asSent, unless nil, is the report before it was brought there.
+	in     *sample
+	asSent *Evidence
 	pinned bool
+	// witnessed is true if another sender pins the same trouble beside its pin.
+	witnessed bool
+	// keys are those of its names that may tell its neighbourhood.
+	keys []string
+	// atDesk is true if it came with the pin of a call centre's desk.
+	atDesk bool
 	// heardAt is its sender's pin, if that was taken for hearsay.
 	heardAt *geo.Point
 	uses    []use
@@ -106,6 +120,14 @@ func (it *item) hasAddress() bool {
 
 func (it *item) has(n *name) bool {
 	return slices.ContainsFunc(it.uses, func(u use) bool { return u.name == n })
+}
+
+// nameOf returns the name that a key stands for in its neighbourhood, or nil.
+func (it *item) nameOf(key string) *name {
+	if it.in == nil {
+		return nil
+	}
+	return it.in.byText[key]
 }
 
 // use is an item's mention of a name.
@@ -152,17 +174,31 @@ type name struct {
 	misspells *name
 }
 
+// newSample indexes all the evidence as one neighbourhood's.
 func newSample(in Input) *sample {
-	s := &sample{rules: in.Rules, oneKind: in.OneKind, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM, byText: map[string]*name{}}
+	s := judgePins(in)
+	s.judgeNames()
+	return s
+}
+
+// judgePins returns the evidence with the pins that can be trusted, and no names yet.
+func judgePins(in Input) *sample {
+	s := &sample{rules: in.Rules, oneKind: in.OneKind, kinds: catalog.NewKinds(in.Rules), sceneM: in.Rules.Settings.SceneM}
 	s.noiseM, s.ruled = s.sceneM/2, new(catalog.Catalog).Overlay()
 	s.facilities = catalog.NewFacilities(in.Rules)
 	s.addItems(in.Evidence)
+	s.regionItems = len(s.items)
 	s.trustDistantPins()
 	s.doubtShelterPins()
 	s.trustPiles()
-	atDesks := s.dropPlaceholders(in.placeholders)
+	s.dropPlaceholders(in.placeholders)
 	s.readings = newReadings(in, s.items)
 	s.standIn = s.readings.standIns()
+	return s
+}
+
+// judgeNames indexes the names, finds what sort each is, and drops the pins that they show to be hearsay.
+func (s *sample) judgeNames() {
 	s.readNames()
 	s.findCommonTalk()
 	s.unpinAfar()
@@ -181,10 +217,9 @@ func newSample(in Input) *sample {
 	s.findSettings()
 	s.findLandmarksAmongHouses()
 	// A desk's address says no more than its pin.
-	for _, t := range tallyNames(atDesks) {
+	for _, t := range tallyNames(filter(s.items, func(it *item) bool { return it.atDesk })) {
 		t.name.district = t.name.district || 2*t.count > len(t.name.items) && t.count >= sureItems
 	}
-	return s
 }
 
 // addItems keeps one item of what a reporter says again and again.
@@ -284,7 +319,9 @@ func (s *sample) wordedUses(it *item) []wordedUse {
 
 func (s *sample) readNames() {
 	worded := parallel.Map(s.items, s.wordedUses)
+	s.byText = map[string]*name{}
 	for i, it := range s.items {
+		it.in = s
 		for j := range worded[i] {
 			u := &worded[i][j]
 			if u.name = s.byText[u.key]; u.name == nil {
@@ -354,7 +391,8 @@ func (s *sample) foldTypos() {
 // fewItems is a number so low that each item, and each use of a name, deserves attention.
 const fewItems = 300
 
-func (s *sample) small() bool { return len(s.items) < fewItems }
+// small reports whether s and the neighbourhoods around it have few items.
+func (s *sample) small() bool { return s.regionItems < fewItems }
 
 const mostThinned = 256
 

@@ -210,3 +210,14 @@ func reachOf(members []*item, home *geo.Point) catalog.Reach {
 	reach.Km = max(leastReachKm, roundUp(farthest*3/2/1000+1))
 	return reach
 }
+
+// asSent returns items with the cloudlets that they were sent to, if they have a name by which those could be matched.
+func asSent(items []*item) (sent []*item) {
+	for _, it := range items {
+		if it.asSent != nil && len(it.uses) > 0 {
+			it = &item{Evidence: it.asSent, heardAt: it.heardAt}
+		}
+		sent = append(sent, it)
+	}
+	return sent
+}

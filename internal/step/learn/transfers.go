@@ -172,12 +172,12 @@ func (d *draft) prevent(s *sample, t transfer, items int, bars *bars) bool {
 	if to.live && to.heir != nil && borneOut >= cutPins && fairPart*borneOut >= to.heir.size() && d.mayLose(from) && !d.ruledApart(from.ID, to.ID) {
 		return false
 	}
-	if to.live && !d.in.Reread && from.next != nil && returnNames(s, t) {
+	if to.live && !d.in.Reread && from.next != nil && returnNames(t) {
 		return true
 	}
 	// A change of a live event is worth an announcement if it brings a tenth more than the reports that move.
 	matters := to.live && (to.fixed || to.grown || 10*(items-count(t.items, sampled)) > 11*len(to.items))
-	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(s, from, to.heir, bars))
+	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(s.around(to.heir), from, to.heir, bars))
 	switch {
 	case d.mayLose(from) && matters && (to.ID == 0 || !d.ruledApart(from.ID, to.ID)):
 		return false
@@ -194,10 +194,10 @@ func (d *draft) prevent(s *sample, t transfer, items int, bars *bars) bool {
 }
 
 // returnNames takes back the changes of names that lead to t, and reports whether there were any.
-func returnNames(s *sample, t transfer) bool {
+func returnNames(t transfer) bool {
 	used := func(n catalog.Name) bool {
 		return slices.ContainsFunc(t.items, func(it *item) bool {
-			return it.has(s.byText[n.Key]) || slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return slices.Contains(p.Names, n.Key) })
+			return it.has(it.nameOf(n.Key)) || slices.ContainsFunc(it.Phrases, func(p *feature.Phrase) bool { return slices.Contains(p.Names, n.Key) })
 		})
 	}
 	from, to := *t.from.next, *t.to.next
