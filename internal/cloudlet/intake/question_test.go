@@ -4,7 +4,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+
+	"github.com/chromedp/chromedp"
 
 	"crest/internal/cloudlet/page"
 	"crest/internal/step/feature/featuretest"
@@ -49,4 +52,13 @@ func TestAProgramIsToldWhatToAsk(t *testing.T) {
 			t.Errorf("%s gets %s", c.report, reply.Body)
 		}
 	}
+}
+
+func TestABrowserWithoutScriptsOrCookiesCanAnswerYes(t *testing.T) {
+	c, ctx := start(t), browse(t, "en", true)
+	act(ctx, t, chromedp.Navigate(strings.Replace(c.URL, "127.0.0.1", "shelter.test", 1)), enter("text", featuretest.Doubtful()[0]), click("send"))
+	see(ctx, t, "question", "#yes", string(page.DangerQuestion))
+	act(ctx, t, click("yes"), chromedp.WaitNotPresent(css("#yes")))
+	see(ctx, t, "answered", "#edit", "Marked: a life is in danger now")
+	c.holds(t, 2, 1)
 }

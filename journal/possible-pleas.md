@@ -1,0 +1,52 @@
+# Ask the sender, and list what nobody answers
+
+**Problem.** About one real plea in eleven got no row that a person reads (16 of 178, model-labelled). The misses hung on exact wording, and each round of training moved them to other sentences.
+
+**Choice.** Stop resting on the reader. It now gives each message that is no call a chance of being a plea, from 0 to 9. Above 0, the sender is asked whether a life is in danger, and the message is listed until they answer.
+
+## How the list travels
+
+Far more messages are doubtful than are calls, and people read few of them. These are bytes up the stream of calls, per cloudlet and epoch, with 150 for each packet's headers and acknowledgement. Real alarms replayed 30 minutes in virtual time: 80 cloudlets of the region case (seed 5901), and 5 of a daily case (seed 5902). Nobody read the list.
+
+| Option | Region: 10.8 reports, 2.7 stubs | Daily: 192 reports, 49 stubs |
+|---|---|---|
+| No list | 1,252 | 9,362 |
+| Send each text at once, as a caller's is | 1,593 | 17,526 |
+| **Send a stub, and the text when someone reads** | 1,299 | 9,885 |
+
+That is with the reader's first, crude grading, under which a quarter of all reports made a stub.
+
+The other options were not built:
+
+| Option | Why not |
+|---|---|
+| A count in each cloudlet's health report, and a request of its own for the texts | The hubs would not know which cloudlet has the likeliest, so one page would ask the whole fleet. It also needs a second record of what the hubs have. |
+| Stubs named by seq | A new disk uses the same seqs again, so a new stub would pass for an old one. They are named by origin. |
+| The reader's hub forwards the request to the leader | A ledger entry does that already, and still holds when a cut-off cloudlet returns. |
+
+A stub rides under the cursor of the calls, so it is committed once whatever crashes. A fetched text is an ordinary message, in a row like an unread text's, so decisions, answers, search and exports needed nothing new. Unread texts still travel at once: the reader cannot grade them.
+
+**What it costs elsewhere.** In the region, a cloudlet's batches in the ledger rise from 1.9 an epoch to 3.8. The question in `POST /v1/reports` reads each report once more. On two loaded cores, three alternate runs took 8,900, 8,660 and 9,040 reports a second without it, and 7,850, 8,450 and 9,010 with it. A text that is not fetched is lost with an unmirrored disk.
+
+## Wrong guesses
+
+- **Stubs would cost no packets,** since they ride along. In the daily case they added 4.6 packets an epoch: whenever the link looked for calls and found none that could go, the stubs went alone. They now wait until they are due, which gave back 670 of their 1,220 bytes.
+- **A page needs the stubs that beat its last row.** The property test lost rows between pages. The next page begins at the row *after* the last, which may be far less likely, so texts fetched later landed before it. The bar is now that row.
+- **A message that travels gets a row.** A former caller's doubtful text, hours after their row was closed, was dropped as idle, and so was a correction whose report was elsewhere. Each message now carries its chance.
+- **Fetching a sender's other messages is bounded by time.** A device that floods would then send everything, once one message of its was read. Each reading allows 16 more.
+
+## The answer
+
+A yes is a correction with the form's tick, on every way in, so nothing downstream knows of questions. By SMS the correction holds all that the sender has written since, because the address may be in another text, and a yes may come hours later. No question is stored: the log says what an answer is about, so a restart forgets none.
+
+Any text that begins with a yes counts as one, and only a bare "no" as a no. "Si el agua sube" thus makes a needless call, and "no power, no way out" stays listed.
+
+A no needed a new field, `no_danger`. Without it the list would keep everyone who has said that they are fine.
+
+## No loop
+
+The old limit was one receipt in ten minutes, unless the reply's text changed. A machine that sent words and blanks by turns was answered for ever. Any fixed pause has the same fault for a machine that is slower than the pause, and a lifetime limit would silence a person on their third day. So each sort of reply has a pause that doubles. Whatever a machine sends, and whatever its delay, every pause outgrows that delay. The script that got 200 texts now gets 2.
+
+## Not checked
+
+No native speaker has read the questions, and nobody knows how many people in danger would answer one.
