@@ -27,8 +27,9 @@ type journal struct {
 	*ledger.Ledger
 	desk   *Desk
 	shared uint64
-	// adding keeps any entry from coming between a decision's check and its commit.
+	// adding keeps any entry, and Close, from coming between a decision's check and its commit. It guards closed.
 	adding sync.Mutex
+	closed bool
 	// hasAdopted is set once the journal has had all of the outbox.
 	hasAdopted atomic.Bool
 }
@@ -63,7 +64,12 @@ func (d *Desk) openCalls() (j *journal, err error) {
 	return j, nil
 }
 
-func (j *journal) Close() error { return errors.Join(j.desk.Calls.Close(), j.Ledger.Close()) }
+func (j *journal) Close() error {
+	j.adding.Lock()
+	defer j.adding.Unlock()
+	j.closed = true
+	return errors.Join(j.desk.Calls.Close(), j.Ledger.Close())
+}
 
 func (j *journal) CallEntries() uint64 { return j.shared + j.Ledger.CallEntries() }
 
@@ -78,6 +84,9 @@ func (j *journal) CallEntry(n uint64) (*call.Entry, error) {
 func (j *journal) AddCalls(e *call.Entry) (uint64, error) {
 	j.adding.Lock()
 	defer j.adding.Unlock()
+	if j.closed { // A request was under way as the desk ended.
+		return 0, calls.ErrBehind
+	}
 	if d := e.Decision; d != nil && !e.Again {
 		if err := j.keep(d); err != nil {
 			return 0, err
