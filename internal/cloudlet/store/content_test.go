@@ -41,7 +41,9 @@ func TestContentKeepsItsBytes(t *testing.T) {
 	imported.Marks, imported.Remarks = "m", "Pets: 2"
 	imported.Unknown, imported.LapsesAt, imported.LapsesIf, imported.LapsesIfLater = "{}", time.UnixMilli(3).UTC(), 7, report.Hashes{8}
 	annexed := strings.Replace(firstPart, "\x01t", "\x1c\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07\x00\x00\x00\x00\x00\x00\x00\x08", 1)
-	for field, value := range reflect.ValueOf(imported).Fields() {
+	answered, withAnswer := imported, strings.Replace(annexed, "{}\x01", "{}\x03", 1)
+	answered.NoDanger = true
+	for field, value := range reflect.ValueOf(answered).Fields() {
 		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The origin has that.
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
 		}
@@ -57,8 +59,9 @@ func TestContentKeepsItsBytes(t *testing.T) {
 		firstPart + secondPart + "\x01":         replaced,
 		firstPart + secondPart + "\x00\x01":     relayed,
 		originPart + firstPart + secondPart + "\x01\x01\x00\x00\x01\x01" + boot + "\x01\x08\x64": withOrigins(e),
-		firstPart + secondPart + "\x01\x01":                                                    e,
-		originPart + annexed + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64": imported,
+		firstPart + secondPart + "\x01\x01":                                                       e,
+		originPart + annexed + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64":    imported,
+		originPart + withAnswer + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64": answered,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
