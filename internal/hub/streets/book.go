@@ -16,7 +16,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"crest/internal/model/geo"
-	"crest/internal/step/feature"
 )
 
 // A book is its magic, and then records in rising order. A record is big-endian:
@@ -28,7 +27,7 @@ const (
 
 // record is one address. Its parts are hashes, and zero where it has none.
 type record struct {
-	// house is of the number and the street's bare name. Each town has a record too, whose house is townKey.
+	// house is of the number and the street's bare name. Each town and each street's name has a record too, with its own key here.
 	// A postcode counts as a second town.
 	house           uint64
 	town            uint32
@@ -46,11 +45,12 @@ func hash(text string) uint64 {
 // somePostcode counts as a town of any book that has postcodes.
 const somePostcode = "#postcode"
 
-func townKey(town uint32) uint64 { return uint64(town) << 1 }
+func townKey(town string) uint64          { return uint64(uint32(hash(town))) << 1 }
+func streetKey(name string) uint64        { return hash("#street " + name) }
+func houseKey(number, name string) uint64 { return hash(number + " " + name) }
 
-func recordOf(h feature.House, town string) record {
-	return record{house: hash(h.Number + " " + h.Street), town: uint32(hash(town)), direction: uint16(hash(h.Direction)), sort: uint16(hash(h.Sort))}
-}
+func (b *book) has(town string) bool       { return town != "" && len(b.find(townKey(town))) > 0 }
+func (b *book) hasStreet(name string) bool { return len(b.find(streetKey(name))) > 0 }
 
 func (r record) compare(o record) int {
 	return cmp.Or(cmp.Compare(r.house, o.house), cmp.Compare(r.town, o.town), cmp.Compare(r.direction, o.direction), cmp.Compare(r.sort, o.sort),

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
 
-	"crest/internal/base/table"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
@@ -22,14 +21,12 @@ type locality struct {
 	// towns are those that the book has. otherTown is true if the address goes on with a name that it lacks.
 	towns     []string
 	otherTown bool
-	postcode  string
+	// otherState is true if it puts the town in a state where the book has no such town.
+	otherState bool
+	postcode   string
 }
 
-const mostTownWords = 4
-
 var (
-	// sentenceEnd spares the stop of a short word such as "St." or "Apt.".
-	sentenceEnd = regexp.MustCompile(`([\pL\d]{4})\.(\s.*)?$|(?s)[!?;—].*`)
 	// notATown matches a flat, a number, and the word that leads up to a town.
 	notATown = regexp.MustCompile(`(?i)\b(apt|apartment|unit|suite|ste|lot|room|flat)\b\.? *#?\w+|\S*\d\S*|^\W*(in|en)\b`)
 	// capitals matches the name with which some words begin.
@@ -44,20 +41,9 @@ var (
 	textReader = sync.OnceValue(func() *feature.Extractor { return feature.NewExtractor(rules.Default()) })
 )
 
-// tailsOf returns the rest of each sentence that has the call's address.
-func tailsOf(c *call.Call) (tails []string) {
-	place, spans := wordsOf(c.Place), word.FindAllStringIndex(c.Text, -1)
-	same := func(span []int, word string) bool { return strings.EqualFold(c.Text[span[0]:span[1]], word) }
-	for end := len(place); end <= len(spans) && len(place) > 0; end++ {
-		if slices.EqualFunc(spans[end-len(place):end], place, same) {
-			tails = append(tails, sentenceEnd.ReplaceAllString(c.Text[spans[end-1][1]:], "$1"))
-		}
-	}
-	return tails
-}
-
-func (b *book) localityOf(c *call.Call, number string) (l locality) {
-	for _, tail := range tailsOf(c) {
+// localityOf reads what follows each mention of the call's street, and then the rest of its text.
+func (b *book) localityOf(c *call.Call, number string, tails []string) (l locality) {
+	for _, tail := range tails {
 		l.postcode = cmp.Or(l.postcode, postcode.FindString(tail))
 		b.readTail(tail, &l)
 	}
@@ -66,40 +52,42 @@ func (b *book) localityOf(c *call.Call, number string) (l locality) {
 			l.postcode = code
 		}
 	}
-	if l.towns != nil && !l.otherTown {
-		return l
+	if l.towns == nil && !l.otherTown {
+		for _, span := range afterIn.FindAllStringIndex(c.Text, -1) {
+			if town, n := b.townAtStart(tokensOf(c.Text[span[1]:])); n > 0 {
+				l.towns = append(l.towns, town)
+			}
+		}
+		if area := townOf(tokensOf(c.Area)); b.has(area) {
+			l.towns = append(l.towns, area)
+		}
+		l.otherTown = slices.ContainsFunc(l.towns, func(town string) bool { return isPartOfAName(town, c.Text) })
 	}
 	if l.otherTown {
-		// The reader may know another spelling of that name. One that stands before the town may be the end of the street's.
-		standsAlone := l.towns == nil
-		if l.towns = nil; standsAlone && b.has(c.Area) && areaOf("100 Main St"+strings.Join(tailsOf(c), ", ")) == c.Area {
-			l.towns = []string{c.Area}
-		}
-		return l
-	}
-	for _, span := range afterIn.FindAllStringIndex(c.Text, -1) {
-		if town := b.townAtStart(c.Text[span[1]:]); town != "" {
-			l.towns = append(l.towns, town)
-		}
-	}
-	if b.has(c.Area) {
-		l.towns = append(l.towns, c.Area)
+		l.towns = nil
 	}
 	return l
 }
 
 // readTail reads the names that follow an address, up to the first words that are none.
 func (b *book) readTail(tail string, l *locality) {
-	for _, part := range strings.FieldsFunc(tail, func(r rune) bool { return strings.ContainsRune(",\n(", r) }) {
+	clauses := clausesOf(tail)
+	for i, part := range clauses {
 		part = notATown.ReplaceAllString(part, "")
-		switch town := b.townAtStart(part); {
-		case table.Words(part) == "":
-		case town != "":
-			written := word.FindAllString(part, -1)
-			rest := strings.Join(written[min(len(strings.Fields(town)), len(written)):], " ")
-			l.towns, l.otherTown = append(l.towns, town), l.otherTown || capitals.MatchString(rest) && !pleads(rest)
+		words := tokensOf(part)
+		switch town, n := b.townAtStart(words); {
+		case len(words) == 0:
+		case n > 0:
+			rest := part[token.FindAllStringIndex(part, n)[n-1][1]:]
+			state := stateAtStart(rest)
+			if n == len(words) && i+1 < len(clauses) {
+				state = stateAtStart(clauses[i+1])
+			}
+			goesOn := n < len(words) && state == "" && !strings.HasPrefix(rest, ".") && (isAffix(words[n]) || capitals.MatchString(rest) && !pleads(rest))
+			l.towns, l.otherTown = append(l.towns, town), l.otherTown || goesOn
+			l.otherState = l.otherState || state != "" && b.has(inState(town, someState)) && !b.has(inState(town, state))
 			return
-		case capitals.MatchString(part) && !strings.HasPrefix(part, ".") && !pleads(part):
+		case capitals.MatchString(part) && !strings.HasPrefix(part, ".") && !pleads(part), b.endsInATown(words), readsAsAName(words):
 			l.otherTown = true
 		default:
 			return
@@ -107,15 +95,15 @@ func (b *book) readTail(tail string, l *locality) {
 	}
 }
 
-// townAtStart returns the longest name of the book's towns with which a text begins, or nothing.
-func (b *book) townAtStart(text string) string {
-	words := strings.Fields(table.Words(text))
-	for n := min(len(words), mostTownWords); n > 0; n-- {
-		if town := strings.Join(words[:n], " "); b.has(town) && !postcode.MatchString(town) {
-			return town
-		}
-	}
-	return ""
+// readsAsAName reports whether the reader takes the first of some words, after any such as "west", for a place's name, though it has no capital.
+func readsAsAName(words []string) bool {
+	name := words[max(slices.IndexFunc(words, func(word string) bool { return !isAffix(word) }), 0)]
+	return !pleads(name) && areaOf("100 Main St, "+name) != ""
+}
+
+// endsInATown reports whether a few words are a town of the book with another before it, as "grand isle" is to "Isle".
+func (b *book) endsInATown(words []string) bool {
+	return len(words) > 1 && !slices.Contains(placing, words[0]) && b.has(townOf(words[1:]))
 }
 
 // pleads knows the words that people add to an address in capitals.
@@ -149,13 +137,16 @@ func tellsOfAnotherHouse(remarks string, c *call.Call) bool {
 // givesTwoHouses reports whether a call has another address, which its words do not disown.
 func givesTwoHouses(c *call.Call) bool {
 	own := feature.HouseOf(c.House)
-	return slices.ContainsFunc(tailsOf(c), orAnother.MatchString) || slices.ContainsFunc(phrasesOf(c.Text), func(p *feature.Phrase) bool {
+	offersAnother := func(m mention) bool { return orAnother.MatchString(m.tail) }
+	differ := func(a, b string) bool { return a != "" && b != "" && a != b }
+	return slices.ContainsFunc(mentionsOf(c, own.Number), offersAnother) || slices.ContainsFunc(phrasesOf(c.Text), func(p *feature.Phrase) bool {
 		if !feature.IsHouse(p.Names[0]) {
 			return false
 		}
 		other, there := feature.HouseOf(p.Names[0]), *c
 		there.Place = p.Text
-		return (other.Number != own.Number || other.Street != own.Street) && !disownsAddress(&there, other.Number)
+		isOther := other.Number != own.Number || other.Street != own.Street || differ(other.Direction, own.Direction) || differ(other.Sort, own.Sort)
+		return isOther && !disownsAddress(&there, other.Number)
 	})
 }
 

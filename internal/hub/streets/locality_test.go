@@ -13,7 +13,7 @@ import (
 
 func TestACallIsPutOnlyOnTheHouseWithEveryPartThatItGives(t *testing.T) {
 	type house struct{ street, town, postcode string }
-	streets := []string{"Co Rd 15", "Co Rd 88", "Old Hwy 15", "Private Rd 15", "County Road 15", "State Road 15", "N Myrtle St", "S Myrtle St"}
+	streets := []string{"Co Rd 15", "Co Rd 88", "Old Hwy 15", "Private Rd 15", "Township Road 15", "State Road 15", "N Myrtle St", "S Myrtle St"}
 	houses := rapid.Custom(func(t *rapid.T) house {
 		return house{rapid.SampledFrom(streets).Draw(t, "street"), rapid.SampledFrom([]string{"Dunlow", "Cut Off", "Reserve"}).Draw(t, "town"),
 			rapid.SampledFrom([]string{"70041", "70060"}).Draw(t, "postcode")}

@@ -20,7 +20,7 @@ import (
 const (
 	// precisionM is that of an address. Files give a roof, a gate or the middle of a plot.
 	precisionM = 100
-	// townM is how far from its town's middle, or from its sender's cloudlet, a house may be.
+	// townM is how far from its sender's cloudlet a house may be.
 	townM = 20_000
 	// roughSlack is how many times its stated error a coarse fix may be off.
 	roughSlack = 3
@@ -53,18 +53,17 @@ func Locate(path string, calls []call.Call, site *geo.Point) error {
 func needsPosition(c *call.Call) bool { return feature.IsHouse(c.House) && !c.Exact() }
 
 func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
-	house := feature.HouseOf(c.House)
+	number := feature.HouseOf(c.House).Number
 	typed := *c
 	text, remarks, _ := strings.Cut(c.Text, report.RemarksFollow)
 	typed.Text = text
-	if disownsAddress(&typed, house.Number) || mayBeAwayFromHome(text, house.Number) || givesTwoHouses(&typed) || tellsOfAnotherHouse(remarks, c) {
+	if disownsAddress(&typed, number) || mayBeAwayFromHome(text, number) || givesTwoHouses(&typed) || tellsOfAnotherHouse(remarks, c) {
 		return geo.Point{}, false
 	}
-	given := recordOf(house, "")
-	differ := func(a, b uint16) bool { return a != 0 && b != 0 && a != b }
-	houses := slices.DeleteFunc(b.findNumbered(house, text, remarks), func(r record) bool { return differ(r.direction, given.direction) || differ(r.sort, given.sort) })
+	houses, tails := b.housesOf(&typed, strings.TrimRightFunc(number, unicode.IsLetter), remarks)
+	said := b.localityOf(&typed, number, tails)
 	// A house has a record for each name of its town, and one for its postcode.
-	for _, fits := range b.townTests(&typed, house.Number, site) {
+	for _, fits := range b.townTests(&typed, said, site) {
 		fitting := map[geo.Point]bool{}
 		for _, r := range houses {
 			fitting[r.at] = fitting[r.at] || fits(r)
@@ -74,17 +73,33 @@ func (b *book) locate(c *call.Call, site *geo.Point) (_ geo.Point, found bool) {
 	if len(houses) == 0 || slices.ContainsFunc(houses, func(r record) bool { return r.at.Distance(houses[0].at) > 2*precisionM }) {
 		return geo.Point{}, false
 	}
-	if b.remarksDisagree(remarks, houses, b.localityOf(&typed, house.Number)) {
+	if b.remarksDisagree(remarks, houses, said) {
 		return geo.Point{}, false
 	}
 	return houses[len(houses)/2].at, true
 }
 
+// housesOf returns the records that fit the call's number and street each time that its text has them, and what follows there.
+func (b *book) housesOf(c *call.Call, number, remarks string) (houses []record, tails []string) {
+	for i, m := range mentionsOf(c, number) {
+		street, tail, ok := b.readStreet(m)
+		if !ok || strings.Contains(tail, cutShort) {
+			return nil, nil
+		}
+		found := b.findNumbered(number, cmp.Or(partAfter(number, c.Text), partAmong(cellsOf(remarks))), street.name)
+		fitting := slices.DeleteFunc(found, func(r record) bool { return !street.fits(r) || i > 0 && !slices.Contains(houses, r) })
+		houses, tails = fitting, append(tails, tail)
+	}
+	return houses, tails
+}
+
+// cutShort stands where a cloudlet has left out part of a long text.
+const cutShort = " … "
+
 // findNumbered returns the records under the most exact of a house's numbers that the book has.
-func (b *book) findNumbered(house feature.House, text, remarks string) (found []record) {
-	number := strings.TrimRightFunc(house.Number, unicode.IsLetter)
-	for _, house.Number = range soughtNumbers(number, cmp.Or(partAfter(number, text), partAmong(cellsOf(remarks)))) {
-		if found = b.find(recordOf(house, "").house); len(found) > 0 {
+func (b *book) findNumbered(number, part, street string) (found []record) {
+	for _, sought := range soughtNumbers(number, part) {
+		if found = b.find(houseKey(sought, street)); len(found) > 0 {
 			break
 		}
 	}
@@ -102,7 +117,7 @@ func (b *book) remarksDisagree(remarks string, house []record, said locality) bo
 		}
 		name, code := stateAndPostcode.ReplaceAllString(cell, "$1"), postcode.FindString(cell)
 		isAnothers := func(town string) bool { return !slices.ContainsFunc(house, in(town)) }
-		town := table.Words(name)
+		town := townOf(tokensOf(name))
 		return isAnothers(town) && (b.has(town) || townIsOpen && mayBeLocality(name)) || b.has(code) && isAnothers(code)
 	})
 }
@@ -136,13 +151,8 @@ func in(town string) test {
 
 func nowhere(record) bool { return false }
 
-func (b *book) has(town string) bool {
-	return town != "" && len(b.find(townKey(uint32(hash(town))))) > 0
-}
-
 // townTests returns a test for each thing that a call says of where its house lies. The house must pass all.
-func (b *book) townTests(c *call.Call, number string, site *geo.Point) (tests []test) {
-	said := b.localityOf(c, number)
+func (b *book) townTests(c *call.Call, said locality, site *geo.Point) (tests []test) {
 	for _, town := range said.towns {
 		tests = append(tests, in(town))
 	}
@@ -150,16 +160,19 @@ func (b *book) townTests(c *call.Call, number string, site *geo.Point) (tests []
 		tests = append(tests, in(said.postcode))
 	}
 	// The book may lack a town, and have its address in another.
+	inListed := near(c.At, roughSlack*int64(c.PrecisionM))
 	switch {
+	case said.otherState:
+		return []test{nowhere}
 	case tests != nil && said.towns == nil && said.otherTown:
 		return append(tests, in(""))
 	case tests != nil:
 		return tests
 	case c.Listed != "" && said.otherTown:
-		return []test{near(c.At, townM), in("")}
+		return []test{inListed, in("")}
 	case c.Listed != "" && c.Area != c.Name:
 		inside := near(c.At, int64(c.PrecisionM))
-		return []test{near(c.At, townM), func(r record) bool { return r.town == 0 || inside(r) }}
+		return []test{inListed, func(r record) bool { return r.town == 0 || inside(r) }}
 	case c.Listed == "" && (said.otherTown || said.postcode != "" || mayGiveAnotherPlace(c)):
 		return []test{nowhere}
 	case c.PrecisionM > 0 && !c.AtSite:

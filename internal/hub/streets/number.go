@@ -9,7 +9,7 @@ import (
 
 // A fraction after a number makes another house. A letter may do so too, or name a door of the house with that number.
 const (
-	fraction = `(?: ?[½¼¾]|[ -][13]/[24]|\.5)`
+	fraction = `(?: ?[½¼¾]|[ -][13]/[24]|\.5| ?(?i:bis)\b)`
 	letter   = `-?[A-Za-z]`
 )
 
@@ -26,7 +26,9 @@ func exactNumber(number, part string) string {
 	return strings.TrimSpace(number + " " + strings.ToLower(oneSpelling.Replace(part)))
 }
 
-func isLetter(part string) bool { return part != "" && !isFraction.MatchString(part) }
+func isLetter(part string) bool {
+	return part != "" && !isFraction.MatchString(" "+strings.TrimSpace(part)) && !isFraction.MatchString(part)
+}
 
 // listedNumbers returns the numbers under which a book has a house.
 func listedNumbers(number, part string) []string {

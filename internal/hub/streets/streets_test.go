@@ -130,7 +130,7 @@ func TestACallGetsTheOneHouseThatFitsOrNone(t *testing.T) {
 			text += ", " + given.town
 		}
 		fit, want := slices.DeleteFunc(houses, func(h house) bool {
-			return h.number != given.number || h.town != given.town || h.direction != given.direction && h.direction != "" && given.direction != ""
+			return h.number != given.number || h.town != given.town || h.direction != given.direction && given.direction != ""
 		}), geo.Point{}
 		if len(fit) == 1 {
 			want = fit[0].at

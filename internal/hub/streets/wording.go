@@ -58,6 +58,9 @@ func disownsAddress(c *call.Call, number string) bool {
 	text := wordsOf(c.Text)
 	i := slices.Index(text, number)
 	summons := slices.ContainsFunc(text[:max(i, 0)], func(word string) bool { return word == "send" || word == "come" })
+	if i > 1 && text[i-1] == "no" && strings.Contains(c.Place, "#") { // "Av. Juárez No. 120"
+		i--
+	}
 	lead := text.before(i, wordsOf(c.Place), placing, articles)
 	leadUp := leadUpTo(c.Text, number)
 	return slices.Contains(displacing, lead) && (lead != "to" || !summons) || numberedThing.MatchString(leadUp) || atADistance.MatchString(leadUp)
