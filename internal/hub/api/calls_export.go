@@ -3,8 +3,10 @@ package api
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +22,8 @@ type callsFormat struct {
 	row                 func(*calls.Row) ([]byte, error)
 	// history, unless zero, is how much of a row's history it needs.
 	history int
+	// closedWithin, unless zero, has a list of open calls begin with those closed so lately, for a reader that keeps what it was sent.
+	closedWithin time.Duration
 }
 
 const callColumns = "id,state,received,updated,text,kind,latitude,longitude,precision_m,at_cloudlet,place,contact,reporter,reporters,calls,all_clear,event,producer,seq,latest_text,decided_by,decided_at,note,follows,urgency,reasons,people,water_cm,owner,ticket,carried_from,history"
@@ -53,8 +57,35 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 		}
 		q.Limit = mostCalls
 		s.fetchDoubtful(r.Context(), q)
-		return s.export(w, r, format(), q)
+		f := format()
+		if f.closedWithin > 0 && q.since == nil && !slices.Contains(q.States, call.Closed) {
+			if _, err := s.inTurn(r, func() (*body, error) { return newBody(nil), s.beginWithClosed(r, &f, q) }); err != nil {
+				return err
+			}
+		}
+		return s.export(w, r, f, q)
 	}
+}
+
+// beginWithClosed adds to a format's head the query's rows that were lately closed, as far as the newest changes show them.
+func (s *server) beginWithClosed(r *http.Request, f *callsFormat, q callsQuery) error {
+	const mostChanges = 2000
+	counts, _ := s.Calls.Counts()
+	q.States, q.Limit, q.since = []call.State{call.Closed}, mostChanges, new(max(counts.Version-min(counts.Version, mostChanges), q.era.floor))
+	found, err := s.findCalls(r, q)
+	if errors.Is(err, calls.ErrLostVersion) {
+		return nil
+	}
+	var head []byte
+	for i := 0; i < len(found.Rows) && err == nil; i++ {
+		if d := found.Rows[i].Decision; d == nil || s.Now().Sub(d.At) <= f.closedWithin {
+			var row []byte
+			row, err = f.row(&found.Rows[i])
+			head = append(head, row...)
+		}
+	}
+	f.head += string(head)
+	return err
 }
 
 // export writes the rows of each query in turn.

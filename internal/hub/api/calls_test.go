@@ -151,9 +151,9 @@ func TestAFeedsTokenOpensOnlyTheFeedsUntilItIsRevoked(t *testing.T) {
 	if err := xml.Unmarshal(h.as("", http.MethodGet, "/v1/alerts.atom"+query, "").Body.Bytes(), &index); err != nil {
 		t.Fatal(err)
 	}
-	if alert := h.as("", http.MethodGet, index.Link.Href, "").Body.String(); !strings.Contains(alert, "<category>Fire</category>") {
+	if alert := h.as("", http.MethodGet, "/v1/"+index.Link.Href, "").Body.String(); !strings.Contains(alert, "<category>Fire</category>") {
 		t.Errorf("the index leads to %.300s", alert)
 	}
 	h.do(http.MethodDelete, "/v1/tokens/gis", "")
-	wantRefusal(t, h.as("", http.MethodGet, index.Link.Href, ""), http.StatusUnauthorized, "revoked")
+	wantRefusal(t, h.as("", http.MethodGet, "/v1/"+index.Link.Href, ""), http.StatusUnauthorized, "revoked")
 }

@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"encoding/xml"
+	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"crest/internal/hub/calls"
@@ -19,6 +21,14 @@ const (
 	cotUnknown = "9999999"
 	// cotCallLife is how long a call stays on a map whose feed has stopped, or has left it out.
 	cotCallLife = 5 * time.Minute
+)
+
+// The types of events. ATAK expires an atom ("a-") once it is stale, but keeps a spot marker for ever, and draws no task ("t-").
+const (
+	cotCall     = "a-n-G"
+	cotRanked   = "a-u-G"
+	cotUnplaced = "t-x-crest"
+	cotDelete   = "t-x-d-d"
 )
 
 // cotEvent is a Cursor-on-Target 2.0 event. A later one with the same UID replaces it.
@@ -37,6 +47,15 @@ type cotEvent struct {
 		Callsign string `xml:"callsign,attr"`
 	} `xml:"detail>contact"`
 	Remarks string `xml:"detail>remarks"`
+	// Deleted and Forced are only in a cotDelete.
+	Deleted *cotLink  `xml:"detail>link"`
+	Forced  *struct{} `xml:"detail>__forcedelete"`
+}
+
+type cotLink struct {
+	UID      string `xml:"uid,attr"`
+	Relation string `xml:"relation,attr"`
+	Type     string `xml:"type,attr"`
 }
 
 // cotPoint has strings, since the schema allows no exponent.
@@ -48,15 +67,17 @@ type cotPoint struct {
 	HeightError string `xml:"le,attr"`
 }
 
-// cotOf gives a spot on the map, or for a marker without a position an event of a type that is no place.
-func (s *server) cotOf(m marker, at time.Time, life time.Duration) ([]byte, error) {
+// cotOf gives an event of a type. A marker without a position is of a type that no map draws.
+func (s *server) cotOf(m marker, ofType string, at time.Time, life time.Duration) ([]byte, error) {
 	cluster, at := s.identity(), at.UTC().Truncate(time.Millisecond)
 	e := cotEvent{
-		Version: "2.0", UID: "crest-" + cluster.ID + "-" + m.id, Type: "b-x-crest", How: "m-r", Time: at, Start: at, Stale: at.Add(life),
+		Version: "2.0", UID: "crest-" + cluster.ID + "-" + m.id, Type: cotUnplaced, How: "m-r", Time: at, Start: at, Stale: at.Add(life),
 		Point: cotPoint{"0", "0", cotUnknown, cotUnknown, cotUnknown}, Remarks: m.remarks,
 	}
-	if e.Contact.Callsign = m.name; m.at != nil {
-		e.Type, e.Point = "b-m-p-s-m", cotPoint{degrees(m.at.Lat), degrees(m.at.Lon), cotUnknown, strconv.FormatInt(m.radiusM, 10), cotUnknown}
+	if e.Contact.Callsign = m.name; ofType == cotDelete {
+		e.Type, e.UID, e.Deleted, e.Forced = cotDelete, e.UID+"-delete", &cotLink{e.UID, "none", cotCall}, &struct{}{}
+	} else if m.at != nil {
+		e.Type, e.Point = ofType, cotPoint{degrees(m.at.Lat), degrees(m.at.Lon), cotUnknown, strconv.FormatInt(m.radiusM, 10), cotUnknown}
 	}
 	if cluster.Drill {
 		e.Exercise = "e"
@@ -69,16 +90,32 @@ func (s *server) cotOf(m marker, at time.Time, life time.Duration) ([]byte, erro
 func (s *server) encodeCoT(r *ranking.Ranking) (stream []byte, _ error) {
 	at := r.EndsAt.Add(time.Duration(r.Revision) * time.Millisecond)
 	life, markers := capLifeEpochs*s.Ledger.FirstRules().Settings.Epoch(), markersOf(r)
+	unplaced := unplacedRanks(r)
 	for i, m := range slices.Concat(markers, s.goneFrom(r, life)) {
+		m.remarks += unplaced
 		if i == len(markers) { // These are stale at once, and yield to any other feed that still ranks the event.
 			at, life = at.Add(-time.Millisecond), 0
 		}
-		event, err := s.cotOf(m, at, life)
+		event, err := s.cotOf(m, cotRanked, at, life)
 		if stream = append(stream, event...); err != nil {
 			return nil, err
 		}
 	}
 	return stream, nil
+}
+
+// unplacedRanks tells whoever reads a drawn event which ones the map cannot show.
+func unplacedRanks(r *ranking.Ranking) string {
+	var ranks []string
+	for _, e := range r.Events {
+		if e.Location == nil {
+			ranks = append(ranks, strconv.Itoa(e.Rank))
+		}
+	}
+	if ranks == nil {
+		return ""
+	}
+	return " Not on the map, for lack of a position: number " + strings.Join(ranks, ", ") + "."
 }
 
 // goneFrom returns the markers that r lacks, and that a map may still have from the rankings before it.
@@ -112,10 +149,12 @@ func (s *server) goneFrom(r *ranking.Ranking, life time.Duration) (gone []marker
 }
 
 func (s *server) callsCoT() callsFormat {
-	return callsFormat{name: "crest-calls.cot", contentType: cotType, row: func(row *calls.Row) ([]byte, error) {
-		if row.State != call.Open && row.State != call.Acknowledged {
-			return s.cotOf(s.markerOfCall(row), s.Now(), 0)
-		}
-		return s.cotOf(s.markerOfCall(row), s.Now(), cotCallLife)
-	}}
+	return callsFormat{name: "crest-calls.cot", contentType: cotType, row: s.cotOfCall, closedWithin: 2 * cotCallLife}
+}
+
+func (s *server) cotOfCall(row *calls.Row) ([]byte, error) {
+	if row.State != call.Open && row.State != call.Acknowledged {
+		return s.cotOf(marker{id: row.ID, name: fmt.Sprintf("Call %s, %s", row.ID, row.State)}, cotDelete, s.Now(), cotCallLife)
+	}
+	return s.cotOf(s.markerOfCall(row), cotCall, s.Now(), cotCallLife)
 }

@@ -61,9 +61,9 @@ func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	latest, rankings := s.Ledger.Latest(), "/v1/rankings"
+	latest, rankings := s.Ledger.Latest(), "rankings"
 	if latest != nil && district != "" {
-		latest, rankings = latest.OfDistrict(district), "/v1/districts/"+district+"/rankings"
+		latest, rankings = latest.OfDistrict(district), "districts/"+district+"/rankings"
 	}
 	sender := "crest-" + s.identity().ID
 	feed := atomFeed{ID: strings.TrimSuffix("urn:crest:"+sender+":"+district, ":"), Title: s.titled("crest: the top events"), Updated: s.Now().UTC().Format(time.RFC3339), Author: sender}
@@ -73,10 +73,8 @@ func (s *server) getAlerts(w http.ResponseWriter, r *http.Request) error {
 			ID: "urn:crest:" + identifier(sender, latest), Updated: feed.Updated,
 			Title: s.titled(fmt.Sprintf("Epoch %d, revision %d", latest.Epoch, latest.Revision)), Summary: fmt.Sprintf("%d events, %s", len(latest.Events), coverage(latest)),
 		}
-		link := url.URL{Scheme: "http", Host: r.Host, Path: fmt.Sprintf("%s/%d.cap", rankings, latest.Epoch)}
-		if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-			link.Scheme = "https"
-		}
+		// The link is relative, since only the reader knows the scheme, host and path by which it reaches a hub behind a proxy.
+		link := url.URL{Path: fmt.Sprintf("%s/%d.cap", rankings, latest.Epoch)}
 		query := url.Values{"revision": {fmt.Sprint(latest.Revision)}}
 		if holderOf(r).Role.IsFeed() {
 			query.Set(feedToken, bearerOf(r))

@@ -42,7 +42,7 @@ func eachMapFeed(t *testing.T, ending string, check func(feed string)) {
 		if seen := h.getAs(apitest.ViewerToken, "/v1/"+path+"."+ending); strings.Contains(seen, "4512") || strings.Contains(seen, "29.222") {
 			t.Errorf("%s gives a viewer %s", path, seen)
 		}
-		if path == "calls" && strings.Count(feed, "<Point>")+strings.Count(feed, "b-m-p-s-m") != 2 {
+		if path == "calls" && strings.Count(feed, "<Point>")+strings.Count(feed, "a-n-G") != 2 {
 			t.Errorf("a call is not on the map: %s", feed)
 		}
 		check(feed)

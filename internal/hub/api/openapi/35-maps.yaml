@@ -12,5 +12,5 @@
       x-role: feed
       parameters: *exported
       responses:
-        "200": {description: "A line for each scene, with an event that is stale after 5 minutes.", content: {text/plain: {}}}
+        "200": {description: "A line for each scene, with an event that is stale after 5 minutes, and a delete task for each that was lately closed.", content: {text/plain: {}}}
         default: *error
