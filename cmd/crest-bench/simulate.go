@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"time"
@@ -38,6 +39,7 @@ is shown beside each ranking.`,
 		Example: "  crest-bench simulate daily --mishap 0.01 --hub-crashes 1",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			signal.Reset() // A simulation has nothing to put away, and heeds no context.
 			if err := loadScenario(&scenario, args[0], sources); err != nil {
 				return err
 			}

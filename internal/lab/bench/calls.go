@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +14,7 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/model/fleet"
 	"crest/internal/model/report"
+	"crest/internal/ops/client"
 	"crest/internal/ops/rehearsal"
 )
 
@@ -27,11 +30,17 @@ type callWatch struct {
 	share  float64
 	dice   *rand.Rand
 	reader *rehearsal.Reader
-	// versions holds each row's, as last read.
-	versions map[string]int
+	// version is that of the list as last read, and rows has what each row held then.
+	version uint64
+	rows    map[string]readRow
 
 	mu    sync.Mutex
 	calls map[string]*timedCall
+}
+
+type readRow struct {
+	version  int
+	contacts []string
 }
 
 type timedCall struct {
@@ -49,7 +58,7 @@ type boardRow struct {
 }
 
 func newCallWatch(o Options, reader *rehearsal.Reader) *callWatch {
-	return &callWatch{share: o.CallShare, dice: rand.New(rand.NewPCG(o.Seed, 0)), reader: reader, versions: map[string]int{}, calls: map[string]*timedCall{}}
+	return &callWatch{share: o.CallShare, dice: rand.New(rand.NewPCG(o.Seed, 0)), reader: reader, rows: map[string]readRow{}, calls: map[string]*timedCall{}}
 }
 
 // choose may make the nth report a household's call: it has its own sender, who ticks the box and leaves a contact.
@@ -90,12 +99,8 @@ func (r *run) flood(ctx context.Context, sender *rehearsal.Sender) (sent int) {
 
 // watch reads the board until all are sent and every saved call has shown, or has had its time to settle.
 func (w *callWatch) watch(ctx context.Context, allSent <-chan struct{}, deadline time.Time) {
-	for version := -1; sleep.For(ctx, callPoll) && time.Now().Before(deadline); {
-		var now struct{ Counts struct{ Version int } }
-		// After an error, the next poll reads it all.
-		if getJSON(ctx, w.reader, "/v1/calls?limit=1", &now) == nil && now.Counts.Version != version && w.sweep(ctx) == nil {
-			version = now.Counts.Version
-		}
+	for sleep.For(ctx, callPoll) && time.Now().Before(deadline) {
+		_ = w.sweep(ctx) // After an error, the next poll reads the same changes again.
 		select {
 		case <-allSent:
 			if w.unseen() == 0 {
@@ -106,52 +111,60 @@ func (w *callWatch) watch(ctx context.Context, allSent <-chan struct{}, deadline
 	}
 }
 
-// sweep reads down to the first row that has not changed. A new sender's call puts its row
-// on top, so those of later pages were there when the first page was read.
+// sweep reads the rows that have changed since the last sweep, wherever they stand in the list.
 func (w *callWatch) sweep(ctx context.Context) error {
-	var shown time.Time
-	var contacts []string
-	versions := map[string]int{}
+	var version uint64
 	for after, more := "", true; more; {
 		var page struct {
-			Calls []boardRow
-			Next  string
+			Calls   []boardRow
+			Gone    []string
+			Next    string
+			Version uint64
 		}
-		if err := getJSON(ctx, w.reader, "/v1/calls?state=open&after="+after, &page); err != nil {
+		if err := getJSON(ctx, w.reader, fmt.Sprintf("/v1/calls?since=%d&after=%s", w.version, after), &page); err != nil {
+			if refusal := new(client.Error); errors.As(err, &refusal) && refusal.Status == http.StatusGone {
+				w.version = 0
+			}
 			return err
 		}
 		if after == "" {
-			shown = time.Now()
+			version = page.Version
 		}
+		shown := time.Now()
 		after, more = page.Next, page.Next != ""
-		for _, row := range page.Calls {
-			if row.Flood || row.Version == w.versions[row.ID] {
-				more = false
-				break
-			}
+		for _, id := range page.Gone {
+			w.count(w.rows[id].contacts, -1, shown)
+			delete(w.rows, id)
+		}
+		for _, row := range slices.DeleteFunc(page.Calls, func(row boardRow) bool { return row.Flood }) {
 			news, err := w.newsOf(ctx, row)
 			if err != nil {
 				return err
 			}
-			contacts, versions[row.ID] = append(contacts, news...), row.Version
+			w.count(news, 1, shown)
+			w.rows[row.ID] = readRow{max(row.Version, w.rows[row.ID].version), append(w.rows[row.ID].contacts, news...)}
 		}
 	}
+	w.version = version
+	return nil
+}
+
+// count notes that some messages have come onto the board, or left it.
+func (w *callWatch) count(contacts []string, by int, at time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for id, version := range versions {
-		w.versions[id] = version
-	}
 	for _, contact := range contacts {
 		if c := w.calls[contact]; c != nil {
-			c.shown, c.times = shown, c.times+1
+			if c.times += by; c.shown.IsZero() {
+				c.shown = at
+			}
 		}
 	}
-	return nil
 }
 
 // newsOf returns the contacts in the messages that a row has gained.
 func (w *callWatch) newsOf(ctx context.Context, row boardRow) (contacts []string, _ error) {
-	for n := row.Version; n > w.versions[row.ID]; n-- {
+	for n := row.Version; n > w.rows[row.ID].version; n-- {
 		if len(row.History) == 0 {
 			var older boardRow
 			if err := getJSON(ctx, w.reader, fmt.Sprintf("/v1/calls/%s?through=%d", row.ID, n), &older); err != nil || len(older.History) == 0 {
