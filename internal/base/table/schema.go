@@ -61,3 +61,8 @@ var (
 	Lon = Field{Name: "lon", Synonyms: "longitude lng long longitud locationlon locationlng locationlongitude positionlon positionlng positionlongitude geometrylon geometryx x",
 		Like: regexp.MustCompile(`\b(lon|lng|longitude?)\b|^long \d|\blong( dd| deg)?$|^(point x|x coord\w*)$`), Unlike: notOneCoordinate, Spread: true, InLists: true}
 )
+
+var degrees = regexp.MustCompile(`^-?\d{1,3}[.,]\d+$|\d ?°`)
+
+// MayBeDegrees is a Schema.Matters for a file of positions, so that no sheet of them is left out.
+func MayBeDegrees(cell string) bool { return degrees.MatchString(cell) }

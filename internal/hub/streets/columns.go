@@ -54,6 +54,7 @@ var columns = table.Schema{
 	Needs:      [][]string{{"street", "address"}, {"number", "address"}, {"lat"}, {"lon"}},
 	Remedy:     "give the file the header number,street,city,lat,lon or address,city,lat,lon",
 	ChoosePart: "save the one with the addresses as a file of its own",
+	Matters:    table.MayBeDegrees,
 }
 
 var (

@@ -27,6 +27,11 @@ const (
 // regionName matches the name of a column for the region that a place lies in.
 var regionName = regexp.MustCompile(`^((name|nombre|nom) (of|del?|du) (the |la )?)?(sub ?)?(provinc\w+|region|district|distrito|depart\w+|municip\w+|commune|capital|adm(in)? ?\d?)( name)?$`)
 
+// namesAPlace matches a column that can only hold a place's own name. "Coordinator Name" may be anybody's.
+var namesAPlace = regexp.MustCompile(`^(name|place|landmark|nombre|lugar|nom|lieu)$|` +
+	`^(properties|attributes|tags) name$|\b(place|landmark|feature|facility|site|location|building|poi|shelter|school|hospital|church|bridge|station|park|lugar|lieu|ascii|official|common|full|geo)s? ?name$|` +
+	`^(name|nombre|nom) (of|del?|du) (the |la )?(place|landmark|facility|site|shelter|school|lugar|sitio|refugio|albergue|lieu)$`)
+
 // geoNamesAliases is the column in which GeoNames parts names with commas.
 const geoNamesAliases = "alternatenames"
 
@@ -34,18 +39,28 @@ const placesRemedy = "give the file the header name,aliases,lat,lon"
 
 var placeColumns = table.Schema{
 	Fields: []table.Field{
-		nameField: {Name: "name", Synonyms: "placename place landmark nombre lugar nom lieu", Like: regexp.MustCompile(`\bname$|^(name|nombre|nom) (of|del?|du)\b`),
+		nameField: {Name: "name", Synonyms: "placename featurename place landmark nombre lugar nom lieu", Like: regexp.MustCompile(`\bname$|^(name|nombre|nom) (of|del?|du)\b`),
 			Unlike: regexp.MustCompile(`\b(contact|owner|manager|user|city|town|county|parish|state|country|street|alt|alternate|other)\b`)},
 		townField: {Name: "town", Synonyms: "locality city cityname townname"},
 		aliasesField: {Name: "aliases", Synonyms: "alias altname othernames alternatenames alternativenames nicknames aka",
 			Like: regexp.MustCompile(`\b(alias(es)?|aka|nicknames?|(alt|alternate|alternative|other) names?) ?\d*$`)},
-		latField: table.Lat,
-		lonField: table.Lon,
+		latField: withSynonyms(table.Lat, "intptlat primlatdec"),
+		lonField: withSynonyms(table.Lon, "intptlong intptlon primlongdec"),
 	},
 	Needs:      [][]string{{"name", "town"}, {"lat"}, {"lon"}},
 	Remedy:     placesRemedy,
-	ChoosePart: "save the one with the places as a file of its own",
+	ChoosePart: "give each sheet of places the same header, or save the one with the places as a file of its own",
+	Matters:    table.MayBeDegrees,
 }
+
+// withSynonyms adds the names that the US Census Bureau's gazetteers and GNIS have for a coordinate.
+func withSynonyms(f table.Field, names string) table.Field {
+	f.Synonyms += " " + names
+	return f
+}
+
+// censusSort matches what the Census Bureau adds to a place's name, as in "Abbeville city".
+var censusSort = regexp.MustCompile(`( (city|town|village|borough|township|municipality|comunidad|zona urbana|CDP|and|\pL+ government|\(balance\)))+$`)
 
 // aboutATown matches the other columns of a list of towns.
 var aboutATown = regexp.MustCompile(`\b(country|state|province|region|county|parish|district|department|municipality|adm(in)?\d?|capital|population|density|elevation|zip|code|id|iso\d?|timezone)\b`)
@@ -59,17 +74,20 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	}
 	var places []Place
 	var aliases [][]string
-	byTown, byRegion := false, ""
+	byTown, unsureName := false, ""
 	var commaInDoubt error
 	for row := range file.Rows() {
 		byTown = row.Err == nil && takeTownsName(row.Cells)
+		if row.Err == nil && lacksPositionInGNIS(row.Cells) {
+			continue
+		}
 		place, unsplit, err := parsePlace(row)
 		if err != nil {
 			return nil, fmt.Errorf("%v: %w", row.At, err)
 		}
 		places, aliases = append(places, place), append(aliases, unsplit)
-		if name := row.Cells[nameField]; regionName.MatchString(name.Words()) {
-			byRegion = name.Column
+		if name := row.Cells[nameField]; !byTown && !namesAPlace.MatchString(table.NameWords(name.Column)) {
+			unsureName = name.Column
 		}
 		if commaInDoubt == nil && strings.Contains(strings.Join(unsplit, ""), ",") && row.Cells[aliasesField].Words() != geoNamesAliases {
 			commaInDoubt = fmt.Errorf("%v: %.80q may be one alias or several: part aliases with |, or end the cell with | if commas belong to the names; "+
@@ -84,8 +102,8 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 	if byTown && len(unknown) > 0 {
 		return nil, fmt.Errorf("either the town's column or one of %.200q may hold the places' names: %s", unknown, placesRemedy)
 	}
-	if byRegion != "" && len(unknown) > 0 {
-		return nil, fmt.Errorf("either %.80q or one of %.200q may hold the places' names: %s", byRegion, unknown, placesRemedy)
+	if unsureName != "" && len(unknown) > 0 {
+		return nil, fmt.Errorf("either %.80q or one of %.200q may hold the places' names: %s", unsureName, unknown, placesRemedy)
 	}
 	separator := aliasSeparator(slices.Concat(aliases...), ",")
 	if separator == "," && commaInDoubt != nil {
@@ -100,6 +118,12 @@ func ReadPlaces(r io.Reader) ([]Place, error) {
 		}
 	}
 	return places, nil
+}
+
+// lacksPositionInGNIS knows the rows for which that gazetteer writes 0, 0 because nobody knows where they are.
+func lacksPositionInGNIS(cells []table.Cell) bool {
+	lat, isNumber := table.Number(cells[latField].Text)
+	return cells[latField].Words() == "prim lat dec" && isNumber && lat == 0
 }
 
 // aliasSeparator returns the first of | ; and a line's end that any cell has, so that the others may be part of a name.
@@ -159,6 +183,9 @@ func parsePlace(row table.Row) (place Place, aliases []string, err error) {
 		return Place{}, nil, errors.New("0, 0 is what a search for an address leaves when it fails: give the place's position, or remove the row")
 	}
 	place = Place{Name: singleSpaced(cells[nameField].Text), At: geo.FromDegrees(lat, lon)}
+	if cells[latField].Words() == "intptlat" {
+		place.Name = censusSort.ReplaceAllString(place.Name, "")
+	}
 	for _, cell := range append([]table.Cell{cells[aliasesField]}, cells[aliasesField].Rivals...) {
 		place.addAliases(cell.List)
 		aliases = append(aliases, cell.Text)
