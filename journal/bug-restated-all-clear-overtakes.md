@@ -10,4 +10,4 @@
 
 **Test:** `importer.TestAnOldAllClearIsNotSentAfterAPleaAtAnotherCloudlet`.
 
-**Fix.** The restating was undone, which brings back [the lesser bug](bug-note-undoes-all-clear.md).
+**Fix.** The restating was undone, and [the note is held back](bug-note-undoes-all-clear.md) instead.

@@ -85,8 +85,12 @@ func (h *handler) search(keys map[report.Key]bool, end *report.SearchEnd, write 
 		if !keys[key] {
 			return nil
 		}
-		trouble := r.Reporter != "" && !r.Withdraws && !r.Replaced && reader.Extract(r, reader.where.Site).Stance == feature.Happening
-		return write(report.Trace{Key: key, Seq: saved.Seq, Time: r.Time, Received: saved.Received, Trouble: trouble})
+		trace := report.Trace{Key: key, Seq: saved.Seq, Time: r.Time, Received: saved.Received}
+		if r.Reporter != "" && !r.Withdraws && !r.Replaced {
+			stance := reader.Extract(r, reader.where.Site).Stance
+			trace.Trouble, trace.AllClear = stance == feature.Happening, stance == feature.Disputing
+		}
+		return write(trace)
 	})
 }
 

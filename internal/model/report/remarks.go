@@ -43,8 +43,14 @@ func wordsIn(text string) string {
 	return betweenWords.ReplaceAllString(" "+norm.NFC.String(text)+" ", " ")
 }
 
-// isCorrected reports whether two cells are written in one way and yet have other figures. A day and a month may change places.
+// isCorrected reports whether two cells have other values. Two numbers, phone numbers, clocks or dates are compared however they are written.
+// Any others must be written in one way and have other figures, since a spreadsheet turns one kind into another.
 func isCorrected(former, cell string) bool {
+	for _, differ := range []func(a, b string) (differ, ofItsKind bool){phonesDiffer, numbersDiffer, clocksDiffer, datesDiffer} {
+		if differs, ofItsKind := differ(former, cell); ofItsKind {
+			return differs
+		}
+	}
 	formerShape, formerFigures := shapeOf(former)
 	shape, figures := shapeOf(cell)
 	return shape == formerShape && !slices.Equal(figures, formerFigures)

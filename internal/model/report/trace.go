@@ -82,6 +82,8 @@ type Trace struct {
 	Received time.Time `json:"received,omitzero"`
 	// Trouble marks a report that an all-clear of its sender's could end.
 	Trouble bool `json:"trouble,omitempty"`
+	// AllClear marks one that says that a trouble is over.
+	AllClear bool `json:"all_clear,omitempty"`
 
 	End *SearchEnd `json:"end,omitempty"`
 }

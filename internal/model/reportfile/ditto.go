@@ -31,8 +31,8 @@ func splitMark(cell string) (number, mark, remark string) {
 	if parts := numberAndDitto.FindStringSubmatch(cell); parts != nil && len(cell) <= longestMark {
 		return parts[1], parts[2], ""
 	}
-	if word, _, more := strings.Cut(cell, " "); more && strings.EqualFold(word, Ditto) { // Other languages' marks are everyday words somewhere.
-		return "", word, cell[len(word):]
+	if dittoAndWords(cell) {
+		return "", cell, cell[len(Ditto):]
 	}
 	if !strings.ContainsAny(cell, ",;+(: ") {
 		return "", cell, ""
@@ -43,8 +43,22 @@ func splitMark(cell string) (number, mark, remark string) {
 	return "", cell, ""
 }
 
+// dittoAndWords reports whether a cell is the word ditto with others straight after it. That may be a remark, or a name such as "Ditto Landing",
+// so the whole cell is a mark of its own, which the user decides.
+func dittoAndWords(cell string) bool {
+	word, _, more := strings.Cut(cell, " ")
+	if !more || !strings.EqualFold(word, Ditto) {
+		return false
+	}
+	end := markEnds.FindStringIndex(cell)
+	return end == nil || end[0] != len(word)
+}
+
 // guessMark returns the mark that a cell has, with Ditto or Undecided, or else nothing.
 func guessMark(cell string) (mark, is string) {
+	if dittoAndWords(cell) {
+		return cell, Undecided
+	}
 	_, mark, _ = splitMark(cell)
 	if len(mark) > longestMark || strings.TrimSpace(mark) == "" {
 		return "", ""

@@ -86,6 +86,7 @@ func (f *follower) read(in table.Row, clock string) reading {
 	d.readPhotos()
 	written := d.readTime(clock)
 	d.readAnswers()
+	d.readAmounts()
 	d.readStrayCalls()
 	saysNothing := !slices.ContainsFunc([]int{titleField, textField, tagsField, dangerField}, func(field int) bool { return d.cells[field].Filled() })
 	if saysNothing {

@@ -60,6 +60,8 @@ func (d *draft) keepCall() {
 			return namesPeril(words) && d.isCall(words)
 		case e.rule.As == as(tagsField):
 			return d.Text != "" && d.isStrayCall(words) && d.sense(&report.Report{Tags: d.Tags}).Call
+		case !e.taken && (e.rule.As == asDetail || e.rule.As == asRemark || e.rule.As == asStatus) && ofCell().Cry.in(words):
+			return true
 		case !e.taken && (isSentence(words) || e.mayHoldAnything() && otherScript.MatchString(words) && !otherScript.MatchString(e.Column)):
 			return d.sense(&report.Report{Text: words}).Foreign && !whole().Foreign
 		}

@@ -92,7 +92,7 @@ func (f *File) guess(ctx context.Context) (*guesser, error) {
 		g.complete(o.Mapping)
 	} else {
 		// Each step may overrule those before it.
-		for _, step := range []func(){g.checkHeader, g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.guessNames, g.dropSharedPhones, g.translateAnswers} {
+		for _, step := range []func(){g.checkHeader, g.dropLayerNumbers, g.guessCounts, g.guessSender, g.guessQuestions, g.guessByCells, g.guessDirection, g.guessWords, g.guessTags, g.guessOtherQuestions, g.guessScene, g.guessTimes, g.checkGroups, g.guessTheRest, g.guessNames, g.guessAmounts, g.dropSharedPhones, g.translateAnswers} {
 			step()
 		}
 		g.list()
@@ -124,6 +124,24 @@ func (g *guesser) candidate(h table.Heading, cells *contents) *candidate {
 	c.words = table.AllWords(c.title)
 	g.survey = g.survey || c.named(ofName().SurveyApp) && (strings.HasPrefix(h.Name, "_") || !strings.ContainsAny(h.Name, " _") && c.words != "uuid")
 	return c
+}
+
+// layerNumber matches the column in which a GIS numbers a layer's features, anew each time that the layer is published.
+var layerNumber = regexp.MustCompile(`^((properties|attributes) )?(object ?id|fid|oid)( \d)?$`)
+
+// dropLayerNumbers takes for no id a layer's own numbers, nor any column that repeats them, as a GeoJSON feature's id does.
+func (g *guesser) dropLayerNumbers() {
+	sameText := func(a, b value) bool { return a.Text == b.Text }
+	for _, numbers := range g.columns {
+		if !layerNumber.MatchString(numbers.words) || g.decided(idField) {
+			continue
+		}
+		for _, c := range g.with(as(idField), asDetail) {
+			if c == numbers || c.As == as(idField) && slices.EqualFunc(c.values, numbers.values, sameText) {
+				c.become(asStatus)
+			}
+		}
+	}
 }
 
 var beginsWithDate = regexp.MustCompile(`^\W*\d{1,4}[/.-]\d{1,2}[/.-]\d{2,4}\b`)

@@ -51,6 +51,8 @@ type Column struct {
 	Accounts bool `yaml:"accounts,omitempty"`
 	// Names has a short cell such as "Mira Mesa" make a call only if it names a peril.
 	Names bool `yaml:"names,omitempty"`
+	// Gives, unless empty, is what a number in the cell also answers: People or WaterCm.
+	Gives string `yaml:"gives,omitempty"`
 	// Negative gives a coordinate the minus that it lacks, and LonFirst turns a position round.
 	Negative bool `yaml:"negative,omitempty"`
 	LonFirst bool `yaml:"lon-first,omitempty"`
@@ -139,6 +141,7 @@ func (c Column) check() error {
 		{"exact", c.Exact, c.As.isOneOf(reporterField)},
 		{"accounts", c.Accounts, c.As.isOneOf(reporterField) || c.As == asSender},
 		{"names", c.Names, c.As == asDetail || c.As == asRemark},
+		{"gives", c.Gives != "", c.As == asDetail || c.As == asRemark || c.As == asHarm},
 		{"negative", c.Negative, c.As.isOneOf(latField, lonField)},
 		{"lon-first", c.LonFirst, c.As.isOneOf(placeField, positionField)},
 		{"unit", c.Unit != "", c.As.isOneOf(accuracyField)},
@@ -153,6 +156,8 @@ func (c Column) check() error {
 	switch {
 	case c.As == asDirection && len(c.Incoming)+len(c.Outgoing) == 0:
 		return fmt.Errorf("say which cells mark a citizen's message, as in {as: %s, incoming: [Inbound]}", asDirection)
+	case c.Gives != "" && c.Gives != People && c.Gives != WaterCm:
+		return fmt.Errorf("a column cannot give %.40q: write %s or %s", c.Gives, People, WaterCm)
 	case c.Unit != "" && terms().metres[c.Unit] == 0:
 		return fmt.Errorf("%.40q is no unit: write m, km, ft, yd or mi", c.Unit)
 	case c.Zone != "" && !zoneInName.MatchString("("+c.Zone+")") && namedZone(c.Zone) == nil:

@@ -169,7 +169,7 @@ func (m *Mapping) readEntry(name string, value *yaml.Node) error {
 	return errors.New("a mapping has only sheet, dates, zone, order, columns, marks and rows")
 }
 
-var columnOptions = strings.Fields("as fallback exact accounts names negative lon-first unit zone says incoming outgoing values")
+var columnOptions = strings.Fields("as fallback exact accounts names gives negative lon-first unit zone says incoming outgoing values")
 
 func (m *Mapping) readColumn(name string, value *yaml.Node) error {
 	uses := []*yaml.Node{value}

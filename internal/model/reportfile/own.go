@@ -41,6 +41,9 @@ func (b builder) ownRow(in table.Row) *Row {
 	err := cmp.Or(readTicks(in.Cells), b.checkOwn(in))
 	r := b.build(&Row{At: in.At}, in.Cells)
 	r.Err = cmp.Or(err, r.Err)
+	for _, cell := range in.All {
+		r.setAmount(cell.Column, cell.Text)
+	}
 	if slices.ContainsFunc(in.All, isCloudletsNote) {
 		r.fail(json.Unmarshal([]byte(in.Object), &r.Report))
 		r.Normalize()

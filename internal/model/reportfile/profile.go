@@ -98,7 +98,9 @@ func profileOf(ctx context.Context, reader *table.Reader) (*profile, error) {
 			continue
 		}
 		p.rows++
-		p.totals.see(row.Row, row.labels)
+		if row.Object == "" { // No program ends its JSON with a total, or runs out of room in it.
+			p.totals.see(row.Row, row.labels)
+		}
 		for i, cell := range row.All {
 			if mark, isMark := row.marks[i]; isMark {
 				p.addMark(cell.Column, mark)

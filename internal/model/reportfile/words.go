@@ -48,9 +48,9 @@ type namePatterns struct {
 }
 
 type cellPatterns struct {
-	Yes, No, Denial, Reservation, Peril, Negated, Harmless, Unsafe, NoHarm, Nobody, Role pattern
-	Channel, Outgoing, SaysOutgoing, StartsIncoming, KnownDirection                      pattern
-	Ditto, MaybeDitto, OtherRow, Total, HasTotal, Footer, Address, Inexact               pattern
+	Yes, No, Denial, Reservation, Peril, Cry, Negated, Harmless, Unsafe, NoHarm, Nobody, Role pattern
+	Channel, Outgoing, SaysOutgoing, StartsIncoming, KnownDirection                           pattern
+	Ditto, MaybeDitto, OtherRow, Total, HasTotal, Footer, Address, Inexact                    pattern
 }
 
 type patternFile struct {

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestAPleaAtAnotherTimeIsNewWhateverTheTimesColumnIsCalled(t *testing.T) {
@@ -37,6 +35,8 @@ func TestACorrectedNumberIsSentAndARewrittenOneIsNot(t *testing.T) {
 		corrected     bool
 	}{
 		{"504-555-0142", "504-555-0999", true}, {"44711", "99822", true}, {"9:30", "14:45", true}, {"9/14", "9/15", true}, {"1.5", "2.5", true}, {"false", "TRUE", true},
+		{"504-555-0142", "15045550999", true}, {"1.50", "2.5", true}, {"99822", "100450", true}, {"14:45", "3:45 PM", true}, {"2026-09-14", "9/15/26", true},
+		{"504-555-0142", "(504) 555-0142", false}, {"1.256", "1.26", false}, {"2026-09-14", "9/14/26", false},
 		{"04471", "4471", false}, {"+15045550142", "15045550142", false}, {"14:45", "2:45 PM", false}, {"09/14/2026", "14/9/2026", false},
 		{"9/14/2026", "46279", false}, {"9/14/2026", "9/14/26", false}, {"1.50", "1.5", false}, {"true", "TRUE", false}, {"1234567890123456789", "1234567890123450000", false},
 	} {
@@ -62,13 +62,12 @@ func TestANoteOnAPleaLeavesTheLaterAllClearAsTheLastWord(t *testing.T) {
 	const file = "Time,Phone,Address,Message,Action\n2020-01-09 10:00,504-555-0111,12 Elm St,We are trapped,%s\n2020-01-09 10:30,504-555-0111,12 Elm St,We are safe now,\n"
 	s := newStation(t, "p0")
 	expect(t, fmt.Sprintf(file, ""), Options{}, Counts{Saved: 2}, s)
-	_, err := Import(t.Context(), strings.NewReader(fmt.Sprintf(file, "Passed to ops")), Options{To: []Cloudlet{s.Cloudlet}, Log: &strings.Builder{}})
-	must(t, err)
-	var wrong error
-	if saved := s.reports(t); saved[len(saved)-1].Text != "We are safe now" {
-		wrong = fmt.Errorf("the last word is %q", saved[len(saved)-1].Text)
+	log := &strings.Builder{}
+	counts, _ := Import(t.Context(), strings.NewReader(fmt.Sprintf(file, "Passed to ops")), Options{To: []Cloudlet{s.Cloudlet}, Log: log})
+	if len(s.reports(t)) != 2 || counts.Unsent != 1 || !strings.Contains(log.String(), "later all-clear") {
+		t.Errorf("the note gives %+v: %s", counts, log)
 	}
-	knownbug.Always(t, "note-undoes-all-clear", wrong)
+	expect(t, fmt.Sprintf(file, "He went back in and is trapped in the attic"), Options{}, Counts{Saved: 1, Repeated: 1}, s)
 }
 
 func TestAPositionOfSomethingElseIsNoPin(t *testing.T) {

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-
-	"crest/internal/base/knownbug"
 )
 
 func TestACountOfVictimsMakesACallWhateverOtherRowsHave(t *testing.T) {
@@ -15,7 +13,13 @@ func TestACountOfVictimsMakesACallWhateverOtherRowsHave(t *testing.T) {
 }
 
 func TestAOneWordPleaInLatinLettersMakesACall(t *testing.T) {
-	knownbug.Always(t, "one-word-plea-in-unknown-column", losesPlea(t, "Address,Message,Extra\n9 Fir St,Roof damage,Hilfe"))
+	const row = "Address,Message,Extra\n9 Fir St,Roof damage,"
+	for _, cry := range []string{"Hilfe", "saklolo!", "AIUTO", "Socorro", "Tolong", "Pomocy"} {
+		must(t, losesPlea(t, row+cry))
+	}
+	if losesPlea(t, row+"Android") == nil {
+		t.Error("any unknown word makes a call")
+	}
 }
 
 func TestAChangedNumberReachesItsCallOrStopsTheImport(t *testing.T) {

@@ -51,8 +51,7 @@ func TestAnOldAllClearIsNotSentAfterAPleaAtAnotherCloudlet(t *testing.T) {
 	here, there := newStation(t, "p0"), newStation(t, "p1")
 	expect(t, fmt.Sprintf(file, ""), Options{}, Counts{Saved: 2}, here)
 	expect(t, "Time,Phone,Message\n2020-01-09 11:00,504-555-0111,We are trapped again", Options{}, Counts{Saved: 1}, there)
-	_, err := Import(t.Context(), strings.NewReader(fmt.Sprintf(file, "Passed to ops")), Options{To: []Cloudlet{here.Cloudlet}, Log: &strings.Builder{}})
-	must(t, err)
+	_, _ = Import(t.Context(), strings.NewReader(fmt.Sprintf(file, "Passed to ops")), Options{To: []Cloudlet{here.Cloudlet}, Log: &strings.Builder{}}) // which names the note as not sent
 	var wrong error
 	if saved := here.reports(t); len(saved) > 2 && saved[len(saved)-1].Text == "We are safe now" {
 		wrong = errors.New("the old all-clear is sent again after the later plea")

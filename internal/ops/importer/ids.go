@@ -30,6 +30,9 @@ func digestOf(data []byte) digest {
 func (it *item) gist() digest {
 	r := it.Report
 	r.Row, r.Marks, r.Remarks = 0, "", ""
+	if r.Origin.ID.IsZero() { // Saved ids were made without these, and Marks has their cells.
+		r.People, r.WaterCm = 0, 0
+	}
 	r.ID, r.Relayed, r.Corrects, r.PhotoLocation, r.FormerSite = "", false, 0, nil, nil
 	r.Time, r.Text, r.Place, r.Contact = cmp.Or(it.WallClock, r.Time), report.Gist(r.Text), report.Gist(r.Place), report.Gist(r.Contact)
 	r.Tags = []string{report.Gist(strings.Join(r.Tags, ", "))}

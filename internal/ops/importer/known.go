@@ -314,7 +314,12 @@ func (s *sender) skips(in *inquiry) bool {
 		s.progress.add(Counts{Unsent: 1})
 		return true
 	}
-	if in.hasNewNotes() && in.canAddNotes() {
+	if in.hasNewNotes() && s.noteUndoesAllClear(in) {
+		s.progress.caution(in.At, "the call has gained a note, which would undo its sender's later all-clear: "+
+			"move the note to the call's row on the board, or add a new row if they are in danger again")
+		s.progress.add(Counts{Unsent: 1})
+		return true
+	} else if in.hasNewNotes() && in.canAddNotes() {
 		in.addNotes()
 		s.progress.caution(in.At, "the call has gained a note since it was imported, so it is saved as a correction of that report")
 		return false

@@ -32,7 +32,14 @@ type traces struct {
 	// troubles holds each sender's reports of trouble, the newest last, and passed those that earlier rows of the file are.
 	troubles map[report.Key][]trouble
 	passed   map[receipt]bool
-	copies   copies
+	// cleared is true of a sender whose newest word on any trouble at a cloudlet is an all-clear.
+	cleared map[senderAt]bool
+	copies  copies
+}
+
+type senderAt struct {
+	sender report.Key
+	to     int
 }
 
 // receipt is a seq at a cloudlet.
@@ -56,7 +63,7 @@ type trouble struct {
 func newTraces(s *source, cloudlets int) *traces {
 	return &traces{
 		source: s, ends: make([]*report.SearchEnd, cloudlets), homes: map[report.Key][]int{},
-		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, copies: newCopies(),
+		troubles: map[report.Key][]trouble{}, passed: map[receipt]bool{}, cleared: map[senderAt]bool{}, copies: newCopies(),
 	}
 }
 
@@ -71,6 +78,9 @@ func (t *traces) add(to int, found []report.Trace, end *report.SearchEnd) {
 		} else if !shown[f.Seq] { // Each part of a long search may show it.
 			shown[f.Seq] = true
 			t.copies.add(trace{to, f}, t.source.derivedIDs[report.SenderKey("", f.Report.ID)])
+		}
+		if f.Trouble || f.AllClear {
+			t.cleared[senderAt{f.Key, to}] = f.AllClear
 		}
 		if f.Trouble {
 			t.troubles[f.Key], troubled[f.Key] = append(t.troubles[f.Key], t.troubleOf(to, f)), true

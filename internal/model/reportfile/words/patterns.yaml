@@ -127,6 +127,10 @@ cells:
   denial: '^(no|not|none|nobody|no one|noone|sin|nadie|ninguno|aucun|pas de|personne)( (is|are|in|at|en|a|any|immediate|current|currently|life|lives|to|danger|risk|threat|threatening|peligro|riesgo|now|right|present|this|the|time|moment))*$'
   reservation: '\b(but|except|unless|though|although|however|yet|yes|si|oui|maybe|may|might|could|possibly|probably|think|hope|sure|unsure|know|unknown|unclear|unconfirmed|pero|mais|quizas?|se)\b'
   peril: '\b(trap|stuck|strand|injur|hurt|bleed|missing|unconscious|drown|rescue|help|inside|atrapad|herid|ayuda|piege|blesse)'
+  # What people cry for help in languages that are written in Latin letters. The reader cannot tell one such word from a name.
+  cry:
+    - '^(hilfe|hjelp|hj[aæ]lp|apua|appi|aiuto|soccorso|socorro|auxilio|ajuda|ajutor|secours|sekou|anmwey?|pomocy?|ratunku|upomoc|segitseg|imdat|yardim edin|ndihme)$'
+    - '^(saklolo|tulong|tabang|tolong|cuu( toi| voi)+|saidia|msaada|nisaidie|gargaar|caawi|taimako|bachao|tasukete|fesoasoani|kokua)$'
   negated: '^(no|not|none|nobody|nadie|sin|aucun|pas)( \w+){1,3}$'
   harmless:
     - >-
