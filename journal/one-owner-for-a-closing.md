@@ -13,7 +13,7 @@ an epoch's grace, a record of outages, a flag on overdue steps, and 64-bit sets 
 | A correction from elsewhere is never new | No | No, if the first cloudlet hears within the epoch | 0 |
 | The same, and the first cloudlet counts the new people who have *moved* | No | Yes, at once | 1 |
 
-The last was chosen, since the second hides a real fire: the first report is withdrawn, and the correction is not new. Lateness now does no harm. Before the first cloudlet hears, the report itself is new. Afterwards it counts as moved.
+The second row is the third with its count left out, which fails three tests. The last was chosen, since the second hides a real fire: the first report is withdrawn, and the correction is not new. Lateness now does no harm. Before the first cloudlet hears, the report itself is new. Afterwards it counts as moved.
 
 A second correction names only the first, which may have faded. So a family's later versions inherit the flag of its first. An [earlier attempt](bug-second-correction-lifts-closing.md) guessed from the window alone, and failed.
 
