@@ -36,6 +36,8 @@ type filled struct {
 	photosAfter int
 	// code is that of a receipt, as it was typed.
 	code string
+	// takesBack are the IDs of the page.BrokenOff that were ticked.
+	takesBack []string
 }
 
 // readForm fills f with as much as arrives, so that a failure can give the text
@@ -176,6 +178,10 @@ func (f *filled) set(name, value string) {
 		f.Drop = value != ""
 	case "photo", "hadphoto":
 		f.namedPhoto = f.namedPhoto || value != ""
+	default:
+		if id, ticked := strings.CutPrefix(name, page.TakeBack); ticked && len(f.takesBack) < maxVersions {
+			f.takesBack = append(f.takesBack, madeUp(id))
+		}
 	}
 }
 

@@ -79,6 +79,7 @@ func (h *handler) edit(f *filled, asSaved bool) (int, page.Form) {
 	status, form := h.again(f, err)
 	if f.Changed && err == nil {
 		form.Problem, form.Earlier = page.Changed, past.newest.Report.Text
+		form.BrokenOff = h.offerBranches(f, past.newest.Report.Reporter)
 	}
 	return status, form
 }
@@ -142,22 +143,6 @@ func (h *handler) submit(ctx context.Context, r *http.Request, f filled) (int, p
 	return h.again(&asPosted, result.Err)
 }
 
-// withdrawBranches takes back the reports that a correction's words made when they broke off. Their sender has no
-// receipt for them. One that says anything more or else than the correction stays, since it may be another person's.
-func (h *handler) withdrawBranches(ctx context.Context, f filled, reporter string) error {
-	f.photos, f.notes, f.Version, f.Photos = nil, nil, 0, 0
-	for _, f.ID = range strings.Fields(h.book.read(f.ID).Branches) {
-		past, err := h.historyOf(reporter, f.ID)
-		if err == nil && past.versions == 1 && h.book.read(f.ID).BrokeOff && isDraftOf(wordsOf(past.newest.Report), f.words()) {
-			err = h.saveVersion(ctx, reporter, report.Report{Withdraws: true}, &f, &past).Err
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // saveForm gives store.ErrConflict for a form that was sent before with other words or for another person,
 // and is not marked as their correction.
 func (h *handler) saveForm(ctx context.Context, r *http.Request, words report.Report, f *filled) (history, store.Result) {
@@ -202,7 +187,7 @@ func (h *handler) askIfCorrection(f *filled, past *history) (int, page.Page) {
 	}
 	f.Changed, f.Other = true, false
 	status, form := h.again(f, store.ErrConflict)
-	form.Earlier = past.newest.Report.Text
+	form.Earlier, form.BrokenOff = past.newest.Report.Text, h.offerBranches(f, past.newest.Report.Reporter)
 	form.HadPhoto = slices.ContainsFunc(f.photos, func(u *store.Upload) bool { return !slices.Contains(past.photos, u.Digest()) })
 	return status, form
 }

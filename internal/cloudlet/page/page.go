@@ -77,10 +77,18 @@ type Form struct {
 	HadPhoto bool
 	// Earlier is the saved text that this form would correct.
 	Earlier string
+	// BrokenOff are other reports that this form saved when its upload broke off. Their sender may take them back with the correction.
+	BrokenOff []BrokenOff
 	// Seat names a blank form, and changes when its device is handed on. Blank forms share an address, so Back may load
 	// a newer one, and a browser fills that with what was typed before if it has the same name and action.
 	Seat string
 }
+
+// BrokenOff is a report whose sender got no receipt. A form that takes it back posts TakeBack and its ID as a field's name.
+type BrokenOff struct{ ID, Text string }
+
+// TakeBack begins the name of such a field.
+const TakeBack = "takeback-"
 
 // Receipt says that a report is saved.
 type Receipt struct {

@@ -67,7 +67,7 @@ func TestLanguage(t *testing.T) {
 
 func TestEveryPageStandsAloneInEachLanguage(t *testing.T) {
 	for _, p := range []Page{
-		Form{Problem: Changed, Earlier: "x", Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
+		Form{Problem: Changed, Earlier: "x", BrokenOff: []BrokenOff{{"a", "y"}}, Fields: Fields{Version: 1, Photos: 1}}, Form{}, Receipt{Seq: 1, PhotoPath: "/1-a", Notes: []Message{PhotoNoRoom}},
 		Receipt{Fields: Fields{ID: "a"}, AskKind: true, AskWhere: true, AskDanger: true}, Receipt{Withdrawn: true}, AddPhoto{}, AddPhoto{Closed: true}, Missing{}, Closed{},
 		Receipt{Fields: Fields{ID: "a"}, Progress: Progress{IsCall: true, Code: "1-a"}}, Check{Problem: WrongCode, Notice: &call.Notice{Text: "x"}},
 		Check{Calls: []Checked{{Seq: 1}, {Seq: 2, Progress: Progress{IsCall: true, Left: true, Seen: true, Answers: []Answer{{Text: "x", Age: 1}}}}}},

@@ -35,6 +35,7 @@ phrases:
   Send as a new report, for someone else: Enviar como reporte nuevo, por otra persona
   Send as a new report: Enviar como reporte nuevo
   "Send as a correction: it replaces the report saved before": "Enviar como corrección: reemplaza el reporte guardado antes"
+  "This was also saved, when the connection broke. Take it back with my correction:": "Esto también se guardó cuando se cortó la conexión. Retirarlo con mi corrección:"
   Take back my earlier report: Retirar mi reporte anterior
   Send report: Enviar reporte
   Blank form for someone else: Formulario en blanco para otra persona

@@ -35,6 +35,7 @@ phrases:
   Send as a new report, for someone else: Envoyer comme nouveau signalement, pour quelqu'un d'autre
   Send as a new report: Envoyer comme nouveau signalement
   "Send as a correction: it replaces the report saved before": "Envoyer comme correction : cela remplace le signalement déjà enregistré"
+  "This was also saved, when the connection broke. Take it back with my correction:": "Ceci a aussi été enregistré quand la connexion a été coupée. Le retirer avec ma correction :"
   Take back my earlier report: Retirer mon signalement précédent
   Send report: Envoyer le signalement
   Blank form for someone else: Formulaire vierge pour quelqu'un d'autre

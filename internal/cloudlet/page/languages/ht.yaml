@@ -35,6 +35,7 @@ phrases:
   Send as a new report, for someone else: Voye l kòm yon nouvo rapò, pou yon lòt moun
   Send as a new report: Voye l kòm yon nouvo rapò
   "Send as a correction: it replaces the report saved before": "Voye l kòm koreksyon: l ap ranplase rapò ki te anrejistre anvan an"
+  "This was also saved, when the connection broke. Take it back with my correction:": "Sa a te anrejistre tou lè koneksyon an te koupe. Anile l ansanm ak koreksyon mwen an:"
   Take back my earlier report: Anile rapò mwen te voye anvan an
   Send report: Voye rapò a
   Blank form for someone else: Fòm vid pou yon lòt moun

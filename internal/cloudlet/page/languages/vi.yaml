@@ -35,6 +35,7 @@ phrases:
   Send as a new report, for someone else: Gửi làm báo cáo mới, cho người khác
   Send as a new report: Gửi làm báo cáo mới
   "Send as a correction: it replaces the report saved before": "Gửi làm bản sửa: thay thế báo cáo đã lưu trước đó"
+  "This was also saved, when the connection broke. Take it back with my correction:": "Nội dung này cũng đã được lưu khi mất kết nối. Rút lại nội dung này khi gửi bản sửa của tôi:"
   Take back my earlier report: Rút lại báo cáo trước của tôi
   Send report: Gửi báo cáo
   Blank form for someone else: Mẫu trống cho người khác
