@@ -37,7 +37,9 @@ A stub rides under the cursor of the calls, so it is committed once whatever cra
 
 ## The answer
 
-A yes is a correction with the form's tick, on every way in, so nothing downstream knows of questions. By SMS the correction holds all that the sender has written since, because the address may be in another text, and a yes may come hours later. No question is stored: the log says what an answer is about, so a restart forgets none.
+A yes is a correction with the form's tick, on every way in, so nothing downstream knows of questions. No question is stored on disk. After a restart a yes is about the sender's newest doubtful text, and a no counts only if there is just one.
+
+At first an SMS yes joined all the sender's texts into one call, so that it would have the address. A model tester showed the harm: "A tree is down at 45 Pine Road" moved the call there, and a grandmother's house vanished into her grandchild's row. The call is now only the text that was asked about, and the hubs relate the others to it. A no went to the oldest open text, which could clear a morning's plea by an afternoon's answer; it now goes to the one last asked about.
 
 Any text that begins with a yes counts as one, and only a bare "no" as a no. "Si el agua sube" thus makes a needless call, and "no power, no way out" stays listed.
 

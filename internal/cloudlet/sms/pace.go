@@ -46,3 +46,9 @@ func (p *pacer) allows(m message, sort sortOfReply, now time.Time) bool {
 	p.sent.Add(m.from, all)
 	return true
 }
+
+// lastAsked returns the ID of the last message from a number that got the question, or "".
+func (p *pacer) lastAsked(number string) string {
+	all, _ := p.sent.Peek(number)
+	return all[question].to
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // The sender of a message that is no call, and may be a plea, is asked whether a life is in danger. Their answer is saved as a
-// correction of that message, with the form's tick for a yes. Nothing is kept of the question: the log says what an answer is about.
+// correction of that message, with the form's tick for a yes. An answer is about the message that was last asked about.
 
 const (
 	// An answer is matched among the reports of the last answerFor, and at most the last mostSearched, searchStep at a time.
@@ -73,25 +73,26 @@ func (d *Desk) asAnswer(told report.Report) (report.Report, error) {
 		}
 	}
 	// A yes may also follow a no.
-	isOpen := func(text store.Saved) bool { return d.isDoubtful(text) || yes && text.Report.NoDanger }
-	first := slices.IndexFunc(earlier, isOpen)
-	if first < 0 {
+	open := slices.DeleteFunc(earlier, func(text store.Saved) bool { return !d.isDoubtful(text) && (!yes || !text.Report.NoDanger) })
+	lastAsked := d.pacer.lastAsked(told.Contact)
+	i := slices.IndexFunc(open, func(text store.Saved) bool {
+		return lastAsked != "" && (text.Report.ID == lastAsked || text.Report.CorrectsID == lastAsked)
+	})
+	// A restart forgets which was asked about. A yes is then about the newest, and a no counts only if there is just one.
+	if isPlain := yes || lastAsked == "" && len(open) == 1; i < 0 && isPlain {
+		i = len(open) - 1
+	}
+	if i < 0 {
 		return told, nil
 	}
-	asked := earlier[first]
-	if told.CorrectsID = asked.Report.ID; !yes {
-		told.NoDanger, told.Text, told.Remarks = true, asked.Report.Text, noRemark+told.Text
+	asked := &open[i].Report
+	if told.CorrectsID = asked.ID; !yes {
+		told.NoDanger, told.Text, told.Remarks = true, asked.Text, noRemark+told.Text
 		return told, nil
 	}
-	// The call has all that a crew needs, since the address may be in another text, and the yes may come much later.
-	var words []string
-	for _, text := range slices.Concat(earlier[first:], earlier[:first]) {
-		if asked.Received.Sub(text.Received) <= call.LeadIn {
-			words = append(words, text.Report.Text)
-		}
-	}
-	before := strings.Join(words, "\n")
-	told.Danger, told.Text = true, strings.ToValidUTF8(before[:min(len(before), max(report.MaxTextBytes-len(told.Text)-1, 0))], "")+"\n"+told.Text
+	// The sender's other texts may be about other places, so the hubs relate them to the call.
+	room := max(report.MaxTextBytes-len(told.Text)-1, 0)
+	told.Danger, told.Text = true, strings.ToValidUTF8(asked.Text[:min(len(asked.Text), room)], "")+"\n"+told.Text
 	return told, nil
 }
 

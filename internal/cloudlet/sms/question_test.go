@@ -19,14 +19,14 @@ func (d *Desk) texts(id int, text string) string {
 	return fromKannel(d, url.Values{"password": {secret}, "from": {"+15045550156"}, "id": {strconv.Itoa(id)}, "text": {text}}.Encode()).Body.String()
 }
 
-func TestAYesMakesACallOfAllThatItsSenderHasWritten(t *testing.T) {
+func TestAYesMakesACallOfTheTextThatWasAskedAbout(t *testing.T) {
 	for _, yes := range []string{"YES", "Sí!", "yes we are", "Wi", "Có", "1"} {
 		d, log := newDesk(t, config.Kannel)
 		doubtful := featuretest.Doubtful()[0]
 		if reply := d.texts(1, doubtful); !strings.Contains(reply, "Is a life in danger now?") {
 			t.Fatalf("%q gets %q", doubtful, reply)
 		}
-		d.texts(2, "12 Oak Street")
+		d.texts(2, "A tree is down at 45 Pine Road")
 		// The cloudlet restarts, and the gateway sends the answer twice.
 		d = New(config.SMS{Gateway: config.Kannel, Secret: secret}, log, builtIn, nil)
 		for range 2 {
@@ -35,7 +35,7 @@ func TestAYesMakesACallOfAllThatItsSenderHasWritten(t *testing.T) {
 			}
 		}
 		saved, _ := log.Get(3)
-		if got := saved.Report; log.Head() != 3 || !got.Danger || got.Corrects != 1 || got.Text != doubtful+"\n12 Oak Street\n"+yes {
+		if got := saved.Report; log.Head() != 3 || !got.Danger || got.Corrects != 1 || got.Text != doubtful+"\n"+yes {
 			t.Errorf("of %d reports, the third is %+v", log.Head(), got)
 		}
 	}
@@ -68,6 +68,29 @@ func TestWhatElseMayFollowTheQuestion(t *testing.T) {
 		}
 	}
 }
+
+func TestANoIsOnlyAboutTheTextThatWasLastAskedAbout(t *testing.T) {
+	for name, c := range map[string]struct {
+		between, before func(*Desk)
+		corrects        uint64
+	}{
+		"the second came too soon to be asked about": {func(*Desk) {}, func(*Desk) {}, 1},
+		"each was asked about":                       {forgetPauses, func(*Desk) {}, 2},
+		"the cloudlet has restarted since":           {func(*Desk) {}, forgetPauses, 0},
+	} {
+		d, log := newDesk(t, config.Kannel)
+		d.texts(1, featuretest.Doubtful()[0])
+		c.between(d)
+		d.texts(2, featuretest.Doubtful()[1])
+		c.before(d)
+		d.texts(3, "no")
+		if no, _ := log.Get(3); no.Seq != 3 || no.Report.Corrects != c.corrects {
+			t.Errorf("%s: it is saved as %+v", name, no.Report)
+		}
+	}
+}
+
+func forgetPauses(d *Desk) { d.pacer = newPacer() }
 
 func TestEachReplyFitsOneMessage(t *testing.T) {
 	for language := range phrasebooks {
