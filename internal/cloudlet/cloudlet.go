@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -55,7 +56,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 		open = store.OpenMirrored
 	}
 	token := status.Token(cfg.Token)
-	health := &health{id: cfg.ID, amended: amended, stage: releases, limiter: newcomer.New(cfg.Gateways, token.Opens)}
+	health := &health{id: cfg.ID, instance: rand.Uint64(), amended: amended, stage: releases, limiter: newcomer.New(cfg.Gateways, token.Opens)}
 	pleas := &pleaSorter{rules: health.rules.Load, hasCalled: health.hasCalled}
 	log, err := open(cfg.Dir, store.WithProducer(cfg.ID), store.WithPleas(pleas.isPlea), store.WithSize(cfg.Disk.Bytes()),
 		store.WithWitness(cfg.Witness, config.ClusterID(cfg.Cluster, cfg.HubKeys)+"/"+cfg.ID), store.WithSite(cfg.Site, cfg.MovedFrom))

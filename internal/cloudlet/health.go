@@ -29,7 +29,9 @@ const overdueEpochs = 2
 
 // health is what the parts of a cloudlet show of themselves.
 type health struct {
-	id       string
+	id string
+	// instance tells this run of the cloudlet from a clone of it.
+	instance uint64
 	log      *store.Store
 	keeper   *mirror.Keeper // nil without a mirror
 	dialer   *link.Dialer

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,9 +28,6 @@ import (
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
 )
-
-// instance tells this process from a clone of it.
-var instance = rand.Uint64()
 
 // diskPause is the time between attempts at a question, while the disk fails.
 const diskPause = 500 * time.Millisecond
@@ -135,7 +131,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	}
 
 	identity, lacking := u.log.Identity()
-	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: instance, Resumed: u.resumable()}
+	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: u.health.instance, Resumed: u.resumable()}
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
