@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -27,6 +28,8 @@ type backbone struct {
 	// minority lets only one hub at a time be without its data, or the right time.
 	minority sync.Mutex
 	ends     map[string]end
+	// delay is the time that bytes take from one hub to another.
+	delay time.Duration
 }
 
 // end is a hub's place, and where it listens for the others.
@@ -97,7 +100,7 @@ func (b *backbone) open(ctx context.Context, at string, to end, callers ...end) 
 	}
 	b.listeners = append(b.listeners, listener)
 	isCutOff := func(e end) bool { return b.isolated[e.place].Load() > 0 }
-	go relay(listener, func() string { return to.address }, func() {
+	go relay(listener, func() string { return to.address }, b.delay, func() {
 		for healed := b.healed.Load(); ctx.Err() == nil && (isCutOff(to) || slices.ContainsFunc(callers, isCutOff)); healed = b.healed.Load() {
 			select {
 			case <-*healed:
@@ -114,7 +117,7 @@ func (b *backbone) close() {
 	}
 }
 
-func relay(listener net.Listener, address func() string, awaitWay func()) {
+func relay(listener net.Listener, address func() string, delay time.Duration, awaitWay func()) {
 	for {
 		near, err := listener.Accept()
 		if err != nil {
@@ -125,13 +128,13 @@ func relay(listener net.Listener, address func() string, awaitWay func()) {
 			near.Close()
 			continue
 		}
-		go forward(near, far, awaitWay)
-		go forward(far, near, awaitWay)
+		go forward(near, delayed(far, delay), awaitWay)
+		go forward(far, delayed(near, delay), awaitWay)
 	}
 }
 
 // forward holds bytes back during a cut, as TCP would, and tells neither end.
-func forward(from, to net.Conn, awaitWay func()) {
+func forward(from io.Reader, to io.WriteCloser, awaitWay func()) {
 	defer to.Close()
 	for buffer := make([]byte, 4<<10); ; {
 		n, readErr := from.Read(buffer)

@@ -31,7 +31,7 @@ func (g *rig) openPlaces(ctx context.Context, spec Cluster, c *cluster.Cluster) 
 			return err
 		}
 		g.backbone.listeners, p.http = append(g.backbone.listeners, listener), listener.Addr().String()
-		go relay(listener, func() string { return strings.TrimPrefix(p.holder.Load().URL, "http://") }, func() {})
+		go relay(listener, func() string { return strings.TrimPrefix(p.holder.Load().URL, "http://") }, 0, func() {})
 		packets, err := net.ListenPacket("udp", "127.0.0.1:0")
 		if err != nil {
 			return err

@@ -47,6 +47,8 @@ type Cluster struct {
 	Apart bool
 	// Next is a second build. It adds upgrades to that and back, hubs that are replaced, and the rest of upkeepKinds.
 	Next string
+	// HubRoundTrip is that between any two hubs.
+	HubRoundTrip time.Duration
 	// LongestFault, unless it is 0, bounds the length that a fault is planned with.
 	LongestFault time.Duration
 	// Only, unless it is nil, lists the planned faults that are inflicted, by their history.Fault.Number.
@@ -175,6 +177,7 @@ func (g *rig) start(ctx context.Context, spec Cluster, load Load) (*cluster.Clus
 	if err != nil {
 		return nil, err
 	}
+	g.backbone.delay = spec.HubRoundTrip / 2
 	if err := errors.Join(g.backbone.interpose(ctx, c.Hubs), g.openPlaces(ctx, spec, c)); err != nil {
 		return nil, err
 	}

@@ -45,8 +45,8 @@ type Choices struct {
 	Only []int
 }
 
-// Features are those of a torture that a scenario may have or lack.
-var Features = []string{"apart", "shared", "detours", "districts", "splits"}
+// Features are those of a torture that a scenario may have or lack. With "far", the hubs are as far from one another as from the cloudlets.
+var Features = []string{"apart", "shared", "detours", "districts", "splits", "far"}
 
 // Check says what is wrong with the choices.
 func (c Choices) Check() error {
@@ -83,6 +83,9 @@ func (c Choices) Draw(seed uint64) Scenario {
 			Seed: seed, For: length, Rate: float64(cmp.Or(c.Reports, UsualReports)) / epoch.Seconds(),
 			Stretch: c.Stretch, Denials: 0.04, Splits: has["splits"], Districts: has["districts"],
 		},
+	}
+	if has["far"] {
+		s.Cluster.HubRoundTrip = s.Cluster.RoundTrip
 	}
 	if c.Faults == nil {
 		s.Cluster.Faults = torture.SimulatedFaultKinds()

@@ -38,6 +38,7 @@ func watchMemory(rt Runtime, length time.Duration, keep string) *memory {
 		for began := time.Now(); len(m.bytes) < weighings; {
 			time.Sleep(length / weighings)
 			rt.Collect()
+			rt.Collect() // The second one empties the pools.
 			var bytes int64
 			rt.Outside(func() {
 				if bytes = nodesHeap(); keep != "" {
@@ -79,8 +80,8 @@ func nodesHeap() (bytes int64) {
 	return bytes
 }
 
-// notNodes names the functions whose allocations are the simulator's. The last are for pools, which a simulation never empties.
-var notNodes = []string{"lab/torture.", "lab/history.", "ops/netem.", "host.(*World).Call", "inside.watchMemory", "sync.(*Pool).Get", "http.newBufio", "runtime.malg"}
+// notNodes names the functions whose allocations are the simulator's. The last is for goroutines, which Go never frees.
+var notNodes = []string{"lab/torture.", "lab/history.", "ops/netem.", "host.(*World).Call", "inside.watchMemory", "runtime.malg"}
 
 func isSimulators(pc uintptr) bool {
 	name := runtime.FuncForPC(pc).Name()

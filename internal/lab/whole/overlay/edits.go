@@ -71,7 +71,6 @@ func hashWithoutAddresses(file string) edit {
 var collector = []edit{
 	after("runtime/mgc.go", "func (t gcTrigger) test() bool {", "if t.kind == gcTriggerHeap { simCollect() }; if t.kind != gcTriggerCycle { return false }"),
 	instead("runtime/mgcscavenge.go", "func (s *scavengerState) wake() {", "return"),
-	instead("sync/pool.go", "func poolCleanup() {", "return"),
 	instead("runtime/mfinal.go", "func SetFinalizer(obj any, finalizer any) {", "return"),
 	instead("runtime/mcleanup.go", "func AddCleanup[T, S any](ptr *T, cleanup func(S), arg S) Cleanup {", "return Cleanup{}"),
 }

@@ -1,0 +1,48 @@
+# The whole system, from a seed
+
+## The problem
+
+Only the rounds could be replayed. A torture of real processes took 7 to 30 minutes, and its failures ended as "not traced". It could not cut power or fill a disk, and its epochs lasted 1 to 5 s, so it never saw what a budget of 12,000 bytes means in five minutes.
+
+## Where to put the seam
+
+| Option | For | Against |
+|---|---|---|
+| Stock Go, in `testing/synctest` | No change to Go | Six runs of one seed all differed. A sync under a mutex stops the virtual clock |
+| A host as a parameter of `hub.Run` and `cloudlet.Run`, with a changed runtime | Explicit. A prototype needed 53 lines for the network alone | A power cut must reach 107 files that call `os`, and bbolt, Pebble and Raft's store. A wrong clock must reach 349 calls of `time.Now`, and a logger 280 calls. Each new call could bypass it in silence. A crash or a pause still needs the runtime |
+| **The host at the system call,** inherited by each goroutine | No line of the product knows of it. The supervisor, the link emulator and the operator's commands run as they are, so there is one torture | The overlay is larger, and fits one version of Go |
+
+The first plan was the parameter. The runtime had to be changed in any case, and once a goroutine knows its process, the rest is a small Linux: about 1,400 lines for some 60 calls. A call that it lacks crashes the node with its number, so nothing is bypassed.
+
+Only one line of product logic had to move: a package-level lock that was held over a sync. Pebble keeps a package-level list of locked files, which outlives a killed process, so the simulator gives it a lock without that list.
+
+## What it took to replay
+
+| Source of difference | Remedy |
+|---|---|
+| The runtime's own goroutines share the run queue | The simulation has a queue of its own. The seed decides whether a woken goroutine goes first |
+| Maps with pointer keys iterate by address, once they have over eight entries | Each address gets a number when it is first hashed, until its object is freed. This probably is why the prototype's runs differed with 50 cloudlets and not with five; the prototype was not run again to confirm it |
+| Emptying a map draws a random number, and the list of mapped files empties or not by address | A map's seed uses up no number. One of seven seeds differed before this change, and none since. The cause is inferred from the code |
+| The collector preempts goroutines, and empties pools | It runs while all else stands still. Pools are never emptied, and finalizers never run |
+
+Wrong guesses:
+
+- **Give all pointers one hash.** Such maps seemed small. The glossary has one with tens of thousands of pairs, whose table then split without end.
+- **Collect only between two instants.** The judge and `crest verify` take no virtual time, and allocated over 1.5 GB in one.
+- **Let a killed node unwind with failing calls.** It was not built: the old process would read its successor's files through its mappings. A killed goroutine is now taken out of its wait queues and freed, so its heap goes too. A timer that it has set holds some memory until it fires.
+
+## True epochs
+
+The torture's clients poll ten times a second, which was made for epochs of 5 s. They now slow down in proportion, but for the ten seconds after each cut. That first blamed a hub for 19 s: a second revision had overtaken the first within 23 ms, and the next sweep came late. A reader now sweeps at once if it has skipped a revision.
+The relay that isolates a hub polled once for each held connection, and took a fifth of the CPU in a cut of 15 minutes. It now waits for the cut's end.
+
+The rest of the cost is flat, and mostly the nodes' own polling and heartbeats: about 0.3 CPU-s a virtual minute with one hub, and 0.9 with three, on a machine with twice as many busy threads as cores.
+
+## What the judge had to learn
+
+Power cuts and full disks were new to it, and each broke a check on behaviour that is meant:
+
+- A cloudlet that reboots twice without a link cannot place an epoch's end. It is missing from that ranking, and later rankings name the cut before. The judge allows that only after such a fault, only downwards, and only if no ranking of that epoch counts the cloudlet.
+- A hub whose own disk is full stops with an error, and starts again. The judge allows that error, at that hub, and no panic.
+
+The torture had no client that could show a site's boat going wrong, so it gained two faults: `boat-after-closing` and `two-boats`.
