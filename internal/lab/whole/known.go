@@ -3,26 +3,45 @@ package whole
 import (
 	"regexp"
 	"slices"
+	"strconv"
+	"time"
 
 	"crest/internal/lab/history"
+	"crest/internal/lab/torture"
 )
 
 // knownBug is a bug that seeds still run into. Its name is that in docs/known-issues.md.
 type knownBug struct {
 	name    string
 	promise history.Promise
-	// detail matches the violations that it causes, and after lists kinds of faults, one of which the run must have had.
-	detail *regexp.Regexp
-	after  []string
+	// detail matches the violations that it may cause, and explains decides from that match's groups.
+	detail   *regexp.Regexp
+	explains func(groups []string) bool
 }
 
-var knownBugs = []knownBug{}
+var countedClone = regexp.MustCompile(`which ended at (\S+), counts p(\d+), which was cloned at (\S+)$`)
 
-// KnownBug returns the name of the open bug that explains one of the outcome's violations, or "".
-func (o Outcome) KnownBug(v history.Violation) string {
+var knownBugs = []knownBug{
+	{name: "clone-on-a-full-link", promise: history.Lost, detail: countedClone, explains: func(groups []string) bool {
+		cloudlet, _ := strconv.Atoi(groups[2]) // It is all digits.
+		return torture.HasLeastBudget(cloudlet) && between(groups[3], groups[1]) < TrueEpoch
+	}},
+	{name: "clone-until-a-keep-alive", promise: history.Lost, detail: countedClone, explains: func(groups []string) bool {
+		return between(groups[3], groups[1]) < 25*time.Second+history.NoticeClone
+	}},
+}
+
+// between returns the time from one of the judge's times of day to the next.
+func between(from, to string) time.Duration {
+	first, _ := time.Parse(time.TimeOnly, from) // The judge has written them.
+	second, _ := time.Parse(time.TimeOnly, to)
+	return (second.Sub(first) + 24*time.Hour) % (24 * time.Hour)
+}
+
+// KnownBug returns the name of the open bug that explains a violation, or "".
+func KnownBug(v history.Violation) string {
 	for _, bug := range knownBugs {
-		hadCause := bug.after == nil || slices.ContainsFunc(o.Faults, func(f history.Fault) bool { return slices.Contains(bug.after, f.Kind) })
-		if v.Promise == bug.promise && bug.detail.MatchString(v.Detail) && hadCause {
+		if groups := bug.detail.FindStringSubmatch(v.Detail); v.Promise == bug.promise && groups != nil && bug.explains(groups) {
 			return bug.name
 		}
 	}
@@ -31,7 +50,7 @@ func (o Outcome) KnownBug(v history.Violation) string {
 
 // Unexplained returns the violations that no open bug explains.
 func (o Outcome) Unexplained() []history.Violation {
-	return slices.DeleteFunc(slices.Clone(o.Violations), func(v history.Violation) bool { return o.KnownBug(v) != "" })
+	return slices.DeleteFunc(slices.Clone(o.Violations), func(v history.Violation) bool { return KnownBug(v) != "" })
 }
 
 // Failed reports whether the run has no verdict, or shows a bug that is not known.
