@@ -74,3 +74,17 @@ The first and last of these were [narrowed later](bug-withdrawal-leaves-resent-r
 - Names are told in order, within a sixteenth of each budget. On 12 KB that is about 30 an epoch, so a flood of strays delays true ones there.
   The hubs hold 1,024 claims for a cloudlet, and give up the oldest beyond that, or after a week.
 - A report that was sent to two cloudlets counts at both, and a correction at one of those two replaces only that one's.
+
+## A carrier's own corrections waited behind its copies
+
+The recorder, with only carrying, kills and cuts (seed 9102), ended with four corrected reports still standing. One correction was over five minutes old, at 10 s epochs.
+It was at p04, which had a budget of 12,000 bytes and 1,082 copies, and was still writing notes in the run's last second. None of its own corrections had taken effect in the last seven minutes.
+Claims went out in the order of their origins, so the copies from p00 to p03 always came first, and the log was not read on while any claim waited.
+
+A cloudlet now claims its own versions first, and reads on unless 1,024 wait (`strays.TestACarriersOwnCorrectionWaitsBehindNoCopies`).
+The same seed then raised no flag. That is weak evidence, since its timing differed and p04 got only 351 copies. On 12,000 bytes, a correction still took up to 28 epochs in that run.
+
+## A flood of corrections
+
+A cloudlet kept only the latest 16,384 claims that a leader had given up, so a flood could push a true withdrawal out for good. It now keeps all, and posts them to the next leader only while no newer claim waits.
+A leader still keeps only 65,536 endings for a cloudlet that is away.

@@ -223,3 +223,21 @@ func TestACorrectionThatWasGivenUpOutlastsAFloodAndHoldsUpNoNewOne(t *testing.T)
 	f.must(err)
 	f.want(roaming.MaxClaims - 1)
 }
+
+// Their own cloudlet claims the copies too, once it has a link. Nobody else knows of the carrier's own correction.
+func TestACarriersOwnCorrectionWaitsBehindNoCopies(t *testing.T) {
+	f := newFleet(t, t.TempDir(), t.Cleanup, 2)
+	home, carrier := f.sites[0], f.sites[1]
+	var strays []store.Submission
+	for i := range 100 {
+		strays = append(strays, store.Submission{Report: &report.Report{Reporter: fmt.Sprint("phone", i), CorrectsID: "x", Withdraws: true}})
+	}
+	home.desk.log.SaveAll(t.Context(), strays)
+	f.carry(home, carrier)
+	f.up(carrier)
+	own := f.send(carrier, version("b", "a"))
+	claims, _, err := carrier.desk.next(false)
+	if f.must(err); len(claims) == 0 || claims[0].Version.Origin != own {
+		t.Errorf("it next claims %+v", claims)
+	}
+}

@@ -129,7 +129,7 @@ func (d *Desk) next(fromTheStart bool) (claims []roaming.Claim, more bool, err e
 		}
 		d.retries, more = d.retries[:older], true
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(d.changed), report.OriginID.Compare) {
+	for _, id := range slices.SortedFunc(maps.Keys(d.changed), d.ownFirst) {
 		if len(d.queue) >= claimsAtOnce {
 			break
 		}
@@ -140,6 +140,17 @@ func (d *Desk) next(fromTheStart bool) (claims []roaming.Claim, more bool, err e
 	taken := min(len(d.queue), claimsAtOnce)
 	claims, d.queue = d.queue[:taken:taken], d.queue[taken:]
 	return claims, more, nil
+}
+
+// ownFirst puts copies last, since their own cloudlets claim them too.
+func (d *Desk) ownFirst(a, b report.OriginID) int {
+	switch own := d.log.Producer(); {
+	case a.Producer == own && b.Producer != own:
+		return -1
+	case a.Producer != own && b.Producer == own:
+		return 1
+	}
+	return a.Compare(b)
 }
 
 // enqueue adds the claims of a changed version's family, unless this link has carried each as it is now.
@@ -197,13 +208,15 @@ func (d *Desk) claimOf(f localFamily, v *report.Report, grown bool) roaming.Clai
 	return c
 }
 
-// scan notes each new correction, and each new report that is awaited.
+// scan notes each new correction, and each new report that is awaited. It pauses while many wait for the link.
 func (d *Desk) scan() (more bool, err error) {
 	through := min(d.log.Head(), d.scanned+scanChunk)
-	if through <= d.scanned || len(d.changed) > 0 {
+	if through <= d.scanned || len(d.changed) >= scanChunk {
 		return through > d.scanned, nil
 	}
-	d.keep()
+	if len(d.changed) == 0 {
+		d.keep()
+	}
 	var due []roaming.Ending
 	err = d.log.Scan(d.scanned, through, func(saved store.Saved) error {
 		r := &saved.Report
