@@ -147,3 +147,15 @@ func TestABookOfTheLastReleaseStillPlacesCalls(t *testing.T) {
 		}
 	}
 }
+
+func TestANumbersOtherPartsCountInAnyColumn(t *testing.T) {
+	path := bookOf(t, t.TempDir(), "number,c1,street,city,lat,lon\n1 500,,Oak St,City of Dunlow,29,-90\n120,A,Elm St,Dunlow,29,-90\n120,,County Road 12,Dunlow,29,-90\n")
+	for text, isDrawn := range map[string]bool{
+		"1500 Oak St, Dunlow": true, "120A Elm St": true, "120 County Road 12": true,
+		"1 Oak St": false, "120B Elm St": false, "120 County Road 12 1/2": false, "120 County Road 12.5": false,
+	} {
+		if at := located(t, path, callOf("We are trapped at "+text), nil); (at != geo.Point{}) != isDrawn {
+			t.Errorf("%q is at %v", text, at)
+		}
+	}
+}

@@ -62,6 +62,8 @@ var (
 	// leads and trails match the name of a column that says on which side of the street's name its words go.
 	leads  = regexp.MustCompile(`\bpre|pre(dir|typ|fix)`)
 	trails = regexp.MustCompile(`\bpos|post|suf`)
+	// thousands matches a number that a spreadsheet has grouped.
+	thousands = regexp.MustCompile(`^(\d{1,3})[ ,.](\d{3})$`)
 	// flat matches the end of an address from its flat on.
 	flat = regexp.MustCompile(`(?i)( *#| (apt|apartment|unit|suite|ste|lot|room|bldg|trlr)\b\.? *#?(\w?\d\w*|\w)\b).*`)
 	// numbered parts an address into its number, that number's fraction or letter, and its street.
@@ -80,13 +82,13 @@ type address struct {
 func addressIn(row table.Row) (a address) {
 	cells := row.Cells
 	for _, town := range append([]table.Cell{cells[townField]}, cells[townField].Rivals...) {
-		if name := townOf(tokensOf(town.Text)); town.Filled() && name != "unincorporated" && !slices.Contains(a.towns, name) {
+		if name := withoutTownSort(townOf(tokensOf(town.Text))); town.Filled() && name != "unincorporated" && !slices.Contains(a.towns, name) {
 			a.towns = append(a.towns, name)
 		}
 	}
 	a.state, a.postcode = stateAtStart(cells[stateField].Text), postcode.FindString(cells[postcodeField].Text)
 	whole := a.readWhole(cells[wholeField].Text)
-	number := numbered.FindStringSubmatch(strings.Join(strings.Fields(cells[numberField].Text), " "))
+	number := numbered.FindStringSubmatch(thousands.ReplaceAllString(strings.Join(strings.Fields(cells[numberField].Text), " "), "$1$2"))
 	if number != nil && cells[streetField].Filled() {
 		if a.street = joinParts(cells); a.number == number[1] && holds(whole, a.street) {
 			a.street = whole
@@ -98,8 +100,16 @@ func addressIn(row table.Row) (a address) {
 	if cells[partField].Filled() {
 		a.part = cmp.Or(a.part, " "+cells[partField].Text)
 	}
-	a.part, a.street = cmp.Or(a.part, fractionIn(row)), withStrayParts(a.street, row)
+	a.part, a.street = cmp.Or(a.part, partIn(row)), withStrayParts(a.street, row)
 	return a
+}
+
+// withoutTownSort gives "City of Dunlow" as its people write it.
+func withoutTownSort(town string) string {
+	for _, sort := range []string{"city of ", "town of ", "village of "} {
+		town = strings.TrimPrefix(town, sort)
+	}
+	return town
 }
 
 // readWhole takes the number from a whole address, and whatever else the row's other cells lack. It returns the street.

@@ -20,7 +20,8 @@ type mention struct {
 //nolint:misspell // Spanish and French
 var (
 	// sentenceEnd spares the stop of a short word such as "St." or "Apt.", and of a longer one before a number.
-	sentenceEnd = regexp.MustCompile(`(?s)([\pL\d]{5}|\b(?i:road|lane)|\d{4})\.(\s.*)?$|[!?;—].*`)
+	sentenceEnd    = regexp.MustCompile(`(?s)([\pL\d]{5}|\b(?i:road|lane)|\d{4})\.(\s.*)?$|[!?;—].*`)
+	startsFraction = regexp.MustCompile(`^(` + fraction + `|\.\d)`)
 	// numberWords stand between a street and a house's number.
 	numberWords = strings.Fields("no num numero nro n de del la el")
 	// endsAName has words that cannot go on with a street's name.
@@ -104,6 +105,7 @@ func (b *book) readStreet(m mention) (s street, tail string, ok bool) {
 	if added := end - len(m.words); added > 0 {
 		clause = clause[token.FindAllStringIndex(clause, added)[added-1][1]:]
 	}
+	m.doubtful = m.doubtful || !m.numberIsLast && isNumber(words[end-1]) && startsFraction.MatchString(clause) // "County Road 12 1/2"
 	return streetOf(words[:end]), clause + "," + rest, !m.doubtful
 }
 

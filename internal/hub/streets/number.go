@@ -15,6 +15,7 @@ const (
 
 var (
 	isFraction    = regexp.MustCompile(`^` + fraction + `$`)
+	oneLetter     = regexp.MustCompile(`^ ?` + letter + `$`)
 	numberAndPart = regexp.MustCompile(`\b(\d+(?:-\d+)??)(` + fraction + `|` + letter + `\b)`)
 	oneSpelling   = strings.NewReplacer("½", "1/2", ".5", "1/2", "¼", "1/4", "¾", "3/4", " ", "", "-", "")
 )
@@ -26,9 +27,7 @@ func exactNumber(number, part string) string {
 	return strings.TrimSpace(number + " " + strings.ToLower(oneSpelling.Replace(part)))
 }
 
-func isLetter(part string) bool {
-	return part != "" && !isFraction.MatchString(" "+strings.TrimSpace(part)) && !isFraction.MatchString(part)
-}
+func isLetter(part string) bool { return oneLetter.MatchString(part) }
 
 // listedNumbers returns the numbers under which a book has a house.
 func listedNumbers(number, part string) []string {
@@ -71,10 +70,11 @@ func partAmong(cells []string) string {
 	return ""
 }
 
-// fractionIn returns the fraction that has a column of its own, whatever its name, or nothing.
-func fractionIn(row table.Row) string {
-	for _, cell := range row.All {
-		if len(cell.Text) <= len("1/2") && isFraction.MatchString(" "+cell.Text) {
+// partIn returns the fraction that has a column of its own, whatever its name, or the letter in the unknown column after the number's, or nothing.
+func partIn(row table.Row) string {
+	for i, cell := range row.All {
+		followsNumber := i > 0 && row.All[i-1].Column == row.Cells[numberField].Column && !isOfAField(cell, row)
+		if len(cell.Text) <= len("1/2") && isFraction.MatchString(" "+cell.Text) || followsNumber && isLetter(cell.Text) && directions[fold(cell.Text)] == "" {
 			return " " + cell.Text
 		}
 	}

@@ -39,7 +39,7 @@ var (
 	// keepers number their roads, each by itself.
 	keepers = spellings("state county=co,cty,cnty township=twp,twsp,tr parish private=pvt farm=fm ranch=rm forest us interstate town")
 	// variants make another street of the name that they stand beside.
-	variants = spellings("extension=ext,extn,extended spur bypass=byp business=bus alternate=alt connector=conn frontage service=svc access " +
+	variants = spellings("extension=ext,extn,extended spur cutoff bypass=byp business=bus alternate=alt connector=conn frontage service=svc access " +
 		"old new upper lower little prolongacion=prol")
 	otherWords = spellings("saint=sainte,ste mount=mt fort=ft heights=hts springs=spgs creek=crk point=pt lake=lk center=ctr,centre junction=jct junior=jr " +
 		"1st=first 2nd=second 3rd=third 4th=fourth 5th=fifth 6th=sixth 7th=seventh 8th=eighth 9th=ninth 10th=tenth")
@@ -53,12 +53,22 @@ var (
 	numberSign = regexp.MustCompile(`(?i)\b((?:state|county|co|township|twp|parish|private|pvt|farm|forest)\.? (?:road|rd)|highway|hwy|route|rte)\.? *(?:#|no\b\.?) *(\d)`)
 )
 
-func withoutNumberSigns(text string) string { return numberSign.ReplaceAllString(text, "$1 $2") }
+func withoutNumberSigns(text string) string {
+	if !strings.ContainsAny(text, "0123456789") {
+		return text
+	}
+	return numberSign.ReplaceAllString(text, "$1 $2")
+}
 
 // fold gives a token in lower case, without accents or apostrophes.
 func fold(word string) string { return strings.ReplaceAll(table.Words(word), " ", "") }
 
+const plainLetters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+
 func tokensOf(text string) (words []string) {
+	if strings.Trim(text, plainLetters+" ") == "" { // as nearly all of a file's cells are
+		return strings.Fields(strings.ToLower(text))
+	}
 	for _, word := range token.FindAllString(text, -1) {
 		words = append(words, fold(word))
 	}

@@ -2,6 +2,9 @@ package reportfile
 
 import (
 	"regexp"
+	"strconv"
+
+	"golang.org/x/text/unicode/norm"
 
 	"crest/internal/base/table"
 	"crest/internal/model/plight"
@@ -31,12 +34,17 @@ func (g *guesser) guessAmounts() {
 
 func (d *draft) readAmounts() {
 	for _, e := range d.entries {
-		d.setAmount(e.rule.Gives, e.Text)
+		if e.rule.Gives != "" {
+			d.setAmount(e.rule.Gives, e.Text)
+		}
 	}
 }
 
-// setAmount ignores a cell that is no number, and any other name than People and WaterCm.
+// setAmount takes People or WaterCm, and ignores a cell that is no number.
 func (r *Row) setAmount(name, cell string) {
+	if n, isNumber := table.Number(norm.NFKC.String(cell)); isNumber {
+		cell = strconv.FormatFloat(n, 'f', -1, 64)
+	}
 	switch name {
 	case People:
 		r.People = max(r.People, report.Amount(cell, plight.MostPeople))

@@ -31,7 +31,10 @@ func (c *candidate) holdsProse() bool {
 
 // holdsPositions takes two whole numbers for a range, or for a number with a decimal comma.
 func (c *candidate) holdsPositions() bool {
-	return c.most(func(cell string) bool { return strings.ContainsAny(cell, ".°+") && isPosition(cell) })
+	return c.most(func(cell string) bool {
+		_, isNumber := table.Number(cell) // as 4.0E+01 is
+		return !isNumber && strings.ContainsAny(cell, ".°+") && isPosition(cell)
+	})
 }
 
 var fineDegrees = regexp.MustCompile(`^-?([1-9]\d?|1[0-7]\d)[.,]\d{4,}$`)

@@ -42,7 +42,9 @@ func (b builder) ownRow(in table.Row) *Row {
 	r := b.build(&Row{At: in.At}, in.Cells)
 	r.Err = cmp.Or(err, r.Err)
 	for _, cell := range in.All {
-		r.setAmount(cell.Column, cell.Text)
+		if cell.Column == People || cell.Column == WaterCm {
+			r.setAmount(cell.Column, cell.Text)
+		}
 	}
 	if slices.ContainsFunc(in.All, isCloudletsNote) {
 		r.fail(json.Unmarshal([]byte(in.Object), &r.Report))

@@ -36,7 +36,7 @@ func TestALayerThatIsPublishedAgainAddsOnlyItsNewFeatures(t *testing.T) {
 
 func TestAHeadCountIsSavedAndACorrectedOneReachesItsCall(t *testing.T) {
 	for _, file := range []string{
-		"phone,message,people\n504-555-0181,We are trapped,40", "Phone,Message,Number of People\n504-555-0181,We are trapped,40.0",
+		"phone,message,people\n504-555-0181,We are trapped,40", "Phone,Message,Number of People\n504-555-0181,We are trapped,40.0", "text,headcount\nWe are trapped,４０",
 		`{"text":"We are trapped","people":40}`, `{"producer":"p0","received":"2020-01-09T09:00:00Z","text":"We are trapped","people":40}`,
 	} {
 		if got, _, err := preview(t, file, Options{}); err != nil || got[0].People != 40 {
