@@ -86,19 +86,31 @@ func (d *Desk) asAnswer(told report.Report) (report.Report, error) {
 		return told, nil
 	}
 	asked := &open[i].Report
+	if told.Danger = yes; yes && d.namesAnotherPlace(&told, asked) {
+		return told, nil // It is a call by itself, since one row cannot be in two places.
+	}
 	if told.CorrectsID = asked.ID; !yes {
 		told.NoDanger, told.Text, told.Remarks = true, asked.Text, noRemark+told.Text
 		return told, nil
 	}
 	// The sender's other texts may be about other places, so the hubs relate them to the call.
 	room := max(report.MaxTextBytes-len(told.Text)-1, 0)
-	told.Danger, told.Text = true, strings.ToValidUTF8(asked.Text[:min(len(asked.Text), room)], "")+"\n"+told.Text
+	told.Text = strings.ToValidUTF8(asked.Text[:min(len(asked.Text), room)], "") + "\n" + told.Text
 	return told, nil
+}
+
+// namesAnotherPlace reports whether a text names a place, and its answer one that the text does not.
+func (d *Desk) namesAnotherPlace(answer, asked *report.Report) bool {
+	known := d.reader().Extract(asked, nil).Phrases
+	isNew := func(p *feature.Phrase) bool {
+		return !slices.ContainsFunc(known, func(q *feature.Phrase) bool { return p.Names[0] == q.Names[0] })
+	}
+	return len(known) > 0 && slices.ContainsFunc(d.reader().Extract(answer, nil).Phrases, isNew)
 }
 
 // isAnswerIn reports whether a saved report is what asAnswer made of a text.
 func isAnswerIn(saved *report.Report, text string) bool {
-	return saved.IsCorrection() && (strings.HasSuffix(saved.Text, "\n"+text) || saved.Remarks == noRemark+text)
+	return saved.Danger && saved.Text == text || saved.IsCorrection() && (strings.HasSuffix(saved.Text, "\n"+text) || saved.Remarks == noRemark+text)
 }
 
 // textsOf returns, the oldest first, a sender's texts of the log's last hours that no answer has replaced.

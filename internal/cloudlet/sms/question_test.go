@@ -90,6 +90,19 @@ func TestANoIsOnlyAboutTheTextThatWasLastAskedAbout(t *testing.T) {
 	}
 }
 
+func TestAYesThatNamesAnotherPlaceIsACallByItself(t *testing.T) {
+	const asked = "wir sitzen auf dem dach fest und das wasser steigt, 45 Elm Street"
+	for yes, corrects := range map[string]uint64{"yes, my mom is at 9 Pine Road": 0, "Yes, at 45 Elm Street": 1} {
+		d, log := newDesk(t, config.Kannel)
+		d.texts(1, asked)
+		d.texts(2, yes)
+		d.texts(2, yes)
+		if got, _ := log.Get(2); log.Head() != 2 || !got.Report.Danger || got.Report.Corrects != corrects {
+			t.Errorf("of %d reports, the second is %+v", log.Head(), got.Report)
+		}
+	}
+}
+
 func forgetPauses(d *Desk) { d.pacer = newPacer() }
 
 func TestEachReplyFitsOneMessage(t *testing.T) {
