@@ -38,3 +38,8 @@ Both questions now show the owner and every note, and send the version that they
 ## Old incidents and new borders
 
 An incident without a position that faded under an earlier release is placed by its last snapshot. Only urgent ones were, since a month of snapshots would hold up a ranking. The rest now follow, 32 snapshots at each step.
+
+## After the undo of a merge
+
+A height first started again only for the parts that the next ranking listed. Two fires 11 km apart were merged, the survivor's own reports faded, and the merge was undone. The survivor's incident, with its engine, kept the other fire's title and position.
+Now a commander's split or undo ends the height of each unranked part, and the catalog describes that. Its own height from before the merge is lost, since only one is kept for each event.

@@ -43,11 +43,11 @@ type Height struct {
 // ReachedBy reports whether an event with so many reporters is at its height.
 func (h Height) ReachedBy(reporters uint64) bool { return 2*reporters >= uint64(h.Reporters) }
 
-// HeightsIn returns the heights that the next ranking to be sighted changes, by event.
-func (b *Book) HeightsIn(r *ranking.Ranking) (changed map[string]Height) {
+// HeightsIn returns the heights that the next ranking to be sighted changes, by event. A zero Height ends one.
+func (b *Book) HeightsIn(r *ranking.Ranking) map[string]Height {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	events := r.Listed()
+	events, changed := r.Listed(), map[string]Height{}
 	reportersOf := func(ids []string) (reporters uint64) {
 		for i := range events {
 			if slices.Contains(ids, events[i].ID) {
@@ -77,16 +77,25 @@ func (b *Book) HeightsIn(r *ranking.Ranking) (changed map[string]Height) {
 			now.Brief = &Brief{e.Title, e.Kind, e.Place, e.Location}
 		}
 		if now != (Height{Reporters: was.Reporters}) {
-			if changed == nil {
-				changed = map[string]Height{}
-			}
 			changed[e.ID] = now
+		}
+	}
+	// The whole may have been described by its other part, so an unranked part is left with no height.
+	for _, split := range splits {
+		for _, id := range split.To {
+			n, known := b.lookUp(id)
+			if split.Ruling != 0 && known && b.events[n].peak > 0 && reportersOf([]string{id}) == 0 {
+				changed[id] = Height{}
+			}
 		}
 	}
 	return changed
 }
 
 func (b *Book) setHeight(n int32, h Height) {
+	if h.Reporters == 0 {
+		b.events[n].brief = 0
+	}
 	if b.events[n].peak = h.Reporters; h.Brief == nil {
 		return
 	}

@@ -61,3 +61,16 @@ func TestASplitEndsAHeightOnlyIfItExplainsTheFall(t *testing.T) {
 		}
 	}
 }
+
+// E-1's own reports have faded, so the merged event lies at E-2. Then a commander undoes the merge.
+func TestAnUnrankedPartKeepsNoHeightOfTheWhole(t *testing.T) {
+	book, there := &Book{}, ranking.Description{Title: "Fire at Birch Market"}
+	sight(book, &ranking.Ranking{Epoch: 1, Events: []ranking.Event{{ID: "E-1", Reporters: 40, Description: there}}})
+	sight(book, &ranking.Ranking{
+		Epoch: 2, Events: []ranking.Event{{ID: "E-2", Reporters: 40, Description: there}},
+		Changes: []ranking.Change{{Type: ranking.Split, From: []string{"E-1"}, To: []string{"E-1", "E-2"}, Ruling: 2}},
+	})
+	if got := book.greatestHeight([]string{"E-1"}); got != (Height{}) {
+		t.Errorf("it is described as %+v", got.Brief)
+	}
+}
