@@ -21,6 +21,14 @@ A second correction names only the first, which may have faded. So a family's la
 They count in the score once another person brings the event back, and a plea of theirs is a call all the same. The hub has the same bytes in that history as in one where they are an earlier reporter.
 The other way, a cloudlet's note does not say whether the version elsewhere is a withdrawal. A new person who withdraws there is taken for one of any earlier reporters who are repeating themselves, and the danger stands.
 
+**That gave up too much.** The two histories have the same bytes only while the correctors could all be earlier reporters. On real processes, a fire of 8 reporters was resolved. Then 60 new people wrote to a cloudlet that died, and corrected their reports at another.
+2664c3bb brought the fire back, and the new rule kept it out for good, with its incident closed. The test that covered this had been deleted with the old rule.
+
+So a sum also counts its *roamers*, and a closing remembers how many reporters it had. Once the roamers are over twice that number, all but that number are new. Twice, because one person who corrects at two cloudlets is two roamers for an epoch.
+A bound on all repeaters would have needed no new field, and was not built: repeaters include those who had given an all-clear before the ruling, whom no count of its reporters has.
+Kept for good, the number made the state of 281 closings 6,094 bytes, against a test's limit of 4,096. So it is dropped once the closing has left the window and 100 rulings have followed.
+Such a closing, one of an earlier release, or one of an event that no ranking had, has no such number, and a crowd of correctors does not lift it. Nor does one at a cut-off site's own board.
+
 ## What a closing's state is
 
 The step kept each part's trial. The ledger and the incidents each matched the words of its notes, and the incidents worked out again which merges and splits a commander had seen.

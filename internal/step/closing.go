@@ -24,8 +24,13 @@ type Closing struct {
 	// ReportedIn is the epoch of its newest sampled report then, and Had is how many reporters it had. Both are kept as long.
 	ReportedIn int64  `json:"reported_in,omitempty"`
 	Had        uint64 `json:"had,omitempty"`
+	// Senders is the most reporters that the event of either ruling is known to have had, or 0 if that is unknown.
+	Senders uint64 `json:"senders,omitempty"`
 	closing.Course
 }
+
+// sendersKeptFor is the number of later rulings after which a closing that has left the window forgets its Senders, so that the state levels off.
+const sendersKeptFor = 100
 
 // closings adds the closing rulings that Learn has just carried out to the state's.
 func (r *run) closings() map[uint64]Closing {
@@ -36,6 +41,11 @@ func (r *run) closings() map[uint64]Closing {
 			continue
 		}
 		c, known := closings[o.Seq]
+		if !known {
+			c.Senders = r.lastReportersOf(o, overlay)
+		} else if o.Seq+sendersKeptFor <= uint64(len(r.Rules.Rulings)) && !r.sharesReportsWith(o.Epoch) {
+			c.Senders = 0
+		}
 		if !known && o.Action == rules.MarkFalse {
 			for id, reporters := range r.State.Reporters {
 				if now, _ := overlay.Closing(id); now.Seq == o.Seq && !r.countHasFaded(id, r.Epoch-1) {
@@ -59,6 +69,28 @@ func (r *run) closings() map[uint64]Closing {
 	return closings
 }
 
+// lastReportersOf returns the reporters that the events of a closing had when they were last ranked.
+func (r *run) lastReportersOf(o catalog.Order, overlay catalog.Overlay) (sum uint64) {
+	for id, reporters := range r.State.Reporters {
+		if now, _ := overlay.Closing(id); now.Seq == o.Seq {
+			sum += reporters
+		}
+	}
+	return sum
+}
+
+// sendersOf returns how many reporters some closings are known to have had, or 0 if that is unknown of any.
+func (r *run) sendersOf(orders []catalog.Order) (sum uint64) {
+	for _, o := range orders {
+		senders := r.State.Closings[o.Seq].Senders
+		if senders == 0 {
+			return 0
+		}
+		sum += max(senders, r.earlier[o.Seq])
+	}
+	return sum
+}
+
 // lastReported returns the epoch of an event's newest report in the trail, or 0.
 func (r *run) lastReported(id catalog.ID) (epoch int64) {
 	for i := range r.trail {
@@ -69,7 +101,7 @@ func (r *run) lastReported(id catalog.ID) (epoch int64) {
 	return epoch
 }
 
-// countedClosings returns the state's closings, with the reporters that the count has shown each mark-false to have had.
+// countedClosings returns the state's closings, with the reporters that the count has shown each to have had.
 func (r *run) countedClosings() map[uint64]Closing {
 	closings := maps.Clone(r.State.Closings)
 	for seq, reporters := range r.earlier {
@@ -81,8 +113,11 @@ func (r *run) countedClosings() map[uint64]Closing {
 	for seq, c := range closings {
 		if c.ReportedIn != 0 {
 			c.Had = r.hadAtTheRuling(seq, c)
-			closings[seq] = c
 		}
+		if c.Senders != 0 {
+			c.Senders = max(c.Senders, r.earlier[seq])
+		}
+		closings[seq] = c
 	}
 	return closings
 }
@@ -131,7 +166,7 @@ func (r *run) withoutClosed(top []Scored, k int, all bool, closed map[int][]cata
 		if slices.ContainsFunc(standing, lacksScope) {
 			continue // Until the first Learn after an upgrade, nobody can tell who is new.
 		}
-		newcomers, score := e.Newcomers()
+		newcomers, score := e.Newcomers(r.sendersOf(standing))
 		var outnumber uint64
 		if stillReport := e.Reporters - newcomers; markedFalse(standing) {
 			outnumber = max(r.earlierReporters(e, standing), stillReport)

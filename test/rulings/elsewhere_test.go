@@ -138,3 +138,26 @@ func TestASecondCorrectionElsewhereLiftsNoClosing(t *testing.T) {
 	stranger.at = 1
 	s.tell(stranger).next().want(rows{"E-1": 2})
 }
+
+// The crowd first wrote to p0, which died before any ranking counted them. They cannot all be the closing's few reporters.
+func TestACrowdThatIsKnownOnlyByCorrectionsBringsAClosedEventBack(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		action := rapid.SampledFrom([]rules.Action{rules.Resolve, rules.MarkFalse}).Draw(t, "action")
+		earlier := rapid.IntRange(4, 8).Draw(t, "earlier reporters")
+		s := newStory(t, rapid.SampledFrom([]int{2, 12, rules.WindowAll}).Draw(t, "window"))
+		s.tell(school.named("first", earlier)).next()
+		s.rule(action, "E-1")
+		for range rapid.IntRange(0, 4).Draw(t, "quiet epochs") {
+			s.next().want(rows{})
+		}
+		s.cut["p0"] = true
+		s.tell(school.named("new", 2*earlier+1))
+		for i := range 2 * earlier {
+			s.visit(earlier + i + 1)
+		}
+		s.next().want(rows{})
+		s.visit(3*earlier + 1)
+		s.next().want(rows{"E-1": uint64(2*earlier + 1)})
+	})
+}

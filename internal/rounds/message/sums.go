@@ -208,6 +208,7 @@ func encodeEvents(w *wire.BitWriter, asked []int, events []bounds.EventSum) {
 	encodeMembers(w, scoring)
 	encodeSparse(w, slices.Concat(
 		column(scoring, func(e bounds.EventSum) uint64 { return e.Repeaters }), column(scoring, func(e bounds.EventSum) uint64 { return e.RepeatScore }),
+		column(scoring, func(e bounds.EventSum) uint64 { return e.Roamers }),
 	))
 }
 
@@ -235,9 +236,10 @@ func decodeEvents(r *wire.BitReader, asked []int) (events []bounds.EventSum) {
 		scoring[i].Score = r.UpTo(unzigzag(difference, expected(scoring[i].Reporters, mean)), bounds.MaxValue)
 	}
 	decodeMembers(r, scoring)
-	repeats := decodeSparse(r, 2*len(scoring))
+	repeats := decodeSparse(r, 3*len(scoring))
 	for i, e := range scoring {
 		e.Repeaters, e.RepeatScore = r.UpTo(repeats[i], e.Reporters), r.UpTo(repeats[len(scoring)+i], e.Score)
+		e.Roamers = r.UpTo(repeats[2*len(scoring)+i], e.Repeaters)
 	}
 	return events
 }

@@ -19,6 +19,8 @@ type Sum struct {
 	// Repeaters are those of Reporters who had reported it before a closing that still stands, or whose reports
 	// of it span two cloudlets. RepeatScore is their part of Score.
 	Repeaters, RepeatScore uint64
+	// Roamers are those of Repeaters whom their cloudlet does not know as earlier reporters. Any of them may be new.
+	Roamers uint64
 	// Moved counts the new reporters of such an event whose reports a correction at another cloudlet has replaced.
 	Moved uint64
 }
@@ -31,6 +33,7 @@ func (s *Sum) Add(other Sum) {
 	s.Closed += other.Closed
 	s.Repeaters += other.Repeaters
 	s.RepeatScore += other.RepeatScore
+	s.Roamers += other.Roamers
 	s.Moved += other.Moved
 }
 
@@ -201,6 +204,9 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 				own := Sum{Score: times * uint64(b.worth) * s.Events[b.event].Weight, Reporters: times}
 				if b.repeater {
 					own.Repeaters, own.RepeatScore = own.Reporters, own.Score
+				}
+				if b.repeater && !b.earlier {
+					own.Roamers = own.Reporters
 				}
 				sums.Events[b.event].Add(own)
 				fallthrough

@@ -5,6 +5,7 @@ import "crest/internal/model/report"
 // Only new reporters bring a closed event back, and only the cloudlet that has a person's report knows whether they are new.
 // So a correction of a report at another cloudlet never makes a new reporter. The first cloudlet speaks for that
 // person: by their report until it hears of the correction, and by Sum.Moved from then on.
+// That cloudlet may be dead, so a crowd of such people also counts if it is too large to be the earlier reporters.
 
 // Roaming has flags that tie a vote to a report at another cloudlet.
 type Roaming uint8
@@ -42,11 +43,16 @@ func (j *judge) noteRoaming(b *ballot, next successor) {
 }
 
 // Newcomers returns the reporters of a closed event who had not reported it before, and their score.
-// Each who has Moved is taken to be one of the Repeaters, with their mean score.
-func (s Sum) Newcomers() (reporters, score uint64) {
+// earlier is how many had, or 0 if that is unknown. Each new one among the Repeaters has their mean score.
+func (s Sum) Newcomers(earlier uint64) (reporters, score uint64) {
 	reporters, score = s.Reporters-s.Repeaters, s.Score-s.RepeatScore
-	if moved := min(s.Moved, s.Repeaters); moved > 0 {
-		return reporters + moved, score + s.RepeatScore*moved/s.Repeaters
+	roamed := min(s.Moved, s.Repeaters)
+	// Someone who corrects at two cloudlets is two Roamers, until the first of those hears of the second.
+	if earlier > 0 && s.Roamers > 2*earlier {
+		roamed = max(roamed, s.Roamers-earlier)
+	}
+	if roamed > 0 {
+		return reporters + roamed, score + s.RepeatScore*roamed/s.Repeaters
 	}
 	return reporters, score
 }
