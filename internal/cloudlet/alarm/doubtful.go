@@ -54,18 +54,22 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 	if err != nil || replaced.samePlea {
 		return err
 	}
-	correctsDoubt := replaced.last != nil && replaced.last.pleaChance() > 0
 	s.mu.Lock()
 	wanted := s.wanted[got.Seq]
 	s.mu.Unlock()
-	if !wanted && got.pleaChance() == 0 && !correctsDoubt && !a.history.followsDoubt(got) {
+	if !wanted && got.pleaChance() == 0 && !replaced.doubtful && !a.history.followsDoubt(got) {
 		return nil
 	}
-	// A held report cannot be looked up later, and the hubs know an upgraded one by its words.
+	stub := call.Stub{Origin: got.Report.Origin.ID, Sender: call.SenderKey(got.Report.Reporter), PleaChance: got.pleaChance()}
+	if got.Report.NoDanger || got.Report.Withdraws { // Any other correction, such as an address, leaves its message listed.
+		stub.Corrects = replaced.key
+	}
+	// The hubs fetch a correction by its sender, if it has one. A held report cannot be looked up later, and the hubs know an upgraded one by its words.
+	wanted = wanted || replaced.doubtful && stub.Sender == 0 && stub.Corrects == 0
 	if origin := got.Report.Origin.ID; wanted || a.Near || a.held != nil || origin.Upgraded() || origin.IsZero() {
 		return a.queueDoubt(s, r, got, replaced.key)
 	}
-	s.addStub(got.Seq, call.Stub{Origin: got.Report.Origin.ID, Sender: call.SenderKey(got.Report.Reporter), Corrects: replaced.key, PleaChance: got.pleaChance()})
+	s.addStub(got.Seq, stub)
 	return nil
 }
 

@@ -23,7 +23,7 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 		c.Vague, c.Uncounted, c.PeopleInField = !stated.Danger, !stated.People && content.People == 0, content.People > 0
 	}
 	var of feature.Subjects
-	if isCall || c.Place != "" {
+	if isCall || c.Place != "" || got.pleaChance() > 0 {
 		of = r.Extractor.SubjectsOf(content, c.Place)
 		c.Persons = of.Persons()
 	}
@@ -36,11 +36,12 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 	}
 }
 
-// addLaterFacts adds those that matter only after a call. of are the report's subjects, if it has a place.
+// addLaterFacts adds those that matter only after a call. of are the report's subjects, if it has a place or may be a plea.
 func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 	if c.Says != call.Danger {
 		c.Hazards = uint64(r.trouble(got))
-		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got)
+		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got) || got.pleaChance() > 0 && speaksOfSender(got)
+		c.DeniesDanger = got.Report.NoDanger
 		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
 		c.NewSubject = r.isOffSubject(got, c) || !c.OnlyPlaceOrContact && !speaksOfDanger
 	}

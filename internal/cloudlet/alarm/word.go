@@ -127,6 +127,8 @@ type versions struct {
 	key uint64
 	// elsewhere means that the log lacks the first version, which may be a call at another cloudlet.
 	elsewhere bool
+	// doubtful means that any of them may be a plea.
+	doubtful bool
 }
 
 // replacedBy follows a report's corrections back to a call, or to its first version.
@@ -152,6 +154,7 @@ func (a *Alarm) replacedBy(r reader, got *reading) (v versions, _ error) {
 		if older.Danger && v.call == nil {
 			v.call = older
 		}
+		v.doubtful = v.doubtful || older.pleaChance() > 0
 		newer = older
 	}
 	if target := got.Report.CorrectsOrigin; v.last == nil && !target.IsZero() && !target.Upgraded() {

@@ -167,7 +167,7 @@ func (s *sorter) addStub(producer string, sent call.Stub) {
 	}
 }
 
-// replaceStub ends the stub of a message that has been corrected, also if the stub is yet to come. It returns false
+// replaceStub ends the stub of a message that has been answered or taken back, also if the stub is yet to come. It returns false
 // if the hubs have that message or want it, so that they need the correction too.
 func (s *sorter) replaceStub(messageKey uint64) bool {
 	was, _ := s.stub(messageKey)
@@ -189,7 +189,9 @@ func (s *sorter) noteArrival(c *call.Call) {
 	for _, origin := range c.Witnesses() {
 		end(call.KeyOf(origin))
 	}
-	if c.Corrects != 0 {
+	if onlyAmends := c.Says == call.FollowUp && !c.DeniesDanger; c.Corrects != 0 && onlyAmends {
+		s.wantWithSender(c.Corrects)
+	} else if c.Corrects != 0 {
 		s.replaceStub(c.Corrects)
 	}
 	if sender := call.SenderKey(c.Reporter); sender != 0 && c.Kind != call.DoubtfulKind {

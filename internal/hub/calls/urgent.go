@@ -36,7 +36,7 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 	texts := []string{e.ID, owner, ticket, heading.Text, heading.Place, heading.Contact}
 	for it := range items {
 		m := ed.reading(it.Key)
-		if !it.Replaced {
+		if it.Weighs {
 			e.PleaChance = max(e.PleaChance, m.PleaChance)
 		}
 		if e.Handled = e.Handled && m.Handled; it.Weighs {

@@ -22,7 +22,7 @@ func IsDoubt(kind string) bool { return kind == UnreadKind || kind == DoubtfulKi
 // Stub stands for a message of DoubtfulKind that is still at its cloudlet.
 type Stub struct {
 	Origin report.OriginID
-	// Sender is its SenderKey, and Corrects is as in a Call.
+	// Sender is its SenderKey, and Corrects the key of a message that it takes back or answers with a no.
 	Sender, Corrects uint64
 	// PleaChance is 0 for a message that matters only along with its sender's others.
 	PleaChance uint8

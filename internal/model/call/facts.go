@@ -10,7 +10,7 @@ import (
 type Facts struct {
 	// Hazards has a bit for each kind of trouble that it tells of, by the kind's number in the rules. Rescue, medical and missing go with any hazard, and have none.
 	Hazards uint64 `json:"hazards,omitempty"`
-	// Persons are the third persons of a call, or of a later message with a place.
+	// Persons are the third persons of a call, of a possible plea, or of a later message with a place.
 	Persons Persons `json:"persons,omitzero"`
 	// AboutSenderOnly means that a call has no third person at stake, or at its place.
 	AboutSenderOnly bool `json:"about_sender,omitempty"`
@@ -18,8 +18,10 @@ type Facts struct {
 	OnlyPlaceOrContact bool `json:"only_place,omitempty"`
 	// NewSubject means that a later message has a subject of its own, so that a stranger may begin with it.
 	NewSubject bool `json:"new_subject,omitempty"`
-	// MentionsSender means that a later message with Hazards speaks of its sender, or gives a way to reach them.
+	// MentionsSender means that a possible plea speaks of its sender, or that a later message with Hazards does so or gives a way to reach them.
 	MentionsSender bool `json:"mentions_sender,omitempty"`
+	// DeniesDanger means that its sender has answered that no life is in danger.
+	DeniesDanger bool `json:"denies_danger,omitempty"`
 
 	// Whose says whom a later message puts at its place.
 	Whose Whose `json:"whose,omitempty"`
@@ -115,6 +117,7 @@ const (
 	vagueFact
 	uncountedFact
 	peopleInFieldFact
+	deniesDangerFact
 	languageFact
 	whoseFact  = languageFact << 2
 	reliefFact = whoseFact << 2
@@ -125,7 +128,7 @@ func (x *Facts) bits() uint64 {
 	p := &x.Persons
 	return bitsOf(
 		x.AboutSenderOnly, x.Hazards != 0, p.Any, len(p.Nouns) > 0, p.Male, p.Female, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender,
-		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField,
+		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField, x.DeniesDanger,
 	) | uint64(x.Language&choiceMask)*languageFact | uint64(x.Whose&choiceMask)*whoseFact | uint64(x.Relief&choiceMask)*reliefFact
 }
 
@@ -148,7 +151,7 @@ func readFacts(f fields, received time.Time) (x Facts) {
 	bits := f.Number(factsField, 24, 0)
 	has := func(fact uint64) bool { return bits&fact != 0 }
 	x.AboutSenderOnly, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender = has(aboutSenderFact), has(newSubjectFact), has(onlyPlaceFact), has(mentionsSenderFact)
-	x.LeadsFromOther, x.PlacesNobody, x.Here = has(leadsFromOtherFact), has(placesNobodyFact), has(hereFact)
+	x.LeadsFromOther, x.PlacesNobody, x.Here, x.DeniesDanger = has(leadsFromOtherFact), has(placesNobodyFact), has(hereFact), has(deniesDangerFact)
 	x.Vague, x.Uncounted, x.PeopleInField = has(vagueFact), has(uncountedFact), has(peopleInFieldFact)
 	x.Persons = Persons{Any: has(anyPersonFact), Male: has(maleFact), Female: has(femaleFact)}
 	x.Language, x.Whose, x.Relief = Language(bits/languageFact&choiceMask), Whose(bits/whoseFact&choiceMask), Relief(bits/reliefFact&choiceMask)

@@ -90,12 +90,24 @@ func (s *sorter) restates(v *version) bool {
 // rowWithoutCall returns the row for a word whose sender has made no call.
 func (s *sorter) rowWithoutCall(v *version) *draft {
 	fits := func(h *household) bool {
-		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && (!call.IsDoubt(h.Kind) || v.Kind == h.Kind)
+		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && !h.isOtherThan(v) && (!call.IsDoubt(h.Kind) || v.Kind == h.Kind)
 	}
 	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
 		s.doubt = s.begin(v, call.Apart)
 	}
 	return s.doubt
+}
+
+// isOtherThan reports whether a possible plea may be of other people than a row without a call: it comes from
+// the form, which tablets share, or names a new third person, or speaks of its sender while the row has another's address.
+func (h *household) isOtherThan(v *version) bool {
+	sameAddress := v.House != "" && v.House == h.House
+	if v.PleaChance == 0 || v.isCorrection() || sameAddress || v.Text == h.Text {
+		return false
+	}
+	namesAnother := len(v.Persons.Nouns) > 0 && !slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return v.Persons.AreAmong(&earlier.Persons) })
+	ofSenderAlone := v.MentionsSender && len(v.Persons.Nouns) == 0 && !v.Persons.Male && !v.Persons.Female
+	return fromForm(v) || namesAnother || ofSenderAlone && h.draft.named.Whose == call.Anothers
 }
 
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.

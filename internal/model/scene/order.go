@@ -48,11 +48,12 @@ type version struct {
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
 
 // weighs reports whether a message stands, or has only been corrected by words that leave its danger.
-// The form sends the whole report again, so what a plea from there leaves out has been deleted.
+// The form sends the whole report again, so what a plea from there leaves out has been deleted. A no ends a possible plea, and never a call.
 func (v *version) weighs() bool {
 	for later := v.next; later != nil; later = later.next {
 		rewritten := later.namedDangers() != 0 && fromForm(later)
-		if ended := later.Says != call.FollowUp && later.Says != call.Danger; ended || rewritten {
+		answered := later.DeniesDanger && !v.ofCall
+		if ended := later.Says != call.FollowUp && later.Says != call.Danger; ended || rewritten || answered {
 			return false
 		}
 	}

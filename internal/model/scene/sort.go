@@ -123,12 +123,24 @@ func (s *sorter) takeCall(v *version) {
 	} else {
 		s.take(v)
 	}
+	asked := v.firstDoubtful()
 	for _, word := range s.uncalled {
+		followsAsked := asked != nil && word.final != v.final && word.moment.Compare(asked.moment) > 0
 		mayBeLater := word.Home() != v.Home() && (v.MayBeStale || v.Received.Sub(word.Received) < clockSlack)
-		word.early = !mayBeLater
+		word.early = !mayBeLater && !followsAsked
 		s.take(word)
 	}
 	s.uncalled = nil
+}
+
+// firstDoubtful returns the oldest possible plea that a call replaces, or nil. The call began there, so what its sender wrote since adds to it.
+func (v *version) firstDoubtful() (first *version) {
+	for old := v.previous; old != nil; old = old.previous {
+		if old.PleaChance > 0 {
+			first = old
+		}
+	}
+	return first
 }
 
 // take files a message in one row, and shows it in any others that need it.
