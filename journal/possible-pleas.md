@@ -45,6 +45,14 @@ Any text that begins with a yes counts as one, and only a bare "no" as a no. "Si
 
 A no needed a new field, `no_danger`. Without it the list would keep everyone who has said that they are fine.
 
+## What conversations on real processes found
+
+| Conversation | What happened | Cause and fix |
+|---|---|---|
+| "I feel dizzy", corrected to "14 Oak Street" | Nothing was listed | Every correction ended its message's stub, and the address had no chance of its own. Now only a no or a withdrawal does. Letting the correction inherit the chance was not built: another cloudlet lacks the first message. So a no became a fact, `DeniesDanger`, and the hub decides |
+| "I feel dizzy", "15 Oak Street", a yes by the API | A call without a place, and a row of no urgency with the address | The address counted as written before the call, which fills nothing. The call now counts from the message that it replaces |
+| "grandma lives at 1 Ash Road and has no car", "I feel dizzy" | One row, at the grandmother's | The rule for unread texts had nothing but places to part rows by. A possible plea now carries its third persons. Giving each its own row was rejected, since rows without a call have no kin, and "it is getting worse" would lose the address |
+
 ## No loop
 
 The old limit was one receipt in ten minutes, unless the reply's text changed. A machine that sent words and blanks by turns was answered for ever. Any fixed pause has the same fault for a machine that is slower than the pause, and a lifetime limit would silence a person on their third day. So each sort of reply has a pause that doubles. Whatever a machine sends, and whatever its delay, every pause outgrows that delay. The script that got 200 texts now gets 2.
