@@ -60,6 +60,20 @@ func TestAYesKeepsTheAddressThatItsSenderGaveMeanwhile(t *testing.T) {
 	}
 }
 
+func TestATextedYesKeepsTheAddressThatWasTextedMeanwhile(t *testing.T) {
+	asked := featuretest.Doubtful()[0]
+	for _, address := range []string{"15 Oak Street", "we are at 15 Oak Street"} {
+		said := []report.Report{texts(asked), texts(address), texts(asked + "\nyes")}
+		for i := range said {
+			said[i].Time = time.Now().Add(time.Duration(i-5) * time.Minute).Format(time.RFC3339)
+		}
+		said[2].Corrects, said[2].Danger = 1, true
+		if got := summary(newBoard(newBench(t)).saveEach(said...)); got != "ope|15 Oak Street|+15045550142|3" {
+			t.Errorf("%q leaves %s", address, got)
+		}
+	}
+}
+
 func TestAYesOfHoursLaterKeepsTheAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]

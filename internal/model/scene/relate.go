@@ -89,7 +89,7 @@ func (p *past) noteCall(v *version) {
 	}
 	p.pleas = append(p.pleas[max(len(p.pleas)+1-mostPleas, 0):], v)
 	p.hazards, p.hasKind = p.hazards|v.Hazards, p.hasKind || v.Kind != ""
-	p.firstWritten = slices.MinFunc([]time.Time{p.firstWritten, v.written()}, time.Time.Compare)
+	p.firstWritten = slices.MinFunc([]time.Time{p.firstWritten, v.written(), cmp.Or(v.firstDoubtful(), v).written()}, time.Time.Compare)
 	p.lastWritten = slices.MaxFunc([]time.Time{p.lastWritten, v.written()}, time.Time.Compare)
 	if !slices.Contains(p.homes, v.Home()) {
 		p.homes = append(p.homes, v.Home())
