@@ -6,10 +6,16 @@ import (
 	"strings"
 
 	"crest/internal/step/catalog"
+	"crest/internal/step/feature"
 )
 
 // titleOf returns the name for the title of e, which has g's reports. A town does not title a building, however many add it.
 func (s *sample) titleOf(e *catalog.Event, g *group, own []*tally) string {
+	for _, t := range strayStreets(g, own) {
+		if own = filter(own, func(other *tally) bool { return other != t }); e.Called == t.text() {
+			e.Called = ""
+		}
+	}
 	places := filter(own, func(t *tally) bool {
 		return t.name.class > plain && !t.name.district && t.name != g.district && t.text() != ""
 	})
@@ -18,6 +24,19 @@ func (s *sample) titleOf(e *catalog.Event, g *group, own []*tally) string {
 		return cmp.Or(s.chooseCalled(e, places), s.areaName(g, own))
 	}
 	return cmp.Or(s.areaName(g, own), s.chooseCalled(e, own))
+}
+
+// strayStreets returns the streets that few of g's reports name, if twice as many name nothing and put it at their cloudlet.
+// People in a shelter speak of the streets that they came from.
+func strayStreets(g *group, own []*tally) []*tally {
+	atSite := len(filter(g.members(), func(it *item) bool {
+		return len(it.Phrases) == 0 && it.Site != nil && it.Source != feature.Nowhere && it.Place == *it.Site
+	}))
+	return filter(own, func(t *tally) bool {
+		return 2*t.count <= atSite && slices.ContainsFunc(t.users[0].uses, func(u use) bool {
+			return u.name == t.name && (u.phrase.Address || slices.ContainsFunc(strings.Fields(u.phrase.Names[0]), feature.IsStreetSort))
+		})
+	})
 }
 
 // chooseCalled returns the name for e's title. The present one stays until

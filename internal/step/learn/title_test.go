@@ -38,3 +38,16 @@ func TestAFormsCategoriesAndDescriptionsAreNoPlaces(t *testing.T) {
 		t.Errorf("the titles are %q", titles)
 	}
 }
+
+func TestOnlyAStreetThatManyNameTitlesATroubleAtTheShelter(t *testing.T) {
+	for naming, want := range map[int]string{1: "Gas leak at 29.312, -89.923", 4: "Gas leak at Oak Street"} {
+		w := newWorld(t, 1).tell(
+			crowd{n: 3, text: "gas leak right here", site: at(0, 0)},
+			crowd{n: naming, text: "We came from Oak Street, gas leak in the gym", site: at(0, 0), here: true},
+		)
+		w.wantReview()
+		if d, _ := w.catalog.Describe(1, w.rules); d.Title != want {
+			t.Errorf("if %d name the street, the title is %q", naming, d.Title)
+		}
+	}
+}

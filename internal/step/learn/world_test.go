@@ -39,6 +39,8 @@ type crowd struct {
 	// site is their cloudlet's, by default 2 km from origin.
 	site      *geo.Point
 	oneSender bool
+	// here is true if they tick the box which says that the trouble is at that site.
+	here bool
 }
 
 // world turns crowds into evidence, and follows a catalog through epochs.
@@ -91,7 +93,7 @@ func (w *world) tell(crowds ...crowd) *world {
 		}
 		for i := range people.n {
 			text := strings.ReplaceAll(texts[i%len(texts)], "%d", fmt.Sprint(100+7*i))
-			r := report.Report{Text: text, Tags: people.tags, Location: w.pin(people)}
+			r := report.Report{Text: text, Tags: people.tags, Location: w.pin(people), Here: people.here}
 			reporter := uint64(c)<<32 + uint64(i)
 			if people.oneSender {
 				reporter = uint64(c) << 32
