@@ -20,7 +20,7 @@ type trainFlags struct {
 	data, out, test, split string
 	seed, holdOut          uint64
 	rounds                 int
-	misses                 bool
+	misses, resume         bool
 }
 
 func init() {
@@ -45,6 +45,7 @@ score the built-in model.`,
 	f.Uint64Var(&flags.seed, "seed", 1, "the same seed gives the same weights")
 	f.IntVar(&flags.rounds, "rounds", 36, "how many rounds to train for")
 	f.Uint64Var(&flags.holdOut, "hold-out", 0, "leave one in this many of the corpus out of training, and score those")
+	f.BoolVar(&flags.resume, "resume", false, "go on from the built-in weights, which takes about a quarter of the rounds")
 	f.BoolVar(&flags.misses, "misses", false, "print each message that the model misreads")
 	cmd.AddCommand(&cobra.Command{
 		Use:     "pairs DIR",
@@ -53,6 +54,7 @@ score the built-in model.`,
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(_ *cobra.Command, args []string) error { return writePairs(args[0]) },
 	})
+	cmd.AddCommand(trainScreenCommand(), scorePleasCommand())
 	root.AddCommand(cmd)
 }
 
@@ -138,6 +140,9 @@ func (f *trainFlags) prepare(progress io.Writer) (model *sense.Model, tests []tr
 		if course.Public, err = train.Public(f.data); err != nil {
 			return nil, nil, err
 		}
+	}
+	if f.resume {
+		course.From = sense.Builtin()
 	}
 	course.Progress = func(round, misread int) {
 		fmt.Fprintf(progress, "round %d: %d settled readings are wrong\n", round, misread)

@@ -25,20 +25,15 @@ const (
 
 func (d *Desk) reader() *feature.Extractor { return feature.ExtractorOf(d.rules().Vocabulary()) }
 
-func (d *Desk) languageOf(text string) string {
-	language, _ := d.reader().Gloss(text)
-	return language
-}
-
 // replyTo returns the reply to a report that has been saved, and its language.
 func (d *Desk) replyTo(saved *report.Report) (_ sortOfReply, language string) {
-	language = d.languageOf(saved.Text)
+	language = d.reader().LanguageOf(saved.Text)
 	switch {
 	case saved.NoDanger:
 		return noReply, ""
 	case saved.Danger:
 		asked, _, _ := strings.Cut(saved.Text, "\n")
-		return calledReceipt, d.languageOf(asked)
+		return calledReceipt, d.reader().LanguageOf(asked)
 	case d.reader().Extract(saved, nil).PleaChance == 0:
 		return receipt, language
 	}

@@ -107,6 +107,8 @@ func (w *writer) recast(m Message) Message {
 		return w.bury(m)
 	case draw > 0.9 && m.Stance == Trouble && m.Kinds != 0 && w.rumourLike(m):
 		return w.doubt(m)
+	case draw > 0.75 && m.Danger && w.rumourLike(m):
+		return w.advise(m)
 	}
 	return m
 }
@@ -192,6 +194,8 @@ func (w *writer) vary(m Message) Message {
 	case len(m.Tags) > 0:
 	case m.Kinds != 0 && w.chance(0.1) && (m.Stance == Trouble || w.chance(0.4)):
 		m.Tags = []string{sense.Kinds[bits.TrailingZeros64(uint64(m.Kinds))]}
+	case (m.Stance == Chatter || m.Stance == Offer) && w.chance(0.05): // People put these on anything.
+		m.Tags = []string{w.oneOf("#SOS|#help|help|urgent|#emergency|ayuda|urgente")}
 	case w.chance(0.05):
 		m.Tags = []string{w.name()}
 	case w.chance(0.05):
@@ -306,6 +310,13 @@ func (w *writer) doubt(m Message) Message {
 	}
 	m.Text = strings.Replace(w.frame(m, list), "*", m.Text, 1)
 	return m
+}
+
+// advise turns a short danger into a public warning of what to do if it comes about.
+func (w *writer) advise(m Message) Message {
+	advice := Message{Stance: Warning, Maybe: anyKind, Language: m.language()}
+	advice.Text = strings.Replace(w.frame(m, "$advised"), "*", m.Text, 1)
+	return advice
 }
 
 // fromLexicon returns a trouble for each entry that states a kind.

@@ -52,6 +52,8 @@ type Message struct {
 	IfStated sense.Set
 	// MaybeDanger leaves Danger unlabelled.
 	Danger, MaybeDanger bool
+	// PleaLabelled is true for a real message that real/pleas.txt covers, and MaybePlea for one of those that a person should read, though it may be no plea.
+	PleaLabelled, MaybePlea bool
 	// Dying is a danger that is a matter of minutes, and Steady one that can wait. Most are labelled as neither.
 	Dying, Steady bool
 	// Closes ends a report of any trouble, and Recants does so by taking it back. Specific does neither. Most disputes leave that open.

@@ -1,6 +1,7 @@
 package train
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -185,21 +186,44 @@ func (f *fit) stepDense(l sense.Layer, share float32) {
 	f.turn(l)
 }
 
+// fixed returns a value in fixed point, where 1 is unit.
+func fixed(value, unit float32, most float64) float64 {
+	return max(min(math.Round(float64(value*unit)), most), -most)
+}
+
+// resume replaces all that f has learnt by some weights.
+func (f *fit) resume(w *sense.Weights) {
+	for i, value := range w.Dense {
+		f.dense[i] = float32(value) / (1 << sense.DenseBits)
+	}
+	for _, l := range layers {
+		f.turn(l)
+	}
+	for row := range f.wording {
+		for o, value := range w.Wording[row] {
+			f.wording[row].weights[o] = float32(value) / (1 << sense.WordingBits)
+		}
+	}
+	for _, feature := range slices.Sorted(maps.Keys(w.Vectors)) {
+		row := f.addRow(feature)
+		for i, value := range w.Vectors[feature] {
+			f.vectors[row][i] = float32(value) / (1 << sense.VectorBits)
+		}
+	}
+}
+
 // leastVector is the length under which a vector is left out, as saying nothing.
-const leastVector = 0.1
+const leastVector = 0.23
 
 // encoded returns the weights in their file form, with the words that are known.
 func (n *network) encoded(words map[sense.Feature]sense.Usage) []byte {
-	round := func(value float32, bits int, most float64) float64 {
-		return max(min(math.Round(float64(value)*float64(int(1)<<bits)), most), -most)
-	}
 	w := &sense.Weights{Dense: make([]int16, len(n.dense)), Words: words, Vectors: map[sense.Feature][sense.Dim]int8{}}
 	for i, value := range n.dense {
-		w.Dense[i] = int16(round(value, sense.DenseBits, math.MaxInt16))
+		w.Dense[i] = int16(fixed(value, 1<<sense.DenseBits, math.MaxInt16))
 	}
 	for row := range n.wording {
 		for o, value := range &n.wording[row].weights {
-			w.Wording[row][o] = int8(round(value, sense.WordingBits, math.MaxInt8))
+			w.Wording[row][o] = int8(fixed(value, 1<<sense.WordingBits, math.MaxInt8))
 		}
 	}
 	for row := range n.vectors {
@@ -208,7 +232,7 @@ func (n *network) encoded(words map[sense.Feature]sense.Usage) []byte {
 		}
 		var small [sense.Dim]int8
 		for i, value := range &n.vectors[row] {
-			small[i] = int8(round(value, sense.VectorBits, math.MaxInt8))
+			small[i] = int8(fixed(value, 1<<sense.VectorBits, math.MaxInt8))
 		}
 		w.Vectors[n.features[row]] = small
 	}

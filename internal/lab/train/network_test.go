@@ -33,6 +33,24 @@ func smallTutor(t *testing.T) *tutor {
 	return tutor
 }
 
+func TestTrainingGoesOnFromJustTheWeightsThatItIsGiven(t *testing.T) {
+	want, resumed := sense.Builtin().Weights(), newFit(1)
+	resumed.resume(want)
+	model, err := sense.Decode(resumed.encoded(want.Words))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got := model.Weights()
+	if !slices.Equal(got.Dense, want.Dense) || got.Wording != want.Wording || 100*len(got.Vectors) < 99*len(want.Vectors) { // Rounding leaves a few too short to keep.
+		t.Error("the weights have changed")
+	}
+	for feature, vector := range got.Vectors {
+		if vector != want.Vectors[feature] {
+			t.Fatalf("the vector of %v has changed", feature)
+		}
+	}
+}
+
 // The floats are the plain model of the packed integers that ship.
 func TestTheNetworkRepeatsAndScoresAlikeInIntegers(t *testing.T) {
 	tutor := smallTutor(t)

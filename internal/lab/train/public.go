@@ -28,6 +28,9 @@ func Public(dir string) (messages []Message, err error) {
 		return nil, err
 	}
 	for _, row := range rows {
+		if row["genre"] == "direct" && partOfMessage(row["message"]) != Taught {
+			continue
+		}
 		m := munroMessage(row)
 		if messages = append(messages, m); isTranslated(row) {
 			m.Text, m.Language = row["original"], unknownLanguage
@@ -67,11 +70,15 @@ func Public(dir string) (messages []Message, err error) {
 			messages = append(messages, Message{Text: row["tweet"], Stance: Chatter, Maybe: anyKind, OffTopic: true})
 		}
 	}
-	return messages, nil
+	floods, err := floodTweets(dir, Taught)
+	return append(messages, floods...), err
 }
 
 // unknownLanguage is that of a public message's original. Most are in Haitian Creole or French.
 const unknownLanguage = "?"
+
+// mixedLanguages is that of a text which may mix English with a language that has no glossary.
+const mixedLanguages = "+"
 
 // isTranslated is false where the translator wrote a note in place of the message.
 func isTranslated(row map[string]string) bool {
@@ -129,12 +136,13 @@ func munroMessage(row map[string]string) Message {
 	switch {
 	case row["genre"] != "direct":
 		m.MaybeDanger, m.Edited = true, true
+		return m
 	case row["request"] == "1" && (m.Kinds != 0 || !asksForNews(m.Text)):
 		m.Stance = Trouble
 	case row["request"] != "1" && row["direct_report"] != "1" && row["aid_related"] != "1" && asksForNews(m.Text):
 		m.Stance = Question
 	}
-	return m
+	return withPleaLabel(m, row["message"])
 }
 
 func asksForNews(text string) bool {

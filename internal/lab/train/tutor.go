@@ -18,6 +18,8 @@ type Course struct {
 	Talks          []Talk
 	// Settled are readings that no model may get wrong.
 	Settled []Settled
+	// From, unless nil, is a model to go on from. Far fewer of its readings change than if training starts anew.
+	From *sense.Model
 	// Progress, unless nil, is told after each round how many of those are still misread.
 	Progress func(round, misread int)
 }
@@ -43,6 +45,8 @@ const (
 	leastUses = 5
 	// After the last round come up to mostMends short ones, at mendingRate, until no settled reading is wrong.
 	mostMends, mendingRate, mendingLen = 40, 0.04, 12_000
+	// resumingRate is the share of the full rates at which training goes on from an earlier model.
+	resumingRate = 0.3
 	// drills is how many more times a round has a settled reading, for each time that it was found wrong.
 	drills = 2
 )
@@ -85,6 +89,16 @@ func newTutor(c Course, seed uint64) (*tutor, error) {
 	t.writer.talks = c.Talks
 	t.takeStock()
 	t.words = t.familiarWords()
+	if c.From != nil {
+		earlier := c.From.Weights()
+		t.resume(earlier)
+		for row, f := range t.features {
+			t.rows[f] = int32(row)
+		}
+		for word, usage := range earlier.Words {
+			t.words[word] = max(t.words[word], usage)
+		}
+	}
 	t.takeStock()
 	t.blank, t.wrong = t.current, make([]int, len(c.Settled))
 	t.public = parallel.Map(c.Public, func(m Message) lesson {
@@ -106,11 +120,15 @@ func (t *tutor) takeStock() {
 
 func (t *tutor) teach(rounds int) {
 	var all []*exercise
-	misread := 0
+	misread, rate := 0, float32(1)
+	if t.From != nil {
+		rate = resumingRate
+	}
 	for round := 0; round < rounds || round < rounds+mostMends && misread > 0; round++ {
 		if round < rounds {
-			all = t.exercises(t.lessons(), round > 0)
-			t.round(slices.Concat(all, t.drill(round > 0)), 1-float32(round)/float32(rounds), 1-float32(round+1)/float32(rounds))
+			withPairs := round > 0 || t.From != nil
+			all = t.exercises(t.lessons(), withPairs)
+			t.round(slices.Concat(all, t.drill(withPairs)), rate*(1-float32(round)/float32(rounds)), rate*(1-float32(round+1)/float32(rounds)))
 		} else {
 			t.dice.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 			t.round(slices.Concat(all[:min(len(all), mendingLen)], t.drill(true)), mendingRate, 0)
@@ -198,7 +216,7 @@ func (t *tutor) lessons() []lesson {
 	all := parallel.Map(slices.Concat(written[:]...), t.laidOut)
 	t.admit(slices.Concat(all, t.settled))
 	for _, l := range t.public {
-		if t.writer.chance(publicShare) && (l.Stance != Chatter || t.writer.chance(0.5)) { // There is plenty of chatter.
+		if l.Danger || t.writer.chance(publicShare) && (l.Stance != Chatter || t.writer.chance(0.5)) { // There is plenty of chatter.
 			all = append(all, l)
 		}
 	}
@@ -291,6 +309,7 @@ func (l *lesson) targets() (want, known uint64) {
 		teach(output, m.Stance != Unlabelled, slices.Contains(stanceOutputs[m.Stance], output))
 	}
 	teach(sense.Danger, m.Danger || !m.MaybeDanger, m.Danger)
+	teach(sense.MayPlead, m.Danger || m.PleaLabelled || !m.MaybeDanger, m.Danger || m.MaybePlea)
 	teach(sense.Dying, m.Dying || m.Steady || !m.Danger && !m.MaybeDanger, m.Dying)
 	teach(sense.Closes, m.Closes || m.Specific || m.Stance != Dispute && m.Stance != Unlabelled || m.Kinds|text.Clued() != 0, m.Closes)
 	teach(sense.Recants, m.Closes, m.Recants)

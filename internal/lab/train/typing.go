@@ -24,6 +24,9 @@ func (w *writer) mistype(text, language string) string {
 	for w.chance(0.25) {
 		text = w.slip(text)
 	}
+	if w.chance(0.04) {
+		text = w.shorten(text)
+	}
 	switch draw := w.Float64(); {
 	case draw < 0.5:
 		return strings.ToLower(text)
@@ -56,17 +59,46 @@ func (w *writer) slip(text string) string {
 	if len(letters) < shortest {
 		return text
 	}
-	switch i := 1 + w.IntN(len(letters)-1); w.IntN(4) {
+	words[n] = string(w.slipAt(letters, 1+w.IntN(len(letters)-1), "aeiouscnrt"))
+	return strings.Join(words, " ")
+}
+
+// slipAt swaps, doubles or drops letter i, or replaces it by one of some keys.
+func (w *writer) slipAt(letters []rune, i int, keys string) []rune {
+	switch w.IntN(4) {
 	case 0:
 		letters[i-1], letters[i] = letters[i], letters[i-1]
 	case 1:
 		letters = slices.Insert(letters, i, letters[i])
 	case 2:
-		letters[i] = pick(w, []rune("aeiouscnrt"))
+		letters[i] = pick(w, []rune(keys))
 	default:
 		letters = slices.Delete(letters, i, i+1)
 	}
-	words[n] = string(letters)
+	return letters
+}
+
+// garble types a text far worse than mistype does: a slip in any short word or space, or many words without their vowels.
+func (w *writer) garble(text string) string {
+	if w.chance(0.3) {
+		return w.shorten(text)
+	}
+	letters := []rune(text)
+	for slips := 1 + w.IntN(2+len(letters)/30); slips > 0 && len(letters) > 3; slips-- {
+		letters = w.slipAt(letters, 1+w.IntN(len(letters)-1), "abcdefghiklmnopqrstuvwz")
+	}
+	return string(letters)
+}
+
+// shorten drops the inner vowels of about half of a text's words, as in "bldg" and "hsptl".
+func (w *writer) shorten(text string) string {
+	const shortest = 4
+	words := strings.Fields(text)
+	for i, word := range words {
+		if letters := []rune(word); len(letters) >= shortest && !unicode.IsUpper(letters[0]) && w.chance(0.5) {
+			words[i] = string(letters[0]) + string(slices.DeleteFunc(letters[1:], func(r rune) bool { return strings.ContainsRune("aeiou", r) }))
+		}
+	}
 	return strings.Join(words, " ")
 }
 

@@ -121,12 +121,12 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	for start < i+3 && r.next(start).class == link && r.next(start).own.text != "y" && r.next(start).own.text != "con" && r.next(start).own.text != "and" {
 		start++
 	}
-	if part := r.next(start); part.raw == "1/2" || part.gap == joined && len(part.raw) == 1 { // "33-A" is at 33
+	if part := r.next(start); part.raw == "1/2" || part.gap == joined && len(part.raw) == 1 || r.repeatsNumber(start) { // "33-A" is at 33
 		start++
 	}
 	if r.next(start) == nobody { // but "9, rue Capois" and "number 16, Plover Way"
 		signed := t.numbered || slices.Contains(numberWords, before.own.text) || before.own.text == "house" || before.own.text == "casa"
-		if start >= len(r.tokens) || start == r.inBox || r.tokens[start].gap != comma || !signed && (!placed || !r.tokens[start].opensStreet()) {
+		if start >= len(r.tokens) || start == r.inBox || r.tokens[start].gap != comma || !signed && !r.opensFrenchStreet(start) && (!placed || !r.tokens[start].opensStreet()) {
 			return a, false
 		}
 		placed = true
@@ -140,12 +140,12 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	marked := first.shape == title || s.direction != "" || first.class == unknown || first.as.noun || first.class == modifier ||
 		first.class == facility && s.sort != ""
 	switch {
-	case slices.Contains([]string{"block", "blk"}, first.own.text), first.as.sense.roles&counted != 0 && (!first.proper && s.direction == "" || s.sort == ""):
+	case slices.Contains([]string{"block", "blk"}, first.own.text), first.class != link && first.as.sense.roles&counted != 0 && (!first.proper && s.direction == "" || s.sort == ""):
 		ok = false
 	case r.tokens[i+1].class == link && !sortFirst: // "120 La Salle St", but not "3 of the Oak St houses"
 		ok = s.sort != "" && slices.Contains(particles, r.tokens[i+1].own.text) && (r.tokens[i+1].shape != lower || len(t.raw) > 2)
 	case sortFirst:
-		ok = placed || len(t.raw) > 1
+		ok = placed || len(t.raw) > 1 || r.tokens[s.nameTo-1].shape == title
 	case s.sort != "" && first.shape != title && s.nameTo-s.nameFrom > 1 && (plural || first.class == plain && !first.as.noun):
 		ok = placed && len(t.raw) > 2 // "20 gallons main st"
 	case s.sort != "":
@@ -155,6 +155,11 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 		ok = r.isUnsortedHouse(i, s, placed, marked, plural)
 	}
 	return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, ok
+}
+
+// repeatsNumber reports whether token i is the "bis" of "7 bis rue Pasteur".
+func (r *reading) repeatsNumber(i int) bool {
+	return slices.Contains(repeatWords, r.next(i).own.text) && i+1 < len(r.tokens) && (r.tokens[i+1].opensStreet() || r.opensFrenchStreet(i+1))
 }
 
 // isUnsortedHouse reports whether the number at i and a name with no sort of street are a house, and no count.

@@ -43,8 +43,9 @@ type Ending struct {
 // In doubt it is false. The caller checks that both are of one sender and one scene.
 func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
 
-// How sure the model must be that a trouble is over. A life at stake raises that. A retraction is of whatever it follows.
-const endBar, forALife, retractionBar = 3 * trained.Unit / 2, trained.Unit / 2, 0
+// How sure the model must be that a trouble is over. A life at stake raises that, and more so if the plea does not say what
+// would end it. A retraction is of whatever it follows.
+const endBar, lifeBar, vaguePleaBar, retractionBar = 3 * trained.Unit / 4, 2 * trained.Unit, 3 * trained.Unit, 0
 
 // Ends is Features.Ends. A nil Ending ends nothing.
 func (e *Ending) Ends(t Trouble) bool {
@@ -61,8 +62,10 @@ func (e *Ending) bar(t Trouble) int32 {
 	switch {
 	case e.News.Recants, e.News.Closes && !t.Danger:
 		return retractionBar
+	case t.Danger && t.Kinds == 0:
+		return vaguePleaBar
 	case t.Danger:
-		return endBar + forALife
+		return lifeBar
 	}
 	return endBar
 }

@@ -25,7 +25,7 @@ func KeepFewWords() { wordSlots, phraseSlots, handoverRoom = 1<<13, 1<<13, 1<<13
 // Extractor reads reports by one version of the rules. It is safe for
 // concurrent use, and its results depend on nothing that it read before.
 type Extractor struct {
-	// MissesCries, if it is set before any use, leaves out the rules on cries for help and casualties, as earlier releases did.
+	// MissesCries, if it is set before any use, finds only the dangers that earlier releases surely found too.
 	MissesCries bool
 
 	siteM      int64
@@ -97,6 +97,7 @@ func (r *reading) take(rep *report.Report, where Where) (text string, inText int
 	box, inBox := cutPosition(rep.Place, maxTagBytes, coarsestM, site, position.Parse)
 	text, written = cutPosition(unmangled(rep.Text), maxTextBytes, coarsestM, site, position.Find)
 	r.addText(text)
+	r.typed = text
 	r.glossed = r.putInEnglish(0, text, r.addText)
 	inText = len(r.tokens)
 	for _, tag := range rep.Tags[:min(len(rep.Tags), maxTags)] {

@@ -6,6 +6,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"crest/internal/step/screen"
 	trained "crest/internal/step/sense"
 )
 
@@ -46,6 +47,12 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}
 	}
+	if v.Danger && v.Scores[trained.Danger] < 0 && r.onlyGivesAddress(inText) {
+		v.Danger = false
+	}
+	if r.MissesCries {
+		v.Danger = v.Danger && r.explained && v.Scores[trained.Danger] > sureDanger
+	}
 	if !v.Danger && (v.Casualty && !r.MissesCries || r.buriesAPlea(inText)) {
 		v.Trouble, v.Danger = true, true
 	}
@@ -76,17 +83,20 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	}
 	r.dying = v.Scores[trained.Dying] > 0
 	f.Unread = v.Unread && f.Stance == Happening
-	f.PleaChance = r.pleaChance(&v, text)
+	f.PleaChance = r.pleaChance(&v)
 	return told
 }
+
+// sureDanger is a score that leaves no doubt.
+const sureDanger = 3 * trained.Unit
 
 // buriesAPlea reports whether a long text has a clause that is by itself a sure danger.
 // That stands, however many calm words are around it.
 func (r *reading) buriesAPlea(inText int) bool {
-	const long, sure = 20, 3 * trained.Unit
+	const long = 20
 	for from, to := 0, 0; from < inText && inText > long; from = to {
 		to = r.clauseEnd(from, min(from+long, inText))
-		if r.model.Score(r.alone(from, r.text.Tokens[from:to]))[trained.Danger] > sure {
+		if r.model.Score(r.alone(from, r.text.Tokens[from:to]))[trained.Danger] > sureDanger {
 			return true
 		}
 	}
@@ -150,8 +160,9 @@ func (r *reading) readBoth(text string, inText int) tally {
 	r.addTokens(inText) // before readKinds spends the words
 	found := r.readKinds()
 	r.addClues(&found)
+	r.text.Screen = screen.Read(r.typed[:min(len(r.typed), maxTextBytes)])
 	for at, c := range text[:min(len(text), maxTextBytes)] {
-		if c > unicode.MaxLatin1 && len(r.text.Pictures) < maxEmoji && unicode.Is(unicode.So, c) && !strings.ContainsRune(text[:at], c) {
+		if c > unicode.MaxLatin1 && c != utf8.RuneError && len(r.text.Pictures) < maxEmoji && unicode.Is(unicode.So, c) && !strings.ContainsRune(text[:at], c) {
 			r.buffer = utf8.AppendRune(r.buffer[:0], c)
 			r.text.Pictures = append(r.text.Pictures, *r.others.get(r.buffer, trained.Picture))
 		}

@@ -3,8 +3,10 @@ package feature
 import (
 	"slices"
 	"strings"
+	"unicode"
 
 	"crest/internal/step/gloss"
+	"crest/internal/step/screen"
 )
 
 // glossed is a text as the reader takes it.
@@ -27,6 +29,22 @@ func (e *Extractor) Gloss(text string) (language, english string) {
 	return "", ""
 }
 
+// LanguageOf returns the code of a text's language: "en", "es" or a glossary's. It is empty if that is another, or the text does not show it.
+func (e *Extractor) LanguageOf(text string) string {
+	if language, _ := e.Gloss(text); language != "" {
+		return language
+	}
+	const clearly = screen.Unit / 2
+	switch spanish := screen.Read(text[:min(len(text), maxTextBytes)])[screen.Spanish]; {
+	case e.MayBeForeign(text), !strings.ContainsFunc(text, unicode.IsLetter):
+	case spanish > clearly:
+		return "es"
+	case spanish < -clearly:
+		return "en"
+	}
+	return ""
+}
+
 // putInEnglish replaces the last tokens, which are those of a text, if that is in a language that has a glossary.
 func (r *reading) putInEnglish(from int, text string, add func(string)) glossed {
 	mayBeGlossed := func(t token) bool { return t.own.learnt(r.model).Glossed }
@@ -40,11 +58,32 @@ func (r *reading) putInEnglish(from int, text string, add func(string)) glossed 
 	ofAddresses := r.keepOwnWords(text, g.source)
 	g.source.MarkNative(func(folded string) bool { return slices.Contains(ofAddresses, folded) })
 	if g.language = g.source.Language(); g.language != nil {
-		g.english = g.language.English(g.source, func(folded string) bool { return r.word(folded).class == facility })
+		g.english = g.language.English(g.source, r.isSortOfPlace)
 		r.tokens = r.tokens[:from]
 		add(g.english)
 	}
 	return g
+}
+
+func (r *reading) isSortOfPlace(folded string) bool {
+	return r.word(folded).class == facility || slices.Contains(frenchSorts, folded)
+}
+
+// hereInEnglish returns the English of a place box that says "here" in a glossed language, and any other box as it is.
+// A box is too short to tell its language by, and is mostly names, which must stay as they were typed.
+func (r *reading) hereInEnglish(box string) string {
+	typed := gloss.Split(box)
+	if words := typed.Words(); r.model == nil || len(words) == 1 && strings.EqualFold(box, words[0]) && r.isNative(words[0]) { // "Day" is no "đây"
+		return box
+	}
+	for _, l := range gloss.All() {
+		if l.KnowsAll(typed) {
+			if english := l.English(typed, r.isSortOfPlace); slices.Contains(gloss.Split(english).Words(), "here") {
+				return english
+			}
+		}
+	}
+	return box
 }
 
 // isNative is also true of a sort of place, since an English text may say "rue".

@@ -70,6 +70,9 @@ func isNeeded(clause []token, help int, orSent bool) bool {
 		if sendsFor := orSent && need < help && among(sendWords)(clause[need]); !sendsFor && !among(needWords)(clause[need]) {
 			continue
 		}
+		if isWhomToHelp := need > help && clause[need-1].own.text == "in"; isWhomToHelp { // "help those in need"
+			continue
+		}
 		first, last := min(need, help), max(need, help)
 		for first > 0 && among(fillerWords)(clause[first-1]) {
 			first--
@@ -80,4 +83,18 @@ func isNeeded(clause []token, help int, orSent bool) bool {
 		}
 	}
 	return false
+}
+
+// addressWords join somebody to their address.
+var addressWords = strings.Fields("his her their is are am s at on in the house home place address lives live su casa esta estan vive viven en la direccion es")
+
+// onlyGivesAddress reports whether a text says no more than where somebody is. Many real pleas say little else, so the model
+// leans to a danger. But most such texts follow a plea, and as calls of their own they would leave its row without the address.
+func (r *reading) onlyGivesAddress(inText int) bool {
+	for i := range inText {
+		if t := &r.tokens[i]; !r.inHouse(i) && t.pronoun() == 0 && !among(addressWords)(*t) {
+			return false
+		}
+	}
+	return len(r.tags) == 0
 }

@@ -1,17 +1,26 @@
 package feature
 
-import trained "crest/internal/step/sense"
+import (
+	"crest/internal/step/screen"
+	trained "crest/internal/step/sense"
+)
 
 // MostPleaChance is the highest Features.PleaChance.
 const MostPleaChance = 9
 
-// pleaChance returns the Features.PleaChance of a text that the model has just read.
-func (r *reading) pleaChance(v *trained.Verdict, text string) uint8 {
-	// Each half Unit of the score for danger above plainlyNone is one step. A text that the reader cannot understand is given the middle.
-	const plainlyNone, step, notUnderstood = -6 * trained.Unit, trained.Unit / 2, 5
-	chance := (v.Scores[trained.Danger] - plainlyNone) / step
-	if chance < notUnderstood && (v.Unread || r.MayBeForeign(text)) {
-		chance = notUnderstood
+// pleaChance returns the Features.PleaChance of a text that the model has just read. It goes by a mean of the network's
+// two scores and the screen's. journal/doubtful-messages.md has what each bar lets through.
+func (r *reading) pleaChance(v *trained.Verdict) uint8 {
+	const plainlyNone, step = -23 * trained.Unit / 4, trained.Unit / 2
+	screened := r.text.Screen
+	score := (2*v.Scores[trained.MayPlead] + v.Scores[trained.Danger] + screened[screen.Plea]) / 4
+	isGloss := r.glossed.language != nil
+	if isGloss {
+		score += trained.Unit // A gloss loses some of the meaning.
 	}
-	return uint8(min(max(chance, 0), MostPleaChance))
+	if mayBeMixed := !isGloss && screened[screen.Foreign] > -screen.Unit/2; v.Unread || mayBeMixed {
+		// The network has missed some of the words, so its calm counts for nothing.
+		score = max(score, screened[screen.Plea]-trained.Unit, plainlyNone+step)
+	}
+	return uint8(min(max(score-plainlyNone, 0)/step, MostPleaChance))
 }

@@ -150,7 +150,7 @@ func (r *reading) headCount(f *Features, inText int) (people int, isCounted bool
 			number, since = n, 0
 		case who != 0 && (r.after(i) != nobody && r.person(i+1) != 0 || r.onlyTells(i)):
 		case who != 0 && trained.Anyone.Of(t.own.text) > 0:
-			total = max(total, cmp.Or(spend(), fewest(who)))
+			total = max(total, cmp.Or(spend()*trained.Anyone.Of(t.own.text), fewest(who)))
 		case who != 0 && (number > 0 || who&somebody == 0 || len(parts) == 0): // not "my mom is disabled"
 			parts[t.own.text] = max(parts[t.own.text], cmp.Or(spend(), fewest(who)))
 		case t.pronoun()&(party|several) != 0, topic == "trapped", topic == "hurt", topic == "missing":

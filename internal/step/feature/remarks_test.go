@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/rules"
 )
 
@@ -53,6 +52,8 @@ func TestAnUnknownWordSpoilsNoPlainAllClear(t *testing.T) {
 func TestARemarkOfThoseWhoStillWaitEndsNoPlea(t *testing.T) {
 	e := NewExtractor(rules.Default())
 	for _, remark := range []string{"The neighbors are with us now", "I have my medicine with me", "The porch light is on zqruzo"} {
-		knownbug.Always(t, "remark-ends-a-plea", endsAPlea(e, remark))
+		if err := endsAPlea(e, remark); err != nil {
+			t.Error(err)
+		}
 	}
 }

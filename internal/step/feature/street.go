@@ -24,10 +24,15 @@ var (
 		"cir": "circle", "ter": "terrace", "terr": "terrace", "trl": "trail", "blv": "boulevard", "pky": "parkway",
 		"carrera": "carrera", "cra": "carrera", "cr": "carrera", "kr": "carrera", "diagonal": "diagonal", "transversal": "transversal",
 		"privada": "privada", "cerrada": "cerrada", "calz": "causeway", "cl": "street", "lari": "street", "duong": "street",
+		"allee": "lane", "quai": "quai", "cours": "cours", "faubourg": "faubourg", "bd": "boulevard",
 	}
 	// leadingSorts stand only before a name, and eitherSorts before or after it.
 	leadingSorts = strings.Fields("calle cll cl jiron avenida avda camino bulevar callejon pasaje psje andador paseo sendero ruta carretera ctra carr " +
 		"autovia autopista calzada calz carrera cra cr kr diagonal transversal privada cerrada rue ri ruelle impasse chemin wout lari duong")
+	// frenchSorts are other words too, or follow the name in English. They stand before one only after a house's number.
+	frenchSorts = strings.Fields("avenue boulevard bd place route square allee quai cours faubourg")
+	// repeatWords follow a French house's number as a letter follows an English one's.
+	repeatWords = strings.Fields("bis ter")
 	eitherSorts = strings.Fields("av ave blvd plaza")
 	// notRoutes stand between two numbers for other reasons.
 	notRoutes = strings.Fields("am pm to or of a o y de al no")
@@ -58,6 +63,21 @@ func IsStreetSort(word string) bool {
 }
 
 func (t *token) opensStreet() bool { return t.as.opensStreet }
+
+// opensFrenchStreet reports whether token i starts a street as in "12 avenue Mozart" or "3 bis place de la Gare".
+func (r *reading) opensFrenchStreet(i int) bool {
+	const mostLinks = 2
+	if i == 0 || !slices.Contains(frenchSorts, r.tokens[i].own.text) {
+		return false
+	}
+	house, name := &r.tokens[i-1], i+1
+	for name <= i+mostLinks && r.next(name).class == link {
+		name++
+	}
+	first := r.next(name)
+	isName := first.shape == title || first.class == unknown || first.class == modifier || name > i+1
+	return (house.own.class == number || slices.Contains(repeatWords, house.own.text)) && isName && r.namesStreet(first) && !r.next(i+1).closesStreet()
+}
 
 func (t *token) closesStreet() bool {
 	return t.streetSort() != "" && !t.as.leadsStreet
@@ -98,7 +118,7 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 	}
 	after := r.next(i + 1)
 	numbered := after.own.class == number && r.next(i+2).as.sense.roles&counted == 0 || after.own.class == number && r.next(i+2).class == link
-	if sort := t.streetSort(); sort != "" && (t.opensStreet() && after.streetSort() == "" || numbered || len(after.raw) == 1 && after.shape == caseless && sort == "avenue") {
+	if sort := t.streetSort(); sort != "" && (t.opensStreet() && after.streetSort() == "" || r.opensFrenchStreet(i) || numbered || len(after.raw) == 1 && after.shape == caseless && sort == "avenue") {
 		s.sort = sort
 		return r.readNameAfterSort(s, i+1)
 	}

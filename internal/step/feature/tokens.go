@@ -81,7 +81,8 @@ type reading struct {
 	stated Stated
 	// named are the kinds that the lexicon has any clue to in the text.
 	named KindSet
-	// glossed is the report's text. verbatim keeps any text from being glossed.
+	// typed is the report's text, and glossed the same as it is read. verbatim keeps any text from being glossed.
+	typed    string
 	glossed  glossed
 	verbatim bool
 
@@ -151,7 +152,7 @@ func (r *reading) addBox(box string) {
 	if r.inBox = len(r.tokens); box == "" {
 		return
 	}
-	r.addText("at " + box)
+	r.addText("at " + r.hereInEnglish(box))
 	for i := r.inBox; i < len(r.tokens); i++ {
 		if t := &r.tokens[i]; t.class == telling && r.after(i).class == facility {
 			t.class = plain

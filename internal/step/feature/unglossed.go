@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	"crest/internal/step/gloss"
+	"crest/internal/step/screen"
 )
 
 //go:embed unglossed.txt
@@ -38,7 +39,10 @@ type wordCount struct {
 // typos and run-ons of unknown words where it can, and so may not see that it has understood nothing.
 func (e *Extractor) MayBeForeign(text string) bool {
 	text = text[:min(len(text), maxTextBytes)]
-	if c := e.countWords(text); !c.isHalfUnknown() && !c.hasForeignGrammar() {
+	const surely = screen.Unit / 2
+	c, scores := e.countWords(text), screen.Read(text)
+	looksForeign := scores[screen.Foreign] > surely && c.surelyNoNames > 0
+	if !looksForeign && !c.hasForeignGrammar() && (!c.isHalfUnknown() || scores.IsNative()) {
 		return false
 	}
 	language, _ := e.Gloss(text)

@@ -104,8 +104,9 @@ func (l *Language) isName(words []word, i int, after string) bool {
 
 // nameEnd returns the end of the name that starts at word i, perhaps with a link. With none it returns i.
 func (l *Language) nameEnd(words []word, i int, t *Text) int {
-	last := i
-	for ; i < len(words) && !words[i].opens; i++ {
+	const abbreviated = 2 // The full stop of "av. de Lyon" ends no clause.
+	from, last := i, i
+	for ; i < len(words) && (!words[i].opens || i == from && words[i].before == ". " && len(words[i-1].raw) <= abbreviated); i++ {
 		e := l.match(words[i:], "", t.accented)
 		switch w := &words[i]; {
 		case w.isNumber():

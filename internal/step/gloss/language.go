@@ -184,6 +184,11 @@ func (l *Language) knows(w *word) bool {
 	return glued
 }
 
+// KnowsAll reports whether l lists every word of t.
+func (l *Language) KnowsAll(t *Text) bool {
+	return !slices.ContainsFunc(t.words, func(w word) bool { _, listed := l.spellings[w.folded]; return !listed })
+}
+
 // stem returns what the forms and the loose spellings of a word have in common.
 func (l *Language) stem(folded string) string {
 	const shortest = 4

@@ -44,6 +44,8 @@ const (
 	// Closes is for a message that ends a report of any trouble, as "resolved" does. Recants is for one that does so by taking it back.
 	Closes
 	Recants
+	// MayPlead is for a danger, and also for a message that leaves a person in doubt whether there is one.
+	MayPlead
 	Outputs
 )
 

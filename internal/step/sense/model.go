@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"crest/internal/step/gloss"
+	"crest/internal/step/screen"
 )
 
 //go:embed network.bin
@@ -31,6 +32,7 @@ var Builtin = sync.OnceValue(func() *Model {
 var Version = sync.OnceValue(func() string {
 	hash := sha256.New()
 	hash.Write(builtinWeights)
+	hash.Write(screen.Builtin)
 	hash.Write([]byte(groupsFile + fieldsFile + spellingsFile + amountsFile + thingsFile))
 	for _, l := range gloss.All() {
 		hash.Write([]byte(l.Source))
@@ -41,7 +43,7 @@ var Version = sync.OnceValue(func() string {
 // Model is a trained network, and the words that it was taught. It never changes, and is safe for concurrent use.
 type Model struct {
 	words, vectors table
-	wording        []byte
+	dense, wording []byte
 
 	bring, recall, combine, judge, digest, compare, conclude packed
 	facts                                                    [Facts][]block
@@ -99,6 +101,25 @@ func (t table) find(f Feature) []byte {
 	return nil
 }
 
+// rowsOf is the reverse of appendTable.
+func rowsOf[V any](t table) map[Feature]V {
+	rows := map[Feature]V{}
+	for row := range slices.Chunk(t.rows, t.rowBytes) {
+		var value V
+		_, _ = binary.Decode(row[keyBytes:], binary.LittleEndian, &value) // Decode has checked the sizes.
+		rows[Feature(binary.LittleEndian.Uint32(row))] = value
+	}
+	return rows
+}
+
+// Weights returns what m was decoded from, for training to go on from.
+func (m *Model) Weights() *Weights {
+	w := &Weights{Dense: make([]int16, DenseLen), Words: rowsOf[Usage](m.words), Vectors: rowsOf[[Dim]int8](m.vectors)}
+	_, _ = binary.Decode(m.dense, binary.LittleEndian, w.Dense) // Decode has checked the sizes.
+	_, _ = binary.Decode(m.wording, binary.LittleEndian, &w.Wording)
+	return w
+}
+
 var errNoWeights = errors.New("not a file of weights")
 
 // Decode reads what Weights.Encode wrote. The model keeps data.
@@ -115,7 +136,7 @@ func Decode(data []byte) (*Model, error) {
 		return nil, errNoWeights
 	}
 	m := &Model{
-		words: table{tables[:words], wordBytes}, vectors: table{tables[words:], vectorBytes}, wording: data[n-wordingBytes : n], signs: newSigns(),
+		words: table{tables[:words], wordBytes}, vectors: table{tables[words:], vectorBytes}, dense: data[:n-wordingBytes], wording: data[n-wordingBytes : n], signs: newSigns(),
 		bring: pack(dense, Bring), recall: pack(dense, Recall), combine: pack(dense, Combine), judge: pack(dense, Judge),
 		digest: pack(dense, Digest), compare: pack(dense, Compare), conclude: pack(dense, Conclude),
 	}

@@ -9,6 +9,8 @@ package sense
 import (
 	"math/bits"
 	"slices"
+
+	"crest/internal/step/screen"
 )
 
 // Kinds names the kinds that the model knows, as the built-in rules do. A kind's
@@ -56,7 +58,7 @@ const (
 	// troubleBar is what a trouble must lead an aside by, with its credit.
 	troubleBar = Unit / 2
 	// dangerBar is low because a missed call costs more than a false one. personBar is enough for a text that tells of somebody.
-	dangerBar, personBar = -3 * Unit / 2, -9 * Unit / 4
+	dangerBar, personBar = -13 * Unit / 8, -19 * Unit / 8
 	kindBar              = Unit / 2
 	// casualtyDoubt is how far a trouble may trail, if a text of at most pleaTokens surely tells of somebody who is hurt or trapped.
 	casualtyDoubt, pleaTokens = 3 * Unit / 2, 20
@@ -71,6 +73,8 @@ const (
 	credit = Unit
 	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
 	trappedCredit = 2 * Unit
+	// An English or Spanish text is no trouble, whatever its credit, if the network's lead and the screen's score add up to less than idleBar.
+	idleBar = -2 * Unit
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
 	shortTokens, terseTokens = 14, 10
 )
@@ -83,9 +87,9 @@ type Verdict struct {
 	// Casualty is true for a short text in which its sender, or somebody of theirs, is hurt or trapped, however slight the danger seems.
 	Casualty bool
 	// Foreign is true for a text that is mostly in words the model was not taught,
-	// or only names a place. It is then a Trouble, of no kinds.
+	// or only names a place. It is then of no kinds, and a Trouble unless it is plainly idle.
 	Foreign bool
-	// Unread is true for one that is nearly all in such words, and for a gloss that lacks many words.
+	// Unread is true for one that is nearly all in such words, and for a gloss that lacks many words, unless it is only mistyped.
 	Unread bool
 	Kinds  Set
 	// Guessed is true if Kinds is only the likeliest of unlikely kinds.
@@ -113,7 +117,9 @@ const glossGaps = 4
 // Read judges t, and uses it as working memory.
 func (m *Model) Read(t *Text) Verdict {
 	foreign, unread, strange := t.strangeness()
-	v := Verdict{Foreign: foreign, Unread: unread || len(t.Own) > 0 && glossGaps*int(strange) >= len(t.Tokens), Scores: m.Score(t)}
+	native := t.Screen.IsNative()
+	v := Verdict{Foreign: foreign, Unread: !native && (unread || len(t.Own) > 0 && glossGaps*int(strange) >= len(t.Tokens)), Scores: m.Score(t)}
+	idle := native && v.Scores[Trouble]-slices.Max(v.Scores[Dispute:Danger])+t.Screen[screen.Trouble] < idleBar
 	dispute, aside := v.Scores[Dispute]-disputeBar, slices.Max(v.Scores[Question:Warning+1])
 	disputes := dispute > aside
 	if len(t.Tokens) <= terseTokens {
@@ -126,10 +132,10 @@ func (m *Model) Read(t *Text) Verdict {
 			danger += trappedCredit
 		}
 	}
-	danger += min(lead, 0) / 2
+	danger += min(lead, 0)/2 + t.Screen[screen.Trouble]/4
 	v.Danger = danger > dangerBar || danger > personBar && t.tellsOf(anyone)
-	v.Trouble = v.Foreign || v.Danger || lead > 0
-	v.Dispute = !v.Trouble && disputes
+	v.Trouble = v.Danger || !idle && (v.Foreign || lead > 0)
+	v.Dispute = !v.Trouble && disputes && !v.Foreign
 	if !v.Foreign {
 		v.readKinds(t, strange)
 		v.Casualty = !v.Dispute && lead > -casualtyDoubt && len(t.Tokens) <= pleaTokens && len(t.Tags) == 0 && v.isSureOf(bodily) && t.tellsOf(ownPeople)

@@ -1,5 +1,7 @@
 package sense
 
+import "crest/internal/step/screen"
+
 // Class is what the lexicon knows of a word.
 type Class uint8
 
@@ -70,6 +72,8 @@ type Text struct {
 	IsTag bool
 	// Pictures holds the report's emoji. Own holds the words of a text whose Tokens are a gloss.
 	Pictures, Own []*Word
+	// Screen is what the screen makes of the text as it was typed. Zero is no opinion.
+	Screen screen.Scores
 
 	// Places is the text in one row, as Model.Lay leaves it. The rest is the network's working memory.
 	Places   []Place
@@ -83,4 +87,5 @@ type Text struct {
 // Reset empties t, and keeps its memory.
 func (t *Text) Reset() {
 	t.Tokens, t.Clues, t.Tags, t.Pictures, t.Own, t.IsTag = t.Tokens[:0], t.Clues[:0], t.Tags[:0], t.Pictures[:0], t.Own[:0], false
+	t.Screen = screen.Scores{}
 }
