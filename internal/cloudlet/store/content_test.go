@@ -43,6 +43,8 @@ func TestContentKeepsItsBytes(t *testing.T) {
 	annexed := strings.Replace(firstPart, "\x01t", "\x1c\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07\x00\x00\x00\x00\x00\x00\x00\x08", 1)
 	answered, withAnswer := imported, strings.Replace(annexed, "{}\x01", "{}\x03", 1)
 	answered.NoDanger = true
+	released, asReleased := imported, strings.Replace(firstPart, "\x01t", "\x14\xff\xfe\x01t\x01m\x07Pets: 2\x02{}\x01\x06\x07", 1)
+	released.LapsesIfLater = nil
 	for field, value := range reflect.ValueOf(answered).Fields() {
 		if kept := field.Name != "FormerSite"; kept && value.IsZero() { // The origin has that.
 			t.Fatalf("%s is not tested, and may not be saved", field.Name)
@@ -62,6 +64,7 @@ func TestContentKeepsItsBytes(t *testing.T) {
 		firstPart + secondPart + "\x01\x01":                                                       e,
 		originPart + annexed + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64":    imported,
 		originPart + withAnswer + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64": answered,
+		originPart + asReleased + secondPart + "\x01\x01\x01\x00\x01\x01" + boot + "\x01\x08\x64": released,
 	} {
 		if got, _, err := decodeContent([]byte(content)); err != nil || !reflect.DeepEqual(got, want) || string(encodeContent(&want, nil)) != content {
 			t.Errorf("%q is read as %+v, %v, and written as %q", content, got, err, encodeContent(&want, nil))
