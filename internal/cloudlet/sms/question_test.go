@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"crest/internal/model/config"
+	"crest/internal/model/report"
 	"crest/internal/step/feature/featuretest"
 )
 
@@ -104,6 +105,18 @@ func TestAYesThatNamesAnotherPlaceIsACallByItself(t *testing.T) {
 }
 
 func forgetPauses(d *Desk) { d.pacer = newPacer() }
+
+func TestTheReplyToAYesIsInTheSendersLanguage(t *testing.T) {
+	d, _ := newDesk(t, config.Kannel)
+	for text, want := range map[string]string{
+		"the water is getting closer to the house": "en", "el agua se acerca cada vez más a la casa": "es", "l'eau se rapproche de la maison": "fr",
+		"dlo a ap monte nan kay la": "ht", "nước đang dâng lên gần nhà": "vi", "wir sitzen auf dem dach fest und das wasser steigt": "",
+	} {
+		if sort, got := d.replyTo(&report.Report{Text: text + "\n1", Danger: true}); sort != calledReceipt || got != want {
+			t.Errorf("%q is answered in %q", text, got)
+		}
+	}
+}
 
 func TestEachReplyFitsOneMessage(t *testing.T) {
 	for language := range phrasebooks {
