@@ -8,13 +8,13 @@
 
 Far more messages are doubtful than are calls, and people read few of them. These are bytes up the stream of calls, per cloudlet and epoch, with 150 for each packet's headers and acknowledgement. Real alarms replayed 30 minutes in virtual time: 80 cloudlets of the region case (seed 5901), and 5 of a daily case (seed 5902). Nobody read the list.
 
-| Option | Region: 10.8 reports, 2.7 stubs | Daily: 192 reports, 49 stubs |
+| Option | Region: 10.8 reports, 2.2 stubs | Daily: 192 reports, 40 stubs |
 |---|---|---|
-| No list | 1,252 | 9,362 |
-| Send each text at once, as a caller's is | 1,593 | 17,526 |
-| **Send a stub, and the text when someone reads** | 1,299 | 9,885 |
+| No list | 1,273 | 10,105 |
+| Send each text at once, as a caller's is | 1,560 | 16,614 |
+| **Send a stub, and the text when someone reads** | 1,313 | 10,522 |
 
-That is with the reader's first, crude grading, under which a quarter of all reports made a stub.
+A fifth of these generated reports make a stub, so in a large region nobody can read the whole list: its order, and the question, have to do the work.
 
 The other options were not built:
 
@@ -26,11 +26,11 @@ The other options were not built:
 
 A stub rides under the cursor of the calls, so it is committed once whatever crashes. A fetched text is an ordinary message, in a row like an unread text's, so decisions, answers, search and exports needed nothing new. Unread texts still travel at once: the reader cannot grade them.
 
-**What it costs elsewhere.** In the region, a cloudlet's batches in the ledger rise from 1.9 an epoch to 3.8. The question in `POST /v1/reports` reads each report once more. On two loaded cores, three alternate runs took 8,900, 8,660 and 9,040 reports a second without it, and 7,850, 8,450 and 9,010 with it. A text that is not fetched is lost with an unmirrored disk.
+**What it costs elsewhere.** In the region, a cloudlet's batches in the ledger rise from 2.1 an epoch to 3.7. The question in `POST /v1/reports` reads each report once more. On two loaded cores, three alternate runs took 8,900, 8,660 and 9,040 reports a second without it, and 7,850, 8,450 and 9,010 with it. A text that is not fetched is lost with an unmirrored disk.
 
 ## Wrong guesses
 
-- **Stubs would cost no packets,** since they ride along. In the daily case they added 4.6 packets an epoch: whenever the link looked for calls and found none that could go, the stubs went alone. They now wait until they are due, which gave back 670 of their 1,220 bytes.
+- **Stubs would cost no packets,** since they ride along. In the daily case they added 4.6 packets an epoch: whenever the link looked for calls and found none that could go, the stubs went alone. They now wait until they are due, which gave back 670 of their 1,220 bytes, under an earlier reader.
 - **A page needs the stubs that beat its last row.** The property test lost rows between pages. The next page begins at the row *after* the last, which may be far less likely, so texts fetched later landed before it. The bar is now that row.
 - **A message that travels gets a row.** A former caller's doubtful text, hours after their row was closed, was dropped as idle, and so was a correction whose report was elsewhere. Each message now carries its chance.
 - **Fetching a sender's other messages is bounded by time.** A device that floods would then send everything, once one message of its was read. Each reading allows 16 more.
