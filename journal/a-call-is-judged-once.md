@@ -40,6 +40,10 @@ Three fixtures of 370 rows each were made with the real sorter of 2664c3bb, and 
 - `Legacy` existed because a decision is checked against its row's version again whenever the journal is read, so any new rule could refuse a decision that had been confirmed. An old decision is now refused only if something did overtake it: a decision on its messages that it did not see, or a message of the last 30 s that it does not cover.
 - In format 6, about 14 rows of 345 show more people than they did then, as they did before this change: a correction no longer takes away what it only leaves out.
 
+## The same conversations through both builds
+
+300 random conversations went through real clusters of 2664c3bb and of this design. Eight ended in other rows. Six were the intended "Mom was taken to…". In two, "Tulong po, nasa bubong kami" had joined an earlier call's row: the reader takes it for a call whose words are all names, so it counted as a mere place. The old cloudlet did that only at the call's own site. A call that may be foreign is no longer a mere place, and one that is unread stops all-clears as an unread text does.
+
 ## Costs
 
 On 2,476 messages of the daily case, packed three to a batch, a message takes 41.0 bytes in place of 39.8. Reading the log took 0.99 s in place of 0.90 s, measured once on a busy machine.

@@ -14,7 +14,8 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 	if at, given := report.ParseTime(content.Time); given && (content.Relayed || sms.Brought(content)) {
 		c.Written = at.UTC()
 	}
-	c.OnlyPlaceOrContact = isBare(got) && (!isCall || !c.Ticked)
+	// The reader may take all the words of an unknown language for names.
+	c.OnlyPlaceOrContact = isBare(got) && (!isCall || !c.Ticked && !r.mayHideAPlea(got))
 	if amends := !isCall || c.OnlyPlaceOrContact || content.IsCorrection(); amends && isStrayNoun(got, c.Place) {
 		c.Place, c.Name = "", ""
 	}
@@ -29,6 +30,9 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 	}
 	if isCall {
 		c.Hazards = uint64(got.Kinds &^ r.kindsOfSafety())
+		if got.Unread {
+			c.Language = call.Foreign
+		}
 		c.AboutSenderOnly = got.People&^feature.We == 0 && !of.Destination && !of.LeadsFromOther
 	}
 	if !isCall || c.OnlyPlaceOrContact { // Such a plea may only add to a call.

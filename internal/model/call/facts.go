@@ -67,7 +67,7 @@ const (
 	Retraction
 )
 
-// Language says whether the reader knows that of a later message.
+// Language says whether the reader knows that of a message. Most calls are Unchecked.
 type Language uint8
 
 // A message in a Foreign one may be a plea.
