@@ -140,14 +140,14 @@ func TestAnAddedPhotoClaimsAndChangesNothingElse(t *testing.T) {
 		t.Errorf("for a report without a place: %s", got.Body)
 	}
 
-	receipt := p.send(p.open("/"), "text", "fire", "landmark", p.open("/").landmark("Peñón"))
+	receipt := p.send(p.open("/"), "text", "no power", "landmark", p.open("/").landmark("Peñón"))
 	expectPage(t, p.addPhoto(receipt, takenFarAway()), 201, green)
 	if got := p.newest(t).Report.PhotoLocation; got != nil {
 		t.Errorf("the photo moves the report to %v", got)
 	}
 	expectPage(t, p.press(editPath, receipt), 200, "Remove the photos sent before")
 
-	p.send(p.open("/"), "text", "The fire at Peñón is out")
+	p.send(p.open("/"), "text", "The power at Peñón is back")
 	head := p.store.Head()
 	if got := p.addPhoto(receipt, string(phototest.JPEG(2, 64, 48))); p.store.Head() != head || !got.says("Photos cannot be added") {
 		t.Errorf("after an all-clear, a photo gives %d, and repeats the report", got.Code)

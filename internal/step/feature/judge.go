@@ -47,7 +47,7 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}
 	}
-	if v.Danger && v.Scores[trained.Danger] < 0 && r.onlyGivesAddress(inText) {
+	if v.Danger && v.Scores[trained.Danger] < 0 && r.saysOnlyWhoAndWhere(inText) {
 		v.Danger = false
 	}
 	if r.MissesCries {

@@ -85,14 +85,14 @@ func isNeeded(clause []token, help int, orSent bool) bool {
 	return false
 }
 
-// addressWords join somebody to their address.
-var addressWords = strings.Fields("his her their is are am s at on in the house home place address lives live su casa esta estan vive viven en la direccion es")
+// whoAndWhereWords join somebody to their address or their household.
+var whoAndWhereWords = strings.Fields("member members his her their is are am s at on in the house home place address lives live su casa esta estan vive viven en la direccion es")
 
-// onlyGivesAddress reports whether a text says no more than where somebody is. Many real pleas say little else, so the model
+// saysOnlyWhoAndWhere reports whether a text says no more than who somebody is, or where. Many real pleas say little else, so the model
 // leans to a danger. But most such texts follow a plea, and as calls of their own they would leave its row without the address.
-func (r *reading) onlyGivesAddress(inText int) bool {
+func (r *reading) saysOnlyWhoAndWhere(inText int) bool {
 	for i := range inText {
-		if t := &r.tokens[i]; !r.inHouse(i) && t.pronoun() == 0 && !among(addressWords)(*t) {
+		if t := &r.tokens[i]; !r.inHouse(i) && t.own.class != number && t.pronoun()|r.person(i) == 0 && !among(whoAndWhereWords)(*t) {
 			return false
 		}
 	}

@@ -47,7 +47,7 @@ func TestALanguageIsNamedOnlyIfTheTextShowsIt(t *testing.T) {
 	}
 }
 
-func TestAnAddressAloneIsNoCall(t *testing.T) {
-	checkCalls(t, false, "Her house is at 7 Birch Road", "his place is 310 Canal Street", "She lives at 44 Alder Lane")
+func TestAnAddressOrAPersonAloneIsNoCall(t *testing.T) {
+	checkCalls(t, false, "Her house is at 7 Birch Road", "his place is 310 Canal Street", "She lives at 44 Alder Lane", "family members")
 	checkCalls(t, true, "He is trapped at 7 Birch Road")
 }

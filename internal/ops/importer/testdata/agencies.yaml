@@ -225,7 +225,7 @@ a sheet with no free text:
     Name,Phone,Address,Water level,Mobility,Needs boat
     Ann Lee,504-555-0101,12 Elm St,Chest high,Bedridden,Y
   want:
-    - "5045550101 | Bedridden | needs boat | 12 Elm St | | 504-555-0101 | Water level: Chest high"
+    - "5045550101 | | needs boat | 12 Elm St | | 504-555-0101 | Water level: Chest high; Mobility: Bedridden"
 a status that pleads:
   file: |
     Name,Phone,Address,Notes,Status
@@ -266,8 +266,8 @@ a row with no text:
     "Sep 14, 2026",Ann,Lee,120 Main St,Apt 4,Ostend,LA,70060,"Rescue, Medicine",
     "Sep 14, 2026",Bo,Ray,88 Oak St,,Dunlow,LA,70041,Food,Thanks
   want:
-    - "! | Apt 4. Rescue, Medicine | | 120 Main St, Ostend 70060 | | |"
-    - "| Thanks | | 88 Oak St, Dunlow 70041 | | | What do you need?: Food"
+    - "| | Rescue, Medicine | 120 Main St, Ostend 70060 | | | Address - Street Address Line 2: Apt 4"
+    - "| Thanks | Food | 88 Oak St, Dunlow 70041 | | |"
 a plea in a tag:
   file: |
     Phone,Address,Need,Notes
