@@ -27,6 +27,7 @@ type hubEnd struct {
 	copies  int
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
+	began       time.Time
 	withheld    withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool

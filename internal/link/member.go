@@ -154,9 +154,10 @@ func (m *member) speakFirst() {
 // open replaces the cloudlet's Conn. A handshake opens only one, so no key seals a number twice.
 func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 	m.handshakes.remove(h)
-	e.spentBefore = m.account.Spent()
+	e.spentBefore, e.began = m.account.Spent(), time.Now()
 	conn := newConn(&m.line, h.id, m.id, e, h.keys, to, 0)
 	if old := m.current.Swap(conn); old != nil {
+		m.tellDisplaced(old, to)
 		old.drop(errReplaced)
 	}
 	conn.locked(func() {
@@ -165,6 +166,15 @@ func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 		}
 	})
 	return conn
+}
+
+// tellDisplaced has a machine that a clone may have displaced call again at once, which shows the clone up.
+// A young link is left to its next keep-alive, so that the two do not displace each other all the time.
+func (m *member) tellDisplaced(old *Conn, by route) {
+	was := old.currentRoute()
+	if old.Err() == nil && was.remote != by.remote && time.Since(old.end.(*hubEnd).began) > 2*m.keepAlive() {
+		m.sayUnknown(old.id, was)
+	}
 }
 
 const (
