@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/wire"
@@ -27,6 +28,7 @@ type hubEnd struct {
 	copies  int
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
+	displaced   atomic.Pointer[displaced]
 	began       time.Time
 	withheld    withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.

@@ -157,7 +157,7 @@ func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 	e.spentBefore, e.began = m.account.Spent(), time.Now()
 	conn := newConn(&m.line, h.id, m.id, e, h.keys, to, 0)
 	if old := m.current.Swap(conn); old != nil {
-		m.tellDisplaced(old, to)
+		e.noteDisplaced(old, to)
 		old.drop(errReplaced)
 	}
 	conn.locked(func() {
@@ -166,15 +166,6 @@ func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 		}
 	})
 	return conn
-}
-
-// tellDisplaced has a machine that a clone may have displaced call again at once, which shows the clone up.
-// A young link is left to its next keep-alive, so that the two do not displace each other all the time.
-func (m *member) tellDisplaced(old *Conn, by route) {
-	was := old.currentRoute()
-	if old.Err() == nil && was.remote != by.remote && time.Since(old.end.(*hubEnd).began) > 2*m.keepAlive() {
-		m.sayUnknown(old.id, was)
-	}
 }
 
 const (

@@ -68,6 +68,9 @@ func (l *Links) Accept(ctx context.Context, connected func(*link.Conn, *dispatch
 			l.post(ctx, Event{Conn: conn, Opened: true})
 		}
 		take := func(message []byte, err error) {
+			if err == nil { // The rounds' first message names the cloudlet's process.
+				conn.TellDisplaced()
+			}
 			l.post(ctx, Event{Conn: conn, Message: message, Ended: err != nil, At: time.Now()})
 		}
 		if l.Memos != nil {
