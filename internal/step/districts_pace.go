@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 )
 
@@ -20,6 +19,8 @@ const (
 	paceShare = 4
 	// A change is needed if it is not slight, and its event comes within one part in nearBy of its district's threshold.
 	nearBy = 4
+	// leaderVotes is how many fresh votes make an event one that its district must show, however quiet that is.
+	leaderVotes = 5
 )
 
 // paceLimit returns the most bytes of a catalog's update that districts may take. They take none from a Rank
@@ -29,9 +30,6 @@ func (r *run) paceLimit() int64 {
 		return 0
 	}
 	limit := r.Rules.CatalogRoom()
-	if isFirst := len(r.State.Catalog.Events) == 0; isFirst {
-		limit -= min(rules.RegionBytes, limit)
-	}
 	for _, p := range r.Producers {
 		if p.Budget > 0 {
 			limit = min(limit, p.Budget/paceShare)
@@ -50,7 +48,10 @@ func (r *run) pace(told []ranking.Change, spare, limit int64) error {
 	if err != nil {
 		return err
 	}
-	all = r.weighForDistricts(all)
+	all, regionBytes := r.weighForDistricts(all)
+	if isFirst := len(r.State.Catalog.Events) == 0; isFirst {
+		limit = min(limit, max(r.Rules.CatalogRoom()-regionBytes, 0))
+	}
 	slices.SortStableFunc(all, func(a, b proposed) int { return cmp.Compare(b.worth, a.worth) })
 	waiting := map[catalog.ID]proposed{}
 	for _, needed := range []bool{true, false} {
@@ -71,24 +72,26 @@ func (r *run) pace(told []ranking.Change, spare, limit int64) error {
 	return r.rebuildScheme()
 }
 
-// weighForDistricts returns the changes that only a district could rank, with what each costs and gains.
-func (r *run) weighForDistricts(all []proposed) (light []proposed) {
+// weighForDistricts returns the changes that only a district could rank, with what each costs and gains for
+// its bytes. It also returns the bytes of the other changes.
+func (r *run) weighForDistricts(all []proposed) (light []proposed, regionBytes int64) {
 	q, kinds, ofRegion := r.quota(), catalog.NewKinds(r.Rules), r.forecast().Threshold
 	thresholds := q.Thresholds(r.evidence.scores)
 	for _, p := range all {
-		if concernsRegion := 3*p.most >= ofRegion; concernsRegion {
-			continue
-		}
-		if p.bytes = updateBytes(p.was, p.now, kinds); p.bytes == 0 {
+		p.bytes = updateBytes(p.was, p.now, kinds)
+		if concernsRegion := 3*p.most >= ofRegion; concernsRegion || p.bytes == 0 {
+			regionBytes += p.bytes
 			continue
 		}
 		if home := q.Homes[p.index]; home != catalog.NoHome {
 			p.needed = nearBy*p.most >= (nearBy-1)*thresholds[home] && !p.isSlight() || p.wasLive() && isElsewhere(p.was, p.now)
-			p.worth = whole * (p.most - p.least) / max(thresholds[home], 1)
+			// A district with empty places has no threshold, but a lone report there matters less than a leader anywhere.
+			bar := max(thresholds[home], leaderVotes*uint64(max(r.Rules.Settings.Window, 1)))
+			p.worth = whole * min(p.most-p.least, 2*bar) / bar * whole / uint64(p.bytes)
 		}
 		light = append(light, p)
 	}
-	return light
+	return light, regionBytes
 }
 
 // isElsewhere reports whether a commander would send help of another kind, or to another place.

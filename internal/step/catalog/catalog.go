@@ -118,6 +118,8 @@ type Event struct {
 	// Topic is a word for its trouble: one of its kind's, or what people call an event of no known kind.
 	// It tells the event's kind in a lexicon that lacks the old one.
 	Topic string `json:"topic,omitempty"`
+	// Height is what it was when it had the most reports.
+	Height Height `json:"height,omitzero"`
 	// Founded is the epoch that gave the ID.
 	Founded int64 `json:"founded"`
 	// FadedAt is the epoch in which a faded event left the live ones.
@@ -126,6 +128,16 @@ type Event struct {
 	LingersUntil int64 `json:"lingers_until,omitempty"`
 	// Published is true once the event has been in a ranking, or has been announced to hold the reports of one that has.
 	Published bool `json:"published,omitempty"`
+}
+
+// Height is an event as it was at its heaviest. That is what its ID means.
+type Height struct {
+	// Mass is the value of its votes then, or zero if no step has noted it.
+	Mass int64 `json:"mass"`
+	// Kinds holds its Kind and then its Main ones.
+	Kinds []string `json:"kinds"`
+	// Ground is its outline, or nil if witnesses have not placed it.
+	Ground *Disc `json:"ground,omitempty"`
 }
 
 // Former is an event that was merged away, with the key of the name in its title.
@@ -204,7 +216,9 @@ func (e *Event) Absorb(other *Event) {
 		e.Also, e.Main = union(e.Also, []string{other.Kind}), union(e.Main, []string{other.Kind})
 	}
 	e.Shape, e.Names = union(e.Shape, other.Shape), withNames(e.Names, other.Names)
-	e.LogScore = max(e.LogScore, other.LogScore)
+	if e.LogScore = max(e.LogScore, other.LogScore); other.Height.Mass > e.Height.Mass {
+		e.Height = other.Height
+	}
 	home, otherHome := e.Home(), other.Home()
 	if e.Reach.Km == 0 || other.Reach.Km == 0 || home == nil || otherHome == nil {
 		e.Reach = Reach{}

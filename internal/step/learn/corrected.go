@@ -94,7 +94,7 @@ func (d *draft) followCorrections(s *sample, priors []*prior) {
 				faded.items = filter(faded.items, func(other *item) bool { return other != it })
 			}
 			p.adopt([]*item{it})
-			p.grown = true
+			p.grown, p.Height = true, catalog.Height{}
 		}
 	}
 }

@@ -37,9 +37,11 @@ func (s *sample) update(e catalog.Event, g *group, may latitude) catalog.Event {
 		e.Topic = ""
 	}
 	if may > extend && s.misplaces(&e, &fresh, g) {
-		e.Shape, e.Reach, e.Placers = fresh.Shape, fresh.Reach, 0
+		e.Shape, e.Reach, e.Placers, e.Height.Ground = fresh.Shape, fresh.Reach, 0, nil
 	}
-	e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
+	if e.Stale || !s.liesOffGround(&e, g) {
+		e.Shape = s.updateShape(e.Shape, fresh.Shape, g, may)
+	}
 	if e.ErrorM = s.errorOf(&e, g); may > extend {
 		e.Densest = s.densestOf(e.Shape, g.pins)
 	}
@@ -96,13 +98,14 @@ func (s *sample) updateKinds(e, fresh *catalog.Event, g *group, may latitude) {
 		return count(members, func(it *item) bool { return it.Kind == k && (stands(it) || over) })
 	}
 	also := slices.Concat(e.Also, fresh.Also)
-	if may == refit {
+	mayChange := s.mayBecome(e, fresh.Kind, g)
+	if may == refit && mayChange {
 		also, e.Kind = fresh.Also, fresh.Kind
 	}
 	if fresh.Kind != e.Kind && fresh.Kind != catalog.Other {
 		also = append(also, fresh.Kind)
 		was, now := s.kinds.Number(e.Kind), s.kinds.Number(fresh.Kind)
-		if may == amend && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || s.outranks(now, was)) {
+		if may == amend && mayChange && (e.Kind == catalog.Other || told(fresh.Kind) > 2*told(e.Kind) || s.outranks(now, was)) {
 			if e.Kind != catalog.Other {
 				also = append(also, e.Kind)
 			}

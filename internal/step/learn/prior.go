@@ -103,6 +103,9 @@ func (p *prior) findHeir(s *sample) {
 	stays := false
 	for _, share := range partition(class, groupOf) {
 		g, mass := share[0].group, massOf(share)
+		if s.isStranger(p, g) {
+			continue
+		}
 		// A few strays of a new event next door do not carry the ID there.
 		atHome := len(g.pins) > 0 && slices.ContainsFunc(p.Shape, func(d catalog.Disc) bool { return d.Holds(g.extent().centre, 0) })
 		enough := !p.unheard && (len(share) >= solidPins || (s.around(g).small() || len(p.Shape) == 0 || s.takesIn(g, share)) && share[0].certain())

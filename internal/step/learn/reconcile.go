@@ -169,6 +169,8 @@ func (d *draft) isNew(s *sample, g *group, bars *bars, place int) bool {
 	switch {
 	case holder == nil:
 		return heavy
+	case holder.heir == nil && !holder.fixed && s.isStranger(holder, g) && !d.holdsClosed(holder.ID):
+		return heavy
 	case holder.heir == nil || holder.fixed || 2*held(d.in.Lent, g.pins) > massOf(g.pins):
 		return false
 	case d.in.Mixed && s.readOtherwise(holder.heir, g), s.ruled.Closed(holder.ID) && 2*held(holder.Shape, g.pins) >= massOf(g.pins):
@@ -249,7 +251,7 @@ func (d *draft) revised(s *sample, p *prior, bars *bars) catalog.Event {
 	leftUnplaced := may == refit && held(e.Shape, filter(p.counted, func(it *item) bool { return placed(it) && !it.loose() && it.group != p.heir })) > 0
 	if len(p.heir.pins) == 0 && (leftUnplaced || slices.Contains(d.misplaced, e.ID)) {
 		fresh := s.outline(p.heir)
-		e.Shape, e.Reach = fresh.Shape, fresh.Reach
+		e.Shape, e.Reach, e.Height.Ground = fresh.Shape, fresh.Reach, nil
 	}
 	if may == refit || p.Stale || d.missed(p) || !p.live || !bars.of(p.heir).light(p.heir) {
 		return s.update(e, p.heir, may)

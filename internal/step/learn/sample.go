@@ -215,6 +215,7 @@ func (s *sample) judgeNames() {
 	s.form = 8*count(s.items, func(it *item) bool { return it.Tagged }) >= 7*len(s.items) && 3*count(s.items, (*item).hasAddress) >= len(s.items)
 	s.findStamps()
 	s.findSettings()
+	s.findListedTowns()
 	s.findLandmarksAmongHouses()
 	// A desk's address says no more than its pin.
 	for _, t := range tallyNames(filter(s.items, func(it *item) bool { return it.atDesk })) {

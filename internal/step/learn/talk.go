@@ -23,6 +23,16 @@ func (s *sample) findCommonTalk() {
 	}
 }
 
+// findListedTowns treats as a district's each listed town that often follows another name. In a few reports the
+// town may be all that an event is known by, but among many it would take the town's other troubles.
+func (s *sample) findListedTowns() {
+	for _, n := range s.names {
+		if !s.small() && n.isListedTown() && !s.facilities.In(n.key) {
+			n.district = n.district || 3*count(n.items, func(it *item) bool { return it.uses[0].name != n }) >= len(n.items)
+		}
+	}
+}
+
 // strangersAmong returns the items that have neither the commonest kind, nor one that is told of the commonest scene.
 func (s *sample) strangersAmong(items []*item) []*item {
 	var told feature.KindSet

@@ -1,0 +1,84 @@
+package learn
+
+import (
+	"slices"
+
+	"crest/internal/step/catalog"
+)
+
+// An entry follows its reports, and each small change of it may be right. But the last reports that match a flood may
+// be of a blocked road, and those that match a fire may be of its namesake. So an entry keeps its kinds and ground as
+// they were at its height. It never follows a group to ground that does not connect with its own, and until it is as
+// heavy again it follows none to another trouble.
+
+// heightOf returns the Height of p's next entry e, which takes some items.
+func (d *draft) heightOf(s *sample, p *prior, e *catalog.Event, items []*item) catalog.Height {
+	height := e.Height
+	if p.heir == nil || p.fixed {
+		return height
+	}
+	_, mass := votes(filter(items, stands))
+	isHighest := mass >= height.Mass || p.Stale
+	if isHighest {
+		height.Mass, height.Kinds = mass, append([]string{e.Kind}, e.Main...)
+	}
+	witnesses := filter(thin(p.heir.pins), func(it *item) bool { return it.witnessed && it.liesIn(e.Shape) })
+	if senders, _ := votes(witnesses); senders >= solidPins && (isHighest || height.Ground == nil) {
+		height.Ground = new(catalog.Outline(e.Shape))
+	}
+	return height
+}
+
+// isStranger reports whether g, which holds reports that match p, is of other ground or another trouble than p's ID stands for.
+func (s *sample) isStranger(p *prior, g *group) bool {
+	// New words may read the same reports otherwise.
+	return !p.Stale && (s.isOfOtherGround(&p.Event, g) || s.isOfOtherTrouble(&p.Event, g))
+}
+
+// isOfOtherGround reports whether g has witnesses off e's ground, or is of another town.
+func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
+	at, ground := g.whereabouts(), e.Height.Ground
+	switch {
+	case at == nil || len(e.Shape) == 0:
+		return false
+	case e.Placers > 1 && !catalog.Outline(e.Shape).Holds(*at, widestNeighbourhoodM/2):
+		return true
+	case ground != nil && len(g.pins) > 0 && !ground.Holds(*at, catalog.AfarM):
+		return true
+	}
+	return count(g.pins, isWitnessed) > 1 && s.liesOffGround(e, g)
+}
+
+// isOfOtherTrouble reports whether e is past its height, and few of g's reports tell of any kind that it had then.
+func (s *sample) isOfOtherTrouble(e *catalog.Event, g *group) bool {
+	members := thin(g.members())
+	ofItsKinds := count(members, func(it *item) bool {
+		return it.Kind == 0 || slices.ContainsFunc(e.Height.Kinds, func(kind string) bool { return it.Kinds.Has(s.kinds.Number(kind)) })
+	})
+	return fairPart*ofItsKinds < len(members) && s.isWaning(e, g)
+}
+
+func isWitnessed(it *item) bool { return it.witnessed }
+
+// liesOffGround reports whether witnesses have placed e, and g has pins of which none connects with that ground.
+func (s *sample) liesOffGround(e *catalog.Event, g *group) bool {
+	if e.Height.Ground == nil || len(g.pins) == 0 {
+		return false
+	}
+	ground := append([]catalog.Disc{*e.Height.Ground}, e.Shape...)
+	return !slices.ContainsFunc(g.pins, func(it *item) bool {
+		return slices.ContainsFunc(ground, func(d catalog.Disc) bool { return d.Holds(it.Place, areaScenes*s.sceneM) })
+	})
+}
+
+// isWaning reports whether g is lighter than e was at its height, and that was enough to show what e is.
+func (s *sample) isWaning(e *catalog.Event, g *group) bool {
+	_, mass := votes(g.members())
+	usualVote := int64(max(s.rules.Settings.Window/2, 1))
+	return mass < e.Height.Mass && e.Height.Mass >= fewestSampled*usualVote && e.Height.Kinds[0] != catalog.Other
+}
+
+// mayBecome reports whether e, whose reports are now g's, may be called by a kind. A need may always learn its cause.
+func (s *sample) mayBecome(e *catalog.Event, kind string, g *group) bool {
+	return e.Stale || !s.isWaning(e, g) || slices.Contains(e.Height.Kinds, kind) || s.outranks(s.kinds.Number(kind), s.kinds.Number(e.Kind))
+}
