@@ -11,12 +11,12 @@ import (
 // Many places share a name, and many towns too. A report from afar says which it means by giving both.
 
 // nearbyM is how far from an event people mean it by its name, although other neighbourhoods have that too.
-const nearbyM = 20_000
+const nearbyM = 30_000
 
 // isOfNeighbourhood reports whether more than one of its phrases puts f near e: its cloudlet, its position or its town.
 // A report with none of these may be of any neighbourhood.
 func isOfNeighbourhood(e *ViewEvent, f *feature.Features, site *geo.Point, phrase int) bool {
-	isPlaced := f.Source == feature.Pin || f.Source == feature.Gazetteer && f.Phrases[phrase].Namesakes == nil
+	isPlaced := f.Source == feature.Pin || f.Source == feature.Gazetteer && !isOneOfSeveralTowns(f.Phrases[phrase])
 	if site == nil && !isPlaced || site != nil && distanceTo(e, *site) <= nearbyM || isPlaced && distanceTo(e, f.Place) <= nearbyM {
 		return true
 	}
@@ -48,4 +48,8 @@ func namesTownAt(f *feature.Features, p geo.Point) bool {
 func writesFromAfar(e *ViewEvent, f *feature.Features) bool {
 	toTown, _ := distanceToNamedTown(e, f, 0)
 	return toTown <= AfarM && !f.Meant && !namesTownAt(f, f.Place)
+}
+
+func isOneOfSeveralTowns(p *feature.Phrase) bool {
+	return len(p.Namesakes) > 0 && IsTown(p.Namesakes[0])
 }

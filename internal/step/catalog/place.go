@@ -104,7 +104,7 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 		return against
 	}
 	if namesTown {
-		away = toTown
+		away = toTown + away/32 // Of two towns with that name, the sender means the nearer.
 	}
 	// Most reports come from the nearest quarter of the reach, and those beyond thin out by the fourth power.
 	usual := reach / 4

@@ -37,13 +37,13 @@ func (s *sample) isStranger(p *prior, g *group) bool {
 
 // isOfOtherGround reports whether g has witnesses off e's ground, or is of another town.
 func (s *sample) isOfOtherGround(e *catalog.Event, g *group) bool {
-	at, ground := g.whereabouts(), e.Height.Ground
+	at, ground := g.position(), e.Height.Ground
 	switch {
-	case at == nil || len(e.Shape) == 0:
+	case len(g.pins) == 0 || len(e.Shape) == 0:
 		return false
 	case e.Placers > 1 && !catalog.Outline(e.Shape).Holds(*at, widestNeighbourhoodM/2):
 		return true
-	case ground != nil && len(g.pins) > 0 && !ground.Holds(*at, catalog.AfarM):
+	case ground != nil && !ground.Holds(*at, catalog.AfarM):
 		return true
 	}
 	return count(g.pins, isWitnessed) > 1 && s.liesOffGround(e, g)

@@ -187,34 +187,42 @@ func (l *locator) sendToTroubledTowns(all []*placing) {
 	}
 }
 
-// gatherHearsay is for a name that is given at the cloudlets of several neighbourhoods, and placed in none of them.
-// Namesakes seldom all lack pins. So its reports go to the one neighbourhood that places it, or else are grouped together.
-// Their cloudlets then still tell namesakes apart, unless people have fled to those, or the name is heard all over.
+// gatherHearsay is for a name that several give in neighbourhoods where no witnesses place it. Namesakes seldom lack
+// those. So its reports go to the one neighbourhood that has them, or else are grouped together. Their cloudlets then
+// still tell namesakes apart, unless people have fled to those, or the name is heard all over.
 func (l *locator) gatherHearsay(all []*placing) {
 	unplaced := filter(all, func(p *placing) bool {
-		return len(p.keys) > 0 && p.by == byCloudlet && !slices.ContainsFunc(l.groundsOf(p), func(m *mention) bool { return m.in == p.in })
+		// People do pin a street at their homes, and who gives a town has said where they mean.
+		mayBeFromHome := p.by == byPin && len(p.keys) > 0 && !l.isStreet(&name{key: p.keys[0]}) && !slices.ContainsFunc(p.Phrases, l.isTown)
+		return len(p.keys) > 0 && !p.fixed && p.in == p.sentTo && (p.by == byCloudlet || mayBeFromHome) &&
+			!slices.ContainsFunc(l.groundsOf(p), func(m *mention) bool { return m.in == p.in && m.witnessed > 0 })
 	})
 	var pools [][][]*placing
 	for _, alike := range partition(unplaced, func(p *placing) namedTrouble { return p.namedTrouble() }) {
 		for _, same := range areas(alike, func(p *placing) cell { return earshotCell(p.item) }) {
-			sides := fullestFirst(same, func(p *placing) int { return p.in })
-			if len(same) < fewestSampled || len(sides) == 1 {
+			// One or two pins may be a light namesake's. More that do not agree are where people live.
+			if pins := filter(same, func(p *placing) bool { return p.by == byPin }); len(pins) < solidPins {
+				same = filter(same, func(p *placing) bool {
+					return !slices.ContainsFunc(pins, func(pin *placing) bool { return pin.in == p.in })
+				})
+			}
+			if len(same) < fewestSampled {
 				continue
 			}
-			grounds := partition(l.groundsOf(same[0]), func(m *mention) int { return m.in })
-			if len(grounds) == 0 {
-				pools = append(pools, sides)
-			} else if len(grounds) == 1 && (len(sides[1]) >= solidPins || len(sides) >= fewestSampled) {
+			sides := fullestFirst(same, func(p *placing) int { return p.in })
+			if home, isPlaced := l.soleGround(sides); home != nil {
 				for _, p := range same {
-					p.in, p.at = grounds[0][0].in, grounds[0][0].at
+					p.in, p.at = home.in, home.at
 					l.heard[p.sentTo].add(p, byWitnesses)
 				}
+			} else if !isPlaced && len(sides) > 1 {
+				pools = append(pools, sides)
 			}
 		}
 	}
 	for _, sides := range pools {
 		fullest := *sides[0][0]
-		isOne := len(sides) >= cutPins || slices.ContainsFunc(sides, func(side []*placing) bool { return l.hostsEvacuees(side[0].sentTo) })
+		isOne := len(sides) >= fewestSampled || slices.ContainsFunc(sides, func(side []*placing) bool { return l.hostsEvacuees(side[0].sentTo) })
 		for _, p := range slices.Concat(sides...) {
 			if p.in = fullest.in; isOne {
 				p.at = fullest.at
@@ -223,11 +231,28 @@ func (l *locator) gatherHearsay(all []*placing) {
 	}
 }
 
-// groundsOf returns the mentions within earshot that place p's first name and trouble.
+// groundsOf returns the mentions that place p's first name and trouble.
 func (l *locator) groundsOf(p *placing) []*mention {
-	return filter(l.named[p.keys[0]], func(m *mention) bool {
-		return m.surest > byCloudlet && l.akin(p.Kind, m.kind) && l.isInEarshot(p, m.in, m.at)
+	return filter(l.named[p.keys[0]], func(m *mention) bool { return m.surest > byCloudlet && l.akin(p.Kind, m.kind) })
+}
+
+// soleGround returns the mention that places the name of some neighbourhoods' hearsay far better than all others within
+// earshot of them do, or nil. It also reports whether any places it.
+func (l *locator) soleGround(sides [][]*placing) (_ *mention, isPlaced bool) {
+	grounds := filter(l.groundsOf(sides[0][0]), func(m *mention) bool {
+		return slices.ContainsFunc(sides, func(side []*placing) bool { return l.isInEarshot(side[0], m.in, m.at) })
 	})
+	if len(grounds) == 0 {
+		return nil, false
+	}
+	sortDown(grounds, func(m *mention) int64 { return m.witnessed })
+	best := grounds[0]
+	isRival := func(m *mention) bool { return m.in != best.in && 3*m.witnessed >= best.witnessed }
+	isOwnSide := func(side []*placing) bool { return side[0].in == best.in }
+	if slices.ContainsFunc(grounds, isRival) || slices.ContainsFunc(sides, isOwnSide) {
+		return nil, true
+	}
+	return best, true
 }
 
 // bringHome has p read as if it had been sent in its neighbourhood. Of several listed places it means the one there,

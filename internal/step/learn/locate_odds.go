@@ -31,9 +31,10 @@ type survey struct {
 
 // mention is the reports of one kind that give a name in one neighbourhood.
 type mention struct {
-	in     int
-	kind   feature.Kind
-	weight int64
+	in   int
+	kind feature.Kind
+	// witnessed is the part of weight that is surely of that neighbourhood.
+	weight, witnessed int64
 	// surest is the best footing among them, and at that report's place.
 	surest footing
 	at     geo.Point
@@ -86,6 +87,9 @@ func (s survey) noteNames(p *placing) {
 		if m.weight += p.weight(); p.by > m.surest {
 			m.surest, m.at = p.by, p.at
 		}
+		if p.by >= byItsTown {
+			m.witnessed += p.weight()
+		}
 		if p.pinnedIn == nowhere && p.in == p.sentTo && (p.Source == feature.Site || showsTown(p.item)) {
 			m.sheltered++
 		}
@@ -116,7 +120,9 @@ type option struct {
 	named, hearsay int64
 	// town is true if the report gives a listed town there, and listed if it gives any other listed place.
 	town, listed bool
-	odds         odds
+	// townIsNear is true if that town is its cloudlet's own.
+	townIsNear bool
+	odds       odds
 }
 
 // likeliest returns p in its likeliest neighbourhood.
@@ -167,6 +173,7 @@ func (l *locator) optionsOf(p *placing) (options []*option) {
 			if in := l.listedIn[place]; !mayBeQuarter || l.hasTrouble(in, p) {
 				o, isTown := optionIn(in, place.At), l.isTown(phrase)
 				o.town, o.listed = o.town || isTown, o.listed || !isTown
+				o.townIsNear = o.townIsNear || isTown && p.sentNear(place.At)
 			}
 		}
 	}
@@ -227,6 +234,9 @@ func (l *locator) weigh(p *placing, options []*option) {
 			o.odds += otherTown
 		case o.town == isLocal:
 			o.odds -= nat
+		}
+		if isLocal && o.town && !o.townIsNear && o.in != p.pinnedIn {
+			o.odds -= 2 * nat // It is from afar even if that town is the one.
 		}
 		if o.in == p.pinnedIn {
 			if o.odds += nat; !isLocal {

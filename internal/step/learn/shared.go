@@ -17,8 +17,12 @@ func (d *draft) noteShared(s *sample, next []*prior) {
 		}
 		e := *p.next
 		e.Names = slices.Clone(e.Names)
+		// A neighbourhood beyond that sends no report to the cloudlets that e reaches.
+		inReach := func(n *name) bool {
+			return e.Home() == nil || e.Reach.Km == 0 || e.Home().Distance(n.items[0].in.at) <= 1000*e.Reach.Km+earshotM
+		}
 		for i, known := range e.Names {
-			own, others := s.usesOf(byKey[known.Key], p.heir)
+			own, others := s.usesOf(filter(byKey[known.Key], inReach), p.heir)
 			e.Names[i].Shared = 2*others > own || known.Shared && (4*others >= own || !d.mayLose(p))
 		}
 		p.next = &e

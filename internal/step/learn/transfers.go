@@ -111,7 +111,7 @@ func (d *draft) audit(s *sample, priors []*prior, bars *bars) (map[*prior][]*ite
 		}
 		for _, p := range next {
 			items := taken[p]
-			if !p.live && !p.returns && !p.fixed && 3*count(items, func(it *item) bool { return it.group == p.heir }) < p.heir.size() {
+			if !p.live && !p.returns && !p.fixed && !takesItsOwn(p.heir, items) {
 				p.next, settled = nil, false // its reports would not match it
 				continue
 			}
@@ -231,4 +231,11 @@ func (d *draft) announceTransfer(t transfer, kept int) {
 			d.announceSplit(from, to)
 		}
 	}
+}
+
+// takesItsOwn reports whether some items hold a third of g, or most of its witnesses. Those from afar may be unable to say which place they mean.
+func takesItsOwn(g *group, items []*item) bool {
+	own := filter(items, func(it *item) bool { return it.group == g })
+	witnesses := count(own, isWitnessed)
+	return 3*len(own) >= g.size() || witnesses > 1 && 2*witnesses > len(g.pins)
 }
