@@ -12,7 +12,7 @@ import (
 // heavy again it follows none to another trouble.
 
 // heightOf returns the Height of p's next entry e, which takes some items.
-func (d *draft) heightOf(s *sample, p *prior, e *catalog.Event, items []*item) catalog.Height {
+func (d *draft) heightOf(p *prior, e *catalog.Event, items []*item) catalog.Height {
 	height := e.Height
 	if p.heir == nil || p.fixed {
 		return height
