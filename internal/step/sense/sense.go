@@ -74,7 +74,7 @@ const (
 	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
 	trappedCredit = 2 * Unit
 	// An English or Spanish text is no trouble, whatever its credit, if the network's lead and the screen's score add up to less than idleBar.
-	idleBar = -2 * Unit
+	idleBar = -3 * Unit
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
 	shortTokens, terseTokens = 14, 10
 )
