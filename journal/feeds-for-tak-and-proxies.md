@@ -18,3 +18,5 @@ An event without a position is now a task, which is not drawn. Each drawn event'
 The index of alerts built its link from the `Host` header and `X-Forwarded-Proto`. A proxy that sends neither looks just like a direct client, so the link
 named the wrong host, and put the feed's token in an `http://` address. No list of headers can mend that, and a setting for the public address would be wrong until someone set it.
 The link is now relative, which Atom allows, so it keeps the scheme, host and path by which the reader came.
+
+An outside script for resolved events picks its markers by the type `b-m-p-s-m`, and so finds none now. A copy with `a-u-G` in its place is right. Keeping that type for events would leave every faded one on a map that had missed its delete task.
