@@ -60,16 +60,16 @@ func (r rescue) afterClosing(ctx context.Context) {
 	}
 }
 
-// acrossCut has the caller plead again where the link is cut, so that a boat is sent from each side.
+// acrossCut has the caller plead again, as a correction, where the link is cut, so that a boat is sent from each side.
 func (r rescue) acrossCut(ctx context.Context) {
 	shape := r.home.shape
 	cut(&shape)
 	r.home.links.Set(shape)
 	word := r.report(0)
-	word.ID, word.Insists = word.ID+".2", true
+	word.ID, word.Corrects, word.Insists = word.ID+".2", word.ID, true
 	r.deliver(ctx, r.home.desk, word, plainly)
 	// A neighbour may still relay the commander's decision.
-	sent := r.decideAtHub(ctx, "acknowledged", "Boat 1") && r.sendBoat(ctx, func(row callRow) bool { return row.Reporter == word.Reporter && !row.hasNote(r.hubNote()) })
+	sent := r.decideAtHub(ctx, "acknowledged", "Boat 1") && r.sendBoat(ctx, func(row callRow) bool { return row.shows(word) && !row.hasNote(r.hubNote()) })
 	if r.home.links.Set(r.home.shape); sent {
 		r.readOutcome(ctx, true)
 	}
@@ -87,6 +87,15 @@ func (row callRow) notes() (notes []string) {
 	return notes
 }
 
+func (row callRow) shows(report *history.Report) bool {
+	for _, past := range row.History {
+		if past.Producer == report.Cloudlet && past.Seq == report.Seq() {
+			return true
+		}
+	}
+	return false
+}
+
 func (row callRow) hasNote(note string) bool { return slices.Contains(row.notes(), note) }
 
 func (r rescue) goesOn(ctx context.Context) bool {
@@ -101,6 +110,7 @@ func (r rescue) awaitAtHub(ctx context.Context, suits func(callRow) bool) (callR
 			return row, true
 		}
 	}
+	r.say.Printf("the rescue of %s waits no longer for the hubs", r.call)
 	return callRow{}, false
 }
 
@@ -122,6 +132,7 @@ func (r rescue) sendBoat(ctx context.Context, suits func(callRow) bool) bool {
 			return r.site.ask(ctx, http.MethodPost, "/calls/"+page.Calls[i].ID, decision, new(any))
 		}
 	}
+	r.say.Printf("the rescue of %s waits no longer for its site's row", r.call)
 	return false
 }
 
