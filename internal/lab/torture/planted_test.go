@@ -21,7 +21,9 @@ type plant struct {
 	edits      [][2]string
 	faults     []string
 	with       []string
-	breaks     history.Promise
+	// busy means that it needs a larger fleet, and four times the reports.
+	busy   bool
+	breaks history.Promise
 }
 
 var plants = []plant{
@@ -68,7 +70,7 @@ var plants = []plant{
 	{
 		name: "a copy answers for its original", file: "model/roaming/family.go",
 		edits:  [][2]string{{"p.Displaced &&", "false &&"}},
-		faults: []string{"carry"}, breaks: history.Replaced,
+		faults: []string{"carry"}, busy: true, breaks: history.Replaced,
 	},
 	{
 		name: "a reused ID", file: "step/result.go",
@@ -137,8 +139,8 @@ var plants = []plant{
 	},
 	{
 		name: "a request gets the answer of one that runs beside it", file: "rounds/asked.go",
-		edits:  [][2]string{{"result.Answer(d.query,", "result.Answer(c.asked[0].demand.query,"}},
-		breaks: history.OnDemand,
+		edits: [][2]string{{"result.Answer(d.query,", "result.Answer(c.asked[0].demand.query,"}},
+		busy:  true, breaks: history.OnDemand,
 	},
 	{
 		name: "a log is not synced", file: "base/durable/data_linux.go",
@@ -188,11 +190,15 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				t.Fatal(err)
 			}
 			// Short epochs make many rankings, and a high rate many reports in flight.
-			s := whole.Choices{Hubs: 1, Cloudlets: 8, Epoch: 3 * time.Second, Epochs: 15, Reports: 600, Faults: append([]string{}, p.faults...), With: p.with}.Draw(1)
+			choices := whole.Choices{Hubs: 1, Cloudlets: 5, Epoch: 3 * time.Second, Epochs: 15, Reports: 150, Faults: append([]string{}, p.faults...), With: p.with}
+			if p.busy {
+				choices.Cloudlets, choices.Reports = 8, 600
+			}
+			s := choices.Draw(1)
 			s.Cluster.K, s.Cluster.RoundTrip, s.Cluster.LongestFault = 15, 100*time.Millisecond, 0
 			outcome := simulator.Run(t.Context(), s, nil)
 			t.Log(outcome.Failure, outcome.Summary)
-			// At this rate the thinnest links cannot answer every request in time, with or without the bug.
+			// The thinnest link may fail to answer a request in time, with or without the bug.
 			shows := func(v history.Violation) bool {
 				return v.Promise == p.breaks && !strings.Contains(v.Detail, "gave no answer")
 			}
