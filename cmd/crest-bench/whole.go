@@ -159,7 +159,7 @@ func (w *wholeFlags) print(seed uint64, o whole.Outcome) {
 	said := map[string]bool{}
 	for _, v := range o.Violations {
 		heading := "BROKEN " + string(v.Promise)
-		if bug := whole.KnownBug(v); bug != "" {
+		if bug := o.KnownBug(v); bug != "" {
 			heading = fmt.Sprintf("known bug %q", bug)
 		}
 		if !said[heading] {

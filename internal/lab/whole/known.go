@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"crest/internal/lab/history"
@@ -14,20 +15,30 @@ import (
 type knownBug struct {
 	name    string
 	promise history.Promise
-	// detail matches the violations that it may cause, and explains decides from that match's groups.
+	// detail matches the violations that it may cause, and explains decides from that match's groups and the run.
 	detail   *regexp.Regexp
-	explains func(groups []string) bool
+	explains func(groups []string, run Outcome) bool
 }
 
 var countedClone = regexp.MustCompile(`which ended at (\S+), counts p(\d+), which was cloned at (\S+)$`)
 
 var knownBugs = []knownBug{
-	{name: "clone-on-a-full-link", promise: history.Lost, detail: countedClone, explains: func(groups []string) bool {
+	{name: "clone-on-a-full-link", promise: history.Lost, detail: countedClone, explains: func(groups []string, _ Outcome) bool {
 		cloudlet, _ := strconv.Atoi(groups[2]) // It is all digits.
 		return torture.HasLeastBudget(cloudlet) && between(groups[3], groups[1]) < TrueEpoch
 	}},
-	{name: "clone-until-a-keep-alive", promise: history.Lost, detail: countedClone, explains: func(groups []string) bool {
+	{name: "clone-until-a-keep-alive", promise: history.Lost, detail: countedClone, explains: func(groups []string, _ Outcome) bool {
 		return between(groups[3], groups[1]) < 25*time.Second+history.NoticeClone
+	}},
+	{name: "clone-forgotten-at-a-failover", promise: history.Lost, detail: countedClone, explains: func(groups []string, run Outcome) bool {
+		unsaved := between(groups[3], groups[1])
+		return unsaved < TrueEpoch && slices.ContainsFunc(run.Faults, func(f history.Fault) bool {
+			return strings.HasPrefix(f.Nodes[0], "h") && between(groups[3], f.From.UTC().Format("15:04:05.000")) < unsaved+history.Failover
+		})
+	}},
+	{name: "far-hubs-miss-the-deadline", promise: history.OnTime, detail: regexp.MustCompile(`was first read (\S+) later$`), explains: func(groups []string, run Outcome) bool {
+		delay, _ := time.ParseDuration(groups[1]) // The judge has written it.
+		return delay < 5*time.Second+run.HubRoundTrip*3/2
 	}},
 }
 
@@ -38,10 +49,10 @@ func between(from, to string) time.Duration {
 	return (second.Sub(first) + 24*time.Hour) % (24 * time.Hour)
 }
 
-// KnownBug returns the name of the open bug that explains a violation, or "".
-func KnownBug(v history.Violation) string {
+// KnownBug returns the name of the open bug that explains one of the run's violations, or "".
+func (o Outcome) KnownBug(v history.Violation) string {
 	for _, bug := range knownBugs {
-		if groups := bug.detail.FindStringSubmatch(v.Detail); v.Promise == bug.promise && groups != nil && bug.explains(groups) {
+		if groups := bug.detail.FindStringSubmatch(v.Detail); v.Promise == bug.promise && groups != nil && bug.explains(groups, o) {
 			return bug.name
 		}
 	}
@@ -50,7 +61,7 @@ func KnownBug(v history.Violation) string {
 
 // Unexplained returns the violations that no open bug explains.
 func (o Outcome) Unexplained() []history.Violation {
-	return slices.DeleteFunc(slices.Clone(o.Violations), func(v history.Violation) bool { return KnownBug(v) != "" })
+	return slices.DeleteFunc(slices.Clone(o.Violations), func(v history.Violation) bool { return o.KnownBug(v) != "" })
 }
 
 // Failed reports whether the run has no verdict, or shows a bug that is not known.

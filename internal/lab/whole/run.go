@@ -25,7 +25,7 @@ func (sim Simulator) Run(ctx context.Context, s Scenario, progress io.Writer) (o
 	if err != nil {
 		o.Failure = fmt.Sprintf("the simulator ended with %v: %s", err, lastWords(said.String()))
 	}
-	if cmd.ProcessState != nil {
+	if o.HubRoundTrip = s.Cluster.HubRoundTrip; cmd.ProcessState != nil {
 		o.CPU = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
 	return o

@@ -84,7 +84,7 @@ func (c Choices) Draw(seed uint64) Scenario {
 			Stretch: c.Stretch, Denials: 0.04, Splits: has["splits"], Districts: has["districts"],
 		},
 	}
-	if has["far"] {
+	if has["far"] && s.Cluster.Hubs > 1 {
 		s.Cluster.HubRoundTrip = s.Cluster.RoundTrip
 	}
 	if c.Faults == nil {
@@ -104,6 +104,8 @@ type Outcome struct {
 	Judged map[history.Promise]int
 	// Faults are those that were inflicted.
 	Faults []history.Fault
+	// HubRoundTrip is the scenario's.
+	HubRoundTrip time.Duration
 	// Summary is the judge's account.
 	Summary string
 	// Lasted is in virtual time, and CPU in real time.
