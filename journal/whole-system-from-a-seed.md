@@ -14,7 +14,7 @@ Only the rounds could be replayed. A torture of real processes took 7 to 30 minu
 
 The first plan was the parameter. The runtime had to be changed in any case, and once a goroutine knows its process, the rest is a small Linux: about 1,400 lines for some 60 calls. A call that it lacks crashes the node with its number, so nothing is bypassed.
 
-Only one line of product logic had to move: a package-level lock that was held over a sync. Pebble keeps a package-level list of locked files, which outlives a killed process, so the simulator gives it a lock without that list.
+Two package-level variables of the product had to move: a lock that was held over a sync, and the random number that tells a cloudlet from its clone. The second made three of the first 21 seeds miss a clone, and looked like a bug of the hubs. Pebble keeps a package-level list of locked files, which outlives a killed process, so the simulator gives it a lock without that list.
 
 ## What it took to replay
 
@@ -23,13 +23,14 @@ Only one line of product logic had to move: a package-level lock that was held o
 | The runtime's own goroutines share the run queue | The simulation has a queue of its own. The seed decides whether a woken goroutine goes first |
 | Maps with pointer keys iterate by address, once they have over eight entries | Each address gets a number when it is first hashed, until its object is freed. This probably is why the prototype's runs differed with 50 cloudlets and not with five; the prototype was not run again to confirm it |
 | Emptying a map draws a random number, and the list of mapped files empties or not by address | A map's seed uses up no number. One of seven seeds differed before this change, and none since. The cause is inferred from the code |
-| The collector preempts goroutines, and empties pools | It runs while all else stands still. Pools are never emptied, and finalizers never run |
+| The collector preempts goroutines, and empties pools | It runs while all else stands still. Finalizers never run |
 
 Wrong guesses:
 
 - **Give all pointers one hash.** Such maps seemed small. The glossary has one with tens of thousands of pairs, whose table then split without end.
 - **Collect only between two instants.** The judge and `crest verify` take no virtual time, and allocated over 1.5 GB in one.
-- **Let a killed node unwind with failing calls.** It was not built: the old process would read its successor's files through its mappings. A killed goroutine is now taken out of its wait queues and freed, so its heap goes too. A timer that it has set holds some memory until it fires.
+- **Never empty pools.** Go's list of all pools then kept every reader that had been built, and two days took 440 MB. That looked like a leak in the hub.
+- **Let a killed node unwind with failing calls.** It was not built: the old process would read its successor's files through its mappings. A killed goroutine is now taken out of its wait queues and freed, so its heap goes too.
 
 ## True epochs
 
@@ -46,3 +47,16 @@ Power cuts and full disks were new to it, and each broke a check on behaviour th
 - A hub whose own disk is full stops with an error, and starts again. The judge allows that error, at that hub, and no panic.
 
 The torture had no client that could show a site's boat going wrong, so it gained two faults: `boat-after-closing` and `two-boats`.
+
+## What it found
+
+Three are about clones, and need epochs of true length. None is fixed, and each is named in `known.go`.
+
+| Name | Cause |
+|---|---|
+| `clone-until-a-keep-alive` | A hub notices a clone when the original calls again. It tells a displaced session nothing, so the original learns at its next keep-alive: 19 to 20 s in the logs, where 10 s are promised. Epochs of 5 s have a keep-alive of under 2 s |
+| `clone-on-a-full-link` | A clone copies the record of what its link has spent. On 12,000 bytes in five minutes it could not call for 54 s, and in another seed not for three minutes |
+| `clone-forgotten-at-a-failover` | The leader commits a forfeit mark only with its next ranking, up to five minutes later. If it loses the lead first, the next leader counts whichever process calls it. The mark needs a commit of its own |
+| `far-hubs-miss-the-deadline` | The leader waits 4 s for a fleet that has just died. With hubs 600 ms apart the commit then took 1.16 s, and the ranking was read after 5.5 s |
+
+Weak pointers still depend on when the collector runs. They only decide whether a cache is filled again, and no digest has differed for it.
