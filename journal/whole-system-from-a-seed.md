@@ -60,3 +60,12 @@ Three are about clones, and need epochs of true length. None is fixed, and each 
 | `far-hubs-miss-the-deadline` | The leader waits 4 s for a fleet that has just died. With hubs 600 ms apart the commit then took 1.16 s, and the ranking was read after 5.5 s |
 
 Weak pointers still depend on when the collector runs. They only decide whether a cache is filled again, and no digest has differed for it.
+
+## What it was shown to do
+
+| Check | Result |
+|---|---|
+| The same digest twice | 12 of 12 small seeds, and 2 of 2 with 50 cloudlets and three hubs |
+| A site's boat leaves a call closed; two boats show no conflict | Both found, each in one seed, with its fix taken out. The second first had no case at all: without an address, the two pleas stayed in two rows |
+| The other planted bugs | All are caught but "a copy answers for its original", which neither of two loads showed. Whether it still changes anything, since carried reports were reworked, is not known |
+| The corrections and staff decisions that waited on a link of 12,000 bytes, and the row of `last_known` | Neither was lost or wrong in about 100 seeds. Those send far fewer corrections than the runs that showed the delay, so that is not traced |
