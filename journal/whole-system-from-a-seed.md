@@ -50,12 +50,12 @@ The torture had no client that could show a site's boat going wrong, so it gaine
 
 ## What it found
 
-Three are about clones, and need epochs of true length. None is fixed, and each is named in `known.go`.
+Three are about clones, and need epochs of true length. The first is fixed, since the hub now tells a displaced session. The others are named in `known.go`.
 
 | Name | Cause |
 |---|---|
 | `clone-until-a-keep-alive` | A hub notices a clone when the original calls again. It tells a displaced session nothing, so the original learns at its next keep-alive: 19 to 20 s in the logs, where 10 s are promised. Epochs of 5 s have a keep-alive of under 2 s |
-| `clone-on-a-full-link` | A clone copies the record of what its link has spent. On 12,000 bytes in five minutes it could not call for 54 s, and in another seed not for three minutes |
+| `clone-on-a-full-link` | A clone copies the record of what its link has spent. On 12,000 bytes in five minutes it could not call for 54 s, and in another seed not for three minutes. Once linked it may be unable to pay for its first message, so this can last for epochs |
 | `clone-forgotten-at-a-failover` | The leader commits a forfeit mark only with its next ranking, up to five minutes later. If it loses the lead first, the next leader counts whichever process calls it. The mark needs a commit of its own |
 | `far-hubs-miss-the-deadline` | The leader waits 4 s for a fleet that has just died. With hubs 600 ms apart the commit then took 1.16 s, and the ranking was read after 5.5 s |
 
@@ -69,3 +69,4 @@ Weak pointers still depend on when the collector runs. They only decide whether 
 | A site's boat leaves a call closed; two boats show no conflict | Both found, each in one seed, with its fix taken out. The second first had no case at all: without an address, the two pleas stayed in two rows |
 | The other planted bugs | All are caught but "a copy answers for its original", which neither of two loads showed. Whether it still changes anything, since carried reports were reworked, is not known |
 | The corrections and staff decisions that waited on a link of 12,000 bytes, and the row of `last_known` | Neither was lost or wrong in about 100 seeds. Those send far fewer corrections than the runs that showed the delay, so that is not traced |
+| Six days of one hub and three cloudlets, with 65 faults | It took 1,369 CPU-s, and failed. All 1,773 rankings were right. The nodes' heaps grew from 120 MB in the second quarter to 235 MB in the last; at day five, 108 MB were Pebble's. And 85 of 588 later words of callers were in no row. Neither is traced |

@@ -25,10 +25,7 @@ var countedClone = regexp.MustCompile(`which ended at (\S+), counts p(\d+), whic
 var knownBugs = []knownBug{
 	{name: "clone-on-a-full-link", promise: history.Lost, detail: countedClone, explains: func(groups []string, _ Outcome) bool {
 		cloudlet, _ := strconv.Atoi(groups[2]) // It is all digits.
-		return torture.HasLeastBudget(cloudlet) && between(groups[3], groups[1]) < TrueEpoch
-	}},
-	{name: "clone-until-a-keep-alive", promise: history.Lost, detail: countedClone, explains: func(groups []string, _ Outcome) bool {
-		return between(groups[3], groups[1]) < 25*time.Second+history.NoticeClone
+		return torture.HasLeastBudget(cloudlet)
 	}},
 	{name: "clone-forgotten-at-a-failover", promise: history.Lost, detail: countedClone, explains: func(groups []string, run Outcome) bool {
 		unsaved := between(groups[3], groups[1])
