@@ -4,7 +4,7 @@ One file for each design decision: the problem, the options with their numbers, 
 went wrong on the way. Figures here belong to the day they were taken. Current ones are in
 [docs/performance.md](../docs/performance.md). Start with [why-this-design.md](why-this-design.md).
 
-Each `bug-NAME.md` records one bug: who found it, how it showed, its cause, its fix, its test and its cost. All testers were models.
+Each file in [bugs/](bugs/) records one bug: who found it, how it showed, its cause, its fix, its test and its cost. All testers were models.
 
 | Subject | Decisions |
 |---|---|

@@ -63,6 +63,6 @@ A third was caught by arithmetic. *Copies should move to the carrier that counts
 
 `lost-disk-doubles-carried-reporters` stays. The carrier and the new disk each have a set of phones, and the exact count is the size of their union.
 To tell even whether two sets of n meet takes about n bits, and a budget is fixed, so for large n some rankings come before the answer. They must then leave out the copies, leave out the cloudlet, or count a phone twice.
-The first was [tried, and lost a fire](bug-lost-disk-doubles-carried-reporters.md). The second hides new dangers. The third is kept, and those rankings are partial. At 64 kbps, about 3,000 copies pass in one 5-minute epoch.
+The first was [tried, and lost a fire](bugs/bug-lost-disk-doubles-carried-reporters.md). The second hides new dangers. The third is kept, and those rankings are partial. At 64 kbps, about 3,000 copies pass in one 5-minute epoch.
 
 For the same reason a second carrier's new copies wait until they have met the first one's. The old test demanded that both count before a byte had moved. Its replacement demands that nothing which counts drops out.

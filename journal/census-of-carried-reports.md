@@ -3,7 +3,7 @@
 ## The problem
 
 A cloudlet's census says which of its reports a ruling closed, and who sent them. It was taken once. Copies that came later were matched against today's events, and their senders were unknown.
-So a namesake that had grown [took 15 closed reports](bug-neighbour-takes-carried-closed-reports.md), and 12 earlier reporters [brought a resolved fire back](bug-carry-lifts-resolve.md).
+So a namesake that had grown [took 15 closed reports](bugs/bug-neighbour-takes-carried-closed-reports.md), and 12 earlier reporters [brought a resolved fire back](bugs/bug-carry-lifts-resolve.md).
 
 ## Options
 

@@ -12,7 +12,7 @@ configuration after it: a joining hub becomes a non-voter, and gets its vote onc
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| Where is the roster kept? | Beside the witness, and [later in the state folder too](bug-founder-runs-alone-again.md) | In the ledger: an emptied hub needs the roster to get a ledger, and a restore would bring back removed hubs |
+| Where is the roster kept? | Beside the witness, and [later in the state folder too](bugs/bug-founder-runs-alone-again.md) | In the ledger: an emptied hub needs the roster to get a ledger, and a restore would bring back removed hubs |
 | How does it spread? | By the log, and by the polls between hubs | By the log alone: a hub that was away does not know the new leader's key, and refuses it |
 | How does a hub take a change? | Its connections follow the roster | A restart at each change was less code, but replacing three hubs takes twelve changes. It is used only when a lone hub gets its first log |
 | Whom does the lease count? | The roster's voting hubs | Raft's configuration, which may be uncommitted |
@@ -38,7 +38,7 @@ In one run of each kind, one epoch's first revision was partial.
 
 ## What is left
 
-- [Two clusters](bug-two-clusters.md) can run for as long as neither hears the other.
+- [Two clusters](bugs/bug-two-clusters.md) can run for as long as neither hears the other.
 - A new hub cannot get a certificate from the cluster's authority, whose key is gone. Keeping that key would let whoever has the folder pose as any site to the browsers that trust it.
 - The torture has no fault that changes the hubs. `consensus.TestHubsThatComeAndGoWhileOthersFailLoseNothing` mixes changes with restarts and emptied disks.
 

@@ -23,7 +23,7 @@ The first runs were at 4379bc61. The later ones add only the commits that landed
 
 The recorder had `--seconds 200 --hubs 3 --mirrors 2`. The torture had `--hubs 3 --mirrors 2 --districts --shared --detours --for 2m --rate 60 --epoch 10s`, and a binary from `crest-bench build`.
 
-## A district's ranking lacked a late event ([fixed since](bug-district-hides-late-event.md))
+## A district's ranking lacked a late event ([fixed since](bugs/bug-district-hides-late-event.md))
 
 "In camp, epoch 179941966 revision 1 leaves out Jompodzan with score 39 and 12 reporters, and ends with E-89 at 16." The district listed nothing as `unresolved`.
 

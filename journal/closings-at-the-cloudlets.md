@@ -3,8 +3,8 @@
 ## The problem
 
 The hub worked out at every count which reports a `resolve` had closed, from the event's 16 nearest neighbours, and it knew the earlier reporters from samples.
-Four known issues came of that: [closed reports drifted](bug-closed-reports-drift.md), [new people were missed](bug-newcomers-unseen-in-crowd.md),
-[earlier ones were forgotten](bug-earlier-reporters-forgotten.md), and [carried reports reopened events](bug-moved-reports-reopen.md).
+Four known issues came of that: [closed reports drifted](bugs/bug-closed-reports-drift.md), [new people were missed](bugs/bug-newcomers-unseen-in-crowd.md),
+[earlier ones were forgotten](bugs/bug-earlier-reporters-forgotten.md), and [carried reports reopened events](bugs/bug-moved-reports-reopen.md).
 Those pages have the numbers of the attempts to mend it at the hub. Each ran into the budget: exactness there meant sending a hash for each person, or 8 KB of old entries, in every epoch.
 
 ## The design

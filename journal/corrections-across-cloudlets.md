@@ -66,7 +66,7 @@ The property test now also carries whole logs about at random. It refuted four g
 
 ## Limits
 
-The first and last of these were [narrowed later](bug-withdrawal-leaves-resent-report.md), and the share [was raised](bug-corrections-lag.md).
+The first and last of these were [narrowed later](bugs/bug-withdrawal-leaves-resent-report.md), and the share [was raised](bugs/bug-corrections-lag.md).
 
 - A copy hears only of searches that are still open. If its original is withdrawn later and that cloudlet is then cut off, the copy counts in the partial rankings.
 - For a few seconds, or for as long as the first cloudlet is cut off, both versions count.

@@ -31,8 +31,8 @@ Four cloudlets behind 600 ms links with 2% loss, 6 s epochs, and 30 reports and 
 | The carrier is cut off too, for longer than the window | Counted when it returned, and faded. A second carrier did not bring them back. |
 | A folder of 068a042, exported by this release before and after the upgrade | Counted once. |
 | Corrections and withdrawals at three cloudlets | 28 where 22 is right. [Fixed](corrections-across-cloudlets.md#together-with-carried-copies), and then right on 12 KB budgets too. |
-| The event is resolved, and its reports are then carried | It [came back](bug-moved-reports-reopen.md), since closings still went by seq. |
-| An export that 068a042 wrote | [61 for 31](bug-old-export-counts-twice.md). |
+| The event is resolved, and its reports are then carried | It [came back](bugs/bug-moved-reports-reopen.md), since closings still went by seq. |
+| An export that 068a042 wrote | [61 for 31](bugs/bug-old-export-counts-twice.md). |
 
 The torture's faults `carry` and `roam` now do the like. The judge learns the seqs of copies and notes from the final exports, requires that each follows from something that a client sent, and recomputes each ranking under its `carried`.
 

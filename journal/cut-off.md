@@ -26,7 +26,7 @@ The first review of the reports gives the titles back. The first step records th
 
 Both links spend one account upward. Downward, two senders share a budget and cannot talk, so each has half. A desk spends nothing until the cloudlet has said what it has lately received.
 A leader leaves the other half for as long as the cloudlet's packets carry a flag, which is for a window after the link aside, and across a restart. Telling the leader once, by a message, failed the fault test: a link that resumed spent its whole budget before the message came.
-What a leader sends into a cut is unknown to all others, and is allowed a quarter of the budget. It [can be more](bug-stand-in-overspends-after-cut.md).
+What a leader sends into a cut is unknown to all others, and is allowed a quarter of the budget. It [can be more](bugs/bug-stand-in-overspends-after-cut.md).
 The two links share the cloudlet's ports. With a socket each, the link emulator gave one link's replies to the other.
 
 Cuts aside are reckoned from the log's stamps, and remembered for that link alone. A cloudlet shifts the desk's times by the difference of their clocks, so a hub that restarted alone with a wrong clock still counts the right reports.
@@ -49,7 +49,7 @@ The announcement is added after a step and recorded in it, so `crest verify` rep
 | 5,000 reports at a lone cloudlet | The first page said "No open calls" for over a second. | It waits for its calls, or says that it is still reading. |
 | The same with 60,000 | 11,000 calls took about 30 s, the newest last. A month would take half an hour. | A desk gets only the day before the last counted report, and all since. |
 | A cut of several windows | An event that came and went led nowhere. The revisions that found it came before any Learn had its cloudlet, and it had faded by the next. | A revision needs no Learn, and faded events are searched too. |
-| The torture, in two runs of eleven | Staff decided on a crowd's call that reached the hubs only as a count in another message, so no row showed the decision. | The index knows which message counts each such call, and shows the decision there, without its state. A flood's repeats have no origins, so this [does not cover them](bug-decision-on-repeats-in-no-row.md). |
+| The torture, in two runs of eleven | Staff decided on a crowd's call that reached the hubs only as a count in another message, so no row showed the decision. | The index knows which message counts each such call, and shows the decision there, without its state. A flood's repeats have no origins, so this [does not cover them](bugs/bug-decision-on-repeats-in-no-row.md). |
 | A cloudlet killed just after a staff answer | Only a desk passes an answer on, and none opened until the page did. | It opens at a start if an answer has yet to go home. |
 | Reading `giveWay` | A hub that sets its folder aside would have lost its outbox. | That file stays. |
 | The torture's judge | It wanted each decision in exactly one row, and 11 of 290 were in two to seven. The hubs knew those senders' words at other cloudlets, and so sorted the same messages into more rows. No row had one twice. | The check was wrong. It now wants each decision at every hub, and once in a row. |

@@ -133,7 +133,7 @@ In a small, model-written scene that was only scored, **73%** of the real events
 At 5bd275c, a model that wrote none of crest ran two more tortures, and eight runs of another model's recorder and checker: 286 faults, 125,116 reports and 1,081 rankings.
 No receipt was lost, and the tortures kept every promise. The recorder flagged [four differences that are not traced](last-fault-check.md).
 
-With 2 s epochs, a round trip of 0.6 s and 300 reports a second, [rankings fall behind](bug-late-on-full-links.md): on seed 77501, 62bce8a missed **40 deadlines, by up to 17 s**, and 3babf29 had first rankings **over 12 s** late.
+With 2 s epochs, a round trip of 0.6 s and 300 reports a second, [rankings fall behind](bugs/bug-late-on-full-links.md): on seed 77501, 62bce8a missed **40 deadlines, by up to 17 s**, and 3babf29 had first rankings **over 12 s** late.
 
 In 689 generated storms with faults, and 64 more on the final rules, no move of over half of an event's reports, and at least four, to a ranked event went unannounced (`go test ./test/identity -run Faults -storms N -storm-reports 12000`).
 [Moves are found in samples](../docs/identity.md#announcements): among unranked events of under eight reports, **four in eight storms were missed**.

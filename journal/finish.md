@@ -21,7 +21,7 @@ A damaged line makes the notebook forget all before it, and a failed write remov
 ## Cost
 
 A form's first save and a Finish each wait for one more `fsync`; this was not timed. Behind a gateway, a browser that keeps neither cookies nor a cache closes its look-alikes' reports too.
-[An earlier entry](bug-finish-misses-an-untied-form.md) refused that price. But a stranger can send a new report, while a plea that the next person takes back is a wrong answer.
+[An earlier entry](bugs/bug-finish-misses-an-untied-form.md) refused that price. But a stranger can send a new report, while a plea that the next person takes back is a wrong answer.
 
 ## Checks
 

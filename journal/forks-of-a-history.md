@@ -20,7 +20,7 @@ A cloudlet's odometer counts receipts, so it also says how many reports are gone
 since, or only over the settings, raises no alarm. The rename is not synced, since a count that stays behind does no harm.
 It adds little to a synced write: 114 to 118 µs, against 77 to 155 µs (`BenchmarkSealedWrite`, three runs, ext4, a loaded machine).
 
-Two chains also show the last seq that two logs share, which ended [a needless revision](bug-rollback-revises-downwards.md).
+Two chains also show the last seq that two logs share, which ended [a needless revision](bugs/bug-rollback-revises-downwards.md).
 
 ## Decisions come back
 

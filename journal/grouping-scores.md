@@ -29,7 +29,7 @@ The same method, with seeds 54301 to 54304, eight light hours, and `highlands` 5
 | F1 | 0.913 | 0.913 | 0.914 |
 | Needless changes an hour | 7.4 | 6.8 | 5.6 |
 
-The worst seed is `evacuated` 54302, with 10.0 shown once against 9.5 for 2a105fa. [Giving IDs later](bug-needless-merges-and-splits.md) made nearly all the difference, and cost at most 0.5 shown once.
+The worst seed is `evacuated` 54302, with 10.0 shown once against 9.5 for 2a105fa. [Giving IDs later](bugs/bug-needless-merges-and-splits.md) made nearly all the difference, and cost at most 0.5 shown once.
 
 The greatest losses against 2a105fa are 1.5 in `nameless` 54303, 1.25 in `bulletin` 54303 and 1.17 in the light hour 53311. With only its reader replaced by that of 596c2c18, 2a105fa loses 0.75, 1.25 and 1.0 of those.
 

@@ -42,10 +42,10 @@ The first version took any sender's column, and parted a survey's answers, which
 
 ## The second test
 
-Another model tester wrote 30 more files in the same way, and ran them once at 537fd44b. None lost a plea or misplaced a call. **Seven were refused again:** four for [their dates](bug-recent-dates-are-refused.md), one for a `type` of 1, one in Windows-1252, and one in XML.
-In ten accepted files no call had a position, seven of them [needlessly](bug-unknown-name-unplaces-a-call.md). Gammu's `Default_No_Compression` was read as a plea and made one false call, which is `harmless-remark-votes`.
+Another model tester wrote 30 more files in the same way, and ran them once at 537fd44b. None lost a plea or misplaced a call. **Seven were refused again:** four for [their dates](bugs/bug-recent-dates-are-refused.md), one for a `type` of 1, one in Windows-1252, and one in XML.
+In ten accepted files no call had a position, seven of them [needlessly](bugs/bug-unknown-name-unplaces-a-call.md). Gammu's `Default_No_Compression` was read as a plea and made one false call, which is `harmless-remark-votes`.
 After the fix for dates, three of those files were refused.
 
 ## The third test
 
-A third model tester's 30 files ran once at 35151095. Three were refused: two in XML, and one in Windows-1252. None misplaced a call, but **one lost a plea** with exit 0: [a chat's first line](bug-chat-line-is-header.md) became the header. That file is now refused, which makes four. In ten files some call had no position.
+A third model tester's 30 files ran once at 35151095. Three were refused: two in XML, and one in Windows-1252. None misplaced a call, but **one lost a plea** with exit 0: [a chat's first line](bugs/bug-chat-line-is-header.md) became the header. That file is now refused, which makes four. In ten files some call had no position.

@@ -70,7 +70,7 @@ None of these was built.
 - After a failover, that epoch's districts say `unexamined`, since the new leader has no samples. So they do in the revisions after a second count, once any producer is away.
 - If a latecomer brings a new top event while an earlier producer is dead, the revision says `unexamined`, and the event waits for the next epoch. It used to wait for the dead producer.
 - A leader that did not make a ranking has no script for it, and needs all of its producers to revise it.
-- Reports that were held up for over half a window still cost the whole fleet a sample and a recount, [or a long wait](bug-producers-away-by-turns.md).
+- Reports that were held up for over half a window still cost the whole fleet a sample and a recount, [or a long wait](bugs/bug-producers-away-by-turns.md).
 
 ## The bottleneck moved
 

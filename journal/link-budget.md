@@ -81,7 +81,7 @@ Each new leader may send a *grace* of up to 16 KiB without a claim, and the budg
 
 | Option | Result |
 |---|---|
-| Count the leaders, and stop the fourth | Tried earlier. A forfeited lease looks spent, so [idle links heard no plea](bug-fourth-leader-hears-no-plea.md). |
+| Count the leaders, and stop the fourth | Tried earlier. A forfeited lease looks spent, so [idle links heard no plea](bugs/bug-fourth-leader-hears-no-plea.md). |
 | Halve each leader's grace | By arithmetic, the fourth has 150 bytes on the smallest budget, which is no greeting. |
 | Record unanswered grace at four times its bytes ("Keep any number of leaders within a link's budget") | The budget held. But a takeover's lease of 3,000 bytes then paid for only 750, so a new leader waited for a commit: 1.55 s to the last push, where the test allows 1.1. |
 | The same at three times | Chosen. Both hold. |

@@ -70,5 +70,5 @@ The hub's wait for cores is the likely reason that the later version did no bett
 - A request costs the hub about 0.7 CPU seconds, on a loaded machine, and that is not shared. A third is counting the fetched votes, and a quarter learning. Matching a filtered report once, and one pass for all unresolved guards, gave 7%.
   Skipping the votes that cannot matter needs their names looked up, which is two fifths of a match. That would gain a fifth, and tie exactness to a list of all that matching depends on.
 - Calls go behind the ranking's lane, so they can wait for a fetch or a queue, of about 5 s each. That was not measured.
-- A long ranking is [unexamined](bug-long-ranking-unexamined.md) as before. Fetched votes could deepen its sample, but its answer would then depend on what others had asked.
+- A long ranking is [unexamined](bugs/bug-long-ranking-unexamined.md) as before. Fetched votes could deepen its sample, but its answer would then depend on what others had asked.
 - A cloudlet that has had a new vocabulary and a new link since the ranking reads by the new one, where `crest rank` takes the step's. That follows from the code, and has not been seen.

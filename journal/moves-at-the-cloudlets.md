@@ -2,7 +2,7 @@
 
 ## The problem
 
-The hub saw reports change events only in a trail of 2,400 samples, so [small moves went unannounced](bug-small-moves-unannounced.md).
+The hub saw reports change events only in a trail of 2,400 samples, so [small moves went unannounced](bugs/bug-small-moves-unannounced.md).
 A model tester counted 426 moved reports in an hour of 40 cloudlets, beside one announcement.
 
 ## The design

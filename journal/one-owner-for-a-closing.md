@@ -15,7 +15,7 @@ an epoch's grace, a record of outages, a flag on overdue steps, and 64-bit sets 
 
 The second row is the third with its count left out, which fails three tests. The last was chosen, since the second hides a real fire: the first report is withdrawn, and the correction is not new. Lateness now does no harm. Before the first cloudlet hears, the report itself is new. Afterwards it counts as moved.
 
-A second correction names only the first, which may have faded. So a family's later versions inherit the flag of its first. An [earlier attempt](bug-second-correction-lifts-closing.md) guessed from the window alone, and failed.
+A second correction names only the first, which may have faded. So a family's later versions inherit the flag of its first. An [earlier attempt](bugs/bug-second-correction-lifts-closing.md) guessed from the window alone, and failed.
 
 **What it gives up.** Someone who has told of the event *only* in a correction is not new: their first report was of something else, or its cloudlet is cut off, or the correction overtook it.
 They count in the score once another person brings the event back, and a plea of theirs is a call all the same. The hub has the same bytes in that history as in one where they are an earlier reporter.

@@ -3,7 +3,7 @@
 ## The problem
 
 At 068a042 a seq was a report's name, its order and its time at once. Any move to another log, or to another place in its own, made a new report. That one cause was behind
-[merge-renumbers](bug-merge-renumbers.md), [overtaking-correction-stays](bug-overtaking-correction-stays.md), [moved-reports-reopen](bug-moved-reports-reopen.md), two bugs of carried calls,
+[merge-renumbers](bugs/bug-merge-renumbers.md), [overtaking-correction-stays](bugs/bug-overtaking-correction-stays.md), [moved-reports-reopen](bugs/bug-moved-reports-reopen.md), two bugs of carried calls,
 and 30 carried reporters who counted as 60. Each had its own partial fix: a digest of a call's words, a bounded search back through the log, a renaming in the importer.
 
 ## Options
@@ -37,7 +37,7 @@ The store's property test carries ten related reports in any order, with failed 
 ## Limits
 
 - Two lives of one log can still give out one seq, and a merge then changes one of them. Receipts carry the origin for that reason.
-- An export by an earlier release [does not name its log](bug-old-export-counts-twice.md).
+- An export by an earlier release [does not name its log](bugs/bug-old-export-counts-twice.md).
 
 ## A parting between a version and its repeats
 

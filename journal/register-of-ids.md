@@ -15,7 +15,7 @@ An ID must mean one event for ever. At 068a042 it failed to in four ways.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
-| Where do old entries go? | A register that only grows, beside the state. Each `Learn` commits just the records that it adds, and the ledger puts the register together from those. | A larger state | That cost 260 bytes an event in every later step ([measured before](bug-long-faded-new-id.md)). |
+| Where do old entries go? | A register that only grows, beside the state. Each `Learn` commits just the records that it adds, and the ledger puts the register together from those. | A larger state | That cost 260 bytes an event in every later step ([measured before](bugs/bug-long-faded-new-id.md)). |
 | How does a step ask it? | It is a value in the catalog that never changes, indexed by name and by band of latitude. | A call through `Source` | The step stays a function of its input, and a past epoch needs no version of the question. |
 | When is an event back? | Kind, place and name must all agree. | The matcher's verdict | The matcher takes a related kind or a wrong pin, which is right only while other reports link the two. |
 | How does an entry follow new words? | It keeps five bytes of hash for each of up to 32 of its reports, its *anchors*, and goes where those go. | Matching leniently | A neighbour's report can look like its own, but cannot be one. |

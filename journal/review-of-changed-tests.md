@@ -66,6 +66,6 @@ The judge still sets no deadline for reports in transit, beyond one complete ran
 
 **The families' property tests** in `strays` failed at the seeds 652326, 702628 and 3359340. The tests were wrong: they left out a hub's expiry, which repeats a search within a minute, and its passing on of endings.
 They now expire only after a restart has lost a claim, and pass on endings only where a copy came after its correction. Each case has a small test, which fails without that chore.
-The seed 6600036 then showed [a real bug](bug-carried-versions-end-each-other.md), since fixed. That fix's author checked these changes, and the rule on runs that count nowhere.
+The seed 6600036 then showed [a real bug](bugs/bug-carried-versions-end-each-other.md), since fixed. That fix's author checked these changes, and the rule on runs that count nowhere.
 
 This review ends at "Doubt no more visitors than a closing had reporters".

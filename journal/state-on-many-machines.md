@@ -79,7 +79,7 @@ There were 29 planned cuts, one for each machine struck: all cloudlets three tim
 A first, random plan was replaced after 17 s, since it had drawn no cut of all hubs.
 
 - **Held:** all 20,434 receipts, 52 rankings and 208 of districts by an independent count, 23 rulings, and 375 calls with 691 decisions.
-- **Broken, `ids`, twice:** two cloudlets had "forgotten the rankings before step 59", so a revision lacked their moves. The first came after all hubs lost power, 4 to 7 s after three revisions. That fits [a known issue](bug-restart-forgets-moves.md), but it is not proved.
+- **Broken, `ids`, twice:** two cloudlets had "forgotten the rankings before step 59", so a revision lacked their moves. The first came after all hubs lost power, 4 to 7 s after three revisions. That fits [a known issue](bugs/bug-restart-forgets-moves.md), but it is not proved.
 - **Broken, `pictured`, at all three hubs:** one of six full-size photos that had been asked for gave 404 at the end. The cause is not known. A request should outlast restarts.
 - **The record is lost.** It was too large to fetch, and the machines were given back before that was noticed. Only the verdict and the nodes' logs were read. Compress it next time.
 

@@ -7,7 +7,7 @@ The judge grew [stricter](checks-that-can-fail.md) meanwhile.
 |---|---|---|---|
 | 7, 47006, 47010 | as below | Stopped | The machine was suspended for 96 s. 47010's upgrade needed a 7.7 MB patch, since the builds were unstripped |
 | 7 | `--hubs 3 --mirrors 2` | `moment` 386, `asked` 147, `ruled` 1, `on-time` 14 | The wall clock gained 0.5 to 0.8 s on three clusters at once. For `ruled`, the judge compared a hub's time with its own |
-| 47006 | `--hubs 3 --shared --detours` | `moment` 520, `asked` 87, `fixed` 1, `ids` 1, `on-time` 15 | That clock. `fixed` was [crest](bug-accepted-loss-revises-in-vain.md) |
+| 47006 | `--hubs 3 --shared --detours` | `moment` 520, `asked` 87, `fixed` 1, `ids` 1, `on-time` 15 | That clock. `fixed` was [crest](bugs/bug-accepted-loss-revises-in-vain.md) |
 | 47008 | `--hubs 3 --apart --districts --mirrors 2` | `moment` 602, `asked` 141, `ids` 3, `revised` 1, `on-time` 1 | That clock, and delays |
 | 47007 | `--hubs 3 --shared --detours` | `on-time` 4, up to 12.8 s | Delays: half the fleet was in rain just after a failover |
 | 47002 | none | `on-time` 1, of 7.4 s | Delays: the fleet restarted just after its only hub |
@@ -16,7 +16,7 @@ The judge grew [stricter](checks-that-can-fail.md) meanwhile.
 | 47010 | `--hubs 3 --apart --next` | `recovers` 4, `exact` 3, `called` 1 | See below. For `exact`, the torture exported from a cloudlet that it was restarting |
 | 47006 | as above | `on-time` 5, up to 21 s, `ids` 1 | Delays |
 | 7 | as above | **Every promise kept** | |
-| 47008 | as above | `called` 24, `counted` 4, `on-time` 24, `rejoins` 4, `revised` 2 | Eight calls were each in two rows of their phone, which was [the judge](bug-judge-counts-a-plea-that-kin-show.md). The hubs' log shows the uncounted epoch complete two minutes after the run had stopped waiting, 12.5 minutes late. Five lighter clusters ran beside it |
+| 47008 | as above | `called` 24, `counted` 4, `on-time` 24, `rejoins` 4, `revised` 2 | Eight calls were each in two rows of their phone, which was [the judge](bugs/bug-judge-counts-a-plea-that-kin-show.md). The hubs' log shows the uncounted epoch complete two minutes after the run had stopped waiting, 12.5 minutes late. Five lighter clusters ran beside it |
 
 47001, 47003, 47005 and 47011 were not run. The rest had `--rate 40`, which fills no link for long, and takes about five minutes.
 
@@ -27,16 +27,16 @@ The judge grew [stricter](checks-that-can-fail.md) meanwhile.
 | 54003 | `--hubs 3 --mirrors 2` | Every promise kept |
 | 54004 | `--hubs 3 --apart --mirrors 2` | `on-time` 11, `asked` 1. The machine's disk stalled for about a minute, in this run and the next two |
 | 54005 | `--districts` | `on-time` 5 |
-| 54006 | `--hubs 3 --apart --districts` | `on-time` 3. `counted` 1 was [crest](bug-restore-forgets-owed-reports.md) |
+| 54006 | `--hubs 3 --apart --districts` | `on-time` 3. `counted` 1 was [crest](bugs/bug-restore-forgets-owed-reports.md) |
 | 54006 | the same, after that fix | Every promise kept |
 | 54007 | `--hubs 3 --apart --districts --mirrors 2` | `called` 3: staff at a cut-off cloudlet closed a call, and the caller's word at another cloudlet, which they had not seen, left it closed. That has since been fixed, and the seed has not run again |
 
 ## The runs at 12cae5ee
 
-- Seed 7's `ruled` was [crest](bug-faded-crowd-holds-back-a-return.md).
+- Seed 7's `ruled` was [crest](bugs/bug-faded-crowd-holds-back-a-return.md).
 - 47008's `saved` came from stopping it. The record had none of the lines that explain carried reports.
 - `counted` did not come again with seeds 7 and 47006. It came in 47004 and 47009, also on overloaded cores. The torture stops waiting once the epochs that are owed have not grown fewer for two minutes.
-  Both old runs had a restore and accepted losses, so [that bug](bug-restore-forgets-owed-reports.md) is not ruled out.
+  Both old runs had a restore and accepted losses, so [that bug](bugs/bug-restore-forgets-owed-reports.md) is not ruled out.
 
 ## What remains
 
@@ -52,7 +52,7 @@ Three ran at a time on nine cores, while the tests loaded the other cores and th
 |---|---|---|
 | 47001 | `--hubs 3 --mirrors 2` | `on-time` 2, `asked` 1 |
 | 47003 | none | `on-time` 1, `asked` 5 |
-| 47004 | `--hubs 3 --districts` | `on-time` 2, up to 5.4 s. `called` 30, which fit the judge's mistake about rows of one device, since mended. `exact` 1: a district left out an event that [tied with its last row](bug-faded-event-loses-a-tie.md) |
+| 47004 | `--hubs 3 --districts` | `on-time` 2, up to 5.4 s. `called` 30, which fit the judge's mistake about rows of one device, since mended. `exact` 1: a district left out an event that [tied with its last row](bugs/bug-faded-event-loses-a-tie.md) |
 | 47005 | `--hubs 3 --districts` | **Every promise kept** |
 | 47011 | `--hubs 3 --apart --districts --mirrors 2` | `revised` 1 |
 | 54007 | the same, at `--rate 40` | `fixed` 1: a revision dropped a cloned cloudlet. That is fixed, and the seed was not run again |

@@ -17,7 +17,7 @@ import (
 // The hubs that a recovery shut out may return, or may never have stopped. Then there are two clusters until the two meet.
 // The one that has served the fleet more since the recovery goes on. Only the recovered side judges that, so that never both yield.
 // A shut-out hub's key may be stolen, so it can dismiss nobody, and its claim counts only beside those of others.
-// journal/bug-two-clusters.md has the reasons.
+// journal/bugs/bug-two-clusters.md has the reasons.
 
 const (
 	// claimOf asks a shut-out hub what it has done since a time.

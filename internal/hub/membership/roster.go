@@ -25,7 +25,7 @@ import (
 )
 
 // This file decides what a starting hub is: alone, or one of which hubs. Its settings, its witness, its state folder and any backup
-// each say so, and any of them may be old or lost. The newest roster wins. journal/bug-founder-runs-alone-again.md has the reasons.
+// each say so, and any of them may be old or lost. The newest roster wins. journal/bugs/bug-founder-runs-alone-again.md has the reasons.
 
 // RosterFile has the newest roster that a hub knows. One copy lies with the witness, and one in the state folder.
 const RosterFile = "hubs.json"
