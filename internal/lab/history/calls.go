@@ -147,7 +147,25 @@ func (r *Record) AwaitsWords(list Reading[CallList]) bool {
 	return len(j.verdict.Violations) > 0 && list.At.Sub(r.Calm) < wordWait+r.Slack
 }
 
-// checkLaterWords requires that all that a caller wrote after the call is in a row, from any cloudlet. A witness's words may be only in a crowd's count.
+// followFor is how long after a call its sender's words at another cloudlet must reach a row.
+const followFor = 3 * time.Hour
+
+// follows reports whether a word came after a call's receipt: at any age at the call's own cloudlet, or within followFor at another.
+func follows(word saved, call *Report) bool {
+	receipt := slices.IndexFunc(call.Attempts, func(a Attempt) bool { return a.Seq > 0 })
+	if receipt < 0 || word.sent.Before(call.Attempts[receipt].Done) {
+		return false
+	}
+	return word.Cloudlet == call.Cloudlet || word.confirmed.Sub(call.Attempts[0].Sent) < followFor
+}
+
+// isWitness reports whether a report is a call by its words. It may be only in a crowd's count.
+func isWitness(r *Report) bool {
+	kind := kinds[r.Scene%len(kinds)]
+	return !r.Denies && (kind == "rescue" || kind == "medical")
+}
+
+// checkLaterWords requires that all that a caller wrote after the call is in a row, as long as it follows any call of theirs.
 func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 	called, shown := map[string]time.Time{}, map[CallPast]bool{}
 	for _, report := range slices.Backward(j.Reports) {
@@ -160,14 +178,22 @@ func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
 			shown[CallPast{Producer: p.Producer, Seq: p.Seq}] = true
 		}
 	}
+	calls := map[string][]*Report{}
+	for _, report := range j.Reports {
+		if owed[report.ID] || isWitness(report) && shown[CallPast{Producer: report.Cloudlet, Seq: report.Seq()}] {
+			calls[report.Reporter] = append(calls[report.Reporter], report)
+		}
+	}
 	for cloudlet, logs := range j.logs {
 		if len(logs) > 1 || slices.Contains(j.ShutOut, cloudlet) {
 			continue
 		}
 		for seq, s := range logs[0].saved {
 			since, isCaller := called[s.Reporter]
-			kind := kinds[s.Scene%len(kinds)]
-			if isWitness := !s.Denies && (kind == "rescue" || kind == "medical"); !isCaller || isWitness || s.sent.Before(since) || s.confirmed.After(j.Calm) {
+			if !isCaller || isWitness(s.Report) || s.sent.Before(since) || s.confirmed.After(j.Calm) {
+				continue
+			}
+			if !slices.ContainsFunc(calls[s.Reporter], func(call *Report) bool { return follows(s, call) }) {
 				continue
 			}
 			if j.verdict.LaterWords++; !shown[CallPast{Producer: cloudlet, Seq: seq}] {
