@@ -69,4 +69,22 @@ Weak pointers still depend on when the collector runs. They only decide whether 
 | A site's boat leaves a call closed; two boats show no conflict | Both found, each in one seed, with its fix taken out. The second first had no case at all: without an address, the two pleas stayed in two rows |
 | The other planted bugs | All are caught but "a copy answers for its original", which neither of two loads showed. Whether it still changes anything, since carried reports were reworked, is not known |
 | The corrections and staff decisions that waited on a link of 12,000 bytes, and the row of `last_known` | Neither was lost or wrong in about 100 seeds. Those send far fewer corrections than the runs that showed the delay, so that is not traced |
-| Six days of one hub and three cloudlets, with 65 faults | It took 1,369 CPU-s, and failed. All 1,773 rankings were right. The nodes' heaps grew from 120 MB in the second quarter to 235 MB in the last; at day five, 108 MB were Pebble's. And 85 of 588 later words of callers were in no row. Neither is traced |
+| Six days of one hub and three cloudlets, with 65 faults | It took 1,369 CPU-s, and failed. All 1,773 rankings were right. The nodes' heaps grew from 120 MB in the second quarter to 235 MB in the last; at day five, 108 MB were Pebble's. That is not traced. And 85 of 588 later words of callers were in no row, which is traced below |
+
+## The 85 words that were in no row
+
+The judge wanted every later message of a caller in a row, at any age. [The promise](../docs/calls.md#later-messages) ends after three hours at a cloudlet where the sender has not called. No earlier run was long enough to show the difference. The run's record gives these counts, by the sender's ticked calls:
+
+| The message came | In a row | In none |
+|---|---|---|
+| At a cloudlet where its sender had ticked, at any age | 271 | 0 |
+| At another, within three hours of a tick | 16 | 0 |
+| At another, later | 216 | 85 |
+
+The earliest of the 85 came 3 h 15 min after its call, the median 42 h, and the last 117 h. None of their senders had called at that cloudlet, by tick or by words, nor anywhere in the three hours before. So the ageing of the hub's filter of callers, which was the first suspect, is not the cause. Nor are the run's two restores, or the paging of long rows.
+
+The judge now asks for a word at any age where its sender has called, and for three hours elsewhere. A call by words counts too, if it is in a row. In a run of under three hours it asks for the same as before. On the same record it judges 432 words, and finds no violation. It no longer asks for the 85, nor for 71 that were in a row anyway. Only 16 words tried the three hours at another cloudlet, so this run says little about those.
+
+The limit is still a gap for a person in danger. Ana calls at one cloudlet, and nobody closes her row. Four hours later she sends "12 Oak Street" to another, and it reaches no row. A new plea does. `TestACallerWritesAgainHoursLater` marks that as `late-word-at-another-cloudlet`, and 2664c3bb has it too. No fix was tried. The hub would have to name the senders of all open rows, at any age, and its filter, its lookup and each cloudlet's list of callers all go by the time of a call.
+
+That test first showed no gap at all. Under `testing/synctest` a log stamps its reports by the machine's real uptime, so four virtual hours were under two seconds to it. The test now sets the log's clock. Other tests of that small fleet that only sleep do not age their reports either.
