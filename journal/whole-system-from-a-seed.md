@@ -67,7 +67,7 @@ Weak pointers still depend on when the collector runs. They only decide whether 
 |---|---|
 | The same digest twice | 12 of 12 small seeds, and 2 of 2 with 50 cloudlets and three hubs |
 | A site's boat leaves a call closed; two boats show no conflict | Both found, each in one seed, with its fix taken out. The second first had no case at all: without an address, the two pleas stayed in two rows |
-| The other planted bugs | All are caught but "a copy answers for its original", which neither of two loads showed. Whether it still changes anything, since carried reports were reworked, is not known |
+| The other planted bugs | All are caught but "a copy answers for its original", which neither of two loads showed. One run of 2664c3bb's own test, on real processes, missed it too. Whether it still changes anything is not known |
 | The corrections and staff decisions that waited on a link of 12,000 bytes, and the row of `last_known` | Neither was lost or wrong in about 100 seeds. Those send far fewer corrections than the runs that showed the delay, so that is not traced |
 | Six days of one hub and three cloudlets, with 65 faults | It took 1,369 CPU-s, and failed. All 1,773 rankings were right. The nodes' heaps grew from 120 MB in the second quarter to 235 MB in the last; at day five, 108 MB were Pebble's. That is not traced. And 85 of 588 later words of callers were in no row, which is traced below |
 
