@@ -22,6 +22,8 @@ type Hearing struct {
 type hearing struct {
 	last   time.Time
 	hellos []time.Time
+	// overTCP is how the last one came.
+	overTCP bool
 }
 
 func (h *hearing) note(k kind, now time.Time) {
@@ -45,7 +47,7 @@ func (p *Port) Hearings() map[string]Hearing {
 		heard := v.heard
 		v.mu.Unlock()
 		switch {
-		case len(heard.hellos) >= forwardFrom && time.Since(heard.last) > directTrial && p.forwardsFor(v):
+		case heard.isStranded() && time.Since(heard.last) > directTrial && p.forwardsFor(v):
 			all[v.keyText] = Hearing{Searching: directTrial}
 		case len(heard.hellos) == SearchHellos:
 			all[v.keyText] = Hearing{time.Since(heard.last), time.Since(heard.hellos[0])}
@@ -56,8 +58,12 @@ func (p *Port) Hearings() map[string]Hearing {
 	return all
 }
 
-// hasGoneRound reports whether a cloudlet on TCP, which calls the hubs one by one, has tried them all since it last called this one.
-func (h *hearing) hasGoneRound() bool {
+// isStranded reports whether the cloudlet has searched for so long that it seems unable to reach the leader.
+// One on TCP calls the hubs one by one, so it has tried them all when it calls again.
+func (h *hearing) isStranded() bool {
 	n := len(h.hellos)
+	if !h.overTCP {
+		return n >= forwardFrom
+	}
 	return n > 1 && h.hellos[n-1].Sub(h.hellos[n-2]) < forwardFor
 }

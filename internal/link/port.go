@@ -142,10 +142,8 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		v.handshakes.answer(p.self, v.key, d, from)
 	}
-	if from.overTCP() {
-		return v.heard.hasGoneRound()
-	}
-	return len(v.heard.hellos) >= forwardFrom
+	v.heard.overTCP = from.overTCP()
+	return v.heard.isStranded()
 }
 
 // visitor returns nil for a key that is not enrolled.
