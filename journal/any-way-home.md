@@ -40,3 +40,6 @@ A follower's kernel sends acknowledgements and resends that the leader's budget 
 
 All counts in a note run from the connection's start, so the tunnel may drop any note. If the last never comes, the leader charges all the credit.
 A cloudlet on TCP calls the hubs one by one. Forwarding its first hello would link it through a follower two times in three though it can reach the leader, and nothing would move it. So a follower waits for the second, and a cloudlet that has reached any hub calls again after 2.4 s, where it used to wait 11 s or more. The link is up after about 13 s.
+
+`TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach` then failed: it took a complete ranking as proof that the lead had moved, and a follower now serves the cloudlet first. The lead moves only if the forwarding hub hears more cloudlets, as with UDP. The test was replaced by one that allows either way, and then leaves each cloudlet a different hub, which no placement of the leader could serve.
+The same run showed that a follower forwarded by TCP from the second hello, but claimed to hear the cloudlet only from the third.

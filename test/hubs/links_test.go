@@ -26,7 +26,8 @@ func (r *rig) onTCP() (relays [2][3]*relay) {
 	return relays
 }
 
-func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
+// A follower may serve the first cloudlet, or the lead may go to the hub that both reach.
+func TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader(t *testing.T) {
 	t.Parallel()
 	r := start(t, buildSettable(t), 3)
 	relays := r.onTCP()
@@ -36,9 +37,16 @@ func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
 	r.await(leader, func(got *ranking.Ranking) bool { return !got.Complete })
 	time.Sleep(30 * time.Second) // the link must time out first
 	r.await(followers[1], complete)
-	if now, _ := r.roles(); now != followers[1] {
-		t.Errorf("hub %d leads, and only %d is in reach of both", now, followers[1])
+	if now, _ := r.roles(); now == followers[0] {
+		t.Errorf("the lead has gone to hub %d, which hears no more cloudlets", now)
 	}
+
+	// With one hub each, no leader is in reach of both.
+	relays[0][followers[1]].cut.Store(true)
+	relays[1][followers[1]].cut.Store(true)
+	time.Sleep(30 * time.Second)
+	last := r.await(followers[1], func(*ranking.Ranking) bool { return true }).Epoch
+	r.await(followers[1], func(got *ranking.Ranking) bool { return got.Complete && got.Epoch > last })
 }
 
 func TestRestoredHubsDoNotSilenceTheirLinks(t *testing.T) {
