@@ -43,3 +43,4 @@ A cloudlet on TCP calls the hubs one by one. Forwarding its first hello would li
 
 `TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach` then failed: it took a complete ranking as proof that the lead had moved, and a follower now serves the cloudlet first. The lead moves only if the forwarding hub hears more cloudlets, as with UDP. The test was replaced by one that allows either way, and then leaves each cloudlet a different hub, which no placement of the leader could serve.
 The same run showed that a follower forwarded by TCP from the second hello, but claimed to hear the cloudlet only from the third.
+Claiming it as soon as one on UDP then moved the lead to a hub that was no better in five runs of eight, since that hub still counted the other cloudlet's first search. So a claim by TCP waits 30 s.

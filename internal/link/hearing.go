@@ -47,7 +47,7 @@ func (p *Port) Hearings() map[string]Hearing {
 		heard := v.heard
 		v.mu.Unlock()
 		switch {
-		case heard.isStranded() && time.Since(heard.last) > directTrial && p.forwardsFor(v):
+		case heard.isStranded() && time.Since(heard.last) > heard.trial() && p.forwardsFor(v):
 			all[v.keyText] = Hearing{Searching: directTrial}
 		case len(heard.hellos) == SearchHellos:
 			all[v.keyText] = Hearing{time.Since(heard.last), time.Since(heard.hellos[0])}
@@ -66,4 +66,13 @@ func (h *hearing) isStranded() bool {
 		return n >= forwardFrom
 	}
 	return n > 1 && h.hellos[n-1].Sub(h.hellos[n-2]) < forwardFor
+}
+
+// trial is how long a forwarded cloudlet is given to find the leader. Those on TCP visit only when asked, so it also
+// lets this hub's last hearing of the others grow old, which would otherwise count toward a handover.
+func (h *hearing) trial() time.Duration {
+	if h.overTCP {
+		return SearchGap
+	}
+	return directTrial
 }

@@ -150,13 +150,13 @@ func (r *Record) AwaitsWords(list Reading[CallList]) bool {
 // followFor is how long after a call its sender's words at another cloudlet must reach a row.
 const followFor = 3 * time.Hour
 
-// follows reports whether a word came after a call's receipt: at any age at the call's own cloudlet, or within followFor at another.
+// follows reports whether a word came after a call's receipt: at any age if it corrects the call or is at its cloudlet, or else within followFor at another.
 func follows(word saved, call *Report) bool {
 	receipt := slices.IndexFunc(call.Attempts, func(a Attempt) bool { return a.Seq > 0 })
 	if receipt < 0 || word.sent.Before(call.Attempts[receipt].Done) {
 		return false
 	}
-	return word.Cloudlet == call.Cloudlet || word.confirmed.Sub(call.Attempts[0].Sent) < followFor
+	return word.Cloudlet == call.Cloudlet || word.Corrects == call.ID || word.confirmed.Sub(call.Attempts[0].Sent) < followFor
 }
 
 // isWitness reports whether a report is a call by its words. It may be only in a crowd's count.
