@@ -22,8 +22,6 @@ type knownBug struct {
 
 var countedClone = regexp.MustCompile(`which ended at (\S+), counts p(\d+), which was cloned at (\S+)$`)
 
-var lacksOneCloudlet = regexp.MustCompile(`first read at (\S+), still lacks \[\{p(\d+) unreachable [^{]*\}\], with no fault`)
-
 var knownBugs = []knownBug{
 	{name: "clone-on-a-full-link", promise: history.Lost, detail: countedClone, explains: func(groups []string, _ Outcome) bool {
 		cloudlet, _ := strconv.Atoi(groups[2]) // It is all digits.
@@ -38,12 +36,6 @@ var knownBugs = []knownBug{
 	{name: "far-hubs-miss-the-deadline", promise: history.OnTime, detail: regexp.MustCompile(`was first read (\S+) later$`), explains: func(groups []string, run Outcome) bool {
 		delay, _ := time.ParseDuration(groups[1]) // The judge has written it.
 		return delay < 5*time.Second+run.HubRoundTrip*3/2
-	}},
-	{name: "small-budget-silent-after-failovers", promise: history.Revised, detail: lacksOneCloudlet, explains: func(groups []string, run Outcome) bool {
-		cloudlet, _ := strconv.Atoi(groups[2]) // It is all digits.
-		return torture.HasLeastBudget(cloudlet) && slices.ContainsFunc(run.Faults, func(f history.Fault) bool {
-			return strings.HasPrefix(f.Nodes[0], "h") && between(f.From.UTC().Format("15:04:05.000"), groups[1]) < TrueEpoch
-		})
 	}},
 	{name: "late-again-after-a-restore", promise: history.Counted, detail: regexp.MustCompile(`as late, which was shown before the restore$`), explains: func(_ []string, run Outcome) bool {
 		return slices.ContainsFunc(run.Faults, func(f history.Fault) bool { return f.Kind == "clone" })

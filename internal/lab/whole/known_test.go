@@ -22,17 +22,3 @@ func TestAKnownBugExplainsNoMoreThanItsOwnViolations(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyASmallBudgetJustAfterAHubsFaultExplainsALateRevision(t *testing.T) {
-	run := Outcome{Faults: []history.Fault{{Nodes: []string{"h0"}, From: time.Date(2027, 2, 1, 0, 37, 12, 0, time.UTC)}}}
-	for detail, known := range map[string]bool{
-		"first read at 00:40:02.307, still lacks [{p003 unreachable 00:40}], with no fault":                          true,
-		"first read at 00:45:02.307, still lacks [{p003 unreachable 00:40}], with no fault":                          false,
-		"first read at 00:40:02.307, still lacks [{p002 unreachable 00:40}], with no fault":                          false,
-		"first read at 00:40:02.307, still lacks [{p003 unreachable 00:40} {p004 unreachable 00:40}], with no fault": false,
-	} {
-		if got := run.KnownBug(history.Violation{Promise: history.Revised, Detail: detail}); (got != "") != known {
-			t.Errorf("%q is taken for %q", detail, got)
-		}
-	}
-}

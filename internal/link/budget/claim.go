@@ -2,6 +2,7 @@ package budget
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -96,12 +97,15 @@ func (c *claim) surcharge(graceBytes int64) int64 {
 	return graceBytes * (gracePrice - 1)
 }
 
-// surcharges returns what a record must add to the window's charges.
-func (c *claim) surcharges() (charges []charge) {
-	for _, used := range c.graceUsed.charges {
-		if more := c.surcharge(used.total); more > 0 {
+// surcharges returns what a record with a lease must add to the window's charges. The lease is forfeit with
+// the record, and pays for some grace whether or not that is spent. So only the rest of a whole grace is surcharged.
+func (c *claim) surcharges(lease int64) (charges []charge) {
+	unpaid := c.grace - lease/gracePrice
+	for _, used := range slices.Backward(c.graceUsed.charges) {
+		if more := c.surcharge(min(used.total, unpaid)); more > 0 {
 			charges = append(charges, charge{expires: used.expires, total: more})
 		}
+		unpaid -= used.total
 	}
 	return charges
 }

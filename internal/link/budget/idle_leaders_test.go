@@ -33,3 +33,22 @@ func TestAFourthLeaderCanGreetOnAnIdleLinkWithNoDailyCap(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAThirdLeaderCanGreetOnTheSmallestBudgetThoughTwoSpentTheirGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hubs := &hubsLog{nil, [][]byte{nil}, []time.Time{time.Now()}}
+		for leader := range 3 {
+			book, err := OpenShared(hubs, epoch, map[string]Limits{"a": Limits{Epoch: 12_000}.Leading()}, false, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if synctest.Wait(); !book.Account("a").Spend(Control, 100) {
+				t.Errorf("leader %d cannot send its first packet", leader+1)
+			}
+			for synctest.Wait(); book.Account("a").Spend(Control, 100); synctest.Wait() {
+			}
+			_ = book.Close()
+			time.Sleep(epoch / 10)
+		}
+	})
+}

@@ -44,7 +44,6 @@ const savedSlots = 8
 func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	e.epoch = a.epoch.saved(a.claim.surcharges()...)
 	if a.day.limit > 0 {
 		e.day = a.day.saved()
 	}
@@ -53,6 +52,7 @@ func (a *Account) snapshot(withLease bool) (e entry, leased int64) {
 	} else {
 		a.leased = a.drawn()
 	}
+	e.epoch = a.epoch.saved(a.claim.surcharges(e.lease)...)
 	return e, a.drawn() + e.lease
 }
 
