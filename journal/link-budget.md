@@ -87,7 +87,7 @@ Each new leader may send a *grace* of up to 16 KiB without a claim, and the budg
 | The same at three times | Both held. But seed 5 of the simulator then left a link of 12,000 bytes silent for six minutes after two changes of leader, and passed without the surcharge. |
 | The same, less the grace that the forfeited lease already pays for | Chosen. A third leader on 12,000 bytes can greet, as before. A crash costs at most 400 bytes more there, and nothing more on a large budget with no daily cap. |
 
-The argument: let the window hold F free bytes, and G of earlier leaders' graces. The record then holds at least F + 3G, which cannot pass the limit. The part kept for earlier graces is a third of all that lies above the free bytes, so G fits. A claim that is answered clears the surcharge, so an idle or healthy link pays nothing.
+The argument: let the window hold F free bytes, and G of earlier leaders' graces. The record then holds at least F + 3G, which cannot pass the limit. The part kept for earlier graces is a third of all that lies above the free bytes, so G fits. A lease L that is forfeit pays for a third of itself in grace, so only the rest of a grace is surcharged: with u of g used, the record holds u + 2·min(u, g − L/3) + L, which is at least three times what can have been spent. A claim that is answered clears the surcharge, so an idle or healthy link pays nothing.
 The price is that claims begin sooner: at 19% of a budget of 12,000 in place of 26%, and at 32% of 1,000,000 in place of 51%. A cloudlet that has seen a claim takes no link aside for an epoch.
 `TestNoNumberOfLeadersExceedsABudget` has up to 40 leaders, which crash or stop, and passes 5,000 draws. Without the surcharge it fails at the 29th.
 Hubs that have lost every record of a budget under 64,000 still assume only three graces before the loss.

@@ -91,9 +91,9 @@ That test first showed no gap at all. Under `testing/synctest` a log stamps its 
 
 ## The first run of all 100 seeds on one build
 
-It took 3 min 32 s on 28 cores, and two seeds failed for bugs that had no name. The first is fixed. The second has had no attempt, and is named in `known.go`, so it no longer fails CI.
+It took 3 min 32 s on 28 cores, and two seeds failed for bugs that had no name. Both were first named in `known.go`. A review found that this only weakened the test, and each then took a few minutes to fix.
 
-| Seed | Name | What the logs show |
-|---|---|---|
-| 5 | | p003, on 12,000 bytes, restarts while the leader is cut off. The lead changes twice in four minutes, and p003 hears no hub for six more. The cause was [the price of grace](link-budget.md#any-number-of-leaders). |
-| 38 | `late-again-after-a-restore` | A clone's loss is accepted, and the hub is then restored. A later revision of an epoch from before the backup announces E-30, which a lost ranking had shown. The match asks only for a clone in the run, so it could hide another cause. |
+| Seed | What the logs show |
+|---|---|
+| 5 | p003, on 12,000 bytes, restarts while the leader is cut off. The lead changes twice in four minutes, and p003 hears no hub for six more. The cause was [the price of grace](link-budget.md#any-number-of-leaders). |
+| 38 | A clone's loss is accepted, and the hub is then restored. A later revision of an epoch from before the backup announces E-30, which a lost ranking had shown. That ranking was a revision of the backup's own last epoch, and the restore remembered only the events of later epochs. |

@@ -103,7 +103,15 @@ func UnpackTrace(data []byte) (*Trace, error) {
 func (m *memory) lostEvents(t *Trace) step.Remembered {
 	lost := t.Beyond(m.catalog())
 	lost.RankedUntil, lost.LastLost = maps.Clone(t.RankedUntil), t.Epoch
-	maps.DeleteFunc(lost.RankedUntil, func(_ catalog.ID, epoch int64) bool { return m.latest != nil && epoch <= m.latest.Epoch })
+	if m.latest == nil {
+		return lost
+	}
+	// A lost revision of the ledger's own last epoch may have shown more than the kept one.
+	lostRevision := slices.ContainsFunc(m.lostRankings(t), func(p Published) bool { return p.Epoch == m.latest.Epoch })
+	maps.DeleteFunc(lost.RankedUntil, func(id catalog.ID, epoch int64) bool {
+		isKept := func(e ranking.Event) bool { return e.ID == id.String() }
+		return epoch < m.latest.Epoch || epoch == m.latest.Epoch && (!lostRevision || slices.ContainsFunc(m.latest.Listed(), isKept))
+	})
 	return lost
 }
 

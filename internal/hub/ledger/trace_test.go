@@ -47,3 +47,21 @@ func TestAShownEventIsNotTracedAsLateForHavingTakenInALateOne(t *testing.T) {
 		t.Errorf("the trace has these as shown: %v", got)
 	}
 }
+
+func TestARestoreRemembersWhatALostRevisionOfItsLastEpochShowed(t *testing.T) {
+	l := lt.Open(t, t.TempDir())
+	publish := func(titles ...string) {
+		e := lt.Next(l, 10, titles...)
+		e.State.Catalog = e.State.Catalog.Publish(func(catalog.ID) bool { return true })
+		lt.Commit(t, l, e)
+	}
+	publish("kept")
+	backup := copyOf(t, l)
+	publish("kept", "only in the revision")
+	restored := lt.Open(t, t.TempDir())
+	must(0, restored.Load(bytes.NewReader(backup)))
+	must(0, restored.Resume(l.Reach(), l.Trace(), lt.During(12)))
+	if _, state, _ := restored.Head(); len(state.RankedUntil) != 1 || state.RankedUntil[2] != 10 {
+		t.Errorf("it remembers these as shown: %v", state.RankedUntil)
+	}
+}

@@ -37,9 +37,6 @@ var knownBugs = []knownBug{
 		delay, _ := time.ParseDuration(groups[1]) // The judge has written it.
 		return delay < 5*time.Second+run.HubRoundTrip*3/2
 	}},
-	{name: "late-again-after-a-restore", promise: history.Counted, detail: regexp.MustCompile(`as late, which was shown before the restore$`), explains: func(_ []string, run Outcome) bool {
-		return slices.ContainsFunc(run.Faults, func(f history.Fault) bool { return f.Kind == "clone" })
-	}},
 }
 
 // between returns the time from one of the judge's times of day to the next.
