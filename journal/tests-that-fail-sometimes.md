@@ -29,3 +29,7 @@ The promise is that no one hub goes back, and the manual says that a reader who 
 The record now has each answer's `Crest-Hub` header, and the judge orders answers by that. If one hub did go back, the test still fails.
 A second model rejected the first version: a new hub's first answer went unrecorded if it equalled the old hub's last, which would have hidden its going back. That answer is now recorded, as the checker proposed.
 It also found that this test's five minutes of slack turn off the check that bursts of requests are answered. That is not changed.
+
+## A restart during an export
+
+`TestDistrictsAtNodesThatWorkApart` failed once in three full runs, on a busy machine: a killed cloudlet came back, found its folder locked for over 500 ms, and exited. By the code, the holder was the test's own export, which reads a stopped cloudlet's folder. An operator's would do the same. A starting cloudlet now waits up to a minute for readers, and still refuses another cloudlet at once.

@@ -20,6 +20,8 @@ const (
 	incomingDir = "incoming"
 
 	lockPatience = 500 * time.Millisecond
+	// readersPatience is how long a cloudlet that starts waits for an export or an audit of its folder.
+	readersPatience = time.Minute
 )
 
 // prepareFolder gives a locked folder its layout, and a new log if it has none.
@@ -62,8 +64,13 @@ func lockDir(dir string, shared bool) (*os.File, error) {
 		if !errors.Is(err, unix.EWOULDBLOCK) {
 			return nil, errors.Join(err, f.Close())
 		}
-		if time.Now().After(deadline) {
+		if late := time.Since(deadline); late > 0 && (shared || late > readersPatience || !hasOnlyReaders(f)) {
 			return nil, errors.Join(ErrInUse, f.Close())
 		}
 	}
+}
+
+func hasOnlyReaders(dir *os.File) bool {
+	fd := int(dir.Fd())
+	return unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB) == nil && unix.Flock(fd, unix.LOCK_UN) == nil
 }
