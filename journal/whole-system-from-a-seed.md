@@ -98,11 +98,11 @@ It took 3 min 32 s on 28 cores, and two seeds failed for bugs that had no name. 
 | 5 | p003, on 12,000 bytes, restarts while the leader is cut off. The lead changes twice in four minutes, and p003 hears no hub for six more. The cause was [the price of grace](link-budget.md#any-number-of-leaders). |
 | 38 | A clone's loss is accepted, and the hub is then restored. A later revision of an epoch from before the backup announces E-30, which a lost ranking had shown. That ranking was a revision of the backup's own last epoch, and the restore remembered only the events of later epochs. |
 
-The fix for seed 5 gave the seeds new courses, and two others failed. They are not fixed, and each is named by its whole text.
+The fix for seed 5 gave the seeds new courses, and two others failed. They are not fixed, and each is named by its own text.
 
 | Seed | Bug |
 |---|---|
-| 30 | `clone-forgotten-at-a-failover`. The same clone as before is now counted for a second epoch too. |
+| 30 | `clone-forgotten-at-a-failover`. The same clone as before is now counted for a second epoch too, and on the next build for a third. |
 | 61 | `revision-lacks-moves`. Real tortures had shown this once, and it can now be replayed. It is not traced. |
 
 So about two seeds in a hundred fail on each new build, and any change to the product can fail CI until those bugs are fixed.
