@@ -102,7 +102,7 @@ The fix for seed 5 gave the seeds new courses, and two others failed. They are n
 
 | Seed | Bug |
 |---|---|
-| 30 | `clone-forgotten-at-a-failover`. The same clone as before is now counted for a second epoch too, and on the next build for a third. |
+| 30 | `clone-forgotten-at-a-failover`. The same clone as before is now counted for later epochs too. The summary prints only the first violation of a kind, which hid the third. |
 | 61 | `revision-lacks-moves`. Real tortures had shown this once, and it can now be replayed. It is not traced. |
 
 So about two seeds in a hundred fail on each new build, and any change to the product can fail CI until those bugs are fixed.
