@@ -85,7 +85,7 @@ func TestEnrolmentIsChecked(t *testing.T) {
 	}
 	for fields, words := range map[string]string{
 		`"id": "../p1"`: "ASCII", `"kbps": 0`: "rate", `"kbps": 0.01`: "too few", `"budget_bytes": 500`: "12000",
-		`"lat": 91, "lon": 1`: "earth", `"public_key": "short"`: "not a public key", `"kpbs": 1`: "unknown field",
+		`"lat": 91, "lon": 1`: "earth", `"public_key": "short"`: "not a public key", `"kpbs": 1`: "unknown field", `"lon": 32.5`: "only one",
 	} {
 		enrol(fields, http.StatusBadRequest, words)
 	}
@@ -94,4 +94,6 @@ func TestEnrolmentIsChecked(t *testing.T) {
 	ask("first", "POST /v1/cloudlets/p9/retire", "{}", http.StatusNotFound, "no cloudlet")
 	ask("first", "POST /v1/cloudlets/p1/retire", `{"from_epoch": 12}`, http.StatusOK, `"terms":[{"from_epoch":10,"until_epoch":12}]`)
 	ask("first", "GET /v1/fleet", "", http.StatusOK, `"location":{"lat":29.5,"lon":-90}`)
+	enrol(`"id": "p2", "lat": 0, "lon": 32.5, "public_key": "`+strings.Repeat("B", 42)+`A="`, http.StatusOK, "p2")
+	ask("first", "GET /v1/fleet", "", http.StatusOK, `"location":{"lat":0,"lon":32.5}`)
 }

@@ -47,15 +47,21 @@ func (s *server) getFleet(w http.ResponseWriter, r *http.Request) error {
 
 // enrol answers with all that the cloudlet needs beside its own key.
 func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
-	var asked fleet.Enrolment
-	if err := readJSON(w, r, &asked); err != nil {
+	var written struct {
+		fleet.Enrolment
+		Lat *float64 `json:"lat"`
+		Lon *float64 `json:"lon"`
+	}
+	if err := readJSON(w, r, &written); err != nil {
 		return err
 	}
+	asked := written.Enrolment
+	halfASite := asked.SetSite(written.Lat, written.Lon)
 	// The leading hub is sure to know the last step's rules, so it need only send changes to them.
 	_, _, current := s.Ledger.Head()
 	epoch := current.Settings.Epoch()
 	uplink, unfit := asked.UplinkAmong(s.spenders(), epoch)
-	if err := cmp.Or(asked.Validate(), unfit, config.CheckPublicKey(asked.PublicKey)); err != nil {
+	if err := cmp.Or(asked.Validate(), halfASite, unfit, config.CheckPublicKey(asked.PublicKey)); err != nil {
 		return fail(http.StatusBadRequest, "%v", err)
 	}
 	if len(s.Ledger.Fleet()) == 0 {
@@ -63,7 +69,7 @@ func (s *server) enrol(w http.ResponseWriter, r *http.Request) error {
 	}
 	e := ledger.Enrolment{Act: s.act(r, asked.By, asked.Note), Replace: asked.Replace}
 	e.Enrolled = config.Enrolled{ID: asked.ID, Name: asked.Name, PublicKey: asked.PublicKey, Uplink: uplink}
-	if asked.Lat != 0 {
+	if asked.HasSite() {
 		e.Site = new(geo.FromDegrees(asked.Lat, asked.Lon))
 	}
 	member, err := s.ledgerFor(r).Enrol(e)

@@ -39,6 +39,8 @@ func parse(path string, data []byte) (*Fleet, error) {
 	var written struct {
 		Producers []struct {
 			Producer
+			Lat *float64 `json:"lat"`
+			Lon *float64 `json:"lon"`
 			// A program that works a budget out may write 12000.0 or 1.2e4.
 			BudgetBytes float64 `json:"budget_bytes"`
 			DailyBytes  float64 `json:"daily_bytes"`
@@ -58,7 +60,10 @@ func parse(path string, data []byte) (*Fleet, error) {
 		w.Terminal.BudgetBytes = wholeBytes(w.BudgetBytes)
 		f.Uplinks = append(f.Uplinks, w.Terminal)
 	}
-	for _, w := range written.Producers {
+	for i, w := range written.Producers {
+		if err := w.SetSite(w.Lat, w.Lon); err != nil {
+			return nil, fmt.Errorf("%s: producer %d (%q): %w", path, i+1, w.ID, err)
+		}
 		w.Producer.BudgetBytes, w.Producer.DailyBytes = wholeBytes(w.BudgetBytes), wholeBytes(w.DailyBytes)
 		f.Producers = append(f.Producers, w.Producer)
 	}

@@ -39,6 +39,13 @@ func TestReadAndBudget(t *testing.T) {
 	}
 }
 
+func TestASiteCanLieOnTheEquatorOrTheMeridian(t *testing.T) {
+	f, err := read(t, `{"producers": [{"id": "a", "kbps": 64, "lat": 0, "lon": 32.5}, {"id": "b", "kbps": 64, "lat": 5.6, "lon": 0}]}`)
+	if err != nil || f.Producers[0].Lon != 32.5 || f.Producers[1].Lat != 5.6 {
+		t.Errorf("got %+v, %v", f, err)
+	}
+}
+
 func TestBadFleetsAreExplained(t *testing.T) {
 	for producers, want := range map[string]string{
 		``:                                 "no cloudlets",
@@ -50,6 +57,7 @@ func TestBadFleetsAreExplained(t *testing.T) {
 		`{"id": "-x", "kbps": 64}`:   `"id" must be`,
 		`{"id": "a", "kbps": 64}, {"id": "A", "kbps": 64}`: `producer 2 ("A"): duplicate of the id of producer 1`,
 		`{"id": "a", "kbps": 64, "lat": 91}`:               "not on earth",
+		`{"id": "a", "kbps": 64, "lat": 29}`:               "only one",
 		`{"id": "a"}`:                                      `"kbps" is 0`,
 		`{"id": "a", "kbps": 1e300}`:                       `"kbps" is 1e+300`,
 		`{"id": "a", "kbps": 64, "budget_bytes": 11999}`:   "at least 12000",

@@ -83,10 +83,10 @@ func (a Amendment) Uplink(was config.Enrolled, epoch time.Duration) (config.Upli
 		ID: was.ID, Name: *cmp.Or(a.Name, new("")), Lat: *cmp.Or(a.Lat, new(0.0)), Lon: *cmp.Or(a.Lon, new(0.0)),
 		Kbps: *cmp.Or(a.Kbps, &was.Kbps), BudgetBytes: *cmp.Or(a.BudgetBytes, new(int64(0))), DailyBytes: *cmp.Or(a.DailyBytes, &was.DailyBytes),
 	}
-	if (a.Lat != nil || a.Lon != nil) && (p.Lat == 0 || p.Lon == 0) {
-		return config.Uplink{}, errors.New(`give both "lat" and "lon", and neither as 0`)
+	if (a.Lat != nil || a.Lon != nil) && !p.HasSite() {
+		return config.Uplink{}, errors.New(`give both "lat" and "lon", and not both as 0`)
 	}
-	if err := p.Validate(); err != nil {
+	if err := cmp.Or(p.Validate(), p.SetSite(a.Lat, a.Lon)); err != nil {
 		return config.Uplink{}, err
 	}
 	u := p.Uplink(epoch)
@@ -102,6 +102,18 @@ func (a Amendment) Uplink(was config.Enrolled, epoch time.Duration) (config.Upli
 	return u, p.CheckUplink(u, epoch)
 }
 
+// SetSite takes "lat" and "lon" as they were written, since one that is left out is not on the equator.
+func (p *Producer) SetSite(lat, lon *float64) error {
+	p.Lat, p.Lon = *cmp.Or(lat, new(0.0)), *cmp.Or(lon, new(0.0))
+	if (lat == nil) != (lon == nil) && p.HasSite() && geo.OnEarth(p.Lat, p.Lon) {
+		return errors.New(`only one of "lat" and "lon" is given; give both, or neither if the site is unknown`)
+	}
+	return nil
+}
+
+// HasSite is false at 0, 0, which stands for an unknown site.
+func (p Producer) HasSite() bool { return p.Lat != 0 || p.Lon != 0 }
+
 // Validate reports the first field that is wrong.
 func (p Producer) Validate() error {
 	switch {
@@ -111,8 +123,6 @@ func (p Producer) Validate() error {
 		return fmt.Errorf(`"name" must be one line of at most %d characters`, maxName)
 	case !geo.OnEarth(p.Lat, p.Lon):
 		return fmt.Errorf(`the site %g, %g is not on earth; "lat" must be within ±90 and "lon" within ±180`, p.Lat, p.Lon)
-	case (p.Lat == 0) != (p.Lon == 0):
-		return errors.New(`only one of "lat" and "lon" is given; give both, or neither if the site is unknown`)
 	case p.Kbps <= 0 || p.Kbps > maxKbps:
 		return fmt.Errorf(`"kbps" is %g; give the link's rate, above 0 and at most %.0f`, p.Kbps, maxKbps)
 	case p.BudgetBytes != 0 && p.BudgetBytes < MinBudgetBytes:
