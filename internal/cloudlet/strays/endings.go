@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"sort"
-	"time"
 
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/store"
@@ -36,7 +35,7 @@ func (d *Desk) Endings(settings rules.Settings) func(context.Context, []byte) ([
 	}
 }
 
-// resumeAt returns where the hub has got to in this log. A new leader begins two windows back, since a carried copy may count for so long.
+// resumeAt returns where the hub has got to in this log. A new leader begins with the oldest ending that may matter.
 func (d *Desk) resumeAt(q roaming.Endings, settings rules.Settings) uint64 {
 	if hash, err := d.log.Hash(q.Seq); q.Seq > 0 && err == nil && hash == q.Hash {
 		return q.Seq
@@ -45,7 +44,7 @@ func (d *Desk) resumeAt(q roaming.Endings, settings rules.Settings) uint64 {
 	if !known || settings.Window == rules.WindowAll {
 		return 0
 	}
-	since := now.Add(-2 * time.Duration(settings.Window) * settings.Epoch())
+	since := now.Add(-roaming.EndingsMatterFor(settings))
 	return uint64(sort.Search(int(d.log.Head()), func(i int) bool {
 		saved, _ := d.log.Get(uint64(i) + 1) // In doubt it begins earlier.
 		return saved.Received.IsZero() || saved.Received.After(since)

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// keptEndings is how many a leader holds for the cloudlets that have yet to hear them.
+	// keptEndings is how many a leader holds, however old, for the cloudlets that have yet to hear them.
 	keptEndings = 1 << 16
 	// endingParts makes their share of a link a sixteenth.
 	endingParts = 16
@@ -21,11 +21,14 @@ type bulletin struct {
 	endings []heard
 	dropped int
 	known   map[roaming.Ending]bool
+	// matterFor is how long a copy of an ended report may still count. No younger ending is dropped.
+	matterFor time.Duration
 }
 
 type heard struct {
 	roaming.Ending
 	from string
+	at   time.Time
 }
 
 // reader is how far a cloudlet has told its own endings, and been told the bulletin's. It outlasts a link.
@@ -34,20 +37,19 @@ type reader struct {
 	told  int
 }
 
-func (b *bulletin) add(from string, endings []roaming.Ending) {
+func (b *bulletin) add(from string, endings []roaming.Ending, now time.Time) {
 	if b.known == nil {
 		b.known = map[roaming.Ending]bool{}
 	}
 	for _, e := range endings {
 		if !b.known[e] {
-			b.endings, b.known[e] = append(b.endings, heard{e, from}), true
+			b.endings, b.known[e] = append(b.endings, heard{e, from, now}), true
 		}
 	}
-	excess := max(len(b.endings)-keptEndings, 0)
-	for _, e := range b.endings[:excess] {
-		delete(b.known, e.Ending)
+	for len(b.endings) > keptEndings && now.Sub(b.endings[0].at) > b.matterFor {
+		delete(b.known, b.endings[0].Ending)
+		b.endings, b.dropped = b.endings[1:], b.dropped+1
 	}
-	b.endings, b.dropped = b.endings[excess:], b.dropped+excess
 }
 
 // after returns some of the others' endings for a cloudlet that has been told so many, and how many it has been told then.
@@ -83,7 +85,7 @@ func (m *Matchmaker) collectEndings(l *link) {
 		}
 		if err == nil && malformed == nil {
 			m.change(func() {
-				m.bulletin.add(l.cloudlet, answer.List)
+				m.bulletin.add(l.cloudlet, answer.List, m.now())
 				l.reader.asked = roaming.Endings{Seq: answer.Seq, Hash: answer.Hash}
 			})
 		} else if !l.refused(err) {

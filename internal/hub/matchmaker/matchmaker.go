@@ -57,6 +57,7 @@ func New(l *ledger.Ledger, now func() time.Time) *Matchmaker {
 		ledger: l, epoch: l.FirstRules().Settings.Epoch(), now: now, changed: make(chan struct{}, 1), retired: map[string]bool{},
 		board: roaming.NewBoard(1 + rand.Uint64N(1<<41)), links: map[string]*link{},
 	}
+	m.bulletin.matterFor = roaming.EndingsMatterFor(l.FirstRules().Settings)
 	m.inherit()
 	return m
 }
@@ -82,7 +83,7 @@ func (m *Matchmaker) change(fn func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fn()
-	m.bulletin.add("", m.board.TakeUnfound())
+	m.bulletin.add("", m.board.TakeUnfound(), m.now())
 	select {
 	case m.changed <- struct{}{}:
 	default:

@@ -36,7 +36,7 @@ func TestEachCloudletHearsTheOthersLatestEndingsOnce(t *testing.T) {
 	var want, got []roaming.Ending
 	for n := range uint32(keptEndings + 10) {
 		e, from := roaming.Ending{Words: n}, []string{"p0", "p1"}[n%2]
-		if b.add(from, []roaming.Ending{e, e}); from == "p1" && n >= 10 {
+		if b.add(from, []roaming.Ending{e, e}, time.Unix(int64(n), 0)); from == "p1" && n >= 10 {
 			want = append(want, e)
 		}
 	}
@@ -45,6 +45,27 @@ func TestEachCloudletHearsTheOthersLatestEndingsOnce(t *testing.T) {
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("p0 hears %d endings; want %d", len(got), len(want))
+	}
+}
+
+func TestACloudletThatWasAwayHearsEveryEndingThatStillMatters(t *testing.T) {
+	const all, stale = 2 * keptEndings, 100
+	l := ledgertest.Open(t, t.TempDir())
+	b, start := &New(l, time.Now).bulletin, time.Unix(0, 0)
+	settings := l.FirstRules().Settings
+	for n := range uint32(all) {
+		at := start
+		if n >= stale {
+			at = start.Add(2*time.Duration(settings.Window)*settings.Epoch() + time.Duration(n))
+		}
+		b.add("p1", []roaming.Ending{{Words: n}}, at)
+	}
+	heard := 0
+	for some, told := b.after(0, "p0"); len(some) > 0; some, told = b.after(told, "p0") {
+		heard += len(some)
+	}
+	if heard != all-stale {
+		t.Errorf("p0 hears %d endings; want %d", heard, all-stale)
 	}
 }
 

@@ -1,8 +1,12 @@
 package roaming
 
 import (
+	"math"
+	"time"
+
 	"crest/internal/base/wire"
 	"crest/internal/model/report"
+	"crest/internal/model/rules"
 )
 
 // A report may also be at a cloudlet that its correction's cloudlet knows nothing of: it was sent
@@ -10,6 +14,14 @@ import (
 
 // EndingsAtOnce is how many a link carries in an epoch, each way.
 const EndingsAtOnce = 48
+
+// EndingsMatterFor returns how long a copy of a replaced report may go on counting: two windows, if it is carried.
+func EndingsMatterFor(settings rules.Settings) time.Duration {
+	if settings.Window == rules.WindowAll {
+		return math.MaxInt64
+	}
+	return 2 * time.Duration(settings.Window) * settings.Epoch()
+}
 
 // Ending says that a report has been replaced in a log that has it. It takes about 40 bytes.
 type Ending struct {
