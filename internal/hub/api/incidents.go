@@ -217,17 +217,20 @@ func (s *server) postIncident(w http.ResponseWriter, r *http.Request) error {
 		Pinned   *bool           `json:"pinned"`
 		Verified *bool           `json:"verified"`
 		Seen     int             `json:"seen"`
+		Restores bool            `json:"restores"`
 	}
 	if err := cmp.Or(readJSON(w, r, &asked), asked.check()); err != nil {
 		return err
 	} else if asked.Status == "" && asked.isEmpty() && cmp.Or(asked.Pinned, asked.Verified) == nil {
 		return fail(http.StatusBadRequest, `give a "status", an "owner", a "ticket", a "note", "pinned" or "verified"`)
+	} else if asked.Restores && (asked.Seen == 0 || cmp.Or(asked.Owner, asked.Ticket) == nil) {
+		return fail(http.StatusBadRequest, `"restores" needs "seen", and the earlier "owner" or "ticket"`)
 	}
 	if err := s.awaitLeader(r.Context()); err != nil { // its author may have read another hub
 		return err
 	}
 	handlings, act := s.Ledger.Handlings(), s.act(r, asked.By, asked.Note)
-	h := incident.Handling{Status: asked.Status, Owner: asked.Owner, Ticket: asked.Ticket, Pinned: asked.Pinned, Verified: asked.Verified, Note: act.Note, By: act.By, At: act.At}
+	h := incident.Handling{Status: asked.Status, Owner: asked.Owner, Ticket: asked.Ticket, Restores: asked.Restores, Pinned: asked.Pinned, Verified: asked.Verified, Note: act.Note, By: act.By, At: act.At}
 	in, err := s.findIncident(r.PathValue("id"))
 	if err == nil {
 		// It must follow all that its author saw, although the hubs' clocks differ a little.

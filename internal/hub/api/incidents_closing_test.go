@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -70,5 +71,10 @@ func TestAMergeKeepsEachOwnerWithItsTicket(t *testing.T) {
 	h.do(http.MethodPost, "/v1/incidents/E-1", `{"owner": "Boat 2"}`)
 	if got := h.get("/v1/incidents/E-1"); !strings.Contains(got, `"owner":"Boat 2","ticket":"CAD-77","pinned"`) {
 		t.Errorf("with one owner chosen it is %s", got)
+	}
+	in, _ := h.Ledger.Incident("E-1")
+	h.do(http.MethodPost, "/v1/incidents/E-1", fmt.Sprintf(`{"owner": "Engine 4 + Boat 2", "restores": true, "seen": %d}`, in.Version))
+	if got := h.get("/v1/incidents/E-1"); !strings.Contains(got, want) {
+		t.Errorf("with that undone it is %s", got)
 	}
 }

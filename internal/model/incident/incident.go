@@ -47,6 +47,8 @@ type Handling struct {
 	Ticket   *string  `json:"ticket,omitempty"`
 	Pinned   *bool    `json:"pinned,omitempty"`
 	Verified *bool    `json:"verified,omitempty"`
+	// Restores gives each part the owner and ticket that it had before they were last set. Owner and Ticket then only name them for the history.
+	Restores bool `json:"restores,omitempty"`
 	// Review is set if it closes the incident.
 	Review *Review `json:"review,omitempty"`
 	// About makes an incident of what no ranking has listed.

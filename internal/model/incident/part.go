@@ -17,6 +17,8 @@ type part struct {
 	closings map[uint64]hold
 	// charges has several only if it was split from a merged incident.
 	charges Charges
+	// replaced are the charges before an owner or a ticket was last set.
+	replaced Charges
 	// pin is the step that pinned it, or nil.
 	pin      *Step
 	verified bool
@@ -80,7 +82,11 @@ func (p *part) handle(step *Step) {
 			p.pin = step
 		}
 	}
-	p.charges = p.charges.after(step.Handling)
+	if step.Restores {
+		p.charges, p.replaced = p.replaced, p.charges
+	} else if cmp.Or(step.Owner, step.Ticket) != nil {
+		p.charges, p.replaced = p.charges.after(step.Handling), p.charges
+	}
 	p.verified, p.about = *cmp.Or(step.Verified, &p.verified), cmp.Or(p.about, step.About)
 }
 
@@ -91,7 +97,7 @@ func (p *part) obey(closing rules.Ruling, turn Turn) {
 }
 
 func (p *part) inherit(whole part, from origin) {
-	p.charges, p.pin, p.origin = whole.charges, whole.pin, from
+	p.charges, p.replaced, p.pin, p.origin = whole.charges, whole.charges, whole.pin, from
 }
 
 // comeBack reopens a closed part that a ranking of an epoch has listed. It joins any work that the whole incident has in hand.

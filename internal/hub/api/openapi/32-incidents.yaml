@@ -56,6 +56,7 @@
                 ticket: *ticket
                 pinned: {type: boolean, description: Pinning also takes a known event that was never ranked.}
                 verified: {type: boolean}
+                restores: {type: boolean, description: "Undoes the last change of owner or ticket, so that each part of a merged incident has its own again. Give `seen`, and the earlier `owner` or `ticket` for the history."}
                 by: *by
                 note: *string
                 seen: {type: integer, description: The `version` that the commander saw. Any other is a 409.}

@@ -22,4 +22,4 @@
         version: *integer
         history:
           type: array
-          items: {type: object, required: [id, what, events, at], properties: {id: *string, what: {type: string, enum: [ranked, returned, handled, merged, parted, resolve, mark-false, undo, lapsed]}, events: {type: array, items: *string}, status: *incidentStatus, owner: *string, ticket: *ticket, pinned: *boolean, verified: *boolean, note: *string, by: *string, at: *time}}
+          items: {type: object, required: [id, what, events, at], properties: {id: *string, what: {type: string, enum: [ranked, returned, handled, merged, parted, resolve, mark-false, undo, lapsed]}, events: {type: array, items: *string}, status: *incidentStatus, owner: *string, ticket: *ticket, pinned: *boolean, verified: *boolean, restores: *boolean, note: *string, by: *string, at: *time}}

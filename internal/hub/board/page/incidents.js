@@ -184,7 +184,7 @@ function actions(board, i) {
   const record = async (change, read = i) => {
     const { status, version: seen } = await post(change);
     const before = Object.fromEntries(Object.entries({ status: read.status, owner: read.owner, ticket: read.ticket }).filter(([name]) => name in change));
-    toast(`Incident ${i.id} is ${status}. `, Object.keys(before).length > 0 && button("Undo", () => decide(board, "Undo", () => post({ ...before, seen }).then(() => toast(`Incident ${i.id} is as it was.`)))));
+    toast(`Incident ${i.id} is ${status}. `, Object.keys(before).length > 0 && button("Undo", () => decide(board, "Undo", () => post({ ...before, seen, restores: "owner" in before || "ticket" in before }).then(() => toast(`Incident ${i.id} is as it was.`)))));
   };
   const update = () => ask(board, { label: "Update", effect: "This changes no score.", fields: ["status", "owner?", "ticket?", "note?"] }, { title: i.text ?? i.title, values: charge },
     async ({ status, owner = "", ticket = "", note }) => {
