@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/hub/calls"
 	"crest/internal/hub/fleetclock"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/membership"
@@ -31,6 +32,7 @@ type Service struct {
 	Clock   *fleetclock.Clock
 	Members *membership.Service
 	Outbox  *outbox.Box
+	Calls   *calls.Register
 	// TakeLapsed commits the decisions of a removed hub, which show in their rows but close no call.
 	TakeLapsed func(context.Context, []homeward.Item) ([]uint64, error)
 
@@ -68,11 +70,12 @@ func (s *Service) PrepareAlone(ctx context.Context) error {
 	return s.doubtIfCopied()
 }
 
-// Run keeps the trace and brings back decisions, until ctx ends.
+// Run keeps the trace and brings back decisions and calls, until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.regain(ctx) })
 	group.Go(func() error { return s.keepTrace(ctx) })
+	group.Go(func() error { s.keepRevokedCalls(ctx); return nil })
 	if s.Members.Network != nil {
 		group.Go(func() error { s.inheritDecisions(ctx); return nil })
 		group.Go(func() error { s.offerDecisions(ctx); return nil })
