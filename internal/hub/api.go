@@ -17,7 +17,7 @@ import (
 // apiOptions connects the API to the hub's parts.
 func (h *hub) apiOptions(ctx context.Context) api.Options {
 	tokens := access.NewKeyring(h.cfg.Token, h.ledger)
-	tokens.Unchecked = h.members.UncheckedFor
+	tokens.LapseBy(h.members.UncheckedFor, h.cfg.Dir)
 	queries := &fleetquery.Service{Ledger: h.ledger, Calls: h.calls, Router: &h.router, Now: h.clock.Now}
 	h.reports = queries.NewReports()
 	carried := &bundles.Service{Hall: h.minority.Hall(), Router: &h.router, Sign: h.members.SignByEldest}

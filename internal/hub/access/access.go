@@ -6,6 +6,7 @@ import (
 	"crypto/subtle"
 	"encoding/hex"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -129,9 +130,18 @@ const TrustedFor = 7 * 24 * time.Hour
 type Keyring struct {
 	settings string // its hash
 	register Register
-	// Unchecked, if set, returns for how long no revocation could have reached the register.
-	Unchecked func() time.Duration
+	// unchecked and spare are nil until LapseBy.
+	unchecked func() time.Duration
+	spare     *spare
 }
+
+// LapseBy has the register's tokens lapse while unchecked, the time for which no revocation could have reached it,
+// is TrustedFor or more. The SpareFile goes in dir.
+func (k *Keyring) LapseBy(unchecked func() time.Duration, dir string) {
+	k.unchecked, k.spare = unchecked, &spare{path: filepath.Join(dir, SpareFile)}
+}
+
+func (k *Keyring) hasLapsed() bool { return k.unchecked != nil && k.unchecked() >= TrustedFor }
 
 // NewKeyring returns the tokens of a register, and the settings' token as an admin's.
 func NewKeyring(settingsToken string, register Register) *Keyring {
@@ -148,7 +158,11 @@ func (k *Keyring) Settings() Token {
 func (k *Keyring) Identify(token string) (Holder, bool) {
 	hash := Hash(token)
 	t, known := k.register.Token(hash)
-	known = known && (k.Unchecked == nil || k.Unchecked() < TrustedFor)
+	if k.hasLapsed() {
+		t, known = Token{Holder: k.Settings().Holder}, k.Settings().Revoked != nil && hash == k.spare.currentHash()
+	} else if k.spare != nil {
+		k.spare.drop()
+	}
 	if subtle.ConstantTimeCompare([]byte(hash), []byte(k.settings)) == 1 {
 		t, known = k.Settings(), token != ""
 	}

@@ -66,6 +66,10 @@ func (s *server) requireToken(next http.Handler) http.Handler {
 			return
 		}
 		holder, ok := s.identify(r)
+		if lapse := s.Tokens.Lapse(); !ok && lapse != nil {
+			writeError(w, fail(http.StatusUnauthorized, "%v", lapse))
+			return
+		}
 		if !ok && s.hubState().CatchingUp { // it may not know the token yet
 			writeCatchingUp(w)
 			return
