@@ -122,7 +122,7 @@ func removeHubCommand(flags *hubFlags) *cobra.Command {
 				return err
 			}
 			voters := roster.In(config.Voting)
-			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s. Turn it off once `crest hubs` no longer lists it. These vote: %s, and the cluster outlasts the loss of %d.\n",
+			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s. If it still runs, turn it off only once its log says that the others have its decisions. These vote: %s, and the cluster outlasts the loss of %d.\n",
 				args[0], strings.Join(voters, ", "), (len(voters)-1)/2)
 			if flags.dir == "" {
 				return nil

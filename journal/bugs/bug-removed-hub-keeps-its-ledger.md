@@ -7,3 +7,5 @@
 - **Test:** `hubs.TestTheDecisionsOfARemovedAndRecoveredHubReachTheOthers`.
 - **Cost:** One call after each removal. A ledger is copied only if it has parted.
 - **What no fix can remove:** A hub that is turned off before any message of its own has reached another has told nobody. Its decisions stay on its disk, and go home when it is started again.
+  Take two histories of the removed hub, with a decision in one and none in the other. If it sends nothing that arrives, the other hubs' input is the same in both.
+- **What could be fixed** was why it got turned off. `crest hubs remove` said to do so once `crest hubs` no longer listed it, which holds at once for a hub that is cut off. It now says to wait for the hub's own log.
