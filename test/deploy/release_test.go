@@ -68,6 +68,9 @@ func (r *rig) verifyUpgraded(name string) {
 	if out, err := r.try("verify", "--dir", name); err != nil && (!strings.Contains(out, "equal the centralized computation") || strings.Contains(out, " 0 rankings")) {
 		r.Errorf("verify gave %v: %s", err, out)
 	}
+	if out, err := r.try("verify", "--since-upgrade", "--dir", name); err != nil {
+		r.Errorf("verify --since-upgrade gave %v: %s", err, out)
+	}
 }
 
 // prepare follows the upgrade in docs/upgrading.md. A cluster must also run from its old settings.

@@ -25,6 +25,15 @@ import (
 // Cluster checks every published ranking of the cluster in dir, and tells out
 // what it found. It reads nothing outside dir, and returns nil only if all were checked and are equal.
 func Cluster(ctx context.Context, dir string, out io.Writer) error {
+	return checkCluster(ctx, dir, false, out)
+}
+
+// SinceUpgrade is Cluster for the rankings that this version of the computation made.
+func SinceUpgrade(ctx context.Context, dir string, out io.Writer) error {
+	return checkCluster(ctx, dir, true, out)
+}
+
+func checkCluster(ctx context.Context, dir string, sinceUpgrade bool, out io.Writer) error {
 	c, err := cluster.Load(dir)
 	if err != nil {
 		return err
@@ -41,12 +50,7 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	rankings := 0
-	for _, record := range steps.Steps {
-		if record.Type != ranking.Learn {
-			rankings++
-		}
-	}
+	rankings := countRankings(steps.Steps)
 	if rankings == 0 {
 		return errors.New("the ledger holds no ranking to check; let the cluster run for an epoch first")
 	}
@@ -57,14 +61,30 @@ func Cluster(ctx context.Context, dir string, out io.Writer) error {
 	if err := a.run(ctx, a.check); err != nil {
 		return fmt.Errorf("%d of %d rankings were verified; then: %w", a.checked, rankings, err)
 	}
-	if skipped := rankings - a.checked; skipped > 0 {
-		return fmt.Errorf("%d rankings equal the centralized computation, but %d could not be checked, for the reasons given", a.checked, skipped)
+	if a.checked+a.earlier < rankings {
+		return fmt.Errorf("%d rankings equal the centralized computation, but %d could not be checked, for the reasons given", a.checked, rankings-a.checked)
 	}
 	if len(absent) > 0 {
 		return fmt.Errorf("%d rankings equal the centralized computation, but the ledger of hub %s could not be compared; copy its state here", a.checked, absent[0])
 	}
+	if a.earlier == rankings {
+		return errors.New("an earlier release made every ranking; verify with that release, or let the cluster run for an epoch first")
+	}
+	if a.earlier > 0 && !sinceUpgrade {
+		return fmt.Errorf("all %d rankings since the upgrade equal the centralized computation, but only the earlier release could check the %d before it; "+
+			"give --since-upgrade to leave those out", a.checked, a.earlier)
+	}
 	_, err = fmt.Fprintf(out, "verified %d rankings (%d partial): each equals the centralized computation\n", a.checked, a.partial)
 	return err
+}
+
+func countRankings(steps []ranking.Step) (n int) {
+	for i := range steps {
+		if steps[i].Type != ranking.Learn {
+			n++
+		}
+	}
+	return n
 }
 
 // audit is one pass over a ledger's steps.
@@ -77,7 +97,8 @@ type audit struct {
 	fold     *central.Fold
 	out      io.Writer
 
-	checked, partial int
+	// earlier counts the rankings that another version made, and that of the step which took over its state.
+	checked, partial, earlier int
 }
 
 func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error {
@@ -144,6 +165,7 @@ func (a *audit) skipOtherVersions() (done int, err error) {
 	if others <= 0 {
 		return 0, nil
 	}
+	a.earlier = countRankings(a.steps.Steps[:min(others+1, len(a.steps.Steps))])
 	if done, err = a.skip(0, others); err == nil {
 		fmt.Fprintf(a.out, "skipped steps 1 to %d: another version of crest made the first %d, and only that version can check them\n", done, others)
 	}
