@@ -1,17 +1,20 @@
 package main
 
 import (
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"crest/internal/lab/bench"
+	"crest/internal/lab/whole"
 )
 
 func init() {
 	var o bench.Options
+	var virtual bool
 	cmd := &cobra.Command{
-		Use:   "run WORKLOAD_DIR --crest PATH",
+		Use:   "run WORKLOAD_DIR (--crest PATH | --virtual)",
 		Short: "Time a crest binary on a workload, and check every ranking",
 		Long: `Run a workload on real processes behind emulated links, check every ranking, and
 print name=value lines. Any violation gives a non-zero exit. docs/benchmark.md
@@ -21,7 +24,12 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 		Example: "  crest-bench run daily --crest bin/crest --epoch 20s --warmup 2 --epochs 10 --photo-share 0",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			o.Workload = args[0]
+			if o.Workload = args[0]; virtual == (o.Crest != "") {
+				return errors.New("give either the binary to time as --crest, or --virtual")
+			}
+			if virtual {
+				return whole.Bench(cmd.Context(), o, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			}
 			return bench.Run(cmd.Context(), o, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
@@ -33,7 +41,12 @@ Links are encrypted, so the bytes without photos come from a run with --photo-sh
 	flags.IntVar(&o.Crowd, "crowd", 0, "in place of --ask, have so many commanders ask for their own area or kind at once, and check each eighth answer")
 	flags.BoolVar(&o.Ask, "ask", false, "in each timed epoch, time and check three events' reports and two rankings on demand")
 	flags.BoolVar(&o.Keep, "keep", false, "keep the run's folder even if it passes")
-	cobra.CheckErr(cmd.MarkFlagRequired("crest"))
+	flags.BoolVar(&virtual, "virtual", false, "run the source in the current folder in the simulator, where time is virtual and computing takes none")
+	flags.DurationVar(&o.HubRoundTrip, "hub-rtt", 0, "put the hubs at sites with this round trip between them, and their traffic with each other on their lines")
+	flags.Float64Var(&o.HubCores, "hub-cores", 0, "the CPU that each hub may use, such as 4 or 0.3 (default: all)")
+	flags.Float64Var(&o.Dark, "dark", 0, "cut off this share of the cloudlets at once, by whole districts")
+	flags.Float64Var(&o.DarkAt, "dark-at", 1.5, "how many epochs after the start they go dark")
+	flags.Float64Var(&o.DarkFor, "dark-for", 2, "after how many epochs they all return")
 	root.AddCommand(cmd)
 }
 
@@ -48,7 +61,7 @@ func addRunFlags(cmd *cobra.Command, o *bench.Options) {
 	flags.IntVar(&o.K, "k", 25, "the number of events in a ranking")
 	flags.IntVar(&o.DistrictK, "district-k", 0, "the number of events in a ranking for each district of the workload")
 	flags.IntVar(&o.Hubs, "hubs", 1, "the number of hubs: 1, 3 or 5")
-	flags.StringVar(&o.FailLeader, "fail-leader", "", "kill or pause the leading hub at the end of each timed epoch, for half an epoch")
+	flags.StringVar(&o.FailLeader, "fail-leader", "", "take the leading hub out at the end of each timed epoch, for half an epoch: kill, pause, vanish or replace; or once and for good: lose")
 	flags.IntVar(&o.FailEvery, "fail-every", 1, "fail the leader in only one timed epoch of this many")
 	flags.DurationVar(&o.FailAt, "fail-at", 0, "how long after the epoch's end the leader fails; may be negative")
 	flags.StringVar(&o.PhotoDir, "photos", "", "a folder of real photos to send (default: synthetic ones)")

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/ops/rehearsal"
 	"crest/internal/workload"
 )
 
@@ -39,6 +40,12 @@ type Options struct {
 	Hubs, FailEvery int
 	FailLeader      string
 	FailAt          time.Duration
+	// HubRoundTrip, unless zero, puts the hubs at sites so far apart. HubCores, unless zero, is the CPU that each may use.
+	HubRoundTrip time.Duration
+	HubCores     float64
+
+	// Dark is the share of cloudlets that are cut off by whole districts, DarkAt epochs after the start and for DarkFor.
+	Dark, DarkAt, DarkFor float64
 
 	PhotoDir   string
 	PhotoShare float64
@@ -56,6 +63,13 @@ type Options struct {
 	Keep   bool
 }
 
+var leaderFaults = []string{workload.Kill, workload.Pause, rehearsal.Vanish, rehearsal.Replace, rehearsal.Lose}
+
+// hasSites reports whether the hubs' traffic with each other is emulated.
+func (o Options) hasSites() bool {
+	return o.HubRoundTrip > 0 || o.FailLeader != "" && o.FailLeader != workload.Kill && o.FailLeader != workload.Pause
+}
+
 func (o Options) validate() error {
 	switch {
 	case o.Epoch < time.Second || o.Epoch%time.Millisecond != 0:
@@ -70,8 +84,14 @@ func (o Options) validate() error {
 		return errors.New("--calls must be from 0 to 1")
 	case !(o.Burst >= 1):
 		return errors.New("--burst is the mean number of packets lost in a row; give 1 or more")
-	case o.FailLeader != "" && (o.Hubs < 3 || o.FailLeader != workload.Kill && o.FailLeader != workload.Pause):
-		return errors.New("--fail-leader takes kill or pause, and needs --hubs 3 or more")
+	case o.FailLeader != "" && (o.Hubs < 3 || !slices.Contains(leaderFaults, o.FailLeader)):
+		return fmt.Errorf("--fail-leader takes one of %v, and needs --hubs 3 or more", leaderFaults)
+	case o.HubRoundTrip < 0 || !(o.HubCores >= 0):
+		return errors.New("--hub-rtt and --hub-cores cannot be negative")
+	case o.starvesHubs() && o.FailLeader == workload.Pause:
+		return errors.New("part of a core is made by pausing the hubs, so give --fail-leader another fault")
+	case !(o.Dark >= 0 && o.Dark <= 1 && o.DarkAt >= 0 && o.DarkFor >= 0):
+		return errors.New("--dark must be from 0 to 1, and --dark-at and --dark-for cannot be negative")
 	case o.FailEvery < 0:
 		return errors.New("--fail-every cannot be negative")
 	case o.Settle <= 0:

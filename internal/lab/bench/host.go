@@ -44,6 +44,8 @@ func (p Plan) validate() error {
 	switch err := p.Options.validate(); {
 	case err != nil:
 		return err
+	case p.hasSites():
+		return errors.New("across machines, --fail-leader takes kill or pause")
 	case p.Epochs == 0:
 		return errors.New("give --epochs, since no machine sees the whole workload")
 	case p.Epoch%time.Second != 0 || p.Start.UnixNano()%p.Epoch.Nanoseconds() != 0:

@@ -18,7 +18,8 @@ import (
 	"crest/internal/ops/cluster"
 )
 
-const samplePeriod = 250 * time.Millisecond
+// A search for a process reads all of /proc, so it is rarer than a sample.
+const samplePeriod, searchPeriod = 250 * time.Millisecond, time.Second
 
 // hubUsage is what the kernel charged to one hub, over all of its processes.
 type hubUsage struct {
@@ -58,6 +59,9 @@ func sampleHubs(hubs []cluster.Node, logDir string) (stop func() []hubUsage) {
 func (u *hubUsage) sample(ctx context.Context, command []string) {
 	for sleep.For(ctx, samplePeriod) {
 		process, found := findChild(command)
+		if !found {
+			sleep.For(ctx, searchPeriod)
+		}
 		for used := 0.0; found; found = sleep.For(ctx, samplePeriod) {
 			stat, err := process.Stat()
 			if err != nil {
@@ -72,14 +76,22 @@ func (u *hubUsage) sample(ctx context.Context, command []string) {
 	}
 }
 
-// findChild goes by the arguments alone, since a script may stand in for the binary.
-func findChild(command []string) (procfs.Proc, bool) {
+// children yields this process's children, each with its arguments. Those leave out the program, since a script may stand in for it.
+func children(yield func(procfs.Proc, []string) bool) {
 	all, _ := procfs.AllProcs() // without /proc, the figures are NaN
 	for _, p := range all {
-		if args, _ := p.CmdLine(); len(args) > 0 && slices.Equal(args[1:], command[1:]) {
-			if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
-				return p, true
+		if stat, err := p.Stat(); err == nil && stat.PPID == os.Getpid() {
+			if args, _ := p.CmdLine(); len(args) > 1 && !yield(p, args[1:]) {
+				return
 			}
+		}
+	}
+}
+
+func findChild(command []string) (procfs.Proc, bool) {
+	for p, args := range children {
+		if slices.Equal(args, command[1:]) {
+			return p, true
 		}
 	}
 	return procfs.Proc{}, false

@@ -73,7 +73,9 @@ func readSetting(o Options) (in *input, err error) {
 			return nil, fmt.Errorf("%s: fault %d: the producer %q is not in %s", workload.FaultsFile, i+1, f.Producer, workload.FleetFile)
 		}
 	}
-	return in, nil
+	dark, err := darkness(o, in.fleet)
+	in.faults = append(in.faults, dark...)
+	return in, err
 }
 
 // surveyReports sets the timeline, and counts the photos within it.

@@ -63,6 +63,7 @@ func (r *record) metrics(violations int) metrics {
 	r.addCalls(&m)
 	r.addAsked(&m)
 	r.addHubs(&m)
+	r.addCosts(&m)
 	checked := map[revisionKey]bool{}
 	for _, published := range r.revisions() {
 		checked[revisionKey{published.Epoch, published.Revision}] = true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"strconv"
 	"sync"
@@ -46,7 +47,7 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	}
 	r.say.Printf("Starting %d cloudlets behind emulated links.", len(c.Cloudlets))
 	began := time.Now()
-	rig, err := rehearsal.Start(ctx, c, r.fleet, rehearsal.Conditions{Seed: r.Seed, Burst: r.Burst}, abort)
+	rig, err := rehearsal.Start(ctx, c, r.fleet, r.conditions(), abort)
 	if err != nil {
 		return nil, err
 	}
@@ -62,9 +63,12 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	defer stopSampling()
 	stopPressure := samplePressure()
 	defer stopPressure()
+	stopStarving := r.starve(c.Hubs)
+	defer stopStarving()
 	if err := r.drive(ctx, c, rig, reader, rec); err != nil {
 		return nil, err
 	}
+	stopStarving()
 	steps, err := reader.Get(ctx, "/v1/steps")
 	if err != nil {
 		return nil, err
@@ -72,10 +76,22 @@ func (r *run) observe(ctx context.Context) (*record, error) {
 	rec.hubs, rec.pressure = stopSampling(), stopPressure()
 	rig.Stop()
 	rec.overflow = overflowOf(rig.Lines)
+	for i := 0; i < len(rec.timed()) && r.hasSites(); i++ {
+		epoch := rec.timed()[i].Number
+		rec.betweenHubs = append(rec.betweenHubs, rig.BetweenHubs(rec.end(epoch-1), rec.end(epoch)))
+	}
 	rec.readMeters(func(id string, d netem.Direction, from, to time.Time) int64 {
 		return rig.Stations[id].Offered(d, from, to)
 	}, began, time.Now())
 	return rec, os.WriteFile(r.product.path(stepsFile), steps, 0o600)
+}
+
+func (r *run) conditions() rehearsal.Conditions {
+	c := rehearsal.Conditions{Seed: r.Seed, Burst: r.Burst, Sites: r.hasSites(), HubRoundTrip: r.HubRoundTrip}
+	if r.HubCores > 0 {
+		c.HubEnv = []string{fmt.Sprint("GOMAXPROCS=", math.Ceil(r.HubCores))}
+	}
+	return c
 }
 
 // skewClocks gives each cloudlet its clock_skew_s, if the binary lets it, and counts the wrong clocks.
@@ -117,6 +133,7 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 			}
 		})
 	}
+	watching.Go(func() { rec.weighNodes(ctx, c) })
 	w := &watcher{schedule: rec.schedule, reader: reader, photos: r.photos != nil, settle: r.Settle}
 	w.announce = func(e *epochRecord, seen sighting) {
 		r.say.Printf("%s; %d reports answered so far", rec.describe(e, seen), receipts.count())
@@ -151,12 +168,19 @@ func (r *run) drive(ctx context.Context, c *cluster.Cluster, rig *rehearsal.Rig,
 	return errors.Join(context.Cause(ctx), receipts.finish(rec, sent+flooded))
 }
 
-// failLeaders takes out the leading hub for half an epoch, at each failover.
+// failLeaders takes out the leading hub at each failover, for half an epoch unless it is lost.
 func (r *run) failLeaders(ctx context.Context, rig *rehearsal.Rig, reader *rehearsal.Reader, rec *record) error {
 	for _, epoch := range rec.failovers {
 		from := rec.end(epoch).Add(r.FailAt)
-		if err := rig.FailLeader(ctx, reader, r.FailLeader, from, from.Add(r.Epoch/2)); err != nil {
+		hub, err := rig.FailLeader(ctx, reader, r.FailLeader, from, from.Add(r.Epoch/2))
+		if err != nil {
 			return err
+		}
+		if r.FailLeader == rehearsal.Replace {
+			next := from.Add(time.Duration(max(r.FailEvery, 1)) * r.Epoch)
+			if err := rec.timeReplacement(ctx, hub, next); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -30,6 +30,7 @@ type record struct {
 	overflow         overflow
 	hubs             []hubUsage
 	pressure         []pressure
+	costs
 	// skewed is the number of cloudlets whose wall clock was wrong.
 	skewed int
 	// failovers are the epochs at whose end the leading hub was made to fail.
@@ -118,6 +119,9 @@ func newRecord(o Options, in *input) *record {
 		if timed := i - o.Warmup + 1; o.FailLeader != "" && timed > 0 && timed%max(o.FailEvery, 1) == 0 {
 			rec.failovers = append(rec.failovers, number)
 		}
+	}
+	if o.FailLeader == rehearsal.Lose {
+		rec.failovers = rec.failovers[:min(len(rec.failovers), 1)]
 	}
 	return rec
 }

@@ -29,7 +29,7 @@ const (
 	photosWanted = 3
 )
 
-// watcher polls the hub for each epoch, as an impatient client would.
+// watcher polls the hubs for each epoch, as an impatient client would. It stays with the hub that first had the epoch.
 type watcher struct {
 	schedule
 	reader *rehearsal.Reader
@@ -64,10 +64,18 @@ func (w *watcher) watchAll(ctx context.Context, epochs []*epochRecord) {
 }
 
 func (w *watcher) watch(ctx context.Context, e *epochRecord, deadline time.Time) {
-	pause, more := time.Until(w.end(e.Number).Add(-w.epsilon())), true
-	for more && sleep.For(ctx, pause) && time.Now().Before(deadline) {
+	if !sleep.Until(ctx, w.end(e.Number).Add(-w.epsilon())) {
+		return
+	}
+	waiting, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	first := w.reader.AwaitFirst(waiting, e.Number, func() time.Duration { pause, _ := w.nextPoll(e); return pause })
+	if e.WatchedUntil = time.Now(); first == nil {
+		return
+	}
+	w.note(ctx, e, first)
+	for pause, more := w.nextPoll(e); more && sleep.For(waiting, pause); pause, more = w.nextPoll(e) {
 		w.poll(ctx, e)
-		pause, more = w.nextPoll(e)
 	}
 }
 
@@ -88,10 +96,12 @@ func (w *watcher) nextPoll(e *epochRecord) (pause time.Duration, more bool) {
 // poll treats an error as the ranking not being readable yet.
 func (w *watcher) poll(ctx context.Context, e *epochRecord) {
 	r, err := w.reader.Ranking(ctx, e.Number)
-	e.WatchedUntil = time.Now()
-	if err != nil {
-		return
+	if e.WatchedUntil = time.Now(); err == nil {
+		w.note(ctx, e, r)
 	}
+}
+
+func (w *watcher) note(ctx context.Context, e *epochRecord, r *ranking.Ranking) {
 	seen := sighting{r, e.WatchedUntil}
 	if e.see(seen) {
 		w.announce(e, seen)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/lab/bench"
 	"crest/internal/lab/history"
 	"crest/internal/lab/torture"
 )
@@ -27,6 +28,8 @@ type Scenario struct {
 	Load    torture.Load
 	// Keep is a real folder that gets the record, the settings and the logs, unless it is empty.
 	Keep string
+	// Bench, if set, is run in place of the torture.
+	Bench *bench.Options
 }
 
 // Choices are what a user may fix of a scenario. The seed decides those that are zero.
@@ -106,7 +109,7 @@ type Outcome struct {
 	Faults []history.Fault
 	// HubRoundTrip is the scenario's.
 	HubRoundTrip time.Duration
-	// Summary is the judge's account.
+	// Summary is the judge's account, or a benchmark's figures.
 	Summary string
 	// Lasted is in virtual time, and CPU in real time.
 	Lasted, CPU time.Duration

@@ -23,6 +23,17 @@ func (l *Line) SetDirection(d Direction, shape Shape) {
 	l.pipes[d].reshape(shape, time.Now())
 }
 
+// SetCut cuts or mends both directions, and leaves the rest of their shapes.
+func (l *Line) SetCut(cut bool) {
+	for _, p := range l.pipes {
+		p.mu.Lock()
+		shape := p.wire.shape
+		p.mu.Unlock()
+		shape.Cut = cut
+		p.reshape(shape, time.Now())
+	}
+}
+
 // Overflowed returns the IP bytes that have found one direction's queue full.
 func (l *Line) Overflowed(d Direction) int64 {
 	p := l.pipes[d]

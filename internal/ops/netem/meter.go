@@ -20,10 +20,10 @@ type entry struct {
 }
 
 // pass counts a packet and hands it on, in one step.
-func (m *meter) pass(data []byte, at time.Time, next hop) {
+func (m *meter) pass(ipBytes int, data []byte, at time.Time, next hop) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	e := entry{at.UnixNano(), int64(len(data) + HeaderBytes)}
+	e := entry{at.UnixNano(), int64(ipBytes)}
 	if n := len(m.entries); n > 0 {
 		e.unixNano = max(e.unixNano, m.entries[n-1].unixNano)
 	}

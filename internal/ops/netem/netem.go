@@ -196,7 +196,7 @@ func (l *Link) relay() {
 			l.cloudlet.Store(&from)
 		}
 		at := arrival(control[:controlBytes], time.Now())
-		l.meters[direction].pass(bytes.Clone(buffer[:n]), at, l.ways[direction])
+		l.meters[direction].pass(n+HeaderBytes, bytes.Clone(buffer[:n]), at, l.ways[direction])
 	}
 }
 

@@ -16,10 +16,20 @@ type pipe struct {
 }
 
 func (p *pipe) offer(data []byte, at time.Time, next hop) {
+	p.queue(packet{data: data, ipBytes: len(data) + HeaderBytes, next: next}, at)
+}
+
+func (p *pipe) queue(added packet, at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.wire.queue(packet{data: data, ipBytes: len(data) + HeaderBytes, next: next}, at)
+	p.wire.queue(added, at)
 	p.advance()
+}
+
+func (p *pipe) untilHalfEmpty() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.wire.untilHalfEmpty(time.Now())
 }
 
 func (p *pipe) reshape(shape Shape, at time.Time) {

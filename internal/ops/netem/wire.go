@@ -34,6 +34,8 @@ type packet struct {
 	ahead   int64     // the IP bytes of all packets that were queued before it
 	lost    bool      // it still takes its turn on the wire
 	sent    time.Time // when its last bit leaves the queue
+	// reliable means that a full queue takes it all the same.
+	reliable bool
 }
 
 // Offer queues a copy of data, unless the link is cut or the queue is full.
@@ -61,7 +63,7 @@ func (w *Wire) queue(p packet, now time.Time) (taken bool) {
 	}
 	start := w.shape.firstFree(now)
 	if queue := w.queued(now); len(queue) > 0 {
-		if waiting := int(w.taken - queue[0].ahead); waiting+p.ipBytes > cmp.Or(w.shape.QueueBytes, DefaultQueueBytes) {
+		if waiting := int(w.taken - queue[0].ahead); waiting+p.ipBytes > w.room() && !p.reliable {
 			w.overflowed += int64(p.ipBytes)
 			return false
 		}
@@ -71,6 +73,19 @@ func (w *Wire) queue(p packet, now time.Time) (taken bool) {
 	p.ahead, p.lost = w.taken, w.DrawLoss(p.sent)
 	w.packets, w.taken = append(w.packets, p), w.taken+int64(p.ipBytes)
 	return true
+}
+
+func (w *Wire) room() int { return cmp.Or(w.shape.QueueBytes, DefaultQueueBytes) }
+
+// untilHalfEmpty returns how long it takes, if no packet is added, until half of the queue is free.
+func (w *Wire) untilHalfEmpty(now time.Time) (wait time.Duration) {
+	for _, p := range w.queued(now) {
+		if int(w.taken-p.ahead) <= w.room()/2 {
+			break
+		}
+		wait = p.sent.Sub(now)
+	}
+	return wait
 }
 
 // queued returns the packets that have not wholly left by now.

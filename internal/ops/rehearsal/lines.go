@@ -1,13 +1,15 @@
 package rehearsal
 
 import (
+	"cmp"
+
 	"crest/internal/model/fleet"
 	"crest/internal/ops/netem"
 )
 
 // SharedLines are the emulated lines that several cloudlets' packets cross.
 type SharedLines struct {
-	// Terminals are by ID. Hubs follows the cluster's hubs, and is empty if their lines have no limit.
+	// Terminals are by ID. Hubs follows the cluster's hubs, and may be empty if their lines have no limit.
 	Terminals map[string]*netem.Line
 	Hubs      []*netem.Line
 
@@ -22,8 +24,8 @@ func NewSharedLines(f *fleet.Fleet, hubs int, c Conditions) *SharedLines {
 		shape.Burst = c.Burst
 		s.Terminals[t.ID] = netem.NewLine(shape, shape, ^(c.Seed<<32 + uint64(i)))
 	}
-	for i := 0; i < hubs && f.HubLine != nil; i++ {
-		up, down := netem.HubShapes(*f.HubLine)
+	for i := 0; i < hubs && (f.HubLine != nil || c.Sites); i++ {
+		up, down := netem.HubShapes(*cmp.Or(f.HubLine, &fleet.HubLine{}))
 		s.Hubs = append(s.Hubs, netem.NewLine(up, down, c.Seed))
 	}
 	return s

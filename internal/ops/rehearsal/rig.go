@@ -27,6 +27,11 @@ type Conditions struct {
 	Burst float64
 	// Remote says that the hubs run on other machines.
 	Remote bool
+	// Sites puts each hub at a site of its own, HubRoundTrip from the others. What hubs send each other then crosses their lines too.
+	Sites        bool
+	HubRoundTrip time.Duration
+	// HubEnv is added to the hubs' environment, as NAME=value.
+	HubEnv []string
 }
 
 // Rig is a running cluster whose cloudlets each reach each hub through a link
@@ -37,6 +42,7 @@ type Rig struct {
 	Lines    *SharedLines
 
 	supervisor *cluster.Supervisor
+	bridges    []bridge
 }
 
 // Station is one cloudlet with its links.
@@ -82,6 +88,16 @@ func (r *Rig) start(ctx context.Context, c cluster.Cluster, f *fleet.Fleet, cond
 		}
 	}
 
+	if conditions.Sites {
+		if err := r.bridgeSites(c.Hubs, conditions.HubRoundTrip); err != nil {
+			return err
+		}
+	}
+	c.Hubs = slices.Clone(c.Hubs)
+	for i := 0; i < len(c.Hubs) && conditions.HubEnv != nil; i++ {
+		c.Hubs[i].Command = slices.Concat([]string{"env"}, conditions.HubEnv, c.Hubs[i].Command)
+	}
+
 	// A cloudlet in the field has two cores, and the idle threads of hundreds
 	// of runtimes sized for this machine would slow them all.
 	r.supervisor, err = cluster.Start(&c, cluster.Supervision{OnCrash: onCrash, CloudletEnv: []string{"GOMAXPROCS=2"}})
@@ -121,5 +137,8 @@ func (r *Rig) Stop() {
 	}
 	for _, s := range r.Stations {
 		s.links.Close()
+	}
+	for _, b := range r.bridges {
+		_ = b.Close() // a second call fails harmlessly
 	}
 }

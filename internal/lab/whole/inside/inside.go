@@ -68,7 +68,12 @@ func Main(rt Runtime, newRoot func() *cobra.Command) {
 			Programs: map[string]host.Program{program: func(ctx context.Context, args []string) int { return execute(ctx, newRoot(), args) }},
 		})
 		rt.Install(w)
-		outcome := play(rt, w, s)
+		var outcome whole.Outcome
+		if s.Bench != nil {
+			outcome = measure(rt, *s.Bench, s.Keep)
+		} else {
+			outcome = play(rt, w, s)
+		}
 		rt.Outside(func() {
 			pprof.StopCPUProfile()
 			check(json.NewEncoder(os.Stdout).Encode(outcome))
@@ -84,6 +89,7 @@ func check(err error) {
 }
 
 func execute(ctx context.Context, root *cobra.Command, args []string) (exitCode int) {
+	pprof.SetGoroutineLabels(pprof.WithLabels(ctx, pprof.Labels("command", args[0], "settings", settingsOf(args))))
 	root.SilenceUsage = true
 	if root.SetArgs(args); root.ExecuteContext(ctx) != nil {
 		return 1
@@ -111,7 +117,7 @@ func play(rt Runtime, w *host.World, s whole.Scenario) (o whole.Outcome) {
 		err = errors.Join(judge(record, w, &o), memory.checkLevel())
 	}
 	if s.Keep != "" {
-		err = errors.Join(err, keep(rt, s.Keep))
+		err = errors.Join(err, keep(rt, folder, s.Keep))
 	}
 	if err != nil {
 		o.Failure = err.Error()
@@ -143,8 +149,8 @@ func judge(record *history.Record, w *host.World, o *whole.Outcome) error {
 	return nil
 }
 
-// keep copies the cluster's folder to a real one. It leaves out files that only hold space.
-func keep(rt Runtime, to string) error {
+// keep copies a folder to a real one. It leaves out files that only hold space.
+func keep(rt Runtime, folder, to string) error {
 	return fs.WalkDir(os.DirFS(folder), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || strings.Contains(entry.Name(), "ballast") {
 			return err
