@@ -59,8 +59,8 @@ type job struct {
 	turns int
 	// outrun counts the attempts that another step's commit has ended.
 	outrun int
-	// movesBy is when it stops waiting for moves, once it has begun to.
-	movesBy time.Time
+	// Once it has begun to wait for moves, at movesAwaitedSince, it does so until movesBy.
+	movesAwaitedSince, movesBy time.Time
 	// Until openUntil any cloudlet that returns brings a revision. One whose link has had no room keeps it open until keptUntil.
 	openUntil, keptUntil time.Time
 	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.

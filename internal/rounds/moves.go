@@ -79,22 +79,33 @@ func (p *peer) forgotBook() bool { return p.mark.LastStep == 0 && p.mark.Remembe
 // awaitsMoves reports whether a job waits for the moves of a producer that is linked, but overdue
 // with some answer. It does so for a limited time, so that one which never answers holds no report up.
 func (a *attempt) awaitsMoves() bool {
-	j, limit := a.job, recent
-	if j.epoch == a.c.state.Epoch {
-		limit = patience // commanders are looking at that ranking
-	}
+	c, j := a.c, a.job
+	var owing []*peer
 	for i, p := range a.peers {
-		switch {
-		case a.moved[i] != nil || !p.canTellMoves(a.known[i]):
-		case j != a.c.regular:
-			j.movesBy = cmp.Or(j.movesBy, a.c.now.Add(limit))
-			return !a.c.reached(j.movesBy)
-		case a.c.config.Link(p.ID).SilentFor < lagAfter:
-			return !a.c.reached(a.c.publishBy(j))
+		if a.moved[i] == nil && p.canTellMoves(a.known[i]) {
+			owing = append(owing, p)
 		}
 	}
-	return false
+	if len(owing) == 0 {
+		return false
+	}
+	if j == c.regular {
+		isHeard := func(p *peer) bool { return c.config.Link(p.ID).SilentFor < lagAfter }
+		return slices.ContainsFunc(owing, isHeard) && !c.reached(c.publishBy(j))
+	}
+	limit := recent
+	if j.epoch == c.state.Epoch {
+		limit = patience // commanders are looking at that ranking
+	}
+	// A spent budget refills, so the time for which it holds an answer back is not counted.
+	j.movesAwaitedSince = cmp.Or(j.movesAwaitedSince, c.now)
+	if j.movesBy.IsZero() || slices.ContainsFunc(owing, c.overBudget) {
+		j.movesBy = earlier(c.now, j.movesAwaitedSince.Add(c.longestWait())).Add(limit)
+	}
+	return !c.reached(j.movesBy)
 }
+
+func (c *Coordinator) overBudget(p *peer) bool { return c.config.Link(p.ID).OverBudget }
 
 // movesUnder returns nil unless the hub knows what a count under a scheme would move now.
 func (p *peer) movesUnder(k *knowledge, s *tally.Scheme) *message.Moved {

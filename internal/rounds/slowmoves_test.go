@@ -25,3 +25,23 @@ func TestARankingWaitsForSlowMovesWhileTheirLinkIsHeard(t *testing.T) {
 		}
 	}
 }
+
+// The revision needs p0's moves anew, since later rankings have counted it. Its budget holds that answer back for some epochs.
+func TestARevisionWaitsForMovesThatABudgetHoldsBack(t *testing.T) {
+	for heldFor, without := range map[time.Duration]int{50 * time.Second: 0, time.Hour: 1} {
+		const returnsAt = 46 * time.Second
+		f := newIdleFleet(t, 3)
+		f.keepBooks()
+		f.runUntil(11 * time.Second)
+		f.hangUp("p1")
+		f.runUntil(returnsAt - 3*time.Second)
+		isHeld := func(id string) bool { return id == "p0" && f.clock.Before(benchStart.Add(returnsAt+heldFor)) }
+		f.deaf = func(id string, epoch int64) bool { return isHeld(id) && epoch == f.epoch(1) }
+		f.config.Link = func(id string) LinkState { return LinkState{OverBudget: isHeld(id) && f.byID[id].owes(f.epoch(1))} }
+		f.call("p1")
+		f.runUntil(returnsAt + 6*time.Minute)
+		if r := f.newest(1); !r.Complete || len(r.MovedWithout) != without {
+			t.Errorf("if they are held for %v, the revision lacks %v, and the moves of %v", heldFor, r.Missing, r.MovedWithout)
+		}
+	}
+}
