@@ -24,8 +24,8 @@ func (p *peer) recognise(hello message.Hello) {
 			}
 		}
 	}
-	if p.returnsAfterAnother(hello.Instance) && !p.mark.Forfeit {
-		p.mark.Forfeit, p.markSaved = true, false
+	if p.returnsAfterAnother(hello.Instance) {
+		p.forfeit()
 	}
 	otherBranch := hello.Log != p.mark.Log || hello.Starts.Forgot(p.mark.Heard)
 	if p.lost = p.mark.Forfeit || otherBranch; !p.lost {

@@ -107,6 +107,8 @@ type Coordinator struct {
 	keptVotes
 	hints
 	now, wake time.Time
+	// marksSavedAt is when marks were last saved without a step.
+	marksSavedAt time.Time
 }
 
 // NewCoordinator returns a coordinator with no link open yet.

@@ -6,10 +6,11 @@
 // messages and the time, and must, in this order:
 //
 //  1. pass on every message and change of link that is waiting;
-//  2. call Advance, make the proposal that it returns durable, call Committed,
+//  2. make any UnsavedMarks durable, and call MarksSaved;
+//  3. call Advance, make the proposal that it returns durable, call Committed,
 //     and repeat until there is none;
-//  3. send what Outbox returns, in order;
-//  4. sleep until Wake, the next message, or a change in the ledger.
+//  4. send what Outbox returns, in order;
+//  5. sleep until Wake, the next message, or a change in the ledger.
 //
 // A cloudlet feeds a Responder. For each Task it must make the cut durable
 // before it answers, and send answers in the order that they were made.

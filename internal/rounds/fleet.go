@@ -56,7 +56,7 @@ func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Rank
 		if mark, ok := marks[p.ID]; mark.Accepted {
 			p.accepted = &mark
 		} else if ok {
-			p.mark, p.markSaved = &mark, true
+			p.mark, p.markSaved, p.saved = &mark, true, identityOf(&mark)
 		}
 		if c.config.CutOff && latest == nil {
 			p.missingSince = c.now
@@ -77,7 +77,7 @@ func (c *Coordinator) recall(marks map[string]ranking.Mark, latest *ranking.Rank
 func (c *Coordinator) SetMarks(saved map[string]ranking.Mark) (restart []string) {
 	for _, p := range c.peers {
 		if mark, ok := saved[p.ID]; p.markSaved && (!ok || mark.Accepted) {
-			p.accepted, p.instances = p.mark, nil
+			p.accepted, p.instances, p.saved = p.mark, nil, identity{}
 			p.mark, p.markSaved, p.lost, p.link = nil, false, false, nil
 			clear(p.epochs)
 			restart = append(restart, p.ID)

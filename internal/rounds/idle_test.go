@@ -103,6 +103,9 @@ func (f *idleFleet) runUntil(elapsed time.Duration) {
 }
 
 func (f *idleFleet) turn() {
+	marks := f.UnsavedMarks(f.clock)
+	f.ledger.SaveMarks(marks)
+	f.MarksSaved(marks)
 	for {
 		p, err := f.Advance(f.clock)
 		if f.must(err); p == nil {

@@ -33,6 +33,8 @@ type peer struct {
 	// whether the ledger holds a mark of it that is as forfeit as this one.
 	mark      *ranking.Mark
 	markSaved bool
+	// saved is the identity in the ledger's mark.
+	saved identity
 	// lost means that its log no longer passes through the mark, or is cloned.
 	lost bool
 	// heldBack, unless empty, is why it counts as missing until its carried reports are its own again. awayAt is when it last could not have said that it has them.

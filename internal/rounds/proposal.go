@@ -40,8 +40,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	}
 	p.Snapshot, p.Marks, p.Scheme, p.Holders = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders
 	for _, peer := range c.peers {
-		// A lost log's mark that could undo an operator's acceptance is saved only once.
-		if peer.mark != nil && (!peer.lost || !peer.markSaved || peer.mark.YieldsToAcceptance()) {
+		if peer.maySaveMark() {
 			p.Marks[peer.ID] = *peer.mark
 		}
 	}
@@ -156,8 +155,9 @@ func (c *Coordinator) Committed(p *Proposal) {
 		c.byID[producer.ID].noteRecorded(producer.Censuses)
 	}
 	for id, mark := range p.Marks {
-		*c.byID[id].mark, c.byID[id].markSaved = mark, true
+		*c.byID[id].mark = mark
 	}
+	c.MarksSaved(p.Marks)
 	c.endWaits(j)
 	c.countings.Add(p.Step.Index, p.counting)
 	j.attempt.noteLabels(p.counting)

@@ -53,6 +53,7 @@ type command struct {
 	Handle      *handleCommand     `json:"handle,omitempty"`
 	Provisional *provisionalFact   `json:"provisional,omitempty"`
 	Calls       *call.Entry        `json:"calls,omitempty"`
+	Marks       map[string]Mark    `json:"marks,omitempty"`
 }
 
 // fact is the small, permanent trace of an accepted command. Beside the first three,
@@ -87,6 +88,8 @@ type fact struct {
 	Calls uint64 `json:"calls,omitempty"`
 	// Continues means that the entry lacks the cursors, so no index of calls can begin there.
 	Continues bool `json:"continues,omitempty"`
+	// Marks is how many marks were saved between two steps.
+	Marks int `json:"marks,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -273,6 +276,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideProvisional(*c.Provisional), nil
 	case c.Calls != nil:
 		return m.decideCalls(c.Calls)
+	case c.Marks != nil:
+		return effect{fact: fact{Marks: len(c.Marks)}, marks: m.marksWith(c.Marks)}, nil
 	}
 	return effect{}, errUnknownCommand
 }

@@ -27,6 +27,12 @@ type Loss struct {
 // Marks returns the mark with the highest cut of each cloudlet.
 func (l *Ledger) Marks() map[string]Mark { return l.view().marks }
 
+// SaveMarks saves some marks as a step would, for news that must not wait for the next one.
+func (l *Ledger) SaveMarks(marks map[string]Mark) error {
+	_, err := l.submit(command{Marks: marks})
+	return err
+}
+
 // AcceptLoss takes the cut out of a cloudlet's mark, so that the log which it has now is
 // counted again.
 func (l *Ledger) AcceptLoss(loss Loss) (Loss, error) {

@@ -36,3 +36,17 @@ func TestALossWithoutGapsStaysAcceptedThroughARestart(t *testing.T) {
 		t.Errorf("the next leader finds the mark %+v", mark)
 	}
 }
+
+func TestMarksThatAreSavedBetweenStepsOutlastARestart(t *testing.T) {
+	dir := t.TempDir()
+	hubLedger := lt.Open(t, dir)
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 10, "a"))
+	want := map[string]ledger.Mark{"p0": hubLedger.Marks()["p0"], "p1": {Log: 5, Forfeit: true}}
+	if err := hubLedger.SaveMarks(map[string]ledger.Mark{"p1": want["p1"]}); err != nil {
+		t.Fatal(err)
+	}
+	hubLedger.Close()
+	if diff := cmp.Diff(want, lt.Open(t, dir).Marks()); diff != "" {
+		t.Error(diff)
+	}
+}

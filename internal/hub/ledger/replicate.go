@@ -40,8 +40,8 @@ func (l *Ledger) submit(c command) (effect, error) {
 	var result atomic.Pointer[outcome]
 	l.tickets.Store(c.Ticket, &result)
 	defer l.tickets.Delete(c.Ticket)
-	// Steps and incarnations come from the leader alone, so a deposed one has none accepted.
-	err = l.log.Append(entry, c.Publish == nil && c.Reincarnate == nil)
+	// Steps, marks and incarnations come from the leader alone, so a deposed one has none accepted.
+	err = l.log.Append(entry, c.Publish == nil && c.Marks == nil && c.Reincarnate == nil)
 	if o := result.Load(); o != nil {
 		return o.effect, o.err
 	}

@@ -19,8 +19,10 @@ type keptFact[F any] struct {
 	Fact F      `json:"fact"`
 }
 
-// outlastsItsVolume is false only for the two kinds of fact whose effect a Point and the savedPhotos hold.
-func (f fact) outlastsItsVolume() bool { return f.Regained != 0 || f.Calls == 0 && f.Photos == nil }
+// outlastsItsVolume is false only for the kinds of fact whose effect a Point, the savedPhotos and the marks hold.
+func (f fact) outlastsItsVolume() bool {
+	return f.Regained != 0 || f.Calls == 0 && f.Photos == nil && f.Marks == 0
+}
 
 // Seal moves the past out of the live file, into volumes. The newest volume that has ended stays
 // live, so every snapshot holds it, and a majority of the hubs has had each volume whole.

@@ -135,6 +135,9 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 			r.handle(<-r.links.Events)
 		}
 		r.receive()
+		if err := r.saveMarks(); err != nil {
+			return err
+		}
 		behind, err := r.advance()
 		if err != nil {
 			return err
@@ -225,6 +228,18 @@ func (r *Ranker) restartAccepted() {
 	for _, id := range r.coordinator.SetMarks(r.ledger.Marks()) {
 		r.hangUp(id)
 	}
+}
+
+func (r *Ranker) saveMarks() error {
+	marks := r.coordinator.UnsavedMarks(r.clock.Now())
+	if marks == nil {
+		return nil
+	}
+	if err := r.ledger.SaveMarks(marks); err != nil {
+		return fmt.Errorf("cannot save what the cloudlets have said of their logs: %w", err)
+	}
+	r.coordinator.MarksSaved(marks)
+	return nil
 }
 
 // advance publishes the steps that have finished. On a slow disk there is always another, so it

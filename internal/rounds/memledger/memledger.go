@@ -89,6 +89,9 @@ func (l *Ledger) Commit(record *ranking.Step, state *step.State, r *ranking.Rank
 	l.ranked[record.Index] = ranked{l.records[r.Epoch], snapshot}
 }
 
+// SaveMarks takes marks between two steps.
+func (l *Ledger) SaveMarks(marks map[string]ranking.Mark) { maps.Copy(l.marks, marks) }
+
 // Reopen passes the state and the snapshots through JSON, as a restart does.
 func (l *Ledger) Reopen() error {
 	var stored struct {

@@ -1,0 +1,70 @@
+package rounds
+
+import (
+	"time"
+
+	"crest/internal/model/fork"
+	"crest/internal/model/ranking"
+)
+
+// Each ranking saves the marks. But what a Hello shows of a log may never be shown again: the clone can be gone by the time
+// that another hub leads. So a mark with such news is saved by itself. journal/bugs/bug-clone-forgotten.md has the cases.
+
+// saveStartsEvery spaces the saves that only note restarts, which a whole fleet can make together.
+const saveStartsEvery = 5 * time.Second
+
+// identity is the part of a mark that tells a log from its copies.
+type identity struct {
+	heard   fork.Start
+	forfeit bool
+	refused fork.Branch
+}
+
+func identityOf(m *ranking.Mark) identity { return identity{m.Heard, m.Forfeit, m.Refused} }
+
+// showsNewLoss reports whether the ledger has yet to hear that the log lacks reports.
+func (p *peer) showsNewLoss() bool {
+	return p.lost && (p.mark.Forfeit != p.saved.forfeit || p.mark.Refused != p.saved.refused)
+}
+
+// maySaveMark is false for a lost log's mark that has been saved, and could undo an operator's acceptance.
+func (p *peer) maySaveMark() bool {
+	return p.mark != nil && (!p.lost || !p.markSaved || p.mark.YieldsToAcceptance())
+}
+
+// UnsavedMarks returns the marks that the hub must make durable before it calls Advance, or nil.
+func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
+	unsaved, showsLoss := map[string]ranking.Mark{}, false
+	for _, p := range c.peers {
+		if p.maySaveMark() && identityOf(p.mark) != p.saved {
+			unsaved[p.ID], showsLoss = *p.mark, showsLoss || p.showsNewLoss()
+		}
+	}
+	rankingIsNear := c.regular != nil && c.settings.End(c.regular.epoch).Sub(now) < restFor
+	if len(unsaved) == 0 || !showsLoss && (rankingIsNear || now.Sub(c.marksSavedAt) < saveStartsEvery) {
+		return nil
+	}
+	c.marksSavedAt = now
+	return unsaved
+}
+
+// MarksSaved tells the coordinator that these marks are in the ledger.
+func (c *Coordinator) MarksSaved(marks map[string]ranking.Mark) {
+	for id, mark := range marks {
+		c.byID[id].saved, c.byID[id].markSaved = identityOf(&mark), true
+	}
+}
+
+// Cloned tells the coordinator that two processes are running as one cloudlet. Neither log has all of its reports.
+func (c *Coordinator) Cloned(id string) {
+	if p := c.byID[id]; p.mark != nil {
+		p.forfeit()
+		p.lost = true
+	}
+}
+
+func (p *peer) forfeit() {
+	if !p.mark.Forfeit {
+		p.mark.Forfeit, p.markSaved = true, false
+	}
+}
