@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"crest/internal/base/stopwatch"
 	"crest/internal/model/config"
 )
 
@@ -29,6 +30,8 @@ type Port struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 
+	// unread has, for each socket, how long datagrams have been waiting in it.
+	unread []stopwatch.Watch
 	// aside is nil in a Port that is itself another's.
 	aside *Port
 
@@ -79,9 +82,10 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 		return nil, err
 	}
 	p.addr, p.replyBy = sockets[0].LocalAddr(), sockets[0]
-	for _, s := range sockets {
+	p.unread = make([]stopwatch.Watch, len(sockets))
+	for i, s := range sockets {
 		p.sockets = append(p.sockets, s)
-		go s.read(p.receive)
+		go s.read(p.receive, &p.unread[i])
 	}
 	return p, nil
 }

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 	"golang.org/x/sys/unix"
+
+	"crest/internal/base/stopwatch"
 )
 
 // socket carries datagrams, over UDP or TCP.
@@ -144,19 +146,26 @@ func (s hubSocket) prepare() (granted int) {
 	return max(granted, 1)
 }
 
-// read runs until the socket is closed.
-func (s hubSocket) read(handle handler) {
+// read runs until the socket is closed. behind runs from when a datagram comes until none is left.
+func (s hubSocket) read(handle handler, behind *stopwatch.Watch) {
+	defer behind.Stop()
 	batch, reader := make([]ipv4.Message, batchSize), ipv4.NewPacketConn(s.UDPConn)
 	for i := range batch {
 		batch[i] = ipv4.Message{Buffers: [][]byte{make([]byte, maxRelayed+1)}, OOB: make([]byte, 128)}
 	}
-	for {
+	for drained := true; ; {
 		n, err := reader.ReadBatch(batch, 0)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
+		if drained {
+			behind.Start()
+		}
 		for _, m := range batch[:max(n, 0)] {
 			handle.take(m.Buffers[0][:m.N], route{s, addrPortOf(m.Addr), dialled(m.OOB[:m.NN])})
+		}
+		if drained = n < batchSize || s.isEmpty(); drained {
+			behind.Stop()
 		}
 	}
 }

@@ -7,10 +7,12 @@ import "time"
 // while fewer than half are linked, and four times while none is. Once most are,
 // a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
 // The longer waits end gatherBy after an epoch's end, unless the hub started too late to keep that.
+// But no wait ends while many are awaited and calls keep coming, for up to gatherAtMost: the hub or its line is then only behind.
 const (
-	gatherFor   = 5 * time.Second
-	gatherPause = 1500 * time.Millisecond
-	gatherBy    = 8 * time.Second
+	gatherFor    = 5 * time.Second
+	gatherPause  = 1500 * time.Millisecond
+	gatherBy     = 8 * time.Second
+	gatherAtMost = time.Minute
 )
 
 type gathering struct {
@@ -51,19 +53,21 @@ func (c *Coordinator) gather(epoch int64) {
 		g.linked, g.linkedAt = linked, c.now
 	}
 
+	latest := c.config.Ledger.Latest()
+	mostLacked := latest != nil && len(latest.Missing) > len(latest.Producers)
+	pause := gatherPause
+	if !mostLacked && awaited < linked {
+		pause = max(gatherPause*time.Duration(awaited)/time.Duration(linked), grace)
+	}
 	var over bool
 	switch {
 	case linked == 0:
 		over = c.reached(g.from.Add(4 * gatherFor))
+	case awaited > few && !c.reached(g.linkedAt.Add(pause)) && !c.reached(g.from.Add(gatherAtMost)):
+		return
 	case linked < awaited:
 		over = c.reached(g.from.Add(2 * gatherFor))
 	default:
-		latest := c.config.Ledger.Latest()
-		mostLacked := latest != nil && len(latest.Missing) > len(latest.Producers)
-		pause := gatherPause
-		if !mostLacked {
-			pause = max(gatherPause*time.Duration(awaited)/time.Duration(linked), grace)
-		}
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}
 	due := c.settings.End(epoch).Add(gatherBy)

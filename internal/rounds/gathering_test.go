@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -24,5 +25,20 @@ func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
 				t.Errorf("elected at %v, with %d links: the epoch has no ranking", elected, len(linked))
 			}
 		}
+	}
+}
+
+// A starved hub takes 20 s over the hellos of its fleet.
+func TestANewLeaderThatIsStillTakingHellosLeavesNobodyOut(t *testing.T) {
+	const fleet = 100
+	f := newIdleFleet(t, fleet, epochsOf(time.Minute))
+	f.runUntil(119 * time.Second)
+	f.succeed(121 * time.Second)
+	for i, p := range f.peers {
+		f.runUntil(121*time.Second + time.Duration(min(i, fleet-few-1))*200*time.Millisecond)
+		f.call(p.ID)
+	}
+	if f.runUntil(142 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{fleet, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
 	}
 }

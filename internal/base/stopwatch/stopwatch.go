@@ -15,8 +15,13 @@ func (w *Watch) Start() { w.began.Store(new(time.Now())) }
 // Stop ends it.
 func (w *Watch) Stop() { w.began.Store(nil) }
 
-// Exceeds reports whether a wait is under way, and has lasted longer than limit.
-func (w *Watch) Exceeds(limit time.Duration) bool {
-	began := w.began.Load()
-	return began != nil && time.Since(*began) > limit
+// Elapsed returns how long the wait has lasted, or zero if none is under way.
+func (w *Watch) Elapsed() time.Duration {
+	if began := w.began.Load(); began != nil {
+		return time.Since(*began)
+	}
+	return 0
 }
+
+// Exceeds reports whether a wait is under way, and has lasted longer than limit.
+func (w *Watch) Exceeds(limit time.Duration) bool { return w.Elapsed() > limit }

@@ -31,6 +31,8 @@ const (
 	longestSleep = time.Second
 	// restartPause lets calls flow between two starts of the rounds.
 	restartPause = 10 * time.Second
+	// mostBehind bounds how long a flood of packets can hold a ranking up.
+	mostBehind = 20 * time.Second
 )
 
 // Ranker does the I/O for a rounds.Coordinator.
@@ -51,6 +53,9 @@ type Ranker struct {
 	enrolled map[string]config.Enrolled
 	// followed is the latest ranking as of then.
 	followed *ranking.Ranking
+	// heardAt is the time of the rounds: all that had reached the hub by then has been given to them.
+	// So no cloudlet is late because the hub is.
+	heardAt time.Time
 	// worked is signalled when work in the background is done.
 	worked   chan struct{}
 	failures *Failures
@@ -102,7 +107,7 @@ func (r *Ranker) linkState(id string) rounds.LinkState {
 	state.DayHalfSpent = usage.DailyBytes > 0 && 2*(usage.SentDay+usage.Queued) >= usage.DailyBytes
 	state.DayCap, state.DaySpent = usage.DailyBytes, max(usage.SentDay+usage.Queued, usage.ReceivedDay)
 	if conn := r.conns[id]; conn != nil {
-		state.SilentFor, state.HandsRound = time.Since(conn.LastHeard()), conn.HandsRound()
+		state.SilentFor, state.HandsRound = max(time.Since(conn.LastHeard())-r.clock.Now().Sub(r.heardAt), 0), conn.HandsRound()
 	}
 	return state
 }
@@ -125,12 +130,13 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	r.coordinator = rounds.NewCoordinator(rounds.Config{
 		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
 		Returning: r.ledger.Returning,
-	}, r.clock.Now())
+	}, r.heardThrough())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
 	defer stopAsks()
 	r.followFleet()
 	for ctx.Err() == nil {
+		r.heardAt = r.heardThrough()
 		for range len(r.links.Events) {
 			r.handle(<-r.links.Events)
 		}
@@ -149,7 +155,7 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 		if behind {
 			idle = 0
 		} else if wake := r.coordinator.Wake(); !wake.IsZero() {
-			idle = min(idle, wake.Sub(r.clock.Now()))
+			idle = min(idle, wake.Sub(r.heardThrough()))
 		}
 		wakeAt := time.Now().Add(idle)
 		select {
@@ -168,6 +174,11 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 		}
 	}
 	return nil
+}
+
+// heardThrough returns the time before which all that has reached the hub is in the queue of events.
+func (r *Ranker) heardThrough() time.Time {
+	return r.clock.Now().Add(-min(r.links.Listener.Behind(), mostBehind))
 }
 
 // gatherTime is how long a message waits for others, since each turn of the rounds looks at the whole fleet. None waits while a ranking is due.
@@ -247,7 +258,7 @@ func (r *Ranker) saveMarks() error {
 // written stops the hub, which then starts again from what is on disk.
 func (r *Ranker) advance() (behind bool, err error) {
 	for began := time.Now(); time.Since(began) < longestSleep; {
-		p, err := r.coordinator.Advance(r.clock.Now())
+		p, err := r.coordinator.Advance(r.heardAt)
 		if p == nil {
 			return false, err
 		}
