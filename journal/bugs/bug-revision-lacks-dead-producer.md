@@ -18,6 +18,7 @@ that is away. It first checks the file's sum, the release that read the reports,
 said the same. In one it also holds a few reports of the event that the returning cloudlet reveals, and in the other those are of something else. The exact rankings over both cloudlets differ, and no hub
 can tell which is right. So either the held-up reports never count, or the revision leaves the dead cloudlet out. It does the second after 24 epochs, names it, and the earlier revision stays readable.
 `TestHeldUpReportsCountAlthoughAnEarlierProducerNeverReturns` is marked for that.
+`TestWhatABusyCloudletHasSaidDoesNotDecideARevision` plays two such histories: the busy cloudlet's answers are the same to the byte, and the exact revisions score 30,006 and 30,000.
 
 **Tried and failed.** On paper, putting the votes in the ledger: every partial ranking would wait for a window's votes to cross the links between hubs.
 
