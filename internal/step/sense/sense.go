@@ -27,6 +27,12 @@ var rescue = SetOf("rescue")
 // bodily are the kinds that befall a person's body.
 var bodily = SetOf("rescue", "medical")
 
+// ofPeople are the kinds that befall people, and ofThings those that befall structures and services.
+var (
+	ofPeople = bodily | SetOf("missing")
+	ofThings = SetOf("bridge", "road", "power", "tree", "sewage", "communications", "fuel", "debris", "levee", "chemical", "sinkhole", "animal", "landslide", "gas")
+)
+
 // causes gives, for a kind that says only what came of something, the kinds that say what that was.
 var causes = map[Set]Set{
 	SetOf("collapse"): SetOf("building"),
@@ -74,7 +80,12 @@ const (
 	// trappedCredit is what a danger gains if somebody is plainly said to need rescue.
 	trappedCredit = 2 * Unit
 	// An English or Spanish text is no trouble, whatever its credit, if the network's lead and the screen's score add up to less than idleBar.
-	idleBar = -3 * Unit
+	idleBar = -2 * Unit
+	// unharmedBar is the score under which a kind that befalls people is ruled out. If all are, the screen can
+	// turn a danger that is less likely than not into a possible plea, by a score under noPleaBar. A terse text gives it too little to go by.
+	unharmedBar, noPleaBar = -2 * Unit, -2 * Unit
+	// plainAsideBar is the lead of a trouble under which a text is plainly an aside or a dispute.
+	plainAsideBar = -3 * Unit / 2
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
 	shortTokens, terseTokens = 14, 10
 )
@@ -84,6 +95,11 @@ type Verdict struct {
 	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
 	// which excludes Dispute.
 	Trouble, Dispute, Danger bool
+	// Doubted is true if the text would be a Danger, but for the screen.
+	Doubted bool
+	// Calm counts the signs that an English or Spanish text, in which nobody seems harmed, is no plea:
+	// it tells of no person, it is plainly no trouble, or its trouble befalls a thing.
+	Calm int32
 	// Casualty is true for a short text in which its sender, or somebody of theirs, is hurt or trapped, however slight the danger seems.
 	Casualty bool
 	// Foreign is true for a text that is mostly in words the model was not taught,
@@ -119,7 +135,8 @@ func (m *Model) Read(t *Text) Verdict {
 	foreign, unread, strange := t.strangeness()
 	native := t.Screen.IsNative()
 	v := Verdict{Foreign: foreign, Unread: !native && (unread || len(t.Own) > 0 && glossGaps*int(strange) >= len(t.Tokens)), Scores: m.Score(t)}
-	idle := native && v.Scores[Trouble]-slices.Max(v.Scores[Dispute:Danger])+t.Screen[screen.Trouble] < idleBar
+	bareLead, screened := v.Scores[Trouble]-slices.Max(v.Scores[Dispute:Danger]), t.Screen[screen.Trouble]
+	idle := native && (bareLead+screened < idleBar || bareLead <= troubleBar && screened < 0)
 	dispute, aside := v.Scores[Dispute]-disputeBar, slices.Max(v.Scores[Question:Warning+1])
 	disputes := dispute > aside
 	if len(t.Tokens) <= terseTokens {
@@ -132,20 +149,30 @@ func (m *Model) Read(t *Text) Verdict {
 			danger += trappedCredit
 		}
 	}
-	danger += min(lead, 0)/2 + t.Screen[screen.Trouble]/4
+	danger += min(lead, 0)/2 + screened/4
 	v.Danger = danger > dangerBar || danger > personBar && t.tellsOf(anyone)
+	if v.best(ofPeople) < unharmedBar {
+		if v.Danger && danger < 0 && len(t.Tokens) > terseTokens && t.Screen[screen.Plea] < noPleaBar {
+			v.Danger, v.Doubted = false, true
+		}
+		for _, sign := range [...]bool{!t.tellsOf(anyone), bareLead < plainAsideBar, v.best(ofThings) > 0} {
+			if sign && native {
+				v.Calm++
+			}
+		}
+	}
 	v.Trouble = v.Danger || !idle && (v.Foreign || lead > 0)
 	v.Dispute = !v.Trouble && disputes && !v.Foreign
 	if !v.Foreign {
 		v.readKinds(t, strange)
-		v.Casualty = !v.Dispute && lead > -casualtyDoubt && len(t.Tokens) <= pleaTokens && len(t.Tags) == 0 && v.isSureOf(bodily) && t.tellsOf(ownPeople)
+		v.Casualty = !v.Dispute && lead > -casualtyDoubt && len(t.Tokens) <= pleaTokens && len(t.Tags) == 0 && v.best(bodily) > kindBar && t.tellsOf(ownPeople)
 	}
 	return v
 }
 
-// isSureOf reports whether one of some kinds passes its bar.
-func (v *Verdict) isSureOf(kinds Set) bool {
-	return v.Scores[bits.TrailingZeros64(uint64(v.Main(kinds)))] > kindBar
+// best returns the score of the main one of some kinds.
+func (v *Verdict) best(kinds Set) int32 {
+	return v.Scores[bits.TrailingZeros64(uint64(v.Main(kinds)))]
 }
 
 // readKinds chooses v's kinds. For a text with a strange word, it guesses only what the lexicon has a clue to.
