@@ -13,7 +13,7 @@ const MostPleaChance = 9
 func (r *reading) pleaChance(v *trained.Verdict) uint8 {
 	const plainlyNone, step = -23 * trained.Unit / 4, trained.Unit / 2
 	screened := r.text.Screen
-	score := (2*v.Scores[trained.MayPlead]+v.Scores[trained.Danger]+screened[screen.Plea])/4 - v.Calm*trained.Unit
+	score := (2*v.Scores[trained.MayPlead]+v.Scores[trained.Danger]+screened[screen.Plea]) / 4
 	isGloss := r.glossed.language != nil
 	if isGloss {
 		score += trained.Unit // A gloss loses some of the meaning.
@@ -22,8 +22,9 @@ func (r *reading) pleaChance(v *trained.Verdict) uint8 {
 		// The network has missed some of the words, so its calm counts for nothing.
 		score = max(score, screened[screen.Plea]-trained.Unit, plainlyNone+step)
 	}
-	if v.Doubted {
-		score = max(score, plainlyNone+step)
+	if v.Doubted || score >= plainlyNone+step {
+		// Calm signs move a text down the list, but never off it.
+		score = max(score-v.Calm*trained.Unit, plainlyNone+step)
 	}
 	return uint8(min(max(score-plainlyNone, 0)/step, MostPleaChance))
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"crest/internal/model/rules"
+	"crest/internal/step/screen"
+	trained "crest/internal/step/sense"
 )
 
 func TestOnlyATextThatMayHideAPleaHasAPleaChance(t *testing.T) {
@@ -50,4 +52,23 @@ func TestALanguageIsNamedOnlyIfTheTextShowsIt(t *testing.T) {
 func TestAnAddressOrAPersonAloneIsNoCall(t *testing.T) {
 	checkCalls(t, false, "Her house is at 7 Birch Road", "his place is 310 Canal Street", "She lives at 44 Alder Lane", "family members")
 	checkCalls(t, true, "He is trapped at 7 Birch Road")
+}
+
+func TestCalmSignsMoveATextDownTheListButNeverOffIt(t *testing.T) {
+	e := NewExtractor(rules.Default())
+	r := e.newReading()
+	for score := int32(-8 * trained.Unit); score < 0; score += trained.Unit / 8 {
+		v := trained.Verdict{}
+		v.Scores[trained.MayPlead], v.Scores[trained.Danger] = score, score
+		r.text.Screen = screen.Scores{screen.Plea: score, screen.Foreign: -4 * screen.Unit}
+		plain := r.pleaChance(&v)
+		for v.Calm = 1; v.Calm <= 3; v.Calm++ {
+			if calm := r.pleaChance(&v); calm > 0 != (plain > 0) || calm > plain || calm == plain && 1 < plain && plain < MostPleaChance {
+				t.Errorf("at a score of %d, %d calm signs turn a chance of %d into %d", score, v.Calm, plain, calm)
+			}
+		}
+		if v.Doubted = true; r.pleaChance(&v) == 0 {
+			t.Errorf("at a score of %d, a danger that only the screen doubts gets no row", score)
+		}
+	}
 }
