@@ -79,7 +79,7 @@ type address struct {
 }
 
 // addressIn reads a row, whose address may be whole, in parts, or both. It has no number if the row has none.
-func addressIn(row table.Row) (a address) {
+func addressIn(row table.Row) (a address, _ error) {
 	cells := row.Cells
 	for _, town := range append([]table.Cell{cells[townField]}, cells[townField].Rivals...) {
 		if name := withoutTownSort(townOf(tokensOf(town.Text))); town.Filled() && name != "unincorporated" && !slices.Contains(a.towns, name) {
@@ -92,6 +92,12 @@ func addressIn(row table.Row) (a address) {
 	if number != nil && cells[streetField].Filled() {
 		if a.street = joinParts(cells); a.number == number[1] && holds(whole, a.street) {
 			a.street = whole
+		} else if rest, err := restOfName(row); err != nil {
+			return a, err
+		} else if rest != nil {
+			cells = slices.Clone(cells)
+			cells[streetField].Text += " " + strings.Join(rest, " ")
+			a.street = joinParts(cells)
 		}
 		a.number, a.part = number[1], cmp.Or(number[2], number[3], a.part)
 	} else {
@@ -101,7 +107,7 @@ func addressIn(row table.Row) (a address) {
 		a.part = cmp.Or(a.part, " "+cells[partField].Text)
 	}
 	a.part, a.street = cmp.Or(a.part, partIn(row)), withStrayParts(a.street, row)
-	return a
+	return a, nil
 }
 
 // withoutTownSort gives "City of Dunlow" as its people write it.

@@ -59,7 +59,10 @@ func (c *Compiler) addRow(row table.Row) error {
 	if !latOK || !lonOK || !geo.OnEarth(lat, lon) || lat == 0 && lon == 0 {
 		return fmt.Errorf("%.40q, %.40q is not a position in degrees: export the layer in WGS 84 (EPSG:4326)", row.Cells[latField].Text, row.Cells[lonField].Text)
 	}
-	a := addressIn(row)
+	a, err := addressIn(row)
+	if err != nil {
+		return err
+	}
 	street := streetOf(a.street)
 	if written := cmp.Or(row.Cells[wholeField].Text, row.Cells[numberField].Text+" "+row.Cells[streetField].Text); a.number == "" {
 		return fmt.Errorf("%.60q does not begin with a house's number", written)

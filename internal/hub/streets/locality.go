@@ -87,7 +87,7 @@ func (b *book) readTail(tail string, l *locality) {
 			l.towns, l.otherTown = append(l.towns, town), l.otherTown || goesOn
 			l.otherState = l.otherState || state != "" && b.has(inState(town, someState)) && !b.has(inState(town, state))
 			return
-		case capitals.MatchString(part) && !strings.HasPrefix(part, ".") && !pleads(part), b.endsInATown(words), readsAsAName(words):
+		case capitals.MatchString(part) && !strings.HasPrefix(part, ".") && !pleads(part) && !shoutsATrouble(part), b.endsInATown(words), readsAsAName(words):
 			l.otherTown = true
 		default:
 			return
@@ -109,6 +109,15 @@ func (b *book) endsInATown(words []string) bool {
 // pleads knows the words that people add to an address in capitals.
 func pleads(words string) bool {
 	return slices.ContainsFunc(wordsOf(words), func(word string) bool { return word == "help" || word == "please" })
+}
+
+// shoutsATrouble reports whether some words are all in capitals, which then mark no name, and only say what happened.
+func shoutsATrouble(words string) bool {
+	if words != strings.ToUpper(words) {
+		return false
+	}
+	f := textReader().Extract(&report.Report{Text: words}, nil)
+	return f.Stance == feature.Happening && f.Kinds != 0 && !f.Guessed && len(f.Phrases) == 0
 }
 
 func phrasesOf(text string) []*feature.Phrase {

@@ -24,6 +24,8 @@ var (
 	startsFraction = regexp.MustCompile(`^(` + fraction + `|\.\d)`)
 	// numberWords stand between a street and a house's number.
 	numberWords = strings.Fields("no num numero nro n de del la el")
+	// nameArticles are part of a street's name if they come straight after the number: "120 El Camino Real".
+	nameArticles = strings.Fields("el la los las")
 	// endsAName has words that cannot go on with a street's name.
 	endsAName = strings.Fields("and with in at near please help we i my he she they is are apt apartment unit y con en por et avec")
 	// counted words follow a number that is not a road's.
@@ -51,6 +53,8 @@ func mentionsOf(c *call.Call, number string) (found []mention) {
 			next++
 		}
 		switch {
+		case from > 1 && isHouse(words[from-2]) && slices.Contains(nameArticles, words[from-1]):
+			m.words = words[from-1 : to]
 		case slices.ContainsFunc(words[max(from-mostBetween-len(digits), 0):from], isHouse):
 		case next < len(words) && isHouse(words[next]):
 			end, m.numberIsLast, m.doubtful = min(next+len(digits), len(words)), true, from > 0 && isStreetWord(words[from-1])

@@ -107,7 +107,7 @@ func (r *reading) readAddress(i int, placed bool) (a address, ok bool) {
 
 const maxHouseDigits = 6
 
-// numberFirst reads "120 N Magnolia St", "120 Magnolia" and "el 120 de la calle Magnolia".
+// numberFirst reads a house whose number is token i.
 func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	t, before := &r.tokens[i], r.before(i)
 	if len(t.raw) > maxHouseDigits || t.gap == joined && before != nobody || before.own.class == number && len(t.raw) == maxLooseDigits ||
@@ -117,13 +117,23 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 	if s, ok := r.routeCode(i + 1); ok {
 		return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, placed || len(t.raw) > 2
 	}
+	if a, ok = r.houseOnNamedStreet(i, placed); ok && a.street.sort != "" && directions[r.tokens[a.street.nameFrom].own.text] == "" {
+		return a, true
+	}
+	if s, framed := r.framedStreet(i, placed); framed && (!ok || s.to > a.street.to && (s.sort != "" || a.street.sort == "")) {
+		return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, true
+	}
+	return a, ok
+}
+
+// houseOnNamedStreet reads "120 N Magnolia St", "120 Magnolia" and "el 120 de la calle Magnolia", whose words look like a name.
+func (r *reading) houseOnNamedStreet(i int, placed bool) (a address, ok bool) {
+	t, before := &r.tokens[i], r.before(i)
 	start := i + 1
 	for start < i+3 && r.next(start).class == link && r.next(start).own.text != "y" && r.next(start).own.text != "con" && r.next(start).own.text != "and" {
 		start++
 	}
-	if part := r.next(start); part.raw == "1/2" || part.gap == joined && len(part.raw) == 1 || r.repeatsNumber(start) { // "33-A" is at 33
-		start++
-	}
+	start = r.pastNumbersPart(start)
 	if r.next(start) == nobody { // but "9, rue Capois" and "number 16, Plover Way"
 		signed := t.numbered || slices.Contains(numberWords, before.own.text) || before.own.text == "house" || before.own.text == "casa"
 		if start >= len(r.tokens) || start == r.inBox || r.tokens[start].gap != comma || !signed && !r.opensFrenchStreet(start) && (!placed || !r.tokens[start].opensStreet()) {
@@ -155,6 +165,14 @@ func (r *reading) numberFirst(i int, placed bool) (a address, ok bool) {
 		ok = r.isUnsortedHouse(i, s, placed, marked, plural)
 	}
 	return address{from: i, to: r.unitEnd(s.to), house: i, street: s}, ok
+}
+
+// pastNumbersPart returns i, or the next token if token i is a fraction or a letter of a house's number. "33-A" is at 33.
+func (r *reading) pastNumbersPart(i int) int {
+	if part := r.next(i); len(part.raw) == 3 && part.raw[1] == '/' || part.gap == joined && len(part.raw) == 1 || r.repeatsNumber(i) {
+		return i + 1
+	}
+	return i
 }
 
 // repeatsNumber reports whether token i is the "bis" of "7 bis rue Pasteur".

@@ -63,6 +63,12 @@ var addresses = [][]string{
 	{"Insurgentes esq. Reforma", "esquina de Reforma e Insurgentes"},
 	{"5th St and 7th Ave", "7th Avenue & Fifth Street", "at 5th and 7th"},
 	{"7th St and 5th Ave"},
+	{"4410 Live Oak St", "trapped at 4410 live oak street", "4410 LIVE OAK ST"},
+	{"4410 Oak St"},
+	{"4410 US Highway 12", "at 4410 U.S. Hwy 12", "at 4410 us highway 12", "4410 Highway 12"},
+	{"4410 NE Main St", "4410 N.E. Main St", "at 4410 n.e. main st", "4410 Main St N.E.", "4410 North East Main Street", "4410 Main St"},
+	{"4410 N.W. Main St"},
+	{"4410 N E St", "4410 North E Street"},
 }
 
 func TestAnAddressIsComparedByItsParts(t *testing.T) {
@@ -97,6 +103,7 @@ func TestCountsAndListsAreNoAddress(t *testing.T) {
 		"200 block Laurel St", "3 of the Elm St houses", "calle Olmo 3 personas atrapadas", "calle Olmo, 2 heridos", "food and water", "agua y comida",
 		"Tom and Maria are missing", "flooding in Marisol and Hope", "Pelican Bridge and Cypress School", "the road and bridge are out", "1st and 2nd floor flooded",
 		"Oak Street and we need help", "between 5 and 7", "food & water", "at 10 tonight", "en 2 horas", "w/ baby", "rain at 458 mm", "USAID/OFDA sent tents", "Red Cross and Red Crescent", "on March 24th and 25th",
+		"sent milk, 960 tons", "lost 253 segments of road", "at 200 homes are flooded on Oak St", "125 people, please help",
 	} {
 		if p := addressIn(e, text); p != nil {
 			t.Errorf("%q gives %+v", text, p)

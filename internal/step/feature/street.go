@@ -110,7 +110,9 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 	s.from = i
 	t := &r.tokens[i]
 	// In "West Street" the direction is the name.
-	if d := directions[t.own.text]; d != "" && (t.own.text != "se" && t.own.text != "este" || t.shape == caseless) {
+	if d := r.splitDirection(i); d != "" && r.namesStreet(r.next(i+2)) && r.next(i+2).streetSort() == "" {
+		s.direction, i, t = d, i+2, r.next(i+2)
+	} else if d := directions[t.own.text]; d != "" && (t.own.text != "se" && t.own.text != "este" || t.shape == caseless) {
 		if after := r.next(i + 1); after != nobody && ((r.namesStreet(after) || slices.Contains(particles, after.own.text)) && after.streetSort() == "" ||
 			r.next(i+2).own.class == number || r.next(i+2).closesStreet()) {
 			s.direction, i, t = d, i+1, after
@@ -140,14 +142,38 @@ func (r *reading) readStreet(i int) (s street, ok bool) {
 		}
 	}
 	if s.nameTo, s.to = i, i; s.sort != "" {
-		if s.to++; s.nameTo == s.nameFrom+1 && slices.Contains(roadKeepers, r.tokens[s.nameFrom].own.text) && r.next(s.to).own.class == number {
-			s.nameFrom, s.nameTo, s.to = s.to, s.to+1, s.to+1 // "State Highway 12" is "Highway 12"
-		} else if r.numbersRoad(s) {
-			s.nameTo, s.to = s.to+1, s.to+1 // "Old Highway 12" is not
-		}
-		r.readDirection(&s)
+		r.readPastSort(&s)
 	}
 	return s, s.nameTo > s.nameFrom && s.nameTo-s.nameFrom <= maxStreetWords
+}
+
+// readPastSort takes into s the sort that follows its name, and then any road's number and direction.
+func (r *reading) readPastSort(s *street) {
+	keeper := r.tokens[s.nameFrom].own.text
+	if s.nameTo == s.nameFrom+2 { // "U.S."
+		keeper += r.tokens[s.nameFrom+1].own.text
+	}
+	if s.to++; s.nameTo <= s.nameFrom+2 && slices.Contains(roadKeepers, keeper) && r.next(s.to).own.class == number {
+		s.nameFrom, s.nameTo, s.to = s.to, s.to+1, s.to+1 // "State Highway 12" is "Highway 12"
+	} else if r.numbersRoad(*s) {
+		s.nameTo, s.to = s.to+1, s.to+1 // "Old Highway 12" is not
+	}
+	r.readDirection(s)
+}
+
+// splitDirection returns the direction that token i and the next make together, as "N.E." and "North East" do, or "".
+func (r *reading) splitDirection(i int) string {
+	first, second := r.next(max(i, 1)), r.next(i+1)
+	if i == 0 {
+		first = &r.tokens[0]
+	}
+	if first == nobody || second == nobody || len(first.raw) == 1 != (len(second.raw) == 1) {
+		return ""
+	}
+	if both := directions[first.own.text] + directions[second.own.text]; len(both) == 2 && len(directions[first.own.text]) == 1 {
+		return directions[both]
+	}
+	return ""
 }
 
 // numbersRoad reports whether the token after a road is its number, and no count, postcode or phone number.
@@ -186,6 +212,10 @@ func (r *reading) readNameAfterSort(s street, i int) (street, bool) {
 
 // readDirection reads the end of "5th St NW", but not of "Oak St north of the school".
 func (r *reading) readDirection(s *street) {
+	if d := r.splitDirection(s.to); d != "" && s.direction == "" && r.next(s.to+2).own.text != "of" {
+		s.direction, s.to = d, s.to+2
+		return
+	}
 	t := r.next(s.to)
 	word := t.shape == lower && (t.own.text == "se" || t.own.text == "este" || len(t.raw) == 1 && r.next(s.to+1) != nobody)
 	if d := directions[t.own.text]; d != "" && s.direction == "" && !word && !slices.Contains([]string{"of", "de", "del", "side", "end", "bound"}, r.next(s.to+1).own.text) {
