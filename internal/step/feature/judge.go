@@ -41,8 +41,8 @@ func (r *reading) judge(f *Features, text string, inText int) (told int) {
 	denied := own & r.denied()
 	if own &= f.Kinds; changed {
 		first := v
-		if v = r.model.Read(&r.text); own == 0 || first.Danger || first.Doubted {
-			v.Trouble, v.Dispute, v.Danger, v.Doubted = first.Trouble, first.Dispute, first.Danger, first.Doubted
+		if v = r.model.Read(&r.text); own == 0 || first.Danger {
+			v.Trouble, v.Dispute, v.Danger = first.Trouble, first.Dispute, first.Danger
 		} else {
 			v.Trouble = v.Trouble || !v.Dispute && !strings.Contains(text, "?") && v.Scores[trained.Trouble]+ownDoubt > slices.Max(v.Scores[trained.Dispute:trained.Danger])
 		}

@@ -22,7 +22,7 @@ func (r *reading) pleaChance(v *trained.Verdict) uint8 {
 		// The network has missed some of the words, so its calm counts for nothing.
 		score = max(score, screened[screen.Plea]-trained.Unit, plainlyNone+step)
 	}
-	if v.Doubted || score >= plainlyNone+step {
+	if score >= plainlyNone+step {
 		// Calm signs move a text down the list, but never off it.
 		score = max(score-v.Calm*trained.Unit, plainlyNone+step)
 	}

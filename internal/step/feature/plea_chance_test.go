@@ -67,8 +67,5 @@ func TestCalmSignsMoveATextDownTheListButNeverOffIt(t *testing.T) {
 				t.Errorf("at a score of %d, %d calm signs turn a chance of %d into %d", score, v.Calm, plain, calm)
 			}
 		}
-		if v.Doubted = true; r.pleaChance(&v) == 0 {
-			t.Errorf("at a score of %d, a danger that only the screen doubts gets no row", score)
-		}
 	}
 }

@@ -81,9 +81,8 @@ const (
 	trappedCredit = 2 * Unit
 	// An English or Spanish text is no trouble, whatever its credit, if the network's lead and the screen's score add up to less than idleBar.
 	idleBar = -2 * Unit
-	// unharmedBar is the score under which a kind that befalls people is ruled out. If all are, the screen can
-	// turn a danger that is less likely than not into a possible plea, by a score under noPleaBar. A terse text gives it too little to go by.
-	unharmedBar, noPleaBar = -2 * Unit, -2 * Unit
+	// unharmedBar is the score under which a kind that befalls people is ruled out.
+	unharmedBar = -2 * Unit
 	// plainAsideBar is the lead of a trouble under which a text is plainly an aside or a dispute.
 	plainAsideBar = -3 * Unit / 2
 	// shortTokens is the longest text that is short. Only a terse one gains by strange words, since a longer one has others to go by.
@@ -95,8 +94,6 @@ type Verdict struct {
 	// Trouble, Dispute and Danger are mutually consistent: Danger implies Trouble,
 	// which excludes Dispute.
 	Trouble, Dispute, Danger bool
-	// Doubted is true if the text would be a Danger, but for the screen.
-	Doubted bool
 	// Calm counts the signs that an English or Spanish text, in which nobody seems harmed, is no plea:
 	// it tells of no person, it is plainly no trouble, or its trouble befalls a thing.
 	Calm int32
@@ -151,12 +148,9 @@ func (m *Model) Read(t *Text) Verdict {
 	}
 	danger += min(lead, 0)/2 + screened/4
 	v.Danger = danger > dangerBar || danger > personBar && t.tellsOf(anyone)
-	if v.best(ofPeople) < unharmedBar {
-		if v.Danger && danger < 0 && len(t.Tokens) > terseTokens && t.Screen[screen.Plea] < noPleaBar {
-			v.Danger, v.Doubted = false, true
-		}
+	if native && v.best(ofPeople) < unharmedBar {
 		for _, sign := range [...]bool{!t.tellsOf(anyone), bareLead < plainAsideBar, v.best(ofThings) > 0} {
-			if sign && native {
+			if sign {
 				v.Calm++
 			}
 		}
