@@ -35,6 +35,29 @@ These are made-up addresses, chosen to be hard. No real address file was used.
 Five of the seven seeds had shown the two faults below, and two were new. The misses that were read were addresses that the reader does not see at all: "Live Oak St", "US Highway 12" and "N.E.".
 The old code's share is low partly because it refused such rows, and did not know two of the layouts' town columns.
 
+## Real street names
+
+The reader took words for a street's name only if each looked like a name, so "Live Oak St" and "Van Buren Ave" gave no address. Now a house's number and a sort of street frame a name of any words, unless those read as a sentence or a count.
+A street without a sort needs more: "at" and capitals, or a number too exact for a count at the start of a clause.
+
+Each house of four public files called in four wordings: a full sentence, lower case, capitals, and the address first (`go test ./internal/hub/streets -run EachHouse -v -addresses FILES`).
+The rules were written from the misses of the three cities' 311 files. The fourth file, `rrad`'s sample of OpenAddresses, was kept back.
+
+| | Calls | No address, before | After | No position, before | After |
+|---|---|---|---|---|---|
+| Chicago | 3,220 | 28 | 21 | 829 | 29 |
+| San Diego | 14,660 | 476 | 72 | 3,997 | 106 |
+| Houston, whose file mostly has no sorts | 8,856 | 4,545 | 567 | 4,711 | 571 |
+| Kept back, from many states | 12,736 | 528 | 234 | 3,468 | 248 |
+
+Most of the calls with an address and no position were one wording: in "HELP 120 OAK ST, WATER RISING", the capitals made "WATER RISING" a town that the book lacked.
+Reading such a text as lower case would also have let real unknown towns through, so only a clause that states a trouble and has no name is passed over.
+
+No call was drawn on a wrong house of its own file. Each was also tried against a book that had its number only on streets whose names lack one of its words.
+That put "El Camino Real" on "Camino Real" in the file that was kept back, and we fixed it afterwards. Nine calls of San Diego still fit such a book: the word was a flat's, "(Sb)" or "Dy".
+
+The price is false addresses. Of 60,343 tweets and news lines, 20 gained one, and 17 of those were wrong, such as "milk - 960 tons". Two further rules were written from them, and not counted again.
+
 ## Wrong guesses
 
 - The first version passed 1,000 cases, and failed at 708 to 1,760 on other seeds. A town in lower case that the book lacks (", dunlow") was taken for no town, so the call went to the nearest house. The reader is now asked whether that word is a name.
