@@ -56,7 +56,7 @@ Reading such a text as lower case would also have let real unknown towns through
 No call was drawn on a wrong house of its own file. Each was also tried against a book that had its number only on streets whose names lack one of its words.
 That put "El Camino Real" on "Camino Real" in the file that was kept back, and we fixed it afterwards. Nine calls of San Diego still fit such a book: the word was a flat's, "(Sb)" or "Dy".
 
-The price is false addresses. Of 60,343 tweets and news lines, 20 gained one, and 17 of those were wrong, such as "milk - 960 tons". Two further rules were written from them, and not counted again.
+The price is false addresses. Of 60,343 tweets and news lines, 20 gained one, and all but two of those were wrong, such as "milk - 960 tons". Two further rules were written from them, and not counted again.
 
 ## Wrong guesses
 

@@ -13,7 +13,7 @@ const MostPleaChance = 9
 func (r *reading) pleaChance(v *trained.Verdict) uint8 {
 	const plainlyNone, step = -23 * trained.Unit / 4, trained.Unit / 2
 	screened := r.text.Screen
-	score := (2*v.Scores[trained.MayPlead]+v.Scores[trained.Danger]+screened[screen.Plea]) / 4
+	score := (2*v.Scores[trained.MayPlead] + v.Scores[trained.Danger] + screened[screen.Plea]) / 4
 	isGloss := r.glossed.language != nil
 	if isGloss {
 		score += trained.Unit // A gloss loses some of the meaning.
