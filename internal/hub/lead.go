@@ -130,7 +130,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	group.Go(func() error { releases.Run(ctx); return nil })
 	group.Go(func() error { return h.clock.AwaitStep(ctx) })
 	if h.placement != nil {
-		group.Go(func() error { return h.placement.Watch(ctx, links, listener.Silenced) })
+		group.Go(func() error { return h.placement.Watch(ctx, links, listener.Silenced, h.clock.Now) })
 	}
 	group.Go(func() error {
 		if err := h.recovery.Confirm(ctx, memos, listener.Silenced); err != nil || ctx.Err() != nil {

@@ -72,7 +72,7 @@ func (n *Node) newGate(ctx context.Context, transport *raft.NetworkTransport, s 
 	}
 	n.intact.Store(g.mayVote() && n.Ledger.Reach().Covers(owed.Reach))
 	n.gate.Store(g)
-	s.mayVote = g.mayVote
+	s.mayVote, s.onSlowWrite = g.mayVote, g.makeWayForPrompterDisks
 	go g.filter()
 	return g, nil
 }

@@ -128,6 +128,7 @@ func New(o Options) *Node {
 	n.awaiting.Interval = time.Minute
 	n.wasCopied = o.Witness.Copied()
 	o.Ledger.Replicate(n)
+	timeDisk.Serve(o.Network, n.timeOwnDisk)
 	invitation.Serve(o.Network, n.takeInvitation)
 	peerStateOf.Serve(o.Network, n.peerState)
 	wholeWitness.Serve(o.Network, func(struct{}) (witness.Record, error) { return o.Witness.Record(), nil })

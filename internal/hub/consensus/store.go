@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
@@ -49,6 +50,8 @@ type store struct {
 	writing   stopwatch.Watch
 	// mayVote, if set, is the gate's. A hub whose old log names no other voter would elect itself without passing that.
 	mayVote func() bool
+	// onSlowWrite, if set, is the gate's too.
+	onSlowWrite func()
 	// base is the end of the last snapshot that was loaded, which the log may lack.
 	base atomic.Pointer[witness.Position]
 	// newest is the last entry that was stored, or nil. An idle Raft reads that many times a second, and a ranking's is large.
@@ -136,6 +139,9 @@ func (s *store) StoreLog(entry *raft.Log) error { return s.StoreLogs([]*raft.Log
 func (s *store) StoreLogs(entries []*raft.Log) error {
 	s.writing.Start()
 	defer s.writing.Stop()
+	if s.onSlowWrite != nil {
+		defer time.AfterFunc(slowWrite, s.onSlowWrite).Stop()
+	}
 	summed := make([]*raft.Log, len(entries))
 	for i, entry := range entries {
 		summed[i] = new(*entry)

@@ -57,7 +57,16 @@ func TestAHubThatHeardCloudletsAndLinkedNoneClaimsNoneForAnHour(t *testing.T) {
 			t.Fatal("the search was not heard")
 		}
 	}
-	err := r.Watch(ctx, edge.NewLinks(unheard, nil), func() bool { return false })
+	settings, looks := l.FirstRules().Settings, 0
+	err := r.Watch(ctx, edge.NewLinks(unheard, nil), func() bool { return false }, func() time.Time {
+		if looks++; looks == 1 {
+			return settings.End(10).Add(-time.Second)
+		}
+		return settings.End(10).Add(settings.Epoch() / 3)
+	})
+	if looks != 2 {
+		t.Errorf("its turn ended at look %d, and only the first was just before a cut", looks)
+	}
 	if handover, ok := errors.AsType[*consensus.Handover](err); !ok || handover.To != other.ID {
 		t.Fatalf("its turn ended with %v", err)
 	}

@@ -21,6 +21,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
 	"crest/internal/link"
+	"crest/internal/model/lifeline"
 )
 
 const (
@@ -100,8 +101,8 @@ func (p *Placement) earshot(q earshotQuery) earshot {
 	return e
 }
 
-// Watch runs while the hub leads. It returns a Handover if another hub should.
-func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func() bool) error {
+// Watch runs while the hub leads. It returns a Handover if another hub should, but not so near a cut by the fleet's clock that it would delay a ranking.
+func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func() bool, now func() time.Time) error {
 	linkedAt, visits := time.Now(), rate.Sometimes{Interval: visitsGap}
 	var lacking linkless
 	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
@@ -119,6 +120,9 @@ func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func(
 			others = p.askOthers(ctx, earshotQuery{Whole: true})
 		}
 		lacking = lacking.follow(links.Presence(callers, edge.AnyWay), heard, others, time.Now())
+		if isNearCut(now(), p.ledger.FirstRules().Settings.Epoch()) {
+			continue
+		}
 		if to, gain := heard.best(others); worthHandingOver(gain, len(callers), lacking, time.Now()) {
 			return &consensus.Handover{To: to, Why: fmt.Sprintf("it hears %d more cloudlets than this hub; check this hub's uplink", gain)}
 		}
@@ -132,6 +136,11 @@ func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func(
 		}
 	}
 	return nil
+}
+
+// isNearCut is never true in epochs so short that any handover delays some ranking.
+func isNearCut(now time.Time, epoch time.Duration) bool {
+	return epoch >= time.Minute && !lifeline.BetweenCuts(now, epoch)
 }
 
 // linkless holds since when each cloudlet has had no link at all, of those that a follower has heard search meanwhile.
