@@ -49,6 +49,23 @@ func TestCloudletsOnTCPAreCountedThoughOneCannotReachTheLeader(t *testing.T) {
 	r.await(followers[1], func(got *ranking.Ranking) bool { return got.Complete && got.Epoch > last })
 }
 
+// The follower first forwards the stranded cloudlet's link. It takes the lead only once the other has visited it by TCP.
+func TestTheLeadGoesToTheHubThatAllCloudletsOnTCPReach(t *testing.T) {
+	t.Parallel()
+	r := start(t, buildSettable(t), 3)
+	relays := r.onTCP()
+	leader, followers := r.roles()
+	relays[0][leader].cut.Store(true)
+	relays[0][followers[0]].cut.Store(true)
+	for began, now := time.Now(), leader; now != followers[1]; now, _ = r.roles() {
+		if time.Sleep(time.Second); now != leader || time.Since(began) > 3*time.Minute {
+			t.Fatalf("hub %d leads, and only %d is in reach of both", now, followers[1])
+		}
+	}
+	last := r.await(followers[1], func(*ranking.Ranking) bool { return true }).Epoch
+	r.await(followers[1], func(got *ranking.Ranking) bool { return got.Complete && got.Epoch > last })
+}
+
 func TestRestoredHubsDoNotSilenceTheirLinks(t *testing.T) {
 	t.Parallel()
 	r := start(t, buildSettable(t), 3)
