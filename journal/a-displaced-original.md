@@ -1,12 +1,32 @@
 # An original whose clone takes its link
 
-The hub knows a clone when the original calls again after it. The simulator showed that in five-minute epochs the original noticed its lost link only at its next keep-alive, up to 25 s later, where 10 s are promised. The real torture's short epochs had hidden that.
+## The problem
+
+A hub knew a clone when one process said Hello again after another had. That took two handshakes and two Hellos, and the simulator showed two ways in which it failed.
+
+- In five-minute epochs the original noticed its lost link only at its next keep-alive, up to 25 s later, where 10 s are promised. The real torture's short epochs had hidden that.
+- A clone inherits the record of what its link has spent, and forfeits the original's lease of 3,000 bytes on top. On a budget of 12,000 it could not pay for a hello, or else not for its Hello. The original went on being counted, for more than an epoch.
+
+## Options
+
+The figures are the seeds, of 1 to 12, in which `crest-bench whole --hubs 1 --faults clone` counts a cloned cloudlet.
 
 | Option | Outcome |
 |---|---|
 | Tell the old address as the new link opens ("Tell a displaced cloudlet at once, so that a clone shows") | The original was back in 3 s. On a slow link that can be before the clone has said which process it is, and then the hub learns nothing. |
-| Tell it once the rounds have the clone's first message | Chosen. It costs 38 bytes when a link moves to another address. |
+| Tell it once the rounds have the clone's first message | Ends the first failure, and not the second: 9 seeds. The first guess was that the notice had caused those, but nearly as many failed without it. |
+| Name the process in the hello | Not built. A hello can be replayed, or held up in a stall, so one from before a restart would pass for a clone. |
+| Name it in the first sealed packet | Not built. It is sound, but the original must still pay for a second handshake, and the hub for a second welcome. |
+| **Probe the displaced session, and keep room for one handshake** | Chosen: no seed. |
 
-Only a link older than two keep-alives is told, so two machines do not displace each other in a loop.
+## Why an answer is proof
 
-Seeds 1 to 12 of `crest-bench whole --hubs 1 --faults clone` then failed eight times, and the first guess was that the notice had caused it. Without it, seven fail. That is another bug, `clone-on-a-full-link`: the clone inherits a spent budget, links, and cannot pay for its first message before it is displaced. The original goes on being counted, for more than an epoch. Naming the process in the handshake would end that, and is not tried.
+A process drops its session before it proves another. Let the old session be heard before the new one's handshake began, and let it answer a probe that left after the new one's proof. Then it lived throughout, and one process cannot have held both.
+The first condition keeps out a proof that was held up on its way, which would make a cloudlet the clone of its own earlier session. A probe costs the hub 48 bytes, three times, whenever a link moves to another address. No message changed, so it also finds a clone of an earlier release.
+
+## Room for one handshake
+
+A sixteenth of each budget was already kept for acknowledgements, but a forfeited lease wiped it out. A cloudlet's lease now shrinks as its budget runs out, to what the ranking could still spend and 160 bytes. A process that has yet to link may use that sixteenth for its hellos.
+The price is one sync for each packet while a link is full. The ranking's share is unchanged, and no budget is exceeded: original and clone together stay within one.
+
+A clone that is cut off, or whose original has just used the reserve for a restart of its own, is still found only once it can call. Hellos that alternate still show a clone whose original has no link.

@@ -219,35 +219,3 @@ func TestALongOutageLeavesTheEndOfADailyCapToCalls(t *testing.T) {
 		s.connect(daily + 10*time.Second)
 	})
 }
-
-func TestInLongEpochsAnOriginalCallsAgainOnceItsCloneIsKnown(t *testing.T) {
-	simulate(t, daily, func(t *testing.T, r *rig) {
-		s := r.add(64, 0, satellite(64, 0))
-		r.startHub()
-		up, down := s.connect(3 * time.Second)
-		time.Sleep(2 * time.Minute)
-		r.pass(up, down, 10, 5*time.Second) // Its next keep-alive is now far off.
-		clone := s.startClone()
-		defer clone.dialer.Close()
-		_, cloned := clone.connect(3 * time.Second)
-		if time.Sleep(3 * time.Second); cloned.Err() != nil {
-			t.Fatal("the clone is displaced before it has said who it is")
-		}
-		cloned.TellDisplaced()
-		if time.Sleep(8 * time.Second); up.Err() == nil {
-			t.Error("the original has not called again, so the hub cannot know that there are two")
-		}
-	})
-}
-
-func (s *site) startClone() *site {
-	clone := &site{rig: s.rig, Enrolled: s.Enrolled, path: newPath(9, satellite(64, 0))}
-	clone.options = func(o *CloudletOptions) {
-		o.Dir = s.rig.t.TempDir()
-		key := must(os.ReadFile(o.KeyFile))
-		o.KeyFile = filepath.Join(o.Dir, "clone.key")
-		must(0, os.WriteFile(o.KeyFile, key, 0o600))
-	}
-	clone.start(hubPort)
-	return clone
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"crest/internal/base/wire"
@@ -28,16 +27,19 @@ type hubEnd struct {
 	copies  int
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
-	displaced   atomic.Pointer[displaced]
-	began       time.Time
-	withheld    withheld
+	// began is when the Conn did, and provedAt when the cloudlet was first heard.
+	began, provedAt time.Time
+	withheld        withheld
 	// knowsWindow is set once a link aside has been told how much it may spend.
 	knowsWindow bool
 	askedDate   bool
 	claiming
 }
 
-func (e *hubEnd) heard(c *Conn, _ time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
+func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
+	if !c.proven {
+		e.provedAt = now
+	}
 	if tell := e.member.hub.onClock; tell != nil {
 		tell(e.member.id, p.Clock)
 		if p.Piece != nil { // Only a packet without data has room for the time.

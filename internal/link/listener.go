@@ -76,6 +76,7 @@ type Listener struct {
 	exit       *share.Exit
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
+	clones     chan string
 	copies     copies
 	errands    chan func()
 	amending   func(cloudlet string) bool
@@ -94,7 +95,7 @@ func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
 		now: o.Now, onClock: o.OnClock, onDate: o.OnDate, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, amending: o.Amending, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
-		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
+		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), clones: make(chan string), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}
 	for _, e := range o.Cloudlets {
 		if l.fleet.byID[e.ID] != nil {
@@ -247,8 +248,7 @@ func (l *Listener) receive(d datagram, from route) {
 		return
 	}
 	for _, m := range l.fleet.alike(d.session) {
-		if conn := m.current.Load(); conn != nil && conn.receive(d, from) {
-			m.account.Received(d.ipSize(from))
+		if m.receiveBrief(d, from) {
 			return
 		}
 	}

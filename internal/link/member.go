@@ -35,6 +35,7 @@ type member struct {
 	mu         sync.Mutex
 	handshakes handshakes
 	hellos     []seenHello
+	displaced  *displaced
 }
 
 // conn returns the open Conn, or nil.
@@ -95,8 +96,21 @@ func (m *member) receive(d datagram, from route) {
 		if ours && (conn.receive(d, from) || conn.Proven()) || !ours && m.finishHandshake(d, from) {
 			return
 		}
+		m.hearDisplaced(d)
 		m.sayUnknown(d.session, from)
 	}
+}
+
+// receiveBrief reports whether a datagram with a brief header is of the cloudlet's Conn.
+func (m *member) receiveBrief(d datagram, from route) bool {
+	if conn := m.current.Load(); conn != nil && conn.receive(d, from) {
+		m.account.Received(d.ipSize(from))
+		return true
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hearDisplaced(d)
+	return false
 }
 
 func (m *member) greet(d datagram, from route) {
@@ -157,8 +171,7 @@ func (m *member) open(h *handshake, to route, e *hubEnd) *Conn {
 	e.spentBefore, e.began = m.account.Spent(), time.Now()
 	conn := newConn(&m.line, h.id, m.id, e, h.keys, to, 0)
 	if old := m.current.Swap(conn); old != nil {
-		e.noteDisplaced(old, to)
-		old.drop(errReplaced)
+		m.displace(old, h, to)
 	}
 	conn.locked(func() {
 		if e.takeRoute(conn, to); to.forwarded() {

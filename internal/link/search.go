@@ -222,7 +222,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		switch {
 		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
-			d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
+			d.sendHello(t, s.rounds)
 		case v.unknown: // The notice proves nothing until probes go unanswered, and a hub that has a link ignores a visit.
 			d.sendTo(budget.Ranking, d.helloFor(t, kindVisit), t)
 		case s.rounds > quickRounds && d.vouches(): // The hub may have lost its record, and then cannot even give that notice.
@@ -237,6 +237,24 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		s.helloAt = lane.Earlier(s.helloAt, first) // the first new port does not wait for a round
 	}
 	return s.helloAt
+}
+
+// sendHello lets a process that has yet to link use the reserve of a spent budget, since it may be a clone. It leaves room for the proof.
+// The lease there pays for one hello at a time. It needs the lock.
+func (d *Dialer) sendHello(t *target, round int) {
+	if d.current.Load() != nil || d.account.DaySpent() || d.account.Left() < helloCost*3/2 {
+		d.sendTo(budget.Ranking, d.helloFor(t, kindHello), t)
+	} else if wait, capped := d.account.Wait(budget.Control, helloCost); wait == 0 || capped {
+		d.sendTo(budget.Control, d.helloFor(t, kindHello), t)
+	} else {
+		time.AfterFunc(wait, func() {
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			if isSameRound := d.search.rounds == round+1; isSameRound && d.ctx.Err() == nil {
+				d.sendHello(t, round)
+			}
+		})
+	}
 }
 
 // isShort reports whether the budget has little more left than it takes to use a link.

@@ -37,8 +37,10 @@ type Links struct {
 type Event struct {
 	Conn          *link.Conn
 	Opened, Ended bool
-	Message       []byte
-	At            time.Time
+	// Cloned may come at any time. It says that two processes hold the key of the Conn's cloudlet.
+	Cloned  bool
+	Message []byte
+	At      time.Time
 }
 
 // QueuedEvents holds a whole fleet's pushes while the hub is computing.
@@ -51,6 +53,7 @@ func NewLinks(listener *link.Listener, memos *memo.Keeper) *Links {
 
 // Accept takes calls until ctx ends, and shows each to connected as well.
 func (l *Links) Accept(ctx context.Context, connected func(*link.Conn, *dispatch.Asker)) error {
+	go l.postClones(ctx)
 	for {
 		conn, err := l.Listener.Accept(ctx)
 		if err != nil {
@@ -68,15 +71,25 @@ func (l *Links) Accept(ctx context.Context, connected func(*link.Conn, *dispatch
 			l.post(ctx, Event{Conn: conn, Opened: true})
 		}
 		take := func(message []byte, err error) {
-			if err == nil { // The rounds' first message names the cloudlet's process.
-				conn.TellDisplaced()
-			}
 			l.post(ctx, Event{Conn: conn, Message: message, Ended: err != nil, At: time.Now()})
 		}
 		if l.Memos != nil {
 			take = l.Memos.Meet(conn, asker, take)
 		}
 		conn.Handle(take)
+	}
+}
+
+func (l *Links) postClones(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case id := <-l.Listener.Clones():
+			if conn, found := l.Newest(id); found {
+				l.post(ctx, Event{Conn: conn, Cloned: true})
+			}
+		}
 	}
 }
 

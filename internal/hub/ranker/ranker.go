@@ -196,6 +196,8 @@ func (r *Ranker) handle(event edge.Event) {
 		r.receive()
 	}
 	switch {
+	case event.Cloned:
+		r.coordinator.Cloned(id)
 	case event.Opened:
 		r.coordinator.Disconnected(id)
 		r.conns[id] = event.Conn

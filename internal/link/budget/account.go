@@ -102,7 +102,20 @@ func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
 // lease is how far spending may run ahead of the record on disk. A crash forfeits it.
 // Short epochs get more, to write less often: what they forfeit is soon back.
 // A daily cap gets less, since it stays forfeit for a day, and so does a standby, which is slow to earn.
-func (a *Account) lease() int64 { return a.leaseOf(a.earning()) }
+// A cloudlet's shrinks as its budget runs out, so that a restart, or a copy of its record, still finds room to link.
+func (a *Account) lease() int64 {
+	lease := a.leaseOf(a.earning())
+	if atCloudlet := a.claim.grace == 0 && a.standby == 0; atCloudlet {
+		return min(lease, max(a.left()-a.controlReserve(), 0)+leastLease)
+	}
+	return lease
+}
+
+// leastLease pays for a hello.
+const leastLease = 160
+
+// controlReserve is the part of the budget that only Control packets may use.
+func (a *Account) controlReserve() int64 { return min(a.epoch.limit/16, 2048) }
 
 func (a *Account) leaseOf(onStandby bool) int64 {
 	share := a.epoch.limit / 4
@@ -255,7 +268,7 @@ func (a *Account) windowRoom(class Class) int64 {
 	room := a.left() - a.margin
 	switch class {
 	case Ranking:
-		return room - min(a.epoch.limit/16, 2048)
+		return room - a.controlReserve()
 	case Dispatch:
 		spare := min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
 		least := min(a.windowRoom(Ranking), a.epoch.limit/leastDispatchShare-a.epoch.photo)
@@ -275,7 +288,7 @@ func (a *Account) windowRoom(class Class) int64 {
 // makes its messages wait for the disk.
 func (a *Account) leaseRoom(class Class) int64 {
 	if class >= Dispatch {
-		return a.affords(a.leased - a.drawn() - a.lease()/4)
+		return a.affords(a.leased - a.drawn() - max(a.lease()-a.leaseOf(a.earning())*3/4, 0))
 	}
 	return a.affords(a.leased - a.drawn())
 }

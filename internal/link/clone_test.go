@@ -1,0 +1,91 @@
+package link
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"crest/internal/link/lane"
+)
+
+// startClone runs a copy of the cloudlet's key and of its record of the budget, on another link.
+func (s *site) startClone() *site {
+	clone := &site{rig: s.rig, Enrolled: s.Enrolled, path: newPath(9, satellite(64, 0))}
+	clone.options = func(o *CloudletOptions) {
+		o.Dir = s.rig.t.TempDir()
+		for _, suffix := range []string{".key", budgetSuffix} {
+			must(0, os.WriteFile(filepath.Join(o.Dir, "clone"+suffix), must(os.ReadFile(filepath.Join(s.rig.dir, s.ID+suffix))), 0o600))
+		}
+		o.KeyFile = filepath.Join(o.Dir, "clone.key")
+	}
+	clone.start(hubPort+2, hubPort+1, hubPort)
+	return clone
+}
+
+func (r *rig) findsClone(within time.Duration) bool {
+	select {
+	case <-r.hub.Clones():
+		return true
+	case <-time.After(within):
+		return false
+	}
+}
+
+func TestACloneIsFoundWithinSecondsHoweverFullItsLinkIs(t *testing.T) {
+	for _, sent := range []int{10, 7000, 9000, 100_000} {
+		simulateAs(t, fmt.Sprint(sent), daily, func(t *testing.T, r *rig) {
+			s := r.add(64, 12_000, satellite(64, 0))
+			r.startHub()
+			up, _ := s.connect(3 * time.Second)
+			must(0, up.Send(junk(1, sent)))
+			time.Sleep(20 * time.Second)
+			clone := s.startClone()
+			defer clone.dialer.Close()
+			go clone.stayLinked(t.Context())
+			if !r.findsClone(5 * time.Second) {
+				t.Error("the hub has not noticed that two processes hold the key")
+			}
+			if spent := s.up.since(time.Time{}) + clone.up.since(time.Time{}); spent > 12_000 {
+				t.Errorf("the two have sent %d bytes together", spent)
+			}
+		})
+	}
+}
+
+func TestARestartIsNoClone(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.startHub()
+		up, _ := s.connect(3 * time.Second)
+		heldUp := datagram{kindBrief, up.id, up.sealed(&lane.Packet{Number: 100, Ack: &lane.Ack{Echo: 1}})}
+		s.kill()
+		s.start(hubPort)
+		s.connect(3 * time.Second)
+		s.fromSite(heldUp)
+		if r.findsClone(time.Minute) {
+			t.Error("one process was taken for two")
+		}
+	})
+}
+
+func TestAProofThatWasHeldUpIsNoClone(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		s := r.add(64, 0, satellite(64, 0))
+		r.startHub()
+		earlier := s.newHello()
+		s.fromSite(earlier.datagram(kindHello))
+		up, _ := s.connect(3 * time.Second)
+		m := r.hub.fleet.named(s.ID)
+		m.mu.Lock()
+		k, _, err := earlier.finish(m.handshakes.find(earlier.id).welcome, s.dialer.hubKeys)
+		m.mu.Unlock()
+		must(0, err)
+		proof := datagram{kindSealed, earlier.id, k.seal(rankingLane, up.lanes[rankingLane].Aside())}
+		r.network.deliver(hubPort, parcel{proof.bytes(), loopback(9999)})
+		if r.findsClone(time.Minute) {
+			t.Error("one process was taken for two")
+		}
+	})
+}
