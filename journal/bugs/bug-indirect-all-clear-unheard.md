@@ -13,3 +13,15 @@
 | Harmless messages that vote, of 166 | 12 | 13 |
 
 It ended none of the three bugs, and `feature.TestKindsOfHaitiTitles`, on real messages, fell below its limit. So it was reverted.
+
+## A lower bar
+
+After [training on real pleas](../doubtful-messages.md), the tests' sets just meet the goal of 85% heard and 1% ended. [A new set](../../internal/lab/train/tuning/pairs.txt), written without sight of any miss, is a little under it, though 50 pairs cannot tell 82% from 85%.
+Eight of its nine misses were read as disputes, so "Lower the bar for an all-clear where no life is at stake" took that bar from 0.75 to 0.
+
+| Model-written and model-labelled | Bar of 0.75 | Bar of 0 |
+|---|---|---|
+| The new set, which chose the bar: heard of 50; ended of 50 | 41; 1 | 44; 1 |
+| The tests' sets: heard of 183; ended of 266 | 156; 0 | 157; 1 |
+
+The gain did not carry over, and in `feature`'s own conversations "Never mind the photo, it didn't send" put out a fire. So it was reverted.

@@ -45,7 +45,7 @@ func (f *Features) Ends(t Trouble) bool { return f.Over.Ends(t) }
 
 // How sure the model must be that a trouble is over. A life at stake raises that, and more so if the plea does not say what
 // would end it. A retraction is of whatever it follows.
-const endBar, lifeBar, vaguePleaBar, retractionBar = 0, 2 * trained.Unit, 3 * trained.Unit, 0
+const endBar, lifeBar, vaguePleaBar, retractionBar = 3 * trained.Unit / 4, 2 * trained.Unit, 3 * trained.Unit, 0
 
 // Ends is Features.Ends. A nil Ending ends nothing.
 func (e *Ending) Ends(t Trouble) bool {
