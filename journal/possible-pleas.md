@@ -28,6 +28,22 @@ A stub rides under the cursor of the calls, so it is committed once whatever cra
 
 **What it costs elsewhere.** In the region, a cloudlet's batches in the ledger rise from 2.1 an epoch to 3.7. The question in `POST /v1/reports` reads each report once more. On two loaded cores, three alternate runs took 8,900, 8,660 and 9,040 reports a second without it, and 7,850, 8,450 and 9,010 with it. A text that is not fetched is lost with an unmirrored disk.
 
+## The stubs were deleted
+
+A text that waits at its cloudlet for a reader cannot be read in a cut, is lost with a disk, and is not found by a search. In the region case 40% of the cloudlets go dark, and a tenth of those never return. Of real pleas, one in seven is only on this list. So the stubs bought bytes with pleas.
+
+| Option | Verdict |
+|---|---|
+| Send texts up to an allowance, and stubs beyond it | Not built. It keeps both mechanisms, and loses texts just where the disaster is worst |
+| Send every text, and let the hub shelve it unsorted | Not built. A stub cost the index five keys and five look-ups, about half of what a message does, and search would still miss it |
+| **Send every text behind the calls, in their packets** | Chosen. It deletes the stubs, the fetch, the credit per sender and the count of unfetched texts |
+
+The first table's 6.5 KB for sending each text was mostly packets, since each went as promptly as a plea. [calls-in-few-bytes.md](calls-in-few-bytes.md) has today's cost.
+
+A possible plea's sender is now followed at other cloudlets as a caller is, for three hours. The hub marks such a caller as a doubt, so that the words which follow join the possible plea's row and make no call.
+
+Two possible pleas of one device used to share a row. They now join only on the signs that join two calls, and are otherwise kin. Kin had been thought to need calls, but three conditions in `needs` were all that tied them to those.
+
 ## Wrong guesses
 
 - **Stubs would cost no packets,** since they ride along. In the daily case they added 4.6 packets an epoch: whenever the link looked for calls and found none that could go, the stubs went alone. They now wait until they are due, which gave back 670 of their 1,220 bytes, under an earlier reader.

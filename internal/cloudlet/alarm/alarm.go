@@ -94,6 +94,8 @@ type Alarm struct {
 	// older and wasSeen are set by SendOlder.
 	older   *Older
 	wasSeen func(seq uint64) bool
+	// skips means that Skipping has been called, so that it serves a node which stands in for the hubs.
+	skips atomic.Bool
 	// readsOnlyInOrder means that it has no lookout.
 	readsOnlyInOrder bool
 	// unsent is the count that Watch keeps.
@@ -145,7 +147,6 @@ type session struct {
 	batched []uint64
 	schedule
 	flow
-	doubtful
 	offers offers
 	codec  call.Codec
 }
@@ -276,7 +277,7 @@ func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, now time.Tim
 	if i, _ := slices.BinarySearch(s.unsure, s.told+1); i < len(s.unsure) {
 		through = min(through, s.unsure[i]-1)
 	}
-	if b.Stubs, through = s.takeStubs(&size, least, through); len(b.Calls)+len(b.Stubs) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
+	if len(b.Calls) == 0 && through < s.told+checkpointEvery && !a.mustAsk(s) {
 		return nil, size, nil
 	}
 	s.batched = slices.Clone(b.Done)

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,36 +29,22 @@ func (f *smallFleet) readDoubtful(after string, limit int) (rows []calls.Row, ne
 		States: []call.State{call.Open}, Kind: call.DoubtfulKind, Order: calls.Oldest, After: after, Limit: limit, History: 99,
 		Now: time.Now(), Site: func(string) *geo.Point { return nil },
 	}
-	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Minute)
-	defer cancel()
-	must(0, f.hub.FetchDoubtful(ctx, q, func(string) bool { return true }))
+	must(0, f.hub.CatchUp(f.Context(), time.Minute))
 	rows, next, err := f.hub.Page(q)
 	return rows, must(next, err)
 }
 
-func (f *smallFleet) unfetched() (n int) {
-	for count := range maps.Values(f.hub.Unfetched().At) {
-		n += count
-	}
-	return n
-}
-
 var address = regexp.MustCompile(`\d+ Oak Street`)
 
-// The model is the set of senders whose doubtful message stands, with the address that each has given since.
+// The model is the set of senders whose doubtful message stands, with the address that each has given since, at any cloudlet.
 func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T) {
 	for seed := range uint64(6) {
 		synctest.Test(t, func(t *testing.T) {
 			f, texts := newSmallFleet(t, seed, 3), featuretest.Doubtful()
-			readsMeanwhile := seed%2 == 1
 			standing, saidYes := map[string]string{}, map[string]bool{}
-			var reading sync.WaitGroup
 			pause := func() {
 				if f.dice.IntN(3) == 0 {
 					f.upset()
-				}
-				if readsMeanwhile && f.dice.IntN(6) == 0 {
-					reading.Go(func() { f.readDoubtful("", 2) })
 				}
 				time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond)
 			}
@@ -75,7 +60,7 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 					s.saveOne(report.Report{Reporter: sender, Corrects: seq, Withdraws: true})
 				case 2:
 					standing[sender] = fmt.Sprint(n+1, " Oak Street")
-					s.saveOne(says(sender, standing[sender], ""))
+					f.sites[f.dice.IntN(len(f.sites))].saveOne(says(sender, standing[sender], ""))
 				default:
 					standing[sender] = ""
 				}
@@ -83,11 +68,13 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 			}
 			f.heal()
 			time.Sleep(10 * time.Minute)
-			reading.Wait()
 
 			counts, _ := f.hub.Counts()
-			if counts.Open != len(saidYes) || !readsMeanwhile && (counts.Doubtful != 0 || f.unfetched() != len(standing)) {
-				t.Fatalf("seed %d: %d said yes and %d stand, but the hub has %+v and lacks %d", seed, len(saidYes), len(standing), counts, f.unfetched())
+			if counts.Open != len(saidYes) || counts.Doubtful != len(standing) {
+				t.Fatalf("seed %d: %d said yes and %d stand, but the hub has %+v", seed, len(saidYes), len(standing), counts)
+			}
+			for _, s := range f.sites {
+				s.cut()
 			}
 			var listed []calls.Row
 			for after, more := "", true; more; more = after != "" {
@@ -98,7 +85,6 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 			if !slices.IsSortedFunc(listed, func(a, b calls.Row) int { return int(b.PleaChance) - int(a.PleaChance) }) {
 				t.Errorf("seed %d: the likeliest are not first", seed)
 			}
-			time.Sleep(10 * time.Minute)
 			got := map[string]string{}
 			for _, row := range listed {
 				if _, twice := got[row.Reporter]; twice {
@@ -107,56 +93,57 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 					got[row.Reporter] = address.FindString(must(f.hub.Row(row.ID, 99, 0)).Name)
 				}
 			}
-			if !maps.Equal(got, standing) || f.unfetched() != 0 {
-				t.Errorf("seed %d: the list has\n%v, not\n%v, and lacks %d", seed, got, standing, f.unfetched())
+			if !maps.Equal(got, standing) {
+				t.Errorf("seed %d: the list has\n%v, not\n%v", seed, got, standing)
 			}
 		})
 	}
 }
 
-func TestReadingAPageFetchesLittleMoreThanThatPage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
-		for n := range 300 {
-			f.sites[0].saveOne(says(fmt.Sprint("phone-", n), texts[len(texts)-1-n%len(texts)], ""))
-		}
-		time.Sleep(10 * time.Minute)
-		for range 3 {
-			rows, next := f.readDoubtful("", 5)
-			if len(rows) != 5 || next == "" || f.unfetched() != 300-6 {
-				t.Fatalf("%d rows, and %d are unfetched", len(rows), f.unfetched())
-			}
-		}
-	})
-}
-
-func TestASendersFloodOfDoubtsDoesNotFollowTheirFirst(t *testing.T) {
+func TestASendersFloodOfDoubtsTravelsAsACount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]
-		f.sites[0].saveOne(says("ana", text, ""))
-		time.Sleep(time.Minute)
-		f.readDoubtful("", 5)
 		for range 100 {
 			f.sites[0].saveOne(says("ana", text, ""))
 		}
-		if time.Sleep(10 * time.Minute); f.unfetched() < 80 || f.unfetched() == 100 {
-			t.Error(f.unfetched(), "of 100 are unfetched")
+		time.Sleep(10 * time.Minute)
+		if rows, _ := f.readDoubtful("", 5); len(rows) != 1 || len(rows[0].History) > 17 {
+			t.Error("the list has", summary(rows))
 		}
 	})
 }
 
-func TestADoubtfulMessageThatIsLostWithItsDiskStopsBeingCounted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newSmallFleet(t, 1, 1)
-		gone := call.Stub{Origin: report.OriginID{Producer: "p0", Boot: 7, Counter: 1}, PleaChance: 3}
-		must(f.journal.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p0", Batch: call.Batch{Stubs: call.Stubs{gone}}}}}))
-		if time.Sleep(time.Minute); f.unfetched() != 1 {
-			t.Fatal(f.unfetched())
-		}
-		if rows, _ := f.readDoubtful("", 5); len(rows) != 0 || f.unfetched() != 0 {
-			t.Error(rows, f.unfetched())
-		}
-	})
+func TestNoCallWaitsForPossiblePleas(t *testing.T) {
+	b, text := newBench(t), featuretest.Doubtful()[0]
+	for n := range 500 {
+		b.save(says(fmt.Sprint("phone-", n), text, ""))
+	}
+	b.save(says("phone-499", trapped, ""), says("phone-499", "12 Oak Street", ""))
+	got := b.next().Calls
+	if i := slices.IndexFunc(got, func(c call.Call) bool { return c.House != "" }); i < 0 || i > 2 || !slices.ContainsFunc(got[:i], func(c call.Call) bool { return c.Text == trapped }) {
+		t.Errorf("the first batch begins with %+v", got[:3])
+	}
+}
+
+func TestAPossiblePleasSenderIsFollowedWhileACommanderHasTheirRow(t *testing.T) {
+	for state, want := range map[call.State]string{"": "ope|||1", call.Acknowledged: "ope|12 Oak Street||2"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSmallFleet(t, 1, 2)
+			f.writeAfter(0, 0, says("ana", featuretest.Doubtful()[0], ""))
+			if time.Sleep(time.Minute); state != "" {
+				f.decide(state)
+			}
+			f.writeAfter(4*time.Hour, 1, says("ana", "12 Oak Street", ""))
+			time.Sleep(10 * time.Minute)
+			rows, _ := f.readDoubtful("", 5)
+			if state != "" {
+				rows = f.rows()
+			}
+			if got := summary(rows); got != want {
+				t.Errorf("%q leaves %s", state, got)
+			}
+		})
+	}
 }
 
 func TestADoubtfulMessageHoursAfterItsSendersCallWasClosedIsShown(t *testing.T) {
@@ -184,17 +171,19 @@ func TestADoubtfulCorrectionOfAReportElsewhereIsListed(t *testing.T) {
 	})
 }
 
-func TestANoThatFollowsTheReadingSendsItsRowToTheEnd(t *testing.T) {
+func TestANoSendsItsRowToTheEndAndOutOfTheCount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
 		f.sites[0].saveOne(says("ana", texts[0], ""))
 		f.sites[0].saveOne(says("ben", texts[2], ""))
 		time.Sleep(time.Minute)
-		f.readDoubtful("", 5)
 		f.sites[0].saveOne(report.Report{Reporter: "ana", Corrects: 1, Text: texts[0], NoDanger: true})
 		time.Sleep(time.Minute)
 		if rows, _ := f.readDoubtful("", 5); len(rows) != 2 || rows[1].Reporter != "ana" || !strings.HasSuffix(rows[1].History[0].Text, "danger: no") {
 			t.Errorf("the list has %+v", rows)
+		}
+		if counts, _ := f.hub.Counts(); counts.Doubtful != 1 {
+			t.Errorf("the hub counts %+v", counts)
 		}
 	})
 }

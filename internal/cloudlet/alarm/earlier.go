@@ -16,12 +16,6 @@ import (
 // mostEarlier is how many of those go ahead of a call. The rest follow it, so that it does not wait for them.
 const mostEarlier = usualRun
 
-// written is a report's place in the log, and its time.
-type written struct {
-	seq uint64
-	at  time.Time
-}
-
 // leadTime is the time by which a report may lead up to a call. One that an earlier release saved leads up
 // to none, since commanders may have closed that call without it.
 func leadTime(saved *store.Saved) time.Time {
@@ -59,7 +53,7 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 }
 
 func (a *Alarm) seqsBefore(r reader, got *reading, w *word) (seqs []uint64, err error) {
-	if mayBeAPlea := w.says == call.Danger || r.mayHideAPlea(got); mayBeAPlea && call.SenderKey(got.Report.Reporter) != 0 {
+	if mayBeAPlea := w.says == call.Danger || r.mayHideAPlea(got) || w.doubtful && got.pleaChance() > 0; mayBeAPlea && call.SenderKey(got.Report.Reporter) != 0 {
 		seqs, err = a.leadIn(r, got)
 	}
 	if overtaken := got.Report.Replaced; overtaken && a.held == nil {
@@ -92,7 +86,7 @@ func (a *Alarm) leadIn(r reader, plea *reading) (seqs []uint64, failed error) {
 			break
 		}
 		earlier := r.read(a.stamped(saved))
-		if tookTheRest := earlier.Danger || !plea.Danger && r.mayHideAPlea(earlier); tookTheRest && !earlier.Received.After(plea.Received) {
+		if tookTheRest := earlier.Danger || !plea.Danger && (r.mayHideAPlea(earlier) || earlier.pleaChance() > 0 && !r.mayHideAPlea(plea)); tookTheRest && !earlier.Received.After(plea.Received) {
 			break
 		}
 		if !earlier.Danger && leadTime(&earlier.Saved).After(from) {

@@ -74,7 +74,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	}
 	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
+	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s)
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
 	if readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; readsBacklog || !s.due && !namesDue && s.offers.standing == nil {
@@ -88,7 +88,6 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 		return min(poll, slotLeft), nil
 	}
 
-	s.stubsMayLead = namesDue || s.stubsAreDue(now, epoch)
 	batch, size, err := a.nextBatch(s, r, least, now)
 	if err != nil {
 		return 0, err
@@ -135,11 +134,15 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	a.departures.confirm(s.confirm(news.Confirmed))
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
+	for _, c := range news.Late {
+		if !c.Doubt { // Nobody can have closed that call before now.
+			found = append(found, call.Caller{Sender: c.Sender, At: a.now()})
+		}
+	}
 	if !a.hearOf(s, append(found, news.Late...)) {
 		signal(s.again)
 	}
 	a.noteProgress(s, news)
-	a.hearWanted(s, news.Wanted)
 	return nil
 }
 

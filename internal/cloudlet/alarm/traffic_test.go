@@ -39,7 +39,7 @@ func TestAWorkloadsCallsArriveInTime(t *testing.T) {
 		"daily": generate.Daily(), "state": generate.State(), "region": generate.Region(generate.Peak), "lull": generate.Region(generate.Lull), "idle": generate.Daily(),
 	}[*trafficCase]
 	o.Seed, o.Duration, o.Dark = *trafficSeed, time.Duration(*trafficWarmUp+*trafficEpochs)*o.Epoch, 0
-	o.ReportsPerHour, o.Districts = o.ReportsPerHour**trafficCloudlets/o.Cloudlets, o.Districts**trafficCloudlets/o.Cloudlets
+	o.ReportsPerHour, o.Districts = o.ReportsPerHour**trafficCloudlets/o.Cloudlets, max(o.Districts**trafficCloudlets/o.Cloudlets, min(o.Districts, 2))
 	o.Cloudlets = *trafficCloudlets
 	w := must(generate.New(o))
 	reports := slices.Collect(w.Reports())

@@ -26,6 +26,7 @@ const (
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	callersTable   = 'r' // a log by mark: a sender who has called
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
+	writersTable   = 'R' // mark, entry: the names that it has
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
 	historyTable = 'h' // row, moment, role, key: an item
@@ -45,13 +46,6 @@ const (
 	textedTable  = 'T' // an answer's key: nothing, once a gateway has taken it; with a cloudlet's ID: the note that will tell it so
 	toldTable    = 'f' // hash of a cloudlet, n: the nth decision on one of its messages
 	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice
-
-	stubsTable        = 'S' // a doubtful message's key: its stub
-	likeliestTable    = 'q' // chance, n: a waiting stub that may be a plea
-	sendersStubsTable = 's' // sender, n: any waiting stub
-	wantedTable       = 'Q' // hash of a cloudlet, n: a wanted stub
-	creditTable       = 'K' // sender: how many more of their stubs are wanted at once
-	unfetchedTable    = 'F' // a cloudlet's ID: how many doubtful messages are still there
 
 	attemptsTable = 'k' // a decision's key: the entry that first had it
 	outcomesTable = 'e' // entry: what its decision did

@@ -56,7 +56,7 @@ type Counts struct {
 	Closed       int `json:"closed"`
 	// Unread counts the other open rows, which are only texts in a language that crest cannot read.
 	Unread int `json:"unread,omitempty"`
-	// Doubtful counts the open rows that are no calls, and may be pleas.
+	// Doubtful counts the open rows that are no calls and may be pleas, unless their senders have since said that they are none.
 	Doubtful int `json:"doubtful,omitempty"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
@@ -82,9 +82,10 @@ type head struct {
 	Lost, FirstLost uint64
 	// Restored is that of the last entry.
 	Restored time.Time
+	// NamesFrom is the time from which the journal has every name that the hubs were done with.
+	NamesFrom time.Time
 	// Upgraded means that the journal began in an earlier format.
 	Upgraded bool
-	Doubts   doubts
 	Counts   Counts
 	Waiting  map[string]int
 }
@@ -117,8 +118,6 @@ type Register struct {
 	takingSince atomic.Pointer[time.Time]
 	// census is nil until somebody asks for the counts of districts.
 	census atomic.Pointer[census]
-	// unfetched keeps the last answer of Unfetched.
-	unfetched atomic.Pointer[Unfetched]
 	// leader is set while this hub collects the calls.
 	leader atomic.Pointer[Collector]
 
@@ -157,7 +156,6 @@ func (r *Register) open() (err error) {
 	}
 	r.memo = newMemo()
 	r.census.Store(nil)
-	r.unfetched.Store(nil)
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more

@@ -111,7 +111,7 @@ type Call struct {
 func (c *Call) Witnesses() []report.OriginID { return slices.Concat(c.Named, c.Nameless) }
 
 // All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it,
-// and at the call's own cloudlet for as long as its row is open.
+// and for as long as its row is open.
 // The parts of one text, and a phone's queued messages, can come in any order.
 const (
 	LeadIn    = 5 * time.Minute
@@ -250,7 +250,6 @@ type Mark struct {
 // Batch is some calls, and what they do to their cloudlet's Cursor.
 type Batch struct {
 	Calls []Call `json:"calls,omitempty"`
-	Stubs Stubs  `json:"stubs,omitempty"`
 	// Through is where no call waits any longer, once this batch is committed.
 	Through Mark `json:"through"`
 	// Done lists, rising, the batch's reports after Through. They belong to the log that has Top.

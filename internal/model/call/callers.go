@@ -4,14 +4,11 @@ import (
 	"time"
 
 	"crest/internal/base/wire"
-	"crest/internal/model/report"
 )
 
 const (
 	// RetellAfter is how long one Caller stands for all the calls of its sender.
 	RetellAfter = 10 * time.Minute
-	// LongestCut is how long callers at other cloudlets matter, since a cloudlet that was cut off hears of them late.
-	LongestCut = 24 * time.Hour
 	// CallerBytes is about what a Caller adds to News.
 	CallerBytes = 9
 )
@@ -32,6 +29,8 @@ type Caller struct {
 	// Sender is its SenderKey.
 	Sender uint64
 	At     time.Time
+	// Doubt means that it has only written what may be a plea.
+	Doubt bool `json:",omitempty"`
 }
 
 // Standing is what a cloudlet has from earlier links.
@@ -54,8 +53,6 @@ type News struct {
 	Done uint64
 	// Bits is how long a name must be, among so many callers.
 	Bits int
-	// Wanted asks for the messages that some Stubs stand for.
-	Wanted []report.OriginID
 }
 
 // Encode returns the news as a note.
@@ -65,9 +62,7 @@ func (n *News) Encode() []byte {
 		w.Uint(number)
 	}
 	WriteCallers(&w, n.Found)
-	if WriteCallers(&w, n.Late); len(n.Wanted) > 0 {
-		WriteOrigins(&w, n.Wanted, report.OriginID{})
-	}
+	WriteCallers(&w, n.Late)
 	return w
 }
 
@@ -75,9 +70,6 @@ func (n *News) Encode() []byte {
 func DecodeNews(data []byte) (*News, error) {
 	r := wire.NewReader(data)
 	n := &News{Confirmed: r.Uint(), Through: r.Uint(), Done: r.Uint(), Bits: int(r.UintUpTo(MostBits)), Found: ReadCallers(r), Late: ReadCallers(r)}
-	if r.More() {
-		n.Wanted = ReadOrigins(r, report.OriginID{})
-	}
 	return n, r.End()
 }
 
@@ -86,7 +78,7 @@ func WriteCallers(w *wire.Writer, list []Caller) {
 	var last int64
 	w.Len(len(list))
 	for _, caller := range list {
-		w.Uint(caller.Sender)
+		w.Uint(caller.Sender<<1 | bitsOf(caller.Doubt))
 		w.Int(caller.At.Unix() - last)
 		last = caller.At.Unix()
 	}
@@ -98,7 +90,7 @@ func ReadCallers(r *wire.Reader) (list []Caller) {
 	for range r.Len() {
 		sender := r.Uint()
 		last += r.Int()
-		list = append(list, Caller{sender, time.Unix(last, 0)})
+		list = append(list, Caller{sender >> 1, time.Unix(last, 0), sender&1 == 1})
 	}
 	return list
 }
