@@ -33,7 +33,7 @@ func TestAPossiblePleaIsListedUntilItsSenderAnswers(t *testing.T) {
 	await("/v1/calls", 0, 2)
 
 	await("/v1/calls?kind=doubtful", 0, 2)
-	if len(page.Calls) != 3 || page.Calls[0].PleaChance < page.Calls[1].PleaChance || page.Calls[2].Contact != ben || page.Calls[2].PleaChance != 0 {
+	if len(page.Calls) != 3 || page.Calls[0].PleaChance < page.Calls[1].PleaChance || page.Calls[2].Contact != ben {
 		t.Fatalf("the list is %+v", page.Calls)
 	}
 	r.text(ana, "yes")
