@@ -367,7 +367,7 @@ func (u upgrade) lookedForWords(e *edit, m *scene.Message, shows bool) bool {
 		}
 	}
 	stands := e.Parts > 1 || len(e.added) == 1 && e.added[0].Standing
-	if !stands || gained == 0 || u.message(m.Corrects).Says == call.TakenBack {
+	if !stands || gained == 0 {
 		return false
 	}
 	heads := shows && m.Says == call.Danger && e.Head == m.Key
