@@ -18,20 +18,24 @@ import (
 func TestOnlyANoOrAWithdrawalTakesACorrectedMessageOffTheList(t *testing.T) {
 	text := featuretest.Doubtful()[0]
 	for _, c := range []struct {
-		reporter string
-		at       int
-		byID     bool
-	}{{"ana", 0, false}, {"", 0, false}, {"ana", 1, false}, {"ana", 1, true}} {
+		reporter         string
+		at               int
+		byID, readBefore bool
+	}{{"ana", 0, false, false}, {"ana", 0, false, true}, {"", 0, false, false}, {"ana", 1, false, false}, {"ana", 1, true, false}, {"ana", 1, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newSmallFleet(t, 1, 2)
+			f := newSmallFleet(t, 1, 2).busy()
 			seq := f.sites[0].saveOne(report.Report{Reporter: c.reporter, ID: "first", Text: text})
-			time.Sleep(time.Minute)
+			if time.Sleep(time.Minute); c.readBefore {
+				f.readDoubtful("", 5)
+			}
 			correction := report.Report{Reporter: c.reporter, CorrectsOrigin: must(f.sites[0].Log.Get(seq)).Report.Origin.ID, Text: "14 Oak Street"}
 			if c.byID {
 				correction.CorrectsOrigin, correction.CorrectsID = report.OriginID{}, "first"
 			}
 			seq = f.sites[c.at].saveOne(correction)
 			time.Sleep(5 * time.Minute)
+			f.readDoubtful("", 5)
+			time.Sleep(time.Minute)
 			rows, _ := f.readDoubtful("", 5)
 			if len(rows) != 1 || rows[0].PleaChance == 0 || summary(rows) != "ope|14 Oak Street||2" {
 				t.Fatalf("%+v: the list has %s", c, summary(rows))
@@ -75,7 +79,7 @@ func TestATextedYesKeepsTheAddressThatWasTextedMeanwhile(t *testing.T) {
 
 func TestAYesOfHoursLaterKeepsTheAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]
+		f, text := newSmallFleet(t, 1, 1).busy(), featuretest.Doubtful()[0]
 		for _, pause := range []time.Duration{20 * time.Minute, 2 * call.FollowFor} {
 			seq := f.sites[0].saveOne(says(pause.String(), text, ""))
 			time.Sleep(time.Minute)

@@ -53,7 +53,7 @@ func (a *Alarm) wordsBefore(r reader, got *reading, w *word) (words []*item) {
 }
 
 func (a *Alarm) seqsBefore(r reader, got *reading, w *word) (seqs []uint64, err error) {
-	if mayBeAPlea := w.says == call.Danger || r.mayHideAPlea(got) || w.doubtful && got.pleaChance() > 0; mayBeAPlea && call.SenderKey(got.Report.Reporter) != 0 {
+	if mayBeAPlea := w.says == call.Danger || r.mayHideAPlea(got); mayBeAPlea && call.SenderKey(got.Report.Reporter) != 0 {
 		seqs, err = a.leadIn(r, got)
 	}
 	if overtaken := got.Report.Replaced; overtaken && a.held == nil {
@@ -86,7 +86,7 @@ func (a *Alarm) leadIn(r reader, plea *reading) (seqs []uint64, failed error) {
 			break
 		}
 		earlier := r.read(a.stamped(saved))
-		if tookTheRest := earlier.Danger || !plea.Danger && (r.mayHideAPlea(earlier) || earlier.pleaChance() > 0 && !r.mayHideAPlea(plea)); tookTheRest && !earlier.Received.After(plea.Received) {
+		if tookTheRest := earlier.Danger || !plea.Danger && r.mayHideAPlea(earlier); tookTheRest && !earlier.Received.After(plea.Received) {
 			break
 		}
 		if !earlier.Danger && leadTime(&earlier.Saved).After(from) {

@@ -108,8 +108,9 @@ type site struct {
 	alarm *Alarm
 	cut   func()
 	// box is in dir.
-	box *replies.Box
-	dir string
+	box    *replies.Box
+	dir    string
+	isBusy bool
 }
 
 func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
@@ -137,7 +138,9 @@ func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
 func (s *site) restart() {
 	s.cut()
 	s.alarm, s.box = New(s.Options), replies.Open(s.dir)
-	s.alarm.reports = s.log
+	if s.alarm.reports = s.log; s.isBusy {
+		s.alarm.wholePerEpoch = 0
+	}
 }
 
 // elect has a new leader take over, with every link.

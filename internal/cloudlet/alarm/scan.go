@@ -155,13 +155,13 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
 	if w == nil {
-		return err
+		return errors.Join(err, a.considerDoubt(s, r, got))
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
-	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.isDoubt() {
+	if hubsMayHaveIt := saved.Seq <= s.cursor.Reread.Seq; hubsMayHaveIt || w.unread {
 		notBefore = chatTurn
 	}
-	if a.dayIsLow() && c.Gravity() != call.Dying && (c.Bytes() > shortCallBytes || w.isDoubt()) {
+	if a.dayIsLow() && c.Gravity() != call.Dying && (c.Bytes() > shortCallBytes || w.unread) {
 		notBefore = longRunTurn
 	}
 	s.mu.Lock()
@@ -171,7 +171,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	}
 	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
-	if it.fold == nil && it.turn < longRunTurn && !w.doubtful {
+	if it.fold == nil && it.turn < longRunTurn {
 		s.expect(r.hasteOf(got, &c), time.Now())
 	}
 	s.queueEarlier(c.Seq, it, earlier)

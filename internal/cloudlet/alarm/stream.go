@@ -74,7 +74,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	}
 	waiting, oldest := s.queue.waiting(now)
 	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s)
+	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
 	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
 	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
 	if readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; readsBacklog || !s.due && !namesDue && s.offers.standing == nil {
@@ -88,6 +88,7 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 		return min(poll, slotLeft), nil
 	}
 
+	s.stubsMayLead = namesDue || s.stubsAreDue(now, epoch)
 	batch, size, err := a.nextBatch(s, r, least, now)
 	if err != nil {
 		return 0, err
@@ -143,6 +144,7 @@ func (a *Alarm) hear(s *session, note []byte) error {
 		signal(s.again)
 	}
 	a.noteProgress(s, news)
+	a.hearWanted(s, news.Wanted)
 	return nil
 }
 

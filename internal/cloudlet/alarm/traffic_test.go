@@ -218,6 +218,7 @@ func (s *meteredStream) Send(frame []byte) (int64, error) {
 	if f.Batch == nil {
 		s.meter.add("frames of names alone", 1)
 	} else {
+		s.meter.add("stubs", len(f.Batch.Stubs))
 		for _, c := range f.Batch.Calls {
 			s.meter.add("messages: "+classOf(&c), 1)
 		}

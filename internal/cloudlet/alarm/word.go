@@ -26,10 +26,7 @@ type word struct {
 	positionOnly bool
 }
 
-// isDoubt reports whether a message travels only because a plea may hide in what its sender writes.
-func (w *word) isDoubt() bool { return w.unread || w.doubtful }
-
-// wordOf returns nil for a report that need not travel: it is no call, and no later word of a caller. An error means that it cannot tell whether its sender has called.
+// wordOf returns nil for a report that need not travel: it is no call, and no later word of a caller. An error means that it cannot tell.
 func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	replaced, err := a.replacedBy(r, got)
 	if err != nil {
@@ -53,7 +50,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	known, called, err := a.callerOf(r, got)
 	mayBeAPlea := r.mayHideAPlea(got) || a.history.followsUnread(got)
 	if err != nil && !mayBeAPlea {
-		return a.doubtfulWord(got, replaced), err
+		return nil, err
 	}
 	w.says, w.stray = saysByItself(got), !called && !a.returnsUnderNewName(r, got)
 	switch withdraws := got.Report.Withdraws; {
@@ -62,7 +59,7 @@ func (a *Alarm) wordOf(r reader, got *reading) (*word, error) {
 	case w.stray && withdraws && replaced.last != nil && (mayBeAPlea || r.mayHideAPlea(replaced.last)):
 		w.stray, w.unread = false, true
 	case w.stray && !replaced.elsewhere, withdraws && replaced.last != nil && replaced.last.Seq < known.first:
-		return a.doubtfulWord(got, replaced), nil
+		return nil, nil
 	case !got.Report.IsCorrection():
 		if w.ends = known.endedBy(got); len(w.ends) > 0 {
 			w.says = call.AllClear

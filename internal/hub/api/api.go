@@ -128,6 +128,7 @@ type Options struct {
 
 type server struct {
 	Options
+	unfetched atomic.Pointer[unfetchedSums]
 	*caches
 	turns limiter
 	// tokenTurns has a limiter for each token's name.

@@ -35,6 +35,8 @@ type callCounts struct {
 	calls.Counts
 	// Waiting counts the calls that wait at cloudlets.
 	Waiting int `json:"waiting"`
+	// Unfetched counts the doubtful messages whose texts are still at cloudlets. Doubtful includes them.
+	Unfetched int `json:"unfetched,omitempty"`
 }
 
 type waitingCalls struct {
@@ -56,6 +58,7 @@ func (s *server) countCalls() (counts callCounts, waiting []waitingCalls) {
 	}
 	var queues map[string]int
 	counts.Counts, queues = s.Calls.Counts()
+	s.countUnfetched(&counts, nil)
 	counts.Partial = counts.Partial || s.LoadingCalls != nil && s.LoadingCalls()
 	for _, producer := range slices.Sorted(maps.Keys(queues)) {
 		if member, _ := s.Ledger.Member(producer); !s.hasLeft(member) {

@@ -56,6 +56,7 @@ func (s *server) exportCalls(format func() callsFormat) handler {
 			return err
 		}
 		q.Limit = mostCalls
+		s.fetchDoubtful(r.Context(), q)
 		f := format()
 		if f.closedWithin > 0 && q.since == nil && !slices.Contains(q.States, call.Closed) {
 			if _, err := s.inTurn(r, func() (*body, error) { return newBody(nil), s.beginWithClosed(r, &f, q) }); err != nil {

@@ -68,7 +68,7 @@ func (s *server) getCalls(w http.ResponseWriter, r *http.Request) error {
 	asked, kept := r.URL.Query(), &keptCalls{}
 	have := asked.Get("have")
 	q.After = asked.Get("after")
-	if q.After == "" && q.since == nil {
+	if s.fetchDoubtful(r.Context(), q); q.After == "" && q.since == nil {
 		asked.Del("have")
 		kept = s.keptPage(readerKey{asked.Encode(), sightOf(r)}, q.Limit)
 	}

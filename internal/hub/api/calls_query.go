@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
@@ -16,7 +17,7 @@ import (
 )
 
 // callFilters are the parameters that choose calls, in any format.
-var callFilters = []string{"state", "q", "kind", "event", "district", "bbox", "since", "order"}
+var callFilters = []string{"state", "q", "kind", "wait", "event", "district", "bbox", "since", "order"}
 
 var callOrders = map[string]calls.Order{"": calls.Newest, "newest": calls.Newest, "oldest": calls.Oldest, "urgent": calls.Urgent}
 
@@ -25,12 +26,17 @@ type callsQuery struct {
 	// since, unless nil, asks only for what has changed after that version.
 	since *uint64
 	era   era
+	// wait is how long the texts of doubtful messages may take to come.
+	wait time.Duration
 }
 
 // callsQuery reads which calls are wanted: all but closed, the newest first, unless the request says otherwise.
 func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 	since, err := queryNumber(r, "since")
 	if err := cmp.Or(err, s.awaitVersion(r.Context(), since)); err != nil {
+		return q, err
+	}
+	if q.wait, err = textsWait(r); err != nil {
 		return q, err
 	}
 	q.era = s.era()
@@ -63,7 +69,7 @@ func (s *server) callsQuery(r *http.Request) (q callsQuery, err error) {
 		s.callsByDistrict() // the count also finds each small district's rows
 	}
 	states := "open,acknowledged"
-	if q.Kind == call.DoubtfulKind { // the likeliest are in the first lines
+	if q.Kind == call.DoubtfulKind { // the likeliest are in the first lines, and a text that is fetched later must come later in its line
 		states, q.Order = "open", calls.Oldest
 	}
 	if asked.Get("since") != "" { // a closing is a change too

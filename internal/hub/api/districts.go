@@ -38,8 +38,9 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 	latest := cmp.Or(s.Ledger.Latest(), &ranking.Ranking{})
 	all := []districtSummary{}
 	var called map[string]calls.Counts
+	var unfetched map[string]int
 	if counts, _ := s.countCalls(); s.Calls != nil && !counts.Partial && len(newest.Districts.All()) > 0 {
-		called = s.callsByDistrict()
+		called, unfetched = s.callsByDistrict(), s.unfetchedByDistrict()
 	}
 	for _, d := range newest.Districts.All() {
 		own := cmp.Or(latest.OfDistrict(d.ID), &ranking.Ranking{})
@@ -49,7 +50,7 @@ func (s *server) getDistricts(r *http.Request) (any, error) {
 		}
 		if called != nil {
 			summary.OpenCalls = new(called[d.ID].Open)
-			summary.PossiblePleas = called[d.ID].Unread + called[d.ID].Doubtful
+			summary.PossiblePleas = called[d.ID].Unread + called[d.ID].Doubtful + unfetched[d.ID]
 		}
 		for _, e := range own.Events {
 			if summary.Reporters += e.Reporters; summary.Top == nil {

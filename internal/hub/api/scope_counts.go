@@ -19,6 +19,7 @@ func (s *server) countCallsIn(own access.Districts) (counts callCounts, waiting 
 			counts.Flood, counts.Unread, counts.Doubtful = counts.Flood+n.Flood, counts.Unread+n.Unread, counts.Doubtful+n.Doubtful
 		}
 	}
+	s.countUnfetched(&counts, own)
 	for _, queue := range queues {
 		if site := newest.Site(queue.Producer); site == nil || own.Cover(newest.Districts.HomeOf(*site)) {
 			waiting, counts.Waiting = append(waiting, queue), counts.Waiting+queue.Count

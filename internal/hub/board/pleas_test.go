@@ -23,25 +23,28 @@ func TestNoPageSaysThatNoCallIsOpenWhilePossiblePleasWait(t *testing.T) {
 	unlikely.Says, unlikely.Kind, unlikely.Text, unlikely.PleaChance = call.FollowUp, call.DoubtfulKind, "it is dark here", 2
 	likely.Says, likely.Kind, likely.Text, likely.PleaChance = call.FollowUp, call.DoubtfulKind, "it is up to the second step", 8
 	h.Call("p20", unread, unlikely, likely)
+	stub := call.Stub{Origin: report.OriginID{Producer: "p0", Boot: 1, Counter: 1}, PleaChance: 5}
+	must(h.Ledger.AddCalls(&call.Entry{Deliveries: []call.Delivery{{Producer: "p0", Batch: call.Batch{Stubs: call.Stubs{stub}}}}}))
 	b := open(t, h, apitest.CommanderToken)
 	for _, page := range []string{"Live", "Briefing", "Calls"} {
 		b.click("nav a", page)
 		b.sees("nav [aria-current]", page)
-		b.sees("#calls-count", "2 possible pleas · 1 unread text")
+		b.sees("#calls-count", "3 possible pleas · 1 unread text")
 		b.until("!document.body.innerText.includes('No open calls')")
 	}
 	b.visit("#/briefing")
-	b.sees(".briefing", "2 possible pleas · 1 unread text")
+	b.sees(".briefing", "3 possible pleas · 1 unread text")
 	b.visit("#/find/q=dach")
-	b.sees("#view", "2 possible pleas", "1 text that crest cannot read")
+	b.sees("#view", "3 possible pleas", "1 text that crest cannot read")
 	b.click("#view a", "Search the calls")
-	b.sees("#view", unread.Text)
+	b.sees("#view", unread.Text, "still at the cloudlets: 1 possible plea")
 
-	b.click("#view a", "2 possible pleas")
+	b.click("#view a", "3 possible pleas")
+	b.sees("#view", "Still at the cloudlets: 1 possible plea")
 	b.until("[...document.querySelectorAll('.call .why')].map((n) => n.innerText).join() === 'Chance of a plea: 8 of 9,Chance of a plea: 2 of 9'")
 	b.screenshot("possible-pleas.png")
 	b.click(".call button", "Acknowledge")
-	b.sees("#calls-count", "1 acknowledged · 1 possible plea")
+	b.sees("#calls-count", "1 acknowledged · 2 possible pleas")
 }
 
 func TestASilentDistrictsCallsAreUnknown(t *testing.T) {

@@ -47,6 +47,14 @@ const (
 	toldTable    = 'f' // hash of a cloudlet, n: the nth decision on one of its messages
 	postsTable   = 'P' // post: the cloudlet that has got a reply or a notice
 
+	stubsTable        = 'S' // a doubtful message's key: its stub
+	likeliestTable    = 'q' // chance, n: a waiting stub that may be a plea
+	sendersStubsTable = 's' // sender, n: any waiting stub
+	wantedTable       = 'Q' // hash of a cloudlet, n: a wanted stub
+	wantsTable        = 'A' // a log by n: the cloudlet of the nth wanted stub
+	creditTable       = 'K' // sender: how many more of their stubs are wanted at once
+	unfetchedTable    = 'F' // a cloudlet's ID: how many doubtful messages are still there
+
 	attemptsTable = 'k' // a decision's key: the entry that first had it
 	outcomesTable = 'e' // entry: what its decision did
 	changesTable  = 'u' // entry, row: the state that its decision replaced

@@ -86,6 +86,7 @@ type head struct {
 	NamesFrom time.Time
 	// Upgraded means that the journal began in an earlier format.
 	Upgraded bool
+	Doubts   doubts
 	Counts   Counts
 	Waiting  map[string]int
 }
@@ -118,6 +119,8 @@ type Register struct {
 	takingSince atomic.Pointer[time.Time]
 	// census is nil until somebody asks for the counts of districts.
 	census atomic.Pointer[census]
+	// unfetched keeps the last answer of Unfetched.
+	unfetched atomic.Pointer[Unfetched]
 	// leader is set while this hub collects the calls.
 	leader atomic.Pointer[Collector]
 
@@ -156,6 +159,7 @@ func (r *Register) open() (err error) {
 	}
 	r.memo = newMemo()
 	r.census.Store(nil)
+	r.unfetched.Store(nil)
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
 		_ = r.db.Close() // the first error says more

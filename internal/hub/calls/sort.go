@@ -84,6 +84,7 @@ func (s *sorter) take(e *call.Entry) {
 		}
 		s.setCursor(d.Producer, cursor, e)
 	}
+	s.takeDoubts(e)
 	s.settle()
 	for producer, n := range e.Waiting {
 		if s.head.Waiting[producer] = n; n == 0 {

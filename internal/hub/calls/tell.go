@@ -102,6 +102,9 @@ type follower struct {
 	// unsaved are the last of them, which have so many names.
 	unsaved      []*offer
 	unsavedNames int
+	// unasked has the cloudlets that may have to be asked for some of the first so many wants.
+	unasked map[string]bool
+	wants   uint64
 	// mustSearch means that some teller may lack a late caller. No search begins before searchAt.
 	mustSearch bool
 	searchAt   time.Time
@@ -123,6 +126,8 @@ type teller struct {
 	late     []*lateCaller
 	searched uint64
 	lateAt   time.Time
+	// asked is the last want that the cloudlet has been told of.
+	asked uint64
 	// news is yet to be sent, and would spare the cloudlet so many bits of names.
 	news   call.News
 	spares int
@@ -137,7 +142,7 @@ type offer struct {
 }
 
 func newFollower() *follower {
-	return &follower{wake: make(chan struct{}, 1), tellers: map[string]*teller{}, due: map[*teller]bool{}, watched: map[call.Writer][]*offer{}}
+	return &follower{wake: make(chan struct{}, 1), tellers: map[string]*teller{}, due: map[*teller]bool{}, unasked: map[string]bool{}, watched: map[call.Writer][]*offer{}}
 }
 
 func newTeller(cloudlet string, standing call.Standing, send func(*call.News)) *teller {
@@ -181,7 +186,7 @@ func (c *Collector) followCallers(ctx context.Context) {
 func (f *follower) idleFor(now time.Time) time.Duration {
 	idle := time.Duration(math.MaxInt64)
 	dueAt := func(at time.Time) { idle = min(idle, at.Sub(now)) }
-	if !f.callers.isLoaded() {
+	if !f.callers.isLoaded() || len(f.unasked) > 0 {
 		dueAt(now)
 	}
 	if len(f.open) > 0 && f.open[0].saved.Load() {
@@ -203,7 +208,7 @@ func (f *follower) idleFor(now time.Time) time.Duration {
 func (f *follower) turn(x index, now time.Time) {
 	at := x.storedHead()
 	if f.callers == nil {
-		f.seen = x.lastMark(callersTable)
+		f.seen, f.wants = x.lastMark(callersTable), at.Doubts.Wants
 		f.callers = newCallerFilter(f.seen)
 	}
 	f.callers.loadMore(x)
@@ -214,6 +219,7 @@ func (f *follower) turn(x index, now time.Time) {
 	}
 	f.bits = f.callers.bits(now, at.Counts.Open+at.Counts.Acknowledged)
 	f.takePosted(x, now)
+	f.askForWanted(x)
 	if f.mustSearch && !now.Before(f.searchAt) {
 		f.search(x, &at, now)
 	}
@@ -233,7 +239,7 @@ func (f *follower) takePosted(x index, now time.Time) {
 	f.mu.Unlock()
 	for _, o := range posted {
 		if t := o.from; f.tellers[t.cloudlet] != t && !t.ended.Load() {
-			f.tellers[t.cloudlet], t.linked, f.mustSearch = t, f.seen, true
+			f.tellers[t.cloudlet], t.linked, f.mustSearch, f.unasked[t.cloudlet] = t, f.seen, true, true
 		}
 		if o.at = now; o.Names != nil {
 			f.lookUp(x, o)
@@ -352,8 +358,8 @@ func (t *teller) tell(now time.Time, bits int) {
 	if t.news.Through, t.news.Bits = t.searched, bits; len(t.late) > 0 {
 		t.news.Through = t.late[0].mark - 1
 	}
-	if worthIt := len(t.news.Found)+len(t.news.Late) > 0 || t.spares >= 8*worthAPacket; worthIt && !t.ended.Load() {
+	if worthIt := len(t.news.Found)+len(t.news.Late)+len(t.news.Wanted) > 0 || t.spares >= 8*worthAPacket; worthIt && !t.ended.Load() {
 		t.send(&t.news)
-		t.news.Found, t.news.Late, t.spares = nil, nil, 0
+		t.news.Found, t.news.Late, t.news.Wanted, t.spares = nil, nil, nil, 0
 	}
 }

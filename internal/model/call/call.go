@@ -250,6 +250,7 @@ type Mark struct {
 // Batch is some calls, and what they do to their cloudlet's Cursor.
 type Batch struct {
 	Calls []Call `json:"calls,omitempty"`
+	Stubs Stubs  `json:"stubs,omitempty"`
 	// Through is where no call waits any longer, once this batch is committed.
 	Through Mark `json:"through"`
 	// Done lists, rising, the batch's reports after Through. They belong to the log that has Top.

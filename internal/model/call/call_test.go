@@ -46,9 +46,10 @@ func FuzzMessages(f *testing.F) {
 	batch.Calls[2].WasLate, batch.Calls[2].OldJudgements = true, OldJudgements{true, true, true, true, true, true, true, true, true}
 	batch.Calls = append(batch.Calls, ofBoot(9))
 	batch.Calls[len(batch.Calls)-1].Kind, batch.Calls[len(batch.Calls)-1].PleaChance = DoubtfulKind, 4
+	batch.Stubs = Stubs{{Origin: ofBoot(5).Origin, Sender: 3, Corrects: 4, PleaChance: 9}, {Origin: ofBoot(5).Origin, Lost: true}}
 	cursor.Advance(batch)
 	frame := &Frame{&Standing{7, cursor.OldBefore}, batch, &Names{[]Writer{0, 9, 1<<20 - 1}, 20, cursor.OldBefore.Truncate(time.Minute)}, true}
-	news := &News{1, []Caller{{2, time.Unix(3, 0), false}}, []Caller{{4, time.Unix(5, 0), true}}, 6, 7, 20}
+	news := &News{1, []Caller{{2, time.Unix(3, 0), false}}, []Caller{{4, time.Unix(5, 0), true}}, 6, 7, 20, []report.OriginID{ofBoot(2).Origin}}
 	if got, err := DecodeNews(news.Encode()); err != nil || !reflect.DeepEqual(got, news) {
 		f.Fatalf("got %+v (%v)", got, err)
 	}

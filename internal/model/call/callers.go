@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"crest/internal/base/wire"
+	"crest/internal/model/report"
 )
 
 const (
@@ -53,6 +54,8 @@ type News struct {
 	Done uint64
 	// Bits is how long a name must be, among so many callers.
 	Bits int
+	// Wanted asks for the messages that some Stubs stand for.
+	Wanted []report.OriginID
 }
 
 // Encode returns the news as a note.
@@ -62,7 +65,9 @@ func (n *News) Encode() []byte {
 		w.Uint(number)
 	}
 	WriteCallers(&w, n.Found)
-	WriteCallers(&w, n.Late)
+	if WriteCallers(&w, n.Late); len(n.Wanted) > 0 {
+		WriteOrigins(&w, n.Wanted, report.OriginID{})
+	}
 	return w
 }
 
@@ -70,6 +75,9 @@ func (n *News) Encode() []byte {
 func DecodeNews(data []byte) (*News, error) {
 	r := wire.NewReader(data)
 	n := &News{Confirmed: r.Uint(), Through: r.Uint(), Done: r.Uint(), Bits: int(r.UintUpTo(MostBits)), Found: ReadCallers(r), Late: ReadCallers(r)}
+	if r.More() {
+		n.Wanted = ReadOrigins(r, report.OriginID{})
+	}
 	return n, r.End()
 }
 

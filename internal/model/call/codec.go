@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/base/squeeze"
 	"crest/internal/base/wire"
+	"crest/internal/model/report"
 )
 
 // These are many times what a cloudlet puts in one batch.
@@ -30,6 +31,7 @@ const (
 	asksConfirm
 	hasStanding
 	isParted
+	hasStubs
 )
 
 // Codec is one end of a stream. Each frame is written against those before it,
@@ -38,6 +40,7 @@ type Codec struct {
 	// model is nil until there is a batch.
 	model        *squeeze.Model
 	last         Call
+	lastStub     report.OriginID
 	through, top Mark
 	minute       int64
 }
@@ -46,7 +49,7 @@ type Codec struct {
 func (c *Codec) Encode(f *Frame) []byte {
 	var head, w wire.Writer
 	b := cmp.Or(f.Batch, &Batch{Through: c.through, Top: c.top})
-	head.Uint(bitsOf(f.Batch != nil, b.Through != c.through, len(b.Done) > 0, b.Top != c.top, f.Names != nil, f.Confirm, f.Standing != nil, b.Parted))
+	head.Uint(bitsOf(f.Batch != nil, b.Through != c.through, len(b.Done) > 0, b.Top != c.top, f.Names != nil, f.Confirm, f.Standing != nil, b.Parted, len(b.Stubs) > 0))
 	if f.Standing != nil {
 		w.Uint(f.Standing.Through)
 		w.Int(milliOf(f.Standing.DoneUntil))
@@ -71,6 +74,10 @@ func (c *Codec) writeBatch(w *wire.Writer, b *Batch) []byte {
 	if c.writeMark(w, b.Top, &c.top); len(b.Done) > 0 {
 		writeRising(w, b.Done)
 	}
+	if len(b.Stubs) > 0 {
+		b.Stubs.write(w, c.lastStub)
+		c.lastStub = b.Stubs[len(b.Stubs)-1].Origin
+	}
 	packed, _ := m.End() // only reading fails
 	return packed
 }
@@ -78,7 +85,7 @@ func (c *Codec) writeBatch(w *wire.Writer, b *Batch) []byte {
 // Decode is the reverse of Encode.
 func (c *Codec) Decode(data []byte) (*Frame, error) {
 	r := wire.NewReader(data)
-	flags := r.UintUpTo(2*isParted - 1)
+	flags := r.UintUpTo(2*hasStubs - 1)
 	f := &Frame{Confirm: flags&asksConfirm != 0}
 	if flags&hasBatch != 0 {
 		c.squeezer().BeginReading(r.Bytes(), maxTexts)
@@ -104,6 +111,11 @@ func (c *Codec) readBatch(r *wire.Reader, flags uint64) *Batch {
 	b.Through, b.Top = c.readMark(r, flags&hasThrough != 0, &c.through), c.readMark(r, flags&hasTop != 0, &c.top)
 	if flags&hasDone != 0 {
 		b.Done = readRising(r)
+	}
+	if flags&hasStubs != 0 {
+		if b.Stubs = readStubs(r, c.lastStub); len(b.Stubs) > 0 {
+			c.lastStub = b.Stubs[len(b.Stubs)-1].Origin
+		}
 	}
 	if _, err := c.model.End(); err != nil || left > 0 {
 		r.Fail()

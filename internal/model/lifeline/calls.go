@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"crest/internal/model/call"
+	"crest/internal/model/report"
 )
 
 // Between two dialects, dispatch.Calls speaks in the forms that the ledger stores, which every later release must read anyway.
@@ -42,6 +43,8 @@ type News struct {
 	Through   uint64        `json:"through,omitempty"`
 	Done      uint64        `json:"done,omitempty"`
 	Bits      int           `json:"bits,omitempty"`
+
+	Wanted []report.OriginID `json:"wanted,omitempty"`
 }
 
 // Calls is a batch of life-safety calls.

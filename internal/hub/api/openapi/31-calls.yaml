@@ -5,8 +5,9 @@
       x-role: viewer
       parameters:
         - &states {name: state, in: query, description: "States with commas between, or `all`. By default `open,acknowledged`.", schema: *string}
-        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones. Unread and doubtful rows are searched too.", schema: *string}
-        - &callKind {name: kind, in: query, description: "A kind of the rules, or `unread`, or `doubtful`. The last lists open messages that are no call and may be pleas, the likeliest first.", schema: *string}
+        - &callWords {name: q, in: query, description: "For a commander, only those whose texts, contacts, owner or ID have all these words. A word of four letters or more also finds longer ones. Unread and doubtful rows are searched too, but for the `unfetched`.", schema: *string}
+        - &callKind {name: kind, in: query, description: "A kind of the rules, or `unread`, or `doubtful`. The last lists open messages that are no call and may be pleas, the likeliest first. It fetches their texts from the cloudlets.", schema: *string}
+        - &callsWait {name: wait, in: query, description: "How many seconds `kind=doubtful` waits for those texts: 6 by default, and at most 60.", schema: *integer}
         - &callEvent {name: event, in: query, description: "An event's ID. A page may then be short, and still have a `next`.", schema: *string}
         - &callDistrict {name: district, in: query, description: "Only those in that district, or nearest to it. One without a position lies at its cloudlet.", schema: *string}
         - &area {name: bbox, in: query, description: "For a commander, only those in west,south,east,north. One without a position lies at its cloudlet. A page may then be short, and still have a `next`.", schema: *string}
@@ -56,7 +57,7 @@
     get:
       summary: All of those calls as CSV
       x-role: feed
-      parameters: &exported [*states, *callWords, *callKind, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each scene., content: {text/csv: {}}}
         default: *error

@@ -15,6 +15,7 @@
             flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
             unread: {type: integer, description: "Further open rows, of texts in a language that crest cannot read. Only `kind=unread` lists them."}
             doubtful: {type: integer, description: "Messages that are no call and may be pleas. Only `kind=doubtful` lists them."}
+            unfetched: {type: integer, description: "Those of them whose texts are still at their cloudlets."}
             acknowledged: *integer
             closed: *integer
             calls: {type: integer, description: The reports behind all scenes.}

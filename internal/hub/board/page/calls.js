@@ -10,7 +10,7 @@ import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
 import { decideOnAll, sightOf, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
 import { showFilters } from "./sift.js";
-import { cloudletsAway, pleasWarning } from "./tally.js";
+import { cloudletsAway, pleasWarning, possiblePleas } from "./tally.js";
 import { clock, cloudletName, count, districtName, duration, messageOf, navigation, position } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
@@ -48,7 +48,7 @@ export async function callsView(board, argument) {
     throw error;
   });
   showFilters(board, asked, page.calls, address);
-  const { open, flood, acknowledged, closed } = page.counts;
+  const { open, flood, acknowledged, closed, unfetched = 0 } = page.counts;
   /** @type {[string, string][]} */
   const tabs = [["", "All not closed"], ["open", `${open.toLocaleString()} open`], ["acknowledged", `${acknowledged.toLocaleString()} acknowledged`], ["closed", `${closed.toLocaleString()} closed`]];
   const heading = card(ofDoubts ? "Possible pleas" : "Life-safety calls",
@@ -63,6 +63,8 @@ export async function callsView(board, argument) {
     !!page.counts.partial && make("p", "notice", board.provisional ? "Some calls are not here yet, since this node is still reading them." : "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
     pleasWarning(page.counts, filters.kind),
+    unfetched > 0 && ofDoubts && make("p", "hint", `Still at the cloudlets: ${possiblePleas(unfetched)}. The texts come as you work through this list, once their cloudlets can be reached.`),
+    unfetched > 0 && !ofDoubts && !!filters.q && make("p", "warning", `This search leaves out the texts that are still at the cloudlets: ${possiblePleas(unfetched)}. `, link(address({ kind: "doubtful" }), "Fetch and search them")),
     ...unheard(board, page.waiting),
   );
   heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"),

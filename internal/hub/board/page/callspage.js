@@ -6,6 +6,8 @@ const mostUrgent = "state=open%2Cacknowledged&order=urgent&after=";
 // Another page that had not changed is asked for again after quietMs, if any call has. Each is after a minute, for the sake of its waits.
 const quietMs = 4000;
 const longestMs = 60_000;
+// Texts that take longer than this to come from their cloudlets show as changes of the list.
+const textsWaitS = 1;
 const mostPrinted = 5000;
 
 /** @type {{query: string, setting: string, status?: Pulse, at: number, changed: boolean, page: CallsPage} | undefined} */
@@ -18,7 +20,8 @@ let last;
  */
 export async function fetchCalls({ hub, status, latest, asks }, parameters) {
   const [query, at, kept] = [String(parameters), performance.now(), last];
-  const setting = String([asks, status?.hub, latest?.epoch, latest?.revision, !!status?.calls.waiting, status?.calls.partial]);
+  const ofDoubts = parameters.get("kind") === "doubtful";
+  const setting = String([asks, status?.hub, latest?.epoch, latest?.revision, !!status?.calls.waiting, status?.calls.partial, ofDoubts && status?.calls.unfetched]);
   if (status && kept?.query === query && kept.setting === setting && at - kept.at < longestMs) {
     const [now, then, isDue] = [status.calls, kept.status?.calls, kept.changed || at - kept.at > quietMs];
     const isDigested = query === mostUrgent && !status.holder.districts?.length; // the digest is of the whole region's first page
@@ -26,7 +29,7 @@ export async function fetchCalls({ hub, status, latest, asks }, parameters) {
     if (!mayDiffer && !(isDue && now.waiting !== then?.waiting)) return now.version >= kept.page.counts.version ? { ...kept.page, counts: now } : kept.page;
   }
   /** @type {Omit<CallsPage, "calls"> & {calls: (Call | string)[] | null}} */
-  const reply = await hub.get(`/v1/calls?${query}&limit=${pageSize}&have=${kept?.page.edition ?? ""}`);
+  const reply = await hub.get(`/v1/calls?${query}&limit=${pageSize}&have=${kept?.page.edition ?? ""}${ofDoubts ? `&wait=${textsWaitS}` : ""}`);
   const had = kept?.page.calls ?? [];
   const page = { ...reply, calls: reply.calls?.flatMap((c) => (typeof c === "string" ? had.filter(({ id }) => id === c) : c)) ?? had };
   if (!last || last.at <= at) last = { query, setting, status, at, changed: !!reply.calls, page };

@@ -1,0 +1,380 @@
+package calls
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
+	"crest/internal/model/call"
+	"crest/internal/model/report"
+)
+
+// Of a busy cloudlet's less likely doubtful messages, the hubs first get only a stub, which waits in the index. A reader of the list commits an entry that
+// makes the likeliest stubs wanted. The leader asks their cloudlets for those, and each comes as a message, which ends its stub.
+//
+// One message of a sender's may need the others, such as an address. So once a sender's message is wanted, or their call has
+// come, their next sendersCredit stubs are wanted too.
+
+const (
+	sendersCredit = 16
+	// One note asks for at most mostAsked messages.
+	mostAsked = 200
+	// For comingFor after a message is wanted, no other is fetched in its place.
+	comingFor = time.Minute
+)
+
+type stubState uint8
+
+const (
+	// stubEnded is that of a message that has come, or was replaced before anybody wanted it.
+	stubEnded stubState = iota
+	stubWaiting
+	stubWanted
+)
+
+// stub is a call.Stub as the index keeps it, under its message's key.
+type stub struct {
+	State    stubState
+	Origin   report.OriginID
+	Producer string
+	// Sender is the message's own key if it names no device. Number counts the stubs up to it, and Want the wanted ones.
+	Sender, Number, Want uint64
+	PleaChance           uint8
+	// WantedAt is a Unix millisecond.
+	WantedAt uint64
+}
+
+func (st *stub) code(c coder) {
+	if numbers(c, &st.State); st.State == stubEnded {
+		return
+	}
+	if c.r != nil {
+		st.Origin = report.ReadOriginID(c.r)
+	} else {
+		st.Origin.Write(c.w)
+	}
+	texts(c, &st.Producer)
+	numbers(c, &st.Sender, &st.Number, &st.Want, &st.WantedAt)
+	numbers(c, &st.PleaChance)
+}
+
+// listKey sorts the likeliest first, and then the oldest.
+func (st *stub) listKey() []byte {
+	return key(likeliestTable, uint64(call.MostPleaChance-st.PleaChance), st.Number)
+}
+
+// doubts is the stubs' part of the head.
+type doubts struct {
+	// Stubs and Wants count all that there have been, and Changes the changes of any cloudlet's count.
+	Stubs, Wants, Changes uint64
+}
+
+func (x index) stub(messageKey uint64) (st stub, known bool) {
+	return st, x.load(key(stubsTable, messageKey), st.code)
+}
+
+// setStub replaces what the index has of a stub.
+func (s *sorter) setStub(messageKey uint64, was, next stub) {
+	s.listStub(&was, -1)
+	s.listStub(&next, 1)
+	s.store(key(stubsTable, messageKey), next.code)
+}
+
+// listStub puts a stub in the tables of its state if by is 1, and takes it out if by is -1.
+func (s *sorter) listStub(st *stub, by int) {
+	set := func(k []byte) {
+		if by > 0 {
+			s.store(k, st.code)
+		} else {
+			s.put(k, nil)
+		}
+	}
+	switch st.State {
+	case stubEnded:
+		return
+	case stubWanted:
+		set(key(wantedTable, hashOf(st.Producer), st.Want))
+	case stubWaiting:
+		if set(key(sendersStubsTable, st.Sender, st.Number)); st.PleaChance > 0 {
+			set(st.listKey())
+		}
+	}
+	if st.PleaChance > 0 {
+		s.addToNumber(append(key(unfetchedTable), st.Producer...), by)
+		s.head.Doubts.Changes++
+	}
+}
+
+// number reads a value that is one number.
+func (x index) number(k []byte) (n int, known bool) {
+	return n, x.load(k, func(c coder) { numbers(c, &n) })
+}
+
+func (x index) setNumber(k []byte, n int) { x.store(k, func(c coder) { numbers(c, &n) }) }
+
+func (x index) addToNumber(k []byte, by int) {
+	n, _ := x.number(k)
+	x.setNumber(k, n+by)
+}
+
+// takeDoubts follows the rest of an entry.
+func (s *sorter) takeDoubts(e *call.Entry) {
+	for i := range e.Deliveries {
+		d := &e.Deliveries[i]
+		for _, sent := range d.Stubs {
+			s.addStub(d.Producer, sent)
+		}
+		for i := range d.Calls {
+			s.noteArrival(&d.Calls[i])
+		}
+	}
+	for _, messageKey := range e.Wanted {
+		s.wantWithSender(messageKey)
+	}
+	// Somebody has decided on these at a node that was cut off.
+	for _, q := range e.Quotes {
+		s.wantWithSender(q.Key)
+	}
+	if e.Decision != nil && e.Decision.Head != nil {
+		s.wantWithSender(e.Decision.Head.Key)
+	}
+}
+
+// addStub may get a stub again, and from a carrier too. The cloudlet that has sent it last is asked for the message.
+func (s *sorter) addStub(producer string, sent call.Stub) {
+	messageKey := call.KeyOf(sent.Origin)
+	was, known := s.stub(messageKey)
+	m := s.message(messageKey)
+	switch {
+	case sent.Lost && was.Producer == producer:
+		s.listStub(&was, -1)
+		s.put(key(stubsTable, messageKey), nil)
+		return
+	case sent.Lost, known && (was.State == stubEnded || was.Producer == producer), m.hasCome() && !m.Quoted:
+		return
+	}
+	s.head.Doubts.Stubs++
+	next := stub{State: stubWaiting, Origin: sent.Origin, Producer: producer, Sender: sent.Sender, Number: s.head.Doubts.Stubs, PleaChance: sent.PleaChance}
+	if next.Sender == 0 {
+		next.Sender = messageKey
+	}
+	s.setStub(messageKey, was, next)
+	isAwaited := was.State == stubWanted || m.hasCome() || m.Awaited
+	if correctsKnown := sent.Corrects != 0 && !s.replaceStub(sent.Corrects); isAwaited || correctsKnown || s.spendCredit(next.Sender) {
+		s.want(messageKey)
+	}
+}
+
+// replaceStub ends the stub of a message that has been answered or taken back, also if the stub is yet to come. It returns false
+// if the hubs have that message or want it, so that they need the correction too.
+func (s *sorter) replaceStub(messageKey uint64) bool {
+	was, _ := s.stub(messageKey)
+	if was.State == stubWanted || s.message(messageKey).hasCome() {
+		return false
+	}
+	s.setStub(messageKey, was, stub{})
+	return true
+}
+
+// noteArrival ends a message's stub. Any message but a doubtful one makes its sender's stubs wanted.
+func (s *sorter) noteArrival(c *call.Call) {
+	end := func(messageKey uint64) {
+		if was, _ := s.stub(messageKey); was.State != stubEnded {
+			s.setStub(messageKey, was, stub{})
+		}
+	}
+	was, hadStub := s.stub(c.Key)
+	mayBeAnswered := hadStub && was.State == stubEnded // It has been read again, and its answer may be only a stub.
+	end(c.Key)
+	for _, origin := range c.Witnesses() {
+		end(call.KeyOf(origin))
+	}
+	if leavesItStanding := c.Says == call.Danger || c.Says == call.FollowUp && !c.DeniesDanger; c.Corrects != 0 && leavesItStanding {
+		s.wantWithSender(c.Corrects)
+	} else if c.Corrects != 0 {
+		s.replaceStub(c.Corrects)
+	}
+	if sender := call.SenderKey(c.Reporter); sender != 0 && (c.Kind != call.DoubtfulKind || mayBeAnswered) {
+		if _, hasStubs := s.number(key(creditTable, sender)); hasStubs {
+			s.wantSender(sender)
+		}
+	}
+}
+
+// spendCredit reports whether a sender's next stub is wanted.
+func (s *sorter) spendCredit(sender uint64) bool {
+	credit, known := s.number(key(creditTable, sender))
+	if hasWritten := !known && len(s.thread(sender).Keys) > 0; hasWritten {
+		credit = sendersCredit
+	}
+	s.setNumber(key(creditTable, sender), max(credit-1, 0))
+	return credit > 0
+}
+
+// want has a waiting stub's cloudlet asked for the message.
+func (s *sorter) want(messageKey uint64) {
+	if was, _ := s.stub(messageKey); was.State == stubWaiting {
+		s.head.Doubts.Wants++
+		s.log(wantsTable, s.head.Doubts.Wants, func(c coder) { texts(c, &was.Producer) })
+		next := was
+		next.State, next.Want, next.WantedAt = stubWanted, s.head.Doubts.Wants, s.head.Mark
+		s.setStub(messageKey, was, next)
+	}
+}
+
+func (s *sorter) wantWithSender(messageKey uint64) {
+	if st, _ := s.stub(messageKey); st.State == stubWaiting {
+		s.want(messageKey)
+		s.wantSender(st.Sender)
+	}
+}
+
+// wantSender renews a sender's credit, and spends it on their newest stubs.
+func (s *sorter) wantSender(sender uint64) {
+	var newest []uint64
+	for stored := range s.scan(key(sendersStubsTable, sender), nil, true) {
+		var st stub
+		decode(stored.Value(), st.code)
+		if newest = append(newest, call.KeyOf(st.Origin)); len(newest) == sendersCredit {
+			break
+		}
+	}
+	for _, messageKey := range slices.Backward(newest) {
+		s.want(messageKey)
+	}
+	s.setNumber(key(creditTable, sender), sendersCredit-len(newest))
+}
+
+// askForWanted adds to each teller's news the messages that its cloudlet has not been asked for on its stream.
+func (f *follower) askForWanted(x index) {
+	for n, cloudlet := range x.logAfter(wantsTable, f.wants) {
+		f.wants, f.unasked[wire.NewReader(cloudlet).Text()] = n, true
+	}
+	for cloudlet := range f.unasked {
+		t := f.tellers[cloudlet]
+		if t == nil || t.addWanted(x) {
+			delete(f.unasked, cloudlet)
+		}
+		if t != nil && len(t.news.Wanted) > 0 {
+			f.due[t] = true
+		}
+	}
+}
+
+// addWanted reports whether one note can ask for them all.
+func (t *teller) addWanted(x index) (all bool) {
+	cloudlet := hashOf(t.cloudlet)
+	for stored := range x.scan(key(wantedTable, cloudlet), key(wantedTable, cloudlet, t.asked+1), false) {
+		var st stub
+		decode(stored.Value(), st.code)
+		if t.news.Wanted, t.asked = append(t.news.Wanted, st.Origin), st.Want; len(t.news.Wanted) == mostAsked {
+			return false
+		}
+	}
+	return true
+}
+
+// Unfetched counts the doubtful messages whose texts are still at each cloudlet. It is never changed.
+type Unfetched struct {
+	At      map[string]int
+	changes uint64
+}
+
+// Unfetched returns the same pointer until a count changes.
+func (r *Register) Unfetched() *Unfetched {
+	shown := r.shown()
+	at, _ := shown.position()
+	if last := shown.unfetched.Load(); last != nil && last.changes == at.Doubts.Changes {
+		return last
+	}
+	now := &Unfetched{At: map[string]int{}}
+	err := r.viewOnce(func(x index) error {
+		x.getJSON(key(headTable), &at)
+		for stored := range x.scan(key(unfetchedTable), nil, false) {
+			var n int
+			if decode(stored.Value(), func(c coder) { numbers(c, &n) }); n > 0 {
+				now.At[string(stored.Key()[1:])] = n
+			}
+		}
+		return nil
+	})
+	if now.changes = at.Doubts.Changes; err == nil { // Otherwise the Counts are Partial.
+		shown.unfetched.Store(now)
+	}
+	return now
+}
+
+// FetchDoubtful gets the texts that belong on a page of doubtful messages, from the cloudlets that can be reached.
+// It returns once they have come, or ctx has ended. Those that come later show as changes of the list.
+func (r *Register) FetchDoubtful(ctx context.Context, q Query, isReachable func(producer string) bool) error {
+	for {
+		var coming, wanted []uint64
+		err := r.view(func(x index) (err error) { coming, wanted, err = x.lackedBy(q, isReachable); return err })
+		if err == nil && len(wanted) > 0 {
+			_, err = r.journal.AddCalls(&call.Entry{At: q.Now.UTC(), Wanted: wanted})
+		}
+		if coming = append(coming, wanted...); err != nil || len(coming) == 0 {
+			return err
+		}
+		for !r.haveCome(coming) {
+			if !sleep.For(ctx, 20*time.Millisecond) {
+				return nil
+			}
+		}
+	}
+}
+
+// lackedBy returns the keys of the likeliest stubs that would come before the row that follows a page: those that are on
+// their way, and those that wait. Of two equally likely messages, the one that is fetched later is listed later.
+func (x index) lackedBy(q Query, isReachable func(producer string) bool) (coming, waiting []uint64, _ error) {
+	q.Limit++
+	rows, _, err := x.page(&q)
+	if err != nil {
+		return nil, nil, err
+	}
+	least, most := uint8(0), q.Limit-len(rows)
+	if len(rows) == q.Limit {
+		least, most = rows[len(rows)-1].PleaChance, q.Limit
+	}
+	where := Query{Box: q.Box, Site: q.Site, Districts: q.Districts, Rules: q.Rules}
+	belongs := func(st *stub) bool {
+		return st.PleaChance > least && where.keeps(&listing{Producer: st.Producer}) && isReachable(st.Producer)
+	}
+	for st := range x.stubsIn(wantedTable) {
+		if len(coming) < most && q.Now.Sub(timeOfMark(st.WantedAt)) < comingFor && belongs(st) {
+			coming = append(coming, call.KeyOf(st.Origin))
+		}
+	}
+	for st := range x.stubsIn(likeliestTable) {
+		if st.PleaChance <= least || len(coming)+len(waiting) == most {
+			break
+		} else if belongs(st) {
+			waiting = append(waiting, call.KeyOf(st.Origin))
+		}
+	}
+	return coming, waiting, nil
+}
+
+// stubsIn goes through the first mostScanned stubs of a table.
+func (x index) stubsIn(table byte) iter.Seq[*stub] {
+	return func(yield func(*stub) bool) {
+		st, work := &stub{}, 0
+		for stored := range x.scan(key(table), nil, false) {
+			decode(stored.Value(), st.code)
+			if work++; work > mostScanned || !yield(st) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Register) haveCome(messageKeys []uint64) (all bool) {
+	err := r.viewOnce(func(x index) error {
+		all = !slices.ContainsFunc(messageKeys, func(k uint64) bool { st, _ := x.stub(k); return st.State != stubEnded })
+		return nil
+	})
+	return all && err == nil
+}
