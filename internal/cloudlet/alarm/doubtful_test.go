@@ -75,7 +75,11 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 				if readsMeanwhile && f.dice.IntN(6) == 0 {
 					reading.Go(func() { f.readDoubtful("", 2) })
 				}
-				time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond)
+				if time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond); !isBusy { // The share goes by the logs' clocks, which do not follow virtual time.
+					for _, s := range f.sites {
+						must(0, s.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
+					}
+				}
 			}
 			for n := range 30 {
 				s, sender, text := f.sites[f.dice.IntN(len(f.sites))], fmt.Sprint("phone-", n), texts[f.dice.IntN(len(texts))]
