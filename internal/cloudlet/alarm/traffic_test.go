@@ -2,12 +2,15 @@ package alarm
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"maps"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +33,7 @@ var (
 	trafficCloudlets = flag.Int("traffic-cloudlets", 2, "how many cloudlets replay it")
 	trafficEpochs    = flag.Int("traffic-epochs", 1, "how many epochs are measured")
 	trafficWarmUp    = flag.Int("traffic-warm-up", 0, "how many epochs go before those")
+	trafficJournal   = flag.String("traffic-journal", "", "a file for the journal, as JSON, which calls.BenchmarkAJournal reads")
 	trafficSeed      = flag.Uint64("traffic-seed", 1, "the seed of the workload and of the losses")
 )
 
@@ -55,12 +59,9 @@ func TestAWorkloadsCallsArriveInTime(t *testing.T) {
 		time.Sleep(o.Epoch)
 		began, warmUp := time.Now(), time.Duration(*trafficWarmUp)*o.Epoch
 		time.AfterFunc(warmUp, f.meter.reset)
-		owed := 0
 		for _, r := range reports {
 			time.Sleep(time.Until(began.Add(r.Received.Sub(o.Start))))
-			if f.save(r.Producer, r.Report) {
-				owed++
-			}
+			f.save(r.Producer, r.Report)
 		}
 		time.Sleep(time.Until(began.Add(o.Duration)))
 		counted := f.meter.read()
@@ -68,21 +69,56 @@ func TestAWorkloadsCallsArriveInTime(t *testing.T) {
 		for _, name := range slices.Sorted(maps.Keys(counted)) {
 			t.Logf("%-28s %9.1f", name, float64(counted[name])/float64(o.Cloudlets**trafficEpochs))
 		}
-		got := 0
+		if *trafficJournal != "" {
+			must(0, os.WriteFile(*trafficJournal, must(json.Marshal(f.journal.entries)), 0o600))
+		}
 		for class, waits := range f.waits() {
 			limit := map[string]time.Duration{"grave": 5 * time.Second, "call": 30 * time.Second}[class]
 			p99 := waits[len(waits)*99/100]
-			if t.Logf("%-12s %6d: median %v, p99 %v, worst %v", class, len(waits), waits[len(waits)/2], p99, waits[len(waits)-1]); limit > 0 {
-				got += len(waits)
-			}
+			t.Logf("%-12s %6d: median %v, p99 %v, worst %v", class, len(waits), waits[len(waits)/2], p99, waits[len(waits)-1])
 			if limit > 0 && p99 > limit {
 				t.Errorf("the p99 of a %s is over %v", class, limit)
 			}
 		}
-		if got != owed {
-			t.Errorf("%d of %d calls have come", got, owed)
+		if lacking := f.lacking(); len(lacking) > 0 {
+			t.Errorf("these calls have not come: %+v", lacking)
 		}
 	})
+}
+
+// A cloudlet returns from a cut with a backlog of pleas. With -v it prints how long they take.
+func TestABacklogDrainsAtTheRateOfItsLink(t *testing.T) {
+	o := generate.Daily()
+	o.Cloudlets, o.ReportsPerHour = 1, 18_000
+	reports := slices.Collect(must(generate.New(o)).Reports())
+	for _, c := range []struct {
+		kbps   float64
+		budget int64
+		pleas  int
+		within time.Duration
+	}{{64, 12_000, 750, 60 * time.Minute}, {22, 660_000, 3000, 5 * time.Minute}, {64, 1_920_000, 3000, 2 * time.Minute}, {512, 15_360_000, 3000, 10 * time.Second}} {
+		uplink := config.Uplink{Kbps: c.kbps, BudgetBytes: c.budget}
+		synctest.Test(t, func(t *testing.T) {
+			f := newLinkedFleet(t, map[string]config.Uplink{"p0": uplink})
+			f.isCut.Store(true)
+			for _, r := range reports {
+				if len(f.owed) < c.pleas && f.alarms["p0"].reader().read(store.Saved{Report: r.Report}).Danger {
+					f.save("p0", r.Report)
+				}
+			}
+			for f.isCut.Store(false); f.journal.CallEntries() == 0; {
+				time.Sleep(100 * time.Millisecond)
+			}
+			began := time.Now()
+			for f.meter.reset(); len(f.lacking()) > 0 && time.Since(began) < 2*c.within; {
+				time.Sleep(100 * time.Millisecond)
+			}
+			took := time.Since(began)
+			if t.Logf("%.0f kbps and %d bytes an epoch: %d calls in %v; %v", uplink.Kbps, uplink.BudgetBytes, c.pleas, took, f.meter.read()); took > c.within {
+				t.Error("that is over", c.within)
+			}
+		})
+	}
 }
 
 // meter counts bytes and packets by name.
@@ -116,10 +152,15 @@ type linkedFleet struct {
 	journal *journal
 	alarms  map[string]*Alarm
 	sockets sync.Map
+	// owed has the calls that the first so many entries lack.
+	owed    map[report.OriginID]report.Report
+	checked uint64
+	isCut   atomic.Bool
 }
 
 func newLinkedFleet(t *testing.T, uplinks map[string]config.Uplink) *linkedFleet {
 	f := &linkedFleet{T: t, meter: &meter{counts: map[string]int{}}, journal: &journal{changed: make(chan struct{})}, alarms: map[string]*Alarm{}}
+	f.owed = map[report.OriginID]report.Report{}
 	ctx, stop := context.WithCancel(t.Context())
 	dir, newest := t.TempDir(), rules.Default()
 	epoch, hubKey := newest.Settings.Epoch(), must(link.NewKey(filepath.Join(dir, "hub.key")))
@@ -163,13 +204,29 @@ func newLinkedFleet(t *testing.T, uplinks map[string]config.Uplink) *linkedFleet
 	return f
 }
 
-// save reports whether a report is a call.
-func (f *linkedFleet) save(producer string, r report.Report) bool {
+func (f *linkedFleet) save(producer string, r report.Report) {
 	a := f.alarms[producer]
 	must(0, a.Log.SetClock(time.Now(), time.Now(), time.Millisecond)) // A log's clock does not follow virtual time.
-	seq, repeated, err := a.Log.Save(f.Context(), &r, nil)
 	f.meter.add("reports", 1)
-	return err == nil && !repeated && a.reader().read(must(a.Log.Get(seq))).Danger
+	if seq, _, err := a.Log.Save(f.Context(), &r, nil); err == nil {
+		if got := a.reader().read(must(a.Log.Get(seq))); got.Danger {
+			f.owed[got.Report.Origin.ID] = got.Report
+		}
+	}
+}
+
+// lacking returns the calls that are saved and not committed.
+func (f *linkedFleet) lacking() map[report.OriginID]report.Report {
+	for ; f.checked < f.journal.CallEntries(); f.checked++ {
+		for _, d := range must(f.journal.CallEntry(f.checked + 1)).Deliveries {
+			for _, c := range d.Calls {
+				for _, origin := range append(c.Witnesses(), c.Origin) {
+					delete(f.owed, origin)
+				}
+			}
+		}
+	}
+	return f.owed
 }
 
 // waits returns, for each class of message, the sorted times from its receipt to its commit.
@@ -268,7 +325,7 @@ func (f *linkedFleet) open(port int, up, down *netem.Wire) *socket {
 func (s *socket) WriteTo(data []byte, to net.Addr) (int, error) {
 	found, _ := s.fleet.sockets.Load(to.(*net.UDPAddr).Port)
 	peer, there := found.(*socket)
-	if !there {
+	if !there || s.fleet.isCut.Load() {
 		return len(data), nil
 	}
 	cloudlet, wire, way := s, s.up, "up"
