@@ -55,6 +55,7 @@ links in virtual time. Computing takes no time, and faults.json is not applied.`
 	f.DurationVar(&sources.Epoch, "epoch", 5*time.Minute, "length of an epoch")
 	f.StringVar(&sources.Window, "window", "6", "epochs that a report counts for")
 	f.IntVar(&sources.K, "k", 25, "length of a ranking")
+	f.IntVar(&sources.DistrictK, "district-k", 0, "length of a ranking for each district of the workload")
 	f.IntVar(&o.Warmup, "warmup", 6, "epochs that are checked but not measured")
 	f.IntVar(&o.Replays, "replays", 600, "epochs that are timed, by going round the measured ones")
 	f.Float64SliceVar(&losses, "loss", nil, "fractions of packets lost each way, in place of the fleet's own")

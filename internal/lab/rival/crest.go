@@ -70,7 +70,7 @@ func (r *recorder) turn() error {
 		r.scripts = append(r.scripts, script{})
 		// What the hub says on publishing opens the next epoch's script.
 		next := &r.scripts[len(r.scripts)-1]
-		return cmp.Or(e.checkRanking(proposal.Ranking), r.playRound(e, next, r.hub.Outbox(r.now), r.settings.Epoch()))
+		return cmp.Or(e.checkRanking(proposal.Ranking, proposal.Districts), r.playRound(e, next, r.hub.Outbox(r.now), r.settings.Epoch()))
 	}
 	if questions := r.hub.Outbox(r.now); len(questions) > 0 {
 		return r.playRound(e, s, questions, 0)

@@ -1,15 +1,20 @@
 package rival
 
 import (
+	"cmp"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"crest/internal/lab/sim"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/step/tally"
+	"crest/internal/workload"
+	"crest/internal/workload/generate"
 )
 
 // randomOptions has steep, flat or tied scores, weighted kinds and repeating reporters.
@@ -48,6 +53,39 @@ func TestAWrongRankingIsCaught(t *testing.T) {
 		if _, err := m.play(on); err == nil {
 			t.Errorf("%s agrees with a wrong score", m.name)
 		}
+	}
+}
+
+func TestEveryMethodRanksEachDistrict(t *testing.T) {
+	o := generate.Region(generate.Peak)
+	o.Cloudlets, o.Districts, o.ReportsPerHour, o.Duration, o.Dark = 12, 3, 2400, 15*time.Minute, 0
+	w, err := generate.New(o)
+	dir := t.TempDir()
+	if err = cmp.Or(err, w.WriteSetting(dir)); err != nil {
+		t.Fatal(err)
+	}
+	options := Options{Fleet: w.Fleet, Replays: 1}
+	sources := rules.Sources{Fleet: w.Fleet, Epoch: o.Epoch, Window: "6", K: 5, DistrictsFile: filepath.Join(dir, workload.DistrictsFile), DistrictK: 4}
+	if options.Rules, err = sources.Assemble(); err != nil {
+		t.Fatal(err)
+	}
+	for r := range w.Reports() {
+		options.Reports = append(options.Reports, r.Line)
+	}
+	on, err := newTrial(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	last := &on.epochs[len(on.epochs)-1].Districts[2].Events[3]
+	for _, m := range methods {
+		if _, err := m.play(on); err != nil {
+			t.Errorf("%s: %v", m.name, err)
+		}
+		last.Score++
+		if _, err := m.play(on); err == nil {
+			t.Errorf("%s agrees with a wrong score in a district", m.name)
+		}
+		last.Score--
 	}
 }
 

@@ -7,6 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"crest/internal/model/ranking"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
@@ -79,10 +82,29 @@ func (e *epoch) weight(k key) uint64 {
 	return e.guardWeight
 }
 
-// checkSums checks that a rival's totals give the centralized ranking, and the
-// exact weight of just those guards that reach its last score.
-func (e *epoch) checkSums(totals sums) error {
-	k, want := e.rules.Settings.K, e.Ranking.Events
+// homeOf returns a key's district, or catalog.NoHome.
+func homeOf(k key, q step.Quota) int {
+	if k < key(len(q.Homes)) {
+		return q.Homes[k]
+	}
+	return catalog.NoHome
+}
+
+// byDistrict gives each district the scores of its own events.
+func (s sums) byDistrict(q step.Quota) []sums {
+	own := make([]sums, q.Districts)
+	for k, score := range s {
+		if home := homeOf(k, q); home != catalog.NoHome {
+			if own[home] == nil {
+				own[home] = sums{}
+			}
+			own[home][k] = score
+		}
+	}
+	return own
+}
+
+func (e *epoch) checkTop(totals sums, k int, want []ranking.Event) error {
 	top := totals.top(k)
 	if len(top) != len(want) {
 		return fmt.Errorf("it ranks %d events, and the centralized computation %d", len(top), len(want))
@@ -90,6 +112,21 @@ func (e *epoch) checkSums(totals sums) error {
 	for i, event := range top {
 		if id := e.Scheme.Events[event].ID.String(); id != want[i].ID || totals[event] != want[i].Score {
 			return fmt.Errorf("rank %d is %s with %d, and centrally %s with %d", i+1, id, totals[event], want[i].ID, want[i].Score)
+		}
+	}
+	return nil
+}
+
+// checkSums checks that a rival's totals give the centralized ranking and each district's, and the
+// exact weight of just those guards that reach the whole ranking's last score.
+func (e *epoch) checkSums(totals sums) error {
+	k := e.rules.Settings.K
+	if err := e.checkTop(totals, k, e.Ranking.Events); err != nil {
+		return err
+	}
+	for d, own := range totals.byDistrict(e.districts) {
+		if err := e.checkTop(own, e.districts.K, e.Districts[d].Events); err != nil {
+			return fmt.Errorf("in the district %s, %w", e.Districts[d].ID, err)
 		}
 	}
 	if got := totals.heavyGuards(k); !maps.Equal(got, e.heavyGuards) {

@@ -37,7 +37,7 @@ func playText(t *trial) ([]script, error) {
 	for n, e := range t.epochs {
 		outcome, err := fold.Next(e.step)
 		if err == nil {
-			err = e.checkRanking(outcome.Ranking)
+			err = e.checkRanking(outcome.Ranking, outcome.Districts)
 		}
 		if err != nil {
 			return nil, err

@@ -6,6 +6,9 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 )
 
 func TestTPUTEqualsCounting(t *testing.T) {
@@ -19,12 +22,22 @@ func TestTPUTEqualsCounting(t *testing.T) {
 			totals.add(s)
 		}
 		k := rapid.IntRange(1, 6).Draw(t, "k")
+		districts := step.Quota{Districts: 3, K: rapid.IntRange(1, 3).Draw(t, "districts' k")}
+		if rapid.Bool().Draw(t, "has districts") {
+			districts.Homes = rapid.SliceOfN(rapid.SampledFrom([]int{catalog.NoHome, 0, 1, 2}), 21, 21).Draw(t, "homes")
+		}
 
-		run := runTPUT(local, 21, k, rapid.SampledFrom(alphas).Draw(t, "alpha"))
+		run := runTPUT(local, 21, k, districts, rapid.SampledFrom(alphas).Draw(t, "alpha"))
 		if run.err != nil || !slices.Equal(run.lower.top(k), totals.top(k)) || !maps.Equal(run.lower.heavyGuards(k), totals.heavyGuards(k)) {
 			t.Fatalf("got %v, %v; want the top of %v", run.lower, run.err, totals)
 		}
-		for _, event := range totals.top(k) {
+		ranked := totals.top(k)
+		for d, own := range totals.byDistrict(districts) {
+			if ranked = append(ranked, own.top(districts.K)...); !slices.Equal(run.lower.byDistrict(districts)[d].top(districts.K), own.top(districts.K)) {
+				t.Fatalf("got %v; want the top of %v in district %d", run.lower, own, d)
+			}
+		}
+		for _, event := range ranked {
 			if run.lower[event] != totals[event] {
 				t.Fatalf("event %d has %d, not %d", event, run.lower[event], totals[event])
 			}
@@ -40,7 +53,7 @@ func TestTPUTAsksOnlyForWhatCouldMatter(t *testing.T) {
 		{0: 10, 1: 33, 3: 60},
 		{0: 39, 4: 40, firstGuard: 34},
 	}
-	run := runTPUT(local, 5, 1, 100)
+	run := runTPUT(local, 5, 1, step.Quota{}, 100)
 	// Event 0 then has 139, and no other key can pass 60 + 2×33.
 	want := sums{0: 149, 1: 40, 3: 60, 4: 40, firstGuard: 34}
 	if !maps.Equal(run.lower, want) || run.script.pulled != 1 || len(run.script.rounds) != 3 {

@@ -18,6 +18,8 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/ops/netem"
+	"crest/internal/step"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
@@ -54,6 +56,8 @@ type epoch struct {
 	rules *rules.Rules
 	step  *ranking.Step
 
+	// districts is given to the rivals too. It has no homes unless districts are ranked.
+	districts   step.Quota
 	guardWeight uint64
 	// heavyGuards are those that reach the last ranked score.
 	heavyGuards sums
@@ -70,13 +74,13 @@ func newTrial(o Options) (*trial, error) {
 	}
 	first, last := t.span()
 	for number := first; number <= last; number++ {
-		step := &ranking.Step{Index: uint64(number - first + 1), Epoch: number, Revision: 1}
+		record := &ranking.Step{Index: uint64(number - first + 1), Epoch: number, Revision: 1}
 		for _, l := range t.logs {
-			step.Producers = append(step.Producers, ranking.StepProducer{
+			record.Producers = append(record.Producers, ranking.StepProducer{
 				ID: l.ID, BudgetBytes: l.uplink.BudgetBytes, Cuts: tally.CutsOf(o.Rules, number, l.cutAt),
 			})
 		}
-		t.epochs = append(t.epochs, &epoch{rules: o.Rules, step: step, guardWeight: o.Rules.MaxWeight()})
+		t.epochs = append(t.epochs, &epoch{rules: o.Rules, step: record, guardWeight: o.Rules.MaxWeight()})
 	}
 
 	votes, _ := each(len(t.logs), func(i int) (votes []tally.Vote, _ error) {
@@ -91,12 +95,23 @@ func newTrial(o Options) (*trial, error) {
 		if e.Outcome, err = fold.Next(e.step); err != nil {
 			return nil, err
 		}
+		if o.Rules.Districts != nil {
+			e.districts = quotaOf(o.Rules, fold.State().Catalog, e.Scheme)
+		}
 	}
 	_, err := each(len(t.epochs)-o.Warmup, func(i int) (struct{}, error) {
 		t.epochs[o.Warmup+i].weighGuards()
 		return struct{}{}, nil
 	})
 	return t, err
+}
+
+func quotaOf(r *rules.Rules, c *catalog.Catalog, scheme *tally.Scheme) step.Quota {
+	q, describer := step.Quota{Districts: len(r.Districts.All()), K: r.DistrictK}, c.Describer(r)
+	for _, event := range scheme.Events {
+		q.Homes = append(q.Homes, describer.Home(event.ID))
+	}
+	return q
 }
 
 func (t *trial) span() (first, last int64) {
@@ -161,10 +176,10 @@ func (b ballots) Windows(reader *tally.Reader, producers []ranking.StepProducer)
 	return windows, nil
 }
 
-// checkRanking holds a whole ranking to the centralized one.
-func (e *epoch) checkRanking(got ranking.Ranking) error {
+// checkRanking holds a whole ranking, with its districts', to the centralized one.
+func (e *epoch) checkRanking(got ranking.Ranking, districts []ranking.District) error {
 	got.PublishedAt = e.Ranking.PublishedAt
-	if diff := gocmp.Diff(e.Ranking, got); diff != "" {
+	if diff := gocmp.Diff(e.Ranking, got) + gocmp.Diff(e.Districts, districts); diff != "" {
 		return fmt.Errorf("epoch %d differs from the centralized computation (-central +method):\n%s", e.Ranking.Epoch, diff)
 	}
 	return nil
