@@ -106,3 +106,17 @@ The fix for seed 5 gave the seeds new courses, and two others failed. They are n
 | 61 | `revision-lacks-moves`. Real tortures had shown this once, and it can now be replayed. It is not traced. |
 
 So about two seeds in a hundred fail on each new build, and any change to the product can fail CI until those bugs are fixed.
+
+## Narrowing the judge
+
+| Check | Was | Is |
+|---|---|---|
+| A cut that lags after reboots | Excused after any one power cut near the epoch's end | One reboot hides nothing, since the new boot dates its reports once it hears a hub. It takes a boot that took a report and then lost power too. The record now has each power cut, and not only each fault |
+| A hub that stops for room | Excused at any time in a run that filled its disk | Only while the disk is full |
+| A caller's other words | Owed only after a tick, and at another cloudlet only for three hours | Owed after any call that has a row, from five minutes before it, and at any cloudlet until three hours after the row's closing |
+| Possible pleas | Not sent | Each has one row at every hub, with its sender's next word from any cloudlet |
+| Ticks | No deadline | On a board within 5 s |
+
+The planted bug "a copy answers for its original" was missed at both loads, and more load was the wrong guess. The fault `carry` cuts the first cloudlet off, so the carrier counts the copies. When that cloudlet returns, handing the reports back also brings their corrections, which repairs what the planted bug broke. The bug shows only if the carrier never counts its copies. The new fault `copy-and-correct` does that.
+
+The judge still does not know `aged`. No fault of the torture brings counted reports back to a new disk, and if a ranking had it, its scores would fail the `exact` check.

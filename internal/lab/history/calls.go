@@ -3,7 +3,6 @@ package history
 import (
 	"maps"
 	"slices"
-	"time"
 )
 
 // CallList is what a hub held of the calls at the end, closed ones too.
@@ -20,6 +19,8 @@ type CallList struct {
 	States map[string]string
 	// Histories gives each scene's messages and decisions, the newest first.
 	Histories map[string][]CallPast
+	// Doubtful is Histories for the list of possible pleas.
+	Doubtful map[string][]CallPast `json:",omitempty"`
 	// Version is that of the list, or 0 if it changed while it was read.
 	Version int
 	// Views has the rows of one moment by their IDs, as each way of asking gave them.
@@ -46,6 +47,8 @@ type CallPast struct {
 	Contact string
 	// Note is a decision's.
 	Note string `json:",omitempty"`
+	// Decided is a decision's time, in Unix seconds.
+	Decided int64 `json:",omitempty"`
 }
 
 // owedCalls returns the calls in the logs that still exist. The rest may have arrived before their log was lost.
@@ -105,6 +108,7 @@ func (j *judge) checkCalls() {
 		j.checkHistories(r, first)
 		j.checkMentions(r)
 		j.checkLaterWords(r, owed)
+		j.checkPossiblePleas(r)
 		for id, state := range r.Value.States {
 			if other, both := first.Value.States[id]; both && other != state {
 				j.fail(Called, "%s is %s at %s, and %s at %s", id, state, r.Hub, other, first.Hub)
@@ -133,72 +137,6 @@ func (j *judge) checkHistories(r, first Reading[CallList]) {
 		}
 		if other := first.Value.Histories[id]; (sameMoment || len(other) == len(history)) && !slices.Equal(other, history) {
 			j.fail(Called, "%s has one history at %s, and another at %s", id, r.Hub, first.Hub)
-		}
-	}
-}
-
-// wordWait is the longest that a caller's word may wait at another cloudlet.
-const wordWait = 100 * time.Second
-
-// AwaitsWords reports whether a list of calls lacks a caller's later word that may still be on its way.
-func (r *Record) AwaitsWords(list Reading[CallList]) bool {
-	j := &judge{Record: r, logs: rebuild(r).logs}
-	j.checkLaterWords(list, j.owedCalls())
-	return len(j.verdict.Violations) > 0 && list.At.Sub(r.Calm) < wordWait+r.Slack
-}
-
-// followFor is how long after a call its sender's words at another cloudlet must reach a row.
-const followFor = 3 * time.Hour
-
-// follows reports whether a word came after a call's receipt: at any age if it corrects the call or is at its cloudlet, or else within followFor at another.
-func follows(word saved, call *Report) bool {
-	receipt := slices.IndexFunc(call.Attempts, func(a Attempt) bool { return a.Seq > 0 })
-	if receipt < 0 || word.sent.Before(call.Attempts[receipt].Done) {
-		return false
-	}
-	return word.Cloudlet == call.Cloudlet || word.Corrects == call.ID || word.confirmed.Sub(call.Attempts[0].Sent) < followFor
-}
-
-// isWitness reports whether a report is a call by its words. It may be only in a crowd's count.
-func isWitness(r *Report) bool {
-	kind := kinds[r.Scene%len(kinds)]
-	return !r.Denies && (kind == "rescue" || kind == "medical")
-}
-
-// checkLaterWords requires that all that a caller wrote after the call is in a row, as long as it follows any call of theirs.
-func (j *judge) checkLaterWords(r Reading[CallList], owed map[string]bool) {
-	called, shown := map[string]time.Time{}, map[CallPast]bool{}
-	for _, report := range slices.Backward(j.Reports) {
-		if first := slices.IndexFunc(report.Attempts, func(a Attempt) bool { return a.Seq > 0 }); owed[report.ID] && report.Reporter != "" && first >= 0 {
-			called[report.Reporter] = report.Attempts[first].Done
-		}
-	}
-	for _, history := range r.Value.Histories {
-		for _, p := range history {
-			shown[CallPast{Producer: p.Producer, Seq: p.Seq}] = true
-		}
-	}
-	calls := map[string][]*Report{}
-	for _, report := range j.Reports {
-		if owed[report.ID] || isWitness(report) && shown[CallPast{Producer: report.Cloudlet, Seq: report.Seq()}] {
-			calls[report.Reporter] = append(calls[report.Reporter], report)
-		}
-	}
-	for cloudlet, logs := range j.logs {
-		if len(logs) > 1 || slices.Contains(j.ShutOut, cloudlet) {
-			continue
-		}
-		for seq, s := range logs[0].saved {
-			since, isCaller := called[s.Reporter]
-			if !isCaller || isWitness(s.Report) || s.sent.Before(since) || s.confirmed.After(j.Calm) {
-				continue
-			}
-			if !slices.ContainsFunc(calls[s.Reporter], func(call *Report) bool { return follows(s, call) }) {
-				continue
-			}
-			if j.verdict.LaterWords++; !shown[CallPast{Producer: cloudlet, Seq: seq}] {
-				j.fail(Called, "%s lacks %s, which the caller %s wrote at %s as seq %d", r.Hub, s.ID, s.Reporter, cloudlet, seq)
-			}
 		}
 	}
 }

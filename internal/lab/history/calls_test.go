@@ -36,29 +36,45 @@ func TestACallersLostWordIsCaught(t *testing.T) {
 	}
 }
 
-func TestALostWordIsExcusedOnlyAtAnotherCloudletAfterThreeHours(t *testing.T) {
-	const late = followFor + time.Second
+func TestALostWordIsExcusedOnlyLongBeforeItsCallOrLongAfterItsClosing(t *testing.T) {
+	const day, late = 24 * time.Hour, followFor + time.Second
+	type decision struct {
+		state  string
+		before time.Duration
+	}
 	for name, c := range map[string]struct {
-		cloudlet string
-		// The calls came so long before the word.
-		before []time.Duration
-		broken bool
+		// The calls and the decisions on their row came so long before the word.
+		before    []time.Duration
+		decisions []decision
+		broken    bool
 	}{
-		"elsewhere, just in time":   {"b", []time.Duration{followFor - time.Second}, true},
-		"elsewhere, too late":       {"b", []time.Duration{late}, false},
-		"elsewhere, a second call":  {"b", []time.Duration{late, time.Hour}, true},
-		"elsewhere, between calls":  {"b", []time.Duration{late, -time.Hour}, false},
-		"at its own, after 10 days": {"a", []time.Duration{240 * time.Hour}, true},
+		"closed at once, just in time": {[]time.Duration{followFor - time.Second}, []decision{{"closed", followFor - time.Second}}, true},
+		"closed long ago":              {[]time.Duration{day}, []decision{{"closed", late}}, false},
+		"closed lately":                {[]time.Duration{day}, []decision{{"closed", followFor - time.Minute}}, true},
+		"closed only afterwards":       {[]time.Duration{day}, []decision{{"closed", -time.Hour}}, true},
+		"reopened":                     {[]time.Duration{day}, []decision{{"open", late}, {"closed", 2 * late}}, true},
+		"open for 10 days":             {[]time.Duration{10 * day}, nil, true},
+		"a second call":                {[]time.Duration{day, time.Hour}, []decision{{"closed", late}}, true},
+		"between calls":                {[]time.Duration{day, -time.Hour}, []decision{{"closed", late}}, false},
+		"just before its call":         {[]time.Duration{-4 * time.Minute}, nil, true},
+		"long before its call":         {[]time.Duration{-6 * time.Minute}, nil, false},
 	} {
-		written := at(0)
-		word := saved{Report: &Report{Cloudlet: c.cloudlet, Reporter: "ana"}, sent: written, confirmed: written}
-		j := &judge{Record: &Record{Calm: written}, logs: map[string][]*log{c.cloudlet: {{saved: map[uint64]saved{9: word}}}}}
-		for _, d := range c.before {
-			receipt := Attempt{Sent: written.Add(-d), Done: written.Add(-d), Seq: 1}
-			j.Reports = append(j.Reports, &Report{ID: "plea", Cloudlet: "a", Reporter: "ana", Attempts: []Attempt{receipt}})
-		}
-		if j.checkLaterWords(Reading[CallList]{}, map[string]bool{"plea": true}); (len(j.verdict.Violations) > 0) != c.broken {
-			t.Errorf("%s: got %v, want broken = %t", name, j.verdict.Violations, c.broken)
+		for _, cloudlet := range []string{"a", "b"} {
+			written := at(0)
+			word := saved{Report: &Report{Cloudlet: cloudlet, Reporter: "ana"}, sent: written, confirmed: written}
+			j := &judge{Record: &Record{Calm: written.Add(day)}, logs: map[string][]*log{cloudlet: {{saved: map[uint64]saved{9: word}}}}}
+			for _, d := range c.before {
+				receipt := Attempt{Sent: written.Add(-d), Done: written.Add(-d), Seq: 1}
+				j.Reports = append(j.Reports, &Report{ID: "plea", Cloudlet: "a", Reporter: "ana", Attempts: []Attempt{receipt}})
+			}
+			var history []CallPast
+			for _, d := range c.decisions {
+				history = append(history, CallPast{State: d.state, Decided: written.Add(-d.before).Unix()})
+			}
+			list := CallList{Histories: map[string][]CallPast{"C-a-1": append(history, CallPast{Producer: "a", Seq: 1})}}
+			if j.checkLaterWords(Reading[CallList]{Value: list}, map[string]bool{"plea": true}); (len(j.verdict.Violations) > 0) != c.broken {
+				t.Errorf("%s, at %s: got %v, want broken = %t", name, cloudlet, j.verdict.Violations, c.broken)
+			}
 		}
 	}
 }

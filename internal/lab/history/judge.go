@@ -69,6 +69,8 @@ type Verdict struct {
 	Corrections, Carried int
 	// Calls counts the life-safety calls that every hub had to show, and LaterWords their senders' other reports, at each hub.
 	Calls, LaterWords int
+	// PossiblePleas counts those that had to have a row, at each hub, and Ticks the calls that had a deadline.
+	PossiblePleas, Ticks int
 	// Answers counts the rankings on demand that were recomputed, and Narrower those that lacked more cloudlets than their ranking.
 	Answers, Narrower int
 	// Provisional counts the rankings of nodes that worked by themselves, and Led the announcements of their IDs.
@@ -145,11 +147,12 @@ func Judge(r *Record) Verdict {
 	j.checkRecovery()
 	if !r.Attached {
 		j.checkTimeliness()
+		j.checkArrivals()
 		j.verdict.Nodes = len(j.Hubs) + len(j.Cloudlets)
 	}
-	for _, words := range r.Crashes {
-		if !j.stoppedForRoom(words) {
-			j.fail(Alive, "%s", words)
+	for _, c := range r.Crashes {
+		if !j.stoppedForRoom(c) {
+			j.fail(Alive, "at %s, %s", clock(c.At), c.Words)
 		}
 	}
 	j.verdict.Named, j.verdict.Rulings, j.verdict.Links = len(j.named), len(j.Rulings), len(j.Traffic)

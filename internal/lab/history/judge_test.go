@@ -283,7 +283,7 @@ func TestDoctoredRecords(t *testing.T) {
 		"a photo is of an uncounted report": {Pictured, func(r *Record) { show(r, "a1"); r.Reports[0].Attempts[0].Seq = 999 }},
 
 		"a budget is one byte over, across an epoch's end": {Budget, func(r *Record) { r.Traffic[0].Down[49], r.Traffic[0].Down[50] = 6000, 6001 }},
-		"a node panics": {Alive, func(r *Record) { r.Crashes = []string{"panic"} }},
+		"a node panics": {Alive, func(r *Record) { r.Crashes = []Crash{{Words: "panic"}} }},
 
 		"a ranking is held up": {OnTime, func(r *Record) { r.Rankings[partialAt].At = at(56) }},
 		"the last ranking is held up": {OnTime, func(r *Record) {

@@ -35,6 +35,7 @@ func (j *judge) checkLastKnown() {
 }
 
 // checkSilenceShows requires that an event is last known if its only cloudlet has just gone missing, and it would still be ranked otherwise.
+// One that a carrier's copies keep in the ranking cannot also be last known.
 func (j *judge) checkSilenceShows(before, e entry) {
 	if j.restoredBetween(before.PublishedAt, e.PublishedAt) {
 		return
@@ -44,7 +45,7 @@ func (j *judge) checkSilenceShows(before, e entry) {
 		silenced := before.Counts(only) && (e.Reason(only) == "unreachable" || e.Reason(only) == "late")
 		outranked := len(e.Events) >= j.Settings.K && was.Score <= e.Events[len(e.Events)-1].Score
 		ruled := slices.ContainsFunc(e.step.Rulings, func(r Ruling) bool { return slices.Contains(r.Events, was.ID) })
-		if silenced && !outranked && !ruled && !slices.ContainsFunc(e.LastKnown, func(known LastKnown) bool { return known.ID == was.ID }) {
+		if silenced && !outranked && !ruled && !e.ranks(was.ID) && !slices.ContainsFunc(e.LastKnown, func(known LastKnown) bool { return known.ID == was.ID }) {
 			j.fail(Partial, "%v lacks %s, which alone heard %s, and does not have that as last known", e.Edition, only, was.ID)
 		}
 	}

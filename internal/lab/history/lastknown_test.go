@@ -32,4 +32,9 @@ func TestAnEventThatVanishesWithItsCloudletIsCaught(t *testing.T) {
 	if j.checkLastKnown(); len(j.verdict.Violations) != 1 {
 		t.Errorf("found %v", j.verdict.Violations)
 	}
+	// A carrier's copies may keep it ranked.
+	j.ledger[1].Events, j.verdict = []Event{was}, Verdict{}
+	if j.checkLastKnown(); len(j.verdict.Violations) != 0 {
+		t.Errorf("while it is still ranked, found %v", j.verdict.Violations)
+	}
 }

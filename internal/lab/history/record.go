@@ -79,6 +79,9 @@ type Record struct {
 	CallLists              []Reading[CallList]
 	CallDecisions, ShutOut []string
 
+	// Arrivals say of each tick whether it was on the board in time.
+	Arrivals []Arrival `json:",omitempty"`
+
 	// Provisionals and DecisionsApart are the rankings, and the confirmed decisions, at nodes that worked by themselves.
 	Provisionals   []Provisional   `json:",omitempty"`
 	DecisionsApart []DecisionApart `json:",omitempty"`
@@ -105,8 +108,9 @@ type Record struct {
 	Traffic  []Traffic
 	// Leaders has an entry whenever the hubs name another leader.
 	Leaders []Reading[string]
-	// Crashes are the last words of nodes that ended unasked.
-	Crashes      []string
+	// PowerCuts has each one of the faults that cut power, in order for each node.
+	PowerCuts    []PowerCut `json:",omitempty"`
+	Crashes      []Crash
 	Verification *Verification
 }
 
@@ -139,6 +143,8 @@ type Report struct {
 	Call bool `json:",omitempty"`
 	// Insists means that it ticks that again, without a contact.
 	Insists bool `json:",omitempty"`
+	// Aside, if set, is its whole text: a possible plea, or its sender's next word. Denies is then set too, since it tells of no trouble.
+	Aside string `json:",omitempty"`
 	// Corrects is the ID of a report at another cloudlet. Withdraws means that nothing takes that one's place.
 	Corrects  string `json:",omitempty"`
 	Withdraws bool   `json:",omitempty"`
@@ -197,8 +203,8 @@ type Fault struct {
 	From, To time.Time
 	// LosesDisk means that the node started on an empty folder or an older one.
 	LosesDisk bool `json:",omitempty"`
-	// Reboots means that its machine lost power, and FillsDisk that its disk had no room.
-	Reboots, FillsDisk bool `json:",omitempty"`
+	// FillsDisk means that its disk had no room.
+	FillsDisk bool `json:",omitempty"`
 	// Unhealed means that the run gave up waiting for its end.
 	Unhealed bool `json:",omitempty"`
 	// Failure is what went wrong while it was inflicted or undone, such as an operator's command.

@@ -110,7 +110,7 @@ func (s saved) standsAt(p Producer, carried []Carried) bool {
 			counter = c.CountedBy
 		}
 	}
-	return counter == p.ID && !s.Withdraws && (s.endedBy == 0 || s.endedBy > p.Cut)
+	return counter == p.ID && !s.Withdraws && s.Aside == "" && (s.endedBy == 0 || s.endedBy > p.Cut)
 }
 
 func (j *judge) checkTravels() {

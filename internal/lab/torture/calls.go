@@ -48,8 +48,9 @@ type callRow struct {
 		Seq      uint64 `json:"seq"`
 		Contact  string `json:"contact"`
 		Decision struct {
-			State string `json:"state"`
-			Note  string `json:"note"`
+			State string    `json:"state"`
+			Note  string    `json:"note"`
+			At    time.Time `json:"at"`
 		} `json:"decision"`
 	} `json:"history"`
 }
@@ -215,10 +216,20 @@ func (r *run) awaitLaterWords(ctx context.Context) {
 }
 
 func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
+	list, err := r.listRows(ctx, "state=all")
+	if err != nil {
+		return list, err
+	}
+	doubtful, err := r.listRows(ctx, "state=all&kind=doubtful")
+	list.Doubtful = doubtful.Histories
+	return list, err
+}
+
+func (r *reader) listRows(ctx context.Context, query string) (history.CallList, error) {
 	list := history.CallList{States: map[string]string{}, Histories: map[string][]history.CallPast{}}
 	for first, after := true, ""; first || after != ""; first = false {
 		var page callsPage
-		if err := r.get(ctx, "/v1/calls?state=all&after="+after, &page); err != nil {
+		if err := r.get(ctx, "/v1/calls?"+query+"&after="+after, &page); err != nil {
 			return list, err
 		}
 		if first {
@@ -237,7 +248,7 @@ func (r *reader) listCalls(ctx context.Context) (history.CallList, error) {
 					}
 				}
 				for _, past := range row.History {
-					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, Note: past.Decision.Note})
+					list.Histories[row.ID] = append(list.Histories[row.ID], history.CallPast{Producer: past.Producer, Seq: past.Seq, State: past.Decision.State, Contact: past.Contact, Note: past.Decision.Note, Decided: max(past.Decision.At.Unix(), 0)})
 					switch {
 					case past.Contact != "" && past.FiledElsewhere:
 						list.Mentions = append(list.Mentions, history.CallMention{Row: row.ID, Contact: past.Contact, Plea: past.recorded(), Heading: row.recorded()})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/lab/history"
 	"crest/internal/ops/cluster"
 )
 
@@ -40,12 +41,14 @@ func (g *rig) withoutPower(ctx context.Context, b blow, nodes ...*cluster.Proces
 		g.machines(nodes[0].Config).AwaitSync(deadline)
 	}
 	sleep.For(ctx, time.Duration(b.dice.Int64N(int64(8*time.Millisecond))))
+	off := time.Now()
 	for _, p := range nodes {
 		p.Kill()
 		defer p.Revive()
 		g.machines(p.Config).CutPower()
 	}
 	sleep.For(ctx, b.length/2)
+	note(g.run, &g.record.PowerCuts, history.PowerCut{Node: nodes[0].ID, Off: off, On: time.Now()})
 }
 
 // slowDisk makes syncs take as long as on a worn card, or on one that is failing.

@@ -52,7 +52,7 @@ type kind struct {
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
 	// These are as in history.Fault.
-	losesDisk, reboots, fillsDisk bool
+	losesDisk, fillsDisk bool
 	// travels means that it needs two cloudlets with mirrors.
 	travels bool
 	// epochs is the longest that it is planned to last.
@@ -267,7 +267,7 @@ func (g *rig) strike(ctx context.Context, number int, k kind, b blow, start time
 	defer lanes[b.node].busy.Unlock()
 	id := g.process(k.part, b.node).ID
 	g.say.Printf("fault %d: %s at %s for %v", number, k.name, id, b.length.Round(100*time.Millisecond))
-	fault := history.Fault{Number: number, Kind: k.name, Nodes: []string{id}, From: time.Now(), LosesDisk: k.losesDisk, Reboots: k.reboots, FillsDisk: k.fillsDisk}
+	fault := history.Fault{Number: number, Kind: k.name, Nodes: []string{id}, From: time.Now(), LosesDisk: k.losesDisk, FillsDisk: k.fillsDisk}
 	if k.alone {
 		fault.Nodes = g.record.Hubs
 	} else if k.aim == meshed {

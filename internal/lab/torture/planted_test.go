@@ -70,7 +70,7 @@ var plants = []plant{
 	{
 		name: "a copy answers for its original", file: "model/roaming/family.go",
 		edits:  [][2]string{{"p.Displaced &&", "false &&"}},
-		faults: []string{"carry"}, busy: true, breaks: history.Replaced,
+		faults: []string{"copy-and-correct"}, breaks: history.Replaced,
 	},
 	{
 		name: "a reused ID", file: "step/result.go",
@@ -134,7 +134,7 @@ var plants = []plant{
 	},
 	{
 		name: "a caller's words at another cloudlet stay there", file: "hub/calls/tell.go",
-		edits:  [][2]string{{"if f.recent.mayHave(", "if false && f.recent.mayHave("}},
+		edits:  [][2]string{{"if f.callers.mayHave(", "if false && f.callers.mayHave("}},
 		breaks: history.Called,
 	},
 	{

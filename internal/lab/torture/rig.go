@@ -76,7 +76,7 @@ type rig struct {
 	terminal fleet.Terminal
 	// crashes is guarded by crashMu, since a node may crash before the run exists.
 	crashMu sync.Mutex
-	crashes []string
+	crashes []history.Crash
 }
 
 // station is a cloudlet with its links.
@@ -158,15 +158,15 @@ func Run(ctx context.Context, spec Cluster, load Load) (*history.Record, error) 
 	return record, err
 }
 
-// HasLeastBudget is true of every fourth cloudlet, by its number. Its link has the least budget allowed.
-func HasLeastBudget(cloudlet int) bool { return cloudlet%4 == 3 }
+// hasLeastBudget is true of every fourth cloudlet, by its number. Its link has the least budget allowed.
+func hasLeastBudget(cloudlet int) bool { return cloudlet%4 == 3 }
 
 // newStations returns one more than the fleet has. The last is the newcomer's.
 func newStations(spec Cluster, seed uint64) (stations []*station) {
 	dice := rand.New(rand.NewPCG(seed, forFleet))
 	for i := range max(spec.Cloudlets, 0) + 1 {
 		p := producer{ID: fmt.Sprintf("p%03d", i), Lat: 28.9, Lon: -90 + float64(i)/100, Kbps: float64(int(64) << dice.IntN(4))}
-		if p.Budget = max(leastBudget, int64(0.8*p.Kbps*1000/8*spec.Epoch.Seconds())); HasLeastBudget(i) {
+		if p.Budget = max(leastBudget, int64(0.8*p.Kbps*1000/8*spec.Epoch.Seconds())); hasLeastBudget(i) {
 			p.Budget = leastBudget
 		}
 		stations = append(stations, &station{producer: p, shape: netem.Shape{Kbps: p.Kbps, Delay: spec.RoundTrip / 2, Loss: 0.02}})
@@ -210,7 +210,7 @@ func (g *rig) supervise(c *cluster.Cluster) (*cluster.Supervisor, error) {
 	return cluster.Start(c, cluster.Supervision{CloudletEnv: []string{"GOMAXPROCS=2"}, OnCrash: func(err error) {
 		g.crashMu.Lock()
 		defer g.crashMu.Unlock()
-		g.crashes = append(g.crashes, err.Error())
+		g.crashes = append(g.crashes, history.Crash{At: time.Now(), Words: err.Error()})
 	}})
 }
 

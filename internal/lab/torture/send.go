@@ -89,7 +89,10 @@ func (r *run) load(ctx, finish context.Context) {
 			}
 			report.Call = n%callEvery == 0 && !denies && !report.Form && reporter != spammer
 			if !quiet[scene] {
-				senders.Go(func() { r.deliver(finish, d, report, manner) })
+				senders.Go(func() {
+					r.deliver(finish, d, report, manner)
+					r.timeTick(ctx, report)
+				})
 			}
 		}
 	}

@@ -176,6 +176,7 @@ func (r *run) play(ctx context.Context, disturb func(context.Context)) (*history
 	}
 	clients.Go(func() { r.administer(disturbing) })
 	clients.Go(func() { r.answerCalls(disturbing) })
+	clients.Go(func() { r.feelUnwell(disturbing, whole) })
 	clients.Go(func() { r.handleIncidents(disturbing) })
 	clients.Go(func() { r.askInBursts(disturbing) })
 	clients.Go(func() { r.askAtRandom(loading) })
@@ -266,6 +267,7 @@ const (
 	forSplits
 	forIncidents
 	forBursts
+	forPleas
 )
 
 // note appends to one of the record's lists.

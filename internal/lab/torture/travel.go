@@ -86,6 +86,16 @@ func (g *rig) carry(ctx context.Context, b blow) error {
 	return ctx.Err()
 }
 
+// copyAndCorrect takes a party's reports to the neighbour while their own cloudlet still counts them. Corrections at the neighbour then find only the copies.
+func (g *rig) copyAndCorrect(ctx context.Context, b blow) error {
+	j := g.setOut(ctx, b)
+	file, _ := g.export(ctx, j.home, j.party)
+	g.operate(ctx, j.neighbour, http.MethodPut, "/v1/transfer", file)
+	sleep.For(ctx, b.length)
+	j.correct(ctx, 0)
+	return nil
+}
+
 // operate repeats an operator's request until it succeeds.
 func (g *rig) operate(ctx context.Context, s *station, method, path string, body []byte) []byte {
 	for {

@@ -133,6 +133,9 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 	if r.Withdraws {
 		return content{ID: r.ID, Reporter: r.Reporter, Corrects: r.Corrects, Withdraws: true}, nil
 	}
+	if r.Aside != "" {
+		return content{ID: r.ID, Reporter: r.Reporter, Text: r.Aside}, nil
+	}
 	index := r.Scene
 	if altered {
 		index = (index + 1) % len(all)
