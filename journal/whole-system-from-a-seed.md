@@ -117,6 +117,6 @@ So about two seeds in a hundred fail on each new build, and any change to the pr
 | Possible pleas | Not sent | Each has one row at every hub, with its sender's next word from any cloudlet |
 | Ticks | No deadline | On a board within 5 s |
 
-The planted bug "a copy answers for its original" was missed at both loads, and more load was the wrong guess. The fault `carry` cuts the first cloudlet off, so the carrier counts the copies. When that cloudlet returns, handing the reports back also brings their corrections, which repairs what the planted bug broke. The bug shows only if the carrier never counts its copies. The new fault `copy-and-correct` does that.
+The planted bug "a copy answers for its original" was missed at both loads. More load was one wrong guess. Another was that `carry` lets the carrier count its copies, so the fault `copy-and-correct` was added, in which it never does. That missed it too, and its record showed why: the original was withdrawn all the same. Since the bug was first planted, the hubs have begun to pass word of every replaced report to the whole fleet (`roaming.Ending`), which repairs it. So the judge was right to find nothing. The planted bug now takes out both mechanisms, and is caught.
 
 The judge still does not know `aged`. No fault of the torture brings counted reports back to a new disk, and if a ranking had it, its scores would fail the `exact` check.

@@ -19,8 +19,10 @@ var planted = flag.Bool("planted", false, "simulate a build of crest for each pl
 type plant struct {
 	name, file string
 	edits      [][2]string
-	faults     []string
-	with       []string
+	// masks are changes to other files, where a second mechanism would repair what the bug breaks.
+	masks  []whole.Change
+	faults []string
+	with   []string
 	// busy means that it needs a larger fleet, and four times the reports.
 	busy   bool
 	breaks history.Promise
@@ -70,6 +72,7 @@ var plants = []plant{
 	{
 		name: "a copy answers for its original", file: "model/roaming/family.go",
 		edits:  [][2]string{{"p.Displaced &&", "false &&"}},
+		masks:  []whole.Change{{File: "internal/model/roaming/ending.go", Old: "return e, r.End()", New: "e.List = nil; return e, r.End()"}},
 		faults: []string{"copy-and-correct"}, breaks: history.Replaced,
 	},
 	{
@@ -163,7 +166,7 @@ func (p plant) changes() (changes []whole.Change) {
 	for _, edit := range p.edits {
 		changes = append(changes, whole.Change{File: filepath.Join("internal", p.file), Old: edit[0], New: edit[1]})
 	}
-	return changes
+	return append(changes, p.masks...)
 }
 
 // The long test is seldom run, and the code moves on.
