@@ -111,6 +111,12 @@ func (b *backbone) open(ctx context.Context, at string, to end, callers ...end) 
 	return listener.Addr().String(), nil
 }
 
+// heal ends one of the faults that cut a place off.
+func (b *backbone) heal(place int) {
+	b.isolated[place].Add(-1)
+	close(*b.healed.Swap(new(make(chan struct{}))))
+}
+
 func (b *backbone) close() {
 	for _, listener := range b.listeners {
 		listener.Close()
@@ -149,8 +155,7 @@ func (g *rig) isolate(ctx context.Context, b blow) error {
 	uncalled := history.Fault{Kind: "calls-out-only", From: time.Now()}
 	g.backbone.isolated[b.node].Add(1)
 	sleep.For(ctx, b.length)
-	g.backbone.isolated[b.node].Add(-1)
-	close(*g.backbone.healed.Swap(new(make(chan struct{}))))
+	g.backbone.heal(b.node)
 	for i, p := range g.upkeep.places {
 		if p.admitted.Load() {
 			uncalled.Nodes, uncalled.To = []string{g.record.Hubs[i]}, time.Now()

@@ -31,6 +31,7 @@ type aim int
 const (
 	anyOne aim = iota
 	everyOne
+	half
 	// These strike one cloudlet that has a mirror, or one that has none.
 	mirrored
 	unmirrored
@@ -47,7 +48,7 @@ type kind struct {
 	aim  aim
 	// replicated means that it needs several hubs, and clock a binary from package wallclock.
 	replicated, clock bool
-	// simulated means that it needs a Machine.
+	// simulated means that it needs a Machine, or long epochs.
 	simulated bool
 	// alone means that it strikes every hub, and waits until nothing else changes the ledger.
 	alone bool
@@ -57,6 +58,8 @@ type kind struct {
 	travels bool
 	// epochs is the longest that it is planned to last.
 	epochs float64
+	// prelude, if set, comes before the fault, and is given the time at which that is to begin.
+	prelude func(*rig, context.Context, *rand.Rand, time.Time)
 	// inflict returns once the fault is over.
 	inflict func(*rig, context.Context, blow) error
 }
@@ -82,7 +85,7 @@ type blow struct {
 // FaultKinds lists the names of the faults that real processes can be given.
 func FaultKinds() []string { return kindNames(false) }
 
-// SimulatedFaultKinds adds those that need a Machine.
+// SimulatedFaultKinds adds those that only a simulation has.
 func SimulatedFaultKinds() []string { return kindNames(true) }
 
 func kindNames(simulated bool) (names []string) {
@@ -195,7 +198,7 @@ func (g *rig) dealRounds(kinds []kind, launch func(kind, blow, time.Time)) {
 		for _, node := range g.victims(k, dice) {
 			b := blow{node, length, rand.New(rand.NewPCG(dice.Uint64(), 0))}
 			if begins, ok := g.book(k, b, g.lanes[k.part], at); ok {
-				start := g.startOf(begins, k.aim == leaderAtCut || k.aim != everyOne && dice.IntN(3) == 0)
+				start := g.startOf(begins, k.aim == leaderAtCut || k.aim != everyOne && k.aim != half && dice.IntN(3) == 0)
 				launch(k, b, start)
 			}
 		}
@@ -231,6 +234,8 @@ func (g *rig) victims(k kind, dice *rand.Rand) []int {
 	switch k.aim {
 	case everyOne:
 		return nodes
+	case half:
+		return nodes[:(len(nodes)+1)/2]
 	case meshed:
 		return []int{0} // whose lane stands for the terminal
 	case mirrored, unmirrored:
@@ -250,6 +255,9 @@ func (g *rig) startOf(at time.Duration, atCut bool) time.Time {
 
 func (g *rig) strike(ctx context.Context, number int, k kind, b blow, start time.Time) {
 	lanes := g.lanes[k.part]
+	if k.prelude != nil {
+		k.prelude(g, ctx, b.dice, start)
+	}
 	if !sleep.Until(ctx, start) {
 		return
 	}

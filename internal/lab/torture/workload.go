@@ -158,9 +158,8 @@ func contentOf(r *history.Report, all []history.Scene, altered bool) (c content,
 		c.Danger, c.Contact = true, r.ID
 	}
 	c.Danger = c.Danger || r.Insists
-	if dice.IntN(50) == 0 && !strings.HasPrefix(r.ID, traveller) {
-		var number int
-		_, _ = fmt.Sscanf(r.ID, reportID, &number) // load made the id
+	var number int
+	if _, notFromLoad := fmt.Sscanf(r.ID, reportID, &number); dice.IntN(50) == 0 && notFromLoad == nil {
 		photo = picture.Draw(dice, number)
 	}
 	if dice.IntN(2) == 0 {

@@ -56,7 +56,7 @@ func (r *Rig) FailLeader(ctx context.Context, reader *Reader, fault string, from
 		defer r.reconnectSite(leader)
 	}
 	if sleep.Until(ctx, to); fault == Replace {
-		err = emptyDisks(hub.Node)
+		err = EmptyDisks(hub.Node)
 	}
 	return hub.Node, err
 }

@@ -71,8 +71,8 @@ func (r *Rig) reconnectSite(hub int) {
 	r.Lines.Hubs[hub].SetCut(false)
 }
 
-// emptyDisks leaves a stopped hub only its settings and its key. Its witness and its record of budgets lie beside those.
-func emptyDisks(hub cluster.Node) error {
+// EmptyDisks leaves a stopped hub only its settings and its key. Its witness and its record of budgets lie beside those.
+func EmptyDisks(hub cluster.Node) error {
 	stem := strings.TrimSuffix(hub.Config, "json")
 	beside, err := filepath.Glob(stem + "*")
 	for _, path := range beside {
