@@ -84,6 +84,8 @@ is shown beside each ranking.`,
 	f.Float64Var(&struck, "struck", 0, "the share of the fleet that is cut off, killed or slowed around every cut")
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
+	f.BoolVar(&scenario.AllBusy, "all-busy", false, "have no cloudlet send its votes")
+	f.Float64Var(&scenario.Switching, "switching", 0, "the chance, in each epoch, that a cloudlet is made quiet or busy against what its bytes say")
 	addLineFlags(f, &scenario)
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")
 	f.DurationSliceVar(&askAt, "crowd-at", nil, "how long after the first report many commanders ask at once")
@@ -131,15 +133,15 @@ func loadScenario(s *sim.Scenario, dir string, sources rules.Sources) error {
 }
 
 func printCosts(out io.Writer, result *sim.Result, cloudlets int) {
-	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled evidence  sums catalog requests    ip busiest_up unresolved hub_ms last_ms learnt_s untaught waits")
+	fmt.Fprintln(out, "   epoch rev missing delay_s rounds restarts  pulled quiet votes results evidence  sums catalog requests    ip busiest_up unresolved hub_ms last_ms learnt_s untaught waits")
 	for i, p := range result.Published {
 		t := result.Traffic[p.Epoch]
 		if t == nil || len(t.Up) == 0 {
 			t = &sim.Traffic{Up: map[string]int{"": 0}}
 		}
-		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %8d %5d %7d %8d %5d %10d %10d %6d %7d %8.2f %8d %s\n",
+		fmt.Fprintf(out, "%8d %3d %7d %7.2f %6d %8d %7d %5d %5d %7d %8d %5d %7d %8d %5d %10d %10d %6d %7d %8.2f %8d %s\n",
 			p.Epoch, p.Revision, len(p.Missing), p.PublishedAt.Sub(p.EndsAt).Seconds(), p.Effort.Rounds, p.Effort.Restarts, p.Effort.Pulled,
-			t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets, t.Packets/cloudlets,
+			p.Quiet, t.Votes/cloudlets, t.Results/cloudlets, t.Evidence/cloudlets, t.Sums/cloudlets, t.Catalog/cloudlets, t.Requests/cloudlets, t.Packets/cloudlets,
 			slices.Max(slices.Collect(maps.Values(t.Up))), len(p.Unresolved),
 			result.Computing[i].All.Milliseconds(), result.Computing[i].Last.Milliseconds(),
 			-result.Learnt[p.Epoch].Before.Seconds(), result.Learnt[p.Epoch].Missing, p.Effort.Timeline())

@@ -46,13 +46,16 @@ func (s currentStream) Send(answer []byte) (int64, error) {
 	}
 }
 
-// newestScheme returns the one that the highest epoch was last counted under, or nil.
+// newestScheme returns the one that the highest epoch was last counted under, or the excerpt that has come since, or nil.
 func (r *recentCounts) newestScheme() (scheme *tally.Scheme) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.excerpt != nil {
+		return r.excerpt
+	}
 	var highest int64
 	for _, c := range r.counts {
-		if c.epoch >= highest {
+		if c.epoch >= highest && c.scheme != nil {
 			highest, scheme = c.epoch, c.scheme
 		}
 	}

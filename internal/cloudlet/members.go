@@ -17,6 +17,9 @@ import (
 	"crest/internal/cloudlet/votes"
 	"crest/internal/model/rules"
 	"crest/internal/photo"
+	"crest/internal/rounds"
+	"crest/internal/rounds/message"
+	"crest/internal/rounds/replica"
 	"crest/internal/step/tally"
 )
 
@@ -29,7 +32,7 @@ const (
 
 // recentCounts tells the photo server which reports an event has here. It remembers
 // the last few windows that were summed, and counts any other again when the
-// hub sends its scheme and cuts.
+// hub sends its scheme and cuts. A quiet cloudlet is given each report's event instead.
 type recentCounts struct {
 	log      *store.Store
 	producer string
@@ -44,6 +47,8 @@ type recentCounts struct {
 	// awaited is the last scheme that a question waited for.
 	awaited      entries.Digest
 	awaitedUntil time.Time
+	// excerpt is nil unless the hub has sent one since the last window was summed.
+	excerpt *tally.Scheme
 
 	listing sync.Mutex
 	listed  [2]listed // the latest first
@@ -57,12 +62,23 @@ type listed struct {
 type count struct {
 	epoch  int64
 	digest entries.Digest
+	replica.Span
+	// scheme and window are nil if a stand-in has counted, and given the labels.
 	scheme *tally.Scheme
 	window *tally.Window
+	labels message.Members
 }
 
 // walk yields the event and the seq of every report that counts for one. It is not whole if matching panics.
 func (c *count) walk(yield func(event, seq uint64) bool) (whole bool) {
+	if c.window == nil {
+		for seq, event := range c.labels {
+			if !yield(uint64(event), seq) {
+				break
+			}
+		}
+		return true
+	}
 	err := contain.Run(func() error {
 		shown := c.window.Shown(nil)
 		for m := range c.window.EachMember(c.scheme) {
@@ -85,7 +101,7 @@ func (c *count) each(yield func(event, seq uint64) bool) { c.walk(yield) }
 func (c *count) members() map[uint64][]uint32 {
 	members := map[uint64][]uint32{}
 	whole := c.walk(func(event, seq uint64) bool {
-		members[event] = append(members[event], uint32(c.window.Cuts.Cut-seq))
+		members[event] = append(members[event], uint32(c.Through-seq))
 		return true
 	})
 	if !whole {
@@ -114,16 +130,35 @@ func (r *recentCounts) membersOf(c *count) map[uint64][]uint32 {
 func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Window) {
 	if !scheme.Filtered() { // a ranking on demand has no photos
 		r.keep(epoch, scheme.Digest, scheme, window)
+		r.setExcerpt(nil)
 	}
 }
 
-func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Scheme, window *tally.Window) *count {
-	c := &count{epoch, digest, scheme, window}
+func (r *recentCounts) setExcerpt(excerpt *tally.Scheme) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == epoch && old.digest == digest })
+	r.excerpt = excerpt
+}
+
+func (r *recentCounts) addLabelled(c rounds.Count) {
+	r.remember(&count{epoch: c.Epoch, digest: c.Scheme, Span: c.Span, labels: c.Members})
+}
+
+// addEmpty notes a window without reports, whose count is the same under every scheme.
+func (r *recentCounts) addEmpty(epoch int64, cut uint64) {
+	r.remember(&count{epoch: epoch, Span: replica.Span{After: cut, Through: cut}})
+}
+
+func (r *recentCounts) keep(epoch int64, digest entries.Digest, scheme *tally.Scheme, window *tally.Window) *count {
+	return r.remember(&count{epoch: epoch, digest: digest, Span: replica.SpanOf(window.Cuts, tally.Final), scheme: scheme, window: window})
+}
+
+func (r *recentCounts) remember(c *count) *count {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == c.epoch && old.digest == c.digest })
 	r.counts = append(others[max(len(others)-keptCounts+1, 0):], c)
-	if r.newest == nil || epoch >= r.newest.epoch {
+	if r.newest == nil || c.epoch >= r.newest.epoch {
 		if r.newest = c; r.replaced != nil {
 			close(r.replaced)
 			r.replaced = nil
@@ -143,7 +178,7 @@ func (r *recentCounts) Newest() (*photoserver.Count, <-chan struct{}) {
 	if c == nil {
 		return nil, r.replaced
 	}
-	return &photoserver.Count{Scheme: c.digest, Start: tally.Start(c.window.Cuts), Cut: c.window.Cuts.Cut, Members: c.each}, r.replaced
+	return &photoserver.Count{Scheme: c.digest, Start: c.After, Cut: c.Through, Members: c.each}, r.replaced
 }
 
 // Members returns the reports that count for an event, newest first.
@@ -163,7 +198,7 @@ func (r *recentCounts) Members(ctx context.Context, q photo.Question) (seqs []ui
 	}
 	members := r.membersOf(c)
 	for _, distance := range members[q.Event] {
-		seqs = append(seqs, c.window.Cuts.Cut-uint64(distance))
+		seqs = append(seqs, c.Through-uint64(distance))
 	}
 	return seqs, members != nil
 }
@@ -177,13 +212,15 @@ func (r *recentCounts) find(q photo.Question) *count {
 	counts := slices.Clone(r.counts)
 	r.mu.Unlock()
 	for _, c := range counts {
-		if c.digest == q.Scheme {
+		isOfWindow := c.epoch == q.Epoch && (q.Through == 0 || c.Through == q.Through)
+		switch {
+		case isOfWindow && (c.digest == q.Scheme || c.window == nil && c.Len() == 0):
+			return c
+		case c.window == nil:
+		case isOfWindow:
+			ofEpoch = c
+		case c.digest == q.Scheme:
 			ofScheme = c
-		}
-		if c.epoch == q.Epoch && (q.Through == 0 || c.window.Cuts.Cut == q.Through) {
-			if ofEpoch = c; c.digest == q.Scheme {
-				return c
-			}
 		}
 	}
 	if ofEpoch == nil || ofScheme == nil {

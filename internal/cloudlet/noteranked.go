@@ -5,15 +5,14 @@ import (
 
 	"crest/internal/cloudlet/ranked"
 	"crest/internal/rounds/message"
-	"crest/internal/step/tally"
 )
 
 // noteRanked takes the hub's word of the rankings that have counted this log.
-func (u *uplink) noteRanked(notes []message.Note) {
-	for _, note := range notes {
-		holds, err := taskLog{u: u}.Holds(*note.Under.Check)
+func (u *uplink) noteRanked(counted []message.Ranked) {
+	for _, run := range counted {
+		holds, err := taskLog{u: u}.Holds(run.Check)
 		if holds {
-			err = ranked.Note(u.held.dir, u.log, tally.Start(note.Cuts), note.Cuts.Cut)
+			err = ranked.Note(u.held.dir, u.log, run.After, run.Cut)
 		}
 		if err != nil {
 			slog.Debug("cannot note which reports are ranked", "error", err)

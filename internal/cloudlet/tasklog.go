@@ -10,6 +10,7 @@ import (
 	"crest/internal/cloudlet/votes"
 	"crest/internal/link"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -41,17 +42,17 @@ func (l taskLog) Window(near *rounds.Task, reader *tally.Reader, cuts ranking.Cu
 	return votes.New(l.u.log, l.u.health.id, l.u.abandon).Window(reader, cuts, tally.Final)
 }
 
-// withLog runs a part of the responder's work on a task that needs the disk.
-func (u *uplink) withLog(ctx context.Context, task *rounds.Task, work func(rounds.Log) error) error {
+// withLog runs a part of the responder's work that needs the disk.
+func (u *uplink) withLog(ctx context.Context, under *rules.Rules, work func(rounds.Log) error) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	cutAt := func(t time.Time) (uint64, error) { return u.time.AgeCutAt(ctx, t, task.Rules.Settings.Epoch()) }
+	cutAt := func(t time.Time) (uint64, error) { return u.time.AgeCutAt(ctx, t, under.Settings.Epoch()) }
 	return contain.Run(func() error { return work(u.keeping(taskLog{censusFiles{u.log}, &u.book, u, cutAt})) })
 }
 
 // takeCensuses readies a task for counting, or else asks the hub for the scopes that it lacks.
 func (u *uplink) takeCensuses(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {
-	return u.withLog(ctx, task, func(log rounds.Log) error {
+	return u.withLog(ctx, task.Rules, func(log rounds.Log) error {
 		if !u.responder.Current(task) {
 			return nil
 		}

@@ -132,6 +132,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 
 	identity, lacking := u.log.Identity()
 	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: u.health.instance, Resumed: u.resumable()}
+	hello.CanBeQuiet, hello.Window = !u.isAside(), u.windowSize()
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
@@ -151,11 +152,15 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 		}
 		words := u.health.words.Load()
 		got, err := u.receive(conn, data)
-		if task := got.Task; task != nil && (task.ChangesSlots() || task.Committed != nil || u.health.words.Load() != words) {
+		changesSets := got.Task != nil && (got.Task.ChangesSlots() || got.Task.Committed != nil || u.health.words.Load() != words)
+		if err == nil && got.Results != nil {
+			changesSets, err = u.keepResults(ctx, got.Results)
+		}
+		if changesSets {
 			tasks.Go(u.saveSets)
 		}
 		if got.Task != nil {
-			u.noteRanked(got.Task.Notes)
+			u.noteRanked(got.Task.Ranked())
 		}
 		if got.Task != nil && u.log.Site() == nil {
 			u.learnSite(ctx, got.Task)
@@ -195,7 +200,7 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	got, err := u.responder.Receive(data)
 	task := got.Task
 	switch {
-	case err != nil || got.Download != nil:
+	case err != nil || got.Download != nil || got.Results != nil:
 		return got, err
 	case task == nil:
 		return got, conn.Send(got.Receipt)
@@ -203,7 +208,7 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	if task.Committed != nil {
 		u.health.committed.Store(task.Committed)
 	}
-	if was := u.newest; was == nil || task.Epoch >= was.Epoch {
+	if was := u.newest; task.IsStanding() || task.Fetch == nil && (was == nil || task.Epoch >= was.Epoch) {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
 			u.health.rules.Store(cmp.Or(u.health.inherited.Load(), task.Words).With(task.Rules))
 			u.health.words.Store(task.Words)
@@ -237,7 +242,7 @@ func (u *uplink) install(ctx context.Context, conn *link.Conn, download *rounds.
 	u.mu.Lock()
 	newest := u.newest
 	if u.mu.Unlock(); err == nil && newest != nil {
-		err = u.withLog(ctx, newest, u.responder.TakeNotes)
+		err = u.withLog(ctx, newest.Rules, u.responder.TakeNotes)
 	}
 	if err != nil {
 		slog.Warn("cannot take new rules", "error", err)
@@ -276,15 +281,17 @@ func (u *uplink) passesThrough(ctx context.Context, check *message.Check) bool {
 	return false
 }
 
-// answer waits for the task's cut, and answers it or refuses.
+// answer waits for the task's cut, and answers it or refuses. After a standing task it goes on with the next.
 func (u *uplink) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
 	wanted := func() bool {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		return u.responder.Current(task)
 	}
-	if reason := persevere(ctx, task.Epoch, wanted, func() error { return u.tryAnswer(ctx, conn, task) }); reason != "" {
-		u.refuse(conn, task, reason)
+	for ; task != nil && ctx.Err() == nil; task = u.next(task) {
+		if reason := persevere(ctx, task.Epoch, wanted, func() error { return u.tryAnswer(ctx, conn, task) }); reason != "" {
+			u.refuse(conn, task, reason)
+		}
 	}
 }
 
@@ -315,8 +322,11 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	defer preparing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := u.withLog(ctx, task, u.responder.TakeNotes); err != nil {
+	if err := u.withLog(ctx, task.Rules, u.responder.TakeNotes); err != nil {
 		return err
+	}
+	if task.IsLookup() {
+		return u.lookUp(ctx, conn, task)
 	}
 	preparing.Go(func() { u.keepUp(ctx, task) })
 	cuts, err := u.earlierCuts(ctx, task)
@@ -333,6 +343,9 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 		if cuts.Cut, err = u.time.CutAt(ctx, task.Rules.Settings.End(task.Epoch)); err == nil {
 			err = u.takeCensuses(ctx, conn, task, cuts) // Reports may have been carried in since the learning cut.
 		}
+	}
+	if err == nil && task.IsStanding() {
+		err = u.awaitHub(ctx)
 	}
 	if err != nil {
 		return err
@@ -377,7 +390,7 @@ func (u *uplink) cacheFor(task *rounds.Task) *votes.Cache {
 // prepare counts ahead while a push waits for the cut: at once, which also lets
 // the photo server find an event's reports, and the more often the nearer the cut is.
 func (u *uplink) prepare(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) {
-	for first := true; task.Sums != nil && u.countSoFar(conn, task, cuts, first); first = false {
+	for first := true; task.Prepares() && u.countSoFar(conn, task, cuts, first); first = false {
 		if wait, again := task.NextLook(u.until(task)); !again || !sleep.For(ctx, wait) {
 			return
 		}
@@ -434,7 +447,7 @@ func (u *uplink) countSoFar(conn *link.Conn, task *rounds.Task, cuts ranking.Cut
 	if !counted {
 		return false
 	}
-	if first || left > time.Second { // what the photo server then sends must be off the link by the cut
+	if task.Sums != nil && (first || left > time.Second) { // what the photo server then sends must be off the link by the cut
 		u.recent.add(task.Epoch, task.Under, window)
 	}
 	return true
@@ -455,19 +468,29 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 		return err
 	}
 	u.time.Counted(cuts.Cut) // A merge that begins after the next check knows of it.
-	select {
-	case <-u.outdated:
-		return store.ErrPaused
-	default:
+	if err := u.checkCurrent(); err != nil {
+		return err
 	}
 	if task.Sums != nil {
 		u.recent.add(task.Epoch, task.Under, window)
+	} else if task.Fetch != nil && task.At() == tally.Final && cuts.Cut == tally.Start(cuts) {
+		u.recent.addEmpty(task.Epoch, cuts.Cut)
 	}
 	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
 	if task.At() == tally.Final {
 		u.noteOffer(ranked.Offer{Epoch: task.Epoch, Cut: cuts.Cut, Hash: hash})
 	}
 	return nil
+}
+
+// checkCurrent fails once the log is no longer the one that the hub was told of.
+func (u *uplink) checkCurrent() error {
+	select {
+	case <-u.outdated:
+		return store.ErrPaused
+	default:
+		return nil
+	}
 }
 
 // countSafely reports whether count ended without a panic. After one the task has no answer,

@@ -72,7 +72,7 @@ func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, e
 
 // findCensuses gives a task its censuses, but for those whose scopes it lacks.
 func (r *Responder) findCensuses(t *Task, cuts ranking.Cuts, log Log) (lacks []entries.Digest, _ error) {
-	needs, schemes := t.Under.Needs(cuts), tally.NewSchemes(t.Rules)
+	needs, schemes := t.Under.Needs(cuts), *cmp.Or(t.schemes, new(tally.NewSchemes(t.Rules)))
 	late, err := lateOf(t, needs, cuts, log)
 	if err != nil {
 		return nil, err

@@ -60,6 +60,8 @@ type Config struct {
 	Returning func() []string
 	// Cores is how many the hub has.
 	Cores int
+	// Quiet, if set, has the last word on whether a cloudlet should send its votes, given what its bytes say.
+	Quiet func(id string, isCheaper bool) bool
 	// Failed, if set, is told of each step that fails, and of what that costs.
 	Failed func(epoch int64, effect string, cause error)
 }
@@ -92,6 +94,7 @@ type Coordinator struct {
 	byID         map[string]*peer
 	outbox       *outbox
 	vocabularies *vocabularies
+	standIns     standIns
 	archive      *step.Archive
 	// countings holds recent rankings by their steps.
 	countings *simplelru.LRU[uint64, *counting]
@@ -133,10 +136,12 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.
 	c.outbox.withNotes, c.outbox.isCommitted = c.withNotes, c.isCommitted
+	c.outbox.standIns = &c.standIns
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {
 		c.outbox.sets.Add(scheme.Digest, scheme.Entries)
+		c.standIns.follow(scheme)
 	}
 	c.SetFleet(config.Fleet)
 	c.recall(config.Ledger.Marks(), config.Ledger.Latest())
@@ -161,14 +166,22 @@ func (c *Coordinator) Receive(id string, data []byte, now time.Time) error {
 		if p.link == nil {
 			return c.greet(p, data, now)
 		}
-		return p.receive(data, now)
+		if message.IsSupply(data) {
+			return c.takeSupply(p, data, now)
+		}
+		return p.receiveFromLink(data, now)
 	})
 	if err != nil {
-		p.link = nil
-		clear(p.epochs)
-		return fmt.Errorf("cloudlet %s: %w", id, err)
+		return c.drop(p, err)
 	}
 	return nil
+}
+
+// drop throws away a link, and all that the cloudlet has said.
+func (c *Coordinator) drop(p *peer, cause error) error {
+	p.link = nil
+	clear(p.epochs)
+	return fmt.Errorf("cloudlet %s: %w", p.ID, cause)
 }
 
 func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
@@ -178,6 +191,7 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 	}
 	c.calledAt[p] = now
 	p.greet(hello, c.vocabularies)
+	c.chooseAtHello(p, hello, now)
 	if c.checkBook(p); hello.Resumed != nil {
 		c.resume(p, hello.Resumed, now)
 	}
@@ -231,7 +245,7 @@ func (c *Coordinator) eachQuestion(f func(*question)) {
 
 // Outbox returns the messages to send now.
 func (c *Coordinator) Outbox(now time.Time) []Message {
-	messages := c.outbox.flush(now)
+	messages := append(c.outbox.flush(now), c.runStandIns(now)...)
 	c.eachQuestion(func(q *question) {
 		c.wakeAt(q.lagsAt)
 		c.wakeAt(q.deadline)

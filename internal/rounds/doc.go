@@ -13,7 +13,8 @@
 //  5. sleep until Wake, the next message, or a change in the ledger.
 //
 // A cloudlet feeds a Responder. For each Task it must make the cut durable
-// before it answers, and send answers in the order that they were made.
+// before it answers, and send answers in the order that they were made. After a
+// standing Task it goes on with Next.
 //
 // A job (job.go) is the work toward one step. schedule.go runs the regular job, the
 // Learn and then the Rank of the next epoch, and backlog.go the queue of revisions
@@ -24,5 +25,6 @@
 // and loans.go lends earlier ones.
 // latecomers.go asks a returning cloudlet what a ranking has asked the others, before its revision begins.
 // lesson.go keeps what a step has learnt when a cloudlet leaves, and outrun.go lets a revision end among short epochs.
+// A quiet cloudlet (quiet.go) sends its votes, and a stand-in within the Coordinator (standin.go) answers for it.
 // scopes.go and census.go are the two sides of closings, and moves.go, notes.go and book.go those of moves.
 package rounds

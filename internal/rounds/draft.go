@@ -65,6 +65,9 @@ func earlyLookOf(id string, s rules.Settings) time.Duration {
 // ends with them and the time left until the cut. Answer then has only the rest to add. If it
 // returns a draft, that must be sent.
 func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left time.Duration) (draft []byte, urgent bool) {
+	if t.Fetch != nil {
+		return r.sendAhead(t, window, link, left)
+	}
 	r.last.awaitsCut(t)
 	sums := r.count(t, window)
 	most := int(link.Budget/draftShare) - t.drafts.bytes

@@ -108,7 +108,7 @@ func (c *Coordinator) mayTakeAway(p *peer, v *vocabulary) bool {
 		return true
 	}
 	k := p.epochs[c.regular.epoch]
-	if ranksBy := !c.regular.learns && k != nil && k.vocabulary == v; ranksBy || c.owesNoteBy(p, v) {
+	if ranksBy := !c.regular.learns && k != nil && k.vocabulary == v; ranksBy || c.owesNoteBy(p, v) || p.link.standIn.readsBy(v) {
 		return false
 	}
 	if c.state.TaughtBy(p.ID, "") != v.version {

@@ -33,12 +33,15 @@ type Message struct {
 	Urgent bool
 	// Common is the part of Data, if any, that other cloudlets are likely to be sent too.
 	Common []byte
+	// Refusal, if set, takes the place of Data. It is as an error from Receive: the link must be closed.
+	Refusal error
 }
 
 // outbox turns questions into messages, bringing each cloudlet's frame and
 // scheme up to date on the way.
 type outbox struct {
 	vocabularies *vocabularies
+	standIns     *standIns
 	queue        []posted
 	findScope    func(catalog.ScopeID) (*step.Scope, error)
 	withNotes    func(*peer, *question)
@@ -94,6 +97,16 @@ func (o *outbox) frameOf(r *rules.Rules) *frame {
 	return f
 }
 
+// frameNamed returns the frame with a digest, or nil.
+func (o *outbox) frameNamed(digest entries.Digest) *frame {
+	for _, f := range o.frames.Values() {
+		if f.digest == digest {
+			return f
+		}
+	}
+	return nil
+}
+
 // shelf mirrors the slots in which a cloudlet keeps its frames, or its schemes.
 type shelf struct {
 	digests [message.Slots]entries.Digest
@@ -147,6 +160,10 @@ func (o *outbox) change(held entries.Digest, from entries.Set, wanted entries.Di
 
 // placeSets has a question name its vocabulary, frame and scheme, and bring those that the cloudlet lacks.
 func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) {
+	if link.standIn != nil {
+		link.standIn.name(q, o.standIns.rulesOf(f, v))
+		return
+	}
 	link.name(q, v)
 	q.Frame = o.place(&link.frames, f.digest, f.set, q.Epoch)
 	switch {
@@ -163,9 +180,10 @@ func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) 
 func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	q.Epoch, q.into, q.WantEarlier = into.epoch, into, !into.hasEarlier
 	link, settings := p.link, into.reader.Rules.Timing()
-	if link.lastID++; link.lastID == 1 && p.mark.Cut > 0 {
+	if link.lastID++; !link.checked && p.mark.Cut > 0 {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
 	}
+	link.checked = true
 	q.ID, q.Tentative = link.lastID, q.under != nil && q.Track == 0 && !o.isCommitted(q.under)
 	o.withNotes(p, q)
 	o.placeSets(link, q, into.frame, into.vocabulary)
@@ -198,6 +216,14 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 	}
 	for _, m := range o.queue {
 		if m.peer.link != m.link {
+			continue
+		}
+		if s := m.link.standIn; s != nil {
+			if m.question.replyBytes = s.likelyBytes(); !m.question.replaced {
+				m.peer.setDeadline(m.question, 0, now)
+			}
+			s.ask(m.question)
+			o.standIns.markDue(s)
 			continue
 		}
 		data := m.question.Encode()

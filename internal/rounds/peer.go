@@ -57,6 +57,9 @@ type peer struct {
 	lateAt time.Time
 	// caughtUpAt is when it was last asked as a latecomer.
 	caughtUpAt time.Time
+	// Until the ranking of keepsKindUntil it stays quiet or busy.
+	keepsKindUntil int64
+	voteCost       voteCost
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
@@ -64,6 +67,14 @@ type session struct {
 	// inherited and starts are as in the Hello.
 	inherited uint64
 	starts    fork.Chain
+	// standIn answers the questions while the cloudlet is quiet. canBeQuiet is as in the Hello, and window about how many votes it has.
+	standIn    *standIn
+	canBeQuiet bool
+	window     uint64
+	// supplies counts those that have come. Questions up to the ID voidThrough were put before the link last changed its kind.
+	supplies, voidThrough uint64
+	// checked is true once a question has had the mark's Check since then.
+	checked bool
 	// answered is true once an answer has been no refusal.
 	answered bool
 	// forgot means that the cloudlet has come with only its first vocabulary, and once had a later one.
@@ -180,11 +191,19 @@ func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	clear(p.censuses)
 }
 
-// receive takes in a receipt or an answer.
-func (p *peer) receive(data []byte, now time.Time) error {
+// receiveFromLink takes in a receipt or an answer of the cloudlet's own.
+func (p *peer) receiveFromLink(data []byte, now time.Time) error {
 	if message.IsReceipt(data) {
 		return p.link.receipt(now)
 	}
+	if id, err := message.AnswerID(data); err == nil && (p.link.standIn != nil || 0 < id && id <= p.link.voidThrough) {
+		return nil
+	}
+	return p.receive(data, now)
+}
+
+// receive takes in an answer, from the cloudlet or its stand-in.
+func (p *peer) receive(data []byte, now time.Time) error {
 	id, err := message.AnswerID(data)
 	if err != nil {
 		return err
@@ -205,7 +224,7 @@ func (p *peer) receive(data []byte, now time.Time) error {
 	if q.lags(now) && !q.overdue(now) {
 		p.lateAt = now
 	}
-	if !q.replaced && id > 0 && q.queued == 0 && !now.Before(q.due) {
+	if !q.replaced && id > 0 && q.queued == 0 && p.link.standIn == nil && !now.Before(q.due) {
 		p.timeAnswer(q, len(data), now)
 	}
 	return p.absorb(q, data)

@@ -173,7 +173,9 @@ func (c *Coordinator) Committed(p *Proposal) {
 	if j.epoch == c.state.Epoch || len(p.Ranking.Changes) > 0 {
 		j.attempt.announce()
 	}
+	j.attempt.tellStandIns()
 	if j == c.regular {
+		c.chooseKinds(j.attempt)
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers, c.queuedWords())
 		c.grantWay()

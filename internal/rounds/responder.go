@@ -47,6 +47,10 @@ type Responder struct {
 	book tally.Book
 	// notes are the rankings that the book has yet to take in.
 	notes []noted
+
+	quiet quiet
+	// newestRules are those of the last standing fetch.
+	newestRules *rules.Rules
 }
 
 type keptReader struct {
@@ -86,7 +90,13 @@ type Task struct {
 	// Censuses are set by TakeCensuses.
 	Censuses tally.Censuses
 
-	frame     entries.Digest
+	frame   entries.Digest
+	reading reading
+	// by and schemes are nil but at a stand-in.
+	by      *sharedRules
+	schemes *tally.Schemes
+	// start is that of the window, once a fetch has been answered.
+	start     uint64
 	drafts    drafts
 	earlyLook time.Duration
 	// scopes came with the question. Reports that are carried in before its answer may need them again.
@@ -99,6 +109,8 @@ type Received struct {
 	// Receipt is to be sent at once.
 	Receipt  []byte
 	Download *Download
+	// Results are for Keep.
+	Results *message.Results
 }
 
 // NewResponder starts from the rules that the cloudlet was set up with, and from
@@ -141,9 +153,9 @@ func (r *Responder) Vocabularies() [2]*Vocabulary { return r.vocabularies }
 
 // Hello starts a new link. It adds what the cloudlet holds to its first message.
 func (r *Responder) Hello(hello message.Hello) []byte {
-	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
-	r.closed.told, r.closed.scopes = map[entries.Digest]toldCensus{}, nil
-	r.closed.seenBy, r.borrowed = map[entries.Digest]*Vocabulary{}, nil
+	r.restart()
+	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
+	r.quiet = quiet{affirmed: r.quiet.affirmed}
 	r.notes, hello.Book = nil, r.book.Last
 	if hello.Resumed == nil {
 		r.counted = nil
@@ -161,8 +173,18 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	return hello.Encode()
 }
 
+// restart forgets the questions so far, and all that later answers could build on.
+func (r *Responder) restart() {
+	r.sent, r.tasks, r.pushed = pool{}, map[taskKey]*Task{}, map[uint64]*bounds.Summary{}
+	r.closed.told = map[entries.Digest]toldCensus{}
+}
+
 // Receive takes a message from the hub. After an error the link must be closed.
 func (r *Responder) Receive(data []byte) (got Received, err error) {
+	if message.IsResults(data) {
+		got.Results, err = message.DecodeResults(data)
+		return got, err
+	}
 	if !message.IsParcel(data) {
 		got.Task, err = r.receiveQuestion(data)
 		return got, err
@@ -182,11 +204,16 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 	if err != nil {
 		return nil, err
 	}
+	return r.take(q, r.open)
+}
+
+// take makes a question current, given what finds the rules and the scheme of it and of each note.
+func (r *Responder) take(q *message.Question, open func(*message.Question) (*Task, error)) (_ *Task, err error) {
 	var committed *Task
 	for _, note := range q.Notes {
 		task := &Task{Question: note.Under}
 		if note.Labels == nil {
-			if task, err = r.open(note.Under); err != nil {
+			if task, err = open(note.Under); err != nil {
 				return nil, err
 			}
 		}
@@ -194,7 +221,7 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 			committed, r.committed.epoch = task, task.Epoch
 		}
 	}
-	task, err := r.open(q)
+	task, err := open(q)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +232,9 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 		task.Committed = committed.Under
 	}
 	r.tasks[task.key()], task.earlyLook = task, earlyLookOf(r.id, task.Rules.Settings)
-	r.last.asked(task, task.frame)
+	if r.last.asked(task, task.frame); task.IsStanding() {
+		r.quiet.standing, r.quiet.most, r.newestRules = task, task.Fetch.Most, task.Rules
+	}
 	return task, nil
 }
 
@@ -223,7 +252,7 @@ func (r *Responder) open(q *message.Question) (*Task, error) {
 		return nil, err
 	}
 	task.Reader, task.frame = r.reader(task.Rules, task.Words), frame.digest
-	if q.Loan == nil {
+	if task.reading = r.readers[0].reading; q.Loan == nil {
 		r.restOther(q.Vocabulary, q.Epoch)
 	}
 
@@ -265,7 +294,15 @@ func (r *Responder) reader(frame *rules.Rules, v *Vocabulary) *tally.Reader {
 	return r.readers[0].Reader
 }
 
-func (t *Task) key() taskKey { return taskKey{t.Epoch, t.Topic()} }
+func (t *Task) key() taskKey {
+	switch {
+	case t.IsStanding():
+		return taskKey{topic: ofStanding}
+	case t.Fetch != nil:
+		return taskKey{int64(t.ID), ofFetch}
+	}
+	return taskKey{t.Epoch, t.Topic()}
+}
 
 // Closed returns a window with the task's censuses.
 func (t *Task) Closed(window *tally.Window) *tally.Window {
@@ -280,6 +317,9 @@ func (r *Responder) Current(t *Task) bool { return r.tasks[t.key()] == t }
 // Answer returns the message that answers a current task, given the window at
 // the task's cut and the log's hash there.
 func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
+	if t.Fetch != nil {
+		return r.affirm(t, window, hash)
+	}
 	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t)}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})
@@ -300,6 +340,9 @@ func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
 
 // Refuse is Answer for a cloudlet that cannot place the cut, or has lost reports.
 func (r *Responder) Refuse(t *Task, reason ranking.Reason) []byte {
+	if t.Fetch != nil {
+		return r.lastSupply(t, &message.Supply{Refusal: reason})
+	}
 	return r.finish(t, &message.Answer{Refusal: reason})
 }
 

@@ -48,6 +48,9 @@ func (l *lastPush) reach(check *message.Check) {
 // Resumable returns the question that a link which begins now should resume, or nil. If
 // the log passes through its Check, the caller puts it in the Hello and then gives it to Receive.
 func (r *Responder) Resumable(now time.Time) *message.Question {
+	if r.quiet.standing != nil {
+		return r.resumeStanding(now)
+	}
 	t := r.last.task
 	if t == nil || r.frames[t.Frame.Slot].digest != r.last.frame || r.schemes[t.Scheme.Slot].digest != t.Under.Digest ||
 		r.vocabularies[t.Vocabulary] != t.Words {

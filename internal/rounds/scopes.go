@@ -22,6 +22,9 @@ const scopeShare, censusShare = 4, 12
 // since each differs least from the one after it. One that cannot be read just now is left for the cloudlet to ask for.
 func (o *outbox) withScopes(p *peer, q *question) {
 	link, bytes := p.link, 0
+	if link.standIn != nil { // It finds those that it needs.
+		return
+	}
 	sets, digests := []entries.Set{q.under.Entries}, []entries.Digest{q.under.Digest}
 	position := func(set entries.Set, digest entries.Digest) int {
 		if last := len(sets) - 1; !slices.Contains(digests, digest) {

@@ -107,6 +107,7 @@ func TestARankingOnDemandNamesACloudletThatHasJustGone(t *testing.T) {
 			for i := range 25 {
 				r.tellAtOnce(i%2*third, regionalFire(i), 400)
 			}
+			r.tellAtOnce(far, regionalFire(0), 1000) // or it would be quiet, and the hub would hold its votes too
 			r.settled()
 			heal := f(r, far)
 			p := r.ask("bbox=" + quietBox)
@@ -118,6 +119,21 @@ func TestARankingOnDemandNamesACloudletThatHasJustGone(t *testing.T) {
 			r.until("it counts again", func() bool { return r.ask("bbox="+quietBox).at(quietFire).Reporters == 4 })
 		})
 	}
+}
+
+func TestARankingOnDemandCountsAQuietCloudletThatHasJustGone(t *testing.T) {
+	r := start(t, plan{epoch: "6s"})
+	r.busyRegion()
+	for i := range 25 {
+		r.tellAtOnce(i%2*third, regionalFire(i), 400)
+	}
+	r.settled()
+	defer kill(r, far)()
+	p := r.ask("bbox=" + quietBox)
+	if !p.Complete || p.at(quietFire).Reporters != 4 {
+		t.Fatalf("got %v, lacking %v", p, p.Missing)
+	}
+	r.wantCentral(p, "--bbox", quietBox)
 }
 
 func TestARankingOnDemandOutlivesTheLeader(t *testing.T) {

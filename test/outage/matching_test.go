@@ -12,6 +12,7 @@ func TestAPanicInMatchingStopsNoCloudletAndNoCall(t *testing.T) {
 	r := start(t, plan{})
 	r.lost = true // the cloudlet never answers for the epochs that hold the call
 	r.plant(r.layout.Cloudlets[far], "step/catalog/match.go", "func (m *Matcher) choose(", `if f.Danger { panic("planted") }`)
+	r.tellAtOnce(far, regionalFire(0), 1000) // A quiet cloudlet would leave the matching to the hub.
 	r.tell(near, market, 3)
 	r.ranked(market)
 	for n := 1; n <= 2; n++ {

@@ -4,6 +4,7 @@ package reporters
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"crest/internal/cloudlet/store"
@@ -24,6 +25,8 @@ type Search struct {
 	Scheme               *tally.Scheme
 	Event                catalog.ID
 	From, Since, Through uint64
+	// Matches takes the place of a nil Scheme. It has the seqs of those Candidates that are of the event.
+	Matches []uint64
 	// ClosedAt is as in photo.Canvass.
 	ClosedAt time.Time
 }
@@ -94,14 +97,19 @@ func (s Search) FindsAnyone(ctx context.Context, log Log) (bool, error) {
 
 // voteOf also tells whether it is a report of trouble on the event.
 func (s Search) voteOf(saved store.Saved) (_ tally.Vote, reports bool) {
+	vote, isTrouble := s.troubleOf(saved)
+	if !isTrouble || s.Scheme == nil {
+		return vote, isTrouble && slices.Contains(s.Matches, saved.Seq)
+	}
+	return vote, s.Scheme.IsOf(s.Event, &vote.Features, s.Reader.Rules.Site(s.Producer))
+}
+
+// troubleOf returns a report's vote, and whether that is a report of trouble.
+func (s Search) troubleOf(saved store.Saved) (tally.Vote, bool) {
 	site, standing := s.Reader.Rules.Site(s.Producer), s.Reader.Rules.Standing(s.Producer, &saved.Report)
 	if standing == nil {
 		return tally.Vote{}, false
 	}
 	vote, heard := s.Reader.Vote(s.Producer, site, saved.Seq, standing)
-	if !heard || vote.Stance != feature.Happening {
-		return vote, false
-	}
-	event := s.Scheme.Match(&vote.Features, site)
-	return vote, event >= 0 && s.Scheme.Events[event].ID == s.Event
+	return vote, heard && vote.Stance == feature.Happening
 }

@@ -91,5 +91,15 @@ func TestASearchFindsExactlyThoseWhoHadNotReportedTheEvent(t *testing.T) {
 		if got, err := s.FindsAnyone(t.Context(), log); got != want || err != nil {
 			t.Fatalf("it gives %t and %v for %q after %q", got, err, recent, earlier)
 		}
+		s.Scheme = nil
+		candidates, err := s.Candidates(t.Context(), log, len(log))
+		for _, vote := range candidates {
+			if scheme.IsOf(event, &vote.Features, nil) {
+				s.Matches = append(s.Matches, vote.Seq)
+			}
+		}
+		if got, failure := s.FindsAnyone(t.Context(), log); got != want || err != nil || failure != nil {
+			t.Fatalf("by the matches %v it gives %t, %v and %v for %q after %q", s.Matches, got, err, failure, recent, earlier)
+		}
 	})
 }

@@ -202,6 +202,7 @@ func (d *Service) canvass(ctx context.Context, r *ranking.Ranking, q photo.Canva
 	}
 	q.Scheme = scheme.Digest()
 	basis := sync.OnceValue(func() *photo.Basis { return &photo.Basis{Scheme: entries.Diff(nil, scheme)} })
+	matcher := d.newMatcher(r.Epoch, scheme, catalog.ID(q.Event))
 	ctx, cancel := context.WithTimeout(ctx, max(giveUpAfter, d.ledger.FirstRules().Settings.Epoch()/2))
 	defer cancel()
 	cloudlets := slices.Collect(maps.Keys(since))
@@ -212,8 +213,10 @@ func (d *Service) canvass(ctx context.Context, r *ranking.Ranking, q photo.Canva
 		own.Since, own.Through = since[cloudlet], members.Cuts(cloudlet).Cut
 		asking.Go(func() {
 			answer, err := d.exchange(ctx, cloudlet, dispatch.Canvass, own.Encode())
-			if err == nil && slices.Equal(answer, []byte{byte(photo.SchemeUnknown)}) {
-				own.Basis = basis()
+			if err == nil && len(answer) > 0 && photo.Canvassed(answer[0]) == photo.SchemeUnknown {
+				if own.Matches, own.Matched = matcher.match(answer); !own.Matched {
+					own.Basis = basis()
+				}
 				answer, err = d.exchange(ctx, cloudlet, dispatch.Canvass, own.Encode())
 			}
 			if err == nil && len(answer) == 1 {

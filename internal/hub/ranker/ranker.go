@@ -297,7 +297,7 @@ func (r *Ranker) advance() (behind bool, err error) {
 			what = "ranked provisionally"
 		}
 		slog.Info(what, "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
-			"missing", len(p.Ranking.Missing), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
+			"missing", len(p.Ranking.Missing), "quiet", r.coordinator.Quiet(), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
 			"effort", p.Effort, "stages_ms", r.stages.published(p.Ranking.EndsAt, committed))
 	}
 	return true, nil
@@ -305,6 +305,10 @@ func (r *Ranker) advance() (behind bool, err error) {
 
 func (r *Ranker) send() {
 	for _, m := range r.coordinator.Outbox(r.clock.Now()) {
+		if m.Refusal != nil {
+			slog.Warn("closing a link", "error", m.Refusal)
+			r.hangUp(m.To)
+		}
 		conn := r.conns[m.To]
 		if conn == nil {
 			continue

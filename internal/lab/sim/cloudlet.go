@@ -117,7 +117,7 @@ func (c *cloudlet) dial() {
 	c.link = newLink(c)
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	hello := message.Hello{Log: 1, Instance: c.starts}
+	hello := message.Hello{Log: 1, Instance: c.starts, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize()}
 	hello.Resumed = c.responder.Resumable(w.now)
 	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
 		c.receive(c.link, hello.Resumed.Encode())
@@ -131,6 +131,12 @@ func (c *cloudlet) receive(l *link, data []byte) {
 		var v *rounds.Vocabulary
 		v, err = got.Download.Build()
 		got.Receipt = c.responder.Install(got.Download, v)
+	}
+	if got.Results != nil && err == nil {
+		_, err = c.responder.Keep(got.Results, c.disk)
+		w.traffic(w.settings.EpochOf(w.now) - 1).Results += len(data)
+		w.fail(err)
+		return
 	}
 	task := got.Task
 	if w.fail(err); task == nil {
@@ -152,6 +158,12 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 	w := c.world
+	if task.IsLookup() {
+		supply, err := c.responder.LookUp(task, c.disk)
+		w.fail(err)
+		c.send(l, task, supply, task.Urgent)
+		return
+	}
 	due := task.Due(task.Rules.Settings)
 	learnt := c.disk.until(task.Rules.Settings.LearnAt(task.Epoch)) <= 0
 	if learnt && task.Counts() {
@@ -168,7 +180,7 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		}
 	}
 	if wait := c.disk.until(due); wait > 0 {
-		if task.Sums != nil && learnt {
+		if task.Prepares() && learnt {
 			window := c.disk.window(task.Reader, tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt))
 			if draft, urgent := c.responder.Prepare(task, window, c.member(), wait); draft != nil {
 				c.send(l, task, draft, urgent)
@@ -188,16 +200,28 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		cuts.Cut = c.disk.cutAt(due)
 	} else if !c.disk.timeline.Placed(clock.StampOf(due)) {
 		l.atCloudlet.send(c.responder.Refuse(task, ranking.Clock), task.Urgent)
+		c.goOn(l, task)
 		return
 	}
 
 	c.send(l, task, c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut), task.Urgent)
+	c.goOn(l, task)
+}
+
+// goOn answers the task that follows a standing one.
+func (c *cloudlet) goOn(l *link, task *rounds.Task) {
+	if next := c.responder.Next(task, c.world.now); next != nil {
+		c.disk.hearClock()
+		c.answer(l, next)
+	}
 }
 
 func (c *cloudlet) send(l *link, task *rounds.Task, data []byte, urgent bool) {
 	traffic := c.world.traffic(task.Epoch)
 	if traffic.Up[c.ID] += len(data); task.Sample != nil {
 		traffic.Evidence += len(data)
+	} else if task.Fetch != nil {
+		traffic.Votes += len(data)
 	} else {
 		traffic.Sums += len(data)
 	}

@@ -9,6 +9,7 @@ import (
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
 	"crest/internal/cloudlet/clock"
+	"crest/internal/rounds"
 )
 
 // clockError is the most by which a sample of the hub's clock is off.
@@ -93,4 +94,12 @@ func (d *disk) cutAt(t time.Time) uint64 {
 	return uint64(sort.Search(int(d.timeline.Stamped), func(i int) bool {
 		return d.timeline.StampOf(uint64(i+1), d.readings[i]) >= cut
 	}))
+}
+
+// windowSize returns about how many reports are in the window now.
+func (d *disk) windowSize() uint64 {
+	d.catchUp()
+	s, arrived := d.world.settings, d.received[:len(d.readings)]
+	faded := sort.Search(len(arrived), func(i int) bool { return !arrived[i].Before(rounds.WindowStart(s, d.world.now)) })
+	return uint64(len(arrived) - faded)
 }

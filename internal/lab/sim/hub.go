@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type hub struct {
 	ledger *memledger.Ledger
 	fleet  []rounds.Member
 	judge  *judge
+	// kinds draws the scenario's Switching.
+	kinds *rand.Rand
 }
 
 func newHub(w *world) *hub {
@@ -71,9 +74,21 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4}, h.world.now), map[string]*link{}
+	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.quiet()}, h.world.now), map[string]*link{}
 	h.openExit()
 	h.turnBy(h.world.now)
+}
+
+// quiet returns the rounds.Config's choice of quiet cloudlets.
+func (h *hub) quiet() func(string, bool) bool {
+	w := h.world
+	if w.Switching == 0 {
+		return nil
+	}
+	if h.kinds == nil {
+		h.kinds = rand.New(rand.NewPCG(w.Seed, 3))
+	}
+	return func(_ string, isCheaper bool) bool { return isCheaper != (h.kinds.Float64() < w.Switching) }
 }
 
 // failed ends the run: the fault that a hub would go on without is a bug all the same.
@@ -167,6 +182,9 @@ func (h *hub) turn() {
 	if h.coordinator == nil {
 		return
 	}
+	marks := h.coordinator.UnsavedMarks(w.now)
+	h.ledger.SaveMarks(marks)
+	h.coordinator.MarksSaved(marks)
 	for w.err == nil {
 		var proposal *rounds.Proposal
 		var err error
@@ -179,6 +197,7 @@ func (h *hub) turn() {
 	var messages []rounds.Message
 	h.timed(func() { messages = h.coordinator.Outbox(w.now) })
 	for _, m := range messages {
+		w.fail(m.Refusal)
 		h.links[m.To].atHub.send(m.Data, m.Urgent)
 	}
 	h.turnBy(w.now.Add(time.Second))
@@ -196,7 +215,7 @@ func (h *hub) commit(p *rounds.Proposal) {
 		h.world.stopped = !h.world.StopAt.IsZero() && time.Now().After(h.world.StopAt)
 		return
 	}
-	published := Published{p.Ranking, p.Effort}
+	published := Published{p.Ranking, p.Effort, h.coordinator.Quiet()}
 	published.Districts = p.Districts
 	h.world.result.Published = append(h.world.result.Published, published)
 	h.world.result.Computing, h.computing = append(h.world.result.Computing, h.computing), Computing{}

@@ -44,6 +44,8 @@ func Random(seed uint64) (Scenario, error) {
 		ruling.By, ruling.At = "commander", s.Rules.Settings.End(firstEpoch+1+int64(n)).Add(-2*time.Second)
 		s.Rulings = append(s.Rulings, ruling)
 	}
+	kinds := dice{rand.New(rand.NewPCG(seed, 4))}
+	s.AllBusy, s.Switching = kinds.IntN(4) == 0, pick(kinds, 0, 0.1, 0.5)
 	s.AskAtRandom(int(seed % 3))
 	return s, nil
 }

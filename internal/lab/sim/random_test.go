@@ -70,7 +70,8 @@ func countCases(seen map[string]int, result *Result) {
 		}
 	}
 	var highest int64
-	for _, p := range result.Published {
+	for n, p := range result.Published {
+		wasQuiet := result.Published[max(n-1, 0)].Quiet
 		tied := false
 		for i := 1; i < len(p.Events); i++ {
 			tied = tied || p.Events[i].Score == p.Events[i-1].Score
@@ -78,6 +79,8 @@ func countCases(seen map[string]int, result *Result) {
 		for name, happened := range map[string]bool{
 			"any": true, "move": len(p.Moved) > 0, "move in a revision": len(p.Moved) > 0 && p.Revision > 1, "unknown moves": len(p.MovedWithout) > 0,
 			"tie": tied, "partial": !p.Complete, "revision": p.Revision > 1, "late": p.Revision == 1 && p.Epoch < highest,
+			"quiet beside busy": 0 < p.Quiet && p.Quiet < len(p.Producers), "turned quiet": p.Complete && p.Quiet > wasQuiet, "turned busy": p.Complete && p.Quiet < wasQuiet,
+			"quiet move": p.Quiet == len(p.Producers) && len(p.Moved) > 0, "quiet revision": p.Quiet == len(p.Producers) && p.Epoch < highest,
 			"pull": p.Effort.Pulled > 0, "many rounds": p.Effort.Rounds > 3, "restart": p.Effort.Restarts > 0, "change": len(p.Changes) > 0,
 			"clock": slices.ContainsFunc(p.Missing, func(m ranking.Missing) bool { return m.Reason == ranking.Clock }),
 		} {

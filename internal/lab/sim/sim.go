@@ -35,6 +35,10 @@ type Scenario struct {
 	// Background, if set, is the longest that a piece of the hub's background work takes on one of its four cores.
 	Background time.Duration
 
+	// AllBusy has no cloudlet offer to send its votes. Switching is the chance, at each hello and each epoch, that the hub chooses against a link's bytes.
+	AllBusy   bool
+	Switching float64
+
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault
 	// Mishap is the chance that a packet is repeated and delayed, and that a
@@ -88,6 +92,8 @@ type Result struct {
 type Published struct {
 	ranking.Ranking
 	Effort rounds.Effort
+	// Quiet is how many cloudlets had a stand-in.
+	Quiet int
 }
 
 // Learnt is a Learn: how long Before the epoch's end it was committed, and how many cloudlets it lacked.
@@ -104,8 +110,8 @@ type Computing struct {
 
 // Traffic counts payload bytes over all links.
 type Traffic struct {
-	// Evidence and Sums go up. Catalog, with the rules, and Requests go down.
-	Evidence, Sums, Catalog, Requests int
+	// Evidence, Sums and quiet cloudlets' Votes go up. Catalog, with the rules, Requests and stand-ins' Results go down.
+	Evidence, Sums, Votes, Catalog, Requests, Results int
 	// Up is by cloudlet.
 	Up map[string]int
 	// Packets counts IP bytes instead, both ways, within half an epoch of the end.

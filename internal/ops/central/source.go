@@ -85,11 +85,9 @@ func (s *source) Top(scheme *tally.Scheme, k int, _ step.Forecast) (top step.Top
 		top.Unmatched.Add(sums.Unmatched)
 		top.Totals.Add(sums.Totals)
 		top.Closed.Add(sums.Closed)
-		for i := range sums.Events {
-			if sum := &sums.Events[i]; *sum != (tally.Sum{}) {
-				events[i].Index = i
-				events[i].AddShare(producer, *sum, sums.Members[i])
-			}
+		for i, sum := range sums.Events {
+			events[i].Index = i
+			events[i].AddShare(producer, sum, sums.Members[i])
 		}
 	}
 	events = slices.DeleteFunc(events, func(e step.Scored) bool { return e.Score == 0 })

@@ -10,6 +10,7 @@
 package bounds
 
 import (
+	"maps"
 	"slices"
 
 	"crest/internal/step/guard"
@@ -73,7 +74,8 @@ func Answer(sums *tally.Sums, request *Request) *Reply {
 		reply.Summary = request.Push.summarize(sums)
 		eventFloor = request.Push.Events.floor(sums.All.Mass)
 	}
-	for i, sum := range sums.Events {
+	for _, i := range slices.Sorted(maps.Keys(sums.Events)) {
+		sum := sums.Events[i]
 		_, wanted := slices.BinarySearch(request.Events, i)
 		switch {
 		case sum == tally.Sum{}:

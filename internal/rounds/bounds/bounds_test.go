@@ -37,9 +37,9 @@ func drawFleet(t *rapid.T) *fleet {
 		return (district.First() + guard.Bucket(rapid.IntRange(0, 20).Draw(t, "bucket"))).First() + guard.Key(rapid.IntRange(0, 40).Draw(t, "key"))
 	})
 	for range rapid.IntRange(0, 8).Draw(t, "cloudlets") {
-		sums := &tally.Sums{Guards: rapid.MapOf(key, rapid.Map(value, func(n uint64) uint64 { return n + 1 })).Draw(t, "guards")}
-		for _, score := range rapid.SliceOfN(value, f.events, f.events).Draw(t, "sums") {
-			sums.Events = append(sums.Events, tally.Sum{Score: score, Reporters: (score + 1) / 2, Disputed: uint64(len(sums.Events)+len(f.sums)) % 3})
+		sums := &tally.Sums{Events: map[int]tally.Sum{}, Guards: rapid.MapOf(key, rapid.Map(value, func(n uint64) uint64 { return n + 1 })).Draw(t, "guards")}
+		for i, score := range rapid.SliceOfN(value, f.events, f.events).Draw(t, "sums") {
+			sums.Events[i] = tally.Sum{Score: score, Reporters: (score + 1) / 2, Disputed: uint64(i+len(f.sums)) % 3}
 			sums.All.Mass += score
 		}
 		sums.All.Mass += uint64(len(sums.Guards))
@@ -56,9 +56,11 @@ func drawFleet(t *rapid.T) *fleet {
 
 // addMembers gives each reporter one report, of a kind that follows from the score.
 func addMembers(sums *tally.Sums) {
-	sums.Members = make([]tally.ByKind, len(sums.Events))
+	sums.Members = map[int]tally.ByKind{}
 	for i, sum := range sums.Events {
-		sums.Members[i].Add(tally.ByKind{{Kind: feature.Kind(sum.Score % 3), Reports: sum.Reporters}})
+		var members tally.ByKind
+		members.Add(tally.ByKind{{Kind: feature.Kind(sum.Score % 3), Reports: sum.Reporters}})
+		sums.Members[i] = members
 	}
 }
 
@@ -178,7 +180,7 @@ func TestAKeyThatNoCloudletPushesIsFound(t *testing.T) {
 	const cloudlets, thin = 400, guard.Key(1 << 30)
 	f := &fleet{events: cloudlets + 1}
 	for i := range cloudlets {
-		sums := &tally.Sums{Events: make([]tally.Sum, f.events), All: tally.Load{Mass: 300}, Guards: map[guard.Key]uint64{thin: 1, guard.Key(i << 18): 299}}
+		sums := &tally.Sums{Events: map[int]tally.Sum{}, All: tally.Load{Mass: 300}, Guards: map[guard.Key]uint64{thin: 1, guard.Key(i << 18): 299}}
 		sums.Events[i], sums.Events[cloudlets] = tally.Sum{Score: 299, Reporters: 1}, tally.Sum{Score: 1, Reporters: 1}
 		f.sums = append(f.sums, sums)
 	}
@@ -197,10 +199,10 @@ func TestAGoodForecastNeedsNoPull(t *testing.T) {
 	f := &fleet{events: 500}
 	forecast := Outlook{Forecast: step.Forecast{Guards: true, Scores: make([]uint64, f.events)}}
 	for range cloudlets {
-		sums := &tally.Sums{Guards: map[guard.Key]uint64{1: 20, 1 << 20: 3}}
+		sums := &tally.Sums{Events: map[int]tally.Sum{}, Guards: map[guard.Key]uint64{1: 20, 1 << 20: 3}}
 		for rank := range uint64(f.events) {
 			score := 2000 / (rank + 1)
-			sums.Events = append(sums.Events, tally.Sum{Score: score, Reporters: 1})
+			sums.Events[int(rank)] = tally.Sum{Score: score, Reporters: 1}
 			sums.All.Mass += score
 			forecast.Scores[rank] += score
 		}
@@ -238,7 +240,7 @@ func TestAnEventAndAGuardShareAPull(t *testing.T) {
 	f := &fleet{events: 2}
 	for range 10 {
 		f.sums = append(f.sums, &tally.Sums{
-			Events: []tally.Sum{{Score: 10, Reporters: 2}, {Score: 11, Reporters: 2}}, Guards: map[guard.Key]uint64{2: 50}, All: tally.Load{Mass: 71},
+			Events: map[int]tally.Sum{0: {Score: 10, Reporters: 2}, 1: {Score: 11, Reporters: 2}}, Guards: map[guard.Key]uint64{2: 50}, All: tally.Load{Mass: 71},
 		})
 	}
 	outlook := Outlook{Forecast: step.Forecast{Threshold: 400, Mass: 710, Scores: []uint64{400, 0}, Guards: true}}
@@ -251,7 +253,7 @@ func TestAnEventAndAGuardShareAPull(t *testing.T) {
 }
 
 func TestContradictionsAreRefused(t *testing.T) {
-	sums := &tally.Sums{Events: []tally.Sum{{Score: 3, Reporters: 1}}, Guards: map[guard.Key]uint64{2: 3}, All: tally.Load{Mass: 6}}
+	sums := &tally.Sums{Events: map[int]tally.Sum{0: {Score: 3, Reporters: 1}}, Guards: map[guard.Key]uint64{2: 3}, All: tally.Load{Mass: 6}}
 	addMembers(sums)
 	push := &Request{Push: &Push{Events: Silent, Names: Silent, Windows: Silent}}
 	page := &Request{Buckets: []guard.Bucket{0}}

@@ -14,7 +14,7 @@ import (
 
 // drifting returns a function that gives a reply to the request, a little unlike the one before.
 func drifting(random *rand.Rand, request *bounds.Request, changes int) func() *bounds.Reply {
-	sums := &tally.Sums{Events: make([]tally.Sum, 80), Members: make([]tally.ByKind, 80), Guards: map[guard.Key]uint64{}}
+	sums := &tally.Sums{Events: map[int]tally.Sum{}, Members: map[int]tally.ByKind{}, Guards: map[guard.Key]uint64{}}
 	sums.All, sums.Unmatched = tally.Load{Reports: 300, Mass: 1000}, tally.Load{Reports: 1, Mass: 2}
 	drawn := map[uint64]bool{}
 	sums.Latest = func(uint64, tally.Strides, int) (sample []tally.Drawn, floor uint64) {

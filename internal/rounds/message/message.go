@@ -5,6 +5,9 @@
 // A cloudlet opens with a Hello. From then on the hub sends Questions, and the
 // cloudlet answers each once the cut that it is about has passed. The hub also sends
 // Parcels of new vocabularies, and gets a Receipt for each.
+//
+// A quiet cloudlet gets only Questions with a Fetch, and answers them with Supplies.
+// Its stand-in at the hub answers the rest, and sends it Results.
 package message
 
 import (
@@ -48,6 +51,9 @@ type Hello struct {
 	Partial Parcel
 	// Book names the last ranking that its book has taken in.
 	Book tally.Stamp
+	// CanBeQuiet means that it will send its votes if it is asked to. Window is about how many it has.
+	CanBeQuiet bool
+	Window     uint64
 	// Resumed, if set, was asked on an earlier link. The cloudlet answers it under the ID 0.
 	Resumed *Question
 }
@@ -82,6 +88,7 @@ type Question struct {
 	// Exactly one of these is set.
 	Sample *Sample
 	Sums   *bounds.Request
+	Fetch  *Fetch
 	// Pool goes with a Sample. If it differs from that of the last one answered, the
 	// votes sent so far are void.
 	Pool uint64
@@ -107,15 +114,18 @@ func (q *Question) WantsMoves() bool {
 }
 
 // Counts reports whether the cloudlet or the hub will count votes under the question's scheme.
-func (q *Question) Counts() bool { return q.Sample == nil || q.Sample.ToCount }
+func (q *Question) Counts() bool { return q.Sums != nil || q.Sample != nil && q.Sample.ToCount }
 
 // HasScheme reports whether the answer depends on a scheme.
-func (q *Question) HasScheme() bool { return q.Counts() || q.Sample.Unmatched }
+func (q *Question) HasScheme() bool { return q.Counts() || q.Sample != nil && q.Sample.Unmatched }
 
 // At returns the cut that the question has to wait for.
 func (q *Question) At() tally.Moment {
-	if q.Sample != nil {
+	switch {
+	case q.Sample != nil:
 		return q.Sample.At
+	case q.Fetch != nil:
+		return q.Fetch.At
 	}
 	return tally.Final
 }

@@ -38,8 +38,8 @@ type exchange struct {
 func exchanges() []exchange {
 	features := codec.Extractor.Extract(&report.Report{Text: "Pelican Bridge is down", Location: &report.Location{Lat: 29.31, Lon: -89.92}}, &site)
 	sums := &tally.Sums{
-		Events: []tally.Sum{{Score: 900, Reporters: 200, Disputed: 3}, {}, {Score: 6, Reporters: 1}}, All: tally.Load{Reports: 300, Mass: 1000},
-		Members: []tally.ByKind{{{Kind: 0, Reports: 9}, {Kind: 4, Reports: 210}}, nil, {{Kind: 2, Reports: 1}}}, Totals: tally.ByKind{{Kind: 0, Reports: 50}, {Kind: 4, Reports: 250}},
+		Events: map[int]tally.Sum{0: {Score: 900, Reporters: 200, Disputed: 3}, 2: {Score: 6, Reporters: 1}}, All: tally.Load{Reports: 300, Mass: 1000},
+		Members: map[int]tally.ByKind{0: {{Kind: 0, Reports: 9}, {Kind: 4, Reports: 210}}, 2: {{Kind: 2, Reports: 1}}}, Totals: tally.ByKind{{Kind: 0, Reports: 50}, {Kind: 4, Reports: 250}},
 		Guards: map[guard.Key]uint64{5: 40, 7: 2, 9: 1, 1 << 20: 30, 1 << 31: 17, 1<<31 + 1<<14: 90, 3 << 30: 18},
 	}
 	sums.Unmatched = tally.Load{Reports: 1, Mass: 2}

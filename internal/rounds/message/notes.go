@@ -22,6 +22,9 @@ type Note struct {
 	Labels *tally.Book
 }
 
+// Ranked returns the reports that the ranking has counted.
+func (n Note) Ranked() Ranked { return Ranked{tally.Start(n.Cuts), *n.Under.Check} }
+
 // MostNotes is how many one question may bring.
 const MostNotes = 32
 
@@ -82,6 +85,14 @@ func decodeMoved(r *wire.Reader) *Moved {
 		m.Moves.Add(tally.Moves{move: readValue(r)})
 	}
 	return m
+}
+
+// Ranked returns the reports that the rankings of the question's notes have counted.
+func (q *Question) Ranked() (counted []Ranked) {
+	for _, n := range q.Notes {
+		counted = append(counted, n.Ranked())
+	}
+	return counted
 }
 
 // BringsSets reports whether the question or a note of it changes a frame or a scheme that the cloudlet holds.

@@ -18,7 +18,10 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored))
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet))
+	if h.CanBeQuiet {
+		w.Uint(h.Window)
+	}
 	w.Uint(h.Inherited)
 	w.Fixed64(h.Log)
 	w.Fixed64(h.Instance)
@@ -50,7 +53,9 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	readFlags(r, &h.Damaged, &h.Mirrored)
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet); h.CanBeQuiet {
+		h.Window = readValue(r)
+	}
 	h.Inherited, h.Log, h.Instance = r.Uint(), r.Fixed64(), r.Fixed64()
 	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
 		var held [Slots]bool
@@ -101,14 +106,16 @@ func readFlags(r *wire.Reader, bits ...*bool) {
 // Encode returns a byte of flags whose top bit is clear, a byte with the slots, the
 // ID, the epoch, and the parts that the flags announce, in the order of the fields.
 func (q *Question) Encode() []byte {
+	if q.Fetch != nil {
+		return q.encodeFetch()
+	}
 	var w wire.Writer
 	w.Byte(flags(q.Urgent, q.WantEarlier, q.Check != nil, q.Vocabulary == 1, q.Frame.Update != nil, q.Scheme.Update != nil, q.Sample != nil))
 	w.Byte(byte(q.Frame.Slot | q.Frame.From<<2 | q.Scheme.Slot<<4 | q.Scheme.From<<6))
 	w.Uint(q.ID)
 	w.Uint(uint64(q.Epoch))
 	if q.Check != nil {
-		w.Uint(q.Check.Cut)
-		w.Fixed64(q.Check.Hash)
+		writeCheck(&w, *q.Check)
 	}
 	for _, update := range []*Update{q.Frame.Update, q.Scheme.Update} {
 		if update != nil {
@@ -142,7 +149,12 @@ func (q *Question) Encode() []byte {
 }
 
 // DecodeQuestion reads a Question.
-func DecodeQuestion(data []byte) (*Question, error) { return decodeQuestion(data, MostNotes) }
+func DecodeQuestion(data []byte) (*Question, error) {
+	if len(data) > 0 && data[0] == fetchByte {
+		return decodeFetch(data)
+	}
+	return decodeQuestion(data, MostNotes)
+}
 
 func decodeQuestion(data []byte, mostNotes uint64) (*Question, error) {
 	r, q := wire.NewReader(data), &Question{}
@@ -153,7 +165,7 @@ func decodeQuestion(data []byte, mostNotes uint64) (*Question, error) {
 	q.Frame, q.Scheme = Placed{Slot: slots & 3, From: slots >> 2 & 3}, Placed{Slot: slots >> 4 & 3, From: slots >> 6}
 	q.ID, q.Epoch = r.UintUpTo(bounds.MaxValue), int64(r.UintUpTo(bounds.MaxValue))
 	if check {
-		q.Check = &Check{Cut: r.Uint(), Hash: r.Fixed64()}
+		q.Check = new(readCheck(r))
 	}
 	if frame {
 		q.Frame.Update = decodeUpdate(r)

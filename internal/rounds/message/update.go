@@ -30,6 +30,11 @@ func NewUpdate(from, to entries.Set) *Update {
 	return &Update{Whole: from == nil, packed: packed}
 }
 
+// NewQuickUpdate is NewUpdate for one that only a single cloudlet gets. It is longer, and takes far less time to make.
+func NewQuickUpdate(from, to entries.Set) *Update {
+	return &Update{Whole: from == nil, packed: pack(entries.Diff(from, to))}
+}
+
 // Size returns the bytes that it takes on a link.
 func (u *Update) Size() int { return len(u.packed) }
 

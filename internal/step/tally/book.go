@@ -121,6 +121,20 @@ func (b *Book) Since(seq uint64) *Book {
 	return &Book{b.Page, seq, b.labels[seq-b.After:]}
 }
 
+// Part returns a copy of the labels after one seq, through another, as far as the book has them.
+func (b *Book) Part(after, through uint64) *Book {
+	part := b.Since(after)
+	part.labels = slices.Clone(part.labels[:min(max(through, part.After), part.Through())-part.After])
+	return part
+}
+
+// Prepend gives a part of a book the earlier labels of another part, if that reaches up to it.
+func (b *Book) Prepend(earlier *Book) {
+	if earlier.After < b.After && earlier.Through() >= b.After {
+		b.After, b.labels = earlier.After, slices.Concat(earlier.labels[:b.After-earlier.After], b.labels)
+	}
+}
+
 // Amend replaces the end of a book with a part of a later one. It reports false if that would leave a gap.
 func (b *Book) Amend(part *Book) bool {
 	if part.After < b.After || part.After > b.Through() {

@@ -1,6 +1,7 @@
 package tally
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -69,7 +70,7 @@ func TestACarrierCountsUnderAClosingAsTheFirstCloudletDoes(t *testing.T) {
 		}
 		carrier.Censuses = Censuses{scope: census}
 		got, want := carrier.Count(now), home.Count(now)
-		if !slices.Equal(got.Events, want.Events) || !slices.Equal(got.Closed, want.Closed) {
+		if !maps.Equal(got.Events, want.Events) || !slices.Equal(got.Closed, want.Closed) {
 			t.Fatalf("the carrier counts %+v with %v closed, and the first cloudlet %+v with %v", got.Events, got.Closed, want.Events, want.Closed)
 		}
 	})

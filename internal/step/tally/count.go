@@ -84,9 +84,10 @@ func (c *ByKind) add(kind feature.Kind, reports uint64) {
 
 // Sums is one cloudlet's share of every score at an epoch's cut.
 type Sums struct {
-	// Events is indexed like the scheme's events, and so is Members, which counts their reports.
-	Events  []Sum
-	Members []ByKind
+	// Events is by the indexes of the scheme's events, and so is Members, which counts their reports.
+	// Neither has an empty entry, since a cloudlet has reports of few of a region's events.
+	Events  map[int]Sum
+	Members map[int]ByKind
 	Guards  map[guard.Key]uint64
 	// Totals counts every report of trouble that nothing has replaced, and Closed those of them that closings keep from counting.
 	Totals, Closed ByKind
@@ -101,7 +102,7 @@ type Sums struct {
 // Clone returns sums that CountOn can change while s stays as it is.
 func (s *Sums) Clone() *Sums {
 	c := *s
-	c.Events, c.Members, c.Guards, c.Totals = slices.Clone(s.Events), slices.Clone(s.Members), maps.Clone(s.Guards), slices.Clone(s.Totals)
+	c.Events, c.Members, c.Guards, c.Totals = maps.Clone(s.Events), maps.Clone(s.Members), maps.Clone(s.Guards), slices.Clone(s.Totals)
 	c.Closed, c.Moves = slices.Clone(s.Closed), maps.Clone(s.Moves)
 	for i := range c.Members {
 		c.Members[i] = slices.Clone(c.Members[i])
@@ -115,7 +116,7 @@ func (w *Window) Count(s *Scheme) *Sums { return w.CountWith(s, nil) }
 
 // CountWith is Count, and also tells each member, as EachMember would in a pass of its own.
 func (w *Window) CountWith(s *Scheme, member func(Member)) *Sums {
-	sums := &Sums{Events: make([]Sum, len(s.Events)), Members: make([]ByKind, len(s.Events)), Guards: map[guard.Key]uint64{}}
+	sums := &Sums{Events: map[int]Sum{}, Members: map[int]ByKind{}, Guards: map[guard.Key]uint64{}}
 	w.count(s, sums, nil, 1, member)
 	sums.Latest = w.Latest(s)
 	return sums
@@ -193,36 +194,57 @@ func (w *Window) count(s *Scheme, sums *Sums, only map[uint64]bool, times uint64
 					sums.Closed.add(b.trouble.Kind, times)
 				}
 			}
+			var own Sum
 			if b.tellsOfClosed {
-				sums.Events[b.event].Closed += times
+				own.Closed = times
 			}
 			if b.moved {
-				sums.Events[b.event].Moved += times
+				own.Moved = times
 			}
 			switch {
 			case b.role == scoring:
-				own := Sum{Score: times * uint64(b.worth) * s.Events[b.event].Weight, Reporters: times}
+				own.Score, own.Reporters = times*uint64(b.worth)*s.Events[b.event].Weight, times
 				if b.repeater {
 					own.Repeaters, own.RepeatScore = own.Reporters, own.Score
 				}
 				if b.repeater && !b.earlier {
 					own.Roamers = own.Reporters
 				}
-				sums.Events[b.event].Add(own)
 				fallthrough
 			case b.role == backing:
-				sums.Members[b.event].add(b.trouble.Kind, times)
+				sums.addMember(int(b.event), b.trouble.Kind, times)
 				w.Book.addMove(&sums.Moves, b.seq, s.Events[b.event].ID, times)
 				if member != nil {
 					member(Member{b.seq, int(b.event)})
 				}
 			case b.role == disputing:
-				sums.Events[b.event].Disputed += times
+				own.Disputed = times
 			case b.unmatched:
 				sums.Unmatched.Add(load)
 				guards.add(b.keys, b.reporter, uint64(b.worth)*s.guardWeight)
 			}
+			sums.add(int(b.event), own)
 		}
+	}
+}
+
+func (s *Sums) add(event int, sum Sum) {
+	if sum == (Sum{}) {
+		return
+	}
+	if sum.Add(s.Events[event]); sum == (Sum{}) {
+		delete(s.Events, event)
+	} else {
+		s.Events[event] = sum
+	}
+}
+
+func (s *Sums) addMember(event int, kind feature.Kind, reports uint64) {
+	members := s.Members[event]
+	if members.add(kind, reports); len(members) == 0 {
+		delete(s.Members, event)
+	} else {
+		s.Members[event] = members
 	}
 }
 

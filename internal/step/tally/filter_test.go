@@ -44,8 +44,8 @@ func TestAKindCountsAsIfTheOtherTroubleHadNotBeenSent(t *testing.T) {
 			}
 		}
 		want, got, all := others.Count(whole), w.Count(narrow), w.Count(whole)
-		for i := range want.Events {
-			want.Events[i].Disputed = all.Events[i].Disputed
+		for i := range whole.Events {
+			changeSum(want, i, func(s *Sum) { s.Disputed = all.Events[i].Disputed })
 		}
 		if diff := cmp.Diff(want, got, butLatest); diff != "" {
 			t.Fatal(diff)
@@ -119,8 +119,8 @@ func TestAFilterChangesNothingOfWhatARulingClosed(t *testing.T) {
 			}
 		}
 		want, got, all := others.Count(whole), w.Count(narrow), w.Count(whole)
-		for i := range want.Events {
-			want.Events[i].Disputed = all.Events[i].Disputed
+		for i := range whole.Events {
+			changeSum(want, i, func(s *Sum) { s.Disputed = all.Events[i].Disputed })
 		}
 		if diff := cmp.Diff(want, got, butLatest, cmpopts.IgnoreFields(Sums{}, "Totals", "Closed")); diff != "" {
 			t.Fatal(diff)

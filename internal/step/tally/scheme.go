@@ -118,6 +118,12 @@ func (s *Scheme) Match(f *feature.Features, site *geo.Point) int {
 	return s.matcher.Match(f, site)
 }
 
+// IsOf reports whether a report matches the event with an ID.
+func (s *Scheme) IsOf(id catalog.ID, f *feature.Features, site *geo.Point) bool {
+	event := s.Match(f, site)
+	return event >= 0 && s.Events[event].ID == id
+}
+
 // Place is Match for a saved report, given where the closings since found it.
 func (s *Scheme) Place(f *feature.Features, site *geo.Point, held []catalog.Held) catalog.Placing {
 	return s.matcher.Place(f, site, 0, held...)

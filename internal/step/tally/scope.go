@@ -3,6 +3,7 @@ package tally
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"crest/internal/base/entries"
@@ -32,21 +33,19 @@ type Judgement struct {
 	before, after *Scheme
 }
 
-// Schemes parses each set of entries once, under one version of the rules.
+// Schemes parses each set of entries once, under one version of the rules. It is safe for concurrent use.
 type Schemes struct {
-	rules  *rules.Rules
-	parsed map[entries.Digest]*Scheme
+	rules *rules.Rules
+	// parsed holds a func() (*Scheme, error) for each digest.
+	parsed *sync.Map
 }
 
 // NewSchemes returns Schemes that have parsed nothing yet.
-func NewSchemes(r *rules.Rules) Schemes { return Schemes{r, map[entries.Digest]*Scheme{}} }
+func NewSchemes(r *rules.Rules) Schemes { return Schemes{r, &sync.Map{}} }
 
-func (s Schemes) parse(set entries.Set) (_ *Scheme, err error) {
-	digest := set.Digest()
-	if s.parsed[digest] == nil {
-		s.parsed[digest], err = ParseScheme(s.rules, set)
-	}
-	return s.parsed[digest], err
+func (s Schemes) parse(set entries.Set) (*Scheme, error) {
+	parse, _ := s.parsed.LoadOrStore(set.Digest(), sync.OnceValues(func() (*Scheme, error) { return ParseScheme(s.rules, set) }))
+	return parse.(func() (*Scheme, error))()
 }
 
 // Judgement returns that of a ruling's scope.

@@ -175,7 +175,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 			key      guard.Key
 			reporter uint64
 		}
-		want := &Sums{Events: make([]Sum, 2), Members: make([]ByKind, 2), Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
+		want := &Sums{Events: map[int]Sum{}, Members: map[int]ByKind{}, Guards: map[guard.Key]uint64{}, All: w.Load(Final)}
 		statements := map[pair][]Vote{}
 		votes, worth := standing(w, scheme)
 		counts := func(v Vote) bool { return v.Stance == feature.Happening && worth[v.Seq] > 0 }
@@ -199,7 +199,7 @@ func TestCountFollowsTheContract(t *testing.T) {
 				}
 			}
 		}
-		want.Events[1].Closed = closedReporters(w, scheme, votes, worth)
+		changeSum(want, 1, func(s *Sum) { s.Closed = closedReporters(w, scheme, votes, worth) })
 		var members []uint64
 		var latest []Drawn
 		for p, votes := range statements {
@@ -221,15 +221,17 @@ func TestCountFollowsTheContract(t *testing.T) {
 				want.Guards[p.key] += mostWorth(votes)
 			case earlier || slices.ContainsFunc(votes, closed):
 			case newest.Stance == feature.Disputing:
-				want.Events[p.event].Disputed++
+				changeSum(want, p.event, func(s *Sum) { s.Disputed++ })
 			default:
 				own := slices.DeleteFunc(sinceDispute(votes), func(v Vote) bool { return !counts(v) })
 				if len(own) > 0 {
-					want.Events[p.event].Add(Sum{Score: mostWorth(own), Reporters: 1})
+					changeSum(want, p.event, func(s *Sum) { s.Add(Sum{Score: mostWorth(own), Reporters: 1}) })
 				}
 				for _, v := range own {
 					members = append(members, v.Seq)
-					want.Members[p.event].Add(ByKind{{v.Kind, 1}})
+					kinds := want.Members[p.event]
+					kinds.Add(ByKind{{v.Kind, 1}})
+					want.Members[p.event] = kinds
 				}
 			}
 		}
@@ -355,4 +357,12 @@ func TestAPackedWindowCountsAlike(t *testing.T) {
 			t.Fatal(diff)
 		}
 	})
+}
+
+func changeSum(sums *Sums, event int, change func(*Sum)) {
+	sum := sums.Events[event]
+	change(&sum)
+	if sums.Events[event] = sum; sum == (Sum{}) {
+		delete(sums.Events, event)
+	}
 }

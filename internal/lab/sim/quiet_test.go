@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/workload"
+	"crest/internal/workload/generate"
+)
+
+// On links that lose nothing, a change of kind after a ranking costs no cloudlet its place. So each run must publish
+// the very same rankings, with their moves and closings, beside what the judge checks in every scenario.
+func TestRankingsAreTheSameWhicheverCloudletsSwitchAndWhenever(t *testing.T) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for n := range *seeds / 20 {
+		group.Go(func() error {
+			s, err := Random(*firstSeed + n)
+			if err != nil {
+				return err
+			}
+			s.Rules.Settings.EpochMs = max(s.Rules.Settings.EpochMs, 8000)
+			s = withClosings(s)
+			s.Mishap, s.HubCrashes, s.Asks = 0, 0, nil
+			for i := range s.Fleet.Producers {
+				p := &s.Fleet.Producers[i]
+				p.Kbps, p.BudgetBytes, p.RTTMs, p.Loss = 10_000, 0, 10, 0
+			}
+			var want []Published
+			for i, switching := range []float64{0, 0, 0.5, 1} {
+				s.AllBusy, s.Switching = i == 0, switching
+				result, err := Run(s)
+				if err != nil {
+					return err
+				}
+				got := result.Published
+				for j := range got {
+					got[j] = Published{Ranking: got[j].Ranking}
+					got[j].PublishedAt = time.Time{}
+				}
+				if i == 0 {
+					want = got
+				} else if diff := cmp.Diff(want, got); diff != "" {
+					t.Errorf("seed %d, switching %v (-busy +mixed):\n%s", s.Seed, switching, diff)
+				}
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// thin is a fleet of 40 in 6 districts, with 12 reports a cloudlet and epoch.
+func thin(t *testing.T, epochs time.Duration) Scenario {
+	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 40, ReportsPerHour: 5760, Duration: epochs * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 6
+	return withDistricts(t, o)
+}
+
+func TestAThinLoadCostsFewerBytesAsVotes(t *testing.T) {
+	t.Parallel()
+	packets := map[bool]int{}
+	for _, busy := range []bool{false, true} {
+		s := thin(t, 4)
+		s.AllBusy = busy
+		first, _ := s.span()
+		result := mustRun(t, s)
+		packets[busy] = result.Traffic[first+1].Packets + result.Traffic[first+2].Packets
+		if last := inEpoch(s, result, 3)[0]; !busy && (last.Quiet < 30 || !last.Complete || delay(last) > 400*time.Millisecond) {
+			t.Errorf("%d are quiet, and the ranking lacks %v after %v", last.Quiet, last.Missing, delay(last))
+		}
+	}
+	if 3*packets[false] > 2*packets[true] {
+		t.Errorf("quiet cloudlets take %d bytes, and busy ones %d", packets[false], packets[true])
+	}
+}
+
+func TestAQuietCloudletThatIsFloodedTurnsBusyInTimeForItsRanking(t *testing.T) {
+	t.Parallel()
+	s := thin(t, 3)
+	lightest := s.Fleet.Producers[len(s.Fleet.Producers)-1].ID
+	addLeak(&s, 2*epoch-time.Minute, 3000, nil, lightest)
+	result := mustRun(t, s)
+	before, flooded := inEpoch(s, result, 0)[0], inEpoch(s, result, 1)[0]
+	if err := lacksLeak(flooded.Events); err != nil || !flooded.Complete || flooded.Quiet >= before.Quiet || delay(flooded) > time.Second {
+		t.Errorf("%d of %d stay quiet; the ranking lacks %v after %v; %v", flooded.Quiet, before.Quiet, flooded.Missing, delay(flooded), err)
+	}
+	s.AllBusy = true
+	if sent, ifBusy := result.Traffic[flooded.Epoch].Up[lightest], mustRun(t, s).Traffic[flooded.Epoch].Up[lightest]; sent > ifBusy+1000 {
+		t.Errorf("it sent %d bytes, and would have sent %d if it had been busy all along", sent, ifBusy)
+	}
+}
+
+func TestAQuietCloudletCountsOnlyForACutThatItHasAffirmed(t *testing.T) {
+	t.Parallel()
+	s := thin(t, 3)
+	gone := s.Fleet.Producers[len(s.Fleet.Producers)-1].ID
+	s.Reports = slices.DeleteFunc(s.Reports, func(r workload.Line) bool { return r.Producer == gone })
+	s.Faults = []workload.Fault{{AtS: 599.9, ForS: 20, Producer: gone, Fault: workload.Stall}}
+	revisions := inEpoch(s, mustRun(t, s), 1)
+	first, last := revisions[0], revisions[len(revisions)-1]
+	if len(first.Missing) != 1 || first.Missing[0].ID != gone || delay(first) > 1500*time.Millisecond {
+		t.Errorf("the first came after %v, lacking %v", delay(first), first.Missing)
+	}
+	if !last.Complete || delay(last) > 21*time.Second {
+		t.Errorf("the last came after %v, lacking %v", delay(last), last.Missing)
+	}
+}

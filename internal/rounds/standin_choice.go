@@ -1,0 +1,168 @@
+package rounds
+
+import (
+	"time"
+
+	"crest/internal/base/entries"
+	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
+)
+
+// Which cloudlets are quiet. The hub compares what a cloudlet's votes cost its link with what the catalog and the questions
+// would. No ranking depends on that choice, so a link may change at any time. journal/quiet-cloudlets.md has the figures.
+
+const (
+	// mostQuiet bounds a quiet cloudlet's window, and so the hub's memory and time for it.
+	mostQuiet = 4096
+	// A supply may always bring fewAtOnce votes, since changing over takes a round trip and the catalog.
+	fewAtOnce = 400
+	// A vote costs its link usualVoteCost both ways until that has been measured. Its results take resultBytes of that.
+	usualVoteCost, resultBytes = 30, 5
+	// A link keeps its kind for settleEpochs, unless its votes are too many.
+	settleEpochs = 3
+)
+
+// catalogCost is about how many bytes a busy cloudlet is sent of the catalog: in an epoch, and when it has none.
+type catalogCost struct {
+	perEpoch, whole uint64
+	of              entries.Set
+}
+
+func (c *catalogCost) follow(s *tally.Scheme) {
+	if s == nil {
+		return
+	}
+	changed := uint64(entries.Added(c.of, s.Entries))
+	if c.whole = uint64(entries.Added(nil, s.Entries)); c.of == nil {
+		const usualShare = 8
+		c.perEpoch, changed = changed/usualShare, changed/usualShare
+	}
+	c.perEpoch, c.of = (3*c.perEpoch+changed)/4, s.Entries
+}
+
+// voteCost is how many bytes a cloudlet's latest supplies have taken, for how many reports.
+type voteCost struct{ bytes, reports uint64 }
+
+func (v *voteCost) add(s *message.Supply, size int) {
+	const fewest, remembered = 16, 2048
+	var reports uint64
+	for _, run := range s.Runs {
+		reports += run.Len()
+	}
+	if v.reports > remembered {
+		*v = voteCost{v.bytes / 2, v.reports / 2}
+	}
+	if reports >= fewest {
+		*v = voteCost{v.bytes + uint64(size), v.reports + reports}
+	}
+}
+
+func (v voteCost) each() uint64 {
+	if v.reports == 0 {
+		return usualVoteCost
+	}
+	return v.bytes/v.reports + resultBytes
+}
+
+// mostHeld returns the most votes that a stand-in fetches at once. More would cost its link over half the budget, and more than the catalog.
+func (c *Coordinator) mostHeld(p *peer) uint64 {
+	return min(max(uint64(p.Budget/2), c.standIns.whole)/p.voteCost.each(), mostQuiet)
+}
+
+// largestWindow returns the most votes that a cloudlet may have and be quiet. A new link starts by sending all of them, which
+// may hold up a new leader's first ranking. They must leave without waiting for an acknowledgement, or be no more than an epoch's changes to the catalog.
+func (c *Coordinator) largestWindow(p *peer) uint64 {
+	return min(max(firstWindow*2/3, c.standIns.perEpoch)/p.voteCost.each(), c.mostHeld(p))
+}
+
+// mostAtOnce returns how many new votes at one cut mean a surge, for which the catalog is the cheaper way.
+func (c *Coordinator) mostAtOnce(p *peer) uint64 {
+	return min(max(fewAtOnce, c.standIns.whole/p.voteCost.each()), c.mostHeld(p))
+}
+
+// shouldBeQuiet compares a link's costs. Votes may take so many percent of what being asked would.
+func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
+	window, epochs := p.link.window, uint64(c.settings.Window)
+	var perEpoch uint64
+	if epochs > 0 {
+		perEpoch = window / epochs
+	}
+	sampled := min(perEpoch, window/max(c.state.Stride, 1))
+	asked := c.standIns.perEpoch + sumsBytes + sampled*usualVoteBytes
+	if uint64(p.Budget/4) > c.standIns.perEpoch {
+		asked = min(asked, uint64(p.Budget/4)) // which leaves the rest to calls and photos
+	}
+	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*c.largestWindow(p)
+	if c.config.Quiet != nil {
+		isCheaper = c.config.Quiet(p.ID, isCheaper)
+	}
+	return isCheaper && p.link.canBeQuiet
+}
+
+// chooseAtHello gives a new link its kind. One that has resumed a question keeps the kind that it had.
+func (c *Coordinator) chooseAtHello(p *peer, hello message.Hello, now time.Time) {
+	link, resumed := p.link, hello.Resumed
+	link.canBeQuiet, link.window = hello.CanBeQuiet, hello.Window
+	switch wasQuiet := resumed != nil && resumed.Fetch != nil; {
+	case wasQuiet:
+		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
+		if !c.resumeStanding(link.standIn, resumed, now) {
+			link.standIn.unsent.Restart = true
+			c.standIns.markDue(link.standIn)
+		}
+	case resumed == nil && c.state.Epoch >= p.keepsKindUntil && c.shouldBeQuiet(p, 100):
+		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
+	}
+}
+
+// chooseKinds follows a regular ranking.
+func (c *Coordinator) chooseKinds(a *attempt) {
+	const toBecomeQuiet, toStayQuiet = 75, 150
+	c.standIns.follow(a.result.Scheme)
+	c.standIns.release()
+	for i, p := range a.peers {
+		if p.link == nil {
+			continue
+		}
+		isQuiet, percent := p.link.standIn != nil, uint64(toBecomeQuiet)
+		if p.link.window = uint64(a.known[i].window()); isQuiet {
+			percent = toStayQuiet
+		}
+		if mayChange := c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil; mayChange && c.shouldBeQuiet(p, percent) != isQuiet {
+			c.planSwitch(p)
+		}
+	}
+}
+
+// planSwitch has a link change its kind once its queued questions have left.
+func (c *Coordinator) planSwitch(p *peer) {
+	if c.standIns.switching == nil {
+		c.standIns.switching = map[*session]*peer{}
+	}
+	c.standIns.switching[p.link] = p
+}
+
+// switchOver changes a link's kind. What has been answered still holds. The other questions are void, and the steps put them again.
+func (c *Coordinator) switchOver(p *peer, now time.Time) (messages []Message) {
+	link := p.link
+	if s := link.standIn; s == nil {
+		link.standIn = newStandIn(p, max(c.settings.EpochOf(now), c.askedAhead)+1)
+	} else {
+		if untaken := s.responder.notes; len(untaken) > 0 {
+			link.noted = tally.Stamp{}
+			if last := c.countingOf(untaken[0].Follows, p); last != nil {
+				link.noted = last.stamp
+			}
+		}
+		messages, link.standIn = c.sendResults(s), nil
+	}
+	link.voidThrough, link.asked, link.checked = link.lastID, nil, false
+	link.reading, link.summary, link.lacks = reading{}, nil, nil
+	p.keepsKindUntil, c.wake = c.state.Epoch+settleEpochs, now
+	return append(messages, Message{To: p.ID, Data: (&message.Results{Restart: true}).Encode()})
+}
+
+// Quiet returns how many cloudlets have a stand-in.
+func (c *Coordinator) Quiet() (cloudlets int) {
+	return len(c.where(func(p *peer) bool { return p.link != nil && p.link.standIn != nil }))
+}

@@ -1,0 +1,104 @@
+package rounds
+
+import (
+	"slices"
+
+	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/rounds/bounds"
+	"crest/internal/rounds/message"
+	"crest/internal/rounds/replica"
+	"crest/internal/step/tally"
+)
+
+// What a stand-in sends its cloudlet in place of the catalog, in one message after each ranking: the book and the censuses to keep,
+// each report's event for the sake of photos and texts, and an excerpt of the catalog for its calls and its own board.
+
+// An excerpt's updates take excerptBytes an epoch, which may be saved up for excerptEpochs. One with a new ruling does not wait.
+const excerptBytes, excerptEpochs = 300, 12
+
+// results is a stand-in's part in that.
+type results struct {
+	unsent message.Results
+	// most is the standing fetch's limit, as the cloudlet has it.
+	most uint64
+	// count is the last that was sent, and members are its own.
+	count   message.Count
+	members message.Members
+
+	// excerpt is nil until one has been sent. closings are those of the scheme that it was of.
+	excerpt  entries.Set
+	closings []tally.Closing
+	// excerptSpent is the allowance of all epochs up to the one that has paid for the excerpts so far.
+	excerptSpent int64
+	// answered is true if the Coordinator has had an answer since it last looked.
+	answered bool
+}
+
+// unlabelled is a committed ranking that has counted the cloudlet.
+type unlabelled struct {
+	*Task
+	cuts     ranking.Cuts
+	isLatest bool
+}
+
+// ranked notes one.
+func (s *standIn) ranked(by *sharedRules, scheme *tally.Scheme, k *knowledge, isLatest bool) {
+	span := replica.SpanOf(k.cuts, tally.Final)
+	if was := s.count; was.Epoch == k.epoch && was.Scheme == scheme.Digest && was.Span == span || span.Len() == 0 && !isLatest {
+		return
+	}
+	s.unlabelled = slices.DeleteFunc(s.unlabelled, func(u unlabelled) bool { return u.Epoch == k.epoch })
+	s.unlabelled = s.unlabelled[max(len(s.unlabelled)-maxRunning, 0):]
+	task := by.task(&message.Question{Epoch: k.epoch, Sums: &bounds.Request{}}, scheme)
+	s.unlabelled, s.hasNews = append(s.unlabelled, unlabelled{task, k.cuts, isLatest}), true
+}
+
+// label adds a ranking's Count and excerpt to the results. It reports false if it must wait.
+func (s *standIn) label(u unlabelled) bool {
+	span := replica.SpanOf(u.cuts, tally.Final)
+	s.log.readFor(u.Task, &question{})
+	if s.responder.closed.receive(u.Task) != nil || !s.log.hasVotes(u.Reader, span) || !s.hasCensuses(u.Task, u.cuts, true) {
+		return false
+	}
+	window, members := u.Closed(s.log.window(u.Reader, u.cuts)), message.Members{}
+	s.count = message.Count{Epoch: u.Epoch, Scheme: u.Under.Digest, Span: span}
+	if hasAll := len(u.Censuses) == len(u.Under.Needs(u.cuts)); hasAll && span.Len() > 0 { // The cloudlet knows of an empty window.
+		shown := window.Shown(nil)
+		for m := range window.EachMember(u.Under) {
+			members[shown.For(m.Seq)] = u.Under.Events[m.Event].ID
+		}
+		s.count.Changed, s.members = members.ChangesFrom(s.members, span), members
+		s.unsent.Counts = append(s.unsent.Counts, s.count)
+	}
+	if u.isLatest && s.standing != nil && s.unsent.Excerpt == nil {
+		s.updateExcerpt(u.Task, window)
+	}
+	return true
+}
+
+func (s *standIn) updateExcerpt(t *Task, window *tally.Window) {
+	closings := t.Under.Closings()
+	if t.Epoch*excerptBytes < s.excerptSpent && slices.Equal(closings, s.closings) {
+		return
+	}
+	excerpt := t.Under.Excerpt(window)
+	if s.closings = closings; slices.Equal(excerpt, s.excerpt) {
+		return
+	}
+	s.unsent.Excerpt, s.excerpt = message.NewQuickUpdate(s.excerpt, excerpt), excerpt
+	s.excerptSpent = max(s.excerptSpent, (t.Epoch-excerptEpochs)*excerptBytes) + int64(s.unsent.Excerpt.Size())
+}
+
+// sendResults returns the message with the results so far, if there are any.
+func (c *Coordinator) sendResults(s *standIn) []Message {
+	if s.unsent.IsEmpty() {
+		return nil
+	}
+	if most := c.mostAtOnce(s.peer); most != s.most && s.standing != nil && s.standing.hasBegun {
+		s.unsent.Most, s.most = most, most
+	}
+	data := s.unsent.Encode()
+	s.unsent = message.Results{}
+	return []Message{{To: s.peer.ID, Data: data}}
+}
