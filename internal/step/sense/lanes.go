@@ -3,7 +3,7 @@ package sense
 import "math"
 
 // The network's arithmetic, on blocks of 16-bit numbers. Sums stop at the ends of that range.
-// These plain forms define it. lanes_amd64.s gives the very same numbers, sixteen at a time.
+// These plain forms define it. lanes_amd64.s and lanes_arm64.s give the very same numbers, many at a time.
 
 // Block is how many numbers are worked on together. Every layer's width is a multiple of it.
 const Block = 64
