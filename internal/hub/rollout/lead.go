@@ -160,7 +160,7 @@ func (l *Lead) attend(ctx context.Context, line *line, wanted Plan, e errand) {
 	offer := release.Offer{Release: wanted.Release, Run: e.run}
 	standing, err := lifeline.Ask[release.Standing](ctx, line.asker, dispatch.Offer, offer)
 	if err == nil && standing.State == release.Lacking {
-		standing, err = l.send(ctx, line, offer, wanted.manifest.Programs[standing.Platform], standing.Program)
+		standing, err = l.send(ctx, line, offer, wanted.manifest.Programs[standing.Platform], standing)
 	}
 	if err != nil {
 		standing = release.Standing{State: release.Lacking, Why: err.Error()}
@@ -170,8 +170,8 @@ func (l *Lead) attend(ctx context.Context, line *line, wanted Plan, e errand) {
 	line.last.Store(&outcome{e, standing, time.Now()})
 }
 
-func (l *Lead) send(ctx context.Context, line *line, offer release.Offer, program, from sealed.File) (release.Standing, error) {
-	made, err := l.patchTo(ctx, program, from)
+func (l *Lead) send(ctx context.Context, line *line, offer release.Offer, program sealed.File, has release.Standing) (release.Standing, error) {
+	made, err := l.patchTo(ctx, program, has.Program, has.Relocates)
 	if err != nil {
 		return release.Standing{}, err
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/zstd"
@@ -16,31 +17,71 @@ const (
 	// A new alignment must match so many bytes more than the present one, to pay for its steps.
 	worthMoving = 8
 	// A run of equal bytes that is shorter than leastRun stays within a changed step.
-	leastRun = 24
+	leastRun = 8
 )
 
 // Make writes the patch from old to next. With no old, it is next compressed. The same files give the same patch.
-func Make(w io.Writer, old, next []byte) error {
+func Make(w io.Writer, old, next []byte) error { return pack(w, nil, old, next) }
+
+// MakeRelocating writes a patch that first relocates the old program, and is much smaller for it. Only a node whose
+// release.Standing says so can apply it.
+func MakeRelocating(w io.Writer, old, next []byte) error {
+	// The references line up only roughly while they are blank, and well once most are right.
+	m := movesBetween(old, next, align(withoutReferences(old), withoutReferences(next)))
+	relocated := slices.Clone(old)
+	m.relocate(relocated)
+	m = movesBetween(old, next, align(relocated, next))
+	copy(relocated, old)
+	m.relocate(relocated)
+	if _, err := io.WriteString(w, relocating); err != nil {
+		return err
+	}
+	return pack(w, m.appendTo(binary.AppendUvarint(nil, uint64(len(old)))), relocated, next)
+}
+
+// pack compresses a head, and then the steps from old to next.
+func pack(w io.Writer, head, old, next []byte) error {
 	packed, err := zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedBestCompression), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window))
 	if err != nil {
 		return err
 	}
-	m, known := &maker{bufio.NewWriter(packed), old, next}, indexOf(old)
-	// From start on, next is lined up with old moved by shift.
-	start, shift := 0, 0
+	m, written := &maker{bufio.NewWriter(packed), old, next}, 0
+	_, _ = m.out.Write(head)
+	for _, s := range align(old, next) {
+		m.step(fresh, s.start-written, next[written:s.start])
+		m.writeStretch(s)
+		written = s.end
+	}
+	m.step(fresh, len(next)-written, next[written:])
+	return errors.Join(m.out.Flush(), packed.Close())
+}
+
+// stretch is a part of the next file that mostly agrees with the old one, at shift bytes further on.
+type stretch struct{ start, end, shift int }
+
+// align returns the stretches of next, in order.
+func align(old, next []byte) (stretches []stretch) {
+	m, known := &maker{old: old, next: next}, indexOf(old)
+	var s stretch
+	closeBy := func(limit int) {
+		if s.end = s.start + m.reach(s.start, limit, 1, s.shift); s.end > s.start {
+			stretches = append(stretches, s)
+		}
+	}
 	for at := 0; at < len(next); {
-		if m.agrees(at, shift) {
+		if m.agrees(at, s.shift) {
 			at++
 			continue
 		}
 		from, length := known.longest(next[at:])
-		if length > 0 && length >= m.agreement(at, length, shift)+worthMoving {
-			start, shift = m.close(start, shift, at, at-m.reach(at-1, start-1, -1, from-at)), from-at
+		if length > 0 && length >= m.agreement(at, length, s.shift)+worthMoving {
+			closeBy(at)
+			s = stretch{start: max(s.end, at-m.reach(at-1, s.start-1, -1, from-at)), shift: from - at}
 		}
 		at += max(length, 1)
 	}
-	m.close(start, shift, len(next), len(next))
-	return errors.Join(m.out.Flush(), packed.Close())
+	closeBy(len(next))
+	return stretches
 }
 
 // maker leaves errors to the Flush of out.
@@ -76,22 +117,15 @@ func (m *maker) reach(from, to, direction, shift int) (length int) {
 	return length
 }
 
-// close writes the stretch from start, whose alignment ends by limit, up to where the next alignment begins. It returns that place.
-func (m *maker) close(start, shift, limit, next int) int {
-	end := start + m.reach(start, limit, 1, shift)
-	next = max(next, end)
-	if end > start {
-		m.step(seek, start+shift, nil)
-	}
-	for at := start; at < end; {
+func (m *maker) writeStretch(s stretch) {
+	m.step(seek, s.start+s.shift, nil)
+	for at := s.start; at < s.end; {
 		equal := at
-		for ; equal < end && m.agrees(equal, shift); equal++ {
+		for ; equal < s.end && m.agrees(equal, s.shift); equal++ {
 		}
 		m.step(same, equal-at, nil)
-		at = m.writeChanges(equal, end, shift)
+		at = m.writeChanges(equal, s.end, s.shift)
 	}
-	m.step(fresh, next-end, m.next[end:next])
-	return next
 }
 
 // writeChanges writes the differences up to the next long run of equal bytes, and returns where that begins.

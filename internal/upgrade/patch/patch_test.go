@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -15,9 +16,9 @@ import (
 	_ "crest/internal/base/seeded"
 )
 
-func roundTrip(t interface{ Fatalf(string, ...any) }, old, next []byte) (patch []byte) {
+func roundTrip(t interface{ Fatalf(string, ...any) }, write func(w io.Writer, old, next []byte) error, old, next []byte) (patch []byte) {
 	var made, got bytes.Buffer
-	if err := Make(&made, old, next); err != nil {
+	if err := write(&made, old, next); err != nil {
 		t.Fatalf("%v", err)
 	}
 	if err := Apply(&got, bytes.NewReader(old), bytes.NewReader(made.Bytes()), int64(len(next))); err != nil || !bytes.Equal(got.Bytes(), next) {
@@ -44,7 +45,8 @@ func TestAPatchGivesTheNewFileWhateverWasMovedOrChanged(t *testing.T) {
 			}
 			next = slices.Concat(next, piece, rapid.SliceOfN(rapid.Byte(), 0, 40).Draw(t, "fresh"))
 		}
-		roundTrip(t, old, next)
+		roundTrip(t, Make, old, next)
+		roundTrip(t, MakeRelocating, old, next)
 	})
 }
 
@@ -54,7 +56,7 @@ func TestShiftedAddressesCostLittle(t *testing.T) {
 	for at := 2000; at < len(next); at += 40 {
 		next[at] += 14
 	}
-	if size := len(roundTrip(t, old, next)); size > len(old)/1000 {
+	if size := len(roundTrip(t, Make, old, next)); size > len(old)/1000 {
 		t.Errorf("the patch has %d bytes", size)
 	}
 }
@@ -76,9 +78,11 @@ func TestTheStepsKeepTheirMeaning(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add([]byte{0x13, 0x0c, 0x05, 0x0e, 0x0a, 0x21, 0x21})
 	f.Fuzz(func(t *testing.T, steps []byte) {
-		var got bytes.Buffer
-		if _ = Apply(&got, bytes.NewReader(noise(1, 50)), packed(steps), 100); got.Len() > 100 {
-			t.Errorf("it writes %d bytes", got.Len())
+		for _, mark := range []string{"", relocating} {
+			var got bytes.Buffer
+			if _ = Apply(&got, bytes.NewReader(noise(1, 50)), io.MultiReader(strings.NewReader(mark), packed(steps)), 100); got.Len() > 100 {
+				t.Errorf("it writes %d bytes", got.Len())
+			}
 		}
 	})
 }
@@ -90,7 +94,11 @@ func BenchmarkMake(b *testing.B) {
 	if err != nil {
 		next = noise(1, 1<<20)
 	}
-	for b.Loop() {
-		b.ReportMetric(float64(len(roundTrip(b, old, next))), "patch-bytes")
+	for name, write := range map[string]func(w io.Writer, old, next []byte) error{"plain": Make, "relocating": MakeRelocating} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.ReportMetric(float64(len(roundTrip(b, write, old, next))), "patch-bytes")
+			}
+		})
 	}
 }

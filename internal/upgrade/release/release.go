@@ -98,6 +98,8 @@ type Standing struct {
 	// Platform and Program are of what it runs now.
 	Platform string      `json:"platform,omitempty"`
 	Program  sealed.File `json:"program,omitzero"`
+	// Relocates is true if it can apply what patch.MakeRelocating writes.
+	Relocates bool `json:"relocates,omitempty"`
 }
 
 // MaySwitch reports whether the node has the program, and either has not tried it or may by now try again.

@@ -145,7 +145,7 @@ func (s *Stage) entryOf(signed release.Signed) (*entry, error) {
 func (s *Stage) Standing(signed release.Signed) (_ release.Standing, wanted sealed.File) {
 	own, err := s.own()
 	standing := func(state release.State, why string) release.Standing {
-		return release.Standing{State: state, Why: why, Platform: build.Platform, Program: own}
+		return release.Standing{State: state, Why: why, Platform: build.Platform, Program: own, Relocates: true}
 	}
 	e, refusal := s.entryOf(signed)
 	if err := cmp.Or(refusal, err); err != nil {
