@@ -9,17 +9,31 @@ import (
 	"crest/internal/base/heap"
 	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/store"
+	"crest/internal/step/feature"
 )
 
 // A report leaves about garbagePerReport bytes for the collector.
 const garbagePerReport, mostLent = 16 << 10, 128 << 20
 
+// A busy cloudlet's budget of memory is higher by so much for each report of the last minute or so, which spares it most collections.
+const roomPerReport, mostRoom = 256 << 10, 72 << 20
+
 // lendForFloods gives the heap room for a second's garbage, until ctx ends. Within its usual
 // budget, thousands of reports a second would have the collector take a third of the CPU.
+// It also keeps the reader's caches to the words of the last few minutes.
 func lendForFloods(ctx context.Context, log *store.Store) {
+	const wordsKeptFor = 10 * time.Minute
+	forgotAt, room := time.Now(), uint64(0)
 	for last := log.Head(); sleep.For(ctx, time.Second); {
+		if time.Since(forgotAt) > wordsKeptFor {
+			feature.ForgetWords()
+			forgotAt = time.Now()
+		}
 		head := log.Head()
-		heap.Lend(min((head-min(last, head))*garbagePerReport, mostLent))
+		saved := head - min(last, head)
+		room = min(room-room/60+saved*roomPerReport, mostRoom)
+		heap.Raise(room)
+		heap.Lend(min(saved*garbagePerReport, mostLent))
 		last = head
 	}
 }

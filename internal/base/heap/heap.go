@@ -34,12 +34,15 @@ func Within(budgetBytes, percent uint64) {
 	for _, s := range samples[3:] {
 		overhead -= s.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(budgetBytes, overhead+live+max(live/8, scanned*percent/100)) + loan.Load()))
+	debug.SetMemoryLimit(int64(max(budgetBytes+raise.Load(), overhead+live+max(live/8, scanned*percent/100)) + loan.Load()))
 	// The next collection frees this, and so sets the limit again.
 	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes, percent) }, struct{}{})
 }
 
-var loan atomic.Uint64
+var raise, loan atomic.Uint64
+
+// Raise adds to the budget of Within, from the next collection until Raise is called again. Unlike a loan, that adds nothing to a heap that has outgrown it.
+func Raise(bytes uint64) { raise.Store(bytes) }
 
 // Lend lets Within use so many more bytes, from the next collection until Lend is called again.
 func Lend(bytes uint64) { loan.Store(bytes) }

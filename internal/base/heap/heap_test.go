@@ -23,8 +23,11 @@ func TestTheLimitIsTheBudgetUntilTheLiveHeapOutgrowsIt(t *testing.T) {
 	}
 	Within(budget, 60)
 	await(budget, budget)
+	Raise(budget)
+	await(2*budget, 2*budget)
 	held := make([]byte, 4*budget)
 	await(9*budget/2, 5*budget)
 	runtime.KeepAlive(held)
+	Raise(0)
 	await(budget, budget)
 }

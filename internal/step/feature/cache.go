@@ -42,3 +42,30 @@ func (c cache[V]) get(text []byte, compute func(string) V) *V {
 	second.Store(entry)
 	return &entry.value
 }
+
+func (c cache[V]) clear() {
+	for i := range c {
+		c[i].Store(nil)
+	}
+}
+
+// forgettings counts the calls of ForgetWords.
+var forgettings atomic.Uint64
+
+// ForgetWords has each Extractor drop what it has worked out about words, before it next reads. That changes no reading.
+// The caches of a quiet cloudlet would otherwise fill, over days, with 20 MB of typos and rare words.
+func ForgetWords() { forgettings.Add(1) }
+
+func (e *Extractor) forgetIfAsked() {
+	asked := forgettings.Load()
+	if e.forgotten.Load() == asked || e.forgotten.Swap(asked) == asked {
+		return
+	}
+	e.words.clear()
+	e.others.clear()
+	e.splits.clear()
+	e.phrases.clear()
+	for _, w := range e.vocabulary.words {
+		w.seen.Store(nil)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
@@ -46,6 +47,8 @@ type Extractor struct {
 	listed   cache[*Phrase] // by name
 	readings sync.Pool
 	handover *handover
+	// forgotten is the number of forgettings that it has heeded.
+	forgotten atomic.Uint64
 }
 
 // NewExtractor prepares to read reports by r, which must be valid.
@@ -159,6 +162,7 @@ func (r *reading) read(rep *report.Report, site *geo.Point) Features {
 }
 
 func (e *Extractor) newReading() *reading {
+	e.forgetIfAsked()
 	if r, ok := e.readings.Get().(*reading); ok {
 		r.fleet = nil
 		return r

@@ -151,8 +151,8 @@ func (l *Language) prepare(t *Text) []word {
 			out = append(out, l.unglue(w)...)
 		}
 	}
-	if !t.accented && l.usage != nil {
-		l.usage.restore(out)
+	if usage := l.phrases().usage; !t.accented && usage != nil {
+		usage.restore(out)
 	}
 	return out
 }
@@ -202,7 +202,7 @@ func (l *Language) match(words []word, after string, accented bool) *entry {
 
 func (l *Language) matchUpTo(longest int, words []word, after string, accented bool) (best *entry) {
 	top := 0
-	for _, e := range l.entries[words[0].stem] {
+	for _, e := range l.phrases().entries[words[0].stem] {
 		n := len(e.words)
 		if n > longest || e.context != "" && e.context != after && (e.context != end || n < len(words) && !words[n].opens) {
 			continue
@@ -239,7 +239,7 @@ func (l *Language) likeness(typed, listed *word, accented bool) likeness {
 	switch {
 	case typed.folded == listed.folded && typed.marks == listed.marks:
 		return exact
-	case l.tones && (accented || l.usage != nil) && typed.marks&^listed.marks != 0:
+	case l.tones && (accented || l.phrases().usage != nil) && typed.marks&^listed.marks != 0:
 		return unlike
 	case typed.folded == listed.folded:
 		return sameLetters

@@ -45,9 +45,16 @@ type Language struct {
 	tones                                bool
 	plurals, endings, prefixes, suffixes []string
 	respell                              *strings.Replacer
-	// entries holds them by the stem of their first word, and spellings has all their words. It is false for one that is only clipped.
-	entries   map[string][]*entry
+	// spellings has all the words of its entries. It is false for one that is only clipped.
 	spellings map[string]bool
+	// phrases takes megabytes, so it is worked out when a text first needs it. Telling a text's language does not.
+	phrases func() *phrases
+}
+
+// phrases is what it takes to put a text in English.
+type phrases struct {
+	// entries holds them by the stem of their first word.
+	entries map[string][]*entry
 	// usage is nil without a file of pairs.
 	usage *usage
 }
@@ -68,9 +75,43 @@ const back, ahead = '<', '>'
 
 // Parse reads a language's file, and its file of pairs, which may be empty.
 func Parse(code, source, pairs string) (*Language, error) {
-	l := &Language{Code: code, Source: source + pairs, respell: strings.NewReplacer(), entries: map[string][]*entry{}, spellings: map[string]bool{}}
-	var section *entry
+	l := &Language{Code: code, Source: source + pairs, spellings: map[string]bool{}}
+	source, pairs = l.Source[:len(source)], l.Source[len(source):]
+	err := l.read(source, func(e *entry) {
+		for _, w := range e.words {
+			l.spellings[w.folded] = l.spellings[w.folded] || !e.clipped
+		}
+	})
+	l.phrases = sync.OnceValue(func() *phrases { return phrasesOf(source, pairs) })
+	return l, err
+}
+
+// phrasesOf reads a file that Parse has accepted.
+func phrasesOf(source, pairs string) *phrases {
+	p := &phrases{entries: map[string][]*entry{}}
 	var listed, clipped []*entry
+	_ = new(Language).read(source, func(e *entry) {
+		if e.clipped {
+			clipped = append(clipped, e)
+		} else {
+			listed = append(listed, e)
+		}
+	})
+	for _, e := range slices.Concat(listed, clipped) { // which yield to real words
+		if len(e.words) > 0 {
+			p.entries[e.words[0].stem] = append(p.entries[e.words[0].stem], e)
+		}
+	}
+	if pairs != "" {
+		p.usage = newUsage(pairs, listed)
+	}
+	return p
+}
+
+// read takes l's settings from its file, and passes on each entry.
+func (l *Language) read(source string, use func(*entry)) error {
+	l.respell = strings.NewReplacer()
+	var section *entry
 	for n, line := range strings.Split(source, "\n") {
 		var err error
 		switch line = strings.TrimSpace(line); {
@@ -83,23 +124,20 @@ func Parse(code, source, pairs string) (*Language, error) {
 		default:
 			err = eachPhrase(line, *section, func(e entry, phrase string) {
 				whole := l.withWords(e, phrase)
-				listed, e.clipped = append(listed, whole), true
-				if short := l.withWords(e, clip(phrase)); !l.tones && clip(phrase) != phrase && len(short.words) == len(whole.words) {
-					clipped = append(clipped, short)
+				use(whole)
+				if e.clipped = true; l.tones || clip(phrase) == phrase {
+					return
+				}
+				if short := l.withWords(e, clip(phrase)); len(short.words) == len(whole.words) {
+					use(short)
 				}
 			})
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", n+1, err)
+			return fmt.Errorf("line %d: %w", n+1, err)
 		}
 	}
-	for _, e := range slices.Concat(listed, clipped) { // which yield to real words
-		l.add(e)
-	}
-	if pairs != "" {
-		l.usage = newUsage(pairs, listed)
-	}
-	return l, nil
+	return nil
 }
 
 // clip leaves out the letters with accents, as some gateways for text messages do.
@@ -159,14 +197,6 @@ func (l *Language) withWords(e entry, phrase string) *entry {
 		e.words = append(e.words, l.wordOf(w.raw))
 	}
 	return &e
-}
-
-func (l *Language) add(e *entry) {
-	for i, w := range e.words {
-		if l.spellings[w.folded] = l.spellings[w.folded] || !e.clipped; i == 0 {
-			l.entries[w.stem] = append(l.entries[w.stem], e)
-		}
-	}
 }
 
 func (l *Language) wordOf(raw string) word {
