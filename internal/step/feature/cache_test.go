@@ -17,7 +17,7 @@ func TestForgettingWordsEmptiesTheCachesAndChangesNoReading(t *testing.T) {
 		}
 		return words
 	}
-	const text = "teh brigde on Zarnow Road is undr water, 3 people trapped"
+	const text = "the brigde on Zarnow Road is undr water, 3 people trapped"
 	before := e.Extract(say(text), nil)
 	e.Extract(say("quorble flimmet vandrosk"), nil)
 	withBoth := held()
