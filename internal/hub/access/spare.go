@@ -10,7 +10,7 @@ import (
 	"crest/internal/base/durable"
 )
 
-// SpareFile, in a hub's folder, holds a token that stands in for a revoked settings' token while all others have lapsed.
+// SpareFile is in a hub's folder. It holds a token that stands in for a revoked settings' token while all others have lapsed.
 // Only those who have the machine can read it, and they could as well replace the settings' token.
 const SpareFile = "spare-token"
 

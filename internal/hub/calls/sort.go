@@ -45,7 +45,6 @@ func (s *sorter) take(e *call.Entry) {
 	}
 	s.head.Restored, s.memo.shifts = e.Restored, nil
 	s.learnThreads()
-	s.takeNames(e)
 	add, decide := s.readersOf(e)
 	addQuote := func(q *call.Quote) {
 		s.expect(&q.Call)
@@ -159,7 +158,9 @@ func (s *sorter) keep(reading *scene.Message) {
 	if m.Sender() == "" {
 		s.joinFamily(m)
 	}
-	s.noteCaller(&m.Message)
+	if m.Says == call.Danger {
+		s.noteCall(&m.Message)
+	}
 	s.changed(m.Key)
 }
 

@@ -40,11 +40,25 @@ func (l *Ledger) Snapshot(index uint64) (*step.Snapshot, error) {
 	if s, ok := l.snapshots.Get(index); ok {
 		return s, nil
 	}
-	s, err := fetchIfKept[step.Snapshot](l.disk, snapshotsBucket, index)
+	s, err := l.fetchSnapshot(index)
 	if s != nil {
 		l.snapshots.Add(index, s)
 	}
 	return s, err
+}
+
+func (l *Ledger) fetchSnapshot(index uint64) (*step.Snapshot, error) {
+	if published := l.view().published; index-1 >= uint64(len(published)) || !published[index-1].Shared.has(snapshotPart) {
+		return fetchIfKept[step.Snapshot](l.disk, snapshotsBucket, index)
+	}
+	s, err := fetchPart[step.Snapshot](l, snapshotPart, index)
+	if err != nil {
+		return nil, err
+	}
+	if s.Catalog, err = fetchPart[catalog.Catalog](l, catalogPart, index); err != nil {
+		return nil, err
+	}
+	return s, nil
 }
 
 // Around returns the snapshots of the rankings next to an epoch.

@@ -48,21 +48,26 @@ func Branch(dir string, seed Seed) (*Ledger, error) {
 }
 
 // markBranch has a branch's rankings say what they are, and its first step what it starts from.
-func (m *memory) markBranch(e *effect) {
+func (m *memory) markBranch(c *stepContent) {
 	if m.branchedFrom == nil {
 		return
 	}
 	if len(m.published) == 0 {
-		e.step.Start = m.branchedFrom
+		c.record.Start = m.branchedFrom
 	}
-	e.marks = maps.Clone(e.marks)
-	for id, mark := range e.marks { // A branch owes no past epoch.
+	if c.ranking != nil {
+		c.ranking.Provisional, c.ranking.Complete = true, false
+	}
+}
+
+// withoutGaps is for a branch, which owes no past epoch.
+func withoutGaps(marks map[string]Mark) map[string]Mark {
+	marks = maps.Clone(marks)
+	for id, mark := range marks {
 		mark.Gaps = nil
-		e.marks[id] = mark
+		marks[id] = mark
 	}
-	if e.ranking != nil {
-		e.ranking.Provisional, e.ranking.Complete, e.fact.Published.Complete = true, false, false
-	}
+	return marks
 }
 
 // CheckAuthor refuses a name that no decision may have.

@@ -7,10 +7,15 @@ import (
 
 // AddCalls appends an entry to the journal of life-safety calls, and returns its number. The ledger only keeps
 // the entries, on disk. Package calls works out what they mean, and takes one that is repeated as it took the first.
-func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) {
+func (l *Ledger) AddCalls(entry *call.Entry) (uint64, error) { return l.addCalls(entry, false) }
+
+// AddGraveCalls is AddCalls for a small entry that goes ahead of other calls and photos, and waits for no ranking.
+func (l *Ledger) AddGraveCalls(entry *call.Entry) (uint64, error) { return l.addCalls(entry, true) }
+
+func (l *Ledger) addCalls(entry *call.Entry, isGrave bool) (uint64, error) {
 	stamped := *entry
 	stamped.Format, stamped.Restored = call.Format, l.view().rebornAt
-	e, err := l.As(access.Warrant(entry.Warrant)).submit(command{Calls: &stamped})
+	e, err := l.As(access.Warrant(entry.Warrant)).submit(command{Calls: &stamped, isGrave: isGrave})
 	return e.fact.Calls, err
 }
 

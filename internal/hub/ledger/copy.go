@@ -66,12 +66,15 @@ type Copy struct {
 	latestStep, salvageBefore uint64
 }
 
+// changingBuckets hold the values of a copy that later commands overwrite.
+var changingBuckets = append([]string{marksBucket, appliedBucket, photosBucket}, headBuckets[:]...)
+
 // Copy returns the ledger as it is now.
 func (l *Ledger) Copy() (*Copy, error) {
 	l.applying.Lock()
 	defer l.applying.Unlock()
 	c := &Copy{disk: l.disk, header: copyHeader{format, l.mem.facts, l.mem.applied, l.disk.shelf.list(), l.mem.history(), build.Dialect(), nil}, steps: l.mem.published, calls: l.mem.callEntries, latestStep: l.mem.latestStep}
-	for _, bucket := range []string{stateBucket, marksBucket, appliedBucket, photosBucket} {
+	for _, bucket := range changingBuckets {
 		value, err := l.disk.get(bucket, nowKey)
 		if err != nil {
 			return nil, err

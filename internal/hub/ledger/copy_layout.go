@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // layout checks that a copy has the records that a ledger needs, in the order of Copy.Write.
@@ -26,12 +27,12 @@ func (l *layout) add(r copyRecord) error {
 		want = rulesKey
 	case stepsBucket, callsBucket, factsBucket, keptBucket:
 		want = number(l.counts[r.Bucket])
-	case rankingsBucket, snapshotsBucket, checkpointsBucket:
+	case rankingsBucket, snapshotsBucket, catalogsBucket, checkpointsBucket:
 		want = number(l.counts[stepsBucket])
-	case stateBucket, marksBucket, appliedBucket, photosBucket:
-		want = nowKey
 	default:
-		return fmt.Errorf("it has a record of %q", r.Bucket)
+		if want = nowKey; !slices.Contains(changingBuckets, r.Bucket) {
+			return fmt.Errorf("it has a record of %q", r.Bucket)
+		}
 	}
 	if r.Key != want {
 		return fmt.Errorf("a record of its %s is out of place", r.Bucket)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/klauspost/compress/zstd"
 	fastjson "github.com/segmentio/encoding/json"
 	bolt "go.etcd.io/bbolt"
@@ -21,7 +22,6 @@ import (
 	"crest/internal/base/boltfile"
 	"crest/internal/base/mapping"
 	"crest/internal/base/sealed"
-	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 )
 
@@ -33,6 +33,7 @@ import (
 //	steps     index     the step
 //	rankings  index     its ranking, unless it is a Learn
 //	snapshots index     what that ranking was counted under
+//	catalogs  index     that snapshot's catalog, or a Learn's
 //	checkpoints  index  the state after that step, for a few
 //	calls     n         the nth entry of the journal of calls, from 1
 //	kept      n         the facts of the nth volume that memory needs
@@ -40,16 +41,17 @@ import (
 //	photos    "now"     what stands for the sealed facts of photos and texts
 //	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
+//	head-...  "now"     the head of each other part of a step
 //	marks     "now"     every cloudlet's mark
 //
-// Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON
-// in a zstd frame, whose checksum reveals damage. Only the last five are ever
+// Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON, or for a part of a step a delta (parts.go),
+// in a zstd frame, whose checksum reveals damage. Only those named "now" are ever
 // overwritten; each has its own bucket because bbolt rewrites a value's
 // neighbours with it.
 const (
 	fileName = "ledger.db"
 	// Each format adds facts and fields to the one before, so the earlier ones are read as they are.
-	format = "6"
+	format = "7"
 
 	metaBucket     = "meta"
 	factsBucket    = "facts"
@@ -61,6 +63,7 @@ const (
 
 	checkpointsBucket = "checkpoints"
 	snapshotsBucket   = "snapshots"
+	catalogsBucket    = "catalogs"
 	callsBucket       = "calls"
 	keptBucket        = "kept"
 	volumesBucket     = "volumes"
@@ -79,7 +82,7 @@ var (
 )
 
 func readable(stored string) bool {
-	return slices.Contains([]string{"1", "2", "3", "4", "5", format}, stored)
+	return slices.Contains([]string{"1", "2", "3", "4", "5", "6", format}, stored)
 }
 
 // trimEvery bounds how much of the file a backup or a snapshot leaves mapped into memory.
@@ -96,6 +99,13 @@ type disk struct {
 	// others, if set, gives a value from another hub's ledger.
 	others func(Place) []byte
 	damage atomic.Pointer[error]
+	// texts has the last that were made from deltas. The next that is read is often a delta from one of them.
+	texts *lru.Cache[textKey, []byte]
+}
+
+func newTexts() *lru.Cache[textKey, []byte] {
+	texts, _ := lru.New[textKey, []byte](12) // It fails only for a size below 1.
+	return texts
 }
 
 func openDisk(dir string, open func(path string) (boltfile.DB, error)) (*disk, error) {
@@ -109,7 +119,7 @@ func openDisk(dir string, open func(path string) (boltfile.DB, error)) (*disk, e
 	case err != nil:
 		return nil, fmt.Errorf("opening the ledger %s: %w", path, withRemedy(err))
 	}
-	return &disk{path: path, shelf: newShelf(sealed.At(filepath.Join(dir, SealedDir))), db: db}, nil
+	return &disk{path: path, shelf: newShelf(sealed.At(filepath.Join(dir, SealedDir))), db: db, texts: newTexts()}, nil
 }
 
 func (d *disk) view(read func(*bolt.Tx) error) error {
@@ -193,50 +203,78 @@ func unpack(packed []byte, v any) error {
 
 // write stores an effect as the nth fact. A ranking waits for this, so its
 // parts are packed side by side.
-func (d *disk) write(n, applied uint64, e effect) error {
+func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 	var (
-		parts   [9]record // one for each call of add
-		count   int
 		packing errgroup.Group
+		adding  sync.Mutex
+		records []record
 	)
-	add := func(bucket, key string, v any) {
-		r := &parts[count]
-		count++
-		r.bucket, r.key = bucket, key
+	// add takes a value or its JSON.
+	add := func(v any, places ...textKey) {
+		if len(places) == 0 {
+			return
+		}
 		packing.Go(func() (err error) {
-			r.value, err = pack(v)
+			text, isText := v.([]byte)
+			if !isText {
+				text, err = json.Marshal(v)
+			}
+			packed := compressor.EncodeAll(text, nil)
+			adding.Lock()
+			defer adding.Unlock()
+			for _, at := range places {
+				records = append(records, record{at.bucket, at.key, packed})
+			}
 			return err
 		})
 	}
-	add(factsBucket, number(n), e.fact)
+	add(e.fact, textKey{factsBucket, number(n)})
 	if applied > 0 {
-		add(appliedBucket, nowKey, applied)
+		add(applied, textKey{appliedBucket, nowKey})
 	}
-	if e.state != nil {
-		add(stateBucket, nowKey, e.state)
+	if e.fact.Reborn != nil {
+		add(e.state, textKey{stateBucket, nowKey})
 	}
-	if e.checkpoint > 0 {
-		add(checkpointsBucket, number(e.checkpoint), e.state)
-	}
-	if e.step != nil {
-		add(stepsBucket, number(e.step.Index), e.step)
-	}
-	if e.ranking != nil {
-		add(rankingsBucket, number(e.step.Index), e.ranking)
-	}
-	if e.snapshot != nil {
-		add(snapshotsBucket, number(e.step.Index), e.snapshot)
+	if e.checkpoint > 0 && e.step == nil {
+		add(e.state, textKey{checkpointsBucket, number(e.checkpoint)})
 	}
 	if e.calls != nil {
-		add(callsBucket, number(e.fact.Calls), e.calls)
+		add(e.calls, textKey{callsBucket, number(e.fact.Calls)})
 	}
 	if e.marks != nil {
-		add(marksBucket, nowKey, e.marks)
+		add(e.marks, textKey{marksBucket, nowKey})
+	}
+	for p, text := range e.texts {
+		if text != nil {
+			add(text, e.placesOf(part(p), heads[p])...)
+		}
 	}
 	if err := packing.Wait(); err != nil {
 		return fmt.Errorf("encoding a ledger entry: %w", err)
 	}
-	return d.store(parts[:count])
+	for p, delta := range e.deltas[:statePart] {
+		if delta != nil && !e.storesWhole(part(p)) {
+			records = append(records, record{historyBuckets[p], number(e.step.Index), delta})
+		}
+	}
+	return d.store(records)
+}
+
+func (e *effect) storesWhole(p part) bool {
+	return e.texts[p] != nil && (e.whole || len(e.texts[p]) < smallText)
+}
+
+// placesOf returns where a step's new text of a part is stored.
+func (e *effect) placesOf(p part, was head) (places []textKey) {
+	if isHead := e.fact.Published.Heads.has(p) || p == statePart; isHead && !bytes.Equal(e.texts[p], was.text) {
+		places = append(places, textKey{headBuckets[p], nowKey})
+	}
+	if p == statePart && e.checkpoint > 0 {
+		return append(places, textKey{checkpointsBucket, number(e.checkpoint)})
+	} else if p != statePart && e.storesWhole(p) {
+		return append(places, textKey{historyBuckets[p], number(e.step.Index)})
+	}
+	return places
 }
 
 func (d *disk) store(records []record) error {
@@ -276,33 +314,4 @@ func (d *disk) get(bucket, key string) (value []byte, err error) {
 		return d.shelf.get(bucket, numberIn(key))
 	}
 	return value, nil
-}
-
-func fetch[T any](d *disk, bucket, key string) (*T, error) {
-	packed, err := d.get(bucket, key)
-	if err != nil {
-		return nil, err
-	}
-	var v T
-	if unpack(packed, &v) == nil {
-		return &v, nil
-	}
-	if isTombstone(packed) {
-		return nil, fmt.Errorf("a value of the ledger's %s: %w", bucket, ranking.ErrGivenUp)
-	}
-	if packed, err = d.sound(bucket, key, packed); err != nil {
-		return nil, err
-	}
-	if err := unpack(packed, &v); err != nil {
-		return nil, d.damaged(bucket, err)
-	}
-	return &v, nil
-}
-
-// fetchIfKept is fetch for a value that only some steps have. It returns nil for the others.
-func fetchIfKept[T any](d *disk, bucket string, index uint64) (*T, error) {
-	if packed, err := d.get(bucket, number(index)); packed == nil {
-		return nil, err
-	}
-	return fetch[T](d, bucket, number(index))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"crest/internal/base/sealed"
+	"crest/internal/model/incident"
 )
 
 // ApplyJSON applies a command as a replicated log would deliver it.
@@ -30,3 +31,9 @@ func (l *Ledger) Memory() (all any, summarized bool) {
 
 // PhotoMemory returns all that the facts of photos have left in memory.
 func (l *Ledger) PhotoMemory() any { return []any{l.mem.photos, l.mem.hiddenShots} }
+
+// LastHeights returns those of the last fact, which is a step's.
+func LastHeights(l *Ledger) map[string]incident.Height {
+	f, _ := fetch[fact](l.disk, factsBucket, number(l.view().facts))
+	return f.Published.Heights
+}

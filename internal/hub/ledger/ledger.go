@@ -14,6 +14,8 @@
 // facts again. With several hubs, a command goes through a replicated Log, and
 // each hub applies it from there.
 //
+// Commands wait for their turn in a commit.Queue. A step travels, and is stored, as deltas from earlier steps (parts.go).
+//
 // Each hub seals its past into volumes, which never change. Only the rest, and the
 // list of the volumes, is read at a start or sent to a hub that is catching up. A read of
 // a volume that the hub lacks gives ranking.ErrUnreadable, and has it fetched first.
@@ -31,6 +33,7 @@ import (
 	"crest/internal/base/boltfile"
 	"crest/internal/base/stopwatch"
 	"crest/internal/hub/access"
+	"crest/internal/hub/commit"
 	"crest/internal/model/rules"
 )
 
@@ -72,8 +75,9 @@ type common struct {
 	// witness and log are set before the first command. A lone hub has no log.
 	witness func(Reach) error
 	log     Log
-	// tickets holds a place for the outcome of each command that this hub is proposing.
+	// tickets holds each proposal of this hub that is under way.
 	tickets sync.Map
+	queue   commit.Queue
 
 	caches
 

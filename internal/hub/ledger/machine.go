@@ -18,9 +18,13 @@ import (
 	"crest/internal/step/catalog"
 )
 
-var errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
+// After these errors, a hub cannot follow the others.
+var (
+	errUnknownCommand = errors.New("the ledger was given a command that this crest does not know; run the same version at every hub")
+	errUnreadableStep = errors.New("the ledger was given a step that does not follow from its last")
+)
 
-// command is one change to the ledger. Beside the first four, exactly one field is set.
+// command is one change to the ledger. Beside the first five, exactly one field is set.
 type command struct {
 	// Ticket lets the hub that proposed a replicated command find its outcome.
 	Ticket string `json:"ticket,omitempty"`
@@ -31,13 +35,17 @@ type command struct {
 	// Warrant is that of the request which made it, if one did.
 	Warrant access.Warrant `json:"warrant,omitempty"`
 
-	Regain      *lostDecision   `json:"regain,omitempty"`
-	Publish     *publishCommand `json:"publish,omitempty"`
-	Rule        *ruleCommand    `json:"rule,omitempty"`
-	SetRules    *RulesChange    `json:"set_rules,omitempty"`
-	AcceptLoss  *Loss           `json:"accept_loss,omitempty"`
-	Revoke      *Revocation     `json:"revoke,omitempty"`
-	Reincarnate *reincarnation  `json:"reincarnate,omitempty"`
+	// isGrave means that the Calls go ahead of others.
+	isGrave bool
+
+	Regain      *lostDecision  `json:"regain,omitempty"`
+	Step        *stepCommand   `json:"step,omitempty"`
+	Format6Step *format6Step   `json:"publish,omitempty"`
+	Rule        *ruleCommand   `json:"rule,omitempty"`
+	SetRules    *RulesChange   `json:"set_rules,omitempty"`
+	AcceptLoss  *Loss          `json:"accept_loss,omitempty"`
+	Revoke      *Revocation    `json:"revoke,omitempty"`
+	Reincarnate *reincarnation `json:"reincarnate,omitempty"`
 
 	Token       *tokenCommand      `json:"token,omitempty"`
 	Hide        *Hiding            `json:"hide,omitempty"`
@@ -106,6 +114,9 @@ type effect struct {
 	calls    *call.Entry
 	// checkpoint is the step after which to keep the state for good, or 0.
 	checkpoint uint64
+	// texts are the parts of a step that every hub has read. Its history gets those if it is stored whole, and else the deltas.
+	texts, deltas [parts][]byte
+	whole         bool
 }
 
 // memory is all of the ledger but its steps and older rankings.
@@ -127,6 +138,10 @@ type memory struct {
 	// latestStep is the step of the newest revision of the highest epoch.
 	latestStep uint64
 	latest     *ranking.Ranking
+	// wholeStep is the last latestStep that is stored whole.
+	wholeStep       uint64
+	checkpointEpoch int64
+	heads           [parts]head
 	// epochs are those that have a ranking, rising.
 	epochs []int64
 	// headEdition is that of the latest Learn.
@@ -194,7 +209,7 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 		e.fact.Nonce = e.fingerprint()
 	}
 	l.writing.Start()
-	if err = l.disk.write(l.mem.facts+1, index, e); err == nil {
+	if err = l.disk.write(l.mem.facts+1, index, e, &l.mem.heads); err == nil {
 		err = l.witness(l.mem.reachAfter(e))
 	}
 	l.writing.Stop()
@@ -207,6 +222,8 @@ func (l *Ledger) apply(c command, index uint64) (effect, error) {
 	}
 	if l.mem.absorb(e); e.snapshot != nil {
 		l.snapshots.Add(e.step.Index, e.snapshot)
+	}
+	if e.step != nil && e.step.Type != ranking.Learn {
 		l.steps.Add(e.step.Index, e.step) // a ranking's first reader needs it
 	}
 	l.mem.applied = index
@@ -234,8 +251,10 @@ func (m *memory) decide(c command) (effect, error) {
 	switch {
 	case m.hasRevoked(c.Warrant):
 		return effect{}, ErrTokenRevoked
-	case c.Publish != nil:
-		return m.decidePublish(c.Publish)
+	case c.Step != nil:
+		return m.decideStep(c.Step)
+	case c.Format6Step != nil:
+		return m.decideFormat6Step(c.Format6Step)
 	case c.Regain != nil:
 		return m.decideRegained(*c.Regain), nil
 	case c.Rule != nil:
@@ -300,6 +319,11 @@ func (m *memory) take(e effect) {
 		if m.latestStep == uint64(len(m.published)) {
 			m.latest = e.ranking
 		}
+		for p, text := range e.texts {
+			if f.Published.Heads.has(part(p)) {
+				m.heads[p].text = text
+			}
+		}
 	case f.Handled != nil && !m.isSummarized():
 		m.incidents.handlings = m.incidents.handlings.Append(*f.Handled)
 	case f.Ruled != nil:
@@ -317,6 +341,7 @@ func (m *memory) take(e effect) {
 		m.revocations = append(m.revocations, *f.Revoked)
 	case f.Reborn != nil:
 		m.absorbReincarnation(f.Reborn)
+		m.heads[statePart] = head{}
 	case f.Token != nil:
 		m.absorbToken(*f.Token)
 	case f.Hiding != nil:

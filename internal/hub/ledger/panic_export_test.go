@@ -2,12 +2,26 @@ package ledger
 
 import "crest/internal/step"
 
-// DropCatalog takes the catalog out of a packed command.
-func DropCatalog(packed []byte) []byte {
-	var c command
-	if unpack(packed, &c) == nil && c.Publish != nil {
-		c.Publish.State.Catalog, c.Publish.Snapshot = nil, &step.Snapshot{}
-		packed, _ = pack(c)
+// DropCatalog takes the catalog out of a step that l is proposing.
+func DropCatalog(l *Ledger, packed []byte) []byte {
+	return asFormat6(l, packed, func(c *format6Step) { c.State, c.Snapshot = &step.State{}, &step.Snapshot{} })
+}
+
+// AsFormat6 returns a step that l is proposing as format 6 would have sent it.
+func AsFormat6(l *Ledger, packed []byte) []byte { return asFormat6(l, packed, func(*format6Step) {}) }
+
+func asFormat6(l *Ledger, packed []byte, change func(*format6Step)) []byte {
+	c, err := commandIn(packed)
+	if err != nil || c.Step == nil {
+		return packed
 	}
+	own, _ := l.tickets.Load(c.Ticket)
+	content := own.(*proposal).command.Step.content
+	c.Step, c.Format6Step = nil, &format6Step{Step: content.record.Step, State: content.state, Marks: content.record.Marks, Snapshot: content.snapshot}
+	if content.ranking != nil {
+		c.Format6Step.Ranking = *content.ranking
+	}
+	change(c.Format6Step)
+	packed, _ = pack(c)
 	return packed
 }

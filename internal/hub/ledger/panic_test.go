@@ -16,7 +16,7 @@ type withoutCatalog struct {
 }
 
 func (w *withoutCatalog) Append(command []byte, _ bool) error {
-	w.applied = w.Apply(w.Applied()+1, ledger.DropCatalog(command))
+	w.applied = w.Apply(w.Applied()+1, ledger.DropCatalog(w.Ledger, command))
 	return nil
 }
 

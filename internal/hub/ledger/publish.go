@@ -2,11 +2,15 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	fastjson "github.com/segmentio/encoding/json"
+	"golang.org/x/sync/errgroup"
+
+	"crest/internal/base/jsondelta"
 	"crest/internal/model/incident"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -14,8 +18,12 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// checkpointEvery keeps the state after every so many steps, an hour's worth by default.
-const checkpointEvery = 24
+const (
+	// The state is kept after every checkpointEvery steps, but not within checkpointEpochs of the last time. That is about hourly by default.
+	checkpointEvery, checkpointEpochs = 24, 10
+	// An epoch's first ranking is stored whole after wholeEpochs, or sooner after one step for each textPerDelta of its JSON, but leastDeltas at least.
+	wholeEpochs, textPerDelta, leastDeltas = 12, 8 << 10, 4
+)
 
 // Entry is a finished step. A Learn has no Ranking, Snapshot or Marks.
 type Entry struct {
@@ -41,19 +49,6 @@ type Published struct {
 	At       time.Time `json:"at"`
 }
 
-type publishCommand struct {
-	Step    ranking.Step    `json:"step"`
-	Ranking ranking.Ranking `json:"ranking,omitzero"`
-	State   *step.State     `json:"state"`
-	Marks   map[string]Mark `json:"marks"`
-	// Snapshot lacks its catalog if that is the state's.
-	Snapshot *step.Snapshot `json:"snapshot,omitempty"`
-	// Grown are the events whose closed incidents it reopens.
-	Grown []string `json:"grown,omitempty"`
-	// Heights come with the command, so that an earlier release's command gives the same fact at every hub.
-	Heights map[string]incident.Height `json:"heights,omitempty"`
-}
-
 // publishedFact is the trace of a step. That of a Learn has revision zero.
 type publishedFact struct {
 	Published
@@ -66,6 +61,17 @@ type publishedFact struct {
 	Changes []ranking.Change `json:"changes,omitempty"`
 	// Retired is what a Learn has added to the register of IDs.
 	Retired []catalog.Record `json:"retired,omitempty"`
+	Storage
+}
+
+// Storage says how a step's parts are stored. It is zero until format 6, when they were whole.
+type Storage struct {
+	// Shared are the parts that the step has, whose texts are the same at every hub. Those in Heads became the heads.
+	Shared partSet `json:"shared,omitempty"`
+	Heads  partSet `json:"heads,omitempty"`
+	// Deltas is false if they are stored whole.
+	Deltas     bool `json:"deltas,omitempty"`
+	Checkpoint bool `json:"checkpoint,omitempty"`
 }
 
 // stepNote is what memory keeps of a publishedFact.
@@ -77,83 +83,126 @@ type stepNote struct {
 	// Fact is the fact's number. After it, the register had so many records, and there were so many changes.
 	Fact                  uint64
 	Registered, Announced int32
+	Storage
 }
 
-// Commit makes a step durable, and then visible. It returns ErrStale unless the
-// step's index and revision are the next ones and, for a new highest epoch,
-// its rules are still RulesFor that epoch.
-func (l *Ledger) Commit(e Entry) error {
-	e.Step.Rules = l.Version(e.Rules)
-	c := &publishCommand{e.Step, e.Ranking, e.State, e.Marks, e.Snapshot, l.grownIn(&e), l.view().incidents.book.HeightsIn(&e.Ranking)}
-	if e.Snapshot != nil && e.State != nil && e.Step.Epoch >= max(e.State.Epoch, e.State.Learned) {
-		bare := *e.Snapshot
-		bare.Catalog, c.Snapshot = nil, &bare
+func (m *memory) decideStep(c *stepCommand) (effect, error) {
+	if next := uint64(len(m.published) + 1); c.Index != next {
+		return effect{}, fmt.Errorf("%w: it is step %d, and the next is step %d", ErrStale, c.Index, next)
 	}
-	_, err := l.submit(command{Publish: c})
-	return err
-}
-
-func (m *memory) decidePublish(c *publishCommand) (effect, error) {
-	s, r := c.Step, c.Ranking
-	index, revision := uint64(len(m.published)+1), m.nextRevision(s.Epoch)
-	if s.Type == ranking.Learn {
-		if revision = 0; !m.takesLearn(&s) {
-			return effect{}, fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
-		}
-	}
-	if s.Index != index || s.Revision != revision {
-		return effect{}, fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
-			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
-	}
-	edition, err := m.editionOf(&s)
+	content, err := m.read(c)
 	if err != nil {
 		return effect{}, err
 	}
-	if err := cmp.Or(m.checkFleet(&s), m.checkPromises(c)); err != nil {
+	s, f := &content.record.Step, c.Fact
+	if m.reborn && (s.Incarnation == nil || *s.Incarnation != m.past) {
+		return effect{}, fmt.Errorf("%w: a new incarnation has begun", ErrStale)
+	}
+	e, err := m.effectOf(content, &f)
+	if err != nil {
 		return effect{}, err
 	}
-	f := &publishedFact{
-		Published: Published{s.Epoch, s.Revision, r.Complete, r.PublishedAt},
-		Edition:   edition, Version: s.Rules, Changes: r.Changes,
+	if m.becomesLatest(s) {
+		briefs := map[string]*incident.Brief{}
+		for _, event := range content.ranking.Listed() {
+			briefs[event.ID] = incident.BriefOf(&event.Description)
+		}
+		f.Heights = maps.Clone(f.Heights)
+		withBriefs(f.Heights, func(event string) *incident.Brief { return briefs[event] })
 	}
-	if f.Vocabularies, err = m.vocabulariesOf(&s); err != nil {
-		return effect{}, err
+	if isRegular := s.Type != ranking.Learn && (m.latest == nil || s.Epoch > m.latest.Epoch); isRegular {
+		mostDeltas := max(uint64(len(content.texts[rankingPart])/textPerDelta), leastDeltas)
+		e.whole = m.latest == nil || s.Epoch-m.published[m.wholeStep-1].Epoch >= wholeEpochs || s.Index-m.wholeStep >= mostDeltas
 	}
-	s.Producers, s.Missing = orEmpty(s.Producers), orEmpty(s.Missing)
-	r.Producers, r.Missing, r.Changes = orEmpty(r.Producers), orEmpty(r.Missing), orEmpty(r.Changes)
-	r.Events = orEmpty(slices.Clone(r.Events))
-	for i := range r.Events {
-		r.Events[i].Photos = []ranking.Photo{}
+	if s.Index%checkpointEvery == 0 && s.Epoch-m.checkpointEpoch >= checkpointEpochs {
+		e.checkpoint = s.Index
 	}
-	if s.Type != ranking.Learn {
-		f.Listing = m.incidents.book.ListingOf(r.Listed())
-		f.Grown, f.Heights = c.Grown, c.Heights
-	}
-	if past := m.past; m.reborn {
-		s.Incarnation = &past
-	}
-	if len(m.remembered.Events)+len(m.remembered.RankedUntil) > 0 {
-		if s.Remembered, err = json.Marshal(m.remembered); err != nil {
-			return effect{}, err
+	f.Storage, e.deltas = Storage{Heads: c.Heads, Deltas: !e.whole, Checkpoint: e.checkpoint > 0}, c.Deltas
+	for p := range parts {
+		if c.Deltas[p] != nil {
+			f.Shared |= 1 << p
+		}
+		if c.Heads.has(p) || p == stepPart {
+			e.texts[p] = content.texts[p]
 		}
 	}
-	if s.Type == ranking.Learn && !s.Second && c.State.Catalog != nil {
-		f.Retired = c.State.Catalog.Retired
+	return e, nil
+}
+
+// read returns the content of a command: the parts that every hub needs, and those that become heads.
+func (m *memory) read(c *stepCommand) (*stepContent, error) {
+	content := cmp.Or(c.content, new(stepContent))
+	var reading errgroup.Group
+	for p := range parts {
+		if !c.Heads.has(p) && p != stepPart {
+			continue
+		}
+		data, err := decompressor.DecodeAll(c.Deltas[p], nil)
+		from, delta, _ := cutDelta(data)
+		reading.Go(func() error {
+			if err == nil && from != m.heads[p].step {
+				return fmt.Errorf("%w: a new incarnation has begun", ErrStale)
+			}
+			if err == nil && c.content == nil {
+				content.texts[p], err = jsondelta.Apply(m.heads[p].text, delta)
+			}
+			if into := [parts]any{stepPart: &content.record, rankingPart: &content.ranking, statePart: &content.state}[p]; err == nil && c.content == nil && into != nil {
+				err = fastjson.Unmarshal(content.texts[p], into)
+			}
+			if err != nil {
+				return fmt.Errorf("%w: %w; %s", errUnreadableStep, err, remedy)
+			}
+			return nil
+		})
 	}
-	e := effect{fact: fact{Published: f}, step: &s, state: c.State, marks: m.marksWith(c.Marks), snapshot: c.Snapshot}
-	if s.Type != ranking.Learn {
-		e.ranking = &r
+	return content, reading.Wait()
+}
+
+// effectOf completes a step's fact, and returns its effect but for how its parts are stored.
+func (m *memory) effectOf(c *stepContent, f *publishedFact) (effect, error) {
+	s := &c.record.Step
+	if err := m.checkStep(s, f); err != nil {
+		return effect{}, err
 	}
-	m.markBranch(&e)
-	if c.Snapshot != nil && c.Snapshot.Catalog == nil {
-		whole := *c.Snapshot
-		whole.Catalog, e.snapshot = c.State.Catalog.Shown(), &whole
+	if s.Type == ranking.Learn && !s.Second && c.state.Catalog != nil {
+		f.Retired = c.state.Catalog.Retired
+	}
+	e := effect{fact: fact{Published: f}, step: s, ranking: c.ranking, snapshot: c.snapshot, state: c.state, marks: m.marksWith(c.record.Marks)}
+	if m.branchedFrom != nil {
+		e.marks = withoutGaps(e.marks)
 	}
 	// Steps of another version cannot be recomputed, so verifying resumes after an upgrade.
-	if s.Index%checkpointEvery == 0 || m.state != nil && c.State.Version != m.state.Version {
+	if m.state != nil && c.state.Version != m.state.Version {
 		e.checkpoint = s.Index
 	}
 	return e, nil
+}
+
+// checkStep refuses a step that is not the next, and notes in f what it follows.
+func (m *memory) checkStep(s *ranking.Step, f *publishedFact) (err error) {
+	index, revision := uint64(len(m.published)+1), m.nextRevision(s.Epoch)
+	if s.Type == ranking.Learn {
+		if revision = 0; !m.takesLearn(s) {
+			return fmt.Errorf("%w: epoch %d has had its Learn", ErrStale, s.Epoch)
+		}
+	}
+	if s.Index != index || s.Revision != revision {
+		return fmt.Errorf("%w: it is step %d, revision %d, and the next of epoch %d is step %d, revision %d",
+			ErrStale, s.Index, s.Revision, s.Epoch, index, revision)
+	}
+	f.Epoch, f.Revision, f.Version = s.Epoch, s.Revision, s.Rules
+	if f.Edition, err = m.editionOf(s); err != nil {
+		return err
+	}
+	if err := m.checkFleet(s); err != nil {
+		return err
+	}
+	f.Vocabularies, err = m.vocabulariesOf(s)
+	return err
+}
+
+func (m *memory) becomesLatest(s *ranking.Step) bool {
+	return s.Type != ranking.Learn && (m.latest == nil || s.Epoch >= m.latest.Epoch)
 }
 
 // takesLearn reports whether a Learn is its epoch's first step or, if it is a second one, comes between the first and the ranking.
@@ -206,27 +255,6 @@ func (m *memory) vocabulariesOf(s *ranking.Step) (editions map[string]int, err e
 	return editions, nil
 }
 
-// checkPromises is the last guard between a faulty step and its readers.
-func (m *memory) checkPromises(c *publishCommand) error {
-	s, r := &c.Step, &c.Ranking
-	switch {
-	case c.State == nil:
-		return refuse("step %d has no state", s.Index)
-	case s.Type == ranking.Learn:
-		return nil
-	case r.Epoch != s.Epoch || r.Revision != s.Revision:
-		return refuse("step %d and its ranking name different epochs or revisions", s.Index)
-	case r.Complete != r.LacksNothing():
-		return refuse("step %d has complete=%t with %d cloudlets missing", s.Index, r.Complete, len(r.Missing))
-	}
-	for i, change := range r.Changes {
-		if next := m.lastChange() + 1 + uint64(i); change.Seq != next {
-			return refuse("step %d has announcement %d where %d is next", s.Index, change.Seq, next)
-		}
-	}
-	return nil
-}
-
 // absorbBulk takes the parts of a step that a summary holds.
 func (m *memory) absorbBulk(f *publishedFact) stepNote {
 	if m.isSummarized() {
@@ -238,7 +266,7 @@ func (m *memory) absorbBulk(f *publishedFact) stepNote {
 		m.incidents.book.Sight(uint64(len(m.published)+1), f.Epoch, f.At, m.newest().rules.Settings.Window, f.Listing)
 		m.absorbChanges(f.Changes)
 	}
-	note := stepNote{f.Published, f.Edition, f.Version, nil, m.facts, int32(m.register.Len()), int32(m.changes.Len())}
+	note := stepNote{f.Published, f.Edition, f.Version, nil, m.facts, int32(m.register.Len()), int32(m.changes.Len()), f.Storage}
 	if len(f.Vocabularies) > 0 {
 		note.Vocabularies = f.Vocabularies
 	}
@@ -253,6 +281,16 @@ func (m *memory) absorbPublished(whole *publishedFact) {
 	}
 	m.published = append(m.published, f)
 	index := uint64(len(m.published))
+	if f.Checkpoint {
+		m.checkpointEpoch = f.Epoch
+	}
+	for p := range parts {
+		if f.Heads.has(p) {
+			m.heads[p] = head{step: index}
+		} else if f.Shared == 0 {
+			m.heads[p] = head{}
+		}
+	}
 	// A revision may follow an edition that was made later, and that no Learn has followed.
 	if f.Edition <= m.editionFor(f.Epoch) {
 		m.headEdition = max(m.headEdition, f.Edition)
@@ -267,7 +305,9 @@ func (m *memory) absorbPublished(whole *publishedFact) {
 	}
 	m.revisions[f.Epoch] = append(m.revisions[f.Epoch], index)
 	if m.latestStep == 0 || m.published[m.latestStep-1].Epoch <= f.Epoch {
-		m.latestStep = index
+		if m.latestStep = index; !f.Deltas {
+			m.wholeStep = index
+		}
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *Ledger) rankingOf(index uint64) (*ranking.Ranking, error) {
 	if m := l.view(); index == m.latestStep {
 		return m.latest, nil
 	}
-	return fetch[ranking.Ranking](l.disk, rankingsBucket, number(index))
+	return fetchPart[ranking.Ranking](l, rankingPart, index)
 }
 
 // Epochs returns the newest revision of each published epoch from the given
@@ -160,7 +160,7 @@ func (l *Ledger) CatalogEpoch(r *ranking.Ranking) int64 {
 }
 
 // Checkpoint returns the state after a step, or nil if that one was not kept.
-// One is kept every 24 steps, at each accepted loss, and after an upgrade.
+// One is kept about every 12 epochs, at each accepted loss, and after an upgrade.
 func (l *Ledger) Checkpoint(index uint64) (*step.State, error) {
 	m := l.view()
 	if index > uint64(len(m.published)) {
@@ -197,7 +197,7 @@ func (l *Ledger) Step(index uint64) (*ranking.Step, error) {
 	if s, ok := l.steps.Get(index); ok {
 		return s, nil
 	}
-	return fetch[ranking.Step](l.disk, stepsBucket, number(index))
+	return fetchPart[ranking.Step](l, stepPart, index)
 }
 
 // Steps returns every step, with the rules that they name.

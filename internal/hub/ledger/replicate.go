@@ -1,12 +1,19 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	fastjson "github.com/segmentio/encoding/json"
+
+	"crest/internal/base/wire"
+	"crest/internal/hub/commit"
 )
 
 // Log puts the commands of several hubs' ledgers in one order.
@@ -14,6 +21,12 @@ type Log interface {
 	// Append returns once the entry is committed, and Apply has taken it at this
 	// hub. With forward, a hub that does not lead passes it to the one that does.
 	Append(entry []byte, forward bool) error
+}
+
+// proposal is a command that this hub has proposed, and its outcome once it is applied.
+type proposal struct {
+	command command
+	outcome atomic.Pointer[outcome]
 }
 
 type outcome struct {
@@ -25,30 +38,70 @@ type outcome struct {
 func (l *Ledger) Replicate(log Log) { l.log = log }
 
 // submit carries out a command, at every hub.
-func (l *Ledger) submit(c command) (effect, error) {
-	if c.Decided, c.Warrant = c.isDecision(), l.warrant; l.log == nil {
+func (l *Ledger) submit(c command) (e effect, err error) {
+	if c.Decided, c.Warrant = c.isDecision(), l.warrant; l.log != nil {
+		return l.replicate(c)
+	}
+	// A lone hub's disk takes one command at a time, whatever its size.
+	if full := l.queue.Do(c.class(), commit.Window, func() error {
 		l.applying.Lock()
 		defer l.applying.Unlock()
-		return l.apply(c, 0)
+		e, err = l.apply(c, 0)
+		return nil
+	}); full != nil {
+		return e, fmt.Errorf("%w: %w", ErrUnavailable, full)
 	}
+	return e, err
+}
+
+func (l *Ledger) replicate(c command) (effect, error) {
 	c.Ticket = rand.Text()
 	c.Nonce = xxhash.Sum64String(c.Ticket)
-	entry, err := pack(c)
+	entry, err := c.entry()
 	if err != nil {
 		return effect{}, err
 	}
-	var result atomic.Pointer[outcome]
-	l.tickets.Store(c.Ticket, &result)
+	proposed := &proposal{command: c}
+	l.tickets.Store(c.Ticket, proposed)
 	defer l.tickets.Delete(c.Ticket)
 	// Steps, marks and incarnations come from the leader alone, so a deposed one has none accepted.
-	err = l.log.Append(entry, c.Publish == nil && c.Marks == nil && c.Reincarnate == nil)
-	if o := result.Load(); o != nil {
+	forward := c.Step == nil && c.Marks == nil && c.Reincarnate == nil
+	err = l.queue.Do(c.class(), len(entry), func() error { return l.log.Append(entry, forward) })
+	if o := proposed.outcome.Load(); o != nil {
 		return o.effect, o.err
 	}
 	if err == nil {
 		return effect{}, fmt.Errorf("%w: this hub was still catching up; try again", ErrUnavailable)
 	}
 	return effect{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// entry returns a zstd frame of the command's JSON. After a newline, that of a step has each of its deltas with its length.
+func (c command) entry() ([]byte, error) {
+	text, err := json.Marshal(c)
+	w := wire.Writer(text)
+	if c.Step != nil {
+		w.Byte('\n')
+		for _, delta := range c.Step.Deltas {
+			w.Bytes(delta)
+		}
+	}
+	return compressor.EncodeAll(w, nil), err
+}
+
+func commandIn(entry []byte) (c command, _ error) {
+	data, err := decompressor.DecodeAll(entry, nil)
+	text, deltas, _ := bytes.Cut(data, []byte{'\n'})
+	if err := cmp.Or(err, fastjson.Unmarshal(text, &c)); err != nil || c.Step == nil {
+		return c, err
+	}
+	r := wire.NewReader(deltas)
+	for p := range parts {
+		if delta := r.Bytes(); len(delta) > 0 {
+			c.Step.Deltas[p] = delta
+		}
+	}
+	return c, r.End()
 }
 
 // Apply takes a committed entry of the log, and skips one that it has taken
@@ -60,15 +113,20 @@ func (l *Ledger) Apply(index uint64, entry []byte) error {
 	if index <= l.mem.applied {
 		return nil
 	}
-	var c command
-	if err := unpack(entry, &c); err != nil {
+	c, err := commandIn(entry)
+	if err != nil {
 		return fmt.Errorf("entry %d of the hubs' log is damaged: %w; empty this hub's folder and start it again", index, err)
 	}
-	e, err := l.apply(c, index)
-	if result, ok := l.tickets.Load(c.Ticket); ok {
-		result.(*atomic.Pointer[outcome]).Store(&outcome{e, err})
+	ticket, _ := l.tickets.Load(c.Ticket)
+	own, isOwn := ticket.(*proposal)
+	if isOwn && c.Step != nil {
+		c.Step.content = own.command.Step.content
 	}
-	if errors.Is(err, errUnknownCommand) {
+	e, err := l.apply(c, index)
+	if isOwn {
+		own.outcome.Store(&outcome{e, err})
+	}
+	if errors.Is(err, errUnknownCommand) || errors.Is(err, errUnreadableStep) {
 		return err
 	}
 	return l.Err()

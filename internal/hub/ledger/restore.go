@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -48,6 +49,14 @@ func (d *disk) restore(m *memory) error {
 			return d.damaged(appliedBucket, err)
 		}
 	}
+	for p := range m.heads {
+		if m.heads[p].step == 0 {
+			continue
+		}
+		if m.heads[p].text, err = d.text(headBuckets[p], nowKey); err != nil {
+			return err
+		}
+	}
 	if len(m.published) > 0 || m.reborn {
 		if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
 			return err
@@ -65,17 +74,21 @@ func (d *disk) restore(m *memory) error {
 	if m.marks = *marks; m.latestStep == 0 {
 		return nil
 	}
-	m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
+	if h := m.heads[rankingPart]; h.step != 0 {
+		m.latest, err = decode[ranking.Ranking](d, rankingsBucket, h.text, nil)
+	} else {
+		m.latest, err = fetch[ranking.Ranking](d, rankingsBucket, number(m.latestStep))
+	}
 	return err
 }
 
 // checkNames covers the names that have no checksum, and whose absence would pass for a ledger that has yet to need them.
 func checkNames(tx *bolt.Tx) error {
 	return tx.ForEach(func(name []byte, b *bolt.Bucket) error {
-		switch string(name) {
-		case metaBucket, factsBucket, stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket, callsBucket, keptBucket:
+		switch bucket := string(name); {
+		case isOfAStep(bucket), slices.Contains([]string{metaBucket, factsBucket, callsBucket, keptBucket}, bucket):
 			return nil
-		case stateBucket, marksBucket, appliedBucket, volumesBucket, photosBucket:
+		case bucket == volumesBucket, slices.Contains(changingBuckets, bucket):
 			if b != nil && b.Get([]byte(nowKey)) != nil {
 				return nil
 			}

@@ -21,7 +21,7 @@ type successor struct {
 }
 
 func (d *disk) successor() *successor {
-	return &successor{disk: disk{path: d.path + ".new", shelf: newShelf(d.shelf.folder)}, present: d}
+	return &successor{disk: disk{path: d.path + ".new", shelf: newShelf(d.shelf.folder), texts: newTexts()}, present: d}
 }
 
 func (s *successor) add(r record) error {
@@ -53,6 +53,7 @@ func (s *successor) takeOver(volumes []Volume) error {
 	d.swapping.Lock()
 	d.db, s.db = s.db, d.db
 	d.shelf.set(volumes)
+	d.texts.Purge()
 	d.swapping.Unlock()
 	return durable.Sync(filepath.Dir(d.path))
 }

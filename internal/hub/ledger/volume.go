@@ -25,7 +25,7 @@ type Point struct {
 	Decisions uint64 `json:"decisions"`
 	Entries   uint64 `json:"entries"`
 	// Steps and Calls count those that a hub could do without by then: the steps before
-	// the latest ranking, and the entries of calls before the last that has the cursors.
+	// the last ranking that is stored whole, and the entries of calls before the last that has the cursors.
 	Steps uint64 `json:"steps"`
 	Calls uint64 `json:"calls"`
 }
@@ -44,11 +44,13 @@ func (p Point) last(bucket string) uint64 {
 }
 
 func isOfAStep(bucket string) bool {
-	return slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}, bucket)
+	return slices.Contains([]string{stepsBucket, rankingsBucket, snapshotsBucket, catalogsBucket, checkpointsBucket}, bucket)
 }
 
 // isOptional reports whether only some steps have a value in the bucket.
-func isOptional(bucket string) bool { return bucket == checkpointsBucket || bucket == snapshotsBucket }
+func isOptional(bucket string) bool {
+	return bucket == checkpointsBucket || bucket == snapshotsBucket || bucket == catalogsBucket
+}
 
 // Volume is a sealed file with the ledger's values, from the End of the volume before it.
 // It holds them as they were stored, one after another, and then its packed contents.
@@ -94,7 +96,7 @@ func (m *memory) noteEnd() {
 	if len(m.ends) > 0 {
 		last = m.ends[len(m.ends)-1]
 	}
-	here := Point{m.facts, m.lineage(m.facts).Digest, m.decisions.count, m.callEntries, max(m.latestStep, 1) - 1, max(m.callsStart, 1) - 1}
+	here := Point{m.facts, m.lineage(m.facts).Digest, m.decisions.count, m.callEntries, max(m.wholeStep, 1) - 1, max(m.callsStart, 1) - 1}
 	if here.Facts-last.Facts >= volumeFacts || here.Steps-last.Steps >= volumeSteps {
 		m.ends = append(m.ends, here)
 	}
@@ -104,9 +106,9 @@ func (m *memory) noteEnd() {
 func places(steps []stepNote, from, to Point) iter.Seq2[string, uint64] {
 	return func(yield func(string, uint64) bool) {
 		for n := from.Steps + 1; n <= to.Steps; n++ {
-			buckets := []string{stepsBucket, rankingsBucket, snapshotsBucket, checkpointsBucket}
+			buckets := []string{stepsBucket, rankingsBucket, snapshotsBucket, catalogsBucket, checkpointsBucket}
 			if isALearn := steps[n-1].Revision == 0; isALearn {
-				buckets = []string{stepsBucket, checkpointsBucket}
+				buckets = []string{stepsBucket, catalogsBucket, checkpointsBucket}
 			}
 			for _, bucket := range buckets {
 				if !yield(bucket, n) {

@@ -22,6 +22,9 @@ type Brief struct {
 	Location *ranking.Location `json:"location,omitempty"`
 }
 
+// BriefOf returns that of an event.
+func BriefOf(d *ranking.Description) *Brief { return &Brief{d.Title, d.Kind, d.Place, d.Location} }
+
 // sameSpotM is how far an event may move before its Brief is recorded again.
 const sameSpotM = 100
 
@@ -74,7 +77,7 @@ func (b *Book) HeightsIn(r *ranking.Ranking) map[string]Height {
 			now.Reporters = uint32(min(e.Reporters, math.MaxUint32))
 		}
 		if now.ReachedBy(e.Reporters) && !was.Brief.describes(&e.Description) {
-			now.Brief = &Brief{e.Title, e.Kind, e.Place, e.Location}
+			now.Brief = BriefOf(&e.Description)
 		}
 		if now != (Height{Reporters: was.Reporters}) {
 			changed[e.ID] = now
