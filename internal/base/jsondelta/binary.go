@@ -24,7 +24,9 @@ func binaryIn(value []byte) []byte {
 // The last copies none.
 func diffBinary(runs, literals *wire.Writer, was, now []byte) {
 	const word, leastRun, tableBits = 8, 4, 18
-	slot := func(data []byte) uint64 { return binary.LittleEndian.Uint64(data) * 0x9e3779b97f4a7c15 >> (64 - tableBits) }
+	slot := func(data []byte) uint64 {
+		return binary.LittleEndian.Uint64(data) * 0x9e3779b97f4a7c15 >> (64 - tableBits)
+	}
 	var offsets []int32
 	if len(was) > 0 {
 		offsets = make([]int32, 1<<tableBits)

@@ -117,9 +117,10 @@ func valueEnd(text []byte) int {
 // stringEnd returns the offset after the string that begins at an offset.
 func stringEnd(text []byte, at int) int {
 	for at++; at < len(text); at++ {
-		if text[at] == '"' {
+		switch text[at] {
+		case '"':
 			return at + 1
-		} else if text[at] == '\\' {
+		case '\\':
 			at++
 		}
 	}
