@@ -12,7 +12,7 @@ import (
 // tombstone stands in a backup for a value that was damaged.
 const tombstone = `"lost"`
 
-var packedTombstone = compressor.EncodeAll([]byte(tombstone), nil)
+func packedTombstone() []byte { return compressor.EncodeAll([]byte(tombstone), nil) }
 
 func isTombstone(packed []byte) bool {
 	const longest = 64
@@ -57,7 +57,7 @@ func (l *Ledger) salvage(i int) (Volume, error) {
 	return writeVolume(s.folder, &m, i, digests, func(bucket string, n uint64) ([]byte, error) {
 		value, err := s.get(bucket, n)
 		if errors.Is(err, ranking.ErrUnreadable) {
-			return packedTombstone, nil
+			return packedTombstone(), nil
 		}
 		return value, err
 	})
@@ -67,7 +67,7 @@ func (l *Ledger) salvage(i int) (Volume, error) {
 func (c *Copy) soundOrLost(bucket string, n uint64) (value []byte, lost bool, err error) {
 	value, err = c.disk.getSound(bucket, number(n))
 	if errors.Is(err, ranking.ErrUnreadable) && isOfAStep(bucket) && n < c.salvageBefore {
-		return packedTombstone, true, nil
+		return packedTombstone(), true, nil
 	}
 	return value, false, err
 }
