@@ -120,3 +120,5 @@ So about two seeds in a hundred fail on each new build, and any change to the pr
 The planted bug "a copy answers for its original" was missed at both loads. More load was one wrong guess. Another was that `carry` lets the carrier count its copies, so the fault `copy-and-correct` was added, in which it never does. That missed it too, and its record showed why: the original was withdrawn all the same. Since the bug was first planted, the hubs have begun to pass word of every replaced report to the whole fleet (`roaming.Ending`), which repairs it. So the judge was right to find nothing. The planted bug now takes out both mechanisms, and is caught.
 
 The judge still does not know `aged`. No fault of the torture brings counted reports back to a new disk, and if a ranking had it, its scores would fail the `exact` check.
+
+One new seed showed the judge to be wrong. A hub in a minority ranked an epoch that had ended before a commander undid a mute, and counted the sender. A node that works by itself starts from the newest rules that it has, its step names them, and `crest rank` agreed. The judge now applies every ruling of a provisional step, which is as exact as before, and the manual says so.

@@ -21,6 +21,8 @@ type entry struct {
 	// regular is true of the first ranking of a new highest epoch, and past of one
 	// that follows a higher epoch's, even if a restore took that back.
 	regular, past bool
+	// provisional is true of one by a node that worked by itself. That follows all of its rulings, whatever epoch they name.
+	provisional bool
 }
 
 // agreed returns the earliest reading of each key, and checks that every other is the same.

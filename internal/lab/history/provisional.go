@@ -8,7 +8,7 @@ import (
 // recountProvisional recomputes a provisional ranking from the receipts, which outlast a lost log.
 func (j *judge) recountProvisional(p Provisional) {
 	// Like a past ranking, it need not announce that an event is back.
-	e := entry{Ranking: &p.Ranking, step: p.Step, past: true}
+	e := entry{Ranking: &p.Ranking, step: p.Step, past: true, provisional: true}
 	var best comparison
 	for i, logs := range combine(p.Step.Producers, func(id string) []*log { return j.logs[id] }) {
 		if c := j.compareProvisional(e, logs); i == 0 || c.recomputed && (!best.recomputed || c.fitsBetter(best)) {

@@ -83,7 +83,7 @@ func (f effects) group(scene int) []int {
 func (j *judge) rulesOf(e entry) effects {
 	f, undone := effects{map[string]bool{}, map[int][]int{}, map[int]int{}, map[int]closing{}, e.step.Carried}, map[uint64]bool{}
 	for _, r := range slices.SortedFunc(slices.Values(e.step.Rulings), func(a, b Ruling) int { return cmp.Compare(b.Seq, a.Seq) }) {
-		if undone[r.Seq] || r.FromEpoch > e.Epoch {
+		if undone[r.Seq] || r.FromEpoch > e.Epoch && !e.provisional {
 			continue
 		}
 		var scenes []int
