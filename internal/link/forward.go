@@ -29,7 +29,7 @@ const (
 	// forwardFor is how long a follower passes on a session's datagrams after the leader last spoke in it. It outlasts a connection's patience.
 	forwardFor = 10 * time.Minute
 	// A stream carries a frame every tunnelBeat, and ends after tunnelPatience without one.
-	tunnelBeat, tunnelPatience = time.Second, 10 * time.Second
+	tunnelBeat, tunnelPatience = 2 * time.Second, 10 * time.Second
 	// A frame that comes staleAfter late is dropped. Its bytes would else count against a later epoch's budget than they were charged to.
 	staleAfter = time.Second
 	// tunnelQueue holds the pushes of a thousand cloudlets.

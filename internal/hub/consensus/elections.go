@@ -25,8 +25,8 @@ const (
 // A vote takes several syncs at each end, and on a slow disk none would arrive in time.
 func (n *Node) timeElections(ctx context.Context, r *raft.Raft) {
 	ledIn := r.CurrentTerm()
-	for wait := leaderTimeout / 2; sleep.For(ctx, wait); {
-		wait = leaderTimeout / 2
+	for wait := time.Duration(0); sleep.For(ctx, wait); {
+		wait = time.Until(time.Now().Truncate(leaderTimeout / 2).Add(leaderTimeout / 2))
 		_, leader := r.LeaderWithID()
 		if leader != "" {
 			ledIn = r.CurrentTerm()

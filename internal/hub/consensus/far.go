@@ -11,58 +11,6 @@ import (
 	"crest/internal/hub/witness"
 )
 
-// extraBeats are when a heartbeat that is still unanswered is sent again. Raft has one under way at a time,
-// and a lease runs from the sending. So with a round trip over half of leaderTimeout it would lapse between two answers.
-var extraBeats = []time.Duration{leaderTimeout / 4, leaderTimeout / 2}
-
-// beatMeanwhile repeats a heartbeat, until answered is called.
-func (g *gate) beatMeanwhile(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest) (answered func()) {
-	var timers []*time.Timer
-	for _, after := range extraBeats {
-		timers = append(timers, time.AfterFunc(after, func() {
-			if r := g.node.raft.Load(); r != nil && r.State() == raft.Leader && r.CurrentTerm() == request.Term {
-				_ = g.appendOnce(id, to, &request, new(raft.AppendEntriesResponse)) // Raft's own request shows any failure
-			}
-		}))
-	}
-	return func() {
-		for _, t := range timers {
-			t.Stop()
-		}
-	}
-}
-
-type termStart struct {
-	term uint64
-	at   time.Time
-}
-
-// beatFromAfar sends a heartbeat whose answer may take longer than Raft would wait. Raft stands down after leaderTimeout without one,
-// and that cannot be changed while it runs. So it is told of success while the hub has answered within the true timeout, and then sends
-// the next heartbeat meanwhile. Leads goes by true answers alone.
-func (g *gate) beatFromAfar(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse, timeout time.Duration) error {
-	began := g.beating.Load()
-	if began == nil || began.term < request.Term {
-		began = &termStart{request.Term, time.Now()}
-		g.beating.Store(began)
-	}
-	var answer raft.AppendEntriesResponse
-	answered := make(chan error, 1)
-	go func() { answered <- g.appendOnce(id, to, &request, &answer) }()
-	for {
-		select {
-		case err := <-answered:
-			*reply = answer
-			return err
-		case <-time.After(leaderTimeout / 4):
-		}
-		if min(time.Since(began.at), time.Since(g.lease.of(id, request.Term))) < timeout {
-			*reply = raft.AppendEntriesResponse{Term: request.Term, Success: true}
-			return nil
-		}
-	}
-}
-
 // firstBid is for how many timeouts a hub that stands turns down those whose turn comes after its own. It covers a pre-vote and a vote.
 const firstBid = 2
 

@@ -239,11 +239,7 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 		if !isHeartbeat(request) {
 			return g.store.lull.pace(id, request, reply, send)
 		}
-		if timeout := g.node.distance.timeout(); timeout > leaderTimeout {
-			return g.beatFromAfar(id, to, *request, reply, timeout)
-		}
-		defer g.beatMeanwhile(id, to, *request)()
-		return send()
+		return g.beat(id, to, *request, reply)
 	})
 }
 

@@ -144,18 +144,20 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	var confirming sync.WaitGroup
 	defer confirming.Wait()
 	defer end()
-	// The no-op has shown that a majority follows. To ask again would take another round trip.
-	if at := n.followedAt(term); n.holdsLease(term) && r.CurrentTerm() == term {
-		n.freshAt.Store(&at)
-	} else if !n.confirm(r, term) {
-		return nil
+	// The no-op has shown that a majority follows, unless its commit outlasted the lease.
+	for !n.holdsLease(term) {
+		if !sleep.For(ctx, commitNotice) || !leadsIn(r, term) {
+			return nil
+		}
 	}
+	n.freshAt.Store(new(n.followedAt(term)))
 	recalls := n.recalls.Load()
 	n.ledTerm.Store(term)
 	n.noopUnused.Store(true)
 	n.leading.Store(true)
 	confirming.Go(func() {
-		for sleep.Tick(ctx, leaderTimeout/10) && n.confirm(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
+		for sleep.Tick(ctx, beatGap) && leadsIn(r, term) && n.recalls.Load() == recalls && n.votes(n.Network.Self) {
+			n.freshAt.Store(new(n.followedAt(term)))
 		}
 		n.leading.Store(false)
 		end()
@@ -165,30 +167,8 @@ func (n *Node) leadTerm(ctx context.Context, r *raft.Raft, term uint64, lead fun
 	return lead(ctx)
 }
 
-// confirm asks a majority whether the hub still leads in the term.
-func (n *Node) confirm(r *raft.Raft, term uint64) bool {
-	if verifyLead(r) != nil || r.CurrentTerm() != term {
-		return false
-	}
-	n.freshAt.Store(new(n.followedAt(term)))
-	return true
-}
-
-// verifyLead asks again while it waits. Raft fixes a question's quorum as it is asked, and that may count a hub which is then removed.
-func verifyLead(r *raft.Raft) error {
-	for answer := make(chan error, 1); ; {
-		go func() {
-			select {
-			case answer <- r.VerifyLeader().Error():
-			default:
-			}
-		}()
-		select {
-		case err := <-answer:
-			return err
-		case <-time.After(leaderTimeout):
-		}
-	}
+func leadsIn(r *raft.Raft, term uint64) bool {
+	return r.State() == raft.Leader && r.CurrentTerm() == term
 }
 
 // followedAt returns the last moment at which a majority followed this hub in the term, or zero.
@@ -208,7 +188,7 @@ func (n *Node) followedAt(term uint64) time.Time {
 // stood down. A leader that wakes from a pause learns here first.
 func (n *Node) Leads() bool {
 	r, term := n.raft.Load(), n.ledTerm.Load()
-	return r != nil && r.State() == raft.Leader && r.CurrentTerm() == term && n.holdsLease(term)
+	return r != nil && leadsIn(r, term) && n.holdsLease(term)
 }
 
 func (n *Node) holdsLease(term uint64) bool {

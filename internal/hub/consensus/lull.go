@@ -8,8 +8,8 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// longestLull bounds how long Raft may believe that a hub still answers. The lease goes by true answers alone.
-const longestLull = leaderTimeout / 2
+// longestLull bounds how long a hub that has restarted goes without the commit index.
+const longestLull = 2 * leaderTimeout
 
 // lull holds back the requests that would tell a follower nothing. Raft makes one every commitNotice, and
 // an entry waits behind any that is under way. Heartbeats are never held. journal/an-idle-hub.md has the figures.

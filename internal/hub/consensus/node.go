@@ -105,6 +105,8 @@ type Node struct {
 
 	// recalls counts the times that the witness was raised by a ledger that had parted.
 	recalls atomic.Uint64
+	// contradicted is signalled when another hub answers with a lineage that is not this one's.
+	contradicted chan struct{}
 	// awaiting spaces the warnings about a candidate that lacks a commit.
 	awaiting rate.Sometimes
 
@@ -117,7 +119,7 @@ type Node struct {
 
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
-	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}}
+	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}, contradicted: make(chan struct{}, 1)}
 	if n.machine.roster = n.adopt; o.SaveRoster == nil {
 		n.SaveRoster = func(config.Roster) error { return nil }
 	}

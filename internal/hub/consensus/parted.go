@@ -106,7 +106,12 @@ func (n *Node) partedFrom() []string {
 
 // giveWay returns ErrParted once the hubs that went on without this one have taken its reach.
 func (n *Node) giveWay(ctx context.Context) error {
-	for sleep.Tick(ctx, pollGap/4) {
+	for {
+		select {
+		case <-n.contradicted:
+		case <-ctx.Done():
+			return nil
+		}
 		others := n.partedFrom()
 		if others == nil {
 			continue
@@ -126,7 +131,6 @@ func (n *Node) giveWay(ctx context.Context) error {
 		slog.Warn("cannot tell the other hubs what they went on without", "error", err)
 		sleep.For(ctx, leaderTimeout)
 	}
-	return nil
 }
 
 // recall makes the witness cover a parted ledger, and a leader start again from it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -13,8 +14,8 @@ import (
 	"crest/internal/hub/witness"
 )
 
-// pollGap is how often a hub asks each other hub how it stands. While it has a leader, it asks a follower at one poll in followerPolls.
-const pollGap, followerPolls = 200 * time.Millisecond, 3
+// pollGap is how often a hub asks each other hub how it stands. While all is well, it asks its leader every leaderPollGap, and a follower every followerPollGap.
+const pollGap, leaderPollGap, followerPollGap = beatGap, 2 * beatGap, 4 * beatGap
 
 // Clocks are a hub's wall clock and its reading of the fleet's, which is zero
 // until it has one.
@@ -84,6 +85,7 @@ func (n *Node) follow(ctx context.Context, id string) {
 		n.distance.forget(id)
 	}()
 	for reached := true; ; {
+		asked := time.Now()
 		err := n.poll(ctx, id)
 		switch {
 		case err != nil && reached && ctx.Err() == nil:
@@ -91,20 +93,21 @@ func (n *Node) follow(ctx context.Context, id string) {
 		case err == nil && !reached:
 			slog.Info("reached another hub", "hub", id)
 		}
-		if reached = err == nil; !n.awaitPoll(ctx, id, reached) {
+		if reached = err == nil; !n.awaitPoll(ctx, id, asked) {
 			return
 		}
 	}
 }
 
 // awaitPoll waits until a hub should be asked again, and reports whether ctx is still live.
-func (n *Node) awaitPoll(ctx context.Context, id string, reached bool) bool {
-	isSoundFollower := func() bool {
-		leader := n.leader()
-		return reached && leader != "" && leader != id && n.freshAt.Load() != nil && n.stateOf(id).Level
-	}
-	for polls := 1; sleep.Tick(ctx, pollGap); polls++ {
-		if polls == followerPolls || !isSoundFollower() {
+func (n *Node) awaitPoll(ctx context.Context, id string, asked time.Time) bool {
+	for sleep.Tick(ctx, pollGap) {
+		leader, gap := n.leader(), followerPollGap
+		if leader == id {
+			gap = leaderPollGap
+		}
+		allIsWell := leader != "" && n.stateOf(id).Level && n.isLevel()
+		if !allIsWell || !time.Now().Truncate(gap).Equal(asked.Truncate(gap)) {
 			return true
 		}
 	}
@@ -129,6 +132,12 @@ func (n *Node) poll(ctx context.Context, id string) error {
 	n.mu.Lock()
 	n.answers[id] = s
 	n.mu.Unlock()
+	if n.Ledger.Contradicts(s.Lineage) {
+		select {
+		case n.contradicted <- struct{}{}:
+		default:
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -175,6 +184,9 @@ func (n *Node) Status() Status {
 	s := Status{Leader: n.leader()}
 	if at := n.freshAt.Load(); at != nil {
 		s.FreshAt = *at
+	}
+	if s.Leader == n.Network.Self {
+		s.FreshAt = slices.MaxFunc([]time.Time{s.FreshAt, n.followedAt(n.ledTerm.Load())}, time.Time.Compare)
 	}
 	g := n.gate.Load()
 	s.CatchingUp = g == nil || !g.mayVote() || !n.intact.Load() && s.FreshAt.IsZero()

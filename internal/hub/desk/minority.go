@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	touchCheck = 100 * time.Millisecond
+	touchCheck = 250 * time.Millisecond
 	deskPause  = 5 * time.Second
 )
 

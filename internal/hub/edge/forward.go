@@ -14,7 +14,7 @@ const forwarding peers.Pipe = "/forward"
 const (
 	// directTime lets a new leader link the cloudlets that can reach it, before a follower offers them a longer way.
 	directTime  = 2 * time.Second
-	leaderCheck = 250 * time.Millisecond
+	leaderCheck = 500 * time.Millisecond
 )
 
 // Forward has this hub carry cloudlets' links to whichever other hub leads, until its port closes.

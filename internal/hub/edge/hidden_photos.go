@@ -43,7 +43,7 @@ func (l *Links) TellHidden(ctx context.Context, hubLedger *ledger.Ledger) {
 			t.asker.Pose(dispatch.Hidden, question, func(answer []byte, _ error) { reply <- answer })
 		}
 	}
-	for sleep.For(ctx, hiddenCheck) {
+	for sleep.Tick(ctx, hiddenCheck) {
 		if now := len(hubLedger.Hidings()); now != hidings {
 			hidings, list = now, hubLedger.HiddenList()
 			digests = list.Digests()

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	watchGap = 100 * time.Millisecond
+	watchGap = 250 * time.Millisecond
 	// anchorFile, beside the witness, carries the fleet's clock over a restart within one boot.
 	anchorFile = "clock"
 	anchorGap  = 10 * time.Second

@@ -29,7 +29,7 @@ const (
 	// maxHeld is well above the one message that a cloudlet sends unasked.
 	maxHeld = 8
 	// directoryCheck is how soon the cloudlets are told of a change of the hubs.
-	directoryCheck = 200 * time.Millisecond
+	directoryCheck = 250 * time.Millisecond
 )
 
 var (
@@ -99,7 +99,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		case reach := <-k.recalled:
 			return &Recall{reach}
 		case <-changed:
-		case <-time.After(directoryCheck):
+		case <-time.After(time.Until(time.Now().Truncate(directoryCheck).Add(directoryCheck))):
 		}
 	}
 }

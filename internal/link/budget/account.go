@@ -32,7 +32,8 @@ const (
 
 const (
 	// leasePoll is how soon to ask again while a lease is on its way to disk.
-	leasePoll = 20 * time.Millisecond
+	leasePoll  = 20 * time.Millisecond
+	ampleLease = 32 << 10
 	// Dispatches may have one part in leastDispatchShare of whatever the ranking leaves, so that a busy one does not shut out every call.
 	leastDispatchShare = 8
 )
@@ -62,7 +63,8 @@ func (l Limits) check(id string) error {
 
 // Account is the budget of one direction of one link. It is safe for concurrent use.
 type Account struct {
-	renew func()
+	// renew asks for a new lease, which is urgent unless ampleLease of the old is left.
+	renew func(urgent bool)
 
 	mu    sync.Mutex
 	epoch meter
@@ -87,7 +89,7 @@ type Account struct {
 	epochIn, dayIn meter // what the other end has sent
 }
 
-func newAccount(limits Limits, epoch time.Duration, renew func()) *Account {
+func newAccount(limits Limits, epoch time.Duration, renew func(bool)) *Account {
 	return &Account{
 		renew:   renew,
 		standby: limits.standby,
@@ -167,7 +169,7 @@ func (a *Account) count(class Class, n int64) {
 	a.day.count(n, 0)
 	a.spent += n
 	if a.leaseIsLow() {
-		a.renew()
+		a.renew(a.leased-a.drawn() < ampleLease)
 	}
 }
 
@@ -253,7 +255,7 @@ func (a *Account) Wait(class Class, size int) (wait time.Duration, capped bool) 
 	case int64(size) > a.claimRoom(class):
 		return min(a.untilMore(), a.claim.graceUsed.untilMore()), a.claim.refused || class == Control
 	case int64(size) > a.leaseRoom(class):
-		a.renew()
+		a.renew(true)
 		return leasePoll, false
 	}
 	return 0, false

@@ -33,10 +33,11 @@ type Book struct {
 	// lease, and keep their charges in case Add names them.
 	accounts map[string]*Account
 
-	renewals chan struct{}
-	stop     chan struct{}
-	stopped  chan struct{}
-	close    func() error
+	// One of these is signalled when a lease runs low.
+	renewals, urgent chan struct{}
+	stop             chan struct{}
+	stopped          chan struct{}
+	close            func() error
 }
 
 // Open reads or creates the book at path, with an account for each entry of limits. It keeps
@@ -80,6 +81,7 @@ func newBook(epoch time.Duration, limits map[string]Limits) (*Book, error) {
 		epoch:    epoch,
 		accounts: make(map[string]*Account, len(limits)),
 		renewals: make(chan struct{}, 1),
+		urgent:   make(chan struct{}, 1),
 		stop:     make(chan struct{}),
 		stopped:  make(chan struct{}),
 	}
@@ -134,7 +136,7 @@ func (b *Book) Add(id string, limits Limits) (*Account, error) {
 	if err := limits.check(id); err != nil {
 		return nil, err
 	}
-	defer b.requestRenewal()
+	defer b.requestRenewal(true)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	a := b.accounts[id]
@@ -177,38 +179,50 @@ func openDurably(path string) (*os.File, error) {
 	return file, nil
 }
 
-func (b *Book) requestRenewal() {
+func (b *Book) requestRenewal(urgent bool) {
+	requests := b.renewals
+	if urgent {
+		requests = b.urgent
+	}
 	select {
-	case b.renewals <- struct{}{}:
+	case requests <- struct{}{}:
 	default:
 	}
 }
 
-// restPerHundred accounts spaces the renewals of a large book, in which some lease always runs low.
-// One is renewed with three quarters left, so it seldom runs out meanwhile.
-const restPerHundred = 2 * time.Millisecond
+// A renewal looks at every account, and in a large book some lease always runs low. So for each hundred accounts,
+// renewals are restPerHundred apart, and one that is not urgent waits gatherPerHundred for others.
+const restPerHundred, gatherPerHundred = 2 * time.Millisecond, time.Second
 
 func (b *Book) run(renew func()) {
 	defer close(b.stopped)
 	looks := time.NewTicker(b.staleGap())
 	defer looks.Stop()
+	perHundred := func(wait time.Duration) <-chan time.Time {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		return time.After(time.Duration(len(b.accounts)/100) * wait)
+	}
 	for {
 		select {
 		case <-b.stop:
 			return
+		case <-b.urgent:
 		case <-b.renewals:
+			select {
+			case <-b.stop:
+			case <-b.urgent:
+			case <-perHundred(gatherPerHundred):
+			}
 		case <-looks.C:
 			if !b.recordIsStale() {
 				continue
 			}
 		}
 		renew()
-		b.mu.Lock()
-		rest := time.Duration(len(b.accounts)/100) * restPerHundred
-		b.mu.Unlock()
 		select {
 		case <-b.stop:
-		case <-time.After(rest):
+		case <-perHundred(restPerHundred):
 		}
 	}
 }

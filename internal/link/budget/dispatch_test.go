@@ -6,7 +6,7 @@ import (
 )
 
 func leasedAccount(limits Limits) *Account {
-	a := newAccount(limits, time.Minute, func() {})
+	a := newAccount(limits, time.Minute, func(bool) {})
 	a.leased = 1 << 40
 	return a
 }
