@@ -7,8 +7,9 @@ import (
 )
 
 // Behind returns how long the oldest thing may have waited that has reached the hub, and that the hub
-// has yet to look at: a datagram in a socket, or a Conn that is not accepted. It grows while the hub lacks CPU.
+// has yet to look at: a datagram in a socket, a hello in its queue, or a Conn that is not accepted. It grows while the hub lacks CPU.
 func (l *Listener) Behind() (behind time.Duration) {
+	behind = l.port.greeters.behind()
 	for i := range l.port.unread {
 		behind = max(behind, l.port.unread[i].Elapsed())
 	}

@@ -183,5 +183,8 @@ func (c *Conn) mustHearFirst(now time.Time) bool {
 	if !atHub || now.Sub(later(c.lastHeard, e.triedAt)) < claimBurst {
 		return false
 	}
+	if e.waitsForKnock() && now.Sub(c.lastHeard) > provePatience/3 {
+		return true
+	}
 	return e.member.hub.aside && now.Sub(c.lastHeard) > c.lastWords() || c.account.GraceIsLow()
 }

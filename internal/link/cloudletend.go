@@ -154,6 +154,12 @@ func (e *cloudletEnd) control(c *Conn, msg []byte) error {
 		return nil
 	case msg[0] == controlDate:
 		return c.lane(controlLane).Queue(binary.AppendVarint([]byte{controlDate}, e.dialer.date().Unix()), false)
+	case msg[0] == controlStandby && len(msg) >= headerSize:
+		go e.dialer.takeStandby(sessionID(msg[1:]), msg[headerSize:])
+		return nil
+	case msg[0] == controlSuccessor && len(msg) == 1+len(keyHint{}):
+		go e.dialer.takeSuccessor(keyHint(msg[1:]))
+		return nil
 	case msg[0] == controlVisit:
 		go e.dialer.visitByTCP(c.peer)
 		return nil

@@ -34,6 +34,9 @@ const (
 	controlWindow
 	// controlDate asks a cloudlet for the date, and answers with it in Unix seconds.
 	controlDate
+	// controlStandby passes on a follower's session ID and welcome, and controlSuccessor has the start of a hub's key.
+	controlStandby
+	controlSuccessor
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

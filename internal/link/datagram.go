@@ -41,6 +41,8 @@ const (
 	kindIntroduction
 	// kindCap answers a kindSpent, under its session: the daily cap that the hubs have on record as a varint, and the hub's signature.
 	kindCap
+	// kindStandby is sent in a standby session: a varint of its number, then its ciphertext.
+	kindStandby
 	// kindBrief is kindSealed with a header of two bytes: the start of the session
 	// ID, with this bit set. A hub tries the keys of each session that begins so.
 	kindBrief kind = 0x80

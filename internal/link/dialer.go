@@ -95,7 +95,8 @@ type Dialer struct {
 	dialMu     sync.Mutex
 	current    atomic.Pointer[Conn] // the latest, which may have ended
 	dialingTCP atomic.Bool
-	given      *Conn // the last that Dial returned
+	copies     atomic.Uint64 // counts the calls of CopyToSuccessor
+	given      *Conn         // the last that Dial returned
 
 	mu      sync.Mutex
 	dialing bool
@@ -104,6 +105,8 @@ type Dialer struct {
 	// Until directTo the cloudlet visits as often as it may.
 	directTo time.Time
 	home     wayHome
+	// successor is as the last leader has named it.
+	successor keyHint
 	// wasOverTCP says how the last link began.
 	wasOverTCP bool
 	// noticed is the session of the notices of a spent day, until a hub raises the cap.
@@ -201,9 +204,8 @@ func (d *Dialer) receive(g datagram, from route) {
 		d.heardAtHome(conn, from)
 	case g.kind == kindCap:
 		d.takeCap(g)
-	case ours:
-		conn.receive(g, from)
-	case g.kind == kindWelcome || g.kind == kindUnknown || g.kind == kindIntroduction:
+	case ours && conn.receive(g, from):
+	case g.kind == kindBrief || g.kind == kindWelcome || g.kind == kindUnknown || g.kind == kindIntroduction:
 		d.takeReply(g, from)
 	}
 }
@@ -215,13 +217,16 @@ func (d *Dialer) takeInvitation(conn *Conn, g datagram, from route) {
 	}
 }
 
-// takeReply takes a hub's reply to a hello. Only a leader replies.
+// takeReply takes a hub's reply to a hello, or its first word in a standby session. Only a leader speaks.
 func (d *Dialer) takeReply(g datagram, from route) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := d.targetOf(g.session)
 	switch {
-	case t == nil || t.route().relayed() != from.relayed() || d.ctx.Err() != nil:
+	case d.ctx.Err() != nil || d.takeCall(g, from):
+	case t == nil && g.kind == kindUnknown:
+		d.loseStandby(g.session, kindHello)
+	case t == nil || t.route().relayed() != from.relayed():
 	case g.kind == kindUnknown:
 		if theirs := versionIn(g.body); theirs != version {
 			d.troubles.report(otherVersion, "hub", t.name, "its_version", theirs, "our_version", version)
@@ -243,7 +248,7 @@ func (d *Dialer) takeWelcome(t *target, g datagram, from route, trusted []ed2551
 	}
 	// Only a hub that speaks first puts a packet behind its welcome.
 	if _, _, spokeFirst := k.open(g.body[welcomeSize:]); err == nil && d.shouldMove(hubKey, spokeFirst) {
-		d.link(t, k, hubKey, g, to)
+		d.link(t, g.session, k, hubKey, g, to)
 	}
 }
 
@@ -259,7 +264,7 @@ func (d *Dialer) shouldMove(hubKey ed25519.PublicKey, hubSpokeFirst bool) bool {
 
 // link replaces the Conn. A cloudlet that follows a new leader brings its last
 // reading of the clock that all hubs share, so that it can speak at once.
-func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome datagram, to route) {
+func (d *Dialer) link(t *target, id sessionID, k *keys, hubKey ed25519.PublicKey, welcome datagram, to route) {
 	var earlier, lent bool
 	if d.beside != nil {
 		if earlier, lent = d.beside.lend(); !lent {
@@ -276,8 +281,13 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 		d.flow.Detoured()
 	}
 	e := newCloudletEnd(d, hubKey, known)
-	conn := newConn(&d.line, t.hello.id, t.name, e, k, to, known.roundTrip)
+	conn := newConn(&d.line, id, t.name, e, k, to, known.roundTrip)
 	t.hello = nil
+	for _, other := range d.targets {
+		if other.standby != nil && other.standby.hubKey.Equal(hubKey) {
+			other.standby = nil
+		}
+	}
 	d.tellReceived(conn)
 	if d.self.aside {
 		d.tellWindow(conn, earlier)
@@ -292,7 +302,7 @@ func (d *Dialer) link(t *target, k *keys, hubKey ed25519.PublicKey, welcome data
 		conn.locked(conn.pump)
 	}
 	go e.reportClock(conn)
-	d.search, d.wasOverTCP = search{}, to.overTCP()
+	d.search, d.wasOverTCP = search{visitAt: time.Now().Add(firstVisit)}, to.overTCP()
 	if d.home = (wayHome{nextAt: time.Now().Add(visitGap)}); !to.relayed() {
 		d.names.linked(t.name, t.addr)
 	}

@@ -23,6 +23,8 @@ type council struct {
 	ports  [3]*Port
 	// strangers keeps the fleet from the hubs that do not lead.
 	strangers bool
+	// standsBy gives the followers a way to the leader, which names the next of them as its successor.
+	standsBy bool
 	// ledBefore is as in HubOptions.
 	ledBefore bool
 }
@@ -101,7 +103,14 @@ func (r *rig) elect(c *council, hub int) {
 		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub), LedBefore: c.ledBefore,
 	}))
 	r.t.Cleanup(func() { listener.Close() })
-	r.hub = listener
+	if r.hub = listener; c.standsBy {
+		for follower := range c.ports {
+			if follower != hub {
+				c.forward(r.t, follower, hub)
+			}
+		}
+		must(0, listener.NameSuccessor(r.hubKeys[(hub+1)%3]))
+	}
 }
 
 func TestHubsInTurnShareOneBudget(t *testing.T) {

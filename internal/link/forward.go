@@ -142,6 +142,7 @@ func (p *Port) ForwardTo(ctx context.Context, leader net.Conn) {
 	t := newTunnel(ctx)
 	p.toLeader.Store(t)
 	defer p.toLeader.CompareAndSwap(t, nil)
+	p.offerWelcomes()
 	t.run(leader, func(data []byte, to route) {
 		note, inside, overTCP := parseTCPNote(data)
 		if overTCP {

@@ -58,6 +58,9 @@ func (p *Port) Hearings() map[string]Hearing {
 	return all
 }
 
+// isVisiting reports whether the last that came was a visit, and not long ago.
+func (h *hearing) isVisiting() bool { return len(h.hellos) == 0 && time.Since(h.last) < SearchGap }
+
 // isStranded reports whether the cloudlet has searched for so long that it seems unable to reach the leader.
 // One on TCP calls the hubs one by one, so it has tried them all when it calls again.
 func (h *hearing) isStranded() bool {

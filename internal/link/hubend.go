@@ -25,6 +25,10 @@ type hubEnd struct {
 	// welcome is set until the cloudlet is heard, if the hub spoke first. copies are still to be sent.
 	welcome []byte
 	copies  int
+	// standby is that of a Conn which the hub has opened by itself, until the cloudlet is heard.
+	standby *handshake
+	// passed are the last sessions whose welcomes it has carried for followers, under the member's lock.
+	passed []sessionID
 	// spentBefore is what the account had Spent when the Conn began.
 	spentBefore int64
 	// began is when the Conn did, and provedAt when the cloudlet was first heard.
@@ -39,6 +43,7 @@ type hubEnd struct {
 func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, from route, _ int) {
 	if !c.proven {
 		e.provedAt = now
+		e.member.hub.tellSuccessor(c)
 	}
 	if tell := e.member.hub.onClock; tell != nil {
 		tell(e.member.id, p.Clock)
@@ -49,7 +54,7 @@ func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, 
 	if e.member.hub.onDate != nil && !e.askedDate && !c.foreign {
 		e.askedDate = c.lane(controlLane).Queue([]byte{controlDate}, false) == nil
 	}
-	e.welcome, e.copies = nil, 0
+	e.welcome, e.copies, e.standby = nil, 0, nil
 	e.member.noticeAt.Store(nil)
 	if from != c.route {
 		c.route.endTCP()
@@ -138,8 +143,11 @@ func (e *hubEnd) clock(_ *lane.Packet, answers bool) time.Time {
 }
 
 func (e *hubEnd) frame(c *Conn, l *lane.Lane, p *lane.Packet, sealed []byte) datagram {
-	if e.welcome != nil && (e.copies > 0 || p.Ask || l.Retrying()) {
+	isCopy := e.copies > 0
+	if isCopy {
 		e.copies--
+	}
+	if e.welcome != nil && (isCopy || p.Ask || l.Retrying()) {
 		return datagram{kindWelcome, c.id, slices.Concat(e.welcome, sealed)}
 	}
 	return datagram{kindBrief, c.id, sealed}
@@ -151,6 +159,9 @@ func (e *hubEnd) probeGap() time.Duration { return 0 }
 
 func (e *hubEnd) extra(*Conn) int { return len(e.welcome) }
 
+// waitsForKnock reports whether the Conn is a standby session in which the cloudlet has yet to hear that this hub leads.
+func (e *hubEnd) waitsForKnock() bool { return e.standby != nil && e.standby.newest > 0 }
+
 func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 	if c.proven {
 		e.claim(c, now)
@@ -161,6 +172,9 @@ func (e *hubEnd) tick(c *Conn, now time.Time) (next, giveUp time.Time) {
 			c.lanes[rankingLane].Poke()
 			next = now.Add(welcomeGap)
 		}
+	}
+	if e.waitsForKnock() {
+		return next, c.lastHeard.Add(c.standbyPatience())
 	}
 	if c.flow.Pace(now).Shared {
 		return next, c.lastHeard.Add(c.patience())

@@ -107,6 +107,9 @@ func (l *line) keepAlive() time.Duration {
 // connection that outlasts a partition resumes without a handshake.
 func (l *line) patience() time.Duration { return max(6*l.keepAlive(), 30*time.Second) }
 
+// standbyPatience is the same for a standby session, in which a cloudlet speaks only near each epoch's end.
+func (l *line) standbyPatience() time.Duration { return 2*l.epoch + l.patience() }
+
 // signal wakes the goroutine that waits on ch, which has room for one value.
 func signal(ch chan struct{}) {
 	select {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/link/budget"
@@ -77,6 +78,7 @@ type Listener struct {
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
 	clones     chan string
+	successor  atomic.Pointer[keyHint]
 	copies     copies
 	errands    chan func()
 	amending   func(cloudlet string) bool
@@ -149,7 +151,9 @@ func (l *Listener) start(sessionsPath string, shared *SharedTCP) {
 			return
 		}
 		for _, m := range l.fleet.all() {
+			m.mu.Lock()
 			m.speakFirst()
+			m.mu.Unlock()
 		}
 		l.announceRestart(sessionsPath)
 		l.recordSessions(sessionsPath)

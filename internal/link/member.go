@@ -65,8 +65,12 @@ func (m *member) receive(d datagram, from route) {
 	if m.revoked.Load() {
 		return
 	}
-	m.account.Received(d.ipSize(from))
 	conn := m.conn()
+	if isFollowersOwn := from.forwarded() && !from.remote.IsValid(); isFollowersOwn {
+		m.passWelcome(conn, d)
+		return
+	}
+	m.account.Received(d.ipSize(from))
 	ours := conn != nil && conn.id == d.session
 	switch d.kind {
 	case kindSpent:
@@ -82,12 +86,15 @@ func (m *member) receive(d datagram, from route) {
 		case !ok:
 		case ours:
 			conn.locked(func() { conn.end.(*hubEnd).welcomeAgain(conn, from) })
+		case conn != nil && conn.hasJustCalled(from):
 		case (from.forwarded() || m.sharesTerminal(from)) && conn != nil && conn.heardDirectly():
 		case d.kind == kindHello || conn == nil || !conn.Proven(): // else it visits its own hub, by another address
 			m.greet(hello, from)
 		default:
 			conn.locked(func() { conn.end.(*hubEnd).invite(conn, from) })
 		}
+	case kindStandby:
+		m.hearStandby(d, from)
 	case kindChallenge:
 		if challenge, ok := m.verify(d); ok && m.hub.introduce != nil && m.mayReply(from, challenged) {
 			go m.answerChallenge(d.session, slices.Clone(challenge.body), from)
@@ -148,21 +155,34 @@ func (m *member) finishHandshake(d datagram, from route) bool {
 	return true
 }
 
-// speakFirst opens a Conn by the last handshake that a hub held before it led. The
-// welcome then travels with the first messages. A stale or repeated hello only wastes those.
+// speakFirst opens a Conn by the last handshake that a hub held before it led. Unless that has become a
+// standby session, the welcome travels with the first messages. A stale or repeated hello only wastes those. It needs the lock.
 func (m *member) speakFirst() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	held, noticeAt := m.hub.port.takeOver(m.key)
+	held, noticeAt, unknown := m.hub.port.takeOver(m.key)
 	m.noticeAt.CompareAndSwap(nil, noticeAt)
-	if held.remove(nil); len(held) == 0 || m.revoked.Load() || m.current.Load() != nil || m.daySpent() {
+	if m.revoked.Load() || m.current.Load() != nil || m.daySpent() {
 		return
 	}
-	if h := held[len(held)-1]; time.Since(h.heardAt) < 2*m.epoch+m.patience() {
-		conn := m.open(h, h.from, &hubEnd{member: m, welcome: h.welcome, copies: welcomeCopies})
-		conn.locked(func() { conn.wakeIn(0) })
-		m.hub.handOver(conn)
+	if unknown != nil {
+		m.sayUnknown(unknown.session, unknown.from)
 	}
+	held.remove(nil)
+	h := held.toSpeakBy()
+	if h == nil || time.Since(h.heardAt) > m.standbyPatience() {
+		return
+	}
+	e := &hubEnd{member: m, standby: h, copies: welcomeCopies}
+	if h.newest == 0 {
+		e.welcome = h.welcome
+	}
+	conn := m.open(h, h.from, e)
+	conn.locked(func() {
+		if msg := h.copy(); msg != nil {
+			conn.put(controlLane, msg)
+		}
+		conn.wakeIn(0)
+	})
+	m.hub.handOver(conn)
 }
 
 // open replaces the cloudlet's Conn. A handshake opens only one, so no key seals a number twice.

@@ -31,7 +31,8 @@ type Port struct {
 	stop    context.CancelFunc
 
 	// unread has, for each socket, how long datagrams have been waiting in it.
-	unread []stopwatch.Watch
+	unread   []stopwatch.Watch
+	greeters greeters
 	// aside is nil in a Port that is itself another's.
 	aside *Port
 
@@ -56,6 +57,8 @@ type visitor struct {
 	heard      hearing
 	// noticeAt is as in member, and is cleared by a hello.
 	noticeAt *time.Time
+	// unknown is the last standby session that it has named and this hub lacks, or nil.
+	unknown *notice
 }
 
 // OpenPort opens a UDP address, for Listeners to use in turn. fleet returns the enrolled cloudlets.
@@ -71,6 +74,7 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 	}
 	p := &Port{self: self, fleet: fleet, visitors: map[keyHint]*visitor{}}
 	p.ctx, p.stop = context.WithCancel(context.Background())
+	p.startGreeters()
 	if p.aside = p.newAside(); simulated != nil {
 		s := packetSocket{simulated}
 		p.replyBy, p.sockets = s, []io.Closer{s}
@@ -79,6 +83,7 @@ func openPort(addr string, simulated net.PacketConn, keyFile string, fleet func(
 	}
 	sockets, err := openHubSockets(addr)
 	if err != nil {
+		p.stop()
 		return nil, err
 	}
 	p.addr, p.replyBy = sockets[0].LocalAddr(), sockets[0]
@@ -108,11 +113,20 @@ func (p *Port) Close() (err error) {
 }
 
 func (p *Port) receive(d datagram, from route) {
-	if d.kind == kindAside {
+	switch {
+	case d.kind == kindAside:
 		p.receiveAside(d, from)
 		from.endTCP()
-		return
+	case d.kind == kindHello || d.kind == kindVisit:
+		p.greeters.offer(d, from)
+	case d.kind == kindStandby && p.listener.Load() == nil:
+		p.hearStandby(d, from)
+	default:
+		p.take(d, from)
 	}
+}
+
+func (p *Port) take(d datagram, from route) {
 	l, stranded := p.listener.Load(), false
 	if d.kind == kindSpent || (d.kind == kindVisit || d.kind == kindHello) && versionIn(d.body) == version {
 		stranded = p.hear(d, from, l != nil)
@@ -141,10 +155,12 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 		v.noticeAt = new(time.Now())
 		return false
 	}
-	v.noticeAt = nil
+	v.noticeAt, v.unknown = nil, nil
 	v.heard.note(d.kind, time.Now())
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
-		v.handshakes.answer(p.self, v.key, d, from)
+		if h := v.handshakes.answer(p.self, v.key, d, from); h != nil && d.kind == kindVisit {
+			p.tellLeader(h.id, h.welcome)
+		}
 	}
 	v.heard.overTCP = from.overTCP()
 	return v.heard.isStranded()
@@ -165,18 +181,18 @@ func (p *Port) visitor(hint keyHint) *visitor {
 	return p.visitors[hint]
 }
 
-// takeOver returns the handshakes that wait for the cloudlet with this key, each once, and its last notice.
-func (p *Port) takeOver(key ed25519.PublicKey) (taken handshakes, noticeAt *time.Time) {
+// takeOver returns the handshakes that wait for the cloudlet with this key, each once, and the visitor's noticeAt and unknown.
+func (p *Port) takeOver(key ed25519.PublicKey) (taken handshakes, noticeAt *time.Time, unknown *notice) {
 	p.mu.Lock()
 	v := p.visitors[keyHint(key)]
 	p.mu.Unlock()
 	if v == nil || !v.key.Equal(key) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	taken, v.handshakes = v.handshakes, nil
-	return taken, v.noticeAt
+	taken, unknown, v.handshakes, v.unknown = v.handshakes, v.unknown, nil, nil
+	return taken, v.noticeAt, unknown
 }
 
 // maxHandshakes bounds those that a hub holds for one cloudlet. It is above
@@ -189,9 +205,10 @@ type handshake struct {
 	hello, welcome []byte
 	keys           *keys
 	madeAt         time.Time
-	// from and heardAt are of the hello's last copy.
+	// from and heardAt are of the hello's last copy, or of the session's last datagram.
 	from    route
 	heardAt time.Time
+	standing
 }
 
 // handshakes are in the order of heardAt.
@@ -207,7 +224,7 @@ func (hs handshakes) find(id sessionID) *handshake {
 }
 
 func (hs *handshakes) remove(h *handshake) {
-	*hs = slices.DeleteFunc(*hs, func(other *handshake) bool { return other == h || time.Since(other.madeAt) > 2*renewAfter })
+	*hs = slices.DeleteFunc(*hs, func(other *handshake) bool { return other == h || time.Since(other.madeAt) > standbyFor+renewAfter })
 }
 
 // answer returns the handshake for a hello, which is the same for each copy, or nil if the hello is bad.

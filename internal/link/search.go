@@ -30,10 +30,12 @@ const (
 	shortBelow = 8000
 	// visitGap is the least time between two visits, which matters in short epochs.
 	visitGap = 2 * time.Second
+	// firstVisit lets a new link's first messages go ahead.
+	firstVisit = 100 * time.Millisecond
 )
 
-// visits are when, before each epoch's end, a cloudlet leaves a hello with the hubs
-// that do not lead. That also opens its NAT to them, until well after the end.
+// visits are when, before each epoch's end, a cloudlet knocks at the hubs that do not lead, or leaves
+// a hello where it has no standby session. That opens its NAT to them, until well after the end.
 var visits = []time.Duration{-15 * time.Second, -time.Second}
 
 // target is one address of a hub, or a neighbour.
@@ -44,6 +46,8 @@ type target struct {
 	// hello is the same until it is used or old, so that any copy's welcome will do.
 	hello  *hello
 	madeAt time.Time
+	// standby is nil unless there is such a session with this address.
+	standby *standby
 	// stranger is the last that was challenged here.
 	stranger stranger
 }
@@ -182,7 +186,9 @@ func (d *Dialer) visit(working netip.AddrPort) {
 	for _, sameFamily := range []bool{true, false} {
 		for _, t := range d.targets {
 			if !visited[t.name] && (t.addr.Addr().Is4() == working.Addr().Is4()) == sameFamily {
-				visited[t.name] = true
+				if visited[t.name] = true; d.knock(t) {
+					continue
+				}
 				g := d.helloFor(t, kindVisit)
 				if d.sendTo(budget.Ranking, g, t); time.Since(t.madeAt) < d.epoch && time.Now().After(d.directTo) {
 					d.sendTo(budget.Ranking, g, t) // the hub has no copy from an earlier epoch to fall back on
@@ -220,6 +226,7 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 	d.widen(now)
 	for _, t := range slices.Concat(d.targetsOfRound(now), d.hostsOfRound(now)) {
 		switch {
+		case s.rounds == 0 && v.proven && !v.unknown && d.knock(t): // Most likely a packet was lost.
 		case d.wasOverTCP && s.rounds > 0 && now.Sub(s.since) < tcpFirst: // UDP is likely to be blocked still
 		case t.addr != v.route.remote || v.route.overTCP() || v.unknown && (!v.proven || s.rounds >= quickRounds):
 			d.sendHello(t, s.rounds)

@@ -1,0 +1,169 @@
+package link
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
+	"crest/internal/link/budget"
+	"crest/internal/link/lane"
+)
+
+// A cloudlet keeps a standby session with each hub that does not lead, so that whichever is elected has its link already.
+// Only the leader sends on a link, so that one budget covers all hubs. The handshake therefore goes round by way of it:
+//
+//	cloudlet to follower:  kindVisit
+//	follower to leader:    kindWelcome, through the tunnel of forward.go
+//	leader to cloudlet:    controlStandby, with the session and the welcome
+//
+// The cloudlet then sends the follower datagrams of kindStandby, which get no answer. An empty one, a knock, opens its NAT. Others
+// hold a copy of its answer at the cut, for the successor that the leader has named. A follower that lacks the session
+// says so in the same way round, with no welcome. This file has the cloudlet's side, and standby_hub.go the hubs'.
+
+const (
+	// A cloudlet renews a standby session after standbyFor. A hub keeps it for a little longer.
+	standbyFor = 5 * renewAfter
+	// standbyNonce sets the nonces of kindStandby apart from those of the Conn that the session may become.
+	standbyNonce = 1 << 63
+	// A copy has at most mostParts packets. One of up to smallCopy bytes is sent whether or not the leader answers.
+	mostParts, smallCopy = 6, 400
+	partSize             = lane.MaxSegment
+)
+
+// The first copies leave after the answer and its spare pieces. Two more leave if the leader's acknowledgement times out, which is mostly
+// before an election can end. Hundreds of links that lose 2% need three or four copies for none to be missing.
+var earlyCopies = []time.Duration{250 * time.Millisecond, 400 * time.Millisecond}
+
+// A cloudlet looks for that timeout every lateGap, for lateFor.
+const lateGap, lateFor = 40 * time.Millisecond, 4 * time.Second
+
+// standby is such a session at the cloudlet, under the Dialer's lock.
+type standby struct {
+	id     sessionID
+	keys   *keys
+	hubKey ed25519.PublicKey
+	madeAt time.Time
+	sent   uint64
+}
+
+func (s *standby) seal(plain []byte) datagram {
+	s.sent++
+	return datagram{kindStandby, s.id, s.keys.out.Encrypt(binary.AppendUvarint(nil, s.sent), standbyNonce|s.sent, nil, plain)}
+}
+
+// sealCopy puts the copy's serial before each part, and then its index and their count in one number.
+func (s *standby) sealCopy(serial uint64, msg []byte) (sealed []datagram) {
+	parts := slices.Collect(slices.Chunk(msg, partSize))
+	for i, part := range parts {
+		var w wire.Writer
+		w.Uint(serial)
+		w.Len(i*mostParts + len(parts) - 1)
+		sealed = append(sealed, s.seal(append(w, part...)))
+	}
+	return sealed
+}
+
+// takeStandby takes a follower's welcome, or its word that it lacks a session.
+func (d *Dialer) takeStandby(id sessionID, welcome []byte) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(welcome) == 0 {
+		d.loseStandby(id, kindVisit)
+	} else if t := d.targetOf(id); t != nil {
+		if k, hubKey, err := t.hello.finish(welcome, d.hubKeys); err == nil {
+			t.standby, t.hello = &standby{id: id, keys: k, hubKey: hubKey, madeAt: t.madeAt}, nil
+		}
+	}
+}
+
+// loseStandby begins a new handshake in place of a session that its hub lacks. It needs the lock.
+func (d *Dialer) loseStandby(id sessionID, k kind) {
+	if t := d.standbyWhere(func(s *standby) bool { return s.id == id }); t != nil {
+		t.standby = nil
+		d.sendTo(budget.Ranking, d.helloFor(t, k), t)
+	}
+}
+
+// standbyWhere returns the first target whose session matches, or nil. It needs the lock.
+func (d *Dialer) standbyWhere(matches func(*standby) bool) *target {
+	if i := slices.IndexFunc(d.targets, func(t *target) bool { return t.standby != nil && matches(t.standby) }); i >= 0 {
+		return d.targets[i]
+	}
+	return nil
+}
+
+// knock reports whether the target has a standby session that needs no renewal. It needs the lock.
+func (d *Dialer) knock(t *target) bool {
+	if t.standby == nil || time.Since(t.standby.madeAt) > standbyFor {
+		return false
+	}
+	d.sendTo(budget.Ranking, t.standby.seal(nil), t)
+	return true
+}
+
+// takeCall moves the link to a standby session, if a datagram shows that its hub has begun to lead. It needs the lock.
+func (d *Dialer) takeCall(g datagram, from route) bool {
+	sealed := g.body
+	if g.kind == kindWelcome {
+		sealed = sealed[min(welcomeSize, len(sealed)):]
+	}
+	t := d.standbyWhere(func(s *standby) bool {
+		_, _, opens := s.keys.open(sealed)
+		return opens && slices.ContainsFunc(d.hubKeys, func(key ed25519.PublicKey) bool { return key.Equal(s.hubKey) })
+	})
+	if t != nil && (d.dialing || d.conn() != nil) {
+		d.link(t, t.standby.id, t.standby.keys, t.standby.hubKey, g, route{socket: from.socket, remote: t.addr})
+	}
+	return t != nil
+}
+
+// CopyToSuccessor has a cloudlet send a copy of a message, which has just gone to the leader, to the hub that is most likely to lead next.
+// That keeps only the last one, for Conn.HandleCopies. It may be lost, and is left out if it is long or the budget is short.
+func (c *Conn) CopyToSuccessor(msg []byte) {
+	d := c.end.(*cloudletEnd).dialer
+	if c.Err() != nil || len(msg) > mostParts*partSize {
+		return
+	}
+	serial := d.copies.Add(1)
+	send := func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		t := d.standbyWhere(func(s *standby) bool { return keyHint(s.hubKey) == d.successor })
+		hasRoom := d.account.Left()-int64(len(msg)) > d.uplink.BudgetBytes/4 && !d.account.DayLow()
+		if t == nil || !hasRoom || d.copies.Load() != serial {
+			return
+		}
+		for _, part := range t.standby.sealCopy(serial, msg) {
+			d.sendTo(budget.Ranking, part, t)
+		}
+	}
+	for _, wait := range earlyCopies {
+		if len(msg) <= smallCopy {
+			time.AfterFunc(wait, send)
+		}
+	}
+	go func() {
+		if c.timesOut() {
+			send()
+			time.AfterFunc(lateGap, send)
+		}
+	}()
+}
+
+// timesOut waits until the ranking lane's messages are acknowledged, and reports whether a timeout comes first.
+func (c *Conn) timesOut() (timedOut bool) {
+	pending := true
+	for began, wait := time.Now(), c.RoundTrip(); pending && !timedOut && time.Since(began) < lateFor && sleep.For(c.ctx, wait); wait = lateGap {
+		c.locked(func() { pending, timedOut = c.lanes[rankingLane].Pending() > 0, c.lanes[rankingLane].Retrying() })
+	}
+	return pending && timedOut
+}
+
+func (d *Dialer) takeSuccessor(hint keyHint) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.successor = hint
+}
