@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -132,7 +133,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 
 	identity, lacking := u.log.Identity()
 	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: u.health.instance, Resumed: u.resumable()}
-	hello.CanBeQuiet, hello.Window = !u.isAside(), u.windowSize()
+	hello.Link, hello.CanBeQuiet, hello.Window = rand.Uint32(), !u.isAside(), u.windowSize()
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
@@ -476,7 +477,13 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 	} else if task.Fetch != nil && task.At() == tally.Final && cuts.Cut == tally.Start(cuts) {
 		u.recent.addEmpty(task.Epoch, cuts.Cut)
 	}
-	u.countSafely(task, func() { send(conn, u.responder.Answer(task, window, hash), task.Urgent) })
+	u.countSafely(task, func() {
+		answer := u.responder.Answer(task, window, hash)
+		send(conn, answer, task.Urgent)
+		if copied := u.responder.Copy(task, answer, -u.until(task)); copied != nil {
+			conn.CopyToSuccessor(copied)
+		}
+	})
 	if task.At() == tally.Final {
 		u.noteOffer(ranked.Offer{Epoch: task.Epoch, Cut: cuts.Cut, Hash: hash})
 	}

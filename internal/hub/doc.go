@@ -19,6 +19,7 @@
 //	        ├── calls.Collector  calls on their way up; calls.Postman has the answers
 //	        ├── gallery          photos and sample texts
 //	        ├── memo.Keeper      what the cloudlets remember for the hubs
+//	        ├── edge.Succession  what the next leader should know of the cloudlets
 //	        ├── placement        whether another hub would hear more cloudlets
 //	        └── custody, matchmaker, inquiry, steward
 //

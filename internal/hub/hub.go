@@ -61,9 +61,10 @@ type hub struct {
 	rollout  *rollout.Rollout
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
-	// placement and spare are nil at a lone hub.
-	placement *placement.Placement
-	spare     *budget.Spare
+	// placement, succession and spare are nil at a lone hub.
+	placement  *placement.Placement
+	succession *edge.Succession
+	spare      *budget.Spare
 	// sharedTCP is set if cloudlets whose UDP is blocked call on the API's port.
 	sharedTCP *link.SharedTCP
 }
@@ -195,6 +196,7 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.members.Join(network, port, h.hasSortedCalls)
 	h.recovery.ShareTrace(network)
 	h.placement = placement.New(h.ledger, port, network, h.members.Node)
+	h.succession = edge.NewSuccession(network, h.members.Node, h.cfg.OutKbps, h.ledger.FirstRules().Settings.Epoch())
 	edge.Forward(port, network, h.router.Leader)
 	h.asker.Share(network, h.router.Leader)
 	err = h.serve(ctx, func(ctx context.Context) error { return h.members.Node.Run(ctx, h.lead) })

@@ -109,6 +109,9 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	memos := memo.NewKeeper(h.ledger, h.members.MemoKeys, h.members.Directory, listener, h.clock.Now, collector.Waiting)
 	carried := custody.New(h.ledger, h.clock.Now)
 	links := edge.NewLinks(listener, memos)
+	if h.succession != nil {
+		h.succession.Begin(links)
+	}
 	releases := h.leadRollout(links)
 	h.router.SetLinks(links)
 	defer h.router.SetLinks(nil)
@@ -131,6 +134,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	group.Go(func() error { return h.clock.AwaitStep(ctx) })
 	if h.placement != nil {
 		group.Go(func() error { return h.placement.Watch(ctx, links, listener.Silenced, h.clock.Now) })
+		group.Go(func() error { h.succession.Run(ctx, links, h.awaitsRanking); return nil })
 	}
 	group.Go(func() error {
 		if err := h.recovery.Confirm(ctx, memos, listener.Silenced); err != nil || ctx.Err() != nil {
@@ -160,6 +164,13 @@ func (h *hub) rankingDue(began time.Time) bool {
 	now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
 	ended := settings.EpochOf(now.Add(min(time.Second, settings.Epoch()/20))) - 1
 	return latest != nil && latest.Epoch < ended && min(now.Sub(settings.End(ended)), time.Since(began)) < min(2*time.Second, settings.Epoch()/8)
+}
+
+// awaitsRanking is true from an epoch's end until its ranking is committed, but for no longer than a failover takes.
+func (h *hub) awaitsRanking() bool {
+	now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
+	ended := settings.EpochOf(now) - 1
+	return latest != nil && latest.Epoch < ended && now.Sub(settings.End(ended)) < min(10*time.Second, settings.Epoch()/2)
 }
 
 func (h *hub) currentRules() *rules.Rules {

@@ -58,6 +58,9 @@ type Config struct {
 	Background func(work func())
 	// Returning, if set, names the cloudlets that must not count yet, since carriers still count copies of their reports.
 	Returning func() []string
+	// Brief, if set, keeps a value for the next leader, and may be called on any core. Briefings are those of the last leader, by cloudlet and key.
+	Brief     func(id, key string, data []byte)
+	Briefings map[string]map[string][]byte
 	// Cores is how many the hub has.
 	Cores int
 	// Quiet, if set, has the last word on whether a cloudlet should send its votes, given what its bytes say.
@@ -136,7 +139,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.
 	c.outbox.withNotes, c.outbox.isCommitted = c.withNotes, c.isCommitted
-	c.outbox.standIns = &c.standIns
+	c.outbox.standIns, c.outbox.brief = &c.standIns, c.brief
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {
@@ -163,7 +166,7 @@ func (c *Coordinator) Close() {
 func (c *Coordinator) Receive(id string, data []byte, now time.Time) error {
 	p := c.byID[id]
 	err := contain.Run(func() error {
-		if p.link == nil {
+		if p.awaitsHello() {
 			return c.greet(p, data, now)
 		}
 		if message.IsSupply(data) {
@@ -250,7 +253,7 @@ func (c *Coordinator) Outbox(now time.Time) []Message {
 		c.wakeAt(q.lagsAt)
 		c.wakeAt(q.deadline)
 	})
-	return append(messages, c.parcels(now)...)
+	return slices.DeleteFunc(append(messages, c.parcels(now)...), func(m Message) bool { link := c.byID[m.To].link; return link != nil && link.inherits })
 }
 
 // Wake returns when Advance must next be called, if nothing happens before.

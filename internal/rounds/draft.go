@@ -42,6 +42,9 @@ func (t *Task) worthDrafting(bytes int, link Member, left time.Duration) bool {
 type drafts struct {
 	last  *bounds.Reply
 	bytes int
+	// early counts those that left before plainUntil, and late holds the rest.
+	early int
+	late  [][]byte
 }
 
 // NextLook returns how long to wait before Prepare is called again, given the time left
@@ -82,7 +85,11 @@ func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left tim
 	for i := range reply.Events {
 		reply.Events[i].Members = slices.Clone(reply.Events[i].Members) // counting on changes them in place
 	}
-	t.drafts = drafts{reply, t.drafts.bytes + len(draft)}
+	if t.drafts.last, t.drafts.bytes = reply, t.drafts.bytes+len(draft); left < plainUntil || t.drafts.late != nil {
+		t.drafts.late = append(t.drafts.late, draft)
+	} else {
+		t.drafts.early++
+	}
 	return draft, left < plainUntil
 }
 
@@ -91,6 +98,9 @@ func (p *peer) takeDraft(q *question, data []byte) error {
 	draft, err := p.codec(q).Decode(&q.Question, data)
 	if err == nil {
 		q.draft = draft.Sums
+	}
+	if err == nil && q.passOn != nil {
+		q.passOn(data)
 	}
 	return err
 }

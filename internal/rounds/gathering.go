@@ -32,9 +32,11 @@ func (c *Coordinator) gather(epoch int64) {
 	if !g.gathers() {
 		return
 	}
-	linked, awaited, lacked := 0, 0, 0
+	linked, copied, awaited, lacked := 0, 0, 0, 0
 	for _, p := range c.peers {
 		switch {
+		case p.linked() && p.link.inherits:
+			copied++
 		case p.linked():
 			linked++
 		case !p.serves(epoch):
@@ -61,6 +63,10 @@ func (c *Coordinator) gather(epoch int64) {
 	}
 	var over bool
 	switch {
+	case copied > 0 && awaited == 0 && !mostLacked:
+		over = true
+	case linked == 0 && copied > 0:
+		over = c.reached(g.from.Add(gatherFor))
 	case linked == 0:
 		over = c.reached(g.from.Add(4 * gatherFor))
 	case awaited > few && !c.reached(g.linkedAt.Add(pause)) && !c.reached(g.from.Add(gatherAtMost)):

@@ -46,6 +46,7 @@ type outbox struct {
 	findScope    func(catalog.ScopeID) (*step.Scope, error)
 	withNotes    func(*peer, *question)
 	isCommitted  func(*tally.Scheme) bool
+	brief        func(*peer, *question, time.Time)
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -75,7 +76,7 @@ type posted struct {
 // newOutbox is given the versions of the rules that cloudlets may hold.
 func newOutbox(known []*rules.Rules) *outbox {
 	const keptFrames = 16
-	o := &outbox{withNotes: func(*peer, *question) {}, isCommitted: func(*tally.Scheme) bool { return true }}
+	o := &outbox{withNotes: func(*peer, *question) {}, isCommitted: func(*tally.Scheme) bool { return true }, brief: func(*peer, *question, time.Time) {}}
 	// These fail only for a size below one.
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
@@ -227,7 +228,11 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 			continue
 		}
 		data := m.question.Encode()
+		if m.link.inherits {
+			m.question.queued = max(m.question.queued, relinkTime)
+		}
 		if !m.question.replaced {
+			o.brief(m.peer, m.question, now)
 			m.peer.setDeadline(m.question, len(data), now)
 		}
 		messages = append(messages, Message{To: m.peer.ID, Data: data, Urgent: m.urgent, Common: m.question.Common()})

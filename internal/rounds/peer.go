@@ -43,6 +43,8 @@ type peer struct {
 	// instances lists its last few processes, the newest last. One that calls
 	// again after another has shows a clone, whose reports are in neither log.
 	instances []uint64
+	// copied is the Hello that came with its push from the last leader, until it says its own.
+	copied *message.Hello
 	// accepted is the mark that it had when an operator accepted its loss, or nil.
 	accepted *ranking.Mark
 
@@ -64,6 +66,9 @@ type peer struct {
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
 type session struct {
+	// hello began it. inherits means that it is the last leader's, so nothing can be sent on it.
+	hello    message.Hello
+	inherits bool
 	// inherited and starts are as in the Hello.
 	inherited uint64
 	starts    fork.Chain
@@ -172,18 +177,20 @@ func (p *peer) refusal(epoch int64) ranking.Reason {
 }
 
 // greet starts a session. The cloudlet may have come back with another disk, so
-// nothing that it said before is kept but the mark.
+// nothing that it said before is kept but the mark, and a push that this same log has sent as a copy.
 func (p *peer) greet(hello message.Hello, known *vocabularies) {
 	p.recognise(hello)
 	p.link = &session{
-		inherited: hello.Inherited, starts: hello.Starts, claimed: hello.Book, mostLent: mostLent(p.Budget),
+		hello: hello, inherited: hello.Inherited, starts: hello.Starts, claimed: hello.Book, mostLent: mostLent(p.Budget),
 		frames: shelf{digests: hello.Frames}, schemes: shelf{digests: hello.Schemes}, partial: hello.Partial, unruled: hello.Unruled,
 	}
 	p.mark.Mirrored, p.link.forgot = hello.Mirrored, p.mark.Taught && hello.Vocabularies[1] == ""
 	for i, version := range hello.Vocabularies {
 		p.link.vocabularies[i] = known.named(version)
 	}
-	known.choose(p.link)
+	if known.choose(p.link); p.goesOnFromCopy(hello) {
+		return
+	}
 	for _, k := range p.epochs {
 		k.relinked = true
 	}

@@ -25,6 +25,8 @@ type question struct {
 	into   *knowledge
 	before *bounds.Summary
 	draft  *bounds.Reply
+	// passOn, if set, gives the successor a draft.
+	passOn func(draft []byte)
 	// noted is the step of the last ranking that the cloudlet had been told of by then.
 	noted uint64
 	// replyBytes is a generous guess at the size of the answer.

@@ -19,7 +19,7 @@ type Arrivals struct {
 func (c *Coordinator) ReceiveAll(all []*Arrivals, now time.Time) {
 	next := func(a *Arrivals) { a.Err, a.Messages = c.Receive(a.From, a.Messages[0], now), a.Messages[1:] }
 	for _, a := range all {
-		if c.byID[a.From].link == nil {
+		if c.byID[a.From].awaitsHello() {
 			next(a) // a Hello
 		}
 	}

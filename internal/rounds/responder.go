@@ -34,6 +34,8 @@ type Responder struct {
 	// readers are the latest two, the newest first.
 	readers [2]keptReader
 
+	// link is as in the last Hello.
+	link uint32
 	sent pool
 	// tasks holds the unanswered question on each topic.
 	tasks map[taskKey]*Task
@@ -156,7 +158,7 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	r.restart()
 	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
 	r.quiet = quiet{affirmed: r.quiet.affirmed}
-	r.notes, hello.Book = nil, r.book.Last
+	r.link, r.notes, hello.Book = hello.Link, nil, r.book.Last
 	if hello.Resumed == nil {
 		r.counted = nil
 	}

@@ -31,6 +31,9 @@ type Links struct {
 	newest sync.Map
 	// askers holds the dispatch.Asker of each of those.
 	askers sync.Map
+	// outgoing is nil unless the hub is one of several. inherited is what its predecessor has said.
+	outgoing  *outgoing
+	inherited Briefings
 }
 
 // Event is a link opening, a message on it, or its end, in that order.
@@ -38,7 +41,9 @@ type Event struct {
 	Conn          *link.Conn
 	Opened, Ended bool
 	// Cloned may come at any time. It says that two processes hold the key of the Conn's cloudlet.
-	Cloned  bool
+	Cloned bool
+	// Copy marks a Message that the cloudlet had sent to the last leader. It may come at any time after Opened.
+	Copy    bool
 	Message []byte
 	At      time.Time
 }
@@ -69,6 +74,11 @@ func (l *Links) Accept(ctx context.Context, connected func(*link.Conn, *dispatch
 		l.askers.Store(conn.Peer(), asker)
 		if !conn.Foreign() { // The rounds pass over all else from a link that they have not seen open.
 			l.post(ctx, Event{Conn: conn, Opened: true})
+			conn.HandleCopies(func(message []byte, err error) {
+				if err == nil {
+					l.post(ctx, Event{Conn: conn, Copy: true, Message: message, At: time.Now()})
+				}
+			})
 		}
 		take := func(message []byte, err error) {
 			l.post(ctx, Event{Conn: conn, Message: message, Ended: err != nil, At: time.Now()})

@@ -127,10 +127,14 @@ func (r *Ranker) background(work func()) {
 func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	changed := r.ledger.Changed()
 	r.fleet, r.arrived = r.ledger.Fleet(), map[string]*rounds.Arrivals{}
-	r.coordinator = rounds.NewCoordinator(rounds.Config{
+	setup := rounds.Config{
 		Fleet: r.roundsFleet(), Ledger: r.ledger, Votes: r.votes, Link: r.linkState, Background: r.background, Cores: runtime.GOMAXPROCS(0), Failed: r.failed, CutOff: r.CutOff,
-		Returning: r.ledger.Returning,
-	}, r.heardThrough())
+		Returning: r.ledger.Returning, Briefings: r.links.TakeBriefings(),
+	}
+	if r.links.HasSuccessor() {
+		setup.Brief = r.links.Brief
+	}
+	r.coordinator = rounds.NewCoordinator(setup, r.heardThrough())
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
 	defer stopAsks()
@@ -198,6 +202,8 @@ func (r *Ranker) handle(event edge.Event) {
 	switch {
 	case event.Cloned:
 		r.coordinator.Cloned(id)
+	case event.Copy:
+		r.coordinator.TakeCopy(id, event.Message, r.clock.Now())
 	case event.Opened:
 		r.coordinator.Disconnected(id)
 		r.conns[id] = event.Conn

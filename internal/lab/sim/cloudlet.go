@@ -22,6 +22,7 @@ type cloudlet struct {
 	// responder is nil after a crash, until the cloudlet dials again.
 	responder *rounds.Responder
 	starts    uint64
+	dials     uint32
 	// kept is what it still holds after a crash. A reboot loses that too.
 	kept         rounds.Sets
 	vocabularies [2]*rounds.Vocabulary
@@ -114,10 +115,10 @@ func (c *cloudlet) dial() {
 		}
 		c.responder.SetBook(c.disk.book())
 	}
-	c.link = newLink(c)
+	c.link, c.dials = newLink(c), c.dials+1
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	hello := message.Hello{Log: 1, Instance: c.starts, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize()}
+	hello := message.Hello{Log: 1, Instance: c.starts, Link: c.dials, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize()}
 	hello.Resumed = c.responder.Resumable(w.now)
 	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
 		c.receive(c.link, hello.Resumed.Encode())
@@ -154,10 +155,10 @@ func (c *cloudlet) receive(l *link, data []byte) {
 
 // answer waits for the task's cut by the cloudlet's own clock.
 func (c *cloudlet) answer(l *link, task *rounds.Task) {
-	if l.closed || !c.responder.Current(task) {
+	w := c.world
+	if isUnaware := w.Standby && c.link == l && c.responder != nil; l.closed && !isUnaware || !c.responder.Current(task) {
 		return
 	}
-	w := c.world
 	if task.IsLookup() {
 		supply, err := c.responder.LookUp(task, c.disk)
 		w.fail(err)
@@ -204,7 +205,9 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		return
 	}
 
-	c.send(l, task, c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut), task.Urgent)
+	answer := c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut)
+	c.send(l, task, answer, task.Urgent)
+	c.copyToSuccessor(c.responder.Copy(task, answer, -c.disk.until(due)))
 	c.goOn(l, task)
 }
 

@@ -25,6 +25,9 @@ type hub struct {
 	// awaited counts the rankings on demand that the coordinator owes.
 	awaited int
 
+	// briefings and copies are what the successor holds.
+	briefings map[string]map[string][]byte
+	copies    map[string][]byte
 	// ledger survives a crash.
 	ledger *memledger.Ledger
 	fleet  []rounds.Member
@@ -74,7 +77,10 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	h.coordinator, h.links = rounds.NewCoordinator(rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.quiet()}, h.world.now), map[string]*link{}
+	setup := rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.quiet()}
+	h.standBy(&setup)
+	h.coordinator, h.links = rounds.NewCoordinator(setup, h.world.now), map[string]*link{}
+	h.takeCopies()
 	h.openExit()
 	h.turnBy(h.world.now)
 }

@@ -53,6 +53,9 @@ type Scenario struct {
 	Rain float64
 	// Failovers are when the leader dies. They do not go with HubCrashes.
 	Failovers []time.Time
+	// Standby gives each new leader the last one's briefings and the cloudlets' copies, of which it has missed the share StandbyLoss.
+	Standby     bool
+	StandbyLoss float64
 	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
 	StopAt time.Time
 

@@ -42,6 +42,8 @@ type Hello struct {
 	Mirrored bool
 	// Instance is drawn anew by each process, so that two with one key show.
 	Instance uint64
+	// Link is drawn anew for each link, so that a Copy cannot be taken for that of another.
+	Link uint32
 	// An empty slot has a zero.
 	Frames, Schemes [Slots]entries.Digest
 	Vocabularies    [2]string

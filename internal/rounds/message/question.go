@@ -25,6 +25,7 @@ func (h Hello) Encode() []byte {
 	w.Uint(h.Inherited)
 	w.Fixed64(h.Log)
 	w.Fixed64(h.Instance)
+	w.Fixed32(h.Link)
 	for _, digests := range [][Slots]entries.Digest{h.Frames, h.Schemes} {
 		w.Byte(flags(digests[0] != 0, digests[1] != 0, digests[2] != 0, digests[3] != 0))
 		for _, digest := range digests {
@@ -56,7 +57,7 @@ func DecodeHello(data []byte) (h Hello, err error) {
 	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet); h.CanBeQuiet {
 		h.Window = readValue(r)
 	}
-	h.Inherited, h.Log, h.Instance = r.Uint(), r.Fixed64(), r.Fixed64()
+	h.Inherited, h.Log, h.Instance, h.Link = r.Uint(), r.Fixed64(), r.Fixed64(), r.Fixed32()
 	for _, digests := range []*[Slots]entries.Digest{&h.Frames, &h.Schemes} {
 		var held [Slots]bool
 		readFlags(r, &held[0], &held[1], &held[2], &held[3])

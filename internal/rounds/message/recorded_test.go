@@ -25,8 +25,8 @@ func TestRecordedMessagesAreReadAndWrittenAlike(t *testing.T) {
 			t.Errorf("answer %d is now %+v, %v", i, answer, err)
 		}
 	}
-	const hello = "01000000000000000007000000000000000900000000000000000000"
-	if got := (Hello{Log: 7, Damaged: true, Instance: 9}).Encode(); hex.EncodeToString(got) != hello {
+	const hello = "0100000000000000000700000000000000090000000500000000000000000000"
+	if got := (Hello{Log: 7, Damaged: true, Instance: 9, Link: 5}).Encode(); hex.EncodeToString(got) != hello {
 		t.Errorf("a hello is now %x", got)
 	}
 }
