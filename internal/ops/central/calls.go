@@ -4,7 +4,6 @@ import (
 	"encoding/csv"
 	"maps"
 	"regexp"
-	"runtime"
 	"slices"
 )
 
@@ -31,7 +30,7 @@ func (f *File) WriteCalls(w *csv.Writer) error {
 	for _, log := range f.logs {
 		all[log] = len(log.rows)
 	}
-	f.readTo(r, all, runtime.GOMAXPROCS(0))
+	f.readTo(r, all)
 	for _, producer := range slices.Sorted(maps.Keys(f.logs)) {
 		for _, seq := range r.of(f.logs[producer]).calls {
 			if err := w.Write([]string{producer, idCell(f.idOf(producer, seq))}); err != nil {

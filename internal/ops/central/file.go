@@ -12,6 +12,7 @@ import (
 
 	"crest/internal/model/ranking"
 	"crest/internal/model/report"
+	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 	"crest/internal/workload"
 )
@@ -81,17 +82,21 @@ func (f *File) Windows(reader *tally.Reader, producers []ranking.StepProducer) (
 			f.Lacking[p.ID] = lacking
 		}
 	}
-	f.readTo(r, now, runtime.GOMAXPROCS(0))
+	f.readTo(r, now)
+	if f.onward {
+		parallel.Each(len(producers), func(i int) {
+			if log := f.logs[producers[i].ID]; log != nil {
+				read := r.logs[log]
+				read.slide(tally.Start(producers[i].Cuts), max(next[log]-read.rows, 0))
+			}
+		})
+	}
 	var windows []*tally.Window
 	for _, p := range producers {
-		log := cmp.Or(f.logs[p.ID], noLog)
-		read := r.of(log)
-		if f.onward {
-			read.slide(tally.Start(p.Cuts), max(next[log]-read.rows, 0))
-		}
+		read := r.of(cmp.Or(f.logs[p.ID], noLog))
 		windows = append(windows, &tally.Window{Site: reader.Rules.Site(p.ID), Cuts: p.Cuts, Votes: slices.Clip(read.votes)})
 	}
-	f.ahead.Go(func() { f.readTo(r, next, max(runtime.GOMAXPROCS(0)-1, 1)) })
+	f.ahead.Go(func() { f.readTo(r, next) })
 	return windows, nil
 }
 
@@ -115,9 +120,9 @@ func (f *File) readingBy(reader *tally.Reader) *reading {
 const batchRows = 256
 
 // readTo reads on in each log until it has read so many rows.
-func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
+func (f *File) readTo(r *reading, rows map[*fileLog]int) {
 	var workers errgroup.Group
-	workers.SetLimit(cores)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for log, to := range rows {
 		read, site := r.of(log), r.reader.Rules.Site(log.producer)
 		if to <= read.rows {
@@ -148,9 +153,10 @@ func (f *File) readTo(r *reading, rows map[*fileLog]int, cores int) {
 			for i := read.rows; f.onward && i < to; i++ {
 				f.reports.release(log.rows[i].at)
 			}
-			read.take(to - read.rows)
+			workers.Go(func() error { read.take(to - read.rows); return nil })
 		}
 	}
+	_ = workers.Wait()
 }
 
 // warm brings some rows' reports into the processor's cache, in a loop so short that the misses overlap.

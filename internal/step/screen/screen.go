@@ -6,6 +6,8 @@ package screen
 
 import (
 	_ "embed" // for the weights
+	"encoding/binary"
+	"math"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -57,14 +59,18 @@ func (s Scores) IsNative() bool { return s[Foreign] < -5*Unit/4 }
 
 // Score weighs the rows that AppendRows gave.
 func (t Table) Score(rows []uint16) (s Scores) {
+	// A row's weights are made positive, and added as two words of two lanes each.
+	const signs, lanes = 0x80808080, 0xff_000000ff
+	var even, odd uint64
 	for _, row := range rows {
-		for q, weight := range [Questions]byte(t[int(row)*Questions:]) {
-			s[q] += int32(int8(weight))
-		}
+		weights := uint64(binary.LittleEndian.Uint32(t[int(row)*Questions:]) ^ signs)
+		weights |= weights << 16 &^ math.MaxUint32
+		even, odd = even+weights&lanes, odd+weights>>8&lanes
 	}
+	s = Scores{int32(even), int32(odd), int32(even >> 32), int32(odd >> 32)}
 	divisor := Divisor(len(rows))
 	for q := range s {
-		s[q] = s[q] * (Unit / WeightUnit) / divisor
+		s[q] = (s[q] + math.MinInt8*int32(len(rows))) * (Unit / WeightUnit) / divisor
 	}
 	return s
 }
