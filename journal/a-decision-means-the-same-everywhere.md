@@ -19,4 +19,4 @@ A decision names messages, each in a role: filed in a call's row, or heading a r
 
 `TestASitesAssignmentMeansTheSameAtTheHubsWhicheverMessagesItHad` gives a site any few of the hubs' messages. It failed at its first case before the fix, and then at case 452 with it: a decision claimed to have seen decisions that its row hid as another household's, so no conflict was marked. That claim was meant to keep hidden decisions from holding a row open, which hiding them does already. It is deleted, and 5,000 cases pass.
 
-A site that has only the later message still shows it as open after the hubs have closed the call. It cannot tell whether the hubs also gave that message a row of its own.
+A site that had only the later message showed it as open after the hubs had closed the call, since it cannot tell whether the hubs also gave that message a row of its own. The hubs can, so they now say so with each decision that they pass on (`OnlyFiled`). Copying the decision into the other role was rejected: after a restore it would come home as a lapsed decision that the hubs never had.

@@ -28,6 +28,26 @@ A stub rides under the cursor of the calls, so it is committed once whatever cra
 
 **What it costs elsewhere.** In the region, a cloudlet's batches in the ledger rise from 2.1 an epoch to 3.7. The question in `POST /v1/reports` reads each report once more. On two loaded cores, three alternate runs took 8,900, 8,660 and 9,040 reports a second without it, and 7,850, 8,450 and 9,010 with it. A text that is not fetched is lost with an unmirrored disk.
 
+## Which texts wait for a reader
+
+A text that waits at its cloudlet cannot be read in a cut, is lost with a disk, and is not found by a search. In the region case 40% of the cloudlets go dark, and a tenth of those never return. Of real pleas, one in seven is only on this list.
+
+Both remedies were built. These are IP bytes for a cloudlet and true epoch, with keep-alives, from `TestAWorkloadsCallsArriveInTime` (seed 71; 20, 32 and 100 cloudlets). In brackets is the share of the texts that travel.
+
+| Option | Daily | State | Region's peak |
+|---|---|---|---|
+| Only stubs | 14,070 (5%) | 12,100 (4%) | 1,705 (5%) |
+| Every text, behind the calls: "Follow a caller while the call is open, and send every possible plea" | 19,370 | 17,830 | 1,820 |
+| **Ten texts an epoch, the likeliest first, and stubs beyond** | 15,400 (18%) | 13,190 (14%) | 1,800 (96%) |
+
+Sending all deleted 600 lines, but a fifth of reports are possible pleas. It took the daily case's calls alone to 1.8 times the goal for everything, and had two fifths of all reports travel. The share ends the loss in a region, a lull and a night, which are nearest to real disasters. At a cloudlet with over about 50 reports an epoch for half an hour, the less likely texts still wait: `busy-cloudlet-keeps-possible-pleas`.
+
+Sending those later, once the cloudlet is quiet, was not built. The cloudlet does not know which of them their senders have since answered.
+
+A possible plea's sender is now followed at other cloudlets as a caller is, for three hours. The hub marks such a caller as a doubt, so that the words which follow join the possible plea's row and make no call.
+
+Two possible pleas of one device used to share a row. They now join only on the signs that join two calls, and are otherwise kin. Kin had been thought to need calls, but three conditions in `needs` were all that tied them to those.
+
 ## Wrong guesses
 
 - **Stubs would cost no packets,** since they ride along. In the daily case they added 4.6 packets an epoch: whenever the link looked for calls and found none that could go, the stubs went alone. They now wait until they are due, which gave back 670 of their 1,220 bytes, under an earlier reader.

@@ -15,7 +15,7 @@ func TestPossiblePleasAreCountedAcrossACutAndReadOnBothSides(t *testing.T) {
 
 	heal := cut(r, far)
 	r.without(far)
-	if p := get[callsPage](r, "/v1/calls?kind=doubtful&wait=0"); p.Counts.Doubtful != 2 || len(p.Calls) != 0 {
+	if p := get[callsPage](r, "/v1/calls?kind=doubtful"); p.Counts.Doubtful != 2 || len(p.Calls) != 2 || p.Calls[0].Text != texts[0] {
 		t.Errorf("during the cut the hub has %+v", p)
 	}
 	d := r.deskAt(far)

@@ -94,6 +94,9 @@ type Alarm struct {
 	// older and wasSeen are set by SendOlder.
 	older   *Older
 	wasSeen func(seq uint64) bool
+	// skips means that Skipping has been called, so that it serves a node which stands in for the hubs.
+	skips         atomic.Bool
+	wholePerEpoch float64
 	// readsOnlyInOrder means that it has no lookout.
 	readsOnlyInOrder bool
 	// unsent is the count that Watch keeps.
@@ -152,12 +155,13 @@ type session struct {
 
 // New returns the alarm of a log.
 func New(o Options) *Alarm {
-	a, share := &Alarm{Options: o, reports: o.Log}, int(o.Uplink.BudgetBytes/longRunShare)
+	a, longRuns := &Alarm{Options: o, reports: o.Log}, int(o.Uplink.BudgetBytes/longRunShare)
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
-	a.longRuns = rate.NewLimiter(rate.Limit(float64(share)/o.Rules().Settings.Epoch().Seconds()), share)
+	a.longRuns = rate.NewLimiter(rate.Limit(float64(longRuns)/o.Rules().Settings.Epoch().Seconds()), longRuns)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]called{}, map[uint64]span{}, map[uint64]time.Time{}
 	a.history.writers = map[uint64]writer{}
 	a.departures.left, a.departures.watched = seqSet{}, map[uint64]bool{}
+	a.wholePerEpoch = wholePerEpoch
 	a.complaints.Interval = time.Minute
 	return a
 }
@@ -214,6 +218,7 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func()
 	if s.parted = !has(cursor.Top); s.parted {
 		cursor.Done, cursor.Top = nil, call.Mark{}
 	}
+	s.share = share{perEpoch: a.wholePerEpoch, senders: map[uint64]bool{}}
 	s.offers = a.beginNaming(s.scanned)
 	ctx, s.stop = context.WithCancel(ctx)
 	s.ended = ctx.Err

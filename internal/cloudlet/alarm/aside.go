@@ -17,6 +17,7 @@ func (a *Alarm) Skipping(question []byte, through uint64) []byte {
 	if err != nil { // Stream refuses it.
 		return question
 	}
+	a.skips.Store(true)
 	if had := cursor.Marks[0].Seq; a.older != nil && had < through {
 		a.older.set(stretch{had, through})
 	}

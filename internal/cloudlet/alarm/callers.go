@@ -22,6 +22,8 @@ const (
 	stampSlack = 2 * time.Second
 	// After an upgrade, the reports of keptFor are read again.
 	keptFor = 2 * call.FollowFor
+	// What a hub has told of a caller is kept for rememberedFor after it has ended, in case the hubs are restored.
+	rememberedFor = 24 * time.Hour
 )
 
 // An all-clear is read beside a device's first mostPleas different calls, and names each at most mostRepeats times. It ends no others.
@@ -57,9 +59,9 @@ func (c *caller) endedBy(got *reading) (keys []uint64) {
 // called is what is kept of a caller. There may be very many, so their pleas are read again when a message may end them.
 type called struct {
 	first uint64
-	// These are the times of its first and last call, in Unix microseconds.
-	firstAt, last int64
-	pleas         []loggedPlea
+	// firstAt is the time of its first call, in Unix microseconds.
+	firstAt int64
+	pleas   []loggedPlea
 }
 
 // loggedPlea is where the log has a plea, and a hash that tells it from the caller's others.
@@ -111,9 +113,9 @@ func (c *callers) note(got *reading) {
 	at := got.Received.UnixMicro()
 	known, there := c.byKey[sender]
 	if !there {
-		known = called{first: got.Seq, firstAt: at, last: at}
+		known = called{first: got.Seq, firstAt: at}
 	}
-	known.first, known.firstAt, known.last = min(known.first, got.Seq), min(known.firstAt, at), max(known.last, at)
+	known.first, known.firstAt = min(known.first, got.Seq), min(known.firstAt, at)
 	known.addPlea(got)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -125,15 +127,10 @@ func (c *callers) cover(sender, seq uint64, at time.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	known, called := c.byKey[sender]
-	return called && known.first <= seq && (follows(at, known.firstAt) || follows(at, known.last))
+	return called && known.first <= seq && at.UnixMicro() >= known.firstAt
 }
 
-func follows(word time.Time, calledMicros int64) bool {
-	after := word.Sub(time.UnixMicro(calledMicros))
-	return after >= 0 && after < call.FollowFor
-}
-
-// callerOf reports whether a report's sender has ever called here before it, or within FollowFor elsewhere.
+// callerOf reports whether a report's sender has ever called here before it, or elsewhere, as far as a hub has told.
 // A known caller's words do not wait for a part of the log that cannot be read, but end nothing meanwhile.
 func (a *Alarm) callerOf(r reader, got *reading) (known caller, called bool, _ error) {
 	sender := call.SenderKey(got.Report.Reporter)
@@ -232,13 +229,24 @@ func (a *Alarm) scanSince(from time.Time, through uint64, each func(store.Saved)
 
 // visitors are the callers that a hub has told of. It is safe for concurrent use.
 type visitors struct {
-	mu    sync.Mutex
+	mu sync.Mutex
+	// byKey has a possible plea's sender under doubtKey.
 	byKey map[uint64]span
-	// early has the time of each report that one of them wrote here before a hub told of them, by seq. No cursor covers those.
+	// early has each report that one of them wrote here before a hub told of them, with the time of that, by seq. No cursor covers those.
 	early map[uint64]time.Time
 	// unsought are callers whose words could not be looked for. Their names are not given again, so they stay until that has been done.
 	unsought []call.Caller
 	pruned   time.Time
+}
+
+// doubtKey is above every call.SenderKey.
+func doubtKey(sender uint64) uint64 { return sender | 1<<63 }
+
+func keyOfCaller(c call.Caller) uint64 {
+	if c.Doubt {
+		return doubtKey(c.Sender)
+	}
+	return c.Sender
 }
 
 // span is when a device's reports go with its calls.
@@ -273,16 +281,14 @@ func (v *visitors) add(list []call.Caller, now time.Time) (from time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if now.Sub(v.pruned) > time.Hour {
-		oldest := now.Add(-call.LongestCut)
-		maps.DeleteFunc(v.byKey, func(_ uint64, s span) bool { return s.until.Before(oldest) })
-		maps.DeleteFunc(v.early, func(_ uint64, at time.Time) bool { return at.Before(oldest) })
+		maps.DeleteFunc(v.byKey, func(_ uint64, s span) bool { return now.Sub(s.until) > rememberedFor })
 		v.pruned = now
 	}
 	from = now
 	for _, c := range list {
-		added := spanOf(c.At)
-		from = slices.MinFunc([]time.Time{from, added.from, cmp.Or(v.byKey[c.Sender].until, from)}, time.Time.Compare) // a span has no gap
-		v.byKey[c.Sender] = v.byKey[c.Sender].with(added)
+		added, key := spanOf(c.At), keyOfCaller(c)
+		from = slices.MinFunc([]time.Time{from, added.from, cmp.Or(v.byKey[key].until, from)}, time.Time.Compare) // a span has no gap
+		v.byKey[key] = v.byKey[key].with(added)
 	}
 	return from
 }
@@ -318,40 +324,47 @@ func (a *Alarm) hearOf(s *session, list []call.Caller) bool {
 		a.visitors.seekLater(list...)
 		return false
 	}
+	now := a.now()
 	a.visitors.mu.Lock()
-	maps.Copy(a.visitors.early, early)
+	maps.DeleteFunc(a.visitors.early, func(seq uint64, told time.Time) bool {
+		return now.Sub(told) > rememberedFor && a.departures.hasLeft(seq)
+	})
+	for _, seq := range early {
+		a.visitors.early[seq] = now
+	}
 	a.visitors.mu.Unlock()
-	s.readAgain(slices.Collect(maps.Keys(early))...)
+	s.readAgain(early...)
 	return true
 }
 
-// wordsOfVisitors notes some callers, and returns the time of each report here that goes with their calls, by seq.
+// wordsOfVisitors notes some callers, and returns the seq of each report here that goes with their calls.
 // It leaves out calls, and the words that follow a call in this log, which are sent in any case.
-func (a *Alarm) wordsOfVisitors(list []call.Caller) (map[uint64]time.Time, error) {
-	named, early, r := map[uint64]bool{}, map[uint64]time.Time{}, a.reader()
+func (a *Alarm) wordsOfVisitors(list []call.Caller) (early []uint64, _ error) {
+	named, r := map[uint64]bool{}, a.reader()
 	for _, c := range list {
 		named[c.Sender] = true
 	}
 	type message struct {
-		written
-		sender uint64
-		isCall bool
+		seq, sender uint64
+		isCall      bool
 	}
 	var theirs []message
 	err := a.authors.search(a.reports, a.visitors.add(list, a.now()), named, func(saved store.Saved) {
 		saved = a.stamped(saved)
-		isTheirs := func(name uint64) bool { return named[name] && a.visitors.wrote(name, leadTime(&saved)) }
+		isTheirs := func(name uint64) bool {
+			return named[name] && (a.visitors.wrote(name, leadTime(&saved)) || a.visitors.wrote(doubtKey(name), leadTime(&saved)))
+		}
 		if slices.ContainsFunc(namesOf(&saved.Report), isTheirs) {
-			theirs = append(theirs, message{written{saved.Seq, saved.Received}, call.SenderKey(saved.Report.Reporter), r.read(saved).Danger})
+			theirs = append(theirs, message{saved.Seq, call.SenderKey(saved.Report.Reporter), r.read(saved).Danger})
 		}
 	})
 	slices.SortFunc(theirs, func(a, b message) int { return cmp.Compare(a.seq, b.seq) })
-	called := map[uint64]time.Time{}
+	called := map[uint64]bool{}
 	for _, m := range theirs {
 		if m.isCall {
-			called[m.sender] = m.at
-		} else if m.sender == 0 || m.at.Sub(called[m.sender]) >= call.FollowFor {
-			early[m.seq] = m.at
+			called[m.sender] = true
+		} else if m.sender == 0 || !called[m.sender] {
+			early = append(early, m.seq)
 		}
 	}
 	return early, err

@@ -12,11 +12,45 @@ import (
 	"crest/internal/model/report"
 )
 
-// A doubtful message is no call, but may be a plea. The hubs get a call.Stub of it, and of all that its sender writes
-// for call.FollowFor afterwards. They ask for the messages themselves when somebody reads the list.
+// A doubtful message is no call, but may be a plea. It goes to the hubs with all that its sender writes for call.FollowFor afterwards.
+// A fixed share of them travel whole, the likeliest first. Of the rest the hubs get a call.Stub, and ask for the message when somebody reads the list.
 
-// A stub goes with the next frame, or by itself after one part in stubWaitShare of an epoch.
-const stubWaitShare = 10
+const (
+	// A stub goes with the next frame, or by itself after one part in stubWaitShare of an epoch.
+	stubWaitShare = 10
+	// The share is about 400 bytes an epoch, and that of savedEpochs can be saved up.
+	wholePerEpoch, savedEpochs = 10, 6
+)
+
+// share decides which doubtful messages travel whole. It goes by their own times, so a backlog has the share of all its epochs.
+type share struct {
+	perEpoch float64
+	// spent drains as time passes. senders are some whose messages have travelled.
+	spent   float64
+	at      time.Time
+	senders map[uint64]bool
+}
+
+// admits leaves more of the share unspent the less likely a message is, so a busy cloudlet spends it on the likeliest.
+// What goes with a message that the hubs have may overdraw it.
+func (p *share) admits(got *reading, hubsHaveSenders bool, epoch time.Duration) bool {
+	if got.Received.After(p.at) {
+		p.spent, p.at = max(p.spent-p.perEpoch*float64(got.Received.Sub(p.at))/float64(epoch), 0), got.Received
+	}
+	sender, whole := call.SenderKey(got.Report.Reporter), p.perEpoch*savedEpochs
+	limit := whole * float64(got.pleaChance()) / call.MostPleaChance
+	if hubsHaveSenders || p.senders[sender] {
+		limit = 2 * whole
+	}
+	if p.spent >= limit {
+		return false
+	}
+	if p.spent++; len(p.senders) >= remembered {
+		clear(p.senders)
+	}
+	p.senders[sender] = sender != 0
+	return true
+}
 
 // doubtful is a session's part in that. The session's lock guards it.
 type doubtful struct {
@@ -27,6 +61,8 @@ type doubtful struct {
 	stubsMayLead bool
 	// wanted has the reports that the hub has asked for.
 	wanted map[uint64]bool
+	// share is only the scan's, and needs no lock. A new link has a new one, since it may read the same reports again.
+	share share
 }
 
 type queuedStub struct {
@@ -55,9 +91,10 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 		return err
 	}
 	s.mu.Lock()
-	wanted := s.wanted[got.Seq]
+	wanted, isQueued := s.wanted[got.Seq], s.queued.has(got.Seq)
 	s.mu.Unlock()
-	if !wanted && got.pleaChance() == 0 && !replaced.doubtful && !a.history.followsDoubt(got) {
+	doubtedElsewhere := !got.muted && a.visitors.wrote(doubtKey(call.SenderKey(got.Report.Reporter)), leadTime(&got.Saved))
+	if isQueued || !wanted && got.pleaChance() == 0 && !replaced.doubtful && !doubtedElsewhere && !a.history.followsDoubt(got) {
 		return nil
 	}
 	stub := call.Stub{Origin: got.Report.Origin.ID, Sender: call.SenderKey(got.Report.Reporter), PleaChance: got.pleaChance()}
@@ -67,7 +104,10 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 	// The hubs fetch a correction by its sender, if it has one. A held report cannot be looked up later, and the hubs know an upgraded one by its words.
 	wanted = wanted || replaced.doubtful && stub.Sender == 0 && stub.Corrects == 0
 	if origin := got.Report.Origin.ID; wanted || a.Near || a.held != nil || origin.Upgraded() || origin.IsZero() {
-		return a.queueDoubt(s, r, got, replaced.key)
+		return a.queueDoubt(s, r, got, replaced.key, nextSlot)
+	}
+	if !a.dayIsLow() && s.share.admits(got, doubtedElsewhere, r.Rules.Settings.Epoch()) {
+		return a.queueDoubt(s, r, got, replaced.key, withinLinger)
 	}
 	s.addStub(got.Seq, stub)
 	return nil
@@ -75,7 +115,7 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 
 // queueDoubt queues a message behind every call. What its sender wrote just before it follows, since that may be the address.
 // It is never folded, because the hubs await it by its key.
-func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64) (err error) {
+func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64, h haste) (err error) {
 	var leadIn []uint64
 	if got.pleaChance() > 0 && call.SenderKey(got.Report.Reporter) != 0 {
 		leadIn, err = a.leadIn(r, got)
@@ -88,7 +128,9 @@ func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64) 
 	isNew := s.queueOnce(got.Seq)
 	if isNew {
 		s.queue.turns[it.turn] = append(s.queue.turns[it.turn], it)
-		s.expect(nextSlot, it.due)
+	}
+	if isNew && h > withinLinger {
+		s.expect(h, it.due)
 	}
 	if isNew && got.Seq > s.told {
 		s.queue.await(got.Seq)

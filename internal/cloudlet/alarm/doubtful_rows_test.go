@@ -1,6 +1,9 @@
 package alarm
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,7 +23,7 @@ func TestOnlyANoOrAWithdrawalTakesACorrectedMessageOffTheList(t *testing.T) {
 		byID, readBefore bool
 	}{{"ana", 0, false, false}, {"ana", 0, false, true}, {"", 0, false, false}, {"ana", 1, false, false}, {"ana", 1, true, false}, {"ana", 1, true, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newSmallFleet(t, 1, 2)
+			f := newSmallFleet(t, 1, 2).busy()
 			seq := f.sites[0].saveOne(report.Report{Reporter: c.reporter, ID: "first", Text: text})
 			if time.Sleep(time.Minute); c.readBefore {
 				f.readDoubtful("", 5)
@@ -76,7 +79,7 @@ func TestATextedYesKeepsTheAddressThatWasTextedMeanwhile(t *testing.T) {
 
 func TestAYesOfHoursLaterKeepsTheAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]
+		f, text := newSmallFleet(t, 1, 1).busy(), featuretest.Doubtful()[0]
 		for _, pause := range []time.Duration{20 * time.Minute, 2 * call.FollowFor} {
 			seq := f.sites[0].saveOne(says(pause.String(), text, ""))
 			time.Sleep(time.Minute)
@@ -98,14 +101,19 @@ func TestNoPossiblePleaIsClosedWithAnotherHouseholds(t *testing.T) {
 	for _, c := range []struct {
 		reporter string
 		texts    []string
-		rows     int
+		// rows has, for each row, its place and the numbers of the texts that it shows.
+		rows string
 	}{
-		{"ana", []string{hers, mine}, 2},
-		{"ana", []string{mine + " at 18 Oak Street", "my uncle has no car"}, 2},
-		{report.FormPrefix + "tablet", []string{mine, "I am scared"}, 2},
-		{"ana", []string{mine, "I am scared", "18 Oak Street"}, 1},
-		{"ana", []string{hers, "she has no phone", "it is getting worse"}, 1},
-		{report.FormPrefix + "tablet", []string{mine, mine}, 1},
+		{"ana", []string{hers, mine}, "1 Ash Road: 0 1; : 0 1"},
+		{"ana", []string{mine + " at 18 Oak Street", "my uncle has no car"}, "18 Oak Street: 0 1; : 0 1"},
+		{"ana", []string{mine + " at 18 Oak Street", hers}, "18 Oak Street: 0; 1 Ash Road: 1"},
+		{report.FormPrefix + "tablet", []string{mine, "I am scared"}, ": 0; : 1"},
+		{"ana", []string{mine, "I am scared"}, ": 0; : 1"},
+		{"ana", []string{mine, "I am scared", "18 Oak Street"}, ": 0 2; 18 Oak Street: 0 1 2"},
+		{"ana", []string{hers, "she has no phone", "it is getting worse"}, "1 Ash Road: 0 1 2; : 0 1; : 0 2"},
+		{call.TextPrefix + "ana", []string{mine, "I am scared", "18 Oak Street"}, "18 Oak Street: 0 1 2"},
+		{call.TextPrefix + "ana", []string{mine, "my uncle has no car"}, ": 0; : 1"},
+		{report.FormPrefix + "tablet", []string{mine, mine}, ": 0 1"},
 	} {
 		b := newBench(t)
 		var sent []scene.Message
@@ -120,8 +128,16 @@ func TestNoPossiblePleaIsClosedWithAnotherHouseholds(t *testing.T) {
 			m.Received = m.Received.Add(time.Duration(i) * time.Minute)
 			sent = append(sent, m)
 		}
-		if rows := scene.Rows(sent, nil); len(rows) != c.rows {
-			t.Errorf("%q of %s make %d rows", c.texts, c.reporter, len(rows))
+		var rows []string
+		for _, row := range scene.Rows(sent, nil) {
+			shown := row.Heading.Place + ":"
+			for _, it := range row.History {
+				shown += fmt.Sprint(" ", slices.IndexFunc(sent, func(m scene.Message) bool { return m.Key == it.Key }))
+			}
+			rows = append(rows, shown)
+		}
+		if want := strings.Split(c.rows, "; "); !slices.Equal(slices.Sorted(slices.Values(rows)), slices.Sorted(slices.Values(want))) {
+			t.Errorf("%q of %s make the rows %q", c.texts, c.reporter, rows)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"crest/internal/base/knownbug"
 	"crest/internal/hub/calls"
 	"crest/internal/model/call"
 	"crest/internal/model/geo"
@@ -37,6 +38,16 @@ func (f *smallFleet) readDoubtful(after string, limit int) (rows []calls.Row, ne
 	return rows, must(next, err)
 }
 
+// busy has the cloudlets send every doubtful message as a stub, as if their share were spent.
+func (f *smallFleet) busy() *smallFleet {
+	for _, s := range f.sites {
+		s.isBusy = true
+		s.restart()
+		f.link(s)
+	}
+	return f
+}
+
 func (f *smallFleet) unfetched() (n int) {
 	for count := range maps.Values(f.hub.Unfetched().At) {
 		n += count
@@ -46,12 +57,15 @@ func (f *smallFleet) unfetched() (n int) {
 
 var address = regexp.MustCompile(`\d+ Oak Street`)
 
-// The model is the set of senders whose doubtful message stands, with the address that each has given since.
+// The model is the set of senders whose doubtful message stands, with the address that each has given since, at any cloudlet.
 func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		synctest.Test(t, func(t *testing.T) {
 			f, texts := newSmallFleet(t, seed, 3), featuretest.Doubtful()
-			readsMeanwhile := seed%2 == 1
+			readsMeanwhile, isBusy := seed%2 == 1, seed < 6
+			if isBusy {
+				f.busy()
+			}
 			standing, saidYes := map[string]string{}, map[string]bool{}
 			var reading sync.WaitGroup
 			pause := func() {
@@ -61,7 +75,11 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 				if readsMeanwhile && f.dice.IntN(6) == 0 {
 					reading.Go(func() { f.readDoubtful("", 2) })
 				}
-				time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond)
+				if time.Sleep(time.Duration(f.dice.IntN(60_000)) * time.Millisecond); !isBusy { // The share goes by the logs' clocks, which do not follow virtual time.
+					for _, s := range f.sites {
+						must(0, s.Log.SetClock(time.Now(), time.Now(), time.Millisecond))
+					}
+				}
 			}
 			for n := range 30 {
 				s, sender, text := f.sites[f.dice.IntN(len(f.sites))], fmt.Sprint("phone-", n), texts[f.dice.IntN(len(texts))]
@@ -75,7 +93,7 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 					s.saveOne(report.Report{Reporter: sender, Corrects: seq, Withdraws: true})
 				case 2:
 					standing[sender] = fmt.Sprint(n+1, " Oak Street")
-					s.saveOne(says(sender, standing[sender], ""))
+					f.sites[f.dice.IntN(len(f.sites))].saveOne(says(sender, standing[sender], ""))
 				default:
 					standing[sender] = ""
 				}
@@ -86,7 +104,7 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 			reading.Wait()
 
 			counts, _ := f.hub.Counts()
-			if counts.Open != len(saidYes) || !readsMeanwhile && (counts.Doubtful != 0 || f.unfetched() != len(standing)) {
+			if counts.Open != len(saidYes) || counts.Doubtful+f.unfetched() != len(standing) || isBusy && !readsMeanwhile && counts.Doubtful != 0 || !isBusy && f.unfetched() != 0 {
 				t.Fatalf("seed %d: %d said yes and %d stand, but the hub has %+v and lacks %d", seed, len(saidYes), len(standing), counts, f.unfetched())
 			}
 			var listed []calls.Row
@@ -116,7 +134,7 @@ func TestEachDoubtfulMessageIsCountedAndThenListedOnceWhateverFails(t *testing.T
 
 func TestReadingAPageFetchesLittleMoreThanThatPage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
+		f, texts := newSmallFleet(t, 1, 1).busy(), featuretest.Doubtful()
 		for n := range 300 {
 			f.sites[0].saveOne(says(fmt.Sprint("phone-", n), texts[len(texts)-1-n%len(texts)], ""))
 		}
@@ -132,7 +150,7 @@ func TestReadingAPageFetchesLittleMoreThanThatPage(t *testing.T) {
 
 func TestASendersFloodOfDoubtsDoesNotFollowTheirFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, text := newSmallFleet(t, 1, 1), featuretest.Doubtful()[0]
+		f, text := newSmallFleet(t, 1, 1).busy(), featuretest.Doubtful()[0]
 		f.sites[0].saveOne(says("ana", text, ""))
 		time.Sleep(time.Minute)
 		f.readDoubtful("", 5)
@@ -186,7 +204,7 @@ func TestADoubtfulCorrectionOfAReportElsewhereIsListed(t *testing.T) {
 
 func TestANoThatFollowsTheReadingSendsItsRowToTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, texts := newSmallFleet(t, 1, 1), featuretest.Doubtful()
+		f, texts := newSmallFleet(t, 1, 1).busy(), featuretest.Doubtful()
 		f.sites[0].saveOne(says("ana", texts[0], ""))
 		f.sites[0].saveOne(says("ben", texts[2], ""))
 		time.Sleep(time.Minute)
@@ -196,5 +214,81 @@ func TestANoThatFollowsTheReadingSendsItsRowToTheEnd(t *testing.T) {
 		if rows, _ := f.readDoubtful("", 5); len(rows) != 2 || rows[1].Reporter != "ana" || !strings.HasSuffix(rows[1].History[0].Text, "danger: no") {
 			t.Errorf("the list has %+v", rows)
 		}
+		if counts, _ := f.hub.Counts(); counts.Doubtful != 1 {
+			t.Errorf("the hub counts %+v", counts)
+		}
 	})
+}
+
+func TestAPossiblePleasSenderIsFollowedWhileACommanderHasTheirRow(t *testing.T) {
+	for state, want := range map[call.State]string{"": "ope|||1", call.Acknowledged: "ope|12 Oak Street||2"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSmallFleet(t, 1, 2)
+			f.writeAfter(0, 0, says("ana", featuretest.Doubtful()[0], ""))
+			if time.Sleep(time.Minute); state != "" {
+				f.decide(state)
+			}
+			f.writeAfter(4*time.Hour, 1, says("ana", "12 Oak Street", ""))
+			time.Sleep(10 * time.Minute)
+			rows, _ := f.readDoubtful("", 5)
+			if state != "" {
+				rows = f.rows()
+			}
+			if got := summary(rows); got != want {
+				t.Errorf("%q leaves %s", state, got)
+			}
+		})
+	}
+}
+
+func TestABusyCloudletSpendsItsShareOnTheLikeliestTextsAndAQuietOneSendsAll(t *testing.T) {
+	for perEpoch, leastSent := range map[int]uint8{wholePerEpoch: 1, 4 * wholePerEpoch: 8, 9 * wholePerEpoch: 9} {
+		p, sent, lost := share{perEpoch: wholePerEpoch, senders: map[uint64]bool{}}, 0, 0
+		for n := range 100 * perEpoch {
+			got := &reading{}
+			got.Received, got.PleaChance = time.Unix(1e9, 0).Add(time.Duration(n)*time.Hour/time.Duration(perEpoch)), uint8(1+n%call.MostPleaChance)
+			if p.admits(got, false, time.Hour) {
+				sent++
+			} else if got.PleaChance >= leastSent {
+				lost++
+			}
+		}
+		if lost > 0 || sent > (100+savedEpochs)*wholePerEpoch {
+			t.Errorf("of %d an epoch, %d are sent in all, and %d likely ones are not", perEpoch, sent, lost)
+		}
+	}
+}
+
+func TestAYesAtABusyCloudletKeepsTheAddressThatWasGivenAtAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, text := newSmallFleet(t, 1, 2).busy(), featuretest.Doubtful()[0]
+		f.writeAfter(0, 0, says("ana", text, ""))
+		f.writeAfter(20*time.Minute, 1, says("ana", "15 Oak Street", ""))
+		f.writeAfter(time.Hour, 0, report.Report{Reporter: "ana", Corrects: 1, Text: text, Danger: true})
+		if time.Sleep(10 * time.Minute); !strings.Contains(summary(f.rows()), "15 Oak Street") {
+			t.Error(summary(f.rows()))
+		}
+	})
+}
+
+func TestEveryPossiblePleaCanBeReadDuringACut(t *testing.T) {
+	for _, texts := range []int{20, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newSmallFleet(t, 1, 1)
+			for n := range texts {
+				f.sites[0].saveOne(says(fmt.Sprint("phone-", n), featuretest.Doubtful()[0], ""))
+			}
+			time.Sleep(10 * time.Minute)
+			f.sites[0].cut()
+			var wrong error
+			if rows, _ := f.readDoubtful("", 1000); len(rows) != texts {
+				wrong = fmt.Errorf("%d of %d can be read", len(rows), texts)
+			}
+			if texts > wholePerEpoch*savedEpochs {
+				knownbug.Always(t, "busy-cloudlet-keeps-possible-pleas", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
+			}
+		})
+	}
 }

@@ -16,12 +16,6 @@ import (
 // mostEarlier is how many of those go ahead of a call. The rest follow it, so that it does not wait for them.
 const mostEarlier = usualRun
 
-// written is a report's place in the log, and its time.
-type written struct {
-	seq uint64
-	at  time.Time
-}
-
 // leadTime is the time by which a report may lead up to a call. One that an earlier release saved leads up
 // to none, since commanders may have closed that call without it.
 func leadTime(saved *store.Saved) time.Time {

@@ -1,6 +1,8 @@
 package alarm
 
 import (
+	"slices"
+
 	"crest/internal/cloudlet/sms"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
@@ -23,6 +25,9 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 		stated := r.Extractor.StatedIn(content)
 		c.Vague, c.Uncounted, c.PeopleInField = !stated.Danger, !stated.People && content.People == 0, content.People > 0
 	}
+	if content.Relayed && content.IsCorrection() && content.Remarks != "" {
+		c.HarmlessRemarks = !slices.ContainsFunc(report.WordsOfRemarks(content.Remarks), func(words string) bool { return r.Extractor.Extract(&report.Report{Text: words}, nil).Danger })
+	}
 	var of feature.Subjects
 	if isCall || c.Place != "" || got.pleaChance() > 0 {
 		of = r.Extractor.SubjectsOf(content, c.Place)
@@ -44,7 +49,7 @@ func (r reader) addFacts(c *call.Call, got *reading) {
 func (r reader) addLaterFacts(c *call.Call, got *reading, of feature.Subjects) {
 	if c.Says != call.Danger {
 		c.Hazards = uint64(r.trouble(got))
-		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got) || got.pleaChance() > 0 && speaksOfSender(got)
+		c.MentionsSender = c.Hazards != 0 && mayBeOfSender(got)
 		c.DeniesDanger = got.Report.NoDanger
 		speaksOfDanger := got.Stance == feature.Happening || got.Kinds&r.kindsOfSafety() != 0
 		c.NewSubject = r.isOffSubject(got, c) || !c.OnlyPlaceOrContact && !speaksOfDanger

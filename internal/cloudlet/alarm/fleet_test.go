@@ -108,8 +108,9 @@ type site struct {
 	alarm *Alarm
 	cut   func()
 	// box is in dir.
-	box *replies.Box
-	dir string
+	box    *replies.Box
+	dir    string
+	isBusy bool
 }
 
 func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
@@ -137,7 +138,9 @@ func newSmallFleet(t *testing.T, seed uint64, sites int) *smallFleet {
 func (s *site) restart() {
 	s.cut()
 	s.alarm, s.box = New(s.Options), replies.Open(s.dir)
-	s.alarm.reports = s.log
+	if s.alarm.reports = s.log; s.isBusy {
+		s.alarm.wholePerEpoch = 0
+	}
 }
 
 // elect has a new leader take over, with every link.
@@ -209,7 +212,9 @@ func (f *smallFleet) texts() map[string]string {
 	senders := map[string]string{}
 	for _, row := range rows {
 		for _, past := range row.History {
-			senders[past.Text] = row.Reporter
+			if past.Message != nil {
+				senders[past.Text] = row.Reporter
+			}
 		}
 	}
 	return senders
@@ -220,7 +225,7 @@ type writing struct {
 	at time.Time
 }
 
-// The model: a message is in a row of its sender's if it is a call, or was written from call.LeadIn before one until call.FollowFor after it.
+// The model: a message is in a row of its sender's if it is a call, or was written from call.LeadIn before one on. Nobody closes a row.
 func TestEveryWordThatGoesWithACallReachesItsRowThroughAnyFault(t *testing.T) {
 	gaps := []time.Duration{0, 30 * time.Millisecond, time.Second, 4 * time.Second, 20 * time.Second, time.Minute, 4 * time.Minute, 9 * time.Minute}
 	for _, seed := range []uint64{0, 1, 2, 3, 5, 6, 10, 11, 142, 591} { // the last six found faults
@@ -242,7 +247,7 @@ func TestEveryWordThatGoesWithACallReachesItsRowThroughAnyFault(t *testing.T) {
 				for _, w := range all {
 					called := func(c writing) bool { return c.Danger && c.Reporter == w.Reporter }
 					goesWith := func(c writing) bool {
-						return called(c) && c.at.Sub(w.at) < call.LeadIn && w.at.Sub(c.at) < call.FollowFor
+						return called(c) && c.at.Sub(w.at) < call.LeadIn
 					}
 					if slices.ContainsFunc(all, goesWith) && shown[w.Text] != w.Reporter || !slices.ContainsFunc(all, called) && shown[w.Text] != "" {
 						t.Errorf("%q of %s is in a row of %q", w.Text, w.Reporter, shown[w.Text])

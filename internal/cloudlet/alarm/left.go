@@ -62,6 +62,12 @@ func (d *departures) watch(seq uint64) bool {
 	return d.left.has(seq)
 }
 
+func (d *departures) hasLeft(seq uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.left.has(seq)
+}
+
 func (d *departures) awaited() []uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -220,7 +220,7 @@ func (q *queue) add(c *call.Call, v voice, notBefore int, now time.Time) *item {
 	}
 	mayOvertake := c.Says == call.Danger && c.Corrects == 0 && !folds && !q.inOrder
 	if earlier != nil && !mayOvertake {
-		if it.turn < firstTurn && earlier.turn < longRunTurn {
+		if it.turn < firstTurn && earlier.turn < longRunTurn || earlier.unread && !earlier.flood {
 			q.promote(earlier, it.turn, now)
 		}
 		it.turn = max(it.turn, earlier.turn)

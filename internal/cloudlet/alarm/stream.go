@@ -135,6 +135,11 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	a.departures.confirm(s.confirm(news.Confirmed))
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
+	for _, c := range news.Late {
+		if !c.Doubt { // Nobody can have closed that call before now.
+			found = append(found, call.Caller{Sender: c.Sender, At: a.now()})
+		}
+	}
 	if !a.hearOf(s, append(found, news.Late...)) {
 		signal(s.again)
 	}

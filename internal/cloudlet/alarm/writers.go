@@ -4,10 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
+	"crest/internal/base/durable"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 )
@@ -15,8 +19,12 @@ import (
 const (
 	// mostRead bounds the reports that one naming goes through.
 	mostRead = 2000
-	// A process does not know how far the last one got, so it names the writers of namedAgain before its cursor.
+	// A process does not know just how far the last one got, so it names the writers of namedAgain before its cursor.
 	namedAgain = call.FollowFor
+	// After a cut, the cursor can get days ahead of the names. So namingFile has a Unix second up to which the hubs are done
+	// with them. It is renewed once it is namingFileLag behind.
+	namingFile    = "named-writers.cache"
+	namingFileLag = time.Hour
 )
 
 // stretch is the reports of a log after one seq, through another.
@@ -29,6 +37,8 @@ type naming struct {
 	// oldest is the time of the first report to name, or zero before the first link.
 	oldest time.Time
 	done   stretch
+	// noted is the time in the namingFile.
+	noted time.Time
 }
 
 // offers is what has been named on one link.
@@ -50,8 +60,9 @@ type offer struct {
 	// names are whole, and rising.
 	names []uint64
 	// named is all that had been named with it, at that time.
-	named stretch
-	at    time.Time
+	named       stretch
+	reachesBack bool
+	at          time.Time
 }
 
 // beginNaming is for a link on which the log is read after a seq.
@@ -60,9 +71,9 @@ func (a *Alarm) beginNaming(scanned uint64) offers {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.oldest.IsZero() {
-		n.oldest = a.now().Add(-call.LongestCut)
-		if saved, err := a.reports.Get(max(scanned, 1)); err == nil && saved.Received.After(n.oldest) {
-			n.oldest = saved.Received
+		if n.oldest = a.timeOf(max(scanned, 1)); a.notesNaming() {
+			n.oldest = slices.MinFunc([]time.Time{n.oldest, cmp.Or(a.notedNaming(), n.oldest)}, time.Time.Compare)
+			a.noteNaming(n.oldest)
 		}
 		n.oldest, n.done = n.oldest.Add(-namedAgain), stretch{scanned, scanned}
 		n.Standing = call.Standing{Through: uint64(max(n.oldest.UnixMilli(), 0)), DoneUntil: n.oldest}
@@ -110,7 +121,7 @@ func (a *Alarm) nameWriters(s *session, now time.Time, bytes int) *call.Names {
 		return nil
 	}
 	slices.Sort(names)
-	o.open, o.lastAt = append(o.open, offer{names, o.named, a.now()}), now
+	o.open, o.lastAt = append(o.open, offer{names, o.named, o.named.after == 0 || o.reachesBack, a.now()}), now
 	writers := make([]call.Writer, len(names))
 	for i, name := range names {
 		writers[i] = call.WriterOf(name, o.bits)
@@ -134,7 +145,38 @@ func (a *Alarm) noteProgress(s *session, news *call.News) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	o.bits, n.Through = max(cmp.Or(news.Bits, o.bits), call.LeastBits), max(n.Through, news.Through)
+	isWhole := false
 	for ; o.done < news.Done && len(o.open) > 0; o.done, o.open = o.done+1, o.open[1:] {
-		n.done, n.DoneUntil = o.open[0].named, o.open[0].at
+		n.done, n.DoneUntil, isWhole = o.open[0].named, o.open[0].at, o.open[0].reachesBack
+	}
+	if isWhole && a.notesNaming() {
+		if until := a.timeOf(n.done.through); until.Sub(n.noted) > namingFileLag {
+			a.noteNaming(until)
+		}
+	}
+}
+
+// timeOf returns when a report was saved, or the present for one that has no time or cannot be read.
+func (a *Alarm) timeOf(seq uint64) time.Time {
+	saved, _ := a.reports.Get(seq)
+	return cmp.Or(saved.Received, a.now())
+}
+
+// notesNaming is true of the alarm that sends the log to the hubs.
+func (a *Alarm) notesNaming() bool { return a.held == nil && !a.skips.Load() }
+
+// notedNaming is zero if the file is lost or damaged.
+func (a *Alarm) notedNaming() (until time.Time) {
+	text, _ := os.ReadFile(filepath.Join(a.Log.Dir(), namingFile))
+	if second, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		until = time.Unix(second, 0)
+	}
+	return until
+}
+
+// noteNaming needs the naming's lock.
+func (a *Alarm) noteNaming(until time.Time) {
+	if a.naming.noted = until; durable.WriteFile(filepath.Join(a.Log.Dir(), namingFile), strconv.AppendInt(nil, until.Unix(), 10)) != nil {
+		slog.Debug("cannot note how far the writers have been named") // The disk's trouble is reported by the log.
 	}
 }

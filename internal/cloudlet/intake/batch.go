@@ -46,9 +46,13 @@ func (h *handler) saveBatch(w http.ResponseWriter, r *http.Request, in *body) er
 		}
 		submissions, places = append(submissions, store.Submission{Report: &parsed}), append(places, i)
 	}
+	asks := r.URL.Query().Has("ask") // Reading a report takes longer than saving it, and most batches have no sender at hand.
 	for i, result := range h.Store.SaveAll(r.Context(), submissions) {
 		if outcomes[places[i]] = h.outcome(result); result.Err == nil {
 			outcomes[places[i]].Warnings = h.warningsOf(submissions[i].Report, omitted[places[i]], result)
+			if asks {
+				outcomes[places[i]].Ask = h.questionOn(r, submissions[i].Report)
+			}
 		}
 	}
 	writeOutcomes(w, in, outcomes)
@@ -92,6 +96,7 @@ type outcome struct {
 	Code string `json:"code,omitempty"`
 	safety
 	Warnings []string `json:"warnings,omitempty"`
+	Ask      string   `json:"ask,omitempty"`
 }
 
 func (h *handler) outcome(result store.Result) outcome {

@@ -36,7 +36,7 @@ func TestAReceiptAsksWhetherALifeIsInDanger(t *testing.T) {
 }
 
 func TestAProgramIsToldWhatToAsk(t *testing.T) {
-	p, doubtful := start(t).phone("10.0.0.2"), featuretest.Doubtful()[0]
+	p, gateway, doubtful := start(t).phone("10.0.0.2"), start(t).phone("10.0.0.3"), featuretest.Doubtful()[0]
 	for _, c := range []struct{ report, ask string }{
 		{`{"text": "A tree is down on Elm Street"}`, ""},
 		{fmt.Sprintf(`{"reporter": "ana", "text": %q}`, doubtful), "¿Hay una vida en peligro ahora?"},
@@ -50,6 +50,10 @@ func TestAProgramIsToldWhatToAsk(t *testing.T) {
 		reply := p.do(http.MethodPost, "/v1/reports?lang=es", "application/json", c.report)
 		if err := json.Unmarshal(reply.Body.Bytes(), &receipt); err != nil || reply.Code != http.StatusCreated || receipt.Ask != c.ask || receipt.Warnings != nil {
 			t.Errorf("%s gets %s", c.report, reply.Body)
+		}
+		receipt.Ask, reply = "", gateway.do(http.MethodPost, "/v1/reports/batch?ask&lang=es", "application/x-ndjson", c.report)
+		if err := json.Unmarshal(reply.Body.Bytes(), &receipt); err != nil || receipt.Ask != c.ask {
+			t.Errorf("in a batch, %s gets %s", c.report, reply.Body)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (x index) lapsedPart(whole *call.Decision) *call.Decision {
 	part.Covers, part.Resent = nil, false
 	for messageKey, mark := range scene.Marks(&whole.Effect) {
 		if !x.storedMessage(messageKey).Has(mark) {
-			mark.Lapsed = true
+			mark.Lapsed, mark.OnlyFiled = true, false
 			part.Add(mark.Cover(), call.Ref{Key: messageKey, As: mark.As})
 		}
 	}

@@ -192,8 +192,13 @@ func (c *Collector) note(news func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	news()
+	signal(c.wake)
+}
+
+// signal wakes the goroutine that waits on a channel with room for one value.
+func signal(wake chan struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }

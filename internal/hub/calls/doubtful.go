@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"crest/internal/base/sleep"
+	"crest/internal/base/wire"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
-// The hubs first get only a stub of a doubtful message, which waits in the index. A reader of the list commits an entry that
+// Of a busy cloudlet's less likely doubtful messages, the hubs first get only a stub, which waits in the index. A reader of the list commits an entry that
 // makes the likeliest stubs wanted. The leader asks their cloudlets for those, and each comes as a message, which ends its stub.
 //
 // One message of a sender's may need the others, such as an address. So once a sender's message is wanted, or their call has
@@ -185,16 +186,18 @@ func (s *sorter) noteArrival(c *call.Call) {
 			s.setStub(messageKey, was, stub{})
 		}
 	}
+	was, hadStub := s.stub(c.Key)
+	mayBeAnswered := hadStub && was.State == stubEnded // It has been read again, and its answer may be only a stub.
 	end(c.Key)
 	for _, origin := range c.Witnesses() {
 		end(call.KeyOf(origin))
 	}
-	if onlyAmends := c.Says == call.FollowUp && !c.DeniesDanger; c.Corrects != 0 && onlyAmends {
+	if leavesItStanding := c.Says == call.Danger || c.Says == call.FollowUp && !c.DeniesDanger; c.Corrects != 0 && leavesItStanding {
 		s.wantWithSender(c.Corrects)
 	} else if c.Corrects != 0 {
 		s.replaceStub(c.Corrects)
 	}
-	if sender := call.SenderKey(c.Reporter); sender != 0 && c.Kind != call.DoubtfulKind {
+	if sender := call.SenderKey(c.Reporter); sender != 0 && (c.Kind != call.DoubtfulKind || mayBeAnswered) {
 		if _, hasStubs := s.number(key(creditTable, sender)); hasStubs {
 			s.wantSender(sender)
 		}
@@ -215,6 +218,7 @@ func (s *sorter) spendCredit(sender uint64) bool {
 func (s *sorter) want(messageKey uint64) {
 	if was, _ := s.stub(messageKey); was.State == stubWaiting {
 		s.head.Doubts.Wants++
+		s.log(wantsTable, s.head.Doubts.Wants, func(c coder) { texts(c, &was.Producer) })
 		next := was
 		next.State, next.Want, next.WantedAt = stubWanted, s.head.Doubts.Wants, s.head.Mark
 		s.setStub(messageKey, was, next)
@@ -244,20 +248,33 @@ func (s *sorter) wantSender(sender uint64) {
 	s.setNumber(key(creditTable, sender), sendersCredit-len(newest))
 }
 
-// addWanted adds to the news the messages that the cloudlet has not been asked for on this stream. The index has had so many wants.
-func (t *teller) addWanted(x index, wants uint64) {
-	if t.asked >= wants {
-		return
+// askForWanted adds to each teller's news the messages that its cloudlet has not been asked for on its stream.
+func (f *follower) askForWanted(x index) {
+	for n, cloudlet := range x.logAfter(wantsTable, f.wants) {
+		f.wants, f.unasked[wire.NewReader(cloudlet).Text()] = n, true
 	}
+	for cloudlet := range f.unasked {
+		t := f.tellers[cloudlet]
+		if t == nil || t.addWanted(x) {
+			delete(f.unasked, cloudlet)
+		}
+		if t != nil && len(t.news.Wanted) > 0 {
+			f.due[t] = true
+		}
+	}
+}
+
+// addWanted reports whether one note can ask for them all.
+func (t *teller) addWanted(x index) (all bool) {
 	cloudlet := hashOf(t.cloudlet)
 	for stored := range x.scan(key(wantedTable, cloudlet), key(wantedTable, cloudlet, t.asked+1), false) {
 		var st stub
 		decode(stored.Value(), st.code)
 		if t.news.Wanted, t.asked = append(t.news.Wanted, st.Origin), st.Want; len(t.news.Wanted) == mostAsked {
-			return
+			return false
 		}
 	}
-	t.asked = wants
+	return true
 }
 
 // Unfetched counts the doubtful messages whose texts are still at each cloudlet. It is never changed.

@@ -138,8 +138,10 @@ func newExcerpt(x index) *excerpt { return &excerpt{index: x, byKey: map[uint64]
 func (e *excerpt) add(messageKey uint64, wanted func(decisionKey uint64) bool) {
 	const refBytes = 9 * homeward.Packing // A key does not pack.
 	e.bytes += refBytes
-	for _, mark := range e.storedMessage(messageKey).ownMarks() {
-		if !wanted(mark.Key) {
+	m := e.storedMessage(messageKey)
+	onlyFiled := m.Says != call.Danger && e.isOnlyFiled(m)
+	for _, mark := range m.ownMarks() {
+		if mark.OnlyFiled = onlyFiled && mark.As == call.Filed; !wanted(mark.Key) {
 			continue
 		}
 		if e.byKey[mark.Key] == nil {
@@ -149,6 +151,21 @@ func (e *excerpt) add(messageKey uint64, wanted func(decisionKey uint64) bool) {
 		}
 		e.byKey[mark.Key].Add(mark.Cover(), call.Ref{Key: messageKey, As: mark.As})
 	}
+}
+
+// isOnlyFiled reports whether a message is in the row of a call, and in no row without one.
+func (x index) isOnlyFiled(m *message) bool {
+	var roles []call.Role
+	for _, id := range m.Threads {
+		for _, p := range x.storedThread(id).Parts {
+			for _, it := range p.Items {
+				if it.Key == m.Key {
+					roles = append(roles, it.As)
+				}
+			}
+		}
+	}
+	return slices.Contains(roles, call.Filed) && !slices.Contains(roles, call.Apart)
 }
 
 func (e *excerpt) newestFirst() (decisions []call.Decision) {

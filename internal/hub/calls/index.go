@@ -26,6 +26,7 @@ const (
 	threadsTable   = 't' // thread: some messages of one sender's, and their parts
 	callersTable   = 'r' // a log by mark: a sender who has called
 	lateTable      = 'L' // the same, of the calls that took over lateAfter to be committed
+	writersTable   = 'R' // mark, entry: the names that it has
 	ceilingsTable  = 'C' // series: a number that none of it exceeds
 
 	historyTable = 'h' // row, moment, role, key: an item
@@ -50,6 +51,7 @@ const (
 	likeliestTable    = 'q' // chance, n: a waiting stub that may be a plea
 	sendersStubsTable = 's' // sender, n: any waiting stub
 	wantedTable       = 'Q' // hash of a cloudlet, n: a wanted stub
+	wantsTable        = 'A' // a log by n: the cloudlet of the nth wanted stub
 	creditTable       = 'K' // sender: how many more of their stubs are wanted at once
 	unfetchedTable    = 'F' // a cloudlet's ID: how many doubtful messages are still there
 

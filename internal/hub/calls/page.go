@@ -32,7 +32,9 @@ const (
 	handledLine
 	// The doubtful rows are listed as the unread ones are. They have a line for each PleaChance, the highest first.
 	likeliestLine
-	closedLine = likeliestLine + call.MostPleaChance + 1
+	// noPleaLine is the last of those. Its senders have answered no, or taken their messages back.
+	noPleaLine = likeliestLine + call.MostPleaChance
+	closedLine = noPleaLine + 1
 )
 
 // lineStates gives the state of each line's rows.
@@ -52,7 +54,7 @@ func (r *row) line() uint64 {
 	case r.listing.Kind == call.UnreadKind && isUntouched:
 		return unreadLine
 	case r.listing.Kind == call.DoubtfulKind && isUntouched:
-		return closedLine - 1 - uint64(r.PleaChance)
+		return noPleaLine - uint64(r.PleaChance)
 	case r.Handled && len(r.Decisions) == 0:
 		return handledLine
 	case r.Flood():

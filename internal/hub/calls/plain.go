@@ -17,7 +17,11 @@ func (t *taker) takePlain(stream dispatch.Subscription, data []byte) error {
 	if err != nil || t.ended {
 		return err
 	}
-	t.follow((*call.Standing)(plain.Standing), (*call.Names)(plain.Names), func(news *call.News) { stream.Note(lifeline.Pack((*lifeline.News)(news))) })
+	t.follow((*call.Standing)(plain.Standing), (*call.Names)(plain.Names), func(news *call.News) {
+		isDoubt := func(c call.Caller) bool { return c.Doubt } // An earlier release would take it for a caller.
+		news.Found, news.Late = slices.DeleteFunc(news.Found, isDoubt), slices.DeleteFunc(news.Late, isDoubt)
+		stream.Note(lifeline.Pack((*lifeline.News)(news)))
+	})
 	if plain.NoBatch {
 		return nil
 	}

@@ -360,7 +360,7 @@ func (m *message) code(c coder) {
 		numbers(c, &mark.As)
 		texts(c, &mark.State)
 		numbers(c, &mark.Intent)
-		flags(c, &mark.Apart, &mark.Lapsed, &mark.Incidental)
+		flags(c, &mark.Apart, &mark.Lapsed, &mark.Incidental, &mark.OnlyFiled)
 		list(c, &mark.Saw, codeHash)
 	})
 	list(c, &m.Bears, func(c coder, b *borneID) {

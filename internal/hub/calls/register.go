@@ -56,7 +56,7 @@ type Counts struct {
 	Closed       int `json:"closed"`
 	// Unread counts the other open rows, which are only texts in a language that crest cannot read.
 	Unread int `json:"unread,omitempty"`
-	// Doubtful counts the open rows that are no calls, and may be pleas.
+	// Doubtful counts the open rows that are no calls and may be pleas, unless their senders have since said that they are none.
 	Doubtful int `json:"doubtful,omitempty"`
 	// Calls counts the reports behind all of them.
 	Calls int `json:"calls"`
@@ -82,6 +82,8 @@ type head struct {
 	Lost, FirstLost uint64
 	// Restored is that of the last entry.
 	Restored time.Time
+	// NamesFrom is the time from which the journal has every name that the hubs were done with.
+	NamesFrom time.Time
 	// Upgraded means that the journal began in an earlier format.
 	Upgraded bool
 	Doubts   doubts

@@ -308,7 +308,7 @@ func (ed *editor) count(r *row, by int) {
 
 func (c *Counts) addToLine(line uint64, by int) {
 	if isDoubtfulLine(line) {
-		c.Doubtful += by
+		c.Doubtful += by * oneIf(line != noPleaLine)
 		return
 	}
 	switch line {

@@ -1,6 +1,7 @@
 package calls
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strconv"
@@ -14,15 +15,19 @@ import (
 type sender struct {
 	// Full counts its threads before the one that takes its new messages.
 	Full int
-	// Told is the Unix time of its last call that other cloudlets hear of.
-	Told int64
-	// First and Last are the Unix times of its calls since it last made none for a call.LongestCut.
-	First, Last int64
+	// Calls are its own, and Doubts its messages that may be pleas.
+	Calls, Doubts period
+	// LastCall, in the record of a contact, is the key of the newest call that has given it.
+	LastCall uint64
 }
+
+// period has the Unix times of the first and the last of some messages, and of the last that other cloudlets hear of.
+type period struct{ First, Last, Told int64 }
 
 func (s *sender) code(c coder) {
 	numbers(c, &s.Full)
-	numbers(c, &s.Told, &s.First, &s.Last)
+	numbers(c, &s.Calls.First, &s.Calls.Last, &s.Calls.Told, &s.Doubts.First, &s.Doubts.Last, &s.Doubts.Told)
+	hashes(c, &s.LastCall)
 }
 
 // read takes a sender from the start of their first thread.
@@ -101,47 +106,94 @@ func (x index) ownRows(r *row) iter.Seq[*row] {
 	}
 }
 
-// callsOf gives the first and the last call since a time of each sender that a writer may be.
-func (x index) callsOf(writer call.Writer, bits int, oldest time.Time) (found []call.Caller) {
+// callersNamed returns those whom a writer may be, if what they have written since a time goes to the commanders.
+func (x index) callersNamed(writer call.Writer, bits int, since, now time.Time) (found []call.Caller) {
+	oldest := since.Add(-longestBefore).Unix()
 	for senders := range x.scan(key(threadsTable), key(threadsTable, writer.FirstSender(bits)), false) {
 		id := lastNumber(senders.Key())
 		if id >= notFirst || call.WriterOf(id, bits) != writer {
 			break
 		}
 		var known sender
-		if decode(senders.Value(), known.read); known.Last >= oldest.Unix() {
-			found = append(found, call.Caller{Sender: id, At: time.Unix(max(known.First, oldest.Unix()), 0)}, call.Caller{Sender: id, At: time.Unix(known.Last, 0)})
+		decode(senders.Value(), known.read)
+		p, isDoubt := known.Calls, known.Calls.Last == 0
+		if isDoubt {
+			p = known.Doubts
+		}
+		if p.Last = max(p.Last, x.attendedUntil(id, &known, now).Unix()); p.Last < oldest {
+			p, isDoubt = known.Doubts, true
+		}
+		if p.Last >= oldest {
+			found = append(found, call.Caller{Sender: id, At: time.Unix(max(p.First, oldest), 0), Doubt: isDoubt}, call.Caller{Sender: id, At: time.Unix(p.Last, 0), Doubt: isDoubt})
 		}
 	}
 	return slices.Compact(found)
 }
 
-// noteCall has other cloudlets hear of each device that a call stands for, and of its contact.
-func (s *sorter) noteCall(m *scene.Message) {
-	for _, id := range append(m.Callers(), call.ContactKey(m.Contact)) {
-		if id != 0 {
-			s.noteCallTime(id, s.known(id), m)
+// attendedUntil returns now if any of a sender's rows is among the calls that are not closed, and else when the last was closed.
+func (x index) attendedUntil(id uint64, known *sender, now time.Time) time.Time {
+	var closed uint64
+	for r := range x.rowsOfSender(id, known) {
+		switch line := r.line(); {
+		case line == closedLine:
+			closed = max(closed, r.Decision().Order)
+		case line != unreadLine && !isDoubtfulLine(line):
+			return now
+		}
+	}
+	return timeOfMark(closed)
+}
+
+// rowsOfSender goes through a device's rows, the newest first, or gives that of a contact's newest call.
+func (x index) rowsOfSender(id uint64, known *sender) iter.Seq[*row] {
+	return func(yield func(*row) bool) {
+		if known.LastCall != 0 {
+			if r := x.rowWith(call.Ref{Key: known.LastCall}); r != nil && !yield(r) {
+				return
+			}
+		}
+		for n := known.Full; n >= 0; n-- {
+			for _, p := range slices.Backward(x.storedThread(threadOf(id, n)).Parts) {
+				if r := x.row(p.Row); r != nil && !yield(r) {
+					return
+				}
+			}
 		}
 	}
 }
 
-func (s *sorter) noteCallTime(id uint64, known *sender, m *scene.Message) {
+// noteCaller has other cloudlets hear of each device that a call stands for and of its contact, or of the sender of a possible plea.
+func (s *sorter) noteCaller(m *scene.Message) {
+	if m.Says != call.Danger {
+		mayBeAPlea := call.IsDoubt(m.Kind) && (m.PleaChance > 0 || m.Language == call.Foreign)
+		if id := call.SenderKey(m.Reporter); mayBeAPlea && id != 0 {
+			s.extend(&s.known(id).Doubts, m, listedCaller{call.Caller{Sender: id, Doubt: true}, m.Producer})
+		}
+		return
+	}
+	for _, id := range m.Callers() {
+		s.extend(&s.known(id).Calls, m, listedCaller{call.Caller{Sender: id}, m.Producer})
+	}
+	if id := call.ContactKey(m.Contact); id != 0 { // Its own cloudlet is told too, since that looks back only for a device's earlier words.
+		if known := s.known(id); m.Received.Unix() >= known.Calls.Last {
+			known.LastCall = m.Key
+		}
+		s.extend(&s.known(id).Calls, m, listedCaller{Caller: call.Caller{Sender: id}})
+	}
+}
+
+// extend adds a message to a period, and lists its sender unless an earlier listing stands for that.
+func (s *sorter) extend(p *period, m *scene.Message, c listedCaller) {
 	at, earliest := m.Received.Unix(), m.Received
 	if m.MayBeStale { // what its sender wrote before its stamp may follow it too
 		earliest = earliest.Add(-call.FollowFor)
 	}
-	if since := m.Received.Sub(time.Unix(known.Told, 0)); since < 0 || since >= call.RetellAfter {
-		known.Told = at
-		knownAt := m.Producer
-		if id == call.ContactKey(m.Contact) { // a cloudlet looks back only for a device's earlier words
-			knownAt = ""
-		}
-		if s.listCaller(listedCaller{call.Caller{Sender: id, At: m.Received}, knownAt}); m.MayBeStale {
-			s.listCaller(listedCaller{call.Caller{Sender: id, At: earliest}, knownAt})
+	if since := m.Received.Sub(time.Unix(p.Told, 0)); since < 0 || since >= call.RetellAfter {
+		p.Told, c.At = at, m.Received
+		if s.listCaller(c); m.MayBeStale {
+			c.At = earliest
+			s.listCaller(c)
 		}
 	}
-	if known.Last == 0 || m.Received.Sub(time.Unix(known.Last, 0)) > call.LongestCut {
-		known.First, known.Last = at, at
-	}
-	known.First, known.Last = min(known.First, earliest.Unix()), max(known.Last, at)
+	p.First, p.Last = min(cmp.Or(p.First, at), earliest.Unix()), max(p.Last, at)
 }

@@ -45,6 +45,7 @@ func (s *sorter) take(e *call.Entry) {
 	}
 	s.head.Restored, s.memo.shifts = e.Restored, nil
 	s.learnThreads()
+	s.takeNames(e)
 	add, decide := s.readersOf(e)
 	addQuote := func(q *call.Quote) {
 		s.expect(&q.Call)
@@ -158,9 +159,7 @@ func (s *sorter) keep(reading *scene.Message) {
 	if m.Sender() == "" {
 		s.joinFamily(m)
 	}
-	if m.Says == call.Danger {
-		s.noteCall(&m.Message)
-	}
+	s.noteCaller(&m.Message)
 	s.changed(m.Key)
 }
 

@@ -61,3 +61,40 @@ func TestASitesAssignmentMeansTheSameAtTheHubsWhicheverMessagesItHad(t *testing.
 		}
 	})
 }
+
+// The hubs have every message, and close some rows. A site has only one of a caller's later messages, and hears what was decided on that.
+// The model: its row is closed just if the hubs have closed the row that stands for the message, which is its own if it has one.
+func TestASiteShowsALaterMessageAsClosedJustIfTheHubsDo(t *testing.T) {
+	db := check(openStore(t.TempDir()))
+	defer db.Close()
+	rapid.Check(t, func(t *rapid.T) {
+		readings, hubs := scenetest.Readings(t), newDraftIndex(db)
+		hubs.take(entryOf(readings...))
+		for n, r := range hubs.rows() {
+			if rapid.Bool().Draw(t, "closes") {
+				hubs.decideOn(hubs.row(r.number()), call.Decision{State: call.Closed}, uint64(n+1))
+			}
+		}
+		for _, reading := range readings {
+			m := hubs.storedMessage(reading.Key)
+			atHubs := hubs.rowWith(call.Ref{Key: m.Key, As: call.Apart})
+			if hubs.isOnlyFiled(m) {
+				atHubs = hubs.rowWith(call.Ref{Key: m.Key})
+			}
+			if m.Says == call.Danger || m.Fixed || atHubs == nil || slices.ContainsFunc(m.Marks, func(mark scene.Mark) bool { return mark.As >= call.Mentioned }) {
+				continue
+			}
+			site, heard := newDraftIndex(db), newExcerpt(hubs.index)
+			site.take(entryOf(scene.Message{Producer: m.Producer, Call: m.Call}))
+			heard.add(m.Key, func(uint64) bool { return true })
+			for _, d := range heard.newestFirst() {
+				site.take(&call.Entry{Format: call.Format, Decision: &d, Again: true})
+			}
+			for _, r := range site.rows() {
+				if r.State() != atHubs.State() {
+					t.Fatalf("%q is %s at the site, and %s at the hubs", m.Text, r.State(), atHubs.State())
+				}
+			}
+		}
+	})
+}

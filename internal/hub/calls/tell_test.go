@@ -137,6 +137,9 @@ func (e *exchange) drain() {
 func (e *exchange) turn(after time.Duration) {
 	e.now = e.now.Add(after)
 	must(e.viewWhole(e.t.Context(), func(x index) error { e.follower.turn(x, e.now); return nil }))
+	if offers := e.follower.takeUnsaved(e.now); offers != nil {
+		e.follower.save(e.t.Context(), e.book, offers, e.now)
+	}
 }
 
 func (e *exchange) callOf(reporter string, at time.Time) call.Call {
@@ -237,8 +240,13 @@ func TestACallerWhoIsToldOfAgainHasNoWordSentAgain(t *testing.T) {
 	}
 }
 
+// The journal has no names from before a restore, or from an earlier release.
 func TestACloudletIsToldOfEachLateCallerOnceAcrossLinks(t *testing.T) {
 	e := newExchange(t)
+	must(e.CatchUp(t.Context(), time.Minute))
+	e.mu.Lock()
+	e.head.NamesFrom = e.now
+	e.mu.Unlock()
 	e.turn(0)
 	e.turn(watchFor)
 	var want []call.Caller
@@ -259,19 +267,16 @@ func TestACloudletIsToldOfEachLateCallerOnceAcrossLinks(t *testing.T) {
 }
 
 func TestTheFilterRulesOutNoCaller(t *testing.T) {
-	dice, now := rand.New(rand.NewPCG(3, 4)), noon
-	f, ruledOut := newCallerFilter(now), 0
-	var callers []call.Caller
+	dice, f, ruledOut := rand.New(rand.NewPCG(3, 4)), newCallerFilter(0), 0
+	var callers []uint64
 	for range 3000 {
-		now = now.Add(time.Duration(dice.IntN(100)) * time.Second)
-		f.age(now)
-		callers = append(callers, call.Caller{Sender: dice.Uint64() >> 16, At: now})
-		f.add(callers[len(callers)-1].Sender)
-		c, bits := callers[dice.IntN(len(callers))], call.LeastBits+dice.IntN(call.MostBits-call.LeastBits+1)
-		if !f.mayHave(call.WriterOf(c.Sender, bits), bits, c.At) {
-			t.Fatalf("at %v it rules out %+v", now, c)
+		callers = append(callers, dice.Uint64()>>16)
+		f.add(callers[len(callers)-1], noon)
+		caller, bits := callers[dice.IntN(len(callers))], call.LeastBits+dice.IntN(call.MostBits-call.LeastBits+1)
+		if !f.mayHave(call.WriterOf(caller, bits), bits) || !newCallerFilter(1).mayHave(call.WriterOf(caller, bits), bits) {
+			t.Fatalf("it rules out %x", caller)
 		}
-		if !f.mayHave(call.WriterOf(dice.Uint64()>>16, bits), bits, now.Add(-longestBefore)) {
+		if !f.mayHave(call.WriterOf(dice.Uint64()>>16, bits), bits) {
 			ruledOut++
 		}
 	}

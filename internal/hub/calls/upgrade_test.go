@@ -45,10 +45,15 @@ type fixture struct {
 	Rows    []Row
 }
 
-func upgradedDesk(t *testing.T, name string) (d *desk, was fixture) {
+func readFixture(name string) (was fixture) {
 	file := check(os.Open("testdata/" + name + ".json.gz"))
 	defer file.Close()
 	must(json.NewDecoder(check(gzip.NewReader(file))).Decode(&was))
+	return was
+}
+
+func upgradedDesk(t *testing.T, name string) (d *desk, was fixture) {
+	was = readFixture(name)
 	d = &desk{book: check(ledger.Open(t.TempDir(), rules.Default())), seq: 1000}
 	d.Register = check(Open(t.TempDir(), upgraded{d.book, was.Journal}))
 	followed := make(chan error)

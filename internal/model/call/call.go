@@ -111,7 +111,7 @@ type Call struct {
 func (c *Call) Witnesses() []report.OriginID { return slices.Concat(c.Named, c.Nameless) }
 
 // All that a sender writes goes to the commanders from LeadIn before a call until FollowFor after it,
-// and at the call's own cloudlet for as long as its row is open.
+// and for as long as its row is open.
 // The parts of one text, and a phone's queued messages, can come in any order.
 const (
 	LeadIn    = 5 * time.Minute

@@ -42,14 +42,14 @@ func FuzzMessages(f *testing.F) {
 		Named: []report.OriginID{ofBoot(3).Origin, ofBoot(1).Origin}, Nameless: []report.OriginID{{Producer: "p2", Counter: 8}},
 	}}}
 	cursor := &Cursor{Reread: Mark{5, 6}, OldThrough: 3, OldBefore: time.UnixMilli(1e12).UTC()}
-	batch.Calls[1].Facts = Facts{1<<63 | 2, Persons{true, true, true, []uint16{0, NounHashes - 1}}, true, true, true, true, true, Eithers, true, true, true, Retraction, Foreign, cursor.OldBefore, true, true, true}
+	batch.Calls[1].Facts = Facts{1<<63 | 2, Persons{true, true, true, []uint16{0, NounHashes - 1}}, true, true, true, true, true, Eithers, true, true, true, Retraction, Foreign, cursor.OldBefore, true, true, true, true}
 	batch.Calls[2].WasLate, batch.Calls[2].OldJudgements = true, OldJudgements{true, true, true, true, true, true, true, true, true}
 	batch.Calls = append(batch.Calls, ofBoot(9))
 	batch.Calls[len(batch.Calls)-1].Kind, batch.Calls[len(batch.Calls)-1].PleaChance = DoubtfulKind, 4
 	batch.Stubs = Stubs{{Origin: ofBoot(5).Origin, Sender: 3, Corrects: 4, PleaChance: 9}, {Origin: ofBoot(5).Origin, Lost: true}}
 	cursor.Advance(batch)
 	frame := &Frame{&Standing{7, cursor.OldBefore}, batch, &Names{[]Writer{0, 9, 1<<20 - 1}, 20, cursor.OldBefore.Truncate(time.Minute)}, true}
-	news := &News{1, []Caller{{2, time.Unix(3, 0)}}, []Caller{{4, time.Unix(5, 0)}}, 6, 7, 20, []report.OriginID{ofBoot(2).Origin}}
+	news := &News{1, []Caller{{2, time.Unix(3, 0), false}}, []Caller{{4, time.Unix(5, 0), true}}, 6, 7, 20, []report.OriginID{ofBoot(2).Origin}}
 	if got, err := DecodeNews(news.Encode()); err != nil || !reflect.DeepEqual(got, news) {
 		f.Fatalf("got %+v (%v)", got, err)
 	}

@@ -10,8 +10,6 @@ import (
 const (
 	// RetellAfter is how long one Caller stands for all the calls of its sender.
 	RetellAfter = 10 * time.Minute
-	// LongestCut is how long callers at other cloudlets matter, since a cloudlet that was cut off hears of them late.
-	LongestCut = 24 * time.Hour
 	// CallerBytes is about what a Caller adds to News.
 	CallerBytes = 9
 )
@@ -32,6 +30,8 @@ type Caller struct {
 	// Sender is its SenderKey.
 	Sender uint64
 	At     time.Time
+	// Doubt means that it has only written what may be a plea.
+	Doubt bool `json:",omitempty"`
 }
 
 // Standing is what a cloudlet has from earlier links.
@@ -86,7 +86,7 @@ func WriteCallers(w *wire.Writer, list []Caller) {
 	var last int64
 	w.Len(len(list))
 	for _, caller := range list {
-		w.Uint(caller.Sender)
+		w.Uint(caller.Sender<<1 | bitsOf(caller.Doubt))
 		w.Int(caller.At.Unix() - last)
 		last = caller.At.Unix()
 	}
@@ -98,7 +98,7 @@ func ReadCallers(r *wire.Reader) (list []Caller) {
 	for range r.Len() {
 		sender := r.Uint()
 		last += r.Int()
-		list = append(list, Caller{sender, time.Unix(last, 0)})
+		list = append(list, Caller{sender >> 1, time.Unix(last, 0), sender&1 == 1})
 	}
 	return list
 }

@@ -128,6 +128,8 @@ type Cover struct {
 	Lapsed bool `json:"lapsed,omitempty"`
 	// Incidental means that they neither began their row nor gave its address, and so may turn out to be another household's.
 	Incidental bool `json:"incidental,omitempty"`
+	// OnlyFiled is set for a node that may lack their call. It means that the hubs show them in no row without a call.
+	OnlyFiled bool `json:"only_filed,omitempty"`
 }
 
 // Intent is what a decision means beside its state. It matters only against decisions that its maker could not see.
@@ -147,7 +149,7 @@ const (
 // Add puts a message in the Cover that is like one, but for its Seen.
 func (e *Effect) Add(like Cover, seen Ref) {
 	i := slices.IndexFunc(e.Covers, func(c Cover) bool {
-		return c.State == like.State && c.Intent == like.Intent && c.Lapsed == like.Lapsed && c.Incidental == like.Incidental
+		return c.State == like.State && c.Intent == like.Intent && c.Lapsed == like.Lapsed && c.Incidental == like.Incidental && c.OnlyFiled == like.OnlyFiled
 	})
 	if i < 0 {
 		i, e.Covers = len(e.Covers), append(e.Covers, like)

@@ -7,8 +7,8 @@ import (
 	"crest/internal/model/report"
 )
 
-// A message that is no call may still be a plea. There are many such messages, and people read few of them. So a cloudlet
-// first sends only a Stub of each. The message itself follows when a hub asks for it, in News.Wanted.
+// A message that is no call may still be a plea. There are many such messages, and people read few of them. So beyond a fixed
+// number, a cloudlet first sends only a Stub of each. The message itself follows when a hub asks for it, in News.Wanted.
 
 // DoubtfulKind is the Kind of a FollowUp that travels only because it may be a plea, or because its sender has written such a message.
 const DoubtfulKind = "doubtful"

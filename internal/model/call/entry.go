@@ -50,6 +50,8 @@ type Entry struct {
 	Texted []uint64 `json:"texted,omitempty"`
 	// Wanted has the keys of some doubtful messages whose texts a reader has asked for.
 	Wanted []uint64 `json:"wanted,omitempty"`
+	// Writers has names that cloudlets have given, as package hub/calls packs them.
+	Writers []byte `json:"writers,omitempty"`
 	// Waiting gives, where that has changed, how many calls wait at a cloudlet for its link.
 	Waiting  map[string]int `json:"waiting,omitempty"`
 	Decision *Decision      `json:"decision,omitempty"`

@@ -18,7 +18,7 @@ type Facts struct {
 	OnlyPlaceOrContact bool `json:"only_place,omitempty"`
 	// NewSubject means that a later message has a subject of its own, so that a stranger may begin with it.
 	NewSubject bool `json:"new_subject,omitempty"`
-	// MentionsSender means that a possible plea speaks of its sender, or that a later message with Hazards does so or gives a way to reach them.
+	// MentionsSender means that a later message with Hazards speaks of its sender, or gives a way to reach them.
 	MentionsSender bool `json:"mentions_sender,omitempty"`
 	// DeniesDanger means that its sender has answered that no life is in danger.
 	DeniesDanger bool `json:"denies_danger,omitempty"`
@@ -42,6 +42,8 @@ type Facts struct {
 	Uncounted bool `json:"no_count,omitempty"`
 	// PeopleInField means that a correction has its number of people from a field of the report, and not from its words.
 	PeopleInField bool `json:"people_in_field,omitempty"`
+	// HarmlessRemarks means that an imported correction has remarks, and that none of them is a plea.
+	HarmlessRemarks bool `json:"harmless_remarks,omitempty"`
 }
 
 // Whose is who is at the place that a message gives.
@@ -118,6 +120,7 @@ const (
 	uncountedFact
 	peopleInFieldFact
 	deniesDangerFact
+	harmlessRemarksFact
 	languageFact
 	whoseFact  = languageFact << 2
 	reliefFact = whoseFact << 2
@@ -128,7 +131,7 @@ func (x *Facts) bits() uint64 {
 	p := &x.Persons
 	return bitsOf(
 		x.AboutSenderOnly, x.Hazards != 0, p.Any, len(p.Nouns) > 0, p.Male, p.Female, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender,
-		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField, x.DeniesDanger,
+		!x.Written.IsZero(), x.LeadsFromOther, x.PlacesNobody, x.Here, x.Vague, x.Uncounted, x.PeopleInField, x.DeniesDanger, x.HarmlessRemarks,
 	) | uint64(x.Language&choiceMask)*languageFact | uint64(x.Whose&choiceMask)*whoseFact | uint64(x.Relief&choiceMask)*reliefFact
 }
 
@@ -152,7 +155,7 @@ func readFacts(f fields, received time.Time) (x Facts) {
 	has := func(fact uint64) bool { return bits&fact != 0 }
 	x.AboutSenderOnly, x.NewSubject, x.OnlyPlaceOrContact, x.MentionsSender = has(aboutSenderFact), has(newSubjectFact), has(onlyPlaceFact), has(mentionsSenderFact)
 	x.LeadsFromOther, x.PlacesNobody, x.Here, x.DeniesDanger = has(leadsFromOtherFact), has(placesNobodyFact), has(hereFact), has(deniesDangerFact)
-	x.Vague, x.Uncounted, x.PeopleInField = has(vagueFact), has(uncountedFact), has(peopleInFieldFact)
+	x.Vague, x.Uncounted, x.PeopleInField, x.HarmlessRemarks = has(vagueFact), has(uncountedFact), has(peopleInFieldFact), has(harmlessRemarksFact)
 	x.Persons = Persons{Any: has(anyPersonFact), Male: has(maleFact), Female: has(femaleFact)}
 	x.Language, x.Whose, x.Relief = Language(bits/languageFact&choiceMask), Whose(bits/whoseFact&choiceMask), Relief(bits/reliefFact&choiceMask)
 	if has(hazardsFact) {

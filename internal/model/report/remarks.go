@@ -72,3 +72,14 @@ func shapeOf(cell string) (shape string, figures []string) {
 	slices.Sort(figures)
 	return shape, figures
 }
+
+// WordsOfRemarks returns each of a report's Remarks, without the name of its column.
+func WordsOfRemarks(remarks string) (all []string) {
+	for remark := range strings.SplitSeq(remarks, "; ") {
+		if _, words, isNamed := strings.Cut(remark, ": "); isNamed {
+			remark = words
+		}
+		all = append(all, remark)
+	}
+	return all
+}

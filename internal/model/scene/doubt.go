@@ -90,24 +90,40 @@ func (s *sorter) restates(v *version) bool {
 // rowWithoutCall returns the row for a word whose sender has made no call.
 func (s *sorter) rowWithoutCall(v *version) *draft {
 	fits := func(h *household) bool {
-		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && !h.isOtherThan(v) && (!call.IsDoubt(h.Kind) || v.Kind == h.Kind)
+		sameKind := !call.IsDoubt(h.Kind) || v.Kind == h.Kind || call.IsDoubt(v.Kind) && (isDoubtfulPlace(&v.Call) || isDoubtfulPlace(&h.Call) || v.Kind == call.DoubtfulKind && v.PleaChance == 0)
+		return (!h.lacks(v) || h.isPlacedBy(v)) && !h.differs(v) && !h.isOtherThan(v) && sameKind
 	}
-	if s.sender == 0 || s.doubt == nil || !fits(s.doubt.household()) {
-		s.doubt = s.begin(v, call.Apart)
+	if v.possiblePlea = v.PleaChance > 0 && !v.OnlyPlaceOrContact && v.Kind != call.UnreadKind; s.sender != 0 && s.doubt != nil && fits(s.doubt.household()) {
+		if isDoubtfulPlace(&s.doubt.head.Call) && (v.possiblePlea || v.Language == call.Foreign) {
+			s.doubt.head = v
+		}
+		return s.doubt
+	}
+	if s.doubt = s.begin(v, call.Apart); v.possiblePlea && s.sender != 0 {
+		var recent []*household
+		for _, d := range s.doubted {
+			if isRecent(d.first.Received, v) {
+				recent = append(recent, d.household())
+			}
+		}
+		s.doubt.findKin(recent)
+		s.doubted = slices.Insert(s.doubted[:min(len(s.doubted), Recent-1)], 0, s.doubt)
 	}
 	return s.doubt
 }
 
-// isOtherThan reports whether a possible plea may be of other people than a row without a call: it comes from
-// the form, which tablets share, or names a new third person, or speaks of its sender while the row has another's address.
+func isDoubtfulPlace(c *call.Call) bool { return c.Kind == call.DoubtfulKind && c.OnlyPlaceOrContact }
+
+// isOtherThan reports whether a possible plea lacks a sure sign of a row without a call. Those signs are a call's: the row's
+// address or words, or a number from which neither has texted about a third person.
 func (h *household) isOtherThan(v *version) bool {
 	sameAddress := v.House != "" && v.House == h.House
-	if v.PleaChance == 0 || v.isCorrection() || sameAddress || v.Text == h.Text {
+	hasPlea := slices.ContainsFunc(h.draft.messages, func(m *version) bool { return m.possiblePlea || m.Language == call.Foreign })
+	if !v.possiblePlea || v.isCorrection() || sameAddress || v.Text == h.Text || !hasPlea && !fromForm(v) {
 		return false
 	}
-	namesAnother := len(v.Persons.Nouns) > 0 && !slices.ContainsFunc(h.draft.messages, func(earlier *version) bool { return v.Persons.AreAmong(&earlier.Persons) })
-	ofSenderAlone := v.MentionsSender && len(v.Persons.Nouns) == 0 && !v.Persons.Male && !v.Persons.Female
-	return fromForm(v) || namesAnother || ofSenderAlone && h.draft.named.Whose == call.Anothers
+	isOfAnother := func(m *version) bool { return m.Persons.Male || m.Persons.Female || len(m.Persons.Nouns) > 0 }
+	return !isTexted(v) || isOfAnother(v) || slices.ContainsFunc(h.draft.messages, isOfAnother)
 }
 
 // isPlacedBy reports whether a bare word says where the sender of an unread text is, as it would after a call.

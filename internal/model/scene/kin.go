@@ -11,14 +11,14 @@ import (
 // So it heads a row of its own, and the two rows are kin: each is closed by itself, and shows what
 // a crew would need of the other if they were one household.
 
-// findKin ties a row that a call has just begun to the rows of its sender's that may be the same household's.
+// findKin ties a row that a plea has just begun to those of its sender's households, the newest first, that may be the same.
 // A phone is one person's. Any other device may pass from hand to hand, so only its last calls count.
-func (s *sorter) findKin(d *draft) {
+func (d *draft) findKin(known []*household) {
 	v := d.first
 	if v.Fixed || v.Lone || d.Flood {
 		return
 	}
-	for _, h := range s.households(v) {
+	for _, h := range known {
 		bothFound := h.canBeFound() && canBeFound(&v.Call)
 		placedApart := func(other *draft) bool { return !h.canBeFound() && other.household().elsewhere(v) }
 		apart := h.draft.shared() || h.draft.Flood || bothFound || h.differs(v)
@@ -60,7 +60,7 @@ func showToKin(ordered []*version) {
 	mentions := map[*version][]*draft{}
 	for _, v := range ordered {
 		rows := slices.Clip(mentions[v.previous]) // a row that shows a message shows its correction
-		if i := slices.Index(v.roles, call.Filed); i >= 0 {
+		if i := slices.IndexFunc(v.roles, func(as call.Role) bool { return as == call.Filed || as == call.Apart && len(v.roles) == 1 }); i >= 0 {
 			for _, d := range v.shownIn[i].kin {
 				if d.needs(v, v.shownIn[i]) {
 					rows = append(rows, d)
@@ -81,14 +81,14 @@ func showToKin(ordered []*version) {
 // by a message that would else open no row with a place.
 func (d *draft) needs(v *version, kin *draft) bool {
 	h := d.household()
-	if d.standing == 0 || h.differs(withoutLandmark(v)) {
+	if d.standing == 0 && !d.first.possiblePlea || h.differs(withoutLandmark(v)) {
 		return false
 	}
 	placedApart := h.isSurelyAwayFrom(kin.named) || h.isSurelyAwayFrom(kin.placed)
-	if lostPlea := v.Says == call.Danger && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
+	if lostPlea := v.isPlea() && !canBeFound(&v.Call); lostPlea && h.saysWhere() && !placedApart {
 		return v.moment.Compare(d.first.moment) > 0 || v.stands() && !kin.Cleared && !kin.wasClosedAt(d.first)
 	}
-	laterWord := v.Says == call.FollowUp && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
+	laterWord := v.Says == call.FollowUp && !v.possiblePlea && !v.early && v.previous == nil && v.moment.Compare(d.first.moment) > 0
 	if reopensLostRow := laterWord && !kin.household().canBeFound() && kin.wasClosedAt(v); reopensLostRow && h.saysWhere() && !placedApart {
 		return true
 	}
@@ -99,13 +99,13 @@ func (d *draft) needs(v *version, kin *draft) bool {
 
 // isSurelyAwayFrom is false for a later word that does not say whose place it gives: "next to 14 Elm Street".
 func (h *household) isSurelyAwayFrom(v *version) bool {
-	return h.elsewhere(withoutLandmark(v)) && (v.Says == call.Danger || v.ofSender != v.ofOther)
+	return h.elsewhere(withoutLandmark(v)) && (v.isPlea() || v.ofSender != v.ofOther)
 }
 
 // isReopenedAfter reports whether a decision since a message has left a row anything but closed.
 func (d *draft) isReopenedAfter(v *version) bool {
 	return slices.ContainsFunc(d.first.Marks, func(m Mark) bool {
-		return m.As == call.Filed && m.Order >= v.moment.Milli && m.State != call.Closed
+		return m.As == d.first.roles[0] && m.Order >= v.moment.Milli && m.State != call.Closed
 	})
 }
 
@@ -144,7 +144,7 @@ func (d *draft) mention(v *version) {
 
 // onlyPlaces reports whether a row shows another's call just for its place, so that it adds no urgency.
 func (d *draft) onlyPlaces(v *version) bool {
-	return v.Says == call.Danger && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
+	return v.isPlea() && slices.Contains(d.kin, v.home) && (canBeFound(&v.Call) || !d.household().saysWhere())
 }
 
 // wasClosedAt is closedBefore for a row that has its later messages already.

@@ -17,6 +17,7 @@ import (
 //  4. A decision that has lapsed in a restore can open a call, and can neither acknowledge nor close it.
 //  5. A node that lacks some of a sender's messages may show one in another role than the hubs do. An objection
 //     follows its message into the new role. A closing does not, since its maker never saw the call that the message belongs to.
+//  6. The hubs' decisions on that call all follow the message at such a node, unless the hubs have also given it a row without a call.
 
 // Stamp names a decision, and orders it among others.
 type Stamp struct{ Order, Key uint64 }
@@ -36,9 +37,9 @@ type Mark struct {
 	After, Restored, Undoes uint64
 	Saw                     []uint64
 	// These are those of its call.Cover.
-	State              call.State
-	Intent             call.Intent
-	Incidental, Lapsed bool
+	State                         call.State
+	Intent                        call.Intent
+	Incidental, Lapsed, OnlyFiled bool
 }
 
 // Marks goes through the keys of the messages that a decision names, with its mark on each.
@@ -46,7 +47,7 @@ func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 	return func(yield func(uint64, Mark) bool) {
 		for _, c := range e.Covers {
 			for _, ref := range c.Seen {
-				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, ref.As, e.Site != "", e.After, e.Restored, e.Undoes, e.Saw, c.State, c.Intent, c.Incidental, c.Lapsed}) {
+				if !yield(ref.Key, Mark{Stamp{e.Order, e.Key}, ref.As, e.Site != "", e.After, e.Restored, e.Undoes, e.Saw, c.State, c.Intent, c.Incidental, c.Lapsed, c.OnlyFiled}) {
 					return
 				}
 			}
@@ -56,7 +57,7 @@ func Marks(e *call.Effect) iter.Seq2[uint64, Mark] {
 
 // Cover returns the one that a mark has come from, but for its messages.
 func (m Mark) Cover() call.Cover {
-	return call.Cover{State: m.State, Intent: m.Intent, Incidental: m.Incidental, Lapsed: m.Lapsed}
+	return call.Cover{State: m.State, Intent: m.Intent, Incidental: m.Incidental, Lapsed: m.Lapsed, OnlyFiled: m.OnlyFiled}
 }
 
 func (m *Message) find(mark Mark) (int, bool) {

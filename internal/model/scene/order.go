@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"crest/internal/model/call"
 	"crest/internal/model/family"
@@ -33,6 +34,8 @@ type version struct {
 	ofCall bool
 	// upholds means that it is a call, or has replaced one without ending it.
 	upholds bool
+	// possiblePlea means that it may be a plea, and is in a row without a call.
+	possiblePlea bool
 	// early means that it was written before its sender's call.
 	early bool
 	// countedBy are its sender's later repeats of it that travelled with it as a count.
@@ -44,6 +47,8 @@ type version struct {
 	shownIn []*draft
 	roles   []call.Role
 }
+
+func (v *version) isPlea() bool { return v.Says == call.Danger || v.possiblePlea }
 
 func (v *version) stands() bool { return !v.replaced && v.Says != call.TakenBack }
 
@@ -156,7 +161,31 @@ func byTime(versions []*version) {
 		}
 		bounds[boot] = v.moment.Milli
 	}
-	slices.SortStableFunc(versions, func(a, b *version) int { return a.moment.Compare(b.moment) })
+	byMoment := func(a, b *version) int { return a.moment.Compare(b.moment) }
+	if slices.SortStableFunc(versions, byMoment); backdateNotes(versions) {
+		slices.SortStableFunc(versions, byMoment)
+	}
+}
+
+// backdateNotes gives the moment of its target to each import that only adds the staff's remarks to that, and reports whether there is any.
+// Its sender has said nothing new, so what they have written since stays their last word.
+func backdateNotes(versions []*version) (found bool) {
+	typed := func(v *version) string {
+		words, _, _ := strings.Cut(v.Text, report.RemarksFollow)
+		return words
+	}
+	for i, v := range versions {
+		if !v.HarmlessRemarks {
+			continue
+		}
+		isRestated := func(old *version) bool {
+			return old.Key == v.Corrects && typed(old) == typed(v) && old.Where == v.Where && old.Contact == v.Contact && old.Plight == v.Plight && old.Ticked == v.Ticked
+		}
+		if j := slices.IndexFunc(versions[:i], isRestated); j >= 0 {
+			v.moment, found = versions[j].moment, true
+		}
+	}
+	return found
 }
 
 // targetsFirst moves a message that its correction overtook to just before that, and finds the version that stands for each family.

@@ -223,6 +223,12 @@ func (d *draft) markOn(i int, before uint64) Mark {
 		return v.standingMark(as, before)
 	}
 	own := &Message{Marks: slices.DeleteFunc(slices.Clone(v.Marks), d.isAnothers)}
+	for _, mark := range own.Marks {
+		if mark.OnlyFiled && as == call.Apart && v.hasMoved(mark.As, as) {
+			mark.As = as
+			own.Note(mark)
+		}
+	}
 	for _, from := range []call.Role{call.Filed, call.Apart} {
 		if from == as || !v.hasMoved(from, as) {
 			continue

@@ -51,6 +51,8 @@ type sorter struct {
 	byRow   map[uint64]*draft
 	// doubt is the newest row without a call, or nil.
 	doubt *draft
+	// doubted has the last of those that a possible plea has begun, the newest first.
+	doubted []*draft
 	// uncalled are the words so far, while the sender has made no call.
 	uncalled []*version
 	// dying counts the rows that began with someone who may be dying. The first few are no flood's, however much else their sender writes.
@@ -159,7 +161,7 @@ func (s *sorter) take(v *version) {
 	case d == nil && says == call.Danger:
 		s.unmark(v, nil)
 		d, plain = s.begin(v, as), true
-		s.findKin(d)
+		d.findKin(s.households(v))
 	case d == nil && needsCall && len(v.Marks) == 0: // one that a commander has seen stays, with the decision
 		return
 	case d == nil:

@@ -38,11 +38,8 @@ func (in *inquiry) canAddNotes() bool { return in.Reporter != "" && in.noted.Rep
 // noteUndoesAllClear reports whether a row's sender has since said that it is over, and no note says otherwise.
 // A correction would make the plea their newest word again.
 func (s *sender) noteUndoesAllClear(in *inquiry) bool {
-	pleads := func(note string) bool {
-		_, words, _ := strings.Cut(note, ": ")
-		return sense(&report.Report{Text: words}).Call
-	}
-	return s.traces.cleared[senderAt{in.senderKey(), in.noted.to}] && !slices.ContainsFunc(strings.Split(in.notes(), "; "), pleads)
+	pleads := func(words string) bool { return sense(&report.Report{Text: words}).Call }
+	return s.traces.cleared[senderAt{in.senderKey(), in.noted.to}] && !slices.ContainsFunc(report.WordsOfRemarks(in.notes()), pleads)
 }
 
 // addNotes makes a saved row a correction of itself.
