@@ -1,63 +1,17 @@
 package rounds
 
 import (
-	"iter"
 	"maps"
-	"sync"
-	"sync/atomic"
 
-	"crest/internal/base/contain"
 	"crest/internal/step"
-	"crest/internal/step/guard"
 	"crest/internal/step/parallel"
 	"crest/internal/step/tally"
 )
 
-// A request's step computes in the background, so that however many run, the rounds never wait for one. Only
-// its questions come back to the goroutine of the rounds, and only those touch what the coordinator knows.
-
 // ask runs the step of a ranking on demand.
 func (a *attempt) ask() (*step.Result, error) {
-	var result *step.Result
-	var failure error
 	in, query := a.in, a.job.demand.query
-	next, stop := iter.Pull(func(put func(func() error) bool) {
-		failure = contain.Run(func() (err error) {
-			result, err = step.Ask(in, query, demandSource{a: a, put: put})
-			return err
-		})
-	})
-	var computing sync.Mutex
-	alone := func(work func()) { computing.Lock(); work(); computing.Unlock() }
-	defer a.c.config.Background(func() { alone(stop) })
-	for {
-		var question func() error
-		if !a.aside(func() { alone(func() { question, _ = next() }) }) {
-			return nil, errStopped
-		}
-		if question == nil {
-			return result, failure
-		}
-		if err := question(); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// aside runs work in the background once a core is spare. It reports false if the attempt stops first.
-func (a *attempt) aside(work func()) bool {
-	c, d := a.c, a.job.demand
-	if !a.await(c.hasSpareCore) {
-		return false
-	}
-	var done atomic.Bool
-	d.computing.Add(1)
-	c.config.Background(func() {
-		work()
-		d.computing.Add(-1)
-		done.Store(true)
-	})
-	return a.await(done.Load)
+	return a.inBackground(func(s backgroundSource) (*step.Result, error) { return step.Ask(in, query, demandSource{s}) })
 }
 
 // hasSpareCore reports whether another request may compute.
@@ -69,43 +23,8 @@ func (c *Coordinator) hasSpareCore() bool {
 	return busy == 0 || busy < c.config.Cores-1 && !c.preparesRanking()
 }
 
-// await pauses the step until ready. It reports false if the attempt stops first.
-func (a *attempt) await(ready func() bool) bool {
-	for !ready() {
-		if !a.pause(struct{}{}) {
-			return false
-		}
-	}
-	return true
-}
-
-// demandSource is an attempt as a source for the background. A ranking on demand asks none of the other questions of a step.Source.
-type demandSource struct {
-	step.Source
-
-	a *attempt
-	// put runs a question on the goroutine of the rounds, unless the attempt has stopped. Its error stops the attempt.
-	put func(question func() error) bool
-}
-
-func onRounds[T any](s demandSource, question func() (T, error)) (answer T, err error) {
-	err = errStopped
-	s.put(func() error { answer, err = question(); return err })
-	return answer, err
-}
-
-func (s demandSource) Load(at tally.Moment) (tally.Load, error) {
-	return onRounds(s, func() (tally.Load, error) { return s.a.Load(at) })
-}
-
-func (s demandSource) Guards(scheme *tally.Scheme, least uint64, limit int) ([]guard.Sum, error) {
-	return onRounds(s, func() ([]guard.Sum, error) { return s.a.Guards(scheme, least, limit) })
-}
-
-func (s demandSource) Earlier(scheme *tally.Scheme) (counts map[uint64]uint64) {
-	s.put(func() error { counts = s.a.Earlier(scheme); return nil })
-	return counts
-}
+// demandSource also counts in the background the votes that the hub holds, since many requests may run at once.
+type demandSource struct{ backgroundSource }
 
 func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	a := s.a
@@ -123,7 +42,7 @@ func (s demandSource) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 			}
 		})
 	}
-	return onRounds(s, func() ([][]tally.Drawn, error) { return a.Evidence(q) })
+	return s.backgroundSource.Evidence(q)
 }
 
 // foreseeSamples estimates from the uniform sample how many votes each producer will draw. Most have few of any one area.
@@ -152,7 +71,7 @@ func (s demandSource) Top(scheme *tally.Scheme, k int, f step.Forecast) (step.To
 			return func() { held.sums[scheme.Digest] = sums }
 		}
 	})
-	return onRounds(s, func() (step.Top, error) { return s.a.Top(scheme, k, f) })
+	return s.backgroundSource.Top(scheme, k, f)
 }
 
 // answerHeld does the work of a question under a scheme for the producers whose votes the hub holds. plan returns one

@@ -99,12 +99,21 @@ func (a *attempt) compute() (err error) {
 		a.result.State, err = learn(a.in, a)
 	case a.job.demand != nil:
 		a.result, err = a.ask()
-	case a.job.countsOnly:
-		a.result, err = a.c.computation.count(a.in, a)
 	default:
-		a.result, err = a.c.computation.rank(a.in, a)
+		a.result, err = a.rank()
 	}
 	return err
+}
+
+func (a *attempt) rank() (*step.Result, error) {
+	in, rank := a.in, a.c.computation.rank
+	if a.job.countsOnly {
+		rank = a.c.computation.count
+	}
+	if a.job == a.c.regular {
+		return rank(in, a)
+	}
+	return a.inBackground(func(s backgroundSource) (*step.Result, error) { return rank(in, s) })
 }
 
 // advance runs the step as far as the answers at hand allow.
@@ -195,7 +204,10 @@ func (a *attempt) gather(what string, has func(i int) bool, ask func(i int) *que
 		if a.dropped = a.laggards(waiting, posed); a.excuses() {
 			continue
 		}
-		if len(a.dropped) > 0 || !a.pause(struct{}{}) {
+		if len(a.dropped) > 0 {
+			return errStopped
+		}
+		if a.c.expect(a.peers, waiting, posed); !a.pause(struct{}{}) {
 			return errStopped
 		}
 	}

@@ -29,6 +29,8 @@ const (
 	refusedFor = 10 * time.Second
 	// reviseEvery spaces the revisions that cloudlets bring by returning one by one.
 	reviseEvery = 3 * time.Second
+	// A lone one waits longer: companyPerHundred for each hundred cloudlets of the fleet, up to companyAtMost.
+	companyPerHundred, companyAtMost = time.Second, 20 * time.Second
 	// Those that stragglers bring are stragglerGap further apart each time, so that a stream of them brings few.
 	stragglerGap = 150 * time.Millisecond
 	// Held-up reports wait for earlier producers for awaitedEpochs, and for at least awaitedAtLeast, or until those have been missing that long.
@@ -53,6 +55,7 @@ type backlog struct {
 	// if the next one is due at once.
 	owedTurn bool
 	way      rightOfWay
+	worker   worker
 	// calledAt is when each cloudlet last said Hello, and startedAt when the hub began to lead.
 	calledAt  map[*peer]time.Time
 	startedAt time.Time
@@ -60,6 +63,7 @@ type backlog struct {
 
 func (c *Coordinator) startBacklog() {
 	c.turnIn, c.calledAt, c.startedAt = c.settings.EpochOf(c.now), map[*peer]time.Time{}, c.now
+	c.worker.servedIn = c.turnIn
 	for _, epoch := range c.config.Ledger.Missed() {
 		c.enqueue(&job{epoch: epoch})
 	}
@@ -113,7 +117,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 	next := &job{epoch: j.epoch, openUntil: cmp.Or(j.openUntil, c.now.Add(recent)), script: j.script}
 	next.keptUntil = j.keptUntil // It may have gone ahead without a cloudlet that still waits for room.
 	if r.Revision > 1 {
-		next.pausedUntil, next.notBefore = c.now.Add(reviseEvery), c.now.Add(min(time.Duration(r.Revision-2)*stragglerGap, retryAfter))
+		next.revisedAt, next.notBefore = c.now, c.now.Add(min(time.Duration(r.Revision-2)*stragglerGap, retryAfter))
 	}
 	c.follow(next, r)
 	c.enqueue(next)
@@ -123,15 +127,30 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if c.gathers() {
 		return nil, nil
 	}
-	if c.advanceAsked(); c.lostTheLatest() || c.draftSpreads() {
+	if c.advanceAsked(); c.worker.running.Load() > 0 {
+		return nil, nil
+	}
+	c.worker.hasJob = false
+	proposal, err := c.advanceQueue()
+	c.followWorker(proposal != nil)
+	return proposal, err
+}
+
+// advanceQueue carries the jobs on in their turn, until one has a proposal or has given the worker something to do.
+func (c *Coordinator) advanceQueue() (*Proposal, error) {
+	if c.lostTheLatest() || c.draftSpreads() {
+		return nil, nil
+	}
+	if c.keepsBacklogOut() && c.racing(c.dearLead()) {
+		c.owedTurn = false
 		return nil, nil
 	}
 	// The queue rests around the cut. Revisions also wait for a ranking that is late, unless rankings
 	// take longer than epochs: then the links are never free, and the queue must move all the same.
-	rest := min(restFor, c.settings.Epoch()/4)
+	rest := min(restFor+c.commitTakes, c.settings.Epoch()/4)
 	yields := c.racing(rest) && !c.owedTurn && !c.racing(-publishBy-c.settings.Epoch())
-	if j, restsHalfTheTime := c.mostOutrun(), rest < restFor; yields && j != nil && restsHalfTheTime {
-		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
+	if j, restsHalfTheTime := c.mostOutrun(), c.settings.Epoch()/4 < restFor; yields && j != nil && restsHalfTheTime {
+		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil || c.worker.hasJob {
 			return proposal, err
 		}
 	}
@@ -146,11 +165,13 @@ func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 		if yields && j.revision > 0 {
 			continue
 		}
-		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil {
+		if proposal, err := c.advanceQueued(j); proposal != nil || err != nil || c.worker.hasJob {
 			return proposal, err
 		}
 	}
-	c.owedTurn = false
+	if c.owedTurn = false; c.running() == 0 {
+		c.worker.servedIn = c.regular.epoch
+	}
 	if len(c.crowdedOut) == 0 || c.running() > 0 || c.regular.epoch < c.turnIn+starvedEpochs {
 		return nil, nil
 	}
@@ -368,13 +389,27 @@ func (c *Coordinator) startWith(j *job) []*peer {
 		}
 		return nil
 	}
-	if !straggler && len(peers) < len(j.counted)+j.lacks && !c.reached(j.pausedUntil) {
+	if !straggler && len(peers) < len(j.counted)+j.lacks && c.awaitsCompany(j, peers) {
 		return nil
 	}
 	if j.epoch < c.state.Epoch {
 		return c.admit(j, peers)
 	}
 	return append([]*peer{}, peers...)
+}
+
+// awaitsCompany reports whether a revision waits for more cloudlets to return. It costs as much for one as for many, and the
+// more the larger the fleet is. The latest ranking waits after each revision, and a past one after the first return.
+func (c *Coordinator) awaitsCompany(j *job, peers []*peer) bool {
+	newcomers := slices.DeleteFunc(slices.Clone(peers), j.counts)
+	if j.revision == 0 || len(newcomers) == 0 {
+		return false
+	}
+	pause, since := min(time.Duration(len(c.peers)/100)*companyPerHundred/time.Duration(len(newcomers)), companyAtMost), j.revisedAt
+	if j.epoch < c.state.Epoch {
+		since = later(since, c.calledAt[slices.MinFunc(newcomers, func(a, b *peer) int { return c.calledAt[a].Compare(c.calledAt[b]) })])
+	}
+	return !c.reached(j.revisedAt.Add(reviseEvery)) || !c.reached(since.Add(pause))
 }
 
 // isStraggler reports whether a cloudlet has only just missed a first ranking, on a slow link or on its way to a new leader. It brings a revision of its own.

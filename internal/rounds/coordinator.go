@@ -112,9 +112,12 @@ type Coordinator struct {
 	backlog
 	keptVotes
 	hints
-	now, wake time.Time
-	// marksSavedAt is when marks were last saved without a step.
-	marksSavedAt time.Time
+	reviews
+	costs
+	markNews
+	// committing is the proposal that the hub is making durable, or nil.
+	committing *Proposal
+	now, wake  time.Time
 }
 
 // NewCoordinator returns a coordinator with no link open yet.
@@ -174,7 +177,7 @@ func (c *Coordinator) Receive(id string, data []byte, now time.Time) error {
 		}
 		return p.receiveFromLink(data, now)
 	})
-	if err != nil {
+	if c.noteMark(p); err != nil {
 		return c.drop(p, err)
 	}
 	return nil
@@ -205,20 +208,27 @@ func (c *Coordinator) greet(p *peer, data []byte, now time.Time) error {
 // message from a link that replaces it.
 func (c *Coordinator) Disconnected(id string) { c.byID[id].link = nil }
 
-// Advance carries the steps on. It returns a proposal if one has finished.
-func (c *Coordinator) Advance(now time.Time) (*Proposal, error) {
-	c.forgiveStall(now)
-	c.now, c.wake = now, time.Time{}
-	c.holdBackReturning()
-	if proposal, err := c.advanceRegular(); proposal != nil || err != nil {
-		return proposal, err
-	}
-	// Questions leave first, so that the backlog's computing and commits overlap their round trip.
-	if len(c.outbox.queue) > 0 {
-		c.wake = now
+// Advance carries the steps on. It returns a proposal if one has finished, and then does
+// nothing more until it is told what became of that. Messages can be received meanwhile.
+func (c *Coordinator) Advance(now time.Time) (proposal *Proposal, err error) {
+	if !c.startReview(now) {
 		return nil, nil
 	}
-	return c.advanceBacklog()
+	c.forgiveStall(now)
+	c.noteCommitted(now)
+	c.now, c.wake = now, time.Time{}
+	c.holdBackReturning()
+	switch proposal, err = c.advanceRegular(); {
+	case proposal != nil || err != nil:
+	case len(c.outbox.queue) > 0: // Questions leave first, so that the backlog's work overlaps their round trip.
+		c.again()
+	default:
+		proposal, err = c.advanceBacklog()
+	}
+	if c.committing = proposal; proposal != nil {
+		c.proposedAt = now
+	}
+	return proposal, err
 }
 
 // forgiveStall moves deadlines back by any time for which the hub itself was
@@ -249,15 +259,24 @@ func (c *Coordinator) eachQuestion(f func(*question)) {
 // Outbox returns the messages to send now.
 func (c *Coordinator) Outbox(now time.Time) []Message {
 	messages := append(c.outbox.flush(now), c.runStandIns(now)...)
-	c.eachQuestion(func(q *question) {
-		c.wakeAt(q.lagsAt)
-		c.wakeAt(q.deadline)
-	})
-	return slices.DeleteFunc(append(messages, c.parcels(now)...), func(m Message) bool { link := c.byID[m.To].link; return link != nil && link.inherits })
+	if c.reviewed {
+		if c.noteComputing(now.Sub(c.now)); c.committing != nil {
+			c.reviewed, c.proposedAt = false, now
+		} else {
+			messages = append(messages, c.parcels(now)...)
+			c.endReview()
+		}
+	}
+	return slices.DeleteFunc(messages, func(m Message) bool { link := c.byID[m.To].link; return link != nil && link.inherits })
 }
 
-// Wake returns when Advance must next be called, if nothing happens before.
-func (c *Coordinator) Wake() time.Time { return c.wake }
+// Wake returns when Advance must next be called, if nothing happens before. It is zero during a commit.
+func (c *Coordinator) Wake() time.Time {
+	if c.committing != nil {
+		return time.Time{}
+	}
+	return c.wake
+}
 
 func (c *Coordinator) wakeAt(t time.Time) {
 	if t.After(c.now) && (c.wake.IsZero() || t.Before(c.wake)) {

@@ -43,12 +43,13 @@ type parcel struct {
 }
 
 func (c *Coordinator) parcels(now time.Time) (messages []Message) {
-	if c.regular == nil {
+	if c.delivers = false; c.regular == nil {
 		return nil
 	}
 	racing := c.racing(c.settings.Lead() + notice)
 	for _, p := range c.peers {
 		for p.link != nil && !p.lost {
+			c.delivers = c.delivers || !p.link.keeps(c.vocabularies.target)
 			next := c.nextParcel(p, now, racing)
 			if next == nil {
 				break

@@ -6,11 +6,14 @@
 // messages and the time, and must, in this order:
 //
 //  1. pass on every message and change of link that is waiting;
-//  2. make any UnsavedMarks durable, and call MarksSaved;
-//  3. call Advance, make the proposal that it returns durable, call Committed,
-//     and repeat until there is none;
+//  2. start to make any UnsavedMarks durable, and call MarksSaved once they are;
+//  3. call Advance, start to make the proposal that it returns durable, after
+//     those marks, and call Committed, Stale or Refused once that has ended;
 //  4. send what Outbox returns, in order;
-//  5. sleep until Wake, the next message, or a change in the ledger.
+//  5. sleep until Wake, the next message, the end of a commit or of work in the
+//     background, or a change in the ledger.
+//
+// While a commit is under way, it must not call SetFleet or SetMarks.
 //
 // A cloudlet feeds a Responder. For each Task it must make the cut durable
 // before it answers, and send answers in the order that they were made. After a
@@ -23,6 +26,7 @@
 // whom it goes on without. peer.go and knowledge.go hold what each cloudlet has said, and
 // outbox.go what it is about to be asked. delivery.go sends new vocabularies in the background,
 // and loans.go lends earlier ones.
+// review.go spaces the looks at the whole fleet, background.go computes all steps but the regular ones, and costs.go keeps those out of its way.
 // latecomers.go asks a returning cloudlet what a ranking has asked the others, before its revision begins.
 // lesson.go keeps what a step has learnt when a cloudlet leaves, and outrun.go lets a revision end among short epochs.
 // A quiet cloudlet (quiet.go) sends its votes, and a stand-in within the Coordinator (standin.go) answers for it.

@@ -48,11 +48,14 @@ func (c *Coordinator) fail(j *job, cause error) {
 		}
 		c.config.Failed(j.epoch, setAside, cause)
 	}
-	c.wake = c.now
+	c.again()
 }
 
 // Refused tells the coordinator that the ledger will never take the proposal which Advance just returned.
-func (c *Coordinator) Refused(p *Proposal, cause error) { c.fail(p.job, cause) }
+func (c *Coordinator) Refused(p *Proposal, cause error) {
+	c.committing = nil
+	c.fail(p.job, cause)
+}
 
 // FailurePause is how long an epoch that was set aside waits for its next try.
 func FailurePause(s rules.Settings) time.Duration { return max(s.Epoch(), recent) }

@@ -35,7 +35,7 @@ func (c *Coordinator) Likely() (events []catalog.ID) {
 func (a *attempt) holdersOf(event catalog.ID, share func(i int) uint64) Holders {
 	holders := Holders{Event: event}
 	for _, i := range heaviest(len(a.peers), share) {
-		holders.Cloudlets = append(holders.Cloudlets, a.peers[i].ID)
+		holders.Cloudlets = append(holders.Cloudlets, a.in.Producers[i].ID)
 	}
 	return holders
 }

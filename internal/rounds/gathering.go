@@ -6,7 +6,7 @@ import "time"
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
 // while fewer than half are linked, and four times while none is. Once most are,
 // a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
-// The longer waits end gatherBy after an epoch's end, unless the hub started too late to keep that.
+// The longer waits end gatherBy after an epoch's end, if the hub has started by then, and has had gatherFor.
 // But no wait ends while many are awaited and calls keep coming, for up to gatherAtMost: the hub or its line is then only behind.
 const (
 	gatherFor    = 5 * time.Second
@@ -77,7 +77,7 @@ func (c *Coordinator) gather(epoch int64) {
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}
 	due := c.settings.End(epoch).Add(gatherBy)
-	if inTime := !g.from.Add(gatherFor).After(due); over || inTime && c.reached(due) {
+	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(gatherFor))) {
 		g.from = time.Time{}
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
 	for _, linked := range [][]string{nil, {"p0", "p1"}} {
-		for _, elected := range []time.Duration{28 * time.Second, 31 * time.Second, 33 * time.Second} {
+		for _, elected := range []time.Duration{28 * time.Second, 31 * time.Second, 33 * time.Second, 33500 * time.Millisecond} {
 			f := newIdleFleet(t, 5)
 			f.runUntil(27 * time.Second)
 			f.succeed(elected)

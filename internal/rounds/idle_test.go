@@ -29,6 +29,10 @@ type idleFleet struct {
 	votes map[string][]tally.Vote
 	// commitTakes is how long the ledger takes to save a ranking, and learnTakes a Learn.
 	commitTakes, learnTakes time.Duration
+	// commitsBeside, if set, is how long any step takes to save, while the fleet goes on.
+	commitsBeside time.Duration
+	// agenda holds what is to be done later, in the order of its asking.
+	agenda []appointment
 	// common holds the common parts of the messages to each cloudlet.
 	common map[string][]string
 	// steps follows published.
@@ -36,6 +40,15 @@ type idleFleet struct {
 	steps     []ranking.Step
 	// cutAt, if set, gives the votes their times.
 	cutAt func(id string, t time.Time) uint64
+}
+
+type appointment struct {
+	at time.Time
+	do func()
+}
+
+func (f *idleFleet) later(after time.Duration, do func()) {
+	f.agenda = append(f.agenda, appointment{f.clock.Add(after), do})
 }
 
 func newIdleFleet(t *testing.T, size int, changes ...func(*rules.Rules)) *idleFleet {
@@ -96,6 +109,13 @@ func (f *idleFleet) runUntil(elapsed time.Duration) {
 		for id, tasks := range f.tasks {
 			f.tasks[id] = slices.DeleteFunc(tasks, func(t *Task) bool { return f.answer(id, t) })
 		}
+		f.agenda = slices.DeleteFunc(f.agenda, func(a appointment) bool {
+			isDue := !a.at.After(f.clock)
+			if isDue {
+				a.do()
+			}
+			return isDue
+		})
 		for f.turn(); f.Wake().Equal(f.clock); {
 			f.turn()
 		}
@@ -111,16 +131,24 @@ func (f *idleFleet) turn() {
 		if f.must(err); p == nil {
 			break
 		}
-		f.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
-		if f.Committed(p); p.Step.Type == ranking.Rank {
-			f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
-			f.steps = append(f.steps, p.Step)
+		if f.commitsBeside > 0 {
+			f.later(f.commitsBeside, func() { f.commit(p) })
 		} else {
-			f.clock = f.clock.Add(f.learnTakes)
+			f.commit(p)
 		}
 	}
 	for _, m := range f.Outbox(f.clock) {
 		f.deliver(m)
+	}
+}
+
+func (f *idleFleet) commit(p *Proposal) {
+	f.ledger.Commit(&p.Step, p.State, &p.Ranking, p.Snapshot, p.Marks)
+	if f.Committed(p); p.Step.Type == ranking.Rank {
+		f.published, f.clock = append(f.published, p.Ranking), f.clock.Add(f.commitTakes)
+		f.steps = append(f.steps, p.Step)
+	} else {
+		f.clock = f.clock.Add(f.learnTakes)
 	}
 }
 

@@ -63,8 +63,8 @@ type job struct {
 	movesAwaitedSince, movesBy time.Time
 	// Until openUntil any cloudlet that returns brings a revision. One whose link has had no room keeps it open until keptUntil.
 	openUntil, keptUntil time.Time
-	// It does not start before notBefore, nor before pausedUntil if it must ask only some of those who are missing.
-	notBefore, pausedUntil time.Time
+	// It does not start before notBefore. revisedAt is zero unless this hub has made a revision that it follows.
+	notBefore, revisedAt time.Time
 }
 
 func (j *job) hear(p *peer, now time.Time) {

@@ -190,7 +190,7 @@ func (a *attempt) bearsWith(overdue []*peer) bool {
 func (a *attempt) flowing(overdue []*peer) bool {
 	const pause = 700 * time.Millisecond
 	if len(overdue) == len(a.peers) { // none has answered yet
-		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(publishBy))
+		return len(overdue) > few && !a.c.reached(a.c.settings.End(a.in.Epoch).Add(a.c.inTime()))
 	}
 	return a.awaitsQueues(overdue) || len(overdue) > max(few, len(a.peers)/20) && !a.c.reached(a.job.heard.Add(pause))
 }

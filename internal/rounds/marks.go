@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"sync/atomic"
 	"time"
 
 	"crest/internal/model/fork"
@@ -12,6 +13,22 @@ import (
 
 // saveStartsEvery spaces the saves that only note restarts, which a whole fleet can make together.
 const saveStartsEvery = 5 * time.Second
+
+// markNews says whether any mark may have news to save, and any of a loss. Messages come on all cores.
+type markNews struct {
+	hasNewMark, hasNewLoss atomic.Bool
+	// marksSavedAt is when marks were last saved without a step.
+	marksSavedAt time.Time
+}
+
+// noteMark follows whatever may have changed a peer's mark.
+func (n *markNews) noteMark(p *peer) {
+	if p.hasUnsavedMark() {
+		if n.hasNewMark.Store(true); p.showsNewLoss() {
+			n.hasNewLoss.Store(true)
+		}
+	}
+}
 
 // identity is the part of a mark that tells a log from its copies.
 type identity struct {
@@ -32,16 +49,22 @@ func (p *peer) maySaveMark() bool {
 	return p.mark != nil && (!p.lost || !p.markSaved || p.mark.YieldsToAcceptance())
 }
 
-// UnsavedMarks returns the marks that the hub must make durable before it calls Advance, or nil.
+func (p *peer) hasUnsavedMark() bool { return p.maySaveMark() && identityOf(p.mark) != p.saved }
+
+// UnsavedMarks returns the marks that the hub must make durable before the next proposal, or nil.
 func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
-	unsaved, showsLoss := map[string]ranking.Mark{}, false
-	for _, p := range c.peers {
-		if p.maySaveMark() && identityOf(p.mark) != p.saved {
-			unsaved[p.ID], showsLoss = *p.mark, showsLoss || p.showsNewLoss()
-		}
-	}
 	rankingIsNear := c.regular != nil && c.settings.End(c.regular.epoch).Sub(now) < restFor
-	if len(unsaved) == 0 || !showsLoss && (rankingIsNear || now.Sub(c.marksSavedAt) < saveStartsEvery) {
+	mayWait := rankingIsNear || now.Sub(c.marksSavedAt) < saveStartsEvery
+	if c.committing != nil || !c.hasNewLoss.Load() && (mayWait || !c.hasNewMark.Load()) {
+		return nil
+	}
+	c.hasNewMark.Store(false)
+	c.hasNewLoss.Store(false)
+	unsaved := map[string]ranking.Mark{}
+	for _, p := range c.where((*peer).hasUnsavedMark) {
+		unsaved[p.ID] = *p.mark
+	}
+	if len(unsaved) == 0 {
 		return nil
 	}
 	c.marksSavedAt = now
@@ -51,7 +74,9 @@ func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
 // MarksSaved tells the coordinator that these marks are in the ledger.
 func (c *Coordinator) MarksSaved(marks map[string]ranking.Mark) {
 	for id, mark := range marks {
-		c.byID[id].saved, c.byID[id].markSaved = identityOf(&mark), true
+		p := c.byID[id]
+		p.saved, p.markSaved = identityOf(&mark), mark.Forfeit == p.mark.Forfeit
+		c.noteMark(p)
 	}
 }
 
@@ -60,6 +85,7 @@ func (c *Coordinator) Cloned(id string) {
 	if p := c.byID[id]; p.mark != nil {
 		p.forfeit()
 		p.lost = true
+		c.noteMark(p)
 	}
 }
 

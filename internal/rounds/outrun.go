@@ -24,7 +24,7 @@ func (j *job) isOutrun() bool { return j.outrun >= outrunOften && j.attempt != n
 // grantWay follows a regular ranking. Two grants are starvedEpochs apart, so that the regular job can catch up.
 func (c *Coordinator) grantWay() {
 	until := earlier(c.now.Add(publishBy), c.settings.End(c.state.Epoch+1).Add(wayPastEnd))
-	if until.Sub(c.now) >= patience && c.state.Epoch >= c.way.after+starvedEpochs && c.mostOutrun() != nil {
+	if until.Sub(c.now) >= patience && !c.keepsBacklogOut() && c.state.Epoch >= c.way.after+starvedEpochs && c.mostOutrun() != nil {
 		c.way = rightOfWay{until, c.state.Epoch}
 	}
 }

@@ -47,16 +47,24 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	p.counting = newCounting(new(p.Step), p.Rules)
 	p.counting.setScheme(a.result.Scheme, p.Snapshot)
 	for i, producer := range p.Step.Producers {
-		mark := p.Marks[producer.ID]
-		if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); a.labels(i, p.counting) {
-			mark.LastStep, p.Step.Producers[i].Labels = p.Step.Index, a.labelsToKeep(i, p.counting)
+		labels := a.labels(i, p.counting)
+		if labels {
+			p.Step.Producers[i].Labels = a.labelsToKeep(i, p.counting)
 		}
-		mark.Gaps, mark.Former = fill(mark.Gaps, j.epoch, producer.Cuts), fillFormer(mark.Former, j.epoch, producer.Cuts)
-		p.Marks[producer.ID] = mark
+		p.Marks[producer.ID] = markAfter(p.Marks[producer.ID], &p.Step, producer, labels)
 	}
 	p.Ranking, p.Districts = a.result.Publish(&p.Step, a.in), a.result.Districts
 	p.Ranking.PublishedAt = c.now.UTC()
 	return p
+}
+
+// markAfter returns a producer's mark after a ranking, which may have labelled its reports.
+func markAfter(mark ranking.Mark, s *ranking.Step, producer ranking.StepProducer, labelled bool) ranking.Mark {
+	if mark.RemembersFrom = cmp.Or(producer.RemembersFrom, mark.RemembersFrom); labelled {
+		mark.LastStep = s.Index
+	}
+	mark.Gaps, mark.Former = fill(mark.Gaps, s.Epoch, producer.Cuts), fillFormer(mark.Former, s.Epoch, producer.Cuts)
+	return mark
 }
 
 func (c *Coordinator) record(j *job) ranking.Step {
@@ -134,12 +142,17 @@ func (a *attempt) holders() (all []Holders) {
 	return all
 }
 
-// Committed tells the coordinator that the proposal which Advance just returned
-// is in the ledger. One that is not committed is made again, or dropped.
+// Stale tells the coordinator that the ledger had moved on from the last proposal. That is made again, or dropped.
+func (c *Coordinator) Stale() {
+	c.committing = nil
+	c.again()
+}
+
+// Committed tells the coordinator that the last proposal is in the ledger.
 func (c *Coordinator) Committed(p *Proposal) {
 	j := p.job
-	c.steps, c.state = p.Step.Index, p.State
-	c.wake = c.now // no answer is taken in while the ledger is written, so that counts as a stall
+	c.steps, c.state, c.committing = p.Step.Index, p.State, nil
+	c.again() // No step goes on while the ledger is written, so that counts as a stall.
 	if j.second {
 		c.rankAgain()
 		return
@@ -152,10 +165,10 @@ func (c *Coordinator) Committed(p *Proposal) {
 		return
 	}
 	for _, producer := range p.Step.Producers {
-		c.byID[producer.ID].noteRecorded(producer.Censuses)
-	}
-	for id, mark := range p.Marks {
-		*c.byID[id].mark = mark
+		// The mark may have moved on during the commit.
+		peer := c.byID[producer.ID]
+		peer.noteRecorded(producer.Censuses)
+		*peer.mark = markAfter(*peer.mark, &p.Step, producer, p.Marks[producer.ID].LastStep == p.Step.Index)
 	}
 	c.MarksSaved(p.Marks)
 	c.endWaits(j)
@@ -179,6 +192,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers, c.queuedWords())
 		c.grantWay()
+		c.nextEpoch()
 	}
 	c.keepVotes(j.epoch, !p.Ranking.Complete)
 	c.storeVotes(j, !p.Ranking.Complete)

@@ -105,7 +105,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	if !c.reached(c.cutOf(j)) {
 		return c.learnAgain(j)
 	}
-	if !done || c.givesWay(j) || !j.learns && c.awaitsLaggard(j) {
+	if !done || c.givesWay(j) || !j.learns && c.awaitsLaggard(j) || c.letsRevisionEnd() {
 		return nil, nil
 	}
 	return c.propose(j), nil
@@ -129,7 +129,7 @@ func (c *Coordinator) cutOf(j *job) time.Time {
 // publishBy returns when a ranking stops taking in stragglers. A new leader's fleet has had less time, by as much as it began after the cut.
 func (c *Coordinator) publishBy(j *job) time.Time {
 	cut := c.cutOf(j)
-	return earlier(later(cut, c.startedAt).Add(publishBy), cut.Add(gatherBy))
+	return earlier(later(cut, c.startedAt).Add(c.inTime()), cut.Add(gatherBy))
 }
 
 // members returns the cloudlets of the regular job. Those that keep up join it until
@@ -182,7 +182,7 @@ func (c *Coordinator) musters(a *attempt) bool {
 // without may still answer in time. A recount takes back only its teachers.
 func (c *Coordinator) awaitsLaggard(j *job) bool {
 	resent := c.resentAt(j)
-	return !c.reached(c.cutOf(j).Add(publishBy)) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
+	return !c.reached(c.cutOf(j).Add(c.inTime())) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
 		q := p.asking(j.epoch, message.OfCut)
 		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(resent))
 	})

@@ -154,7 +154,7 @@ func (c *Coordinator) runStandIns(now time.Time) (messages []Message) {
 // serve does for a stand-in what cannot be done beside the others.
 func (c *Coordinator) serve(s *standIn, now time.Time) []Message {
 	p := s.peer
-	if s.err != nil {
+	if c.noteMark(p); s.err != nil {
 		c.wake = now
 		return []Message{{To: p.ID, Refusal: c.drop(p, s.err)}}
 	}

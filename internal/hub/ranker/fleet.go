@@ -2,9 +2,12 @@ package ranker
 
 import (
 	"log/slog"
+	"math"
 	"reflect"
+	"slices"
 
 	"crest/internal/hub/edge"
+	"crest/internal/model/rules"
 	"crest/internal/rounds"
 )
 
@@ -14,6 +17,30 @@ func (r *Ranker) roundsFleet() (fleet []rounds.Member) {
 		fleet = append(fleet, rounds.Member{ID: m.ID, Kbps: m.Kbps, Budget: m.BudgetBytes, Terminal: m.Terminal, Serves: m.Serves, LastServed: m.LastServed, Pace: pace})
 	}
 	return fleet
+}
+
+// ledgerView is what the rounds go by in the ledger, beside the fleet and their own steps.
+type ledgerView struct {
+	newestRules *rules.Rules
+	losses      int
+	returning   []string
+}
+
+// followLedger takes in the ledger's changes, and reports whether they concern the rounds. Most are calls and photos, which do not.
+func (r *Ranker) followLedger() bool {
+	was := r.seen
+	r.seen = ledgerView{r.ledger.RulesFor(math.MaxInt64), len(r.ledger.Losses()), r.ledger.Returning()}
+	if r.seen.losses != was.losses {
+		r.restartAccepted()
+	}
+	return r.followFleet() || r.seen.newestRules != was.newestRules || r.seen.losses != was.losses || !slices.Equal(r.seen.returning, was.returning)
+}
+
+// restartAccepted lets cloudlets whose loss an operator has accepted start afresh.
+func (r *Ranker) restartAccepted() {
+	for _, id := range r.coordinator.SetMarks(r.ledger.Marks()) {
+		r.hangUp(id)
+	}
 }
 
 // followFleet brings the rounds, the gallery and the links up to the ledger's fleet.

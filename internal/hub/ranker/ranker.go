@@ -1,11 +1,11 @@
 // Package ranker runs the rounds over the leader's links, and commits each step to the ledger.
-// Ranker is one goroutine, which alone touches the rounds.Coordinator. Asker brings it the requests for rankings on demand.
+// Ranker is one goroutine, which alone touches the rounds.Coordinator, and computes only the newest ranking. It waits neither for
+// the ledger, which commit.go writes, nor for any other step. Asker brings it the requests for rankings on demand.
 package ranker
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -27,8 +27,8 @@ import (
 )
 
 const (
-	// longestSleep lets the hub notice a wall clock that has stepped forward.
-	longestSleep = time.Second
+	// longestSleep bounds the drift between the fleet's clock and a timer.
+	longestSleep = 10 * time.Second
 	// restartPause lets calls flow between two starts of the rounds.
 	restartPause = 10 * time.Second
 	// mostBehind bounds how long a flood of packets can hold a ranking up.
@@ -57,9 +57,12 @@ type Ranker struct {
 	// So no cloudlet is late because the hub is.
 	heardAt time.Time
 	// worked is signalled when work in the background is done.
-	worked   chan struct{}
-	failures *Failures
-	stages   stages
+	worked    chan struct{}
+	failures  *Failures
+	stages    stages
+	committer *committer
+	// seen is what else the rounds go by in the ledger, as of their last turn.
+	seen ledgerView
 	// CutOff is true at a desk, which has no Canvasser.
 	CutOff    bool
 	Canvasser *inquiry.Canvasser
@@ -138,60 +141,82 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	defer r.coordinator.Close()
 	asks, stopAsks := asker.open()
 	defer stopAsks()
+	r.committer = startCommitter()
+	defer r.committer.stop()
 	r.followFleet()
-	for ctx.Err() == nil {
-		r.heardAt = r.heardThrough()
-		for range len(r.links.Events) {
-			r.handle(<-r.links.Events)
+	alarm := time.NewTimer(longestSleep)
+	defer alarm.Stop()
+	for hasNews, wakeAt := true, time.Now(); ctx.Err() == nil; {
+		if hasNews {
+			if err := r.turn(); err != nil {
+				return err
+			}
+			wakeAt = time.Now().Add(r.idleFor())
 		}
-		r.receive()
-		if err := r.saveMarks(); err != nil {
-			return err
+		alarm.Reset(time.Until(wakeAt))
+		ledgerNews := changed
+		if r.committer.pending > 0 { // The rounds must keep their fleet and marks meanwhile.
+			ledgerNews = nil
 		}
-		behind, err := r.advance()
-		if err != nil {
-			return err
-		}
-		r.send()
-		r.expectPhotos()
-
-		idle := longestSleep
-		if behind {
-			idle = 0
-		} else if wake := r.coordinator.Wake(); !wake.IsZero() {
-			idle = min(idle, wake.Sub(r.heardThrough()))
-		}
-		wakeAt := time.Now().Add(idle)
+		hasNews = true
 		select {
 		case <-ctx.Done():
+		case <-alarm.C:
+		case <-r.worked:
 		case event := <-r.links.Events:
 			r.handle(event)
-			sleep.For(ctx, min(r.gatherTime(), time.Until(wakeAt)))
-		case <-time.After(idle):
-		case <-r.worked:
 		case request := <-asks:
 			r.ask(request)
-		case <-changed:
+		case follow := <-r.committer.ended:
+			r.committer.pending--
+			if err := follow(); err != nil {
+				return err
+			}
+			if r.committer.pending == 0 {
+				r.restartAccepted()
+				r.followLedger()
+			}
+		case <-ledgerNews:
 			changed = r.ledger.Changed()
-			r.restartAccepted()
-			r.followFleet()
+			hasNews = r.followLedger()
 		}
 	}
 	return nil
 }
 
+// turn gives the rounds all that has arrived, and starts whatever they ask for.
+func (r *Ranker) turn() error {
+	r.heardAt = r.heardThrough()
+	for range len(r.links.Events) {
+		r.handle(<-r.links.Events)
+	}
+	if r.receive(); r.committer.pending == 0 {
+		if marks := r.coordinator.UnsavedMarks(r.clock.Now()); marks != nil {
+			r.saveMarks(marks)
+		}
+	}
+	proposal, err := r.coordinator.Advance(r.heardAt)
+	if err != nil {
+		return err
+	}
+	if proposal != nil {
+		r.publish(proposal)
+	}
+	r.send()
+	r.expectPhotos()
+	return nil
+}
+
+func (r *Ranker) idleFor() time.Duration {
+	if wake := r.coordinator.Wake(); !wake.IsZero() {
+		return min(wake.Sub(r.heardThrough()), longestSleep)
+	}
+	return longestSleep
+}
+
 // heardThrough returns the time before which all that has reached the hub is in the queue of events.
 func (r *Ranker) heardThrough() time.Time {
 	return r.clock.Now().Add(-min(r.links.Listener.Behind(), mostBehind))
-}
-
-// gatherTime is how long a message waits for others, since each turn of the rounds looks at the whole fleet. None waits while a ranking is due.
-func (r *Ranker) gatherTime() time.Duration {
-	const perCloudlet, longest = 40 * time.Microsecond, 40 * time.Millisecond
-	if latest := r.ledger.Latest(); latest == nil || latest.Epoch < r.runningEpoch()-1 {
-		return 0
-	}
-	return min(time.Duration(len(r.fleet))*perCloudlet, longest)
 }
 
 func (r *Ranker) handle(event edge.Event) {
@@ -242,73 +267,6 @@ func (r *Ranker) hangUp(id string) {
 	r.coordinator.Disconnected(id)
 }
 
-// restartAccepted lets cloudlets whose loss an operator has accepted start afresh.
-func (r *Ranker) restartAccepted() {
-	for _, id := range r.coordinator.SetMarks(r.ledger.Marks()) {
-		r.hangUp(id)
-	}
-}
-
-func (r *Ranker) saveMarks() error {
-	marks := r.coordinator.UnsavedMarks(r.clock.Now())
-	if marks == nil {
-		return nil
-	}
-	if err := r.ledger.SaveMarks(marks); err != nil {
-		return fmt.Errorf("cannot save what the cloudlets have said of their logs: %w", err)
-	}
-	r.coordinator.MarksSaved(marks)
-	return nil
-}
-
-// advance publishes the steps that have finished. On a slow disk there is always another, so it
-// breaks off to let the links be heard, and reports that it is behind. A ledger that cannot be
-// written stops the hub, which then starts again from what is on disk.
-func (r *Ranker) advance() (behind bool, err error) {
-	for began := time.Now(); time.Since(began) < longestSleep; {
-		p, err := r.coordinator.Advance(r.heardAt)
-		if p == nil {
-			return false, err
-		}
-		if r.stages.computed = r.clock.Now(); p.Step.Type == ranking.Rank {
-			p.Ranking.PublishedAt, p.Ranking.Districts = r.stages.computed.UTC(), p.Districts
-			r.announceProvisional(p)
-		}
-		found := r.Canvasser.Found()
-		err = r.ledger.Commit(ledger.Entry{Step: p.Step, Ranking: p.Ranking, Snapshot: p.Snapshot, State: p.State, Rules: p.Rules, Marks: p.Marks, Found: found})
-		if errors.Is(err, ledger.ErrStale) && (r.followFleet() || r.ledger.RulesFor(p.Step.Epoch) != p.Rules) {
-			continue // a ruling or an enrolment came in at the last moment
-		}
-		if _, refused := errors.AsType[*ledger.Refusal](err); refused {
-			r.coordinator.Refused(p, err)
-			continue
-		}
-		if err != nil {
-			return false, fmt.Errorf("cannot publish epoch %d: %w", p.Step.Epoch, err)
-		}
-		if p.Step.Type == ranking.Rank {
-			p.State = r.ledger.Sharing(p.State)
-		}
-		committed := r.clock.Now()
-		if r.coordinator.Committed(p); p.Step.Type == ranking.Learn {
-			r.stages.learnt = committed
-			slog.Log(context.Background(), learntLevel(p), "learnt", "epoch", p.Step.Epoch, "missing", len(p.Step.Missing), "ahead", p.Rules.Settings.End(p.Step.Epoch).Sub(r.clock.Now()), "effort", p.Effort)
-			continue
-		}
-		r.wantPhotos(p)
-		r.Canvasser.Taken(found)
-		r.Canvasser.Note(&p.Ranking, p.Snapshot)
-		what := "published"
-		if r.CutOff {
-			what = "ranked provisionally"
-		}
-		slog.Info(what, "epoch", p.Step.Epoch, "revision", p.Step.Revision, "events", len(p.Ranking.Events),
-			"missing", len(p.Ranking.Missing), "quiet", r.coordinator.Quiet(), "delay", p.Ranking.PublishedAt.Sub(p.Ranking.EndsAt).Round(time.Millisecond),
-			"effort", p.Effort, "stages_ms", r.stages.published(p.Ranking.EndsAt, committed))
-	}
-	return true, nil
-}
-
 func (r *Ranker) send() {
 	for _, m := range r.coordinator.Outbox(r.clock.Now()) {
 		if m.Refusal != nil {
@@ -323,12 +281,4 @@ func (r *Ranker) send() {
 			go conn.Close() // its end arrives as an event
 		}
 	}
-}
-
-// learntLevel has the log show where the time goes in a large fleet's long lead.
-func learntLevel(p *rounds.Proposal) slog.Level {
-	if p.Rules.Timing().FleetLead > 0 {
-		return slog.LevelInfo
-	}
-	return slog.LevelDebug
 }

@@ -1,0 +1,87 @@
+package rounds
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Steps are committed in one order, and each begins from the state of the one before. So a revision that commits while the next ranking is
+// being prepared makes that begin again. Where steps are cheap nobody notices. Where they are dear, in a large fleet or on a starved hub,
+// the backlog keeps out from the learning cut until the ranking. The rounds read no clock, and measure by the times that they are called at.
+
+const (
+	// Steps are dear once a piece of computing has taken dearFrom in this epoch or the last, unless epochs are under dearEpoch.
+	dearFrom, dearEpoch = 500 * time.Millisecond, 10 * time.Second
+	// After leastShareEpochs in which it has got nowhere, the backlog runs as if they were cheap, until it has made a step.
+	leastShareEpochs = 6
+	// A ranking that is ready lets a cheap revision end, if that began at most finishWithin ago.
+	finishWithin = 100 * time.Millisecond
+)
+
+// costs is what the hub's own work has lately taken.
+type costs struct {
+	// computing is the longest piece since the latest regular ranking, and in the epoch before.
+	computing [2]time.Duration
+	// commitTakes is the time of the last commit. The one since began at proposedAt, unless that is zero.
+	commitTakes time.Duration
+	proposedAt  time.Time
+}
+
+// worker computes the backlog's steps, one at a time, since each commit makes any other begin again.
+type worker struct {
+	// running counts its pieces of work that have yet to end. hasJob is true from the start of one until a turn of the backlog finds none.
+	running atomic.Int32
+	hasJob  bool
+	// busySince is zero unless it has had work ever since then.
+	busySince time.Time
+	// servedIn is the last regular epoch in which the backlog has made a step, or has had none under way.
+	servedIn int64
+}
+
+func (c *costs) noteComputing(took time.Duration) { c.computing[0] = max(c.computing[0], took) }
+
+func (c *costs) noteCommitted(now time.Time) {
+	if !c.proposedAt.IsZero() {
+		c.commitTakes, c.proposedAt = max(now.Sub(c.proposedAt), 0), time.Time{}
+	}
+}
+
+func (c *costs) nextEpoch() { c.computing = [2]time.Duration{0, c.computing[0]} }
+
+func (c *costs) longestComputing() time.Duration { return max(c.computing[0], c.computing[1]) }
+
+// keepsBacklogOut reports whether steps are dear, and the backlog has had its least share.
+func (c *Coordinator) keepsBacklogOut() bool {
+	return c.longestComputing() >= dearFrom && c.settings.Epoch() >= dearEpoch && c.state.Epoch < c.worker.servedIn+leastShareEpochs
+}
+
+// dearLead returns how long before an epoch's end the backlog then stops, so that its last step is in before Learn begins.
+func (c *Coordinator) dearLead() time.Duration {
+	return min(c.settings.Lead()+notice+c.longestComputing()+c.commitTakes, c.settings.Epoch()*2/3)
+}
+
+// followWorker ends a turn of the backlog.
+func (c *Coordinator) followWorker(madeStep bool) {
+	w := &c.worker
+	if !w.busySince.IsZero() {
+		c.noteComputing(c.now.Sub(w.busySince))
+	}
+	switch {
+	case madeStep || !w.hasJob:
+		w.busySince = time.Time{}
+	case w.busySince.IsZero():
+		w.busySince = c.now
+	}
+	if madeStep {
+		w.servedIn = c.regular.epoch
+	}
+}
+
+// letsRevisionEnd reports whether the regular job holds its commit back for that. With short epochs, it could else outrun every revision.
+func (c *Coordinator) letsRevisionEnd() bool {
+	since := c.worker.busySince
+	return !since.IsZero() && !c.keepsBacklogOut() && !c.reached(since.Add(finishWithin))
+}
+
+// inTime returns how long after a cut a ranking may wait for cloudlets, and still be committed in time.
+func (c *Coordinator) inTime() time.Duration { return max(publishBy-c.commitTakes, patience) }

@@ -1,0 +1,41 @@
+# The newest ranking first
+
+## The problem
+
+One goroutine ran every step, waited in each commit, and looked at the whole fleet for each message and each timer. Two runs showed what that cost.
+
+- **A region of 2,000 cloudlets and 300 districts,** in `crest-bench simulate --district-k 10 --struck 0.02`. On a busy machine, the hub had used 122 s before its first epoch was over. Nearly all of it went on looking: `laggards` 28 s, `followPaces` 19 s, `eachQuestion` 16 s and `catchUp` 13 s, by a profile of 86 CPU-s. Learn's lead is two minutes there, and each of 2,000 questions sets timers of its own.
+- **A starved hub,** with 0.3 of a core, 200 cloudlets and 20 s epochs, to which half of the fleet returned. Rankings came after 5.5, 10.5, 4.3, 33 and 24 s. Its log shows why: revisions committed between the learning cut and the ranking, each commit made the regular step begin again, and an outrun revision was even given the right of way over an overdue ranking.
+
+## Looking at the fleet
+
+| Option | |
+|---|---|
+| Keep every wait up to date by events, with a heap of deadlines | Not built. About twenty rules in `laggards.go` and `schedule.go` each ask something about all who are late, such as whether most share a line. Each would need an index of its own, kept right at every change of a link. |
+| Space the looks, as the ranker did by sleeping 40 ms after a message | That did not cover timers or the ledger's changes, and was off while a ranking was due, which is when messages come. |
+| **Space the looks in the coordinator, and look at once when an exchange is over** | Built. A message costs the same in any fleet. The number of looks depends only on the time, so their cost is linear in the fleet. The last answer is noticed by popping answered questions off a list. |
+
+Looks are a millisecond apart for each hundred cloudlets around a cut, and up to a second otherwise. That is also the most by which the decision to go on without a cloudlet can come later. Fleets under a hundred run as before.
+
+By itself, in the same simulation: 122 s for less than one epoch became 6 to 11 s for each epoch with its revisions, of which the rounds are about 1.5 s and the steps the rest.
+
+An idle leader looked once a second, and at each call or photo that the ledger took. It now wakes for the next cut, and at least every 10 s, without a look unless something concerns it.
+
+## Commits and revisions beside the rounds
+
+A committer writes to the ledger, and the rounds take in messages meanwhile. No job goes on during a commit, since each step begins from the state of the one before. Pipelining was considered and dropped: a question would tell a cloudlet of a ranking that might never be committed.
+`Committed` used to put the proposal's marks in place of the hub's. That would now have undone whatever came during the commit, such as a clone, so it applies only the step's own change.
+
+Revisions and late epochs compute in the background, as rankings on demand did, with one worker. More would be wasted: each commit makes every other step begin again. The regular steps stay on the goroutine of the rounds, since nothing there is more urgent.
+
+**Moving the work was not enough.** A revision that commits during the lead still throws the regular step's work away, on whichever goroutine it was computed. So where a piece of computing has lately taken half a second, the backlog keeps out from just before the learning cut until the ranking, and gets no right of way.
+After six epochs without a step it gets its old rights back for one, so that every report still counts. Epochs under 10 s keep the old rules, since they leave no gap to work in.
+
+## Revisions for one cloudlet each
+
+A revision costs as much for one returning cloudlet as for a hundred. In a large fleet it now waits for company: a second for each hundred of the fleet, divided by those who wait, and at most 20 s. The first revision, a straggler of the first 8 s and the one that completes a ranking do not wait.
+Ten cloudlets of 1,000 that return 3 s apart brought ten revisions, and now bring at most six.
+
+## Far hubs
+
+A fleet that has just gone silent is waited for until 4 s after the cut. With hubs 600 ms apart the commit took 1.2 s more, and the ranking missed its 5 s. The time of the last commit is now taken off that wait, down to 2.5 s.
