@@ -39,3 +39,5 @@ Ten cloudlets of 1,000 that return 3 s apart brought ten revisions, and now brin
 ## Far hubs
 
 A fleet that has just gone silent is waited for until 4 s after the cut. With hubs 600 ms apart the commit took 1.2 s more, and the ranking missed its 5 s. The time of the last commit is now taken off that wait, down to 2.5 s.
+
+A new leader's wait for absent cloudlets had a deadline only if it began within 3 s of the cut. Far hubs are elected just after that, and seeds 8 and 1211 then ranked after 13.7 and 10.4 s. It now ends 7 s after the cut, unless calls are still streaming in.

@@ -6,13 +6,15 @@ import "time"
 // publish a ranking without anybody in it. It waits for gatherFor, twice that
 // while fewer than half are linked, and four times while none is. Once most are,
 // a pause in their calls ends the wait: gatherPause at first, and the shorter the fewer are left.
-// The longer waits end gatherBy after an epoch's end, if the hub has started by then, and has had gatherFor.
+// The longer waits end waitBy after an epoch's end, which leaves time for two exchanges and a commit, or once a hub that started before then has had waitAtLeast.
 // But no wait ends while many are awaited and calls keep coming, for up to gatherAtMost: the hub or its line is then only behind.
 const (
 	gatherFor    = 5 * time.Second
 	gatherPause  = 1500 * time.Millisecond
 	gatherBy     = 8 * time.Second
 	gatherAtMost = time.Minute
+
+	waitBy, waitAtLeast = 7 * time.Second, 3500 * time.Millisecond
 )
 
 type gathering struct {
@@ -76,8 +78,8 @@ func (c *Coordinator) gather(epoch int64) {
 	default:
 		over = awaited == 0 && (lacked == 0 || !mostLacked) || c.reached(g.from.Add(gatherFor)) || c.reached(g.linkedAt.Add(pause))
 	}
-	due := c.settings.End(epoch).Add(gatherBy)
-	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(gatherFor))) {
+	due := c.settings.End(epoch).Add(waitBy)
+	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(waitAtLeast))) {
 		g.from = time.Time{}
 	}
 }
