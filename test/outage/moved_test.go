@@ -55,7 +55,15 @@ func TestMovingARetiredCloudletsReportsReopensNoEvent(t *testing.T) {
 
 func TestEarlierReportersReopenNoEventFromACarrier(t *testing.T) {
 	r := start(t, plan{window: "4"})
-	id, reporters := r.closeChapel("resolve")
+	reporters := r.tell(far, chapel, 8)
+	r.tell(near, depot, 10)
+	id := r.ranked(chapel)[0]
+	// Earlier reporters are those of the ruling's window, and the wait for a ranking can outlast so short a one.
+	for _, reporter := range reporters {
+		r.send(far, chapel, reporter, false)
+	}
+	r.rule("resolve", id)
+	r.wantClosed()
 	closedIn := r.settled().Epoch
 	r.await("the closed reports have faded", func(p published) bool { return p.Epoch > closedIn+4 })
 	home := r.layout.Cloudlets[far].ID
