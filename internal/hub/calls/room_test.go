@@ -2,6 +2,7 @@ package calls
 
 import (
 	"errors"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,4 +64,24 @@ func TestAFullDiskIsNotTakenForDamageOfTheIndex(t *testing.T) {
 	if _, err := openStoreOn(fillable(&full), dir); !errors.Is(err, errStuck) {
 		t.Errorf("the index would be deleted for %v", err)
 	}
+}
+
+func TestAStoreThatCannotWriteItsTablesDoesNotSpin(t *testing.T) {
+	var tries atomic.Int64
+	db := check(openStoreOn(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+			tries.Add(1)
+			return syscall.EIO
+		}
+		return nil
+	})), "index"))
+	must(update(db, func(x index) { x.put(key(headTable), []byte("any")) }))
+	began := time.Now()
+	for check(db.AsyncFlush()); tries.Load() < 5; {
+		time.Sleep(time.Millisecond)
+	}
+	if took := time.Since(began); took < 3*roomCheck {
+		t.Error("it has tried five times in", took)
+	}
+	_ = db.Close() // It has failed.
 }

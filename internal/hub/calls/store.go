@@ -70,6 +70,7 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	health, fail := context.WithCancelCause(context.Background())
 	failUnlessFull := func(err error) {
 		if !disk.waitsOut(err) {
+			disk.hasFailed.Store(true)
 			fail(err)
 		}
 	}
