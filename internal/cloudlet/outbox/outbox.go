@@ -181,6 +181,9 @@ func (b *Box) Hear(q homeward.Question) error {
 	}
 	for _, w := range q.Heard {
 		records = append(records, record{Watch: &w})
+		if !slices.Contains(b.watched, w.Cloudlet) { // The hubs may have had more than one question holds.
+			b.watched = append(slices.Clip(b.watched), w.Cloudlet)
+		}
 	}
 	return b.write(records)
 }

@@ -180,3 +180,16 @@ func TestAfterARestoreAllThatWasHomeGoesAgainAndSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteAsksAgainForAsLongAsItHearsDecisions(t *testing.T) {
+	box, err := Open(t.TempDir())
+	heard := homeward.Question{Decisions: []call.Decision{decision(1, 1)}, Heard: []homeward.Watch{{Cloudlet: "p0", Runs: [][2]uint64{{9, 9}}}}}
+	for n, q := range []homeward.Question{heard, {}} {
+		if err = errors.Join(err, box.Hear(q)); err != nil {
+			t.Fatal(err)
+		}
+		if next, _ := box.news(1000); len(next.Watched) != 1-n {
+			t.Errorf("after %+v it asks about %+v", q, next.Watched)
+		}
+	}
+}
