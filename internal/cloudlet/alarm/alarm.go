@@ -34,9 +34,10 @@ const (
 	quietBefore    = 1500 * time.Millisecond
 	quietAfter     = 800 * time.Millisecond
 	quietBatchTime = 40 * time.Millisecond
-	// An epoch has at least leastSlots slots, of at most longestSlot. With one lost packet, a slot's calls still take under 5 s on average.
-	longestSlot = 3500 * time.Millisecond
-	leastSlots  = 8
+	// An epoch has slotsPerEpoch slots of at most longestSlot, but a short one has from leastSlots on that are no shorter than shortSlot.
+	// With two lost packets, a slot's calls still take under 30 s.
+	slotsPerEpoch, leastSlots = 20, 8
+	shortSlot, longestSlot    = 3500 * time.Millisecond, 15 * time.Second
 	// Long runs get one part in longRunShare of the budget, so that a flood leaves room for the next lone call.
 	longRunShare = 12
 	// Late in a daily cap they get that part of the cap, lowDayBurst at a time, and a call of over shortCallBytes counts among them.
@@ -79,8 +80,10 @@ type Alarm struct {
 	Near bool
 
 	// reports are the log, or else held.
-	reports    source
-	held       *heldReports
+	reports source
+	held    *heldReports
+	// clock is the log's.
+	clock      func() (time.Time, bool)
 	batchBytes int
 	longRuns   *rate.Limiter
 	reading    atomic.Pointer[tally.Reader]
@@ -101,6 +104,8 @@ type Alarm struct {
 	readsOnlyInOrder bool
 	// unsent is the count that Watch keeps.
 	unsent atomic.Int64
+	// stirred wakes Watch.
+	stirred chan struct{}
 
 	// scanning is held by the one session that reads the log, and guards the rest.
 	scanning sync.Mutex
@@ -155,7 +160,7 @@ type session struct {
 
 // New returns the alarm of a log.
 func New(o Options) *Alarm {
-	a, longRuns := &Alarm{Options: o, reports: o.Log}, int(o.Uplink.BudgetBytes/longRunShare)
+	a, longRuns := &Alarm{Options: o, reports: o.Log, clock: o.Log.Now, stirred: make(chan struct{}, 1)}, int(o.Uplink.BudgetBytes/longRunShare)
 	a.batchBytes = min(int(o.Uplink.Kbps*1000/8*batchTime.Seconds()), int(o.Uplink.BudgetBytes/batchShare), maxBatch)
 	a.longRuns = rate.NewLimiter(rate.Limit(float64(longRuns)/o.Rules().Settings.Epoch().Seconds()), longRuns)
 	a.callers.byKey, a.visitors.byKey, a.visitors.early = map[uint64]called{}, map[uint64]span{}, map[uint64]time.Time{}
@@ -185,7 +190,7 @@ func (a *Alarm) Waiting() int {
 	defer s.mu.Unlock()
 	calls, since := s.queue.waiting(now)
 	sent, sentAt := s.onTheirWay()
-	lingersOn := now.Sub(since) >= overdueAfter+lingerIn(a.Rules().Settings.Epoch())
+	lingersOn := now.Sub(since) >= overdueAfter+slotOf(a.Rules().Settings.Epoch())
 	blocked := s.due && now.Sub(s.dueAt) >= overdueAfter && now.Sub(since) >= overdueAfter
 	if undelivered := sent > 0 && now.Sub(sentAt) >= overdueAfter; !lingersOn && !blocked && !undelivered {
 		return 0
@@ -197,7 +202,7 @@ func (a *Alarm) Waiting() int {
 func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func() int64) *session {
 	has := func(m call.Mark) bool { return shortMark(m.Seq, m.Hash) == a.mark(m.Seq) }
 	s := &session{cursor: cursor, found: make(chan struct{}, 1), again: make(chan struct{}, 1), queued: seqSet{}, ahead: map[uint64]*item{}, queue: newQueue(a.Producer, a.Rules().Settings.Epoch())}
-	if s.flow = newFlow(a.batchBytes, delivered); a.held != nil {
+	if s.flow = newFlow(a.batchBytes, a.Uplink, delivered); a.held != nil {
 		s.ofLog, s.queue.inOrder = new(*cursor), true
 		cursor.OldThrough = min(cursor.OldThrough, a.held.logged)
 	}
@@ -222,6 +227,8 @@ func (a *Alarm) begin(ctx context.Context, cursor *call.Cursor, delivered func()
 	s.offers = a.beginNaming(s.scanned)
 	ctx, s.stop = context.WithCancel(ctx)
 	s.ended = ctx.Err
+	context.AfterFunc(ctx, func() { signal(a.stirred) })
+	defer signal(a.stirred)
 	if old := a.session.Swap(s); old != nil {
 		old.stop()
 	}
@@ -241,23 +248,23 @@ func (a *Alarm) mark(seq uint64) call.Mark {
 
 func shortMark(seq, hash uint64) call.Mark { return call.Mark{Seq: seq, Hash: uint64(uint32(hash))} }
 
-// batchSize counts bytes before compression.
+// batchSize counts bytes as packedSize does.
 type batchSize struct{ room, all, longRuns int }
 
 // nextBatch has messages of some gravity, and graver ones. It returns nil if there is nothing to tell yet. It needs the session's lock.
-func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, now time.Time) (_ *call.Batch, size batchSize, _ error) {
+func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, room int, now time.Time) (_ *call.Batch, size batchSize, _ error) {
 	a.paceLongRuns(now)
 	b := &call.Batch{Parted: s.parted}
-	size.room = a.batchBytes
+	size.room = room
 	quiet, _ := a.timing()
 	if quiet {
 		size.room = min(size.room, int(a.Uplink.Kbps*1000/8*quietBatchTime.Seconds())+1)
 	}
 	// Long runs fill a batch and pay for it afterwards. One call at a time would spend most of their share on headers.
 	longRunsMayGo := !quiet && a.longRuns.TokensAt(now) > batchOverhead
-	for size.all < size.room {
+	for longRunBytes := 0; size.all < size.room; {
 		last := lastTurnOf(least)
-		if !longRunsMayGo || size.longRuns >= a.longRuns.Burst() {
+		if !longRunsMayGo || longRunBytes >= a.longRuns.Burst() {
 			last = min(last, chatTurn)
 		}
 		it, longRun := s.queue.take(last)
@@ -269,9 +276,9 @@ func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, now time.Tim
 			return nil, size, err // the hub begins again from its cursor
 		}
 		b.Calls, b.Done = append(b.Calls, c), append(b.Done, seqs...)
-		cost := c.Bytes() + min(c.More, maxDone)
+		cost := packedSize(&c)
 		if size.all += cost; longRun {
-			size.longRuns += cost
+			size.longRuns, longRunBytes = size.longRuns+cost, longRunBytes+c.Bytes()
 		}
 	}
 	through := s.scanned
@@ -301,16 +308,26 @@ func (a *Alarm) nextBatch(s *session, r reader, least call.Gravity, now time.Tim
 	return b, size, nil
 }
 
-// timing says whether a cut is near, and when the next slot begins. The whole fleet has the same
-// slots, so that the hubs commit its batches together, and one begins as the quiet around a cut ends.
+// packedSize is somewhat more than a message usually adds to a frame. Random text takes twice that.
+func packedSize(c *call.Call) int {
+	const fixed, perSender = 20, 7
+	return fixed + (len(c.Text)+len(c.Place)+len(c.Contact)+len(c.Reporter))/2 + perSender*len(c.Senders) + min(c.More, maxDone) + len(c.Named) + len(c.Nameless)
+}
+
+func slotOf(epoch time.Duration) time.Duration {
+	slotsOf := func(longest time.Duration) time.Duration { return (epoch + longest - 1) / longest }
+	return epoch / max(min(slotsOf(shortSlot), slotsPerEpoch), slotsOf(longestSlot), leastSlots)
+}
+
+// timing says whether a cut is near, and when the next slot begins. The whole fleet has the same slots, so that the hubs
+// commit its batches together. One begins half a slot after a cut, when the ranking is out.
 func (a *Alarm) timing() (quiet bool, slotLeft time.Duration) {
-	now, known := a.Log.Now()
+	now, known := a.clock()
 	settings := a.Rules().Settings
 	epoch, left := settings.Epoch(), settings.End(settings.EpochOf(now)).Sub(now)
-	before, after := min(quietBefore, epoch/5), min(quietAfter, epoch/5)
-	slot := epoch / max((epoch+longestSlot-1)/longestSlot, leastSlots)
+	before, after, slot := min(quietBefore, epoch/5), min(quietAfter, epoch/5), slotOf(epoch)
 	// The millisecond keeps a batch that wakes for a slot from falling just short of it.
-	return known && (left < before || epoch-left < after), (left+after)%slot + time.Millisecond
+	return known && (left < before || epoch-left < after), (left+max(after, slot/2))%slot + time.Millisecond
 }
 
 // callOf returns an item as it travels, and the seqs that it stands for.

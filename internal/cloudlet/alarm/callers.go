@@ -372,7 +372,7 @@ func (a *Alarm) wordsOfVisitors(list []call.Caller) (early []uint64, _ error) {
 
 // now is the hubs' time if it is known, and else the machine's.
 func (a *Alarm) now() time.Time {
-	if now, known := a.Log.Now(); known {
+	if now, known := a.clock(); known {
 		return now
 	}
 	return time.Now()

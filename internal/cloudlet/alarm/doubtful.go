@@ -104,10 +104,10 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 	// The hubs fetch a correction by its sender, if it has one. A held report cannot be looked up later, and the hubs know an upgraded one by its words.
 	wanted = wanted || replaced.doubtful && stub.Sender == 0 && stub.Corrects == 0
 	if origin := got.Report.Origin.ID; wanted || a.Near || a.held != nil || origin.Upgraded() || origin.IsZero() {
-		return a.queueDoubt(s, r, got, replaced.key, nextSlot)
+		return a.queueDoubt(s, r, got, replaced.key, true)
 	}
 	if !a.dayIsLow() && s.share.admits(got, doubtedElsewhere, r.Rules.Settings.Epoch()) {
-		return a.queueDoubt(s, r, got, replaced.key, withinLinger)
+		return a.queueDoubt(s, r, got, replaced.key, false)
 	}
 	s.addStub(got.Seq, stub)
 	return nil
@@ -115,7 +115,7 @@ func (a *Alarm) considerDoubt(s *session, r reader, got *reading) error {
 
 // queueDoubt queues a message behind every call. What its sender wrote just before it follows, since that may be the address.
 // It is never folded, because the hubs await it by its key.
-func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64, h haste) (err error) {
+func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64, isAwaited bool) (err error) {
 	var leadIn []uint64
 	if got.pleaChance() > 0 && call.SenderKey(got.Report.Reporter) != 0 {
 		leadIn, err = a.leadIn(r, got)
@@ -129,8 +129,8 @@ func (a *Alarm) queueDoubt(s *session, r reader, got *reading, corrects uint64, 
 	if isNew {
 		s.queue.turns[it.turn] = append(s.queue.turns[it.turn], it)
 	}
-	if isNew && h > withinLinger {
-		s.expect(h, it.due)
+	if isNew && isAwaited {
+		s.expect(atOnce, it.due)
 	}
 	if isNew && got.Seq > s.told {
 		s.queue.await(got.Seq)
@@ -182,6 +182,7 @@ func (s *session) addStub(seq uint64, stub call.Stub) {
 		s.stubsSince = time.Now()
 	}
 	s.stubs = slices.Insert(s.stubs, s.firstStubAfter(seq), queuedStub{stub, seq})
+	signal(s.found)
 }
 
 func (d *doubtful) firstStubAfter(seq uint64) int {

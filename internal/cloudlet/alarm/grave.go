@@ -97,15 +97,18 @@ func lastTurnOf(g call.Gravity) int {
 	return int(g)
 }
 
-// admitted returns the least grave kind of message for which the link has room now, or false if it has none for any.
+// admitted returns the least grave kind of message for which the link has room now, and how large a batch may be. That is 0 if it has none for any.
 // It needs the session's lock.
-func (a *Alarm) admitted(s *session, now time.Time) (call.Gravity, bool) {
+func (a *Alarm) admitted(s *session, now time.Time) (_ call.Gravity, room int) {
 	for g := call.Ordinary; g >= call.Dying; g-- {
-		if !s.isFull(g, now) && a.budgetAdmits(s, g, now) {
-			return g, true
+		if s.isFull(g, now) {
+			continue
+		}
+		if room := a.budgetAdmits(s, g, now); room > 0 {
+			return g, room
 		}
 	}
-	return 0, false
+	return 0, 0
 }
 
 func (a *Alarm) reserve() int { return int(min(a.Uplink.BudgetBytes/reserveShare, largestReserve)) }
@@ -122,19 +125,22 @@ func (a *Alarm) Yielding(answer dispatch.Handler) dispatch.Handler {
 	}
 }
 
-// budgetAdmits reports whether a batch of some gravity would leave the reserves of the graver ones.
-// If the ranking leaves too little for that, one batch goes in each window of the budget all the same.
-func (a *Alarm) budgetAdmits(s *session, g call.Gravity, now time.Time) bool {
+// budgetAdmits returns the size of a batch of some gravity that would leave the reserves of the graver ones, or 0 if that is not worth a packet.
+// If the ranking leaves too little, half a batch goes in each window of the budget all the same.
+func (a *Alarm) budgetAdmits(s *session, g call.Gravity, now time.Time) int {
 	if a.Room == nil || g == call.Dying {
-		return true
+		return a.batchBytes
 	}
-	batch := batchOverhead + min(s.queue.waitingAs(g)*usualCallBytes, a.batchBytes/2)
-	if wanted := int(g)*a.reserve() + s.onLink() + batch; a.Room(wanted) >= wanted {
+	taken, least := int(g)*a.reserve()+s.onLink(now)+batchOverhead, min(s.queue.waitingAs(g)*usualCallBytes, a.batchBytes/2)
+	if room := a.Room(taken+least) - taken; room >= least {
 		s.heldSince[g] = time.Time{}
-		return true
+		return min(max(room, 1), a.batchBytes)
 	}
 	if s.heldSince[g].IsZero() {
 		s.heldSince[g] = now
 	}
-	return now.Sub(s.heldSince[g]) > budget.Window(a.Rules().Settings.Epoch())
+	if now.Sub(s.heldSince[g]) > budget.Window(a.Rules().Settings.Epoch()) {
+		return a.batchBytes / 2
+	}
+	return 0
 }

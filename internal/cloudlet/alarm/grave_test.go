@@ -180,7 +180,7 @@ func TestAGraveCallFindsRoomInABudgetThatABacklogFills(t *testing.T) {
 	for name, grave := range map[string]report.Report{"a tick behind calls": {Text: trapped, Danger: true}, "someone dying behind ticks": {Text: dyingBaby}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const backlog = 1000
+				const backlog = 2000
 				b := newBench(t)
 				b.Uplink.BudgetBytes, b.Rules().Settings.EpochMs = 12_000, 300_000
 				b.restart()
@@ -221,22 +221,27 @@ func (l slowLog) Scan(after, through uint64, fn func(store.Saved) error) error {
 }
 
 func TestAGraveCallDoesNotWaitForTheLogBeforeItToBeRead(t *testing.T) {
-	for _, watched := range []bool{false, true} {
+	for _, c := range []struct{ watched, restarted bool }{{false, false}, {true, false}, {true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBench(t)
 			b.alarm.reports = slowLog{b.Log}
 			chatter := slices.Repeat([]report.Report{{Text: "good morning"}}, 1500)
 			b.save(chatter...)
 			b.save(says("mother", "we are upstairs", ""), says("mother", dyingBaby, ""))
-			if watched { // while the link was cut
+			if c.watched { // while the link was cut
 				b.save(chatter...)
 				ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 				b.alarm.Watch(ctx)
 				stop()
 			}
+			if c.restarted {
+				b.restart()
+				b.alarm.reports = slowLog{b.Log}
+				go b.alarm.Watch(t.Context())
+			}
 			link := b.stream(1 << 20)
 			if time.Sleep(3 * time.Second); link.arrival("mother").IsZero() {
-				t.Error("her call waits; the log was watched:", watched)
+				t.Errorf("%+v: her call waits", c)
 			}
 			first := link.arrival("mother")
 			if time.Sleep(time.Minute); link.arrival("mother").Equal(first) {

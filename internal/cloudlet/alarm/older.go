@@ -75,5 +75,5 @@ func (s *session) queueLast(it *item) {
 		it.turn = lastTurn
 	}
 	s.queue.turns[it.turn] = append(s.queue.turns[it.turn], it)
-	s.haste = max(s.haste, nextSlot)
+	signal(s.found)
 }

@@ -324,8 +324,8 @@ func (q *queue) release(it *item) {
 	}
 }
 
-// ripen lets the folds that are due join the line, and reports whether there were any.
-func (q *queue) ripen(now time.Time) bool {
+// ripen lets the folds that are due join the line.
+func (q *queue) ripen(now time.Time) {
 	var due []*item
 	for _, it := range q.folds {
 		if !now.Before(it.due) && len(q.turns[it.turn]) == 0 { // it goes on gathering while the link is full
@@ -336,7 +336,6 @@ func (q *queue) ripen(now time.Time) bool {
 	for _, it := range due {
 		q.release(it)
 	}
-	return len(due) > 0
 }
 
 // take removes the next call, of those up to a turn. It returns nil if there is none.

@@ -61,6 +61,7 @@ func (a *Alarm) scan(ctx context.Context, s *session, from uint64) {
 		s.scanned = from
 		s.mu.Unlock()
 		signal(s.found)
+		signal(a.stirred)
 		if err != nil && ctx.Err() == nil {
 			slog.Error("cannot look for calls", "after", from, "error", err)
 			sleep.For(ctx, retryPause)
@@ -155,6 +156,11 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 		w, err = &word{}, nil // it gets a row of its own, and does not wait for the report that it corrects
 	}
 	if w == nil {
+		if mayHelpToFind(got) {
+			s.mu.Lock()
+			s.offers.prompt = max(s.offers.prompt, got.Seq)
+			s.mu.Unlock()
+		}
 		return errors.Join(err, a.considerDoubt(s, r, got))
 	}
 	c, notBefore, earlier := r.callWith(got, w), 0, a.wordsBefore(r, got, w)
@@ -172,10 +178,18 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
-		s.expect(r.hasteOf(got, &c), time.Now())
+		s.expect(max(hasteOf(&c), s.hasteOfFound(&c)), time.Now())
 	}
 	s.queueEarlier(c.Seq, it, earlier)
 	return nil
+}
+
+// hasteOfFound hurries a place or a contact that has already waited for the hub's word of its sender. It needs the session's lock.
+func (s *session) hasteOfFound(c *call.Call) haste {
+	if c.Seq <= s.scanned && c.HelpsToFind() {
+		return atOnce
+	}
+	return nextSlot
 }
 
 // isFromBeforeCalls reports whether a release without calls has ranked a report, over an hour before its upgrade.

@@ -1,6 +1,7 @@
 package alarm
 
 import (
+	"math"
 	"time"
 
 	"crest/internal/model/call"
@@ -14,30 +15,24 @@ import (
 type haste int
 
 const (
-	// withinLinger is for a call about other people, and for a word that helps to find nobody.
-	withinLinger haste = iota
-	// nextSlot is for what may be its sender's own plea.
-	nextSlot
-	// atOnce is for a tick, for someone who may be dying, and for anything on a calm link.
+	// nextSlot is for all but these.
+	nextSlot haste = iota
+	// atOnce is for a tick, for someone who may be dying, and for a call or a caller's word on a calm link.
 	atOnce
 )
 
-const longestLinger = 20 * time.Second
+const (
+	// A fold gathers for longestLinger.
+	longestLinger = 15 * time.Second
+	// What goes at once waits until longestRest after the last packet, so that a run of ticks shares packets too.
+	longestRest = 1500 * time.Millisecond
+)
 
-func lingerIn(epoch time.Duration) time.Duration { return min(longestLinger, epoch/15) }
-
-func (r reader) hasteOf(got *reading, c *call.Call) haste {
-	switch {
-	case c.Ticked, c.Plight.Signs&plight.Dying != 0:
+func hasteOf(c *call.Call) haste {
+	if c.Ticked || c.Plight.Signs&plight.Dying != 0 {
 		return atOnce
-	case c.Corrects != 0, c.CorrectsID != 0, c.Contact != "":
-		return nextSlot
-	case c.Says == call.Danger && (got.People.MayBeSender() || mayBeOfSender(got) || c.House != ""):
-		return nextSlot
-	case c.Says != call.Danger && !r.isOffSubject(got, c):
-		return nextSlot
 	}
-	return withinLinger
+	return nextSlot
 }
 
 // schedule decides when a link sends a batch.
@@ -49,7 +44,7 @@ type schedule struct {
 	dueAt time.Time
 	// A link is calm until its messages make a usualRun.
 	messages run
-	// restUntil is the end of the slot in which the last batch went.
+	// slotEnd is zero while nothing waits.
 	slotEnd, restUntil time.Time
 }
 
@@ -60,22 +55,34 @@ func (s *schedule) expect(h haste, now time.Time) {
 	s.haste = max(s.haste, h)
 }
 
-// tick sets due, and reports whether a slot has begun since the last tick. lingered means that a message has waited as long as any may.
-func (s *schedule) tick(now time.Time, slotLeft time.Duration, lingered bool) (slotBegins bool) {
+// tick sets due, and reports whether a slot has begun since the last tick. waits means that some message does.
+func (s *schedule) tick(now time.Time, slotLeft time.Duration, waits bool) (slotBegins bool) {
 	if !s.due {
 		s.dueAt = now
 	}
-	if slotBegins = !now.Before(s.slotEnd); slotBegins {
-		s.slotEnd = now.Add(slotLeft)
-		s.due = s.due || lingered || s.haste >= nextSlot
+	if !now.Before(s.slotEnd) {
+		slotBegins, s.slotEnd = !s.slotEnd.IsZero(), now.Add(slotLeft)
 	}
-	s.due = s.due || s.haste == atOnce && !now.Before(s.restUntil)
+	s.due = s.due || slotBegins && waits || s.haste == atOnce && !now.Before(s.restUntil)
 	return slotBegins
 }
 
-// rest follows a batch that has left nothing waiting but long runs, or the finding that there is none.
-func (s *schedule) rest(sent bool) {
-	if s.due, s.haste = false, withinLinger; sent {
-		s.restUntil = s.slotEnd
+// sleep returns how long nothing will be due. Unless something awaits a slot, that is until a message comes.
+func (s *schedule) sleep(now time.Time, awaitsSlot bool) time.Duration {
+	switch {
+	case s.haste == atOnce && now.Before(s.restUntil):
+		return s.restUntil.Sub(now)
+	case awaitsSlot:
+		return s.slotEnd.Sub(now)
 	}
+	s.slotEnd = time.Time{}
+	return math.MaxInt64
 }
+
+// pause follows any batch that is not full.
+func (s *schedule) pause(now time.Time) {
+	s.restUntil = now.Add(min(s.slotEnd.Sub(now), longestRest))
+}
+
+// rest follows a batch that has left nothing waiting but long runs, or the finding that there is none.
+func (s *schedule) rest() { s.due, s.haste = false, nextSlot }

@@ -7,48 +7,45 @@ import (
 	"testing/synctest"
 	"time"
 
-	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
 
+// The schedule is asked only when a message comes, or when it has said that something will be due.
 func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
-	const step, linger = 100 * time.Millisecond, 20 * time.Second
+	const step = 100 * time.Millisecond
 	type message struct {
 		haste haste
 		at    time.Time
 	}
-	limits := map[haste]time.Duration{atOnce: longestSlot, nextSlot: longestSlot, withinLinger: linger + longestSlot}
+	limits := map[haste]time.Duration{atOnce: longestRest, nextSlot: longestSlot}
 	for _, oneIn := range []int{2, 50, 3000} {
-		dice, s, packets := rand.New(rand.NewPCG(5, 6)), schedule{}, 0
+		dice, s, packets, ticks := rand.New(rand.NewPCG(5, 6)), schedule{}, 0, 0
 		var waiting []message
+		var wakeAt time.Time
 		for passed := time.Duration(0); passed < time.Hour; passed += step {
 			now := time.Unix(1e9, 0).Add(passed)
 			if dice.IntN(oneIn) == 0 {
-				waiting = append(waiting, message{haste(dice.IntN(21) / 10), now})
+				waiting, wakeAt = append(waiting, message{haste(dice.IntN(21) / 20), now}), now
 				s.expect(waiting[len(waiting)-1].haste, now)
+				ticks += int(waiting[len(waiting)-1].haste)
 			}
-			if s.tick(now, longestSlot-passed%longestSlot, len(waiting) > 0 && now.Sub(waiting[0].at) >= linger); s.due {
-				s.rest(true)
-				waiting, packets = nil, packets+1
+			if !now.Before(wakeAt) {
+				if s.tick(now, longestSlot-passed%longestSlot, len(waiting) > 0); s.due {
+					s.rest()
+					s.pause(now)
+					waiting, packets = nil, packets+1
+				}
+				wakeAt = now.Add(min(s.sleep(now, len(waiting) > 0), 2*time.Hour))
 			}
 			for _, m := range waiting {
-				if calm := oneIn == 3000; calm || now.Sub(m.at) >= limits[m.haste] {
+				if calm := oneIn == 3000; calm || now.Sub(m.at) > limits[m.haste] {
 					t.Fatalf("one in %d: %+v still waits after %v", oneIn, m, now.Sub(m.at))
 				}
 			}
 		}
-		if packets > int(time.Hour/longestSlot)+1 {
-			t.Errorf("one in %d: %d packets are more than one a slot", oneIn, packets)
-		}
-	}
-}
-
-func TestWhatMayBeASendersOwnPleaNeverLingers(t *testing.T) {
-	r := newBench(t).alarm.reader()
-	for _, text := range []string{trapped, "Help! need an ambulance", "Our home: need a doctor", "injured and bleeding", "my mom is stranded on the roof", "a man is not breathing", "Estamos atrapados", "Family of 2, people trapped at 234 Navarro Lane"} {
-		if got := r.read(store.Saved{Report: says("a", text, "")}); r.hasteOf(got, new(r.call(got, call.Danger))) == withinLinger {
-			t.Errorf("%q may linger", text)
+		if packets > int(time.Hour/longestSlot)+ticks+2*usualRun || packets > int(time.Hour/longestRest) {
+			t.Errorf("one in %d: %d packets are more than one for each slot and each tick", oneIn, packets)
 		}
 	}
 }

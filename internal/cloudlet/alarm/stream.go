@@ -6,14 +6,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"crest/internal/model/call"
 	"crest/internal/model/dispatch"
 )
-
-// A hub holds at most about leastWindow bytes of a link's calls that it has yet to commit, or a batch if that is more.
-const leastWindow = 8 << 10
 
 // Stream is a dispatch.Streamer. It sends all that follows the question's cursor.
 func (a *Alarm) Stream(ctx context.Context, question []byte, link dispatch.Stream) error {
@@ -69,52 +65,55 @@ func (a *Alarm) sendIfDue(s *session, send func([]byte) (int64, error), hurry bo
 	_, slotLeft := a.timing()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.queue.ripen(now) {
-		s.haste = max(s.haste, nextSlot)
+	s.queue.ripen(now)
+	waiting, _ := s.queue.waiting(now)
+	slotBegins := s.tick(now, slotLeft, waiting > 0 || s.stubsAreDue(now, epoch))
+	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s)
+	lacksNames := s.offers.lacks(s.scanned)
+	if lacksNames && s.offers.lackingSince.IsZero() {
+		s.offers.lackingSince = now
 	}
-	waiting, oldest := s.queue.waiting(now)
-	slotBegins := s.tick(now, slotLeft, now.Sub(oldest) >= lingerIn(epoch))
-	s.due = s.due || a.Near && waiting > 0 || s.queue.waitingAs(call.Dying) > 0 || a.mustAsk(s) || s.stubsAreDue(now, epoch)
-	mayName := s.offers.lacks(s.scanned) && s.delivered() >= s.namesEnd
-	namesDue := mayName && slotBegins && now.Sub(s.offers.lastAt) >= namesGap
-	if readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; readsBacklog || !s.due && !namesDue && s.offers.standing == nil {
-		return min(poll, slotLeft), nil
+	mayName := lacksNames && s.delivered() >= s.namesEnd && now.Sub(s.offers.lastAt) >= namesGap*2/3
+	namesDue := mayName && slotBegins && s.offers.areDue(now, epoch)
+	awaitsSlot := lacksNames || waiting+len(s.queue.folds)+len(s.stubs) > 0
+	if readsBacklog := !hurry && a.reports.Head() > s.scanned+scanChunk; readsBacklog {
+		return poll, nil
+	} else if !s.due && !namesDue && s.offers.standing == nil {
+		return s.sleep(now, awaitsSlot), nil
 	}
-	least, hasRoom := a.admitted(s, now)
-	if !hasRoom || least != call.Ordinary && !s.mustPass(least, now) && !a.mustAsk(s) {
+	least, room := a.admitted(s, now)
+	if room == 0 || least != call.Ordinary && !s.mustPass(least, now) && !a.mustAsk(s) {
 		if s.isFull(call.Ordinary, now) {
 			return min(scanGap, slotLeft), nil
 		}
 		return min(poll, slotLeft), nil
 	}
-
 	s.stubsMayLead = namesDue || s.stubsAreDue(now, epoch)
-	batch, size, err := a.nextBatch(s, r, least, now)
+	batch, size, err := a.nextBatch(s, r, least, room, now)
 	if err != nil {
 		return 0, err
 	}
 	f := &call.Frame{Standing: s.offers.standing, Batch: batch}
-	switch s.heldSince[least] = (time.Time{}); {
-	case size.all >= size.room:
-	case least == call.Ordinary:
-		s.rest(f.Batch != nil)
-	case f.Batch != nil:
-		s.restUntil = s.slotEnd
+	if s.heldSince[least] = (time.Time{}); size.all < size.room && least == call.Ordinary {
+		s.rest()
 	}
-	mayName, namesDue = mayName && least == call.Ordinary, namesDue && least == call.Ordinary
-	if ridesAlong := mayName && f.Batch != nil && now.Sub(s.offers.lastAt) >= namesGap*2/3; namesDue || ridesAlong {
+	if size.all < size.room && batch != nil {
+		s.pause(now)
+	}
+	if least == call.Ordinary && (namesDue || mayName && batch != nil) {
 		f.Names = a.nameWriters(s, now, namesBytes)
 	}
 	if *f == (call.Frame{}) {
 		return min(poll, slotLeft), nil
 	}
 	isAwaited := a.mustAsk(s) || a.departures.isAwaited(s.batched)
-	f.Confirm = f.Batch != nil && (a.held != nil || isAwaited || s.sinceAsking >= s.window()/2)
+	f.Confirm = f.Batch != nil && (a.held != nil || isAwaited || s.sinceAsking >= leastWindow/2)
 	data := s.codec.Encode(f)
 	end, err := send(data)
 	a.chargeLongRuns(size, len(data), now)
 	s.noteSent(f, s.batched, len(data), end, now)
 	s.offers.standing = nil
+	signal(a.stirred)
 	return 0, err
 }
 
@@ -132,7 +131,7 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	gap, bytes := call.Pace(a.Rules().Settings.Epoch(), a.Uplink.BudgetBytes)
 	s.mu.Lock()
 	s.offers.lastAt = s.offers.lastAt.Add(gap * time.Duration(len(note)/bytes)) // where most writers have called, the answers set the pace
-	a.departures.confirm(s.confirm(news.Confirmed))
+	a.departures.confirm(s.confirm(news.Confirmed, time.Now()))
 	found := slices.DeleteFunc(news.Found, func(c call.Caller) bool { return !s.offers.has(c.Sender) })
 	s.mu.Unlock()
 	for _, c := range news.Late {
@@ -147,89 +146,3 @@ func (a *Alarm) hear(s *session, note []byte) error {
 	a.hearWanted(s, news.Wanted)
 	return nil
 }
-
-// flow keeps a link and a hub from holding many calls. Those would be out of the fair order.
-type flow struct {
-	batchBytes int
-	delivered  func() int64
-	// pace lets a backlog have half a batch a second, which is at most a quarter of the link. With more, rankings of short epochs run out of budget.
-	pace *rate.Limiter
-	// unconfirmed are the frames with a batch that the hub has not said to be committed. frames counts all that were sent.
-	unconfirmed []sentFrame
-	frames      uint64
-	// sinceAsking counts the bytes of those after the last that asked for that.
-	sinceAsking int
-	// namesEnd is where the last frame with names ends. No more follow until it is delivered.
-	namesEnd int64
-}
-
-func newFlow(batchBytes int, delivered func() int64) flow {
-	return flow{batchBytes: batchBytes, delivered: delivered, pace: rate.NewLimiter(rate.Limit(batchBytes)/2, batchBytes)}
-}
-
-func (f *flow) window() int { return max(f.batchBytes, leastWindow) }
-
-type sentFrame struct {
-	number       uint64
-	bytes, calls int
-	end          int64
-	at           time.Time
-	asks         bool
-	seqs         []uint64
-}
-
-func (f *flow) noteSent(frame *call.Frame, seqs []uint64, bytes int, end int64, now time.Time) {
-	if frame.Names != nil {
-		f.namesEnd = end
-	}
-	if f.frames++; frame.Batch == nil {
-		return
-	}
-	f.pace.ReserveN(now, min(bytes, f.batchBytes))
-	f.unconfirmed = append(f.unconfirmed, sentFrame{f.frames, bytes, len(frame.Batch.Calls), end, now, frame.Confirm, seqs})
-	if f.sinceAsking += bytes; frame.Confirm {
-		f.sinceAsking = 0
-	}
-}
-
-// confirm returns the reports of the frames that were not confirmed before.
-func (f *flow) confirm(frames uint64) (seqs []uint64) {
-	for ; len(f.unconfirmed) > 0 && f.unconfirmed[0].number <= frames; f.unconfirmed = f.unconfirmed[1:] {
-		seqs = append(seqs, f.unconfirmed[0].seqs...)
-	}
-	return seqs
-}
-
-// isFull reports whether a frame of some gravity must wait for the link, or for a confirmation that has been asked for.
-// Each gravity may go half a batch beyond the limits of the next lesser.
-func (f *flow) isFull(g call.Gravity, now time.Time) bool {
-	all, asked, credit := 0, false, int(call.Ordinary-g)*f.batchBytes/2
-	for _, sent := range f.unconfirmed {
-		all, asked = all+sent.bytes, asked || sent.asks
-	}
-	return f.pace.TokensAt(now) <= -float64(credit) || f.onLink() >= f.batchBytes/2+credit || asked && all >= f.window()+credit
-}
-
-// onLink counts the bytes of the batches that the link has yet to deliver.
-func (f *flow) onLink() (bytes int) {
-	delivered := f.delivered()
-	for _, sent := range f.unconfirmed {
-		if sent.end > delivered {
-			bytes += sent.bytes
-		}
-	}
-	return bytes
-}
-
-// onTheirWay counts the calls that the link has yet to deliver, and gives the time since which it has had the first.
-func (f *flow) onTheirWay() (calls int, since time.Time) {
-	delivered := f.delivered()
-	for _, sent := range slices.Backward(f.unconfirmed) {
-		if sent.end > delivered && sent.calls > 0 {
-			calls, since = calls+sent.calls, sent.at
-		}
-	}
-	return calls, since
-}
-
-func (f *flow) awaitsCommit() bool { return len(f.unconfirmed) > 0 }

@@ -96,7 +96,7 @@ func TestABacklogDrainsAtTheRateOfItsLink(t *testing.T) {
 		budget int64
 		pleas  int
 		within time.Duration
-	}{{64, 12_000, 750, 60 * time.Minute}, {22, 660_000, 3000, 5 * time.Minute}, {64, 1_920_000, 3000, 2 * time.Minute}, {512, 15_360_000, 3000, 10 * time.Second}} {
+	}{{64, 12_000, 750, 45 * time.Minute}, {22, 660_000, 3000, 65 * time.Second}, {64, 1_920_000, 3000, 25 * time.Second}, {512, 15_360_000, 3000, 5 * time.Second}} {
 		uplink := config.Uplink{Kbps: c.kbps, BudgetBytes: c.budget}
 		synctest.Test(t, func(t *testing.T) {
 			f := newLinkedFleet(t, map[string]config.Uplink{"p0": uplink})
@@ -177,7 +177,7 @@ func newLinkedFleet(t *testing.T, uplinks map[string]config.Uplink) *linkedFleet
 		}))
 		log := must(store.Open(t.TempDir(), store.WithProducer(id)))
 		a := New(Options{Producer: id, Log: log, Uplink: uplinks[id], Rules: func() *rules.Rules { return newest }, Scheme: func() *tally.Scheme { return nil }})
-		f.alarms[id], a.Room = a, dialer.CallRoom
+		f.alarms[id], a.Room, a.clock = a, dialer.CallRoom, func() (time.Time, bool) { return time.Now(), true }
 		running.Go(func() {
 			for conn, err := dialer.Dial(ctx); err == nil; conn, err = dialer.Dial(ctx) {
 				dispatch.Serve(ctx, conn, func(ctx context.Context, question []byte, s dispatch.Stream) error {

@@ -10,7 +10,7 @@ import (
 // The model counts the pleas that were saved since the last link ended.
 func TestACloudletWithoutALinkCountsItsWaitingCalls(t *testing.T) {
 	d, dice, waiting := newBoard(newBench(t)), rand.New(rand.NewPCG(1, 7)), 0
-	watch := func() *watcher { return &watcher{Alarm: d.alarm, now: d.alarm.savedBacklog()} }
+	watch := func() *watcher { return &watcher{Alarm: d.alarm, now: d.alarm.loadBacklog()} }
 	w := watch()
 	for n := range 40 {
 		switch dice.IntN(5) {

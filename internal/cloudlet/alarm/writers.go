@@ -14,11 +14,14 @@ import (
 	"crest/internal/base/durable"
 	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
+	"crest/internal/step/feature"
 )
 
 const (
 	// mostRead bounds the reports that one naming goes through.
 	mostRead = 2000
+	// The name in a report that could help no crew waits for other messages, or for one part in idleNameShare of an epoch.
+	idleNameShare = 4
 	// A process does not know just how far the last one got, so it names the writers of namedAgain before its cursor.
 	namedAgain = call.FollowFor
 	// After a cut, the cursor can get days ahead of the names. So namingFile has a Unix second up to which the hubs are done
@@ -51,6 +54,9 @@ type offers struct {
 	reachesBack bool
 	bits        int
 	lastAt      time.Time
+	// prompt is the last report whose name goes with the next slot. The others have waited since lackingSince, or that is zero.
+	prompt       uint64
+	lackingSince time.Time
 	// open are those that the hub is not done with, and done counts the others.
 	open []offer
 	done uint64
@@ -86,6 +92,16 @@ func (o *offers) lacks(scanned uint64) bool {
 	return o.named.through < scanned || o.named.after > 0 && !o.reachesBack
 }
 
+// areDue reports whether some names are worth a packet of their own.
+func (o *offers) areDue(now time.Time, epoch time.Duration) bool {
+	return o.prompt > o.named.through || o.named.after > 0 && !o.reachesBack || now.Sub(o.lackingSince) >= epoch/idleNameShare-slotOf(epoch)
+}
+
+// mayHelpToFind is false only for a report that plainly tells of other people's trouble. If a caller has written it, it can wait.
+func mayHelpToFind(got *reading) bool {
+	return got.Stance != feature.Happening || got.pleaChance() > 0 || mayBeOfSender(got) || slices.ContainsFunc(got.Phrases, func(p *feature.Phrase) bool { return p.Address })
+}
+
 func (o *offers) has(name uint64) bool {
 	return slices.ContainsFunc(o.open, func(made offer) bool {
 		_, there := slices.BinarySearch(made.names, name)
@@ -113,9 +129,12 @@ func (a *Alarm) nameWriters(s *session, now time.Time, bytes int) *call.Names {
 			o.reachesBack = !saved.Received.IsZero() && saved.Received.Before(o.oldest)
 		}
 		saved = a.stamped(saved)
-		if unknown := a.unknownNames(&saved); len(unknown) > 0 {
+		if unknown := a.unknownNames(s, &saved); len(unknown) > 0 {
 			names, since = append(names, unknown...), slices.MinFunc([]time.Time{since, saved.Received}, time.Time.Compare)
 		}
+	}
+	if !o.lacks(s.scanned) {
+		o.lackingSince = time.Time{}
 	}
 	if len(names) == 0 {
 		return nil
@@ -129,12 +148,13 @@ func (a *Alarm) nameWriters(s *session, now time.Time, bytes int) *call.Names {
 	return &call.Names{Writers: slices.Compact(writers), Bits: o.bits, Since: since}
 }
 
-// unknownNames returns those of a report's sender, unless that is known to have called.
-func (a *Alarm) unknownNames(saved *store.Saved) []uint64 {
-	if sender := call.SenderKey(saved.Report.Reporter); a.callers.cover(sender, saved.Seq, saved.Received) || a.visitors.wrote(sender, saved.Received) {
+// unknownNames returns those of a report's sender, unless that is known to have called. One that travels needs only its contact named.
+func (a *Alarm) unknownNames(s *session, saved *store.Saved) []uint64 {
+	sender := call.SenderKey(saved.Report.Reporter)
+	if a.callers.cover(sender, saved.Seq, saved.Received) || a.visitors.wrote(sender, saved.Received) {
 		return nil
 	}
-	return namesOf(&saved.Report)
+	return slices.DeleteFunc(namesOf(&saved.Report), func(name uint64) bool { return name == sender && s.queued.has(saved.Seq) })
 }
 
 // noteProgress follows news whose callers have all been heard of.

@@ -19,7 +19,7 @@ const (
 
 // Pace returns how often a link may carry writers or callers, and how many bytes of them each time. That is an eighth of its budget.
 func Pace(epoch time.Duration, budget int64) (gap time.Duration, bytes int) {
-	const mostPerEpoch, leastBytes, mostBytes = 15, 400, 6000
+	const mostPerEpoch, leastBytes, mostBytes = 20, 400, 6000
 	share := budget / 8
 	times := max(min(share/leastBytes, mostPerEpoch, int64(epoch/time.Second)), 1)
 	return epoch / time.Duration(times), int(min(max(share/times, leastBytes), mostBytes))
