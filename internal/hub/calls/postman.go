@@ -3,7 +3,6 @@ package calls
 import (
 	"context"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -31,8 +30,12 @@ type Postman struct {
 	uplink   func(cloudlet string) (epoch time.Duration, budget int64)
 	now      func() time.Time
 
+	wake chan struct{}
+
 	mu     sync.Mutex
 	routes map[string]*route
+	// due has those that may have something to take there.
+	due map[*route]bool
 }
 
 // route is one cloudlet's link. No goroutine waits on it while there is nothing to take there.
@@ -40,9 +43,9 @@ type route struct {
 	cloudlet string
 	// allowance outlasts a link.
 	allowance *rate.Limiter
-	// The Postman's lock guards link, busy and again. again means that there may be more since the one who is busy last looked.
-	link        *dispatch.Asker
-	busy, again bool
+	// The Postman's lock guards link and busy.
+	link *dispatch.Asker
+	busy bool
 	// The rest is that one's. held is what the cloudlet said on the link heldOn.
 	held     call.Held
 	heldOn   *dispatch.Asker
@@ -51,7 +54,7 @@ type route struct {
 
 // NewPostman returns one that does nothing until Run. uplink gives the epoch, and a cloudlet's budget for it.
 func NewPostman(r *Register, now func() time.Time, uplink func(cloudlet string) (time.Duration, int64)) *Postman {
-	return &Postman{register: r, uplink: uplink, now: now, routes: map[string]*route{}}
+	return &Postman{register: r, uplink: uplink, now: now, wake: make(chan struct{}, 1), routes: map[string]*route{}, due: map[*route]bool{}}
 }
 
 // Meet takes a cloudlet's new link. It never blocks.
@@ -61,7 +64,8 @@ func (p *Postman) Meet(cloudlet string, link *dispatch.Asker) {
 	if p.routes[cloudlet] == nil {
 		p.routes[cloudlet] = &route{cloudlet: cloudlet, allowance: rate.NewLimiter(1, 2*mostPostBytes)}
 	}
-	p.routes[cloudlet].link, p.routes[cloudlet].again = link, true
+	p.routes[cloudlet].link, p.due[p.routes[cloudlet]] = link, true
+	signal(p.wake)
 }
 
 // Run delivers until ctx ends. It begins nothing while rankingDue.
@@ -75,7 +79,8 @@ func (p *Postman) Run(ctx context.Context, rankingDue func() bool) {
 			continue
 		}
 		var addressed []string
-		if at, _ := p.register.position(); at.Posts != known {
+		at, changed := p.register.position()
+		if at.Posts > known {
 			_ = p.register.viewWhole(ctx, func(x index) error { // after a failure, the next turn goes on from there
 				for stored := range x.scan(key(postsTable), key(postsTable, known+1), false) {
 					addressed, known = append(addressed, string(stored.Value())), lastNumber(stored.Key())
@@ -86,6 +91,13 @@ func (p *Postman) Run(ctx context.Context, rankingDue func() bool) {
 		for _, r := range p.claim(addressed) {
 			delivering.Go(func() { p.serve(ctx, r) })
 		}
+		if at.Posts <= known {
+			select {
+			case <-changed:
+			case <-p.wake:
+			case <-ctx.Done():
+			}
+		}
 	}
 }
 
@@ -95,13 +107,14 @@ func (p *Postman) claim(addressed []string) []*route {
 	defer p.mu.Unlock()
 	for _, cloudlet := range addressed {
 		if r := p.routes[cloudlet]; r != nil {
-			r.again = true
+			p.due[r] = true
 		}
 	}
 	var claimed []*route
-	for r := range maps.Values(p.routes) {
-		if r.again && !r.busy {
+	for r := range p.due {
+		if !r.busy {
 			r.busy, claimed = true, append(claimed, r)
+			delete(p.due, r)
 		}
 	}
 	return claimed
@@ -110,7 +123,6 @@ func (p *Postman) claim(addressed []string) []*route {
 func (p *Postman) serve(ctx context.Context, r *route) {
 	p.mu.Lock()
 	link := r.link
-	r.again = false
 	p.mu.Unlock()
 	more, err := p.deliver(ctx, r, link)
 	if err != nil && mayAskAgain(ctx, r.cloudlet, link, nil) {
@@ -119,7 +131,10 @@ func (p *Postman) serve(ctx context.Context, r *route) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	r.busy, r.again = false, r.again || more
+	if r.busy = false; more || p.due[r] {
+		p.due[r] = true
+		signal(p.wake)
+	}
 }
 
 // deliver makes one exchange, if one is due, and reports whether another may be.

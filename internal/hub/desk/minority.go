@@ -111,6 +111,8 @@ func (m *Minority) Run(ctx context.Context, options api.Options) {
 			if err := m.sendOwnDecisionsHome(ctx); err != nil {
 				slog.Warn("the decisions that were made while this hub was cut off have yet to reach the others", "error", err)
 				sleep.For(ctx, time.Second)
+			} else if len(m.Outbox.Owed()) == 0 { // It cannot need a Desk any sooner.
+				sleep.For(ctx, membership.OutOfTouchAfter-m.Members.OutOfTouch()-touchCheck)
 			}
 		case m.mayWorkAlone() && (apart > patience || apart > membership.OutOfTouchAfter && m.front.UsedWithin(touchCheck)):
 			hasWorkedAlone = true

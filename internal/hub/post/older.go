@@ -66,7 +66,8 @@ func (o *olderCalls) showAt(ctx context.Context, register *calls.Register, shown
 // readOlderCalls outlasts each desk, since a long log takes minutes.
 func (p *post) readOlderCalls(ctx context.Context) {
 	for sleep.Tick(ctx, failurePause) {
-		if !p.isWanted() {
+		if asked := p.Asked(); !p.isWanted() {
+			p.awaitUse(ctx, asked)
 			continue
 		}
 		of, through := p.site.OlderCalls(ownUplink)

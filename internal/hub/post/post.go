@@ -80,21 +80,26 @@ func (p *post) Run(ctx context.Context) {
 	reading.Go(func() { p.readOlderCalls(ctx) })
 	for ctx.Err() == nil {
 		if asked := p.Asked(); !p.isWanted() {
-			var recheck <-chan time.Time
-			if p.servesMesh() {
-				recheck = time.After(cutOffCheck)
-			}
-			select {
-			case <-asked:
-			case <-recheck:
-			case <-ctx.Done():
-			}
+			p.awaitUse(ctx, asked)
 			continue
 		}
 		if err := contain.Run(func() error { return p.work(ctx) }); err != nil {
 			slog.Error("the staff's page cannot be served", "error", err)
 			sleep.For(ctx, failurePause)
 		}
+	}
+}
+
+// awaitUse returns once the desk may be wanted.
+func (p *post) awaitUse(ctx context.Context, asked <-chan struct{}) {
+	var mayBeCutOff <-chan time.Time
+	if p.servesMesh() {
+		mayBeCutOff = time.After(max(p.site.CutOffIn(), cutOffCheck))
+	}
+	select {
+	case <-asked:
+	case <-mayBeCutOff:
+	case <-ctx.Done():
 	}
 }
 
