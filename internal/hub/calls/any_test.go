@@ -1,8 +1,10 @@
 package calls
 
 import (
+	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -25,7 +27,7 @@ type draftIndex struct {
 
 func newDraftIndex(db store) *draftIndex {
 	batch := db.NewIndexedBatch()
-	return &draftIndex{index: index{batch, batch}, memo: newMemo()}
+	return &draftIndex{index: index{batch, batch, nil}, memo: newMemo()}
 }
 
 func (x *draftIndex) take(e *call.Entry) { newSorter(x.index, &x.head, x.memo).take(e) }
@@ -198,7 +200,7 @@ func TestTheMemoChangesNoByteOfTheIndex(t *testing.T) {
 				helped.memo = newMemo()
 			}
 			plain.memo = newMemo()
-			plain.memo.threads, plain.memo.learnt = everyThread(), math.MaxUint64
+			plain.memo.threads, plain.memo.stubs = presence{everyThread(), math.MaxUint64}, presence{everyThread(), math.MaxUint64}
 			helped.take(entryOf(batch...))
 			plain.take(entryOf(batch...))
 		}
@@ -208,4 +210,43 @@ func TestTheMemoChangesNoByteOfTheIndex(t *testing.T) {
 	})
 }
 
-var everyThread = sync.OnceValue(func() []uint64 { return slices.Repeat([]uint64{math.MaxUint64}, threadBits/64) })
+var everyThread = sync.OnceValue(func() []uint64 { return slices.Repeat([]uint64{math.MaxUint64}, presenceBits/64) })
+
+// An update reads ahead, sorts and writes on several cores, and skips the looks that it can. The model does none of that.
+func TestAnUpdateOnAllCoresWritesWhatAPlainOneDoes(t *testing.T) {
+	stored := func(x index) (all []string) {
+		for k := range x.scan(nil, nil, false) {
+			if k.Key()[0] != ceilingsTable {
+				all = append(all, fmt.Sprintf("%x %x", k.Key(), k.Value()))
+			}
+		}
+		return all
+	}
+	for seed := range 4 {
+		db, empty, dice := check(openStore(t.TempDir())), check(openStore(t.TempDir())), rand.New(rand.NewPCG(uint64(seed), 3))
+		var deliveries []call.Delivery
+		for n := range 150 {
+			for _, d := range entryOf(rapid.Custom(scenetest.Readings).Example(1000*seed + n)...).Deliveries {
+				d = renamed(d, n)
+				if c := d.Calls[0]; c.Says == call.FollowUp && dice.IntN(2) == 0 {
+					deliveries = append(deliveries, call.Delivery{Producer: d.Producer, Batch: call.Batch{Stubs: call.Stubs{{Origin: c.Origin, Sender: call.SenderKey(c.Reporter), PleaChance: uint8(n % 3)}}}})
+				}
+				deliveries = append(deliveries, d)
+			}
+		}
+		dice.Shuffle(len(deliveries), func(i, j int) { deliveries[i], deliveries[j] = deliveries[j], deliveries[i] })
+		plain, at, m := newDraftIndex(empty), head{Arrivals: worthLearning}, newMemo()
+		plain.head = at
+		for some := range slices.Chunk(deliveries, 5*chunk) {
+			e := &call.Entry{Format: call.Format, Deliveries: some}
+			must(update(db, func(x index) { newSorter(x, &at, m).take(e) }))
+			plain.memo = newMemo()
+			plain.memo.threads, plain.memo.stubs = presence{everyThread(), math.MaxUint64}, presence{everyThread(), math.MaxUint64}
+			plain.take(e)
+		}
+		if got, want := stored(index{stored: db}), stored(plain.index); !slices.Equal(got, want) || len(deliveries) < 15*chunk {
+			t.Errorf("seed %d: the %d keys differ from the model's %d", seed, len(got), len(want))
+		}
+		must(errors.Join(db.Close(), empty.Close()))
+	}
+}

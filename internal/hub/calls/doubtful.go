@@ -76,52 +76,50 @@ func (x index) stub(messageKey uint64) (st stub, known bool) {
 	return st, x.load(key(stubsTable, messageKey), st.code)
 }
 
+// stub is the index's, and spares most looks for one that is absent.
+func (s *sorter) stub(messageKey uint64) (st stub, known bool) {
+	if s.memo.stubs.lacks(messageKey) {
+		return st, false
+	}
+	return s.index.stub(messageKey)
+}
+
 // setStub replaces what the index has of a stub.
 func (s *sorter) setStub(messageKey uint64, was, next stub) {
 	s.listStub(&was, -1)
 	s.listStub(&next, 1)
 	s.store(key(stubsTable, messageKey), next.code)
+	s.memo.stubs.note(messageKey)
 }
 
 // listStub puts a stub in the tables of its state if by is 1, and takes it out if by is -1.
 func (s *sorter) listStub(st *stub, by int) {
-	set := func(k []byte) {
+	set := func(x index, k []byte) {
 		if by > 0 {
-			s.store(k, st.code)
+			x.store(k, st.code)
 		} else {
-			s.put(k, nil)
+			x.put(k, nil)
 		}
 	}
 	switch st.State {
 	case stubEnded:
 		return
 	case stubWanted:
-		set(key(wantedTable, hashOf(st.Producer), st.Want))
+		set(s.unread(), key(wantedTable, hashOf(st.Producer), st.Want))
 	case stubWaiting:
-		if set(key(sendersStubsTable, st.Sender, st.Number)); st.PleaChance > 0 {
-			set(st.listKey())
+		if set(s.index, key(sendersStubsTable, st.Sender, st.Number)); st.PleaChance > 0 {
+			set(s.unread(), st.listKey())
 		}
 	}
 	if st.PleaChance > 0 {
-		s.addToNumber(append(key(unfetchedTable), st.Producer...), by)
+		s.unfetched[st.Producer] += by
 		s.head.Doubts.Changes++
 	}
 }
 
-// number reads a value that is one number.
-func (x index) number(k []byte) (n int, known bool) {
-	return n, x.load(k, func(c coder) { numbers(c, &n) })
-}
-
-func (x index) setNumber(k []byte, n int) { x.store(k, func(c coder) { numbers(c, &n) }) }
-
-func (x index) addToNumber(k []byte, by int) {
-	n, _ := x.number(k)
-	x.setNumber(k, n+by)
-}
-
 // takeDoubts follows the rest of an entry.
 func (s *sorter) takeDoubts(e *call.Entry) {
+	s.unfetched = map[string]int{}
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
 		for _, sent := range d.Stubs {
@@ -141,19 +139,33 @@ func (s *sorter) takeDoubts(e *call.Entry) {
 	if e.Decision != nil && e.Decision.Head != nil {
 		s.wantWithSender(e.Decision.Head.Key)
 	}
+	s.addUnfetched()
+}
+
+func (s *sorter) addUnfetched() {
+	for producer, by := range s.unfetched {
+		k, n := append(key(unfetchedTable), producer...), 0
+		s.load(k, func(c coder) { numbers(c, &n) })
+		n += by
+		s.unread().store(k, func(c coder) { numbers(c, &n) })
+	}
 }
 
 // addStub may get a stub again, and from a carrier too. The cloudlet that has sent it last is asked for the message.
 func (s *sorter) addStub(producer string, sent call.Stub) {
 	messageKey := call.KeyOf(sent.Origin)
 	was, known := s.stub(messageKey)
-	m := s.message(messageKey)
+	var hasCome, isQuoted, isAwaited bool
+	if !s.absent[messageKey] || s.messages[messageKey] != nil {
+		m := s.message(messageKey)
+		hasCome, isQuoted, isAwaited = m.hasCome(), m.Quoted, m.hasCome() || m.Awaited
+	}
 	switch {
 	case sent.Lost && was.Producer == producer:
 		s.listStub(&was, -1)
 		s.put(key(stubsTable, messageKey), nil)
 		return
-	case sent.Lost, known && (was.State == stubEnded || was.Producer == producer), m.hasCome() && !m.Quoted:
+	case sent.Lost, known && (was.State == stubEnded || was.Producer == producer), hasCome && !isQuoted:
 		return
 	}
 	s.head.Doubts.Stubs++
@@ -162,8 +174,8 @@ func (s *sorter) addStub(producer string, sent call.Stub) {
 		next.Sender = messageKey
 	}
 	s.setStub(messageKey, was, next)
-	isAwaited := was.State == stubWanted || m.hasCome() || m.Awaited
-	if correctsKnown := sent.Corrects != 0 && !s.replaceStub(sent.Corrects); isAwaited || correctsKnown || s.spendCredit(next.Sender) {
+	isAwaited = isAwaited || was.State == stubWanted
+	if correctsKnown := sent.Corrects != 0 && !s.replaceStub(sent.Corrects); isAwaited || correctsKnown || sent.Sender != 0 && s.spendCredit(sent.Sender) {
 		s.want(messageKey)
 	}
 }
@@ -198,7 +210,7 @@ func (s *sorter) noteArrival(c *call.Call) {
 		s.replaceStub(c.Corrects)
 	}
 	if sender := call.SenderKey(c.Reporter); sender != 0 && (c.Kind != call.DoubtfulKind || mayBeAnswered) {
-		if _, hasStubs := s.number(key(creditTable, sender)); hasStubs {
+		if s.thread(sender).known.HasStubs {
 			s.wantSender(sender)
 		}
 	}
@@ -206,12 +218,13 @@ func (s *sorter) noteArrival(c *call.Call) {
 
 // spendCredit reports whether a sender's next stub is wanted.
 func (s *sorter) spendCredit(sender uint64) bool {
-	credit, known := s.number(key(creditTable, sender))
-	if hasWritten := !known && len(s.thread(sender).Keys) > 0; hasWritten {
-		credit = sendersCredit
+	known := s.known(sender)
+	if hasWritten := !known.HasStubs && len(s.thread(sender).Keys) > 0; hasWritten {
+		known.Credit = sendersCredit
 	}
-	s.setNumber(key(creditTable, sender), max(credit-1, 0))
-	return credit > 0
+	hasCredit := known.Credit > 0
+	known.HasStubs, known.Credit = true, max(known.Credit-1, 0)
+	return hasCredit
 }
 
 // want has a waiting stub's cloudlet asked for the message.
@@ -227,8 +240,9 @@ func (s *sorter) want(messageKey uint64) {
 
 func (s *sorter) wantWithSender(messageKey uint64) {
 	if st, _ := s.stub(messageKey); st.State == stubWaiting {
-		s.want(messageKey)
-		s.wantSender(st.Sender)
+		if s.want(messageKey); st.Sender != messageKey {
+			s.wantSender(st.Sender)
+		}
 	}
 }
 
@@ -245,7 +259,8 @@ func (s *sorter) wantSender(sender uint64) {
 	for _, messageKey := range slices.Backward(newest) {
 		s.want(messageKey)
 	}
-	s.setNumber(key(creditTable, sender), sendersCredit-len(newest))
+	known := s.known(sender)
+	known.HasStubs, known.Credit = true, sendersCredit-len(newest)
 }
 
 // askForWanted adds to each teller's news the messages that its cloudlet has not been asked for on its stream.

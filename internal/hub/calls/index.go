@@ -2,7 +2,6 @@ package calls
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -52,7 +51,6 @@ const (
 	sendersStubsTable = 's' // sender, n: any waiting stub
 	wantedTable       = 'Q' // hash of a cloudlet, n: a wanted stub
 	wantsTable        = 'A' // a log by n: the cloudlet of the nth wanted stub
-	creditTable       = 'K' // sender: how many more of their stubs are wanted at once
 	unfetchedTable    = 'F' // a cloudlet's ID: how many doubtful messages are still there
 
 	attemptsTable = 'k' // a decision's key: the entry that first had it
@@ -69,6 +67,8 @@ type index struct {
 	stored pebble.Reader
 	// changes is nil for a reader. It is stored itself for the one writer, who so sees what is yet to be written.
 	changes *pebble.Batch
+	// pending may be nil.
+	pending *pending
 }
 
 type failure struct{ error }
@@ -91,19 +91,6 @@ func guard(run func() error) (err error) {
 		}
 	}()
 	return run()
-}
-
-// update writes all of a change, or none.
-func update(db store, change func(index)) error {
-	if err := context.Cause(db.health); err != nil {
-		return err
-	}
-	batch := db.NewIndexedBatch()
-	defer batch.Close()
-	if err := guard(func() error { change(index{batch, batch}); return nil }); err != nil {
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
 }
 
 func key(table byte, numbers ...uint64) []byte {
@@ -130,7 +117,7 @@ func hashOf(parts ...string) uint64 {
 
 // borrow reports whether a key is there, and if so calls use with its value, which must not be kept.
 func (x index) borrow(k []byte, use func(value []byte)) bool {
-	value, held, err := x.stored.Get(k)
+	value, held, err := x.readerOf(k).Get(k)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false
 	}
@@ -148,6 +135,9 @@ func (x index) get(k []byte) (value []byte) {
 
 // put deletes the key if the value is nil.
 func (x index) put(k, value []byte) {
+	if x.pending != nil {
+		x.pending.written[xxhash.Sum64(k)] = struct{}{}
+	}
 	if value == nil {
 		must(x.changes.Delete(k, nil))
 	} else {

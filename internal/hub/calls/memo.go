@@ -1,11 +1,14 @@
 package calls
 
 import (
+	"maps"
 	"math"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"crest/internal/model/call"
+	"crest/internal/model/report"
+	"crest/internal/model/scene"
 )
 
 const (
@@ -14,11 +17,13 @@ const (
 	mostMemoized = 20_000
 	// A ceiling is raised by headroom at a time, so that it is seldom written.
 	headroom = 1024
+	// A series remembers which of at least its last seriesSpan numbers have been used.
+	seriesSpan = 2048
 	// Most threads are new, and a look for a key that is absent is the dearest. With 5 million threads, 7% of new ones still need it.
-	threadBits = 1 << 26
-	// After a start, each entry learns of so many of the store's threads.
-	threadsPerEntry = 20_000
-	worthLearning   = 10_000
+	presenceBits = 1 << 26
+	// After a start, each entry learns of so many of a table's keys.
+	keysPerEntry  = 20_000
+	worthLearning = 10_000
 )
 
 // memo spares the sorter reads of the store, and changes no outcome. It must be dropped if an update fails.
@@ -28,72 +33,107 @@ type memo struct {
 	// messages has those of busy threads, just as the store has them.
 	messages *simplelru.LRU[uint64, *message]
 	// series has the counters of each boot, and the seqs in each cloudlet's IDs.
-	series  map[uint64]*series
-	cursors map[string]*call.Cursor
-	// threads has a bit set for each stored thread below learnt, and for each that has been written since the start.
-	threads []uint64
-	learnt  uint64
+	series         map[uint64]*series
+	cursors        map[string]*call.Cursor
+	threads, stubs presence
 }
 
-// series is some numbers that mostly rise. None above highest has been used. The store has only a ceiling, which is no lower.
-type series struct{ highest, ceiling uint64 }
+// presence has a bit set for each key of a table that is below learnt, and for each that has been written since the start.
+type presence struct {
+	bits   []uint64
+	learnt uint64
+}
+
+// series is some numbers that mostly rise. The store has only a ceiling, which none exceeds.
+type series struct {
+	floor, ceiling uint64
+	// used has a bit for each number above floor that has been used.
+	used map[uint64]uint64
+}
 
 func newMemo() *memo {
 	messages, _ := simplelru.NewLRU[uint64, *message](mostMemoized, nil) // fails only for a size below one
 	return &memo{messages: messages, series: map[uint64]*series{}, cursors: map[string]*call.Cursor{}}
 }
 
-// learnThreads goes on through the store's. It begins only once there are enough messages to be worth 8 MB.
-func (s *sorter) learnThreads() {
-	m := s.memo
-	if s.head.Arrivals < worthLearning || m.learnt == math.MaxUint64 {
+// learn goes on through the store's keys of a table. It begins only once there are enough messages to be worth 8 MB.
+func (s *sorter) learn(p *presence, table byte) {
+	if s.head.Arrivals < worthLearning || p.learnt == math.MaxUint64 {
 		return
 	}
-	if m.threads == nil {
-		m.threads = make([]uint64, threadBits/64)
+	if p.bits == nil {
+		p.bits = make([]uint64, presenceBits/64)
 	}
-	left := threadsPerEntry
-	for stored := range s.scan(key(threadsTable), key(threadsTable, m.learnt), false) {
-		m.learnt = lastNumber(stored.Key())
-		m.noteThread(m.learnt)
+	left := keysPerEntry
+	for stored := range s.scan(key(table), key(table, p.learnt), false) {
+		p.learnt = lastNumber(stored.Key())
+		p.note(p.learnt)
 		if left--; left == 0 {
 			return
 		}
 	}
-	m.learnt = math.MaxUint64
+	p.learnt = math.MaxUint64
 }
 
-func (m *memo) noteThread(id uint64) {
-	if m.threads != nil {
-		m.threads[id%threadBits/64] |= 1 << (id % 64)
+func (p *presence) note(id uint64) {
+	if p.bits != nil {
+		p.bits[id%presenceBits/64] |= 1 << (id % 64)
 	}
 }
 
-func (m *memo) lacksThread(id uint64) bool {
-	return id < m.learnt && m.threads[id%threadBits/64]>>(id%64)&1 == 0
+func (p *presence) lacks(id uint64) bool {
+	return id < p.learnt && p.bits[id%presenceBits/64]>>(id%64)&1 == 0
 }
 
 // useFresh notes that a number of a series is used, and reports whether it surely was not before.
 func (s *sorter) useFresh(name, number uint64) bool {
 	known := s.memo.series[name]
 	if known == nil {
-		known = &series{}
+		known = &series{used: map[uint64]uint64{}}
 		s.load(key(ceilingsTable, name), func(c coder) { numbers(c, &known.ceiling) })
-		known.highest, s.memo.series[name] = known.ceiling, known
+		known.floor, s.memo.series[name] = known.ceiling, known
 	}
 	if number > known.ceiling {
 		known.ceiling = max(number+headroom, number)
 		s.store(key(ceilingsTable, name), func(c coder) { numbers(c, &known.ceiling) })
 	}
-	isFresh := number > known.highest
-	known.highest = max(known.highest, number)
+	isFresh := number > known.floor && known.used[number/64]>>(number%64)&1 == 0
+	if isFresh {
+		known.used[number/64] |= 1 << (number % 64)
+	}
+	if isFresh && number-known.floor > 2*seriesSpan {
+		known.floor = number - seriesSpan
+		maps.DeleteFunc(known.used, func(word, _ uint64) bool { return word < known.floor/64 })
+	}
 	return isFresh
 }
 
-// expect goes before a call is added, and spares the look for it if the store cannot have it.
+// isUnheardOf notes that a message or its stub has come, and reports whether the store surely has nothing under its key.
+func (s *sorter) isUnheardOf(origin report.OriginID, messageKey uint64) bool {
+	isFresh := s.useFresh(hashOf("boot", origin.Producer)^origin.Boot, origin.Counter)
+	return isFresh && s.head.Awaited == 0 && messageKey == call.KeyOf(origin)
+}
+
+// expect goes before a call is added, and spares the look for it and for a row that it may head, if the store cannot have them.
 func (s *sorter) expect(c *call.Call) {
-	isFresh := s.useFresh(hashOf("boot", c.Origin.Producer)^c.Origin.Boot, c.Origin.Counter)
-	if isFresh && s.head.Awaited == 0 && s.messages[c.Key] == nil && c.Key == call.KeyOf(c.Origin) {
-		s.messages[c.Key] = &message{}
+	if s.isUnheardOf(c.Origin, c.Key) {
+		s.absent[c.Key], s.absent[scene.RowOf(call.Ref{Key: c.Key, As: call.Apart})] = true, true
 	}
+}
+
+// knownMessage returns nil for one that must be read from the store.
+func (s *sorter) knownMessage(messageKey uint64) *message {
+	if s.absent[messageKey] {
+		return &message{}
+	}
+	m, _ := s.memo.messages.Get(messageKey)
+	return m
+}
+
+// knownThread is likewise.
+func (s *sorter) knownThread(id uint64) *thread {
+	if s.memo.threads.lacks(id) {
+		return &thread{}
+	}
+	return nil
 }

@@ -105,6 +105,9 @@ type Register struct {
 	db      store
 	memo    *memo
 	checkpoints
+	// ahead, unless nil, is the entry aheadAt, which Follow will take in next.
+	ahead   *call.Entry
+	aheadAt uint64
 	// rechecked is when Follow last looked for a lost entry.
 	rechecked time.Time
 	// recent, if set, stands in for this one. A reader holds swapping, so that its store stays open.
@@ -292,10 +295,11 @@ func (r *Register) derive(ctx context.Context) (err error) {
 func (r *Register) takeIn(at head) error {
 	r.takingSince.Store(new(time.Now()))
 	defer r.takingSince.Store(nil)
-	e, err := r.journal.CallEntry(at.Entries + 1)
+	e, err := r.readEntry(at.Entries + 1)
 	if err != nil {
 		return err
 	}
+	defer r.readAhead(at.Entries + 2)()
 	waiting := map[string]int{}
 	maps.Copy(waiting, at.Waiting)
 	at.Waiting = waiting
@@ -308,6 +312,27 @@ func (r *Register) takeIn(at head) error {
 	}
 	r.announce(at)
 	return nil
+}
+
+// readAhead has another core decode the nth entry, if the journal has it, until the returned function is called.
+func (r *Register) readAhead(n uint64) (wait func()) {
+	var reading sync.WaitGroup
+	if n <= r.journal.CallEntries() {
+		reading.Go(func() {
+			if e, err := r.journal.CallEntry(n); err == nil {
+				r.ahead, r.aheadAt = e, n
+			}
+		})
+	}
+	return reading.Wait
+}
+
+func (r *Register) readEntry(n uint64) (*call.Entry, error) {
+	e := r.ahead
+	if r.ahead = nil; e != nil && r.aheadAt == n {
+		return e, nil
+	}
+	return r.journal.CallEntry(n)
 }
 
 func (r *Register) announce(at head) {

@@ -30,6 +30,8 @@ type edit struct {
 	fresh []scene.Item
 	// news means that a commander must see one of those before deciding.
 	news bool
+	// texts have words that its listing has yet to gain.
+	texts []string
 }
 
 func (ed *editor) edit(number uint64) *edit {
@@ -54,9 +56,11 @@ func (ed *editor) replace(old, parts []scene.Part) {
 	}
 	for i := range parts {
 		p := &parts[i]
-		if same := digestOfPart(p); gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
-			delete(gone, same)
-			continue
+		if len(gone) > 0 {
+			if same := digestOfPart(p); gone[same] != nil && !slices.ContainsFunc(p.Items, isReread) {
+				delete(gone, same)
+				continue
+			}
 		}
 		e := ed.edit(p.Row)
 		e.added = append(e.added, p)
@@ -72,7 +76,7 @@ func digestOfPart(p *scene.Part) (digest uint64) {
 	return digest
 }
 
-// finish saves the rows. All give up what they have lost before any takes it over.
+// finish completes the rows. All give up what they have lost before any takes it over.
 func (ed *editor) finish() []*edit {
 	edits := slices.Collect(maps.Values(ed.edits))
 	for _, e := range edits {
@@ -99,8 +103,19 @@ func (ed *editor) finish() []*edit {
 			ed.noteMove(e.was.standing())
 		}
 	}
-	ed.addToSieves(edits)
 	return edits
+}
+
+// write gives the rows their words, and puts them with their messages and in their lines.
+func (ed *editor) write(edits []*edit) {
+	writeAll(ed.index, ed.isLast, edits, func(x index, e *edit) {
+		if e.Parts > 0 {
+			e.listing.Words = e.listing.Words.with(e.texts...)
+			lend(e.code, func(encoded []byte) { ed.messages[e.number()].storedRow = string(encoded) })
+			x.list(e.row)
+		}
+	})
+	ed.addToSieves(edits)
 }
 
 // addUp gives a row its new sums and history, and takes it out of its line.
@@ -186,7 +201,7 @@ func (ed *editor) giveUpID(e *edit) {
 	e.ID = ""
 }
 
-// save completes a row, and puts it in its line.
+// save completes a row, but for its words.
 func (ed *editor) save(e *edit) {
 	history := func(newestFirst bool) iter.Seq[scene.Item] { return ed.items(e.row, newestFirst) }
 	if e.Parts == 1 && len(e.added) == 1 {
@@ -210,8 +225,6 @@ func (ed *editor) save(e *edit) {
 	}
 	ed.triage(e, &heading, history(false))
 	ed.noteChange(e)
-	lend(e.code, func(encoded []byte) { ed.message(e.number()).storedRow = string(encoded) })
-	ed.list(e.row)
 	ed.count(e.row, 1)
 }
 

@@ -19,13 +19,17 @@ type sender struct {
 	Calls, Doubts period
 	// LastCall, in the record of a contact, is the key of the newest call that has given it.
 	LastCall uint64
+	// HasStubs means that it has had any. Credit is how many more of them are wanted at once.
+	HasStubs bool
+	Credit   int
 }
 
 // period has the Unix times of the first and the last of some messages, and of the last that other cloudlets hear of.
 type period struct{ First, Last, Told int64 }
 
 func (s *sender) code(c coder) {
-	numbers(c, &s.Full)
+	numbers(c, &s.Full, &s.Credit)
+	flags(c, &s.HasStubs)
 	numbers(c, &s.Calls.First, &s.Calls.Last, &s.Calls.Told, &s.Doubts.First, &s.Doubts.Last, &s.Doubts.Told)
 	hashes(c, &s.LastCall)
 }
@@ -60,16 +64,22 @@ func threadOf(sender uint64, n int) uint64 {
 
 // link leads each of a thread's rows to the newest few, or an older row to the next few. The links are stored, so that each change of them is logged.
 func (ed *editor) link(t *thread) {
+	if t.Sender == 0 || len(t.Parts) == 1 && ed.edits[t.Parts[0].Row] != nil && len(ed.edits[t.Parts[0].Row].SameSender) == 0 {
+		return
+	}
+	decoded := map[uint64]*row{}
 	rowOf := func(p scene.Part) *row {
 		if e := ed.edits[p.Row]; e != nil {
 			return e.row
+		} else if decoded[p.Row] == nil {
+			decoded[p.Row] = decodeRow(ed.message(p.Row).storedRow)
 		}
-		return decodeRow(ed.message(p.Row).storedRow)
+		return decoded[p.Row]
 	}
 	newest := max(len(t.Parts)-scene.Recent, 0)
 	for i, p := range t.Parts {
 		edited := ed.edits[p.Row] != nil
-		if t.Sender == 0 || i < newest && !edited {
+		if i < newest && !edited {
 			continue
 		}
 		r, first := rowOf(p), min(i, newest)
@@ -85,8 +95,8 @@ func (ed *editor) link(t *thread) {
 		if r.SameSender = ids; !edited {
 			ed.head.Counts.Version++
 			ed.noteChange(&edit{row: r})
+			lend(r.code, func(encoded []byte) { ed.message(p.Row).storedRow, ed.unsaved[p.Row] = string(encoded), true })
 		}
-		lend(r.code, func(encoded []byte) { ed.message(p.Row).storedRow, ed.unsaved[p.Row] = string(encoded), true })
 	}
 }
 

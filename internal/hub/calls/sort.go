@@ -2,6 +2,7 @@ package calls
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"strconv"
@@ -26,6 +27,12 @@ type sorter struct {
 	messages                   map[uint64]*message
 	threads                    map[uint64]*thread
 	unsaved, unsorted, touched map[uint64]bool
+	// absent has keys that the messagesTable lacks.
+	absent map[uint64]bool
+	// unfetched has the changes of each cloudlet's count, during takeDoubts.
+	unfetched map[string]int
+	// isLast means that the entry needs no settle after the next.
+	isLast bool
 	// reread has the messages that have got a better reading.
 	reread map[uint64]bool
 	logs   map[byte]logEnd
@@ -34,7 +41,7 @@ type sorter struct {
 
 func newSorter(x index, at *head, m *memo) *sorter {
 	type set = map[uint64]bool
-	return &sorter{index: x, head: at, memo: m, messages: map[uint64]*message{}, threads: map[uint64]*thread{}, unsaved: set{}, unsorted: set{}, touched: set{}, reread: set{}, logs: map[byte]logEnd{}}
+	return &sorter{index: x, head: at, memo: m, messages: map[uint64]*message{}, threads: map[uint64]*thread{}, unsaved: set{}, unsorted: set{}, touched: set{}, reread: set{}, absent: set{}, logs: map[byte]logEnd{}}
 }
 
 // take takes in the entry after the head's last.
@@ -44,7 +51,8 @@ func (s *sorter) take(e *call.Entry) {
 		s.head.Counts.Version = max(s.head.Counts.Version, uint64(max(e.Restored.UnixMicro(), 0)))
 	}
 	s.head.Restored, s.memo.shifts = e.Restored, nil
-	s.learnThreads()
+	s.learn(&s.memo.threads, threadsTable)
+	s.learn(&s.memo.stubs, stubsTable)
 	s.takeNames(e)
 	add, decide := s.readersOf(e)
 	addQuote := func(q *call.Quote) {
@@ -68,11 +76,13 @@ func (s *sorter) take(e *call.Entry) {
 			s.put(cursorKey(producer), (&call.Cursor{OldThrough: cut, OldBefore: e.OldBefore}).Encode())
 		}
 	}
+	s.prefetch(e)
+	reading := &scene.Message{}
 	for i := range e.Deliveries {
 		d := &e.Deliveries[i]
 		for _, c := range d.Calls {
-			s.expect(&c)
-			add(&scene.Message{Producer: d.Producer, Call: c})
+			*reading = scene.Message{Producer: d.Producer, Call: c}
+			add(reading)
 		}
 		cursor := s.memo.cursors[d.Producer]
 		if cursor == nil {
@@ -85,6 +95,7 @@ func (s *sorter) take(e *call.Entry) {
 		s.setCursor(d.Producer, cursor, e)
 	}
 	s.takeDoubts(e)
+	s.isLast = true
 	s.settle()
 	for producer, n := range e.Waiting {
 		if s.head.Waiting[producer] = n; n == 0 {
@@ -97,7 +108,7 @@ func (s *sorter) take(e *call.Entry) {
 func (s *sorter) message(messageKey uint64) *message {
 	m := s.messages[messageKey]
 	if m == nil {
-		if m, _ = s.memo.messages.Get(messageKey); m == nil {
+		if m = s.knownMessage(messageKey); m == nil {
 			m = s.storedMessage(messageKey)
 		}
 		s.messages[messageKey] = m
@@ -108,14 +119,14 @@ func (s *sorter) message(messageKey uint64) *message {
 func (s *sorter) reading(messageKey uint64) *scene.Message { return &s.message(messageKey).Message }
 
 func (s *sorter) thread(id uint64) *thread {
-	if s.threads[id] == nil {
-		if s.memo.lacksThread(id) {
-			s.threads[id] = &thread{}
-		} else {
-			s.threads[id] = s.storedThread(id)
+	t := s.threads[id]
+	if t == nil {
+		if t = s.knownThread(id); t == nil {
+			t = s.storedThread(id)
 		}
+		s.threads[id] = t
 	}
-	return s.threads[id]
+	return t
 }
 
 // changed has a message saved, and its threads sorted.
@@ -236,37 +247,60 @@ func (s *sorter) messagesOf(t *thread) (messages []*scene.Message) {
 func (s *sorter) settle() []*edit {
 	s.matchCounts()
 	sorted, signs := map[uint64][]scene.Part{}, newSigns(s.index)
-	sort := func(id uint64) { sorted[id] = scene.Sort(s.thread(id).Sender, s.messagesOf(s.thread(id))) }
+	s.sortInto(sorted, maps.Keys(s.unsorted))
 	for id := range s.unsorted {
-		sort(id)
 		signs.replace(id, s.thread(id).Parts, sorted[id])
 	}
-	for id := range signs.threadsWithNewLead() {
-		if sorted[id] == nil {
-			sort(id)
-		}
-	}
+	s.sortInto(sorted, signs.threadsWithNewLead())
+	ids := slices.Sorted(maps.Keys(sorted))
 	rows := &editor{s, map[uint64]*edit{}}
-	for _, id := range slices.Sorted(maps.Keys(sorted)) {
+	for _, id := range ids {
 		t := s.thread(id)
 		signs.follow(sorted[id])
 		rows.replace(t.Parts, sorted[id])
 		t.Parts, s.touched[id] = sorted[id], true
 	}
 	edits := rows.finish()
-	for _, id := range slices.Sorted(maps.Keys(sorted)) {
+	for _, id := range ids {
 		rows.link(s.thread(id))
 	}
+	rows.write(edits)
 	s.tellHolders()
-	for messageKey := range s.unsaved {
-		s.store(key(messagesTable, messageKey), s.message(messageKey).code)
-		s.memo.messages.Remove(messageKey)
-	}
-	for id := range s.touched {
-		s.memo.noteThread(id)
-		s.store(key(threadsTable, id), s.thread(id).code)
-	}
+	s.save()
 	s.writeLogs()
 	*s = *newSorter(s.index, s.head, s.memo)
 	return edits
+}
+
+// sortInto adds the parts of some threads that are not there yet. It sorts on all cores.
+func (s *sorter) sortInto(sorted map[uint64][]scene.Part, ids iter.Seq[uint64]) {
+	type job struct {
+		id       uint64
+		messages []*scene.Message
+		parts    []scene.Part
+	}
+	var jobs []*job
+	for id := range ids {
+		if _, there := sorted[id]; !there {
+			sorted[id], jobs = nil, append(jobs, &job{id: id, messages: s.messagesOf(s.thread(id))})
+		}
+	}
+	inParallel(jobs, func(_ int, j *job) { j.parts = scene.Sort(s.threads[j.id].Sender, j.messages) })
+	for _, j := range jobs {
+		sorted[j.id] = j.parts
+	}
+}
+
+// save writes the unsaved messages and the touched threads.
+func (s *sorter) save() {
+	for messageKey := range s.unsaved {
+		s.message(messageKey)
+		s.memo.messages.Remove(messageKey)
+	}
+	for id := range s.touched {
+		s.thread(id)
+		s.memo.threads.note(id)
+	}
+	writeAll(s.index, s.isLast, slices.Sorted(maps.Keys(s.unsaved)), func(x index, messageKey uint64) { x.store(key(messagesTable, messageKey), s.messages[messageKey].code) })
+	writeAll(s.index, s.isLast, slices.Sorted(maps.Keys(s.touched)), func(x index, id uint64) { x.store(key(threadsTable, id), s.threads[id].code) })
 }

@@ -46,7 +46,7 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 			}
 		}
 	}
-	l.Words, l.Kind, l.Event, l.Since, l.Points = l.Words.with(texts...), heading.Kind, e.Event, milliOf(heading.Received), e.points()
+	e.texts, l.Kind, l.Event, l.Since, l.Points = texts, heading.Kind, e.Event, milliOf(heading.Received), e.points()
 }
 
 func (r *row) allClear() bool { return r.Cleared >= r.Reporters }
@@ -107,6 +107,7 @@ func (s standing) keyAt(now uint64) []byte {
 
 // list puts a row in each table that pages are read from.
 func (x index) list(r *row) {
+	x = x.unread()
 	x.store(r.lineKey(), r.listing.code)
 	if r.line() != closedLine {
 		x.store(r.standing().urgentKey(), r.brief().code)
@@ -115,6 +116,7 @@ func (x index) list(r *row) {
 
 // unlist takes a row out of those that give its place.
 func (x index) unlist(r *row) {
+	x = x.unread()
 	if x.put(r.lineKey(), nil); r.line() != closedLine {
 		x.put(r.standing().urgentKey(), nil)
 	}
