@@ -2,7 +2,7 @@
 
 ## The problem
 
-In true five-minute epochs, calls took 15.4 KB of each link, more than shipping every report's text does. The goal was 2.5 KB. **They now take 8.0 to 8.4 KB, so the goal is missed.** This page says where the rest goes.
+In true five-minute epochs, calls took 15.4 KB of each link, more than shipping every report's text does. The first sections tell how they came to 8 KB. A better reader then found twice as many messages, and [the last sections](#slots-of-15-s) have today's figures.
 
 ## What the traffic is
 
@@ -203,3 +203,49 @@ Only the last scheme keeps the goal. It would save 0.4 KB, on a third of the lin
 With today's reader a cloudlet's epoch has 76 messages. Their 2.7 KB, the names' 1 KB and the 1.7 KB of headers on their own packets make 5.4 KB **with no acknowledgement at all.** So 6 KB with the ranking cannot be met while 18% of reports must reach a commander in seconds.
 
 **Crowds save almost nothing in the daily case:** about 25 of its 30,000 messages an epoch are a witness's by the strict rule. A fifth match an event, but add words such as "kids and elderly here".
+
+## Slots of 15 s
+
+`TestAWorkloadsCallsArriveInTime` replays a generated case through real alarms, links and a leader, in virtual time, with 2% loss. These are means for a cloudlet and true epoch, with seed 71, after a warm-up. There is no ranking, and an idle link's keep-alives take 940 bytes.
+
+| Before the change | Daily, 20 cloudlets | State, 32 | Region's peak, 100 |
+|---|---|---|---|
+| Calls, later words, possible pleas' texts | 92, 23, 16 | 68, 20, 14 | 1.8, 0.5, 1.8 |
+| Their payload | 5,820 | 4,700 | 210 |
+| Stubs of possible pleas, at about 9 bytes | 750 | 810 | 1 |
+| Names of writers | 730 | 760 | 35 |
+| The hub's word of callers, and confirmations | 330 | 310 | 27 |
+| Headers, acknowledgements, keep-alives and resends | 7,770 | 6,610 | 1,530 |
+| **In all** | **15,400** | **13,190** | **1,800** |
+
+Answers to callers cost nothing until a commander gives one, so they are not in the table.
+
+Half of the bytes were packets, because most calls speak of their sender, and so went in slots of 3.5 s. The goal is now 5 s for a tick or someone dying, and 30 s for any other call. So the question of whose plea a call is was deleted, and all but the grave ones wait for one slot.
+
+| Slot | Daily bytes | Frames | A call's median, p99 |
+|---|---|---|---|
+| 3.5 s, or 24 s for calls about others | 15,400 | 52 | 1.9 s, 11.1 s |
+| 10 s | 12,450 | 33 | 5.0 s, 10.4 s |
+| **15 s** | **11,310** | 24 | 6.9 s, 15.3 s |
+
+The state case fell to 9,850 bytes, and the region to 1,600. A grave call's p99 stayed at 1.1 to 1.3 s. **The price is that a sender's own plea on a busy link takes up to 16 s, where it took 5.** A link with under a message a minute, as nearly all of a region's are, still sends at once: its median is 0.4 s.
+A slot of 20 s was not tried, since a caller's word at another cloudlet needs two slots.
+
+Two smaller changes are in those figures. A report that travels no longer has its sender named, which with the slots took the hub's notes from 11 to 6 an epoch. The name in a report that only tells of other people's trouble may wait 75 s, and frames of names alone in the region fell from 2.8 to 1.6.
+
+**The floor is above the daily goal.** The payload is 7.2 KB, and twenty packets with their acknowledgements take 2.2 KB. So calls alone need 9.4 KB of the 11 that the goal gives everything.
+
+## A backlog
+
+`TestABacklogDrainsAtTheRateOfItsLink` has 3,000 calls wait behind a cut, or 750 on the least budget.
+
+| Link | Before | Now | The link's limit |
+|---|---|---|---|
+| 22 kbps | 185 s | 53 s | 48 s |
+| 64 kbps | 61 s | 21 s | 16 s |
+| 512 kbps | 7 s | 3.4 s | 2 s |
+| 12,000 bytes an epoch | 41 min | 41 min | 31 min, measured without the grave calls' reserve |
+
+A batch was sized by its bytes before packing, which are five times those after it, so most packets were nearly empty. The fixed limits on bytes in flight also suited only the slowest link. A larger fixed limit was rejected, since a grave call would wait behind it whenever a shared terminal is slower than its cloudlet believes. The limit is now what the link, or the hub, has passed in its quickest time plus half a second, or a second.
+
+**The wrong guess was that small batches explained why 12,000 bytes had become 40% slower.** A fifth as many frames changed nothing, because the link had been joining them. The reserve alone costs a third, and it stays: without it, a plea about someone dying can wait for an epoch.

@@ -58,3 +58,19 @@ With a million calls and 1,000 boards (`api.BenchmarkBoards`), a page's p99 was 
 - **Cold models.** In a leader of 1,000 cloudlets, half of the mixer's time was in loading counters: each link's model has 40 KB, and is out of the cache by its next batch. Reading it through once before each batch took `squeeze.BenchmarkAFleetsStreams` from 72 to 63 µs, in three alternating runs. That is only a few percent of what calls cost a leader.
 - **A cloudlet's own desk** got its calls at the pace of a thin link. Without that, 14,700 rows of 60,000 reports loaded in 23 s in place of 45, once each, with the same 25 CPU-s. The newest still come last.
   Meanwhile only its status said so, and a search could find nothing without a warning. Its lists now have `partial`.
+
+## On all cores
+
+When half of a fleet returned to starved hubs, the serial index took 29% of their CPU. `BenchmarkAJournal` replays 163,000 daily messages with 118,000 stubs through a real ledger and index, on three cores of a busy machine. The figures are for a message with its share of the stubs, and include the ledger's 25 µs.
+
+| Version | CPU µs | Elapsed µs | Allocations | KB allocated |
+|---|---|---|---|---|
+| Before | 168, 181 | 126, and 189 beside other work | 196 | 29 |
+| Threads are read ahead, sorted and written in parallel; stubs need no look-up; unread keys skip the indexed batch | 119, 132 | 76, 82 | 140 | 24 |
+| **And rows are written in parallel, while the next entry is decoded** | 126, 130 | 71, 71 | 140 | 23 |
+
+The profile had look-ups at 31%, and most were for keys that did not exist. A stub took five, and each call three more for the stub that it never had. The bitmap of threads now serves stubs too, and a sender's credit lies in their thread.
+The test for a new message had been "its counter is above all before it". Stubs, later words and grave calls all arrive out of order, so that failed for most. Each boot now has a window of 2,048 bits.
+
+What stays serial hands out IDs, versions and places in line, and applies the batch. That is about 40 µs, so more cores can at best halve the time again. Sharding the index by sender would end that, but every page would then merge the shards, and a version would no longer be one number.
+The elapsed times of the first two changes were not measured apart.

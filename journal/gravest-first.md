@@ -41,4 +41,4 @@ This also answers two fault runs that had ended with decisions and corrections s
 - On 12,000 bytes, a backlog of ordinary calls takes about 40% longer. The reserve alone would explain 20%. The rest was not traced, and may be smaller batches and the room that each must find. The reserve stops growing at 4,000 bytes, which is 2% of a 64 kbps link's budget or less.
 - A plea about someone dying no longer waits for the 3.5 s slot, which costs a packet of about 150 bytes on a busy link.
 - The reserve holds about two lone calls of each class in an epoch of the least budget. A third waits for the window to move on.
-- After a restart that finds its link at once, a grave call in the middle of the backlog waits for half of it to be read.
+- A restart used to forget which of a cut's reports were grave, so one in the middle waited for half of the backlog to be read. They are now in the file that counts the waiting calls. Only reports that no process had read still wait so.
