@@ -101,8 +101,9 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, listener.Close()) }()
 
-	began, uplinks := time.Now(), edge.Uplinks(h.ledger)
-	collector := calls.NewCollector(h.calls, h.clock.Now, func() bool { return h.rankingDue(began) })
+	defer h.ledger.ExpectRankings(h.clock.Now)()
+	uplinks := edge.Uplinks(h.ledger)
+	collector := calls.NewCollector(h.calls, h.clock.Now, h.ledger)
 	collector.Uplink, collector.Locate = uplinks, streets.Locator(h.cfg.AddressBook, h.currentRules)
 	postman := calls.NewPostman(h.calls, h.clock.Now, uplinks)
 	corrections := matchmaker.New(h.ledger, h.clock.Now)
@@ -144,7 +145,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 			return err
 		}
 		group.Go(func() error { return collector.Run(ctx) })
-		group.Go(func() error { postman.Run(ctx, func() bool { return h.rankingDue(began) }); return nil })
+		group.Go(func() error { postman.Run(ctx, h.ledger); return nil })
 		group.Go(func() error { memos.Steward.Run(ctx); return nil })
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
@@ -156,14 +157,6 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		return r.Run(ctx, h.asker)
 	})
 	return group.Wait()
-}
-
-// rankingDue is true from just before an epoch's end until its ranking is committed, but for no longer than
-// that usually takes: from the end, or from when this hub began to take links.
-func (h *hub) rankingDue(began time.Time) bool {
-	now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
-	ended := settings.EpochOf(now.Add(min(time.Second, settings.Epoch()/20))) - 1
-	return latest != nil && latest.Epoch < ended && min(now.Sub(settings.End(ended)), time.Since(began)) < min(2*time.Second, settings.Epoch()/8)
 }
 
 // awaitsRanking is true from an epoch's end until its ranking is committed, but for no longer than a failover takes.

@@ -148,11 +148,11 @@ func (f *smallFleet) elect() {
 	f.journal.stalled.Store(false)
 	f.depose()
 	term, end := context.WithCancel(f.Context())
-	collector, ended := calls.NewCollector(f.hub, time.Now, func() bool { return false }), make(chan error)
+	collector, ended := calls.NewCollector(f.hub, time.Now, nil), make(chan error)
 	collector.Uplink = func(string) (time.Duration, int64) { return 5 * time.Minute, 12_000 }
 	f.postman = calls.NewPostman(f.hub, time.Now, collector.Uplink)
 	go func() { ended <- collector.Run(term) }()
-	go f.postman.Run(term, func() bool { return false })
+	go f.postman.Run(term, nil)
 	f.collector, f.term, f.depose = collector, term, sync.OnceFunc(func() { end(); must(0, <-ended) })
 	for _, s := range f.sites {
 		f.link(s)

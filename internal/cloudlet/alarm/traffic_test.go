@@ -191,7 +191,7 @@ func newLinkedFleet(t *testing.T, uplinks map[string]config.Uplink) *linkedFleet
 	}
 	hub := must(calls.Open(t.TempDir(), f.journal))
 	listener := must(link.Listen(link.HubOptions{Socket: f.open(hubsPort, nil, nil), KeyFile: filepath.Join(dir, "hub.key"), Dir: filepath.Join(dir, "hub"), Epoch: epoch, Cloudlets: enrolled, Now: time.Now}))
-	collector := calls.NewCollector(hub, time.Now, func() bool { return false })
+	collector := calls.NewCollector(hub, time.Now, nil)
 	collector.Uplink = func(id string) (time.Duration, int64) { return epoch, uplinks[id].BudgetBytes }
 	running.Go(func() { must(0, hub.Follow(ctx)) })
 	running.Go(func() { must(0, collector.Run(ctx)) })

@@ -19,6 +19,8 @@ const (
 	commitGap = 400 * time.Millisecond
 	// gatherFor lets the batches that cloudlets send in one slot share an entry.
 	gatherFor = 100 * time.Millisecond
+	// While the others wait for a ranking or for the index, grave calls are committed every graveGap.
+	graveGap = 250 * time.Millisecond
 	// An entry takes batches until it has so many calls, so that no ranking waits long behind it.
 	callsPerEntry = 1000
 	// Grave calls that pass a backlog leave a quarter of each entry to it.
@@ -29,6 +31,29 @@ const (
 	overdueAfter = 5 * time.Second
 )
 
+// Queue is the ledger's order of commits.
+type Queue interface {
+	// AwaitRanking returns once no ranking is due.
+	AwaitRanking(context.Context)
+	// AddGraveCalls commits an entry ahead of other calls, and waits for no ranking.
+	AddGraveCalls(*call.Entry) (uint64, error)
+}
+
+// unqueued is the Queue of a journal that holds nothing else.
+type unqueued struct{ Journal }
+
+func (unqueued) AwaitRanking(context.Context) {}
+
+func (u unqueued) AddGraveCalls(e *call.Entry) (uint64, error) { return u.AddCalls(e) }
+
+// orOwn takes a nil Queue.
+func (r *Register) orOwn(q Queue) Queue {
+	if q == nil {
+		return unqueued{r.journal}
+	}
+	return q
+}
+
 // Collector is the leading hub's end of the calls. It takes a stream from each cloudlet, and commits what has come from all of them in one entry.
 type Collector struct {
 	// Uplink gives the epoch, and a cloudlet's budget for it. It must be set before Meet.
@@ -36,12 +61,12 @@ type Collector struct {
 	// Locate, unless nil, may give positions to a cloudlet's calls before they are committed.
 	Locate func(cloudlet string, calls []call.Call)
 
-	follower   *follower
-	register   *Register
-	now        func() time.Time
-	rankingDue func() bool
-	ready      chan struct{}
-	wake       chan struct{}
+	follower *follower
+	register *Register
+	now      func() time.Time
+	queue    Queue
+	ready    chan struct{}
+	wake     chan struct{}
 	// committing has the time of the entry that is being committed, or nil.
 	committing atomic.Pointer[time.Time]
 
@@ -63,9 +88,9 @@ type offered struct {
 	gravities []call.Gravity
 }
 
-// NewCollector returns a Collector that asks nobody until Run. It commits nothing while rankingDue, which must soon end.
-func NewCollector(r *Register, now func() time.Time, rankingDue func() bool) *Collector {
-	return &Collector{follower: newFollower(), register: r, now: now, rankingDue: rankingDue, ready: make(chan struct{}), wake: make(chan struct{}, 1),
+// NewCollector returns a Collector that asks nobody until Run. queue may be nil.
+func NewCollector(r *Register, now func() time.Time, queue Queue) *Collector {
+	return &Collector{follower: newFollower(), register: r, now: now, queue: queue, ready: make(chan struct{}), wake: make(chan struct{}, 1),
 		waiting: map[string]int{}, told: map[string]int{}, busy: map[string]chan struct{}{}}
 }
 
@@ -97,60 +122,86 @@ func (c *Collector) Run(ctx context.Context) error {
 	maps.Copy(c.told, waiting)
 	c.register.leader.Store(c)
 	defer c.register.leader.CompareAndSwap(c, nil)
-	c.awaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
+	c.register.orOwn(c.queue).AwaitRanking(ctx) // a new leader's first comes before the whole fleet's cursors and backlogs
 	close(c.ready)
 	var following sync.WaitGroup
 	defer following.Wait()
 	following.Go(func() { c.followCallers(ctx) })
 	var last, beforeLast uint64
-	for sinceCursors := 0; ; {
-		// The index takes entries in order, so a backlog must wait here, where a grave call can pass it. One that is stuck only slows the commits.
-		_ = c.register.catchUpTo(ctx, beforeLast, Patience)
+	for sinceCursors := 0; c.awaitTurn(ctx, beforeLast); {
 		var cursors map[string]call.Cursor
-		if sinceCursors >= cursorsEvery {
+		if sinceCursors >= c.cursorsGap() {
 			cursors = c.register.cursors(ctx)
 		}
-		c.awaitRanking(ctx)
 		entry, batches := c.gather()
 		if entry == nil {
-			select {
-			case <-c.wake:
-				sleep.For(ctx, gatherFor)
-				continue
-			case <-ctx.Done():
-				return nil
-			}
+			await(ctx, c.wake)
+			sleep.For(ctx, gatherFor)
+			continue
 		}
 		if entry.Cursors = cursors; cursors != nil {
 			sinceCursors = 0
 		}
-		sinceCursors++
-		// One that is in doubt is committed again, which does no harm.
-		for c.committing.Store(&entry.At); ; {
-			n, err := c.register.journal.AddCalls(entry)
-			if err == nil {
-				last, beforeLast = n, last
-				break
-			}
-			if slog.Warn("cannot commit calls", "error", err); !sleep.For(ctx, retryPause) {
-				return nil
-			}
+		n, committed := c.commit(ctx, entry, c.register.journal.AddCalls)
+		if !committed {
+			break
 		}
-		c.committing.Store(nil)
+		last, beforeLast = n, last
 		c.confirm(batches)
 		calls := 0
 		for _, d := range entry.Deliveries {
 			calls += len(d.Calls)
 		}
 		// After a full entry the next follows at once, or finds nothing and waits.
-		if sinceCursors += calls; calls < callsPerEntry && !sleep.For(ctx, commitGap) {
-			return nil
+		if sinceCursors += 1 + calls; calls < callsPerEntry {
+			sleep.For(ctx, commitGap)
+		}
+	}
+	return nil
+}
+
+// cursorsGap keeps a large fleet's cursors to a small part of the journal.
+func (c *Collector) cursorsGap() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return max(cursorsEvery, cursorsPerCloudlet*len(c.busy))
+}
+
+// awaitTurn returns true once the index has some entry and no ranking is due. The index takes entries in order,
+// so a backlog must wait here, where grave calls pass it. An index that is stuck only slows the commits.
+func (c *Collector) awaitTurn(ctx context.Context, indexed uint64) bool {
+	turn := make(chan struct{})
+	go func() {
+		defer close(turn)
+		_ = c.register.catchUpTo(ctx, indexed, Patience)
+		c.register.orOwn(c.queue).AwaitRanking(ctx)
+	}()
+	for {
+		select {
+		case <-turn:
+			return ctx.Err() == nil
+		case <-time.After(graveGap):
+		}
+		c.mu.Lock()
+		grave, _ := c.takeGrave(mostGrave)
+		c.mu.Unlock()
+		if len(grave) > 0 {
+			c.commit(ctx, &call.Entry{At: c.now().UTC(), Deliveries: grave}, c.register.orOwn(c.queue).AddGraveCalls)
 		}
 	}
 }
 
-func (c *Collector) awaitRanking(ctx context.Context) {
-	for c.rankingDue() && sleep.For(ctx, commitGap/20) {
+// commit returns an entry's number, or false if ctx ends first. One that is in doubt is committed again, which does no harm.
+func (c *Collector) commit(ctx context.Context, entry *call.Entry, add func(*call.Entry) (uint64, error)) (n uint64, committed bool) {
+	for c.committing.Store(&entry.At); ; {
+		n, err := add(entry)
+		if err == nil {
+			c.committing.Store(nil)
+			return n, true
+		}
+		if slog.Warn("cannot commit calls", "error", err); !sleep.For(ctx, retryPause) {
+			return 0, false
+		}
 	}
 }
 

@@ -6,12 +6,14 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
 
+	"crest/internal/base/sleep"
 	"crest/internal/model/call"
 	"crest/internal/model/plight"
 )
@@ -115,7 +117,7 @@ func TestAGraveCallWaitsBehindNoBacklogOfTheIndex(t *testing.T) {
 		d := &desk{Register: check(Open(t.TempDir(), &slowIndex{changed: make(chan struct{})}))}
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		c := NewCollector(d.Register, time.Now, func() bool { return false })
+		c := NewCollector(d.Register, time.Now, nil)
 		running.Go(func() { must(d.Follow(ctx)) })
 		running.Go(func() { must(c.Run(ctx)) })
 		from := &taker{Collector: c, cloudlet: "p1"}
@@ -128,6 +130,48 @@ func TestAGraveCallWaitsBehindNoBacklogOfTheIndex(t *testing.T) {
 		rows, _, err := d.Page(Query{States: []call.State{call.Open}, Limit: 99})
 		if err != nil || !slices.ContainsFunc(rows, func(r Row) bool { return r.Reporter == "mother" }) || len(rows) == 10 {
 			t.Errorf("there are %d rows (%v)", len(rows), err)
+		}
+		stop()
+		running.Wait()
+		must(d.Close())
+	})
+}
+
+// heldJournal is a Queue in which a ranking is due until it is told otherwise.
+type heldJournal struct {
+	*slowIndex
+	isDue atomic.Bool
+}
+
+func (j *heldJournal) AwaitRanking(ctx context.Context) {
+	for j.isDue.Load() && sleep.For(ctx, time.Millisecond) {
+	}
+}
+
+func (j *heldJournal) AddGraveCalls(e *call.Entry) (uint64, error) { return j.AddCalls(e) }
+
+func TestOnlyGraveCallsAreCommittedWhileARankingIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := &heldJournal{slowIndex: &slowIndex{changed: make(chan struct{})}}
+		d := &desk{Register: check(Open(t.TempDir(), j))}
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		c := NewCollector(d.Register, time.Now, j)
+		running.Go(func() { must(d.Follow(ctx)) })
+		running.Go(func() { must(c.Run(ctx)) })
+		time.Sleep(time.Second)
+		j.isDue.Store(true)
+		b, isConfirmed := &call.Batch{Calls: []call.Call{d.from("ana", 0), d.from("ben", 0), d.from("cy", 0)}, Through: call.Mark{Seq: 3}}, atomic.Bool{}
+		b.Calls[1].Ticked = true
+		(&taker{Collector: c, cloudlet: "p1"}).offer(b, func() { isConfirmed.Store(true) })
+		time.Sleep(2 * time.Second)
+		if counts, _ := d.Counts(); counts.Calls != 1 || isConfirmed.Load() || d.cursors(ctx)["p1"].Marks[0].Seq != 0 {
+			t.Errorf("while a ranking is due, the hub has %+v", counts)
+		}
+		j.isDue.Store(false)
+		time.Sleep(2 * time.Second)
+		if counts, _ := d.Counts(); counts.Calls != 3 || !isConfirmed.Load() {
+			t.Errorf("afterwards it has %+v", counts)
 		}
 		stop()
 		running.Wait()

@@ -68,16 +68,14 @@ func (p *Postman) Meet(cloudlet string, link *dispatch.Asker) {
 	signal(p.wake)
 }
 
-// Run delivers until ctx ends. It begins nothing while rankingDue.
-func (p *Postman) Run(ctx context.Context, rankingDue func() bool) {
+// Run delivers until ctx ends. It begins nothing while a ranking is due.
+func (p *Postman) Run(ctx context.Context, queue Queue) {
 	var delivering sync.WaitGroup
 	defer delivering.Wait()
 	// Whoever links is looked at in any case, so only later posts matter.
 	at, _ := p.register.position()
 	for known := at.Posts; sleep.Tick(ctx, turnGap); {
-		if rankingDue() {
-			continue
-		}
+		p.register.orOwn(queue).AwaitRanking(ctx)
 		var addressed []string
 		at, changed := p.register.position()
 		if at.Posts > known {

@@ -22,6 +22,8 @@ const (
 	recentSuffix = ".recent"
 	// cursorsEvery is how many calls and entries lie between two entries with the cursors.
 	cursorsEvery = 10_000
+	// In a large fleet, so many for each cloudlet do.
+	cursorsPerCloudlet = 25
 )
 
 // shown returns the Register that readers get.

@@ -57,7 +57,7 @@ func (d *desk) collect(batches ...*call.Batch) (cursor *call.Cursor) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	var codec call.Codec
-	c, up, down := NewCollector(d.Register, time.Now, func() bool { return false }), make(chan []byte, 9), make(chan []byte, 9)
+	c, up, down := NewCollector(d.Register, time.Now, nil), make(chan []byte, 9), make(chan []byte, 9)
 	c.Uplink = leastUplink
 	running.Go(func() { must(c.Run(ctx)) })
 	c.Meet(ctx, "p1", dispatch.NewAsker(ctx, pipe{down, up}))

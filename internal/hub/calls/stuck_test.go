@@ -24,7 +24,7 @@ func (j hung) AddCalls(*call.Entry) (uint64, error) {
 func TestCallsThatWaitAreCountedWhileTheLedgerHangs(t *testing.T) {
 	book := check(ledger.Open(t.TempDir(), rules.Default()))
 	r := check(Open(t.TempDir(), hung{book, t.Context().Done()}))
-	c, ran := NewCollector(r, time.Now, func() bool { return false }), make(chan error)
+	c, ran := NewCollector(r, time.Now, nil), make(chan error)
 	go func() { ran <- c.Run(t.Context()) }()
 	t.Cleanup(func() { must(errors.Join(<-ran, r.Close(), book.Close())) })
 	defer time.AfterFunc(time.Minute, func() { panic("the calls that wait are not counted") }).Stop()

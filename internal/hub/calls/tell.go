@@ -161,7 +161,7 @@ func (c *Collector) followCallers(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	for f := c.follower; sleep.Tick(ctx, turnGap); {
-		c.awaitRanking(ctx)
+		c.register.orOwn(c.queue).AwaitRanking(ctx)
 		_, changed := c.register.position()
 		now := c.now() // before the index is read, which then has all that was committed by now
 		if since := c.committing.Load(); since != nil && now.Sub(*since) > overdueAfter {

@@ -107,7 +107,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	defer closing(listener)
 	links := edge.NewLinks(listener, nil)
 	router.SetLinks(links)
-	collector := calls.NewCollector(d.Calls, clock.Now, func() bool { return false })
+	collector := calls.NewCollector(d.Calls, clock.Now, nil)
 	collector.Uplink = edge.Uplinks(d.Ledger)
 	postman := calls.NewPostman(d.Calls, clock.Now, edge.Uplinks(d.Ledger))
 	if entries.CallEntries() == 0 {
@@ -139,7 +139,7 @@ func (d *Desk) Run(ctx context.Context, opened func()) (err error) {
 	group.Go(func() error { return entries.followOutbox(ctx) })
 	group.Go(func() error { entries.awaitLoad(ctx, collector); return nil })
 	group.Go(func() error { return collector.Run(ctx) })
-	group.Go(func() error { postman.Run(ctx, func() bool { return false }); return nil })
+	group.Go(func() error { postman.Run(ctx, nil); return nil })
 	group.Go(func() error { photos.Lead(ctx); return nil })
 	group.Go(func() error { return d.noteEvents(ctx) })
 	group.Go(func() error { return custody.FollowBranch(ctx, d.Ledger, clock.Now) })
