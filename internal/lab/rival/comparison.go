@@ -2,7 +2,9 @@ package rival
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"text/tabwriter"
 	"time"
@@ -27,13 +29,14 @@ type Row struct {
 	Redundant bool
 
 	// Delay runs from the epoch's end until the hub has all that it needs. Least
-	// is its median over a perfect transport, without loss.
+	// is a rival's median over a perfect transport, without loss.
 	Delay Spread
 	Least time.Duration
-	// Payload is the messages. IP adds headers, spare pieces, resends, acknowledgements
+	// Payload is the messages' mean. IP adds headers, spare pieces, resends, acknowledgements
 	// and keep-alives.
-	Payload, IP Bytes
-	// Scores is the mean payload without evidence and catalog.
+	Payload float64
+	IP      Bytes
+	// Scores is the mean payload without evidence, catalog and quiet cloudlets' results.
 	Scores float64
 	// Rounds after the cut, and partial scores Pulled by name, are means per epoch.
 	Rounds, Pulled float64
@@ -68,10 +71,9 @@ func (r Row) figures() []figure {
 		{"delay_median_s", "median s", r.Delay[median].Seconds(), 2},
 		{"delay_p99_s", "p99 s", r.Delay[p99].Seconds(), 2},
 		{"delay_worst_s", "worst s", r.Delay[worst].Seconds(), 2},
-		{"delay_least_s", "least s", r.Least.Seconds(), 2},
+		{"delay_least_s", "least s", cmp.Or(r.Least.Seconds(), math.NaN()), 2},
 		{"scores_mean", "scores B", r.Scores, 0},
-		{"payload_mean", "payload B", r.Payload.Mean, 0},
-		{"payload_busiest", "busiest", r.Payload.Busiest, 0},
+		{"payload_mean", "payload B", r.Payload, 0},
 		{"ip_mean", "IP B", r.IP.Mean, 0},
 		{"ip_busiest", "busiest", r.IP.Busiest, 0},
 		{"rounds", "rounds", r.Rounds, 2},

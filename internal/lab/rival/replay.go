@@ -19,23 +19,19 @@ func (t *trial) measure(name string, scripts []script, c Condition, redundant bo
 	row := Row{Method: name, Redundant: redundant, Delay: spreadOf(delays), IP: bytesOf(ipBytes, t.Replays)}
 
 	var least []time.Duration
-	payload, scores, rounds := make([]int, len(t.logs)), 0, 0
+	payload, rounds := 0, 0
 	for _, s := range scripts {
 		for _, r := range s.rounds {
-			for i, x := range r {
-				payload[i] += x.bytes()
-			}
 			if r.afterCut() {
 				rounds++
 			}
 		}
-		scores += s.bytes() - s.learning
+		payload += s.bytes()
 		row.Pulled += float64(s.pulled) / float64(len(scripts))
 		least = append(least, s.leastDelay(t.logs, t.settings.Epoch()))
 	}
-	row.Payload, row.Least = bytesOf(payload, len(scripts)), spreadOf(least)[median]
-	row.Scores = float64(scores) / float64(len(scripts)*len(t.logs))
-	row.Rounds = float64(rounds) / float64(len(scripts))
+	row.Payload, row.Least = float64(payload)/float64(len(scripts)*len(t.logs)), spreadOf(least)[median]
+	row.Scores, row.Rounds = row.Payload, float64(rounds)/float64(len(scripts))
 	return row, nil
 }
 

@@ -61,7 +61,7 @@ func TestDelayWithoutLossIsArithmetic(t *testing.T) {
 func TestCopiesTradeBytesForDelay(t *testing.T) {
 	on, push := onLinks(50, 0.02), exchange{replies: []parcel{{bytes: 500, urgent: true}}}
 	twice, once := mustMeasure(t, on, true, push), mustMeasure(t, on, false, push)
-	if twice.Delay[median] > 600*time.Millisecond || once.Delay[median] < time.Second || twice.IP.Mean < once.IP.Mean+500 || once.Payload.Mean != 500 {
+	if twice.Delay[median] > 600*time.Millisecond || once.Delay[median] < time.Second || twice.IP.Mean < once.IP.Mean+500 || once.Payload != 500 {
 		t.Errorf("with copies %+v, and without %+v", twice, once)
 	}
 	if again := mustMeasure(t, on, true, push); again != twice {

@@ -2,10 +2,11 @@
 // all counts, and shipping the text. It belongs to the benchmark, and the product
 // does not import it.
 //
-// Each method ranks every epoch of a workload from its own encoded messages, and
+// Each rival ranks every epoch of a workload from its own encoded messages, and
 // is checked against the centralized computation. The sizes and order of those
 // messages, a script, are then replayed over the real ranking lane and lossy
-// links in virtual time. docs/comparison.md says what that does and does not measure.
+// links in virtual time. crest itself runs live over such links, in package sim.
+// docs/comparison.md says what that does and does not measure.
 package rival
 
 import (
@@ -29,8 +30,8 @@ type Options struct {
 	Reports []workload.Line
 	// Warmup is how many epochs are not measured.
 	Warmup int
-	// Replays is how many epochs are timed, by going round the measured ones.
-	Replays int
+	// Replays is how many epochs are timed for a rival, by going round the measured ones. Runs is how often crest goes through the workload.
+	Replays, Runs int
 	// Conditions are what the epochs are replayed under, each in turn.
 	Conditions []Condition
 	// Seed decides which packets are lost.
@@ -64,14 +65,13 @@ type method struct {
 }
 
 var methods = []method{
-	{"crest", playCrest},
 	{"tput", byEpoch(playTPUT)},
 	{"counts", byEpoch(playCounts)},
 	{"counts_ahead", byEpoch(playCountsAhead)},
 	{"text", playText},
 }
 
-// Compare measures every method under each condition, with the lane's
+// Compare measures crest and every rival under each condition. The rivals run with the lane's
 // redundancy and without.
 func Compare(o Options) ([]Comparison, error) {
 	t, err := newTrial(o)
@@ -94,7 +94,13 @@ func Compare(o Options) ([]Comparison, error) {
 		if err != nil {
 			return nil, fmt.Errorf("at %v: %w", c.Condition, err)
 		}
+		crest, checked, err := t.measureCrest(c.Condition)
+		if err != nil {
+			return nil, fmt.Errorf("crest, at %v: %w", c.Condition, err)
+		}
 		all = append(all, c)
+		own := &all[len(all)-1]
+		own.Rows, own.Checked = slices.Insert(c.Rows, 0, crest), c.Checked+checked
 	}
 	return all, nil
 }

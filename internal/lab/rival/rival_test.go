@@ -27,7 +27,7 @@ func randomOptions(t *testing.T, seed uint64) Options {
 	if s.Rules.Settings.Window == rules.WindowAll {
 		s.Rules.Settings.Window = 2
 	}
-	return Options{Rules: s.Rules, Fleet: s.Fleet, Reports: s.Reports, Replays: 3, Conditions: []Condition{{}}, Seed: seed}
+	return Options{Rules: s.Rules, Fleet: s.Fleet, Reports: s.Reports, Replays: 3, Runs: 1, Conditions: []Condition{{}}, Seed: seed}
 }
 
 func TestEveryMethodEqualsTheCentralizedComputation(t *testing.T) {
@@ -36,7 +36,7 @@ func TestEveryMethodEqualsTheCentralizedComputation(t *testing.T) {
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if c := all[0]; c.Checked != len(methods)*c.Epochs || !strings.Contains(c.String(), "\ntput_once_delay_p99_s=") {
+		if c := all[0]; c.Checked < (len(methods)+1)*c.Epochs || c.Rows[0].IP.Mean <= c.Rows[0].Payload || !strings.Contains(c.String(), "\ntput_once_delay_p99_s=") {
 			t.Fatalf("seed %d: got\n%v", seed, c)
 		}
 	}
@@ -64,7 +64,7 @@ func TestEveryMethodRanksEachDistrict(t *testing.T) {
 	if err = cmp.Or(err, w.WriteSetting(dir)); err != nil {
 		t.Fatal(err)
 	}
-	options := Options{Fleet: w.Fleet, Replays: 1}
+	options := Options{Fleet: w.Fleet, Replays: 1, Runs: 1}
 	sources := rules.Sources{Fleet: w.Fleet, Epoch: o.Epoch, Window: "6", K: 5, DistrictsFile: filepath.Join(dir, workload.DistrictsFile), DistrictK: 4}
 	if options.Rules, err = sources.Assemble(); err != nil {
 		t.Fatal(err)

@@ -8,8 +8,6 @@ type script struct {
 	rounds []round
 	// pulled counts the partial scores that the hub asked for by name.
 	pulled int
-	// learning is the bytes of evidence and catalog among the messages.
-	learning int
 }
 
 // round has an exchange for each cloudlet, which may be empty.

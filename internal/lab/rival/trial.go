@@ -130,8 +130,8 @@ func (t *trial) checkOptions() error {
 		return errors.New("the rivals need votes that fade: give --window a number of epochs")
 	case slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Loss != nil && !(*c.Loss >= 0 && *c.Loss < 1) }):
 		return errors.New("--loss is a fraction below 1, such as 0.05")
-	case t.Warmup < 0 || t.Replays < 1 || slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Burst < 0 }):
-		return errors.New("give --warmup and --burst-time 0 or more, and --replays 1 or more")
+	case t.Warmup < 0 || t.Replays < 1 || t.Runs < 1 || slices.ContainsFunc(t.Conditions, func(c Condition) bool { return c.Burst < 0 }):
+		return errors.New("give --warmup and --burst-time 0 or more, and --replays and --runs 1 or more")
 	}
 	first, last := t.span()
 	if epochs := last - first + 1; epochs <= int64(t.Warmup) || epochs > mostEpochs {

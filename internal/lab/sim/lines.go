@@ -54,7 +54,7 @@ func (w *world) addSharedLines() {
 	}
 	for _, t := range w.Fleet.Uplinks {
 		shape := netem.TerminalShape(t)
-		shape.Burst = w.Burst
+		shape.Burst, shape.Fade = w.Burst, w.Fade
 		line := w.newSharedLine(shape, shape)
 		for _, c := range w.cloudlets {
 			if c.UplinkID == t.ID {

@@ -57,8 +57,8 @@ func newLink(c *cloudlet) *link {
 	l.atHub, l.atCloudlet = newEnd(c.world.hub.flows[c.ID], c.world.hub.receive), newEnd(c.uplink().flow, c.receive)
 	l.atHub.peer, l.atCloudlet.peer = l.atCloudlet, l.atHub
 	l.atHub.meter, l.atCloudlet.meter = &c.down, &c.up
-	if w := c.world; w.Burst > 1 {
-		shape, seed := netem.Shape{Kbps: c.Kbps, Loss: c.Loss, Burst: w.Burst}, w.random.Uint64()
+	if w := c.world; w.Burst > 1 || w.Fade > 0 {
+		shape, seed := netem.Shape{Kbps: c.Kbps, Loss: c.Loss, Burst: w.Burst, Fade: w.Fade}, w.random.Uint64()
 		l.atHub.fades, l.atCloudlet.fades = netem.NewWire(shape, seed, netem.Down), netem.NewWire(shape, seed, netem.Up)
 	}
 	return l
@@ -107,7 +107,9 @@ func (e *end) transmit(number uint64, data []byte) {
 		w.fail(fmt.Errorf("the link of %s exceeds its budget", c.ID))
 	}
 	e.flow.Sent(w.now, len(data)+packetOverhead)
-	w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2))).Packets += len(data) + packetOverhead
+	traffic := w.traffic(w.settings.EpochOf(w.now.Add(-w.settings.Epoch() / 2)))
+	traffic.Packets += len(data) + packetOverhead
+	traffic.PacketsOf[c.ID] += len(data) + packetOverhead
 	size, arrive := len(data)+packetOverhead, func() { e.peer.absorb(number, data) }
 	if e == e.link.atHub {
 		w.cross(c.shared, netem.Down, size, func() { e.crossOwn(size, arrive) })

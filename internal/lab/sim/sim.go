@@ -47,8 +47,9 @@ type Scenario struct {
 	// Faults stop with the last report, and the run goes on until they have healed.
 	Mishap     float64
 	HubCrashes int
-	// Burst is as in netem.Shape.
+	// Burst and Fade are as in netem.Shape.
 	Burst float64
+	Fade  time.Duration
 	// Rain, if set, is the part of its rate that each shared line keeps, for two cuts of every four from the second on.
 	Rain float64
 	// Failovers are when the leader dies. They do not go with HubCrashes.
@@ -117,8 +118,9 @@ type Traffic struct {
 	Evidence, Sums, Votes, Catalog, Requests, Results int
 	// Up is by cloudlet.
 	Up map[string]int
-	// Packets counts IP bytes instead, both ways, within half an epoch of the end.
-	Packets int
+	// Packets counts IP bytes instead, both ways, within half an epoch of the end. PacketsOf has them by cloudlet.
+	Packets   int
+	PacketsOf map[string]int
 }
 
 const (
@@ -201,7 +203,7 @@ func (w *world) fail(err error) {
 
 func (w *world) traffic(epoch int64) *Traffic {
 	if w.result.Traffic[epoch] == nil {
-		w.result.Traffic[epoch] = &Traffic{Up: map[string]int{}}
+		w.result.Traffic[epoch] = &Traffic{Up: map[string]int{}, PacketsOf: map[string]int{}}
 	}
 	return w.result.Traffic[epoch]
 }
