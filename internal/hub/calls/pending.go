@@ -45,6 +45,7 @@ func update(db store, change func(index)) error {
 			return err
 		}
 	}
+	defer db.keepPace(size)
 	return whole.Commit(pebble.NoSync)
 }
 

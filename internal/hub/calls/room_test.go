@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,4 +85,22 @@ func TestAStoreThatCannotWriteItsTablesDoesNotSpin(t *testing.T) {
 		t.Error("it has tried five times in", took)
 	}
 	_ = db.Close() // It has failed.
+}
+
+func TestAWriterThatOutrunsItsDiskDoesNotFillTheMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db := check(openStoreOn(errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
+				time.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		})), t.TempDir()))
+		for i := range uint64(16 * memTableBytes >> 20) {
+			must(update(db, func(x index) { x.put(key(headTable, i), make([]byte, 1<<20)) }))
+		}
+		if tables := db.Metrics().MemTable.Count; tables > mostMemTables+1 {
+			t.Error(tables, "tables are in memory")
+		}
+		must(db.Close())
+	})
 }

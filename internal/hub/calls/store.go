@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"crest/internal/base/durable"
+	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 )
 
@@ -25,6 +26,13 @@ var errStuck = errors.New("it cannot be written")
 // stuckAfter is how long Pebble may take to give up opening a store after an error.
 const stuckAfter = 3 * time.Second
 
+const (
+	memTableBytes = 16 << 20
+	// With over mostMemTables in memory, the writer waits for the disk. It does so for at most flushPatience for each, so a disk that hangs stops no call.
+	mostMemTables = 4
+	flushPatience = 2 * time.Second
+)
+
 // store holds the index. It is Pebble, since each call adds several keys at random, and a B-tree would rewrite a page for each.
 // The journal is its write-ahead log: a crash takes it back some 20,000 calls, which are derived again.
 type store struct {
@@ -34,6 +42,8 @@ type store struct {
 	disk   *patientDisk
 	// giveUp ends the waits for room.
 	giveUp context.CancelFunc
+	// unchecked counts the bytes that have been written since keepPace last looked.
+	unchecked *int
 }
 
 // openStore returns a store that holds up to about 64 MB in memory. journal/calls-index.md has the figures.
@@ -75,7 +85,7 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 		}
 	}
 	options := &pebble.Options{
-		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 64 << 20, MemTableSize: 16 << 20, MaxOpenFiles: 200, Logger: storeLog{fail},
+		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 64 << 20, MemTableSize: memTableBytes, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: failUnlessFull, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -100,7 +110,17 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	if cause := context.Cause(health); err == nil && cause != nil {
 		return store{}, errors.Join(cause, db.Close())
 	}
-	return store{DB: db, health: health}, err
+	return store{DB: db, health: health, unchecked: new(int)}, err
+}
+
+// keepPace follows a write of so many bytes. It keeps a writer that derives a long journal from filling the memory.
+func (s store) keepPace(bytes int) {
+	if *s.unchecked += bytes; *s.unchecked < memTableBytes/2 {
+		return
+	}
+	*s.unchecked = 0
+	for began := time.Now(); s.Metrics().MemTable.Count > mostMemTables && s.disk.waiting.Load() == 0 && time.Since(began) < flushPatience && sleep.For(s.health, roomCheck); {
+	}
 }
 
 // writeOut puts what is in memory on the disk. It does not wait for room.
