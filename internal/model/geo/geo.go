@@ -77,10 +77,19 @@ func wrap(lon int64) int64 {
 	return lon
 }
 
-// cos returns cosOne times the cosine of a latitude, by Bhaskara's rational
-// approximation, whose error is below 0.002.
+// cos returns cosOne times the cosine of a latitude. Every distance needs one, and a table saves its division.
 func cos(lat int64) int64 {
-	const scale = 1000
-	x, half := lat/scale, int64(halfTurn/scale)
-	return cosOne * (half*half - 4*x*x) / (half*half + x*x)
+	return int64(cosines[min(max(lat, -lat)/cosStep, int64(len(cosines)-1))])
 }
+
+// cosStep is the latitude between two cosines.
+const cosStep = 1000
+
+// cosines are by Bhaskara's rational approximation, whose error is below 0.002.
+var cosines = func() (table [halfTurn/2/cosStep + 1]int32) {
+	const half = halfTurn / cosStep
+	for x := range int64(len(table)) {
+		table[x] = int32(cosOne * (half*half - 4*x*x) / (half*half + x*x))
+	}
+	return table
+}()
