@@ -98,7 +98,7 @@ func (m *Matcher) nameHits(hits []hit, f *feature.Features, site *geo.Point) []h
 			if m.kindClue(b.event, f) == against || b.around && !m.givesOnlyTown(b.event, f, phrase) {
 				continue
 			}
-			if recursFarOff := b.shared || isOneOfSeveralTowns(f.Phrases[phrase]); recursFarOff && !isOfNeighbourhood(&m.events[b.event], f, site, phrase) {
+			if recursFarOff := b.shared || isOneOfSeveralTowns(f.Phrases[phrase], site); recursFarOff && !isOfNeighbourhood(&m.events[b.event], f, site, phrase) {
 				continue
 			}
 			found = true

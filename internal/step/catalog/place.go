@@ -100,15 +100,16 @@ func (m *Matcher) siteClue(e *ViewEvent, f *feature.Features, site *geo.Point, t
 	weakName := h.grounds > 0 && h.grounds <= recurring
 	outOfReach := e.Reach.Km > 0 && away > reach || e.Reach.Local && weakName && away > AfarM
 	ofThirdTown := namesTown && toTown > nearbyM && !namesTownAt(f, *site)
-	if !there && (ofThirdTown || outOfReach && (!namesTown || toTown > AfarM)) {
+	if !there && (ofThirdTown || outOfReach && toTown > AfarM) {
 		return against
 	}
-	if namesTown {
+	if namesTown || toTown <= AfarM {
 		away = toTown + away/32 // Of two towns with that name, the sender means the nearer.
 	}
 	// Most reports come from the nearest quarter of the reach, and those beyond thin out by the fourth power.
-	usual := reach / 4
-	return clue{odds: min(lg(usual*usual)+lg(1500*1500)-2*lg(usual*usual+away*away), 0)}
+	thinning := func(usual int64) int64 { return lg(usual*usual) + lg(1500*1500) - 2*lg(usual*usual+away*away) }
+	// However far some come from, most come from its own town.
+	return clue{odds: min(max(thinning(reach/4), thinning(min(reach/4, AfarM/2))-bit/2), 0)}
 }
 
 // distanceTo returns the metres from p to e's nearest centre, or zero if e has none.
