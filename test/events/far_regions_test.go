@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"crest/internal/base/knownbug"
 	"crest/internal/model/geo"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
@@ -129,7 +128,9 @@ func TestNamesakesWithTellersAroundThemAreOneRowEach(t *testing.T) {
 		}
 	}
 	r := s.after(2)
-	knownbug.Always(t, "far-tellers-copy-an-event", wrongIf(len(r.Events) != 3, r))
+	if len(r.Events) != 3 {
+		t.Error(brief(r))
+	}
 }
 
 func TestPeopleWhoNameAListedBridgeFromHomeDoNotCopyIt(t *testing.T) {
@@ -146,7 +147,9 @@ func TestPeopleWhoNameAListedBridgeFromHomeDoNotCopyIt(t *testing.T) {
 	if reportersAt(r, origin) < 430 {
 		t.Errorf("want nearly all 440 reporters at the bridge, but %s", brief(r))
 	}
-	knownbug.Always(t, "tellers-get-own-rows", wrongIf(len(r.Events) != 1, r))
+	if len(r.Events) != 1 {
+		t.Error(brief(r))
+	}
 }
 
 func TestNamesakesInFourTownsWithTwoPinsEachStayApart(t *testing.T) {
@@ -165,7 +168,9 @@ func TestNamesakesInFourTownsWithTwoPinsEachStayApart(t *testing.T) {
 		s.rank()
 	}
 	r := &s.last.Ranking
-	knownbug.Always(t, "thinly-pinned-namesakes-fuse", wrongIf(len(r.Events) != 4, r))
+	if len(r.Events) != 4 {
+		t.Error(brief(r))
+	}
 }
 
 func TestPeopleWhoTellOfAFireFromAFarTownDoNotCopyIt(t *testing.T) {
@@ -174,7 +179,9 @@ func TestPeopleWhoTellOfAFireFromAFarTownDoNotCopyIt(t *testing.T) {
 	s.sayAt("p0", 8, "Fire at Kovalu Market", within(40, origin))
 	s.sayAt("p1", 12, "Fire at Kovalu Market", within(2500, town))
 	r := s.after(2)
-	knownbug.Always(t, "far-tellers-copy-an-event", wrongIf(len(r.Events) != 1, r))
+	if len(r.Events) != 1 {
+		t.Error(brief(r))
+	}
 }
 
 func TestAFarRegionWithTheSameNamesTakesNoReportsFromABridge(t *testing.T) {
@@ -194,9 +201,7 @@ func TestAFarRegionWithTheSameNamesTakesNoReportsFromABridge(t *testing.T) {
 		}
 		return reportersAt(s.after(2), origin)
 	}
-	var wrong error
 	if alone, beside := reporters(1), reporters(2); alone != beside {
-		wrong = fmt.Errorf("the bridge has %d reporters, but %d once a far region is added", alone, beside)
+		t.Errorf("the bridge has %d reporters, but %d once a far region is added", alone, beside)
 	}
-	knownbug.Always(t, "far-region-lowers-a-count", wrong)
 }

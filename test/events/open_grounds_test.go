@@ -41,8 +41,9 @@ func TestManyEvacueesWhoNameTheTownMakeNoSecondRow(t *testing.T) {
 		r := s.after(2)
 		return wrongIf(len(r.Events) != 1, r)
 	}
-	if err := fire(3); err != nil {
-		t.Fatal(err)
+	for _, evacuees := range []int{3, 20, 60} {
+		if err := fire(evacuees); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.Always(t, "many-evacuees-double-an-event", fire(20))
 }

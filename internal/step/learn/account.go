@@ -190,21 +190,3 @@ func (s *sample) placeNames(it *item, kind feature.Kind) (names []*name) {
 	}
 	return names
 }
-
-// measureWrongPins returns the odds that a pin in some neighbourhoods lies away from the scene that its report names.
-func measureWrongPins(region []*sample) odds {
-	wrong, all, events := 0, 0, 0
-	for _, s := range region {
-		for _, g := range filter(s.groups, func(g *group) bool { return len(g.pins) > 1 && g.top != nil && !g.top.namesakes }) {
-			stray := func(it *item) bool {
-				return s.akin(g.kind, it.Kind) && (it.drawn || it.loose() || it.group != g && (len(it.group.pins) == 1 || s.wide(it.group)))
-			}
-			away := count(thin(g.top.pins), stray) + count(thin(g.top.items), func(it *item) bool { return wasHeard(it) || it.Source == feature.Site })
-			wrong, all, events = wrong+away, all+away+min(g.localNames[g.top], mostThinned)+1, events+min(away, 1)
-		}
-	}
-	if events < 2 { // One event's may be its namesakes'.
-		return unheardOf
-	}
-	return lnRatio(wrong, all)
-}

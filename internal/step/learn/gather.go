@@ -22,14 +22,16 @@ func (s *sample) mostEvents() int {
 // findGroups divides the evidence into would-be events.
 func findGroups(in Input, cluster method) *sample {
 	s := newFleetSample(in)
-	s.eachNeighbourhood(func(own *sample) { own.foundGroups(cluster) })
-	for _, region := range s.regions() {
-		wrongPins := measureWrongPins(region)
-		for _, own := range region {
-			own.wrongPins = wrongPins
-		}
+	s.eachNeighbourhood(func(own *sample) { own.groupPinned(cluster) })
+	regions := s.regions()
+	for _, region := range regions {
+		judgeCrowd(region)
 	}
-	s.eachNeighbourhood((*sample).settleGroups)
+	s.eachNeighbourhood((*sample).groupTheRest)
+	for _, region := range regions {
+		link(region)
+	}
+	s.eachNeighbourhood((*sample).finishGroups)
 	for _, own := range s.neighbourhoods {
 		s.groups = append(s.groups, own.groups...)
 	}
@@ -38,7 +40,7 @@ func findGroups(in Input, cluster method) *sample {
 }
 
 // foundGroups makes a neighbourhood's groups of pins, and then those of names and rough places.
-func (s *sample) foundGroups(cluster method) {
+func (s *sample) groupPinned(cluster method) {
 	groups := s.partFarFlung(s.groupPins(cluster))
 	s.findNamesakes(groups)
 	s.admit(filter(groups, func(g *group) bool { return (len(g.pins) >= solidPins || s.mayBeNamesake(g)) && s.isEvent(g) }))
@@ -46,12 +48,18 @@ func (s *sample) foundGroups(cluster method) {
 	s.admit(filter(groups, func(g *group) bool {
 		return len(g.pins) < solidPins && !g.candidate && !slices.ContainsFunc(g.pins, func(it *item) bool { return it.group != g }) && s.isEvent(g)
 	}))
-	s.admit(s.groupByName())
-	s.admit(s.roughGroups())
 }
 
-// settleGroups joins the small groups that are parts of others, and parts those that are neighbours.
-func (s *sample) settleGroups() {
+// groupTheRest makes groups of names and rough places. It then joins the small groups that are parts of others, and parts those that are neighbours.
+// In a noisy crowd it leaves that to linking.
+func (s *sample) groupTheRest() {
+	if s.isNoisy {
+		s.takeEdges()
+		s.joinTownPoints()
+		return
+	}
+	s.admit(s.groupByName())
+	s.admit(s.roughGroups())
 	s.pieceTogether()
 	s.takeEdges()
 	s.joinTownPoints()
@@ -63,6 +71,15 @@ func (s *sample) settleGroups() {
 	s.partNeighbours()
 	s.dropStrays()
 	s.keepTowns()
+}
+
+// finishGroups follows linking.
+func (s *sample) finishGroups() {
+	if s.forgetDeparted(); s.isNoisy {
+		s.admit(s.groupByDistrict())
+		s.takeFringes()
+		s.keepTowns()
+	}
 	s.scoreGroups()
 }
 

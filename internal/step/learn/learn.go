@@ -10,8 +10,10 @@
 //     likelihood (model.go) joins, splits and admits them (fit.go, join.go, gather.go).
 //  3. Ground where a kind is far denser than usual is one event (area.go), and kinds
 //     at one place may be one incident (scene.go).
-//  4. Events take the reports that name them. The rest are grouped by name
-//     (unpinned.go), and small groups join the events that they tell of (adopt.go).
+//  4. Unless the crowd is noisy (noise.go), events take the reports that name them. The rest are
+//     grouped by name (unpinned.go), and small groups join the events that they tell of (adopt.go).
+//
+// Linking then gives the reports that no pin places to their events, across a whole region (link.go).
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains

@@ -1,13 +1,16 @@
 package learn
 
 import (
+	"slices"
+
+	"crest/internal/step/catalog"
 	"crest/internal/step/parallel"
 )
 
 // Names are unique only locally, so each neighbourhood has a sample of its own, and is grouped by itself. What a few
 // reports cannot show, such as how often pins are wrong, is measured over its region: the neighbourhoods around it,
-// up to a gap of regionGapM or more.
-const regionGapM = 100_000
+// up to a gap of earshotM. Nothing beyond that changes its groups.
+const earshotM = catalog.EarshotM
 
 // newFleetSample indexes the evidence by neighbourhoods.
 func newFleetSample(in Input) *sample {
@@ -42,8 +45,18 @@ func (s *sample) divide() {
 	}
 }
 
-func (s *sample) regions() [][]*sample {
-	return areas(s.neighbourhoods, func(own *sample) cell { return cellOf(own.at, regionGapM) })
+// regions divides the neighbourhoods at the gaps that are wider than earshotM.
+func (s *sample) regions() (regions [][]*sample) {
+	for left := slices.Clone(s.neighbourhoods); len(left) > 0; {
+		region := []*sample{left[0]}
+		left = left[1:]
+		for i := 0; i < len(region); i++ {
+			isNear := func(own *sample) bool { return own.at.DistanceSquared(region[i].at) <= square(earshotM) }
+			region, left = append(region, filter(left, isNear)...), slices.DeleteFunc(left, isNear)
+		}
+		regions = append(regions, region)
+	}
+	return regions
 }
 
 // eachNeighbourhood does some work on each one's sample, in parallel.

@@ -43,3 +43,20 @@ func lnGamma(halves int) odds {
 
 // lnFactorial returns the logarithm of n!.
 func lnFactorial(n int) odds { return lnGamma(2*n + 2) }
+
+// lnOnePlus holds ln(1 + e^-x), for x in sixteenths of a nat.
+var lnOnePlus = func() (table [128]odds) {
+	const one, step = 1 << 16, 61565 // e^(-1/16)
+	for i, power := 0, int64(one); i < len(table); i, power = i+1, power*step/one {
+		table[i] = lnRatio(one+power, one)
+	}
+	return table
+}()
+
+// lnSum returns the logarithm of a sum, given those of its terms.
+func lnSum(a, b odds) odds {
+	if i := 16 * (max(a, b) - min(a, b)) / nat; i < int64(len(lnOnePlus)) {
+		return max(a, b) + lnOnePlus[i]
+	}
+	return max(a, b)
+}

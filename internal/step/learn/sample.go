@@ -32,7 +32,9 @@ type sample struct {
 	// fromAfar is true if this crowd often tells of events at the cloudlets of other towns.
 	fromAfar bool
 	// wrongPins is the odds that a pin is not at its scene.
-	wrongPins  odds
+	wrongPins odds
+	// isNoisy is true if many events of its region have such pins.
+	isNoisy    bool
 	facilities catalog.Facilities
 
 	items []*item
@@ -80,8 +82,6 @@ type item struct {
 	pinned bool
 	// witnessed is true if another sender pins the same trouble beside its pin.
 	witnessed bool
-	// keys are those of its names that may tell its neighbourhood.
-	keys []string
 	// atDesk is true if it came with the pin of a call centre's desk.
 	atDesk bool
 	// heardAt is its sender's pin, if that was taken for hearsay.
@@ -400,11 +400,11 @@ const mostThinned = 256
 // thin returns enough of items, evenly spaced, to estimate a share.
 func thin(items []*item) []*item { return evenly(items, mostThinned) }
 
-func evenly(items []*item, most int) []*item {
+func evenly[T any](items []T, most int) []T {
 	if len(items) <= most {
 		return items
 	}
-	few := make([]*item, most)
+	few := make([]T, most)
 	for i := range few {
 		few[i] = items[i*len(items)/most]
 	}

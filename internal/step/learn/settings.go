@@ -75,11 +75,18 @@ func (s *sample) holdsScenes(n *name) bool {
 	var commonest *geo.Point
 	elsewhere := 0
 	for _, same := range subjects {
-		pins := same[0].uses[0].name.pins
-		if len(same) < solidPins || len(pins) == 0 {
+		subject := same[0].uses[0].name
+		if len(same) < solidPins {
 			continue
 		}
-		switch at := measure(pins); {
+		// At a shelter nobody pins them, but two buildings with different names are two scenes.
+		if len(subject.pins) == 0 {
+			if s.isBuilding(subject) && !s.shareAWord(subject, subjects[0][0].uses[0].name) {
+				elsewhere += len(same)
+			}
+			continue
+		}
+		switch at := measure(subject.pins); {
 		case at.spreadM > s.sceneM:
 		case commonest == nil:
 			commonest = &at.centre

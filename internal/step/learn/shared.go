@@ -19,7 +19,7 @@ func (d *draft) noteShared(s *sample, next []*prior) {
 		e.Names = slices.Clone(e.Names)
 		// A neighbourhood beyond that sends no report to the cloudlets that e reaches.
 		inReach := func(n *name) bool {
-			return e.Home() == nil || e.Reach.Km == 0 || e.Home().Distance(n.items[0].in.at) <= 1000*e.Reach.Km+earshotM
+			return e.Home() == nil || e.Reach.Km == 0 || e.Home().Distance(n.items[0].in.at) <= 1000*e.Reach.Km+distantM
 		}
 		for i, known := range e.Names {
 			own, others := s.usesOf(filter(byKey[known.Key], inReach), p.heir)
