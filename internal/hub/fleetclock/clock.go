@@ -58,7 +58,9 @@ type Clock struct {
 	walls   map[string]reading // of the other hubs
 	// slowUntil is when an accepted correction backward has been made up.
 	slowUntil time.Time
-	warnings  rate.Sometimes
+	// raised is signalled at each long step forward.
+	raised   chan struct{}
+	warnings rate.Sometimes
 }
 
 // reading says that a clock had reached Time at an Uptime.
@@ -73,7 +75,7 @@ func (r reading) by(uptime time.Duration) time.Time { return r.Time.Add(uptime -
 func New(hubs int, floor time.Time, uptime func() time.Duration) *Clock {
 	wall := func() time.Time { return time.Now().Round(0) }
 	return &Clock{
-		hubs: hubs, wall: wall, uptime: uptime, floor: floor, current: reading{floor, uptime()}, walls: map[string]reading{},
+		hubs: hubs, wall: wall, uptime: uptime, floor: floor, current: reading{floor, uptime()}, walls: map[string]reading{}, raised: make(chan struct{}, 1),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -141,6 +143,12 @@ func (c *Clock) heardWalls(at time.Duration) []time.Time {
 
 func (c *Clock) raise(to reading) {
 	if t := to.by(c.current.Uptime); t.After(c.current.Time) {
+		if t.Sub(c.current.Time) > maxDrift {
+			select {
+			case c.raised <- struct{}{}:
+			default:
+			}
+		}
 		c.current.Time = t
 	}
 }

@@ -22,6 +22,8 @@ import (
 
 const (
 	watchGap = 250 * time.Millisecond
+	// jumpCheck is how often the wall clock is looked at, since nothing announces a jump.
+	jumpCheck = time.Second
 	// anchorFile, beside the witness, carries the fleet's clock over a restart within one boot.
 	anchorFile = "clock"
 	anchorGap  = 10 * time.Second
@@ -85,6 +87,7 @@ func (w *Watch) Run(ctx context.Context) error {
 	saving := rate.Sometimes{Interval: anchorGap}
 	var was time.Duration
 	for {
+		changed := w.ledger.Changed()
 		w.followLedger()
 		if now := w.clock.compare(); now.settled {
 			saving.Do(func() { w.save(now.reading) })
@@ -98,7 +101,7 @@ func (w *Watch) Run(ctx context.Context) error {
 				was = 0
 			}
 		}
-		if !sleep.Tick(ctx, watchGap) {
+		if !sleep.TickOr(ctx, jumpCheck, changed) {
 			return nil
 		}
 	}
@@ -175,7 +178,7 @@ const relinkTime = 3 * time.Second
 
 // AwaitStep returns ErrStepped, or nil when ctx ends.
 func (c *Clock) AwaitStep(ctx context.Context) error {
-	for was := c.compare().reading; sleep.Tick(ctx, watchGap); {
+	for was := c.compare().reading; sleep.TickOr(ctx, 0, c.raised); {
 		now := c.compare().reading
 		if now.Time.Sub(was.by(now.Uptime)) > maxDrift {
 			return ErrStepped

@@ -95,7 +95,7 @@ func (l *Ledger) keepSealing(ctx context.Context) {
 // keepChecking starts anywhere, so that a hub which often restarts comes to every volume too.
 func (l *Ledger) keepChecking(ctx context.Context) {
 	s := l.disk.shelf
-	for turn, pause := int(rand.Int32()), time.Second; sleep.For(ctx, pause); turn++ {
+	for turn, pause := int(rand.Int32()), time.Second; sleep.For(ctx, pause-time.Second) && sleep.Tick(ctx, time.Second); turn++ {
 		if count := len(s.list()); count > 0 {
 			v, _ := s.check(turn % count) // It notes the outcome.
 			pause = time.Duration(1+v.Size/checkRate) * time.Second

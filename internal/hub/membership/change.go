@@ -37,8 +37,8 @@ func (s *Service) handOverFleet(ctx context.Context, to config.Roster) {
 	}
 }
 
-// handOverTime lets a slow link carry a list of hubs.
-const handOverTime = 3 * time.Second
+// handOverTime lets the memo's keeper notice a list of hubs, and a slow link carry it.
+const handOverTime = 4 * time.Second
 
 // Change adds or removes a hub.
 func (s *Service) Change(ctx context.Context, c api.HubChange) (config.Roster, error) {

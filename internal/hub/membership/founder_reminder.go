@@ -23,7 +23,7 @@ const (
 	signedRosterOf peers.Method[struct{}, peers.Raw] = "/signed-roster"
 
 	reminderPath  = "/hubs/reminder"
-	reminderGap   = 500 * time.Millisecond
+	reminderGap   = time.Second
 	rosterContext = "crest roster "
 	// maxReminder is room for thousands of former hubs.
 	maxReminder = 1 << 20

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/steward"
 	"crest/internal/link"
@@ -29,7 +30,7 @@ const (
 	// maxHeld is well above the one message that a cloudlet sends unasked.
 	maxHeld = 8
 	// directoryCheck is how soon the cloudlets are told of a change of the hubs.
-	directoryCheck = 250 * time.Millisecond
+	directoryCheck = time.Second
 )
 
 var (
@@ -99,7 +100,7 @@ func (k *Keeper) Run(ctx context.Context) error {
 		case reach := <-k.recalled:
 			return &Recall{reach}
 		case <-changed:
-		case <-time.After(time.Until(time.Now().Truncate(directoryCheck).Add(directoryCheck))):
+		case <-time.After(sleep.ToTick(directoryCheck)):
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (m *Monitor) Start(ctx context.Context) {
 func probe(ctx context.Context, dir string, timer *stopwatch.Watch) {
 	var file *os.File
 	defer func() { _ = file.Close() }()
-	for sleep.For(ctx, probeGap) {
+	for sleep.Tick(ctx, probeGap) {
 		timer.Start()
 		if file == nil {
 			file = diskspace.NamelessFile(dir)

@@ -78,7 +78,7 @@ func (r *Rollout) tellAll(ctx context.Context) {
 
 // gather fetches the programs that this hub or its cloudlets may need, and keeps its standing up to date.
 func (r *Rollout) gather(ctx context.Context) {
-	for ok := true; ok; ok = sleep.Tick(ctx, touchGap/4) {
+	for ok := true; ok; ok = sleep.Tick(ctx, r.gatherGap()) {
 		plan := r.current()
 		due, _ := r.due()
 		wanted := slices.Concat(programsOf(due.manifest), programsOf(r.inForce().manifest))
@@ -92,6 +92,14 @@ func (r *Rollout) gather(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// gatherGap is short while an upgrade is under way.
+func (r *Rollout) gatherGap() time.Duration {
+	if r.current().isStaging() {
+		return touchGap / 4
+	}
+	return touchGap
 }
 
 // weigh counts a release as staged only with the programs of every platform, since this hub may have to hand them out.
