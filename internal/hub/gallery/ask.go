@@ -114,7 +114,7 @@ func (p *plan) photoWave(now time.Time, s *search) (wave []*holder) {
 // textWave chooses one holder, then three, then nine, until new texts have come.
 // Those that were asked longest ago go first, so a light holder gets its turn.
 func (p *plan) textWave(s *search, usable func(*holder) bool) []*holder {
-	if s.textsGained >= photo.PerEvent || s.textsAsked >= textHolders && len(s.shown.texts) > 0 {
+	if s.photosOnly || s.textsGained >= photo.PerEvent || s.textsAsked >= textHolders && len(s.shown.texts) > 0 {
 		return nil
 	}
 	// Only an event's last ranking shows texts.

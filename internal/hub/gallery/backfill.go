@@ -57,7 +57,8 @@ func (g *Gallery) linkedFirst(items []*ledger.Item) *ledger.Item {
 	return nil
 }
 
-func (g *Gallery) dispatchBackfills() {
+// dispatchBackfills returns when to look again.
+func (g *Gallery) dispatchBackfills() time.Duration {
 	backfills := g.dueBackfills()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -92,6 +93,7 @@ func (g *Gallery) dispatchBackfills() {
 			})
 		}
 	}
+	return tickIf(len(backfills)+len(g.backfills) > 0)
 }
 
 // backfillRoom is how many bytes a backfill may ask for now. It leaves previews

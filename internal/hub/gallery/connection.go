@@ -49,6 +49,7 @@ func (g *Gallery) connected(linked context.Context, peer string, open func(conte
 		c.ctx, c.hangUp = context.WithCancel(g.ctx)
 		g.connections[h] = c
 		g.plan.setOnline(h, true)
+		nudge(g.wakeBackfills)
 		watch := photo.Watch{Most: h.mostListed()}
 		g.work(func() { g.watchStock(h, c, watch) })
 		context.AfterFunc(linked, func() { g.disconnected(h, c) })

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/photo"
 )
@@ -79,7 +80,7 @@ func (g *Gallery) request(id photo.ID) (r ledger.FullRequest, asked bool) {
 		if i := slices.IndexFunc(requests, func(r ledger.FullRequest) bool { return r.Photo == id }); i >= 0 {
 			return requests[i], true
 		}
-		if left := time.Until(deadline); !g.shared || left <= 0 || !wait(g.ctx, left, changed, nil) {
+		if left := time.Until(deadline); !g.shared || left <= 0 || !sleep.TickOr(g.ctx, left, changed) {
 			return r, false
 		}
 	}

@@ -9,6 +9,7 @@
 // At the leading hub a plan, which does no I/O, runs one search for each event.
 // A holder is a cloudlet with reports of an event. Holders list their photos after
 // each count (stock.go), and are asked for texts and about past rankings (ask.go).
+// A district's rows are searched for only while someone looks (looks.go).
 // An item shows in a ranking once its holder has confirmed that it still counts (confirm.go).
 // The plan picks among the listed photos (pick.go), and fetches each pick in a transfer
 // (transfer.go). The Gallery carries out the plan's orders, each in a goroutine of
@@ -24,14 +25,26 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 	"crest/internal/photo"
 )
 
-// tick is how often the plan looks for stalls, and a hub for bytes that it lacks.
-const tick = 250 * time.Millisecond
+const (
+	// tick is how often the plan looks for stalls while it is busy, and a hub for bytes while it lacks some.
+	tick = 250 * time.Millisecond
+	// idleTick is how often they look otherwise, for a rest that has ended or a file that has gone.
+	idleTick = 5 * time.Second
+)
+
+func tickIf(busy bool) time.Duration {
+	if busy {
+		return tick
+	}
+	return idleTick
+}
 
 // ErrNotFound means that the gallery serves no preview with that ID. It matches fs.ErrNotExist.
 var ErrNotFound = fmt.Errorf("no such photo: %w", fs.ErrNotExist)
@@ -54,6 +67,7 @@ type Gallery struct {
 	mutes   atomic.Pointer[mutes]
 	files   *files
 	lacking lacking
+	looks   *looks
 	// unkept has the photos for which the hub has no room.
 	unkept atomic.Pointer[map[photo.ID]bool]
 	// old is what an earlier release's gallery held, until it is imported.
@@ -67,8 +81,10 @@ type Gallery struct {
 	// These wake the loops that dispatch the plan's orders, run backfills, and follow the ledger.
 	wakePlan, wakeBackfills, wakeLeader chan struct{}
 
-	mu        sync.Mutex // never held during I/O
-	plan      *plan
+	mu   sync.Mutex // never held during I/O
+	plan *plan
+	// toldAt is when the plan last had news.
+	toldAt    time.Time
 	published []published
 	// likely are the events of a forecast that the plan has yet to hear of.
 	likely      []uint64
@@ -89,7 +105,7 @@ func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*G
 	}
 	membership := hubLedger.Membership()
 	g := &Gallery{
-		ledger: hubLedger, files: f, plan: newPlan(cloudlets, f.size),
+		ledger: hubLedger, files: f, plan: newPlan(cloudlets, f.size), looks: newLooks(hubLedger.FirstRules().Settings.Epoch()),
 		members:  func(r *ranking.Ranking) (members, error) { return membership.Of(r) },
 		wakePlan: make(chan struct{}, 1), wakeBackfills: make(chan struct{}, 1), wakeLeader: make(chan struct{}, 1),
 		connections: map[*holder]*connection{}, stops: map[*transfer]context.CancelFunc{},
@@ -97,7 +113,7 @@ func Open(dir string, cloudlets []config.Enrolled, hubLedger *ledger.Ledger) (*G
 	}
 	g.old.Store(old)
 	g.ctx, g.cancel = context.WithCancel(context.Background())
-	g.work(func() { g.repeat(g.ctx, sweepGap, nil, func() { g.sweep(time.Now()) }) })
+	g.work(func() { g.repeat(g.ctx, sweepGap, nil, func() time.Duration { g.sweep(time.Now()); return sweepGap }) })
 	return g, nil
 }
 
@@ -143,7 +159,8 @@ func (g *Gallery) sweep(now time.Time) {
 func (g *Gallery) tell(news func(now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.contained(func() { news(time.Now()) })
+	g.toldAt = time.Now()
+	g.contained(func() { news(g.toldAt) })
 	if nudge(g.wakePlan); len(g.plan.batch) > 0 {
 		nudge(g.wakeLeader)
 	}
@@ -156,20 +173,9 @@ func nudge(wake chan<- struct{}) {
 	}
 }
 
-// repeat runs job after each gap and at each signal, until ctx ends.
-func (g *Gallery) repeat(ctx context.Context, gap time.Duration, signal <-chan struct{}, job func()) {
-	for wait(ctx, gap, signal, nil) {
-		g.contained(job)
+// repeat runs job after a gap or at a signal, until ctx ends. job returns the next gap.
+func (g *Gallery) repeat(ctx context.Context, gap time.Duration, signal <-chan struct{}, job func() time.Duration) {
+	for sleep.TickOr(ctx, gap, signal) {
+		g.contained(func() { gap = job() })
 	}
-}
-
-// wait returns after gap or at either signal, and false once ctx has ended.
-func wait(ctx context.Context, gap time.Duration, signal, other <-chan struct{}) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(gap):
-	case <-signal:
-	case <-other:
-	}
-	return ctx.Err() == nil
 }

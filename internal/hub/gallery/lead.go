@@ -73,7 +73,9 @@ func (g *Gallery) lead(ctx context.Context) {
 	defer loops.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	loops.Go(func() { g.repeat(ctx, tick, g.wakePlan, func() { sleep.For(ctx, g.dispatch()) }) })
+	loops.Go(func() {
+		g.repeat(ctx, tick, g.wakePlan, func() time.Duration { sleep.For(ctx, g.dispatch()); return tickIf(g.isBusy()) })
+	})
 	g.importOld()
 	g.dispatchBackfills()
 	loops.Go(func() { g.repeat(ctx, tick, g.wakeBackfills, g.dispatchBackfills) })
@@ -82,7 +84,7 @@ func (g *Gallery) lead(ctx context.Context) {
 	var committed time.Time
 	var followed <-chan struct{}
 	var at place
-	for ok := true; ok; ok = wait(ctx, photoBatchGap/2, g.wakeLeader, followed) {
+	for ok := true; ok; ok = g.awaitNews(ctx, followed) {
 		batch := g.dueBatch(committed)
 		if len(batch) > 0 {
 			committed = time.Now()
@@ -98,11 +100,36 @@ func (g *Gallery) lead(ctx context.Context) {
 		}
 		if changed != followed && !at.hasOnlyCallsAfter(was) || len(batch) > 0 {
 			g.follow(batch)
+			nudge(g.wakeBackfills)
 		}
 		followed = changed
 		g.takePublished()
+		g.takeLooks()
 		g.takeLikely()
 	}
+}
+
+// awaitNews returns at a signal or a change of the ledger, or soon if a batch waits. It returns false once ctx has ended.
+func (g *Gallery) awaitNews(ctx context.Context, changed <-chan struct{}) bool {
+	var soon <-chan time.Time
+	if g.mu.Lock(); len(g.plan.batch) > 0 {
+		soon = time.After(photoBatchGap / 2)
+	}
+	g.mu.Unlock()
+	select {
+	case <-ctx.Done():
+	case <-soon:
+	case <-g.wakeLeader:
+	case <-changed:
+	}
+	return ctx.Err() == nil
+}
+
+// isBusy reports whether the plan may soon act without news: on a stall, or on a search's next wave.
+func (g *Gallery) isBusy() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.plan.transfers) > 0 || time.Since(g.toldAt) < longestIdle+tick
 }
 
 // place is how far the ledger has come. It is zero if that changed while it was read.
@@ -213,12 +240,19 @@ func (g *Gallery) takePublished() {
 			slog.Warn("cannot fetch a ranking's photos", "epoch", p.ranking.Epoch, "error", err)
 			continue
 		}
-		var events []ranked
-		for _, w := range p.events {
-			events = append(events, ranked{w, g.showing(m, w.Event), announcesLate(p.ranking.Changes, w.Event)})
-		}
-		g.tell(func(now time.Time) { g.plan.want(now, &counted{p.ranking.Epoch, p.scheme, m}, events) })
+		g.take(p, m)
 	}
+}
+
+func (g *Gallery) take(p published, m members) {
+	var events []ranked
+	interest := g.interestIn(p.ranking)
+	for _, w := range p.events {
+		if photos, texts := interest(w.Event); photos {
+			events = append(events, ranked{w, g.showing(m, w.Event), announcesLate(p.ranking.Changes, w.Event), !texts})
+		}
+	}
+	g.tell(func(now time.Time) { g.plan.want(now, &counted{p.ranking.Epoch, p.scheme, m}, events) })
 }
 
 func announcesLate(changes []ranking.Change, event uint64) bool {
@@ -256,11 +290,18 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 		producers = append(producers, p.ID)
 	}
 	var events []ranked
+	interest := g.interestIn(r)
 	for _, e := range r.Listed() {
-		id, _ := catalog.ParseID(e.ID)
-		shown := g.showing(m, uint64(id))
-		if len(shown.unconfirmed) > 0 || late == nil && len(shown.texts) == 0 || announcesLate(late, uint64(id)) && min(len(shown.texts), len(shown.photos)) == 0 {
-			events = append(events, ranked{Wanted{uint64(id), producers}, shown, late != nil})
+		id := numberOf(e.ID)
+		photos, texts := interest(id)
+		if announcesLate(late, id) {
+			texts = true
+		} else if !photos {
+			continue
+		}
+		shown := g.showing(m, id)
+		if len(shown.unconfirmed) > 0 || late == nil && texts && len(shown.texts) == 0 || announcesLate(late, id) && min(len(shown.texts), len(shown.photos)) == 0 {
+			events = append(events, ranked{Wanted{id, producers}, shown, late != nil, !texts})
 		}
 	}
 	if len(events) == 0 && late != nil {

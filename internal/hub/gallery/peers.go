@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"crest/internal/base/sleep"
 	"crest/internal/hub/peers"
 	"crest/internal/photo"
 )
@@ -32,9 +33,11 @@ type part struct {
 func (g *Gallery) Share(network *peers.Network) {
 	g.shared = true
 	getParts.Serve(network, func(parts []part) ([][]byte, error) { return g.tails(parts), nil })
+	tellLooks.Serve(network, g.hearLooks)
+	g.work(func() { g.shareLooks(network) })
 	g.work(func() {
 		network.ForEach(g.ctx, func(ctx context.Context, hub string) {
-			for changed := g.ledger.Changed(); wait(ctx, tick, changed, nil); {
+			for gap, changed := tick, g.ledger.Changed(); sleep.TickOr(ctx, gap, changed); gap = tickIf(len(g.lackingParts()) > 0) {
 				changed = g.ledger.Changed()
 				for g.copyFrom(network, hub) {
 				}

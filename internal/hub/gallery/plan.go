@@ -64,8 +64,9 @@ type orders struct {
 // ranked is an event of a published ranking.
 type ranked struct {
 	Wanted
-	shown showing
-	late  bool
+	shown      showing
+	late       bool
+	photosOnly bool
 }
 
 func newPlan(cloudlets []config.Enrolled, held func(photo.ID) int) *plan {
@@ -163,6 +164,7 @@ func (p *plan) want(now time.Time, c *counted, events []ranked) {
 			s = earlier[i]
 		}
 		s.counted, s.holders, s.late = c, p.lookUp(e.Holders), !newest && (s.late || e.late)
+		s.photosOnly = e.photosOnly
 		s.update(now, e.shown)
 		s.newEpoch(now, p.batch)
 		searches = append(searches, s)
@@ -194,7 +196,7 @@ func (p *plan) keepPast(more []*search) {
 	candidates := slices.Concat(more, p.past)
 	p.past = nil
 	for _, s := range candidates {
-		done := len(s.shown.photos) >= photo.PerEvent && len(s.shown.texts) >= photo.PerEvent && len(s.shown.unconfirmed) == 0
+		done := len(s.shown.photos) >= photo.PerEvent && (s.photosOnly || len(s.shown.texts) >= photo.PerEvent) && len(s.shown.unconfirmed) == 0
 		if !s.current && !done && !slices.Contains(p.past, s) {
 			p.past = append(p.past, s)
 		}

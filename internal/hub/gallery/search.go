@@ -45,8 +45,10 @@ type search struct {
 	shown showing
 	// current is true while the event is in the newest ranking, and late if it was announced as late.
 	current, late bool
-	since         time.Time
-	holders       []*holder // heaviest first
+	// photosOnly means that nobody reads its texts.
+	photosOnly bool
+	since      time.Time
+	holders    []*holder // heaviest first
 
 	// In this epoch it has fetched these previews, had so many new ones described,
 	// and found these photos absent.

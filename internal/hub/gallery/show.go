@@ -1,6 +1,8 @@
 package gallery
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -39,6 +41,7 @@ func (g *Gallery) Photos(event uint64) []string {
 // PhotosIn gives the IDs of an event's previews in a ranking, in the order that
 // they arrived. Hidden ones are among them.
 func (g *Gallery) PhotosIn(r *ranking.Ranking, event uint64) (ids []string) {
+	g.lookAt(r, r.District, false)
 	m, err := g.members(r)
 	if err != nil {
 		return nil
@@ -139,8 +142,22 @@ func (g *Gallery) Samples(event uint64) []Sample {
 	return g.SamplesIn(last, event)
 }
 
-// SamplesIn gives the newest different texts that a ranking counts for an event.
-func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) (samples []Sample) {
+// SamplesIn gives the newest different texts that a ranking counts for an event. The first reader of a district's waits a moment for them.
+func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) []Sample {
+	changed, samples := g.ledger.Changed(), g.samplesIn(r, event)
+	_, district := r.Find(catalog.ID(event).String())
+	if isSettled := len(samples) > 0 && r.Epoch < cmp.Or(g.ledger.Latest(), r).Epoch; isSettled || !g.lookAt(r, cmp.Or(r.District, district), true) || len(samples) > 0 {
+		return samples
+	}
+	ctx, cancel := context.WithTimeout(g.ctx, g.looks.patience())
+	defer cancel()
+	for len(samples) == 0 && sleep.TickOr(ctx, 0, changed) {
+		changed, samples = g.ledger.Changed(), g.samplesIn(r, event)
+	}
+	return samples
+}
+
+func (g *Gallery) samplesIn(r *ranking.Ranking, event uint64) (samples []Sample) {
 	m, err := g.members(r)
 	if err != nil {
 		return nil

@@ -199,7 +199,7 @@ func (s *sim) publish(epoch int64, late bool, events ...uint64) {
 	m := simRanking{s, ranking.Cuts{Cut: 1<<32 + s.cut, Earlier: []uint64{s.faded, 0}}}
 	var all []ranked
 	for _, w := range s.wanted(events...) {
-		all = append(all, ranked{w, s.showing(m, w.Event), late})
+		all = append(all, ranked{w, s.showing(m, w.Event), late, false})
 	}
 	s.plan.want(s.now, &counted{epoch, simScheme, m}, all)
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -126,4 +128,25 @@ func (l *Ledger) Basis(epoch int64, revision int) (*step.Basis, error) {
 	}
 	l.bases.Add(index, b)
 	return b, nil
+}
+
+// Holders returns the cloudlets with reports of each event that a ranking lists, the heaviest first.
+func (l *Ledger) Holders(r *ranking.Ranking) (map[uint64][]string, error) {
+	index, err := l.stepOf(r.Epoch, r.Revision)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := l.Snapshot(index)
+	if snapshot == nil {
+		return nil, err
+	}
+	holders := map[uint64][]string{}
+	for _, e := range snapshot.Events {
+		shares := map[string]uint64{}
+		for i, at := range e.Holders {
+			shares[snapshot.Producers[at]] = e.Scores[i]
+		}
+		holders[uint64(e.ID)] = slices.SortedFunc(maps.Keys(shares), func(a, b string) int { return cmp.Or(cmp.Compare(shares[b], shares[a]), cmp.Compare(a, b)) })
+	}
+	return holders, nil
 }
