@@ -176,8 +176,8 @@ func TestDriftIsFollowedAndSuspendIsCounted(t *testing.T) {
 
 func TestACorrectionIsTakenOnlyOnAnOperatorsWord(t *testing.T) {
 	for step, takes := range map[time.Duration]time.Duration{24 * time.Hour: 0, -30 * time.Second: 30_000 * time.Second} {
-		hubLedger := lt.Open(t, t.TempDir())
 		synctest.Test(t, func(t *testing.T) {
+			hubLedger := lt.Open(t, t.TempDir())
 			began, dir, uptime := time.Now(), t.TempDir(), machineclock.Process().Uptime
 			var wrong time.Duration
 			start := func(boot string) *Watch {
