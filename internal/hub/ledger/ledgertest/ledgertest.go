@@ -16,6 +16,9 @@ import (
 // Epoch is a five-minute epoch of January 2027.
 const Epoch = 5_997_144
 
+// The ledgers' shared compressor makes a channel at its first use, which must not be inside a synctest bubble.
+var _, _ = new(ledger.Trace).Pack()
+
 // During returns a time in the middle of an epoch of the default rules.
 func During(epoch int64) time.Time { return time.Unix(epoch*300+150, 0).UTC() }
 
