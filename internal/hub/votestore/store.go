@@ -39,6 +39,8 @@ type votesPiece struct {
 	Offset int
 	Data   []byte
 	Last   bool
+	// Changes means that the pieces are of the changes from the epoch's last record.
+	Changes bool
 }
 
 // Store is a rounds.VoteStore on every hub's disk. It is apart from the ledger, so no ranking waits for it.
@@ -134,11 +136,17 @@ func (s *Store) receive(piece votesPiece) (struct{}, error) {
 		return struct{}{}, errors.New("the piece is out of turn")
 	}
 	s.arriving.Data = append(s.arriving.Data, piece.Data...)
-	if piece.Last {
-		s.unsaved.offer(s.arriving)
-		s.arriving = votesPiece{}
+	if !piece.Last {
+		return struct{}{}, nil
 	}
-	return struct{}{}, nil
+	record, err := s.arriving, error(nil)
+	if s.arriving = (votesPiece{}); piece.Changes {
+		record.Data, err = withChanges(s.KeptVotes(record.Epoch), record.Data)
+	}
+	if err == nil {
+		s.unsaved.offer(record)
+	}
+	return struct{}{}, err
 }
 
 // Run saves and sends records until ctx ends.
@@ -162,7 +170,18 @@ func (s *Store) Run(ctx context.Context) error {
 func (s *Store) keepSending(ctx context.Context, hub string) {
 	queue := s.queueFor(hub)
 	defer s.unsent.Delete(hub)
-	queue.each(ctx, func(record votesPiece) { s.send(ctx, hub, record) })
+	var last votesPiece
+	queue.each(ctx, func(record votesPiece) {
+		isSent := false
+		if record.Epoch == last.Epoch && min(len(last.Data), len(record.Data)) > 0 {
+			changes, err := changesFrom(last.Data, record.Data)
+			isSent = err == nil && s.send(ctx, hub, votesPiece{Epoch: record.Epoch, Data: changes, Changes: true}) == nil
+		}
+		// It tries again until the hub has the record, unless so many wait that newer ones would be dropped.
+		for !isSent && s.send(ctx, hub, record) != nil && len(queue.epochs) <= queuedVotes/2 && sleep.For(ctx, votesPieceGap) {
+		}
+		last = record
+	})
 }
 
 func (s *Store) queueFor(hub string) *votesQueue {
@@ -170,18 +189,16 @@ func (s *Store) queueFor(hub string) *votesQueue {
 	return queue.(*votesQueue)
 }
 
-// send tries again until the hub has the record, unless so many wait that newer ones would be dropped.
-func (s *Store) send(ctx context.Context, hub string, record votesPiece) {
-	for offset, done := 0, false; !done && ctx.Err() == nil; {
+func (s *Store) send(ctx context.Context, hub string, record votesPiece) error {
+	for offset := 0; ; offset += votesPieceSize {
 		end := min(offset+votesPieceSize, len(record.Data))
-		piece := votesPiece{record.Epoch, offset, record.Data[offset:end], end == len(record.Data)}
-		_, err := sendVotes.Call(ctx, s.network, hub, piece)
-		pause := votesPieceGap * time.Duration(len(piece.Data)) / votesPieceSize
-		offset, done = end, piece.Last
-		if err != nil {
-			offset, done, pause = 0, len(s.queueFor(hub).epochs) > queuedVotes/2, votesPieceGap
+		piece := votesPiece{record.Epoch, offset, record.Data[offset:end], end == len(record.Data), record.Changes}
+		if _, err := sendVotes.Call(ctx, s.network, hub, piece); err != nil {
+			return err
 		}
-		sleep.For(ctx, pause)
+		if sleep.For(ctx, votesPieceGap*time.Duration(len(piece.Data))/votesPieceSize); piece.Last {
+			return nil
+		}
 	}
 }
 

@@ -3,7 +3,10 @@ package votestore
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -38,7 +41,8 @@ func TestStoredVotesReachTheOtherHubs(t *testing.T) {
 	leader.KeepVotes(6, []byte("complete since"))
 	leader.KeepVotes(6, nil)
 	leader.KeepVotes(7, long)
-	for _, s := range []*Store{leader, start(hubs[1])} {
+	follower := start(hubs[1])
+	for _, s := range []*Store{leader, follower} {
 		for !bytes.Equal(s.KeptVotes(7), long) {
 			if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
 				t.Fatal("the record does not arrive")
@@ -46,6 +50,16 @@ func TestStoredVotesReachTheOtherHubs(t *testing.T) {
 		}
 		if s.KeptVotes(6) != nil {
 			t.Error("a record that was removed is still there")
+		}
+	}
+	for _, hasLostItsRecord := range []bool{false, true} {
+		if long = append(long, "and a straggler's"...); hasLostItsRecord {
+			must(0, os.Remove(follower.path(7)))
+		}
+		for leader.KeepVotes(7, long); !bytes.Equal(follower.KeptVotes(7), long); {
+			if time.Sleep(20 * time.Millisecond); ctx.Err() != nil {
+				t.Fatal("the revision's record does not arrive")
+			}
 		}
 	}
 }
@@ -80,5 +94,19 @@ func TestOnlyAnEpochsNewestVotesWait(t *testing.T) {
 	})
 	if string(taken) != "cbd" {
 		t.Errorf("the records taken are %q", taken)
+	}
+}
+
+func TestARevisionOfARegionsVotesSendsLittle(t *testing.T) {
+	last := make([]byte, 1300<<10)
+	must(rand.NewChaCha8([32]byte{}).Read(last))
+	record := slices.Insert(slices.Clone(last), 500<<10, bytes.Repeat([]byte("a straggler's"), 50)...)
+	changes := must(changesFrom(last, record))
+	if got, err := withChanges(last, changes); err != nil || !bytes.Equal(got, record) || len(changes) > 4<<10 {
+		t.Errorf("%d bytes of changes give %d bytes (%v)", len(changes), len(got), err)
+	}
+	last[9]++
+	if _, err := withChanges(last, changes); err == nil {
+		t.Error("the changes fit another record")
 	}
 }
