@@ -25,6 +25,7 @@ import (
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/membership"
 	"crest/internal/hub/monitor"
+	"crest/internal/hub/peers"
 	"crest/internal/hub/placement"
 	"crest/internal/hub/ranker"
 	"crest/internal/hub/recovery"
@@ -196,7 +197,8 @@ func (h *hub) runWithOthers(ctx context.Context) (err error) {
 	h.members.Join(network, port, h.hasSortedCalls)
 	h.recovery.ShareTrace(network)
 	h.placement = placement.New(h.ledger, port, network, h.members.Node)
-	h.succession = edge.NewSuccession(network, h.members.Node, h.cfg.OutKbps, h.ledger.FirstRules().Settings.Epoch())
+	network.Spare.Share(peers.Line{Kbps: h.cfg.OutKbps, IsFar: h.members.Node.IsFar, RankingDue: h.awaitsRanking, Sent: h.router.MakeRoom})
+	h.succession = edge.NewSuccession(network, h.members.Node.Successor, h.ledger.FirstRules().Settings.Epoch())
 	edge.Forward(port, network, h.router.Leader)
 	h.asker.Share(network, h.router.Leader)
 	err = h.serve(ctx, func(ctx context.Context) error { return h.members.Node.Run(ctx, h.lead) })

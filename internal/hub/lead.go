@@ -159,10 +159,10 @@ func (h *hub) rank(ctx context.Context) (err error) {
 	return group.Wait()
 }
 
-// awaitsRanking is true from an epoch's end until its ranking is committed, but for no longer than a failover takes.
+// awaitsRanking is true from just before an epoch's end until its ranking is committed, but for no longer than a failover takes.
 func (h *hub) awaitsRanking() bool {
 	now, settings, latest := h.clock.Now(), h.ledger.FirstRules().Settings, h.ledger.Latest()
-	ended := settings.EpochOf(now) - 1
+	ended := settings.EpochOf(now.Add(min(300*time.Millisecond, settings.Epoch()/20))) - 1
 	return latest != nil && latest.Epoch < ended && now.Sub(settings.End(ended)) < min(10*time.Second, settings.Epoch()/2)
 }
 

@@ -261,6 +261,9 @@ func (l *Listener) receive(d datagram, from route) {
 // Silenced reports whether the budgets let the hub answer no cloudlet. None can link meanwhile, however well it is heard.
 func (l *Listener) Silenced() bool { return l.book.Silenced() }
 
+// MakeRoom counts bytes that other traffic sends over the hub's line.
+func (l *Listener) MakeRoom(bytes int) { l.exit.Count(time.Now(), bytes) }
+
 // Addr returns the address that the Listener is bound to.
 func (l *Listener) Addr() net.Addr { return l.port.addr }
 

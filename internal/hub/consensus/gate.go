@@ -234,27 +234,42 @@ func (g *gate) AppendEntries(id raft.ServerID, to raft.ServerAddress, request *r
 	if g.tooEarly(id, request) {
 		return errTooEarly
 	}
-	send := func() error { return g.appendOnce(id, to, request, reply) }
+	g.awaitLine(id, request)
 	return g.insist(raft.Leader, request.Term, func() error {
 		if !isHeartbeat(request) {
-			return g.store.lull.pace(id, request, reply, send)
+			return g.appendOnce(id, to, request, reply)
 		}
 		return g.beat(id, to, *request, reply)
 	})
 }
 
 func (g *gate) appendOnce(id raft.ServerID, to raft.ServerAddress, request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
-	if g.stalled() {
-		return errStalled
-	}
-	if request.Term == g.resignedIn.Load() {
-		return errResigned
+	if err := g.whyMute(request.Term); err != nil {
+		return err
 	}
 	sent := time.Now()
 	err := g.NetworkTransport.AppendEntries(id, to, request, reply)
-	if err == nil && reply.Success && g.node.votes(string(id)) {
-		g.lease.followed(id, request.Term, sent)
-		g.leaseEnds.followed(id, request.Term, sent.Add(g.node.distance.promisedBy(string(id))))
+	if err == nil && reply.Success {
+		g.noteFollowed(id, request.Term, sent)
 	}
 	return err
+}
+
+// whyMute returns an error if the hub must send no request as the leader of a term.
+func (g *gate) whyMute(term uint64) error {
+	switch {
+	case g.stalled():
+		return errStalled
+	case term == g.resignedIn.Load():
+		return errResigned
+	}
+	return nil
+}
+
+// noteFollowed renews the lease by a request that a hub has accepted.
+func (g *gate) noteFollowed(id raft.ServerID, term uint64, sent time.Time) {
+	if g.node.votes(string(id)) {
+		g.lease.followed(id, term, sent)
+		g.leaseEnds.followed(id, term, sent.Add(g.node.distance.promisedBy(string(id))))
+	}
 }

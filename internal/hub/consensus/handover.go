@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -35,7 +36,7 @@ func (n *Node) resign(ctx context.Context, r *raft.Raft, term uint64, h *Handove
 	}
 	slog.Warn("handing over the lead", "to", h.To, "why", h.Why)
 	g := n.gate.Load()
-	if g.store.lull.suspend(); h.To != "" {
+	if g.store.news.note(math.MaxUint64); h.To != "" { // The transfer needs the pipeline to be awake.
 		if err := r.LeadershipTransferToServer(raft.ServerID(h.To), raft.ServerAddress(h.To)).Error(); err != nil {
 			slog.Warn("that hub did not take the lead, so an election follows", "to", h.To, "error", err)
 		}

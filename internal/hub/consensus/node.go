@@ -199,7 +199,7 @@ func (n *Node) runRaft(ctx context.Context, lead func(context.Context) error) (e
 	defer disconnect()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWords, disconnect) })()
 	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
-		Stream: n.Network.Streams(connected), Logger: config.Logger, MaxPool: pooledConns, MaxRPCsInFlight: 1, Timeout: 2 * time.Second,
+		Stream: n.Network.Streams(connected), Logger: config.Logger, MaxPool: pooledConns, MaxRPCsInFlight: inFlight, Timeout: 2 * time.Second,
 	})
 	defer transport.Close()
 	var r *raft.Raft

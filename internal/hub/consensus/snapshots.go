@@ -75,7 +75,7 @@ func readProgress(snapshot io.Reader) (p progress, rest io.Reader, _ error) {
 
 // InstallSnapshot has a snapshot taken again if the follower finds it damaged.
 func (g *gate) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, request *raft.InstallSnapshotRequest, reply *raft.InstallSnapshotResponse, data io.Reader) error {
-	err := g.NetworkTransport.InstallSnapshot(id, to, request, reply, &sending{data, time.Now(), g.node.machine})
+	err := g.NetworkTransport.InstallSnapshot(id, to, request, reply, &sending{data, time.Now(), g.node, id})
 	if err != nil {
 		g.node.machine.keepsLogTo.Store(nil)
 	}
@@ -89,15 +89,22 @@ func (g *gate) InstallSnapshot(id raft.ServerID, to raft.ServerAddress, request 
 // as long again to take the entries after it. Without those it would need another snapshot, and so on for ever.
 type sending struct {
 	io.Reader
-	began   time.Time
-	machine *machine
+	began time.Time
+	node  *Node
+	to    raft.ServerID
 }
 
 func (s *sending) Read(p []byte) (int, error) {
 	if took := time.Since(s.began); took > snapshotCheck {
-		s.machine.keepsLogTo.Store(new(time.Now().Add(max(took, leastHold))))
+		s.node.machine.keepsLogTo.Store(new(time.Now().Add(max(took, leastHold))))
 	}
-	return s.Reader.Read(p)
+	n, err := s.Reader.Read(p)
+	if spare := &s.node.Network.Spare; spare.IsScarce() && s.node.canWait(s.to) {
+		spare.Wait(context.Background(), n)
+	} else {
+		spare.Count(n)
+	}
+	return n, err
 }
 
 // leastHold outlasts what a socket's buffer may hold of a snapshot on the slowest line.

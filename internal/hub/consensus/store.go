@@ -56,7 +56,7 @@ type store struct {
 	base atomic.Pointer[witness.Position]
 	// newest is the last entry that was stored, or nil. An idle Raft reads that many times a second, and a ranking's is large.
 	newest atomic.Pointer[raft.Log]
-	lull   lull
+	news   news
 }
 
 // open opens the log and the snapshots under s.dir, the hub's state folder.
@@ -152,7 +152,7 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 	}
 	last := summed[len(summed)-1]
 	s.newest.Store(last)
-	defer s.lull.end(last.Index)
+	defer s.news.note(last.Index)
 	return s.fail(s.witness.Raise(witness.Record{Last: witness.Position{Term: last.Term, Index: last.Index}}))
 }
 

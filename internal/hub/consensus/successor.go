@@ -10,20 +10,29 @@ import (
 // Successor returns the hub that would be elected if this one stopped leading now, or "". Followers stand
 // in the order of their IDs, so that is the first of those that are level, unless it then lacks the last entry.
 func (n *Node) Successor() string {
-	for _, id := range slices.Sorted(slices.Values(n.Network.Roster().In(config.Voting))) {
-		if id != n.Network.Self && n.stateOf(id).Level {
-			return id
-		}
+	if level := n.levelFollowers(); len(level) > 0 {
+		return level[0]
 	}
 	return ""
 }
 
-// RoundTrip returns the shortest of the last few to another hub, or zero if none is known.
-func (n *Node) RoundTrip(id string) time.Duration {
+// levelFollowers are in the order of their IDs.
+func (n *Node) levelFollowers() []string {
+	voters := slices.Sorted(slices.Values(n.Network.Roster().In(config.Voting)))
+	return slices.DeleteFunc(voters, func(id string) bool { return id == n.Network.Self || !n.stateOf(id).Level })
+}
+
+// farFrom is a round trip that no hubs have on one network.
+const farFrom = 50 * time.Millisecond
+
+// IsFar reports whether some other hub is at another site.
+func (n *Node) IsFar() bool {
 	n.distance.mu.Lock()
 	defer n.distance.mu.Unlock()
-	if trips := n.distance.trips[id]; len(trips) > 0 {
-		return slices.Min(trips)
+	for _, trips := range n.distance.trips {
+		if len(trips) >= fewestTrips && slices.Min(trips) >= farFrom {
+			return true
+		}
 	}
-	return 0
+	return false
 }

@@ -33,7 +33,11 @@ func (n *Node) shareVolumes() {
 		}
 		return v, nil
 	})
-	volumePart.Serve(n.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(folder.FS, folder.Path(p.File)) })
+	volumePart.Serve(n.Network, func(p sealed.Part) (peers.Raw, error) {
+		part, err := p.Read(folder.FS, folder.Path(p.File))
+		n.Network.Spare.Wait(context.Background(), len(part))
+		return part, err
+	})
 	b := &borrower{n.Network, 0, map[string]*sealed.Source{}}
 	n.Ledger.BorrowFrom(b.borrow)
 	n.Network.Spare.YieldWhile(func() bool { return n.leader() != "" && !n.isLevel() })

@@ -35,6 +35,13 @@ func (r *Router) Links() *Links { return r.links.Load() }
 // SetLinks is called as the hub begins to lead, and with nil as it ends.
 func (r *Router) SetLinks(l *Links) { r.links.Store(l) }
 
+// MakeRoom has this hub's links, if it has any, leave its line free for so many bytes.
+func (r *Router) MakeRoom(bytes int) {
+	if links := r.Links(); links != nil {
+		links.Listener.MakeRoom(bytes)
+	}
+}
+
 // AtLeader makes a function that needs the links work at any hub, within a time.
 func AtLeader[Request, Reply any](router *Router, method peers.Method[Request, Reply], patience time.Duration,
 	answer func(context.Context, *Links, Request) (Reply, error),

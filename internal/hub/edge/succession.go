@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"crest/internal/base/sleep"
 	"crest/internal/base/wire"
 	"crest/internal/hub/peers"
@@ -27,28 +25,16 @@ const briefingPipe peers.Pipe = "/briefings"
 const (
 	// A hub is named once it has been the likeliest at two looks in a row, successorCheck apart.
 	successorCheck = time.Second
-	// Hubs that are farFrom apart or more reach each other over their lines. Briefings then take at most half of
-	// the line, or of the slowest that hubs may have, and wait while a ranking is due.
-	farFrom     = 50 * time.Millisecond
-	slowestKbps = 1000
-	dueCheck    = 100 * time.Millisecond
-	briefBurst  = 8 << 10
 	// A stream ends if a write takes briefPatience.
 	briefPatience = 10 * time.Second
 )
 
-// Hubs is what a Succession needs to know of the consensus.
-type Hubs interface {
-	Successor() string
-	RoundTrip(hub string) time.Duration
-}
-
 // Succession is one of several hubs' part in that.
 type Succession struct {
 	network *peers.Network
-	hubs    Hubs
-	outKbps float64
-	epoch   time.Duration
+	// likeliest returns the hub that would be elected next, or "".
+	likeliest func() string
+	epoch     time.Duration
 
 	mu sync.Mutex
 	// stream is the last that a leader has opened, and given what has come on it. That is dropped an epoch after the stream's end.
@@ -56,9 +42,9 @@ type Succession struct {
 	given  Briefings
 }
 
-// NewSuccession has this hub take briefings. outKbps is the declared rate of its line, or zero.
-func NewSuccession(network *peers.Network, hubs Hubs, outKbps float64, epoch time.Duration) *Succession {
-	s := &Succession{network: network, hubs: hubs, outKbps: max(outKbps, slowestKbps), epoch: epoch}
+// NewSuccession has this hub take briefings.
+func NewSuccession(network *peers.Network, likeliest func() string, epoch time.Duration) *Succession {
+	s := &Succession{network: network, likeliest: likeliest, epoch: epoch}
 	briefingPipe.Serve(network, s.receive)
 	return s
 }
@@ -124,14 +110,14 @@ func readBriefing(in *bufio.Reader) (b briefing, _ error) {
 // Begin gives a new leader's links what its predecessor has said. It comes before any other use of them.
 func (s *Succession) Begin(l *Links) { l.inherited, l.outgoing = s.replace(nil), newOutgoing() }
 
-// Run names and briefs a successor, until ctx ends. rankingDue is true from an epoch's end until its ranking is committed.
+// Run names and briefs a successor, until ctx ends. rankingDue is as in a peers.Line.
 func (s *Succession) Run(ctx context.Context, l *Links, rankingDue func() bool) {
 	var briefing sync.WaitGroup
 	defer briefing.Wait()
 	stop := func() {}
 	for named, likeliest := "", ""; sleep.Tick(ctx, successorCheck); {
 		was := likeliest
-		if likeliest = s.hubs.Successor(); likeliest == "" || likeliest == named || likeliest != was || rankingDue() {
+		if likeliest = s.likeliest(); likeliest == "" || likeliest == named || likeliest != was || rankingDue() {
 			continue
 		}
 		stop()
@@ -142,7 +128,7 @@ func (s *Succession) Run(ctx context.Context, l *Links, rankingDue func() bool) 
 		briefing.Go(func() {
 			for ok := true; ok; ok = sleep.Tick(whileNamed, successorCheck) {
 				if stream, err := briefingPipe.Open(whileNamed, s.network, hub); err == nil { // the consensus reports a hub that cannot be reached
-					s.brief(whileNamed, stream, l.outgoing, func() bool { return s.hubs.RoundTrip(hub) >= farFrom }, rankingDue)
+					brief(whileNamed, stream, l.outgoing, &s.network.Spare)
 				}
 			}
 		})
@@ -151,7 +137,7 @@ func (s *Succession) Run(ctx context.Context, l *Links, rankingDue func() bool) 
 }
 
 // brief sends all briefings, and then each change, until the stream or ctx ends.
-func (s *Succession) brief(ctx context.Context, stream net.Conn, o *outgoing, isFar, rankingDue func() bool) {
+func brief(ctx context.Context, stream net.Conn, o *outgoing, line *peers.Spare) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { stream.Close() })
@@ -159,12 +145,9 @@ func (s *Succession) brief(ctx context.Context, stream net.Conn, o *outgoing, is
 		_, _ = stream.Read(make([]byte, 1)) // It returns only when the other hub has gone.
 		end()
 	}()
-	line := rate.NewLimiter(rate.Limit(s.outKbps*1000/8/2), briefBurst)
 	for o.restart(); ctx.Err() == nil; {
-		for isFar() && rankingDue() && sleep.For(ctx, dueCheck) {
-		}
 		var frames []byte
-		for len(frames) < briefBurst {
+		for len(frames) < peers.TurnBytes {
 			change, found := o.next()
 			if !found {
 				break
@@ -178,8 +161,8 @@ func (s *Succession) brief(ctx context.Context, stream net.Conn, o *outgoing, is
 			}
 			continue
 		}
-		for part := range slices.Chunk(frames, briefBurst) {
-			if isFar() && line.WaitN(ctx, len(part)) != nil || stream.SetWriteDeadline(time.Now().Add(briefPatience)) != nil {
+		for part := range slices.Chunk(frames, peers.TurnBytes) {
+			if line.Wait(ctx, len(part)); stream.SetWriteDeadline(time.Now().Add(briefPatience)) != nil {
 				return
 			}
 			if _, err := stream.Write(part); err != nil {

@@ -11,7 +11,16 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"crest/internal/hub/peers"
 )
+
+// lineOf returns a line of 2 Mbit/s, on which a ranking is due until a time.
+func lineOf(isFar bool, rankedAt time.Time) *peers.Spare {
+	var s peers.Spare
+	s.Share(peers.Line{Kbps: 2000, IsFar: func() bool { return isFar }, RankingDue: func() bool { return time.Now().Before(rankedAt) }, Sent: func(int) {}})
+	return &s
+}
 
 func withoutEmpty(b Briefings) Briefings {
 	maps.DeleteFunc(b, func(_ string, values map[string][]byte) bool { return len(values) == 0 })
@@ -21,7 +30,7 @@ func withoutEmpty(b Briefings) Briefings {
 func TestASuccessorEndsWithTheLeadersBriefingsHoweverOftenItsStreamBreaks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
-			leader, successor, links, want := &Succession{outKbps: slowestKbps}, &Succession{epoch: time.Minute}, &Links{}, Briefings{}
+			leader, successor, links, want := &Succession{}, &Succession{epoch: time.Minute}, &Links{}, Briefings{}
 			leader.Begin(links)
 			isFar, end := rapid.Bool().Draw(t, "far"), func() {}
 			connect := func() {
@@ -30,7 +39,7 @@ func TestASuccessorEndsWithTheLeadersBriefingsHoweverOftenItsStreamBreaks(t *tes
 				ctx, cancel := context.WithCancel(context.Background())
 				end = cancel
 				go successor.receive(far)
-				go leader.brief(ctx, near, links.outgoing, func() bool { return isFar }, func() bool { return false })
+				go brief(ctx, near, links.outgoing, lineOf(isFar, time.Time{}))
 				synctest.Wait()
 			}
 			connect()
@@ -55,7 +64,7 @@ func TestASuccessorEndsWithTheLeadersBriefingsHoweverOftenItsStreamBreaks(t *tes
 
 func TestBriefingsLeaveAFarHubsLineToTheRanking(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		leader, successor, links := &Succession{outKbps: 2000}, &Succession{}, &Links{}
+		leader, successor, links := &Succession{}, &Succession{}, &Links{}
 		leader.Begin(links)
 		for i := range 2000 {
 			links.Brief(fmt.Sprint(i), "votes", make([]byte, 500))
@@ -63,7 +72,7 @@ func TestBriefingsLeaveAFarHubsLineToTheRanking(t *testing.T) {
 		near, far := net.Pipe()
 		began := time.Now()
 		go successor.receive(far)
-		go leader.brief(t.Context(), near, links.outgoing, func() bool { return true }, func() bool { return time.Since(began) < 2*time.Second })
+		go brief(t.Context(), near, links.outgoing, lineOf(true, began.Add(2*time.Second)))
 		for _, c := range []struct {
 			after       time.Duration
 			least, most int

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"crest/internal/base/sleep"
 )
 
@@ -14,6 +16,7 @@ import (
 type Spare struct {
 	busy atomic.Pointer[func() bool]
 	turn sync.Mutex
+	line atomic.Pointer[sharedLine]
 }
 
 // YieldWhile gives out no turn for as long as busy is true.
@@ -25,4 +28,70 @@ func (s *Spare) Turn(ctx context.Context) (done func()) {
 	for busy := s.busy.Load(); busy != nil && (*busy)() && sleep.For(ctx, 50*time.Millisecond); {
 	}
 	return s.turn.Unlock
+}
+
+// Line is a hub's way out, which its links share with the other hubs if those are far away.
+type Line struct {
+	// Kbps is its declared rate, or zero.
+	Kbps  float64
+	IsFar func() bool
+	// RankingDue is true from just before an epoch's end until its ranking is committed, for a bounded time.
+	RankingDue func() bool
+	// Sent is told of bytes that are about to cross it to another hub, so that the links can make room.
+	Sent func(bytes int)
+}
+
+type sharedLine struct {
+	Line
+	half *rate.Limiter
+}
+
+const (
+	// TurnBytes is about how much should be sent after one Wait.
+	TurnBytes = 16 << 10
+	dueCheck  = 100 * time.Millisecond
+)
+
+// Share has Wait and Count go by a line.
+func (s *Spare) Share(l Line) {
+	half := rate.Inf
+	if l.Kbps > 0 {
+		half = rate.Limit(max(l.Kbps*1000/8/2, slowestRate*4/5)) // Below that, Raft would give up on a snapshot.
+	}
+	s.line.Store(&sharedLine{l, rate.NewLimiter(half, TurnBytes)})
+}
+
+// IsScarce reports whether the traffic to other hubs crosses that line.
+func (s *Spare) IsScarce() bool {
+	l := s.line.Load()
+	return l != nil && l.IsFar()
+}
+
+// Airtime returns how long so many bytes take on the line, or zero if its rate is not declared.
+func (s *Spare) Airtime(bytes int) time.Duration {
+	if l := s.line.Load(); l != nil && l.Kbps > 0 {
+		return time.Duration(float64(bytes) * 8 / l.Kbps * float64(time.Millisecond))
+	}
+	return 0
+}
+
+// Count notes bytes that go to another hub at once.
+func (s *Spare) Count(bytes int) {
+	if s.IsScarce() {
+		s.line.Load().Sent(bytes)
+	}
+}
+
+// Wait is Count for bytes that no ranking needs. They take half of a scarce line at most, and none while a ranking is due. It returns early if ctx ends.
+func (s *Spare) Wait(ctx context.Context, bytes int) {
+	if !s.IsScarce() {
+		return
+	}
+	l := s.line.Load()
+	for left := bytes; left > 0 && l.half.WaitN(ctx, min(left, TurnBytes)) == nil; {
+		left -= TurnBytes
+	}
+	for l.RankingDue() && sleep.For(ctx, dueCheck) {
+	}
+	l.Sent(bytes)
 }

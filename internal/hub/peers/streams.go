@@ -2,6 +2,7 @@ package peers
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
@@ -117,28 +118,49 @@ const (
 // try a large one on a slow link for ever.
 type patientConn struct {
 	net.Conn
+	release func() bool
+
+	mu       sync.Mutex
 	deadline time.Time
-	release  func() bool
 }
 
 func (c *patientConn) SetDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.deadline = t
 	return c.Conn.SetDeadline(t)
 }
 
+// SetWriteDeadline and SetReadDeadline are a pipeline's, for each request. They never shorten the time of those that are still under way.
+func (c *patientConn) SetWriteDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
+func (c *patientConn) SetReadDeadline(t time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if latest := t.Add(idleTimeout); c.deadline.After(latest) {
+		c.deadline = latest
+	} else if c.deadline.Before(t) {
+		c.deadline = t
+	}
+	return c.Conn.SetReadDeadline(c.deadline)
+}
+
 func (c *patientConn) Write(data []byte) (int, error) {
-	if c.deadline.IsZero() {
-		return c.Conn.Write(data)
-	}
-	takes := time.Duration(len(data)) * time.Second / slowestRate
-	if err := c.SetDeadline(c.deadline.Add(takes)); err != nil {
-		return 0, err
-	}
-	// A snapshot's deadline is for all of it, and may be hours away.
-	if err := c.SetWriteDeadline(time.Now().Add(min(time.Until(c.deadline), takes+idleTimeout))); err != nil {
+	if err := c.allowFor(time.Duration(len(data)) * time.Second / slowestRate); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(data)
+}
+
+func (c *patientConn) allowFor(takes time.Duration) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.deadline.IsZero() {
+		return nil
+	}
+	c.deadline = c.deadline.Add(takes)
+	// A snapshot's deadline is for all of it, and may be hours away.
+	return errors.Join(c.Conn.SetReadDeadline(c.deadline), c.Conn.SetWriteDeadline(time.Now().Add(min(time.Until(c.deadline), takes+idleTimeout))))
 }
 
 func (c *patientConn) Close() error {

@@ -60,7 +60,7 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 	}
 	// The first record is whole, so that takeovers do not pile up in the log.
 	renewer := sharedRenewer{book: b, shared: shared, own: spare}
-	b.requestRenewal(true)
+	b.requestRenewal(!leased)
 	b.start(renewer.renew, renewer.handBack)
 	return b, nil
 }

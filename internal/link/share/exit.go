@@ -86,6 +86,13 @@ func (x *Exit) Join(terminal string, bytesPerSecond float64, send func()) *Flow 
 	return f
 }
 
+// Count takes bytes that are no flow's, on the node's own line. They go at once, and the flows wait for them.
+func (x *Exit) Count(now time.Time, bytes int) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.own.count(now, bytes)
+}
+
 // Serve gives the flows that wait their turns, for as long as the lines have room. Calls must not overlap.
 func (x *Exit) Serve(now func() time.Time) {
 	for f := x.next(now()); f != nil; f = x.next(now()) {
