@@ -1,10 +1,13 @@
 package consensus
 
 import (
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
+
+	"crest/internal/hub/peers"
 )
 
 // Once a hub has accepted a request, Raft sends it the next ones without waiting for their answers. So a commit takes one
@@ -17,6 +20,8 @@ const (
 	longestLull = 2 * leaderTimeout
 )
 
+var errNarrow = errors.New("the hub is far away, so the pipeline begins again on a bundle of connections")
+
 // pipeline is Raft's, with the gate's checks.
 type pipeline struct {
 	raft.AppendPipeline
@@ -27,17 +32,24 @@ type pipeline struct {
 	ended chan struct{}
 	end   func()
 	// told is what the last request said.
-	told notice
+	told      notice
+	isBundled bool
 }
 
 type notice struct{ last, committed uint64 }
 
 func (g *gate) AppendEntriesPipeline(id raft.ServerID, to raft.ServerAddress) (raft.AppendPipeline, error) {
+	isBundled := g.node.Network.CanBundle(to)
+	if isBundled {
+		to = peers.Bundled(to)
+	}
 	inner, err := g.NetworkTransport.AppendEntriesPipeline(id, to)
 	if err != nil {
 		return nil, err
 	}
-	return g.newPipeline(id, inner), nil
+	p := g.newPipeline(id, inner)
+	p.isBundled = isBundled
+	return p, nil
 }
 
 func (g *gate) newPipeline(id raft.ServerID, inner raft.AppendPipeline) *pipeline {
@@ -49,6 +61,9 @@ func (g *gate) newPipeline(id raft.ServerID, inner raft.AppendPipeline) *pipelin
 
 // AppendEntries returns no future for a request that it drops. Raft reads only those of Consumer.
 func (p *pipeline) AppendEntries(request *raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) (raft.AppendFuture, error) {
+	if !p.isBundled && len(request.Entries) == 0 && p.gate.node.Network.CanBundle(raft.ServerAddress(p.id)) {
+		return nil, errNarrow
+	}
 	p.gate.awaitLine(p.id, request)
 	says := notice{request.PrevLogEntry + uint64(len(request.Entries)), request.LeaderCommitIndex}
 	if says == p.told && !p.outlastsLull() {

@@ -52,6 +52,12 @@ type Network struct {
 	raft, calls    *queue
 	server         *http.Server
 	client         *http.Client
+	assembly       assembly
+	// warm has a *warmPool for each hub.
+	warm sync.Map
+	// ctx ends at Close.
+	ctx  context.Context
+	stop context.CancelFunc
 }
 
 // Listen opens the hub's port for its peers.
@@ -66,6 +72,8 @@ func Listen(cfg *config.Hub) (_ *Network, err error) {
 	if n.listener, err = new(net.ListenConfig).Listen(context.Background(), "tcp", cfg.Peer); err != nil {
 		return nil, fmt.Errorf("opening the port for other hubs: %w", err)
 	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.assembly.partial = map[bundleID][]net.Conn{}
 	n.server = &http.Server{Handler: http.MaxBytesHandler(http.HandlerFunc(n.answer), maxBody), ConnContext: withCaller, ReadHeaderTimeout: Timeout, IdleTimeout: time.Minute}
 	n.client = &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: 16, IdleConnTimeout: time.Minute / 2,
@@ -81,6 +89,7 @@ func Listen(cfg *config.Hub) (_ *Network, err error) {
 
 // Close closes the port and the calls under way.
 func (n *Network) Close() error {
+	n.stop()
 	n.client.CloseIdleConnections()
 	return errors.Join(n.listener.Close(), n.raft.Close(), n.calls.Close(), n.server.Close())
 }
@@ -109,7 +118,7 @@ func (n *Network) admit(conn *tls.Conn) {
 	case conn.ConnectionState().NegotiatedProtocol != raftProtocol:
 		n.calls.offer(ctx, caller{conn, keyOf(conn)})
 	case n.isMember(keyOf(conn)):
-		n.raft.offer(ctx, conn)
+		n.admitStream(conn)
 	default:
 		conn.Close()
 	}

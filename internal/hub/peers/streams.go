@@ -59,31 +59,20 @@ type streams struct {
 	*queue
 	network *Network
 	ctx     context.Context
-	warm    *sync.Map // a channel of warmConn for each hub
 }
 
 // Streams returns the connections that Raft runs over. Those that it dials end with ctx.
 func (n *Network) Streams(ctx context.Context) raft.StreamLayer {
-	s := streams{n.raft, n, ctx, new(sync.Map)}
-	for range warmConns {
-		go n.ForEach(ctx, func(ctx context.Context, id string) { n.keepWarm(ctx, id, s.warmTo(id)) })
+	for i := range warmConns + bundleWidth {
+		go n.ForEach(ctx, func(ctx context.Context, id string) { n.keepWarm(ctx, id, i >= warmConns) })
 	}
-	return s
-}
-
-func (s streams) warmTo(id string) chan warmConn {
-	ready, _ := s.warm.LoadOrStore(id, make(chan warmConn))
-	return ready.(chan warmConn)
+	return streams{n.raft, n, ctx}
 }
 
 // open takes a connection that is ready, or else makes one.
 func (s streams) open(ctx context.Context, id string) (net.Conn, error) {
-	select {
-	case c := <-s.warmTo(id):
-		if c.claim() {
-			return c.Conn, nil
-		}
-	default:
+	if conn := s.network.warmTo(id).take(); conn != nil {
+		return conn, nil
 	}
 	return s.network.dial(ctx, id, raftProtocol)
 }
@@ -99,7 +88,7 @@ func (s streams) Accept() (net.Conn, error) {
 func (s streams) Dial(id raft.ServerAddress, timeout time.Duration) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
-	conn, err := s.open(ctx, string(id))
+	conn, err := s.openBundle(ctx, string(id))
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"crest/internal/base/sleep"
@@ -20,14 +21,44 @@ const (
 	warmFor = 2 * time.Minute
 )
 
-// keepWarm offers an open connection to a hub, and another once that is taken, until ctx ends.
-func (n *Network) keepWarm(ctx context.Context, id string, ready chan<- warmConn) {
+// warmPool offers the connections to one hub that are ready.
+type warmPool struct {
+	ready chan warmConn
+	count atomic.Int32
+}
+
+func (n *Network) warmTo(id string) *warmPool {
+	pool, _ := n.warm.LoadOrStore(id, &warmPool{ready: make(chan warmConn)})
+	return pool.(*warmPool)
+}
+
+// take returns nil if none is ready.
+func (p *warmPool) take() net.Conn {
+	for {
+		select {
+		case c := <-p.ready:
+			if c.claim() {
+				return c.Conn
+			}
+		default:
+			return nil
+		}
+	}
+}
+
+// keepWarm offers an open connection to a hub, and another once that is taken, until ctx ends. One that is for a bundle is kept only while hubs are far apart.
+func (n *Network) keepWarm(ctx context.Context, id string, forBundle bool) {
+	const farCheck = 4 * time.Second
 	for ctx.Err() == nil {
-		conn, err := n.dial(ctx, id, raftProtocol)
-		if err == nil && offer(ctx, conn, ready) {
+		if forBundle && (!n.Spare.IsScarce() || n.warmTo(id).count.Load() == 0) {
+			sleep.Tick(ctx, farCheck)
 			continue
 		}
-		sleep.For(ctx, time.Second)
+		conn, err := n.dial(ctx, id, raftProtocol)
+		if err == nil && n.warmTo(id).offer(ctx, conn) {
+			continue
+		}
+		sleep.Tick(ctx, time.Second)
 	}
 }
 
@@ -38,14 +69,16 @@ type warmConn struct {
 	timedOut chan bool
 }
 
-func offer(ctx context.Context, conn net.Conn, ready chan<- warmConn) (taken bool) {
+func (p *warmPool) offer(ctx context.Context, conn net.Conn) (taken bool) {
+	p.count.Add(1)
+	defer p.count.Add(-1)
 	c := warmConn{conn, make(chan bool, 1)}
 	go func() {
 		_, err := conn.Read(make([]byte, 1))
 		c.timedOut <- errors.Is(err, os.ErrDeadlineExceeded)
 	}()
 	select {
-	case ready <- c:
+	case p.ready <- c:
 		return true
 	case <-c.timedOut:
 	case <-ctx.Done():
