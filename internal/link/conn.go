@@ -43,8 +43,8 @@ var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dis
 
 var rankOf = [laneCount]share.Rank{share.Ranking, share.Ranking, share.Dispatch, share.Photo}
 
-// A cloudlet's acknowledgement of a plain dispatch waits so long for its next calls to ride on. A hub seldom has a reply, so it does not wait.
-const cloudletHold = 4 * time.Second
+// A cloudlet's acknowledgement of a plain dispatch waits cloudletHold for its next calls to ride on, and a hub's waits hubHold for its reply.
+const cloudletHold, hubHold = 4 * time.Second, 400 * time.Millisecond
 
 // Conn is an authenticated connection between a cloudlet and a hub. It is safe
 // for concurrent use. It has a timer, and no goroutine.
@@ -135,6 +135,9 @@ func (c *Conn) lane(id laneID) *lane.Lane {
 			RoundTrip: c.pacer.least, RetryBytes: int(min(c.uplink.BudgetBytes/8, 9000)), Line: c.flow,
 		}
 		if id == dispatchLane {
+			if !c.foreign { // An earlier release would take it for a loss.
+				o.PeerHold = min(hubHold, c.epoch/100)
+			}
 			if o.Hold = min(cloudletHold, c.epoch/10); c.streams.atHub {
 				o.Hold, o.PeerHold = o.PeerHold, o.Hold
 			}

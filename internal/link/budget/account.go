@@ -272,7 +272,7 @@ func (a *Account) windowRoom(class Class) int64 {
 	case Ranking:
 		return room - a.controlReserve()
 	case Dispatch:
-		spare := min(room-a.reserve()/2, a.epoch.limit-a.reserve()*3/4-a.epoch.photo)
+		spare := min(room-a.reserve()/2, a.epoch.limit-a.reserve()*5/8-a.epoch.photo)
 		least := min(a.windowRoom(Ranking), a.epoch.limit/leastDispatchShare-a.epoch.photo)
 		return max(spare, least)
 	case Request:
