@@ -50,17 +50,19 @@ func OpenShared(shared Shared, epoch time.Duration, limits map[string]Limits, us
 		}
 	}
 	b.followLoss()
+	isUrgent := !leased
 	if leased {
 		spare.keep(b, true)
 		for _, a := range b.accounts {
 			if a.epoch.limit > 0 {
 				a.grant(b.takeoverLease(a))
+				isUrgent = isUrgent || b.takeoverLease(a) < ampleLease
 			}
 		}
 	}
-	// The first record is whole, so that takeovers do not pile up in the log.
+	// The first record is whole, so that takeovers do not pile up in the log. If it can wait, a ranking has the line first.
 	renewer := sharedRenewer{book: b, shared: shared, own: spare}
-	b.requestRenewal(!leased)
+	b.requestRenewal(isUrgent)
 	b.start(renewer.renew, renewer.handBack)
 	return b, nil
 }
