@@ -34,6 +34,8 @@ func Within(budgetBytes, percent uint64) {
 	for _, s := range samples[3:] {
 		overhead -= s.Value.Uint64()
 	}
+	const cheapToScan = 5 << 20
+	scanned -= min(scanned, cheapToScan)
 	debug.SetMemoryLimit(int64(max(budgetBytes+raise.Load(), overhead+live+max(live/8, scanned*percent/100)) + loan.Load()))
 	// The next collection frees this, and so sets the limit again.
 	runtime.AddCleanup(new(*byte), func(struct{}) { Within(budgetBytes, percent) }, struct{}{})
