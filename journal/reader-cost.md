@@ -28,7 +28,7 @@ The goal is 25 MB of its own memory in the region. With 20 cloudlets of that cas
 The last run had a median of 24.0 MB, and its worst cloudlet had 28.8 MB. The price is more collections: about 0.6 CPU-seconds for each quiet cloudlet over its start and six epochs. A flood took 310 and 322 µs a report, against 335 and 266, on shared cores.
 The run had 110 places and six districts, so a whole region's gazetteer and catalog come on top.
 
-**With `--window all`, memory is still not level.** A cloudlet with a week's 840,000 reports had 255 MB live. We had expected votes, but those already go to disk. Half was the calls' side: 48 MB for each sender's history, and 34 MB of calls that waited for the link.
+**With `--window all`, memory is still not level.** A cloudlet with a week's 840,000 reports had 255 MB live. We had expected votes, but those already go to disk. Half was the calls' side: 48 MB for each sender's history, and 34 MB of calls that waited for the link. `BenchmarkWeekUnfaded`, which gave those figures, then failed on a late ranking, as it did at e4060a76 on the same two busy cores.
 
 ## `crest rank`
 
