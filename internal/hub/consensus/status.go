@@ -185,7 +185,7 @@ func (n *Node) Status() Status {
 	if at := n.freshAt.Load(); at != nil {
 		s.FreshAt = *at
 	}
-	if s.Leader == n.Network.Self {
+	if s.Leader != "" && s.Leader == n.Network.Self {
 		s.FreshAt = slices.MaxFunc([]time.Time{s.FreshAt, n.followedAt(n.ledTerm.Load())}, time.Time.Compare)
 	}
 	g := n.gate.Load()
