@@ -134,7 +134,15 @@ func (r *run) followTrail(told []ranking.Change, began *catalog.Catalog) {
 		return
 	}
 	r.trail = r.trail.Told(told)
-	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return ranked[id] })
+	// The districts' thousands of reports would be half of what the ranking commits, so they are left to the next sample if a Learn is to come.
+	noted := ranked
+	if r.current() {
+		noted = map[catalog.ID]bool{}
+		for _, scored := range r.top.Events {
+			noted[r.scheme.Events[scored.Index].ID] = true
+		}
+	}
+	r.note(r.scheme, func(_ *learn.Evidence, id catalog.ID) bool { return noted[id] })
 	r.thinTrail()
 	now, doubted := r.trailNow()
 	for i, id := range now {
@@ -176,7 +184,12 @@ func (r *run) trailNow() (now []catalog.ID, doubted []bool) {
 
 func (r *run) thinTrail() {
 	const perDistrictRank = 4
-	r.trail = r.trail.Thinned(max(trailReports, trailPerRank*r.k)+perDistrictRank*r.Rules.DistrictK*len(r.districts.All()), r.Epoch)
+	forDistricts := perDistrictRank * r.Rules.DistrictK * len(r.districts.All())
+	most := max(trailReports, trailPerRank*r.k) + forDistricts
+	// Thinning changes the packed trail throughout, so a ranking leaves a small excess to Learn.
+	if r.learning || len(r.trail) > most+forDistricts/4 {
+		r.trail = r.trail.Thinned(most, r.Epoch)
+	}
 }
 
 // packCounted returns the next State.Counted after a Learn.
