@@ -32,7 +32,13 @@ type part struct {
 // give them theirs. Call it once, before any other method.
 func (g *Gallery) Share(network *peers.Network) {
 	g.shared = true
-	getParts.Serve(network, func(parts []part) ([][]byte, error) { return g.tails(parts), nil })
+	getParts.Serve(network, func(parts []part) ([][]byte, error) {
+		tails := g.tails(parts)
+		if size := len(slices.Concat(tails...)); size > 0 {
+			network.Spare.Wait(g.ctx, size)
+		}
+		return tails, nil
+	})
 	tellLooks.Serve(network, g.hearLooks)
 	g.work(func() { g.shareLooks(network) })
 	g.work(func() {

@@ -193,6 +193,7 @@ func (s *Store) send(ctx context.Context, hub string, record votesPiece) error {
 	for offset := 0; ; offset += votesPieceSize {
 		end := min(offset+votesPieceSize, len(record.Data))
 		piece := votesPiece{record.Epoch, offset, record.Data[offset:end], end == len(record.Data), record.Changes}
+		s.network.Spare.Wait(ctx, len(piece.Data))
 		if _, err := sendVotes.Call(ctx, s.network, hub, piece); err != nil {
 			return err
 		}
