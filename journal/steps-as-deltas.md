@@ -53,7 +53,14 @@ Not built:
 | The leader's | 180 to 210 ms | 115 to 200 ms |
 | Reading a past ranking that is not cached | 10 ms | 66 ms |
 
-Times are from a busy machine. An epoch's 195 KB are 65 of the catalog and facts of its Learn and ranking, and the rest as in the table above.
+Times are from a busy machine. An epoch stores 38 KB of ranking, 29 of snapshot, 37 of catalog and 12 of steps. Nearly all the rest is facts, with the IDs that a Learn retires.
+
+## The trail
+
+The trail was 71 KB of that ranking, which noted each sampled report of every district's rows. Once quiet cloudlets sent their votes, every ranking had a sample.
+A ranking now notes only the top 25's reports, and leaves the others, and a small excess, to the next Learn, as it always did when it had no sample.
+With 300 cloudlets in 45 districts (seed 72), the state's delta in a ranking fell from 29 KB to between 12 and 17, and a Learn's rose from 35 to 52. `crest rank` scores the same to the last digit there. The fleet's own grouping was not scored.
+The table above is from before both changes.
 
 ## Wrong guesses
 
