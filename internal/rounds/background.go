@@ -122,3 +122,8 @@ func (s backgroundSource) Cuts() (cuts []uint64) {
 	s.put(func() error { cuts = s.a.Cuts(); return nil })
 	return cuts
 }
+
+func (s backgroundSource) Sizes() (sizes []uint64) {
+	s.put(func() error { sizes = s.a.Sizes(); return nil })
+	return sizes
+}

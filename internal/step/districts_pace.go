@@ -2,18 +2,20 @@ package step
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"crest/internal/model/ranking"
 	"crest/internal/step/catalog"
+	"crest/internal/step/tally"
 )
 
-// Districts make the catalog thirty times as large, and each change of it goes down every link. Most changes that
+// Districts make the catalog thirty times as large, and each change of it goes down every link but a light producer's. Most changes that
 // learning proposes for light events alter no ranking. A step makes those that would, as far as the thinnest
 // link and the hub's line allow, and a few of the others. The rest wait for an epoch in which they matter.
 
 const (
-	// spareBytes is what a Learn spends on changes that no ranking needs yet.
+	// spareBytes is what a Learn spends on changes that no ranking needs yet, on average over the fleet's links.
 	spareBytes = 250
 	// All changes for districts take at most one part in paceShare of the smallest budget.
 	paceShare = 4
@@ -29,13 +31,32 @@ func (r *run) paceLimit() int64 {
 	if fleetWaits := !r.learning && r.current() && r.forecast().Guards; fleetWaits {
 		return 0
 	}
-	limit := r.Rules.CatalogRoom()
-	for _, p := range r.Producers {
+	heavy := r.heavyProducers()
+	limit := r.Rules.CatalogRoom(len(heavy))
+	for _, p := range heavy {
 		if p.Budget > 0 {
 			limit = min(limit, p.Budget/paceShare)
 		}
 	}
 	return limit
+}
+
+// heavyProducers returns those that are not light, and so may be sent the catalog.
+func (r *run) heavyProducers() (heavy []Producer) {
+	for i, size := range r.source.Sizes() {
+		if size > tally.LightVotes {
+			heavy = append(heavy, r.Producers[i])
+		}
+	}
+	return heavy
+}
+
+// spareLimit returns the most bytes of a catalog's update that a Learn spends on changes which no ranking needs yet.
+func (r *run) spareLimit() int64 {
+	if heavy := len(r.heavyProducers()); heavy > 0 {
+		return spareBytes * int64(len(r.Producers)) / int64(heavy)
+	}
+	return math.MaxInt32
 }
 
 // pace follows learning, whose catalog the scheme has yet to follow. It takes back the changes that can wait. Those
@@ -50,7 +71,7 @@ func (r *run) pace(told []ranking.Change, spare, limit int64) error {
 	}
 	all, regionBytes := r.weighForDistricts(all)
 	if isFirst := len(r.State.Catalog.Events) == 0; isFirst {
-		limit = min(limit, max(r.Rules.CatalogRoom()-regionBytes, 0))
+		limit = min(limit, max(r.Rules.CatalogRoom(len(r.heavyProducers()))-regionBytes, 0))
 	}
 	slices.SortStableFunc(all, func(a, b proposed) int { return cmp.Compare(b.worth, a.worth) })
 	waiting := map[catalog.ID]proposed{}

@@ -32,6 +32,8 @@ type Source interface {
 	// Moves returns how many reports each of the scheme's events has that the last ranking
 	// to count them had for another. It follows a Top of the same scheme.
 	Moves(s *tally.Scheme) (Moved, error)
+	// Sizes returns how many reports each producer's window has up to the learning cut. It follows a sample.
+	Sizes() []uint64
 	// Cuts returns each producer's cut. It follows a Top.
 	Cuts() []uint64
 	// Guards returns the guards that weigh at least least, heaviest first and

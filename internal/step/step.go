@@ -199,7 +199,7 @@ func Learn(in Input, source Source) (*State, error) {
 	r.noteHeld(naming)
 	var changes []ranking.Change
 	r.catalog, changes = learn.Review(withReturns(r.catalog, r.State.Closings, r.Epoch), lesson)
-	if err := r.pace(changes, spareBytes, r.paceLimit()); err != nil {
+	if err := r.pace(changes, r.spareLimit(), r.paceLimit()); err != nil {
 		return nil, err
 	}
 	r.nameOffshoots(changes)

@@ -20,6 +20,9 @@ const (
 	districtsIdle = 55 * time.Second
 	// A line that is not declared may have only thinKbps for each usualFleet. A first catalog then delays its ranking by about thinDelay.
 	thinKbps, thinDelay = 512, 10 * time.Second
+	// No lead would carry the catalog of over wideDistricts to every cloudlet. But so wide a fleet's are mostly quiet, and need none.
+	// Its lead has wideLead more than usual, which is time to learn. journal/quiet-cloudlets.md has the figures.
+	wideDistricts, wideLead = 100, 25 * time.Second
 )
 
 // Timing returns the settings with the lead that r's fleet needs. Only these give its learning cut.
@@ -28,7 +31,11 @@ func (r *Rules) Timing() Settings {
 	if r.Districts != nil {
 		shares += len(r.Sites)
 	}
-	if s.FleetLead == 0 { // A frame has it already, and has neither districts nor a line.
+	switch {
+	case s.FleetLead != 0: // A frame has it already, and has neither districts nor a line.
+	case len(r.Districts.All()) > wideDistricts:
+		s.FleetLead = wideLead
+	default:
 		s.FleetLead = max(min(leadPerCloudlet*time.Duration(shares), mostFleetLead), r.timeForFirstCatalog())
 	}
 	return s
@@ -54,12 +61,12 @@ func (r *Rules) idle() time.Duration {
 	return usualLead
 }
 
-// CatalogRoom returns how many bytes the hub's line takes to every cloudlet in the part of the lead that learning leaves.
-func (r *Rules) CatalogRoom() int64 {
-	if r.HubKbps <= 0 || len(r.Sites) == 0 {
+// CatalogRoom returns how many bytes the hub's line takes to each of some cloudlets in the part of the lead that learning leaves.
+func (r *Rules) CatalogRoom(cloudlets int) int64 {
+	if r.HubKbps <= 0 || cloudlets == 0 {
 		return math.MaxInt64
 	}
 	lead := r.Timing().Lead()
 	left := lead - min(r.idle(), lead/2)
-	return left.Milliseconds() * min(r.HubKbps, math.MaxInt32) * usableBytesPerKbit / 1000 / int64(len(r.Sites))
+	return left.Milliseconds() * min(r.HubKbps, math.MaxInt32) * usableBytesPerKbit / 1000 / int64(cloudlets)
 }

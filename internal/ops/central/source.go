@@ -46,6 +46,14 @@ func (s *source) Cuts() (cuts []uint64) {
 	return cuts
 }
 
+// Sizes implements step.Source.
+func (s *source) Sizes() (sizes []uint64) {
+	for _, w := range s.windows {
+		sizes = append(sizes, tally.EarlySize(w.Cuts))
+	}
+	return sizes
+}
+
 // Evidence implements step.Source.
 func (s *source) Evidence(q tally.Query) ([][]tally.Drawn, error) {
 	rest, under := q, cmp.Or(q.Unmatched, &tally.Scheme{}).Digest

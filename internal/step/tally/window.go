@@ -53,6 +53,13 @@ func Stop(cuts ranking.Cuts, at Moment) uint64 {
 	return cuts.Cut
 }
 
+// LightVotes is the EarlySize up to which a producer is light. In a fleet with districts such a cloudlet
+// sends the hub its votes, so its samples cost no bytes, and neither do changes to the catalog.
+const LightVotes = 160
+
+// EarlySize returns how many reports a window has up to its learning cut.
+func EarlySize(cuts ranking.Cuts) uint64 { return cuts.LearnCut - min(Start(cuts), cuts.LearnCut) }
+
 // Before returns the Seq of the first resolve or mark-false that was made after a vote was saved, or zero.
 func (w *Window) Before(seq uint64) (first uint64) {
 	for ruling, cut := range w.Cuts.Closed {
