@@ -39,7 +39,7 @@ func (s *Site) CutOff() bool {
 
 // seekStandIn offers the cloudlet's reports to a hub in a minority, or to its mesh's post, whenever it is cut off.
 func (s *Site) seekStandIn(ctx context.Context) {
-	for sleep.For(ctx, cutOffPoll) {
+	for sleep.For(ctx, max(s.CutOffIn(), cutOffPoll)) {
 		if !s.CutOff() {
 			continue
 		}

@@ -482,6 +482,7 @@ func (u *uplink) answerAt(conn *link.Conn, task *rounds.Task, cuts ranking.Cuts)
 		send(conn, answer, task.Urgent)
 		if copied := u.responder.Copy(task, answer, -u.until(task)); copied != nil {
 			conn.CopyToSuccessor(copied)
+			u.responder.NoteSuccessor(conn.HasSuccessor())
 		}
 	})
 	if task.At() == tally.Final {

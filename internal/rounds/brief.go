@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/base/contain"
 	"crest/internal/rounds/message"
+	"crest/internal/step/tally"
 )
 
 // A leader briefs its successor on each push that it asks for before a cut, and passes on the drafts. The cloudlet sends the
@@ -26,6 +27,9 @@ func draftKey(before int) string { return fmt.Sprint("draft ", before) }
 
 // isCopied reports whether a question is one whose answer a successor could use.
 func isCopied(q *message.Question) bool {
+	if q.Fetch != nil {
+		return q.Fetch.Standing && q.At() == tally.Final
+	}
 	return q.Sums != nil && q.Sums.Push != nil && q.ID > 0 && q.Track == 0 && !q.Tentative && q.Loan == nil
 }
 
@@ -44,14 +48,8 @@ func (c *Coordinator) brief(p *peer, q *question, now time.Time) {
 	if c.config.Brief == nil || !isCopied(&q.Question) || !now.Before(q.due) || !link.answered || link.standIn != nil || p.lost {
 		return
 	}
-	hello := link.hello
+	hello := link.presentHello()
 	hello.CanBeQuiet = false
-	hello.Frames, hello.Schemes, hello.Book, hello.Unruled = link.frames.digests, link.schemes.digests, link.noted, link.unruled
-	for i, v := range link.vocabularies {
-		if hello.Vocabularies[i] = ""; v != nil {
-			hello.Vocabularies[i] = v.version
-		}
-	}
 	hello.Resumed = &message.Question{
 		ID: q.ID, Epoch: q.Epoch, WantEarlier: q.WantEarlier, Check: &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}, Vocabulary: q.Vocabulary,
 		Frame: message.Placed{Slot: q.Frame.Slot}, Scheme: message.Placed{Slot: q.Scheme.Slot}, Sums: q.Sums,
@@ -62,6 +60,18 @@ func (c *Coordinator) brief(p *peer, q *question, now time.Time) {
 		c.config.Brief(p.ID, draftKey(drafts), message.Copy{Link: hello.Link, Drafts: drafts, Messages: [][]byte{draft}}.Encode())
 		drafts++
 	}
+}
+
+// presentHello returns the Hello that the cloudlet would say now.
+func (s *session) presentHello() message.Hello {
+	hello := s.hello
+	hello.Frames, hello.Schemes, hello.Book, hello.Unruled = s.frames.digests, s.schemes.digests, s.noted, s.unruled
+	for i, v := range s.vocabularies {
+		if hello.Vocabularies[i] = ""; v != nil {
+			hello.Vocabularies[i] = v.version
+		}
+	}
+	return hello
 }
 
 // TakeCopy takes what a cloudlet has sent this hub as the last leader's successor. It counts only if it comes before any Hello.
@@ -78,6 +88,9 @@ func (c *Coordinator) TakeCopy(id string, data []byte, now time.Time) {
 
 // takeCopy gives the peer a session like that at the last leader, until its own Hello comes.
 func (c *Coordinator) takeCopy(p *peer, briefings map[string][]byte, data []byte, now time.Time) error {
+	if quiet := c.briefingsOf(p); quiet != nil && len(quiet.supplies(data)) > 0 {
+		return c.takeQuietCopy(p, quiet, data, now)
+	}
 	b, err := message.DecodeBrief(briefings[pushKey])
 	if err != nil {
 		return err

@@ -219,8 +219,11 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 		if m.peer.link != m.link {
 			continue
 		}
+		if m.link.inherits {
+			m.question.queued = max(m.question.queued, relinkTime)
+		}
 		if s := m.link.standIn; s != nil {
-			if m.question.replyBytes = s.likelyBytes(); !m.question.replaced {
+			if m.question.replyBytes = s.likelyBytes(m.question); !m.question.replaced {
 				m.peer.setDeadline(m.question, 0, now)
 			}
 			s.ask(m.question)
@@ -228,9 +231,6 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 			continue
 		}
 		data := m.question.Encode()
-		if m.link.inherits {
-			m.question.queued = max(m.question.queued, relinkTime)
-		}
 		if !m.question.replaced {
 			o.brief(m.peer, m.question, now)
 			m.peer.setDeadline(m.question, len(data), now)

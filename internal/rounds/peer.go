@@ -62,6 +62,9 @@ type peer struct {
 	// Until the ranking of keepsKindUntil it stays quiet or busy.
 	keepsKindUntil int64
 	voteCost       voteCost
+	// heldLog is that of its last stand-in, or nil.
+	heldLog *heldLog
+	briefed briefed
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.

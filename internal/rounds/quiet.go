@@ -21,8 +21,10 @@ type quiet struct {
 	standing *Task
 	// most is the standing task's limit, which Results may change.
 	most uint64
-	// affirmed are the last few different cuts that it has affirmed, oldest first.
-	affirmed []message.Check
+	// affirmed are the last few different cuts that it has affirmed, oldest first, each with the first epoch that had it.
+	affirmed []affirmedCut
+	// hasSuccessor is true if a successor was standing by at the last of those.
+	hasSuccessor bool
 
 	// supplies counts those of this link, and supplied has the votes of the last few.
 	supplies uint64
@@ -30,6 +32,17 @@ type quiet struct {
 	// members are those of the link's last Count.
 	members message.Members
 }
+
+type affirmedCut struct {
+	message.Check
+	epoch int64
+}
+
+// keptChecks allows for the hubs' mark and for a note, after a cut that no ranking has counted yet.
+const keptChecks = 3
+
+// NoteSuccessor says whether a Copy has had a successor to go to.
+func (r *Responder) NoteSuccessor(standsBy bool) { r.quiet.hasSuccessor = standsBy }
 
 // votesKey is all that votes depend on, beside the reports.
 type votesKey struct {
@@ -129,14 +142,18 @@ func (r *Responder) affirm(t *Task, window *tally.Window, hash uint64) []byte {
 	}
 	s := &message.Supply{Affirms: true, Cuts: window.Cuts, Hash: hash, Runs: runsOf(window, unsent), Book: r.bookPart(t, span.After)}
 	if isResumed := t.ID == 0 && t.Fetch.BookThrough != 0; isResumed { // One of them is likely to be the new leader's mark.
-		s.Passes = r.quiet.affirmed
+		for _, cut := range r.quiet.affirmed {
+			s.Passes = append(s.Passes, cut.Check)
+		}
 	}
 	data := r.lastSupply(t, s)
-	if check := (message.Check{Cut: window.Cuts.Cut, Hash: hash}); t.At() == tally.Final && t.IsStanding() && !slices.Contains(r.quiet.affirmed, check) {
-		const kept = 3
-		r.quiet.affirmed = append(r.quiet.affirmed[max(len(r.quiet.affirmed)-kept+1, 0):], check)
+	check, before := message.Check{Cut: window.Cuts.Cut, Hash: hash}, r.quiet.affirmed
+	if t.At() == tally.Final && t.IsStanding() && !slices.ContainsFunc(before, func(c affirmedCut) bool { return c.Check == check }) {
+		r.quiet.affirmed = append(before[max(len(before)-keptChecks+1, 0):], affirmedCut{check, t.Epoch})
 	}
-	t.start = span.After
+	if t.start = span.After; t.At() != tally.Final && t.Rules.Settings.Lead() < firstLook { // The leader has no time to pass it on.
+		t.drafts.late = [][]byte{data}
+	}
 	return data
 }
 
@@ -168,6 +185,7 @@ func (r *Responder) sendAhead(t *Task, window *tally.Window, link Member, left t
 		return nil, false
 	}
 	r.quiet.noteSent(t, s)
+	t.drafts.late = append(t.drafts.late, supply)
 	return supply, left < plainUntil
 }
 
@@ -176,7 +194,8 @@ func (r *Responder) Next(t *Task, now time.Time) *Task {
 	if r.quiet.standing != t || r.Current(t) {
 		return nil
 	}
-	const mostEpochsBehind, mostBehind = 6, 2 * catchUpWithin
+	// After an outage the newest cut goes first. The hub fetches any other that it needs.
+	const mostEpochsBehind, mostBehind = 2, 5 * time.Second
 	s := t.Rules.Settings
 	cut := cutName{t.Epoch, t.At()}.next(s)
 	if now.Sub(s.End(cut.epoch)) > max(mostEpochsBehind*s.Epoch(), mostBehind) {
@@ -184,6 +203,9 @@ func (r *Responder) Next(t *Task, now time.Time) *Task {
 	}
 	held := r.quiet.sentFor(t).Without(replica.Spans{{Through: t.start}})
 	next := *t
+	if cut.epoch != t.Epoch {
+		next.drafts = drafts{}
+	}
 	next.Question = &message.Question{
 		ID: t.ID, Epoch: cut.epoch, Vocabulary: t.Vocabulary, Frame: message.Placed{Slot: t.Frame.Slot},
 		Fetch: &message.Fetch{At: cut.at, Standing: true, Held: held, Received: r.quiet.supplies},
@@ -200,11 +222,19 @@ func (r *Responder) resumeStanding(now time.Time) *message.Question {
 	if now.IsZero() || r.frames[t.Frame.Slot].digest != t.frame || r.vocabularies[t.Vocabulary] != t.Words {
 		return nil
 	}
-	epoch := t.Rules.Settings.EpochOf(now) - 1
-	return &message.Question{
-		Epoch: epoch, Urgent: now.Sub(t.Rules.Settings.End(epoch)) < resumeAfter, Vocabulary: t.Vocabulary, Frame: message.Placed{Slot: t.Frame.Slot},
-		Fetch: &message.Fetch{At: tally.Final, Standing: true, Most: max(r.quiet.most, 2*r.quiet.sentFor(t).Len()), BookThrough: message.WholeBook},
+	s := t.Rules.Settings
+	epoch := s.EpochOf(now) - 1
+	f := &message.Fetch{At: tally.Final, Standing: true, Most: max(r.quiet.most, 2*r.quiet.sentFor(t).Len()), BookThrough: message.WholeBook}
+	isUrgent := now.Sub(s.End(epoch)) < resumeAfter
+	// The hub most likely has the earlier epochs' votes, from the last link or the last leader. If not, it asks, where there is time for that.
+	if hasTime := !isUrgent && s.LearnAt(epoch+1).Sub(now) > resumeAfter; hasTime || r.quiet.hasSuccessor {
+		for _, cut := range r.quiet.affirmed {
+			if cut.epoch < epoch {
+				f.Held = replica.Spans(nil).With(replica.Span{Through: cut.Cut})
+			}
+		}
 	}
+	return &message.Question{Epoch: epoch, Urgent: isUrgent, Vocabulary: t.Vocabulary, Frame: message.Placed{Slot: t.Frame.Slot}, Fetch: f}
 }
 
 // LookUp returns the message that answers a current task of which IsLookup is true. TakeNotes must come first.

@@ -157,7 +157,7 @@ func (r *Responder) Vocabularies() [2]*Vocabulary { return r.vocabularies }
 func (r *Responder) Hello(hello message.Hello) []byte {
 	r.restart()
 	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
-	r.quiet = quiet{affirmed: r.quiet.affirmed}
+	r.quiet = quiet{affirmed: r.quiet.affirmed, hasSuccessor: r.quiet.hasSuccessor}
 	r.link, r.notes, hello.Book = hello.Link, nil, r.book.Last
 	if hello.Resumed == nil {
 		r.counted = nil

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -36,6 +37,11 @@ type standIn struct {
 
 	fetches
 	results
+	// briefings are the last leader's, and copied the supplies that came with them, until they have been read.
+	briefings *briefings
+	copied    [][]byte
+	// ranksIn is the last epoch whose ranking has counted the cloudlet.
+	ranksIn int64
 	// hasNews is true if work may get further than it last did. isDue is true while the Coordinator is to look at it.
 	hasNews, isDue bool
 	// givesUp means that the cloudlet must answer for itself. err is why the link must end.
@@ -60,6 +66,7 @@ func newStandIn(p *peer, epoch int64) *standIn {
 	s := &standIn{peer: p, link: p.link, responder: &Responder{id: p.ID}, opened: map[*message.Question]*Task{}, noScope: map[entries.Digest]bool{}}
 	s.responder.Hello(message.Hello{})
 	s.log, s.open = newLogCopy(s, epoch), map[uint64]*fetch{}
+	p.heldLog = s.log.heldLog
 	return s
 }
 
@@ -87,6 +94,11 @@ func (s *standIn) ask(q *question) {
 
 // work answers all that it can, and leaves in the log what the rest lacks.
 func (s *standIn) work(now time.Time) error {
+	if s.copied != nil {
+		if err := s.readBriefings(now); err != nil {
+			return err
+		}
+	}
 	s.hasNews, s.log.lacks = false, lacks{}
 	if s.check != nil && s.log.checks[*s.check] {
 		s.check = nil
@@ -159,6 +171,9 @@ func (s *standIn) hasCensuses(t *Task, cuts ranking.Cuts, isNote bool) bool {
 		return false
 	}
 	scopes, err := s.responder.findCensuses(t, cuts, &s.log)
+	if err == nil {
+		maps.Copy(s.log.censuses, t.Censuses) // also those of no report, which are not kept
+	}
 	if isNote {
 		scopes = slices.DeleteFunc(scopes, func(scope entries.Digest) bool { return s.noScope[scope] })
 	}

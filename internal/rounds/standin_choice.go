@@ -66,7 +66,7 @@ func (v voteCost) each() uint64 {
 
 // mostHeld returns the most votes that a stand-in fetches at once. More would cost its link over half the budget, and more than the catalog.
 func (c *Coordinator) mostHeld(p *peer) uint64 {
-	return min(max(uint64(p.Budget/2), c.standIns.whole)/p.voteCost.each(), mostQuiet)
+	return min(max(max(uint64(p.Budget/2), c.standIns.whole)/p.voteCost.each(), 2*tally.LightVotes), mostQuiet)
 }
 
 // largestWindow returns the most votes that a cloudlet may have and be quiet. A new link starts by sending all of them, which
@@ -99,18 +99,40 @@ func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
 	return isCheaper && p.link.canBeQuiet
 }
 
+// mustBeQuiet reports whether a cloudlet's window is within so many percent of a light producer's, in a fleet whose steps spare those no change of the catalog.
+func (c *Coordinator) mustBeQuiet(p *peer, window, percent uint64) bool {
+	return c.rules.Districts != nil && c.config.Quiet == nil && p.link.canBeQuiet && 100*window <= percent*tally.LightVotes
+}
+
+// likelyWindow returns the size of the window, or what that will be if a load that has just begun goes on.
+func (k *knowledge) likelyWindow() uint64 {
+	window := uint64(k.window())
+	if len(k.cuts.Earlier) == 0 || tally.Start(k.cuts) < k.cuts.Earlier[0] {
+		return window
+	}
+	return window * uint64(len(k.cuts.Earlier)) // All of it is of this epoch.
+}
+
 // chooseAtHello gives a new link its kind. One that has resumed a question keeps the kind that it had.
 func (c *Coordinator) chooseAtHello(p *peer, hello message.Hello, now time.Time) {
 	link, resumed := p.link, hello.Resumed
 	link.canBeQuiet, link.window = hello.CanBeQuiet, hello.Window
+	held, briefed := p.heldLog, c.briefingsOf(p)
+	p.heldLog = nil
 	switch wasQuiet := resumed != nil && resumed.Fetch != nil; {
 	case wasQuiet:
-		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
-		if !c.resumeStanding(link.standIn, resumed, now) {
-			link.standIn.unsent.Restart = true
-			c.standIns.markDue(link.standIn)
+		s := newStandIn(p, c.settings.EpochOf(now)+1)
+		switch link.standIn = s; {
+		case resumed.ID != 0 || !c.resumeStanding(s, resumed, now):
+			s.unsent.Restart = true
+			c.standIns.markDue(s)
+		case held != nil && held.isOf(hello) && held.reach.Cut > 0:
+			s.log.earlier = held
+		case briefed != nil && newHeldLog(briefed.hello).isOf(hello):
+			s.briefings = briefed
 		}
-	case resumed == nil && c.state.Epoch >= p.keepsKindUntil && c.shouldBeQuiet(p, 100):
+	case resumed != nil:
+	case c.mustBeQuiet(p, hello.Window, 100) || c.state.Epoch >= max(p.keepsKindUntil, 1) && c.shouldBeQuiet(p, 100): // Before any ranking, no load is known.
 		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
 	}
 }
@@ -125,10 +147,13 @@ func (c *Coordinator) chooseKinds(a *attempt) {
 			continue
 		}
 		isQuiet, percent := p.link.standIn != nil, uint64(toBecomeQuiet)
-		if p.link.window = uint64(a.known[i].window()); isQuiet {
+		if isQuiet {
 			percent = toStayQuiet
 		}
-		if mayChange := c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil; mayChange && c.shouldBeQuiet(p, percent) != isQuiet {
+		isLight := c.mustBeQuiet(p, uint64(a.known[i].window()), max(percent, 100))
+		p.link.window = a.known[i].likelyWindow()
+		mayChange := isLight || c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil
+		if mayChange && (isLight || c.shouldBeQuiet(p, percent)) != isQuiet {
 			c.planSwitch(p)
 		}
 	}
@@ -154,7 +179,9 @@ func (c *Coordinator) switchOver(p *peer, now time.Time) (messages []Message) {
 				link.noted = last.stamp
 			}
 		}
-		messages, link.standIn = c.sendResults(s), nil
+		messages, link.standIn, p.heldLog = c.sendResults(s), nil, nil
+		p.briefed.restart(nil)
+		c.sendBriefings(p)
 	}
 	link.voidThrough, link.asked, link.checked = link.lastID, nil, false
 	link.reading, link.summary, link.lacks = reading{}, nil, nil

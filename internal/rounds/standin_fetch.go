@@ -49,6 +49,9 @@ func (s *standIn) take(data []byte, now time.Time) error {
 	if f == nil { // It was for an earlier stand-in, or resumed a fetch that is of no use.
 		return err
 	}
+	if err := s.readBriefings(now); err != nil {
+		return err
+	}
 	supply, err := codec(f.Reader, s.peer.ID, nil, nil).DecodeSupply(data)
 	if err != nil {
 		return err
@@ -96,9 +99,10 @@ func (s *standIn) follow(f *fetch, cut cutName, size int, now time.Time) {
 		return
 	}
 	due := (&message.Question{Epoch: cut.epoch, Fetch: &message.Fetch{At: cut.at}}).Due(f.Rules.Settings)
-	if !now.Before(due) && (f.ID != 0 || f.hasBegun) {
-		p := s.peer
-		if p.timeAnswer(&question{due: due, sent: f.sent}, size, now); p.trips[1] == 0 { // The next may be the epoch's own cut.
+	if !now.Before(due) && (f.ID != 0 || f.hasBegun) && !s.link.inherits {
+		const packetBytes, headerBytes = 1200, 60
+		p, onLink := s.peer, size+(size/packetBytes+1)*headerBytes
+		if p.timeAnswer(&question{due: due, sent: f.sent}, onLink, now); p.trips[1] == 0 { // The next may be the epoch's own cut.
 			p.trips[1] = p.trips[0]
 		}
 	}
@@ -114,11 +118,15 @@ func (s *standIn) follow(f *fetch, cut cutName, size int, now time.Time) {
 }
 
 // likelyBytes returns a generous guess at what must still cross the link before a question can be answered.
-func (s *standIn) likelyBytes() int {
-	if s.standing == nil || !s.standing.hasBegun {
-		return supplyOverhead + int(s.link.window)*voteBytes
+func (s *standIn) likelyBytes(q *question) int {
+	const epochShare = 4
+	switch window := int(s.link.window) * voteBytes; {
+	case s.standing == nil || !s.standing.hasBegun:
+		return supplyOverhead + window
+	case q.At() != tally.Final:
+		return supplyOverhead + window/epochShare
 	}
-	return supplyOverhead + max(2*s.supplyBytes, int(s.link.window)*voteBytes/4)
+	return max(supplyOverhead, s.supplyBytes) // Any more would be sent ahead.
 }
 
 // fetchLacking returns the messages that ask a cloudlet for what its stand-in lacks.
@@ -217,7 +225,7 @@ func (c *Coordinator) resumeStanding(s *standIn, q *message.Question, now time.T
 		return false
 	}
 	s.standing = &fetch{Task: c.standIns.rulesOf(f, v).task(q, nil), sent: now, next: cutName{q.Epoch, q.At()}}
-	s.open[0], s.most = s.standing, q.Fetch.Most
+	s.open[q.ID], s.most = s.standing, q.Fetch.Most
 	return true
 }
 

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,12 +19,14 @@ import (
 // What is given to it to keep goes back to the cloudlet.
 type logCopy struct {
 	of *standIn
+	*heldLog
+	// earlier is another link's, until the first supply has shown whether it is of this log.
+	earlier *heldLog
 	// task is the one that it is being read for, and asked that one's question, if any.
 	task  *Task
 	asked *question
 	lacks lacks
 
-	votes map[votesKey]*replica.Replica
 	// used are the votes that have lately been read, the latest last.
 	used []usedVotes
 	cuts map[cutKey]*affirmed
@@ -31,12 +34,12 @@ type logCopy struct {
 	cutsAt map[int64]uint64
 	// checks says whether the log passes through each.
 	checks map[message.Check]bool
-	// censuses has nil for one that the cloudlet lacks. It has none of a closing after the epoch since, but by this stand-in.
-	censuses tally.Censuses
-	since    int64
-	hasBook  bool
-	// newest is the highest epoch that has been affirmed.
+	// The cloudlet has no census of a closing after the epoch since, but those that this stand-in has taken and still holds.
+	since   int64
+	hasBook bool
+	// newest is the highest epoch that has been affirmed. start is that of the last window whose epoch has ended.
 	newest int64
+	start  uint64
 }
 
 type usedVotes struct {
@@ -105,8 +108,8 @@ type lookupKey struct {
 
 func newLogCopy(of *standIn, epoch int64) logCopy {
 	return logCopy{
-		of: of, since: epoch, votes: map[votesKey]*replica.Replica{}, cuts: map[cutKey]*affirmed{},
-		cutsAt: map[int64]uint64{}, checks: map[message.Check]bool{}, censuses: tally.Censuses{},
+		of: of, heldLog: newHeldLog(of.link.hello), since: epoch, cuts: map[cutKey]*affirmed{},
+		cutsAt: map[int64]uint64{}, checks: map[message.Check]bool{},
 	}
 }
 
@@ -142,13 +145,6 @@ func withItem[T comparable](list []T, item T) []T {
 
 func (l *logCopy) keyOf(reader *tally.Reader) votesKey {
 	return votesKey{reading{reader.Vocabulary, l.task.reading.senders}, reader.OnlyLate}
-}
-
-func (l *logCopy) replica(key votesKey) *replica.Replica {
-	if l.votes[key] == nil {
-		l.votes[key] = &replica.Replica{}
-	}
-	return l.votes[key]
 }
 
 func (l *logCopy) hasVotes(reader *tally.Reader, span replica.Span) bool {
@@ -265,6 +261,10 @@ func (l *logCopy) forgetRefusal(t *Task) { delete(l.cuts, cutKey{cutName{t.Epoch
 
 // take takes in the supply of a fetch.
 func (l *logCopy) take(f *fetch, s *message.Supply) error {
+	if was := l.earlier; was != nil && slices.Contains(s.Passes, was.reach) {
+		l.adopt(was, was.reach.Cut)
+	}
+	l.earlier = nil
 	for _, run := range s.Runs {
 		l.replica(f.votesKey()).Add(run)
 	}
@@ -312,7 +312,9 @@ func (l *logCopy) takeCuts(f *fetch, s *message.Supply) error {
 	l.cuts[cutKey{cutName{s.Epoch, tally.Early}, f.frame}] = &affirmed{cuts: early}
 	l.cuts[cutKey{cutName{s.Epoch, s.At}, f.frame}] = &affirmed{cuts: s.Cuts, hash: s.Hash}
 	if s.At == tally.Final {
-		l.checks[message.Check{Cut: s.Cuts.Cut, Hash: s.Hash}] = true
+		check := message.Check{Cut: s.Cuts.Cut, Hash: s.Hash}
+		l.checks[check], l.start = true, max(l.start, tally.Start(s.Cuts))
+		l.noteReach(check)
 	}
 	for age, cut := range s.Cuts.Earlier {
 		l.cutsAt[settings.End(s.Epoch-1-int64(age)).UnixMilli()] = cut
@@ -326,12 +328,28 @@ func (l *logCopy) takeCuts(f *fetch, s *message.Supply) error {
 	return nil
 }
 
+// lastChecks returns the furthest few that the log passes through.
+func (l *logCopy) lastChecks() (checks []message.Check) {
+	for check, passes := range l.checks {
+		if passes && check.Cut <= l.reach.Cut {
+			checks = append(checks, check)
+		}
+	}
+	slices.SortFunc(checks, func(a, b message.Check) int { return cmp.Compare(a.Cut, b.Cut) })
+	return checks[max(len(checks)-keptChecks, 0):]
+}
+
 // trim drops what the latest epochs and the backlog have no more use for. No fetch may be open that builds on it.
 func (l *logCopy) trim(standing *fetch) {
 	const keptEpochs = 2
 	settings, oldest := standing.Rules.Settings, l.newest-keptEpochs
 	l.used = slices.DeleteFunc(l.used, func(u usedVotes) bool { return u.epoch < oldest })
 	maps.DeleteFunc(l.cuts, func(key cutKey, _ *affirmed) bool { return key.epoch < oldest })
+	needed := l.of.responder.closed.censuses
+	maps.DeleteFunc(l.censuses, func(scope entries.Digest, _ *tally.Census) bool {
+		return needed[1] != nil && needed[0][scope] == nil && needed[1][scope] == nil
+	})
+	l.since = max(l.since, oldest)
 	start := uint64(message.WholeBook)
 	for _, cut := range l.cuts {
 		if cut.refusal == "" {

@@ -45,6 +45,7 @@ type unlabelled struct {
 // ranked notes one.
 func (s *standIn) ranked(by *sharedRules, scheme *tally.Scheme, k *knowledge, isLatest bool) {
 	span := replica.SpanOf(k.cuts, tally.Final)
+	s.ranksIn = max(s.ranksIn, k.epoch)
 	if was := s.count; was.Epoch == k.epoch && was.Scheme == scheme.Digest && was.Span == span || span.Len() == 0 && !isLatest {
 		return
 	}

@@ -117,14 +117,22 @@ func (c *Coordinator) takeSupply(p *peer, data []byte, now time.Time) error {
 		return err
 	}
 	c.standIns.markDue(s)
-	return s.workSafely(now)
+	return c.work(s, now)
 }
 
-// workSafely leaves the questions to the cloudlet after a panic, which then costs what it does there.
-func (s *standIn) workSafely(now time.Time) (err error) {
-	if s.hasNews && !s.givesUp && contain.Run(func() error { err = s.work(now); return nil }) != nil {
-		s.givesUp = true
+// work has a stand-in do what it can. After a panic it leaves the questions to its cloudlet, where that costs what it does for a busy one.
+func (c *Coordinator) work(s *standIn, now time.Time) (err error) {
+	if !s.hasNews || s.givesUp {
+		return nil
 	}
+	s.givesUp = contain.Run(func() error {
+		err = s.work(now)
+		// Nothing is passed on while a ranking waits, unless epochs are so short that one always does.
+		if awaitsRanking := s.standing != nil && s.standing.next == (cutName{s.ranksIn + 2, tally.Early}); c.config.Brief != nil && !awaitsRanking {
+			s.brief()
+		}
+		return nil
+	}) != nil || s.givesUp
 	return err
 }
 
@@ -137,7 +145,7 @@ func (c *Coordinator) runStandIns(now time.Time) (messages []Message) {
 	due := slices.DeleteFunc(all.due, func(s *standIn) bool { return s.peer.link != s.link || s.link.standIn != s })
 	slices.SortFunc(due, func(a, b *standIn) int { return byID(a.peer, b.peer) })
 	all.due, all.stalled, all.scopes = nil, nil, map[catalog.ScopeID]func() (*step.Scope, error){}
-	parallel.Each(len(due), func(i int) { due[i].err = cmp.Or(due[i].err, due[i].workSafely(now)) })
+	parallel.Each(len(due), func(i int) { due[i].err = cmp.Or(due[i].err, c.work(due[i], now)) })
 	for _, s := range due {
 		s.isDue = false
 		messages = append(messages, c.serve(s, now)...)
@@ -158,6 +166,7 @@ func (c *Coordinator) serve(s *standIn, now time.Time) []Message {
 		c.wake = now
 		return []Message{{To: p.ID, Refusal: c.drop(p, s.err)}}
 	}
+	c.sendBriefings(p)
 	messages := c.sendResults(s)
 	if !s.givesUp {
 		if c.findScopes(s) {

@@ -193,6 +193,10 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 		w.after(wait+time.Microsecond, func() { c.answer(l, task) })
 		return
 	}
+	if task.IsStanding() && l.atCloudlet.isOverdue() {
+		w.after(100*time.Millisecond, func() { c.answer(l, task) })
+		return
+	}
 	c.disk.seal(due)
 	cuts := tally.CutsOf(task.Rules, task.Epoch, c.disk.cutAt)
 	if task.At() == tally.Early {
@@ -207,6 +211,7 @@ func (c *cloudlet) answer(l *link, task *rounds.Task) {
 
 	answer := c.responder.Answer(task, c.disk.window(task.Reader, cuts), cuts.Cut)
 	c.send(l, task, answer, task.Urgent)
+	c.responder.NoteSuccessor(w.Standby)
 	c.copyToSuccessor(c.responder.Copy(task, answer, -c.disk.until(due)))
 	c.goOn(l, task)
 }

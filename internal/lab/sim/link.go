@@ -37,8 +37,8 @@ type end struct {
 	timer   alarm
 	meter   *meter
 	flow    *share.Flow
-	// heard is when a packet last came.
-	heard time.Time
+	// heard is when a packet last came, and owedSince when the first message after that was queued, if any.
+	heard, owedSince time.Time
 	// busyUntil is when its last packet has left.
 	busyUntil time.Time
 	// fades is nil unless losses come in those.
@@ -81,8 +81,16 @@ func (e *end) send(message []byte, urgent bool) {
 			w.after(soon+w.upTo(longestFault), func() { c.crash(true) }) // perhaps before it has heard the hub's clock
 		}
 	}
+	if e.owedSince.IsZero() {
+		e.owedSince = w.now
+	}
 	w.fail(e.lane.Queue(message, urgent))
 	e.pump()
+}
+
+// isOverdue is as in link.State.
+func (e *end) isOverdue() bool {
+	return !e.owedSince.IsZero() && e.link.cloudlet.world.now.Sub(e.owedSince) > 5*time.Second
 }
 
 func (e *end) pump() {
@@ -149,7 +157,7 @@ func (e *end) absorb(number uint64, data []byte) {
 	if l.closed || w.now.Before(l.stalledUntil) || w.now.Before(l.cloudlet.silentUntil) {
 		return
 	}
-	e.heard = w.now
+	e.heard, e.owedSince = w.now, time.Time{}
 	packet, err := lane.Decode(number, data)
 	if w.fail(err); err != nil {
 		return

@@ -113,3 +113,22 @@ func TestAQuietCloudletCountsOnlyForACutThatItHasAffirmed(t *testing.T) {
 		t.Errorf("the last came after %v, lacking %v", delay(last), last.Missing)
 	}
 }
+
+// Each new link would otherwise bring the whole window, which by then has three epochs' votes.
+func TestNeitherANewLeaderNorANewLinkAsksForVotesAgain(t *testing.T) {
+	t.Parallel()
+	for _, after := range []time.Duration{-500 * time.Millisecond, 200 * time.Millisecond, -time.Minute} {
+		s := thin(t, 5)
+		first, _ := s.span()
+		s.Standby, s.Failovers = true, []time.Time{s.Rules.Settings.End(first + 3).Add(after)}
+		result := mustRun(t, s)
+		ranked := inEpoch(s, result, 3)[0]
+		if !ranked.Complete || ranked.Quiet < 30 || delay(ranked) > max(after+1250*time.Millisecond, 400*time.Millisecond) {
+			t.Errorf("killed at %v: it took %v with %d quiet, lacking %d: %s", after, delay(ranked), ranked.Quiet, len(ranked.Missing), ranked.Effort.Timeline())
+		}
+		usual := result.Traffic[first+1].Votes
+		if sent := result.Traffic[first+2].Votes + result.Traffic[first+3].Votes; sent > 7*usual/2 {
+			t.Errorf("killed at %v: two epochs took %d bytes of votes, and a usual one %d", after, sent, usual)
+		}
+	}
+}

@@ -1,0 +1,9 @@
+package link
+
+// HasSuccessor reports, at a cloudlet, whether CopyToSuccessor has a hub to send to.
+func (c *Conn) HasSuccessor() bool {
+	d := c.end.(*cloudletEnd).dialer
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.standbyWhere(func(s *standby) bool { return keyHint(s.hubKey) == d.successor }) != nil
+}
