@@ -78,7 +78,7 @@ func (r *Rollout) tellAll(ctx context.Context) {
 
 // gather fetches the programs that this hub or its cloudlets may need, and keeps its standing up to date.
 func (r *Rollout) gather(ctx context.Context) {
-	for ok := true; ok; ok = sleep.Tick(ctx, r.gatherGap()) {
+	for ok := true; ok; ok = sleep.Tick(ctx, r.gapWhilePending(touchGap/4)) {
 		plan := r.current()
 		due, _ := r.due()
 		wanted := slices.Concat(programsOf(due.manifest), programsOf(r.inForce().manifest))
@@ -94,10 +94,11 @@ func (r *Rollout) gather(ctx context.Context) {
 	}
 }
 
-// gatherGap is short while an upgrade is under way.
-func (r *Rollout) gatherGap() time.Duration {
-	if r.current().isStaging() {
-		return touchGap / 4
+// gapWhilePending returns short while an upgrade is under way, and else touchGap.
+func (r *Rollout) gapWhilePending(short time.Duration) time.Duration {
+	plan := r.current()
+	if _, inForce := r.Stage.InForce(); plan.Phase != "" && plan.Phase != Cancelled && plan.manifest.Serial != inForce {
+		return short
 	}
 	return touchGap
 }

@@ -296,9 +296,9 @@ func (r *Rollout) due() (_ Plan, worksElsewhere bool) {
 
 // follow ends the hub once it has a release that is due.
 func (r *Rollout) follow(ctx context.Context) error {
-	for began, gap := time.Now(), followGap; sleep.For(ctx, gap); {
+	for began, gap := time.Now(), followGap; sleep.Tick(ctx, gap); {
 		due, worksElsewhere := r.due()
-		if gap = followGap; due.manifest.Serial == 0 {
+		if gap = r.gapWhilePending(followGap); due.manifest.Serial == 0 {
 			continue
 		}
 		standing, _ := r.Stage.Standing(due.Release)
