@@ -2,6 +2,7 @@ package outage
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -12,6 +13,9 @@ func TestAMutedSendersPhotoCanBeHidden(t *testing.T) {
 	id := r.ranked(market)[0]
 	page := r.wantShown(id, market)
 	mute := r.rule("mute", "pest")
+	if status, reply := r.request(http.MethodPost, page.Photos[0].URL+"/full", "{}"); status != http.StatusNotFound || !strings.Contains(string(reply), "muted") {
+		t.Errorf("a request for the muted photo gets %d %s", status, reply)
+	}
 	if status, reply := r.request(http.MethodPost, page.Photos[0].URL+"/hide", "{}"); status != http.StatusOK {
 		t.Fatalf("%d %s", status, reply)
 	}

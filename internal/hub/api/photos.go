@@ -49,6 +49,8 @@ func (s *server) hasHiddenLook(preview string) bool {
 
 func photoFailure(err error) error {
 	switch {
+	case errors.Is(err, gallery.ErrMuted):
+		return fail(http.StatusNotFound, "a commander has muted this photo's sender; it is served again if that is undone")
 	case errors.Is(err, gallery.ErrNotFound):
 		return fail(http.StatusNotFound, "there is no such photo; use a URL from a ranking")
 	case errors.Is(err, ledger.ErrBusy):

@@ -49,6 +49,9 @@ func tickIf(busy bool) time.Duration {
 // ErrNotFound means that the gallery serves no preview with that ID. It matches fs.ErrNotExist.
 var ErrNotFound = fmt.Errorf("no such photo: %w", fs.ErrNotExist)
 
+// ErrMuted is ErrNotFound for a preview whose senders are all muted.
+var ErrMuted = fmt.Errorf("its sender is muted: %w", ErrNotFound)
+
 // members is what the gallery needs of a ledger.Members.
 type members interface {
 	Cuts(producer string) ranking.Cuts

@@ -261,8 +261,10 @@ func (g *Gallery) await(photoID string, ready func(*ledger.Item) bool) (*ledger.
 		if item != nil && ready(item) {
 			return item, nil
 		}
-		muted := item == nil && len(g.ledger.ItemsOf(id)) > 0
-		if muted || !g.shared || time.Now().After(deadline) || !sleep.For(g.ctx, catchUpWait/50) {
+		if item == nil && len(g.ledger.ItemsOf(id)) > 0 {
+			return nil, ErrMuted
+		}
+		if !g.shared || time.Now().After(deadline) || !sleep.For(g.ctx, catchUpWait/50) {
 			return nil, ErrNotFound
 		}
 	}
