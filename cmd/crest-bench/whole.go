@@ -137,7 +137,7 @@ func (w *wholeFlags) play(ctx context.Context, seed uint64, progress io.Writer) 
 		s.Keep = filepath.Join(w.keep, fmt.Sprint("seed-", seed))
 	}
 	o := w.simulator.Run(ctx, s, progress)
-	if w.keep != "" && w.seeds > 1 && o.Failure == "" && len(o.Violations) == 0 {
+	if w.keep != "" && w.seeds > 1 && !o.Failed() {
 		_ = os.RemoveAll(s.Keep) // It only takes room.
 	}
 	if s.Keep = ""; w.twice {
@@ -156,18 +156,14 @@ func (w *wholeFlags) print(seed uint64, o whole.Outcome) {
 	if o.Failure != "" {
 		fmt.Fprintln(w.out, "  FAILED:", o.Failure)
 	}
-	said := map[string]bool{}
+	said := map[history.Promise]bool{}
 	for _, v := range o.Violations {
-		heading := "BROKEN " + string(v.Promise)
-		if bug := o.KnownBug(v); bug != "" {
-			heading = fmt.Sprintf("known bug %q", bug)
+		if !said[v.Promise] {
+			fmt.Fprintf(w.out, "  BROKEN %s: %s\n", v.Promise, v.Detail)
 		}
-		if !said[heading] {
-			fmt.Fprintf(w.out, "  %s: %s\n", heading, v.Detail)
-		}
-		said[heading] = true
+		said[v.Promise] = true
 	}
-	if o.Failure != "" || len(o.Violations) > 0 {
+	if o.Failed() {
 		fmt.Fprintln(w.out, "  replay:", w.command(seed, w.choices.Only))
 	}
 }

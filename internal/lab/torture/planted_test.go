@@ -205,7 +205,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			shows := func(v history.Violation) bool {
 				return v.Promise == p.breaks && !strings.Contains(v.Detail, "gave no answer")
 			}
-			if !slices.ContainsFunc(outcome.Unexplained(), shows) {
+			if !slices.ContainsFunc(outcome.Violations, shows) {
 				t.Errorf("the judge found no violation of %q", p.breaks)
 			}
 		})

@@ -37,7 +37,7 @@ func (sim Simulator) Run(ctx context.Context, s Scenario, progress io.Writer) (o
 	} else if err != nil {
 		o.Failure = fmt.Sprintf("the simulator ended with %v: %s", err, lastWords(said.String()))
 	}
-	if o.HubRoundTrip = s.Cluster.HubRoundTrip; cmd.ProcessState != nil {
+	if cmd.ProcessState != nil {
 		o.CPU = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 	}
 	return o

@@ -107,10 +107,19 @@ type Outcome struct {
 	Judged map[history.Promise]int
 	// Faults are those that were inflicted.
 	Faults []history.Fault
-	// HubRoundTrip is the scenario's.
-	HubRoundTrip time.Duration
 	// Summary is the judge's account, or a benchmark's figures.
 	Summary string
 	// Lasted is in virtual time, and CPU in real time.
 	Lasted, CPU time.Duration
+}
+
+// Failed reports whether the run has no verdict, or broke a promise.
+func (o Outcome) Failed() bool { return o.Failure != "" || len(o.Violations) > 0 }
+
+// FailsLike reports whether a run has failed in the same way as another: without a verdict, or by that one's first broken promise.
+func (o Outcome) FailsLike(other Outcome) bool {
+	if other.Failure != "" {
+		return o.Failure != ""
+	}
+	return slices.ContainsFunc(o.Violations, func(v history.Violation) bool { return v.Promise == other.Violations[0].Promise })
 }
