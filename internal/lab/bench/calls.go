@@ -167,8 +167,11 @@ func (w *callWatch) newsOf(ctx context.Context, row boardRow) (contacts []string
 	for n := row.Version; n > w.rows[row.ID].version; n-- {
 		if len(row.History) == 0 {
 			var older boardRow
-			if err := getJSON(ctx, w.reader, fmt.Sprintf("/v1/calls/%s?through=%d", row.ID, n), &older); err != nil || len(older.History) == 0 {
+			if err := getJSON(ctx, w.reader, fmt.Sprintf("/v1/calls/%s?through=%d", row.ID, n), &older); err != nil {
 				return nil, fmt.Errorf("reading the history of %s: %w", row.ID, err)
+			}
+			if len(older.History) == 0 {
+				break // Version also counts the messages that have moved to other rows.
 			}
 			row.History = older.History
 		}
