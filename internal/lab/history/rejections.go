@@ -26,7 +26,7 @@ func (j *judge) checkRejections() {
 		case about("calls"):
 			promise, allowed = Called, mayNotKnow || refused.Status == http.StatusConflict
 		case about("photos"):
-			promise, allowed = ShutOut, mayNotKnow
+			promise, allowed = ShutOut, mayNotKnow || refused.Status == http.StatusNotFound && j.asksForMutedPhoto(r)
 		case about("tokens"), about("cloudlets"):
 			promise, allowed = ShutOut, refused.Retried
 		case about("incidents"):
@@ -45,4 +45,20 @@ func (j *judge) mayNotKnow(r Reading[Rejection]) bool {
 	readApart := slices.ContainsFunc(j.DecisionsApart, func(d DecisionApart) bool { return d.Call == call })
 	rowIsGone := slices.ContainsFunc(j.CallLists, func(list Reading[CallList]) bool { return list.Value.States[call] == "" })
 	return mayLag || j.restoredBetween(time.Time{}, r.At) || isCall && (readApart || rowIsGone)
+}
+
+// asksForMutedPhoto reports whether a request is for the full size of a photo whose sender may have been muted just then.
+func (j *judge) asksForMutedPhoto(r Reading[Rejection]) bool {
+	preview, isFull := strings.CutSuffix(r.Value.Path, "/full")
+	shown := slices.IndexFunc(j.Showings, func(s Reading[Showing]) bool { return s.Value.URL == preview })
+	if !isFull || shown < 0 {
+		return false
+	}
+	from := j.reportsByID()[j.Showings[shown].Value.Report]
+	return from != nil && slices.ContainsFunc(j.whole.Rulings, func(mute Ruling) bool {
+		undoes := func(undo Ruling) bool {
+			return undo.Undoes == mute.Seq && j.Confirmed[undo.Note].Add(j.epsilon()).Before(r.At) && undo.At.After(mute.At)
+		}
+		return mute.Action == Mute && mute.Reporter == from.Reporter && mute.At.Before(r.At.Add(j.epsilon())) && !slices.ContainsFunc(j.whole.Rulings, undoes)
+	})
 }
