@@ -17,6 +17,7 @@ import (
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/ops/cluster"
 	"crest/internal/step"
@@ -97,8 +98,11 @@ type audit struct {
 	fold     *central.Fold
 	out      io.Writer
 
-	// earlier counts the rankings that another version made, and that of the step which took over its state.
+	// earlier counts the rankings that another version made, that of the step which took over its state, and those whose moves rest on it.
 	checked, partial, earlier int
+	// earlierSteps is the last step of another version, and earlierEpoch the highest epoch that it ranked.
+	earlierSteps uint64
+	earlierEpoch int64
 }
 
 func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error {
@@ -165,6 +169,9 @@ func (a *audit) skipOtherVersions() (done int, err error) {
 	if others <= 0 {
 		return 0, nil
 	}
+	for _, s := range a.steps.Steps[:others] {
+		a.earlierSteps, a.earlierEpoch = s.Index, max(a.earlierEpoch, s.Epoch)
+	}
 	a.earlier = countRankings(a.steps.Steps[:min(others+1, len(a.steps.Steps))])
 	if done, err = a.skip(0, others); err == nil {
 		fmt.Fprintf(a.out, "skipped steps 1 to %d: another version of crest made the first %d, and only that version can check them\n", done, others)
@@ -180,7 +187,14 @@ func (a *audit) check(record *ranking.Step) error {
 	got, err := a.book.Revision(record.Epoch, record.Revision)
 	if err == nil {
 		outcome.Ranking.Districts = outcome.Districts
-		err = compare(got, &outcome.Ranking, a.fleetIn(record.Epoch), a.returnedAfter(record.Epoch))
+		check := func(got, want *ranking.Ranking) error {
+			return compare(got, want, a.fleetIn(record.Epoch), a.returnedAfter(record.Epoch))
+		}
+		if err = check(got, &outcome.Ranking); err != nil && a.mayMoveFromEarlierVersion(record) && check(withoutMoves(*got), withoutMoves(outcome.Ranking)) == nil {
+			a.earlier++
+			fmt.Fprintf(a.out, "skipped the moves of step %d: they are from where another version of crest counted the reports. The rest of its ranking is equal\n", record.Index)
+			return nil
+		}
 	}
 	if err != nil {
 		return err
@@ -189,6 +203,20 @@ func (a *audit) check(record *ranking.Step) error {
 		a.partial++
 	}
 	return nil
+}
+
+// mayMoveFromEarlierVersion reports whether a step's window may hold reports that another version counted last. This one may read those otherwise.
+func (a *audit) mayMoveFromEarlierVersion(record *ranking.Step) bool {
+	window := int64(a.book.FirstRules().Settings.Window)
+	return a.earlierSteps > 0 && (window == rules.WindowAll || record.Epoch < a.earlierEpoch+window)
+}
+
+func withoutMoves(r ranking.Ranking) *ranking.Ranking {
+	r.Moved, r.Districts = nil, slices.Clone(r.Districts)
+	for i := range r.Districts {
+		r.Districts[i].Moved = nil
+	}
+	return &r
 }
 
 // fleetIn returns the sorted IDs of the cloudlets that an epoch must list. A ledger
