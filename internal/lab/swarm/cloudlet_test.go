@@ -12,6 +12,7 @@ import (
 	"crest/internal/base/sleep"
 	"crest/internal/link"
 	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
 	"crest/internal/step/tally"
@@ -23,6 +24,8 @@ type cloudlet struct {
 	received []time.Time
 	votes    []tally.Vote
 	down     atomic.Bool
+	settings rules.Settings
+	dials    uint32
 
 	mu        sync.Mutex
 	responder *rounds.Responder
@@ -43,7 +46,10 @@ func (c *cloudlet) converse(ctx context.Context, conn *link.Conn) {
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	hello := message.Hello{Log: 1, Instance: 1, Resumed: c.responder.Resumable(time.Now())}
+	now := time.Now()
+	window := must(c.CutAt(now)) - must(c.CutAt(rounds.WindowStart(c.settings, now)))
+	c.dials++
+	hello := message.Hello{Log: 1, Instance: 1, Link: c.dials, CanBeQuiet: !*allBusy, Window: window, Resumed: c.responder.Resumable(now)}
 	err := conn.SendUrgent(c.responder.Hello(hello))
 	for err == nil {
 		var data []byte
@@ -52,35 +58,60 @@ func (c *cloudlet) converse(ctx context.Context, conn *link.Conn) {
 		} else if data, err = conn.Receive(ctx); err != nil {
 			return
 		}
-		c.mu.Lock()
-		task := must(c.responder.Receive(data)).Task
-		must(0, c.responder.TakeNotes(c))
-		c.mu.Unlock()
-		tasks.Go(func() { c.answer(ctx, conn, task) })
+		if task := c.receive(conn, data); task != nil {
+			tasks.Go(func() {
+				for task != nil {
+					task = c.answer(ctx, conn, task)
+				}
+			})
+		}
 	}
 }
 
-func (c *cloudlet) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) {
+// receive returns the task in a message, if that waits for a cut.
+func (c *cloudlet) receive(conn *link.Conn, data []byte) *rounds.Task {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	got := must(c.responder.Receive(data))
+	if got.Results != nil {
+		must(c.responder.Keep(got.Results, c))
+		return nil
+	}
+	if must(0, c.responder.TakeNotes(c)); !got.Task.IsLookup() {
+		return got.Task
+	}
+	send(conn, got.Task, must(c.responder.LookUp(got.Task, c)))
+	return nil
+}
+
+func send(conn *link.Conn, task *rounds.Task, answer []byte) {
+	if task.Urgent {
+		_ = conn.SendUrgent(answer)
+	} else {
+		_ = conn.Send(answer)
+	}
+}
+
+// answer returns the task that follows, if any.
+func (c *cloudlet) answer(ctx context.Context, conn *link.Conn, task *rounds.Task) *rounds.Task {
 	const ahead = 2 * time.Second
 	due := task.Due(task.Rules.Settings)
 	if !sleep.Until(ctx, due.Add(-rand.N(ahead)-ahead/4)) {
-		return
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.responder.Current(task) {
-		return
+		return nil
 	}
 	cuts := tally.CutsOf(task.Rules, task.Epoch, func(t time.Time) uint64 { return must(c.CutAt(t)) })
 	if task.At() == tally.Early {
 		cuts.Cut = 0
 	}
 	answer := c.responder.Answer(task, must(c.Window(task, task.Reader, cuts)), cuts.Cut)
-	if sleep.Until(ctx, due); task.Urgent {
-		_ = conn.SendUrgent(answer)
-	} else {
-		_ = conn.Send(answer)
-	}
+	sleep.Until(ctx, due)
+	send(conn, task, answer)
+	return c.responder.Next(task, time.Now())
 }
 
 // The rest makes a cloudlet a rounds.Log that loses nothing, in a run without rulings.

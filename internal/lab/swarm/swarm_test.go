@@ -39,6 +39,7 @@ var (
 	epochs  = flag.Int("epochs", 8, "how many epochs to run, of which the first two are not timed")
 	length  = flag.Duration("epoch", 20*time.Second, "the length of an epoch, which must divide five minutes")
 	load    = flag.Int("reports-per-hour", generate.Daily().ReportsPerHour, "the load")
+	allBusy = flag.Bool("all-busy", false, "let no cloudlet send its votes in place of its sums")
 	killAt  = flag.Int("kill-at", 0, "kill the leading hub at the end of this epoch")
 )
 
@@ -144,7 +145,7 @@ func readFleet(w *generate.Workload, first *rules.Rules) (fleet []*cloudlet) {
 	fleet = make([]*cloudlet, len(w.Fleet.Producers))
 	parallel.Each(len(fleet), func(i int) {
 		id := w.Fleet.Producers[i].ID
-		c := &cloudlet{id: id, responder: rounds.NewResponderWith(id, library, frame, rounds.Sets{}, words, nil)}
+		c := &cloudlet{id: id, settings: first.Settings, responder: rounds.NewResponderWith(id, library, frame, rounds.Sets{}, words, nil)}
 		for n, line := range logs[id] {
 			if vote, counts := reader.Vote(id, first.Site(id), uint64(n+1), &line.Report); counts {
 				c.votes = append(c.votes, vote)
