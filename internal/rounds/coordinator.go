@@ -238,6 +238,7 @@ func (c *Coordinator) forgiveStall(now time.Time) {
 	if c.wake.IsZero() || now.Sub(c.wake) < noticed {
 		return
 	}
+	c.noteBehind(now.Sub(later(c.wake, c.turnEndedAt)), now)
 	c.eachQuestion(func(q *question) {
 		if q.deadline.After(c.now) && q.deadline.Before(now.Add(patience)) {
 			lost := min(now.Sub(c.wake), now.Add(patience).Sub(q.deadline))
@@ -260,6 +261,8 @@ func (c *Coordinator) eachQuestion(f func(*question)) {
 func (c *Coordinator) Outbox(now time.Time) []Message {
 	messages := append(c.outbox.flush(now), c.runStandIns(now)...)
 	if c.reviewed {
+		c.noteBehind(now.Sub(c.now), now)
+		c.turnEndedAt = now
 		if c.noteComputing(now.Sub(c.now)); c.committing != nil {
 			c.reviewed, c.proposedAt = false, now
 		} else {

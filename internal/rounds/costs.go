@@ -22,6 +22,9 @@ const (
 type costs struct {
 	// computing is the longest piece since the latest regular ranking, and in the epoch before.
 	computing [2]time.Duration
+	// behindBy is how much of the time since the regular job's epoch ended has gone on the hub's own work, or on waiting for a core.
+	behindBy    time.Duration
+	turnEndedAt time.Time
 	// commitTakes is the time of the last commit. The one since began at proposedAt, unless that is zero.
 	commitTakes time.Duration
 	proposedAt  time.Time
@@ -46,18 +49,39 @@ func (c *costs) noteCommitted(now time.Time) {
 	}
 }
 
-func (c *costs) nextEpoch() { c.computing = [2]time.Duration{0, c.computing[0]} }
+func (c *costs) nextEpoch() { c.computing, c.behindBy = [2]time.Duration{0, c.computing[0]}, 0 }
+
+// noteBehind notes that the rounds have stood still for a while, up to now.
+func (c *Coordinator) noteBehind(took time.Duration, now time.Time) {
+	if c.regular != nil {
+		sinceEnd := max(now.Sub(c.settings.End(c.regular.epoch)), 0)
+		c.behindBy = min(c.behindBy+max(took, 0), sinceEnd)
+	}
+}
+
+// ownDelay returns how much later than after its cut a ranking stops taking in stragglers. Where steps are dear, they
+// would wait long for a revision, and the hub's own delay is no fault of theirs.
+func (c *Coordinator) ownDelay() time.Duration {
+	if !c.stepsAreDear() || c.behindBy < dearFrom {
+		return 0
+	}
+	return c.behindBy
+}
+
+func (c *Coordinator) stepsAreDear() bool {
+	return c.longestComputing() >= dearFrom && c.settings.Epoch() >= dearEpoch
+}
 
 func (c *costs) longestComputing() time.Duration { return max(c.computing[0], c.computing[1]) }
 
 // keepsBacklogOut reports whether steps are dear, and the backlog has had its least share.
 func (c *Coordinator) keepsBacklogOut() bool {
-	return c.longestComputing() >= dearFrom && c.settings.Epoch() >= dearEpoch && c.state.Epoch < c.worker.servedIn+leastShareEpochs
+	return c.stepsAreDear() && c.state.Epoch < c.worker.servedIn+leastShareEpochs
 }
 
 // dearLead returns how long before an epoch's end the backlog then stops, so that its last step is in before Learn begins.
 func (c *Coordinator) dearLead() time.Duration {
-	return min(c.settings.Lead()+notice+c.longestComputing()+c.commitTakes, c.settings.Epoch()*2/3)
+	return min(c.settings.Lead()+notice+c.commitTakes, c.settings.Epoch()*2/3)
 }
 
 // followWorker ends a turn of the backlog.
@@ -84,4 +108,6 @@ func (c *Coordinator) letsRevisionEnd() bool {
 }
 
 // inTime returns how long after a cut a ranking may wait for cloudlets, and still be committed in time.
-func (c *Coordinator) inTime() time.Duration { return max(publishBy-c.commitTakes, patience) }
+func (c *Coordinator) inTime() time.Duration {
+	return max(publishBy-c.commitTakes, patience) + c.ownDelay()
+}

@@ -117,3 +117,19 @@ func TestTheReturnsOfALargeFleetShareRevisions(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", got)
 	}
 }
+
+// p2 calls during a Learn that takes the hub until long after the cut.
+func TestAHubThatIsLateItselfLeavesOutNoCloudletThatLearnLacked(t *testing.T) {
+	f := newIdleFleet(t, 3, epochsOf(time.Minute))
+	f.runUntil(61 * time.Second)
+	f.hangUp("p2")
+	f.runUntil(109 * time.Second)
+	f.noteComputing(time.Second)
+	f.commitsBeside = 16 * time.Second
+	f.runUntil(112 * time.Second)
+	f.call("p2")
+	f.commitsBeside = 0
+	if f.runUntil(130 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{3, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+	}
+}

@@ -129,7 +129,7 @@ func (c *Coordinator) cutOf(j *job) time.Time {
 // publishBy returns when a ranking stops taking in stragglers. A new leader's fleet has had less time, by as much as it began after the cut.
 func (c *Coordinator) publishBy(j *job) time.Time {
 	cut := c.cutOf(j)
-	return earlier(later(cut, c.startedAt).Add(c.inTime()), cut.Add(gatherBy))
+	return earlier(later(cut, c.startedAt).Add(c.inTime()), cut.Add(gatherBy+c.ownDelay()))
 }
 
 // members returns the cloudlets of the regular job. Those that keep up join it until
@@ -144,6 +144,9 @@ func (c *Coordinator) members(j *job) []*peer {
 		prompt := slices.DeleteFunc(slices.Clone(available), behind)
 		if 2*len(prompt) < len(available) {
 			return available
+		}
+		if c.ownDelay() > 0 { // The cut has passed, so there is no later moment to join at.
+			return prompt
 		}
 		// Nobody's push should wait for the samples of those that Learn lacked, so they join a moment later.
 		return slices.DeleteFunc(prompt, func(p *peer) bool { return j.prepares && slices.Contains(c.state.Absent, p.ID) })

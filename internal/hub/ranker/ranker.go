@@ -31,6 +31,8 @@ const (
 	longestSleep = 10 * time.Second
 	// restartPause lets calls flow between two starts of the rounds.
 	restartPause = 10 * time.Second
+	// A ranker that wakes so late that it has stalled lets the links go first, for readersFirst.
+	stalled, readersFirst = 100 * time.Millisecond, 20 * time.Millisecond
 	// mostBehind bounds how long a flood of packets can hold a ranking up.
 	mostBehind = 20 * time.Second
 )
@@ -147,11 +149,17 @@ func (r *Ranker) runRounds(ctx context.Context, asker *Asker) error {
 	alarm := time.NewTimer(longestSleep)
 	defer alarm.Stop()
 	for hasNews, wakeAt := true, time.Now(); ctx.Err() == nil; {
+		if time.Since(wakeAt) > stalled { // So were the goroutines that read the sockets.
+			sleep.For(ctx, readersFirst)
+		}
 		if hasNews {
 			if err := r.turn(); err != nil {
 				return err
 			}
 			wakeAt = time.Now().Add(r.idleFor())
+		}
+		if now := time.Now(); now.After(wakeAt) {
+			wakeAt = now
 		}
 		alarm.Reset(time.Until(wakeAt))
 		ledgerNews := changed
