@@ -363,7 +363,9 @@ func (c *Coordinator) startWith(j *job) []*peer {
 	if j.attempt != nil {
 		return append([]*peer{}, j.attempt.peers...)
 	}
-	if j.epoch > c.state.Epoch || !c.reached(j.notBefore) || j.epoch < c.state.Epoch && c.running() >= maxRunning {
+	// Where steps are dear, older jobs can keep their places for epochs. A recent one has its answers, and needs none.
+	needsPlace := j.epoch < c.state.Epoch && (!c.stepsAreDear() || !c.followsScript(j))
+	if j.epoch > c.state.Epoch || !c.reached(j.notBefore) || needsPlace && c.running() >= maxRunning {
 		return nil
 	}
 	c.forgetRefusals(j)

@@ -133,3 +133,21 @@ func TestAHubThatIsLateItselfLeavesOutNoCloudletThatLearnLacked(t *testing.T) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
 	}
 }
+
+// p1 answers for epoch 1 when the backlog has had to stop, and older jobs have taken all of its places.
+func TestAStragglerOfAStarvedHubDoesNotWaitForOlderJobs(t *testing.T) {
+	f := newIdleFleet(t, 2)
+	f.runUntil(11 * time.Second)
+	f.byID["p0"].Kbps, f.byID["p1"].Kbps = 0.01, 512 // p0's answers are never overdue.
+	f.miss(f.epoch(-2*maxRunning), f.epoch(0))
+	f.deaf = func(id string, epoch int64) bool {
+		return id == "p0" && epoch < f.epoch(0) || id == "p1" && epoch == f.epoch(1) && f.clock.Before(benchStart.Add(27*time.Second)) && f.clock.After(benchStart.Add(19*time.Second))
+	}
+	for at := 12 * time.Second; at <= 34*time.Second; at += time.Second {
+		f.noteComputing(time.Second)
+		f.runUntil(at)
+	}
+	if !slices.Equal(f.sizes(1), [][2]int{{1, 1}, {2, 0}}) {
+		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+	}
+}
