@@ -49,7 +49,17 @@ func (p *peer) maySaveMark() bool {
 	return p.mark != nil && (!p.lost || !p.markSaved || p.mark.YieldsToAcceptance())
 }
 
-func (p *peer) hasUnsavedMark() bool { return p.maySaveMark() && identityOf(p.mark) != p.saved }
+func (p *peer) hasUnsavedMark() bool {
+	return p.mark != nil && identityOf(p.mark) != p.saved && (p.maySaveMark() || p.mark.Refused.Log != 0)
+}
+
+// markToSave leaves out a forfeit that the ledger has, and keeps. The mark then only says which log an
+// acceptance would be of, and yields to one that came first.
+func (p *peer) markToSave() ranking.Mark {
+	mark := *p.mark
+	mark.Forfeit = mark.Forfeit && p.maySaveMark()
+	return mark
+}
 
 // UnsavedMarks returns the marks that the hub must make durable before the next proposal, or nil.
 func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
@@ -62,7 +72,7 @@ func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
 	c.hasNewLoss.Store(false)
 	unsaved := map[string]ranking.Mark{}
 	for _, p := range c.where((*peer).hasUnsavedMark) {
-		unsaved[p.ID] = *p.mark
+		unsaved[p.ID] = p.markToSave()
 	}
 	if len(unsaved) == 0 {
 		return nil
@@ -75,6 +85,7 @@ func (c *Coordinator) UnsavedMarks(now time.Time) map[string]ranking.Mark {
 func (c *Coordinator) MarksSaved(marks map[string]ranking.Mark) {
 	for id, mark := range marks {
 		p := c.byID[id]
+		mark.Forfeit = mark.Forfeit || p.saved.forfeit
 		p.saved, p.markSaved = identityOf(&mark), mark.Forfeit == p.mark.Forfeit
 		c.noteMark(p)
 	}

@@ -14,3 +14,6 @@ The last is a bug of the same kind that no seed had shown: a copy calls, the lea
 **Cost.** One commit when a cloudlet restarts, or one in 5 s while many do. A new leader saves nothing, since the starts that it hears are in the ledger.
 
 **What stays.** A leader that has lost its majority cannot save what it sees.
+
+**A second bug behind it.** A forfeit mark was saved only once, so that it could not undo an acceptance. It so named whichever log had called last at that moment, and an acceptance is of that log. In seed 1387 that was the copy.
+The operator kept the original, the leader died, and the next one refused the original for ever. The ledger now keeps a forfeit until it is accepted, and takes news of the refused log meanwhile. `TestANewLeaderKnowsWhichLogAnAcceptanceWasOf` shows it.

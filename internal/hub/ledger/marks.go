@@ -57,6 +57,7 @@ func (m *memory) marksWith(seen map[string]Mark) map[string]Mark {
 	}
 	marks := maps.Clone(m.marks)
 	for id, mark := range seen {
+		mark.Forfeit = mark.Forfeit || marks[id].Forfeit // Only an acceptance ends that.
 		acceptedMeanwhile := marks[id].Accepted && mark.YieldsToAcceptance()
 		if mark.Cut >= marks[id].Cut && !acceptedMeanwhile {
 			marks[id] = mark

@@ -7,6 +7,7 @@ import (
 
 	"crest/internal/hub/ledger"
 	lt "crest/internal/hub/ledger/ledgertest"
+	"crest/internal/model/fork"
 	"crest/internal/model/ranking"
 )
 
@@ -48,5 +49,18 @@ func TestMarksThatAreSavedBetweenStepsOutlastARestart(t *testing.T) {
 	hubLedger.Close()
 	if diff := cmp.Diff(want, lt.Open(t, dir).Marks()); diff != "" {
 		t.Error(diff)
+	}
+}
+
+func TestNewsOfARefusedLogEndsNeitherAForfeitNorAnAcceptance(t *testing.T) {
+	hubLedger := lt.Open(t, t.TempDir())
+	news := map[string]ledger.Mark{"p1": {Log: 5, Refused: fork.Branch{Log: 6}}}
+	must(0, hubLedger.SaveMarks(map[string]ledger.Mark{"p1": {Log: 5, Forfeit: true}}))
+	if must(0, hubLedger.SaveMarks(news)); !hubLedger.Marks()["p1"].Forfeit || hubLedger.Marks()["p1"].Refused.Log != 6 {
+		t.Errorf("the mark is %+v", hubLedger.Marks()["p1"])
+	}
+	must(hubLedger.AcceptLoss(ledger.Loss{Cloudlet: "p1", By: "ops"}))
+	if must(0, hubLedger.SaveMarks(news)); !hubLedger.Marks()["p1"].Accepted {
+		t.Errorf("after the acceptance, the mark is %+v", hubLedger.Marks()["p1"])
 	}
 }

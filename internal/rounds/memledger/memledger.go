@@ -90,7 +90,12 @@ func (l *Ledger) Commit(record *ranking.Step, state *step.State, r *ranking.Rank
 }
 
 // SaveMarks takes marks between two steps.
-func (l *Ledger) SaveMarks(marks map[string]ranking.Mark) { maps.Copy(l.marks, marks) }
+func (l *Ledger) SaveMarks(marks map[string]ranking.Mark) {
+	for id, mark := range marks {
+		mark.Forfeit = mark.Forfeit || l.marks[id].Forfeit
+		l.marks[id] = mark
+	}
+}
 
 // Reopen passes the state and the snapshots through JSON, as a restart does.
 func (l *Ledger) Reopen() error {
