@@ -31,6 +31,36 @@ Revisions and late epochs compute in the background, as rankings on demand did, 
 **Moving the work was not enough.** A revision that commits during the lead still throws the regular step's work away, on whichever goroutine it was computed. So where a piece of computing has lately taken half a second, the backlog keeps out from just before the learning cut until the ranking, and gets no right of way.
 After six epochs without a step it gets its old rights back for one, so that every report still counts. Epochs under 10 s keep the old rules, since they leave no gap to work in.
 
+## A starved hub
+
+Half of 200 cloudlets return to one hub in the fourth of eight epochs of 20 s. That hub needs about 0.2 of a core on average, nearly all of it around the cut. Each line is one run, on 8 idle cores of its own:
+
+```sh
+crest-bench generate w --case region --cloudlets 200 --districts 30 --reports-per-hour 20000 --dark 0 --duration 2h
+crest-bench run w --crest bin/crest --epoch 20s --epochs 7 --hubs 1 --district-k 10 --photo-share 0 --dark 0.5 --dark-for 3 --settle 15s --hub-cores 0.3
+```
+
+| Cores | Version | First rankings of epochs 5 to 8, in s | |
+|---|---|---|---|
+| 0.3 | Before | 5.1, 4.3, 4.7, 1.7 | Epoch 5 had 101 cloudlets, and all only after 13.8 s. Two past epochs were revised. |
+| 0.3 | The backlog kept out | 6.1, 1.3, 3.4, 2.0 | Each had all 200. |
+| 0.3 | And the hub's own delay forgiven | 5.0, 3.6, 2.5, 1.3; 5.2, 2.7, 1.5, 1.3 | One ranking of the two runs lacked one healthy cloudlet, and was not revised. |
+| 0.15 | Before | 13.5, 15.2, 20.2, not in time | Epoch 5 had all after 28 s. |
+| 0.15 | The backlog kept out | 8.8, 14.5, 2.8, 9.2 | They lacked 7, 0, 1 and 18 healthy cloudlets. |
+| 0.15 | And the hub's own delay forgiven | 10.7, 11.8, 13.5, 10.7; 9.0, 11.9, 12.6, 8.2 | One ranking of the two runs lacked one healthy cloudlet. |
+
+The goal of 5 s is about met at 0.3 of a core, and missed at 0.15. What is left there is the regular steps' own computing, which no order of work can shorten: Learn ends up to 8 s after the cut.
+
+Keeping the backlog out first made rankings lack healthy cloudlets, which revisions had been hiding. There were two causes, fixed together. A ranking took in no straggler from 4 s after the cut, even if the hub had not asked anybody by then. And after a stall, a question's time was put off to the very moment of waking, so it lagged before the sockets had been read.
+
+**The cost.** In the four epochs after the return, no past epoch was revised in any of these runs. Probably a revision does not fit in the 11 s that a 20 s epoch leaves, and so waits for its least share, but that was not traced. A true epoch leaves at least 175 s.
+Older jobs also hold all four places meanwhile, so a recent ranking's revision now needs none. Only a unit test has checked that.
+
+## Ten thousand
+
+One run of the swarm on 32 idle cores, with 30 s epochs and 1% of the fleet failing at each cut, gave 2.04, 2.03 and 2.09 s until a client had every healthy cloudlet. Most cloudlets were quiet, so that is not this change's gain alone.
+The leader took 41 CPU-s an epoch and 2.2 GB. A quarter of its CPU was the stand-ins' work, a quarter the collector, and under a tenth the ranker's goroutine.
+
 ## Revisions for one cloudlet each
 
 A revision costs as much for one returning cloudlet as for a hundred. In a large fleet it now waits for company: a second for each hundred of the fleet, divided by those who wait, and at most 20 s. The first revision, a straggler of the first 8 s and the one that completes a ranking do not wait.
@@ -38,6 +68,6 @@ Ten cloudlets of 1,000 that return 3 s apart brought ten revisions, and now brin
 
 ## Far hubs
 
-A fleet that has just gone silent is waited for until 4 s after the cut. With hubs 600 ms apart the commit took 1.2 s more, and the ranking missed its 5 s. The time of the last commit is now taken off that wait, down to 2.5 s.
+A fleet that has just gone silent is waited for until 4 s after the cut. With hubs 600 ms apart the commit took 1.2 s more, and the ranking missed its 5 s. The time of the last commit is now taken off that wait, down to 2.5 s, and twice if Learn is still owed, which seed 1411 showed to be needed.
 
 A new leader's wait for absent cloudlets had a deadline only if it began within 3 s of the cut. Far hubs are elected just after that, and seeds 8 and 1211 then ranked after 13.7 and 10.4 s. It now ends 7 s after the cut, unless calls are still streaming in.

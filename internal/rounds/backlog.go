@@ -125,6 +125,9 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 
 func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if c.gathers() {
+		if isBlackout := c.gathering.linked == 0 && c.reached(c.startedAt.Add(2*gatherFor)); isBlackout {
+			c.advanceAsked()
+		}
 		return nil, nil
 	}
 	if c.advanceAsked(); c.worker.running.Load() > 0 {

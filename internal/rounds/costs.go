@@ -107,7 +107,11 @@ func (c *Coordinator) letsRevisionEnd() bool {
 	return !since.IsZero() && !c.keepsBacklogOut() && !c.reached(since.Add(finishWithin))
 }
 
-// inTime returns how long after a cut a ranking may wait for cloudlets, and still be committed in time.
+// inTime returns how long after a cut a ranking may wait for cloudlets, and still be committed in time, after its Learn if that is owed.
 func (c *Coordinator) inTime() time.Duration {
-	return max(publishBy-c.commitTakes, patience) + c.ownDelay()
+	commits := c.commitTakes
+	if c.regular.learns {
+		commits *= 2
+	}
+	return max(publishBy-commits, patience) + c.ownDelay()
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"crest/internal/model/ranking"
 )
 
 func TestAFailoverInABlackoutHoldsNoRankingForTenSeconds(t *testing.T) {
@@ -40,5 +42,16 @@ func TestANewLeaderThatIsStillTakingHellosLeavesNobodyOut(t *testing.T) {
 	}
 	if f.runUntil(142 * time.Second); !slices.Equal(f.sizes(1), [][2]int{{fleet, 0}}) {
 		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+	}
+}
+
+func TestANewLeaderInABlackoutAnswersARequestWithinElevenSeconds(t *testing.T) {
+	f := newIdleFleet(t, 2, epochsOf(time.Minute))
+	f.runUntil(61 * time.Second)
+	f.succeed(62 * time.Second)
+	var answer *ranking.Ranking
+	f.Ask(ranking.Query{K: 3}, func(r *ranking.Ranking, err error) { f.must(err); answer = r })
+	if f.runUntil(73 * time.Second); answer == nil {
+		t.Error("it has no answer")
 	}
 }

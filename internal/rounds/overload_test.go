@@ -67,13 +67,15 @@ func TestWhatComesDuringACommitIsKept(t *testing.T) {
 	}
 }
 
-func TestARankingOfASilentFleetAllowsForASlowCommit(t *testing.T) {
-	f := newIdleFleet(t, 5)
-	f.commitsBeside = 1200 * time.Millisecond
-	f.runUntil(19900 * time.Millisecond)
-	f.deaf = func(string, int64) bool { return true }
-	if f.runUntil(24300 * time.Millisecond); !slices.Equal(f.sizes(1), [][2]int{{0, 5}}) {
-		t.Errorf("the revisions have %v producers and missing", f.sizes(1))
+func TestARankingOfASilentFleetAllowsForSlowCommits(t *testing.T) {
+	for _, silentFrom := range []time.Duration{12 * time.Second, 19900 * time.Millisecond} { // before and after Learn
+		f := newIdleFleet(t, 5)
+		f.commitsBeside = 600 * time.Millisecond
+		f.runUntil(silentFrom)
+		f.deaf = func(string, int64) bool { return true }
+		if f.runUntil(24400 * time.Millisecond); !slices.Equal(f.sizes(1), [][2]int{{0, 5}}) {
+			t.Errorf("silent from %v, the revisions have %v producers and missing", silentFrom, f.sizes(1))
+		}
 	}
 }
 
