@@ -45,6 +45,7 @@ type uplink struct {
 	recent recentCounts
 	photos *photoserver.Server
 	strays *strays.Desk
+	isPost bool
 	// outdated is closed before the log stops being the one that the hub was told of.
 	outdated <-chan struct{}
 	// censuses is nil but on a link aside, which keeps them there.
@@ -73,7 +74,7 @@ func newUplink(cfg *config.Cloudlet, health *health, responder *rounds.Responder
 	log := health.log
 	responder.ForgetLog()
 	u := &uplink{log: log, time: log, health: health, outdated: outdated, held: heldFiles{cfg.Dir}, responder: responder}
-	u.book.log = log
+	u.book.log, u.isPost = log, cfg.Post != nil && cfg.Post.Listen != ""
 	responder.SetBook(u.book.load())
 	u.votes = votes.New(log, cfg.ID, u.abandon)
 	u.link = rounds.Member{Kbps: cfg.Kbps, Budget: cfg.BudgetBytes}
@@ -133,7 +134,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 
 	identity, lacking := u.log.Identity()
 	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: u.health.instance, Resumed: u.resumable()}
-	hello.Link, hello.CanBeQuiet, hello.Window = rand.Uint32(), !u.isAside(), u.windowSize()
+	hello.Link, hello.CanBeQuiet, hello.Window, hello.IsPost = rand.Uint32(), !u.isAside(), u.windowSize(), u.isPost
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}

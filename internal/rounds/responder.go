@@ -159,6 +159,9 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
 	r.quiet = quiet{affirmed: r.quiet.affirmed, hasSuccessor: r.quiet.hasSuccessor}
 	r.link, r.notes, hello.Book = hello.Link, nil, r.book.Last
+	if hello.IsPost {
+		hello.Committed = cmp.Or(r.committed.digest, r.committed.set.Digest())
+	}
 	if hello.Resumed == nil {
 		r.counted = nil
 	}

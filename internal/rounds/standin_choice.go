@@ -135,12 +135,16 @@ func (c *Coordinator) chooseAtHello(p *peer, hello message.Hello, now time.Time)
 	case c.mustBeQuiet(p, hello.Window, 100) || c.state.Epoch >= max(p.keepsKindUntil, 1) && c.shouldBeQuiet(p, 100): // Before any ranking, no load is known.
 		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
 	}
+	if link.standIn != nil && hello.IsPost {
+		link.standIn.excerpt.Entries, _ = c.outbox.sets.Get(hello.Committed)
+	}
 }
 
 // chooseKinds follows a regular ranking.
 func (c *Coordinator) chooseKinds(a *attempt) {
 	const toBecomeQuiet, toStayQuiet = 75, 150
 	c.standIns.follow(a.result.Scheme)
+	c.outbox.sets.Add(a.result.Scheme.Digest, a.result.Scheme.Entries) // A post may hold it.
 	c.standIns.release()
 	for i, p := range a.peers {
 		if p.link == nil {

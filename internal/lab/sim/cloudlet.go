@@ -118,7 +118,7 @@ func (c *cloudlet) dial() {
 	c.link, c.dials = newLink(c), c.dials+1
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
-	hello := message.Hello{Log: 1, Instance: c.starts, Link: c.dials, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize()}
+	hello := message.Hello{Log: 1, Instance: c.starts, Link: c.dials, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize(), IsPost: c.ID == w.Post}
 	hello.Resumed = c.responder.Resumable(w.now)
 	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
 		c.receive(c.link, hello.Resumed.Encode())
@@ -134,7 +134,10 @@ func (c *cloudlet) receive(l *link, data []byte) {
 		got.Receipt = c.responder.Install(got.Download, v)
 	}
 	if got.Results != nil && err == nil {
-		_, err = c.responder.Keep(got.Results, c.disk)
+		kept, err := c.responder.Keep(got.Results, c.disk)
+		if kept.Excerpt != nil {
+			w.result.Excerpts[c.ID] = len(kept.Excerpt.Events)
+		}
 		w.traffic(w.settings.EpochOf(w.now) - 1).Results += len(data)
 		w.fail(err)
 		return

@@ -68,11 +68,11 @@ func TestAThinLoadCostsFewerBytesAsVotes(t *testing.T) {
 	t.Parallel()
 	packets := map[bool]int{}
 	for _, busy := range []bool{false, true} {
-		s := thin(t, 4)
+		s := thin(t, 6) // The first excerpts take the allowance of several epochs.
 		s.AllBusy = busy
 		first, _ := s.span()
 		result := mustRun(t, s)
-		packets[busy] = result.Traffic[first+1].Packets + result.Traffic[first+2].Packets
+		packets[busy] = result.Traffic[first+3].Packets + result.Traffic[first+4].Packets
 		if last := inEpoch(s, result, 3)[0]; !busy && (last.Quiet < 30 || !last.Complete || delay(last) > 400*time.Millisecond) {
 			t.Errorf("%d are quiet, and the ranking lacks %v after %v", last.Quiet, last.Missing, delay(last))
 		}
@@ -130,5 +130,24 @@ func TestNeitherANewLeaderNorANewLinkAsksForVotesAgain(t *testing.T) {
 		if sent := result.Traffic[first+2].Votes + result.Traffic[first+3].Votes; sent > 7*usual/2 {
 			t.Errorf("killed at %v: two epochs took %d bytes of votes, and a usual one %d", after, sent, usual)
 		}
+	}
+}
+
+// A post ranks its neighbours' reports while they are cut off, so it must know their events and the rulings on them.
+func TestAQuietPostHasTheWholeCatalog(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 80, ReportsPerHour: 12_000, Duration: 4 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 20
+	s := withDistricts(t, o)
+	post, other := s.Fleet.Producers[len(s.Fleet.Producers)-1].ID, s.Fleet.Producers[len(s.Fleet.Producers)-2].ID
+	s.Post = post
+	result := mustRun(t, s)
+	before := inEpoch(s, result, 2)[0] // The run ends before the last ranking's results have come.
+	shown := 0
+	for _, d := range before.Districts {
+		shown += len(d.Events)
+	}
+	if has := result.Excerpts; has[post] < shown || has[other] == 0 || has[other] >= has[post] {
+		t.Errorf("the districts show %d events; the post has %d, and another cloudlet %d", shown, has[post], has[other])
 	}
 }

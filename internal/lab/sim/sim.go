@@ -38,6 +38,8 @@ type Scenario struct {
 	// AllBusy has no cloudlet offer to send its votes. Switching is the chance, at each hello and each epoch, that the hub chooses against a link's bytes.
 	AllBusy   bool
 	Switching float64
+	// Post, if set, is the ID of a cloudlet that says it is one.
+	Post string
 
 	// Faults are timed from the start of the first report's epoch.
 	Faults []workload.Fault
@@ -82,6 +84,8 @@ type Result struct {
 	Computing []Computing
 	// Traffic is by the epoch that messages were about.
 	Traffic map[int64]*Traffic
+	// Excerpts gives the number of events in each quiet cloudlet's last one.
+	Excerpts map[string]int
 	// Transcript is a hash of every packet and its time, so that two runs can be compared.
 	Transcript uint64
 	// Overflowed counts the IP bytes that found a shared line's queue full.
@@ -160,7 +164,7 @@ func Run(s Scenario) (*Result, error) {
 	first, last := s.span()
 	w := &world{
 		Scenario: s, logs: logs, settings: settings, random: rand.New(rand.NewPCG(s.Seed, 0)),
-		result:  Result{Traffic: map[int64]*Traffic{}, Learnt: map[int64]Learnt{}},
+		result:  Result{Traffic: map[int64]*Traffic{}, Learnt: map[int64]Learnt{}, Excerpts: map[string]int{}},
 		library: rounds.NewLibrary(), now: settings.End(first - 1), calmFrom: settings.End(last),
 	}
 	if err := w.addCloudlets(); err != nil {

@@ -18,7 +18,10 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet))
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost))
+	if h.IsPost {
+		writeDigest(&w, h.Committed)
+	}
 	if h.CanBeQuiet {
 		w.Uint(h.Window)
 	}
@@ -54,7 +57,10 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet); h.CanBeQuiet {
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost); h.IsPost {
+		h.Committed = readDigest(r)
+	}
+	if h.CanBeQuiet {
 		h.Window = readValue(r)
 	}
 	h.Inherited, h.Log, h.Instance, h.Link = r.Uint(), r.Fixed64(), r.Fixed64(), r.Fixed32()

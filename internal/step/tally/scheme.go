@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"crest/internal/base/entries"
 	"crest/internal/base/wire"
@@ -37,6 +38,9 @@ type Scheme struct {
 	centres []*geo.Point
 	// grid is nil unless there are districts.
 	grid *district.Grid
+	// outline is made for the first excerpt.
+	outlineOnce sync.Once
+	outline     outline
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -69,8 +73,10 @@ func NewFilteredScheme(r *rules.Rules, c *catalog.Catalog, divided guard.Divided
 }
 
 // EntriesOf returns the entries of a catalog's scheme, without divided guards.
-func EntriesOf(r *rules.Rules, c *catalog.Catalog) (set entries.Set) {
-	for _, entry := range c.View(r).Entries() {
+func EntriesOf(r *rules.Rules, c *catalog.Catalog) entries.Set { return entriesOf(c.View(r)) }
+
+func entriesOf(view *catalog.View) (set entries.Set) {
+	for _, entry := range view.Entries() {
 		set = append(set, catalogEntry+entry)
 	}
 	return set
