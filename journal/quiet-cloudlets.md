@@ -45,9 +45,17 @@ With 10,000 cloudlets in the swarm, the leader's CPU rose from about 19 to 41 s 
 
 The linked ceiling is 93.7% and 95.5%. The first change doubled the districts' needless changes of ID, from 1.2 to 2.6 an hour. With the new linking they are 1.3.
 
-| Change | Case | Before | After |
+Briefing the successor was measured with 40 cloudlets, a leader that dies 0.2 s after the cut, and an election of 1.2 s. The ranking came within 1.45 s, and after 2.0 s if one cloudlet needed its new link.
+
+The bytes above are from before the excerpt was widened, as the last wrong guess tells. With 500 cloudlets, the mean of nine epochs after the first:
+
+| Excerpt | Results | All | First epoch |
 |---|---|---|---|
-| The successor is briefed, and gets a copy of the affirmation | 40 cloudlets; the leader dies 0.2 s after the cut, and an election takes 1.2 s | 2.0 s, if one cloudlet needs its new link | Under 1.45 s |
+| The events of its votes, and 8 near ones | 0.33 KB | 1.37 KB | 1.7 KB |
+| Also the ruled and the heaviest, made anew as 300 bytes an epoch allow | 0.68 KB | 1.77 KB | 3.4 KB |
+| The same at 150 bytes, and its own votes' events are added at once | 0.48 KB | 1.50 KB | 3.4 KB |
+
+The second left a site without its own new events for up to four epochs. With 40 cloudlets in 6 districts, where the excerpt is the whole catalog, quiet cloudlets save only 14 to 27%.
 
 ## Wrong guesses
 

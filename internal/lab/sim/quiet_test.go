@@ -64,16 +64,24 @@ func thin(t *testing.T, epochs time.Duration) Scenario {
 	return withDistricts(t, o)
 }
 
+// wide is as thin, with 80 cloudlets in 20 districts, so that an excerpt is a small part of its catalog.
+func wide(t *testing.T) Scenario {
+	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 80, ReportsPerHour: 12_000, Duration: 4 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 20
+	return withDistricts(t, o)
+}
+
 func TestAThinLoadCostsFewerBytesAsVotes(t *testing.T) {
 	t.Parallel()
 	packets := map[bool]int{}
 	for _, busy := range []bool{false, true} {
-		s := thin(t, 6) // The first excerpts take the allowance of several epochs.
+		s := wide(t)
 		s.AllBusy = busy
-		first, _ := s.span()
 		result := mustRun(t, s)
-		packets[busy] = result.Traffic[first+3].Packets + result.Traffic[first+4].Packets
-		if last := inEpoch(s, result, 3)[0]; !busy && (last.Quiet < 30 || !last.Complete || delay(last) > 400*time.Millisecond) {
+		for _, traffic := range result.Traffic {
+			packets[busy] += traffic.Packets
+		}
+		if last := inEpoch(s, result, 3)[0]; !busy && (last.Quiet < 60 || !last.Complete || delay(last) > 400*time.Millisecond) {
 			t.Errorf("%d are quiet, and the ranking lacks %v after %v", last.Quiet, last.Missing, delay(last))
 		}
 	}
@@ -136,9 +144,7 @@ func TestNeitherANewLeaderNorANewLinkAsksForVotesAgain(t *testing.T) {
 // A post ranks its neighbours' reports while they are cut off, so it must know their events and the rulings on them.
 func TestAQuietPostHasTheWholeCatalog(t *testing.T) {
 	t.Parallel()
-	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 80, ReportsPerHour: 12_000, Duration: 4 * epoch, RoundTrip: 600 * time.Millisecond}
-	o.Districts = 20
-	s := withDistricts(t, o)
+	s := wide(t)
 	post, other := s.Fleet.Producers[len(s.Fleet.Producers)-1].ID, s.Fleet.Producers[len(s.Fleet.Producers)-2].ID
 	s.Post = post
 	result := mustRun(t, s)
