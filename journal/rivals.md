@@ -143,3 +143,19 @@ With crest's spare packets, TPUT took 2.34 s (p99 2.98) and 3,675 bytes daily, 3
 
 crest's lead of 0.04 s over the streaming rivals comes from sending a draft nearer to the cut than their last early batch. They could do the same, so I count it as a tie.
 A replay cannot hold a failure, since a message's content would then depend on time. The rivals were not built into the simulator, so that case has only their best bound.
+
+## Districts, and crest run live
+
+Each rival now gives every district's top 10. The text and the counts needed only a check, since their hub has everything. TPUT got a threshold for each district, in the same three phases. One TPUT for each district, run in turn, would have been a straw man.
+
+crest's row used to come from a script too: its coordinator was recorded over perfect links, and the messages were replayed in lockstep. That was first taught about quiet cloudlets, and it worked up to the region's peak. At the daily load with districts and slow links it gave a median of 5.9 s, where `crest-bench simulate` gave 1.2 s. The real coordinator measures each link, and learns without one that is too slow. Over perfect links it sees none, so every replayed round waited for the 22 kbps ones. The recorder is deleted, and crest's row comes from live runs over the same lanes. The price is fewer samples: 12 epochs, not 300.
+
+| At the region's peak, top 25 alone | IP bytes |
+|---|---|
+| Every cloudlet busy (60 cloudlets, by the old recorder) | 3,127 |
+| With quiet cloudlets (100 cloudlets, live) | 2,000 |
+| The text | 1,501 |
+
+So the goal of fewer bytes than the text at that load is missed. In a lull crest's payload is 92 bytes against the text's 16, and its IP bytes 420 more. It speaks at the learning cut as well as at the end, gets results back, and is charged a whole idle link's keep-alives although its own packets would replace some.
+
+A run of 100 cloudlets at ten times the daily load held 13 GB and was stopped, so that row has 20.
