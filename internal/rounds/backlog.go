@@ -125,7 +125,7 @@ func (c *Coordinator) reopen(j *job, r *ranking.Ranking) {
 
 func (c *Coordinator) advanceBacklog() (*Proposal, error) {
 	if c.gathers() {
-		if isBlackout := c.gathering.linked == 0 && c.reached(c.startedAt.Add(2*gatherFor)); isBlackout {
+		if isBlackout := c.linked == 0 && c.reached(c.startedAt.Add(2*gatherFor)); isBlackout {
 			c.advanceAsked()
 		}
 		return nil, nil
