@@ -6,8 +6,10 @@ import (
 	"slices"
 
 	"crest/internal/model/geo"
+	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 )
 
 const (
@@ -207,20 +209,22 @@ type siteTalk struct {
 	talk
 }
 
-// addNearby gives the next entries their NearKm.
-func (d *draft) addNearby(s *sample, next []*prior) {
-	taken := s.match(d.entriesOf(next), s.items)
+// addNearby gives the next entries their NearKm, given the items that each takes.
+func (d *draft) addNearby(s *sample, next []*prior, taken [][]*item) {
 	vague := func(it *item) bool { return s.facilities.Vague(&it.Features, s.sceneM) }
-	told := map[feature.Kind][]siteTalk{}
-	for _, same := range partition(filter(s.items, func(it *item) bool { return it.Site != nil && it.Kind != 0 }), kindOf) {
-		for _, items := range partition(same, func(it *item) geo.Point { return *it.Site }) {
+	kinds := partition(filter(s.items, func(it *item) bool { return it.Site != nil && it.Kind != 0 }), kindOf)
+	var told [rules.MaxKinds + 1][]siteTalk
+	parallel.Each(len(kinds), func(i int) {
+		for _, items := range partition(kinds[i], func(it *item) geo.Point { return *it.Site }) {
 			n := count(items, vague)
-			told[same[0].Kind] = append(told[same[0].Kind], siteTalk{*items[0].Site, talk{placed: len(items) - n, vague: n}})
+			told[items[0].Kind] = append(told[items[0].Kind], siteTalk{*items[0].Site, talk{placed: len(items) - n, vague: n}})
 		}
-	}
-	for i, p := range next {
+	})
+	d.Overlay()
+	parallel.Each(len(next), func(i int) {
+		p := next[i]
 		if p.fixed || p.live && !d.mayLose(p) || d.holdsClosed(p.ID) {
-			continue
+			return
 		}
 		e, kind := *p.next, s.kinds.Number(p.next.Kind)
 		if e.Reach.NearKm = 0; e.Home() != nil && p.heir != nil && p.heir.size() >= s.around(p.heir).talkItems(p.heir.kind) {
@@ -240,7 +244,7 @@ func (d *draft) addNearby(s *sample, next []*prior) {
 			e.Reach.NearKm = s.around(p.heir).nearKm(&e, p.Reach.NearKm, within[:rings])
 		}
 		p.next = &e
-	}
+	})
 }
 
 // nearKm returns how far from e it is the talk of the cloudlets, given each ring's reports of its kind. If the

@@ -77,14 +77,18 @@ func link(region []*sample) {
 	k.measureRarity()
 	k.measureKinds()
 	for margin := sureGain; margin > 0; margin -= 3 * nat / 2 {
+		if margin > nat {
+			k.indexHomes()
+		}
 		k.join(margin)
 	}
 	k.hasFled = k.mostTellFromAfar()
-	// The homes have grown, and may now be likely for any bundle.
+	// The homes have grown, and may now be likely for all but the farthest bundles.
 	for _, b := range k.bundles {
-		b.isJudged, b.isStale = false, k.hasFled
+		b.isJudged, b.isStale = b.isJudged && len(b.members) == 1 && b.offer.gain < -2*sureGain && !k.hasFled, k.hasFled
 	}
 	k.sumUp()
+	k.indexHomes()
 	k.joinTheRest()
 	k.move()
 	k.joinTheRest()
@@ -196,7 +200,7 @@ func (k *linker) join(margin odds) bool {
 		for _, st := range b.members {
 			st.bundle = home
 		}
-		home.members, b.members = append(home.members, b.members...), nil
+		home.members, b.members, b.into = append(home.members, b.members...), nil, home
 		home.isStale, home.isChanged = true, true
 	}
 	k.sumUp()
@@ -205,7 +209,7 @@ func (k *linker) join(margin odds) bool {
 
 func (k *linker) bestHome(b *bundle) offer {
 	best := offer{gain: never}
-	if len(b.venues) == 0 {
+	if len(b.venues) == 0 || b.witnesses >= settledPins {
 		return best
 	}
 	alone := k.asEvent(b.few, b.kind, b.placeOdds)
@@ -228,7 +232,7 @@ func (k *linker) move() {
 	}
 	for _, b := range k.bundles {
 		if b.isStale {
-			b.members = slices.DeleteFunc(b.members, func(st *statement) bool { return st.bundle != b })
+			b.members, b.venues = slices.DeleteFunc(b.members, func(st *statement) bool { return st.bundle != b }), nil
 		}
 	}
 	k.sumUp()

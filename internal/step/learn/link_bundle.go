@@ -18,13 +18,25 @@ type bundle struct {
 	isStale bool
 	// rank orders the bundles by their ground, and then by their size.
 	rank int64
+	// into is the bundle that it has joined, or nil.
+	into *bundle
 	summary
+}
+
+// current returns the bundle that has b's members.
+func (b *bundle) current() *bundle {
+	for b.into != nil {
+		b = b.into
+	}
+	return b
 }
 
 // summary is what linking needs of a bundle's members.
 type summary struct {
 	kind  feature.Kind
 	kinds counts[feature.Kind]
+	// takes holds its kind, the related ones, and those of a fair share of its members.
+	takes feature.KindSet
 	zones counts[*zone]
 	// anchorLabels counts those of its anchors alone.
 	labels, anchorLabels, towns counts[*label]
@@ -50,25 +62,22 @@ type summary struct {
 // noBundle is the home of statements that are an event by themselves.
 var noBundle bundle
 
-// sumUp drops the empty bundles, brings the others' summaries up to date, and indexes them.
+// sumUp drops the empty bundles, and brings the others' summaries up to date.
 func (k *linker) sumUp() {
 	k.bundles = filter(k.bundles, func(b *bundle) bool { return len(b.members) > 0 })
 	stale := filter(k.bundles, func(b *bundle) bool { return b.isStale })
 	parallel.Map(stale, func(b *bundle) bool {
 		b.summary, b.isStale = summary{}, false
-		b.countMembers()
+		k.countMembers(b)
 		k.place(b)
 		return true
 	})
 	for i, b := range k.bundles {
 		b.rank = int64(min(b.witnesses, solidPins))<<60 | int64(len(b.members))<<30 | int64(len(k.bundles)-i)
 	}
-	if len(stale) > 0 {
-		k.indexHomes()
-	}
 }
 
-func (b *bundle) countMembers() {
+func (k *linker) countMembers(b *bundle) {
 	for _, st := range b.members {
 		if b.kinds.add(st.Kind); st.from != nil {
 			b.zones.add(st.from)
@@ -92,6 +101,12 @@ func (b *bundle) countMembers() {
 		}
 	}
 	b.kind = b.kinds.commonest(func(kind feature.Kind) bool { return kind != 0 })
+	b.takes = 1<<b.kind | k.kinds.Related(b.kind)
+	for _, kind := range b.kinds.all {
+		if 8*kind.n >= len(b.members) {
+			b.takes |= 1 << kind.key
+		}
+	}
 }
 
 // place chooses the statements that stand for b, and finds its venues.
@@ -102,7 +117,12 @@ func (k *linker) place(b *bundle) {
 		b.few = mostTelling(b.members, fewWitnessed)
 	}
 	b.few = slices.Clone(b.few)
-	anchors := itemsOf(filter(b.members, func(st *statement) bool { return st.anchors }))
+	var anchors []*item
+	for _, st := range b.members {
+		if st.anchors {
+			anchors = append(anchors, st.item)
+		}
+	}
 	var venues []venue
 	if len(anchors) < settledPins {
 		venues = k.venuesOf(b.few, b.kind)

@@ -1,28 +1,30 @@
 package learn
 
 import (
-	"math/bits"
 	"slices"
 
 	"crest/internal/model/geo"
 	"crest/internal/step/feature"
 )
 
-// homes finds the bundles that a statement may be of. Labels and words list their own.
+// homes finds the bundles that a statement may be of. Labels and words list their own. It is made anew only now and
+// then, so it also lists bundles that have since joined others.
 type homes struct {
-	// inZone lists the highest of each kind that may lie in a zone, and placed holds those whose scene is known.
-	inZone map[zoneKind][]*bundle
-	placed *grid[*bundle]
+	// inZone lists the highest of each kind that may lie in a zone, by the zone's number. placed holds those whose scene is known.
+	inZone [][]bearer
+	placed *grid[bearer]
 }
 
-type zoneKind struct {
-	*zone
-	kind feature.Kind
+// bearer is a bundle in a list, with what rules most out without a look at it.
+type bearer struct {
+	*bundle
+	// takes holds the kinds that suit it.
+	takes feature.KindSet
 }
 
 func (k *linker) indexHomes() {
 	const mostInZone = 6
-	k.homes = homes{map[zoneKind][]*bundle{}, newGrid[*bundle](2 * areaScenes * k.sceneM)}
+	k.homes = homes{make([][]bearer, len(k.zones.all)), newGrid[bearer](2 * areaScenes * k.sceneM)}
 	for _, l := range k.labels {
 		l.bundles = l.bundles[:0]
 	}
@@ -32,30 +34,32 @@ func (k *linker) indexHomes() {
 	bundles := filter(k.bundles, func(b *bundle) bool { return len(b.venues) > 0 })
 	sortDown(bundles, func(b *bundle) int64 { return b.rank })
 	for _, b := range bundles {
+		entry := bearer{b, b.takes}
 		for _, l := range b.labels.all {
-			l.key.bundles = append(l.key.bundles, b)
+			l.key.bundles = append(l.key.bundles, entry)
 		}
 		if !k.isNoisy {
 			for _, town := range b.towns.all {
-				town.key.bundles = append(town.key.bundles, b)
+				town.key.bundles = append(town.key.bundles, entry)
 			}
 			continue
 		}
 		if b.venues[0].isScene() {
-			for _, p := range append(slices.Clip(evenly(b.ground, cutPins)), b.venues[0].at) {
-				k.placed.add(p, b)
+			k.placed.add(b.venues[0].at, entry)
+			for _, p := range evenly(b.ground, cutPins) {
+				k.placed.add(p, entry)
 			}
 		}
 		if len(b.members) == 1 {
 			continue
 		}
 		for _, w := range b.words.all {
-			w.key.bundles = append(w.key.bundles, b)
+			w.key.bundles = append(w.key.bundles, entry)
 		}
 		for _, at := range b.venues {
-			key := zoneKind{at.zone, b.kind}
-			if list := k.inZone[key]; at.odds > -2*nat && len(list) < mostInZone && !slices.Contains(list, b) {
-				k.inZone[key] = append(list, b)
+			list := k.inZone[at.zone.number]
+			if at.odds > -2*nat && !slices.Contains(list, entry) && count(list, func(other bearer) bool { return other.kind == b.kind }) < mostInZone {
+				k.inZone[at.zone.number] = append(list, entry)
 			}
 		}
 	}
@@ -65,48 +69,67 @@ func (k *linker) indexHomes() {
 // or lie at one of their venues.
 func (k *linker) homesFor(few []*statement, kind feature.Kind, venues []venue, mayTake func(*bundle) bool) (homes []*bundle) {
 	const mostBearers, mostWordBearers = 200, 24
-	consider := func(list ...*bundle) {
-		for _, b := range list {
-			if !slices.Contains(homes, b) && mayTake(b) {
-				homes = append(homes, b)
+	var kinds feature.KindSet
+	for _, st := range few {
+		kinds |= st.suitedKinds()
+	}
+	var room [32]*bundle
+	seen := room[:0]
+	consider := func(list []bearer, suits func(bearer) bool) {
+		for _, entry := range list {
+			if !suits(entry) {
+				continue
+			}
+			if b := entry.current(); !slices.Contains(seen, b) {
+				if seen = append(seen, b); len(b.venues) > 0 && mayTake(b) {
+					homes = append(homes, b)
+				}
 			}
 		}
 	}
+	mayHaveKind := func(entry bearer) bool { return entry.takes&kinds != 0 }
 	for i, st := range few {
 		if st.town != nil && len(st.labels) == 0 {
-			consider(st.town.bundles[:min(len(st.town.bundles), mostBearers)]...)
+			consider(st.town.bundles, mayHaveKind)
 		}
 		for _, l := range st.labels {
 			if usesOf(l, few[:i]) > 0 {
 				continue
 			}
-			consider(l.bundles[:min(len(l.bundles), mostBearers)]...)
+			// A report of another kind is misread only if its name is rare.
+			consider(l.bundles[:min(len(l.bundles), mostBearers)], func(entry bearer) bool { return mayHaveKind(entry) || len(l.bundles) <= sureItems })
 			for _, w := range l.words {
-				if len(w.bundles) <= mostWordBearers {
-					consider(w.bundles...)
+				if len(w.bundles) <= mostWordBearers && !l.isHouse {
+					consider(w.bundles, mayHaveKind)
 				}
 			}
 		}
 	}
-	if !k.isNoisy {
+	if !k.isNoisy || len(few) == 1 && len(few[0].labels) > 0 && few[0].labels[0].isHouse {
 		return homes
 	}
+	isOfKind := func(entry bearer) bool { return entry.takes.Has(kind) }
 	var zones []*zone
 	for i, at := range venues {
 		if i < 2 && at.isScene() {
-			k.placed.near(at.at, areaScenes*k.sceneM+2*geo.Sqrt(at.doubt), func(b *bundle, _ int64) { consider(b) })
+			k.placed.near(at.at, areaScenes*k.sceneM+2*geo.Sqrt(at.doubt), func(entry bearer, _ int64) { consider([]bearer{entry}, mayHaveKind) })
 		}
 		for _, z := range at.zone.nearby {
-			if slices.Contains(zones, z) {
-				continue
-			}
-			zones = append(zones, z)
-			for kin := uint64(k.kinds.Related(kind) | 1<<kind); kin != 0; kin &= kin - 1 {
-				consider(k.inZone[zoneKind{z, feature.Kind(bits.TrailingZeros64(kin))}]...)
+			if kind != 0 && !slices.Contains(zones, z) {
+				zones = append(zones, z)
+				consider(k.inZone[z.number], isOfKind)
 			}
 		}
 	}
 	return homes
+}
+
+// suitedKinds returns those of the events that it may tell of. A kind that is unknown or only guessed may be any.
+func (st *statement) suitedKinds() feature.KindSet {
+	if st.Kind == 0 || st.Guessed {
+		return ^feature.KindSet(0)
+	}
+	return 1<<st.Kind | st.Kinds
 }
 
 // settledPins is how many pins let the mixture alone judge whether a group is a part of its neighbour.
@@ -122,7 +145,7 @@ func (b *bundle) isSlight() bool { return len(b.members) <= solidPins && b.few[0
 
 // mayBePart reports whether nothing shows b to be another event than home's.
 func (k *linker) mayBePart(home, b *bundle) bool {
-	if home.rank <= b.rank || b.witnesses >= settledPins {
+	if home.rank <= b.rank {
 		return false
 	}
 	suits := func(st *statement) bool { return k.suits(st, home) || k.mayBeMisread(st, home, len(b.members)) }
@@ -134,7 +157,7 @@ func (k *linker) mayBePart(home, b *bundle) bool {
 
 // suits reports whether its kind may be told of home's event.
 func (k *linker) suits(st *statement, home *bundle) bool {
-	return st.Kind == 0 || st.Guessed || k.akin(home.kind, st.Kind) || st.Kinds.Has(home.kind) || 8*home.kinds.of(st.Kind) >= len(home.members)
+	return st.Kind == 0 || st.Guessed || home.takes.Has(st.Kind) || st.Kinds.Has(home.kind)
 }
 
 // mayBeMisread reports whether it gives home's name, and its bundle of so many is too slight to be another trouble there.
@@ -178,8 +201,8 @@ func (k *linker) areLinked(home, b *bundle) bool {
 
 // isCommonAround reports whether several other scenes in home's town go by a label about as much as it does.
 func isCommonAround(home *bundle, l *label) bool {
-	return l.places.total > 2 && count(l.bundles, func(other *bundle) bool {
-		return other != home && other.witnesses > 1 && 3*other.labels.of(l) > home.labels.of(l) &&
+	return l.places.total > 2 && count(l.bundles, func(other bearer) bool {
+		return other.bundle != home && other.into == nil && other.witnesses > 1 && 3*other.labels.of(l) > home.labels.of(l) &&
 			other.venues[0].at.DistanceSquared(home.venues[0].at) <= square(2*townM)
 	}) > 1
 }

@@ -13,7 +13,7 @@ type commonness struct {
 	// rarity is the odds against any one name, or word of a name, being this.
 	rarity odds
 	// bundles are those that go by it, the highest first.
-	bundles []*bundle
+	bundles []bearer
 }
 
 // measureRarity judges each label and word by how many known places go by it, and by how many troubles.

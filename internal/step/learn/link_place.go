@@ -31,6 +31,15 @@ func bellDensity(squared, variance int64) odds {
 	return (freedom/2+1)*lnRatio(freedom*variance, freedom*variance+squared) - ln(variance*44/7)
 }
 
+// within reports whether two points are at most so many metres apart, and if so their distance squared. Latitude alone rules most out.
+func within(p, q geo.Point, metres int64) (squared int64, isNear bool) {
+	if north := int64(p.Lat - q.Lat); max(north, -north) > metres {
+		return 0, false
+	}
+	squared = p.DistanceSquared(q)
+	return squared, squared <= square(metres)
+}
+
 // blur returns the variance that its pin's stated error adds.
 func (st *statement) blur() int64 { return square(int64(st.PrecisionM)) / 2 }
 
@@ -67,10 +76,13 @@ func (k *linker) measureHabits(pins, items int) {
 }
 
 func (k *linker) habitsAt(st *statement, at *venue) *habits {
-	if st.Site != nil && st.Site.DistanceSquared(at.at) > square(2*townM) {
-		return &k.afar
+	if st.Site == nil {
+		return &k.local
 	}
-	return &k.local
+	if _, isNear := within(*st.Site, at.at, 2*townM); isNear {
+		return &k.local
+	}
+	return &k.afar
 }
 
 // pinOdds returns the likelihood of its pin as a witness's of a venue, whose ground may be nil, and as anybody else's.
@@ -111,7 +123,7 @@ func (k *linker) townOdds(st *statement, at *venue, rates *habits) odds {
 		best = sendersTown
 	}
 	for _, town := range st.town.listed {
-		if squared := town.at.DistanceSquared(at.at); squared <= square(5*town.reachM()) {
+		if squared, isNear := within(town.at, at.at, 5*town.reachM()); isNear {
 			best = max(best, rates.town+min(3*lnRatio(square(town.reachM()), squared), 0))
 		}
 	}
@@ -123,7 +135,7 @@ func (k *linker) townOdds(st *statement, at *venue, rates *habits) odds {
 func listingOdds(l *label, at *venue) (total odds, there *listing) {
 	total = -ln(2) // It may have only the namesakes.
 	for i, place := range l.listed {
-		if squared := place.at.DistanceSquared(at.at); squared <= square(2*townM) {
+		if squared, isNear := within(place.at, at.at, 2*townM); isNear {
 			inTown := bellDensity(squared, at.variance+at.doubt+place.variance()) - bellDensity(0, townVariance)
 			fit := inTown + min(at.zone.distant-at.zone.local, 6*nat) - ln(2*len(l.listed))
 			if total = lnSum(total, fit); fit > 0 && inTown > 0 {
@@ -195,7 +207,7 @@ func (k *linker) venuesOf(few []*statement, kind feature.Kind) []venue {
 // pointsOf returns the scenes that a few statements pin or name, and the towns that they give or were sent in.
 func (k *linker) pointsOf(few []*statement) (scenes, towns []standpoint) {
 	isNear := func(list []standpoint, p geo.Point, metres int64) bool {
-		return slices.ContainsFunc(list, func(q standpoint) bool { return p.DistanceSquared(q.at) <= square(metres) })
+		return slices.ContainsFunc(list, func(q standpoint) bool { _, near := within(p, q.at, metres); return near })
 	}
 	for i, st := range few {
 		if st.hasPin && !isNear(scenes, st.Place, k.sceneM) {
@@ -278,7 +290,7 @@ func likelihoodOf(venues []venue) odds {
 
 // likeliest returns those of some venues that have a fair chance, each with its share of the whole.
 func likeliest(venues []venue) []venue {
-	const most, faint = 16, -6 * nat
+	const most, faint = 16, -9 * nat / 2
 	total := likelihoodOf(venues)
 	venues = slices.DeleteFunc(venues, func(at venue) bool { return at.odds < total+faint })
 	for i := range venues {

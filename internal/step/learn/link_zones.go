@@ -21,6 +21,8 @@ const (
 // zone is some cloudlets that stand together.
 type zone struct {
 	standpoint
+	// number is its place among those of its region.
+	number int
 	// reports counts those that were sent there.
 	reports int64
 	// distant is the logarithm of the reports in all zones, as distantWeight counts them from here.
@@ -58,7 +60,7 @@ func zonesOf(items []*item) *zones {
 		own := z.of[*it.Site]
 		if own == nil {
 			if own = z.nearestWithin(*it.Site, zoneM); own == nil {
-				own = &zone{standpoint: standpoint{at: *it.Site}}
+				own = &zone{standpoint: standpoint{at: *it.Site}, number: len(z.all)}
 				z.all = append(z.all, own)
 				z.near.add(own.at, own)
 			}
@@ -136,8 +138,8 @@ func (k *linker) share(z *zone, p *standpoint) odds {
 		afar, local = lnRatio(8, 10), lnRatio(2, 10)
 	}
 	squared := z.at.DistanceSquared(p.at)
-	share := ln(distantWeight(squared)) - p.zone.distant + afar
-	if squared < square(distantM) {
+	share := ln(fullWeight) + lnRatio(square(distantM), square(distantM)+squared) - p.zone.distant + afar
+	if squared < square(4*nearbyM) {
 		share = lnSum(share, ln(localWeight(squared))-p.local+local)
 	}
 	return ln(z.reports) + share

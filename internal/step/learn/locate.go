@@ -114,7 +114,7 @@ func (s *sample) sendToTroubledTowns(all []*placing, land *atlas) {
 }
 
 // fullestFirst is partition, with the largest part first.
-func fullestFirst[T any](values []T, key func(T) int) [][]T {
+func fullestFirst[T any, K comparable](values []T, key func(T) K) [][]T {
 	parts := partition(values, key)
 	sortDown(parts, func(part []T) int64 { return int64(len(part)) })
 	return parts

@@ -7,6 +7,7 @@ import (
 	"crest/internal/model/geo"
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 )
 
 // A pile is the items on one exact point. No phone repeats another's fix, so the
@@ -21,9 +22,10 @@ func isPinned(it *item) bool { return it.pinned }
 // shelter, where nothing suggests that they tell of another place.
 func (s *sample) trustPiles() {
 	trusted := s.meantRound()
-	for _, pile := range piles(filter(s.items, func(it *item) bool { return it.Source == feature.Site })) {
-		if s.atShelter(pile) {
-			trusted = append(trusted, pile...)
+	sheltered := piles(filter(s.items, func(it *item) bool { return it.Source == feature.Site }))
+	for i, isThere := range parallel.Map(sheltered, s.atShelter) {
+		if isThere {
+			trusted = append(trusted, sheltered[i]...)
 		}
 	}
 	for _, it := range trusted {

@@ -12,35 +12,36 @@ const (
 	worthOneIn, mostPerVoucher, rareLift = 500, 30, 6
 )
 
-// addRareNames gives the next entries the names that the uniform sample s is too thin to show.
+// addRareNames gives the next entries the names that the uniform sample s is too thin to show. taken has the items of s that each takes.
 // A report that an event takes by its pin or by a known name vouches for its other phrases.
 // That does not hold for a wide event, which has other people's troubles on its ground.
-func (d *draft) addRareNames(s *sample, next []*prior, bars *bars) {
-	dense, all := s, massOf(s.items)
+func (d *draft) addRareNames(s *sample, next []*prior, taken [][]*item, bars *bars) {
+	dense, all, entries := s, massOf(s.items), d.entriesOf(next)
 	if len(d.in.Naming) > 0 {
 		dense = newFleetSample(Input{Rules: d.in.Rules, Evidence: d.in.Naming, ReadBy: d.in.ReadBy})
+		taken = dense.match(entries, dense.items)
 	}
-	entries := d.entriesOf(next)
-	taken := dense.match(entries, dense.items)
-	eventOf := owners(taken, next)
+	eventOf, place := owners(taken, next), map[*prior]int{}
 	for i, p := range next {
-		e := *p.next
+		place[p] = i
+	}
+	d.inEachNeighbourhood(s, next, func(own *sample, p *prior) {
+		e, i := *p.next, place[p]
 		if p.heir == nil || p.fixed || bars.of(p.heir).light(p.heir) || s.wideShape(e.Shape) {
-			continue
+			return
 		}
 		vouchers := filter(taken[i], func(it *item) bool { return it.pinned || dense.calls(it, entries[i].Names) })
 		for _, t := range tallyNames(vouchers) {
 			if len(e.Names) >= maxNames || len(t.name.items) < t.count+2 || 2*t.whole <= t.count || hasKey(entries[i].Names, t.name.key) || hasKey(e.Names, t.name.key) {
 				continue
 			}
-			s := s.around(p.heir)
-			seen := s.byText[t.name.key]
-			if n, ok := dense.vouched(p, t, eventOf, all); ok && (seen == nil || !s.contradicted(p.heir, seen)) {
+			seen := own.byText[t.name.key]
+			if n, ok := dense.vouched(p, t, eventOf, all); ok && (seen == nil || !own.contradicted(p.heir, seen)) {
 				e.Names = append(slices.Clip(e.Names), n)
 			}
 		}
 		p.next = &e
-	}
+	})
 }
 
 // owners returns the prior that takes each item.

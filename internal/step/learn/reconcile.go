@@ -5,6 +5,7 @@ import (
 
 	"crest/internal/step/catalog"
 	"crest/internal/step/feature"
+	"crest/internal/step/parallel"
 )
 
 // fewestSampled is the fewest sampled items that found, merge or split an event.
@@ -41,20 +42,16 @@ func (d *draft) reconcile(s *sample) {
 		}
 	}
 	d.knowAgain(s, priors, newcomers)
-	for _, p := range priors {
-		if (p.live || p.returns) && !p.merged && d.stays(s, p, bars) {
-			p.next = new(d.revised(s.around(p.heir), p, bars))
-		}
-	}
-	for _, p := range newcomers {
-		if p.next = new(d.revised(s.around(p.heir), p, bars)); p.ID == 0 {
-			priors = append(priors, p)
-		}
-	}
+	staying := filter(priors, func(p *prior) bool { return (p.live || p.returns) && !p.merged && d.stays(s, p, bars) })
+	d.inEachNeighbourhood(s, slices.Concat(staying, filter(newcomers, func(p *prior) bool { return !p.returns || !slices.Contains(staying, p) })), func(own *sample, p *prior) {
+		p.next = new(d.revised(own, p, bars))
+	})
+	priors = append(priors, filter(newcomers, func(p *prior) bool { return p.ID == 0 })...)
 	next := filter(priors, func(p *prior) bool { return p.next != nil })
 	if d.noteLocal(next, bars); !d.growOnly {
-		d.addRareNames(s, next, bars)
-		d.addNearby(s, next)
+		taken := s.match(d.entriesOf(next), s.items)
+		d.addRareNames(s, next, taken, bars)
+		d.addNearby(s, next, taken)
 	}
 	d.noteShared(s, next)
 	for _, p := range priors {
@@ -63,6 +60,24 @@ func (d *draft) reconcile(s *sample) {
 		}
 	}
 	d.commit(s, priors, bars)
+}
+
+// inEachNeighbourhood does some work on priors, with the samples of their heirs. It may change what is of that
+// neighbourhood, and only read the draft.
+func (d *draft) inEachNeighbourhood(s *sample, priors []*prior, work func(*sample, *prior)) {
+	// These are made when they are first asked for, and a group may have items of two neighbourhoods.
+	d.Overlay()
+	for _, it := range s.items {
+		if it.group != nil && len(it.group.pins) > 0 {
+			it.group.extent()
+		}
+	}
+	parts := fullestFirst(priors, func(p *prior) *sample { return s.around(p.heir) })
+	parallel.Each(len(parts), func(i int) {
+		for _, p := range parts[i] {
+			work(s.around(p.heir), p)
+		}
+	})
 }
 
 // claim ranks the events that one group inherits: a live one first, then the heaviest,

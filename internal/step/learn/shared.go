@@ -1,6 +1,10 @@
 package learn
 
-import "slices"
+import (
+	"slices"
+
+	"crest/internal/step/parallel"
+)
 
 // noteShared marks the names of the next entries that other neighbourhoods use about as much. Such a name brings an event
 // no report from afar, unless that also gives the event's town. A mark changes only on clear evidence.
@@ -11,10 +15,7 @@ func (d *draft) noteShared(s *sample, next []*prior) {
 			byKey[key] = append(byKey[key], n)
 		}
 	}
-	for _, p := range next {
-		if p.heir == nil || p.fixed {
-			continue
-		}
+	parallel.Map(filter(next, func(p *prior) bool { return p.heir != nil && !p.fixed }), func(p *prior) bool {
 		e := *p.next
 		e.Names = slices.Clone(e.Names)
 		// A neighbourhood beyond that sends no report to the cloudlets that e reaches.
@@ -26,7 +27,8 @@ func (d *draft) noteShared(s *sample, next []*prior) {
 			e.Names[i].Shared = 2*others > own || known.Shared && (4*others >= own || !d.mayLose(p))
 		}
 		p.next = &e
-	}
+		return true
+	})
 }
 
 // usesOf returns the mass of g's reports that give some names, and that of other neighbourhoods' which it could take by them.
