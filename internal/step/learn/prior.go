@@ -31,6 +31,8 @@ type prior struct {
 	merged, grown bool
 	// splits is true if a group parts from it, and parting if one stands apart.
 	splits, parting bool
+	// isNamesake is true if it has an entry only to keep its reports from an event in another town.
+	isNamesake bool
 }
 
 // mayLose reports whether p may merge, split, move or fade.

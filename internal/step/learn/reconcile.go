@@ -43,13 +43,18 @@ func (d *draft) reconcile(s *sample) {
 	}
 	d.knowAgain(s, priors, newcomers)
 	staying := filter(priors, func(p *prior) bool { return (p.live || p.returns) && !p.merged && d.stays(s, p, bars) })
-	d.inEachNeighbourhood(s, slices.Concat(staying, filter(newcomers, func(p *prior) bool { return !p.returns || !slices.Contains(staying, p) })), func(own *sample, p *prior) {
-		p.next = new(d.revised(own, p, bars))
-	})
+	revise := func(own *sample, p *prior) { p.next = new(d.revised(own, p, bars)) }
+	d.inEachNeighbourhood(s, slices.Concat(staying, filter(newcomers, func(p *prior) bool { return !p.returns || !slices.Contains(staying, p) })), revise)
 	priors = append(priors, filter(newcomers, func(p *prior) bool { return p.ID == 0 })...)
 	next := filter(priors, func(p *prior) bool { return p.next != nil })
 	if d.noteLocal(next, bars); !d.growOnly {
 		taken := s.match(d.entriesOf(next), s.items)
+		if needed := d.keepFromNamesakes(s, priors, next, taken); len(needed) > 0 {
+			d.inEachNeighbourhood(s, needed, revise)
+			d.noteLocal(needed, bars)
+			priors, next = append(priors, filter(needed, func(p *prior) bool { return p.ID == 0 })...), append(next, needed...)
+			taken = s.match(d.entriesOf(next), s.items)
+		}
 		d.addRareNames(s, next, taken, bars)
 		d.addNearby(s, next, taken)
 	}

@@ -178,7 +178,7 @@ func (d *draft) prevent(s *sample, t transfer, items int, bars *bars) bool {
 	}
 	// A change of a live event is worth an announcement if it brings a tenth more than the reports that move.
 	matters := to.live && (to.fixed || to.grown || 10*(items-count(t.items, sampled)) > 11*len(to.items))
-	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || d.maySplit(s.around(to.heir), from, to.heir, bars))
+	matters = matters || to.live && from.splits || d.in.Reread || !to.live && (to.heir == nil || to.isNamesake || d.maySplit(s.around(to.heir), from, to.heir, bars))
 	switch {
 	case d.mayLose(from) && matters && (to.ID == 0 || !d.ruledApart(from.ID, to.ID)):
 		return false
