@@ -1,5 +1,7 @@
 # Identity is local
 
+[Linking](linking.md) has since replaced how a report without witnesses finds its neighbourhood, and the joining of neighbourhoods by their names.
+
 ## The problem
 
 One `Learn` grouped the whole fleet's sample, and a name linked across any distance. In the [region case](region-case.md), 2664c3bb shows 70 to 72% of districts' leaders once, against a linked ceiling of 96%.

@@ -17,8 +17,8 @@
 //
 // The groups are then reconciled with the catalog, which changes only where the
 // evidence is clear (reconcile.go, entry.go) and whole (absence.go). No event gains
-// another's reports unannounced (transfers.go, counted.go). All arithmetic is in
-// integers, and nothing depends on the order of a map or of goroutines.
+// another's reports unannounced (transfers.go, counted.go), or takes a far scene's (namesakes.go).
+// All arithmetic is in integers, and nothing depends on the order of a map or of goroutines.
 package learn
 
 import (

@@ -62,11 +62,14 @@ type world struct {
 var (
 	defaultRules = sync.OnceValue(rules.Default)
 	// extractors holds one for each gazetteer, since they are slow to make.
-	extractors = map[string]*feature.Extractor{}
+	extractors   = map[string]*feature.Extractor{}
+	extractorsMu sync.Mutex
 )
 
 func extractorOf(r *rules.Rules) *feature.Extractor {
 	key := fmt.Sprint(r.Places)
+	extractorsMu.Lock()
+	defer extractorsMu.Unlock()
 	if extractors[key] == nil {
 		extractors[key] = feature.NewExtractor(r)
 	}
