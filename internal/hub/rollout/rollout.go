@@ -266,7 +266,8 @@ const (
 	trialSlack = 2 * time.Minute
 	// retryEpochs is how long a hub runs before it tries a release again that has failed here, and works elsewhere.
 	retryEpochs = 12
-	followGap   = 50 * time.Millisecond
+	// Hubs look on the same multiples of followGap, so they still switch together.
+	followGap = 250 * time.Millisecond
 )
 
 // provenElsewhere returns the latest release that another hub has proved.
