@@ -100,7 +100,7 @@ func (r *rig) elect(c *council, hub int) {
 		}
 	}
 	listener := must(Listen(HubOptions{
-		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub), LedBefore: c.ledBefore,
+		Port: c.ports[hub], Dir: r.t.TempDir(), Epoch: r.epoch, Cloudlets: r.fleet(), Now: time.Now, Leadership: c.seat(hub), LedBefore: c.ledBefore, OutKbps: r.hubKbps,
 	}))
 	r.t.Cleanup(func() { listener.Close() })
 	if r.hub = listener; c.standsBy {

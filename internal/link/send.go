@@ -63,9 +63,12 @@ func (c *Conn) sendDue(now time.Time) (next time.Time) {
 }
 
 // greetingRank is for a Conn that has yet to hear its peer. A new leader greets the whole fleet
-// at once, so even packets without data wait their turn, and repeats go last.
+// at once, so even packets without data wait their turn. Repeats go last, and so do the cloudlets whose pushes it has.
 func (c *Conn) greetingRank(now time.Time) share.Rank {
 	l := c.lanes[rankingLane]
+	if e, atHub := c.end.(*hubEnd); atHub && e.standby != nil && time.Since(e.standby.copiedAt) < provePatience {
+		return share.Spare
+	}
 	if l.Due(now).Piece || l.Unanswered().IsZero() {
 		return share.Ranking
 	}
