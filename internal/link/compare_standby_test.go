@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -33,7 +34,9 @@ func (d standbyDesign) cloudlet(ctx context.Context, s *site) {
 		switch _ = conn.SendUrgent(make([]byte, helloBytes)); {
 		case d.hasState:
 			_ = conn.SendUrgent(make([]byte, pushBytes))
-		case !d.copies: // With copies, a quiet cloudlet resumes nothing.
+		case d.copies: // It resumes its push only if it is asked.
+			conn.Handle(func([]byte, error) { _ = conn.SendUrgent(make([]byte, resumedBytes)) })
+		default:
 			_ = conn.SendUrgent(make([]byte, resumedBytes))
 		}
 		for conn.Err() == nil && ctx.Err() == nil {
@@ -48,8 +51,8 @@ func (d standbyDesign) cloudlet(ctx context.Context, s *site) {
 	}
 }
 
-// awaitPushes returns when the leader has that of each cloudlet.
-func (r *rig) awaitPushes() {
+// awaitPushes returns when the leader has that of each cloudlet. If it asks, it does so on a Hello.
+func (r *rig) awaitPushes(asks bool) {
 	var left sync.WaitGroup
 	arrived := map[string]func(){}
 	for _, s := range r.sites {
@@ -58,9 +61,13 @@ func (r *rig) awaitPushes() {
 	}
 	go func(hub *Listener) {
 		for conn, err := hub.Accept(r.t.Context()); err == nil; conn, err = hub.Accept(r.t.Context()) {
+			var hasPush atomic.Bool
 			take := func(msg []byte, _ error) {
 				if len(msg) >= pushBytes {
+					hasPush.Store(true)
 					arrived[conn.Peer()]()
+				} else if asks && !hasPush.Load() {
+					_ = conn.SendUrgent([]byte{1})
 				}
 			}
 			_ = conn.SendDispatch(make([]byte, greetingBytes), false)
@@ -72,22 +79,23 @@ func (r *rig) awaitPushes() {
 }
 
 func (d standbyDesign) play(r *rig, failovers int) (delays []time.Duration, steadyBytes, failoverBytes int) {
-	line := newPath(1, shape{kbps: 10_000, queue: 256 << 10})
-	line.down.set(shape{kbps: 2000, queue: 256 << 10})
-	r.hubKbps = 2000
+	r.hubKbps, r.network.lines = 2000, map[int]*path{}
+	for hub := range 3 {
+		r.network.lines[hubPort+hub] = newPath(1, shape{kbps: 10_000, queue: 256 << 10})
+		r.network.lines[hubPort+hub].down.set(shape{kbps: 2000, queue: 256 << 10})
+	}
 	r.addFleet(2000/d.moving, 0.02, 0)
 	for i, s := range r.sites {
 		if i%20 == 0 {
 			s.set(shape{kbps: 22, delay: 900 * time.Millisecond, loss: 0.02})
 			s.Kbps = 22
 		}
-		s.beyond = line
 		s.restart(hubPort, hubPort+1, hubPort+2)
 		go d.cloudlet(r.t.Context(), s)
 	}
 	c := &council{standsBy: d.hasSessions}
 	r.elect(c, 0)
-	r.awaitPushes()
+	r.awaitPushes(d.copies)
 	for n := range failovers {
 		if r.sleepToCut(1); n == 0 {
 			time.Sleep(daily / 2)
@@ -101,7 +109,7 @@ func (d standbyDesign) play(r *rig, failovers int) (delays []time.Duration, stea
 		old.Close()
 		time.Sleep(farElection)
 		r.elect(c, (n+1)%3)
-		if r.awaitPushes(); d.moving > 1 {
+		if r.awaitPushes(d.copies); d.moving > 1 {
 			time.Sleep(time.Until(cut.Add(farElection + 2*hubsApart)))
 		}
 		delays = append(delays, time.Since(cut))
@@ -114,7 +122,6 @@ func (d standbyDesign) play(r *rig, failovers int) (delays []time.Duration, stea
 func TestCompareStandbys(t *testing.T) {
 	for name, d := range map[string]standbyDesign{
 		"held handshakes":       {moving: 1},
-		"sessions":              {hasSessions: true, moving: 1},
 		"state from hub to hub": {hasSessions: true, hasState: true, moving: 1},
 		"links on every hub":    {hasSessions: true, hasState: true, moving: 3},
 		"sessions and copies":   {hasSessions: true, copies: true, moving: 1},

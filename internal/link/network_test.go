@@ -160,6 +160,8 @@ type network struct {
 	paths   map[int]*path // by any port that a cloudlet has had
 	dead    map[int]bool  // ports whose NAT mapping has died
 	last    int
+	// lines has, by a hub's port, a line that is its own.
+	lines map[int]*path
 }
 
 type parcel struct {
@@ -217,17 +219,17 @@ func (s *simSocket) WriteTo(data []byte, to net.Addr) (int, error) {
 	n.mu.Lock()
 	p := parcel{bytes.Clone(data), loopback(s.port)}
 	dead := n.dead[s.port] || n.dead[port] || to.(*net.UDPAddr).IP.Equal(nowhere)
-	var carry func(int, func())
+	first, second := n.lines[s.port].carryDown, n.paths[port].carryDown
 	if own := n.paths[s.port]; own != nil {
-		carry, s.sentTo[port] = own.carryUp, time.Now()
-	} else {
-		carry = n.paths[port].carryDown
+		first, second, s.sentTo[port] = own.carryUp, n.lines[port].carryUp, time.Now()
 	}
 	n.mu.Unlock()
-	carry(len(data), func() {
-		if !dead {
-			n.deliver(port, p)
-		}
+	first(len(data), func() {
+		second(len(data), func() {
+			if !dead {
+				n.deliver(port, p)
+			}
+		})
 	})
 	return len(data), nil
 }

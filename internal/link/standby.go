@@ -3,6 +3,7 @@ package link
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -35,7 +36,10 @@ const (
 
 // The first copies leave after the answer and its spare pieces. Two more leave if the leader's acknowledgement times out, which is mostly
 // before an election can end. Hundreds of links that lose 2% need three or four copies for none to be missing.
-var earlyCopies = []time.Duration{250 * time.Millisecond, 400 * time.Millisecond}
+// Each waits up to copySpread more, since a fleet's copies would overflow the successor's line if they came at once.
+var earlyCopies = []time.Duration{200 * time.Millisecond, 450 * time.Millisecond}
+
+const copySpread = 250 * time.Millisecond
 
 // A cloudlet looks for that timeout every lateGap, for lateFor.
 const lateGap, lateFor = 40 * time.Millisecond, 4 * time.Second
@@ -142,13 +146,13 @@ func (c *Conn) CopyToSuccessor(msg []byte) {
 	}
 	for _, wait := range earlyCopies {
 		if len(msg) <= smallCopy {
-			time.AfterFunc(wait, send)
+			time.AfterFunc(wait+rand.N(copySpread), send)
 		}
 	}
 	go func() {
 		if c.timesOut() {
-			send()
-			time.AfterFunc(lateGap, send)
+			time.AfterFunc(rand.N(copySpread/2), send)
+			time.AfterFunc(copySpread/2+rand.N(copySpread), send)
 		}
 	}()
 }
