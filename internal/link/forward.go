@@ -190,6 +190,7 @@ func (p *Port) forward(d datagram, from route, stranded bool) {
 	linked := spoken && time.Since(at.(time.Time)) < forwardFor && d.kind != kindHello && d.kind != kindVisit
 	if linked {
 		t.heard.Store(d.session.brief(), time.Now())
+		p.searchedAt.Store(new(time.Now()))
 	}
 	switch s, overTCP := from.socket.(*tcpSocket); {
 	case overTCP && (stranded && d.kind == kindHello || s.kept.Load() != nil):

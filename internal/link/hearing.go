@@ -37,6 +37,12 @@ func (h *hearing) note(k kind, now time.Time) {
 	h.last = now
 }
 
+// MayHearSearches is false only if no Hearing is both Searching and less than SearchGap ago.
+func (p *Port) MayHearSearches() bool {
+	at := p.searchedAt.Load()
+	return at != nil && time.Since(*at) < SearchGap
+}
+
 // Hearings returns how each cloudlet was last heard, whether or not the hub led, by its public key.
 func (p *Port) Hearings() map[string]Hearing {
 	p.mu.Lock()

@@ -36,9 +36,11 @@ type Port struct {
 	// aside is nil in a Port that is itself another's.
 	aside *Port
 
-	listener  atomic.Pointer[Listener]
-	toLeader  atomic.Pointer[tunnel]
-	strangers atomic.Int32 // TCP connections that have proved nothing
+	listener atomic.Pointer[Listener]
+	toLeader atomic.Pointer[tunnel]
+	// searchedAt is when a hello last came, or a datagram was forwarded.
+	searchedAt atomic.Pointer[time.Time]
+	strangers  atomic.Int32 // TCP connections that have proved nothing
 
 	mu       sync.Mutex
 	tcp      net.Listener // nil unless the port has opened its own
@@ -156,7 +158,9 @@ func (p *Port) hear(d datagram, from route, leads bool) (stranded bool) {
 		return false
 	}
 	v.noticeAt, v.unknown = nil, nil
-	v.heard.note(d.kind, time.Now())
+	if v.heard.note(d.kind, time.Now()); d.kind == kindHello {
+		p.searchedAt.Store(new(time.Now()))
+	}
 	if !leads && !from.overTCP() && (v.handshakes.find(d.session) != nil || v.work.Allow()) {
 		if h := v.handshakes.answer(p.self, v.key, d, from); h != nil && d.kind == kindVisit {
 			p.tellLeader(h.id, h.welcome)

@@ -85,10 +85,11 @@ func (p *Placement) callers() []ledger.Member {
 }
 
 func (p *Placement) earshot(q earshotQuery) earshot {
-	e, hearings := earshot{Searching: map[string]time.Duration{}}, p.port.Hearings()
-	if at := p.provedMute.Load(); at != nil && time.Since(*at) < muteFor {
+	e := earshot{Searching: map[string]time.Duration{}}
+	if at := p.provedMute.Load(); at != nil && time.Since(*at) < muteFor || !q.Whole && !p.port.MayHearSearches() {
 		return e
 	}
+	hearings := p.port.Hearings()
 	visitGap := p.ledger.FirstRules().Settings.Epoch() + link.SearchGap
 	for _, m := range p.callers() {
 		switch h, heard := hearings[m.PublicKey]; {
@@ -105,7 +106,15 @@ func (p *Placement) earshot(q earshotQuery) earshot {
 func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func() bool, now func() time.Time) error {
 	linkedAt, visits := time.Now(), rate.Sometimes{Interval: visitsGap}
 	var lacking linkless
-	for wait := findingTime; sleep.For(ctx, wait); wait = reachCheck {
+	// witness is a cloudlet that had a link at the last look. While it has, and nobody searches, the fleet needs no look.
+	var witness []ledger.Member
+	for ok := sleep.For(ctx, findingTime); ok; ok = sleep.Tick(ctx, reachCheck) {
+		others := p.askOthers(ctx, earshotQuery{})
+		nobodySearches := len(lacking) == 0 && !slices.ContainsFunc(others, func(o answer) bool { return len(o.Searching) > 0 })
+		if nobodySearches && witness != nil && links.Presence(witness, edge.Unforwarded)[witness[0].ID].Up {
+			linkedAt = time.Now()
+			continue
+		}
 		callers := p.callers()
 		heard, linked := p.heardHere(callers, links.Presence(callers, edge.Unforwarded))
 		if linked || len(callers) == 0 || silenced() {
@@ -113,8 +122,8 @@ func (p *Placement) Watch(ctx context.Context, links *edge.Links, silenced func(
 		}
 		if linked {
 			p.provedMute.Store(nil)
+			witness = callers[slices.IndexFunc(callers, func(m ledger.Member) bool { return heard[m.ID].linked }):][:1]
 		}
-		others := p.askOthers(ctx, earshotQuery{})
 		if slices.ContainsFunc(others, func(o answer) bool { return heard.stranded(o.earshot) > 0 }) {
 			visits.Do(links.Listener.AskForVisits)
 			others = p.askOthers(ctx, earshotQuery{Whole: true})
