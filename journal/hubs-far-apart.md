@@ -32,7 +32,7 @@ The first cause holds for near hubs too. The change that uncovered the second ha
 
 ## What is left
 
-An entry waits for one that is under way. Raft's pipeline would end that, but it bypasses the checks for a hung disk and a resigned leader.
+An entry waited for one that was under way, until [Raft's pipeline](standby.md#what-else-stood-between-the-election-and-the-ranking) got the checks for a hung disk and a resigned leader.
 Hubs take each other's clocks as they arrive, so the fleet's clock runs behind by about one way.
 
 ## Over a second apart
