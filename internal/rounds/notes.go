@@ -213,6 +213,7 @@ func (c *Coordinator) nextNotes(p *peer) (notes []message.Note) {
 }
 
 // noteOf returns the note of a ranking. A cloudlet that has lost its book may have lost its censuses too.
+// And one that a stand-in took for this ranking may never have reached its cloudlet.
 func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.Note {
 	producer := ranked.producer(p.ID)
 	under := sumsQuestion(ranked.scheme, &bounds.Request{Events: ranked.ranked})
@@ -221,12 +222,15 @@ func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.N
 		return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question, Labels: tally.ReadBook(wire.NewReader(producer.Labels))}
 	}
 	c.outbox.placeSets(p.link, under, c.outbox.frameOf(ranked.rules), c.vocabularyIn(ranked, p))
-	if lostBook {
-		for _, closing := range ranked.scheme.Needs(producer.Cuts) {
-			if _, sent := p.link.lacks[closing.Scope.Digest]; !sent && p.censuses[closing.Scope.Digest] == nil {
-				p.link.noteLack(closing.Scope.Digest, true)
-			}
+	lacksAny := lostBook
+	for _, closing := range ranked.scheme.Needs(producer.Cuts) {
+		isNew := slices.ContainsFunc(producer.Censuses, func(census ranking.Census) bool { return census.Ruling == closing.Ruling })
+		if _, sent := p.link.lacks[closing.Scope.Digest]; (lostBook || isNew) && !sent && p.censuses[closing.Scope.Digest] == nil {
+			p.link.noteLack(closing.Scope.Digest, true)
+			lacksAny = true
 		}
+	}
+	if lacksAny {
 		c.outbox.withScopes(p, under)
 	}
 	return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question}
