@@ -93,7 +93,8 @@ func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
 		asked = min(asked, uint64(p.Budget/4)) // which leaves the rest to calls and photos
 	}
 	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*c.largestWindow(p)
-	if c.config.Quiet != nil {
+	// A surge needs the whole catalog at once. A link whose budget has no room for that keeps up with its changes instead.
+	if isCheaper = isCheaper && c.standIns.whole <= uint64(p.Budget/2); c.config.Quiet != nil {
 		isCheaper = c.config.Quiet(p.ID, isCheaper)
 	}
 	return isCheaper && p.link.canBeQuiet
