@@ -64,9 +64,12 @@ The second left a site without its own new events for up to four epochs. With 40
 - **An unasked affirmation is as harmless as an answer.** It marks the reports as counted, so a cloudlet whose hub was dead showed no backlog. It now waits while the hub owes an acknowledgement.
 - **Two timings of a link will have come before its first cut.** A quiet link has only one. So 15 slow links of 500 were left out of the first ranking, until that one was let count twice.
 - **A site's own board needs only the events of its own votes.** A post ranks its neighbours too, and showed their resolved events again. A rumour that had been marked false elsewhere came first. A post now gets the whole catalog after each ranking, and every excerpt has the ruled and the heaviest events.
+- **The catalog can wait until a surge needs it.** On a 12,000-byte budget, a catalog of 1,400 events then took two or three epochs, and the cloudlet was missing from their rankings. A link whose budget has no room for the whole catalog now stays busy.
+- **A stand-in's census always reaches its cloudlet.** If the link ended first and the next one was busy, the cloudlet could not work out its note. A note now brings the scopes of the censuses that its ranking recorded first.
 
 ## What is left
 
+- In a fleet with districts, a light cloudlet is quiet whatever its budget. After a surge it can be missing for `budget` until the whole catalog has come.
 - The short lead goes by the number of districts, which only suggests a thin load. A busy fleet with over 100 districts has a third of the room for its catalog. The lead should follow the load, but it is part of the rules.
 - A district's event that begins within the lead still waits an epoch. One more grouping of the region takes about 5 CPU-s, which is too long for after the cut.
 - Samples are drawn as before. Drawing every vote of the region added three points in the first epoch and none later, for half as much CPU again.
