@@ -71,12 +71,14 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 		return effect{}, err
 	}
 	mark, ok := m.marks[loss.Cloudlet]
-	if !ok || mark.Accepted {
+	if !ok || mark.Accepted || m.countsUnharmed(loss.Cloudlet) {
 		for _, earlier := range slices.Backward(m.losses) {
 			if earlier.Cloudlet == loss.Cloudlet {
 				return effect{fact: fact{Loss: &earlier}, repeated: true}, nil
 			}
 		}
+	}
+	if !ok || mark.Accepted {
 		return effect{}, refuse("no ranking has counted a cloudlet %q; use an ID from a ranking's missing list", loss.Cloudlet)
 	}
 	loss.Cut, loss.Step, loss.At = mark.Cut, uint64(len(m.published)), loss.At.UTC()
@@ -87,6 +89,14 @@ func (m *memory) decideLoss(loss Loss) (effect, error) {
 		e.state, e.checkpoint = m.state, loss.Step
 	}
 	return e, nil
+}
+
+// countsUnharmed reports whether the latest ranking counts a cloudlet, and no loss has shown since.
+// An acceptance that comes then is an old one, as from a hub that was paused.
+func (m *memory) countsUnharmed(id string) bool {
+	mark := m.marks[id]
+	return !mark.Forfeit && mark.Refused.Log == 0 && m.latest != nil &&
+		slices.ContainsFunc(m.latest.Producers, func(p ranking.Producer) bool { return p.ID == id })
 }
 
 // maxAuthorBytes is room for a name and a role.

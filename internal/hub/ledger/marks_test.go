@@ -27,6 +27,23 @@ func TestAnAcceptedLossKeepsItsGapsThroughARestart(t *testing.T) {
 	}
 }
 
+func TestAnAcceptanceThatComesAgainSparesACloudletThatCountsAgain(t *testing.T) {
+	hubLedger, loss := lt.Open(t, t.TempDir()), ledger.Loss{Cloudlet: "p0", By: "ops"}
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 10))
+	must(hubLedger.AcceptLoss(loss))
+	lt.Commit(t, hubLedger, lt.Next(hubLedger, 11))
+	healthy := hubLedger.Marks()["p0"]
+	must(hubLedger.AcceptLoss(loss))
+	if diff := cmp.Diff(healthy, hubLedger.Marks()["p0"]); diff != "" || len(hubLedger.Losses()) != 1 {
+		t.Errorf("after %d losses: %s", len(hubLedger.Losses()), diff)
+	}
+	healthy.Refused = fork.Branch{Log: 8}
+	must(0, hubLedger.SaveMarks(map[string]ledger.Mark{"p0": healthy}))
+	if must(hubLedger.AcceptLoss(loss)); !hubLedger.Marks()["p0"].Accepted || len(hubLedger.Losses()) != 2 {
+		t.Errorf("a second loss leaves %+v", hubLedger.Marks()["p0"])
+	}
+}
+
 func TestALossWithoutGapsStaysAcceptedThroughARestart(t *testing.T) {
 	dir := t.TempDir()
 	hubLedger := lt.Open(t, dir)
