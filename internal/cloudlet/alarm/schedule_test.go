@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"crest/internal/cloudlet/store"
 	"crest/internal/model/call"
 	"crest/internal/model/report"
 )
@@ -102,4 +103,13 @@ func TestAFloodSpendsItsShareOnCallsAndNoMore(t *testing.T) {
 			t.Errorf("%d calls took %d bytes and %d epochs", calls, bytes, epochs)
 		}
 	})
+}
+
+func TestAPleaAboutSomeoneDyingWaitsForNoSlot(t *testing.T) {
+	r := newBench(t).alarm.reader()
+	for _, text := range []string{"a man is not breathing", "Help, my baby is dying", "Mi madre no respira, ayuda"} {
+		if got := r.read(store.Saved{Report: says("a", text, "")}); hasteOf(new(r.call(got, call.Danger))) != atOnce {
+			t.Errorf("%q may wait", text)
+		}
+	}
 }
