@@ -74,8 +74,30 @@ Seed 9301, and for the lull 9301 to 9305. "Now" includes the [quiet cloudlets'](
 | Daily, 30 minutes: top 25; far rows; needless changes an hour | 24.67; 20; 0 | 24.83; 18; 6 | |
 | Fourteen older worlds: top 25; F1 | 22.90; 0.935 | 22.83; 0.939 | |
 
-One lull of five is worse, 81.5% against 86.0%. The worst older worlds are `night` (19.5 against 21.25, though its districts gain three points), `flat` (0.7 less), and `evacuated` and `highlands` (0.5 less). Those losses are not traced.
 On the same state, 2664c3bb shows 25.0 and 89.7%, and on the same daily world 24.67 with 18 far rows. Eight regions as one fleet show 91.4% of their leaders, and 92.4% apart.
+
+## The night's loss
+
+That version showed 20.95 of a night's top 25 once, against 21.53 before, over six seeds. Fusions had doubled, for two reasons:
+
+- Any one report of another kind could join a light event as misread, and so a second trouble joined one by one. Now all of that kind must stay under a twelfth of the event.
+- Two thin scenes could unite although each had its own name. Now they get no such benefit.
+
+Those nights now show 21.57. Six new ones show 21.04, as before linking, and 83.9% of districts' leaders against 77.8%. The fix costs the peak's districts 0.2 points in half an hour, and a lull's 0.4. The table above is from before it.
+
+## What is worse than before
+
+| Case | Before | Now |
+|---|---|---|
+| Peak: turned IDs in districts | 5 | 12, and 8 against 9 on the tuned seed |
+| Lull: far rows in the top 25, five seeds | 0 | 0 to 3 |
+| Lull, seed 9301: districts' leaders; top 25 | 86.0%; 19.9 | 82.2%; 19.0 |
+| Needless changes an hour: daily; state; `evacuated` | 0; 12; 3 | 6; 15; 9 |
+| State: far rows in the top 25 | 0 | 2 |
+| Night: turned IDs in twelve hours | 0 | 1 |
+| Top 25 shown once: `highlands`; `evacuated`; `nicknames`; `reserve` | 23.1; 22.5; 23.5; 23.9 | 22.4; 22.1; 23.1; 23.6 |
+
+Most are one seed, and none is traced. The peak, the daily case and the state were not scored in full after the night's fix. The fourteen older worlds' mean is now 22.97, against 22.90.
 
 ## What is left
 

@@ -160,12 +160,17 @@ func (k *linker) suits(st *statement, home *bundle) bool {
 	return st.Kind == 0 || st.Guessed || home.takes.Has(st.Kind) || st.Kinds.Has(home.kind)
 }
 
-// mayBeMisread reports whether it gives home's name, and its bundle of so many is too slight to be another trouble there.
+// mayBeMisread reports whether it gives home's name, and its kind is too rare to be another trouble there, even with so many more.
 func (k *linker) mayBeMisread(st *statement, home *bundle, members int) bool {
-	return members <= max(len(home.members)/otherFringe, 1) && !k.isCasualty(st.item) && slices.ContainsFunc(st.labels, home.goesBy)
+	return otherFringe*(home.kinds.of(st.Kind)+members) <= len(home.members) && !k.isCasualty(st.item) && slices.ContainsFunc(st.labels, home.goesBy)
 }
 
 func (b *bundle) goesBy(l *label) bool { return b.labels.of(l) > 0 }
+
+// hasOtherName reports whether b goes by a name that another bundle does not.
+func (b *bundle) hasOtherName(than *bundle) bool {
+	return slices.ContainsFunc(b.labels.all, func(l keyCount[*label]) bool { return !than.goesBy(l.key) })
+}
 
 // mayLeaveFor reports whether nothing in a few statements shows them to be of another place than home's.
 func (k *linker) mayLeaveFor(home *bundle, few []*statement) bool {

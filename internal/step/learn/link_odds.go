@@ -34,8 +34,9 @@ func (k *linker) gain(home, b *bundle, alone odds) odds {
 	// The few pass for a lighter event than b is, which is the likelier to be a part.
 	shortfall := int64(min(b.witnesses, len(b.few))+2) * lnRatio(len(b.members), len(b.few))
 	gain := k.asPart(home, b.few, nil) - alone - shortfall
-	// Two thinly pinned scenes may be one that is wider than either. Its pins fit a bell less well than a scene's do.
-	if b.witnesses > 0 && home.witnesses > 0 && home.witnesses < settledPins && gain < sureGain && k.groundConnects(home, b) {
+	// Two thinly pinned scenes may be one that is wider than either, unless each has its own name. Its pins fit a bell less well than a scene's do.
+	areThin := b.witnesses > 0 && home.witnesses > 0 && home.witnesses < settledPins
+	if areThin && gain < sureGain && k.groundConnects(home, b) && (!b.hasOtherName(home) || !home.hasOtherName(b)) {
 		const misfit = 2 * nat
 		both := slices.Concat(home.few, b.few)
 		whole := k.asEvent(both, home.kind, likelihoodOf(k.venuesOf(both, home.kind)))

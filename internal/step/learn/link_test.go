@@ -97,3 +97,28 @@ func TestCountsAgreeWithAMap(t *testing.T) {
 		}
 	})
 }
+
+func TestTwoLightTroublesAtOneBuildingStayApartInANoisyCrowd(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(rt *rapid.T) {
+		crowds := noisyTowns()
+		for i := range crowds {
+			crowds[i].event = ""
+		}
+		size := rapid.IntRange(2, 5)
+		crowds = append(crowds,
+			crowd{event: "bridge", n: size.Draw(rt, "bridge"), text: "bridge is down at Fox Bridge", at: at(0, 0), scatterM: 30},
+			crowd{event: "gas", n: size.Draw(rt, "gas"), text: "gas leak at Fox Bridge", at: at(0, 0), scatterM: 30})
+		w := newWorld(t, rapid.Uint64().Draw(rt, "seed")).tell(crowds...)
+		w.review()
+		kindOf := map[catalog.ID]string{}
+		for i, id := range w.labels() {
+			if truth := w.truth[i]; truth != "" {
+				if other, seen := kindOf[id]; id == 0 || seen && other != truth {
+					rt.Fatalf("a report of the %s counts for %v, with those of the %s", truth, id, other)
+				}
+				kindOf[id] = truth
+			}
+		}
+	})
+}
