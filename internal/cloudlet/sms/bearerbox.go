@@ -108,9 +108,7 @@ func (d *Desk) takeFromBox(ctx context.Context, text boxMessage) error {
 			continue
 		}
 		if reply != "" {
-			if err := d.box.write(d.box.textTo(m.from, reply)); err != nil {
-				return err
-			}
+			return d.box.write(d.box.textTo(m.from, reply), ack)
 		}
 		return d.box.write(ack)
 	}
@@ -125,13 +123,18 @@ func (b *bearerbox) textTo(phone, text string) boxMessage {
 	}}
 }
 
-func (b *bearerbox) write(m boxMessage) error {
+// write sends its messages in one piece, so that a crash cannot part a reply from its acknowledgement.
+func (b *bearerbox) write(messages ...boxMessage) error {
 	conn := b.conn.Load()
 	if conn == nil {
 		return errors.New("there is no connection to Kannel's bearerbox")
 	}
 	_ = (*conn).SetWriteDeadline(time.Now().Add(sendPatience)) // If that fails, so does the write.
-	_, err := (*conn).Write(m.encode())
+	var data []byte
+	for _, m := range messages {
+		data = append(data, m.encode()...)
+	}
+	_, err := (*conn).Write(data)
 	if err != nil {
 		(*conn).Close() // A part may have gone.
 	}
