@@ -85,6 +85,11 @@ That version showed 20.95 of a night's top 25 once, against 21.53 before, over s
 
 Those nights now show 21.57. Six new ones show 21.04, as before linking, and 83.9% of districts' leaders against 77.8%. The fix costs the peak's districts 0.2 points in half an hour, and a lull's 0.4. The table above is from before it.
 
+## A move that went unannounced
+
+Linking changed a storm with faults so that it showed an old gap. An event was split, was ranked once more, and left the board. Five epochs later, four of the six reports that it had been ranked with moved to the other part.
+The ranking counted that move and did not announce it: the old split still led there, and the event's later reports, which no board had shown, diluted it. Such a move is now judged against the epochs in which the event was ranked, and by the trail's announcements.
+
 ## What is worse than before
 
 | Case | Before | Now |

@@ -10,6 +10,7 @@ import (
 	"crest/internal/model/rules"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
+	"crest/internal/step/trail"
 )
 
 // Cloudlets count exactly how many reports each ranking moves to another event, and the ranking gives them all.
@@ -67,14 +68,47 @@ func (r *run) announceMoves(told []ranking.Change) (owed []ranking.Change) {
 	if !r.live() {
 		return nil
 	}
-	leads := r.leadsAfter(told)
+	leads, offBoard := r.leadsAfter(told), r.offBoard(told)
 	for _, move := range r.moved.Moves.Sorted() {
 		reports, had := r.moved.Moves[move], r.had(move.From)
-		if !leadsTo(leads, move) && r.isNoticeable(move, reports, had) {
+		if !leadsTo(leads, move) && r.isNoticeable(move, reports, had) || r.takesLastShown(move, reports, had, offBoard[move.From]) {
 			owed = append(owed, r.announceMove(move, 4*reports >= 3*had)...)
 		}
 	}
 	return owed
+}
+
+// offBoard returns the trail's reports of each event that loses some, and is no longer ranked.
+func (r *run) offBoard(told []ranking.Change) map[catalog.ID]trail.Trail {
+	of := map[catalog.ID]trail.Trail{}
+	for move := range r.moved.Moves {
+		if r.reportsOf(move.From) == 0 {
+			of[move.From] = nil
+		}
+	}
+	for _, report := range r.trail.Told(told) {
+		if own, loses := of[report.Event]; loses {
+			of[report.Event] = append(own, report)
+		}
+	}
+	return of
+}
+
+// takesLastShown reports whether a move takes most of what the board ever showed of an unranked event, given the trail's part of that.
+// Its later reports were never shown, so they dilute nothing. Nor does an announcement lead reports that a ranking has counted since.
+func (r *run) takesLastShown(move tally.Move, reports, had uint64, shown trail.Trail) bool {
+	const fewest = 4
+	window := int64(r.Rules.Settings.Window)
+	if reports < fewest || len(shown) == 0 || window == rules.WindowAll {
+		return false
+	}
+	epochs, led := int64(1), 0
+	for i := range shown {
+		if epochs = max(epochs, min(shown[i].From-(r.Epoch-window), window)); shown[i].Reaches(move.To) {
+			led++
+		}
+	}
+	return 2*led <= len(shown) && 2*reports*uint64(window) > had*uint64(epochs)
 }
 
 // reportsOfLast returns those of the event in the ranking's last place, or 0 if that is empty.
