@@ -57,6 +57,13 @@ func (c *closed) receive(t *Task) error {
 	return err
 }
 
+func (t *Task) keepScope(digest entries.Digest, scope tally.Scope) {
+	if t.scopes == nil {
+		t.scopes = map[entries.Digest]tally.Scope{}
+	}
+	t.scopes[digest] = scope
+}
+
 // TakeCensuses gives a current task the censuses that it is counted by, and must come before Prepare and Answer.
 // It needs the cuts before the epoch's own, and must come again once that is known. If it returns a message, that is the answer: it asks the hub for scopes.
 func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, error) {

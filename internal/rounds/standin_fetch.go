@@ -249,6 +249,13 @@ func (c *Coordinator) findScopes(s *standIn) (again bool) {
 		}
 		delete(s.noScope, id.Digest)
 		closed.scopes[id.Digest], s.hasNews = scope, true
+		// One task's census drops the scope, while another may need it for reports that were carried in later.
+		for _, w := range s.waiting {
+			w.keepScope(id.Digest, scope)
+		}
+		for _, n := range s.responder.notes {
+			n.task.keepScope(id.Digest, scope)
+		}
 	}
 	return again
 }
