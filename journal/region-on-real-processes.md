@@ -1,0 +1,50 @@
+# A region of 1,000 cloudlets on real processes
+
+## The question
+
+Quiet cloudlets, the standby and the deltas had each been measured alone, on 60 to 500 cloudlets in virtual time, where they met the region's goals or came near. Do they at scale?
+
+## Method
+
+Commits e4060a76 ("start") and 60528dd4 ("new") ran alternately on an idle 32-core machine, both under the newer benchmark. Epochs of 60 s hold five minutes' reports, on unchanged lines.
+
+```sh
+crest-bench generate region --case region --cloudlets 1000 --districts 300 --dark 0 --duration 15m --seed 771043
+crest-bench run region --crest bin/crest --epoch 60s --district-k 10 --photo-share 0 --hubs 3 --hub-rtt 600ms --hub-cores 4 --warmup 0 --epochs 3 --fail-leader lose --fail-every 3 --seed 771043
+```
+
+## Results
+
+They do not. All six runs have violations, so no figure counts towards a goal. None is a wrong ranking. "Never" means not by 40 s after the last cut.
+
+| | start 1 | start 2 | start 3 | new 1 | new 2 | new 3 |
+|---|---|---|---|---|---|---|
+| Epoch 1, all healthy covered, s | 8.18 | never | never | 2.88 | 2.97 | 2.88 |
+| Epoch 1, first ranking (healthy lacking) | 8.18 (0) | 32.7 (531) | 35.8 (67) | 2.88 (0) | 2.97 (0) | 2.88 (0) |
+| Epoch 2 (no fault), covered | never | never | never | 35.8 | never | 30.4 |
+| Epoch 2, first ranking | none | none | none | 9.22 (21) | 8.51 (17) | 5.51 (22) |
+| Epoch 3 (site lost), covered | never | never | never | never | 13.47 | never |
+| Epoch 3, first ranking | none | none | none | 12.46 (6) | 11.72 (6) | 26.60 (48) |
+| brisk_delay median; worst | 40; 100 | 100; 160 | 100; 160 | 10.5; 40 | 13.5; 100 | 30.4; 40 |
+| district_delay median; worst | 40; 100 | 100; 160 | 100; 160 | 36.2; 40 | 13.8; 100 | 30.7; 40 |
+| Bytes per cloudlet and epoch, both | 12592 | 11401 | 12383 | 13432 | 13006 | 10994 |
+| of which up | 5395 | 5955 | 6241 | 11484 | 9650 | 7495 |
+| Leader's CPU an epoch, median; worst, s | 31.9; 34.3 | 41.3; 54.6 | 27.0; 46.7 | 25.9; 45.4 | 27.2; 43.3 | 25.2; 38.3 |
+| Hub's peak memory, MB | 591 | 1080 | 594 | 1041 | 1187 | 1039 |
+| Hub's disk; growth an epoch, MB | 9.5; 1.56 | 18.3; 4.48 | 9.0; 1.38 | 24.4; 6.51 | 24.8; 6.65 | 24.8; 6.64 |
+| Cloudlet's memory, median; worst, MB | 48.5; 69.1 | 54.3; 65.8 | 54.4; 73.6 | 24.1; 41.3 | 24.0; 42.4 | 23.9; 40.0 |
+| Between hubs an epoch, median; worst, MB | 4.6; 4.6 | 5.5; 8.0 | 4.7; 4.9 | 7.2; 12.8 | 5.6; 11.3 | 7.4; 9.3 |
+| Rankings checked; recounted with districts | 1; 301 | 3; 903 | 1; 301 | 9; 2709 | 11; 3311 | 12; 3612 |
+| Violations | 2 | 3 | 3 | 1 | 1 | 1 |
+
+The start ranked only the first epoch, so its bytes, CPU, memory and disk are for less work.
+
+In the new build's first epoch, the answers took 1.2 s, computing 0.1, the commit 1.2, which is two round trips, and the read 0.3.
+In the second, revisions took in the missing cloudlets a few at a time: 21 were missing at 9.2 s, 7 at 10.5 s, 4 at 11.8 s, and none at 35.8 s.
+
+## What is not known
+
+No logs were kept, and the cause is not traced. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
+The new build lacks 372a1282, which spreads a fleet's copies to the successor.
+
+The wrong guess was that a tenth of the fleet, on lines of full size, says much about the whole.
