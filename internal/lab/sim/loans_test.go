@@ -74,7 +74,8 @@ func TestARevisionIsReadByItsOwnWordsHoweverOftenTheyChange(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		s, start := twoFires(t, seed)
-		s.Faults = []workload.Fault{{AtS: 15, ForS: 13 + float64(seed%2)*15, Producer: s.Fleet.Producers[2].ID, Fault: workload.Cut}}
+		// The ranking of 20.3 s is revised for 30 s, and a healed cloudlet may take 10 s to answer. So the long cut ends by 40.3 s.
+		s.Faults = []workload.Fault{{AtS: 15, ForS: 13 + float64(seed%2)*12.3, Producer: s.Fleet.Producers[2].ID, Fault: workload.Cut}}
 		changeWords(&s, start.Add(2*loanEpoch+2*time.Second), 1500*time.Millisecond)
 		if seed%4 == 0 {
 			s.Failovers = []time.Time{start.Add(26 * time.Second)}
