@@ -42,9 +42,20 @@ The start ranked only the first epoch, so its bytes, CPU, memory and disk are fo
 In the new build's first epoch, the answers took 1.2 s, computing 0.1, the commit 1.2, which is two round trips, and the read 0.3.
 In the second, revisions took in the missing cloudlets a few at a time: 21 were missing at 9.2 s, 7 at 10.5 s, 4 at 11.8 s, and none at 35.8 s.
 
+## The same in true epochs
+
+Short epochs are not the cause. At 1aeeb30e, `--virtual --epoch 5m` in place of `--crest`, `--epoch` and `--hub-cores` fails alike, in one run of about twelve minutes. So it can be replayed, and it is no lack of CPU.
+
+| Epoch | First ranking, s (healthy lacking) | All healthy covered, s |
+|---|---|---|
+| 1 | 6.75 (0) | 6.75 |
+| 2 | 8.66 (34) | 48.0, in the tenth revision |
+| 3, with the leader's site lost | 20.3 (113) | Not by 40 |
+
+A cloudlet took 17.0 KB up and 20.8 down an epoch, over all three. The hubs sent each other 19 MB an epoch, a hub's disk grew by 9.9 MB, and 1.7 MB overflowed the hubs' lines. All 12 rankings were right.
+
 ## What is not known
 
 No logs were kept, and the cause is not traced. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
-The new build lacks 372a1282, which spreads a fleet's copies to the successor.
 
 The wrong guess was that a tenth of the fleet, on lines of full size, says much about the whole.
