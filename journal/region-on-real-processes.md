@@ -54,6 +54,21 @@ Short epochs are not the cause. At 1aeeb30e, `--virtual --epoch 5m` in place of 
 
 A cloudlet took 17.0 KB up and 20.8 down an epoch, over all three. The hubs sent each other 19 MB an epoch, a hub's disk grew by 9.9 MB, and 1.7 MB overflowed the hubs' lines. All 12 rankings were right.
 
+## The daily case got worse
+
+Commits e4060a76 and 8ce5631a ran alternately, three times each, with three hubs and 20 s epochs: one to warm up, one steady, and one with the leader killed (seed 771044). No run had a violation. The machine's disk and cores were saturated, which inflates both builds' delays.
+
+| | Start | New |
+|---|---|---|
+| Steady delay, s | 1.52, 1.40, 1.29 | 1.28, 1.44, 1.57 |
+| The leader is killed, s | 5.3, 2.2, 4.2 | 5.5, 5.5, 6.1 |
+| KB per cloudlet and epoch, over both epochs | 10.1 to 10.7 | 14.8 to 15.5, all of the rise going up |
+| The leader's CPU an epoch, s | 9 to 12 | 12.6 to 14.3 |
+| The hub's memory, MB | 561 to 573 | 780 to 823 |
+| A cloudlet's memory, median, MB | 65 to 67 | 39 to 40 |
+
+So the standby, which met the daily goal on 100 cloudlets in virtual time, gains nothing here. That is not traced either.
+
 ## What is not known
 
 No logs were kept, and the cause is not traced. A cloudlet sent 7.5 to 11.5 KB an epoch, against 2.9 in a region of 200, and the hubs sent each other up to 12.8 MB of the 15 that a line carries in 60 s. So a full line at the leader is a guess.
