@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -127,6 +129,13 @@ func TestARankingOnDemandCountsAQuietCloudletThatHasJustGone(t *testing.T) {
 	for i := range 25 {
 		r.tellAtOnce(i%2*third, regionalFire(i), 400)
 	}
+	r.settled()
+	// A fleet without districts starts busy, and a link turns quiet only after some rankings.
+	r.until("the latest ranking had a quiet cloudlet", func() bool {
+		said, _ := os.ReadFile(r.nodes.Hubs[r.hub].Log)
+		counts := regexp.MustCompile(`"quiet":(\d+)`).FindAllStringSubmatch(string(said), -1)
+		return len(counts) > 0 && counts[len(counts)-1][1] != "0"
+	})
 	r.settled()
 	defer kill(r, far)()
 	p := r.ask("bbox=" + quietBox)
