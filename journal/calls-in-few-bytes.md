@@ -235,6 +235,18 @@ Two smaller changes are in those figures. A report that travels no longer has it
 
 **The floor is above the daily goal.** The payload is 7.2 KB, and twenty packets with their acknowledgements take 2.2 KB. So calls alone need 9.4 KB of the 11 that the goal gives everything.
 
+## Beats of 3 s
+
+Slots of 15 s bought bytes with a plea's delay, which no goal allows. So a slot now has five beats. Any call goes at the next beat, and so does any word of its sender that is not plainly about something else. Possible pleas, stubs and names still wait for the slot, or ride along.
+
+| Daily, 20 cloudlets, seed 71 | IP bytes | Frames | A call's median, p99, worst |
+|---|---|---|---|
+| Slots of 15 s | 11,045 | 24 | 6.9 s, 15.3 s, 16.5 s |
+| **Beats of 3 s** | **15,297** | 59 | 1.9 s, 3.4 s, 4.7 s |
+
+The p99 is better than it ever was, since calls about other people no longer wait either. The 4.3 KB are 35 more packets with their acknowledgements, at 113 bytes a pair, of which 88 are IP, UDP and seals.
+We found no other way to save them. Every scheme [above](#must-every-packet-be-acknowledged) that drops acknowledgements delays the plea whose packet is lost, and the one that does not saves 0.4 KB. A region's links are calm, so they send at once either way.
+
 ## A backlog
 
 `TestABacklogDrainsAtTheRateOfItsLink` has 3,000 calls wait behind a cut, or 750 on the least budget.

@@ -178,7 +178,7 @@ func (a *Alarm) consider(s *session, r reader, saved store.Saved) error {
 	it := s.queue.add(&c, a.voiceOf(got), notBefore, time.Now())
 	it.word = *w
 	if it.fold == nil && it.turn < longRunTurn {
-		s.expect(max(hasteOf(&c), s.hasteOfFound(&c)), time.Now())
+		s.expect(max(r.hasteOf(got, &c), s.hasteOfFound(&c)), time.Now())
 	}
 	s.queueEarlier(c.Seq, it, earlier)
 	return nil

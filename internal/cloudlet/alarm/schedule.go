@@ -15,22 +15,29 @@ import (
 type haste int
 
 const (
-	// nextSlot is for all but these.
+	// nextSlot is for a possible plea, and for a caller's report that is plainly about something else.
 	nextSlot haste = iota
+	// nextBeat is for a call, and for any other word of its sender.
+	nextBeat
 	// atOnce is for a tick, for someone who may be dying, and for a call or a caller's word on a calm link.
 	atOnce
 )
 
 const (
+	// A slot is divided into beats of at most longestBeat. With one lost packet, a beat's calls still take under 5 s.
+	longestBeat = 3 * time.Second
 	// A fold gathers for longestLinger.
 	longestLinger = 15 * time.Second
 	// What goes at once waits until longestRest after the last packet, so that a run of ticks shares packets too.
 	longestRest = 1500 * time.Millisecond
 )
 
-func hasteOf(c *call.Call) haste {
-	if c.Ticked || c.Plight.Signs&plight.Dying != 0 {
+func (r reader) hasteOf(got *reading, c *call.Call) haste {
+	switch {
+	case c.Ticked || c.Plight.Signs&plight.Dying != 0:
 		return atOnce
+	case c.Says == call.Danger || c.HelpsToFind() || !r.isOffSubject(got, c):
+		return nextBeat
 	}
 	return nextSlot
 }
@@ -46,6 +53,8 @@ type schedule struct {
 	messages run
 	// slotEnd is zero while nothing waits.
 	slotEnd, restUntil time.Time
+	// beatEnd is zero unless a message waits for the next beat.
+	beatEnd time.Time
 }
 
 func (s *schedule) expect(h haste, now time.Time) {
@@ -63,7 +72,11 @@ func (s *schedule) tick(now time.Time, slotLeft time.Duration, waits bool) (slot
 	if !now.Before(s.slotEnd) {
 		slotBegins, s.slotEnd = !s.slotEnd.IsZero(), now.Add(slotLeft)
 	}
-	s.due = s.due || slotBegins && waits || s.haste == atOnce && !now.Before(s.restUntil)
+	if s.haste == nextBeat && s.beatEnd.IsZero() {
+		s.beatEnd = now.Add(slotLeft % longestBeat)
+	}
+	beatBegins := !s.beatEnd.IsZero() && !now.Before(s.beatEnd)
+	s.due = s.due || slotBegins && waits || beatBegins || s.haste == atOnce && !now.Before(s.restUntil)
 	return slotBegins
 }
 
@@ -72,6 +85,8 @@ func (s *schedule) sleep(now time.Time, awaitsSlot bool) time.Duration {
 	switch {
 	case s.haste == atOnce && now.Before(s.restUntil):
 		return s.restUntil.Sub(now)
+	case now.Before(s.beatEnd):
+		return s.beatEnd.Sub(now)
 	case awaitsSlot:
 		return s.slotEnd.Sub(now)
 	}
@@ -85,4 +100,4 @@ func (s *schedule) pause(now time.Time) {
 }
 
 // rest follows a batch that has left nothing waiting but long runs, or the finding that there is none.
-func (s *schedule) rest() { s.due, s.haste = false, nextSlot }
+func (s *schedule) rest() { s.due, s.haste, s.beatEnd = false, nextSlot, time.Time{} }

@@ -19,7 +19,7 @@ func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
 		haste haste
 		at    time.Time
 	}
-	limits := map[haste]time.Duration{atOnce: longestRest, nextSlot: longestSlot}
+	limits := map[haste]time.Duration{atOnce: longestRest, nextBeat: longestBeat, nextSlot: longestSlot}
 	for _, oneIn := range []int{2, 50, 3000} {
 		dice, s, packets, ticks := rand.New(rand.NewPCG(5, 6)), schedule{}, 0, 0
 		var waiting []message
@@ -27,9 +27,9 @@ func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
 		for passed := time.Duration(0); passed < time.Hour; passed += step {
 			now := time.Unix(1e9, 0).Add(passed)
 			if dice.IntN(oneIn) == 0 {
-				waiting, wakeAt = append(waiting, message{haste(dice.IntN(21) / 20), now}), now
+				waiting, wakeAt = append(waiting, message{haste(dice.IntN(21) / 10), now}), now
 				s.expect(waiting[len(waiting)-1].haste, now)
-				ticks += int(waiting[len(waiting)-1].haste)
+				ticks += min(int(waiting[len(waiting)-1].haste), 1)
 			}
 			if !now.Before(wakeAt) {
 				if s.tick(now, longestSlot-passed%longestSlot, len(waiting) > 0); s.due {
@@ -46,7 +46,7 @@ func TestNoMessageWaitsLongerThanItsHasteAllows(t *testing.T) {
 			}
 		}
 		if packets > int(time.Hour/longestSlot)+ticks+2*usualRun || packets > int(time.Hour/longestRest) {
-			t.Errorf("one in %d: %d packets are more than one for each slot and each tick", oneIn, packets)
+			t.Errorf("one in %d: %d packets are more than one for each slot and each call", oneIn, packets)
 		}
 	}
 }
@@ -108,7 +108,16 @@ func TestAFloodSpendsItsShareOnCallsAndNoMore(t *testing.T) {
 func TestAPleaAboutSomeoneDyingWaitsForNoSlot(t *testing.T) {
 	r := newBench(t).alarm.reader()
 	for _, text := range []string{"a man is not breathing", "Help, my baby is dying", "Mi madre no respira, ayuda"} {
-		if got := r.read(store.Saved{Report: says("a", text, "")}); hasteOf(new(r.call(got, call.Danger))) != atOnce {
+		if got := r.read(store.Saved{Report: says("a", text, "")}); r.hasteOf(got, new(r.call(got, call.Danger))) != atOnce {
+			t.Errorf("%q may wait", text)
+		}
+	}
+}
+
+func TestNoPleaWaitsForASlot(t *testing.T) {
+	r := newBench(t).alarm.reader()
+	for _, text := range []string{trapped, "Help! need an ambulance", "injured and bleeding", "Estamos atrapados", "People are trapped in Cypress Towers"} {
+		if got := r.read(store.Saved{Report: says("a", text, "")}); r.hasteOf(got, new(r.call(got, call.Danger))) == nextSlot {
 			t.Errorf("%q may wait", text)
 		}
 	}

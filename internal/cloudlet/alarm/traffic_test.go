@@ -73,7 +73,7 @@ func TestAWorkloadsCallsArriveInTime(t *testing.T) {
 			must(0, os.WriteFile(*trafficJournal, must(json.Marshal(f.journal.entries)), 0o600))
 		}
 		for class, waits := range f.waits() {
-			limit := map[string]time.Duration{"grave": 5 * time.Second, "call": 30 * time.Second}[class]
+			limit := map[string]time.Duration{"grave": 5 * time.Second, "call": 5 * time.Second}[class]
 			p99 := waits[len(waits)*99/100]
 			t.Logf("%-12s %6d: median %v, p99 %v, worst %v", class, len(waits), waits[len(waits)/2], p99, waits[len(waits)-1])
 			if limit > 0 && p99 > limit {
