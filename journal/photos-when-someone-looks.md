@@ -9,6 +9,6 @@ The gallery searched for three texts and three photos for every row of every dis
 | **Photos follow reads of the ranking, and texts reads of samples. Hubs tell each other their looks** | Chosen |
 
 A look holds for 12 epochs. The top 25 and late events are always fetched, so their figures stand. Which event an item shows under is decided as before, and an item that nobody confirms is hidden.
-The first reader of a district's samples waits up to 4 s, since the board does not redraw an event's page for them.
+At first, the first reader of a district's samples waited up to 4 s for them. We had believed that the board does not redraw an event's page, but it does so every 5 s. So the hub now answers at once with what it holds.
 
 **Cost:** A district that goes dark before anyone has looked has no photos or texts at the hubs. Its calls do not depend on this.

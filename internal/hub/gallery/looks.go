@@ -24,8 +24,6 @@ const (
 	mostLooks    = 8192
 	// mostPastLooks wait for the leader, which must read a ranking for each. The oldest is dropped.
 	mostPastLooks = 16
-	// textPatience is how long the first reader of a district's samples waits for them.
-	textPatience = 4 * time.Second
 )
 
 // tellLooks gives a hub another's new looks. Every hub gets them, so that they outlast a failover.
@@ -49,8 +47,6 @@ type looks struct {
 	fresh []int64
 	// untold has the looks to pass on to each other hub.
 	untold map[string]chan look
-	// waitingSince is when readers last began to wait for texts.
-	waitingSince time.Time
 }
 
 func newLooks(epoch time.Duration) *looks {
@@ -98,27 +94,15 @@ func (l *looks) takeFresh() (epochs []int64) {
 	return epochs
 }
 
-// patience returns how long a reader may wait for a new look's texts. Readers share one wait, since a page may look at many districts in turn.
-func (l *looks) patience() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Since(l.waitingSince) > 2*textPatience {
-		l.waitingSince = time.Now()
-	}
-	return textPatience - time.Since(l.waitingSince)
-}
-
-// lookAt notes that someone reads a district's rows in a ranking, and reports whether that is new.
-func (g *Gallery) lookAt(r *ranking.Ranking, district string, texts bool) bool {
+// lookAt notes that someone reads a district's rows in a ranking.
+func (g *Gallery) lookAt(r *ranking.Ranking, district string, texts bool) {
 	k := look{District: district, Texts: texts}
 	if latest := g.ledger.Latest(); latest != nil && r.Epoch < latest.Epoch {
 		k.Epoch = r.Epoch
 	}
-	isNew := district != "" && g.looks.note(k, true)
-	if isNew {
+	if district != "" && g.looks.note(k, true) {
 		nudge(g.wakeLeader)
 	}
-	return isNew
 }
 
 // shareLooks returns once the gallery is closed.

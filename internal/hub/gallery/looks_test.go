@@ -78,7 +78,7 @@ func TestADistrictsRowsAreFetchedOnlyWhileSomeoneLooks(t *testing.T) {
 	})
 }
 
-func TestTheFirstReaderOfADistrictsSamplesGetsThem(t *testing.T) {
+func TestTheFirstReaderOfADistrictsSamplesIsAnsweredAtOnceAndGetsThemLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := follower(t, t.TempDir(), ledgertest.Open(t, t.TempDir()), fakeFleet)
 		defer func() { h.stop() }()
@@ -88,16 +88,16 @@ func TestTheFirstReaderOfADistrictsSamplesGetsThem(t *testing.T) {
 			return withTexts{byTag{h.ledger, r.Epoch}, func() []*ledger.Item { texts := <-arrived; arrived <- texts; return texts }}, nil
 		}
 		publishRegion(t, h, 10)
-		go func() {
-			time.Sleep(textPatience / 2)
-			<-arrived
-			texts := []*ledger.Item{{Cloudlet: "a", Report: fakeReport, CountsAt: 1010}}
-			arrived <- texts
-			_ = h.ledger.AddItems(texts)
-		}()
-		if got := h.Samples(2); len(got) != 1 {
-			t.Errorf("the reader gets %v", got)
+		asked := time.Now()
+		if got := h.Samples(2); len(got) != 0 || time.Since(asked) > 0 || !h.looks.holds(look{District: "d2", Texts: true}) {
+			t.Errorf("the reader gets %v after %v", got, time.Since(asked))
 		}
-		time.Sleep(textPatience)
+		<-arrived
+		texts := []*ledger.Item{{Cloudlet: "a", Report: fakeReport, CountsAt: 1010}}
+		arrived <- texts
+		_ = h.ledger.AddItems(texts)
+		if got := h.Samples(2); len(got) != 1 {
+			t.Errorf("once a text has come, the reader gets %v", got)
+		}
 	})
 }

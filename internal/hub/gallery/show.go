@@ -2,7 +2,6 @@ package gallery
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -142,17 +141,12 @@ func (g *Gallery) Samples(event uint64) []Sample {
 	return g.SamplesIn(last, event)
 }
 
-// SamplesIn gives the newest different texts that a ranking counts for an event. The first reader of a district's waits a moment for them.
+// SamplesIn gives the newest different texts that a ranking counts for an event, as far as this hub holds them. It has those of the event's district fetched.
 func (g *Gallery) SamplesIn(r *ranking.Ranking, event uint64) []Sample {
-	changed, samples := g.ledger.Changed(), g.samplesIn(r, event)
-	_, district := r.Find(catalog.ID(event).String())
-	if isSettled := len(samples) > 0 && r.Epoch < cmp.Or(g.ledger.Latest(), r).Epoch; isSettled || !g.lookAt(r, cmp.Or(r.District, district), true) || len(samples) > 0 {
-		return samples
-	}
-	ctx, cancel := context.WithTimeout(g.ctx, g.looks.patience())
-	defer cancel()
-	for len(samples) == 0 && sleep.TickOr(ctx, 0, changed) {
-		changed, samples = g.ledger.Changed(), g.samplesIn(r, event)
+	samples := g.samplesIn(r, event)
+	if isSettled := len(samples) > 0 && r.Epoch < cmp.Or(g.ledger.Latest(), r).Epoch; !isSettled {
+		_, district := r.Find(catalog.ID(event).String())
+		g.lookAt(r, cmp.Or(r.District, district), true)
 	}
 	return samples
 }
