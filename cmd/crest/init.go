@@ -36,7 +36,7 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
 				return err
 			}
 			if ignored := plan.Sources.Fleet.Ignored; len(ignored) > 0 {
-				cmd.PrintErrf("note: the fields %q of %s are ignored; crest reads id, lat, lon, kbps, budget_bytes, daily_bytes and uplink\n", ignored, fleetFile)
+				cmd.PrintErrf("note: the fields %q of %s are ignored; crest reads id, name, lat, lon, kbps, budget_bytes, daily_bytes and uplink\n", ignored, fleetFile)
 			}
 			for _, id := range plan.Sources.Fleet.TightTerminals() {
 				cmd.PrintErrf("note: the budget of the uplink %s leaves its cloudlets under %d bytes each, so they will often be missing for \"budget\"\n", id, fleet.MinBudgetBytes)
@@ -57,7 +57,7 @@ to run on a machine of its own instead. It starts nothing and overwrites nothing
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&plan.Dir, "dir", "", "the folder to write the cluster to")
-	flags.StringVar(&fleetFile, "fleet", "", "the JSON file that lists the cloudlets")
+	flags.StringVar(&fleetFile, "fleet", "", "the file that lists the cloudlets: JSON, CSV or xlsx")
 	flags.IntVar(&plan.Hubs, "hubs", 1, "the number of hubs: 1, 3 or 5")
 	flags.StringVar(&plan.Sources.PlacesFile, "places", "", "a gazetteer, as CSV with name,aliases,lat,lon")
 	flags.StringVar(&plan.Sources.RulesFile, "rules", "", "a rules.yaml to use in place of the built-in one")

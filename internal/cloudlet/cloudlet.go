@@ -26,6 +26,7 @@ import (
 	"crest/internal/cloudlet/mirror"
 	"crest/internal/cloudlet/newcomer"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/cloudlet/portal"
 	"crest/internal/cloudlet/remote"
 	"crest/internal/cloudlet/sms"
 	"crest/internal/cloudlet/status"
@@ -128,7 +129,7 @@ func run(ctx context.Context, amended *remote.Amended, releases *stage.Stage, hu
 	mux.Handle("POST /v1/position", token.Guard(amended.Position))
 	mux.Handle("/local/", lan.Private(desk))
 	mux.Handle("/v1/local/", lan.Private(desk))
-	mux.Handle("/", health.local.Only(reports, token.Opens))
+	mux.Handle("/", health.local.Only(portal.Lead(reports), token.Opens))
 	group, ctx := errgroup.WithContext(ctx)
 	if cfg.SMS != nil {
 		texts := sms.New(*cfg.SMS, log, health.rules.Load, health.replies.AnswersAfter)

@@ -2,6 +2,7 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"maps"
 	"math"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -26,13 +28,20 @@ type Fleet struct {
 	Ignored []string `json:"-"`
 }
 
-// Read reads and validates a fleet.json.
+// Read reads and validates a fleet.json, or a table of cloudlets if the file has the ending of one.
 func Read(path string) (*Fleet, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read the fleet: %w", err)
 	}
-	return parse(path, data)
+	if !slices.Contains([]string{".csv", ".tsv", ".txt", ".xlsx"}, strings.ToLower(filepath.Ext(path))) || bytes.HasPrefix(bytes.TrimSpace(jsonfile.Trim(data)), []byte("{")) {
+		return parse(path, data)
+	}
+	f, err := parseSheet(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return f, nil
 }
 
 func parse(path string, data []byte) (*Fleet, error) {
