@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -48,12 +47,10 @@ func joinAsAPhone(r *rig) {
 		}
 		return strings.TrimSpace(string(out))
 	}
-	start := func(cmd *exec.Cmd) (stop func() error) {
+	start := func(cmd *exec.Cmd) {
 		cmd.Dir, cmd.Stderr = r.dir, os.Stderr
 		must(0, cmd.Start())
-		stop = sync.OnceValue(func() error { _ = cmd.Process.Signal(syscall.SIGTERM); return cmd.Wait() })
-		r.Cleanup(func() { _ = stop() })
-		return stop
+		r.Cleanup(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
 	}
 	for name, text := range map[string]string{
 		"fleet.json": `{"producers": [{"id": "p1", "kbps": 64}]}`,

@@ -87,8 +87,8 @@ func keep(ctx context.Context, file, settings, program string, args ...string) e
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = os.Stderr, os.Stderr, 5*time.Second
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGTERM) }
 	err := cmd.Run()
-	if ctx.Err() != nil {
-		return nil
+	if ctx.Err() == nil {
+		return errors.Join(fmt.Errorf("%s has ended, and its own lines above say why", program), err)
 	}
-	return errors.Join(fmt.Errorf("%s has ended, and its own lines above say why", program), err)
+	return nil
 }

@@ -69,7 +69,9 @@ func FormPort(c *config.Cloudlet) (int, error) {
 	if err != nil || !slices.Contains([]string{"", "0.0.0.0", "::", portal.Network.Addr().String()}, host) {
 		return 0, fmt.Errorf(`phones cannot reach the form at %q; set the cloudlet's "http" to ":8080"`, c.HTTP)
 	}
-	covers := func(n netip.Prefix) bool { return n.Bits() <= portal.Network.Bits() && n.Contains(portal.Network.Addr()) }
+	covers := func(n netip.Prefix) bool {
+		return n.Bits() <= portal.Network.Bits() && n.Contains(portal.Network.Addr())
+	}
 	if len(c.Local) > 0 && !slices.ContainsFunc(c.Local, covers) {
 		return 0, fmt.Errorf(`the cloudlet would refuse these phones; add "%v" to its "local"`, portal.Network.Masked())
 	}
