@@ -7,3 +7,4 @@
 - **Tests:** `rounds.TestAFailedStepCostsOnlyThatStep`, `TestEveryEpochThatCanBeCountedIsPublishedOnTime`; on real processes with a planted panic, `outage.TestAPanicInLearningStopsNeitherRankingsNorCalls`, `TestAPanicInTheRoundsStopsNoCall` and `TestAReportThatPanicsTheReaderBecomesACall`.
 - **Cost:** While steps fail, no event is founded and new rulings wait. Such an epoch is not revised afterwards. A step has one more field.
 - **Not covered:** a panic in matching a vote at a cloudlet, or after the ledger has accepted a command, still ends that process. A panic while the ledger judges a command only turns that command down (`ledger.TestACommandThatPanicsIsTurnedDown`).
+- **Later: matching.** A panic in matching one report still stopped the rankings and `/v1/calls`, since every node matches the same report under the same catalog. That sameness is also the cure: the matcher now catches the panic, and the report belongs to no event at every node, so the sums still add up. It counts under the guards, and a heavy group shows as `unresolved`. The price: a panic that only one node meets, as by a data race, now costs that report its event and is only logged, where the cloudlet used to be named as missing. `outage.TestAPanicInMatchingThatEveryNodeMeetsCostsOnlyThoseReportsTheirEvent` plants it at every node.

@@ -15,6 +15,11 @@ import (
 // plant starts the cluster again, with a node that has a statement at the start of one function.
 func (r *rig) plant(node cluster.Node, file, function, statement string) {
 	r.Helper()
+	r.plantAt([]cluster.Node{node}, file, function, statement)
+}
+
+func (r *rig) plantAt(nodes []cluster.Node, file, function, statement string) {
+	r.Helper()
 	path, err := filepath.Abs(filepath.Join("../../internal", file))
 	r.must(err)
 	source, err := os.ReadFile(path)
@@ -33,7 +38,9 @@ func (r *rig) plant(node cluster.Node, file, function, statement string) {
 		r.Fatalf("build: %v\n%s", err, out)
 	}
 	r.nodes.Stop()
-	node.Command[slices.Index(node.Command, "--config")-2] = planted
+	for _, node := range nodes {
+		node.Command[slices.Index(node.Command, "--config")-2] = planted
+	}
 	r.nodes, err = cluster.Start(r.layout, cluster.Supervision{OnCrash: func(err error) { r.Error(err) }})
 	r.must(err)
 	for _, node := range slices.Concat(r.layout.Cloudlets, r.layout.Hubs) {

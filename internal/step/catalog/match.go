@@ -193,8 +193,10 @@ func (m *Matcher) Match(f *feature.Features, site *geo.Point) int { return m.ind
 
 // entry is Match, but tells the parts of a merged event apart.
 func (m *Matcher) entry(f *feature.Features, site *geo.Point) int {
-	var room [16]hit
-	return m.choose(f, site, m.nameHits(room[:0], f, f.SentFrom(site)))
+	return orElse(-1, func() int {
+		var room [16]hit
+		return m.choose(f, site, m.nameHits(room[:0], f, f.SentFrom(site)))
+	})
 }
 
 func (m *Matcher) index(event int) int {

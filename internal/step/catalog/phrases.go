@@ -82,7 +82,9 @@ func (m *Matcher) Unexplained(f *feature.Features, site *geo.Point) bool {
 	borne := func(n borneName) bool {
 		return slices.ContainsFunc(n.exact, func(b bearer) bool { return m.shown[b.event] == index })
 	}
-	return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.lookUp(p, known).names, borne) })
+	return orElse(false, func() bool {
+		return slices.ContainsFunc(f.Phrases, func(p *feature.Phrase) bool { return !slices.ContainsFunc(m.lookUp(p, known).names, borne) })
+	})
 }
 
 // nameHits appends the events of a compatible kind that f names.
