@@ -17,7 +17,6 @@ import (
 
 	"crest/internal/hub/ledger"
 	"crest/internal/model/ranking"
-	"crest/internal/model/rules"
 	"crest/internal/ops/central"
 	"crest/internal/ops/cluster"
 	"crest/internal/step"
@@ -100,9 +99,9 @@ type audit struct {
 
 	// earlier counts the rankings that another version made, that of the step which took over its state, and those whose moves rest on it.
 	checked, partial, earlier int
-	// earlierSteps is the last step of another version, and earlierEpoch the highest epoch that it ranked.
+	// earlierSteps is the last step of another version, and earlierCuts are the highest cuts of its steps, by cloudlet.
 	earlierSteps uint64
-	earlierEpoch int64
+	earlierCuts  map[string]uint64
 }
 
 func (a *audit) run(ctx context.Context, check func(*ranking.Step) error) error {
@@ -169,8 +168,11 @@ func (a *audit) skipOtherVersions() (done int, err error) {
 	if others <= 0 {
 		return 0, nil
 	}
+	a.earlierSteps, a.earlierCuts = a.steps.Steps[others-1].Index, map[string]uint64{}
 	for _, s := range a.steps.Steps[:others] {
-		a.earlierSteps, a.earlierEpoch = s.Index, max(a.earlierEpoch, s.Epoch)
+		for _, p := range s.Producers {
+			a.earlierCuts[p.ID] = max(a.earlierCuts[p.ID], p.Cut)
+		}
 	}
 	a.earlier = countRankings(a.steps.Steps[:min(others+1, len(a.steps.Steps))])
 	if done, err = a.skip(0, others); err == nil {
@@ -190,10 +192,14 @@ func (a *audit) check(record *ranking.Step) error {
 		check := func(got, want *ranking.Ranking) error {
 			return compare(got, want, a.fleetIn(record.Epoch), a.returnedAfter(record.Epoch))
 		}
-		if err = check(got, &outcome.Ranking); err != nil && a.mayMoveFromEarlierVersion(record) && check(withoutMoves(*got), withoutMoves(outcome.Ranking)) == nil {
-			a.earlier++
-			fmt.Fprintf(a.out, "skipped the moves of step %d: they are from where another version of crest counted the reports. The rest of its ranking is equal\n", record.Index)
-			return nil
+		if err = check(got, &outcome.Ranking); err != nil {
+			// Another version may have read its reports otherwise, so this one cannot tell where it counted them.
+			unsure := a.fold.NotCountedSince(a.earlierSteps, a.earlierCuts)
+			if len(unsure) > 0 && check(withoutMovesTo(unsure, *got), withoutMovesTo(unsure, outcome.Ranking)) == nil {
+				a.earlier++
+				fmt.Fprintf(a.out, "skipped the moves of step %d: they are from where another version of crest counted the reports. The rest of its ranking is equal\n", record.Index)
+				return nil
+			}
 		}
 	}
 	if err != nil {
@@ -205,16 +211,13 @@ func (a *audit) check(record *ranking.Step) error {
 	return nil
 }
 
-// mayMoveFromEarlierVersion reports whether a step's window may hold reports that another version counted last. This one may read those otherwise.
-func (a *audit) mayMoveFromEarlierVersion(record *ranking.Step) bool {
-	window := int64(a.book.FirstRules().Settings.Window)
-	return a.earlierSteps > 0 && (window == rules.WindowAll || record.Epoch < a.earlierEpoch+window)
-}
-
-func withoutMoves(r ranking.Ranking) *ranking.Ranking {
-	r.Moved, r.Districts = nil, slices.Clone(r.Districts)
+func withoutMovesTo(events map[string]bool, r ranking.Ranking) *ranking.Ranking {
+	without := func(moves []ranking.Move) []ranking.Move {
+		return slices.DeleteFunc(slices.Clone(moves), func(m ranking.Move) bool { return events[m.To] })
+	}
+	r.Moved, r.Districts = without(r.Moved), slices.Clone(r.Districts)
 	for i := range r.Districts {
-		r.Districts[i].Moved = nil
+		r.Districts[i].Moved = without(r.Districts[i].Moved)
 	}
 	return &r
 }

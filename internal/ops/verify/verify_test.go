@@ -110,26 +110,3 @@ func TestALossExcusesNothingOnceTheFoldAgreesWithACheckpoint(t *testing.T) {
 		}
 	}
 }
-
-func TestMovesAreExcusedOnlyWhileTheWindowReachesBeforeAnUpgrade(t *testing.T) {
-	for _, upgraded := range []bool{true, false} {
-		book := ledgertest.Open(t, t.TempDir())
-		for i := range int64(2) {
-			e := ledgertest.Next(book, ledgertest.Epoch+i)
-			if !upgraded {
-				e.State.Version = step.Version
-			}
-			ledgertest.Commit(t, book, e)
-		}
-		steps, err := book.Steps()
-		a := &audit{book: book, steps: steps, fold: central.NewFold(nil, nil), out: new(strings.Builder)}
-		if _, failure := a.skipOtherVersions(); err != nil || failure != nil {
-			t.Fatal(err, failure)
-		}
-		for epoch := range int64(9) {
-			if got := a.mayMoveFromEarlierVersion(&ranking.Step{Epoch: ledgertest.Epoch + epoch}); got != (upgraded && epoch <= 6) {
-				t.Errorf("upgraded %t: the moves of epoch %d are excused: %t", upgraded, epoch, got)
-			}
-		}
-	}
-}
