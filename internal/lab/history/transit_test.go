@@ -1,6 +1,7 @@
 package history
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -50,6 +51,31 @@ func TestOnlyAnOldCopyThatHasCountedMayCountNowhere(t *testing.T) {
 		r.Lines = []Line{line}
 		r.Steps[len(r.Steps)-1].Value.Carried = []Carried{{First: c.origin, Count: 1}}
 		if found := Judge(r).Violations; slices.ContainsFunc(found, func(v Violation) bool { return strings.Contains(v.Detail, "nobody count") }) != c.wrong {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
+
+func TestAReportThatHasCountedMayComeBackAged(t *testing.T) {
+	// The last epoch's second report at a is its sender's only one, and is of the first event.
+	const seq = (epochs-1)*perEpoch + 2
+	for name, c := range map[string]struct {
+		aged, less uint64
+		saved      float64
+		wrong      bool
+	}{
+		"aged":             {1, 1, 10*epochs - 15, false},
+		"down to 1":        {2, 1, 10*epochs - 15, false},
+		"at its old value": {1, 0, 10*epochs - 15, true},
+		"for no reason":    {0, 1, 10*epochs - 15, true},
+		"beyond its age":   {2, 1, 10*epochs - 5, true},
+	} {
+		r, line := sound(), Line{Cloudlet: "a", Seq: seq, ID: fmt.Sprint("a", seq)}
+		line.Origin.ID, line.Origin.Latest = "a:7:1", at(c.saved)
+		r.Lines = []Line{line}
+		r.Steps[epochs-1].Value.Carried = []Carried{{First: line.Origin.ID, Count: 1, CountedBy: "a", Aged: c.aged}}
+		r.Rankings[epochs-1].Value.Events[0].Score -= c.less
+		if found := Judge(r).Violations; len(found) > 0 != c.wrong {
 			t.Errorf("%s: %v", name, found)
 		}
 	}

@@ -31,6 +31,8 @@ type Carried struct {
 	First     string `json:"first"`
 	Count     uint64 `json:"count"`
 	CountedBy string `json:"counted_by"`
+	// Aged is how many epochs are taken off the reports' value, since they had counted before they came back to a new disk.
+	Aged uint64 `json:"aged,omitempty"`
 }
 
 func (c Carried) has(origin string) bool {
@@ -113,6 +115,16 @@ func (s saved) standsAt(p Producer, carried []Carried) bool {
 	return counter == p.ID && !s.Withdraws && s.Aside == "" && (s.endedBy == 0 || s.endedBy > p.Cut)
 }
 
+// aged returns a report's value, given the one that its place in the log has. It is at least 1.
+func (s saved) aged(value uint64, carried []Carried) uint64 {
+	for _, c := range carried {
+		if c.has(s.origin) {
+			return value - min(c.Aged, value-1)
+		}
+	}
+	return value
+}
+
 func (j *judge) checkTravels() {
 	for _, c := range j.Unreplaced() {
 		j.fail(Replaced, "%s acknowledged %s, and the cloudlet that has %s never withdrew that", c.Cloudlet, c.ID, c.Corrects)
@@ -130,6 +142,9 @@ func (j *judge) checkTravels() {
 			if c.CountedBy == "" {
 				j.checkFaded(e, c)
 				continue
+			}
+			if c.Aged > 0 {
+				j.checkAged(e, c)
 			}
 			holds := func(l Line) bool { return l.Cloudlet == c.CountedBy && c.has(l.Origin.ID) }
 			if !j.Attached && !slices.ContainsFunc(j.Lines, holds) {
@@ -150,6 +165,22 @@ func (j *judge) checkFaded(e entry, c Carried) {
 	}
 	if !j.Attached && uint64(len(faded)) != c.Count {
 		j.fail(Saved, "%v has nobody count the reports from %s, which are not all faded copies", e.Edition, c.First)
+	}
+}
+
+// checkAged lets a run lose value only at its first cloudlet, if each of its reports may have counted, and is at least so many epochs old.
+func (j *judge) checkAged(e entry, c Carried) {
+	aged := map[string]bool{}
+	for _, l := range j.Lines {
+		// Latest may lie just past the report's cut.
+		age := e.Epoch - l.Origin.Latest.UnixMilli()/j.Settings.EpochMs + 1
+		isHome := l.Cloudlet == c.CountedBy && strings.HasPrefix(l.Origin.ID, l.Cloudlet+":")
+		if isHome && c.has(l.Origin.ID) && !l.Origin.Latest.IsZero() && age >= int64(c.Aged) && j.mayHaveCounted(l) {
+			aged[l.Origin.ID] = true
+		}
+	}
+	if !j.Attached && uint64(len(aged)) != c.Count {
+		j.fail(Exact, "%v takes %d epochs off the reports from %s, which have not all counted for so long", e.Edition, c.Aged, c.First)
 	}
 }
 

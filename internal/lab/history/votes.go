@@ -31,7 +31,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		voter
 		named int
 	}
-	// newest is each voter's newest report of trouble that stands, or zero if they have none.
+	// newest is the value of each voter's newest report of trouble that stands, or zero if they have none.
 	newest, closed, denied := map[voter]uint64{}, map[voter]bool{}, map[denial]bool{}
 	// told holds each voter's reports of trouble, and members those that they have not denied.
 	told, members := map[voter][]member{}, map[voter][]member{}
@@ -47,7 +47,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 		if f.muted[s.Reporter] || !s.standsAt(p, f.carried) {
 			continue
 		}
-		stands, own := seq, denial{v, s.Scene}
+		stands, own := s.aged(p.value(seq), f.carried), denial{v, s.Scene}
 		denied[own] = denied[own] || s.Denies
 		if denied[own] {
 			stands = 0
@@ -69,7 +69,7 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 			}
 		}
 	}
-	for v, seq := range newest {
+	for v, value := range newest {
 		if totals[v.scene] == nil {
 			totals[v.scene] = &total{}
 		}
@@ -77,16 +77,16 @@ func (j *judge) count(f effects, totals map[int]*total, p Producer, l *log, clos
 			totals[v.scene].closed = append(totals[v.scene].closed, told[v]...)
 		}
 		switch t := totals[v.scene]; {
-		case seq == 0:
+		case value == 0:
 			t.disputed++
 		case closed[v]:
 			t.earlier++
 		default:
-			t.open.score += p.value(seq)
+			t.open.score += value
 			t.open.reporters++
 			t.members = append(t.members, members[v]...)
 			if present[v.scene] = true; !earlier[v] {
-				t.fresh.score += p.value(seq)
+				t.fresh.score += value
 				t.fresh.reporters++
 			}
 		}
