@@ -82,7 +82,7 @@ func (e *hubEnd) welcomeAgain(c *Conn, from route) {
 		if !from.overTCP() {
 			c.route = from
 		}
-		_ = c.send(budget.Control, datagram{kindWelcome, c.id, e.welcome}, from) // the cloudlet asks again
+		e.member.replyInTurn(datagram{kindWelcome, c.id, e.welcome}, from)
 	}
 }
 

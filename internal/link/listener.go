@@ -99,6 +99,9 @@ func Listen(o HubOptions) (*Listener, error) {
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
 		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), clones: make(chan string), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
 	}
+	if o.Leadership != nil {
+		l.exit.IsMuted = func() bool { return !o.Leadership.Leads() }
+	}
 	for _, e := range o.Cloudlets {
 		if l.fleet.byID[e.ID] != nil {
 			return nil, fmt.Errorf("cloudlet %s is enrolled twice; remove one entry", e.ID)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"crest/internal/link/budget"
+	"crest/internal/link/share"
 	"crest/internal/model/config"
 )
 
@@ -31,6 +32,8 @@ type member struct {
 	current    atomic.Pointer[Conn]
 	lastRoute  atomic.Pointer[route]
 	complaints rate.Sometimes
+	// unsent is nil unless a reply waits for its turn.
+	unsent atomic.Pointer[reply]
 
 	mu         sync.Mutex
 	handshakes handshakes
@@ -43,8 +46,31 @@ func (m *member) conn() *Conn { return m.current.Load().ifOpen() }
 
 // takeTurn is called when the lines that the link shares have room for it.
 func (m *member) takeTurn() {
+	m.sendReply()
 	if conn := m.conn(); conn != nil {
 		conn.locked(conn.pump)
+	}
+}
+
+// reply is a datagram outside any lane, which the cloudlet asks for again if it is lost.
+type reply struct {
+	datagram
+	to route
+}
+
+// replyInTurn sends one when the lines have room, since a fleet's hellos come together. Only the newest waits, and a welcome before any other.
+func (m *member) replyInTurn(d datagram, to route) {
+	if old := m.unsent.Load(); old == nil || old.kind != kindWelcome || d.kind == kindWelcome {
+		m.unsent.Store(&reply{d, to})
+	}
+	m.sendReply()
+}
+
+func (m *member) sendReply() {
+	if m.unsent.Load() != nil && m.flow.MaySend(time.Now(), share.Ranking) {
+		if r := m.unsent.Swap(nil); r != nil && !m.revoked.Load() {
+			_ = m.send(budget.Control, r.datagram, r.to) // a lost packet like any other
+		}
 	}
 }
 
@@ -125,17 +151,17 @@ func (m *member) greet(d datagram, from route) {
 		m.account.Vouch()
 	}
 	// With the day spent, a link would only waste the cloudlet's bytes as well.
-	if m.account.DaySpent() || m.flow.Jammed(time.Now()) || !m.mayReply(from, m.copyOf(d.session)) {
+	if m.account.DaySpent() || !m.mayReply(from, m.copyOf(d.session)) {
 		return
 	}
 	if h := m.handshakes.answer(m.hub.port.self, m.key, d, from); h != nil {
-		_ = m.send(budget.Control, datagram{kindWelcome, h.id, h.welcome}, from) // the cloudlet asks again
+		m.replyInTurn(datagram{kindWelcome, h.id, h.welcome}, from)
 	}
 }
 
 func (m *member) sayUnknown(id sessionID, to route) {
 	if m.mayReply(to, unproven) {
-		_ = m.send(budget.Control, datagram{kindUnknown, id, []byte{version}}, to) // the cloudlet asks again
+		m.replyInTurn(datagram{kindUnknown, id, []byte{version}}, to)
 	}
 }
 

@@ -22,7 +22,7 @@ type termStart struct {
 }
 
 // beat sends one heartbeat. Raft has one under way at a time, and stands down after leaderTimeout without an answer, which cannot be
-// changed while it runs. So it is soon told of success, if the hub has answered within the true timeout. Leads goes by true answers alone.
+// changed while it runs. So it is soon told of success, if an answer has come within the true timeout, however long it took. Leads goes by true answers alone.
 func (g *gate) beat(id raft.ServerID, to raft.ServerAddress, request raft.AppendEntriesRequest, reply *raft.AppendEntriesResponse) error {
 	began := g.beating.Load()
 	if began == nil || began.term < request.Term {
@@ -39,7 +39,7 @@ func (g *gate) beat(id raft.ServerID, to raft.ServerAddress, request raft.Append
 		return err
 	case <-time.After(beatGap / 8): // Raft rests for up to four fifths of beatGap, and must not miss the next.
 	}
-	if min(time.Since(began.at), time.Since(g.lease.of(id, request.Term))) >= g.node.distance.timeout() {
+	if min(time.Since(began.at), time.Since(g.answered.of(id, request.Term))) >= g.node.distance.timeout() {
 		return errUnanswered
 	}
 	*reply = raft.AppendEntriesResponse{Term: request.Term, Success: true}

@@ -36,6 +36,8 @@ type gate struct {
 	done     <-chan struct{}
 	// lease has when each follower last followed, and leaseEnds until when it supports no other leader.
 	lease, leaseEnds lease
+	// answered has when each follower's last acceptance came back.
+	answered lease
 	// beating has when the heartbeats of a term began.
 	beating atomic.Pointer[termStart]
 	// begun holds, by hub, the last term in which it was offered entries.
@@ -270,6 +272,7 @@ func (g *gate) whyMute(term uint64) error {
 func (g *gate) noteFollowed(id raft.ServerID, term uint64, sent time.Time) {
 	if g.node.votes(string(id)) {
 		g.lease.followed(id, term, sent)
+		g.answered.followed(id, term, time.Now())
 		g.leaseEnds.followed(id, term, sent.Add(g.node.distance.promisedBy(string(id))))
 	}
 }

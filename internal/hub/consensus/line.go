@@ -28,7 +28,7 @@ func (n *Node) isNeeded(id raft.ServerID) (_ bool, needed int) {
 	return slices.Index(n.levelFollowers(), string(id)) < needed, needed
 }
 
-// awaitLine returns when a request may go, and counts it against the hub's line. A hub that is not needed lets the copies for those that are
+// awaitLine returns when a request may go. A hub that is not needed lets the copies for those that are
 // go ahead. Committed entries for one that can wait are cut down to one turn's worth.
 func (g *gate) awaitLine(id raft.ServerID, request *raft.AppendEntriesRequest) {
 	spare := &g.node.Network.Spare
@@ -50,5 +50,4 @@ func (g *gate) awaitLine(id raft.ServerID, request *raft.AppendEntriesRequest) {
 	if isNeeded, ahead := g.node.isNeeded(id); !isNeeded {
 		time.Sleep(spare.Airtime(ahead * bytes))
 	}
-	spare.Count(bytes)
 }

@@ -101,8 +101,6 @@ func (s *sending) Read(p []byte) (int, error) {
 	n, err := s.Reader.Read(p)
 	if spare := &s.node.Network.Spare; spare.IsScarce() && s.node.canWait(s.to) {
 		spare.Wait(context.Background(), n)
-	} else {
-		spare.Count(n)
 	}
 	return n, err
 }

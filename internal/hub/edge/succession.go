@@ -23,8 +23,9 @@ import (
 const briefingPipe peers.Pipe = "/briefings"
 
 const (
-	// A hub is named once it has been the likeliest at two looks in a row, successorCheck apart.
-	successorCheck = time.Second
+	// A hub is named once it has been the likeliest at two looks in a row, successorCheck apart. It takes
+	// another's place only after up to replaceAfter, since the whole fleet must be told, and all briefings sent again.
+	successorCheck, replaceAfter = time.Second, 10 * time.Second
 	// A stream ends if a write takes briefPatience.
 	briefPatience = 10 * time.Second
 )
@@ -115,9 +116,13 @@ func (s *Succession) Run(ctx context.Context, l *Links, rankingDue func() bool) 
 	var briefing sync.WaitGroup
 	defer briefing.Wait()
 	stop := func() {}
-	for named, likeliest := "", ""; sleep.Tick(ctx, successorCheck); {
+	for named, likeliest, since := "", "", time.Now(); sleep.Tick(ctx, successorCheck); {
 		was := likeliest
-		if likeliest = s.likeliest(); likeliest == "" || likeliest == named || likeliest != was || rankingDue() {
+		if likeliest = s.likeliest(); likeliest != was {
+			since = time.Now()
+			continue
+		}
+		if likeliest == "" || likeliest == named || rankingDue() || named != "" && time.Since(since) < min(replaceAfter, s.epoch/10) {
 			continue
 		}
 		stop()

@@ -103,7 +103,7 @@ func (n *Network) serve() {
 		case err != nil:
 			time.Sleep(100 * time.Millisecond) // out of file descriptors, most likely
 		default:
-			go n.admit(tls.Server(conn, n.members.Load().accept))
+			go n.admit(tls.Server(n.Spare.pace(conn), n.members.Load().accept))
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (n *Network) dial(ctx context.Context, id, protocol string) (net.Conn, erro
 	}
 	speaking := to.tls.Clone()
 	speaking.NextProtos = []string{protocol}
-	return dial.TLS(ctx, to.address, speaking, Timeout)
+	return dial.Through(ctx, to.address, speaking, Timeout, n.Spare.pace)
 }
 
 func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byte, error) {

@@ -43,7 +43,8 @@ type Line struct {
 
 type sharedLine struct {
 	Line
-	half *rate.Limiter
+	// paced is for all bytes to other hubs, and half for those that can wait.
+	paced, half *rate.Limiter
 }
 
 const (
@@ -52,13 +53,14 @@ const (
 	dueCheck  = 100 * time.Millisecond
 )
 
-// Share has Wait and Count go by a line.
+// Share has Wait, and all connections to other hubs, go by a line.
 func (s *Spare) Share(l Line) {
-	half := rate.Inf
+	paced, half := rate.Inf, rate.Inf
 	if l.Kbps > 0 {
+		paced = rate.Limit(l.Kbps * 1000 / 8 * pacedShare)
 		half = rate.Limit(max(l.Kbps*1000/8/2, slowestRate*4/5)) // Below that, Raft would give up on a snapshot.
 	}
-	s.line.Store(&sharedLine{l, rate.NewLimiter(half, TurnBytes)})
+	s.line.Store(&sharedLine{l, rate.NewLimiter(paced, 2*pieceBytes), rate.NewLimiter(half, TurnBytes)})
 }
 
 // IsScarce reports whether the traffic to other hubs crosses that line.
@@ -75,14 +77,7 @@ func (s *Spare) Airtime(bytes int) time.Duration {
 	return 0
 }
 
-// Count notes bytes that go to another hub at once.
-func (s *Spare) Count(bytes int) {
-	if s.IsScarce() {
-		s.line.Load().Sent(bytes)
-	}
-}
-
-// Wait is Count for bytes that no ranking needs. They take half of a scarce line at most, and none while a ranking is due. It returns early if ctx ends.
+// Wait comes before sending bytes that no ranking needs. They take half of a scarce line at most, and none while a ranking is due. It returns early if ctx ends.
 func (s *Spare) Wait(ctx context.Context, bytes int) {
 	if !s.IsScarce() {
 		return
@@ -93,5 +88,4 @@ func (s *Spare) Wait(ctx context.Context, bytes int) {
 	}
 	for l.RankingDue() && sleep.For(ctx, dueCheck) {
 	}
-	l.Sent(bytes)
 }

@@ -10,14 +10,14 @@ package share
 import (
 	"cmp"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
 	"crest/internal/link/lane"
 )
 
-// Rank is how long a packet lets later ones of the ranking go ahead. Since that is bounded, nothing starves.
+// Rank is how long a packet lets later ones of the ranking go ahead. After that, such packets
+// get one part in lateShare of a line for which the ranking waits. So nothing starves, and no backlog holds up a ranking.
 type Rank time.Duration
 
 // The ranks. Acknowledgements go before all else, since their absence draws probes,
@@ -30,12 +30,19 @@ const (
 	Photo         = Rank(10 * time.Second)
 )
 
+const lateShare = 8
+
+// muteCheck is how often a muted Exit looks whether it may send again.
+const muteCheck = 10 * time.Millisecond
+
 // turnBytes ends a turn. Most messages leave whole within one, so their answers need not wait for the whole fleet's first packets.
 const turnBytes = 1500
 
 // Exit is all that one node sends.
 type Exit struct {
 	wake func(at time.Time)
+	// IsMuted, if set, has all flows wait while it is true. Set it before the first Join.
+	IsMuted func() bool
 
 	mu  sync.Mutex
 	own *line
@@ -59,12 +66,25 @@ type ticket struct {
 	rank Rank
 }
 
-// queue holds the flows that wait behind one terminal, by rising ticket.
+// queue holds the flows that wait behind one terminal.
 type queue struct {
 	terminal string
 	line     *line
-	waiting  []*Flow
+	// acks, ranking and others are each by rising ticket.
+	acks, ranking, others []*Flow
 }
+
+func (q *queue) listFor(r Rank) *[]*Flow {
+	switch r {
+	case reply:
+		return &q.acks
+	case Ranking:
+		return &q.ranking
+	}
+	return &q.others
+}
+
+func (q *queue) isEmpty() bool { return len(q.acks)+len(q.ranking)+len(q.others) == 0 }
 
 // NewExit takes the declared rate of the node's own line, or zero. wake must have Serve
 // called at the given time, in place of any that it was given before, and must not block.
@@ -103,23 +123,27 @@ func (x *Exit) Serve(now func() time.Time) {
 func (x *Exit) next(now time.Time) *Flow {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	var first, soonest *Flow
+	var first *Flow
+	var soonest time.Time
+	isMuted := x.isMuted()
 	for _, q := range x.queues {
-		if len(q.waiting) == 0 {
-			continue
-		}
-		switch f := q.head(); {
-		case !f.freeAt().After(now):
-			if first == nil || f.goesBefore(first) {
+		for _, list := range [...][]*Flow{q.others, q.ranking, q.acks} {
+			if len(list) == 0 {
+				continue
+			}
+			switch f, at := list[0], list[0].freeAt(); {
+			case isMuted:
+				soonest = now.Add(muteCheck)
+			case at.After(now):
+				soonest = lane.Earlier(soonest, at)
+			case first == nil || f.goesBefore(first):
 				first = f
 			}
-		case soonest == nil || f.freeAt().Before(soonest.freeAt()):
-			soonest = f
 		}
 	}
 	if first == nil {
-		if x.turn, x.wakeAt = (turn{}), (time.Time{}); soonest != nil {
-			x.wakeBy(soonest.freeAt())
+		if x.turn, x.wakeAt = (turn{}), (time.Time{}); !soonest.IsZero() {
+			x.wakeBy(soonest)
 		}
 		return nil
 	}
@@ -128,26 +152,26 @@ func (x *Exit) next(now time.Time) *Flow {
 	return first
 }
 
-// yields reports whether the flow waits to acknowledge, on a line of which acknowledgements have had their half.
-func (f *Flow) yields() bool {
-	return f.ticket.rank == reply && slices.ContainsFunc(f.lines, func(l *line) bool { return l.replied >= turnBytes })
-}
+func (x *Exit) isMuted() bool { return x.IsMuted != nil && x.IsMuted() }
 
 func (f *Flow) goesBefore(other *Flow) bool {
-	if f.yields() != other.yields() && f.exit.own.replied >= turnBytes {
-		return other.yields()
+	if f.yieldsTo(other) || other.yieldsTo(f) {
+		return !f.yieldsTo(other)
 	}
 	return f.ticket.at.Before(other.ticket.at)
 }
 
-// head returns the flow that is next. Those with acknowledgements stand before all others.
-func (q *queue) head() *Flow {
-	if q.waiting[0].yields() {
-		if i := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].ticket.rank != reply }); i < len(q.waiting) {
-			return q.waiting[i]
+// yieldsTo reports whether packets of the flow's rank have had their share of a line for which the other flow waits too.
+func (f *Flow) yieldsTo(other *Flow) bool {
+	return slices.ContainsFunc(f.lines, func(l *line) bool {
+		if !slices.Contains(other.lines, l) {
+			return false
 		}
-	}
-	return q.waiting[0]
+		if f.ticket.rank == reply {
+			return other.ticket.rank != reply && l.replied >= turnBytes
+		}
+		return f.ticket.rank > Ranking && other.ticket.rank == Ranking && l.owedToRanking > 0
+	})
 }
 
 func (x *Exit) wakeBy(at time.Time) {
@@ -182,8 +206,8 @@ func (f *Flow) MaySend(now time.Time, r Rank) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	hasTurn := x.turn.flow == f && r <= x.turn.rank && x.turn.bytes > 0
-	othersFirst := len(f.queue.waiting) > 0 || !x.wakeAt.IsZero() && !x.wakeAt.After(now)
-	if hasTurn || !othersFirst && !f.freeAt().After(now) {
+	othersFirst := !f.queue.isEmpty() || !x.wakeAt.IsZero() && !x.wakeAt.After(now)
+	if (hasTurn || !othersFirst && !f.freeAt().After(now)) && !x.isMuted() {
 		if f.setAside.rank == r {
 			f.setAside = ticket{}
 		}
@@ -207,24 +231,19 @@ func (f *Flow) wait(now time.Time, r Rank) {
 		t, f.setAside = f.setAside, ticket{}
 	}
 	f.ticket = t
-	at, _ := slices.BinarySearchFunc(f.queue.waiting, t.at, func(other *Flow, t time.Time) int { return cmp.Or(other.ticket.at.Compare(t), -1) })
-	f.queue.waiting = slices.Insert(f.queue.waiting, at, f)
+	list := f.queue.listFor(r)
+	at, _ := slices.BinarySearchFunc(*list, t.at, func(other *Flow, t time.Time) int { return cmp.Or(other.ticket.at.Compare(t), -1) })
+	*list = slices.Insert(*list, at, f)
 }
 
 func (f *Flow) waits() bool { return !f.ticket.at.IsZero() }
 
 func (f *Flow) stopWaiting() {
 	if f.waits() {
-		at := slices.Index(f.queue.waiting, f)
-		f.queue.waiting, f.ticket = slices.Delete(f.queue.waiting, at, at+1), ticket{}
+		list := f.queue.listFor(f.ticket.rank)
+		at := slices.Index(*list, f)
+		*list, f.ticket = slices.Delete(*list, at, at+1), ticket{}
 	}
-}
-
-// Jammed reports whether packets that did not wait for MaySend have filled a line for some time to come.
-func (f *Flow) Jammed(now time.Time) bool {
-	f.exit.mu.Lock()
-	defer f.exit.mu.Unlock()
-	return f.freeAt().After(now.Add(time.Second))
 }
 
 // freeAt returns when all the flow's lines have room.

@@ -123,6 +123,11 @@ func (f *Flow) Sent(now time.Time, ipBytes int) {
 			} else {
 				l.replied = max(l.replied-ipBytes, 0)
 			}
+			if t.rank > Ranking {
+				l.owedToRanking = min(l.owedToRanking+(lateShare-1)*ipBytes, (lateShare-1)*turnBytes)
+			} else if t.rank == Ranking {
+				l.owedToRanking = max(l.owedToRanking-ipBytes, 0)
+			}
 		}
 	}
 	for _, l := range f.lines {

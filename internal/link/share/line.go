@@ -57,6 +57,8 @@ type line struct {
 	recovery
 	// replied is by how many bytes acknowledgements have lately outweighed all else, up to turnBytes.
 	replied int
+	// owedToRanking is how many bytes the ranking may send before packets of a later rank have another turn.
+	owedToRanking int
 
 	// offered is the most that was sent in a second, of which the latest began with second.
 	offered peak[int64]
