@@ -62,6 +62,16 @@ func (d *distance) hear(hub string, asked time.Time, timeout time.Duration) {
 	d.theirs[hub] = promise{min(timeout, longestTimeout), asked.Add(promisedFor)}
 }
 
+// to returns the shortest recent round trip to a hub, or zero.
+func (d *distance) to(hub string) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.trips[hub]) == 0 {
+		return 0
+	}
+	return slices.Min(d.trips[hub])
+}
+
 func (d *distance) forget(hub string) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

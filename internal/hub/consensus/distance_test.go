@@ -110,3 +110,15 @@ func TestATimeoutOutlastsEachPromise(t *testing.T) {
 		})
 	})
 }
+
+func TestAFarHubsWallClockIsNotTakenToBeBehind(t *testing.T) {
+	const trip = 600 * time.Millisecond
+	rapid.Check(t, func(t *rapid.T) {
+		now, way := time.Unix(1e9, 0), time.Duration(rapid.Int64Range(0, int64(trip)).Draw(t, "way"))
+		ahead := rapid.SampledFrom([]time.Duration{0, -time.Second, time.Second, -time.Hour, time.Hour}).Draw(t, "ahead")
+		got := Clocks{Wall: now.Add(ahead - way), Fleet: now.Add(-way)}.arrived(now, trip)
+		if wrong := got.Wall.Sub(now.Add(ahead)).Abs(); wrong > min(trip, ahead.Abs()) || got.Fleet.After(now) {
+			t.Fatalf("its wall clock is taken %v wrong, and the fleet's to be %v ahead", wrong, got.Fleet.Sub(now))
+		}
+	})
+}

@@ -34,6 +34,13 @@ func (c Clocks) Now() time.Time {
 	return c.Fleet
 }
 
+// arrived allows for the way that the clocks have come, which took some part of a round trip. This hub's
+// wall clock decides which part. Hubs that agree would else each take the others to be one way behind, and cut that late.
+func (c Clocks) arrived(ownWall time.Time, roundTrip time.Duration) Clocks {
+	c.Wall = c.Wall.Add(min(max(ownWall.Sub(c.Wall), 0), roundTrip))
+	return c
+}
+
 // peerState is what hubs tell each other outside Raft.
 type peerState struct {
 	Clocks  Clocks         `json:"clocks"`
@@ -152,7 +159,7 @@ func (n *Node) poll(ctx context.Context, id string) error {
 		}
 	}
 	if n.votes(id) {
-		n.OnClocks(id, s.Clocks)
+		n.OnClocks(id, s.Clocks.arrived(n.Clocks().Wall, n.distance.to(id)))
 	}
 	n.mu.Lock()
 	n.heard[id] = s
