@@ -160,6 +160,10 @@ func (e *cloudletEnd) control(c *Conn, msg []byte) error {
 	case msg[0] == controlSuccessor && len(msg) == 1+len(keyHint{}):
 		go e.dialer.takeSuccessor(keyHint(msg[1:]))
 		return nil
+	case msg[0] == controlFleet:
+		milliseconds, _ := binary.Uvarint(msg[1:]) // A broken one is zero.
+		c.flow.SetFleet(time.Duration(min(milliseconds, longestFleetMs)) * time.Millisecond)
+		return nil
 	case msg[0] == controlVisit:
 		go e.dialer.visitByTCP(c.peer)
 		return nil
@@ -257,7 +261,8 @@ func unanswered(c *Conn) (since time.Time) {
 func (e *cloudletEnd) watch(c *Conn, now time.Time) (overdueAt time.Time) {
 	doubted := e.unknown
 	if since := unanswered(c); !since.IsZero() {
-		if overdueAt = since.Add(cmp.Or(e.best.roundTrip, slowTrip) + doubtAfter + min(c.flow.Crowd(now).Queue, mostExcused)); !now.Before(overdueAt) {
+		crowd := c.flow.Crowd(now)
+		if overdueAt = since.Add(cmp.Or(e.best.roundTrip, slowTrip) + doubtAfter + crowd.AckWait() + min(crowd.Queue, mostExcused)); !now.Before(overdueAt) {
 			doubted, overdueAt = true, time.Time{}
 		}
 	}

@@ -37,6 +37,8 @@ const (
 	// controlStandby passes on a follower's session ID and welcome, and controlSuccessor has the start of a hub's key.
 	controlStandby
 	controlSuccessor
+	// controlFleet has a lane.Crowd's Fleet, in milliseconds.
+	controlFleet
 )
 
 var classOf = [laneCount]budget.Class{budget.Ranking, budget.Control, budget.Dispatch, budget.Photo}

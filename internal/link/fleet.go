@@ -1,10 +1,12 @@
 package link
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"crest/internal/model/config"
 )
@@ -15,12 +17,15 @@ type fleet struct {
 	byHint  map[keyHint]*member
 	byBrief map[briefID][]*member
 	byID    map[string]*member
+	// size is that of byID, and needs no lock.
+	size atomic.Int64
 }
 
 // add needs the lock, once the Listener runs.
 func (f *fleet) add(m *member) {
 	brief := sessionID(m.key).brief()
 	f.byID[m.id], f.byHint[keyHint(m.key)], f.byBrief[brief] = m, m, append(f.byBrief[brief], m)
+	f.size.Store(int64(len(f.byID)))
 }
 
 // remove needs the lock. It copies the slice, which the socket's reader may hold.
@@ -54,6 +59,24 @@ func (f *fleet) all() []*member {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	return slices.Collect(maps.Values(f.byID))
+}
+
+const (
+	// ackCost is an acknowledgement's size at IP level.
+	ackCost = 56
+	// A cloudlet's timeouts allow for shortestFleetMs anyway, and never for more than longestFleetMs.
+	shortestFleetMs, longestFleetMs = 30, 2000
+)
+
+// tellFleet says how long the fleet's acknowledgements take on the hub's line. A cloudlet would
+// else repeat its answer, and search for another leader, while it waits for its own. It needs the Conn's lock.
+func (l *Listener) tellFleet(c *Conn) {
+	if l.outKbps <= 0 || c.foreign {
+		return
+	}
+	if ms := airtime(int(l.fleet.size.Load())*ackCost, l.outKbps*bytesPerKbit).Milliseconds(); ms >= shortestFleetMs {
+		_ = c.lane(controlLane).Queue(binary.AppendUvarint([]byte{controlFleet}, uint64(ms)), false) // the lane has room
+	}
 }
 
 // newMember checks a cloudlet against the fleet, and needs its lock once the Listener runs.

@@ -44,6 +44,9 @@ func (e *hubEnd) heard(c *Conn, now time.Time, p *lane.Packet, _ time.Duration, 
 	if !c.proven {
 		e.provedAt = now
 		e.member.hub.tellSuccessor(c)
+		if !e.waitsForKnock() { // else the last leader has told it
+			e.member.hub.tellFleet(c)
+		}
 	}
 	if tell := e.member.hub.onClock; tell != nil {
 		tell(e.member.id, p.Clock)

@@ -75,6 +75,7 @@ type Listener struct {
 	owned      []io.Closer // what ends with the Listener
 	book       *budget.Book
 	exit       *share.Exit
+	outKbps    float64
 	fleet      fleet
 	moved      chan struct{} // signalled when a cloudlet has a new session or address
 	clones     chan string
@@ -97,7 +98,7 @@ func Listen(o HubOptions) (*Listener, error) {
 	l := &Listener{
 		now: o.Now, onClock: o.OnClock, onDate: o.OnDate, epoch: o.Epoch, leadership: o.Leadership, introduce: o.Introduce, amending: o.Amending, port: o.Port, aside: o.Aside,
 		fleet:  fleet{byHint: map[keyHint]*member{}, byBrief: map[briefID][]*member{}, byID: map[string]*member{}},
-		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), clones: make(chan string), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps),
+		opened: make(chan struct{}, 1), moved: make(chan struct{}, 1), clones: make(chan string), errands: make(chan func(), errandQueue), exit: newExit(o.OutKbps), outKbps: o.OutKbps,
 	}
 	if o.Leadership != nil {
 		l.exit.IsMuted = func() bool { return !o.Leadership.Leads() }

@@ -39,7 +39,12 @@ type Crowd struct {
 	Swamped bool
 	// Waited says that the lane has had to wait its turn, so others wait for what it sends.
 	Waited bool
+	// Fleet is how long the hub's line takes to carry an acknowledgement for each cloudlet. They all answer at one moment.
+	Fleet time.Duration
 }
+
+// AckWait is how long an acknowledgement may wait at the hub, since they get half of a busy line.
+func (c Crowd) AckWait() time.Duration { return 2 * c.Fleet }
 
 // Tick is a reading of a clock that wraps around every two minutes.
 type Tick uint16

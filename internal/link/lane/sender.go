@@ -29,6 +29,8 @@ const (
 	usualSlack, mostSlack = time.Second, 3 * time.Second
 	crowdedProbes         = 2
 	probeBytes            = 100
+	// distantFrom is twice the round trip of a usual satellite link.
+	distantFrom = 1200 * time.Millisecond
 	// A silence of more than longestLoss is an outage.
 	longestLoss = 10 * time.Second
 )
@@ -200,7 +202,7 @@ func (s *sender) cut(now time.Time, size int) *flight {
 			f.encode(now, wholeFirst)
 		} else {
 			f.encode(now, s.choose(size))
-			f.pause = min(crowd.Queue, sparePause)
+			f.pause = s.sparesWait(crowd)
 		}
 	} else {
 		f.send(now, 1, size)
@@ -213,6 +215,14 @@ func (s *sender) cut(now time.Time, size int) *flight {
 	}
 	s.urgentEnd = max(s.urgentEnd-size, 0)
 	return f
+}
+
+// sparesWait lets the others' needed pieces cross the shared lines first. The whole fleet waits for a distant link, so that waits for no fleet.
+func (s *sender) sparesWait(crowd Crowd) time.Duration {
+	if s.path.least < distantFrom {
+		return min(max(crowd.Queue, crowd.Fleet), sparePause)
+	}
+	return min(crowd.Queue, sparePause)
 }
 
 // paceAt lets one coded segment wait in the link's queue, and no more.
@@ -269,13 +279,17 @@ func (s *sender) armProbe(from time.Time) {
 		from = from.Add(s.peerHold())
 	}
 	timeout, steady, longest := s.path.timeout(s.RoundTrip), steadyProbes, cmp.Or(s.QuietProbeGap, s.MaxProbeGap)
-	if queue := s.Line.Crowd(from).Queue; queue > 0 {
+	crowd := s.Line.Crowd(from)
+	if queue := crowd.Queue; queue > 0 {
 		usual := s.path.least + min(queue, usualSlack) + ackDelay
 		timeout, steady = min(max(timeout, usual), s.path.least+mostSlack), crowdedProbes
 		if awaited := len(s.flights) > 0 && s.flights[len(s.flights)-1].awaited; awaited && s.timeouts == 0 {
 			timeout = usual
 		}
 		longest += 2 * queue
+	}
+	if s.timeouts == 0 {
+		from = from.Add(crowd.AckWait())
 	}
 	backedOff := timeout << min(max(s.timeouts-steady, 0), 10)
 	s.probeAt = from.Add(max(timeout, min(backedOff, longest, s.MaxProbeGap)))

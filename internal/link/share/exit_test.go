@@ -133,3 +133,20 @@ func TestAcknowledgementsLeaveHalfOfALineToTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldBacklogTakesOnlyItsShareFromTheRanking(t *testing.T) {
+	const rate, flows = 15_000, 300
+	var packets []packet
+	for flow := range flows {
+		packets = append(packets, slices.Repeat([]packet{{flow: flow, size: turnBytes, rank: Photo, queuedAt: start}}, 3)...)
+	}
+	due := start.Add(20 * time.Second)
+	for flow := range 70 {
+		packets = append(packets, packet{flow: flows + flow, size: turnBytes, rank: Ranking, queuedAt: due})
+	}
+	sent := play(rate, 0, make([]string, flows+70), packets)
+	sent = slices.DeleteFunc(sent, func(p packet) bool { return p.sentAt.Before(due) })[:80]
+	if photos := len(slices.DeleteFunc(sent, func(p packet) bool { return p.rank == Ranking })); photos != 80/lateShare {
+		t.Errorf("photos had %d turns of 80", photos)
+	}
+}

@@ -36,6 +36,7 @@ type Flow struct {
 	quickest, queued peak[time.Duration]
 	swampedAt        time.Time
 	leastQueue       time.Duration
+	fleet            time.Duration
 	// proven is true from such round trips until it has met no queue for crowdMemory.
 	proven bool
 	// trips are the last few round trips, and heldAt is when a ranking message last waited for its first sending.
@@ -102,6 +103,13 @@ func (f *Flow) Detoured() {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
 	f.quickest.kept = nil
+}
+
+// SetFleet takes the hub's word for a lane.Crowd's Fleet.
+func (f *Flow) SetFleet(acks time.Duration) {
+	f.exit.mu.Lock()
+	defer f.exit.mu.Unlock()
+	f.fleet = acks
 }
 
 // Resumed says that the node itself has stood still. The answers to what it sent before lay unread meanwhile, and so say nothing of the link.
@@ -182,7 +190,7 @@ func (f *Flow) TimedOut(now time.Time, m lane.Mark) {
 func (f *Flow) Crowd(now time.Time) lane.Crowd {
 	f.exit.mu.Lock()
 	defer f.exit.mu.Unlock()
-	c := lane.Crowd{Waited: f.exit.turn.flow == f, Swamped: now.Sub(f.swampedAt) < swampedFor}
+	c := lane.Crowd{Waited: f.exit.turn.flow == f, Fleet: f.fleet, Swamped: now.Sub(f.swampedAt) < swampedFor}
 	declared := f.queue.line != nil || f.leastQueue > 0
 	if queued := max(f.queued.get(now), f.leastQueue); queued >= crowdedFrom && (declared || f.proven) {
 		c.Queue = queued

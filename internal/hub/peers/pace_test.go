@@ -1,0 +1,59 @@
+package peers
+
+import (
+	"net"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// thinLine is a queue before a line of 2 Mbit/s.
+type thinLine struct {
+	net.Conn
+	mu     sync.Mutex
+	idleAt time.Time
+}
+
+const thinRate = 250_000
+
+func (l *thinLine) Write(data []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ipBytes := len(data) + (len(data)+segmentBytes-1)/segmentBytes*headerBytes
+	l.idleAt = time.Now().Add(max(time.Until(l.idleAt), 0) + time.Duration(ipBytes)*time.Second/thinRate)
+	return len(data), nil
+}
+
+func (l *thinLine) queue() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Until(l.idleAt)
+}
+
+func TestAHeartbeatWaitsBehindNoOtherStream(t *testing.T) {
+	const total = 500_000
+	for _, writeSize := range []int{200, 16_000, total} {
+		synctest.Test(t, func(t *testing.T) {
+			line, spare, began := &thinLine{}, &Spare{}, time.Now()
+			spare.Share(Line{Kbps: thinRate * 8 / 1000, IsFar: func() bool { return true }, Sent: func(int) {}})
+			var streams sync.WaitGroup
+			for range 2 {
+				streams.Go(func() {
+					for conn, left := spare.pace(line), total; left > 0; left -= writeSize {
+						_, _ = conn.Write(make([]byte, writeSize))
+					}
+				})
+			}
+			for beats := spare.pace(line); time.Since(began) < 3*time.Second; time.Sleep(250 * time.Millisecond) {
+				sent := time.Now()
+				if _, _ = beats.Write(make([]byte, 300)); time.Since(sent)+line.queue() > 40*time.Millisecond {
+					t.Errorf("beside writes of %d bytes, a heartbeat waits %v", writeSize, time.Since(sent)+line.queue())
+				}
+			}
+			if streams.Wait(); writeSize > segmentBytes && time.Since(began) > 2*total*time.Second/thinRate*5/4 {
+				t.Errorf("writes of %d bytes took %v", writeSize, time.Since(began))
+			}
+		})
+	}
+}

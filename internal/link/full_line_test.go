@@ -1,0 +1,97 @@
+package link
+
+import (
+	"sync"
+	"testing"
+	"time"
+)
+
+// thinLine is the region's, for a tenth of its fleet.
+var thinLine = sharing{fleet: 200, behind: 200, kbps: 200, upKbps: 1000, queue: time.Second}
+
+// behindThinLine returns a fleet whose own links lose nothing, with no hub yet.
+func (r *rig) behindThinLine() *crowd {
+	c := &crowd{rig: r, line: newPath(0, shape{})}
+	thinLine.shapeAt(c.line, 1)
+	for range thinLine.fleet {
+		r.add(256, 0, satellite(256, 0)).beyond = c.line
+	}
+	r.hubKbps = thinLine.kbps
+	return c
+}
+
+func (c *crowd) connectInTurn() {
+	for _, site := range c.sites {
+		up, down := site.connect(time.Minute)
+		c.ups, c.downs = append(c.ups, up), append(c.downs, down)
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestALeaderWhoseLeaseLapsesLosesOnlyThatTime(t *testing.T) {
+	const size, lapse = 1500, 300 * time.Millisecond
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c, hubs := r.behindThinLine(), &council{}
+		r.elect(hubs, 0)
+		c.connectInTurn()
+		setLeader := func(hub int) {
+			hubs.mu.Lock()
+			defer hubs.mu.Unlock()
+			hubs.leader = hub
+		}
+		began := time.Now()
+		time.AfterFunc(time.Second, func() { setLeader(-1) })
+		time.AfterFunc(time.Second+lapse, func() { setLeader(0) })
+		for _, down := range c.downs {
+			must(0, down.Send(junk(1, size)))
+		}
+		for _, up := range c.ups {
+			r.expect(up, junk(1, size), daily)
+		}
+		if took, least := time.Since(began), airtime(size*thinLine.fleet, thinLine.kbps*bytesPerKbit); took > least*5/4+lapse {
+			t.Errorf("it took %v, where the line needs %v", took, least)
+		}
+	})
+}
+
+func TestAFleetThatAnswersAtOnceRepeatsNothing(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := r.behindThinLine()
+		r.startHub()
+		c.connectInTurn()
+		cost := func(ups []*Conn) int {
+			began, sent := time.Now(), 0
+			for _, up := range ups {
+				must(0, up.SendUrgent(make([]byte, 100)))
+			}
+			time.Sleep(3 * time.Second)
+			for _, s := range c.sites[:len(ups)] {
+				sent += s.up.since(began)
+			}
+			return sent / len(ups)
+		}
+		if alone, together := cost(c.ups[:1]), cost(c.ups); together > alone*21/20 {
+			t.Errorf("an answer takes %d bytes alone, and %d among the fleet's", alone, together)
+		}
+	})
+}
+
+func TestWelcomesToAWholeFleetLeaveNoQueueOnTheHubsLine(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c := r.behindThinLine()
+		r.startHub()
+		var dialling sync.WaitGroup
+		for _, s := range c.sites {
+			dialling.Go(func() {
+				if _, err := s.dialer.Dial(r.within(time.Minute)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		dialling.Wait()
+		const span = 500 * time.Millisecond
+		if queue := airtime(c.line.down.busiest(span), thinLine.kbps*bytesPerKbit) - span; queue > 100*time.Millisecond {
+			t.Errorf("a heartbeat would have waited %v", queue)
+		}
+	})
+}
