@@ -85,3 +85,27 @@ func (h *hearing) trial() time.Duration {
 	}
 	return directTrial
 }
+
+// LastSign returns when this hub last had any sign of life from a cloudlet, or zero. Unlike
+// Conn.LastHeard, it counts what came before the hub led, and not the opening of a link that the cloudlet has yet to answer on.
+func (l *Listener) LastSign(id string) (at time.Time) {
+	m := l.fleet.named(id)
+	if m == nil {
+		return at
+	}
+	if v := l.port.visitor(keyHint(m.key)); v != nil {
+		v.mu.Lock()
+		at = v.heard.last
+		v.mu.Unlock()
+	}
+	if c := m.current.Load(); c != nil {
+		c.locked(func() {
+			if standby := c.end.(*hubEnd).standby; standby != nil {
+				at = later(at, standby.heardAt)
+			} else {
+				at = later(at, c.lastHeard)
+			}
+		})
+	}
+	return at
+}

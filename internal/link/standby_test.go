@@ -195,3 +195,20 @@ func TestAHubHoldsAWholeCopyOrNoneWhateverIsLostOrRepeated(t *testing.T) {
 		}
 	})
 }
+
+func TestANewLeaderKnowsWhichCloudletsHaveBeenSilentSinceTheCut(t *testing.T) {
+	simulate(t, daily, func(t *testing.T, r *rig) {
+		c, cut := r.standingBy(2, 0, 0), time.Now()
+		r.depose(c)
+		r.sites[1].set(shape{cut: true})
+		for _, s := range r.sites {
+			s.push(junk(1, 100))
+		}
+		time.Sleep(electionTakes)
+		r.elect(c, 1)
+		time.Sleep(time.Millisecond)
+		if live, stalled := r.hub.LastSign("p0"), r.hub.LastSign("p1"); !live.After(cut) || stalled.After(cut) || stalled.IsZero() {
+			t.Errorf("the live one was heard %v after the cut, and the stalled one %v", live.Sub(cut), stalled.Sub(cut))
+		}
+	})
+}
