@@ -159,7 +159,7 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
 	r.quiet = quiet{affirmed: r.quiet.affirmed, hasSuccessor: r.quiet.hasSuccessor}
 	r.link, r.notes, hello.Book = hello.Link, nil, r.book.Last
-	if hello.IsPost {
+	if hello.IsPost || hello.CanBeQuiet && r.committed.set != nil {
 		hello.Committed = cmp.Or(r.committed.digest, r.committed.set.Digest())
 	}
 	if hello.Resumed == nil {

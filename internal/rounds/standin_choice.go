@@ -136,8 +136,8 @@ func (c *Coordinator) chooseAtHello(p *peer, hello message.Hello, now time.Time)
 	case c.mustBeQuiet(p, hello.Window, 100) || c.state.Epoch >= max(p.keepsKindUntil, 1) && c.shouldBeQuiet(p, 100): // Before any ranking, no load is known.
 		link.standIn = newStandIn(p, c.settings.EpochOf(now)+1)
 	}
-	if link.standIn != nil && hello.IsPost {
-		link.standIn.excerpt.Entries, _ = c.outbox.sets.Get(hello.Committed)
+	if link.standIn != nil {
+		c.findExcerpt(link.standIn, held, hello.Committed)
 	}
 }
 

@@ -15,6 +15,7 @@ type heldLog struct {
 	votes map[votesKey]*replica.Replica
 	// censuses has nil for one that the cloudlet lacks.
 	censuses tally.Censuses
+	excerpt  heldExcerpt
 }
 
 func newHeldLog(of message.Hello) *heldLog {

@@ -3,7 +3,6 @@ package rounds
 import (
 	"slices"
 
-	"crest/internal/base/entries"
 	"crest/internal/model/ranking"
 	"crest/internal/rounds/bounds"
 	"crest/internal/rounds/message"
@@ -14,10 +13,6 @@ import (
 // What a stand-in sends its cloudlet in place of the catalog, in one message after each ranking: the book and the censuses to keep,
 // each report's event for the sake of photos and texts, and an excerpt of the catalog for its calls and its own board.
 
-// An excerpt's updates take excerptBytes an epoch, which may be saved up for excerptEpochs. Neither a ruling nor an event of its own votes waits for that.
-// A post's may take one part in postShare of its budget, and it gets the whole scheme if that is at most half of the budget.
-const excerptBytes, excerptEpochs, postShare = 150, 8, 8
-
 // results is a stand-in's part in that.
 type results struct {
 	unsent message.Results
@@ -27,12 +22,9 @@ type results struct {
 	count   message.Count
 	members message.Members
 
-	// excerpt is empty until one has been sent. The frame and the closings are those of the ranking that it was of.
-	excerpt      tally.Excerpt
-	excerptFrame entries.Digest
-	closings     []tally.Closing
-	// excerptPaidIn is the epoch, with its fraction, by which the allowance has paid for the excerpts so far.
-	excerptPaidIn float64
+	// renewal, unless nil, is what the cloudlet's next excerpt is to be made of. awaitsTurn is true while that is in the queue.
+	renewal    *renewal
+	awaitsTurn bool
 	// answered is true if the Coordinator has had an answer since it last looked.
 	answered bool
 }
@@ -74,34 +66,10 @@ func (s *standIn) label(u unlabelled) bool {
 		s.count.Changed, s.members = members.ChangesFrom(s.members, span), members
 		s.unsent.Counts = append(s.unsent.Counts, s.count)
 	}
-	if u.isLatest && s.standing != nil && s.unsent.Excerpt == nil {
-		s.updateExcerpt(u.Task, window)
+	if u.isLatest && s.standing != nil {
+		s.followExcerpt(u.Task, window)
 	}
 	return true
-}
-
-func (s *standIn) updateExcerpt(t *Task, window *tally.Window) {
-	closings, isPost, allowance := t.Under.Closings(), s.link.hello.IsPost, int64(excerptBytes)
-	if isPost {
-		allowance = max(s.peer.Budget/postShare, allowance)
-	}
-	var excerpt tally.Excerpt
-	waits := float64(t.Epoch) < s.excerptPaidIn && t.frame == s.excerptFrame && slices.Equal(closings, s.closings)
-	switch {
-	case waits:
-		excerpt = t.Under.Extend(s.excerpt, window)
-	case isPost && int64(entries.Added(nil, t.Under.Entries)) <= s.peer.Budget/2:
-		excerpt = t.Under.Whole()
-	default:
-		excerpt = t.Under.Excerpt(window)
-	}
-	held := s.excerpt.Entries
-	if s.excerpt, s.excerptFrame, s.closings = excerpt, t.frame, closings; slices.Equal(excerpt.Entries, held) {
-		return
-	}
-	if s.unsent.Excerpt = message.NewQuickUpdate(held, excerpt.Entries); !waits {
-		s.excerptPaidIn = max(s.excerptPaidIn, float64(t.Epoch-excerptEpochs)) + float64(s.unsent.Excerpt.Size())/float64(allowance)
-	}
 }
 
 // sendResults returns the message with the results so far, if there are any.

@@ -29,6 +29,7 @@ type standIns struct {
 	rules  map[sharedRulesKey]*sharedRules
 	scopes map[catalog.ScopeID]func() (*step.Scope, error)
 	catalogCost
+	renewals renewals
 }
 
 type sharedRulesKey struct {
@@ -142,7 +143,7 @@ func (c *Coordinator) runStandIns(now time.Time) (messages []Message) {
 	for _, s := range all.stalled {
 		all.markDue(s)
 	}
-	due := slices.DeleteFunc(all.due, func(s *standIn) bool { return s.peer.link != s.link || s.link.standIn != s })
+	due := slices.DeleteFunc(all.due, func(s *standIn) bool { return !s.isCurrent() })
 	slices.SortFunc(due, func(a, b *standIn) int { return byID(a.peer, b.peer) })
 	all.due, all.stalled, all.scopes = nil, nil, map[catalog.ScopeID]func() (*step.Scope, error){}
 	parallel.Each(len(due), func(i int) { due[i].err = cmp.Or(due[i].err, c.work(due[i], now)) })
@@ -156,8 +157,11 @@ func (c *Coordinator) runStandIns(now time.Time) (messages []Message) {
 		}
 	}
 	clear(all.switching)
-	return messages
+	return append(messages, c.sendRenewals(now)...)
 }
+
+// isCurrent is false once its link has ended or turned busy.
+func (s *standIn) isCurrent() bool { return s.peer.link == s.link && s.link.standIn == s }
 
 // serve does for a stand-in what cannot be done beside the others.
 func (c *Coordinator) serve(s *standIn, now time.Time) []Message {
@@ -167,6 +171,7 @@ func (c *Coordinator) serve(s *standIn, now time.Time) []Message {
 		return []Message{{To: p.ID, Refusal: c.drop(p, s.err)}}
 	}
 	c.sendBriefings(p)
+	c.standIns.renewals.renewExcerpt(s, now)
 	messages := c.sendResults(s)
 	if !s.givesUp {
 		if c.findScopes(s) {

@@ -56,8 +56,9 @@ type Hello struct {
 	// CanBeQuiet means that it will send its votes if it is asked to. Window is about how many it has.
 	CanBeQuiet bool
 	Window     uint64
-	// IsPost means that it ranks its neighbours too while they are cut off, and so needs the whole scheme. Committed is the one that it has for that.
-	IsPost    bool
+	// IsPost means that it ranks its neighbours too while they are cut off, and so needs the whole scheme.
+	IsPost bool
+	// Committed is the scheme or the excerpt that it has for its own board.
 	Committed entries.Digest
 	// Resumed, if set, was asked on an earlier link. The cloudlet answers it under the ID 0.
 	Resumed *Question

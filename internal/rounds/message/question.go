@@ -18,8 +18,8 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost))
-	if h.IsPost {
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0))
+	if h.Committed != 0 {
 		writeDigest(&w, h.Committed)
 	}
 	if h.CanBeQuiet {
@@ -57,7 +57,8 @@ func (h Hello) Encode() []byte {
 // DecodeHello reads a Hello.
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost); h.IsPost {
+	var committed bool
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed); committed {
 		h.Committed = readDigest(r)
 	}
 	if h.CanBeQuiet {

@@ -13,7 +13,7 @@ import (
 const (
 	// An excerpt holds any scheme of up to smallScheme events whole.
 	smallScheme = 64
-	// Of a larger one it has the topEvents heaviest, and the nearEvents heaviest within nearM of the site.
+	// Of a larger one it has those of the topEvents heaviest that lie within wideM of the site, and the nearEvents next heaviest within nearM.
 	topEvents, nearEvents, nearM = 25, 16, 30_000
 	// It has the placeholders within wideM, and so the events under a ruling, if there are over fewRuled.
 	wideM, fewRuled = 100_000, 64
@@ -30,6 +30,10 @@ type outlined struct {
 	// at is where its shape starts, if it is placed.
 	at     geo.Point
 	placed bool
+}
+
+func (e outlined) concerns(site *geo.Point) bool {
+	return !e.placed || site == nil || isWithin(site, e.at, wideM)
 }
 
 func (s *Scheme) newOutline() (o outline) {
@@ -58,7 +62,9 @@ func (o outline) around(site *geo.Point) (events []int) {
 	near := 0
 	for rank, e := range o.byWeight {
 		if rank < topEvents {
-			events = append(events, e.index)
+			if e.concerns(site) {
+				events = append(events, e.index)
+			}
 		} else if e.placed && isWithin(site, e.at, nearM) {
 			if events, near = append(events, e.index), near+1; near == nearEvents {
 				break
@@ -66,7 +72,7 @@ func (o outline) around(site *geo.Point) (events []int) {
 		}
 	}
 	for _, e := range o.ruled {
-		if len(o.ruled) <= fewRuled || !e.placed || site == nil || isWithin(site, e.at, wideM) {
+		if len(o.ruled) <= fewRuled || e.concerns(site) {
 			events = append(events, e.index)
 		}
 	}

@@ -12,18 +12,18 @@ import (
 	"crest/internal/step/catalog"
 )
 
-// Event n lies n times 10 km north of the site, and the furthest are the heaviest.
+// Event n lies n times 10 km north of the site, and the heaviest are the furthest, but for one at 90 km.
 func TestAnExcerptHasTheEventsThatConcernItsCloudlet(t *testing.T) {
-	const events, merged, closed, reported = 100, 40, 50, 60
+	const events, heavy, merged, closed, reported = 100, 9, 40, 50, 60
 	site, reader := geo.FromDegrees(29, -90), NewReader(rules.Default())
 	lat, lon := site.Move(0, reported*10_000).Degrees()
 	vote, _ := reader.Vote("p0", nil, 1, &report.Report{Text: "A house is on fire", Location: &report.Location{Lat: lat, Lon: lon, AccuracyM: 10}})
-	view, want := &catalog.View{Closings: []catalog.Closing{{Event: closed, Ruling: 1}}}, []catalog.ID{1, 2, merged, closed, reported}
+	view, want := &catalog.View{Closings: []catalog.Closing{{Event: closed, Ruling: 1}}}, []catalog.ID{1, 2, heavy, merged, closed, reported}
 	for n := range int64(events) {
 		id := catalog.ID(n + 1)
 		event := catalog.ViewEvent{ID: id, Weight: 1, Kind: vote.Kind, Kinds: vote.Kinds, Shape: []catalog.Disc{{Centre: site.Move(0, int64(id)*10_000+50), RadiusM: 200}}}
-		if id > events-topEvents {
-			event.LogScore, want = 9, append(want, id)
+		if id > events-topEvents+1 || id == heavy {
+			event.LogScore = 9
 		} else if id == merged {
 			event.Parts = []catalog.ViewEvent{{ID: events + 1, Weight: 1}}
 		}
