@@ -18,7 +18,7 @@ const (
 	fewAtOnce = 400
 	// A vote costs its link usualVoteCost both ways until that has been measured. Its results take resultBytes of that.
 	usualVoteCost, resultBytes = 30, 5
-	// A link keeps its kind for settleEpochs, unless its votes are too many.
+	// A link that has turned busy stays so for settleEpochs, since it has just paid for the catalog.
 	settleEpochs = 3
 )
 
@@ -157,7 +157,7 @@ func (c *Coordinator) chooseKinds(a *attempt) {
 		}
 		isLight := c.mustBeQuiet(p, uint64(a.known[i].window()), max(percent, 100))
 		p.link.window = a.known[i].likelyWindow()
-		mayChange := isLight || c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil
+		mayChange := isLight || isQuiet || c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil
 		if mayChange && (isLight || c.shouldBeQuiet(p, percent)) != isQuiet {
 			c.planSwitch(p)
 		}

@@ -106,6 +106,18 @@ func TestAQuietCloudletThatIsFloodedTurnsBusyInTimeForItsRanking(t *testing.T) {
 	}
 }
 
+func TestAFleetThatTurnedQuietInALullTurnsBusyAfterOneEpochOfLoad(t *testing.T) {
+	t.Parallel()
+	s := small(t, 3)
+	first := s.Reports[0]
+	first.ID, first.Received = "lull", first.Received.Add(-epoch)
+	s.Reports = slices.Insert(s.Reports, 0, first)
+	result := mustRun(t, s)
+	if surged, next := inEpoch(s, result, 1)[0], inEpoch(s, result, 2)[0]; surged.Quiet < 9 || next.Quiet > 3 {
+		t.Errorf("%d are quiet in the first epoch of the load, and %d in the second", surged.Quiet, next.Quiet)
+	}
+}
+
 func TestAQuietCloudletCountsOnlyForACutThatItHasAffirmed(t *testing.T) {
 	t.Parallel()
 	s := thin(t, 3)
