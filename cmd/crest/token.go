@@ -21,7 +21,8 @@ func tokenCommand() *cobra.Command {
 		Long: "A viewer reads rankings and calls, with personal details removed. A feed reads only their exports, and\n" +
 			"its token may stand in an address, as ?token=. An exact-feed and an observer read the same as those, with\n" +
 			"exact positions and nothing removed. A responder also files reports, and a commander also makes rulings.\n" +
-			"An admin also manages tokens, the fleet, the rules and backups.",
+			"An admin also manages tokens, the fleet, the rules and backups.\n" +
+			"A crew sees only the scenes that are assigned to its token's name, and reports from them.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
@@ -50,7 +51,9 @@ func tokenCreateCommand(hub *hubFlags) *cobra.Command {
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 			use := "Board: " + hub.URL() + "/#token=" + token
-			if holder.Role.IsFeed() { // which the board does not take
+			if holder.Role == access.Crew {
+				use = "Its page, for a phone: " + hub.URL() + "/crew.html#token=" + token
+			} else if holder.Role.IsFeed() { // which the board does not take
 				use = "Its feeds:"
 				rankings := "rankings"
 				if len(districts) > 0 {

@@ -12,13 +12,15 @@ import (
 	"time"
 )
 
-// Role is what a token allows. Each role may make every request that the lower ones may.
+// Role is what a token allows. From Feed up, each role may make every request that the lower ones may.
 type Role int
 
 // The roles, lowest first.
 const (
+	// Crew stands apart: it reads the scenes that its name has been given, unredacted, reports from them, and may do nothing else.
+	Crew Role = iota + 1
 	// Feed reads the published rankings and the calls' exports, as a viewer would. Only a feed's token may stand in an address.
-	Feed Role = iota + 1
+	Feed
 	// ExactFeed is a feed that is not redacted, for a map that teams steer by.
 	ExactFeed
 	// Viewer reads all that the board shows, redacted.
@@ -33,16 +35,16 @@ const (
 	Admin
 )
 
-var roleNames = []string{"none", "feed", "exact-feed", "viewer", "observer", "responder", "commander", "admin"}
+var roleNames = []string{"none", "crew", "feed", "exact-feed", "viewer", "observer", "responder", "commander", "admin"}
 
 // Roles names them all, for a message.
-var Roles = strings.Join(roleNames[Feed:], ", ")
+var Roles = strings.Join(roleNames[Crew:], ", ")
 
 // IsFeed reports whether its token may stand in an address.
 func (r Role) IsFeed() bool { return r == Feed || r == ExactFeed }
 
 // Redacted reports whether its replies leave out personal details and exact positions.
-func (r Role) Redacted() bool { return r < Observer && r != ExactFeed }
+func (r Role) Redacted() bool { return r < Observer && r != ExactFeed && r != Crew }
 
 func (r Role) String() string { return roleNames[r] }
 
@@ -52,7 +54,7 @@ func (r Role) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 // UnmarshalText reads a role's name.
 func (r *Role) UnmarshalText(text []byte) error {
 	role := Role(slices.Index(roleNames, string(text)))
-	if role < Feed {
+	if role < Crew {
 		return fmt.Errorf("there is no role %q; use one of %s", text, Roles)
 	}
 	*r = role

@@ -31,7 +31,8 @@ var districtRoutes = map[string]string{
 	"GET /v1/incidents": "", "GET /v1/incidents/{id}": "", "POST /v1/incidents": `{"text": "Levee seeps"}`, "POST /v1/incidents/{id}": `{"note": "a"}`,
 	"GET /v1/calls": "", "GET /v1/calls.csv": "", "GET /v1/calls.geojson": "", "GET /v1/calls.kml": "", "GET /v1/calls.cot": "",
 	"GET /v1/calls/{id}": "", "GET /v1/calls/{id}/photos": "", "POST /v1/calls/{id}": `{"note": "a"}`,
-	"POST /v1/calls":  `{"note": "a", "calls": [{"id": "C-p0-{n}", "seen": 1}]}`,
+	"POST /v1/calls": `{"note": "a", "calls": [{"id": "C-p0-{n}", "seen": 1}]}`,
+	"GET /v1/scenes": "", "GET /v1/scenes/{id}": "", "POST /v1/scenes/{id}": `{"note": "a", "calls": [{"id": "C-p0-{n}", "seen": 1}]}`,
 	"GET /v1/notices": "", "POST /v1/notices": `{"text": "a", "district": "{district}"}`,
 	"GET /v1/photos/{id}": "", "GET /v1/photos/{id}/full": "", "POST /v1/photos/{id}/full": "", "POST /v1/photos/{id}/hide": "{}", "POST /v1/photos/{id}/unhide": "{}",
 }
@@ -50,7 +51,7 @@ func TestEveryRoleWithAndWithoutDistrictsOnEveryRoute(t *testing.T) {
 			for route, least := range api.LeastRoles() {
 				for n, district := range []string{"ours", "theirs"} {
 					body, isForDistricts := districtRoutes[route]
-					fill := strings.NewReplacer("calls/{id}", fmt.Sprint("calls/C-p0-", n+1), "photos/{id}", "photos/"+district, "cloudlets/{id}", "cloudlets/p0",
+					fill := strings.NewReplacer("scenes/{id}", fmt.Sprint("scenes/S-p0-", n+1), "calls/{id}", fmt.Sprint("calls/C-p0-", n+1), "photos/{id}", "photos/"+district, "cloudlets/{id}", "cloudlets/p0",
 						"{id}", fmt.Sprint("E-", n+1), "{n}", fmt.Sprint(n+1), "{district}", district, "{name}", "latest").Replace
 					namesTheirs := district == "theirs" && fill(route+body) != route+body
 					isRefused := role < least || limit != "" && (!isForDistricts || namesTheirs)

@@ -155,6 +155,9 @@ func New(o Options) http.Handler {
 	if s.Calls != nil && len(s.newestRules().Districts.All()) > 0 { // so that the count is ready when a failover brings the boards
 		s.Calls.CountsByDistrict(s.newestRules(), s.Ledger.FixedSites(), 0)
 	}
+	if s.Calls != nil {
+		s.Calls.KeepScenes(s.sceneMap)
+	}
 	byPath, guards := map[string]methods{}, s.guards()
 	for _, r := range s.routes() {
 		r.handle = s.guarded(r.handle, guards[r.method+" "+r.path])

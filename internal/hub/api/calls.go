@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"crest/internal/hub/access"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/redact"
 	"crest/internal/model/report"
@@ -73,6 +74,7 @@ func callsFailure(err error) error {
 	for cause, status := range map[error]int{
 		calls.ErrNotFound: http.StatusNotFound, calls.ErrBadPage: http.StatusBadRequest, calls.ErrMissed: http.StatusConflict, calls.ErrBehind: http.StatusServiceUnavailable,
 		calls.ErrStalePage: http.StatusBadRequest, calls.ErrNoUndo: http.StatusBadRequest, calls.ErrLostVersion: http.StatusGone,
+		calls.ErrNoScene: http.StatusNotFound, calls.ErrNotCrews: http.StatusForbidden,
 		calls.ErrSeveralSenders: http.StatusBadRequest, calls.ErrNoAddressee: http.StatusBadRequest,
 	} {
 		if errors.Is(err, cause) {
@@ -119,13 +121,19 @@ func (s *server) oneCall(r *http.Request) (*calls.Row, error) {
 
 // presentCalls gives each row the event's present ID, and redacts it for those who need that.
 func (s *server) presentCalls(r *http.Request, rows []calls.Row) {
-	rules, _ := s.Ledger.NewestRules()
-	places, now, muted := s.gazetteerOf(rules), s.Now(), rules.Muted()
+	s.presentRows(holderOf(r), rows, s.Now(), true)
+}
+
+func (s *server) presentRows(reader access.Holder, rows []calls.Row, now time.Time, withEvents bool) {
+	rules := s.newestRules()
+	places, muted := s.gazetteerOf(rules), rules.Muted()
 	for i := range rows {
 		row := &rows[i]
 		row.Relocate(places)
-		s.narrowCall(row, holderOf(r).Districts)
-		if row.Event = s.presentEvent(row); redacted(r) {
+		if s.narrowCall(row, reader.Districts); withEvents {
+			row.Event = s.presentEvent(row)
+		}
+		if reader.Role.Redacted() {
 			s.withholdUnmeant(row, muted)
 			s.redactCall(row)
 		}
@@ -152,7 +160,7 @@ func (s *server) presentEvent(row *calls.Row) *string {
 	return row.Event
 }
 
-// eventOfCall matches a scene of the last hour whose calls came before its event was known.
+// eventOfCall matches a row of the last hour whose calls came before its event was known.
 func (s *server) eventOfCall(row *calls.Row) *string {
 	latest := s.Ledger.Latest()
 	if latest == nil || latest.EndsAt.Sub(row.Updated) > time.Hour {
@@ -211,8 +219,9 @@ func redactDecision(d *calls.Decision) *calls.Decision {
 	if d == nil {
 		return nil
 	}
-	shown := &calls.Decision{State: d.State}
-	if shown.By, shown.At = redact.Text(d.By), d.At; d.Owner != nil {
+	shown := &calls.Decision{State: d.State, Undo: d.Undo}
+	shown.Report, shown.OnlyNote = d.Report, d.OnlyNote
+	if shown.By, shown.At = redact.Owner(d.By), d.At; d.Owner != nil {
 		shown.Owner = new(redact.Owner(*d.Owner))
 	}
 	return shown

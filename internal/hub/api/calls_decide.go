@@ -41,13 +41,13 @@ func (c *charge) check() error {
 type callVerdict struct {
 	charge
 	State call.State `json:"state"`
-	// answers means that it has words for the caller too.
-	answers bool
+	// says means that it has an answer for the caller, or a crew's report.
+	says bool
 }
 
 func (s *server) decisionOf(r *http.Request, v callVerdict, undo uint64) (call.Decision, time.Time, error) {
 	act, err := s.act(r, v.By, v.Note), v.check()
-	decides := v.State != "" || v.Owner != nil || v.Ticket != nil || v.answers
+	decides := v.State != "" || v.Owner != nil || v.Ticket != nil || v.says
 	if decides && undo != 0 || !decides && undo == 0 && v.Note == "" {
 		err = fail(http.StatusBadRequest, `give a "state" of open, acknowledged or closed, an "owner", a "ticket", an "answer" or a "note"; or else an "undo"`)
 	}
@@ -67,7 +67,7 @@ func (s *server) postCall(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
-	asked.answers = asked.Answer != nil
+	asked.says = asked.Answer != nil
 	d, at, err := s.decisionOf(r, asked.callVerdict, asked.Undo)
 	if err != nil {
 		return err
@@ -104,14 +104,8 @@ func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(w, r, &asked); err != nil {
 		return err
 	}
-	named := map[string]bool{}
-	isFaulty := func(row call.Sight) bool {
-		twice := named[row.ID]
-		named[row.ID] = true
-		return twice || row.Seen < 1
-	}
-	if len(asked.Calls) == 0 || len(asked.Calls) > mostCalls || slices.ContainsFunc(asked.Calls, isFaulty) {
-		return fail(http.StatusBadRequest, `give 1 to %d different "calls", each with its "id", and the version that you have "seen"`, mostCalls)
+	if err := checkSights(asked.Calls); err != nil {
+		return err
 	}
 	d, at, err := s.decisionOf(r, asked.callVerdict, 0)
 	if err != nil {
@@ -123,4 +117,17 @@ func (s *server) postCalls(w http.ResponseWriter, r *http.Request) error {
 	}
 	coverage.Undo += s.undoOffset()
 	return writeJSON(w, http.StatusOK, coverage)
+}
+
+func checkSights(rows []call.Sight) error {
+	named := map[string]bool{}
+	isFaulty := func(row call.Sight) bool {
+		twice := named[row.ID]
+		named[row.ID] = true
+		return twice || row.Seen < 1
+	}
+	if len(rows) == 0 || len(rows) > mostCalls || slices.ContainsFunc(rows, isFaulty) {
+		return fail(http.StatusBadRequest, `give 1 to %d different "calls", each with its "id", and the version that you have "seen"`, mostCalls)
+	}
+	return nil
 }

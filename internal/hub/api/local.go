@@ -49,7 +49,7 @@ func (s *server) locally(asked route) handler {
 // refuseUnlessLocal refuses what a node that works by itself cannot do: anything that the
 // hubs would not learn of, and the alerts, which other systems pass on without a word of their source.
 func (s *server) refuseUnlessLocal(r *http.Request, asked route) error {
-	decidesCalls := strings.HasPrefix(asked.path, "/v1/calls")
+	decidesCalls := strings.HasPrefix(asked.path, "/v1/calls") || strings.HasPrefix(asked.path, "/v1/scenes")
 	fetchesPhoto := strings.HasSuffix(asked.path, "/full")
 	switch {
 	case strings.HasSuffix(r.URL.Path, ".cap") || strings.HasSuffix(r.URL.Path, ".atom"):

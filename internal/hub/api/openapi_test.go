@@ -157,6 +157,8 @@ func exchanges() []exchange {
 		{200, "GET /v1/backup", ""}, {200, "POST /v1/backup", `{"has": []}`}, {200, "GET /v1/status", ""}, {200, "GET /v1/openapi.yaml", ""}, {200, "GET /metrics", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"state": "acknowledged", "note": "boat 3"}`}, {200, "GET /v1/calls?limit=1", ""}, {200, "GET /v1/calls/C-p0-1", ""},
 		{200, "POST /v1/calls", `{"owner": "Boat 3", "calls": [{"id": "C-p0-2", "seen": 1}]}`}, {200, "GET /v1/calls?since=0&kind=fire", ""}, {410, "GET /v1/calls?since=1", ""},
+		{200, "POST /v1/scenes/S-p0-2", `{"note": "by the back", "calls": [{"id": "C-p0-2", "seen": 2}]}`}, {200, "GET /v1/scenes?households=2&districts", ""}, {200, "GET /v1/scenes/S-p0-2", ""},
+		{409, "POST /v1/scenes/S-p0-2", `{"owner": "Boat 5", "calls": [{"id": "C-p0-2", "seen": 3}]}`},
 		{200, "GET /v1/calls?order=urgent&q=attic", ""}, {200, "GET /v1/calls/C-p0-1/photos", ""},
 		{200, "POST /v1/calls/C-p0-1", `{"answer": "A boat is coming"}`}, {400, "POST /v1/calls/C-p0-1", `{"answer": " "}`}, {400, "POST /v1/calls/C-p0-1", `{"answer": "a", "sender": true}`},
 		{200, "POST /v1/notices", `{"all": true, "text": "Boil water", "translations": {"es": "Hierva el agua"}}`}, {200, "GET /v1/notices", ""},

@@ -29,7 +29,7 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64) ([]byte, erro
 const maxJSONBytes, maxRowBytes = 64 << 10, 256
 
 func jsonLimitOf(r *http.Request) int64 {
-	if r.Pattern == "/v1/calls" {
+	if r.Pattern == "/v1/calls" || r.Pattern == "/v1/scenes/{id}" {
 		return maxJSONBytes + mostCalls*maxRowBytes
 	}
 	return maxJSONBytes

@@ -23,7 +23,7 @@ type route struct {
 // redacted; what cannot be, such as the rulings and the steps, needs a commander.
 func (s *server) routes() []route {
 	const get, post, put = http.MethodGet, http.MethodPost, http.MethodPut
-	return append(s.upkeepRoutes(), []route{
+	return slices.Concat(s.upkeepRoutes(), s.sceneRoutes(), []route{
 		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/districts/{district}/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
@@ -97,7 +97,7 @@ func (s *server) routes() []route {
 		{post, "/v1/bundles/news", access.Admin, s.abreast(s.postBundleNews)},
 		{get, "/v1/backup", access.Admin, s.getBackup},
 		{post, "/v1/backup", access.Admin, s.postBackup},
-	}...)
+	})
 }
 
 // parameters gives the query parameters of each route that takes any.
@@ -109,6 +109,7 @@ var parameters = map[string][]string{
 	"GET /v1/districts":           {"borders"},
 	"GET /v1/alerts.atom":         {"district"},
 	"GET /v1/search":              {"q"},
+	"GET /v1/scenes":              sceneParameters,
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit", "have"}),
 	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),
 	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download"}),
@@ -150,7 +151,7 @@ func (m methods) serve(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Allow", allowed)
 		return fail(http.StatusMethodNotAllowed, "%s does not take %s; use %s", r.URL.Path, r.Method, allowed)
 	}
-	if role := holderOf(r).Role; role < route.least {
+	if role := holderOf(r).Role; !route.admits(role) {
 		return fail(http.StatusForbidden, "this needs the role %s, and the token has the role %s; ask an admin for another token", route.least, role)
 	}
 	if route.path != "" { // the health checks take what a load balancer adds

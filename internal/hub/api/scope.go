@@ -32,6 +32,8 @@ func (s *server) guards() map[string]guard {
 		"GET /v1/incidents": narrowed, "POST /v1/incidents": narrowed, "GET /v1/timeline.csv": narrowed,
 		"GET /v1/calls": narrowed, "GET /v1/calls.csv": narrowed, "GET /v1/calls.geojson": narrowed, "GET /v1/calls.kml": narrowed, "GET /v1/calls.cot": narrowed, "GET /v1/notices": narrowed, "POST /v1/notices": narrowed,
 
+		"GET /v1/scenes": narrowed, "GET /v1/scenes/{id}": narrowed, "POST /v1/scenes/{id}": s.ownNamedCalls,
+
 		"GET /v1/districts/{district}/rankings/{name}": ownDistrict,
 
 		"GET /v1/events/{id}": s.ownEvent, "GET /v1/events/{id}/history": s.ownEvent, "GET /v1/events/{id}/reports": s.ownEvent,
@@ -84,10 +86,11 @@ func refuseUnless(isOwn bool, own access.Districts) error {
 type sight struct {
 	redacted  bool
 	districts string
+	crew      string
 }
 
 func sightOf(r *http.Request) sight {
-	return sight{redacted(r), strings.Join(holderOf(r).Districts, " ")}
+	return sight{redacted(r), strings.Join(holderOf(r).Districts, " "), crewOf(r)}
 }
 
 // districtsAskedFor returns the district in a request's query, or else its token's.
@@ -207,6 +210,14 @@ func (s *server) ownCalls(r *http.Request, own access.Districts) error {
 		}
 		return refuseUnless(isOwn, own)
 	})(nil, r)
+}
+
+// ownNamedCalls goes only by the calls in a request's body, since a decision on a scene covers no other.
+func (s *server) ownNamedCalls(r *http.Request, own access.Districts) error {
+	onlyBody := r.Clone(r.Context())
+	onlyBody.SetPathValue("id", "")
+	defer func() { r.Body = onlyBody.Body }()
+	return s.ownCalls(onlyBody, own)
 }
 
 func (s *server) isDecisionBy(name string, entry uint64) bool {

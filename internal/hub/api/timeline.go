@@ -83,7 +83,11 @@ func timelineOfCall(row *calls.Row, returns []time.Time) (lines [][]string) {
 	var steps []incident.Step
 	for _, d := range row.Decisions {
 		handling := incident.Handling{Status: incident.Status(d.State), Owner: d.Owner, Ticket: d.Ticket, By: d.By, Note: d.Note, At: d.At}
-		if steps = append(steps, incident.Step{What: incident.Handled, Handling: handling}); d.Answer != "" {
+		what := cmp.Or(string(d.Report), incident.Handled)
+		if d.Undo {
+			what = "undone"
+		}
+		if steps = append(steps, incident.Step{What: what, Handling: handling}); d.Answer != "" {
 			steps = append(steps, incident.Step{What: "answered", Handling: incident.Handling{By: d.By, Note: d.Answer, At: d.At}})
 		}
 	}

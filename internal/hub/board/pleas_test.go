@@ -77,7 +77,7 @@ func TestARefusedAssignmentNeverReplacesAColleaguesOwner(t *testing.T) {
 	b.until("$('#question [name=owner]').value === 'Boat 2'")
 	b.click("#question button", "Cancel")
 	b.click(".call button", "Assign")
-	b.fill("#question [name=note]", "Dog in the yard")
+	b.fill("#question[open] [name=note]", "Dog in the yard")
 	b.until("!$('#question').innerText.includes('Boat 1')")
 	b.click("#question button", "Assign")
 	b.sees(".call", "Dog in the yard", "Owner: Boat 2")

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"crest/internal/model/geo"
@@ -18,10 +17,7 @@ var mostRolled = 5000
 
 // census counts the rows of each district. It reads them all once, and then follows their changes.
 type census struct {
-	rules *rules.Rules
-	where Query
-	// fitting are the last rules that were found to put every row where those do.
-	fitting atomic.Pointer[rules.Rules]
+	*homes
 	// earlier, unless nil, are the counts under earlier rules, which stand in until read is closed.
 	earlier map[string]Counts
 	read    chan struct{}
@@ -65,7 +61,7 @@ func (r *Register) CountsByDistrict(now *rules.Rules, site func(producer string)
 	c := shown.census.Load()
 	if c == nil || !c.fits(now, site) || c.lacksARoll() {
 		old, read := c, make(chan struct{})
-		c = &census{rules: now, where: Query{Site: site, Places: now.Gazetteer()}, earlier: old.counts(), read: read, wasRead: sync.OnceFunc(func() { close(read) })}
+		c = &census{homes: newHomes(now, site), earlier: old.counts(), read: read, wasRead: sync.OnceFunc(func() { close(read) })}
 		if shown.census.CompareAndSwap(old, c) {
 			go r.takeCensus(shown, c)
 		}
@@ -78,26 +74,6 @@ func (r *Register) CountsByDistrict(now *rules.Rules, site func(producer string)
 	case <-time.After(patience):
 	}
 	return c.counts()
-}
-
-// fits reports whether some rules put every row where the census has it. Most rulings move none.
-func (c *census) fits(now *rules.Rules, site func(producer string) *geo.Point) bool {
-	known := now == c.rules || now == c.fitting.Load()
-	fits := known || now.Districts == c.rules.Districts && c.hasSites(now, site) && now.Gazetteer() == c.where.Places
-	if fits {
-		c.fitting.Store(now)
-	}
-	return fits
-}
-
-// hasSites also notices a cloudlet that has moved and come back, which has no one site from then on.
-func (c *census) hasSites(now *rules.Rules, site func(producer string) *geo.Point) bool {
-	for id := range now.Sites {
-		if site(id) == nil && c.where.Site(id) != nil {
-			return false
-		}
-	}
-	return maps.Equal(now.Sites, c.rules.Sites)
 }
 
 func (r *Register) takeCensus(shown *Register, c *census) {

@@ -16,7 +16,7 @@ import (
 
 // Why a decision changed nothing.
 var (
-	ErrMissed = errors.New("this scene has a message or a decision that you have not seen, so nothing was changed; read it again")
+	ErrMissed = errors.New("this call has a message or a decision that you have not seen, so nothing was changed; read it again")
 	ErrNoUndo = errors.New(`"undo" must be that of an earlier decision on this call`)
 )
 
@@ -63,7 +63,7 @@ func (r *Register) Decide(ctx context.Context, d call.Decision, at time.Time) er
 // Rule is Decide, and says what the decision did.
 func (r *Register) Rule(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
 	d.Key = keyOf(&d)
-	return r.ruleOnce(ctx, d, at)
+	return r.ruleOnce(ctx, d, at, allowAny)
 }
 
 // keyOf returns the same Key for each retry of a request, and else a random one.
@@ -88,13 +88,18 @@ func (x index) entryOf(decisionKey uint64) (n uint64) {
 	return n
 }
 
+// permit may refuse a decision that is no retry, by the index that its effect is worked out from.
+type permit func(index) error
+
+func allowAny(index) error { return nil }
+
 // ruleOnce takes a decision that has its Key.
-func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time) (Outcome, error) {
+func (r *Register) ruleOnce(ctx context.Context, d call.Decision, at time.Time, allow permit) (Outcome, error) {
 	d.Site, d.Restored = r.Site, r.Restored()
-	left, err := r.prepare(ctx, &d, at)
+	left, err := r.prepare(ctx, &d, at, allow)
 	if errors.Is(err, errAhead) { // its maker has read another hub, and this one has all of that once it has an entry of its own
 		if err = r.commit(ctx, &call.Entry{At: at.UTC()}); err == nil {
-			left, err = r.prepare(ctx, &d, at)
+			left, err = r.prepare(ctx, &d, at, allow)
 		}
 	}
 	if errors.Is(err, errAhead) {
@@ -134,7 +139,7 @@ func (r *Register) commit(ctx context.Context, e *call.Entry) error {
 }
 
 // prepare gives a decision its Effect, and counts the rows that it leaves because they have news.
-func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) (left int, _ error) {
+func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time, allow permit) (left int, _ error) {
 	err := r.viewWhole(ctx, func(x index) error {
 		named := x.rowByID(hashOf(d.ID))
 		switch {
@@ -147,7 +152,7 @@ func (r *Register) prepare(ctx context.Context, d *call.Decision, at time.Time) 
 		case d.Seen > named.Version, d.Undo > r.journal.CallEntries(), d.Sender && d.SeenAll > x.storedHead().Counts.Version:
 			return errAhead
 		}
-		if err := x.check(d); err != nil {
+		if err := cmp.Or(allow(x), x.check(d)); err != nil {
 			return err
 		}
 		if onlyOwner := d.State == "" && d.Undo == 0; onlyOwner { // it must not undo what overtakes it
@@ -256,7 +261,7 @@ func (x index) admits(d *call.Decision) bool {
 func (x index) isARemark(d *call.Decision, r *row) bool {
 	made := x.decisionsOn(r)
 	owner, ticket := chargeOf(made)
-	changesNothing := cmp.Or(d.State, r.State()) == r.State() && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil
+	changesNothing := cmp.Or(d.State, r.State()) == r.State() && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil && d.Report == ""
 	return changesNothing && owner+ticket == "" && !slices.ContainsFunc(made, func(other storedDecision) bool { return other.Site != "" })
 }
 
@@ -310,6 +315,9 @@ func (x index) effectOf(d *call.Decision, decisionKey uint64, at time.Time) (e c
 
 // cover adds all of a row's messages to an effect. Without a state, the row keeps its own.
 func (x index) cover(e *call.Effect, d *call.Decision, r *row, state call.State) {
+	if d.Report == call.Rescued && x.isUnread(r) { // Every word of a caller's must reach a commander.
+		state = ""
+	}
 	like := call.Cover{State: cmp.Or(state, r.State())}
 	like.Intent = intentOf(d, r.State(), like.State)
 	for _, earlier := range r.Decisions {
@@ -383,7 +391,8 @@ func (s *sorter) decide(e *call.Entry) {
 func (s *sorter) apply(d *call.Decision, refused bool) {
 	v := verdict{ID: d.ID, Key: d.Key}
 	if known := s.get(key(decisionsTable, d.Key)) != nil; !known {
-		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site}
+		said := authored{access.Act{By: d.By, Note: d.Note, At: d.At}, d.Owner, d.Ticket, cmp.Or(d.Answer, &call.Answer{}).Text, d.Site, d.Report, false}
+		said.OnlyNote = d.Note != "" && d.State == "" && d.Undoes == 0 && cmp.Or(d.Owner, d.Ticket) == nil && d.Answer == nil && d.Report == ""
 		lapsed := slices.ContainsFunc(d.Covers, func(c call.Cover) bool { return c.Lapsed })
 		s.putJSON(key(decisionsTable, d.Key), storedDecision{authored: said, Undoes: d.Undoes, Restored: d.Restored, Lapsed: lapsed})
 		s.store(key(attemptsTable, d.Key), func(c coder) { numbers(c, &s.head.Entries) })

@@ -183,8 +183,12 @@ func (x index) decisionOf(mark scene.Mark) *call.Decision {
 	if a.Answer != "" {
 		answer = &call.Answer{Text: a.Answer} // the node that took it delivers it
 	}
+	var state call.State
+	if a.Note != "" && !a.OnlyNote { // Without it, the node would show a mere note.
+		state = mark.State
+	}
 	return &call.Decision{
-		By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer,
+		State: state, By: a.By, Note: a.Note, Owner: a.Owner, Ticket: a.Ticket, Answer: answer, Report: a.Report,
 		Effect: call.Effect{Key: mark.Key, At: a.At, Order: mark.Order, After: mark.After, Restored: mark.Restored, Site: a.Site, Saw: mark.Saw, Undoes: a.Undoes},
 	}
 }

@@ -18,7 +18,10 @@ type authored struct {
 	// Answer is what it said to the caller.
 	Answer string `json:"answer,omitempty"`
 	// Site is the cut-off node at which it was made, if any.
-	Site string `json:"site,omitempty"`
+	Site   string      `json:"site,omitempty"`
+	Report call.Report `json:"report,omitempty"`
+	// OnlyNote means that it decided nothing.
+	OnlyNote bool `json:"only_note,omitempty"`
 }
 
 // storedDecision is what the index keeps under a decision's key.
@@ -36,7 +39,9 @@ func (d storedDecision) bearsOnOthers() bool {
 	return d.saysMore() || d.Undoes != 0 || d.Site != "" || d.Lapsed
 }
 
-func (a authored) saysMore() bool { return cmp.Or(a.Owner, a.Ticket) != nil || a.Note+a.Answer != "" }
+func (a authored) saysMore() bool {
+	return cmp.Or(a.Owner, a.Ticket) != nil || a.Note+a.Answer != "" || a.Report != ""
+}
 
 func (x index) storedDecision(decisionKey uint64) (k storedDecision) {
 	x.getJSON(key(decisionsTable, decisionKey), &k)

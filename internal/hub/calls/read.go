@@ -25,14 +25,14 @@ var (
 // Patience is how long a request waits for the index to catch up with the ledger.
 const Patience = 3 * time.Second
 
-// Row is one scene. Its Message is the first call, or that call's correction, with the time of the first, the household's best place and its contact.
+// Row is one household, or one crowd of bystanders. Its Message is the first call, or that call's correction, with the time of the first, the household's best place and its contact.
 type Row struct {
 	ID    string     `json:"id"`
 	State call.State `json:"state"`
 	Message
 	// BeganAt is the cloudlet of its first message. A row without a position belongs to that one's district.
 	BeganAt string `json:"-"`
-	// Event is null for a scene that matches none.
+	// Event is null for a row that matches none.
 	Event *string `json:"event"`
 	// Crowd means that these are the calls about the event's own scene.
 	Crowd     bool      `json:"crowd"`
@@ -74,7 +74,7 @@ type Row struct {
 	SenderCalls *SenderCalls `json:"sender_calls,omitempty"`
 	// Contacts has those of all the messages that the row quotes, and of the call that they follow.
 	Contacts []string `json:"-"`
-	// Decision is the last that a commander made. A new call may have opened the scene since.
+	// Decision is the last that a commander made. A new call may have opened the row since.
 	Decision *Decision `json:"decision,omitempty"`
 	// Version counts the messages and decisions that the row has had, and Moved those that are in another row:
 	// a late message has taken them there, or they may be about this household too.
@@ -104,7 +104,7 @@ func (row *Row) Relocate(places *rules.Gazetteer) {
 	}
 }
 
-// SenderCalls says what a decision on all of a device's scenes would cover.
+// SenderCalls says what a decision on all of a device's rows would cover.
 type SenderCalls struct {
 	// NotClosed counts them as they stood at the Counts.Version that is SeenAll.
 	NotClosed int    `json:"not_closed"`
@@ -156,6 +156,8 @@ type Past struct {
 type Decision struct {
 	State call.State `json:"state"`
 	authored
+	// Undo means that it took an earlier decision back.
+	Undo bool `json:"undo,omitempty"`
 }
 
 // Row returns one row, with up to limit items of its history, from the version `through` back.
@@ -220,7 +222,7 @@ func (x index) present(r *row, through, limit int) Row {
 	}
 	made := x.decisionsOn(r)
 	for i, d := range made {
-		shown.Decisions = append(shown.Decisions, &Decision{r.Decisions[i].State, d.authored})
+		shown.Decisions = append(shown.Decisions, d.shown(r.Decisions[i].State))
 	}
 	shown.Conflict = q.isDisputed(r)
 	shown.Owner, shown.Ticket = chargeOf(made)
@@ -282,7 +284,11 @@ func (q *quoter) history(r *row, skip, limit int) []Past {
 }
 
 func (x index) decision(d scene.Decided) *Decision {
-	return &Decision{d.State, x.storedDecision(d.Key).authored}
+	return x.storedDecision(d.Key).shown(d.State)
+}
+
+func (d storedDecision) shown(state call.State) *Decision {
+	return &Decision{State: state, authored: d.authored, Undo: d.Undoes != 0}
 }
 
 // sameSender returns the IDs of a device's other newest rows, and of those that follow this one.

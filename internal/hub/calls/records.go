@@ -103,6 +103,8 @@ type listing struct {
 	// Since is the Unix millisecond of its first call.
 	Event, Since uint64
 	Points       int
+	// ClosedAt is the Unix millisecond of its closing, or 0 if it is not closed.
+	ClosedAt uint64
 }
 
 // label is where an ID leads.
@@ -323,6 +325,7 @@ func codeFace(c coder, f *scene.Face) {
 	numbers(c, &f.Event)
 	flags(c, &f.Near, &f.AtSite)
 	list(c, &f.Followers, codeHash)
+	list(c, &f.Kin, codeHash)
 }
 
 func codePart(c coder, p *scene.Part) {
@@ -396,7 +399,7 @@ func (r *row) code(c coder) {
 
 func (l *listing) code(c coder) {
 	hashes(c, &l.Row)
-	numbers(c, &l.Event, &l.Since)
+	numbers(c, &l.Event, &l.Since, &l.ClosedAt)
 	numbers(c, &l.Points)
 	texts(c, &l.Words)
 	texts(c, &l.Producer, &l.Listed, &l.Kind)

@@ -3,7 +3,7 @@
 // The ledger holds a journal of what cloudlets delivered and what commanders decided. The Register
 // follows it, keeps both as sets, and keeps the rows that package scene makes of them. Its store is
 // only an index of the journal: every hub derives the same one, and derives it again if it is lost.
-// Nothing that grows with the calls is kept in memory.
+// Only the scenes, which group the rows that are not closed, are kept in memory, and those up to a bound.
 //
 // What a row holds and shows, and its state, do not depend on the order of the journal. What the hub
 // hands out does, so that it never changes under a commander: a row's ID, its version and its place in line.
@@ -122,6 +122,9 @@ type Register struct {
 	takingSince atomic.Pointer[time.Time]
 	// census is nil until somebody asks for the counts of districts.
 	census atomic.Pointer[census]
+	// grouping is that of the present store. sceneMap is nil until KeepScenes.
+	grouping atomic.Pointer[grouping]
+	sceneMap atomic.Pointer[Map]
 	// unfetched keeps the last answer of Unfetched.
 	unfetched atomic.Pointer[Unfetched]
 	// leader is set while this hub collects the calls.
@@ -162,6 +165,7 @@ func (r *Register) open() (err error) {
 	}
 	r.memo = newMemo()
 	r.census.Store(nil)
+	r.grouping.Store(&grouping{})
 	r.unfetched.Store(nil)
 	r.announce(head{Format: format})
 	if err = guard(func() error { return r.resume(index{stored: r.db}) }); err != nil {
@@ -254,6 +258,7 @@ func (r *Register) keepUp(ctx context.Context) error {
 		r.dropGiven()
 	}
 	r.blank.Store(false)
+	r.groupSoon()
 	select {
 	case err = <-r.damage:
 	case <-r.db.health.Done():

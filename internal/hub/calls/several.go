@@ -18,7 +18,11 @@ type Coverage struct {
 }
 
 // RuleOnAll makes one decision on each of some rows that is still as its maker saw it. The error is ErrMissed if none is.
-func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.Sight, at time.Time) (c Coverage, err error) {
+func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.Sight, at time.Time) (Coverage, error) {
+	return r.ruleOnAll(ctx, d, rows, at, allowAny)
+}
+
+func (r *Register) ruleOnAll(ctx context.Context, d call.Decision, rows []call.Sight, at time.Time, allow permit) (c Coverage, err error) {
 	// Its maker may have read another hub, and this one has all of that once it has an entry of its own.
 	if err := r.commit(ctx, &call.Entry{At: at.UTC()}); err != nil {
 		return c, err
@@ -34,7 +38,7 @@ func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.S
 			one, named := d.On(seen), x.rowByID(hashOf(seen.ID))
 			return x.check(one) != nil || r.mayBeOfLostHistory(named, one) || r.isDoubted(ctx, named, one)
 		})
-		return nil
+		return allow(x)
 	})
 	if err != nil {
 		return c, err
@@ -43,7 +47,7 @@ func (r *Register) RuleOnAll(ctx context.Context, d call.Decision, rows []call.S
 	}
 	d = *d.On(unchanged[0])
 	d.Also = unchanged[1:]
-	if c.Outcome, err = r.ruleOnce(ctx, d, at); err != nil {
+	if c.Outcome, err = r.ruleOnce(ctx, d, at, allow); err != nil {
 		return c, err
 	}
 	err = r.viewWhole(ctx, func(x index) error {
@@ -64,7 +68,7 @@ func (x index) coverage(d *call.Decision, rows []call.Sight) (covered, spared []
 		named := r != nil && r.ID == seen.ID && r.has(d.Key)
 		switch {
 		case seen.ID == d.ID:
-		case named && (d.State == "" || r.State() == d.State):
+		case named && (d.State == "" || d.Report != "" || r.State() == d.State):
 			covered = append(covered, seen.ID)
 		default:
 			spared = append(spared, seen.ID)

@@ -47,6 +47,9 @@ func (ed *editor) triage(e *edit, heading *scene.Message, history iter.Seq[scene
 		}
 	}
 	e.texts, l.Kind, l.Event, l.Since, l.Points = texts, heading.Kind, e.Event, milliOf(heading.Received), e.points()
+	if e.State() == call.Closed {
+		l.ClosedAt = milliOf(ed.storedDecision(e.Decision().Key).At)
+	}
 }
 
 func (r *row) allClear() bool { return r.Cleared >= r.Reporters }

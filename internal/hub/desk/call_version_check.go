@@ -51,6 +51,9 @@ func checkingVersions(next http.Handler, register *calls.Register, shared uint64
 		const longest = 500
 		rest, ofCalls := strings.CutPrefix(r.URL.Path, "/v1/calls")
 		_, row, _ := strings.Cut(rest, "/")
+		if strings.HasPrefix(r.URL.Path, "/v1/scenes") { // A scene is a list of rows.
+			ofCalls, row = true, ""
+		}
 		token, doubted := api.TokenOf(r), false
 		if !ofCalls || len(token)+len(row) > longest {
 			next.ServeHTTP(w, r)

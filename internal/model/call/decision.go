@@ -31,6 +31,8 @@ type Decision struct {
 	Ticket *string `json:"ticket,omitempty"`
 	// Answer, unless nil, goes to the row's sender.
 	Answer *Answer `json:"answer,omitempty"`
+	// Report, unless "", means that a crew has made it, and no commander.
+	Report Report `json:"report,omitempty"`
 	// Notice, unless nil, is all that the decision is, and it is on no row.
 	Notice *Notice `json:"notice,omitempty"`
 	// Also extends it to other rows, each unless it has news.

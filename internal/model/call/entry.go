@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// State is how a scene stands with the commanders.
+// State is how a row stands with the commanders.
 type State string
 
 // The states.

@@ -24,6 +24,7 @@ func (d *draft) findKin(known []*household) {
 		apart := h.draft.shared() || h.draft.Flood || bothFound || h.differs(v)
 		if !apart && (isTexted(v) || !slices.ContainsFunc(h.draft.kin, placedApart)) {
 			d.kin, h.draft.kin = append(d.kin, h.draft), append(h.draft.kin, d)
+			d.Kin = append(d.Kin, h.draft.Row)
 		}
 		if !isTexted(v) && (apart || h.canBeFound()) {
 			return

@@ -71,6 +71,8 @@ type Face struct {
 	// Follows, in a row that began without a call, is the row of its sender's call. Followers leads back.
 	Follows   uint64
 	Followers []uint64
+	// Kin are the earlier rows of its sender's that may be the same household's.
+	Kin []uint64
 }
 
 // Item is a message as one row has it.

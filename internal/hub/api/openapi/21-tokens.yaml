@@ -14,7 +14,7 @@
         required: true
         content:
           application/json:
-            schema: {type: object, required: [name, role], properties: {name: *string, role: &role {type: string, enum: [feed, exact-feed, viewer, observer, responder, commander, admin]}, districts: &districts {type: array, nullable: true, items: *string, description: The IDs of the districts that it is limited to.}, by: *by, note: *string}}
+            schema: {type: object, required: [name, role], properties: {name: *string, role: &role {type: string, enum: [crew, feed, exact-feed, viewer, observer, responder, commander, admin]}, districts: &districts {type: array, nullable: true, items: *string, description: The IDs of the districts that it is limited to.}, by: *by, note: *string}}
       responses:
         "201":
           description: The only time that its secret is shown.

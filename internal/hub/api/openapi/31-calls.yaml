@@ -1,6 +1,6 @@
   /v1/calls:
     get:
-      summary: Life-safety calls, a row for each scene
+      summary: Life-safety calls, a row for each household
       description: Open ones come first, then acknowledged ones, then those of floods, each in the given order.
       x-role: viewer
       parameters:
@@ -31,14 +31,14 @@
               type: object
               required: [calls]
               properties:
-                calls: {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}, seen_of: &seenOf {type: integer, description: "The row's `version_of`, or 0 if it had none."}}}}
+                calls: &seenCalls {type: array, minItems: 1, maxItems: 1000, items: {type: object, required: [id, seen], properties: {id: *string, seen: {type: integer, description: The row's `version`.}, seen_of: &seenOf {type: integer, description: "The row's `version_of`, or 0 if it had none."}}}}
                 state: &callState {type: string, enum: [open, acknowledged, closed]}
                 owner: &callOwner {type: string, description: "Who has the call, in at most 100 bytes, or empty for nobody. It outlasts the caller's next word."}
                 ticket: &ticket {type: string, description: "Its number in another system, in at most 100 bytes. Never for a viewer."}
                 by: *by
                 note: *string
       responses:
-        "200":
+        "200": &coverage
           description: The IDs of the rows that it `covered`, and of those that it `spared`. Send its `undo` to the first that it covered.
           content: {application/json: {schema: {type: object, required: [covered, spared, changed, left, undo], properties: {covered: {type: array, items: *string}, spared: {type: array, items: *string}, changed: *integer, left: *integer, undo: *integer, mirrored: &decisionMirrored {type: boolean, description: "At a cloudlet that has a mirror, whether the decision would outlast its disk."}}}}}
         default: *error
@@ -59,7 +59,7 @@
       x-role: feed
       parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
-        "200": {description: A row for each scene., content: {text/csv: {}}}
+        "200": {description: A row for each household., content: {text/csv: {}}}
         default: *error
   /v1/calls.geojson:
     get:
@@ -67,20 +67,20 @@
       x-role: feed
       parameters: *exported
       responses:
-        "200": {description: A feature for each scene., content: {application/geo+json: {}}}
+        "200": {description: A feature for each row., content: {application/geo+json: {}}}
         default: *error
   /v1/calls/{id}:
     parameters: *id
     get:
-      summary: One scene, with up to 100 items of its history
+      summary: One row, with up to 100 items of its history
       x-role: viewer
       parameters: [{name: through, in: query, description: The version that the history starts from. By default the newest., schema: *integer}]
       responses:
-        "200": &aCall {description: The scene., content: {application/json: {schema: {$ref: "#/components/schemas/Call"}}}}
+        "200": &aCall {description: The row., content: {application/json: {schema: {$ref: "#/components/schemas/Call"}}}}
         "304": *unchanged
         default: *error
     post:
-      summary: Acknowledge, close or reopen a scene
+      summary: Acknowledge, close or reopen a row
       x-role: commander
       requestBody:
         required: true
@@ -96,11 +96,11 @@
                 answer: &callAnswer {type: string, description: "Up to 300 characters for the row's one sender, who reads them on the receipt. It cannot be taken back. Never for a viewer."}
                 by: *by
                 note: *string
-                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the scene was closed or reopened."}
+                seen: {type: integer, description: "The `version` that the commander saw. It is a 409 if a message has come since, or the row was closed or reopened."}
                 seen_of: *seenOf
-                sender: {type: boolean, description: Do the same to every scene that only this device has called about.}
-                seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Scenes with later news are left. With only `seen`, so are those with later news than this one."}
-                undo: {type: integer, description: "The `undo` of an earlier decision on this scene. Each scene that it changed gets its state back, unless something has happened there since."}
+                sender: {type: boolean, description: Do the same to every row that only this device has called about.}
+                seen_all: {type: integer, description: "With `sender`, the `counts.version` that the commander saw. Rows with later news are left. With only `seen`, so are those with later news than this one."}
+                undo: {type: integer, description: "The `undo` of an earlier decision on this row. Each row that it changed gets its state back, unless something has happened there since."}
       responses:
         "200": *aCall
         default: *error

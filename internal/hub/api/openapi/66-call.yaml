@@ -12,20 +12,20 @@
           required: [open, flood, acknowledged, closed, calls, version, waiting]
           properties:
             open: *integer
-            flood: {type: integer, description: The open scenes that only a flooding or muted device has called about.}
+            flood: {type: integer, description: The open rows that only a flooding or muted device has called about.}
             unread: {type: integer, description: "Further open rows, of texts in a language that crest cannot read. Only `kind=unread` lists them."}
             doubtful: {type: integer, description: "Messages that are no call and may be pleas. Only `kind=doubtful` lists them."}
             unfetched: {type: integer, description: "Those of them whose texts are still at their cloudlets."}
             acknowledged: *integer
             closed: *integer
-            calls: {type: integer, description: The reports behind all scenes.}
-            version: {type: integer, description: It rises whenever a scene changes.}
+            calls: {type: integer, description: The reports behind all rows.}
+            version: {type: integer, description: It rises whenever a row changes.}
             waiting: {type: integer, description: The calls that wait for a link.}
             partial: {type: boolean, description: "There while the node is still reading or sorting some of its calls."}
         waiting: {type: array, items: {type: object, required: [producer, count], properties: {producer: *string, count: *integer}}}
     Call:
       type: object
-      description: Its message is the scene's first call, with the household's best place and its contact.
+      description: Its message is the row's first call, with the household's best place and its contact.
       required: [id, state, producer, seq, received, text, location, event, crowd, reporters, calls, updated, cleared, all_clear, flood, version, history]
       properties:
         <<: &message
@@ -64,20 +64,20 @@
         owner: *callOwner
         ticket: *ticket
         latest_text: {type: string, description: "The newest that anyone has said, or empty if that is `text` or a withdrawal."}
-        same_sender: {type: array, items: *string, description: The other scenes that the same device has last called about. Never for a viewer.}
+        same_sender: {type: array, items: *string, description: The other rows that the same device has last called about. Never for a viewer.}
         follows: {type: string, description: "In a row that began without a call, the row of the call that the same device had made."}
         moved: {type: integer, description: "How many of the `version` messages and decisions have since gone to another row, because a message came late. The history has the rest."}
         sender_calls:
           type: object
-          description: In a scene by itself, what a decision with `sender` would cover. Never for a viewer.
+          description: In a row by itself, what a decision with `sender` would cover. Never for a viewer.
           required: [not_closed, seen_all]
           properties: {not_closed: *integer, seen_all: *integer}
         outcome:
           type: object
-          description: In the reply to a decision, how many scenes got another state, how many were left because they had news, and its `undo`.
+          description: In the reply to a decision, how many rows got another state, how many were left because they had news, and its `undo`.
           required: [changed, left, undo]
           properties: {changed: *integer, left: *integer, undo: *integer, mirrored: *decisionMirrored}
-        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, answer: *callAnswer, site: {type: string, description: The node at which it was made while that worked by itself.}}}
+        decision: &callDecision {type: object, required: [state, by, at], properties: {<<: *act, state: *callState, owner: *callOwner, ticket: *ticket, answer: *callAnswer, report: *crewReport, undo: {type: boolean, description: It took an earlier decision back.}, only_note: {type: boolean, description: It decided nothing.}, site: {type: string, description: The node at which it was made while that worked by itself.}}}
         version: {type: integer, description: The length of its history.}
         version_of: {type: integer, description: "At a node that works by itself, the history that `version` counts in."}
         history:

@@ -15,20 +15,21 @@ import { Photos } from "./photos.js";
 import { fileReport, reportView } from "./pinned.js";
 import { liveView, pastView } from "./ranking.js";
 import { rulingsView } from "./rulings.js";
+import { scenesView } from "./scenes.js";
 import { statusView } from "./status.js";
 import { Steadiness } from "./steady.js";
 import { showTimeline } from "./timeline.js";
 import { learnNames, messageOf, nameTheRegion } from "./words.js";
 
 /** @type {Record<string, (board: Board, argument: string) => Shown | Promise<Shown>>} by the first part of the address's hash */
-const views = { live: liveView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, report: reportView, briefing: briefingView, rulings: rulingsView, status: statusView };
+const views = { live: liveView, scenes: scenesView, calls: callsView, incidents: incidentsView, districts: districtsView, district: districtView, find: findView, epoch: pastView, event: eventView, report: reportView, briefing: briefingView, rulings: rulingsView, status: statusView };
 
 // A wall and a single column, as in board.css.
 const leadApart = matchMedia("screen and (min-width: 1700px), (max-width: 1000px)");
 const tickMs = 250;
 // How often the late events, the lengths of silences, whatever could not be fetched and these views are renewed.
 const againMs = 5000;
-const changeBetweenRankings = ["status", "event", "calls", "find", "districts"];
+const changeBetweenRankings = ["status", "event", "scenes", "calls", "find", "districts"];
 
 /** Names the current entry of the browser's history, so that Back and Forward can be told from a link. */
 function markEntry() {
@@ -324,7 +325,7 @@ export class Board {
 
   /** Fetches them one page at a time, however fast they come. */
   async #showNewCalls() {
-    if (!this.#newCalls || this.#showingCalls || !location.hash.startsWith("#/calls")) return;
+    if (!this.#newCalls || this.#showingCalls || !/^#\/(calls|scenes)/.test(location.hash)) return;
     [this.#newCalls, this.#showingCalls] = [false, true];
     await this.#renew();
     this.#showingCalls = false;

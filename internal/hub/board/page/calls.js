@@ -1,4 +1,4 @@
-// The life-safety calls: a row for each scene.
+// The life-safety calls: a row for each household.
 
 import { showAlbum } from "./album.js";
 import { AreaTool } from "./area.js";
@@ -6,9 +6,10 @@ import { fetchCalls, fetchForPaper } from "./callspage.js";
 import { author } from "./decisions.js";
 import { button, card, eventLink, isolated, joined, keyed, link, list, make, present, toast } from "./dom.js";
 import { Refusal } from "./hub.js";
+import { sightOf, unplacedWords } from "./households.js";
 import { noticesView } from "./notices.js";
 import { ask, decide, ruleButton } from "./rule.js";
-import { decideOnAll, sightOf, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
+import { assignScene, decideOnAll, sparedWords, undoOfCalls, unmirroredWords } from "./several.js";
 import { showFilters } from "./sift.js";
 import { cloudletsAway, pleasWarning, possiblePleas } from "./tally.js";
 import { clock, cloudletName, count, districtName, duration, messageOf, navigation, position } from "./words.js";
@@ -18,6 +19,7 @@ import { clock, cloudletName, count, districtName, duration, messageOf, navigati
 const mostNamed = 12;
 const filterNames = ["q", "kind", "event", "district", "bbox"];
 const labels = { open: "Open", acknowledged: "Acknowledged", closed: "Closed" };
+const reports = { arrived: "Arrival reported", rescued: "Rescue reported", "nobody-found": "Nobody found, as reported" };
 const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected: "Corrected", "follow-up": "Added" };
 
 /**
@@ -27,6 +29,10 @@ const words = { "all-clear": "All-clear", "taken-back": "Taken back", corrected:
  */
 export async function callsView(board, argument) {
   if (argument.startsWith("C-")) return oneCall(board, argument);
+  if (argument.startsWith("S-")) { // A pin on the map leads here.
+    location.replace("#/scenes/" + argument);
+    return { nodes: [] };
+  }
   if (argument === "notices") return noticesView(board);
   const asked = new URLSearchParams(argument);
   const filters = Object.fromEntries([...asked].filter(([name]) => filterNames.includes(name)));
@@ -58,7 +64,7 @@ export async function callsView(board, argument) {
       board.mayRule && make("span", "hint", !!bbox && "Only one area is listed. The counts are of all. ", !!bbox && link(address({ bbox: "" }), "Anywhere"),
         Object.assign(button("Only the map's view", () => (location.hash = address({ bbox: new AreaTool(board.map.leaflet).inView() }))), { className: "plain" }))),
     isNarrowed && make("p", "", `${count(page.calls.length, ofDoubts ? "message" : "call")} found${filters.district ? ` in ${districtName(filters.district)}` : ""}${page.next ? " so far" : ""}. `, link("#/calls", "Show all calls")),
-    isNarrowed && board.mayRule && decideOnAll(board, page.calls.map((call) => ({ call, unseen: leftOut(call) }))),
+    isNarrowed && board.mayRule && decideOnAll(board, page.calls),
     !!page.next && make("p", "hint", "This long list holds still while you use it. ", Object.assign(button("Renew it now", () => board.show()), { className: "plain" })),
     !!page.counts.partial && make("p", "notice", board.provisional ? "Some calls are not here yet, since this node is still reading them." : "Only recent calls are here while this hub sorts the earlier ones. Until then, none can be acknowledged or closed."),
     flood > 0 && make("p", "hint", `${flood.toLocaleString()} of the open ones come from a device that is muted or calls far more often than one person would. They are listed last.`),
@@ -67,8 +73,7 @@ export async function callsView(board, argument) {
     unfetched > 0 && !ofDoubts && !!filters.q && make("p", "warning", `This search leaves out the texts that are still at the cloudlets: ${possiblePleas(unfetched)}. `, link(address({ kind: "doubtful" }), "Fetch and search them")),
     ...unheard(board, page.waiting),
   );
-  heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"),
-    make("span", "saving", "Save as ", ...joined(["csv", "geojson"].map((ending) => Object.assign(button(ending === "csv" ? "CSV" : "GeoJSON", () => save(board, ending, query)), { className: "plain" })), " "))));
+  heading.prepend(make("p", "hint corner", board.mayRule && !board.provisional && link("#/calls/notices", "Notices to citizens"), saveButtons(board, query)));
   return {
     calls: page.calls,
     long: !!page.next,
@@ -120,7 +125,7 @@ async function oneCall(board, argument) {
  * @param {Board} board
  * @param {CallsPage["waiting"]} waiting
  */
-function unheard(board, waiting) {
+export function unheard(board, waiting) {
   /** @param {string[]} names */
   const some = (names) => names.slice(0, mostNamed).join(", ") + (names.length > mostNamed ? `, and ${names.length - mostNamed} more` : "");
   const away = cloudletsAway(board);
@@ -136,27 +141,30 @@ function unheard(board, waiting) {
  * Counts the messages and decisions that a list leaves out. The call that heads the row is shown either way, and need not be the oldest.
  * @param {Call} c
  */
-const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - (c.history.some((p) => isHead(p, c)) ? 0 : 1), 0);
+export const leftOut = (c) => Math.max(c.version - (c.moved ?? 0) - c.history.length - (c.history.some((p) => isHead(p, c)) ? 0 : 1), 0);
 
 /**
  * @param {Board} board
  * @param {Call} c
  * @param {number} earlier how much of its history the page does not show
+ * @param {Scene} [scene] that the page is about
  */
-function row(board, c, earlier) {
+export function row(board, c, earlier, scene) {
   const head = c.history.findLast((p) => headsRow(p, c));
-  const others = c.history.filter((p) => (p.says && p !== head) || p.decision?.answer || p.decision?.note || (c.conflict && p.decision));
+  const others = c.history.filter((p) => (p.says && p !== head) || (p.decision && (c.conflict || saysMore(p.decision))));
+  const sameDevice = [...new Set([c.follows ?? [], c.same_sender ?? []].flat())].filter((id) => !scene?.calls.includes(id));
   const facts = present([
-    link("#/calls/" + c.id, c.id), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
+    link("#/calls/" + c.id, c.id), !scene && c.state !== "closed" && !c.plea_chance && c.kind !== "unread" && link("#/scenes/" + c.id, "its scene"), whereOf(c), !c.at_cloudlet && navigation(board, c), `${clock(Date.parse(c.received), board.now)}, ${duration(board.now - Date.parse(c.received))} ago`,
     c.calls > 1 && link("#/calls/" + c.id, `${count(c.calls, "call")} from ${count(c.reporters, "sender")}`),
     !!c.event && eventLink(c.event, `${c.crowd ? "about" : "near"} ${c.event}`),
-    c.decision?.state === c.state && c.decision.owner === undefined && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by), !!c.decision.site && ` at ${c.decision.site}`),
+    c.decision?.state === c.state && c.decision.owner === undefined && !c.decision.undo && !c.decision.only_note && !c.decision.report && make("span", "", `${c.state === "open" ? "opened" : c.state} by `, isolated(c.decision.by), !!c.decision.site && ` at ${c.decision.site}`),
   ]);
   const node = make("li", `card call ${c.state}`,
     make("h3", "", make("span", "state", labels[c.state]), isolated(c.text || "No text: the sender ticked that a life is in danger.")),
     c.state !== "closed" && !!c.plea_chance && make("p", "why", `Chance of a plea: ${c.plea_chance} of 9`),
     c.state !== "closed" && c.reasons.length > 0 && make("p", "why", `Urgency ${c.urgency}: ${c.reasons.join(" · ")}`),
     make("p", "facts",
+      !!scene?.unread?.includes(c.id) && make("span", "mark", "News since its team was sent"),
       !!c.owner && make("span", "mark ruled", "Owner: ", isolated(c.owner)),
       !!c.conflict && make("span", "mark silent", "Decisions made across a cut link conflict, or date from before a restore. Read them, and decide again."),
       !!c.decided_elsewhere && make("span", "mark ruled", "A commander has acted on this. Help may be on its way."),
@@ -166,11 +174,11 @@ function row(board, c, earlier) {
       !!c.decision && c.decision.state !== c.state && make("span", "mark", `Called again since it was ${c.decision.state}`),
       !!c.kind && make("span", "kind", c.kind), " ", ...joined(facts, " · ")),
     !!c.contact && make("p", "", make("strong", "", "Contact: "), isolated(c.contact)),
-    !!c.follows && make("p", "", make("strong", "", "Sent after the call "), link("#/calls/" + c.follows, c.follows), ", from the same device. This may be where that caller is, or how to reach them."),
-    !!c.same_sender && make("p", "hint", "The same device also sent ", ...joined(c.same_sender.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
+    !!scene?.unplaced?.includes(c.id) && make("p", "", make("span", "mark", unplacedWords)),
+    sameDevice.length > 0 && make("p", "hint", "The same device also sent ", ...joined(sameDevice.map((id) => link("#/calls/" + id, id)), ", "), ". It may be the same household, or another."),
     others.length > 0 && list(others.map((p) => past(board, p)), ""),
     earlier > 0 && make("p", "", link("#/calls/" + c.id, `${count(earlier, "earlier message")} or ${earlier === 1 ? "decision" : "decisions"} ›`)),
-    board.mayRule && make("div", "actions", ...actions(board, c, earlier)),
+    board.mayRule && make("div", "actions", ...actions(board, c, earlier, scene)),
   );
   node.onpointerenter = () => board.map.highlight(c.id);
   node.onpointerleave = () => board.map.highlight("");
@@ -191,8 +199,11 @@ const isHead = (p, c) => !!p.says && p.producer === c.producer && p.seq === c.se
  */
 const headsRow = (p, c) => isHead(p, c) && (!p.contact || p.contact === c.contact) && (!p.place || p.place === c.place);
 
-/** @param {CallMessage} m */
-function whereOf(m) {
+/** @param {CallDecision} d */
+const saysMore = (d) => !!(d.answer || d.note || d.report || d.undo);
+
+/** @param {Pick<CallMessage, "location" | "at_cloudlet" | "precision_m" | "carried_from" | "producer" | "place">} m */
+export function whereOf(m) {
   const pin = m.location && !m.at_cloudlet ? `${position(m.location)} ± ${(m.precision_m ?? 0).toLocaleString()} m` : `no position, sent from ${cloudletName(m.carried_from ?? m.producer)}`;
   return make("span", "", !!m.place && isolated(m.place), !!m.place && ", ", pin);
 }
@@ -203,10 +214,9 @@ function whereOf(m) {
  */
 function past(board, p) {
   if (p.decision) {
-    const { state, by, note, at, owner, answer, site } = p.decision;
+    const { by, note, at, answer, site } = p.decision;
     if (answer) return make("li", "", make("span", "grow", "Answered by ", isolated(by), ": ", make("q", "", isolated(answer)), !!note && " Note: ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
-    const deed = owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
-    return make("li", "", make("span", "grow", ...deed, " by ", isolated(by), !!site && ` at ${site}`, !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
+    return make("li", "", make("span", "grow", ...deedOf(p.decision), " by ", isolated(by), !!site && ` at ${site}`, !!note && ": ", !!note && isolated(note)), make("span", "when", clock(Date.parse(at), board.now)));
   }
   const source = present([whereOf(p), !!p.contact && isolated(p.contact), !!p.reporter && isolated(p.reporter), !!p.more && `and ${count(p.more, "similar call")}`]);
   return make("li", "",
@@ -216,12 +226,21 @@ function past(board, p) {
     make("span", "when", clock(Date.parse(p.received), board.now)));
 }
 
+/** @param {CallDecision} d */
+function deedOf({ state, owner, report, undo, only_note: isNote }) {
+  if (report) return [reports[report]];
+  if (undo) return [`Undone, and so ${state} again,`];
+  if (isNote) return ["Note"];
+  return owner === undefined ? [labels[state]] : [`${labels[state]}, and given to `, isolated(owner || "nobody")];
+}
+
 /**
  * @param {Board} board
  * @param {Call} c
  * @param {number} earlier
+ * @param {Scene} [scene] whose own card assigns it
  */
-function actions(board, c, earlier) {
+function actions(board, c, earlier, scene) {
   /**
    * @param {object} decision
    * @returns {Promise<Call>}
@@ -259,11 +278,10 @@ function actions(board, c, earlier) {
     const covered = `This closes ${count(all?.not_closed ?? 1, "call")}. Each may be another household, for whom one person has called.`;
     askToClose("Close all of this sender's", { title: c.reporter, warning: covered }, { sender: true, seen_all: all?.seen_all });
   };
-  const assign = () =>
-    ask(board, { label: "Assign", effect: "The owner stays with the call, even if the caller writes again. Leave it empty for nobody.", fields: ["owner?", "ticket?", "note?"] },
-      { title: c.id, values: { owner: c.owner, ticket: c.ticket ?? "" } }, async ({ owner = "", ticket = "", note }) => {
-      const { outcome } = await post({ owner, ticket, note, ...sightOf(c), ...(owner && c.state === "open" && { state: "acknowledged" }) });
-      toast(`${c.id} is given to `, isolated(owner || "nobody"), ". ", unmirroredWords(outcome?.mirrored));
+  const note = () =>
+    ask(board, { label: "Add a note", effect: "Colleagues and the call's crew can read it. The call stays as it is.", fields: ["note"] }, { title: c.id }, async ({ note }) => {
+      const { outcome } = await post({ note, ...sightOf(c) });
+      toast(`The note on ${c.id} is recorded. `, unmirroredWords(outcome?.mirrored));
     });
   const answer = () =>
     ask(board, { label: "Answer", effect: "Only this caller can read it, on their receipt, once it has reached their cloudlet. It cannot be taken back. Write in the caller's language.", fields: ["answer"] },
@@ -277,8 +295,9 @@ function actions(board, c, earlier) {
     c.state === "open" && Object.assign(button("Acknowledge", () => decide(board, "Acknowledge", () => set("acknowledged"))), { className: "primary" }),
     c.state !== "closed" && button("Close", () => askToCloseOne().catch((error) => toast(messageOf(error)))),
     c.state !== "open" && button("Reopen", () => decide(board, "Reopen", () => set("open"))),
-    c.state !== "closed" && button("Assign", assign),
+    c.state !== "closed" && !scene && button("Assign", () => assignScene(board, c.id, c)),
     !c.crowd && (c.reporters === 1 || c.calls <= 1) && button("Answer", answer),
+    button("Note", note),
     mayHavePhotos && button(c.has_photos ? "Photos" : "Look for photos", () => showAlbum(board, c.id)),
     board.mayRuleAll && c.flood && c.state !== "closed" && c.reporters === 1 && button("Close all of this sender's", () => askToCloseAll().catch((error) => toast(messageOf(error)))),
     board.mayRuleAll && c.flood && !!c.reporter && ruleButton(board, { action: "mute", reporter: c.reporter }, { title: c.reporter }),
@@ -287,9 +306,10 @@ function actions(board, c, earlier) {
 
 /**
  * @param {Board} board
- * @param {string} ending
- * @param {Record<string, string>} query
+ * @param {Record<string, string>} query chooses the calls
  */
-function save(board, ending, query) {
-  board.save(`/v1/calls.${ending}?${new URLSearchParams(query)}&download`, `crest-calls.${ending}`).catch((error) => toast(messageOf(error)));
+export function saveButtons(board, query) {
+  /** @param {string} ending */
+  const save = (ending) => board.save(`/v1/calls.${ending}?${new URLSearchParams(query)}&download`, `crest-calls.${ending}`).catch((error) => toast(messageOf(error)));
+  return make("span", "saving", "Save as ", ...joined(["CSV", "GeoJSON"].map((format) => Object.assign(button(format, () => save(format.toLowerCase())), { className: "plain" })), " "));
 }

@@ -21,7 +21,10 @@ function useToken(token) {
   else begin();
 }
 
-function refused() {
+// A crew's token reads nothing but its scenes, which have a page of their own.
+async function refused() {
+  const isCrews = await board?.hub.get("/v1/scenes?limit=1").then((page) => !!page.crew, () => false);
+  if (isCrews) return location.replace("crew.html");
   window.name = refusedName;
   useToken(null);
 }

@@ -1,74 +1,104 @@
-// One decision on the listed calls. Its question shows each household that it covers.
+// One decision on several calls: those of a scene, or of a list. Its question shows each household that it covers.
 
+import { leftOut } from "./calls.js";
 import { author } from "./decisions.js";
 import { button, isolated, make, toast } from "./dom.js";
+import { chooser, sameTeam, sightOf } from "./households.js";
+import { Refusal } from "./hub.js";
 import { ask, decide } from "./rule.js";
-import { count } from "./words.js";
+import { count, messageOf } from "./words.js";
 
 /** @typedef {import("./board.js").Board} Board */
-/** @typedef {{call: Call, unseen: number}} Listed unseen counts the messages and decisions that the list leaves out */
+
+const onlyTicked = "It covers only the ticked calls, and leaves any that has news before you confirm.";
 
 /**
  * @param {Board} board
- * @param {Listed[]} listed
+ * @param {Call[]} listed
  */
 export function decideOnAll(board, listed) {
-  const waiting = listed.filter(({ call }) => call.state !== "closed");
+  const waiting = listed.filter((call) => call.state !== "closed");
   return waiting.length > 1 && make("div", "actions",
     button(`Acknowledge these ${waiting.length}`, () => askAbout(board, waiting, "acknowledged")), button(`Close these ${waiting.length}`, () => askAbout(board, waiting, "closed")));
 }
 
 /**
+ * Returns the buttons that decide on all the households of a scene.
  * @param {Board} board
- * @param {Listed[]} listed
- * @param {"acknowledged" | "closed"} state
+ * @param {Scene} scene
+ * @param {Call[]} households
  */
-function askAbout(board, listed, state) {
-  const choices = listed.map(({ call, unseen }) => {
-    const isRead = unseen === 0 || state !== "closed";
-    return { call, box: Object.assign(make("input", ""), { type: "checkbox", checked: state !== "closed", disabled: !isRead }) };
-  });
-  const chosen = () => choices.filter(({ box }) => box.checked).map(({ call }) => call);
-  const covers = Object.assign(make("p", "warning"), { role: "status" });
-  const households = make("ul", "lines covered", ...choices.map(({ call, box }) => household(call, box)));
-  const details = make("div", "", covers, households);
-  // No household is closed unseen: each is ticked as it first comes into view.
-  const unseen = new Set(choices.map(({ box }) => box).filter((box) => !box.checked && !box.disabled));
-  const recount = () => {
-    const frame = households.getBoundingClientRect();
-    for (const box of unseen) {
-      const { top, bottom } = box.getBoundingClientRect();
-      if (top >= frame.top && bottom <= frame.bottom) box.checked = unseen.delete(box);
-    }
-    const senders = count(chosen().reduce((sum, c) => sum + c.reporters, 0), "sender");
-    covers.textContent = `This covers ${count(chosen().length, "call")}, from ${senders}.${unseen.size > 0 ? ` Scroll to add ${unseen.size} more.` : ""}`;
-  };
-  details.onchange = households.onscroll = recount;
-  const effect = "It covers only the ticked calls, and leaves any that has news before you confirm.";
-  const form = state === "closed" ? { label: "Close the calls", effect, fields: ["note?"] } : { label: "Acknowledge", effect, fields: ["owner?", "note?"] };
-  ask(board, form, { details }, async ({ owner, note }) => {
-    if (chosen().length === 0) throw new Error("Tick at least one call.");
-    /** @type {{covered: string[], spared: string[], undo: number, mirrored?: boolean}} */
-    const { covered, spared, undo, mirrored } = await board.hub
-      .post("/v1/calls", { by: author(board), state, owner, note, calls: chosen().map((c) => ({ id: c.id, ...sightOf(c) })) }).finally(() => board.show());
-    toast(`${count(covered.length, "call")} ${state}. `, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `, unmirroredWords(mirrored), undoOfCalls(board, covered[0] ?? "", undo));
-  });
+export function decideOnScene(board, scene, households) {
+  return households.length < 2 ? [] : [
+    scene.state === "open" && button("Acknowledge all", () => askAbout(board, households, "acknowledged", scene)),
+    button("Close all", () => askAbout(board, households, "closed", scene)),
+  ];
+}
+
+/**
+ * @param {Board} board
+ * @param {Call[]} calls
+ * @param {"acknowledged" | "closed"} state
+ * @param {Scene} [scene]
+ */
+function askAbout(board, calls, state, scene) {
+  const closes = state === "closed";
+  const { details, chosen, recount } = chooser(calls, { closes, unplaced: scene?.unplaced, hasMore: (c) => leftOut(c) > 0 });
+  const form = closes ? { label: "Close the calls", fields: ["note?"] } : { label: "Acknowledge", fields: scene ? ["note?"] : ["owner?", "note?"] };
+  ask(board, { ...form, effect: onlyTicked }, { title: scene?.title, details }, (answers) => send(board, chosen(), { state, ...answers }, [` ${state}. `], scene?.id));
   recount();
 }
 
 /**
- * @param {Call} c
- * @param {HTMLInputElement} box
+ * Asks who is to have a scene, and says first which teams are at its place already.
+ * @param {Board} board
+ * @param {string} id of the scene
+ * @param {Call} [from] the row whose button was pressed. A possible plea is in no scene until then.
  */
-function household(c, box) {
-  const later = c.history.filter((p) => p.text && p.text !== c.text).toReversed();
-  const said = c.history.flatMap(({ decision: d }) => [d?.note, d?.answer].flatMap((words) => (words ? [`${d?.by}: ${words}`] : []))).toReversed();
-  const decided = [c.owner && `Owner: ${c.owner}`, c.ticket && `Ticket: ${c.ticket}`, c.conflict && "Its decisions conflict", ...said];
-  return make("li", "", make("label", "", box, make("span", "",
-    make("strong", "", c.id), c.reporters > 1 && ` (${count(c.reporters, "sender")})`, " ", isolated(c.text), ...later.flatMap((p) => [" ", make("q", "", isolated(p.text))]),
-    " ", make("span", "hint", isolated([c.place, c.contact, ...c.reasons].filter(Boolean).join(" · "))),
-    ...decided.map((words) => !!words && make("span", "mark ruled", isolated(words))),
-    box.disabled && make("span", "mark", "It has more than is shown here. Close it by itself."))));
+export async function assignScene(board, id, from) {
+  /** @type {Scene | undefined} */
+  let scene;
+  try {
+    scene = await board.hub.get("/v1/scenes/" + encodeURIComponent(id));
+  } catch (error) {
+    if (!from || !(error instanceof Refusal && error.status === 404)) return toast(messageOf(error));
+  }
+  const calls = [...(from && !scene?.calls.includes(from.id) ? [from] : []), ...(scene?.households ?? [])];
+  const [owner = "", teams, nearby] = [scene?.owner, scene?.teams ?? (scene?.owner ? [scene.owner] : []), scene?.nearby?.filter((n) => n.owner) ?? []];
+  const warning = [
+    teams.length > 0 && `${teams.join(" and ")} ${teams.length > 1 ? "have" : "has"} this scene already. Another name takes it from them: tell them so.`,
+    ...nearby.map((n) => `${n.owner} has ${n.title ? `“${n.title}”` : "a scene in another district"}, which may be the same place.`),
+  ].filter(Boolean).join(" ");
+  const { details, chosen, recount } = chooser(calls, { unplaced: scene?.unplaced });
+  const effect = "The owner stays with the scene, even if its callers write again. A crew's token of that name sees it. Leave it empty for nobody.";
+  const [ticket, crews] = [calls.find((c) => c.ticket)?.ticket ?? "", scene?.crews ?? []];
+  ask(board, { label: "Assign", effect, fields: ["owner?", "ticket?", "note?"] }, { title: scene?.title ?? id, warning, details, values: { owner, ticket } }, (answers) => {
+    const decision = { ...answers, owner: answers.owner ?? "", ticket: (answers.ticket ?? "") === ticket ? undefined : (answers.ticket ?? ""), despite: [...teams, ...nearby.map((n) => n.owner)] };
+    const isUnknown = !!answers.owner && crews.length > 0 && !crews.some((name) => sameTeam(name, answers.owner ?? ""));
+    const deed = [" given to ", isolated(answers.owner ?? "nobody"), isUnknown ? ". No crew's token has that name, so tell them by radio. " : ". "];
+    return send(board, chosen(), { ...decision, ...(answers.owner && { state: "acknowledged" }) }, deed, id);
+  });
+  const field = /** @type {HTMLInputElement} */ (document.querySelector("#question [name=owner]"));
+  field.after(Object.assign(make("datalist", "", ...crews.map((name) => new Option(name))), { id: "crews" }));
+  field.setAttribute("list", "crews");
+  field.focus();
+  recount();
+}
+
+/**
+ * @param {Board} board
+ * @param {Call[]} calls
+ * @param {object} decision
+ * @param {(Node | string)[]} deed what the message then says of them
+ * @param {string} [scene]
+ */
+async function send(board, calls, decision, deed, scene) {
+  if (calls.length === 0) throw new Error("Tick at least one call.");
+  /** @type {Coverage} */
+  const { covered, spared, undo, mirrored } = await board.hub
+    .post(scene ? "/v1/scenes/" + encodeURIComponent(scene) : "/v1/calls", { by: author(board), ...decision, calls: calls.map((c) => ({ id: c.id, ...sightOf(c) })) }).finally(() => board.show());
+  toast(calls.length === 1 ? `${covered[0]} is` : count(covered.length, "call"), ...deed, spared.length > 0 && `Left as before, because of news: ${spared.join(", ")}. `,
+    unmirroredWords(mirrored), undoOfCalls(board, covered[0] ?? "", undo));
 }
 
 /**
@@ -80,17 +110,11 @@ export function undoOfCalls(board, id, undo) {
   return button("Undo", () => decide(board, "Undo", async () => {
     /** @type {Call} */
     const { outcome } = await board.hub.post("/v1/calls/" + id, { by: author(board), undo }).finally(() => board.show());
-    toast(`Undone for ${count(outcome?.changed ?? 0, "call")}. ${sparedWords(outcome?.left)}`);
+    toast(outcome?.changed ? `Undone for ${count(outcome.changed, "call")}. ` : "Undone. ", sparedWords(outcome?.left));
   }));
 }
 
 export const sparedWords = (left = 0) => (left > 0 ? `${count(left, "call")} had news, and stayed as before. ` : "");
-
-/**
- * Says what the author of a decision has seen of a call, and where.
- * @param {Call} c
- */
-export const sightOf = (c) => ({ seen: c.version, seen_of: c.version_of ?? 0 });
 
 /** @param {boolean | undefined} mirrored */
 export const unmirroredWords = (mirrored) => mirrored === false && "The mirror lacks this decision, so it is on one disk only. ";

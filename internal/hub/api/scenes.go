@@ -1,0 +1,318 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/access"
+	"crest/internal/hub/calls"
+	"crest/internal/hub/redact"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+	"crest/internal/model/scene"
+)
+
+const (
+	// A list gives at most mostListedHouseholds rows in all, and a scene by itself mostCalls.
+	mostListedHouseholds = 2000
+	mostNearby           = 20
+	mostTitleRunes       = 80
+)
+
+var sceneParameters = []string{"show", "district", "owner", "households", "districts", "after", "limit"}
+
+func (s *server) sceneRoutes() []route {
+	return []route{
+		{http.MethodGet, "/v1/scenes", access.Viewer, s.withCalls(s.limited(s.getScenes))},
+		{http.MethodGet, "/v1/scenes/{id}", access.Viewer, s.withScene(s.limited(s.getScene))},
+		{http.MethodPost, "/v1/scenes/{id}", access.Commander, s.withScene(s.postScene)},
+	}
+}
+
+// admits lets a crew use the routes of scenes, whose handlers keep it to its own.
+func (r route) admits(role access.Role) bool {
+	return role >= r.least || role == access.Crew && strings.HasPrefix(r.path, "/v1/scenes")
+}
+
+// crewOf returns the name of the crew that sent a request, or "".
+func crewOf(r *http.Request) string {
+	if holder := holderOf(r); holder.Role == access.Crew {
+		return holder.Name
+	}
+	return ""
+}
+
+// withScene is withCalls for the call in a scene's ID.
+func (s *server) withScene(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		r.SetPathValue("id", scene.CallOf(r.PathValue("id")))
+		return s.withCalls(next)(w, r)
+	}
+}
+
+func (s *server) sceneMap() (*rules.Rules, func(string) *geo.Point) {
+	return s.newestRules(), s.Ledger.FixedSites()
+}
+
+// shownScene is a scene as the API gives it. Its words and its urgency are those of its gravest call, and its place that of its best placed.
+type shownScene struct {
+	ID    string `json:"id"`
+	Title string `json:"title"`
+	Text  string `json:"text"`
+	calls.Place
+	Producer string      `json:"producer"`
+	District string      `json:"district,omitempty"`
+	Urgency  int         `json:"urgency"`
+	Reasons  []string    `json:"reasons"`
+	People   int32       `json:"people,omitempty"`
+	Received time.Time   `json:"received"`
+	State    call.State  `json:"state"`
+	Owner    string      `json:"owner"`
+	Teams    []string    `json:"teams,omitempty"`
+	Report   call.Report `json:"report,omitempty"`
+	News     bool        `json:"news"`
+	Calls    []string    `json:"calls"`
+	// Unplaced are those of its Calls that give no place, and Unread those with something that no commander has seen.
+	Unplaced   []string      `json:"unplaced,omitempty"`
+	Unread     []string      `json:"unread,omitempty"`
+	Households []calls.Row   `json:"households,omitempty"`
+	Nearby     []nearbyScene `json:"nearby,omitempty"`
+	// Crews, in a scene by itself, are the names of the crews' tokens that could see it.
+	Crews []string `json:"crews,omitempty"`
+}
+
+// nearbyScene may be the same place as another. It has only its owner for a reader who may not see it.
+type nearbyScene struct {
+	ID    string `json:"id,omitempty"`
+	Title string `json:"title,omitempty"`
+	Owner string `json:"owner"`
+}
+
+type scenePage struct {
+	Scenes    []shownScene                 `json:"scenes"`
+	Counts    calls.SceneCounts            `json:"counts"`
+	Districts map[string]calls.SceneCounts `json:"districts,omitzero"`
+	Next      string                       `json:"next,omitempty"`
+	Partial   bool                         `json:"partial,omitempty"`
+	// Crew is only for a crew's token, which cannot read the status.
+	Crew *crewStatus `json:"crew,omitempty"`
+}
+
+// crewStatus has what a crew's page needs to name itself, and to find another hub.
+type crewStatus struct {
+	Name        string            `json:"name"`
+	Hub         string            `json:"hub"`
+	Hubs        map[string]string `json:"hubs"`
+	Fresh       bool              `json:"fresh"`
+	Provisional bool              `json:"provisional,omitempty"`
+	Drill       bool              `json:"drill,omitempty"`
+}
+
+// sceneQuery asks for a page of scenes, as a reader may see them.
+type sceneQuery struct {
+	calls.SceneQuery
+	reader access.Holder
+	// households is how many rows of each scene to give, the gravest first.
+	households int
+}
+
+func (s *server) getScenes(r *http.Request) (any, error) {
+	asked := r.URL.Query()
+	q := sceneQuery{reader: holderOf(r)}
+	q.Show, q.Team, q.After = calls.Show(asked.Get("show")), strings.TrimSpace(asked.Get("owner")), asked.Get("after")
+	households, err := queryNumber(r, "households")
+	if err != nil {
+		return nil, err
+	}
+	if q.Limit, err = queryLimit(r, usualCalls, mostCalls); err != nil {
+		return nil, err
+	}
+	if q.Districts, err = s.districtsAskedFor(r); err != nil {
+		return nil, err
+	}
+	switch q.households = int(min(households, mostCalls)); {
+	case !slices.Contains([]calls.Show{calls.AllScenes, calls.Unowned, calls.Owned, calls.WithNews}, q.Show):
+		return nil, fail(http.StatusBadRequest, "scenes cannot be shown by %.80q; use %s, %s or %s", q.Show, calls.Unowned, calls.Owned, calls.WithNews)
+	case q.Team != "" && (redacted(r) || crewOf(r) != ""): // guessed names would reveal what is hidden
+		return nil, fail(http.StatusForbidden, "the scenes of an owner need the role %s or a higher one; ask an admin for another token", access.Observer)
+	}
+	page, err := s.scenePage(q)
+	if err != nil {
+		return nil, err
+	}
+	if !asked.Has("districts") {
+		page.Districts = nil
+	}
+	if crew := crewOf(r); crew != "" {
+		now := s.freshness(s.hubState())
+		page.Crew = &crewStatus{crew, s.Hub, s.HubURLs, now.Fresh, s.Provisional, s.isDrill()}
+	}
+	return page, nil
+}
+
+// scenePage sets the query's time, and gives a crew only its own scenes. Its Districts must be among the reader's.
+func (s *server) scenePage(q sceneQuery) (*scenePage, error) {
+	if q.Now = s.Now(); q.reader.Role == access.Crew {
+		q.Team = q.reader.Name
+	}
+	found, err := s.Calls.Scenes(q.SceneQuery)
+	if err != nil {
+		return nil, err
+	}
+	page := &scenePage{Scenes: []shownScene{}, Counts: found.Counts, Districts: found.ByDistrict, Next: found.Next}
+	page.Partial = found.Partial || s.LoadingCalls != nil && s.LoadingCalls()
+	if q.reader.Role == access.Crew {
+		page.Counts, page.Districts = calls.SceneCounts{}, nil
+	}
+	room := mostListedHouseholds
+	for _, one := range found.Scenes {
+		shown, err := s.showScene(one, q.reader, found.Now, min(q.households, room))
+		if err != nil {
+			return nil, err
+		} else if shown == nil {
+			continue
+		}
+		if page.Scenes, room = append(page.Scenes, *shown), room-len(shown.Households); q.reader.Role == access.Crew {
+			page.Counts.Scenes, page.Counts.Calls = page.Counts.Scenes+1, page.Counts.Calls+len(shown.Calls)
+		}
+	}
+	return page, nil
+}
+
+func (s *server) getScene(r *http.Request) (any, error) {
+	found, err := s.Calls.Scene(r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	reader := holderOf(r)
+	if crew := crewOf(r); crew != "" && !found.Has(crew) {
+		return nil, calls.ErrNoScene
+	} else if err := refuseUnless(isOwnScene(found.Scene, reader.Districts), reader.Districts); err != nil {
+		return nil, err
+	}
+	shown, err := s.showScene(found, reader, s.Now(), mostCalls)
+	if shown == nil {
+		return nil, cmp.Or(err, calls.ErrNoScene)
+	}
+	for _, t := range s.Ledger.Tokens() {
+		if t.Role == access.Crew && t.Revoked == nil && isOwnScene(found.Scene, t.Districts) && reader.Role >= access.Observer {
+			shown.Crews = append(shown.Crews, t.Name)
+		}
+	}
+	return shown, nil
+}
+
+func isOwnScene(one *scene.Scene, own access.Districts) bool {
+	return one.Anchor().Anywhere || own.Cover(one.Anchor().District)
+}
+
+// showScene returns nil if the scene's rows have just become part of others.
+func (s *server) showScene(found calls.FoundScene, reader access.Holder, now time.Time, households int) (*shownScene, error) {
+	members := found.ByUrgency(now)
+	history := min(households, 1) * shortHistory
+	if households == mostCalls {
+		history = max(longHistory/len(members), shortHistory)
+	}
+	rows, err := s.rowsOf(members[:min(max(households, 1), len(members))], reader, now, history)
+	if err != nil || len(rows) == 0 {
+		return nil, err
+	}
+	gravest, anchor := rows[0], rows[0]
+	if found.Anchor().ID != gravest.ID {
+		if anchor, err = s.anchorOf(found.Scene, reader, now); err != nil {
+			return nil, err
+		}
+	}
+	shown := &shownScene{
+		ID: found.ID(), Title: titleOf(anchor), Text: gravest.Text, Place: anchor.Place, Producer: anchor.Home(), District: found.Anchor().District,
+		Urgency: gravest.Urgency, Reasons: gravest.Reasons, People: gravest.People, Received: time.UnixMilli(int64(found.Oldest.Since)).UTC(),
+		State: call.Acknowledged, Report: found.Report, News: found.News,
+	}
+	if found.Open {
+		shown.State = call.Open
+	}
+	if teams := teamsOf(found.Scene, reader); len(teams) > 1 {
+		shown.Owner, shown.Teams = teams[0], teams
+	} else if len(teams) == 1 {
+		shown.Owner = teams[0]
+	}
+	for _, m := range members {
+		if shown.Calls = append(shown.Calls, m.ID); slices.Contains(found.Guests, m.Row) {
+			shown.Unplaced = append(shown.Unplaced, m.ID)
+		}
+		if m.Unread && shown.Owner != "" {
+			shown.Unread = append(shown.Unread, m.ID)
+		}
+	}
+	if households > 0 {
+		shown.Households = rows
+	}
+	shown.Nearby, err = s.showNearby(found.Nearby, reader, now)
+	return shown, err
+}
+
+// rowsOf shows some rows as /v1/calls does. It matches them to events only if they are to be given with their history.
+func (s *server) rowsOf(members []*scene.Member, reader access.Holder, now time.Time, history int) ([]calls.Row, error) {
+	rows, err := s.Calls.Rows(members, history)
+	s.presentRows(reader, rows, now, history > 0)
+	for i := range rows {
+		if reader.Role == access.Crew { // Those lead to other scenes.
+			rows[i].SameSender, rows[i].Follows = nil, ""
+		}
+	}
+	return rows, err
+}
+
+// anchorOf returns a zero row if the scene's best placed one has just become part of another.
+func (s *server) anchorOf(one *scene.Scene, reader access.Holder, now time.Time) (calls.Row, error) {
+	rows, err := s.rowsOf([]*scene.Member{one.Anchor()}, reader, now, 0)
+	return append(rows, calls.Row{})[0], err
+}
+
+func titleOf(anchor calls.Row) string {
+	title := []rune(cmp.Or(anchor.Name, anchor.Text, "A call without words"))
+	if len(title) > mostTitleRunes {
+		return string(title[:mostTitleRunes]) + "…"
+	}
+	return string(title)
+}
+
+func teamsOf(one *scene.Scene, reader access.Holder) []string {
+	if !reader.Role.Redacted() {
+		return one.Teams
+	}
+	teams := make([]string, len(one.Teams))
+	for i, team := range one.Teams {
+		teams[i] = redact.Owner(team)
+	}
+	return teams
+}
+
+// showNearby puts those with a team first. A redacted reader gets none, since they would tell who shares a device.
+func (s *server) showNearby(nearby []*scene.Scene, reader access.Holder, now time.Time) (shown []nearbyScene, _ error) {
+	if reader.Role.Redacted() {
+		return nil, nil
+	}
+	slices.SortStableFunc(nearby, func(a, b *scene.Scene) int { return len(b.Teams) - len(a.Teams) })
+	for _, other := range nearby[:min(len(nearby), mostNearby)] {
+		var named nearbyScene
+		if isOwnScene(other, reader.Districts) && (reader.Role != access.Crew || other.Has(reader.Name)) {
+			anchor, err := s.anchorOf(other, reader, now)
+			if err != nil {
+				return nil, err
+			}
+			named = nearbyScene{ID: other.ID(), Title: titleOf(anchor)}
+		}
+		if len(other.Teams) == 0 && named.ID != "" {
+			shown = append(shown, named)
+		}
+		for _, named.Owner = range other.Teams {
+			shown = append(shown, named)
+		}
+	}
+	return shown, nil
+}

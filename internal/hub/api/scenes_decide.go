@@ -1,0 +1,45 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"crest/internal/hub/calls"
+	"crest/internal/model/call"
+)
+
+// postScene decides on the calls that it names, and on no other. So it means the same however the scene has changed since its maker read it.
+func (s *server) postScene(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		callVerdict
+		Calls   []call.Sight `json:"calls"`
+		Report  call.Report  `json:"report"`
+		Despite []string     `json:"despite"`
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	crew := crewOf(r)
+	switch saysMore := asked.State != "" || asked.Owner != nil || asked.Ticket != nil; {
+	case crew != "" && (saysMore || asked.Report == ""):
+		return fail(http.StatusForbidden, `a crew gives only a "report" of %s, %s or %s, and a "note"; ask a commander for anything else`, call.Arrived, call.Rescued, call.NobodyFound)
+	case crew == "" && asked.Report != "":
+		return fail(http.StatusForbidden, `only a crew's token gives a "report"; give a "state", an "owner" or a "note"`)
+	}
+	if err := checkSights(asked.Calls); err != nil {
+		return err
+	}
+	asked.says = crew != ""
+	d, at, err := s.decisionOf(r, asked.callVerdict, 0)
+	if err != nil {
+		return err
+	}
+	coverage, err := s.Calls.RuleOnScene(r.Context(), d.Reporting(asked.Report), asked.Calls, calls.SceneRules{Crew: crew, Despite: asked.Despite}, at)
+	if second, refused := errors.AsType[*calls.SecondTeamError](err); refused {
+		return writeJSON(w, http.StatusConflict, map[string]any{"error": err.Error(), "teams": second.Teams})
+	} else if err != nil {
+		return err
+	}
+	coverage.Undo += s.undoOffset()
+	return writeJSON(w, http.StatusOK, coverage)
+}

@@ -1,0 +1,174 @@
+// A crew's page, for a phone: its own scenes, and three things to report.
+
+import { button, byId, isolated, joined, keyed, link, make, openDialog, present, refill, setText, toast } from "./dom.js";
+import { chooser, sameTeam, sightOf, unplacedWords, withoutRepeats } from "./households.js";
+import { Hub, Refusal, isFinal, onceOnly } from "./hub.js";
+import { session } from "./session.js";
+import { clock, count, messageOf, navigation, position } from "./words.js";
+
+const tokenKey = "crest-token";
+const pollMs = 4000;
+const tryMs = 8000;
+// A report is offered to each hub in turn for this long.
+const patienceMs = 40_000;
+const pauseMs = 500;
+
+/** @type {Record<CrewReport, {label: string, effect?: string, done: string}>} */
+const reports = {
+  arrived: { label: "Arrived", done: "The commanders can see that you are there." },
+  rescued: { label: "Rescued", effect: "Tick only those who are safe now. Their calls are closed.", done: "Recorded as rescued." },
+  "nobody-found": { label: "Nobody found", effect: "The ticked calls stay open, and go back to the commanders.", done: "Handed back to the commanders." },
+};
+
+const noBoard = /** @type {import("./board.js").Board} */ ({});
+const given = new URLSearchParams(location.hash.slice(1)).get("token");
+if (given) session[tokenKey] = given;
+history.replaceState(null, "", location.pathname);
+const hub = new Hub(session[tokenKey] ?? "");
+/** The hubs' addresses, the one in use first. */
+const addresses = ["."];
+let [name, drawn, asked, heardAt] = ["", "", 0, 0];
+/** @type {Set<string> | undefined} the calls' messages that have been on the screen */
+let known;
+
+const leaveHub = () => addresses.push(...addresses.splice(0, 1));
+
+function signOut() {
+  delete session[tokenKey];
+  location.replace(".");
+}
+
+async function renew() {
+  const turn = ++asked;
+  for (let left = addresses.length, refusals = 0; left > 0 && turn === asked; left--) {
+    try {
+      /** @type {ScenesPage} */
+      const page = await hub.get("/v1/scenes?households=1000", { hub: addresses[0], deadlineMs: tryMs });
+      if (!page.crew) return location.replace(".");
+      const { hubs, hub: self, provisional, fresh } = page.crew;
+      if (addresses.length === 1 && !provisional) left += addresses.push(...Object.entries(hubs ?? {}).flatMap(([id, url]) => (id === self ? [] : [url]))) - 1;
+      if (turn === asked && (fresh || left === 1)) return show(page, page.crew);
+    } catch (error) {
+      if (error instanceof Refusal && error.status === 401 && ++refusals === addresses.length) return signOut();
+    }
+    leaveHub();
+  }
+  if (turn === asked) warn(`No hub can be reached. ${heardAt ? `This is from ${clock(heardAt, Date.now())}. ` : ""}Use the radio.`);
+}
+
+/** @param {string} text */
+function warn(text) {
+  setText("alarm", text);
+  byId("alarm").hidden = !text;
+}
+
+/**
+ * @param {ScenesPage} page
+ * @param {CrewStatus} crew
+ */
+function show({ scenes, next, partial }, crew) {
+  heardAt = Date.now();
+  setText("crew", (name = document.title = crew.name));
+  byId("drill").hidden = !crew.drill;
+  warn(crew.provisional ? `This is only what ${crew.hub} can tell by itself.` : !crew.fresh || partial ? "This hub is behind, so this may be out of date." : "");
+  const messages = scenes.flatMap((s) => s.households ?? []).flatMap((c) => [c, ...c.history.filter((p) => p.says)].map((m) => `${c.id} ${m.producer} ${m.seq}`));
+  if (known && messages.some((m) => !known?.has(m)) && navigator.userActivation.hasBeenActive) navigator.vibrate?.([300, 150, 300]);
+  known = new Set(messages);
+  const nodes = present([...scenes.map(sceneCard), scenes.length === 0 && make("p", "notice", "No scene is given to ", isolated(crew.name), " now."), !!next && make("p", "warning", "You have more scenes than these.")]);
+  const now = JSON.stringify(scenes);
+  if (now !== drawn) refill(byId("view"), nodes);
+  drawn = now;
+}
+
+/** @param {Scene} s */
+function sceneCard(s) {
+  const others = [...new Set([...(s.teams ?? []), ...(s.nearby ?? []).map((n) => n.owner)])].filter((team) => !isOwn(team));
+  const at = s.at_cloudlet ? null : s.location;
+  return keyed(s.id, make("section", `card call ${s.report === "arrived" ? "acknowledged" : "open"}`,
+    make("h2", "", isolated(s.title)),
+    s.reasons.length > 0 && make("p", "why", s.reasons.join(" · ")),
+    at ? make("p", "", `${position(at)} ± ${(s.precision_m ?? 0).toLocaleString()} m · `, navigation(noBoard, s)) : make("p", "", "No position is known."),
+    make("p", "facts",
+      s.report === "arrived" && make("span", "mark ruled", "You have arrived"),
+      s.report === "rescued" && make("span", "mark", "You reported a rescue. What is left here waits for a commander."),
+      others.length > 0 && make("span", "mark", isolated(others.join(", ")), " may be here too")),
+    make("ul", "lines", ...(s.households ?? []).map((c) => household(c, s))),
+    make("div", "actions", ...Object.entries(reports).map(([report, { label }]) => button(label, () => ask(s, /** @type {CrewReport} */ (report)))))));
+}
+
+/** @param {string} team */
+const isOwn = (team) => !team || sameTeam(team, name);
+
+/**
+ * @param {Call} c
+ * @param {Scene} s
+ */
+function household(c, s) {
+  /** @param {string} at */
+  const when = (at) => make("span", "when", clock(Date.parse(at), Date.now()));
+  const later = withoutRepeats(c, s.households ?? []).history.toReversed().flatMap(({ decision: d, ...p }) => {
+    if (d) return present([d.note, d.answer && `to the caller: ${d.answer}`]).map((words) => make("p", "", when(d.at), make("strong", "", isolated(d.by), ": "), isolated(words)));
+    return p.text && p.text !== c.text ? [make("p", "", when(p.received), !!p.replaced && make("span", "mark", "Since corrected"), make("q", "", isolated(p.text)))] : [];
+  });
+  const dialled = c.contact?.match(/\+?\d[\d ().-]{5,}\d/)?.[0].replace(/[^+\d]/g, "");
+  const facts = present([c.id, c.reporters > 1 && count(c.reporters, "sender"), !!c.contact && (dialled ? link("tel:" + dialled, isolated(c.contact)) : isolated(c.contact))]);
+  return make("li", "",
+    make("p", "", when(c.received), make("q", "", isolated(c.text || "The sender ticked that a life is in danger."))), ...later,
+    make("p", "facts", !!s.unplaced?.includes(c.id) && make("span", "mark", unplacedWords), !isOwn(c.owner) && make("span", "mark ruled", isolated(c.owner), " has this call"), ...joined(facts, " · ")));
+}
+
+/**
+ * @param {Scene} s
+ * @param {CrewReport} report
+ */
+function ask(s, report) {
+  const { label, effect } = reports[report];
+  const { details, chosen, recount } = chooser((s.households ?? []).filter((c) => isOwn(c.owner)), { closes: report === "rescued", unplaced: s.unplaced });
+  const [note, problem, confirm] = [make("input", ""), Object.assign(make("p", "error"), { role: "alert" }), make("button", "primary", label)];
+  const form = make("form", "",
+    Object.assign(make("h2", "", label, ": ", isolated(s.title)), { id: "question-title" }), !!effect && make("p", "hint", effect), !!effect && details,
+    make("label", "", "Note (optional)", Object.assign(note, { name: "note", maxLength: 500 })), problem, make("div", "actions", confirm, button("Cancel", () => dialog.close())));
+  const dialog = openDialog("question", form);
+  /** @type {Record<string, string>} by the request, so that a second try counts once */
+  const keys = {};
+  recount();
+  form.onsubmit = async (submit) => {
+    submit.preventDefault();
+    if (confirm.disabled || (problem.textContent = chosen().length === 0 ? "Tick at least one call." : "")) return;
+    const body = JSON.stringify({ report, note: note.value.trim(), calls: chosen().map((c) => ({ id: c.id, ...sightOf(c) })) });
+    [confirm.disabled, confirm.textContent] = [true, "Sending…"];
+    try {
+      const { covered, spared, changed } = await send(s.id, body, (keys[body] ??= onceOnly()["Idempotency-Key"]));
+      toast(spared.length > 0 ? `${count(spared.length, "call")} had news, and stayed as before. Read the scene again. ` : reports[report].done + " ",
+        report === "rescued" && changed < covered.length && "A caller has written something that no commander has read yet, so a commander will close that call.");
+    } catch (error) {
+      [confirm.disabled, confirm.textContent] = [false, label];
+      if (!isFinal(error) && dialog.open) return (problem.textContent = "No hub answered, so it may not be recorded. Try again, or use the radio.");
+      toast(error instanceof Refusal && error.status === 409 ? "Not recorded: this scene has news. Read it, and report again." : `Not recorded: ${messageOf(error)}`);
+    }
+    dialog.close();
+    renew();
+  };
+}
+
+/**
+ * @param {string} scene
+ * @param {string} body
+ * @param {string} key
+ * @returns {Promise<Coverage>}
+ */
+async function send(scene, body, key) {
+  for (const began = Date.now(); ; leaveHub()) {
+    try {
+      return await hub.get("/v1/scenes/" + encodeURIComponent(scene), { method: "POST", body, headers: { "Idempotency-Key": key }, hub: addresses[0], deadlineMs: tryMs });
+    } catch (error) {
+      if (isFinal(error) || Date.now() - began > patienceMs) throw error;
+    }
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+  }
+}
+
+byId("sign-out").onclick = signOut;
+addEventListener("hashchange", () => location.reload());
+if (!session[tokenKey]) signOut();
+else for (; ; await new Promise((resolve) => setTimeout(resolve, pollMs))) await renew();

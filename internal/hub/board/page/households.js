@@ -1,0 +1,73 @@
+// The list in a question that says which households a decision covers.
+
+import { isolated, make } from "./dom.js";
+import { count } from "./words.js";
+
+/**
+ * Says what the author of a decision has seen of a call, and where.
+ * @param {Call} c
+ */
+export const sightOf = (c) => ({ seen: c.version, seen_of: c.version_of ?? 0 });
+
+/**
+ * Ignores capitals and spaces, as the hubs do.
+ * @param {string} a
+ * @param {string} b
+ */
+export const sameTeam = (a, b) => a.replaceAll(" ", "").toLowerCase() === b.replaceAll(" ", "").toLowerCase();
+
+export const unplacedWords = "It gives no place, and may be elsewhere. The same device called about this one.";
+
+/**
+ * Leaves out of a row the messages that another of its scene shows as its own.
+ * @param {Call} c
+ * @param {Call[]} households
+ */
+export function withoutRepeats(c, households) {
+  /** @param {CallPast} p */
+  const isShownBeside = (p) => households.some((other) => other.history.some((own) => !own.filed_elsewhere && own.producer === p.producer && own.seq === p.seq && own.text === p.text));
+  return { ...c, history: c.history.filter((p) => !p.filed_elsewhere || !isShownBeside(p)) };
+}
+
+/**
+ * Returns the list, and the calls that are ticked in it. Call recount once it is on the screen.
+ * @param {Call[]} calls
+ * @param {{closes?: boolean, unplaced?: string[], hasMore?: (c: Call) => boolean}} options hasMore says whether a row leaves out some of its history
+ */
+export function chooser(calls, { closes = false, unplaced = [], hasMore = () => false }) {
+  const choices = calls.map((call) => ({ call, box: Object.assign(make("input", ""), { type: "checkbox", checked: !closes, disabled: closes && hasMore(call) }) }));
+  const chosen = () => choices.filter(({ box }) => box.checked).map(({ call }) => call);
+  const covers = Object.assign(make("p", closes ? "warning" : ""), { role: "status" });
+  const households = make("ul", "lines covered", ...choices.map(({ call, box }) => household(withoutRepeats(call, calls), box, unplaced.includes(call.id))));
+  const details = make("div", "", covers, households);
+  // No household is closed unseen: each is ticked as it first comes into view. One that may be elsewhere is ticked only by hand.
+  const unseen = new Set(choices.filter(({ call, box }) => closes && !box.disabled && !unplaced.includes(call.id)).map(({ box }) => box));
+  const recount = () => {
+    const frame = households.getBoundingClientRect();
+    for (const box of unseen) {
+      const { top, bottom } = box.getBoundingClientRect();
+      if (top >= frame.top && bottom <= frame.bottom) box.checked = unseen.delete(box);
+    }
+    const senders = count(chosen().reduce((sum, c) => sum + c.reporters, 0), "sender");
+    covers.textContent = `This covers ${count(chosen().length, "call")}, from ${senders}.${unseen.size > 0 ? ` Scroll to add ${unseen.size} more.` : ""}`;
+  };
+  details.onchange = households.onscroll = recount;
+  return { details, chosen, recount };
+}
+
+/**
+ * @param {Call} c
+ * @param {HTMLInputElement} box
+ * @param {boolean} isUnplaced
+ */
+function household(c, box, isUnplaced) {
+  const later = c.history.filter((p) => p.text && p.text !== c.text).toReversed();
+  const said = c.history.flatMap(({ decision: d }) => [d?.note, d?.answer].flatMap((words) => (words ? [`${d?.by}: ${words}`] : []))).toReversed();
+  const decided = [c.owner && `Owner: ${c.owner}`, c.ticket && `Ticket: ${c.ticket}`, c.conflict && "Its decisions conflict", ...said];
+  return make("li", "", make("label", "", box, make("span", "",
+    make("strong", "", c.id), c.reporters > 1 && ` (${count(c.reporters, "sender")})`, " ", isolated(c.text), ...later.flatMap((p) => [" ", make("q", "", isolated(p.text))]),
+    " ", make("span", "hint", isolated([c.place, c.contact, ...c.reasons].filter(Boolean).join(" · "))), " ",
+    ...decided.map((words) => !!words && make("span", "mark ruled", isolated(words))),
+    isUnplaced && make("span", "mark", unplacedWords),
+    box.disabled && make("span", "mark", "It has more than is shown here. Close it by itself."))));
+}

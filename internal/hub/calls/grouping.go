@@ -1,0 +1,274 @@
+package calls
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unique"
+
+	"crest/internal/hub/streets"
+	"crest/internal/model/call"
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+	"crest/internal/model/scene"
+	"crest/internal/step/feature"
+)
+
+// mostGrouped bounds the memory of the scenes at about 100 MB. Beyond it, the least urgent rows that nobody has are only in the list of calls.
+// It is a variable for the tests.
+var mostGrouped = 200_000
+
+const (
+	// Follow has the scenes brought up to date after so many changes, so that no reader has more to take in.
+	mostUngroupedChanges = 1000
+	// The waits of scenes are counted in steps, so that their order lasts that long, and is the same at every hub.
+	waitStep = 10 * time.Second
+)
+
+// Map gives the newest rules, and where each cloudlet is.
+type Map func() (_ *rules.Rules, site func(producer string) *geo.Point)
+
+// grouping keeps the rows of one index that are not closed as scenes, in memory. It stores nothing: it reads the rows once, and then the log of their changes.
+type grouping struct {
+	// version is the Counts.Version that it stands at. It changes under mu.
+	version atomic.Uint64
+	busy    atomic.Bool
+
+	mu sync.Mutex
+	// homes is nil until the rows are read.
+	homes *homes
+	set   *scene.Set
+	// isPartial means that it has left out rows, since they were too many.
+	isPartial bool
+	// order has every scene, by its rank at orderedAt. owned has those with a team.
+	order     []ranked
+	orderedAt time.Time
+	owned     []*scene.Scene
+	// tallies go by district. They are nil until somebody asks, and after any change.
+	tallies map[home]*SceneCounts
+}
+
+// ranked repeats what filters go by, so that a pass over all scenes reads only one array.
+type ranked struct {
+	scene.Rank
+	*scene.Scene
+	district home
+	calls    int32
+	hasTeam  bool
+	hasNews  bool
+}
+
+// home is a district, or zero for a scene that may be anywhere.
+type home = unique.Handle[string]
+
+// groupedLines are those of the rows that /v1/calls lists as not closed.
+var groupedLines = []uint64{acknowledgedLine, openLine, floodLine, handledLine}
+
+// KeepScenes has the scenes kept up to date from now on, whether or not anyone reads them. It must be called before they are read.
+func (r *Register) KeepScenes(m Map) {
+	r.sceneMap.Store(&m)
+	r.groupSoon()
+}
+
+// groupSoon brings the scenes up to date in the background, if they are far behind.
+func (r *Register) groupSoon() {
+	at, _ := r.position()
+	g := r.grouping.Load()
+	if r.sceneMap.Load() == nil || at.Counts.Version < g.version.Load()+mostUngroupedChanges || !g.busy.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer g.busy.Store(false)
+		if err := r.viewOnce(func(x index) error { return r.withScenes(x, func(*grouping) error { return nil }) }); err != nil {
+			slog.Debug("the calls cannot be grouped yet", "error", err)
+		}
+	}()
+}
+
+// withScenes calls use with scenes that are no older than an index that is being viewed.
+func (r *Register) withScenes(x index, use func(*grouping) error) error {
+	g := r.shown().grouping.Load()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now, site := (*r.sceneMap.Load())()
+	at := x.storedHead().Counts
+	known := g.homes
+	g.homes = nil // A read that fails halfway leaves it to be read again.
+	if known == nil || !known.fits(now, site) || g.isPartial && g.set.Len() < mostGrouped/2 {
+		known = newHomes(now, site)
+		if err := g.readAll(x, known, r.isAwaitedForSwap); err != nil {
+			return err
+		}
+		g.version.Store(at.Version)
+	} else if at.Version > g.version.Load() {
+		g.readChanges(x, known)
+		g.version.Store(at.Version)
+	}
+	g.homes = known
+	return use(g)
+}
+
+func (g *grouping) readAll(x index, h *homes, mustStop func() bool) error {
+	g.set, g.order, g.isPartial = scene.NewSet(), nil, false
+	for _, line := range groupedLines {
+		for stored := range x.scan(key(urgentTable, line), nil, true) {
+			if mustStop() {
+				return ErrBehind
+			}
+			var b brief
+			decode(stored.Value(), b.code)
+			if hasDecisions := func() bool { return len(x.row(b.Row).Decisions) > 0 }; g.set.Len() < mostGrouped || hasDecisions() {
+				g.set.Put(b.Row, x.memberOf(b.Row, h))
+			} else {
+				g.isPartial = true
+			}
+		}
+	}
+	g.regroup()
+	return nil
+}
+
+func (g *grouping) readChanges(x index, h *homes) {
+	changed := map[uint64]bool{}
+	for _, stored := range x.logAfter(changedTable, g.version.Load()) {
+		var l logged
+		if decode(stored, l.code); l.Row != 0 {
+			changed[l.Row] = true
+		} else if row, wasGrouped := g.set.RowOf(l.ID); wasGrouped {
+			changed[row] = true
+		}
+	}
+	for row := range changed {
+		g.set.Put(row, x.memberOf(row, h))
+	}
+	if g.set.Len() > mostGrouped+mostGrouped/8 {
+		g.dropLeastUrgent()
+	}
+	g.regroup()
+}
+
+func (g *grouping) dropLeastUrgent() {
+	unowned := slices.DeleteFunc(g.set.Members(), func(m *scene.Member) bool { return m.Owner != "" })
+	slices.SortFunc(unowned, func(a, b *scene.Member) int { return b.RankAt(g.orderedAt).Compare(a.RankAt(g.orderedAt)) })
+	for _, m := range unowned[:min(len(unowned), g.set.Len()-mostGrouped)] {
+		g.set.Put(m.Row, nil)
+	}
+	g.isPartial = true
+}
+
+func compareRanks(a, b ranked) int { return a.Compare(b.Rank) }
+
+// regroup merges the scenes that have changed into the order.
+func (g *grouping) regroup() {
+	ended, made := g.set.Regroup()
+	for _, s := range ended {
+		i, _ := slices.BinarySearchFunc(g.order, ranked{Rank: s.RankAt(g.orderedAt)}, compareRanks)
+		g.order[i].Scene = nil
+	}
+	fresh := make([]ranked, len(made))
+	for i, s := range made {
+		fresh[i] = ranked{Rank: s.RankAt(g.orderedAt), Scene: s, calls: int32(len(s.Members)), hasTeam: len(s.Teams) > 0, hasNews: s.News}
+		if !s.Anchor().Anywhere {
+			fresh[i].district = unique.Make(s.Anchor().District)
+		}
+	}
+	slices.SortFunc(fresh, compareRanks)
+	g.order = slices.DeleteFunc(g.order, func(s ranked) bool { return s.Scene == nil })
+	kept := len(g.order)
+	g.order = append(g.order, fresh...)
+	for i, s := range slices.Backward(fresh) {
+		at, _ := slices.BinarySearchFunc(g.order[:kept], s, compareRanks)
+		copy(g.order[at+i+1:], g.order[at:kept])
+		g.order[at+i], kept = s, at
+	}
+	g.owned, g.tallies = g.owned[:0], nil
+	for i := range g.order {
+		if g.order[i].hasTeam {
+			g.owned = append(g.owned, g.order[i].Scene)
+		}
+	}
+}
+
+// orderAt returns the scenes by their ranks at a time. It keeps that order unless it is for a later page.
+func (g *grouping) orderAt(now time.Time, isLaterPage bool) []ranked {
+	order := g.order
+	if now.Equal(g.orderedAt) {
+		return order
+	} else if isLaterPage {
+		order = slices.Clone(order)
+	} else {
+		g.orderedAt, g.tallies = now, nil
+	}
+	for i := range order {
+		order[i].Rank = order[i].RankAt(now)
+	}
+	slices.SortFunc(order, compareRanks)
+	return order
+}
+
+// memberOf returns nil for a row that is in no scene.
+func (x index) memberOf(number uint64, h *homes) *scene.Member {
+	first := x.storedMessage(number)
+	r := decodeRow(first.storedRow)
+	if r == nil || !slices.Contains(groupedLines, r.line()) {
+		return nil
+	}
+	q := &quoter{index: x, read: map[uint64]*message{number: first}}
+	m := placedMember(r, q, h)
+	m.Points, m.Last = r.listing.Points, r.line() == floodLine || r.line() == handledLine
+	m.Open, m.Unread = r.State() == call.Open, x.isUnread(r) || q.isDisputed(r)
+	made := x.decisionsOn(r)
+	m.Owner, _ = chargeOf(made)
+	if i := x.standingReport(r, made); i >= 0 {
+		m.Report, m.Reported = made[i].Report, r.Decisions[i].Order
+	}
+	return m
+}
+
+// placedMember gives only what a row is grouped by.
+func placedMember(r *row, q *quoter, h *homes) *scene.Member {
+	m := &scene.Member{Row: r.number(), ID: r.ID, Spot: spotOf(r, q), Ties: r.Kin, Since: r.listing.Since}
+	if r.Follows != 0 {
+		m.Ties = append(m.Ties, r.Follows)
+	}
+	if at := h.where.positionOf(&r.listing); at != nil {
+		m.At, m.District = *at, h.rules.Districts.HomeOf(*at)
+	} else {
+		m.Anywhere, m.Cloudlet = true, r.listing.Producer
+	}
+	if isAtCloudlet := r.AtSite || !r.listing.Placed || relocate(h.where.Places, r.listing.Listed, r.listing.At) == nil; isAtCloudlet {
+		m.ErrorM = 0
+	}
+	return m
+}
+
+// spotOf leaves the position to its caller.
+func spotOf(r *row, q *quoter) (s scene.Spot) {
+	heading := r.Shown(q.quote)
+	if s.ErrorM = heading.PrecisionM; heading.Name != "" {
+		s.Building = hashOf("building", heading.Name)
+	}
+	if heading.House == "" && heading.Name == "" {
+		return s
+	}
+	s.Beside = !r.Shared() && streets.IsBeside(&q.quote(r.Named).Call)
+	house := feature.House{Street: heading.House} // A crossing has no parts.
+	if feature.IsHouse(heading.House) {
+		house = feature.HouseOf(heading.House)
+	}
+	if heading.House != "" {
+		s.House = hashOf("house", house.Number, house.Street)
+	}
+	town := heading.Area
+	if town == heading.Name {
+		town = ""
+	}
+	for i, said := range []string{house.Direction, house.Sort, town} {
+		if said != "" {
+			s.Qualifiers[i] = uint32(hashOf(said)) | 1
+		}
+	}
+	return s
+}

@@ -1,0 +1,41 @@
+package calls
+
+import (
+	"maps"
+	"sync/atomic"
+
+	"crest/internal/model/geo"
+	"crest/internal/model/rules"
+)
+
+// homes finds the rows' districts by some rules.
+type homes struct {
+	rules *rules.Rules
+	where Query
+	// fitting are the last rules that were found to put every row where those do.
+	fitting atomic.Pointer[rules.Rules]
+}
+
+func newHomes(now *rules.Rules, site func(producer string) *geo.Point) *homes {
+	return &homes{rules: now, where: Query{Site: site, Places: now.Gazetteer()}}
+}
+
+// fits reports whether some rules put every row where these do. Most rulings move none.
+func (h *homes) fits(now *rules.Rules, site func(producer string) *geo.Point) bool {
+	known := now == h.rules || now == h.fitting.Load()
+	fits := known || now.Districts == h.rules.Districts && h.hasSites(now, site) && now.Gazetteer() == h.where.Places
+	if fits {
+		h.fitting.Store(now)
+	}
+	return fits
+}
+
+// hasSites also notices a cloudlet that has moved and come back, which has no one site from then on.
+func (h *homes) hasSites(now *rules.Rules, site func(producer string) *geo.Point) bool {
+	for id := range now.Sites {
+		if site(id) == nil && h.where.Site(id) != nil {
+			return false
+		}
+	}
+	return maps.Equal(now.Sites, h.rules.Sites)
+}
