@@ -107,9 +107,8 @@ func (s *Scheme) Excerpt(w *Window) Excerpt {
 	if len(s.Events) <= smallScheme {
 		return s.Whole()
 	}
-	s.outlineOnce.Do(func() { s.outline = s.newOutline() })
 	view := &catalog.View{}
-	for _, index := range s.withMatched(s.outline.around(w.Site), w) {
+	for _, index := range s.withMatched(s.Around(w.Site), w) {
 		view.Events = append(view.Events, s.Events[index])
 	}
 	has := idsOf(view.Events)

@@ -38,9 +38,11 @@ type Scheme struct {
 	centres []*geo.Point
 	// grid is nil unless there are districts.
 	grid *district.Grid
-	// outline is made for the first excerpt.
-	outlineOnce sync.Once
-	outline     outline
+	// partOf is the whole scheme's digest if this is a Part, and else zero.
+	partOf entries.Digest
+	// These are made for the first excerpt or part.
+	outline   func() outline
+	partIndex func() partIndex
 }
 
 // The first byte of an entry says which part of the scheme it belongs to.
@@ -49,6 +51,7 @@ const (
 	dividedEntry = "d"
 	filterEntry  = "f"
 	gridEntry    = "g"
+	partEntry    = "p"
 )
 
 // NewScheme returns the scheme of a catalog and its divided guards. It goes by
@@ -100,6 +103,8 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 			if s.grid, err = district.ParseGrid([]byte(rest)); err != nil {
 				return nil, err
 			}
+		} else if rest, ok := strings.CutPrefix(entry, partEntry); ok && len(rest) == 8 {
+			s.partOf = entries.Digest(binary.BigEndian.Uint64([]byte(rest)))
 		} else {
 			return nil, wire.ErrMalformed
 		}
@@ -110,6 +115,7 @@ func ParseScheme(r *rules.Rules, set entries.Set) (_ *Scheme, err error) {
 	}
 	s.Events, s.matcher, s.divided = view.Events, catalog.NewMatcher(view, r), divided.Table()
 	s.view, s.closings = view, closingsOf(view, r)
+	s.outline, s.partIndex = sync.OnceValue(s.newOutline), sync.OnceValue(s.newPartIndex)
 	for i := 0; i < len(s.Events) && s.filter != nil; i++ {
 		s.centres = append(s.centres, centreOf(&s.Events[i]))
 	}

@@ -24,6 +24,8 @@ type Scope struct {
 	// Seen is how far rankings had counted the log by then, and SeenBy the version of the vocabulary that they read it by.
 	Seen   uint64
 	SeenBy string
+	// Heard is set by a cloudlet, as in the question that brought the scope.
+	Heard uint64
 }
 
 // Judgement applies a Scope. It is safe for concurrent use.
@@ -43,7 +45,8 @@ type Schemes struct {
 // NewSchemes returns Schemes that have parsed nothing yet.
 func NewSchemes(r *rules.Rules) Schemes { return Schemes{r, &sync.Map{}} }
 
-func (s Schemes) parse(set entries.Set) (*Scheme, error) {
+// Parse is ParseScheme.
+func (s Schemes) Parse(set entries.Set) (*Scheme, error) {
 	parse, _ := s.parsed.LoadOrStore(set.Digest(), sync.OnceValues(func() (*Scheme, error) { return ParseScheme(s.rules, set) }))
 	return parse.(func() (*Scheme, error))()
 }
@@ -51,11 +54,14 @@ func (s Schemes) parse(set entries.Set) (*Scheme, error) {
 // Judgement returns that of a ruling's scope.
 func (s Schemes) Judgement(ruling uint64, scope Scope) (j Judgement, err error) {
 	j = Judgement{ruling: ruling, closes: scope.Closes}
-	if j.before, err = s.parse(scope.Before); err == nil {
-		j.after, err = s.parse(scope.After)
+	if j.before, err = s.Parse(scope.Before); err == nil {
+		j.after, err = s.Parse(scope.After)
 	}
 	return j, err
 }
+
+// IsOfParts reports whether its schemes are Parts.
+func (j Judgement) IsOfParts() bool { return j.before.IsPart() }
 
 // Judged is a report before some judgements. It remembers its last two entries, since the closings of one Learn share their schemes.
 type Judged struct {
