@@ -85,6 +85,8 @@ is shown beside each ranking.`,
 	f.Float64Var(&scenario.Burst, "burst", 1, "above 1, losses come in fades as long as so many full packets")
 	f.DurationVar(&failAt, "fail-at", 0, "kill the leading hub this long after the end of every second epoch")
 	f.BoolVar(&scenario.AllBusy, "all-busy", false, "have no cloudlet send its votes")
+	f.BoolVar(&scenario.WholeCatalog, "whole-catalog", false, "send no busy cloudlet only the part of the catalog that it needs")
+	f.Float64Var(&scenario.Parting, "parting", 0, "as --switching, for the choice between the whole catalog and a part")
 	f.Float64Var(&scenario.Switching, "switching", 0, "the chance, in each epoch, that a cloudlet is made quiet or busy against what its bytes say")
 	addLineFlags(f, &scenario)
 	f.IntVar(&asks, "asks", 0, "how many rankings on demand to ask for, at random moments")

@@ -79,7 +79,7 @@ func (r *recentCounts) schemeOf(q photo.Question, under *rules.Rules) (*tally.Sc
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, c := range r.counts {
-		if c.digest == q.Scheme && c.scheme != nil {
+		if c.digest == q.Scheme && c.scheme != nil && !c.scheme.IsPart() {
 			return c.scheme, nil
 		}
 	}

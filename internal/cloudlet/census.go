@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"crest/internal/base/durable"
 	"crest/internal/base/entries"
@@ -49,6 +50,19 @@ func (f censusFiles) write(scope entries.Digest, census *tally.Census) error {
 		return err
 	}
 	return durable.WriteFile(f.path(scope), file)
+}
+
+// within returns the censuses that may have a report of a window.
+func (f censusFiles) within(window *tally.Window) tally.Censuses {
+	files, _ := os.ReadDir(filepath.Dir(f.path(0))) // There may be none.
+	all := tally.Censuses{}
+	for _, file := range files {
+		scope, _ := strconv.ParseUint(file.Name(), 16, 64) // Census finds nothing for any other file.
+		if census := f.Census(entries.Digest(scope)); census != nil && max(census.Through, census.Late.Through) > tally.Start(window.Cuts) {
+			all[entries.Digest(scope)] = census
+		}
+	}
+	return all
 }
 
 // closed returns a window with the censuses that a scheme needs, or false if one is lost.

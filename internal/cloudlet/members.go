@@ -5,13 +5,13 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"crest/internal/base/contain"
 	"crest/internal/base/entries"
-	"crest/internal/base/sleep"
 	"crest/internal/cloudlet/photoserver"
 	"crest/internal/cloudlet/store"
 	"crest/internal/cloudlet/votes"
@@ -20,14 +20,15 @@ import (
 	"crest/internal/rounds"
 	"crest/internal/rounds/message"
 	"crest/internal/rounds/replica"
+	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
 
 const (
 	keptCounts = 8
-	// A question can overtake the scheme that it names, and waits countWait for it.
-	countWait = 2 * time.Second
-	countPoll = 25 * time.Millisecond
+	// A question can overtake the count that it names. It waits countWait, or one part in labelsShare of an epoch for a stand-in's labels,
+	// which cross the hub's line to the whole fleet at once.
+	countWait, labelsShare = 2 * time.Second, 10
 )
 
 // recentCounts tells the photo server which reports an event has here. It remembers
@@ -44,6 +45,10 @@ type recentCounts struct {
 	// newest is the count whose photos the photo server lists. replaced is closed when that changes.
 	newest   *count
 	replaced chan struct{}
+	// added, unless nil, is closed at the next count.
+	added chan struct{}
+	// isQuiet is true while a stand-in counts.
+	isQuiet bool
 	// awaited is the last scheme that a question waited for.
 	awaited      entries.Digest
 	awaitedUntil time.Time
@@ -129,7 +134,7 @@ func (r *recentCounts) membersOf(c *count) map[uint64][]uint32 {
 
 func (r *recentCounts) add(epoch int64, scheme *tally.Scheme, window *tally.Window) {
 	if !scheme.Filtered() { // a ranking on demand has no photos
-		r.keep(epoch, scheme.Digest, scheme, window)
+		r.keep(epoch, scheme.WholeDigest(), scheme, window)
 		r.setExcerpt(nil)
 	}
 }
@@ -158,6 +163,10 @@ func (r *recentCounts) remember(c *count) *count {
 	defer r.mu.Unlock()
 	others := slices.DeleteFunc(r.counts, func(old *count) bool { return old.epoch == c.epoch && old.digest == c.digest })
 	r.counts = append(others[max(len(others)-keptCounts+1, 0):], c)
+	if r.added != nil {
+		close(r.added)
+		r.added = nil
+	}
 	if r.newest == nil || c.epoch >= r.newest.epoch {
 		if r.newest = c; r.replaced != nil {
 			close(r.replaced)
@@ -184,14 +193,15 @@ func (r *recentCounts) Newest() (*photoserver.Count, <-chan struct{}) {
 // Members returns the reports that count for an event, newest first.
 func (r *recentCounts) Members(ctx context.Context, q photo.Question) (seqs []uint64, counted bool) {
 	c := r.find(q)
-	if c == nil && q.Basis != nil {
+	switch {
+	case c != nil:
+	case q.Basis == nil:
+		c = r.await(ctx, q)
+	case len(q.Basis.Scheme) > 0:
 		var err error
 		if c, err = r.recount(q); err != nil {
 			slog.Warn("cannot find an event's reports", "epoch", q.Epoch, "error", err)
 		}
-	}
-	for c == nil && r.awaits(q) && sleep.For(ctx, countPoll) {
-		c = r.find(q)
 	}
 	if c == nil {
 		return nil, false
@@ -219,7 +229,7 @@ func (r *recentCounts) find(q photo.Question) *count {
 		case c.window == nil:
 		case isOfWindow:
 			ofEpoch = c
-		case c.digest == q.Scheme:
+		case c.digest == q.Scheme && !c.scheme.IsPart(): // A part serves only its own window.
 			ofScheme = c
 		}
 	}
@@ -233,35 +243,56 @@ func (r *recentCounts) find(q photo.Question) *count {
 	return r.keep(q.Epoch, q.Scheme, ofScheme.scheme, window)
 }
 
-// awaits reports whether a count for the question may be on its way. All
-// questions about one scheme share one wait.
-func (r *recentCounts) awaits(q photo.Question) bool {
+func (r *recentCounts) setQuiet(isQuiet bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if slices.ContainsFunc(r.counts, func(c *count) bool { return c.epoch > q.Epoch+1 }) {
-		return false
-	}
-	if r.awaited != q.Scheme {
-		r.awaited, r.awaitedUntil = q.Scheme, time.Now().Add(countWait)
-	}
-	return time.Now().Before(r.awaitedUntil)
+	r.isQuiet = isQuiet
 }
 
-// recount reads the epoch's window from the log, by today's words. Where those
-// differ from the epoch's own, the hub turns down what does not belong.
-func (r *recentCounts) recount(q photo.Question) (*count, error) {
-	if q.Basis.LogCut > 0 {
-		hash, err := r.log.Hash(q.Basis.LogCut)
-		if err != nil || hash != q.Basis.LogHash {
-			return nil, cmp.Or(err, errors.New("the ranking counted another log"))
+// await returns the question's count if it comes in time.
+func (r *recentCounts) await(ctx context.Context, q photo.Question) *count {
+	for {
+		left, added := r.timeFor(q)
+		if c := r.find(q); c != nil || left <= 0 {
+			return c
+		}
+		select {
+		case <-added:
+		case <-time.After(left):
+		case <-ctx.Done():
+			return nil
 		}
 	}
-	reader := tally.NewReader(withSenders(r.rules(), q.Basis.Senders))
-	scheme, err := r.schemeOf(q, reader.Rules)
+}
+
+// timeFor returns how much longer a count for the question may be on its way, and a channel that
+// is closed at the next count. All questions about one scheme share one wait.
+func (r *recentCounts) timeFor(q photo.Question) (left time.Duration, added <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if slices.ContainsFunc(r.counts, func(c *count) bool { return c.epoch > q.Epoch+1 || c.epoch > q.Epoch && c.labels != nil }) {
+		return 0, nil
+	}
+	if r.awaited != q.Scheme {
+		wait := countWait
+		if r.isQuiet {
+			wait = max(wait, r.rules().Settings.Epoch()/labelsShare)
+		}
+		r.awaited, r.awaitedUntil = q.Scheme, time.Now().Add(wait)
+	}
+	if r.added == nil {
+		r.added = make(chan struct{})
+	}
+	return time.Until(r.awaitedUntil), r.added
+}
+
+// recount counts a question's window under the scheme that it brings.
+func (r *recentCounts) recount(q photo.Question) (*count, error) {
+	window, under, err := r.windowOf(q.Basis)
 	if err != nil {
 		return nil, err
 	}
-	window, err := votes.New(r.log, r.producer, r.onLoss).Window(reader, q.Basis.Cuts, tally.Final)
+	scheme, err := r.schemeOf(q, under)
 	if err != nil {
 		return nil, err
 	}
@@ -270,6 +301,37 @@ func (r *recentCounts) recount(q photo.Question) (*count, error) {
 		return nil, errors.New("it no longer knows which reports a ruling closed")
 	}
 	return r.keep(q.Epoch, q.Scheme, scheme, window), nil
+}
+
+// Touches is as in photoserver.Toucher. What keeps it from reading the window is reported when that is counted.
+func (r *recentCounts) Touches(q photo.Question) []byte {
+	window, under, err := r.windowOf(q.Basis)
+	if err != nil {
+		return nil
+	}
+	all := map[string]bool{}
+	window.EachTouch(catalog.NewToucher(under), 0, window.Cuts.Cut, func(touch []byte, _ uint64) { all[string(touch)] = true })
+	for _, touch := range (censusFiles{r.log}).within(window).Touches() {
+		all[touch] = true
+	}
+	if touches := entries.Diff(nil, slices.Sorted(maps.Keys(all))); len(touches) <= photo.MostTouchBytes {
+		return touches
+	}
+	return nil
+}
+
+// windowOf reads an epoch's window from the log, by today's words. Where those
+// differ from the epoch's own, the hub turns down what does not belong.
+func (r *recentCounts) windowOf(b *photo.Basis) (*tally.Window, *rules.Rules, error) {
+	if b.LogCut > 0 {
+		hash, err := r.log.Hash(b.LogCut)
+		if err != nil || hash != b.LogHash {
+			return nil, nil, cmp.Or(err, errors.New("the ranking counted another log"))
+		}
+	}
+	reader := tally.NewReader(withSenders(r.rules(), b.Senders))
+	window, err := votes.New(r.log, r.producer, r.onLoss).Window(reader, b.Cuts, tally.Final)
+	return window, reader.Rules, err
 }
 
 // withSenders returns today's rules with an earlier epoch's mutes and carriers.

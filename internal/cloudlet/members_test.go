@@ -3,6 +3,7 @@ package cloudlet
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"crest/internal/base/entries"
@@ -12,6 +13,9 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/model/rules"
 	"crest/internal/photo"
+	"crest/internal/rounds"
+	"crest/internal/rounds/message"
+	"crest/internal/rounds/replica"
 	"crest/internal/step/catalog"
 	"crest/internal/step/tally"
 )
@@ -35,7 +39,7 @@ func TestAnEventsReportsAreFoundOnlyUnderTheSchemeThatNamesIt(t *testing.T) {
 	if recent.find(question) != nil {
 		t.Error("the whole's reports were given for the part")
 	}
-	time.AfterFunc(2*countPoll, func() { count(11, part, 6) }) // the question has overtaken its scheme
+	time.AfterFunc(50*time.Millisecond, func() { count(11, part, 6) }) // the question has overtaken its scheme
 	if _, counted := recent.Members(t.Context(), question); !counted || recent.find(question).window.Cuts.Cut != 5 {
 		t.Error("the epoch's own window was not counted under a scheme that came later")
 	}
@@ -86,4 +90,37 @@ func TestAPastEpochIsListedWithTheMutesThatItHad(t *testing.T) {
 	if seqs, _ := recent.Members(t.Context(), photo.Question{Epoch: 10, Scheme: scheme.Digest, Event: 7, Basis: basis}); !slices.Equal(seqs, []uint64{1}) {
 		t.Errorf("the event has reports %v", seqs)
 	}
+}
+
+func TestAWindowIsCountedAgainUnderThePartOfALargeSchemeThatItTouches(t *testing.T) {
+	var all catalog.Catalog
+	for all.LastID < 1000 {
+		all.LastID++
+		at := geo.FromDegrees(29.3+(float64(all.LastID)-7)/100, -90)
+		all.Events = append(all.Events, catalog.Event{ID: all.LastID, Kind: "fire", Shape: []catalog.Disc{{Centre: at, RadiusM: 160}}})
+	}
+	scheme, err := tally.NewScheme(rules.Default(), &all, nil)
+	must(t, err)
+	recent, schemes := recentCounts{log: logOfFires(t, 29.3, 2), producer: "p0", rules: rules.Default}, photo.SchemesOf(scheme)
+	q := photo.Question{Epoch: 10, Scheme: scheme.Digest, Event: 7, Basis: &photo.Basis{Cuts: ranking.Cuts{Cut: 2}, Scheme: schemes.First()}}
+	if _, counted := recent.Members(t.Context(), q); counted {
+		t.Fatal("the first basis has a scheme")
+	}
+	q.Basis.Scheme = schemes.Second(recent.Touches(q))
+	if seqs, _ := recent.Members(t.Context(), q); !slices.Equal(seqs, []uint64{2, 1}) || len(q.Basis.Scheme) > 200 {
+		t.Errorf("the event has reports %v, under a scheme of %d bytes", seqs, len(q.Basis.Scheme))
+	}
+}
+
+// The hub would otherwise send it the scheme, over the line that its labels are waiting for.
+func TestAQuietCloudletWaitsForItsLabels(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		recent, span := recentCounts{rules: rules.Default, isQuiet: true}, replica.Span{Through: 5}
+		time.AfterFunc(20*time.Second, func() {
+			recent.addLabelled(rounds.Count{Count: message.Count{Epoch: 10, Scheme: 1, Span: span}, Members: message.Members{4: 7}})
+		})
+		if seqs, _ := recent.Members(t.Context(), photo.Question{Epoch: 10, Scheme: 1, Event: 7, Through: 5}); !slices.Equal(seqs, []uint64{4}) {
+			t.Errorf("the event has reports %v", seqs)
+		}
+	})
 }

@@ -50,6 +50,17 @@ func (u *uplink) withLog(ctx context.Context, under *rules.Rules, work func(roun
 	return contain.Run(func() error { return work(u.keeping(taskLog{censusFiles{u.log}, &u.book, u, cutAt})) })
 }
 
+// takeNotes labels the reports by the rankings that the hub has told of, or else asks it to tell of them again.
+func (u *uplink) takeNotes(ctx context.Context, conn *link.Conn, task *rounds.Task) error {
+	return u.withLog(ctx, task.Rules, func(log rounds.Log) error {
+		err := u.responder.TakeNotes(log)
+		if rewound := u.responder.Rewound(); rewound != nil {
+			send(conn, rewound, task.Urgent)
+		}
+		return err
+	})
+}
+
 // takeCensuses readies a task for counting, or else asks the hub for the scopes that it lacks.
 func (u *uplink) takeCensuses(ctx context.Context, conn *link.Conn, task *rounds.Task, cuts ranking.Cuts) error {
 	return u.withLog(ctx, task.Rules, func(log rounds.Log) error {

@@ -135,6 +135,7 @@ func (u *uplink) converse(ctx context.Context, conn *link.Conn) error {
 	identity, lacking := u.log.Identity()
 	hello := message.Hello{Log: identity, Damaged: lacking, Inherited: u.log.Inherited(), Starts: u.log.Starts(), Mirrored: u.log.Mirrored(), Instance: u.health.instance, Resumed: u.resumable()}
 	hello.Link, hello.CanBeQuiet, hello.Window, hello.IsPost = rand.Uint32(), !u.isAside(), u.windowSize(), u.isPost
+	hello.TakesParts = hello.CanBeQuiet
 	if err := conn.SendUrgent(u.responder.Hello(hello)); err != nil {
 		return err
 	}
@@ -210,6 +211,7 @@ func (u *uplink) receive(conn *link.Conn, data []byte) (rounds.Received, error) 
 	if task.Committed != nil {
 		u.health.committed.Store(task.Committed)
 	}
+	u.recent.setQuiet(task.Fetch != nil)
 	if was := u.newest; task.IsStanding() || task.Fetch == nil && (was == nil || task.Epoch >= was.Epoch) {
 		if u.newest = task; was == nil || was.Rules != task.Rules || was.Words != task.Words {
 			u.health.rules.Store(cmp.Or(u.health.inherited.Load(), task.Words).With(task.Rules))
@@ -244,7 +246,7 @@ func (u *uplink) install(ctx context.Context, conn *link.Conn, download *rounds.
 	u.mu.Lock()
 	newest := u.newest
 	if u.mu.Unlock(); err == nil && newest != nil {
-		err = u.withLog(ctx, newest.Rules, u.responder.TakeNotes)
+		err = u.takeNotes(ctx, conn, newest)
 	}
 	if err != nil {
 		slog.Warn("cannot take new rules", "error", err)
@@ -324,7 +326,7 @@ func (u *uplink) tryAnswer(ctx context.Context, conn *link.Conn, task *rounds.Ta
 	defer preparing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := u.withLog(ctx, task.Rules, u.responder.TakeNotes); err != nil {
+	if err := u.takeNotes(ctx, conn, task); err != nil {
 		return err
 	}
 	if task.IsLookup() {

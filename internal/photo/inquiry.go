@@ -29,8 +29,9 @@ type Listing struct {
 
 // Listed holds the stamps of an event's reports, newest first.
 type Listed struct {
-	// Uncounted is as in Answer, and Total counts all of the event's reports here.
+	// Uncounted and Touches are as in Answer, and Total counts all of the event's reports here.
 	Uncounted bool
+	Touches   []byte
 	Total     int
 	Stamps    []Stamp
 }
@@ -61,7 +62,7 @@ func DecodeListing(data []byte) (Listing, error) {
 func (l *Listed) Encode() []byte {
 	var w wire.Writer
 	var seq, milli int64
-	w.Bool(l.Uncounted)
+	writeUncounted(&w, l.Uncounted, l.Touches)
 	w.Len(l.Total)
 	writeList(&w, l.Stamps, func(w *wire.Writer, s Stamp) {
 		w.Int(int64(s.Seq) - seq)
@@ -75,7 +76,8 @@ func (l *Listed) Encode() []byte {
 func DecodeListed(data []byte) (Listed, error) {
 	var seq, milli int64
 	r := wire.NewReader(data)
-	return Listed{r.Bool(), upTo(r, 1<<40), readList(r, MaxListed, func(r *wire.Reader) Stamp {
+	uncounted, touches := readUncounted(r)
+	return Listed{uncounted, touches, upTo(r, 1<<40), readList(r, MaxListed, func(r *wire.Reader) Stamp {
 		seq, milli = seq+r.Int(), milli+r.Int()
 		return Stamp{uint64(seq), time.UnixMilli(milli).UTC()}
 	})}, r.End()

@@ -20,7 +20,7 @@ import (
 // low half, and the fields in the order of its type. The cloudlet sends the
 // reply that the type describes, and ends the stream.
 const (
-	version = 4
+	version = 5
 
 	kindWatch = version<<4 + iota
 	kindAsk
@@ -90,7 +90,7 @@ type Question struct {
 // Basis is what a cloudlet needs to count an epoch again.
 type Basis struct {
 	Cuts ranking.Cuts
-	// Scheme is the scheme's entries, as their difference from none.
+	// Scheme is the entries of the scheme, or of its part for the window, as their difference from none. If it is empty, the answer has the window's Touches.
 	Scheme []byte
 	// Report LogCut has the hash LogHash in the log that the cuts are of. Another log must not be counted. Zero means unknown.
 	LogCut, LogHash uint64
@@ -112,6 +112,8 @@ type Answer struct {
 	Withdrawn []uint64
 	// Uncounted means that it does not hold a count of that epoch under that scheme.
 	Uncounted bool
+	// Touches answers a Basis without a Scheme. It is empty if they are too many.
+	Touches []byte
 }
 
 // Report is a saved report. From it the hub works out under which events its
@@ -228,7 +230,7 @@ func WriteAnswer(to io.Writer, a Answer) error {
 	writeList(&w, a.Photos, writeOriginal)
 	writeList(&w, a.Texts, writeReport)
 	writeList(&w, a.Withdrawn, (*wire.Writer).Uint)
-	w.Bool(a.Uncounted)
+	writeUncounted(&w, a.Uncounted, a.Touches)
 	return writeFrame(to, w)
 }
 
@@ -242,8 +244,8 @@ func ReadAnswer(from *bufio.Reader) (Answer, error) {
 		Photos:    readList(r, MaxListedPhotos, readOriginal),
 		Texts:     readList(r, PerEvent, readReport),
 		Withdrawn: readList(r, MaxShown, (*wire.Reader).Uint),
-		Uncounted: r.Bool(),
 	}
+	a.Uncounted, a.Touches = readUncounted(r)
 	return a, r.End()
 }
 

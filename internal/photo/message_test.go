@@ -36,7 +36,7 @@ func samples() ([]Request, Answer) {
 	requests := []Request{Watch{MaxStock}, Ask{slices.Repeat([]Question{question}, MaxQuestions)}, Fetch{shot.ID, source, 77},
 		Slice{shot, source, MaxFullBytes, 77, 4000}}
 	return requests, Answer{[]Original{{math.MaxUint64, maxIndex, 7}},
-		[]Report{{5, at, report.Report{Text: "Se cayó el puente", Reporter: "phone-7"}}}, []uint64{3}, true}
+		[]Report{{5, at, report.Report{Text: "Se cayó el puente", Reporter: "phone-7"}}}, []uint64{3}, true, []byte("touches")}
 }
 
 // FuzzRequest checks that whatever is accepted survives a round trip.

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"errors"
 	"slices"
 
 	"crest/internal/rounds/message"
@@ -13,6 +14,8 @@ import (
 type noted struct {
 	message.Note
 	task *Task
+	// heard is that of the question which brought it.
+	heard uint64
 }
 
 // SetBook gives the responder the book that its log has kept. It must come before Hello.
@@ -30,6 +33,10 @@ func (r *Responder) TakeNotes(log Log) error {
 	for ; len(r.notes) > 0; r.notes = slices.Delete(r.notes, 0, 1) {
 		n := r.notes[0]
 		labels, err := r.labelsOf(n, log)
+		if errors.Is(err, errUnheard) {
+			r.touches.unsent = r.nextTouches(true).Encode()
+			return nil
+		}
 		if err != nil {
 			return err
 		}
@@ -56,6 +63,9 @@ func (r *Responder) labelsOf(n noted, log Log) (*tally.Book, error) {
 		return nil, err
 	}
 	window, err := log.Window(n.task, n.task.Reader, n.Cuts)
+	if err == nil && n.task.Under.IsPart() {
+		err = r.touches.require(n.heard, n.task.Rules, n.task.Censuses, window)
+	}
 	if err != nil {
 		return nil, err
 	}

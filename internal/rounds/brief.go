@@ -30,7 +30,7 @@ func isCopied(q *message.Question) bool {
 	if q.Fetch != nil {
 		return q.Fetch.Standing && q.At() == tally.Final
 	}
-	return q.Sums != nil && q.Sums.Push != nil && q.ID > 0 && q.Track == 0 && !q.Tentative && q.Loan == nil
+	return q.Sums != nil && q.Sums.Push != nil && q.ID > 0 && q.Track == 0 && !q.Tentative && q.Loan == nil && !q.WantsTouches()
 }
 
 // Copy returns what to send the successor, given a message that answers a task and how long ago the task was due, or nil for nothing.

@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -50,6 +51,10 @@ func (c *closed) receive(t *Task) error {
 		c.epoch, c.censuses = max(c.epoch, t.Epoch), [2]tally.Censuses{{}, c.censuses[0]}
 	}
 	scopes, err := t.Scopes.Open(t.Under.Entries)
+	for digest, scope := range scopes {
+		scope.Heard = t.Heard()
+		scopes[digest] = scope
+	}
 	if t.scopes = maps.Clone(scopes); err == nil {
 		maps.Copy(scopes, c.scopes)
 		c.scopes = scopes
@@ -65,12 +70,15 @@ func (t *Task) keepScope(digest entries.Digest, scope tally.Scope) {
 }
 
 // TakeCensuses gives a current task the censuses that it is counted by, and must come before Prepare and Answer.
-// It needs the cuts before the epoch's own, and must come again once that is known. If it returns a message, that is the answer: it asks the hub for scopes.
+// It needs the cuts before the epoch's own, and must come again once that is known. If it returns a message, that is the answer: it asks the hub for scopes, or for larger parts of them.
 func (r *Responder) TakeCensuses(t *Task, cuts ranking.Cuts, log Log) ([]byte, error) {
 	if !t.Counts() {
 		return nil, nil
 	}
 	lacks, err := r.findCensuses(t, cuts, log)
+	if errors.Is(err, errUnheard) {
+		return r.nextTouches(true).Encode(), nil
+	}
 	if lacks == nil {
 		return nil, err
 	}
@@ -140,6 +148,9 @@ func (r *Responder) census(t *Task, closing tally.Closing, cuts ranking.Cuts, sc
 	if former := r.closed.seenBy[digest]; err == nil && former != nil && former.Version != t.Words.Version {
 		span.SeenBy = former.Version
 		asSeen, err = log.Window(nil, tally.ReaderBy(t.Rules, former.shared), span.Cuts())
+	}
+	if err == nil && judgement.IsOfParts() {
+		err = r.touches.require(scope.Heard, t.Rules, nil, now, asSeen)
 	}
 	if err != nil {
 		return nil, err

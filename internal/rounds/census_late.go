@@ -61,6 +61,9 @@ func (r *Responder) withLate(census *tally.Census, t *Task, closing tally.Closin
 		return nil, nil
 	default:
 		judgement, err := schemes.Judgement(closing.Ruling, scope)
+		if err == nil && judgement.IsOfParts() {
+			err = r.touches.require(scope.Heard, t.Rules, nil, window)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -65,6 +65,8 @@ type Config struct {
 	Cores int
 	// Quiet, if set, has the last word on whether a cloudlet should send its votes, given what its bytes say.
 	Quiet func(id string, isCheaper bool) bool
+	// Parts is the same for whether a busy one should get parts of the schemes. Those then have only what its votes touch.
+	Parts func(id string, isCheaper bool) bool
 	// Failed, if set, is told of each step that fails, and of what that costs.
 	Failed func(epoch int64, effect string, cause error)
 }
@@ -142,7 +144,7 @@ func NewCoordinator(config Config, now time.Time) *Coordinator {
 	c.outbox.findScope = func(id catalog.ScopeID) (*step.Scope, error) { return c.archive.Find(id, c.state.Scopes) }
 	c.countings, _ = simplelru.NewLRU[uint64, *counting](keptCountings, nil) // It fails only for a size below one.
 	c.outbox.withNotes, c.outbox.isCommitted = c.withNotes, c.isCommitted
-	c.outbox.standIns, c.outbox.brief = &c.standIns, c.brief
+	c.outbox.standIns, c.outbox.brief, c.outbox.partsInHaste = &c.standIns, c.brief, c.partsInHaste
 	// If this fails, it does so again in the background, where that is reported.
 	_ = contain.Run(func() error { c.vocabularies.of(c.rules).prepare(); return nil })
 	if scheme := c.committedScheme(); scheme != nil {

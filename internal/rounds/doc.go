@@ -30,5 +30,6 @@
 // latecomers.go asks a returning cloudlet what a ranking has asked the others, before its revision begins.
 // lesson.go keeps what a step has learnt when a cloudlet leaves, and outrun.go lets a revision end among short epochs.
 // A quiet cloudlet (quiet.go) sends its votes, and a stand-in within the Coordinator (standin.go) answers for it.
+// A busy one may get only the parts of the catalog (parts.go) that its votes touch (touches.go).
 // scopes.go and census.go are the two sides of closings, and moves.go, notes.go and book.go those of moves.
 package rounds

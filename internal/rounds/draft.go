@@ -71,7 +71,16 @@ func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left tim
 	if t.Fetch != nil {
 		return r.sendAhead(t, window, link, left)
 	}
-	r.last.awaitsCut(t)
+	if r.last.awaitsCut(t); !r.touches.follow(t, window) {
+		return r.draft(t, window, link, left)
+	}
+	if left < plainUntil && link.Budget < richBudget { // The touches go with the answer.
+		return nil, false
+	}
+	return r.afterTouches(t, false, func() []byte { draft, _ = r.draft(t, window, link, left); return draft }), left < plainUntil
+}
+
+func (r *Responder) draft(t *Task, window *tally.Window, link Member, left time.Duration) (draft []byte, urgent bool) {
 	sums := r.count(t, window)
 	most := int(link.Budget/draftShare) - t.drafts.bytes
 	if t.ID == 0 || !t.worthDrafting(most, link, left) {
@@ -95,7 +104,7 @@ func (r *Responder) Prepare(t *Task, window *tally.Window, link Member, left tim
 
 // takeDraft keeps a draft, against which the next reply to q is written.
 func (p *peer) takeDraft(q *question, data []byte) error {
-	draft, err := p.codec(q).Decode(&q.Question, data)
+	draft, err := p.codec(q).Decode(q.sentForm(), data)
 	if err == nil {
 		q.draft = draft.Sums
 	}

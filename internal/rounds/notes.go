@@ -233,5 +233,5 @@ func (c *Coordinator) noteOf(p *peer, ranked *counting, lostBook bool) message.N
 	if lacksAny {
 		c.outbox.withScopes(p, under)
 	}
-	return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: &under.Question}
+	return message.Note{Ranking: ranked.stamp, Cuts: producer.Cuts, Under: under.sentForm()}
 }

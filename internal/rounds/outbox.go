@@ -47,6 +47,7 @@ type outbox struct {
 	withNotes    func(*peer, *question)
 	isCommitted  func(*tally.Scheme) bool
 	brief        func(*peer, *question, time.Time)
+	partsInHaste func(*peer, *question, time.Time)
 
 	frames  *simplelru.LRU[*rules.Rules, *frame]
 	sets    *simplelru.LRU[entries.Digest, entries.Set]
@@ -77,6 +78,7 @@ type posted struct {
 func newOutbox(known []*rules.Rules) *outbox {
 	const keptFrames = 16
 	o := &outbox{withNotes: func(*peer, *question) {}, isCommitted: func(*tally.Scheme) bool { return true }, brief: func(*peer, *question, time.Time) {}}
+	o.partsInHaste = o.brief
 	// These fail only for a size below one.
 	o.frames, _ = simplelru.NewLRU[*rules.Rules, *frame](keptFrames, nil)
 	o.sets, _ = simplelru.NewLRU[entries.Digest, entries.Set](keptSets, nil)
@@ -115,15 +117,19 @@ type shelf struct {
 	usedFor [message.Slots]int64
 }
 
-// place finds a set on a shelf, or puts it there by the shortest update. It takes the
-// place of the set of the oldest epoch, so work on the backlog never displaces the newest.
-func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch int64) (placed message.Placed) {
+// place finds a set on a shelf, or puts it there by the shortest update.
+func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch int64) message.Placed {
 	o.sets.Add(digest, set)
+	return s.place(digest, epoch, func() message.Placed { return o.shortest(s, digest, set) })
+}
+
+// place finds a set, or has bring fetch it. It takes the place of the set of the oldest epoch, so work on the backlog never displaces the newest.
+func (s *shelf) place(digest entries.Digest, epoch int64, bring func() message.Placed) (placed message.Placed) {
 	if placed.Slot = slices.Index(s.digests[:], digest); placed.Slot >= 0 {
 		s.usedFor[placed.Slot] = max(s.usedFor[placed.Slot], epoch)
 		return placed
 	}
-	placed = o.shortest(s, digest, set)
+	placed = bring()
 	if placed.Slot = slices.Index(s.digests[:], 0); placed.Slot < 0 {
 		s.usedFor[placed.From] = max(s.usedFor[placed.From], 1) // on a new link, keep one that the ledger knows
 		placed.Slot = slices.Index(s.usedFor[:], slices.Min(s.usedFor[:]))
@@ -133,20 +139,24 @@ func (o *outbox) place(s *shelf, digest entries.Digest, set entries.Set, epoch i
 }
 
 // shortest returns the shortest update to a set from any on a shelf.
-func (o *outbox) shortest(s *shelf, digest entries.Digest, set entries.Set) (placed message.Placed) {
-	var least *change
+func (o *outbox) shortest(s *shelf, digest entries.Digest, set entries.Set) message.Placed {
+	least, from := o.leastChange(s, digest, set)
+	return message.Placed{From: from, Update: least.update()}
+}
+
+// leastChange returns the change that adds the least, and the slot that it starts from.
+func (o *outbox) leastChange(s *shelf, digest entries.Digest, set entries.Set) (least *change, fromSlot int) {
 	for slot, held := range s.digests {
 		if from, known := o.sets.Get(held); known {
 			if c := o.change(held, from, digest, set); least == nil || c.added < least.added {
-				least, placed.From = c, slot
+				least, fromSlot = c, slot
 			}
 		}
 	}
 	if least == nil {
 		least = o.change(0, nil, digest, set)
 	}
-	placed.Update = least.update()
-	return placed
+	return least, fromSlot
 }
 
 func (o *outbox) change(held entries.Digest, from entries.Set, wanted entries.Digest, to entries.Set) *change {
@@ -169,6 +179,8 @@ func (o *outbox) placeSets(link *session, q *question, f *frame, v *vocabulary) 
 	q.Frame = o.place(&link.frames, f.digest, f.set, q.Epoch)
 	switch {
 	case q.under == nil:
+	case link.parts.areSent:
+		o.placePart(link, q, o.standIns.rulesOf(f, v))
 	case q.Track == 0:
 		q.Scheme = o.place(&link.schemes, q.under.Digest, q.under.Entries, q.Epoch)
 	case link.tracks[q.Track-1] != q.under.Digest:
@@ -184,7 +196,8 @@ func (o *outbox) post(p *peer, into *knowledge, q *question, now time.Time) {
 	if link.lastID++; !link.checked && p.mark.Cut > 0 {
 		q.Check = &message.Check{Cut: p.mark.Cut, Hash: p.mark.Hash}
 	}
-	link.checked = true
+	o.partsInHaste(p, q, now)
+	link.checked, q.Parts = true, link.partsHeader()
 	q.ID, q.Tentative = link.lastID, q.under != nil && q.Track == 0 && !o.isCommitted(q.under)
 	o.withNotes(p, q)
 	o.placeSets(link, q, into.frame, into.vocabulary)
@@ -230,7 +243,7 @@ func (o *outbox) flush(now time.Time) (messages []Message) {
 			o.standIns.markDue(s)
 			continue
 		}
-		data := m.question.Encode()
+		data := m.question.sentForm().Encode()
 		if !m.question.replaced {
 			o.brief(m.peer, m.question, now)
 			m.peer.setDeadline(m.question, len(data), now)

@@ -65,6 +65,8 @@ type peer struct {
 	// heldLog is that of its last stand-in, or nil.
 	heldLog *heldLog
 	briefed briefed
+	// heldParts is as in parts.
+	heldParts [message.Slots]heldSet
 }
 
 // session mirrors the state that a cloudlet's Responder keeps for one link.
@@ -89,6 +91,7 @@ type session struct {
 	forgot bool
 
 	frames, schemes shelf
+	parts           parts
 	// tracks holds the scheme of each.
 	tracks [message.Tracks]entries.Digest
 	// vocabularies has nil for one that the hub does not know.
@@ -206,6 +209,9 @@ func (p *peer) receiveFromLink(data []byte, now time.Time) error {
 	if message.IsReceipt(data) {
 		return p.link.receipt(now)
 	}
+	if message.IsTouches(data) {
+		return p.takeTouches(data, now)
+	}
 	if id, err := message.AnswerID(data); err == nil && (p.link.standIn != nil || 0 < id && id <= p.link.voidThrough) {
 		return nil
 	}
@@ -244,7 +250,10 @@ func (p *peer) codec(q *question) message.Codec { return codec(q.into.reader, p.
 
 func (p *peer) absorb(q *question, data []byte) error {
 	codec := p.codec(q)
-	answer, err := codec.Decode(&q.Question, data)
+	answer, err := codec.Decode(q.sentForm(), data)
+	if err == nil {
+		err = q.toWhole(answer)
+	}
 	if err != nil {
 		return err
 	}
@@ -271,6 +280,10 @@ func (p *peer) absorb(q *question, data []byte) error {
 	}
 	if q.At() == tally.Final && answer.Cuts.Cut > p.mark.Cut {
 		reach(p.mark, q.Epoch, k.cuts, answer.Hash)
+	}
+	if q.isVoid {
+		p.link.passOver(q, answer)
+		return nil
 	}
 	if err := p.takeMoves(q, answer); err != nil {
 		return err

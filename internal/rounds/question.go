@@ -25,6 +25,10 @@ type question struct {
 	into   *knowledge
 	before *bounds.Summary
 	draft  *bounds.Reply
+	// part, unless nil, is what the cloudlet has been sent of under, and by its rules. isVoid means that it has turned out to lack something.
+	part   *tally.Part
+	by     *sharedRules
+	isVoid bool
 	// passOn, if set, gives the successor a draft.
 	passOn func(draft []byte)
 	// noted is the step of the last ranking that the cloudlet had been told of by then.

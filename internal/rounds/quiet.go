@@ -295,6 +295,7 @@ func (r *Responder) Keep(results *message.Results, log Log) (kept Kept, err erro
 	if results.Restart {
 		r.restart()
 		r.quiet.standing, r.quiet.members, r.last.task = nil, nil, nil
+		r.touches.all, r.touches.scanned = nil, nil
 	}
 	if results.Most != 0 {
 		r.quiet.most = results.Most
@@ -317,6 +318,9 @@ func (r *Responder) Keep(results *message.Results, log Log) (kept Kept, err erro
 	}
 	if results.Excerpt != nil {
 		kept.Excerpt, err = r.takeExcerpt(results.Excerpt)
+	}
+	if results.KeepsExcerpt {
+		r.schemes[0] = r.committed.heldSet
 	}
 	return kept, err
 }

@@ -50,7 +50,8 @@ type Responder struct {
 	// notes are the rankings that the book has yet to take in.
 	notes []noted
 
-	quiet quiet
+	quiet   quiet
+	touches touches
 	// newestRules are those of the last standing fetch.
 	newestRules *rules.Rules
 }
@@ -158,6 +159,7 @@ func (r *Responder) Hello(hello message.Hello) []byte {
 	r.restart()
 	r.closed.scopes, r.closed.seenBy, r.borrowed = nil, map[entries.Digest]*Vocabulary{}, nil
 	r.quiet = quiet{affirmed: r.quiet.affirmed, hasSuccessor: r.quiet.hasSuccessor}
+	r.touches.relink()
 	r.link, r.notes, hello.Book = hello.Link, nil, r.book.Last
 	if hello.IsPost || hello.CanBeQuiet && r.committed.set != nil {
 		hello.Committed = cmp.Or(r.committed.digest, r.committed.set.Digest())
@@ -215,14 +217,16 @@ func (r *Responder) receiveQuestion(data []byte) (*Task, error) {
 // take makes a question current, given what finds the rules and the scheme of it and of each note.
 func (r *Responder) take(q *message.Question, open func(*message.Question) (*Task, error)) (_ *Task, err error) {
 	var committed *Task
+	notes, scopes := r.notes, r.closed.scopes
 	for _, note := range q.Notes {
 		task := &Task{Question: note.Under}
 		if note.Labels == nil {
+			note.Under.Parts = q.Parts // for its scopes
 			if task, err = open(note.Under); err != nil {
 				return nil, err
 			}
 		}
-		if r.notes = append(r.notes, noted{note, task}); task.Under != nil && task.Epoch >= r.committed.epoch {
+		if r.notes = append(r.notes, noted{note, task, q.Heard()}); task.Under != nil && task.Epoch >= r.committed.epoch {
 			committed, r.committed.epoch = task, task.Epoch
 		}
 	}
@@ -235,6 +239,13 @@ func (r *Responder) take(q *message.Question, open func(*message.Question) (*Tas
 	}
 	if committed != nil && r.committed.follow(committed) {
 		task.Committed = committed.Under
+	}
+	if q.WantsTouches() {
+		r.touches.most = q.Parts.MostBytes
+	}
+	if r.touches.isStale(q) { // Only what it has put in the slots counts.
+		r.notes, r.closed.scopes = notes, scopes
+		return task, nil
 	}
 	r.tasks[task.key()], task.earlyLook = task, earlyLookOf(r.id, task.Rules.Settings)
 	if r.last.asked(task, task.frame); task.IsStanding() {
@@ -325,6 +336,13 @@ func (r *Responder) Answer(t *Task, window *tally.Window, hash uint64) []byte {
 	if t.Fetch != nil {
 		return r.affirm(t, window, hash)
 	}
+	if r.touches.follow(t, window) {
+		return r.afterTouches(t, true, func() []byte { return r.answer(t, window, hash) })
+	}
+	return r.answer(t, window, hash)
+}
+
+func (r *Responder) answer(t *Task, window *tally.Window, hash uint64) []byte {
 	answer := &message.Answer{Cuts: window.Cuts, Hash: hash, Censuses: r.closed.untold(t)}
 	if t.At() == tally.Final {
 		r.last.reach(&message.Check{Cut: window.Cuts.Cut, Hash: hash})

@@ -52,7 +52,7 @@ func (r *Responder) Resumable(now time.Time) *message.Question {
 		return r.resumeStanding(now)
 	}
 	t := r.last.task
-	if t == nil || r.frames[t.Frame.Slot].digest != r.last.frame || r.schemes[t.Scheme.Slot].digest != t.Under.Digest ||
+	if t == nil || t.Under.IsPart() || r.frames[t.Frame.Slot].digest != r.last.frame || r.schemes[t.Scheme.Slot].digest != t.Under.Digest ||
 		r.vocabularies[t.Vocabulary] != t.Words {
 		return nil
 	}

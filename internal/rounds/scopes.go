@@ -25,8 +25,10 @@ func (o *outbox) withScopes(p *peer, q *question) {
 	if link.standIn != nil { // It finds those that it needs.
 		return
 	}
-	sets, digests := []entries.Set{q.under.Entries}, []entries.Digest{q.under.Digest}
+	own, ownDigest := q.schemeAsSent(link, q.under.Entries, q.under.Digest)
+	sets, digests := []entries.Set{own}, []entries.Digest{ownDigest}
 	position := func(set entries.Set, digest entries.Digest) int {
+		set, digest = q.schemeAsSent(link, set, digest)
 		if last := len(sets) - 1; !slices.Contains(digests, digest) {
 			update := o.change(digests[last], sets[last], digest, set).update()
 			sets, digests = append(sets, set), append(digests, digest)

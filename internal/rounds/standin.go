@@ -87,7 +87,9 @@ func (s *standIn) ask(q *question) {
 	if s.err = errors.Join(s.err, err); q.Check != nil {
 		s.check = q.Check
 	}
-	if err == nil {
+	if q.isVoid {
+		s.responder.notes = nil
+	} else if err == nil {
 		s.waiting, s.newest, s.hasNews = append(s.waiting, &waiting{Task: task, asked: q}), task, true
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"time"
 
 	"crest/internal/base/entries"
+	"crest/internal/model/ranking"
+	"crest/internal/model/rules"
 	"crest/internal/rounds/message"
+	"crest/internal/rounds/replica"
 	"crest/internal/step/tally"
 )
 
@@ -20,6 +23,8 @@ const (
 	usualVoteCost, resultBytes = 30, 5
 	// A link that has turned busy stays so for settleEpochs, since it has just paid for the catalog.
 	settleEpochs = 3
+	// An update takes about one part in codedShare of the entries that it adds.
+	codedShare = 4
 )
 
 // catalogCost is about how many bytes a busy cloudlet is sent of the catalog: in an epoch, and when it has none.
@@ -32,8 +37,8 @@ func (c *catalogCost) follow(s *tally.Scheme) {
 	if s == nil {
 		return
 	}
-	changed := uint64(entries.Added(c.of, s.Entries))
-	if c.whole = uint64(entries.Added(nil, s.Entries)); c.of == nil {
+	changed := uint64(entries.Added(c.of, s.Entries)) / codedShare
+	if c.whole = uint64(entries.Added(nil, s.Entries)) / codedShare; c.of == nil {
 		const usualShare = 8
 		c.perEpoch, changed = changed/usualShare, changed/usualShare
 	}
@@ -76,25 +81,39 @@ func (c *Coordinator) largestWindow(p *peer) uint64 {
 }
 
 // mostAtOnce returns how many new votes at one cut mean a surge, for which the catalog is the cheaper way.
+// They may take a third of the budget, which calls and revisions need too. A light cloudlet's always fit.
 func (c *Coordinator) mostAtOnce(p *peer) uint64 {
-	return min(max(fewAtOnce, c.standIns.whole/p.voteCost.each()), c.mostHeld(p))
+	const budgetShare = 3
+	affordable := uint64(p.Budget/budgetShare) / p.voteCost.each()
+	if c.rules.Districts != nil {
+		affordable = max(affordable, 2*tally.LightVotes)
+	}
+	return min(max(fewAtOnce, c.standIns.whole/p.voteCost.each()), c.mostHeld(p), affordable)
+}
+
+// newVotes returns about how many a cloudlet has in an epoch.
+func (c *Coordinator) newVotes(p *peer) uint64 {
+	if c.settings.Window == rules.WindowAll {
+		return 0
+	}
+	return p.link.window / uint64(c.settings.Window)
 }
 
 // shouldBeQuiet compares a link's costs. Votes may take so many percent of what being asked would.
 func (c *Coordinator) shouldBeQuiet(p *peer, percent uint64) bool {
-	window, epochs := p.link.window, uint64(c.settings.Window)
-	var perEpoch uint64
-	if epochs > 0 {
-		perEpoch = window / epochs
+	window, perEpoch, catalog := p.link.window, c.newVotes(p), c.standIns.perEpoch
+	getsParts := c.partsSave(p, 100)
+	if getsParts {
+		catalog = c.partsCost(p)
 	}
-	sampled := min(perEpoch, window/max(c.state.Stride, 1))
-	asked := c.standIns.perEpoch + sumsBytes + sampled*usualVoteBytes
-	if uint64(p.Budget/4) > c.standIns.perEpoch {
+	asked := catalog + sumsBytes + min(perEpoch, window/max(c.state.Stride, 1))*usualVoteBytes
+	if uint64(p.Budget/4) > catalog {
 		asked = min(asked, uint64(p.Budget/4)) // which leaves the rest to calls and photos
 	}
 	isCheaper := 100*perEpoch*p.voteCost.each() <= percent*asked && 100*window <= min(percent, 100)*c.largestWindow(p)
-	// A surge needs the whole catalog at once. A link whose budget has no room for that keeps up with its changes instead.
-	if isCheaper = isCheaper && c.standIns.whole <= uint64(p.Budget/2); c.config.Quiet != nil {
+	// A surge may touch much of the catalog. A link whose budget has no room for all of that keeps up with its changes, if those are cheap.
+	keepsUp := c.standIns.whole > uint64(p.Budget/4) && c.holdsWhole(p.link) && !getsParts
+	if isCheaper = isCheaper && !keepsUp; c.config.Quiet != nil {
 		isCheaper = c.config.Quiet(p.ID, isCheaper)
 	}
 	return isCheaper && p.link.canBeQuiet
@@ -105,13 +124,13 @@ func (c *Coordinator) mustBeQuiet(p *peer, window, percent uint64) bool {
 	return c.rules.Districts != nil && c.config.Quiet == nil && p.link.canBeQuiet && 100*window <= percent*tally.LightVotes
 }
 
-// likelyWindow returns the size of the window, or what that will be if a load that has just begun goes on.
-func (k *knowledge) likelyWindow() uint64 {
-	window := uint64(k.window())
-	if len(k.cuts.Earlier) == 0 || tally.Start(k.cuts) < k.cuts.Earlier[0] {
+// likelyWindow returns the size of the window with some cuts, or what that will be if a load that has just begun goes on.
+func likelyWindow(cuts ranking.Cuts) uint64 {
+	window := replica.SpanOf(cuts, tally.Final).Len()
+	if len(cuts.Earlier) == 0 || tally.Start(cuts) < cuts.Earlier[0] {
 		return window
 	}
-	return window * uint64(len(k.cuts.Earlier)) // All of it is of this epoch.
+	return window * uint64(len(cuts.Earlier)) // All of it is of this epoch.
 }
 
 // chooseAtHello gives a new link its kind. One that has resumed a question keeps the kind that it had.
@@ -143,24 +162,35 @@ func (c *Coordinator) chooseAtHello(p *peer, hello message.Hello, now time.Time)
 
 // chooseKinds follows a regular ranking.
 func (c *Coordinator) chooseKinds(a *attempt) {
-	const toBecomeQuiet, toStayQuiet = 75, 150
 	c.standIns.follow(a.result.Scheme)
 	c.outbox.sets.Add(a.result.Scheme.Digest, a.result.Scheme.Entries) // A post may hold it.
 	c.standIns.release()
 	for i, p := range a.peers {
-		if p.link == nil {
-			continue
+		if p.link != nil {
+			c.chooseKind(p, a.known[i].cuts)
 		}
-		isQuiet, percent := p.link.standIn != nil, uint64(toBecomeQuiet)
-		if isQuiet {
-			percent = toStayQuiet
+	}
+	// A quiet cloudlet may be missing just because its votes fill its link.
+	for _, p := range without(c.peers, a.peers) {
+		if p.link != nil && p.link.standIn != nil && p.link.standIn.log.newestCuts.Cut > 0 {
+			c.chooseKind(p, p.link.standIn.log.newestCuts)
 		}
-		isLight := c.mustBeQuiet(p, uint64(a.known[i].window()), max(percent, 100))
-		p.link.window = a.known[i].likelyWindow()
-		mayChange := isLight || isQuiet || c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil
-		if mayChange && (isLight || c.shouldBeQuiet(p, percent)) != isQuiet {
-			c.planSwitch(p)
-		}
+	}
+}
+
+func (c *Coordinator) chooseKind(p *peer, cuts ranking.Cuts) {
+	const toBecomeQuiet, toStayQuiet = 75, 150
+	isQuiet, percent := p.link.standIn != nil, uint64(toBecomeQuiet)
+	if isQuiet {
+		percent = toStayQuiet
+	}
+	isLight := c.mustBeQuiet(p, replica.SpanOf(cuts, tally.Final).Len(), max(percent, 100))
+	p.link.window = likelyWindow(cuts)
+	mayChange := isLight || isQuiet || c.state.Epoch >= p.keepsKindUntil || c.config.Quiet != nil
+	if mayChange && (isLight || c.shouldBeQuiet(p, percent)) != isQuiet {
+		c.planSwitch(p)
+	} else if !isQuiet {
+		c.chooseParts(p)
 	}
 }
 
@@ -174,8 +204,9 @@ func (c *Coordinator) planSwitch(p *peer) {
 
 // switchOver changes a link's kind. What has been answered still holds. The other questions are void, and the steps put them again.
 func (c *Coordinator) switchOver(p *peer, now time.Time) (messages []Message) {
-	link := p.link
+	link, restart := p.link, message.Results{Restart: true}
 	if s := link.standIn; s == nil {
+		link.parts.areSent = false
 		link.standIn = newStandIn(p, max(c.settings.EpochOf(now), c.askedAhead)+1)
 	} else {
 		if untaken := s.responder.notes; len(untaken) > 0 {
@@ -185,13 +216,17 @@ func (c *Coordinator) switchOver(p *peer, now time.Time) (messages []Message) {
 			}
 		}
 		messages, link.standIn, p.heldLog = c.sendResults(s), nil, nil
+		if c.chooseParts(p); link.mayGetParts() && s.log.excerpt.Entries != nil && !c.holdsWhole(link) {
+			held := heldSet{s.log.excerpt.Entries, s.log.excerpt.Entries.Digest()}
+			restart.KeepsExcerpt, link.schemes.digests[0], p.heldParts[0] = true, held.digest, held
+		}
 		p.briefed.restart(nil)
 		c.sendBriefings(p)
 	}
 	link.voidThrough, link.asked, link.checked = link.lastID, nil, false
 	link.reading, link.summary, link.lacks = reading{}, nil, nil
 	p.keepsKindUntil, c.wake = c.state.Epoch+settleEpochs, now
-	return append(messages, Message{To: p.ID, Data: (&message.Results{Restart: true}).Encode()})
+	return append(messages, Message{To: p.ID, Data: restart.Encode()})
 }
 
 // Quiet returns how many cloudlets have a stand-in.

@@ -40,6 +40,8 @@ type logCopy struct {
 	// newest is the highest epoch that has been affirmed. start is that of the last window whose epoch has ended.
 	newest int64
 	start  uint64
+	// newestCuts are those of the window that reaches furthest.
+	newestCuts ranking.Cuts
 }
 
 type usedVotes struct {
@@ -314,7 +316,9 @@ func (l *logCopy) takeCuts(f *fetch, s *message.Supply) error {
 	if s.At == tally.Final {
 		check := message.Check{Cut: s.Cuts.Cut, Hash: s.Hash}
 		l.checks[check], l.start = true, max(l.start, tally.Start(s.Cuts))
-		l.noteReach(check)
+		if l.noteReach(check); l.reach == check {
+			l.newestCuts = s.Cuts
+		}
 	}
 	for age, cut := range s.Cuts.Earlier {
 		l.cutsAt[settings.End(s.Epoch-1-int64(age)).UnixMilli()] = cut

@@ -28,6 +28,9 @@ func (a *Server) answerAll(ctx context.Context, to io.Writer, ask photo.Ask) err
 			return err
 		}
 		answer := photo.Answer{Uncounted: !counted, Texts: texts}
+		if !counted {
+			answer.Touches = a.touches(q)
+		}
 		for _, seq := range q.Shown {
 			if counted && !slices.Contains(members, seq) {
 				answer.Withdrawn = append(answer.Withdrawn, seq)

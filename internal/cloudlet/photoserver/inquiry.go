@@ -15,8 +15,14 @@ func (a *Server) List(ctx context.Context, question []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	members, counted := a.counts.Members(ctx, q.Question)
+	const longestWait = 2 * time.Second // Someone is waiting for the page.
+	waiting, stop := context.WithTimeout(ctx, longestWait)
+	defer stop()
+	members, counted := a.counts.Members(waiting, q.Question)
 	listed := photo.Listed{Uncounted: !counted, Total: len(members)}
+	if !counted {
+		listed.Touches = a.touches(q.Question)
+	}
 	received := func(seq uint64) time.Time {
 		saved, readErr := a.saved(seq)
 		err = cmp.Or(err, readErr)

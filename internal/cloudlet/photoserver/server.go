@@ -23,6 +23,7 @@ import (
 // reports is what a Server needs of the store.
 type reports interface {
 	Head() uint64
+	Position() (store.Position, <-chan struct{})
 	Scan(after, through uint64, fn func(store.Saved) error) error
 	Versions(of store.Saved) ([]store.Saved, error)
 	FindOrigin(report.OriginID) (store.Saved, error)
@@ -51,6 +52,20 @@ type Counts interface {
 	Members(context.Context, photo.Question) (seqs []uint64, counted bool)
 	// Newest gives the newest count, if there is one, and a channel that is closed at the next.
 	Newest() (*Count, <-chan struct{})
+}
+
+// Toucher is what Counts may be too.
+type Toucher interface {
+	// Touches answers a question whose Basis has no scheme.
+	Touches(photo.Question) []byte
+}
+
+// touches returns the Touches of the answer to a question that is not counted.
+func (a *Server) touches(q photo.Question) []byte {
+	if counts, can := a.counts.(Toucher); can && q.Basis != nil && len(q.Basis.Scheme) == 0 {
+		return counts.Touches(q)
+	}
+	return nil
 }
 
 // Count is one count of the reports after Start, through Cut.

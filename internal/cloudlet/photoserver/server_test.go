@@ -28,12 +28,27 @@ type memory struct {
 	// start is the last report that has faded, and counts has a value for each new count.
 	start  uint64
 	counts chan struct{}
+	// moved, unless nil, is closed at the next report.
+	moved chan struct{}
 }
 
 func (m *memory) add(text string, photos ...[]byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.texts, m.photos = append(m.texts, text), append(m.photos, photos)
+	if m.moved != nil {
+		close(m.moved)
+		m.moved = nil
+	}
+}
+
+func (m *memory) Position() (store.Position, <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.moved == nil {
+		m.moved = make(chan struct{})
+	}
+	return store.Position{Head: uint64(len(m.texts))}, m.moved
 }
 
 func (m *memory) Head() uint64 {

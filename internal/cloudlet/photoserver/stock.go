@@ -14,20 +14,19 @@ import (
 	"crest/internal/photo"
 )
 
-const (
-	// stockPoll is how often a cloudlet without photos looks whether one has come.
-	stockPoll = 500 * time.Millisecond
-	// afterPush is how long a count waits to be listed, so that its push has the processor and the link first.
-	afterPush = 100 * time.Millisecond
-)
+// afterPush is how long a count waits to be listed, so that its push has the processor and the link first.
+const afterPush = 100 * time.Millisecond
+
+// stockGap spaces the looks for a first photo while reports come.
+const stockGap = 500 * time.Millisecond
 
 // errFound ends a scan early.
 var errFound = errors.New("found")
 
 // watch keeps the hub's copy of the stock up to date.
 func (a *Server) watch(ctx context.Context, to io.Writer, most int) error {
-	for !a.stocked() {
-		if !sleep.For(ctx, stockPoll) {
+	for _, moved := a.reports.Position(); !a.stocked(); _, moved = a.reports.Position() {
+		if !sleep.Tick(ctx, stockGap) || !sleep.TickOr(ctx, 0, moved) {
 			return ctx.Err()
 		}
 	}

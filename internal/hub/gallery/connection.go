@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"crest/internal/base/entries"
 	"crest/internal/hub/ledger"
 	"crest/internal/link"
 	"crest/internal/photo"
@@ -103,12 +102,7 @@ func (g *Gallery) ask(c *connection, a *ask) {
 	ctx, cancel := context.WithTimeout(c.ctx, giveUpAfter)
 	defer cancel()
 	for i, counted := range a.bases {
-		if scheme, err := counted.members.Scheme(); err == nil {
-			mark := g.ledger.Marks()[a.holder.id]
-			a.request.Questions[i].Basis = &photo.Basis{
-				Cuts: counted.cuts(a.holder.id), Scheme: entries.Diff(nil, scheme), LogCut: mark.Cut, LogHash: mark.Hash, Senders: counted.members.Senders(),
-			}
-		}
+		a.request.Questions[i].Basis = g.basis(ctx, c, a.request.Questions[i], counted, a.holder.id)
 	}
 	err := c.exchange(ctx, a.request, func(reply *bufio.Reader) error {
 		for range a.request.Questions {
@@ -123,6 +117,30 @@ func (g *Gallery) ask(c *connection, a *ask) {
 	if err != nil {
 		g.tell(func(now time.Time) { g.plan.unanswered(now, a) })
 	}
+}
+
+// basis returns that of a question, or nil. For a large scheme it first asks the cloudlet which part it needs.
+func (g *Gallery) basis(ctx context.Context, c *connection, q photo.Question, of *counted, cloudlet string) *photo.Basis {
+	schemes, err := of.members.Schemes()
+	if err != nil {
+		return nil
+	}
+	mark := g.ledger.Marks()[cloudlet]
+	basis := &photo.Basis{Cuts: of.cuts(cloudlet), Scheme: schemes.First(), LogCut: mark.Cut, LogHash: mark.Hash, Senders: of.members.Senders()}
+	if basis.Scheme != nil {
+		return basis
+	}
+	first := photo.Question{Epoch: q.Epoch, Scheme: q.Scheme, Through: q.Through, Basis: basis}
+	var answer photo.Answer
+	err = c.exchange(ctx, photo.Ask{Questions: []photo.Question{first}}, func(reply *bufio.Reader) (err error) {
+		answer, err = photo.ReadAnswer(reply)
+		return err
+	})
+	if err != nil || !answer.Uncounted { // Its count may have come meanwhile.
+		return nil
+	}
+	basis.Scheme = schemes.Second(answer.Touches)
+	return basis
 }
 
 func (g *Gallery) fetch(ctx context.Context, c *connection, t *transfer, wanted photo.Offer) {

@@ -24,7 +24,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"crest/internal/base/entries"
 	"crest/internal/base/sleep"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
@@ -57,7 +56,7 @@ type members interface {
 	Cuts(producer string) ranking.Cuts
 	Doubts(producer string) ranking.Doubts
 	Setting(producer string, event uint64) ledger.Setting
-	Scheme() (entries.Set, error)
+	Schemes() (photo.Schemes, error)
 	Senders() photo.Senders
 	Photos(event uint64) []*ledger.Item
 	Texts(event uint64) []*ledger.Item

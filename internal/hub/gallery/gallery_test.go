@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/entries"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/ledger/ledgertest"
 	"crest/internal/model/config"
@@ -24,6 +23,7 @@ import (
 	"crest/internal/model/report"
 	"crest/internal/photo"
 	"crest/internal/photo/phototest"
+	"crest/internal/step/tally"
 )
 
 // fake is a cloudlet that has one photo for every event, and lists it only when asked.
@@ -95,8 +95,8 @@ type byTag struct {
 	epoch     int64
 }
 
-func (b byTag) Cuts(string) ranking.Cuts   { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
-func (byTag) Scheme() (entries.Set, error) { return nil, nil }
+func (b byTag) Cuts(string) ranking.Cuts      { return ranking.Cuts{Cut: 1000 + uint64(b.epoch)} }
+func (byTag) Schemes() (photo.Schemes, error) { return photo.SchemesOf(&tally.Scheme{}), nil }
 
 func (byTag) Senders() photo.Senders      { return photo.Senders{} }
 func (byTag) Texts(uint64) []*ledger.Item { return nil }

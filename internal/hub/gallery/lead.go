@@ -307,11 +307,11 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 	if len(events) == 0 && late != nil {
 		return
 	}
-	scheme, err := m.Scheme()
+	schemes, err := m.Schemes()
 	if err != nil {
 		events = nil
 	}
-	g.tell(func(now time.Time) { g.plan.want(now, &counted{r.Epoch, scheme.Digest(), m}, events) })
+	g.tell(func(now time.Time) { g.plan.want(now, &counted{r.Epoch, schemes.Digest, m}, events) })
 }
 
 // dispatch returns how long the next pass must wait.

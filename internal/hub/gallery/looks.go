@@ -183,7 +183,7 @@ func (g *Gallery) lookAgain(r *ranking.Ranking, isPast bool) error {
 	if err != nil {
 		return err
 	}
-	scheme, err := m.Scheme()
+	schemes, err := m.Schemes()
 	if err != nil {
 		return err
 	}
@@ -202,7 +202,7 @@ func (g *Gallery) lookAgain(r *ranking.Ranking, isPast bool) error {
 		events = append(events, Wanted{numberOf(e.ID), holders[numberOf(e.ID)]})
 	}
 	if err == nil {
-		g.take(published{r, scheme.Digest(), events}, m)
+		g.take(published{r, schemes.Digest, events}, m)
 	}
 	return err
 }

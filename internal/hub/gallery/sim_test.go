@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/entries"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/config"
 	"crest/internal/model/ranking"
@@ -144,8 +143,8 @@ type simRanking struct {
 	cuts ranking.Cuts
 }
 
-func (r simRanking) Cuts(string) ranking.Cuts   { return r.cuts }
-func (simRanking) Scheme() (entries.Set, error) { return nil, nil }
+func (r simRanking) Cuts(string) ranking.Cuts      { return r.cuts }
+func (simRanking) Schemes() (photo.Schemes, error) { return photo.SchemesOf(&tally.Scheme{}), nil }
 
 func (simRanking) Senders() photo.Senders { return photo.Senders{} }
 

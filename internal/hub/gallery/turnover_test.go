@@ -32,6 +32,7 @@ import (
 	"crest/internal/ops/netem"
 	"crest/internal/ops/rehearsal"
 	"crest/internal/photo"
+	"crest/internal/step/tally"
 )
 
 var (
@@ -245,7 +246,7 @@ func (r worldRanking) Doubts(id string) ranking.Doubts {
 	return ranking.Doubts{Through: r.Cuts(id).Cut}
 }
 
-func (worldRanking) Scheme() (entries.Set, error) { return nil, nil }
+func (worldRanking) Schemes() (photo.Schemes, error) { return photo.SchemesOf(&tally.Scheme{}), nil }
 
 func (worldRanking) Senders() photo.Senders      { return photo.Senders{} }
 func (worldRanking) Texts(uint64) []*ledger.Item { return nil }
@@ -311,6 +312,8 @@ func (s *site) Head() uint64 {
 	defer s.mu.Unlock()
 	return uint64(len(s.events))
 }
+
+func (*site) Position() (store.Position, <-chan struct{}) { return store.Position{}, nil }
 
 func (s *site) Scan(after, through uint64, fn func(store.Saved) error) (err error) {
 	s.mu.Lock()

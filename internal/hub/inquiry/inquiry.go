@@ -13,7 +13,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
-	"crest/internal/base/entries"
 	"crest/internal/hub/ledger"
 	"crest/internal/model/dispatch"
 	"crest/internal/model/ranking"
@@ -89,11 +88,11 @@ func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 	if in.members, err = d.membership.Of(r); err != nil {
 		return nil, err
 	}
-	scheme, err := in.members.Scheme()
+	basis, err := d.ledger.Basis(r.Epoch, r.Revision)
 	if err != nil {
 		return nil, err
 	}
-	newest := in.list(ctx, scheme)
+	newest := in.list(ctx, basis.Scheme)
 	in.fill(newest, in.fetch(ctx, newest[:min(len(newest), q.Limit)]))
 	slices.SortStableFunc(in.page.Places, func(a, b Place) int { return b.Reports - a.Reports })
 	for _, m := range d.ledger.Latest().Missing {
@@ -106,7 +105,7 @@ func (d *Service) Page(ctx context.Context, q Query) (*Page, error) {
 }
 
 // list returns the positions of the next reports, newest first: more than a page of them, if there are more.
-func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []position) {
+func (in *inquiry) list(ctx context.Context, scheme *tally.Scheme) (newest []position) {
 	first := subject{in.Event, in.Epoch, in.Revision}
 	bare, _ := in.bare.Get(first)
 	var asked []string
@@ -119,11 +118,18 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 			asked = append(asked, p.ID)
 		}
 	}
-	digest, basis := scheme.Digest(), sync.OnceValue(func() []byte { return entries.Diff(nil, scheme) })
+	schemes, isPast := photo.SchemesOf(scheme), in.Epoch < in.ledger.Latest().Epoch
 	answers := askAll(ctx, &in.page, asked, func(ctx context.Context, cloudlet string) (listed photo.Listed, useful bool, err error) {
 		cuts := in.members.Cuts(cloudlet)
-		q := photo.Listing{Question: photo.Question{Epoch: in.Epoch, Scheme: digest, Event: in.Event, Through: cuts.Cut}, Before: in.After.stampAt(cloudlet), Limit: in.Limit + 1}
-		for range 2 {
+		q := photo.Listing{Question: photo.Question{Epoch: in.Epoch, Scheme: scheme.Digest, Event: in.Event, Through: cuts.Cut}, Before: in.After.stampAt(cloudlet), Limit: in.Limit + 1}
+		firstBasis := func() *photo.Basis {
+			mark := in.ledger.Marks()[cloudlet]
+			return &photo.Basis{Cuts: cuts, Scheme: schemes.First(), LogCut: mark.Cut, LogHash: mark.Hash, Senders: in.members.Senders()}
+		}
+		if isPast && schemes.First() == nil { // That is short, and is likely to spare an exchange.
+			q.Basis = firstBasis()
+		}
+		for hasScheme := false; !hasScheme; {
 			answer, err := in.exchange(ctx, cloudlet, dispatch.ReportTimes, q.Encode())
 			if err != nil {
 				return listed, false, err
@@ -131,8 +137,11 @@ func (in *inquiry) list(ctx context.Context, scheme entries.Set) (newest []posit
 			if listed, err = photo.DecodeListed(answer); err != nil || !listed.Uncounted {
 				return listed, len(listed.Stamps) > 0, err
 			}
-			mark := in.ledger.Marks()[cloudlet]
-			q.Basis = &photo.Basis{Cuts: cuts, Scheme: basis(), LogCut: mark.Cut, LogHash: mark.Hash, Senders: in.members.Senders()}
+			if q.Basis == nil {
+				q.Basis = firstBasis()
+			} else if hasScheme = q.Basis.Scheme != nil; !hasScheme {
+				q.Basis.Scheme = schemes.Second(listed.Touches)
+			}
 		}
 		return listed, false, dispatch.Refusal("it cannot count the epoch again")
 	})

@@ -23,6 +23,8 @@ type cloudlet struct {
 	responder *rounds.Responder
 	starts    uint64
 	dials     uint32
+	// labelledIn is the highest epoch whose count a stand-in has sent it.
+	labelledIn int64
 	// kept is what it still holds after a crash. A reboot loses that too.
 	kept         rounds.Sets
 	vocabularies [2]*rounds.Vocabulary
@@ -119,6 +121,7 @@ func (c *cloudlet) dial() {
 	c.disk.hearClock()
 	w.hub.linkOpened(c.link)
 	hello := message.Hello{Log: 1, Instance: c.starts, Link: c.dials, CanBeQuiet: !w.AllBusy, Window: c.disk.windowSize(), IsPost: c.ID == w.Post}
+	hello.TakesParts = !w.WholeCatalog
 	hello.Resumed = c.responder.Resumable(w.now)
 	if c.link.atCloudlet.send(c.responder.Hello(hello), true); hello.Resumed != nil {
 		c.receive(c.link, hello.Resumed.Encode())
@@ -135,6 +138,11 @@ func (c *cloudlet) receive(l *link, data []byte) {
 	}
 	if got.Results != nil && err == nil {
 		kept, err := c.responder.Keep(got.Results, c.disk)
+		for _, count := range kept.Counts {
+			if count.Epoch > c.labelledIn {
+				c.labelledIn, w.traffic(count.Epoch).Labelled = count.Epoch, w.now.Sub(w.settings.End(count.Epoch))
+			}
+		}
 		if kept.Excerpt != nil {
 			w.result.Excerpts[c.ID] = len(kept.Excerpt.Events)
 		}
@@ -153,6 +161,12 @@ func (c *cloudlet) receive(l *link, data []byte) {
 
 	c.disk.hearClock()
 	w.fail(c.responder.TakeNotes(c.disk))
+	if rewound := c.responder.Rewound(); rewound != nil {
+		c.send(l, task, rewound, task.Urgent)
+	}
+	if task.Under.IsPart() {
+		w.result.Parts++
+	}
 	c.answer(l, task)
 }
 

@@ -77,7 +77,8 @@ func (h *hub) amend(at time.Time, change func(r *rules.Rules, from int64)) {
 
 func (h *hub) start() {
 	h.world.fail(h.ledger.Reopen())
-	setup := rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.quiet()}
+	setup := rounds.Config{Fleet: h.fleet, Ledger: h.ledger, Votes: h.ledger, Link: h.linkState, Failed: h.failed, Background: h.background, Cores: 4, Quiet: h.against(h.world.Switching)}
+	setup.Parts = h.against(h.world.Parting)
 	h.standBy(&setup)
 	h.coordinator, h.links = rounds.NewCoordinator(setup, h.world.now), map[string]*link{}
 	h.takeCopies()
@@ -85,16 +86,15 @@ func (h *hub) start() {
 	h.turnBy(h.world.now)
 }
 
-// quiet returns the rounds.Config's choice of quiet cloudlets.
-func (h *hub) quiet() func(string, bool) bool {
-	w := h.world
-	if w.Switching == 0 {
+// against returns a choice of the rounds.Config that goes against the bytes by some chance.
+func (h *hub) against(chance float64) func(string, bool) bool {
+	if chance == 0 {
 		return nil
 	}
 	if h.kinds == nil {
-		h.kinds = rand.New(rand.NewPCG(w.Seed, 3))
+		h.kinds = rand.New(rand.NewPCG(h.world.Seed, 3))
 	}
-	return func(_ string, isCheaper bool) bool { return isCheaper != (h.kinds.Float64() < w.Switching) }
+	return func(_ string, isCheaper bool) bool { return isCheaper != (h.kinds.Float64() < chance) }
 }
 
 // failed ends the run: the fault that a hub would go on without is a bug all the same.

@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sync/errgroup"
 
+	"crest/internal/model/fleet"
 	"crest/internal/workload"
 	"crest/internal/workload/generate"
 )
@@ -32,8 +33,8 @@ func TestRankingsAreTheSameWhicheverCloudletsSwitchAndWhenever(t *testing.T) {
 				p.Kbps, p.BudgetBytes, p.RTTMs, p.Loss = 10_000, 0, 10, 0
 			}
 			var want []Published
-			for i, switching := range []float64{0, 0, 0.5, 1} {
-				s.AllBusy, s.Switching = i == 0, switching
+			for i, chances := range [][2]float64{{0, 0}, {0, 0}, {0.5, 0.5}, {1, 1}} {
+				s.AllBusy, s.WholeCatalog, s.Switching, s.Parting = i == 0, i == 0, chances[0], chances[1]
 				result, err := Run(s)
 				if err != nil {
 					return err
@@ -46,7 +47,7 @@ func TestRankingsAreTheSameWhicheverCloudletsSwitchAndWhenever(t *testing.T) {
 				if i == 0 {
 					want = got
 				} else if diff := cmp.Diff(want, got); diff != "" {
-					t.Errorf("seed %d, switching %v (-busy +mixed):\n%s", s.Seed, switching, diff)
+					t.Errorf("seed %d, switching %v (-busy +mixed):\n%s", s.Seed, chances, diff)
 				}
 			}
 			return nil
@@ -76,7 +77,7 @@ func TestAThinLoadCostsFewerBytesAsVotes(t *testing.T) {
 	packets := map[bool]int{}
 	for _, busy := range []bool{false, true} {
 		s := wide(t)
-		s.AllBusy = busy
+		s.AllBusy, s.WholeCatalog = busy, true
 		result := mustRun(t, s)
 		for _, traffic := range result.Traffic {
 			packets[busy] += traffic.Packets
@@ -167,5 +168,22 @@ func TestAQuietPostHasTheWholeCatalog(t *testing.T) {
 	}
 	if has := result.Excerpts; has[post] < shown || has[other] == 0 || has[other] >= has[post] {
 		t.Errorf("the districts show %d events; the post has %d, and another cloudlet %d", shown, has[post], has[other])
+	}
+}
+
+// The gallery's questions wait for those labels, and the line carries the fleet's first excerpts in about 2 s.
+func TestTheFleetsExcerptsDoNotHoldUpItsLabels(t *testing.T) {
+	t.Parallel()
+	o := generate.Options{Seed: 3, Shape: generate.Ordinary, Cloudlets: 240, ReportsPerHour: 36_000, Duration: 2 * epoch, RoundTrip: 600 * time.Millisecond}
+	o.Districts = 20
+	s := withDistricts(t, o)
+	s.Fleet.HubLine = &fleet.HubLine{InKbps: 10_000, OutKbps: 1000}
+	for i := range s.Fleet.Producers {
+		s.Fleet.Producers[i].Loss = 0
+	}
+	result := mustRun(t, s)
+	first, _ := s.span()
+	if after := result.Traffic[first].Labelled; after > 2*time.Second || len(result.Excerpts) < 230 {
+		t.Errorf("the last labels came after %v, and %d cloudlets have an excerpt", after, len(result.Excerpts))
 	}
 }

@@ -46,6 +46,7 @@ func Random(seed uint64) (Scenario, error) {
 	}
 	kinds := dice{rand.New(rand.NewPCG(seed, 4))}
 	s.AllBusy, s.Switching = kinds.IntN(4) == 0, pick(kinds, 0, 0.1, 0.5)
+	s.Parting = pick(kinds, 0, 0.3, 0.9)
 	s.Post = s.Fleet.Producers[0].ID
 	s.AskAtRandom(int(seed % 3))
 	return s, nil

@@ -69,6 +69,7 @@ func countCases(seen map[string]int, result *Result) {
 			seen[name]++
 		}
 	}
+	seen["parts of the catalog"] += result.Parts
 	var highest int64
 	for n, p := range result.Published {
 		wasQuiet := result.Published[max(n-1, 0)].Quiet

@@ -38,6 +38,9 @@ type Scenario struct {
 	// AllBusy has no cloudlet offer to send its votes. Switching is the chance, at each hello and each epoch, that the hub chooses against a link's bytes.
 	AllBusy   bool
 	Switching float64
+	// WholeCatalog has no cloudlet take parts of the catalog. Parting is as Switching, for the choice of those.
+	WholeCatalog bool
+	Parting      float64
 	// Post, if set, is the ID of a cloudlet that says it is one.
 	Post string
 
@@ -82,6 +85,8 @@ type Result struct {
 	Learnt map[int64]Learnt
 	// Computing follows Published. It alone differs from run to run.
 	Computing []Computing
+	// Parts counts the questions that came under a part of the catalog.
+	Parts int
 	// Traffic is by the epoch that messages were about.
 	Traffic map[int64]*Traffic
 	// Excerpts gives the number of events in each quiet cloudlet's last one.
@@ -125,6 +130,8 @@ type Traffic struct {
 	// Packets counts IP bytes instead, both ways, within half an epoch of the end. PacketsOf has them by cloudlet.
 	Packets   int
 	PacketsOf map[string]int
+	// Labelled is how long after the epoch's end the last quiet cloudlet first heard of its reports' events.
+	Labelled time.Duration
 }
 
 const (

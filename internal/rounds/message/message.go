@@ -8,6 +8,8 @@
 //
 // A quiet cloudlet gets only Questions with a Fetch, and answers them with Supplies.
 // Its stand-in at the hub answers the rest, and sends it Results.
+//
+// A busy cloudlet may be sent only parts of the schemes. It then tells the hub its Touches.
 package message
 
 import (
@@ -56,6 +58,8 @@ type Hello struct {
 	// CanBeQuiet means that it will send its votes if it is asked to. Window is about how many it has.
 	CanBeQuiet bool
 	Window     uint64
+	// TakesParts means that it will tell its Touches if it is asked to.
+	TakesParts bool
 	// IsPost means that it ranks its neighbours too while they are cut off, and so needs the whole scheme.
 	IsPost bool
 	// Committed is the scheme or the excerpt that it has for its own board.
@@ -112,6 +116,7 @@ type Question struct {
 	BookLabels int
 	// Track is zero unless the question is for a ranking on demand. Each track has a slot of its own, which Scheme's Update fills.
 	Track int
+	Parts *Parts
 }
 
 // WantsMoves reports whether the answer says what its count would move. That to a pull does not repeat it.

@@ -18,7 +18,7 @@ import (
 // that is there, and then those.
 func (h Hello) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0))
+	w.Byte(flags(h.Damaged, h.Mirrored, h.CanBeQuiet, h.IsPost, h.Committed != 0, h.TakesParts))
 	if h.Committed != 0 {
 		writeDigest(&w, h.Committed)
 	}
@@ -58,7 +58,7 @@ func (h Hello) Encode() []byte {
 func DecodeHello(data []byte) (h Hello, err error) {
 	r := wire.NewReader(data)
 	var committed bool
-	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed); committed {
+	if readFlags(r, &h.Damaged, &h.Mirrored, &h.CanBeQuiet, &h.IsPost, &committed, &h.TakesParts); committed {
 		h.Committed = readDigest(r)
 	}
 	if h.CanBeQuiet {
@@ -111,13 +111,13 @@ func readFlags(r *wire.Reader, bits ...*bool) {
 	}
 }
 
-// Encode returns a byte of flags whose top bit is clear, a byte with the slots, the
+// Encode returns any Parts, a byte of flags whose top bit is clear, a byte with the slots, the
 // ID, the epoch, and the parts that the flags announce, in the order of the fields.
 func (q *Question) Encode() []byte {
 	if q.Fetch != nil {
 		return q.encodeFetch()
 	}
-	var w wire.Writer
+	w := q.Parts.encode()
 	w.Byte(flags(q.Urgent, q.WantEarlier, q.Check != nil, q.Vocabulary == 1, q.Frame.Update != nil, q.Scheme.Update != nil, q.Sample != nil))
 	w.Byte(byte(q.Frame.Slot | q.Frame.From<<2 | q.Scheme.Slot<<4 | q.Scheme.From<<6))
 	w.Uint(q.ID)
@@ -160,6 +160,9 @@ func (q *Question) Encode() []byte {
 func DecodeQuestion(data []byte) (*Question, error) {
 	if len(data) > 0 && data[0] == fetchByte {
 		return decodeFetch(data)
+	}
+	if len(data) > 0 && data[0] == partsByte {
+		return decodeWithParts(data)
 	}
 	return decodeQuestion(data, MostNotes)
 }

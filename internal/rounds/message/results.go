@@ -15,6 +15,8 @@ import (
 type Results struct {
 	// Restart comes first. It voids the link's unanswered questions, and all that later answers could build on, since the cloudlet has become quiet or busy.
 	Restart bool
+	// KeepsExcerpt puts the cloudlet's excerpt in its first slot for schemes, so that a part can build on it.
+	KeepsExcerpt bool
 	// Most, unless zero, is the standing fetch's from now on.
 	Most uint64
 
@@ -82,7 +84,7 @@ func IsResults(data []byte) bool { return len(data) > 0 && data[0] == resultsByt
 // Encode returns resultsByte and then, packed, a byte of flags and the fields in order.
 func (res *Results) Encode() []byte {
 	var w wire.Writer
-	w.Byte(flags(res.Restart, res.Book != nil, res.Excerpt != nil))
+	w.Byte(flags(res.Restart, res.Book != nil, res.Excerpt != nil, res.KeepsExcerpt))
 	w.Uint(res.Most)
 	if res.Censuses.Write(&w); res.Book != nil {
 		res.Book.Write(&w)
@@ -105,7 +107,7 @@ func DecodeResults(data []byte) (*Results, error) {
 	}
 	r, res := wire.NewReader(body), &Results{}
 	var book, excerpt bool
-	readFlags(r, &res.Restart, &book, &excerpt)
+	readFlags(r, &res.Restart, &book, &excerpt, &res.KeepsExcerpt)
 	res.Most = r.Uint()
 	if res.Censuses = tally.ReadCensuses(r); book {
 		res.Book = tally.ReadBook(r)
