@@ -18,13 +18,16 @@ const garbagePerReport, mostLent = 16 << 10, 128 << 20
 // A busy cloudlet's budget of memory is higher by so much for each report of the last minute or so, which spares it most collections.
 const roomPerReport, mostRoom = 256 << 10, 72 << 20
 
+// Under leastRoom, the room is not worth a look each second.
+const leastRoom = 4 * roomPerReport
+
 // lendForFloods gives the heap room for a second's garbage, until ctx ends. Within its usual
 // budget, thousands of reports a second would have the collector take a third of the CPU.
 // It also keeps the reader's caches to the words of the last few minutes.
 func lendForFloods(ctx context.Context, log *store.Store) {
 	const wordsKeptFor = 10 * time.Minute
 	forgotAt, room := time.Now(), uint64(0)
-	for last := log.Head(); sleep.For(ctx, time.Second); {
+	for last := log.Head(); sleep.Tick(ctx, time.Second); {
 		if time.Since(forgotAt) > wordsKeptFor {
 			feature.ForgetWords()
 			forgotAt = time.Now()
@@ -34,7 +37,11 @@ func lendForFloods(ctx context.Context, log *store.Store) {
 		room = min(room-room/60+saved*roomPerReport, mostRoom)
 		heap.Raise(room)
 		heap.Lend(min(saved*garbagePerReport, mostLent))
-		last = head
+		if last = head; room < leastRoom && saved == 0 { // It is idle.
+			if position, moved := log.Position(); position.Head == head {
+				sleep.TickOr(ctx, wordsKeptFor, moved)
+			}
+		}
 	}
 }
 

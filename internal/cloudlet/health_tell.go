@@ -28,7 +28,7 @@ func (h *health) tellHub(ctx context.Context) {
 	var over *link.Conn
 	var told vitals.Report
 	var quietUntil, gaugedAt time.Time
-	for noneWaitedAt := time.Now(); sleep.For(ctx, time.Second); {
+	for noneWaitedAt := time.Now(); sleep.Tick(ctx, time.Second); {
 		if conn := h.conn.Load(); conn != over {
 			over, told, quietUntil, gaugedAt = conn, vitals.Report{}, time.Time{}, time.Time{}
 		}
