@@ -21,7 +21,7 @@ const (
 	helloCost = 160
 	// A search that has lasted newPortAfter goes on from another port, in case the NAT's mapping
 	// has died, and looks the hubs' names up again. After tcpAfter it tries TCP as well,
-	// or sooner if the last link began that way and has lost its connection.
+	// or sooner if the last link ran that way.
 	newPortAfter = 4 * time.Second
 	tcpAfter     = 8 * time.Second
 	// For tcpFirst, a cloudlet whose last link was by TCP leaves its budget to that.
@@ -215,6 +215,8 @@ func (d *Dialer) hunt(now time.Time, v connView) time.Time {
 		*s = search{since: now, gap: quickGap, portAt: now.Add(newPortAfter), tcpAt: now.Add(tcpAfter), visitAt: s.visitAt}
 		if d.wasOverTCP && !v.route.overTCP() {
 			s.tcpAt = now.Add(quickGap)
+		} else if v.route.overTCP() && !d.isShort() { // The kernel first resends what was lost.
+			s.tcpAt = now.Add(quickGap * 3 / 2)
 		}
 	}
 	if v.unknown && !s.toldUnknown {

@@ -146,3 +146,35 @@ func TestACloudletOnTCPWithTheLeastBudgetFollowsAFailover(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestACloudletOnTCPSoonLeavesALeaderThatOnlyItsKernelAnswersFor(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	blockUDP(t)
+	uplink, keys := config.Uplink{Kbps: 512, BudgetBytes: 1_000_000}, t.TempDir()
+	hubKey, key := filepath.Join(keys, "hub.key"), filepath.Join(keys, "p.key")
+	fleet := []config.Enrolled{{ID: "p", PublicKey: must(NewKey(key)), Uplink: uplink}}
+	d := must(NewDialer(CloudletOptions{
+		Hubs: []string{"127.0.0.1:7000", "127.0.0.1:7001"}, HubKeys: []string{must(NewKey(hubKey))}, Epoch: daily, Uplink: uplink, Dir: t.TempDir(), KeyFile: key,
+	}))
+	defer d.Close()
+	hubs := &council{}
+	lead := func(hub int) *Listener {
+		return must(Listen(HubOptions{Addr: fmt.Sprint(":", 7000+hub), KeyFile: hubKey, Dir: t.TempDir(), Epoch: daily, Now: time.Now, Cloudlets: fleet, Leadership: hubs.seat(hub)}))
+	}
+	defer lead(0).Close()
+	conn := must(d.Dial((&rig{t: t}).within(time.Minute)))
+	defer lead(1).Close()
+	must(0, conn.SendUrgent([]byte{1}))
+	var planned time.Duration
+	for planned == 0 && conn.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+		d.mu.Lock()
+		planned = d.search.tcpAt.Sub(d.search.since)
+		d.mu.Unlock()
+	}
+	if <-conn.Done(); planned > tcpAfter/2 || !errors.Is(conn.Err(), errMoved) {
+		t.Errorf("it meant to call the other hubs after %v, and its link ended with: %v", planned, conn.Err())
+	}
+}
