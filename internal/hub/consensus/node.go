@@ -11,8 +11,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,11 +117,13 @@ type Node struct {
 	heard, answers map[string]peerState
 	// deferredAt is when the hub first held back its support for a candidate.
 	deferredAt time.Time
+	// refusedAt has when each end of a log was first found to lack a commit, since this hub last knew of a leader.
+	refusedAt map[witness.Position]time.Time
 }
 
 // New prepares a Node, and makes it the ledger's log. Run starts it.
 func New(o Options) *Node {
-	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}, contradicted: make(chan struct{}, 1)}
+	n := &Node{Options: o, machine: newMachine(o.Ledger), heard: map[string]peerState{}, answers: map[string]peerState{}, refusedAt: map[witness.Position]time.Time{}, contradicted: make(chan struct{}, 1)}
 	if n.machine.roster = n.adopt; o.SaveRoster == nil {
 		n.SaveRoster = func(config.Roster) error { return nil }
 	}
@@ -234,8 +238,16 @@ func raftConfig(self string) *raft.Config {
 	c.CommitTimeout = commitNotice
 	c.SnapshotThreshold, c.TrailingLogs, c.SnapshotInterval = snapshotEntries, keptEntries, snapshotCheck
 	c.Logger = hclog.FromStandardLogger(slog.NewLogLogger(slog.Default().Handler(), slog.LevelInfo),
-		&hclog.LoggerOptions{Name: "raft", Level: hclog.Error})
+		&hclog.LoggerOptions{Name: "raft", Level: hclog.Error, Exclude: isHarmless})
 	return c
+}
+
+// isHarmless is true of what Raft logs about a request that the gate has held back, or that has ended with the hub.
+func isHarmless(_ hclog.Level, _ string, args ...any) bool {
+	return slices.ContainsFunc(args, func(arg any) bool {
+		err, _ := arg.(error)
+		return slices.ContainsFunc([]error{errTooEarly, errNarrow, errNotNow, errResigned, context.Canceled, net.ErrClosed}, func(harmless error) bool { return errors.Is(err, harmless) })
+	})
 }
 
 func (n *Node) members() raft.Configuration { return votersOf(n.Network.Roster().In(config.Voting)) }

@@ -62,10 +62,12 @@ func (n *Node) lacksACommit(last witness.Position) bool {
 // has not been level with a leader since it started, and another has a longer log, or has yet to be asked.
 func (n *Node) defers(last witness.Position) bool {
 	if n.lacksACommit(last) {
-		n.awaiting.Do(func() {
-			slog.Warn("no hub is supported that lacks an entry which was committed; if none leads, one was put back from an image: " +
-				"start the hub that is down, or use `crest hubs recover`")
-		})
+		if n.staysRefused(last) {
+			n.awaiting.Do(func() {
+				slog.Warn("no hub is supported that lacks an entry which was committed; if none leads, one was put back from an image: " +
+					"start the hub that is down, or use `crest hubs recover`")
+			})
+		}
 		return true
 	}
 	if n.freshAt.Load() != nil {
@@ -81,6 +83,16 @@ func (n *Node) defers(last witness.Position) bool {
 		n.deferredAt = time.Now()
 	}
 	return len(n.answers) < len(n.Network.Others()) || outranked && time.Since(n.deferredAt) < deferFor
+}
+
+// staysRefused reports whether the same log has lacked a commit for a while. A leader that wakes from a pause lacks some too, but soon gets them.
+func (n *Node) staysRefused(last witness.Position) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if _, wasRefused := n.refusedAt[last]; !wasRefused {
+		n.refusedAt[last] = time.Now()
+	}
+	return time.Since(n.refusedAt[last]) >= 5*leaderTimeout
 }
 
 func endOfLog(request *raft.RequestPreVoteRequest) witness.Position {

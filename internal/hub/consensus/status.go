@@ -162,7 +162,9 @@ func (n *Node) poll(ctx context.Context, id string) error {
 		n.OnClocks(id, s.Clocks.arrived(n.Clocks().Wall, n.distance.to(id)))
 	}
 	n.mu.Lock()
-	n.heard[id] = s
+	if n.heard[id] = s; s.Committed > 0 {
+		clear(n.refusedAt)
+	}
 	n.mu.Unlock()
 	if s.Committed > 0 && !n.Ledger.Contradicts(s.Lineage) && n.machine.await(ctx, s.Committed) == nil && !n.leading.Load() {
 		n.freshAt.Store(&asked)
