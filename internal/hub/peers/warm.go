@@ -17,8 +17,8 @@ import (
 const (
 	// warmConns is enough for the votes, the entries and the heartbeats of a new leader that is far from the others.
 	warmConns = 5
-	// warmFor bounds the age of one, since a hub that loses power closes nothing.
-	warmFor = 2 * time.Minute
+	// warmFor bounds the age of one. A hub that loses power closes nothing, and TCP's keep-alives show that only if no relay stands between.
+	warmFor = 15 * time.Minute
 )
 
 // warmPool offers the connections to one hub that are ready.

@@ -3,6 +3,7 @@ package rollout
 import (
 	"context"
 	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -20,11 +21,15 @@ const (
 )
 
 // touchGap is how often hubs exchange their words, and look for programs that they lack.
-const touchGap = time.Second
+// While no upgrade is under way, a hub repeats an unchanged word only every idleTouchGap.
+const touchGap, idleTouchGap = time.Second, 10 * time.Second
 
 func (r *Rollout) servePeers() {
 	exchange.Serve(r.Network, func(theirs word) (word, error) {
-		r.hear(theirs)
+		theirs = r.hear(theirs)
+		if _, isInTouch := r.heard.Load(theirs.Hub); isInTouch {
+			r.heard.Store(theirs.Hub, theirs)
+		}
 		return r.word(), nil
 	})
 	programPart.Serve(r.Network, func(p sealed.Part) (peers.Raw, error) { return p.Read(r.Stage.Files.FS, r.Stage.Files.Path(p.File)) })
@@ -44,8 +49,14 @@ func (r *Rollout) hear(w word) word {
 
 func (r *Rollout) keepInTouch(ctx context.Context, hub string) {
 	defer r.heard.Delete(hub)
-	for ok := true; ok; ok = sleep.Tick(ctx, touchGap) {
-		if theirs, err := exchange.Call(ctx, r.Network, hub, r.word()); err == nil {
+	var told word
+	for ok, toldAt := true, (time.Time{}); ok; ok = sleep.Tick(ctx, touchGap) {
+		own := r.word()
+		if time.Since(toldAt) < idleTouchGap && !r.isPending() && reflect.DeepEqual(own, told) {
+			continue
+		}
+		if theirs, err := exchange.Call(ctx, r.Network, hub, own); err == nil {
+			told, toldAt = own, time.Now()
 			r.heard.Store(hub, r.hear(theirs))
 		} else {
 			r.heard.Delete(hub)
@@ -96,11 +107,16 @@ func (r *Rollout) gather(ctx context.Context) {
 
 // gapWhilePending returns short while an upgrade is under way, and else touchGap.
 func (r *Rollout) gapWhilePending(short time.Duration) time.Duration {
-	plan := r.current()
-	if _, inForce := r.Stage.InForce(); plan.Phase != "" && plan.Phase != Cancelled && plan.manifest.Serial != inForce {
+	if r.isPending() {
 		return short
 	}
 	return touchGap
+}
+
+func (r *Rollout) isPending() bool {
+	plan := r.current()
+	_, inForce := r.Stage.InForce()
+	return plan.Phase != "" && plan.Phase != Cancelled && plan.manifest.Serial != inForce
 }
 
 // weigh counts a release as staged only with the programs of every platform, since this hub may have to hand them out.
