@@ -93,6 +93,8 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	options.L0CompactionThreshold = 12
 	// Pebble would stop writes until a flush or a compaction succeeds, and nothing can end that wait.
 	options.L0StopWritesThreshold, options.MemTableStopWritesThreshold = math.MaxInt32, math.MaxInt32
+	// The usual scheduler wakes an idle hub ten times a second. That gains nothing, since a compaction that must wait is started when the last one ends.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	var db *pebble.DB
 	var err error
 	opened := make(chan struct{})
