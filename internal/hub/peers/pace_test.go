@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"io"
 	"net"
 	"sync"
 	"testing"
@@ -56,4 +57,25 @@ func TestAHeartbeatWaitsBehindNoOtherStream(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEntryGetsThroughHoweverLongItWaitsForTheLine(t *testing.T) {
+	const size = 1 << 20
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer near.Close()
+		go func() {
+			_, _ = io.CopyN(io.Discard, far, size)
+			time.Sleep(time.Second)
+			_, _ = far.Write([]byte{1})
+		}()
+		spare := &Spare{}
+		spare.Share(Line{Kbps: 200, IsFar: func() bool { return true }, Sent: func(int) {}})
+		conn := &patientConn{Conn: spare.pace(near), spare: spare}
+		_ = conn.SetDeadline(time.Now().Add(2 * time.Second))
+		_, sending := conn.Write(make([]byte, size))
+		if _, answer := conn.Read(make([]byte, 1)); sending != nil || answer != nil {
+			t.Error(sending, answer)
+		}
+	})
 }

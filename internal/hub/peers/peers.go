@@ -5,6 +5,7 @@ package peers
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -139,6 +140,7 @@ func (n *Network) post(ctx context.Context, id, path string, body []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
+	request.Header.Set("User-Agent", "")
 	response, err := n.client.Do(request)
 	if err != nil {
 		return nil, err
@@ -187,9 +189,23 @@ func (Method[Request, Reply]) handler(answer func(Request) (Reply, error)) http.
 		if raw, ok := any(reply).(Raw); ok {
 			_, _ = w.Write(raw) // a peer that has gone cannot be told
 		} else {
-			_ = json.NewEncoder(w).Encode(reply)
+			writeJSON(w, r, reply)
 		}
 	})
+}
+
+// writeJSON compresses a long reply, such as a list with a line for each cloudlet. It leaves out the headers that no hub reads.
+func writeJSON(w http.ResponseWriter, r *http.Request, reply any) {
+	text, _ := json.Marshal(reply) // The caller refuses an empty one.
+	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil
+	if len(text) <= shortBytes || r.Header.Get("Accept-Encoding") != "gzip" {
+		_, _ = w.Write(text) // a peer that has gone cannot be told
+		return
+	}
+	w.Header().Set("Content-Encoding", "gzip")
+	packer := gzip.NewWriter(w)
+	_, _ = packer.Write(text)
+	_ = packer.Close()
 }
 
 // Call asks another hub.

@@ -92,12 +92,14 @@ func (s streams) Dial(id raft.ServerAddress, timeout time.Duration) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	return &patientConn{Conn: conn, release: context.AfterFunc(s.ctx, func() { conn.Close() })}, nil
+	return &patientConn{Conn: conn, spare: &s.network.Spare, release: context.AfterFunc(s.ctx, func() { conn.Close() })}, nil
 }
 
 const (
 	// slowestRate, in bytes a second, is the least that a link between hubs must carry.
 	slowestRate = 100_000
+	// A stream to a far hub may get as little as one part in leastShare of this hub's line, which it shares with the others, and which rain may slow.
+	leastShare = 16
 	// idleTimeout ends a request of which no more is taken, or arrives.
 	idleTimeout = 30 * time.Second
 )
@@ -108,6 +110,8 @@ const (
 type patientConn struct {
 	net.Conn
 	release func() bool
+	// spare, if set, may allow more time.
+	spare *Spare
 
 	mu       sync.Mutex
 	deadline time.Time
@@ -135,7 +139,11 @@ func (c *patientConn) SetReadDeadline(t time.Time) error {
 }
 
 func (c *patientConn) Write(data []byte) (int, error) {
-	if err := c.allowFor(time.Duration(len(data)) * time.Second / slowestRate); err != nil {
+	takes := time.Duration(len(data)) * time.Second / slowestRate
+	if c.spare != nil && c.spare.IsScarce() {
+		takes = max(takes, leastShare*c.spare.Airtime(len(data)))
+	}
+	if err := c.allowFor(takes); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(data)

@@ -9,6 +9,7 @@ package share
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -106,11 +107,16 @@ func (x *Exit) Join(terminal string, bytesPerSecond float64, send func()) *Flow 
 	return f
 }
 
-// Count takes bytes that are no flow's, on the node's own line. They go at once, and the flows wait for them.
+// Count takes bytes that are no flow's, on the node's own line. They go at once, and the flows wait for them. Their sender
+// goes by the declared rate, and so does that wait. Else the flows would get nothing once the line's rate had fallen.
 func (x *Exit) Count(now time.Time, bytes int) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.own.count(now, bytes)
+	l := x.own
+	idleAt := later(l.idleAt, now)
+	if l.count(now, bytes); !math.IsInf(l.most, 1) {
+		l.idleAt = idleAt.Add(time.Duration(float64(bytes) / l.most * float64(time.Second)))
+	}
 }
 
 // Serve gives the flows that wait their turns, for as long as the lines have room. Calls must not overlap.

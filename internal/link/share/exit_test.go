@@ -150,3 +150,20 @@ func TestAnOldBacklogTakesOnlyItsShareFromTheRanking(t *testing.T) {
 		t.Errorf("photos had %d turns of 80", photos)
 	}
 }
+
+func TestOtherTrafficLeavesTheFlowsTheirTurnsAfterTheRateHasFallen(t *testing.T) {
+	const rate, step = 250_000, 10 * time.Millisecond
+	x, now, turns := NewExit(rate, func(time.Time) {}), start, 0
+	f := x.Join("", 0, nil)
+	x.own.fall(now, rate/4)
+	for range 300 {
+		if x.Count(now, rate*9/10/100); !f.freeAt().After(now) {
+			f.Sent(now, 100)
+			turns++
+		}
+		now = now.Add(step)
+	}
+	if turns < 60 {
+		t.Errorf("a flow had %d turns in 3 s", turns)
+	}
+}
