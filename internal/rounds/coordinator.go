@@ -73,7 +73,9 @@ type Config struct {
 
 // LinkState is what the rounds need to know of a link.
 type LinkState struct {
+	// SilentFor is the time since the last sign of the cloudlet, if it WasHeard at all. A handshake is a sign too.
 	SilentFor time.Duration
+	WasHeard  bool
 	// OverBudget is true while the budget holds messages back.
 	OverBudget bool
 	// Sent and Received are the bytes that count against the budget now.

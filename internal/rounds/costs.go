@@ -25,6 +25,8 @@ type costs struct {
 	// behindBy is how much of the time since the regular job's epoch ended has gone on the hub's own work, or on waiting for a core.
 	behindBy    time.Duration
 	turnEndedAt time.Time
+	// lineBehindBy is how long after that end a question about the epoch still waited for the hub's own line.
+	lineBehindBy time.Duration
 	// commitTakes is the time of the last commit. The one since began at proposedAt, unless that is zero.
 	commitTakes time.Duration
 	proposedAt  time.Time
@@ -49,7 +51,14 @@ func (c *costs) noteCommitted(now time.Time) {
 	}
 }
 
-func (c *costs) nextEpoch() { c.computing, c.behindBy = [2]time.Duration{0, c.computing[0]}, 0 }
+func (c *costs) nextEpoch() {
+	c.computing, c.behindBy, c.lineBehindBy = [2]time.Duration{0, c.computing[0]}, 0, 0
+}
+
+// noteOwnLine notes that the hub's line has held a question of the regular job until some time.
+func (c *Coordinator) noteOwnLine(until time.Time) {
+	c.lineBehindBy = max(c.lineBehindBy, min(until.Sub(c.settings.End(c.regular.epoch)), c.settings.Epoch(), gatherAtMost))
+}
 
 // noteBehind notes that the rounds have stood still for a while, up to now.
 func (c *Coordinator) noteBehind(took time.Duration, now time.Time) {
@@ -62,10 +71,14 @@ func (c *Coordinator) noteBehind(took time.Duration, now time.Time) {
 // ownDelay returns how much later than after its cut a ranking stops taking in stragglers. Where steps are dear, they
 // would wait long for a revision, and the hub's own delay is no fault of theirs.
 func (c *Coordinator) ownDelay() time.Duration {
-	if !c.stepsAreDear() || c.behindBy < dearFrom {
+	delay := c.lineBehindBy
+	if c.stepsAreDear() {
+		delay = max(delay, c.behindBy)
+	}
+	if delay < dearFrom {
 		return 0
 	}
-	return c.behindBy
+	return delay
 }
 
 func (c *Coordinator) stepsAreDear() bool {

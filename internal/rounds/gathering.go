@@ -42,7 +42,7 @@ func (c *Coordinator) gather(epoch int64) {
 		case p.linked():
 			linked++
 		case !p.serves(epoch):
-		case p.missingSince.IsZero():
+		case p.missingSince.IsZero() && !c.fellSilentAtTheCut(p, epoch):
 			awaited++
 		default:
 			lacked++
@@ -82,4 +82,15 @@ func (c *Coordinator) gather(epoch int64) {
 	if over || g.from.Before(due) && c.reached(later(due, g.from.Add(waitAtLeast))) {
 		g.from = time.Time{}
 	}
+}
+
+// fellSilentAtTheCut reports whether a hub that stood by as the successor has heard a cloudlet, but not since an epoch's end.
+// A live one sends it copies of its push.
+func (c *Coordinator) fellSilentAtTheCut(p *peer, epoch int64) bool {
+	end := c.settings.End(epoch)
+	if c.config.Briefings[p.ID] == nil || c.startedAt.Before(end.Add(resentBy)) {
+		return false
+	}
+	link := c.config.Link(p.ID)
+	return link.WasHeard && c.now.Add(-link.SilentFor).Before(end)
 }

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	"crest/internal/model/config"
 )
 
 // A question's deadline is first set for a satellite link of the declared rate. It is then
@@ -71,6 +73,9 @@ func (c *Coordinator) putOff(p *peer, q *question) {
 		if pace.BehindTerminal { // one terminal must not hold up the fleet
 			q.lagsAt = later(lagsAt, earlier(q.lagsAt, q.due.Add(publishBy)))
 		}
+		if p.Terminal == (config.Terminal{}) && c.regular != nil && q.Epoch == c.regular.epoch {
+			c.noteOwnLine(left)
+		}
 	}
 	// A slow link is not overdue. But it lags unless most are as slow, so a few hold up nobody.
 	trip, crossing := min(pace.RoundTrip, longestTrip), p.crossing(q.replyBytes)
@@ -89,6 +94,8 @@ func (c *Coordinator) putOff(p *peer, q *question) {
 		q.lagsAt = later(q.lagsAt, start.Add(trip*5/4+crossing))
 	case soonest.After(start.Add(patience)): // to wait would be in vain
 		q.lagsAt = start.Add(lagAfter)
+	default:
+		q.lagsAt = later(q.lagsAt, soonest.Add(2*grace+p.crossing(q.replyBytes)))
 	}
 }
 

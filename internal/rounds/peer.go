@@ -57,6 +57,8 @@ type peer struct {
 	trips [2]time.Duration
 	// lateAt is when an answer last came although it had begun to lag.
 	lateAt time.Time
+	// outlastedWait is true from a first ranking that lacks it although it was heard, until one counts it.
+	outlastedWait bool
 	// caughtUpAt is when it was last asked as a latecomer.
 	caughtUpAt time.Time
 	// Until the ranking of keepsKindUntil it stays quiet or busy.

@@ -188,6 +188,7 @@ func (c *Coordinator) Committed(p *Proposal) {
 	}
 	j.attempt.tellStandIns()
 	if j == c.regular {
+		c.noteWaitsInVain(j, &p.Step)
 		c.chooseKinds(j.attempt)
 		c.regular, c.owedTurn, c.eventful = nil, true, c.eventful || j.recounts && !j.prepares
 		c.vocabularies.release(c.peers, c.queuedWords())

@@ -31,7 +31,7 @@ type schedule struct {
 	askedAhead int64
 	// passedOver is the last epoch that could not even be counted.
 	passedOver int64
-	// eventful is true from a ranking that went without its Learn and had to count again, until the hub is on time.
+	// eventful is true from a ranking that went without its Learn and had to count again, until the hub is on time. Where steps are dear, another count costs less than a Learn.
 	eventful bool
 }
 
@@ -54,7 +54,7 @@ func (c *Coordinator) nextRegular() *job {
 	// An epoch that has ended already makes do with the catalog of the one before.
 	// Its guards still find whatever is new, but in more exchanges than Learn would.
 	ended := !c.now.Before(c.settings.End(epoch))
-	c.eventful = c.eventful && ended
+	c.eventful = c.eventful && ended && !c.stepsAreDear()
 	// So does one of a large fleet that has lost much of its lead, as to a new leader, since its Learn would end after the cut.
 	tooLateToLearn := c.settings.End(epoch).Sub(c.now) < min(c.settings.FleetLead, c.settings.Lead())*2/3
 	makesDo := (ended || tooLateToLearn) && !c.eventful && (c.state.Learned == epoch-1 || c.sparesLearn(epoch)) &&
@@ -105,7 +105,7 @@ func (c *Coordinator) advanceRegular() (*Proposal, error) {
 	if !c.reached(c.cutOf(j)) {
 		return c.learnAgain(j)
 	}
-	if !done || c.givesWay(j) || !j.learns && c.awaitsLaggard(j) || c.letsRevisionEnd() {
+	if !done || c.givesWay(j) || c.holdsForStragglers(j) || c.letsRevisionEnd() {
 		return nil, nil
 	}
 	return c.propose(j), nil
@@ -153,11 +153,7 @@ func (c *Coordinator) members(j *job) []*peer {
 	}
 	joiners := slices.DeleteFunc(without(c.peers, a.peers), behind)
 	if !c.now.Before(c.cutOf(j)) && len(joiners) <= len(a.peers) && !c.musters(a) {
-		// One that joins a recount would change the catalog again, and with it every answer, unless it has helped to teach that.
-		tooLate := j.learns || !c.now.Before(c.publishBy(j))
-		joiners = slices.DeleteFunc(joiners, func(p *peer) bool {
-			return tooLate || j.recounts && !j.takesBack(p) || !p.pushed(j.epoch) || a.in.Prepares && len(p.epochs[j.epoch].loads) == 0
-		})
+		joiners = c.stragglersToTake(j)
 	}
 	if len(joiners) == 0 {
 		return a.peers
@@ -179,50 +175,6 @@ func (c *Coordinator) musters(a *attempt) bool {
 		}
 	}
 	return c.gathers() || 2*len(a.peers) < expected && !c.reached(c.settings.End(a.in.Epoch).Add(patience))
-}
-
-// awaitsLaggard reports whether a cloudlet that the ranking has been worked out
-// without may still answer in time. A recount takes back only its teachers.
-func (c *Coordinator) awaitsLaggard(j *job) bool {
-	resent := c.resentAt(j)
-	return !c.reached(c.cutOf(j).Add(c.inTime())) && slices.ContainsFunc(without(c.peers, j.attempt.peers), func(p *peer) bool {
-		q := p.asking(j.epoch, message.OfCut)
-		return q != nil && !q.aside && (!j.recounts || j.takesBack(p)) && p.available(j.epoch, c.now) && (!c.reached(p.lagsAt().Add(grace)) || !c.reached(resent))
-	})
-}
-
-// resentAt returns when the pushes that were lost will have come again. If a full queue has lost much of the fleet's, they come in a stream.
-func (c *Coordinator) resentAt(j *job) time.Time {
-	const share = 10
-	at := c.cutOf(j).Add(resentBy)
-	if cameLate := c.where(func(p *peer) bool { return p.lateAt.After(c.cutOf(j)) }); len(cameLate) > max(few, len(c.peers)/share) {
-		for _, p := range cameLate {
-			at = later(at, p.lateAt.Add(2*grace))
-		}
-	}
-	return at
-}
-
-// askLeftOut puts the latest push to the cloudlets that the job is without. One that joins then
-// waits for nobody's sample before it pushes, and a revision needs no round trip of its own.
-func (c *Coordinator) askLeftOut(j *job) {
-	if j.learns || j.attempt == nil {
-		return
-	}
-	for _, p := range without(c.peers, j.attempt.peers) {
-		if !j.takes(p) || !p.available(j.epoch, c.now) || p.asking(j.epoch, message.OfCut) != nil {
-			continue
-		}
-		k := c.about(p, j.epoch, j.attempt.in.Rules)
-		q := j.attempt.wholeAtOnce(p, k)
-		if q == nil && j.push != nil && k.partials[j.push.under.Digest] == nil {
-			q = j.pushFor(p, j.attempt.in.Rules)
-		}
-		if q != nil && k.whole == nil && p.link.holds(k.vocabulary) {
-			q.aside = true
-			c.outbox.post(p, k, q, c.now)
-		}
-	}
 }
 
 // askSamples sends for the samples along with the pull of a ranking that has none, as after a change

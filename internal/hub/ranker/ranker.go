@@ -111,8 +111,11 @@ func (r *Ranker) linkState(id string) rounds.LinkState {
 	state := rounds.LinkState{OverBudget: r.links.Listener.OverBudget(id), Sent: usage.SentEpoch, Received: usage.ReceivedEpoch}
 	state.DayHalfSpent = usage.DailyBytes > 0 && 2*(usage.SentDay+usage.Queued) >= usage.DailyBytes
 	state.DayCap, state.DaySpent = usage.DailyBytes, max(usage.SentDay+usage.Queued, usage.ReceivedDay)
+	if sign := r.links.Listener.LastSign(id); !sign.IsZero() {
+		state.WasHeard, state.SilentFor = true, max(time.Since(sign)-r.clock.Now().Sub(r.heardAt), 0)
+	}
 	if conn := r.conns[id]; conn != nil {
-		state.SilentFor, state.HandsRound = max(time.Since(conn.LastHeard())-r.clock.Now().Sub(r.heardAt), 0), conn.HandsRound()
+		state.HandsRound = conn.HandsRound()
 	}
 	return state
 }

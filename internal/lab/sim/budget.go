@@ -43,7 +43,7 @@ func (h *hub) linkState(id string) rounds.LinkState {
 	c, now := h.world.cloudlets[id], h.world.now
 	state := rounds.LinkState{Sent: c.down.used(now), Received: c.up.used(now)}
 	if l := h.links[id]; l != nil {
-		state.SilentFor, state.OverBudget = now.Sub(l.atHub.heard), l.atHub.held() || l.atCloudlet.held()
+		state.WasHeard, state.SilentFor, state.OverBudget = true, now.Sub(l.atHub.heard), l.atHub.held() || l.atCloudlet.held()
 	}
 	return state
 }

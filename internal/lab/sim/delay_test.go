@@ -105,6 +105,21 @@ func TestAFallbackLeavesNoSlowCloudletOut(t *testing.T) {
 	knownbug.Always(t, "brief-pause-misses-first-ranking", wrong)
 }
 
+// The hub hears the same in both cases, until after a ranking without a dead cloudlet is due.
+func TestABriefPauseLooksLikeADeathUntilTheRankingIsOut(t *testing.T) {
+	t.Parallel()
+	const at, pause, oneWay = -100 * time.Millisecond, 1400 * time.Millisecond, 300 * time.Millisecond
+	var delays []time.Duration
+	for _, silence := range []time.Duration{pause, time.Minute} {
+		s := small(t, 2)
+		s.Faults = []workload.Fault{{AtS: (2*epoch + at).Seconds(), ForS: silence.Seconds(), Producer: s.Fleet.Producers[0].ID, Fault: workload.Pause}}
+		delays = append(delays, delay(inEpoch(s, mustRun(t, s), 1)[0]))
+	}
+	if firstSign := at + pause + oneWay; delays[0] != delays[1] || delays[0] >= firstSign {
+		t.Errorf("the rankings came after %v, and the first sign of life after %v", delays, firstSign)
+	}
+}
+
 func TestACloudletThatLagsIsTakenBackOrRevisedInAtOnce(t *testing.T) {
 	t.Parallel()
 	for pause, revisions := range map[float64]int{0.6: 1, 1.4: 2} {

@@ -22,6 +22,8 @@ type hub struct {
 	flows       map[string]*share.Flow
 	nextTurn    alarm
 	computing   Computing
+	// busyUntil is when a step will have been computed.
+	busyUntil time.Time
 	// awaited counts the rankings on demand that the coordinator owes.
 	awaited int
 
@@ -185,7 +187,7 @@ func (h *hub) turnBy(t time.Time) {
 
 func (h *hub) turn() {
 	w := h.world
-	if h.coordinator == nil {
+	if h.coordinator == nil || w.now.Before(h.busyUntil) {
 		return
 	}
 	marks := h.coordinator.UnsavedMarks(w.now)
@@ -198,8 +200,40 @@ func (h *hub) turn() {
 		if w.fail(err); proposal == nil {
 			break
 		}
+		if took := h.timeFor(&proposal.Step); took > 0 {
+			h.finishAfter(took, proposal)
+			return
+		}
 		h.commit(proposal)
 	}
+	h.send()
+}
+
+func (h *hub) timeFor(s *ranking.Step) time.Duration {
+	switch {
+	case s.Type == ranking.Learn:
+		return h.world.Learning
+	case s.Revision == 1:
+		return h.world.Ranking
+	}
+	return 0
+}
+
+// finishAfter ends a turn late, unless the hub has crashed by then.
+func (h *hub) finishAfter(took time.Duration, p *rounds.Proposal) {
+	began := h.coordinator
+	h.busyUntil = h.world.now.Add(took)
+	h.world.after(took, func() {
+		if h.coordinator == began {
+			h.send()
+			h.commit(p)
+		}
+		h.turn()
+	})
+}
+
+func (h *hub) send() {
+	w := h.world
 	var messages []rounds.Message
 	h.timed(func() { messages = h.coordinator.Outbox(w.now) })
 	for _, m := range messages {

@@ -34,6 +34,8 @@ type Scenario struct {
 	Asks       []Ask
 	// Background, if set, is the longest that a piece of the hub's background work takes on one of its four cores.
 	Background time.Duration
+	// Learning and Ranking, if set, are how long a hub that is short of CPU takes for each Learn, and for an epoch's first ranking.
+	Learning, Ranking time.Duration
 
 	// AllBusy has no cloudlet offer to send its votes. Switching is the chance, at each hello and each epoch, that the hub chooses against a link's bytes.
 	AllBusy   bool
