@@ -16,6 +16,8 @@ type Machine interface {
 	// SlowDisk makes each sync take about so long.
 	SlowDisk(time.Duration) (mend func())
 	FillDisk() (mend func())
+	// Starve makes each of a hub's steps take so long to compute.
+	Starve(time.Duration) (mend func())
 	// AwaitSync returns when the next sync begins, or at the deadline.
 	AwaitSync(deadline time.Time)
 	// CutPower loses some of what has not been synced.
@@ -59,6 +61,14 @@ func slowDisk(p part) inflicter {
 		sleep.For(ctx, b.length)
 		return nil
 	}
+}
+
+// starve leaves a hub so little CPU that its backlog must keep out of the way of the newest ranking.
+func (g *rig) starve(ctx context.Context, b blow) error {
+	took := []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond}[b.dice.IntN(2)]
+	defer g.machines(g.process(hub, b.node).Config).Starve(took)()
+	sleep.For(ctx, b.length)
+	return nil
 }
 
 func fillDisk(p part) inflicter {

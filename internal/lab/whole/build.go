@@ -7,7 +7,7 @@
 //	inside   runs package torture as the first process, and has package history judge its record
 //
 // So the nodes, the operator's commands, the faults and the judge are those of a real torture.
-// A simulation has one core that takes no time. It sees no data race, and no lack of CPU.
+// A simulation has one core that takes no time. It sees no data race. Only a starved hub's steps take time.
 package whole
 
 import (
@@ -27,6 +27,9 @@ import (
 
 //go:embed main.go.txt
 var simulatorsMain string
+
+//go:embed computing.go.txt
+var timedSteps string
 
 // Simulator is the path of a program that Build has made.
 type Simulator string
@@ -50,6 +53,9 @@ func Build(ctx context.Context, dir string, changes ...Change) (Simulator, error
 	}
 	source := filepath.Dir(env.GOMOD)
 	if err := takeOverMain(files, filepath.Join(source, "cmd", "crest")); err != nil {
+		return "", err
+	}
+	if err := letStepsTakeTime(files, filepath.Join(source, "internal", "rounds")); err != nil {
 		return "", err
 	}
 	for _, c := range changes {
@@ -87,4 +93,10 @@ func takeOverMain(files overlay.Files, dir string) error {
 	}
 	files[filepath.Join(dir, "simulated.go")] = simulatorsMain
 	return files.Replace(filepath.Join(dir, "main.go"), "func main() {", "func main() { simulate() }; func _() {")
+}
+
+// letStepsTakeTime has the hub tell its simulated machine of each step that it has computed.
+func letStepsTakeTime(files overlay.Files, dir string) error {
+	files[filepath.Join(dir, "simulated.go")] = timedSteps
+	return files.Replace(filepath.Join(dir, "coordinator.go"), "computation{step.Learn, step.Rank,", "computation{takingTime(step.Learn), takingTime(step.Rank),")
 }

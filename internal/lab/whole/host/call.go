@@ -70,7 +70,7 @@ var answers = map[uintptr]answer{
 	unix.SYS_RECVMSG: on(recvmsg), unix.SYS_RECVMMSG: on(recvmmsg),
 
 	unix.SYS_KILL: call.kill, unix.SYS_WAITID: call.waitid, unix.SYS_WAIT4: call.wait4, unix.SYS_CLOCK_GETTIME: call.clockGettime,
-	unix.SYS_ADJTIMEX: call.adjtimex,
+	unix.SYS_ADJTIMEX: call.adjtimex, unix.SYS_SCHED_YIELD: call.computeStep,
 
 	// These only tune what the simulation does not have.
 	unix.SYS_SETSOCKOPT: ignored, unix.SYS_MADVISE: ignored, unix.SYS_FADVISE64: ignored, unix.SYS_READAHEAD: ignored,
@@ -112,4 +112,14 @@ func (c call) clockGettime() (int, errno) {
 func (c call) adjtimex() (int, errno) {
 	pointer[unix.Timex](c, 0).Status = unix.STA_UNSYNC
 	return unix.TIME_ERROR, 0
+}
+
+// computeStep takes the time of one step on the machine's one core. Only the hub's rounds make this call.
+func (c call) computeStep() (int, errno) {
+	if m := c.machine; m.stepTime > 0 {
+		m.busyFor = max(m.busyFor-time.Since(m.busySince), 0) + m.stepTime
+		m.busySince = time.Now()
+		time.Sleep(m.busyFor)
+	}
+	return 0, 0
 }

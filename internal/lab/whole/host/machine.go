@@ -28,6 +28,10 @@ type Machine struct {
 	// hasBattery is true of about half of the machines. They have a clock that runs on while they are off.
 	hasBattery bool
 
+	// stepTime is how long a hub's step takes. The core has work for busyFor, from busySince on.
+	stepTime, busyFor time.Duration
+	busySince         time.Time
+
 	syncTime time.Duration
 	syncs    news
 	free     int64
@@ -67,6 +71,12 @@ func (m *Machine) SetClock(d time.Duration) { m.clockAhead = int64(d) }
 func (m *Machine) SlowDisk(d time.Duration) (mend func()) {
 	m.syncTime = d
 	return func() { m.syncTime = syncTime }
+}
+
+// Starve makes each of a hub's steps take d to compute, until the returned function is called.
+func (m *Machine) Starve(d time.Duration) (mend func()) {
+	m.stepTime = d
+	return func() { m.stepTime = 0 }
 }
 
 // FillDisk takes all free space, until the returned function is called. Space that a process frees is its to use.
