@@ -173,8 +173,11 @@ func TestACloudletThatCallsAgainHasItsAnswerVoided(t *testing.T) {
 	}
 	f.runUntil(20500 * time.Millisecond)
 	f.call("p1")
+	if f.runUntil(21 * time.Second); len(f.sizes(1)) > 0 {
+		t.Errorf("before p1 has answered again, the revisions have %v producers and missing", f.sizes(1))
+	}
 	f.runUntil(23 * time.Second)
-	if got := f.sizes(1); !slices.Equal(got, [][2]int{{3, 1}, {4, 0}}) {
+	if got := f.sizes(1); !slices.Equal(got, [][2]int{{4, 0}}) {
 		t.Errorf("the revisions have %v producers and missing", got)
 	}
 }
