@@ -1,0 +1,60 @@
+    SentReport:
+      type: object
+      description: It needs text, a tag, a photo, `danger` or `withdraws`. Any field may be absent, null or empty.
+      properties:
+        id: {type: string, nullable: true, description: The same reporter and id always get the same receipt.}
+        reporter: {type: string, nullable: true, description: Names one device in the whole fleet.}
+        time: {type: string, nullable: true, description: "The phone's claim, which decides nothing."}
+        text: &optionalText {type: string, nullable: true}
+        tags: {type: array, nullable: true, maxItems: 100, items: *string}
+        location: &sentPosition {type: object, nullable: true, properties: {lat: {type: number}, lon: {type: number}, accuracy_m: {type: number}}}
+        photo_location: *sentPosition
+        place: {type: string, nullable: true, description: "An address, name or position."}
+        landmark: {type: object, nullable: true, properties: {name: *string, lat: {type: number}, lon: {type: number}}}
+        contact: *optionalText
+        people: {type: integer, nullable: true, minimum: 0, maximum: 99999}
+        water_cm: {type: integer, nullable: true, minimum: 0, maximum: 5000}
+        danger: {type: boolean, nullable: true, description: A life is in danger. This always makes a call.}
+        no_danger: {type: boolean, nullable: true, description: The sender says that none is.}
+        here: {type: boolean, nullable: true, description: The event is at the cloudlet.}
+        relayed: {type: boolean, nullable: true, description: The sender is elsewhere.}
+        corrects_id: {type: string, nullable: true, description: The id of this reporter's earlier report that it replaces.}
+        corrects_origin: {type: string, nullable: true, description: Or that report's origin.}
+        corrects: {type: integer, nullable: true, description: Or its seq at this cloudlet.}
+        withdraws: {type: boolean, nullable: true, description: It only takes that report back.}
+    Receipt:
+      type: object
+      required: [producer, origin]
+      properties:
+        producer: *string
+        seq: *integer
+        origin: {type: string, description: Names the report for ever.}
+        code: {type: string, description: For /v1/receipts at this cloudlet.}
+        mirrored: {type: boolean}
+        held: {type: boolean}
+        target: {type: string, enum: [elsewhere], description: This cloudlet lacks the report that it corrects.}
+        warnings: {type: array, items: *string}
+        ask: {type: string, description: "A question for the sender of a possible plea. Send the answer as a correction, with danger or no_danger."}
+    Progress:
+      type: object
+      required: [call, left, seen, answers]
+      properties:
+        call: {type: boolean}
+        left: {type: boolean, description: The hubs have it.}
+        seen: {type: boolean, description: A commander has acted on it.}
+        answers: {type: array, items: {type: object, required: [text, at], properties: {text: *string, at: {type: string, format: date-time}}}}
+    Webhook:
+      type: object
+      required: [name, role, url, created, waiting, delivered, expired]
+      properties:
+        name: *string
+        role: *webhookRole
+        districts: *districts
+        url: {type: string, description: Without any password.}
+        secret: *string
+        created: {type: object, required: [by, at], properties: {by: *string, note: *string, at: {type: string, format: date-time}}}
+        waiting: *integer
+        waiting_since: {type: string, format: date-time}
+        delivered: *integer
+        expired: {type: integer, description: Pushes that were dropped after waiting for three days.}
+        failure: {type: string, description: Why the receiver began to fail.}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/base64"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"crest/internal/hub/access"
+)
+
+const mostWebhooks, mostURLBytes = 32, 2000
+
+// Webhook is one as an admin sees it.
+type Webhook struct {
+	access.Holder
+	// URL lacks any password.
+	URL string `json:"url"`
+	// Secret is given only when it is made.
+	Secret  string      `json:"secret,omitempty"`
+	Created *access.Act `json:"created"`
+
+	Waiting      int       `json:"waiting"`
+	WaitingSince time.Time `json:"waiting_since,omitzero"`
+	Delivered    int       `json:"delivered"`
+	Expired      int       `json:"expired"`
+	Failure      string    `json:"failure,omitempty"`
+}
+
+func (s *server) webhookTokens() []access.Token {
+	return slices.DeleteFunc(slices.Clone(s.Ledger.Tokens()), func(t access.Token) bool { return t.Webhook == nil })
+}
+
+func (s *server) showWebhook(t access.Token) Webhook {
+	q := s.Ledger.Pushes(t.Hash)
+	shown := Webhook{Holder: t.Holder, Created: t.Created, Waiting: len(q.Waiting), Delivered: q.Delivered, Expired: q.Expired, Failure: q.Failure}
+	if to, err := url.Parse(t.Webhook.URL); err == nil {
+		shown.URL = to.Redacted()
+	}
+	if len(q.Waiting) > 0 {
+		shown.WaitingSince = q.Waiting[0].At
+	}
+	return shown
+}
+
+func (s *server) getWebhooks(w http.ResponseWriter, _ *http.Request) error {
+	all := []Webhook{}
+	for _, t := range s.webhookTokens() {
+		all = append(all, s.showWebhook(t))
+	}
+	return writeJSON(w, http.StatusOK, map[string][]Webhook{"webhooks": all})
+}
+
+func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		access.Holder
+		URL string `json:"url"`
+		decision
+	}
+	if err := readJSON(w, r, &asked); err != nil {
+		return err
+	}
+	to, err := url.Parse(asked.URL)
+	if err != nil || to.Scheme != "http" && to.Scheme != "https" || to.Hostname() == "" || len(asked.URL) > mostURLBytes {
+		return fail(http.StatusBadRequest, "a webhook needs an http or https address of at most %d bytes, such as https://dispatch.example/crest", mostURLBytes)
+	}
+	asked.Role, asked.Name = cmp.Or(asked.Role, access.Feed), cmp.Or(asked.Name, "webhook "+to.Host[:min(len(to.Host), 50)])
+	switch {
+	case !asked.Role.IsFeed():
+		return fail(http.StatusBadRequest, "a webhook's role is feed, or exact-feed for exact positions and personal details")
+	case asked.Districts != nil && asked.Districts.All():
+		return fail(http.StatusBadRequest, `leave "districts" out for the whole region`)
+	case len(s.webhookTokens()) >= mostWebhooks:
+		return fail(http.StatusConflict, "there are %d webhooks, which is the most; remove one", mostWebhooks)
+	case slices.ContainsFunc(s.webhookTokens(), func(t access.Token) bool { return strings.EqualFold(t.Name, asked.Name) }):
+		return fail(http.StatusConflict, "there is a webhook named %q; remove it, or give this one another name", asked.Name)
+	}
+	if err := s.checkDistricts(asked.Districts...); err != nil {
+		return err
+	}
+	t := access.Token{Holder: asked.Holder, Hash: access.Hash(rand.Text()), Created: new(s.act(r, asked.By, asked.Note))}
+	t.Webhook = &access.Webhook{URL: asked.URL, Secret: make([]byte, 32)}
+	rand.Read(t.Webhook.Secret)
+	if err := s.ledgerFor(r).AddWebhook(t); err != nil {
+		return err
+	}
+	shown := s.showWebhook(t)
+	shown.Secret = "whsec_" + base64.StdEncoding.EncodeToString(t.Webhook.Secret)
+	w.Header().Set("Cache-Control", "no-store")
+	return writeJSON(w, http.StatusCreated, shown)
+}
+
+func (s *server) removeWebhook(w http.ResponseWriter, r *http.Request) error {
+	if err := s.awaitLeader(r.Context()); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(s.webhookTokens(), func(t access.Token) bool { return strings.EqualFold(t.Name, r.PathValue("name")) }) {
+		return fail(http.StatusNotFound, "there is no webhook named %q; `crest webhook list` shows them", r.PathValue("name"))
+	}
+	return s.revokeToken(w, r)
+}

@@ -1,0 +1,37 @@
+package ledger
+
+import "crest/internal/model/push"
+
+// pushFact changes the queue of the webhook whose token has a hash.
+type pushFact struct {
+	Hash string `json:"hash"`
+	push.Change
+}
+
+// Pushes returns a copy of the queue of the webhook whose token has a hash.
+func (l *Ledger) Pushes(hash string) push.Queue {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	q := l.mem.pushes[hash]
+	return q.Clone()
+}
+
+// ChangePushes commits a change to that queue. It does nothing once the token is revoked.
+func (l *Ledger) ChangePushes(hash string, c push.Change) error {
+	_, err := l.submit(command{Push: &pushFact{hash, c}})
+	return err
+}
+
+func (m *memory) decidePush(f *pushFact) effect {
+	t, _ := m.token(f.Hash)
+	return effect{fact: fact{Push: f}, repeated: t.Webhook == nil}
+}
+
+func (m *memory) absorbPush(f *pushFact) {
+	if m.pushes == nil {
+		m.pushes = map[string]push.Queue{}
+	}
+	q := m.pushes[f.Hash]
+	q.Apply(f.Change)
+	m.pushes[f.Hash] = q
+}

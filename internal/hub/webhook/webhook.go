@@ -1,0 +1,104 @@
+// Package webhook pushes news to the receivers that admins have named, from the leading hub.
+//
+// A webhook is a token with an address, so it sees what a token of its role and districts would, and ends when that
+// is revoked. Each has two goroutines of its own: one fills its queue in the ledger, and one empties it (send.go).
+package webhook
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"time"
+
+	"crest/internal/base/sleep"
+	"crest/internal/hub/access"
+	"crest/internal/hub/ledger"
+	"crest/internal/model/push"
+)
+
+// lookEvery bounds the work that a webhook costs, however often the ledger changes.
+const lookEvery = time.Second
+
+// Pusher serves all webhooks.
+type Pusher struct {
+	Ledger *ledger.Ledger
+	// News returns what is so now, as far as a holder may see. isWhole is false while some of it is not known.
+	News func(context.Context, access.Holder) (items []push.Item, isWhole bool)
+	// About names the cluster, and says whether it runs a drill.
+	About func() (cluster string, isDrill bool)
+	// Now is the fleet's clock.
+	Now func() time.Time
+}
+
+// Run follows the list of webhooks until ctx ends.
+func (p *Pusher) Run(ctx context.Context) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	stops := map[string]context.CancelFunc{}
+	for {
+		changed := p.Ledger.Changed()
+		for _, t := range p.Ledger.Tokens() {
+			if stop := stops[t.Hash]; stop != nil && t.Webhook == nil {
+				stop()
+			} else if stop == nil && t.Webhook != nil {
+				stops[t.Hash] = p.start(ctx, &all, t)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (p *Pusher) start(ctx context.Context, all *sync.WaitGroup, t access.Token) context.CancelFunc {
+	ctx, stop := context.WithCancel(ctx)
+	filled := make(chan struct{}, 1)
+	all.Go(func() { p.fill(ctx, t, filled) })
+	all.Go(func() { p.empty(ctx, t, filled) })
+	return stop
+}
+
+// fill queues what is new to a webhook.
+func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{}) {
+	watch := push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text}
+	// The calls are sorted a moment after the ledger has them, so each change is followed by a second look.
+	for looksLeft := 2; ; looksLeft-- {
+		changed := p.Ledger.Changed()
+		p.Ledger.AwaitRanking(ctx)
+		items, isWhole := p.News(ctx, t.Holder)
+		change, isUnsettled := watch.Look(p.Ledger.Pushes(t.Hash), items, isWhole, p.Now().UTC())
+		if !p.commit(ctx, t, change) || isUnsettled {
+			looksLeft = 2
+		}
+		select {
+		case filled <- struct{}{}:
+		default:
+		}
+		if !sleep.For(ctx, lookEvery) {
+			return
+		}
+		if looksLeft <= 1 {
+			select {
+			case <-changed:
+				looksLeft = 3
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// commit reports whether the change is in the ledger.
+func (p *Pusher) commit(ctx context.Context, t access.Token, c push.Change) bool {
+	if c.IsEmpty() || ctx.Err() != nil {
+		return c.IsEmpty()
+	}
+	err := p.Ledger.ChangePushes(t.Hash, c)
+	if err != nil {
+		slog.Warn("cannot note a webhook's pushes; it is tried again", "webhook", t.Name, "error", err)
+	}
+	return err == nil
+}
