@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"crest/internal/hub/access"
-	"crest/internal/hub/api"
 	"crest/internal/ops/client"
 )
 
@@ -88,7 +87,7 @@ func webhookRemoveCommand(hub *hubFlags) *cobra.Command {
 			}
 			name := args[0]
 			if to, err := url.Parse(name); err == nil {
-				if all = slices.DeleteFunc(all, func(w api.Webhook) bool { return w.URL != to.Redacted() }); len(all) > 1 {
+				if all = slices.DeleteFunc(all, func(w access.WebhookStatus) bool { return w.URL != to.Redacted() }); len(all) > 1 {
 					return fmt.Errorf("%d webhooks have that address; give the name of one", len(all))
 				} else if len(all) == 1 {
 					name = all[0].Name

@@ -15,6 +15,7 @@ import (
 	"crest/internal/base/serve"
 	machineclock "crest/internal/cloudlet/clock"
 	"crest/internal/cloudlet/outbox"
+	"crest/internal/hub/api"
 	"crest/internal/hub/calls"
 	"crest/internal/hub/desk"
 	"crest/internal/hub/diskspace"
@@ -31,6 +32,7 @@ import (
 	"crest/internal/hub/recovery"
 	"crest/internal/hub/rollout"
 	"crest/internal/hub/votestore"
+	"crest/internal/hub/webhook"
 	"crest/internal/hub/witness"
 	"crest/internal/link"
 	"crest/internal/link/budget"
@@ -60,6 +62,7 @@ type hub struct {
 	failures ranker.Failures
 	releases *stage.Stage
 	rollout  *rollout.Rollout
+	webhooks *webhook.Pusher
 	// certificate is nil at a hub that serves plain HTTP.
 	certificate *tls.Certificate
 	// placement, succession and spare are nil at a lone hub.
@@ -214,6 +217,7 @@ func (h *hub) serve(ctx context.Context, work func(context.Context) error) error
 		Sources: []func() []health.Trouble{h.recovery.Troubles, space.Troubles, h.rollout.Troubles, h.router.Troubles}, Shared: h.recovery.LostDecisions,
 	}
 	options := h.apiOptions(ctx)
+	h.webhooks = api.NewPusher(options)
 	listener, err := serve.Listen(ctx, h.cfg.HTTP)
 	if err != nil {
 		return err

@@ -150,6 +150,7 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		group.Go(func() error { return carried.Run(ctx) })
 		group.Go(func() error { corrections.Run(ctx); return nil })
 		group.Go(func() error { h.gallery.Lead(ctx); return nil })
+		group.Go(func() error { h.webhooks.Run(ctx); return nil })
 		group.Go(func() error { links.TellHidden(ctx, h.ledger); return nil })
 		r := ranker.New(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
 		r.Canvasser = h.reports.Service.Canvasser()

@@ -111,6 +111,8 @@ type Token struct {
 	// Created is nil for the settings' token.
 	Created *Act `json:"created,omitempty"`
 	Revoked *Act `json:"revoked,omitempty"`
+	// Webhook is set for a webhook's token, until it is revoked.
+	Webhook *Webhook `json:"webhook,omitempty"`
 }
 
 // Hash is what stands for a token on disk. Tokens are random, so it needs no salt.

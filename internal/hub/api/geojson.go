@@ -49,19 +49,21 @@ type geoProperties struct {
 	geoStatus
 }
 
-func (s *server) encodeGeoJSON(r *ranking.Ranking) ([]byte, error) {
+func (s *server) encodeGeoJSON(r *ranking.Ranking) ([]byte, error) { return s.encodeFeatures(r, true) }
+
+func (s *server) encodePoints(r *ranking.Ranking) ([]byte, error) { return s.encodeFeatures(r, false) }
+
+func (s *server) encodeFeatures(r *ranking.Ranking, withAreas bool) ([]byte, error) {
 	status := geoStatus{r.Epoch, r.Revision, r.EndsAt, r.Complete, coverage(r), len(r.Unresolved), queryOf(r), r.District, s.isDrill()}
 	features := make([]geoFeature, len(r.Events))
 	for i, e := range r.Events {
-		features[i] = geoFeature{Type: "Feature", ID: e.ID, Properties: geoProperties{e, status}}
-		if len(e.Area) > 0 {
+		features[i] = geoFeature{Type: "Feature", ID: e.ID, Geometry: pointAt(e.Location), Properties: geoProperties{e, status}}
+		if withAreas && len(e.Area) > 0 {
 			area, err := outline(e.Area)
 			if err != nil {
 				return nil, fmt.Errorf("drawing the area of %s: %w", e.ID, err)
 			}
 			features[i].Geometry = &area
-		} else if e.Location != nil {
-			features[i].Geometry = new(geom.XY{X: e.Location.Lon, Y: e.Location.Lat}.AsPoint().AsGeometry())
 		}
 	}
 	return encodeJSON(geoCollection{"FeatureCollection", status, r.Missing, append([]ranking.Unresolved{}, r.Unresolved...), r.Totals, r.LastKnown, features})

@@ -20,14 +20,18 @@ type format struct {
 	encode      func(*server, *ranking.Ranking) ([]byte, error)
 }
 
+// pointsFormat is GeoJSON without areas.
+const pointsFormat = "geojson?geometry=point"
+
 // formats holds the formats by the ending of their paths.
 var formats = map[string]format{
-	"json":    {jsonType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeJSON(r) }},
-	"csv":     {csvType, (*server).encodeCSV},
-	"geojson": {"application/geo+json", (*server).encodeGeoJSON},
-	"cap":     {"application/cap+xml", (*server).encodeCAP},
-	"kml":     {kmlType, (*server).encodeKML},
-	"cot":     {cotType, (*server).encodeCoT},
+	"json":       {jsonType, func(_ *server, r *ranking.Ranking) ([]byte, error) { return encodeJSON(r) }},
+	"csv":        {csvType, (*server).encodeCSV},
+	"geojson":    {geoJSONType, (*server).encodeGeoJSON},
+	pointsFormat: {geoJSONType, (*server).encodePoints},
+	"cap":        {"application/cap+xml", (*server).encodeCAP},
+	"kml":        {kmlType, (*server).encodeKML},
+	"cot":        {cotType, (*server).encodeCoT},
 }
 
 // getRanking serves "latest" or an epoch, in the format that its ending names.
@@ -36,7 +40,13 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 	if !hasEnding {
 		ending = "json"
 	}
-	f, ok := formats[ending]
+	format := ending
+	if asksForPoints(r) {
+		if format = pointsFormat; ending != "geojson" {
+			return fail(http.StatusBadRequest, `"geometry" is only for .geojson`)
+		}
+	}
+	f, ok := formats[format]
 	if !ok {
 		return surelyNotFound("there is no format %q; use .json, .csv, .geojson, .cap, .kml or .cot", ending)
 	}
@@ -53,7 +63,7 @@ func (s *server) getRanking(w http.ResponseWriter, r *http.Request) error {
 		if found, err = s.partAskedFor(r, found); err != nil {
 			return nil, err
 		}
-		return s.pageOf(found, redacted(r)).bodies[ending]()
+		return s.pageOf(found, redacted(r)).bodies[format]()
 	}
 	if asksForMore(r) {
 		var err error

@@ -19,7 +19,7 @@ func (s *server) tokens() []access.Token {
 func (s *server) getTokens(w http.ResponseWriter, _ *http.Request) error {
 	tokens := s.tokens()
 	for i := range tokens {
-		tokens[i].Hash = ""
+		tokens[i].Hash, tokens[i].Webhook = "", nil
 	}
 	return writeJSON(w, http.StatusOK, map[string][]access.Token{"tokens": tokens})
 }

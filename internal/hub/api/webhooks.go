@@ -8,36 +8,19 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"crest/internal/hub/access"
 )
 
 const mostWebhooks, mostURLBytes = 32, 2000
 
-// Webhook is one as an admin sees it.
-type Webhook struct {
-	access.Holder
-	// URL lacks any password.
-	URL string `json:"url"`
-	// Secret is given only when it is made.
-	Secret  string      `json:"secret,omitempty"`
-	Created *access.Act `json:"created"`
-
-	Waiting      int       `json:"waiting"`
-	WaitingSince time.Time `json:"waiting_since,omitzero"`
-	Delivered    int       `json:"delivered"`
-	Expired      int       `json:"expired"`
-	Failure      string    `json:"failure,omitempty"`
-}
-
 func (s *server) webhookTokens() []access.Token {
 	return slices.DeleteFunc(slices.Clone(s.Ledger.Tokens()), func(t access.Token) bool { return t.Webhook == nil })
 }
 
-func (s *server) showWebhook(t access.Token) Webhook {
+func (s *server) showWebhook(t access.Token) access.WebhookStatus {
 	q := s.Ledger.Pushes(t.Hash)
-	shown := Webhook{Holder: t.Holder, Created: t.Created, Waiting: len(q.Waiting), Delivered: q.Delivered, Expired: q.Expired, Failure: q.Failure}
+	shown := access.WebhookStatus{Holder: t.Holder, Created: t.Created, Waiting: len(q.Waiting), Delivered: q.Delivered, Expired: q.Expired, Failure: q.Failure}
 	if to, err := url.Parse(t.Webhook.URL); err == nil {
 		shown.URL = to.Redacted()
 	}
@@ -48,11 +31,11 @@ func (s *server) showWebhook(t access.Token) Webhook {
 }
 
 func (s *server) getWebhooks(w http.ResponseWriter, _ *http.Request) error {
-	all := []Webhook{}
+	all := []access.WebhookStatus{}
 	for _, t := range s.webhookTokens() {
 		all = append(all, s.showWebhook(t))
 	}
-	return writeJSON(w, http.StatusOK, map[string][]Webhook{"webhooks": all})
+	return writeJSON(w, http.StatusOK, map[string][]access.WebhookStatus{"webhooks": all})
 }
 
 func (s *server) addWebhook(w http.ResponseWriter, r *http.Request) error {

@@ -11,6 +11,7 @@ import (
 	"crest/internal/model/call"
 	"crest/internal/model/config"
 	"crest/internal/model/incident"
+	"crest/internal/model/push"
 	"crest/internal/model/ranking"
 	"crest/internal/model/rules"
 	"crest/internal/photo"
@@ -48,6 +49,7 @@ type command struct {
 	Reincarnate *reincarnation `json:"reincarnate,omitempty"`
 
 	Token       *tokenCommand      `json:"token,omitempty"`
+	Push        *pushFact          `json:"push,omitempty"`
 	Hide        *Hiding            `json:"hide,omitempty"`
 	Adopt       *[]config.Enrolled `json:"adopt,omitempty"`
 	Enrol       *Enrolment         `json:"enrol,omitempty"`
@@ -81,6 +83,7 @@ type fact struct {
 	Reborn    *reincarnation `json:"reborn,omitempty"`
 
 	Token       *access.Token      `json:"token,omitempty"`
+	Push        *pushFact          `json:"push,omitempty"`
 	Hiding      *Hiding            `json:"hiding,omitempty"`
 	Adopted     *[]config.Enrolled `json:"adopted,omitempty"`
 	Member      *memberFact        `json:"member,omitempty"`
@@ -157,6 +160,7 @@ type memory struct {
 	losses      []Loss
 	revocations []Revocation
 	tokens      []access.Token
+	pushes      map[string]push.Queue // by the hash of a webhook's token
 	hidings     []Hiding
 	hidden      map[string]bool
 	hiddenShots []photo.Shot
@@ -269,6 +273,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return m.decideReincarnation(c.Reincarnate), nil
 	case c.Token != nil:
 		return m.decideToken(*c.Token)
+	case c.Push != nil:
+		return m.decidePush(c.Push), nil
 	case c.Hide != nil:
 		return m.decideHiding(*c.Hide)
 	case c.Handle != nil:
@@ -344,6 +350,8 @@ func (m *memory) take(e effect) {
 		m.heads[statePart] = head{}
 	case f.Token != nil:
 		m.absorbToken(*f.Token)
+	case f.Push != nil:
+		m.absorbPush(f.Push)
 	case f.Hiding != nil:
 		m.absorbHiding(*f.Hiding)
 	case f.Adopted != nil:

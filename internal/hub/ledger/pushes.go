@@ -1,11 +1,20 @@
 package ledger
 
-import "crest/internal/model/push"
+import (
+	"crest/internal/hub/access"
+	"crest/internal/model/push"
+)
 
 // pushFact changes the queue of the webhook whose token has a hash.
 type pushFact struct {
 	Hash string `json:"hash"`
 	push.Change
+}
+
+// AddWebhook records a new token that has one.
+func (l *Ledger) AddWebhook(t access.Token) error {
+	_, err := l.submit(command{Token: &tokenCommand{Token: t}})
+	return err
 }
 
 // Pushes returns a copy of the queue of the webhook whose token has a hash.

@@ -13,7 +13,7 @@ func (c command) class() commit.Class {
 		return commit.Step
 	case c.Photos != nil:
 		return commit.Photos
-	case c.Calls != nil && c.Calls.Decision == nil && !c.isGrave:
+	case c.Push != nil, c.Calls != nil && c.Calls.Decision == nil && !c.isGrave:
 		return commit.Calls
 	}
 	return commit.Urgent

@@ -42,7 +42,7 @@ func (l *Ledger) CreateToken(holder access.Holder, hash string, act access.Act) 
 // settings' token, which the ledger knows only once it is revoked. For a token
 // that is revoked already, it returns the first revocation.
 func (l *Ledger) RevokeToken(t, settings access.Token, act access.Act) (access.Token, error) {
-	t.Revoked = &act
+	t.Revoked, t.Webhook = &act, nil
 	e, err := l.submit(command{Token: &tokenCommand{t, settings.Hash}})
 	if err != nil {
 		return access.Token{}, err
@@ -89,7 +89,9 @@ func (m *memory) checkHolder(h access.Holder) error {
 
 // absorbToken leaves the list that readers may hold unchanged.
 func (m *memory) absorbToken(t access.Token) {
-	m.tokens = slices.Clone(m.tokens)
+	if m.tokens = slices.Clone(m.tokens); t.Revoked != nil {
+		delete(m.pushes, t.Hash)
+	}
 	if i := slices.IndexFunc(m.tokens, func(other access.Token) bool { return other.Hash == t.Hash }); i >= 0 {
 		m.tokens[i] = t
 	} else {

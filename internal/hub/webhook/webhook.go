@@ -20,11 +20,14 @@ import (
 // lookEvery bounds the work that a webhook costs, however often the ledger changes.
 const lookEvery = time.Second
 
+// News returns what is so now. isWhole is false while some of it is not known.
+type News func() (items []push.Item, isWhole bool)
+
 // Pusher serves all webhooks.
 type Pusher struct {
 	Ledger *ledger.Ledger
-	// News returns what is so now, as far as a holder may see. isWhole is false while some of it is not known.
-	News func(context.Context, access.Holder) (items []push.Item, isWhole bool)
+	// NewsFor returns what a holder may see.
+	NewsFor func(access.Holder) News
 	// About names the cluster, and says whether it runs a drill.
 	About func() (cluster string, isDrill bool)
 	// Now is the fleet's clock.
@@ -63,12 +66,12 @@ func (p *Pusher) start(ctx context.Context, all *sync.WaitGroup, t access.Token)
 
 // fill queues what is new to a webhook.
 func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{}) {
-	watch := push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text}
+	news, watch := p.NewsFor(t.Holder), push.Watch{Epoch: p.Ledger.FirstRules().Settings.Epoch(), NewID: rand.Text}
 	// The calls are sorted a moment after the ledger has them, so each change is followed by a second look.
 	for looksLeft := 2; ; looksLeft-- {
 		changed := p.Ledger.Changed()
 		p.Ledger.AwaitRanking(ctx)
-		items, isWhole := p.News(ctx, t.Holder)
+		items, isWhole := news()
 		change, isUnsettled := watch.Look(p.Ledger.Pushes(t.Hash), items, isWhole, p.Now().UTC())
 		if !p.commit(ctx, t, change) || isUnsettled {
 			looksLeft = 2

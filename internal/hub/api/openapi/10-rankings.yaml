@@ -21,6 +21,7 @@
         - {name: bbox, in: query, description: "Count only reports in this area: west,south,east,north in degrees.", schema: {type: string, example: "-90.1,29.2,-89.8,29.4"}}
         - {name: k, in: query, description: "The length. By default that of the regular ranking, and at most that or 1000, whichever is more.", schema: {type: integer, minimum: 1}}
         - {name: published_at, in: query, description: "Gives again the ranking on demand that this hub gave for the same kind, bbox and k with this published_at, in any format. 404 once it has given 64 others, or restarted.", schema: {type: string, format: date-time}}
+        - &geometry {name: geometry, in: query, description: "For GeoJSON: give every feature as a point, so that a GIS sees one layer.", schema: {type: string, enum: [point]}}
       responses: &ranking
         "200":
           description: The ranking. docs/api.md describes the formats other than JSON.
@@ -63,6 +64,7 @@
         - *rankingName
         - *revision
         - {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: {type: string}}
+        - *geometry
       responses: *ranking
   /v1/rankings/stream:
     get:

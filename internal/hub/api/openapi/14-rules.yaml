@@ -50,6 +50,7 @@
     get:
       summary: The districts' borders
       x-role: commander
+      parameters: [*geometry]
       responses:
         "200": {description: A FeatureCollection with the properties id and name., content: {application/geo+json: {}}}
         default: *error
