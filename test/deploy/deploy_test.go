@@ -60,6 +60,9 @@ func TestDeployments(t *testing.T) {
 			}
 		}
 	}
+	run("webhooks go on through a failover", func(r *rig) { deploy(r, 3).pushThroughAFailover() })
+	run("the OpenAPI file fits a cloudlet", func(r *rig) { deploy(r, 1).sendByTheOpenAPIFile() })
+	run("a GIS opens the layers", func(r *rig) { deploy(r, 1).openLayers() })
 	run("settings for separate machines, of format 2", (*rig).upgradeRemote)
 	run("a replaced hub waits for a cloudlet", func(r *rig) { deploy(r, 1).replaceHubOutOfReach() })
 	run("a restore goes where the hub will read it", (*rig).restoreInstalled)

@@ -33,6 +33,7 @@ var districtRoutes = map[string]string{
 	"GET /v1/calls/{id}": "", "GET /v1/calls/{id}/photos": "", "POST /v1/calls/{id}": `{"note": "a"}`,
 	"POST /v1/calls": `{"note": "a", "calls": [{"id": "C-p0-{n}", "seen": 1}]}`,
 	"GET /v1/scenes": "", "GET /v1/scenes/{id}": "", "POST /v1/scenes/{id}": `{"note": "a", "calls": [{"id": "C-p0-{n}", "seen": 1}]}`,
+	"GET /v1/incidents.geojson": "", "GET /v1/fleet.geojson": "",
 	"GET /v1/notices": "", "POST /v1/notices": `{"text": "a", "district": "{district}"}`,
 	"GET /v1/photos/{id}": "", "GET /v1/photos/{id}/full": "", "POST /v1/photos/{id}/full": "", "POST /v1/photos/{id}/hide": "{}", "POST /v1/photos/{id}/unhide": "{}",
 }

@@ -142,12 +142,15 @@ type server struct {
 	metrics http.Handler
 }
 
+func newServer(o Options) *server {
+	return &server{Options: o, caches: newCaches(), turns: newLimiter(), sharing: sharing{waiting: map[readerKey]*sharedReply{}}}
+}
+
 // New returns the API with the board. A stream of rankings ends only with its
 // request's context, so a server that shuts down gracefully should cancel its
 // BaseContext first.
 func New(o Options) http.Handler {
-	s := &server{Options: o, caches: newCaches(), turns: newLimiter()}
-	s.sharing.waiting = map[readerKey]*sharedReply{}
+	s := newServer(o)
 	if s.Provisional {
 		s.versionOffset = ownOffset()
 	}

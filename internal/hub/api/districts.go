@@ -128,9 +128,12 @@ func (s *server) partOf(revision *ranking.Ranking, id string, redacted bool) (*r
 	return nil, fail(http.StatusNotFound, "there is no district %.80q; /v1/districts lists them", id)
 }
 
-func (s *server) getDistrictsFile(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) getDistrictsFile(w http.ResponseWriter, r *http.Request) error {
 	newest, _ := s.Ledger.NewestRules()
 	data, err := newest.Districts.GeoJSON()
+	if err == nil && asksForPoints(r) {
+		data, err = withPointsInside(data)
+	}
 	if err == nil {
 		write(w, http.StatusOK, formats["geojson"].contentType, data)
 	}

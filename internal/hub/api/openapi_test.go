@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -169,7 +170,7 @@ func exchanges() []exchange {
 		{200, "GET /v1/incidents?status=all", ""}, {200, "GET /v1/incidents/E-26", ""}, {404, "GET /v1/incidents/E-99", ""}, {200, "GET /v1/timeline.csv", ""},
 		{200, "GET /v1/calls.csv?state=all", ""}, {200, "GET /v1/calls.geojson", ""}, {200, "GET /v1/events/E-1/reports", ""}, {200, "GET /v1/alerts.atom", ""},
 		{200, "POST /v1/clock/accept", "{}"}, {200, "GET /v1/silences", ""}, {200, "GET /healthz", ""}, {200, "GET /readyz", ""},
-	}, upkeepExchanges...)
+	}, slices.Concat(upkeepExchanges, integrationExchanges)...)
 }
 
 func TestRealRepliesFitTheOpenAPIFile(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"net/http"
 	"slices"
@@ -27,6 +28,8 @@ func (s *server) routes() []route {
 		{get, "/v1/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/districts/{district}/rankings/{name}", access.Feed, s.getRanking},
 		{get, "/v1/alerts.atom", access.Feed, s.getAlerts},
+		{get, "/v1/incidents.geojson", access.Feed, s.layer(s.incidentFeatures)},
+		{get, "/v1/fleet.geojson", access.Feed, s.layer(s.fleetFeatures)},
 		{get, "/v1/calls.csv", access.Feed, s.withCalls(s.exportCalls(s.callsCSV))},
 		{get, "/v1/calls.geojson", access.Feed, s.withCalls(s.exportCalls(s.callsGeoJSON))},
 		{get, "/v1/calls.kml", access.Feed, s.withCalls(s.exportCalls(s.callsKML))},
@@ -91,6 +94,9 @@ func (s *server) routes() []route {
 		{get, "/v1/tokens", access.Admin, s.getTokens},
 		{post, "/v1/tokens", access.Admin, s.createToken},
 		{http.MethodDelete, "/v1/tokens/{name}", access.Admin, s.revokeToken},
+		{get, "/v1/webhooks", access.Admin, s.getWebhooks},
+		{post, "/v1/webhooks", access.Admin, s.addWebhook},
+		{http.MethodDelete, "/v1/webhooks/{name}", access.Admin, s.removeWebhook},
 		{get, "/v1/hubs", access.Admin, s.getHubs},
 		{post, "/v1/hubs", access.Admin, s.abreast(s.changeHubs)},
 		{post, "/v1/bundles/reports", access.Admin, s.postBundleReports},
@@ -102,7 +108,7 @@ func (s *server) routes() []route {
 
 // parameters gives the query parameters of each route that takes any.
 var parameters = map[string][]string{
-	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at"},
+	"GET /v1/rankings/{name}":     {"revision", "download", "kind", "bbox", "k", "published_at", "geometry"},
 	"GET /v1/incidents":           {"status", "ranked", "district", "limit", "after", "pinned"},
 	"GET /v1/timeline.csv":        {"download"},
 	"GET /v1/rankings/stream":     {"lean", "district"},
@@ -112,7 +118,7 @@ var parameters = map[string][]string{
 	"GET /v1/scenes":              sceneParameters,
 	"GET /v1/calls":               slices.Concat(callFilters, []string{"after", "limit", "have"}),
 	"GET /v1/calls.csv":           slices.Concat(callFilters, []string{"download"}),
-	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download"}),
+	"GET /v1/calls.geojson":       slices.Concat(callFilters, []string{"download", "geometry"}),
 	"GET /v1/calls.kml":           slices.Concat(callFilters, []string{"download"}),
 	"GET /v1/calls.cot":           slices.Concat(callFilters, []string{"download"}),
 	"GET /v1/calls/{id}/photos":   {"after"},
@@ -123,12 +129,16 @@ var parameters = map[string][]string{
 	"GET /v1/changes":             {"after"},
 	"PUT /v1/rules/file":          {"by"},
 	"PUT /v1/rules/places":        {"by"},
+	"GET /v1/incidents.geojson":   {"status", "ranked", "pinned", "district", "geometry"},
+	"GET /v1/fleet.geojson":       {"district", "geometry"},
+	"GET /v1/rules/districts":     {"geometry"},
+	"DELETE /v1/webhooks/{name}":  {"by", "note"},
 	"DELETE /v1/tokens/{name}":    {"by", "note"},
 
 	"GET /v1/audit":                                {"epoch", "revision"},
 	"GET /v1/cloudlets/{id}/log":                   {"after", "through", "offset"},
 	"PUT /v1/rules/districts":                      {"by", "k"},
-	"GET /v1/districts/{district}/rankings/{name}": {"revision", "download"},
+	"GET /v1/districts/{district}/rankings/{name}": {"revision", "download", "geometry"},
 }
 
 // methods holds one path's routes.
@@ -155,7 +165,7 @@ func (m methods) serve(w http.ResponseWriter, r *http.Request) error {
 		return fail(http.StatusForbidden, "this needs the role %s, and the token has the role %s; ask an admin for another token", route.least, role)
 	}
 	if route.path != "" { // the health checks take what a load balancer adds
-		if err := checkQuery(r, parameters[method+" "+route.path]); err != nil {
+		if err := cmp.Or(checkQuery(r, parameters[method+" "+route.path]), checkGeometry(r)); err != nil {
 			return err
 		}
 	}

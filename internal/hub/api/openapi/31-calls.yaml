@@ -57,7 +57,7 @@
     get:
       summary: All of those calls as CSV
       x-role: feed
-      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
+      parameters: &exported [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, &asFile {name: download, in: query, allowEmptyValue: true, description: Serve it as a file., schema: *string}]
       responses:
         "200": {description: A row for each household., content: {text/csv: {}}}
         default: *error
@@ -65,7 +65,7 @@
     get:
       summary: All of those calls as GeoJSON
       x-role: feed
-      parameters: *exported
+      parameters: [*states, *callWords, *callKind, *callsWait, *callEvent, *callDistrict, *area, *callsSince, *order, *asFile, *geometry]
       responses:
         "200": {description: A feature for each row., content: {application/geo+json: {}}}
         default: *error

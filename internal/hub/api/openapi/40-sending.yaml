@@ -46,5 +46,5 @@
       security: *noToken
       parameters: [{name: code, in: path, required: true, schema: *string}]
       responses:
-        "200": {description: How far it has come., content: {application/json: {schema: {$ref: "#/components/schemas/Progress"}}}}
+        "200": {description: How far it has come., content: {application/json: {schema: {$ref: "#/components/schemas/ReceiptProgress"}}}}
         default: *refusal

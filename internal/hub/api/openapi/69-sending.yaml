@@ -35,7 +35,7 @@
         target: {type: string, enum: [elsewhere], description: This cloudlet lacks the report that it corrects.}
         warnings: {type: array, items: *string}
         ask: {type: string, description: "A question for the sender of a possible plea. Send the answer as a correction, with danger or no_danger."}
-    Progress:
+    ReceiptProgress:
       type: object
       required: [call, left, seen, answers]
       properties:

@@ -1,0 +1,40 @@
+# Webhooks
+
+## The problem
+
+A dispatch system had to poll to learn of a grave scene. Pushes must be signed, retried and survive a failover, and a dead receiver must delay nothing.
+
+## Who the receiver is
+
+| Option | Cost |
+|---|---|
+| A list of its own in the ledger | Roles, districts, redaction, restores, and revocations that outlast a rollback would each need a second implementation. |
+| **A token with an address** | One field. Chosen. |
+
+Nobody gets the token's own secret, so a backup still holds no usable token. The address and the signing key go when it is revoked, since revoked tokens are copied to the witnesses and the cloudlets.
+
+## What is queued
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A cursor into the steps and the calls' journal | Scenes are a view of the present. No past entry says that a scene became grave, so each hub would have to keep the view's history. |
+| No queue: push whatever is so now, and was not yet pushed | The smallest, and it stores no text twice. But a district that goes dark and returns while the receiver is down is never pushed. |
+| **The same comparison, whose differences go into a queue** | Chosen. A full queue loses nothing that is still so, since the comparison finds it again. |
+
+A change of the queue is harmless when it is repeated, or comes from a former leader, so it needs no version. A pass of deliveries takes one commit.
+
+The price is that each push stays in the ledger, and in each hub's memory, until its operation is purged. A hub without webhooks pays nothing.
+
+## What is news
+
+- A scene's ID is that of its oldest open call, and changes when that is closed. So a scene is known by any of its calls.
+- A first ranking often lacks a late cloudlet, and many districts have only one. So darkness must last a minute.
+- An event at the last rank comes and goes. So it is remembered for 12 epochs.
+
+The minute, the 12 epochs and the urgency of 20 are judgements, and were not measured against users.
+
+## Order
+
+In strict order, one push that a receiver refuses would block all others. With the grave scenes always first, a refused scene would do the same. So pushes go by how often they were refused, and then by type. A 502, 503, 504, 408, 429 or a broken connection counts against no push.
