@@ -70,17 +70,20 @@ func (rec *receiver) count(pattern string) (n int) {
 
 func (d *deployment) plead(id, place string) []byte {
 	body := fmt.Sprintf(`{"id": %[1]q, "reporter": %[1]q, "text": "We are trapped in the attic, call 504-555-0142", "place": %[2]q, "danger": true}`, id, place)
-	reply := must(http.Post("http://"+d.address(10)+"/v1/reports", "application/json", strings.NewReader(body)))
-	defer reply.Body.Close()
-	return must(io.ReadAll(reply.Body))
+	return d.ask(http.MethodPost, "http://"+d.address(10)+"/v1/reports", body)
 }
 
-func (d *deployment) read(url string) []byte {
+func (d *deployment) read(url string) []byte { return d.ask(http.MethodGet, url, "") }
+
+func (d *deployment) ask(method, url, body string) []byte {
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(must(os.ReadFile(d.cluster.Authority())))
-	r := must(http.NewRequest(http.MethodGet, url, nil))
+	r := must(http.NewRequest(method, url, strings.NewReader(body)))
 	r.Header.Set("Authorization", "Bearer "+d.cluster.Token)
-	reply := must((&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}).RoundTrip(r))
+	reply, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}).RoundTrip(r)
+	if err != nil {
+		d.Fatal(err)
+	}
 	defer reply.Body.Close()
 	return must(io.ReadAll(reply.Body))
 }
@@ -103,8 +106,8 @@ func (d *deployment) pushThroughAFailover() {
 	if prompt.count("555|12 Elm") > 0 {
 		d.Error("a feed was sent personal details")
 	}
-	d.eventually("a queue of three", func() bool {
-		return regexp.MustCompile(`"dispatch".* 0 +3 +0 .*503`).MatchString(d.crest("webhook", "list", "--dir", "d"))
+	d.eventually("a queue of a scene, a district and two events", func() bool {
+		return regexp.MustCompile(`"dispatch".* 0 +4 +0 .*503`).MatchString(d.crest("webhook", "list", "--dir", "d"))
 	})
 
 	// Only the queue can still tell of the district.

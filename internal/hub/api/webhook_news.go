@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 	"slices"
 
 	"crest/internal/hub/access"
@@ -12,12 +13,8 @@ import (
 	"crest/internal/model/ranking"
 )
 
-const (
-	// graveUrgency is that of someone who is hurt. A plea with no sign reaches it by waiting.
-	graveUrgency = 20
-	// mostPushedCalls bounds the calls that name a scene. Its gravest come first.
-	mostPushedCalls = 100
-)
+// graveUrgency is that of someone who is hurt. A plea with no sign reaches it by waiting.
+const graveUrgency = 20
 
 // NewPusher returns one that pushes what the API would show.
 func NewPusher(o Options) *webhook.Pusher {
@@ -40,9 +37,14 @@ func (s *server) newsFor(reader access.Holder) webhook.News {
 	}
 }
 
-func itemOf(t push.Type, data any, ids ...string) push.Item {
-	item := push.Item{Type: t}
-	item.Data, _ = json.Marshal(data) // The API's own types always encode.
+// itemOf takes a describe that gives nil for what has just ended.
+func itemOf(t push.Type, describe func() any, ids ...string) push.Item {
+	item := push.Item{Type: t, Describe: func() (text json.RawMessage) {
+		if data := describe(); data != nil {
+			text, _ = json.Marshal(data) // The API's own types always encode.
+		}
+		return text
+	}}
 	for _, id := range ids {
 		item.Keys = append(item.Keys, t.Key(id))
 	}
@@ -51,22 +53,23 @@ func itemOf(t push.Type, data any, ids ...string) push.Item {
 
 // graveScenes returns those that nobody has.
 func (s *server) graveScenes(reader access.Holder) (items []push.Item, isWhole bool) {
-	q := sceneQuery{reader: reader, SceneQuery: calls.SceneQuery{Show: calls.Unowned, Districts: reader.Districts, Limit: mostCalls}}
-	for {
-		page, err := s.scenePage(q)
-		if err != nil {
-			return items, false
+	page, err := s.Calls.Scenes(calls.SceneQuery{Show: calls.Unowned, Districts: reader.Districts, Now: s.Now(), Limit: math.MaxInt32})
+	for _, found := range page.Scenes {
+		if found.RankAt(page.Now).Urgency < graveUrgency {
+			continue
 		}
-		for _, one := range page.Scenes {
-			if one.Urgency < graveUrgency {
-				return items, !page.Partial
+		var ids []string
+		for _, m := range found.Members {
+			ids = append(ids, m.ID)
+		}
+		items = append(items, itemOf(push.GraveScene, func() any {
+			if shown, err := s.showScene(found, reader, page.Now, 0); err == nil && shown != nil {
+				return shown
 			}
-			items = append(items, itemOf(push.GraveScene, one, one.Calls[:min(len(one.Calls), mostPushedCalls)]...))
-		}
-		if q.After = page.Next; q.After == "" {
-			return items, !page.Partial
-		}
+			return nil
+		}, ids...))
 	}
+	return items, err == nil && !page.Partial
 }
 
 // darkDistricts returns those of whose cloudlets a ranking counts none.
@@ -87,7 +90,8 @@ func (s *server) darkDistricts(latest *ranking.Ranking, reader access.Holder) (i
 	}
 	for _, d := range newest.Districts.All() {
 		if lacking := missing[d.ID]; lacking != nil && reader.Districts.Cover(d.ID) {
-			items = append(items, itemOf(push.DarkDistrict, map[string]any{"id": d.ID, "name": d.Name, "epoch": latest.Epoch, "missing": lacking}, d.ID))
+			data := map[string]any{"id": d.ID, "name": d.Name, "epoch": latest.Epoch, "missing": lacking}
+			items = append(items, itemOf(push.DarkDistrict, func() any { return data }, d.ID))
 		}
 	}
 	return items
@@ -107,11 +111,12 @@ func (s *server) leaders(latest *ranking.Ranking, reader access.Holder) (items [
 			if e.Photos, e.Area, e.Densest = []ranking.Photo{}, nil, nil; reader.Role.Redacted() {
 				e.Description = s.redactDescription(e.Description)
 			}
-			items = append(items, itemOf(push.NewLeader, struct {
+			data := struct {
 				ranking.Event
 				Epoch    int64 `json:"epoch"`
 				Complete bool  `json:"complete"`
-			}{e, r.Epoch, r.Complete}, e.ID))
+			}{e, r.Epoch, r.Complete}
+			items = append(items, itemOf(push.NewLeader, func() any { return data }, e.ID))
 		}
 	}
 	return items

@@ -17,8 +17,8 @@ import (
 	"crest/internal/model/push"
 )
 
-// lookEvery bounds the work that a webhook costs, however often the ledger changes.
-const lookEvery = time.Second
+// However often the ledger changes, a webhook looks once in lookEvery, and rests for restsPerLook times as long as that took.
+const lookEvery, restsPerLook = time.Second, 50
 
 // News returns what is so now. isWhole is false while some of it is not known.
 type News func() (items []push.Item, isWhole bool)
@@ -71,8 +71,10 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{
 	for looksLeft := 2; ; looksLeft-- {
 		changed := p.Ledger.Changed()
 		p.Ledger.AwaitRanking(ctx)
+		began := time.Now()
 		items, isWhole := news()
 		change, isUnsettled := watch.Look(p.Ledger.Pushes(t.Hash), items, isWhole, p.Now().UTC())
+		rest := min(max(lookEvery, restsPerLook*time.Since(began)), 10*lookEvery)
 		if !p.commit(ctx, t, change) || isUnsettled {
 			looksLeft = 2
 		}
@@ -80,7 +82,7 @@ func (p *Pusher) fill(ctx context.Context, t access.Token, filled chan<- struct{
 		case filled <- struct{}{}:
 		default:
 		}
-		if !sleep.For(ctx, lookEvery) {
+		if !sleep.For(ctx, rest) {
 			return
 		}
 		if looksLeft <= 1 {

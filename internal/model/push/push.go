@@ -29,10 +29,11 @@ const MostWaiting = 1000
 
 // Item is something that is so now.
 type Item struct {
-	Type Type `json:"type"`
+	Type Type
 	// Keys name it, and begin with its Type. It is new if the webhook has been told of none of them.
-	Keys []string        `json:"keys"`
-	Data json.RawMessage `json:"data"`
+	Keys []string
+	// Describe gives its data, or nil if it has just ended. That takes time, and few items are new.
+	Describe func() json.RawMessage
 }
 
 // Key returns that of a scene's call, a district or an event.
@@ -40,9 +41,11 @@ func (t Type) Key(id string) string { return string(t) + " " + id }
 
 // Push is an Item as it was when it was new. Its ID is the same at each attempt.
 type Push struct {
-	Item
-	ID string    `json:"id"`
-	At time.Time `json:"at"`
+	ID   string          `json:"id"`
+	Type Type            `json:"type"`
+	Keys []string        `json:"keys"`
+	Data json.RawMessage `json:"data"`
+	At   time.Time       `json:"at"`
 }
 
 // Queue is all that the hubs remember for one webhook.
@@ -79,9 +82,9 @@ func (q *Queue) Clone() Queue {
 	return c
 }
 
-// Knows reports whether the webhook has been told of an item.
-func (q *Queue) Knows(item Item) bool {
-	return slices.ContainsFunc(item.Keys, func(key string) bool { return q.Told[key] })
+// Knows reports whether the webhook has been told of the item with some keys.
+func (q *Queue) Knows(keys []string) bool {
+	return slices.ContainsFunc(keys, func(key string) bool { return q.Told[key] })
 }
 
 // Apply makes a change. An expired push is forgotten, so it is pushed anew if it is still so.
@@ -103,7 +106,7 @@ func (q *Queue) Apply(c Change) {
 		return true
 	})
 	for _, p := range c.Added {
-		if !q.Knows(p.Item) {
+		if !q.Knows(p.Keys) {
 			q.Waiting = append(q.Waiting, p)
 			q.tell(p.Keys)
 		}

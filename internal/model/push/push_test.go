@@ -1,6 +1,7 @@
 package push
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -45,7 +46,7 @@ func (h *hub) deliver() {
 }
 
 func item(t Type, ids ...string) Item {
-	one := Item{Type: t}
+	one := Item{Type: t, Describe: func() json.RawMessage { return json.RawMessage("{}") }}
 	for _, id := range ids {
 		one.Keys = append(one.Keys, t.Key(id))
 	}

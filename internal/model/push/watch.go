@@ -56,14 +56,16 @@ func (w *Watch) Look(q Queue, items []Item, isWhole bool, now time.Time) (c Chan
 			seen[key] = since(w.seen, key, now)
 		}
 		switch {
-		case q.Knows(item): // Its scene may have gained a call, which must not pass for new when the first is closed.
+		case q.Knows(item.Keys): // Its scene may have gained a call, which must not pass for new when the first is closed.
 			c.Told = append(c.Told, slices.DeleteFunc(slices.Clone(item.Keys), func(key string) bool { return q.Told[key] })...)
 		case waiting[item.Type] >= MostWaiting:
 		case now.Sub(seen[item.Keys[0]]) < w.settles(item.Type) || len(c.Added) == mostAdded:
 			isUnsettled = true
 		default:
-			waiting[item.Type]++
-			c.Added = append(c.Added, Push{item, w.NewID(), now})
+			if data := item.Describe(); data != nil {
+				waiting[item.Type]++
+				c.Added = append(c.Added, Push{w.NewID(), item.Type, item.Keys, data, now})
+			}
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(q.Told)) {
