@@ -29,8 +29,13 @@ const (
 	longestPass = 2 * time.Second
 )
 
-// A redirection would turn the push into a GET, or take it to a host that no admin has named.
-var client = &http.Client{Timeout: 10 * time.Second, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// newClient follows no redirection, which would turn the push into a GET, or take it to a host that no admin has named.
+func newClient() *http.Client {
+	return &http.Client{
+		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, IdleConnTimeout: time.Minute}, Timeout: 10 * time.Second,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
 
 // message is the body of a push.
 type message struct {
@@ -122,7 +127,7 @@ func (p *Pusher) send(ctx context.Context, to *access.Webhook, next push.Push) e
 		"Content-Type": {"application/json"}, "User-Agent": {"crest"},
 		"Webhook-Id": {next.ID}, "Webhook-Timestamp": {at}, "Webhook-Signature": {"v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))},
 	}
-	reply, err := client.Do(r)
+	reply, err := p.client.Do(r)
 	if failed, ok := errors.AsType[*url.Error](err); ok {
 		return failed.Err // without the address, which may hold a secret
 	} else if err != nil {

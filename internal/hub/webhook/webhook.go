@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"net/http"
 	"sync"
 	"time"
 
@@ -32,10 +33,14 @@ type Pusher struct {
 	About func() (cluster string, isDrill bool)
 	// Now is the fleet's clock.
 	Now func() time.Time
+
+	client *http.Client
 }
 
 // Run follows the list of webhooks until ctx ends.
 func (p *Pusher) Run(ctx context.Context) {
+	p.client = newClient()
+	defer p.client.CloseIdleConnections()
 	var all sync.WaitGroup
 	defer all.Wait()
 	stops := map[string]context.CancelFunc{}
