@@ -38,3 +38,10 @@ The minute, the 12 epochs and the urgency of 20 are judgements, and were not mea
 ## Order
 
 In strict order, one push that a receiver refuses would block all others. With the grave scenes always first, a refused scene would do the same. So pushes go by how often they were refused, and then by type. A 502, 503, 504, 408, 429 or a broken connection counts against no push.
+
+## What the simulator found
+
+Its fault `receiver-down` keeps a receiver down through the other faults, and then expects every ranked event. One of its first four seeds showed two things:
+
+- Each look read every grave scene's row from the index, though nearly none was new. A look now takes only the calls' IDs, and describes what it adds.
+- After a restore no push got through. The HTTP client was a package's variable, which simulated hubs share, so the new hub used a dead one's connections. A real hub would not have, but each term now has its own.
