@@ -9,6 +9,7 @@ package mix
 import (
 	"math"
 	"math/bits"
+	"sync"
 )
 
 // MostContexts is how many a value may have.
@@ -49,11 +50,23 @@ const (
 	rowCounters = 16
 )
 
+// A table has up to 1<<widestTable counters.
+const widestTable = 22
+
+// spareTables holds those of finished writers, by width. A hub writes a message for each cloudlet, and a table takes megabytes.
+var spareTables [widestTable + 1]sync.Pool
+
 // NewWriter returns a Coder with room for the contexts of about so many bytes.
 func NewWriter(bytes int) *Coder {
-	const countersPerByte, mostCounters = 64, 1 << 22
+	const countersPerByte = 64
 	c := &Coder{arithmetic: arithmetic{high: math.MaxUint32}}
-	c.counters = make([]int16, min(1<<bits.Len(uint(countersPerByte*max(bytes, 256))), mostCounters))
+	width := min(bits.Len(uint(countersPerByte*max(bytes, 256))), widestTable)
+	if spare, ok := spareTables[width].Get().(*[]int16); ok {
+		c.counters = *spare
+		clear(c.counters)
+	} else {
+		c.counters = make([]int16, 1<<width)
+	}
 	for mixer := range c.weights {
 		for seen := range c.weights[mixer] {
 			for i := range MostContexts {
@@ -74,8 +87,13 @@ func NewReader(bytes int, data []byte) *Coder {
 	return c
 }
 
-// Finish returns what has been written.
-func (c *Coder) Finish() []byte { return c.arithmetic.finish() }
+// Finish returns what has been written. The Coder cannot be used afterwards.
+func (c *Coder) Finish() []byte {
+	table := c.counters
+	c.counters = nil
+	spareTables[bits.TrailingZeros(uint(len(table)))].Put(&table)
+	return c.arithmetic.finish()
+}
 
 // Overread reports whether a reader has gone past the end of its data. What it returns is then nonsense.
 func (c *Coder) Overread() bool { return c.arithmetic.overread > tailZeros }
