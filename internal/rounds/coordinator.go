@@ -31,6 +31,8 @@ type Ledger interface {
 	// Latest returns the latest ranking, and Revisable an epoch's newest revision. Either may be nil.
 	Latest() *ranking.Ranking
 	Revisable(epoch int64) (*ranking.Ranking, error)
+	// IsPartial reports whether an epoch's newest revision is not complete. It is false for an epoch without any.
+	IsPartial(epoch int64) bool
 	// LastStep returns the step of an epoch's newest revision, which must exist.
 	LastStep(epoch int64) (*ranking.Step, error)
 	Around(epoch int64) (step.Around, error)

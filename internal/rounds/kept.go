@@ -63,7 +63,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 		if err != nil {
 			return false, err
 		}
-		k, answer := newKnowledge(j.epoch, c.outbox.frameOf(r), c.vocabularies.of(r)), []byte(nil)
+		k, votes := newKnowledge(j.epoch, c.outbox.frameOf(r), c.vocabularies.of(r)), (*storedVotes)(nil)
 		if was.Cut > tally.Start(was.Cuts) {
 			if j.stored == nil {
 				j.stored = c.stored(j.epoch)
@@ -72,7 +72,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 			if !found || s.frame != k.frame.digest || !p.stillHas(s.log, was.Cuts) {
 				continue
 			}
-			k.vocabulary, answer = c.vocabularies.named(s.vocabulary), s.answer
+			k.vocabulary, votes = c.vocabularies.named(s.vocabulary), &s
 		}
 		if k.vocabulary == nil {
 			continue
@@ -82,7 +82,7 @@ func (c *Coordinator) answerForAway(j *job) (ready bool, _ error) {
 			continue
 		}
 		k.reader = k.vocabulary.readerUnder(r)
-		if k.recall(p, was, answer) {
+		if k.recall(p, was, votes) {
 			p.epochs[j.epoch] = k
 		}
 	}
@@ -95,13 +95,13 @@ func (p *peer) stillHas(log uint64, counted ranking.Cuts) bool {
 	return !p.lost && !p.mark.Forfeit && p.mark.Log == log && p.mark.Cut >= counted.Cut && !owed
 }
 
-// recall takes in a producer as a step had it, with its storedVotes' answer, or nil if its window was empty.
-// It reports whether that answer is of the same log and cut.
-func (k *knowledge) recall(p *peer, was ranking.StepProducer, answer []byte) bool {
+// recall takes in a producer as a step had it, with its votes, or nil if its window was empty.
+// It reports whether those are of the same log and cut.
+func (k *knowledge) recall(p *peer, was ranking.StepProducer, votes *storedVotes) bool {
 	window := &tally.Window{Site: k.reader.Rules.Site(was.ID), Cuts: was.Cuts}
-	if answer != nil {
-		a, err := codec(k.reader, was.ID, nil, nil).Decode(allVotes, answer)
-		if err != nil || a.Sample == nil || a.Cuts.Cut != was.Cut || a.Hash != was.Hash {
+	if votes != nil {
+		a := votes.decode(codec(k.reader, was.ID, nil, nil))
+		if a == nil || a.Cuts.Cut != was.Cut || a.Hash != was.Hash {
 			return false
 		}
 		window.Votes = a.Sample.New

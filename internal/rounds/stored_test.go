@@ -1,9 +1,12 @@
 package rounds
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"crest/internal/step/tally"
 )
 
 func TestAnyLeaderKeepsADeadProducerWhoseVotesWereStored(t *testing.T) {
@@ -34,6 +37,49 @@ func TestAnyLeaderKeepsADeadProducerWhoseVotesWereStored(t *testing.T) {
 		f.runUntil(301 * time.Second)
 		if got := f.sizes(3); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the revisions have %v producers and missing, want %v", name, got, c.want)
+		}
+	}
+}
+
+// p1 is away for a while, and p2 reports all the time.
+func TestStoredVotesTakeRoomOnceAndOnlyWhileARankingIsPartial(t *testing.T) {
+	const perEpoch, lastPartial = 40, 12
+	f, random := newIdleFleet(t, 3), rand.New(rand.NewPCG(1, 2))
+	f.config.Votes = f.ledger
+	var times []time.Duration
+	for i := range 30 * perEpoch {
+		times = append(times, time.Duration(i)*10*time.Second/perEpoch)
+	}
+	f.reportAt("p2", times...)
+	for i := range f.votes["p2"] {
+		f.votes["p2"][i].Reporter = uint64(random.Uint32())
+	}
+	f.runUntil(15 * time.Second)
+	f.hangUp("p1")
+	f.runUntil((lastPartial+1)*10*time.Second + 5*time.Second)
+	first := len(f.ledger.KeptVotes(f.epoch(1)))
+	for n := range lastPartial {
+		epoch := f.epoch(1) + int64(n)
+		record, _ := f.ledger.LastStep(epoch)
+		s, was := f.stored(epoch)["p2"], record.Producers[1]
+		got := s.decode(codec(tally.NewReader(f.rules), "p2", nil, nil))
+		want := f.votes["p2"][tally.Start(was.Cuts):was.Cut]
+		if got == nil || !slices.EqualFunc(got.Sample.New, want, func(a, b tally.Vote) bool { return a.Seq == b.Seq && a.Reporter == b.Reporter }) {
+			t.Errorf("epoch %d has not stored its %d votes", n+1, len(want))
+		}
+		if size := len(f.ledger.KeptVotes(epoch)); size > first {
+			t.Errorf("epoch %d takes %d bytes for %d new votes, and the first %d for twice as many", n+1, size, perEpoch, first)
+		}
+	}
+	f.call("p1")
+	f.runUntil(251 * time.Second)
+	for n := int64(1); n <= lastPartial; n++ {
+		isNeeded := false
+		for later := range int64(f.settings.Window) {
+			isNeeded = isNeeded || f.ledger.IsPartial(f.epoch(0)+n+later)
+		}
+		if isKept := f.ledger.KeptVotes(f.epoch(0)+n) != nil; isKept != isNeeded || n == lastPartial && isKept {
+			t.Errorf("the votes of epoch %d are needed: %t, and kept: %t", n, isNeeded, isKept)
 		}
 	}
 }

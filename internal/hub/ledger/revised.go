@@ -15,6 +15,12 @@ func (l *Ledger) LastStep(epoch int64) (*ranking.Step, error) {
 	return l.Step(steps[len(steps)-1])
 }
 
+// IsPartial reports whether an epoch has a newest revision, and that is not complete. It does not read the disk.
+func (l *Ledger) IsPartial(epoch int64) bool {
+	steps := l.stepsOf(epoch)
+	return len(steps) > 0 && !l.view().published[steps[len(steps)-1]-1].Complete
+}
+
 // ReturnedAfter reports whether the cloudlet was out of the fleet in an epoch, and joined it later.
 // A revision of that epoch may count the reports that it saved meanwhile.
 func (m Member) ReturnedAfter(epoch int64) bool { return !m.Serves(epoch) && m.LastTerm().From > epoch }

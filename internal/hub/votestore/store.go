@@ -41,6 +41,9 @@ type votesPiece struct {
 	Last   bool
 	// Changes means that the pieces are of the changes from the epoch's last record.
 	Changes bool
+
+	// replaces is the record that the other hub is likely to have.
+	replaces []byte
 }
 
 // Store is a rounds.VoteStore on every hub's disk. It is apart from the ledger, so no ranking waits for it.
@@ -81,9 +84,13 @@ func (s *Store) KeptVotes(epoch int64) []byte {
 
 // KeepVotes implements rounds.VoteStore.
 func (s *Store) KeepVotes(epoch int64, record []byte) {
-	s.unsaved.offer(votesPiece{Epoch: epoch, Data: record})
+	whole := votesPiece{Epoch: epoch, Data: record}
+	if s.network != nil && record != nil {
+		whole.replaces = s.KeptVotes(epoch)
+	}
+	s.unsaved.offer(whole)
 	for _, queue := range s.unsent.Range {
-		queue.(*votesQueue).offer(votesPiece{Epoch: epoch, Data: record})
+		queue.(*votesQueue).offer(whole)
 	}
 }
 
@@ -102,10 +109,12 @@ func newVotesQueue() *votesQueue {
 func (q *votesQueue) offer(record votesPiece) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if _, waits := q.newest[record.Epoch]; !waits {
-		if len(q.newest) == queuedVotes {
-			return
-		}
+	switch earlier, waits := q.newest[record.Epoch]; {
+	case waits:
+		record.replaces = earlier.replaces
+	case len(q.newest) == queuedVotes:
+		return
+	default:
 		q.epochs <- record.Epoch
 	}
 	q.newest[record.Epoch] = record
@@ -173,8 +182,11 @@ func (s *Store) keepSending(ctx context.Context, hub string) {
 	var last votesPiece
 	queue.each(ctx, func(record votesPiece) {
 		isSent := false
-		if record.Epoch == last.Epoch && min(len(last.Data), len(record.Data)) > 0 {
-			changes, err := changesFrom(last.Data, record.Data)
+		if record.Epoch == last.Epoch { // The disk may have lagged behind.
+			record.replaces = last.Data
+		}
+		if min(len(record.replaces), len(record.Data)) > 0 {
+			changes, err := changesFrom(record.replaces, record.Data)
 			isSent = err == nil && s.send(ctx, hub, votesPiece{Epoch: record.Epoch, Data: changes, Changes: true}) == nil
 		}
 		// It tries again until the hub has the record, unless so many wait that newer ones would be dropped.
@@ -192,7 +204,7 @@ func (s *Store) queueFor(hub string) *votesQueue {
 func (s *Store) send(ctx context.Context, hub string, record votesPiece) error {
 	for offset := 0; ; offset += votesPieceSize {
 		end := min(offset+votesPieceSize, len(record.Data))
-		piece := votesPiece{record.Epoch, offset, record.Data[offset:end], end == len(record.Data), record.Changes}
+		piece := votesPiece{Epoch: record.Epoch, Offset: offset, Data: record.Data[offset:end], Last: end == len(record.Data), Changes: record.Changes}
 		s.network.Spare.Wait(ctx, len(piece.Data))
 		if _, err := sendVotes.Call(ctx, s.network, hub, piece); err != nil {
 			return err

@@ -151,6 +151,11 @@ func (l *Ledger) Latest() *ranking.Ranking {
 // Revisable implements rounds.Ledger.
 func (l *Ledger) Revisable(epoch int64) (*ranking.Ranking, error) { return l.rankings[epoch], nil }
 
+// IsPartial implements rounds.Ledger.
+func (l *Ledger) IsPartial(epoch int64) bool {
+	return l.rankings[epoch] != nil && !l.rankings[epoch].Complete
+}
+
 // LastStep implements rounds.Ledger.
 func (l *Ledger) LastStep(epoch int64) (*ranking.Step, error) { return l.records[epoch], nil }
 
