@@ -153,7 +153,9 @@ func (h *hub) rank(ctx context.Context) (err error) {
 		group.Go(func() error { h.webhooks.Run(ctx); return nil })
 		group.Go(func() error { links.TellHidden(ctx, h.ledger); return nil })
 		r := ranker.New(h.ledger, h.votes, h.gallery, links, h.clock, &h.failures)
-		r.Canvasser = h.reports.Service.Canvasser()
+		if r.Canvasser = h.reports.Service.Canvasser(); h.members.Node != nil {
+			r.HubsAreFar = h.members.Node.IsFar
+		}
 		group.Go(func() error { r.Canvasser.Run(ctx); return nil })
 		return r.Run(ctx, h.asker)
 	})

@@ -18,6 +18,8 @@ type job struct {
 	// second is true of the second Learn.
 	second bool
 	secondLearn
+	// rehearsed is true once the regular Rank has had its Rehearsal, or has gone without.
+	rehearsed bool
 	// prepares is true of a Rank whose Learn this hub has just made, so that it has the samples.
 	prepares bool
 	// unlearnt holds the rules under which the epoch's Learn failed, if it did, and countsOnly is true if its Rank did.

@@ -38,12 +38,7 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	if j.learns {
 		return p
 	}
-	p.Snapshot, p.Marks, p.Scheme, p.Holders = a.result.Snapshot, map[string]ranking.Mark{}, a.result.Scheme.Digest, a.holders
-	for _, peer := range c.peers {
-		if peer.maySaveMark() {
-			p.Marks[peer.ID] = *peer.mark
-		}
-	}
+	p.Snapshot, p.Marks, p.Scheme, p.Holders = a.result.Snapshot, c.marksToSave(), a.result.Scheme.Digest, a.holders
 	p.counting = newCounting(new(p.Step), p.Rules)
 	p.counting.setScheme(a.result.Scheme, p.Snapshot)
 	for i, producer := range p.Step.Producers {
@@ -56,6 +51,16 @@ func (c *Coordinator) propose(j *job) *Proposal {
 	p.Ranking, p.Districts = a.result.Publish(&p.Step, a.in), a.result.Districts
 	p.Ranking.PublishedAt = c.now.UTC()
 	return p
+}
+
+func (c *Coordinator) marksToSave() map[string]ranking.Mark {
+	marks := map[string]ranking.Mark{}
+	for _, peer := range c.peers {
+		if peer.maySaveMark() {
+			marks[peer.ID] = *peer.mark
+		}
+	}
+	return marks
 }
 
 // markAfter returns a producer's mark after a ranking, which may have labelled its reports.

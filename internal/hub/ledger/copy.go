@@ -67,7 +67,7 @@ type Copy struct {
 }
 
 // changingBuckets hold the values of a copy that later commands overwrite.
-var changingBuckets = append([]string{marksBucket, appliedBucket, photosBucket}, headBuckets[:]...)
+var changingBuckets = append([]string{draftBucket, marksBucket, appliedBucket, photosBucket}, headBuckets[:]...)
 
 // Copy returns the ledger as it is now.
 func (l *Ledger) Copy() (*Copy, error) {

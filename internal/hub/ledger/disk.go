@@ -42,9 +42,10 @@ import (
 //	applied   "now"     the last fact's index in the replicated log, or 0
 //	state     "now"     the state after the last step
 //	head-...  "now"     the head of each other part of a step
+//	draft     "now"     the draft of the next ranking (draft.go)
 //	marks     "now"     every cloudlet's mark
 //
-// Numbers in keys are 8 bytes, big-endian. Every value but the format is JSON, or for a part of a step a delta (parts.go),
+// Numbers in keys are 8 bytes, big-endian. Every value but the format and the draft is JSON, or for a part of a step a delta (parts.go),
 // in a zstd frame, whose checksum reveals damage. Only those named "now" are ever
 // overwritten; each has its own bucket because bbolt rewrites a value's
 // neighbours with it.
@@ -58,6 +59,7 @@ const (
 	stepsBucket    = "steps"
 	rankingsBucket = "rankings"
 	stateBucket    = "state"
+	draftBucket    = "draft"
 	marksBucket    = "marks"
 	appliedBucket  = "applied"
 
@@ -241,6 +243,9 @@ func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 	if e.calls != nil {
 		add(e.calls, textKey{callsBucket, number(e.fact.Calls)})
 	}
+	if e.draft != nil {
+		add(e.draft.encode(), textKey{draftBucket, nowKey})
+	}
 	if e.marks != nil {
 		add(e.marks, textKey{marksBucket, nowKey})
 	}
@@ -261,7 +266,7 @@ func (d *disk) write(n, applied uint64, e effect, heads *[parts]head) error {
 }
 
 func (e *effect) storesWhole(p part) bool {
-	return e.texts[p] != nil && (e.whole || len(e.texts[p]) < smallText)
+	return e.texts[p] != nil && (e.whole || len(e.texts[p]) < e.small)
 }
 
 // placesOf returns where a step's new text of a part is stored.

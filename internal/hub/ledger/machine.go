@@ -41,6 +41,7 @@ type command struct {
 
 	Regain      *lostDecision  `json:"regain,omitempty"`
 	Step        *stepCommand   `json:"step,omitempty"`
+	Draft       *draftCommand  `json:"draft,omitempty"`
 	Format6Step *format6Step   `json:"publish,omitempty"`
 	Rule        *ruleCommand   `json:"rule,omitempty"`
 	SetRules    *RulesChange   `json:"set_rules,omitempty"`
@@ -101,6 +102,8 @@ type fact struct {
 	Continues bool `json:"continues,omitempty"`
 	// Marks is how many marks were saved between two steps.
 	Marks int `json:"marks,omitempty"`
+	// Drafted means that the next ranking has a draft.
+	Drafted bool `json:"drafted,omitempty"`
 }
 
 // effect is all that a command does. Only the fact is always there.
@@ -120,6 +123,9 @@ type effect struct {
 	// texts are the parts of a step that every hub has read. Its history gets those if it is stored whole, and else the deltas.
 	texts, deltas [parts][]byte
 	whole         bool
+	// small is as in stepCommand.
+	small int
+	draft *draft
 }
 
 // memory is all of the ledger but its steps and older rankings.
@@ -145,6 +151,7 @@ type memory struct {
 	wholeStep       uint64
 	checkpointEpoch int64
 	heads           [parts]head
+	draft           draft
 	// epochs are those that have a ranking, rising.
 	epochs []int64
 	// headEdition is that of the latest Learn.
@@ -257,6 +264,8 @@ func (m *memory) decide(c command) (effect, error) {
 		return effect{}, ErrTokenRevoked
 	case c.Step != nil:
 		return m.decideStep(c.Step)
+	case c.Draft != nil:
+		return m.decideDraft(c.Draft)
 	case c.Format6Step != nil:
 		return m.decideFormat6Step(c.Format6Step)
 	case c.Regain != nil:
@@ -378,6 +387,9 @@ func (m *memory) take(e effect) {
 	}
 	if e.state != nil {
 		m.state = withRegister(e.state, m.register)
+	}
+	if e.draft != nil {
+		m.draft = *e.draft
 	}
 	if e.marks != nil {
 		m.marks = e.marks

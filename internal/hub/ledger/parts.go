@@ -6,12 +6,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	fastjson "github.com/segmentio/encoding/json"
 
 	"crest/internal/base/jsondelta"
+	"crest/internal/base/wire"
 	"crest/internal/model/ranking"
 )
 
@@ -22,7 +24,7 @@ import (
 // to take a step. A revision of an older epoch is a delta from that epoch's last, and other hubs store it unread.
 // Now and then a ranking's parts are stored whole, so that a reader follows few deltas. Each volume begins at such a ranking.
 
-// smallText is the size below which a text is always stored by itself. Damage to a value also loses the deltas from it, which a few KB are not worth.
+// smallText is the size below which a lone hub stores a text by itself. Damage to a value also loses the deltas from it, unless another hub mends that.
 const smallText = 32 << 10
 
 // part is one of the texts of a step.
@@ -37,22 +39,36 @@ const (
 	catalogPart
 	// statePart has no history but the checkpoints.
 	statePart
+	// factPart is the publishedFact, as far as only the ranking tells it. It has neither a head nor a history.
+	factPart
 	parts
 )
 
 var (
 	historyBuckets = [parts]string{stepsBucket, rankingsBucket, snapshotsBucket, catalogsBucket}
-	headBuckets    = [parts]string{"head-step", "head-ranking", "head-snapshot", "head-catalog", stateBucket}
+	headBuckets    = [...]string{"head-step", "head-ranking", "head-snapshot", "head-catalog", stateBucket}
 )
 
 type partSet uint8
 
 func (s partSet) has(p part) bool { return s&(1<<p) != 0 }
 
-// stepRecord is a step with the marks that came with it, which mostly repeat its cuts.
+// stepRecord is a step with the marks that came with it.
 type stepRecord struct {
 	ranking.Step
 	Marks map[string]Mark `json:"marks,omitempty"`
+}
+
+// folded returns the record with each producer's cut and hash XORed into its mark's, which mostly repeat them. Folding twice changes nothing.
+func (r stepRecord) folded() *stepRecord {
+	r.Marks = maps.Clone(r.Marks)
+	for _, p := range r.Producers {
+		if mark, found := r.Marks[p.ID]; found {
+			mark.Cut, mark.Hash = mark.Cut^p.Cut, mark.Hash^p.Hash
+			r.Marks[p.ID] = mark
+		}
+	}
+	return &r
 }
 
 // head is the text that a step gave a part. It is zero while there is none that all hubs share.
@@ -61,9 +77,9 @@ type head struct {
 	text []byte
 }
 
-// A stored delta is a zstd frame like any other value. It holds deltaMark, with which no JSON
-// begins, the index of the step that it is from or 0, and a jsondelta.
-const deltaMark = 0
+// A packed delta is a zstd frame like any other value. It holds one of these marks, with which no JSON begins, the index of the step that it is
+// from or 0, and a jsondelta with its length. In the history, a draft's is followed by the step's own, which is from the draft.
+const deltaMark, draftMark = 0, 1
 
 var deltaCompressors = sync.Pool{New: func() any {
 	w, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10)) // It cannot fail with these options.
@@ -71,17 +87,18 @@ var deltaCompressors = sync.Pool{New: func() any {
 }}
 
 // packDelta checks its result, since a hub that could not read it would have to stop.
-func packDelta(from head, text []byte) ([]byte, error) {
+func packDelta(from head, text []byte, mark byte) ([]byte, error) {
 	const ownTableFrom = 1000
 	pieces := jsondelta.Diff(from.text, text)
-	if _, err := jsondelta.Apply(from.text, bytes.Join(pieces, nil)); err != nil {
+	delta := bytes.Join(pieces, nil)
+	if _, err := jsondelta.Apply(from.text, delta); err != nil {
 		return nil, err
 	}
 	var packed bytes.Buffer
 	w := deltaCompressors.Get().(*zstd.Encoder)
 	defer deltaCompressors.Put(w)
 	w.Reset(&packed)
-	_, err := w.Write(binary.AppendUvarint([]byte{deltaMark}, from.step))
+	_, err := w.Write(binary.AppendUvarint(binary.AppendUvarint([]byte{mark}, from.step), uint64(len(delta))))
 	for i, piece := range pieces {
 		if i > 0 && max(len(piece), len(pieces[i-1])) >= ownTableFrom {
 			err = cmp.Or(err, w.Flush())
@@ -93,13 +110,27 @@ func packDelta(from head, text []byte) ([]byte, error) {
 	return packed.Bytes(), err
 }
 
-// cutDelta takes an unpacked value.
-func cutDelta(data []byte) (from uint64, delta []byte, isDelta bool) {
-	if len(data) == 0 || data[0] != deltaMark {
-		return 0, nil, false
+func readDelta(r *wire.Reader) (mark byte, from uint64, delta []byte) {
+	return r.Byte(), r.Uint(), r.Bytes()
+}
+
+// unpackDelta reads one of a command.
+func unpackDelta(packed []byte) (from uint64, delta []byte, _ error) {
+	data, err := decompressor.DecodeAll(packed, nil)
+	r := wire.NewReader(data)
+	_, from, delta = readDelta(r)
+	return from, delta, cmp.Or(err, r.End())
+}
+
+// storedDeltas returns those of an unpacked value of the history, the last first.
+func storedDeltas(data []byte) (from uint64, deltas [][]byte, _ error) {
+	r := wire.NewReader(data)
+	mark, from, delta := readDelta(r)
+	if deltas = [][]byte{delta}; mark == draftMark {
+		_, _, own := readDelta(r)
+		deltas = [][]byte{own, delta}
 	}
-	from, size := binary.Uvarint(data[1:])
-	return from, data[1+max(size, 0):], true
+	return from, deltas, r.End()
 }
 
 // textKey names a stored text.
@@ -114,15 +145,15 @@ func (d *disk) text(bucket, key string) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		from, delta, isDelta := cutDelta(data)
-		if !isDelta {
+		if isWhole := len(data) == 0 || data[0] > draftMark; isWhole {
 			text = data
 			break
 		}
-		if from >= numberIn(at) {
-			return nil, d.damaged(bucket, errors.New("a delta is from a later step"))
+		from, more, err := storedDeltas(data)
+		if err != nil || from >= numberIn(at) {
+			return nil, d.damaged(bucket, cmp.Or(err, errors.New("a delta is from a later step")))
 		}
-		deltas, at = append(deltas, delta), number(from)
+		deltas, at = append(deltas, more...), number(from)
 		text, isAtHand = d.texts.Peek(textKey{bucket, at})
 		isAtHand = isAtHand || from == 0
 	}

@@ -87,6 +87,13 @@ func TestEveryHubReadsEachStepAsItWasCommitted(t *testing.T) {
 					e.Step.Type, e.Step.Revision, e.State.Epoch, e.State.Learned = ranking.Learn, 0, latest.Epoch, epoch
 					e.Ranking, e.Snapshot, e.Marks = ranking.Ranking{}, nil, nil
 				}
+				if _, state, _ := p.leader.Head(); !p.format6 && state != nil && state.Learned > state.Epoch && random.IntN(2) == 0 {
+					guess := wideEntry(p.leader, state.Learned)
+					guess.Ranking.Events = guess.Ranking.Events[random.IntN(150):]
+					if err := p.leader.SendAhead(guess); err != nil && !errors.Is(err, ledger.ErrStale) {
+						t.Fatal(err)
+					}
+				}
 				lt.Commit(t, p.leader, e)
 				committed = append(committed, e)
 				switch random.IntN(12) {

@@ -15,11 +15,13 @@ import (
 // stepCommand publishes a step.
 type stepCommand struct {
 	Index uint64 `json:"index"`
-	// Deltas has a stored delta for each part that the step has. Those in Heads are from the head, and take its place.
+	// Deltas has a packed delta for each part that the step has. Those in Heads are from the head, and take its place.
 	Deltas [parts][]byte `json:"-"`
 	Heads  partSet       `json:"heads"`
-	// Fact has what only the ranking tells, since other hubs may not read that. If they do, its Briefs are left empty.
-	Fact publishedFact `json:"fact"`
+	// FromDraft means that they are from the draft instead.
+	FromDraft bool `json:"from_draft,omitempty"`
+	// Small is the size below which a text is stored by itself.
+	Small int `json:"small,omitempty"`
 
 	// content spares the proposing hub the reading.
 	content *stepContent
@@ -31,7 +33,9 @@ type stepContent struct {
 	ranking  *ranking.Ranking
 	snapshot *step.Snapshot
 	state    *step.State
-	texts    [parts][]byte
+	// fact has what only the ranking tells, since other hubs may not read that. If they do, its Briefs are left empty.
+	fact  publishedFact
+	texts [parts][]byte
 }
 
 // Commit makes a step durable, and then visible. It returns ErrStale unless the
@@ -51,55 +55,82 @@ func (l *Ledger) Commit(e Entry) error {
 
 func (l *Ledger) commandFor(e Entry) (*stepCommand, error) {
 	e.Step.Rules = l.Version(e.Rules)
-	m, content, err := l.checked(e)
+	m, content, err := l.contentUnless(e, func(m *memory) error { return m.checkStep(&e.Step, new(publishedFact)) })
 	if err != nil {
 		return nil, err
 	}
+	l.addFact(&m, content, &e)
 	s := &content.record.Step
-	c := &stepCommand{Index: s.Index, content: content, Fact: m.factOf(content)}
-	if c.Fact.Grown = l.grownIn(&e); content.ranking != nil {
-		c.Fact.Heights = m.incidents.book.HeightsIn(content.ranking)
+	c := &stepCommand{Index: s.Index, content: content, FromDraft: m.hasDraftOf(s)}
+	if l.log == nil {
+		c.Small = smallText
 	}
-	if m.becomesLatest(s) {
-		withBriefs(c.Fact.Heights, func(string) *incident.Brief { return new(incident.Brief) })
-	}
-	var packing errgroup.Group
+	var bases [parts]head
 	for p, value := range content.values() {
 		if value == nil {
 			continue
 		}
-		from := l.baseFor(&m, part(p), s)
-		if leads := m.becomesLatest(s) || part(p) == statePart || part(p) == catalogPart && s.Type == ranking.Learn; leads && from.step == m.heads[p].step {
+		bases[p] = l.baseFor(&m, part(p), s)
+		leads := m.becomesLatest(s) && part(p) != factPart || part(p) == statePart || part(p) == catalogPart && s.Type == ranking.Learn
+		if leads && bases[p].step == m.heads[p].step {
 			c.Heads |= 1 << p
 		}
-		isRead := c.Heads.has(part(p)) || part(p) == stepPart
+	}
+	c.Deltas, err = content.encode(func(p part, text []byte) head {
+		switch {
+		case c.FromDraft:
+			return head{text: m.draft.texts[p]}
+		case !c.isRead(p) && len(text) < c.Small:
+			return head{}
+		}
+		return bases[p]
+	}, deltaMark)
+	return c, err
+}
+
+// isRead reports whether every hub reads a part.
+func (c *stepCommand) isRead(p part) bool { return c.Heads.has(p) || p == stepPart || p == factPart }
+
+// encode fills in the texts, and returns their packed deltas.
+func (c *stepContent) encode(base func(p part, text []byte) head, mark byte) (deltas [parts][]byte, _ error) {
+	var packing errgroup.Group
+	for p, value := range c.values() {
+		if value == nil {
+			continue
+		}
 		packing.Go(func() (err error) {
-			if content.texts[p], err = json.Marshal(value); err != nil {
-				return err
+			if c.texts[p], err = json.Marshal(value); err == nil {
+				deltas[p], err = packDelta(base(part(p), c.texts[p]), c.texts[p], mark)
 			}
-			if !isRead && len(content.texts[p]) < smallText {
-				from = head{}
-			}
-			c.Deltas[p], err = packDelta(from, content.texts[p])
 			return err
 		})
 	}
 	if err := packing.Wait(); err != nil {
-		return nil, refuse("step %d cannot be encoded: %v", s.Index, err)
+		return deltas, refuse("step %d cannot be encoded: %v", c.record.Index, err)
 	}
-	return c, nil
+	return deltas, nil
 }
 
-// checked returns an entry's content, and the memory that it fits.
-func (l *Ledger) checked(e Entry) (memory, *stepContent, error) {
+// contentUnless returns an entry's content, and the memory that has passed the check.
+func (l *Ledger) contentUnless(e Entry, check func(*memory) error) (memory, *stepContent, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	m := &l.mem
-	if err := m.checkStep(&e.Step, new(publishedFact)); err != nil {
+	if err := check(m); err != nil {
 		return *m, nil, err
 	}
 	content, err := m.contentOf(e)
 	return *m, content, err
+}
+
+func (l *Ledger) addFact(m *memory, c *stepContent, e *Entry) {
+	c.fact = m.factOf(c)
+	if c.fact.Grown = l.grownIn(e); c.ranking != nil {
+		c.fact.Heights = m.incidents.book.HeightsIn(c.ranking)
+	}
+	if m.becomesLatest(&c.record.Step) {
+		withBriefs(c.fact.Heights, func(string) *incident.Brief { return new(incident.Brief) })
+	}
 }
 
 // contentOf returns an entry as it is stored.
@@ -142,7 +173,7 @@ func (m *memory) factOf(c *stepContent) (f publishedFact) {
 
 // values returns what to encode for each part, or nil.
 func (c *stepContent) values() (values [parts]any) {
-	values[stepPart], values[statePart] = &c.record, c.state
+	values[stepPart], values[statePart], values[factPart] = c.record.folded(), c.state, &c.fact
 	if c.ranking != nil {
 		values[rankingPart] = c.ranking
 	} else if c.state.Catalog != nil {
@@ -158,7 +189,7 @@ func (c *stepContent) values() (values [parts]any) {
 // baseFor returns the text that a part is nearest to: that of its epoch's last revision, or else the head.
 func (l *Ledger) baseFor(m *memory, p part, s *ranking.Step) head {
 	revisions := l.stepsOf(s.Epoch)
-	if everyHubReads := p == stepPart || p == statePart; everyHubReads || len(revisions) == 0 || s.Type == ranking.Learn {
+	if everyHubReads := p == stepPart || p >= statePart; everyHubReads || len(revisions) == 0 || s.Type == ranking.Learn {
 		return m.heads[p]
 	}
 	if last := revisions[len(revisions)-1]; last < s.Index && m.published[last-1].Shared.has(p) {

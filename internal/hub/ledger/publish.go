@@ -94,7 +94,7 @@ func (m *memory) decideStep(c *stepCommand) (effect, error) {
 	if err != nil {
 		return effect{}, err
 	}
-	s, f := &content.record.Step, c.Fact
+	s, f := &content.record.Step, content.fact
 	if m.reborn && (s.Incarnation == nil || *s.Incarnation != m.past) {
 		return effect{}, fmt.Errorf("%w: a new incarnation has begun", ErrStale)
 	}
@@ -112,17 +112,21 @@ func (m *memory) decideStep(c *stepCommand) (effect, error) {
 	}
 	if isRegular := s.Type != ranking.Learn && (m.latest == nil || s.Epoch > m.latest.Epoch); isRegular {
 		mostDeltas := max(uint64(len(content.texts[rankingPart])/textPerDelta), leastDeltas)
+		e.draft = m.draft.ended()
 		e.whole = m.latest == nil || s.Epoch-m.published[m.wholeStep-1].Epoch >= wholeEpochs || s.Index-m.wholeStep >= mostDeltas
 	}
 	if s.Index%checkpointEvery == 0 && s.Epoch-m.checkpointEpoch >= checkpointEpochs {
 		e.checkpoint = s.Index
 	}
-	f.Storage, e.deltas = Storage{Heads: c.Heads, Deltas: !e.whole, Checkpoint: e.checkpoint > 0}, c.Deltas
-	for p := range parts {
-		if c.Deltas[p] != nil {
-			f.Shared |= 1 << p
+	f.Storage, e.small = Storage{Heads: c.Heads, Deltas: !e.whole, Checkpoint: e.checkpoint > 0}, c.Small
+	for p := range factPart {
+		if e.deltas[p] = c.Deltas[p]; c.Deltas[p] == nil {
+			continue
 		}
-		if c.Heads.has(p) || p == stepPart {
+		if f.Shared |= 1 << p; c.FromDraft {
+			e.deltas[p] = slices.Concat(m.draft.deltas[p], c.Deltas[p])
+		}
+		if c.isRead(p) {
 			e.texts[p] = content.texts[p]
 		}
 	}
@@ -134,28 +138,45 @@ func (m *memory) read(c *stepCommand) (*stepContent, error) {
 	content := cmp.Or(c.content, new(stepContent))
 	var reading errgroup.Group
 	for p := range parts {
-		if !c.Heads.has(p) && p != stepPart {
+		if !c.isRead(p) {
 			continue
 		}
-		data, err := decompressor.DecodeAll(c.Deltas[p], nil)
-		from, delta, _ := cutDelta(data)
+		base := m.heads[p]
+		if c.FromDraft {
+			base = head{text: m.draft.texts[p]}
+		}
 		reading.Go(func() error {
-			if err == nil && from != m.heads[p].step {
+			from, delta, err := unpackDelta(c.Deltas[p])
+			if err == nil && from != base.step {
 				return fmt.Errorf("%w: a new incarnation has begun", ErrStale)
 			}
 			if err == nil && c.content == nil {
-				content.texts[p], err = jsondelta.Apply(m.heads[p].text, delta)
+				err = content.decode(p, base.text, delta)
 			}
-			if into := [parts]any{stepPart: &content.record, rankingPart: &content.ranking, statePart: &content.state}[p]; err == nil && c.content == nil && into != nil {
-				err = fastjson.Unmarshal(content.texts[p], into)
-			}
-			if err != nil {
-				return fmt.Errorf("%w: %w; %s", errUnreadableStep, err, remedy)
-			}
-			return nil
+			return unreadable(err)
 		})
 	}
 	return content, reading.Wait()
+}
+
+// decode makes a part's text, and reads it unless it is only stored.
+func (c *stepContent) decode(p part, base, delta []byte) (err error) {
+	c.texts[p], err = jsondelta.Apply(base, delta)
+	if into := [parts]any{stepPart: &c.record, rankingPart: &c.ranking, statePart: &c.state, factPart: &c.fact}[p]; err == nil && into != nil {
+		err = fastjson.Unmarshal(c.texts[p], into)
+	}
+	if p == stepPart {
+		c.record = *c.record.folded()
+	}
+	return err
+}
+
+// unreadable returns nil if the cause is.
+func unreadable(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w; %s", errUnreadableStep, cause, remedy)
 }
 
 // effectOf completes a step's fact, and returns its effect but for how its parts are stored.

@@ -9,7 +9,7 @@ import (
 
 func (c command) class() commit.Class {
 	switch {
-	case c.Step != nil:
+	case c.Step != nil, c.Draft != nil:
 		return commit.Step
 	case c.Photos != nil:
 		return commit.Photos

@@ -64,8 +64,8 @@ func (l *Ledger) replicate(c command) (effect, error) {
 	proposed := &proposal{command: c}
 	l.tickets.Store(c.Ticket, proposed)
 	defer l.tickets.Delete(c.Ticket)
-	// Steps, marks and incarnations come from the leader alone, so a deposed one has none accepted.
-	forward := c.Step == nil && c.Marks == nil && c.Reincarnate == nil
+	// Steps, drafts, marks and incarnations come from the leader alone, so a deposed one has none accepted.
+	forward := c.deltas() == nil && c.Marks == nil && c.Reincarnate == nil
 	err = l.queue.Do(c.class(), len(entry), func() error { return l.log.Append(entry, forward) })
 	if o := proposed.outcome.Load(); o != nil {
 		return o.effect, o.err
@@ -76,15 +76,24 @@ func (l *Ledger) replicate(c command) (effect, error) {
 	return effect{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
-// entry returns a zstd frame of the command's JSON. After a newline, that of a step has each of its deltas with its length.
+// deltas returns nil unless the command is a step or a draft.
+func (c command) deltas() *[parts][]byte {
+	switch {
+	case c.Step != nil:
+		return &c.Step.Deltas
+	case c.Draft != nil:
+		return &c.Draft.Deltas
+	}
+	return nil
+}
+
+// entry returns a zstd frame of the command's JSON. Any deltas follow that after a newline, each with its length.
 func (c command) entry() ([]byte, error) {
 	text, err := json.Marshal(c)
 	w := wire.Writer(text)
-	if c.Step != nil {
+	if deltas := c.deltas(); deltas != nil {
 		w.Byte('\n')
-		for _, delta := range c.Step.Deltas {
-			w.Bytes(delta)
-		}
+		writeParts(&w, *deltas)
 	}
 	return compressor.EncodeAll(w, nil), err
 }
@@ -92,15 +101,11 @@ func (c command) entry() ([]byte, error) {
 func commandIn(entry []byte) (c command, _ error) {
 	data, err := decompressor.DecodeAll(entry, nil)
 	text, deltas, _ := bytes.Cut(data, []byte{'\n'})
-	if err := cmp.Or(err, fastjson.Unmarshal(text, &c)); err != nil || c.Step == nil {
+	if err := cmp.Or(err, fastjson.Unmarshal(text, &c)); err != nil || c.deltas() == nil {
 		return c, err
 	}
 	r := wire.NewReader(deltas)
-	for p := range parts {
-		if delta := r.Bytes(); len(delta) > 0 {
-			c.Step.Deltas[p] = delta
-		}
-	}
+	*c.deltas() = readParts(r)
 	return c, r.End()
 }
 

@@ -57,6 +57,9 @@ func (d *disk) restore(m *memory) error {
 			return err
 		}
 	}
+	if m.draft, err = d.storedDraft(); err != nil {
+		return err
+	}
 	if len(m.published) > 0 || m.reborn {
 		if m.state, err = fetch[step.State](d, stateBucket, nowKey); err != nil {
 			return err

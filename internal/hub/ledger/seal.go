@@ -21,7 +21,7 @@ type keptFact[F any] struct {
 
 // outlastsItsVolume is false only for the kinds of fact whose effect a Point, the savedPhotos and the marks hold.
 func (f fact) outlastsItsVolume() bool {
-	return f.Regained != 0 || f.Calls == 0 && f.Photos == nil && f.Marks == 0
+	return f.Regained != 0 || f.Calls == 0 && f.Photos == nil && f.Marks == 0 && !f.Drafted
 }
 
 // Seal moves the past out of the live file, into volumes. The newest volume that has ended stays

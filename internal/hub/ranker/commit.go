@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"crest/internal/base/contain"
@@ -24,6 +25,8 @@ type committer struct {
 	done   chan struct{}
 	// pending counts the writes whose end the ranker has yet to take.
 	pending int
+	// drafting has the drafts that are on their way. No write waits for one.
+	drafting sync.WaitGroup
 }
 
 func startCommitter() *committer {
@@ -49,6 +52,7 @@ func (c *committer) start(write func(end func(follow func() error))) {
 func (c *committer) stop() {
 	close(c.writes)
 	<-c.done
+	c.drafting.Wait()
 }
 
 func (r *Ranker) saveMarks(marks map[string]ranking.Mark) {

@@ -68,6 +68,8 @@ type Ranker struct {
 	// CutOff is true at a desk, which has no Canvasser.
 	CutOff    bool
 	Canvasser *inquiry.Canvasser
+	// HubsAreFar is nil at a lone hub.
+	HubsAreFar func() bool
 }
 
 // New returns a ranker that starts from the ledger.
@@ -213,6 +215,7 @@ func (r *Ranker) turn() error {
 	if proposal != nil {
 		r.publish(proposal)
 	}
+	r.sendAhead()
 	r.send()
 	r.expectPhotos()
 	return nil
