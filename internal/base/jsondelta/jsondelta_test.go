@@ -130,9 +130,9 @@ func TestADamagedDeltaOrAnotherBaseGivesNoOtherText(t *testing.T) {
 func TestADeltaIsAsSmallAsTheChange(t *testing.T) {
 	type board struct {
 		Rows, Former []row
-		Trail        []byte
+		Trail, Keys  []byte
 	}
-	was := board{Trail: noise(1, 100_000)}
+	was := board{Trail: noise(1, 100_000), Keys: noise(2, 160)}
 	for i := range 1000 {
 		was.Rows = append(was.Rows, row{i, fmt.Sprint("E-", i), hex.EncodeToString(noise(uint64(i), 60)), i})
 	}
@@ -140,9 +140,10 @@ func TestADeltaIsAsSmallAsTheChange(t *testing.T) {
 		"a number":                   func(b *board) { b.Rows[500].More = 7 },
 		"a row moves up":             func(b *board) { b.Rows[10], b.Rows[900] = b.Rows[900], b.Rows[10] },
 		"a row moves to other array": func(b *board) { b.Former, b.Rows = b.Rows[999:], b.Rows[:999] },
+		"a short base64 is shuffled": func(b *board) { b.Keys = slices.Concat(b.Keys[155:], b.Keys[80:85], b.Keys[:80]) },
 		"a byte enters the base64":   func(b *board) { b.Trail = slices.Insert(slices.Clone(b.Trail), 5000, 1) },
 	} {
-		now := board{slices.Clone(was.Rows), nil, was.Trail}
+		now := board{slices.Clone(was.Rows), nil, was.Trail, was.Keys}
 		change(&now)
 		if size := len(joinedDiff(encode(was), encode(now))); size > 60 {
 			t.Errorf("%s: the delta has %d bytes", name, size)
