@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -36,8 +37,7 @@ func (c *Coordinator) Rehearsal() func() (*Proposal, error) {
 		if windows[i] = peer.heldSoFar(j.epoch); windows[i] != nil {
 			held++
 		} else {
-			windows[i] = &tally.Window{Cuts: a.known[i].cuts}
-			windows[i].Cuts.Cut = windows[i].Cuts.LearnCut
+			windows[i] = a.sampledSoFar(i)
 		}
 		mark := p.Marks[peer.ID]
 		producer := ranking.StepProducer{ID: peer.ID, BudgetBytes: peer.Budget, Hash: mark.Hash, LastStep: mark.LastStep, Cuts: windows[i].Cuts}
@@ -78,4 +78,17 @@ func (p *peer) heldSoFar(epoch int64) *tally.Window {
 		return window
 	}
 	return nil
+}
+
+// sampledSoFar returns the votes that Learn has sampled of a producer.
+func (a *attempt) sampledSoFar(i int) *tally.Window {
+	p := a.peers[i]
+	window := &tally.Window{Site: a.in.Rules.Site(p.ID), Cuts: a.known[i].cuts, Censuses: maps.Clone(p.censuses)}
+	if window.Cuts.Cut = window.Cuts.LearnCut; i < len(a.uniform) {
+		for _, drawn := range a.uniform[i] {
+			window.Votes = append(window.Votes, *drawn.Vote)
+		}
+	}
+	slices.SortFunc(window.Votes, func(a, b tally.Vote) int { return cmp.Compare(a.Seq, b.Seq) })
+	return window
 }
