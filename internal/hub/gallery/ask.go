@@ -39,6 +39,7 @@ type ask struct {
 
 type question struct {
 	search    *search
+	of        *counted
 	cut       uint64
 	shown     []uint64
 	rulings   uint64
@@ -171,7 +172,7 @@ func (p *plan) question(s *search, h *holder, photos, texts bool) {
 	}
 	shown, rulings := s.toConfirm(h)
 	sent := photo.Question{Epoch: s.epoch, Scheme: s.scheme, Event: s.event, Through: cuts.Cut, Shown: shown}
-	q := question{search: s, cut: cuts.Cut, shown: shown, rulings: rulings, withBasis: s.uncounted[h], waveAt: s.waveAt}
+	q := question{search: s, of: s.counted, cut: cuts.Cut, shown: shown, rulings: rulings, withBasis: s.uncounted[h], waveAt: s.waveAt}
 	if sent.Photos = photos; photos {
 		q.photos = s.visit(s.photoVisits, h)
 		s.photosAsked++
@@ -219,7 +220,7 @@ func (p *plan) answered(now time.Time, a *ask, answer photo.Answer) {
 	s := q.search
 	// One that cannot count the epoch even with its basis is not pressed.
 	again := answer.Uncounted && !s.uncounted[h]
-	if again {
+	if isOutdated := q.of.epoch != s.epoch || q.of.scheme != s.scheme; again && !isOutdated { // It may well have the count of the ranking that has come since.
 		s.uncounted[h] = true
 	}
 	if !answer.Uncounted {

@@ -263,7 +263,7 @@ func announcesLate(changes []ranking.Change, event uint64) bool {
 
 // resume takes up the events that the last leader never got to: those of the latest
 // ranking without a text or with an unconfirmed item, and the late ones without a text or a photo, which no next
-// ranking will ask for. Who holds them was known only to that hub, so any producer may.
+// ranking will ask for.
 func (g *Gallery) resume() {
 	latest := g.ledger.Latest()
 	if latest == nil {
@@ -289,6 +289,7 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 	for _, p := range r.Producers {
 		producers = append(producers, p.ID)
 	}
+	holders, _ := g.ledger.Holders(r) // Without them, any producer may hold an event.
 	var events []ranked
 	interest := g.interestIn(r)
 	for _, e := range r.Listed() {
@@ -301,7 +302,11 @@ func (g *Gallery) resumeRanking(r *ranking.Ranking, late []ranking.Change) {
 		}
 		shown := g.showing(m, id)
 		if len(shown.unconfirmed) > 0 || late == nil && texts && len(shown.texts) == 0 || announcesLate(late, id) && min(len(shown.texts), len(shown.photos)) == 0 {
-			events = append(events, ranked{Wanted{id, producers}, shown, late != nil, !texts})
+			wanted := Wanted{id, holders[id]}
+			if wanted.Holders == nil {
+				wanted.Holders = producers
+			}
+			events = append(events, ranked{wanted, shown, late != nil, !texts})
 		}
 	}
 	if len(events) == 0 && late != nil {
