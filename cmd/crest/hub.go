@@ -1,13 +1,18 @@
 package main
 
 import (
+	"context"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"crest/internal/base/cli"
 	"crest/internal/base/heap"
+	"crest/internal/base/sleep"
 	"crest/internal/hub"
 	"crest/internal/model/config"
 	"crest/internal/ops/check"
+	"crest/internal/step/feature"
 )
 
 func init() {
@@ -27,6 +32,7 @@ func init() {
 			if err != nil {
 				return err
 			}
+			go forgetRareWords(cmd.Context())
 			heap.Within(hubMemory(len(cfg.Cloudlets)), 60)
 			return hub.Run(cmd.Context(), cfg)
 		},
@@ -38,3 +44,10 @@ func init() {
 
 // hubMemory is what a hub may use before it collects sooner: 700 MB for 400 cloudlets, and 1,300 MB from 1,000 on.
 func hubMemory(cloudlets int) uint64 { return uint64(300+min(cloudlets, 1000)) << 20 }
+
+// forgetRareWords keeps the reader's caches to the words of the last hour, until ctx ends.
+func forgetRareWords(ctx context.Context) {
+	for sleep.For(ctx, time.Hour) {
+		feature.ForgetWords()
+	}
+}

@@ -21,6 +21,8 @@ const (
 	seriesSpan = 2048
 	// Most threads are new, and a look for a key that is absent is the dearest. With 5 million threads, 7% of new ones still need it.
 	presenceBits = 1 << 26
+	// Until then a bitmap has at least bitsPerMessage.
+	bitsPerMessage = 16
 	// After a start, each entry learns of so many of a table's keys.
 	keysPerEntry  = 20_000
 	worthLearning = 10_000
@@ -56,13 +58,16 @@ func newMemo() *memo {
 	return &memo{messages: messages, series: map[uint64]*series{}, cursors: map[string]*call.Cursor{}}
 }
 
-// learn goes on through the store's keys of a table. It begins only once there are enough messages to be worth 8 MB.
+// learn goes on through the store's keys of a table. It begins once there are enough messages, and again whenever they outgrow the bitmap.
 func (s *sorter) learn(p *presence, table byte) {
-	if s.head.Arrivals < worthLearning || p.learnt == math.MaxUint64 {
+	if s.head.Arrivals < worthLearning {
 		return
 	}
-	if p.bits == nil {
-		p.bits = make([]uint64, presenceBits/64)
+	if wanted := min(bitsPerMessage*uint64(s.head.Arrivals), presenceBits); uint64(len(p.bits))*64 < wanted {
+		*p = presence{bits: make([]uint64, min(4*wanted, presenceBits)/64)}
+	}
+	if p.learnt == math.MaxUint64 {
+		return
 	}
 	left := keysPerEntry
 	for stored := range s.scan(key(table), key(table, p.learnt), false) {
@@ -77,12 +82,12 @@ func (s *sorter) learn(p *presence, table byte) {
 
 func (p *presence) note(id uint64) {
 	if p.bits != nil {
-		p.bits[id%presenceBits/64] |= 1 << (id % 64)
+		p.bits[id/64%uint64(len(p.bits))] |= 1 << (id % 64)
 	}
 }
 
 func (p *presence) lacks(id uint64) bool {
-	return id < p.learnt && p.bits[id%presenceBits/64]>>(id%64)&1 == 0
+	return id < p.learnt && p.bits[id/64%uint64(len(p.bits))]>>(id%64)&1 == 0
 }
 
 // useFresh notes that a number of a series is used, and reports whether it surely was not before.

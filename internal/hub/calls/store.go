@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"crest/internal/base/durable"
 	"crest/internal/base/sleep"
@@ -31,6 +32,9 @@ const (
 	// With over mostMemTables in memory, the writer waits for the disk. It does so for at most flushPatience for each, so a disk that hangs stops no call.
 	mostMemTables = 4
 	flushPatience = 2 * time.Second
+	cacheBytes    = 64 << 20
+	// Memory holds only what has been written or read within tidyEvery. A quiet hub's would otherwise take weeks to fill up.
+	tidyEvery = time.Hour
 )
 
 // store holds the index. It is Pebble, since each call adds several keys at random, and a B-tree would rewrite a page for each.
@@ -44,6 +48,8 @@ type store struct {
 	giveUp context.CancelFunc
 	// unchecked counts the bytes that have been written since keepPace last looked.
 	unchecked *int
+	cache     *pebble.Cache
+	tidying   *rate.Limiter
 }
 
 // openStore returns a store that holds up to about 64 MB in memory. journal/calls-index.md has the figures.
@@ -84,8 +90,10 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 			fail(err)
 		}
 	}
+	cache := pebble.NewCache(cacheBytes)
+	defer cache.Unref() // An open store keeps its own reference.
 	options := &pebble.Options{
-		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, CacheSize: 64 << 20, MemTableSize: memTableBytes, MaxOpenFiles: 200, Logger: storeLog{fail},
+		FS: disk, DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6, Cache: cache, MemTableSize: memTableBytes, MaxOpenFiles: 200, Logger: storeLog{fail},
 		EventListener: &pebble.EventListener{BackgroundError: failUnlessFull, DataCorruption: func(info pebble.DataCorruptionInfo) { fail(info.Details) }},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -98,8 +106,10 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	var db *pebble.DB
 	var err error
 	opened := make(chan struct{})
+	cache.Ref()
 	go func() {
 		defer close(opened)
+		defer cache.Unref()
 		db, err = pebble.Open(path, options)
 	}()
 	if !await(health, opened) {
@@ -112,11 +122,18 @@ func openPebble(disk *patientDisk, path string) (store, error) {
 	if cause := context.Cause(health); err == nil && cause != nil {
 		return store{}, errors.Join(cause, db.Close())
 	}
-	return store{DB: db, health: health, unchecked: new(int)}, err
+	tidying := rate.NewLimiter(rate.Every(tidyEvery), 1)
+	tidying.Allow()
+	return store{DB: db, health: health, unchecked: new(int), cache: cache, tidying: tidying}, err
 }
 
 // keepPace follows a write of so many bytes. It keeps a writer that derives a long journal from filling the memory.
 func (s store) keepPace(bytes int) {
+	if s.tidying.Allow() {
+		_, _ = s.AsyncFlush() // A failure ends the store's health. A memtable that is flushed half empty gets no larger successor.
+		release := s.cache.Reserve(cacheBytes)
+		release()
+	}
 	if *s.unchecked += bytes; *s.unchecked < memTableBytes/2 {
 		return
 	}

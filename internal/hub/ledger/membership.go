@@ -236,6 +236,9 @@ func (m *Members) eventOf(item *Item, now *memory) (event uint64, counted bool) 
 		return item.Pin.Event, old && item.Pinned() && item.Pin.From <= m.catalogEpoch && m.catalogEpoch <= item.Pin.Through
 	}
 	if !m.inWindow(item, now) {
+		if hasFaded := item.Seq <= tally.Start(m.Cuts(item.Cloudlet)); hasFaded {
+			m.votes.Remove(item)
+		}
 		return 0, false
 	}
 	b, err := m.basis()
