@@ -206,6 +206,11 @@ func (h *hub) turn() {
 		}
 		h.commit(proposal)
 	}
+	if w.Rehearsed != nil {
+		if rehearse := h.coordinator.Rehearsal(); rehearse != nil {
+			w.Rehearsed(rehearse)
+		}
+	}
 	h.send()
 }
 

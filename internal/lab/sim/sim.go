@@ -64,6 +64,8 @@ type Scenario struct {
 	// Standby gives each new leader the last one's briefings and the cloudlets' copies, of which it has missed the share StandbyLoss.
 	Standby     bool
 	StandbyLoss float64
+	// Rehearsed, if set, is given each of the coordinator's rehearsals to run.
+	Rehearsed func(rehearse func() (*rounds.Proposal, error))
 	// StopAt, if set, is a real time after which the run ends with the next Learn, however much is left.
 	StopAt time.Time
 
