@@ -63,7 +63,7 @@ func (s *sorter) learn(p *presence, table byte) {
 	if s.head.Arrivals < worthLearning {
 		return
 	}
-	if wanted := min(bitsPerMessage*uint64(s.head.Arrivals), presenceBits); uint64(len(p.bits))*64 < wanted {
+	if wanted := min(bitsPerMessage*s.head.Arrivals, presenceBits); uint64(len(p.bits))*64 < wanted {
 		*p = presence{bits: make([]uint64, min(4*wanted, presenceBits)/64)}
 	}
 	if p.learnt == math.MaxUint64 {
