@@ -16,7 +16,7 @@ import (
 
 // Deriving a month's index takes more than a day. So a hub that lacks most of it takes a
 // checkpoint of another hub's, or of the one in a backup, and derives only what came after that. A checkpoint
-// is ten times the journal's size, so on a thin line deriving is quicker. The hub does both until one is done.
+// is ten times the journal's size, so on a thin line deriving is quicker. Unless the line is known to be thin, the hub does both until one is done.
 
 const (
 	// GivenDir is where in a hub's folder a checkpoint waits to become its index.
@@ -40,6 +40,8 @@ func (c *Checkpoint) Remove() { _ = os.RemoveAll(filepath.Dir(c.Dir)) } // The n
 type checkpoints struct {
 	// fetch, if set, puts another hub's checkpoint at a path.
 	fetch func(ctx context.Context, path string) error
+	// sortsSooner, if set, reports whether the line to the other hubs is so thin that a checkpoint would only hold up the journal.
+	sortsSooner func() bool
 
 	listing sync.Mutex
 	lister  sealed.Lister
@@ -81,6 +83,11 @@ func (r *Register) freeze(dir string) error {
 
 func (r *Register) givenPath() string { return filepath.Join(filepath.Dir(r.path), GivenDir) }
 
+func (r *Register) hasGiven() bool {
+	_, err := os.Stat(r.givenPath())
+	return err == nil
+}
+
 // dropGiven removes a checkpoint that is no longer needed, and the parts of one.
 func (r *Register) dropGiven() {
 	_ = errors.Join(os.RemoveAll(r.givenPath()), os.RemoveAll(r.givenPath()+partsSuffix)) // They only take room.
@@ -89,7 +96,10 @@ func (r *Register) dropGiven() {
 // seekCheckpoint is tryCheckpoint, for as long as another hub may yet give one.
 func (r *Register) seekCheckpoint(ctx context.Context) (entries uint64) {
 	for pause := retryPause; ; pause = min(2*pause, seekEvery) {
-		if entries = r.tryCheckpoint(ctx); entries > 0 || r.fetch == nil || !sleep.For(ctx, pause) {
+		if r.sortsSooner == nil || !r.sortsSooner() || r.hasGiven() {
+			entries = r.tryCheckpoint(ctx)
+		}
+		if entries > 0 || r.fetch == nil || !sleep.For(ctx, pause) {
 			return entries
 		}
 	}

@@ -21,6 +21,8 @@ const (
 	loanPatience = 2 * time.Minute
 	// offerPatience leaves time to hash a month's index.
 	offerPatience = 30 * time.Minute
+	// A message takes about messageBytes in a checkpoint, and messageTime to sort.
+	messageBytes, messageTime = 650, 100 * time.Microsecond
 	// partsSuffix names the folder in which a checkpoint's files arrive.
 	partsSuffix = ".parts"
 )
@@ -66,8 +68,11 @@ func (r *Register) Share(network *peers.Network) {
 			return nil, errors.New("that file is of no checkpoint here")
 		}
 		lent.expiry.Reset(loanPatience)
-		return p.Read(vfs.Default, filepath.Join(lent.Dir, p.Name))
+		part, err := p.Read(vfs.Default, filepath.Join(lent.Dir, p.Name))
+		network.Spare.Wait(context.Background(), len(part))
+		return part, err
 	})
+	r.sortsSooner = func() bool { return network.Spare.IsScarce() && network.Spare.Airtime(messageBytes) > messageTime }
 	r.fetch = func(ctx context.Context, path string) (failures error) {
 		for _, hub := range network.Others() {
 			err := r.fetchFrom(ctx, network, hub, path)

@@ -11,12 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"crest/internal/base/ports"
 	"crest/internal/hub/ledger"
 	"crest/internal/hub/peers"
-	"crest/internal/link"
 	"crest/internal/model/call"
-	"crest/internal/model/config"
 	"crest/internal/model/ranking"
 )
 
@@ -65,18 +62,7 @@ func (d *desk) awaitHistory(t *testing.T) {
 }
 
 func TestANewHubTakesTheRowsOfAnotherWithoutTheirEntries(t *testing.T) {
-	old, fresh, _ := withHistory(t, ranking.ErrFetching, func(old, fresh *Register) {
-		dir := t.TempDir()
-		var hubs []config.Peer
-		for _, id := range []string{"1", "2"} {
-			hubs = append(hubs, config.Peer{ID: "h" + id, Address: check(ports.Free(1))[0], PublicKey: check(link.NewKey(dir + "/h" + id))})
-		}
-		for i, r := range []*Register{old, fresh} {
-			network := check(peers.Listen(&config.Hub{ID: hubs[i].ID, Peer: hubs[i].Address, Key: dir + "/" + hubs[i].ID, Hubs: hubs}))
-			t.Cleanup(func() { network.Close() })
-			r.Share(network)
-		}
-	})
+	old, fresh, _ := withHistory(t, ranking.ErrFetching, overLine(t, peers.Line{IsFar: func() bool { return false }}))
 	fresh.awaitHistory(t)
 	old.deliver(old.from("house-0", 0))
 	if counts, _ := fresh.Counts(); counts.Partial || !reflect.DeepEqual(old.rows(), fresh.rows()) {
