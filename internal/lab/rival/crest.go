@@ -20,8 +20,7 @@ func (t *trial) measureCrest(c Condition) (row Row, checked int, _ error) {
 	if err != nil {
 		return row, 0, err
 	}
-	// Package sim has no keep-alives, so each link is charged those of an idle one.
-	_, idle, err := t.replay([]script{{}}, c, true)
+	idle, err := t.keepAlives(c)
 	if err != nil {
 		return row, 0, err
 	}
@@ -48,6 +47,23 @@ func (t *trial) measureCrest(c Condition) (row Row, checked int, _ error) {
 		Payload: float64(payload+learning) / epochs / links, Scores: float64(payload) / epochs / links,
 		Rounds: float64(rounds) / epochs, Pulled: float64(pulled) / epochs,
 	}, checked, nil
+}
+
+// keepAlives returns what those take on each link in all replays, since package sim has none. Every
+// cloudlet speaks at the learning cut and at the epoch's end, which spares it some, as a rival's messages do.
+func (t *trial) keepAlives(c Condition) ([]int, error) {
+	speaks := exchange{replies: []parcel{{bytes: 1, ahead: t.settings.Lead()}, {bytes: 1}}}
+	scripts, bare := []script{{rounds: []round{slices.Repeat(round{speaks}, len(t.logs))}}}, *t
+	bare.noKeepAlives = true
+	_, with, err := t.replay(scripts, c, false)
+	if err != nil {
+		return nil, err
+	}
+	_, without, err := bare.replay(scripts, c, false)
+	for i := range without {
+		with[i] -= without[i]
+	}
+	return with, err
 }
 
 // applyTo returns a fleet with the condition's loss, which befalls a mesh at its terminal.

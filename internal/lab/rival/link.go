@@ -67,6 +67,9 @@ func (t *trial) newLink(n *network, i int, c Condition, redundant bool) *link {
 	}
 	l.hub = newEnd(netem.Down, func() *share.Flow { return n.exit.Join(terminal.ID, terminal.Kbps*1000/8, l.step) })
 	l.cloudlet = newEnd(netem.Up, func() *share.Flow { return share.AtCloudlet(terminal.Cloudlets) })
+	if t.noKeepAlives {
+		l.keepAlive = 2 * t.settings.Epoch()
+	}
 	return l
 }
 

@@ -26,6 +26,8 @@ import (
 
 // trial is a workload, and the right answer for each of its epochs.
 type trial struct {
+	// noKeepAlives leaves those out of a replay.
+	noKeepAlives bool
 	Options
 	settings rules.Settings
 	reader   *tally.Reader
