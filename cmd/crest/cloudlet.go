@@ -39,7 +39,7 @@ func init() {
 			if err != nil {
 				return err
 			}
-			heap.Within(24<<20, 50) // the program's own pages take up to 65 MB more
+			heap.Within(22<<20, 50) // the program's own pages take up to 65 MB more
 			feature.KeepFewWords()
 			cloudlet.SpareThreads()
 			return cloudlet.Run(cmd.Context(), cfg, hubs, link.Following{Dial: file.Dial, KeysOnly: cmd.Flags().Changed("hubs")}, post.New)

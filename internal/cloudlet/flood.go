@@ -16,10 +16,8 @@ import (
 const garbagePerReport, mostLent = 16 << 10, 128 << 20
 
 // A busy cloudlet's budget of memory is higher by so much for each report of the last minute or so, which spares it most collections.
-const roomPerReport, mostRoom = 256 << 10, 72 << 20
-
-// Under leastRoom, the room is not worth a look each second.
-const leastRoom = 4 * roomPerReport
+// The first fewReports of each second leave too little garbage for that.
+const roomPerReport, mostRoom, fewReports = 256 << 10, 72 << 20, 8
 
 // lendForFloods gives the heap room for a second's garbage, until ctx ends. Within its usual
 // budget, thousands of reports a second would have the collector take a third of the CPU.
@@ -34,10 +32,10 @@ func lendForFloods(ctx context.Context, log *store.Store) {
 		}
 		head := log.Head()
 		saved := head - min(last, head)
-		room = min(room-room/60+saved*roomPerReport, mostRoom)
+		room = min(room-min(room/60+roomPerReport/60, room)+(saved-min(saved, fewReports))*roomPerReport, mostRoom)
 		heap.Raise(room)
 		heap.Lend(min(saved*garbagePerReport, mostLent))
-		if last = head; room < leastRoom && saved == 0 { // It is idle.
+		if last = head; room+saved == 0 { // It is idle.
 			if position, moved := log.Position(); position.Head == head {
 				sleep.TickOr(ctx, wordsKeptFor, moved)
 			}
