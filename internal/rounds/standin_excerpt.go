@@ -15,7 +15,7 @@ import (
 const (
 	// Renewals take excerptBytes an epoch, which may be saved up for excerptEpochs. One for a ruling does not wait for that.
 	// A post's may take one part in postShare of its budget, and it gets the whole scheme if that is at most half of the budget.
-	excerptBytes, excerptEpochs, postShare = 150, 8, 8
+	excerptBytes, excerptEpochs, postShare = 60, 20, 8
 	// The fleet's renewals take renewalRate bytes a second, a tenth of a line of 2 Mbit/s, and at most renewalBurst of that at once.
 	renewalRate, renewalBurst = 25_000, 2 * time.Second
 )

@@ -105,7 +105,7 @@ func idsOf(events []catalog.ViewEvent) map[catalog.ID]bool {
 // Excerpt returns the events that a window's votes match, those that commanders have ruled on, and the heaviest.
 func (s *Scheme) Excerpt(w *Window) Excerpt {
 	if len(s.Events) <= smallScheme {
-		return s.Whole()
+		return Excerpt{slices.DeleteFunc(slices.Clone(s.Entries), ServesOnlySamples), idsOf(s.Events)}
 	}
 	view := &catalog.View{}
 	for _, index := range s.withMatched(s.Around(w.Site), w) {
