@@ -74,11 +74,16 @@ func (c *Coordinator) mostHeld(p *peer) uint64 {
 	return min(max(max(uint64(p.Budget/2), c.standIns.whole)/p.voteCost.each(), 2*tally.LightVotes), mostQuiet)
 }
 
-// largestWindow returns the most votes that a cloudlet may have and be quiet. A new leader that was not briefed needs all of them, which
-// may hold up its first ranking. They must leave within one acknowledgement, or be no more than a few epochs' changes to the catalog.
+// largestWindow returns the most votes that a cloudlet may have and be quiet. A new leader that was not briefed needs all of them, which may hold
+// up its first ranking. So they must leave without waiting for an acknowledgement, or for one where a successor is briefed and that is
+// rare. Or they must be no more than a few epochs' changes to the catalog.
 func (c *Coordinator) largestWindow(p *peer) uint64 {
 	const fewEpochs = 4
-	return min(max(2*firstWindow, fewEpochs*c.standIns.perEpoch)/p.voteCost.each(), c.mostHeld(p))
+	bytes := uint64(firstWindow * 2 / 3)
+	if c.config.Brief != nil {
+		bytes = 2 * firstWindow
+	}
+	return min(max(bytes, fewEpochs*c.standIns.perEpoch)/p.voteCost.each(), c.mostHeld(p))
 }
 
 // mostAtOnce returns how many new votes at one cut mean a surge, for which the catalog is the cheaper way.

@@ -11,7 +11,7 @@ import (
 // measureCrest runs the product's own rounds in package sim, over the same lanes and lines. They adapt to what each link
 // has carried, so no script can stand for them. It also returns how many rankings equalled the centralized computation.
 func (t *trial) measureCrest(c Condition) (row Row, checked int, _ error) {
-	s := sim.Scenario{Rules: t.Rules, Fleet: c.applyTo(t.Fleet), Reports: t.Reports, Fade: c.Burst}
+	s := sim.Scenario{Rules: t.Rules, Fleet: c.applyTo(t.Fleet), Reports: t.Reports, Fade: c.Burst, Standby: true}
 	runs, err := each(t.Runs, func(i int) (*sim.Result, error) {
 		seeded := s
 		seeded.Seed = t.Seed<<16 + uint64(i)
