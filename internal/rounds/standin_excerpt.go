@@ -82,10 +82,13 @@ func (s *standIn) renew() (bytes int) {
 	if isPost {
 		allowance = max(s.peer.Budget/postShare, allowance)
 	}
-	if isPost && int64(entries.Added(nil, t.Under.Entries)) <= s.peer.Budget/2 {
+	switch {
+	case isPost && int64(entries.Added(nil, t.Under.Entries)) <= s.peer.Budget/2:
 		bytes = s.sendExcerpt(t.Under.Whole(), message.NewUpdate)
-	} else {
+	case len(held.Entries) == 0:
 		bytes = s.sendExcerpt(t.Under.Excerpt(window), message.NewUpdate)
+	default: // The shorter coding would first learn from all that is held.
+		bytes = s.sendExcerpt(t.Under.Excerpt(window), message.NewQuickUpdate)
 	}
 	held.paidIn = max(held.paidIn, float64(t.Epoch-excerptEpochs)) + float64(bytes)/float64(allowance)
 	s.renewal, held.frame, held.closings = nil, t.frame, t.Under.Closings()
