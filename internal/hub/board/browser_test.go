@@ -71,7 +71,7 @@ func TestMain(m *testing.M) {
 var startBrowser = sync.OnceValue(func() error { return chromedp.Do(browser) })
 
 // serve serves a handler until the test ends, streams and all.
-func serve(t *testing.T, handler http.Handler) *httptest.Server {
+func serve(t testing.TB, handler http.Handler) *httptest.Server {
 	server := httptest.NewServer(handler)
 	t.Cleanup(func() { kill(server) })
 	return server

@@ -45,15 +45,21 @@ type Hub struct {
 func New(t testing.TB, cloudlets int) *Hub {
 	t.Helper()
 	first, random := rules.Default(), rand.New(rand.NewPCG(1, 0))
-	var fleet []config.Enrolled
 	first.Sites = map[string]geo.Point{}
 	for i := range cloudlets {
-		id := fmt.Sprint("p", i)
-		fleet = append(fleet, config.Enrolled{ID: id, Uplink: config.Uplink{Kbps: 64, BudgetBytes: budgetBytes}})
-		first.Sites[id] = geo.FromDegrees(inTheBay(random))
+		first.Sites[fmt.Sprint("p", i)] = geo.FromDegrees(inTheBay(random))
 	}
 	for i := range places {
 		first.Places = append(first.Places, rules.Place{Name: placeName(i), At: geo.FromDegrees(inTheBay(random))})
+	}
+	return newHub(t, first, cloudlets)
+}
+
+func newHub(t testing.TB, first *rules.Rules, cloudlets int) *Hub {
+	t.Helper()
+	var fleet []config.Enrolled
+	for i := range cloudlets {
+		fleet = append(fleet, config.Enrolled{ID: fmt.Sprint("p", i), Uplink: config.Uplink{Kbps: 64, BudgetBytes: budgetBytes}})
 	}
 	l, err := ledger.Open(t.TempDir(), first)
 	must(t, err)
